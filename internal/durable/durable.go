@@ -1,0 +1,61 @@
+// Package durable reads and replaces small files so that they survive a power loss.
+package durable
+
+import (
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// WriteFile atomically replaces the file at path and returns once the change is durable.
+// Calls for one path must not overlap.
+func WriteFile(fs vfs.FS, path string, data []byte) error {
+	temporaryPath := path + ".tmp"
+	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// vfs.File.Write may modify its argument.
+	_, err = file.Write(append([]byte(nil), data...))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fs.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
+}
+
+// ReadFile returns the content of the file at path.
+func ReadFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// CreateDirectory durably creates the directory at path and its missing ancestors.
+func CreateDirectory(fs vfs.FS, path string) error {
+	parent := fs.PathDir(path)
+	if _, err := fs.Stat(parent); err != nil && parent != path {
+		if err := CreateDirectory(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, parent)
+}
+
+// SyncDirectory makes the creations, renames and removals in the directory at path durable.
+func SyncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
