@@ -1,0 +1,136 @@
+package blob
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+const metadataVersion = 1
+
+// ErrMismatch marks content, a sliver or a proof that does not match its hash.
+var ErrMismatch = errors.New("hash mismatch")
+
+// Metadata describes the encoding of one blob: a header, the BLAKE3 parent nodes above the stripes in pre-order, and
+// for each group and sliver index the hashes of the primary and of the secondary slivers. It is immutable.
+//
+// Metadata is authentic only if its Hash equals the MetadataHash of a signed Record.
+type Metadata struct {
+	layout Layout
+	data   []byte
+	hash   Hash
+}
+
+// ParseMetadata checks the header and the length of data. The result aliases data.
+func ParseMetadata(data []byte) (*Metadata, error) {
+	if len(data) < metadataHeaderSize {
+		return nil, fmt.Errorf("metadata has %d bytes, expected at least %d", len(data), metadataHeaderSize)
+	}
+	if data[0] != metadataVersion {
+		return nil, fmt.Errorf("metadata has version %d, expected %d", data[0], metadataVersion)
+	}
+	layout := Layout{
+		Params: Params{
+			ShardCount:     int(binary.BigEndian.Uint16(data[1:])),
+			PartitionCount: int(binary.BigEndian.Uint16(data[3:])),
+			StripeSize:     int(binary.BigEndian.Uint32(data[5:])),
+		},
+		Size: int64(binary.BigEndian.Uint64(data[9:])),
+	}
+	if err := layout.Validate(); err != nil {
+		return nil, fmt.Errorf("metadata: %w", err)
+	}
+	if len(data) != layout.MetadataSize() {
+		return nil, fmt.Errorf("metadata has %d bytes, expected %d for a blob of size %d",
+			len(data), layout.MetadataSize(), layout.Size)
+	}
+	return &Metadata{layout: layout, data: data, hash: Sum(data)}, nil
+}
+
+// Bytes returns the encoding, which the caller must not modify.
+func (m *Metadata) Bytes() []byte { return m.data }
+
+// Hash returns the hash of the encoding.
+func (m *Metadata) Hash() Hash { return m.hash }
+
+// Layout returns the geometry of the blob.
+func (m *Metadata) Layout() Layout { return m.layout }
+
+// ID returns the ID of the blob.
+func (m *Metadata) ID() ID { return ID(m.data[metadataHeaderSize-HashSize:]) }
+
+// VerifyPrimary checks one shard's primary slivers of a whole group.
+func (m *Metadata) VerifyPrimary(group, sliverIndex int, primaries []byte) error {
+	hashes, err := m.getPairHashes(group, sliverIndex)
+	if err != nil {
+		return err
+	}
+	if Sum(primaries) != Hash(hashes) {
+		return fmt.Errorf("primary slivers of group %d, sliver index %d: %w", group, sliverIndex, ErrMismatch)
+	}
+	return nil
+}
+
+// VerifyPairGroup checks one shard's primary and secondary slivers of a whole group.
+func (m *Metadata) VerifyPairGroup(group, sliverIndex int, pairGroup []byte) error {
+	hashes, err := m.getPairHashes(group, sliverIndex)
+	if err != nil {
+		return err
+	}
+	if expectedSize := m.layout.PairGroupSize(group); len(pairGroup) != expectedSize {
+		return fmt.Errorf("pair group %d has %d bytes, expected %d: %w", group, len(pairGroup), expectedSize, ErrMismatch)
+	}
+	primarySize := m.layout.GroupPrimarySize(group)
+	if Sum(pairGroup[primarySize:]) != Hash(hashes[HashSize:]) {
+		return fmt.Errorf("secondary slivers of group %d, sliver index %d: %w", group, sliverIndex, ErrMismatch)
+	}
+	return m.VerifyPrimary(group, sliverIndex, pairGroup[:primarySize])
+}
+
+func (m *Metadata) getPairHashes(group, sliverIndex int) ([]byte, error) {
+	if group < 0 || group >= m.layout.GroupCount() || sliverIndex < 0 || sliverIndex >= m.layout.ShardCount {
+		return nil, fmt.Errorf("group %d, sliver index %d is outside %d groups of %d slivers",
+			group, sliverIndex, m.layout.GroupCount(), m.layout.ShardCount)
+	}
+	return m.data[m.layout.getPairHashesOffset(group, sliverIndex):][:pairHashesSize], nil
+}
+
+// MetadataBuilder collects the hashes of a blob while it is encoded.
+type MetadataBuilder struct {
+	layout Layout
+	data   []byte
+}
+
+// NewMetadataBuilder starts the metadata of a blob from the hashes of all its stripes.
+func NewMetadataBuilder(layout Layout, stripes []StripeHash) (*MetadataBuilder, error) {
+	if err := layout.Validate(); err != nil {
+		return nil, err
+	}
+	if len(stripes) != layout.StripeCount() {
+		return nil, fmt.Errorf("got %d stripe hashes, expected %d for size %d", len(stripes), layout.StripeCount(), layout.Size)
+	}
+	data := make([]byte, layout.MetadataSize())
+	data[0] = metadataVersion
+	binary.BigEndian.PutUint16(data[1:], uint16(layout.ShardCount))
+	binary.BigEndian.PutUint16(data[3:], uint16(layout.PartitionCount))
+	binary.BigEndian.PutUint32(data[5:], uint32(layout.StripeSize))
+	binary.BigEndian.PutUint64(data[9:], uint64(layout.Size))
+	id := getRootHash(buildTree(stripes, data[metadataHeaderSize:]))
+	copy(data[metadataHeaderSize-HashSize:], id[:])
+	return &MetadataBuilder{layout: layout, data: data}, nil
+}
+
+// AddGroup hashes the n pair groups of one group, ordered by sliver index. Calls for different groups may be concurrent.
+func (b *MetadataBuilder) AddGroup(group int, pairGroups [][]byte) {
+	primarySize := b.layout.GroupPrimarySize(group)
+	for sliverIndex, pairGroup := range pairGroups {
+		hashes := b.data[b.layout.getPairHashesOffset(group, sliverIndex):]
+		*(*Hash)(hashes) = Sum(pairGroup[:primarySize])
+		*(*Hash)(hashes[HashSize:]) = Sum(pairGroup[primarySize:])
+	}
+}
+
+// Build returns the metadata. Every group must have been added, and the builder must not be used again.
+func (b *MetadataBuilder) Build() *Metadata {
+	return &Metadata{layout: b.layout, data: b.data, hash: Sum(b.data)}
+}

@@ -1,0 +1,137 @@
+package erasure
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+// GetSymbols returns what the holder of pairGroup contributes to the repair of the pair at targetIndex, one symbol per
+// stripe each: from its primary for the target's secondary, and from its secondary for the target's primary.
+// It panics unless group and targetIndex are in range and pairGroup has length l.PairGroupSize(group).
+func (c *Codec) GetSymbols(l blob.Layout, group int, pairGroup []byte, targetIndex int) (forSecondary, forPrimary []byte) {
+	if err := c.checkTarget(l, group, targetIndex); err != nil {
+		panic(err)
+	}
+	if len(pairGroup) != l.PairGroupSize(group) {
+		panic(fmt.Sprintf("pair group %d has %d bytes, expected %d", group, len(pairGroup), l.PairGroupSize(group)))
+	}
+	primarySize := l.GroupPrimarySize(group)
+	return c.extendSlivers(l, group, pairGroup[:primarySize], l.Quorum(), targetIndex),
+		c.extendSlivers(l, group, pairGroup[primarySize:], l.DecodeThreshold(), targetIndex)
+}
+
+// RepairPairGroup rebuilds the pair group at targetIndex from the results of GetSymbols, keyed by the sliver index of
+// their sender. It uses the f+1 lowest indexes of forSecondary and the 2f+1 lowest of forPrimary.
+func (c *Codec) RepairPairGroup(l blob.Layout, group, targetIndex int, forSecondary, forPrimary map[int][]byte) ([]byte, error) {
+	if err := c.checkTarget(l, group, targetIndex); err != nil {
+		return nil, err
+	}
+	columnSymbols, err := c.selectSlivers(forSecondary, l.DecodeThreshold(), l.GroupSymbolSize(group))
+	if err != nil {
+		return nil, fmt.Errorf("symbols for the secondary: %w", err)
+	}
+	rowSymbols, err := c.selectSlivers(forPrimary, l.Quorum(), l.GroupSymbolSize(group))
+	if err != nil {
+		return nil, fmt.Errorf("symbols for the primary: %w", err)
+	}
+	pairGroup, primarySize := make([]byte, l.PairGroupSize(group)), l.GroupPrimarySize(group)
+	c.interpolateSlivers(l, group, rowSymbols, pairGroup[:primarySize])
+	c.interpolateSlivers(l, group, columnSymbols, pairGroup[primarySize:])
+	return pairGroup, nil
+}
+
+// RebuildPairGroup rebuilds the pair group at targetIndex from the group's primary slivers, keyed by sliver index.
+// It uses the f+1 lowest indexes.
+func (c *Codec) RebuildPairGroup(l blob.Layout, group, targetIndex int, primaries map[int][]byte) ([]byte, error) {
+	if err := c.checkTarget(l, group, targetIndex); err != nil {
+		return nil, err
+	}
+	pairGroup, primarySize := make([]byte, l.PairGroupSize(group)), l.GroupPrimarySize(group)
+	rows, err := c.selectSlivers(primaries, l.DecodeThreshold(), primarySize)
+	if err != nil {
+		return nil, fmt.Errorf("primary slivers: %w", err)
+	}
+	sources, inputs, columnSymbols := make([]int, len(rows)), make([][]byte, len(rows)), make([]Sliver, len(rows))
+	for i, row := range rows {
+		sources[i], inputs[i] = row.Index, row.Data
+		columnSymbols[i] = Sliver{row.Index, c.extendSlivers(l, group, row.Data, l.Quorum(), targetIndex)}
+	}
+	c.newTransform(sources, []int{targetIndex}).apply(inputs, [][]byte{pairGroup[:primarySize]})
+	c.interpolateSlivers(l, group, columnSymbols, pairGroup[primarySize:])
+	return pairGroup, nil
+}
+
+// extendSlivers evaluates each of a group's slivers, which have symbolCount symbols, at targetIndex.
+func (c *Codec) extendSlivers(l blob.Layout, group int, slivers []byte, symbolCount, targetIndex int) []byte {
+	extension := c.newTransform(c.points[:symbolCount], []int{targetIndex})
+	symbols, inputs := make([]byte, l.GroupSymbolSize(group)), make([][]byte, symbolCount)
+	for offset, symbolSize := range iterateSymbols(l, group) {
+		splitSymbols(inputs, slivers[offset*symbolCount:], symbolSize)
+		extension.apply(inputs, [][]byte{symbols[offset:][:symbolSize]})
+	}
+	return symbols
+}
+
+// interpolateSlivers fills a group's slivers, which have len(known) symbols each, from as many other symbols.
+func (c *Codec) interpolateSlivers(l blob.Layout, group int, known []Sliver, slivers []byte) {
+	symbolCount := len(known)
+	sources, inputs, outputs := make([]int, symbolCount), make([][]byte, symbolCount), make([][]byte, symbolCount)
+	isKnown := make([]bool, l.ShardCount)
+	for i, symbols := range known {
+		sources[i], isKnown[symbols.Index] = symbols.Index, true
+	}
+	targets := slices.DeleteFunc(slices.Clone(c.points[:symbolCount]), func(index int) bool { return isKnown[index] })
+	interpolation, missing := c.newTransform(sources, targets), make([][]byte, len(targets))
+	for offset, symbolSize := range iterateSymbols(l, group) {
+		splitSymbols(outputs, slivers[offset*symbolCount:], symbolSize)
+		for i, symbols := range known {
+			inputs[i] = symbols.Data[offset:][:symbolSize]
+			if symbols.Index < symbolCount {
+				copy(outputs[symbols.Index], inputs[i])
+			}
+		}
+		for i, target := range targets {
+			missing[i] = outputs[target]
+		}
+		interpolation.apply(inputs, missing)
+	}
+}
+
+// iterateSymbols yields, for each stripe of the group, the sum of the earlier symbol sizes and its own symbol size.
+func iterateSymbols(l blob.Layout, group int) iter.Seq2[int, int] {
+	return func(yield func(offset, symbolSize int) bool) {
+		first, count := l.GroupStripes(group)
+		for i := range count {
+			if !yield(i*l.SymbolSize(first), l.SymbolSize(first+i)) {
+				return
+			}
+		}
+	}
+}
+
+func splitSymbols(symbols [][]byte, sliver []byte, symbolSize int) {
+	for i := range symbols {
+		symbols[i] = sliver[i*symbolSize:][:symbolSize]
+	}
+}
+
+// selectSlivers returns the count entries with the lowest indexes: systematic ones need no arithmetic.
+func (c *Codec) selectSlivers(available map[int][]byte, count, expectedSize int) ([]Sliver, error) {
+	indexes := slices.Sorted(maps.Keys(available))
+	selected := make([]Sliver, min(count, len(indexes)))
+	for i := range selected {
+		selected[i] = Sliver{indexes[i], available[indexes[i]]}
+	}
+	return selected, c.checkSlivers(selected, count, expectedSize)
+}
+
+func (c *Codec) checkTarget(l blob.Layout, group, targetIndex int) error {
+	if targetIndex < 0 || targetIndex >= c.params.ShardCount {
+		return fmt.Errorf("target sliver index is %d, expected 0 to %d", targetIndex, c.params.ShardCount-1)
+	}
+	return c.checkGroup(l, group)
+}

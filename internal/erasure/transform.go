@@ -1,0 +1,53 @@
+package erasure
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/reedsolomon"
+)
+
+// transform maps the values of polynomials at source points to their values at target points, for every byte position
+// of equally long vectors. Once prepared it is safe for concurrent use. Preparing it again reuses its memory.
+type transform struct {
+	rows     []byte              // one row of coefficients per target
+	matrices []uint64            // rows, in the form that the GFNI kernel reads
+	encoder  reedsolomon.Encoder // applies rows when the GFNI kernel is not used
+}
+
+// prepare requires distinct sources, and at most 256 sources and targets together.
+func (t *transform) prepare(sources, targets []int, useKernel bool) {
+	t.rows = appendLagrangeRows(t.rows[:0], sources, targets)
+	t.encoder = nil
+	if useKernel {
+		t.matrices = appendKernelMatrices(t.matrices[:0], t.rows, len(sources))
+		return
+	}
+	encoder, err := reedsolomon.New(len(sources), len(targets),
+		reedsolomon.WithCustomMatrix(slices.Collect(slices.Chunk(t.rows, len(sources)))),
+		reedsolomon.WithInversionCache(false), reedsolomon.WithMaxGoroutines(1))
+	if err != nil {
+		panic(fmt.Sprintf("transform from %d sources to %d targets: %v", len(sources), len(targets), err))
+	}
+	t.encoder = encoder
+}
+
+// apply overwrites outputs, which must not overlap inputs.
+func (t *transform) apply(inputs, outputs [][]byte) {
+	length := len(inputs[0])
+	hasOtherLength := func(vector []byte) bool { return len(vector) != length }
+	if len(inputs)*len(outputs) != len(t.rows) ||
+		slices.ContainsFunc(inputs, hasOtherLength) || slices.ContainsFunc(outputs, hasOtherLength) {
+		panic(fmt.Sprintf("transform of %d coefficients got %d inputs and %d outputs, expected all of length %d",
+			len(t.rows), len(inputs), len(outputs), length))
+	}
+	switch {
+	case length == 0 || len(outputs) == 0:
+	case t.encoder == nil:
+		applyKernel(t.matrices, inputs, outputs)
+	default:
+		if err := t.encoder.Encode(slices.Concat(inputs, outputs)); err != nil {
+			panic(fmt.Sprintf("transform of vectors of length %d: %v", length, err))
+		}
+	}
+}
