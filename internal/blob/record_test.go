@@ -1,0 +1,54 @@
+package blob
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newSignedRecord() (Record, ed25519.PublicKey) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	record := Record{ID: ID{1}, Size: 2, MetadataHash: Hash{3}, Generation: 4, ExpiresAt: 5, MediaType: 6}
+	return record.Sign(key), key.Public().(ed25519.PublicKey)
+}
+
+func TestSignatureCoversEveryByte(t *testing.T) {
+	record, key := newSignedRecord()
+	require.True(t, record.Verify(key))
+	require.False(t, record.Verify(nil))
+	require.Equal(t, GetWriterKeyID(key), record.WriterKey)
+	for offset := range RecordSize {
+		data := record.Bytes()
+		data[offset] ^= 1
+		var changed Record
+		require.False(t, changed.UnmarshalBinary(data) == nil && changed.Verify(key), "offset %d", offset)
+	}
+}
+
+func TestSupersedesOrdersByGenerationExpiryAndSignature(t *testing.T) {
+	ascending := []Record{{ExpiresAt: 1, Signature: [64]byte{9}}, {ExpiresAt: NoExpiry}, {ExpiresAt: NoExpiry, Signature: [64]byte{1}}, {Generation: 1}, {Generation: 2}}
+	for i, left := range ascending {
+		for j, right := range ascending {
+			require.Equal(t, i > j, left.Supersedes(right), "records %d and %d", i, j)
+		}
+	}
+}
+
+func TestRecordIsLiveUntilExpiryOrDeletion(t *testing.T) {
+	require.True(t, Record{ExpiresAt: 1000}.IsLive(time.UnixMilli(999)))
+	require.False(t, Record{ExpiresAt: 1000}.IsLive(time.UnixMilli(1000)))
+	require.False(t, Record{ExpiresAt: NoExpiry, Generation: 1}.IsLive(time.UnixMilli(0)))
+}
+
+func FuzzUnmarshalRecord(f *testing.F) {
+	record, _ := newSignedRecord()
+	f.Add(record.Bytes())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var parsed Record
+		if parsed.UnmarshalBinary(data) == nil {
+			require.Equal(t, data, parsed.Bytes())
+		}
+	})
+}
