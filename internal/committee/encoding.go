@@ -1,0 +1,233 @@
+package committee
+
+import (
+	"bytes"
+	"compress/flate"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/codec"
+)
+
+const (
+	// MaxEncodedSize limits a signed committee, both compressed and decompressed.
+	MaxEncodedSize = 16 << 20
+
+	formatVersion = 1
+	headerDomain  = "gimbal committee v1\x00"
+)
+
+// header is what the cluster key signs. Certificates embed it without the body.
+type header struct {
+	_              struct{} `cbor:",toarray"`
+	Version        int
+	Epoch          uint64
+	ShardCount     int
+	PartitionCount int
+	StripeSize     int
+	OwnerRoot      digest
+	BodyHash       digest
+}
+
+type signedHeader struct {
+	_         struct{} `cbor:",toarray"`
+	Header    []byte
+	Signature []byte
+}
+
+type envelope struct {
+	_              struct{} `cbor:",toarray"`
+	SignedHeader   signedHeader
+	CompressedBody []byte
+}
+
+type body struct {
+	_          struct{} `cbor:",toarray"`
+	StartTime  time.Time
+	Deadline   time.Time
+	Members    []Member
+	WriterKeys []WriterKey
+	Runs       []slotRun
+}
+
+// slotRun is a sequence of equal slots in shard-major order. Nodes are indexes in Members.
+type slotRun struct {
+	_       struct{} `cbor:",toarray"`
+	Length  int
+	Owner   uint16
+	Voter   int // noVoter, ownerIsVoter or a member index
+	Sources []uint16
+}
+
+const (
+	noVoter      = -1
+	ownerIsVoter = -2
+)
+
+// Sign validates draft and returns it as a committee signed with clusterKey.
+func Sign(draft Draft, clusterKey ed25519.PrivateKey) (*Committee, error) {
+	runs, err := draft.encodeRuns()
+	if err != nil {
+		return nil, err
+	}
+	content := body{
+		StartTime: draft.StartTime, Deadline: draft.Deadline,
+		Members: draft.Members, WriterKeys: draft.WriterKeys, Runs: runs,
+	}
+	unsigned, err := buildCommittee(draft.Epoch, draft.Params, content)
+	if err != nil {
+		return nil, err
+	}
+	compressed, err := compress(codec.Marshal(content))
+	if err != nil {
+		return nil, err
+	}
+	encodedHeader := codec.Marshal(header{
+		Version: formatVersion, Epoch: draft.Epoch, ShardCount: draft.Params.ShardCount,
+		PartitionCount: draft.Params.PartitionCount, StripeSize: draft.Params.StripeSize,
+		OwnerRoot: unsigned.getOwnerTree().getRoot(), BodyHash: sha256.Sum256(compressed),
+	})
+	signature := ed25519.Sign(clusterKey, append([]byte(headerDomain), encodedHeader...))
+	encoded := codec.Marshal(envelope{
+		SignedHeader:   signedHeader{Header: encodedHeader, Signature: signature},
+		CompressedBody: compressed,
+	})
+	// Parsing detaches the result from draft and makes it equal to what every other process sees.
+	return Parse(encoded, clusterKey.Public().(ed25519.PublicKey))
+}
+
+// Parse verifies the signature of an encoded committee and decodes it. It does not retain signed.
+func Parse(signed []byte, clusterKey ed25519.PublicKey) (*Committee, error) {
+	if len(signed) > MaxEncodedSize {
+		return nil, fmt.Errorf("committee has %d bytes, limit is %d", len(signed), MaxEncodedSize)
+	}
+	var outer envelope
+	if err := codec.Unmarshal(signed, &outer); err != nil {
+		return nil, err
+	}
+	verified, err := outer.SignedHeader.verify(clusterKey)
+	if err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(outer.CompressedBody) != verified.BodyHash {
+		return nil, errors.New("committee body does not match its signed hash")
+	}
+	encodedBody, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(outer.CompressedBody)), MaxEncodedSize))
+	if err != nil {
+		return nil, fmt.Errorf("decompress committee: %w", err)
+	}
+	var content body
+	if err := codec.Unmarshal(encodedBody, &content); err != nil {
+		return nil, err
+	}
+	c, err := buildCommittee(verified.Epoch, verified.getParams(), content)
+	if err != nil {
+		return nil, err
+	}
+	c.encoded, c.signedHeader = slices.Clone(signed), outer.SignedHeader
+	return c, nil
+}
+
+func (s signedHeader) verify(clusterKey ed25519.PublicKey) (header, error) {
+	if len(clusterKey) != ed25519.PublicKeySize {
+		return header{}, fmt.Errorf("cluster key has %d bytes, expected %d", len(clusterKey), ed25519.PublicKeySize)
+	}
+	if !ed25519.Verify(clusterKey, append([]byte(headerDomain), s.Header...), s.Signature) {
+		return header{}, errors.New("committee is not signed by the cluster key")
+	}
+	var decoded header
+	if err := codec.Unmarshal(s.Header, &decoded); err != nil {
+		return header{}, err
+	}
+	if decoded.Version != formatVersion {
+		return header{}, fmt.Errorf("committee has format version %d, expected %d", decoded.Version, formatVersion)
+	}
+	return decoded, decoded.getParams().Validate()
+}
+
+func (h header) getParams() blob.Params {
+	return blob.Params{ShardCount: h.ShardCount, PartitionCount: h.PartitionCount, StripeSize: h.StripeSize}
+}
+
+func compress(data []byte) ([]byte, error) {
+	var buffer bytes.Buffer
+	writer, err := flate.NewWriter(&buffer, flate.DefaultCompression)
+	if err != nil {
+		return nil, err
+	}
+	_, err = writer.Write(data)
+	err = errors.Join(err, writer.Close())
+	return buffer.Bytes(), err
+}
+
+// buildCommittee validates content and builds the lookup tables. params must be valid.
+func buildCommittee(epoch uint64, params blob.Params, content body) (*Committee, error) {
+	memberIndexes, err := indexMembers(content.Members)
+	if err != nil {
+		return nil, err
+	}
+	writerKeys, err := indexWriterKeys(content.WriterKeys)
+	if err != nil {
+		return nil, err
+	}
+	slotCount := params.ShardCount * params.PartitionCount
+	c := &Committee{
+		Epoch: epoch, Params: params, StartTime: content.StartTime, Deadline: content.Deadline,
+		Members: content.Members, WriterKeys: content.WriterKeys,
+		slots:           make([]Slot, len(content.Runs)),
+		slotIndexes:     make([]uint16, slotCount),
+		ownerIndexes:    make([]uint16, slotCount),
+		memberIndexes:   memberIndexes,
+		ownedPartitions: make([]ShardSet, len(content.Members)),
+		slotCounts:      make([]int32, len(content.Members)),
+		writerKeys:      writerKeys,
+	}
+	c.getOwnerTree = sync.OnceValue(c.buildOwnerTree)
+	position := 0
+	for runIndex, run := range content.Runs {
+		if run.Length < 1 || run.Length > slotCount-position {
+			return nil, fmt.Errorf("slot run %d has length %d with %d slots left", runIndex, run.Length, slotCount-position)
+		}
+		if c.slots[runIndex], err = run.decode(content.Members); err != nil {
+			return nil, err
+		}
+		c.slotCounts[run.Owner] += int32(run.Length)
+		for range run.Length {
+			partition, shard := position%params.PartitionCount, position/params.PartitionCount
+			c.slotIndexes[partition*params.ShardCount+shard] = uint16(runIndex)
+			c.ownerIndexes[partition*params.ShardCount+shard] = run.Owner
+			c.ownedPartitions[run.Owner] = c.ownedPartitions[run.Owner].With(partition)
+			position++
+		}
+	}
+	if position != slotCount {
+		return nil, fmt.Errorf("committee has %d slots, expected %d", position, slotCount)
+	}
+	return c, nil
+}
+
+func (r slotRun) decode(members []Member) (Slot, error) {
+	isOutOfRange := func(index uint16) bool { return int(index) >= len(members) }
+	if isOutOfRange(r.Owner) || slices.ContainsFunc(r.Sources, isOutOfRange) || r.Voter < ownerIsVoter || r.Voter >= len(members) {
+		return Slot{}, fmt.Errorf("slot has a member index outside [0, %d)", len(members))
+	}
+	slot := Slot{Owner: members[r.Owner].ID}
+	if r.Voter == ownerIsVoter {
+		slot.Voter = slot.Owner
+	} else if r.Voter != noVoter {
+		slot.Voter = members[r.Voter].ID
+	}
+	for _, source := range r.Sources {
+		slot.Sources = append(slot.Sources, members[source].ID)
+	}
+	// Clipping keeps a caller's append from writing to memory that other callers share.
+	slot.Sources = slices.Clip(slot.Sources)
+	return slot, nil
+}
