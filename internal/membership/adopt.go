@@ -1,0 +1,90 @@
+package membership
+
+import (
+	"errors"
+
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+// persistFunc makes content durable under name.
+type persistFunc func(name string, content []byte) error
+
+// adoptDocuments replaces each held document that has a valid successor in documents.
+// The policy is first, so that no published committee precedes the blocklist that came with it.
+func (a *Agent) adoptDocuments(documents Documents, persist persistFunc) error {
+	var failures []error
+	if documents.Policy != nil {
+		failures = append(failures, a.adoptPolicy(documents.Policy, persist))
+	}
+	if documents.Committee != nil {
+		next, err := committee.Parse(documents.Committee, a.config.ClusterKey)
+		if err == nil && next.Epoch > a.getEpoch() {
+			err = a.adoptCommittee(next, persist)
+		}
+		failures = append(failures, err)
+	}
+	if documents.Acceptance != nil {
+		failures = append(failures, a.adoptAcceptance(documents.Acceptance, persist))
+	}
+	if documents.Checkpoint != nil {
+		failures = append(failures, a.adoptCheckpoint(documents.Checkpoint, persist))
+	}
+	return errors.Join(failures...)
+}
+
+func (a *Agent) adoptCommittee(next *committee.Committee, persist persistFunc) error {
+	if err := persist(committeeFile, next.Bytes()); err != nil {
+		return err
+	}
+	a.committee, a.documents.Committee = next, next.Bytes()
+	a.config.Logger.Info("installed a committee", "epoch", next.Epoch)
+	return nil
+}
+
+func (a *Agent) adoptAcceptance(signed []byte, persist persistFunc) error {
+	next, err := ParseDocument[Acceptance](signed, a.config.ClusterKey)
+	if err != nil {
+		return err
+	}
+	// Within an epoch, a node's accepted partitions only grow.
+	isKnown := next.Epoch == a.acceptance.Epoch && len(next.Incarnations) <= len(a.acceptance.Incarnations)
+	if isKnown || next.Epoch != a.getEpoch() || string(next.Node) != a.config.Self.ID {
+		return nil
+	}
+	if err := persist(acceptanceFile, signed); err != nil {
+		return err
+	}
+	a.acceptance = next
+	return nil
+}
+
+func (a *Agent) adoptCheckpoint(signed []byte, persist persistFunc) error {
+	next, err := ParseDocument[Checkpoint](signed, a.config.ClusterKey)
+	if err != nil {
+		return err
+	}
+	// A recovering controller needs the committee that goes with a checkpoint.
+	if next.Revision < a.checkpoint.Revision || next.Epoch > a.getEpoch() {
+		return nil
+	}
+	if err := persist(checkpointFile, signed); err != nil {
+		return err
+	}
+	a.checkpoint, a.documents.Checkpoint = next, signed
+	return nil
+}
+
+// adoptPolicy enforces a newer policy even if it cannot be persisted. The heartbeat reports
+// only the persisted version, so the controller then sends it again.
+func (a *Agent) adoptPolicy(signed []byte, persist persistFunc) error {
+	next, err := ParseDocument[Policy](signed, a.config.ClusterKey)
+	if err != nil || next.Version < a.policy.Load().Version {
+		return err
+	}
+	a.policy.Store(&next)
+	if err := persist(policyFile, signed); err != nil {
+		return err
+	}
+	a.persistedPolicyVersion, a.documents.Policy = next.Version, signed
+	return nil
+}

@@ -1,0 +1,155 @@
+package membership
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+const (
+	// heartbeatTimeout bounds one heartbeat, and with it the failover from a paused controller.
+	heartbeatTimeout = PollDuration + 4*time.Second
+	// minReportInterval coalesces bursts of ReportNow.
+	minReportInterval = 50 * time.Millisecond
+	minRetryDelay     = 50 * time.Millisecond
+	maxRetryDelay     = time.Second
+	maxReasonLength   = 200
+)
+
+// Run exchanges heartbeats until ctx ends, and then returns nil. getReport is nil on gateways.
+// Calls to getReport do not overlap.
+func (a *Agent) Run(ctx context.Context, getReport func() NodeReport) error {
+	if a.config.Controller == nil {
+		<-ctx.Done()
+		return nil
+	}
+	sender := &heartbeatSender{agent: a, getReport: getReport, semaphore: make(chan struct{}, 1)}
+	// Reports travel beside the poll and never cancel it, so the controller can take a
+	// cancelled poll to mean that the process is gone.
+	var group sync.WaitGroup
+	group.Go(func() { sender.sendReports(ctx) })
+	sender.pollUpdates(ctx)
+	group.Wait()
+	return nil
+}
+
+// ReportNow sends the node's report without waiting for the next poll. It never blocks.
+func (a *Agent) ReportNow() {
+	select {
+	case a.reportDue <- struct{}{}:
+	default:
+	}
+}
+
+// Accuse tells the controller that node served provably wrong data. It never blocks.
+// Delivery is best effort: a node that keeps lying is accused again.
+func (a *Agent) Accuse(node committee.NodeID, reason string) {
+	// Truncation by runes keeps the text valid UTF-8, which CBOR requires.
+	runes := []rune(reason)
+	select {
+	case a.accusations <- Accusation{Node: node, Reason: string(runes[:min(len(runes), maxReasonLength)])}:
+		a.ReportNow()
+	default:
+	}
+}
+
+type heartbeatSender struct {
+	agent     *Agent
+	getReport func() NodeReport
+	// semaphore guards sequence, so that a later report has a higher sequence number.
+	semaphore chan struct{}
+	sequence  uint64
+}
+
+func (s *heartbeatSender) pollUpdates(ctx context.Context) {
+	var collect *CollectRequest
+	retryDelay := minRetryDelay
+	for ctx.Err() == nil {
+		reply, err := s.sendHeartbeat(ctx, s.agent.describeDocuments(collect))
+		collect = reply.Collect
+		if err == nil {
+			err = s.agent.Apply(reply)
+		}
+		if err == nil {
+			retryDelay = minRetryDelay
+			continue
+		}
+		// Log once for each outage, when it has outlasted the quick retries.
+		if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay {
+			s.agent.config.Logger.Warn("heartbeats are failing", "error", err)
+		}
+		waitForDelay(ctx, retryDelay/2+rand.N(retryDelay/2))
+		retryDelay = min(2*retryDelay, maxRetryDelay)
+	}
+}
+
+func (s *heartbeatSender) sendReports(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.agent.reportDue:
+		}
+		var heartbeat Heartbeat
+		for range len(s.agent.accusations) {
+			heartbeat.Accusations = append(heartbeat.Accusations, <-s.agent.accusations)
+		}
+		// The next poll repeats the report, so a failure needs no retry.
+		_, _ = s.sendHeartbeat(ctx, heartbeat)
+		waitForDelay(ctx, minReportInterval)
+	}
+}
+
+func (s *heartbeatSender) sendHeartbeat(ctx context.Context, heartbeat Heartbeat) (HeartbeatReply, error) {
+	s.semaphore <- struct{}{}
+	s.sequence++
+	heartbeat.Incarnation, heartbeat.Sequence = s.agent.incarnation, s.sequence
+	if s.getReport != nil {
+		heartbeat.Report = new(s.getReport())
+	}
+	<-s.semaphore
+
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	return s.agent.config.Controller.Heartbeat(ctx, heartbeat)
+}
+
+// describeDocuments returns a poll that names the persisted documents and answers collect.
+func (a *Agent) describeDocuments(collect *CollectRequest) Heartbeat {
+	defer a.lockDocuments()()
+	heartbeat := Heartbeat{
+		IsPoll:        true,
+		Epoch:         a.getEpoch(),
+		PolicyVersion: a.persistedPolicyVersion,
+		AdviceVersion: a.advice.Version,
+	}
+	if a.documents.Checkpoint != nil {
+		heartbeat.CheckpointHash = blob.Sum(a.documents.Checkpoint)
+	}
+	if a.acceptance.Epoch == heartbeat.Epoch {
+		for partition := range a.acceptance.Incarnations {
+			heartbeat.AcceptedPartitions = heartbeat.AcceptedPartitions.With(partition)
+		}
+	}
+	if collect != nil {
+		heartbeat.Collected = &Documents{Checkpoint: a.documents.Checkpoint}
+		if heartbeat.Epoch > collect.Epoch {
+			heartbeat.Collected.Committee = a.documents.Committee
+		}
+		if heartbeat.PolicyVersion > collect.PolicyVersion {
+			heartbeat.Collected.Policy = a.documents.Policy
+		}
+	}
+	return heartbeat
+}
+
+func waitForDelay(ctx context.Context, delay time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+}

@@ -1,0 +1,86 @@
+package membership
+
+import (
+	"context"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+// PollDuration is how long a controller holds a heartbeat for which it has no update.
+const PollDuration = 3 * time.Second
+
+// MaxAccusationCount limits the accusations in one heartbeat.
+const MaxAccusationCount = 32
+
+// Controller is an agent's connection to the leading controller.
+type Controller interface {
+	Heartbeat(ctx context.Context, heartbeat Heartbeat) (HeartbeatReply, error)
+}
+
+// NodeReport is a node's account of its slots.
+type NodeReport struct {
+	// Epoch is the epoch that the report describes. It is void in any other.
+	Epoch uint64 `cbor:"1,keyasint,omitempty"`
+	// SyncedPartitions are the partitions whose new-owner index sync finished in Epoch.
+	SyncedPartitions committee.ShardSet `cbor:"2,keyasint"`
+	// IncompleteSlots lists, by partition, the owned slots that are not yet authoritative and whole.
+	IncompleteSlots map[int]committee.ShardSet `cbor:"3,keyasint,omitempty"`
+	// HeldSlots lists, by partition, the slots that the node does not own but for which it
+	// still holds pairs or the index. Pre-copies are excluded.
+	HeldSlots    map[int]committee.ShardSet `cbor:"4,keyasint,omitempty"`
+	MissingPairs int                        `cbor:"5,keyasint,omitempty"`
+	LostBlobs    int                        `cbor:"6,keyasint,omitempty"`
+	CopiedBytes  int64                      `cbor:"7,keyasint,omitempty"`
+	StoredBytes  int64                      `cbor:"8,keyasint,omitempty"`
+	FreeBytes    int64                      `cbor:"9,keyasint,omitempty"`
+	Writable     bool                       `cbor:"10,keyasint,omitempty"`
+}
+
+// Accusation names a node that served provably wrong data.
+type Accusation struct {
+	Node   committee.NodeID `cbor:"1,keyasint"`
+	Reason string           `cbor:"2,keyasint"`
+}
+
+// Heartbeat tells the controller what an agent holds, so that the reply carries only the rest.
+type Heartbeat struct {
+	Incarnation uint64 `cbor:"1,keyasint"`
+	// Sequence orders the heartbeats of one incarnation.
+	Sequence uint64 `cbor:"2,keyasint"`
+	// IsPoll requests updates and lets the controller wait PollDuration for one.
+	// Any other heartbeat only delivers Report and Accusations.
+	IsPoll             bool               `cbor:"3,keyasint,omitempty"`
+	Epoch              uint64             `cbor:"4,keyasint,omitempty"`
+	AcceptedPartitions committee.ShardSet `cbor:"5,keyasint"`
+	CheckpointHash     blob.Hash          `cbor:"6,keyasint"`
+	PolicyVersion      uint64             `cbor:"7,keyasint,omitempty"`
+	AdviceVersion      uint64             `cbor:"8,keyasint,omitempty"`
+	Report             *NodeReport        `cbor:"9,keyasint,omitempty"`
+	Accusations        []Accusation       `cbor:"10,keyasint,omitempty"`
+	// Collected answers the CollectRequest of the previous reply.
+	Collected *Documents `cbor:"11,keyasint,omitempty"`
+}
+
+// Documents are the signed documents that an agent persists. Each may be absent.
+type Documents struct {
+	Committee  []byte `cbor:"1,keyasint,omitempty"`
+	Acceptance []byte `cbor:"2,keyasint,omitempty"`
+	Checkpoint []byte `cbor:"3,keyasint,omitempty"`
+	Policy     []byte `cbor:"4,keyasint,omitempty"`
+}
+
+// CollectRequest asks an agent for its checkpoint, and for its committee and policy if
+// they are newer than these.
+type CollectRequest struct {
+	Epoch         uint64 `cbor:"1,keyasint,omitempty"`
+	PolicyVersion uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// HeartbeatReply carries what the agent lacks.
+type HeartbeatReply struct {
+	Documents Documents       `cbor:"1,keyasint"`
+	Advice    *Advice         `cbor:"2,keyasint,omitempty"`
+	Collect   *CollectRequest `cbor:"3,keyasint,omitempty"`
+}

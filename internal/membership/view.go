@@ -1,0 +1,55 @@
+package membership
+
+import "github.com/vanterra/gimbal/internal/committee"
+
+// View is an immutable snapshot of what a process knows of the cluster.
+type View struct {
+	Committee *committee.Committee
+	// Acceptances maps a partition to the incarnation of this node's first accepted sync
+	// report in Committee.Epoch. It is empty on gateways.
+	Acceptances map[int]uint64
+	Advice      Advice
+}
+
+// Advice is unsigned and may be stale or empty, so safety never depends on it.
+type Advice struct {
+	// Version identifies the content. Versions are not ordered.
+	Version uint64 `cbor:"1,keyasint"`
+	// Epoch is the epoch of NextOwners and IncompleteSlots, or 0 if they are unknown.
+	Epoch uint64 `cbor:"2,keyasint,omitempty"`
+	// NextOwners announces, by partition and shard, the slots that move in the next epoch.
+	NextOwners map[int]map[int]committee.NodeID `cbor:"3,keyasint,omitempty"`
+	// IncompleteSlots lists, by partition, the slots whose owner lacks data or has not reported.
+	IncompleteSlots  map[int]committee.ShardSet `cbor:"4,keyasint,omitempty"`
+	DownNodes        map[committee.NodeID]bool  `cbor:"5,keyasint,omitempty"`
+	QuarantinedNodes map[committee.NodeID]bool  `cbor:"6,keyasint,omitempty"`
+}
+
+// GetNextOwner returns the announced next owner of a slot that will move.
+func (a Advice) GetNextOwner(partition, shard int) (committee.NodeID, bool) {
+	node, isAnnounced := a.NextOwners[partition][shard]
+	return node, isAnnounced
+}
+
+// IsSlotComplete reports whether this epoch's owner is known to hold all the slot's data.
+func (a Advice) IsSlotComplete(partition, shard int) bool {
+	return a.Epoch != 0 && !a.IncompleteSlots[partition].Has(shard)
+}
+
+// IsDown reports whether the controller has lost contact with node.
+func (a Advice) IsDown(node committee.NodeID) bool {
+	return a.DownNodes[node]
+}
+
+// IsQuarantined reports whether node was found to serve wrong data.
+func (a Advice) IsQuarantined(node committee.NodeID) bool {
+	return a.QuarantinedNodes[node]
+}
+
+// restrictToEpoch drops the parts of the advice that describe another epoch.
+func (a Advice) restrictToEpoch(epoch uint64) Advice {
+	if a.Epoch != epoch {
+		a.Epoch, a.NextOwners, a.IncompleteSlots = 0, nil, nil
+	}
+	return a
+}
