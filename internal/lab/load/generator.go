@@ -1,0 +1,209 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/lab/measure"
+	"github.com/vanterra/gimbal/internal/lab/scenario"
+	"github.com/vanterra/gimbal/internal/lab/workload"
+)
+
+const (
+	// timeoutBytes is the largest read that must complete within one timeout. Larger ones get a multiple.
+	timeoutBytes  = 10_000_000
+	uploadTimeout = 30 * time.Second
+)
+
+// Generator plays one run. Arrivals are open loop: a request starts on time whatever is outstanding.
+type Generator struct {
+	Client   *Client
+	Retries  scenario.Retries
+	Recorder *measure.Recorder
+	// StripeSize is the unit to which measure.StripeBytes rounds ranges.
+	StripeSize int64
+	Logger     *slog.Logger
+
+	// tasks includes attempts that an upper layer has abandoned.
+	tasks sync.WaitGroup
+	mutex sync.Mutex
+	// Uploaded has the blobs that were saved, and FailureCauses the count of each kind of failure.
+	// Read them after Run.
+	Uploaded      []*workload.Blob
+	FailureCauses map[string]int64
+}
+
+// Run sends requests at their scheduled times and returns when all have succeeded or failed.
+func (g *Generator) Run(ctx context.Context, requests []workload.Request) {
+	g.FailureCauses = map[string]int64{}
+	ctx, cancel := context.WithCancel(ctx)
+	var pending sync.WaitGroup
+	for index := range requests {
+		if !SleepUntil(ctx, g.Recorder.StartTime.Add(requests[index].At)) {
+			break
+		}
+		pending.Go(func() { g.performRequest(ctx, &requests[index]) })
+	}
+	pending.Wait()
+	cancel()
+	g.tasks.Wait()
+}
+
+// RunClosedLoop keeps concurrency requests outstanding until ctx ends, cycling through requests.
+// It measures throughput and CPU; its latencies omit queueing.
+func (g *Generator) RunClosedLoop(ctx context.Context, requests []workload.Request, concurrency int) {
+	g.FailureCauses = map[string]int64{}
+	var nextIndex atomic.Int64
+	var workers sync.WaitGroup
+	for range concurrency {
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				request := requests[int(nextIndex.Add(1))%len(requests)]
+				request.At = time.Since(g.Recorder.StartTime)
+				g.performRequest(context.WithoutCancel(ctx), &request)
+			}
+		})
+	}
+	workers.Wait()
+	g.tasks.Wait()
+}
+
+// operation is one read on its way through the retry layers.
+type operation struct {
+	*workload.Request
+	timeout time.Duration
+	// failovers counts connection errors, each of which moves the read to the next endpoint.
+	failovers atomic.Int32
+}
+
+func (g *Generator) performRequest(ctx context.Context, request *workload.Request) {
+	scheduledTime := g.Recorder.StartTime.Add(request.At)
+	lag := time.Since(scheduledTime)
+	var result outcome
+	if request.Kind == measure.Upload {
+		result.err = g.performUpload(ctx, request)
+	} else {
+		timeoutCount := (request.Length + timeoutBytes - 1) / timeoutBytes
+		result = g.runLayer(ctx, &operation{Request: request, timeout: g.Retries.Timeout * time.Duration(timeoutCount)}, g.Retries.Layers)
+	}
+	endTime := time.Now()
+	latency := endTime.Sub(scheduledTime)
+	if result.err != nil {
+		latency = measure.Infinite
+		g.countFailure(request, result.err)
+	}
+	g.Recorder.Record(scheduledTime, func(interval *measure.Interval) {
+		interval.GetHistogram(measure.Group{Kind: request.Kind, Size: measure.GetSizeClass(request.Length), IsCold: request.IsCold}).Add(latency)
+		interval.Lag.Add(lag)
+		if result.isCacheHit {
+			interval.Counters[measure.CacheHits]++
+		}
+	})
+	if result.err == nil && request.Kind != measure.Upload {
+		firstByte := request.Offset / g.StripeSize * g.StripeSize
+		endByte := min((request.Offset+request.Length+g.StripeSize-1)/g.StripeSize*g.StripeSize, request.Blob.Size)
+		g.Recorder.Record(endTime, func(interval *measure.Interval) {
+			interval.Counters[measure.DeliveredBytes] += float64(request.Length)
+			interval.Counters[measure.StripeBytes] += float64(endByte - firstByte)
+		})
+	}
+}
+
+func (g *Generator) performUpload(ctx context.Context, request *workload.Request) error {
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	err := g.Client.upload(ctx, int(request.Route), request.Blob)
+	if err == nil {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.Uploaded = append(g.Uploaded, request.Blob)
+	}
+	return err
+}
+
+func (g *Generator) countFailure(request *workload.Request, err error) {
+	for _, cause := range []error{errWrongAnswer, errConnection} {
+		if errors.Is(err, cause) {
+			err = cause // The details would make the number of keys unbounded.
+		}
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if request.At >= 0 {
+		g.FailureCauses[err.Error()]++
+	}
+}
+
+// runLayer retries blindly: at once, whatever the error, ignoring Retry-After. A layer that times
+// out does not cancel the one below, which goes on retrying, as a proxy does that has not noticed
+// that its client left. Only the lowest layer closes its connection.
+func (g *Generator) runLayer(ctx context.Context, read *operation, layer int) (result outcome) {
+	for range g.Retries.Attempts {
+		if layer == 1 {
+			result = g.performAttempt(ctx, read)
+		} else {
+			result = g.callLowerLayer(ctx, read, layer-1)
+		}
+		if result.err == nil || errors.Is(result.err, errWrongAnswer) || ctx.Err() != nil {
+			break
+		}
+	}
+	return result
+}
+
+func (g *Generator) callLowerLayer(ctx context.Context, read *operation, layer int) outcome {
+	results := make(chan outcome, 1)
+	timer := time.NewTimer(read.timeout)
+	defer timer.Stop()
+	g.tasks.Go(func() { results <- g.runLayer(ctx, read, layer) })
+	select {
+	case result := <-results:
+		return result
+	case <-timer.C:
+		return outcome{err: errTimeout}
+	}
+}
+
+func (g *Generator) performAttempt(ctx context.Context, read *operation) outcome {
+	attemptContext, cancel := context.WithTimeout(ctx, read.timeout)
+	defer cancel()
+	startTime := time.Now()
+	result := g.Client.read(attemptContext, g.selectRoute(read), read.Request)
+	elapsed := time.Since(startTime)
+	switch {
+	case errors.Is(result.err, errConnection):
+		read.failovers.Add(1)
+	case errors.Is(result.err, errWrongAnswer):
+		g.Logger.Error("the cluster broke a promise", "error", result.err)
+	}
+	g.Recorder.Record(startTime, func(interval *measure.Interval) {
+		interval.Counters[measure.Attempts]++
+		switch {
+		case errors.Is(result.err, errRefused):
+			interval.Refusals.Add(elapsed)
+			if !result.hasRetryAfter {
+				interval.Counters[measure.MissingRetryAfter]++
+			}
+		case errors.Is(result.err, errTimeout) && ctx.Err() == nil:
+			interval.Counters[measure.AttemptTimeouts]++
+		case errors.Is(result.err, errWrongAnswer):
+			interval.Counters[measure.WrongAnswers]++
+		}
+	})
+	return result
+}
+
+func (g *Generator) selectRoute(read *operation) int {
+	switch g.Retries.Routing {
+	case scenario.RouteByAttempt:
+		return rand.Int()
+	case scenario.RouteByBlob:
+		return read.Blob.Number + int(read.failovers.Load())
+	}
+	return int(read.Route) + int(read.failovers.Load())
+}

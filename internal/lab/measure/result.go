@@ -1,0 +1,176 @@
+package measure
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/lab/scenario"
+)
+
+const (
+	resultVersion  = 1
+	maxResultBytes = 1 << 30
+)
+
+// Result is everything that one host, or after merging the whole lab, measured of a scenario.
+type Result struct {
+	Scenario *scenario.Scenario
+	Seed     uint64
+	// HostIndexes lists the hosts whose measurements are included, out of HostCount.
+	HostIndexes []int
+	HostCount   int
+	// ReadyTime is from starting the first process until the cluster served; LoadTime is the corpus upload.
+	ReadyTime, LoadTime      time.Duration
+	CorpusBytes, StoredBytes int64
+	// Any run may be nil. WithoutRetries is the reference of scenario.Retries.Compare.
+	Control, WithoutRetries, Test *Run
+	// ReadBackCount blobs were read after the test run, and LostCount of them could not be.
+	ReadBackCount, LostCount int
+}
+
+// Run is one pass over the schedule.
+type Run struct {
+	Seconds []*Interval
+	// Usage is by role.
+	Usage     map[string]Usage
+	Handovers []Handover
+	Repair    *Repair
+	Events    []Event
+	// FailureCauses counts failed requests by their last error.
+	FailureCauses map[string]int64
+}
+
+// LabRole is the key in Run.Usage of the lab itself: load generator and monitor.
+const LabRole = "lab"
+
+// Usage is the resources of the processes of one role during a run.
+type Usage struct {
+	ProcessCount int
+	CPUSeconds   float64
+	// PeakBytes is the largest resident size sampled of one process; TotalPeakBytes sums each one's largest.
+	PeakBytes, TotalPeakBytes int64
+}
+
+// Handover is one rotation. Times count from the start of the run; an end that was not reached is Infinite.
+type Handover struct {
+	Epoch      uint64
+	Start, End time.Duration
+	// HealthyEnd is when all members without an injected fault held their data.
+	HealthyEnd time.Duration
+	// LineRateTime is how long the average receiver's link needs for its share; 0 if uncapped.
+	LineRateTime time.Duration
+}
+
+// Repair is the recovery from lost disks.
+type Repair struct {
+	NodeCount, FailedShardCount int
+	Start, End                  time.Duration
+	// ReceivedBytes passed the failed nodes' downlinks between Start and End.
+	ReceivedBytes, RestoredBytes int64
+}
+
+// Event records what the lab did to the cluster, and when.
+type Event struct {
+	At          time.Duration
+	Description string
+}
+
+// Sum returns the total of the seconds whose index matches.
+func (r *Run) Sum(matches func(second int) bool) *Interval {
+	total := NewInterval()
+	for second, interval := range r.Seconds {
+		if matches(second) {
+			total.Merge(interval)
+		}
+	}
+	return total
+}
+
+// Merge adds the result of another host of the same lab.
+func (r *Result) Merge(other *Result) error {
+	if r.Seed != other.Seed || r.HostCount != other.HostCount || !reflect.DeepEqual(r.Scenario, other.Scenario) {
+		return fmt.Errorf("host %v ran another scenario, seed or host list than host %d", other.HostIndexes, r.HostIndexes[0])
+	}
+	if slices.Contains(r.HostIndexes, other.HostIndexes[0]) {
+		return fmt.Errorf("the result of host %d was given twice", other.HostIndexes[0])
+	}
+	r.HostIndexes = append(r.HostIndexes, other.HostIndexes...)
+	r.ReadyTime, r.LoadTime = max(r.ReadyTime, other.ReadyTime), max(r.LoadTime, other.LoadTime)
+	r.StoredBytes = max(r.StoredBytes, other.StoredBytes)
+	r.ReadBackCount += other.ReadBackCount
+	r.LostCount += other.LostCount
+	return errors.Join(r.Control.merge(other.Control), r.WithoutRetries.merge(other.WithoutRetries), r.Test.merge(other.Test))
+}
+
+func (r *Run) merge(other *Run) error {
+	if r == nil || other == nil {
+		if r != other {
+			return errors.New("the hosts performed different runs")
+		}
+		return nil
+	}
+	for second, interval := range other.Seconds {
+		r.Seconds[second].Merge(interval)
+	}
+	for role, added := range other.Usage {
+		r.Usage[role] = r.Usage[role].Add(added)
+	}
+	for cause, count := range other.FailureCauses {
+		r.FailureCauses[cause] += count
+	}
+	r.Handovers = append(r.Handovers, other.Handovers...)
+	r.Events = append(r.Events, other.Events...)
+	return nil
+}
+
+// Add returns the usage of both sets of processes.
+func (u Usage) Add(other Usage) Usage {
+	return Usage{
+		ProcessCount:   u.ProcessCount + other.ProcessCount,
+		CPUSeconds:     u.CPUSeconds + other.CPUSeconds,
+		PeakBytes:      max(u.PeakBytes, other.PeakBytes),
+		TotalPeakBytes: u.TotalPeakBytes + other.TotalPeakBytes,
+	}
+}
+
+type resultFile struct {
+	Version int
+	Result  *Result
+}
+
+// Write encodes the result as a compressed gob.
+func (r *Result) Write(output io.Writer) error {
+	compressor := gzip.NewWriter(output)
+	return errors.Join(gob.NewEncoder(compressor).Encode(resultFile{resultVersion, r}), compressor.Close())
+}
+
+// ReadResult decodes the output of Write.
+func ReadResult(input io.Reader) (*Result, error) {
+	decompressor, err := gzip.NewReader(input)
+	if err != nil {
+		return nil, err
+	}
+	var file resultFile
+	if err := gob.NewDecoder(io.LimitReader(decompressor, maxResultBytes)).Decode(&file); err != nil {
+		return nil, err
+	}
+	if file.Version != resultVersion {
+		return nil, fmt.Errorf("result version is %d, expected %d", file.Version, resultVersion)
+	}
+	result := file.Result
+	if result == nil || result.Scenario == nil || len(result.HostIndexes) == 0 || (result.Control == nil && result.Test == nil) {
+		return nil, errors.New("result is incomplete")
+	}
+	for _, run := range []*Run{result.Control, result.WithoutRetries, result.Test} {
+		if run != nil && len(run.Seconds) != int(result.Scenario.Duration/time.Second) {
+			return nil, fmt.Errorf("a run has %d seconds, expected %s", len(run.Seconds), result.Scenario.Duration)
+		}
+	}
+	return result, nil
+}

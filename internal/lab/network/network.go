@@ -1,0 +1,204 @@
+// Package network builds a star of Linux network namespaces with a kernel-shaped link per host.
+//
+// The caller's namespace is the router. Host namespaces have no name: only file descriptors and
+// processes refer to them, so concurrent labs cannot collide, and the kernel removes them with their
+// links when the last process exits, even after SIGKILL.
+package network
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"os"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxHostCount is the largest supported Config.HostCount.
+	MaxHostCount = 4000
+	// DefaultSubnet is the usual Config.Subnet.
+	DefaultSubnet = 201
+	// DefaultMinBurstBytes is four Ethernet frames.
+	DefaultMinBurstBytes = 6056
+
+	hostInterfaceName = "eth0"
+)
+
+// Config describes a network.
+type Config struct {
+	HostCount int
+	// Subnet is the second byte of all addresses, 10.Subnet.0.0/16. Networks with the same router
+	// need different subnets.
+	Subnet uint8
+	// MTU is the largest IP packet. Zero means 1500.
+	MTU int
+	// MinBurstBytes is the smallest token bucket. Zero means DefaultMinBurstBytes.
+	MinBurstBytes int
+}
+
+// Network is a router and its hosts. Its links start uncapped.
+type Network struct {
+	config    Config
+	namespace netns.NsHandle
+	router    *netlink.Handle
+	Hosts     []*Host
+}
+
+// Host is one namespace behind one link.
+type Host struct {
+	Address netip.Addr
+
+	network   *Network
+	namespace netns.NsHandle
+	handle    *netlink.Handle
+	// The qdisc of uplink, in the host, caps what it sends; that of downlink, in the router, what it receives.
+	uplink, downlink netlink.Link
+}
+
+// New creates the hosts and makes the caller's namespace their router. Call Isolate first, unless
+// the hosts are to be published to other machines.
+func New(config Config) (_ *Network, err error) {
+	if config.HostCount < 1 || config.HostCount > MaxHostCount {
+		return nil, fmt.Errorf("host count is %d, expected 1 to %d", config.HostCount, MaxHostCount)
+	}
+	if config.MinBurstBytes == 0 {
+		config.MinBurstBytes = DefaultMinBurstBytes
+	}
+	if err := os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0); err != nil {
+		return nil, fmt.Errorf("enable forwarding: %w", err)
+	}
+	n := &Network{config: config}
+	if n.router, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			n.Close()
+		}
+	}()
+	if n.namespace, err = netns.Get(); err != nil {
+		return nil, err
+	}
+	for index := range config.HostCount {
+		if err := n.addHost(index); err != nil {
+			return nil, fmt.Errorf("create network host %d: %w", index, err)
+		}
+	}
+	return n, nil
+}
+
+// GetHostAddress returns the address that the host with this index has in a network of this config.
+func (c Config) GetHostAddress(index int) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, c.Subnet, byte(index / 250), byte(index%250 + 1)})
+}
+
+// GetRouterAddress returns the address at which hosts reach processes in the caller's namespace.
+func (n *Network) GetRouterAddress() netip.Addr {
+	return netip.AddrFrom4([4]byte{10, n.config.Subnet, 255, 254})
+}
+
+// GetNamespacePath returns a path to the router's namespace, valid until Close.
+func (n *Network) GetNamespacePath() string { return getNamespacePath(n.namespace) }
+
+// GetNamespacePath returns a path to the host's namespace, valid until the network is closed.
+func (h *Host) GetNamespacePath() string { return getNamespacePath(h.namespace) }
+
+// Close releases the namespaces. Each disappears, with its link, once its processes have exited.
+func (n *Network) Close() {
+	for _, host := range n.Hosts {
+		if host.handle != nil {
+			host.handle.Close()
+		}
+		_ = host.namespace.Close()
+	}
+	n.router.Close()
+	_ = n.namespace.Close()
+}
+
+// DialContext connects from inside the host. A connection to the host's own address bypasses the
+// link, which lets a monitor read metrics without adding traffic. The address must be numeric.
+func (h *Host) DialContext(ctx context.Context, protocol, address string) (connection net.Conn, err error) {
+	err = runInNamespace(h.namespace, func() error {
+		connection, err = new(net.Dialer).DialContext(ctx, protocol, address)
+		return err
+	})
+	return connection, err
+}
+
+// Listen opens a TCP listener inside the host.
+func (h *Host) Listen(address string) (listener net.Listener, err error) {
+	err = runInNamespace(h.namespace, func() error {
+		listener, err = net.Listen("tcp", address)
+		return err
+	})
+	return listener, err
+}
+
+func (n *Network) addHost(index int) error {
+	host := &Host{Address: n.config.GetHostAddress(index), network: n, namespace: netns.None()}
+	n.Hosts = append(n.Hosts, host)
+	if err := runInNamespace(n.namespace, host.createNamespace); err != nil {
+		return err
+	}
+	pair := &netlink.Veth{
+		LinkAttrs:     netlink.NewLinkAttrs(),
+		PeerName:      hostInterfaceName,
+		PeerNamespace: netlink.NsFd(host.namespace),
+		PeerTxQLen:    -1,
+	}
+	pair.Name, pair.MTU = fmt.Sprintf("lab%d-%d", n.config.Subnet, index), n.config.MTU
+	pair.NumTxQueues, pair.NumRxQueues = 1, 1
+	err := n.router.LinkAdd(pair)
+	if err != nil {
+		return err
+	}
+	if host.downlink, err = n.router.LinkByName(pair.Name); err != nil {
+		return err
+	}
+	if host.uplink, err = host.handle.LinkByName(hostInterfaceName); err != nil {
+		return err
+	}
+	routerAddress := n.GetRouterAddress()
+	return errors.Join(
+		host.SetRate(0),
+		configureInterface(n.router, host.downlink, routerAddress, host.uplink, host.Address),
+		configureInterface(host.handle, host.uplink, host.Address, host.downlink, routerAddress),
+		host.handle.RouteAdd(&netlink.Route{Gw: routerAddress.AsSlice()}),
+	)
+}
+
+// createNamespace moves the calling thread into a new namespace and keeps handles to it.
+func (h *Host) createNamespace() (err error) {
+	if h.namespace, err = netns.New(); err != nil {
+		return err
+	}
+	err = os.WriteFile("/proc/sys/net/ipv6/conf/default/disable_ipv6", []byte("1"), 0)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if h.handle, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+		return err
+	}
+	return h.handle.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}})
+}
+
+// configureInterface sets up one end of a point-to-point link. The neighbour entry is permanent
+// because all namespaces share one ARP table, limited to 1,024 dynamic entries by default.
+func configureInterface(handle *netlink.Handle, link netlink.Link, address netip.Addr, peerLink netlink.Link, peerAddress netip.Addr) error {
+	return errors.Join(
+		handle.AddrAdd(link, &netlink.Addr{IPNet: netlink.NewIPNet(address.AsSlice()), Peer: netlink.NewIPNet(peerAddress.AsSlice())}),
+		handle.LinkSetUp(link),
+		handle.NeighAdd(&netlink.Neigh{
+			LinkIndex:    link.Attrs().Index,
+			State:        netlink.NUD_PERMANENT,
+			IP:           peerAddress.AsSlice(),
+			HardwareAddr: peerLink.Attrs().HardwareAddr,
+		}),
+	)
+}

@@ -1,0 +1,147 @@
+package network_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/netip"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/lab/network"
+	"github.com/vanterra/gimbal/internal/lab/network/networktest"
+)
+
+func TestMain(m *testing.M) { networktest.RunMain(m) }
+
+// Each network has its own subnet, because the kernel removes closed networks asynchronously.
+var lastSubnet uint8
+
+func createNetwork(t testing.TB, hostCount int) *network.Network {
+	networktest.RequireNamespaces(t)
+	lastSubnet++
+	created, err := network.New(network.Config{HostCount: hostCount, Subnet: lastSubnet})
+	require.NoError(t, err)
+	t.Cleanup(created.Close)
+	return created
+}
+
+func requireNft(t *testing.T) {
+	if _, err := exec.LookPath("nft"); err != nil {
+		t.Skip("nft is not installed")
+	}
+}
+
+// serveBytes sends byteCount bytes to each client of port 7000 and returns the address.
+func serveBytes(t testing.TB, host *network.Host, byteCount int) string {
+	listener, err := host.Listen(netip.AddrPortFrom(host.Address, 7000).String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for {
+			connection, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			_, _ = connection.Write(make([]byte, byteCount))
+			_ = connection.Close()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func downloadBytes(dial func(context.Context, string, string) (net.Conn, error), address string, timeout time.Duration) (int64, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	connection, err := dial(ctx, "tcp", address)
+	if err != nil {
+		return 0, err
+	}
+	defer connection.Close()
+	return io.Copy(io.Discard, connection)
+}
+
+func TestShaperCapsAndCountsEachDirection(t *testing.T) {
+	const byteCount = 250_000
+	created := createNetwork(t, 2)
+	sender, receiver := created.Hosts[0], created.Hosts[1]
+	address := serveBytes(t, sender, byteCount)
+	for _, capped := range created.Hosts {
+		require.NoError(t, capped.SetRate(10))
+		startTime := time.Now()
+		receivedCount, err := downloadBytes(receiver.DialContext, address, time.Minute)
+		require.NoError(t, err)
+		require.EqualValues(t, byteCount, receivedCount)
+		// A lower bound holds on any machine: the payload alone takes 200 ms, less one burst.
+		require.Greater(t, time.Since(startTime), 190*time.Millisecond)
+		require.NoError(t, capped.SetRate(0))
+	}
+	traffic, err := created.ReadTraffic()
+	require.NoError(t, err)
+	require.Greater(t, traffic[0].UplinkBytes, int64(2*byteCount))
+	require.Greater(t, traffic[1].DownlinkBytes, int64(2*byteCount))
+	require.Less(t, traffic[0].DownlinkBytes, int64(byteCount))
+	require.ErrorContains(t, sender.SetRate(-1), "link rate is -1")
+}
+
+func TestLocalConnectionBypassesLink(t *testing.T) {
+	created := createNetwork(t, 1)
+	_, err := downloadBytes(created.Hosts[0].DialContext, serveBytes(t, created.Hosts[0], 1000), time.Minute)
+	require.NoError(t, err)
+	traffic, err := created.ReadTraffic()
+	require.NoError(t, err)
+	require.Zero(t, traffic[0].UplinkBytes)
+}
+
+func TestFilterDropsSilentlyUntilRemoved(t *testing.T) {
+	requireNft(t)
+	created := createNetwork(t, 2)
+	server, client := created.Hosts[0], created.Hosts[1]
+	address := serveBytes(t, server, 10)
+	blocked := []netip.Addr{client.Address}
+	for _, filter := range []network.Filter{{LossPercent: 100}, {BlockedSources: blocked}, {BlockedDestinations: blocked}} {
+		require.NoError(t, server.SetFilter(filter))
+		_, err := downloadBytes(client.DialContext, address, 100*time.Millisecond)
+		require.ErrorContains(t, err, "timeout")
+	}
+	require.NoError(t, server.SetFilter(network.Filter{}))
+	_, err := downloadBytes(client.DialContext, address, time.Minute)
+	require.NoError(t, err)
+}
+
+func TestPublishedPortLeadsToHost(t *testing.T) {
+	requireNft(t)
+	created := createNetwork(t, 2)
+	serveBytes(t, created.Hosts[0], 10)
+	require.NoError(t, created.Publish(created.GetRouterAddress(), 7000))
+	address := netip.AddrPortFrom(created.GetRouterAddress(), 7000).String()
+	_, err := downloadBytes(created.Hosts[1].DialContext, address, time.Minute)
+	require.NoError(t, err)
+	_, err = downloadBytes(new(net.Dialer).DialContext, address, time.Minute)
+	require.NoError(t, err)
+	require.NoError(t, created.Unpublish())
+	_, err = downloadBytes(new(net.Dialer).DialContext, address, time.Minute)
+	require.ErrorContains(t, err, "refused")
+}
+
+func BenchmarkCreateThousandHosts(b *testing.B) {
+	for b.Loop() {
+		createNetwork(b, 1000)
+	}
+}
+
+// BenchmarkShapedDownload should report 5.98 MB/s, the TCP payload rate of a 50 Mbit/s link.
+func BenchmarkShapedDownload(b *testing.B) {
+	const byteCount = 12_000_000
+	host := createNetwork(b, 1).Hosts[0]
+	require.NoError(b, host.SetRate(50))
+	address := serveBytes(b, host, byteCount)
+	b.SetBytes(byteCount)
+	for b.Loop() {
+		_, err := downloadBytes(new(net.Dialer).DialContext, address, time.Minute)
+		require.NoError(b, err)
+	}
+}

@@ -1,0 +1,223 @@
+package report
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/lab/measure"
+	"github.com/vanterra/gimbal/internal/lab/scenario"
+)
+
+// trafficClasses are the values of the class label in the nodes' metrics, in order of priority.
+var trafficClasses = []string{"control", "read", "stream", "write", "repair", "handover"}
+
+func isRead(group measure.Group) bool   { return group.Kind != measure.Upload }
+func isUpload(group measure.Group) bool { return group.Kind == measure.Upload }
+func isCold(group measure.Group) bool   { return isBackground(group) && group.IsCold }
+func isCrowd(group measure.Group) bool {
+	return group.Kind == measure.Crowd && group.Size != measure.Large
+}
+
+func isBackground(group measure.Group) bool {
+	return (group.Kind == measure.Whole || group.Kind == measure.Range) && group.Size != measure.Large
+}
+
+func getP99(interval *measure.Interval, matches func(measure.Group) bool) Value {
+	return Value(interval.SelectLatency(matches).GetQuantile(0.99))
+}
+
+// sumSeconds is Run.Sum that also accepts a run that was not performed.
+func sumSeconds(run *measure.Run, matches func(second int) bool) *measure.Interval {
+	if run == nil {
+		return measure.NewInterval()
+	}
+	return run.Sum(matches)
+}
+
+func selectAll(int) bool { return true }
+
+func selectRange(start, end int) func(int) bool {
+	return func(second int) bool { return second >= start && second < end }
+}
+
+// getMainRun returns the run that metrics describe unless their name says "control".
+func getMainRun(result *measure.Result) *measure.Run {
+	if result.Test != nil {
+		return result.Test
+	}
+	return result.Control
+}
+
+// isNearFreeze reports whether a freeze can have delayed an attempt that began in this second.
+func isNearFreeze(s *scenario.Scenario, second int) bool {
+	at := time.Duration(second) * time.Second
+	return slices.ContainsFunc(s.Events, func(event scenario.Event) bool {
+		return event.Action == scenario.Freeze && at >= event.At-s.Retries.Timeout && at <= event.At+event.For
+	})
+}
+
+// isInFreeze reports whether the cluster was frozen during this second.
+func isInFreeze(s *scenario.Scenario, second int) bool {
+	at := time.Duration(second) * time.Second
+	return slices.ContainsFunc(s.Events, func(event scenario.Event) bool {
+		return event.Action == scenario.Freeze && at+time.Second > event.At && at < event.At+event.For
+	})
+}
+
+// computeWindowMetrics returns the metrics of the seconds in [start, end). A ratio compares the same
+// seconds of both runs, which hold the same background requests.
+func computeWindowMetrics(result *measure.Result, start, end int) map[string]Value {
+	s, run, isInWindow := result.Scenario, getMainRun(result), selectRange(start, end)
+	control, test, total := sumSeconds(result.Control, isInWindow), sumSeconds(result.Test, isInWindow), sumSeconds(run, isInWindow)
+	reads, uploads := total.SelectLatency(isRead), total.SelectLatency(isUpload)
+	answerable := sumSeconds(run, func(second int) bool { return isInWindow(second) && !isNearFreeze(s, second) })
+	runningCount := 0.0
+	running := sumSeconds(run, func(second int) bool {
+		isRunning := isInWindow(second) && !isInFreeze(s, second)
+		if isRunning {
+			runningCount++
+		}
+		return isRunning
+	})
+	getTrafficRatio := func(interval *measure.Interval, counter measure.Counter) Value {
+		return divide(interval.Counters[measure.UplinkBytes], interval.Counters[counter])
+	}
+	refusalMax := Value(answerable.Refusals.GetQuantile(1))
+	if !refusalMax.isMeasured() {
+		refusalMax = 0
+	}
+	return map[string]Value{
+		"control_background_p99_ms":    getP99(control, isBackground),
+		"control_cold_p99_ms":          getP99(control, isCold),
+		"background_p99_ms":            getP99(total, isBackground),
+		"cold_p99_ms":                  getP99(total, isCold),
+		"crowd_p99_ms":                 getP99(test, isCrowd),
+		"background_ratio":             divide(getP99(test, isBackground), getP99(control, isBackground)),
+		"cold_ratio":                   divide(getP99(test, isCold), getP99(control, isCold)),
+		"crowd_ratio":                  divide(getP99(test, isCrowd), getP99(control, isCold)),
+		"reads_per_second":             divide(reads.GetCount()-reads.GetFailureCount(), int64(end-start)),
+		"error_percent":                100 * divide(reads.GetFailureCount(), reads.GetCount()),
+		"upload_error_percent":         100 * divide(uploads.GetFailureCount(), uploads.GetCount()),
+		"cache_hit_percent":            100 * divide(total.Counters[measure.CacheHits], float64(reads.GetCount())),
+		"attempts_per_read":            divide(total.Counters[measure.Attempts], float64(reads.GetCount())),
+		"refusals":                     Value(total.Refusals.GetCount()),
+		"refusal_p99_ms":               Value(answerable.Refusals.GetQuantile(0.99)),
+		"refusal_max_ms":               refusalMax,
+		"refusals_without_retry_after": Value(total.Counters[measure.MissingRetryAfter]),
+		"unanswered_attempt_percent":   100 * divide(answerable.Counters[measure.AttemptTimeouts], answerable.Counters[measure.Attempts]),
+		"goodput_percent":              100 * divide(running.Counters[measure.DeliveredBytes], runningCount*s.Cluster.GetCapacity()),
+		"node_bytes_per_byte":          getTrafficRatio(total, measure.DeliveredBytes),
+		"node_bytes_per_stripe_byte":   getTrafficRatio(total, measure.StripeBytes),
+		"retry_amplification": divide(getTrafficRatio(test, measure.DeliveredBytes),
+			getTrafficRatio(sumSeconds(result.WithoutRetries, isInWindow), measure.DeliveredBytes)),
+	}
+}
+
+// addRunMetrics adds the metrics that only exist for the whole run.
+func addRunMetrics(metrics map[string]Value, result *measure.Result) {
+	run := getMainRun(result)
+	metrics["wrong_answers"], metrics["generator_lag_p99_ms"] = 0, 0
+	for _, named := range listRuns(result) {
+		total := named.run.Sum(selectAll)
+		metrics["wrong_answers"] += Value(total.Counters[measure.WrongAnswers])
+		metrics["generator_lag_p99_ms"] = max(metrics["generator_lag_p99_ms"], Value(total.Lag.GetQuantile(0.99)))
+	}
+	serverSeconds := 0.0
+	for role, usage := range run.Usage {
+		if role != measure.LabRole {
+			serverSeconds += usage.CPUSeconds
+		}
+	}
+	metrics["cpu_seconds_per_gb"] = divide(serverSeconds, run.Sum(selectAll).Counters[measure.DeliveredBytes]/1e9)
+	metrics["gateway_peak_mib"] = Value(run.Usage["gateway"].PeakBytes) / (1 << 20)
+	metrics["node_peak_mib"] = Value(run.Usage["node"].PeakBytes) / (1 << 20)
+	metrics["ready_seconds"] = getSeconds(result.ReadyTime)
+	metrics["stored_bytes_per_byte"] = divide(result.StoredBytes, result.CorpusBytes)
+	metrics["recovery_seconds"] = computeRecoverySeconds(result)
+	metrics["lost_blobs"], metrics["repair_seconds"], metrics["repair_bytes_per_restored_byte"] = notMeasured, notMeasured, notMeasured
+	if result.ReadBackCount > 0 {
+		metrics["lost_blobs"] = Value(result.LostCount)
+	}
+	if repair := run.Repair; repair != nil {
+		metrics["repair_seconds"] = getElapsed(repair.Start, repair.End)
+		metrics["repair_bytes_per_restored_byte"] = divide(repair.ReceivedBytes, repair.RestoredBytes)
+	}
+	addHandoverMetrics(metrics, result.Scenario, run)
+}
+
+// addHandoverMetrics describes the slowest handover, and the bandwidth while any was in progress.
+func addHandoverMetrics(metrics map[string]Value, s *scenario.Scenario, run *measure.Run) {
+	var seconds, timeRatio, unfinishedCount Value
+	if len(run.Handovers) == 0 {
+		seconds, timeRatio, unfinishedCount = notMeasured, notMeasured, notMeasured
+	}
+	for _, handover := range run.Handovers {
+		seconds = max(seconds, getElapsed(handover.Start, handover.End))
+		timeRatio = max(timeRatio, divide(getElapsed(handover.Start, handover.HealthyEnd), getSeconds(handover.LineRateTime)))
+		if handover.End == measure.Infinite {
+			unfinishedCount++
+		}
+	}
+	metrics["handover_seconds"], metrics["handover_time_ratio"], metrics["unfinished_handovers"] = seconds, timeRatio, unfinishedCount
+
+	capacityBytes := 0.0
+	active := run.Sum(func(second int) bool {
+		at := time.Duration(second)*time.Second + time.Second/2
+		isActive := slices.ContainsFunc(run.Handovers, func(h measure.Handover) bool { return h.Start <= at && at < h.End })
+		if isActive {
+			capacityBytes += s.Cluster.GetCapacity()
+		}
+		return isActive
+	})
+	classBytes := splitUplinkBytes(active)
+	movedBytes := classBytes["handover"] + classBytes["repair"]
+	idleBytes := capacityBytes - active.Counters[measure.LostCapacityBytes] - (active.Counters[measure.UplinkBytes] - movedBytes)
+	metrics["idle_capacity_used_percent"] = notMeasured
+	if capacityBytes > 0 && classBytes[unclassified] == 0 {
+		metrics["idle_capacity_used_percent"] = 100 * divide(movedBytes, idleBytes)
+	}
+}
+
+// unclassified is the class of all uplink bytes when the nodes report no classes.
+const unclassified = "unclassified"
+
+// splitUplinkBytes divides the bytes counted at the shapers among the traffic classes, in
+// proportion to what the nodes report, so that each class bears its share of the headers.
+func splitUplinkBytes(interval *measure.Interval) map[string]float64 {
+	reportedBytes := 0.0
+	for _, class := range trafficClasses {
+		reportedBytes += interval.Counters[measure.GetClassCounter(class)]
+	}
+	uplinkBytes := interval.Counters[measure.UplinkBytes]
+	if reportedBytes == 0 {
+		return map[string]float64{unclassified: uplinkBytes}
+	}
+	classBytes := make(map[string]float64, len(trafficClasses))
+	for _, class := range trafficClasses {
+		classBytes[class] = uplinkBytes * interval.Counters[measure.GetClassCounter(class)] / reportedBytes
+	}
+	return classBytes
+}
+
+// computeRecoverySeconds returns the time from the crowd's end until every later second is normal:
+// no failed read, and a p90 of at most twice the control run's. One second has too few reads for a p99.
+func computeRecoverySeconds(result *measure.Result) Value {
+	crowdEnd := int(result.Scenario.Crowd.End / time.Second)
+	if result.Control == nil || result.Test == nil || crowdEnd == 0 {
+		return notMeasured
+	}
+	limit := 2 * result.Control.Sum(selectAll).SelectLatency(isBackground).GetQuantile(0.9)
+	seconds := result.Test.Seconds
+	for second := len(seconds) - 1; second >= crowdEnd; second-- {
+		latency := seconds[second].SelectLatency(isBackground)
+		if latency.GetFailureCount() == 0 && !(latency.GetQuantile(0.9) > limit) {
+			continue
+		}
+		if second == len(seconds)-1 {
+			return Value(math.Inf(1))
+		}
+		return Value(second + 1 - crowdEnd)
+	}
+	return 0
+}

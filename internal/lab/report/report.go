@@ -1,0 +1,210 @@
+// Package report turns the measurements of a benchmark into metrics and verdicts, as text, JSON or a plot.
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/lab/measure"
+	"github.com/vanterra/gimbal/internal/lab/scenario"
+)
+
+// maxLagMilliseconds is the generator's p99 lag above which a run is void.
+const maxLagMilliseconds = 10
+
+// Report is the outcome of one benchmark. Its JSON form is the output of `bench --json`.
+type Report struct {
+	Scenario    string `json:"scenario"`
+	Description string `json:"description"`
+	Seed        uint64 `json:"seed"`
+	Setup       string `json:"setup"`
+	// Deviations is empty only if the scenario ran as its file defines it.
+	Deviations []string         `json:"deviations"`
+	Void       bool             `json:"void"`
+	Checks     []CheckResult    `json:"checks"`
+	Metrics    map[string]Value `json:"metrics"`
+	Windows    []Window         `json:"windows"`
+	Runs       []RunSummary     `json:"runs"`
+	Handovers  []Handover       `json:"handovers"`
+	Events     []Event          `json:"events"`
+
+	result *measure.Result
+}
+
+// Window is the metrics of the seconds in [Start, End).
+type Window struct {
+	Name    string           `json:"name"`
+	Start   int              `json:"start_seconds"`
+	End     int              `json:"end_seconds"`
+	Metrics map[string]Value `json:"metrics"`
+}
+
+// RunSummary describes one run.
+type RunSummary struct {
+	Name          string           `json:"name"`
+	Latency       []LatencyRow     `json:"latency"`
+	FailureCauses map[string]int64 `json:"failure_causes"`
+	// UplinkMbit is the nodes' mean total uplink traffic by class, in Mbit/s.
+	UplinkMbit       map[string]Value `json:"uplink_mbit"`
+	DeliveredMbit    Value            `json:"delivered_mbit"`
+	NodeBytesPerByte Value            `json:"node_bytes_per_byte"`
+	LagP99           Value            `json:"generator_lag_p99_ms"`
+	Usage            []UsageRow       `json:"usage"`
+}
+
+// LatencyRow is the latency of some requests, failed ones included.
+type LatencyRow struct {
+	Requests string `json:"requests"`
+	Count    int64  `json:"count"`
+	Failures int64  `json:"failures"`
+	P50      Value  `json:"p50_ms"`
+	P99      Value  `json:"p99_ms"`
+	P999     Value  `json:"p99_9_ms"`
+}
+
+// UsageRow is the resources of the processes of one role.
+type UsageRow struct {
+	Role         string `json:"role"`
+	ProcessCount int    `json:"process_count"`
+	Cores        Value  `json:"cores"`
+	MeanPeakMiB  Value  `json:"mean_peak_mib"`
+	MaxPeakMiB   Value  `json:"max_peak_mib"`
+}
+
+// Handover is the timing of one rotation, in seconds.
+type Handover struct {
+	Epoch           uint64 `json:"epoch"`
+	Start           Value  `json:"start_seconds"`
+	Seconds         Value  `json:"seconds"`
+	HealthySeconds  Value  `json:"healthy_receivers_seconds"`
+	LineRateSeconds Value  `json:"line_rate_seconds"`
+}
+
+// Event is something that the lab did to the cluster.
+type Event struct {
+	At          Value  `json:"at_seconds"`
+	Description string `json:"description"`
+}
+
+type namedRun struct {
+	name string
+	run  *measure.Run
+}
+
+func listRuns(result *measure.Result) []namedRun {
+	runs := []namedRun{{"control", result.Control}, {"without_retries", result.WithoutRetries}, {"test", result.Test}}
+	return slices.DeleteFunc(runs, func(named namedRun) bool { return named.run == nil })
+}
+
+// New evaluates a result that has at least a control run or a test run.
+func New(result *measure.Result) *Report {
+	s, run := result.Scenario, getMainRun(result)
+	r := &Report{
+		Scenario: s.Name, Description: s.Description, Seed: result.Seed, Setup: describeSetup(result),
+		Deviations: append([]string{}, s.Deviations...),
+		Metrics:    computeWindowMetrics(result, 0, len(run.Seconds)),
+		result:     result,
+	}
+	if len(result.HostIndexes) < result.HostCount {
+		r.Deviations = append(r.Deviations, fmt.Sprintf("results of %d of %d hosts", len(result.HostIndexes), result.HostCount))
+	}
+	addRunMetrics(r.Metrics, result)
+	r.Void = r.Metrics["generator_lag_p99_ms"] > maxLagMilliseconds
+	for _, window := range listWindows(s, run) {
+		start, end := int(window.Start/time.Second), int((min(window.End, s.Duration)+time.Second-1)/time.Second)
+		r.Windows = append(r.Windows, Window{window.Name, start, end, computeWindowMetrics(result, start, end)})
+	}
+	for _, check := range append([]scenario.Check{correctnessCheck}, s.Checks...) {
+		r.Checks = append(r.Checks, r.evaluateCheck(check))
+	}
+	for _, named := range listRuns(result) {
+		r.Runs = append(r.Runs, summarizeRun(named))
+	}
+	for _, h := range run.Handovers {
+		r.Handovers = append(r.Handovers, Handover{h.Epoch, getSeconds(h.Start), getElapsed(h.Start, h.End), getElapsed(h.Start, h.HealthyEnd), getSeconds(h.LineRateTime)})
+	}
+	for _, event := range run.Events {
+		r.Events = append(r.Events, Event{getSeconds(event.At), event.Description})
+	}
+	slices.SortStableFunc(r.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	return r
+}
+
+func describeSetup(result *measure.Result) string {
+	cluster := result.Scenario.Cluster
+	links := "uncapped"
+	if cluster.LinkMbit > 0 {
+		links = fmt.Sprintf("at %g Mbit/s", cluster.LinkMbit)
+	}
+	return fmt.Sprintf("%d nodes and %d standby %s, %d gateways with %.0f MB of cache each, %d host(s); %.0f MB stored in %.1f s; runs of %s",
+		cluster.Nodes, cluster.Standby, links, cluster.Gateways, cluster.CacheMB, result.HostCount,
+		float64(result.CorpusBytes)/1e6, result.LoadTime.Seconds(), result.Scenario.Duration)
+}
+
+// listWindows returns the scenario's windows, one for each of several epochs, and one for repair.
+func listWindows(s *scenario.Scenario, run *measure.Run) []scenario.Window {
+	windows := slices.Clone(s.Windows)
+	for index := range windows {
+		windows[index].End = s.GetEnd(windows[index].End)
+	}
+	if slices.ContainsFunc(s.Events, func(event scenario.Event) bool { return event.HandoverLoad > 0 }) {
+		for index, handover := range run.Handovers {
+			window := scenario.Window{Name: fmt.Sprintf("epoch_%d", handover.Epoch), Start: handover.Start, End: s.Duration}
+			if index+1 < len(run.Handovers) {
+				window.End = run.Handovers[index+1].Start
+			}
+			windows = append(windows, window)
+		}
+	}
+	if run.Repair != nil {
+		windows = append(windows, scenario.Window{Name: "repair", Start: run.Repair.Start, End: run.Repair.End})
+	}
+	return windows
+}
+
+var latencyRows = []struct {
+	name    string
+	matches func(measure.Group) bool
+}{
+	{"background", isBackground},
+	{"background, cold", isCold},
+	{"background, < 500 KB", func(g measure.Group) bool { return isBackground(g) && g.Size == measure.Below500KB }},
+	{"background, < 2 MB", func(g measure.Group) bool { return isBackground(g) && g.Size == measure.Below2MB }},
+	{"background, < 10 MB", func(g measure.Group) bool { return isBackground(g) && g.Size == measure.Below10MB }},
+	{"background, ranges", func(g measure.Group) bool { return g.Kind == measure.Range }},
+	{"crowd", isCrowd},
+	{"reads above 10 MB", func(g measure.Group) bool { return isRead(g) && g.Size == measure.Large }},
+	{"uploads", isUpload},
+}
+
+func summarizeRun(named namedRun) RunSummary {
+	total, secondCount := named.run.Sum(selectAll), float64(len(named.run.Seconds))
+	getMbit := func(byteCount float64) Value { return divide(byteCount*8/1e6, secondCount) }
+	summary := RunSummary{
+		Name: named.name, FailureCauses: named.run.FailureCauses, UplinkMbit: map[string]Value{},
+		DeliveredMbit:    getMbit(total.Counters[measure.DeliveredBytes]),
+		NodeBytesPerByte: divide(total.Counters[measure.UplinkBytes], total.Counters[measure.DeliveredBytes]),
+		LagP99:           Value(total.Lag.GetQuantile(0.99)),
+	}
+	for _, row := range latencyRows {
+		if h := total.SelectLatency(row.matches); h.GetCount() > 0 {
+			summary.Latency = append(summary.Latency, LatencyRow{
+				row.name, h.GetCount(), h.GetFailureCount(), Value(h.GetQuantile(0.5)), Value(h.GetQuantile(0.99)), Value(h.GetQuantile(0.999)),
+			})
+		}
+	}
+	for class, byteCount := range splitUplinkBytes(total) {
+		summary.UplinkMbit[class] = getMbit(byteCount)
+	}
+	for _, role := range slices.Sorted(maps.Keys(named.run.Usage)) {
+		usage := named.run.Usage[role]
+		summary.Usage = append(summary.Usage, UsageRow{
+			role, usage.ProcessCount, divide(usage.CPUSeconds, secondCount),
+			divide(usage.TotalPeakBytes, int64(usage.ProcessCount)<<20), divide(usage.PeakBytes, 1<<20),
+		})
+	}
+	return summary
+}

@@ -1,0 +1,173 @@
+package scenario
+
+import (
+	"bytes"
+	"embed"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+const (
+	maxFileBytes = 1 << 20
+	// rootName is the built-in scenario that all others extend.
+	rootName = "steady"
+)
+
+//go:embed builtin/*.yaml
+var builtinFiles embed.FS
+
+// Options adapt a scenario. The zero value changes nothing.
+type Options struct {
+	// Overrides have the form "cluster.nodes=16": a dotted key and a YAML value.
+	Overrides []string
+	// Scale multiplies the node count, the corpus, the caches and the request rates.
+	Scale float64
+	// Duration replaces the run's length, and moves events and windows in proportion.
+	Duration time.Duration
+}
+
+// ListBuiltins returns the names of the embedded scenarios.
+func ListBuiltins() []string {
+	entries, _ := builtinFiles.ReadDir("builtin") // An embedded directory is always readable.
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = strings.TrimSuffix(entry.Name(), ".yaml")
+	}
+	return names
+}
+
+// Load returns the built-in scenario with this name, or else the one in the file at this path.
+func Load(nameOrPath string, options Options) (*Scenario, error) {
+	data, err := readBuiltin(nameOrPath)
+	if err != nil {
+		file, openErr := os.Open(nameOrPath)
+		if openErr != nil {
+			return nil, fmt.Errorf("%w, and not a file: %w", err, openErr)
+		}
+		defer file.Close()
+		if data, err = io.ReadAll(io.LimitReader(file, maxFileBytes+1)); err != nil {
+			return nil, err
+		}
+	}
+	s, err := Parse(data, options)
+	if err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", nameOrPath, err)
+	}
+	return s, nil
+}
+
+// Parse decodes a scenario file, applies options and validates the result.
+func Parse(data []byte, options Options) (*Scenario, error) {
+	if len(data) > maxFileBytes {
+		return nil, fmt.Errorf("file exceeds %d bytes", maxFileBytes)
+	}
+	s := new(Scenario)
+	if err := s.decodeWithBase(data); err != nil {
+		return nil, err
+	}
+	for _, override := range options.Overrides {
+		if err := s.applyOverride(override); err != nil {
+			return nil, fmt.Errorf("override %q: %w", override, err)
+		}
+	}
+	if !(options.Scale >= 0 && options.Scale <= 100) {
+		return nil, fmt.Errorf("scale is %g, expected above 0 and at most 100", options.Scale)
+	}
+	if options.Scale != 0 && options.Scale != 1 {
+		s.applyScale(options.Scale)
+	}
+	if options.Duration != 0 && options.Duration != s.Duration {
+		s.applyDuration(options.Duration)
+	}
+	return s, s.validate()
+}
+
+func readBuiltin(name string) ([]byte, error) {
+	if !slices.Contains(ListBuiltins(), name) {
+		return nil, fmt.Errorf("%q is not a built-in scenario (%s)", name, strings.Join(ListBuiltins(), ", "))
+	}
+	return builtinFiles.ReadFile("builtin/" + name + ".yaml")
+}
+
+func (s *Scenario) decodeWithBase(data []byte) error {
+	header := struct{ Base string }{Base: rootName}
+	if err := yaml.Unmarshal(data, &header); err != nil {
+		return err
+	}
+	if header.Base != "" {
+		base, err := readBuiltin(header.Base)
+		if err != nil {
+			return fmt.Errorf("base: %w", err)
+		}
+		if err := s.decodeWithBase(base); err != nil {
+			return err
+		}
+	}
+	return s.decode(data)
+}
+
+// decode overwrites the fields that data names.
+func (s *Scenario) decode(data []byte) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder.KnownFields(true)
+	return decoder.Decode(s)
+}
+
+func (s *Scenario) applyOverride(override string) error {
+	key, document, found := strings.Cut(override, "=")
+	if !found || document == "" {
+		return fmt.Errorf("expected KEY=VALUE")
+	}
+	for _, field := range slices.Backward(strings.Split(key, ".")) {
+		document = fmt.Sprintf("{%q: %s}", field, document)
+	}
+	s.Deviations = append(s.Deviations, override)
+	return s.decode([]byte(document))
+}
+
+func (s *Scenario) applyScale(scale float64) {
+	scaleCount := func(count, minimum int) int {
+		return max(int(math.Round(float64(count)*scale)), min(count, minimum))
+	}
+	s.Cluster.Nodes = scaleCount(s.Cluster.Nodes, 4)
+	s.Cluster.Standby = scaleCount(s.Cluster.Standby, 1)
+	s.Crowd.FreshBlobs = scaleCount(s.Crowd.FreshBlobs, s.Crowd.Clips+1)
+	s.Cluster.CacheMB *= scale
+	s.Corpus.SizeMB *= scale
+	s.Corpus.ClipMinMB *= min(scale, 1)
+	s.Corpus.ClipMaxMB *= min(scale, 1)
+	s.Background.RequestsPerSecond *= scale
+	s.Crowd.RequestsPerSecond *= scale
+	s.Deviations = append(s.Deviations, fmt.Sprintf("scaled by %g", scale))
+}
+
+func (s *Scenario) applyDuration(duration time.Duration) {
+	factor := duration.Seconds() / s.Duration.Seconds()
+	scaleTimes := func(times ...*time.Duration) {
+		for _, value := range times {
+			if *value != 0 {
+				*value = max(time.Duration(float64(*value)*factor).Round(time.Second), time.Second)
+			}
+		}
+	}
+	s.Deviations = append(s.Deviations, fmt.Sprintf("duration %s instead of %s", duration, s.Duration))
+	s.Duration = duration
+	scaleTimes(&s.Crowd.Start, &s.Crowd.Ramp, &s.Crowd.End)
+	for index := range s.Events {
+		scaleTimes(&s.Events[index].At, &s.Events[index].Until)
+	}
+	for index := range s.Windows {
+		window := &s.Windows[index]
+		if !window.Fixed {
+			scaleTimes(&window.Start, &window.End)
+		}
+		window.End = min(window.End, duration)
+	}
+}

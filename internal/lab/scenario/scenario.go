@@ -1,0 +1,212 @@
+// Package scenario defines the data files that describe a benchmark: cluster, corpus, request mix,
+// load over time, retry layers, timed events and checks. Sizes are decimal (1 KB is 1,000 bytes).
+package scenario
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// Scenario is one benchmark. Times count from the start of a run, after the warm-up.
+type Scenario struct {
+	Name        string `yaml:"name"`
+	Description string `yaml:"description"`
+	// Base names the built-in scenario whose settings this file overrides. Lists are replaced whole.
+	Base     string        `yaml:"base,omitempty"`
+	Duration time.Duration `yaml:"duration"`
+	// Warmup is unmeasured background load before each run.
+	Warmup time.Duration `yaml:"warmup"`
+	// Settle is how long handover and repair may continue, without load, after the test run.
+	Settle time.Duration `yaml:"settle"`
+	// ReadBack reads every saved blob after the test run and counts the lost ones.
+	ReadBack   bool       `yaml:"read_back"`
+	Cluster    Cluster    `yaml:"cluster"`
+	Corpus     Corpus     `yaml:"corpus"`
+	Background Background `yaml:"background"`
+	Crowd      Crowd      `yaml:"crowd"`
+	Retries    Retries    `yaml:"retries"`
+	Events     []Event    `yaml:"events"`
+	Windows    []Window   `yaml:"windows"`
+	Checks     []Check    `yaml:"checks"`
+
+	// Deviations lists every way in which the scenario differs from its file, for the report.
+	Deviations []string `yaml:"-"`
+}
+
+// Cluster is the system under test. A zero Shards or Partitions selects the product's default.
+type Cluster struct {
+	Nodes   int `yaml:"nodes"`
+	Standby int `yaml:"standby"`
+	// LinkMbit caps each node in each direction; 0 is uncapped.
+	LinkMbit      float64 `yaml:"link_mbit"`
+	MinBurstBytes int     `yaml:"min_burst_bytes"`
+	MTU           int     `yaml:"mtu"`
+	Gateways      int     `yaml:"gateways"`
+	CacheMB       float64 `yaml:"cache_mb"`
+	Shards        int     `yaml:"shards"`
+	Partitions    int     `yaml:"partitions"`
+	// StripeBytes of 0 selects the product's default.
+	StripeBytes int `yaml:"stripe_bytes"`
+}
+
+// Corpus is the blobs stored before the runs: log-normal sizes, plus log-uniform clips.
+type Corpus struct {
+	SizeMB   float64 `yaml:"size_mb"`
+	MedianKB float64 `yaml:"median_kb"`
+	Sigma    float64 `yaml:"sigma"`
+	MinKB    float64 `yaml:"min_kb"`
+	MaxKB    float64 `yaml:"max_kb"`
+	// ClipShare is the clips' share of SizeMB.
+	ClipShare float64 `yaml:"clip_share"`
+	ClipMinMB float64 `yaml:"clip_min_mb"`
+	ClipMaxMB float64 `yaml:"clip_max_mb"`
+}
+
+// Demand is a request rate: RequestsPerSecond if that is set, otherwise the rate whose bytes are
+// the fraction Load of the capacity.
+type Demand struct {
+	Load              float64 `yaml:"load"`
+	RequestsPerSecond float64 `yaml:"requests_per_second"`
+	// BatchSize is the mean number of requests that arrive together; 1 gives Poisson arrivals.
+	BatchSize float64 `yaml:"batch_size"`
+}
+
+// Background is the traffic of both the control run and the test run.
+type Background struct {
+	Demand `yaml:",inline"`
+	// Zipf is the popularity exponent of whole-blob reads; 0 is uniform.
+	Zipf        float64 `yaml:"zipf"`
+	RangeShare  float64 `yaml:"range_share"`
+	RangeMinKB  float64 `yaml:"range_min_kb"`
+	RangeMaxKB  float64 `yaml:"range_max_kb"`
+	UploadShare float64 `yaml:"upload_share"`
+}
+
+// Crowd is additional whole-blob reads, of uniform popularity, in the test run only.
+type Crowd struct {
+	Demand `yaml:",inline"`
+	// FreshBlobs have never been read before, and Clips of them are clips. With 0, the crowd reads the corpus.
+	FreshBlobs int           `yaml:"fresh_blobs"`
+	Clips      int           `yaml:"clips"`
+	Start      time.Duration `yaml:"start"`
+	// Ramp is the time over which the rate grows linearly from zero.
+	Ramp time.Duration `yaml:"ramp"`
+	// End of 0 is the end of the run.
+	End time.Duration `yaml:"end"`
+}
+
+// Retries is the stack of clients and proxies between a user and a gateway.
+type Retries struct {
+	Layers   int           `yaml:"layers"`
+	Attempts int           `yaml:"attempts"`
+	Timeout  time.Duration `yaml:"timeout"`
+	Routing  Routing       `yaml:"routing"`
+	// Compare adds a test run with one attempt per request, as the reference for node traffic.
+	Compare bool `yaml:"compare"`
+}
+
+// Routing selects the gateway of an attempt.
+type Routing string
+
+// The routing policies. Under all of them, a connection error moves a request to the next gateway.
+const (
+	RouteByRequest Routing = "request" // random, and the same for all attempts of a request
+	RouteByAttempt Routing = "attempt" // random for every attempt
+	RouteByBlob    Routing = "blob"    // fixed for each blob
+)
+
+// Action is what an event does.
+type Action string
+
+// The actions.
+const (
+	Replace    Action = "replace"     // rotate Share of the nodes out, without notice
+	Reshuffle  Action = "reshuffle"   // move Share of the slots among the members
+	SlowLink   Action = "slow_link"   // divide the link rate by Amount
+	SlowUplink Action = "slow_uplink" // the same, in the sending direction only
+	Stutter    Action = "stutter"     // stop the process for the fraction Amount of every 500 ms
+	SlowDisk   Action = "slow_disk"   // make each disk operation take Amount ms, one at a time
+	PacketLoss Action = "packet_loss" // silently drop Amount percent of packets in each direction
+	Kill       Action = "kill"        // kill the processes; they stay down
+	Freeze     Action = "freeze"      // stop every process of the cluster
+	LoseDisks  Action = "lose_disks"  // restart nodes with empty disks, until f shards have failed
+)
+
+// Selector names nodes that a fault must include.
+type Selector string
+
+// The selectors.
+const (
+	IncludeBusiest Selector = "busiest" // the node whose uplink carried most in the last second
+	IncludeSource  Selector = "source"  // one node that is handing over its slots
+)
+
+// Event is a rotation or a fault in the test run.
+type Event struct {
+	Action Action        `yaml:"action"`
+	At     time.Duration `yaml:"at"`
+	// Until ends a fault or a series of reshuffles; 0 is the end of the run. For a freeze, use For.
+	Until time.Duration `yaml:"until,omitempty"`
+	For   time.Duration `yaml:"for,omitempty"`
+	// Every is the period after which a fault moves to another set of nodes.
+	Every time.Duration `yaml:"every,omitempty"`
+	// Share is the fraction of members affected (at least one), or of slots moved.
+	Share   float64  `yaml:"share,omitempty"`
+	Amount  float64  `yaml:"amount,omitempty"`
+	Include Selector `yaml:"include,omitempty"`
+	// HandoverLoad repeats a reshuffle at the period at which its traffic is this fraction of the
+	// capacity, or as soon as the previous handover ends if that takes longer.
+	HandoverLoad float64 `yaml:"handover_load,omitempty"`
+}
+
+// Window is a named part of a run. The report adds one for each epoch and one for repair.
+type Window struct {
+	Name  string        `yaml:"name"`
+	Start time.Duration `yaml:"start"`
+	End   time.Duration `yaml:"end"`
+	// Fixed keeps the bounds when the duration is changed.
+	Fixed bool `yaml:"fixed,omitempty"`
+}
+
+// Check bounds one metric of the report. Exactly one of Below, Max and Min is set.
+type Check struct {
+	Metric string `yaml:"metric"`
+	// Window is a name or a pattern such as epoch_*, whose worst window counts. Empty is the whole run.
+	Window string   `yaml:"window,omitempty"`
+	Below  *float64 `yaml:"below,omitempty"`
+	Max    *float64 `yaml:"max,omitempty"`
+	Min    *float64 `yaml:"min,omitempty"`
+	// Must distinguishes a requirement from a target.
+	Must bool `yaml:"must,omitempty"`
+}
+
+// GetCapacity returns the sum of the members' uplinks in bytes per second, or 0 if uncapped.
+func (c Cluster) GetCapacity() float64 { return float64(c.Nodes) * c.GetLinkRate() }
+
+// GetLinkRate returns one node's cap in bytes per second, or 0 if uncapped.
+func (c Cluster) GetLinkRate() float64 { return c.LinkMbit * 1e6 / 8 }
+
+// IsSet reports whether there is any demand.
+func (d Demand) IsSet() bool { return d.Load > 0 || d.RequestsPerSecond > 0 }
+
+// HasTestRun reports whether the test run differs from the control run.
+func (s *Scenario) HasTestRun() bool { return s.Crowd.IsSet() || len(s.Events) > 0 }
+
+// GetEnd resolves an end time of which 0 means the end of the run.
+func (s *Scenario) GetEnd(end time.Duration) time.Duration {
+	if end == 0 {
+		return s.Duration
+	}
+	return end
+}
+
+// GobEncode uses JSON, because gob would turn a bound of zero into an absent one.
+func (s *Scenario) GobEncode() ([]byte, error) { return json.Marshal(s) }
+
+// GobDecode decodes and validates the output of GobEncode.
+func (s *Scenario) GobDecode(data []byte) error {
+	if err := json.Unmarshal(data, s); err != nil {
+		return err
+	}
+	return s.validate()
+}

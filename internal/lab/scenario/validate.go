@@ -1,0 +1,146 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+)
+
+func checkRange[T int | float64 | time.Duration](name string, value, minimum, maximum T) error {
+	if value >= minimum && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, expected %v to %v", name, value, minimum, maximum)
+}
+
+func checkChoice[T ~string](name string, value T, choices ...T) error {
+	if slices.Contains(choices, value) {
+		return nil
+	}
+	return fmt.Errorf("%s is %q, expected one of %q", name, value, choices)
+}
+
+func (s *Scenario) validate() error {
+	errs := []error{
+		checkRange("duration", s.Duration, time.Second, 24*time.Hour),
+		checkRange("warmup", s.Warmup, 0, time.Hour),
+		checkRange("settle", s.Settle, 0, time.Hour),
+		s.Cluster.validate(),
+		s.Corpus.validate(),
+		s.validateDemand("background", s.Background.Demand),
+		checkRange("background.zipf", s.Background.Zipf, 0, 5),
+		checkRange("background.range_share", s.Background.RangeShare, 0, 1),
+		checkRange("background.range_min_kb", s.Background.RangeMinKB, 0.001, s.Background.RangeMaxKB),
+		checkRange("background.range_max_kb", s.Background.RangeMaxKB, 0.001, 4e6),
+		checkRange("background.upload_share", s.Background.UploadShare, 0, 1-s.Background.RangeShare),
+		s.validateDemand("crowd", s.Crowd.Demand),
+		checkRange("crowd.fresh_blobs", s.Crowd.FreshBlobs, 0, 100_000),
+		checkRange("crowd.clips", s.Crowd.Clips, 0, s.Crowd.FreshBlobs),
+		checkRange("crowd.ramp", s.Crowd.Ramp, 0, s.Duration),
+		s.validateInterval("crowd", s.Crowd.Start, s.Crowd.End),
+		checkRange("retries.layers", s.Retries.Layers, 1, 4),
+		checkRange("retries.attempts", s.Retries.Attempts, 1, 5),
+		checkRange("retries.timeout", s.Retries.Timeout, time.Millisecond, 10*time.Minute),
+		checkChoice("retries.routing", s.Retries.Routing, RouteByRequest, RouteByAttempt, RouteByBlob),
+	}
+	if s.Duration%time.Second != 0 {
+		errs = append(errs, fmt.Errorf("duration is %s, expected whole seconds", s.Duration))
+	}
+	if !s.Background.IsSet() {
+		errs = append(errs, errors.New("background needs load or requests_per_second"))
+	}
+	if s.Background.RangeShare > 0 && s.Corpus.ClipShare == 0 {
+		errs = append(errs, errors.New("background.range_share needs clips, but corpus.clip_share is 0"))
+	}
+	for index, event := range s.Events {
+		errs = append(errs, s.validateEvent(fmt.Sprintf("events[%d]", index), event))
+	}
+	for _, window := range s.Windows {
+		errs = append(errs, s.validateInterval("window "+window.Name, window.Start, window.End))
+	}
+	for _, check := range s.Checks {
+		errs = append(errs, check.validate())
+	}
+	return errors.Join(errs...)
+}
+
+func (c Cluster) validate() error {
+	return errors.Join(
+		checkRange("cluster.nodes", c.Nodes, 1, 3000),
+		checkRange("cluster.standby", c.Standby, 0, 1000),
+		checkRange("cluster.link_mbit", c.LinkMbit, 0, 100_000),
+		checkRange("cluster.min_burst_bytes", c.MinBurstBytes, 0, 1<<24),
+		checkRange("cluster.mtu", c.MTU, 576, 65535),
+		checkRange("cluster.gateways", c.Gateways, 1, 500),
+		checkRange("cluster.cache_mb", c.CacheMB, 0, 1e6),
+	)
+}
+
+func (c Corpus) validate() error {
+	return errors.Join(
+		checkRange("corpus.size_mb", c.SizeMB, 0.001, c.MinKB*10_000), // At most ten million blobs.
+		checkRange("corpus.min_kb", c.MinKB, 0.1, c.MedianKB),
+		checkRange("corpus.max_kb", c.MaxKB, c.MedianKB, 4e6),
+		checkRange("corpus.sigma", c.Sigma, 0, 3),
+		checkRange("corpus.clip_share", c.ClipShare, 0, 0.99),
+		checkRange("corpus.clip_min_mb", c.ClipMinMB, c.MinKB/1000, c.ClipMaxMB),
+		checkRange("corpus.clip_max_mb", c.ClipMaxMB, 0, 4000),
+	)
+}
+
+func (s *Scenario) validateDemand(name string, demand Demand) error {
+	if demand.Load > 0 && demand.RequestsPerSecond == 0 && s.Cluster.LinkMbit == 0 {
+		return fmt.Errorf("%[1]s.load is a share of capacity, but links are uncapped: set %[1]s.requests_per_second", name)
+	}
+	return errors.Join(
+		checkRange(name+".load", demand.Load, 0, 100),
+		checkRange(name+".requests_per_second", demand.RequestsPerSecond, 0, 1e6),
+		checkRange(name+".batch_size", demand.BatchSize, 1, 1000),
+	)
+}
+
+func (s *Scenario) validateInterval(name string, start, end time.Duration) error {
+	return errors.Join(
+		checkRange("start of "+name, start, 0, s.GetEnd(end)),
+		checkRange("end of "+name, end, 0, s.Duration),
+	)
+}
+
+func (s *Scenario) validateEvent(name string, event Event) error {
+	errs := []error{
+		checkChoice(name+".action", event.Action, Replace, Reshuffle, SlowLink, SlowUplink, Stutter, SlowDisk, PacketLoss, Kill, Freeze, LoseDisks),
+		s.validateInterval(name, event.At, event.Until),
+		checkChoice(name+".include", event.Include, "", IncludeBusiest, IncludeSource),
+		checkRange(name+".handover_load", event.HandoverLoad, 0, 1),
+	}
+	if event.Every != 0 {
+		errs = append(errs, checkRange(name+".every", event.Every, time.Second, 24*time.Hour))
+	}
+	if event.Action != Freeze && event.Action != LoseDisks {
+		errs = append(errs, checkRange(name+".share", event.Share, 0.0001, 1))
+	}
+	switch event.Action {
+	case SlowLink, SlowUplink:
+		errs = append(errs, checkRange(name+".amount", event.Amount, 1, 1000))
+	case Stutter:
+		errs = append(errs, checkRange(name+".amount", event.Amount, 0.01, 0.99))
+	case SlowDisk, PacketLoss:
+		errs = append(errs, checkRange(name+".amount", event.Amount, 0.01, 100))
+	case Freeze:
+		errs = append(errs, checkRange(name+".for", event.For, time.Millisecond, time.Hour))
+	}
+	return errors.Join(errs...)
+}
+
+func (c Check) validate() error {
+	bounds := slices.DeleteFunc([]*float64{c.Below, c.Max, c.Min}, func(bound *float64) bool { return bound == nil })
+	if len(bounds) != 1 {
+		return fmt.Errorf("check of %q has %d bounds, expected one of below, max and min", c.Metric, len(bounds))
+	}
+	if _, err := path.Match(c.Window, ""); err != nil {
+		return fmt.Errorf("check of %q: window %q: %w", c.Metric, c.Window, err)
+	}
+	return nil
+}
