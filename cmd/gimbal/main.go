@@ -1,0 +1,42 @@
+// Command gimbal runs, operates and uses a Gimbal cluster.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// globals are the flags of every command. A Run method may take *globals and context.Context,
+// which ends at SIGINT or SIGTERM.
+type globals struct {
+	Directory string `name:"dir" default:"gimbal-data" placeholder:"DIR" help:"Directory of the cluster, or of one process."`
+}
+
+type commandLine struct {
+	globals
+
+	Version versionCommand `cmd:"" help:"Print the version."`
+}
+
+func newParser(commands *commandLine) *kong.Kong {
+	return kong.Must(commands,
+		kong.Name("gimbal"),
+		kong.Description("Gimbal is an erasure-coded blob store whose reads stay fast while its nodes rotate."),
+		kong.DefaultEnvars("GIMBAL"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Bind(&commands.globals))
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	parser := newParser(&commandLine{})
+	command, err := parser.Parse(os.Args[1:])
+	parser.FatalIfErrorf(err)
+	command.BindTo(ctx, (*context.Context)(nil))
+	parser.FatalIfErrorf(command.Run())
+}

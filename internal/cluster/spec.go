@@ -1,0 +1,204 @@
+// Package cluster creates the directory of a cluster and runs its processes on this machine.
+package cluster
+
+import (
+	"fmt"
+	"iter"
+	"net"
+	"path/filepath"
+	"strconv"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+const (
+	specFile = "spec.json"
+	// TokenFile holds the first bearer token, which may write and delete.
+	TokenFile = "token"
+
+	specVersion     = 1
+	maxNodeCount    = 5000
+	maxGatewayCount = 1000
+)
+
+// Spec lists the processes that a cluster is created with.
+type Spec struct {
+	Version     int           `json:"version"` // set by Create
+	Params      blob.Params   `json:"params"`
+	Controllers []ProcessSpec `json:"controllers"`
+	Nodes       []ProcessSpec `json:"nodes"`
+	Gateways    []ProcessSpec `json:"gateways"`
+}
+
+// ProcessSpec describes one process. All addresses have the form HOST:PORT.
+type ProcessSpec struct {
+	ID string `json:"id"`
+	// Address is where others reach the process. Listen is the address it binds; empty means Address.
+	Address string `json:"address"`
+	Listen  string `json:"listen,omitempty"`
+	// MetricsListen is the address of the metrics listener; empty means the role's default.
+	MetricsListen string `json:"metrics_listen,omitempty"`
+	// PeerAddress is where controllers reach a controller's etcd member. PeerListen is like Listen.
+	PeerAddress string `json:"peer_address,omitempty"`
+	PeerListen  string `json:"peer_listen,omitempty"`
+	// Zone and IsStandby apply to nodes.
+	Zone      string `json:"zone,omitempty"`
+	IsStandby bool   `json:"standby,omitempty"`
+}
+
+// Size counts the processes of a cluster. StandbyCount is in addition to NodeCount.
+type Size struct {
+	NodeCount, StandbyCount, GatewayCount, ControllerCount int
+}
+
+// NewSpec returns a Spec with the IDs c0, n0, g0 and so on, and no addresses. Standby nodes come last.
+func NewSpec(size Size, params blob.Params) (Spec, error) {
+	if err := size.validate(); err != nil {
+		return Spec{}, err
+	}
+	newProcesses := func(prefix string, count int) []ProcessSpec {
+		processes := make([]ProcessSpec, count)
+		for i := range processes {
+			processes[i].ID = prefix + strconv.Itoa(i)
+		}
+		return processes
+	}
+	spec := Spec{
+		Params:      params,
+		Controllers: newProcesses("c", size.ControllerCount),
+		Nodes:       newProcesses("n", size.NodeCount+size.StandbyCount),
+		Gateways:    newProcesses("g", size.GatewayCount),
+	}
+	for i := size.NodeCount; i < len(spec.Nodes); i++ {
+		spec.Nodes[i].IsStandby = true
+	}
+	return spec, params.Validate()
+}
+
+func (s Size) validate() error {
+	switch {
+	case s.ControllerCount != 1 && s.ControllerCount != 3 && s.ControllerCount != 5:
+		return fmt.Errorf("controller count is %d, expected 1, 3 or 5", s.ControllerCount)
+	case s.NodeCount < 0 || s.NodeCount > maxNodeCount:
+		return fmt.Errorf("node count is %d, expected 0 to %d", s.NodeCount, maxNodeCount)
+	case s.StandbyCount < 0 || s.StandbyCount > maxNodeCount:
+		return fmt.Errorf("standby count is %d, expected 0 to %d", s.StandbyCount, maxNodeCount)
+	case s.GatewayCount < 0 || s.GatewayCount > maxGatewayCount:
+		return fmt.Errorf("gateway count is %d, expected 0 to %d", s.GatewayCount, maxGatewayCount)
+	}
+	return nil
+}
+
+// ReadSpec returns the Spec that the cluster in directory was created with.
+// The error wraps fs.ErrNotExist if directory holds no cluster.
+func ReadSpec(directory string) (Spec, error) {
+	var spec Spec
+	path := filepath.Join(directory, specFile)
+	if err := readJSON(path, &spec); err != nil {
+		return Spec{}, err
+	}
+	if spec.Version != specVersion {
+		return Spec{}, fmt.Errorf("%s has version %d, expected %d", path, spec.Version, specVersion)
+	}
+	return spec, nil
+}
+
+// GetSize counts the processes.
+func (s Spec) GetSize() Size {
+	size := Size{GatewayCount: len(s.Gateways), ControllerCount: len(s.Controllers)}
+	for _, node := range s.Nodes {
+		if node.IsStandby {
+			size.StandbyCount++
+		} else {
+			size.NodeCount++
+		}
+	}
+	return size
+}
+
+// GetControllerAddresses returns the addresses of the controllers' API.
+func (s Spec) GetControllerAddresses() []string {
+	var addresses []string
+	for _, controller := range s.Controllers {
+		addresses = append(addresses, controller.Address)
+	}
+	return addresses
+}
+
+// All yields the controllers, then the nodes, then the gateways. The pointers alias s.
+func (s Spec) All() iter.Seq2[identity.Role, *ProcessSpec] {
+	roles := []identity.Role{identity.RoleController, identity.RoleNode, identity.RoleGateway}
+	return func(yield func(identity.Role, *ProcessSpec) bool) {
+		for roleIndex, processes := range [][]ProcessSpec{s.Controllers, s.Nodes, s.Gateways} {
+			for i := range processes {
+				if !yield(roles[roleIndex], &processes[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Validate reports the first count, parameter, ID or address that is invalid.
+func (s Spec) Validate() error {
+	if err := s.GetSize().validate(); err != nil {
+		return err
+	}
+	usedIDs, addressOwners := map[string]bool{}, map[string]string{}
+	for role, process := range s.All() {
+		if err := (identity.Peer{Role: role, ID: process.ID}).Validate(); err != nil {
+			return err
+		}
+		if usedIDs[process.ID] {
+			return fmt.Errorf("process ID %q is used twice", process.ID)
+		}
+		usedIDs[process.ID] = true
+		if role == identity.RoleGateway {
+			continue // No other process dials a gateway.
+		}
+		addresses := []string{process.Address}
+		if role == identity.RoleController {
+			addresses = append(addresses, process.PeerAddress)
+		}
+		for _, address := range addresses {
+			if err := ValidateAddress(address); err != nil {
+				return fmt.Errorf("%s %s: %w", role, process.ID, err)
+			}
+			if owner, isUsed := addressOwners[address]; isUsed {
+				return fmt.Errorf("%s and %s both use the address %s", owner, process.ID, address)
+			}
+			addressOwners[address] = process.ID
+		}
+	}
+	return s.Params.Validate()
+}
+
+// ValidateAddress returns an error unless other machines could dial address.
+func ValidateAddress(address string) error {
+	host, port, err := splitAddress(address)
+	if err == nil && (host == "" || port == 0 || net.ParseIP(host).IsUnspecified()) {
+		err = fmt.Errorf("address %q cannot be dialed: expected a specific host and a nonzero port", address)
+	}
+	return err
+}
+
+func splitAddress(address string) (host string, port int, err error) {
+	host, portText, splitErr := net.SplitHostPort(address)
+	parsedPort, parseErr := strconv.ParseUint(portText, 10, 16)
+	if splitErr != nil || parseErr != nil {
+		return "", 0, fmt.Errorf("invalid address %q: expected HOST:PORT with a port up to 65535", address)
+	}
+	return host, int(parsedPort), nil
+}
+
+// OffsetPort returns address with offset added to its port.
+func OffsetPort(address string, offset int) (string, error) {
+	host, port, err := splitAddress(address)
+	return net.JoinHostPort(host, strconv.Itoa(port+offset)), err
+}
+
+// GetProcessDirectory returns the directory with the identity, configuration and data of one process.
+func GetProcessDirectory(clusterDirectory string, peer identity.Peer) string {
+	return filepath.Join(clusterDirectory, peer.Role.String()+"s", peer.ID)
+}
