@@ -1,0 +1,115 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// database is a Pebble instance that survives write errors.
+type database struct {
+	*pebble.DB
+	fs       *retryFS
+	readOnly bool
+}
+
+// openDatabase opens the database at path, read-only if the disk refuses writes.
+func openDatabase(fs vfs.FS, path string, logger *slog.Logger, onCorruption func(error)) (*database, error) {
+	var opened atomic.Bool
+	var writableFS *retryFS
+	writableFS = newRetryFS(fs, func(err error) {
+		logger.Error("index write failed; refusing writes until the disk recovers", "error", err)
+		if !opened.Load() {
+			writableFS.abandon()
+		}
+	})
+	db, err := openPebble(path, newPebbleOptions(writableFS, logger, onCorruption))
+	opened.Store(true)
+	if !isClosed(writableFS.abandoned) {
+		return &database{DB: db, fs: writableFS}, err
+	}
+	if err == nil {
+		_ = db.Close() // its writes were discarded
+	}
+	options := newPebbleOptions(writableFS, logger, onCorruption)
+	options.ReadOnly = true
+	if db, err = openPebble(path, options); err != nil {
+		return nil, fmt.Errorf("%w: open read-only: %w", ErrFull, err)
+	}
+	return &database{DB: db, fs: writableFS, readOnly: true}, nil
+}
+
+// openPebble converts the panics with which Pebble rejects some corrupt files into errors.
+func openPebble(path string, options *pebble.Options) (db *pebble.DB, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("open %s: %v", path, cause)
+		}
+	}()
+	return pebble.Open(path, options)
+}
+
+func newPebbleOptions(fs vfs.FS, logger *slog.Logger, onCorruption func(error)) *pebble.Options {
+	options := &pebble.Options{
+		FS:     unlockedFS{fs},
+		Logger: pebbleLogger{logger},
+		// This version has WAL sync chunks, which tell a corrupt WAL from a torn one, and footer checksums.
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		// Both are upper limits, allocated on demand.
+		CacheSize:           128 << 20,
+		MemTableSize:        4 << 20,
+		MaxOpenFiles:        512,
+		MaxManifestFileSize: 1 << 20,
+		EventListener: &pebble.EventListener{
+			// The default handler exits the process.
+			DataCorruption: func(info pebble.DataCorruptionInfo) { onCorruption(info.Details) },
+		},
+	}
+	// The default scheduler wakes up ten times a second to grant compactions that this one grants
+	// when a flush or compaction ends.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Entries are hashes and signatures, which do not compress.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return options
+}
+
+// isSystemError reports whether err came from the operating system and not from the content of the
+// index. A missing file counts as content.
+func isSystemError(err error) bool {
+	var errno syscall.Errno
+	return errors.Is(err, ErrFull) || errors.As(err, &errno) && errno != syscall.ENOENT
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+// unlockedFS skips Pebble's directory lock, since the store holds its own.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.logger.Debug("index event", "detail", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.logger.Warn("index error", "detail", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

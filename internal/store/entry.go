@@ -1,0 +1,120 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+const encodedPairSize = 1 + 4 + 8 + 8 + 8 + 8
+
+// Pair describes one complete sliver pair.
+type Pair struct {
+	Shard      int
+	Generation uint32
+	UpdatedAt  time.Time // wall clock time of the last Commit
+	BlobSize   int64
+	location   location
+}
+
+// location is the position of a pair's first byte.
+type location struct {
+	segment uint64
+	offset  int64
+}
+
+// Entry is everything that the store knows about one blob. Callers must not modify it.
+type Entry struct {
+	ID     blob.ID
+	Record *blob.Record // nil if there are only pending pairs
+	Pairs  []Pair
+}
+
+// GetShards returns the shards for which the entry has a pair.
+func (e Entry) GetShards() committee.ShardSet {
+	var shards committee.ShardSet
+	for _, pair := range e.Pairs {
+		shards = shards.With(pair.Shard)
+	}
+	return shards
+}
+
+// GetPair returns the entry's pair for shard.
+func (e Entry) GetPair(shard int) (Pair, bool) {
+	for _, pair := range e.Pairs {
+		if pair.Shard == shard {
+			return pair, true
+		}
+	}
+	return Pair{}, false
+}
+
+func (e Entry) isEmpty() bool { return e.Record == nil && len(e.Pairs) == 0 }
+
+func (e Entry) withoutPair(shard int) Entry {
+	e.Pairs = slices.DeleteFunc(slices.Clone(e.Pairs), func(p Pair) bool { return p.Shard == shard })
+	return e
+}
+
+func (e Entry) withPair(pair Pair) Entry {
+	e = e.withoutPair(pair.Shard)
+	e.Pairs = append(e.Pairs, pair)
+	slices.SortFunc(e.Pairs, func(a, b Pair) int { return a.Shard - b.Shard })
+	return e
+}
+
+// appendEntry appends the index value of entry, as specified in docs/disk-format.md.
+func appendEntry(value []byte, entry Entry) []byte {
+	if entry.Record == nil {
+		value = append(value, 0)
+	} else {
+		value, _ = entry.Record.AppendBinary(append(value, 1)) // cannot fail
+	}
+	for _, pair := range entry.Pairs {
+		value = append(value, byte(pair.Shard))
+		value = binary.LittleEndian.AppendUint32(value, pair.Generation)
+		value = binary.LittleEndian.AppendUint64(value, uint64(pair.UpdatedAt.UnixNano()))
+		value = binary.LittleEndian.AppendUint64(value, uint64(pair.BlobSize))
+		value = binary.LittleEndian.AppendUint64(value, pair.location.segment)
+		value = binary.LittleEndian.AppendUint64(value, uint64(pair.location.offset))
+	}
+	return value
+}
+
+// parseEntry decodes an index value. The result does not alias value.
+func parseEntry(id blob.ID, value []byte) (Entry, error) {
+	entry := Entry{ID: id}
+	if len(value) == 0 || value[0] > 1 || len(value) < 1+int(value[0])*blob.RecordSize {
+		return Entry{}, fmt.Errorf("entry %s: invalid header in a value of %d bytes", id, len(value))
+	}
+	pairs := value[1:]
+	if value[0] == 1 {
+		entry.Record = new(blob.Record)
+		if err := entry.Record.UnmarshalBinary(pairs[:blob.RecordSize]); err != nil {
+			return Entry{}, fmt.Errorf("entry %s: %w", id, err)
+		}
+		pairs = pairs[blob.RecordSize:]
+	}
+	if len(pairs)%encodedPairSize != 0 || len(pairs) > 256*encodedPairSize {
+		return Entry{}, fmt.Errorf("entry %s: invalid pair list of %d bytes", id, len(pairs))
+	}
+	entry.Pairs = slices.Grow(entry.Pairs, len(pairs)/encodedPairSize)
+	for field := range slices.Chunk(pairs, encodedPairSize) {
+		pair := Pair{
+			Shard:      int(field[0]),
+			Generation: binary.LittleEndian.Uint32(field[1:]),
+			UpdatedAt:  time.Unix(0, int64(binary.LittleEndian.Uint64(field[5:]))),
+			BlobSize:   int64(binary.LittleEndian.Uint64(field[13:])),
+			location:   location{binary.LittleEndian.Uint64(field[21:]), int64(binary.LittleEndian.Uint64(field[29:]))},
+		}
+		if pair.BlobSize < 0 || pair.BlobSize > blob.MaxSize || pair.location.offset < 0 {
+			return Entry{}, fmt.Errorf("entry %s: invalid size %d or offset %d", id, pair.BlobSize, pair.location.offset)
+		}
+		entry.Pairs = append(entry.Pairs, pair)
+	}
+	return entry, nil
+}

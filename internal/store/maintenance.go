@@ -1,0 +1,72 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"time"
+)
+
+const maintenanceInterval = 2 * time.Second
+
+// Run collects garbage, scrubs, and ends the refusal of writes once the disk recovers. It returns
+// nil when ctx ends, or an error that wraps ErrReopen. It must return before Close is called.
+func (s *Store) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	tasks.Go(func() { s.repeatTask(ctx, "maintenance", maintenanceInterval, maintenanceInterval, s.maintainDisk) })
+	tasks.Go(func() { s.repeatTask(ctx, "compaction", maintenanceInterval, maintenanceInterval, s.compactSegments) })
+	tasks.Go(func() { s.repeatTask(ctx, "scrub", scrubStartDelay, scrubPause, s.scrubPairs) })
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-s.failure.Done():
+		return s.getFailure()
+	}
+}
+
+func (s *Store) repeatTask(ctx context.Context, name string, firstDelay, pause time.Duration, task func(context.Context) error) {
+	wasFailing := false
+	for delay := firstDelay; sleepFor(ctx, delay); delay = pause {
+		err := task(ctx)
+		if err != nil && !wasFailing && ctx.Err() == nil {
+			s.config.Logger.Warn("store task failed; it will be retried", "task", name, "error", err)
+		}
+		wasFailing = err != nil
+	}
+}
+
+func (s *Store) maintainDisk(context.Context) error {
+	if _, err := s.config.FS.Stat(s.getPath(indexDirectoryName)); errors.Is(err, fs.ErrNotExist) {
+		s.fail(fmt.Errorf("%w: %w", ErrReopen, err))
+		return nil
+	}
+	s.abortWriters(writerIdleTimeout)
+	err := s.removeEmptySegments()
+	if (s.disk.isFailing.Load() || s.index.db.readOnly) && s.probeDisk() == nil {
+		s.config.Logger.Info("the disk accepts writes again")
+		s.disk.isFailing.Store(false)
+		if s.index.db.readOnly {
+			s.fail(fmt.Errorf("%w: the index was opened read-only", ErrReopen))
+		}
+	}
+	return err
+}
+
+// sleepFor reports whether duration passed before ctx ended.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func getTransferTime(byteCount int64, bytesPerSecond float64) time.Duration {
+	return time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second))
+}

@@ -1,0 +1,171 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const writeRetryInterval = 500 * time.Millisecond
+
+// retryFS hides write errors from Pebble, which exits the process when a write to its WAL or
+// MANIFEST fails. A failed operation blocks and is retried until it succeeds. After abandon, a
+// failure instead freezes the disk: every later write is discarded, as after a power loss.
+type retryFS struct {
+	vfs.FS
+	onError   func(error) // called for the first failure of an operation
+	abandoned chan struct{}
+	abandon   func()
+
+	mutex        sync.Mutex
+	blockedCount int           // operations that are being retried
+	failing      chan struct{} // closed while blockedCount > 0 or frozen
+	frozen       bool
+}
+
+func newRetryFS(base vfs.FS, onError func(error)) *retryFS {
+	r := &retryFS{FS: base, onError: onError, abandoned: make(chan struct{}), failing: make(chan struct{})}
+	r.abandon = sync.OnceFunc(func() { close(r.abandoned) })
+	return r
+}
+
+// getFailingSignal returns a channel that is closed if writes fail now, or when they next do.
+func (r *retryFS) getFailingSignal() <-chan struct{} {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.failing
+}
+
+func (r *retryFS) isFrozen() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.frozen
+}
+
+func (r *retryFS) addBlocked(delta int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.blockedCount == 0 {
+		close(r.failing)
+	}
+	if r.blockedCount += delta; r.blockedCount == 0 {
+		r.failing = make(chan struct{})
+	}
+}
+
+// retryOperation returns true once operation has succeeded, or false if the disk is frozen.
+func (r *retryFS) retryOperation(operation func() error) bool {
+	if r.isFrozen() {
+		return false
+	}
+	err := operation()
+	if err == nil {
+		return true
+	}
+	r.addBlocked(1)
+	r.onError(err)
+	for err != nil {
+		select {
+		case <-time.After(writeRetryInterval):
+			err = operation()
+		case <-r.abandoned:
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.frozen = true
+			return false
+		}
+	}
+	r.addBlocked(-1)
+	return true
+}
+
+func (r *retryFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	var file vfs.File
+	if !r.retryOperation(func() (err error) { file, err = r.FS.Create(name, category); return err }) {
+		return vfs.NewMem().Create("discarded", category)
+	}
+	return &retryFile{File: file, fs: r}, nil
+}
+
+// ReuseForWrite replaces the file, so that a recycled WAL does not keep its old size.
+func (r *retryFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	_ = r.Remove(oldName) // the next Open removes an obsolete WAL
+	return r.Create(newName, category)
+}
+
+func (r *retryFS) OpenDir(name string) (vfs.File, error) {
+	directory, err := r.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &retryFile{File: directory, fs: r}, nil
+}
+
+// MkdirAll does nothing: the store creates the index directory, and Pebble needs no other.
+func (r *retryFS) MkdirAll(string, fs.FileMode) error { return nil }
+
+func (r *retryFS) Rename(oldName, newName string) error {
+	r.retryOperation(func() error { return r.FS.Rename(oldName, newName) })
+	return nil
+}
+
+func (r *retryFS) Remove(name string) error {
+	r.retryOperation(func() error {
+		if err := r.FS.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
+	return nil
+}
+
+// retryFile is an append-only file of retryFS. It keeps the bytes that were written since the last
+// successful sync and writes them again after a failure, because Linux marks the pages of a failed
+// fsync clean and would report the next fsync as successful.
+type retryFile struct {
+	vfs.File
+	fs           *retryFS
+	syncedLength int64
+	unsynced     []byte
+}
+
+func (f *retryFile) Write(data []byte) (int, error) {
+	offset := f.syncedLength + int64(len(f.unsynced))
+	f.unsynced = append(f.unsynced, data...)
+	f.fs.retryOperation(func() error { _, err := f.WriteAt(data, offset); return err })
+	return len(data), nil
+}
+
+func (f *retryFile) Sync() error     { return f.retrySync(f.File.Sync) }
+func (f *retryFile) SyncData() error { return f.retrySync(f.File.SyncData) }
+
+func (f *retryFile) retrySync(syncFile func() error) error {
+	needsRewrite := false
+	f.fs.retryOperation(func() error {
+		if needsRewrite {
+			if _, err := f.WriteAt(f.unsynced, f.syncedLength); err != nil {
+				return err
+			}
+		}
+		needsRewrite = len(f.unsynced) > 0
+		return syncFile()
+	})
+	f.syncedLength += int64(len(f.unsynced))
+	f.unsynced = nil
+	return nil
+}
+
+// SyncTo promises no durability, so it may do nothing.
+func (f *retryFile) SyncTo(int64) (bool, error) { return false, nil }
+
+// Preallocate does nothing: Pebble would reserve 110% of a memtable for each WAL.
+func (f *retryFile) Preallocate(int64, int64) error { return nil }
+
+// Close ignores errors: Pebble has synced whatever it relies on.
+func (f *retryFile) Close() error {
+	_ = f.File.Close()
+	return nil
+}

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+// scanPageSize is the number of entries that a scan reads per iterator. No iterator or lock is
+// held while a page is visited, so visitors may block and may change the store.
+const scanPageSize = 1024
+
+// idRange is an inclusive range of IDs within one partition.
+type idRange struct{ first, last blob.ID }
+
+func compareIDs(a, b blob.ID) int { return bytes.Compare(a[:], b[:]) }
+
+func (r idRange) containsID(id blob.ID) bool {
+	return compareIDs(r.first, id) <= 0 && compareIDs(id, r.last) <= 0
+}
+
+func (r idRange) getUpperBound() []byte { return append(getEntryKey(r.last), 0) }
+
+// startAfter returns the part of r that is greater than id, and whether that part is not empty.
+func (r idRange) startAfter(id blob.ID) (idRange, bool) {
+	if compareIDs(id, r.last) >= 0 {
+		return r, false
+	}
+	if compareIDs(id, r.first) >= 0 {
+		r.first = id
+		for i := len(id) - 1; i >= 0; i-- {
+			if r.first[i]++; r.first[i] != 0 {
+				break
+			}
+		}
+	}
+	return r, true
+}
+
+// getPrefixRange returns the IDs whose first two bytes are between first and last.
+func getPrefixRange(first, last int) idRange {
+	r := idRange{last: blob.ID(bytes.Repeat([]byte{0xff}, len(blob.ID{})))}
+	binary.BigEndian.PutUint16(r.first[:], uint16(first))
+	binary.BigEndian.PutUint16(r.last[:], uint16(last))
+	return r
+}
+
+// getPartitionRange inverts Params.GetPartition, which is monotonic in the first two bytes.
+func getPartitionRange(params blob.Params, partition int) idRange {
+	findFirstPrefix := func(partition int) int {
+		return sort.Search(1<<16, func(prefix int) bool {
+			return params.GetPartition(blob.ID{byte(prefix >> 8), byte(prefix)}) >= partition
+		})
+	}
+	return getPrefixRange(findFirstPrefix(partition), findFirstPrefix(partition+1)-1)
+}
+
+// scanRange visits the entries of bounds in ID order, and reports whether visit accepted them all.
+func (x *index) scanRange(bounds idRange, visit func(Entry) bool) (bool, error) {
+	var page []Entry
+	for hasMore := true; hasMore; {
+		var last blob.ID
+		var err error
+		if page, last, err = x.readPage(bounds, page[:0]); err != nil {
+			return false, err
+		}
+		for _, entry := range page {
+			if !entry.isEmpty() && !visit(entry) {
+				return false, nil
+			}
+		}
+		bounds, hasMore = bounds.startAfter(last)
+	}
+	return true, nil
+}
+
+// readPage appends the entries from bounds.first to the returned ID, merging the buffer and Pebble.
+func (x *index) readPage(bounds idRange, page []Entry) ([]Entry, blob.ID, error) {
+	if !x.openLock.TryRLock() {
+		return nil, blob.ID{}, ErrClosed
+	}
+	defer x.openLock.RUnlock()
+	// The buffer is read first: an entry leaves it only after Pebble has it.
+	x.mutex.RLock()
+	buffer := &x.buffers[x.params.GetPartition(bounds.first)]
+	for id, buffered := range buffer.entries {
+		if bounds.containsID(id) {
+			page = append(page, buffered.Entry)
+		}
+	}
+	dropped := buffer.dropSequence > x.durableSequence
+	x.mutex.RUnlock()
+
+	bufferedCount := len(page)
+	if !dropped {
+		var err error
+		if page, err = x.appendStoredEntries(page, bounds); err != nil {
+			return nil, blob.ID{}, x.classifyReadError(err)
+		}
+	}
+	if len(page)-bufferedCount == scanPageSize {
+		bounds.last = page[len(page)-1].ID
+	}
+	if bufferedCount > 0 {
+		// The stable sort and CompactFunc keep the buffered version of an entry.
+		page = slices.DeleteFunc(page, func(e Entry) bool { return !bounds.containsID(e.ID) })
+		slices.SortStableFunc(page, func(a, b Entry) int { return compareIDs(a.ID, b.ID) })
+		page = slices.CompactFunc(page, func(a, b Entry) bool { return a.ID == b.ID })
+	}
+	return page, bounds.last, nil
+}
+
+func (x *index) appendStoredEntries(page []Entry, bounds idRange) (_ []Entry, err error) {
+	iterator, err := x.db.NewIter(&pebble.IterOptions{LowerBound: getEntryKey(bounds.first), UpperBound: bounds.getUpperBound()})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	limit := len(page) + scanPageSize
+	for valid := iterator.First(); valid && len(page) < limit; valid = iterator.Next() {
+		key := iterator.Key()
+		if len(key) != 1+len(blob.ID{}) {
+			return nil, fmt.Errorf("invalid entry key %x", key)
+		}
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return nil, err
+		}
+		entry, err := parseEntry(blob.ID(key[1:]), value)
+		if err != nil {
+			return nil, err
+		}
+		page = append(page, entry)
+	}
+	return page, nil
+}
+
+// ScanEntries visits the entries of partition in ID order until visit returns false. It sees every
+// change that preceded the call. visit may block and may call the store. A scan that fails halfway
+// returns the error.
+func (s *Store) ScanEntries(partition int, visit func(Entry) bool) error {
+	_, err := s.index.scanRange(getPartitionRange(s.config.Params, partition), visit)
+	return errors.Join(err, s.getFailure())
+}
+
+// ScanRecords is like ScanEntries for the records of one bucket whose ID is greater than after,
+// which may be nil.
+func (s *Store) ScanRecords(partition, bucket int, after *blob.ID, visit func(blob.Record) bool) error {
+	if bucket < 0 || bucket >= BucketCount {
+		return fmt.Errorf("store: bucket %d is outside [0, %d)", bucket, BucketCount)
+	}
+	partitionRange := getPartitionRange(s.config.Params, partition)
+	for firstByte := int(partitionRange.first[0]); firstByte <= int(partitionRange.last[0]); firstByte++ {
+		bounds := getPrefixRange(firstByte<<8|bucket, firstByte<<8|bucket)
+		hasIDs := partitionRange.containsID(bounds.first)
+		if hasIDs && after != nil {
+			bounds, hasIDs = bounds.startAfter(*after)
+		}
+		if !hasIDs {
+			continue
+		}
+		completed, err := s.index.scanRange(bounds, func(e Entry) bool { return e.Record == nil || visit(*e.Record) })
+		if !completed {
+			return err
+		}
+	}
+	return s.getFailure()
+}
+
+// scanPairs visits every pair of the store until visit returns false. It starts at firstPartition
+// and wraps around.
+func (s *Store) scanPairs(firstPartition int, visit func(blob.ID, Pair) bool) error {
+	for i := range s.partitions {
+		partition := (firstPartition + i) % len(s.partitions)
+		if !s.hasPairs(partition) {
+			continue
+		}
+		completed, err := s.index.scanRange(getPartitionRange(s.config.Params, partition), func(entry Entry) bool {
+			return !slices.ContainsFunc(entry.Pairs, func(pair Pair) bool { return !visit(entry.ID, pair) })
+		})
+		if !completed {
+			return err
+		}
+	}
+	return nil
+}

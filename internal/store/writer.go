@@ -1,0 +1,167 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+// writerIdleTimeout is the time without a WriteGroup after which Run aborts a writer.
+const writerIdleTimeout = 10 * time.Minute
+
+// ErrWriterClosed is returned by a PairWriter that was committed or aborted, also by its idle timeout.
+var ErrWriterClosed = errors.New("store: pair writer is closed")
+
+// PairWriter writes one pair, which stays invisible until Commit. It is safe for concurrent use.
+type PairWriter struct {
+	store    *Store
+	metadata *blob.Metadata
+	id       blob.ID
+	pair     Pair
+	segment  *segment
+
+	lastWriteTime atomic.Int64 // Unix nanoseconds
+	missingCount  atomic.Int64
+	groups        []writerGroup
+
+	closeLock sync.RWMutex // read-locked by WriteGroup
+	isClosed  bool
+}
+
+type writerGroup struct {
+	mutex     sync.Mutex
+	isWritten bool
+}
+
+// CreatePair allocates space for the pair of shard. metadata must stay unchanged until the writer
+// is closed. The error is ErrFull if the free space is below the reserve or the disk is failing.
+func (s *Store) CreatePair(metadata *blob.Metadata, shard int, generation uint32) (*PairWriter, error) {
+	layout := metadata.Layout()
+	if layout.Params != s.config.Params || shard < 0 || shard >= layout.ShardCount {
+		return nil, fmt.Errorf("store: shard %d with parameters %+v does not match %+v", shard, layout.Params, s.config.Params)
+	}
+	w := &PairWriter{
+		store: s, metadata: metadata, id: metadata.ID(), groups: make([]writerGroup, layout.GroupCount()),
+		pair: Pair{Shard: shard, Generation: generation, BlobSize: layout.Size},
+	}
+	var err error
+	if w.segment, w.pair.location, err = s.allocateExtent(s.getPairLength(w.pair), false); err != nil {
+		return nil, err
+	}
+	w.missingCount.Store(int64(len(w.groups)))
+	w.lastWriteTime.Store(time.Now().UnixNano())
+	s.writers.Store(w, nil)
+	return w, nil
+}
+
+// WriteGroup verifies one pair group against the metadata and writes it. Groups may arrive in any
+// order, concurrently and more than once. pairGroup is not retained.
+func (w *PairWriter) WriteGroup(group int, pairGroup []byte) error {
+	layout := w.metadata.Layout()
+	if group < 0 || group >= len(w.groups) {
+		return fmt.Errorf("store: group %d is outside [0, %d)", group, len(w.groups))
+	}
+	if err := w.metadata.VerifyPairGroup(group, layout.GetSliverIndex(w.id, w.pair.Shard), pairGroup); err != nil {
+		return err
+	}
+	w.closeLock.RLock()
+	defer w.closeLock.RUnlock()
+	if w.isClosed {
+		return ErrWriterClosed
+	}
+	w.lastWriteTime.Store(time.Now().UnixNano())
+	state := &w.groups[group]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if state.isWritten {
+		return nil
+	}
+
+	scratch := getScratch(0)
+	defer scratchPool.Put(scratch)
+	seed := getChecksumSeed(w.id, w.pair.Shard)
+	primaries, secondaries := getGroupRuns(layout, group)
+	offset := primaries.offset
+	if group == 0 { // the metadata precedes it, so a small pair takes one write
+		*scratch, offset = seed.appendBlocks(*scratch, getMetadataRun(layout), w.metadata.Bytes()), 0
+	}
+	*scratch = seed.appendBlocks(*scratch, primaries, pairGroup)
+	*scratch = seed.appendBlocks(*scratch, secondaries, pairGroup[primaries.getDataLength():])
+	if _, err := w.segment.file.WriteAt(*scratch, w.pair.location.offset+offset); err != nil {
+		return w.store.recordWriteError(w.segment, err)
+	}
+	state.isWritten = true
+	w.missingCount.Add(-1)
+	return nil
+}
+
+// IsComplete reports whether every group has been written.
+func (w *PairWriter) IsComplete() bool { return w.missingCount.Load() == 0 }
+
+// Commit makes a complete pair visible and durable, and closes the writer. If the pair exists,
+// the store keeps one copy with the higher generation and renews UpdatedAt.
+func (w *PairWriter) Commit() error {
+	if missingCount := w.missingCount.Load(); missingCount > 0 {
+		return fmt.Errorf("store: commit of blob %s with %d groups missing", w.id, missingCount)
+	}
+	if !w.markClosed() {
+		return ErrWriterClosed
+	}
+	s, isIndexed := w.store, false
+	defer func() { s.segments.finishWrite(w.segment, isIndexed) }()
+	if err := s.segments.syncSegment(w.segment); err != nil {
+		return s.recordWriteError(w.segment, err)
+	}
+	err := s.updateEntry(w.id, func(entry Entry) (Entry, bool) {
+		pair := w.pair
+		pair.UpdatedAt = time.Unix(0, s.config.Now().UnixNano())
+		// The new copy wins: it was just verified, and the old one may have rotted.
+		if existing, found := entry.GetPair(pair.Shard); found {
+			pair.Generation = max(pair.Generation, existing.Generation)
+		}
+		isIndexed = true
+		return entry.withPair(pair), true
+	})
+	if err != nil {
+		return err
+	}
+	return s.Sync()
+}
+
+// Abort discards the pair. It does nothing after Commit or Abort.
+func (w *PairWriter) Abort() {
+	if w.markClosed() {
+		w.store.segments.finishWrite(w.segment, false)
+	}
+}
+
+// markClosed reports whether this call closed the writer.
+func (w *PairWriter) markClosed() bool {
+	w.closeLock.Lock()
+	defer w.closeLock.Unlock()
+	wasOpen := !w.isClosed
+	w.isClosed = true
+	w.store.writers.Delete(w)
+	return wasOpen
+}
+
+// abortWriters aborts the writers that have been idle for at least minIdleTime.
+func (s *Store) abortWriters(minIdleTime time.Duration) {
+	for key := range s.writers.Range {
+		if w := key.(*PairWriter); time.Since(time.Unix(0, w.lastWriteTime.Load())) >= minIdleTime {
+			w.Abort()
+		}
+	}
+}
+
+// DeletePair removes a pair, if it exists, without waiting for the disk. Run returns its space.
+func (s *Store) DeletePair(id blob.ID, shard int) error {
+	return s.updateEntry(id, func(entry Entry) (Entry, bool) {
+		_, found := entry.GetPair(shard)
+		return entry.withoutPair(shard), found
+	})
+}
