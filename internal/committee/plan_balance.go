@@ -1,0 +1,283 @@
+package committee
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+)
+
+// maxCompactionPassCount bounds the local search of compact.
+const maxCompactionPassCount = 30
+
+// balance changes as few counts as it can until every shard is assigned and every node and zone is
+// within its limits.
+func (a *allocation) balance(random *rand.Rand) {
+	var newRows []*share
+	for _, row := range a.shares {
+		for partition, count := range row.counts {
+			a.add(row, partition, min(max(count, row.minCount), row.maxCount)-count)
+		}
+		if !a.updateCenter(row) {
+			newRows = append(newRows, row)
+		}
+	}
+	offset := random.IntN(2 * a.partitionCount)
+	for index, row := range newRows {
+		row.center = (offset + 2*a.partitionCount*index/len(newRows)) % (2 * a.partitionCount)
+	}
+	for partition := range a.partitionCount {
+		a.removeExcess(partition)
+	}
+	a.raiseTotals(false)
+	for partition := range a.partitionCount {
+		a.assignFree(partition)
+	}
+	a.lowerTotals()
+	a.raiseTotals(true)
+}
+
+// removeExcess unassigns shards of partition while it, or a zone in it, has too many.
+func (a *allocation) removeExcess(partition int) {
+	for {
+		donor, found := findBest(a.shares, func(row *share) (score, bool) {
+			isZoneOverfull, isAtMinimum := a.zoneRoom[row.zone][partition] < 0, row.counts[partition] <= row.minCount
+			isEligible := row.counts[partition] > 0 && (isZoneOverfull || a.freeCounts[partition] < 0)
+			return score{2*countTrue(isAtMinimum) + countTrue(!isZoneOverfull), row.getRemoveCost(partition), row.minTotal - row.total, -a.getDistance(row, partition)}, isEligible
+		})
+		if !found {
+			return
+		}
+		a.add(donor, partition, -1)
+	}
+}
+
+// raiseTotals gives one slot per round to each node below minTotal. Nodes between their limits give
+// up slots only as far as free slots and nodes above maxTotal cannot meet the demand, unless isFinal.
+func (a *allocation) raiseTotals(isFinal bool) {
+	shortfall := 0
+	for _, freeCount := range a.freeCounts {
+		shortfall -= freeCount
+	}
+	for _, row := range a.shares {
+		shortfall += max(row.minTotal-row.total, 0) - max(row.total-row.maxTotal, 0)
+	}
+	receivers := slices.Clone(a.shares)
+	for len(receivers) > 0 {
+		donors := slices.DeleteFunc(slices.Clone(a.shares), func(row *share) bool { return row.total <= row.minTotal })
+		receivers = slices.DeleteFunc(receivers, func(row *share) bool {
+			if row.total >= row.minTotal {
+				return true
+			}
+			donor, found := a.takeNearest(row, donors, isFinal || shortfall > 0)
+			shortfall -= countTrue(donor != nil && donor.total < donor.maxTotal)
+			return !found
+		})
+	}
+}
+
+// takeNearest adds one slot to receiver, in the partition nearest to its center that has a free
+// shard or a donor. It returns the donor, if there was one.
+func (a *allocation) takeNearest(receiver *share, donors []*share, mayUseBalancedDonor bool) (*share, bool) {
+	for partition := range a.getNearestPartitions(receiver) {
+		if receiver.counts[partition] >= receiver.maxCount {
+			continue
+		}
+		if a.freeCounts[partition] > 0 && a.zoneRoom[receiver.zone][partition] > 0 {
+			a.add(receiver, partition, 1)
+			return nil, true
+		}
+		donor, found := findBest(donors, func(row *share) (score, bool) {
+			hasSurplus := row.total > row.maxTotal || mayUseBalancedDonor && row.total > row.minTotal
+			if !hasSurplus || !a.canTransfer(row, receiver, partition) {
+				return score{}, false
+			}
+			return score{row.getRemoveCost(partition), countTrue(row.total <= row.maxTotal), -a.getDistance(row, partition)}, true
+		})
+		if found {
+			a.transfer(donor, receiver, partition)
+			return donor, true
+		}
+	}
+	return nil, false
+}
+
+// assignFree assigns every free shard of partition. It exceeds a limit only if it has to.
+func (a *allocation) assignFree(partition int) {
+	for a.freeCounts[partition] > 0 {
+		receiver, _ := findBest(a.shares, func(row *share) (score, bool) {
+			overflow := 2*max(int(row.counts[partition]-row.maxCount)+1, 0) + 3*countTrue(a.zoneRoom[row.zone][partition] <= 0)
+			// A full node that has gained slots can pass one of them on without adding to the handover.
+			addsMove := row.total >= row.maxTotal && !row.hasGained()
+			return score{overflow, row.getAddCost(partition), countTrue(row.total >= row.maxTotal) + countTrue(addsMove), a.getDistance(row, partition)}, true
+		})
+		a.add(receiver, partition, 1)
+	}
+}
+
+// lowerTotals moves slots from nodes above maxTotal to nodes below it.
+func (a *allocation) lowerTotals() {
+	for _, donor := range a.shares {
+		for donor.total > donor.maxTotal {
+			var candidates []exchange
+			for partition, count := range donor.counts {
+				if count <= donor.minCount {
+					continue
+				}
+				receiver, found := findBest(a.shares, func(row *share) (score, bool) {
+					isEligible := row.total < row.maxTotal && a.canTransfer(donor, row, partition)
+					return score{row.getAddCost(partition), countTrue(row.total >= row.minTotal), a.getDistance(row, partition)}, isEligible
+				})
+				if found {
+					candidates = append(candidates, exchange{first: donor, second: receiver, firstPartition: partition})
+				}
+			}
+			best, found := findBest(candidates, func(e exchange) (score, bool) {
+				moveCount, spread := a.getTransferCost(donor, e.second, e.firstPartition)
+				return score{moveCount, countTrue(e.second.total >= e.second.minTotal), spread}, true
+			})
+			if !found {
+				break
+			}
+			a.transfer(donor, best.second, best.firstPartition)
+		}
+	}
+}
+
+// exchange moves a shard of firstPartition from first to second, and one of secondPartition back.
+type exchange struct {
+	first, second                   *share
+	firstPartition, secondPartition int
+}
+
+// compact exchanges slots so that the partitions of each node lie closer together. It adds at most
+// moveBudget slots to the handover.
+func (a *allocation) compact(moveBudget int) {
+	// A node with half of the partitions shares one with nearly every other node in any layout.
+	rows := slices.DeleteFunc(slices.Clone(a.shares), func(row *share) bool { return 2*row.maxTotal > a.partitionCount })
+	for range maxCompactionPassCount {
+		for _, row := range rows {
+			a.updateCenter(row)
+		}
+		isChanged := false
+		for _, row := range rows {
+			if moveBudget <= 0 && slices.Equal(row.counts, row.ownedCounts) {
+				continue
+			}
+			best, found := findBest(a.listCompactions(row), func(e exchange) (score, bool) {
+				moveCount, spread := a.getExchangeCost(e)
+				return score{spread}, spread < 0 && moveCount <= moveBudget
+			})
+			if found {
+				moveCount, _ := a.getExchangeCost(best)
+				moveBudget -= moveCount
+				a.applyExchange(best)
+				isChanged = true
+			}
+		}
+		if !isChanged {
+			return
+		}
+	}
+}
+
+// listCompactions lists the exchanges of an outlying partition of row for a gap near its center.
+func (a *allocation) listCompactions(row *share) []exchange {
+	var gaps, outliers []int
+	rank := 0
+	for partition := range a.getNearestPartitions(row) {
+		if rank++; rank <= row.total && row.counts[partition] == 0 {
+			gaps = append(gaps, partition)
+		} else if rank > row.total && row.counts[partition] > 0 {
+			outliers = append(outliers, partition)
+		}
+	}
+	var exchanges []exchange
+	for _, gap := range gaps {
+		for _, other := range a.shares {
+			if !a.canTransfer(other, row, gap) {
+				continue
+			}
+			for _, outlier := range outliers {
+				if a.canTransfer(row, other, outlier) {
+					exchanges = append(exchanges, exchange{row, other, outlier, gap})
+				}
+			}
+		}
+	}
+	return exchanges
+}
+
+// exchangePartitions moves about moveCount slots between nodes that own different partitions. With
+// f = 1 that is the only reshuffle in which no node holds two shards of a partition.
+func (a *allocation) exchangePartitions(moveCount int, random *rand.Rand) {
+	var slots []exchange
+	for _, row := range a.shares {
+		for partition, count := range row.counts {
+			if count > 0 {
+				slots = append(slots, exchange{first: row, firstPartition: partition})
+			}
+		}
+	}
+	random.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
+	for _, slot := range slots {
+		for _, other := range slots {
+			slot.second, slot.secondPartition = other.first, other.firstPartition
+			if addedCount, _ := a.getExchangeCost(slot); moveCount >= 2 && addedCount == 2 &&
+				a.canTransfer(slot.first, slot.second, slot.firstPartition) && a.canTransfer(slot.second, slot.first, slot.secondPartition) {
+				a.applyExchange(slot)
+				moveCount -= 2
+			}
+		}
+	}
+}
+
+func (a *allocation) canTransfer(donor, receiver *share, partition int) bool {
+	return donor.counts[partition] > donor.minCount && receiver.counts[partition] < receiver.maxCount &&
+		(donor.zone == receiver.zone || a.zoneRoom[receiver.zone][partition] > 0)
+}
+
+func (a *allocation) transfer(donor, receiver *share, partition int) {
+	a.add(donor, partition, -1)
+	a.add(receiver, partition, 1)
+}
+
+func (a *allocation) applyExchange(e exchange) {
+	a.transfer(e.first, e.second, e.firstPartition)
+	a.transfer(e.second, e.first, e.secondPartition)
+}
+
+// getTransferCost returns the change in moved slots and in the sum of squared distances.
+func (a *allocation) getTransferCost(donor, receiver *share, partition int) (moveCount, spread int) {
+	before, after := a.getDistance(donor, partition), a.getDistance(receiver, partition)
+	return donor.getRemoveCost(partition) + receiver.getAddCost(partition), after*after - before*before
+}
+
+func (a *allocation) getExchangeCost(e exchange) (moveCount, spread int) {
+	firstCount, firstSpread := a.getTransferCost(e.first, e.second, e.firstPartition)
+	secondCount, secondSpread := a.getTransferCost(e.second, e.first, e.secondPartition)
+	return firstCount + secondCount, firstSpread + secondSpread
+}
+
+// getNearestPartitions yields all partitions by increasing distance from row.center.
+func (a *allocation) getNearestPartitions(row *share) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for step := range a.partitionCount {
+			offset := (step + 1) / 2
+			if step%2 == 0 {
+				offset = -offset
+			}
+			if !yield((row.center/2 + offset + a.partitionCount) % a.partitionCount) {
+				return
+			}
+		}
+	}
+}
+
+func (s *share) hasGained() bool {
+	for partition := range s.counts {
+		if s.getRemoveCost(partition) < 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,190 @@
+package committee
+
+import (
+	"errors"
+	"math"
+	"slices"
+)
+
+// allocation is the number of shards that each node should own in each partition. It does not say
+// which shards: balance, tolerance and the peers of a node depend only on these counts.
+type allocation struct {
+	partitionCount int
+	// shares holds the serving nodes that are available. Other serving nodes keep what they own.
+	shares       []*share
+	sharesByNode []*share
+	// freeCounts is the number of unassigned shards by partition; negative if too many are assigned.
+	freeCounts []int
+	// zoneRoom is the number of shards that a zone may still take, by zone and partition.
+	zoneRoom   [][]int16
+	zoneLimits []int
+}
+
+// share is the row of one node in an allocation.
+type share struct {
+	node, zone int
+	// counts and ownedCounts are the planned and the present number of shards by partition.
+	counts, ownedCounts []int16
+	total               int
+	// exactTotal is the proportional number of slots. The limits are its floor and ceiling.
+	exactTotal         float64
+	minTotal, maxTotal int
+	minCount, maxCount int16
+	// center is the middle of the partitions in which the node has more than minCount shards, in
+	// half partitions. Keeping those close to it keeps the peers of the node few.
+	center int
+}
+
+// roundingMargin keeps floating-point error from changing the floor or ceiling of a whole number.
+const roundingMargin = 1e-7
+
+func (p *planner) newAllocation() (*allocation, error) {
+	partitionCount := p.params.PartitionCount
+	a := &allocation{
+		partitionCount: partitionCount, sharesByNode: make([]*share, len(p.nodes)),
+		freeCounts: slices.Repeat([]int{p.params.ShardCount}, partitionCount),
+		zoneRoom:   slices.Collect(slices.Chunk(make([]int16, p.zoneCount*partitionCount), partitionCount)),
+		zoneLimits: make([]int, p.zoneCount),
+	}
+	slotCount, zoneTotals := p.getTotalSlotCount(), make([]float64, p.zoneCount)
+	for index, node := range p.nodes {
+		if !node.isServing {
+			continue
+		}
+		row := &share{node: index, zone: node.zone, counts: make([]int16, partitionCount), ownedCounts: node.ownedCounts}
+		a.sharesByNode[index] = row
+		for partition, count := range node.ownedCounts {
+			a.add(row, partition, count)
+		}
+		if node.isAvailable {
+			a.shares = append(a.shares, row)
+		} else {
+			slotCount -= node.slotCount
+			zoneTotals[node.zone] += float64(node.slotCount)
+		}
+	}
+	if len(a.shares) == 0 && slotCount > 0 {
+		return nil, errors.New("no available node with a weight above 0 remains to own slots")
+	}
+	p.divideSlots(a.shares, float64(slotCount), zoneTotals)
+	for _, row := range a.shares {
+		zoneTotals[row.zone] += row.exactTotal
+		row.minTotal, row.maxTotal = int(row.exactTotal+roundingMargin), int(math.Ceil(row.exactTotal-roundingMargin))
+		row.minCount, row.maxCount = int16(row.minTotal/partitionCount), int16((row.maxTotal+partitionCount-1)/partitionCount)
+	}
+	for zone, total := range zoneTotals {
+		a.zoneLimits[zone] = max(p.params.MaxFaulty(), int(math.Ceil(total/float64(partitionCount)-roundingMargin)))
+		for partition := range partitionCount {
+			a.zoneRoom[zone][partition] += int16(a.zoneLimits[zone])
+		}
+	}
+	return a, nil
+}
+
+// divideSlots sets exactTotal in proportion to weight, with at most f shards of each partition per
+// zone; if that is impossible, per node; if that is impossible too, with no limit.
+func (p *planner) divideSlots(shares []*share, slotCount float64, fixedZoneTotals []float64) {
+	limit := float64(p.params.MaxFaulty() * p.params.PartitionCount)
+	zoneLimits := make([]float64, p.zoneCount)
+	for zone, total := range fixedZoneTotals {
+		zoneLimits[zone] = max(limit-total, 0)
+	}
+	getNode := func(row *share) int { return row.node }
+	if !p.divideWithLimits(shares, slotCount, func(row *share) int { return row.zone }, zoneLimits) &&
+		!p.divideWithLimits(shares, slotCount, getNode, slices.Repeat([]float64{limit}, len(p.nodes))) {
+		p.divideWithLimits(shares, slotCount, getNode, slices.Repeat([]float64{slotCount}, len(p.nodes)))
+	}
+}
+
+// divideWithLimits fixes each group that would exceed its limit at that limit, and divides the rest
+// among the others. It reports whether all slots fit.
+func (p *planner) divideWithLimits(shares []*share, slotCount float64, getGroup func(*share) int, limits []float64) bool {
+	weights, totalWeight := make([]float64, len(limits)), 0.0
+	for _, row := range shares {
+		weights[getGroup(row)] += float64(p.members[row.node].Weight)
+		totalWeight += float64(p.members[row.node].Weight)
+	}
+	isLimited := make([]bool, len(limits))
+	for isChanged := true; isChanged; {
+		isChanged = false
+		for group, weight := range weights {
+			if weight > 0 && !isLimited[group] && slotCount*weight/totalWeight > limits[group]+roundingMargin {
+				isLimited[group], isChanged = true, true
+				slotCount, totalWeight = slotCount-limits[group], totalWeight-weight
+			}
+		}
+	}
+	if totalWeight == 0 {
+		return false
+	}
+	for _, row := range shares {
+		group, weight := getGroup(row), float64(p.members[row.node].Weight)
+		row.exactTotal = slotCount * weight / totalWeight
+		if isLimited[group] {
+			row.exactTotal = limits[group] * weight / weights[group]
+		}
+	}
+	return true
+}
+
+// fillInitial deals consecutive partitions to one node after another, zone by zone.
+func (a *allocation) fillInitial() {
+	slices.SortStableFunc(a.shares, func(x, y *share) int { return x.zone - y.zone })
+	position, end := 0, 0.0
+	for _, row := range a.shares {
+		for end += row.exactTotal; position < int(end+1e-4); position++ {
+			a.add(row, position%a.partitionCount, 1)
+		}
+	}
+}
+
+// inherit gives node the counts of a node that it replaces.
+func (a *allocation) inherit(node int, counts []int16) {
+	for partition, count := range counts {
+		a.add(a.sharesByNode[node], partition, count)
+	}
+}
+
+func (a *allocation) add(row *share, partition int, count int16) {
+	row.counts[partition] += count
+	row.total += int(count)
+	a.freeCounts[partition] -= int(count)
+	a.zoneRoom[row.zone][partition] -= count
+}
+
+func (a *allocation) getCount(node, partition int) int {
+	if row := a.sharesByNode[node]; row != nil {
+		return int(row.counts[partition])
+	}
+	return 0
+}
+
+// updateCenter sets row.center to the circular mean of its partitions, and reports whether it has any.
+func (a *allocation) updateCenter(row *share) bool {
+	var x, y float64
+	found := false
+	for partition, count := range row.counts {
+		if count > row.minCount {
+			sine, cosine := math.Sincos(2 * math.Pi * float64(partition) / float64(a.partitionCount))
+			x, y, found = x+cosine, y+sine, true
+		}
+	}
+	row.center = int(math.Round((math.Atan2(y, x)/math.Pi+2)*float64(a.partitionCount))) % (2 * a.partitionCount)
+	return found
+}
+
+// getDistance returns the circular distance of partition from row.center, in half partitions.
+func (a *allocation) getDistance(row *share, partition int) int {
+	distance := max(2*partition-row.center, row.center-2*partition)
+	return min(distance, 2*a.partitionCount-distance)
+}
+
+// getAddCost returns the number of slots that one more shard of partition adds to the handover.
+func (s *share) getAddCost(partition int) int {
+	return countTrue(s.counts[partition] >= s.ownedCounts[partition])
+}
+
+// getRemoveCost returns 0, or -1 if the shard of partition is one that the plan added.
+func (s *share) getRemoveCost(partition int) int {
+	return -countTrue(s.counts[partition] > s.ownedCounts[partition])
+}
