@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/vanterra/gimbal/internal/committee"
 )
@@ -65,7 +66,8 @@ func (a *Agent) adoptCheckpoint(signed []byte, persist persistFunc) error {
 	}
 	// A recovering controller needs the committee that goes with a checkpoint.
 	if next.Revision < a.checkpoint.Revision || next.Epoch > a.getEpoch() {
-		return nil
+		return fmt.Errorf("checkpoint %d of epoch %d cannot follow checkpoint %d in epoch %d",
+			next.Revision, next.Epoch, a.checkpoint.Revision, a.getEpoch())
 	}
 	if err := persist(checkpointFile, signed); err != nil {
 		return err

@@ -1,0 +1,101 @@
+package control
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+// adviceIntervalPerNode limits the controller to about 500 advice messages a second.
+const adviceIntervalPerNode = 2 * time.Millisecond
+
+// announcement caches the planned moves of the pending rotation.
+type announcement struct {
+	epoch      uint64
+	startTime  time.Time
+	nextOwners map[int]map[int]committee.NodeID
+}
+
+// updateAdvice publishes new advice if it differs from the last and the rate limit allows.
+func (t *term) updateAdvice() {
+	current := t.getSnapshot()
+	if current.committee == nil {
+		return
+	}
+	if time.Since(t.advisedAt) < max(2*tickInterval, time.Duration(len(current.committee.Members))*adviceIntervalPerNode) {
+		return
+	}
+	t.advisedAt = time.Now()
+	advice := t.observe(current).buildAdvice()
+	advice.NextOwners = t.getNextOwners(current)
+	// The version is a hash, so that a new leader with the same advice sends nothing.
+	hash := blob.Sum(codec.Marshal(advice))
+	advice.Version = binary.BigEndian.Uint64(hash[:])
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.advice == nil || t.advice.Version != advice.Version {
+		t.advice = advice
+		t.notifyLocked()
+	}
+}
+
+func (o observation) buildAdvice() *membership.Advice {
+	advice := &membership.Advice{
+		Epoch:            o.committee.Epoch,
+		IncompleteSlots:  map[int]committee.ShardSet{},
+		DownNodes:        map[committee.NodeID]bool{},
+		QuarantinedNodes: map[committee.NodeID]bool{},
+	}
+	for id, node := range o.nodes {
+		if node.isDown {
+			advice.DownNodes[id] = true
+		}
+		if _, isQuarantined := o.QuarantinedNodes[id]; isQuarantined {
+			advice.QuarantinedNodes[id] = true
+		}
+		if node.hasCurrentReport && len(node.awaitedSlots) == 0 {
+			continue
+		}
+		for partition := range o.committee.GetOwnedPartitions(id).All() {
+			for shard := range o.committee.GetOwnedShards(id, partition).All() {
+				if node.isSlotAwaited(partition, shard) {
+					advice.IncompleteSlots[partition] = advice.IncompleteSlots[partition].With(shard)
+				}
+			}
+		}
+	}
+	return advice
+}
+
+// getNextOwners plans the pending rotation if it was requested with notice. The rotation is
+// planned again when it starts, so the result is a forecast.
+func (t *term) getNextOwners(current *snapshot) map[int]map[int]committee.NodeID {
+	if current.Rotation == nil || current.Rotation.Notice == 0 {
+		return nil
+	}
+	if t.announcement.epoch == current.committee.Epoch && t.announcement.startTime.Equal(current.Rotation.StartTime) {
+		return t.announcement.nextOwners
+	}
+	t.announcement = announcement{epoch: current.committee.Epoch, startTime: current.Rotation.StartTime}
+	plan, err := t.planEpoch(current, current.Rotation.getRequest())
+	if err != nil {
+		t.config.Logger.Warn("cannot announce the next owners", "error", err)
+		return nil
+	}
+	nextOwners := map[int]map[int]committee.NodeID{}
+	for partition, slots := range plan.Draft.Slots {
+		nextOwners[partition] = map[int]committee.NodeID{}
+		for shard, slot := range slots {
+			if slot.Owner != current.committee.GetSlot(partition, shard).Owner {
+				nextOwners[partition][shard] = slot.Owner
+			}
+		}
+	}
+	t.announcement.nextOwners = nextOwners
+	return nextOwners
+}

@@ -1,0 +1,113 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+// maxMessageSize limits every request and reply of the control API.
+const maxMessageSize = 8 << 20
+
+// endpoint describes one POST route of the control API to both the server and the client.
+type endpoint[Request, Reply any] struct {
+	path   string
+	roles  []identity.Role
+	format format
+}
+
+type format struct {
+	contentType string
+	marshal     func(any) ([]byte, error)
+	unmarshal   func([]byte, any) error
+}
+
+var (
+	jsonFormat = format{"application/json", json.Marshal, json.Unmarshal}
+	cborFormat = format{"application/cbor", func(value any) ([]byte, error) { return codec.Marshal(value), nil }, codec.Unmarshal}
+
+	agentRoles = []identity.Role{identity.RoleNode, identity.RoleGateway}
+	adminRoles = []identity.Role{identity.RoleAdmin, identity.RoleController}
+
+	heartbeatEndpoint = endpoint[membership.Heartbeat, membership.HeartbeatReply]{"/v1/heartbeat", agentRoles, cborFormat}
+	statusEndpoint    = endpoint[struct{}, Status]{"/v1/status", adminRoles, jsonFormat}
+	rotateEndpoint    = endpoint[RotateRequest, RotateResult]{"/v1/rotate", adminRoles, jsonFormat}
+	changeEndpoint    = endpoint[Change, ChangeResult]{"/v1/change", adminRoles, jsonFormat}
+	policyEndpoint    = endpoint[PolicyChange, PolicyListing]{"/v1/policy", adminRoles, jsonFormat}
+	backupEndpoint    = endpoint[struct{}, membership.Documents]{"/v1/backup", adminRoles, cborFormat}
+	restoreEndpoint   = endpoint[membership.Documents, struct{}]{"/v1/restore", adminRoles, cborFormat}
+)
+
+// NewHandler returns the control API. It must be served with Identity.GetServerTLSConfig.
+func (c *Controller) NewHandler() http.Handler {
+	mux := http.NewServeMux()
+	heartbeatEndpoint.register(mux, c.Heartbeat)
+	statusEndpoint.register(mux, ignorePeer(func(ctx context.Context, _ struct{}) (Status, error) { return c.GetStatus(ctx) }))
+	rotateEndpoint.register(mux, ignorePeer(c.submitRotation))
+	changeEndpoint.register(mux, ignorePeer(c.ApplyChange))
+	policyEndpoint.register(mux, ignorePeer(c.ChangePolicy))
+	backupEndpoint.register(mux, ignorePeer(func(ctx context.Context, _ struct{}) (membership.Documents, error) {
+		return c.GetBackup(ctx)
+	}))
+	restoreEndpoint.register(mux, ignorePeer(func(ctx context.Context, backup membership.Documents) (struct{}, error) {
+		return struct{}{}, c.RestoreBackup(ctx, backup)
+	}))
+	return mux
+}
+
+func ignorePeer[Request, Reply any](serve func(context.Context, Request) (Reply, error)) func(context.Context, identity.Peer, Request) (Reply, error) {
+	return func(ctx context.Context, _ identity.Peer, request Request) (Reply, error) { return serve(ctx, request) }
+}
+
+func (e endpoint[Request, Reply]) register(mux *http.ServeMux, serve func(context.Context, identity.Peer, Request) (Reply, error)) {
+	mux.HandleFunc("POST "+e.path, func(w http.ResponseWriter, r *http.Request) {
+		var peer identity.Peer
+		if r.TLS != nil {
+			// An error leaves the invalid role, which no endpoint admits.
+			peer, _ = identity.GetPeer(*r.TLS)
+		}
+		if !slices.Contains(e.roles, peer.Role) {
+			http.Error(w, fmt.Sprintf("%s requires one of the roles %v", e.path, e.roles), http.StatusForbidden)
+			return
+		}
+		var request Request
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxMessageSize))
+		if err == nil {
+			err = e.format.unmarshal(body, &request)
+		}
+		if err != nil {
+			writeError(w, newInvalidError("%v", err))
+			return
+		}
+		reply, err := serve(r.Context(), peer, request)
+		if err == nil {
+			body, err = e.format.marshal(reply)
+		}
+		if err != nil {
+			writeError(w, err)
+			return
+		}
+		w.Header().Set("Content-Type", e.format.contentType)
+		// A failed write makes the client retry.
+		_, _ = w.Write(body)
+	})
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	status := http.StatusServiceUnavailable
+	switch {
+	case errors.Is(err, ErrInvalid):
+		status = http.StatusBadRequest
+	case errors.Is(err, errNotLeader):
+		status = http.StatusMisdirectedRequest
+	}
+	http.Error(w, err.Error(), status)
+}

@@ -1,0 +1,183 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+const (
+	connectTimeout = 3 * time.Second
+	// attemptTimeout bounds an operator's call to one controller.
+	attemptTimeout = 2*callTimeout + 2*time.Second
+	// retryTimeout is how long an operator's call outlasts an election or a recovery.
+	retryTimeout = 20 * time.Second
+	retryDelay   = 100 * time.Millisecond
+)
+
+// Client calls whichever controller leads. It implements membership.Controller, and is safe
+// for concurrent use.
+type Client struct {
+	addresses []string
+	client    *http.Client
+	// leaderIndex is the index in addresses to try first.
+	leaderIndex atomic.Int64
+}
+
+// remoteError is a controller's refusal.
+type remoteError struct {
+	status  int
+	message string
+}
+
+func (e *remoteError) Error() string { return e.message }
+
+func (e *remoteError) Unwrap() error {
+	if e.status == http.StatusServiceUnavailable || e.status == http.StatusMisdirectedRequest {
+		return ErrUnavailable
+	}
+	return ErrInvalid
+}
+
+// NewClient returns a client of the controllers at the host:port addresses.
+func NewClient(self *identity.Identity, addresses []string) *Client {
+	// With HTTP/1.1, a cancelled call closes its connection, which both ends notice.
+	return &Client{addresses: addresses, client: &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:     self.GetClientTLSConfig(identity.Peer{Role: identity.RoleController}),
+		TLSHandshakeTimeout: connectTimeout,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}}}
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() {
+	c.client.CloseIdleConnections()
+}
+
+// Heartbeat tries each controller at most once. The agent does the retries.
+func (c *Client) Heartbeat(ctx context.Context, heartbeat membership.Heartbeat) (membership.HeartbeatReply, error) {
+	return heartbeatEndpoint.callLeader(ctx, c, heartbeat)
+}
+
+// GetStatus calls Controller.GetStatus.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	return statusEndpoint.callWithRetries(ctx, c, struct{}{})
+}
+
+// Rotate is Controller.Rotate. It rotates once even if the leader changes meanwhile.
+func (c *Client) Rotate(ctx context.Context, request RotateRequest) (RotateResult, error) {
+	return repeatRotateRequest(ctx, request, func(ctx context.Context, request RotateRequest) (RotateResult, error) {
+		return rotateEndpoint.callWithRetries(ctx, c, request)
+	})
+}
+
+// ApplyChange calls Controller.ApplyChange.
+func (c *Client) ApplyChange(ctx context.Context, change Change) (ChangeResult, error) {
+	return changeEndpoint.callWithRetries(ctx, c, change)
+}
+
+// ChangePolicy calls Controller.ChangePolicy.
+func (c *Client) ChangePolicy(ctx context.Context, change PolicyChange) (PolicyListing, error) {
+	return policyEndpoint.callWithRetries(ctx, c, change)
+}
+
+// GetBackup calls Controller.GetBackup.
+func (c *Client) GetBackup(ctx context.Context) (membership.Documents, error) {
+	return backupEndpoint.callWithRetries(ctx, c, struct{}{})
+}
+
+// RestoreBackup calls Controller.RestoreBackup.
+func (c *Client) RestoreBackup(ctx context.Context, backup membership.Documents) error {
+	_, err := restoreEndpoint.callWithRetries(ctx, c, backup)
+	return err
+}
+
+// WaitForStatus polls the status until isReached returns true, and returns that status. Once a
+// first poll has succeeded, it outlasts any outage of the controllers.
+func (c *Client) WaitForStatus(ctx context.Context, isReached func(Status) bool) (Status, error) {
+	for isFirst := true; ; isFirst = false {
+		status, err := c.GetStatus(ctx)
+		if err == nil && isReached(status) || err != nil && (isFirst || errors.Is(err, ErrInvalid)) {
+			return status, err
+		}
+		select {
+		case <-ctx.Done():
+			return status, errors.Join(ctx.Err(), err)
+		case <-time.After(2 * retryDelay):
+		}
+	}
+}
+
+// callWithRetries repeats the call while some controller answers that it cannot serve it yet.
+func (e endpoint[Request, Reply]) callWithRetries(ctx context.Context, c *Client, request Request) (Reply, error) {
+	deadline := time.Now().Add(retryTimeout)
+	for {
+		reply, err := e.callLeader(ctx, c, request)
+		if !errors.Is(err, ErrUnavailable) || time.Now().After(deadline) {
+			return reply, err
+		}
+		select {
+		case <-ctx.Done():
+			return reply, err
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+// callLeader tries the controllers in turn, and returns the first answer of one that leads.
+func (e endpoint[Request, Reply]) callLeader(ctx context.Context, c *Client, request Request) (reply Reply, err error) {
+	body, err := e.format.marshal(request)
+	if err != nil {
+		return reply, err
+	}
+	failures := []error{errors.New("no leading controller answered")}
+	firstIndex := int(c.leaderIndex.Load())
+	for offset := 0; offset < len(c.addresses) && ctx.Err() == nil; offset++ {
+		index := (firstIndex + offset) % len(c.addresses)
+		answer, err := c.postBody(ctx, "https://"+c.addresses[index]+e.path, e.format.contentType, body)
+		if refusal, ok := errors.AsType[*remoteError](err); err == nil || ok && refusal.status != http.StatusMisdirectedRequest {
+			c.leaderIndex.Store(int64(index))
+			if err == nil {
+				err = e.format.unmarshal(answer, &reply)
+			}
+			return reply, err
+		}
+		c.leaderIndex.CompareAndSwap(int64(index), int64((index+1)%len(c.addresses)))
+		failures = append(failures, fmt.Errorf("%s: %w", c.addresses[index], err))
+	}
+	return reply, errors.Join(append(failures, ctx.Err())...)
+}
+
+func (c *Client) postBody(ctx context.Context, url, contentType string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", contentType)
+	// Every call is idempotent. This lets the transport retry one whose idle connection had closed.
+	request.Header["Idempotency-Key"] = nil
+	response, err := c.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxMessageSize))
+	if err == nil && response.StatusCode != http.StatusOK {
+		return nil, &remoteError{status: response.StatusCode, message: strings.TrimSpace(string(answer))}
+	}
+	return answer, err
+}

@@ -1,0 +1,349 @@
+package control
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+var (
+	testParams     = blob.Params{ShardCount: 16, PartitionCount: 4, StripeSize: 256 << 10}
+	testClusterKey = ed25519.NewKeyFromSeed([]byte("0123456789abcdef0123456789abcdef"))
+	testPublicKey  = testClusterKey.Public().(ed25519.PublicKey)
+)
+
+const testToken = "first secret"
+
+// testCluster runs a controller and real agents in a synctest bubble. The nodes hold no data:
+// they only report the progress that the test allows.
+type testCluster struct {
+	t              *testing.T
+	config         Config
+	store          *MemoryStore
+	controller     atomic.Pointer[Controller]
+	stopController func()
+	processes      map[committee.NodeID]*testProcess
+	gateway        *testProcess
+
+	mutex sync.Mutex
+	// committees and acceptances record everything that a controller has stored or sent.
+	committees  map[uint64]*committee.Committee
+	acceptances map[uint64]map[committee.NodeID]map[int]uint64
+}
+
+// progress is how far a node gets in every handover.
+type progress int32
+
+const (
+	progressReleased progress = iota
+	progressCopied
+	progressSynced
+	progressNone
+)
+
+type testProcess struct {
+	cluster  *testCluster
+	peer     identity.Peer
+	fs       vfs.FS
+	agent    *membership.Agent
+	progress atomic.Int32
+	// isCutOff drops its heartbeats without closing a connection.
+	isCutOff atomic.Bool
+	stop     func()
+}
+
+func runClusterTest(t *testing.T, servingCount, standbyCount int, editConfig func(*Config), test func(*testing.T, *testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &testCluster{
+			t: t, store: &MemoryStore{}, processes: map[committee.NodeID]*testProcess{},
+			committees: map[uint64]*committee.Committee{}, acceptances: map[uint64]map[committee.NodeID]map[int]uint64{},
+		}
+		c.config = Config{ClusterKey: testClusterKey, Genesis: newTestGenesis(servingCount, standbyCount)}
+		if editConfig != nil {
+			editConfig(&c.config)
+		}
+		c.startController()
+		for _, member := range c.config.Genesis.Members {
+			c.processes[member.ID] = c.newProcess(identity.Peer{Role: identity.RoleNode, ID: string(member.ID)})
+		}
+		c.gateway = c.newProcess(identity.Peer{Role: identity.RoleGateway, ID: "g0"})
+		defer func() {
+			c.stopController()
+			c.gateway.stop()
+			for _, process := range c.processes {
+				process.stop()
+			}
+		}()
+		c.waitForHandover()
+		test(t, c)
+	})
+}
+
+func newTestGenesis(servingCount, standbyCount int) Genesis {
+	genesis := Genesis{
+		Params: testParams, Members: committeetest.NewMembers(servingCount + standbyCount),
+		WriterKeys: []committee.WriterKey{{PublicKey: testPublicKey}},
+		Tokens:     map[blob.Hash]membership.Token{membership.HashToken(testToken): {Name: "initial", CanDelete: true}},
+	}
+	for _, member := range genesis.Members[servingCount:] {
+		genesis.Standby = append(genesis.Standby, member.ID)
+	}
+	return genesis
+}
+
+// startGoroutine runs run until the returned function is called, which may happen more than once.
+func startGoroutine(t testing.TB, run func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { assert.NoError(t, run(ctx)) })
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+func (c *testCluster) startController() {
+	config := c.config
+	config.StateStore = recordingStore{c.store, c}
+	controller, err := New(config)
+	require.NoError(c.t, err)
+	c.controller.Store(controller)
+	c.stopController = startGoroutine(c.t, controller.Run)
+	synctest.Wait()
+}
+
+// restartController starts a controller whose disk holds store.
+func (c *testCluster) restartController(store *MemoryStore) {
+	c.stopController()
+	c.store = store
+	c.startController()
+}
+
+func (c *testCluster) newProcess(peer identity.Peer) *testProcess {
+	process := &testProcess{cluster: c, peer: peer, fs: vfs.NewMem()}
+	process.start()
+	return process
+}
+
+func (p *testProcess) start() {
+	agent, err := membership.NewAgent(membership.Config{FS: p.fs, Directory: "/m", ClusterKey: testPublicKey, Controller: p, Self: p.peer})
+	require.NoError(p.cluster.t, err)
+	p.agent = agent
+	var getReport func() membership.NodeReport
+	if p.peer.Role == identity.RoleNode {
+		getReport = func() membership.NodeReport { return p.buildReport(agent.GetView()) }
+	}
+	p.stop = startGoroutine(p.cluster.t, func(ctx context.Context) error { return agent.Run(ctx, getReport) })
+}
+
+func (p *testProcess) restart(fs vfs.FS) {
+	p.stop()
+	p.fs = fs
+	p.start()
+}
+
+func (p *testProcess) setProgress(limit progress) {
+	p.progress.Store(int32(limit))
+	p.agent.ReportNow()
+}
+
+func (p *testProcess) buildReport(view *membership.View) membership.NodeReport {
+	if view == nil {
+		return membership.NodeReport{}
+	}
+	self, limit := committee.NodeID(p.peer.ID), progress(p.progress.Load())
+	report := membership.NodeReport{
+		Epoch: view.Committee.Epoch, Writable: true,
+		IncompleteSlots: map[int]committee.ShardSet{}, HeldSlots: map[int]committee.ShardSet{},
+	}
+	for partition := range view.Committee.Params.PartitionCount {
+		_, isAccepted := view.Acceptances[partition]
+		for shard := range view.Committee.Params.ShardCount {
+			slot := view.Committee.GetSlot(partition, shard)
+			isNew := slot.Owner == self && slot.Voter != self
+			if isNew && limit <= progressSynced {
+				report.SyncedPartitions = report.SyncedPartitions.With(partition)
+			}
+			if isNew && (!isAccepted || limit > progressCopied) {
+				report.IncompleteSlots[partition] = report.IncompleteSlots[partition].With(shard)
+			}
+			if limit > progressReleased && slices.Contains(slot.Sources, self) {
+				report.HeldSlots[partition] = report.HeldSlots[partition].With(shard)
+			}
+		}
+	}
+	return report
+}
+
+func (p *testProcess) Heartbeat(ctx context.Context, heartbeat membership.Heartbeat) (reply membership.HeartbeatReply, err error) {
+	if !p.isCutOff.Load() {
+		reply, err = p.cluster.controller.Load().Heartbeat(ctx, p.peer, heartbeat)
+	}
+	if p.isCutOff.Load() {
+		return membership.HeartbeatReply{}, errors.New("cut off")
+	}
+	if signed := reply.Documents.Acceptance; signed != nil {
+		p.cluster.recordAcceptance(signed)
+	}
+	return reply, err
+}
+
+// recordingStore checks each committee that a controller stores.
+type recordingStore struct {
+	StateStore
+	cluster *testCluster
+}
+
+func (s recordingStore) CompareAndSwap(ctx context.Context, version int64, data []byte) (int64, error) {
+	var documents membership.Documents
+	assert.NoError(s.cluster.t, codec.Unmarshal(data, &documents))
+	if documents.Committee != nil {
+		s.cluster.recordCommittee(documents.Committee)
+	}
+	return s.StateStore.CompareAndSwap(ctx, version, data)
+}
+
+// recordCommittee checks that an epoch has one committee, that a new one follows all others,
+// and that its voters respect every acceptance sent for the latest epoch that had any.
+func (c *testCluster) recordCommittee(signed []byte) {
+	next, err := committee.Parse(signed, testPublicKey)
+	assert.NoError(c.t, err)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if known := c.committees[next.Epoch]; known != nil {
+		assert.Equal(c.t, known.Bytes(), signed, "epoch %d has two committees", next.Epoch)
+		return
+	}
+	var acceptedEpoch uint64
+	for epoch := range c.committees {
+		assert.Less(c.t, epoch, next.Epoch)
+		if c.acceptances[epoch] != nil {
+			acceptedEpoch = max(acceptedEpoch, epoch)
+		}
+	}
+	c.committees[next.Epoch] = next
+	for node, incarnations := range c.acceptances[acceptedEpoch] {
+		for partition := range incarnations {
+			for shard := range c.committees[acceptedEpoch].GetOwnedShards(node, partition).All() {
+				assert.Equal(c.t, node, next.GetSlot(partition, shard).Voter, "epoch %d forgot an acceptance", next.Epoch)
+			}
+		}
+	}
+}
+
+// recordAcceptance checks that a partition keeps its first incarnation.
+func (c *testCluster) recordAcceptance(signed []byte) {
+	acceptance, err := membership.ParseDocument[membership.Acceptance](signed, testPublicKey)
+	assert.NoError(c.t, err)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.acceptances[acceptance.Epoch] == nil {
+		c.acceptances[acceptance.Epoch] = map[committee.NodeID]map[int]uint64{}
+	}
+	for partition, incarnation := range c.acceptances[acceptance.Epoch][acceptance.Node] {
+		assert.Equal(c.t, incarnation, acceptance.Incarnations[partition])
+	}
+	c.acceptances[acceptance.Epoch][acceptance.Node] = acceptance.Incarnations
+}
+
+func (c *testCluster) getStatus() Status {
+	c.t.Helper()
+	return c.waitForStatus(func(Status) bool { return true })
+}
+
+func (c *testCluster) waitForStatus(isReached func(Status) bool) Status {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		synctest.Wait()
+		status, err := c.controller.Load().GetStatus(c.t.Context())
+		if err == nil && isReached(status) {
+			return status
+		}
+		require.True(c.t, time.Now().Before(deadline), "status %+v, error %v", status, err)
+	}
+}
+
+func (c *testCluster) waitForHandover() Status {
+	c.t.Helper()
+	return c.waitForStatus(func(status Status) bool { return status.IsRotationFinished(1) })
+}
+
+// retryCall repeats call while the controller is unavailable, as Client does.
+func retryCall[Request, Reply any](c *testCluster, call func(*Controller, context.Context, Request) (Reply, error), request Request) (Reply, error) {
+	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(retryDelay) {
+		reply, err := call(c.controller.Load(), c.t.Context(), request)
+		if !errors.Is(err, ErrUnavailable) || time.Now().After(deadline) {
+			return reply, err
+		}
+	}
+}
+
+func (c *testCluster) rotate(request RotateRequest) *committee.Committee {
+	c.t.Helper()
+	request.RequestID = rand.Uint64()
+	result, err := retryCall(c, (*Controller).Rotate, request)
+	require.NoError(c.t, err)
+	return c.getCommittee(result.Epoch)
+}
+
+func (c *testCluster) applyChange(change Change) *committee.Committee {
+	c.t.Helper()
+	result, err := retryCall(c, (*Controller).ApplyChange, change)
+	require.NoError(c.t, err)
+	return c.getCommittee(result.Epoch)
+}
+
+func (c *testCluster) getCommittee(epoch uint64) *committee.Committee {
+	synctest.Wait()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.committees[epoch]
+}
+
+func (c *testCluster) setProgress(limit progress) {
+	for _, process := range c.processes {
+		process.setProgress(limit)
+	}
+	time.Sleep(time.Second)
+}
+
+func findNode(status Status, id committee.NodeID) NodeStatus {
+	for _, node := range status.Nodes {
+		if node.ID == id {
+			return node
+		}
+	}
+	return NodeStatus{}
+}
+
+// findMovedSlot returns the first slot that has a source.
+func findMovedSlot(t *testing.T, c *committee.Committee) (slot committee.Slot, partition, shard int) {
+	t.Helper()
+	for partition := range c.Params.PartitionCount {
+		for shard := range c.Params.ShardCount {
+			if slot := c.GetSlot(partition, shard); len(slot.Sources) > 0 {
+				return slot, partition, shard
+			}
+		}
+	}
+	require.FailNow(t, "no slot has a source")
+	return slot, 0, 0
+}

@@ -1,0 +1,127 @@
+// Package etcdstore keeps the controllers' state in one key of an embedded etcd cluster, and
+// repairs that cluster's membership after disks are wiped or rolled back.
+package etcdstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+// compactionInterval is the number of revisions between two compactions of etcd's history.
+const compactionInterval = 64
+
+var (
+	stateKey      = []byte("gimbal/state")
+	errNotRunning = errors.New("the etcd member is not running")
+)
+
+// Member is the configured identity and addresses of one controller.
+type Member struct {
+	ID string
+	// APIAddress is the host:port at which the member serves Store.ServeHTTP.
+	APIAddress string
+	// PeerAddress is the host:port of its Raft traffic.
+	PeerAddress string
+}
+
+// Config configures a Store.
+type Config struct {
+	// Identity names this controller. IdentityDirectory holds its files.
+	Identity          *identity.Identity
+	IdentityDirectory string
+	DataDirectory     string
+	// Members lists every controller, this one included.
+	Members []Member
+	// ListenAddress is the IP:port to bind for Raft traffic. It defaults to the member's PeerAddress.
+	ListenAddress string
+	Logger        *slog.Logger
+}
+
+// Store implements control.StateStore. The Raft leader is the leading controller.
+type Store struct {
+	config Config
+	self   Member
+	client *http.Client
+	// server is nil while the member is stopped.
+	server atomic.Pointer[etcdserver.EtcdServer]
+	// admission serialises changes of etcd's membership.
+	admission chan struct{}
+}
+
+// New returns a store whose member starts with Run.
+func New(config Config) (*Store, error) {
+	index := slices.IndexFunc(config.Members, func(m Member) bool { return m.ID == config.Identity.Peer.ID })
+	if index < 0 {
+		return nil, fmt.Errorf("controller %q is not among the configured controllers", config.Identity.Peer.ID)
+	}
+	self := config.Members[index]
+	config.ListenAddress = cmp.Or(config.ListenAddress, self.PeerAddress)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	transport := &http.Transport{
+		TLSClientConfig:   config.Identity.GetClientTLSConfig(identity.Peer{Role: identity.RoleController}),
+		DisableKeepAlives: true,
+	}
+	return &Store{config: config, self: self, client: &http.Client{Transport: transport}, admission: make(chan struct{}, 1)}, nil
+}
+
+// IsLeader reports whether this member believes that it leads the Raft group.
+func (s *Store) IsLeader() bool {
+	server := s.server.Load()
+	return server != nil && server.Leader() == server.MemberID()
+}
+
+// Load returns the state and its version by a linearizable read. Version 0 means no state.
+func (s *Store) Load(ctx context.Context) (data []byte, version int64, err error) {
+	server := s.server.Load()
+	if server == nil {
+		return nil, 0, errNotRunning
+	}
+	response, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: stateKey})
+	if err != nil || len(response.Kvs) == 0 {
+		return nil, 0, err
+	}
+	return response.Kvs[0].Value, response.Kvs[0].ModRevision, nil
+}
+
+// CompareAndSwap durably replaces the state if it still has version, and returns the new version.
+func (s *Store) CompareAndSwap(ctx context.Context, version int64, data []byte) (int64, error) {
+	server := s.server.Load()
+	if server == nil {
+		return 0, errNotRunning
+	}
+	response, err := server.Txn(ctx, &etcdserverpb.TxnRequest{
+		Compare: []*etcdserverpb.Compare{{
+			Key:         stateKey,
+			Target:      etcdserverpb.Compare_MOD,
+			Result:      etcdserverpb.Compare_EQUAL,
+			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: version},
+		}},
+		Success: []*etcdserverpb.RequestOp{{
+			Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: stateKey, Value: data}},
+		}},
+	})
+	if err != nil {
+		return 0, err
+	}
+	if !response.Succeeded {
+		return 0, fmt.Errorf("the stored state no longer has version %d", version)
+	}
+	revision := response.Header.Revision
+	if revision%compactionInterval == 0 {
+		if _, err := server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: revision}); err != nil {
+			s.config.Logger.Warn("cannot compact etcd's history", "error", err)
+		}
+	}
+	return revision, nil
+}

@@ -1,0 +1,157 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+const (
+	maxPartitionCount = 256
+	maxReasonSize     = 1024
+)
+
+// Heartbeat serves a heartbeat of the authenticated node or gateway peer.
+func (c *Controller) Heartbeat(ctx context.Context, peer identity.Peer, heartbeat membership.Heartbeat) (membership.HeartbeatReply, error) {
+	var reply membership.HeartbeatReply
+	t, err := c.getTerm()
+	if err != nil {
+		return reply, err
+	}
+	if err := validateHeartbeat(peer, heartbeat); err != nil {
+		return reply, err
+	}
+	if heartbeat.Collected != nil {
+		if err := t.mergeDocuments(*heartbeat.Collected); err != nil {
+			return reply, err
+		}
+	}
+	s, err := t.recordHeartbeat(peer, heartbeat)
+	if err != nil || !heartbeat.IsPoll {
+		return reply, err
+	}
+	var acceptance *membership.Acceptance
+	_, err = t.waitUntil(ctx, membership.PollDuration, func() bool {
+		reply, acceptance = t.buildReplyLocked(peer, s, heartbeat)
+		documents := reply.Documents
+		return acceptance != nil || reply.Advice != nil || reply.Collect != nil ||
+			documents.Committee != nil || documents.Checkpoint != nil || documents.Policy != nil
+	})
+	if ctx.Err() != nil {
+		t.mutex.Lock()
+		s.isDisconnected = s.isDisconnected || s.pollSequence == heartbeat.Sequence
+		t.mutex.Unlock()
+	}
+	if acceptance != nil {
+		reply.Documents.Acceptance = membership.SignDocument(c.config.ClusterKey, acceptance)
+	}
+	return reply, err
+}
+
+func validateHeartbeat(peer identity.Peer, heartbeat membership.Heartbeat) error {
+	if peer.Role != identity.RoleNode && (peer.Role != identity.RoleGateway || heartbeat.Report != nil) {
+		return newInvalidError("%s may not send this heartbeat", peer)
+	}
+	if report := heartbeat.Report; report != nil && max(len(report.IncompleteSlots), len(report.HeldSlots)) > maxPartitionCount {
+		return newInvalidError("the report lists more than %d partitions", maxPartitionCount)
+	}
+	if len(heartbeat.Accusations) > membership.MaxAccusationCount {
+		return newInvalidError("the heartbeat has more than %d accusations", membership.MaxAccusationCount)
+	}
+	for _, accusation := range heartbeat.Accusations {
+		if len(accusation.Reason) > maxReasonSize {
+			return newInvalidError("an accusation's reason exceeds %d bytes", maxReasonSize)
+		}
+	}
+	return nil
+}
+
+func (t *term) recordHeartbeat(peer identity.Peer, heartbeat membership.Heartbeat) (*session, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	s := t.sessions[peer]
+	if s == nil || s.incarnation != heartbeat.Incarnation {
+		replacement := &session{incarnation: heartbeat.Incarnation, createdAt: time.Now(), accusations: map[committee.NodeID]string{}}
+		if s != nil {
+			// The refusal expires, in case it was the delayed heartbeat that arrived second.
+			if heartbeat.Incarnation == s.previousIncarnation && time.Since(s.createdAt) < downTimeout/2 {
+				return nil, fmt.Errorf("%w: %s has restarted since this heartbeat", ErrUnavailable, peer)
+			}
+			replacement.previousIncarnation = s.incarnation
+		}
+		s, t.sessions[peer] = replacement, replacement
+	}
+	s.seenAt = time.Now()
+	if heartbeat.Report != nil && heartbeat.Sequence > s.reportSequence {
+		s.reportSequence = heartbeat.Sequence
+		s.recordReport(*heartbeat.Report)
+		if !getUnacceptedPartitions(t.current, committee.NodeID(peer.ID), s).IsEmpty() {
+			t.requestStep()
+		}
+	}
+	for _, accusation := range heartbeat.Accusations {
+		if _, isMember := t.current.findMember(accusation.Node); isMember {
+			s.accusations[accusation.Node] = accusation.Reason
+		}
+	}
+	if heartbeat.IsPoll && heartbeat.Sequence > s.pollSequence {
+		return s, t.recordPollLocked(s, heartbeat)
+	}
+	return s, nil
+}
+
+func (t *term) recordPollLocked(s *session, poll membership.Heartbeat) error {
+	s.pollSequence, s.isDisconnected = poll.Sequence, false
+	s.epoch, s.policyVersion, s.checkpointHash = poll.Epoch, poll.PolicyVersion, poll.CheckpointHash
+	switch {
+	case poll.Epoch > t.current.getEpoch() || poll.PolicyVersion > t.current.policy.Version:
+		s.isCollected = false
+		if poll.Collected != nil {
+			return newInvalidError("no document supports epoch %d and policy version %d", poll.Epoch, poll.PolicyVersion)
+		}
+	case poll.Collected != nil || poll.CheckpointHash == blob.Hash{} || poll.CheckpointHash == t.current.checkpointHash:
+		s.isCollected = true
+	}
+	if t.witnessed != t.current {
+		t.requestStep()
+	}
+	return nil
+}
+
+// buildReplyLocked returns what the sender of poll lacks. The acceptance is not yet signed.
+func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.Heartbeat) (membership.HeartbeatReply, *membership.Acceptance) {
+	var reply membership.HeartbeatReply
+	current, node := t.current, committee.NodeID(peer.ID)
+	if !s.isCollected {
+		reply.Collect = &membership.CollectRequest{Epoch: current.getEpoch(), PolicyVersion: current.policy.Version}
+		return reply, nil
+	}
+	// A stale committee would make an empty node pass for an intact witness. A gateway can use
+	// one to read from the minority of nodes that is up.
+	isGateway := peer.Role == identity.RoleGateway
+	if !current.isRecovered && (!isGateway || time.Since(t.epochSeenAt) < recoveryGracePeriod) {
+		return reply, nil
+	}
+	isWitness := !isGateway && t.witnesses[node] > 0
+	if poll.Epoch < current.getEpoch() {
+		reply.Documents.Committee = current.documents.Committee
+	}
+	if isWitness && poll.CheckpointHash != current.checkpointHash {
+		reply.Documents.Checkpoint = current.documents.Checkpoint
+	}
+	if (isGateway || isWitness) && poll.PolicyVersion < current.policy.Version {
+		reply.Documents.Policy = current.documents.Policy
+	}
+	if t.advice != nil && poll.AdviceVersion != t.advice.Version {
+		reply.Advice = t.advice
+	}
+	if isGateway {
+		return reply, nil
+	}
+	return reply, t.getAcceptanceLocked(node, poll)
+}

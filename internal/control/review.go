@@ -1,0 +1,152 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+const reviewInterval = 500 * time.Millisecond
+
+// reviewMembers makes the decisions that no operator asks for: quarantine, eviction, and the
+// early epoch that continues a split request or completes a removal.
+func (t *term) reviewMembers() error {
+	current := t.getSnapshot()
+	if current.committee == nil || current.Changes.IsDue || time.Since(t.reviewedAt) < reviewInterval {
+		return nil
+	}
+	t.reviewedAt = time.Now()
+	t.pruneSessions()
+	observed := t.observe(current)
+	convicted, evicted := t.findConvictedNodes(current), t.selectEvictions(observed)
+	isEpochDue := len(evicted) > 0 || observed.isFollowUpDue()
+	if len(convicted) == 0 && !isEpochDue {
+		return nil
+	}
+	return t.commit(func(next *snapshot) error {
+		if next.committee != current.committee {
+			return nil
+		}
+		for _, node := range slices.Sorted(maps.Keys(convicted)) {
+			t.config.Logger.Warn("quarantining a node", "node", node, "reason", convicted[node])
+			next.quarantineNode(node, quarantine{Reason: convicted[node], StartTime: t.config.Now()})
+		}
+		for _, node := range evicted {
+			t.config.Logger.Warn("evicting a node", "node", node)
+			t.evictionTimes[node] = time.Now()
+		}
+		next.Changes.Evict = append(next.Changes.Evict, evicted...)
+		next.Changes.IsDue = next.Changes.IsDue || isEpochDue
+		return nil
+	})
+}
+
+// pruneSessions forgets processes that are neither members nor recently seen.
+func (t *term) pruneSessions() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.sessions, func(peer identity.Peer, s *session) bool {
+		_, isMember := t.current.findMember(committee.NodeID(peer.ID))
+		return (!isMember || peer.Role != identity.RoleNode) && time.Since(s.seenAt) > t.config.EvictionTimeout
+	})
+}
+
+// findConvictedNodes returns, with a reason, the nodes that a trusted accuser names: a gateway,
+// or nodes that together own more than f shards of a partition and so include an honest one.
+// It consumes those accusations.
+func (t *term) findConvictedNodes(current *snapshot) map[committee.NodeID]string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	convicted := map[committee.NodeID]string{}
+	shardCounts := map[committee.NodeID][]int{}
+	for peer, s := range t.sessions {
+		accuser := committee.NodeID(peer.ID)
+		for node, reason := range s.accusations {
+			if peer.Role == identity.RoleGateway {
+				convicted[node] = reason
+				continue
+			}
+			if shardCounts[node] == nil {
+				shardCounts[node] = make([]int, current.committee.Params.PartitionCount)
+			}
+			for partition := range current.committee.GetOwnedPartitions(accuser).All() {
+				shardCounts[node][partition] += current.committee.GetOwnedShards(accuser, partition).Count()
+				if shardCounts[node][partition] > current.committee.Params.MaxFaulty() {
+					convicted[node] = reason
+				}
+			}
+		}
+	}
+	for node := range convicted {
+		for _, s := range t.sessions {
+			delete(s.accusations, node)
+		}
+		if _, isKnown := current.QuarantinedNodes[node]; isKnown {
+			delete(convicted, node)
+		}
+	}
+	return convicted
+}
+
+// quarantineNode keeps at most a third of the members in quarantine, by releasing the earliest.
+func (s *snapshot) quarantineNode(node committee.NodeID, entry quarantine) {
+	earliestFirst := slices.SortedFunc(maps.Keys(s.QuarantinedNodes), func(a, b committee.NodeID) int {
+		return cmp.Or(s.QuarantinedNodes[a].StartTime.Compare(s.QuarantinedNodes[b].StartTime), cmp.Compare(a, b))
+	})
+	if len(earliestFirst) >= max(1, len(s.committee.Members)/3) {
+		delete(s.QuarantinedNodes, earliestFirst[0])
+	}
+	s.QuarantinedNodes[node] = entry
+}
+
+// selectEvictions returns the owners that have been down or in quarantine for EvictionTimeout.
+// Within any EvictionTimeout it returns at most a third of the serving nodes.
+func (t *term) selectEvictions(observed observation) []committee.NodeID {
+	timeout := t.config.EvictionTimeout
+	maps.DeleteFunc(t.evictionTimes, func(_ committee.NodeID, evictedAt time.Time) bool { return time.Since(evictedAt) > timeout })
+	var candidates []committee.NodeID
+	servingCount := 0
+	for _, member := range observed.committee.Members {
+		if observed.committee.GetSlotCount(member.ID) == 0 {
+			continue
+		}
+		servingCount++
+		node := observed.nodes[member.ID]
+		entry, isQuarantined := observed.QuarantinedNodes[member.ID]
+		isOverdue := node.isDown && node.silence >= timeout || isQuarantined && t.config.Now().Sub(entry.StartTime) >= timeout
+		if _, isRecent := t.evictionTimes[member.ID]; isOverdue && !isRecent {
+			candidates = append(candidates, member.ID)
+		}
+	}
+	return candidates[:min(len(candidates), max(0, servingCount/3-len(t.evictionTimes)))]
+}
+
+// isFollowUpDue reports whether an epoch now would continue a split request or unregister a node.
+func (o observation) isFollowUpDue() bool {
+	hasRemoval := slices.Contains(slices.Collect(maps.Values(o.DrainedNodes)), true)
+	if o.Remainder == nil && !hasRemoval {
+		return false
+	}
+	isAllReleased, neededNodes := true, map[committee.NodeID]bool{}
+	for partition := range o.committee.Params.PartitionCount {
+		for shard := range o.committee.Params.ShardCount {
+			slot := o.committee.GetSlot(partition, shard)
+			neededNodes[slot.Owner] = true
+			for _, holder := range slot.GetHolders()[1:] {
+				if !o.isReleased(holder, partition, shard) {
+					isAllReleased, neededNodes[holder] = false, true
+				}
+			}
+		}
+	}
+	for node, isRemoved := range o.DrainedNodes {
+		if isRemoved && !neededNodes[node] {
+			return true
+		}
+	}
+	return o.Remainder != nil && isAllReleased
+}

@@ -1,0 +1,123 @@
+package control
+
+import (
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+// downTimeout is how long a silent process counts as up. One whose connection closes is down at once.
+const downTimeout = 4 * membership.PollDuration
+
+// session is what the leader knows of the current incarnation of a node or gateway.
+type session struct {
+	incarnation uint64
+	createdAt   time.Time
+	// previousIncarnation identifies heartbeats that were delayed across a restart.
+	previousIncarnation uint64
+	seenAt              time.Time
+	isDisconnected      bool
+
+	// pollSequence is the sequence number of the poll that set the next four fields.
+	pollSequence   uint64
+	epoch          uint64
+	policyVersion  uint64
+	checkpointHash blob.Hash
+	// isCollected means that the agent holds no document that the leader has not merged.
+	isCollected bool
+
+	reportSequence uint64
+	report         membership.NodeReport
+	// awaitedSlots are the slots that every report of this epoch has listed as incomplete.
+	// Unlike IncompleteSlots, they do not return when the node misses a write.
+	awaitedSlots map[int]committee.ShardSet
+	// accusations holds the reason by accused node.
+	accusations map[committee.NodeID]string
+}
+
+func (s *session) recordReport(report membership.NodeReport) {
+	awaited := make(map[int]committee.ShardSet, len(report.IncompleteSlots))
+	for partition, shards := range report.IncompleteSlots {
+		if report.Epoch == s.report.Epoch {
+			shards = shards.Intersect(s.awaitedSlots[partition])
+		}
+		awaited[partition] = shards
+	}
+	s.report, s.awaitedSlots = report, awaited
+}
+
+func (s *session) isDown() bool {
+	return s.isDisconnected || time.Since(s.seenAt) > downTimeout
+}
+
+func (t *term) getNodeSessionLocked(node committee.NodeID) *session {
+	return t.sessions[identity.Peer{Role: identity.RoleNode, ID: string(node)}]
+}
+
+// nodeObservation is a copy of what the leader knows of a node, for use without the mutex.
+type nodeObservation struct {
+	isDown  bool
+	silence time.Duration
+	// hasCurrentReport means that report describes the observed epoch.
+	hasCurrentReport bool
+	report           membership.NodeReport
+	awaitedSlots     map[int]committee.ShardSet
+}
+
+// observation is a consistent copy of a snapshot and of its members' sessions.
+type observation struct {
+	*snapshot
+	nodes map[committee.NodeID]*nodeObservation
+}
+
+// observe requires that s has a committee.
+func (t *term) observe(s *snapshot) observation {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	result := observation{snapshot: s, nodes: make(map[committee.NodeID]*nodeObservation, len(s.committee.Members))}
+	for _, member := range s.committee.Members {
+		// A node gets downTimeout to find a new leader.
+		silence := time.Since(t.startedAt)
+		node := &nodeObservation{silence: silence, isDown: silence > downTimeout}
+		if session := t.getNodeSessionLocked(member.ID); session != nil {
+			*node = nodeObservation{
+				isDown:           session.isDown(),
+				silence:          time.Since(session.seenAt),
+				hasCurrentReport: session.report.Epoch == s.committee.Epoch,
+				report:           session.report,
+				awaitedSlots:     session.awaitedSlots,
+			}
+		}
+		result.nodes[member.ID] = node
+	}
+	return result
+}
+
+// isSlotComplete reports whether the node, which owns the slot, is up and holds all its data.
+func (n *nodeObservation) isSlotComplete(partition, shard int) bool {
+	return !n.isDown && n.hasCurrentReport && !n.report.IncompleteSlots[partition].Has(shard)
+}
+
+// isSlotAwaited reports whether the node, which owns the slot, has not yet completed it in this epoch.
+func (n *nodeObservation) isSlotAwaited(partition, shard int) bool {
+	return !n.hasCurrentReport || n.awaitedSlots[partition].Has(shard)
+}
+
+func (o observation) isAccepted(node committee.NodeID, partition int) bool {
+	return o.getAcceptedPartitions(node).Has(partition)
+}
+
+// isReleased reports whether the next committee may drop source from the slot.
+func (o observation) isReleased(source committee.NodeID, partition, shard int) bool {
+	slot, node := o.committee.GetSlot(partition, shard), o.nodes[source]
+	if slot.Owner == source || slot.Voter != slot.Owner && !o.isAccepted(slot.Owner, partition) {
+		return false
+	}
+	if node.hasCurrentReport && !node.report.HeldSlots[partition].Has(shard) {
+		return true
+	}
+	return node.isDown && o.nodes[slot.Owner].isSlotComplete(partition, shard)
+}

@@ -1,0 +1,187 @@
+package control
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+// state is what a controller must remember besides the committee and the policy.
+// It is the content of a checkpoint, whose signature domain carries the format version.
+type state struct {
+	// Acceptances holds the current epoch's accepted partitions of each node, keyed by the
+	// incarnation of the first accepted report.
+	Acceptances map[committee.NodeID]map[uint64]committee.ShardSet `cbor:"1,keyasint"`
+	// PreviousWitnesses are the previous committee's witnesses, until a quorum of them has
+	// installed the current committee.
+	PreviousWitnesses witnessSet `cbor:"2,keyasint,omitempty"`
+
+	Changes  pendingChanges   `cbor:"3,keyasint"`
+	Rotation *pendingRotation `cbor:"4,keyasint,omitempty"`
+	// Remainder is the part of a request that the planner deferred to a later epoch.
+	Remainder *committee.Request `cbor:"5,keyasint,omitempty"`
+	// StartedRotations lets a client repeat a recent request without rotating twice.
+	StartedRotations []startedRotation `cbor:"6,keyasint,omitempty"`
+
+	// DrainedNodes get no slots. The value is true if the node then leaves the cluster.
+	DrainedNodes     map[committee.NodeID]bool       `cbor:"7,keyasint"`
+	QuarantinedNodes map[committee.NodeID]quarantine `cbor:"8,keyasint"`
+}
+
+// pendingChanges are applied by an early epoch.
+type pendingChanges struct {
+	IsDue bool `cbor:"1,keyasint,omitempty"`
+	// Members are added, or replace the member with the same ID.
+	Members  map[committee.NodeID]committee.Member `cbor:"2,keyasint"`
+	Activate []committee.NodeID                    `cbor:"3,keyasint,omitempty"`
+	Evict    []committee.NodeID                    `cbor:"4,keyasint,omitempty"`
+	// WriterKeys, unless nil, replaces the committee's list.
+	WriterKeys []committee.WriterKey `cbor:"5,keyasint,omitempty"`
+}
+
+type pendingRotation struct {
+	// RequestIDs names the requests that this rotation answers. A scheduled one has none.
+	RequestIDs []uint64       `cbor:"1,keyasint,omitempty"`
+	Mode       committee.Mode `cbor:"2,keyasint"`
+	Fraction   float64        `cbor:"3,keyasint"`
+	Notice     time.Duration  `cbor:"4,keyasint"`
+	StartTime  time.Time      `cbor:"5,keyasint"`
+}
+
+type startedRotation struct {
+	RequestID uint64 `cbor:"1,keyasint"`
+	Epoch     uint64 `cbor:"2,keyasint"`
+}
+
+type quarantine struct {
+	Reason    string    `cbor:"1,keyasint"`
+	StartTime time.Time `cbor:"2,keyasint"`
+}
+
+// snapshot is the whole durable state. It is immutable once a term has published it.
+type snapshot struct {
+	state
+	revision uint64
+	// reservedEpoch is the highest epoch number that a controller may have signed or is about to sign.
+	reservedEpoch uint64
+	// committee is nil before the first epoch.
+	committee *committee.Committee
+	policy    membership.Policy
+
+	// documents is the signed form of the fields above, and the value in the StateStore.
+	documents      membership.Documents
+	checkpointHash blob.Hash
+
+	// isRecovered means that this leader has merged what a quorum of nodes holds. It is not stored.
+	isRecovered bool
+}
+
+// parseSnapshot verifies and decodes documents, any of which may be absent.
+func parseSnapshot(documents membership.Documents, key ed25519.PublicKey) (*snapshot, uint64, error) {
+	s := &snapshot{documents: documents}
+	var checkpoint membership.Checkpoint
+	var err error
+	if documents.Committee != nil {
+		if s.committee, err = committee.Parse(documents.Committee, key); err != nil {
+			return nil, 0, err
+		}
+	}
+	if documents.Policy != nil {
+		if s.policy, err = membership.ParseDocument[membership.Policy](documents.Policy, key); err != nil {
+			return nil, 0, err
+		}
+	}
+	if documents.Checkpoint != nil {
+		if checkpoint, err = membership.ParseDocument[membership.Checkpoint](documents.Checkpoint, key); err != nil {
+			return nil, 0, err
+		}
+		if err := codec.Unmarshal(checkpoint.State, &s.state); err != nil {
+			return nil, 0, err
+		}
+		s.revision, s.reservedEpoch = checkpoint.Revision, checkpoint.ReservedEpoch
+		s.checkpointHash = blob.Sum(documents.Checkpoint)
+	}
+	s.allocateMaps()
+	return s, checkpoint.Epoch, nil
+}
+
+func (s *state) allocateMaps() {
+	allocateMap(&s.Acceptances)
+	allocateMap(&s.Changes.Members)
+	allocateMap(&s.DrainedNodes)
+	allocateMap(&s.QuarantinedNodes)
+}
+
+func allocateMap[M ~map[K]V, K comparable, V any](target *M) {
+	if *target == nil {
+		*target = M{}
+	}
+}
+
+// clone returns a copy whose state may be modified. It shares the committee and the policy's maps.
+func (s *snapshot) clone() *snapshot {
+	result := *s
+	result.state = state{}
+	if err := codec.Unmarshal(codec.Marshal(s.state), &result.state); err != nil {
+		panic(fmt.Errorf("the controller's state does not survive encoding: %w", err))
+	}
+	result.allocateMaps()
+	return &result
+}
+
+// signCheckpoint brings the signed checkpoint up to date.
+func (s *snapshot) signCheckpoint(key ed25519.PrivateKey) {
+	s.allocateMaps()
+	s.documents.Checkpoint = membership.SignDocument(key, membership.Checkpoint{
+		Revision: s.revision, Epoch: s.getEpoch(), ReservedEpoch: s.reservedEpoch, State: codec.Marshal(s.state),
+	})
+	s.checkpointHash = blob.Sum(s.documents.Checkpoint)
+}
+
+func (s *snapshot) setPolicy(policy membership.Policy, key ed25519.PrivateKey) {
+	s.policy, s.documents.Policy = policy, membership.SignDocument(key, policy)
+}
+
+// setCommittee starts the epoch of next, which voids all acceptances.
+func (s *snapshot) setCommittee(next *committee.Committee) {
+	s.committee, s.documents.Committee = next, next.Bytes()
+	s.reservedEpoch = max(s.reservedEpoch, next.Epoch)
+	clear(s.Acceptances)
+}
+
+func (s *snapshot) getEpoch() uint64 {
+	if s.committee == nil {
+		return 0
+	}
+	return s.committee.Epoch
+}
+
+// hasReservation reports whether the number of the next epoch is reserved.
+func (s *snapshot) hasReservation() bool {
+	return s.reservedEpoch > s.getEpoch()
+}
+
+func (s *state) getAcceptedPartitions(node committee.NodeID) committee.ShardSet {
+	var accepted committee.ShardSet
+	for _, partitions := range s.Acceptances[node] {
+		accepted = accepted.Union(partitions)
+	}
+	return accepted
+}
+
+// addAcceptance accepts those of partitions that are not yet accepted for node.
+func (s *state) addAcceptance(node committee.NodeID, incarnation uint64, partitions committee.ShardSet) {
+	added := partitions.Subtract(s.getAcceptedPartitions(node))
+	if added.IsEmpty() {
+		return
+	}
+	if s.Acceptances[node] == nil {
+		s.Acceptances[node] = map[uint64]committee.ShardSet{}
+	}
+	s.Acceptances[node][incarnation] = s.Acceptances[node][incarnation].Union(added)
+}

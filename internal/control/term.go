@@ -1,0 +1,259 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	storeTimeout = 10 * time.Second
+	// callTimeout is how long an operator's call waits for progress before the client must repeat it.
+	callTimeout = 5 * time.Second
+)
+
+// term is one period of leadership. Everything in it but the snapshot is rebuilt from heartbeats.
+type term struct {
+	config    Config
+	publicKey ed25519.PublicKey
+	startedAt time.Time
+	// ctx ends with the term.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// stepDue wakes run before its next tick.
+	stepDue chan struct{}
+
+	// commitSemaphore serialises commits and guards storeVersion.
+	commitSemaphore chan struct{}
+	storeVersion    int64
+
+	// mutex guards the fields below. Methods whose name ends in Locked require it.
+	mutex sync.Mutex
+	// changed is closed and replaced whenever a waiting call may have something to return.
+	changed chan struct{}
+	// current is in the StateStore. witnessed is the latest snapshot that a quorum of nodes
+	// stores too, or nil.
+	current, witnessed *snapshot
+	witnesses          witnessSet
+	committedAt        time.Time
+	// epochSeenAt is when this leader learned of the current committee. It and rotationSeenAt
+	// bound the schedule when the wall clock jumps back.
+	epochSeenAt, rotationSeenAt time.Time
+	// lostNodes were declared lost during this term, perhaps before that could be committed.
+	lostNodes map[committee.NodeID]bool
+	sessions  map[identity.Peer]*session
+	advice    *membership.Advice
+	// planError is why the latest attempt to start an epoch failed.
+	planError error
+
+	// Only run's goroutine uses the fields below.
+	acceptedAt, advisedAt, reviewedAt time.Time
+	evictionTimes                     map[committee.NodeID]time.Time
+	announcement                      announcement
+}
+
+func newTerm(ctx context.Context, config Config) (*term, error) {
+	t := &term{
+		config:          config,
+		publicKey:       config.ClusterKey.Public().(ed25519.PublicKey),
+		startedAt:       time.Now(),
+		stepDue:         make(chan struct{}, 1),
+		commitSemaphore: make(chan struct{}, 1),
+		changed:         make(chan struct{}),
+		lostNodes:       map[committee.NodeID]bool{},
+		sessions:        map[identity.Peer]*session{},
+		evictionTimes:   map[committee.NodeID]time.Time{},
+	}
+	loadContext, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	data, version, err := config.StateStore.Load(loadContext)
+	var documents membership.Documents
+	if err == nil && version != 0 {
+		err = codec.Unmarshal(data, &documents)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the state: %w", err)
+	}
+	loaded, _, err := parseSnapshot(documents, t.publicKey)
+	if err != nil {
+		return nil, fmt.Errorf("parse the stored state: %w", err)
+	}
+	t.storeVersion = version
+	t.publishLocked(loaded)
+	t.ctx, t.cancel = context.WithCancelCause(ctx)
+	config.Logger.Info("leading; collecting state from the nodes", "stored_epoch", loaded.getEpoch())
+	return t, nil
+}
+
+// run advances the cluster until leadership or a commit is lost, and returns the cause.
+func (t *term) run() error {
+	defer t.cancel(errNotLeader)
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for t.config.StateStore.IsLeader() {
+		if err := t.runStep(); err != nil {
+			return err
+		}
+		select {
+		case <-t.ctx.Done():
+			return context.Cause(t.ctx)
+		case <-t.stepDue:
+		case <-ticker.C:
+		}
+	}
+	return errNotLeader
+}
+
+func (t *term) runStep() error {
+	if !t.getSnapshot().isRecovered {
+		return t.finishRecovery()
+	}
+	defer t.updateAdvice()
+	// Each commit restarts the count of witnesses, so the next waits for a quorum.
+	// This also batches acceptances.
+	if !t.countWitnesses() {
+		return nil
+	}
+	return errors.Join(t.grantAcceptances(), t.reviewMembers(), t.advanceEpoch())
+}
+
+func (t *term) requestStep() {
+	select {
+	case t.stepDue <- struct{}{}:
+	default:
+	}
+}
+
+// commit lets edit modify a copy of the current snapshot, stores the result and then publishes it.
+// edit runs without the mutex, and no other commit intervenes. A store failure ends the term.
+func (t *term) commit(edit func(next *snapshot) error) error {
+	t.commitSemaphore <- struct{}{}
+	defer func() { <-t.commitSemaphore }()
+	if t.ctx.Err() != nil {
+		return errNotLeader
+	}
+	t.mutex.Lock()
+	previous := t.current
+	isEpochWitnessed := t.witnessed != nil && t.witnessed.committee == previous.committee
+	t.mutex.Unlock()
+
+	next := previous.clone()
+	if err := edit(next); err != nil {
+		return err
+	}
+	next.signCheckpoint(t.config.ClusterKey)
+	isUnchanged := next.checkpointHash == previous.checkpointHash && bytes.Equal(next.documents.Policy, previous.documents.Policy)
+	if isUnchanged && next.isRecovered == previous.isRecovered {
+		return nil
+	}
+	// During recovery the revision stays that of the newest checkpoint found.
+	if next.isRecovered {
+		if isEpochWitnessed && next.committee == previous.committee {
+			next.PreviousWitnesses = nil
+		}
+		next.revision++
+		next.signCheckpoint(t.config.ClusterKey)
+	}
+
+	ctx, cancel := context.WithTimeout(t.ctx, storeTimeout)
+	defer cancel()
+	version, err := t.config.StateStore.CompareAndSwap(ctx, t.storeVersion, codec.Marshal(next.documents))
+	if err != nil {
+		err = fmt.Errorf("%w: store the state: %w", ErrUnavailable, err)
+		t.cancel(err)
+		return err
+	}
+	t.storeVersion = version
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.publishLocked(next)
+	return nil
+}
+
+func (t *term) publishLocked(next *snapshot) {
+	previous := t.current
+	t.current, t.committedAt = next, time.Now()
+	if previous == nil || previous.committee != next.committee {
+		t.epochSeenAt, t.witnesses = time.Now(), t.getWitnesses(next)
+	}
+	if next.Rotation != nil && (previous == nil || previous.Rotation == nil || !previous.Rotation.StartTime.Equal(next.Rotation.StartTime)) {
+		t.rotationSeenAt = time.Now()
+	}
+	t.notifyLocked()
+	t.requestStep()
+}
+
+func (t *term) notifyLocked() {
+	close(t.changed)
+	t.changed = make(chan struct{})
+}
+
+func (t *term) getSnapshot() *snapshot {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.current
+}
+
+// waitUntil calls condition with the mutex held after every change, until it returns true or
+// timeout passes. It returns an error only if ctx or the term ends.
+func (t *term) waitUntil(ctx context.Context, timeout time.Duration, condition func() bool) (isMet bool, err error) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for {
+		t.mutex.Lock()
+		isMet, changed := condition(), t.changed
+		t.mutex.Unlock()
+		if isMet {
+			return true, nil
+		}
+		select {
+		case <-changed:
+		case <-timer.C:
+			return false, nil
+		case <-ctx.Done():
+			return false, ctx.Err()
+		case <-t.ctx.Done():
+			return false, errNotLeader
+		}
+	}
+}
+
+// pollUntil is waitUntil for a condition on sessions, whose changes wake nobody.
+func (t *term) pollUntil(ctx context.Context, timeout time.Duration, condition func() bool) (isMet bool, err error) {
+	for deadline := time.Now().Add(timeout); ; {
+		isMet, err = t.waitUntil(ctx, tickInterval/5, condition)
+		if isMet || err != nil || time.Now().After(deadline) {
+			return isMet, err
+		}
+	}
+}
+
+// requireCondition is waitUntil for operator calls, to which a timeout is an error that names obstacle.
+func (t *term) requireCondition(ctx context.Context, obstacle string, condition func() bool) error {
+	isMet, err := t.waitUntil(ctx, callTimeout, condition)
+	if err == nil && !isMet {
+		return fmt.Errorf("%w: %s", ErrUnavailable, obstacle)
+	}
+	return err
+}
+
+// getReadyTerm returns the term once it has recovered and has a committee.
+func (c *Controller) getReadyTerm(ctx context.Context) (*term, error) {
+	t, err := c.getTerm()
+	if err != nil {
+		return nil, err
+	}
+	return t, t.requireCondition(ctx, "it has not heard from a majority of the nodes", func() bool {
+		return t.current.isRecovered && t.current.committee != nil
+	})
+}
