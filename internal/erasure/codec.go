@@ -69,17 +69,31 @@ func (c *Codec) EncodeGroup(l blob.Layout, group int, content, buffer []byte) ([
 	if err := c.checkGroup(l, group); err != nil {
 		return nil, err
 	}
+	pairSize := l.PairGroupSize(group)
+	buffer = slices.Grow(buffer[:0], l.ShardCount*pairSize)
+	pairGroups := make([][]byte, l.ShardCount)
+	for i := range pairGroups {
+		pairGroups[i] = buffer[i*pairSize : (i+1)*pairSize]
+	}
+	if err := c.EncodeGroupInto(l, group, content, pairGroups); err != nil {
+		return nil, err
+	}
+	return pairGroups, nil
+}
+
+// EncodeGroupInto is EncodeGroup with a separate buffer of length l.PairGroupSize(group) for each sliver index.
+func (c *Codec) EncodeGroupInto(l blob.Layout, group int, content []byte, pairGroups [][]byte) error {
+	if err := c.checkGroup(l, group); err != nil {
+		return err
+	}
 	if len(content) != l.GroupLength(group) {
-		return nil, fmt.Errorf("content of group %d has %d bytes, expected %d", group, len(content), l.GroupLength(group))
+		return fmt.Errorf("content of group %d has %d bytes, expected %d", group, len(content), l.GroupLength(group))
 	}
 	shardCount, rowCount, columnCount := l.ShardCount, l.DecodeThreshold(), l.Quorum()
 	pairSize, primarySize := l.PairGroupSize(group), l.GroupPrimarySize(group)
-	buffer = slices.Grow(buffer[:0], shardCount*pairSize)
-	pairGroups := make([][]byte, shardCount)
 	primaries, secondaries := make([][]byte, shardCount), make([][]byte, shardCount)
-	for i := range pairGroups {
-		pairGroups[i] = buffer[i*pairSize : (i+1)*pairSize]
-		primaries[i], secondaries[i] = pairGroups[i][:primarySize], pairGroups[i][primarySize:]
+	for i := range shardCount {
+		primaries[i], secondaries[i] = pairGroups[i][:primarySize], pairGroups[i][primarySize:pairSize]
 	}
 	for offset, symbolSize := range iterateSymbols(l, group) {
 		stripe := content[:min(len(content), l.StripeSize)]
@@ -97,7 +111,7 @@ func (c *Codec) EncodeGroup(l blob.Layout, group int, content, buffer []byte) ([
 	// The code acts on each byte position separately, so one pass covers all stripes of the group.
 	c.getPrimaryParity().apply(primaries[:rowCount], primaries[rowCount:])
 	c.getSecondaryParity().apply(secondaries[:columnCount], secondaries[columnCount:])
-	return pairGroups, nil
+	return nil
 }
 
 // EncodeBlob encodes a blob that is in memory. The pair groups are indexed by group, then by sliver index.
