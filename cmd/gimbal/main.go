@@ -19,6 +19,11 @@ type globals struct {
 type commandLine struct {
 	globals
 
+	Up         upCommand         `cmd:"" group:"Running a cluster" help:"Run a local cluster in the foreground."`
+	Init       initCommand       `cmd:"" group:"Running a cluster" help:"Create the keys and configuration of a cluster."`
+	Controller controllerCommand `cmd:"" group:"Running a cluster" help:"Run a controller."`
+	Enroll     enrollCommand     `cmd:"" group:"Running a cluster" help:"Add a node, gateway or operator whose keys stay on its machine."`
+
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

@@ -42,9 +42,12 @@ type ProcessSpec struct {
 	// PeerAddress is where controllers reach a controller's etcd member. PeerListen is like Listen.
 	PeerAddress string `json:"peer_address,omitempty"`
 	PeerListen  string `json:"peer_listen,omitempty"`
-	// Zone and IsStandby apply to nodes.
+	// Zone, Weight and IsStandby apply to nodes. Weight 0 means DefaultWeight.
 	Zone      string `json:"zone,omitempty"`
+	Weight    int    `json:"weight,omitempty"`
 	IsStandby bool   `json:"standby,omitempty"`
+	// Keys is set if a node or gateway has generated its own keys. Create then writes only its GrantFile.
+	Keys *identity.PublicKeys `json:"keys,omitempty"`
 }
 
 // Size counts the processes of a cluster. StandbyCount is in addition to NodeCount.
@@ -80,8 +83,8 @@ func (s Size) validate() error {
 	switch {
 	case s.ControllerCount != 1 && s.ControllerCount != 3 && s.ControllerCount != 5:
 		return fmt.Errorf("controller count is %d, expected 1, 3 or 5", s.ControllerCount)
-	case s.NodeCount < 0 || s.NodeCount > maxNodeCount:
-		return fmt.Errorf("node count is %d, expected 0 to %d", s.NodeCount, maxNodeCount)
+	case s.NodeCount < 1 || s.NodeCount > maxNodeCount:
+		return fmt.Errorf("node count is %d, expected 1 to %d", s.NodeCount, maxNodeCount)
 	case s.StandbyCount < 0 || s.StandbyCount > maxNodeCount:
 		return fmt.Errorf("standby count is %d, expected 0 to %d", s.StandbyCount, maxNodeCount)
 	case s.GatewayCount < 0 || s.GatewayCount > maxGatewayCount:
@@ -126,6 +129,14 @@ func (s Spec) GetControllerAddresses() []string {
 	return addresses
 }
 
+func (s Spec) getPeerAddresses() []string {
+	var addresses []string
+	for _, controller := range s.Controllers {
+		addresses = append(addresses, controller.PeerAddress)
+	}
+	return addresses
+}
+
 // All yields the controllers, then the nodes, then the gateways. The pointers alias s.
 func (s Spec) All() iter.Seq2[identity.Role, *ProcessSpec] {
 	roles := []identity.Role{identity.RoleController, identity.RoleNode, identity.RoleGateway}
@@ -155,7 +166,11 @@ func (s Spec) Validate() error {
 		}
 		usedIDs[process.ID] = true
 		if role == identity.RoleGateway {
-			continue // No other process dials a gateway.
+			// No other process dials a gateway, so its address is optional and may be a wildcard.
+			if _, _, err := splitAddress(process.Address); err != nil && process.Address != "" {
+				return fmt.Errorf("gateway %s: %w", process.ID, err)
+			}
+			continue
 		}
 		addresses := []string{process.Address}
 		if role == identity.RoleController {

@@ -1,0 +1,209 @@
+package cluster
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/daemon"
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+// Cluster runs the processes of a cluster directory as children.
+type Cluster struct {
+	// Directory is absolute.
+	Directory  string
+	Spec       Spec
+	Token      string
+	ClusterKey ed25519.PublicKey
+	Admin      *control.Client
+
+	lock      io.Closer
+	logger    *slog.Logger
+	processes []*Process
+}
+
+// StartOptions apply to one run of a cluster. The zero value runs every process with its configuration file.
+type StartOptions struct {
+	// Executable is the path of gimbal. Empty means this program.
+	Executable string
+	// EpochDuration and CacheBytes override the configuration if they are not nil.
+	EpochDuration *time.Duration
+	CacheBytes    *int64
+	// GatewayListen overrides the first gateway's address; the others use the following ports.
+	// Port 0 picks free ports.
+	GatewayListen string
+	// Include selects the processes that run on this machine. Nil selects all.
+	Include func(identity.Peer) bool
+	// EditCommand returns the command to run instead of the given one. It must exec the process, not fork it.
+	EditCommand func(identity.Peer, []string) []string
+	// Logger receives unexpected exits.
+	Logger *slog.Logger
+}
+
+// Open locks the cluster that Create wrote to directory. The caller must call Close.
+func Open(directory string) (*Cluster, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	spec, err := ReadSpec(directory)
+	if err != nil {
+		return nil, err
+	}
+	admin, err := daemon.LoadIdentity(directory)
+	if err != nil {
+		return nil, err
+	}
+	token, err := os.ReadFile(filepath.Join(directory, TokenFile))
+	if err != nil {
+		return nil, err
+	}
+	lock, err := daemon.LockDirectory(directory, time.Second)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{
+		Directory: directory, Spec: spec, Token: strings.TrimSpace(string(token)), ClusterKey: admin.ClusterKey,
+		Admin: control.NewClient(admin, spec.GetControllerAddresses()), lock: lock,
+	}
+	// A run that was killed has left its manifest.
+	if err := c.removeManifest(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return c, nil
+}
+
+// Start launches the processes and returns without waiting for them to serve. Call it once.
+func (c *Cluster) Start(options StartOptions) (err error) {
+	c.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.Executable == "" {
+		options.Executable, err = os.Executable()
+	} else {
+		options.Executable, err = filepath.Abs(options.Executable)
+	}
+	if err != nil {
+		return err
+	}
+	if options.GatewayListen != "" {
+		addresses, err := getGatewayAddresses(options.GatewayListen, len(c.Spec.Gateways))
+		if err != nil {
+			return err
+		}
+		for i, address := range addresses {
+			c.Spec.Gateways[i].Address, c.Spec.Gateways[i].Listen = address, address
+		}
+	}
+	for role, spec := range c.Spec.All() {
+		peer := identity.Peer{Role: role, ID: spec.ID}
+		if options.Include != nil && !options.Include(peer) {
+			continue
+		}
+		process := c.newProcess(peer, *spec, options)
+		if err := process.Start(); err != nil {
+			return err
+		}
+		c.processes = append(c.processes, process)
+	}
+	return nil
+}
+
+func (c *Cluster) newProcess(peer identity.Peer, spec ProcessSpec, options StartOptions) *Process {
+	directory := GetProcessDirectory(c.Directory, peer)
+	metricsAddress := cmp.Or(spec.MetricsListen, daemon.GetDefaultMetricsAddress(cmp.Or(spec.Listen, spec.Address)))
+	info := ProcessInfo{
+		ID: peer.ID, Command: []string{options.Executable, peer.Role.String(), "--dir", directory},
+		DataDirectory: filepath.Join(directory, daemon.DataDirectory), MetricsURL: getURL(metricsAddress) + "/metrics",
+	}
+	switch peer.Role {
+	case identity.RoleController:
+		if options.EpochDuration != nil {
+			info.Command = append(info.Command, "--epoch", options.EpochDuration.String())
+		}
+	case identity.RoleNode:
+		info.Command = append(info.Command, "--threads", strconv.Itoa(getThreadCount(runtime.GOMAXPROCS(0), len(c.Spec.Nodes))))
+	case identity.RoleGateway:
+		info.URL = getURL(spec.Address)
+		info.Command = append(info.Command, "--listen", cmp.Or(spec.Listen, spec.Address))
+		if options.CacheBytes != nil {
+			info.Command = append(info.Command, "--cache-bytes", strconv.FormatInt(*options.CacheBytes, 10))
+		}
+	}
+	if options.EditCommand != nil {
+		info.Command = options.EditCommand(peer, info.Command)
+	}
+	return &Process{Peer: peer, LogPath: filepath.Join(directory, "log"), logger: c.logger, info: info}
+}
+
+// getThreadCount returns GOMAXPROCS for each of nodeCount nodes that share coreCount cores. A node may
+// use twice its share, and two threads at least, but not every core: idle Go schedulers spin.
+func getThreadCount(coreCount, nodeCount int) int {
+	return min(coreCount, max(2, 2*coreCount/nodeCount))
+}
+
+// GetProcess returns the started process with the given ID, or nil.
+func (c *Cluster) GetProcess(id string) *Process {
+	if index := slices.IndexFunc(c.processes, func(p *Process) bool { return p.Peer.ID == id }); index >= 0 {
+		return c.processes[index]
+	}
+	return nil
+}
+
+// GetProcesses returns the started processes of role, in the order of the Spec.
+func (c *Cluster) GetProcesses(role identity.Role) []*Process {
+	return slices.DeleteFunc(slices.Clone(c.processes), func(p *Process) bool { return p.Peer.Role != role })
+}
+
+// GetManifest describes the started processes.
+func (c *Cluster) GetManifest() Manifest {
+	getInfos := func(role identity.Role) []ProcessInfo {
+		infos := []ProcessInfo{}
+		for _, process := range c.GetProcesses(role) {
+			infos = append(infos, process.GetInfo())
+		}
+		return infos
+	}
+	return Manifest{
+		Token: c.Token, Gateways: getInfos(identity.RoleGateway),
+		Controllers: getInfos(identity.RoleController), Nodes: getInfos(identity.RoleNode),
+	}
+}
+
+// WriteManifest atomically replaces ManifestFile.
+func (c *Cluster) WriteManifest() error {
+	return writeJSON(filepath.Join(c.Directory, ManifestFile), c.GetManifest())
+}
+
+func (c *Cluster) removeManifest() error {
+	if err := os.Remove(filepath.Join(c.Directory, ManifestFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Close removes the manifest, stops the processes and releases the directory. Gateways stop first, so that
+// their running requests can finish, and controllers next, so that they do not react to the nodes' exit.
+func (c *Cluster) Close() error {
+	err := c.removeManifest()
+	for _, role := range []identity.Role{identity.RoleGateway, identity.RoleController, identity.RoleNode} {
+		var waitGroup sync.WaitGroup
+		for _, process := range c.GetProcesses(role) {
+			waitGroup.Go(process.Stop)
+		}
+		waitGroup.Wait()
+	}
+	c.Admin.Close()
+	return errors.Join(err, c.lock.Close())
+}

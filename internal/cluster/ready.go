@@ -1,0 +1,140 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	pollTimeout  = 5 * time.Second
+	// settleTimeout is how long readiness waits for every node before a quorum is enough.
+	settleTimeout = 5 * time.Second
+	// reportInterval separates the log lines that say what readiness is waiting for.
+	reportInterval = 10 * time.Second
+)
+
+// WaitUntilReady returns once the cluster serves reads and writes. It fails if a controller or a
+// gateway exits first, but tolerates nodes that exit as long as every partition has a quorum.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	transport := &http.Transport{MaxIdleConnsPerHost: maxConcurrency}
+	defer transport.CloseIdleConnections()
+	client := &http.Client{Transport: transport, Timeout: pollTimeout}
+
+	pending := slices.Clone(c.processes)
+	err := c.waitUntil(ctx, func() error {
+		for ; len(pending) > 0; pending = pending[1:] {
+			url := strings.TrimSuffix(pending[0].GetInfo().MetricsURL, "/metrics") + "/readyz"
+			if err := expectStatus(ctx, client, url, http.StatusOK); err != nil && pending[0].IsRunning() {
+				return fmt.Errorf("%s is not ready: %w", pending[0].Peer, err)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	settleDeadline := time.Now().Add(settleTimeout)
+	return c.waitUntil(ctx, func() error {
+		err := c.checkNodeStates(ctx)
+		if err != nil && time.Now().After(settleDeadline) && len(c.GetProcesses(identity.RoleGateway)) > 0 {
+			return c.checkQuorums(ctx, client)
+		}
+		return err
+	})
+}
+
+// waitUntil polls check until it returns nil.
+func (c *Cluster) waitUntil(ctx context.Context, check func() error) error {
+	for reportTime := time.Now().Add(reportInterval); ; {
+		cause := check()
+		if err := c.checkExits(cause != nil && time.Now().After(reportTime)); err != nil || cause == nil {
+			return err
+		}
+		if time.Now().After(reportTime) {
+			c.logger.Warn("the cluster is not ready yet", "cause", cause)
+			reportTime = time.Now().Add(reportInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster is not ready: %w: %w", cause, ctx.Err())
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// checkExits returns an error if a controller or gateway has exited. If isOverdue, so it does once
+// more than a third of the nodes have.
+func (c *Cluster) checkExits(isOverdue bool) error {
+	exitedNodeCount := 0
+	for _, process := range c.processes {
+		if process.IsRunning() {
+			continue
+		}
+		exitedNodeCount++
+		if process.Peer.Role != identity.RoleNode || (isOverdue && 3*exitedNodeCount > c.Spec.GetSize().NodeCount) {
+			return process.getExitError()
+		}
+	}
+	return nil
+}
+
+// checkNodeStates returns nil if every node has reported and holds all the data of its slots.
+func (c *Cluster) checkNodeStates(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	status, err := c.Admin.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if status.Epoch == 0 || !status.HandoverComplete {
+		return errors.New("not every slot's owner holds its data")
+	}
+	for _, node := range status.Nodes {
+		if node.State == control.NodeDown {
+			return fmt.Errorf("node %s is down", node.ID)
+		}
+	}
+	return nil
+}
+
+// checkQuorums asks for an absent blob in every partition. A 404 takes the same quorum as a write.
+func (c *Cluster) checkQuorums(ctx context.Context, client *http.Client) error {
+	gatewayURL := c.GetProcesses(identity.RoleGateway)[0].GetInfo().URL
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrency)
+	for firstByte := range blob.MaxPartitionCount {
+		group.Go(func() error {
+			id := blob.ID{byte(firstByte), 0x80}
+			return expectStatus(ctx, client, gatewayURL+"/v1/blobs/"+id.String(), http.StatusNotFound)
+		})
+	}
+	return group.Wait()
+}
+
+func expectStatus(ctx context.Context, client *http.Client, url string, expected int) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != expected {
+		return fmt.Errorf("%s answered %d, expected %d", url, response.StatusCode, expected)
+	}
+	return nil
+}

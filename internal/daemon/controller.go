@@ -1,0 +1,98 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/etcdstore"
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+// ControllerConfig holds the settings of a controller.
+type ControllerConfig struct {
+	Config
+
+	Listen          string        `default:":7400" placeholder:"HOST:PORT" help:"Address for nodes, gateways and operators (default: ${default})."`
+	PeerAddresses   []string      `name:"peer" placeholder:"HOST:PORT" help:"Raft addresses of all controllers. Here and in --controller, c0 comes first, then c1, and so on."`
+	PeerListen      string        `placeholder:"IP:PORT" help:"Address to bind for Raft (default: this controller's --peer address)."`
+	EpochDuration   time.Duration `name:"epoch" default:"1h" help:"Time between scheduled rotations; 0 disables them."`
+	EvictionTimeout time.Duration `default:"10m" help:"How long a node may be down before its slots move to others."`
+}
+
+// RunController runs the controller in directory until ctx ends.
+func RunController(ctx context.Context, directory string, config ControllerConfig) error {
+	return runProcess(ctx, directory, identity.RoleController, config.Config, func(ctx context.Context, p *process) error {
+		return p.runController(ctx, filepath.Join(directory, GenesisFile), config)
+	})
+}
+
+func (p *process) runController(ctx context.Context, genesisPath string, config ControllerConfig) error {
+	authority, err := identity.LoadAuthority(p.identityDirectory)
+	if err != nil {
+		return err
+	}
+	genesis, err := readGenesis(genesisPath)
+	if err != nil {
+		return err
+	}
+	store, err := p.newStateStore(config)
+	if err != nil {
+		return err
+	}
+	controller, err := control.New(control.Config{
+		StateStore: store, ClusterKey: authority.ClusterKey, Genesis: genesis,
+		EpochDuration: config.EpochDuration, EvictionTimeout: config.EvictionTimeout,
+		Logger: p.logger, Registerer: p.registry,
+	})
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	api := http.NewServeMux()
+	api.Handle("/", controller.NewHandler())
+	api.Handle(etcdstore.PathPrefix, store)
+	api.Handle("POST "+renewalPath, newRenewalHandler(authority, control.NewClient(p.identity, config.ControllerAddresses)))
+	p.startServer(ctx, listener, api, p.identity.GetServerTLSConfig())
+	if _, err := p.startMetrics(ctx, config.Listen, func() bool { return true }); err != nil {
+		return err
+	}
+	p.group.Go(func() error { return store.Run(ctx) })
+	return controller.Run(ctx)
+}
+
+func readGenesis(path string) (genesis control.Genesis, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return genesis, err
+	}
+	if err := codec.Unmarshal(content, &genesis); err != nil {
+		return genesis, fmt.Errorf("parse %s: %w", path, err)
+	}
+	return genesis, nil
+}
+
+func (p *process) newStateStore(config ControllerConfig) (*etcdstore.Store, error) {
+	if len(config.PeerAddresses) != len(config.ControllerAddresses) {
+		return nil, fmt.Errorf("--peer has %d addresses and --controller has %d, expected one of each per controller",
+			len(config.PeerAddresses), len(config.ControllerAddresses))
+	}
+	var members []etcdstore.Member
+	for i, address := range config.ControllerAddresses {
+		members = append(members, etcdstore.Member{ID: "c" + strconv.Itoa(i), APIAddress: address, PeerAddress: config.PeerAddresses[i]})
+	}
+	return etcdstore.New(etcdstore.Config{
+		Identity: p.identity, IdentityDirectory: p.identityDirectory, DataDirectory: p.config.DataDirectory,
+		Members: members, ListenAddress: config.PeerListen, Logger: p.logger,
+	})
+}

@@ -1,0 +1,89 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+const (
+	// metricsPortOffset gives several processes on one machine distinct default metrics ports.
+	metricsPortOffset = 1000
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 2 * time.Minute
+)
+
+func newRegistry(self *identity.Identity) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "gimbal_certificate_expiry_timestamp_seconds",
+			Help: "Unix time at which the process's internal TLS certificate expires.",
+		}, func() float64 { return float64(self.GetCertificate().NotAfter.Unix()) }))
+	return registry
+}
+
+// GetDefaultMetricsAddress returns the metrics address of a process whose main address is listen.
+func GetDefaultMetricsAddress(listen string) string {
+	_, portText, _ := net.SplitHostPort(listen)
+	port, _ := strconv.Atoi(portText)
+	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port+metricsPortOffset*min(port, 1)))
+}
+
+// startMetrics serves metrics, profiles and health checks until ctx ends. listen is the process's main
+// address. The caller may add routes to the result.
+func (p *process) startMetrics(ctx context.Context, listen string, isReady func() bool) (*http.ServeMux, error) {
+	listener, err := net.Listen("tcp", cmp.Or(p.config.MetricsListen, GetDefaultMetricsAddress(listen)))
+	if err != nil {
+		return nil, fmt.Errorf("--metrics-listen: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if !isReady() {
+			http.Error(w, "not ready", http.StatusServiceUnavailable)
+		}
+	})
+	p.startServer(ctx, listener, mux, nil)
+	p.logger.Info("listening", "address", listen, "metrics_address", listener.Addr().String())
+	return mux, nil
+}
+
+// startServer serves handler on listener until ctx ends, and then closes its connections.
+func (p *process) startServer(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) {
+	server := &http.Server{Handler: handler, TLSConfig: tlsConfig, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout}
+	context.AfterFunc(ctx, func() { server.Close() })
+	p.group.Go(func() error { return serveUntilClosed(server, listener) })
+}
+
+// serveUntilClosed serves HTTPS with HTTP/2 if server has a TLS configuration, and otherwise HTTP.
+func serveUntilClosed(server *http.Server, listener net.Listener) (err error) {
+	if server.TLSConfig != nil {
+		err = server.ServeTLS(listener, "", "")
+	} else {
+		err = server.Serve(listener)
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,148 @@
+// Package daemon wires one controller, node or gateway to the real disk, network and clock.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/internal/config"
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/durable"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+// Entries of a process's directory.
+const (
+	IdentityDirectory = "identity"
+	DataDirectory     = "data"
+	// GenesisFile holds a controller's control.Genesis.
+	GenesisFile = "genesis"
+
+	lockFile = "lock"
+)
+
+// lockTimeout covers the exit of a predecessor that was killed a moment ago.
+const lockTimeout = 2 * time.Second
+
+// Config holds the settings that all roles share.
+type Config struct {
+	config.File
+
+	ControllerAddresses []string `name:"controller" placeholder:"HOST:PORT" help:"Addresses of all controllers."`
+	DataDirectory       string   `name:"data-dir" placeholder:"DIR" help:"Directory for stored data (default: DIR/data)."`
+	MetricsListen       string   `placeholder:"HOST:PORT" help:"Address for metrics, profiles and health checks (default: 127.0.0.1 and the --listen port plus 1000)."`
+	ThreadCount         uint16   `name:"threads" placeholder:"N" help:"Maximum number of cores to use (default: all)."`
+	LogLevel            string   `default:"info" enum:"debug,info,warn,error" help:"Lowest level to log: debug, info, warn or error."`
+	LogFormat           string   `default:"text" enum:"text,json" help:"Format of the log on standard error: text or json."`
+}
+
+// process holds what every role needs.
+type process struct {
+	config            Config
+	identity          *identity.Identity
+	identityDirectory string
+	logger            *slog.Logger
+	registry          *prometheus.Registry
+	// group runs the process's services. The first error cancels the context that run receives.
+	group *errgroup.Group
+}
+
+// runProcess loads and locks directory, then calls run. run must return soon after its context ends.
+func runProcess(ctx context.Context, directory string, role identity.Role, config Config, run func(context.Context, *process) error) error {
+	self, err := LoadIdentity(directory)
+	if err != nil {
+		return err
+	}
+	if self.Peer.Role != role {
+		return fmt.Errorf("%s belongs to %s, expected the directory of a %s", directory, self.Peer, role)
+	}
+	if len(config.ControllerAddresses) == 0 {
+		return errors.New("no controller address: set --controller")
+	}
+	lock, err := LockDirectory(directory, lockTimeout)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if config.DataDirectory == "" {
+		config.DataDirectory = filepath.Join(directory, DataDirectory)
+	}
+	if err := durable.CreateDirectory(vfs.Default, config.DataDirectory); err != nil {
+		return err
+	}
+	if config.ThreadCount > 0 {
+		runtime.GOMAXPROCS(int(config.ThreadCount))
+	}
+	p := &process{
+		config: config, identity: self, identityDirectory: filepath.Join(directory, IdentityDirectory),
+		logger: newLogger(config).With("process", self.Peer.String()), registry: newRegistry(self),
+	}
+	slog.SetDefault(p.logger)
+	p.group, ctx = errgroup.WithContext(ctx)
+	p.group.Go(func() error { return p.maintainCertificate(ctx) })
+	p.group.Go(func() error { return run(ctx, p) })
+	if err := p.group.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+		return err
+	}
+	p.logger.Info("stopped")
+	return nil
+}
+
+// LoadIdentity loads the identity in the directory of a process or an operator.
+func LoadIdentity(directory string) (*identity.Identity, error) {
+	self, err := identity.Load(filepath.Join(directory, IdentityDirectory))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s holds no identity (set --dir, or create one with gimbal up, init or enroll): %w", directory, err)
+	}
+	return self, err
+}
+
+// LockDirectory takes the exclusive lock of directory, waiting up to timeout for its holder to exit.
+func LockDirectory(directory string, timeout time.Duration) (io.Closer, error) {
+	file, err := os.OpenFile(filepath.Join(directory, lockFile), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(timeout); ; time.Sleep(10 * time.Millisecond) {
+		err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			return file, nil
+		}
+		if time.Now().After(deadline) {
+			file.Close()
+			return nil, fmt.Errorf("%s is in use: another gimbal process is already running there (%w)", directory, err)
+		}
+	}
+}
+
+func newLogger(config Config) *slog.Logger {
+	var level slog.Level
+	_ = level.UnmarshalText([]byte(config.LogLevel)) // The flag parser has checked the name.
+	options := &slog.HandlerOptions{Level: level}
+	if config.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+func (p *process) newAgent(disk vfs.FS) (*membership.Agent, error) {
+	return membership.NewAgent(membership.Config{
+		FS: disk, Directory: filepath.Join(p.config.DataDirectory, "membership"),
+		ClusterKey: p.identity.ClusterKey, Self: p.identity.Peer, Logger: p.logger,
+		Controller: control.NewClient(p.identity, p.config.ControllerAddresses),
+	})
+}
