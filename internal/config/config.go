@@ -2,9 +2,11 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -70,8 +72,12 @@ func (File) BeforeResolve(ctx *kong.Context) error {
 // accept the same spellings.
 func parseValues(content []byte, flags map[string]*kong.Flag) (map[string]any, error) {
 	var nodes map[string]yaml.Node
-	if err := yaml.Unmarshal(content, &nodes); err != nil {
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	if err := decoder.Decode(&nodes); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
+	}
+	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
+		return nil, errors.New("expected only one YAML document")
 	}
 	values := map[string]any{}
 	for _, key := range slices.Sorted(maps.Keys(nodes)) {
