@@ -42,6 +42,8 @@ type testCluster struct {
 	stopController func()
 	processes      map[committee.NodeID]*testProcess
 	gateway        *testProcess
+	// latency is the highest delay of a heartbeat or its reply, in nanoseconds.
+	latency atomic.Int64
 
 	mutex sync.Mutex
 	// committees and acceptances record everything that a controller has stored or sent.
@@ -121,8 +123,12 @@ func startGoroutine(t testing.TB, run func(context.Context) error) (stop func())
 }
 
 func (c *testCluster) startController() {
+	c.startControllerWithStore(recordingStore{c.store, c})
+}
+
+func (c *testCluster) startControllerWithStore(store StateStore) {
 	config := c.config
-	config.StateStore = recordingStore{c.store, c}
+	config.StateStore = store
 	controller, err := New(config)
 	require.NoError(c.t, err)
 	c.controller.Store(controller)
@@ -194,6 +200,8 @@ func (p *testProcess) buildReport(view *membership.View) membership.NodeReport {
 }
 
 func (p *testProcess) Heartbeat(ctx context.Context, heartbeat membership.Heartbeat) (reply membership.HeartbeatReply, err error) {
+	p.cluster.delayMessage()
+	defer p.cluster.delayMessage()
 	if !p.isCutOff.Load() {
 		reply, err = p.cluster.controller.Load().Heartbeat(ctx, p.peer, heartbeat)
 	}
@@ -204,6 +212,10 @@ func (p *testProcess) Heartbeat(ctx context.Context, heartbeat membership.Heartb
 		p.cluster.recordAcceptance(signed)
 	}
 	return reply, err
+}
+
+func (c *testCluster) delayMessage() {
+	time.Sleep(time.Duration(rand.Int64N(c.latency.Load() + 1)))
 }
 
 // recordingStore checks each committee that a controller stores.

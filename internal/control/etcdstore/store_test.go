@@ -1,0 +1,179 @@
+package etcdstore
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+const testTimeout = time.Minute
+
+type testMember struct {
+	t      *testing.T
+	config Config
+	store  *Store
+	stop   func()
+}
+
+// getFreeAddress uses a loopback address of its own for each member, so that no other test's
+// outgoing connection takes the port while the member is stopped.
+func getFreeAddress(t *testing.T, index int) string {
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.%d:0", 10+index))
+	require.NoError(t, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+func startMembers(t *testing.T, count int) []*testMember {
+	t.Parallel()
+	authority, err := identity.NewAuthority()
+	require.NoError(t, err)
+	var addresses []Member
+	for index := range count {
+		addresses = append(addresses, Member{ID: fmt.Sprint("c", index), APIAddress: getFreeAddress(t, index), PeerAddress: getFreeAddress(t, index)})
+	}
+	var members []*testMember
+	for _, address := range addresses {
+		self, err := authority.Issue(identity.Peer{Role: identity.RoleController, ID: address.ID})
+		require.NoError(t, err)
+		member := &testMember{t: t, config: Config{Identity: self, IdentityDirectory: t.TempDir(), DataDirectory: t.TempDir(), Members: addresses}}
+		require.NoError(t, self.Save(member.config.IdentityDirectory))
+		member.start()
+		t.Cleanup(func() { member.stop() })
+		members = append(members, member)
+	}
+	return members
+}
+
+func (m *testMember) start() {
+	store, err := New(m.config)
+	require.NoError(m.t, err)
+	listener, err := net.Listen("tcp", store.self.APIAddress)
+	require.NoError(m.t, err)
+	server := &http.Server{Handler: store, TLSConfig: m.config.Identity.GetServerTLSConfig()}
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { assert.ErrorIs(m.t, server.ServeTLS(listener, "", ""), http.ErrServerClosed) })
+	group.Go(func() { assert.NoError(m.t, store.Run(ctx)) })
+	m.store, m.stop = store, func() {
+		cancel()
+		server.Close()
+		group.Wait()
+	}
+}
+
+func (m *testMember) wipeDisk() {
+	require.NoError(m.t, os.RemoveAll(m.config.DataDirectory))
+}
+
+// writeValue stores value through whichever member leads, and returns the value that it replaced.
+func writeValue(t *testing.T, members []*testMember, value string) (previous string) {
+	t.Helper()
+	var isLoaded bool
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		for _, member := range members {
+			if !member.store.IsLeader() {
+				continue
+			}
+			data, version, err := member.store.Load(ctx)
+			if err != nil {
+				return false
+			}
+			if !isLoaded {
+				previous, isLoaded = string(data), true
+			}
+			_, err = member.store.CompareAndSwap(ctx, version, []byte(value))
+			return err == nil
+		}
+		return false
+	}, testTimeout, 20*time.Millisecond)
+	return previous
+}
+
+func waitForValue(t *testing.T, members []*testMember, expected string) {
+	t.Helper()
+	for _, member := range members {
+		require.Eventually(t, func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			data, _, err := member.store.Load(ctx)
+			return err == nil && string(data) == expected
+		}, testTimeout, 20*time.Millisecond, member.store.self.ID)
+	}
+}
+
+func TestSingleMemberComparesVersionsAndRestarts(t *testing.T) {
+	members := startMembers(t, 1)
+	for range 2 * compactionInterval {
+		writeValue(t, members, "value")
+	}
+	_, err := members[0].store.CompareAndSwap(t.Context(), 0, []byte("stale"))
+	require.ErrorContains(t, err, "no longer has version 0")
+	members[0].stop()
+	members[0].start()
+	waitForValue(t, members, "value")
+}
+
+func TestWipedAndRolledBackMembersRejoin(t *testing.T) {
+	members := startMembers(t, 3)
+	writeValue(t, members, "first")
+	waitForValue(t, members, "first")
+	oldDisk := filepath.Join(t.TempDir(), "disk")
+	members[0].stop()
+	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(members[0].config.DataDirectory)))
+	require.Equal(t, "first", writeValue(t, members, "second"))
+
+	members[0].wipeDisk()
+	members[0].start()
+	waitForValue(t, members, "second")
+
+	members[0].stop()
+	members[0].wipeDisk()
+	require.NoError(t, os.CopyFS(members[0].config.DataDirectory, os.DirFS(oldDisk)))
+	members[0].start()
+	waitForValue(t, members, "second")
+
+	members[1].stop()
+	require.Equal(t, "second", writeValue(t, members, "third"))
+}
+
+func TestRestartOfAllMembersKeepsTheValue(t *testing.T) {
+	members := startMembers(t, 3)
+	writeValue(t, members, "value")
+	waitForValue(t, members, "value")
+	for _, member := range members {
+		member.stop()
+	}
+	for _, member := range members {
+		member.start()
+	}
+	waitForValue(t, members, "value")
+}
+
+func TestWipedMajorityStartsAnEmptyStore(t *testing.T) {
+	members := startMembers(t, 3)
+	writeValue(t, members, "lost")
+	waitForValue(t, members, "lost")
+	for _, member := range members[1:] {
+		member.stop()
+		member.wipeDisk()
+	}
+	for _, member := range members[1:] {
+		member.start()
+	}
+	require.Empty(t, writeValue(t, members, "new"))
+	waitForValue(t, members, "new")
+}

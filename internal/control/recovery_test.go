@@ -1,0 +1,211 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+func TestCleanRestartContinuesWithTheNextEpoch(t *testing.T) {
+	runClusterTest(t, 8, 1, nil, func(t *testing.T, c *testCluster) {
+		c.processes["n3"].stop()
+		c.restartController(c.store)
+		start := time.Now()
+		require.EqualValues(t, 2, c.rotate(RotateRequest{}).Epoch)
+		require.Less(t, time.Since(start), recoveryGracePeriod, "a quorum of intact witnesses needs no grace period")
+	})
+}
+
+// The accepted owner is down when the controller recovers, so only the witnesses know of its acceptance.
+func TestRolledBackControllerRemembersAnAcceptance(t *testing.T) {
+	for _, name := range []string{"wiped", "earlier epoch", "same epoch"} {
+		t.Run(name, func(t *testing.T) {
+			runClusterTest(t, 8, 1, nil, func(t *testing.T, c *testCluster) {
+				disks := map[string]*MemoryStore{"wiped": {}, "earlier epoch": c.store.Clone()}
+				c.setProgress(progressNone)
+				slot, partition, shard := findMovedSlot(t, c.rotate(RotateRequest{}))
+				disks["same epoch"] = c.store.Clone()
+				c.setProgress(progressSynced)
+				require.NotEmpty(t, c.processes[slot.Owner].agent.GetView().Acceptances)
+				c.processes[slot.Owner].stop()
+
+				c.restartController(disks[name])
+				next := c.applyChange(Change{})
+				require.EqualValues(t, 3, next.Epoch)
+				require.Equal(t, slot.Owner, next.GetSlot(partition, shard).Voter)
+			})
+		})
+	}
+}
+
+// crashingStore fails the write that stores the committee of epoch, after the controller has signed it.
+type crashingStore struct {
+	StateStore
+	cluster *testCluster
+	epoch   uint64
+}
+
+func (s crashingStore) CompareAndSwap(ctx context.Context, version int64, data []byte) (int64, error) {
+	newVersion, err := s.StateStore.CompareAndSwap(ctx, version, data)
+	s.cluster.mutex.Lock()
+	isSigned := s.cluster.committees[s.epoch] != nil
+	s.cluster.mutex.Unlock()
+	if isSigned {
+		<-ctx.Done()
+		return 0, errors.New("crashed")
+	}
+	return newVersion, err
+}
+
+func TestSignedButUndeliveredEpochIsSkipped(t *testing.T) {
+	runClusterTest(t, 8, 1, nil, func(t *testing.T, c *testCluster) {
+		backup := c.store.Clone()
+		c.stopController()
+		c.startControllerWithStore(crashingStore{recordingStore{c.store, c}, c, 2})
+		_, err := c.controller.Load().Rotate(t.Context(), RotateRequest{})
+		require.ErrorIs(t, err, ErrUnavailable)
+		abandoned := c.getCommittee(2)
+		require.NotNil(t, abandoned)
+
+		c.restartController(backup)
+		status := c.waitForStatus(func(s Status) bool { return s.IsRotationFinished(2) })
+		require.EqualValues(t, 3, status.Epoch)
+		require.Positive(t, findNode(status, "n8").SlotCount, "the interrupted rotation continues")
+	})
+}
+
+func TestWipedFormerWitnessesDoNotFoundANewCluster(t *testing.T) {
+	runClusterTest(t, 4, 4, nil, func(t *testing.T, c *testCluster) {
+		backup := c.store.Clone()
+		c.rotate(RotateRequest{Fraction: 1})
+		epoch := c.waitForHandover().Epoch
+		for _, disk := range []*MemoryStore{backup, {}} {
+			c.stopController()
+			c.gateway.restart(vfs.NewMem())
+			for index := range 4 {
+				c.processes[committeetest.GetNodeID(index)].restart(vfs.NewMem())
+				c.processes[committeetest.GetNodeID(4+index)].isCutOff.Store(true)
+			}
+			c.restartController(disk)
+			time.Sleep(recoveryGracePeriod - 2*time.Second)
+			require.Nil(t, c.processes["n0"].agent.GetView())
+			for _, process := range c.processes {
+				process.isCutOff.Store(false)
+			}
+			require.Equal(t, epoch, c.waitForHandover().Epoch)
+		}
+	})
+}
+
+func TestLostNodesUnblockAClusterWithoutAMajority(t *testing.T) {
+	runClusterTest(t, 8, 0, nil, func(t *testing.T, c *testCluster) {
+		lost := []committee.NodeID{"n0", "n1", "n2", "n3", "n4"}
+		for _, node := range lost {
+			c.processes[node].stop()
+		}
+		c.restartController(c.store)
+		_, err := retryCall(c, (*Controller).Rotate, RotateRequest{})
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.Contains(t, fmt.Sprint(c.getStatus().Warnings), "no majority")
+
+		_, err = retryCall(c, (*Controller).ApplyChange, Change{DeclareLost: []committee.NodeID{"n5"}})
+		require.ErrorContains(t, err, "is up")
+		c.applyChange(Change{DeclareLost: lost})
+		status := c.waitForStatus(func(s Status) bool { return s.HandoverComplete })
+		require.Equal(t, []string{"lost"}, findNode(status, "n0").Flags)
+		require.Zero(t, findNode(status, "n0").SlotCount)
+	})
+}
+
+func TestNodeCannotForgeState(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		forged := membership.SignDocument(committeetest.GetSigningKey("n0"), membership.Checkpoint{Revision: 99, Epoch: 1, ReservedEpoch: 99})
+		for _, collected := range []membership.Documents{{}, {Checkpoint: forged}} {
+			_, err := c.controller.Load().Heartbeat(t.Context(), c.processes["n0"].peer,
+				membership.Heartbeat{Incarnation: 2, Sequence: 1, IsPoll: true, Epoch: 50, Collected: &collected})
+			require.ErrorIs(t, err, ErrInvalid)
+		}
+		require.EqualValues(t, 2, c.rotate(RotateRequest{}).Epoch)
+	})
+}
+
+func TestRestoringAnOldBackupChangesNothing(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		backup, err := c.controller.Load().GetBackup(t.Context())
+		require.NoError(t, err)
+		c.rotate(RotateRequest{})
+		_, err = c.controller.Load().ChangePolicy(t.Context(), PolicyChange{RevokeTokens: []string{"initial"}})
+		require.NoError(t, err)
+
+		c.restartController(&MemoryStore{})
+		require.NoError(t, c.controller.Load().RestoreBackup(t.Context(), backup))
+		require.EqualValues(t, 2, c.waitForHandover().Epoch)
+		require.NoError(t, c.controller.Load().RestoreBackup(t.Context(), backup))
+		listing, err := c.controller.Load().ChangePolicy(t.Context(), PolicyChange{})
+		require.NoError(t, err)
+		require.Empty(t, listing.Tokens)
+	})
+}
+
+// TestRandomRollbacks restores random earlier disks of the controller while epochs turn and up to
+// f shards are cut off. recordCommittee and recordAcceptance check the invariants.
+// GIMBAL_CONTROL_SEEDS sets the number of seeds.
+func TestRandomRollbacks(t *testing.T) {
+	seedCount, err := strconv.Atoi(os.Getenv("GIMBAL_CONTROL_SEEDS"))
+	if err != nil {
+		seedCount = 20
+	}
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runClusterTest(t, 8, 2, nil, func(t *testing.T, c *testCluster) { runRandomRollbacks(t, c, rand.New(rand.NewPCG(seed, 0))) })
+		})
+	}
+}
+
+func runRandomRollbacks(t *testing.T, c *testCluster, random *rand.Rand) {
+	c.latency.Store(int64(20 * time.Millisecond))
+	disks := []*MemoryStore{{}}
+	pickNode := func() *testProcess { return c.processes[committeetest.GetNodeID(random.IntN(len(c.processes)))] }
+	cutOff := []*testProcess{pickNode(), pickNode()}
+	for range 60 {
+		switch random.IntN(6) {
+		case 0, 1:
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			// Whether the request is queued does not matter to the invariants.
+			_, _ = c.controller.Load().Rotate(ctx, RotateRequest{Fraction: 0.2})
+			cancel()
+		case 2:
+			disks = append(disks, c.store.Clone())
+		case 3:
+			c.restartController(disks[max(0, len(disks)-1-random.IntN(3))].Clone())
+		case 4:
+			index := random.IntN(len(cutOff))
+			cutOff[index].isCutOff.Store(false)
+			cutOff[index] = pickNode()
+			cutOff[index].isCutOff.Store(true)
+		case 5:
+			node := pickNode()
+			node.restart(node.fs)
+		}
+		time.Sleep(time.Millisecond << random.IntN(13))
+	}
+	for _, node := range cutOff {
+		node.isCutOff.Store(false)
+	}
+	time.Sleep(2 * time.Second)
+	epoch := c.rotate(RotateRequest{}).Epoch
+	c.waitForStatus(func(s Status) bool { return s.Epoch >= epoch && s.HandoverComplete })
+}
