@@ -53,7 +53,7 @@ func (c *initCommand) Run(g *globals) error {
 func (c *initCommand) buildSpec() (spec cluster.Spec, err error) {
 	spec.Params = blob.Params{ShardCount: c.ShardCount, PartitionCount: c.PartitionCount, StripeSize: blob.DefaultStripeSize}
 	if len(slices.Concat(c.Requests, c.Controllers, c.Nodes, c.StandbyNodes, c.Gateways)) == 0 {
-		return newLocalSpec(defaultLocalSize, spec.Params)
+		return newLocalSpec(cluster.DefaultLocalSize, spec.Params)
 	}
 	for i, address := range c.Controllers {
 		peerAddress, err := cluster.OffsetPort(address, peerPortOffset)
