@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
@@ -146,11 +147,11 @@ func (c *Client) upload(ctx context.Context, route int, item *workload.Blob) err
 	return nil
 }
 
-// UploadAll stores blobs, concurrency at a time, and stops at the first that fails repeatedly.
+// UploadAll stores blobs in parallel, and stops at the first that fails repeatedly.
 // It uploads only the blobs whose index belongs to share.
-func (c *Client) UploadAll(ctx context.Context, blobs []*workload.Blob, concurrency int, share workload.Share) error {
+func (c *Client) UploadAll(ctx context.Context, blobs []*workload.Blob, share workload.Share) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
+	group.SetLimit(getBulkConcurrency())
 	for index := share.Index; index < len(blobs) && ctx.Err() == nil; index += share.Count {
 		group.Go(func() error {
 			err := retryBulk(ctx, func(ctx context.Context, attempt int) error { return c.upload(ctx, index+attempt, blobs[index]) })
@@ -164,10 +165,10 @@ func (c *Client) UploadAll(ctx context.Context, blobs []*workload.Blob, concurre
 }
 
 // ReadAll reads each blob whole and returns one error for each that was unreadable or wrong.
-func (c *Client) ReadAll(ctx context.Context, blobs []*workload.Blob, concurrency int) (failures []error) {
+func (c *Client) ReadAll(ctx context.Context, blobs []*workload.Blob) (failures []error) {
 	errs := make([]error, len(blobs))
 	var group errgroup.Group
-	group.SetLimit(concurrency)
+	group.SetLimit(getBulkConcurrency())
 	for index, item := range blobs {
 		group.Go(func() error {
 			errs[index] = retryBulk(ctx, func(ctx context.Context, attempt int) error {
@@ -184,6 +185,8 @@ func (c *Client) ReadAll(ctx context.Context, blobs []*workload.Blob, concurrenc
 	}
 	return failures
 }
+
+func getBulkConcurrency() int { return min(2*runtime.GOMAXPROCS(0), 32) }
 
 // retryBulk repeats operation with a growing delay. A wrong answer is final.
 func retryBulk(ctx context.Context, operation func(ctx context.Context, attempt int) error) (err error) {

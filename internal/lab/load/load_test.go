@@ -169,8 +169,8 @@ func TestUploadedBlobsReadBack(t *testing.T) {
 			}
 		})
 		blobs := []*workload.Blob{{Number: 1, Size: 10, ID: [32]byte{1}}, {Number: 2, Size: 20, ID: [32]byte{2}}}
-		require.NoError(t, client.UploadAll(t.Context(), blobs, 2, workload.Share{Index: 1, Count: 2}))
-		failures := client.ReadAll(t.Context(), blobs, 2)
+		require.NoError(t, client.UploadAll(t.Context(), blobs, workload.Share{Index: 1, Count: 2}))
+		failures := client.ReadAll(t.Context(), blobs)
 		require.Len(t, failures, 1)
 		require.ErrorContains(t, failures[0], "404 for saved blob "+blobs[0].ID.String())
 	})

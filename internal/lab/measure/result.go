@@ -69,8 +69,7 @@ type Handover struct {
 
 // Repair is the recovery from lost disks.
 type Repair struct {
-	NodeCount, FailedShardCount int
-	Start, End                  time.Duration
+	Start, End time.Duration
 	// ReceivedBytes passed the failed nodes' downlinks between Start and End.
 	ReceivedBytes, RestoredBytes int64
 }
@@ -90,6 +89,16 @@ func (r *Run) Sum(matches func(second int) bool) *Interval {
 		}
 	}
 	return total
+}
+
+// GetServerCPUSeconds returns the CPU time of all processes but the lab.
+func (r *Run) GetServerCPUSeconds() (seconds float64) {
+	for role, usage := range r.Usage {
+		if role != LabRole {
+			seconds += usage.CPUSeconds
+		}
+	}
+	return seconds
 }
 
 // Merge adds the result of another host of the same lab.

@@ -58,7 +58,7 @@ func (n *Network) Publish(machineAddress netip.Addr, firstPort int) error {
 		chain remote { type nat hook prerouting priority -100; ip daddr %[2]s dnat to tcp dport map @hosts; }
 		chain local { type nat hook output priority -100; ip daddr %[2]s dnat to tcp dport map @hosts; }
 		chain outgoing { type nat hook postrouting priority 100; ip saddr %[3]s ip daddr != %[3]s snat to %[2]s; }`,
-		strings.Join(elements, ", "), machineAddress, netip.PrefixFrom(n.GetRouterAddress(), 16).Masked())
+		strings.Join(elements, ", "), machineAddress, netip.PrefixFrom(n.Config.GetRouterAddress(), 16).Masked())
 	return replaceTable(n.namespace, n.getTranslationTable(), chains)
 }
 
@@ -66,7 +66,7 @@ func (n *Network) Publish(machineAddress netip.Addr, firstPort int) error {
 func (n *Network) Unpublish() error { return replaceTable(n.namespace, n.getTranslationTable(), "") }
 
 func (n *Network) getTranslationTable() string {
-	return fmt.Sprintf("ip gimbal-lab%d", n.config.Subnet)
+	return fmt.Sprintf("ip gimbal-lab%d", n.Config.Subnet)
 }
 
 // replaceTable atomically replaces an nftables table, or deletes it if content is empty.

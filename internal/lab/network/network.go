@@ -44,7 +44,7 @@ type Config struct {
 
 // Network is a router and its hosts. Its links start uncapped.
 type Network struct {
-	config    Config
+	Config    Config
 	namespace netns.NsHandle
 	router    *netlink.Handle
 	Hosts     []*Host
@@ -64,8 +64,8 @@ type Host struct {
 // New creates the hosts and makes the caller's namespace their router. Call Isolate first, unless
 // the hosts are to be published to other machines.
 func New(config Config) (_ *Network, err error) {
-	if config.HostCount < 1 || config.HostCount > MaxHostCount {
-		return nil, fmt.Errorf("host count is %d, expected 1 to %d", config.HostCount, MaxHostCount)
+	if config.HostCount < 0 || config.HostCount > MaxHostCount {
+		return nil, fmt.Errorf("host count is %d, expected 0 to %d", config.HostCount, MaxHostCount)
 	}
 	if config.MinBurstBytes == 0 {
 		config.MinBurstBytes = DefaultMinBurstBytes
@@ -73,7 +73,7 @@ func New(config Config) (_ *Network, err error) {
 	if err := os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0); err != nil {
 		return nil, fmt.Errorf("enable forwarding: %w", err)
 	}
-	n := &Network{config: config}
+	n := &Network{Config: config}
 	if n.router, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
 		return nil, err
 	}
@@ -99,8 +99,8 @@ func (c Config) GetHostAddress(index int) netip.Addr {
 }
 
 // GetRouterAddress returns the address at which hosts reach processes in the caller's namespace.
-func (n *Network) GetRouterAddress() netip.Addr {
-	return netip.AddrFrom4([4]byte{10, n.config.Subnet, 255, 254})
+func (c Config) GetRouterAddress() netip.Addr {
+	return netip.AddrFrom4([4]byte{10, c.Subnet, 255, 254})
 }
 
 // GetNamespacePath returns a path to the router's namespace, valid until Close.
@@ -141,7 +141,7 @@ func (h *Host) Listen(address string) (listener net.Listener, err error) {
 }
 
 func (n *Network) addHost(index int) error {
-	host := &Host{Address: n.config.GetHostAddress(index), network: n, namespace: netns.None()}
+	host := &Host{Address: n.Config.GetHostAddress(index), network: n, namespace: netns.None()}
 	n.Hosts = append(n.Hosts, host)
 	if err := runInNamespace(n.namespace, host.createNamespace); err != nil {
 		return err
@@ -152,7 +152,7 @@ func (n *Network) addHost(index int) error {
 		PeerNamespace: netlink.NsFd(host.namespace),
 		PeerTxQLen:    -1,
 	}
-	pair.Name, pair.MTU = fmt.Sprintf("lab%d-%d", n.config.Subnet, index), n.config.MTU
+	pair.Name, pair.MTU = fmt.Sprintf("lab%d-%d", n.Config.Subnet, index), n.Config.MTU
 	pair.NumTxQueues, pair.NumRxQueues = 1, 1
 	err := n.router.LinkAdd(pair)
 	if err != nil {
@@ -164,7 +164,7 @@ func (n *Network) addHost(index int) error {
 	if host.uplink, err = host.handle.LinkByName(hostInterfaceName); err != nil {
 		return err
 	}
-	routerAddress := n.GetRouterAddress()
+	routerAddress := n.Config.GetRouterAddress()
 	return errors.Join(
 		host.SetRate(0),
 		configureInterface(n.router, host.downlink, routerAddress, host.uplink, host.Address),

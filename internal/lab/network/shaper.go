@@ -1,10 +1,13 @@
 package network
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -18,27 +21,43 @@ const (
 	queueDuration = 50 * time.Millisecond
 )
 
+// ValidateRate returns an error unless mbit is 0 or a supported cap.
+func ValidateRate(mbit float64) error {
+	if mbit == 0 || mbit >= 0.001 && mbit <= MaxRateMbit {
+		return nil
+	}
+	return fmt.Errorf("link rate is %g Mbit/s, expected 0 or 0.001 to %d", mbit, MaxRateMbit)
+}
+
 // SetRate caps both directions of the host's link at mbit Mbit/s; 0 removes the cap.
 // Connections stay open.
 func (h *Host) SetRate(mbit float64) error {
 	if err := h.SetUplinkRate(mbit); err != nil {
 		return err
 	}
-	return setRate(h.network.router, h.downlink, mbit, h.network.config.MinBurstBytes)
+	return setRate(h.network.router, h.downlink, mbit, h.network.Config.MinBurstBytes)
+}
+
+// SetRate sets the rate of every host.
+func (n *Network) SetRate(mbit float64) error {
+	for _, host := range n.Hosts {
+		if err := host.SetRate(mbit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // SetUplinkRate is SetRate for what the host sends.
 func (h *Host) SetUplinkRate(mbit float64) error {
-	return setRate(h.handle, h.uplink, mbit, h.network.config.MinBurstBytes)
+	return setRate(h.handle, h.uplink, mbit, h.network.Config.MinBurstBytes)
 }
 
 func setRate(handle *netlink.Handle, link netlink.Link, mbit float64, minBurstBytes int) error {
-	if mbit == 0 {
-		mbit = uncappedMbit
-	} else if !(mbit >= 0.001 && mbit <= MaxRateMbit) {
-		return fmt.Errorf("link rate is %g Mbit/s, expected 0 or 0.001 to %d", mbit, MaxRateMbit)
+	if err := ValidateRate(mbit); err != nil {
+		return err
 	}
-	bytesPerSecond := mbit * 1e6 / 8
+	bytesPerSecond := cmp.Or(mbit, uncappedMbit) * 1e6 / 8
 	frameBytes := link.Attrs().MTU + 14
 	burstBytes := max(bytesPerSecond*burstDuration.Seconds(), float64(max(minBurstBytes, 2*frameBytes)))
 	return handle.QdiscReplace(&netlink.Tbf{
@@ -51,6 +70,15 @@ func setRate(handle *netlink.Handle, link netlink.Link, mbit float64, minBurstBy
 
 // Traffic is the bytes that have passed a link's shapers, with Ethernet, IP and TCP headers.
 type Traffic struct{ UplinkBytes, DownlinkBytes int64 }
+
+// SumTraffic returns the total of several links.
+func SumTraffic(links []Traffic) (total Traffic) {
+	for _, link := range links {
+		total.UplinkBytes += link.UplinkBytes
+		total.DownlinkBytes += link.DownlinkBytes
+	}
+	return total
+}
 
 // ReadTraffic returns the counters of every host, in host order.
 func (n *Network) ReadTraffic() ([]Traffic, error) {
@@ -82,4 +110,43 @@ func readShaperBytes(handle *netlink.Handle) (map[int]int64, error) {
 		}
 	}
 	return sentBytes, nil
+}
+
+// Link locates a host's link for another process. It is valid while the network is open.
+type Link struct {
+	HostNamespace   string `json:"host_namespace"`
+	RouterNamespace string `json:"router_namespace"`
+	RouterInterface string `json:"router_interface"`
+	MinBurstBytes   int    `json:"min_burst_bytes"`
+}
+
+// GetLink returns the location of the host's link.
+func (h *Host) GetLink() Link {
+	return Link{h.GetNamespacePath(), h.network.GetNamespacePath(), h.downlink.Attrs().Name, h.network.Config.MinBurstBytes}
+}
+
+// SetRate is Host.SetRate from outside the process that created the network.
+func (l Link) SetRate(mbit float64) error {
+	if err := l.setInterfaceRate(l.HostNamespace, hostInterfaceName, mbit); err != nil {
+		return err
+	}
+	return l.setInterfaceRate(l.RouterNamespace, l.RouterInterface, mbit)
+}
+
+func (l Link) setInterfaceRate(namespacePath, name string, mbit float64) error {
+	namespace, err := netns.GetFromPath(namespacePath)
+	if err != nil {
+		return fmt.Errorf("open namespace %s: %w", namespacePath, err)
+	}
+	defer namespace.Close()
+	handle, err := netlink.NewHandleAt(namespace, unix.NETLINK_ROUTE)
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	link, err := handle.LinkByName(name)
+	if err != nil {
+		return err
+	}
+	return setRate(handle, link, mbit, l.MinBurstBytes)
 }

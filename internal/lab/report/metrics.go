@@ -123,13 +123,7 @@ func addRunMetrics(metrics map[string]Value, result *measure.Result) {
 		metrics["wrong_answers"] += Value(total.Counters[measure.WrongAnswers])
 		metrics["generator_lag_p99_ms"] = max(metrics["generator_lag_p99_ms"], Value(total.Lag.GetQuantile(0.99)))
 	}
-	serverSeconds := 0.0
-	for role, usage := range run.Usage {
-		if role != measure.LabRole {
-			serverSeconds += usage.CPUSeconds
-		}
-	}
-	metrics["cpu_seconds_per_gb"] = divide(serverSeconds, run.Sum(selectAll).Counters[measure.DeliveredBytes]/1e9)
+	metrics["cpu_seconds_per_gb"] = divide(run.GetServerCPUSeconds(), run.Sum(selectAll).Counters[measure.DeliveredBytes]/1e9)
 	metrics["gateway_peak_mib"] = Value(run.Usage["gateway"].PeakBytes) / (1 << 20)
 	metrics["node_peak_mib"] = Value(run.Usage["node"].PeakBytes) / (1 << 20)
 	metrics["ready_seconds"] = getSeconds(result.ReadyTime)

@@ -123,6 +123,9 @@ func (s *Scenario) validateEvent(name string, event Event) error {
 	}
 	switch event.Action {
 	case SlowLink, SlowUplink:
+		if s.Cluster.LinkMbit == 0 {
+			errs = append(errs, fmt.Errorf("%s divides the link rate, but links are uncapped: set a high cluster.link_mbit instead", name))
+		}
 		errs = append(errs, checkRange(name+".amount", event.Amount, 1, 1000))
 	case Stutter:
 		errs = append(errs, checkRange(name+".amount", event.Amount, 0.01, 0.99))

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/lab/bench"
+	"github.com/vanterra/gimbal/internal/lab/network"
+	"github.com/vanterra/gimbal/internal/lab/scenario"
+	"github.com/vanterra/gimbal/internal/lab/testbed"
+)
+
+// scenarioFlags select a scenario and the hosts that run it.
+type scenarioFlags struct {
+	Scenario string        `arg:"" help:"A scenario file, or one of: ${scenarios}."`
+	Scale    float64       `default:"1" help:"Multiply nodes, corpus, caches and request rates, to fit a smaller machine."`
+	Duration time.Duration `help:"Length of each run; events move in proportion."`
+	Set      []string      `sep:"none" placeholder:"KEY=VALUE" help:"Override a setting of the scenario, such as cluster.nodes=16."`
+	Hosts    []string      `group:"Several hosts" placeholder:"HOST[=PART+...]" help:"All hosts, in the same order on each. Parts: node, gateway, load (default: all)."`
+}
+
+func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
+	if f.Scale <= 0 {
+		return nil, fmt.Errorf("--scale is %g, expected above 0", f.Scale)
+	}
+	return scenario.Load(f.Scenario, scenario.Options{Overrides: f.Set, Scale: f.Scale, Duration: f.Duration})
+}
+
+type benchCommand struct {
+	scenarioFlags
+	reportFlags
+
+	Seed           uint64   `default:"1" help:"Seed of the corpus, the requests and the choice of faulty nodes."`
+	SkipControl    bool     `help:"Omit the control run, and with it the ratios."`
+	Profile        bool     `help:"Save CPU and heap profiles of the last run in the output directory."`
+	GatewayFlag    []string `sep:"none" placeholder:"FLAG" help:"Add a flag to each gateway, as in --gateway-flag=--threads=4."`
+	NodeFlag       []string `sep:"none" placeholder:"FLAG" help:"Add a flag to each node."`
+	ControllerFlag []string `sep:"none" placeholder:"FLAG" help:"Add a flag to the controller."`
+
+	HostIndex int    `group:"Several hosts" help:"This host's position in --hosts, from 0."`
+	Template  string `group:"Several hosts" type:"existingdir" placeholder:"DIR" help:"A copy of the directory that the prepare command wrote."`
+	StartTime int64  `group:"Several hosts" placeholder:"UNIX_SECONDS" help:"When the first run begins; set-up must end before it."`
+}
+
+func (c *benchCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) error {
+	s, err := c.loadScenario()
+	if err != nil {
+		return err
+	}
+	placement, err := testbed.ParsePlacement(ctx, c.Hosts, c.HostIndex)
+	if err != nil {
+		return err
+	}
+	if !placement.IsDistributed() {
+		if err := network.Isolate(); err != nil {
+			return err
+		}
+	}
+	if c.Output != "" {
+		if err := os.MkdirAll(c.Output, 0o750); err != nil {
+			return err
+		}
+	}
+	flags := map[string][]string{"gateway": c.GatewayFlag, "node": c.NodeFlag, "controller": c.ControllerFlag}
+	for _, role := range []string{"gateway", "node", "controller"} {
+		if len(flags[role]) > 0 {
+			s.Deviations = append(s.Deviations, role+" flags "+strings.Join(flags[role], " "))
+		}
+	}
+	result, err := bench.Run(ctx, s, bench.Options{
+		Seed: c.Seed, Directory: g.Directory, Executable: g.Executable, Flags: flags, SkipControl: c.SkipControl,
+		OutputDirectory: c.Output, Profile: c.Profile,
+		Placement: placement, Template: c.Template, StartTime: time.Unix(c.StartTime, 0),
+		Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	if placement.IsDistributed() {
+		return c.saveFile(resultFileName, result.Write)
+	}
+	return c.publishReport(result)
+}

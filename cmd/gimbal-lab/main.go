@@ -1,0 +1,48 @@
+// Command gimbal-lab runs Gimbal clusters behind shaped links, and benchmarks them. It requires Linux and root.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/vanterra/gimbal/internal/lab/scenario"
+)
+
+// globals are the flags of every command. A Run method may also take the *slog.Logger and a
+// context.Context, which ends at SIGINT or SIGTERM.
+type globals struct {
+	Directory  string `name:"dir" env:"GIMBAL_DIR" default:"gimbal-data" placeholder:"DIR" help:"Directory of the cluster. Benchmarks use a temporary directory inside it."`
+	Executable string `name:"gimbal" placeholder:"PATH" help:"The gimbal binary (default: beside this program, or on PATH)."`
+}
+
+type commandLine struct {
+	globals
+
+	Bench   benchCommand   `cmd:"" help:"Run a scenario and print its report."`
+	Peers   peersCommand   `cmd:"" help:"Compare Gimbal with MinIO, SeaweedFS and nginx, which must be on PATH."`
+	Up      upCommand      `cmd:"" help:"Run a cluster in the foreground, with each node behind its own link."`
+	Link    linkCommand    `cmd:"" help:"Change the cap of a running lab's links."`
+	Exec    execCommand    `cmd:"" help:"Run a command where it can reach a running lab's gateways."`
+	Prepare prepareCommand `cmd:"" help:"Create the keys and configuration for a benchmark on several hosts."`
+	Merge   mergeCommand   `cmd:"" help:"Print the report of the result files of one benchmark."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+	var commands commandLine
+	command := kong.Parse(&commands,
+		kong.Name("gimbal-lab"),
+		kong.Description("Runs Gimbal behind kernel-shaped links in network namespaces. It requires root."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Vars{"scenarios": strings.Join(scenario.ListBuiltins(), ", ")},
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(&commands.globals, slog.New(slog.NewTextHandler(os.Stderr, nil))))
+	command.FatalIfErrorf(command.Run())
+}

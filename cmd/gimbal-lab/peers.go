@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/lab/network"
+	"github.com/vanterra/gimbal/internal/lab/peers"
+	"github.com/vanterra/gimbal/internal/lab/scenario"
+)
+
+type peersCommand struct {
+	Systems  []string      `default:"gimbal,minio,seaweedfs,nginx" enum:"gimbal,minio,seaweedfs,nginx" help:"Systems to measure: ${enum}."`
+	Work     []string      `default:"steady,slow-rebuild,cold-cpu,cached-cpu" enum:"steady,slow-rebuild,cold-cpu,cached-cpu" help:"Work to measure: ${enum}."`
+	Seed     uint64        `default:"1" help:"Seed of the corpus and the requests."`
+	Duration time.Duration `help:"Length of a latency run (default: 30s). A CPU run takes a third of it."`
+	JSON     bool          `help:"Print the comparison as JSON."`
+}
+
+func (c *peersCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) error {
+	s, err := scenario.Load("peers", scenario.Options{Duration: c.Duration})
+	if err != nil {
+		return err
+	}
+	if err := network.Isolate(); err != nil {
+		return err
+	}
+	comparison, err := peers.Compare(ctx, peers.Options{
+		Scenario: s, Systems: c.Systems, Work: c.Work, Seed: c.Seed, Directory: g.Directory, Executable: g.Executable, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return writeJSON(os.Stdout, comparison)
+	}
+	return comparison.WriteText(os.Stdout)
+}

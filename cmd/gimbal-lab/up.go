@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/vanterra/gimbal/internal/cluster"
+	"github.com/vanterra/gimbal/internal/lab/network"
+	"github.com/vanterra/gimbal/internal/lab/testbed"
+)
+
+type upCommand struct {
+	cluster.UpFlags
+
+	LinkMbit float64 `default:"0" help:"Cap of each node's link in each direction, in Mbit/s; 0 is uncapped."`
+}
+
+func (c *upCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) (err error) {
+	if err := network.ValidateRate(c.LinkMbit); err != nil {
+		return err
+	}
+	size, params, _, err := c.Resolve(g.Directory)
+	if err != nil {
+		return err
+	}
+	if err := network.Isolate(); err != nil {
+		return err
+	}
+	lab, err := testbed.Start(ctx, testbed.Config{
+		Directory: g.Directory, Size: size, Params: params, Network: network.Config{Subnet: network.DefaultSubnet},
+		Executable: g.Executable, EpochDuration: c.EpochDuration, CacheBytes: (*int64)(c.CacheBytes), GatewayListen: c.Listen,
+		Logger: logger,
+	})
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // A signal during start-up is a normal stop.
+		}
+		return err
+	}
+	defer func() { err = errors.Join(err, lab.Close()) }()
+	if err := lab.Network.SetRate(c.LinkMbit); err != nil {
+		return err
+	}
+	if err := lab.WriteManifest(); err != nil {
+		return err
+	}
+	fmt.Printf("The lab is up in %s. Its network is isolated; run clients inside it:\n  gimbal-lab --dir %[1]q exec -- curl %s/v1/committee\n",
+		lab.Cluster.Directory, lab.Cluster.GetManifest().Gateways[0].URL)
+	<-ctx.Done()
+	return nil
+}

@@ -1,0 +1,208 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/lab/faultnode"
+	"github.com/vanterra/gimbal/internal/lab/load"
+	"github.com/vanterra/gimbal/internal/lab/measure"
+	"github.com/vanterra/gimbal/internal/lab/network"
+	"github.com/vanterra/gimbal/internal/lab/scenario"
+	"github.com/vanterra/gimbal/internal/lab/testbed"
+)
+
+const (
+	stutterPeriod = 500 * time.Millisecond
+	// selectionLead is how long before a fault its nodes are chosen. The previous set is still
+	// faulty then, and so is not chosen again.
+	selectionLead = 100 * time.Millisecond
+	maxListedIDs  = 10
+)
+
+// round is the time during which a fault stays on one set of nodes.
+type round struct{ start, end time.Duration }
+
+func (p *player) listRounds(event scenario.Event) []round {
+	rounds := []round{{start: event.At}}
+	for at := event.At + event.Every; event.Every > 0 && at < p.scenario.GetEnd(event.Until); at += event.Every {
+		rounds[len(rounds)-1].end = at
+		rounds = append(rounds, round{start: at})
+	}
+	rounds[len(rounds)-1].end = event.Until
+	if event.Until == 0 {
+		rounds[len(rounds)-1].end = measure.Infinite
+	}
+	return rounds
+}
+
+// playFault selects the same nodes on every machine, and applies the fault to the local ones.
+func (p *player) playFault(ctx context.Context, event scenario.Event, interval round, stream uint64) error {
+	nodeIDs, err := p.selectNodes(ctx, event, interval.start, rand.New(rand.NewPCG(^p.Seed, stream)))
+	if err != nil || !p.sleepUntil(ctx, interval.start) {
+		return err
+	}
+	p.addFaultCounts(nodeIDs, 1)
+	defer p.addFaultCounts(nodeIDs, -1)
+	p.recordEvent("%s on %s", event.Action, describeNodes(nodeIDs))
+	if p.isLeader() && (event.Action == scenario.SlowLink || event.Action == scenario.SlowUplink) {
+		lostRate := float64(len(nodeIDs)) * p.scenario.Cluster.GetLinkRate() * (1 - 1/event.Amount)
+		for at := interval.start; at < min(interval.end, p.scenario.Duration); at += time.Second {
+			p.recorder.Record(p.recorder.StartTime.Add(at), func(second *measure.Interval) { second.Counters[measure.LostCapacityBytes] += lostRate })
+		}
+	}
+	ctx, endFault := context.WithCancel(ctx)
+	var injections errgroup.Group
+	for _, id := range nodeIDs {
+		if node, isLocal := p.testbed.FindProcess(id); isLocal {
+			injections.Go(func() error { return p.injectFault(ctx, event, node) })
+		}
+	}
+	p.sleepUntil(ctx, interval.end)
+	endFault()
+	return injections.Wait()
+}
+
+func describeNodes(nodeIDs []string) string {
+	if len(nodeIDs) > maxListedIDs {
+		return fmt.Sprintf("%d nodes", len(nodeIDs))
+	}
+	return strings.Join(nodeIDs, " ")
+}
+
+func (p *player) addFaultCounts(nodeIDs []string, change int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, id := range nodeIDs {
+		p.faultCounts[id] += change
+	}
+}
+
+// injectFault keeps a fault on node until ctx ends.
+func (p *player) injectFault(ctx context.Context, event scenario.Event, node testbed.Process) error {
+	holdFault := func(err error, undo func() error) error {
+		if err == nil {
+			<-ctx.Done()
+		}
+		return errors.Join(err, undo())
+	}
+	mbit := p.scenario.Cluster.LinkMbit
+	restoreRate := func() error { return node.Host.SetRate(mbit) }
+	switch event.Action {
+	case scenario.SlowLink:
+		return holdFault(node.Host.SetRate(mbit/event.Amount), restoreRate)
+	case scenario.SlowUplink:
+		return holdFault(node.Host.SetUplinkRate(mbit/event.Amount), restoreRate)
+	case scenario.PacketLoss:
+		return holdFault(node.Host.SetFilter(network.Filter{LossPercent: event.Amount}), func() error { return node.Host.SetFilter(network.Filter{}) })
+	case scenario.SlowDisk:
+		return holdFault(node.Signal(faultnode.SlowDiskSignal), func() error { return node.Signal(faultnode.NormalDiskSignal) })
+	case scenario.Stutter:
+		return stutter(ctx, node, time.Duration(event.Amount*float64(stutterPeriod)))
+	default:
+		return node.Signal(syscall.SIGKILL)
+	}
+}
+
+// stutter stops the node for stoppedTime of every period. Each node has its own phase.
+func stutter(ctx context.Context, node testbed.Process, stoppedTime time.Duration) error {
+	resumeTime := time.Now().Add(rand.N(stoppedTime))
+	for {
+		stopErr := node.Signal(syscall.SIGSTOP)
+		load.SleepUntil(ctx, resumeTime)
+		if err := errors.Join(stopErr, node.Signal(syscall.SIGCONT)); err != nil {
+			return err
+		}
+		if !load.SleepUntil(ctx, resumeTime.Add(stutterPeriod-stoppedTime)) {
+			return nil
+		}
+		resumeTime = resumeTime.Add(stutterPeriod)
+	}
+}
+
+func (p *player) playFreeze(ctx context.Context, event scenario.Event) {
+	if !p.sleepUntil(ctx, event.At) {
+		return
+	}
+	p.recordEvent("freeze every process for %s", event.For)
+	p.testbed.SignalAll(syscall.SIGSTOP)
+	p.sleepUntil(ctx, event.At+event.For)
+	p.testbed.SignalAll(syscall.SIGCONT)
+}
+
+// selectNodes returns the event's share of the nodes, shortly before the time at. Standby nodes
+// are candidates only if the scenario makes them members.
+func (p *player) selectNodes(ctx context.Context, event scenario.Event, at time.Duration, random *rand.Rand) ([]string, error) {
+	sentBytes, err := p.measureSentBytes(ctx, event.Include == scenario.IncludeBusiest, at-selectionLead)
+	if err != nil {
+		return nil, err
+	}
+	hasReplacement := slices.ContainsFunc(p.scenario.Events, func(other scenario.Event) bool { return other.Action == scenario.Replace })
+	var candidates []string
+	p.mutex.Lock()
+	for _, index := range random.Perm(len(p.testbed.Cluster.Spec.Nodes)) {
+		node := p.testbed.Cluster.Spec.Nodes[index]
+		if (hasReplacement || !node.IsStandby) && p.faultCounts[node.ID] == 0 && (event.Action != scenario.SlowDisk || canHaveSlowDisk(node.ID)) {
+			candidates = append(candidates, node.ID)
+		}
+	}
+	p.mutex.Unlock()
+	includedIndex := 0
+	switch event.Include {
+	case scenario.IncludeBusiest:
+		for index, id := range candidates {
+			if sentBytes[id] > sentBytes[candidates[includedIndex]] {
+				includedIndex = index
+			}
+		}
+	case scenario.IncludeSource:
+		p.sleepUntil(ctx, at)
+		p.pollStatus(ctx, func(status control.Status) bool {
+			sources := listNodeIDs(status, control.NodeDraining)
+			includedIndex = slices.IndexFunc(candidates, func(id string) bool { return slices.Contains(sources, id) })
+			return includedIndex >= 0
+		})
+	}
+	count := min(max(int(math.Round(event.Share*float64(p.scenario.Cluster.Nodes))), 1), len(candidates))
+	if includedIndex >= count {
+		candidates[0] = candidates[includedIndex]
+	}
+	return candidates[:count], nil
+}
+
+// measureSentBytes waits until end and, if isNeeded, returns what each node sent in the last second.
+func (p *player) measureSentBytes(ctx context.Context, isNeeded bool, end time.Duration) (map[string]int64, error) {
+	sentBytes := map[string]int64{}
+	for _, at := range []time.Duration{end - time.Second, end} {
+		if !p.sleepUntil(ctx, at) || !isNeeded {
+			continue
+		}
+		traffic, err := p.testbed.Network.ReadTraffic()
+		if err != nil {
+			return nil, err
+		}
+		for index, node := range p.testbed.GetNodes() {
+			sentBytes[node.Peer.ID] = traffic[index].UplinkBytes - sentBytes[node.Peer.ID]
+		}
+	}
+	return sentBytes, nil
+}
+
+func listNodeIDs(status control.Status, state control.NodeState) (nodeIDs []string) {
+	for _, node := range status.Nodes {
+		if node.State == state {
+			nodeIDs = append(nodeIDs, string(node.ID))
+		}
+	}
+	return nodeIDs
+}

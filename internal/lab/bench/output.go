@@ -1,0 +1,94 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/lab/load"
+	"github.com/vanterra/gimbal/internal/lab/monitor"
+)
+
+// maxSampledPerRole limits the processes whose profiles and metrics are saved.
+const maxSampledPerRole = 8
+
+func (b *bench) writeOutput(subdirectory, name string, content []byte) error {
+	directory := filepath.Join(b.OutputDirectory, subdirectory)
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(directory, name), content, 0o600)
+}
+
+// savePages saves a page of the first processes of each role. A process may be dead, so a failure
+// is only logged.
+func (b *bench) savePages(ctx context.Context, path, subdirectory, extension string) {
+	var downloads sync.WaitGroup
+	counts := map[string]int{}
+	savePage := func(target monitor.Target) {
+		page, err := target.FetchPage(ctx, path)
+		if err == nil {
+			err = b.writeOutput(subdirectory, target.ID+extension, page)
+		}
+		if err != nil {
+			b.Logger.Warn("a page was not saved", "error", err)
+		}
+	}
+	for _, target := range b.testbed.ListTargets() {
+		if counts[target.Role]++; counts[target.Role] <= maxSampledPerRole {
+			downloads.Go(func() { savePage(target) })
+		}
+	}
+	downloads.Wait()
+}
+
+func (b *bench) saveMetrics(ctx context.Context) {
+	if b.OutputDirectory == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	b.savePages(ctx, "/metrics", "metrics", ".txt")
+	if b.Profile {
+		b.savePages(ctx, "/debug/pprof/heap", "profiles", ".heap.pprof")
+	}
+}
+
+// saveProfiles takes CPU profiles, of the lab too, over the first 30 s of a run.
+func (b *bench) saveProfiles(ctx context.Context, startTime time.Time) error {
+	file, err := os.Create(filepath.Join(b.OutputDirectory, "lab.cpu.pprof"))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	load.SleepUntil(ctx, startTime)
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return err
+	}
+	defer pprof.StopCPUProfile()
+	duration := min(b.scenario.Duration, 30*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, duration+10*time.Second)
+	defer cancel()
+	b.savePages(ctx, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", duration.Seconds()), "profiles", ".cpu.pprof")
+	return nil
+}
+
+// saveLogs copies the processes' logs into one file, with each log under a line that names its process.
+func (b *bench) saveLogs(scratchDirectory string) error {
+	if b.OutputDirectory == "" {
+		return nil
+	}
+	paths, err := filepath.Glob(filepath.Join(scratchDirectory, clusterDirectoryName, "*", "*", "log"))
+	var combined []byte
+	for _, path := range paths {
+		content, readErr := os.ReadFile(path)
+		combined = fmt.Appendf(combined, "== %s\n%s", filepath.Base(filepath.Dir(path)), content)
+		err = errors.Join(err, readErr)
+	}
+	return errors.Join(err, b.writeOutput("", "processes.log", combined))
+}

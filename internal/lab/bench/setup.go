@@ -1,0 +1,96 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/cluster"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/lab/network"
+	"github.com/vanterra/gimbal/internal/lab/scenario"
+	"github.com/vanterra/gimbal/internal/lab/testbed"
+)
+
+const clusterDirectoryName = "cluster"
+
+// GetTestbedConfig returns the cluster of a scenario.
+func GetTestbedConfig(s *scenario.Scenario, directory string, placement testbed.Placement) testbed.Config {
+	defaults := blob.DefaultParams()
+	return testbed.Config{
+		Directory: directory,
+		Size:      cluster.Size{NodeCount: s.Cluster.Nodes, StandbyCount: s.Cluster.Standby, GatewayCount: s.Cluster.Gateways, ControllerCount: 1},
+		Params: blob.Params{
+			ShardCount:     cmp.Or(s.Cluster.Shards, defaults.ShardCount),
+			PartitionCount: cmp.Or(s.Cluster.Partitions, defaults.PartitionCount),
+			StripeSize:     cmp.Or(s.Cluster.StripeBytes, defaults.StripeSize),
+		},
+		Network:       network.Config{Subnet: network.DefaultSubnet, MTU: s.Cluster.MTU, MinBurstBytes: s.Cluster.MinBurstBytes},
+		Placement:     placement,
+		EpochDuration: new(time.Duration(0)), // No scheduled rotations.
+		CacheBytes:    new(int64(s.Cluster.CacheMB * 1e6)),
+	}
+}
+
+// Prepare writes the keys and configuration that the machines of a distributed lab must share.
+func Prepare(s *scenario.Scenario, directory string, placement testbed.Placement) error {
+	return testbed.Create(GetTestbedConfig(s, directory, placement))
+}
+
+func (b *bench) startTestbed(ctx context.Context, scratchDirectory string) (*testbed.Testbed, error) {
+	config := GetTestbedConfig(b.scenario, filepath.Join(scratchDirectory, clusterDirectoryName), b.Placement)
+	if b.Template != "" {
+		spec, err := cluster.ReadSpec(b.Template)
+		if err != nil {
+			return nil, err
+		}
+		if spec.GetSize() != config.Size || spec.Params != config.Params {
+			return nil, fmt.Errorf("template %s has %+v and %+v, expected %+v and %+v", b.Template, spec.GetSize(), spec.Params, config.Size, config.Params)
+		}
+		// os.CopyFS would make the private keys readable by others.
+		if output, err := exec.CommandContext(ctx, "cp", "-a", "--", b.Template, config.Directory).CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("copy template: %w: %s", err, output)
+		}
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	config.Executable, config.Logger = b.Executable, b.Logger
+	config.EditCommand = func(peer identity.Peer, command []string) []string {
+		command = slices.Concat(command, b.Flags[peer.Role.String()])
+		for _, event := range b.scenario.Events {
+			if event.Action == scenario.SlowDisk && peer.Role == identity.RoleNode && canHaveSlowDisk(peer.ID) {
+				return slices.Concat([]string{self}, command[1:], []string{fmt.Sprintf("--disk-delay=%gms", event.Amount)})
+			}
+		}
+		return command
+	}
+	b.Logger.Info("starting the cluster", "directory", config.Directory)
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	started, err := testbed.Start(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if err := started.WriteManifest(); err != nil {
+		_ = started.Kill() // The first error is the cause.
+		return nil, err
+	}
+	return started, nil
+}
+
+// canHaveSlowDisk selects the quarter of the nodes that a scenario with slow disks runs as
+// `gimbal-lab node`. The others remain the real binary.
+func canHaveSlowDisk(nodeID string) bool {
+	index, _ := strconv.Atoi(strings.TrimPrefix(nodeID, "n"))
+	return index%4 == 0
+}

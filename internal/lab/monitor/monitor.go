@@ -1,0 +1,115 @@
+// Package monitor samples links and processes while a run is in progress.
+package monitor
+
+import (
+	"context"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/vanterra/gimbal/internal/lab/load"
+	"github.com/vanterra/gimbal/internal/lab/measure"
+	"github.com/vanterra/gimbal/internal/lab/network"
+)
+
+// Target is a process to observe.
+type Target struct {
+	ID, Role string
+	// GetProcessID may change when the process is restarted.
+	GetProcessID func() int
+	// Host is nil for a process in the router's namespace. MetricsURL may be empty.
+	Host       *network.Host
+	MetricsURL string
+}
+
+// Monitor records one run.
+type Monitor struct {
+	Network  *network.Network
+	Targets  []Target
+	Recorder *measure.Recorder
+	Duration time.Duration
+}
+
+// Run samples at every second of the run, and returns the usage by role at its end.
+func (m *Monitor) Run(ctx context.Context) (map[string]measure.Usage, error) {
+	var scrapers sync.WaitGroup
+	defer scrapers.Wait()
+	m.startScrapers(ctx, &scrapers)
+	samplers := []*processSampler{{target: Target{Role: measure.LabRole, GetProcessID: os.Getpid}}}
+	for _, target := range m.Targets {
+		samplers = append(samplers, &processSampler{target: target})
+	}
+	var previous network.Traffic
+	for elapsed := time.Duration(0); elapsed <= m.Duration; elapsed += time.Second {
+		if !load.SleepUntil(ctx, m.Recorder.StartTime.Add(elapsed)) {
+			return nil, context.Cause(ctx)
+		}
+		traffic, err := m.Network.ReadTraffic()
+		if err != nil {
+			return nil, err
+		}
+		total := network.SumTraffic(traffic)
+		m.Recorder.Record(m.Recorder.StartTime.Add(elapsed-time.Second), func(interval *measure.Interval) {
+			interval.Counters[measure.UplinkBytes] += float64(total.UplinkBytes - previous.UplinkBytes)
+			interval.Counters[measure.DownlinkBytes] += float64(total.DownlinkBytes - previous.DownlinkBytes)
+		})
+		previous = total
+		for _, sampler := range samplers {
+			sampler.takeSample(elapsed == 0)
+		}
+	}
+	usage := map[string]measure.Usage{}
+	for _, sampler := range samplers {
+		usage[sampler.target.Role] = usage[sampler.target.Role].Add(measure.Usage{
+			ProcessCount: 1, CPUSeconds: sampler.cpuSeconds, PeakBytes: sampler.peakBytes, TotalPeakBytes: sampler.peakBytes,
+		})
+	}
+	return usage, nil
+}
+
+// processSampler accumulates the CPU time and peak memory of a target across restarts.
+type processSampler struct {
+	target     Target
+	last       procfs.ProcStat
+	cpuSeconds float64
+	peakBytes  int64
+}
+
+func (s *processSampler) takeSample(isFirst bool) {
+	process, err := procfs.NewProc(s.target.GetProcessID())
+	if err != nil {
+		return // The scenario killed it.
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return
+	}
+	switch {
+	case stat.PID == s.last.PID:
+		s.cpuSeconds += stat.CPUTime() - s.last.CPUTime()
+	case !isFirst:
+		s.cpuSeconds += stat.CPUTime()
+	}
+	s.last, s.peakBytes = stat, max(s.peakBytes, int64(stat.ResidentMemory()))
+}
+
+// WaitUntilIdle returns once the links carry next to nothing, or after timeout, so that the
+// backlog of one phase does not fall into the next.
+func WaitUntilIdle(ctx context.Context, links *network.Network, timeout time.Duration) error {
+	const period, idleBytesPerLink = 300 * time.Millisecond, 10_000
+	previousBytes := int64(-1 << 62)
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
+		traffic, err := links.ReadTraffic()
+		if err != nil {
+			return err
+		}
+		totalBytes := network.SumTraffic(traffic).UplinkBytes
+		if totalBytes-previousBytes <= idleBytesPerLink*int64(len(traffic)) || !load.SleepUntil(ctx, time.Now().Add(period)) {
+			break
+		}
+		previousBytes = totalBytes
+	}
+	return context.Cause(ctx)
+}

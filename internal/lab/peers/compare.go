@@ -1,0 +1,230 @@
+// Package peers measures Gimbal, MinIO, SeaweedFS and nginx one after another, on the same links,
+// corpus and load generator.
+package peers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/internal/lab/bench"
+	"github.com/vanterra/gimbal/internal/lab/load"
+	"github.com/vanterra/gimbal/internal/lab/measure"
+	"github.com/vanterra/gimbal/internal/lab/monitor"
+	"github.com/vanterra/gimbal/internal/lab/program"
+	"github.com/vanterra/gimbal/internal/lab/scenario"
+	"github.com/vanterra/gimbal/internal/lab/testbed"
+	"github.com/vanterra/gimbal/internal/lab/workload"
+)
+
+// The kinds of work that are compared.
+const (
+	Steady      = "steady"       // cold latency on capped links
+	SlowRebuild = "slow-rebuild" // the same, with one link ten times slower and one node rebuilding
+	ColdCPU     = "cold-cpu"     // CPU per byte in a closed loop, uncapped
+	CachedCPU   = "cached-cpu"   // the same, from memory
+)
+
+const (
+	slowNodeIndex, wipedNodeIndex = 4, 8
+	closedLoopConcurrency         = 256
+	idleTimeout                   = time.Minute
+)
+
+// requiredPrograms lists what each system needs on PATH.
+var requiredPrograms = map[string][]string{"minio": {"minio", "mc"}, "seaweedfs": {"weed"}, "nginx": {"nginx"}}
+
+// Options select what to compare.
+type Options struct {
+	// Scenario gives the cluster, the corpus and the open-loop load.
+	Scenario      *scenario.Scenario
+	Systems, Work []string
+	Seed          uint64
+	// Directory and Executable are as in bench.Options.
+	Directory, Executable string
+	Logger                *slog.Logger
+}
+
+// trial is one start of one system.
+type trial struct {
+	Options
+	name     string
+	work     []string
+	system   system
+	endpoint endpoint
+	workload *workload.Workload
+	client   *load.Client
+}
+
+// Compare measures every selected system on the selected work that applies to it. Call network.Isolate first.
+func Compare(ctx context.Context, options Options) (*Comparison, error) {
+	for _, name := range options.Systems {
+		for _, required := range requiredPrograms[name] {
+			if _, err := exec.LookPath(required); err != nil {
+				return nil, fmt.Errorf("%s is not installed: %w", name, err)
+			}
+		}
+	}
+	storageWork, cachedWork := []string{ColdCPU, Steady, SlowRebuild}, []string{CachedCPU}
+	trials := []trial{
+		{name: "gimbal", work: storageWork}, {name: "gimbal", work: cachedWork},
+		{name: "minio", work: storageWork}, {name: "seaweedfs", work: storageWork}, {name: "nginx", work: cachedWork},
+	}
+	comparison := &Comparison{Seed: options.Seed, Deviations: options.Scenario.Deviations}
+	shared := workload.New(options.Scenario, options.Seed)
+	for index, t := range trials {
+		t.Options, t.workload = options, shared
+		t.work = slices.DeleteFunc(slices.Clone(t.work), func(work string) bool { return !slices.Contains(options.Work, work) })
+		if len(t.work) == 0 || !slices.Contains(options.Systems, t.name) {
+			continue
+		}
+		// The kernel removes a closed network asynchronously, so each trial has its own subnet.
+		rows, err := t.run(ctx, uint8(201+index))
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", t.name, err)
+		}
+		comparison.Rows = append(comparison.Rows, rows...)
+	}
+	comparison.judgeTargets()
+	return comparison, nil
+}
+
+func (t *trial) newSystem(directory string, subnet uint8) system {
+	config := bench.GetTestbedConfig(t.Scenario, directory, testbed.Placement{})
+	config.Network.Subnet, config.Network.HostCount = subnet, t.Scenario.Cluster.Nodes
+	shared := servers{runner: program.Runner{Directory: directory}, config: config.Network}
+	switch t.name {
+	case "minio":
+		return &minio{shared}
+	case "seaweedfs":
+		return &seaweedFS{shared}
+	case "nginx":
+		return &nginx{shared}
+	}
+	config.Executable, config.Logger = t.Executable, t.Logger
+	if t.work[0] == CachedCPU {
+		config.CacheBytes = new(2 * workload.SumSizes(t.workload.Stored))
+	}
+	return &gimbal{config: config}
+}
+
+func (t *trial) run(ctx context.Context, subnet uint8) (rows []Row, err error) {
+	scratch, err := testbed.CreateScratch(t.Directory)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, scratch.Remove()) }()
+	directory := filepath.Join(scratch.Path, t.name)
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		return nil, err
+	}
+	t.Logger.Info("starting a system and storing the corpus", "system", t.name)
+	t.system = t.newSystem(directory, subnet)
+	defer t.system.close()
+	if t.endpoint, err = t.system.start(ctx); err != nil {
+		return nil, err
+	}
+	t.client = load.NewClient([]string{t.endpoint.url}, t.endpoint.token, t.workload.Pool)
+	defer t.client.Close()
+	if err := t.storeCorpus(ctx); err != nil {
+		return nil, err
+	}
+	for _, work := range t.work {
+		t.Logger.Info("measuring", "system", t.name, "work", work)
+		row, err := t.measureWork(ctx, work)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", work, err)
+		}
+		rows = append(rows, row)
+	}
+	return rows, nil
+}
+
+// storeCorpus ends by reading every blob, which also fills a cache.
+func (t *trial) storeCorpus(ctx context.Context) error {
+	if err := t.client.UploadAll(ctx, t.workload.Stored, workload.Share{Count: 1}); err != nil {
+		return err
+	}
+	if storage, ok := t.system.(storageSystem); ok {
+		if err := storage.finishCorpus(ctx); err != nil {
+			return err
+		}
+	}
+	if failures := t.client.ReadAll(ctx, t.workload.Stored); len(failures) > 0 {
+		return fmt.Errorf("%d stored blobs are unreadable; the first: %w", len(failures), failures[0])
+	}
+	return nil
+}
+
+func (t *trial) measureWork(ctx context.Context, work string) (Row, error) {
+	if err := monitor.WaitUntilIdle(ctx, t.endpoint.network, idleTimeout); err != nil {
+		return Row{}, err
+	}
+	if work == ColdCPU || work == CachedCPU {
+		run, err := t.performRun(ctx, t.Scenario.Duration/3, t.playClosedLoop)
+		return newRow(t.name, work, run), err
+	}
+	hosts, mbit := t.endpoint.network.Hosts, t.Scenario.Cluster.LinkMbit
+	for _, host := range hosts[t.endpoint.entryCount:] {
+		if err := host.SetRate(mbit); err != nil {
+			return Row{}, err
+		}
+	}
+	storage := t.system.(storageSystem)
+	if work == SlowRebuild {
+		if err := errors.Join(hosts[slowNodeIndex].SetRate(mbit/10), storage.startRebuild(ctx, wipedNodeIndex)); err != nil {
+			return Row{}, err
+		}
+	}
+	requests, err := t.workload.Schedule(false, workload.Share{Count: 1})
+	if err != nil {
+		return Row{}, err
+	}
+	var isRebuilding bool
+	run, err := t.performRun(ctx, t.Scenario.Duration, func(ctx context.Context, generator *load.Generator, endTime time.Time) {
+		var group sync.WaitGroup
+		group.Go(func() { generator.Run(ctx, requests) })
+		isRebuilding = work == SlowRebuild && load.SleepUntil(ctx, endTime) && storage.isRebuilding(ctx, wipedNodeIndex)
+		group.Wait()
+	})
+	row := newRow(t.name, work, run)
+	row.IsRebuildingAtEnd = isRebuilding
+	return row, err
+}
+
+// playClosedLoop reads the corpus in a cycle, so that no system gains from concurrent reads of one blob.
+func (t *trial) playClosedLoop(ctx context.Context, generator *load.Generator, endTime time.Time) {
+	var requests []workload.Request
+	for _, item := range t.workload.Stored {
+		requests = append(requests, workload.Request{Blob: item, Length: item.Size})
+	}
+	ctx, cancel := context.WithDeadline(ctx, endTime)
+	defer cancel()
+	generator.RunClosedLoop(ctx, requests, min(closedLoopConcurrency, len(requests)/4+1))
+}
+
+func (t *trial) performRun(ctx context.Context, duration time.Duration, play func(context.Context, *load.Generator, time.Time)) (*measure.Run, error) {
+	duration = max(duration.Round(time.Second), time.Second)
+	observer := monitor.Monitor{Network: t.endpoint.network, Targets: t.system.listTargets(), Duration: duration}
+	observer.Recorder = measure.NewRecorder(time.Now().Add(t.Scenario.Warmup), duration)
+	run := new(measure.Run)
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		run.Usage, err = observer.Run(ctx)
+		return err
+	})
+	generator := &load.Generator{Client: t.client, Retries: t.Scenario.Retries, Recorder: observer.Recorder, StripeSize: 1, Logger: t.Logger}
+	play(ctx, generator, observer.Recorder.StartTime.Add(duration))
+	err := group.Wait()
+	run.Seconds, run.FailureCauses = observer.Recorder.Finish(), generator.FailureCauses
+	return run, err
+}

@@ -1,0 +1,58 @@
+package peers
+
+import (
+	"context"
+	"errors"
+
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/lab/monitor"
+	"github.com/vanterra/gimbal/internal/lab/program"
+	"github.com/vanterra/gimbal/internal/lab/testbed"
+)
+
+// gimbal runs with its defaults, apart from the size of the cache.
+type gimbal struct {
+	config  testbed.Config
+	testbed *testbed.Testbed
+}
+
+func (g *gimbal) start(ctx context.Context) (_ endpoint, err error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if g.testbed, err = testbed.Start(ctx, g.config); err != nil {
+		return endpoint{}, err
+	}
+	return endpoint{url: g.testbed.GetBlobURLs()[0], token: g.testbed.Cluster.Token, network: g.testbed.Network}, nil
+}
+
+func (g *gimbal) close() {
+	if g.testbed != nil {
+		_ = g.testbed.Kill() // Its errors concern files that the caller removes next.
+	}
+}
+
+func (g *gimbal) listTargets() []monitor.Target { return g.testbed.ListTargets() }
+
+func (g *gimbal) finishCorpus(context.Context) error { return nil }
+
+func (g *gimbal) startRebuild(ctx context.Context, nodeIndex int) error {
+	if err := g.testbed.WipeNodes(getNodeName(nodeIndex)); err != nil {
+		return err
+	}
+	return program.WaitUntil(ctx, startTimeout, func(ctx context.Context) error {
+		if !g.isRebuilding(ctx, nodeIndex) {
+			return errors.New("the wiped node is not catching up")
+		}
+		return nil
+	})
+}
+
+func (g *gimbal) isRebuilding(ctx context.Context, nodeIndex int) bool {
+	status, _ := g.testbed.Cluster.Admin.GetStatus(ctx) // After an error, it lists no nodes.
+	for _, node := range status.Nodes {
+		if string(node.ID) == getNodeName(nodeIndex) {
+			return node.State == control.NodeCatchingUp
+		}
+	}
+	return false
+}

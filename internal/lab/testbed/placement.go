@@ -1,0 +1,140 @@
+package testbed
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/vanterra/gimbal/internal/cluster"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/lab/network"
+)
+
+// A process listens on its role's first port plus its index among those on the same machine.
+const (
+	firstControllerPort        = 7000
+	firstPeerPort              = 7010
+	firstControllerMetricsPort = 7020
+	firstGatewayPort           = 8000
+	firstGatewayMetricsPort    = 9000
+	firstNodePort              = 10000
+	// nodeMetricsPort is the same for all nodes, since each has its own namespace.
+	nodeMetricsPort = 9100
+)
+
+// The parts that a machine can play. Controllers run on the first machine.
+const (
+	partNode    = "node"
+	partGateway = "gateway"
+	partLoad    = "load"
+)
+
+// Placement distributes a lab over machines. The zero value is one machine, isolated from any network.
+type Placement struct {
+	addresses []netip.Addr
+	// machinesByPart holds indexes into addresses.
+	machinesByPart map[string][]int
+	localIndex     int
+}
+
+// ParsePlacement reads entries of the form HOST or HOST=PART+PART, where a part is node, gateway
+// or load; HOST alone plays all three. localIndex is this machine's position among the entries.
+func ParsePlacement(ctx context.Context, entries []string, localIndex int) (Placement, error) {
+	if localIndex < 0 || localIndex >= max(len(entries), 1) {
+		return Placement{}, fmt.Errorf("host index is %d, but there are %d hosts", localIndex, len(entries))
+	}
+	if len(entries) == 0 {
+		return Placement{}, nil
+	}
+	allParts := []string{partNode, partGateway, partLoad}
+	p := Placement{machinesByPart: map[string][]int{}, localIndex: localIndex}
+	for index, entry := range entries {
+		name, partList, hasParts := strings.Cut(entry, "=")
+		parts := allParts
+		if hasParts {
+			parts = strings.Split(partList, "+")
+		}
+		for _, part := range parts {
+			if !slices.Contains(allParts, part) || slices.Contains(p.machinesByPart[part], index) {
+				return Placement{}, fmt.Errorf("host %q has the part %q, expected each of %q at most once", name, part, allParts)
+			}
+			p.machinesByPart[part] = append(p.machinesByPart[part], index)
+		}
+		addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", name)
+		if err != nil {
+			return Placement{}, err
+		}
+		address := addresses[0].Unmap()
+		if address.IsLoopback() || slices.Contains(p.addresses, address) {
+			return Placement{}, fmt.Errorf("host %q has the address %s, expected one that is distinct and not loopback", name, address)
+		}
+		p.addresses = append(p.addresses, address)
+	}
+	for _, part := range allParts {
+		if len(p.machinesByPart[part]) == 0 {
+			return Placement{}, fmt.Errorf("no host has the part %q", part)
+		}
+	}
+	return p, nil
+}
+
+// IsDistributed reports whether the lab uses the machines' own network.
+func (p Placement) IsDistributed() bool { return len(p.addresses) > 0 }
+
+// GetPosition returns this machine's index and the number of machines.
+func (p Placement) GetPosition() (index, count int) { return p.localIndex, max(len(p.addresses), 1) }
+
+// GetGeneratorPosition returns this machine's index among the load generators, or -1, and their number.
+func (p Placement) GetGeneratorPosition() (index, count int) {
+	if !p.IsDistributed() {
+		return 0, 1
+	}
+	return slices.Index(p.machinesByPart[partLoad], p.localIndex), len(p.machinesByPart[partLoad])
+}
+
+// locate returns the machine of the process with this index in its role, and its index on that machine.
+// Processes are dealt out in turn, so that each machine gets its share of the standby nodes.
+func (p Placement) locate(role identity.Role, index int) (machine, localIndex int) {
+	if !p.IsDistributed() || role == identity.RoleController {
+		return 0, index
+	}
+	machines := p.machinesByPart[role.String()]
+	return machines[index%len(machines)], index / len(machines)
+}
+
+// assignAddresses fills in spec. A node's advertised address is that of its machine, which translates
+// it; on a single machine, it is the address of the node's namespace.
+func (p Placement) assignAddresses(spec cluster.Spec, config network.Config) {
+	loopback := netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	counts := map[identity.Role]int{}
+	for role, process := range spec.All() {
+		machine, localIndex := p.locate(role, counts[role])
+		counts[role]++
+		formatAddress := func(address netip.Addr, firstPort int) string {
+			return netip.AddrPortFrom(address, uint16(firstPort+localIndex)).String()
+		}
+		machineAddress := config.GetRouterAddress()
+		if p.IsDistributed() {
+			machineAddress = p.addresses[machine]
+		}
+		switch role {
+		case identity.RoleController:
+			process.Address = formatAddress(machineAddress, firstControllerPort)
+			process.PeerAddress = formatAddress(machineAddress, firstPeerPort)
+			process.MetricsListen = formatAddress(loopback, firstControllerMetricsPort)
+		case identity.RoleGateway:
+			process.Address = formatAddress(machineAddress, firstGatewayPort)
+			process.MetricsListen = formatAddress(loopback, firstGatewayMetricsPort)
+		default:
+			hostAddress := config.GetHostAddress(localIndex)
+			process.Address = formatAddress(hostAddress, firstNodePort)
+			process.MetricsListen = netip.AddrPortFrom(hostAddress, nodeMetricsPort).String()
+			if p.IsDistributed() {
+				process.Listen, process.Address = process.Address, formatAddress(machineAddress, firstNodePort)
+			}
+		}
+	}
+}

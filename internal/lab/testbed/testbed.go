@@ -1,0 +1,212 @@
+// Package testbed runs a Gimbal cluster with each node behind its own shaped link. Controllers and
+// gateways run uncapped in the router's namespace, which is that of the calling process.
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/cluster"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/lab/network"
+)
+
+// Config describes a testbed.
+type Config struct {
+	// Directory holds the cluster. One that exists there is resumed, and keeps its size and parameters.
+	Directory string
+	Size      cluster.Size
+	Params    blob.Params
+	// Network needs no HostCount.
+	Network   network.Config
+	Placement Placement
+
+	// Executable is the gimbal binary. Empty means the one beside this program, or else on PATH.
+	Executable    string
+	EpochDuration *time.Duration
+	CacheBytes    *int64
+	// GatewayListen replaces the gateways' addresses, as in `gimbal up --listen`.
+	GatewayListen string
+	// EditCommand may change a process's command, before that is moved into its namespace.
+	EditCommand func(identity.Peer, []string) []string
+	Logger      *slog.Logger
+}
+
+// Process is a process of the cluster on this machine.
+type Process struct {
+	*cluster.Process
+	Peer identity.Peer
+	// Host is nil for controllers and gateways.
+	Host *network.Host
+}
+
+// Testbed is the part of a cluster that runs on this machine.
+type Testbed struct {
+	Cluster *cluster.Cluster
+	// Network has the hosts of the nodes, in order.
+	Network   *network.Network
+	Processes []Process
+	// ReadyTime is how long the processes took to start serving.
+	ReadyTime time.Duration
+
+	config    Config
+	stateFile *os.File
+}
+
+// Create writes the directory of a new cluster with the addresses that Start expects.
+func Create(config Config) error {
+	spec, err := cluster.NewSpec(config.Size, config.Params)
+	if err != nil {
+		return err
+	}
+	config.Placement.assignAddresses(spec, config.Network)
+	return cluster.Create(config.Directory, spec)
+}
+
+// Start runs this machine's processes, with uncapped links, and waits until the cluster serves.
+// Unless the placement is distributed, the caller must have called network.Isolate.
+func Start(ctx context.Context, config Config) (_ *Testbed, err error) {
+	if config.Executable, err = findExecutable(config.Executable); err != nil {
+		return nil, err
+	}
+	if err := Create(config); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	t := &Testbed{config: config}
+	if t.Cluster, err = cluster.Open(config.Directory); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, t.Close())
+		}
+	}()
+	if err := t.createNetwork(); err != nil {
+		return nil, err
+	}
+	startTime := time.Now()
+	if err := t.startProcesses(); err != nil {
+		return nil, err
+	}
+	if err := t.Cluster.WaitUntilReady(ctx); err != nil {
+		return nil, err
+	}
+	t.ReadyTime = time.Since(startTime)
+	return t, nil
+}
+
+func findExecutable(path string) (string, error) {
+	if path == "" {
+		self, err := os.Executable()
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(filepath.Dir(self), "gimbal")
+		if _, err := exec.LookPath(path); err != nil {
+			path = "gimbal"
+		}
+	}
+	found, err := exec.LookPath(path)
+	if err != nil {
+		return "", fmt.Errorf("find the gimbal binary (beside this program, on PATH or with --gimbal): %w", err)
+	}
+	return filepath.Abs(found)
+}
+
+// createNetwork lists the local processes and gives each node a host.
+func (t *Testbed) createNetwork() (err error) {
+	placement, spec := t.config.Placement, t.Cluster.Spec
+	expected, err := cluster.NewSpec(spec.GetSize(), spec.Params)
+	if err != nil {
+		return err
+	}
+	placement.assignAddresses(expected, t.config.Network)
+	if !slices.Equal(expected.Nodes, spec.Nodes) || !slices.Equal(expected.Gateways, spec.Gateways) {
+		return fmt.Errorf("the cluster in %s was created for other addresses than this lab's; use another directory", t.config.Directory)
+	}
+	counts := map[identity.Role]int{}
+	for role, process := range spec.All() {
+		if machine, _ := placement.locate(role, counts[role]); machine == placement.localIndex {
+			t.Processes = append(t.Processes, Process{Peer: identity.Peer{Role: role, ID: process.ID}})
+		}
+		counts[role]++
+	}
+	config := t.config.Network
+	config.HostCount = len(t.GetNodes())
+	if t.Network, err = network.New(config); err != nil {
+		return err
+	}
+	hosts := t.Network.Hosts
+	for index := range t.Processes {
+		if t.Processes[index].Peer.Role == identity.RoleNode {
+			t.Processes[index].Host, hosts = hosts[0], hosts[1:]
+		}
+	}
+	if placement.IsDistributed() && config.HostCount > 0 {
+		return t.Network.Publish(placement.addresses[placement.localIndex], firstNodePort)
+	}
+	return nil
+}
+
+func (t *Testbed) startProcesses() error {
+	err := t.Cluster.Start(cluster.StartOptions{
+		Executable:    t.config.Executable,
+		EpochDuration: t.config.EpochDuration,
+		CacheBytes:    t.config.CacheBytes,
+		GatewayListen: t.config.GatewayListen,
+		Logger:        t.config.Logger,
+		Include: func(peer identity.Peer) bool {
+			_, isLocal := t.FindProcess(peer.ID)
+			return isLocal
+		},
+		EditCommand: func(peer identity.Peer, command []string) []string {
+			if t.config.EditCommand != nil {
+				command = t.config.EditCommand(peer, command)
+			}
+			namespacePath := t.Network.GetNamespacePath()
+			if process, _ := t.FindProcess(peer.ID); process.Host != nil {
+				namespacePath = process.Host.GetNamespacePath()
+			}
+			return append(network.GetEnterCommand(namespacePath), command...)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	for index := range t.Processes {
+		t.Processes[index].Process = t.Cluster.GetProcess(t.Processes[index].Peer.ID)
+	}
+	return nil
+}
+
+// Kill is Close without a graceful shutdown, for a cluster whose data is of no further use.
+func (t *Testbed) Kill() error {
+	var kills sync.WaitGroup
+	for _, process := range t.Processes {
+		kills.Go(process.Kill)
+	}
+	kills.Wait()
+	return t.Close()
+}
+
+// Close stops the processes and removes the network. The data stays.
+func (t *Testbed) Close() error {
+	err := errors.Join(t.Cluster.Close(), t.removeState())
+	if t.Network != nil {
+		if t.config.Placement.IsDistributed() && len(t.Network.Hosts) > 0 {
+			err = errors.Join(err, t.Network.Unpublish())
+		}
+		t.Network.Close()
+	}
+	return err
+}
