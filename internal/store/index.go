@@ -256,8 +256,7 @@ func (x *index) flushBuffers() {
 // The methods of an unindexed batch return no errors.
 func (x *index) fillBatch(batch *pebble.Batch) uint64 {
 	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	var value []byte
+	sequence, entries := x.sequence, make([]Entry, 0, x.bufferedCount)
 	for partition := range x.buffers {
 		buffer := &x.buffers[partition]
 		if buffer.dropSequence > x.durableSequence {
@@ -271,16 +270,22 @@ func (x *index) fillBatch(batch *pebble.Batch) uint64 {
 				_ = batch.Delete(key, nil)
 			}
 		}
-		for id, buffered := range buffer.entries {
-			if buffered.isEmpty() {
-				_ = batch.Delete(getEntryKey(id), nil)
-			} else {
-				value = appendEntry(value[:0], buffered.Entry)
-				_ = batch.Set(getEntryKey(id), value, nil)
-			}
+		for _, buffered := range buffer.entries {
+			entries = append(entries, buffered.Entry)
 		}
 	}
-	return x.sequence
+	x.mutex.RUnlock()
+
+	var value []byte
+	for _, entry := range entries {
+		if entry.isEmpty() {
+			_ = batch.Delete(getEntryKey(entry.ID), nil)
+		} else {
+			value = appendEntry(value[:0], entry)
+			_ = batch.Set(getEntryKey(entry.ID), value, nil)
+		}
+	}
+	return sequence
 }
 
 // close flushes the buffer if the disk allows it, and closes the database.

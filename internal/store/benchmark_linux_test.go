@@ -1,0 +1,200 @@
+package store
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/erasure"
+)
+
+var (
+	footprintPairCount = flag.Int("pairs", 2_600_000, "pairs in BenchmarkFootprint")
+	footprintDirectory = flag.String("footprint-directory", "", "store that BenchmarkFootprint filled, for its child process")
+	// The index does not depend on the size of a pair, so small pairs stand in for 6.6 TB.
+	footprintParams = blob.Params{ShardCount: 4, PartitionCount: 256, StripeSize: blob.DefaultStripeSize}
+)
+
+func getFootprintContent(i int) []byte { return fmt.Append(nil, "blob ", i) }
+
+// runConcurrently calls task for 0 to count-1 on workerCount goroutines.
+func runConcurrently(b *testing.B, workerCount, count int, task func(int) error) {
+	var workers errgroup.Group
+	var next atomic.Int64
+	for range workerCount {
+		workers.Go(func() (err error) {
+			for i := int(next.Add(1)) - 1; i < count && err == nil; i = int(next.Add(1)) - 1 {
+				err = task(i)
+			}
+			return err
+		})
+	}
+	require.NoError(b, workers.Wait())
+}
+
+// BenchmarkFootprint fills a store in TMPDIR. Then a fresh process opens it with an empty page
+// cache, three times, and reports the time to open, disk reads, memory and idle CPU.
+func BenchmarkFootprint(b *testing.B) {
+	if *footprintDirectory != "" {
+		measureFootprint(b)
+		return
+	}
+	directory := b.TempDir()
+	s, err := Open(Config{FS: vfs.Default, Directory: directory, Params: footprintParams})
+	require.NoError(b, err)
+	codec, err := erasure.NewCodec(footprintParams)
+	require.NoError(b, err)
+	runConcurrently(b, 256, *footprintPairCount, func(i int) error {
+		metadata, pairGroups, err := codec.EncodeBlob(getFootprintContent(i))
+		if err != nil {
+			return err
+		}
+		if _, err := s.MergeRecords(newTestRecord(metadata.ID(), 0, 1)); err != nil {
+			return err
+		}
+		return testBlob{metadata.ID(), metadata, pairGroups}.storePair(s, 0, 0)
+	})
+	b.ReportMetric(float64(*footprintPairCount)/b.Elapsed().Seconds(), "commits/s")
+	require.NoError(b, s.Close())
+	for range 3 {
+		evictPageCache(b, directory)
+		output, err := exec.Command(os.Args[0], "-test.run=^$", "-test.bench=Footprint", "-test.benchtime=1x",
+			"-pairs", strconv.Itoa(*footprintPairCount), "-footprint-directory", directory).CombinedOutput()
+		require.NoError(b, err, "%s", output)
+		b.Logf("%s", regexp.MustCompile(`ns/op.*`).Find(output))
+	}
+}
+
+func evictPageCache(b *testing.B, directory string) {
+	require.NoError(b, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	}))
+}
+
+func measureFootprint(b *testing.B) {
+	var readCount atomic.Int64
+	countingFS := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	}))
+	s, err := Open(Config{FS: countingFS, Directory: *footprintDirectory, Params: footprintParams})
+	require.NoError(b, err)
+	defer s.Close()
+	b.ReportMetric(b.Elapsed().Seconds(), "open-s")
+	require.EqualValues(b, *footprintPairCount, s.GetUsage().PairCount)
+
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	startCPU := getCPUTime(b)
+	require.NoError(b, s.Run(ctx))
+	b.ReportMetric((getCPUTime(b)-startCPU).Seconds()*100/10, "idle-CPU-%")
+
+	const sampleCount = 200_000
+	readCount.Store(0)
+	runConcurrently(b, 16, sampleCount, func(int) error {
+		_, err := readFirstSliver(s, blob.ID(blob.Sum(getFootprintContent(rand.IntN(*footprintPairCount)))), nil)
+		return err
+	})
+	b.ReportMetric(float64(readCount.Load())/sampleCount, "reads/sliver")
+	status, err := os.ReadFile("/proc/self/status")
+	require.NoError(b, err)
+	peakKiB, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
+	require.NoError(b, err)
+	b.ReportMetric(float64(peakKiB)/1024, "peak-RSS-MiB")
+}
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func readFirstSliver(s *Store, id blob.ID, buffer []byte) ([]byte, error) {
+	entry, err := s.GetEntry(id)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := s.OpenPair(entry, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return reader.ReadPrimaries(0, 1, buffer)
+}
+
+func BenchmarkHotRead(b *testing.B) {
+	s, err := Open(Config{FS: vfs.Default, Directory: b.TempDir(), Params: blob.DefaultParams()})
+	require.NoError(b, err)
+	defer s.Close()
+	stored := newTestBlob(b, blob.DefaultParams(), 0, 1<<20)
+	require.NoError(b, stored.storePair(s, 0, 0))
+	require.NoError(b, s.index.db.Flush())
+	b.ReportAllocs()
+	var buffer []byte
+	for b.Loop() && err == nil {
+		buffer, err = readFirstSliver(s, stored.id, buffer)
+	}
+	require.NoError(b, err)
+}
+
+// BenchmarkIngest commits pairs from 32 goroutines to TMPDIR. The raw variant is the limit of the
+// disk: each goroutine appends as many bytes to its own file and syncs it.
+func BenchmarkIngest(b *testing.B) {
+	const workerCount = 32
+	params := blob.DefaultParams()
+	for _, size := range []int{1 << 20, 36 << 20} {
+		var blobs []testBlob
+		for seed := range 4 {
+			blobs = append(blobs, newTestBlob(b, params, seed, size))
+		}
+		pairSize := blobs[0].metadata.Layout().PairSize()
+		b.Run(fmt.Sprintf("store/blob=%dMiB", size>>20), func(b *testing.B) {
+			s, err := Open(Config{FS: vfs.Default, Directory: b.TempDir(), Params: params})
+			require.NoError(b, err)
+			defer s.Close()
+			b.SetBytes(pairSize)
+			b.ResetTimer()
+			runConcurrently(b, workerCount, b.N, func(i int) error { return blobs[i%4].storePair(s, i/4%params.ShardCount, 0) })
+			b.StopTimer()
+		})
+		b.Run(fmt.Sprintf("raw/blob=%dMiB", size>>20), func(b *testing.B) {
+			directory, data := b.TempDir(), make([]byte, pairSize)
+			b.SetBytes(pairSize)
+			runConcurrently(b, workerCount, workerCount, func(worker int) error {
+				file, err := os.Create(filepath.Join(directory, strconv.Itoa(worker)))
+				for i := worker; i < b.N && err == nil; i += workerCount {
+					if _, err = file.Write(data); err == nil {
+						err = unix.Fdatasync(int(file.Fd()))
+					}
+				}
+				_ = file.Close()
+				return err
+			})
+		})
+	}
+}
