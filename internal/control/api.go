@@ -37,26 +37,26 @@ var (
 	agentRoles = []identity.Role{identity.RoleNode, identity.RoleGateway}
 	adminRoles = []identity.Role{identity.RoleAdmin, identity.RoleController}
 
-	heartbeatEndpoint = endpoint[membership.Heartbeat, membership.HeartbeatReply]{"/v1/heartbeat", agentRoles, cborFormat}
-	statusEndpoint    = endpoint[struct{}, Status]{"/v1/status", adminRoles, jsonFormat}
-	rotateEndpoint    = endpoint[RotateRequest, RotateResult]{"/v1/rotate", adminRoles, jsonFormat}
-	changeEndpoint    = endpoint[Change, ChangeResult]{"/v1/change", adminRoles, jsonFormat}
-	policyEndpoint    = endpoint[PolicyChange, PolicyListing]{"/v1/policy", adminRoles, jsonFormat}
-	backupEndpoint    = endpoint[struct{}, membership.Documents]{"/v1/backup", adminRoles, cborFormat}
-	restoreEndpoint   = endpoint[membership.Documents, struct{}]{"/v1/restore", adminRoles, cborFormat}
+	heartbeatEndpoint  = endpoint[membership.Heartbeat, membership.HeartbeatReply]{"/v1/heartbeat", agentRoles, cborFormat}
+	statusEndpoint     = endpoint[struct{}, Status]{"/v1/status", adminRoles, jsonFormat}
+	liveStatusEndpoint = endpoint[struct{}, LiveStatus]{"/v1/live-status", adminRoles, jsonFormat}
+	rotateEndpoint     = endpoint[RotateRequest, RotateResult]{"/v1/rotate", adminRoles, jsonFormat}
+	changeEndpoint     = endpoint[Change, ChangeResult]{"/v1/change", adminRoles, jsonFormat}
+	policyEndpoint     = endpoint[PolicyChange, PolicyListing]{"/v1/policy", adminRoles, jsonFormat}
+	backupEndpoint     = endpoint[struct{}, membership.Documents]{"/v1/backup", adminRoles, cborFormat}
+	restoreEndpoint    = endpoint[membership.Documents, struct{}]{"/v1/restore", adminRoles, cborFormat}
 )
 
 // NewHandler returns the control API. It must be served with Identity.GetServerTLSConfig.
 func (c *Controller) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	heartbeatEndpoint.register(mux, c.Heartbeat)
-	statusEndpoint.register(mux, ignorePeer(func(ctx context.Context, _ struct{}) (Status, error) { return c.GetStatus(ctx) }))
+	statusEndpoint.register(mux, ignoreRequest(c.GetStatus))
+	liveStatusEndpoint.register(mux, ignoreRequest(c.GetLiveStatus))
 	rotateEndpoint.register(mux, ignorePeer(c.submitRotation))
 	changeEndpoint.register(mux, ignorePeer(c.ApplyChange))
 	policyEndpoint.register(mux, ignorePeer(c.ChangePolicy))
-	backupEndpoint.register(mux, ignorePeer(func(ctx context.Context, _ struct{}) (membership.Documents, error) {
-		return c.GetBackup(ctx)
-	}))
+	backupEndpoint.register(mux, ignoreRequest(c.GetBackup))
 	restoreEndpoint.register(mux, ignorePeer(func(ctx context.Context, backup membership.Documents) (struct{}, error) {
 		return struct{}{}, c.RestoreBackup(ctx, backup)
 	}))
@@ -65,6 +65,10 @@ func (c *Controller) NewHandler() http.Handler {
 
 func ignorePeer[Request, Reply any](serve func(context.Context, Request) (Reply, error)) func(context.Context, identity.Peer, Request) (Reply, error) {
 	return func(ctx context.Context, _ identity.Peer, request Request) (Reply, error) { return serve(ctx, request) }
+}
+
+func ignoreRequest[Reply any](serve func(context.Context) (Reply, error)) func(context.Context, identity.Peer, struct{}) (Reply, error) {
+	return func(ctx context.Context, _ identity.Peer, _ struct{}) (Reply, error) { return serve(ctx) }
 }
 
 func (e endpoint[Request, Reply]) register(mux *http.ServeMux, serve func(context.Context, identity.Peer, Request) (Reply, error)) {

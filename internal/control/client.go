@@ -76,6 +76,11 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return statusEndpoint.callWithRetries(ctx, c, struct{}{})
 }
 
+// GetLiveStatus calls Controller.GetLiveStatus.
+func (c *Client) GetLiveStatus(ctx context.Context) (LiveStatus, error) {
+	return liveStatusEndpoint.callWithRetries(ctx, c, struct{}{})
+}
+
 // Rotate is Controller.Rotate. It rotates once even if the leader changes meanwhile.
 func (c *Client) Rotate(ctx context.Context, request RotateRequest) (RotateResult, error) {
 	return repeatRotateRequest(ctx, request, func(ctx context.Context, request RotateRequest) (RotateResult, error) {

@@ -46,7 +46,8 @@ type testCluster struct {
 	latency atomic.Int64
 
 	mutex sync.Mutex
-	// committees and acceptances record everything that a controller has stored or sent.
+	// The fields below record everything that a controller has stored or sent.
+	snapshots   []*snapshot
 	committees  map[uint64]*committee.Committee
 	acceptances map[uint64]map[committee.NodeID]map[int]uint64
 }
@@ -229,6 +230,11 @@ func (s recordingStore) CompareAndSwap(ctx context.Context, version int64, data 
 	assert.NoError(s.cluster.t, codec.Unmarshal(data, &documents))
 	if documents.Committee != nil {
 		s.cluster.recordCommittee(documents.Committee)
+		stored, _, err := parseSnapshot(documents, testPublicKey)
+		assert.NoError(s.cluster.t, err)
+		s.cluster.mutex.Lock()
+		s.cluster.snapshots = append(s.cluster.snapshots, stored)
+		s.cluster.mutex.Unlock()
 	}
 	return s.StateStore.CompareAndSwap(ctx, version, data)
 }
@@ -255,7 +261,13 @@ func (c *testCluster) recordCommittee(signed []byte) {
 	for node, incarnations := range c.acceptances[acceptedEpoch] {
 		for partition := range incarnations {
 			for shard := range c.committees[acceptedEpoch].GetOwnedShards(node, partition).All() {
-				assert.Equal(c.t, node, next.GetSlot(partition, shard).Voter, "epoch %d forgot an acceptance", next.Epoch)
+				voter := next.GetSlot(partition, shard).Voter
+				// A later owner's acceptance counts once it is stored, even if it was never sent.
+				isLaterOwner := slices.ContainsFunc(c.snapshots, func(s *snapshot) bool {
+					return s.getEpoch() > acceptedEpoch && s.committee.GetSlot(partition, shard).Owner == voter &&
+						s.getAcceptedPartitions(voter).Has(partition)
+				})
+				assert.True(c.t, voter == node || isLaterOwner, "epoch %d forgot the acceptance of %s in epoch %d", next.Epoch, node, acceptedEpoch)
 			}
 		}
 	}

@@ -92,7 +92,11 @@ func New(config Config) (*Controller, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	return &Controller{config: config}, nil
+	c := &Controller{config: config}
+	if config.Registerer != nil {
+		return c, config.Registerer.Register(collector{c})
+	}
+	return c, nil
 }
 
 // Run leads whenever the store says so, until ctx ends. It then returns nil.

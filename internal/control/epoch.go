@@ -67,6 +67,7 @@ func (t *term) startEpoch(epoch uint64) error {
 		}
 		if next.committee != nil {
 			next.PreviousWitnesses = t.getWitnesses(next)
+			next.IsOverdue = t.buildStatus().IsOverdue
 		}
 		next.setCommittee(signed)
 		next.Changes, next.Remainder = pendingChanges{}, getRemainder(plan)

@@ -36,7 +36,8 @@ func (c *Controller) Heartbeat(ctx context.Context, peer identity.Peer, heartbea
 		return reply, err
 	}
 	var acceptance *membership.Acceptance
-	_, err = t.waitUntil(ctx, membership.PollDuration, func() bool {
+	pollDuration, isWatched := t.getPollDuration()
+	_, err = t.waitUntil(ctx, pollDuration, func() bool {
 		reply, acceptance = t.buildReplyLocked(peer, s, heartbeat)
 		documents := reply.Documents
 		return acceptance != nil || reply.Advice != nil || reply.Collect != nil ||
@@ -47,6 +48,7 @@ func (c *Controller) Heartbeat(ctx context.Context, peer identity.Peer, heartbea
 		s.isDisconnected = s.isDisconnected || s.pollSequence == heartbeat.Sequence
 		t.mutex.Unlock()
 	}
+	reply.IsWatched = isWatched
 	if acceptance != nil {
 		reply.Documents.Acceptance = membership.SignDocument(c.config.ClusterKey, acceptance)
 	}
@@ -59,6 +61,9 @@ func validateHeartbeat(peer identity.Peer, heartbeat membership.Heartbeat) error
 	}
 	if report := heartbeat.Report; report != nil && max(len(report.IncompleteSlots), len(report.HeldSlots)) > maxPartitionCount {
 		return newInvalidError("the report lists more than %d partitions", maxPartitionCount)
+	}
+	if !isTrafficValid(heartbeat.Traffic) || peer.Role != identity.RoleGateway && len(heartbeat.SlowNodes) > 0 {
+		return newInvalidError("the traffic or the slow nodes in the heartbeat are out of range")
 	}
 	if len(heartbeat.Accusations) > membership.MaxAccusationCount {
 		return newInvalidError("the heartbeat has more than %d accusations", membership.MaxAccusationCount)
@@ -108,6 +113,7 @@ func (t *term) recordHeartbeat(peer identity.Peer, heartbeat membership.Heartbea
 func (t *term) recordPollLocked(s *session, poll membership.Heartbeat) error {
 	s.pollSequence, s.isDisconnected = poll.Sequence, false
 	s.epoch, s.policyVersion, s.checkpointHash = poll.Epoch, poll.PolicyVersion, poll.CheckpointHash
+	s.traffic, s.slowNodes, s.writerKeyID = poll.Traffic, poll.SlowNodes, poll.WriterKeyID
 	switch {
 	case poll.Epoch > t.current.getEpoch() || poll.PolicyVersion > t.current.policy.Version:
 		s.isCollected = false

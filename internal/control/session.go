@@ -34,6 +34,11 @@ type session struct {
 	// awaitedSlots are the slots that every report of this epoch has listed as incomplete.
 	// Unlike IncompleteSlots, they do not return when the node misses a write.
 	awaitedSlots map[int]committee.ShardSet
+	traffic      *membership.Traffic
+	// slowNodes and writerKeyID are set only for gateways.
+	slowNodes   []committee.NodeID
+	writerKeyID uint32
+
 	// accusations holds the reason by accused node.
 	accusations map[committee.NodeID]string
 }

@@ -31,6 +31,10 @@ type state struct {
 	// DrainedNodes get no slots. The value is true if the node then leaves the cluster.
 	DrainedNodes     map[committee.NodeID]bool       `cbor:"7,keyasint"`
 	QuarantinedNodes map[committee.NodeID]quarantine `cbor:"8,keyasint"`
+
+	// IsOverdue means that the previous epoch ended past its deadline with its handover unfinished.
+	// Without it, each scheduled epoch would hide the overrun behind a new deadline.
+	IsOverdue bool `cbor:"9,keyasint,omitempty"`
 }
 
 // pendingChanges are applied by an early epoch.

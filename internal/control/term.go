@@ -53,6 +53,8 @@ type term struct {
 	lostNodes map[committee.NodeID]bool
 	sessions  map[identity.Peer]*session
 	advice    *membership.Advice
+	// watchedAt is the time of the latest call to GetLiveStatus.
+	watchedAt time.Time
 	// planError is why the latest attempt to start an epoch failed.
 	planError error
 

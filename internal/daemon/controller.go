@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/control/etcdstore"
+	"github.com/vanterra/gimbal/internal/control/statuspage"
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
@@ -64,9 +65,11 @@ func (p *process) runController(ctx context.Context, genesisPath string, config 
 	api.Handle(etcdstore.PathPrefix, store)
 	api.Handle("POST "+renewalPath, newRenewalHandler(authority, control.NewClient(p.identity, config.ControllerAddresses)))
 	p.startServer(ctx, listener, api, p.identity.GetServerTLSConfig())
-	if _, err := p.startMetrics(ctx, config.Listen, func() bool { return true }); err != nil {
+	metrics, err := p.startMetrics(ctx, config.Listen, func() bool { return true })
+	if err != nil {
 		return err
 	}
+	statuspage.Register(metrics, control.NewClient(p.identity, config.ControllerAddresses).GetLiveStatus)
 	p.group.Go(func() error { return store.Run(ctx) })
 	return controller.Run(ctx)
 }

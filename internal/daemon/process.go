@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/config"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/durable"
@@ -143,6 +144,7 @@ func (p *process) newAgent(disk vfs.FS) (*membership.Agent, error) {
 	return membership.NewAgent(membership.Config{
 		FS: disk, Directory: filepath.Join(p.config.DataDirectory, "membership"),
 		ClusterKey: p.identity.ClusterKey, Self: p.identity.Peer, Logger: p.logger,
+		WriterKeyID: blob.GetWriterKeyID(p.identity.GetSigningPublicKey()), Gatherer: p.registry,
 		Controller: control.NewClient(p.identity, p.config.ControllerAddresses),
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/durable"
@@ -35,18 +36,23 @@ type Config struct {
 	// Controller may be nil. The agent then learns only through Install and Apply.
 	Controller Controller
 	Self       identity.Peer
-	Logger     *slog.Logger
+	// WriterKeyID names a gateway's writer key in the status.
+	WriterKeyID uint32
+	// Gatherer, unless nil, holds the metrics from which the status page's traffic is measured.
+	Gatherer prometheus.Gatherer
+	Logger   *slog.Logger
 }
 
 // Agent persists and publishes the documents that controllers sign. It is safe for concurrent use.
 type Agent struct {
-	config      Config
-	incarnation uint64
-	view        atomic.Pointer[View]
-	policy      atomic.Pointer[Policy]
-	changed     atomic.Pointer[chan struct{}]
-	reportDue   chan struct{}
-	accusations chan Accusation
+	config       Config
+	incarnation  uint64
+	view         atomic.Pointer[View]
+	policy       atomic.Pointer[Policy]
+	changed      atomic.Pointer[chan struct{}]
+	reportDue    chan struct{}
+	accusations  chan Accusation
+	getSlowNodes atomic.Pointer[func() []committee.NodeID]
 
 	// semaphore guards the fields below. It is a channel because it is held across disk writes.
 	semaphore  chan struct{}

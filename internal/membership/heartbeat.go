@@ -14,10 +14,11 @@ const (
 	// heartbeatTimeout bounds one heartbeat, and with it the failover from a paused controller.
 	heartbeatTimeout = PollDuration + 4*time.Second
 	// minReportInterval coalesces bursts of ReportNow.
-	minReportInterval = 50 * time.Millisecond
-	minRetryDelay     = 50 * time.Millisecond
-	maxRetryDelay     = time.Second
-	maxReasonLength   = 200
+	minReportInterval      = 50 * time.Millisecond
+	minRetryDelay          = 50 * time.Millisecond
+	maxRetryDelay          = time.Second
+	minMeasurementInterval = time.Second
+	maxReasonLength        = 200
 )
 
 // Run exchanges heartbeats until ctx ends, and then returns nil. getReport is nil on gateways.
@@ -27,7 +28,7 @@ func (a *Agent) Run(ctx context.Context, getReport func() NodeReport) error {
 		<-ctx.Done()
 		return nil
 	}
-	sender := &heartbeatSender{agent: a, getReport: getReport, semaphore: make(chan struct{}, 1)}
+	sender := &heartbeatSender{agent: a, getReport: getReport, semaphore: make(chan struct{}, 1), meter: trafficMeter{gatherer: a.config.Gatherer}}
 	// Reports travel beside the poll and never cancel it, so the controller can take a
 	// cancelled poll to mean that the process is gone.
 	var group sync.WaitGroup
@@ -63,14 +64,18 @@ type heartbeatSender struct {
 	// semaphore guards sequence, so that a later report has a higher sequence number.
 	semaphore chan struct{}
 	sequence  uint64
+
+	// Only pollUpdates uses meter and traffic.
+	meter   trafficMeter
+	traffic *Traffic
 }
 
 func (s *heartbeatSender) pollUpdates(ctx context.Context) {
-	var collect *CollectRequest
+	var reply HeartbeatReply
 	retryDelay := minRetryDelay
 	for ctx.Err() == nil {
-		reply, err := s.sendHeartbeat(ctx, s.agent.describeDocuments(collect))
-		collect = reply.Collect
+		var err error
+		reply, err = s.sendHeartbeat(ctx, s.buildPoll(reply))
 		if err == nil {
 			err = s.agent.Apply(reply)
 		}
@@ -85,6 +90,21 @@ func (s *heartbeatSender) pollUpdates(ctx context.Context) {
 		waitForDelay(ctx, retryDelay/2+rand.N(retryDelay/2))
 		retryDelay = min(2*retryDelay, maxRetryDelay)
 	}
+}
+
+// buildPoll returns the poll that follows previous.
+func (s *heartbeatSender) buildPoll(previous HeartbeatReply) Heartbeat {
+	if !previous.IsWatched || s.meter.gatherer == nil {
+		s.traffic = nil
+	} else if time.Since(s.meter.measuredAt) >= minMeasurementInterval {
+		s.traffic = s.meter.measureRates()
+	}
+	poll := s.agent.describeDocuments(previous.Collect)
+	poll.Traffic, poll.WriterKeyID = s.traffic, s.agent.config.WriterKeyID
+	if getSlowNodes := s.agent.getSlowNodes.Load(); getSlowNodes != nil {
+		poll.SlowNodes = (*getSlowNodes)()
+	}
+	return poll
 }
 
 func (s *heartbeatSender) sendReports(ctx context.Context) {

@@ -61,6 +61,11 @@ type Heartbeat struct {
 	Accusations        []Accusation       `cbor:"10,keyasint,omitempty"`
 	// Collected answers the CollectRequest of the previous reply.
 	Collected *Documents `cbor:"11,keyasint,omitempty"`
+
+	// The fields below are only shown to operators, and only polls carry them.
+	Traffic     *Traffic           `cbor:"12,keyasint,omitempty"`
+	SlowNodes   []committee.NodeID `cbor:"13,keyasint,omitempty"`
+	WriterKeyID uint32             `cbor:"14,keyasint,omitempty"`
 }
 
 // Documents are the signed documents that an agent persists. Each may be absent.
@@ -83,4 +88,6 @@ type HeartbeatReply struct {
 	Documents Documents       `cbor:"1,keyasint"`
 	Advice    *Advice         `cbor:"2,keyasint,omitempty"`
 	Collect   *CollectRequest `cbor:"3,keyasint,omitempty"`
+	// IsWatched requests Traffic in the next poll.
+	IsWatched bool `cbor:"4,keyasint,omitempty"`
 }

@@ -1,0 +1,113 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+// NodeState sums up a node for operators.
+type NodeState string
+
+// The states of a node.
+const (
+	// NodeActive owns slots and holds all their data.
+	NodeActive NodeState = "active"
+	// NodeCatchingUp owns slots and is not known to hold all their data.
+	NodeCatchingUp NodeState = "catching_up"
+	// NodeDraining owns no slot but may hold data that an owner needs.
+	NodeDraining NodeState = "draining"
+	// NodeStandby holds nothing that is needed.
+	NodeStandby NodeState = "standby"
+	// NodeDown has no connection to the controller.
+	NodeDown NodeState = "down"
+)
+
+// The values of NodeStatus.Flags.
+const (
+	flagDrained     = "drained"
+	flagLost        = "lost"
+	flagQuarantined = "quarantined"
+	flagReadOnly    = "read_only"
+	flagRemoved     = "removed"
+	flagSlow        = "slow"
+)
+
+// Status describes the cluster. It rests only on reports of the current epoch from each
+// node's current incarnation.
+type Status struct {
+	Epoch     uint64    `json:"epoch"`
+	StartTime time.Time `json:"start_time"`
+	Deadline  time.Time `json:"deadline"`
+	// NextRotation is nil if no rotation is scheduled or announced.
+	NextRotation *time.Time `json:"next_rotation"`
+	// HandoverComplete means that every slot's owner is up and holds all its data.
+	HandoverComplete bool `json:"handover_complete"`
+	// HasRemainder means that a request was split, and another epoch follows this handover.
+	HasRemainder bool `json:"has_remainder"`
+	// IsOverdue means that a handover, of this epoch or an earlier one, has outlasted its deadline.
+	IsOverdue bool `json:"is_overdue"`
+	// IsStalled means that no majority of the nodes answers, so that no epoch can start.
+	IsStalled bool `json:"is_stalled"`
+	// SpareShardCount is f minus the shards whose owner is down, in the worst partition.
+	SpareShardCount int `json:"spare_shard_count"`
+	// ToleratedNodeFailures is how many nodes of any choice may fail in this layout.
+	ToleratedNodeFailures int `json:"tolerated_node_failures"`
+
+	ShardCount          int `json:"shard_count"`
+	PartitionCount      int `json:"partition_count"`
+	SlotCount           int `json:"slot_count"`
+	IncompleteSlotCount int `json:"incomplete_slot_count"`
+	// MovedSlotCount counts the slots that have sources or a new owner. AwaitedSlotCount counts
+	// those of them that their owner has not yet completed in this epoch.
+	MovedSlotCount   int `json:"moved_slot_count"`
+	AwaitedSlotCount int `json:"awaited_slot_count"`
+
+	Nodes      []NodeStatus      `json:"nodes"`
+	Gateways   []GatewayStatus   `json:"gateways"`
+	WriterKeys []WriterKeyStatus `json:"writer_keys"`
+	Warnings   []string          `json:"warnings"`
+}
+
+// NodeStatus describes one member. The counters come from its latest report.
+type NodeStatus struct {
+	ID                  committee.NodeID `json:"id"`
+	State               NodeState        `json:"state"`
+	Address             string           `json:"address"`
+	Zone                string           `json:"zone"`
+	Weight              int              `json:"weight"`
+	SlotCount           int              `json:"slot_count"`
+	IncompleteSlotCount int              `json:"incomplete_slot_count"`
+	HeldSlotCount       int              `json:"held_slot_count"`
+	MissingPairs        int              `json:"missing_pairs"`
+	LostBlobs           int              `json:"lost_blobs"`
+	CopiedBytes         int64            `json:"copied_bytes"`
+	StoredBytes         int64            `json:"stored_bytes"`
+	FreeBytes           int64            `json:"free_bytes"`
+	Flags               []string         `json:"flags"`
+	QuarantineReason    string           `json:"quarantine_reason,omitempty"`
+}
+
+// GatewayStatus describes a gateway that has contacted this leader.
+type GatewayStatus struct {
+	ID     string `json:"id"`
+	IsDown bool   `json:"is_down"`
+	Epoch  uint64 `json:"epoch"`
+	// WriterKey is a WriterKeyStatus.ID.
+	WriterKey string `json:"writer_key"`
+}
+
+// WriterKeyStatus describes one writer key of the committee.
+type WriterKeyStatus struct {
+	// ID is blob.GetWriterKeyID in hexadecimal.
+	ID        string `json:"id"`
+	IsRetired bool   `json:"is_retired"`
+}
+
+// IsRotationFinished reports whether the handover of epoch, and of the epochs into which its
+// request was split, is over. A node that is down delays it only if slots move to that node.
+func (s Status) IsRotationFinished(epoch uint64) bool {
+	isCatchingUp := func(node NodeStatus) bool { return node.State == NodeCatchingUp }
+	return s.Epoch >= epoch && !s.HasRemainder && s.AwaitedSlotCount == 0 && !slices.ContainsFunc(s.Nodes, isCatchingUp)
+}

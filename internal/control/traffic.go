@@ -1,0 +1,124 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+const (
+	// watchDuration is how long agents keep measuring traffic after a call to GetLiveStatus.
+	watchDuration = 15 * time.Second
+	// maxTrafficKeyCount limits the classes and the latency buckets in a heartbeat.
+	maxTrafficKeyCount = 128
+)
+
+// LiveStatus is the status with the cluster's current traffic.
+type LiveStatus struct {
+	Status
+	// SentBytesPerSecond is the sum over nodes and gateways, by traffic class.
+	SentBytesPerSecond map[string]float64 `json:"sent_bytes_per_second"`
+	ReadsPerSecond     float64            `json:"reads_per_second"`
+	// ReadP50Seconds and ReadP99Seconds are interpolated within histogram buckets. They are 0 without reads.
+	ReadP50Seconds float64 `json:"read_p50_seconds"`
+	ReadP99Seconds float64 `json:"read_p99_seconds"`
+}
+
+// GetLiveStatus returns the status and the traffic. Agents start to measure at the first call,
+// so the traffic is empty for a few seconds.
+func (c *Controller) GetLiveStatus(ctx context.Context) (LiveStatus, error) {
+	t, err := c.getTerm()
+	if err != nil {
+		return LiveStatus{}, err
+	}
+	live := LiveStatus{SentBytesPerSecond: map[string]float64{}}
+	if live.Status, err = c.GetStatus(ctx); err != nil {
+		return live, err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.watchedAt = time.Now()
+	reads := map[float64]float64{}
+	for peer, s := range t.sessions {
+		if s.traffic == nil || s.isDown() {
+			continue
+		}
+		for class, rate := range s.traffic.SentBytes {
+			live.SentBytesPerSecond[class] += rate
+		}
+		if peer.Role == identity.RoleGateway {
+			for duration, rate := range s.traffic.Reads {
+				reads[duration] += rate
+			}
+		}
+	}
+	live.ReadsPerSecond = reads[math.MaxFloat64]
+	live.ReadP50Seconds, live.ReadP99Seconds = estimateQuantile(reads, 0.5), estimateQuantile(reads, 0.99)
+	return live, nil
+}
+
+// estimateQuantile interpolates in cumulative buckets. In the unbounded last one it returns the lower bound.
+func estimateQuantile(buckets map[float64]float64, quantile float64) float64 {
+	rank := quantile * buckets[math.MaxFloat64]
+	var lowerBound, lowerCount float64
+	for _, upperBound := range slices.Sorted(maps.Keys(buckets)) {
+		count := buckets[upperBound]
+		if rank == 0 || upperBound == math.MaxFloat64 {
+			break
+		}
+		if count >= rank {
+			return lowerBound + (upperBound-lowerBound)*(rank-lowerCount)/(count-lowerCount)
+		}
+		lowerBound, lowerCount = upperBound, count
+	}
+	return lowerBound
+}
+
+// isTrafficValid keeps one faulty node from making the sums unbounded or not a number.
+func isTrafficValid(traffic *membership.Traffic) bool {
+	if traffic == nil {
+		return true
+	}
+	for class, rate := range traffic.SentBytes {
+		if isInRange := rate >= 0 && rate < math.MaxInt64; !isInRange || len(class) > committee.MaxNameLength {
+			return false
+		}
+	}
+	return max(len(traffic.SentBytes), len(traffic.Reads)) <= maxTrafficKeyCount
+}
+
+// getPollDuration shortens polls while the status page is watched, as far as the cluster's size allows.
+func (t *term) getPollDuration() (duration time.Duration, isWatched bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if time.Since(t.watchedAt) > watchDuration {
+		return membership.PollDuration, false
+	}
+	return min(membership.PollDuration, time.Second+time.Duration(len(t.sessions))*adviceIntervalPerNode), true
+}
+
+// findSlowNodes returns the nodes that more than half of the gateways with any such opinion call slow.
+func (t *term) findSlowNodes() map[committee.NodeID]bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	votes, voterCount := map[committee.NodeID]int{}, 0
+	for _, s := range t.sessions {
+		if len(s.slowNodes) > 0 && !s.isDown() {
+			voterCount++
+			for _, node := range s.slowNodes {
+				votes[node]++
+			}
+		}
+	}
+	isSlow := map[committee.NodeID]bool{}
+	for node, voteCount := range votes {
+		isSlow[node] = 2*voteCount > voterCount
+	}
+	return isSlow
+}
