@@ -24,6 +24,16 @@ type commandLine struct {
 	Controller controllerCommand `cmd:"" group:"Running a cluster" help:"Run a controller."`
 	Enroll     enrollCommand     `cmd:"" group:"Running a cluster" help:"Add a node, gateway or operator whose keys stay on its machine."`
 
+	Status    statusCommand    `cmd:"" group:"Operating a cluster" help:"Show the epoch, the nodes, and handover and repair progress."`
+	Rotate    rotateCommand    `cmd:"" group:"Operating a cluster" help:"Start the next epoch."`
+	Nodes     nodesCommand     `cmd:"" group:"Operating a cluster" help:"Activate, weigh, drain or remove nodes, or declare them lost."`
+	Block     blockCommand     `cmd:"" group:"Operating a cluster" help:"Make every gateway answer 451 for blobs."`
+	Unblock   unblockCommand   `cmd:"" group:"Operating a cluster" help:"Let gateways serve blocked blobs again."`
+	Token     tokenCommand     `cmd:"" group:"Operating a cluster" help:"Create, list or revoke access tokens."`
+	WriterKey writerKeyCommand `cmd:"" group:"Operating a cluster" help:"List or retire the keys that sign commit records."`
+	Backup    backupCommand    `cmd:"" group:"Operating a cluster" help:"Save the state of the controllers."`
+	Restore   restoreCommand   `cmd:"" group:"Operating a cluster" help:"Merge a backup into the state of the controllers."`
+
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 
