@@ -1,0 +1,110 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+const (
+	// handshakeTimeout limits a dial, and the authentication of an accepted connection.
+	handshakeTimeout = 10 * time.Second
+	// redialWait is how long calls wait for the dial of a target whose last connection failed.
+	redialWait = 500 * time.Millisecond
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = time.Second
+	// failureRetention is how long a target that nobody calls stays known as failed.
+	failureRetention = time.Minute
+)
+
+// route is the state of one target. The endpoint's mutex guards it.
+type route struct {
+	client  *clientConnection // nil between connections
+	err     error             // why the last connection or dial failed; nil once the target has answered
+	backoff time.Duration
+	retryAt time.Time
+}
+
+// getClient returns the connection to target, which may still be dialing.
+func (e *Endpoint) getClient(target Target) (*clientConnection, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isClosed {
+		return nil, ErrClosed
+	}
+	r := e.routes[target]
+	if r == nil {
+		r = &route{}
+		e.routes[target] = r
+	}
+	if r.client == nil {
+		if time.Now().Before(r.retryAt) {
+			return nil, r.err
+		}
+		client, previousErr := newClientConnection(e), r.err
+		r.client = client
+		e.goroutines.Go(func() { e.runClient(client, target, previousErr) })
+	}
+	return r.client, nil
+}
+
+// runClient dials target and serves the connection until it fails.
+func (e *Endpoint) runClient(client *clientConnection, target Target, previousErr error) {
+	conn, cause := e.dialTarget(client, target, previousErr)
+	if cause == nil {
+		cause = client.run(conn)
+	}
+	err := fmt.Errorf("%w: node %s at %s: %s", ErrUnavailable, target.ID, target.Address, cause.Error())
+	if !isOrderlyClose(cause) && previousErr == nil {
+		e.logger.Debug("connection failed", "node", target.ID, "address", target.Address, "error", cause)
+	}
+
+	e.mutex.Lock()
+	if e.isClosed {
+		err = ErrClosed
+	}
+	r := e.routes[target]
+	r.client, r.err, r.retryAt = nil, err, time.Now()
+	switch {
+	case isOrderlyClose(cause) && client.hasAnswered:
+		delete(e.routes, target)
+	case client.hasAnswered:
+		r.backoff = 0
+	default:
+		r.backoff = min(max(2*r.backoff, minBackoff), maxBackoff)
+		r.retryAt = r.retryAt.Add(r.backoff)
+	}
+	e.mutex.Unlock()
+
+	client.mutex.Lock()
+	client.closeLocked(cause)
+	client.failCallsAndUnlock(err)
+}
+
+func (e *Endpoint) dialTarget(client *clientConnection, target Target, previousErr error) (Conn, error) {
+	if previousErr != nil {
+		timer := time.AfterFunc(redialWait, func() {
+			client.mutex.Lock()
+			if client.conn != nil || client.err != nil {
+				client.mutex.Unlock()
+				return
+			}
+			client.failCallsAndUnlock(previousErr)
+		})
+		defer timer.Stop()
+	}
+	ctx, cancel := context.WithTimeout(e.ctx, handshakeTimeout)
+	defer cancel()
+	return e.network.Dial(ctx, target.Address, identity.Peer{Role: identity.RoleNode, ID: target.ID})
+}
+
+func (e *Endpoint) deleteUnusedRoutes() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	maps.DeleteFunc(e.routes, func(_ Target, r *route) bool {
+		return r.client == nil && time.Since(r.retryAt) > failureRetention
+	})
+}

@@ -1,0 +1,180 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// preface starts the stream in each direction. Its last byte is the protocol version.
+const preface = "GMB\x01"
+
+type frameKind uint8
+
+const (
+	frameRequest frameKind = iota + 1 // starts a call, and carries the request's first fragment
+	framePart                         // starts a reply part, and carries its first fragment
+	frameData                         // the next fragment of the call's incomplete message
+	frameEnd                          // ends a call; the body is the error text
+	frameCancel
+	frameKeepalive
+	framePing // asks for a frameKeepalive
+	frameKindLimit
+)
+
+type endStatus uint8
+
+const (
+	statusOK endStatus = iota
+	statusError
+	statusOverloaded
+)
+
+const (
+	frameHeaderSize = 8
+	maxFieldsSize   = 17
+	maxFragmentSize = 256 << 10
+	maxErrorSize    = 1024
+)
+
+// fieldsSizes gives the size of the fixed fields between a frame's header and its body.
+var fieldsSizes = [frameKindLimit]int{frameRequest: maxFieldsSize, framePart: 8, frameEnd: 1}
+
+var errProtocol = errors.New("protocol violation")
+
+// frame is everything that precedes a frame's body.
+type frame struct {
+	kind     frameKind
+	class    Class
+	callID   uint32
+	bodySize int
+
+	headerSize, payloadSize int // frameRequest and framePart: the sizes of the whole message
+
+	method   uint8 // frameRequest
+	priority int64
+
+	status endStatus // frameEnd
+}
+
+func (f *frame) getWireSize() int { return frameHeaderSize + fieldsSizes[f.kind] + f.bodySize }
+
+func (f *frame) appendTo(output []byte) []byte {
+	output = binary.BigEndian.AppendUint32(output, uint32(f.kind)<<28|uint32(f.class)<<24|uint32(f.bodySize))
+	output = binary.BigEndian.AppendUint32(output, f.callID)
+	if f.kind == frameRequest || f.kind == framePart {
+		output = binary.BigEndian.AppendUint32(output, uint32(f.headerSize))
+		output = binary.BigEndian.AppendUint32(output, uint32(f.payloadSize))
+	}
+	switch f.kind {
+	case frameRequest:
+		output = binary.BigEndian.AppendUint64(append(output, f.method), uint64(f.priority))
+	case frameEnd:
+		output = append(output, byte(f.status))
+	}
+	return output
+}
+
+func (f *frame) validate() error {
+	maxBodySize := 0
+	switch f.kind {
+	case frameRequest, framePart:
+		if f.headerSize < 0 || f.payloadSize < 0 || f.headerSize > MaxMessageSize-f.payloadSize {
+			return fmt.Errorf("%w: message of %d+%d bytes exceeds %d", errProtocol, f.headerSize, f.payloadSize, MaxMessageSize)
+		}
+		maxBodySize = min(maxFragmentSize, f.headerSize+f.payloadSize)
+	case frameData:
+		maxBodySize = maxFragmentSize
+	case frameEnd:
+		maxBodySize = maxErrorSize
+	}
+	if f.bodySize > maxBodySize {
+		return fmt.Errorf("%w: frame of kind %d has a body of %d bytes, expected at most %d", errProtocol, f.kind, f.bodySize, maxBodySize)
+	}
+	if f.class >= classCount || f.status > statusOverloaded {
+		return fmt.Errorf("%w: class %d or status %d is unknown", errProtocol, f.class, f.status)
+	}
+	return nil
+}
+
+// frameReader parses a stream. After readFrame, the caller consumes the frame's body.
+type frameReader struct {
+	input   io.Reader
+	scratch [frameHeaderSize + maxFieldsSize]byte
+}
+
+func (r *frameReader) readPreface() error {
+	data := r.scratch[:len(preface)]
+	if _, err := io.ReadFull(r.input, data); err != nil {
+		return err
+	}
+	if string(data) != preface {
+		return fmt.Errorf("%w: preface is %q, expected %q (the last byte is the version)", errProtocol, data, preface)
+	}
+	return nil
+}
+
+func (r *frameReader) readFrame() (frame, error) {
+	header := r.scratch[:frameHeaderSize]
+	if _, err := io.ReadFull(r.input, header); err != nil {
+		return frame{}, err
+	}
+	f := frame{
+		kind:     frameKind(header[0] >> 4),
+		class:    Class(header[0] & 0xf),
+		bodySize: int(binary.BigEndian.Uint32(header) & 0xffffff),
+		callID:   binary.BigEndian.Uint32(header[4:]),
+	}
+	if f.kind == 0 || f.kind >= frameKindLimit {
+		return frame{}, fmt.Errorf("%w: frame kind %d is unknown", errProtocol, f.kind)
+	}
+	fields := r.scratch[frameHeaderSize:][:fieldsSizes[f.kind]]
+	if _, err := io.ReadFull(r.input, fields); err != nil {
+		return frame{}, err
+	}
+	if f.kind == frameRequest || f.kind == framePart {
+		f.headerSize, f.payloadSize = int(binary.BigEndian.Uint32(fields)), int(binary.BigEndian.Uint32(fields[4:]))
+	}
+	switch f.kind {
+	case frameRequest:
+		f.method, f.priority = fields[8], int64(binary.BigEndian.Uint64(fields[9:]))
+	case frameEnd:
+		f.status = endStatus(fields[0])
+	}
+	return f, f.validate()
+}
+
+func (r *frameReader) discardBody(f *frame) error {
+	_, err := io.CopyN(io.Discard, r.input, int64(f.bodySize))
+	return err
+}
+
+// incomingMessage reassembles a message. Only the connection's reader uses it.
+type incomingMessage struct {
+	buffer       *[]byte // nil between messages
+	headerSize   int
+	receivedSize int
+}
+
+func newIncomingMessage(first *frame) incomingMessage {
+	return incomingMessage{buffer: getBuffer(first.headerSize + first.payloadSize), headerSize: first.headerSize}
+}
+
+// readFragment consumes the body of f, and returns the message if that completes it.
+func (m *incomingMessage) readFragment(input io.Reader, f *frame) (message Part, isComplete bool, err error) {
+	if m.buffer == nil || f.bodySize > len(*m.buffer)-m.receivedSize {
+		return Part{}, false, fmt.Errorf("%w: fragment of %d bytes is outside any message of call %d", errProtocol, f.bodySize, f.callID)
+	}
+	data := *m.buffer
+	if _, err := io.ReadFull(input, data[m.receivedSize:][:f.bodySize]); err != nil {
+		return Part{}, false, err
+	}
+	if m.receivedSize += f.bodySize; m.receivedSize < len(data) {
+		return Part{}, false, nil
+	}
+	// Limiting the capacities hides the previous content of the pooled buffer.
+	message = Part{Header: data[:m.headerSize:m.headerSize], Payload: data[m.headerSize:len(data):len(data)], buffer: m.buffer}
+	*m = incomingMessage{}
+	return message, true, nil
+}

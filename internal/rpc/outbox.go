@@ -1,0 +1,94 @@
+package rpc
+
+import "slices"
+
+// outgoingMessage is a request, a reply part or the end of a call, waiting to be framed.
+type outgoingMessage struct {
+	next          frame    // the next frame, except for its bodySize
+	current       []byte   // unsent bytes of the slice in progress
+	following     [][]byte // slices after current; the caller owns this list
+	remainingSize int
+
+	buffer *[]byte       // the pooled copy that current points into, if any
+	done   chan struct{} // if not nil, closed once the message's memory is no longer referenced
+}
+
+func newOutgoingMessage(first frame, header []byte, payload [][]byte) outgoingMessage {
+	first.headerSize = len(header)
+	for _, slice := range payload {
+		first.payloadSize += len(slice)
+	}
+	return outgoingMessage{next: first, current: header, following: payload, remainingSize: first.headerSize + first.payloadSize}
+}
+
+// appendBytes moves the next size bytes of the message to output.
+func (m *outgoingMessage) appendBytes(output []byte, size int) []byte {
+	for size > 0 {
+		if len(m.current) == 0 {
+			m.current, m.following = m.following[0], m.following[1:]
+		}
+		count := min(size, len(m.current))
+		output, m.current = append(output, m.current[:count]...), m.current[count:]
+		size -= count
+	}
+	return output
+}
+
+// copyContent detaches the message from its sender's memory.
+func (m *outgoingMessage) copyContent() {
+	m.buffer = getBuffer(m.remainingSize)
+	m.current, m.following = m.appendBytes((*m.buffer)[:0], m.remainingSize), nil
+}
+
+// appendFrame appends one frame, whose body has at most maxBodySize bytes unless it ends the call.
+func (m *outgoingMessage) appendFrame(output []byte, maxBodySize int) []byte {
+	m.next.bodySize = m.remainingSize
+	if m.next.kind != frameEnd {
+		m.next.bodySize = min(m.remainingSize, maxBodySize)
+	}
+	output = m.appendBytes(m.next.appendTo(output), m.next.bodySize)
+	m.remainingSize -= m.next.bodySize
+	m.next.kind = frameData
+	return output
+}
+
+// outbox holds one call's unsent messages, in order. The connection's mutex guards it.
+type outbox struct {
+	callID     uint32
+	class      Class
+	messages   []outgoingMessage
+	hasStarted bool // a frame of this call was handed to the writer
+}
+
+// pushMessage queues message behind the earlier ones of its call.
+func (c *connection) pushMessage(box *outbox, message outgoingMessage) {
+	if len(box.messages) == 0 {
+		c.queue = append(c.queue, box)
+	}
+	if message.buffer != nil {
+		c.copiedSize += len(*message.buffer)
+	}
+	box.messages = append(box.messages, message)
+}
+
+// popMessage removes the first message of box, whether or not it was sent.
+func (c *connection) popMessage(box *outbox) {
+	message := &box.messages[0]
+	if message.buffer != nil {
+		c.copiedSize -= len(*message.buffer)
+		putBuffer(message.buffer)
+	}
+	if message.done != nil {
+		close(message.done)
+	}
+	if box.messages = slices.Delete(box.messages, 0, 1); len(box.messages) == 0 {
+		index := slices.Index(c.queue, box)
+		c.queue = slices.Delete(c.queue, index, index+1)
+	}
+}
+
+func (c *connection) dropMessages(box *outbox) {
+	for len(box.messages) > 0 {
+		c.popMessage(box)
+	}
+}

@@ -1,0 +1,116 @@
+// Package rpc is the data plane's transport: multiplexed calls over authenticated byte streams.
+// A call is one request and a sequence of reply parts. docs/wire-format.md describes the frames.
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+// MaxMessageSize limits the header and the payload together, of a request or a reply part.
+const MaxMessageSize = 48 << 20
+
+// Errors of a call, other than a *RemoteError or the error of its context.
+var (
+	// ErrUnavailable means that the target could not be dialed or that the connection failed.
+	// The handler may or may not have run.
+	ErrUnavailable = errors.New("rpc: peer is unavailable")
+	// ErrOverloaded means that a limit on calls or buffered bytes was reached, at either end.
+	ErrOverloaded = errors.New("rpc: too many calls or buffered bytes")
+	// ErrTooLarge means that a message exceeds MaxMessageSize.
+	ErrTooLarge = errors.New("rpc: message exceeds the size limit")
+	// ErrClosed means that the local Endpoint was closed.
+	ErrClosed = errors.New("rpc: endpoint is closed")
+)
+
+// RemoteError carries the text of the error that a Handler returned.
+type RemoteError struct{ Message string }
+
+func (e *RemoteError) Error() string { return "remote error: " + e.Message }
+
+// Class is the traffic class of a call, in both directions. Lower values are more urgent.
+type Class uint8
+
+// The traffic classes.
+const (
+	ClassControl Class = iota // small protocol messages
+	ClassRead
+	ClassStream // reads of streamed blobs
+	ClassWrite
+	ClassRepair
+	ClassHandover
+	classCount
+)
+
+var classNames = [classCount]string{"control", "read", "stream", "write", "repair", "handover"}
+
+func (c Class) String() string {
+	if c >= classCount {
+		return fmt.Sprintf("class(%d)", uint8(c))
+	}
+	return classNames[c]
+}
+
+// Target names a node.
+type Target struct{ ID, Address string }
+
+// Request starts a call. Header and Payload must not change until the call ends.
+type Request struct {
+	Method uint8
+	Class  Class
+	// Priority orders calls within a class, lowest first. A read uses its start time.
+	Priority int64
+	Header   []byte
+	// Payload is concatenated on the wire.
+	Payload [][]byte
+}
+
+// Part is one reply message. Its receiver owns it.
+type Part struct {
+	Header, Payload []byte
+
+	buffer *[]byte
+}
+
+// Release recycles the memory of Header and Payload. It is optional, and allowed once per received
+// part, copies of the struct included.
+func (p Part) Release() { putBuffer(p.buffer) }
+
+// Receiver gets the replies to one call. Its methods must not block. They run one at a time, and
+// never on the stack of Start or Cancel, so they may take a lock that is held around those.
+type Receiver interface {
+	OnPart(Part)
+	// OnDone is called exactly once, last.
+	OnDone(error)
+}
+
+// Handler serves one call, on its own goroutine. ctx ends when the caller cancels or disconnects.
+// A returned error reaches the caller as a *RemoteError.
+type Handler func(ctx context.Context, call *Call) error
+
+// Network provides authenticated byte streams.
+type Network interface {
+	// Dial fails unless the process at address proves that it is expected.
+	Dial(ctx context.Context, address string, expected identity.Peer) (Conn, error)
+	Listen(address string) (Listener, error)
+}
+
+// Listener accepts connections without waiting for their handshakes.
+type Listener interface {
+	// Accept returns net.ErrClosed after Close.
+	Accept() (Conn, error)
+	Addr() net.Addr
+	Close() error
+}
+
+// Conn is a byte stream with one reader and one writer. Close never blocks, and interrupts both.
+type Conn interface {
+	io.ReadWriteCloser
+	// Authenticate completes the handshake and returns the process at the other end.
+	Authenticate(ctx context.Context) (identity.Peer, error)
+}

@@ -1,0 +1,203 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+const (
+	// maxCopiedPartSize is the largest part that Send copies in order to return at once.
+	maxCopiedPartSize = 64 << 10
+	// maxCopiedSize limits the copies that one connection holds.
+	maxCopiedSize = 512 << 10
+	// coalesceDelay is how long a part waits for the end of its call, to share a write with it.
+	coalesceDelay = time.Millisecond
+)
+
+// Call is an incoming call. Header and Payload are valid until the handler returns.
+type Call struct {
+	Peer     identity.Peer
+	Method   uint8
+	Class    Class
+	Priority int64
+	Header   []byte
+	Payload  []byte
+
+	server   *serverConnection
+	usage    usage
+	incoming incomingMessage
+
+	// The connection's mutex guards the fields below.
+	outbox      outbox
+	cancel      context.CancelFunc // not nil while the handler runs
+	isCancelled bool
+}
+
+// Send sends one reply part, with payload concatenated. Its arguments may be reused once it returns.
+// It blocks only for backpressure, and fails if the call was cancelled or the connection lost.
+func (c *Call) Send(header []byte, payload ...[]byte) error {
+	message := newOutgoingMessage(frame{kind: framePart, class: c.Class, callID: c.outbox.callID}, header, payload)
+	if message.remainingSize > MaxMessageSize {
+		return fmt.Errorf("%w: the part has %d bytes", ErrTooLarge, message.remainingSize)
+	}
+	s := c.server
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := c.checkOpen(); err != nil {
+		return err
+	}
+	if message.remainingSize <= maxCopiedPartSize && s.copiedSize+message.remainingSize <= maxCopiedSize {
+		message.copyContent()
+		s.pushMessage(&c.outbox, message)
+		s.flushAfter(coalesceDelay)
+		return nil
+	}
+	message.done = make(chan struct{})
+	s.pushMessage(&c.outbox, message)
+	s.startWriter()
+	s.mutex.Unlock()
+	<-message.done
+	s.mutex.Lock()
+	return c.checkOpen()
+}
+
+// Flush starts writing the parts sent so far. Without it, a small part waits for the handler's
+// return, for up to 1 ms.
+func (c *Call) Flush() { c.server.flush() }
+
+func (c *Call) checkOpen() error {
+	if c.isCancelled || c.cancel == nil || c.server.err != nil {
+		return context.Canceled
+	}
+	return nil
+}
+
+// serverConnection is the accepting side of a connection.
+type serverConnection struct {
+	connection
+	peer    identity.Peer
+	handler Handler
+	// calls holds a call until its last frame is taken, or it is cancelled and no handler runs.
+	// The connection's mutex guards it.
+	calls map[uint32]*Call
+}
+
+func newServerConnection(e *Endpoint, peer identity.Peer, handler Handler) *serverConnection {
+	s := &serverConnection{peer: peer, handler: handler, calls: map[uint32]*Call{}}
+	s.endpoint, s.side, s.maxIdleTicks = e, s, serverIdleTicks
+	return s
+}
+
+func (s *serverConnection) getCallCount() int { return len(s.calls) }
+
+func (s *serverConnection) onSent(callID uint32, kind frameKind) {
+	if kind == frameEnd {
+		s.removeCall(s.calls[callID])
+	}
+}
+
+func (s *serverConnection) removeCall(call *Call) {
+	delete(s.calls, call.outbox.callID)
+	s.endpoint.releaseUsage(s.peer, call.usage)
+}
+
+func (s *serverConnection) cancelCall(call *Call) {
+	call.isCancelled = true
+	s.dropMessages(&call.outbox)
+	if call.cancel != nil {
+		call.cancel()
+	} else {
+		s.removeCall(call)
+	}
+}
+
+func (s *serverConnection) cancelAllCalls() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, call := range s.calls {
+		s.cancelCall(call)
+	}
+}
+
+func (s *serverConnection) handleFrame(reader *frameReader, f *frame) error {
+	call, err := s.resolveCall(f)
+	if err != nil {
+		return err
+	}
+	if call == nil {
+		return reader.discardBody(f)
+	}
+	if f.kind == frameRequest {
+		call.incoming = newIncomingMessage(f)
+	}
+	request, isComplete, err := call.incoming.readFragment(reader.input, f)
+	if isComplete {
+		call.Header, call.Payload = request.Header, request.Payload
+		ctx, cancel := context.WithCancel(context.Background())
+		s.mutex.Lock()
+		call.cancel = cancel
+		s.mutex.Unlock()
+		s.endpoint.goroutines.Go(func() {
+			err := s.handler(ctx, call)
+			cancel()
+			request.Release()
+			s.finishCall(call, err)
+		})
+	}
+	return err
+}
+
+// resolveCall applies f to the set of calls, and returns the call that its body belongs to, if any.
+func (s *serverConnection) resolveCall(f *frame) (*Call, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	call := s.calls[f.callID]
+	switch {
+	case f.kind == frameData:
+		return call, nil
+	case f.kind == frameCancel:
+		if call != nil {
+			s.cancelCall(call)
+		}
+		return nil, nil
+	case f.kind != frameRequest || call != nil:
+		return nil, fmt.Errorf("%w: a client sent an unexpected frame of kind %d for call %d", errProtocol, f.kind, f.callID)
+	}
+	amount := usage{callCount: 1, requestSize: f.headerSize + f.payloadSize}
+	if !s.endpoint.reserveUsage(s.peer, amount) {
+		s.sendControl(frame{kind: frameEnd, callID: f.callID, status: statusOverloaded})
+		return nil, nil
+	}
+	call = &Call{
+		Peer: s.peer, Method: f.method, Class: f.class, Priority: f.priority,
+		server: s, usage: amount, outbox: outbox{callID: f.callID, class: f.class},
+	}
+	s.calls[f.callID] = call
+	return call, nil
+}
+
+// finishCall queues the end of the call. It writes on the handler's goroutine, which saves a hand-off.
+func (s *serverConnection) finishCall(call *Call, result error) {
+	end := outgoingMessage{next: frame{kind: frameEnd, class: call.outbox.class, callID: call.outbox.callID}}
+	if result != nil {
+		text := result.Error()
+		end.next.status, end.remainingSize = statusError, min(len(text), maxErrorSize)
+		end.current = []byte(text[:end.remainingSize])
+	}
+	s.mutex.Lock()
+	call.cancel, call.Header, call.Payload = nil, nil, nil
+	if call.isCancelled || s.err != nil {
+		s.removeCall(call)
+		s.mutex.Unlock()
+		return
+	}
+	s.pushMessage(&call.outbox, end)
+	isWriter := s.claimWriter()
+	s.mutex.Unlock()
+	if isWriter {
+		s.writeFrames()
+	}
+}
