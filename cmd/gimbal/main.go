@@ -34,7 +34,16 @@ type commandLine struct {
 	Backup    backupCommand    `cmd:"" group:"Operating a cluster" help:"Save the state of the controllers."`
 	Restore   restoreCommand   `cmd:"" group:"Operating a cluster" help:"Merge a backup into the state of the controllers."`
 
-	Version versionCommand `cmd:"" help:"Print the version."`
+	Put         putCommand         `cmd:"" group:"Storing and reading" help:"Store files and directories, and print their blob IDs."`
+	Get         getCommand         `cmd:"" group:"Storing and reading" help:"Download and verify a blob."`
+	Stat        statCommand        `cmd:"" group:"Storing and reading" help:"Print the size, type and expiry of blobs."`
+	Extend      extendCommand      `cmd:"" group:"Storing and reading" help:"Extend the life of blobs."`
+	Delete      deleteCommand      `cmd:"" group:"Storing and reading" help:"Delete blobs."`
+	Certificate certificateCommand `cmd:"" group:"Storing and reading" help:"Print fresh certificates of blobs as JSON."`
+	Verify      verifyCommand      `cmd:"" group:"Storing and reading" help:"Check certificates offline."`
+
+	Completion completionCommand `cmd:"" help:"Print the script that enables shell completion."`
+	Version    versionCommand    `cmd:"" help:"Print the version."`
 }
 
 func newParser(commands *commandLine) *kong.Kong {
@@ -50,6 +59,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	parser := newParser(&commandLine{})
+	answerCompletion(parser)
 	command, err := parser.Parse(os.Args[1:])
 	parser.FatalIfErrorf(err)
 	command.BindTo(ctx, (*context.Context)(nil))

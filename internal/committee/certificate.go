@@ -95,15 +95,9 @@ func VerifyCertificate(data []byte, clusterKey ed25519.PublicKey) (blob.Record, 
 
 // ParseCertificate is VerifyCertificate with the epoch and the shards in its result. It retains data.
 func ParseCertificate(data []byte, clusterKey ed25519.PublicKey) (*Certificate, error) {
-	if len(data) > MaxCertificateSize {
-		return nil, fmt.Errorf("certificate has %d bytes, limit is %d", len(data), MaxCertificateSize)
-	}
-	var content certificateContent
-	if err := codec.Unmarshal(data, &content); err != nil {
+	content, err := decodeCertificate(data)
+	if err != nil {
 		return nil, err
-	}
-	if content.Version != formatVersion {
-		return nil, fmt.Errorf("certificate has format version %d, expected %d", content.Version, formatVersion)
 	}
 	verified, err := content.SignedHeader.verify(clusterKey)
 	if err != nil {
@@ -120,6 +114,30 @@ func ParseCertificate(data []byte, clusterKey ed25519.PublicKey) (*Certificate, 
 		return nil, err
 	}
 	return &Certificate{Record: content.Record, Epoch: verified.Epoch, Shards: shards, encoded: data}, nil
+}
+
+// ReadClaimedClusterKey returns the cluster key that a certificate names. Verifying against it shows
+// that the certificate is complete and intact, but not which cluster issued it.
+func ReadClaimedClusterKey(data []byte) (ed25519.PublicKey, error) {
+	content, err := decodeCertificate(data)
+	if err != nil {
+		return nil, err
+	}
+	return content.SignedHeader.ClusterKey, nil
+}
+
+func decodeCertificate(data []byte) (*certificateContent, error) {
+	if len(data) > MaxCertificateSize {
+		return nil, fmt.Errorf("certificate has %d bytes, limit is %d", len(data), MaxCertificateSize)
+	}
+	var content certificateContent
+	if err := codec.Unmarshal(data, &content); err != nil {
+		return nil, err
+	}
+	if content.Version != formatVersion {
+		return nil, fmt.Errorf("certificate has format version %d, expected %d", content.Version, formatVersion)
+	}
+	return &content, nil
 }
 
 func (c *certificateContent) verifyOwners(verified header) error {

@@ -40,6 +40,8 @@ type signedHeader struct {
 	_         struct{} `cbor:",toarray"`
 	Header    []byte
 	Signature []byte
+	// ClusterKey names the signer. It is a claim, and proves nothing by itself.
+	ClusterKey ed25519.PublicKey
 }
 
 type envelope struct {
@@ -95,12 +97,13 @@ func Sign(draft Draft, clusterKey ed25519.PrivateKey) (*Committee, error) {
 		OwnerRoot: unsigned.getOwnerTree().getRoot(), BodyHash: sha256.Sum256(compressed),
 	})
 	signature := ed25519.Sign(clusterKey, append([]byte(headerDomain), encodedHeader...))
+	publicKey := clusterKey.Public().(ed25519.PublicKey)
 	encoded := codec.Marshal(envelope{
-		SignedHeader:   signedHeader{Header: encodedHeader, Signature: signature},
+		SignedHeader:   signedHeader{Header: encodedHeader, Signature: signature, ClusterKey: publicKey},
 		CompressedBody: compressed,
 	})
 	// Parsing detaches the result from draft and makes it equal to what every other process sees.
-	return Parse(encoded, clusterKey.Public().(ed25519.PublicKey))
+	return Parse(encoded, publicKey)
 }
 
 // Parse verifies the signature of an encoded committee and decodes it. It does not retain signed.
@@ -139,7 +142,7 @@ func (s signedHeader) verify(clusterKey ed25519.PublicKey) (header, error) {
 	if len(clusterKey) != ed25519.PublicKeySize {
 		return header{}, fmt.Errorf("cluster key has %d bytes, expected %d", len(clusterKey), ed25519.PublicKeySize)
 	}
-	if !ed25519.Verify(clusterKey, append([]byte(headerDomain), s.Header...), s.Signature) {
+	if !clusterKey.Equal(s.ClusterKey) || !ed25519.Verify(clusterKey, append([]byte(headerDomain), s.Header...), s.Signature) {
 		return header{}, errors.New("committee is not signed by the cluster key")
 	}
 	var decoded header

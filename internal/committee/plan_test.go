@@ -175,7 +175,7 @@ func TestVotersAndSourcesFollowReports(t *testing.T) {
 	c := newPlannedCluster(t, params, newMembers(7, 0), 4)
 	require.Equal(t, committee.Slot{Owner: "n0"}, c.current.GetSlot(0, 0))
 	c.input.IsAccepted = func(node committee.NodeID, _ int) bool { return node != "n4" }
-	c.input.IsReleased = func(node committee.NodeID, _, _ int) bool { return false }
+	c.input.IsReleased = nil
 
 	c.plan(committee.Request{Drain: getNodeIDs(0, 1), Activate: getNodeIDs(4, 5)})
 	require.Equal(t, committee.Slot{Owner: "n4", Voter: "n0", Sources: []committee.NodeID{"n0"}}, c.current.GetSlot(0, 0))

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+// MaxCertificateJSONSize limits the JSON form of a Certificate.
+const MaxCertificateJSONSize = 2 * committee.MaxCertificateSize
+
+// Certificate is a verified proof that a quorum of shards has saved a blob. Its fields come from the
+// signed content of Encoded. Its JSON form extends the gateway's answer to an upload.
+type Certificate struct {
+	ID   ID    `json:"blob_id"`
+	Size int64 `json:"size"`
+	// ExpiresAt is nil if the blob never expires.
+	ExpiresAt *time.Time `json:"expires_at"`
+	// Epoch is the epoch of the committee that acknowledged the blob.
+	Epoch uint64 `json:"epoch"`
+	// Encoded is the input of VerifyCertificate.
+	Encoded []byte `json:"certificate"`
+}
+
+// LoadClusterKey reads the public key of a cluster from a PEM file, such as identity/cluster.pub.
+func LoadClusterKey(path string) (ed25519.PublicKey, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	// Package identity parses the same format, but would link the storage engine into every caller.
+	if block, _ := pem.Decode(content); block != nil {
+		key, _ := x509.ParsePKIXPublicKey(block.Bytes)
+		if publicKey, isEd25519 := key.(ed25519.PublicKey); isEd25519 {
+			return publicKey, nil
+		}
+	}
+	return nil, fmt.Errorf("%s holds no Ed25519 public key in PEM format", path)
+}
+
+// VerifyCertificate checks an encoded certificate without any network access. A valid certificate
+// proves that the blob was saved; it may since have expired or been deleted.
+func VerifyCertificate(encoded []byte, clusterKey ed25519.PublicKey) (*Certificate, error) {
+	parsed, err := committee.ParseCertificate(encoded, clusterKey)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidCertificate, err)
+	}
+	record := parsed.Record
+	if record.IsTombstone() {
+		return nil, fmt.Errorf("%w: it certifies the deletion of blob %s", ErrInvalidCertificate, record.ID)
+	}
+	certificate := &Certificate{ID: record.ID, Size: record.Size, Epoch: parsed.Epoch, Encoded: encoded}
+	if record.ExpiresAt != blob.NoExpiry {
+		certificate.ExpiresAt = new(time.UnixMilli(record.ExpiresAt).UTC())
+	}
+	return certificate, nil
+}
+
+// GetCertificate returns a fresh certificate from the current committee.
+func (c *Client) GetCertificate(ctx context.Context, id ID) (*Certificate, error) {
+	return c.requestCertificateOf(ctx, id, request{method: http.MethodGet, path: getBlobPath(id) + "/certificate"})
+}
+
+// Extend makes a blob live for at least ttl from now, or forever with NoExpiry. It never shortens its life.
+func (c *Client) Extend(ctx context.Context, id ID, ttl time.Duration) (*Certificate, error) {
+	query, err := formatTTLQuery(ttl)
+	if err != nil {
+		return nil, err
+	}
+	return c.requestCertificateOf(ctx, id, request{method: http.MethodPost, path: getBlobPath(id) + "/extend" + query})
+}
+
+func (c *Client) requestCertificateOf(ctx context.Context, id ID, r request) (*Certificate, error) {
+	certificate, err := c.requestCertificate(ctx, r)
+	if err != nil {
+		return nil, fmt.Errorf("certify %s: %w", id, err)
+	}
+	if certificate.ID != id {
+		return nil, fmt.Errorf("%w: it names blob %s, expected %s", ErrInvalidCertificate, certificate.ID, id)
+	}
+	return certificate, nil
+}
+
+func (c *Client) requestCertificate(ctx context.Context, r request) (*Certificate, error) {
+	var body []byte
+	r.needsToken = true
+	err := c.call(ctx, r, func(response *http.Response) (err error) {
+		body, err = io.ReadAll(io.LimitReader(response.Body, MaxCertificateJSONSize))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var claimed Certificate
+	if err := json.Unmarshal(body, &claimed); err != nil {
+		return nil, fmt.Errorf("%w: parse the gateway's answer: %w", ErrInvalidCertificate, err)
+	}
+	clusterKey := c.config.ClusterKey
+	if clusterKey == nil {
+		if clusterKey, err = committee.ReadClaimedClusterKey(claimed.Encoded); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidCertificate, err)
+		}
+	}
+	return VerifyCertificate(claimed.Encoded, clusterKey)
+}

@@ -1,0 +1,125 @@
+// Package client stores and reads blobs through the HTTP API of a Gimbal gateway.
+//
+// Every download is verified against its blob ID, and every upload against its certificate.
+// Refused and interrupted requests are retried within a budget, and downloads resume where they stopped.
+package client
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+// Defaults of Config.
+const (
+	DefaultRetryBudget  = 30 * time.Second
+	DefaultStallTimeout = 20 * time.Second
+)
+
+// ID is the BLAKE3 hash of the content of a blob. Its String method gives 64 hexadecimal digits.
+type ID = blob.ID
+
+// ParseID parses 64 hexadecimal digits in either case.
+func ParseID(text string) (ID, error) { return blob.ParseID(text) }
+
+// Config configures a Client. Only URL is required.
+type Config struct {
+	// URL is the base URL of a gateway, such as "http://127.0.0.1:8080".
+	URL string
+	// FallbackURLs are other gateways of the same cluster, tried in turn when one does not answer.
+	FallbackURLs []string
+	// Token authorises writes, deletions and certificates. It is never sent with a read.
+	Token string
+	// ClusterKey is the key that certificates must be signed with. If it is nil, a certificate is
+	// checked against the key that it names, which trusts the gateway to name the right cluster.
+	ClusterKey ed25519.PublicKey
+	// RetryBudget is how long after a failure an operation keeps retrying. A download that receives
+	// new bytes gets a new budget. Zero means DefaultRetryBudget; a negative value disables retries.
+	RetryBudget time.Duration
+	// StallTimeout ends an attempt that transfers nothing for this long. Zero means DefaultStallTimeout.
+	StallTimeout time.Duration
+	// HTTPClient sends the requests. Nil means a client tuned for parallel transfers.
+	HTTPClient *http.Client
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	config   Config
+	baseURLs []string
+	// urlIndex selects the gateway in use, modulo len(baseURLs).
+	urlIndex atomic.Uint32
+	// hasConnected is set by the first response. Until then a refused connection suggests a wrong URL.
+	hasConnected atomic.Bool
+}
+
+// New validates config and returns a client. It sends no request.
+func New(config Config) (*Client, error) {
+	c := &Client{config: config}
+	for _, text := range append([]string{config.URL}, config.FallbackURLs...) {
+		parsed, err := url.Parse(text)
+		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.ContainsAny(text, "?#") {
+			return nil, fmt.Errorf("gateway URL is %q, expected http://HOST[:PORT] or https://HOST[:PORT]", text)
+		}
+		c.baseURLs = append(c.baseURLs, strings.TrimRight(text, "/"))
+	}
+	if strings.ContainsFunc(config.Token, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		return nil, fmt.Errorf("token of %d bytes contains a space or a character outside printable ASCII", len(config.Token))
+	}
+	c.config.RetryBudget = cmp.Or(config.RetryBudget, DefaultRetryBudget)
+	c.config.StallTimeout = cmp.Or(max(config.StallTimeout, 0), DefaultStallTimeout)
+	if config.HTTPClient == nil {
+		c.config.HTTPClient = &http.Client{Transport: NewTransport()}
+	}
+	return c, nil
+}
+
+// NewTransport returns the transport of the default HTTP client, for callers that adjust it. It uses
+// HTTP/1.1, so parallel transfers have a connection each and share no flow-control window.
+func NewTransport() *http.Transport {
+	return &http.Transport{
+		Proxy:                 http.ProxyFromEnvironment,
+		MaxIdleConnsPerHost:   256,
+		IdleConnTimeout:       30 * time.Second,
+		ExpectContinueTimeout: time.Second,
+		DisableCompression:    true,
+		WriteBufferSize:       64 << 10,
+	}
+}
+
+// Close closes idle connections. The client stays usable.
+func (c *Client) Close() { c.config.HTTPClient.CloseIdleConnections() }
+
+// Option adjusts one upload or download.
+type Option func(*options)
+
+type options struct {
+	ttl        time.Duration
+	onProgress func(transferredBytes, totalBytes int64)
+}
+
+// WithTTL makes an uploaded blob expire after ttl, which must be at least one second. Without it, or
+// with NoExpiry, the blob never expires.
+func WithTTL(ttl time.Duration) Option { return func(o *options) { o.ttl = ttl } }
+
+// WithProgress reports the progress of a transfer. totalBytes is -1 while unknown. transferredBytes
+// decreases when an upload is retried. onProgress may run on any goroutine and must not block.
+func WithProgress(onProgress func(transferredBytes, totalBytes int64)) Option {
+	return func(o *options) { o.onProgress = onProgress }
+}
+
+func applyOptions(list []Option) options {
+	result := options{ttl: NoExpiry, onProgress: func(int64, int64) {}}
+	for _, apply := range list {
+		apply(&result)
+	}
+	return result
+}
+
+func getBlobPath(id ID) string { return "/v1/blobs/" + id.String() }

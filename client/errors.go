@@ -1,0 +1,87 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+)
+
+// Errors for errors.Is. The first four match a StatusError.
+var (
+	// ErrNotFound means that the blob was never stored, has expired or was deleted.
+	ErrNotFound = errors.New("blob not found")
+	// ErrUnauthorized means that the token is missing, unknown or lacks the right.
+	ErrUnauthorized = errors.New("not authorised")
+	// ErrBlocked means that the operator has blocked the blob.
+	ErrBlocked = errors.New("blob blocked")
+	// ErrUnavailable means that the cluster refused the request for now.
+	ErrUnavailable = errors.New("cluster unavailable")
+	// ErrMismatch means that content does not hash to its blob ID.
+	ErrMismatch = errors.New("content does not match the blob ID")
+	// ErrInvalidCertificate means that a certificate does not prove that the blob is saved.
+	ErrInvalidCertificate = errors.New("invalid certificate")
+)
+
+var errorsByStatus = map[int]error{
+	http.StatusNotFound:                   ErrNotFound,
+	http.StatusUnauthorized:               ErrUnauthorized,
+	http.StatusForbidden:                  ErrUnauthorized,
+	http.StatusUnavailableForLegalReasons: ErrBlocked,
+	http.StatusTooManyRequests:            ErrUnavailable,
+	http.StatusBadGateway:                 ErrUnavailable,
+	http.StatusServiceUnavailable:         ErrUnavailable,
+	http.StatusGatewayTimeout:             ErrUnavailable,
+}
+
+const maxErrorBodySize = 4 << 10
+
+// StatusError is an HTTP error response.
+type StatusError struct {
+	StatusCode int `json:"-"`
+	// Code and Message are empty if the response has no JSON body, as for a HEAD request.
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	// RetryAfter is zero if the response has no valid Retry-After header.
+	RetryAfter time.Duration `json:"-"`
+}
+
+func (e *StatusError) Error() string {
+	text := fmt.Sprintf("gateway answered %d %s", e.StatusCode, http.StatusText(e.StatusCode))
+	if e.Message == "" {
+		return text
+	}
+	// The message may reach a terminal, so control characters are dropped.
+	return text + ": " + strings.Join(strings.FieldsFunc(e.Message, unicode.IsControl), " ")
+}
+
+// Unwrap returns the sentinel error for StatusCode, if there is one.
+func (e *StatusError) Unwrap() error { return errorsByStatus[e.StatusCode] }
+
+func newStatusError(response *http.Response) *StatusError {
+	result := &StatusError{StatusCode: response.StatusCode, RetryAfter: parseRetryAfter(response.Header.Get("Retry-After"))}
+	// The status code is the error; a proxy's body need not be JSON.
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
+	_ = json.Unmarshal(body, result)
+	return result
+}
+
+func parseRetryAfter(header string) time.Duration {
+	if seconds, err := strconv.ParseUint(header, 10, 31); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	if date, err := http.ParseTime(header); err == nil {
+		return max(time.Until(date), 0)
+	}
+	return 0
+}
+
+// networkError is a failure to send a request or to receive its response. It may be retried.
+type networkError struct{ error }
+
+func (e networkError) Unwrap() error { return e.error }

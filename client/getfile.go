@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// GetFile downloads a blob to path and returns its size. The file appears, or is replaced, only when
+// its content is complete and verified. Until then the bytes are in a file beside it whose name ends
+// in ".part", from which a later call resumes, also after the process was killed.
+func (c *Client) GetFile(ctx context.Context, id ID, path string, list ...Option) (int64, error) {
+	existing, err := os.Stat(path)
+	if err == nil && !existing.Mode().IsRegular() {
+		return c.copyToSpecialFile(ctx, id, path, list)
+	}
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		path = resolved
+	}
+	mode := os.FileMode(0o666)
+	if existing != nil {
+		mode = existing.Mode().Perm() | 0o600
+	}
+	file, err := openPartialFile(getPartialPath(path, id), mode)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+
+	size, resumedSize, err := c.resumeDownload(ctx, id, file, list)
+	if errors.Is(err, ErrMismatch) && resumedSize > 0 {
+		// The bytes from the earlier run may be the wrong ones.
+		if err = file.Truncate(0); err == nil {
+			size, _, err = c.resumeDownload(ctx, id, file, list)
+		}
+	}
+	if err == nil {
+		return size, publishFile(file, path)
+	}
+	if size == 0 || errors.Is(err, ErrMismatch) || errors.Is(err, ErrBlocked) {
+		_ = os.Remove(file.Name())
+	}
+	return 0, err
+}
+
+// resumeDownload hashes the content of file and appends the rest of the blob to it.
+func (c *Client) resumeDownload(ctx context.Context, id ID, file *os.File, list []Option) (size, resumedSize int64, err error) {
+	transfer := &download{id: id, destination: file, onProgress: applyOptions(list).onProgress}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return 0, 0, err
+	}
+	if err = transfer.hasher.readFrom(file); err == nil {
+		resumedSize = transfer.hasher.size
+		err = c.runDownload(ctx, transfer)
+	}
+	return transfer.hasher.size, resumedSize, err
+}
+
+// copyToSpecialFile writes to a device or a pipe, which a rename would replace.
+func (c *Client) copyToSpecialFile(ctx context.Context, id ID, path string, list []Option) (int64, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return 0, err
+	}
+	size, err := c.Copy(ctx, id, file, list...)
+	return size, errors.Join(err, file.Close())
+}
+
+// getPartialPath names the blob, so a download never resumes from another blob's bytes. A long name
+// is shortened to stay within the 255 bytes that file systems allow.
+func getPartialPath(path string, id ID) string {
+	directory, name := filepath.Split(path)
+	if len(name) > 200 {
+		name = fmt.Sprintf("%.50s", name)
+	}
+	return fmt.Sprintf("%s%s.%.16s.part", directory, name, id)
+}
+
+func openPartialFile(path string, mode os.FileMode) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, mode)
+	if err != nil {
+		return nil, err
+	}
+	err = lockFile(file)
+	if err == nil {
+		// The previous holder of the lock may have renamed the file, or path may be a symbolic link.
+		opened, openedErr := file.Stat()
+		named, namedErr := os.Lstat(path)
+		if openedErr == nil && namedErr == nil && os.SameFile(opened, named) {
+			return file, nil
+		}
+		err = errors.New("the path no longer names the opened file")
+	}
+	return nil, errors.Join(fmt.Errorf("lock %s, which another download may be using: %w", path, err), file.Close())
+}

@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+const (
+	// DefaultParallelism is a number of concurrent uploads that hides the latency of small ones.
+	DefaultParallelism = 16
+	// maxUnreportedCount bounds how far uploads run ahead of the earliest unfinished one.
+	maxUnreportedCount = 1024
+)
+
+// File is a file to upload and, once PutFiles has yielded it, the outcome.
+type File struct {
+	Path string
+	Size int64
+	// Content, if not nil, is uploaded instead of the file at Path.
+	Content io.Reader
+	// Certificate is nil if Err is not.
+	Certificate *Certificate
+	Err         error
+}
+
+// ListFiles returns path itself, or the regular files under it in lexical order if it is a directory.
+// Inside a directory it skips special files and symbolic links, so an upload never leaves the tree.
+// A path that cannot be read is listed with Err set.
+func ListFiles(path string) (files []File, skippedPaths []string) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return []File{{Path: path, Err: err}}, nil
+	}
+	if !info.IsDir() {
+		return []File{{Path: path, Size: info.Size()}}, nil
+	}
+	// The separator makes WalkDir follow path if it is a symbolic link. The callback returns no error.
+	_ = filepath.WalkDir(path+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			if info, err = entry.Info(); err == nil {
+				files = append(files, File{Path: path, Size: info.Size()})
+			}
+		} else if err == nil && !entry.IsDir() {
+			skippedPaths = append(skippedPaths, path)
+		}
+		if err != nil {
+			files = append(files, File{Path: path, Err: err})
+		}
+		return nil
+	})
+	return files, skippedPaths
+}
+
+// PutFiles uploads up to parallelism files at a time and yields each outcome in the order of files.
+// A failure does not stop the others; ending the iteration does. Progress covers all files together.
+func (c *Client) PutFiles(ctx context.Context, files []File, parallelism int, list ...Option) iter.Seq[File] {
+	return func(yield func(File) bool) {
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		settings := applyOptions(list)
+		progress := newSharedProgress(files, settings.onProgress)
+		jobs := make(chan func(), maxUnreportedCount)
+		defer close(jobs)
+		for range min(max(parallelism, 1), len(files), maxUnreportedCount) {
+			workers.Go(func() {
+				for run := range jobs {
+					run()
+				}
+			})
+		}
+		var results []chan File
+		for _, file := range files {
+			if len(results) == maxUnreportedCount {
+				if !yield(<-results[0]) {
+					return
+				}
+				results = results[1:]
+			}
+			result := make(chan File, 1)
+			results = append(results, result)
+			jobs <- func() {
+				list := []Option{WithTTL(settings.ttl), progress.addTransfer(file.Size)}
+				if file.Content != nil {
+					file.Certificate, file.Err = c.Put(ctx, file.Content, list...)
+				} else if file.Err == nil {
+					file.Certificate, file.Err = c.PutFile(ctx, file.Path, list...)
+				}
+				result <- file
+			}
+		}
+		for _, result := range results {
+			if !yield(<-result) {
+				return
+			}
+		}
+	}
+}
+
+// sharedProgress sums the progress of concurrent transfers.
+type sharedProgress struct {
+	mutex                        sync.Mutex
+	transferredBytes, totalBytes int64
+	onProgress                   func(transferredBytes, totalBytes int64)
+}
+
+func newSharedProgress(files []File, onProgress func(transferredBytes, totalBytes int64)) *sharedProgress {
+	progress := &sharedProgress{onProgress: onProgress}
+	for _, file := range files {
+		progress.totalBytes += file.Size
+	}
+	return progress
+}
+
+func (p *sharedProgress) addTransfer(expectedBytes int64) Option {
+	var reportedBytes int64
+	return WithProgress(func(transferredBytes, totalBytes int64) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.transferredBytes += transferredBytes - reportedBytes
+		p.totalBytes += totalBytes - expectedBytes
+		reportedBytes, expectedBytes = transferredBytes, totalBytes
+		p.onProgress(p.transferredBytes, p.totalBytes)
+	})
+}

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	minBackoff = 50 * time.Millisecond
+	maxBackoff = 4 * time.Second
+	// initialDialAttemptCount limits the attempts per gateway of a client that has never connected.
+	initialDialAttemptCount = 4
+)
+
+// retry calls attempt until it succeeds, fails permanently or the retry budget is spent. An attempt
+// that made progress renews the budget.
+func (c *Client) retry(ctx context.Context, attempt func(baseURL string) (madeProgress bool, err error)) error {
+	var deadline time.Time
+	for failureCount := 0; ; failureCount++ {
+		urlIndex := c.urlIndex.Load()
+		madeProgress, err := attempt(c.baseURLs[urlIndex%uint32(len(c.baseURLs))])
+		if err != nil && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err == nil || !c.isRetryable(err, failureCount+1) {
+			return err
+		}
+		if madeProgress || failureCount == 0 {
+			failureCount, deadline = 0, time.Now().Add(c.config.RetryBudget)
+		}
+		delay := min(minBackoff<<min(failureCount, 10), maxBackoff)
+		if refusal, isRefusal := errors.AsType[*StatusError](err); isRefusal {
+			delay = max(delay, refusal.RetryAfter)
+		} else {
+			c.urlIndex.CompareAndSwap(urlIndex, urlIndex+1)
+		}
+		remaining := time.Until(deadline)
+		if delay > remaining {
+			return fmt.Errorf("retry budget of %v is spent at attempt %d: %w", max(c.config.RetryBudget, 0), failureCount+1, err)
+		}
+		// Jitter only adds, so no retry precedes Retry-After.
+		select {
+		case <-time.After(min(delay+rand.N(delay), remaining)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *Client) isRetryable(err error, attemptCount int) bool {
+	if _, isNetwork := errors.AsType[networkError](err); !isNetwork {
+		return errors.Is(err, ErrUnavailable)
+	}
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted || errors.Is(err, http.ErrSchemeMismatch) {
+		return false
+	}
+	operation, isOperation := errors.AsType[*net.OpError](err)
+	isInitialDial := isOperation && operation.Op == "dial" && !c.hasConnected.Load()
+	return !isInitialDial || attemptCount < initialDialAttemptCount*len(c.baseURLs)
+}

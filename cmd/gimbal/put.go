@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/client"
+)
+
+const standardStreamPath = "-"
+
+type putCommand struct {
+	Paths    []string `arg:"" name:"file" predictor:"file" help:"Files and directories to store; - is standard input."`
+	TTL      ttlFlag  `default:"none" placeholder:"D" help:"Time to live, such as 720h. Default: no expiry."`
+	Parallel int      `default:"16" placeholder:"N" help:"Number of concurrent uploads. Default: 16."`
+	outputFlags
+	progressFlags
+	clientFlags
+}
+
+type putResult struct {
+	*client.Certificate
+	Path string `json:"path"`
+}
+
+func (c *putCommand) Validate() error {
+	if c.Parallel < 1 || c.Parallel > 256 {
+		return fmt.Errorf("--parallel is %d, expected 1 to 256", c.Parallel)
+	}
+	if index := slices.Index(c.Paths, standardStreamPath); index >= 0 && slices.Contains(c.Paths[index+1:], standardStreamPath) {
+		return errors.New("standard input (-) is listed more than once")
+	}
+	return nil
+}
+
+func (c *putCommand) Run(ctx context.Context, g *globals) error {
+	gateway, err := c.newClient(g)
+	if err != nil {
+		return err
+	}
+	files := c.listFiles()
+	if len(files) == 0 {
+		return errors.New("found no regular file to store")
+	}
+	bar := c.startProgressBar("put")
+	defer bar.stop()
+	output, errorOutput := bar.getWriter(os.Stdout), bar.getWriter(os.Stderr)
+	failureCount := 0
+	for file := range gateway.PutFiles(ctx, files, c.Parallel, client.WithTTL(time.Duration(c.TTL)), bar.getOption()) {
+		path := formatPath(file.Path)
+		switch {
+		case file.Err == nil:
+			_, err = io.WriteString(output, c.formatResult(putResult{file.Certificate, file.Path}, file.Certificate.ID.String()+"  "+path))
+		case len(files) == 1 || !isFileError(file.Err):
+			err = fmt.Errorf("put %s: %w", path, file.Err)
+		default:
+			failureCount++
+			fmt.Fprintf(errorOutput, "gimbal: put %s: %s\n", path, formatPath(file.Err.Error()))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if failureCount > 0 {
+		return fmt.Errorf("%d of %d files were not stored", failureCount, len(files))
+	}
+	return nil
+}
+
+func (c *putCommand) listFiles() []client.File {
+	var files []client.File
+	for _, path := range c.Paths {
+		if path == standardStreamPath {
+			files = append(files, client.File{Path: path, Content: os.Stdin})
+			continue
+		}
+		found, skippedPaths := client.ListFiles(path)
+		files = append(files, found...)
+		for _, skipped := range skippedPaths {
+			fmt.Fprintf(os.Stderr, "gimbal: skipped %s: not a regular file\n", formatPath(skipped))
+		}
+	}
+	return files
+}
+
+// isFileError reports whether err concerns one file. Any other failure would repeat for the rest.
+func isFileError(err error) bool {
+	_, isPathError := errors.AsType[*os.PathError](err)
+	_, isRefusal := errors.AsType[*client.StatusError](err)
+	return isPathError || errors.Is(err, client.ErrMismatch) ||
+		isRefusal && !errors.Is(err, client.ErrUnauthorized) && !errors.Is(err, client.ErrUnavailable)
+}

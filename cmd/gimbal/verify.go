@@ -1,0 +1,100 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/vanterra/gimbal/client"
+)
+
+type verifyCommand struct {
+	Path       string `arg:"" name:"file" predictor:"file" help:"One certificate per line: JSON from put --json, certificate or the gateway, or base64; - is standard input."`
+	Content    string `placeholder:"FILE" env:"-" predictor:"file" help:"Also require that each certificate is for the content of this file."`
+	ClusterKey string `placeholder:"FILE" predictor:"file" help:"Public key of the cluster. Default: that of the cluster in --dir."`
+	outputFlags
+}
+
+func (c *verifyCommand) Run(g *globals) error {
+	clusterKey, err := loadClusterKey(c.ClusterKey, g)
+	if err != nil {
+		return err
+	}
+	contentID, err := c.hashContent()
+	if err != nil {
+		return err
+	}
+	input := os.Stdin
+	if c.Path != standardStreamPath {
+		if input, err = os.Open(c.Path); err != nil {
+			return err
+		}
+		defer input.Close()
+	}
+	lines := bufio.NewScanner(input)
+	lines.Buffer(nil, client.MaxCertificateJSONSize)
+	result := errors.New("found no certificate in " + formatPath(c.Path))
+	for lineNumber := 1; lines.Scan(); lineNumber++ {
+		line := bytes.TrimSpace(lines.Bytes())
+		if len(line) == 0 {
+			continue
+		}
+		certificate, err := verifyCertificateLine(line, clusterKey, contentID)
+		if err != nil {
+			return fmt.Errorf("%s, line %d: %w", formatPath(c.Path), lineNumber, err)
+		}
+		text := fmt.Sprintf("%s  valid  %d bytes  epoch %d  %s", certificate.ID, certificate.Size, certificate.Epoch, formatExpiry(certificate.ExpiresAt))
+		if result = c.printResult(certificate, text); result != nil {
+			return result
+		}
+	}
+	if err := lines.Err(); err != nil {
+		return fmt.Errorf("read %s: %w", formatPath(c.Path), err)
+	}
+	return result
+}
+
+// hashContent returns nil without --content.
+func (c *verifyCommand) hashContent() (*client.ID, error) {
+	if c.Content == "" {
+		return nil, nil
+	}
+	file, err := os.Open(c.Content)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	id, err := client.ComputeID(file)
+	return &id, err
+}
+
+// verifyCertificateLine also requires that the unsigned fields of a JSON line agree with the certificate.
+func verifyCertificateLine(line []byte, clusterKey ed25519.PublicKey, contentID *client.ID) (*client.Certificate, error) {
+	var claimed client.Certificate
+	var err error
+	if line[0] == '{' {
+		err = json.Unmarshal(line, &claimed)
+	} else {
+		claimed.Encoded, err = base64.StdEncoding.AppendDecode(nil, line)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("expected a JSON object or base64: %w", err)
+	}
+	certificate, err := client.VerifyCertificate(claimed.Encoded, clusterKey)
+	if err != nil {
+		return nil, err
+	}
+	if claimed.ID != (client.ID{}) && (claimed.ID != certificate.ID || claimed.Size != certificate.Size ||
+		(claimed.ExpiresAt == nil) != (certificate.ExpiresAt == nil) || claimed.ExpiresAt != nil && !claimed.ExpiresAt.Equal(*certificate.ExpiresAt)) {
+		return nil, fmt.Errorf("JSON fields differ from the certificate, which is for blob %s of %d bytes that %s", certificate.ID, certificate.Size, formatExpiry(certificate.ExpiresAt))
+	}
+	if contentID != nil && *contentID != certificate.ID {
+		return nil, fmt.Errorf("certificate is for blob %s, but --content hashes to %s", certificate.ID, contentID)
+	}
+	return certificate, nil
+}
