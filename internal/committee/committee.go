@@ -87,7 +87,7 @@ type Committee struct {
 	Members    []Member
 	WriterKeys []WriterKey
 
-	// Consecutive partitions of a shard mostly have equal slots, which share one element of slots.
+	// slots holds each distinct slot once.
 	slots []Slot
 	// slotIndexes and ownerIndexes are indexed by partition*ShardCount + shard.
 	slotIndexes     []uint16

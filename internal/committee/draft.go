@@ -2,11 +2,13 @@ package committee
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/codec"
 )
 
 const (
@@ -80,52 +82,55 @@ func indexWriterKeys(keys []WriterKey) (map[uint32]WriterKey, error) {
 	return keysByID, nil
 }
 
-func (d Draft) encodeRuns() ([]slotRun, error) {
+// encodeSlots returns the Slots and Runs of a body.
+func (d Draft) encodeSlots() (distinct []encodedSlot, runs []byte, err error) {
 	if err := d.Params.Validate(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	hasWrongLength := func(slots []Slot) bool { return len(slots) != d.Params.ShardCount }
 	if len(d.Slots) != d.Params.PartitionCount || slices.ContainsFunc(d.Slots, hasWrongLength) {
-		return nil, fmt.Errorf("draft needs %d partitions of %d slots", d.Params.PartitionCount, d.Params.ShardCount)
+		return nil, nil, fmt.Errorf("draft needs %d partitions of %d slots", d.Params.PartitionCount, d.Params.ShardCount)
 	}
 	memberIndexes, err := indexMembers(d.Members)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var runs []slotRun
-	var previous Slot
+	slotIndexes := map[string]int{}
 	for shard := range d.Params.ShardCount {
-		for partition, slots := range d.Slots {
-			if len(runs) > 0 && slots[shard].Equal(previous) {
-				runs[len(runs)-1].Length++
-				continue
+		for first, end := 0, 0; first < len(d.Slots); first = end {
+			for end < len(d.Slots) && d.Slots[end][shard].Equal(d.Slots[first][shard]) {
+				end++
 			}
-			previous = slots[shard]
-			run, err := encodeSlot(previous, memberIndexes)
+			slot, err := encodeSlot(d.Slots[first][shard], memberIndexes)
 			if err != nil {
-				return nil, fmt.Errorf("partition %d, shard %d: %w", partition, shard, err)
+				return nil, nil, fmt.Errorf("partition %d, shard %d: %w", first, shard, err)
 			}
-			runs = append(runs, run)
+			key := string(codec.Marshal(slot))
+			if _, found := slotIndexes[key]; !found {
+				slotIndexes[key] = len(distinct)
+				distinct = append(distinct, slot)
+			}
+			runs = binary.AppendUvarint(binary.AppendUvarint(runs, uint64(end-first)), uint64(slotIndexes[key]))
 		}
 	}
-	return runs, nil
+	return distinct, runs, nil
 }
 
-func encodeSlot(slot Slot, memberIndexes map[NodeID]uint16) (slotRun, error) {
+func encodeSlot(slot Slot, memberIndexes map[NodeID]uint16) (encodedSlot, error) {
 	for _, node := range slot.GetHolders() {
 		if _, found := memberIndexes[node]; !found {
-			return slotRun{}, fmt.Errorf("node %q is not a member", node)
+			return encodedSlot{}, fmt.Errorf("node %q is not a member", node)
 		}
 	}
-	run := slotRun{Length: 1, Owner: memberIndexes[slot.Owner], Voter: int(memberIndexes[slot.Voter])}
+	encoded := encodedSlot{Owner: memberIndexes[slot.Owner], Voter: int(memberIndexes[slot.Voter])}
 	switch slot.Voter {
 	case "":
-		run.Voter = noVoter
+		encoded.Voter = noVoter
 	case slot.Owner:
-		run.Voter = ownerIsVoter
+		encoded.Voter = ownerIsVoter
 	}
 	for _, source := range slot.Sources {
-		run.Sources = append(run.Sources, memberIndexes[source])
+		encoded.Sources = append(encoded.Sources, memberIndexes[source])
 	}
-	return run, nil
+	return encoded, nil
 }

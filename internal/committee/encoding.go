@@ -5,6 +5,7 @@ import (
 	"compress/flate"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -56,13 +57,15 @@ type body struct {
 	Deadline   time.Time
 	Members    []Member
 	WriterKeys []WriterKey
-	Runs       []slotRun
+	// Slots holds each distinct slot once.
+	Slots []encodedSlot
+	// Runs lists all slots in shard-major order, as pairs of varints: a length and an index in Slots.
+	Runs []byte
 }
 
-// slotRun is a sequence of equal slots in shard-major order. Nodes are indexes in Members.
-type slotRun struct {
+// encodedSlot is a Slot whose nodes are indexes in Members.
+type encodedSlot struct {
 	_       struct{} `cbor:",toarray"`
-	Length  int
 	Owner   uint16
 	Voter   int // noVoter, ownerIsVoter or a member index
 	Sources []uint16
@@ -75,13 +78,13 @@ const (
 
 // Sign validates draft and returns it as a committee signed with clusterKey.
 func Sign(draft Draft, clusterKey ed25519.PrivateKey) (*Committee, error) {
-	runs, err := draft.encodeRuns()
+	slots, runs, err := draft.encodeSlots()
 	if err != nil {
 		return nil, err
 	}
 	content := body{
 		StartTime: draft.StartTime, Deadline: draft.Deadline,
-		Members: draft.Members, WriterKeys: draft.WriterKeys, Runs: runs,
+		Members: draft.Members, WriterKeys: draft.WriterKeys, Slots: slots, Runs: runs,
 	}
 	unsigned, err := buildCommittee(draft.Epoch, draft.Params, content)
 	if err != nil {
@@ -184,7 +187,7 @@ func buildCommittee(epoch uint64, params blob.Params, content body) (*Committee,
 	c := &Committee{
 		Epoch: epoch, Params: params, StartTime: content.StartTime, Deadline: content.Deadline,
 		Members: content.Members, WriterKeys: content.WriterKeys,
-		slots:           make([]Slot, len(content.Runs)),
+		slots:           make([]Slot, len(content.Slots)),
 		slotIndexes:     make([]uint16, slotCount),
 		ownerIndexes:    make([]uint16, slotCount),
 		memberIndexes:   memberIndexes,
@@ -193,41 +196,51 @@ func buildCommittee(epoch uint64, params blob.Params, content body) (*Committee,
 		writerKeys:      writerKeys,
 	}
 	c.getOwnerTree = sync.OnceValue(c.buildOwnerTree)
-	position := 0
-	for runIndex, run := range content.Runs {
-		if run.Length < 1 || run.Length > slotCount-position {
-			return nil, fmt.Errorf("slot run %d has length %d with %d slots left", runIndex, run.Length, slotCount-position)
-		}
-		if c.slots[runIndex], err = run.decode(content.Members); err != nil {
+	for index, slot := range content.Slots {
+		if c.slots[index], err = slot.decode(content.Members); err != nil {
 			return nil, err
 		}
-		c.slotCounts[run.Owner] += int32(run.Length)
-		for range run.Length {
-			partition, shard := position%params.PartitionCount, position/params.PartitionCount
-			c.slotIndexes[partition*params.ShardCount+shard] = uint16(runIndex)
-			c.ownerIndexes[partition*params.ShardCount+shard] = run.Owner
-			c.ownedPartitions[run.Owner] = c.ownedPartitions[run.Owner].With(partition)
-			position++
-		}
 	}
-	if position != slotCount {
-		return nil, fmt.Errorf("committee has %d slots, expected %d", position, slotCount)
+	if err := c.decodeRuns(content); err != nil {
+		return nil, err
 	}
 	return c, nil
 }
 
-func (r slotRun) decode(members []Member) (Slot, error) {
+func (c *Committee) decodeRuns(content body) error {
+	runs := bytes.NewReader(content.Runs)
+	for position := 0; position < len(c.slotIndexes) || runs.Len() > 0; {
+		length, lengthErr := binary.ReadUvarint(runs)
+		slotIndex, indexErr := binary.ReadUvarint(runs)
+		if lengthErr != nil || indexErr != nil || length > uint64(len(c.slotIndexes)-position) ||
+			slotIndex >= uint64(min(len(c.slots), len(c.slotIndexes))) {
+			return fmt.Errorf("committee has an invalid run at slot %d of %d", position, len(c.slotIndexes))
+		}
+		owner := content.Slots[slotIndex].Owner
+		c.slotCounts[owner] += int32(length)
+		for range length {
+			partition, shard := position%c.Params.PartitionCount, position/c.Params.PartitionCount
+			c.slotIndexes[partition*c.Params.ShardCount+shard] = uint16(slotIndex)
+			c.ownerIndexes[partition*c.Params.ShardCount+shard] = owner
+			c.ownedPartitions[owner] = c.ownedPartitions[owner].With(partition)
+			position++
+		}
+	}
+	return nil
+}
+
+func (e encodedSlot) decode(members []Member) (Slot, error) {
 	isOutOfRange := func(index uint16) bool { return int(index) >= len(members) }
-	if isOutOfRange(r.Owner) || slices.ContainsFunc(r.Sources, isOutOfRange) || r.Voter < ownerIsVoter || r.Voter >= len(members) {
+	if isOutOfRange(e.Owner) || slices.ContainsFunc(e.Sources, isOutOfRange) || e.Voter < ownerIsVoter || e.Voter >= len(members) {
 		return Slot{}, fmt.Errorf("slot has a member index outside [0, %d)", len(members))
 	}
-	slot := Slot{Owner: members[r.Owner].ID}
-	if r.Voter == ownerIsVoter {
+	slot := Slot{Owner: members[e.Owner].ID}
+	if e.Voter == ownerIsVoter {
 		slot.Voter = slot.Owner
-	} else if r.Voter != noVoter {
-		slot.Voter = members[r.Voter].ID
+	} else if e.Voter != noVoter {
+		slot.Voter = members[e.Voter].ID
 	}
-	for _, source := range r.Sources {
+	for _, source := range e.Sources {
 		slot.Sources = append(slot.Sources, members[source].ID)
 	}
 	// Clipping keeps a caller's append from writing to memory that other callers share.

@@ -1,0 +1,66 @@
+package committee_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+// BenchmarkPeers reports the peers per node and the committee size after long sequences of plans.
+// Run it with -benchtime 1x.
+func BenchmarkPeers(b *testing.B) {
+	churn := func(c *plannedCluster, random *rand.Rand, rotation committee.Request) {
+		for range 300 {
+			nodes := c.getServingNodes()
+			drained := []committee.NodeID{nodes[random.IntN(len(nodes))]}
+			for _, request := range []committee.Request{{Drain: drained}, rotation, {Activate: drained}} {
+				c.planAll(request, func() {})
+			}
+		}
+	}
+	for _, scenario := range []struct {
+		name                       string
+		servingCount, standbyCount int
+		run                        func(*plannedCluster, *rand.Rand)
+	}{
+		{"Initial", 1000, 100, func(*plannedCluster, *rand.Rand) {}},
+		{"Replace", 1000, 100, func(c *plannedCluster, _ *rand.Rand) { c.repeatPlan(replaceTenth, 300) }},
+		{"Reshuffle", 1000, 0, func(c *plannedCluster, _ *rand.Rand) { c.repeatPlan(reshuffleTenth, 300) }},
+		{"ReplaceWithChurn", 1000, 100, func(c *plannedCluster, random *rand.Rand) { churn(c, random, replaceTenth) }},
+		{"ReshuffleWithChurn", 1000, 0, func(c *plannedCluster, random *rand.Rand) { churn(c, random, reshuffleTenth) }},
+		{"GrowAtOnce", 100, 900, func(c *plannedCluster, _ *rand.Rand) {
+			c.repeatPlan(committee.Request{Activate: getNodeIDs(100, 1000)}, 1)
+		}},
+		{"GrowByTens", 100, 900, func(c *plannedCluster, _ *rand.Rand) {
+			for first := 100; first < 1000; first += 10 {
+				c.repeatPlan(committee.Request{Activate: getNodeIDs(first, first+10)}, 1)
+			}
+		}},
+		{"ShrinkAtOnce", 1400, 0, func(c *plannedCluster, random *rand.Rand) {
+			nodes := c.getServingNodes()
+			random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+			c.repeatPlan(committee.Request{Drain: nodes[:400]}, 1)
+		}},
+	} {
+		b.Run(scenario.name, func(b *testing.B) {
+			for b.Loop() {
+				c := newDefaultCluster(b, scenario.servingCount, scenario.standbyCount, 5)
+				scenario.run(c, rand.New(rand.NewPCG(1, 1)))
+				mean, maximum := c.countPeers()
+				b.ReportMetric(float64(mean), "mean-peers")
+				b.ReportMetric(float64(maximum), "max-peers")
+				b.ReportMetric(float64(len(c.current.Bytes())), "encoded-bytes")
+				c.repeatPlan(reshuffleTenth, 3)
+				mean, _ = c.countPeers()
+				b.ReportMetric(float64(mean), "mean-peers-3-reshuffles-later")
+			}
+		})
+	}
+}
+
+func (c *plannedCluster) repeatPlan(request committee.Request, count int) {
+	for range count {
+		c.planAll(request, func() {})
+	}
+}
