@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/identity"
@@ -25,6 +26,8 @@ type Call struct {
 	Priority int64
 	Header   []byte
 	Payload  []byte
+	// RewritePart, if a wrapping Handler sets it, sees each reply part and returns the one to send.
+	RewritePart func(header, payload []byte) (newHeader, newPayload []byte)
 
 	server   *serverConnection
 	usage    usage
@@ -39,6 +42,10 @@ type Call struct {
 // Send sends one reply part, with payload concatenated. Its arguments may be reused once it returns.
 // It blocks only for backpressure, and fails if the call was cancelled or the connection lost.
 func (c *Call) Send(header []byte, payload ...[]byte) error {
+	if c.RewritePart != nil {
+		newHeader, newPayload := c.RewritePart(slices.Clone(header), slices.Concat(payload...))
+		header, payload = newHeader, [][]byte{newPayload}
+	}
 	message := newOutgoingMessage(frame{kind: framePart, class: c.Class, callID: c.outbox.callID}, header, payload)
 	if message.remainingSize > MaxMessageSize {
 		return fmt.Errorf("%w: the part has %d bytes", ErrTooLarge, message.remainingSize)

@@ -1,0 +1,78 @@
+# The node's store
+
+## Problem
+
+A node holds up to 2.6 million sliver pairs (6.6 TB). It must start in 10 s within 1 GiB, read a cold sliver with two
+disk reads, ingest 1.9 GB/s with fsync, and keep serving and deleting on a full disk. A thousand idle nodes must also
+fit on one machine.
+
+## Decisions
+
+**No persisted aggregates.** Counts, digests and each segment's live bytes come from one scan of the index at startup.
+Persisting them would start faster, but they could then disagree with the entries. The same scan finds missing and
+truncated segments, unreferenced files and most index corruption. It takes 3.4 to 4.0 s at full size.
+
+**A write buffer in front of Pebble, and a retrying file system below it.** Pebble v2.1.7 calls `Logger.Fatalf` on a WAL
+error (`db.go`, `applyInternal`) and on a MANIFEST error (`version_set.go`), and retries a failed flush without backoff.
+The options, compared by reasoning only:
+
+| Option | Why not |
+|---|---|
+| Let the process die | A full disk becomes a crash loop, and nothing can be deleted. |
+| Reopen Pebble after an error | Changes that were visible but unsynced disappear under a running reconciler. |
+| Disable the WAL and write our own | MANIFEST errors are still fatal. |
+| Block and retry inside the file system | Alone, it blocks callers that hold locks when the memtable rotates. |
+
+The store uses the last one, and makes a single flush goroutine the only caller that can block. Everyone else changes
+an in-memory buffer, and `Sync` fails at once while a retry is pending. A retried fsync first rewrites the unsynced
+bytes, since Linux marks the pages of a failed fsync clean.
+
+**No salvage after index corruption.** Self-describing segments would allow a rebuild, but uncommitted and deleted
+pairs look like live ones until all 6.6 TB are verified. That takes about as long as repair from peers, which must
+exist anyway.
+
+**Compaction without a reverse index.** One index scan finds the pairs of up to 1 GiB of victims. This saves a second
+key per pair. Hole punching was left out: it does not reduce file sizes, and Pebble's `vfs` has no call for it.
+
+**Checksums between slivers.** A table at the start of each group would make the read of the last stripe fetch the
+whole group or take a second read. Interleaving costs one copy per read instead.
+
+**Idle cost.** Pebble's default compaction scheduler ticks every 100 ms, and it preallocates 110% of a memtable for each
+WAL. Both are turned off. Their separate gains were not measured.
+
+## Measurements
+
+AMD EPYC virtual machine, ext4 on a virtual disk, shared with other builds.
+
+`go test -run '^$' -bench Footprint -benchtime 1x ./internal/store`, 2.6 million pairs, 14 cores. Each run is a fresh
+process after the files were evicted from the guest's page cache. The pairs are about 320 bytes, so the index has its
+real size, but there are about 50 segments to `stat` instead of about 8,000.
+
+| Run | Open | Peak RSS | Idle CPU (10 s, before the first scrub) | Reads per random sliver |
+|---|---|---|---|---|
+| 1 | 4.0 s | 304 MiB | 0.05% | 1.82 |
+| 2 | 3.4 s | 306 MiB | 0.07% | 1.81 |
+| 3 | 3.5 s | 309 MiB | 0.07% | 1.81 |
+
+A blob of several stripes needs further reads on the nodes that are asked for its proof.
+
+A hot read of one 12 KB sliver, index lookup included, takes 4.6 to 4.9 µs and allocates 242 bytes (`-bench HotRead`).
+
+`-bench Ingest`: 32 writers, hash verification and fsync included, 18 cores, MB/s, three alternating runs. "Raw" is
+32 files that are appended to and synced.
+
+| Active segments | Disk, 72 KB pairs | Disk, 2.6 MB pairs | tmpfs, 72 KB | tmpfs, 2.6 MB |
+|---|---|---|---|---|
+| 1 | 381, 481, 525 | 1156, 1993, 2081 | 1213, 1227, 1319 | 1606, 1719, 6766 |
+| 4 (chosen) | 504, 582, 631 | 1899, 2031, 2233 | 1347, 1374, 1403 | 3467, 3867, 6230 |
+| 16 | 361, 466, 539 | 1778, 1984, 2024 | 1317, 1336, 1355 | 3288, 5144, 5350 |
+| raw | 593, 600, 669 | 2241, 2517, 2585 | 10102, 12199, 14653 | 9159, 14065, 14406 |
+
+The average pair at full scale is 2.5 MB, where the store reaches 81% of the disk's median rate. One file serialises
+writers on its inode lock; sixteen share fewer fsyncs.
+
+## Wrong guess
+
+Small pairs were expected to be limited by fsync. On tmpfs they stop at 19,000 commits/s all the same, so the limit is
+in the index path. A mutex profile with 2,048 writers put the waiting in `updateEntry`, whose locks the flush goroutine
+held while it encoded a batch. Encoding now happens outside the lock; that change was not measured by itself.
