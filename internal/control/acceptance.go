@@ -54,7 +54,7 @@ func (t *term) visitUnacceptedLocked(current *snapshot, visit func(node committe
 
 // getAcceptanceLocked returns the witnessed acceptance of node, or nil if the sender of poll holds it.
 func (t *term) getAcceptanceLocked(node committee.NodeID, poll membership.Heartbeat) *membership.Acceptance {
-	if t.witnessed == nil || t.witnessed.committee != t.current.committee {
+	if t.witnessed == nil || t.witnessed.committee != t.current.committee || t.witnessed.hasReservation() {
 		return nil
 	}
 	epoch, acceptedCount := t.witnessed.getEpoch(), t.witnessed.getAcceptedPartitions(node).Count()

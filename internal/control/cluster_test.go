@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -66,6 +67,7 @@ type testProcess struct {
 	cluster  *testCluster
 	peer     identity.Peer
 	fs       vfs.FS
+	registry *prometheus.Registry
 	agent    *membership.Agent
 	progress atomic.Int32
 	// isCutOff drops its heartbeats without closing a connection.
@@ -145,13 +147,13 @@ func (c *testCluster) restartController(store *MemoryStore) {
 }
 
 func (c *testCluster) newProcess(peer identity.Peer) *testProcess {
-	process := &testProcess{cluster: c, peer: peer, fs: vfs.NewMem()}
+	process := &testProcess{cluster: c, peer: peer, fs: vfs.NewMem(), registry: prometheus.NewRegistry()}
 	process.start()
 	return process
 }
 
 func (p *testProcess) start() {
-	agent, err := membership.NewAgent(membership.Config{FS: p.fs, Directory: "/m", ClusterKey: testPublicKey, Controller: p, Self: p.peer})
+	agent, err := membership.NewAgent(membership.Config{FS: p.fs, Directory: "/m", ClusterKey: testPublicKey, Controller: p, Self: p.peer, Gatherer: p.registry})
 	require.NoError(p.cluster.t, err)
 	p.agent = agent
 	var getReport func() membership.NodeReport

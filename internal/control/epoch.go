@@ -28,7 +28,7 @@ func (t *term) advanceEpoch() error {
 	case isDue:
 		return t.commit(func(next *snapshot) error {
 			if next.isRecovered && !next.hasReservation() {
-				next.reservedEpoch = next.getEpoch() + 1
+				next.reserveEpoch()
 			}
 			return nil
 		})
@@ -67,7 +67,10 @@ func (t *term) startEpoch(epoch uint64) error {
 		}
 		if next.committee != nil {
 			next.PreviousWitnesses = t.getWitnesses(next)
-			next.IsOverdue = t.buildStatus().IsOverdue
+			// A scheduled epoch starts at the deadline, give or take a tick.
+			status := t.buildStatus()
+			isScheduled := isRotation && len(next.Rotation.RequestIDs) == 0
+			next.IsOverdue = status.IsOverdue || isScheduled && status.AwaitedSlotCount > 0
 		}
 		next.setCommittee(signed)
 		next.Changes, next.Remainder = pendingChanges{}, getRemainder(plan)

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -59,6 +60,9 @@ func validateHeartbeat(peer identity.Peer, heartbeat membership.Heartbeat) error
 	if peer.Role != identity.RoleNode && (peer.Role != identity.RoleGateway || heartbeat.Report != nil) {
 		return newInvalidError("%s may not send this heartbeat", peer)
 	}
+	if heartbeat.Incarnation == 0 {
+		return newInvalidError("the heartbeat has no incarnation")
+	}
 	if report := heartbeat.Report; report != nil && max(len(report.IncompleteSlots), len(report.HeldSlots)) > maxPartitionCount {
 		return newInvalidError("the report lists more than %d partitions", maxPartitionCount)
 	}
@@ -111,17 +115,16 @@ func (t *term) recordHeartbeat(peer identity.Peer, heartbeat membership.Heartbea
 }
 
 func (t *term) recordPollLocked(s *session, poll membership.Heartbeat) error {
-	s.pollSequence, s.isDisconnected = poll.Sequence, false
+	// A witness's checkpoint is replaced only after the leader has seen it. Otherwise a second
+	// leader, with a store of its own, could have its reservation overwritten unnoticed.
+	isCheckpointKnown := poll.Collected != nil || s.isCollected && poll.CheckpointHash == s.checkpointHash ||
+		slices.Contains([]blob.Hash{{}, t.current.checkpointHash, s.sentCheckpointHash}, poll.CheckpointHash)
+	isAhead := poll.Epoch > t.current.getEpoch() || poll.PolicyVersion > t.current.policy.Version
+	s.pollSequence, s.isDisconnected, s.isCollected = poll.Sequence, false, isCheckpointKnown && !isAhead
 	s.epoch, s.policyVersion, s.checkpointHash = poll.Epoch, poll.PolicyVersion, poll.CheckpointHash
 	s.traffic, s.slowNodes, s.writerKeyID = poll.Traffic, poll.SlowNodes, poll.WriterKeyID
-	switch {
-	case poll.Epoch > t.current.getEpoch() || poll.PolicyVersion > t.current.policy.Version:
-		s.isCollected = false
-		if poll.Collected != nil {
-			return newInvalidError("no document supports epoch %d and policy version %d", poll.Epoch, poll.PolicyVersion)
-		}
-	case poll.Collected != nil || poll.CheckpointHash == blob.Hash{} || poll.CheckpointHash == t.current.checkpointHash:
-		s.isCollected = true
+	if isAhead && poll.Collected != nil {
+		return newInvalidError("no document supports epoch %d and policy version %d", poll.Epoch, poll.PolicyVersion)
 	}
 	if t.witnessed != t.current {
 		t.requestStep()
@@ -148,7 +151,7 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 		reply.Documents.Committee = current.documents.Committee
 	}
 	if isWitness && poll.CheckpointHash != current.checkpointHash {
-		reply.Documents.Checkpoint = current.documents.Checkpoint
+		reply.Documents.Checkpoint, s.sentCheckpointHash = current.documents.Checkpoint, current.checkpointHash
 	}
 	if (isGateway || isWitness) && poll.PolicyVersion < current.policy.Version {
 		reply.Documents.Policy = current.documents.Policy

@@ -28,7 +28,7 @@ func (t *term) finishRecovery() error {
 		next.isRecovered = true
 		if next.hasReservation() {
 			// The previous leader may have signed the reserved number.
-			next.reservedEpoch++
+			next.reserveEpoch()
 		}
 		if next.documents.Policy == nil {
 			next.setPolicy(membership.Policy{Version: 1, Tokens: t.config.Genesis.Tokens}, t.config.ClusterKey)
@@ -104,10 +104,11 @@ func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 		}
 	}
 	s.revision = max(s.revision, other.revision)
-	if other.reservedEpoch > s.reservedEpoch {
+	isContested := other.reservedEpoch == s.reservedEpoch && s.hasReservation() && other.ReservationID != s.ReservationID
+	if other.reservedEpoch > s.reservedEpoch || isContested {
 		s.reservedEpoch = other.reservedEpoch
 		if s.isRecovered {
-			s.reservedEpoch++
+			s.reserveEpoch()
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
 	"github.com/vanterra/gimbal/internal/membership"
@@ -83,6 +84,31 @@ func TestSignedButUndeliveredEpochIsSkipped(t *testing.T) {
 		status := c.waitForStatus(func(s Status) bool { return s.IsRotationFinished(2) })
 		require.EqualValues(t, 3, status.Epoch)
 		require.Positive(t, findNode(status, "n8").SlotCount, "the interrupted rotation continues")
+	})
+}
+
+// A restored copy of a controller recovers and is then cut off, while the original signs epoch 2.
+// No compare-and-swap orders the two.
+func TestRivalLeadersNeverShareAnEpoch(t *testing.T) {
+	runClusterTest(t, 8, 1, nil, func(t *testing.T, c *testCluster) {
+		c.gateway.stop()
+		originalStore := c.store.Clone()
+		restored, stopRestored := c.controller.Load(), c.stopController
+		defer stopRestored()
+		c.startControllerWithStore(crashingStore{recordingStore{originalStore, c}, c, 2})
+		_, err := retryCall(c, (*Controller).Rotate, RotateRequest{RequestID: 1})
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.NotNil(t, c.getCommittee(2))
+		c.stopController()
+
+		// A higher revision lets the copy replace the original's checkpoints.
+		for index := range byte(9) {
+			_, err := restored.ChangePolicy(t.Context(), PolicyChange{Block: []blob.ID{{index}}})
+			require.NoError(t, err)
+		}
+		requestRotation(t, restored)
+		c.controller.Store(restored)
+		require.Greater(t, c.waitForStatus(func(s Status) bool { return s.Epoch > 1 }).Epoch, uint64(2))
 	})
 }
 
@@ -159,10 +185,8 @@ func TestRestoringAnOldBackupChangesNothing(t *testing.T) {
 	})
 }
 
-// TestRandomRollbacks restores random earlier disks of the controller while epochs turn and up to
-// f shards are cut off. recordCommittee and recordAcceptance check the invariants.
-// GIMBAL_CONTROL_SEEDS sets the number of seeds.
-func TestRandomRollbacks(t *testing.T) {
+// runSeededTests runs test on a new cluster for each seed. GIMBAL_CONTROL_SEEDS sets their number.
+func runSeededTests(t *testing.T, test func(*testing.T, *testCluster, *rand.Rand)) {
 	seedCount, err := strconv.Atoi(os.Getenv("GIMBAL_CONTROL_SEEDS"))
 	if err != nil {
 		seedCount = 20
@@ -170,23 +194,35 @@ func TestRandomRollbacks(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runClusterTest(t, 8, 2, nil, func(t *testing.T, c *testCluster) { runRandomRollbacks(t, c, rand.New(rand.NewPCG(seed, 0))) })
+			runClusterTest(t, 8, 2, nil, func(t *testing.T, c *testCluster) {
+				c.latency.Store(int64(20 * time.Millisecond))
+				test(t, c, rand.New(rand.NewPCG(seed, 0)))
+			})
 		})
 	}
 }
 
+// requestRotation returns without learning whether the request was queued.
+func requestRotation(t *testing.T, controller *Controller) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	_, _ = controller.Rotate(ctx, RotateRequest{Fraction: 0.2})
+}
+
+// Random earlier disks of the controller are restored while epochs turn and two nodes are cut
+// off. recordCommittee and recordAcceptance check the invariants.
+func TestRandomRollbacks(t *testing.T) {
+	runSeededTests(t, runRandomRollbacks)
+}
+
 func runRandomRollbacks(t *testing.T, c *testCluster, random *rand.Rand) {
-	c.latency.Store(int64(20 * time.Millisecond))
 	disks := []*MemoryStore{{}}
 	pickNode := func() *testProcess { return c.processes[committeetest.GetNodeID(random.IntN(len(c.processes)))] }
 	cutOff := []*testProcess{pickNode(), pickNode()}
 	for range 60 {
 		switch random.IntN(6) {
 		case 0, 1:
-			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-			// Whether the request is queued does not matter to the invariants.
-			_, _ = c.controller.Load().Rotate(ctx, RotateRequest{Fraction: 0.2})
-			cancel()
+			requestRotation(t, c.controller.Load())
 		case 2:
 			disks = append(disks, c.store.Clone())
 		case 3:

@@ -28,6 +28,8 @@ type session struct {
 	checkpointHash blob.Hash
 	// isCollected means that the agent holds no document that the leader has not merged.
 	isCollected bool
+	// sentCheckpointHash identifies the latest checkpoint that this leader sent to the agent.
+	sentCheckpointHash blob.Hash
 
 	reportSequence uint64
 	report         membership.NodeReport

@@ -3,6 +3,7 @@ package control
 import (
 	"crypto/ed25519"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -35,6 +36,8 @@ type state struct {
 	// IsOverdue means that the previous epoch ended past its deadline with its handover unfinished.
 	// Without it, each scheduled epoch would hide the overrun behind a new deadline.
 	IsOverdue bool `cbor:"9,keyasint,omitempty"`
+	// ReservationID is random, so that two leaders who reserve one number notice it.
+	ReservationID uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // pendingChanges are applied by an early epoch.
@@ -163,6 +166,11 @@ func (s *snapshot) getEpoch() uint64 {
 		return 0
 	}
 	return s.committee.Epoch
+}
+
+// reserveEpoch reserves a number above every one that may have been signed.
+func (s *snapshot) reserveEpoch() {
+	s.reservedEpoch, s.ReservationID = s.reservedEpoch+1, rand.Uint64()
 }
 
 // hasReservation reports whether the number of the next epoch is reserved.

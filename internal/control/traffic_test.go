@@ -1,0 +1,57 @@
+package control
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+func TestLiveStatusShowsTrafficAndSlowNodes(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		factory := promauto.With(c.gateway.registry)
+		sentBytes := factory.NewCounterVec(prometheus.CounterOpts{Name: "gimbal_rpc_sent_bytes_total"}, []string{"class"})
+		durations := factory.NewHistogram(prometheus.HistogramOpts{Name: "gimbal_gateway_read_duration_seconds", Buckets: []float64{0.1, 0.2, 0.4}})
+		c.gateway.agent.SetSlowNodeSource(func() []committee.NodeID { return []committee.NodeID{"n2"} })
+
+		var live LiveStatus
+		for range 1000 {
+			time.Sleep(10 * time.Millisecond)
+			sentBytes.WithLabelValues("write").Add(50)
+			durations.Observe(0.15)
+			var err error
+			live, err = c.controller.Load().GetLiveStatus(t.Context())
+			require.NoError(t, err)
+		}
+		require.InEpsilon(t, 5000, live.SentBytesPerSecond["write"], 0.02)
+		require.InEpsilon(t, 100, live.ReadsPerSecond, 0.02)
+		require.InEpsilon(t, 0.15, live.ReadP50Seconds, 0.001)
+		require.InEpsilon(t, 0.199, live.ReadP99Seconds, 0.001)
+		require.Equal(t, []string{flagSlow}, findNode(live.Status, "n2").Flags)
+	})
+}
+
+func TestMetricsShowAnOverrunAcrossEpochs(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	editConfig := func(config *Config) { config.Registerer, config.EpochDuration = registry, time.Minute }
+	runClusterTest(t, 8, 1, editConfig, func(t *testing.T, c *testCluster) {
+		c.setProgress(progressSynced)
+		time.Sleep(130 * time.Second)
+		c.processes["n5"].stop()
+		require.NoError(t, testutil.GatherAndCompare(registry, strings.NewReader(`
+# HELP gimbal_controller_epoch Current epoch.
+# TYPE gimbal_controller_epoch gauge
+gimbal_controller_epoch 3
+# HELP gimbal_controller_is_handover_overdue 1 if a handover has outlasted its deadline.
+# TYPE gimbal_controller_is_handover_overdue gauge
+gimbal_controller_is_handover_overdue 1
+`), "gimbal_controller_epoch", "gimbal_controller_is_handover_overdue"))
+		require.Equal(t, testParams.MaxFaulty()-2, c.getStatus().SpareShardCount)
+	})
+}

@@ -1,0 +1,115 @@
+package membership_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/durable"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+var testParams = blob.Params{ShardCount: 4, PartitionCount: 2, StripeSize: 256 << 10}
+
+func newAgent(t *testing.T, cluster *committeetest.Cluster, fs vfs.FS) *membership.Agent {
+	agent, err := membership.NewAgent(membership.Config{
+		FS: fs, Directory: "/m", ClusterKey: cluster.ClusterPublicKey, Self: identity.Peer{Role: identity.RoleNode, ID: "n0"},
+	})
+	require.NoError(t, err)
+	return agent
+}
+
+func applyDocuments(agent *membership.Agent, documents membership.Documents) error {
+	return agent.Apply(membership.HeartbeatReply{Documents: documents})
+}
+
+func TestPublishedViewSurvivesPowerLoss(t *testing.T) {
+	cluster, fs := committeetest.New(t, testParams, 4), vfs.NewCrashableMem()
+	agent := newAgent(t, cluster, fs)
+	require.Nil(t, agent.GetView())
+	changed, first := agent.Changed(), cluster.Committee
+	incarnations := map[int]uint64{1: 7}
+	require.NoError(t, applyDocuments(agent, membership.Documents{
+		Committee:  cluster.Advance().Bytes(),
+		Acceptance: membership.SignDocument(cluster.ClusterKey, membership.Acceptance{Epoch: 2, Node: "n0", Incarnations: incarnations}),
+	}))
+	<-changed
+
+	agent = newAgent(t, cluster, fs.CrashClone(vfs.CrashCloneCfg{}))
+	require.NoError(t, agent.Install(first.Bytes()))
+	require.EqualValues(t, 2, agent.GetView().Committee.Epoch)
+	require.Equal(t, incarnations, agent.GetView().Acceptances)
+}
+
+func TestAcceptanceAndAdviceAreBoundToTheirEpoch(t *testing.T) {
+	cluster := committeetest.New(t, testParams, 4)
+	agent := newAgent(t, cluster, vfs.NewMem())
+	require.NoError(t, agent.Apply(membership.HeartbeatReply{
+		Documents: membership.Documents{Committee: cluster.Committee.Bytes()},
+		Advice:    &membership.Advice{Epoch: 1, DownNodes: map[committee.NodeID]bool{"n1": true}},
+	}))
+	accept := func(epoch uint64, node committee.NodeID) map[int]uint64 {
+		acceptance := membership.Acceptance{Epoch: epoch, Node: node, Incarnations: map[int]uint64{0: 1}}
+		require.NoError(t, applyDocuments(agent, membership.Documents{Acceptance: membership.SignDocument(cluster.ClusterKey, acceptance)}))
+		return agent.GetView().Acceptances
+	}
+	require.Empty(t, accept(1, "n1"))
+	require.Empty(t, accept(2, "n0"))
+	require.NotEmpty(t, accept(1, "n0"))
+	require.True(t, agent.GetView().Advice.IsSlotComplete(0, 0))
+
+	require.NoError(t, agent.Install(cluster.Advance().Bytes()))
+	require.Empty(t, accept(1, "n0"))
+	require.False(t, agent.GetView().Advice.IsSlotComplete(0, 0))
+	require.True(t, agent.GetView().Advice.IsDown("n1"))
+}
+
+func TestFailingDiskHoldsBackCommitteesButNotTheBlocklist(t *testing.T) {
+	cluster := committeetest.New(t, testParams, 4)
+	failure := &errorfs.Toggle{Injector: errorfs.ErrInjected}
+	agent := newAgent(t, cluster, errorfs.Wrap(vfs.NewMem(), failure))
+	failure.On()
+	policy := membership.Policy{Version: 1, Blocklist: map[blob.ID]bool{{1}: true}}
+	require.ErrorIs(t, applyDocuments(agent, membership.Documents{
+		Committee: cluster.Committee.Bytes(), Policy: membership.SignDocument(cluster.ClusterKey, policy),
+	}), errorfs.ErrInjected)
+	require.Nil(t, agent.GetView())
+	require.True(t, agent.IsBlocked(blob.ID{1}))
+}
+
+func TestAbandonedEpochIsNotInstalled(t *testing.T) {
+	cluster := committeetest.New(t, testParams, 4)
+	agent := newAgent(t, cluster, vfs.NewMem())
+	checkpoint := membership.SignDocument(cluster.ClusterKey, membership.Checkpoint{Revision: 5, Epoch: 1, ReservedEpoch: 3})
+	require.NoError(t, applyDocuments(agent, membership.Documents{Committee: cluster.Committee.Bytes(), Checkpoint: checkpoint}))
+	older := membership.SignDocument(cluster.ClusterKey, membership.Checkpoint{Revision: 4, Epoch: 1, ReservedEpoch: 2})
+	require.Error(t, applyDocuments(agent, membership.Documents{Checkpoint: older}))
+	require.ErrorContains(t, agent.Install(cluster.Advance().Bytes()), "abandoned")
+	require.NoError(t, agent.Install(cluster.Advance().Bytes()))
+}
+
+func TestDamagedFileCountsAsAbsent(t *testing.T) {
+	cluster, fs := committeetest.New(t, testParams, 4), vfs.NewMem()
+	require.NoError(t, newAgent(t, cluster, fs).Install(cluster.Committee.Bytes()))
+	require.NoError(t, durable.WriteFile(fs, "/m/committee", []byte("damaged")))
+	require.Nil(t, newAgent(t, cluster, fs).GetView())
+}
+
+// FuzzParseDocument checks that only the signed bytes of the right type parse.
+func FuzzParseDocument(f *testing.F) {
+	cluster := committeetest.New(f, testParams, 4)
+	valid := membership.SignDocument(cluster.ClusterKey, membership.Policy{Version: 1})
+	f.Add(valid)
+	f.Add(membership.SignDocument(cluster.ClusterKey, membership.Checkpoint{Revision: 1}))
+	f.Add([]byte{})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, err := membership.ParseDocument[membership.Policy](data, cluster.ClusterPublicKey)
+		require.Equal(t, string(data) == string(valid), err == nil)
+	})
+}
