@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"maps"
@@ -124,7 +125,8 @@ func (s *snapshot) editMembers(change Change) error {
 	}{
 		{slices.Collect(maps.Keys(change.Weights)), func(m *committee.Member) { m.Weight = change.Weights[m.ID] }},
 		{change.Activate, func(m *committee.Member) {
-			m.Lost, m.Weight = false, max(m.Weight, 1)
+			// A removal that has begun leaves the weight 0.
+			m.Lost, m.Weight = false, cmp.Or(m.Weight, s.getMedianWeight())
 			delete(s.DrainedNodes, m.ID)
 			delete(s.QuarantinedNodes, m.ID)
 			s.Changes.Activate = append(s.Changes.Activate, m.ID)
@@ -144,6 +146,21 @@ func (s *snapshot) editMembers(change Change) error {
 		}
 	}
 	return nil
+}
+
+// getMedianWeight returns the median of the committee's positive weights.
+func (s *snapshot) getMedianWeight() int {
+	var weights []int
+	for _, member := range s.committee.Members {
+		if member.Weight > 0 {
+			weights = append(weights, member.Weight)
+		}
+	}
+	if len(weights) == 0 {
+		return 1
+	}
+	slices.Sort(weights)
+	return weights[len(weights)/2]
 }
 
 func (s *snapshot) editWriterKeys(keys []committee.WriterKey, change Change) error {

@@ -17,14 +17,15 @@ func TestLiveStatusShowsTrafficAndSlowNodes(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
 		factory := promauto.With(c.gateway.registry)
 		sentBytes := factory.NewCounterVec(prometheus.CounterOpts{Name: "gimbal_rpc_sent_bytes_total"}, []string{"class"})
-		durations := factory.NewHistogram(prometheus.HistogramOpts{Name: "gimbal_gateway_read_duration_seconds", Buckets: []float64{0.1, 0.2, 0.4}})
+		durations := factory.NewHistogramVec(prometheus.HistogramOpts{Name: "gimbal_gateway_latency_seconds", Buckets: []float64{0.1, 0.2, 0.4}}, []string{"operation"})
 		c.gateway.agent.SetSlowNodeSource(func() []committee.NodeID { return []committee.NodeID{"n2"} })
 
 		var live LiveStatus
 		for range 1000 {
 			time.Sleep(10 * time.Millisecond)
 			sentBytes.WithLabelValues("write").Add(50)
-			durations.Observe(0.15)
+			durations.WithLabelValues("read").Observe(0.15)
+			durations.WithLabelValues("put").Observe(0.3)
 			var err error
 			live, err = c.controller.Load().GetLiveStatus(t.Context())
 			require.NoError(t, err)

@@ -11,7 +11,8 @@ import (
 
 const (
 	sentBytesMetric    = "gimbal_rpc_sent_bytes_total"
-	readDurationMetric = "gimbal_gateway_read_duration_seconds"
+	readDurationMetric = "gimbal_gateway_latency_seconds"
+	readOperation      = "read"
 )
 
 // Traffic holds rates per second. Agents measure it only while somebody watches the status page.
@@ -63,10 +64,13 @@ func gatherTotals(gatherer prometheus.Gatherer) Traffic {
 	families, _ := gatherer.Gather()
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
-			switch family.GetName() {
-			case sentBytesMetric:
-				totals.SentBytes[metric.GetLabel()[0].GetValue()] += metric.GetCounter().GetValue()
-			case readDurationMetric:
+			if len(metric.GetLabel()) != 1 {
+				continue
+			}
+			switch name, label := family.GetName(), metric.GetLabel()[0].GetValue(); {
+			case name == sentBytesMetric:
+				totals.SentBytes[label] += metric.GetCounter().GetValue()
+			case name == readDurationMetric && label == readOperation:
 				totals.Reads[math.MaxFloat64] += float64(metric.GetHistogram().GetSampleCount())
 				for _, bucket := range metric.GetHistogram().GetBucket() {
 					totals.Reads[bucket.GetUpperBound()] += float64(bucket.GetCumulativeCount())

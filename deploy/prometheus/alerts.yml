@@ -1,0 +1,113 @@
+# Alerts for one Gimbal cluster. docs/runbooks.md has a section for each.
+# Scrape every controller and gateway. Only the leading controller exports the cluster's state,
+# so max() keeps an alert continuous when the leader changes.
+groups:
+  - name: gimbal-data
+    rules:
+      - alert: GimbalBlobsLost
+        expr: max(gimbal_controller_lost_blobs) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Nodes cannot rebuild some blobs.
+          runbook: docs/runbooks.md#gimbalblobslost
+      - alert: GimbalFaultToleranceExhausted
+        expr: min(gimbal_controller_spare_shards) <= 0 and max(gimbal_controller_nodes{state="down"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A partition cannot lose another shard.
+          runbook: docs/runbooks.md#gimbalfaulttoleranceexhausted
+      - alert: GimbalNodeDown
+        expr: max(gimbal_controller_nodes{state="down"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes down: {{ $value }}."
+          runbook: docs/runbooks.md#gimbalnodedown
+      - alert: GimbalNodeQuarantined
+        expr: max(gimbal_controller_flagged_nodes{flag="quarantined"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes that served wrong data: {{ $value }}."
+          runbook: docs/runbooks.md#gimbalnodequarantined
+      - alert: GimbalDiskFilling
+        expr: max(gimbal_controller_max_disk_usage_ratio) > 0.85
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A node's disk is {{ $value | humanizePercentage }} full.
+          runbook: docs/runbooks.md#gimbaldiskfilling
+      - alert: GimbalNodeReadOnly
+        expr: max(gimbal_controller_flagged_nodes{flag="read_only"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes that refuse writes: {{ $value }}."
+          runbook: docs/runbooks.md#gimbalnodereadonly
+
+  - name: gimbal-control
+    rules:
+      - alert: GimbalNoLeader
+        expr: absent(gimbal_controller_is_leader == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No controller leads.
+          runbook: docs/runbooks.md#gimbalnoleader
+      - alert: GimbalControllerDown
+        expr: count(gimbal_controller_is_leader) < count(gimbal_controller_is_leader offset 1d)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Fewer controllers run than a day ago.
+          runbook: docs/runbooks.md#gimbalcontrollerdown
+      - alert: GimbalEpochsStalled
+        expr: max(gimbal_controller_is_stalled) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No majority of the nodes answers the controller.
+          runbook: docs/runbooks.md#gimbalepochsstalled
+      - alert: GimbalHandoverOverdue
+        expr: max(gimbal_controller_is_handover_overdue) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A handover has outlasted its deadline.
+          runbook: docs/runbooks.md#gimbalhandoveroverdue
+      - alert: GimbalCertificateExpiring
+        expr: gimbal_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The internal certificate of {{ $labels.instance }} expires within 30 days.
+          runbook: docs/runbooks.md#gimbalcertificateexpiring
+
+  - name: gimbal-reads
+    rules:
+      - alert: GimbalRequestsRefused
+        expr: >
+          sum by (code) (rate(gimbal_gateway_refusals_total[5m]))
+          / scalar(sum(rate(gimbal_gateway_requests_total[5m]))) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests get 503 {{ $labels.code }}."
+          runbook: docs/runbooks.md#gimbalrequestsrefused
+      - alert: GimbalStreamsReset
+        expr: sum(increase(gimbal_gateway_stream_errors_total[10m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: Gateways reset downloads that had started.
+          runbook: docs/runbooks.md#gimbalstreamsreset
+      - record: gimbal:read_latency_seconds:p99
+        expr: histogram_quantile(0.99, sum by (le) (rate(gimbal_gateway_latency_seconds_bucket{operation="read"}[5m])))
+      - alert: GimbalReadsSlow
+        expr: >
+          gimbal:read_latency_seconds:p99 > 3 * quantile_over_time(0.5, (gimbal:read_latency_seconds:p99 > 0)[1d:5m])
+          and gimbal:read_latency_seconds:p99 > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 of reads is over three times its usual value.
+          runbook: docs/runbooks.md#gimbalreadsslow
