@@ -87,6 +87,9 @@ func New(config Config) (*Controller, error) {
 	if config.EpochDuration < 0 || config.EvictionTimeout < 0 {
 		return nil, fmt.Errorf("EpochDuration %s and EvictionTimeout %s must not be negative", config.EpochDuration, config.EvictionTimeout)
 	}
+	if _, err := config.Genesis.planFirstEpoch(1); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
 	config.EvictionTimeout = cmp.Or(config.EvictionTimeout, DefaultEvictionTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Now == nil {

@@ -99,21 +99,23 @@ func (t *term) signDraft(s *snapshot, draft committee.Draft) (*committee.Committ
 	return committee.Sign(draft, t.config.ClusterKey)
 }
 
+func (g Genesis) planFirstEpoch(epoch uint64) (*committee.PlanResult, error) {
+	return committee.Plan(committee.PlanInput{
+		Epoch: epoch, Params: g.Params, Members: g.Members, Request: committee.Request{Activate: g.getServingNodes()},
+	})
+}
+
 // planEpoch plans the successor of s's committee for request and the pending changes.
 func (t *term) planEpoch(s *snapshot, request committee.Request) (*committee.PlanResult, error) {
-	input := committee.PlanInput{
-		Previous:    s.committee,
-		Epoch:       max(s.reservedEpoch, s.getEpoch()+1),
-		Params:      t.config.Genesis.Params,
-		Members:     t.getMembers(s),
-		Unavailable: map[committee.NodeID]bool{},
-	}
+	epoch := max(s.reservedEpoch, s.getEpoch()+1)
 	if s.committee == nil {
-		input.Request.Activate = t.config.Genesis.getServingNodes()
-		return committee.Plan(input)
+		return t.config.Genesis.planFirstEpoch(epoch)
 	}
 	observed := t.observe(s)
-	input.Params, input.IsAccepted, input.IsReleased = s.committee.Params, observed.isAccepted, observed.isReleased
+	input := committee.PlanInput{
+		Previous: s.committee, Epoch: epoch, Members: t.getMembers(s), Request: s.addNodeLists(request),
+		IsAccepted: observed.isAccepted, IsReleased: observed.isReleased, Unavailable: map[committee.NodeID]bool{},
+	}
 	for id, node := range observed.nodes {
 		_, isQuarantined := s.QuarantinedNodes[id]
 		_, isDrained := s.DrainedNodes[id]
@@ -125,7 +127,6 @@ func (t *term) planEpoch(s *snapshot, request committee.Request) (*committee.Pla
 	input.Members = slices.DeleteFunc(input.Members, func(member committee.Member) bool {
 		return s.DrainedNodes[member.ID] && !s.Changes.Members[member.ID].Lost
 	})
-	input.Request = s.addNodeLists(request)
 	return committee.Plan(input)
 }
 

@@ -143,7 +143,7 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 	// A stale committee would make an empty node pass for an intact witness. A gateway can use
 	// one to read from the minority of nodes that is up.
 	isGateway := peer.Role == identity.RoleGateway
-	if !current.isRecovered && (!isGateway || time.Since(t.epochSeenAt) < recoveryGracePeriod) {
+	if !current.isRecovered && (!isGateway || !t.isStalledLocked()) {
 		return reply, nil
 	}
 	isWitness := !isGateway && t.witnesses[node] > 0

@@ -95,6 +95,18 @@ func TestEvictionTakesAtMostAThird(t *testing.T) {
 	})
 }
 
+func TestIsolatedControllerEvictsNobody(t *testing.T) {
+	runClusterTest(t, 8, 1, func(config *Config) { config.EvictionTimeout = time.Minute }, func(t *testing.T, c *testCluster) {
+		for _, isCutOff := range []bool{true, false} {
+			for _, process := range c.processes {
+				process.isCutOff.Store(isCutOff)
+			}
+			time.Sleep(2 * time.Minute)
+		}
+		require.EqualValues(t, 1, c.getStatus().Epoch)
+	})
+}
+
 func TestQuarantineNeedsATrustedAccuser(t *testing.T) {
 	runClusterTest(t, 16, 1, func(config *Config) { config.EvictionTimeout = time.Minute }, func(t *testing.T, c *testCluster) {
 		isQuarantined := func(node committee.NodeID) bool {

@@ -9,8 +9,8 @@ import (
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
-// recoveryGracePeriod is how long a new leader waits for all nodes when it has no quorum of
-// witnesses with an intact disk. It exceeds an agent's time to fail over.
+// recoveryGracePeriod is how long a new leader that has heard a majority waits for the other
+// nodes, if it has no quorum of witnesses with an intact disk. It exceeds an agent's time to fail over.
 const recoveryGracePeriod = 8 * time.Second
 
 // finishRecovery ends the collection of state from the nodes if it has heard enough of them.
@@ -42,8 +42,14 @@ func (t *term) hasCollectedEnough() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isCollected := func(s *session) bool { return s.isCollected }
-	if time.Since(t.epochSeenAt) > recoveryGracePeriod {
-		return t.hasQuorumLocked(t.witnesses, true, isCollected)
+	switch {
+	case !t.hasQuorumLocked(t.witnesses, true, isCollected):
+		t.majorityCollectedAt = time.Time{}
+		return false
+	case t.majorityCollectedAt.IsZero():
+		t.majorityCollectedAt = time.Now()
+	case time.Since(t.majorityCollectedAt) > recoveryGracePeriod:
+		return true
 	}
 	// An empty node proves nothing: it may be a former witness that was wiped as a standby.
 	// And while an epoch is reserved, any node may hold its committee.

@@ -124,8 +124,16 @@ func TestWipedFormerWitnessesDoNotFoundANewCluster(t *testing.T) {
 				c.processes[committeetest.GetNodeID(index)].restart(vfs.NewMem())
 				c.processes[committeetest.GetNodeID(4+index)].isCutOff.Store(true)
 			}
-			c.restartController(disk)
-			time.Sleep(recoveryGracePeriod - 2*time.Second)
+			// The grace period starts with the majority, not with the controller.
+			for _, isCutOff := range []bool{true, false} {
+				for index := range 4 {
+					c.processes[committeetest.GetNodeID(index)].isCutOff.Store(isCutOff)
+				}
+				if isCutOff {
+					c.restartController(disk)
+				}
+				time.Sleep(recoveryGracePeriod - 2*time.Second)
+			}
 			require.Nil(t, c.processes["n0"].agent.GetView())
 			for _, process := range c.processes {
 				process.isCutOff.Store(false)

@@ -106,6 +106,15 @@ func (s *snapshot) quarantineNode(node committee.NodeID, entry quarantine) {
 // selectEvictions returns the owners that have been down or in quarantine for EvictionTimeout.
 // Within any EvictionTimeout it returns at most a third of the serving nodes.
 func (t *term) selectEvictions(observed observation) []committee.NodeID {
+	t.mutex.Lock()
+	if !t.hasQuorumLocked(t.witnesses, true, func(s *session) bool { return !s.isDown() }) {
+		t.isolatedAt = time.Now()
+	}
+	t.mutex.Unlock()
+	// Silence proves nothing if it was the controller that was cut off.
+	if time.Since(t.isolatedAt) < downTimeout {
+		return nil
+	}
 	timeout := t.config.EvictionTimeout
 	maps.DeleteFunc(t.evictionTimes, func(_ committee.NodeID, evictedAt time.Time) bool { return time.Since(evictedAt) > timeout })
 	var candidates []committee.NodeID

@@ -21,9 +21,9 @@ func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	// Past the grace period, the operator needs the status to see which nodes recovery lacks.
 	isKnown, err := t.pollUntil(ctx, callTimeout, func() bool {
-		if t.current.committee == nil || !t.current.isRecovered && time.Since(t.epochSeenAt) < recoveryGracePeriod {
+		// If recovery stalls, the operator needs the status, even a stale one, to see which nodes it lacks.
+		if t.current.committee == nil || !t.current.isRecovered && !t.isStalledLocked() {
 			return false
 		}
 		return time.Since(t.startedAt) > reconnectDuration || !slices.ContainsFunc(t.current.committee.Members,
@@ -160,7 +160,7 @@ func formatKeyID(id uint32) string { return fmt.Sprintf("%08x", id) }
 func (t *term) addWarnings(status *Status, tolerance committee.Tolerance) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	status.IsStalled = t.witnessed != t.current && time.Since(t.committedAt) > recoveryGracePeriod
+	status.IsStalled = t.isStalledLocked()
 	status.ToleratedNodeFailures, status.Warnings = tolerance.NodeFailures, append([]string{}, tolerance.Warnings...)
 	if status.IsStalled {
 		status.Warnings = append(status.Warnings, "no majority of the nodes answers, so no epoch can start: start them or declare them lost")

@@ -49,6 +49,8 @@ type term struct {
 	// epochSeenAt is when this leader learned of the current committee. It and rotationSeenAt
 	// bound the schedule when the wall clock jumps back.
 	epochSeenAt, rotationSeenAt time.Time
+	// majorityCollectedAt is zero until recovery has heard a majority of the current witnesses.
+	majorityCollectedAt time.Time
 	// lostNodes were declared lost during this term, perhaps before that could be committed.
 	lostNodes map[committee.NodeID]bool
 	sessions  map[identity.Peer]*session
@@ -60,8 +62,10 @@ type term struct {
 
 	// Only run's goroutine uses the fields below.
 	acceptedAt, advisedAt, reviewedAt time.Time
-	evictionTimes                     map[committee.NodeID]time.Time
-	announcement                      announcement
+	// isolatedAt is the latest time at which most witnesses were down.
+	isolatedAt    time.Time
+	evictionTimes map[committee.NodeID]time.Time
+	announcement  announcement
 }
 
 func newTerm(ctx context.Context, config Config) (*term, error) {
@@ -186,7 +190,7 @@ func (t *term) publishLocked(next *snapshot) {
 	previous := t.current
 	t.current, t.committedAt = next, time.Now()
 	if previous == nil || previous.committee != next.committee {
-		t.epochSeenAt, t.witnesses = time.Now(), t.getWitnesses(next)
+		t.epochSeenAt, t.witnesses, t.majorityCollectedAt = time.Now(), t.getWitnesses(next), time.Time{}
 	}
 	if next.Rotation != nil && (previous == nil || previous.Rotation == nil || !previous.Rotation.StartTime.Equal(next.Rotation.StartTime)) {
 		t.rotationSeenAt = time.Now()

@@ -82,3 +82,9 @@ func (t *term) countWitnesses() bool {
 	t.notifyLocked()
 	return true
 }
+
+// isStalledLocked reports whether recovery or a checkpoint has long lacked a majority.
+func (t *term) isStalledLocked() bool {
+	isFinishingRecovery := !t.current.isRecovered && !t.majorityCollectedAt.IsZero()
+	return t.witnessed != t.current && !isFinishingRecovery && time.Since(t.committedAt) > recoveryGracePeriod
+}
