@@ -1,0 +1,77 @@
+# Recovering a controller that cannot trust its disk
+
+## Problem
+
+A controller must never sign two committees for one epoch, roll an epoch back, or forget an acceptance that it sent. The
+last is the subtle one. If E was accepted for a slot that A owned, and the next committee still names A as the voter, a later
+index sync reads A's stale index, and a saved blob can answer 404.
+
+etcd gives all three only while its disks never forget. A data directory that was emptied is easy to notice. One that was
+copied back from a snapshot looks like a clean restart. So every new leader has to assume that it may be behind.
+
+## Options
+
+These were compared by the schedules that break them. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Collect from the nodes only after an explicit restore or an empty store | Misses a silent rollback. |
+| Every leader collects each node's own acceptance, from a quorum | The one node that holds an acceptance may be outside the quorum. Its shard then acts like a liar after the node is back, on top of the `f` allowed. |
+| Every leader collects from all nodes | Safe, but one dead node blocks every epoch after any restart, including the epoch that would evict it. |
+| Store a revision number on a quorum; ask all nodes only when it shows a rollback | Safe, and clean restarts are fast. But after a wipe one dead node still blocks epochs until an operator declares it lost, and after a reshuffle nearly every node has an acceptance. |
+| **Store the state itself on a quorum before acting on it** | Chosen. |
+
+The state is small without the committee, which nodes hold anyway: a set of partitions for each accepted node, and the
+pending requests. Once the revision number had to make the round trip, sending the content with it cost little more.
+
+## Design
+
+- A *checkpoint* is the signed state with a revision. It goes to etcd, then to the *witnesses*: the owners of partition 0,
+  with a vote per shard. That is at most `n` nodes in a cluster of any size. The signature keeps a lying node from inventing a
+  revision or an epoch.
+- An acceptance is sent only when a quorum stores a checkpoint that has it. The next batch waits for that, which is also
+  what batches the etcd writes.
+- An epoch number is reserved in a checkpoint, and signed only when a quorum stores it. A leader that finds a reservation
+  without its committee skips the number and starts the next at once. Witnesses refuse a forwarded committee with a skipped
+  number. A clean restart finds no reservation and continues with epoch + 1.
+- The first checkpoint of an epoch also waits until a quorum of the *previous* witnesses has the new committee. A leader
+  rolled back by many epochs therefore finds a chain of newer committees, even if all witnesses have changed.
+- Merging takes the union of acceptances and the highest reservation, so the order and age of its inputs do not matter.
+  Restoring a backup is the same merge, and needs no downtime.
+- An empty node does not count towards the fast quorum, and a leader hands no committee to nodes before it has recovered.
+  Otherwise former witnesses, wiped as standby nodes, would confirm an old backup or found a new cluster.
+
+### Past f failures
+
+A quorum of `2f + 1` would stop eviction exactly when it is needed. So after a wait (1 s for a checkpoint, 8 s for recovery) a
+majority of the votes suffices, and nodes declared lost count as answers. Two majorities share a node, but perhaps only one.
+What remains possible: the controllers roll back, the shared witnesses lose their disks or lie, and every other holder of the
+newer state is unreachable for 8 s, all at once. A node that later shows a newer committee sends the leader back to recovery.
+
+### etcd's own membership
+
+Raft does not allow a member to return with a shorter log, and the member cannot tell that it has one. The first plan was to
+compare its last index with the leader's match index. But a new leader has no match index for a member that was down, and the
+state is under a megabyte. So any controller that starts while the others have a leader discards its log and joins as a new
+member. If no election can succeed for 10 s, because a majority is empty or all are reachable and still disagree, all discard
+their logs and the nodes supply the state.
+
+## What testing found
+
+- **A wrong guess: collecting once per leader is enough.** It is, while one compare-and-swap orders all leaders. A restored
+  copy running beside the original has its own store. It overwrote the witnesses' checkpoints unread, and signed epoch 2 a
+  second time. Random schedules with two leaders did not find it in 200 seeds, because the first leader's committee reached
+  the nodes too soon; `TestRivalLeadersNeverShareAnEpoch` withholds it and fails on the old code. Now a leader reads any
+  checkpoint that it has not seen before it replaces it, and reservations carry a random ID.
+- `TestRandomRollbacks` restores random earlier disks while epochs turn and two nodes are cut off. Its first checker required
+  the voter to be the owner whose acceptance was last *sent*, and failed 2 of 1,500 seeds. That rule is too strong: a later
+  owner whose acceptance was stored but not yet sent is a valid voter. The checker now allows exactly that. With it 3,000 seeds
+  pass. Without the merge of acceptances 116 of 200 seeds fail. Without the skipping of reserved numbers none does, because the
+  window is a few milliseconds; `TestSignedButUndeliveredEpochIsSkipped` covers that.
+- The 8 s grace period first counted from the start of the leader. Nodes that boot long after the controller then got none, so
+  it now counts from the moment that a majority has answered.
+
+## Cost
+
+The figures for 1,000 nodes are in [the manual](../docs/operations.md#cost). In that benchmark's profile, 44% of the CPU time
+is the agents parsing the committee; the witness rounds do not show.
