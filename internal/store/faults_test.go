@@ -66,6 +66,19 @@ func TestDamagedSegmentsLoseOnlyTheirPairs(t *testing.T) {
 	}
 }
 
+func TestCommitToARemovedSegmentFails(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		b := f.storeBlobs(1, 3000)[0]
+		require.NoError(t, f.disk.Remove(f.listFiles("/data/segments", "")[0]))
+		require.ErrorIs(t, b.storePair(f.Store, 1, 0), ErrFull)
+		advanceTime(maintenanceInterval)
+		require.NoError(t, b.storePair(f.Store, 1, 0))
+		f.crashStore()
+		f.startStore()
+		require.NoError(t, b.readPair(t, f.Store, 1))
+	})
+}
+
 func TestReadErrorsDropPairsOnlyOnAWorkingDisk(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		b := f.storeBlobs(1, 3000)[0]

@@ -269,6 +269,10 @@ func (set *segmentSet) syncSegment(target *segment) error {
 	if err == nil && !target.isDirectorySynced {
 		err = durable.SyncDirectory(set.fs, set.directory)
 	}
+	if err == nil {
+		// Writes to a file that was removed succeed, and are lost with its descriptor.
+		_, err = set.fs.Stat(set.getPath(target.number))
+	}
 	if err != nil {
 		target.syncError = err
 		return err
