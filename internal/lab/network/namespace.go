@@ -21,7 +21,10 @@ const isolatedVariable = "GIMBAL_LAB_ISOLATED_PID"
 func Isolate() error {
 	processID := strconv.Itoa(os.Getpid())
 	if os.Getenv(isolatedVariable) == processID {
-		return netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}})
+		return errors.Join(
+			netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}),
+			// All gateways and the load generator share this namespace's local ports.
+			os.WriteFile("/proc/sys/net/ipv4/ip_local_port_range", []byte("16384 65535"), 0))
 	}
 	executable, err := os.Executable()
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/lab/network"
 	"github.com/vanterra/gimbal/internal/lab/network/networktest"
@@ -46,8 +47,10 @@ func serveBytes(t testing.TB, host *network.Host, byteCount int) string {
 			if err != nil {
 				return
 			}
-			_, _ = connection.Write(make([]byte, byteCount))
-			_ = connection.Close()
+			go func() {
+				_, _ = connection.Write(make([]byte, byteCount))
+				_ = connection.Close()
+			}()
 		}
 	}()
 	return listener.Addr().String()
@@ -61,6 +64,7 @@ func downloadBytes(dial func(context.Context, string, string) (net.Conn, error),
 		return 0, err
 	}
 	defer connection.Close()
+	_ = connection.SetDeadline(time.Now().Add(timeout))
 	return io.Copy(io.Discard, connection)
 }
 
@@ -85,6 +89,25 @@ func TestShaperCapsAndCountsEachDirection(t *testing.T) {
 	require.Greater(t, traffic[1].DownlinkBytes, int64(2*byteCount))
 	require.Less(t, traffic[0].DownlinkBytes, int64(byteCount))
 	require.ErrorContains(t, sender.SetRate(-1), "link rate is -1")
+}
+
+func TestLinkKeepsFlowingWhenRateDropsUnderLoad(t *testing.T) {
+	const connectionCount = 20
+	host := createNetwork(t, 1).Hosts[0]
+	address := serveBytes(t, host, 200_000)
+	for range 3 {
+		require.NoError(t, host.SetRate(200))
+		var downloads errgroup.Group
+		for range connectionCount {
+			downloads.Go(func() error {
+				_, err := downloadBytes(new(net.Dialer).DialContext, address, time.Minute)
+				return err
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		require.NoError(t, host.SetRate(10))
+		require.NoError(t, downloads.Wait())
+	}
 }
 
 func TestLocalConnectionBypassesLink(t *testing.T) {

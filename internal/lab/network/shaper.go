@@ -2,7 +2,9 @@ package network
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -14,7 +16,7 @@ const (
 	// MaxRateMbit is the highest cap.
 	MaxRateMbit = 100_000
 	// uncappedMbit is more than a veth pair carries. An uncapped link keeps its qdisc, so that a rate
-	// change neither resets the byte counters nor drops queued packets.
+	// change does not reset the byte counters.
 	uncappedMbit = 400_000
 
 	burstDuration = 4 * time.Millisecond
@@ -30,7 +32,7 @@ func ValidateRate(mbit float64) error {
 }
 
 // SetRate caps both directions of the host's link at mbit Mbit/s; 0 removes the cap.
-// Connections stay open.
+// Connections stay open, but lowering the rate drops the queued packets.
 func (h *Host) SetRate(mbit float64) error {
 	if err := h.SetUplinkRate(mbit); err != nil {
 		return err
@@ -60,12 +62,36 @@ func setRate(handle *netlink.Handle, link netlink.Link, mbit float64, minBurstBy
 	bytesPerSecond := cmp.Or(mbit, uncappedMbit) * 1e6 / 8
 	frameBytes := link.Attrs().MTU + 14
 	burstBytes := max(bytesPerSecond*burstDuration.Seconds(), float64(max(minBurstBytes, 2*frameBytes)))
-	return handle.QdiscReplace(&netlink.Tbf{
+	shaper := &netlink.Tbf{
 		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT},
 		Rate:       uint64(bytesPerSecond),
 		Buffer:     netlink.Xmittime(uint64(bytesPerSecond), uint32(burstBytes)),
 		Limit:      uint32(min(bytesPerSecond*queueDuration.Seconds()+burstBytes, 1<<30)),
-	})
+	}
+	previous, err := handle.QdiscList(link)
+	if err != nil {
+		return err
+	}
+	if err := handle.QdiscReplace(shaper); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(previous, func(qdisc netlink.Qdisc) bool { old, ok := qdisc.(*netlink.Tbf); return ok && old.Rate > shaper.Rate }) {
+		return nil
+	}
+	// A queued segmentation-offload packet that exceeds the smaller burst would block the link for
+	// good. A child queue with a new handle drops what is queued, and the shaper then sets its limit.
+	queue := &netlink.GenericQdisc{QdiscType: "bfifo", QdiscAttrs: netlink.QdiscAttrs{
+		LinkIndex: link.Attrs().Index, Parent: netlink.MakeHandle(1, 1), Handle: netlink.MakeHandle(getUnusedMajor(previous), 0),
+	}}
+	return errors.Join(handle.QdiscReplace(queue), handle.QdiscReplace(shaper))
+}
+
+// getUnusedMajor returns a handle number that neither the shaper nor its current queue has.
+func getUnusedMajor(qdiscs []netlink.Qdisc) uint16 {
+	if slices.ContainsFunc(qdiscs, func(qdisc netlink.Qdisc) bool { return qdisc.Attrs().Handle == netlink.MakeHandle(2, 0) }) {
+		return 3
+	}
+	return 2
 }
 
 // Traffic is the bytes that have passed a link's shapers, with Ethernet, IP and TCP headers.
