@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -65,6 +66,7 @@ func (c *benchCommand) Run(ctx context.Context, g *globals, logger *slog.Logger)
 			return err
 		}
 	}
+	debug.SetGCPercent(400) // Each collection scans the stacks of all outstanding attempts.
 	flags := map[string][]string{"gateway": c.GatewayFlag, "node": c.NodeFlag, "controller": c.ControllerFlag}
 	for _, role := range []string{"gateway", "node", "controller"} {
 		if len(flags[role]) > 0 {

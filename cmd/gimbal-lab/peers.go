@@ -16,11 +16,12 @@ type peersCommand struct {
 	Work     []string      `default:"steady,slow-rebuild,cold-cpu,cached-cpu" enum:"steady,slow-rebuild,cold-cpu,cached-cpu" help:"Work to measure: ${enum}."`
 	Seed     uint64        `default:"1" help:"Seed of the corpus and the requests."`
 	Duration time.Duration `help:"Length of a latency run (default: 30s). A CPU run takes a third of it."`
+	Set      []string      `sep:"none" placeholder:"KEY=VALUE" help:"Override a setting of the peers scenario, such as corpus.size_mb=500."`
 	JSON     bool          `help:"Print the comparison as JSON."`
 }
 
 func (c *peersCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) error {
-	s, err := scenario.Load("peers", scenario.Options{Duration: c.Duration})
+	s, err := scenario.Load("peers", scenario.Options{Duration: c.Duration, Overrides: c.Set})
 	if err != nil {
 		return err
 	}

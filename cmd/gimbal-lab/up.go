@@ -35,7 +35,7 @@ func (c *upCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) (e
 	})
 	if err != nil {
 		if ctx.Err() != nil {
-			return nil //nolint:nilerr // A signal during start-up is a normal stop.
+			return nil // A signal during start-up is a normal stop.
 		}
 		return err
 	}

@@ -110,6 +110,9 @@ func validateOptions(s *scenario.Scenario, options Options) error {
 	if options.Template == "" || !options.StartTime.After(time.Now()) || options.OutputDirectory == "" {
 		return errors.New("a distributed lab needs a template directory, an output directory and a start time in the future")
 	}
+	if s.ReadBack {
+		return errors.New("read_back needs a lab on one machine")
+	}
 	for _, event := range s.Events {
 		if event.Include == scenario.IncludeBusiest || event.Action == scenario.LoseDisks {
 			return fmt.Errorf("the %s event depends on the counters of all links, so it needs a lab on one machine", event.Action)

@@ -46,12 +46,23 @@ type Client struct {
 // NewClient returns a client for base URLs such as http://host/v1/blobs. A token authorizes uploads.
 func NewClient(urls []string, token string, pool *workload.Pool) *Client {
 	return &Client{urls: urls, token: token, pool: pool, transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		DialContext:         dialWithoutLinger,
+		MaxIdleConns:        4096,
 		MaxIdleConnsPerHost: 4096,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
 		WriteBufferSize:     16 << 10,
 	}}
+}
+
+// dialWithoutLinger returns a connection that closes with a reset. In a retry storm, sockets in
+// TIME_WAIT would use up the local ports, and the search for a free one would take all cores.
+func dialWithoutLinger(ctx context.Context, protocol, address string) (net.Conn, error) {
+	connection, err := (&net.Dialer{Timeout: 2 * time.Second}).DialContext(ctx, protocol, address)
+	if err != nil {
+		return nil, err
+	}
+	return connection, connection.(*net.TCPConn).SetLinger(0)
 }
 
 // Close closes the idle connections.

@@ -18,6 +18,8 @@ const (
 	// timeoutBytes is the largest read that must complete within one timeout. Larger ones get a multiple.
 	timeoutBytes  = 10_000_000
 	uploadTimeout = 30 * time.Second
+	// maxOpenAttempts keeps the generator within the file descriptors and ports of an ordinary machine.
+	maxOpenAttempts = 10_000
 )
 
 // Generator plays one run. Arrivals are open loop: a request starts on time whatever is outstanding.
@@ -30,8 +32,9 @@ type Generator struct {
 	Logger     *slog.Logger
 
 	// tasks includes attempts that an upper layer has abandoned.
-	tasks sync.WaitGroup
-	mutex sync.Mutex
+	tasks            sync.WaitGroup
+	openAttemptCount atomic.Int32
+	mutex            sync.Mutex
 	// Uploaded has the blobs that were saved, and FailureCauses the count of each kind of failure.
 	// Read them after Run.
 	Uploaded      []*workload.Blob
@@ -40,6 +43,7 @@ type Generator struct {
 
 // Run sends requests at their scheduled times and returns when all have succeeded or failed.
 func (g *Generator) Run(ctx context.Context, requests []workload.Request) {
+	defer raisePriority()()
 	g.FailureCauses = map[string]int64{}
 	ctx, cancel := context.WithCancel(ctx)
 	var pending sync.WaitGroup
@@ -170,10 +174,8 @@ func (g *Generator) callLowerLayer(ctx context.Context, read *operation, layer i
 }
 
 func (g *Generator) performAttempt(ctx context.Context, read *operation) outcome {
-	attemptContext, cancel := context.WithTimeout(ctx, read.timeout)
-	defer cancel()
 	startTime := time.Now()
-	result := g.Client.read(attemptContext, g.selectRoute(read), read.Request)
+	result := g.sendAttempt(ctx, read)
 	elapsed := time.Since(startTime)
 	switch {
 	case errors.Is(result.err, errConnection):
@@ -196,6 +198,20 @@ func (g *Generator) performAttempt(ctx context.Context, read *operation) outcome
 		}
 	})
 	return result
+}
+
+// sendAttempt lets an attempt beyond maxOpenAttempts time out unsent, as at a full listen queue.
+func (g *Generator) sendAttempt(ctx context.Context, read *operation) outcome {
+	if g.openAttemptCount.Add(1) > maxOpenAttempts {
+		g.openAttemptCount.Add(-1)
+		g.Recorder.Record(time.Now(), func(interval *measure.Interval) { interval.Counters[measure.UnsentAttempts]++ })
+		SleepUntil(ctx, time.Now().Add(read.timeout))
+		return outcome{err: errTimeout}
+	}
+	defer g.openAttemptCount.Add(-1)
+	ctx, cancel := context.WithTimeout(ctx, read.timeout)
+	defer cancel()
+	return g.Client.read(ctx, g.selectRoute(read), read.Request)
 }
 
 func (g *Generator) selectRoute(read *operation) int {

@@ -56,6 +56,8 @@ const (
 	Attempts          Counter = "attempts"
 	AttemptTimeouts   Counter = "attempt_timeouts"
 	MissingRetryAfter Counter = "missing_retry_after"
+	// UnsentAttempts timed out in the generator, because it had too many connections open.
+	UnsentAttempts Counter = "unsent_attempts"
 	// WrongAnswers are responses with wrong bytes, a wrong length or 404 for a saved blob.
 	WrongAnswers   Counter = "wrong_answers"
 	CacheHits      Counter = "cache_hits"

@@ -67,6 +67,9 @@ type trial struct {
 
 // Compare measures every selected system on the selected work that applies to it. Call network.Isolate first.
 func Compare(ctx context.Context, options Options) (*Comparison, error) {
+	if nodeCount := options.Scenario.Cluster.Nodes; nodeCount <= wipedNodeIndex {
+		return nil, fmt.Errorf("cluster.nodes is %d, expected more than %d", nodeCount, wipedNodeIndex)
+	}
 	for _, name := range options.Systems {
 		for _, required := range requiredPrograms[name] {
 			if _, err := exec.LookPath(required); err != nil {

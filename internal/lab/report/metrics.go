@@ -101,6 +101,7 @@ func computeWindowMetrics(result *measure.Result, start, end int) map[string]Val
 		"upload_error_percent":         100 * divide(uploads.GetFailureCount(), uploads.GetCount()),
 		"cache_hit_percent":            100 * divide(total.Counters[measure.CacheHits], float64(reads.GetCount())),
 		"attempts_per_read":            divide(total.Counters[measure.Attempts], float64(reads.GetCount())),
+		"unsent_attempts":              Value(total.Counters[measure.UnsentAttempts]),
 		"refusals":                     Value(total.Refusals.GetCount()),
 		"refusal_p99_ms":               Value(answerable.Refusals.GetQuantile(0.99)),
 		"refusal_max_ms":               refusalMax,
@@ -168,7 +169,7 @@ func addHandoverMetrics(metrics map[string]Value, s *scenario.Scenario, run *mea
 	movedBytes := classBytes["handover"] + classBytes["repair"]
 	idleBytes := capacityBytes - active.Counters[measure.LostCapacityBytes] - (active.Counters[measure.UplinkBytes] - movedBytes)
 	metrics["idle_capacity_used_percent"] = notMeasured
-	if capacityBytes > 0 && classBytes[unclassified] == 0 {
+	if idleBytes > 0 && classBytes[unclassified] == 0 {
 		metrics["idle_capacity_used_percent"] = 100 * divide(movedBytes, idleBytes)
 	}
 }

@@ -40,6 +40,10 @@ func (t *Testbed) WipeNodes(nodeIDs ...string) (err error) {
 	for _, id := range nodeIDs {
 		process := t.Cluster.GetProcess(id)
 		err = errors.Join(err, os.RemoveAll(process.GetInfo().DataDirectory), process.Start())
+		if err == nil {
+			// The node would inherit the priority of a running load generator.
+			err = syscall.Setpriority(syscall.PRIO_PGRP, process.GetInfo().PID, t.niceness)
+		}
 	}
 	return err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/network"
 )
 
@@ -61,6 +62,7 @@ type Testbed struct {
 
 	config    Config
 	stateFile *os.File
+	niceness  int
 }
 
 // Create writes the directory of a new cluster with the addresses that Start expects.
@@ -82,7 +84,7 @@ func Start(ctx context.Context, config Config) (_ *Testbed, err error) {
 	if err := Create(config); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	t := &Testbed{config: config}
+	t := &Testbed{config: config, niceness: load.GetNiceness()}
 	if t.Cluster, err = cluster.Open(config.Directory); err != nil {
 		return nil, err
 	}
