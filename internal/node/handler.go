@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+var errNotReady = errors.New("the node has no committee or no open store yet")
+
+// method is a request handler and the roles that may call it.
+type method struct {
+	handle func(*service, context.Context, *rpc.Call) error
+	roles  []identity.Role
+}
+
+var methods = map[uint8]method{
+	wire.MethodRead:        newMethod((*service).handleRead, identity.RoleGateway),
+	wire.MethodLookup:      newMethod((*service).handleLookup, identity.RoleGateway, identity.RoleAdmin),
+	wire.MethodStore:       newMethod((*service).handleStore, identity.RoleGateway),
+	wire.MethodCommit:      newMethod((*service).handleCommit, identity.RoleGateway),
+	wire.MethodGetDigests:  newMethod((*service).handleGetDigests, identity.RoleNode),
+	wire.MethodListRecords: newMethod((*service).handleListRecords, identity.RoleNode, identity.RoleAdmin),
+	wire.MethodGetPair:     newMethod((*service).handleGetPair, identity.RoleNode, identity.RoleGateway),
+	wire.MethodGetSymbols:  newMethod((*service).handleGetSymbols, identity.RoleNode),
+	wire.MethodGetProgress: newMethod((*service).handleGetProgress, identity.RoleNode),
+	wire.MethodConfirm:     newMethod((*service).handleConfirm, identity.RoleNode),
+}
+
+func newMethod[Request any](handle func(*service, context.Context, *rpc.Call, *Request) error, roles ...identity.Role) method {
+	return method{roles: roles, handle: func(s *service, ctx context.Context, call *rpc.Call) error {
+		var request Request
+		if err := codec.Unmarshal(call.Header, &request); err != nil {
+			return err
+		}
+		return handle(s, ctx, call, &request)
+	}}
+}
+
+// Handle is the node's rpc.Handler.
+func (n *Node) Handle(ctx context.Context, call *rpc.Call) error {
+	// Committees are signed, so any peer may forward one, also to a node that is not ready.
+	if call.Method == wire.MethodExchangeCommittee {
+		return n.handleExchangeCommittee(call)
+	}
+	selected, isKnown := methods[call.Method]
+	if !isKnown {
+		return fmt.Errorf("unknown method %d", call.Method)
+	}
+	if !slices.Contains(selected.roles, call.Peer.Role) {
+		return fmt.Errorf("role %s may not call method %d", call.Peer.Role, call.Method)
+	}
+	current := n.service.Load()
+	if current == nil {
+		return errNotReady
+	}
+	return selected.handle(current, ctx, call)
+}
+
+func sendReply(call *rpc.Call, header any, payload ...[]byte) error {
+	return call.Send(codec.Marshal(header), payload...)
+}
+
+// checkIndex returns an error unless value is in [0, count).
+func checkIndex(name string, value, count int) error {
+	if value < 0 || value >= count {
+		return fmt.Errorf("%s is %d, expected a value in [0, %d)", name, value, count)
+	}
+	return nil
+}

@@ -1,0 +1,205 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	maxUploadCount = 1024
+	// uploadActivityWindow is how long after its last request an upload postpones repair.
+	uploadActivityWindow = 3 * time.Second
+)
+
+type uploadKey struct {
+	gateway  string
+	uploadID uint64
+}
+
+// upload is the pairs of one blob that one gateway is sending.
+type upload struct {
+	metadata *blob.Metadata
+	shards   committee.ShardSet
+	// writers has one element per shard, in ascending order.
+	writers []*store.PairWriter
+	// isCommitting is set by the request that commits the writers.
+	isCommitting atomic.Bool
+	// activeAt and idleTimer are guarded by uploadTable.mutex.
+	activeAt  time.Time
+	idleTimer *time.Timer
+}
+
+func (u *upload) abort() {
+	for _, writer := range u.writers {
+		writer.Abort()
+	}
+}
+
+// uploadTable holds the open uploads.
+type uploadTable struct {
+	mutex   sync.Mutex
+	uploads map[uploadKey]*upload
+}
+
+func newUploadTable() *uploadTable { return &uploadTable{uploads: map[uploadKey]*upload{}} }
+
+func (t *uploadTable) add(key uploadKey, opened *upload) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.uploads[key] != nil {
+		return fmt.Errorf("upload %d is already open", key.uploadID)
+	}
+	if len(t.uploads) >= maxUploadCount {
+		return fmt.Errorf("%d uploads are open, which is the limit", maxUploadCount)
+	}
+	opened.activeAt = time.Now()
+	opened.idleTimer = time.AfterFunc(wire.UploadIdleTimeout, func() { t.remove(key) })
+	t.uploads[key] = opened
+	return nil
+}
+
+func (t *uploadTable) get(key uploadKey) (*upload, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	found := t.uploads[key]
+	if found == nil {
+		return nil, fmt.Errorf("upload %d is not open", key.uploadID)
+	}
+	found.activeAt = time.Now()
+	found.idleTimer.Reset(wire.UploadIdleTimeout)
+	return found, nil
+}
+
+// remove forgets an upload, and discards its pairs unless they are committed.
+func (t *uploadTable) remove(key uploadKey) {
+	t.mutex.Lock()
+	found := t.uploads[key]
+	delete(t.uploads, key)
+	t.mutex.Unlock()
+	if found != nil {
+		found.idleTimer.Stop()
+		found.abort()
+	}
+}
+
+func (t *uploadTable) abortAll() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, open := range t.uploads {
+		open.idleTimer.Stop()
+		open.abort()
+	}
+	clear(t.uploads)
+}
+
+func (t *uploadTable) isUploading(id blob.ID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, open := range t.uploads {
+		if time.Since(open.activeAt) < uploadActivityWindow && open.metadata.ID() == id {
+			return true
+		}
+	}
+	return false
+}
+
+// handleStore writes one group of an upload, and makes the pairs durable after the last.
+func (s *service) handleStore(_ context.Context, call *rpc.Call, request *wire.StoreRequest) error {
+	if err := checkIndex("metadata size", request.MetadataSize, len(call.Payload)+1); err != nil {
+		return err
+	}
+	key := uploadKey{call.Peer.ID, request.UploadID}
+	if request.MetadataSize > 0 {
+		if err := s.openUpload(key, request, call.Payload[:request.MetadataSize]); err != nil {
+			return err
+		}
+	}
+	open, err := s.uploads.get(key)
+	if err != nil {
+		return err
+	}
+	isComplete, err := s.writeGroup(open, request, call.Payload[request.MetadataSize:])
+	if err != nil || isComplete {
+		s.uploads.remove(key)
+	}
+	if err != nil {
+		return err
+	}
+	return sendReply(call, wire.StoreReply{Stamp: s.getStamp(), IsComplete: isComplete})
+}
+
+func (s *service) openUpload(key uploadKey, request *wire.StoreRequest, encodedMetadata []byte) error {
+	metadata, err := blob.ParseMetadata(slices.Clone(encodedMetadata))
+	if err != nil {
+		return err
+	}
+	if request.Shards.IsEmpty() || !request.Shards.Subtract(committee.NewFullSet(s.params.ShardCount)).IsEmpty() {
+		return fmt.Errorf("shards must be a non-empty subset of [0, %d)", s.params.ShardCount)
+	}
+	opened := &upload{metadata: metadata, shards: request.Shards}
+	for shard := range request.Shards.All() {
+		writer, err := s.store.CreatePair(metadata, shard, request.Generation)
+		if err != nil {
+			opened.abort()
+			return err
+		}
+		opened.writers = append(opened.writers, writer)
+	}
+	if err := s.uploads.add(key, opened); err != nil {
+		opened.abort()
+		return err
+	}
+	return nil
+}
+
+func (s *service) writeGroup(open *upload, request *wire.StoreRequest, pairGroups []byte) (isComplete bool, err error) {
+	layout := open.metadata.Layout()
+	if err := checkIndex("group", request.Group, layout.GroupCount()); err != nil {
+		return false, err
+	}
+	size := layout.PairGroupSize(request.Group)
+	if request.Shards != open.shards {
+		return false, errors.New("shards differ from those that opened the upload")
+	}
+	if len(pairGroups) != size*len(open.writers) {
+		return false, fmt.Errorf("group %d has %d bytes, expected %d", request.Group, len(pairGroups), size*len(open.writers))
+	}
+	for index, writer := range open.writers {
+		if err := writer.WriteGroup(request.Group, pairGroups[index*size:][:size]); err != nil {
+			return false, err
+		}
+	}
+	// Writers are filled in order, so the last one completes last.
+	if !open.writers[len(open.writers)-1].IsComplete() || open.isCommitting.Swap(true) {
+		return false, nil
+	}
+	return true, s.commitUpload(open)
+}
+
+func (s *service) commitUpload(open *upload) error {
+	id := open.metadata.ID()
+	guard := s.reconciler.GetGuard(s.params.GetPartition(id))
+	guard.Lock()
+	defer guard.Unlock()
+	// Concurrent commits share one fsync.
+	var commits errgroup.Group
+	for _, writer := range open.writers {
+		commits.Go(writer.Commit)
+	}
+	// The blob may have been deleted while this upload was in transit.
+	defer s.reconciler.CheckBlob(id)
+	return commits.Wait()
+}

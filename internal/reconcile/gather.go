@@ -1,0 +1,169 @@
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// errMissing means that a holder answered, but lacks some of what was requested.
+var errMissing = errors.New("the holder lacks the pair")
+
+// holder is a node that may hold the pairs of one shard.
+type holder struct {
+	shard  int
+	member committee.Member
+}
+
+// gatherPlan describes data to collect from several shards of a partition. Its functions are
+// called on one goroutine.
+type gatherPlan[Reply any] struct {
+	// target is the slot under repair.
+	target slotKey
+	// initialCount is the number of replies needed if none fails.
+	initialCount int
+	// replySize is the bytes for which a call's timeout allows.
+	replySize int
+	// method labels the received bytes in the metrics.
+	method     string
+	isComplete func() bool
+	// buildCall returns nil if the holder has nothing that is still needed.
+	buildCall func(holder) *gatherCall[Reply]
+}
+
+// gatherCall is one request. An error from accept makes gather ask one more holder.
+type gatherCall[Reply any] struct {
+	request wire.Request
+	accept  func(reply Reply, payload []byte) error
+}
+
+// gatherAttempt is a call in progress, and then its result.
+type gatherAttempt[Reply any] struct {
+	*gatherCall[Reply]
+	helper   holder
+	isHedged bool
+	reply    Reply
+	payload  []byte
+	err      error
+}
+
+// gather calls holders until plan is complete, and replaces each one that fails or falls behind.
+// It returns errLost if all that are not declared lost have answered without completing it.
+func gather[Reply interface{ GetEpoch() uint64 }](ctx context.Context, r *Reconciler, plan gatherPlan[Reply]) error {
+	var waitGroup sync.WaitGroup
+	defer waitGroup.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	holders := r.getHelpers(plan.target)
+	results := make(chan *gatherAttempt[Reply], len(holders))
+	running := map[*gatherAttempt[Reply]]bool{}
+	startCalls := func(count int) {
+		for ; count > 0 && len(holders) > 0; holders = holders[1:] {
+			attempt := &gatherAttempt[Reply]{gatherCall: plan.buildCall(holders[0]), helper: holders[0]}
+			if attempt.gatherCall != nil {
+				count--
+				running[attempt] = true
+				waitGroup.Go(func() { results <- runAttempt(ctx, r, attempt, plan.replySize) })
+			}
+		}
+	}
+	result := errLost
+	for startCalls(plan.initialCount); len(running) > 0; {
+		select {
+		case attempt := <-results:
+			delete(running, attempt)
+			if attempt.err != nil && !attempt.helper.member.Lost {
+				result = fmt.Errorf("too few shards are reachable: %w", attempt.err)
+			}
+			isSufficient := acceptAttempt(r, attempt, plan.method)
+			if plan.isComplete() {
+				return nil
+			}
+			if !isSufficient && !attempt.isHedged || len(running) == 0 {
+				startCalls(1)
+			}
+		case <-time.After(r.peers.getHedgeDelay()):
+			hedgeCount := 0
+			for attempt := range running {
+				if !attempt.isHedged {
+					attempt.isHedged = true
+					r.peers.demote(attempt.helper.member.ID, slowPeerDemotion)
+					hedgeCount++
+				}
+			}
+			startCalls(hedgeCount)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return result
+}
+
+func runAttempt[Reply interface{ GetEpoch() uint64 }](
+	ctx context.Context, r *Reconciler, attempt *gatherAttempt[Reply], replySize int,
+) *gatherAttempt[Reply] {
+	ctx, cancel := context.WithTimeout(ctx, getTransferTimeout(replySize))
+	defer cancel()
+	startedAt := time.Now()
+	reply, part, err := wire.Call[Reply](ctx, r.config.Client, attempt.helper.member, attempt.request)
+	if err == nil {
+		r.peers.addLatency(time.Since(startedAt))
+	}
+	attempt.reply, attempt.payload, attempt.err = reply, part.Payload, err
+	return attempt
+}
+
+// acceptAttempt reports whether a finished attempt delivered everything that it asked for.
+func acceptAttempt[Reply any](r *Reconciler, attempt *gatherAttempt[Reply], method string) bool {
+	if attempt.err != nil {
+		r.peers.demote(attempt.helper.member.ID, slowPeerDemotion)
+		return false
+	}
+	r.metrics.receivedBytes.WithLabelValues(method).Add(float64(len(attempt.payload)))
+	err := attempt.accept(attempt.reply, attempt.payload)
+	if errors.Is(err, errInvalidData) {
+		r.quarantinePeer(attempt.helper.member.ID, err)
+	}
+	return err == nil
+}
+
+// getHelpers returns the holders of every shard in target's partition, in the order in which to
+// ask them: healthy before suspect, likely holders before unlikely ones, and otherwise random.
+func (r *Reconciler) getHelpers(target slotKey) []holder {
+	type rankedHolder struct {
+		holder
+		suspicion, position int
+	}
+	var ranked []rankedHolder
+	current := r.getRoles()
+	for _, shard := range rand.Perm(r.params.ShardCount) {
+		for position, node := range current.getHolders(slotKey{target.partition, shard}) {
+			if node == r.config.Self && shard == target.shard {
+				continue
+			}
+			member, _ := current.view.Committee.GetMember(node)
+			suspicion := r.peers.getSuspicion(node)
+			if member.Lost || current.view.Advice.IsDown(node) || current.view.Advice.IsQuarantined(node) {
+				suspicion = maxSuspicion
+			}
+			ranked = append(ranked, rankedHolder{holder{shard, member}, suspicion, position})
+		}
+	}
+	slices.SortStableFunc(ranked, func(a, b rankedHolder) int {
+		return cmp.Or(a.suspicion-b.suspicion, a.position-b.position)
+	})
+	holders := make([]holder, len(ranked))
+	for index := range ranked {
+		holders[index] = ranked[index].holder
+	}
+	return holders
+}

@@ -1,0 +1,262 @@
+package reconcile
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	// releaseGrace separates a confirmation from the deletion, so that gateways first learn to
+	// read from the owner (invariant I3).
+	releaseGrace = 3 * time.Second
+	// releaseInterval is the polling interval while there is something to release.
+	releaseInterval     = 500 * time.Millisecond
+	idleReleaseInterval = 10 * time.Second
+	// maxReleaseCount bounds the confirmed pairs that wait for one grace period.
+	maxReleaseCount = 65536
+)
+
+// confirmedPair is a pair that its slot's owner no longer needs from this node.
+type confirmedPair struct {
+	item wire.ConfirmItem
+	pair store.Pair
+}
+
+// IsDraining reports whether the node will release its pairs of a slot.
+func (r *Reconciler) IsDraining(partition, shard int) bool {
+	return !r.getRoles().partitions[partition].getDesired().Has(shard)
+}
+
+// getStoredShards returns the shards of partition of which the node holds any pair.
+func (r *Reconciler) getStoredShards(partition int) (shards committee.ShardSet) {
+	for shard := range r.params.ShardCount {
+		if r.config.Store.GetPairCount(partition, shard) > 0 {
+			shards = shards.With(shard)
+		}
+	}
+	return shards
+}
+
+func (r *Reconciler) hasIndex(partition int) bool {
+	return r.config.Store.IsSynced(partition) || r.config.Store.GetRecordCount(partition) > 0
+}
+
+// getUnreleasedShards returns the shards of other owners for which the node must keep pairs or
+// the index until the owner confirms. The caller holds r.mutex.
+func (r *Reconciler) getUnreleasedShards(current *roles, partition int) committee.ShardSet {
+	own, state := &current.partitions[partition], &r.partitions[partition]
+	shards := r.getStoredShards(partition)
+	if own.owned.IsEmpty() && r.hasIndex(partition) {
+		voted := own.voted
+		if state.releasedEpoch == current.getEpoch() {
+			voted = voted.Subtract(state.released)
+		}
+		shards = shards.Union(voted)
+	}
+	return shards.Subtract(own.owned)
+}
+
+// releaseSlots asks the owner of each former slot for confirmations, and drops unneeded indexes.
+func (r *Reconciler) releaseSlots(ctx context.Context, current *roles) time.Duration {
+	slotsByOwner := map[committee.NodeID][]slotKey{}
+	for partition := range r.partitions {
+		r.mutex.Lock()
+		shards := r.getUnreleasedShards(current, partition)
+		r.mutex.Unlock()
+		for shard := range shards.Subtract(current.partitions[partition].announced).All() {
+			owner := current.view.Committee.GetSlot(partition, shard).Owner
+			slotsByOwner[owner] = append(slotsByOwner[owner], slotKey{partition, shard})
+		}
+		if shards.IsEmpty() && current.partitions[partition].getDesired().IsEmpty() && r.hasIndex(partition) {
+			r.dropIndex(partition)
+		}
+	}
+	if len(slotsByOwner) == 0 {
+		return idleReleaseInterval
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for owner, slots := range slotsByOwner {
+		if r.releasingTo[owner] {
+			continue
+		}
+		r.releasingTo[owner] = true
+		r.waitGroup.Go(func() {
+			if err := r.releaseToOwner(ctx, current, owner, slots); err != nil && ctx.Err() == nil {
+				r.config.Logger.Debug("release failed", "owner", owner, "error", err)
+			}
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			delete(r.releasingTo, owner)
+		})
+	}
+	return releaseInterval
+}
+
+// releaseToOwner deletes the pairs of slots that owner confirms.
+func (r *Reconciler) releaseToOwner(ctx context.Context, current *roles, owner committee.NodeID, slots []slotKey) error {
+	member, _ := current.view.Committee.GetMember(owner)
+	slots, err := r.getSettledSlots(ctx, current.getEpoch(), member, slots)
+	if err != nil || len(slots) == 0 {
+		return err
+	}
+	var confirmed []confirmedPair
+	for _, slot := range slots {
+		if confirmed, err = r.appendConfirmedPairs(ctx, confirmed, current.getEpoch(), member, slot); err != nil {
+			return err
+		}
+	}
+	if err := wire.Sleep(ctx, releaseGrace); err != nil {
+		return err
+	}
+	for _, candidate := range confirmed {
+		r.releasePair(current.getEpoch(), candidate)
+	}
+	r.mutex.Lock()
+	for _, slot := range slots {
+		state := &r.partitions[slot.partition]
+		if state.releasedEpoch < current.getEpoch() {
+			state.releasedEpoch, state.released = current.getEpoch(), committee.ShardSet{}
+		}
+		if state.releasedEpoch == current.getEpoch() {
+			state.released = state.released.With(slot.shard)
+		}
+	}
+	r.mutex.Unlock()
+	for _, slot := range slots {
+		r.dropIndex(slot.partition)
+	}
+	r.config.Agent.ReportNow()
+	return nil
+}
+
+// getSettledSlots returns those of slots that owner is ready to confirm in epoch.
+func (r *Reconciler) getSettledSlots(ctx context.Context, epoch uint64, owner committee.Member, slots []slotKey) ([]slotKey, error) {
+	ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)
+	defer cancel()
+	request := wire.PartitionsRequest{Epoch: epoch}
+	for _, slot := range slots {
+		request.Partitions = request.Partitions.With(slot.partition)
+	}
+	reply, _, err := wire.Call[wire.ProgressReply](ctx, r.config.Client, owner, wire.Request{
+		Method: wire.MethodGetProgress, Class: rpc.ClassControl, Header: request,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if reply.Epoch != epoch {
+		return nil, errEpochChanged
+	}
+	return slices.DeleteFunc(slots, func(slot slotKey) bool { return !reply.Settled[slot.partition].Has(slot.shard) }), nil
+}
+
+// appendConfirmedPairs offers the pairs of slot to owner, and appends those that it confirms.
+func (r *Reconciler) appendConfirmedPairs(
+	ctx context.Context, confirmed []confirmedPair, epoch uint64, owner committee.Member, slot slotKey,
+) ([]confirmedPair, error) {
+	if len(confirmed) >= maxReleaseCount {
+		return confirmed, nil
+	}
+	var candidates []confirmedPair
+	err := r.config.Store.ScanEntries(slot.partition, func(entry store.Entry) bool {
+		if pair, isHeld := entry.GetPair(slot.shard); isHeld {
+			candidate := confirmedPair{item: wire.ConfirmItem{ID: entry.ID}, pair: pair}
+			if entry.Record != nil {
+				candidate.item.Record = new(*entry.Record)
+			}
+			candidates = append(candidates, candidate)
+		}
+		return len(candidates) < maxReleaseCount
+	})
+	if err != nil {
+		return nil, err
+	}
+	for page := range slices.Chunk(candidates, wire.MaxPageRecords) {
+		isReleasable, err := r.requestConfirmation(ctx, epoch, owner, slot, page)
+		if err != nil {
+			return nil, err
+		}
+		for index, candidate := range page {
+			if isReleasable[index] {
+				confirmed = append(confirmed, candidate)
+			}
+		}
+	}
+	return confirmed, nil
+}
+
+func (r *Reconciler) requestConfirmation(
+	ctx context.Context, epoch uint64, owner committee.Member, slot slotKey, page []confirmedPair,
+) ([]bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	request := wire.ConfirmRequest{Partition: slot.partition, Shard: slot.shard}
+	for _, candidate := range page {
+		request.Items = append(request.Items, candidate.item)
+	}
+	reply, _, err := wire.Call[wire.ConfirmReply](ctx, r.config.Client, owner, wire.Request{
+		Method: wire.MethodConfirm, Class: rpc.ClassRepair, Header: request,
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.Epoch != epoch:
+		return nil, errEpochChanged
+	case len(reply.IsReleasable) != len(page):
+		return nil, fmt.Errorf("the owner answered %d of %d items", len(reply.IsReleasable), len(page))
+	}
+	return reply.IsReleasable, nil
+}
+
+// releasePair deletes a pair that was confirmed in epoch, unless the epoch, the record or the
+// pair has changed since (invariant I7).
+func (r *Reconciler) releasePair(epoch uint64, candidate confirmedPair) {
+	id, shard := candidate.item.ID, candidate.pair.Shard
+	partition := r.params.GetPartition(id)
+	guard := &r.partitions[partition].guard
+	guard.Lock()
+	defer guard.Unlock()
+	current := r.getRoles()
+	if current.getEpoch() != epoch || current.partitions[partition].getDesired().Has(shard) {
+		return
+	}
+	entry, err := r.config.Store.GetEntry(id)
+	pair, isHeld := entry.GetPair(shard)
+	if err != nil || !isHeld || !pair.UpdatedAt.Equal(candidate.pair.UpdatedAt) {
+		return
+	}
+	if before := candidate.item.Record; entry.Record == nil || before != nil && *before == *entry.Record {
+		r.deletePair(id, shard, "released")
+	}
+}
+
+// dropIndex deletes the index of partition if the node has no role and no pair left in it.
+func (r *Reconciler) dropIndex(partition int) {
+	state := &r.partitions[partition]
+	state.guard.Lock()
+	defer state.guard.Unlock()
+	current := r.getRoles()
+	r.mutex.Lock()
+	isNeeded := !current.partitions[partition].getDesired().IsEmpty() || !r.getUnreleasedShards(current, partition).IsEmpty()
+	r.mutex.Unlock()
+	if isNeeded || !r.hasIndex(partition) {
+		return
+	}
+	state.syncedAt.Store(nil)
+	if err := r.config.Store.DropIndex(partition); err != nil {
+		r.config.Logger.Warn("cannot drop the index", "partition", partition, "error", err)
+	}
+	// A round that was open during the drop may have compared digests with the old index.
+	r.mutex.Lock()
+	state.round = nil
+	r.mutex.Unlock()
+	r.syncSignal.notify()
+	r.config.Agent.ReportNow()
+}

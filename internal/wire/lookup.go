@@ -1,0 +1,173 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rpc"
+)
+
+const (
+	minLookupRetryDelay = 20 * time.Millisecond
+	maxLookupRetryDelay = 500 * time.Millisecond
+)
+
+// ErrUndecided is returned by Lookup when its context ends before the votes decide.
+var ErrUndecided = errors.New("too few shards answered")
+
+// Tally sums the votes of one epoch's owners on a blob.
+type Tally struct {
+	Committee *committee.Committee
+	// Record is the highest validly signed record in any vote, or nil.
+	Record *blob.Record
+	// Absent is the authoritative shards that answered "absent, deleted or expired". With a quorum
+	// of them the blob does not exist (invariant I5).
+	Absent committee.ShardSet
+	// Live is the authoritative shards that hold a live record.
+	Live committee.ShardSet
+	// Fresh is the shards whose owner's vote was fresh.
+	Fresh committee.ShardSet
+	// Held is the shards whose owner stores the pair.
+	Held committee.ShardSet
+	// Answered is the shards whose owner has replied or failed at least once.
+	Answered committee.ShardSet
+}
+
+// HasQuorum reports whether 2f + 1 authoritative shards have voted. Record then equals or
+// supersedes every record that was certified before the lookup began.
+func (t *Tally) HasQuorum() bool {
+	return t.Absent.Union(t.Live).Count() >= t.Committee.Params.Quorum()
+}
+
+// IsAbsent reports whether the votes justify a 404.
+func (t *Tally) IsAbsent() bool {
+	return t.Absent.Count() >= t.Committee.Params.Quorum()
+}
+
+// add counts the vote of the owner of the shards in owned.
+func (t *Tally) add(id blob.ID, owned committee.ShardSet, vote Vote) {
+	if record := vote.Record; record != nil && (t.Record == nil || *record != *t.Record) {
+		if record.ID != id || t.Committee.VerifyRecord(*record) != nil {
+			return
+		}
+		if t.Record == nil || record.Supersedes(*t.Record) {
+			t.Record = record
+		}
+	}
+	if vote.Epoch != t.Committee.Epoch {
+		return
+	}
+	authoritative := vote.Authoritative.Intersect(owned)
+	if vote.IsLive && vote.Record != nil && !vote.Record.IsTombstone() {
+		t.Live = t.Live.Union(authoritative)
+	} else {
+		t.Absent = t.Absent.Union(authoritative)
+	}
+	if vote.IsFresh {
+		t.Fresh = t.Fresh.Union(owned)
+	}
+	t.Held = t.Held.Union(vote.Held.Intersect(owned))
+}
+
+// Lookup asks every owner in the blob's partition for its vote, until isDecided returns true for
+// the tally. It repeats the request to owners that fail or are not authoritative. A new epoch
+// restarts the count. If ctx ends first, it returns the tally so far and ErrUndecided.
+func (c *Client) Lookup(ctx context.Context, id blob.ID, isDecided func(*Tally) bool) (*Tally, error) {
+	tally := &Tally{}
+	for {
+		tally = &Tally{Committee: c.agent.GetView().Committee, Record: tally.Record}
+		if c.collectVotes(ctx, id, tally, isDecided) {
+			return tally, nil
+		}
+		if ctx.Err() != nil {
+			return tally, fmt.Errorf("look up blob %s: %w: %d live, %d absent, quorum %d",
+				id, ErrUndecided, tally.Live.Count(), tally.Absent.Count(), tally.Committee.Params.Quorum())
+		}
+	}
+}
+
+// ballot is the outcome of one lookup request. vote is nil if the request failed.
+type ballot struct {
+	owned committee.ShardSet
+	vote  *Vote
+}
+
+// collectVotes fills tally until it is decided (true), or ctx or the epoch ends (false).
+func (c *Client) collectVotes(ctx context.Context, id blob.ID, tally *Tally, isDecided func(*Tally) bool) bool {
+	var waitGroup sync.WaitGroup
+	defer waitGroup.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	ballots := make(chan ballot)
+	for node, owned := range GetOwners(tally.Committee, tally.Committee.Params.GetPartition(id)) {
+		member, _ := tally.Committee.GetMember(node)
+		waitGroup.Go(func() { c.pollOwner(ctx, member, tally.Committee.Epoch, id, owned, ballots) })
+	}
+	for {
+		changed := c.agent.Changed()
+		if c.agent.GetView().Committee.Epoch != tally.Committee.Epoch {
+			return false
+		}
+		select {
+		case received := <-ballots:
+			tally.Answered = tally.Answered.Union(received.owned)
+			if received.vote != nil {
+				tally.add(id, received.owned, *received.vote)
+			}
+			if isDecided(tally) {
+				return true
+			}
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// pollOwner sends the votes of member to ballots. It stops after a final one: authoritative for
+// every owned shard and "absent". A "live" vote is requested again, because it changes when the
+// node learns of a tombstone.
+func (c *Client) pollOwner(
+	ctx context.Context, member committee.Member, epoch uint64, id blob.ID, owned committee.ShardSet, ballots chan<- ballot,
+) {
+	request := Request{Method: MethodLookup, Class: rpc.ClassControl, Header: LookupRequest{ID: id}}
+	for delay := minLookupRetryDelay; ; delay = min(2*delay, maxLookupRetryDelay) {
+		result := ballot{owned: owned}
+		vote, part, err := Call[Vote](ctx, c, member, request)
+		if err == nil {
+			part.Release()
+			result.vote = &vote
+		}
+		select {
+		case ballots <- result:
+		case <-ctx.Done():
+			return
+		}
+		isAuthoritative := err == nil && vote.Epoch == epoch && owned.Subtract(vote.Authoritative).IsEmpty()
+		if isAuthoritative && !vote.IsLive {
+			return
+		}
+		if isAuthoritative {
+			delay = max(delay, maxLookupRetryDelay/2)
+		}
+		if Sleep(ctx, delay) != nil {
+			return
+		}
+	}
+}
+
+// GetOwners returns the shards that each owner has in partition.
+func GetOwners(c *committee.Committee, partition int) map[committee.NodeID]committee.ShardSet {
+	owners := make(map[committee.NodeID]committee.ShardSet, c.Params.ShardCount)
+	for shard := range c.Params.ShardCount {
+		owner := c.GetSlot(partition, shard).Owner
+		owners[owner] = owners[owner].With(shard)
+	}
+	return owners
+}

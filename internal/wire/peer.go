@@ -1,0 +1,119 @@
+package wire
+
+import (
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+// PartitionsRequest is the request of MethodGetDigests and MethodGetProgress.
+type PartitionsRequest struct {
+	// Epoch is the sender's epoch. A node that is behind waits briefly for that committee.
+	Epoch      uint64             `cbor:"1,keyasint"`
+	Partitions committee.ShardSet `cbor:"2,keyasint"`
+}
+
+// DigestsReply describes a node's indexes. The payload is the index digest of each requested
+// partition, in ascending order.
+type DigestsReply struct {
+	Stamp
+	// Synced is the partitions whose index has the synced marker. Only those count toward a
+	// quorum (invariant I8).
+	Synced committee.ShardSet `cbor:"1,keyasint"`
+	// Accepted is the partitions for which the node holds an acceptance in this epoch.
+	Accepted committee.ShardSet `cbor:"2,keyasint"`
+}
+
+// ListRequest asks for a page of a partition's records, in order of bucket and then blob ID.
+// The payload is empty, or the sender's bucket digests: buckets with an equal digest are skipped.
+type ListRequest struct {
+	Partition int `cbor:"1,keyasint"`
+	// After is the ID of the last record of the previous page.
+	After *blob.ID `cbor:"2,keyasint,omitempty"`
+}
+
+// RecordPage answers a ListRequest.
+type RecordPage struct {
+	Stamp
+	Records  []blob.Record `cbor:"1,keyasint,omitempty"`
+	IsLast   bool          `cbor:"2,keyasint,omitempty"`
+	IsSynced bool          `cbor:"3,keyasint,omitempty"`
+}
+
+// PairPart selects what a PairRequest returns.
+type PairPart uint8
+
+// The parts of a pair. They can be combined, and appear in the payload in this order.
+const (
+	PartMetadata PairPart = 1 << iota
+	PartPrimaries
+	PartSecondaries
+)
+
+// PairRequest asks for parts of one group of a stored pair.
+type PairRequest struct {
+	ID    blob.ID  `cbor:"1,keyasint"`
+	Shard int      `cbor:"2,keyasint,omitempty"`
+	Group int      `cbor:"3,keyasint,omitempty"`
+	Parts PairPart `cbor:"4,keyasint"`
+}
+
+// PairReply answers a PairRequest.
+type PairReply struct {
+	Stamp
+	IsMissing bool `cbor:"1,keyasint,omitempty"`
+}
+
+// SymbolsRequest asks the holder of Shard for the symbols that repair TargetShard.
+type SymbolsRequest struct {
+	Shard       int `cbor:"1,keyasint,omitempty"`
+	TargetShard int `cbor:"2,keyasint,omitempty"`
+	// WithSecondary also asks for the symbols of the target's secondary slivers.
+	WithSecondary bool         `cbor:"3,keyasint,omitempty"`
+	Items         []SymbolItem `cbor:"4,keyasint"`
+}
+
+// SymbolItem names one group of a blob.
+type SymbolItem struct {
+	_     struct{} `cbor:",toarray"`
+	ID    blob.ID
+	Group int
+}
+
+// SymbolsReply answers a SymbolsRequest. For each item that is not missing, the payload has the
+// symbols for the primary slivers and then, if requested, those for the secondary slivers.
+type SymbolsReply struct {
+	Stamp
+	// Missing has bit i set if the node lacks the pair of item i.
+	Missing uint64 `cbor:"1,keyasint,omitempty"`
+}
+
+// ProgressReply tells a source which slots it can start to release.
+type ProgressReply struct {
+	Stamp
+	// Settled is, by partition, the shards for which the node is authoritative and has tried to
+	// obtain every missing pair at least once.
+	Settled map[int]committee.ShardSet `cbor:"1,keyasint,omitempty"`
+}
+
+// ConfirmRequest asks the owner of a slot which of the sender's pairs it no longer needs.
+type ConfirmRequest struct {
+	Partition int           `cbor:"1,keyasint,omitempty"`
+	Shard     int           `cbor:"2,keyasint,omitempty"`
+	Items     []ConfirmItem `cbor:"3,keyasint"`
+}
+
+// ConfirmItem is one pair of the sender, with its record unless the pair is pending.
+type ConfirmItem struct {
+	_      struct{} `cbor:",toarray"`
+	ID     blob.ID
+	Record *blob.Record
+}
+
+// ConfirmReply answers a ConfirmRequest.
+type ConfirmReply struct {
+	Stamp
+	// IsReleasable has one element per item: true if the owner durably holds the pair, or the blob
+	// is deleted, collectable or was never committed. It is empty if the node is not
+	// authoritative for the slot.
+	IsReleasable []bool `cbor:"1,keyasint,omitempty"`
+}

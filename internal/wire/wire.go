@@ -1,0 +1,63 @@
+// Package wire defines the data-plane messages between gateways and nodes, and a typed client.
+//
+// A message header is CBOR with integer keys, so a later version can add fields. Slivers travel
+// in the payload. Every reply names the epoch of the node that sent it.
+package wire
+
+import (
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rpc"
+)
+
+// Method numbers of wire format version 1.
+const (
+	MethodExchangeCommittee uint8 = iota + 1
+	MethodRead
+	MethodLookup
+	MethodStore
+	MethodCommit
+	MethodGetDigests
+	MethodListRecords
+	MethodGetPair
+	MethodGetSymbols
+	MethodGetProgress
+	MethodConfirm
+)
+
+// Limits that a node enforces on requests.
+const (
+	// MaxReadStripes is the most stripes in one ReadRequest: the width of a stripe mask.
+	MaxReadStripes = 64
+	// MaxPageRecords is the most records in one RecordPage and the most items in one ConfirmRequest.
+	MaxPageRecords = 1024
+	// MaxSymbolItems is the most items in one SymbolsRequest.
+	MaxSymbolItems = 64
+	// UploadIdleTimeout is how long a node keeps an incomplete upload without a request for it.
+	UploadIdleTimeout = time.Minute
+)
+
+// FreshnessWindow is the maximum age of the index comparison behind a reply's IsFresh flag. It
+// bounds how long a node can serve a deleted blob unnoticed.
+const FreshnessWindow = 30 * time.Second
+
+// Stamp is embedded in every reply. The node had persisted the committee of Epoch before it read
+// the state that the reply describes.
+type Stamp struct {
+	Epoch uint64 `cbor:"0,keyasint"`
+}
+
+// GetEpoch returns the epoch of the replying node.
+func (s Stamp) GetEpoch() uint64 { return s.Epoch }
+
+// CommitteeExchange is the request and the reply of MethodExchangeCommittee. The payload of
+// either is the sender's signed committee if the other side is known to be behind.
+type CommitteeExchange struct {
+	Stamp
+}
+
+// GetTarget returns the transport address of member.
+func GetTarget(member committee.Member) rpc.Target {
+	return rpc.Target{ID: string(member.ID), Address: member.Address}
+}

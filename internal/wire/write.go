@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+// StoreRequest carries one group of a blob to one node. The payload is MetadataSize bytes of
+// metadata, then the pair group of each of Shards, in ascending order of shard.
+//
+// The request for group 0 carries the metadata and opens the upload. Once it has been answered,
+// the other groups may follow in any order and concurrently, with the same UploadID and Shards.
+// A node abandons an upload after an error, or after UploadIdleTimeout without a request.
+type StoreRequest struct {
+	// UploadID is chosen at random for each attempt.
+	UploadID     uint64             `cbor:"1,keyasint"`
+	Generation   uint32             `cbor:"2,keyasint,omitempty"`
+	Shards       committee.ShardSet `cbor:"3,keyasint"`
+	Group        int                `cbor:"4,keyasint,omitempty"`
+	MetadataSize int                `cbor:"5,keyasint,omitempty"`
+}
+
+// StoreReply answers a StoreRequest.
+type StoreReply struct {
+	Stamp
+	// IsComplete is set in the one reply after which all pairs of the upload are durable.
+	IsComplete bool `cbor:"1,keyasint,omitempty"`
+}
+
+// CommitRequest asks a node to store Record and to acknowledge it in Epoch.
+type CommitRequest struct {
+	Epoch  uint64      `cbor:"1,keyasint"`
+	Record blob.Record `cbor:"2,keyasint"`
+}
+
+// CommitReply answers a CommitRequest. If it has no Acknowledgement and no other cause, the node
+// is in another epoch or has not synced yet, and the request can be repeated.
+type CommitReply struct {
+	Stamp
+	// Acknowledgement covers the shards for which the node is authoritative and, unless the
+	// record is a tombstone, holds the pair.
+	Acknowledgement *committee.Acknowledgement `cbor:"1,keyasint,omitempty"`
+	// Missing is the owned shards whose pair the node lacks.
+	Missing committee.ShardSet `cbor:"2,keyasint"`
+	// Newer is the node's record if it supersedes the request's. If its generation is higher,
+	// nothing is acknowledged.
+	Newer *blob.Record `cbor:"3,keyasint,omitempty"`
+}
