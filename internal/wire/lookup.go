@@ -25,6 +25,8 @@ type Tally struct {
 	Committee *committee.Committee
 	// Record is the highest validly signed record in any vote, or nil.
 	Record *blob.Record
+	// LiveRecord is the highest of those records that is not a tombstone, or nil.
+	LiveRecord *blob.Record
 	// Absent is the authoritative shards that answered "absent, deleted or expired". With a quorum
 	// of them the blob does not exist (invariant I5).
 	Absent committee.ShardSet
@@ -58,6 +60,9 @@ func (t *Tally) add(id blob.ID, owned committee.ShardSet, vote Vote) {
 		if t.Record == nil || record.Supersedes(*t.Record) {
 			t.Record = record
 		}
+		if !record.IsTombstone() && (t.LiveRecord == nil || record.Supersedes(*t.LiveRecord)) {
+			t.LiveRecord = record
+		}
 	}
 	if vote.Epoch != t.Committee.Epoch {
 		return
@@ -80,7 +85,7 @@ func (t *Tally) add(id blob.ID, owned committee.ShardSet, vote Vote) {
 func (c *Client) Lookup(ctx context.Context, id blob.ID, isDecided func(*Tally) bool) (*Tally, error) {
 	tally := &Tally{}
 	for {
-		tally = &Tally{Committee: c.agent.GetView().Committee, Record: tally.Record}
+		tally = &Tally{Committee: c.agent.GetView().Committee, Record: tally.Record, LiveRecord: tally.LiveRecord}
 		if c.collectVotes(ctx, id, tally, isDecided) {
 			return tally, nil
 		}

@@ -1,0 +1,300 @@
+package download
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/erasure"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/rpc/rpctest"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// testParams has f = 5 and small stripes.
+var testParams = blob.Params{ShardCount: 16, PartitionCount: 1, StripeSize: 4096}
+
+// testCluster is a Downloader and mock nodes that hold one blob. It must be created in a synctest bubble.
+type testCluster struct {
+	*committeetest.Cluster
+	t          *testing.T
+	agent      *membership.Agent
+	downloader *Downloader
+	nodes      []*mockNode
+	clockSkew  time.Duration
+
+	content  []byte
+	metadata *blob.Metadata
+	groups   [][][]byte
+	record   blob.Record
+}
+
+// behavior is the state and the faults of a mock node.
+type behavior struct {
+	committee *committee.Committee
+	record    *blob.Record
+	held      committee.ShardSet
+
+	isStale, isUnsynced bool
+	isSilent, isFailing bool
+	delay               time.Duration // before each sliver
+	statusDelay         time.Duration
+	// The edits change copies of the replies.
+	editSliver, editProof, editPair func([]byte) []byte
+	editHeader                      func(*wire.SliverHeader)
+}
+
+type mockNode struct {
+	id      committee.NodeID
+	cluster *testCluster
+
+	mutex sync.Mutex
+	behavior
+	readCount, sliverCount int
+}
+
+// newTestCluster stores a blob of size bytes on the first ShardCount nodes. Any others are standby.
+func newTestCluster(t *testing.T, params blob.Params, nodeCount, size int) *testCluster {
+	c := &testCluster{Cluster: committeetest.New(t, params, nodeCount), t: t, content: make([]byte, size)}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(c.content)
+	encoder, err := erasure.NewCodec(params)
+	require.NoError(t, err)
+	c.metadata, c.groups, err = encoder.EncodeBlob(c.content)
+	require.NoError(t, err)
+	c.record = c.SignRecord(blob.Record{ID: c.metadata.ID(), Size: int64(size), MetadataHash: c.metadata.Hash(), ExpiresAt: blob.NoExpiry})
+
+	network := rpctest.NewNetwork(1)
+	for _, member := range c.Committee.Members {
+		node := &mockNode{id: member.ID, cluster: c}
+		node.behavior = behavior{committee: c.Committee, record: &c.record, held: c.Committee.GetOwnedShards(member.ID, 0)}
+		c.nodes = append(c.nodes, node)
+		startEndpoint(t, network, identity.Peer{Role: identity.RoleNode, ID: string(member.ID)}, node.handle)
+	}
+	self := identity.Peer{Role: identity.RoleGateway, ID: "g0"}
+	c.agent, err = membership.NewAgent(membership.Config{FS: vfs.NewMem(), Directory: "state", ClusterKey: c.ClusterPublicKey, Self: self})
+	require.NoError(t, err)
+	require.NoError(t, c.agent.Install(c.Committee.Bytes()))
+	client := wire.NewClient(startEndpoint(t, network, self, nil), c.agent)
+	t.Cleanup(client.Close)
+	c.downloader = New(Config{Client: client, Agent: c.agent, Now: func() time.Time { return time.Now().Add(c.clockSkew) }})
+	return c
+}
+
+// startEndpoint serves handler, unless it is nil, at the address self.ID.
+func startEndpoint(t *testing.T, network *rpctest.Network, self identity.Peer, handler rpc.Handler) *rpc.Endpoint {
+	host := network.NewHost(self)
+	endpoint := rpc.NewEndpoint(rpc.Config{Network: host})
+	t.Cleanup(endpoint.Close)
+	if handler != nil {
+		listener, err := host.Listen(self.ID)
+		require.NoError(t, err)
+		go func() { _ = endpoint.Serve(listener, handler) }()
+	}
+	return endpoint
+}
+
+// editNodes changes the behavior of the nodes with indexes from first up to, but excluding, end.
+func (c *testCluster) editNodes(first, end int, edit func(*behavior)) {
+	for _, node := range c.nodes[first:end] {
+		node.mutex.Lock()
+		edit(&node.behavior)
+		node.mutex.Unlock()
+	}
+}
+
+func (c *testCluster) editAllNodes(edit func(*behavior)) { c.editNodes(0, len(c.nodes), edit) }
+
+// signVariant returns the blob's record with another generation and expiry.
+func (c *testCluster) signVariant(generation uint32, expiresAt int64) *blob.Record {
+	record := c.record
+	record.Generation, record.ExpiresAt = generation, expiresAt
+	record = c.SignRecord(record)
+	return &record
+}
+
+// countTraffic returns and resets the numbers of read requests and sent slivers of the nodes below index end.
+func (c *testCluster) countTraffic(end int) (readCount, sliverCount int) {
+	for _, node := range c.nodes[:end] {
+		node.mutex.Lock()
+		readCount, sliverCount = readCount+node.readCount, sliverCount+node.sliverCount
+		node.readCount, node.sliverCount = 0, 0
+		node.mutex.Unlock()
+	}
+	return readCount, sliverCount
+}
+
+func (c *testCluster) getQuarantinedIndexes() (indexes []int) {
+	for index, mock := range c.nodes {
+		if state := c.downloader.nodes.nodes[mock.id]; state != nil && time.Now().Before(state.quarantineEnd) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// checkingSink fails the test on any call that the Sink contract forbids.
+type checkingSink struct {
+	cluster   *testCluster
+	hasRecord bool
+	stripes   []int
+}
+
+func (s *checkingSink) OnRecord(record blob.Record) {
+	require.False(s.cluster.t, s.hasRecord)
+	require.NoError(s.cluster.t, s.cluster.Committee.VerifyRecord(record))
+	require.False(s.cluster.t, record.IsTombstone())
+	s.hasRecord = true
+}
+
+func (s *checkingSink) OnStripe(index int, data []byte) {
+	layout := s.cluster.metadata.Layout()
+	require.True(s.cluster.t, s.hasRecord)
+	require.True(s.cluster.t, bytes.Equal(s.cluster.content[layout.StripeOffset(index):][:layout.StripeLength(index)], data))
+	s.stripes = append(s.stripes, index)
+}
+
+// fetchRange fetches a range and checks that a successful fetch delivered exactly its stripes.
+func (c *testCluster) fetchRange(request Request) error {
+	request.ID, request.Class, request.StartTime = c.record.ID, rpc.ClassRead, time.Now()
+	sink := &checkingSink{cluster: c}
+	if err := c.downloader.Fetch(c.t.Context(), request, sink); err != nil {
+		return err
+	}
+	var expected []int
+	for index := request.FirstStripe; index < min(request.FirstStripe+request.StripeCount, c.metadata.Layout().StripeCount()); index++ {
+		expected = append(expected, index)
+	}
+	require.True(c.t, sink.hasRecord)
+	require.ElementsMatch(c.t, expected, sink.stripes)
+	return nil
+}
+
+// requireOutcome checks several fetches and stats, since each selects other nodes. expected may be nil.
+func (c *testCluster) requireOutcome(expected error) {
+	c.t.Helper()
+	for range 10 {
+		require.ErrorIs(c.t, c.fetchRange(Request{StripeCount: wire.MaxReadStripes}), expected)
+		_, err := c.downloader.Stat(c.t.Context(), c.record.ID)
+		require.ErrorIs(c.t, err, expected)
+	}
+}
+
+func (n *mockNode) handle(ctx context.Context, call *rpc.Call) error {
+	n.mutex.Lock()
+	b := n.behavior
+	if call.Method == wire.MethodRead {
+		n.readCount++
+	}
+	n.mutex.Unlock()
+	if b.isSilent {
+		<-ctx.Done()
+	}
+	if b.isFailing || b.isSilent {
+		return errors.New("injected failure")
+	}
+	if b.statusDelay > 0 {
+		_ = wire.Sleep(ctx, b.statusDelay)
+	}
+	stamp := wire.Stamp{Epoch: b.committee.Epoch}
+	switch call.Method {
+	case wire.MethodRead:
+		return n.handleRead(ctx, call, b)
+	case wire.MethodGetPair:
+		return n.handleGetPair(call, b)
+	case wire.MethodLookup:
+		vote := wire.Vote{Stamp: stamp, Record: b.record, IsLive: b.record != nil && b.record.IsLive(time.Now()), IsFresh: !b.isStale, Held: b.held}
+		if !b.isUnsynced {
+			vote.Authoritative = b.committee.GetOwnedShards(n.id, 0)
+		}
+		return call.Send(codec.Marshal(vote))
+	}
+	return call.Send(codec.Marshal(wire.CommitteeExchange{Stamp: stamp}), b.committee.Bytes())
+}
+
+func (n *mockNode) handleRead(ctx context.Context, call *rpc.Call, b behavior) error {
+	var request wire.ReadRequest
+	if err := codec.Unmarshal(call.Header, &request); err != nil {
+		return err
+	}
+	layout := n.cluster.metadata.Layout()
+	stripeCount := min(request.StripeCount, layout.StripeCount()-request.FirstStripe)
+	status := wire.ReadStatus{Stamp: wire.Stamp{Epoch: b.committee.Epoch}, IsFresh: !b.isStale}
+	if b.record != nil && (request.WithRecord || !b.record.IsLive(time.Now())) {
+		status.Record = b.record
+	}
+	for _, mask := range request.Masks {
+		if !b.held.Has(mask.Shard) {
+			status.Missing = append(status.Missing, mask.Shard)
+		}
+	}
+	var proof []byte
+	if request.WithProof && stripeCount > 0 && !b.held.IsEmpty() {
+		proof, _ = blob.ReadProof(bytes.NewReader(n.cluster.metadata.Bytes()), layout, request.FirstStripe, stripeCount)
+	}
+	err := call.Send(codec.Marshal(status), applyEdit(b.editProof, proof))
+	for _, mask := range request.Masks {
+		for offset := range iterateBits(mask.Stripes) {
+			if err == nil && offset < stripeCount && b.held.Has(mask.Shard) {
+				err = n.sendSliver(ctx, call, b, wire.SliverHeader{Shard: mask.Shard, Stripe: request.FirstStripe + offset})
+			}
+		}
+	}
+	return err
+}
+
+func (n *mockNode) sendSliver(ctx context.Context, call *rpc.Call, b behavior, header wire.SliverHeader) error {
+	if b.delay > 0 && wire.Sleep(ctx, b.delay) != nil {
+		return ctx.Err()
+	}
+	layout := n.cluster.metadata.Layout()
+	group := layout.GetGroup(header.Stripe)
+	first, _ := layout.GroupStripes(group)
+	pairGroup := n.cluster.groups[group][layout.GetSliverIndex(n.cluster.record.ID, header.Shard)]
+	data := pairGroup[layout.RangePrimarySize(first, header.Stripe-first):][:layout.PrimarySize(header.Stripe)]
+	if b.editHeader != nil {
+		b.editHeader(&header)
+	}
+	n.mutex.Lock()
+	n.sliverCount++
+	n.mutex.Unlock()
+	return call.Send(codec.Marshal(header), applyEdit(b.editSliver, data))
+}
+
+func (n *mockNode) handleGetPair(call *rpc.Call, b behavior) error {
+	var request wire.PairRequest
+	if err := codec.Unmarshal(call.Header, &request); err != nil {
+		return err
+	}
+	layout, payload := n.cluster.metadata.Layout(), n.cluster.metadata.Bytes()
+	if request.Parts == wire.PartPrimaries {
+		payload = n.cluster.groups[request.Group][layout.GetSliverIndex(request.ID, request.Shard)][:layout.GroupPrimarySize(request.Group)]
+	}
+	reply := wire.PairReply{Stamp: wire.Stamp{Epoch: b.committee.Epoch}, IsMissing: !b.held.Has(request.Shard)}
+	return call.Send(codec.Marshal(reply), applyEdit(b.editPair, payload))
+}
+
+func applyEdit(edit func([]byte) []byte, data []byte) []byte {
+	if edit == nil || len(data) == 0 {
+		return data
+	}
+	return edit(slices.Clone(data))
+}
+
+func flipBit(data []byte) []byte {
+	data[0] ^= 1
+	return data
+}

@@ -1,0 +1,105 @@
+package download
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/erasure"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+// routes caches what follows from one view of the cluster.
+type routes struct {
+	view       *membership.View
+	codec      *erasure.Codec
+	nodes      map[committee.NodeID]*node
+	placements [blob.MaxPartitionCount]atomic.Pointer[placement]
+}
+
+// placement lists the nodes that may hold the slivers of one partition. It is immutable.
+type placement struct {
+	committee *committee.Committee
+	codec     *erasure.Codec
+	peers     []*peer
+	holders   []holder
+}
+
+// peer is a node in its role for one partition.
+type peer struct {
+	node   *node
+	member committee.Member
+	owned  committee.ShardSet
+	// isDown and isQuarantined are the controller's advice.
+	isDown, isQuarantined bool
+}
+
+// holder is the owner or a source of one shard.
+type holder struct {
+	*peer
+	shard int
+	// isAlternate is set on all holders of a moving slot but the one that most likely has the pair.
+	isAlternate bool
+}
+
+// holderKey identifies a holder across placements.
+type holderKey struct {
+	node  *node
+	shard int
+}
+
+func (h holder) getKey() holderKey { return holderKey{h.node, h.shard} }
+
+// getPlacement returns the holders of id in the current view, which must exist.
+func (d *Downloader) getPlacement(id blob.ID) *placement {
+	view, current := d.config.Agent.GetView(), d.routes.Load()
+	if current == nil || current.view != view {
+		next := &routes{view: view, nodes: d.nodes.setMembers(view.Committee.Members)}
+		if current != nil {
+			next.codec = current.codec
+		} else {
+			next.codec, _ = erasure.NewCodec(view.Committee.Params) // A parsed committee has valid parameters.
+		}
+		d.routes.CompareAndSwap(current, next)
+		current = next
+	}
+	partition := view.Committee.Params.GetPartition(id)
+	result := current.placements[partition].Load()
+	if result == nil {
+		result = current.buildPlacement(partition)
+		current.placements[partition].Store(result)
+	}
+	return result
+}
+
+func (r *routes) buildPlacement(partition int) *placement {
+	current, advice := r.view.Committee, r.view.Advice
+	result := &placement{committee: current, codec: r.codec}
+	peers := map[committee.NodeID]*peer{}
+	for shard := range current.Params.ShardCount {
+		slot := current.GetSlot(partition, shard)
+		candidates := slices.Concat([]committee.NodeID{slot.Owner}, slot.Sources)
+		if !advice.IsSlotComplete(partition, shard) {
+			// Until the owner has copied the slot, most blobs are on the oldest source.
+			slices.Reverse(candidates)
+		}
+		isAlternate := false
+		for _, id := range candidates {
+			member, isMember := current.GetMember(id)
+			if !isMember {
+				continue
+			}
+			if peers[id] == nil {
+				peers[id] = &peer{node: r.nodes[id], member: member, isDown: advice.IsDown(id), isQuarantined: advice.IsQuarantined(id)}
+				result.peers = append(result.peers, peers[id])
+			}
+			if id == slot.Owner {
+				peers[id].owned = peers[id].owned.With(shard)
+			}
+			result.holders = append(result.holders, holder{peer: peers[id], shard: shard, isAlternate: isAlternate})
+			isAlternate = isAlternate || !peers[id].isDown
+		}
+	}
+	return result
+}
