@@ -18,7 +18,7 @@ type partitionPlan struct {
 	moved                  ShardSet
 	// nodeShards and zoneShards are the shards held as owner, voter or source before the plan.
 	nodeShards, zoneShards map[int]ShardSet
-	// hasPendingRelease is true if an available node holds a shard that it does not own.
+	// hasPendingRelease is true if an available node holds a shard for another available node.
 	hasPendingRelease bool
 	ignoresLimits     bool
 }
@@ -32,6 +32,7 @@ func (p *planner) newPartitionPlan(index int, target *allocation) *partitionPlan
 	if p.input.Previous == nil {
 		plan.assignInitial()
 	}
+	isUp := func(node NodeID) bool { return !p.input.Unavailable[node] && !p.isLost(node) }
 	for shard, slot := range p.slots[index] {
 		plan.owners[shard] = int(p.memberIndexes[slot.Owner])
 		plan.ownedCounts[plan.owners[shard]]++
@@ -39,7 +40,7 @@ func (p *planner) newPartitionPlan(index int, target *allocation) *partitionPlan
 			node := int(p.memberIndexes[holder])
 			plan.nodeShards[node] = plan.nodeShards[node].With(shard)
 			plan.zoneShards[p.nodes[node].zone] = plan.zoneShards[p.nodes[node].zone].With(shard)
-			plan.hasPendingRelease = plan.hasPendingRelease || holder != slot.Owner && !p.input.Unavailable[holder] && !p.isLost(holder)
+			plan.hasPendingRelease = plan.hasPendingRelease || holder != slot.Owner && isUp(holder) && isUp(slot.Owner)
 		}
 	}
 	plan.previousOwners = slices.Clone(plan.owners)

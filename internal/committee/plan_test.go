@@ -276,3 +276,15 @@ func TestRandomRequestsConverge(t *testing.T) {
 		}
 	})
 }
+
+// Sources of a dead owner cannot release, so an eviction must not wait for them.
+func TestEvictionDoesNotWaitForTheDeadNode(t *testing.T) {
+	params := blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.MinStripeSize}
+	c := newPlannedCluster(t, params, newMembers(5, 0), 4)
+	c.plan(committee.Request{Drain: getNodeIDs(0, 1), Activate: getNodeIDs(4, 5)})
+	c.input.Unavailable["n1"], c.input.Unavailable["n4"] = true, true
+	c.input.IsAccepted, c.input.IsReleased = nil, nil
+	// The only possible receiver, n0, already holds f shards as the source of n4.
+	c.planAll(committee.Request{Evict: getNodeIDs(1, 2), Activate: getNodeIDs(0, 1)}, func() {})
+	require.Zero(t, c.current.GetSlotCount("n1"))
+}
