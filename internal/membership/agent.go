@@ -164,7 +164,13 @@ func (a *Agent) getEpoch() uint64 {
 }
 
 func (a *Agent) writeFile(name string, content []byte) error {
-	if err := durable.WriteFile(a.config.FS, a.config.FS.PathJoin(a.config.Directory, name), content); err != nil {
+	path := a.config.FS.PathJoin(a.config.Directory, name)
+	err := durable.WriteFile(a.config.FS, path, content)
+	// The data directory may have been emptied under the running process.
+	if errors.Is(err, fs.ErrNotExist) && durable.CreateDirectory(a.config.FS, a.config.Directory) == nil {
+		err = durable.WriteFile(a.config.FS, path, content)
+	}
+	if err != nil {
 		return fmt.Errorf("persist the %s: %w", name, err)
 	}
 	return nil

@@ -113,3 +113,11 @@ func FuzzParseDocument(f *testing.F) {
 		require.Equal(t, string(data) == string(valid), err == nil)
 	})
 }
+
+func TestRemovedDirectoryIsCreatedAgain(t *testing.T) {
+	cluster, fs := committeetest.New(t, testParams, 4), vfs.NewMem()
+	agent := newAgent(t, cluster, fs)
+	require.NoError(t, fs.RemoveAll("/m"))
+	require.NoError(t, agent.Install(cluster.Committee.Bytes()))
+	require.NotNil(t, newAgent(t, cluster, fs).GetView())
+}
