@@ -13,7 +13,7 @@ import (
 // globals are the flags of every command. A Run method may take *globals and context.Context,
 // which ends at SIGINT or SIGTERM.
 type globals struct {
-	Directory string `name:"dir" default:"gimbal-data" placeholder:"DIR" help:"Directory of the cluster, or of one process."`
+	Directory string `name:"dir" default:"gimbal-data" placeholder:"DIR" help:"Directory of the cluster, or of one process (default: ${default})."`
 }
 
 type commandLine struct {
@@ -22,6 +22,7 @@ type commandLine struct {
 	Up         upCommand         `cmd:"" group:"Running a cluster" help:"Run a local cluster in the foreground."`
 	Init       initCommand       `cmd:"" group:"Running a cluster" help:"Create the keys and configuration of a cluster."`
 	Controller controllerCommand `cmd:"" group:"Running a cluster" help:"Run a controller."`
+	Node       nodeCommand       `cmd:"" group:"Running a cluster" help:"Run a storage node."`
 	Enroll     enrollCommand     `cmd:"" group:"Running a cluster" help:"Add a node, gateway or operator whose keys stay on its machine."`
 
 	Status    statusCommand    `cmd:"" group:"Operating a cluster" help:"Show the epoch, the nodes, and handover and repair progress."`
@@ -31,6 +32,7 @@ type commandLine struct {
 	Unblock   unblockCommand   `cmd:"" group:"Operating a cluster" help:"Let gateways serve blocked blobs again."`
 	Token     tokenCommand     `cmd:"" group:"Operating a cluster" help:"Create, list or revoke access tokens."`
 	WriterKey writerKeyCommand `cmd:"" group:"Operating a cluster" help:"List or retire the keys that sign commit records."`
+	List      listCommand      `cmd:"" group:"Operating a cluster" help:"List the stored blobs."`
 	Backup    backupCommand    `cmd:"" group:"Operating a cluster" help:"Save the state of the controllers."`
 	Restore   restoreCommand   `cmd:"" group:"Operating a cluster" help:"Merge a backup into the state of the controllers."`
 

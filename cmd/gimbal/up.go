@@ -76,9 +76,9 @@ func printInstructions(local *cluster.Cluster) {
 	}
 	fmt.Printf("  status page  %s\n", strings.TrimSuffix(manifest.Controllers[0].MetricsURL, "metrics"))
 	// The command reads the token from its file, so that the output is safe to keep as a log.
-	fmt.Printf("\nStore a blob:\n  curl -X PUT -H \"Authorization: Bearer $(cat %s)\" --data-binary %s %s\n",
+	fmt.Printf("\nStore a blob:\n  curl -sS -X PUT -H \"Authorization: Bearer $(cat %s)\" --data-binary %s %s\n",
 		quoteShellWord(filepath.Join(local.Directory, cluster.TokenFile)), quoteShellWord(content), quoteShellWord(blobsURL))
-	fmt.Printf("Read it back:\n  curl %s\n", quoteShellWord(blobsURL+"/"+blob.ID(blob.Sum([]byte(content))).String()))
+	fmt.Printf("Read it back:\n  curl -sS %s\n", quoteShellWord(blobsURL+"/"+blob.ID(blob.Sum([]byte(content))).String()))
 	fmt.Println("\nPress Ctrl-C to stop. The same command resumes with the data.")
 }
 

@@ -1,0 +1,78 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/node"
+	"github.com/vanterra/gimbal/internal/rpc"
+)
+
+// NodeConfig holds the settings of a storage node.
+type NodeConfig struct {
+	Config
+
+	Listen string `default:":7410" placeholder:"HOST:PORT" help:"Address for gateways and other nodes (default: ${default})."`
+}
+
+// NodeHooks replace parts of a node, for fault injection. Each may be nil.
+type NodeHooks struct {
+	WrapFS      func(vfs.FS) vfs.FS
+	WrapHandler func(rpc.Handler) rpc.Handler
+	Now         func() time.Time
+}
+
+// RunNode runs the node in directory until ctx ends.
+func RunNode(ctx context.Context, directory string, config NodeConfig, hooks NodeHooks) error {
+	return runProcess(ctx, directory, identity.RoleNode, config.Config, func(ctx context.Context, p *process) error {
+		return p.runNode(ctx, config, hooks)
+	})
+}
+
+func (p *process) runNode(ctx context.Context, config NodeConfig, hooks NodeHooks) error {
+	disk, now := vfs.Default, time.Now
+	if hooks.WrapFS != nil {
+		disk = hooks.WrapFS(disk)
+	}
+	if hooks.Now != nil {
+		now = hooks.Now
+	}
+	agent, err := p.newAgent(disk)
+	if err != nil {
+		return err
+	}
+	network := rpc.NewTLSNetwork(p.identity)
+	endpoint := rpc.NewEndpoint(rpc.Config{Network: network, Logger: p.logger, Registerer: p.registry})
+	defer endpoint.Close()
+	listener, err := network.Listen(config.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	storageNode := node.New(node.Config{
+		ID: committee.NodeID(p.identity.Peer.ID), SigningKey: p.identity.SigningKey,
+		FS: disk, Directory: filepath.Join(p.config.DataDirectory, "store"), Now: now,
+		Endpoint: endpoint, Agent: agent, Logger: p.logger, Registerer: p.registry,
+	})
+	handler := rpc.Handler(storageNode.Handle)
+	if hooks.WrapHandler != nil {
+		handler = hooks.WrapHandler(handler)
+	}
+	p.group.Go(func() error {
+		if err := endpoint.Serve(listener, handler); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+	if _, err := p.startMetrics(ctx, config.Listen, storageNode.IsReady); err != nil {
+		return err
+	}
+	// Closing the connections at once makes gateways turn to other shards without a timeout.
+	context.AfterFunc(ctx, func() { endpoint.Close() })
+	return storageNode.Run(ctx)
+}
