@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# Builds dist/gimbal-VERSION-OS-ARCH.tar.gz for each platform, and dist/SHA256SUMS.
+# Usage: scripts/build-release.sh VERSION [OS/ARCH...]
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+if [[ ! ${1:-} =~ ^v[0-9][0-9A-Za-z.+-]*$ ]]; then
+  echo "usage: $0 VERSION [OS/ARCH...], with a VERSION such as v0.1.0" >&2
+  exit 2
+fi
+readonly VERSION=$1
+shift
+(($#)) || set -- linux/amd64 linux/arm64 darwin/arm64
+
+staging_directory=$(mktemp -d)
+trap 'rm -rf "$staging_directory"' EXIT
+mkdir -p dist
+for platform; do
+  name=gimbal-$VERSION-${platform/\//-}
+  mkdir "$staging_directory/$name"
+  CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
+    go build -trimpath -ldflags "-s -X main.version=$VERSION" -o "$staging_directory/$name/" ./cmd/gimbal
+  cp -R README.md CHANGELOG.md CONTRIBUTING.md LICENSE deploy docs "$staging_directory/$name/"
+  tar -czf "dist/$name.tar.gz" --owner=0 --group=0 -C "$staging_directory" "$name"
+  echo "dist/$name.tar.gz"
+done
+(cd dist && sha256sum gimbal-*.tar.gz >SHA256SUMS)
