@@ -2,22 +2,18 @@
 package main
 
 import (
-	"context"
-	"os"
-	"os/signal"
-	"syscall"
-
 	"github.com/alecthomas/kong"
+
+	"github.com/vanterra/gimbal/internal/clientcli"
 )
 
 // globals are the flags of every command. A Run method may take *globals and context.Context,
 // which ends at SIGINT or SIGTERM.
-type globals struct {
-	Directory string `name:"dir" default:"gimbal-data" placeholder:"DIR" help:"Directory of the cluster, or of one process (default: ${default})."`
-}
+type globals = clientcli.Globals
 
 type commandLine struct {
 	globals
+	clientcli.Commands
 
 	Up         upCommand         `cmd:"" group:"Running a cluster" help:"Run a local cluster in the foreground."`
 	Init       initCommand       `cmd:"" group:"Running a cluster" help:"Create the keys and configuration of a cluster."`
@@ -36,34 +32,12 @@ type commandLine struct {
 	Backup    backupCommand    `cmd:"" group:"Operating a cluster" help:"Save the state of the controllers."`
 	Restore   restoreCommand   `cmd:"" group:"Operating a cluster" help:"Merge a backup into the state of the controllers."`
 
-	Put         putCommand         `cmd:"" group:"Storing and reading" help:"Store files and directories, and print their blob IDs."`
-	Get         getCommand         `cmd:"" group:"Storing and reading" help:"Download and verify a blob."`
-	Stat        statCommand        `cmd:"" group:"Storing and reading" help:"Print the size, type and expiry of blobs."`
-	Extend      extendCommand      `cmd:"" group:"Storing and reading" help:"Extend the life of blobs."`
-	Delete      deleteCommand      `cmd:"" group:"Storing and reading" help:"Delete blobs."`
-	Certificate certificateCommand `cmd:"" group:"Storing and reading" help:"Print fresh certificates of blobs as JSON."`
-	Verify      verifyCommand      `cmd:"" group:"Storing and reading" help:"Check certificates offline."`
-
-	Completion completionCommand `cmd:"" help:"Print the script that enables shell completion."`
-	Version    versionCommand    `cmd:"" help:"Print the version."`
+	Version versionCommand `cmd:"" help:"Print the version."`
 }
 
 func newParser(commands *commandLine) *kong.Kong {
-	return kong.Must(commands,
-		kong.Name("gimbal"),
-		kong.Description("Gimbal is an erasure-coded blob store whose reads stay fast while its nodes rotate."),
-		kong.DefaultEnvars("GIMBAL"),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.Bind(&commands.globals))
+	const description = "Gimbal is an erasure-coded blob store whose reads stay fast while its nodes rotate."
+	return clientcli.NewParser("gimbal", description, commands, &commands.globals)
 }
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	parser := newParser(&commandLine{})
-	answerCompletion(parser)
-	command, err := parser.Parse(os.Args[1:])
-	parser.FatalIfErrorf(err)
-	command.BindTo(ctx, (*context.Context)(nil))
-	parser.FatalIfErrorf(command.Run())
-}
+func main() { clientcli.RunCommand(newParser(&commandLine{})) }

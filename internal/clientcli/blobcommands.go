@@ -1,4 +1,4 @@
-package main
+package clientcli
 
 import (
 	"context"
@@ -17,7 +17,7 @@ type blobArguments struct {
 }
 
 // runForEachBlob prints the result of run for each ID. A missing or blocked blob does not stop it.
-func (a *blobArguments) runForEachBlob(g *globals, run func(*client.Client, client.ID) (value any, text string, err error)) error {
+func (a *blobArguments) runForEachBlob(g *Globals, run func(*client.Client, client.ID) (value any, text string, err error)) error {
 	gateway, err := a.newClient(g)
 	if err != nil {
 		return err
@@ -38,7 +38,7 @@ func (a *blobArguments) runForEachBlob(g *globals, run func(*client.Client, clie
 
 type statCommand struct{ blobArguments }
 
-func (c *statCommand) Run(ctx context.Context, g *globals) error {
+func (c *statCommand) Run(ctx context.Context, g *Globals) error {
 	return c.runForEachBlob(g, func(gateway *client.Client, id client.ID) (any, string, error) {
 		info, err := gateway.Stat(ctx, id)
 		if err != nil {
@@ -53,7 +53,7 @@ type extendCommand struct {
 	blobArguments
 }
 
-func (c *extendCommand) Run(ctx context.Context, g *globals) error {
+func (c *extendCommand) Run(ctx context.Context, g *Globals) error {
 	return c.runForEachBlob(g, func(gateway *client.Client, id client.ID) (any, string, error) {
 		certificate, err := gateway.Extend(ctx, id, time.Duration(c.TTL))
 		if err != nil {
@@ -65,7 +65,7 @@ func (c *extendCommand) Run(ctx context.Context, g *globals) error {
 
 type deleteCommand struct{ blobArguments }
 
-func (c *deleteCommand) Run(ctx context.Context, g *globals) error {
+func (c *deleteCommand) Run(ctx context.Context, g *Globals) error {
 	return c.runForEachBlob(g, func(gateway *client.Client, id client.ID) (any, string, error) {
 		return map[string]any{"blob_id": id, "deleted": true}, id.String() + "  deleted", gateway.Delete(ctx, id)
 	})
@@ -73,7 +73,7 @@ func (c *deleteCommand) Run(ctx context.Context, g *globals) error {
 
 type certificateCommand struct{ blobArguments }
 
-func (c *certificateCommand) Run(ctx context.Context, g *globals) error {
+func (c *certificateCommand) Run(ctx context.Context, g *Globals) error {
 	c.JSON = true
 	return c.runForEachBlob(g, func(gateway *client.Client, id client.ID) (any, string, error) {
 		certificate, err := gateway.GetCertificate(ctx, id)

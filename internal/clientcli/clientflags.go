@@ -1,4 +1,4 @@
-package main
+package clientcli
 
 import (
 	"crypto/ed25519"
@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/client"
-	"github.com/vanterra/gimbal/internal/cluster"
-	"github.com/vanterra/gimbal/internal/identity"
 )
 
 // clientFlags select the gateway of a client command.
@@ -31,7 +29,7 @@ type outputFlags struct {
 	JSON bool `help:"Print one JSON object per line."`
 }
 
-func (f clientFlags) newClient(g *globals) (*client.Client, error) {
+func (f clientFlags) newClient(g *Globals) (*client.Client, error) {
 	config := client.Config{Token: f.Token, RetryBudget: f.RetryBudget}
 	if f.RetryBudget == 0 {
 		config.RetryBudget = -1
@@ -59,9 +57,26 @@ func (f clientFlags) newClient(g *globals) (*client.Client, error) {
 	return client.New(config)
 }
 
+// manifest is the part of cluster.json that clients use.
+type manifest struct {
+	Token    string
+	Gateways []struct{ URL string }
+}
+
+func readManifest(directory string) (result manifest, err error) {
+	content, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
+	if err == nil {
+		err = json.Unmarshal(content, &result)
+	}
+	if err != nil {
+		err = fmt.Errorf("no local cluster is running in %s: %w", directory, err)
+	}
+	return result, err
+}
+
 // findGateways returns the token of the local cluster only if every URL is one of its gateways.
-func (f clientFlags) findGateways(g *globals) (urls []string, localToken string, err error) {
-	manifest, err := cluster.ReadManifest(g.Directory)
+func (f clientFlags) findGateways(g *Globals) (urls []string, localToken string, err error) {
+	manifest, err := readManifest(g.Directory)
 	for _, gateway := range manifest.Gateways {
 		urls = append(urls, gateway.URL)
 	}
@@ -80,9 +95,9 @@ func (f clientFlags) findGateways(g *globals) (urls []string, localToken string,
 }
 
 // loadClusterKey reads path, or the key of the cluster in --dir if path is empty.
-func loadClusterKey(path string, g *globals) (ed25519.PublicKey, error) {
+func loadClusterKey(path string, g *Globals) (ed25519.PublicKey, error) {
 	if path == "" {
-		path = filepath.Join(g.Directory, "identity", identity.ClusterPublicKeyFile)
+		path = filepath.Join(g.Directory, "identity", "cluster.pub")
 	}
 	key, err := client.LoadClusterKey(path)
 	if err != nil {

@@ -1,4 +1,4 @@
-package main
+package clientcli
 
 import (
 	"bufio"
@@ -20,7 +20,7 @@ type verifyCommand struct {
 	outputFlags
 }
 
-func (c *verifyCommand) Run(g *globals) error {
+func (c *verifyCommand) Run(g *Globals) error {
 	clusterKey, err := loadClusterKey(c.ClusterKey, g)
 	if err != nil {
 		return err

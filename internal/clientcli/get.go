@@ -1,4 +1,4 @@
-package main
+package clientcli
 
 import (
 	"context"
@@ -23,7 +23,7 @@ type getResult struct {
 	Path string    `json:"path"`
 }
 
-func (c *getCommand) Run(ctx context.Context, g *globals) error {
+func (c *getCommand) Run(ctx context.Context, g *Globals) error {
 	isFile := c.Output != standardStreamPath && c.Output != os.Stdout.Name()
 	if c.Output == "" || isFile && c.Stream || !isFile && c.JSON {
 		return errors.New("--output needs a file name, --json needs --output, and --stream excludes it")

@@ -1,4 +1,4 @@
-package main
+package clientcli
 
 import (
 	"fmt"
@@ -8,19 +8,19 @@ import (
 	"github.com/willabides/kongplete"
 )
 
-// completionScripts make a shell run gimbal with the line so far in COMP_LINE.
+// completionScripts make a shell run the program with the line so far in COMP_LINE.
 var completionScripts = map[string]string{
-	"bash": "complete -o default -C gimbal gimbal",
-	"zsh":  "autoload -U +X bashcompinit && bashcompinit\ncomplete -o default -C gimbal gimbal",
-	"fish": "complete -c gimbal -f -a '(env COMP_LINE=(commandline -cp) gimbal)'",
+	"bash": "complete -o default -C %[1]s %[1]s",
+	"zsh":  "autoload -U +X bashcompinit && bashcompinit\ncomplete -o default -C %[1]s %[1]s",
+	"fish": "complete -c %[1]s -f -a '(env COMP_LINE=(commandline -cp) %[1]s)'",
 }
 
 type completionCommand struct {
 	Shell string `arg:"" enum:"bash,zsh,fish" help:"bash, zsh or fish. For example: source <(gimbal completion bash)"`
 }
 
-func (c *completionCommand) Run() error {
-	_, err := fmt.Println(completionScripts[c.Shell])
+func (c *completionCommand) Run(parser *kong.Kong) error {
+	_, err := fmt.Printf(completionScripts[c.Shell]+"\n", parser.Model.Name)
 	return err
 }
 

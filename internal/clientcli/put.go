@@ -1,4 +1,4 @@
-package main
+package clientcli
 
 import (
 	"context"
@@ -38,7 +38,7 @@ func (c *putCommand) Validate() error {
 	return nil
 }
 
-func (c *putCommand) Run(ctx context.Context, g *globals) error {
+func (c *putCommand) Run(ctx context.Context, g *Globals) error {
 	gateway, err := c.newClient(g)
 	if err != nil {
 		return err

@@ -1,0 +1,51 @@
+// Package clientcli holds the commands that need only a gateway, which gimbal and gimbal-client
+// share. It must not import the servers, whose initialisation takes longer than a small download.
+package clientcli
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// Globals are the flags of every command.
+type Globals struct {
+	Directory string `name:"dir" default:"gimbal-data" placeholder:"DIR" help:"Directory of the cluster, or of one process (default: ${default})."`
+}
+
+// Commands is embedded in the command line of a program.
+type Commands struct {
+	Put         putCommand         `cmd:"" group:"Storing and reading" help:"Store files and directories, and print their blob IDs."`
+	Get         getCommand         `cmd:"" group:"Storing and reading" help:"Download and verify a blob."`
+	Stat        statCommand        `cmd:"" group:"Storing and reading" help:"Print the size, type and expiry of blobs."`
+	Extend      extendCommand      `cmd:"" group:"Storing and reading" help:"Extend the life of blobs."`
+	Delete      deleteCommand      `cmd:"" group:"Storing and reading" help:"Delete blobs."`
+	Certificate certificateCommand `cmd:"" group:"Storing and reading" help:"Print fresh certificates of blobs as JSON."`
+	Verify      verifyCommand      `cmd:"" group:"Storing and reading" help:"Check certificates offline."`
+	Completion  completionCommand  `cmd:"" help:"Print the script that enables shell completion."`
+}
+
+// NewParser returns the parser of commandLine, which embeds globals and Commands.
+func NewParser(name, description string, commandLine any, globals *Globals) *kong.Kong {
+	return kong.Must(commandLine,
+		kong.Name(name),
+		kong.Description(description),
+		kong.DefaultEnvars("GIMBAL"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Bind(globals))
+}
+
+// RunCommand runs the command in os.Args, and exits if it fails. A Run method may take *Globals and
+// context.Context, which ends at SIGINT or SIGTERM.
+func RunCommand(parser *kong.Kong) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	answerCompletion(parser)
+	command, err := parser.Parse(os.Args[1:])
+	parser.FatalIfErrorf(err)
+	command.BindTo(ctx, (*context.Context)(nil))
+	parser.FatalIfErrorf(command.Run())
+}

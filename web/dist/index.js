@@ -1,0 +1,2 @@
+export { GimbalClient } from "./client.js";
+export { GimbalError } from "./errors.js";
