@@ -22,7 +22,7 @@ import (
 const testToken = "secret"
 
 // fakeGateway stores blobs in memory and issues real certificates. Tests against real gateways are
-// in cmd/gimbal.
+// in test/e2e.
 type fakeGateway struct {
 	cluster *committeetest.Cluster
 	url     string

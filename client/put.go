@@ -52,7 +52,7 @@ func (c *Client) Put(ctx context.Context, content io.Reader, list ...Option) (*C
 	// A read from a pipe or a terminal may block for ever, and cannot be interrupted.
 	select {
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, context.Cause(ctx)
 	case err := <-copyResult:
 		defer buffered.close()
 		if err != nil {
@@ -123,7 +123,7 @@ func formatTTLQuery(ttl time.Duration) (string, error) {
 // bindContext returns a reader that fails between reads once ctx has ended.
 func bindContext(ctx context.Context, source io.Reader) io.Reader {
 	return readerFunc(func(buffer []byte) (int, error) {
-		if err := ctx.Err(); err != nil {
+		if err := context.Cause(ctx); err != nil {
 			return 0, err
 		}
 		return source.Read(buffer)

@@ -26,7 +26,7 @@ func (c *Client) retry(ctx context.Context, attempt func(baseURL string) (madePr
 		urlIndex := c.urlIndex.Load()
 		madeProgress, err := attempt(c.baseURLs[urlIndex%uint32(len(c.baseURLs))])
 		if err != nil && ctx.Err() != nil {
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 		if err == nil || !c.isRetryable(err, failureCount+1) {
 			return err
@@ -48,7 +48,7 @@ func (c *Client) retry(ctx context.Context, attempt func(baseURL string) (madePr
 		select {
 		case <-time.After(min(delay+rand.N(delay), remaining)):
 		case <-ctx.Done():
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 	}
 }

@@ -28,7 +28,11 @@ type progressBar struct {
 	reportTime    time.Time
 }
 
-const barRefreshInterval = 100 * time.Millisecond
+const (
+	barRefreshInterval = 100 * time.Millisecond
+	// rateSampleCount is the only age at which the moving average has no warm-up, in which it reads 0.
+	rateSampleCount = 30
+)
 
 func (f progressFlags) startProgressBar(label string) *progressBar {
 	if f.Quiet || !isTerminal(os.Stderr) {
@@ -37,7 +41,7 @@ func (f progressFlags) startProgressBar(label string) *progressBar {
 	container := mpb.New(mpb.WithOutput(os.Stderr), mpb.WithRefreshRate(barRefreshInterval))
 	return &progressBar{container: container, bar: container.AddBar(0,
 		mpb.PrependDecorators(decor.Name(label+" "), decor.CountersKiloByte("% .1f / % .1f")),
-		mpb.AppendDecorators(decor.EwmaSpeed(decor.SizeB1000(0), "% .1f", 10), decor.Name(" "), decor.EwmaETA(decor.ET_STYLE_GO, 10)))}
+		mpb.AppendDecorators(decor.EwmaSpeed(decor.SizeB1000(0), "% .1f", rateSampleCount), decor.Name(" "), decor.EwmaETA(decor.ET_STYLE_GO, rateSampleCount)))}
 }
 
 func (p *progressBar) getOption() client.Option {

@@ -1,0 +1,83 @@
+import { createBLAKE3 } from "hash-wasm";
+import { Download, type Progress } from "./download.js";
+import { GimbalError } from "./errors.js";
+import { RetryBudget } from "./retry.js";
+
+export type { Progress };
+
+export interface ClientOptions {
+  /** How long after a failure a download keeps retrying. New bytes renew it. Default: 30,000. */
+  retryBudgetMs?: number;
+  /** A request that receives nothing for this long is retried. Default: 20,000. */
+  stallTimeoutMs?: number;
+  /** The largest blob to accept, in bytes. Default: 4 GiB. */
+  maxSize?: number;
+}
+
+export interface DownloadOptions {
+  signal?: AbortSignal;
+  /** Called for each chunk. The bytes that it counts are not verified yet. */
+  onProgress?: (progress: Progress) => void;
+}
+
+/** Reads blobs from a gateway, or from an edge in front of gateways. */
+export class GimbalClient {
+  readonly #baseUrl: string;
+  readonly #options: Required<ClientOptions>;
+
+  /** @param baseUrl Such as `https://blobs.example.com`, or `""` for the origin of the page. */
+  constructor(baseUrl: string, options: ClientOptions = {}) {
+    const { retryBudgetMs = 30_000, stallTimeoutMs = 20_000, maxSize = 2 ** 32 } = options;
+    this.#baseUrl = baseUrl.replace(/\/$/, "");
+    this.#options = { retryBudgetMs, stallTimeoutMs, maxSize };
+    for (const [name, value] of Object.entries(this.#options)) {
+      if (!(value >= 0)) {
+        throw new RangeError(`${name} is ${value}, expected a number of at least 0`);
+      }
+    }
+  }
+
+  /** Returns the URL for an `<img>`, a `<video>` or a link. The gateway verifies such reads; the page does not. */
+  getUrl(id: string, filename?: string): string {
+    if (!/^[0-9a-f]{64}$/i.test(id)) {
+      throw new TypeError(`blob ID is ${JSON.stringify(id)}, expected 64 hexadecimal digits`);
+    }
+    return `${this.#baseUrl}/v1/blobs/${id.toLowerCase()}${filename ? `/${encodeURIComponent(filename)}` : ""}`;
+  }
+
+  /** Downloads a blob and resolves once all of it hashes to `id`. It resumes after interruptions. */
+  async getBlob(id: string, options: DownloadOptions = {}): Promise<Blob> {
+    try {
+      return await this.#downloadBlob(id, "default", options);
+    } catch (error) {
+      if (!(error instanceof GimbalError) || error.code !== "mismatch") {
+        throw error;
+      }
+      // Responses are immutable, so the HTTP cache would otherwise keep serving the wrong bytes.
+      return await this.#downloadBlob(id, "reload", options);
+    }
+  }
+
+  /** Like `getBlob`, as a byte array. */
+  async getBytes(id: string, options: DownloadOptions = {}): Promise<Uint8Array<ArrayBuffer>> {
+    return new Uint8Array(await (await this.getBlob(id, options)).arrayBuffer());
+  }
+
+  async #downloadBlob(id: string, cache: RequestCache, { signal, onProgress }: DownloadOptions): Promise<Blob> {
+    const url = this.getUrl(id);
+    const download = new Download(url, await createBLAKE3(), { ...this.#options, cache, signal, onProgress });
+    const budget = new RetryBudget(this.#options.retryBudgetMs);
+    for (;;) {
+      const offset = download.receivedBytes;
+      try {
+        await download.fetchRemainder();
+        return download.finish(id.toLowerCase());
+      } catch (error) {
+        if (download.receivedBytes > offset) {
+          budget.renew();
+        }
+        await budget.waitForRetry(error, signal);
+      }
+    }
+  }
+}

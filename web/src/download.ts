@@ -1,0 +1,132 @@
+import type { IHasher } from "hash-wasm";
+import { createStatusError, GimbalError } from "./errors.js";
+
+export interface Progress {
+  receivedBytes: number;
+  /** Undefined until a response states the size. */
+  totalBytes: number | undefined;
+}
+
+export interface DownloadSettings {
+  stallTimeoutMs: number;
+  maxSize: number;
+  cache: RequestCache;
+  signal?: AbortSignal;
+  onProgress?: (progress: Progress) => void;
+}
+
+/** Received chunks are moved into a Blob at this size, which lets the browser keep them on disk. */
+const maxBufferedBytes = 16 << 20;
+
+/** An object URL has the origin of the page, so a type that can run script must never reach it. */
+const passiveTypePattern = /^((image|video|audio|font)\/[\w.-]+|text\/plain(; charset=utf-8)?|application\/(ogg|zip))$/;
+
+/** The bytes of one blob received so far, across requests. */
+export class Download {
+  receivedBytes = 0;
+  #parts: Blob[] = [];
+  #chunks: Uint8Array<ArrayBuffer>[] = [];
+  #bufferedBytes = 0;
+  #type = "application/octet-stream";
+
+  constructor(
+    private readonly url: string,
+    private readonly hasher: IHasher,
+    private readonly settings: DownloadSettings,
+  ) {}
+
+  /** Makes one request for the missing bytes. */
+  async fetchRemainder(): Promise<void> {
+    const { cache, signal, stallTimeoutMs } = this.settings;
+    const attempt = new AbortController();
+    const awaitNetwork = async <T>(operation: Promise<T>): Promise<T> => {
+      const timer = setTimeout(() => attempt.abort(new Error(`no progress for ${stallTimeoutMs} ms`)), stallTimeoutMs);
+      try {
+        return await operation;
+      } catch (error) {
+        throw new GimbalError("network", `request for ${this.url} failed: ${error}`);
+      } finally {
+        clearTimeout(timer);
+      }
+    };
+    try {
+      // An open-ended Range is CORS-safelisted, so resuming needs no preflight request.
+      const headers: HeadersInit = this.receivedBytes > 0 ? { Range: `bytes=${this.receivedBytes}-` } : {};
+      const signals = AbortSignal.any(signal ? [signal, attempt.signal] : [attempt.signal]);
+      const response = await awaitNetwork(fetch(this.url, { headers, cache, signal: signals }));
+      if (response.status === 416 && this.receivedBytes > 0) {
+        return; // No byte is missing. The hash decides whether those received are the blob.
+      }
+      if (!response.ok || !response.body) {
+        throw createStatusError(response);
+      }
+      const reader = response.body.getReader();
+      await this.#receive(response, async () => (await awaitNetwork(reader.read())).value);
+    } finally {
+      attempt.abort();
+    }
+  }
+
+  /** Returns the content if it hashes to `id`. */
+  finish(id: string): Blob {
+    const actualId = this.hasher.digest("hex");
+    if (actualId !== id) {
+      throw new GimbalError("mismatch", `the ${this.receivedBytes} bytes received for ${id} hash to ${actualId}`);
+    }
+    return new Blob([...this.#parts, ...this.#chunks], { type: this.#type });
+  }
+
+  async #receive(response: Response, readChunk: () => Promise<Uint8Array<ArrayBuffer> | undefined>): Promise<void> {
+    let { offset, totalBytes } = getBodyPosition(response, this.receivedBytes);
+    this.#checkSize(totalBytes ?? 0);
+    const type = response.headers.get("Content-Type") ?? "";
+    if (passiveTypePattern.test(type)) {
+      this.#type = type;
+    }
+    this.settings.onProgress?.({ receivedBytes: this.receivedBytes, totalBytes });
+    for (let chunk = await readChunk(); chunk; chunk = await readChunk()) {
+      // A proxy may ignore Range and repeat bytes.
+      this.#append(chunk.subarray(this.receivedBytes - offset));
+      offset += chunk.length;
+      this.settings.onProgress?.({ receivedBytes: this.receivedBytes, totalBytes });
+    }
+    if (this.receivedBytes < (totalBytes ?? 0)) {
+      throw new GimbalError("network", `response ended at byte ${this.receivedBytes} of ${totalBytes}`);
+    }
+  }
+
+  #append(chunk: Uint8Array<ArrayBuffer>): void {
+    if (chunk.length === 0) {
+      return;
+    }
+    this.#checkSize(this.receivedBytes + chunk.length);
+    this.hasher.update(chunk);
+    this.#chunks.push(chunk);
+    this.receivedBytes += chunk.length;
+    this.#bufferedBytes += chunk.length;
+    if (this.#bufferedBytes >= maxBufferedBytes) {
+      this.#parts.push(new Blob(this.#chunks.splice(0)));
+      this.#bufferedBytes = 0;
+    }
+  }
+
+  #checkSize(size: number): void {
+    if (size > this.settings.maxSize) {
+      throw new GimbalError("too_large", `blob has at least ${size} bytes, maxSize is ${this.settings.maxSize}`);
+    }
+  }
+}
+
+/** Returns the offset of the body in the blob, which is at most `maxOffset`, and the size of the blob. */
+function getBodyPosition(response: Response, maxOffset: number): { offset: number; totalBytes: number | undefined } {
+  if (response.status !== 206) {
+    const length = response.headers.get("Content-Length");
+    return { offset: 0, totalBytes: length === null ? undefined : Number(length) };
+  }
+  const header = response.headers.get("Content-Range") ?? "";
+  const match = /^bytes (\d+)-\d+\/(\d+)$/.exec(header);
+  if (!match || Number(match[1]) > maxOffset) {
+    throw new GimbalError("invalid_response", `Content-Range is "${header}", expected a range from byte ${maxOffset}`);
+  }
+  return { offset: Number(match[1]), totalBytes: Number(match[2]) };
+}

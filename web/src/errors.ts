@@ -1,0 +1,44 @@
+/**
+ * - `mismatch`: the bytes do not hash to the blob ID.
+ * - `not_found`: the blob was never stored, has expired or was deleted.
+ * - `blocked`: the operator has blocked the blob.
+ * - `unavailable`, `network`: refusals or interruptions outlasted the retry budget.
+ * - `too_large`: the blob exceeds `maxSize`.
+ * - `invalid_response`: any other answer.
+ */
+export type ErrorCode =
+  "mismatch" | "not_found" | "blocked" | "unavailable" | "network" | "too_large" | "invalid_response";
+
+/** A failed download. An aborted one rejects with the reason of its signal instead. */
+export class GimbalError extends Error {
+  override readonly name = "GimbalError";
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+    /** The `Retry-After` of a refusal, or 0. */
+    readonly retryAfterMs = 0,
+  ) {
+    super(message);
+  }
+}
+
+const codesByStatus: Record<number, ErrorCode> = {
+  404: "not_found",
+  451: "blocked",
+  429: "unavailable",
+  502: "unavailable",
+  503: "unavailable",
+  504: "unavailable",
+};
+
+export function createStatusError(response: Response): GimbalError {
+  const code = codesByStatus[response.status] ?? "invalid_response";
+  const retryAfterMs = parseRetryAfter(response.headers.get("Retry-After") ?? "");
+  return new GimbalError(code, `gateway answered ${response.status} for ${response.url}`, retryAfterMs);
+}
+
+function parseRetryAfter(header: string): number {
+  const delayMs = /^\d+$/.test(header) ? 1000 * Number(header) : Date.parse(header) - Date.now();
+  return Math.max(delayMs || 0, 0);
+}

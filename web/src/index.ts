@@ -1,0 +1,2 @@
+export { type ClientOptions, type DownloadOptions, GimbalClient, type Progress } from "./client.js";
+export { type ErrorCode, GimbalError } from "./errors.js";

@@ -1,0 +1,90 @@
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync } from "node:fs";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { createServer, type RequestListener } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { delimiter, join } from "node:path";
+import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
+import { type Browser, chromium } from "playwright-core";
+
+export interface Service {
+  url: string;
+  stop(): Promise<void>;
+}
+
+export interface Cluster extends Service {
+  /** Stores `content` and returns its blob ID. */
+  putBlob(content: Uint8Array): Promise<string>;
+}
+
+/** Builds `gimbal` and runs a small cluster of real processes. */
+export async function startCluster(): Promise<Cluster> {
+  const directory = await mkdtemp(join(tmpdir(), "gimbal-web-"));
+  const executable = join(directory, "gimbal");
+  await promisify(execFile)("go", ["build", "-o", executable, "../cmd/gimbal"]);
+  const sizeFlags = ["--nodes", "4", "--standby", "0", "--shards", "16", "--partitions", "4"];
+  const child = spawn(executable, ["up", "--dir", join(directory, "data"), "--listen", "127.0.0.1:0", ...sizeFlags], {
+    stdio: ["ignore", "ignore", "inherit"],
+  });
+  const exit = once(child, "exit");
+  const manifestPath = join(directory, "data", "cluster.json");
+  while (!existsSync(manifestPath)) {
+    if (child.exitCode !== null) {
+      throw new Error(`gimbal up exited with status ${child.exitCode}`);
+    }
+    await setTimeout(50);
+  }
+  const { token, gateways } = JSON.parse(await readFile(manifestPath, "utf8"));
+  return {
+    url: gateways[0].url,
+    async putBlob(content) {
+      const request = { method: "PUT", body: new Uint8Array(content), headers: { Authorization: `Bearer ${token}` } };
+      const response = await fetch(`${gateways[0].url}/v1/blobs`, request);
+      if (response.status !== 201) {
+        throw new Error(`upload answered ${response.status}: ${await response.text()}`);
+      }
+      return (await response.json()).blob_id;
+    },
+    async stop() {
+      child.kill("SIGTERM");
+      await exit;
+      await rm(directory, { recursive: true });
+    },
+  };
+}
+
+export async function startServer(handleRequest: RequestListener): Promise<Service> {
+  const server = createServer(handleRequest).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  return {
+    url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+    async stop() {
+      server.close().closeAllConnections();
+      await once(server, "close");
+    },
+  };
+}
+
+/** Serves a page, on another origin than the gateway, that has the built bundle as `gimbal`. */
+export async function startSite(): Promise<Service> {
+  const bundle = await readFile("dist/gimbal.min.js");
+  const page = `<!doctype html><script type="module">import * as g from "/gimbal.js"; globalThis.gimbal = g;</script>`;
+  return startServer((request, response) => {
+    const isBundle = request.url === "/gimbal.js";
+    response.writeHead(200, { "Content-Type": isBundle ? "text/javascript" : "text/html" });
+    response.end(isBundle ? bundle : page);
+  });
+}
+
+/** Launches the browser named by `CHROMIUM`, or else `chromium` on `PATH`. */
+export function launchBrowser(): Promise<Browser> {
+  const candidates = (process.env.PATH ?? "").split(delimiter).map((directory) => join(directory, "chromium"));
+  const executablePath = process.env.CHROMIUM ?? candidates.find((path) => existsSync(path));
+  if (!executablePath) {
+    throw new Error("chromium is not on PATH, and CHROMIUM is not set");
+  }
+  return chromium.launch({ executablePath });
+}
