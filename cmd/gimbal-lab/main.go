@@ -31,6 +31,7 @@ type commandLine struct {
 	Exec    execCommand    `cmd:"" help:"Run a command where it can reach a running lab's gateways."`
 	Prepare prepareCommand `cmd:"" help:"Create the keys and configuration for a benchmark on several hosts."`
 	Merge   mergeCommand   `cmd:"" help:"Print the report of the result files of one benchmark."`
+	Node    nodeCommand    `cmd:"" hidden:"" help:"Run a node with injected faults."`
 }
 
 func main() {
