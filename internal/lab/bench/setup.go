@@ -75,7 +75,11 @@ func (b *bench) startTestbed(ctx context.Context, scratchDirectory string) (*tes
 		return command
 	}
 	b.Logger.Info("starting the cluster", "directory", config.Directory)
-	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	deadline := time.Now().Add(readyTimeout)
+	if b.Placement.IsDistributed() {
+		deadline = b.StartTime
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	started, err := testbed.Start(ctx, config)
 	if err != nil {

@@ -42,7 +42,7 @@ func setIngressFilter(namespace netns.NsHandle, device string, lossPercent float
 	if rules.Len() > 0 {
 		chain = fmt.Sprintf("chain input { type filter hook ingress device %q priority 0\n%s}", device, &rules)
 	}
-	return replaceTable(namespace, "netdev gimbal-"+device, chain)
+	return replaceTable(namespace, "netdev "+device, chain)
 }
 
 // Publish makes the hosts reachable from other machines, through address translation in the router:
@@ -62,8 +62,10 @@ func (n *Network) Publish(machineAddress netip.Addr, firstPort int) error {
 	return replaceTable(n.namespace, n.getTranslationTable(), chains)
 }
 
-// Unpublish removes the rules of Publish.
-func (n *Network) Unpublish() error { return replaceTable(n.namespace, n.getTranslationTable(), "") }
+// Unpublish removes the rules of Publish, and the hosts' links, from the router.
+func (n *Network) Unpublish() error {
+	return errors.Join(replaceTable(n.namespace, n.getTranslationTable(), ""), n.deleteLinks())
+}
 
 func (n *Network) getTranslationTable() string {
 	return fmt.Sprintf("ip gimbal-lab%d", n.Config.Subnet)

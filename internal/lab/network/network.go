@@ -13,6 +13,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"strconv"
+	"strings"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
@@ -47,6 +49,7 @@ type Network struct {
 	Config    Config
 	namespace netns.NsHandle
 	router    *netlink.Handle
+	lock      net.Listener
 	Hosts     []*Host
 }
 
@@ -70,18 +73,25 @@ func New(config Config) (_ *Network, err error) {
 	if config.MinBurstBytes == 0 {
 		config.MinBurstBytes = DefaultMinBurstBytes
 	}
-	if err := os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0); err != nil {
-		return nil, fmt.Errorf("enable forwarding: %w", err)
-	}
-	n := &Network{Config: config}
-	if n.router, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
-		return nil, err
+	n := &Network{Config: config, namespace: netns.None()}
+	// The name of an abstract socket is unique within a network namespace, and is freed at any exit.
+	if n.lock, err = net.Listen("unix", "@"+n.getLinkPrefix()); err != nil {
+		return nil, fmt.Errorf("another lab uses subnet %d on this machine: %w", config.Subnet, err)
 	}
 	defer func() {
 		if err != nil {
 			n.Close()
 		}
 	}()
+	if err := os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0); err != nil {
+		return nil, fmt.Errorf("enable forwarding: %w", err)
+	}
+	if n.router, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+		return nil, err
+	}
+	if err := n.deleteLinks(); err != nil {
+		return nil, err
+	}
 	if n.namespace, err = netns.Get(); err != nil {
 		return nil, err
 	}
@@ -117,8 +127,30 @@ func (n *Network) Close() {
 		}
 		_ = host.namespace.Close()
 	}
-	n.router.Close()
+	if n.router != nil {
+		n.router.Close()
+	}
 	_ = n.namespace.Close()
+	_ = n.lock.Close()
+}
+
+func (n *Network) getLinkPrefix() string { return fmt.Sprintf("gimbal%d-", n.Config.Subnet) }
+
+// deleteLinks removes this subnet's links from the router. Sockets with unsent data keep a host's
+// namespace, and so its link, for minutes after its processes have exited.
+func (n *Network) deleteLinks() error {
+	links, err := n.router.LinkList()
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return err
+	}
+	for _, link := range links {
+		if link.Type() == "veth" && strings.HasPrefix(link.Attrs().Name, n.getLinkPrefix()) {
+			if err := n.router.LinkDel(link); err != nil && !errors.Is(err, unix.ENODEV) {
+				return fmt.Errorf("delete link %s: %w", link.Attrs().Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // DialContext connects from inside the host. A connection to the host's own address bypasses the
@@ -152,7 +184,7 @@ func (n *Network) addHost(index int) error {
 		PeerNamespace: netlink.NsFd(host.namespace),
 		PeerTxQLen:    -1,
 	}
-	pair.Name, pair.MTU = fmt.Sprintf("lab%d-%d", n.Config.Subnet, index), n.Config.MTU
+	pair.Name, pair.MTU = n.getLinkPrefix()+strconv.Itoa(index), n.Config.MTU
 	pair.NumTxQueues, pair.NumRxQueues = 1, 1
 	err := n.router.LinkAdd(pair)
 	if err != nil {

@@ -18,13 +18,9 @@ import (
 
 func TestMain(m *testing.M) { networktest.RunMain(m) }
 
-// Each network has its own subnet, because the kernel removes closed networks asynchronously.
-var lastSubnet uint8
-
 func createNetwork(t testing.TB, hostCount int) *network.Network {
 	networktest.RequireNamespaces(t)
-	lastSubnet++
-	created, err := network.New(network.Config{HostCount: hostCount, Subnet: lastSubnet})
+	created, err := network.New(network.Config{HostCount: hostCount, Subnet: network.DefaultSubnet})
 	require.NoError(t, err)
 	t.Cleanup(created.Close)
 	return created
@@ -110,6 +106,18 @@ func TestLinkKeepsFlowingWhenRateDropsUnderLoad(t *testing.T) {
 	}
 }
 
+func TestNetworkReplacesAbandonedLinksButNotLiveOnes(t *testing.T) {
+	first := createNetwork(t, 1)
+	serveBytes(t, first.Hosts[0], 1) // The listener keeps the namespace after Close.
+	_, err := network.New(first.Config)
+	require.ErrorContains(t, err, "another lab")
+	first.Close()
+	second := createNetwork(t, 1)
+	receivedCount, err := downloadBytes(new(net.Dialer).DialContext, serveBytes(t, second.Hosts[0], 2), time.Minute)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, receivedCount)
+}
+
 func TestLocalConnectionBypassesLink(t *testing.T) {
 	created := createNetwork(t, 1)
 	_, err := downloadBytes(created.Hosts[0].DialContext, serveBytes(t, created.Hosts[0], 1000), time.Minute)
@@ -147,12 +155,15 @@ func TestPublishedPortLeadsToHost(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, created.Unpublish())
 	_, err = downloadBytes(new(net.Dialer).DialContext, address, time.Minute)
-	require.ErrorContains(t, err, "refused")
+	require.Error(t, err)
 }
 
 func BenchmarkCreateThousandHosts(b *testing.B) {
-	for b.Loop() {
-		createNetwork(b, 1000)
+	networktest.RequireNamespaces(b)
+	for subnet := uint8(1); b.Loop(); subnet++ {
+		created, err := network.New(network.Config{HostCount: 1000, Subnet: subnet})
+		require.NoError(b, err)
+		created.Close()
 	}
 }
 

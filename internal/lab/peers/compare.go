@@ -84,14 +84,13 @@ func Compare(ctx context.Context, options Options) (*Comparison, error) {
 	}
 	comparison := &Comparison{Seed: options.Seed, Deviations: options.Scenario.Deviations}
 	shared := workload.New(options.Scenario, options.Seed)
-	for index, t := range trials {
+	for _, t := range trials {
 		t.Options, t.workload = options, shared
 		t.work = slices.DeleteFunc(slices.Clone(t.work), func(work string) bool { return !slices.Contains(options.Work, work) })
 		if len(t.work) == 0 || !slices.Contains(options.Systems, t.name) {
 			continue
 		}
-		// The kernel removes a closed network asynchronously, so each trial has its own subnet.
-		rows, err := t.run(ctx, uint8(201+index))
+		rows, err := t.run(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", t.name, err)
 		}
@@ -101,9 +100,9 @@ func Compare(ctx context.Context, options Options) (*Comparison, error) {
 	return comparison, nil
 }
 
-func (t *trial) newSystem(directory string, subnet uint8) system {
+func (t *trial) newSystem(directory string) system {
 	config := bench.GetTestbedConfig(t.Scenario, directory, testbed.Placement{})
-	config.Network.Subnet, config.Network.HostCount = subnet, t.Scenario.Cluster.Nodes
+	config.Network.HostCount = t.Scenario.Cluster.Nodes
 	shared := servers{runner: program.Runner{Directory: directory}, config: config.Network}
 	switch t.name {
 	case "minio":
@@ -120,7 +119,7 @@ func (t *trial) newSystem(directory string, subnet uint8) system {
 	return &gimbal{config: config}
 }
 
-func (t *trial) run(ctx context.Context, subnet uint8) (rows []Row, err error) {
+func (t *trial) run(ctx context.Context) (rows []Row, err error) {
 	scratch, err := testbed.CreateScratch(t.Directory)
 	if err != nil {
 		return nil, err
@@ -131,7 +130,7 @@ func (t *trial) run(ctx context.Context, subnet uint8) (rows []Row, err error) {
 		return nil, err
 	}
 	t.Logger.Info("starting a system and storing the corpus", "system", t.name)
-	t.system = t.newSystem(directory, subnet)
+	t.system = t.newSystem(directory)
 	defer t.system.close()
 	if t.endpoint, err = t.system.start(ctx); err != nil {
 		return nil, err
