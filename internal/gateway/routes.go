@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+// handlerFunc serves a request, or returns the error to answer with.
+type handlerFunc func(w *responseWriter, r *http.Request) error
+
+// operation is one method of a route. Its name is a metric label.
+type operation struct {
+	name   string
+	handle handlerFunc
+}
+
+// commonHeaders are on every response. Tokens are not cookies, so every origin may be allowed.
+var commonHeaders = http.Header{
+	"Access-Control-Allow-Origin":   {"*"},
+	"Access-Control-Expose-Headers": {"Accept-Ranges, Content-Range, ETag, Retry-After, X-Cache, X-Expires-At"},
+	"Content-Security-Policy":       {"sandbox"},
+	"Cross-Origin-Resource-Policy":  {"cross-origin"},
+	"X-Content-Type-Options":        {"nosniff"},
+}
+
+// getRoutes maps path patterns and methods to operations. GET implies HEAD, and every path has OPTIONS.
+func (g *Gateway) getRoutes() map[string]map[string]operation {
+	read := operation{"read", g.handleRead}
+	put := operation{"put", g.requireRight(Authorizer.CanWrite, g.handlePut)}
+	return map[string]map[string]operation{
+		"/v1/blobs": {http.MethodPut: put},
+		"/v1/blobs/{id}": {
+			http.MethodGet:    read,
+			http.MethodPut:    put,
+			http.MethodDelete: {"delete", g.requireRight(Authorizer.CanDelete, g.handleDelete)},
+		},
+		"/v1/blobs/{id}/{filename}":  {http.MethodGet: read},
+		"/v1/blobs/{id}/extend":      {http.MethodPost: {"extend", g.requireRight(Authorizer.CanWrite, g.handleExtend)}},
+		"/v1/blobs/{id}/certificate": {http.MethodGet: {"certificate", g.requireRight(Authorizer.CanWrite, g.handleCertificate)}},
+		"/v1/committee":              {http.MethodGet: {"committee", g.handleCommittee}},
+		"/healthz":                   {http.MethodGet: {"health", handleHealth}},
+		"/readyz":                    {http.MethodGet: {"health", g.handleReadiness}},
+	}
+}
+
+// newMux dispatches methods itself, because ServeMux answers 404 and 405 in plain text.
+func (g *Gateway) newMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	for pattern, operations := range g.getRoutes() {
+		if get, hasGet := operations[http.MethodGet]; hasGet {
+			operations[http.MethodHead] = get
+		}
+		allowed := strings.Join(append(slices.Sorted(maps.Keys(operations)), http.MethodOptions), ", ")
+		fallback := operation{"other", func(w *responseWriter, r *http.Request) error {
+			return handleOtherMethod(w, r, allowed)
+		}}
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			if selected, isAllowed := operations[r.Method]; isAllowed {
+				g.serve(w, r, selected)
+			} else {
+				g.serve(w, r, fallback)
+			}
+		})
+	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		g.serve(w, r, operation{"other", func(*responseWriter, *http.Request) error { return errUnknownRoute }})
+	})
+	return mux
+}
+
+// serve runs an operation, turns its error into a response, and counts the outcome.
+func (g *Gateway) serve(inner http.ResponseWriter, r *http.Request, selected operation) {
+	w := &responseWriter{ResponseWriter: inner, startTime: time.Now()}
+	maps.Copy(w.Header(), commonHeaders)
+	if r.ContentLength != 0 {
+		// net/http drains an unread body before it answers.
+		w.setReadDeadline(w.startTime.Add(clientTimeout))
+	}
+	err := selected.handle(w, r)
+	if err != nil && w.status == 0 {
+		g.writeError(w, r, err)
+		err = nil
+	}
+	g.metrics.observeResponse(selected.name, w)
+	if err != nil {
+		g.abortResponse(w, r, err)
+	}
+}
+
+// handleOtherMethod answers a CORS preflight request, and refuses any other method.
+func handleOtherMethod(w *responseWriter, r *http.Request, allowed string) error {
+	header := w.Header()
+	header.Set("Allow", allowed)
+	if r.Method != http.MethodOptions {
+		return errMethodNotAllowed
+	}
+	header.Set("Access-Control-Allow-Methods", allowed)
+	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, If-None-Match, If-Range, Range, *")
+	header.Set("Access-Control-Max-Age", "86400")
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func parseBlobID(r *http.Request) (blob.ID, error) {
+	id, err := blob.ParseID(r.PathValue("id"))
+	if err != nil {
+		return id, newMalformedError("%v", err)
+	}
+	return id, nil
+}
+
+func handleHealth(w *responseWriter, _ *http.Request) error {
+	w.writeJSON(http.StatusOK, map[string]string{"status": "ok"})
+	return nil
+}
+
+func (g *Gateway) handleReadiness(w *responseWriter, r *http.Request) error {
+	if g.config.GetCommittee() == nil {
+		return errNoCommittee
+	}
+	if g.isDraining.Load() {
+		return errDraining
+	}
+	return handleHealth(w, r)
+}
+
+// committeeResponse carries the signed committee. The other fields repeat parts of it, unsigned.
+type committeeResponse struct {
+	Epoch     uint64    `json:"epoch"`
+	StartTime time.Time `json:"start_time"`
+	blob.Params
+	Committee []byte `json:"committee"`
+}
+
+func (g *Gateway) handleCommittee(w *responseWriter, _ *http.Request) error {
+	c := g.config.GetCommittee()
+	if c == nil {
+		return errNoCommittee
+	}
+	w.writeJSON(http.StatusOK, committeeResponse{Epoch: c.Epoch, StartTime: c.StartTime.UTC(), Params: c.Params, Committee: c.Bytes()})
+	return nil
+}

@@ -1,0 +1,83 @@
+package upload
+
+import (
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// startCommits sends the record to the owners that have not acknowledged all their shards. That
+// includes those whose transfer failed, because the record triggers their repair. After the
+// certificate, a refusal is not retried.
+func (w *write) startCommits(now time.Time) {
+	for _, o := range w.owners {
+		pending := o.owned.Subtract(o.acknowledgement.Shards)
+		if o.transfer != nil {
+			pending = pending.Intersect(o.stored)
+		}
+		if o.isCommitting || pending.IsEmpty() {
+			continue
+		}
+		if o.needsCommit || (w.certificate == nil && w.isDue(o.commitBackoff, now)) {
+			w.startCommit(o)
+		}
+	}
+}
+
+func (w *write) startCommit(o *owner) {
+	o.isCommitting, o.needsCommit = true, false
+	c, member, record, storedBefore := w.committee, o.member, *w.signed, o.stored
+	w.startTask(func() func() {
+		reply, part, err := wire.Call[wire.CommitReply](w.ctx, w.uploader.config.Client, member, wire.Request{
+			Method: wire.MethodCommit, Class: rpc.ClassControl,
+			Header: wire.CommitRequest{Epoch: c.Epoch, Record: record},
+		})
+		part.Release()
+		if err == nil && reply.Acknowledgement != nil {
+			err = c.VerifyAcknowledgement(member.ID, record, *reply.Acknowledgement)
+		}
+		return func() {
+			o.isCommitting = false
+			if c == w.committee {
+				o.commitBackoff.recordFailure() // It has no effect once every shard is acknowledged.
+			}
+			if err != nil {
+				w.lastError = err
+				return
+			}
+			// A transfer that ended during the call may have stored what the reply calls missing.
+			o.stored = o.stored.Subtract(reply.Missing.Intersect(storedBefore))
+			w.handleCommitReply(o, reply)
+		}
+	})
+}
+
+func (w *write) handleCommitReply(o *owner, reply wire.CommitReply) {
+	if newer := reply.Newer; newer != nil && newer.ID == w.signed.ID && newer.Generation > w.signed.Generation &&
+		w.committee.VerifyRecord(*newer) == nil {
+		w.cancel(&supersededError{record: *newer})
+		return
+	}
+	if reply.Acknowledgement == nil || reply.Acknowledgement.Epoch != w.committee.Epoch {
+		return
+	}
+	o.acknowledgement = *reply.Acknowledgement
+	count := w.countShards(getAcknowledgedShards)
+	if count > w.maxAcknowledgedCount {
+		w.maxAcknowledgedCount = count
+		w.recordProgress()
+	}
+	if w.certificate != nil || count < w.committee.Params.Quorum() {
+		return
+	}
+	acknowledgements := map[committee.NodeID]committee.Acknowledgement{}
+	for node, o := range w.owners {
+		acknowledgements[node] = o.acknowledgement
+	}
+	var err error
+	if w.certificate, err = w.committee.BuildCertificate(*w.signed, acknowledgements); err != nil {
+		w.cancel(err)
+	}
+}

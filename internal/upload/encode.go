@@ -1,0 +1,119 @@
+package upload
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/bufferpool"
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+// metadataConcurrency is how many groups of one upload are encoded at once for their hashes.
+const metadataConcurrency = 4
+
+// encodeGroup returns the pair groups of one group, by sliver index. They are charged to the
+// encoding budget until releasePairGroups. With 256 shards, one group takes 90 MiB of it.
+func (u *Uploader) encodeGroup(ctx context.Context, s *spool, group int) ([][]byte, error) {
+	codec, err := u.getCodec(s.layout.Params)
+	if err != nil {
+		return nil, err
+	}
+	contentSize := s.layout.GroupLength(group)
+	if err := u.encodingBudget.Acquire(ctx, int64(contentSize)+getCharge(s.layout, group, s.layout.ShardCount)); err != nil {
+		return nil, err
+	}
+	defer u.encodingBudget.Release(int64(contentSize))
+	content := bufferpool.Get(contentSize)
+	defer bufferpool.Put(content)
+	pairGroups := make([][]byte, s.layout.ShardCount)
+	for index := range pairGroups {
+		pairGroups[index] = bufferpool.Get(s.layout.PairGroupSize(group))
+	}
+	if err = s.readGroup(group, content); err != nil {
+		err = u.reportSpoolError(err)
+	} else {
+		err = codec.EncodeGroupInto(s.layout, group, content, pairGroups)
+	}
+	if err != nil {
+		u.releasePairGroups(s.layout, group, pairGroups)
+		return nil, err
+	}
+	return pairGroups, nil
+}
+
+// getCharge returns what count pair groups cost in a budget. It is capped so that one group always
+// fits the encoding budget, also when tiny stripes are mostly padding.
+func getCharge(layout blob.Layout, group, count int) int64 {
+	return int64(count) * int64(min(layout.PairGroupSize(group), (encodingMemory-layout.GroupSize())/layout.ShardCount))
+}
+
+// releasePairGroups recycles the pair groups that are not nil.
+func (u *Uploader) releasePairGroups(layout blob.Layout, group int, pairGroups [][]byte) {
+	count := 0
+	for _, pairGroup := range pairGroups {
+		if pairGroup != nil {
+			bufferpool.Put(pairGroup)
+			count++
+		}
+	}
+	u.encodingBudget.Release(getCharge(layout, group, count))
+}
+
+// buildMetadata encodes every group for its sliver hashes. Nodes need those before the first
+// sliver, so the groups are encoded again for sending: that is cheaper than spooling them.
+func (u *Uploader) buildMetadata(ctx context.Context, s *spool) (*blob.Metadata, error) {
+	builder, err := blob.NewMetadataBuilder(s.layout, s.getStripeHashes())
+	if err != nil {
+		return nil, err
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(metadataConcurrency)
+	for group := range s.layout.GroupCount() {
+		workers.Go(func() error {
+			pairGroups, err := u.encodeGroup(ctx, s, group)
+			if err == nil {
+				builder.AddGroup(group, pairGroups)
+				u.releasePairGroups(s.layout, group, pairGroups)
+			}
+			return err
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return nil, err
+	}
+	return builder.Build(), nil
+}
+
+// stragglerBudget accounts for the pair groups in flight to nodes that are behind the quorum. A
+// node may hold no more than remains free, so stalled nodes leave room for those that are only late.
+type stragglerBudget struct {
+	mutex      sync.Mutex
+	totalBytes int64
+	nodeBytes  map[committee.NodeID]int64
+}
+
+func (b *stragglerBudget) tryAcquire(node committee.NodeID, size int64) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.nodeBytes[node]+size > stragglerMemory-b.totalBytes {
+		return false
+	}
+	if b.nodeBytes == nil {
+		b.nodeBytes = map[committee.NodeID]int64{}
+	}
+	b.nodeBytes[node] += size
+	b.totalBytes += size
+	return true
+}
+
+func (b *stragglerBudget) release(node committee.NodeID, size int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.totalBytes -= size
+	if b.nodeBytes[node] -= size; b.nodeBytes[node] == 0 {
+		delete(b.nodeBytes, node)
+	}
+}

@@ -1,0 +1,199 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	lookupTimeout = 5 * time.Second
+	// maxAttemptCount limits the restarts of an operation that races with deletions and uploads.
+	maxAttemptCount = 4
+)
+
+// NoTTL is the time to live of a blob that never expires.
+const NoTTL time.Duration = 0
+
+// PutRequest describes a blob to store.
+type PutRequest struct {
+	// Body is read until io.EOF. The caller limits its length to at most blob.MaxSize.
+	Body io.Reader
+	// TTL counts from the commit. A blob that is already stored keeps a later expiry.
+	TTL time.Duration
+	// CheckID, if set, is called before anything is sent to a node. Its error is returned unchanged.
+	CheckID func(blob.ID) error
+	// DetectMediaType, if set, maps the first 512 bytes of the content to Record.MediaType.
+	DetectMediaType func(prefix []byte) uint8
+}
+
+// Put stores a blob. It returns as soon as a quorum has acknowledged it, and keeps sending to the
+// other shards for a bounded time. The certificate's record has the effective expiry.
+func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Certificate, error) {
+	params, err := u.getParams()
+	if err != nil {
+		return nil, err
+	}
+	admissionContext, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	if u.uploadSlots.Acquire(admissionContext, 1) != nil {
+		return nil, ErrOverloaded
+	}
+	defer u.uploadSlots.Release(1)
+
+	content, err := u.receive(ctx, params, request.Body)
+	if err != nil {
+		return nil, err
+	}
+	defer content.release()
+	record := blob.Record{ID: blob.ComputeID(content.getStripeHashes()), Size: content.layout.Size}
+	if request.CheckID != nil {
+		if err := request.CheckID(record.ID); err != nil {
+			return nil, err
+		}
+	}
+	if request.DetectMediaType != nil {
+		record.MediaType = request.DetectMediaType(content.prefix)
+	}
+	metadata, err := u.buildMetadata(ctx, content)
+	if err != nil {
+		return nil, err
+	}
+	record.MetadataHash = metadata.Hash()
+
+	return u.runOperation(ctx, record.ID, (*wire.Tally).HasQuorum, func(tally *wire.Tally) (plan, error) {
+		result := plan{record: record, ttl: &request.TTL, content: content, metadata: metadata}
+		switch current := tally.Record; {
+		case current == nil:
+		case current.IsTombstone():
+			result.record.Generation = current.Generation + 1
+		default:
+			result.record.Generation, result.record.ExpiresAt = current.Generation, current.ExpiresAt
+			result.isStored = tally.Held.Intersect(tally.Live).Count() >= params.DecodeThreshold()
+		}
+		return result, nil
+	})
+}
+
+// Extend makes a live blob expire no earlier than ttl from now, or never if ttl is NoTTL.
+func (u *Uploader) Extend(ctx context.Context, id blob.ID, ttl time.Duration) (*committee.Certificate, error) {
+	return u.recommit(ctx, id, &ttl)
+}
+
+// Certify returns a certificate of a live blob from the current committee.
+func (u *Uploader) Certify(ctx context.Context, id blob.ID) (*committee.Certificate, error) {
+	return u.recommit(ctx, id, nil)
+}
+
+func (u *Uploader) recommit(ctx context.Context, id blob.ID, ttl *time.Duration) (*committee.Certificate, error) {
+	// One tombstone rules out a commit, but ErrNotFound has to wait for a quorum (invariant I5).
+	isDecided := func(tally *wire.Tally) bool {
+		return tally.IsAbsent() || (tally.HasQuorum() && !tally.Record.IsTombstone() &&
+			tally.Live.Count() >= tally.Committee.Params.DecodeThreshold())
+	}
+	return u.runOperation(ctx, id, isDecided, func(tally *wire.Tally) (plan, error) {
+		if tally.IsAbsent() {
+			return plan{}, ErrNotFound
+		}
+		return plan{record: *tally.Record, ttl: ttl, isStored: true}, nil
+	})
+}
+
+// Delete returns the certificate of a tombstone. Deleting again succeeds. The error is ErrNotFound
+// only for a blob that has never been stored.
+func (u *Uploader) Delete(ctx context.Context, id blob.ID) (*committee.Certificate, error) {
+	return u.runOperation(ctx, id, (*wire.Tally).HasQuorum, func(tally *wire.Tally) (plan, error) {
+		if tally.Record == nil {
+			return plan{}, ErrNotFound
+		}
+		tombstone := *tally.Record
+		tombstone.Generation |= 1
+		tombstone.ExpiresAt = blob.NoExpiry
+		return plan{record: tombstone, isStored: true}, nil
+	})
+}
+
+// runOperation looks the blob up until isDecided, and executes the plan made from the votes. It
+// starts again if a node reveals a later generation.
+func (u *Uploader) runOperation(
+	ctx context.Context, id blob.ID, isDecided func(*wire.Tally) bool, makePlan func(*wire.Tally) (plan, error),
+) (*committee.Certificate, error) {
+	if _, err := u.getParams(); err != nil {
+		return nil, err
+	}
+	var newest *blob.Record
+	for range maxAttemptCount {
+		tally, err := u.lookUp(ctx, id, newest, isDecided)
+		if err != nil {
+			return nil, err
+		}
+		p, err := makePlan(tally)
+		if err != nil {
+			return nil, err
+		}
+		p.current = tally.Record
+		certificate, err := u.execute(ctx, p)
+		superseded, isSuperseded := errors.AsType[*supersededError](err)
+		if !isSuperseded {
+			return certificate, err
+		}
+		newest = &superseded.record
+	}
+	return nil, fmt.Errorf("%w: blob %s changed generation during %d attempts", ErrUnavailable, id, maxAttemptCount)
+}
+
+// lookUp counts newest, which the quorum may not hold yet, among the records of the votes.
+func (u *Uploader) lookUp(
+	ctx context.Context, id blob.ID, newest *blob.Record, isDecided func(*wire.Tally) bool,
+) (*wire.Tally, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	tally, err := u.config.Client.Lookup(ctx, id, func(tally *wire.Tally) bool {
+		if newest != nil && (tally.Record == nil || newest.Supersedes(*tally.Record)) {
+			tally.Record = newest
+		}
+		return isDecided(tally)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return tally, nil
+}
+
+// plan is one record to commit, and the content to store first.
+type plan struct {
+	// record is unsigned. If ttl is set, its expiry is raised to that long after the commit.
+	record blob.Record
+	ttl    *time.Duration
+	// current is the highest record that the lookup found, or nil.
+	current *blob.Record
+	// isStored skips the first phase. Pairs are then sent only to nodes that report them missing.
+	isStored bool
+	// content and metadata are nil if the operation has no content.
+	content  *spool
+	metadata *blob.Metadata
+}
+
+// signRecord returns the record to commit. It reuses an equivalent current record, so that the
+// nodes' indexes do not change.
+func (u *Uploader) signRecord(p plan, c *committee.Committee) blob.Record {
+	record := p.record
+	switch {
+	case p.ttl == nil:
+	case *p.ttl == NoTTL:
+		record.ExpiresAt = blob.NoExpiry
+	default:
+		record.ExpiresAt = max(record.ExpiresAt, u.config.Now().UnixMilli()+p.ttl.Milliseconds())
+	}
+	if current := p.current; current != nil && current.Generation == record.Generation &&
+		current.ExpiresAt == record.ExpiresAt && c.IsWriterKeyActive(current.WriterKey) {
+		return *current
+	}
+	return record.Sign(u.config.WriterKey)
+}

@@ -1,0 +1,167 @@
+package upload
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/bufferpool"
+)
+
+const (
+	spoolFilePrefix = "spool-"
+	// prefixSize is how much of the content is kept for media type detection.
+	prefixSize = 512
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// spool is the content of one upload in an unlinked file.
+type spool struct {
+	file    vfs.File
+	layout  blob.Layout
+	prefix  []byte
+	stripes []*spooledStripe
+	// referenceCount counts Put and each write that is still sending.
+	referenceCount atomic.Int32
+}
+
+type spooledStripe struct {
+	hash blob.StripeHash
+	// checksum detects corruption of the file, which would otherwise be encoded and certified.
+	checksum uint32
+}
+
+func prepareSpoolDirectory(fs vfs.FS, directory string) error {
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	names, err := fs.List(directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, spoolFilePrefix) {
+			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
+		}
+	}
+	return err
+}
+
+// receive copies body to a new spool, which the caller must release.
+func (u *Uploader) receive(ctx context.Context, params blob.Params, body io.Reader) (*spool, error) {
+	path := u.config.FS.PathJoin(u.config.SpoolDirectory, spoolFilePrefix+rand.Text())
+	file, err := u.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, u.reportSpoolError(err)
+	}
+	s := &spool{file: file, layout: blob.Layout{Params: params}}
+	s.retain()
+	if err = u.config.FS.Remove(path); err != nil {
+		err = u.reportSpoolError(err)
+	} else {
+		err = u.fillSpool(ctx, s, body)
+	}
+	if err != nil {
+		s.release()
+		return nil, err
+	}
+	return s, nil
+}
+
+// fillSpool reads stripes from body while workers hash and write the previous ones.
+func (u *Uploader) fillSpool(ctx context.Context, s *spool, body io.Reader) (err error) {
+	workers, ctx := errgroup.WithContext(ctx)
+	defer func() {
+		if writeError := workers.Wait(); writeError != nil {
+			err = u.reportSpoolError(writeError)
+		}
+	}()
+	for isLast := false; !isLast; {
+		buffer := bufferpool.Get(s.layout.StripeSize)
+		if buffer, isLast, err = readStripe(body, buffer); err != nil {
+			return fmt.Errorf("%w after %d bytes: %w", ErrBody, s.layout.Size+int64(len(buffer)), err)
+		}
+		index := len(s.stripes)
+		if index == 0 {
+			s.prefix = slices.Clone(buffer[:min(len(buffer), prefixSize)])
+		} else if len(buffer) == 0 {
+			bufferpool.Put(buffer)
+			break
+		}
+		if err := u.workerSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		stripe, params, offset := &spooledStripe{}, s.layout.Params, s.layout.Size
+		s.stripes = append(s.stripes, stripe)
+		s.layout.Size += int64(len(buffer))
+		u.metrics.receivedBytes.Add(float64(len(buffer)))
+		workers.Go(func() error {
+			defer u.workerSlots.Release(1)
+			defer bufferpool.Put(buffer)
+			stripe.hash, stripe.checksum = params.HashStripe(index, buffer), crc32.Checksum(buffer, checksumTable)
+			_, err := s.file.WriteAt(buffer, offset)
+			return err
+		})
+	}
+	return nil
+}
+
+// readStripe fills buffer. Unlike io.ReadFull, it keeps the end of the body apart from the
+// io.ErrUnexpectedEOF of a truncated one.
+func readStripe(body io.Reader, buffer []byte) (stripe []byte, isLast bool, err error) {
+	length := 0
+	for length < len(buffer) && err == nil {
+		var count int
+		count, err = body.Read(buffer[length:])
+		length += count
+	}
+	if err == io.EOF {
+		return buffer[:length], true, nil
+	}
+	return buffer[:length], false, err
+}
+
+// reportSpoolError logs err and returns an error for the client, which names no local path.
+func (u *Uploader) reportSpoolError(err error) error {
+	u.config.Logger.Error("spool file failed", "error", err)
+	return fmt.Errorf("%w: the gateway's spool directory is full or failing", ErrUnavailable)
+}
+
+func (s *spool) getStripeHashes() []blob.StripeHash {
+	hashes := make([]blob.StripeHash, len(s.stripes))
+	for index, stripe := range s.stripes {
+		hashes[index] = stripe.hash
+	}
+	return hashes
+}
+
+// readGroup fills content, of length GroupLength(group), and checks it.
+func (s *spool) readGroup(group int, content []byte) error {
+	if count, err := s.file.ReadAt(content, s.layout.GroupOffset(group)); count < len(content) {
+		return fmt.Errorf("read group %d: %w", group, err)
+	}
+	index, _ := s.layout.GroupStripes(group)
+	for stripe := range slices.Chunk(content, s.layout.StripeSize) {
+		if crc32.Checksum(stripe, checksumTable) != s.stripes[index].checksum {
+			return fmt.Errorf("stripe %d does not match its checksum", index)
+		}
+		index++
+	}
+	return nil
+}
+
+func (s *spool) retain() { s.referenceCount.Add(1) }
+
+func (s *spool) release() {
+	if s.referenceCount.Add(-1) == 0 {
+		_ = s.file.Close() // The content is no longer needed.
+	}
+}

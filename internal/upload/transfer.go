@@ -1,0 +1,239 @@
+package upload
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/bufferpool"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// transferWindow is the most groups in flight to one node. Nodes that stay within it of each
+// other share the encoding of each group.
+const transferWindow = 4
+
+// transfer is one attempt to store some shards' pairs on one node.
+type transfer struct {
+	ctx      context.Context
+	cancel   context.CancelFunc
+	uploadID uint64
+	shards   committee.ShardSet
+	// opened is closed when the node has answered group 0, which the other groups must follow.
+	opened       chan struct{}
+	nextGroup    int
+	storedGroups int
+	// inFlight maps a group to whether it is charged to the straggler budget.
+	inFlight map[int]bool
+}
+
+func (t *transfer) hasRoom() bool { return len(t.inFlight) < transferWindow }
+
+func (o *owner) endTransfer() {
+	o.transfer.cancel()
+	o.transfer = nil
+}
+
+// startTransfers creates a transfer for each owner that lacks pairs. After the certificate, failed
+// transfers are left to repair.
+func (w *write) startTransfers(now time.Time) {
+	for _, o := range w.owners {
+		missing := o.owned.Subtract(o.stored)
+		if w.certificate != nil || o.transfer != nil || missing.IsEmpty() || !w.isDue(o.storeBackoff, now) {
+			continue
+		}
+		o.transfer = &transfer{uploadID: rand.Uint64(), shards: missing, opened: make(chan struct{}), inFlight: map[int]bool{}}
+		o.transfer.ctx, o.transfer.cancel = context.WithCancel(w.ctx)
+	}
+}
+
+// countShardsWhere counts the shards that are stored, or in a transfer that satisfies isCounted.
+func (w *write) countShardsWhere(isCounted func(*transfer) bool) int {
+	return w.countShards(func(o *owner) committee.ShardSet {
+		if o.transfer != nil && isCounted(o.transfer) {
+			return o.stored.Union(o.transfer.shards)
+		}
+		return o.stored
+	})
+}
+
+// chooseGroup returns the highest group that is worth encoding now. The transfers that need a
+// group next normally wait for each other. Those with a full window are left behind when another
+// is idle and a quorum does not need them; their groups are encoded again later.
+func (w *write) chooseGroup() (group int, isChosen bool) {
+	type cohort struct{ hasFull, hasIdle bool }
+	cohorts := map[int]cohort{}
+	for _, o := range w.owners {
+		if t := o.transfer; t != nil && t.nextGroup < w.content.layout.GroupCount() {
+			c := cohorts[t.nextGroup]
+			cohorts[t.nextGroup] = cohort{hasFull: c.hasFull || !t.hasRoom(), hasIdle: c.hasIdle || len(t.inFlight) == 0}
+		}
+	}
+	for _, group := range slices.Backward(slices.Sorted(maps.Keys(cohorts))) {
+		canProceed := func(t *transfer) bool { return t.nextGroup > group || (t.nextGroup == group && t.hasRoom()) }
+		if c := cohorts[group]; !c.hasFull || (c.hasIdle && w.countShardsWhere(canProceed) >= w.committee.Params.Quorum()) {
+			return group, true
+		}
+	}
+	return 0, false
+}
+
+// startEncoding encodes one group at a time, and sends it to every transfer that can take it.
+func (w *write) startEncoding() {
+	if w.isEncoding {
+		return
+	}
+	group, isChosen := w.chooseGroup()
+	if !isChosen {
+		return
+	}
+	w.isEncoding, w.encodingGroup = true, group
+	w.startTask(func() func() {
+		pairGroups, err := w.uploader.encodeGroup(w.ctx, w.content, group)
+		return func() {
+			w.isEncoding = false
+			if err != nil {
+				w.cancel(err)
+				return
+			}
+			w.uploader.metrics.encodedGroups.Inc()
+			if group > w.maxEncodedGroup {
+				w.maxEncodedGroup = group
+				w.recordProgress()
+			}
+			for _, o := range w.owners {
+				if t := o.transfer; t != nil && t.nextGroup == group && t.hasRoom() {
+					w.startStore(o, pairGroups)
+				}
+			}
+			w.uploader.releasePairGroups(w.content.layout, group, pairGroups)
+		}
+	})
+}
+
+// startStore sends the next group of o's transfer. It takes its buffers out of pairGroups.
+func (w *write) startStore(o *owner, pairGroups [][]byte) {
+	t, member, layout, group := o.transfer, o.member, w.content.layout, o.transfer.nextGroup
+	for shard := range t.shards.All() {
+		if pairGroups[layout.GetSliverIndex(w.record.ID, shard)] == nil {
+			return // The shard has moved, and its other owner took the buffer: wait for the next encoding.
+		}
+	}
+	header := wire.StoreRequest{UploadID: t.uploadID, Generation: w.record.Generation, Shards: t.shards, Group: group}
+	var payload, buffers [][]byte
+	if group == 0 {
+		payload, header.MetadataSize = [][]byte{w.metadata.Bytes()}, len(w.metadata.Bytes())
+	}
+	for shard := range t.shards.All() {
+		index := layout.GetSliverIndex(w.record.ID, shard)
+		buffers, pairGroups[index] = append(buffers, pairGroups[index]), nil
+	}
+	t.inFlight[group] = false
+	t.nextGroup++
+	w.startTask(func() func() {
+		reply, err := w.callStore(t, member, header, append(payload, buffers...))
+		return func() {
+			w.releaseBuffers(member.ID, t, group, buffers)
+			if o.transfer == t {
+				w.handleStoreReply(o, reply, err)
+			}
+		}
+	})
+}
+
+func (w *write) callStore(
+	t *transfer, member committee.Member, header wire.StoreRequest, payload [][]byte,
+) (wire.StoreReply, error) {
+	if header.Group > 0 {
+		select {
+		case <-t.opened:
+		case <-t.ctx.Done():
+			return wire.StoreReply{}, t.ctx.Err()
+		}
+	}
+	reply, part, err := wire.Call[wire.StoreReply](t.ctx, w.uploader.config.Client, member, wire.Request{
+		Method: wire.MethodStore, Class: rpc.ClassWrite, Header: header, Payload: payload,
+	})
+	part.Release()
+	if err == nil && header.Group == 0 {
+		close(t.opened)
+	}
+	return reply, err
+}
+
+func (w *write) releaseBuffers(node committee.NodeID, t *transfer, group int, buffers [][]byte) {
+	charge := getCharge(w.content.layout, group, len(buffers))
+	if t.inFlight[group] {
+		w.uploader.stragglerBudget.release(node, charge)
+	} else {
+		w.uploader.encodingBudget.Release(charge)
+	}
+	delete(t.inFlight, group)
+	for _, buffer := range buffers {
+		bufferpool.Put(buffer)
+	}
+}
+
+func (w *write) handleStoreReply(o *owner, reply wire.StoreReply, err error) {
+	t := o.transfer
+	if err == nil {
+		if t.storedGroups++; t.storedGroups > o.maxStoredGroups {
+			o.maxStoredGroups = t.storedGroups
+			w.recordProgress()
+		}
+		if !reply.IsComplete && t.storedGroups == w.content.layout.GroupCount() {
+			err = fmt.Errorf("node %s accepted all %d groups without completing the upload", o.member.ID, t.storedGroups)
+		}
+	}
+	switch {
+	case err != nil && w.ctx.Err() != nil:
+		w.uploader.metrics.abandonedTransfers.Inc()
+		o.endTransfer()
+	case err != nil:
+		w.uploader.metrics.failedTransfers.Inc()
+		w.lastError = err
+		o.endTransfer()
+		o.storeBackoff.recordFailure()
+	case reply.IsComplete:
+		o.stored, o.needsCommit = o.stored.Union(t.shards), true
+		o.endTransfer()
+		// The delay applies only if the node then reports the pairs missing.
+		o.storeBackoff.recordFailure()
+	}
+}
+
+// demoteStragglers moves groups that a quorum has already stored from the encoding budget to the
+// straggler budget, so that no upload waits for a slow node's memory. It abandons a transfer that
+// does not fit.
+func (w *write) demoteStragglers() {
+	isBehindQuorum := map[int]bool{}
+	for node, o := range w.owners {
+		t := o.transfer
+		if t == nil {
+			continue
+		}
+		for group, isDemoted := range t.inFlight {
+			if _, isKnown := isBehindQuorum[group]; !isKnown {
+				hasStored := func(other *transfer) bool { return other.storedGroups > group }
+				isBehindQuorum[group] = w.countShardsWhere(hasStored) >= w.committee.Params.Quorum()
+			}
+			if isDemoted || !isBehindQuorum[group] {
+				continue
+			}
+			charge := getCharge(w.content.layout, group, t.shards.Count())
+			if !w.uploader.stragglerBudget.tryAcquire(node, charge) {
+				w.uploader.metrics.abandonedTransfers.Inc()
+				o.endTransfer()
+				o.storeBackoff = backoff{delay: maxRetryDelay, retryTime: time.Now().Add(maxRetryDelay)}
+				break
+			}
+			t.inFlight[group] = true
+			w.uploader.encodingBudget.Release(charge)
+		}
+	}
+}

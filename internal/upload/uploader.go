@@ -1,0 +1,149 @@
+// Package upload implements the two-phase write: it stores sliver pairs on a quorum of shards,
+// commits a signed record, and returns the certificate. Extension, certification and deletion are
+// commits without the first phase.
+package upload
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/erasure"
+	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	// maxUploadCount limits the uploads in progress. Each holds one stripe buffer and one spool file.
+	maxUploadCount = 512
+	// admissionTimeout is how long an upload waits for another to end when there are maxUploadCount.
+	admissionTimeout = 800 * time.Millisecond
+	// maxBackgroundCount limits the certified writes that are still sending to their last shards.
+	maxBackgroundCount = 1024
+	// maxWorkerCount limits the stripes that are being hashed and spooled concurrently.
+	maxWorkerCount = 8
+	// encodingMemory limits the encoded groups of all uploads that a quorum has not stored yet.
+	encodingMemory = 112 << 20
+	// stragglerMemory limits the pair groups in flight to nodes that are behind the quorum.
+	stragglerMemory = 64 << 20
+)
+
+// Errors of the Uploader's methods.
+var (
+	// ErrBody wraps an error from reading the content.
+	ErrBody = errors.New("incomplete body")
+	// ErrNotFound means that a quorum of shards called the blob absent, deleted or expired.
+	ErrNotFound = errors.New("blob not found")
+	// ErrOverloaded means that the upload was refused before its content was read.
+	ErrOverloaded = errors.New("too many uploads in progress")
+	// ErrUnavailable means that there is no certificate. The operation may still take effect.
+	ErrUnavailable = errors.New("write unavailable")
+)
+
+// Config holds the dependencies of an Uploader.
+type Config struct {
+	Client    *wire.Client
+	Agent     *membership.Agent
+	WriterKey ed25519.PrivateKey
+	FS        vfs.FS
+	// SpoolDirectory holds the content of uploads in progress, as unlinked files. New creates it.
+	SpoolDirectory string
+	Now            func() time.Time // the wall clock, for expiry; nil means time.Now
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+}
+
+// Uploader writes blobs. It is safe for concurrent use.
+type Uploader struct {
+	config  Config
+	metrics *metrics
+
+	uploadSlots     *semaphore.Weighted
+	backgroundSlots *semaphore.Weighted
+	workerSlots     *semaphore.Weighted
+	encodingBudget  *semaphore.Weighted
+	stragglerBudget stragglerBudget
+
+	ctx       context.Context
+	cancel    context.CancelFunc
+	waitGroup sync.WaitGroup
+
+	mutex sync.Mutex     // guards codec, and orders waitGroup.Go before Close
+	codec *erasure.Codec // created on first use, because the parameters come with the committee
+}
+
+// New returns an Uploader, after it has removed the spool files of a process that crashed.
+func New(config Config) (*Uploader, error) {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if err := prepareSpoolDirectory(config.FS, config.SpoolDirectory); err != nil {
+		return nil, fmt.Errorf("prepare spool directory %s: %w", config.SpoolDirectory, err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Uploader{
+		config:          config,
+		metrics:         newMetrics(config.Registerer),
+		uploadSlots:     semaphore.NewWeighted(maxUploadCount),
+		backgroundSlots: semaphore.NewWeighted(maxBackgroundCount),
+		workerSlots:     semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxWorkerCount))),
+		encodingBudget:  semaphore.NewWeighted(encodingMemory),
+		ctx:             ctx,
+		cancel:          cancel,
+	}, nil
+}
+
+// Close aborts all writes and waits for their goroutines. Repair completes the certified ones.
+func (u *Uploader) Close() {
+	u.mutex.Lock()
+	u.cancel()
+	u.mutex.Unlock()
+	u.waitGroup.Wait()
+}
+
+// startGoroutine runs task unless the Uploader is closed, and reports whether it did.
+func (u *Uploader) startGoroutine(task func()) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.ctx.Err() != nil {
+		return false
+	}
+	u.waitGroup.Go(task)
+	return true
+}
+
+// getParams returns the cluster's coding parameters, or an error if this gateway cannot write.
+func (u *Uploader) getParams() (blob.Params, error) {
+	view := u.config.Agent.GetView()
+	if view == nil {
+		return blob.Params{}, fmt.Errorf("%w: no committee has been received", ErrUnavailable)
+	}
+	keyID := blob.GetWriterKeyID(u.config.WriterKey.Public().(ed25519.PublicKey))
+	if !view.Committee.IsWriterKeyActive(keyID) {
+		return blob.Params{}, fmt.Errorf("%w: writer key %08x is not active in epoch %d",
+			ErrUnavailable, keyID, view.Committee.Epoch)
+	}
+	return view.Committee.Params, nil
+}
+
+func (u *Uploader) getCodec(params blob.Params) (codec *erasure.Codec, err error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.codec == nil {
+		u.codec, err = erasure.NewCodec(params)
+	}
+	return u.codec, err
+}

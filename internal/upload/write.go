@@ -1,0 +1,252 @@
+package upload
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	// stallTimeout fails a write in which no node has made progress.
+	stallTimeout = 10 * time.Second
+	// A certified write keeps sending for minBackgroundTime plus the time that it took, at most
+	// maxBackgroundTime. Repair completes what is missing then.
+	minBackgroundTime = 10 * time.Second
+	maxBackgroundTime = time.Minute
+	minRetryDelay     = 20 * time.Millisecond
+	maxRetryDelay     = time.Second
+)
+
+// write executes one plan. One goroutine owns all its state. Calls and encoding run in goroutines
+// of their own, which hand their results back as events.
+type write struct {
+	plan
+	uploader *Uploader
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+
+	events    chan func()
+	taskCount int
+
+	committee *committee.Committee
+	owners    map[committee.NodeID]*owner // former owners remain, with no owned shards
+	// signed is set once a quorum has stored its pairs, which starts the second phase.
+	signed      *blob.Record
+	certificate *committee.Certificate
+
+	isEncoding      bool
+	encodingGroup   int
+	maxEncodedGroup int // -1 before the first
+
+	deadline             time.Time
+	wakeTime             time.Time // the next retry or the deadline
+	maxAcknowledgedCount int       // the most shards that have acknowledged in one epoch
+	lastError            error
+}
+
+// owner is the progress of a write on one node.
+type owner struct {
+	member committee.Member
+	owned  committee.ShardSet
+	stored committee.ShardSet
+
+	transfer     *transfer
+	storeBackoff backoff
+	// maxStoredGroups is the high-water mark over all transfers, so that retries are not progress.
+	maxStoredGroups int
+
+	acknowledgement committee.Acknowledgement // of the current epoch
+	commitBackoff   backoff
+	isCommitting    bool
+	// needsCommit means that the node has not been asked since the last change of its pairs.
+	needsCommit bool
+}
+
+type backoff struct {
+	delay     time.Duration
+	retryTime time.Time
+}
+
+func (b *backoff) recordFailure() {
+	b.delay = min(max(2*b.delay, minRetryDelay), maxRetryDelay)
+	b.retryTime = time.Now().Add(b.delay)
+}
+
+// supersededError ends a write for which a node holds a later generation.
+type supersededError struct{ record blob.Record }
+
+func (e *supersededError) Error() string {
+	return fmt.Sprintf("blob %s has reached generation %d", e.record.ID, e.record.Generation)
+}
+
+// execute returns the certificate of p. The write continues in the background after that.
+func (u *Uploader) execute(ctx context.Context, p plan) (*committee.Certificate, error) {
+	w := &write{
+		plan: p, uploader: u, events: make(chan func()),
+		owners: map[committee.NodeID]*owner{}, maxEncodedGroup: -1,
+	}
+	w.ctx, w.cancel = context.WithCancelCause(u.ctx)
+	certificates := make(chan *committee.Certificate)
+	if !u.startGoroutine(func() { w.run(certificates) }) {
+		return nil, fmt.Errorf("%w: the gateway is shutting down", ErrUnavailable)
+	}
+	stop := context.AfterFunc(ctx, func() { w.cancel(context.Cause(ctx)) })
+	defer stop()
+	if certificate, isCertified := <-certificates; isCertified {
+		return certificate, nil
+	}
+	return nil, context.Cause(w.ctx)
+}
+
+// run sends the certificate to certificates, or closes it after a failure.
+func (w *write) run(certificates chan<- *committee.Certificate) {
+	if w.content != nil {
+		w.content.retain()
+		defer w.content.release()
+	}
+	defer w.stopTasks()
+
+	startTime := time.Now()
+	w.recordProgress()
+	w.handleEvents(func() bool { return w.certificate != nil })
+	if w.certificate == nil {
+		close(certificates)
+		return
+	}
+	certificates <- w.certificate
+
+	if w.uploader.backgroundSlots.TryAcquire(1) {
+		defer w.uploader.backgroundSlots.Release(1)
+		w.uploader.metrics.backgroundWrites.Inc()
+		defer w.uploader.metrics.backgroundWrites.Dec()
+		w.deadline = time.Now().Add(min(minBackgroundTime+time.Since(startTime), maxBackgroundTime))
+		w.handleEvents(func() bool { return w.taskCount == 0 })
+	}
+}
+
+// handleEvents advances the write until isDone or its context ends.
+func (w *write) handleEvents(isDone func() bool) {
+	timer := time.NewTimer(stallTimeout)
+	defer timer.Stop()
+	for w.ctx.Err() == nil {
+		changed := w.uploader.config.Agent.Changed()
+		w.advance()
+		if isDone() {
+			return
+		}
+		timer.Reset(time.Until(w.wakeTime))
+		select {
+		case event := <-w.events:
+			w.taskCount--
+			event()
+		case <-timer.C:
+		case <-changed:
+		case <-w.ctx.Done():
+		}
+	}
+}
+
+// startTask runs task in a new goroutine, and then the event that it returns in the write's.
+func (w *write) startTask(task func() (event func())) {
+	w.taskCount++
+	go func() { w.events <- task() }()
+}
+
+// stopTasks cancels the tasks and runs their events, which release their buffers.
+func (w *write) stopTasks() {
+	w.cancel(nil)
+	for ; w.taskCount > 0; w.taskCount-- {
+		(<-w.events)()
+	}
+}
+
+// advance starts everything that the current state allows.
+func (w *write) advance() {
+	if current := w.uploader.config.Agent.GetView().Committee; current != w.committee {
+		w.adoptCommittee(current)
+	}
+	now := time.Now()
+	if w.isEncoding && w.encodingGroup > w.maxEncodedGroup {
+		w.recordProgress() // Waiting for other uploads' memory is not a stall.
+	}
+	if !now.Before(w.deadline) {
+		w.cancel(w.describeStall())
+		return
+	}
+	w.wakeTime = w.deadline
+	if w.content != nil {
+		w.startTransfers(now)
+		w.demoteStragglers()
+		w.startEncoding()
+	}
+	if w.signed == nil && w.countShards(getStoredShards) >= w.committee.Params.Quorum() {
+		w.signed = new(w.uploader.signRecord(w.plan, w.committee))
+	}
+	if w.signed != nil {
+		w.startCommits(now)
+	}
+}
+
+// adoptCommittee moves the write to a new epoch. Stored pairs and transfers remain valid, and
+// acknowledgements do not.
+func (w *write) adoptCommittee(c *committee.Committee) {
+	w.committee = c
+	ownedShards := wire.GetOwners(c, c.Params.GetPartition(w.record.ID))
+	for node := range ownedShards {
+		if w.owners[node] == nil {
+			w.owners[node] = &owner{needsCommit: true}
+		}
+	}
+	for node, o := range w.owners {
+		o.owned = ownedShards[node]
+		o.acknowledgement, o.commitBackoff = committee.Acknowledgement{}, backoff{}
+		if w.isStored && w.signed == nil {
+			o.stored = o.owned
+		}
+		if !o.owned.IsEmpty() {
+			o.member, _ = c.GetMember(node)
+		} else if o.transfer != nil {
+			o.endTransfer()
+		}
+	}
+}
+
+// isDue reports whether b allows an attempt, and otherwise schedules a wake-up for it.
+func (w *write) isDue(b backoff, now time.Time) bool {
+	if b.retryTime.After(now) && b.retryTime.Before(w.wakeTime) {
+		w.wakeTime = b.retryTime
+	}
+	return !b.retryTime.After(now)
+}
+
+func (w *write) recordProgress() {
+	if w.certificate == nil {
+		w.deadline = time.Now().Add(stallTimeout)
+	}
+}
+
+// countShards sums the owned shards that getShards returns for each owner.
+func (w *write) countShards(getShards func(*owner) committee.ShardSet) int {
+	count := 0
+	for _, o := range w.owners {
+		count += getShards(o).Intersect(o.owned).Count()
+	}
+	return count
+}
+
+func getStoredShards(o *owner) committee.ShardSet       { return o.stored }
+func getAcknowledgedShards(o *owner) committee.ShardSet { return o.acknowledgement.Shards }
+
+func (w *write) describeStall() error {
+	err := fmt.Errorf("%w: no progress for %v in epoch %d: %d shards stored and %d acknowledged, quorum is %d",
+		ErrUnavailable, stallTimeout, w.committee.Epoch,
+		w.countShards(getStoredShards), w.countShards(getAcknowledgedShards), w.committee.Params.Quorum())
+	if w.lastError != nil {
+		err = fmt.Errorf("%w; last error: %w", err, w.lastError)
+	}
+	return err
+}
