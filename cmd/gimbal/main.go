@@ -19,6 +19,7 @@ type commandLine struct {
 	Init       initCommand       `cmd:"" group:"Running a cluster" help:"Create the keys and configuration of a cluster."`
 	Controller controllerCommand `cmd:"" group:"Running a cluster" help:"Run a controller."`
 	Node       nodeCommand       `cmd:"" group:"Running a cluster" help:"Run a storage node."`
+	Gateway    gatewayCommand    `cmd:"" group:"Running a cluster" help:"Run a gateway."`
 	Enroll     enrollCommand     `cmd:"" group:"Running a cluster" help:"Add a node, gateway or operator whose keys stay on its machine."`
 
 	Status    statusCommand    `cmd:"" group:"Operating a cluster" help:"Show the epoch, the nodes, and handover and repair progress."`

@@ -1,0 +1,117 @@
+package daemon
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/config"
+	"github.com/vanterra/gimbal/internal/download"
+	"github.com/vanterra/gimbal/internal/gateway"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/upload"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// GatewayConfig holds the settings of a gateway.
+type GatewayConfig struct {
+	Config
+
+	Listen          string           `default:"127.0.0.1:8080" placeholder:"HOST:PORT" help:"Address of the HTTP API (default: ${default})."`
+	CacheBytes      config.ByteCount `default:"1GiB" placeholder:"BYTES" help:"Memory for cached stripes; 0 disables the cache (default: ${default})."`
+	MaxBlobSize     config.ByteCount `default:"4GiB" placeholder:"BYTES" help:"Largest accepted upload (default: ${default})."`
+	CertificateFile string           `name:"tls-cert" and:"tls" placeholder:"FILE" help:"PEM certificate chain; enables HTTPS. Reloaded when the file changes."`
+	KeyFile         string           `name:"tls-key" and:"tls" placeholder:"FILE" help:"PEM private key of --tls-cert."`
+	DrainDelay      time.Duration    `default:"0s" help:"How long to keep serving after SIGTERM while /readyz fails, so that a load balancer notices."`
+	ShutdownTimeout time.Duration    `default:"30s" help:"How long running requests may take after the drain delay."`
+}
+
+// RunGateway runs the gateway in directory until ctx ends and its running requests have finished.
+func RunGateway(ctx context.Context, directory string, config GatewayConfig) error {
+	if config.MaxBlobSize == 0 || config.MaxBlobSize > blob.MaxSize {
+		return fmt.Errorf("--max-blob-size is %d, expected 1 to %d bytes", config.MaxBlobSize, int64(blob.MaxSize))
+	}
+	return runProcess(ctx, directory, identity.RoleGateway, config.Config, func(ctx context.Context, p *process) error {
+		return p.runGateway(ctx, config)
+	})
+}
+
+func (p *process) runGateway(ctx context.Context, config GatewayConfig) error {
+	// Requests that finish after ctx has ended still need heartbeats, and operators still need metrics.
+	serviceCtx, stopServices := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServices()
+	agent, err := p.newAgent(vfs.Default)
+	if err != nil {
+		return err
+	}
+	p.group.Go(func() error { return agent.Run(serviceCtx, nil) })
+	endpoint := rpc.NewEndpoint(rpc.Config{Network: rpc.NewTLSNetwork(p.identity), Logger: p.logger, Registerer: p.registry})
+	defer endpoint.Close()
+	client := wire.NewClient(endpoint, agent)
+	defer client.Close()
+	uploader, err := upload.New(upload.Config{
+		Client: client, Agent: agent, WriterKey: p.identity.SigningKey,
+		FS: vfs.Default, SpoolDirectory: filepath.Join(p.config.DataDirectory, "spool"),
+		Now: time.Now, Logger: p.logger, Registerer: p.registry,
+	})
+	if err != nil {
+		return err
+	}
+	defer uploader.Close()
+	getCommittee := func() *committee.Committee {
+		if view := agent.GetView(); view != nil {
+			return view.Committee
+		}
+		return nil
+	}
+	handler := gateway.New(gateway.Config{
+		Downloader: download.New(download.Config{Client: client, Agent: agent, Logger: p.logger, Registerer: p.registry}),
+		Uploader:   uploader, GetCommittee: getCommittee, Authorizer: agent, Blocklist: agent,
+		MaxBlobSize: int64(config.MaxBlobSize), CacheBytes: int64(config.CacheBytes),
+		Now: time.Now, Logger: p.logger, Registerer: p.registry,
+	})
+	defer handler.Close()
+
+	server := gateway.NewServer(handler)
+	defer server.Close()
+	if err := p.startPublicServer(server, config); err != nil {
+		return err
+	}
+	if _, err := p.startMetrics(serviceCtx, config.Listen, func() bool { return ctx.Err() == nil && getCommittee() != nil }); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	handler.Drain()
+	time.Sleep(config.DrainDelay)
+	shutdownCtx, cancel := context.WithTimeout(serviceCtx, config.ShutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownCtx) != nil {
+		p.logger.Warn("resetting the requests that outlasted the shutdown timeout", "timeout", config.ShutdownTimeout)
+	}
+	return nil
+}
+
+func (p *process) startPublicServer(server *http.Server, config GatewayConfig) error {
+	if config.CertificateFile != "" {
+		loader, err := newCertificateLoader(config.CertificateFile, config.KeyFile, p.logger)
+		if err != nil {
+			return err
+		}
+		server.TLSConfig = &tls.Config{GetCertificate: loader.getCertificate}
+	}
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	p.group.Go(func() error { return serveUntilClosed(server, listener) })
+	return nil
+}
