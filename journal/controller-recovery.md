@@ -50,11 +50,25 @@ newer state is unreachable for 8 s, all at once. A node that later shows a newer
 
 ### etcd's own membership
 
-Raft does not allow a member to return with a shorter log, and the member cannot tell that it has one. The first plan was to
-compare its last index with the leader's match index. But a new leader has no match index for a member that was down, and the
-state is under a megabyte. So any controller that starts while the others have a leader discards its log and joins as a new
-member. If no election can succeed for 10 s, because a majority is empty or all are reachable and still disagree, all discard
-their logs and the nodes supply the state.
+Raft does not allow a member to return with a shorter log, and the member cannot tell that it has one. etcd then panics at
+the leader's first heartbeat. The state is under a megabyte, so any controller that starts while the others have a leader
+discards its log and copies theirs. Two ways to get it back in were built, and tested on real processes that were killed,
+paused, wiped and rolled back at random, one to all at a time, with a rotation after each round.
+
+| Option | Result |
+|---|---|
+| Remove the member and add a new one, as etcd's manual does for a failed member | Both runs with 3 controllers stopped for good, in rounds 10 and 12. A leader that had just lost its majority removed a member whose log was needed. With that fixed, etcd panicked with `failed to update; member unknown`, probably on a proposal from a restored disk with an obsolete member ID. |
+| **Keep the membership fixed, and have the leader hand over to a follower first** | Three runs of about 50 rounds (3, 3 and 5 controllers) all recovered unaided, with no panic. |
+
+The handover proves that a majority without the returning member holds every entry, and it resets what the leader believes
+of that member's log. It costs one change of leader for each controller start.
+
+If no election can succeed for 10 s, because a majority is empty or all are reachable and still disagree, all members
+discard their logs and the nodes supply the state. That took 14 to 17 s; other rounds without a pause took under 5 s. Each
+such *generation* has a random cluster token, so that a disk from an earlier one cannot talk to it.
+
+Still open: if a majority is rolled back within one generation and elects a leader before the current member does, the logs
+conflict, and etcd may panic. A restart of that process rejoins. The witnesses keep this safe.
 
 ## What testing found
 

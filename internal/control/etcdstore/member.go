@@ -2,6 +2,7 @@ package etcdstore
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/url"
@@ -10,10 +11,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
+	"github.com/vanterra/gimbal/internal/durable"
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
@@ -33,22 +37,18 @@ func init() {
 // Run runs the etcd member until ctx ends.
 //
 // Raft assumes that no disk forgets, and a member cannot tell that its disk was rolled back.
-// So whenever the others have a leader, a starting member discards its log and joins as a new
-// member. When no election can succeed, all members discard their logs, and the next leader
-// recovers the state from the nodes.
+// So whenever the others have a leader, a starting member discards its log and copies theirs.
+// When no election can succeed, all members discard their logs and found a new generation, whose
+// leader recovers the state from the nodes. etcd's membership never changes: see
+// journal/controller-recovery.md.
 func (s *Store) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
-		peers := s.surveyPeers(ctx)
-		var err error
-		switch {
-		case peers.leader != nil:
-			if err = s.rejoinCluster(ctx, *peers.leader); err != nil {
-				s.config.Logger.Warn("cannot rejoin the controllers", "error", err)
-			}
-		case s.hasLog() || peers.canBootstrap():
-			if err = s.runMember(ctx, embed.ClusterStateFlagNew, s.config.Members); err != nil {
-				return err
-			}
+		generation, err := s.selectGeneration(ctx)
+		if err == nil && generation != "" {
+			err = s.runMember(ctx, generation)
+		}
+		if err != nil {
+			return err
 		}
 		select {
 		case <-ctx.Done():
@@ -58,36 +58,53 @@ func (s *Store) Run(ctx context.Context) error {
 	return nil
 }
 
-func (s *Store) rejoinCluster(ctx context.Context, leader Member) error {
-	var members []Member
-	if err := s.callPeer(ctx, leader, admitPath, admissionTimeout, &members); err != nil {
-		return err
+// selectGeneration returns the generation to run in, or "" if the member must wait.
+func (s *Store) selectGeneration(ctx context.Context) (string, error) {
+	members := s.surveyMembers(ctx)
+	if leader, found := members.findLeader(); found {
+		if err := s.callPeer(ctx, leader.member, transferPath, transferTimeout, &memberStatus{}); err != nil {
+			s.config.Logger.Warn("cannot rejoin the controllers yet", "error", err)
+			return "", nil
+		}
+		s.config.Logger.Info("copying the etcd log from the other controllers")
+		return leader.Generation, s.discardLog()
 	}
-	if err := s.discardLog(); err != nil {
-		return err
+	if generation := s.readGeneration(); generation != "" || !members.canBootstrap() {
+		return generation, nil
 	}
-	s.config.Logger.Info("joining the controllers as a new etcd member", "leader", leader.ID)
-	return s.runMember(ctx, embed.ClusterStateFlagExisting, members)
+	if founder, found := members.findMember(func(status memberStatus) bool { return status.Generation != "" }); found {
+		return founder.Generation, s.discardLog()
+	}
+	if members.statuses[0].member == s.self {
+		return rand.Text(), s.discardLog()
+	}
+	return "", nil
 }
 
 // runMember returns when ctx ends, or when the member must rejoin or has discarded its log.
-func (s *Store) runMember(ctx context.Context, clusterState string, members []Member) error {
-	member, err := embed.StartEtcd(s.newEtcdConfig(clusterState, members))
+func (s *Store) runMember(ctx context.Context, generation string) error {
+	isBootstrapped := s.readGeneration() == ""
+	member, err := embed.StartEtcd(s.newEtcdConfig(generation))
 	if err != nil {
 		return fmt.Errorf("start etcd in %s: %w", s.getLogDirectory(), err)
 	}
-	s.server.Store(member.Server)
-	mustReset := s.superviseMember(ctx, member)
-	s.server.Store(nil)
+	s.running.Store(&runningMember{member.Server, generation, isBootstrapped})
+	var mustReset bool
+	if err = durable.WriteFile(vfs.Default, s.getGenerationPath(), []byte(generation)); err == nil {
+		mustReset = s.superviseMember(ctx, member.Server)
+	}
+	s.running.Store(nil)
+	// Close alone would wait seconds to hand leadership to a member that may be stopping too.
+	member.Server.HardStop()
 	member.Close()
 	if mustReset {
 		s.config.Logger.Warn("the controllers cannot elect a leader; discarding the etcd log")
 		return s.discardLog()
 	}
-	return nil
+	return err
 }
 
-func (s *Store) superviseMember(ctx context.Context, member *embed.Etcd) (mustReset bool) {
+func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServer) (mustReset bool) {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	leaderSeenAt, electionPossibleAt := time.Now(), time.Now()
@@ -95,25 +112,25 @@ func (s *Store) superviseMember(ctx context.Context, member *embed.Etcd) (mustRe
 		select {
 		case <-ctx.Done():
 			return false
-		case <-member.Server.StopNotify():
+		case <-server.StopNotify():
 			return false
 		case <-ticker.C:
 		}
-		if member.Server.Leader() != 0 {
+		if server.Leader() != 0 {
 			leaderSeenAt = time.Now()
 		}
 		if time.Since(leaderSeenAt) < rejoinDelay || len(s.config.Members) == 1 {
 			electionPossibleAt = time.Now()
 			continue
 		}
-		peers := s.surveyPeers(ctx)
-		if peers.leader != nil {
+		members := s.surveyMembers(ctx)
+		leader, hasLeader := members.findLeader()
+		switch {
+		case hasLeader && leader.Generation != s.running.Load().generation:
 			return false
-		}
-		if !peers.isWaitingFutile() {
+		case hasLeader || !members.isWaitingFutile():
 			electionPossibleAt = time.Now()
-		}
-		if time.Since(electionPossibleAt) > resetDelay {
+		case time.Since(electionPossibleAt) > resetDelay:
 			return true
 		}
 	}
@@ -123,13 +140,19 @@ func (s *Store) getLogDirectory() string {
 	return filepath.Join(s.config.DataDirectory, "etcd")
 }
 
-func (s *Store) hasLog() bool {
-	return wal.Exist(filepath.Join(s.getLogDirectory(), "member", "wal"))
+func (s *Store) getGenerationPath() string {
+	return filepath.Join(s.getLogDirectory(), "generation")
+}
+
+// readGeneration returns the generation of the stored log, or "" if there is no usable log.
+func (s *Store) readGeneration() string {
+	generation, _ := os.ReadFile(s.getGenerationPath())
+	return string(generation)
 }
 
 // discardLog moves the log aside, in place of the one discarded before.
 func (s *Store) discardLog() error {
-	if !s.hasLog() {
+	if s.readGeneration() == "" {
 		return os.RemoveAll(s.getLogDirectory())
 	}
 	discarded := s.getLogDirectory() + ".discarded"
@@ -140,16 +163,17 @@ func getPeerURL(address string) url.URL {
 	return url.URL{Scheme: "https", Host: address}
 }
 
-func (s *Store) newEtcdConfig(clusterState string, members []Member) *embed.Config {
+func (s *Store) newEtcdConfig(generation string) *embed.Config {
 	var initialCluster []string
-	for _, member := range members {
+	for _, member := range s.config.Members {
 		initialCluster = append(initialCluster, member.ID+"="+new(getPeerURL(member.PeerAddress)).String())
 	}
 	controllerName := identity.Peer{Role: identity.RoleController}.GetServerName()
 
 	config := embed.NewConfig()
 	config.Name, config.Dir = s.self.ID, s.getLogDirectory()
-	config.ClusterState, config.InitialCluster = clusterState, strings.Join(initialCluster, ",")
+	// The token determines etcd's cluster ID, so members of two generations refuse each other.
+	config.InitialClusterToken, config.InitialCluster = generation, strings.Join(initialCluster, ",")
 	config.ListenPeerUrls = []url.URL{getPeerURL(s.config.ListenAddress)}
 	config.AdvertisePeerUrls = []url.URL{getPeerURL(s.self.PeerAddress)}
 	// The controller calls the server in process, so etcd has no client port.
@@ -167,8 +191,6 @@ func (s *Store) newEtcdConfig(clusterState string, members []Member) *embed.Conf
 	// Every log entry holds the whole state, so few of them may stay in memory.
 	config.SnapshotCount, config.SnapshotCatchUpEntries = 64, 64
 	config.MaxRequestBytes = 8 << 20
-	// The strict check refuses to add a member while another one is down.
-	config.StrictReconfigCheck = false
 	config.LogLevel = "panic"
 	return config
 }

@@ -3,6 +3,7 @@ package etcdstore
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,85 +11,100 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
 const (
 	// PathPrefix is the subtree of the control API that Store.ServeHTTP serves.
-	PathPrefix = "/v1/etcd/"
-	surveyPath = PathPrefix + "survey"
-	admitPath  = PathPrefix + "admit"
+	PathPrefix   = "/v1/etcd/"
+	surveyPath   = PathPrefix + "survey"
+	transferPath = PathPrefix + "transfer"
 
-	surveyTimeout    = time.Second
-	admissionTimeout = 5 * time.Second
-	maxReplySize     = 64 << 10
+	surveyTimeout   = time.Second
+	transferTimeout = 3 * time.Second
+	maxReplySize    = 64 << 10
 )
 
 // memberStatus is one member's answer to a survey.
 type memberStatus struct {
-	IsLeader bool `json:"is_leader"`
-	// IsEmpty is set if the member has never taken part in an election.
+	member Member
+	// Generation names the etcd cluster that the member runs in. It is empty while it is stopped.
+	Generation string `json:"generation"`
+	IsLeader   bool   `json:"is_leader"`
+	HasLeader  bool   `json:"has_leader"`
+	// IsEmpty is set if the member's log has seen no election.
 	IsEmpty bool `json:"is_empty"`
 }
 
-// survey sums up the status of all members, this one included.
+// survey holds the status of the reachable members, this one included, in the configured order.
 type survey struct {
-	// leader is nil unless another member leads.
-	leader                                  *Member
-	memberCount, reachableCount, emptyCount int
+	statuses    []memberStatus
+	memberCount int
+}
+
+func (s survey) findMember(matches func(memberStatus) bool) (memberStatus, bool) {
+	if index := slices.IndexFunc(s.statuses, matches); index >= 0 {
+		return s.statuses[index], true
+	}
+	return memberStatus{}, false
+}
+
+func (s survey) findLeader() (memberStatus, bool) {
+	return s.findMember(func(status memberStatus) bool { return status.IsLeader })
+}
+
+func (s survey) countEmptyMembers() (emptyCount int) {
+	for _, status := range s.statuses {
+		if status.IsEmpty {
+			emptyCount++
+		}
+	}
+	return emptyCount
 }
 
 // canBootstrap reports whether a majority is empty and no reachable member has an older log.
 func (s survey) canBootstrap() bool {
-	return s.emptyCount > s.memberCount/2 && s.emptyCount == s.reachableCount
+	return len(s.statuses) > s.memberCount/2 && s.countEmptyMembers() == len(s.statuses)
 }
 
 // isWaitingFutile reports whether the return of the unreachable members could not make an election succeed.
 func (s survey) isWaitingFutile() bool {
-	return s.emptyCount > s.memberCount/2 || s.reachableCount == s.memberCount
+	return s.countEmptyMembers() > s.memberCount/2 || len(s.statuses) == s.memberCount
 }
 
 func (s *Store) getStatus() memberStatus {
-	if server := s.server.Load(); server != nil {
-		// A bootstrapped log has term 1, and pre-vote keeps it there until an election.
-		return memberStatus{IsLeader: s.IsLeader(), IsEmpty: server.Term() <= 1}
+	running := s.running.Load()
+	if running == nil {
+		return memberStatus{IsEmpty: s.readGeneration() == ""}
 	}
-	return memberStatus{IsEmpty: !s.hasLog()}
+	// A bootstrapped log has term 1, and pre-vote keeps it there until an election.
+	return memberStatus{
+		Generation: running.generation, IsLeader: s.IsLeader(), HasLeader: running.Leader() != 0,
+		IsEmpty: running.isBootstrapped && running.Term() <= 1,
+	}
 }
 
-func (s *Store) surveyPeers(ctx context.Context) survey {
-	statuses := make([]*memberStatus, len(s.config.Members))
+func (s *Store) surveyMembers(ctx context.Context) survey {
+	statuses := make([]memberStatus, len(s.config.Members))
 	var group sync.WaitGroup
 	for index, member := range s.config.Members {
 		group.Go(func() {
-			status := s.getStatus()
-			if member == s.self || s.callPeer(ctx, member, surveyPath, surveyTimeout, &status) == nil {
-				statuses[index] = &status
+			var status memberStatus
+			if member == s.self {
+				status = s.getStatus()
+			} else if s.callPeer(ctx, member, surveyPath, surveyTimeout, &status) != nil {
+				return
 			}
+			status.member = member
+			statuses[index] = status
 		})
 	}
 	group.Wait()
-
-	result := survey{memberCount: len(statuses)}
-	for index, status := range statuses {
-		if status == nil {
-			continue
-		}
-		result.reachableCount++
-		if status.IsEmpty {
-			result.emptyCount++
-		}
-		if member := s.config.Members[index]; status.IsLeader && member != s.self {
-			result.leader = &member
-		}
-	}
-	return result
+	isUnreachable := func(status memberStatus) bool { return status.member.ID == "" }
+	return survey{statuses: slices.DeleteFunc(statuses, isUnreachable), memberCount: len(s.config.Members)}
 }
 
-func (s *Store) callPeer(ctx context.Context, peer Member, path string, timeout time.Duration, reply any) error {
+func (s *Store) callPeer(ctx context.Context, peer Member, path string, timeout time.Duration, reply *memberStatus) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+peer.APIAddress+path, nil)
@@ -112,62 +128,34 @@ func (s *Store) callPeer(ctx context.Context, peer Member, path string, timeout 
 
 // ServeHTTP answers the other controllers under PathPrefix. It must be served with mutual TLS.
 func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	peer, err := identity.GetPeer(*r.TLS)
-	index := slices.IndexFunc(s.config.Members, func(m Member) bool { return m.ID == peer.ID && m != s.self })
-	if err != nil || peer.Role != identity.RoleController || index < 0 {
-		http.Error(w, "the caller is not one of the other configured controllers", http.StatusForbidden)
+	if peer, err := identity.GetPeer(*r.TLS); err != nil || peer.Role != identity.RoleController {
+		http.Error(w, "the caller is not a controller", http.StatusForbidden)
 		return
 	}
-	var reply any
-	switch r.URL.Path {
-	case surveyPath:
-		reply = s.getStatus()
-	case admitPath:
-		if reply, err = s.admitMember(r.Context(), s.config.Members[index]); err != nil {
+	if r.URL.Path == transferPath {
+		if err := s.transferLeadership(r.Context()); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-	default:
-		http.NotFound(w, r)
-		return
 	}
 	// A failed write makes the caller retry.
-	_ = json.NewEncoder(w).Encode(reply)
+	_ = json.NewEncoder(w).Encode(s.getStatus())
 }
 
-// admitMember replaces the etcd member of the controller joiner with a new one, and returns
-// the resulting members.
-func (s *Store) admitMember(ctx context.Context, joiner Member) ([]Member, error) {
-	select {
-	case s.admission <- struct{}{}:
-		defer func() { <-s.admission }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+// transferLeadership hands leadership to a running follower. That proves that a majority without
+// the stopped caller holds every entry, and the new leader assumes nothing about the caller's log.
+func (s *Store) transferLeadership(ctx context.Context) error {
+	running := s.running.Load()
+	if running == nil || !s.IsLeader() {
+		return errors.New("this member does not lead")
 	}
-	server := s.server.Load()
-	if server == nil {
-		return nil, errNotRunning
-	}
-	joinerURL := getPeerURL(joiner.PeerAddress)
-	for _, member := range server.Cluster().Members() {
-		if member.Name == joiner.ID || slices.Contains(member.PeerURLs, joinerURL.String()) {
-			if _, err := server.RemoveMember(ctx, uint64(member.ID)); err != nil {
-				return nil, fmt.Errorf("remove etcd member %s: %w", joiner.ID, err)
-			}
+	follower, _ := s.surveyMembers(ctx).findMember(func(status memberStatus) bool {
+		return status.Generation == running.generation && status.HasLeader && status.member != s.self
+	})
+	for _, member := range running.Cluster().Members() {
+		if member.Name == follower.member.ID && member.Name != "" {
+			return running.MoveLeader(ctx, running.Lead(), uint64(member.ID))
 		}
 	}
-	// The time makes the member's ID differ from the removed one.
-	added, err := server.AddMember(ctx, *membership.NewMember(joiner.ID, types.URLs{joinerURL}, "", new(time.Now())))
-	if err != nil {
-		return nil, fmt.Errorf("add etcd member %s: %w", joiner.ID, err)
-	}
-	var members []Member
-	for _, member := range added {
-		urls, err := types.NewURLs(member.PeerURLs)
-		if err != nil {
-			return nil, err
-		}
-		members = append(members, Member{ID: member.Name, PeerAddress: urls[0].Host})
-	}
-	return members, nil
+	return errors.New("no follower is running")
 }

@@ -1,5 +1,5 @@
 // Package etcdstore keeps the controllers' state in one key of an embedded etcd cluster, and
-// repairs that cluster's membership after disks are wiped or rolled back.
+// repairs that cluster after disks are wiped or rolled back.
 package etcdstore
 
 import (
@@ -53,10 +53,16 @@ type Store struct {
 	config Config
 	self   Member
 	client *http.Client
-	// server is nil while the member is stopped.
-	server atomic.Pointer[etcdserver.EtcdServer]
-	// admission serialises changes of etcd's membership.
-	admission chan struct{}
+	// running is nil while the member is stopped.
+	running atomic.Pointer[runningMember]
+}
+
+type runningMember struct {
+	*etcdserver.EtcdServer
+	// generation is a random name that the members share from the time that they all were empty.
+	generation string
+	// isBootstrapped means that the member started with no log.
+	isBootstrapped bool
 }
 
 // New returns a store whose member starts with Run.
@@ -72,18 +78,18 @@ func New(config Config) (*Store, error) {
 		TLSClientConfig:   config.Identity.GetClientTLSConfig(identity.Peer{Role: identity.RoleController}),
 		DisableKeepAlives: true,
 	}
-	return &Store{config: config, self: self, client: &http.Client{Transport: transport}, admission: make(chan struct{}, 1)}, nil
+	return &Store{config: config, self: self, client: &http.Client{Transport: transport}}, nil
 }
 
 // IsLeader reports whether this member believes that it leads the Raft group.
 func (s *Store) IsLeader() bool {
-	server := s.server.Load()
+	server := s.running.Load()
 	return server != nil && server.Leader() == server.MemberID()
 }
 
 // Load returns the state and its version by a linearizable read. Version 0 means no state.
 func (s *Store) Load(ctx context.Context) (data []byte, version int64, err error) {
-	server := s.server.Load()
+	server := s.running.Load()
 	if server == nil {
 		return nil, 0, errNotRunning
 	}
@@ -96,7 +102,7 @@ func (s *Store) Load(ctx context.Context) (data []byte, version int64, err error
 
 // CompareAndSwap durably replaces the state if it still has version, and returns the new version.
 func (s *Store) CompareAndSwap(ctx context.Context, version int64, data []byte) (int64, error) {
-	server := s.server.Load()
+	server := s.running.Load()
 	if server == nil {
 		return 0, errNotRunning
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -176,4 +177,20 @@ func TestWipedMajorityStartsAnEmptyStore(t *testing.T) {
 	}
 	require.Empty(t, writeValue(t, members, "new"))
 	waitForValue(t, members, "new")
+}
+
+// The remaining member still takes itself for the leader when the two others return.
+func TestRestartBesideAWipedMemberKeepsTheValue(t *testing.T) {
+	members := startMembers(t, 3)
+	writeValue(t, members, "value")
+	waitForValue(t, members, "value")
+	followers := slices.DeleteFunc(slices.Clone(members), func(member *testMember) bool { return member.store.IsLeader() })[:2]
+	for _, member := range followers {
+		member.stop()
+	}
+	followers[0].wipeDisk()
+	for _, member := range followers {
+		member.start()
+	}
+	waitForValue(t, members, "value")
 }
