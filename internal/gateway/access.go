@@ -40,7 +40,8 @@ func (g *Gateway) requireRight(hasRight func(Authorizer, string) bool, next hand
 	return func(w *responseWriter, r *http.Request) error {
 		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		token = strings.TrimLeft(token, " ")
-		authorizer := g.config.Authorizer
+		// The tokens arrive no later than the first committee, so that is read first.
+		authorizer, hasCommittee := g.config.Authorizer, g.config.GetCommittee() != nil
 		switch {
 		case !strings.EqualFold(scheme, "Bearer") || token == "":
 			return errUnauthorized
@@ -48,6 +49,8 @@ func (g *Gateway) requireRight(hasRight func(Authorizer, string) bool, next hand
 			return next(w, r)
 		case authorizer.CanWrite(token) || authorizer.CanDelete(token):
 			return errForbidden
+		case !hasCommittee:
+			return errNoCommittee
 		default:
 			return errUnauthorized
 		}
