@@ -1,0 +1,196 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/store"
+)
+
+// diskContent is what a node would find on its disk after a power loss.
+type diskContent struct{ entries map[blob.ID]durableEntry }
+
+type durableEntry struct {
+	record *blob.Record
+	shards committee.ShardSet // whose pair is intact
+}
+
+// auditCache saves reading a disk that has not been synced since the last audit.
+type auditCache struct {
+	disk      *disk
+	syncCount int64
+	content   *diskContent
+}
+
+// readDisk opens a copy of the synced state of d.
+func (w *world) readDisk(d *disk) *diskContent {
+	content := &diskContent{map[blob.ID]durableEntry{}}
+	s, err := store.Open(store.Config{FS: d.cloneSynced(), Directory: storeDirectory, Params: w.params})
+	if err != nil {
+		w.reportViolation("a store cannot be opened after a power loss: %v", err)
+		return content
+	}
+	defer s.Close()
+	for partition := range w.params.PartitionCount {
+		// A scan fails only on injected corruption; the rest of that index then counts as lost.
+		_ = s.ScanEntries(partition, func(entry store.Entry) bool {
+			durable := durableEntry{record: entry.Record}
+			for _, pair := range entry.Pairs {
+				if isPairIntact(s, entry, pair.Shard) {
+					durable.shards = durable.shards.With(pair.Shard)
+				}
+			}
+			content.entries[entry.ID] = durable
+			return true
+		})
+	}
+	return content
+}
+
+func isPairIntact(s *store.Store, entry store.Entry, shard int) bool {
+	reader, err := s.OpenPair(entry, shard)
+	if err != nil {
+		return false
+	}
+	defer reader.Close()
+	buffer, err := reader.ReadMetadata()
+	for group := 0; group < reader.Layout().GroupCount() && err == nil; group++ {
+		buffer, err = reader.ReadPairGroup(group, buffer)
+	}
+	return err == nil
+}
+
+func (n *nodeHost) getContent() *diskContent {
+	if p := n.process.Load(); p != nil && p.isDead.Load() {
+		return n.world.readDisk(newDisk(p.survivingFS))
+	}
+	if syncCount := n.disk.syncCount.Load(); n.audited.disk != n.disk || n.audited.syncCount != syncCount {
+		n.audited = auditCache{n.disk, syncCount, n.world.readDisk(n.disk)}
+	}
+	return n.audited.content
+}
+
+// auditDisks checks promise 1 and I3 as if every node lost power now: a saved blob can be decoded,
+// and no shard that has not failed has lost a pair that it acknowledged or stored with its record.
+func (w *world) auditDisks() map[committee.NodeID]*diskContent {
+	w.advanceTime(0)
+	contents := map[committee.NodeID]*diskContent{}
+	for _, n := range w.nodes {
+		contents[n.id] = n.getContent()
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for id, history := range w.blobs {
+		var held committee.ShardSet
+		for _, content := range contents {
+			entry := content.entries[id]
+			if held = held.Union(entry.shards); entry.record != nil {
+				history.addPromises(*entry.record, entry.shards)
+			}
+		}
+		for shard, record := range history.promises {
+			if w.failedShards[w.params.GetPartition(id)].Has(shard) {
+				delete(history.promises, shard)
+			} else if history.isRequired(record.Generation, record.ExpiresAt) && !held.Has(shard) {
+				w.reportViolation("I3: no node has shard %d of %s any more", shard, history.name)
+			}
+		}
+		if history.isSaved(time.Now()) && held.Count() < w.params.DecodeThreshold() {
+			w.reportViolation("promise 1: the saved blob %s is on %d shards", history.name, held.Count())
+		}
+	}
+	return contents
+}
+
+// checkConverged returns nil if every owner has every certified record and the pairs of every saved
+// blob, no node has a pair of a slot that it does not own, and deleted blobs have no pairs.
+func (w *world) checkConverged() error {
+	if err := w.checkSettled(); err != nil {
+		return err
+	}
+	contents := w.auditDisks()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for id, history := range w.blobs {
+		for node, content := range contents {
+			entry, owned := content.entries[id], w.latest.GetOwnedShards(node, w.params.GetPartition(id))
+			isBehind := slices.ContainsFunc(history.certificates, func(c timedCertificate) bool {
+				return entry.record == nil || isOlder(*entry.record, c.Record)
+			})
+			switch {
+			case !entry.shards.Subtract(owned).IsEmpty():
+				return fmt.Errorf("node %s has not released %s", node, history.name)
+			case isBehind && !owned.IsEmpty():
+				return fmt.Errorf("node %s lacks the certified record of %s", node, history.name)
+			case history.isSaved(time.Now()) && entry.shards != owned:
+				return fmt.Errorf("node %s lacks a pair of %s", node, history.name)
+			}
+		}
+	}
+	return nil
+}
+
+// requireConverged waits for convergence, after which no shard counts as failed.
+func (w *world) requireConverged(timeout time.Duration) {
+	w.waitUntil(timeout, w.checkConverged)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.logfLocked("converged")
+	clear(w.failedShards)
+}
+
+// chargeNode counts as failed every shard of which node is the owner, the voter or a source, in the
+// latest committee and in its own view, which may be nil. It changes nothing and returns false if
+// a partition would have more than f failed shards.
+func (w *world) chargeNode(node committee.NodeID, view *membership.View) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	committees := []*committee.Committee{w.latest}
+	if view != nil {
+		committees = append(committees, view.Committee)
+	}
+	failed := slices.Clone(w.failedShards)
+	for partition := range failed {
+		for _, c := range committees {
+			failed[partition] = failed[partition].Union(getRoleShards(c, node, partition))
+		}
+		if failed[partition].Count() > w.params.MaxFaulty() {
+			return false
+		}
+	}
+	w.failedShards = failed
+	return true
+}
+
+func getRoleShards(c *committee.Committee, node committee.NodeID, partition int) (shards committee.ShardSet) {
+	for shard := range c.Params.ShardCount {
+		if slices.Contains(c.GetSlot(partition, shard).GetHolders(), node) {
+			shards = shards.With(shard)
+		}
+	}
+	return shards
+}
+
+// chargeDisk is chargeNode for a loss of data. It also counts the shards that the node still holds
+// without a role, since one of them may have the only copy of a pair.
+func (n *nodeHost) chargeDisk() bool {
+	w, content := n.world, n.getContent()
+	w.mutex.Lock()
+	previous := slices.Clone(w.failedShards)
+	for id, entry := range content.entries {
+		partition := w.params.GetPartition(id)
+		w.failedShards[partition] = w.failedShards[partition].Union(entry.shards)
+	}
+	w.mutex.Unlock()
+	if w.chargeNode(n.id, nil) {
+		return true
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.failedShards = previous
+	return false
+}

@@ -1,0 +1,130 @@
+package simulation
+
+import (
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+func TestSlotMovesAgainBeforeItsCopyEnds(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		first := s.storeBlob(0)
+		s.requireConverged(time.Minute)
+		s.refuseMessages(message.isTransfer)
+		s.moveSlots("A", "E")
+		s.advanceTime(10 * time.Second)
+		second := s.storeBlob(0)
+		s.moveSlots("E", "F")
+		s.advanceTime(30 * time.Second)
+		require.True(t, s.holdsPair('A', first) && s.holdsPair('E', second))
+		require.Equal(t, http.StatusOK, s.readRepeatedly(first, time.Second))
+		s.finishScript(first, second)
+	})
+}
+
+func TestBlobExpiresDuringTheCopy(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		kept, expiring := s.storeBlob(0), s.storeBlob(10*time.Second)
+		s.refuseMessages(message.isTransfer)
+		s.moveSlots("A", "E")
+		s.advanceTime(2 * time.Minute)
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(expiring))
+		require.True(t, s.holdsPair('B', expiring), "I4: no committee has started since the expiry")
+		s.advanceEpoch()
+		s.finishScript(kept)
+		for _, name := range "ABCDE" {
+			require.False(t, s.holdsPair(name, expiring), "node %c", name)
+		}
+	})
+}
+
+func TestSourceKeepsPairsWhileTheReceiverFails(t *testing.T) {
+	for name, fail := range map[string]func(*nodeHost){
+		"full disk": func(n *nodeHost) { n.disk.writeError.Store(uintptr(syscall.ENOSPC)) },
+		"crash":     func(n *nodeHost) { n.stop() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				copied, remaining := s.storeBlob(0), s.storeBlob(0)
+				s.requireConverged(time.Minute)
+				s.refuseMessages(func(m message) bool {
+					request, isCopy := decodeIf[wire.PairRequest](m.method == wire.MethodGetPair, m.header)
+					return isCopy && request.ID == remaining.id
+				})
+				s.moveSlots("A", "E")
+				s.advanceTime(time.Second)
+				require.True(t, s.holdsPair('E', copied))
+				fail(s.getNode('E'))
+				s.clearFilter()
+				for range 3 {
+					s.advanceEpoch()
+					require.Equal(t, http.StatusOK, s.readRepeatedly(remaining, 15*time.Second))
+					require.True(t, s.holdsPair('A', remaining))
+				}
+				s.finishScript(copied, remaining)
+			})
+		})
+	}
+}
+
+func TestWipedNodeIsActiveOnlyWhenWhole(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		var blobs []*blobHistory
+		for _, move := range []string{"AE", "BF", "EA", "FG", "AB"} {
+			blobs = append(blobs, s.storeBlob(0))
+			s.moveSlots(move[:1], move[1:])
+			s.requireConverged(time.Minute)
+		}
+		s.refuseMessages(func(m message) bool { return m.isFrom("C") && m.isTransfer() })
+		s.wipeNode('C')
+		for range 3 {
+			s.advanceEpoch()
+			s.advanceTime(5 * time.Second)
+			require.Equal(t, control.NodeCatchingUp, s.getNodeState('C'))
+		}
+		s.delayRandomMessages(50, 300*time.Millisecond)
+		for i := 0; s.getNodeState('C') != control.NodeActive; i++ {
+			require.Less(t, i, 2000, "C does not recover")
+			if s.advanceTime(50 * time.Millisecond); i%60 == 0 {
+				s.advanceEpoch()
+			}
+		}
+		for _, b := range blobs {
+			require.True(t, s.holdsPair('C', b), b.name)
+		}
+		s.finishScript(blobs...)
+	})
+}
+
+func TestListingThatFailsHalfwayIsNotASync(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		for range wire.MaxPageRecords + 20 {
+			require.Equal(t, http.StatusCreated, s.writer.putBlob(s.newBlob(16), 0))
+		}
+		// E gets a first page from one peer, and nothing after it.
+		firstPages := make(chan struct{}, 1)
+		s.refuseMessages(func(m message) bool {
+			if !m.isFrom("E") || m.method != wire.MethodListRecords {
+				return false
+			}
+			select {
+			case firstPages <- struct{}{}:
+				return false
+			default:
+				return true
+			}
+		})
+		s.moveSlots("A", "E")
+		s.advanceTime(30 * time.Second)
+		require.Len(t, s.auditDisks()["E"].entries, wire.MaxPageRecords)
+		require.Empty(t, s.getNode('E').process.Load().agent.GetView().Acceptances)
+		require.Equal(t, control.NodeCatchingUp, s.getNodeState('E'))
+		s.finishScript()
+	})
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// patch replaces the only occurrence of a text in a source file, for one build.
+type patch struct{ path, original, replacement string }
+
+// runtimePatches, relative to GOROOT/src, remove the runtime's sources of nondeterminism. With one
+// thread and no garbage collection, a seed then fixes the order of goroutines, select cases, timers
+// and map iterations, and the results of math/rand.
+var runtimePatches = []patch{
+	{"runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"},
+	{"runtime/rand.go", "func rand() uint64 {", `func rand() uint64 {
+	if getg().bubble != nil {
+		bubbleRandomState += 0x9e3779b97f4a7c15
+		high, low := math.Mul64(bubbleRandomState, bubbleRandomState^0xbf58476d1ce4e5b9)
+		return high ^ low
+	}`},
+	{"runtime/rand.go", "var readRandomFailed bool", "var readRandomFailed bool\nvar bubbleRandomState uint64"},
+	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "uint32(rand() % uint64(norder+1))"},
+	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(rand())"},
+	// These three depend on real time, or on how often goroutines outside the bubble have run.
+	{"runtime/proc.go", "func retake(now int64) uint32 {", "func retake(now int64) uint32 {\nif now != 0 { return 0 }"},
+	{"runtime/proc.go", "pp.schedtick%61 == 0", "false"},
+	{"internal/sync/mutex.go", "starvationThresholdNs = 1e6", "starvationThresholdNs = 1e18"},
+}
+
+// mutations, relative to the module, each remove one safety rule. The simulation must notice.
+var mutations = map[string][]patch{
+	"fence": {
+		{"internal/node/commit.go", "epoch != request.Epoch || ", ""},
+		{"internal/node/commit.go", "record, epoch, shards)", "record, request.Epoch, shards)"},
+	},
+	"segment-fsync":   {{"internal/store/segment.go", "err := target.file.SyncData()", "var err error"}},
+	"commit-fsync":    {{"internal/node/commit.go", "s.store.Sync()", "error(nil)"}},
+	"early-release":   {{"internal/reconcile/release.go", "if isReleasable[index] {", "if isReleasable[index] || true {"}},
+	"release-recheck": {{"internal/reconcile/release.go", "current.getEpoch() != epoch || current.partitions[partition].getDesired().Has(shard)", "current == nil"}},
+	"restart-sync":    {{"internal/reconcile/reconciler.go", "r.partitions[partition].syncedAt.Load() == nil", "false"}},
+	"sync-quorum":     {{"internal/reconcile/sync_round.go", "quorum: c.Params.Quorum()", "quorum: c.Params.DecodeThreshold()"}},
+	"synced-marker":   {{"internal/reconcile/sync_round.go", "!answer.isSynced", "false"}},
+	"vote-epoch":      {{"internal/wire/lookup.go", "vote.Epoch != t.Committee.Epoch", "false"}},
+}
+
+// overlay maps the absolute path of a source file to its patched content.
+type overlay map[string]string
+
+func (o overlay) applyPatches(root string, patches []patch) error {
+	for _, p := range patches {
+		path := filepath.Join(root, p.path)
+		if _, isLoaded := o[path]; !isLoaded {
+			content, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			o[path] = string(content)
+		}
+		if count := strings.Count(o[path], p.original); count != 1 {
+			return fmt.Errorf("%s has %q %d times, expected once: update patches.go", path, p.original, count)
+		}
+		o[path] = strings.Replace(o[path], p.original, p.replacement, 1)
+	}
+	return nil
+}
+
+// writeFiles stores the overlay in directory, and returns the argument for the go command's -overlay flag.
+func (o overlay) writeFiles(directory string) (string, error) {
+	replacements := map[string]string{}
+	for path, content := range o {
+		replacements[path] = filepath.Join(directory, strconv.Itoa(len(replacements))+".go")
+		if err := os.WriteFile(replacements[path], []byte(content), 0o600); err != nil {
+			return "", err
+		}
+	}
+	encoded, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(directory, "overlay.json")
+	return path, os.WriteFile(path, encoded, 0o600)
+}

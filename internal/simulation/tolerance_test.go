@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+// toleratedFaults hit only the target nodes, or no node.
+var toleratedFaults = []fault{
+	{inject: (*chaos).rotate}, {inject: (*chaos).rotate}, {inject: (*chaos).rotate},
+	{inject: (*chaos).crashNode}, {inject: (*chaos).pauseHost}, {inject: (*chaos).slowUplink},
+	{inject: (*chaos).partitionNetwork}, {inject: (*chaos).cutControllerLink}, {inject: (*chaos).wipeDisk},
+	{inject: (*chaos).rollBackDisk}, {inject: (*chaos).corruptDisk}, {inject: (*chaos).failDisk}, {inject: (*chaos).startLying},
+}
+
+// tolerance describes a round in which only some nodes are faulty.
+type tolerance struct {
+	firstEpoch  uint64
+	faultyNodes []*nodeHost
+}
+
+// runToleratedFaults runs a round whose faults stay within f shards, unless rotations give the
+// faulty nodes more. While they do, no upload and no read of a saved blob may fail even once.
+func (c *chaos) runToleratedFaults() {
+	c.network.SetDelay(time.Millisecond, 5*time.Millisecond)
+	// Connections that failed in the previous round leave their backoff.
+	c.advanceTime(15 * time.Second)
+	var faultyNodes []*nodeHost
+	for range c.params.MaxFaulty() {
+		if n := c.pickNode(); c.chargeNode(n.id, nil) {
+			c.logf("only a faulty node has faults: %s is one", n.id)
+			faultyNodes = append(faultyNodes, n)
+		}
+	}
+	if len(faultyNodes) == 0 {
+		return
+	}
+	c.setTolerance(&tolerance{c.getLatestCommittee().Epoch, faultyNodes})
+	c.targets = faultyNodes
+	c.runSteps(toleratedFaults)
+	c.tasks.Wait()
+	c.targets = c.nodes
+	c.setTolerance(nil)
+}
+
+func (w *world) setTolerance(t *tolerance) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.tolerance = t
+}
+
+func (w *world) isTolerated() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.tolerance != nil
+}
+
+// isWithinTolerance reports whether the faulty nodes have had a role in at most f shards of the
+// blob's partition during this round. The caller holds w.mutex.
+func (w *world) isWithinTolerance(b *blobHistory) bool {
+	if w.tolerance == nil {
+		return false
+	}
+	var shards committee.ShardSet
+	for epoch, c := range w.committees {
+		for _, n := range w.tolerance.faultyNodes {
+			if epoch >= w.tolerance.firstEpoch {
+				shards = shards.Union(getRoleShards(c, n.id, w.params.GetPartition(b.id)))
+			}
+		}
+	}
+	return shards.Count() <= w.params.MaxFaulty()
+}
