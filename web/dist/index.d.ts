@@ -1,2 +1,0 @@
-export { type ClientOptions, type DownloadOptions, GimbalClient, type Progress } from "./client.js";
-export { type ErrorCode, GimbalError } from "./errors.js";

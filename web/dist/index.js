@@ -1,2 +1,0 @@
-export { GimbalClient } from "./client.js";
-export { GimbalError } from "./errors.js";
