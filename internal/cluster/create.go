@@ -161,7 +161,7 @@ func addToGenesis(genesis *control.Genesis, role identity.Role, process ProcessS
 func getSettings(process ProcessSpec, controllerAddresses []string) map[string]any {
 	settings := map[string]any{
 		"controller":     controllerAddresses,
-		"listen":         cmp.Or(process.Listen, process.Address),
+		"listen":         cmp.Or(process.Listen, daemon.GetListenAddress(process.Address)),
 		"metrics-listen": process.MetricsListen,
 		"peer-listen":    process.PeerListen,
 	}

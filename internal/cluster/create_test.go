@@ -45,6 +45,17 @@ func TestCreateSucceedsAfterFailedAttempt(t *testing.T) {
 	require.NoError(t, cluster.Create(directory, newLocalSpec(t)))
 }
 
+func TestHostNamesListenOnEveryInterface(t *testing.T) {
+	directory, spec := t.TempDir(), newLocalSpec(t)
+	spec.Nodes[0].Address, spec.Nodes[1].Address = "store-1:7410", "127.0.0.2:7410"
+	require.NoError(t, cluster.Create(directory, spec))
+	for id, expected := range map[string]string{"n0": "0.0.0.0:7410", "n1": "127.0.0.2:7410"} {
+		content, err := os.ReadFile(filepath.Join(directory, "nodes", id, "config.yaml"))
+		require.NoError(t, err)
+		require.Contains(t, string(content), "\nlisten: "+expected+"\n")
+	}
+}
+
 func TestSpecRejectsDuplicates(t *testing.T) {
 	spec := newLocalSpec(t)
 	spec.Nodes[1].Address = spec.Controllers[2].PeerAddress

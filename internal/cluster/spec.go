@@ -34,7 +34,7 @@ type Spec struct {
 // ProcessSpec describes one process. All addresses have the form HOST:PORT.
 type ProcessSpec struct {
 	ID string `json:"id"`
-	// Address is where others reach the process. Listen is the address it binds; empty means Address.
+	// Address is where others reach the process. Listen is the address it binds; empty derives it from Address.
 	Address string `json:"address"`
 	Listen  string `json:"listen,omitempty"`
 	// MetricsListen is the address of the metrics listener; empty means the role's default.

@@ -23,7 +23,7 @@ type ControllerConfig struct {
 
 	Listen          string        `default:":7400" placeholder:"HOST:PORT" help:"Address for nodes, gateways and operators (default: ${default})."`
 	PeerAddresses   []string      `name:"peer" placeholder:"HOST:PORT" help:"Raft addresses of all controllers. Here and in --controller, c0 comes first, then c1, and so on."`
-	PeerListen      string        `placeholder:"IP:PORT" help:"Address to bind for Raft (default: this controller's --peer address)."`
+	PeerListen      string        `placeholder:"IP:PORT" help:"Address to bind for Raft (default: this controller's --peer address, or every interface if that has a host name)."`
 	EpochDuration   time.Duration `name:"epoch" default:"1h" help:"Time between scheduled rotations; 0 disables them."`
 	EvictionTimeout time.Duration `default:"10m" help:"How long a node may be down before its slots move to others."`
 }
@@ -93,6 +93,9 @@ func (p *process) newStateStore(config ControllerConfig) (*etcdstore.Store, erro
 	var members []etcdstore.Member
 	for i, address := range config.ControllerAddresses {
 		members = append(members, etcdstore.Member{ID: "c" + strconv.Itoa(i), APIAddress: address, PeerAddress: config.PeerAddresses[i]})
+		if members[i].ID == p.identity.Peer.ID && config.PeerListen == "" {
+			config.PeerListen = GetListenAddress(config.PeerAddresses[i])
+		}
 	}
 	return etcdstore.New(etcdstore.Config{
 		Identity: p.identity, IdentityDirectory: p.identityDirectory, DataDirectory: p.config.DataDirectory,

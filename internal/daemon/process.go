@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -128,6 +129,15 @@ func LockDirectory(directory string, timeout time.Duration) (io.Closer, error) {
 			return nil, fmt.Errorf("%s is in use: another gimbal process is already running there (%w)", directory, err)
 		}
 	}
+}
+
+// GetListenAddress returns the address to bind in order to be reached at address. For a host name that is
+// every interface: a machine often resolves its own name to loopback, and etcd binds only IP addresses.
+func GetListenAddress(address string) string {
+	if host, port, err := net.SplitHostPort(address); err == nil && host != "localhost" && net.ParseIP(host) == nil {
+		return net.JoinHostPort("0.0.0.0", port)
+	}
+	return address
 }
 
 func newLogger(config Config) *slog.Logger {
