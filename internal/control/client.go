@@ -51,11 +51,17 @@ func (e *remoteError) Unwrap() error {
 
 // NewClient returns a client of the controllers at the host:port addresses.
 func NewClient(self *identity.Identity, addresses []string) *Client {
+	// A short timeout only serves to reach the next controller. With no other, it would make a
+	// busy one repeat its handshakes.
+	handshakeTimeout := connectTimeout
+	if len(addresses) == 1 {
+		handshakeTimeout = time.Minute
+	}
 	// With HTTP/1.1, a cancelled call closes its connection, which both ends notice.
 	return &Client{addresses: addresses, client: &http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSClientConfig:     self.GetClientTLSConfig(identity.Peer{Role: identity.RoleController}),
-		TLSHandshakeTimeout: connectTimeout,
+		TLSHandshakeTimeout: handshakeTimeout,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}}}
