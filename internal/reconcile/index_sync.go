@@ -25,6 +25,7 @@ func (r *Reconciler) runIndexSync(ctx context.Context) {
 		epochContext           context.Context
 		cancelEpoch            = func() {}
 		nextPollAt, nextGossip time.Time
+		roundAge               = drawDelay(roundInterval)
 	)
 	defer func() { cancelEpoch() }()
 	r.runLoop(ctx, r.syncSignal, func(ctx context.Context, current *roles) time.Duration {
@@ -34,17 +35,20 @@ func (r *Reconciler) runIndexSync(ctx context.Context) {
 			epochContext, cancelEpoch = context.WithCancel(ctx)
 			epoch = current.getEpoch()
 		}
-		hasNewRound := r.openRounds(current)
+		hasNewRound := r.openRounds(current, roundAge)
+		if hasNewRound {
+			roundAge = drawDelay(roundInterval)
+		}
 		r.finishRounds(current)
 
 		now := time.Now()
 		targets, youngestAge := r.getRoundTargets(now)
 		if len(targets) == 0 {
-			if now.After(nextGossip) {
-				nextGossip = now.Add(gossipInterval - time.Millisecond)
+			if !now.Before(nextGossip) {
+				nextGossip = now.Add(drawDelay(gossipInterval))
 				r.startPolls(epochContext, current, r.getGossipTarget(current))
 			}
-			return gossipInterval
+			return nextGossip.Sub(now)
 		}
 		if hasNewRound || !now.Before(nextPollAt) {
 			nextPollAt = now.Add(min(max(youngestAge/2, minRepollDelay), gossipInterval))
@@ -54,6 +58,10 @@ func (r *Reconciler) runIndexSync(ctx context.Context) {
 	})
 }
 
+// drawDelay returns a random duration within a quarter of mean. Nodes that start together would
+// otherwise run their rounds at the same instant, and that burst delays reads.
+func drawDelay(mean time.Duration) time.Duration { return mean*3/4 + rand.N(mean/2) }
+
 // isFollowing reports whether the node keeps the index of partition current. A former owner does
 // so until it drops the index, so that it learns of deletions while it still serves slivers.
 func (r *Reconciler) isFollowing(current *roles, partition int) bool {
@@ -61,7 +69,7 @@ func (r *Reconciler) isFollowing(current *roles, partition int) bool {
 }
 
 // openRounds starts the rounds that are due and discards those of another epoch.
-func (r *Reconciler) openRounds(current *roles) (hasNewRound bool) {
+func (r *Reconciler) openRounds(current *roles, roundAge time.Duration) (hasNewRound bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
@@ -76,7 +84,7 @@ func (r *Reconciler) openRounds(current *roles) (hasNewRound bool) {
 		}
 		syncedAt := state.syncedAt.Load()
 		needsReport := current.partitions[partition].needsAcceptance() && state.reportedEpoch != current.getEpoch()
-		if needsReport || syncedAt == nil || now.Sub(*syncedAt) >= roundInterval {
+		if needsReport || syncedAt == nil || now.Sub(*syncedAt) >= roundAge {
 			state.round = newSyncRound(current.view.Committee, partition, r.config.Self, r.pollCount+1, now)
 			hasNewRound = true
 		}
