@@ -71,6 +71,22 @@ A hot read of one 12 KB sliver, index lookup included, takes 4.6 to 4.9 µs and 
 The average pair at full scale is 2.5 MB, where the store reaches 81% of the disk's median rate. One file serialises
 writers on its inode lock; sixteen share fewer fsyncs.
 
+Stored bytes on `gimbal up` with its defaults (16 nodes, 64 shards, ext4): growth of all nodes' data directories by
+`du -B1`, index and WAL included, divided by the bytes uploaded. One run; apparent sizes were within 0.2%.
+
+| Blobs | Stored | Target |
+|---|---|---|
+| 300 of 200 KB | 5.81x | 6x |
+| 100 of 1 MiB | 4.69x | 5x |
+| 40 of 4 MiB | 4.50x | 4.8x |
+
+Deleting every second blob took the directories from 1,595 MB to 806 MB within 10 s. Deleting the rest left 13 MB of
+index files within 5 s.
+
+Four nodes on 20 MB tmpfs mounts were filled to `ENOSPC`, restarted while full, and then given space again. Every read
+succeeded throughout, and writes resumed without intervention. On so small a disk the 1 MB reserve could not hold a
+1.7 MB pair, so compaction failed until whole segments were empty.
+
 ## Wrong guess
 
 Small pairs were expected to be limited by fsync. On tmpfs they stop at 19,000 commits/s all the same, so the limit is
