@@ -126,5 +126,7 @@ func (o observation) isReleased(source committee.NodeID, partition, shard int) b
 	if node.hasCurrentReport && !node.report.HeldSlots[partition].Has(shard) {
 		return true
 	}
-	return node.isDown && o.nodes[slot.Owner].isSlotComplete(partition, shard)
+	// A quarantined source's report may claim to hold the slot forever.
+	_, isQuarantined := o.QuarantinedNodes[source]
+	return (node.isDown || isQuarantined) && o.nodes[slot.Owner].isSlotComplete(partition, shard)
 }

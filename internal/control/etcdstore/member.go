@@ -116,6 +116,10 @@ func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServ
 			return false
 		case <-ticker.C:
 		}
+		if s.readGeneration() == "" {
+			// The directory was emptied, and etcd would exit the process at its next snapshot.
+			return false
+		}
 		if server.Leader() != 0 {
 			leaderSeenAt = time.Now()
 		}

@@ -194,3 +194,11 @@ func TestRestartBesideAWipedMemberKeepsTheValue(t *testing.T) {
 	}
 	waitForValue(t, members, "value")
 }
+
+func TestMemberSurvivesAWipeWhileItRuns(t *testing.T) {
+	members := startMembers(t, 1)
+	writeValue(t, members, "lost")
+	members[0].wipeDisk()
+	waitForValue(t, members, "")
+	writeValue(t, members, "new")
+}
