@@ -36,6 +36,7 @@ type benchCommand struct {
 	reportFlags
 
 	Seed           uint64   `default:"1" help:"Seed of the corpus, the requests and the choice of faulty nodes."`
+	Edge           string   `type:"existingfile" placeholder:"FILE" help:"Send all requests through nginx with this configuration, such as deploy/nginx/gimbal.conf."`
 	SkipControl    bool     `help:"Omit the control run, and with it the ratios."`
 	Profile        bool     `help:"Save CPU and heap profiles of the last run in the output directory."`
 	GatewayFlag    []string `sep:"none" placeholder:"FLAG" help:"Add a flag to each gateway, as in --gateway-flag=--threads=4."`
@@ -48,6 +49,9 @@ type benchCommand struct {
 }
 
 func (c *benchCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) error {
+	if c.Edge != "" {
+		c.Set = append([]string{"cluster.edge_cache_mb=400"}, c.Set...)
+	}
 	s, err := c.loadScenario()
 	if err != nil {
 		return err
@@ -75,7 +79,7 @@ func (c *benchCommand) Run(ctx context.Context, g *globals, logger *slog.Logger)
 	}
 	result, err := bench.Run(ctx, s, bench.Options{
 		Seed: c.Seed, Directory: g.Directory, Executable: g.Executable, Flags: flags, SkipControl: c.SkipControl,
-		OutputDirectory: c.Output, Profile: c.Profile,
+		EdgeFile: c.Edge, OutputDirectory: c.Output, Profile: c.Profile,
 		Placement: placement, Template: c.Template, StartTime: time.Unix(c.StartTime, 0),
 		Logger: logger,
 	})

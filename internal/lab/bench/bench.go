@@ -13,6 +13,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/measure"
+	"github.com/vanterra/gimbal/internal/lab/program"
 	"github.com/vanterra/gimbal/internal/lab/report"
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
@@ -35,6 +36,8 @@ type Options struct {
 	Executable string
 	// Flags are appended to the command of each process, by role.
 	Flags map[string][]string
+	// EdgeFile, if set, is the configuration of an nginx edge through which the runs send their requests.
+	EdgeFile string
 	// SkipControl omits the control run, and with it all ratios.
 	SkipControl bool
 	// OutputDirectory, if set, receives the logs, the final metrics and, with Profile, CPU profiles.
@@ -57,6 +60,7 @@ type bench struct {
 	testbed  *testbed.Testbed
 	result   *measure.Result
 	runCount int
+	edge     *program.Program
 
 	// The remaining fields are set only on a machine that generates load.
 	workload *workload.Workload
@@ -83,9 +87,19 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *measure
 	}
 	defer func() { err = errors.Join(err, b.testbed.Kill()) }()
 	b.result.ReadyTime = b.testbed.ReadyTime
+	urls := b.testbed.GetBlobURLs()
+	if b.EdgeFile != "" {
+		urls, err = b.startEdge(ctx, scratch.Path)
+		if b.edge != nil {
+			defer b.edge.Kill()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	if b.share.Index, b.share.Count = options.Placement.GetGeneratorPosition(); b.share.Index >= 0 {
 		b.workload = workload.New(s, options.Seed)
-		b.client = load.NewClient(b.testbed.GetBlobURLs(), b.testbed.Cluster.Token, b.workload.Pool)
+		b.client = load.NewClient(urls, b.testbed.Cluster.Token, b.workload.Pool)
 		defer b.client.Close()
 		if err := b.storeCorpus(ctx); err != nil {
 			return nil, err
@@ -104,14 +118,17 @@ func validateOptions(s *scenario.Scenario, options Options) error {
 	if options.Profile && options.OutputDirectory == "" {
 		return errors.New("profiles need an output directory")
 	}
+	if (options.EdgeFile != "") != (s.Cluster.EdgeCacheMB > 0) {
+		return fmt.Errorf("cluster.edge_cache_mb is %g, expected above 0 with an edge and only with one", s.Cluster.EdgeCacheMB)
+	}
 	if !options.Placement.IsDistributed() {
 		return nil
 	}
 	if options.Template == "" || !options.StartTime.After(time.Now()) || options.OutputDirectory == "" {
 		return errors.New("a distributed lab needs a template directory, an output directory and a start time in the future")
 	}
-	if s.ReadBack {
-		return errors.New("read_back needs a lab on one machine")
+	if s.ReadBack || options.EdgeFile != "" {
+		return errors.New("read_back and the edge need a lab on one machine")
 	}
 	for _, event := range s.Events {
 		if event.Include == scenario.IncludeBusiest || event.Action == scenario.LoseDisks {

@@ -24,6 +24,22 @@ func TestFailuresReachExactlyFWithSourceAndReceiver(t *testing.T) {
 	}
 }
 
+func TestEdgeGetsEveryGatewayAndTheLabsCache(t *testing.T) {
+	adapted, err := adaptEdge(`proxy_cache_path /var/cache keys_zone=z:1m max_size=50g inactive=1m;
+upstream any {
+    server 127.0.0.1:8080 max_fails=3;
+}
+server {
+    listen 80;
+}`, []string{"a:1", "b:2"}, 2)
+	require.NoError(t, err)
+	for _, expected := range []string{"cache keys_zone=z:1m max_size=2000000 inactive", "server a:1 max_fails=3;\nserver b:2 max_fails=3;", "server {", "listen 7999"} {
+		require.Contains(t, adapted, expected)
+	}
+	_, err = adaptEdge("server {}", nil, 2)
+	require.ErrorContains(t, err, "no line matches")
+}
+
 func TestRoundsCoverTheEvent(t *testing.T) {
 	const second = time.Second
 	p := &player{bench: &bench{scenario: &scenario.Scenario{Duration: 30 * second}}}

@@ -51,6 +51,9 @@ func (b *bench) performRun(ctx context.Context, plan runPlan) (*measure.Run, err
 	}
 	measurements.Go(func() (err error) {
 		observer := monitor.Monitor{Network: b.testbed.Network, Targets: b.testbed.ListTargets(), Recorder: recorder, Duration: s.Duration}
+		if b.edge != nil {
+			observer.Targets = append(observer.Targets, b.edge.ListTargets("edge")...)
+		}
 		run.Usage, err = observer.Run(ctx)
 		return err
 	})

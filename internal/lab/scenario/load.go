@@ -140,6 +140,7 @@ func (s *Scenario) applyScale(scale float64) {
 	s.Cluster.Standby = scaleCount(s.Cluster.Standby, 1)
 	s.Crowd.FreshBlobs = scaleCount(s.Crowd.FreshBlobs, s.Crowd.Clips+1)
 	s.Cluster.CacheMB *= scale
+	s.Cluster.EdgeCacheMB *= scale
 	s.Corpus.SizeMB *= scale
 	s.Corpus.ClipMinMB *= min(scale, 1)
 	s.Corpus.ClipMaxMB *= min(scale, 1)

@@ -43,8 +43,10 @@ type Cluster struct {
 	MTU           int     `yaml:"mtu"`
 	Gateways      int     `yaml:"gateways"`
 	CacheMB       float64 `yaml:"cache_mb"`
-	Shards        int     `yaml:"shards"`
-	Partitions    int     `yaml:"partitions"`
+	// EdgeCacheMB is the cache of the nginx edge, in a benchmark that has one.
+	EdgeCacheMB float64 `yaml:"edge_cache_mb"`
+	Shards      int     `yaml:"shards"`
+	Partitions  int     `yaml:"partitions"`
 	// StripeBytes of 0 selects the product's default.
 	StripeBytes int `yaml:"stripe_bytes"`
 }

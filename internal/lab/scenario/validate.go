@@ -75,6 +75,7 @@ func (c Cluster) validate() error {
 		checkRange("cluster.mtu", c.MTU, 576, 65535),
 		checkRange("cluster.gateways", c.Gateways, 1, 500),
 		checkRange("cluster.cache_mb", c.CacheMB, 0, 1e6),
+		checkRange("cluster.edge_cache_mb", c.EdgeCacheMB, 0, 1e6),
 	)
 }
 

@@ -49,7 +49,7 @@ type Workload struct {
 // New draws the corpus and computes its IDs.
 func New(s *scenario.Scenario, seed uint64) *Workload {
 	w := &Workload{Pool: NewPool(seed), scenario: s, seed: seed}
-	w.cache = newReferenceCache(int64(s.Cluster.CacheMB * 1e6 * float64(s.Cluster.Gateways)))
+	w.cache = newReferenceCache(int64((s.Cluster.CacheMB*float64(s.Cluster.Gateways) + s.Cluster.EdgeCacheMB) * 1e6))
 	random := w.newRandom(streamCorpus)
 	totalBytes := s.Corpus.SizeMB * 1e6
 	for remaining := int64(totalBytes * s.Corpus.ClipShare); remaining > 0; {
