@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster"
@@ -19,6 +21,12 @@ type upCommand struct{ cluster.UpFlags }
 func (u *upCommand) Run(ctx context.Context, g *globals) (err error) {
 	if err := u.prepareDirectory(g.Directory); err != nil {
 		return err
+	}
+	// Closing the terminal stops the cluster in order, unless nohup has disabled the signal.
+	if !signal.Ignored(syscall.SIGHUP) {
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
 	}
 	local, err := cluster.Open(g.Directory)
 	if err != nil {

@@ -144,6 +144,23 @@ func TestUpRejectsInvalidFlagsBeforeCreatingAnything(t *testing.T) {
 	}
 }
 
+func TestUpResumesWithoutNodeThatCannotStart(t *testing.T) {
+	t.Parallel()
+	first := startCluster(t, t.TempDir(), smallClusterFlags...)
+	blobs := first.getGateway(0).putBlobs(t, 5)
+	require.Zero(t, first.up.stopWithSignal(t, syscall.SIGTERM))
+	require.NoError(t, os.Remove(filepath.Join(first.directory, "nodes", "n1", "identity", "tls.key")))
+
+	second := startCluster(t, first.directory)
+	require.Contains(t, second.up.getOutput(), "node/n1")
+	second.getGateway(0).checkBlobs(t, blobs)
+	second.getGateway(0).putBlob(t, testBlob{seed: -2, size: 1000})
+	require.Zero(t, second.up.stopWithSignal(t, syscall.SIGTERM))
+
+	require.NoError(t, os.Remove(filepath.Join(first.directory, "controllers", "c0", "genesis")))
+	requireFailure(t, "controller/c0 exited", "up", "--dir", first.directory, "--listen=127.0.0.1:0")
+}
+
 func TestChildrenDieWithKilledParent(t *testing.T) {
 	t.Parallel()
 	if runtime.GOOS != "linux" {
