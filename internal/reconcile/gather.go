@@ -30,8 +30,8 @@ type gatherPlan[Reply any] struct {
 	target slotKey
 	// initialCount is the number of replies needed if none fails.
 	initialCount int
-	// replySize is the bytes for which a call's timeout allows.
-	replySize int
+	// totalSize is the bytes of all needed replies.
+	totalSize int
 	// method labels the received bytes in the metrics.
 	method     string
 	isComplete func() bool
@@ -72,7 +72,7 @@ func gather[Reply interface{ GetEpoch() uint64 }](ctx context.Context, r *Reconc
 			if attempt.gatherCall != nil {
 				count--
 				running[attempt] = true
-				waitGroup.Go(func() { results <- runAttempt(ctx, r, attempt, plan.replySize) })
+				waitGroup.Go(func() { results <- runAttempt(ctx, r, attempt, plan.totalSize) })
 			}
 		}
 	}
@@ -109,9 +109,10 @@ func gather[Reply interface{ GetEpoch() uint64 }](ctx context.Context, r *Reconc
 }
 
 func runAttempt[Reply interface{ GetEpoch() uint64 }](
-	ctx context.Context, r *Reconciler, attempt *gatherAttempt[Reply], replySize int,
+	ctx context.Context, r *Reconciler, attempt *gatherAttempt[Reply], totalSize int,
 ) *gatherAttempt[Reply] {
-	ctx, cancel := context.WithTimeout(ctx, getTransferTimeout(replySize))
+	// All calls of all repairs share this node's link. Hedging, not the timeout, replaces a slow holder.
+	ctx, cancel := context.WithTimeout(ctx, getTransferTimeout(totalSize*maxRepairCount))
 	defer cancel()
 	startedAt := time.Now()
 	reply, part, err := wire.Call[Reply](ctx, r.config.Client, attempt.helper.member, attempt.request)

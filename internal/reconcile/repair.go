@@ -69,7 +69,7 @@ func (r *Reconciler) runRepair(ctx context.Context, batch []*groupCopy) {
 
 func (r *Reconciler) fetchMetadata(ctx context.Context, pair *pairCopy, class rpc.Class) error {
 	return gather(ctx, r, gatherPlan[wire.PairReply]{
-		target: pair.slot, initialCount: 1, replySize: pair.layout.MetadataSize(), method: methodSymbols,
+		target: pair.slot, initialCount: 1, totalSize: pair.layout.MetadataSize(), method: methodSymbols,
 		isComplete: func() bool { return pair.metadata != nil },
 		buildCall: func(helper holder) *gatherCall[wire.PairReply] {
 			request := wire.PairRequest{ID: pair.id, Shard: helper.shard, Parts: wire.PartMetadata}
@@ -95,7 +95,7 @@ func (r *Reconciler) fetchSymbols(ctx context.Context, repairs []*groupRepair, c
 		totalSize += repair.getSize()
 	}
 	_ = gather(ctx, r, gatherPlan[wire.SymbolsReply]{
-		target: target, initialCount: r.params.Quorum(), replySize: totalSize / r.params.DecodeThreshold(), method: methodSymbols,
+		target: target, initialCount: r.params.Quorum(), totalSize: totalSize, method: methodSymbols,
 		isComplete: func() bool {
 			for _, repair := range repairs {
 				if !repair.isComplete() {
@@ -196,7 +196,7 @@ func (r *Reconciler) fetchPrimaries(ctx context.Context, repair *groupRepair, cl
 	pair, primaries := repair.pair, map[int][]byte{}
 	err := gather(ctx, r, gatherPlan[wire.PairReply]{
 		target: pair.slot, initialCount: r.params.DecodeThreshold(), method: methodDecode,
-		replySize:  pair.layout.GroupPrimarySize(repair.group) * r.params.DecodeThreshold(),
+		totalSize:  pair.layout.GroupPrimarySize(repair.group) * r.params.DecodeThreshold(),
 		isComplete: func() bool { return len(primaries) >= r.params.DecodeThreshold() },
 		buildCall: func(helper holder) *gatherCall[wire.PairReply] {
 			sliverIndex := repair.getSliverIndex(helper.shard)

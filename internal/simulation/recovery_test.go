@@ -161,3 +161,23 @@ func TestEmptyGatewayDoesNotRejectAValidToken(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, s.writer.putBlob(s.newBlob(1), 0))
 	})
 }
+
+// Concurrent repair calls share the receiver's link, so each takes as long as all of them together.
+func TestSymbolRepairFinishesOnASlowLink(t *testing.T) {
+	runScriptWithStripeSize(t, blob.DefaultStripeSize, func(t *testing.T, s script) {
+		const linkRate = 32 << 10
+		b := s.newBlob(1 << 20)
+		require.Equal(t, http.StatusCreated, s.writer.putBlob(b, 0))
+		s.requireConverged(time.Minute)
+		pairSize := blob.Layout{Params: s.params, Size: int64(len(b.content))}.PairSize()
+		s.setFilter(func(m message, _ <-chan struct{}) bool {
+			if m.method == wire.MethodGetSymbols {
+				time.Sleep(time.Duration(pairSize) * time.Second / linkRate)
+			}
+			request, isPair := decodeIf[wire.PairRequest](m.method == wire.MethodGetPair, m.header)
+			return !isPair || request.Parts == wire.PartMetadata
+		})
+		s.wipeNode('A')
+		s.requireConverged(time.Minute)
+	})
+}
