@@ -60,10 +60,12 @@ func (m *Monitor) Run(ctx context.Context) (map[string]measure.Usage, error) {
 			sampler.takeSample(elapsed == 0)
 		}
 	}
+	// On a saturated machine the last sample is late, and would add the CPU time of after the run.
+	onTimeShare := float64(m.Duration) / float64(time.Since(m.Recorder.StartTime))
 	usage := map[string]measure.Usage{}
 	for _, sampler := range samplers {
 		usage[sampler.target.Role] = usage[sampler.target.Role].Add(measure.Usage{
-			ProcessCount: 1, CPUSeconds: sampler.cpuSeconds, PeakBytes: sampler.peakBytes, TotalPeakBytes: sampler.peakBytes,
+			ProcessCount: 1, CPUSeconds: onTimeShare * sampler.cpuSeconds, PeakBytes: sampler.peakBytes, TotalPeakBytes: sampler.peakBytes,
 		})
 	}
 	return usage, nil
