@@ -1,0 +1,253 @@
+package upload
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/rpc/rpctest"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// testParams has f = 1. Nodes 0 to 3 own one shard each, and node 4 is standby.
+var testParams = blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.DefaultStripeSize}
+
+// fakeNode verifies and acknowledges like a node, but has no disk and never repairs, so that tests
+// see only what the uploader sent. harness.mutex guards it.
+type fakeNode struct {
+	id      committee.NodeID
+	records map[blob.ID]blob.Record
+	pairs   map[blob.ID]committee.ShardSet
+	uploads map[uint64]*fakeUpload
+	// beforeCall, if set, may delay or fail a call.
+	beforeCall  func(ctx context.Context, method uint8) error
+	storedBytes int
+}
+
+type fakeUpload struct {
+	metadata   *blob.Metadata
+	groupCount int
+}
+
+type harness struct {
+	*committeetest.Cluster
+	t        *testing.T
+	fs       vfs.FS
+	agent    *membership.Agent
+	uploader *Uploader
+	mutex    sync.Mutex
+	nodes    []*fakeNode
+}
+
+// runInBubble runs test in virtual time, and then requires that no memory or spool file is left.
+func runInBubble(t *testing.T, test func(t *testing.T, h *harness)) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &harness{Cluster: committeetest.New(t, testParams, 5), t: t, fs: vfs.NewMem()}
+		network := rpctest.NewNetwork(1)
+		for index := range 5 {
+			h.startNode(network, committeetest.GetNodeID(index))
+		}
+		self := identity.Peer{Role: identity.RoleGateway, ID: "g0"}
+		var err error
+		h.agent, err = membership.NewAgent(membership.Config{FS: h.fs, Directory: "/agent", ClusterKey: h.ClusterPublicKey, Self: self})
+		require.NoError(t, err)
+		require.NoError(t, h.agent.Install(h.Committee.Bytes()))
+		endpoint := rpc.NewEndpoint(rpc.Config{Network: network.NewHost(self)})
+		defer endpoint.Close()
+		client := wire.NewClient(endpoint, h.agent)
+		defer client.Close()
+		h.uploader, err = New(Config{Client: client, Agent: h.agent, WriterKey: h.WriterKey, FS: h.fs, SpoolDirectory: "/spool"})
+		require.NoError(t, err)
+		defer h.uploader.Close()
+
+		test(t, h)
+
+		time.Sleep(maxBackgroundTime + time.Second)
+		require.True(t, h.uploader.encodingBudget.TryAcquire(encodingMemory))
+		require.True(t, h.uploader.backgroundSlots.TryAcquire(maxBackgroundCount))
+		require.True(t, h.uploader.stragglerBudget.tryAcquire("", stragglerMemory))
+		names, err := h.fs.List("/spool")
+		require.NoError(t, err)
+		require.Empty(t, names)
+	})
+}
+
+func (h *harness) startNode(network *rpctest.Network, id committee.NodeID) {
+	node := &fakeNode{
+		id: id, records: map[blob.ID]blob.Record{}, pairs: map[blob.ID]committee.ShardSet{}, uploads: map[uint64]*fakeUpload{},
+	}
+	h.nodes = append(h.nodes, node)
+	host := network.NewHost(identity.Peer{Role: identity.RoleNode, ID: string(id)})
+	listener, err := host.Listen(string(id))
+	require.NoError(h.t, err)
+	endpoint := rpc.NewEndpoint(rpc.Config{Network: host})
+	h.t.Cleanup(endpoint.Close)
+	go func() {
+		_ = endpoint.Serve(listener, func(ctx context.Context, call *rpc.Call) error {
+			var beforeCall func(context.Context, uint8) error
+			h.edit(func() { beforeCall = node.beforeCall })
+			if beforeCall != nil {
+				if err := beforeCall(ctx, call.Method); err != nil {
+					return err
+				}
+			}
+			var reply any
+			var err error
+			h.edit(func() { reply, err = node.handle(h.agent.GetView().Committee, call) })
+			if err != nil {
+				return err
+			}
+			return call.Send(codec.Marshal(reply))
+		})
+	}()
+}
+
+// edit changes or reads the nodes under their lock.
+func (h *harness) edit(change func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	change()
+}
+
+// intercept runs action before each call of method on the given nodes.
+func (h *harness) intercept(method uint8, action func(context.Context) error, nodeIndexes ...int) {
+	h.edit(func() {
+		for _, index := range nodeIndexes {
+			h.nodes[index].beforeCall = func(ctx context.Context, called uint8) error {
+				if called != method {
+					return nil
+				}
+				return action(ctx)
+			}
+		}
+	})
+}
+
+func delayBy(duration time.Duration) func(context.Context) error {
+	return func(ctx context.Context) error { return wire.Sleep(ctx, duration) }
+}
+
+func failCall(context.Context) error { return errors.New("injected failure") }
+
+func (n *fakeNode) handle(c *committee.Committee, call *rpc.Call) (any, error) {
+	stamp, owned := wire.Stamp{Epoch: c.Epoch}, c.GetOwnedShards(n.id, 0)
+	switch call.Method {
+	case wire.MethodLookup:
+		var request wire.LookupRequest
+		err := codec.Unmarshal(call.Header, &request)
+		vote := wire.Vote{Stamp: stamp, Authoritative: owned, Held: n.pairs[request.ID]}
+		if record, isKnown := n.records[request.ID]; isKnown {
+			vote.Record, vote.IsLive = &record, record.IsLive(time.Now())
+		}
+		return vote, err
+	case wire.MethodStore:
+		isComplete, err := n.store(call)
+		return wire.StoreReply{Stamp: stamp, IsComplete: isComplete}, err
+	case wire.MethodCommit:
+		var request wire.CommitRequest
+		err := codec.Unmarshal(call.Header, &request)
+		return n.commit(request, stamp, owned), errors.Join(err, c.VerifyRecord(request.Record))
+	}
+	return nil, errors.ErrUnsupported
+}
+
+func (n *fakeNode) store(call *rpc.Call) (isComplete bool, err error) {
+	var request wire.StoreRequest
+	if err := codec.Unmarshal(call.Header, &request); err != nil {
+		return false, err
+	}
+	if request.Group == 0 {
+		metadata, err := blob.ParseMetadata(slices.Clone(call.Payload[:request.MetadataSize]))
+		if err != nil {
+			return false, err
+		}
+		n.uploads[request.UploadID] = &fakeUpload{metadata: metadata}
+	}
+	open, payload := n.uploads[request.UploadID], call.Payload[request.MetadataSize:]
+	id, layout := open.metadata.ID(), open.metadata.Layout()
+	n.storedBytes += len(payload)
+	for shard := range request.Shards.All() {
+		size := layout.PairGroupSize(request.Group)
+		if err := open.metadata.VerifyPairGroup(request.Group, layout.GetSliverIndex(id, shard), payload[:size]); err != nil {
+			panic(err)
+		}
+		payload = payload[size:]
+	}
+	if open.groupCount++; open.groupCount == layout.GroupCount() {
+		n.pairs[id] = n.pairs[id].Union(request.Shards)
+	}
+	return open.groupCount == layout.GroupCount(), nil
+}
+
+func (n *fakeNode) commit(request wire.CommitRequest, stamp wire.Stamp, owned committee.ShardSet) wire.CommitReply {
+	reply, record := wire.CommitReply{Stamp: stamp}, request.Record
+	if current, isKnown := n.records[record.ID]; isKnown && current.Supersedes(record) {
+		reply.Newer = &current
+	} else if n.records[record.ID] = record; record.IsTombstone() {
+		delete(n.pairs, record.ID)
+	}
+	if !record.IsTombstone() {
+		reply.Missing = owned.Subtract(n.pairs[record.ID])
+	}
+	if shards := owned.Subtract(reply.Missing); !shards.IsEmpty() && request.Epoch == stamp.Epoch &&
+		n.records[record.ID].Generation == record.Generation {
+		reply.Acknowledgement = new(committee.SignAcknowledgement(committeetest.GetSigningKey(n.id), record, stamp.Epoch, shards))
+	}
+	return reply
+}
+
+var getRandomBytes = sync.OnceValue(func() []byte {
+	data := make([]byte, 48<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	return data
+})
+
+func (h *harness) put(content []byte, ttl time.Duration) (*committee.Certificate, error) {
+	return h.uploader.Put(h.t.Context(), PutRequest{Body: bytes.NewReader(content), TTL: ttl})
+}
+
+// requireCertified checks a result offline, and returns its record.
+func (h *harness) requireCertified(certificate *committee.Certificate, err error) blob.Record {
+	h.t.Helper()
+	require.NoError(h.t, err)
+	record, err := committee.VerifyCertificate(certificate.Bytes(), h.ClusterPublicKey)
+	require.NoError(h.t, err)
+	return record
+}
+
+// getHolders returns the indexes of the nodes that have both record and a pair.
+func (h *harness) getHolders(record blob.Record) (indexes []int) {
+	h.edit(func() {
+		for index, node := range h.nodes {
+			if node.records[record.ID] == record && !node.pairs[record.ID].IsEmpty() {
+				indexes = append(indexes, index)
+			}
+		}
+	})
+	return indexes
+}
+
+func (h *harness) getStoredBytes() (total int) {
+	h.edit(func() {
+		for _, node := range h.nodes {
+			total += node.storedBytes
+		}
+	})
+	return total
+}

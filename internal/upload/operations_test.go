@@ -1,0 +1,148 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+func TestStoringAgainAndExtendingNeverShortenALife(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		content := []byte("content")
+		first := h.requireCertified(h.put(content, time.Hour))
+		require.InDelta(t, time.Now().Add(time.Hour).UnixMilli(), first.ExpiresAt, 1000)
+		time.Sleep(time.Second)
+		storedBytes := h.getStoredBytes()
+		require.Equal(t, first, h.requireCertified(h.put(content, time.Second)))
+		require.Equal(t, first, h.requireCertified(h.uploader.Extend(t.Context(), first.ID, time.Minute)))
+		require.Equal(t, first, h.requireCertified(h.uploader.Certify(t.Context(), first.ID)))
+		require.Greater(t, h.requireCertified(h.uploader.Extend(t.Context(), first.ID, 2*time.Hour)).ExpiresAt, first.ExpiresAt)
+		require.Equal(t, blob.NoExpiry, h.requireCertified(h.put(content, NoTTL)).ExpiresAt)
+		require.Equal(t, blob.NoExpiry, h.requireCertified(h.put(content, time.Second)).ExpiresAt)
+		require.Equal(t, storedBytes, h.getStoredBytes(), "pairs that nodes hold are not sent again")
+	})
+}
+
+func TestExpiredBlobCanBeStoredAgainButNotExtended(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		record := h.requireCertified(h.put([]byte("content"), time.Second))
+		time.Sleep(2 * time.Second)
+		_, err := h.uploader.Extend(t.Context(), record.ID, time.Hour)
+		require.ErrorIs(t, err, ErrNotFound)
+		require.True(t, h.requireCertified(h.put([]byte("content"), time.Hour)).IsLive(time.Now()))
+	})
+}
+
+func TestDeletionAndUploadAlternateGenerations(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		_, err := h.uploader.Delete(t.Context(), blob.ID{})
+		require.ErrorIs(t, err, ErrNotFound)
+		id := h.requireCertified(h.put([]byte("content"), NoTTL)).ID
+		for range 2 {
+			require.EqualValues(t, 1, h.requireCertified(h.uploader.Delete(t.Context(), id)).Generation)
+		}
+		_, err = h.uploader.Certify(t.Context(), id)
+		require.ErrorIs(t, err, ErrNotFound)
+		record := h.requireCertified(h.put([]byte("content"), time.Hour))
+		require.EqualValues(t, 2, record.Generation)
+		require.NotEqual(t, blob.NoExpiry, record.ExpiresAt)
+	})
+}
+
+func TestUploadThatRacesADeletionTakesTheNextGeneration(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		tombstone := h.SignRecord(blob.Record{ID: blob.ID(blob.Sum([]byte("content"))), Generation: 1})
+		deleteBlob := sync.OnceFunc(func() {
+			h.edit(func() { h.nodes[0].records[tombstone.ID], h.nodes[1].records[tombstone.ID] = tombstone, tombstone })
+		})
+		h.intercept(wire.MethodStore, func(context.Context) error { deleteBlob(); return nil }, 0, 1)
+		require.EqualValues(t, 2, h.requireCertified(h.put([]byte("content"), NoTTL)).Generation)
+	})
+}
+
+func TestTooFewVotesAreNeverNotFound(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		h.intercept(wire.MethodLookup, failCall, 0, 1)
+		_, err := h.uploader.Certify(t.Context(), blob.ID{})
+		require.ErrorIs(t, err, ErrUnavailable)
+		_, err = h.uploader.Delete(t.Context(), blob.ID{})
+		require.ErrorIs(t, err, ErrUnavailable)
+	})
+}
+
+func TestRefusedContentReachesNoNode(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		truncated := io.MultiReader(strings.NewReader("part"), iotest.ErrReader(io.ErrUnexpectedEOF))
+		_, err := h.uploader.Put(t.Context(), PutRequest{Body: truncated})
+		require.ErrorIs(t, err, ErrBody)
+
+		refusal := errors.New("wrong ID")
+		_, err = h.uploader.Put(t.Context(), PutRequest{Body: strings.NewReader("content"), CheckID: func(blob.ID) error { return refusal }})
+		require.Equal(t, refusal, err)
+
+		for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWriteAt, errorfs.OpFileReadAt} {
+			h.uploader.config.FS = errorfs.Wrap(h.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == kind {
+					return errorfs.ErrInjected
+				}
+				return nil
+			}))
+			_, err = h.put([]byte("content"), NoTTL)
+			require.ErrorIs(t, err, ErrUnavailable)
+		}
+		require.Zero(t, h.getStoredBytes())
+	})
+}
+
+func TestCorruptSpoolIsNotEncoded(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		content, err := h.uploader.receive(t.Context(), testParams, strings.NewReader("content"))
+		require.NoError(t, err)
+		defer content.release()
+		_, err = content.file.WriteAt([]byte("C"), 0)
+		require.NoError(t, err)
+		_, err = h.uploader.buildMetadata(t.Context(), content)
+		require.ErrorIs(t, err, ErrUnavailable)
+	})
+}
+
+func TestUploadsBeyondTheLimitAreRefused(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		reader, writer := io.Pipe()
+		defer writer.CloseWithError(io.ErrUnexpectedEOF)
+		for range maxUploadCount {
+			go func() { _, _ = h.uploader.Put(t.Context(), PutRequest{Body: reader}) }()
+		}
+		synctest.Wait()
+		_, err := h.put(nil, NoTTL)
+		require.ErrorIs(t, err, ErrOverloaded)
+	})
+}
+
+func TestNewRemovesOnlySpoolFiles(t *testing.T) {
+	fs := vfs.NewMem()
+	for _, name := range []string{spoolFilePrefix + "left", "other"} {
+		file, err := fs.Create("/"+name, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+	uploader, err := New(Config{FS: fs, SpoolDirectory: "/"})
+	require.NoError(t, err)
+	uploader.Close()
+	names, err := fs.List("/")
+	require.NoError(t, err)
+	require.Equal(t, []string{"other"}, names)
+}
