@@ -1,0 +1,239 @@
+package e2e_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// edge is real nginx with deploy/nginx/gimbal.conf. Its upstream servers record requests and
+// pass them to a handler that tests can replace.
+type edge struct {
+	gatewayClient
+	upstreams []*httptest.Server
+
+	mutex    sync.Mutex
+	handler  http.Handler
+	requests []upstreamRequest
+}
+
+type upstreamRequest struct {
+	upstreamIndex int
+	summary       string // method and Range
+}
+
+func startEdge(t *testing.T, handler http.Handler) *edge {
+	nginxPath, err := exec.LookPath("nginx")
+	if err != nil {
+		t.Skip("nginx is not on PATH")
+	}
+	e := &edge{handler: handler}
+	var servers strings.Builder
+	for index := range 16 {
+		upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			e.mutex.Lock()
+			e.requests = append(e.requests, upstreamRequest{index, strings.TrimSpace(r.Method + " " + r.Header.Get("Range"))})
+			current := e.handler
+			e.mutex.Unlock()
+			current.ServeHTTP(w, r)
+		}))
+		t.Cleanup(upstream.Close)
+		e.upstreams = append(e.upstreams, upstream)
+		fmt.Fprintf(&servers, "server %s $1\n", upstream.Listener.Addr())
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	address, directory := listener.Addr().String(), t.TempDir()
+	require.NoError(t, listener.Close())
+
+	site, err := os.ReadFile("../../deploy/nginx/gimbal.conf")
+	require.NoError(t, err)
+	site = regexp.MustCompile(`server 127\.0\.0\.1:8080 (.*;)`).ReplaceAll(site, []byte(servers.String()))
+	configuration := `daemon off; master_process off; pid nginx.pid; events {} http { access_log off;
+		client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
+		` + strings.NewReplacer("listen 80;", "listen "+address+";", "/var/cache/nginx/gimbal", "cache").Replace(string(site)) + "}"
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o600))
+	startProcess(t, nginxPath, "-p", directory, "-c", "nginx.conf", "-e", "stderr")
+	e.gatewayClient = newGatewayClient("http://"+address, "")
+	waitUntil(t, func(c *assert.CollectT) { e.sendRequest(c, http.MethodGet, "/healthz", nil) })
+	e.takeRequests()
+	return e
+}
+
+func (e *edge) setHandler(handler http.Handler) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.handler = handler
+}
+
+// takeRequests returns the upstream requests since the last call.
+func (e *edge) takeRequests() (summaries []string, upstreamIndexes map[int]bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	upstreamIndexes = map[int]bool{}
+	for _, request := range e.requests {
+		summaries, upstreamIndexes[request.upstreamIndex] = append(summaries, request.summary), true
+	}
+	e.requests = nil
+	return summaries, upstreamIndexes
+}
+
+func (e *edge) requireRequests(t *testing.T, expected ...string) {
+	t.Helper()
+	summaries, _ := e.takeRequests()
+	require.Equal(t, expected, summaries)
+}
+
+func (e *edge) get(t require.TestingT, path string, headers ...string) httpResponse {
+	return e.sendRequest(t, http.MethodGet, path, nil, headers...)
+}
+
+func refuseRequest(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Retry-After", "3")
+	w.WriteHeader(http.StatusServiceUnavailable)
+}
+
+var anyBlobPath = "/v1/blobs/" + computeID(nil)
+
+func TestEdgeInFrontOfARealGateway(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	gatewayURL, err := url.Parse(c.Gateways[0].URL)
+	require.NoError(t, err)
+	e := startEdge(t, httputil.NewSingleHostReverseProxy(gatewayURL))
+	e.token = c.Token
+
+	large := testBlob{size: 33 << 20}
+	content, path := large.getContent(), "/v1/blobs/"+large.getID()
+	e.get(t, path).requireStatus(t, http.StatusNotFound)
+	for _, blob := range []testBlob{{size: 0}, {size: 700_000}, large} {
+		e.putBlob(t, blob)
+		e.checkBlob(t, blob)
+		e.takeRequests()
+		e.checkBlob(t, blob)
+		e.requireRequests(t)
+	}
+	response := e.get(t, path+"/clip.mp4?cache-buster", "Range", "bytes=0-1").requireStatus(t, http.StatusPartialContent)
+	require.Equal(t, content[:2], response.body)
+	require.Equal(t, "*", response.header.Get("Access-Control-Allow-Origin"))
+	e.requireRequests(t, "GET bytes=0-1048575")
+	require.Equal(t, content[len(content)-5:], e.get(t, path, "Range", "bytes=-5").body)
+	e.requireRequests(t, "GET bytes=33554432-34603007")
+	require.Equal(t, "HIT", e.get(t, path, "If-None-Match", `"`+large.getID()+`"`).requireStatus(t, http.StatusNotModified).header.Get("X-Edge-Cache"))
+	require.True(t, bytes.Equal(content, e.get(t, path, "Range", "bytes=5000000-5000001", "If-Range", `"other"`).body))
+	for _, size := range []int{700_000, large.size} {
+		response = e.get(t, "/v1/blobs/"+testBlob{size: size}.getID(), "Range", fmt.Sprintf("bytes=%d-", size))
+		require.Equal(t, fmt.Sprintf("bytes */%d", size), response.requireStatus(t, http.StatusRequestedRangeNotSatisfiable).header.Get("Content-Range"))
+		require.Equal(t, "*", response.header.Get("Access-Control-Allow-Origin"))
+	}
+	e.takeRequests()
+	require.Equal(t, fmt.Sprint(large.size), e.sendRequest(t, http.MethodHead, path, nil).header.Get("Content-Length"))
+	e.get(t, path+"/certificate").parseWriteReply(t, http.StatusOK)
+	e.requireRequests(t, "HEAD", "GET")
+
+	// The test shortens the two minutes that gateways allow, and leaves max-age at a year.
+	shortLived := httputil.NewSingleHostReverseProxy(gatewayURL)
+	shortLived.ModifyResponse = func(response *http.Response) error {
+		response.Header.Set("Cache-Control", strings.Replace(response.Header.Get("Cache-Control"), "s-maxage=120", "s-maxage=1", 1))
+		return nil
+	}
+	e.setHandler(shortLived)
+	blocked := testBlob{size: 1000}
+	e.putBlob(t, blocked)
+	e.checkBlob(t, blocked)
+	waitUntil(t, func(c *assert.CollectT) {
+		assert.Equal(c, "REVALIDATED", e.get(c, "/v1/blobs/"+blocked.getID()).header.Get("X-Edge-Cache"))
+	})
+	requireSuccess(t, "", "block", "--dir", c.directory, blocked.getID())
+	waitUntil(t, func(c *assert.CollectT) {
+		e.get(c, "/v1/blobs/"+blocked.getID()).requireStatus(c, http.StatusUnavailableForLegalReasons)
+		e.get(c, "/v1/blobs/"+blocked.getID(), "Range", "bytes=0-0").requireStatus(c, http.StatusUnavailableForLegalReasons)
+	})
+}
+
+func TestEdgePassesConcurrentRefusalsOnWithoutRetrying(t *testing.T) {
+	t.Parallel()
+	e := startEdge(t, http.HandlerFunc(refuseRequest))
+	const clientCount = 30
+	// No refusal is sent before all requests have arrived.
+	var arrivals, clients sync.WaitGroup
+	arrivals.Add(clientCount)
+	e.setHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		arrivals.Done()
+		arrivals.Wait()
+		refuseRequest(w, r)
+	}))
+	for range clientCount {
+		clients.Go(func() {
+			response := e.get(backgroundFailures{t}, anyBlobPath).requireStatus(backgroundFailures{t}, http.StatusServiceUnavailable)
+			assert.Equal(t, "3", response.header.Get("Retry-After"))
+		})
+	}
+	clients.Wait()
+	summaries, upstreamIndexes := e.takeRequests()
+	require.Len(t, summaries, clientCount)
+	require.Len(t, upstreamIndexes, 1, "one client's retries reach one gateway")
+}
+
+func TestEdgeSpreadsAHotBlobOverAtMostThreeGateways(t *testing.T) {
+	t.Parallel()
+	e := startEdge(t, http.HandlerFunc(refuseRequest))
+	maxCount := 0
+	for seed := range 5 {
+		for host := range byte(20) {
+			dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1+host)}}
+			e.client.Transport = &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}
+			e.get(t, "/v1/blobs/"+testBlob{seed: seed, size: 8}.getID())
+		}
+		_, upstreamIndexes := e.takeRequests()
+		maxCount = max(maxCount, len(upstreamIndexes))
+	}
+	require.Equal(t, 3, maxCount)
+}
+
+func TestEdgeSurvivesADeadGatewayAndHidesNoTruncation(t *testing.T) {
+	t.Parallel()
+	e := startEdge(t, http.HandlerFunc(refuseRequest))
+	e.get(t, anyBlobPath)
+	_, upstreamIndexes := e.takeRequests()
+	for index := range upstreamIndexes {
+		e.upstreams[index].Close()
+	}
+	require.Equal(t, "3", e.get(t, anyBlobPath).header.Get("Retry-After"), "another gateway answers")
+
+	e.setHandler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Cache-Control", "max-age=100")
+		w.Header().Set("Content-Range", "bytes 0-999999/1000000")
+		w.Header().Set("Content-Length", "1000000")
+		w.WriteHeader(http.StatusPartialContent)
+		_, _ = w.Write(make([]byte, 500_000))
+	}))
+	response, err := e.client.Get(e.url + anyBlobPath)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	_, err = io.ReadAll(response.Body)
+	require.Error(t, err)
+
+	for _, upstream := range e.upstreams {
+		upstream.Close()
+	}
+	refusal := e.get(t, anyBlobPath).requireStatus(t, http.StatusServiceUnavailable)
+	require.JSONEq(t, `{"code":"unavailable","message":"no gateway answered"}`, string(refusal.body))
+	require.NotEmpty(t, refusal.header.Get("Retry-After"))
+}
