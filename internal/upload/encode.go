@@ -26,11 +26,11 @@ func (u *Uploader) encodeGroup(ctx context.Context, s *spool, group int) ([][]by
 		return nil, err
 	}
 	defer u.encodingBudget.Release(int64(contentSize))
-	content := bufferpool.Get(contentSize)
-	defer bufferpool.Put(content)
+	content := allocateBuffer(s.layout, group, contentSize)
+	defer recycleBuffer(s.layout, group, content)
 	pairGroups := make([][]byte, s.layout.ShardCount)
 	for index := range pairGroups {
-		pairGroups[index] = bufferpool.Get(s.layout.PairGroupSize(group))
+		pairGroups[index] = allocateBuffer(s.layout, group, s.layout.PairGroupSize(group))
 	}
 	if err = s.readGroup(group, content); err != nil {
 		err = u.reportSpoolError(err)
@@ -44,6 +44,21 @@ func (u *Uploader) encodeGroup(ctx context.Context, s *spool, group int) ([][]by
 	return pairGroups, nil
 }
 
+// allocateBuffer uses the pool only for full groups. The others have arbitrary sizes, and the pool
+// would retain up to a whole budget in each size class.
+func allocateBuffer(layout blob.Layout, group, size int) []byte {
+	if layout.GroupLength(group) < layout.GroupSize() {
+		return make([]byte, size)
+	}
+	return bufferpool.Get(size)
+}
+
+func recycleBuffer(layout blob.Layout, group int, buffer []byte) {
+	if layout.GroupLength(group) == layout.GroupSize() {
+		bufferpool.Put(buffer)
+	}
+}
+
 // getCharge returns what count pair groups cost in a budget. It is capped so that one group always
 // fits the encoding budget, also when tiny stripes are mostly padding.
 func getCharge(layout blob.Layout, group, count int) int64 {
@@ -55,7 +70,7 @@ func (u *Uploader) releasePairGroups(layout blob.Layout, group int, pairGroups [
 	count := 0
 	for _, pairGroup := range pairGroups {
 		if pairGroup != nil {
-			bufferpool.Put(pairGroup)
+			recycleBuffer(layout, group, pairGroup)
 			count++
 		}
 	}

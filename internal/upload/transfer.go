@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -175,7 +174,7 @@ func (w *write) releaseBuffers(node committee.NodeID, t *transfer, group int, bu
 	}
 	delete(t.inFlight, group)
 	for _, buffer := range buffers {
-		bufferpool.Put(buffer)
+		recycleBuffer(w.content.layout, group, buffer)
 	}
 }
 

@@ -33,7 +33,7 @@ const (
 	// maxWorkerCount limits the stripes that are being hashed and spooled concurrently.
 	maxWorkerCount = 8
 	// encodingMemory limits the encoded groups of all uploads that a quorum has not stored yet.
-	encodingMemory = 112 << 20
+	encodingMemory = 96 << 20
 	// stragglerMemory limits the pair groups in flight to nodes that are behind the quorum.
 	stragglerMemory = 64 << 20
 )
