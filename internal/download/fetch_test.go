@@ -57,7 +57,8 @@ func TestRequestsToOneNodeAreBatched(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, testParams, 2, testSize)
 		require.NoError(t, c.fetchRange(Request{StripeCount: 6, Record: &c.record}))
-		readCount, _ := c.countTraffic(2)
+		readCount, sliverCount := c.countTraffic(2)
+		require.GreaterOrEqual(t, sliverCount, 6*(testMaxFaulty+1))
 		require.LessOrEqual(t, readCount, 2)
 	})
 }
