@@ -3,7 +3,7 @@ description: 1,000 nodes on many machines serve 80,000 reads/s of 200 KB blobs t
 duration: 60s
 warmup: 10s
 cluster: {nodes: 1000, standby: 100, link_mbit: 160, gateways: 100, cache_mb: 200}
-corpus: {size_mb: 20000, median_kb: 200, sigma: 0, clip_share: 0}
+corpus: {size_mb: 10000, median_kb: 200, sigma: 0, clip_share: 0}
 background: {requests_per_second: 50000, zipf: 0, range_share: 0, upload_share: 0.001}
 # 60,000 sessions that each open a fresh blob every 2 s.
 crowd: {requests_per_second: 30000, fresh_blobs: 300}
