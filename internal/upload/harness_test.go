@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -80,7 +81,7 @@ func runInBubble(t *testing.T, test func(t *testing.T, h *harness)) {
 
 		time.Sleep(maxBackgroundTime + time.Second)
 		require.True(t, h.uploader.encodingBudget.TryAcquire(encodingMemory))
-		require.True(t, h.uploader.backgroundSlots.TryAcquire(maxBackgroundCount))
+		require.Zero(t, testutil.ToFloat64(h.uploader.metrics.backgroundWrites))
 		require.True(t, h.uploader.stragglerBudget.tryAcquire("", stragglerMemory))
 		names, err := h.fs.List("/spool")
 		require.NoError(t, err)

@@ -4,6 +4,7 @@
 package upload
 
 import (
+	"container/list"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -69,7 +70,6 @@ type Uploader struct {
 	metrics *metrics
 
 	uploadSlots     *semaphore.Weighted
-	backgroundSlots *semaphore.Weighted
 	workerSlots     *semaphore.Weighted
 	encodingBudget  *semaphore.Weighted
 	stragglerBudget stragglerBudget
@@ -78,8 +78,9 @@ type Uploader struct {
 	cancel    context.CancelFunc
 	waitGroup sync.WaitGroup
 
-	mutex sync.Mutex     // guards codec, and orders waitGroup.Go before Close
-	codec *erasure.Codec // created on first use, because the parameters come with the committee
+	mutex            sync.Mutex     // guards the fields below, and orders waitGroup.Go before Close
+	codec            *erasure.Codec // created on first use, because the parameters come with the committee
+	backgroundWrites list.List      // of *write, oldest first
 }
 
 // New returns an Uploader, after it has removed the spool files of a process that crashed.
@@ -95,14 +96,13 @@ func New(config Config) (*Uploader, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Uploader{
-		config:          config,
-		metrics:         newMetrics(config.Registerer),
-		uploadSlots:     semaphore.NewWeighted(maxUploadCount),
-		backgroundSlots: semaphore.NewWeighted(maxBackgroundCount),
-		workerSlots:     semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxWorkerCount))),
-		encodingBudget:  semaphore.NewWeighted(encodingMemory),
-		ctx:             ctx,
-		cancel:          cancel,
+		config:         config,
+		metrics:        newMetrics(config.Registerer),
+		uploadSlots:    semaphore.NewWeighted(maxUploadCount),
+		workerSlots:    semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxWorkerCount))),
+		encodingBudget: semaphore.NewWeighted(encodingMemory),
+		ctx:            ctx,
+		cancel:         cancel,
 	}, nil
 }
 
@@ -123,6 +123,24 @@ func (u *Uploader) startGoroutine(task func()) bool {
 	}
 	u.waitGroup.Go(task)
 	return true
+}
+
+// addBackgroundWrite registers a certified write until remove is called. Beyond maxBackgroundCount it
+// ends the oldest, which waits only for real stragglers, whereas w may still lack a third of its shards.
+func (u *Uploader) addBackgroundWrite(w *write) (remove func()) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.backgroundWrites.Len() >= maxBackgroundCount {
+		u.backgroundWrites.Remove(u.backgroundWrites.Front()).(*write).cancel(nil)
+	}
+	element := u.backgroundWrites.PushBack(w)
+	u.metrics.backgroundWrites.Inc()
+	return func() {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.backgroundWrites.Remove(element)
+		u.metrics.backgroundWrites.Dec()
+	}
 }
 
 // getParams returns the cluster's coding parameters, or an error if this gateway cannot write.

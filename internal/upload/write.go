@@ -119,13 +119,9 @@ func (w *write) run(certificates chan<- *committee.Certificate) {
 	}
 	certificates <- w.certificate
 
-	if w.uploader.backgroundSlots.TryAcquire(1) {
-		defer w.uploader.backgroundSlots.Release(1)
-		w.uploader.metrics.backgroundWrites.Inc()
-		defer w.uploader.metrics.backgroundWrites.Dec()
-		w.deadline = time.Now().Add(min(minBackgroundTime+time.Since(startTime), maxBackgroundTime))
-		w.handleEvents(func() bool { return w.taskCount == 0 })
-	}
+	defer w.uploader.addBackgroundWrite(w)()
+	w.deadline = time.Now().Add(min(minBackgroundTime+time.Since(startTime), maxBackgroundTime))
+	w.handleEvents(func() bool { return w.taskCount == 0 })
 }
 
 // handleEvents advances the write until isDone or its context ends.

@@ -63,6 +63,22 @@ func TestStalledNodeCannotHoldTheMemoryOfConcurrentUploads(t *testing.T) {
 	})
 }
 
+func TestBacklogOfCertifiedWritesEndsTheOldest(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		h.intercept(wire.MethodCommit, delayBy(time.Hour), 3)
+		id := h.requireCertified(h.put(nil, NoTTL)).ID
+		for range maxBackgroundCount {
+			_, err := h.uploader.Certify(t.Context(), id)
+			require.NoError(t, err)
+		}
+		h.intercept(wire.MethodStore, delayBy(time.Second), 3)
+		record := h.requireCertified(h.put([]byte("content"), NoTTL))
+		time.Sleep(2 * time.Second)
+		require.Equal(t, []int{0, 1, 2, 3}, h.getHolders(record))
+		require.Less(t, int(testutil.ToFloat64(h.uploader.metrics.backgroundWrites)), maxBackgroundCount)
+	})
+}
+
 func TestFailedStoreStillGetsTheRecord(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
 		h.intercept(wire.MethodStore, failCall, 0)
