@@ -56,7 +56,8 @@ func openPebble(path string, options *pebble.Options) (db *pebble.DB, err error)
 	return pebble.Open(path, options)
 }
 
-func newPebbleOptions(fs vfs.FS, logger *slog.Logger, onCorruption func(error)) *pebble.Options {
+func newPebbleOptions(fs *retryFS, logger *slog.Logger, onCorruption func(error)) *pebble.Options {
+	scheduler := &compactionScheduler{closing: fs.abandoned}
 	options := &pebble.Options{
 		FS:     unlockedFS{fs},
 		Logger: pebbleLogger{logger},
@@ -70,11 +71,14 @@ func newPebbleOptions(fs vfs.FS, logger *slog.Logger, onCorruption func(error)) 
 		EventListener: &pebble.EventListener{
 			// The default handler exits the process.
 			DataCorruption: func(info pebble.DataCorruptionInfo) { onCorruption(info.Details) },
+			BackgroundError: func(err error) {
+				if !scheduler.hasFailed.Swap(true) {
+					logger.Warn("index maintenance failed", "error", err)
+				}
+			},
 		},
 	}
-	// The default scheduler wakes up ten times a second to grant compactions that this one grants
-	// when a flush or compaction ends.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = scheduler
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Entries are hashes and signatures, which do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })

@@ -242,3 +242,26 @@ func TestScanThatFailsHalfwayReturnsTheError(t *testing.T) {
 		require.True(t, f.IsSynced(0), "an I/O error is not corruption")
 	})
 }
+
+func TestFailedIndexCompactionIsRetriedWithADelay(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var failureCount atomic.Int64
+		f.setInjector(func(op errorfs.Op) error {
+			// The limit ends a retry loop in which no time passes.
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && failureCount.Add(1) < 1000 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		for i := range 6 {
+			require.NoError(t, f.index.db.Set([]byte{markerPrefix, 0}, []byte{byte(i)}, nil))
+			require.NoError(t, f.index.db.Flush())
+		}
+		advanceTime(10 * time.Second)
+		require.Positive(t, failureCount.Load())
+		require.Less(t, failureCount.Load(), int64(1000))
+		f.setInjector(nil)
+		advanceTime(2 * indexCompactionRetryDelay)
+		require.Less(t, f.index.db.Metrics().Levels[0].TablesCount, int64(4))
+	})
+}

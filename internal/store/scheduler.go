@@ -1,0 +1,58 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const indexCompactionRetryDelay = time.Second
+
+// compactionScheduler lets Pebble run one compaction at a time. Pebble's own scheduler wakes up ten
+// times a second while idle, and repeats a failed compaction without delay.
+type compactionScheduler struct {
+	db        pebble.DBForCompaction
+	closing   <-chan struct{}
+	isRunning atomic.Bool
+	hasFailed atomic.Bool
+	mutex     sync.Mutex // guards db, which is nil once Pebble closes
+}
+
+func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	return s.isRunning.CompareAndSwap(false, true), s
+}
+
+// Done is called after each compaction, without Pebble's mutex.
+func (s *compactionScheduler) Done() {
+	if s.hasFailed.Swap(false) {
+		select {
+		case <-time.After(indexCompactionRetryDelay):
+		case <-s.closing:
+			return
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// After a refusal, Pebble does not call TrySchedule again until Schedule has been called.
+	for s.isRunning.Store(false); s.db != nil; s.isRunning.Store(false) {
+		isWaiting, _ := s.db.GetWaitingCompaction()
+		if !isWaiting || !s.isRunning.CompareAndSwap(false, true) || s.db.Schedule(s) {
+			return
+		}
+	}
+}
+
+func (s *compactionScheduler) Register(_ int, db pebble.DBForCompaction) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.db = db
+}
+
+func (s *compactionScheduler) Unregister() { s.Register(0, nil) }
+
+func (*compactionScheduler) UpdateGetAllowedWithoutPermission()                {}
+func (*compactionScheduler) Started()                                          {}
+func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
