@@ -1,0 +1,77 @@
+# The seeded simulation
+
+## Problem
+
+The handover rules were checked only on a small model, without expiry, deletion, pending data, controller recovery or
+real disks. The real code needs the same scrutiny, at a cost that allows tens of thousands of runs.
+
+## Design
+
+The real processes run in a `testing/synctest` bubble. The alternative, a single-threaded event loop, would have needed
+the product written as callbacks. A seed costs about 0.5 s of CPU, with a flat profile: signature checks and the audits'
+opening of disk copies take about a tenth each.
+
+**Checks on internal state, not only on responses.** A false 404 needs several coincidences, whereas the broken rule
+behind it shows at once. So the simulation inspects acknowledgements and votes as nodes send them, and audits copies of
+the disks reduced to their synced state.
+
+**Exact replay.** `synctest` fixes time but not the runtime's random choices. The `simulate` command patches eight
+places in the standard library through a build overlay. Three runs each of seeds 11 to 13 gave byte-identical debug
+traces on a loaded machine. Running without garbage collection adds about a quarter in system time. Even adding a timer
+for debugging changes the run, since timers draw a random number; adding log lines does not.
+
+**Healing hides weak rules.** In the first version, random seeds caught neither an early release nor a missing sync
+after a restart (0 of 100 each), because missed writes healed within seconds. Half of the unrestricted rounds now keep
+some nodes behind and some copies stalled, and a vote must include every certificate from before the node's restart.
+Together these two changes raised detection to 18 and 36 of 150 seeds.
+
+## Mutations
+
+`simulate 1 100 --mutation NAME` at commit 7dbe7bc:
+
+| Removed rule | Seeds that fail, of 100 | Directed tests that fail |
+|---|---|---|
+| `fence`: acknowledge a commit of an older epoch | 24 | 1 |
+| `segment-fsync`: do not sync pairs | 100 | 23 |
+| `commit-fsync`: do not sync the record before the acknowledgement | 75 | 3 |
+| `early-release`: delete pairs that the owner did not confirm | 11 | 3 |
+| `release-recheck`: run a queued deletion without rechecking the epoch | 3 | 1 |
+| `restart-sync`: vote without a sync after a restart | 30 | 1 |
+| `sync-quorum`: sync from f + 1 indexes | 0 | 1 |
+| `synced-marker`: count a dropped index as empty | 0 | 1 |
+| `vote-epoch`: add up votes of different epochs | 0 | 2 |
+
+The last three show that a large number of passing seeds says little about the quorum rules. Those rest on the directed
+tests.
+
+## The long run
+
+`simulate 1 20000` at commit 7dbe7bc took 16 minutes on 14 shared cores. No blob was lost, and there was no wrong byte
+and no false 404. Two seeds failed:
+
+- Seed 6944 never ended. That is the compaction loop below.
+- Seed 16842 refused one read of a saved blob with 503 while a node with exactly `f` shards was paused. That commit has
+  the baseline read policy, which waits 500 ms for a silent node and may then ask the same node for another shard. Two
+  such waits exceed the gateway's 0.9 s, and the trace fits that. The baseline policy was left unchanged, so the run has
+  to be repeated with ranking and hedging.
+
+## Bugs found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Acknowledged pairs were missing after a power loss (4 of 2,500 seeds). | The active segment file had been removed. Its descriptor still accepted writes and syncs. | A commit checks that the file exists. |
+| A valid token got 401 (8 of 200 seeds). | A gateway with an empty disk had not received the tokens yet. | 503 until the first committee. |
+| A node never left its epoch after its data directory was emptied while it ran (directed test). | The membership directory was created only at startup. | It is created again when a write finds it missing. |
+| Repair of a 4 MiB blob never finished on a link limited to 32 KB/s (1 of 1,200 seeds). | Each call's timeout assumed the minimum rate for that call alone, so concurrent calls timed out together and restarted. | The timeout allows for all concurrent calls. |
+| A run never ended (1 of 20,000 seeds). | Pebble repeats a failed compaction without delay, here one of a corrupt table. In production that occupies a core for as long as reads fail. | The store's compaction scheduler waits 1 s after a failure. |
+
+The link in the repair case had no bottleneck. An early version of the downlink rate controller took 80 ms of jitter for a
+queue and fell to its minimum rate.
+
+## Checks that were wrong
+
+- "Each deletion creates at most one tombstone generation." A deletion that races with an upload retries on the next
+  generation, which is a valid order of the two. A tombstone now needs a deletion that was running when it became possible.
+- An audit stopped a crashed process, which let virtual time pass between the copies of two disks. It now only reads.
+- "No honest node is ever quarantined." The controller keeps accusations, and a liar later came to own more than `f`
+  shards, which is outside the fault model. The check now excludes that case.
