@@ -34,7 +34,7 @@ func newTLSClient(t testing.TB, authority *identity.Authority) *rpc.Endpoint {
 
 func TestTLSCarriesCallsAndAuthenticatesBothEnds(t *testing.T) {
 	authority := newAuthority(t)
-	_, address := startServer(t, newTLSNetwork(t, authority, nodePeer), "127.0.0.1:0", new(fixture).handleCall)
+	server, address := startServer(t, newTLSNetwork(t, authority, nodePeer), "127.0.0.1:0", new(fixture).handleCall)
 	client, target := newTLSClient(t, authority), rpc.Target{ID: nodePeer.ID, Address: address}
 
 	var workers errgroup.Group
@@ -48,6 +48,10 @@ func TestTLSCarriesCallsAndAuthenticatesBothEnds(t *testing.T) {
 	_, err = client.Call(t.Context(), rpc.Target{ID: "node-2", Address: address}, rpc.Request{})
 	require.ErrorIs(t, err, rpc.ErrUnavailable)
 	_, err = newTLSClient(t, newAuthority(t)).Call(t.Context(), target, rpc.Request{})
+	require.ErrorIs(t, err, rpc.ErrUnavailable)
+
+	server.Close()
+	_, err = client.Call(t.Context(), target, rpc.Request{})
 	require.ErrorIs(t, err, rpc.ErrUnavailable)
 }
 
