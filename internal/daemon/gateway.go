@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +23,10 @@ import (
 	"github.com/vanterra/gimbal/internal/upload"
 	"github.com/vanterra/gimbal/internal/wire"
 )
+
+// gatewayGCPercent is below Go's default of 100, which would let garbage double the cache and the
+// buffers. They hold no pointers, so collections are cheap.
+const gatewayGCPercent = 40
 
 // GatewayConfig holds the settings of a gateway.
 type GatewayConfig struct {
@@ -39,6 +45,9 @@ type GatewayConfig struct {
 func RunGateway(ctx context.Context, directory string, config GatewayConfig) error {
 	if config.MaxBlobSize == 0 || config.MaxBlobSize > blob.MaxSize {
 		return fmt.Errorf("--max-blob-size is %d, expected 1 to %d bytes", config.MaxBlobSize, int64(blob.MaxSize))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gatewayGCPercent)
 	}
 	return runProcess(ctx, directory, identity.RoleGateway, config.Config, func(ctx context.Context, p *process) error {
 		return p.runGateway(ctx, config)
