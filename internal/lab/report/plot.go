@@ -95,7 +95,8 @@ func (p *plot) drawLatency(result *measure.Result) {
 		run          *measure.Run
 		matches      func(measure.Group) bool
 	}{
-		{"control run, cold", "#999999", result.Control, isCold},
+		{"control run", "#cccccc", result.Control, isBackground},
+		{"control run, cold", "#777777", result.Control, isCold},
 		{"crowd", "#009e73", result.Test, isCrowd},
 		{"background", "#0072b2", result.Test, isBackground},
 		{"background, cold", "#d55e00", result.Test, isCold},

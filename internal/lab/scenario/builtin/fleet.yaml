@@ -1,8 +1,9 @@
 name: fleet
 description: 1,000 nodes on many machines serve 80,000 reads/s of 200 KB blobs through a rotation with 5% slow.
 duration: 60s
-warmup: 10s
-cluster: {nodes: 1000, standby: 100, link_mbit: 160, gateways: 100, cache_mb: 200}
+# Connections and the repair of writes that the corpus upload missed take 20 s to settle.
+warmup: 20s
+cluster: {nodes: 1000, standby: 100, link_mbit: 160, gateways: 120, cache_mb: 200}
 corpus: {size_mb: 10000, median_kb: 200, sigma: 0, clip_share: 0}
 background: {requests_per_second: 50000, zipf: 0, range_share: 0, upload_share: 0.001}
 # 60,000 sessions that each open a fresh blob every 2 s.

@@ -1,0 +1,91 @@
+# 1,000 nodes and 80,000 reads a second
+
+The question was whether anything in Gimbal grows faster than the cluster. Every figure is from one run. All runs used
+the read policy, cache, admission and link scheduler as they were shortly before they were committed, so no commit
+reproduces them exactly. No run had a wrong answer.
+
+## Set-up
+
+`gimbal-lab bench fleet --set cluster.mtu=32000` on AMD EPYC VMs of 6 cores, with data on tmpfs. A VM had either one
+gateway and its load generator, or 7 to 10 nodes, each behind a kernel link of 160 Mbit/s. Blobs are 200 KB. The
+background is 50 uniform reads/s per node, half of its link. The crowd adds 30 reads/s per node, of 300 fresh blobs per
+1,000 nodes. At the start of the test run, 10% of the nodes are replaced and 5% become ten times slower.
+
+The VMs reach each other through user-space tunnels, with round trips of 2 to 3 ms. A tunnel took 0.4 to 0.9 of a core
+and cannot use more than one, and processors differed in speed. Latency and CPU here are worse than on a real network.
+
+## Throughput is linear
+
+Links at 60 Mbit/s, cold demand at 1.2 times their capacity, no retries, 15 s, and one gateway VM and 1.1 node VMs per
+10 nodes:
+
+| Nodes | Delivered, Gbit/s | Per node, Mbit/s | Of linear | Slowest refusal |
+|---|---|---|---|---|
+| 100 | 6.09 | 60.9 | 100% | 78 ms |
+| 300 | 18.0 | 60.1 | 99% | 611 ms |
+| 1,000 | 59.0 | 59.0 | 97% | 624 ms |
+
+The links were full at every size. Delivery can exceed them because 1 to 3% of reads hit the cache or joined a fetch.
+
+## The launch
+
+| Nodes | Gateway + node VMs | Seconds | Reads/s | Control p99 | Test p99 | Ratio | Failed in the test run |
+|---|---|---|---|---|---|---|---|
+| 100 | 10 + 11 | 20 | 8,006 | 27 ms | 77 ms | 2.87 | 0 |
+| 100 (disturbed) | 10 + 11 | 30 | 8,017 | 102 ms | 102 ms | 1.00 | 0 |
+| 300 (disturbed) | 30 + 33 | 30 | 24,061 | 150 ms | 123 ms | 0.82 | 0 |
+| 1,000 | 100 + 110 | 30 | 76,504 | infinite | infinite | | 4.4% (void) |
+| 1,000 | 100 + 154 | 30 | 78,618 | infinite | infinite | | 1.8% (void) |
+| **1,000, fewer requests** | 120 + 134 | 25 | **79,979** | 107 ms | 131 ms | **1.22** | **0** |
+| The same, one machine destroyed | 120 + 134 | 20 | 79,889 | not run | 183 ms | | 0.005% |
+
+Caches served 35 to 39% of the reads. VMs were being added to the network during the two disturbed runs, whose ratios
+mean nothing.
+
+**The first two tries at 1,000 nodes failed, with 5 to 6% errors even in the control run.** The first guess was the node
+VMs' tunnels, at about 88% of a core. Forty-four more node VMs did not cure it. Results by host then showed that about a
+tenth of the gateway VMs, which had next to no idle CPU, had nearly all the failures. There, refusals brought 27-fold retries
+from a generator on the same cores, which kept the gateway short of CPU.
+
+The gateways' counters showed why they were so busy: 41 requests per cold read, where 22 suffice. Before it knew a blob's
+size, a read spread three stripes over different nodes, and these blobs have one. With the stripe count learned from
+recent reads it is 23. That and 20 more gateways came together, so their shares of the cure are unknown. Gateway CPU in
+the control run fell from 166 to 134 cores, and node CPU from 313 (on more VMs) to 262.
+
+**The ratio of 1.22 flatters.** That control run had not settled after the corpus upload: its first second had a p99 of
+1.9 s, and 618 reads (0.05%) failed in its first 8 s. Its last 10 s had 66 to 106 ms per second. The test run had 242 to
+463 ms in each of its first four seconds, while 120 caches each fetched the fresh blobs and the epoch began, and
+74 to 135 ms from the sixth on. Against the settled control it is about 1.7 overall, and 3 to 6 in those four seconds. The
+scenario's warm-up is now 20 s instead of 10; that has not been run.
+
+**The destroyed machine** had 8 nodes and went 6 to 8 s into the run. The p99 of the seconds from 6 on was 113, 183, 109
+and 99 ms, and no background read failed after the fourth second. The failures belong to the unsettled start.
+
+**Handover of small pairs misses its target.** Pairs of 18 KB moved at about 25 Mbit/s per receiver or less, on links of 160. The
+one handover that ended within its run took 25 s, eight times its line-rate time. The cause is not established.
+
+## What grows with the cluster
+
+| | 100 nodes | 300 | 1,000 |
+|---|---|---|---|
+| Ready, s | 3.2 | 4.3 | 8 to 11 |
+| Node memory in the control run, MiB | 61 | 66 | 76 |
+| Gateway memory, MiB (cache: 20, 60, 200 MB) | 103 | 189 | 533 |
+| Gateway file descriptors | 365 | | 2,192 |
+| Controller memory before / during the rotation, MiB | 63 / 79 | 99 / 135 | 222 / 388 |
+| Controller cores during the rotation | 0.23 | 0.40 | 0.54 |
+| Control traffic per node, kbit/s | 112 | 53 | 30 |
+| Call that starts a rotation, s | 0.9 | | 2 to 4 |
+
+Only gateway connections are quadratic: two per gateway and node, 260,000 here, each with a TLS handshake. Reads are then
+spread so thinly over connections that each sliver is its own packet and wake-up. A node's peers stay near 130.
+
+## 1,000 nodes on one machine
+
+This target is not met. On 18 cores of a busy 32-core VM, 1,100 node processes were ready in 59 and 62 s, at 67 to 70 MiB
+resident each. Creating the 1,100 links takes about 5 s more. `launch-1000` at its full load saturated the cores: 90% of
+reads failed and the generator lagged by 11 s. The standard cluster alone needs 14 cores for the same bytes, and 1,100
+idle nodes need 7 more. At the epoch's start, TLS handshakes with new peers were a sixth of the nodes' samples.
+
+The shapers' own share of that CPU was not measured, and no user-space link was built to compare with
+([lab.md](lab.md) has the reasons). It has not been tried on an idle machine of 32 cores or more.
