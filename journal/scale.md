@@ -82,10 +82,11 @@ spread so thinly over connections that each sliver is its own packet and wake-up
 
 ## 1,000 nodes on one machine
 
-This target is not met. On 18 cores of a busy 32-core VM, 1,100 node processes were ready in 59 and 62 s, at 67 to 70 MiB
+This target is not met. On 18 cores of a busy 32-core VM, 1,100 node processes were ready in 59, 62 and about 95 s, at 67 to 70 MiB
 resident each. Creating the 1,100 links takes about 5 s more. `launch-1000` at its full load saturated the cores: 90% of
 reads failed and the generator lagged by 11 s. The standard cluster alone needs 14 cores for the same bytes, and 1,100
-idle nodes need 7 more. At the epoch's start, TLS handshakes with new peers were a sixth of the nodes' samples.
+idle nodes need 7 more. At the epoch's start, TLS handshakes with new peers were a sixth of the nodes' samples. A try at
+40% of the load was stopped by a time limit before it had measured anything.
 
 The shapers' own share of that CPU was not measured, and no user-space link was built to compare with
 ([lab.md](lab.md) has the reasons). It has not been tried on an idle machine of 32 cores or more.
