@@ -68,6 +68,9 @@ func newPebbleOptions(fs *retryFS, logger *slog.Logger, onCorruption func(error)
 		MemTableSize:        4 << 20,
 		MaxOpenFiles:        512,
 		MaxManifestFileSize: 1 << 20,
+		// The statistics collector retries an unreadable table in a busy loop. Without it, deleted
+		// entries give up their space only in ordinary compactions.
+		DisableTableStats: true,
 		EventListener: &pebble.EventListener{
 			// The default handler exits the process.
 			DataCorruption: func(info pebble.DataCorruptionInfo) { onCorruption(info.Details) },

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -263,5 +264,24 @@ func TestFailedIndexCompactionIsRetriedWithADelay(t *testing.T) {
 		f.setInjector(nil)
 		advanceTime(2 * indexCompactionRetryDelay)
 		require.Less(t, f.index.db.Metrics().Levels[0].TablesCount, int64(4))
+	})
+}
+
+func TestUnreadableTableCausesNoBusyLoop(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.fillIndex()
+		f.stopStore()
+		var failureCount atomic.Int64
+		f.setInjector(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".sst") && failureCount.Add(1) < 1000 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		db, err := openDatabase(f.getConfig().FS, "/data/index", slog.New(slog.DiscardHandler), func(error) {})
+		require.NoError(t, err)
+		advanceTime(10 * time.Second)
+		require.NoError(t, db.Close())
+		require.Less(t, failureCount.Load(), int64(1000))
 	})
 }
