@@ -64,6 +64,7 @@ and no false 404. Two seeds failed:
 | A node never left its epoch after its data directory was emptied while it ran (directed test). | The membership directory was created only at startup. | It is created again when a write finds it missing. |
 | Repair of a 4 MiB blob never finished on a link limited to 32 KB/s (1 of 1,200 seeds). | Each call's timeout assumed the minimum rate for that call alone, so concurrent calls timed out together and restarted. | The timeout allows for all concurrent calls. |
 | A run never ended (1 of 20,000 seeds). | Pebble repeats a failed compaction without delay, here one of a corrupt table. In production that occupies a core for as long as reads fail. | The store's compaction scheduler waits 1 s after a failure. |
+| Another run never ended (1 of 100 seeds under `go test`). | Pebble's table statistics collector also retries a corrupt table without delay. | Table statistics are off. |
 
 The link in the repair case had no bottleneck. An early version of the downlink rate controller took 80 ms of jitter for a
 queue and fell to its minimum rate.
@@ -72,6 +73,7 @@ queue and fell to its minimum rate.
 
 - "Each deletion creates at most one tombstone generation." A deletion that races with an upload retries on the next
   generation, which is a valid order of the two. A tombstone now needs a deletion that was running when it became possible.
-- An audit stopped a crashed process, which let virtual time pass between the copies of two disks. It now only reads.
+- An audit stopped a crashed process, which let virtual time pass between the copies of two disks. It now only reads,
+  and starts again if time passed while it opened a corrupt index.
 - "No honest node is ever quarantined." The controller keeps accusations, and a liar later came to own more than `f`
   shards, which is outside the fault model. The check now excludes that case.

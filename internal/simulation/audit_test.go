@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
@@ -21,7 +23,7 @@ type durableEntry struct {
 
 // auditCache saves reading a disk that has not been synced since the last audit.
 type auditCache struct {
-	disk      *disk
+	memory    *vfs.MemFS
 	syncCount int64
 	content   *diskContent
 }
@@ -65,11 +67,12 @@ func isPairIntact(s *store.Store, entry store.Entry, shard int) bool {
 }
 
 func (n *nodeHost) getContent() *diskContent {
+	memory, syncCount := n.disk.memory, n.disk.syncCount.Load()
 	if p := n.process.Load(); p != nil && p.isDead.Load() {
-		return n.world.readDisk(newDisk(p.survivingFS))
+		memory, syncCount = p.survivingFS, 0
 	}
-	if syncCount := n.disk.syncCount.Load(); n.audited.disk != n.disk || n.audited.syncCount != syncCount {
-		n.audited = auditCache{n.disk, syncCount, n.world.readDisk(n.disk)}
+	if n.audited.memory != memory || n.audited.syncCount != syncCount {
+		n.audited = auditCache{memory, syncCount, n.world.readDisk(newDisk(memory))}
 	}
 	return n.audited.content
 }
@@ -77,10 +80,15 @@ func (n *nodeHost) getContent() *diskContent {
 // auditDisks checks promise 1 and I3 as if every node lost power now: a saved blob can be decoded,
 // and no shard that has not failed has lost a pair that it acknowledged or stored with its record.
 func (w *world) auditDisks() map[committee.NodeID]*diskContent {
-	w.advanceTime(0)
 	contents := map[committee.NodeID]*diskContent{}
-	for _, n := range w.nodes {
-		contents[n.id] = n.getContent()
+	// Opening a corrupt index can take time. The contents must be of one instant, so they are then
+	// read again, mostly from the cache.
+	for startTime := (time.Time{}); !startTime.Equal(time.Now()); {
+		w.advanceTime(0)
+		startTime = time.Now()
+		for _, n := range w.nodes {
+			contents[n.id] = n.getContent()
+		}
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
