@@ -65,6 +65,7 @@ and no false 404. Two seeds failed:
 | Repair of a 4 MiB blob never finished on a link limited to 32 KB/s (1 of 1,200 seeds). | Each call's timeout assumed the minimum rate for that call alone, so concurrent calls timed out together and restarted. | The timeout allows for all concurrent calls. |
 | A run never ended (1 of 20,000 seeds). | Pebble repeats a failed compaction without delay, here one of a corrupt table. In production that occupies a core for as long as reads fail. | The store's compaction scheduler waits 1 s after a failure. |
 | Another run never ended (1 of 100 seeds under `go test`). | Pebble's table statistics collector also retries a corrupt table without delay. | Table statistics are off. |
+| A read of a saved blob got 503 with one faulty node (1 of 400 seeds, with coalescing). | It joined a fetch from before the write. The trace fits a lookup whose votes were split between "absent" and "live", and "absent" was never requested again; a directed test reproduces that. | An undecided lookup asks every owner again. |
 
 The link in the repair case had no bottleneck. An early version of the downlink rate controller took 80 ms of jitter for a
 queue and fell to its minimum rate.

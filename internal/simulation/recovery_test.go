@@ -181,3 +181,16 @@ func TestSymbolRepairFinishesOnASlowLink(t *testing.T) {
 		s.requireConverged(time.Minute)
 	})
 }
+
+// A and B vote "absent" before the write, and nobody else answers. The read must ask them again.
+func TestUndecidedLookupSeesAConcurrentWrite(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.refuseMessages(func(m message) bool { return m.from == "g1" && m.isTo("CD") })
+		b, status := s.newBlob(100), 0
+		s.tasks.Go(func() { status = s.reader.readBlob(b) })
+		s.advanceTime(100 * time.Millisecond)
+		require.Equal(t, http.StatusCreated, s.writer.putBlob(b, 0))
+		s.tasks.Wait()
+		require.Equal(t, http.StatusOK, status)
+	})
+}

@@ -135,9 +135,8 @@ func (c *Client) collectVotes(ctx context.Context, id blob.ID, tally *Tally, isD
 	}
 }
 
-// pollOwner sends the votes of member to ballots. It stops after a final one: authoritative for
-// every owned shard and "absent". A "live" vote is requested again, because it changes when the
-// node learns of a tombstone.
+// pollOwner sends the votes of member to ballots. No vote is final: a concurrent write or deletion
+// can split the votes so that neither side decides, until the earlier voters are asked again.
 func (c *Client) pollOwner(
 	ctx context.Context, member committee.Member, epoch uint64, id blob.ID, owned committee.ShardSet, ballots chan<- ballot,
 ) {
@@ -154,11 +153,7 @@ func (c *Client) pollOwner(
 		case <-ctx.Done():
 			return
 		}
-		isAuthoritative := err == nil && vote.Epoch == epoch && owned.Subtract(vote.Authoritative).IsEmpty()
-		if isAuthoritative && !vote.IsLive {
-			return
-		}
-		if isAuthoritative {
+		if err == nil && vote.Epoch == epoch && owned.Subtract(vote.Authoritative).IsEmpty() {
 			delay = max(delay, maxLookupRetryDelay/2)
 		}
 		if Sleep(ctx, delay) != nil {
