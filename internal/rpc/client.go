@@ -50,7 +50,7 @@ func (e *Endpoint) startCall(call *PendingCall, target Target, request Request) 
 	if request.Class >= classCount {
 		return fmt.Errorf("rpc: request has the unknown class %d", request.Class)
 	}
-	client, err := e.getClient(target)
+	client, err := e.getClient(e.getRouteKey(target, request.Class))
 	if err != nil {
 		return err
 	}
@@ -113,9 +113,9 @@ type clientConnection struct {
 	refusal        error // what new calls fail with while there is no usable conn
 }
 
-func newClientConnection(e *Endpoint) *clientConnection {
+func newClientConnection(e *Endpoint, lane Class) *clientConnection {
 	c := &clientConnection{calls: map[uint32]*PendingCall{}}
-	c.endpoint, c.side, c.maxIdleTicks = e, c, clientIdleTicks
+	c.endpoint, c.side, c.maxIdleTicks, c.lane = e, c, clientIdleTicks, lane
 	return c
 }
 
@@ -135,7 +135,7 @@ func (c *clientConnection) addCall(call *PendingCall, request outgoingMessage) e
 	for c.lastCallID++; c.calls[c.lastCallID] != nil; {
 		c.lastCallID++
 	}
-	call.client, call.outbox = c, outbox{callID: c.lastCallID, class: request.next.class}
+	call.client, call.outbox = c, outbox{callID: c.lastCallID, urgency: urgency{request.next.class, request.next.priority}}
 	request.next.callID = c.lastCallID
 	c.calls[c.lastCallID] = call
 	c.idleTicks = 0

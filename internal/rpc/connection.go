@@ -14,19 +14,12 @@ const (
 	tickInterval = time.Second
 	// silenceTicks is how long a connection with open calls may receive nothing.
 	silenceTicks = 10
-	// stallTicks is how long one write may block.
+	// stallTicks is how long one write may block, or wait for credit.
 	stallTicks = 60
 	// clientIdleTicks is how long a connection stays open without calls. The server waits longer, so
 	// that its close does not race with a new call.
 	clientIdleTicks = 300
 	serverIdleTicks = 2 * clientIdleTicks
-)
-
-const (
-	// maxBatchSize limits one write.
-	maxBatchSize = 256 << 10
-	// maxControlSize limits the control frames that a peer can provoke without reading them.
-	maxControlSize = 1 << 20
 )
 
 var errIdle = errors.New("connection is idle")
@@ -47,20 +40,29 @@ type connection struct {
 	side         side
 	maxIdleTicks int
 	hasReceived  atomic.Bool // since the last tick
+	uplink       uplinkState
+	downlink     downlinkState
 
 	mutex      sync.Mutex
 	conn       Conn  // nil while dialing
 	err        error // why the connection was closed
+	lane       Class // the server learns it from the first request
 	control    []byte
-	queue      []*outbox // calls with unsent messages, oldest first
+	queue      []*outbox // calls with unsent messages, by urgency and then by arrival
 	copiedSize int       // bytes of queued messages that are copies
 	isWriting  bool
+	isWaiting  bool // for the uplink
 	flushTimer *time.Timer
 	isDelayed  bool // flushTimer is running
 	hasSent    bool // since the last tick
 	isAwaited  bool // a call was cancelled, perhaps because the peer is dead, and nothing has arrived since
 
-	silentTicks, stalledTicks, idleTicks int
+	queuedSize     int // unsent bytes of messages
+	queuedReadSize int // this connection's share of uplink.queuedReadSize
+	// Offsets count the body bytes of messages since the connection began.
+	sentOffset, creditOffset, announcedOffset int64
+
+	silentTicks, stalledTicks, creditTicks, idleTicks int
 }
 
 // Read records progress, so that a large frame on a slow link does not count as silence.
@@ -84,6 +86,7 @@ func (c *connection) run(conn Conn) error {
 
 	err := c.readFrames(&frameReader{input: c})
 	c.endpoint.removeConnection(c)
+	c.endpoint.downlink.removeConnection(c)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeLocked(err)
@@ -104,6 +107,17 @@ func (c *connection) readFrames(reader *frameReader) error {
 			c.mutex.Lock()
 			c.sendControl(frame{kind: frameKeepalive})
 			c.mutex.Unlock()
+		case frameProgress:
+			c.endpoint.downlink.handleProgress(c, &f)
+		case frameCredit:
+			c.mutex.Lock()
+			if f.offset > c.creditOffset {
+				c.creditOffset, c.creditTicks = f.offset, 0
+			}
+			if c.queuedSize > 0 && !c.isWaiting {
+				c.startWriter()
+			}
+			c.mutex.Unlock()
 		default:
 			err = c.side.handleFrame(reader, &f)
 		}
@@ -118,107 +132,15 @@ func (c *connection) closeLocked(cause error) {
 	}
 	c.err = cause
 	c.stopFlushTimer()
+	if c.isWaiting {
+		c.endpoint.uplink.withdrawRequest(c)
+	}
 	for len(c.queue) > 0 {
 		c.dropMessages(c.queue[len(c.queue)-1])
 	}
 	if c.conn != nil {
 		c.conn.Close()
 	}
-}
-
-// sendControl queues a frame without a body, ahead of all messages. The caller holds the mutex.
-func (c *connection) sendControl(f frame) {
-	if len(c.control) > maxControlSize {
-		c.closeLocked(fmt.Errorf("peer left %d bytes of control frames unread", len(c.control)))
-		return
-	}
-	c.control = f.appendTo(c.control)
-	c.startWriter()
-}
-
-// claimWriter reports whether the caller, which holds the mutex, must call writeFrames.
-func (c *connection) claimWriter() bool {
-	if c.isWriting || c.conn == nil || c.err != nil {
-		return false
-	}
-	c.isWriting = true
-	return true
-}
-
-func (c *connection) startWriter() {
-	if c.claimWriter() {
-		// The reader is still counted in the wait group, because it sets err before it ends.
-		c.endpoint.goroutines.Go(c.writeFrames)
-	}
-}
-
-// flushAfter starts the writer within delay. The caller holds the mutex.
-func (c *connection) flushAfter(delay time.Duration) {
-	if c.isWriting || c.isDelayed {
-		return
-	}
-	c.isDelayed = true
-	if c.flushTimer == nil {
-		c.flushTimer = time.AfterFunc(delay, c.flush)
-	} else {
-		c.flushTimer.Reset(delay)
-	}
-}
-
-func (c *connection) stopFlushTimer() {
-	if c.isDelayed {
-		c.isDelayed = false
-		c.flushTimer.Stop()
-	}
-}
-
-func (c *connection) flush() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.startWriter()
-}
-
-// writeFrames writes batches until nothing is queued.
-func (c *connection) writeFrames() {
-	buffer := getBuffer(maxBatchSize)
-	defer putBuffer(buffer)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.stopFlushTimer()
-	for c.err == nil && (len(c.control) > 0 || len(c.queue) > 0) {
-		batch := c.appendBatch((*buffer)[:0])
-		c.mutex.Unlock()
-		_, err := c.conn.Write(batch)
-		c.mutex.Lock()
-		c.hasSent, c.stalledTicks = true, 0
-		if err != nil {
-			c.closeLocked(err)
-		}
-	}
-	c.isWriting = false
-}
-
-// appendBatch copies frames while the mutex is held, so a cancelled message is never read again.
-func (c *connection) appendBatch(batch []byte) []byte {
-	sentBytes := &c.endpoint.sentBytes
-	if len(c.control) > 0 {
-		sentBytes[ClassControl].Add(float64(len(c.control)))
-		batch, c.control = append(batch, c.control...), nil
-	}
-	const reserve = frameHeaderSize + maxFieldsSize + maxErrorSize
-	for len(c.queue) > 0 && len(batch) < maxBatchSize-reserve {
-		box := c.queue[0]
-		message := &box.messages[0]
-		kind, start := message.next.kind, len(batch)
-		batch = message.appendFrame(batch, maxBatchSize-start-frameHeaderSize-maxFieldsSize)
-		sentBytes[box.class].Add(float64(len(batch) - start))
-		box.hasStarted = true
-		if message.remainingSize == 0 {
-			c.popMessage(box)
-			c.side.onSent(box.callID, kind)
-		}
-	}
-	return batch
 }
 
 // checkTimeouts runs once per tick. While calls are open, each side sends at least every other tick.
@@ -236,6 +158,9 @@ func (c *connection) checkTimeouts() {
 	if c.isWriting {
 		c.stalledTicks++
 	}
+	if c.creditTicks++; c.queuedSize == 0 || c.getSendableSize() > 0 {
+		c.creditTicks = 0
+	}
 	switch {
 	case c.silentTicks > silenceTicks:
 		c.closeLocked(fmt.Errorf("received nothing for %v", silenceTicks*tickInterval))
@@ -243,6 +168,8 @@ func (c *connection) checkTimeouts() {
 		c.closeLocked(fmt.Errorf("a write blocked for %v", stallTicks*tickInterval))
 	case c.idleTicks > c.maxIdleTicks:
 		c.closeLocked(errIdle)
+	case c.creditTicks > stallTicks:
+		c.closeLocked(fmt.Errorf("received no credit for %v", stallTicks*tickInterval))
 	case c.isAwaited && c.silentTicks > 1 && !c.isWriting:
 		c.sendControl(frame{kind: framePing})
 	case isBusy && !c.hasSent && !c.isWriting:

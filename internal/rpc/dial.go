@@ -20,7 +20,13 @@ const (
 	failureRetention = time.Minute
 )
 
-// route is the state of one target. The endpoint's mutex guards it.
+type routeKey struct {
+	target Target
+	lane   Class
+	index  int // among parallel connections
+}
+
+// route is the state of one lane to one target. The endpoint's mutex guards it.
 type route struct {
 	client  *clientConnection // nil between connections
 	err     error             // why the last connection or dial failed; nil once the target has answered
@@ -28,31 +34,42 @@ type route struct {
 	retryAt time.Time
 }
 
-// getClient returns the connection to target, which may still be dialing.
-func (e *Endpoint) getClient(target Target) (*clientConnection, error) {
+// getRouteKey spreads handover over parallel connections once the downlink has proved faster than
+// one core can encrypt and copy.
+func (e *Endpoint) getRouteKey(target Target, class Class) routeKey {
+	key := routeKey{target: target, lane: getLane(class)}
+	if class == ClassHandover {
+		key.index = e.downlink.getParallelIndex()
+	}
+	return key
+}
+
+// getClient returns the connection for key, which may still be dialing.
+func (e *Endpoint) getClient(key routeKey) (*clientConnection, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.isClosed {
 		return nil, ErrClosed
 	}
-	r := e.routes[target]
+	r := e.routes[key]
 	if r == nil {
 		r = &route{}
-		e.routes[target] = r
+		e.routes[key] = r
 	}
 	if r.client == nil {
 		if time.Now().Before(r.retryAt) {
 			return nil, r.err
 		}
-		client, previousErr := newClientConnection(e), r.err
+		client, previousErr := newClientConnection(e, key.lane), r.err
 		r.client = client
-		e.goroutines.Go(func() { e.runClient(client, target, previousErr) })
+		e.goroutines.Go(func() { e.runClient(client, key, previousErr) })
 	}
 	return r.client, nil
 }
 
-// runClient dials target and serves the connection until it fails.
-func (e *Endpoint) runClient(client *clientConnection, target Target, previousErr error) {
+// runClient dials the target and serves the connection until it fails.
+func (e *Endpoint) runClient(client *clientConnection, key routeKey, previousErr error) {
+	target := key.target
 	conn, cause := e.dialTarget(client, target, previousErr)
 	if cause == nil {
 		cause = client.run(conn)
@@ -66,11 +83,11 @@ func (e *Endpoint) runClient(client *clientConnection, target Target, previousEr
 	if e.isClosed {
 		err = ErrClosed
 	}
-	r := e.routes[target]
+	r := e.routes[key]
 	r.client, r.err, r.retryAt = nil, err, time.Now()
 	switch {
 	case isOrderlyClose(cause) && client.hasAnswered:
-		delete(e.routes, target)
+		delete(e.routes, key)
 	case client.hasAnswered:
 		r.backoff = 0
 	default:
@@ -104,7 +121,7 @@ func (e *Endpoint) dialTarget(client *clientConnection, target Target, previousE
 func (e *Endpoint) deleteUnusedRoutes() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	maps.DeleteFunc(e.routes, func(_ Target, r *route) bool {
+	maps.DeleteFunc(e.routes, func(_ routeKey, r *route) bool {
 		return r.client == nil && time.Since(r.retryAt) > failureRetention
 	})
 }

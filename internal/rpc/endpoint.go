@@ -29,13 +29,16 @@ type Endpoint struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
+	uplink   uplink
+	downlink downlink
+
 	sentBytes, receivedBytes [classCount]prometheus.Counter
 
 	// mutex guards the fields below. It may be taken while a connection's mutex is held.
 	mutex       sync.Mutex
 	isClosed    bool
 	connections map[*connection]struct{}
-	routes      map[Target]*route
+	routes      map[routeKey]*route
 	peerUsages  map[identity.Peer]usage
 	totalUsage  usage
 }
@@ -48,15 +51,32 @@ func NewEndpoint(config Config) *Endpoint {
 		sentBytes:     newClassCounters(config.Registerer, "gimbal_rpc_sent_bytes_total", "Bytes of frames sent, by traffic class."),
 		receivedBytes: newClassCounters(config.Registerer, "gimbal_rpc_received_bytes_total", "Bytes of frames received, by traffic class."),
 		connections:   map[*connection]struct{}{},
-		routes:        map[Target]*route{},
+		routes:        map[routeKey]*route{},
 		peerUsages:    map[identity.Peer]usage{},
 	}
 	if e.logger == nil {
 		e.logger = slog.New(slog.DiscardHandler)
 	}
+	e.uplink.meter.rate, e.uplink.queue.floors = initialUplinkRate, defaultFloors
+	e.uplink.timer = newStoppedTimer(e.uplink.wakeWaiter)
+	e.downlink.controller = rateController{rate: initialDownlinkRate, growth: maxGrowth}
+	e.downlink.epoch, e.downlink.queue.floors = time.Now(), defaultFloors
+	e.downlink.timer = newStoppedTimer(e.downlink.wakeWaiters)
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "gimbal_rpc_uplink_bytes_per_second", Help: "Inferred rate of the uplink; 0 while it is not a bottleneck.",
+	}, func() float64 { return float64(e.uplink.reportedRate.Load()) })
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "gimbal_rpc_credit_bytes_per_second", Help: "Rate at which the classes below reads may arrive.",
+	}, e.downlink.getRate)
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.goroutines.Go(e.runTicker)
 	return e
+}
+
+func newStoppedTimer(callback func()) *time.Timer {
+	timer := time.AfterFunc(time.Hour, callback)
+	timer.Stop()
+	return timer
 }
 
 func newClassCounters(registerer prometheus.Registerer, name, help string) (counters [classCount]prometheus.Counter) {
@@ -80,6 +100,8 @@ func (e *Endpoint) Close() {
 		c.mutex.Unlock()
 	}
 	e.goroutines.Wait()
+	e.uplink.timer.Stop()
+	e.downlink.timer.Stop()
 }
 
 func (e *Endpoint) runTicker() {

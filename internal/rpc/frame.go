@@ -5,6 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/bufferpool"
 )
 
 // preface starts the stream in each direction. Its last byte is the protocol version.
@@ -19,7 +23,9 @@ const (
 	frameEnd                          // ends a call; the body is the error text
 	frameCancel
 	frameKeepalive
-	framePing // asks for a frameKeepalive
+	framePing     // asks for a frameKeepalive
+	frameProgress // tells the receiver what was sent, when, and what is left
+	frameCredit
 	frameKindLimit
 )
 
@@ -33,13 +39,15 @@ const (
 
 const (
 	frameHeaderSize = 8
-	maxFieldsSize   = 17
+	maxFieldsSize   = 24
 	maxFragmentSize = 256 << 10
 	maxErrorSize    = 1024
+	maxOffset       = 1 << 62
+	rateUnit        = 1000 // bytes/s
 )
 
 // fieldsSizes gives the size of the fixed fields between a frame's header and its body.
-var fieldsSizes = [frameKindLimit]int{frameRequest: maxFieldsSize, framePart: 8, frameEnd: 1}
+var fieldsSizes = [frameKindLimit]int{frameRequest: 17, framePart: 16, frameEnd: 1, frameProgress: maxFieldsSize, frameCredit: 8}
 
 var errProtocol = errors.New("protocol violation")
 
@@ -55,32 +63,71 @@ type frame struct {
 	method   uint8 // frameRequest
 	priority int64
 
-	status endStatus // frameEnd
+	report QueueReport // framePart
+	status endStatus   // frameEnd
+	offset int64       // frameCredit: granted bytes; frameProgress: sent bytes, this write included
+
+	sentAt     time.Duration // frameProgress: on the sender's monotonic clock
+	localDelay time.Duration
+	queuedSize int
 }
 
 func (f *frame) getWireSize() int { return frameHeaderSize + fieldsSizes[f.kind] + f.bodySize }
 
 func (f *frame) appendTo(output []byte) []byte {
-	output = binary.BigEndian.AppendUint32(output, uint32(f.kind)<<28|uint32(f.class)<<24|uint32(f.bodySize))
+	output = appendUint32(output, int(f.kind)<<28|int(f.class)<<24|f.bodySize)
 	output = binary.BigEndian.AppendUint32(output, f.callID)
-	if f.kind == frameRequest || f.kind == framePart {
-		output = binary.BigEndian.AppendUint32(output, uint32(f.headerSize))
-		output = binary.BigEndian.AppendUint32(output, uint32(f.payloadSize))
-	}
 	switch f.kind {
 	case frameRequest:
+		output = appendUint32(appendUint32(output, f.headerSize), f.payloadSize)
 		output = binary.BigEndian.AppendUint64(append(output, f.method), uint64(f.priority))
+	case framePart:
+		output = appendUint32(appendUint32(output, f.headerSize), f.payloadSize)
+		output = appendUint32(appendUint32(output, f.report.QueuedBytes), f.report.BytesPerSecond/rateUnit)
 	case frameEnd:
 		output = append(output, byte(f.status))
+	case frameCredit:
+		output = binary.BigEndian.AppendUint64(output, uint64(f.offset))
+	case frameProgress:
+		output = binary.BigEndian.AppendUint64(output, uint64(f.offset))
+		output = binary.BigEndian.AppendUint64(output, uint64(f.sentAt))
+		output = appendUint32(appendUint32(output, int(f.localDelay/time.Microsecond)), f.queuedSize)
 	}
 	return output
+}
+
+// appendUint32 saturates.
+func appendUint32(output []byte, value int) []byte {
+	return binary.BigEndian.AppendUint32(output, uint32(min(value, math.MaxUint32)))
+}
+
+func getUint32(data []byte) int  { return int(binary.BigEndian.Uint32(data)) }
+func getInt64(data []byte) int64 { return int64(binary.BigEndian.Uint64(data)) }
+
+func (f *frame) parseFields(fields []byte) {
+	switch f.kind {
+	case frameRequest:
+		f.headerSize, f.payloadSize = getUint32(fields), getUint32(fields[4:])
+		f.method, f.priority = fields[8], getInt64(fields[9:])
+	case framePart:
+		f.headerSize, f.payloadSize = getUint32(fields), getUint32(fields[4:])
+		f.report = QueueReport{getUint32(fields[8:]), getUint32(fields[12:]) * rateUnit}
+	case frameEnd:
+		f.status = endStatus(fields[0])
+	case frameCredit:
+		f.offset = getInt64(fields)
+	case frameProgress:
+		f.offset, f.sentAt = getInt64(fields), time.Duration(getInt64(fields[8:]))
+		f.localDelay = time.Duration(getUint32(fields[16:])) * time.Microsecond
+		f.queuedSize = getUint32(fields[20:])
+	}
 }
 
 func (f *frame) validate() error {
 	maxBodySize := 0
 	switch f.kind {
 	case frameRequest, framePart:
-		if f.headerSize < 0 || f.payloadSize < 0 || f.headerSize > MaxMessageSize-f.payloadSize {
+		if f.headerSize+f.payloadSize > MaxMessageSize {
 			return fmt.Errorf("%w: message of %d+%d bytes exceeds %d", errProtocol, f.headerSize, f.payloadSize, MaxMessageSize)
 		}
 		maxBodySize = min(maxFragmentSize, f.headerSize+f.payloadSize)
@@ -92,8 +139,8 @@ func (f *frame) validate() error {
 	if f.bodySize > maxBodySize {
 		return fmt.Errorf("%w: frame of kind %d has a body of %d bytes, expected at most %d", errProtocol, f.kind, f.bodySize, maxBodySize)
 	}
-	if f.class >= classCount || f.status > statusOverloaded {
-		return fmt.Errorf("%w: class %d or status %d is unknown", errProtocol, f.class, f.status)
+	if f.class >= classCount || f.status > statusOverloaded || f.offset < 0 || f.offset > maxOffset {
+		return fmt.Errorf("%w: class %d, status %d or offset %d is out of range", errProtocol, f.class, f.status, f.offset)
 	}
 	return nil
 }
@@ -133,15 +180,7 @@ func (r *frameReader) readFrame() (frame, error) {
 	if _, err := io.ReadFull(r.input, fields); err != nil {
 		return frame{}, err
 	}
-	if f.kind == frameRequest || f.kind == framePart {
-		f.headerSize, f.payloadSize = int(binary.BigEndian.Uint32(fields)), int(binary.BigEndian.Uint32(fields[4:]))
-	}
-	switch f.kind {
-	case frameRequest:
-		f.method, f.priority = fields[8], int64(binary.BigEndian.Uint64(fields[9:]))
-	case frameEnd:
-		f.status = endStatus(fields[0])
-	}
+	f.parseFields(fields)
 	return f, f.validate()
 }
 
@@ -152,21 +191,22 @@ func (r *frameReader) discardBody(f *frame) error {
 
 // incomingMessage reassembles a message. Only the connection's reader uses it.
 type incomingMessage struct {
-	buffer       *[]byte // nil between messages
+	buffer       []byte // nil between messages
 	headerSize   int
 	receivedSize int
+	report       QueueReport
 }
 
 func newIncomingMessage(first *frame) incomingMessage {
-	return incomingMessage{buffer: getBuffer(first.headerSize + first.payloadSize), headerSize: first.headerSize}
+	return incomingMessage{buffer: bufferpool.Get(first.headerSize + first.payloadSize), headerSize: first.headerSize, report: first.report}
 }
 
 // readFragment consumes the body of f, and returns the message if that completes it.
 func (m *incomingMessage) readFragment(input io.Reader, f *frame) (message Part, isComplete bool, err error) {
-	if m.buffer == nil || f.bodySize > len(*m.buffer)-m.receivedSize {
+	if m.buffer == nil || f.bodySize > len(m.buffer)-m.receivedSize {
 		return Part{}, false, fmt.Errorf("%w: fragment of %d bytes is outside any message of call %d", errProtocol, f.bodySize, f.callID)
 	}
-	data := *m.buffer
+	data := m.buffer
 	if _, err := io.ReadFull(input, data[m.receivedSize:][:f.bodySize]); err != nil {
 		return Part{}, false, err
 	}
@@ -174,7 +214,7 @@ func (m *incomingMessage) readFragment(input io.Reader, f *frame) (message Part,
 		return Part{}, false, nil
 	}
 	// Limiting the capacities hides the previous content of the pooled buffer.
-	message = Part{Header: data[:m.headerSize:m.headerSize], Payload: data[m.headerSize:len(data):len(data)], buffer: m.buffer}
+	message = Part{Header: data[:m.headerSize:m.headerSize], Payload: data[m.headerSize:len(data):len(data)], Report: m.report, buffer: m.buffer}
 	*m = incomingMessage{}
 	return message, true, nil
 }

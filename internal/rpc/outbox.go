@@ -1,6 +1,10 @@
 package rpc
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/vanterra/gimbal/internal/bufferpool"
+)
 
 // outgoingMessage is a request, a reply part or the end of a call, waiting to be framed.
 type outgoingMessage struct {
@@ -9,7 +13,7 @@ type outgoingMessage struct {
 	following     [][]byte // slices after current; the caller owns this list
 	remainingSize int
 
-	buffer *[]byte       // the pooled copy that current points into, if any
+	buffer []byte        // the pooled copy that current points into, if any
 	done   chan struct{} // if not nil, closed once the message's memory is no longer referenced
 }
 
@@ -36,8 +40,8 @@ func (m *outgoingMessage) appendBytes(output []byte, size int) []byte {
 
 // copyContent detaches the message from its sender's memory.
 func (m *outgoingMessage) copyContent() {
-	m.buffer = getBuffer(m.remainingSize)
-	m.current, m.following = m.appendBytes((*m.buffer)[:0], m.remainingSize), nil
+	m.buffer = bufferpool.Get(m.remainingSize)
+	m.current, m.following = m.appendBytes(m.buffer[:0], m.remainingSize), nil
 }
 
 // appendFrame appends one frame, whose body has at most maxBodySize bytes unless it ends the call.
@@ -55,7 +59,8 @@ func (m *outgoingMessage) appendFrame(output []byte, maxBodySize int) []byte {
 // outbox holds one call's unsent messages, in order. The connection's mutex guards it.
 type outbox struct {
 	callID     uint32
-	class      Class
+	urgency    urgency
+	isReply    bool
 	messages   []outgoingMessage
 	hasStarted bool // a frame of this call was handed to the writer
 }
@@ -63,20 +68,26 @@ type outbox struct {
 // pushMessage queues message behind the earlier ones of its call.
 func (c *connection) pushMessage(box *outbox, message outgoingMessage) {
 	if len(box.messages) == 0 {
-		c.queue = append(c.queue, box)
+		index := len(c.queue)
+		for index > 0 && box.urgency.compare(c.queue[index-1].urgency) < 0 {
+			index--
+		}
+		c.queue = slices.Insert(c.queue, index, box)
 	}
 	if message.buffer != nil {
-		c.copiedSize += len(*message.buffer)
+		c.copiedSize += len(message.buffer)
 	}
+	c.addQueuedSize(box, message.remainingSize)
 	box.messages = append(box.messages, message)
 }
 
 // popMessage removes the first message of box, whether or not it was sent.
 func (c *connection) popMessage(box *outbox) {
 	message := &box.messages[0]
+	c.addQueuedSize(box, -message.remainingSize)
 	if message.buffer != nil {
-		c.copiedSize -= len(*message.buffer)
-		putBuffer(message.buffer)
+		c.copiedSize -= len(message.buffer)
+		bufferpool.Put(message.buffer)
 	}
 	if message.done != nil {
 		close(message.done)
@@ -84,6 +95,14 @@ func (c *connection) popMessage(box *outbox) {
 	if box.messages = slices.Delete(box.messages, 0, 1); len(box.messages) == 0 {
 		index := slices.Index(c.queue, box)
 		c.queue = slices.Delete(c.queue, index, index+1)
+	}
+}
+
+func (c *connection) addQueuedSize(box *outbox, size int) {
+	c.queuedSize += size
+	if box.isReply && box.urgency.class == ClassRead && size != 0 {
+		c.queuedReadSize += size
+		c.endpoint.uplink.queuedReadSize.Add(int64(size))
 	}
 }
 

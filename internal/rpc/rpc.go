@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"time"
 
+	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
@@ -73,13 +75,22 @@ type Request struct {
 // Part is one reply message. Its receiver owns it.
 type Part struct {
 	Header, Payload []byte
+	Report          QueueReport
 
-	buffer *[]byte
+	buffer []byte
+}
+
+// QueueReport is the state of the sender's uplink when it began to send a part. It is not verified.
+type QueueReport struct {
+	// QueuedBytes is the data of ClassRead that waited for other connections.
+	QueuedBytes int
+	// BytesPerSecond is the inferred rate, or 0 if the uplink has not been a bottleneck lately.
+	BytesPerSecond int
 }
 
 // Release recycles the memory of Header and Payload. It is optional, and allowed once per received
 // part, copies of the struct included.
-func (p Part) Release() { putBuffer(p.buffer) }
+func (p Part) Release() { bufferpool.Put(p.buffer) }
 
 // Receiver gets the replies to one call. Its methods must not block. They run one at a time, and
 // never on the stack of Start or Cancel, so they may take a lock that is held around those.
@@ -113,4 +124,8 @@ type Conn interface {
 	io.ReadWriteCloser
 	// Authenticate completes the handshake and returns the process at the other end.
 	Authenticate(ctx context.Context) (identity.Peer, error)
+	// GetBacklog returns the written bytes that are queued for this host's link. It never blocks.
+	GetBacklog() int
+	// GetRoundTrip returns the smallest round-trip time seen, or 0 if it is unknown.
+	GetRoundTrip() time.Duration
 }

@@ -148,6 +148,7 @@ func (s *serverConnection) handleFrame(reader *frameReader, f *frame) error {
 		call.cancel = cancel
 		s.mutex.Unlock()
 		s.endpoint.goroutines.Go(func() {
+			growStack()
 			err := s.handler(ctx, call)
 			cancel()
 			request.Release()
@@ -170,9 +171,10 @@ func (s *serverConnection) resolveCall(f *frame) (*Call, error) {
 			s.cancelCall(call)
 		}
 		return nil, nil
-	case f.kind != frameRequest || call != nil:
+	case f.kind != frameRequest || call != nil || s.lane != ClassControl && s.lane != getLane(f.class):
 		return nil, fmt.Errorf("%w: a client sent an unexpected frame of kind %d for call %d", errProtocol, f.kind, f.callID)
 	}
+	s.lane = getLane(f.class)
 	amount := usage{callCount: 1, requestSize: f.headerSize + f.payloadSize}
 	if !s.endpoint.reserveUsage(s.peer, amount) {
 		s.sendControl(frame{kind: frameEnd, callID: f.callID, status: statusOverloaded})
@@ -180,7 +182,7 @@ func (s *serverConnection) resolveCall(f *frame) (*Call, error) {
 	}
 	call = &Call{
 		Peer: s.peer, Method: f.method, Class: f.class, Priority: f.priority,
-		server: s, usage: amount, outbox: outbox{callID: f.callID, class: f.class},
+		server: s, usage: amount, outbox: outbox{callID: f.callID, urgency: urgency{f.class, f.priority}, isReply: true},
 	}
 	s.calls[f.callID] = call
 	return call, nil
@@ -188,7 +190,7 @@ func (s *serverConnection) resolveCall(f *frame) (*Call, error) {
 
 // finishCall queues the end of the call. It writes on the handler's goroutine, which saves a hand-off.
 func (s *serverConnection) finishCall(call *Call, result error) {
-	end := outgoingMessage{next: frame{kind: frameEnd, class: call.outbox.class, callID: call.outbox.callID}}
+	end := outgoingMessage{next: frame{kind: frameEnd, class: call.outbox.urgency.class, callID: call.outbox.callID}}
 	if result != nil {
 		text := result.Error()
 		end.next.status, end.remainingSize = statusError, min(len(text), maxErrorSize)

@@ -4,16 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
-	"sync"
-	"syscall"
+	"time"
 
+	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/identity"
 )
-
-// readAheadSize is the most that one read system call returns.
-const readAheadSize = 128 << 10
 
 type tlsNetwork struct{ identity *identity.Identity }
 
@@ -75,12 +71,16 @@ type tlsConn struct {
 
 func newTLSConn(tcp net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (Conn, error) {
 	raw, err := tcp.(*net.TCPConn).SyscallConn()
-	if err != nil {
+	var optionErr error
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) { optionErr = configureSocket(int(descriptor)) })
+	}
+	if err := errors.Join(err, optionErr); err != nil {
 		tcp.Close()
 		return nil, err
 	}
 	s := &socket{Conn: tcp, raw: raw}
-	s.readAhead = s.fillInput
+	s.readAhead, s.writeBehind = s.fillInput, s.drainOutput
 	return &tlsConn{wrap(s, config), s}, nil
 }
 
@@ -96,10 +96,10 @@ func (c *tlsConn) Write(data []byte) (int, error) {
 	if len(data) <= 16<<10 {
 		return c.Conn.Write(data)
 	}
-	s, output := c.socket, getBuffer(len(data)+len(data)/256)
-	defer putBuffer(output)
+	s, output := c.socket, bufferpool.Get(len(data)+len(data)/256)
+	defer bufferpool.Put(output)
 	s.writeMutex.Lock()
-	s.output = (*output)[:0]
+	s.output = output[:0]
 	s.writeMutex.Unlock()
 
 	count, err := c.Conn.Write(data)
@@ -107,72 +107,22 @@ func (c *tlsConn) Write(data []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if err == nil {
-		_, err = s.Conn.Write(s.output)
+		err = s.writeAll(s.output)
 	}
 	s.output = nil
 	return count, err
 }
 
+func (c *tlsConn) GetBacklog() (size int) {
+	// A closed socket has no backlog.
+	_ = c.socket.raw.Control(func(descriptor uintptr) { size = getSocketBacklog(int(descriptor)) })
+	return size
+}
+
+func (c *tlsConn) GetRoundTrip() (roundTrip time.Duration) {
+	_ = c.socket.raw.Control(func(descriptor uintptr) { roundTrip = getSocketRoundTrip(int(descriptor)) })
+	return roundTrip
+}
+
 // Close skips the TLS close alert, whose write could block. Frames make truncation detectable.
 func (c *tlsConn) Close() error { return c.socket.Close() }
-
-// socket batches the system calls below crypto/tls. It holds no buffer while it is idle.
-type socket struct {
-	net.Conn
-	raw       syscall.RawConn
-	readAhead func(descriptor uintptr) bool // fillInput, bound once to save an allocation per read
-	input     *[]byte
-	unread    []byte // the unconsumed end of input
-	readErr   error
-
-	writeMutex sync.Mutex // the reader also writes: alerts and key updates
-	output     []byte     // if not nil, collects writes
-}
-
-func (s *socket) Write(data []byte) (int, error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if s.output == nil {
-		return s.Conn.Write(data)
-	}
-	s.output = append(s.output, data...)
-	return len(data), nil
-}
-
-func (s *socket) Read(data []byte) (int, error) {
-	if s.input == nil {
-		if err := s.raw.Read(s.readAhead); err != nil {
-			return 0, err
-		}
-		if s.readErr != nil {
-			return 0, s.readErr
-		}
-	}
-	count := copy(data, s.unread)
-	if s.unread = s.unread[count:]; len(s.unread) == 0 {
-		putBuffer(s.input)
-		s.input, s.unread = nil, nil
-	}
-	return count, nil
-}
-
-// fillInput returns false if the socket has no data yet.
-func (s *socket) fillInput(descriptor uintptr) bool {
-	input := getBuffer(readAheadSize)
-	count, err := syscall.Read(int(descriptor), *input)
-	for errors.Is(err, syscall.EINTR) {
-		count, err = syscall.Read(int(descriptor), *input)
-	}
-	if count > 0 {
-		s.input, s.unread = input, (*input)[:count]
-		return true
-	}
-	putBuffer(input)
-	if errors.Is(err, syscall.EAGAIN) {
-		return false
-	}
-	if s.readErr = err; err == nil {
-		s.readErr = io.EOF
-	}
-	return true
-}

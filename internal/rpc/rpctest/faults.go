@@ -24,7 +24,12 @@ func (n *Network) SetDelay(minimum, maximum time.Duration) {
 
 // SetUplinkRate sends the host's later writes through one FIFO of that rate. Zero means unlimited.
 func (n *Network) SetUplinkRate(hostID string, bytesPerSecond int) {
-	n.update(func() { n.getMachine(hostID).bytesPerSecond = bytesPerSecond })
+	n.update(func() { n.getMachine(hostID).uplink.bytesPerSecond = bytesPerSecond })
+}
+
+// SetDownlinkRate is SetUplinkRate for what the host receives.
+func (n *Network) SetDownlinkRate(hostID string, bytesPerSecond int) {
+	n.update(func() { n.getMachine(hostID).downlink.bytesPerSecond = bytesPerSecond })
 }
 
 // PartitionOneWay silently holds what fromID sends to toID, until Heal. Dials block in both directions.

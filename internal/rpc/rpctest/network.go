@@ -38,10 +38,9 @@ type Network struct {
 
 // machine is the state that the successive processes of one host ID share.
 type machine struct {
-	isPaused        bool
-	bytesPerSecond  int
-	uplinkBusyUntil time.Time
-	killCount       int
+	isPaused         bool
+	uplink, downlink link
+	killCount        int
 }
 
 // NewNetwork returns a network without delay. seed drives the delays and ResetRandomConnection.

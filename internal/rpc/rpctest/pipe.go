@@ -14,13 +14,14 @@ import (
 const (
 	// windowSize is how many unread bytes block a writer, as socket buffers would.
 	windowSize = 1 << 20
-	// packetSize is the unit of delivery on an uplink with a rate.
-	packetSize = 4096
+	// packetSize is the unit of delivery on a link with a rate.
+	packetSize = 1500
 )
 
 type chunk struct {
-	data        []byte
-	arrivalTime time.Time
+	data          []byte
+	departureTime time.Time
+	arrivalTime   time.Time
 }
 
 // pipe is one direction of a connection.
@@ -60,21 +61,41 @@ func (p *pipe) waitUntil(deadline time.Time) {
 	p.changed.Wait()
 }
 
+// link is a FIFO of unlimited length.
+type link struct {
+	bytesPerSecond int // 0 is unlimited
+	busyUntil      time.Time
+}
+
+// transmit returns when size bytes that are queued at now will have passed.
+func (l *link) transmit(now time.Time, size int) time.Time {
+	if l.bytesPerSecond == 0 {
+		return now
+	}
+	l.busyUntil = getLaterTime(l.busyUntil, now).Add(time.Duration(size) * time.Second / time.Duration(l.bytesPerSecond))
+	return l.busyUntil
+}
+
+func getLaterTime(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
+}
+
 func (p *pipe) pushChunks(data []byte) {
-	now, delay, sender := time.Now(), p.from.network.drawDelay(), p.from.machine
+	now, delay := time.Now(), p.from.network.drawDelay()
+	uplink, downlink := &p.from.machine.uplink, &p.to.machine.downlink
 	p.unreadSize += len(data)
 	p.changed.Broadcast()
-	if sender.bytesPerSecond == 0 {
-		p.chunks = append(p.chunks, chunk{data, now.Add(delay)})
-		return
-	}
-	if sender.uplinkBusyUntil.Before(now) {
-		sender.uplinkBusyUntil = now
-	}
 	for len(data) > 0 {
-		size := min(len(data), packetSize)
-		sender.uplinkBusyUntil = sender.uplinkBusyUntil.Add(time.Duration(size) * time.Second / time.Duration(sender.bytesPerSecond))
-		p.chunks, data = append(p.chunks, chunk{data[:size], sender.uplinkBusyUntil.Add(delay)}), data[size:]
+		size := len(data)
+		if uplink.bytesPerSecond > 0 || downlink.bytesPerSecond > 0 {
+			size = min(size, packetSize)
+		}
+		departureTime := uplink.transmit(now, size)
+		arrivalTime := getLaterTime(departureTime, downlink.transmit(now, size)).Add(delay)
+		p.chunks, data = append(p.chunks, chunk{data[:size], departureTime, arrivalTime}), data[size:]
 	}
 }
 
@@ -128,6 +149,23 @@ func (c *conn) Write(data []byte) (int, error) {
 			return len(data), nil
 		}
 	}
+}
+
+func (c *conn) GetBacklog() (size int) {
+	p, now := c.output, time.Now()
+	p.changed.L.Lock()
+	defer p.changed.L.Unlock()
+	for index := len(p.chunks) - 1; index >= 0 && p.chunks[index].departureTime.After(now); index-- {
+		size += len(p.chunks[index].data)
+	}
+	return size
+}
+
+func (c *conn) GetRoundTrip() time.Duration {
+	n := c.input.from.network
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.minDelay + n.maxDelay
 }
 
 func (c *conn) Close() error {

@@ -1,0 +1,19 @@
+//go:build !linux
+
+package rpc
+
+import (
+	"syscall"
+	"time"
+)
+
+// Only Linux reports a socket's share of the device queue. Elsewhere the receiver's credits alone
+// pace the lower classes.
+
+func configureSocket(int) error { return nil }
+
+func getSocketBacklog(int) int { return 0 }
+
+func getSocketRoundTrip(int) time.Duration { return 0 }
+
+var readSocket, writeSocket = syscall.Read, syscall.Write
