@@ -60,6 +60,7 @@ type service struct {
 	codec      *erasure.Codec
 	reconciler *reconcile.Reconciler
 	uploads    *uploadTable
+	disk       diskScheduler
 }
 
 // New returns a node that does nothing until Run.
@@ -94,6 +95,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if waitForEpoch(ctx, n.config.Agent, 1); ctx.Err() != nil {
 		return nil
 	}
+	waitGroup.Go(func() { n.runHandoverFloor(ctx) })
 	client := wire.NewClient(n.config.Endpoint, n.config.Agent)
 	defer client.Close()
 	for isFirst := true; ; isFirst = false {

@@ -95,7 +95,10 @@ func (s *service) sendSlivers(ctx context.Context, call *rpc.Call, entry store.E
 		runLength := bits.TrailingZeros64(^(stripes >> offset))
 		stripes &^= 1<<(offset+runLength) - 1
 		first := request.FirstStripe + offset
-		if *buffer, err = reader.ReadPrimaries(first, runLength, *buffer); err != nil {
+		if err := s.disk.runRead(ctx, call.Class, func() (err error) {
+			*buffer, err = reader.ReadPrimaries(first, runLength, *buffer)
+			return err
+		}); err != nil {
 			return err
 		}
 		for stripe, slivers := first, *buffer; stripe < first+runLength; stripe++ {

@@ -37,11 +37,15 @@ func (s *service) openGroup(id blob.ID, shard, group int) (*store.PairReader, er
 }
 
 // handleGetPair serves one group of a pair for handover, a full decode or the search for a liar.
-func (s *service) handleGetPair(_ context.Context, call *rpc.Call, request *wire.PairRequest) error {
+func (s *service) handleGetPair(ctx context.Context, call *rpc.Call, request *wire.PairRequest) error {
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
 	reply := wire.PairReply{Stamp: s.getStamp()}
-	metadata, slivers, err := s.readParts(request, buffer)
+	var metadata, slivers []byte
+	err := s.disk.runRead(ctx, call.Class, func() (err error) {
+		metadata, slivers, err = s.readParts(request, buffer)
+		return err
+	})
 	if reply.IsMissing = isMissing(err); err != nil && !reply.IsMissing {
 		return err
 	}
@@ -89,7 +93,11 @@ func (s *service) handleGetSymbols(ctx context.Context, call *rpc.Call, request 
 	reply := wire.SymbolsReply{Stamp: s.getStamp()}
 	var payload [][]byte
 	for index, item := range request.Items {
-		forSecondary, forPrimary, err := s.computeSymbols(request, item, buffer)
+		var forSecondary, forPrimary []byte
+		err := s.disk.runRead(ctx, call.Class, func() (err error) {
+			forSecondary, forPrimary, err = s.computeSymbols(request, item, buffer)
+			return err
+		})
 		switch {
 		case isMissing(err):
 			reply.Missing |= 1 << index
