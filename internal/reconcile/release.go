@@ -35,15 +35,6 @@ func (r *Reconciler) IsDraining(partition, shard int) bool {
 }
 
 // getStoredShards returns the shards of partition of which the node holds any pair.
-func (r *Reconciler) getStoredShards(partition int) (shards committee.ShardSet) {
-	for shard := range r.params.ShardCount {
-		if r.config.Store.GetPairCount(partition, shard) > 0 {
-			shards = shards.With(shard)
-		}
-	}
-	return shards
-}
-
 func (r *Reconciler) hasIndex(partition int) bool {
 	return r.config.Store.IsSynced(partition) || r.config.Store.GetRecordCount(partition) > 0
 }
@@ -52,7 +43,7 @@ func (r *Reconciler) hasIndex(partition int) bool {
 // the index until the owner confirms. The caller holds r.mutex.
 func (r *Reconciler) getUnreleasedShards(current *roles, partition int) committee.ShardSet {
 	own, state := &current.partitions[partition], &r.partitions[partition]
-	shards := r.getStoredShards(partition)
+	shards := r.config.Store.GetStoredShards(partition)
 	if own.owned.IsEmpty() && r.hasIndex(partition) {
 		voted := own.voted
 		if state.releasedEpoch == current.getEpoch() {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 // BucketCount is the number of buckets, each with its own digest, in a partition.
@@ -209,6 +210,16 @@ func (s *Store) GetPairCount(partition, shard int) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.partitions[partition].pairCounts[shard]
+}
+
+// GetStoredShards returns the shards of partition that have at least one pair.
+func (s *Store) GetStoredShards(partition int) (shards committee.ShardSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for shard := range s.partitions[partition].pairCounts {
+		shards = shards.With(shard)
+	}
+	return shards
 }
 
 func (s *Store) hasPairs(partition int) bool {
