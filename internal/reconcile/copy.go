@@ -66,8 +66,10 @@ func (r *Reconciler) dispatchCopies(ctx context.Context, current *roles) time.Du
 	}
 	r.queue.updateOffload(now)
 	for _, group := range r.queue.takeCopies(now) {
-		r.waitGroup.Go(func() { r.runCopy(ctx, group) })
+		copyContext := r.queue.getCopyContext(ctx, group)
+		r.waitGroup.Go(func() { r.runCopy(copyContext, group) })
 	}
+	r.queue.cancelSlowCopies(now)
 	for {
 		batch := r.queue.takeRepairBatch(now)
 		if batch == nil {
@@ -90,7 +92,7 @@ func (r *Reconciler) runCopy(ctx context.Context, group *groupCopy) {
 	isRequeued := errors.Is(err, errSourceFailed) || errors.Is(err, errInvalidData)
 
 	r.mutex.Lock()
-	r.queue.finishCopy(source, group.getSize(), err == nil, time.Since(startedAt), time.Now())
+	r.queue.finishCopy(group, err == nil, time.Since(startedAt), time.Now())
 	if isRequeued {
 		group.sources = group.sources[1:]
 		r.queue.push(group.group > 0, group)
@@ -148,6 +150,9 @@ func (r *Reconciler) copyGroup(ctx context.Context, group *groupCopy, source com
 		return fmt.Errorf("%w: %w", errSourceFailed, err)
 	}
 	defer part.Release()
+	r.mutex.Lock()
+	r.queue.setLinkRates(source, part.Report.BytesPerSecond, r.config.Client.Endpoint.GetUplinkRate())
+	r.mutex.Unlock()
 	r.metrics.receivedBytes.WithLabelValues(methodSource).Add(float64(len(part.Payload)))
 	if reply.IsMissing {
 		return fmt.Errorf("%w: node %s lacks the pair", errSourceFailed, source)

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	// stallTimeout is how long a source may deliver nothing before its queue goes to symbol repair.
 	stallTimeout = 2 * time.Second
 
+	// slowLinkRatio is how many times slower a source's uplink must be to skip the offload trial.
+	slowLinkRatio = 3
+
 	maxRepairCount     = 4
 	maxRepairBatchSize = 1 << 20
 	batchSearchLength  = 256
@@ -28,13 +32,23 @@ type sourceQueue struct {
 	groups       []*groupCopy
 	window       int
 	inFlightSize int
+	// cancels ends the copies in flight that are their pair's first attempt.
+	cancels map[*groupCopy]context.CancelFunc
 	// progressAt is when the source last delivered, or its first request was sent.
 	progressAt time.Time
 	// deliveredSize is the bytes delivered in the current offloadInterval; rate, in the previous.
 	deliveredSize, rate int
+	// hasSlowLink means that the source reports an uplink much slower than this node's.
+	hasSlowLink bool
 }
 
-func newSourceQueue() *sourceQueue { return &sourceQueue{window: minSourceWindow} }
+func newSourceQueue() *sourceQueue {
+	return &sourceQueue{window: minSourceWindow, cancels: map[*groupCopy]context.CancelFunc{}}
+}
+
+func (s *sourceQueue) isSlow(now time.Time) bool {
+	return s.hasSlowLink || now.Sub(s.progressAt) > stallTimeout
+}
 
 // getBacklog estimates how long the source needs for its queue.
 func (s *sourceQueue) getBacklog() time.Duration {
@@ -71,9 +85,35 @@ func (q *copyQueue) takeCopies(now time.Time) (groups []*groupCopy) {
 	return groups
 }
 
+// getCopyContext returns the context for a group from takeCopies. A retry is never cancelled for
+// slowness, because the slow source may be the only way to obtain it.
+func (q *copyQueue) getCopyContext(ctx context.Context, group *groupCopy) context.Context {
+	if group.pair.state == stateUntried {
+		ctx, q.sources[group.sources[0]].cancels[group] = context.WithCancel(ctx)
+	}
+	return ctx
+}
+
+// cancelSlowCopies passes on the last copies of each slow source, so that they do not set the
+// duration of the whole handover.
+func (q *copyQueue) cancelSlowCopies(now time.Time) {
+	for _, source := range q.sources {
+		if len(source.groups) == 0 && source.isSlow(now) {
+			for _, cancel := range source.cancels {
+				cancel()
+			}
+		}
+	}
+}
+
 // finishCopy returns the window share of a group from takeCopies.
-func (q *copyQueue) finishCopy(node committee.NodeID, size int, isDelivered bool, latency time.Duration, now time.Time) {
-	source, charge := q.sources[node], max(size, minGroupCharge)
+func (q *copyQueue) finishCopy(group *groupCopy, isDelivered bool, latency time.Duration, now time.Time) {
+	source, size := q.sources[group.sources[0]], group.getSize()
+	if cancel := source.cancels[group]; cancel != nil {
+		cancel()
+		delete(source.cancels, group)
+	}
+	charge := max(size, minGroupCharge)
 	source.inFlightSize -= charge
 	q.inFlightSize -= charge
 	if !isDelivered {
@@ -87,6 +127,11 @@ func (q *copyQueue) finishCopy(node committee.NodeID, size int, isDelivered bool
 	} else {
 		source.window = max(source.window-charge/2, minSourceWindow)
 	}
+}
+
+// setLinkRates records the uplink rates of a source with a copy in flight and of this node. 0 is unknown.
+func (q *copyQueue) setLinkRates(node committee.NodeID, sourceRate, ownRate int) {
+	q.sources[node].hasSlowLink = sourceRate > 0 && slowLinkRatio*sourceRate < ownRate
 }
 
 // updateOffload ends the measuring interval if it is due.
@@ -136,7 +181,7 @@ func (q *copyQueue) takeRepairBatch(now time.Time) (batch []*groupCopy) {
 func (q *copyQueue) getSlowestSource(now time.Time) (slowest *sourceQueue) {
 	longestBacklog := offloadInterval
 	for _, source := range q.sources {
-		if len(source.groups) > 0 && now.Sub(source.progressAt) > stallTimeout {
+		if len(source.groups) > 0 && source.isSlow(now) {
 			return source
 		}
 		if !q.offload.isActive() {

@@ -1,0 +1,35 @@
+package reconcile
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+func TestSourceWithSlowLinkLosesItsQueueAndItsFirstAttempts(t *testing.T) {
+	queue, now := newCopyQueue(), time.Now()
+	for index, state := range []copyState{stateUntried, stateFailed, stateUntried} {
+		pair := &pairCopy{id: blob.ID{byte(index)}, layout: blob.Layout{Params: testParams, Size: 200_000}, state: state}
+		queue.startAttempt(pair, []committee.NodeID{"n0"}, false)
+	}
+	var contexts []context.Context
+	for _, group := range queue.takeCopies(now) {
+		contexts = append(contexts, queue.getCopyContext(t.Context(), group))
+	}
+	require.Len(t, contexts, 2)
+
+	queue.setLinkRates("n0", 5_000_000, 6_000_000)
+	require.Empty(t, queue.takeRepairBatch(now))
+	queue.setLinkRates("n0", 600_000, 6_000_000)
+	queue.cancelSlowCopies(now)
+	require.NoError(t, contexts[0].Err(), "the source still has a queue")
+	require.Len(t, queue.takeRepairBatch(now), 1)
+	queue.cancelSlowCopies(now)
+	require.ErrorIs(t, contexts[0].Err(), context.Canceled)
+	require.NoError(t, contexts[1].Err())
+}
