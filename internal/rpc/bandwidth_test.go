@@ -205,3 +205,26 @@ func TestCreditWindowCoversLongRoundTrip(t *testing.T) {
 		require.Greater(t, rate, 0.7*linkRate)
 	})
 }
+
+func TestPathJitterDoesNotStarveTransfer(t *testing.T) {
+	runStar(t, 2, func(t *testing.T, s *star) {
+		var receivedSize atomic.Int64
+		s.network.SetDelay(time.Millisecond, 80*time.Millisecond)
+		s.startTransfer(0, 1, rpc.ClassHandover, &receivedSize)
+		_, rate := s.measureReads(1, &receivedSize)
+		require.Greater(t, rate, 200_000.0)
+	})
+}
+
+func TestSmallMessagesFillLinkDespiteJitter(t *testing.T) {
+	runStar(t, 2, func(t *testing.T, s *star) {
+		var receivedSize atomic.Int64
+		s.network.SetDelay(time.Millisecond, 4*time.Millisecond)
+		s.network.SetUplinkRate("node-1", 3*linkRate)
+		for range 8 {
+			s.startTransfer(0, 1, rpc.ClassHandover, &receivedSize)
+		}
+		_, rate := s.measureReads(1, &receivedSize)
+		require.Greater(t, rate, 0.8*3*linkRate)
+	})
+}

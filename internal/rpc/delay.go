@@ -19,6 +19,12 @@ const (
 	minUtilization = 0.85
 	maxPause       = 50 * time.Millisecond
 	maxGrowth      = 0.25
+	// A delay that outlasts maxRecentCuts cuts, down to foreignDelayRate, has another cause, such as
+	// path jitter, and is tolerated. Each interval without a cut multiplies their count by cutDecay.
+	maxRecentCuts        = 4
+	foreignDelayRate     = 8 * minLinkRate
+	cutDecay             = 0.9
+	foreignDelayLifetime = 10 * time.Second
 	// maxClockDrift is how fast two machines' monotonic clocks may diverge.
 	maxClockDrift = 200e-6
 )
@@ -48,6 +54,9 @@ type rateController struct {
 	rate   float64
 	growth float64 // the next relative increase; it accelerates while no queue appears
 
+	recentCuts   float64
+	foreignDelay time.Duration
+
 	startedAt    time.Duration
 	receivedSize int
 	sampleCount  int
@@ -72,24 +81,35 @@ func (r *rateController) addSample(now, delay time.Duration, size int) (pause ti
 	}
 	// One write takes time to cross a slow link even without a queue.
 	writeTime := getTransferTime(getQuantum(r.rate, 0, minQuantum), r.rate)
+	r.foreignDelay -= time.Duration(float64(r.foreignDelay) * min(elapsed.Seconds()/foreignDelayLifetime.Seconds(), 1))
 	arrivalRate := float64(r.receivedSize) / elapsed.Seconds()
-	switch {
-	case r.minDelay > targetDelay+writeTime:
-		// While a queue stands, the arrival rate is the link's rate.
-		// A short queue can also be a busy CPU, so it cuts the rate by half at most.
-		maxCut := 2.0
-		if r.minDelay > 4*(targetDelay+writeTime) {
-			maxCut = 8
+	if threshold := targetDelay + writeTime + r.foreignDelay; r.minDelay > threshold {
+		r.lowerRate(arrivalRate, threshold)
+		pause = min(max(delay, r.minDelay), maxPause)
+	} else {
+		r.recentCuts *= cutDecay
+		if r.wasLimiting && arrivalRate > minUtilization*r.rate {
+			r.rate = min(r.rate*(1+r.growth), maxDownlinkRate)
+			r.growth = min(r.growth*growthAcceleration, maxGrowth)
 		}
-		r.rate = max(backoffFactor*min(r.rate, arrivalRate), r.rate/maxCut, minLinkRate)
-		r.growth, pause = minGrowth, min(max(delay, r.minDelay), maxPause)
-	case r.wasLimiting && arrivalRate > minUtilization*r.rate:
-		r.rate = min(r.rate*(1+r.growth), maxDownlinkRate)
-		r.growth = min(r.growth*growthAcceleration, maxGrowth)
 	}
 	// Samples that are already in the queue say nothing about the new rate.
 	r.startedAt, r.sampleCount, r.wasLimiting = now+2*pause, 0, false
 	return pause
+}
+
+func (r *rateController) lowerRate(arrivalRate float64, threshold time.Duration) {
+	if r.recentCuts++; r.recentCuts > maxRecentCuts && r.rate < foreignDelayRate {
+		r.foreignDelay, r.recentCuts = 2*min(r.minDelay, time.Second), 0
+		return
+	}
+	// A short queue can also be a busy CPU, so it cuts the rate by half at most.
+	maxCut := 2.0
+	if r.minDelay > 4*threshold {
+		maxCut = 8
+	}
+	// While a queue stands, the arrival rate is the link's rate.
+	r.rate, r.growth = max(backoffFactor*min(r.rate, arrivalRate), r.rate/maxCut, minLinkRate), minGrowth
 }
 
 func getTransferTime(size int, bytesPerSecond float64) time.Duration {

@@ -110,7 +110,8 @@ func (d *downlink) getGrantSize(state *downlinkState) int {
 func (d *downlink) handleProgress(c *connection, f *frame) {
 	d.mutex.Lock()
 	now, state := time.Since(d.epoch), &c.downlink
-	delay := state.baseline.getQueueDelay(f.sentAt, now) - f.localDelay
+	// A longer path has more jitter, so one round trip of delay is not counted as a queue.
+	delay := state.baseline.getQueueDelay(f.sentAt, now) - f.localDelay - state.roundTrip
 	size := min(max(f.offset-state.receivedOffset, 0), maxBatchSize)
 	if pause := d.controller.addSample(now, delay, int(size)); pause > 0 {
 		d.tokens, d.refilledAt = -pause.Seconds()*d.controller.rate, now
