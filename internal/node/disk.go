@@ -12,7 +12,9 @@ import (
 const (
 	// maxBackgroundReads is the disk reads of lower classes that may run while clients do not wait for the disk.
 	maxBackgroundReads = 8
-	// A client's disk read that takes over slowReadTime restricts the lower classes for restrictionTime.
+	// While over maxSlowShare of clients' recent disk reads take over slowReadTime, each such read
+	// restricts the lower classes for restrictionTime. A rare slow read is scheduling noise.
+	maxSlowShare    = 0.2
 	slowReadTime    = 2 * time.Millisecond
 	restrictionTime = 100 * time.Millisecond
 )
@@ -22,6 +24,7 @@ const (
 type diskScheduler struct {
 	mutex           sync.Mutex
 	backgroundCount int
+	slowShare       float64 // averaged over about 16 reads
 	restrictedUntil time.Time
 	waiters         []*diskWaiter // by class, then by arrival
 }
@@ -36,11 +39,7 @@ func (d *diskScheduler) runRead(ctx context.Context, class rpc.Class, read func(
 	if class <= rpc.ClassStream {
 		startedAt := time.Now()
 		err := read()
-		if time.Since(startedAt) > slowReadTime {
-			d.mutex.Lock()
-			d.restrictedUntil = time.Now().Add(restrictionTime)
-			d.mutex.Unlock()
-		}
+		d.recordClientRead(time.Since(startedAt))
 		return err
 	}
 
@@ -59,6 +58,17 @@ func (d *diskScheduler) runRead(ctx context.Context, class rpc.Class, read func(
 		return read()
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+func (d *diskScheduler) recordClientRead(duration time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.slowShare -= d.slowShare / 16
+	if duration > slowReadTime {
+		if d.slowShare += 1.0 / 16; d.slowShare > maxSlowShare {
+			d.restrictedUntil = time.Now().Add(restrictionTime)
+		}
 	}
 }
 

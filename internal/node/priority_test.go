@@ -13,7 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/rpc"
 )
 
-func TestSlowClientReadSerializesLowerClassesByUrgency(t *testing.T) {
+func TestSlowClientReadsSerializeLowerClassesByUrgency(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var disk diskScheduler
 		var readers sync.WaitGroup
@@ -26,8 +26,11 @@ func TestSlowClientReadSerializesLowerClassesByUrgency(t *testing.T) {
 			})
 			time.Sleep(time.Millisecond)
 		}
-		startRead(t.Context(), rpc.ClassRead)
-		<-finished
+		for range 4 {
+			require.Zero(t, disk.restrictedUntil)
+			startRead(t.Context(), rpc.ClassRead)
+			<-finished
+		}
 
 		cancelled, cancel := context.WithCancel(t.Context())
 		startRead(t.Context(), rpc.ClassHandover)
