@@ -77,9 +77,23 @@ Ignoring one round trip of delay is a precaution for jittery paths. Its gain was
 The first change alone moved the bulk in 8 s, but each of 30 receivers still waited for 256 KiB from the slow link.
 The first two rows have an earlier version of the credits.
 
+## Replacement (cluster runs)
+
+In `launch`, healthy receivers finished in 1.59 times the line-rate time (33.2 s against 21 s), and in 1.63 times without the crowd.
+
+One connection is encrypted and copied by one core at each end, so handover uses up to four once the credit rate is high.
+One of four uncapped nodes was replaced, with its data in memory-backed files:
+
+| Corpus | One connection | Four connections |
+|---|---|---|
+| 95% of bytes in clips; 12 threads per node | 0.73 GB/s | 2.2 GB/s (5.63 GB in 2.51 s) |
+| Standard sizes; default threads; a busier machine | 0.5 GB/s | 0.8 GB/s, limited by the receiver's CPU |
+
 ## What remains
 
 - **`churn` misses its ratio** of 1.35 on this machine: 2.0 and 2.5. Without slow nodes, the seconds within a handover had
   ratios of 0.9 to 1.7, about 1.25 at the median. The p99 comes from the second in which an epoch starts, when all nodes scan, dial and
   report at once and saturate the shared cores for 200 ms. My first guess, the downlink queue, was only part of it.
+- **Small pairs** of 18 KB moved at 25 of 160 Mbit/s in a run on several machines, before the disk priority ignored single slow
+  reads. In virtual time the transport alone fills 95% of the idle capacity of such a link, so the limit is probably elsewhere.
 - **A wake-up costs more than the bytes.** Handover at 2 ms per write about doubles the nodes' CPU (3.2 to 6.8 cores).
