@@ -94,6 +94,8 @@ One of four uncapped nodes was replaced, with its data in memory-backed files:
 - **`churn` misses its ratio** of 1.35 on this machine: 2.0 and 2.5. Without slow nodes, the seconds within a handover had
   ratios of 0.9 to 1.7, about 1.25 at the median. The p99 comes from the second in which an epoch starts, when all nodes scan, dial and
   report at once and saturate the shared cores for 200 ms. My first guess, the downlink queue, was only part of it.
+- **`launch` failed its ratio** in the run above: 6.2 (p99 281 ms against 45 ms), with no errors. Without the crowd, the p99 was 90 ms.
+  The cause was not isolated.
 - **Small pairs** of 18 KB moved at 25 of 160 Mbit/s in a run on several machines, before the disk priority ignored single slow
   reads. In virtual time the transport alone fills 95% of the idle capacity of such a link, so the limit is probably elsewhere.
 - **A wake-up costs more than the bytes.** Handover at 2 ms per write about doubles the nodes' CPU (3.2 to 6.8 cores).
