@@ -34,6 +34,7 @@ type GatewayConfig struct {
 
 	Listen          string           `default:"127.0.0.1:8080" placeholder:"HOST:PORT" help:"Address of the HTTP API (default: ${default})."`
 	CacheBytes      config.ByteCount `default:"1GiB" placeholder:"BYTES" help:"Memory for cached stripes; 0 disables the cache (default: ${default})."`
+	ReadMemory      config.ByteCount `default:"512MiB" placeholder:"BYTES" help:"Memory for reads in progress, apart from the cache; at least 64MiB (default: ${default})."`
 	MaxBlobSize     config.ByteCount `default:"4GiB" placeholder:"BYTES" help:"Largest accepted upload (default: ${default})."`
 	CertificateFile string           `name:"tls-cert" and:"tls" placeholder:"FILE" help:"PEM certificate chain; enables HTTPS. Reloaded when the file changes."`
 	KeyFile         string           `name:"tls-key" and:"tls" placeholder:"FILE" help:"PEM private key of --tls-cert."`
@@ -85,7 +86,7 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig) error {
 	handler := gateway.New(gateway.Config{
 		Downloader: download.New(download.Config{Client: client, Agent: agent, Logger: p.logger, Registerer: p.registry}),
 		Uploader:   uploader, GetCommittee: getCommittee, Authorizer: agent, Blocklist: agent,
-		MaxBlobSize: int64(config.MaxBlobSize), CacheBytes: int64(config.CacheBytes),
+		MaxBlobSize: int64(config.MaxBlobSize), CacheBytes: int64(config.CacheBytes), MemoryBytes: int64(config.ReadMemory),
 		Now: time.Now, Logger: p.logger, Registerer: p.registry,
 	})
 	defer handler.Close()

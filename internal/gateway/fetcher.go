@@ -8,76 +8,208 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/download"
+	"github.com/vanterra/gimbal/internal/rpc"
 )
 
-// fetcher runs calls to the Downloader in the background.
+const (
+	// maxRecordAge is how long a deletion check stays valid. With the nodes' freshness window of
+	// 30 s, a deleted blob is served for less than 60 s.
+	maxRecordAge = 25 * time.Second
+	// revalidationAge is when a hit checks the record in the background, so that hot reads never wait for it.
+	revalidationAge = 15 * time.Second
+	// lingerDuration is how long a fetch and its result outlive a read that gave up, for a retry to join.
+	lingerDuration = 4 * time.Second
+)
+
+// stripeRun is a sequence of consecutive stripes.
+type stripeRun struct{ first, count int }
+
+func (r stripeRun) getEnd() int { return r.first + r.count }
+
+// demand describes the read on whose behalf stripes are requested.
+type demand struct {
+	id        blob.ID
+	params    blob.Params
+	startTime time.Time
+	class     rpc.Class
+	priority  priority
+	record    *blob.Record // nil until the read has one
+	// minSequence excludes earlier fetches from being joined.
+	minSequence uint64
+}
+
+// fetcher supplies stripes and records from the cache, from a fetch that is under way, or from a
+// new fetch once that is admitted.
 type fetcher struct {
-	downloader Downloader
-	ctx        context.Context
-	cancel     context.CancelFunc
-	mutex      sync.Mutex // orders waitGroup.Go before close
-	waitGroup  sync.WaitGroup
+	downloader   Downloader
+	now          func() time.Time
+	metrics      *metrics
+	memory       memoryBudget
+	creationTime time.Time
+	sequence     atomic.Uint64 // of the latest admitted fetch
+
+	ctx       context.Context
+	cancel    context.CancelFunc
+	waitGroup sync.WaitGroup
+
+	mutex         sync.Mutex
+	cache         *cache
+	admission     admission
+	fetches       map[blob.ID][]*fetch // those that are not detached
+	dispatchTimer *time.Timer
 }
 
-func newFetcher(config Config, _ *metrics) *fetcher {
-	ctx, cancel := context.WithCancel(context.Background())
-	return &fetcher{downloader: config.Downloader, ctx: ctx, cancel: cancel}
-}
-
-func (f *fetcher) close() {
-	f.mutex.Lock()
-	f.cancel()
-	f.mutex.Unlock()
-	f.waitGroup.Wait()
-}
-
-// fetch is one call to the Downloader. Without stripes it fetches only the record.
-type fetch struct {
-	request download.Request
-	cancel  context.CancelFunc
-	// progressTime is when the fetch last received something, in Unix nanoseconds.
-	progressTime atomic.Int64
-
-	hasRecord chan struct{} // closed once record is set
-	record    blob.Record
-
-	done    chan struct{} // closed once stripes and err are final
-	stripes [][]byte
-	err     error
-}
-
-func (f *fetcher) start(request download.Request) *fetch {
-	ctx, cancel := context.WithCancel(f.ctx)
-	result := &fetch{
-		request: request, cancel: cancel, stripes: make([][]byte, request.StripeCount),
-		hasRecord: make(chan struct{}), done: make(chan struct{}),
+func newFetcher(config Config, metrics *metrics) *fetcher {
+	s := &fetcher{
+		downloader: config.Downloader, now: config.Now, metrics: metrics, cache: newCache(config.CacheBytes),
+		fetches: map[blob.ID][]*fetch{}, creationTime: time.Now(),
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if result.err = ctx.Err(); result.err != nil {
-		close(result.done)
-		return result
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.memory.limit = config.MemoryBytes
+	s.admission.memory, s.admission.meanCost = &s.memory, maxFetchSize/4
+	return s
+}
+
+func (s *fetcher) close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.waitGroup.Wait()
+}
+
+// invalidate makes later reads of id ask the nodes for its record, which this gateway has changed.
+func (s *fetcher) invalidate(id blob.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cache.removeRecord(id)
+	for _, f := range s.fetches[id] {
+		f.isDetached = true
 	}
-	f.waitGroup.Go(func() {
-		defer close(result.done)
-		if request.StripeCount > 0 {
-			result.err = f.downloader.Fetch(ctx, request, result)
-		} else {
-			result.record, result.err = f.downloader.Stat(ctx, request.ID)
+	delete(s.fetches, id)
+}
+
+// getCachedRecord returns the cached record or nil. Unless isValid, only its size may be used.
+func (s *fetcher) getCachedRecord(d *demand) (record *validatedRecord, isValid bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry := s.cache.get(cacheKey{d.id, recordIndex})
+	if entry == nil {
+		return nil, false
+	}
+	now := time.Now()
+	record = entry.record
+	age := now.Sub(record.validationTime)
+	isValid = age < maxRecordAge && !record.IsExpired(s.now())
+	if isValid && age >= revalidationAge && s.findFetch(d, recordIndex, now) == nil {
+		s.linger(s.createFetch(&demand{id: d.id, params: d.params, class: rpc.ClassRead, priority: priorityStarted}, stripeRun{}, now))
+		s.dispatch(now)
+	}
+	return record, isValid
+}
+
+// subscribeRecord returns a handle on a fetch of only the record.
+func (s *fetcher) subscribeRecord(d *demand) stripeHandle {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	f := s.findFetch(d, recordIndex, now)
+	if f != nil {
+		s.join(f, d, now)
+	} else {
+		f = s.createFetch(d, stripeRun{}, now)
+	}
+	f.subscriptionCount++
+	s.dispatch(now)
+	return stripeHandle{index: recordIndex, fetch: f}
+}
+
+// subscribe appends handles for the stripes of run, up to the end of the first fetch that it has
+// to create, or to the end of the blob if a fetch has revealed that.
+func (s *fetcher) subscribe(d *demand, run stripeRun, handles []stripeHandle) []stripeHandle {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now, end := time.Now(), run.getEnd()
+	for _, f := range s.fetches[d.id] {
+		if f.isSizeKnown {
+			end = min(end, blob.Layout{Params: d.params, Size: f.record.Size}.StripeCount())
 		}
-	})
-	return result
+	}
+	missing := stripeRun{first: run.first}
+	var joined *fetch
+	for index := run.first; index < end; index++ {
+		entry := s.cache.get(cacheKey{d.id, index})
+		var f *fetch
+		if entry == nil {
+			f = s.findFetch(d, index, now)
+		}
+		if entry == nil && f == nil {
+			missing.count++
+			continue
+		}
+		if missing.count > 0 {
+			break
+		}
+		missing.first++
+		if entry != nil {
+			handles = append(handles, stripeHandle{index: index, buffer: entry.buffer.retain()})
+			continue
+		}
+		if f != joined {
+			joined = f
+			s.join(f, d, now)
+		}
+		f.subscriptionCount++
+		handles = append(handles, stripeHandle{index: index, fetch: f})
+	}
+	if missing.count > 0 {
+		f := s.createFetch(d, missing, now)
+		f.subscriptionCount = missing.count
+		for index := missing.first; index < missing.getEnd(); index++ {
+			handles = append(handles, stripeHandle{index: index, fetch: f})
+		}
+	}
+	if missing.count > 0 || joined != nil {
+		s.dispatch(now)
+	}
+	return handles
 }
 
-// OnRecord implements download.Sink.
-func (f *fetch) OnRecord(record blob.Record) {
-	f.record = record
-	f.progressTime.Store(time.Now().UnixNano())
-	close(f.hasRecord)
+// findFetch returns a fetch of the stripe, or of recordIndex, that d may join.
+func (s *fetcher) findFetch(d *demand, index int, now time.Time) *fetch {
+	for _, f := range s.fetches[d.id] {
+		run := f.getRun()
+		switch {
+		case index == recordIndex && (run.count > 0 || f.isFinished()):
+		case index != recordIndex && (index < run.first || index >= run.getEnd()):
+		case f.sequence != 0 && (f.sequence < d.minSequence || now.Sub(f.ticket.admissionTime) >= revalidationAge):
+		case f.isFinished() && now.Sub(f.finishTime) >= lingerDuration:
+		case f.ticket.isStream && d.class != rpc.ClassStream: // It would make a small read wait behind all others.
+		default:
+			return f
+		}
+	}
+	return nil
 }
 
-// OnStripe implements download.Sink.
-func (f *fetch) OnStripe(index int, data []byte) {
-	f.stripes[index-f.request.FirstStripe] = data
-	f.progressTime.Store(time.Now().UnixNano())
+func (s *fetcher) join(f *fetch, d *demand, now time.Time) {
+	f.isShared = true
+	s.admission.promote(&f.ticket, min(d.priority, priorityShared), now)
+	s.metrics.joins.Inc()
+}
+
+// createFetch queues a fetch that has no subscription yet. The caller then calls dispatch.
+func (s *fetcher) createFetch(d *demand, run stripeRun, now time.Time) *fetch {
+	f := &fetch{
+		fetcher: s, params: d.params, hasRecord: make(chan struct{}), done: make(chan struct{}),
+		request: download.Request{ID: d.id, FirstStripe: run.first, StripeCount: run.count, Class: d.class, StartTime: d.startTime},
+	}
+	f.ticket = ticket{fetch: f, priority: d.priority, cost: f.getCost(blob.MaxSize), isStream: d.class == rpc.ClassStream}
+	if d.record != nil && run.count > 0 {
+		f.request.Record, f.ticket.cost = d.record, f.getCost(d.record.Size)
+	} else {
+		f.ticket.isEstimated = run.first == 0 && run.count > 1
+	}
+	s.fetches[d.id] = append(s.fetches[d.id], f)
+	s.admission.enqueue(&f.ticket, now)
+	return f
 }

@@ -2,6 +2,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -17,8 +18,12 @@ import (
 	"github.com/vanterra/gimbal/internal/upload"
 )
 
-// DefaultMaxBlobSize is the default of Config.MaxBlobSize.
-const DefaultMaxBlobSize = 4 << 30
+// Defaults and limits of Config.
+const (
+	DefaultMaxBlobSize = 4 << 30
+	DefaultMemoryBytes = 512 << 20
+	MinMemoryBytes     = 64 << 20
+)
 
 const (
 	headerTimeout = 10 * time.Second
@@ -55,9 +60,12 @@ type Config struct {
 	MaxBlobSize int64
 	// CacheBytes is the capacity of the cache. 0 disables it.
 	CacheBytes int64
-	Now        func() time.Time // the wall clock, for expiry; nil means time.Now
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// MemoryBytes limits the content that reads hold outside the cache. It is raised to
+	// MinMemoryBytes, and 0 means DefaultMemoryBytes.
+	MemoryBytes int64
+	Now         func() time.Time // the wall clock, for expiry; nil means time.Now
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // Gateway is the http.Handler of the public API.
@@ -72,10 +80,8 @@ type Gateway struct {
 
 // New returns a Gateway, which the caller must close.
 func New(config Config) *Gateway {
-	if config.MaxBlobSize == 0 {
-		config.MaxBlobSize = DefaultMaxBlobSize
-	}
-	config.MaxBlobSize = min(config.MaxBlobSize, blob.MaxSize)
+	config.MaxBlobSize = min(cmp.Or(config.MaxBlobSize, DefaultMaxBlobSize), blob.MaxSize)
+	config.MemoryBytes = max(cmp.Or(config.MemoryBytes, DefaultMemoryBytes), MinMemoryBytes)
 	if config.Now == nil {
 		config.Now = time.Now
 	}
@@ -84,6 +90,7 @@ func New(config Config) *Gateway {
 	}
 	g := &Gateway{config: config, metrics: newMetrics(config.Registerer), refusalLog: rate.Sometimes{Interval: time.Second}}
 	g.fetcher = newFetcher(config, g.metrics)
+	registerFetcherGauges(config.Registerer, g.fetcher)
 	g.mux = g.newMux()
 	return g
 }

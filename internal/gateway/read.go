@@ -12,9 +12,7 @@ import (
 )
 
 const (
-	// maxBufferedSize is the largest response that is complete and verified before its status line.
-	maxBufferedSize = 16 << 20
-	maxAge          = 365 * 24 * time.Hour
+	maxAge = 365 * 24 * time.Hour
 	// maxSharedAge is how long an edge cache may serve a blob without asking again, and so the
 	// delay that it adds to a deletion or a block.
 	maxSharedAge = 2 * time.Minute
@@ -34,22 +32,10 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	conditions := evaluateConditions(r, entityTag)
 	hasBody := r.Method == http.MethodGet && conditions.status == 0
 
-	reader := g.newBlobReader(r.Context(), id, c.Params, w.startTime)
+	reader := g.newBlobReader(r.Context(), w, id, c.Params)
 	defer reader.close()
-	var expected byteRange
-	if hasBody {
-		expected = predictRange(conditions.specs)
-	}
-	record, err := reader.open(expected)
-	if err != nil {
-		return err
-	}
+	record, err := reader.open(conditions.specs, hasBody)
 	ranges, isPartial := resolveRanges(conditions.specs, record.Size)
-	if !hasBody {
-		err = reader.prepare(nil)
-	} else {
-		err = reader.prepare(ranges)
-	}
 	switch {
 	case err != nil:
 		return err
@@ -61,7 +47,12 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	}
 
 	setCacheHeaders(w.Header(), record, entityTag, g.config.Now())
-	w.Header()["X-Cache"] = []string{"MISS"}
+	outcome, counter := "HIT", g.metrics.cacheHits
+	if reader.isMiss {
+		outcome, counter = "MISS", g.metrics.cacheMisses
+	}
+	w.Header()["X-Cache"] = []string{outcome}
+	counter.Inc()
 	if conditions.status == http.StatusNotModified {
 		w.WriteHeader(http.StatusNotModified)
 		return nil
@@ -71,19 +62,6 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		return nil
 	}
 	return writeBody(w, reader, ranges, delimiters)
-}
-
-// predictRange returns the bytes that the response starts with if the blob is large enough, so
-// that they can be requested together with the record. Its length is 0 if they depend on the size.
-func predictRange(specs []rangeSpec) byteRange {
-	switch {
-	case len(specs) == 0:
-		return byteRange{length: blob.MaxSize}
-	case len(specs) > 1 || specs[0].isSuffix || specs[0].first >= blob.MaxSize:
-		return byteRange{}
-	default:
-		return byteRange{offset: specs[0].first, length: min(specs[0].last, blob.MaxSize) - specs[0].first + 1}
-	}
 }
 
 func setCacheHeaders(header http.Header, record blob.Record, entityTag string, now time.Time) {
@@ -129,13 +107,13 @@ func writeContentHeaders(w *responseWriter, record blob.Record, ranges []byteRan
 
 func writeBody(w io.Writer, reader *blobReader, ranges []byteRange, delimiters []string) error {
 	if len(delimiters) == 0 {
-		return reader.writeRange(w, ranges[0])
+		return reader.writeRange(ranges[0])
 	}
 	for index, part := range ranges {
 		if _, err := io.WriteString(w, delimiters[index]); err != nil {
 			return err
 		}
-		if err := reader.writeRange(w, part); err != nil {
+		if err := reader.writeRange(part); err != nil {
 			return err
 		}
 	}

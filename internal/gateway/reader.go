@@ -2,50 +2,193 @@ package gateway
 
 import (
 	"context"
-	"io"
+	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/download"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
 const (
-	// firstByteTimeout and streamTimeout limit the time without progress before and after the status line.
+	// firstByteTimeout limits the time without progress before the status line.
 	firstByteTimeout = 900 * time.Millisecond
-	streamTimeout    = 10 * time.Second
+	// maxBufferedSize is the largest response that is complete and verified before its status line.
+	maxBufferedSize = 16 << 20
 	// maxFetchSize is the most content in one fetch.
 	maxFetchSize = 4 << 20
-	// readAheadCount is the most fetches that a streamed response holds.
-	readAheadCount = 8
 )
 
-// stripeRun is a sequence of consecutive stripes.
-type stripeRun struct{ first, count int }
+// errStaleFailure is the failure of a fetch that began before the read arrived. It says nothing
+// about a blob that was certified in between (invariant I5).
+var errStaleFailure = errors.New("a joined fetch failed")
 
-// blobReader supplies the verified content of one response: open, prepare, then writeRange for each range.
+// blobReader supplies the verified content of one response: open, then writeRange for each range.
 type blobReader struct {
-	gateway   *Gateway
-	ctx       context.Context
-	id        blob.ID
-	params    blob.Params
-	startTime time.Time
-	record    *blob.Record
-	class     rpc.Class
+	gateway *Gateway
+	fetcher *fetcher
+	ctx     context.Context
+	w       *responseWriter
+	demand  demand
+	// arrivalSequence is the sequence of the last fetch that began before the read arrived.
+	arrivalSequence uint64
+	// recordHandles holds the fetch that supplies the record, until open returns.
+	recordHandles  []stripeHandle
+	validationTime time.Time
+	isStreamed     bool
+	isMiss         bool
 
-	fetches  []*fetch    // started, in response order
-	position int         // the next stripe of fetches[0]
-	pending  []stripeRun // not started
+	// mutex guards stream.isWriting and stream.trimTimer. The fields below it belong to trim while
+	// isWriting is set, and to the response's goroutine otherwise.
+	mutex   sync.Mutex
+	handles []stripeHandle // requested and not yet written, in response order
+	pending []stripeRun    // not yet requested
+	stream  streamState
 }
 
-func (g *Gateway) newBlobReader(ctx context.Context, id blob.ID, params blob.Params, startTime time.Time) *blobReader {
-	return &blobReader{gateway: g, ctx: ctx, id: id, params: params, startTime: startTime, class: rpc.ClassRead}
+func (g *Gateway) newBlobReader(ctx context.Context, w *responseWriter, id blob.ID, params blob.Params) *blobReader {
+	return &blobReader{
+		gateway: g, fetcher: g.fetcher, ctx: ctx, w: w, arrivalSequence: g.fetcher.sequence.Load(),
+		demand: demand{id: id, params: params, startTime: w.startTime, class: rpc.ClassRead, priority: priorityNew},
+	}
 }
 
 func (r *blobReader) close() {
-	for _, f := range r.fetches {
-		f.cancel()
+	r.releaseHandles(r.w.status == 0)
+	r.stopTrimming()
+}
+
+func (r *blobReader) releaseHandles(isRetryLikely bool) {
+	r.fetcher.release(r.handles, isRetryLikely)
+	r.fetcher.release(r.recordHandles, isRetryLikely)
+	r.handles, r.recordHandles, r.pending = nil, nil, nil
+}
+
+// open returns the record once the response may start: with all its stripes if it has at most
+// maxBufferedSize bytes, and otherwise with the first ones.
+func (r *blobReader) open(specs []rangeSpec, hasBody bool) (blob.Record, error) {
+	err := r.prepare(specs, hasBody)
+	if errors.Is(err, errStaleFailure) {
+		r.releaseHandles(false)
+		r.demand.minSequence, r.demand.record = r.arrivalSequence+1, nil
+		r.demand.class, r.demand.priority = rpc.ClassRead, priorityNew
+		err = r.prepare(specs, hasBody)
+	}
+	if err != nil {
+		return blob.Record{}, err
+	}
+	return *r.demand.record, nil
+}
+
+func (r *blobReader) prepare(specs []rangeSpec, hasBody bool) error {
+	var expected byteRange
+	if hasBody {
+		expected = predictRange(specs)
+	}
+	if err := r.obtainRecord(r.getStripes(expected)); err != nil {
+		return err
+	}
+	var ranges []byteRange
+	if hasBody {
+		ranges, _ = resolveRanges(specs, r.demand.record.Size)
+	}
+	r.planStripes(ranges)
+
+	// The first fetch of stripes is admitted or refused for the whole read.
+	r.requestWhile(func() bool { return r.getFirstFetch() == nil })
+	if first := r.getFirstFetch(); first != nil {
+		r.isMiss = true
+		if err := r.waitFor(first, first.hasRecord); err != nil {
+			return err
+		}
+	}
+	r.demand.priority = priorityStarted
+	if r.isStreamed {
+		r.demand.class = rpc.ClassStream
+	} else {
+		r.fillReadAhead()
+	}
+	// Nothing is resolved before all has arrived, so that a retry can still join every fetch.
+	for _, handle := range slices.Concat(r.recordHandles, r.handles) {
+		if f := handle.fetch; f != nil {
+			if err := r.waitFor(f, f.done); err != nil {
+				return err
+			}
+		}
+	}
+	for f := r.getFirstFetch(); f != nil; f = r.getFirstFetch() {
+		r.fetcher.resolve(f, r.handles)
+	}
+	r.fetcher.release(r.recordHandles, false)
+	r.recordHandles = nil
+	return nil
+}
+
+// obtainRecord sets the record, which is provisional until the fetch in recordHandles has
+// succeeded. It asks for the start of expected with it, so that a small read takes one round trip.
+func (r *blobReader) obtainRecord(expected stripeRun) error {
+	cached, isValid := r.fetcher.getCachedRecord(&r.demand)
+	if isValid {
+		r.demand.record, r.validationTime = &cached.Record, cached.validationTime
+		return nil
+	}
+	expected.count = min(expected.count, r.getMaxFetchCount())
+	if cached != nil {
+		expected.count = min(expected.count, blob.Layout{Params: r.demand.params, Size: cached.Size}.StripeCount()-expected.first)
+	}
+	r.handles = r.fetcher.subscribe(&r.demand, expected, nil)
+	f := r.getFirstFetch()
+	r.isMiss = f != nil || cached == nil
+	if f == nil {
+		recordDemand := r.demand
+		if !r.isMiss {
+			recordDemand.priority = priorityStarted // A cache hit is never refused for load.
+		}
+		r.recordHandles = []stripeHandle{r.fetcher.subscribeRecord(&recordDemand)}
+		f = r.recordHandles[0].fetch
+	} else {
+		r.recordHandles = []stripeHandle{r.fetcher.duplicate(f)}
+	}
+	if err := r.waitFor(f, f.hasRecord); err != nil {
+		return err
+	}
+	r.demand.record, r.validationTime = new(f.record), f.ticket.admissionTime
+	return nil
+}
+
+// predictRange returns the bytes that the response starts with if the blob is large enough, so
+// that they can be requested together with the record. Its length is 0 if they depend on the size.
+func predictRange(specs []rangeSpec) byteRange {
+	switch {
+	case len(specs) == 0:
+		return byteRange{length: blob.MaxSize}
+	case len(specs) > 1 || specs[0].isSuffix || specs[0].first >= blob.MaxSize:
+		return byteRange{}
+	default:
+		return byteRange{offset: specs[0].first, length: min(specs[0].last, blob.MaxSize) - specs[0].first + 1}
+	}
+}
+
+// planStripes lists the stripes of ranges, and keeps those of the predicted handles that they start with.
+func (r *blobReader) planStripes(ranges []byteRange) {
+	for _, part := range ranges {
+		if part.length > 0 {
+			r.pending = append(r.pending, r.getStripes(part))
+		}
+	}
+	keptCount := 0
+	if len(r.pending) > 0 {
+		keptCount = min(len(r.handles), r.pending[0].count)
+		r.consumePending(keptCount)
+	}
+	r.fetcher.release(r.handles[keptCount:], false)
+	r.handles = r.handles[:keptCount]
+	r.isStreamed = sumLengths(ranges) > maxBufferedSize
+	r.stream.readAheadCount = unlimitedReadAhead
+	if r.isStreamed {
+		r.stream.readAheadCount = r.getMaxFetchCount()
 	}
 }
 
@@ -53,117 +196,88 @@ func (r *blobReader) getStripes(part byteRange) stripeRun {
 	if part.length == 0 {
 		return stripeRun{}
 	}
-	stripeSize := int64(r.params.StripeSize)
+	stripeSize := int64(r.demand.params.StripeSize)
 	first := int(part.offset / stripeSize)
 	return stripeRun{first: first, count: int((part.offset+part.length-1)/stripeSize) - first + 1}
 }
 
-// startFetch starts the leading stripes of run and returns the rest.
-func (r *blobReader) startFetch(run stripeRun) stripeRun {
-	count := min(run.count, maxFetchSize/r.params.StripeSize, wire.MaxReadStripes)
-	r.fetches = append(r.fetches, r.gateway.fetcher.start(download.Request{
-		ID: r.id, FirstStripe: run.first, StripeCount: count, Class: r.class, StartTime: r.startTime, Record: r.record,
-	}))
-	return stripeRun{first: run.first + count, count: run.count - count}
+func (r *blobReader) getMaxFetchCount() int {
+	return min(maxFetchSize/r.demand.params.StripeSize, wire.MaxReadStripes)
 }
 
-// open returns the record, which is provisional until prepare succeeds. It also requests the start
-// of expected, so that a small read takes one round trip.
-func (r *blobReader) open(expected byteRange) (blob.Record, error) {
-	r.startFetch(r.getStripes(expected))
-	first := r.fetches[0]
-	if err := r.waitFor(first, first.hasRecord, r.startTime, firstByteTimeout); err != nil {
-		return blob.Record{}, err
-	}
-	r.record = &first.record
-	return first.record, nil
-}
-
-// prepare returns once the response may start: with all its stripes if it has at most
-// maxBufferedSize bytes, and otherwise with the first ones.
-func (r *blobReader) prepare(ranges []byteRange) error {
-	for _, part := range ranges {
-		r.pending = append(r.pending, r.getStripes(part))
-	}
-	if len(r.pending) > 0 {
-		count := min(r.fetches[0].request.StripeCount, r.pending[0].count)
-		r.pending[0] = stripeRun{first: r.pending[0].first + count, count: r.pending[0].count - count}
-	}
-	isStreamed := sumLengths(ranges) > maxBufferedSize
-	if isStreamed {
-		r.class = rpc.ClassStream
-	}
-	r.readAhead()
-	for index, f := range r.fetches {
-		if err := r.waitFor(f, f.done, r.startTime, firstByteTimeout); err != nil {
-			return err
+// requestWhile requests further stripes while isNeeded and the read-ahead allow. It waits for room
+// for a whole fetch, because small ones cost more messages per byte.
+func (r *blobReader) requestWhile(isNeeded func() bool) {
+	for len(r.pending) > 0 && isNeeded() {
+		run, previousCount := r.pending[0], len(r.handles)
+		run.count = min(run.count, r.getMaxFetchCount(), (r.stream.readAheadCount+1)/2)
+		if previousCount+run.count > r.stream.readAheadCount {
+			return
 		}
-		if isStreamed && len(f.stripes) > 0 || index == len(r.fetches)-1 {
-			break
+		r.handles = r.fetcher.subscribe(&r.demand, run, r.handles)
+		r.consumePending(len(r.handles) - previousCount)
+	}
+}
+
+func (r *blobReader) fillReadAhead() { r.requestWhile(func() bool { return true }) }
+
+func (r *blobReader) consumePending(count int) {
+	run := r.pending[0]
+	if r.pending[0] = (stripeRun{run.first + count, run.count - count}); run.count == count {
+		r.pending = r.pending[1:]
+	}
+}
+
+func (r *blobReader) getFirstFetch() *fetch {
+	for _, handle := range r.handles {
+		if handle.fetch != nil {
+			return handle.fetch
 		}
 	}
 	return nil
 }
 
-func (r *blobReader) readAhead() {
-	for len(r.pending) > 0 && (r.class != rpc.ClassStream || len(r.fetches) < readAheadCount) {
-		if r.pending[0].count == 0 {
-			r.pending = r.pending[1:]
-		} else {
-			r.pending[0] = r.startFetch(r.pending[0])
-		}
+// waitFor waits for event or the end of f. It fails if no fetch of the reader makes progress for
+// firstByteTimeout, or for streamTimeout after the status line.
+func (r *blobReader) waitFor(f *fetch, event <-chan struct{}) error {
+	progressTime, timeout := r.w.startTime, firstByteTimeout
+	if r.w.status != 0 {
+		progressTime, timeout = time.Now(), streamTimeout
 	}
-}
-
-// writeRange writes the next of the ranges that were passed to prepare.
-func (r *blobReader) writeRange(w io.Writer, part byteRange) error {
-	for part.length > 0 {
-		for r.position == len(r.fetches[0].stripes) {
-			r.fetches[0].cancel()
-			r.fetches[0], r.fetches, r.position = nil, r.fetches[1:], 0
-			r.readAhead()
-		}
-		f := r.fetches[0]
-		if err := r.waitFor(f, f.done, time.Now(), streamTimeout); err != nil {
-			return err
-		}
-		if err := r.gateway.checkBlocklist(r.id); err != nil {
-			return err
-		}
-		data := f.stripes[r.position][part.offset%int64(r.params.StripeSize):]
-		data = data[:min(int64(len(data)), part.length)]
-		r.position++
-		if _, err := w.Write(data); err != nil {
-			return err
-		}
-		part = byteRange{offset: part.offset + int64(len(data)), length: part.length - int64(len(data))}
-	}
-	return nil
-}
-
-// waitFor waits for event or the end of f, until no fetch of the reader has made progress for timeout.
-func (r *blobReader) waitFor(f *fetch, event <-chan struct{}, progressTime time.Time, timeout time.Duration) error {
-	for {
-		for _, other := range r.fetches {
-			if otherTime := time.Unix(0, other.progressTime.Load()); otherTime.After(progressTime) {
-				progressTime = otherTime
+	for !isClosed(event) && !isClosed(f.done) {
+		for _, handles := range [][]stripeHandle{r.recordHandles, r.handles} {
+			for _, handle := range handles {
+				if handle.fetch != nil && handle.fetch.getProgressTime().After(progressTime) {
+					progressTime = handle.fetch.getProgressTime()
+				}
 			}
 		}
 		remaining := timeout - time.Since(progressTime)
 		if remaining <= 0 {
-			return errNoProgress
+			return r.fetcher.describeTimeout(f)
 		}
 		select {
 		case <-event:
-			if event != f.done {
-				return nil
-			}
-			return f.err
 		case <-f.done:
-			return f.err
 		case <-r.ctx.Done():
 			return r.ctx.Err()
 		case <-time.After(remaining):
 		}
+	}
+	if !isClosed(f.done) || f.err == nil {
+		return nil
+	}
+	if f.sequence != 0 && f.sequence <= r.arrivalSequence {
+		return errStaleFailure
+	}
+	return f.err
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
 	}
 }

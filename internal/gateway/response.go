@@ -47,8 +47,13 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 func (w *responseWriter) extendWriteDeadline(now time.Time) {
 	if now.Sub(w.deadlineTime) > time.Second {
 		w.deadlineTime = now
-		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(now.Add(clientTimeout))
+		w.setWriteDeadline(now.Add(clientTimeout))
 	}
+}
+
+// setWriteDeadline may be called during a Write.
+func (w *responseWriter) setWriteDeadline(deadline time.Time) {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline)
 }
 
 func (w *responseWriter) setReadDeadline(deadline time.Time) {

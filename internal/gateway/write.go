@@ -63,6 +63,7 @@ func (g *Gateway) handlePut(w *responseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	g.fetcher.invalidate(certificate.Record.ID)
 	w.Header().Set("Location", "/v1/blobs/"+certificate.Record.ID.String())
 	writeCertificate(w, http.StatusCreated, certificate)
 	return nil
@@ -84,6 +85,7 @@ func (g *Gateway) handleExtend(w *responseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	g.fetcher.invalidate(id)
 	writeCertificate(w, http.StatusOK, certificate)
 	return nil
 }
@@ -106,7 +108,9 @@ func (g *Gateway) handleDelete(w *responseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if _, err := g.config.Uploader.Delete(r.Context(), id); err != nil {
+	_, err = g.config.Uploader.Delete(r.Context(), id)
+	g.fetcher.invalidate(id) // A deletion that failed may still take effect.
+	if err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)

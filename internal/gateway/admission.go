@@ -1,0 +1,206 @@
+package gateway
+
+import (
+	"container/list"
+	"math"
+	"time"
+)
+
+// journal/admission.md has the measurements behind these values.
+const (
+	// targetDelay is the time that a fetch spends at the nodes when demand exceeds capacity.
+	targetDelay = 200 * time.Millisecond
+	// minFetchCount fetches are always admitted. They start the growth of the window.
+	minFetchCount = 4
+	// probeInterval is the longest time without an admission, in case the window holds only stuck fetches.
+	probeInterval = 250 * time.Millisecond
+	// burstQueueTimeout absorbs bursts. Once a fetch has exceeded it, overloadQueueTimeout applies
+	// until nothing has been refused for overloadDuration, so that retries end soon after the overload.
+	burstQueueTimeout    = 600 * time.Millisecond
+	overloadQueueTimeout = 50 * time.Millisecond
+	overloadDuration     = 500 * time.Millisecond
+	maxQueueLength       = 16384
+	// minFetchCost stands for the messages of a fetch that transfers little or nothing.
+	minFetchCost = 32 << 10
+)
+
+// priority orders the fetches that wait for admission.
+type priority int
+
+const (
+	// priorityStarted continues a read that has been admitted. It waits for memory only, and is never refused.
+	priorityStarted priority = iota
+	// priorityShared is a new fetch that more than one read waits for.
+	priorityShared
+	priorityNew
+	priorityCount
+)
+
+// ticket is the admission state of one fetch.
+type ticket struct {
+	fetch    *fetch
+	priority priority
+	// cost is the content length. If isEstimated, the size of the blob is unknown: cost is then an
+	// upper bound while the ticket waits, and an estimate from admission until setCost.
+	cost        int64
+	isEstimated bool
+	// isStream keeps the fetch out of the window, because nodes send it only when no other read waits.
+	isStream bool
+
+	queueElement  *list.Element // while it waits
+	windowElement *list.Element // while it counts in the window
+	enqueueTime   time.Time
+	admissionTime time.Time
+}
+
+// admission decides when a fetch may start. Its window allows as many bytes in flight as were
+// delivered during the last targetDelay. By Little's law that holds the delay at the nodes to
+// targetDelay, whatever their capacity, and the window doubles every round trip while they are
+// faster. Its only memory of the past decays within a second.
+//
+// It has no goroutine or timer, and the caller serializes all calls.
+type admission struct {
+	memory *memoryBudget
+	queues [priorityCount]list.List // of *ticket, oldest first
+	window list.List                // of *ticket, by admission time
+
+	windowBytes int64
+	// meanCost is the moving average of the true costs of estimated tickets.
+	meanCost int64
+	// deliveredBytes decays with the time constant targetDelay. It was last updated at decayTime.
+	deliveredBytes float64
+	decayTime      time.Time
+	admissionTime  time.Time
+	refusalTime    time.Time
+}
+
+func (a *admission) getQueueLength() (length int) {
+	for index := range a.queues {
+		length += a.queues[index].Len()
+	}
+	return length
+}
+
+func (a *admission) isOverloaded(now time.Time) bool {
+	return now.Sub(a.refusalTime) < overloadDuration
+}
+
+func (a *admission) enqueue(t *ticket, now time.Time) {
+	t.enqueueTime = now
+	t.queueElement = a.queues[t.priority].PushBack(t)
+}
+
+func (a *admission) dequeue(t *ticket) {
+	a.queues[t.priority].Remove(t.queueElement)
+	t.queueElement = nil
+}
+
+// promote raises the priority of t if it is waiting. Its queue timeout starts again.
+func (a *admission) promote(t *ticket, to priority, now time.Time) {
+	if t.queueElement != nil && to < t.priority {
+		a.dequeue(t)
+		t.priority = to
+		a.enqueue(t, now)
+	}
+}
+
+// admitNext returns a ticket whose fetch must now start, or nil. The order is first in, first out,
+// except in overload: most tickets then time out, and the newest has waited least.
+func (a *admission) admitNext(now time.Time) *ticket {
+	for index := range a.queues {
+		element := a.queues[index].Front()
+		if element == nil {
+			continue
+		}
+		isStarted := priority(index) == priorityStarted
+		if !isStarted && a.isOverloaded(now) {
+			element = a.queues[index].Back()
+		}
+		t := element.Value.(*ticket)
+		if !a.memory.hasRoom(t.cost) || (!isStarted && (a.memory.isCritical() || !a.hasWindowRoom(now))) {
+			return nil
+		}
+		a.dequeue(t)
+		if t.isEstimated {
+			t.cost = min(t.cost, a.meanCost)
+		}
+		a.memory.usedBytes.Add(t.cost)
+		t.admissionTime = now
+		if !t.isStream {
+			t.windowElement = a.window.PushBack(t)
+			a.windowBytes += t.cost
+			a.admissionTime = now
+		}
+		return t
+	}
+	return nil
+}
+
+func (a *admission) hasWindowRoom(now time.Time) bool {
+	a.decay(now)
+	return a.window.Len() < minFetchCount || float64(a.windowBytes) < a.deliveredBytes ||
+		now.Sub(a.admissionTime) >= probeInterval
+}
+
+// refuseNext returns a ticket whose fetch must now be refused, or nil.
+func (a *admission) refuseNext(now time.Time) *ticket {
+	timeout := burstQueueTimeout
+	if a.isOverloaded(now) {
+		timeout = overloadQueueTimeout
+	}
+	for _, level := range []priority{priorityNew, priorityShared} {
+		if element := a.queues[level].Front(); element != nil {
+			if t := element.Value.(*ticket); now.Sub(t.enqueueTime) >= timeout || a.queues[level].Len() > maxQueueLength {
+				a.dequeue(t)
+				a.refusalTime = now
+				return t
+			}
+		}
+	}
+	return nil
+}
+
+// setCost corrects the estimate of an admitted ticket.
+func (a *admission) setCost(t *ticket, cost int64) {
+	a.memory.usedBytes.Add(cost - t.cost)
+	if t.windowElement != nil {
+		a.windowBytes += cost - t.cost
+	}
+	t.cost = cost
+	if t.isEstimated {
+		a.meanCost += (cost - a.meanCost) / 16
+	}
+}
+
+// finish ends an admitted ticket whose fetch delivered that many bytes, or 0 if it failed.
+func (a *admission) finish(t *ticket, deliveredBytes int64, now time.Time) {
+	a.memory.usedBytes.Add(-t.cost)
+	a.leaveWindow(t)
+	if t.isStream || deliveredBytes == 0 {
+		return
+	}
+	a.decay(now)
+	a.deliveredBytes += float64(deliveredBytes)
+	// Nodes serve reads in order. A much older fetch is therefore stuck on a fault, not in a
+	// queue, and must not keep healthy reads out. A record alone proves nothing: it has priority.
+	for deliveredBytes > minFetchCost && a.window.Len() > 0 {
+		oldest := a.window.Front().Value.(*ticket)
+		if t.admissionTime.Sub(oldest.admissionTime) < targetDelay {
+			break
+		}
+		a.leaveWindow(oldest)
+	}
+}
+
+func (a *admission) leaveWindow(t *ticket) {
+	if t.windowElement != nil {
+		a.window.Remove(t.windowElement)
+		t.windowElement = nil
+		a.windowBytes -= t.cost
+	}
+}
+
+func (a *admission) decay(now time.Time) {
+	a.deliveredBytes *= math.Exp(-float64(now.Sub(a.decayTime)) / float64(targetDelay))
+	a.decayTime = now
+}

@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/download"
+)
+
+const (
+	loadBlobSize = 64 << 10
+	// loadCapacity is in reads per second.
+	loadCapacity = 500
+)
+
+// runLoad starts cold reads at a multiple of loadCapacity, and returns them once all have ended.
+func (h *harness) runLoad(load float64, duration time.Duration) []*testClient {
+	var clients []*testClient
+	var waitGroup sync.WaitGroup
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Duration(1e9 / load / loadCapacity)) {
+		b := h.addBlob(loadBlobSize)
+		client := &testClient{expected: b.content}
+		clients = append(clients, client)
+		waitGroup.Go(func() { client.read(h.t.Context(), h, b.path) })
+	}
+	waitGroup.Wait()
+	return clients
+}
+
+func countComplete(clients []*testClient) (count int) {
+	for _, client := range clients {
+		if client.isComplete() {
+			count++
+		}
+	}
+	return count
+}
+
+func TestOverloadIsRefusedWithoutWasteOrLastingState(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.latency, h.bytesPerSecond = 2*time.Millisecond, loadCapacity*loadBlobSize
+		clients := h.runLoad(4, 4*time.Second)
+		retryAfterValues := map[string]bool{}
+		for _, client := range clients {
+			require.Less(t, client.duration, time.Second)
+			if !client.isComplete() {
+				require.Equal(t, http.StatusServiceUnavailable, client.status)
+				retryAfterValues[client.header.Get("Retry-After")] = true
+			}
+		}
+		require.Equal(t, map[string]bool{"1": true, "2": true, "3": true}, retryAfterValues)
+		require.GreaterOrEqual(t, countComplete(clients), 4*loadCapacity)
+		require.Equal(t, countComplete(clients)*loadBlobSize, h.getFetchedBytes(), "nodes never work on a refused read")
+
+		clients = h.runLoad(0.9, time.Second)
+		require.Equal(t, len(clients), countComplete(clients))
+	})
+}
+
+func TestBurstOnAnIdleGatewayIsNotRefused(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.latency, h.bytesPerSecond = 10*time.Millisecond, loadCapacity*loadBlobSize
+		clients := h.runLoad(500, time.Millisecond)
+		require.Len(t, clients, 250)
+		require.Equal(t, len(clients), countComplete(clients))
+	})
+}
+
+func TestCacheHitsAreServedDuringOverload(t *testing.T) {
+	runInBubble(t, Config{CacheBytes: 8 << 20}, func(t *testing.T, h *harness) {
+		h.bytesPerSecond = loadCapacity * loadBlobSize
+		hot := h.addBlob(1 << 20)
+		h.requireRead(hot)
+		h.requireRead(hot)
+		time.Sleep(maxRecordAge)
+		var waitGroup sync.WaitGroup
+		defer waitGroup.Wait()
+		waitGroup.Go(func() { h.runLoad(3, 2*time.Second) })
+		for range 4 {
+			time.Sleep(500 * time.Millisecond)
+			require.Equal(t, "HIT", h.requireRead(hot))
+		}
+	})
+}
+
+func TestStuckFetchesDoNotKeepHealthyReadsOut(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		const stuckMark = "stuck"
+		h.beforeFetch = func(ctx context.Context, request download.Request) error {
+			if string(request.ID[:len(stuckMark)]) == stuckMark {
+				return sleepContext(ctx, time.Hour)
+			}
+			return nil
+		}
+		h.latency = 2 * time.Millisecond
+		var waitGroup sync.WaitGroup
+		defer waitGroup.Wait()
+		waitGroup.Go(func() {
+			for index := range 50 {
+				id := blob.ID{31: byte(index)}
+				copy(id[:], stuckMark)
+				waitGroup.Go(func() { h.get("/v1/blobs/" + id.String()) })
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		time.Sleep(350 * time.Millisecond)
+		clients := h.runLoad(0.2, 4*time.Second)
+		require.Equal(t, len(clients), countComplete(clients))
+	})
+}

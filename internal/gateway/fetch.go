@@ -1,0 +1,175 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/bufferpool"
+	"github.com/vanterra/gimbal/internal/download"
+)
+
+// dispatchInterval is how often waiting fetches are checked for timeouts and for freed memory.
+const dispatchInterval = 10 * time.Millisecond
+
+// fetch is one call to the Downloader, which any number of reads share. Without stripes it
+// fetches only the record. Unless noted, its fields are guarded by fetcher.mutex.
+type fetch struct {
+	fetcher *fetcher
+	request download.Request // immutable after admission
+	params  blob.Params
+	ticket  ticket
+	// sequence orders admissions with the arrivals of reads. It is 0 while the fetch waits.
+	sequence uint64
+	cancel   context.CancelFunc
+
+	subscriptionCount int
+	isShared          bool
+	// isDetached means that no further read may join, and that the record must not be cached.
+	isDetached bool
+	// lingerTimer holds a subscription on behalf of a retry.
+	lingerTimer *time.Timer
+
+	// progressTime is when the fetch last received something, as the time since fetcher.creationTime.
+	progressTime atomic.Int64
+	received     [][]byte // only for the goroutine of the fetch
+
+	hasRecord   chan struct{} // closed once record is final
+	record      blob.Record
+	isSizeKnown bool
+
+	done       chan struct{} // closed once err, sequence and stripes are final
+	err        error
+	stripes    []*stripeBuffer // one reference each, until the last subscription ends
+	finishTime time.Time
+}
+
+func (f *fetch) isFinished() bool { return !f.finishTime.IsZero() }
+
+func (f *fetch) getRun() stripeRun { return stripeRun{f.request.FirstStripe, f.request.StripeCount} }
+
+// getCost returns the content length of the fetch for a blob of the given size.
+func (f *fetch) getCost(blobSize int64) int64 {
+	layout, run := blob.Layout{Params: f.params, Size: blobSize}, f.getRun()
+	return max(min(layout.StripeOffset(run.getEnd()), blobSize)-layout.StripeOffset(run.first), minFetchCost)
+}
+
+func (f *fetch) recordProgress() { f.progressTime.Store(int64(time.Since(f.fetcher.creationTime))) }
+
+func (f *fetch) getProgressTime() time.Time {
+	return f.fetcher.creationTime.Add(time.Duration(f.progressTime.Load()))
+}
+
+// OnRecord implements download.Sink.
+func (f *fetch) OnRecord(record blob.Record) {
+	f.recordProgress()
+	s := f.fetcher
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	f.record, f.isSizeKnown = record, true
+	close(f.hasRecord)
+	s.admission.setCost(&f.ticket, f.getCost(record.Size))
+	s.dispatch(time.Now())
+}
+
+// OnStripe implements download.Sink.
+func (f *fetch) OnStripe(index int, data []byte) {
+	f.received[index-f.request.FirstStripe] = data
+	f.recordProgress()
+}
+
+// dispatch starts and refuses waiting fetches. The caller holds the mutex.
+func (s *fetcher) dispatch(now time.Time) {
+	for t := s.admission.admitNext(now); t != nil; t = s.admission.admitNext(now) {
+		s.startFetch(t.fetch, now)
+	}
+	for t := s.admission.refuseNext(now); t != nil; t = s.admission.refuseNext(now) {
+		s.completeFetch(t.fetch, errOverloaded, now)
+	}
+	if s.dispatchTimer == nil && s.admission.getQueueLength() > 0 {
+		s.dispatchTimer = time.AfterFunc(dispatchInterval, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.dispatchTimer = nil
+			s.dispatch(time.Now())
+		})
+	}
+}
+
+func (s *fetcher) startFetch(f *fetch, now time.Time) {
+	f.sequence = s.sequence.Add(1)
+	if s.ctx.Err() != nil {
+		s.admission.finish(&f.ticket, 0, now)
+		s.completeFetch(f, errDraining, now)
+		return
+	}
+	if f.ticket.priority != priorityStarted {
+		// The admission order, not the arrival order, is what the nodes' queues must follow.
+		f.request.StartTime = now
+	}
+	s.metrics.fetches.Inc()
+	var ctx context.Context
+	ctx, f.cancel = context.WithCancel(s.ctx)
+	s.waitGroup.Go(func() { s.finishFetch(f, f.run(ctx)) })
+}
+
+func (f *fetch) run(ctx context.Context) error {
+	defer f.cancel()
+	if f.request.StripeCount > 0 {
+		f.received = make([][]byte, f.request.StripeCount)
+		return f.fetcher.downloader.Fetch(ctx, f.request, f)
+	}
+	record, err := f.fetcher.downloader.Stat(ctx, f.request.ID)
+	if err == nil {
+		f.OnRecord(record)
+	}
+	return err
+}
+
+// finishFetch publishes the result of the Downloader's call to the subscribers and the cache.
+func (s *fetcher) finishFetch(f *fetch, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	var deliveredBytes int64
+	switch {
+	case err == nil:
+		deliveredBytes = f.ticket.cost
+		// A record that the request supplied may have been extended since.
+		if f.request.Record == nil && !f.isDetached {
+			s.cache.addRecord(validatedRecord{f.record, f.ticket.admissionTime})
+		}
+	case errors.Is(err, download.ErrNotFound):
+		deliveredBytes = minFetchCost
+		s.cache.removeRecord(f.request.ID)
+	}
+	s.admission.finish(&f.ticket, deliveredBytes, now)
+	for offset, data := range f.received {
+		if data == nil || err != nil {
+			bufferpool.Put(data)
+			continue
+		}
+		buffer := newStripeBuffer(data, &s.memory)
+		f.stripes = append(f.stripes, buffer)
+		s.cache.addStripe(cacheKey{f.request.ID, f.request.FirstStripe + offset}, buffer, f.isShared)
+	}
+	f.received = nil
+	s.completeFetch(f, err, now)
+	s.dispatch(now)
+}
+
+// completeFetch wakes the subscribers of f. A failure is never kept for later reads.
+func (s *fetcher) completeFetch(f *fetch, err error, now time.Time) {
+	f.err, f.finishTime = err, now
+	close(f.done)
+	if err != nil {
+		s.detach(f)
+	}
+	if f.subscriptionCount == 0 {
+		s.discard(f)
+	} else if err != nil || s.memory.isLow() {
+		s.stopLingering(f)
+	}
+}

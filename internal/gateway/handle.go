@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+)
+
+// stripeHandle is a read's hold on one stripe: a subscription to a fetch, or a reference to a buffer.
+type stripeHandle struct {
+	index  int
+	fetch  *fetch
+	buffer *stripeBuffer
+}
+
+// duplicate returns a further handle on f, to which the caller has a subscription.
+func (s *fetcher) duplicate(f *fetch) stripeHandle {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	f.subscriptionCount++
+	return stripeHandle{index: recordIndex, fetch: f}
+}
+
+// describeTimeout returns the error of a read that has given up waiting for f.
+func (s *fetcher) describeTimeout(f *fetch) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if f.sequence == 0 || f.ticket.admissionTime.Sub(f.ticket.enqueueTime) > targetDelay {
+		return errOverloaded
+	}
+	return errNoProgress
+}
+
+// resolve turns subscriptions to the finished, successful fetch f into references to its buffers.
+func (s *fetcher) resolve(f *fetch, handles []stripeHandle) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for position := range handles {
+		if handle := &handles[position]; handle.fetch == f {
+			handle.fetch, handle.buffer = nil, f.stripes[handle.index-f.request.FirstStripe].retain()
+			s.unsubscribe(f)
+		}
+	}
+}
+
+// release ends handles. If isRetryLikely, their admitted fetches continue for lingerDuration.
+func (s *fetcher) release(handles []stripeHandle, isRetryLikely bool) {
+	isLocked := false
+	for _, handle := range handles {
+		f := handle.fetch
+		if f == nil {
+			handle.buffer.release()
+			continue
+		}
+		if !isLocked {
+			isLocked = true
+			s.mutex.Lock()
+		}
+		if isRetryLikely && f.sequence != 0 && !f.isDetached && !f.ticket.isStream && !s.memory.isLow() {
+			s.linger(f)
+		}
+		s.unsubscribe(f)
+	}
+	if isLocked {
+		s.mutex.Unlock()
+	}
+}
+
+// linger holds a subscription to f until lingerDuration from now.
+func (s *fetcher) linger(f *fetch) {
+	if f.lingerTimer != nil {
+		f.lingerTimer.Reset(lingerDuration)
+		return
+	}
+	f.subscriptionCount++
+	f.lingerTimer = time.AfterFunc(lingerDuration, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.stopLingering(f)
+	})
+}
+
+func (s *fetcher) stopLingering(f *fetch) {
+	if f.lingerTimer != nil {
+		f.lingerTimer.Stop()
+		f.lingerTimer = nil
+		s.unsubscribe(f)
+	}
+}
+
+func (s *fetcher) unsubscribe(f *fetch) {
+	if f.subscriptionCount--; f.subscriptionCount == 0 {
+		s.discard(f)
+	}
+}
+
+// discard ends a fetch that has no subscription. A running one is discarded again when it finishes.
+func (s *fetcher) discard(f *fetch) {
+	s.detach(f)
+	if f.ticket.queueElement != nil {
+		s.admission.dequeue(&f.ticket)
+	}
+	if f.cancel != nil {
+		f.cancel()
+	}
+	for _, buffer := range f.stripes {
+		buffer.release()
+	}
+	f.stripes = nil
+}
+
+func (s *fetcher) detach(f *fetch) {
+	f.isDetached = true
+	id := f.request.ID
+	if s.fetches[id] = slices.DeleteFunc(s.fetches[id], func(other *fetch) bool { return other == f }); len(s.fetches[id]) == 0 {
+		delete(s.fetches, id)
+	}
+}

@@ -1,0 +1,349 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/bufferpool"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/download"
+	"github.com/vanterra/gimbal/internal/upload"
+)
+
+const (
+	testToken      = "secret"
+	testStripeSize = blob.DefaultStripeSize
+)
+
+// fakeCluster is a Downloader, an Uploader and a Blocklist. It models the nodes as one FIFO link.
+type fakeCluster struct {
+	keys *committeetest.Cluster
+
+	mutex   sync.Mutex
+	records map[blob.ID]blob.Record
+	content map[blob.ID][]byte
+	blocked map[blob.ID]bool
+	// latency follows the existence check of each call. bytesPerSecond 0 is unlimited.
+	latency        time.Duration
+	bytesPerSecond float64
+	linkIdleTime   time.Time
+	// beforeFetch, if set, may delay or fail a call.
+	beforeFetch  func(context.Context, download.Request) error
+	callCount    int
+	fetchedBytes int
+}
+
+// edit changes or reads the cluster under its lock.
+func (c *fakeCluster) edit(change func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	change()
+}
+
+func (c *fakeCluster) getCallCount() (count int) {
+	c.edit(func() { count = c.callCount })
+	return count
+}
+
+func (c *fakeCluster) getFetchedBytes() (size int) {
+	c.edit(func() { size = c.fetchedBytes })
+	return size
+}
+
+func sleepContext(ctx context.Context, duration time.Duration) error {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink download.Sink) error {
+	c.mutex.Lock()
+	c.callCount++
+	record, isStored := c.records[request.ID]
+	content, latency, beforeFetch := c.content[request.ID], c.latency, c.beforeFetch
+	c.mutex.Unlock()
+	if beforeFetch != nil {
+		if err := beforeFetch(ctx, request); err != nil {
+			return err
+		}
+	}
+	if err := sleepContext(ctx, latency); err != nil {
+		return err
+	}
+	if !isStored || !record.IsLive(time.Now()) {
+		return download.ErrNotFound
+	}
+	layout := blob.Layout{Params: c.keys.Params, Size: record.Size}
+	var arrivalTimes []time.Time
+	c.edit(func() {
+		for index := request.FirstStripe; index < min(request.FirstStripe+request.StripeCount, layout.StripeCount()); index++ {
+			c.fetchedBytes += layout.StripeLength(index)
+			if c.linkIdleTime.Before(time.Now()) {
+				c.linkIdleTime = time.Now()
+			}
+			if c.bytesPerSecond > 0 {
+				c.linkIdleTime = c.linkIdleTime.Add(time.Duration(float64(layout.StripeLength(index)) / c.bytesPerSecond * 1e9))
+			}
+			arrivalTimes = append(arrivalTimes, c.linkIdleTime)
+		}
+	})
+	sink.OnRecord(record)
+	for offset, arrivalTime := range arrivalTimes {
+		if err := sleepContext(ctx, time.Until(arrivalTime)); err != nil {
+			return err
+		}
+		index := request.FirstStripe + offset
+		data := bufferpool.Get(layout.StripeLength(index))
+		copy(data, content[layout.StripeOffset(index):])
+		sink.OnStripe(index, data)
+	}
+	return nil
+}
+
+type recordSink struct{ record blob.Record }
+
+func (s *recordSink) OnRecord(record blob.Record) { s.record = record }
+func (s *recordSink) OnStripe(int, []byte)        {}
+
+func (c *fakeCluster) Stat(ctx context.Context, id blob.ID) (blob.Record, error) {
+	var sink recordSink
+	err := c.Fetch(ctx, download.Request{ID: id}, &sink)
+	return sink.record, err
+}
+
+func getExpiry(ttl time.Duration) int64 {
+	if ttl == upload.NoTTL {
+		return blob.NoExpiry
+	}
+	return time.Now().Add(ttl).UnixMilli()
+}
+
+func (c *fakeCluster) Put(_ context.Context, request upload.PutRequest) (*committee.Certificate, error) {
+	content, err := io.ReadAll(request.Body)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", upload.ErrBody, err)
+	}
+	record := blob.Record{
+		ID: blob.ID(blob.Sum(content)), Size: int64(len(content)), ExpiresAt: getExpiry(request.TTL),
+		MediaType: request.DetectMediaType(content[:min(len(content), 512)]),
+	}
+	if err := request.CheckID(record.ID); err != nil {
+		return nil, err
+	}
+	c.edit(func() { c.records[record.ID], c.content[record.ID] = record, content })
+	return c.keys.Certify(c.keys.SignRecord(record)), nil
+}
+
+func (c *fakeCluster) commit(id blob.ID, change func(*blob.Record)) (*committee.Certificate, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	record, isStored := c.records[id]
+	if !isStored {
+		return nil, upload.ErrNotFound
+	}
+	change(&record)
+	c.records[id] = record
+	return c.keys.Certify(c.keys.SignRecord(record)), nil
+}
+
+func (c *fakeCluster) Extend(_ context.Context, id blob.ID, ttl time.Duration) (*committee.Certificate, error) {
+	return c.commit(id, func(record *blob.Record) { record.ExpiresAt = getExpiry(ttl) })
+}
+
+func (c *fakeCluster) Certify(_ context.Context, id blob.ID) (*committee.Certificate, error) {
+	return c.commit(id, func(*blob.Record) {})
+}
+
+func (c *fakeCluster) Delete(_ context.Context, id blob.ID) (*committee.Certificate, error) {
+	return c.commit(id, func(record *blob.Record) { record.Generation |= 1 })
+}
+
+func (c *fakeCluster) IsBlocked(id blob.ID) (isBlocked bool) {
+	c.edit(func() { isBlocked = c.blocked[id] })
+	return isBlocked
+}
+
+// harness is a Gateway on a fakeCluster.
+type harness struct {
+	*fakeCluster
+	t       testing.TB
+	gateway *Gateway
+}
+
+func newHarness(t testing.TB, config Config) *harness {
+	cluster := &fakeCluster{
+		keys:    committeetest.New(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: testStripeSize}, 4),
+		records: map[blob.ID]blob.Record{}, content: map[blob.ID][]byte{}, blocked: map[blob.ID]bool{},
+	}
+	config.Downloader, config.Uploader, config.Blocklist = cluster, cluster, cluster
+	if config.Authorizer == nil {
+		config.Authorizer = StaticToken(testToken)
+	}
+	if config.GetCommittee == nil {
+		config.GetCommittee = func() *committee.Committee { return cluster.keys.Committee }
+	}
+	h := &harness{fakeCluster: cluster, t: t, gateway: New(config)}
+	t.Cleanup(h.gateway.Close)
+	return h
+}
+
+// runInBubble runs test in virtual time, and then requires that the gateway holds nothing but its cache.
+func runInBubble(t *testing.T, config Config, test func(t *testing.T, h *harness)) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, config)
+		test(t, h)
+		time.Sleep(2 * lingerDuration)
+		s := h.gateway.fetcher
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		require.Empty(t, s.fetches)
+		require.Zero(t, s.memory.usedBytes.Load())
+		require.Zero(t, s.admission.windowBytes)
+		require.LessOrEqual(t, s.cache.getSize(), config.CacheBytes)
+	})
+}
+
+// getRandomBytes returns the same 48 MiB on every call. Blobs are slices of it.
+var getRandomBytes = sync.OnceValue(func() []byte {
+	data := make([]byte, 48<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	return data
+})
+
+// testBlob is a stored blob. Its ID is not its hash, which only the Downloader would check.
+type testBlob struct {
+	id      blob.ID
+	path    string
+	content []byte
+}
+
+func (h *harness) addBlob(size int) testBlob {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	index := len(h.records)
+	id := blob.ID(blob.Sum(fmt.Append(nil, index)))
+	h.records[id] = blob.Record{ID: id, Size: int64(size), ExpiresAt: blob.NoExpiry}
+	h.content[id] = getRandomBytes()[index:][:size]
+	return testBlob{id: id, path: "/v1/blobs/" + id.String(), content: h.content[id]}
+}
+
+// newRequest takes headers as alternating names and values.
+func newRequest(ctx context.Context, method, path string, body []byte, headers ...string) *http.Request {
+	request := httptest.NewRequestWithContext(ctx, method, path, bytes.NewReader(body))
+	for index := 0; index < len(headers); index += 2 {
+		request.Header.Add(headers[index], headers[index+1])
+	}
+	return request
+}
+
+func (h *harness) send(method, path string, body []byte, headers ...string) *httptest.ResponseRecorder {
+	response := httptest.NewRecorder()
+	h.gateway.ServeHTTP(response, newRequest(h.t.Context(), method, path, body, headers...))
+	return response
+}
+
+func (h *harness) get(path string, headers ...string) *httptest.ResponseRecorder {
+	return h.send(http.MethodGet, path, nil, headers...)
+}
+
+func (h *harness) sendAuthorized(method, path string, body []byte) *httptest.ResponseRecorder {
+	return h.send(method, path, body, "Authorization", "Bearer "+testToken)
+}
+
+// requireRead reads b whole and returns its X-Cache header.
+func (h *harness) requireRead(b testBlob) string {
+	client := &testClient{expected: b.content}
+	client.read(h.t.Context(), h, b.path)
+	require.True(h.t, client.isComplete(), "status %d, %d bytes", client.status, client.receivedCount)
+	return client.header.Get("X-Cache")
+}
+
+func requireError(t testing.TB, response *httptest.ResponseRecorder, status int, code string) {
+	t.Helper()
+	require.Equal(t, status, response.Code, response.Body.String())
+	var body apiError
+	require.NoError(t, json.Unmarshal(response.Body.Bytes(), &body))
+	require.Equal(t, code, body.Code)
+	require.NotEmpty(t, body.Message)
+	require.Equal(t, "application/json", response.Header().Get("Content-Type"))
+	require.Equal(t, "no-store", response.Header().Get("Cache-Control"))
+	require.Equal(t, "*", response.Header().Get("Access-Control-Allow-Origin"))
+	require.Contains(t, response.Header().Get("Access-Control-Expose-Headers"), "Retry-After")
+	require.Equal(t, status == http.StatusServiceUnavailable, response.Header().Get("Retry-After") != "")
+}
+
+// testClient is a ResponseWriter that compares the body as it arrives, at a limited rate.
+type testClient struct {
+	expected []byte
+	// writeDelay is how long each write blocks, unless the write deadline passes first.
+	writeDelay time.Duration
+
+	header        http.Header
+	status        int
+	receivedCount int
+	isCorrupt     bool
+	isReset       bool
+	duration      time.Duration
+
+	ctx           context.Context
+	deadlineTimer *time.Timer
+}
+
+func (c *testClient) read(ctx context.Context, h *harness, path string) {
+	var cancel context.CancelFunc
+	c.ctx, cancel = context.WithCancel(ctx)
+	c.header, c.deadlineTimer = http.Header{}, time.AfterFunc(time.Hour, cancel)
+	startTime := time.Now()
+	defer func() {
+		c.deadlineTimer.Stop()
+		c.duration = time.Since(startTime)
+		if value := recover(); value != nil {
+			if c.isReset = value == any(http.ErrAbortHandler); !c.isReset {
+				panic(value)
+			}
+		}
+	}()
+	h.gateway.ServeHTTP(c, newRequest(ctx, http.MethodGet, path, nil))
+}
+
+func (c *testClient) isComplete() bool {
+	return c.status/100 == 2 && c.receivedCount == len(c.expected) && !c.isCorrupt && !c.isReset
+}
+
+func (c *testClient) Header() http.Header    { return c.header }
+func (c *testClient) WriteHeader(status int) { c.status = status }
+
+func (c *testClient) SetWriteDeadline(deadline time.Time) error {
+	c.deadlineTimer.Reset(max(time.Until(deadline), time.Nanosecond))
+	return nil
+}
+
+func (c *testClient) Write(data []byte) (int, error) {
+	if c.status/100 != 2 {
+		return len(data), nil
+	}
+	if err := sleepContext(c.ctx, c.writeDelay); err != nil {
+		return 0, err
+	}
+	c.isCorrupt = c.isCorrupt || !bytes.HasPrefix(c.expected[min(c.receivedCount, len(c.expected)):], data)
+	c.receivedCount += len(data)
+	return len(data), nil
+}

@@ -1,0 +1,193 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"mime"
+	"mime/multipart"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+func TestReadSendsHeadersAndContentAtEverySizeBoundary(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		for _, size := range []int{0, 1, testStripeSize, testStripeSize + 1, maxFetchSize, maxFetchSize + 1, maxBufferedSize, maxBufferedSize + 1} {
+			b := h.addBlob(size)
+			require.Equal(t, "MISS", h.requireRead(b))
+			response := h.send(http.MethodHead, "/v1/blobs/"+strings.ToUpper(b.id.String())+"/name.html", nil, "Range", "bytes=0-0")
+			require.Equal(t, http.StatusOK, response.Code)
+			require.Zero(t, response.Body.Len())
+			for name, expected := range map[string]string{
+				"Content-Length": strconv.Itoa(size), "Accept-Ranges": "bytes", "ETag": `"` + b.id.String() + `"`,
+				"Cache-Control": "public, max-age=31536000, s-maxage=120, immutable", "X-Cache": "MISS",
+				"Content-Type": "application/octet-stream", "X-Content-Type-Options": "nosniff", "X-Expires-At": "",
+			} {
+				require.Equal(t, expected, response.Header().Get(name), name)
+			}
+		}
+	})
+}
+
+func TestRangeAndConditionalHeaders(t *testing.T) {
+	const size = 1_000_000
+	h := newHarness(t, Config{})
+	b := h.addBlob(size)
+	tag := `"` + b.id.String() + `"`
+	for _, test := range []struct {
+		headers     []string
+		status      int
+		first, last int
+	}{
+		{[]string{"Range", "bytes=0-1"}, 206, 0, 1},
+		{[]string{"Range", "BYTES=300000-"}, 206, 300000, size - 1},
+		{[]string{"Range", "bytes=0-"}, 206, 0, size - 1},
+		{[]string{"Range", "bytes=-5"}, 206, size - 5, size - 1},
+		{[]string{"Range", "bytes=-2000000"}, 206, 0, size - 1},
+		{[]string{"Range", "bytes=5-99999999999999999999999"}, 206, 5, size - 1},
+		{[]string{"Range", "bytes=2000000-, ,7-8"}, 206, 7, 8},
+		{[]string{"Range", "bytes=0-,0-"}, 200, 0, size - 1},
+		{[]string{"Range", "bytes=" + strings.Repeat("1-1,", maxRangeCount+1)}, 200, 0, size - 1},
+		{[]string{"Range", "items=0-1"}, 200, 0, size - 1},
+		{[]string{"Range", "bytes=1000000-"}, 416, 0, 0},
+		{[]string{"Range", "bytes=9000000-9000001"}, 416, 0, 0},
+		{[]string{"Range", "bytes=99999999999999999999999-"}, 416, 0, 0},
+		{[]string{"Range", "bytes=-0"}, 416, 0, 0},
+		{[]string{"Range", "bytes=5-4"}, 416, 0, 0},
+		{[]string{"Range", "bytes=+1-2"}, 416, 0, 0},
+		{[]string{"Range", "bytes=1-2", "If-Range", tag}, 206, 1, 2},
+		{[]string{"Range", "bytes=1-2", "If-Range", "W/" + tag}, 200, 0, size - 1},
+		{[]string{"Range", "bytes=1-2", "If-Range", "Mon, 02 Jan 2006 15:04:05 GMT"}, 200, 0, size - 1},
+		{[]string{"If-None-Match", `"other", W/` + tag}, 304, 0, 0},
+		{[]string{"If-None-Match", "*", "Range", "bytes=2000000-"}, 304, 0, 0},
+		{[]string{"If-None-Match", `"other"`}, 200, 0, size - 1},
+		{[]string{"If-Match", tag}, 200, 0, size - 1},
+		{[]string{"If-Match", "W/" + tag}, 412, 0, 0},
+	} {
+		t.Run(fmt.Sprintf("%.60s", strings.Join(test.headers, " ")), func(t *testing.T) {
+			response := h.get(b.path, test.headers...)
+			require.Equal(t, test.status, response.Code)
+			switch contentRange := response.Header().Get("Content-Range"); test.status {
+			case http.StatusRequestedRangeNotSatisfiable:
+				requireError(t, response, test.status, "range_not_satisfiable")
+				require.Equal(t, "bytes */1000000", contentRange)
+			case http.StatusPreconditionFailed:
+				requireError(t, response, test.status, "precondition_failed")
+			case http.StatusNotModified:
+				require.Zero(t, response.Body.Len())
+				require.Equal(t, tag, response.Header().Get("ETag"))
+			case http.StatusPartialContent:
+				require.Equal(t, fmt.Sprintf("bytes %d-%d/%d", test.first, test.last, size), contentRange)
+				fallthrough
+			default:
+				require.True(t, bytes.Equal(b.content[test.first:test.last+1], response.Body.Bytes()))
+			}
+			requireError(t, h.get("/v1/blobs/"+blob.ID{}.String(), test.headers...), http.StatusNotFound, "not_found")
+		})
+	}
+	// An edge that slices sends a range for every blob.
+	require.Equal(t, http.StatusOK, h.get(h.addBlob(0).path, "Range", "bytes=0-1048575").Code)
+}
+
+func TestRandomRangesMatchTheContentWithAPartlyFilledCache(t *testing.T) {
+	h := newHarness(t, Config{CacheBytes: 6 << 20})
+	b := h.addBlob(20<<20 + 17)
+	rapid.Check(t, func(t *rapid.T) {
+		var ranges []byteRange
+		var specs []string
+		for range rapid.IntRange(1, 3).Draw(t, "count") {
+			first := rapid.Int64Range(0, 80).Draw(t, "stripe")*testStripeSize + rapid.Int64Range(0, 2).Draw(t, "offset")
+			length := min(rapid.Int64Range(1, 6<<20).Draw(t, "length"), int64(len(b.content))-first)
+			ranges, specs = append(ranges, byteRange{first, length}), append(specs, fmt.Sprintf("%d-%d", first, first+length-1))
+		}
+		response := h.get(b.path, "Range", "bytes="+strings.Join(specs, ", "))
+		require.Equal(t, http.StatusPartialContent, response.Code)
+		require.Equal(t, strconv.Itoa(response.Body.Len()), response.Header().Get("Content-Length"))
+		if len(ranges) == 1 {
+			require.True(t, bytes.Equal(b.content[ranges[0].offset:][:ranges[0].length], response.Body.Bytes()))
+			return
+		}
+		mediaType, parameters, err := mime.ParseMediaType(response.Header().Get("Content-Type"))
+		require.NoError(t, err)
+		require.Equal(t, "multipart/byteranges", mediaType)
+		parts := multipart.NewReader(response.Body, parameters["boundary"])
+		for index, expected := range ranges {
+			part, err := parts.NextPart()
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprintf("bytes %s/%d", specs[index], len(b.content)), part.Header.Get("Content-Range"))
+			data, err := io.ReadAll(part)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(b.content[expected.offset:][:expected.length], data))
+		}
+		_, err = parts.NextPart()
+		require.Equal(t, io.EOF, err)
+	})
+}
+
+func TestSmallReadsTakeOneCallAndOnlyTheirStripes(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.requireRead(h.addBlob(1 << 20))
+		require.Equal(t, http.StatusPartialContent, h.get(h.addBlob(40<<20).path, "Range", "bytes=0-1").Code)
+		require.Equal(t, 2, h.getCallCount())
+		require.Equal(t, 1<<20+testStripeSize, h.getFetchedBytes())
+	})
+}
+
+func TestFreshnessIsBoundedByExpiry(t *testing.T) {
+	runInBubble(t, Config{CacheBytes: 1 << 20}, func(t *testing.T, h *harness) {
+		path := h.sendAuthorized(http.MethodPut, "/v1/blobs?ttl=10s", []byte("text")).Header().Get("Location")
+		time.Sleep(2500 * time.Millisecond)
+		header := h.get(path).Header()
+		require.Equal(t, "public, max-age=7, s-maxage=7, immutable", header.Get("Cache-Control"))
+		require.Equal(t, "2000-01-01T00:00:10Z", header.Get("X-Expires-At"))
+		require.Equal(t, "HIT", h.get(path).Header().Get("X-Cache"))
+		time.Sleep(7500 * time.Millisecond)
+		requireError(t, h.get(path), http.StatusNotFound, "not_found")
+	})
+}
+
+func TestMediaTypesArePassive(t *testing.T) {
+	for content, expected := range map[string]string{
+		"\x89PNG\r\n\x1a\n":                         "image/png",
+		"\xff\xd8\xff\xe0":                          "image/jpeg",
+		"\x00\x00\x00\x14ftypisom\x00\x00\x00\x00":  "video/mp4",
+		"\x00\x00\x00\x14ftypavif\x00\x00\x00\x00":  "image/avif",
+		"\x1a\x45\xdf\xa3":                          "video/webm",
+		"fLaC\x00":                                  "audio/flac",
+		`<svg xmlns="http://www.w3.org/2000/svg"/>`: "text/plain; charset=utf-8",
+		`<?xml version="1.0"?><svg/>`:               "application/octet-stream",
+		"<html><script>alert(1)</script>":           "application/octet-stream",
+		"%PDF-1.7":                                  "application/octet-stream",
+		"":                                          "application/octet-stream",
+	} {
+		require.Equal(t, expected, getMediaType(detectMediaType([]byte(content))), "%q", content)
+	}
+	require.Equal(t, "application/octet-stream", getMediaType(255))
+}
+
+func FuzzParseRange(f *testing.F) {
+	for _, header := range []string{"bytes=0-1", "bytes=-5, 7-", "bytes=9223372036854775807-", "bytes=-", "x"} {
+		f.Add(header, uint32(10))
+	}
+	f.Fuzz(func(t *testing.T, header string, size uint32) {
+		specs, _ := parseRange(header)
+		require.LessOrEqual(t, len(specs), maxRangeCount)
+		ranges, _ := resolveRanges(specs, int64(size))
+		require.LessOrEqual(t, sumLengths(ranges), int64(size))
+		for _, r := range ranges {
+			require.True(t, r.offset >= 0 && r.offset+r.length <= int64(size) && (r.length > 0 || size == 0), "%+v", r)
+		}
+		if expected := predictRange(specs); expected.length > 0 && len(ranges) > 0 && size > 0 {
+			require.Equal(t, expected.offset, ranges[0].offset)
+			require.GreaterOrEqual(t, expected.length, ranges[0].length)
+		}
+	})
+}

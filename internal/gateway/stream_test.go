@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/download"
+)
+
+func TestReadAheadFollowsTheClient(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.latency = 10 * time.Millisecond
+		b := h.addBlob(47 << 20)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		abandoning := &testClient{expected: b.content, writeDelay: 100 * time.Millisecond}
+		abandoning.read(ctx, h, b.path)
+		require.LessOrEqual(t, h.getFetchedBytes(), abandoning.receivedCount+maxFetchSize+testStripeSize)
+		require.Zero(t, testutil.ToFloat64(h.gateway.metrics.streamErrors))
+
+		fast := &testClient{expected: b.content}
+		fast.read(t.Context(), h, b.path)
+		require.True(t, fast.isComplete())
+		require.LessOrEqual(t, fast.duration, 6*h.latency, "12 fetches overlap")
+	})
+}
+
+func TestStreamWithoutProgressIsReset(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.beforeFetch = func(ctx context.Context, request download.Request) error {
+			return sleepContext(ctx, time.Duration(request.FirstStripe)*time.Hour)
+		}
+		b := h.addBlob(20 << 20)
+		client := &testClient{expected: b.content}
+		client.read(t.Context(), h, b.path)
+		require.True(t, client.isReset)
+		require.Equal(t, streamTimeout, client.duration)
+		require.EqualValues(t, 1, testutil.ToFloat64(h.gateway.metrics.streamErrors))
+	})
+}
+
+func TestCachedStreamEndsAfterADeletionOrBlock(t *testing.T) {
+	runInBubble(t, Config{CacheBytes: 64 << 20}, func(t *testing.T, h *harness) {
+		deleted, blocked := h.addBlob(20<<20), h.addBlob(20<<20)
+		for b, takeDown := range map[*testBlob]func(){
+			&deleted: func() { _, _ = h.Delete(t.Context(), deleted.id) },
+			&blocked: func() { h.edit(func() { h.blocked[blocked.id] = true }) },
+		} {
+			h.requireRead(*b)
+			time.AfterFunc(30500*time.Millisecond, takeDown)
+			client := &testClient{expected: b.content, writeDelay: time.Second}
+			client.read(t.Context(), h, b.path)
+			require.True(t, client.isReset)
+			require.Greater(t, client.duration, 30*time.Second)
+			require.LessOrEqual(t, client.duration, 31*time.Second+maxRecordAge)
+		}
+	})
+}
+
+func TestStalledClientTimesOutAndHoldsUpNobody(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.latency = 10 * time.Millisecond
+		b := h.addBlob(20 << 20)
+		stalled := &testClient{expected: b.content, writeDelay: time.Hour}
+		var waitGroup sync.WaitGroup
+		waitGroup.Go(func() { stalled.read(t.Context(), h, b.path) })
+		startTime := time.Now()
+		h.requireRead(b)
+		require.Less(t, time.Since(startTime), 100*time.Millisecond)
+		waitGroup.Wait()
+		require.Equal(t, h.latency+clientTimeout, stalled.duration)
+	})
+}
+
+// runBesideSmallReads starts a client every interval, and requires small reads to succeed within the budget meanwhile.
+func runBesideSmallReads(t *testing.T, h *harness, count, size int, interval, writeDelay time.Duration) []*testClient {
+	h.latency = time.Millisecond
+	var clients []*testClient
+	var waitGroup sync.WaitGroup
+	defer waitGroup.Wait()
+	for range count {
+		b := h.addBlob(size)
+		client := &testClient{expected: b.content, writeDelay: writeDelay}
+		clients = append(clients, client)
+		waitGroup.Go(func() { client.read(t.Context(), h, b.path) })
+		time.Sleep(interval)
+		startTime := time.Now()
+		h.requireRead(h.addBlob(1000))
+		require.LessOrEqual(t, time.Since(startTime), trimInterval)
+		require.LessOrEqual(t, h.gateway.fetcher.memory.usedBytes.Load(), int64(MinMemoryBytes))
+	}
+	return clients
+}
+
+func TestSlowClientsGiveUpMemoryAndStillFinish(t *testing.T) {
+	for _, size := range []int{6 << 20, 17 << 20} {
+		runInBubble(t, Config{MemoryBytes: MinMemoryBytes}, func(t *testing.T, h *harness) {
+			clients := runBesideSmallReads(t, h, 30, size, 100*time.Millisecond, 700*time.Millisecond)
+			require.Equal(t, len(clients), countComplete(clients))
+			require.Positive(t, testutil.ToFloat64(h.gateway.metrics.trimmedResponses))
+		})
+	}
+}
+
+func TestStalledClientsAreDisconnectedWhenMemoryRunsOut(t *testing.T) {
+	runInBubble(t, Config{MemoryBytes: MinMemoryBytes}, func(t *testing.T, h *harness) {
+		runBesideSmallReads(t, h, 400, 2*testStripeSize, 20*time.Millisecond, time.Hour)
+		require.Positive(t, testutil.ToFloat64(h.gateway.metrics.stalledClients))
+	})
+}
