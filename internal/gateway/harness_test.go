@@ -255,8 +255,9 @@ func newRequest(ctx context.Context, method, path string, body []byte, headers .
 }
 
 func (h *harness) send(method, path string, body []byte, headers ...string) *httptest.ResponseRecorder {
-	response := httptest.NewRecorder()
-	h.gateway.ServeHTTP(response, newRequest(h.t.Context(), method, path, body, headers...))
+	request, response := newRequest(h.t.Context(), method, path, body, headers...), httptest.NewRecorder()
+	h.gateway.ServeHTTP(response, request)
+	requireDocumented(h.t, request, response)
 	return response
 }
 
