@@ -105,8 +105,8 @@ func (s *fetcher) startFetch(f *fetch, now time.Time) {
 		s.completeFetch(f, errDraining, now)
 		return
 	}
-	if f.ticket.priority != priorityStarted {
-		// The admission order, not the arrival order, is what the nodes' queues must follow.
+	if f.ticket.priority != priorityStarted || f.ticket.isStream {
+		// Nodes must serve reads in admission order, and an old stream must not starve newer ones.
 		f.request.StartTime = now
 	}
 	s.metrics.fetches.Inc()
