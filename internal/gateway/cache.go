@@ -15,6 +15,9 @@ const (
 	// probationDivisor gives the probation queue a tenth of a full cache.
 	probationDivisor = 10
 	maxFrequency     = 3
+	// largeStreamDivisor excludes the streams of a blob above a quarter of the capacity from
+	// promotion through ghosts. They would displace the small blobs, whose misses cost more latency.
+	largeStreamDivisor = 4
 )
 
 type cacheKey struct {
@@ -74,7 +77,11 @@ func (c *cache) get(key cacheKey) *cacheEntry {
 }
 
 // addStripe retains buffer. isShared means that several reads have already asked for it.
-func (c *cache) addStripe(key cacheKey, buffer *stripeBuffer, isShared bool) {
+// streamSize is the size of the blob if the stripe was fetched for a stream, and otherwise 0.
+func (c *cache) addStripe(key cacheKey, buffer *stripeBuffer, isShared bool, streamSize int64) {
+	if entry := c.entries[key]; entry != nil && entry.queue == &c.ghosts && streamSize > c.capacity/largeStreamDivisor {
+		c.remove(entry)
+	}
 	if entry := c.insert(key, entryOverhead+buffer.getSize()); entry != nil && entry.buffer == nil {
 		entry.buffer = buffer.retain()
 		buffer.budget.usedBytes.Add(-buffer.getSize())

@@ -146,6 +146,10 @@ func (s *fetcher) finishFetch(f *fetch, err error) {
 		s.cache.removeRecord(f.request.ID)
 	}
 	s.admission.finish(&f.ticket, deliveredBytes, now)
+	var streamSize int64
+	if f.ticket.isStream {
+		streamSize = f.record.Size
+	}
 	for offset, data := range f.received {
 		if data == nil || err != nil {
 			bufferpool.Put(data)
@@ -153,7 +157,7 @@ func (s *fetcher) finishFetch(f *fetch, err error) {
 		}
 		buffer := newStripeBuffer(data, &s.memory)
 		f.stripes = append(f.stripes, buffer)
-		s.cache.addStripe(cacheKey{f.request.ID, f.request.FirstStripe + offset}, buffer, f.isShared)
+		s.cache.addStripe(cacheKey{f.request.ID, f.request.FirstStripe + offset}, buffer, f.isShared, streamSize)
 	}
 	f.received = nil
 	s.completeFetch(f, err, now)

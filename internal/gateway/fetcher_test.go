@@ -166,6 +166,10 @@ func TestCacheAdmitsAtOnceAndSurvivesAScan(t *testing.T) {
 			hotBlobs = append(hotBlobs, b)
 		}
 		scan()
+		clip := h.addBlob(30 << 20)
+		for range 5 {
+			h.requireRead(clip)
+		}
 		for _, b := range hotBlobs {
 			require.Equal(t, "HIT", h.requireRead(b))
 		}
