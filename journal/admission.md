@@ -1,0 +1,64 @@
+# Admission and coalescing
+
+## Problem
+
+The baseline collapses in `overload`: 98% of reads fail, nodes send over 30 bytes per delivered byte, and it does not
+recover when demand drops ([baseline.md](baseline.md)). Nodes work on reads whose clients have already left, and each
+retry starts again from nothing.
+
+## Options for the limit
+
+| Option | Verdict |
+|---|---|
+| A fixed concurrency | Not built. It must suit both 20 MB/s and many GB/s. |
+| Refuse while the measured queue delay is above a target | Not built. The signal is as late as the queue is long, so at twice the capacity it should alternate between a long queue and idle links. |
+| In flight at most what was delivered in the last 200 ms | Chosen. Little's law then fixes the delay, deliveries clock it, and it forgets a freeze within a second. |
+
+The window has one failure: fetches of a blob whose shards are down fill it and deliver nothing. So a fetch leaves the
+window once another that began 200 ms later has finished, and one fetch per 250 ms is always admitted.
+
+## Each mechanism by itself
+
+`gimbal-lab bench overload --scale 0.16 --duration 30s` (16 nodes, 800 Mbit/s), with ranking and the link scheduler, on a
+shared machine. Each variant removes one thing. They ran once each on seed 1, four at a time, so small differences mean
+nothing.
+
+| Variant | Goodput, % of capacity | Node bytes per byte: retries / none | Slowest 503, ms | Recovery, s |
+|---|---|---|---|---|
+| Everything | 129 | 0.84 / 1.04 | 605 | 2 |
+| Everything, seeds 11 and 12 | 130, 129 | 0.83 / 1.03, 0.83 / 1.04 | 611, 611 | **6**, 2 |
+| No window, only the memory budget | 108 | 0.92 / 2.34 | **2,018** | **never** |
+| No coalescing or lingering | **83** | 1.12 / 1.11 | 611 | 3 |
+| Always in order, with a 600 ms timeout | 129 | 0.78 / 0.92 | **1,016** | **9** |
+| A window of 100 ms | 123 | 0.81 / 1.05 | 618 | 2 |
+
+- Goodput above 100% is shared fetches, and this run flatters them: its corpus has 616 blobs, so a large part of it is in
+  flight or lingering at any time. The row without coalescing is the admission's own result. Its links are full, and
+  83% is what remains after headers, hedges and ranges rounded to stripes.
+- Wrong guess: that the window is what keeps goodput up under retries. Coalescing alone does that, since a retry collects
+  what the last attempt left. The window is what bounds refusals, ends the overload, and helps clients that do not
+  retry: without it they get 289 Mbit/s instead of 583.
+- Holding a refused read for 600 ms slows blind retries down (11 attempts per read instead of 15), but stretches 27 attempts
+  to 16 s, far past the end of the overload. A short timeout alone would refuse bursts that the cluster can absorb, hence
+  two modes.
+- 100 ms lowered the median of background reads without retries from 255 to 149 ms. 200 ms stays, because the window cannot
+  grow beyond four fetches where an unloaded read takes longer than the target, as on slow disks or a starved machine.
+- Seed 11 missed the recovery target of 5 s. The cause was not traced.
+
+## Unknown sizes
+
+The first fetch of a blob asks for 4 MiB before its size is known. Charging each a running mean at its arrival refused part
+of a burst of 64 KiB blobs that needed only half a second, because all were charged the initial 1 MiB. The estimate is now
+taken at admission and corrected when the record arrives.
+
+## Slow clients
+
+A response of up to 16 MiB is held whole, so 32 slow clients could fill a budget of 512 MiB. Charging per response would
+also refuse a crowd that shares one blob. Buffers are therefore counted once, by reference, and a response that waits for
+its client gives its stripes back when memory is low. Doing that always would fetch every mobile client's blob twice.
+
+## Through the edge
+
+The same scale with `--edge deploy/nginx/gimbal.conf`, seed 11, once each. `overload` holds every check (slowest 503: 618 ms;
+recovery: 1 s), but nginx evicts lazily and absorbed most of the demand, so that says little about the gateways. `launch`
+has no errors, and ratios of 0.94 (background), 1.02 (cold) and 1.14 (cold, first 20 s); its handover did not finish.
