@@ -8,8 +8,10 @@ import (
 
 // journal/admission.md has the measurements behind these values.
 const (
-	// targetDelay is the time that a fetch spends at the nodes when demand exceeds capacity.
+	// targetDelay is the time that a fetch queues at the nodes when demand exceeds capacity.
 	targetDelay = 200 * time.Millisecond
+	// maxBaseDelay bounds the escalation of gateways that take each other's queues for base delay.
+	maxBaseDelay = 300 * time.Millisecond
 	// minFetchCount fetches are always admitted. They start the growth of the window.
 	minFetchCount = 4
 	// probeInterval is the longest time without an admission, in case the window holds only stuck fetches.
@@ -46,6 +48,8 @@ type ticket struct {
 	isEstimated bool
 	// isStream keeps the fetch out of the window, because nodes send it only when no other read waits.
 	isStream bool
+	// isAlone means that it was admitted with too few others to queue behind them.
+	isAlone bool
 
 	queueElement  *list.Element // while it waits
 	windowElement *list.Element // while it counts in the window
@@ -54,9 +58,9 @@ type ticket struct {
 }
 
 // admission decides when a fetch may start. Its window allows as many bytes in flight as were
-// delivered during the last targetDelay. By Little's law that holds the delay at the nodes to
-// targetDelay, whatever their capacity, and the window doubles every round trip while they are
-// faster. Its only memory of the past decays within a second.
+// delivered during the last baseDelay + targetDelay. By Little's law that holds the queue at the
+// nodes to targetDelay, whatever their capacity, and the window grows every round trip while they
+// are faster. Deliveries are forgotten within a second, and one quick fetch resets baseDelay.
 //
 // It has no goroutine or timer, and the caller serializes all calls.
 type admission struct {
@@ -65,9 +69,11 @@ type admission struct {
 	window list.List                // of *ticket, by admission time
 
 	windowBytes int64
+	// baseDelay is the part of a fetch's duration that is not a queue of this gateway's fetches.
+	baseDelay time.Duration
 	// meanCost is the moving average of the true costs of estimated tickets.
 	meanCost int64
-	// deliveredBytes decays with the time constant targetDelay. It was last updated at decayTime.
+	// deliveredBytes decays with the time constant baseDelay + targetDelay. It was last updated at decayTime.
 	deliveredBytes float64
 	decayTime      time.Time
 	admissionTime  time.Time
@@ -127,6 +133,7 @@ func (a *admission) admitNext(now time.Time) *ticket {
 		a.memory.usedBytes.Add(t.cost)
 		t.admissionTime = now
 		if !t.isStream {
+			t.isAlone = a.window.Len() < minFetchCount
 			t.windowElement = a.window.PushBack(t)
 			a.windowBytes += t.cost
 			a.admissionTime = now
@@ -181,9 +188,15 @@ func (a *admission) finish(t *ticket, deliveredBytes int64, now time.Time) {
 	}
 	a.decay(now)
 	a.deliveredBytes += float64(deliveredBytes)
+	if deliveredBytes <= minFetchCost {
+		return // It may be only a record, which has priority at the nodes and so says nothing of their queues.
+	}
+	if duration := now.Sub(t.admissionTime); t.isAlone || duration < a.baseDelay {
+		a.baseDelay = min(duration, maxBaseDelay)
+	}
 	// Nodes serve reads in order. A much older fetch is therefore stuck on a fault, not in a
-	// queue, and must not keep healthy reads out. A record alone proves nothing: it has priority.
-	for deliveredBytes > minFetchCost && a.window.Len() > 0 {
+	// queue, and must not keep healthy reads out.
+	for a.window.Len() > 0 {
 		oldest := a.window.Front().Value.(*ticket)
 		if t.admissionTime.Sub(oldest.admissionTime) < targetDelay {
 			break
@@ -201,6 +214,6 @@ func (a *admission) leaveWindow(t *ticket) {
 }
 
 func (a *admission) decay(now time.Time) {
-	a.deliveredBytes *= math.Exp(-float64(now.Sub(a.decayTime)) / float64(targetDelay))
+	a.deliveredBytes *= math.Exp(-float64(now.Sub(a.decayTime)) / float64(a.baseDelay+targetDelay))
 	a.decayTime = now
 }

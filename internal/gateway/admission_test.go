@@ -72,6 +72,20 @@ func TestBurstOnAnIdleGatewayIsNotRefused(t *testing.T) {
 	})
 }
 
+func TestLatencyThatIsNotAQueueDoesNotCloseTheWindow(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.latency, h.bytesPerSecond = targetDelay+50*time.Millisecond, loadCapacity*loadBlobSize
+		clients := h.runLoad(0.5, 10*time.Second)
+		t.Logf("%d of %d reads succeeded", countComplete(clients), len(clients))
+		secondHalf := clients[len(clients)/2:]
+		require.Equal(t, len(secondHalf), countComplete(secondHalf))
+
+		h.edit(func() { h.latency = time.Millisecond })
+		h.requireRead(h.addBlob(loadBlobSize))
+		require.Less(t, h.gateway.fetcher.admission.baseDelay, 10*time.Millisecond)
+	})
+}
+
 func TestCacheHitsAreServedDuringOverload(t *testing.T) {
 	runInBubble(t, Config{CacheBytes: 8 << 20}, func(t *testing.T, h *harness) {
 		h.bytesPerSecond = loadCapacity * loadBlobSize
