@@ -41,9 +41,22 @@ nothing.
 - Holding a refused read for 600 ms slows blind retries down (11 attempts per read instead of 15), but stretches 27 attempts
   to 16 s, far past the end of the overload. A short timeout alone would refuse bursts that the cluster can absorb, hence
   two modes.
-- 100 ms lowered the median of background reads without retries from 255 to 149 ms. 200 ms stays, because the window cannot
-  grow beyond four fetches where an unloaded read takes longer than the target, as on slow disks or a starved machine.
+- 100 ms lowered the median of background reads without retries from 255 to 149 ms. 200 ms stays, because it
+  leaves more room for latency that the gateway did not cause.
 - Seed 11 missed the recovery target of 5 s. The cause was not traced.
+
+## Latency that is not a queue
+
+`launch-churn` on the standard cluster (45 s, seed 11, once) **failed**: 7.1% of reads were refused, all in the first 20 s, and
+p99 then stayed between 300 and 1,800 ms, against 52 ms in the control run. The processes used 17.2 of the 18 cores while the
+links were at most three quarters full, so the run measures the machine. It still showed a flaw. When the epoch began, read
+traffic fell to a tenth of capacity, which fits a window stuck at four fetches: it cannot grow while even a lone fetch takes
+longer than the target.
+
+The window's horizon is now 200 ms plus a base delay, measured on fetches that were admitted alone and lowered by any quicker
+one. In virtual time, with 250 ms of latency and half the capacity in demand for 10 s, successes rose from 562 to 1,534 of
+2,500, with no refusal in the second half. The base is capped at 300 ms, because a gateway at its minimum cannot tell other
+gateways' queues from latency. The table above predates this change, and the standard run has not been repeated.
 
 ## Unknown sizes
 
