@@ -58,6 +58,10 @@ one. In virtual time, with 250 ms of latency and half the capacity in demand for
 2,500, with no refusal in the second half. The base is capped at 300 ms, because a gateway at its minimum cannot tell other
 gateways' queues from latency. The table above predates this change, and the standard run has not been repeated.
 
+With it, the scaled `overload` passes every check on seeds 21, 22 and 23: goodput 135, 134 and 133%, slowest 503 after 611, 611
+and 957 ms, recovery in 3, 2 and 2 s, and at most 185 MiB per gateway. The cost is a longer queue in overload: the median of
+background reads without retries rose from about 250 ms to 343, 368 and 387 ms.
+
 ## Unknown sizes
 
 The first fetch of a blob asks for 4 MiB before its size is known. Charging each a running mean at its arrival refused part
