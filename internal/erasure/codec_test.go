@@ -207,3 +207,21 @@ func BenchmarkEncodeGroup(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkDecodeColdStripe cycles through 500 MB, as a busy gateway does, so neither slivers nor content are cached.
+func BenchmarkDecodeColdStripe(b *testing.B) {
+	f := newFixture(b, blob.DefaultParams(), blob.DefaultStripeSize, 1, true)
+	patterns, contents := make([][]Sliver, 1000), make([][]byte, 1000)
+	for i := range patterns {
+		patterns[i], contents[i] = f.getSlivers(0, f.drawIndexes(f.layout.DecodeThreshold())), slices.Clone(f.content)
+		for j := range patterns[i] {
+			patterns[i][j].Data = slices.Clone(patterns[i][j].Data)
+		}
+	}
+	b.SetBytes(blob.DefaultStripeSize)
+	for i := 0; b.Loop(); i++ {
+		if err := f.codec.DecodeStripe(f.layout, 0, patterns[i%len(patterns)], contents[i%len(contents)]); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -14,6 +14,13 @@
 	KMOVQ   BX, mask     \
 	SUBQ    $64, R8
 
+// The hardware does not prefetch dozens of short streams. A prefetch past the end of a vector does not fault.
+#define PREFETCH_NEXT_TILE \
+	PREFETCHT1 1024(AX)(SI*1) \
+	PREFETCHT1 1088(AX)(SI*1) \
+	PREFETCHT1 1152(AX)(SI*1) \
+	PREFETCHT1 1216(AX)(SI*1)
+
 #define CLEAR(a, b, c, d) \
 	VPXORQ a, a, a \
 	VPXORQ b, b, b \
@@ -34,6 +41,7 @@
 
 #define STORE(offset, a, b, c, d) \
 	MOVQ     offset(DI), AX       \
+	PREFETCH_NEXT_TILE            \
 	VMOVDQU8 a, K1, (AX)(SI*1)    \
 	VMOVDQU8 b, K2, 64(AX)(SI*1)  \
 	VMOVDQU8 c, K3, 128(AX)(SI*1) \
@@ -68,6 +76,7 @@ input:
 	VMOVDQU8.Z 64(AX)(SI*1), K2, Z1
 	VMOVDQU8.Z 128(AX)(SI*1), K3, Z2
 	VMOVDQU8.Z 192(AX)(SI*1), K4, Z3
+	PREFETCH_NEXT_TILE
 	ACCUMULATE(0, Z16, Z17, Z18, Z19)
 	ACCUMULATE(8, Z20, Z21, Z22, Z23)
 	ACCUMULATE(16, Z24, Z25, Z26, Z27)
