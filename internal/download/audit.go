@@ -124,8 +124,7 @@ func (a audit) collectParts(
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	holders := slices.Clone(a.downloader.getPlacement(a.record.ID).holders)
-	a.downloader.rankHolders(holders)
+	holders := a.downloader.newSelector(a.downloader.getPlacement(a.record.ID), time.Now(), a.class, nil).rankHolders()
 	hedge := time.NewTicker(auditHedgeDelay + time.Duration(size)*time.Second/auditBytesPerSecond)
 	defer hedge.Stop()
 

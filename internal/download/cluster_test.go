@@ -34,9 +34,13 @@ type testCluster struct {
 	t          *testing.T
 	agent      *membership.Agent
 	downloader *Downloader
+	network    *rpctest.Network
 	nodes      []*mockNode
 	clockSkew  time.Duration
+	*storedBlob
+}
 
+type storedBlob struct {
 	content  []byte
 	metadata *blob.Metadata
 	groups   [][][]byte
@@ -59,39 +63,49 @@ type behavior struct {
 }
 
 type mockNode struct {
-	id      committee.NodeID
-	cluster *testCluster
+	id   committee.NodeID
+	blob *storedBlob
 
 	mutex sync.Mutex
 	behavior
-	readCount, sliverCount int
+	readCount, sliverCount, sliverBytes int
 }
 
 // newTestCluster stores a blob of size bytes on the first ShardCount nodes. Any others are standby.
 func newTestCluster(t *testing.T, params blob.Params, nodeCount, size int) *testCluster {
-	c := &testCluster{Cluster: committeetest.New(t, params, nodeCount), t: t, content: make([]byte, size)}
-	_, _ = rand.NewChaCha8([32]byte{}).Read(c.content)
-	encoder, err := erasure.NewCodec(params)
-	require.NoError(t, err)
-	c.metadata, c.groups, err = encoder.EncodeBlob(c.content)
-	require.NoError(t, err)
-	c.record = c.SignRecord(blob.Record{ID: c.metadata.ID(), Size: int64(size), MetadataHash: c.metadata.Hash(), ExpiresAt: blob.NoExpiry})
-
-	network := rpctest.NewNetwork(1)
+	c := &testCluster{Cluster: committeetest.New(t, params, nodeCount), t: t, network: rpctest.NewNetwork(1)}
+	c.storedBlob = newStoredBlob(t, c.Cluster, size)
 	for _, member := range c.Committee.Members {
-		node := &mockNode{id: member.ID, cluster: c}
+		node := &mockNode{id: member.ID, blob: c.storedBlob}
 		node.behavior = behavior{committee: c.Committee, record: &c.record, held: c.Committee.GetOwnedShards(member.ID, 0)}
 		c.nodes = append(c.nodes, node)
-		startEndpoint(t, network, identity.Peer{Role: identity.RoleNode, ID: string(member.ID)}, node.handle)
+		startEndpoint(t, c.network, identity.Peer{Role: identity.RoleNode, ID: string(member.ID)}, node.handle)
 	}
-	self := identity.Peer{Role: identity.RoleGateway, ID: "g0"}
-	c.agent, err = membership.NewAgent(membership.Config{FS: vfs.NewMem(), Directory: "state", ClusterKey: c.ClusterPublicKey, Self: self})
-	require.NoError(t, err)
-	require.NoError(t, c.agent.Install(c.Committee.Bytes()))
-	client := wire.NewClient(startEndpoint(t, network, self, nil), c.agent)
-	t.Cleanup(client.Close)
-	c.downloader = New(Config{Client: client, Agent: c.agent, Now: func() time.Time { return time.Now().Add(c.clockSkew) }})
+	c.downloader = startDownloader(t, c.Cluster, c.network, "g0")
+	c.downloader.config.Now = func() time.Time { return time.Now().Add(c.clockSkew) }
+	c.agent = c.downloader.config.Agent
 	return c
+}
+
+func newStoredBlob(t *testing.T, cluster *committeetest.Cluster, size int) *storedBlob {
+	b := &storedBlob{content: make([]byte, size)}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b.content)
+	encoder, err := erasure.NewCodec(cluster.Params)
+	require.NoError(t, err)
+	b.metadata, b.groups, err = encoder.EncodeBlob(b.content)
+	require.NoError(t, err)
+	b.record = cluster.SignRecord(blob.Record{ID: b.metadata.ID(), Size: int64(size), MetadataHash: b.metadata.Hash(), ExpiresAt: blob.NoExpiry})
+	return b
+}
+
+func startDownloader(t *testing.T, cluster *committeetest.Cluster, network *rpctest.Network, id string) *Downloader {
+	self := identity.Peer{Role: identity.RoleGateway, ID: id}
+	agent, err := membership.NewAgent(membership.Config{FS: vfs.NewMem(), Directory: "state", ClusterKey: cluster.ClusterPublicKey, Self: self})
+	require.NoError(t, err)
+	require.NoError(t, agent.Install(cluster.Committee.Bytes()))
+	client := wire.NewClient(startEndpoint(t, network, self, nil), agent)
+	t.Cleanup(client.Close)
+	return New(Config{Client: client, Agent: agent})
 }
 
 // startEndpoint serves handler, unless it is nil, at the address self.ID.
@@ -230,7 +244,7 @@ func (n *mockNode) handleRead(ctx context.Context, call *rpc.Call, b behavior) e
 	if err := codec.Unmarshal(call.Header, &request); err != nil {
 		return err
 	}
-	layout := n.cluster.metadata.Layout()
+	layout := n.blob.metadata.Layout()
 	stripeCount := min(request.StripeCount, layout.StripeCount()-request.FirstStripe)
 	status := wire.ReadStatus{Stamp: wire.Stamp{Epoch: b.committee.Epoch}, IsFresh: !b.isStale}
 	if b.record != nil && (request.WithRecord || !b.record.IsLive(time.Now())) {
@@ -243,7 +257,7 @@ func (n *mockNode) handleRead(ctx context.Context, call *rpc.Call, b behavior) e
 	}
 	var proof []byte
 	if request.WithProof && stripeCount > 0 && !b.held.IsEmpty() {
-		proof, _ = blob.ReadProof(bytes.NewReader(n.cluster.metadata.Bytes()), layout, request.FirstStripe, stripeCount)
+		proof, _ = blob.ReadProof(bytes.NewReader(n.blob.metadata.Bytes()), layout, request.FirstStripe, stripeCount)
 	}
 	err := call.Send(codec.Marshal(status), applyEdit(b.editProof, proof))
 	for _, mask := range request.Masks {
@@ -260,18 +274,18 @@ func (n *mockNode) sendSliver(ctx context.Context, call *rpc.Call, b behavior, h
 	if b.delay > 0 && wire.Sleep(ctx, b.delay) != nil {
 		return ctx.Err()
 	}
-	layout := n.cluster.metadata.Layout()
+	layout := n.blob.metadata.Layout()
 	group := layout.GetGroup(header.Stripe)
 	first, _ := layout.GroupStripes(group)
-	pairGroup := n.cluster.groups[group][layout.GetSliverIndex(n.cluster.record.ID, header.Shard)]
+	pairGroup := n.blob.groups[group][layout.GetSliverIndex(n.blob.record.ID, header.Shard)]
 	data := pairGroup[layout.RangePrimarySize(first, header.Stripe-first):][:layout.PrimarySize(header.Stripe)]
 	if b.editHeader != nil {
 		b.editHeader(&header)
 	}
 	n.mutex.Lock()
-	n.sliverCount++
+	n.sliverCount, n.sliverBytes = n.sliverCount+1, n.sliverBytes+len(data)
 	n.mutex.Unlock()
-	return call.Send(codec.Marshal(header), applyEdit(b.editSliver, data))
+	return call.Send(header.AppendTo(nil), applyEdit(b.editSliver, data))
 }
 
 func (n *mockNode) handleGetPair(call *rpc.Call, b behavior) error {
@@ -279,9 +293,9 @@ func (n *mockNode) handleGetPair(call *rpc.Call, b behavior) error {
 	if err := codec.Unmarshal(call.Header, &request); err != nil {
 		return err
 	}
-	layout, payload := n.cluster.metadata.Layout(), n.cluster.metadata.Bytes()
+	layout, payload := n.blob.metadata.Layout(), n.blob.metadata.Bytes()
 	if request.Parts == wire.PartPrimaries {
-		payload = n.cluster.groups[request.Group][layout.GetSliverIndex(request.ID, request.Shard)][:layout.GroupPrimarySize(request.Group)]
+		payload = n.blob.groups[request.Group][layout.GetSliverIndex(request.ID, request.Shard)][:layout.GroupPrimarySize(request.Group)]
 	}
 	reply := wire.PairReply{Stamp: wire.Stamp{Epoch: b.committee.Epoch}, IsMissing: !b.held.Has(request.Shard)}
 	return call.Send(codec.Marshal(reply), applyEdit(b.editPair, payload))

@@ -65,6 +65,13 @@ type Downloader struct {
 	metrics *metrics
 	routes  atomic.Pointer[routes]
 	nodes   nodeTable
+	budget  budget
+
+	creationTime time.Time
+	// These times count from creationTime: the last reply of any node, and the next search for a node to probe.
+	arrivalNanoseconds, nextScanNanoseconds atomic.Int64
+	conditions                              atomic.Pointer[conditions]
+
 	// auditSlots bounds the memory of concurrent audits.
 	auditSlots chan struct{}
 }
@@ -77,7 +84,14 @@ func New(config Config) *Downloader {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Downloader{config: config, metrics: newMetrics(config.Registerer), auditSlots: make(chan struct{}, maxAuditCount)}
+	d := &Downloader{
+		config: config, metrics: newMetrics(config.Registerer), creationTime: time.Now(),
+		auditSlots: make(chan struct{}, maxAuditCount),
+	}
+	d.arrivalNanoseconds.Store(-1)
+	d.conditions.Store(&initialConditions)
+	config.Agent.SetSlowNodeSource(d.getSlowNodes)
+	return d
 }
 
 // Fetch passes the blob's record and the requested stripes to sink. It returns nil only after every stripe and the
@@ -106,6 +120,7 @@ func (d *Downloader) runFetch(ctx context.Context, request Request, sink Sink) (
 	if err := f.run(); err != nil {
 		return blob.Record{}, fmt.Errorf("read blob %s: %w", request.ID, err)
 	}
+	f.sendProbe()
 	return *f.existence.record, nil
 }
 

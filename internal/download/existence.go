@@ -8,6 +8,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (f *fetch) isLive() bool {
 }
 
 // countStatus adds a node's status to the evidence. It returns an error if the record in it is forged.
-func (f *fetch) countStatus(r *request, status wire.ReadStatus) error {
+func (f *fetch) countStatus(r *request, status *wire.ReadStatus) error {
 	e, record := &f.existence, status.Record
 	if record != nil && record.ID != f.ID {
 		return fmt.Errorf("record names blob %s, expected %s", record.ID, f.ID)
@@ -107,9 +108,8 @@ func (f *fetch) sendInquiries() bool {
 	if !needsRecord && !needsProof && !needsFresh {
 		return true
 	}
-	holders, sentCount := slices.Clone(f.placement.holders), 0
-	f.downloader.rankHolders(holders)
-	for _, candidate := range holders {
+	sentCount := 0
+	for _, candidate := range f.downloader.newSelector(f.placement, f.now, rpc.ClassControl, nil).rankHolders() {
 		isForContent := (needsRecord || needsProof) && sentCount < inquiryCount
 		// One spare shard hides one slow node.
 		isForFreshness := needsFresh && expectedFresh.Count() <= threshold && f.isUnaskedOwner(candidate.peer) &&
@@ -123,7 +123,7 @@ func (f *fetch) sendInquiries() bool {
 		f.inquired[candidate.node], e.lastInquiryTime = true, f.now
 		expectedFresh = expectedFresh.Union(candidate.owned)
 		sentCount++
-		f.sendRequest(candidate.peer, nil)
+		f.sendRequest(assignment{peer: candidate.peer}, true)
 	}
 	return sentCount > 0 || !needsRecord && !needsProof && expectedFresh.Union(e.answered).Count() >= threshold
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/wire"
 )
 
 const (
@@ -31,6 +30,7 @@ type fetch struct {
 	inbox      inbox
 
 	now          time.Time // read once per iteration of the loop
+	beginTime    time.Time
 	progressTime time.Time
 	wakeTime     time.Time // when the loop must run again without an event
 
@@ -39,6 +39,7 @@ type fetch struct {
 	hasLayout bool
 	// acceptedRecord is the record that the sink received, if hasLayout.
 	acceptedRecord blob.Record
+	fullSliverSize int
 	existence      existence
 
 	stripes    []stripe // by offset from FirstStripe
@@ -47,13 +48,15 @@ type fetch struct {
 	proofs     []proof  // unverified
 	verifier   *blob.StripeVerifier
 
-	requests   []*request // that have not ended
-	isStarted  bool       // the first slivers have been requested
-	excluded   map[holderKey]bool
-	inquired   map[*node]bool
-	retryCount int
-	retryTime  time.Time // zero unless a retry is scheduled
-	lastError  error
+	requests    []*request // that have not ended
+	isStarted   bool       // the first slivers have been requested
+	excluded    map[holderKey]bool
+	inquired    map[*node]bool
+	earlyMisses []holder // count against their nodes only if the blob turns out to exist
+	retryCount  int
+	retryTime   time.Time // zero unless a retry is scheduled
+	sliverBytes int
+	lastError   error
 }
 
 func newFetch(ctx context.Context, d *Downloader, request Request, sink Sink) *fetch {
@@ -62,9 +65,10 @@ func newFetch(ctx context.Context, d *Downloader, request Request, sink Sink) *f
 		stripes: make([]stripe, request.StripeCount), incomplete: getLowBits(request.StripeCount),
 	}
 	f.ctx, f.cancel = context.WithCancel(ctx)
-	f.inbox.ready = make(chan struct{}, 1)
-	f.progressTime = f.now
+	f.beginTime, f.progressTime = f.now, f.now
 	f.layout.Params = f.placement.committee.Params
+	f.inbox.open(request.FirstStripe, f.layout.DecodeThreshold())
+	f.fullSliverSize = blob.Layout{Params: f.layout.Params, Size: blob.MaxSize}.PrimarySize(0)
 	if request.Record != nil && request.Record.ID == request.ID {
 		f.existence.record = request.Record
 	}
@@ -80,6 +84,7 @@ func (f *fetch) close() {
 		}
 	}
 	f.tasks.Wait()
+	f.downloader.metrics.sliverBytes.Add(float64(f.sliverBytes))
 	for offset := range f.stripes {
 		f.stripes[offset].releaseSlivers()
 	}
@@ -88,7 +93,6 @@ func (f *fetch) close() {
 func (f *fetch) run() error {
 	timer := time.NewTimer(progressTimeout)
 	defer timer.Stop()
-	var events []event
 	for f.ctx.Err() == nil {
 		if isDone, err := f.advance(); isDone || err != nil {
 			return err
@@ -102,8 +106,7 @@ func (f *fetch) run() error {
 			}
 		}
 		f.now, f.placement = time.Now(), f.downloader.getPlacement(f.ID)
-		events = f.inbox.drain(events)
-		for _, e := range events {
+		for _, e := range f.inbox.drain() {
 			if err := f.handleEvent(e); err != nil {
 				return err
 			}
@@ -115,17 +118,13 @@ func (f *fetch) run() error {
 // advance does everything that the current state allows, and sets wakeTime.
 func (f *fetch) advance() (isDone bool, err error) {
 	f.wakeTime = f.now.Add(progressTimeout)
-	f.requests = slices.DeleteFunc(f.requests, func(r *request) bool { return r.isEnded })
-	for _, r := range f.requests {
-		if !r.isLate && !f.now.Before(r.getLateTime()) {
-			f.markLate(r)
-		}
-	}
 	isLive := f.isLive()
 	if isLive && !f.hasLayout {
 		f.acceptRecord(*f.existence.record)
 	}
 	f.verifyProofs()
+	f.hedgeRequests()
+	f.requests = slices.DeleteFunc(f.requests, func(r *request) bool { return r.isEnded })
 	isShort := false
 	if isLive || !f.isStarted {
 		isShort = !f.requestSlivers()
@@ -139,11 +138,6 @@ func (f *fetch) advance() (isDone bool, err error) {
 	}
 	if f.needsLookup(isShort) {
 		f.startLookup(isShort)
-	}
-	for _, r := range f.requests {
-		if !r.isLate {
-			f.wakeAt(r.getLateTime())
-		}
 	}
 	if f.hasPassed(f.progressTime.Add(progressTimeout)) {
 		return false, f.newUnavailableError(fmt.Sprint("no progress for ", progressTimeout))
@@ -176,30 +170,12 @@ func (f *fetch) requestSlivers() bool {
 	if len(demands) == 0 {
 		return true
 	}
-	holders := slices.DeleteFunc(slices.Clone(f.placement.holders), func(h holder) bool { return f.excluded[h.getKey()] })
-	masks := f.downloader.selectHolders(holders, demands, f.layout.DecodeThreshold())
-	for i, first := range holders {
-		var batch []wire.StripeMask
-		for j := i; j < len(holders) && (batch != nil || masks[i] != 0); j++ {
-			if holders[j].peer == first.peer && masks[j] != 0 {
-				batch, masks[j] = append(batch, wire.StripeMask{Shard: holders[j].shard, Stripes: masks[j]}), 0
-			}
-		}
-		if batch != nil {
-			f.sendRequest(first.peer, batch)
-		}
+	// A few nodes suffice for the record and the proof, which would otherwise add 2% to the bytes of a read.
+	isFirstRound := len(f.requests) == 0
+	for rank, chosen := range f.downloader.newSelector(f.placement, f.now, f.Class, f.excluded).assign(demands) {
+		f.sendRequest(chosen, isFirstRound && rank < inquiryCount)
 	}
 	return len(f.getDemands()) == 0
-}
-
-func (f *fetch) getDemands() (demands []demand) {
-	for offset := range iterateBits(f.incomplete &^ f.audited) {
-		taken := f.stripes[offset].received.Union(f.stripes[offset].expected)
-		if count := f.layout.DecodeThreshold() - taken.Count(); count > 0 {
-			demands = append(demands, demand{offset: offset, count: count, taken: taken})
-		}
-	}
-	return demands
 }
 
 func (f *fetch) excludeHolder(key holderKey) {

@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	requests, failedRequests, lateRequests, missingShards prometheus.Counter
 	sliverBytes, contentBytes                             prometheus.Counter
+	probes, budgetRefusals                                prometheus.Counter
 	lookups, audits, quarantines                          prometheus.Counter
 }
 
@@ -22,6 +23,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		missingShards:  newCounter("missing_shards", "Requested shards whose pair the node did not hold."),
 		sliverBytes:    newCounter("sliver_bytes", "Sliver bytes received, including unused ones."),
 		contentBytes:   newCounter("content_bytes", "Content bytes decoded and verified."),
+		probes:         newCounter("probes", "Slivers requested only to measure a node that looks slow."),
+		budgetRefusals: newCounter("budget_refusals", "Hedges and probes that the retry budget refused."),
 		lookups:        newCounter("lookups", "Quorum lookups that decided whether a blob exists."),
 		audits:         newCounter("audits", "Groups fetched again because a decoded stripe did not match the blob ID."),
 		quarantines:    newCounter("quarantines", "Nodes quarantined for sending provably wrong data."),

@@ -1,6 +1,7 @@
 package download
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -9,11 +10,6 @@ import (
 
 // quarantineDuration is how long a node that sent wrong data is used only as a last resort.
 const quarantineDuration = 10 * time.Minute
-
-// node is what this gateway has observed of one node. Its fields are guarded by nodeTable.mutex.
-type node struct {
-	quarantineEnd time.Time
-}
 
 // nodeTable holds one node per member of the committee.
 type nodeTable struct {
@@ -38,16 +34,36 @@ func (t *nodeTable) setMembers(members []committee.Member) map[committee.NodeID]
 // quarantine demotes a node that sent provably wrong data, and reports it to the controller.
 func (d *Downloader) quarantine(faulty *peer, cause error) {
 	now := time.Now()
-	d.nodes.mutex.Lock()
+	faulty.node.mutex.Lock()
 	isKnown := now.Before(faulty.node.quarantineEnd)
 	if !isKnown {
 		faulty.node.quarantineEnd = now.Add(quarantineDuration)
 	}
-	d.nodes.mutex.Unlock()
+	faulty.node.mutex.Unlock()
 	if isKnown {
 		return
 	}
 	d.metrics.quarantines.Inc()
 	d.config.Logger.Warn("node sent wrong data and is quarantined", "node", faulty.member.ID, "cause", cause)
 	d.config.Agent.Accuse(faulty.member.ID, cause.Error())
+}
+
+// slowFactor is how many times slower than the typical node a node must be for the status page to list it.
+const slowFactor = 4
+
+func (d *Downloader) getSlowNodes() (slowNodes []committee.NodeID) {
+	current, typical := d.routes.Load(), d.conditions.Load().secondsPerByte
+	if current == nil {
+		return nil
+	}
+	for id, state := range current.nodes {
+		state.mutex.Lock()
+		excessSeconds := (state.getSecondsPerByte(typical) - slowFactor*typical) * overdueBytes
+		if (state.isStalled || excessSeconds > minSlowSeconds) && time.Since(state.probeTime) < 2*probeTimeout {
+			slowNodes = append(slowNodes, id)
+		}
+		state.mutex.Unlock()
+	}
+	slices.Sort(slowNodes)
+	return slowNodes
 }

@@ -23,11 +23,12 @@ type placement struct {
 	committee *committee.Committee
 	codec     *erasure.Codec
 	peers     []*peer
-	holders   []holder
+	holders   []holder // those of one shard are in descending order of their chance to have a pair
 }
 
 // peer is a node in its role for one partition.
 type peer struct {
+	index  int // in placement.peers
 	node   *node
 	member committee.Member
 	owned  committee.ShardSet
@@ -39,8 +40,8 @@ type peer struct {
 type holder struct {
 	*peer
 	shard int
-	// isAlternate is set on all holders of a moving slot but the one that most likely has the pair.
-	isAlternate bool
+	// related lists the holders with the same node or shard, this one included, by index in placement.holders.
+	related []int
 }
 
 // holderKey identifies a holder across placements.
@@ -84,21 +85,26 @@ func (r *routes) buildPlacement(partition int) *placement {
 			// Until the owner has copied the slot, most blobs are on the oldest source.
 			slices.Reverse(candidates)
 		}
-		isAlternate := false
 		for _, id := range candidates {
 			member, isMember := current.GetMember(id)
 			if !isMember {
 				continue
 			}
 			if peers[id] == nil {
-				peers[id] = &peer{node: r.nodes[id], member: member, isDown: advice.IsDown(id), isQuarantined: advice.IsQuarantined(id)}
+				peers[id] = &peer{index: len(result.peers), node: r.nodes[id], member: member, isDown: advice.IsDown(id), isQuarantined: advice.IsQuarantined(id)}
 				result.peers = append(result.peers, peers[id])
 			}
 			if id == slot.Owner {
 				peers[id].owned = peers[id].owned.With(shard)
 			}
-			result.holders = append(result.holders, holder{peer: peers[id], shard: shard, isAlternate: isAlternate})
-			isAlternate = isAlternate || !peers[id].isDown
+			result.holders = append(result.holders, holder{peer: peers[id], shard: shard})
+		}
+	}
+	for i := range result.holders {
+		for j, other := range result.holders {
+			if h := &result.holders[i]; h.peer == other.peer || h.shard == other.shard {
+				h.related = append(h.related, j)
+			}
 		}
 	}
 	return result

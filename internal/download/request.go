@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -21,16 +21,20 @@ var errMalformedReply = errors.New("malformed read reply")
 
 // request is one read call to one node. One without slivers is called an inquiry.
 type request struct {
-	peer  *peer
-	inbox *inbox
-	call  *rpc.PendingCall
+	downloader *Downloader
+	meter      meter
+	peer       *peer
+	inbox      *inbox
+	call       *rpc.PendingCall
 	// witnessed is the shards for which the node's status counts in the deletion check.
 	witnessed             committee.ShardSet
 	withRecord, withProof bool
 
 	// These fields belong to the fetch's goroutine.
 	pending      []wire.StripeMask // slivers that are neither received nor abandoned
+	predicted    time.Duration
 	progressTime time.Time
+	checkTime    time.Time // before which it cannot be late
 	hasStatus    bool
 	hasSliver    bool
 	isLate       bool // its slivers are no longer expected, though they are used if they arrive
@@ -41,88 +45,60 @@ type request struct {
 	maxSliverSize           int
 }
 
-// event is a reply part, the end of a request, or the result of a background task.
-type event struct {
-	request *request
-	part    rpc.Part
-	isEnd   bool
-	err     error
-	// apply, if set, is the whole event.
-	apply func() error
-}
-
-// inbox passes events to a fetch without blocking the sender.
-type inbox struct {
-	mutex    sync.Mutex
-	events   []event
-	isClosed bool
-	ready    chan struct{}
-}
-
-func (b *inbox) push(e event) {
-	b.mutex.Lock()
-	isClosed := b.isClosed
-	if !isClosed {
-		b.events = append(b.events, e)
-	}
-	b.mutex.Unlock()
-	if isClosed {
-		e.part.Release()
-		return
-	}
-	select {
-	case b.ready <- struct{}{}:
-	default:
-	}
-}
-
-// drain returns the queued events, and takes the memory of spare for the next ones.
-func (b *inbox) drain(spare []event) []event {
-	clear(spare)
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	events := b.events
-	b.events = spare[:0]
-	return events
-}
-
-func (b *inbox) close() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.isClosed = true
-	for _, e := range b.events {
-		e.part.Release()
-	}
-	b.events = nil
-}
-
 // OnPart implements rpc.Receiver.
 func (r *request) OnPart(part rpc.Part) {
-	r.partCount++
-	if r.partCount <= r.maxPartCount && len(part.Header)+len(part.Payload) <= r.maxSliverSize+maxProofSize {
-		r.inbox.push(event{request: r, part: part})
+	if r.partCount++; r.maxPartCount == 0 {
+		part.Release()
 		return
 	}
-	part.Release()
-	if r.maxPartCount > 0 {
+	e, err := r.parsePart(part)
+	if err != nil {
+		part.Release()
 		r.maxPartCount = 0
-		r.inbox.push(event{request: r, isEnd: true, err: fmt.Errorf("%w: part %d is unrequested or too long", errMalformedReply, r.partCount)})
+		r.inbox.push(event{request: r, isEnd: true, err: fmt.Errorf("%w: part %d: %w", errMalformedReply, r.partCount, err)})
+		return
 	}
+	now := time.Now()
+	r.meter.countPart(now, part)
+	r.downloader.arrivalNanoseconds.Store(int64(now.Sub(r.downloader.creationTime)))
+	r.inbox.push(e)
+}
+
+func (r *request) parsePart(part rpc.Part) (e event, err error) {
+	e = event{request: r, part: part}
+	if r.partCount > r.maxPartCount || len(part.Header)+len(part.Payload) > r.maxSliverSize+maxProofSize {
+		return e, errors.New("unrequested or too long")
+	}
+	if r.partCount > 1 {
+		e.sliver, err = wire.ParseSliverHeader(part.Header)
+		return e, err
+	}
+	e.status = new(wire.ReadStatus)
+	return e, codec.Unmarshal(part.Header, e.status)
 }
 
 // OnDone implements rpc.Receiver.
-func (r *request) OnDone(err error) { r.inbox.push(event{request: r, isEnd: true, err: err}) }
+func (r *request) OnDone(err error) {
+	r.meter.finish(time.Now(), err != nil)
+	r.inbox.push(event{request: r, isEnd: true, err: err})
+}
 
 // isAwaited reports whether the fetch still expects the status of r.
 func (r *request) isAwaited() bool { return !r.hasStatus && !r.isLate && !r.isEnded }
 
-// sendRequest asks target for the slivers in masks, and for the record and the proof while the fetch lacks them.
-func (f *fetch) sendRequest(target *peer, masks []wire.StripeMask) {
+// sendRequest sends an assignment. If withContent is set, it also asks for the record and the proof while the fetch
+// lacks them.
+func (f *fetch) sendRequest(chosen assignment, withContent bool) {
+	target, masks := chosen.peer, chosen.masks
 	r := &request{
-		peer: target, inbox: &f.inbox, witnessed: target.owned, pending: masks, progressTime: f.now,
-		withRecord: f.existence.record == nil, withProof: f.needsProof(),
-		maxPartCount: 1, maxSliverSize: blob.Layout{Params: f.layout.Params, Size: blob.MaxSize}.PrimarySize(0),
+		downloader: f.downloader, peer: target, inbox: &f.inbox, witnessed: target.owned, pending: masks,
+		withRecord: withContent && f.existence.record == nil, withProof: withContent && f.needsProof(),
+		predicted: min(chosen.duration, progressTimeout), progressTime: f.now, checkTime: f.now.Add(f.downloader.conditions.Load().hedgeDelay),
+		maxPartCount: 1, maxSliverSize: f.fullSliverSize,
 	}
+	r.meter.start(target.node, f.now, f.Class, chosen.byteCount)
+	f.downloader.budget.earn(f.now, chosen.byteCount)
+	f.wakeAt(r.checkTime)
 	for _, mask := range masks {
 		r.witnessed = r.witnessed.With(mask.Shard)
 		r.maxPartCount += bits.OnesCount64(mask.Stripes)
@@ -137,7 +113,7 @@ func (f *fetch) sendRequest(target *peer, masks []wire.StripeMask) {
 	f.requests = append(f.requests, r)
 	f.downloader.metrics.requests.Inc()
 	r.call = f.downloader.config.Client.Endpoint.Start(wire.GetTarget(target.member), rpc.Request{
-		Method: wire.MethodRead, Class: class, Priority: f.StartTime.UnixNano(),
+		Method: wire.MethodRead, Class: class, Priority: f.getPriority(chosen),
 		Header: codec.Marshal(wire.ReadRequest{
 			ID: f.ID, FirstStripe: f.FirstStripe, StripeCount: f.StripeCount, Masks: masks,
 			WithRecord: r.withRecord, WithProof: r.withProof,
@@ -157,33 +133,34 @@ func (f *fetch) handleEvent(e event) error {
 		f.endRequest(r, e.err)
 	default:
 		r.progressTime = f.now
-		handlePart := f.handleSliver
-		if !r.hasStatus {
-			handlePart = f.handleStatus
+		var err error
+		if e.status != nil {
+			err = f.handleStatus(r, e.status, e.part)
+		} else {
+			err = f.handleSliver(r, e.sliver, e.part)
 		}
-		if err := handlePart(r, e.part); err != nil {
+		if err != nil {
 			f.endRequest(r, fmt.Errorf("%w: %w", errMalformedReply, err))
 		}
 	}
 	return nil
 }
 
-func (f *fetch) handleStatus(r *request, part rpc.Part) error {
+func (f *fetch) handleStatus(r *request, status *wire.ReadStatus, part rpc.Part) error {
 	defer part.Release()
-	var status wire.ReadStatus
-	if err := codec.Unmarshal(part.Header, &status); err != nil {
-		return err
-	}
 	r.hasStatus = true
 	f.downloader.config.Client.ObserveEpoch(r.peer.member, status.Epoch)
 	for i, mask := range r.pending {
-		for _, shard := range status.Missing {
-			if shard == mask.Shard {
-				f.downloader.metrics.missingShards.Inc()
-				f.abandonSlivers(r, mask)
-				r.pending[i].Stripes = 0
-				break
-			}
+		isMissing := slices.Contains(status.Missing, mask.Shard)
+		if f.hasLayout || !isMissing {
+			r.peer.node.countPair(f.now, r.peer.owned.Has(mask.Shard), isMissing)
+		} else {
+			f.earlyMisses = append(f.earlyMisses, holder{peer: r.peer, shard: mask.Shard})
+		}
+		if isMissing {
+			f.downloader.metrics.missingShards.Inc()
+			f.abandonSlivers(r, mask)
+			r.pending[i].Stripes = 0
 		}
 	}
 	if r.withProof && len(part.Payload) > 0 && f.needsProof() {
@@ -192,13 +169,11 @@ func (f *fetch) handleStatus(r *request, part rpc.Part) error {
 	return f.countStatus(r, status)
 }
 
-func (f *fetch) handleSliver(r *request, part rpc.Part) error {
-	f.downloader.metrics.sliverBytes.Add(float64(len(part.Payload)))
-	var header wire.SliverHeader
-	err := codec.Unmarshal(part.Header, &header)
+func (f *fetch) handleSliver(r *request, header wire.SliverHeader, part rpc.Part) error {
+	f.sliverBytes += len(part.Payload)
 	offset := header.Stripe - f.FirstStripe
 	for i, mask := range r.pending {
-		if err == nil && mask.Shard == header.Shard && offset >= 0 && mask.Stripes>>offset&1 == 1 {
+		if mask.Shard == header.Shard && offset >= 0 && mask.Stripes>>offset&1 == 1 {
 			r.pending[i].Stripes &^= 1 << offset
 			r.hasSliver = true
 			if !r.isLate {
@@ -209,7 +184,7 @@ func (f *fetch) handleSliver(r *request, part rpc.Part) error {
 		}
 	}
 	part.Release()
-	return errors.Join(err, fmt.Errorf("sliver of shard %d, stripe %d was not requested", header.Shard, header.Stripe))
+	return fmt.Errorf("sliver of shard %d, stripe %d was not requested", header.Shard, header.Stripe)
 }
 
 // endRequest stops expecting anything from r.
@@ -217,6 +192,7 @@ func (f *fetch) endRequest(r *request, err error) {
 	if err != nil {
 		f.lastError = fmt.Errorf("node %s: %w", r.peer.member.ID, err)
 		f.downloader.metrics.failedRequests.Inc()
+		r.peer.node.markStalled()
 	}
 	if errors.Is(err, errMalformedReply) {
 		r.call.Cancel()

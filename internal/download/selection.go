@@ -2,72 +2,212 @@ package download
 
 import (
 	"cmp"
+	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// This file is the read policy: which holders to ask, and when to stop waiting for one. It is deliberately plain:
-// random shards and a few spares.
+// Costs are seconds of expected completion time. journal/read-policy.md has the measurements behind the values.
+var (
+	// maxJitter keeps gateways with equal estimates from choosing the same nodes.
+	maxJitter = tune("JITTER", 0.0001)
+)
 
 const (
-	// sliverTimeout is how long a request may be silent before its slivers are requested elsewhere.
-	sliverTimeout = 500 * time.Millisecond
-	// inquiryTimeout is the same for a request without slivers.
-	inquiryTimeout = 150 * time.Millisecond
+	// alternatePenalty applies to a holder of a moving slot while another holder is more likely to have the pair.
+	alternatePenalty  = 0.05
+	downPenalty       = 100.0
+	quarantinePenalty = 1000.0
+
+	// maxSetSize is the most stripes that share one choice of shards.
+	maxSetSize = 16
+	// typicalStripeCount is the assumed size of a blob whose record has not arrived.
+	typicalStripeCount = 3
 )
 
-// demand is one stripe's need for more slivers.
+// demand is the need of some stripes for more slivers from the same shards.
 type demand struct {
-	offset int                // of the stripe in the fetch's range
-	count  int                // of slivers that are neither received nor expected
-	taken  committee.ShardSet // shards that are received or expected
+	stripes   uint64             // mask of offsets in the fetch's range
+	byteCount int                // of one shard's slivers of these stripes
+	count     int                // of shards to add
+	taken     committee.ShardSet // shards that are received or expected
 }
 
-// selectHolders returns, for each of holders, the mask of stripe offsets to request from it. It reorders holders.
-func (d *Downloader) selectHolders(holders []holder, demands []demand, decodeThreshold int) []uint64 {
-	d.rankHolders(holders)
-	spareCount := max(1, decodeThreshold/5)
-	masks := make([]uint64, len(holders))
-	for _, stripe := range demands {
-		remainingCount := stripe.count + spareCount
-		for i, candidate := range holders {
-			if remainingCount > 0 && !stripe.taken.Has(candidate.shard) {
-				masks[i] |= 1 << stripe.offset
-				stripe.taken = stripe.taken.With(candidate.shard)
-				remainingCount--
+// assignment is the slivers to request from one node.
+type assignment struct {
+	peer      *peer
+	masks     []wire.StripeMask
+	byteCount int
+	duration  time.Duration // predicted, until the last sliver
+}
+
+// selector chooses holders by expected completion time. It charges each choice to the node before making the next.
+type selector struct {
+	requestCost float64
+	holders     []holder
+	penalties   []float64  // by index in holders
+	estimates   []estimate // by peer index
+}
+
+// newSelector takes a snapshot of the nodes' state. It ignores the holders in excluded.
+func (d *Downloader) newSelector(p *placement, now time.Time, class rpc.Class, excluded map[holderKey]bool) *selector {
+	typical := d.conditions.Load()
+	s := &selector{requestCost: typical.requestCost, holders: p.holders, penalties: make([]float64, len(p.holders)), estimates: make([]estimate, len(p.peers))}
+	for i, candidate := range p.peers {
+		s.estimates[i] = candidate.node.getEstimate(now, class, typical.secondsPerByte)
+		s.estimates[i].delay += rand.Float64() * maxJitter
+	}
+	var offered committee.ShardSet
+	for i, candidate := range p.holders {
+		penalty := s.estimates[candidate.index].missPenalties[getRole(candidate.owned.Has(candidate.shard))]
+		switch {
+		case len(excluded) > 0 && excluded[candidate.getKey()]:
+			penalty = math.Inf(1)
+		case candidate.isQuarantined:
+			penalty += quarantinePenalty
+		case candidate.isDown:
+			penalty += downPenalty
+		case offered.Has(candidate.shard):
+			penalty += alternatePenalty
+		default:
+			offered = offered.With(candidate.shard)
+		}
+		s.penalties[i] = penalty
+	}
+	return s
+}
+
+// assign meets the demands as far as holders remain. The nodes that are expected to answer first come first.
+func (s *selector) assign(demands []demand) []assignment {
+	assignments := make([]assignment, 0, len(s.estimates))
+	positions := make([]int, len(s.estimates)) // by peer index: 1 + the position in assignments, or 0
+	costs := make([]float64, len(s.holders))
+	for _, need := range demands {
+		getCost := func(i int) float64 {
+			candidate := s.holders[i]
+			if need.taken.Has(candidate.shard) {
+				return math.Inf(1)
+			}
+			e := &s.estimates[candidate.index]
+			cost := s.penalties[i] + e.delay + float64(need.byteCount)*e.secondsPerByte
+			if positions[candidate.index] == 0 {
+				cost += s.requestCost
+			}
+			return cost
+		}
+		for i := range costs {
+			costs[i] = getCost(i)
+		}
+		for range need.count {
+			best := findMinimum(costs)
+			if best < 0 {
+				break
+			}
+			chosen := s.holders[best]
+			if positions[chosen.index] == 0 {
+				assignments = append(assignments, assignment{peer: chosen.peer})
+				positions[chosen.index] = len(assignments)
+			}
+			e := &s.estimates[chosen.index]
+			e.delay += float64(need.byteCount) * e.secondsPerByte
+			assignments[positions[chosen.index]-1].addSlivers(chosen.shard, need, e.delay)
+			need.taken = need.taken.With(chosen.shard)
+			for _, i := range chosen.related {
+				costs[i] = getCost(i)
 			}
 		}
 	}
-	return masks
+	return assignments
 }
 
-// rankHolders shuffles holders, and moves those that are unlikely to deliver to the end.
-func (d *Downloader) rankHolders(holders []holder) {
-	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
-	now := time.Now()
-	getTier := func(h holder) int {
-		switch {
-		case h.isQuarantined || now.Before(h.node.quarantineEnd):
-			return 3
-		case h.isDown:
-			return 2
-		case h.isAlternate:
-			return 1
+// findMinimum returns the index of the lowest finite cost, or -1.
+func findMinimum(costs []float64) int {
+	best, bestCost := -1, math.Inf(1)
+	for i, cost := range costs {
+		if cost < bestCost {
+			best, bestCost = i, cost
 		}
-		return 0
 	}
-	d.nodes.mutex.Lock()
-	defer d.nodes.mutex.Unlock()
-	slices.SortStableFunc(holders, func(a, b holder) int { return cmp.Compare(getTier(a), getTier(b)) })
+	return best
 }
 
-// getLateTime returns when the fetch stops expecting a reply to r, unless more of the reply arrives first.
-func (r *request) getLateTime() time.Time {
-	if len(r.pending) == 0 {
-		return r.progressTime.Add(inquiryTimeout)
+func (a *assignment) addSlivers(shard int, need demand, finishSeconds float64) {
+	a.byteCount += need.byteCount
+	a.duration = time.Duration(finishSeconds * float64(time.Second))
+	for i := range a.masks {
+		if a.masks[i].Shard == shard {
+			a.masks[i].Stripes |= need.stripes
+			return
+		}
 	}
-	return r.progressTime.Add(sliverTimeout)
+	a.masks = append(a.masks, wire.StripeMask{Shard: shard, Stripes: need.stripes})
+}
+
+// rankHolders returns the holders by ascending time to their first byte.
+func (s *selector) rankHolders() []holder {
+	order := make([]int, len(s.holders))
+	for i := range order {
+		order[i] = i
+	}
+	getCost := func(i int) float64 { return s.penalties[i] + s.estimates[s.holders[i].index].delay }
+	slices.SortFunc(order, func(i, j int) int { return cmp.Compare(getCost(i), getCost(j)) })
+	ranked := make([]holder, len(order))
+	for rank, i := range order {
+		ranked[rank] = s.holders[i]
+	}
+	return ranked
+}
+
+// getSliverTime returns the time that the typical node takes for the sliver of a full stripe.
+func (f *fetch) getSliverTime() time.Duration {
+	return time.Duration(f.downloader.conditions.Load().secondsPerByte * float64(f.fullSliverSize) * float64(time.Second))
+}
+
+// getDemands returns what the stripes lack. Stripes with equal needs are merged while their slivers together take
+// little longer than a request costs. Until the size is known, it covers only the stripes that a blob probably has.
+func (f *fetch) getDemands() (demands []demand) {
+	setSize := min(max(int(2*f.downloader.conditions.Load().requestCost/(f.getSliverTime().Seconds()+1e-9)), 1), maxSetSize)
+	wanted := f.incomplete &^ f.audited
+	if !f.hasLayout {
+		wanted &= getLowBits(max(setSize, int(tuneFirst)))
+	}
+	for offset := range iterateBits(wanted) {
+		taken := f.stripes[offset].received.Union(f.stripes[offset].expected)
+		count := f.layout.DecodeThreshold() - taken.Count()
+		if count <= 0 {
+			continue
+		}
+		if last := len(demands) - 1; last < 0 || demands[last].taken != taken || bits.OnesCount64(demands[last].stripes) == setSize {
+			demands = append(demands, demand{count: count, taken: taken})
+		}
+		need := &demands[len(demands)-1]
+		need.stripes |= 1 << offset
+		need.byteCount += f.estimateSliverSize(offset)
+	}
+	return demands
+}
+
+// estimateSliverSize returns a positive size, so that every sliver request counts as a transfer.
+func (f *fetch) estimateSliverSize(offset int) int {
+	switch {
+	case f.hasLayout:
+		return max(1, f.layout.PrimarySize(f.FirstStripe+offset))
+	case offset < typicalStripeCount:
+		return f.fullSliverSize
+	}
+	return 1
+}
+
+func (f *fetch) getPriority(chosen assignment) int64 {
+	priority := f.StartTime.UnixNano()
+	if f.hasLayout && f.StripeCount > int(tuneDeep) {
+		priority += int64(tuneSRPT * 1e6 * float64(f.StripeCount))
+	}
+	return priority
 }

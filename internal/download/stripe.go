@@ -45,6 +45,9 @@ func (f *fetch) acceptRecord(record blob.Record) {
 	f.StripeCount = max(0, min(f.StripeCount, f.layout.StripeCount()-f.FirstStripe))
 	f.incomplete &= getLowBits(f.StripeCount)
 	f.sink.OnRecord(record)
+	for _, missed := range f.earlyMisses {
+		missed.node.countPair(f.now, missed.owned.Has(missed.shard), true)
+	}
 	for offset := range f.stripes {
 		early := f.stripes[offset].slivers
 		f.stripes[offset].slivers, f.stripes[offset].received = nil, committee.ShardSet{}

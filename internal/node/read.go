@@ -89,7 +89,7 @@ func (s *service) sendSlivers(ctx context.Context, call *rpc.Call, entry store.E
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
 
-	layout := reader.Layout()
+	layout, header := reader.Layout(), make([]byte, 0, wire.SliverHeaderSize)
 	for stripes := mask.Stripes & (1<<getStripeCount(layout, request) - 1); stripes != 0 && ctx.Err() == nil; {
 		offset := bits.TrailingZeros64(stripes)
 		runLength := bits.TrailingZeros64(^(stripes >> offset))
@@ -103,7 +103,8 @@ func (s *service) sendSlivers(ctx context.Context, call *rpc.Call, entry store.E
 		}
 		for stripe, slivers := first, *buffer; stripe < first+runLength; stripe++ {
 			size := layout.PrimarySize(stripe)
-			if err := sendReply(call, wire.SliverHeader{Shard: mask.Shard, Stripe: stripe}, slivers[:size]); err != nil {
+			header = wire.SliverHeader{Shard: mask.Shard, Stripe: stripe}.AppendTo(header[:0])
+			if err := call.Send(header, slivers[:size]); err != nil {
 				return err
 			}
 			slivers = slivers[size:]

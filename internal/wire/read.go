@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"encoding/binary"
+	"fmt"
+
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 )
@@ -38,11 +41,24 @@ type ReadStatus struct {
 	Missing []int `cbor:"3,keyasint,omitempty"`
 }
 
-// SliverHeader precedes one primary sliver, which is the part's payload.
-type SliverHeader struct {
-	_      struct{} `cbor:",toarray"`
-	Shard  int
-	Stripe int
+// SliverHeader precedes one primary sliver, which is the part's payload. It is the most frequent
+// header, so it has a fixed encoding instead of CBOR: the shard (1 byte) and the stripe (4, big-endian).
+type SliverHeader struct{ Shard, Stripe int }
+
+// SliverHeaderSize is the length of an encoded SliverHeader.
+const SliverHeaderSize = 5
+
+// AppendTo appends the encoding of h to data.
+func (h SliverHeader) AppendTo(data []byte) []byte {
+	return binary.BigEndian.AppendUint32(append(data, byte(h.Shard)), uint32(h.Stripe))
+}
+
+// ParseSliverHeader is the inverse of AppendTo.
+func ParseSliverHeader(data []byte) (SliverHeader, error) {
+	if len(data) != SliverHeaderSize {
+		return SliverHeader{}, fmt.Errorf("sliver header has %d bytes, expected %d", len(data), SliverHeaderSize)
+	}
+	return SliverHeader{Shard: int(data[0]), Stripe: int(binary.BigEndian.Uint32(data[1:]))}, nil
 }
 
 // LookupRequest asks for a node's Vote on a blob.

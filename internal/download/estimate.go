@@ -1,0 +1,214 @@
+package download
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/rpc"
+)
+
+const (
+	// A node's rate is averaged over its last rateWindowBytes. Older samples also fade with time, so one probe can
+	// correct the estimate of a node that has been idle.
+	rateWindowBytes = 96 << 10
+	rateHalfLife    = time.Second
+	// maxSampleTime limits how long one pause counts against a node.
+	maxSampleTime = time.Second
+
+	// stallPenalty is added to the estimate of a node that failed or fell silent, until it answers again.
+	stallPenalty = 200 * time.Millisecond
+	// missPenalty is added to the estimate of a node that lacks every pair that it is asked for.
+	missPenalty  = 50 * time.Millisecond
+	missWeight   = 0.25
+	missHalfLife = time.Second
+)
+
+// node is what this gateway has observed of one node.
+type node struct {
+	mutex         sync.Mutex
+	quarantineEnd time.Time
+
+	// Requested and not yet received. A node serves streams only after other reads.
+	readBytes, streamBytes int
+	transferCount          int
+	// busyTime is when the last sliver arrived, or the node got a transfer while it had none.
+	busyTime    time.Time
+	arrivalTime time.Time       // of the last part of any reply
+	report      rpc.QueueReport // in that part
+	isStalled   bool
+
+	latency                    time.Duration // a slowly rising minimum of the time to the first part of a reply
+	responseTime               time.Duration // the moving average of that time
+	sampleBytes, sampleSeconds float64       // decaying sums over the periods with a transfer outstanding
+	sampleTime                 time.Time
+	probeTime                  time.Time
+
+	// misses tracks the share of requested pairs that were missing, as a source (0) and as an owner (1).
+	misses [2]decayingValue
+}
+
+// estimate predicts when a node would finish a new request, in seconds from now.
+type estimate struct {
+	delay          float64 // until its first byte
+	secondsPerByte float64
+	missPenalties  [2]float64
+	isLinkLimited  bool
+	responseTime   time.Duration
+}
+
+// getEstimate uses defaultSecondsPerByte for a node without samples.
+func (n *node) getEstimate(now time.Time, class rpc.Class, defaultSecondsPerByte float64) estimate {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	result := estimate{secondsPerByte: n.getSecondsPerByte(defaultSecondsPerByte), responseTime: n.responseTime}
+	queuedBytes := n.readBytes
+	if class == rpc.ClassStream {
+		queuedBytes += n.streamBytes
+	}
+	result.delay = n.latency.Seconds() + float64(queuedBytes)*result.secondsPerByte
+	if result.isLinkLimited = n.report.BytesPerSecond > 0; result.isLinkLimited {
+		// Other gateways' bytes drain at the link rate.
+		result.delay += tuneReport * max(0, float64(n.report.QueuedBytes)/float64(n.report.BytesPerSecond)-now.Sub(n.arrivalTime).Seconds())
+	}
+	if n.transferCount > 0 {
+		// The longer the next sliver is overdue, the longer it is likely to take.
+		result.delay += max(0, (now.Sub(n.busyTime)-n.latency).Seconds()-overdueBytes*result.secondsPerByte)
+	}
+	if n.isStalled {
+		result.delay += stallPenalty.Seconds()
+	}
+	if now.Before(n.quarantineEnd) {
+		result.delay += quarantinePenalty
+	}
+	for role := range n.misses {
+		result.missPenalties[role] = n.misses[role].getValue(now, missHalfLife) * missPenalty.Seconds()
+	}
+	return result
+}
+
+// getSecondsPerByte requires the mutex.
+func (n *node) getSecondsPerByte(defaultValue float64) float64 {
+	if n.sampleBytes == 0 {
+		return defaultValue
+	}
+	return n.sampleSeconds / n.sampleBytes
+}
+
+// overdueBytes is about one sliver: silence for longer than its transfer time is a sign of trouble.
+const overdueBytes = 12 << 10
+
+func (n *node) getArrivalTime() time.Time {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.arrivalTime
+}
+
+// markStalled records that a request failed, or that the node sent nothing for too long.
+func (n *node) markStalled() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isStalled = true
+}
+
+func (n *node) countPair(now time.Time, isOwner, isMissing bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	misses := &n.misses[getRole(isOwner)]
+	share := misses.getValue(now, missHalfLife) * (1 - missWeight)
+	if isMissing {
+		share += missWeight
+	}
+	*misses = decayingValue{share, now}
+}
+
+func getRole(isOwner bool) int {
+	if isOwner {
+		return 1
+	}
+	return 0
+}
+
+// addSample records that byteCount bytes took from busyTime until now. The caller holds the mutex.
+func (n *node) addSample(now time.Time, byteCount int) {
+	weight := math.Exp2(-float64(byteCount)/rateWindowBytes*math.Log2E - now.Sub(n.sampleTime).Seconds()/rateHalfLife.Seconds())
+	if byteCount == 0 {
+		weight = 1
+	}
+	n.sampleBytes = n.sampleBytes*weight + float64(byteCount)
+	n.sampleSeconds = n.sampleSeconds*weight + min(max(now.Sub(n.busyTime), 0), maxSampleTime).Seconds()
+	n.sampleTime, n.busyTime = now, now
+}
+
+// meter reports the progress of one request to its node. It runs on the connection's goroutine, so a busy fetch does
+// not distort the samples.
+type meter struct {
+	node       *node
+	sendTime   time.Time
+	isTransfer bool // it requests slivers
+	// These fields are guarded by node.mutex.
+	outstanding  *int // the node's counter of this request's class
+	chargedBytes int
+	hasPart      bool
+}
+
+// start charges the node for byteCount expected bytes, which is 0 for an inquiry.
+func (m *meter) start(target *node, now time.Time, class rpc.Class, byteCount int) {
+	*m = meter{node: target, sendTime: now, isTransfer: byteCount > 0, outstanding: &target.readBytes, chargedBytes: byteCount}
+	if class == rpc.ClassStream {
+		m.outstanding = &target.streamBytes
+	}
+	if !m.isTransfer {
+		return
+	}
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	*m.outstanding += byteCount
+	if target.transferCount++; target.transferCount == 1 {
+		target.busyTime = now.Add(target.latency)
+	}
+}
+
+func (m *meter) countPart(now time.Time, part rpc.Part) {
+	n, payloadSize := m.node, len(part.Payload)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.arrivalTime, n.isStalled, n.report = now, false, part.Report
+	if !m.hasPart {
+		m.hasPart = true
+		n.responseTime += (min(now.Sub(m.sendTime), requestTimeout) - n.responseTime) / 16
+		n.latency = min(now.Sub(m.sendTime), n.latency+n.latency/64+10*time.Microsecond)
+	} else if m.isTransfer {
+		receivedBytes := min(payloadSize, m.chargedBytes)
+		m.chargedBytes -= receivedBytes
+		*m.outstanding -= receivedBytes
+		n.addSample(now, payloadSize)
+	}
+}
+
+// finish removes the request from the node's queue. If it was cut short, the time spent waiting counts as a sample.
+func (m *meter) finish(now time.Time, isCutShort bool) {
+	if !m.isTransfer {
+		return
+	}
+	n := m.node
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	*m.outstanding -= m.chargedBytes
+	if n.transferCount--; isCutShort && n.transferCount == 0 {
+		n.addSample(now, 0)
+	}
+}
+
+// decayingValue is a number that halves every half-life.
+type decayingValue struct {
+	value float64
+	time  time.Time
+}
+
+func (v decayingValue) getValue(now time.Time, halfLife time.Duration) float64 {
+	if math.Abs(v.value) < 1e-6 {
+		return 0
+	}
+	return v.value * math.Exp2(-max(0, now.Sub(v.time).Seconds())/halfLife.Seconds())
+}

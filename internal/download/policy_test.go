@@ -1,0 +1,139 @@
+package download
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// These tests measure the virtual time of a synctest bubble, which does not depend on the machine.
+
+const (
+	policyStripeCount = 8
+	// policyLinkRate sends a sliver of 11 KB in 2 ms.
+	policyLinkRate = 5_500_000
+	// policySliverCount is the number of slivers that one read needs.
+	policySliverCount = policyStripeCount * (testMaxFaulty + 1)
+)
+
+// runWithLinks runs test on 16 nodes whose uplinks have the given rate, after enough reads to measure them.
+func runWithLinks(t *testing.T, bytesPerSecond int, test func(*testing.T, *testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		params := blob.Params{ShardCount: 16, PartitionCount: 1, StripeSize: 64 << 10}
+		c := newTestCluster(t, params, 16, policyStripeCount*params.StripeSize)
+		for _, node := range c.nodes {
+			c.network.SetUplinkRate(string(node.id), bytesPerSecond)
+		}
+		c.measureReads(10)
+		c.countTraffic(16)
+		test(t, c)
+	})
+}
+
+// measureReads reads the blob readCount times, 50 ms apart, and returns the longest duration.
+func (c *testCluster) measureReads(readCount int) (longest time.Duration) {
+	for range readCount {
+		start := time.Now()
+		require.NoError(c.t, c.fetchRange(Request{StripeCount: wire.MaxReadStripes}))
+		longest = max(longest, time.Since(start))
+		time.Sleep(50 * time.Millisecond)
+	}
+	return longest
+}
+
+func TestSlowLinksSplitAReadOverAllNodesWithoutSpares(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		require.Less(t, c.measureReads(10), 9*time.Millisecond, "six nodes would take 16 ms")
+		_, sliverCount := c.countTraffic(16)
+		require.Equal(t, 10*policySliverCount, sliverCount)
+	})
+}
+
+func TestFastLinksUseOneRequestPerShard(t *testing.T) {
+	runWithLinks(t, 1000*policyLinkRate, func(t *testing.T, c *testCluster) {
+		c.measureReads(10)
+		readCount, _ := c.countTraffic(16)
+		require.Equal(t, 10*(testMaxFaulty+1), readCount)
+	})
+}
+
+func TestSlowNodeIsAvoidedUntilAProbeFindsItRecovered(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		c.network.SetUplinkRate("n0", policyLinkRate/20)
+		require.Less(t, c.measureReads(5), 50*time.Millisecond, "its share would take 120 ms")
+		require.Less(t, c.measureReads(100), 11*time.Millisecond)
+		require.Equal(t, []committee.NodeID{"n0"}, c.downloader.getSlowNodes())
+
+		c.network.SetUplinkRate("n0", policyLinkRate)
+		c.measureReads(100)
+		c.countTraffic(1)
+		c.measureReads(10)
+		_, sliverCount := c.countTraffic(1)
+		require.GreaterOrEqual(t, sliverCount, 20)
+		require.Empty(t, c.downloader.getSlowNodes())
+	})
+}
+
+func TestStalledNodeDelaysOneReadByTheHedgeDelay(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		c.network.Pause("n0")
+		require.Less(t, c.measureReads(1), 2*minHedgeDelay)
+		require.Less(t, c.measureReads(50), 11*time.Millisecond)
+	})
+}
+
+func TestNodeWithoutPairsIsAvoided(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		c.editNodes(0, 1, func(b *behavior) { b.held = committee.ShardSet{} })
+		c.measureReads(40)
+		readCount, _ := c.countTraffic(1)
+		require.Less(t, readCount, 10)
+	})
+}
+
+func TestShortFreezeOfAllNodesCausesNoHedges(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		c.editAllNodes(func(b *behavior) { b.statusDelay = requestTimeout / 2 })
+		var reads sync.WaitGroup
+		for range 20 {
+			reads.Go(func() { require.NoError(t, c.fetchRange(Request{StripeCount: policyStripeCount, Record: &c.record})) })
+		}
+		time.Sleep(requestTimeout/2 - time.Millisecond)
+		readCount, _ := c.countTraffic(16)
+		require.LessOrEqual(t, readCount, 20*16)
+		reads.Wait()
+	})
+}
+
+func TestBudgetAllowsItsShareAndRecovers(t *testing.T) {
+	var b budget
+	now, spentBytes := time.Now(), 0
+	b.earn(now, 100<<20)
+	for b.trySpend(now, 1<<20) {
+		spentBytes += 1 << 20
+	}
+	require.Equal(t, 10<<20+budgetFloorBytes, spentBytes)
+	require.True(t, b.trySpend(now.Add(budgetHalfLife), 1))
+}
+
+func TestEndedRequestsLeaveNoCharge(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		c.editNodes(0, 3, func(b *behavior) { b.isSilent = true })
+		c.editNodes(3, 6, func(b *behavior) { b.isFailing = true })
+		c.editNodes(6, 9, func(b *behavior) { b.editSliver = func(data []byte) []byte { return append(data, 0) } })
+		c.measureReads(20)
+		time.Sleep(2 * probeTimeout)
+		for id, state := range c.downloader.nodes.nodes {
+			state.mutex.Lock()
+			require.Zero(t, [3]int{state.readBytes, state.streamBytes, state.transferCount}, id)
+			state.mutex.Unlock()
+		}
+	})
+}
