@@ -89,10 +89,15 @@ func (n *node) getEstimate(now time.Time, class rpc.Class, defaultSecondsPerByte
 
 // getSecondsPerByte requires the mutex.
 func (n *node) getSecondsPerByte(defaultValue float64) float64 {
-	if n.sampleBytes == 0 {
-		return defaultValue
+	measured := defaultValue
+	if n.sampleBytes > 0 {
+		measured = n.sampleSeconds / n.sampleBytes
 	}
-	return n.sampleSeconds / n.sampleBytes
+	// The node sees all its traffic, so it notices a slow link before any one gateway does.
+	if rate := float64(n.report.BytesPerSecond); tuneFloor > 0 && rate > 0 && rate*defaultValue < 1.0/slowFactor {
+		return max(measured, 1/rate)
+	}
+	return measured
 }
 
 // overdueBytes is about one sliver: silence for longer than its transfer time is a sign of trouble.

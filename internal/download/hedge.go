@@ -57,12 +57,12 @@ func (f *fetch) hedgeRequests() {
 func (f *fetch) checkRequest(r *request) {
 	delay := f.downloader.conditions.Load().hedgeDelay
 	overrunTime := overrunFactor*r.predicted + delay
-	if (f.Class == rpc.ClassStream || tuneSRPT > 0 && f.hasLayout && f.StripeCount > int(tuneDeep)) && r.meter.isTransfer {
+	if f.Class == rpc.ClassStream && r.meter.isTransfer {
 		delay, overrunTime = streamDelayFactor*delay, streamDelayFactor*overrunTime
 	}
 	silence := f.now.Sub(getLaterTime(r.meter.sendTime, r.peer.node.getArrivalTime()))
 	remaining := min(delay-silence, overrunTime-f.now.Sub(r.meter.sendTime))
-	if remaining <= 0 {
+	if remaining <= 0 || f.hasSlowedDown(r, delay) {
 		// If no node at all has answered since the fetch began, other nodes would be no faster.
 		isWorthwhile := f.downloader.arrivalNanoseconds.Load() >= int64(f.beginTime.Sub(f.downloader.creationTime))
 		isTimedOut := silence >= requestTimeout || f.now.Sub(r.progressTime) >= requestTimeout+overrunTime
@@ -77,6 +77,13 @@ func (f *fetch) checkRequest(r *request) {
 	}
 	r.checkTime = f.now.Add(remaining)
 	f.wakeAt(r.checkTime)
+}
+
+// hasSlowedDown reports whether the node's current rate predicts that other nodes would be faster by more than delay.
+func (f *fetch) hasSlowedDown(r *request, delay time.Duration) bool {
+	typical := f.downloader.conditions.Load().secondsPerByte
+	current := r.peer.node.getEstimate(f.now, f.Class, typical).secondsPerByte
+	return tuneSlowed > 0 && float64(f.countPendingBytes(r))*(current-float64(overrunFactor)*typical) > tuneSlowed*delay.Seconds()
 }
 
 func (f *fetch) trySpend(byteCount int) bool {

@@ -113,7 +113,7 @@ func (f *fetch) sendRequest(chosen assignment, withContent bool) {
 	f.requests = append(f.requests, r)
 	f.downloader.metrics.requests.Inc()
 	r.call = f.downloader.config.Client.Endpoint.Start(wire.GetTarget(target.member), rpc.Request{
-		Method: wire.MethodRead, Class: class, Priority: f.getPriority(chosen),
+		Method: wire.MethodRead, Class: class, Priority: f.StartTime.UnixNano(),
 		Header: codec.Marshal(wire.ReadRequest{
 			ID: f.ID, FirstStripe: f.FirstStripe, StripeCount: f.StripeCount, Masks: masks,
 			WithRecord: r.withRecord, WithProof: r.withProof,

@@ -203,11 +203,3 @@ func (f *fetch) estimateSliverSize(offset int) int {
 	}
 	return 1
 }
-
-func (f *fetch) getPriority(chosen assignment) int64 {
-	priority := f.StartTime.UnixNano()
-	if f.hasLayout && f.StripeCount > int(tuneDeep) {
-		priority += int64(tuneSRPT * 1e6 * float64(f.StripeCount))
-	}
-	return priority
-}

@@ -15,5 +15,5 @@ func tune(name string, value float64) float64 {
 var tuneFirst = tune("FIRST", 3)
 var tuneReport = tune("REPORT", 1)
 var tuneWake = tune("WAKE", 0)
-var tuneSRPT = tune("SRPT", 0)
-var tuneDeep = tune("DEEP", 0)
+var tuneSlowed = tune("SLOWED", 0.5)
+var tuneFloor = tune("FLOOR", 1)
