@@ -5,14 +5,19 @@ import (
 	"time"
 )
 
-// A request is worth this many seconds of completion time: a stripe goes to one more node only for a greater gain.
-var (
-	// limitedRequestCost applies while links are the limit. It is about one sliver at 50 Mbit/s, so reads spread out.
-	limitedRequestCost = tune("REQUEST_COST", 0.002)
-	// unlimitedRequestCost applies otherwise. Delays then come from the CPU time of messages, so reads use few.
-	unlimitedRequestCost = tune("FAST_COST", 0.016)
-	// The hedge delay is at least this multiple of the typical time to a reply's first part, which grows with load.
-	hedgeDelayResponses = tune("HEDGE_RESPONSES", 5)
+// journal/read-policy.md has the measurements behind these values.
+const (
+	// A stripe goes to one more node only if that saves more seconds than the request cost. While links are the limit,
+	// the cost is about one sliver at 50 Mbit/s, and reads spread out. Otherwise delays come from the CPU time of
+	// messages, and reads use few.
+	limitedRequestCost   = 0.002
+	unlimitedRequestCost = 0.016
+
+	// The hedge delay is the greatest of minHedgeDelay, a multiple of the typical sliver time, which covers slow links,
+	// and a multiple of the typical time to a reply's first part, which covers queues and busy processors.
+	minHedgeDelay       = 20 * time.Millisecond
+	hedgeDelaySlivers   = 8
+	hedgeDelayResponses = 5
 )
 
 // conditions describes the typical node. The policy has no configured rate or latency; it scales with these values.

@@ -1,8 +1,10 @@
 // Package download reads verified stripes from the nodes.
 //
-// A fetch is one event loop on its caller's goroutine (fetch.go). It asks the selection policy which holders to use
-// (selection.go), sends one request per node (request.go), and decodes each stripe from the first f+1 slivers. Beside
-// that it establishes that the blob exists (existence.go). If a stripe does not match the blob ID, it recovers the
+// A fetch is one event loop on its caller's goroutine (fetch.go). It chooses holders by their expected completion time
+// (estimate.go, selection.go), sends one request per node (request.go), replaces requests that fall behind (hedge.go),
+// and decodes each stripe from the first f+1 slivers (stripe.go).
+//
+// Beside that it establishes that the blob exists (existence.go). If a stripe does not match the blob ID, it recovers the
 // stripe from verified slivers and identifies the faulty nodes (audit.go).
 package download
 

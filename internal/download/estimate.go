@@ -13,6 +13,8 @@ const (
 	// correct the estimate of a node that has been idle.
 	rateWindowBytes = 96 << 10
 	rateHalfLife    = time.Second
+	// minSampleBytes keeps the fixed cost of a tiny sliver from looking like a slow link.
+	minSampleBytes = 2 << 10
 	// maxSampleTime limits how long one pause counts against a node.
 	maxSampleTime = time.Second
 
@@ -69,7 +71,7 @@ func (n *node) getEstimate(now time.Time, class rpc.Class, defaultSecondsPerByte
 	result.delay = n.latency.Seconds() + float64(queuedBytes)*result.secondsPerByte
 	if result.isLinkLimited = n.report.BytesPerSecond > 0; result.isLinkLimited {
 		// Other gateways' bytes drain at the link rate.
-		result.delay += tuneReport * max(0, float64(n.report.QueuedBytes)/float64(n.report.BytesPerSecond)-now.Sub(n.arrivalTime).Seconds())
+		result.delay += max(0, float64(n.report.QueuedBytes)/float64(n.report.BytesPerSecond)-now.Sub(n.arrivalTime).Seconds())
 	}
 	if n.transferCount > 0 {
 		// The longer the next sliver is overdue, the longer it is likely to take.
@@ -89,15 +91,10 @@ func (n *node) getEstimate(now time.Time, class rpc.Class, defaultSecondsPerByte
 
 // getSecondsPerByte requires the mutex.
 func (n *node) getSecondsPerByte(defaultValue float64) float64 {
-	measured := defaultValue
-	if n.sampleBytes > 0 {
-		measured = n.sampleSeconds / n.sampleBytes
+	if n.sampleBytes == 0 {
+		return defaultValue
 	}
-	// The node sees all its traffic, so it notices a slow link before any one gateway does.
-	if rate := float64(n.report.BytesPerSecond); tuneFloor > 0 && rate > 0 && rate*defaultValue < 1.0/slowFactor {
-		return max(measured, 1/rate)
-	}
-	return measured
+	return n.sampleSeconds / n.sampleBytes
 }
 
 // overdueBytes is about one sliver: silence for longer than its transfer time is a sign of trouble.
@@ -187,7 +184,7 @@ func (m *meter) countPart(now time.Time, part rpc.Part) {
 		receivedBytes := min(payloadSize, m.chargedBytes)
 		m.chargedBytes -= receivedBytes
 		*m.outstanding -= receivedBytes
-		n.addSample(now, payloadSize)
+		n.addSample(now, max(payloadSize, minSampleBytes))
 	}
 }
 

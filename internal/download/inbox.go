@@ -47,7 +47,7 @@ func (b *inbox) push(e event) {
 		return
 	}
 	b.buffers.queued = append(b.buffers.queued, e)
-	isUrgent := b.countEvent(&e) || tuneWake == 1
+	isUrgent := b.countEvent(&e)
 	b.mutex.Unlock()
 	if isUrgent {
 		select {

@@ -13,13 +13,10 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// Costs are seconds of expected completion time. journal/read-policy.md has the measurements behind the values.
-var (
-	// maxJitter keeps gateways with equal estimates from choosing the same nodes.
-	maxJitter = tune("JITTER", 0.0001)
-)
-
+// Costs are seconds of expected completion time.
 const (
+	// maxJitter keeps gateways with equal estimates from choosing the same nodes.
+	maxJitter = 0.0001
 	// alternatePenalty applies to a holder of a moving slot while another holder is more likely to have the pair.
 	alternatePenalty  = 0.05
 	downPenalty       = 100.0
@@ -173,11 +170,11 @@ func (f *fetch) getSliverTime() time.Duration {
 // little longer than a request costs. Until the size is known, it covers only the stripes that a blob probably has.
 func (f *fetch) getDemands() (demands []demand) {
 	setSize := min(max(int(2*f.downloader.conditions.Load().requestCost/(f.getSliverTime().Seconds()+1e-9)), 1), maxSetSize)
-	wanted := f.incomplete &^ f.audited
+	stripes := f.incomplete &^ f.audited
 	if !f.hasLayout {
-		wanted &= getLowBits(max(setSize, int(tuneFirst)))
+		stripes &= getLowBits(max(setSize, typicalStripeCount))
 	}
-	for offset := range iterateBits(wanted) {
+	for offset := range iterateBits(stripes) {
 		taken := f.stripes[offset].received.Union(f.stripes[offset].expected)
 		count := f.layout.DecodeThreshold() - taken.Count()
 		if count <= 0 {
