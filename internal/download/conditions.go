@@ -1,7 +1,9 @@
 package download
 
 import (
+	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -52,4 +54,27 @@ func summarizeEstimates(estimates []estimate, sliverSize int) *conditions {
 func getMedian(values []float64) float64 {
 	slices.Sort(values)
 	return values[len(values)/2]
+}
+
+const (
+	// maxAssumedStripeCount stripes give about one sliver to every shard. Assuming more lengthens p99.
+	maxAssumedStripeCount = 3
+	medianStepsPerStripe  = 16
+)
+
+// stripeCountMedian tracks the median stripe count of recent blobs, up to maxAssumedStripeCount. A request for a
+// stripe that does not exist is a wasted message. Concurrent samples may be lost.
+type stripeCountMedian struct {
+	steps atomic.Int32 // above one stripe
+}
+
+func (m *stripeCountMedian) getMedian() int {
+	return 1 + int(m.steps.Load()+medianStepsPerStripe/2)/medianStepsPerStripe
+}
+
+func (m *stripeCountMedian) addSample(stripeCount int) {
+	steps, target := m.steps.Load(), int32(min(max(stripeCount, 1), maxAssumedStripeCount)-1)*medianStepsPerStripe
+	if steps != target {
+		m.steps.CompareAndSwap(steps, steps+int32(cmp.Compare(target, steps)))
+	}
 }

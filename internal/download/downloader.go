@@ -69,6 +69,8 @@ type Downloader struct {
 	nodes   nodeTable
 	budget  budget
 
+	stripeCounts stripeCountMedian
+
 	creationTime time.Time
 	// These times count from creationTime: the last reply of any node, and the next search for a node to probe.
 	arrivalNanoseconds, nextScanNanoseconds atomic.Int64

@@ -40,7 +40,9 @@ type fetch struct {
 	// acceptedRecord is the record that the sink received, if hasLayout.
 	acceptedRecord blob.Record
 	fullSliverSize int
-	existence      existence
+	// assumedStripeCount stands in for the size until hasLayout.
+	assumedStripeCount int
+	existence          existence
 
 	stripes    []stripe // by offset from FirstStripe
 	incomplete uint64   // mask of the stripes that the sink still lacks
@@ -66,6 +68,7 @@ func newFetch(ctx context.Context, d *Downloader, request Request, sink Sink) *f
 	}
 	f.ctx, f.cancel = context.WithCancel(ctx)
 	f.beginTime, f.progressTime = f.now, f.now
+	f.assumedStripeCount = d.stripeCounts.getMedian()
 	f.layout.Params = f.placement.committee.Params
 	f.inbox.open(request.FirstStripe, f.layout.DecodeThreshold())
 	f.fullSliverSize = blob.Layout{Params: f.layout.Params, Size: blob.MaxSize}.PrimarySize(0)

@@ -137,3 +137,19 @@ func TestEndedRequestsLeaveNoCharge(t *testing.T) {
 		}
 	})
 }
+
+func TestBlobsOfOneStripeCauseNoRequestsForOtherStripes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		params := blob.Params{ShardCount: 16, PartitionCount: 1, StripeSize: 64 << 10}
+		c := newTestCluster(t, params, 16, params.StripeSize)
+		for _, node := range c.nodes {
+			c.network.SetUplinkRate(string(node.id), policyLinkRate/4)
+		}
+		c.downloader.stripeCounts.steps.Store((maxAssumedStripeCount - 1) * medianStepsPerStripe)
+		c.measureReads(2 * medianStepsPerStripe)
+		c.countTraffic(16)
+		c.measureReads(10)
+		readCount, _ := c.countTraffic(16)
+		require.Equal(t, 10*(testMaxFaulty+1), readCount)
+	})
+}

@@ -24,8 +24,6 @@ const (
 
 	// maxSetSize is the most stripes that share one choice of shards.
 	maxSetSize = 16
-	// typicalStripeCount is the assumed size of a blob whose record has not arrived.
-	typicalStripeCount = 3
 )
 
 // demand is the need of some stripes for more slivers from the same shards.
@@ -172,7 +170,7 @@ func (f *fetch) getDemands() (demands []demand) {
 	setSize := min(max(int(2*f.downloader.conditions.Load().requestCost/(f.getSliverTime().Seconds()+1e-9)), 1), maxSetSize)
 	stripes := f.incomplete &^ f.audited
 	if !f.hasLayout {
-		stripes &= getLowBits(max(setSize, typicalStripeCount))
+		stripes &= getLowBits(max(setSize, f.assumedStripeCount))
 	}
 	for offset := range iterateBits(stripes) {
 		taken := f.stripes[offset].received.Union(f.stripes[offset].expected)
@@ -195,7 +193,7 @@ func (f *fetch) estimateSliverSize(offset int) int {
 	switch {
 	case f.hasLayout:
 		return max(1, f.layout.PrimarySize(f.FirstStripe+offset))
-	case offset < typicalStripeCount:
+	case offset < f.assumedStripeCount:
 		return f.fullSliverSize
 	}
 	return 1

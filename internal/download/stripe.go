@@ -42,6 +42,9 @@ func (s *stripe) releaseSlivers() {
 // acceptRecord fixes the layout, and checks the slivers that arrived before it.
 func (f *fetch) acceptRecord(record blob.Record) {
 	f.acceptedRecord, f.layout.Size, f.hasLayout, f.progressTime = record, record.Size, true, f.now
+	if f.Record == nil && f.StripeCount > 0 {
+		f.downloader.stripeCounts.addSample(f.layout.StripeCount() - f.FirstStripe)
+	}
 	f.StripeCount = max(0, min(f.StripeCount, f.layout.StripeCount()-f.FirstStripe))
 	f.incomplete &= getLowBits(f.StripeCount)
 	f.sink.OnRecord(record)
