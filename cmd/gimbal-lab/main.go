@@ -25,6 +25,7 @@ type commandLine struct {
 	globals
 
 	Bench   benchCommand   `cmd:"" help:"Run a scenario and print its report."`
+	Check   checkCommand   `cmd:"" help:"Inject random faults under load, and check the recorded history against the promises."`
 	Peers   peersCommand   `cmd:"" help:"Compare Gimbal with MinIO, SeaweedFS and nginx, which must be on PATH."`
 	Up      upCommand      `cmd:"" help:"Run a cluster in the foreground, with each node behind its own link."`
 	Link    linkCommand    `cmd:"" help:"Change the cap of a running lab's links."`

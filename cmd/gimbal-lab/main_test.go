@@ -204,5 +204,6 @@ func TestBadInputFailsBeforeAnythingStarts(t *testing.T) {
 	requireLabFailure(t, directory, "--scale is 0", "bench", "launch", "--scale=0")
 	requireLabFailure(t, directory, "link rate is -5", "up", "--link-mbit=-5")
 	requireLabFailure(t, directory, "no lab is running", "exec", "--", "true")
+	requireLabFailure(t, directory, "--duration is 2h", "check", "--duration=2h")
 	requireLabFailure(t, directory, "gzip", "merge", "testdata/faults.yaml")
 }

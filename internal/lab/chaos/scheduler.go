@@ -1,0 +1,241 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/lab/testbed"
+)
+
+const (
+	stepPeriod       = 100 * time.Millisecond
+	rotationPeriod   = 700 * time.Millisecond
+	faultPeriod      = 500 * time.Millisecond
+	maxFaultDuration = 4 * time.Second
+	controlTimeout   = 10 * time.Second
+	recoveryTimeout  = 2 * time.Minute
+	// statusDelay is the time after a restart during which the status may still describe the old process.
+	statusDelay = 3 * time.Second
+	// rotationShardCount is how many shards of a partition one epoch may move to faulty nodes: those of
+	// two replaced nodes. Faults and rotations start only while that many more shards may fail.
+	rotationShardCount = 8
+)
+
+// fault is an injected fault whose shards count as failed.
+type fault struct {
+	faultKind
+	process  testbed.Process
+	healTime time.Time
+	isHealed bool
+	// shards is by partition. After a data loss it accumulates over epochs.
+	shards []committee.ShardSet
+}
+
+// scheduler injects faults and starts epochs, from one goroutine, within the fault model.
+type scheduler struct {
+	Options
+	lab       *testbed.Testbed
+	directory string
+	random    *rand.Rand
+	result    *Result
+
+	status                  control.Status
+	statusTime              time.Time
+	committee               *committee.Committee
+	faults                  []*fault
+	pendingKinds            []faultKind
+	rotationTime, faultTime time.Time
+	rotationCount           uint64
+}
+
+// runFaults returns after Duration or EpochCount, with faults still in place.
+func (s *scheduler) runFaults(ctx context.Context) error {
+	for deadline := time.Now().Add(s.Duration); time.Now().Before(deadline) && (s.EpochCount == 0 || s.result.EpochCount < s.EpochCount); {
+		isObserved, err := s.runStep(ctx)
+		if err != nil {
+			return err
+		}
+		if !isObserved {
+			continue
+		}
+		if s.hasShardReserve(s.faults) && time.Since(s.rotationTime) > rotationPeriod {
+			s.startEpoch(ctx)
+		} else if time.Since(s.faultTime) > faultPeriod {
+			if err := s.injectFault(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// waitUntilHealed returns once every fault has ended and every owner holds all its data.
+func (s *scheduler) waitUntilHealed(ctx context.Context) error {
+	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); {
+		if isObserved, err := s.runStep(ctx); err != nil || isObserved && len(s.faults) == 0 && s.status.HandoverComplete {
+			return err
+		}
+	}
+	return fmt.Errorf("the cluster has not recovered %s after the last fault: %+v", recoveryTimeout, s.status)
+}
+
+// runStep heals the faults that are due and recounts the failed shards. isObserved is false if no controller answered.
+func (s *scheduler) runStep(ctx context.Context) (isObserved bool, err error) {
+	if !sleepFor(ctx, stepPeriod) {
+		return false, ctx.Err()
+	}
+	for _, f := range s.faults {
+		if !f.isHealed && time.Now().After(f.healTime) {
+			s.Logger.Info("healing", "fault", f.name, "process", f.process.Peer.ID)
+			if err := f.heal(s, f.process); err != nil {
+				return false, fmt.Errorf("heal %s of %s: %w", f.name, f.process.Peer.ID, err)
+			}
+			f.isHealed, f.healTime = true, time.Now()
+		}
+	}
+	for _, process := range s.lab.Processes {
+		if !process.IsRunning() && !s.isFaulty(process.Peer.ID) {
+			return false, fmt.Errorf("%s exited without an injected fault; see %s", process.Peer.ID, process.LogPath)
+		}
+	}
+	if err := s.observeCluster(ctx); err != nil {
+		s.Logger.Info("no status", "error", err)
+		return false, ctx.Err()
+	}
+	for _, f := range s.faults {
+		s.updateShards(f)
+	}
+	s.result.MaxFailedShardCount = max(s.result.MaxFailedShardCount, countFailedShards(s.faults))
+	s.faults = slices.DeleteFunc(s.faults, s.hasRecovered)
+	return true, nil
+}
+
+func (s *scheduler) observeCluster(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	requestTime := time.Now()
+	status, err := s.lab.Cluster.Admin.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if s.committee == nil || s.committee.Epoch < status.Epoch {
+		documents, err := s.lab.Cluster.Admin.GetBackup(ctx)
+		if err != nil {
+			return err
+		}
+		current, err := committee.Parse(documents.Committee, s.lab.Cluster.ClusterKey)
+		if err != nil {
+			return err
+		}
+		s.committee, s.result.EpochCount = current, current.Epoch-1
+		s.Logger.Info("new epoch", "epoch", current.Epoch)
+	}
+	s.status, s.statusTime = status, requestTime
+	return nil
+}
+
+// updateShards marks the shards of which the fault's process is the owner, the voter or a source.
+func (s *scheduler) updateShards(f *fault) {
+	if f.shards == nil || !f.losesData {
+		f.shards = make([]committee.ShardSet, params.PartitionCount)
+	}
+	for partition := range f.shards {
+		for shard := range params.ShardCount {
+			if slices.Contains(s.committee.GetSlot(partition, shard).GetHolders(), committee.NodeID(f.process.Peer.ID)) {
+				f.shards[partition] = f.shards[partition].With(shard)
+			}
+		}
+	}
+}
+
+// countFailedShards returns the failed shards of the worst partition.
+func countFailedShards(faults []*fault) (worstCount int) {
+	for partition := range params.PartitionCount {
+		var failed committee.ShardSet
+		for _, f := range faults {
+			failed = failed.Union(f.shards[partition])
+		}
+		worstCount = max(worstCount, failed.Count())
+	}
+	return worstCount
+}
+
+func (s *scheduler) hasShardReserve(faults []*fault) bool {
+	return countFailedShards(faults)+rotationShardCount <= params.MaxFaulty()
+}
+
+func (s *scheduler) isFaulty(processID string) bool {
+	return slices.ContainsFunc(s.faults, func(f *fault) bool { return f.process.Peer.ID == processID })
+}
+
+func (s *scheduler) hasRecovered(f *fault) bool {
+	if !f.isHealed {
+		return false
+	}
+	if f.role != identity.RoleNode {
+		return s.statusTime.Sub(f.healTime) > statusDelay
+	}
+	if f.losesData && s.statusTime.Sub(f.healTime) < statusDelay {
+		return false
+	}
+	return slices.ContainsFunc(s.status.Nodes, func(node control.NodeStatus) bool {
+		// A standby node's lost shards are repaired only once their new owners are complete.
+		isRepaired := node.State == control.NodeActive || node.State == control.NodeStandby && s.status.AwaitedSlotCount == 0
+		return string(node.ID) == f.process.Peer.ID && (isRepaired || !f.losesData && node.State != control.NodeDown)
+	})
+}
+
+// injectFault starts the next fault, if the fault model allows it. Kinds are drawn without
+// replacement, so that a short run has all of them. One controller and one gateway may be down.
+func (s *scheduler) injectFault() error {
+	if len(s.pendingKinds) == 0 {
+		s.pendingKinds = slices.Clone(faultKinds)
+		s.random.Shuffle(len(faultKinds), func(i, j int) { s.pendingKinds[i], s.pendingKinds[j] = s.pendingKinds[j], s.pendingKinds[i] })
+	}
+	kind := s.pendingKinds[0]
+	candidates := slices.DeleteFunc(slices.Clone(s.lab.Processes), func(p testbed.Process) bool { return p.Peer.Role != kind.role || s.isFaulty(p.Peer.ID) })
+	f := &fault{faultKind: kind, process: candidates[s.random.IntN(len(candidates))]}
+	s.updateShards(f)
+	isRoleFaulty := slices.ContainsFunc(s.faults, func(other *fault) bool { return other.role == kind.role })
+	if kind.role != identity.RoleNode && isRoleFaulty || !s.hasShardReserve(append(slices.Clone(s.faults), f)) {
+		return nil
+	}
+	s.Logger.Info("injecting", "fault", f.name, "process", f.process.Peer.ID)
+	s.faults, s.pendingKinds, s.faultTime = append(s.faults, f), s.pendingKinds[1:], time.Now()
+	f.healTime = s.faultTime.Add(time.Duration(s.random.Int64N(int64(maxFaultDuration))))
+	s.result.FaultCounts[f.name]++
+	if err := f.inject(s, f.process); err != nil {
+		return fmt.Errorf("inject %s into %s: %w", f.name, f.process.Peer.ID, err)
+	}
+	return nil
+}
+
+// startEpoch ends the quarantine of a node that no longer lies, or else rotates. It does not wait for
+// the previous handover.
+func (s *scheduler) startEpoch(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	var err error
+	index := slices.IndexFunc(s.status.Nodes, func(node control.NodeStatus) bool {
+		return node.QuarantineReason != "" && !s.isFaulty(string(node.ID))
+	})
+	if index >= 0 {
+		_, err = s.lab.Cluster.Admin.ApplyChange(ctx, control.Change{Activate: []committee.NodeID{s.status.Nodes[index].ID}})
+	} else {
+		// After a timeout the same RequestID is used again, so that at most one rotation is outstanding.
+		mode := []committee.Mode{committee.ModeReplace, committee.ModeReshuffle}[s.rotationCount%2]
+		if _, err = s.lab.Cluster.Admin.Rotate(ctx, control.RotateRequest{RequestID: s.rotationCount + 1, Mode: mode, Fraction: 0.1}); err == nil {
+			s.rotationCount++
+		}
+	}
+	if err != nil {
+		s.Logger.Info("no new epoch", "error", err)
+	}
+	s.rotationTime = time.Now()
+}
