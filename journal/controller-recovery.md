@@ -89,3 +89,21 @@ conflict, and etcd may panic. A restart of that process rejoins. The witnesses k
 
 The figures for 1,000 nodes are in [the manual](../docs/operations.md#cost). In that benchmark's profile, 44% of the CPU time
 is the agents parsing the committee; the witness rounds do not show.
+
+## Independent review
+
+A model that wrote neither the controller nor its tests checked the relaxed rule of `TestRandomRollbacks`.
+
+**The relaxation hides no violation.** An acceptance is stored only for a sync that its owner reported in that epoch, so a
+later owner with a stored acceptance has every earlier certified record. Sending the acceptance adds nothing to its index.
+The two original failures were not replayed, since a seed does not fix the message delays. The case itself is common: with
+every slot checked, 125 of 1,500 seeds had a voter whose acceptance was stored but not sent.
+
+**The checker had three other gaps, now closed.**
+
+- It checked only the slots accepted in the latest epoch with any acceptance. It now checks every slot.
+- An owner that is also the voter acknowledges commits without an acceptance. It now counts as accepted once that committee
+  has been sent, so a rollback to the previous voter fails.
+- An acceptance that was sent after a later committee had been signed was never compared with that committee.
+
+The stricter checker passes 1,500 seeds. Without the merge of acceptances, it and the old one both fail 60 of 100.

@@ -75,3 +75,11 @@ parsing took 8.4 ms and allocated 2.7 MB, in each of 1,000 processes. A table of
 3.8 ms and 1.0 MB (`BenchmarkCommittee`, one run each on a busy machine). It is smaller in mid-handover (74 KB against 77 KB), and
 larger when most slots move at once (81 KB against 66 KB after growing tenfold). `GetSlot` takes 3 ns, `GetOwnedShards`
 about 100 ns, and a plan for 1,000 nodes about 70 ms.
+
+## Independent review
+
+A model that did not write the planner checked the tolerance of `TestPlanKeepsBalanceAndMovesFewSlots`, which had been
+raised from 3% to 10% of the expected moves, plus 2 slots. **That was wider than needed.** Of its 44 plans, only the drain
+under [Limits](#limits) exceeds 3% plus 2 slots, and every replace and reshuffle is within 0.3%. The tolerance is 3% again,
+and that one deterministic plan may deviate by its measured 10 slots. Its extra moves cost traffic, not safety: the balance and
+fault tolerance assertions hold for it too.

@@ -78,3 +78,17 @@ queue and fell to its minimum rate.
   and starts again if time passed while it opened a corrupt index.
 - "No honest node is ever quarantined." The controller keeps accusations, and a liar later came to own more than `f`
   shards, which is outside the fault model. The check now excludes that case.
+
+## Independent review
+
+A model that wrote neither the simulation nor the product checked the three corrections above.
+
+| Check | Verdict |
+|---|---|
+| Tombstones | The correction is right, but it allowed any generation while a deletion ran, and a high tombstone turns off the blob's durability checks. A tombstone must now also be at most one generation above a live record. Seeds 1 to 200 pass. |
+| Audit | As strict as before. The assertions are unchanged, and they hold only for disks of one instant. |
+| Quarantine | Weaker than the fault model. The exemption adds up every node that ever lied, in every committee, including those before its first lie. It turns the check off for part of 17 of 200 seeds. It was not tightened. |
+
+The exemption covers a real weakness: an accusation lasts until its sender restarts or the leader changes. Nodes that lie
+at different times, each within `f`, can therefore add up to a conviction of an honest node. That node is quarantined and
+then evicted by an ordinary handover. Expiring accusations would let the check be exact.

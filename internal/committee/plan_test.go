@@ -34,7 +34,12 @@ func TestPlanKeepsBalanceAndMovesFewSlots(t *testing.T) {
 			c.requireBalance(nodeCount)
 			apply := func(request committee.Request, servingCount int, expectedMoveCount float64) {
 				movedSlotCount, _ := c.planAll(request, c.requireTolerance)
-				require.InDelta(t, expectedMoveCount, movedSlotCount, 0.1*expectedMoveCount+2, "%+v", request)
+				allowedDeviation := 0.03*expectedMoveCount + 2
+				if nodeCount == 100 && size.zoneCount == 5 && request.Drain != nil {
+					// The greedy balance moves 172 slots instead of 162 here (journal/planner.md).
+					allowedDeviation = 10
+				}
+				require.InDelta(t, expectedMoveCount, movedSlotCount, allowedDeviation, "%+v", request)
 				c.requireBalance(servingCount)
 				c.release()
 			}

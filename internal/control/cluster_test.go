@@ -51,6 +51,7 @@ type testCluster struct {
 	snapshots   []*snapshot
 	committees  map[uint64]*committee.Committee
 	acceptances map[uint64]map[committee.NodeID]map[int]uint64
+	sentEpochs  map[uint64]bool
 }
 
 // progress is how far a node gets in every handover.
@@ -80,6 +81,7 @@ func runClusterTest(t *testing.T, servingCount, standbyCount int, editConfig fun
 		c := &testCluster{
 			t: t, store: &MemoryStore{}, processes: map[committee.NodeID]*testProcess{},
 			committees: map[uint64]*committee.Committee{}, acceptances: map[uint64]map[committee.NodeID]map[int]uint64{},
+			sentEpochs: map[uint64]bool{},
 		}
 		c.config = Config{ClusterKey: testClusterKey, Genesis: newTestGenesis(servingCount, standbyCount)}
 		if editConfig != nil {
@@ -211,6 +213,9 @@ func (p *testProcess) Heartbeat(ctx context.Context, heartbeat membership.Heartb
 	if p.isCutOff.Load() {
 		return membership.HeartbeatReply{}, errors.New("cut off")
 	}
+	if signed := reply.Documents.Committee; signed != nil {
+		p.cluster.recordSentCommittee(signed)
+	}
 	if signed := reply.Documents.Acceptance; signed != nil {
 		p.cluster.recordAcceptance(signed)
 	}
@@ -242,7 +247,7 @@ func (s recordingStore) CompareAndSwap(ctx context.Context, version int64, data 
 }
 
 // recordCommittee checks that an epoch has one committee, that a new one follows all others,
-// and that its voters respect every acceptance sent for the latest epoch that had any.
+// and that its voters respect every acceptance sent so far.
 func (c *testCluster) recordCommittee(signed []byte) {
 	next, err := committee.Parse(signed, testPublicKey)
 	assert.NoError(c.t, err)
@@ -252,30 +257,54 @@ func (c *testCluster) recordCommittee(signed []byte) {
 		assert.Equal(c.t, known.Bytes(), signed, "epoch %d has two committees", next.Epoch)
 		return
 	}
-	var acceptedEpoch uint64
 	for epoch := range c.committees {
 		assert.Less(c.t, epoch, next.Epoch)
-		if c.acceptances[epoch] != nil {
-			acceptedEpoch = max(acceptedEpoch, epoch)
-		}
 	}
 	c.committees[next.Epoch] = next
-	for node, incarnations := range c.acceptances[acceptedEpoch] {
-		for partition := range incarnations {
-			for shard := range c.committees[acceptedEpoch].GetOwnedShards(node, partition).All() {
-				voter := next.GetSlot(partition, shard).Voter
-				// A later owner's acceptance counts once it is stored, even if it was never sent.
-				isLaterOwner := slices.ContainsFunc(c.snapshots, func(s *snapshot) bool {
-					return s.getEpoch() > acceptedEpoch && s.committee.GetSlot(partition, shard).Owner == voter &&
-						s.getAcceptedPartitions(voter).Has(partition)
-				})
-				assert.True(c.t, voter == node || isLaterOwner, "epoch %d forgot the acceptance of %s in epoch %d", next.Epoch, node, acceptedEpoch)
+	c.checkVotersLocked(next)
+}
+
+// checkVotersLocked checks that each voter in next is the slot's latest accepted owner, or an owner
+// whose acceptance was stored in a later epoch. Such an owner has synced since, so it lacks no
+// certified record, even if its acceptance was never sent.
+func (c *testCluster) checkVotersLocked(next *committee.Committee) {
+	for partition := range next.Params.PartitionCount {
+		for shard := range next.Params.ShardCount {
+			voter := next.GetSlot(partition, shard).Voter
+			owner, epoch := c.findAcceptedOwnerLocked(next.Epoch, partition, shard)
+			isLaterOwner := func(s *snapshot) bool {
+				return s.getEpoch() > epoch && s.getEpoch() < next.Epoch &&
+					s.committee.GetSlot(partition, shard).Owner == voter && s.getAcceptedPartitions(voter).Has(partition)
 			}
+			assert.True(c.t, voter == owner || slices.ContainsFunc(c.snapshots, isLaterOwner),
+				"epoch %d names voter %q for slot %d/%d, but %q was accepted in epoch %d", next.Epoch, voter, partition, shard, owner, epoch)
 		}
 	}
 }
 
-// recordAcceptance checks that a partition keeps its first incarnation.
+// findAcceptedOwnerLocked returns the latest owner of a slot before endEpoch that may have acknowledged
+// commits: its acceptance was sent, or a committee that was sent names it as the voter too.
+func (c *testCluster) findAcceptedOwnerLocked(endEpoch uint64, partition, shard int) (owner committee.NodeID, ownerEpoch uint64) {
+	for epoch, earlier := range c.committees {
+		slot := earlier.GetSlot(partition, shard)
+		_, hasAcceptance := c.acceptances[epoch][slot.Owner][partition]
+		if epoch > ownerEpoch && epoch < endEpoch && (hasAcceptance || c.sentEpochs[epoch] && slot.Voter == slot.Owner) {
+			owner, ownerEpoch = slot.Owner, epoch
+		}
+	}
+	return owner, ownerEpoch
+}
+
+func (c *testCluster) recordSentCommittee(signed []byte) {
+	sent, err := committee.Parse(signed, testPublicKey)
+	assert.NoError(c.t, err)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sentEpochs[sent.Epoch] = true
+}
+
+// recordAcceptance checks that a partition keeps its first incarnation, and that no committee
+// that is already signed contradicts the acceptance.
 func (c *testCluster) recordAcceptance(signed []byte) {
 	acceptance, err := membership.ParseDocument[membership.Acceptance](signed, testPublicKey)
 	assert.NoError(c.t, err)
@@ -288,6 +317,11 @@ func (c *testCluster) recordAcceptance(signed []byte) {
 		assert.Equal(c.t, incarnation, acceptance.Incarnations[partition])
 	}
 	c.acceptances[acceptance.Epoch][acceptance.Node] = acceptance.Incarnations
+	for epoch, later := range c.committees {
+		if epoch > acceptance.Epoch {
+			c.checkVotersLocked(later)
+		}
+	}
 }
 
 func (c *testCluster) getStatus() Status {

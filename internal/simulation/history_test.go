@@ -59,6 +59,8 @@ func (w *world) observeRecord(record blob.Record) {
 		if history.highestSent == nil || isOlder(*history.highestSent, record) {
 			history.highestSent = &record
 		}
+	case history.highestSent == nil || record.Generation > history.highestSent.Generation+1:
+		w.reportViolation("%s has a tombstone of generation %d that follows no live record", history.name, record.Generation)
 	case history.activeDeleteCount == 0 && record.Generation > history.maxEndedTombstone:
 		w.reportViolation("%s has a tombstone of generation %d that no deletion explains", history.name, record.Generation)
 	default:
