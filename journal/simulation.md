@@ -66,6 +66,8 @@ and no false 404. Two seeds failed:
 | A run never ended (1 of 20,000 seeds). | Pebble repeats a failed compaction without delay, here one of a corrupt table. In production that occupies a core for as long as reads fail. | The store's compaction scheduler waits 1 s after a failure. |
 | Another run never ended (1 of 100 seeds under `go test`). | Pebble's table statistics collector also retries a corrupt table without delay. | Table statistics are off. |
 | A read of a saved blob got 503 with one faulty node (1 of 400 seeds, with coalescing). | It joined a fetch from before the write. The trace fits a lookup whose votes were split between "absent" and "live", and "absent" was never requested again; a directed test reproduces that. | An undecided lookup asks every owner again. |
+| A node stayed `catching_up` for minutes (seed 3502 of 20,000, with ranking and scheduling). | Symbol repair had no spare shard and waited the whole call timeout, over 8 minutes, for one silent liar. The first guess, a downlink stuck at its minimum rate, was wrong: a log of every call showed the single one. | When no spare is left, it waits 5 s plus four times as long as the other peers took, and then decodes in full. |
+| A node exited at its start (seed 9090 of the same run). | It had to replace a corrupt index while the disk was full. | That error is retried like any full disk. |
 
 The link in the repair case had no bottleneck. An early version of the downlink rate controller took 80 ms of jitter for a
 queue and fell to its minimum rate.

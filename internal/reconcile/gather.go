@@ -14,6 +14,9 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
+// stragglerRatio is how many times longer than the other holders the last one may take.
+const stragglerRatio = 4
+
 // errMissing means that a holder answered, but lacks some of what was requested.
 var errMissing = errors.New("the holder lacks the pair")
 
@@ -32,6 +35,9 @@ type gatherPlan[Reply any] struct {
 	initialCount int
 	// totalSize is the bytes of all needed replies.
 	totalSize int
+	// hasFallback means that the data can be obtained another way, so the last holders are not awaited
+	// for their whole timeout.
+	hasFallback bool
 	// method labels the received bytes in the metrics.
 	method     string
 	isComplete func() bool
@@ -76,11 +82,17 @@ func gather[Reply interface{ GetEpoch() uint64 }](ctx context.Context, r *Reconc
 			}
 		}
 	}
-	result := errLost
+	result, startedAt := errLost, time.Now()
+	// lastReplyDelay is the time from startedAt to the latest reply.
+	var lastReplyDelay time.Duration
+	hasReply := false
 	for startCalls(plan.initialCount); len(running) > 0; {
 		select {
 		case attempt := <-results:
 			delete(running, attempt)
+			if attempt.err == nil {
+				hasReply, lastReplyDelay = true, time.Since(startedAt)
+			}
 			if attempt.err != nil && !attempt.helper.member.Lost {
 				result = fmt.Errorf("too few shards are reachable: %w", attempt.err)
 			}
@@ -92,6 +104,10 @@ func gather[Reply interface{ GetEpoch() uint64 }](ctx context.Context, r *Reconc
 				startCalls(1)
 			}
 		case <-time.After(r.peers.getHedgeDelay()):
+			isOverdue := hasReply && time.Since(startedAt) > baseTransferTimeout+stragglerRatio*lastReplyDelay
+			if plan.hasFallback && isOverdue && len(holders) == 0 {
+				return fmt.Errorf("%d holders are silent and no spare is left", len(running))
+			}
 			hedgeCount := 0
 			for attempt := range running {
 				if !attempt.isHedged {

@@ -34,7 +34,6 @@ func (r *Reconciler) IsDraining(partition, shard int) bool {
 	return !r.getRoles().partitions[partition].getDesired().Has(shard)
 }
 
-// getStoredShards returns the shards of partition of which the node holds any pair.
 func (r *Reconciler) hasIndex(partition int) bool {
 	return r.config.Store.IsSynced(partition) || r.config.Store.GetRecordCount(partition) > 0
 }

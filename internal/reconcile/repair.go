@@ -95,7 +95,7 @@ func (r *Reconciler) fetchSymbols(ctx context.Context, repairs []*groupRepair, c
 		totalSize += repair.getSize()
 	}
 	_ = gather(ctx, r, gatherPlan[wire.SymbolsReply]{
-		target: target, initialCount: r.params.Quorum(), totalSize: totalSize, method: methodSymbols,
+		target: target, initialCount: r.params.Quorum(), totalSize: totalSize, hasFallback: true, method: methodSymbols,
 		isComplete: func() bool {
 			for _, repair := range repairs {
 				if !repair.isComplete() {

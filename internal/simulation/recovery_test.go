@@ -182,6 +182,23 @@ func TestSymbolRepairFinishesOnASlowLink(t *testing.T) {
 	})
 }
 
+// With four shards, symbol repair needs every other shard, so a silent one has no spare.
+func TestSilentPeerDoesNotStallRepair(t *testing.T) {
+	runScriptWithStripeSize(t, blob.DefaultStripeSize, func(t *testing.T, s script) {
+		require.Equal(t, http.StatusCreated, s.writer.putBlob(s.newBlob(1<<20), 0))
+		s.requireConverged(time.Minute)
+		s.setFilter(func(m message, replaced <-chan struct{}) bool {
+			if m.method == wire.MethodGetSymbols && m.isTo("D") {
+				<-replaced
+			}
+			return true
+		})
+		defer s.clearFilter()
+		s.wipeNode('A')
+		s.requireConverged(30 * time.Second)
+	})
+}
+
 // A and B vote "absent" before the write, and nobody else answers. The read must ask them again.
 func TestUndecidedLookupSeesAConcurrentWrite(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {

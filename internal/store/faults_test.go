@@ -113,6 +113,20 @@ func TestReserveRefusesPairsButNotRecords(t *testing.T) {
 	})
 }
 
+func TestCreationOnAFullDiskCanBeRetried(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		config := f.getConfig()
+		config.Directory = "/new"
+		f.failWrites(syscall.ENOSPC)
+		_, err := Open(config)
+		require.ErrorIs(t, err, ErrFull)
+		f.setInjector(nil)
+		created, err := Open(config)
+		require.NoError(t, err)
+		require.NoError(t, created.Close())
+	})
+}
+
 func TestFullDiskServesDeletesAndRecovers(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {

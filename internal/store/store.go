@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -87,7 +88,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 
 // Open opens or creates the store in config.Directory. It drops the pairs whose segment is missing
 // or truncated. If the index is corrupt it discards the content of the store, so that the node
-// recovers as from an empty disk.
+// recovers as from an empty disk. An error that wraps ErrFull may end when the disk recovers.
 func Open(config Config) (*Store, error) {
 	if err := config.Params.Validate(); err != nil {
 		return nil, err
@@ -106,6 +107,9 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{config: config, metrics: newMetrics(config.Registerer)}
 	if err := s.openDirectory(); err != nil {
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO) {
+			err = fmt.Errorf("%w: %w", ErrFull, err)
+		}
 		return nil, fmt.Errorf("store: open %s: %w", config.Directory, err)
 	}
 	return s, nil
