@@ -91,6 +91,7 @@ A model that wrote neither the simulation nor the product checked the three corr
 | Audit | As strict as before. The assertions are unchanged, and they hold only for disks of one instant. |
 | Quarantine | Weaker than the fault model. The exemption adds up every node that ever lied, in every committee, including those before its first lie. It turns the check off for part of 17 of 200 seeds. It was not tightened. |
 
-The exemption covers a real weakness: an accusation lasts until its sender restarts or the leader changes. Nodes that lie
+The exemption covers a real weakness: an accusation lasted until its sender restarts or the leader changes. Nodes that lie
 at different times, each within `f`, can therefore add up to a conviction of an honest node. That node is quarantined and
-then evicted by an ordinary handover. Expiring accusations would let the check be exact.
+then evicted by an ordinary handover. Accusations now expire after 30 s, which narrows that window; the check's
+exemption is unchanged.

@@ -85,7 +85,7 @@ func (t *term) recordHeartbeat(peer identity.Peer, heartbeat membership.Heartbea
 	defer t.mutex.Unlock()
 	s := t.sessions[peer]
 	if s == nil || s.incarnation != heartbeat.Incarnation {
-		replacement := &session{incarnation: heartbeat.Incarnation, createdAt: time.Now(), accusations: map[committee.NodeID]string{}}
+		replacement := &session{incarnation: heartbeat.Incarnation, createdAt: time.Now(), accusations: map[committee.NodeID]receivedAccusation{}}
 		if s != nil {
 			// The refusal expires, in case it was the delayed heartbeat that arrived second.
 			if heartbeat.Incarnation == s.previousIncarnation && time.Since(s.createdAt) < downTimeout/2 {
@@ -105,7 +105,7 @@ func (t *term) recordHeartbeat(peer identity.Peer, heartbeat membership.Heartbea
 	}
 	for _, accusation := range heartbeat.Accusations {
 		if _, isMember := t.current.findMember(accusation.Node); isMember {
-			s.accusations[accusation.Node] = accusation.Reason
+			s.accusations[accusation.Node] = receivedAccusation{accusation.Reason, time.Now()}
 		}
 	}
 	if heartbeat.IsPoll && heartbeat.Sequence > s.pollSequence {

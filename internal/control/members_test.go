@@ -107,6 +107,18 @@ func TestIsolatedControllerEvictsNobody(t *testing.T) {
 	})
 }
 
+func TestAccusationsFarApartDoNotAddUp(t *testing.T) {
+	runClusterTest(t, 16, 1, func(*Config) {}, func(t *testing.T, c *testCluster) {
+		for index := range testParams.MaxFaulty() {
+			c.processes[committeetest.GetNodeID(index)].agent.Accuse("n15", "wrong symbol")
+		}
+		time.Sleep(2 * accusationLifetime)
+		c.processes["n10"].agent.Accuse("n15", "wrong symbol")
+		time.Sleep(2 * time.Second)
+		require.False(t, c.processes["n9"].agent.GetView().Advice.IsQuarantined("n15"))
+	})
+}
+
 func TestQuarantineNeedsATrustedAccuser(t *testing.T) {
 	runClusterTest(t, 16, 1, func(config *Config) { config.EvictionTimeout = time.Minute }, func(t *testing.T, c *testCluster) {
 		isQuarantined := func(node committee.NodeID) bool {

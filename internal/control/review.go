@@ -10,7 +10,16 @@ import (
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
-const reviewInterval = 500 * time.Millisecond
+const (
+	reviewInterval = 500 * time.Millisecond
+	// accusationLifetime keeps nodes that lie at different times from adding up to more than f shards.
+	accusationLifetime = 30 * time.Second
+)
+
+type receivedAccusation struct {
+	reason     string
+	receivedAt time.Time
+}
 
 // reviewMembers makes the decisions that no operator asks for: quarantine, eviction, and the
 // early epoch that continues a split request or completes a removal.
@@ -65,7 +74,12 @@ func (t *term) findConvictedNodes(current *snapshot) map[committee.NodeID]string
 	shardCounts := map[committee.NodeID][]int{}
 	for peer, s := range t.sessions {
 		accuser := committee.NodeID(peer.ID)
-		for node, reason := range s.accusations {
+		for node, accusation := range s.accusations {
+			if time.Since(accusation.receivedAt) > accusationLifetime {
+				delete(s.accusations, node)
+				continue
+			}
+			reason := accusation.reason
 			if peer.Role == identity.RoleGateway {
 				convicted[node] = reason
 				continue

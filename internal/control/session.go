@@ -41,8 +41,8 @@ type session struct {
 	slowNodes   []committee.NodeID
 	writerKeyID uint32
 
-	// accusations holds the reason by accused node.
-	accusations map[committee.NodeID]string
+	// accusations is keyed by the accused node.
+	accusations map[committee.NodeID]receivedAccusation
 }
 
 func (s *session) recordReport(report membership.NodeReport) {
