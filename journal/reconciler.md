@@ -1,0 +1,47 @@
+# The reconciler
+
+## Problem
+
+One mechanism has to cover handover, restarts, lost disks, missed writes and scrub, without a false 404 or an early
+deletion. The choices below were reasoned before the code existed and then checked by the simulation
+([simulation.md](simulation.md)). The alternatives were not built, so they have no numbers.
+
+## One index per partition, not per slot
+
+A node with four shards of a partition would hold, sync and verify every record four times. It keeps one index, one digest
+and one synced marker instead. The risk is a marker earned for one shard vouching for another. That is safe because every
+sync that sets it has merged a quorum, whichever shard prompted it.
+
+## Authority without incarnations
+
+The first design tied each acceptance to the process that earned it, so that a wiped node could not reuse one. It needed a
+per-slot trust set. It was dropped for one rule: a node votes only after a round with `2f + 1` accepted owners in this
+process. When all slots move at once, that costs one more round after the acceptances.
+
+## Deletions and reads from f + 1 shards
+
+A read asks too few shards to be sure of meeting a tombstone, and former owners receive no commits. Asking `2f + 1` shards on
+every read would double its messages. Instead every holder, former owners included, completes a round every 9 to 15 s and
+marks its replies fresh for 30 s. With the gateway's revalidation that stays within the 60 s limit.
+
+Wrong guess: that rounds could run on a fixed period. All nodes of a cluster start together, so their rounds coincided and
+set the steady p99 ([read-policy.md](read-policy.md)). They are jittered now.
+
+## Records are kept forever
+
+Dropping an expired record of generation 2 lets an old disk bring back the tombstone of generation 1, which would then delete
+a new upload of generation 0. Nodes would also drop records at different times, so their digests would differ. The cost of
+keeping them is one index entry per blob and node.
+
+## Slow sources
+
+Symbol repair can always fill a receiver's downlink, but it makes `2f + 1` peers read their whole pair. So it takes work from a
+source only when the source stalls, or when a 2 s trial raises the total throughput by 40%. The trial alone was too slow for
+short epochs; comparing reported link rates was added later ([bandwidth.md](bandwidth.md)). The unit of work is one group and
+not one pair, so that a large pair on a slow source can be taken over halfway.
+
+## Open
+
+- Pairs of 18 KB move at a fraction of the link rate ([scale.md](scale.md)). Each is its own call; batching calls is untried.
+- Repair is not ordered by how close a blob is to loss, beyond putting missed writes first.
+- Pairs are copied in order of blob ID, not of disk offset.
