@@ -64,7 +64,10 @@ func (s *scheduler) runFaults(ctx context.Context) error {
 		if !isObserved {
 			continue
 		}
-		if s.hasShardReserve(s.faults) && time.Since(s.rotationTime) > rotationPeriod {
+		// Sources accumulate while epochs are shorter than the grace period of a release, until no node
+		// may fail. Rotations therefore stop while the next fault is overdue, which also exercises release.
+		isFaultOverdue := time.Since(s.faultTime) > maxFaultDuration
+		if !isFaultOverdue && s.hasShardReserve(s.faults) && time.Since(s.rotationTime) > rotationPeriod {
 			s.startEpoch(ctx)
 		} else if time.Since(s.faultTime) > faultPeriod {
 			if err := s.injectFault(); err != nil {
@@ -226,6 +229,7 @@ func (s *scheduler) startEpoch(ctx context.Context) {
 		return node.QuarantineReason != "" && !s.isFaulty(string(node.ID))
 	})
 	if index >= 0 {
+		s.Logger.Info("ending a quarantine", "node", s.status.Nodes[index].ID, "reason", s.status.Nodes[index].QuarantineReason)
 		_, err = s.lab.Cluster.Admin.ApplyChange(ctx, control.Change{Activate: []committee.NodeID{s.status.Nodes[index].ID}})
 	} else {
 		// After a timeout the same RequestID is used again, so that at most one rotation is outstanding.
