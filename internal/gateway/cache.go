@@ -79,6 +79,10 @@ func (c *cache) get(key cacheKey) *cacheEntry {
 // addStripe retains buffer. isShared means that several reads have already asked for it.
 // streamSize is the size of the blob if the stripe was fetched for a stream, and otherwise 0.
 func (c *cache) addStripe(key cacheKey, buffer *stripeBuffer, isShared bool, streamSize int64) {
+	// A blob larger than the cache evicts its own start before it can be streamed again.
+	if streamSize > c.capacity && !isShared {
+		return
+	}
 	if entry := c.entries[key]; entry != nil && entry.queue == &c.ghosts && streamSize > c.capacity/largeStreamDivisor {
 		c.remove(entry)
 	}

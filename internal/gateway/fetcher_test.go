@@ -137,6 +137,15 @@ func TestUncheckedRecordIsNotServedFromTheCache(t *testing.T) {
 	})
 }
 
+func TestStreamLargerThanTheCacheDoesNotEnterIt(t *testing.T) {
+	runInBubble(t, Config{CacheBytes: 8 << 20}, func(t *testing.T, h *harness) {
+		small := h.addBlob(1 << 20)
+		h.requireRead(small)
+		h.requireRead(h.addBlob(2 * maxBufferedSize))
+		require.Equal(t, "HIT", h.requireRead(small))
+	})
+}
+
 func TestFetchThatRacesADeletionIsNotCached(t *testing.T) {
 	runInBubble(t, Config{CacheBytes: 1 << 20}, func(t *testing.T, h *harness) {
 		h.latency = 100 * time.Millisecond
