@@ -1,10 +1,24 @@
 # The baseline
 
-The baseline is commit `1656bd2`, the first that serves a whole cluster. It asks random shards plus a few spares and
-decodes from the first `k`. It has no ranking, traffic priorities, cache or admission. These runs show that the three
-problems that Gimbal exists for really happen without those. No run had a wrong answer, and `outage` lost no blob.
+The baseline is commit `9bd7350`, "Mark the baseline". It asks random shards plus a few spares and decodes from the first
+`k`. It has no ranking, traffic priorities, cache or admission. These runs show that the three problems that Gimbal exists for
+really happen without those. No run had a wrong answer, and `outage` lost no blob.
 
-To repeat them, build `gimbal` and `gimbal-lab` at that commit and use the commands below.
+## The marked commit
+
+`gimbal-lab bench launch --duration 30s` on the standard cluster and an idle 32-core AMD EPYC VM, seeds 201, 202 and 203,
+alternately with `bb1e57b`, which has all four mechanisms.
+
+| | `9bd7350` | `bb1e57b` |
+|---|---|---|
+| Control run's cold p99, ms | 143, 108, 135 | 33.8, 30.0, 32.8 |
+| Failed reads in the test run, % | 99.1, 98.8, 99.1 | 0, 0, 0 |
+| Attempts per read | 21.4, 21.3, 21.4 | 1, 1, 1 |
+| Background ratio | infinite | 7.9, 10.7, 6.7 |
+| Generator lag at p99, ms | 74, 10.3, 12.2 (all void) | 1.6, 1.6, 1.4 |
+
+The remaining sections were measured at `1656bd2`, the first commit that serves a whole cluster. It has the same read policy,
+but its index comparisons are not yet jittered, which probably accounts for part of its higher control p99.
 
 ## `launch` on the standard cluster
 

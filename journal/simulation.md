@@ -55,6 +55,16 @@ and no false 404. Two seeds failed:
   such waits exceed the gateway's 0.9 s, and the trace fits that. The baseline policy was left unchanged, so the run has
   to be repeated with ranking and hedging.
 
+With ranking, the cache and the link scheduler (bb1e57b), the same seeds again had two failures, 3502 and 9090, both listed
+below. After their fixes, all 20,000 pass at 66f013b.
+
+## Real power loss
+
+The simulation's disks are a model, so `gimbal up --controllers 3` also ran on three VMs whose disks drop unsynced writes. Three
+clients uploaded with `gimbal put` while a rotation started every 2 s, and each VM lost power three times, which stopped all
+its processes at once. After each restart, every blob that had a certificate read back with the right SHA-256: 271, 321 and 328
+blobs at the end, in epochs 21 to 23. Each cluster was on one machine, and this was a shell loop, not the history checker.
+
 ## Bugs found
 
 | Symptom | Cause | Fix |
