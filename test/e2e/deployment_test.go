@@ -128,7 +128,8 @@ func TestDeployedClusterGrowsRestartsAndDrainsUnderTraffic(t *testing.T) {
 		waitUntilSettled(t, operatorDirectory)
 	}
 
-	requireSuccess(t, "", "nodes", "drain", "a", "--dir", operatorDirectory)
+	// The planner may split a drain over two epochs, and the cluster is settled between them.
+	requireSuccess(t, "", "nodes", "drain", "a", "--wait", "--dir", operatorDirectory)
 	require.Equal(t, []string{"a"}, waitUntilSettled(t, operatorDirectory).getNodeIDs("standby"))
 	hosts[3].process.stopWithSignal(t, syscall.SIGTERM)
 	uncached.checkBlobs(t, stopTraffic())
