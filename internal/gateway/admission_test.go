@@ -11,6 +11,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/download"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 const (
@@ -108,7 +109,7 @@ func TestStuckFetchesDoNotKeepHealthyReadsOut(t *testing.T) {
 		const stuckMark = "stuck"
 		h.beforeFetch = func(ctx context.Context, request download.Request) error {
 			if string(request.ID[:len(stuckMark)]) == stuckMark {
-				return sleepContext(ctx, time.Hour)
+				return wire.Sleep(ctx, time.Hour)
 			}
 			return nil
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
 	"github.com/vanterra/gimbal/internal/download"
 	"github.com/vanterra/gimbal/internal/upload"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 const (
@@ -64,16 +65,6 @@ func (c *fakeCluster) getFetchedBytes() (size int) {
 	return size
 }
 
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	if duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
-}
-
 func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink download.Sink) error {
 	c.mutex.Lock()
 	c.callCount++
@@ -85,7 +76,7 @@ func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink 
 			return err
 		}
 	}
-	if err := sleepContext(ctx, latency); err != nil {
+	if err := wire.Sleep(ctx, latency); err != nil {
 		return err
 	}
 	if !isStored || !record.IsLive(time.Now()) {
@@ -107,7 +98,7 @@ func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink 
 	})
 	sink.OnRecord(record)
 	for offset, arrivalTime := range arrivalTimes {
-		if err := sleepContext(ctx, time.Until(arrivalTime)); err != nil {
+		if err := wire.Sleep(ctx, time.Until(arrivalTime)); err != nil {
 			return err
 		}
 		index := request.FirstStripe + offset
@@ -341,7 +332,7 @@ func (c *testClient) Write(data []byte) (int, error) {
 	if c.status/100 != 2 {
 		return len(data), nil
 	}
-	if err := sleepContext(c.ctx, c.writeDelay); err != nil {
+	if err := wire.Sleep(c.ctx, c.writeDelay); err != nil {
 		return 0, err
 	}
 	c.isCorrupt = c.isCorrupt || !bytes.HasPrefix(c.expected[min(c.receivedCount, len(c.expected)):], data)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/download"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 func TestReadAheadFollowsTheClient(t *testing.T) {
@@ -33,7 +34,7 @@ func TestReadAheadFollowsTheClient(t *testing.T) {
 func TestStreamWithoutProgressIsReset(t *testing.T) {
 	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
 		h.beforeFetch = func(ctx context.Context, request download.Request) error {
-			return sleepContext(ctx, time.Duration(request.FirstStripe)*time.Hour)
+			return wire.Sleep(ctx, time.Duration(request.FirstStripe)*time.Hour)
 		}
 		b := h.addBlob(20 << 20)
 		client := &testClient{expected: b.content}

@@ -139,6 +139,9 @@ func (c *Client) exchangeCommittee(ctx context.Context, member committee.Member,
 
 // Sleep waits for duration, or returns the error of ctx if that ends first.
 func Sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return ctx.Err()
+	}
 	select {
 	case <-time.After(duration):
 		return nil

@@ -20,6 +20,7 @@ import (
 	"github.com/vanterra/gimbal/internal/cluster"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/lab/history"
+	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/network"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
 )
@@ -96,7 +97,7 @@ func runCheck(ctx context.Context, options Options, directory string) (*Result, 
 	if err == nil {
 		if !options.SkipDeletionWait && len(r.operations) > 0 {
 			options.Logger.Info("waiting for deletions to take effect", "delay", history.DeletionDelay)
-			sleepFor(ctx, time.Until(r.operations[len(r.operations)-1].End.Add(history.DeletionDelay+time.Second)))
+			load.SleepUntil(ctx, r.operations[len(r.operations)-1].End.Add(history.DeletionDelay+time.Second))
 		}
 		r.readAllBlobs(ctx, blobCount)
 	}
@@ -139,14 +140,4 @@ func startTestbed(ctx context.Context, options Options, directory string) (*test
 			return command
 		},
 	})
-}
-
-// sleepFor reports whether duration passed before ctx ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

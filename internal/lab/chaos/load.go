@@ -20,6 +20,7 @@ import (
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/lab/history"
+	"github.com/vanterra/gimbal/internal/lab/load"
 )
 
 const (
@@ -139,7 +140,7 @@ func (r *recorder) readBlob(ctx context.Context, operation history.Operation, co
 	operation.Kind = history.Get
 	for deadline := time.Now().Add(readRetryTimeout); !operation.IsLastAttempt; {
 		operation.IsLastAttempt = time.Now().After(deadline)
-		if !r.sendRequest(ctx, operation, content, expected).IsUnknown() || !sleepFor(ctx, readRetryDelay) {
+		if !r.sendRequest(ctx, operation, content, expected).IsUnknown() || !load.SleepUntil(ctx, time.Now().Add(readRetryDelay)) {
 			return
 		}
 	}

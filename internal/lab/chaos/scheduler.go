@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
 )
 
@@ -90,7 +91,7 @@ func (s *scheduler) waitUntilHealed(ctx context.Context) error {
 
 // runStep heals the faults that are due and recounts the failed shards. isObserved is false if no controller answered.
 func (s *scheduler) runStep(ctx context.Context) (isObserved bool, err error) {
-	if !sleepFor(ctx, stepPeriod) {
+	if !load.SleepUntil(ctx, time.Now().Add(stepPeriod)) {
 		return false, ctx.Err()
 	}
 	for _, f := range s.faults {
