@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -236,4 +237,39 @@ func TestEdgeSurvivesADeadGatewayAndHidesNoTruncation(t *testing.T) {
 	refusal := e.get(t, anyBlobPath).requireStatus(t, http.StatusServiceUnavailable)
 	require.JSONEq(t, `{"code":"unavailable","message":"no gateway answered"}`, string(refusal.body))
 	require.NotEmpty(t, refusal.header.Get("Retry-After"))
+}
+
+func TestEdgeSendsNoErrorPageInPlaceOfALaterSlice(t *testing.T) {
+	t.Parallel()
+	const sliceSize = 1 << 20
+	for name, failSlice := range map[string]http.HandlerFunc{
+		"refusal":      refuseRequest,
+		"dead gateway": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			content := make([]byte, 2*sliceSize)
+			e := startEdge(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if strings.HasPrefix(r.Header.Get("Range"), fmt.Sprintf("bytes=%d-", sliceSize)) {
+					failSlice(w, r)
+					return
+				}
+				w.Header().Set("Cache-Control", "max-age=100")
+				http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
+			}))
+			// nginx sends pending output once it has 1,460 bytes, which an error page can complete.
+			for length := 20; length < 1500; length += 20 {
+				request, err := http.NewRequest(http.MethodGet, e.url+anyBlobPath, nil)
+				require.NoError(t, err)
+				request.Header.Set("Range", fmt.Sprintf("bytes=%d-", sliceSize-length))
+				var body []byte
+				response, err := e.client.Do(request)
+				if err == nil {
+					body, err = io.ReadAll(response.Body)
+					response.Body.Close()
+				}
+				require.Empty(t, string(bytes.Trim(body, "\x00")), "bytes that are not the blob's")
+				require.Error(t, err)
+			}
+		})
+	}
 }
