@@ -30,15 +30,19 @@ func openDatabase(fs vfs.FS, path string, logger *slog.Logger, onCorruption func
 			writableFS.abandon()
 		}
 	})
-	db, err := openPebble(path, newPebbleOptions(writableFS, logger, onCorruption))
+	scheduler := newCompactionScheduler(writableFS.abandoned)
+	db, err := openPebble(path, newPebbleOptions(writableFS, scheduler, logger, onCorruption))
 	opened.Store(true)
 	if !isClosed(writableFS.abandoned) {
+		if err == nil {
+			scheduler.startCompactions()
+		}
 		return &database{DB: db, fs: writableFS}, err
 	}
 	if err == nil {
 		_ = db.Close() // its writes were discarded
 	}
-	options := newPebbleOptions(writableFS, logger, onCorruption)
+	options := newPebbleOptions(writableFS, scheduler, logger, onCorruption)
 	options.ReadOnly = true
 	if db, err = openPebble(path, options); err != nil {
 		return nil, fmt.Errorf("%w: open read-only: %w", ErrFull, err)
@@ -56,8 +60,7 @@ func openPebble(path string, options *pebble.Options) (db *pebble.DB, err error)
 	return pebble.Open(path, options)
 }
 
-func newPebbleOptions(fs *retryFS, logger *slog.Logger, onCorruption func(error)) *pebble.Options {
-	scheduler := &compactionScheduler{closing: fs.abandoned}
+func newPebbleOptions(fs *retryFS, scheduler *compactionScheduler, logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 	options := &pebble.Options{
 		FS:     unlockedFS{fs},
 		Logger: pebbleLogger{logger},
@@ -73,7 +76,12 @@ func newPebbleOptions(fs *retryFS, logger *slog.Logger, onCorruption func(error)
 		DisableTableStats: true,
 		EventListener: &pebble.EventListener{
 			// The default handler exits the process.
-			DataCorruption: func(info pebble.DataCorruptionInfo) { onCorruption(info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				// Once writes are discarded, Pebble misses tables that the files on disk never refer to.
+				if !fs.isFrozen() {
+					onCorruption(info.Details)
+				}
+			},
 			BackgroundError: func(err error) {
 				if !scheduler.hasFailed.Swap(true) {
 					logger.Warn("index maintenance failed", "error", err)

@@ -20,6 +20,14 @@ type compactionScheduler struct {
 	mutex     sync.Mutex // guards db, which is nil once Pebble closes
 }
 
+// newCompactionScheduler allows no compaction before startCompactions. A pebble.Open that fails
+// does not wait for its compactions, which would then use its closed caches and panic.
+func newCompactionScheduler(closing <-chan struct{}) *compactionScheduler {
+	s := &compactionScheduler{closing: closing}
+	s.isRunning.Store(true)
+	return s
+}
+
 func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	return s.isRunning.CompareAndSwap(false, true), s
 }
@@ -33,6 +41,11 @@ func (s *compactionScheduler) Done() {
 			return
 		}
 	}
+	s.startCompactions()
+}
+
+// startCompactions starts the waiting compaction, or else allows the next. None may be running.
+func (s *compactionScheduler) startCompactions() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// After a refusal, Pebble does not call TrySchedule again until Schedule has been called.
