@@ -21,9 +21,6 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 	if owned.IsEmpty() || current.Epoch < request.Epoch {
 		return sendReply(call, reply)
 	}
-	if !current.IsWriterKeyActive(record.WriterKey) {
-		return fmt.Errorf("writer key %d is not active in epoch %d", record.WriterKey, current.Epoch)
-	}
 	entry, err := s.mergeRecord(partition, record)
 	if err != nil {
 		return err
@@ -34,13 +31,22 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 	if !record.IsTombstone() {
 		reply.Missing = owned.Subtract(entry.GetShards())
 	}
+	// The reservation is read after the record became visible, and a lookup reads the record after its
+	// reservation did. So either this commit is refused, or the lookup returns its record.
+	reserved, err := s.store.GetEntry(blob.GetReservationID(record.ID))
+	if err != nil {
+		return err
+	}
+	if reserved.Record != nil && reserved.Record.GetReservedGeneration() > record.Generation {
+		reply.Reservation = reserved.Record
+	}
 
 	// The fence: the epoch is checked after the record became visible. If it is still the
 	// request's, every index sync of a later epoch will find the record here.
 	epoch, authoritative := s.reconciler.GetAuthority(partition)
 	reply.Epoch = epoch
 	shards := authoritative.Subtract(reply.Missing)
-	if epoch != request.Epoch || shards.IsEmpty() || entry.Record.Generation != record.Generation {
+	if epoch != request.Epoch || shards.IsEmpty() || reply.Reservation != nil || entry.Record.Generation != record.Generation {
 		return sendReply(call, reply)
 	}
 	if err := s.store.Sync(); err != nil {
@@ -50,8 +56,11 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 	return sendReply(call, reply)
 }
 
-// mergeRecord adds record to the index, and returns the blob's entry, whose Record is not nil.
+// mergeRecord adds a record from a gateway to the index, and returns the blob's entry, whose Record is not nil.
 func (s *service) mergeRecord(partition int, record blob.Record) (store.Entry, error) {
+	if current := s.config.Agent.GetView().Committee; !current.IsWriterKeyActive(record.WriterKey) {
+		return store.Entry{}, fmt.Errorf("writer key %d is not active in epoch %d", record.WriterKey, current.Epoch)
+	}
 	guard := s.reconciler.GetGuard(partition)
 	guard.Lock()
 	defer guard.Unlock()

@@ -120,6 +120,9 @@ func (g *gatewayHost) extendBlob(b *blobHistory, ttl time.Duration) int {
 // commitBlob sends a request that returns a certificate, and verifies and records that.
 func (g *gatewayHost) commitBlob(b *blobHistory, method, target string, body []byte, ttl time.Duration) int {
 	w, startTime, wasSkewed := g.world, time.Now(), g.wasSkewed.Load()
+	w.mutex.Lock()
+	endedDeleteCount := b.startedDeleteCount - b.activeDeleteCount
+	w.mutex.Unlock()
 	status, response := g.sendRequest(method, target, body, nil)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -149,6 +152,12 @@ func (g *gatewayHost) commitBlob(b *blobHistory, method, target string, body []b
 			w.reportViolation("%s certified a record of %s that is older than a certificate before the request", g.peer.ID, b.name)
 		}
 	}
+	if b.startedDeleteCount == endedDeleteCount && !b.isProtected {
+		b.isProtected, b.protectedGeneration = true, record.Generation
+		if b.highestTombstone > record.Generation {
+			w.reportViolation("promise 1: a failed deletion of %s supersedes the later certificate of generation %d", b.name, record.Generation)
+		}
+	}
 	b.certificates = append(b.certificates, timedCertificate{certificate, time.Now()})
 	return status
 }
@@ -169,6 +178,8 @@ func (g *gatewayHost) deleteBlob(b *blobHistory) int {
 	w, startTime := g.world, time.Now()
 	w.mutex.Lock()
 	b.activeDeleteCount++
+	b.startedDeleteCount++
+	b.isProtected = false
 	// The response has no certificate, but the tombstone is above every earlier one.
 	tombstone := &committee.Certificate{Epoch: ^uint64(0), Record: blob.Record{Generation: 1}}
 	for _, certificate := range b.certificates {
@@ -179,9 +190,8 @@ func (g *gatewayHost) deleteBlob(b *blobHistory) int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.logfLocked("%s: DELETE %s: %d after %s %s", g.peer.ID, b.name, status, time.Since(startTime), getErrorText(status, response))
-	if b.activeDeleteCount--; b.highestSent != nil {
-		b.maxEndedTombstone = max(b.highestSent.Generation|1, b.highestTombstone)
-	}
+	b.activeDeleteCount--
+	b.maxEndedTombstone = b.highestReserved
 	if status == http.StatusNoContent {
 		b.certificates = append(b.certificates, timedCertificate{tombstone, time.Now()})
 	} else {

@@ -24,9 +24,17 @@ type blobHistory struct {
 	highestSent *blob.Record
 	// highestTombstone is the generation of the highest tombstone that has reached a node, or 0.
 	highestTombstone uint32
-	// A tombstone needs a deletion in progress, or one that ended when maxEndedTombstone was possible.
+	// highestReserved is the highest generation whose reservation has reached a node.
+	highestReserved uint32
+	// A tombstone needs a deletion in progress, or one that ended when maxEndedTombstone was reserved.
 	activeDeleteCount int
 	maxEndedTombstone uint32
+	// startedDeleteCount counts the deletions that clients have sent.
+	startedDeleteCount int
+	// isProtected means that a certificate of protectedGeneration was requested after the last deletion
+	// had ended. No tombstone may supersede it, even if that deletion failed.
+	isProtected         bool
+	protectedGeneration uint32
 	// promises holds, by shard, the highest record for which a node has stored the pair durably.
 	promises map[int]blob.Record
 }
@@ -59,17 +67,26 @@ func (w *world) observeRecord(record blob.Record) {
 		if history.highestSent == nil || isOlder(*history.highestSent, record) {
 			history.highestSent = &record
 		}
-	case history.highestSent == nil || record.Generation > history.highestSent.Generation+1:
-		w.reportViolation("%s has a tombstone of generation %d that follows no live record", history.name, record.Generation)
-	case history.activeDeleteCount == 0 && record.Generation > history.maxEndedTombstone:
+	case history.highestSent == nil || record.Generation > history.highestReserved:
+		w.reportViolation("%s has a tombstone of generation %d that follows no live record or no reservation", history.name, record.Generation)
+	case history.activeDeleteCount == 0 && record.Generation > history.maxEndedTombstone,
+		record.Generation > history.protectedGeneration && history.isProtected:
 		w.reportViolation("%s has a tombstone of generation %d that no deletion explains", history.name, record.Generation)
 	default:
 		history.highestTombstone = max(history.highestTombstone, record.Generation)
 	}
 }
 
+// observeReservation notes a reservation that a gateway sent to a node.
+func (w *world) observeReservation(id blob.ID, reservation blob.Record) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	history := w.blobs[id]
+	history.highestReserved = max(history.highestReserved, reservation.GetReservedGeneration())
+}
+
 // isRequired reports whether a record with this generation and expiry still protects its blob:
-// it is live, and no deletion, even a failed one, can supersede it.
+// it is live, and no tombstone that was sent supersedes it.
 func (h *blobHistory) isRequired(generation uint32, expiresAt int64) bool {
 	return generation%2 == 0 && generation >= h.highestTombstone && time.Now().UnixMilli() < expiresAt
 }

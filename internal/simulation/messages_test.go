@@ -70,6 +70,9 @@ func (n *nodeHost) interceptCalls(p *process, handle rpc.Handler) rpc.Handler {
 		if request, isCommit := decodeIf[wire.CommitRequest](call.Method == wire.MethodCommit, call.Header); isCommit {
 			w.observeRecord(request.Record)
 		}
+		if request, _ := decodeIf[wire.LookupRequest](call.Method == wire.MethodLookup, call.Header); request.Reservation != nil {
+			w.observeReservation(request.ID, *request.Reservation)
+		}
 		if lies := n.chargeContinuousFaults(p); lies != 0 {
 			return n.serveLies(ctx, p, lies, call, handle)
 		}

@@ -3,6 +3,7 @@ package upload
 import (
 	"time"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -57,7 +58,12 @@ func (w *write) startCommit(o *owner) {
 func (w *write) handleCommitReply(o *owner, reply wire.CommitReply) {
 	if newer := reply.Newer; newer != nil && newer.ID == w.signed.ID && newer.Generation > w.signed.Generation &&
 		w.committee.VerifyRecord(*newer) == nil {
-		w.cancel(&supersededError{record: *newer})
+		w.cancel(&supersededError{generation: newer.Generation, record: newer})
+		return
+	}
+	if reserved := reply.Reservation; reserved != nil && reserved.ID == blob.GetReservationID(w.signed.ID) &&
+		reserved.GetReservedGeneration() > w.signed.Generation && w.committee.VerifyRecord(*reserved) == nil {
+		w.cancel(&supersededError{generation: reserved.GetReservedGeneration()})
 		return
 	}
 	if reply.Acknowledgement == nil || reply.Acknowledgement.Epoch != w.committee.Epoch {

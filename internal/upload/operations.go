@@ -2,20 +2,12 @@ package upload
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/wire"
-)
-
-const (
-	lookupTimeout = 5 * time.Second
-	// maxAttemptCount limits the restarts of an operation that races with deletions and uploads.
-	maxAttemptCount = 4
 )
 
 // NoTTL is the time to live of a blob that never expires.
@@ -117,53 +109,6 @@ func (u *Uploader) Delete(ctx context.Context, id blob.ID) (*committee.Certifica
 		tombstone.ExpiresAt = blob.NoExpiry
 		return plan{record: tombstone, isStored: true}, nil
 	})
-}
-
-// runOperation looks the blob up until isDecided, and executes the plan made from the votes. It
-// starts again if a node reveals a later generation.
-func (u *Uploader) runOperation(
-	ctx context.Context, id blob.ID, isDecided func(*wire.Tally) bool, makePlan func(*wire.Tally) (plan, error),
-) (*committee.Certificate, error) {
-	if _, err := u.getParams(); err != nil {
-		return nil, err
-	}
-	var newest *blob.Record
-	for range maxAttemptCount {
-		tally, err := u.lookUp(ctx, id, newest, isDecided)
-		if err != nil {
-			return nil, err
-		}
-		p, err := makePlan(tally)
-		if err != nil {
-			return nil, err
-		}
-		p.current = tally.Record
-		certificate, err := u.execute(ctx, p)
-		superseded, isSuperseded := errors.AsType[*supersededError](err)
-		if !isSuperseded {
-			return certificate, err
-		}
-		newest = &superseded.record
-	}
-	return nil, fmt.Errorf("%w: blob %s changed generation during %d attempts", ErrUnavailable, id, maxAttemptCount)
-}
-
-// lookUp counts newest, which the quorum may not hold yet, among the records of the votes.
-func (u *Uploader) lookUp(
-	ctx context.Context, id blob.ID, newest *blob.Record, isDecided func(*wire.Tally) bool,
-) (*wire.Tally, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	tally, err := u.config.Client.Lookup(ctx, id, func(tally *wire.Tally) bool {
-		if newest != nil && (tally.Record == nil || newest.Supersedes(*tally.Record)) {
-			tally.Record = newest
-		}
-		return isDecided(tally)
-	})
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	return tally, nil
 }
 
 // plan is one record to commit, and the content to store first.

@@ -76,11 +76,14 @@ func (b *backoff) recordFailure() {
 	b.retryTime = time.Now().Add(b.delay)
 }
 
-// supersededError ends a write for which a node holds a later generation.
-type supersededError struct{ record blob.Record }
+// supersededError ends a write for which a node holds or has reserved a later generation.
+type supersededError struct {
+	generation uint32
+	record     *blob.Record // nil if the generation is only reserved
+}
 
 func (e *supersededError) Error() string {
-	return fmt.Sprintf("blob %s has reached generation %d", e.record.ID, e.record.Generation)
+	return fmt.Sprintf("the blob has reached generation %d", e.generation)
 }
 
 // execute returns the certificate of p. The write continues in the background after that.

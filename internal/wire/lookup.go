@@ -83,15 +83,21 @@ func (t *Tally) add(id blob.ID, owned committee.ShardSet, vote Vote) {
 // the tally. It repeats the request to owners that fail or are not authoritative. A new epoch
 // restarts the count. If ctx ends first, it returns the tally so far and ErrUndecided.
 func (c *Client) Lookup(ctx context.Context, id blob.ID, isDecided func(*Tally) bool) (*Tally, error) {
+	return c.SendLookup(ctx, LookupRequest{ID: id}, isDecided)
+}
+
+// SendLookup is Lookup for a request that may carry a reservation. Every authoritative vote then
+// comes from a node that held the reservation before it voted.
+func (c *Client) SendLookup(ctx context.Context, request LookupRequest, isDecided func(*Tally) bool) (*Tally, error) {
 	tally := &Tally{}
 	for {
 		tally = &Tally{Committee: c.agent.GetView().Committee, Record: tally.Record, LiveRecord: tally.LiveRecord}
-		if c.collectVotes(ctx, id, tally, isDecided) {
+		if c.collectVotes(ctx, request, tally, isDecided) {
 			return tally, nil
 		}
 		if ctx.Err() != nil {
 			return tally, fmt.Errorf("look up blob %s: %w: %d live, %d absent, quorum %d",
-				id, ErrUndecided, tally.Live.Count(), tally.Absent.Count(), tally.Committee.Params.Quorum())
+				request.ID, ErrUndecided, tally.Live.Count(), tally.Absent.Count(), tally.Committee.Params.Quorum())
 		}
 	}
 }
@@ -103,16 +109,16 @@ type ballot struct {
 }
 
 // collectVotes fills tally until it is decided (true), or ctx or the epoch ends (false).
-func (c *Client) collectVotes(ctx context.Context, id blob.ID, tally *Tally, isDecided func(*Tally) bool) bool {
+func (c *Client) collectVotes(ctx context.Context, request LookupRequest, tally *Tally, isDecided func(*Tally) bool) bool {
 	var waitGroup sync.WaitGroup
 	defer waitGroup.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
 	ballots := make(chan ballot)
-	for node, owned := range GetOwners(tally.Committee, tally.Committee.Params.GetPartition(id)) {
+	for node, owned := range GetOwners(tally.Committee, tally.Committee.Params.GetPartition(request.ID)) {
 		member, _ := tally.Committee.GetMember(node)
-		waitGroup.Go(func() { c.pollOwner(ctx, member, tally.Committee.Epoch, id, owned, ballots) })
+		waitGroup.Go(func() { c.pollOwner(ctx, member, tally.Committee.Epoch, request, owned, ballots) })
 	}
 	for {
 		changed := c.agent.Changed()
@@ -123,7 +129,7 @@ func (c *Client) collectVotes(ctx context.Context, id blob.ID, tally *Tally, isD
 		case received := <-ballots:
 			tally.Answered = tally.Answered.Union(received.owned)
 			if received.vote != nil {
-				tally.add(id, received.owned, *received.vote)
+				tally.add(request.ID, received.owned, *received.vote)
 			}
 			if isDecided(tally) {
 				return true
@@ -138,9 +144,9 @@ func (c *Client) collectVotes(ctx context.Context, id blob.ID, tally *Tally, isD
 // pollOwner sends the votes of member to ballots. No vote is final: a concurrent write or deletion
 // can split the votes so that neither side decides, until the earlier voters are asked again.
 func (c *Client) pollOwner(
-	ctx context.Context, member committee.Member, epoch uint64, id blob.ID, owned committee.ShardSet, ballots chan<- ballot,
+	ctx context.Context, member committee.Member, epoch uint64, lookup LookupRequest, owned committee.ShardSet, ballots chan<- ballot,
 ) {
-	request := Request{Method: MethodLookup, Class: rpc.ClassControl, Header: LookupRequest{ID: id}}
+	request := Request{Method: MethodLookup, Class: rpc.ClassControl, Header: lookup}
 	for delay := minLookupRetryDelay; ; delay = min(2*delay, maxLookupRetryDelay) {
 		result := ballot{owned: owned}
 		vote, part, err := Call[Vote](ctx, c, member, request)

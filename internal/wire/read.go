@@ -64,6 +64,8 @@ func ParseSliverHeader(data []byte) (SliverHeader, error) {
 // LookupRequest asks for a node's Vote on a blob.
 type LookupRequest struct {
 	ID blob.ID `cbor:"1,keyasint"`
+	// Reservation, if set, is made durable before the node reads its vote; see blob.NewReservation.
+	Reservation *blob.Record `cbor:"2,keyasint,omitempty"`
 }
 
 // Vote is what one node knows of a blob.

@@ -45,4 +45,6 @@ type CommitReply struct {
 	// Newer is the node's record if it supersedes the request's. If its generation is higher,
 	// nothing is acknowledged.
 	Newer *blob.Record `cbor:"3,keyasint,omitempty"`
+	// Reservation is set if a later generation is reserved. Nothing is acknowledged then.
+	Reservation *blob.Record `cbor:"4,keyasint,omitempty"`
 }

@@ -42,6 +42,7 @@ var mutations = map[string][]patch{
 	"commit-fsync":    {{"internal/node/commit.go", "s.store.Sync()", "error(nil)"}},
 	"early-release":   {{"internal/reconcile/release.go", "if isReleasable[index] {", "if isReleasable[index] || true {"}},
 	"release-recheck": {{"internal/reconcile/release.go", "current.getEpoch() != epoch || current.partitions[partition].getDesired().Has(shard)", "current == nil"}},
+	"reservation":     {{"internal/node/commit.go", "reserved.Record != nil && ", "false && "}},
 	"restart-sync":    {{"internal/reconcile/reconciler.go", "r.partitions[partition].syncedAt.Load() == nil", "false"}},
 	"sync-quorum":     {{"internal/reconcile/sync_round.go", "quorum: c.Params.Quorum()", "quorum: c.Params.DecodeThreshold()"}},
 	"synced-marker":   {{"internal/reconcile/sync_round.go", "!answer.isSynced", "false"}},

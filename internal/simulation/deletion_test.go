@@ -1,0 +1,107 @@
+package simulation
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// failOnlyOnD runs a request whose commit reaches only D, and then stops D before the record spreads.
+func (s script) failOnlyOnD(sendRequest func() int) {
+	s.refuseMessages(func(m message) bool {
+		return m.method == wire.MethodCommit && !m.isTo("D") || m.isTo("D") && m.isFrom("ABCEFG")
+	})
+	require.Equal(s.t, http.StatusServiceUnavailable, sendRequest())
+	s.getNode('D').stop()
+	s.clearFilter()
+}
+
+func TestFailedDeletionDoesNotRemoveALaterCertificate(t *testing.T) {
+	for name, certify := range map[string]func(script, *blobHistory) int{
+		"upload":    func(s script, b *blobHistory) int { return s.reader.putBlob(b, time.Second) },
+		"extension": func(s script, b *blobHistory) int { return s.reader.extendBlob(b, time.Second) },
+		"certificate": func(s script, b *blobHistory) int {
+			return s.reader.commitBlob(b, http.MethodGet, "/v1/blobs/"+b.id.String()+"/certificate", nil, 0)
+		},
+		"upload after a handover": func(s script, b *blobHistory) int {
+			for _, move := range []string{"AE", "BF", "CG"} {
+				s.moveSlots(move[:1], move[1:])
+				s.waitForState(rune(move[0]), control.NodeStandby)
+			}
+			return s.reader.putBlob(b, time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				b := s.storeBlob(0)
+				s.requireConverged(time.Minute)
+				s.failOnlyOnD(func() int { return s.writer.deleteBlob(b) })
+				require.Less(t, certify(s, b), http.StatusMultipleChoices)
+				s.getNode('D').start()
+				require.Equal(t, http.StatusOK, s.readRepeatedly(b, 2*staleReadLimit), "the short ttl must not shorten its life")
+				s.finishScript(b)
+			})
+		})
+	}
+}
+
+// Without a reservation, the second deletion would repeat the tombstone of generation 1.
+func TestFailedUploadDoesNotUndoALaterDeletion(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(b))
+		s.failOnlyOnD(func() int { return s.writer.putBlob(b, 0) })
+		require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(b))
+		s.getNode('D').start()
+		s.finishScript()
+		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, 2*staleReadLimit))
+	})
+}
+
+// A deletion reserves generation 1 only on D. An extension is certified without D. The upload that
+// then meets the reservation must carry the extension into generation 2.
+func TestNewGenerationKeepsTheCertifiedExpiry(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(time.Minute)
+		s.refuseMessages(func(m message) bool {
+			request, _ := decodeIf[wire.LookupRequest](m.method == wire.MethodLookup, m.header)
+			return request.Reservation != nil && !m.isTo("D") || m.isTo("D") && m.isFrom("ABC")
+		})
+		require.Equal(t, http.StatusServiceUnavailable, s.writer.deleteBlob(b))
+		s.getNode('D').stop()
+		s.clearFilter()
+		require.Equal(t, http.StatusOK, s.writer.extendBlob(b, time.Hour))
+		s.getNode('D').start()
+		s.advanceTime(20 * time.Second)
+		require.Equal(t, http.StatusCreated, s.writer.putBlob(b, time.Second))
+		extension, upload := b.certificates[1].Record, b.certificates[2].Record
+		require.Equal(t, []uint32{0, 2}, []uint32{extension.Generation, upload.Generation})
+		require.Equal(t, extension.ExpiresAt, upload.ExpiresAt)
+		s.finishScript(b)
+	})
+}
+
+// Whichever request wins, the history checker accepts the answers and every node ends with one result.
+func TestConcurrentDeletionsUploadsAndExtensionsAllFinish(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		s.delayRandomMessages(50, 50*time.Millisecond)
+		for range 30 {
+			var deleteStatus, putStatus, extendStatus int
+			s.tasks.Go(func() { deleteStatus = s.writer.deleteBlob(b) })
+			s.tasks.Go(func() { putStatus = s.reader.putBlob(b, time.Hour) })
+			s.tasks.Go(func() { extendStatus = s.writer.extendBlob(b, 2*time.Hour) })
+			s.tasks.Wait()
+			require.Equal(t, []int{http.StatusNoContent, http.StatusCreated}, []int{deleteStatus, putStatus})
+			require.Contains(t, []int{http.StatusOK, http.StatusNotFound}, extendStatus)
+			require.Equal(t, s.reader.readBlob(b), s.writer.readBlob(b))
+		}
+		require.Equal(t, http.StatusCreated, s.writer.putBlob(b, 0))
+		s.finishScript(b)
+	})
+}
