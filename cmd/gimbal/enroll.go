@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -52,7 +53,7 @@ type enrollApproveCommand struct {
 	operatorFlags
 
 	Path          string `arg:"" name:"request" default:"-" help:"File with the request; - is standard input."`
-	ShouldReplace bool   `name:"replace" env:"-" help:"Accept new keys for a node that is already a member."`
+	ShouldReplace bool   `name:"replace" env:"-" help:"Accept new keys for a node or gateway that is already a member, and revoke its old ones."`
 }
 
 func (c *enrollApproveCommand) Run(ctx context.Context, g *globals) error {
@@ -68,11 +69,16 @@ func (c *enrollApproveCommand) Run(ctx context.Context, g *globals) error {
 	if err != nil {
 		return fmt.Errorf("only the directory from gimbal init can approve requests: %w", err)
 	}
-	grant, err := cluster.NewGrant(authority, request.GetPeer().Role, request.ProcessSpec, c.ControllerAddresses)
-	if err != nil {
+	// Signing checks the keys, so a malformed request changes nothing in the cluster.
+	credential := identity.Credential{Peer: request.GetPeer()}
+	if _, err := authority.SignKeys(credential, *request.Keys); err != nil {
 		return err
 	}
-	if err := c.registerProcess(ctx, self, request); err != nil {
+	if credential.EnrollmentEpoch, err = c.registerProcess(ctx, control.NewClient(self, c.ControllerAddresses), request); err != nil {
+		return err
+	}
+	grant, err := cluster.NewGrant(authority, credential, request.ProcessSpec, c.ControllerAddresses)
+	if err != nil {
 		return err
 	}
 	fmt.Fprintln(os.Stderr, "Approved", request.GetPeer())
@@ -80,32 +86,57 @@ func (c *enrollApproveCommand) Run(ctx context.Context, g *globals) error {
 }
 
 // registerProcess adds a node as a standby member, or a gateway's writer key, to the committee.
-func (c *enrollApproveCommand) registerProcess(ctx context.Context, self *identity.Identity, request cluster.Request) error {
-	client := control.NewClient(self, c.ControllerAddresses)
-	var change control.Change
-	switch request.GetPeer().Role {
-	case identity.RoleGateway:
-		change.AddWriterKeys = []committee.WriterKey{{PublicKey: request.Keys.SigningKey}}
-	case identity.RoleNode:
-		current, err := fetchCommittee(ctx, client, self)
-		if err != nil {
-			return err
-		}
-		added := request.GetMember()
-		for _, member := range current.Members {
-			if member.ID == added.ID && !member.SigningKey.Equal(added.SigningKey) && !c.ShouldReplace {
-				return fmt.Errorf("node %s is already a member with other keys: choose another ID, or pass --replace", added.ID)
-			}
-			if member.ID != added.ID && member.Address == added.Address && !member.Lost {
-				return fmt.Errorf("node %s already has the address %s", member.ID, member.Address)
-			}
-		}
-		change.AddNodes = []committee.Member{added}
-	default:
-		return nil
+// It returns the epoch of the enrollment.
+func (c *enrollApproveCommand) registerProcess(ctx context.Context, client *control.Client, request cluster.Request) (uint64, error) {
+	current, err := client.GetCommittee(ctx)
+	if err != nil {
+		return 0, err
 	}
-	_, err := client.ApplyChange(ctx, change)
-	return err
+	var change control.Change
+	var hasOtherKeys bool
+	switch peer := request.GetPeer(); peer.Role {
+	case identity.RoleGateway:
+		change.AddWriterKeys = []committee.WriterKey{{PublicKey: request.Keys.SigningKey, Gateway: peer.ID}}
+		hasOtherKeys, err = checkWriterKey(current, change.AddWriterKeys[0])
+	case identity.RoleNode:
+		change.AddNodes = []committee.Member{request.GetMember()}
+		hasOtherKeys, err = checkMember(current, change.AddNodes[0])
+	default:
+		return current.Epoch, nil
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case hasOtherKeys && !c.ShouldReplace:
+		return 0, fmt.Errorf("%s is already a member with other keys: choose another ID, or pass --replace to revoke them", request.GetPeer())
+	case hasOtherKeys:
+		change.Revoke = []identity.Peer{request.GetPeer()}
+	}
+	result, err := client.ApplyChange(ctx, change)
+	return result.Epoch, err
+}
+
+// checkMember reports whether current lists the node with other keys, and fails if its address is taken.
+func checkMember(current *committee.Committee, added committee.Member) (hasOtherKeys bool, err error) {
+	for _, member := range current.Members {
+		if member.ID != added.ID && member.Address == added.Address && !member.Lost {
+			return false, fmt.Errorf("node %s already has the address %s", member.ID, member.Address)
+		}
+	}
+	member, isMember := current.GetMember(added.ID)
+	return isMember && !member.SigningKey.Equal(added.SigningKey), nil
+}
+
+// checkWriterKey reports whether current lists another active key of the gateway, and fails if added is unusable.
+func checkWriterKey(current *committee.Committee, added committee.WriterKey) (hasOtherKeys bool, err error) {
+	for _, key := range current.WriterKeys {
+		isSame := key.PublicKey.Equal(added.PublicKey)
+		if isSame && (key.Retired || key.Gateway != added.Gateway) {
+			return false, errors.New("the request's writer key is retired or belongs to another gateway: make the request in a new directory")
+		}
+		hasOtherKeys = hasOtherKeys || !isSame && !key.Retired && key.Gateway == added.Gateway
+	}
+	return hasOtherKeys, nil
 }
 
 type enrollAcceptCommand struct {

@@ -30,10 +30,11 @@ func (c *listCommand) Run(ctx context.Context, g *globals) error {
 	if err != nil {
 		return err
 	}
-	current, err := fetchCommittee(ctx, control.NewClient(self, c.ControllerAddresses), self)
+	current, err := control.NewClient(self, c.ControllerAddresses).GetCommittee(ctx)
 	if err != nil {
 		return err
 	}
+	self.SetRevocationSource(current.GetRevocationEpoch)
 	endpoint := rpc.NewEndpoint(rpc.Config{Network: rpc.NewTLSNetwork(self)})
 	defer endpoint.Close()
 	output := bufio.NewWriter(os.Stdout)

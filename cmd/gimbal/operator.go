@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/config"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/daemon"
@@ -47,13 +46,4 @@ func (f operatorFlags) newClient(g *globals) (*control.Client, error) {
 		return nil, err
 	}
 	return control.NewClient(self, f.ControllerAddresses), nil
-}
-
-// fetchCommittee returns the controllers' current committee.
-func fetchCommittee(ctx context.Context, client *control.Client, self *identity.Identity) (*committee.Committee, error) {
-	documents, err := client.GetBackup(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return committee.Parse(documents.Committee, self.ClusterKey)
 }

@@ -24,16 +24,11 @@ type retireWriterKeyCommand struct {
 func (c *listWriterKeysCommand) Run(ctx context.Context, g *globals) error {
 	status, err := c.getStatus(ctx, g)
 	for _, key := range status.WriterKeys {
-		line := key.ID + " active"
+		state := "active"
 		if key.IsRetired {
-			line = key.ID + " retired"
+			state = "retired"
 		}
-		for _, gateway := range status.Gateways {
-			if gateway.WriterKey == key.ID {
-				line += " " + gateway.ID
-			}
-		}
-		fmt.Println(line)
+		fmt.Println(key.ID, state, key.Gateway)
 	}
 	return err
 }

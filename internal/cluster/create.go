@@ -91,7 +91,7 @@ func writeCluster(directory string, spec Spec) error {
 	if err := writeProcesses(directory, spec, authority, &genesis); err != nil {
 		return err
 	}
-	admin, err := authority.Issue(identity.Peer{Role: identity.RoleAdmin, ID: "admin"})
+	admin, err := authority.Issue(identity.RootOperator)
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func writeProcesses(directory string, spec Spec, authority *identity.Authority, 
 		process, peer := *processPointer, identity.Peer{Role: role, ID: processPointer.ID}
 		processDirectory := GetProcessDirectory(directory, peer)
 		if process.Keys != nil {
-			grant, err := NewGrant(authority, role, process, spec.GetControllerAddresses())
+			grant, err := NewGrant(authority, identity.Credential{Peer: peer}, process, spec.GetControllerAddresses())
 			if err != nil {
 				return err
 			}
@@ -145,7 +145,7 @@ func writeProcesses(directory string, spec Spec, authority *identity.Authority, 
 func addToGenesis(genesis *control.Genesis, role identity.Role, process ProcessSpec) error {
 	switch role {
 	case identity.RoleGateway:
-		genesis.WriterKeys = append(genesis.WriterKeys, committee.WriterKey{PublicKey: process.Keys.SigningKey})
+		genesis.WriterKeys = append(genesis.WriterKeys, committee.WriterKey{PublicKey: process.Keys.SigningKey, Gateway: process.ID})
 	case identity.RoleNode:
 		member := process.GetMember()
 		genesis.Members = append(genesis.Members, member)

@@ -74,6 +74,8 @@ func (r Request) validate() error {
 	switch {
 	case peer.Role != identity.RoleNode && peer.Role != identity.RoleGateway && peer.Role != identity.RoleAdmin:
 		return fmt.Errorf("role is %q, expected node, gateway or admin", r.Role)
+	case peer.HoldsAuthority():
+		return fmt.Errorf("the name %s is reserved for the directory from gimbal init", peer)
 	case r.Keys == nil:
 		return errors.New("the request has no keys")
 	case r.Weight < 0 || r.Weight > committee.MaxWeight:
@@ -95,8 +97,8 @@ func (p ProcessSpec) GetMember() committee.Member {
 }
 
 // NewGrant certifies the keys of process. It does not make the process a member.
-func NewGrant(authority *identity.Authority, role identity.Role, process ProcessSpec, controllerAddresses []string) (Grant, error) {
-	grant, err := authority.SignKeys(identity.Peer{Role: role, ID: process.ID}, *process.Keys)
+func NewGrant(authority *identity.Authority, credential identity.Credential, process ProcessSpec, controllerAddresses []string) (Grant, error) {
+	grant, err := authority.SignKeys(credential, *process.Keys)
 	return Grant{Format: grantFormat, Grant: grant, Settings: getSettings(process, controllerAddresses)}, err
 }
 

@@ -28,7 +28,7 @@ func newNodeRequest(t testing.TB, directory string) cluster.Request {
 func newGrant(t *testing.T, request cluster.Request) cluster.Grant {
 	authority, err := identity.NewAuthority()
 	require.NoError(t, err)
-	grant, err := cluster.NewGrant(authority, identity.RoleNode, request.ProcessSpec, []string{"127.0.0.1:7400"})
+	grant, err := cluster.NewGrant(authority, identity.Credential{Peer: request.GetPeer()}, request.ProcessSpec, []string{"127.0.0.1:7400"})
 	require.NoError(t, err)
 	return grant
 }

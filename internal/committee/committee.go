@@ -74,6 +74,8 @@ type WriterKey struct {
 	PublicKey ed25519.PublicKey `cbor:"1,keyasint"`
 	// Retired keys verify existing records but authorise no new commit.
 	Retired bool `cbor:"2,keyasint,omitempty"`
+	// Gateway is the ID of the gateway that enrolled with the key.
+	Gateway string `cbor:"3,keyasint,omitempty"`
 }
 
 // Committee is the signed state of one epoch. It is immutable and safe for concurrent use:
@@ -86,16 +88,19 @@ type Committee struct {
 	Deadline   time.Time
 	Members    []Member
 	WriterKeys []WriterKey
+	// Revocations are in epoch order.
+	Revocations []Revocation
 
 	// slots holds each distinct slot once.
 	slots []Slot
 	// slotIndexes and ownerIndexes are indexed by partition*ShardCount + shard.
-	slotIndexes     []uint16
-	ownerIndexes    []uint16
-	memberIndexes   map[NodeID]uint16
-	ownedPartitions []ShardSet // by member index
-	slotCounts      []int32    // by member index
-	writerKeys      map[uint32]WriterKey
+	slotIndexes      []uint16
+	ownerIndexes     []uint16
+	memberIndexes    map[NodeID]uint16
+	ownedPartitions  []ShardSet // by member index
+	slotCounts       []int32    // by member index
+	writerKeys       map[uint32]WriterKey
+	revocationEpochs map[ProcessName]uint64
 
 	encoded      []byte
 	signedHeader signedHeader
@@ -178,7 +183,7 @@ func (c *Committee) Bytes() []byte { return c.encoded }
 func (c *Committee) GetDraft() Draft {
 	draft := Draft{
 		Epoch: c.Epoch, Params: c.Params, StartTime: c.StartTime, Deadline: c.Deadline,
-		Members: slices.Clone(c.Members), WriterKeys: slices.Clone(c.WriterKeys),
+		Members: slices.Clone(c.Members), WriterKeys: slices.Clone(c.WriterKeys), Revocations: slices.Clone(c.Revocations),
 		Slots: NewSlots(c.Params),
 	}
 	for partition, slots := range draft.Slots {

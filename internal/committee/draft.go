@@ -22,12 +22,13 @@ const (
 
 // Draft is the content of a committee before it is signed.
 type Draft struct {
-	Epoch      uint64
-	Params     blob.Params
-	StartTime  time.Time
-	Deadline   time.Time
-	Members    []Member
-	WriterKeys []WriterKey
+	Epoch       uint64
+	Params      blob.Params
+	StartTime   time.Time
+	Deadline    time.Time
+	Members     []Member
+	WriterKeys  []WriterKey
+	Revocations []Revocation
 	// Slots is indexed by partition, then by shard.
 	Slots [][]Slot
 }

@@ -52,11 +52,12 @@ type envelope struct {
 }
 
 type body struct {
-	_          struct{} `cbor:",toarray"`
-	StartTime  time.Time
-	Deadline   time.Time
-	Members    []Member
-	WriterKeys []WriterKey
+	_           struct{} `cbor:",toarray"`
+	StartTime   time.Time
+	Deadline    time.Time
+	Members     []Member
+	WriterKeys  []WriterKey
+	Revocations []Revocation
 	// Slots holds each distinct slot once.
 	Slots []encodedSlot
 	// Runs lists all slots in shard-major order, as pairs of varints: a length and an index in Slots.
@@ -84,7 +85,7 @@ func Sign(draft Draft, clusterKey ed25519.PrivateKey) (*Committee, error) {
 	}
 	content := body{
 		StartTime: draft.StartTime, Deadline: draft.Deadline,
-		Members: draft.Members, WriterKeys: draft.WriterKeys, Slots: slots, Runs: runs,
+		Members: draft.Members, WriterKeys: draft.WriterKeys, Revocations: draft.Revocations, Slots: slots, Runs: runs,
 	}
 	unsigned, err := buildCommittee(draft.Epoch, draft.Params, content)
 	if err != nil {
@@ -186,14 +187,15 @@ func buildCommittee(epoch uint64, params blob.Params, content body) (*Committee,
 	slotCount := params.ShardCount * params.PartitionCount
 	c := &Committee{
 		Epoch: epoch, Params: params, StartTime: content.StartTime, Deadline: content.Deadline,
-		Members: content.Members, WriterKeys: content.WriterKeys,
-		slots:           make([]Slot, len(content.Slots)),
-		slotIndexes:     make([]uint16, slotCount),
-		ownerIndexes:    make([]uint16, slotCount),
-		memberIndexes:   memberIndexes,
-		ownedPartitions: make([]ShardSet, len(content.Members)),
-		slotCounts:      make([]int32, len(content.Members)),
-		writerKeys:      writerKeys,
+		Members: content.Members, WriterKeys: content.WriterKeys, Revocations: content.Revocations,
+		slots:            make([]Slot, len(content.Slots)),
+		slotIndexes:      make([]uint16, slotCount),
+		ownerIndexes:     make([]uint16, slotCount),
+		memberIndexes:    memberIndexes,
+		ownedPartitions:  make([]ShardSet, len(content.Members)),
+		slotCounts:       make([]int32, len(content.Members)),
+		writerKeys:       writerKeys,
+		revocationEpochs: indexRevocations(content.Revocations),
 	}
 	c.getOwnerTree = sync.OnceValue(c.buildOwnerTree)
 	for index, slot := range content.Slots {

@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
 )
@@ -28,8 +30,9 @@ const (
 // Client calls whichever controller leads. It implements membership.Controller, and is safe
 // for concurrent use.
 type Client struct {
-	addresses []string
-	client    *http.Client
+	addresses  []string
+	clusterKey ed25519.PublicKey
+	client     *http.Client
 	// leaderIndex is the index in addresses to try first.
 	leaderIndex atomic.Int64
 }
@@ -58,7 +61,7 @@ func NewClient(self *identity.Identity, addresses []string) *Client {
 		handshakeTimeout = time.Minute
 	}
 	// With HTTP/1.1, a cancelled call closes its connection, which both ends notice.
-	return &Client{addresses: addresses, client: &http.Client{Transport: &http.Transport{
+	return &Client{addresses: addresses, clusterKey: self.ClusterKey, client: &http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSClientConfig:     self.GetClientTLSConfig(identity.Peer{Role: identity.RoleController}),
 		TLSHandshakeTimeout: handshakeTimeout,
@@ -107,6 +110,15 @@ func (c *Client) ChangePolicy(ctx context.Context, change PolicyChange) (PolicyL
 // GetBackup calls Controller.GetBackup.
 func (c *Client) GetBackup(ctx context.Context) (membership.Documents, error) {
 	return backupEndpoint.callWithRetries(ctx, c, struct{}{})
+}
+
+// GetCommittee returns the leader's committee.
+func (c *Client) GetCommittee(ctx context.Context) (*committee.Committee, error) {
+	documents, err := c.GetBackup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return committee.Parse(documents.Committee, c.clusterKey)
 }
 
 // RestoreBackup calls Controller.RestoreBackup.

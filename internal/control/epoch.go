@@ -73,6 +73,7 @@ func (t *term) startEpoch(epoch uint64) error {
 			next.IsOverdue = status.IsOverdue || isScheduled && status.AwaitedSlotCount > 0
 		}
 		next.setCommittee(signed)
+		t.endSessions(next.Changes.Revoke)
 		next.Changes, next.Remainder = pendingChanges{}, getRemainder(plan)
 		if isRotation {
 			next.finishRotation()
@@ -94,6 +95,7 @@ func (t *term) setPlanError(err error) {
 
 func (t *term) signDraft(s *snapshot, draft committee.Draft) (*committee.Committee, error) {
 	draft.Epoch, draft.WriterKeys = s.reservedEpoch, t.getWriterKeys(s)
+	draft.Revocations = s.getRevocations(draft)
 	draft.StartTime = t.config.Now()
 	draft.Deadline = draft.StartTime.Add(cmp.Or(t.config.EpochDuration, defaultHandoverDuration))
 	return committee.Sign(draft, t.config.ClusterKey)

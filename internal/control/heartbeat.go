@@ -122,7 +122,7 @@ func (t *term) recordPollLocked(s *session, poll membership.Heartbeat) error {
 	isAhead := poll.Epoch > t.current.getEpoch() || poll.PolicyVersion > t.current.policy.Version
 	s.pollSequence, s.isDisconnected, s.isCollected = poll.Sequence, false, isCheckpointKnown && !isAhead
 	s.epoch, s.policyVersion, s.checkpointHash = poll.Epoch, poll.PolicyVersion, poll.CheckpointHash
-	s.traffic, s.slowNodes, s.writerKeyID = poll.Traffic, poll.SlowNodes, poll.WriterKeyID
+	s.traffic, s.slowNodes = poll.Traffic, poll.SlowNodes
 	if isAhead && poll.Collected != nil {
 		return newInvalidError("no document supports epoch %d and policy version %d", poll.Epoch, poll.PolicyVersion)
 	}

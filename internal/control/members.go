@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
 )
 
 // Change edits the members and the writer keys. It applies whole or not at all, and applying
@@ -30,6 +31,10 @@ type Change struct {
 	AddWriterKeys []committee.WriterKey `json:"add_writer_keys,omitempty"`
 	// RetireWriterKeys lists key IDs that may sign no new commit record.
 	RetireWriterKeys []uint32 `json:"retire_writer_keys,omitempty"`
+
+	// Revoke voids all certificates that these processes hold. It retires the writer keys of a gateway,
+	// except those in AddWriterKeys.
+	Revoke []identity.Peer `json:"revoke,omitempty"`
 }
 
 // ChangeResult names the first epoch known to include a Change.
@@ -83,6 +88,9 @@ func (t *term) queueChange(next *snapshot, change Change) error {
 	if !next.isRecovered {
 		return errNotLeader
 	}
+	if err := next.queueRevocations(change.Revoke, t.getWriterKeys(next)); err != nil {
+		return err
+	}
 	if err := next.editMembers(change); err != nil {
 		return err
 	}
@@ -118,6 +126,10 @@ func (s *snapshot) editMembers(change Change) error {
 		known, _ := s.findMember(member.ID)
 		member.Lost, member.SinceEpoch = known.Lost, known.SinceEpoch
 		s.Changes.Members[member.ID] = member
+		// A node that enrolls again must not be unregistered by its earlier removal.
+		if s.DrainedNodes[member.ID] {
+			delete(s.DrainedNodes, member.ID)
+		}
 	}
 	edits := []struct {
 		nodes []committee.NodeID
@@ -164,12 +176,20 @@ func (s *snapshot) getMedianWeight() int {
 }
 
 func (s *snapshot) editWriterKeys(keys []committee.WriterKey, change Change) error {
-	if len(change.AddWriterKeys)+len(change.RetireWriterKeys) == 0 {
+	if len(change.AddWriterKeys)+len(change.RetireWriterKeys)+len(change.Revoke) == 0 {
 		return nil
 	}
 	keys = slices.Clone(keys)
+	containsKey := func(list []committee.WriterKey, key committee.WriterKey) bool {
+		return slices.ContainsFunc(list, func(listed committee.WriterKey) bool { return bytes.Equal(listed.PublicKey, key.PublicKey) })
+	}
+	for index, key := range keys {
+		if slices.Contains(change.Revoke, identity.Peer{Role: identity.RoleGateway, ID: key.Gateway}) && !containsKey(change.AddWriterKeys, key) {
+			keys[index].Retired = true
+		}
+	}
 	for _, added := range change.AddWriterKeys {
-		if !slices.ContainsFunc(keys, func(key committee.WriterKey) bool { return bytes.Equal(key.PublicKey, added.PublicKey) }) {
+		if !containsKey(keys, added) {
 			keys = append(keys, added)
 		}
 	}

@@ -37,9 +37,8 @@ type session struct {
 	// Unlike IncompleteSlots, they do not return when the node misses a write.
 	awaitedSlots map[int]committee.ShardSet
 	traffic      *membership.Traffic
-	// slowNodes and writerKeyID are set only for gateways.
-	slowNodes   []committee.NodeID
-	writerKeyID uint32
+	// slowNodes is set only for gateways.
+	slowNodes []committee.NodeID
 
 	// accusations is keyed by the accused node.
 	accusations map[committee.NodeID]receivedAccusation

@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
@@ -49,6 +50,7 @@ type pendingChanges struct {
 	Evict    []committee.NodeID                    `cbor:"4,keyasint,omitempty"`
 	// WriterKeys, unless nil, replaces the committee's list.
 	WriterKeys []committee.WriterKey `cbor:"5,keyasint,omitempty"`
+	Revoke     []identity.Peer       `cbor:"6,keyasint,omitempty"`
 }
 
 type pendingRotation struct {

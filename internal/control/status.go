@@ -58,7 +58,7 @@ func (t *term) buildStatus() Status {
 	}
 	for _, key := range current.WriterKeys {
 		id := formatKeyID(blob.GetWriterKeyID(key.PublicKey))
-		status.WriterKeys = append(status.WriterKeys, WriterKeyStatus{ID: id, IsRetired: key.Retired})
+		status.WriterKeys = append(status.WriterKeys, WriterKeyStatus{ID: id, IsRetired: key.Retired, Gateway: key.Gateway})
 	}
 	if observed.Rotation != nil {
 		status.NextRotation = new(observed.Rotation.StartTime)
@@ -148,7 +148,7 @@ func (t *term) getGatewayStatuses() []GatewayStatus {
 	gateways := []GatewayStatus{}
 	for peer, s := range t.sessions {
 		if peer.Role == identity.RoleGateway {
-			gateways = append(gateways, GatewayStatus{ID: peer.ID, IsDown: s.isDown(), Epoch: s.epoch, WriterKey: formatKeyID(s.writerKeyID)})
+			gateways = append(gateways, GatewayStatus{ID: peer.ID, IsDown: s.isDown(), Epoch: s.epoch})
 		}
 	}
 	slices.SortFunc(gateways, func(a, b GatewayStatus) int { return strings.Compare(a.ID, b.ID) })

@@ -94,8 +94,6 @@ type GatewayStatus struct {
 	ID     string `json:"id"`
 	IsDown bool   `json:"is_down"`
 	Epoch  uint64 `json:"epoch"`
-	// WriterKey is a WriterKeyStatus.ID.
-	WriterKey string `json:"writer_key"`
 }
 
 // WriterKeyStatus describes one writer key of the committee.
@@ -103,6 +101,7 @@ type WriterKeyStatus struct {
 	// ID is blob.GetWriterKeyID in hexadecimal.
 	ID        string `json:"id"`
 	IsRetired bool   `json:"is_retired"`
+	Gateway   string `json:"gateway"`
 }
 
 // IsRotationFinished reports whether the handover of epoch, and of the epochs into which its

@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/config"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/durable"
@@ -151,10 +150,20 @@ func newLogger(config Config) *slog.Logger {
 }
 
 func (p *process) newAgent(disk vfs.FS) (*membership.Agent, error) {
-	return membership.NewAgent(membership.Config{
+	agent, err := membership.NewAgent(membership.Config{
 		FS: disk, Directory: filepath.Join(p.config.DataDirectory, "membership"),
 		ClusterKey: p.identity.ClusterKey, Self: p.identity.Peer, Logger: p.logger,
-		WriterKeyID: blob.GetWriterKeyID(p.identity.GetSigningPublicKey()), Gatherer: p.registry,
+		Gatherer:   p.registry,
 		Controller: control.NewClient(p.identity, p.config.ControllerAddresses),
 	})
+	if err != nil {
+		return nil, err
+	}
+	p.identity.SetRevocationSource(func(role, id string) uint64 {
+		if view := agent.GetView(); view != nil {
+			return view.Committee.GetRevocationEpoch(role, id)
+		}
+		return 0
+	})
+	return agent, nil
 }

@@ -9,11 +9,9 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
-	"slices"
 	"syscall"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/identity"
 )
@@ -54,7 +52,7 @@ func (p *process) maintainCertificate(ctx context.Context) error {
 func RenewCertificate(ctx context.Context, self *identity.Identity, identityDirectory string, controllerAddresses []string) error {
 	authority, err := identity.LoadAuthority(identityDirectory)
 	if err == nil {
-		grant, err := authority.Sign(self.Peer, self.GetCertificate().PublicKey)
+		grant, err := authority.Sign(self.Credential, self.GetCertificate().PublicKey)
 		if err != nil {
 			return err
 		}
@@ -94,30 +92,27 @@ func requestCertificate(ctx context.Context, client *http.Client, address string
 }
 
 // newRenewalHandler certifies the name and key of the caller's current certificate again.
-// It refuses a node that is no longer a member, which it learns from the leader through client.
+// It refuses a revoked caller, which it learns from the leader through client.
 func newRenewalHandler(authority *identity.Authority, client *control.Client) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		peer, err := identity.GetPeer(*r.TLS)
-		if err == nil && peer.Role == identity.RoleNode {
-			err = checkMembership(r.Context(), client, committee.NodeID(peer.ID))
+		current, err := client.GetCommittee(r.Context())
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		credential, err := identity.GetCredential(*r.TLS)
+		if err == nil {
+			err = credential.CheckRevocation(current.GetRevocationEpoch)
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}
-		grant, err := authority.Sign(peer, r.TLS.PeerCertificates[0].PublicKey)
+		grant, err := authority.Sign(credential, r.TLS.PeerCertificates[0].PublicKey)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
 		}
 		_, _ = w.Write(grant.Certificate)
 	}
-}
-
-func checkMembership(ctx context.Context, client *control.Client, id committee.NodeID) error {
-	status, err := client.GetStatus(ctx)
-	if err == nil && !slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool { return node.ID == id }) {
-		err = fmt.Errorf("node %s is not a member", id)
-	}
-	return err
 }

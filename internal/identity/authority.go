@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"strconv"
 	"time"
 )
 
@@ -54,12 +55,13 @@ type Grant struct {
 	ClusterKey           ed25519.PublicKey `json:"cluster_key"`
 }
 
-// Sign certifies that the holder of the TLS key publicKey is peer.
-func (a *Authority) Sign(peer Peer, publicKey crypto.PublicKey) (Grant, error) {
+// Sign certifies that the holder of the TLS key publicKey has credential.
+func (a *Authority) Sign(credential Credential, publicKey crypto.PublicKey) (Grant, error) {
+	peer := credential.Peer
 	if err := peer.Validate(); err != nil {
 		return Grant{}, err
 	}
-	subject := pkix.Name{CommonName: peer.ID, OrganizationalUnit: []string{peer.Role.String()}}
+	subject := pkix.Name{CommonName: peer.ID, OrganizationalUnit: []string{peer.Role.String()}, SerialNumber: strconv.FormatUint(credential.EnrollmentEpoch, 10)}
 	template := newTemplate(subject, CertificateLifetime)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
@@ -77,7 +79,7 @@ func (a *Authority) Issue(peer Peer) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	grant, err := a.Sign(peer, key.Public())
+	grant, err := a.Sign(Credential{Peer: peer}, key.Public())
 	if err != nil {
 		return nil, err
 	}

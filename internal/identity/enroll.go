@@ -40,8 +40,8 @@ func CreateKeys(directory string) (PublicKeys, error) {
 	return PublicKeys{TLSKey: encoded, SigningKey: signingKey.Public().(ed25519.PublicKey)}, err
 }
 
-// SignKeys certifies that the holder of keys is peer.
-func (a *Authority) SignKeys(peer Peer, keys PublicKeys) (Grant, error) {
+// SignKeys certifies that the holder of keys has credential.
+func (a *Authority) SignKeys(credential Credential, keys PublicKeys) (Grant, error) {
 	if len(keys.SigningKey) != ed25519.PublicKeySize {
 		return Grant{}, fmt.Errorf("the signing key has %d bytes, expected %d", len(keys.SigningKey), ed25519.PublicKeySize)
 	}
@@ -49,7 +49,7 @@ func (a *Authority) SignKeys(peer Peer, keys PublicKeys) (Grant, error) {
 	if err != nil {
 		return Grant{}, fmt.Errorf("parse the TLS key: %w", err)
 	}
-	return a.Sign(peer, key)
+	return a.Sign(credential, key)
 }
 
 // AcceptGrant completes the identity whose keys CreateKeys generated in directory. It refuses
@@ -72,12 +72,12 @@ func (i *Identity) IsRenewalDue(now time.Time) bool {
 
 // ReplaceCertificate saves the renewed DER certificate in directory and uses it for all later handshakes.
 func (i *Identity) ReplaceCertificate(directory string, encoded []byte) error {
-	certificate, peer, err := i.parseCertificate(encoded)
+	certificate, credential, err := i.parseCertificate(encoded)
 	if err != nil {
 		return err
 	}
-	if peer != i.Peer {
-		return fmt.Errorf("the renewed certificate names %s, expected %s", peer, i.Peer)
+	if credential != i.Credential {
+		return fmt.Errorf("the renewed certificate names %v, expected %v", credential, i.Credential)
 	}
 	if err := writePEM(directory, CertificateFile, "CERTIFICATE", encoded); err != nil {
 		return err

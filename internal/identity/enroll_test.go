@@ -17,14 +17,14 @@ func TestRenewedCertificateServesNewHandshakes(t *testing.T) {
 	require.True(t, node.IsRenewalDue(time.Now().Add(identity.CertificateLifetime/2+time.Hour)))
 	server := node.GetServerTLSConfig()
 
-	renamed, err := authority.Sign(gatewayPeer, node.GetCertificate().PublicKey)
+	renamed, err := authority.Sign(identity.Credential{Peer: gatewayPeer}, node.GetCertificate().PublicKey)
 	require.NoError(t, err)
-	require.ErrorContains(t, node.ReplaceCertificate(directory, renamed.Certificate), "expected node/n0")
-	foreign, err := newAuthority(t).Sign(nodePeer, node.GetCertificate().PublicKey)
+	require.ErrorContains(t, node.ReplaceCertificate(directory, renamed.Certificate), "expected {node/n0 0}")
+	foreign, err := newAuthority(t).Sign(node.Credential, node.GetCertificate().PublicKey)
 	require.NoError(t, err)
 	require.ErrorContains(t, node.ReplaceCertificate(directory, foreign.Certificate), "not from this cluster's authority")
 
-	renewed, err := authority.Sign(nodePeer, node.GetCertificate().PublicKey)
+	renewed, err := authority.Sign(node.Credential, node.GetCertificate().PublicKey)
 	require.NoError(t, err)
 	require.NoError(t, node.ReplaceCertificate(directory, renewed.Certificate))
 	served, err := server.GetCertificate(nil)

@@ -12,7 +12,7 @@ import (
 
 // Identity holds the keys of one process. It is safe for concurrent use.
 type Identity struct {
-	Peer Peer
+	Credential
 	// ClusterKey verifies committees and write certificates.
 	ClusterKey ed25519.PublicKey
 	// SigningKey signs a node's acknowledgements. On a gateway it is the writer key.
@@ -22,6 +22,7 @@ type Identity struct {
 	authorityCertificate *x509.Certificate
 	roots                *x509.CertPool
 	certificate          atomic.Pointer[tls.Certificate]
+	revocations          atomic.Pointer[RevocationSource]
 }
 
 func newIdentity(key crypto.Signer, signingKey ed25519.PrivateKey, grant Grant) (*Identity, error) {
@@ -34,29 +35,29 @@ func newIdentity(key crypto.Signer, signingKey ed25519.PrivateKey, grant Grant) 
 	}
 	i := &Identity{ClusterKey: grant.ClusterKey, SigningKey: signingKey, key: key, authorityCertificate: authorityCertificate, roots: x509.NewCertPool()}
 	i.roots.AddCert(authorityCertificate)
-	certificate, peer, err := i.parseCertificate(grant.Certificate)
+	certificate, credential, err := i.parseCertificate(grant.Certificate)
 	if err != nil {
 		return nil, err
 	}
-	i.Peer = peer
+	i.Credential = credential
 	i.certificate.Store(certificate)
 	return i, nil
 }
 
 // parseCertificate checks that the authority issued the DER certificate for this identity's TLS key.
-func (i *Identity) parseCertificate(encoded []byte) (*tls.Certificate, Peer, error) {
+func (i *Identity) parseCertificate(encoded []byte) (*tls.Certificate, Credential, error) {
 	leaf, err := x509.ParseCertificate(encoded)
 	if err != nil {
-		return nil, Peer{}, fmt.Errorf("parse the certificate: %w", err)
+		return nil, Credential{}, fmt.Errorf("parse the certificate: %w", err)
 	}
 	if err := leaf.CheckSignatureFrom(i.authorityCertificate); err != nil {
-		return nil, Peer{}, fmt.Errorf("certificate %q is not from this cluster's authority: %w", leaf.Subject, err)
+		return nil, Credential{}, fmt.Errorf("certificate %q is not from this cluster's authority: %w", leaf.Subject, err)
 	}
 	if publicKey, ok := leaf.PublicKey.(*ecdsa.PublicKey); !ok || !publicKey.Equal(i.key.Public()) {
-		return nil, Peer{}, fmt.Errorf("certificate %q was issued for a different private key", leaf.Subject)
+		return nil, Credential{}, fmt.Errorf("certificate %q was issued for a different private key", leaf.Subject)
 	}
-	peer, err := parsePeer(leaf)
-	return &tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: i.key, Leaf: leaf}, peer, err
+	credential, err := parseCredential(leaf)
+	return &tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: i.key, Leaf: leaf}, credential, err
 }
 
 // GetCertificate returns the current certificate.

@@ -3,8 +3,6 @@ package identity
 
 import (
 	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -46,6 +44,14 @@ type Peer struct {
 	ID   string
 }
 
+// RootOperator is the operator whose directory gimbal init creates.
+var RootOperator = Peer{Role: RoleAdmin, ID: "admin"}
+
+// HoldsAuthority reports whether p has the cluster's private keys, and so can certify itself.
+func (p Peer) HoldsAuthority() bool {
+	return p.Role == RoleController || p == RootOperator
+}
+
 // String returns "role/ID".
 func (p Peer) String() string {
 	return p.Role.String() + "/" + p.ID
@@ -77,21 +83,6 @@ func (p Peer) GetServerName() string {
 
 // GetPeer returns the authenticated remote process of a completed handshake.
 func GetPeer(state tls.ConnectionState) (Peer, error) {
-	if len(state.VerifiedChains) == 0 {
-		return Peer{}, errors.New("the connection has no verified certificate")
-	}
-	return parsePeer(state.VerifiedChains[0][0])
-}
-
-func parsePeer(certificate *x509.Certificate) (Peer, error) {
-	units := certificate.Subject.OrganizationalUnit
-	if len(units) != 1 {
-		return Peer{}, fmt.Errorf("certificate %q names %d roles, expected 1", certificate.Subject, len(units))
-	}
-	role, err := ParseRole(units[0])
-	if err != nil {
-		return Peer{}, err
-	}
-	peer := Peer{Role: role, ID: certificate.Subject.CommonName}
-	return peer, peer.Validate()
+	credential, err := GetCredential(state)
+	return credential.Peer, err
 }

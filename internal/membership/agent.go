@@ -36,8 +36,6 @@ type Config struct {
 	// Controller may be nil. The agent then learns only through Install and Apply.
 	Controller Controller
 	Self       identity.Peer
-	// WriterKeyID names a gateway's writer key in the status.
-	WriterKeyID uint32
 	// Gatherer, unless nil, holds the metrics from which the status page's traffic is measured.
 	Gatherer prometheus.Gatherer
 	Logger   *slog.Logger

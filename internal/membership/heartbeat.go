@@ -100,7 +100,7 @@ func (s *heartbeatSender) buildPoll(previous HeartbeatReply) Heartbeat {
 		s.traffic = s.meter.measureRates()
 	}
 	poll := s.agent.describeDocuments(previous.Collect)
-	poll.Traffic, poll.WriterKeyID = s.traffic, s.agent.config.WriterKeyID
+	poll.Traffic = s.traffic
 	if getSlowNodes := s.agent.getSlowNodes.Load(); getSlowNodes != nil {
 		poll.SlowNodes = (*getSlowNodes)()
 	}

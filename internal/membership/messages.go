@@ -63,9 +63,8 @@ type Heartbeat struct {
 	Collected *Documents `cbor:"11,keyasint,omitempty"`
 
 	// The fields below are only shown to operators, and only polls carry them.
-	Traffic     *Traffic           `cbor:"12,keyasint,omitempty"`
-	SlowNodes   []committee.NodeID `cbor:"13,keyasint,omitempty"`
-	WriterKeyID uint32             `cbor:"14,keyasint,omitempty"`
+	Traffic   *Traffic           `cbor:"12,keyasint,omitempty"`
+	SlowNodes []committee.NodeID `cbor:"13,keyasint,omitempty"`
 }
 
 // Documents are the signed documents that an agent persists. Each may be absent.

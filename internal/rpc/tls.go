@@ -23,7 +23,7 @@ func (n tlsNetwork) Dial(ctx context.Context, address string, expected identity.
 	if err != nil {
 		return nil, err
 	}
-	conn, err := newTLSConn(tcp, tls.Client, tuneTLSConfig(n.identity.GetClientTLSConfig(expected)))
+	conn, err := newTLSConn(n.identity, tcp, tls.Client, tuneTLSConfig(n.identity.GetClientTLSConfig(expected)))
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +41,7 @@ func (n tlsNetwork) Listen(address string) (Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tlsListener{listener, tuneTLSConfig(n.identity.GetServerTLSConfig())}, nil
+	return &tlsListener{listener, n.identity, tuneTLSConfig(n.identity.GetServerTLSConfig())}, nil
 }
 
 func tuneTLSConfig(config *tls.Config) *tls.Config {
@@ -53,6 +53,7 @@ func tuneTLSConfig(config *tls.Config) *tls.Config {
 
 type tlsListener struct {
 	net.Listener
+	self   *identity.Identity
 	config *tls.Config
 }
 
@@ -61,15 +62,18 @@ func (l *tlsListener) Accept() (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTLSConn(tcp, tls.Server, l.config)
+	return newTLSConn(l.self, tcp, tls.Server, l.config)
 }
 
 type tlsConn struct {
 	*tls.Conn
 	socket *socket
+	self   *identity.Identity
+	// peer is set by Authenticate.
+	peer identity.Credential
 }
 
-func newTLSConn(tcp net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (Conn, error) {
+func newTLSConn(self *identity.Identity, tcp net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (Conn, error) {
 	raw, err := tcp.(*net.TCPConn).SyscallConn()
 	var optionErr error
 	if err == nil {
@@ -81,14 +85,27 @@ func newTLSConn(tcp net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config
 	}
 	s := &socket{Conn: tcp, raw: raw}
 	s.readAhead, s.writeBehind = s.fillInput, s.drainOutput
-	return &tlsConn{wrap(s, config), s}, nil
+	return &tlsConn{Conn: wrap(s, config), socket: s, self: self}, nil
 }
 
 func (c *tlsConn) Authenticate(ctx context.Context) (identity.Peer, error) {
 	if err := c.HandshakeContext(ctx); err != nil {
 		return identity.Peer{}, err
 	}
-	return identity.GetPeer(c.ConnectionState())
+	var err error
+	if c.peer, err = identity.GetCredential(c.ConnectionState()); err != nil {
+		return identity.Peer{}, err
+	}
+	return c.peer.Peer, c.self.CheckPeer(c.peer)
+}
+
+// Read fails once the peer is revoked, which ends a connection that was open at the revocation.
+func (c *tlsConn) Read(data []byte) (int, error) {
+	count, err := c.Conn.Read(data)
+	if err := c.self.CheckPeer(c.peer); err != nil {
+		return 0, err
+	}
+	return count, err
 }
 
 // Write sends all the records of data in one system call; crypto/tls makes one per 16 KiB.

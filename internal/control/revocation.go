@@ -1,0 +1,72 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+// GetRevocationEpoch is an identity.RevocationSource. Only the leader knows of revocations.
+func (c *Controller) GetRevocationEpoch(role, id string) uint64 {
+	t, err := c.getTerm()
+	if err != nil {
+		return 0
+	}
+	return t.getSnapshot().committee.GetRevocationEpoch(role, id)
+}
+
+// queueRevocations adds peers to the pending changes. keys are the writer keys, which name the gateways.
+func (s *snapshot) queueRevocations(peers []identity.Peer, keys []committee.WriterKey) error {
+	for _, peer := range peers {
+		_, isMember := s.findMember(committee.NodeID(peer.ID))
+		hasWriterKey := slices.ContainsFunc(keys, func(key committee.WriterKey) bool { return key.Gateway == peer.ID })
+		switch err := peer.Validate(); {
+		case err != nil:
+			return newInvalidError("%v", err)
+		case peer.HoldsAuthority():
+			return newInvalidError("%s holds the cluster's private keys, and cannot be revoked", peer)
+		case peer.Role == identity.RoleNode && !isMember, peer.Role == identity.RoleGateway && !hasWriterKey:
+			return newInvalidError("no %s is named %q", peer.Role, peer.ID)
+		}
+		if !slices.Contains(s.Changes.Revoke, peer) {
+			s.Changes.Revoke = append(s.Changes.Revoke, peer)
+		}
+	}
+	return nil
+}
+
+// getRevocations returns the revocations of draft, which succeeds the committee of s: the earlier
+// ones, the pending ones, and one for each node that draft no longer lists.
+func (s *snapshot) getRevocations(draft committee.Draft) []committee.Revocation {
+	if s.committee == nil {
+		return nil
+	}
+	var names []committee.ProcessName
+	for _, peer := range s.Changes.Revoke {
+		names = append(names, committee.ProcessName{Role: peer.Role.String(), ID: peer.ID})
+	}
+	isListed := make(map[committee.NodeID]bool, len(draft.Members))
+	for _, member := range draft.Members {
+		isListed[member.ID] = true
+	}
+	for _, member := range s.committee.Members {
+		if !isListed[member.ID] {
+			names = append(names, committee.ProcessName{Role: identity.RoleNode.String(), ID: string(member.ID)})
+		}
+	}
+	return committee.AppendRevocations(s.committee.Revocations, draft.Epoch, names)
+}
+
+// endSessions makes revoked nodes count as down at once, and removes revoked gateways from the status.
+func (t *term) endSessions(revoked []identity.Peer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, peer := range revoked {
+		if s := t.sessions[peer]; s != nil && peer.Role == identity.RoleNode {
+			s.isDisconnected = true
+		} else {
+			delete(t.sessions, peer)
+		}
+	}
+}
