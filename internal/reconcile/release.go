@@ -97,17 +97,30 @@ func (r *Reconciler) releaseToOwner(ctx context.Context, current *roles, owner c
 	if err != nil || len(slots) == 0 {
 		return err
 	}
-	var confirmed []confirmedPair
-	for _, slot := range slots {
-		if confirmed, err = r.appendConfirmedPairs(ctx, confirmed, current.getEpoch(), member, slot); err != nil {
-			return err
+	confirmed, confirmedCount := make([][]confirmedPair, len(slots)), 0
+	for index, slot := range slots {
+		if confirmedCount >= maxReleaseCount {
+			break
 		}
+		if confirmed[index], err = r.listHeldPairs(slot); err == nil {
+			confirmed[index], err = r.selectConfirmedPairs(ctx, current, slot, confirmed[index])
+		}
+		// What was confirmed before an epoch change can be confirmed again after the grace period.
+		if err != nil && confirmedCount == 0 {
+			return err
+		} else if err != nil {
+			slots = slots[:index]
+			break
+		}
+		confirmedCount += len(confirmed[index])
 	}
 	if err := wire.Sleep(ctx, releaseGrace); err != nil {
 		return err
 	}
-	for _, candidate := range confirmed {
-		r.releasePair(current.getEpoch(), candidate)
+	for index, slot := range slots {
+		if err := r.releasePairs(ctx, current.getEpoch(), slot, confirmed[index]); err != nil {
+			return err
+		}
 	}
 	r.mutex.Lock()
 	for _, slot := range slots {
@@ -147,13 +160,8 @@ func (r *Reconciler) getSettledSlots(ctx context.Context, epoch uint64, owner co
 	return slices.DeleteFunc(slots, func(slot slotKey) bool { return !reply.Settled[slot.partition].Has(slot.shard) }), nil
 }
 
-// appendConfirmedPairs offers the pairs of slot to owner, and appends those that it confirms.
-func (r *Reconciler) appendConfirmedPairs(
-	ctx context.Context, confirmed []confirmedPair, epoch uint64, owner committee.Member, slot slotKey,
-) ([]confirmedPair, error) {
-	if len(confirmed) >= maxReleaseCount {
-		return confirmed, nil
-	}
+// listHeldPairs returns up to maxReleaseCount pairs of slot, to offer to its owner.
+func (r *Reconciler) listHeldPairs(slot slotKey) ([]confirmedPair, error) {
 	var candidates []confirmedPair
 	err := r.config.Store.ScanEntries(slot.partition, func(entry store.Entry) bool {
 		if pair, isHeld := entry.GetPair(slot.shard); isHeld {
@@ -165,11 +173,17 @@ func (r *Reconciler) appendConfirmedPairs(
 		}
 		return len(candidates) < maxReleaseCount
 	})
-	if err != nil {
-		return nil, err
-	}
+	return candidates, err
+}
+
+// selectConfirmedPairs offers candidates to the slot's owner in current, and returns those that it confirms.
+func (r *Reconciler) selectConfirmedPairs(
+	ctx context.Context, current *roles, slot slotKey, candidates []confirmedPair,
+) (confirmed []confirmedPair, err error) {
+	c := current.view.Committee
+	owner, _ := c.GetMember(c.GetSlot(slot.partition, slot.shard).Owner)
 	for page := range slices.Chunk(candidates, wire.MaxPageRecords) {
-		isReleasable, err := r.requestConfirmation(ctx, epoch, owner, slot, page)
+		isReleasable, err := r.requestConfirmation(ctx, c.Epoch, owner, slot, page)
 		if err != nil {
 			return nil, err
 		}
@@ -203,6 +217,26 @@ func (r *Reconciler) requestConfirmation(
 		return nil, fmt.Errorf("the owner answered %d of %d items", len(reply.IsReleasable), len(page))
 	}
 	return reply.IsReleasable, nil
+}
+
+// releasePairs deletes pairs of slot that were confirmed in epoch. A confirmation is void in a later
+// epoch, so it is then requested again. The grace period is not repeated, or epochs shorter than it
+// would prevent every release.
+func (r *Reconciler) releasePairs(ctx context.Context, epoch uint64, slot slotKey, confirmed []confirmedPair) (err error) {
+	for page := range slices.Chunk(confirmed, wire.MaxPageRecords) {
+		current := r.getRoles()
+		if current.getEpoch() != epoch && !r.IsDraining(slot.partition, slot.shard) {
+			return nil
+		} else if current.getEpoch() != epoch {
+			if page, err = r.selectConfirmedPairs(ctx, current, slot, page); err != nil {
+				return err
+			}
+		}
+		for _, candidate := range page {
+			r.releasePair(current.getEpoch(), candidate)
+		}
+	}
+	return nil
 }
 
 // releasePair deletes a pair that was confirmed in epoch, unless the epoch, the record or the
