@@ -63,7 +63,7 @@ func validateHeartbeat(peer identity.Peer, heartbeat membership.Heartbeat) error
 	if heartbeat.Incarnation == 0 {
 		return newInvalidError("the heartbeat has no incarnation")
 	}
-	if report := heartbeat.Report; report != nil && max(len(report.IncompleteSlots), len(report.HeldSlots)) > maxPartitionCount {
+	if report := heartbeat.Report; report != nil && max(len(report.IncompleteSlots), len(report.HeldSlots), len(report.LostSlots)) > maxPartitionCount {
 		return newInvalidError("the report lists more than %d partitions", maxPartitionCount)
 	}
 	if !isTrafficValid(heartbeat.Traffic) || peer.Role != identity.RoleGateway && len(heartbeat.SlowNodes) > 0 {

@@ -102,9 +102,15 @@ func (t *term) observe(s *snapshot) observation {
 	return result
 }
 
-// isSlotComplete reports whether the node, which owns the slot, is up and holds all its data.
+// isSlotComplete reports whether the node, which owns the slot, is up and holds all its data that
+// can be rebuilt.
 func (n *nodeObservation) isSlotComplete(partition, shard int) bool {
 	return !n.isDown && n.hasCurrentReport && !n.report.IncompleteSlots[partition].Has(shard)
+}
+
+// hasLostBlob reports whether the node, which owns the slot, lacks only pairs that cannot be rebuilt.
+func (n *nodeObservation) hasLostBlob(partition, shard int) bool {
+	return n.isSlotComplete(partition, shard) && n.report.LostSlots[partition].Has(shard)
 }
 
 // isSlotAwaited reports whether the node, which owns the slot, has not yet completed it in this epoch.

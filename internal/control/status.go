@@ -51,11 +51,11 @@ func (t *term) buildStatus() Status {
 	incompleteCounts, isNamed := status.countSlots(observed)
 	status.HandoverComplete = status.IncompleteSlotCount == 0 && observed.isRecovered
 	status.IsOverdue = status.AwaitedSlotCount > 0 && (observed.IsOverdue || t.config.Now().After(current.Deadline))
-	t.addWarnings(&status, current.GetTolerance())
 	isSlow := t.findSlowNodes()
 	for _, member := range current.Members {
 		status.Nodes = append(status.Nodes, observed.describeNode(member, incompleteCounts[member.ID], isNamed[member.ID], isSlow[member.ID]))
 	}
+	t.addWarnings(&status, current.GetTolerance())
 	for _, key := range current.WriterKeys {
 		id := formatKeyID(blob.GetWriterKeyID(key.PublicKey))
 		status.WriterKeys = append(status.WriterKeys, WriterKeyStatus{ID: id, IsRetired: key.Retired, Gateway: key.Gateway})
@@ -83,7 +83,7 @@ func (s *Status) countSlots(o observation) (incompleteCounts map[committee.NodeI
 				spareCount--
 				s.SpareShardCount = min(s.SpareShardCount, spareCount)
 			}
-			if !owner.isSlotComplete(partition, shard) {
+			if !owner.isSlotComplete(partition, shard) || owner.hasLostBlob(partition, shard) {
 				s.IncompleteSlotCount++
 				incompleteCounts[slot.Owner]++
 			}
@@ -115,6 +115,11 @@ func (o observation) describeNode(member committee.Member, incompleteCount int, 
 	}
 	for _, shards := range report.HeldSlots {
 		status.HeldSlotCount += shards.Count()
+	}
+	for partition, shards := range report.LostSlots {
+		if node.hasCurrentReport && partition >= 0 && partition < o.committee.Params.PartitionCount {
+			status.LostSlotCount += shards.Intersect(o.committee.GetOwnedShards(member.ID, partition)).Count()
+		}
 	}
 	switch {
 	case node.isDown:
@@ -164,6 +169,9 @@ func (t *term) addWarnings(status *Status, tolerance committee.Tolerance) {
 	status.ToleratedNodeFailures, status.Warnings = tolerance.NodeFailures, append([]string{}, tolerance.Warnings...)
 	if status.IsStalled {
 		status.Warnings = append(status.Warnings, "no majority of the nodes answers, so no epoch can start: start them or declare them lost")
+	}
+	if slices.ContainsFunc(status.Nodes, func(node NodeStatus) bool { return node.LostSlotCount > 0 }) {
+		status.Warnings = append(status.Warnings, "some blobs cannot be rebuilt: upload again or delete those that the nodes' logs name")
 	}
 	if status.IsOverdue {
 		status.Warnings = append(status.Warnings, "the handover has outlasted its deadline")

@@ -79,14 +79,16 @@ type NodeStatus struct {
 	Weight              int              `json:"weight"`
 	SlotCount           int              `json:"slot_count"`
 	IncompleteSlotCount int              `json:"incomplete_slot_count"`
-	HeldSlotCount       int              `json:"held_slot_count"`
-	MissingPairs        int              `json:"missing_pairs"`
-	LostBlobs           int              `json:"lost_blobs"`
-	CopiedBytes         int64            `json:"copied_bytes"`
-	StoredBytes         int64            `json:"stored_bytes"`
-	FreeBytes           int64            `json:"free_bytes"`
-	Flags               []string         `json:"flags"`
-	QuarantineReason    string           `json:"quarantine_reason,omitempty"`
+	// LostSlotCount counts the incomplete slots that lack only blobs that cannot be rebuilt.
+	LostSlotCount    int      `json:"lost_slot_count"`
+	HeldSlotCount    int      `json:"held_slot_count"`
+	MissingPairs     int      `json:"missing_pairs"`
+	LostBlobs        int      `json:"lost_blobs"`
+	CopiedBytes      int64    `json:"copied_bytes"`
+	StoredBytes      int64    `json:"stored_bytes"`
+	FreeBytes        int64    `json:"free_bytes"`
+	Flags            []string `json:"flags"`
+	QuarantineReason string   `json:"quarantine_reason,omitempty"`
 }
 
 // GatewayStatus describes a gateway that has contacted this leader.
@@ -105,8 +107,11 @@ type WriterKeyStatus struct {
 }
 
 // IsRotationFinished reports whether the handover of epoch, and of the epochs into which its
-// request was split, is over. A node that is down delays it only if slots move to that node.
+// request was split, is over. A node that is down delays it only if slots move to that node,
+// and a blob that cannot be rebuilt does not.
 func (s Status) IsRotationFinished(epoch uint64) bool {
-	isCatchingUp := func(node NodeStatus) bool { return node.State == NodeCatchingUp }
+	isCatchingUp := func(node NodeStatus) bool {
+		return node.State == NodeCatchingUp && (node.LostSlotCount == 0 || node.LostSlotCount < node.IncompleteSlotCount)
+	}
 	return s.Epoch >= epoch && !s.HasRemainder && s.AwaitedSlotCount == 0 && !slices.ContainsFunc(s.Nodes, isCatchingUp)
 }

@@ -25,7 +25,8 @@ type NodeReport struct {
 	Epoch uint64 `cbor:"1,keyasint,omitempty"`
 	// SyncedPartitions are the partitions whose new-owner index sync finished in Epoch.
 	SyncedPartitions committee.ShardSet `cbor:"2,keyasint"`
-	// IncompleteSlots lists, by partition, the owned slots that are not yet authoritative and whole.
+	// IncompleteSlots lists, by partition, the owned slots that are not yet authoritative, or lack a
+	// pair that may still be obtained.
 	IncompleteSlots map[int]committee.ShardSet `cbor:"3,keyasint,omitempty"`
 	// HeldSlots lists, by partition, the slots that the node does not own but for which it
 	// still holds pairs or the index. Pre-copies are excluded.
@@ -36,6 +37,8 @@ type NodeReport struct {
 	StoredBytes  int64                      `cbor:"8,keyasint,omitempty"`
 	FreeBytes    int64                      `cbor:"9,keyasint,omitempty"`
 	Writable     bool                       `cbor:"10,keyasint,omitempty"`
+	// LostSlots lists, by partition, the other owned slots that lack a pair: one that cannot be rebuilt.
+	LostSlots map[int]committee.ShardSet `cbor:"11,keyasint,omitempty"`
 }
 
 // Accusation names a node that served provably wrong data.

@@ -220,7 +220,10 @@ func (r *Reconciler) finishGroup(group *groupCopy, err error) {
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.queue.finishAttempt(pair, err, time.Now())
+	wasLost := pair.state == stateLost
+	if r.queue.finishAttempt(pair, err, time.Now()); pair.state == stateLost && !wasLost {
+		r.config.Logger.Error("a blob cannot be rebuilt; upload it again or delete it", "blob", pair.id, "shard", pair.slot.shard)
+	}
 	if r.partitions[pair.slot.partition].scan.isTruncated {
 		r.scanSignal.notify()
 	}

@@ -85,6 +85,8 @@ type partitionState struct {
 	// reportedEpoch is the last epoch in which the index sync of a new owner completed.
 	reportedEpoch uint64
 	scan          scanState
+	// unqueued is the owned shards that each blob lacks, while its hint waits for hintDelay.
+	unqueued map[blob.ID]committee.ShardSet
 	// released is the former slots whose owner was seen settled in releasedEpoch.
 	released      committee.ShardSet
 	releasedEpoch uint64

@@ -42,10 +42,13 @@ type scanState struct {
 	isComplete bool
 	// isTruncated means that the scan stopped at its quota, and resumes when the queue has room.
 	isTruncated bool
+	// isOutdated means that a pair has become missing since the scan began, and has no hint.
+	isOutdated bool
 }
 
 // CheckBlob schedules the repair or deletion of the blob's pairs, if any is needed.
 func (r *Reconciler) CheckBlob(id blob.ID) {
+	missing := r.getMissingShards(id)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	dueAt := time.Now().Add(hintDelay)
@@ -54,9 +57,15 @@ func (r *Reconciler) CheckBlob(id blob.ID) {
 	}
 	if len(r.hints) < maxHintCount {
 		r.hints = append(r.hints, hint{id, dueAt})
+		r.setUnqueuedShards(id, missing)
 		return
 	}
-	r.requestScan(r.params.GetPartition(id), dueAt)
+	partition := r.params.GetPartition(id)
+	r.requestScan(partition, dueAt)
+	if scan := &r.partitions[partition].scan; !missing.IsEmpty() && !scan.isOutdated {
+		scan.isOutdated = true
+		r.config.Agent.ReportNow()
+	}
 }
 
 // requestScan schedules a scan no later than dueAt. The caller holds r.mutex.
@@ -114,7 +123,7 @@ func (r *Reconciler) beginScan(current *roles, partition, quota int) bool {
 	if key == scan.key && now.Before(scan.dueAt) && !hasRoom {
 		return false
 	}
-	*scan = scanState{key: key, dueAt: now.Add(r.config.PendingTimeout), isComplete: scan.isComplete && key == scan.key}
+	*scan = scanState{key: key, dueAt: now.Add(r.config.PendingTimeout), isComplete: scan.isComplete && !scan.isOutdated && key == scan.key}
 	return true
 }
 
@@ -188,6 +197,11 @@ func (r *Reconciler) checkHints(current *roles) {
 	}
 	// A missed write may be on only 2f + 1 shards, which is closer to loss than a moving slot.
 	r.queueCopies(current, missing, true)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, hint := range due {
+		r.setUnqueuedShards(hint.id, committee.ShardSet{})
+	}
 }
 
 // appendMissingPairs appends the desired pairs that entry lacks and that are not yet queued.

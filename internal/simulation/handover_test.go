@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"net/http"
 	"syscall"
 	"testing"
@@ -126,5 +127,56 @@ func TestListingThatFailsHalfwayIsNotASync(t *testing.T) {
 		require.Empty(t, s.getNode('E').process.Load().agent.GetView().Acceptances)
 		require.Equal(t, control.NodeCatchingUp, s.getNodeState('E'))
 		s.finishScript()
+	})
+}
+
+func TestSourceIsReleasedWhileEpochsAreShorterThanTheGrace(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		s.requireConverged(time.Minute)
+		s.moveSlots("A", "E")
+		for range 12 {
+			s.advanceTime(time.Second)
+			s.advanceEpoch()
+		}
+		require.False(t, s.holdsPair('A', b))
+		require.Zero(t, getRoleShards(s.getLatestCommittee(), "A", 0).Count())
+		s.finishScript(b)
+	})
+}
+
+func TestNodeIsNotActiveOnceItLearnsOfAMissedWrite(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.refuseMessages(func(m message) bool { return m.isTo("D") && m.method == wire.MethodStore })
+		b := s.storeBlob(0)
+		s.advanceTime(200 * time.Millisecond)
+		require.False(t, s.holdsPair('D', b))
+		require.Equal(t, control.NodeCatchingUp, s.getNodeState('D'))
+		s.finishScript(b)
+	})
+}
+
+// The commit of an upload reaches only D, which is down until the others have collected their pairs.
+func TestLostBlobKeepsItsOwnersCatchingUpButBlocksNoHandover(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		saved, lost := s.storeBlob(0), s.newBlob(3000)
+		s.failOnlyOnD(func() int { return s.writer.putBlob(lost, 0) })
+		s.advanceTime(3 * pendingTimeout)
+		s.getNode('D').start()
+		s.advanceTime(30 * time.Second)
+		s.moveSlots("A", "E")
+		s.waitForState('A', control.NodeStandby)
+		s.advanceTime(30 * time.Second)
+
+		status, err := s.controller.GetStatus(t.Context())
+		require.NoError(t, err)
+		require.False(t, status.HandoverComplete)
+		require.True(t, status.IsRotationFinished(status.Epoch))
+		require.Contains(t, fmt.Sprint(status.Warnings), "cannot be rebuilt")
+		for name, expected := range map[rune]control.NodeState{'B': control.NodeCatchingUp, 'D': control.NodeActive, 'E': control.NodeCatchingUp} {
+			require.Equal(t, expected, s.getNodeState(name), "node %c", name)
+		}
+		require.Equal(t, http.StatusCreated, s.writer.putBlob(lost, 0))
+		s.finishScript(saved, lost)
 	})
 }
