@@ -103,6 +103,8 @@ func NewServer(handler http.Handler) *http.Server {
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
+		// A stream's write deadline only queues a reset, which a blocked connection never sends.
+		HTTP2: &http.HTTP2Config{WriteByteTimeout: clientTimeout},
 	}
 }
 
