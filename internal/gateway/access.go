@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"net/http"
 	"strings"
 
@@ -22,18 +20,6 @@ type Authorizer interface {
 type Blocklist interface {
 	IsBlocked(id blob.ID) bool
 }
-
-// StaticToken is an Authorizer that grants every right to one token.
-type StaticToken string
-
-// CanWrite compares in constant time.
-func (s StaticToken) CanWrite(token string) bool {
-	expected, actual := sha256.Sum256([]byte(s)), sha256.Sum256([]byte(token))
-	return subtle.ConstantTimeCompare(expected[:], actual[:]) == 1
-}
-
-// CanDelete is the same as CanWrite.
-func (s StaticToken) CanDelete(token string) bool { return s.CanWrite(token) }
 
 // requireRight wraps next so that it runs only for a token that hasRight accepts.
 func (g *Gateway) requireRight(hasRight func(Authorizer, string) bool, next handlerFunc) handlerFunc {

@@ -172,6 +172,12 @@ func (c *fakeCluster) IsBlocked(id blob.ID) (isBlocked bool) {
 	return isBlocked
 }
 
+// staticToken is an Authorizer that grants every right to one token.
+type staticToken string
+
+func (s staticToken) CanWrite(token string) bool  { return token == string(s) }
+func (s staticToken) CanDelete(token string) bool { return s.CanWrite(token) }
+
 // harness is a Gateway on a fakeCluster.
 type harness struct {
 	*fakeCluster
@@ -186,7 +192,7 @@ func newHarness(t testing.TB, config Config) *harness {
 	}
 	config.Downloader, config.Uploader, config.Blocklist = cluster, cluster, cluster
 	if config.Authorizer == nil {
-		config.Authorizer = StaticToken(testToken)
+		config.Authorizer = staticToken(testToken)
 	}
 	if config.GetCommittee == nil {
 		config.GetCommittee = func() *committee.Committee { return cluster.keys.Committee }

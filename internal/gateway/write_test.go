@@ -88,7 +88,7 @@ func TestBadRequestsGetJSONErrors(t *testing.T) {
 	require.Equal(t, 204, h.sendAuthorized("DELETE", blocked.path, nil).Code)
 }
 
-type writeOnlyToken struct{ StaticToken }
+type writeOnlyToken struct{ staticToken }
 
 func (writeOnlyToken) CanDelete(string) bool { return false }
 
