@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -157,4 +158,18 @@ func TestAbsentBlobLeavesNoFile(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNotFound)
 	require.ErrorContains(t, err, "404 Not Found: absent [2J")
 	require.Empty(t, listNames(t, directory))
+}
+
+func TestRedirectThatChangesTheMethodIsAnError(t *testing.T) {
+	g := startFakeGateway(t)
+	certificate, err := g.newClient(t).PutBytes(t.Context(), []byte("content"))
+	require.NoError(t, err)
+	redirector := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.Redirect(w, r, g.url+r.URL.Path, http.StatusMovedPermanently)
+	}))
+	defer redirector.Close()
+	c := g.newClient(t, func(config *client.Config) { config.URL = redirector.URL })
+	require.ErrorContains(t, c.Delete(t.Context(), certificate.ID), "redirect")
+	_, err = c.Get(t.Context(), certificate.ID)
+	require.NoError(t, err)
 }

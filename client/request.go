@@ -61,6 +61,10 @@ func (c *Client) send(ctx context.Context, baseURL string, r request, handle fun
 	}
 	defer response.Body.Close()
 	c.hasConnected.Store(true)
+	// net/http follows a 301, 302 or 303 with a GET, whose success says nothing of a write.
+	if final := response.Request; final != nil && final.Method != r.method {
+		return fmt.Errorf("a redirect turned the %s into a %s of %s: use the gateway's final URL", r.method, final.Method, final.URL.Redacted())
+	}
 	response.Body = &responseBody{ReadCloser: response.Body, watchdog: watchdog, timeout: timeout}
 	if response.StatusCode/100 != 2 {
 		return newStatusError(response)
