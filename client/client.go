@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -84,7 +85,10 @@ func New(config Config) (*Client, error) {
 // HTTP/1.1, so parallel transfers have a connection each and share no flow-control window.
 func NewTransport() *http.Transport {
 	return &http.Transport{
-		Proxy:                 http.ProxyFromEnvironment,
+		Proxy: http.ProxyFromEnvironment,
+		// net/http continues a dial after its request is cancelled.
+		DialContext:           (&net.Dialer{Timeout: DefaultStallTimeout}).DialContext,
+		TLSHandshakeTimeout:   DefaultStallTimeout,
 		MaxIdleConnsPerHost:   256,
 		IdleConnTimeout:       30 * time.Second,
 		ExpectContinueTimeout: time.Second,

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -77,6 +78,9 @@ func New(config Config) (*Store, error) {
 	transport := &http.Transport{
 		TLSClientConfig:   config.Identity.GetClientTLSConfig(identity.Peer{Role: identity.RoleController}),
 		DisableKeepAlives: true,
+		// net/http continues a dial after its request is cancelled.
+		DialContext:         (&net.Dialer{Timeout: transferTimeout}).DialContext,
+		TLSHandshakeTimeout: transferTimeout,
 	}
 	return &Store{config: config, self: self, client: &http.Client{Transport: transport}}, nil
 }

@@ -3,6 +3,7 @@ package etcdstore
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -201,4 +202,26 @@ func TestMemberSurvivesAWipeWhileItRuns(t *testing.T) {
 	members[0].wipeDisk()
 	waitForValue(t, members, "")
 	writeValue(t, members, "new")
+}
+
+func TestSurveyClosesItsConnectionToAPausedPeer(t *testing.T) {
+	t.Parallel()
+	authority, err := identity.NewAuthority()
+	require.NoError(t, err)
+	self, err := authority.Issue(identity.Peer{Role: identity.RoleController, ID: "c0"})
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	store, err := New(Config{Identity: self, DataDirectory: t.TempDir(), Members: []Member{{ID: "c0"}, {ID: "c1", APIAddress: listener.Addr().String()}}})
+	require.NoError(t, err)
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { assert.Len(t, store.surveyMembers(t.Context()).statuses, 1) })
+	connection, err := listener.Accept()
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(testTimeout)))
+	_, err = io.Copy(io.Discard, connection)
+	require.NoError(t, err)
 }
