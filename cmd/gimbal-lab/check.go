@@ -3,42 +3,56 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/lab/chaos"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/lab/network"
 )
 
 const (
-	maxCheckDuration         = time.Hour
-	maxPrintedViolationCount = 20
+	maxCheckDuration = time.Hour
+	minUploadPeriod  = 10 * time.Millisecond
+	// maxPrintedViolationCount applies to each rule.
+	maxPrintedViolationCount = 3
 )
 
 type checkCommand struct {
-	Seed             uint64        `default:"1" help:"Chooses blobs, requests and faults."`
-	Duration         time.Duration `help:"Stop the faults after this time, at most 1h (default: 1m, or 1h with --epochs)."`
-	Epochs           uint64        `help:"Stop the faults after this many new epochs, if that is sooner."`
-	SkipDeletionWait bool          `help:"Read back at once instead of 60 s after the last write, which leaves recent deletions unchecked."`
+	Seed              uint64        `default:"1" help:"Chooses blobs, requests and faults. Never repeat one on the same cluster."`
+	Duration          time.Duration `help:"Stop the load and the faults after this time, at most 1h (default: 1m, or 1h with --epochs)."`
+	Epochs            uint64        `xor:"mode" help:"Stop them after this many new epochs, if that is sooner."`
+	UploadPeriod      time.Duration `default:"300ms" help:"Pause between uploads of new blobs of up to 1 MiB."`
+	LargeUploadPeriod time.Duration `default:"30s" help:"Pause between uploads of new blobs of 4 to 20 MiB."`
+	SkipDeletionWait  bool          `help:"Read back at once instead of 60 s after the last write, which leaves recent deletions unchecked."`
+	KeepFiles         bool          `help:"Keep the history, logs and data even if the check passes."`
+
+	Gateway    []string `xor:"mode" and:"remote" placeholder:"URL" help:"Check the running cluster behind these gateways, without injecting faults or rotating."`
+	TokenFile  string   `and:"remote" placeholder:"FILE" help:"With --gateway: a token that may write and delete."`
+	ClusterKey string   `and:"remote" placeholder:"FILE" help:"With --gateway: the cluster's public key."`
 }
 
 func (c *checkCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) error {
 	switch {
 	case c.Duration < 0 || c.Duration > maxCheckDuration:
 		return fmt.Errorf("--duration is %s, expected 0 to %s", c.Duration, maxCheckDuration)
+	case min(c.UploadPeriod, c.LargeUploadPeriod) < minUploadPeriod:
+		return fmt.Errorf("--upload-period is %s and --large-upload-period is %s, expected %s or more", c.UploadPeriod, c.LargeUploadPeriod, minUploadPeriod)
 	case c.Duration == 0 && c.Epochs > 0:
 		c.Duration = maxCheckDuration
 	case c.Duration == 0:
 		c.Duration = time.Minute
 	}
-	if err := network.Isolate(); err != nil {
-		return err
-	}
-	result, err := chaos.Run(ctx, chaos.Options{
-		Seed: c.Seed, Duration: c.Duration, EpochCount: c.Epochs, SkipDeletionWait: c.SkipDeletionWait,
+	result, err := c.runCheck(ctx, chaos.Options{
+		LoadOptions: chaos.LoadOptions{Seed: c.Seed, UploadPeriod: c.UploadPeriod, LargeUploadPeriod: c.LargeUploadPeriod},
+		Duration:    c.Duration, EpochCount: c.Epochs, SkipDeletionWait: c.SkipDeletionWait, KeepFiles: c.KeepFiles,
 		Directory: g.Directory, Executable: g.Executable, Logger: logger,
 	})
 	if result != nil {
@@ -47,15 +61,46 @@ func (c *checkCommand) Run(ctx context.Context, g *globals, logger *slog.Logger)
 	return err
 }
 
+func (c *checkCommand) runCheck(ctx context.Context, options chaos.Options) (*chaos.Result, error) {
+	if len(c.Gateway) == 0 {
+		if err := network.Isolate(); err != nil {
+			return nil, err
+		}
+		return chaos.RunLocal(ctx, options)
+	}
+	token, tokenErr := os.ReadFile(c.TokenFile)
+	clusterKey, keyErr := client.LoadClusterKey(c.ClusterKey)
+	if err := errors.Join(tokenErr, keyErr); err != nil {
+		return nil, err
+	}
+	remote := chaos.Remote{Token: strings.TrimSpace(string(token)), ClusterKey: clusterKey}
+	for _, url := range c.Gateway {
+		remote.GatewayURLs = append(remote.GatewayURLs, strings.TrimSuffix(url, "/"))
+	}
+	return chaos.RunRemote(ctx, options, remote)
+}
+
 func printCheckResult(result *chaos.Result) {
 	verdict := result.Verdict
-	fmt.Printf("epochs: %d\nfaults: %v\nmost failed shards in a partition: %d (f = %d)\n",
-		result.EpochCount, result.FaultCounts, result.MaxFailedShardCount, result.MaxFaulty)
-	fmt.Printf("requests: %d\ncertificates: %d\nwrites with unknown outcome: %d\n", result.OperationCount, verdict.CertificateCount, verdict.UnknownWriteCount)
-	fmt.Printf("reads of saved blobs: %d (%d attempts refused or disconnected)\n", verdict.SavedReadCount, verdict.FailedReadCount)
+	if result.FaultCounts != nil {
+		fmt.Printf("faults: %v\nmost failed shards in a partition: %d (f = %d)\n", result.FaultCounts, result.MaxFailedShardCount, result.MaxFaulty)
+	}
+	fmt.Printf("blobs: %d (%d above 4 MiB)\nrequests: %d\n", result.BlobCount, result.LargeBlobCount, result.OperationCount)
+	fmt.Printf("certificates: %d (epochs %d to %d)\n", verdict.CertificateCount, verdict.FirstEpoch, verdict.LastEpoch)
+	fmt.Printf("writes with unknown outcome: %d\nreads of saved blobs: %d\n", verdict.UnknownWriteCount, verdict.SavedReadCount)
+	for _, cause := range slices.Sorted(maps.Keys(verdict.FailedReadCounts)) {
+		fmt.Printf("  %s: %d\n", cause, verdict.FailedReadCounts[cause])
+	}
+	fmt.Printf("slowest refusal of a read: %s\n", verdict.SlowestRefusal.Round(time.Millisecond))
 	fmt.Printf("reads of blobs deleted for %s: %d\nreads of expired or unwritten blobs: %d\nviolations: %d\n",
 		history.DeletionDelay, verdict.DeletedReadCount, verdict.ExpiredReadCount, len(verdict.Violations))
-	for _, violation := range verdict.Violations[:min(len(verdict.Violations), maxPrintedViolationCount)] {
-		_ = json.NewEncoder(os.Stdout).Encode(violation) // The exit status also reports it.
+	counts := map[history.Rule]int{}
+	for _, violation := range verdict.Violations {
+		if counts[violation.Rule]++; counts[violation.Rule] <= maxPrintedViolationCount {
+			_ = json.NewEncoder(os.Stdout).Encode(violation) // The exit status also reports it.
+		}
+	}
+	if len(counts) > 0 {
+		fmt.Printf("violations by rule: %v\n", counts)
 	}
 }

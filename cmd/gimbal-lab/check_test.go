@@ -1,18 +1,25 @@
 package main
 
 import (
+	"bytes"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/cluster"
 	"github.com/vanterra/gimbal/internal/lab/network/networktest"
 )
 
-// The test is not parallel: its 23 processes would starve the other labs on a small machine.
+// The test is not parallel: its 24 processes would starve the other labs on a small machine.
 func TestCheckFindsNoViolationUnderFaults(t *testing.T) {
 	networktest.RequireNamespaces(t)
 	requireProgram(t, "nft")
+	requireProgram(t, "setpriv")
 	directory := t.TempDir()
 	output := runLab(t, directory, "check", "--seed=1", "--duration=12s", "--skip-deletion-wait")
 	t.Log(output)
@@ -22,4 +29,60 @@ func TestCheckFindsNoViolationUnderFaults(t *testing.T) {
 	remaining, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, remaining)
+}
+
+// startRemoteCheck starts a small cluster and a check of it, and returns once the check has stored some blobs.
+func startRemoteCheck(t *testing.T) (manifest cluster.Manifest, check *exec.Cmd, output *bytes.Buffer) {
+	directory, gimbal := t.TempDir(), filepath.Join(binaryDirectory, "gimbal")
+	up := exec.Command(gimbal, "up", "--dir", directory, "--nodes=4", "--standby=0", "--shards=4", "--partitions=4", "--listen=127.0.0.1:0", "--cache-bytes=0")
+	require.NoError(t, up.Start())
+	t.Cleanup(func() {
+		require.NoError(t, up.Process.Signal(syscall.SIGTERM))
+		require.NoError(t, up.Wait())
+	})
+	require.Eventually(t, func() bool {
+		var err error
+		manifest, err = cluster.ReadManifest(directory)
+		return err == nil
+	}, testTimeout, 20*time.Millisecond)
+	check = newLabCommand(t, t.TempDir(), "check", "--duration=6s", "--skip-deletion-wait", "--upload-period=20ms", "--gateway", manifest.Gateways[0].URL,
+		"--token-file", filepath.Join(directory, cluster.TokenFile), "--cluster-key", filepath.Join(directory, "identity", "cluster.pub"))
+	output = &bytes.Buffer{}
+	check.Stdout, check.Stderr = output, output
+	require.NoError(t, check.Start())
+	require.Eventually(t, func() bool {
+		list, err := exec.Command(gimbal, "list", "--dir", directory).Output()
+		return err == nil && bytes.Count(list, []byte("\n")) > 16
+	}, testTimeout, 20*time.Millisecond)
+	return manifest, check, output
+}
+
+// restartProcesses kills all the processes, and starts them again with empty disks.
+func restartProcesses(t *testing.T, processes []cluster.ProcessInfo) {
+	for _, process := range processes {
+		require.NoError(t, syscall.Kill(process.PID, syscall.SIGKILL))
+	}
+	for _, process := range processes {
+		require.Eventually(t, func() bool { return syscall.Kill(process.PID, 0) != nil }, testTimeout, 20*time.Millisecond)
+		require.NoError(t, os.RemoveAll(process.DataDirectory))
+	}
+	for _, process := range processes {
+		command := exec.CommandContext(t.Context(), process.Command[0], process.Command[1:]...)
+		require.NoError(t, command.Start())
+		t.Cleanup(func() { _ = command.Wait() }) // The end of the test kills it.
+	}
+}
+
+func TestRemoteCheckSurvivesTheLossOfEveryGateway(t *testing.T) {
+	manifest, check, output := startRemoteCheck(t)
+	restartProcesses(t, manifest.Gateways)
+	require.NoError(t, check.Wait(), "%s", output)
+	require.Contains(t, output.String(), "violations: 0\n")
+}
+
+func TestRemoteCheckReportsLostBlobs(t *testing.T) {
+	manifest, check, output := startRemoteCheck(t)
+	restartProcesses(t, manifest.Nodes)
+	require.Error(t, check.Wait())
+	require.Contains(t, output.String(), `"rule":"false_404"`)
 }

@@ -11,16 +11,16 @@ import (
 type nodeCommand struct {
 	daemon.NodeConfig
 
-	DiskDelay time.Duration `default:"50ms" help:"Time of each disk operation from SIGUSR1 until SIGUSR2."`
-	LieMarker string        `placeholder:"PATH" help:"Corrupt replies while this file exists."`
+	DiskDelay time.Duration    `default:"50ms" help:"Time of each disk operation from SIGUSR1 until SIGUSR2."`
+	FaultFile faultnode.Switch `placeholder:"PATH" help:"File that names the current lie or disk fault."`
 }
 
 func (c *nodeCommand) Run(ctx context.Context, g *globals) error {
 	disk := &faultnode.SlowDisk{Delay: c.DiskDelay}
 	disk.WatchSignals()
 	hooks := daemon.NodeHooks{WrapFS: disk.Wrap}
-	if c.LieMarker != "" {
-		hooks.WrapHandler = faultnode.Liar{MarkerPath: c.LieMarker}.Wrap
+	if c.FaultFile != "" {
+		hooks.WrapFS, hooks.WrapHandler = c.FaultFile.WrapFS, (&faultnode.Liar{Switch: c.FaultFile}).Wrap
 	}
 	return daemon.RunNode(ctx, g.Directory, c.NodeConfig, hooks)
 }

@@ -8,9 +8,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/lab/faultnode"
 	"github.com/vanterra/gimbal/internal/lab/network"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
 )
@@ -28,13 +30,37 @@ var faultKinds = []faultKind{
 	{"kill", identity.RoleNode, false, killProcess, startProcess},
 	{"pause", identity.RoleNode, false, pauseProcess, resumeProcess},
 	{"partition", identity.RoleNode, false, partitionNode, reconnectNode},
-	{"lie", identity.RoleNode, true, startLying, stopLying},
-	{"wipe", identity.RoleNode, true, killProcess, wipeNode},
+	newSwitchedKind(faultnode.FlippedBits),
+	newSwitchedKind(faultnode.FalseAbsence),
+	newSwitchedKind(faultnode.StaleIndex),
+	newSwitchedKind(faultnode.WrongMetadata),
+	newSwitchedKind(faultnode.FullDisk),
+	{"wipe", identity.RoleNode, true, killProcess, wipeDisk},
 	{"old_disk", identity.RoleNode, true, saveDisk, restoreDisk},
 	// The status cannot show corruption that no read has found, so only a wipe ends this fault.
-	{"corrupt", identity.RoleNode, true, corruptFiles, wipeNode},
+	{"corrupt", identity.RoleNode, true, corruptFiles, wipeDisk},
 	{"controller_kill", identity.RoleController, false, killProcess, startProcess},
+	{"controller_pause", identity.RoleController, false, pauseProcess, resumeProcess},
+	{"controller_partition", identity.RoleController, false, partitionGroup, reconnectGroup},
+	{"controller_wipe", identity.RoleController, false, killProcess, wipeDisk},
+	{"controller_old_disk", identity.RoleController, false, saveDisk, restoreDisk},
 	{"gateway_kill", identity.RoleGateway, false, killProcess, startProcess},
+	{"gateway_pause", identity.RoleGateway, false, pauseProcess, resumeProcess},
+	{"gateway_partition", identity.RoleGateway, false, partitionGroup, reconnectGroup},
+}
+
+// newSwitchedKind returns a fault that runs inside a node.
+func newSwitchedKind(fault faultnode.Fault) faultKind {
+	setFault := func(fault faultnode.Fault) func(*scheduler, testbed.Process) error {
+		return func(s *scheduler, p testbed.Process) error {
+			return faultnode.Switch(getFaultFilePath(s.directory, p.Peer.ID)).SetFault(fault)
+		}
+	}
+	return faultKind{string(fault), identity.RoleNode, true, setFault(fault), setFault("")}
+}
+
+func getFaultFilePath(directory, nodeID string) string {
+	return filepath.Join(directory, nodeID+".fault")
 }
 
 func killProcess(_ *scheduler, p testbed.Process) error {
@@ -46,12 +72,16 @@ func startProcess(_ *scheduler, p testbed.Process) error  { return p.Start() }
 func pauseProcess(_ *scheduler, p testbed.Process) error  { return p.Signal(syscall.SIGSTOP) }
 func resumeProcess(_ *scheduler, p testbed.Process) error { return p.Signal(syscall.SIGCONT) }
 func reconnectNode(_ *scheduler, p testbed.Process) error { return p.Host.SetFilter(network.Filter{}) }
-func wipeNode(s *scheduler, p testbed.Process) error      { return s.lab.WipeNodes(p.Peer.ID) }
 
-// partitionNode disconnects a node from all other addresses or from a random half. Gateways and
-// controllers share one address.
-func partitionNode(s *scheduler, p testbed.Process) error {
-	blocked, isTotal := []netip.Addr{}, s.random.IntN(2) == 0
+func wipeDisk(_ *scheduler, p testbed.Process) error {
+	p.Kill()
+	return errors.Join(os.RemoveAll(p.GetInfo().DataDirectory), p.Start())
+}
+
+// chooseBlockedAddresses returns all addresses but a node's own, or a random half. Gateways and
+// controllers share the router's address.
+func chooseBlockedAddresses(s *scheduler, p testbed.Process) (blocked []netip.Addr) {
+	isTotal := s.random.IntN(2) == 0
 	if isTotal || s.random.IntN(2) == 0 {
 		blocked = append(blocked, s.lab.Network.Config.GetRouterAddress())
 	}
@@ -60,22 +90,34 @@ func partitionNode(s *scheduler, p testbed.Process) error {
 			blocked = append(blocked, host.Address)
 		}
 	}
-	return p.Host.SetFilter(network.Filter{BlockedDestinations: blocked, BlockedSources: blocked})
+	return blocked
 }
 
-func getLieMarkerPath(directory, nodeID string) string {
-	return filepath.Join(directory, nodeID+".lie")
+// partitionNode drops packets in one direction or in both.
+func partitionNode(s *scheduler, p testbed.Process) error {
+	blocked := chooseBlockedAddresses(s, p)
+	filters := []network.Filter{{BlockedDestinations: blocked}, {BlockedSources: blocked}, {BlockedDestinations: blocked, BlockedSources: blocked}}
+	return p.Host.SetFilter(filters[s.random.IntN(len(filters))])
 }
 
-func startLying(s *scheduler, p testbed.Process) error {
-	return os.WriteFile(getLieMarkerPath(s.directory, p.Peer.ID), nil, 0o600)
+// partitionGroup drops what a controller or a gateway sends, except for a gateway's responses to clients.
+func partitionGroup(s *scheduler, p testbed.Process) error {
+	var clientPort uint16
+	if p.Peer.Role == identity.RoleGateway {
+		address, err := netip.ParseAddrPort(strings.TrimPrefix(p.GetInfo().URL, "http://"))
+		if err != nil {
+			return err
+		}
+		clientPort = address.Port()
+	}
+	return s.lab.Network.FilterGroup(getGroupID(p.Peer), chooseBlockedAddresses(s, p), clientPort)
 }
 
-func stopLying(s *scheduler, p testbed.Process) error {
-	return os.Remove(getLieMarkerPath(s.directory, p.Peer.ID))
+func reconnectGroup(s *scheduler, p testbed.Process) error {
+	return s.lab.Network.FilterGroup(getGroupID(p.Peer), nil, 0)
 }
 
-// saveDisk copies the data of a node, unless an earlier fault has left an older copy.
+// saveDisk copies the data of a process, unless an earlier fault has left an older copy.
 func saveDisk(_ *scheduler, p testbed.Process) error {
 	directory := p.GetInfo().DataDirectory
 	if _, err := os.Stat(directory + ".old"); !errors.Is(err, fs.ErrNotExist) {
@@ -88,7 +130,7 @@ func saveDisk(_ *scheduler, p testbed.Process) error {
 	return p.Start()
 }
 
-// restoreDisk exchanges the data of a node with its copy.
+// restoreDisk exchanges the data of a process with its copy.
 func restoreDisk(_ *scheduler, p testbed.Process) error {
 	directory := p.GetInfo().DataDirectory
 	p.Kill()

@@ -1,214 +1,225 @@
 package chaos
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"crypto/ed25519"
-	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vanterra/gimbal/client"
-	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/lab/load"
 )
 
 const (
-	workerCount   = 8
+	readerCount   = 6
+	writerCount   = 2
 	requestPeriod = 50 * time.Millisecond
 	// Writes go to the newest writeWindow blobs, so that they conflict and older blobs stay unchanged.
-	writeWindow    = 24
-	newBlobPeriod  = 500 * time.Millisecond
-	requestTimeout = 30 * time.Second
-	// readRetryTimeout is how long a saved blob may be refused before it counts as unreadable.
-	readRetryTimeout = 30 * time.Second
-	readRetryDelay   = 500 * time.Millisecond
-	maxResponseBytes = 1 << 20
+	writeWindow = 24
+	// retryTimeout is how long a request that must succeed may be refused.
+	retryTimeout = 30 * time.Second
+	retryDelay   = 500 * time.Millisecond
+	// longTTL outlasts every run, but not a clock that is wrong by days.
+	longTTL = 6 * time.Hour
+
+	// Above groupSize a blob has several hashed groups of stripes, and above streamedSize it is streamed.
+	groupSize    = 4 << 20
+	streamedSize = 16 << 20
+	maxBlobSize  = streamedSize + groupSize
 )
 
-// recorder sends requests to the gateways and records them.
-type recorder struct {
-	seed       uint64
-	blobURLs   []string
-	token      string
-	clusterKey ed25519.PublicKey
-	transport  *http.Transport
+// lifetime is how the workload treats a blob.
+type lifetime int
 
-	mutex      sync.Mutex
-	operations []*history.Operation
+const (
+	permanent lifetime = iota
+	longLived
+	shortLived
+	deletable
+	lifetimeCount
+)
+
+// testBlob determines the content of a blob. Its index is unique within a run.
+type testBlob struct{ index, size int }
+
+func (b testBlob) getLifetime() lifetime { return lifetime(b.index) % lifetimeCount }
+
+// workload chooses the requests of a run.
+type workload struct {
+	LoadOptions
+	*recorder
+
+	mutex sync.Mutex
+	// blobs and largeBlobs only grow, so a copy of either slice stays valid.
+	blobs, largeBlobs []testBlob
 }
 
-// generateContent returns the blob with this index. Blob 0 is empty, and one in eight may have several stripes.
-func (r *recorder) generateContent(index int) []byte {
-	if index == 0 {
-		return nil
-	}
+func (w *workload) generateContent(b testBlob) []byte {
 	var seed [32]byte
-	binary.LittleEndian.PutUint64(seed[:], r.seed)
-	binary.LittleEndian.PutUint64(seed[8:], uint64(index))
-	source := rand.NewChaCha8(seed)
-	random, maxSize := rand.New(source), 16<<10
-	if random.IntN(8) == 0 {
-		maxSize = 4 * params.StripeSize
-	}
-	content := make([]byte, 16+random.IntN(maxSize))
-	_, _ = source.Read(content) // It never fails.
+	binary.LittleEndian.PutUint64(seed[:], w.Seed)
+	binary.LittleEndian.PutUint64(seed[8:], uint64(b.index))
+	content := make([]byte, b.size)
+	_, _ = rand.NewChaCha8(seed).Read(content) // It never fails.
 	return content
 }
 
-func getBlobCount(elapsed time.Duration) int { return writeWindow + int(elapsed/newBlobPeriod) }
+func (w *workload) addBlob(size int) testBlob {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	b := testBlob{index: len(w.blobs), size: size}
+	w.blobs = append(w.blobs, b)
+	if size > groupSize {
+		w.largeBlobs = append(w.largeBlobs, b)
+	}
+	return b
+}
 
-// runLoad sends requests until stop is closed, and returns the number of blobs that they may have used.
-func (r *recorder) runLoad(ctx context.Context, stop <-chan struct{}) int {
-	startTime := time.Now()
+func (w *workload) getBlobs() (blobs, largeBlobs []testBlob) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.blobs, w.largeBlobs
+}
+
+// drawSmallSize gives one blob in eight up to 1 MiB. With 16 random bytes or more, no two blobs are equal.
+func drawSmallSize(random *rand.Rand) int {
+	if random.IntN(8) == 0 {
+		return 16 + random.IntN(1<<20-16)
+	}
+	return 16 + random.IntN(16<<10)
+}
+
+// drawLargeSize makes every second blob a streamed one.
+func drawLargeSize(random *rand.Rand, largeBlobCount int) int {
+	return []int{streamedSize, groupSize}[largeBlobCount%2] + 1 + random.IntN(groupSize)
+}
+
+// startLoad sends requests until stopLoad is called, which waits for the running ones.
+func (w *workload) startLoad(ctx context.Context) (stopLoad func()) {
+	w.addBlob(0)
+	loadContext, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	for worker := range workerCount {
-		workers.Go(func() {
-			random := rand.New(rand.NewPCG(r.seed, uint64(worker)+1))
-			for {
-				select {
-				case <-stop:
-					return
-				case <-time.After(requestPeriod):
-					r.sendRandomRequest(ctx, random, getBlobCount(time.Since(startTime)))
+	var workerIndex uint64
+	startWorkers := func(count int, period time.Duration, sendNext func(context.Context, *rand.Rand)) {
+		for range count {
+			workerIndex++
+			random := rand.New(rand.NewPCG(w.Seed, workerIndex))
+			workers.Go(func() {
+				for load.SleepUntil(loadContext, time.Now().Add(period)) {
+					sendNext(ctx, random)
 				}
-			}
-		})
-	}
-	workers.Wait()
-	return getBlobCount(time.Since(startTime))
-}
-
-// sendRandomRequest treats blobs by index modulo 4: 0 and 1 are permanent, 2 expire, and 3 are deleted.
-func (r *recorder) sendRandomRequest(ctx context.Context, random *rand.Rand, blobCount int) {
-	index, choice := blobCount-1-random.IntN(writeWindow), random.IntN(100)
-	if choice >= 50 {
-		index = random.IntN(blobCount)
-	}
-	operation, content := history.Operation{Gateway: random.IntN(len(r.blobURLs))}, r.generateContent(index)
-	if choice >= 20 {
-		if len(content) > 0 && random.IntN(2) == 0 {
-			first := random.IntN(len(content))
-			last := first + random.IntN(len(content)-first)
-			operation.Range = fmt.Sprintf("bytes=%d-%d", first, last)
-			r.readBlob(ctx, operation, content, content[first:last+1])
-		} else {
-			r.readBlob(ctx, operation, content, content)
+			})
 		}
-		return
 	}
-	operation.Kind = history.Put
-	if index%4 == 2 {
-		operation.TTL = time.Duration(1+random.IntN(8)) * time.Second
+	startWorkers(readerCount, requestPeriod, w.readRandomBlob)
+	startWorkers(writerCount, requestPeriod, w.changeRecentBlob)
+	startWorkers(1, w.UploadPeriod, func(ctx context.Context, random *rand.Rand) {
+		w.writeBlob(ctx, random, history.Put, w.addBlob(drawSmallSize(random)))
+	})
+	startWorkers(1, w.LargeUploadPeriod, func(ctx context.Context, random *rand.Rand) {
+		_, largeBlobs := w.getBlobs()
+		w.writeBlob(ctx, random, history.Put, w.addBlob(drawLargeSize(random, len(largeBlobs))))
+	})
+	return func() {
+		cancel()
+		workers.Wait()
 	}
-	if index%4 == 3 && choice < 8 {
-		operation.Kind = history.Delete
-	} else if choice >= 14 {
-		operation.Kind, operation.TTL = history.Extend, time.Duration(1+random.IntN(20))*time.Second
-	}
-	r.sendRequest(ctx, operation, content, nil)
 }
 
-// readAllBlobs reads each blob through each gateway.
-func (r *recorder) readAllBlobs(ctx context.Context, blobCount int) {
-	var group errgroup.Group
-	group.SetLimit(workerCount)
-	for index := range blobCount {
-		content := r.generateContent(index)
-		for gateway := range r.blobURLs {
+func chooseBlob(random *rand.Rand, blobs []testBlob, newestCount int) testBlob {
+	return blobs[len(blobs)-1-random.IntN(min(len(blobs), newestCount))]
+}
+
+func (w *workload) readRandomBlob(ctx context.Context, random *rand.Rand) {
+	blobs, largeBlobs := w.getBlobs()
+	b := chooseBlob(random, blobs, len(blobs))
+	if choice := random.IntN(100); choice == 0 && len(largeBlobs) > 0 {
+		b = chooseBlob(random, largeBlobs, len(largeBlobs))
+	} else if choice < 40 {
+		b = chooseBlob(random, blobs, writeWindow)
+	}
+	operation, content := history.Operation{Kind: history.Get, Gateway: random.IntN(len(w.gatewayURLs))}, w.generateContent(b)
+	expected := content
+	if b.size > 0 && random.IntN(2) == 0 {
+		first := random.IntN(b.size)
+		last := first + random.IntN(b.size-first)
+		operation.Range, expected = fmt.Sprintf("bytes=%d-%d", first, last), content[first:last+1]
+	}
+	w.sendUntilAnswered(ctx, operation, content, expected)
+}
+
+func (w *workload) changeRecentBlob(ctx context.Context, random *rand.Rand) {
+	blobs, _ := w.getBlobs()
+	b, kind := chooseBlob(random, blobs, writeWindow), history.Put
+	if choice := random.IntN(10); choice < 4 && b.getLifetime() == deletable {
+		kind = history.Delete
+	} else if choice >= 7 {
+		kind = history.Extend
+	}
+	w.writeBlob(ctx, random, kind, b)
+}
+
+// writeBlob sends one attempt, so that failed writes stay undecided.
+func (w *workload) writeBlob(ctx context.Context, random *rand.Rand, kind history.Kind, b testBlob) {
+	operation := history.Operation{Kind: kind, Gateway: random.IntN(len(w.gatewayURLs))}
+	switch {
+	case kind == history.Extend:
+		operation.TTL = time.Duration(1+random.IntN(20)) * time.Second
+	case b.getLifetime() == shortLived:
+		operation.TTL = time.Duration(1+random.IntN(8)) * time.Second
+	case b.getLifetime() == longLived:
+		operation.TTL = longTTL
+	}
+	w.sendRequest(ctx, operation, w.generateContent(b), nil)
+}
+
+// verifyService requires of each gateway that it stores a new blob, and answers reads of that blob
+// and of up to sampleSize random others.
+func (w *workload) verifyService(ctx context.Context, random *rand.Rand, sampleSize int) {
+	blobs, _ := w.getBlobs()
+	blobs = slices.Clone(blobs)
+	random.Shuffle(len(blobs), func(i, j int) { blobs[i], blobs[j] = blobs[j], blobs[i] })
+	blobs = blobs[:min(len(blobs), sampleSize)]
+	for gateway := range w.gatewayURLs {
+		b := w.addBlob(drawSmallSize(random))
+		w.sendUntilAnswered(ctx, history.Operation{Kind: history.Put, Gateway: gateway}, w.generateContent(b), nil)
+		blobs = append(blobs, b)
+	}
+	w.readBlobs(ctx, blobs)
+}
+
+// readBlobs reads each blob through each gateway. It ends early once a read has run out of retries,
+// since each further one might take as long.
+func (w *workload) readBlobs(ctx context.Context, blobs []testBlob) {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(readerCount)
+	for _, b := range blobs {
+		for gateway := range w.gatewayURLs {
 			group.Go(func() error {
-				r.readBlob(ctx, history.Operation{Gateway: gateway}, content, content)
+				if content := w.generateContent(b); groupContext.Err() == nil {
+					if o := w.sendUntilAnswered(ctx, history.Operation{Kind: history.Get, Gateway: gateway}, content, content); o.IsUnknown() {
+						return fmt.Errorf("blob %s has no answer from gateway %d: %s", o.BlobID, gateway, cmp.Or(o.Error, o.Message))
+					}
+				}
 				return nil
 			})
 		}
 	}
-	_ = group.Wait() // Failures are in the history.
+	w.recordError(group.Wait())
 }
 
-// readBlob repeats a read until it has a definite answer, for up to readRetryTimeout.
-func (r *recorder) readBlob(ctx context.Context, operation history.Operation, content, expected []byte) {
-	operation.Kind = history.Get
-	for deadline := time.Now().Add(readRetryTimeout); !operation.IsLastAttempt; {
+// sendUntilAnswered repeats a request until it has a definite answer, for up to retryTimeout.
+func (w *workload) sendUntilAnswered(ctx context.Context, operation history.Operation, content, expected []byte) *history.Operation {
+	for deadline := time.Now().Add(retryTimeout); ; {
 		operation.IsLastAttempt = time.Now().After(deadline)
-		if !r.sendRequest(ctx, operation, content, expected).IsUnknown() || !load.SleepUntil(ctx, time.Now().Add(readRetryDelay)) {
-			return
+		o := w.sendRequest(ctx, operation, content, expected)
+		if !o.IsUnknown() || o.IsLastAttempt || !load.SleepUntil(ctx, time.Now().Add(retryDelay)) {
+			return o
 		}
 	}
-}
-
-// sendRequest completes and records o. expected is the correct body of a read.
-func (r *recorder) sendRequest(ctx context.Context, o history.Operation, content, expected []byte) *history.Operation {
-	o.BlobID, o.BlobSize, o.Start = blob.ID(blob.Sum(content)).String(), int64(len(content)), time.Now()
-	body, err := r.fetchResponse(ctx, &o, content)
-	o.End = time.Now()
-	if err != nil {
-		o.Error, o.IsTimeout = err.Error(), errors.Is(err, context.DeadlineExceeded)
-	}
-	if o.Kind == history.Get && o.Status/100 == 2 {
-		o.Body = &history.Body{
-			Length: len(body), ExpectedLength: len(expected), Hash: fmt.Sprintf("%x", sha256.Sum256(body)),
-			ExpectedHash: fmt.Sprintf("%x", sha256.Sum256(expected[:min(len(body), len(expected))])),
-		}
-	} else if o.Kind != history.Delete && o.HasSucceeded() {
-		o.Certificate = r.verifyCertificate(body)
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.operations = append(r.operations, &o)
-	return &o
-}
-
-// fetchResponse sets the status and headers in o, and returns as much of the body as arrived.
-func (r *recorder) fetchResponse(ctx context.Context, o *history.Operation, content []byte) ([]byte, error) {
-	method, url, body := http.MethodGet, r.blobURLs[o.Gateway]+"/"+o.BlobID, io.Reader(nil)
-	switch o.Kind {
-	case history.Put:
-		method, url, body = http.MethodPut, r.blobURLs[o.Gateway], bytes.NewReader(content)
-	case history.Extend:
-		method, url = http.MethodPost, url+"/extend"
-	case history.Delete:
-		method = http.MethodDelete
-	}
-	if o.TTL > 0 {
-		url += "?ttl=" + o.TTL.String()
-	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, url, body)
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Authorization", "Bearer "+r.token)
-	if o.Range != "" {
-		request.Header.Set("Range", o.Range)
-	}
-	response, err := r.transport.RoundTrip(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	o.Status, o.RetryAfter = response.StatusCode, response.Header.Get("Retry-After")
-	return io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
-}
-
-func (r *recorder) verifyCertificate(body []byte) *history.Certificate {
-	var claimed client.Certificate
-	if err := json.Unmarshal(body, &claimed); err != nil {
-		return &history.Certificate{Error: err.Error()}
-	}
-	verified, err := client.VerifyCertificate(claimed.Encoded, r.clusterKey)
-	if err != nil {
-		return &history.Certificate{Error: err.Error()}
-	}
-	return &history.Certificate{BlobID: verified.ID.String(), Size: verified.Size, ExpiresAt: verified.ExpiresAt}
 }

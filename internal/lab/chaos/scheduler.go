@@ -19,21 +19,23 @@ const (
 	rotationPeriod   = 700 * time.Millisecond
 	faultPeriod      = 500 * time.Millisecond
 	maxFaultDuration = 4 * time.Second
-	controlTimeout   = 10 * time.Second
+	controlTimeout   = 3 * time.Second
 	recoveryTimeout  = 2 * time.Minute
 	// statusDelay is the time after a restart during which the status may still describe the old process.
 	statusDelay = 3 * time.Second
 	// rotationShardCount is how many shards of a partition one epoch may move to faulty nodes: those of
 	// two replaced nodes. Faults and rotations start only while that many more shards may fail.
 	rotationShardCount = 8
+	// faultsPerPhase is how many random faults separate two phases.
+	faultsPerPhase = 12
 )
 
 // fault is an injected fault whose shards count as failed.
 type fault struct {
 	faultKind
-	process  testbed.Process
-	healTime time.Time
-	isHealed bool
+	process             testbed.Process
+	startTime, healTime time.Time
+	isHealed            bool
 	// shards is by partition. After a data loss it accumulates over epochs.
 	shards []committee.ShardSet
 }
@@ -42,22 +44,26 @@ type fault struct {
 type scheduler struct {
 	Options
 	lab       *testbed.Testbed
+	workload  *workload
 	directory string
 	random    *rand.Rand
 	result    *Result
 
-	status                  control.Status
-	statusTime              time.Time
-	committee               *committee.Committee
-	faults                  []*fault
-	pendingKinds            []faultKind
-	rotationTime, faultTime time.Time
-	rotationCount           uint64
+	status                    control.Status
+	statusTime                time.Time
+	committee                 *committee.Committee
+	faults                    []*fault
+	endedFaults               []interval
+	pendingKinds              []faultKind
+	rotationTime, faultTime   time.Time
+	rotationCount, faultCount uint64
+	// isOutage is set while more than f shards are down on purpose. None of them loses data.
+	isOutage bool
 }
 
 // runFaults returns after Duration or EpochCount, with faults still in place.
 func (s *scheduler) runFaults(ctx context.Context) error {
-	for deadline := time.Now().Add(s.Duration); time.Now().Before(deadline) && (s.EpochCount == 0 || s.result.EpochCount < s.EpochCount); {
+	for deadline := time.Now().Add(s.Duration); time.Now().Before(deadline) && (s.EpochCount == 0 || s.status.Epoch <= s.EpochCount); {
 		isObserved, err := s.runStep(ctx)
 		if err != nil {
 			return err
@@ -71,7 +77,7 @@ func (s *scheduler) runFaults(ctx context.Context) error {
 		if !isFaultOverdue && s.hasShardReserve(s.faults) && time.Since(s.rotationTime) > rotationPeriod {
 			s.startEpoch(ctx)
 		} else if time.Since(s.faultTime) > faultPeriod {
-			if err := s.injectFault(); err != nil {
+			if err := s.injectRandomFault(ctx); err != nil {
 				return err
 			}
 		}
@@ -81,8 +87,13 @@ func (s *scheduler) runFaults(ctx context.Context) error {
 
 // waitUntilHealed returns once every fault has ended and every owner holds all its data.
 func (s *scheduler) waitUntilHealed(ctx context.Context) error {
+	return s.waitUntil(ctx, func() bool { return len(s.faults) == 0 && s.status.HandoverComplete })
+}
+
+// waitUntil runs steps until isReached holds for a new status.
+func (s *scheduler) waitUntil(ctx context.Context, isReached func() bool) error {
 	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); {
-		if isObserved, err := s.runStep(ctx); err != nil || isObserved && len(s.faults) == 0 && s.status.HandoverComplete {
+		if isObserved, err := s.runStep(ctx); err != nil || isObserved && isReached() {
 			return err
 		}
 	}
@@ -101,6 +112,7 @@ func (s *scheduler) runStep(ctx context.Context) (isObserved bool, err error) {
 				return false, fmt.Errorf("heal %s of %s: %w", f.name, f.process.Peer.ID, err)
 			}
 			f.isHealed, f.healTime = true, time.Now()
+			s.endedFaults = append(s.endedFaults, interval{f.name, f.process.Peer.ID, f.startTime, f.healTime.Add(statusDelay)})
 		}
 	}
 	for _, process := range s.lab.Processes {
@@ -115,7 +127,9 @@ func (s *scheduler) runStep(ctx context.Context) (isObserved bool, err error) {
 	for _, f := range s.faults {
 		s.updateShards(f)
 	}
-	s.result.MaxFailedShardCount = max(s.result.MaxFailedShardCount, countFailedShards(s.faults))
+	if !s.isOutage {
+		s.result.MaxFailedShardCount = max(s.result.MaxFailedShardCount, countFailedShards(s.faults))
+	}
 	s.faults = slices.DeleteFunc(s.faults, s.hasRecovered)
 	return true, nil
 }
@@ -137,7 +151,7 @@ func (s *scheduler) observeCluster(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		s.committee, s.result.EpochCount = current, current.Epoch-1
+		s.committee = current
 		s.Logger.Info("new epoch", "epoch", current.Epoch)
 	}
 	s.status, s.statusTime = status, requestTime
@@ -195,25 +209,46 @@ func (s *scheduler) hasRecovered(f *fault) bool {
 	})
 }
 
-// injectFault starts the next fault, if the fault model allows it. Kinds are drawn without
-// replacement, so that a short run has all of them. One controller and one gateway may be down.
-func (s *scheduler) injectFault() error {
+func (s *scheduler) newFault(kind faultKind, process testbed.Process) *fault {
+	f := &fault{faultKind: kind, process: process}
+	s.updateShards(f)
+	return f
+}
+
+// injectRandomFault starts the next fault, if the fault model allows it, or runs the next phase. Kinds
+// are drawn without replacement, so that a short run has all of them. One controller and one gateway
+// may be faulty.
+func (s *scheduler) injectRandomFault(ctx context.Context) error {
+	if s.faultCount%(faultsPerPhase+1) == faultsPerPhase {
+		s.faultCount++
+		return s.runPhase(ctx, phases[(s.Seed+s.faultCount/(faultsPerPhase+1))%uint64(len(phases))])
+	}
 	if len(s.pendingKinds) == 0 {
 		s.pendingKinds = slices.Clone(faultKinds)
 		s.random.Shuffle(len(faultKinds), func(i, j int) { s.pendingKinds[i], s.pendingKinds[j] = s.pendingKinds[j], s.pendingKinds[i] })
 	}
-	kind := s.pendingKinds[0]
-	candidates := slices.DeleteFunc(slices.Clone(s.lab.Processes), func(p testbed.Process) bool { return p.Peer.Role != kind.role || s.isFaulty(p.Peer.ID) })
-	f := &fault{faultKind: kind, process: candidates[s.random.IntN(len(candidates))]}
-	s.updateShards(f)
-	isRoleFaulty := slices.ContainsFunc(s.faults, func(other *fault) bool { return other.role == kind.role })
-	if kind.role != identity.RoleNode && isRoleFaulty || !s.hasShardReserve(append(slices.Clone(s.faults), f)) {
-		return nil
+	for index, kind := range s.pendingKinds {
+		if kind.role != identity.RoleNode && slices.ContainsFunc(s.faults, func(other *fault) bool { return other.role == kind.role }) {
+			continue
+		}
+		candidates := s.getHealthyProcesses(kind.role)
+		f := s.newFault(kind, candidates[s.random.IntN(len(candidates))])
+		if !s.hasShardReserve(append(slices.Clone(s.faults), f)) {
+			return nil
+		}
+		s.pendingKinds = slices.Delete(s.pendingKinds, index, index+1)
+		s.faultCount++
+		s.result.FaultCounts[f.name]++
+		return s.injectFault(f, time.Duration(s.random.Int64N(int64(maxFaultDuration))))
 	}
+	return nil
+}
+
+// injectFault starts f. The first step after duration heals it.
+func (s *scheduler) injectFault(f *fault, duration time.Duration) error {
 	s.Logger.Info("injecting", "fault", f.name, "process", f.process.Peer.ID)
-	s.faults, s.pendingKinds, s.faultTime = append(s.faults, f), s.pendingKinds[1:], time.Now()
-	f.healTime = s.faultTime.Add(time.Duration(s.random.Int64N(int64(maxFaultDuration))))
-	s.result.FaultCounts[f.name]++
+	s.faults, s.faultTime = append(s.faults, f), time.Now()
+	f.startTime, f.healTime = s.faultTime, s.faultTime.Add(duration)
 	if err := f.inject(s, f.process); err != nil {
 		return fmt.Errorf("inject %s into %s: %w", f.name, f.process.Peer.ID, err)
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -11,6 +12,14 @@ const (
 	DeletionDelay = 60 * time.Second
 	// expiryTolerance covers the rounding of expiry times.
 	expiryTolerance = time.Second
+	// maxWait is the 10 s after which a stream without progress is reset, plus 1 s of tolerance.
+	maxWait = 11 * time.Second
+	// maxOverloadDelay is the promised 1 s, plus the stalls that are too short for the client to measure.
+	maxOverloadDelay = 1100 * time.Millisecond
+	// Any other refusal comes 0.9 s after the last progress, which a client cannot see. Up to
+	// maxSmallBlobSize, the transfer before it is assumed to take no longer than that timeout.
+	maxRefusalDelay  = 2 * time.Second
+	maxSmallBlobSize = 1 << 20
 )
 
 // Rule names a condition that must hold for each operation.
@@ -22,6 +31,8 @@ const (
 	ShortBody          Rule = "short_body"
 	FalseNotFound      Rule = "false_404"
 	Unreadable         Rule = "unreadable"
+	Unwritable         Rule = "unwritable"
+	SlowRefusal        Rule = "slow_refusal"
 	InvalidCertificate Rule = "invalid_certificate"
 	ShortenedLife      Rule = "shortened_life"
 	Hang               Rule = "hang"
@@ -41,9 +52,14 @@ type Violation struct {
 // Verdict is the result of Check. Its counts show how much the history was able to decide.
 type Verdict struct {
 	Violations []Violation
-	// SavedReadCount counts reads of blobs that were certainly saved, and FailedReadCount those of
-	// them without a complete 2xx response.
-	SavedReadCount, FailedReadCount int
+	// SavedReadCount counts reads of blobs that were certainly saved, and FailedReadCounts, by cause,
+	// those of them without a complete 2xx response.
+	SavedReadCount   int
+	FailedReadCounts map[string]int
+	// SlowestRefusal is the longest time to a read's 503, without stalls.
+	SlowestRefusal time.Duration
+	// FirstEpoch and LastEpoch bound the epochs of the certificates.
+	FirstEpoch, LastEpoch uint64
 	// DeletedReadCount and ExpiredReadCount count reads that must not return content.
 	DeletedReadCount, ExpiredReadCount  int
 	CertificateCount, UnknownWriteCount int
@@ -57,7 +73,7 @@ func Check(operations []*Operation) Verdict {
 			writesByBlob[operation.BlobID] = append(writesByBlob[operation.BlobID], operation)
 		}
 	}
-	var verdict Verdict
+	verdict := Verdict{FailedReadCounts: map[string]int{}}
 	for _, operation := range operations {
 		writes := writesByBlob[operation.BlobID]
 		saving := writes.findSavingWrite(operation)
@@ -65,9 +81,11 @@ func Check(operations []*Operation) Verdict {
 		switch {
 		case operation.Kind == Get:
 			verdict.checkBody(operation)
+			verdict.checkLatency(operation)
 			verdict.checkRead(operation, saving, writes)
 		case operation.IsUnknown():
 			verdict.UnknownWriteCount++
+			verdict.reportIf(operation.IsLastAttempt, Unwritable, operation, nil)
 		case operation.Kind != Delete && operation.HasSucceeded():
 			verdict.checkCertificate(operation, saving)
 		}
@@ -99,13 +117,21 @@ func (v *Verdict) checkBody(o *Operation) {
 	}
 }
 
+func (v *Verdict) checkLatency(o *Operation) {
+	delay := o.End.Sub(o.Start) - o.StallDuration
+	v.reportIf(o.LongestWait-o.StallDuration > maxWait || o.IsTimeout && delay > maxWait, Hang, o, nil)
+	if o.Status == http.StatusServiceUnavailable {
+		v.SlowestRefusal = max(v.SlowestRefusal, delay)
+		v.reportIf(o.Code == "overloaded" && delay > maxOverloadDelay || o.BlobSize <= maxSmallBlobSize && delay > maxRefusalDelay, SlowRefusal, o, nil)
+	}
+}
+
 func (v *Verdict) checkRead(o, saving *Operation, writes blobWrites) {
-	v.reportIf(o.IsTimeout, Hang, o, nil)
 	hasContent := o.Status/100 == 2
 	if saving != nil {
 		v.SavedReadCount++
 		if !o.HasSucceeded() {
-			v.FailedReadCount++
+			v.FailedReadCounts[o.getFailureCause()]++
 		}
 		v.reportIf(o.IsLastAttempt && o.IsUnknown(), Unreadable, o, saving)
 	} else if deletion := writes.findEffectiveDeletion(o); deletion != nil {
@@ -124,6 +150,7 @@ func (v *Verdict) checkCertificate(o, saving *Operation) {
 		v.reportIf(true, InvalidCertificate, o, nil)
 		return
 	}
+	v.FirstEpoch, v.LastEpoch = min(cmp.Or(v.FirstEpoch, c.Epoch), c.Epoch), max(v.LastEpoch, c.Epoch)
 	if c.ExpiresAt != nil {
 		v.reportIf(o.TTL == 0 || !c.isLiveAt(o.Start.Add(o.TTL-expiryTolerance)), InvalidCertificate, o, nil)
 		v.reportIf(saving != nil && saving.Certificate.isLiveAt(*c.ExpiresAt), ShortenedLife, o, saving)

@@ -27,13 +27,23 @@ func setTTL(ttl time.Duration) edit {
 	return func(o *Operation) { o.TTL, o.Certificate.ExpiresAt = ttl, new(o.Start.Add(ttl)) }
 }
 
+// setDelay makes the response arrive all at once after delaySeconds, which include stallSeconds.
+func setDelay(delaySeconds, stallSeconds float64) edit {
+	return func(o *Operation) {
+		o.LongestWait, o.StallDuration = time.Duration(delaySeconds*float64(time.Second)), time.Duration(stallSeconds*float64(time.Second))
+		o.End = o.Start.Add(o.LongestWait)
+	}
+}
+
 func TestCheckReportsExactlyTheViolatedRule(t *testing.T) {
 	type operations = []*Operation
 	put, shortPut, deletion := newOperation(Put, 0, 201), newOperation(Put, 0, 201, setTTL(10*time.Second)), newOperation(Delete, 10, 204)
 	truncateBody := func(o *Operation) { o.Body.Length-- }
 	corruptBody := func(o *Operation) { o.Body.Hash = "x" }
 	resetConnection := func(o *Operation) { o.Error = "reset" }
-	setTimeout := func(o *Operation) { o.IsTimeout = true }
+	setTimeout := func(o *Operation) { o.IsTimeout, o.End = true, o.Start.Add(30*time.Second) }
+	setOverloaded := func(o *Operation) { o.Code = "overloaded" }
+	setLastAttempt := func(o *Operation) { o.IsLastAttempt = true }
 	for name, test := range map[string]struct {
 		history  operations
 		expected Rule
@@ -58,7 +68,14 @@ func TestCheckReportsExactlyTheViolatedRule(t *testing.T) {
 		"content 61 s after delete":  {operations{put, deletion, newOperation(Get, 72, 200)}, ServedAfterDelete},
 		"unknown upload":             {operations{put, deletion, newOperation(Put, 20, 0, setTimeout), newOperation(Get, 72, 200)}, ""},
 		"refusal":                    {operations{put, newOperation(Get, 5, 503)}, ""},
-		"refusal of last attempt":    {operations{put, newOperation(Get, 5, 503, func(o *Operation) { o.IsLastAttempt = true })}, Unreadable},
+		"refusal of last attempt":    {operations{put, newOperation(Get, 5, 503, setLastAttempt)}, Unreadable},
+		"refusal of last upload":     {operations{newOperation(Put, 5, 503, setLastAttempt)}, Unwritable},
+		"overload after 1 s":         {operations{newOperation(Get, 5, 503, setOverloaded)}, ""},
+		"overload after 1.2 s":       {operations{newOperation(Get, 5, 503, setOverloaded, setDelay(1.2, 0))}, SlowRefusal},
+		"overload after a stall":     {operations{newOperation(Get, 5, 503, setOverloaded, setDelay(4, 3))}, ""},
+		"refusal after 3 s":          {operations{newOperation(Get, 5, 503, setDelay(3, 0))}, SlowRefusal},
+		"no byte for 12 s":           {operations{put, newOperation(Get, 5, 200, setDelay(12, 0))}, Hang},
+		"no byte during a stall":     {operations{put, newOperation(Get, 5, 200, setDelay(12, 4))}, ""},
 		"no Retry-After":             {operations{newOperation(Put, 5, 503, func(o *Operation) { o.RetryAfter = "" })}, MissingRetryAfter},
 		"read timeout":               {operations{newOperation(Get, 5, 0, setTimeout)}, Hang},
 		"status 500":                 {operations{newOperation(Get, 5, 500)}, UnexpectedStatus},

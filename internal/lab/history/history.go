@@ -3,6 +3,7 @@
 package history
 
 import (
+	"fmt"
 	"net/http"
 	"time"
 )
@@ -29,15 +30,24 @@ type Operation struct {
 	// TTL is 0 for no expiry.
 	TTL   time.Duration `json:"ttl,omitempty"`
 	Range string        `json:"range,omitempty"`
-	// IsLastAttempt marks a Get after which the client stopped retrying.
+	// IsLastAttempt marks a request that had to succeed, after which the client stopped retrying.
 	IsLastAttempt bool `json:"is_last_attempt,omitempty"`
 
 	// Status is 0 if no response header arrived.
 	Status     int    `json:"status"`
 	RetryAfter string `json:"retry_after,omitempty"`
+	// Code and Message come from the body of an error response.
+	Code    string `json:"code,omitempty"`
+	Message string `json:"message,omitempty"`
 	// Error is the transport error, before or within the body.
 	Error     string `json:"error,omitempty"`
 	IsTimeout bool   `json:"is_timeout,omitempty"`
+	// LongestWait is the longest time in which no byte of the response arrived.
+	LongestWait time.Duration `json:"longest_wait"`
+	// StallDuration is the part of the request in which the gateway or the client was not running.
+	StallDuration time.Duration `json:"stall_duration,omitempty"`
+	// GatewayFault names the fault that was injected into the gateway during the request, if any.
+	GatewayFault string `json:"gateway_fault,omitempty"`
 
 	// Body is set for a Get with a 2xx status.
 	Body *Body `json:"body,omitempty"`
@@ -58,6 +68,7 @@ type Certificate struct {
 	Error  string `json:"error,omitempty"`
 	BlobID string `json:"blob_id"`
 	Size   int64  `json:"size"`
+	Epoch  uint64 `json:"epoch"`
 	// ExpiresAt is nil for no expiry.
 	ExpiresAt *time.Time `json:"expires_at"`
 }
@@ -72,6 +83,20 @@ func (o *Operation) HasSucceeded() bool { return o.Status/100 == 2 && o.Error ==
 // IsUnknown reports whether the request has no definite answer. Such a write may take effect at any
 // time after its start.
 func (o *Operation) IsUnknown() bool { return !o.HasSucceeded() && o.Status != http.StatusNotFound }
+
+// getFailureCause classifies a request that has not succeeded.
+func (o *Operation) getFailureCause() string {
+	cause := fmt.Sprintf("%d %s", o.Status, o.Code)
+	if o.Status == 0 {
+		cause = "no response"
+	} else if o.Error != "" {
+		cause = "reset in the body"
+	}
+	if o.GatewayFault != "" {
+		cause += " during " + o.GatewayFault
+	}
+	return cause
+}
 
 // mayFollow reports whether o may have taken effect after earlier did, and before later ended.
 func (o *Operation) mayFollow(earlier, later *Operation) bool {

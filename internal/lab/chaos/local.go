@@ -1,0 +1,91 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/cluster"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/lab/network"
+	"github.com/vanterra/gimbal/internal/lab/testbed"
+)
+
+var (
+	// Few partitions and small stripes keep a handover short.
+	params = blob.Params{ShardCount: 64, PartitionCount: 4, StripeSize: 64 << 10}
+	// 17 nodes hold 3 or 4 shards each, so that some sets of them hold exactly f = 21.
+	clusterSize = cluster.Size{NodeCount: 17, StandbyCount: 2, GatewayCount: 2, ControllerCount: 3}
+)
+
+// RunLocal starts a cluster, and checks it under rotations and random faults. A violation is an error.
+// The result is nil if the cluster did not start or ctx ended. The caller must have called network.Isolate.
+func RunLocal(ctx context.Context, options Options) (*Result, error) {
+	for _, program := range []string{"nft", "setpriv"} {
+		if _, err := exec.LookPath(program); err != nil {
+			return nil, fmt.Errorf("network partitions require %s: %w", program, err)
+		}
+	}
+	return runInDirectory(ctx, options, func(directory string) (*Result, error) {
+		lab, err := startTestbed(ctx, options, directory)
+		if err != nil {
+			return nil, err
+		}
+		var gatewayURLs []string
+		for _, url := range lab.GetBlobURLs() {
+			gatewayURLs = append(gatewayURLs, strings.TrimSuffix(url, "/v1/blobs"))
+		}
+		w := &workload{LoadOptions: options.LoadOptions, recorder: newRecorder(gatewayURLs, lab.Cluster.Token, lab.Cluster.ClusterKey)}
+		result := &Result{FaultCounts: map[string]int{}, MaxFaulty: params.MaxFaulty()}
+		s := &scheduler{Options: options, lab: lab, workload: w, directory: directory, random: rand.New(rand.NewPCG(options.Seed, 0)), result: result}
+		err = w.recordHistory(ctx, options, func() error {
+			if err := s.runFaults(ctx); err != nil {
+				return err
+			}
+			return s.waitUntilHealed(ctx)
+		})
+		return result, errors.Join(err, lab.Kill(), w.checkHistory(result, s.endedFaults, directory))
+	})
+}
+
+// getGroupID returns the group under which a gateway or a controller runs. They share an address,
+// so a packet filter needs the group to tell them apart.
+func getGroupID(peer identity.Peer) int {
+	index, _ := strconv.Atoi(peer.ID[1:]) // An ID is a letter and an index.
+	return 60000 + 100*int(peer.Role) + index
+}
+
+// startTestbed runs every node as `gimbal-lab node`, so that any can lie. The first gateway has no
+// cache, so that each of its reads reaches the nodes.
+func startTestbed(ctx context.Context, options Options, directory string) (*testbed.Testbed, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	return testbed.Start(ctx, testbed.Config{
+		Directory: filepath.Join(directory, "cluster"), Executable: options.Executable, Params: params, Size: clusterSize,
+		Network:       network.Config{Subnet: network.DefaultSubnet},
+		EpochDuration: new(time.Duration(0)), // No scheduled rotations.
+		Logger:        options.Logger,
+		EditCommand: func(peer identity.Peer, command []string) []string {
+			if peer.Role == identity.RoleNode {
+				return slices.Concat([]string{self}, command[1:], []string{"--fault-file", getFaultFilePath(directory, peer.ID)})
+			}
+			if peer.ID == getGatewayID(0) {
+				command = append(command, "--cache-bytes=0")
+			}
+			return append([]string{"setpriv", "--keep-groups", "--pdeathsig=keep", "--regid", strconv.Itoa(getGroupID(peer))}, command...)
+		},
+	})
+}
