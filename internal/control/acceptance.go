@@ -18,7 +18,7 @@ func getUnacceptedPartitions(current *snapshot, node committee.NodeID, s *sessio
 	if current.committee == nil || current.hasReservation() || s.report.Epoch != current.committee.Epoch {
 		return committee.ShardSet{}
 	}
-	return s.report.SyncedPartitions.Intersect(current.committee.GetOwnedPartitions(node)).Subtract(current.getAcceptedPartitions(node))
+	return s.report.SyncedPartitions.Intersect(current.committee.GetOwnedPartitions(node)).Subtract(current.Acceptances[node])
 }
 
 // grantAcceptances stores, in one commit, an acceptance for each sync reported in this epoch.
@@ -26,7 +26,7 @@ func (t *term) grantAcceptances() error {
 	isDue := false
 	t.mutex.Lock()
 	if time.Since(t.acceptedAt) >= time.Duration(len(t.sessions))*acceptanceIntervalPerNode {
-		t.visitUnacceptedLocked(t.current, func(committee.NodeID, uint64, committee.ShardSet) { isDue = true })
+		t.visitUnacceptedLocked(t.current, func(committee.NodeID, committee.ShardSet) { isDue = true })
 	}
 	t.mutex.Unlock()
 	if !isDue {
@@ -43,11 +43,11 @@ func (t *term) grantAcceptances() error {
 	})
 }
 
-func (t *term) visitUnacceptedLocked(current *snapshot, visit func(node committee.NodeID, incarnation uint64, partitions committee.ShardSet)) {
+func (t *term) visitUnacceptedLocked(current *snapshot, visit func(node committee.NodeID, partitions committee.ShardSet)) {
 	for peer, s := range t.sessions {
 		node := committee.NodeID(peer.ID)
 		if partitions := getUnacceptedPartitions(current, node, s); peer.Role == identity.RoleNode && !partitions.IsEmpty() {
-			visit(node, s.incarnation, partitions)
+			visit(node, partitions)
 		}
 	}
 }
@@ -57,15 +57,9 @@ func (t *term) getAcceptanceLocked(node committee.NodeID, poll membership.Heartb
 	if t.witnessed == nil || t.witnessed.committee != t.current.committee || t.witnessed.hasReservation() {
 		return nil
 	}
-	epoch, acceptedCount := t.witnessed.getEpoch(), t.witnessed.getAcceptedPartitions(node).Count()
-	if acceptedCount == 0 || poll.Epoch == epoch && poll.AcceptedPartitions.Count() >= acceptedCount {
+	epoch, accepted := t.witnessed.getEpoch(), t.witnessed.Acceptances[node]
+	if accepted.IsEmpty() || poll.Epoch == epoch && poll.AcceptedPartitions.Count() >= accepted.Count() {
 		return nil
 	}
-	acceptance := &membership.Acceptance{Epoch: epoch, Node: node, Incarnations: map[int]uint64{}}
-	for incarnation, partitions := range t.witnessed.Acceptances[node] {
-		for partition := range partitions.All() {
-			acceptance.Incarnations[partition] = incarnation
-		}
-	}
-	return acceptance
+	return &membership.Acceptance{Epoch: epoch, Node: node, Partitions: accepted}
 }

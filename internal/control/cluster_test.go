@@ -50,7 +50,7 @@ type testCluster struct {
 	// The fields below record everything that a controller has stored or sent.
 	snapshots   []*snapshot
 	committees  map[uint64]*committee.Committee
-	acceptances map[uint64]map[committee.NodeID]map[int]uint64
+	acceptances map[uint64]map[committee.NodeID]committee.ShardSet
 	sentEpochs  map[uint64]bool
 }
 
@@ -80,7 +80,7 @@ func runClusterTest(t *testing.T, servingCount, standbyCount int, editConfig fun
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
 			t: t, store: &MemoryStore{}, processes: map[committee.NodeID]*testProcess{},
-			committees: map[uint64]*committee.Committee{}, acceptances: map[uint64]map[committee.NodeID]map[int]uint64{},
+			committees: map[uint64]*committee.Committee{}, acceptances: map[uint64]map[committee.NodeID]committee.ShardSet{},
 			sentEpochs: map[uint64]bool{},
 		}
 		c.config = Config{ClusterKey: testClusterKey, Genesis: newTestGenesis(servingCount, standbyCount)}
@@ -186,7 +186,7 @@ func (p *testProcess) buildReport(view *membership.View) membership.NodeReport {
 		IncompleteSlots: map[int]committee.ShardSet{}, HeldSlots: map[int]committee.ShardSet{},
 	}
 	for partition := range view.Committee.Params.PartitionCount {
-		_, isAccepted := view.Acceptances[partition]
+		isAccepted := view.AcceptedPartitions.Has(partition)
 		for shard := range view.Committee.Params.ShardCount {
 			slot := view.Committee.GetSlot(partition, shard)
 			isNew := slot.Owner == self && slot.Voter != self
@@ -274,7 +274,7 @@ func (c *testCluster) checkVotersLocked(next *committee.Committee) {
 			owner, epoch := c.findAcceptedOwnerLocked(next.Epoch, partition, shard)
 			isLaterOwner := func(s *snapshot) bool {
 				return s.getEpoch() > epoch && s.getEpoch() < next.Epoch &&
-					s.committee.GetSlot(partition, shard).Owner == voter && s.getAcceptedPartitions(voter).Has(partition)
+					s.committee.GetSlot(partition, shard).Owner == voter && s.Acceptances[voter].Has(partition)
 			}
 			assert.True(c.t, voter == owner || slices.ContainsFunc(c.snapshots, isLaterOwner),
 				"epoch %d names voter %q for slot %d/%d, but %q was accepted in epoch %d", next.Epoch, voter, partition, shard, owner, epoch)
@@ -287,7 +287,7 @@ func (c *testCluster) checkVotersLocked(next *committee.Committee) {
 func (c *testCluster) findAcceptedOwnerLocked(endEpoch uint64, partition, shard int) (owner committee.NodeID, ownerEpoch uint64) {
 	for epoch, earlier := range c.committees {
 		slot := earlier.GetSlot(partition, shard)
-		_, hasAcceptance := c.acceptances[epoch][slot.Owner][partition]
+		hasAcceptance := c.acceptances[epoch][slot.Owner].Has(partition)
 		if epoch > ownerEpoch && epoch < endEpoch && (hasAcceptance || c.sentEpochs[epoch] && slot.Voter == slot.Owner) {
 			owner, ownerEpoch = slot.Owner, epoch
 		}
@@ -303,7 +303,7 @@ func (c *testCluster) recordSentCommittee(signed []byte) {
 	c.sentEpochs[sent.Epoch] = true
 }
 
-// recordAcceptance checks that a partition keeps its first incarnation, and that no committee
+// recordAcceptance checks that accepted partitions stay accepted, and that no committee
 // that is already signed contradicts the acceptance.
 func (c *testCluster) recordAcceptance(signed []byte) {
 	acceptance, err := membership.ParseDocument[membership.Acceptance](signed, testPublicKey)
@@ -311,12 +311,10 @@ func (c *testCluster) recordAcceptance(signed []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.acceptances[acceptance.Epoch] == nil {
-		c.acceptances[acceptance.Epoch] = map[committee.NodeID]map[int]uint64{}
+		c.acceptances[acceptance.Epoch] = map[committee.NodeID]committee.ShardSet{}
 	}
-	for partition, incarnation := range c.acceptances[acceptance.Epoch][acceptance.Node] {
-		assert.Equal(c.t, incarnation, acceptance.Incarnations[partition])
-	}
-	c.acceptances[acceptance.Epoch][acceptance.Node] = acceptance.Incarnations
+	assert.Empty(c.t, c.acceptances[acceptance.Epoch][acceptance.Node].Subtract(acceptance.Partitions))
+	c.acceptances[acceptance.Epoch][acceptance.Node] = acceptance.Partitions
 	for epoch, later := range c.committees {
 		if epoch > acceptance.Epoch {
 			c.checkVotersLocked(later)

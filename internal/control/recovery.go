@@ -95,10 +95,8 @@ func (t *term) mergeDocuments(documents membership.Documents) error {
 // recovery, the operator's pending requests come from the highest revision.
 func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 	if isSameEpoch {
-		for node, byIncarnation := range other.Acceptances {
-			for incarnation, partitions := range byIncarnation {
-				s.addAcceptance(node, incarnation, partitions)
-			}
+		for node, partitions := range other.Acceptances {
+			s.addAcceptance(node, partitions)
 		}
 	}
 	if other.revision > s.revision && !s.isRecovered {

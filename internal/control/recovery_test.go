@@ -39,7 +39,7 @@ func TestRolledBackControllerRemembersAnAcceptance(t *testing.T) {
 				slot, partition, shard := findMovedSlot(t, c.rotate(RotateRequest{}))
 				disks["same epoch"] = c.store.Clone()
 				c.setProgress(progressSynced)
-				require.NotEmpty(t, c.processes[slot.Owner].agent.GetView().Acceptances)
+				require.NotEmpty(t, c.processes[slot.Owner].agent.GetView().AcceptedPartitions)
 				c.processes[slot.Owner].stop()
 
 				c.restartController(disks[name])

@@ -71,16 +71,14 @@ func TestNextVoterAndSources(t *testing.T) {
 	}
 }
 
-func TestAcceptanceKeepsItsFirstIncarnation(t *testing.T) {
+func TestWipedNodeGetsItsAcceptanceAgain(t *testing.T) {
 	runClusterTest(t, 8, 0, nil, func(t *testing.T, c *testCluster) {
 		node := c.processes["n0"]
-		first := node.agent.Incarnation()
+		accepted := node.agent.GetView().AcceptedPartitions
+		require.NotEmpty(t, accepted)
 		node.restart(vfs.NewMem())
 		c.waitForHandover()
-		require.NotEmpty(t, node.agent.GetView().Acceptances)
-		for _, incarnation := range node.agent.GetView().Acceptances {
-			require.Equal(t, first, incarnation)
-		}
+		require.Equal(t, accepted, node.agent.GetView().AcceptedPartitions)
 	})
 }
 

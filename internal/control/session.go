@@ -119,7 +119,7 @@ func (n *nodeObservation) isSlotAwaited(partition, shard int) bool {
 }
 
 func (o observation) isAccepted(node committee.NodeID, partition int) bool {
-	return o.getAcceptedPartitions(node).Has(partition)
+	return o.Acceptances[node].Has(partition)
 }
 
 // isReleased reports whether the next committee may drop source from the slot.

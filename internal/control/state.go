@@ -16,9 +16,8 @@ import (
 // state is what a controller must remember besides the committee and the policy.
 // It is the content of a checkpoint, whose signature domain carries the format version.
 type state struct {
-	// Acceptances holds the current epoch's accepted partitions of each node, keyed by the
-	// incarnation of the first accepted report.
-	Acceptances map[committee.NodeID]map[uint64]committee.ShardSet `cbor:"1,keyasint"`
+	// Acceptances holds the current epoch's accepted partitions of each node.
+	Acceptances map[committee.NodeID]committee.ShardSet `cbor:"1,keyasint"`
 	// PreviousWitnesses are the previous committee's witnesses, until a quorum of them has
 	// installed the current committee.
 	PreviousWitnesses witnessSet `cbor:"2,keyasint,omitempty"`
@@ -180,22 +179,6 @@ func (s *snapshot) hasReservation() bool {
 	return s.reservedEpoch > s.getEpoch()
 }
 
-func (s *state) getAcceptedPartitions(node committee.NodeID) committee.ShardSet {
-	var accepted committee.ShardSet
-	for _, partitions := range s.Acceptances[node] {
-		accepted = accepted.Union(partitions)
-	}
-	return accepted
-}
-
-// addAcceptance accepts those of partitions that are not yet accepted for node.
-func (s *state) addAcceptance(node committee.NodeID, incarnation uint64, partitions committee.ShardSet) {
-	added := partitions.Subtract(s.getAcceptedPartitions(node))
-	if added.IsEmpty() {
-		return
-	}
-	if s.Acceptances[node] == nil {
-		s.Acceptances[node] = map[uint64]committee.ShardSet{}
-	}
-	s.Acceptances[node][incarnation] = s.Acceptances[node][incarnation].Union(added)
+func (s *state) addAcceptance(node committee.NodeID, partitions committee.ShardSet) {
+	s.Acceptances[node] = s.Acceptances[node].Union(partitions)
 }

@@ -48,7 +48,7 @@ func (a *Agent) adoptAcceptance(signed []byte, persist persistFunc) error {
 		return err
 	}
 	// Within an epoch, a node's accepted partitions only grow.
-	isKnown := next.Epoch == a.acceptance.Epoch && len(next.Incarnations) <= len(a.acceptance.Incarnations)
+	isKnown := next.Epoch == a.acceptance.Epoch && next.Partitions.Count() <= a.acceptance.Partitions.Count()
 	if isKnown || next.Epoch != a.getEpoch() || string(next.Node) != a.config.Self.ID {
 		return nil
 	}

@@ -180,7 +180,7 @@ func (a *Agent) publishView() {
 	}
 	view := &View{Committee: a.committee, Advice: a.advice.restrictToEpoch(a.committee.Epoch)}
 	if a.acceptance.Epoch == a.committee.Epoch {
-		view.Acceptances = a.acceptance.Incarnations
+		view.AcceptedPartitions = a.acceptance.Partitions
 	}
 	a.view.Store(view)
 	close(*a.changed.Swap(new(make(chan struct{}))))

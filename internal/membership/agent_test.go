@@ -34,17 +34,17 @@ func TestPublishedViewSurvivesPowerLoss(t *testing.T) {
 	agent := newAgent(t, cluster, fs)
 	require.Nil(t, agent.GetView())
 	changed, first := agent.Changed(), cluster.Committee
-	incarnations := map[int]uint64{1: 7}
+	partitions := committee.ShardSet{}.With(1)
 	require.NoError(t, applyDocuments(agent, membership.Documents{
 		Committee:  cluster.Advance().Bytes(),
-		Acceptance: membership.SignDocument(cluster.ClusterKey, membership.Acceptance{Epoch: 2, Node: "n0", Incarnations: incarnations}),
+		Acceptance: membership.SignDocument(cluster.ClusterKey, membership.Acceptance{Epoch: 2, Node: "n0", Partitions: partitions}),
 	}))
 	<-changed
 
 	agent = newAgent(t, cluster, fs.CrashClone(vfs.CrashCloneCfg{}))
 	require.NoError(t, agent.Install(first.Bytes()))
 	require.EqualValues(t, 2, agent.GetView().Committee.Epoch)
-	require.Equal(t, incarnations, agent.GetView().Acceptances)
+	require.Equal(t, partitions, agent.GetView().AcceptedPartitions)
 }
 
 func TestAcceptanceAndAdviceAreBoundToTheirEpoch(t *testing.T) {
@@ -54,10 +54,10 @@ func TestAcceptanceAndAdviceAreBoundToTheirEpoch(t *testing.T) {
 		Documents: membership.Documents{Committee: cluster.Committee.Bytes()},
 		Advice:    &membership.Advice{Epoch: 1, DownNodes: map[committee.NodeID]bool{"n1": true}},
 	}))
-	accept := func(epoch uint64, node committee.NodeID) map[int]uint64 {
-		acceptance := membership.Acceptance{Epoch: epoch, Node: node, Incarnations: map[int]uint64{0: 1}}
+	accept := func(epoch uint64, node committee.NodeID) committee.ShardSet {
+		acceptance := membership.Acceptance{Epoch: epoch, Node: node, Partitions: committee.ShardSet{}.With(0)}
 		require.NoError(t, applyDocuments(agent, membership.Documents{Acceptance: membership.SignDocument(cluster.ClusterKey, acceptance)}))
-		return agent.GetView().Acceptances
+		return agent.GetView().AcceptedPartitions
 	}
 	require.Empty(t, accept(1, "n1"))
 	require.Empty(t, accept(2, "n0"))

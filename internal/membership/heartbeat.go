@@ -151,9 +151,7 @@ func (a *Agent) describeDocuments(collect *CollectRequest) Heartbeat {
 		heartbeat.CheckpointHash = blob.Sum(a.documents.Checkpoint)
 	}
 	if a.acceptance.Epoch == heartbeat.Epoch {
-		for partition := range a.acceptance.Incarnations {
-			heartbeat.AcceptedPartitions = heartbeat.AcceptedPartitions.With(partition)
-		}
+		heartbeat.AcceptedPartitions = a.acceptance.Partitions
 	}
 	if collect != nil {
 		heartbeat.Collected = &Documents{Checkpoint: a.documents.Checkpoint}

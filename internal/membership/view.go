@@ -5,10 +5,10 @@ import "github.com/vanterra/gimbal/internal/committee"
 // View is an immutable snapshot of what a process knows of the cluster.
 type View struct {
 	Committee *committee.Committee
-	// Acceptances maps a partition to the incarnation of this node's first accepted sync
-	// report in Committee.Epoch. It is empty on gateways.
-	Acceptances map[int]uint64
-	Advice      Advice
+	// AcceptedPartitions is where the controller accepted this node's index sync in Committee.Epoch.
+	// It is empty on gateways.
+	AcceptedPartitions committee.ShardSet
+	Advice             Advice
 }
 
 // Advice is unsigned and may be stale or empty, so safety never depends on it.

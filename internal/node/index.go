@@ -31,7 +31,7 @@ func (s *service) handleGetDigests(ctx context.Context, call *rpc.Call, request 
 	reply := wire.DigestsReply{Stamp: wire.Stamp{Epoch: view.Committee.Epoch}}
 	digests := make([]byte, 0, request.Partitions.Count()*digestSize)
 	for partition := range request.Partitions.All() {
-		if _, hasAcceptance := view.Acceptances[partition]; hasAcceptance {
+		if view.AcceptedPartitions.Has(partition) {
 			reply.Accepted = reply.Accepted.With(partition)
 		}
 		// The guard keeps the index from being dropped between the marker and the digest.

@@ -103,7 +103,7 @@ func (r *Reconciler) finishRounds(current *roles) {
 		if round == nil {
 			continue
 		}
-		_, hasAcceptance := current.view.Acceptances[partition]
+		hasAcceptance := current.view.AcceptedPartitions.Has(partition)
 		round.addAnswer(r.config.Self, indexAnswer{
 			poll: round.firstPoll, epoch: round.epoch,
 			isSynced: r.config.Store.IsSynced(partition), hasAcceptance: hasAcceptance,

@@ -29,7 +29,7 @@ func computeRoles(view *membership.View, self committee.NodeID) *roles {
 	result := &roles{view: view, partitions: make([]partitionRoles, params.PartitionCount)}
 	for partition := range result.partitions {
 		own := &result.partitions[partition]
-		_, hasAcceptance := view.Acceptances[partition]
+		hasAcceptance := view.AcceptedPartitions.Has(partition)
 		for shard := range params.ShardCount {
 			slot := view.Committee.GetSlot(partition, shard)
 			if slot.Owner == self {

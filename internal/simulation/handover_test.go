@@ -124,7 +124,7 @@ func TestListingThatFailsHalfwayIsNotASync(t *testing.T) {
 		s.moveSlots("A", "E")
 		s.advanceTime(30 * time.Second)
 		require.Len(t, s.auditDisks()["E"].entries, wire.MaxPageRecords)
-		require.Empty(t, s.getNode('E').process.Load().agent.GetView().Acceptances)
+		require.Empty(t, s.getNode('E').process.Load().agent.GetView().AcceptedPartitions)
 		require.Equal(t, control.NodeCatchingUp, s.getNodeState('E'))
 		s.finishScript()
 	})

@@ -161,7 +161,7 @@ func TestReleasedVoterDoesNotCountAsEmpty(t *testing.T) {
 		s.getNode('C').lies.Store(lieAbsent)
 		s.refuseMessages(func(m message) bool { return isBlocked(m) || m.isFrom("F") && !m.isTo(string(released)+"CD") })
 		s.readRepeatedly(b, 30*time.Second)
-		require.Empty(t, s.getNode('F').process.Load().agent.GetView().Acceptances)
+		require.Empty(t, s.getNode('F').process.Load().agent.GetView().AcceptedPartitions)
 		s.finishScript(b)
 	})
 }
