@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -45,9 +47,7 @@ func (c *Client) retry(ctx context.Context, attempt func(baseURL string) (madePr
 			return fmt.Errorf("retry budget of %v is spent at attempt %d: %w", max(c.config.RetryBudget, 0), failureCount+1, err)
 		}
 		// Jitter only adds, so no retry precedes Retry-After.
-		select {
-		case <-time.After(min(delay+rand.N(delay), remaining)):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, min(delay+rand.N(delay), remaining)) {
 			return context.Cause(ctx)
 		}
 	}

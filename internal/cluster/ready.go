@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -66,10 +67,8 @@ func (c *Cluster) waitUntil(ctx context.Context, check func() error) error {
 			c.logger.Warn("the cluster is not ready yet", "cause", cause)
 			reportTime = time.Now().Add(reportInterval)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("the cluster is not ready: %w: %w", cause, ctx.Err())
-		case <-time.After(pollInterval):
 		}
 	}
 }

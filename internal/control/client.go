@@ -16,6 +16,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -135,10 +136,8 @@ func (c *Client) WaitForStatus(ctx context.Context, isReached func(Status) bool)
 		if err == nil && isReached(status) || err != nil && (isFirst || errors.Is(err, ErrInvalid)) {
 			return status, err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, 2*retryDelay) {
 			return status, errors.Join(ctx.Err(), err)
-		case <-time.After(2 * retryDelay):
 		}
 	}
 }
@@ -151,10 +150,8 @@ func (e endpoint[Request, Reply]) callWithRetries(ctx context.Context, c *Client
 		if !errors.Is(err, ErrUnavailable) || time.Now().After(deadline) {
 			return reply, err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, retryDelay) {
 			return reply, err
-		case <-time.After(retryDelay):
 		}
 	}
 }

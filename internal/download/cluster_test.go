@@ -22,6 +22,7 @@ import (
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/rpc/rpctest"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -221,7 +222,7 @@ func (n *mockNode) handle(ctx context.Context, call *rpc.Call) error {
 		return errors.New("injected failure")
 	}
 	if b.statusDelay > 0 {
-		_ = wire.Sleep(ctx, b.statusDelay)
+		wait.Sleep(ctx, b.statusDelay)
 	}
 	stamp := wire.Stamp{Epoch: b.committee.Epoch}
 	switch call.Method {
@@ -271,7 +272,7 @@ func (n *mockNode) handleRead(ctx context.Context, call *rpc.Call, b behavior) e
 }
 
 func (n *mockNode) sendSliver(ctx context.Context, call *rpc.Call, b behavior, header wire.SliverHeader) error {
-	if b.delay > 0 && wire.Sleep(ctx, b.delay) != nil {
+	if b.delay > 0 && !wait.Sleep(ctx, b.delay) {
 		return ctx.Err()
 	}
 	layout := n.blob.metadata.Layout()

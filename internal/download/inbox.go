@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -50,10 +51,7 @@ func (b *inbox) push(e event) {
 	isUrgent := b.countEvent(&e)
 	b.mutex.Unlock()
 	if isUrgent {
-		select {
-		case b.ready <- struct{}{}:
-		default:
-		}
+		wait.SendSignal(b.ready)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/rpc/rpctest"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -207,7 +208,7 @@ func (m *model) injectFaults(ctx context.Context) {
 					m.network.Pause(string(node))
 				}
 			}
-			_ = wire.Sleep(ctx, duration)
+			wait.Sleep(ctx, duration)
 		}
 		for range 20 {
 			applyAndWait(*modelFault, 450*time.Millisecond)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/download"
-	"github.com/vanterra/gimbal/internal/wire"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -109,7 +109,8 @@ func TestStuckFetchesDoNotKeepHealthyReadsOut(t *testing.T) {
 		const stuckMark = "stuck"
 		h.beforeFetch = func(ctx context.Context, request download.Request) error {
 			if string(request.ID[:len(stuckMark)]) == stuckMark {
-				return wire.Sleep(ctx, time.Hour)
+				wait.Sleep(ctx, time.Hour)
+				return ctx.Err()
 			}
 			return nil
 		}

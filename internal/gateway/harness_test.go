@@ -22,7 +22,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
 	"github.com/vanterra/gimbal/internal/download"
 	"github.com/vanterra/gimbal/internal/upload"
-	"github.com/vanterra/gimbal/internal/wire"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -76,8 +76,8 @@ func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink 
 			return err
 		}
 	}
-	if err := wire.Sleep(ctx, latency); err != nil {
-		return err
+	if !wait.Sleep(ctx, latency) {
+		return ctx.Err()
 	}
 	if !isStored || !record.IsLive(time.Now()) {
 		return download.ErrNotFound
@@ -98,8 +98,8 @@ func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink 
 	})
 	sink.OnRecord(record)
 	for offset, arrivalTime := range arrivalTimes {
-		if err := wire.Sleep(ctx, time.Until(arrivalTime)); err != nil {
-			return err
+		if !wait.Sleep(ctx, time.Until(arrivalTime)) {
+			return ctx.Err()
 		}
 		index := request.FirstStripe + offset
 		data := bufferpool.Get(layout.StripeLength(index))
@@ -338,8 +338,8 @@ func (c *testClient) Write(data []byte) (int, error) {
 	if c.status/100 != 2 {
 		return len(data), nil
 	}
-	if err := wire.Sleep(c.ctx, c.writeDelay); err != nil {
-		return 0, err
+	if !wait.Sleep(c.ctx, c.writeDelay) {
+		return 0, c.ctx.Err()
 	}
 	c.isCorrupt = c.isCorrupt || !bytes.HasPrefix(c.expected[min(c.receivedCount, len(c.expected)):], data)
 	c.receivedCount += len(data)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -244,7 +245,7 @@ func (r *blobReader) waitFor(f *fetch, event <-chan struct{}) error {
 	if r.w.status != 0 {
 		progressTime, timeout = time.Now(), streamTimeout
 	}
-	for !isClosed(event) && !isClosed(f.done) {
+	for !wait.IsClosed(event) && !wait.IsClosed(f.done) {
 		for _, handles := range [][]stripeHandle{r.recordHandles, r.handles} {
 			for _, handle := range handles {
 				if handle.fetch != nil && handle.fetch.getProgressTime().After(progressTime) {
@@ -264,20 +265,11 @@ func (r *blobReader) waitFor(f *fetch, event <-chan struct{}) error {
 		case <-time.After(remaining):
 		}
 	}
-	if !isClosed(f.done) || f.err == nil {
+	if !wait.IsClosed(f.done) || f.err == nil {
 		return nil
 	}
 	if f.sequence != 0 && f.sequence <= r.arrivalSequence {
 		return errStaleFailure
 	}
 	return f.err
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"slices"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -83,7 +85,7 @@ func (r *blobReader) takeStripe() (*stripeBuffer, error) {
 	}
 	r.fillReadAhead()
 	if f := r.handles[0].fetch; f != nil {
-		if !isClosed(f.done) && !isMemoryLow {
+		if !wait.IsClosed(f.done) && !isMemoryLow {
 			r.stream.readAheadCount = min(2*r.stream.readAheadCount, maxReadAheadFetches*r.getMaxFetchCount())
 			r.fillReadAhead()
 		}

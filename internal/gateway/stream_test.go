@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/download"
-	"github.com/vanterra/gimbal/internal/wire"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 func TestReadAheadFollowsTheClient(t *testing.T) {
@@ -34,7 +34,8 @@ func TestReadAheadFollowsTheClient(t *testing.T) {
 func TestStreamWithoutProgressIsReset(t *testing.T) {
 	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
 		h.beforeFetch = func(ctx context.Context, request download.Request) error {
-			return wire.Sleep(ctx, time.Duration(request.FirstStripe)*time.Hour)
+			wait.Sleep(ctx, time.Duration(request.FirstStripe)*time.Hour)
+			return ctx.Err()
 		}
 		b := h.addBlob(20 << 20)
 		client := &testClient{expected: b.content}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/wire"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -26,7 +26,7 @@ func getHandoverFloor(current *committee.Committee, now time.Time) float64 {
 
 // runHandoverFloor keeps the endpoint's floor current until ctx ends. The node has a committee.
 func (n *Node) runHandoverFloor(ctx context.Context) {
-	for wire.Sleep(ctx, floorInterval) == nil {
+	for wait.Sleep(ctx, floorInterval) {
 		floor := getHandoverFloor(n.config.Agent.GetView().Committee, n.config.Now())
 		if floor > 0 {
 			// A pre-copy for the next epoch has the same class, but not this deadline.

@@ -22,6 +22,7 @@ import (
 	"github.com/vanterra/gimbal/internal/reconcile"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -107,7 +108,7 @@ func (n *Node) Run(ctx context.Context) error {
 			return err
 		}
 		n.config.Logger.Error("the store failed and will be reopened", "error", err)
-		if wire.Sleep(ctx, reopenDelay) != nil {
+		if !wait.Sleep(ctx, reopenDelay) {
 			return nil
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -114,8 +115,8 @@ func (r *Reconciler) releaseToOwner(ctx context.Context, current *roles, owner c
 		}
 		confirmedCount += len(confirmed[index])
 	}
-	if err := wire.Sleep(ctx, releaseGrace); err != nil {
-		return err
+	if !wait.Sleep(ctx, releaseGrace) {
+		return ctx.Err()
 	}
 	for index, slot := range slots {
 		if err := r.releasePairs(ctx, current.getEpoch(), slot, confirmed[index]); err != nil {

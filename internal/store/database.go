@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // database is a Pebble instance that survives write errors.
@@ -33,7 +35,7 @@ func openDatabase(fs vfs.FS, path string, logger *slog.Logger, onCorruption func
 	scheduler := newCompactionScheduler(writableFS.abandoned)
 	db, err := openPebble(path, newPebbleOptions(writableFS, scheduler, logger, onCorruption))
 	opened.Store(true)
-	if !isClosed(writableFS.abandoned) {
+	if !wait.IsClosed(writableFS.abandoned) {
 		if err == nil {
 			scheduler.startCompactions()
 		}
@@ -101,15 +103,6 @@ func newPebbleOptions(fs *retryFS, scheduler *compactionScheduler, logger *slog.
 func isSystemError(err error) bool {
 	var errno syscall.Errno
 	return errors.Is(err, ErrFull) || errors.As(err, &errno) && errno != syscall.ENOENT
-}
-
-func isClosed(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	default:
-		return false
-	}
 }
 
 // unlockedFS skips Pebble's directory lock, since the store holds its own.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // Key prefixes; see docs/disk-format.md.
@@ -68,13 +69,6 @@ func newIndex(db *database, params blob.Params, onCorruption func(error)) *index
 }
 
 func getEntryKey(id blob.ID) []byte { return append([]byte{entryPrefix}, id[:]...) }
-
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
 
 func (x *index) getEntry(id blob.ID) (Entry, error) {
 	if !x.openLock.TryRLock() {
@@ -138,7 +132,7 @@ func (x *index) putEntry(entry Entry) uint64 {
 	x.bufferedCount -= len(buffer.entries)
 	buffer.entries[entry.ID] = bufferedEntry{entry, x.sequence}
 	x.bufferedCount += len(buffer.entries)
-	notify(x.changed)
+	wait.SendSignal(x.changed)
 	return x.sequence
 }
 
@@ -160,7 +154,7 @@ func (x *index) setMarker(partition int) {
 	if buffer := &x.buffers[partition]; !buffer.synced {
 		x.sequence++
 		buffer.synced, buffer.markerSequence = true, x.sequence
-		notify(x.changed)
+		wait.SendSignal(x.changed)
 	}
 }
 
@@ -171,7 +165,7 @@ func (x *index) dropPartition(partition int) {
 	x.sequence++
 	x.bufferedCount -= len(x.buffers[partition].entries)
 	x.buffers[partition] = partitionBuffer{markerSequence: x.sequence, dropSequence: x.sequence}
-	notify(x.changed)
+	wait.SendSignal(x.changed)
 }
 
 // syncChanges waits until all earlier changes are durable. It returns ErrFull at once if the disk
@@ -182,7 +176,7 @@ func (x *index) syncChanges() error {
 	for x.durableSequence < target {
 		flushed := x.flushed
 		x.mutex.RUnlock()
-		notify(x.syncRequested)
+		wait.SendSignal(x.syncRequested)
 		select {
 		case <-flushed:
 		case <-x.db.fs.getFailingSignal():

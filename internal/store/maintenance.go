@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"sync"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const maintenanceInterval = 2 * time.Second
@@ -31,7 +33,7 @@ func (s *Store) Run(ctx context.Context) error {
 
 func (s *Store) repeatTask(ctx context.Context, name string, firstDelay, pause time.Duration, task func(context.Context) error) {
 	wasFailing := false
-	for delay := firstDelay; sleepFor(ctx, delay); delay = pause {
+	for delay := firstDelay; wait.Sleep(ctx, delay); delay = pause {
 		err := task(ctx)
 		if err != nil && !wasFailing && ctx.Err() == nil {
 			s.config.Logger.Warn("store task failed; it will be retried", "task", name, "error", err)

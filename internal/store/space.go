@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -53,7 +55,7 @@ func (s *Store) refreshFreeSpace() {
 }
 
 func (s *Store) isDiskFailing() bool {
-	return s.disk.isFailing.Load() || isClosed(s.index.db.fs.getFailingSignal())
+	return s.disk.isFailing.Load() || wait.IsClosed(s.index.db.fs.getFailingSignal())
 }
 
 // GetUsage returns the current usage, without reading the index.

@@ -23,6 +23,7 @@ import (
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/rpc/rpctest"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -141,7 +142,10 @@ func (h *harness) intercept(method uint8, action func(context.Context) error, no
 }
 
 func delayBy(duration time.Duration) func(context.Context) error {
-	return func(ctx context.Context) error { return wire.Sleep(ctx, duration) }
+	return func(ctx context.Context) error {
+		wait.Sleep(ctx, duration)
+		return ctx.Err()
+	}
 }
 
 func failCall(context.Context) error { return errors.New("injected failure") }

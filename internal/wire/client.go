@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -103,7 +104,7 @@ func (c *Client) ObserveEpoch(member committee.Member, epoch uint64) {
 			delete(c.exchanging, member.ID)
 		})
 		defer release()
-		if Sleep(c.ctx, exchangeDelay) != nil || epoch == c.agent.GetView().Committee.Epoch {
+		if !wait.Sleep(c.ctx, exchangeDelay) || epoch == c.agent.GetView().Committee.Epoch {
 			return
 		}
 		defer time.AfterFunc(2*exchangeDelay, release).Stop()

@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -162,7 +163,7 @@ func (c *Client) pollOwner(
 		if err == nil && vote.Epoch == epoch && owned.Subtract(vote.Authoritative).IsEmpty() {
 			delay = max(delay, maxLookupRetryDelay/2)
 		}
-		if Sleep(ctx, delay) != nil {
+		if !wait.Sleep(ctx, delay) {
 			return
 		}
 	}

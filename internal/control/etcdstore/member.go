@@ -19,6 +19,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/durable"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -50,10 +51,7 @@ func (s *Store) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(checkInterval):
-		}
+		wait.Sleep(ctx, checkInterval)
 	}
 	return nil
 }

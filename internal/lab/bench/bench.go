@@ -18,6 +18,7 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
 	"github.com/vanterra/gimbal/internal/lab/workload"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -156,7 +157,7 @@ func (b *bench) performRuns(ctx context.Context) (err error) {
 			return fmt.Errorf("set-up ended %s after the start time; choose a later one", lateness.Round(time.Second))
 		}
 		b.Logger.Info("waiting for the start time", "remaining", time.Until(b.StartTime).Round(time.Second))
-		load.SleepUntil(ctx, b.StartTime)
+		wait.SleepUntil(ctx, b.StartTime)
 	}
 	if !b.SkipControl {
 		if b.result.Control, err = b.performRun(ctx, runPlan{name: "control", retries: s.Retries, isLast: !s.HasTestRun()}); err != nil {
@@ -177,7 +178,7 @@ func (b *bench) performRuns(ctx context.Context) (err error) {
 	}
 	b.saveMetrics(ctx)
 	if b.Placement.IsDistributed() {
-		load.SleepUntil(ctx, b.getNextRunTime().Add(s.Settle))
+		wait.SleepUntil(ctx, b.getNextRunTime().Add(s.Settle))
 	} else if s.ReadBack {
 		return b.readBack(ctx)
 	}

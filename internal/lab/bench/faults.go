@@ -15,11 +15,11 @@ import (
 
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/lab/faultnode"
-	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/network"
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -119,11 +119,11 @@ func stutter(ctx context.Context, node testbed.Process, stoppedTime time.Duratio
 	resumeTime := time.Now().Add(rand.N(stoppedTime))
 	for {
 		stopErr := node.Signal(syscall.SIGSTOP)
-		load.SleepUntil(ctx, resumeTime)
+		wait.SleepUntil(ctx, resumeTime)
 		if err := errors.Join(stopErr, node.Signal(syscall.SIGCONT)); err != nil {
 			return err
 		}
-		if !load.SleepUntil(ctx, resumeTime.Add(stutterPeriod-stoppedTime)) {
+		if !wait.SleepUntil(ctx, resumeTime.Add(stutterPeriod-stoppedTime)) {
 			return nil
 		}
 		resumeTime = resumeTime.Add(stutterPeriod)

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/monitor"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // maxSampledPerRole limits the processes whose profiles and metrics are saved.
@@ -66,7 +66,7 @@ func (b *bench) saveProfiles(ctx context.Context, startTime time.Time) error {
 		return err
 	}
 	defer file.Close()
-	load.SleepUntil(ctx, startTime)
+	wait.SleepUntil(ctx, startTime)
 	if err := pprof.StartCPUProfile(file); err != nil {
 		return err
 	}

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/control"
-	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/scenario"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // player performs the events of one run.
@@ -53,7 +53,7 @@ func (p *player) sleepUntil(ctx context.Context, at time.Duration) bool {
 		<-ctx.Done()
 		return false
 	}
-	return load.SleepUntil(ctx, p.recorder.StartTime.Add(at))
+	return wait.SleepUntil(ctx, p.recorder.StartTime.Add(at))
 }
 
 func (p *player) getElapsed() time.Duration { return time.Since(p.recorder.StartTime) }
@@ -78,7 +78,7 @@ func (p *player) pollStatus(ctx context.Context, isDone func(control.Status) boo
 		if status, err := p.testbed.Cluster.Admin.GetStatus(ctx); err == nil && isDone(status) {
 			return true
 		}
-		if !load.SleepUntil(ctx, time.Now().Add(period)) {
+		if !wait.Sleep(ctx, period) {
 			return false
 		}
 	}

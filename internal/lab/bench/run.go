@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/monitor"
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 	"github.com/vanterra/gimbal/internal/lab/workload"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const idleTimeout = 20 * time.Second
@@ -99,7 +100,7 @@ func (b *bench) isLeader() bool { return b.result.HostIndexes[0] == 0 }
 
 // recordStoredBytes waits for the end of the first warm-up, by which the nodes have reported the corpus.
 func (b *bench) recordStoredBytes(ctx context.Context, at time.Time) error {
-	load.SleepUntil(ctx, at)
+	wait.SleepUntil(ctx, at)
 	status, err := b.testbed.Cluster.Admin.GetStatus(ctx)
 	if err == nil {
 		b.result.StoredBytes = sumStoredBytes(status)

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/lab/history"
-	"github.com/vanterra/gimbal/internal/lab/load"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -110,7 +110,7 @@ func (w *workload) startLoad(ctx context.Context) (stopLoad func()) {
 			workerIndex++
 			random := rand.New(rand.NewPCG(w.Seed, workerIndex))
 			workers.Go(func() {
-				for load.SleepUntil(loadContext, time.Now().Add(period)) {
+				for wait.Sleep(loadContext, period) {
 					sendNext(ctx, random)
 				}
 			})
@@ -218,7 +218,7 @@ func (w *workload) sendUntilAnswered(ctx context.Context, operation history.Oper
 	for deadline := time.Now().Add(retryTimeout); ; {
 		operation.IsLastAttempt = time.Now().After(deadline)
 		o := w.sendRequest(ctx, operation, content, expected)
-		if !o.IsUnknown() || o.IsLastAttempt || !load.SleepUntil(ctx, time.Now().Add(retryDelay)) {
+		if !o.IsUnknown() || o.IsLastAttempt || !wait.Sleep(ctx, retryDelay) {
 			return o
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -96,7 +96,7 @@ func (s *scheduler) runPhase(ctx context.Context, p phase) error {
 	}
 	if p.isServing {
 		s.result.MaxFailedShardCount = max(s.result.MaxFailedShardCount, countFailedShards(s.faults))
-		for deadline := time.Now().Add(maxFaultDuration); time.Now().Before(deadline); load.SleepUntil(ctx, time.Now().Add(faultPeriod)) {
+		for deadline := time.Now().Add(maxFaultDuration); time.Now().Before(deadline); wait.Sleep(ctx, faultPeriod) {
 			s.workload.verifyService(ctx, s.random, phaseSampleSize)
 		}
 	}

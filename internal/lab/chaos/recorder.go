@@ -17,7 +17,7 @@ import (
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/lab/history"
-	"github.com/vanterra/gimbal/internal/lab/load"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -71,7 +71,7 @@ func (r *recorder) recordError(err error) {
 // two answers means that the gateway or this process was paused, starved or down.
 func (r *recorder) recordStalls(ctx context.Context, gateway int) {
 	for answerTime, isRunning := time.Now(), true; isRunning; {
-		isRunning = load.SleepUntil(ctx, time.Now().Add(probePeriod))
+		isRunning = wait.Sleep(ctx, probePeriod)
 		if isRunning && r.probeGateway(ctx, gateway) != nil {
 			continue
 		}

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/lab/history"
-	"github.com/vanterra/gimbal/internal/lab/load"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // LoadOptions determine the blobs and the requests.
@@ -72,7 +72,7 @@ func RunRemote(ctx context.Context, options Options, remote Remote) (*Result, er
 	return runInDirectory(ctx, options, func(directory string) (*Result, error) {
 		w := &workload{LoadOptions: options.LoadOptions, recorder: r}
 		err := w.recordHistory(ctx, options, func() error {
-			load.SleepUntil(ctx, time.Now().Add(options.Duration))
+			wait.Sleep(ctx, options.Duration)
 			return nil
 		})
 		result := &Result{}
@@ -120,7 +120,7 @@ func (w *workload) recordHistory(ctx context.Context, options Options, runFaults
 	}
 	if !options.SkipDeletionWait {
 		options.Logger.Info("waiting for deletions to take effect", "delay", history.DeletionDelay)
-		load.SleepUntil(ctx, time.Now().Add(history.DeletionDelay+time.Second))
+		wait.Sleep(ctx, history.DeletionDelay+time.Second)
 	}
 	blobs, _ := w.getBlobs()
 	options.Logger.Info("reading every blob", "count", len(blobs))

@@ -10,8 +10,8 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -102,7 +102,7 @@ func (s *scheduler) waitUntil(ctx context.Context, isReached func() bool) error 
 
 // runStep heals the faults that are due and recounts the failed shards. isObserved is false if no controller answered.
 func (s *scheduler) runStep(ctx context.Context) (isObserved bool, err error) {
-	if !load.SleepUntil(ctx, time.Now().Add(stepPeriod)) {
+	if !wait.Sleep(ctx, stepPeriod) {
 		return false, ctx.Err()
 	}
 	for _, f := range s.faults {

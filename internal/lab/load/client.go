@@ -16,6 +16,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/workload"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -207,20 +208,9 @@ func retryBulk(ctx context.Context, operation func(ctx context.Context, attempt 
 		if err = operation(ctx, attempt); err == nil || errors.Is(err, errWrongAnswer) {
 			return err
 		}
-		if !SleepUntil(ctx, time.Now().Add(time.Duration(attempt+1)*50*time.Millisecond)) {
+		if !wait.Sleep(ctx, time.Duration(attempt+1)*50*time.Millisecond) {
 			break
 		}
 	}
 	return err
-}
-
-// SleepUntil waits for deadline, and reports false if ctx ended first.
-func SleepUntil(ctx context.Context, deadline time.Time) bool {
-	if delay := time.Until(deadline); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

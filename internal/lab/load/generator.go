@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 	"github.com/vanterra/gimbal/internal/lab/workload"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -48,7 +49,7 @@ func (g *Generator) Run(ctx context.Context, requests []workload.Request) {
 	ctx, cancel := context.WithCancel(ctx)
 	var pending sync.WaitGroup
 	for index := range requests {
-		if !SleepUntil(ctx, g.Recorder.StartTime.Add(requests[index].At)) {
+		if !wait.SleepUntil(ctx, g.Recorder.StartTime.Add(requests[index].At)) {
 			break
 		}
 		pending.Go(func() { g.performRequest(ctx, &requests[index]) })
@@ -205,7 +206,7 @@ func (g *Generator) sendAttempt(ctx context.Context, read *operation) outcome {
 	if g.openAttemptCount.Add(1) > maxOpenAttempts {
 		g.openAttemptCount.Add(-1)
 		g.Recorder.Record(time.Now(), func(interval *measure.Interval) { interval.Counters[measure.UnsentAttempts]++ })
-		SleepUntil(ctx, time.Now().Add(read.timeout))
+		wait.Sleep(ctx, read.timeout)
 		return outcome{err: errTimeout}
 	}
 	defer g.openAttemptCount.Add(-1)

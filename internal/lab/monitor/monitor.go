@@ -9,9 +9,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/network"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // Target is a process to observe.
@@ -43,7 +43,7 @@ func (m *Monitor) Run(ctx context.Context) (map[string]measure.Usage, error) {
 	}
 	var previous network.Traffic
 	for elapsed := time.Duration(0); elapsed <= m.Duration; elapsed += time.Second {
-		if !load.SleepUntil(ctx, m.Recorder.StartTime.Add(elapsed)) {
+		if !wait.SleepUntil(ctx, m.Recorder.StartTime.Add(elapsed)) {
 			return nil, context.Cause(ctx)
 		}
 		traffic, err := m.Network.ReadTraffic()
@@ -108,7 +108,7 @@ func WaitUntilIdle(ctx context.Context, links *network.Network, timeout time.Dur
 			return err
 		}
 		totalBytes := network.SumTraffic(traffic).UplinkBytes
-		if totalBytes-previousBytes <= idleBytesPerLink*int64(len(traffic)) || !load.SleepUntil(ctx, time.Now().Add(period)) {
+		if totalBytes-previousBytes <= idleBytesPerLink*int64(len(traffic)) || !wait.Sleep(ctx, period) {
 			break
 		}
 		previousBytes = totalBytes

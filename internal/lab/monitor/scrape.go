@@ -13,6 +13,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/measure"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -58,7 +59,7 @@ func (m *Monitor) runScraper(ctx context.Context, target Target, nextTime time.T
 	transport := target.newTransport()
 	defer transport.CloseIdleConnections()
 	var previous map[string]float64
-	for previousTime := nextTime; load.SleepUntil(ctx, nextTime); nextTime = nextTime.Add(period) {
+	for previousTime := nextTime; wait.SleepUntil(ctx, nextTime); nextTime = nextTime.Add(period) {
 		if page, err := target.fetchPage(ctx, transport, "/metrics?name[]="+sentBytesMetric); err == nil {
 			current, now := parseSentBytes(page), time.Now()
 			if previous != nil {

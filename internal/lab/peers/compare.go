@@ -24,6 +24,7 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
 	"github.com/vanterra/gimbal/internal/lab/workload"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // The kinds of work that are compared.
@@ -195,7 +196,7 @@ func (t *trial) measureWork(ctx context.Context, work string) (Row, error) {
 	run, err := t.performRun(ctx, t.Scenario.Duration, func(ctx context.Context, generator *load.Generator, endTime time.Time) {
 		var group sync.WaitGroup
 		group.Go(func() { generator.Run(ctx, requests) })
-		isRebuilding = work == SlowRebuild && load.SleepUntil(ctx, endTime) && storage.isRebuilding(ctx, wipedNodeIndex)
+		isRebuilding = work == SlowRebuild && wait.SleepUntil(ctx, endTime) && storage.isRebuilding(ctx, wipedNodeIndex)
 		group.Wait()
 	})
 	row := newRow(t.name, work, run)

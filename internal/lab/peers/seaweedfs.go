@@ -11,6 +11,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/program"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // seaweedHeartbeatWait exceeds the volume servers' 5 s heartbeat, from which the master learns of their volumes.
@@ -70,7 +71,7 @@ const balanceCommand = "ec.balance -collection=blobs -apply"
 
 func (s *seaweedFS) finishCorpus(ctx context.Context) error {
 	for _, command := range []string{"ec.encode -collection=blobs -fullPercent=0.001 -quietFor=1s", balanceCommand} {
-		load.SleepUntil(ctx, time.Now().Add(seaweedHeartbeatWait))
+		wait.Sleep(ctx, seaweedHeartbeatWait)
 		if _, err := s.runner.Run(ctx, formatShellScript(command), "weed", "shell", "-master="+s.getMasterAddress()); err != nil {
 			return err
 		}
@@ -88,7 +89,7 @@ func (s *seaweedFS) startRebuild(ctx context.Context, nodeIndex int) error {
 	if err := s.startNode(nodeIndex); err != nil {
 		return err
 	}
-	load.SleepUntil(ctx, time.Now().Add(seaweedHeartbeatWait))
+	wait.Sleep(ctx, seaweedHeartbeatWait)
 	if err := program.WaitUntil(ctx, startTimeout, s.checkNodeCount); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/monitor"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // Runner starts programs that keep all their files, home and temporary ones too, in Directory.
@@ -115,7 +116,7 @@ func WaitUntil(ctx context.Context, timeout time.Duration, check func(context.Co
 		if err == nil {
 			return nil
 		}
-		if !load.SleepUntil(ctx, time.Now().Add(200*time.Millisecond)) {
+		if !wait.Sleep(ctx, 200*time.Millisecond) {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
 		}
 	}

@@ -1,0 +1,41 @@
+// Package wait holds the cancellable sleep and the non-blocking channel operations that all packages share.
+package wait
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for duration or the end of ctx, and reports whether ctx is still active.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// SleepUntil is Sleep with a deadline.
+func SleepUntil(ctx context.Context, deadline time.Time) bool {
+	return Sleep(ctx, time.Until(deadline))
+}
+
+// IsClosed reports whether signal, on which nothing is ever sent, is closed.
+func IsClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+// SendSignal wakes the receiver of signal, which must have capacity 1. Pending signals merge.
+func SendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
