@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/node"
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/store"
 )
 
 // NodeConfig holds the settings of a storage node.
@@ -36,7 +37,7 @@ func RunNode(ctx context.Context, directory string, config NodeConfig, hooks Nod
 }
 
 func (p *process) runNode(ctx context.Context, config NodeConfig, hooks NodeHooks) error {
-	disk, now := vfs.Default, time.Now
+	disk, now := store.DefaultFS, time.Now
 	if hooks.WrapFS != nil {
 		disk = hooks.WrapFS(disk)
 	}
