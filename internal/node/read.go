@@ -4,16 +4,21 @@ import (
 	"context"
 	"errors"
 	"math/bits"
-	"sync"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// bufferPool holds *[]byte for disk reads.
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+const (
+	// flushDelay is how long slivers may wait for further disk reads of their request, to share a write with them.
+	flushDelay = time.Millisecond
+	// typicalGroupLength sizes slices so that they stay on the stack.
+	typicalGroupLength = 16
+)
 
 // handleRead serves primary slivers. It needs no authority, since the gateway verifies them.
 func (s *service) handleRead(ctx context.Context, call *rpc.Call, request *wire.ReadRequest) error {
@@ -44,12 +49,13 @@ func (s *service) handleRead(ctx context.Context, call *rpc.Call, request *wire.
 			return err
 		}
 	}
-	if err := sendReply(call, status, proof); err != nil {
+	if err := call.Queue(nil, rpc.Reply{Header: codec.Marshal(status), Payload: proof}); err != nil {
 		return err
 	}
+	flushTime := time.Now().Add(flushDelay)
 	for _, mask := range request.Masks {
 		if held.Has(mask.Shard) {
-			if err := s.sendSlivers(ctx, call, entry, request, mask); err != nil {
+			if err := s.sendSlivers(ctx, call, entry, request, mask, flushTime); err != nil {
 				return err
 			}
 		}
@@ -79,35 +85,37 @@ func (s *service) readProof(entry store.Entry, request *wire.ReadRequest) ([]byt
 	return reader.ReadProof(request.FirstStripe, stripeCount)
 }
 
-// sendSlivers sends the slivers that mask selects, with one disk read per run of stripes.
-func (s *service) sendSlivers(ctx context.Context, call *rpc.Call, entry store.Entry, request *wire.ReadRequest, mask wire.StripeMask) error {
+// sendSlivers sends the slivers that mask selects, with one disk read per run of stripes within a group.
+func (s *service) sendSlivers(ctx context.Context, call *rpc.Call, entry store.Entry, request *wire.ReadRequest, mask wire.StripeMask, flushTime time.Time) error {
 	reader, err := s.store.OpenPair(entry, mask.Shard)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	buffer := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(buffer)
-
-	layout, header := reader.Layout(), make([]byte, 0, wire.SliverHeaderSize)
-	for stripes := mask.Stripes & (1<<getStripeCount(layout, request) - 1); stripes != 0 && ctx.Err() == nil; {
+	groupLength := s.params.StripesPerGroup()
+	for stripes := mask.Stripes & (1<<getStripeCount(reader.Layout(), request) - 1); stripes != 0 && ctx.Err() == nil; {
 		offset := bits.TrailingZeros64(stripes)
-		runLength := bits.TrailingZeros64(^(stripes >> offset))
-		stripes &^= 1<<(offset+runLength) - 1
 		first := request.FirstStripe + offset
+		runLength := min(bits.TrailingZeros64(^(stripes >> offset)), groupLength-first%groupLength)
+		stripes &^= 1<<(offset+runLength) - 1
+		if time.Now().After(flushTime) {
+			call.Flush()
+		}
+		var buffer []byte
+		slivers := make([][]byte, 0, typicalGroupLength)
 		if err := s.disk.runRead(ctx, call.Class, func() (err error) {
-			*buffer, err = reader.ReadPrimaries(first, runLength, *buffer)
+			buffer, slivers, err = reader.ReadSlivers(first, runLength, slivers)
 			return err
 		}); err != nil {
 			return err
 		}
-		for stripe, slivers := first, *buffer; stripe < first+runLength; stripe++ {
-			size := layout.PrimarySize(stripe)
-			header = wire.SliverHeader{Shard: mask.Shard, Stripe: stripe}.AppendTo(header[:0])
-			if err := call.Send(header, slivers[:size]); err != nil {
-				return err
-			}
-			slivers = slivers[size:]
+		parts, headers := make([]rpc.Reply, 0, typicalGroupLength), make([]byte, runLength*wire.SliverHeaderSize)
+		for i, sliver := range slivers {
+			header := wire.SliverHeader{Shard: mask.Shard, Stripe: first + i}.AppendTo(headers[i*wire.SliverHeaderSize:][:0])
+			parts = append(parts, rpc.Reply{Header: header, Payload: sliver})
+		}
+		if err := call.Queue(buffer, parts...); err != nil {
+			return err
 		}
 	}
 	return ctx.Err()

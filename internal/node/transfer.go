@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -38,21 +39,21 @@ func (s *service) openGroup(id blob.ID, shard, group int) (*store.PairReader, er
 
 // handleGetPair serves one group of a pair for handover, a full decode or the search for a liar.
 func (s *service) handleGetPair(ctx context.Context, call *rpc.Call, request *wire.PairRequest) error {
-	buffer := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(buffer)
 	reply := wire.PairReply{Stamp: s.getStamp()}
 	var metadata, slivers []byte
 	err := s.disk.runRead(ctx, call.Class, func() (err error) {
-		metadata, slivers, err = s.readParts(request, buffer)
+		metadata, slivers, err = s.readParts(request)
 		return err
 	})
 	if reply.IsMissing = isMissing(err); err != nil && !reply.IsMissing {
 		return err
 	}
+	defer bufferpool.Put(metadata)
+	defer bufferpool.Put(slivers)
 	return sendReply(call, reply, metadata, slivers)
 }
 
-func (s *service) readParts(request *wire.PairRequest, buffer *[]byte) (metadata, slivers []byte, err error) {
+func (s *service) readParts(request *wire.PairRequest) (metadata, slivers []byte, err error) {
 	reader, err := s.openGroup(request.ID, request.Shard, request.Group)
 	if err != nil {
 		return nil, nil, err
@@ -61,15 +62,11 @@ func (s *service) readParts(request *wire.PairRequest, buffer *[]byte) (metadata
 	switch request.Parts &^ wire.PartMetadata {
 	case 0:
 	case wire.PartPrimaries:
-		first, count := reader.Layout().GroupStripes(request.Group)
-		slivers, err = reader.ReadPrimaries(first, count, *buffer)
+		slivers, err = reader.ReadGroup(request.Group, false)
 	case wire.PartPrimaries | wire.PartSecondaries:
-		slivers, err = reader.ReadPairGroup(request.Group, *buffer)
+		slivers, err = reader.ReadGroup(request.Group, true)
 	default:
 		err = fmt.Errorf("parts is %#b, expected no secondaries without primaries", request.Parts)
-	}
-	if slivers != nil {
-		*buffer = slivers
 	}
 	if err == nil && request.Parts&wire.PartMetadata != 0 {
 		metadata, err = reader.ReadMetadata()
@@ -88,14 +85,12 @@ func (s *service) handleGetSymbols(ctx context.Context, call *rpc.Call, request 
 	); err != nil {
 		return err
 	}
-	buffer := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(buffer)
 	reply := wire.SymbolsReply{Stamp: s.getStamp()}
 	var payload [][]byte
 	for index, item := range request.Items {
 		var forSecondary, forPrimary []byte
 		err := s.disk.runRead(ctx, call.Class, func() (err error) {
-			forSecondary, forPrimary, err = s.computeSymbols(request, item, buffer)
+			forSecondary, forPrimary, err = s.computeSymbols(request, item)
 			return err
 		})
 		switch {
@@ -112,16 +107,18 @@ func (s *service) handleGetSymbols(ctx context.Context, call *rpc.Call, request 
 	return sendReply(call, reply, payload...)
 }
 
-func (s *service) computeSymbols(request *wire.SymbolsRequest, item wire.SymbolItem, buffer *[]byte) (forSecondary, forPrimary []byte, err error) {
+func (s *service) computeSymbols(request *wire.SymbolsRequest, item wire.SymbolItem) (forSecondary, forPrimary []byte, err error) {
 	reader, err := s.openGroup(item.ID, request.Shard, item.Group)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer reader.Close()
-	if *buffer, err = reader.ReadPairGroup(item.Group, *buffer); err != nil {
+	pairGroup, err := reader.ReadGroup(item.Group, true)
+	if err != nil {
 		return nil, nil, err
 	}
+	defer bufferpool.Put(pairGroup)
 	targetIndex := s.params.GetSliverIndex(item.ID, request.TargetShard)
-	forSecondary, forPrimary = s.codec.GetSymbols(reader.Layout(), item.Group, *buffer, targetIndex)
+	forSecondary, forPrimary = s.codec.GetSymbols(reader.Layout(), item.Group, pairGroup, targetIndex)
 	return forSecondary, forPrimary, nil
 }

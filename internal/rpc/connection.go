@@ -49,7 +49,7 @@ type connection struct {
 	lane       Class // the server learns it from the first request
 	control    []byte
 	queue      []*outbox // calls with unsent messages, by urgency and then by arrival
-	copiedSize int       // bytes of queued messages that are copies
+	ownedSize  int       // of the buffers of queued messages
 	isWriting  bool
 	isWaiting  bool // for the uplink
 	flushTimer *time.Timer

@@ -79,7 +79,7 @@ func FuzzConnectionReleasesEverything(f *testing.F) {
 		require.Len(t, receiver.done, 1)
 		require.Zero(t, endpoint.totalUsage)
 		require.Zero(t, client.incompleteSize)
-		require.Zero(t, server.copiedSize)
+		require.Zero(t, server.ownedSize)
 	})
 }
 

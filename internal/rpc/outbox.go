@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/vanterra/gimbal/internal/bufferpool"
 )
@@ -11,11 +12,15 @@ type outgoingMessage struct {
 	next          frame    // the next frame, except for its bodySize
 	current       []byte   // unsent bytes of the slice in progress
 	following     [][]byte // slices after current; the caller owns this list
+	last          []byte   // the slice after following
 	remainingSize int
-
-	buffer []byte        // the pooled copy that current points into, if any
-	done   chan struct{} // if not nil, closed once the message's memory is no longer referenced
+	buffer        []byte // returns to bufferpool when the message is sent or dropped
 }
+
+// messageListPool holds the *messageList of outboxes. A message is large, and a read's reply has about ten.
+var messageListPool = sync.Pool{New: func() any { return new(messageList) }}
+
+type messageList [16]outgoingMessage
 
 func newOutgoingMessage(first frame, header []byte, payload [][]byte) outgoingMessage {
 	first.headerSize = len(header)
@@ -28,8 +33,12 @@ func newOutgoingMessage(first frame, header []byte, payload [][]byte) outgoingMe
 // appendBytes moves the next size bytes of the message to output.
 func (m *outgoingMessage) appendBytes(output []byte, size int) []byte {
 	for size > 0 {
-		if len(m.current) == 0 {
+		switch {
+		case len(m.current) > 0:
+		case len(m.following) > 0:
 			m.current, m.following = m.following[0], m.following[1:]
+		default:
+			m.current = m.last
 		}
 		count := min(size, len(m.current))
 		output, m.current = append(output, m.current[:count]...), m.current[count:]
@@ -62,7 +71,9 @@ type outbox struct {
 	urgency    urgency
 	isReply    bool
 	messages   []outgoingMessage
-	hasStarted bool // a frame of this call was handed to the writer
+	list       *messageList  // the initial memory of messages
+	done       chan struct{} // if not nil, closed once messages is empty
+	hasStarted bool          // a frame of this call was handed to the writer
 }
 
 // pushMessage queues message behind the earlier ones of its call.
@@ -73,10 +84,12 @@ func (c *connection) pushMessage(box *outbox, message outgoingMessage) {
 			index--
 		}
 		c.queue = slices.Insert(c.queue, index, box)
+		if box.isReply {
+			box.list = messageListPool.Get().(*messageList)
+			box.messages = box.list[:0]
+		}
 	}
-	if message.buffer != nil {
-		c.copiedSize += len(message.buffer)
-	}
+	c.ownedSize += len(message.buffer)
 	c.addQueuedSize(box, message.remainingSize)
 	box.messages = append(box.messages, message)
 }
@@ -86,16 +99,22 @@ func (c *connection) popMessage(box *outbox) {
 	message := &box.messages[0]
 	c.addQueuedSize(box, -message.remainingSize)
 	if message.buffer != nil {
-		c.copiedSize -= len(message.buffer)
+		c.ownedSize -= len(message.buffer)
 		bufferpool.Put(message.buffer)
 	}
-	if message.done != nil {
-		close(message.done)
+	*message = outgoingMessage{}
+	if box.messages = box.messages[1:]; len(box.messages) > 0 {
+		return
 	}
-	if box.messages = slices.Delete(box.messages, 0, 1); len(box.messages) == 0 {
-		index := slices.Index(c.queue, box)
-		c.queue = slices.Delete(c.queue, index, index+1)
+	index := slices.Index(c.queue, box)
+	c.queue = slices.Delete(c.queue, index, index+1)
+	if box.done != nil {
+		close(box.done)
 	}
+	if box.isReply {
+		messageListPool.Put(box.list)
+	}
+	box.messages, box.list, box.done = nil, nil, nil
 }
 
 func (c *connection) addQueuedSize(box *outbox, size int) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/rpc/rpctest"
@@ -25,6 +27,8 @@ const (
 	methodFail
 	methodBlock
 	methodSendForever
+	methodQueueForever
+	methodQueue
 )
 
 var (
@@ -99,6 +103,20 @@ func (f *fixture) handleCall(ctx context.Context, call *rpc.Call) error {
 				return err
 			}
 		}
+	case methodQueueForever:
+		for ; ; f.addCounts(0, 10_000) {
+			if buffer := bufferpool.Get(10_000); call.Queue(buffer, rpc.Reply{Payload: buffer}) != nil {
+				return context.Canceled
+			}
+		}
+	case methodQueue: // echoes the payload in parts of 10,000 bytes, two to a buffer
+		for chunk := range slices.Chunk(call.Payload, 20_000) {
+			buffer := append(bufferpool.Get(len(chunk))[:0], chunk...)
+			if err := call.Queue(buffer, rpc.Reply{Payload: buffer[:10_000]}, rpc.Reply{Header: buffer[10_000:]}); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
 	return call.Send(call.Header, call.Payload)
 }
@@ -111,6 +129,7 @@ func (f *fixture) callEcho() error {
 // recorder is a Receiver that panics if OnDone is not the single last callback.
 type recorder struct {
 	partCount int
+	content   []byte
 	onPart    func()
 	err       error
 	done      chan struct{}
@@ -125,6 +144,7 @@ func (r *recorder) OnPart(part rpc.Part) {
 	default:
 	}
 	r.partCount++
+	r.content = append(append(r.content, part.Header...), part.Payload...)
 	part.Release()
 	if r.onPart != nil {
 		r.onPart()
@@ -255,15 +275,33 @@ func TestCancelFromOnPartStopsDelivery(t *testing.T) {
 	})
 }
 
-func TestSendBlocksWhenCallerDoesNotRead(t *testing.T) {
+func TestHandlerBlocksWhenCallerDoesNotRead(t *testing.T) {
+	for _, method := range []uint8{methodSendForever, methodQueueForever} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			require.NoError(t, f.callEcho())
+			f.network.PartitionOneWay(nodePeer.ID, gatewayPeer.ID)
+			f.client.Start(nodeTarget, rpc.Request{Method: method}, newRecorder())
+			time.Sleep(5 * time.Second)
+			handlerCount, sentSize := f.addCounts(0, 0)
+			require.Equal(t, 1, handlerCount)
+			require.Less(t, sentSize, 3<<20)
+		})
+	}
+}
+
+func TestQueuedPartsArriveIntactAndInOrder(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.callEcho())
-		f.network.PartitionOneWay(nodePeer.ID, gatewayPeer.ID)
-		f.client.Start(nodeTarget, rpc.Request{Method: methodSendForever}, newRecorder())
-		time.Sleep(5 * time.Second)
-		handlerCount, sentSize := f.addCounts(0, 0)
-		require.Equal(t, 1, handlerCount)
-		require.Less(t, sentSize, 3<<20)
+		payloads, receivers := make([][]byte, 4), make([]*recorder, 4)
+		for i := range payloads {
+			payloads[i], receivers[i] = make([]byte, 3_000_000), newRecorder()
+			_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(payloads[i])
+			f.client.Start(nodeTarget, rpc.Request{Method: methodQueue, Payload: payloads[i : i+1]}, receivers[i])
+		}
+		for i, receiver := range receivers {
+			require.NoError(t, receiver.waitForResult())
+			require.Equal(t, 300, receiver.partCount)
+			require.True(t, bytes.Equal(payloads[i], receiver.content))
+		}
 	})
 }
 

@@ -12,8 +12,8 @@ import (
 const (
 	// maxCopiedPartSize is the largest part that Send copies in order to return at once.
 	maxCopiedPartSize = 64 << 10
-	// maxCopiedSize limits the copies that one connection holds.
-	maxCopiedSize = 512 << 10
+	// maxOwnedSize limits the buffers that one connection holds for handlers that are not blocked.
+	maxOwnedSize = 1 << 20
 	// coalesceDelay is how long a part waits for the end of its call, to share a write with it.
 	coalesceDelay = time.Millisecond
 )
@@ -56,23 +56,66 @@ func (c *Call) Send(header []byte, payload ...[]byte) error {
 	if err := c.checkOpen(); err != nil {
 		return err
 	}
-	if message.remainingSize <= maxCopiedPartSize && s.copiedSize+message.remainingSize <= maxCopiedSize {
+	if message.remainingSize <= maxCopiedPartSize && s.ownedSize+message.remainingSize <= maxOwnedSize {
 		message.copyContent()
 		s.pushMessage(&c.outbox, message)
 		s.flushAfter(coalesceDelay)
 		return nil
 	}
-	message.done = make(chan struct{})
 	s.pushMessage(&c.outbox, message)
-	s.startWriter()
-	s.mutex.Unlock()
-	<-message.done
+	return c.waitUntilSent()
+}
+
+// Reply is one reply part for Queue.
+type Reply struct{ Header, Payload []byte }
+
+// Queue is Send for one or more parts, without a copy and without a timer: they wait for Flush or the handler's
+// return, and their memory must never change. It takes ownership of buffer, which may be nil and returns to bufferpool
+// after the last part.
+func (c *Call) Queue(buffer []byte, parts ...Reply) error {
+	for i, part := range parts {
+		if c.RewritePart != nil {
+			parts[i].Header, parts[i].Payload = c.RewritePart(slices.Clone(part.Header), slices.Clone(part.Payload))
+		}
+		if size := len(parts[i].Header) + len(parts[i].Payload); size > MaxMessageSize {
+			return fmt.Errorf("%w: the part has %d bytes", ErrTooLarge, size)
+		}
+	}
+	s := c.server
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := c.checkOpen(); err != nil {
+		return err
+	}
+	for i, part := range parts {
+		first := frame{kind: framePart, class: c.Class, callID: c.outbox.callID, headerSize: len(part.Header), payloadSize: len(part.Payload)}
+		message := outgoingMessage{next: first, current: part.Header, last: part.Payload, remainingSize: first.headerSize + first.payloadSize}
+		if i == len(parts)-1 {
+			message.buffer = buffer
+		}
+		s.pushMessage(&c.outbox, message)
+	}
+	if s.ownedSize > maxOwnedSize && len(parts) > 0 {
+		return c.waitUntilSent()
+	}
+	return nil
+}
+
+// waitUntilSent returns once the call's messages are sent or dropped. The caller holds the mutex.
+func (c *Call) waitUntilSent() error {
+	if c.outbox.done == nil {
+		c.outbox.done = make(chan struct{})
+	}
+	done := c.outbox.done
+	c.server.startWriter()
+	c.server.mutex.Unlock()
+	<-done
+	c.server.mutex.Lock()
 	return c.checkOpen()
 }
 
-// Flush starts writing the parts sent so far. Without it, a small part waits for the handler's
-// return, for up to 1 ms.
+// Flush starts writing the parts sent so far. Without it, a small part from Send waits for the
+// handler's return, for up to 1 ms.
 func (c *Call) Flush() { c.server.flush() }
 
 func (c *Call) checkOpen() error {

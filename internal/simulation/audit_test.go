@@ -59,9 +59,9 @@ func isPairIntact(s *store.Store, entry store.Entry, shard int) bool {
 		return false
 	}
 	defer reader.Close()
-	buffer, err := reader.ReadMetadata()
+	_, err = reader.ReadMetadata()
 	for group := 0; group < reader.Layout().GroupCount() && err == nil; group++ {
-		buffer, err = reader.ReadPairGroup(group, buffer)
+		_, err = reader.ReadGroup(group, true)
 	}
 	return err == nil
 }

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/erasure"
 )
 
@@ -96,7 +97,7 @@ func evictPageCache(b *testing.B, directory string) {
 
 func measureFootprint(b *testing.B) {
 	var readCount atomic.Int64
-	countingFS := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	countingFS := errorfs.Wrap(DefaultFS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt {
 			readCount.Add(1)
 		}
@@ -117,8 +118,7 @@ func measureFootprint(b *testing.B) {
 	const sampleCount = 200_000
 	readCount.Store(0)
 	runConcurrently(b, 16, sampleCount, func(int) error {
-		_, err := readFirstSliver(s, blob.ID(blob.Sum(getFootprintContent(rand.IntN(*footprintPairCount)))), nil)
-		return err
+		return readFirstSliver(s, blob.ID(blob.Sum(getFootprintContent(rand.IntN(*footprintPairCount)))))
 	})
 	b.ReportMetric(float64(readCount.Load())/sampleCount, "reads/sliver")
 	status, err := os.ReadFile("/proc/self/status")
@@ -134,30 +134,31 @@ func getCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func readFirstSliver(s *Store, id blob.ID, buffer []byte) ([]byte, error) {
+func readFirstSliver(s *Store, id blob.ID) error {
 	entry, err := s.GetEntry(id)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	reader, err := s.OpenPair(entry, 0)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer reader.Close()
-	return reader.ReadPrimaries(0, 1, buffer)
+	buffer, _, err := reader.ReadSlivers(0, 1, make([][]byte, 0, 1))
+	bufferpool.Put(buffer)
+	return err
 }
 
 func BenchmarkHotRead(b *testing.B) {
-	s, err := Open(Config{FS: vfs.Default, Directory: b.TempDir(), Params: blob.DefaultParams()})
+	s, err := Open(Config{FS: DefaultFS, Directory: b.TempDir(), Params: blob.DefaultParams()})
 	require.NoError(b, err)
 	defer s.Close()
 	stored := newTestBlob(b, blob.DefaultParams(), 0, 1<<20)
 	require.NoError(b, stored.storePair(s, 0, 0))
 	require.NoError(b, s.index.db.Flush())
 	b.ReportAllocs()
-	var buffer []byte
 	for b.Loop() && err == nil {
-		buffer, err = readFirstSliver(s, stored.id, buffer)
+		err = readFirstSliver(s, stored.id)
 	}
 	require.NoError(b, err)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/bufferpool"
 )
 
 const (
@@ -188,10 +189,10 @@ func (s *Store) copyPair(pair identifiedPair) (relocation, error) {
 	if err != nil {
 		return relocation{}, err
 	}
-	scratch := getScratch(int(min(length, copyChunkSize)))
-	defer scratchPool.Put(scratch)
+	buffer := bufferpool.Get(int(min(length, copyChunkSize)))
+	defer bufferpool.Put(buffer)
 	for offset := int64(0); offset < length; offset += copyChunkSize {
-		chunk := (*scratch)[:min(copyChunkSize, length-offset)]
+		chunk := buffer[:min(copyChunkSize, length-offset)]
 		if err = reader.readStoredBytes(chunk, offset); err == nil {
 			if _, err = target.file.WriteAt(chunk, destination.offset+offset); err != nil {
 				err = s.recordWriteError(target, err)

@@ -73,7 +73,7 @@ func (b testBlob) readPair(t require.TestingT, s *Store, shard int) error {
 	}
 	require.Equal(t, b.metadata.Bytes(), metadata)
 	for group := range b.pairGroups {
-		pairGroup, err := reader.ReadPairGroup(group, nil)
+		pairGroup, err := reader.ReadGroup(group, true)
 		if err != nil {
 			return err
 		}

@@ -3,8 +3,6 @@ package store
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"slices"
-	"sync"
 
 	"github.com/vanterra/gimbal/internal/blob"
 )
@@ -16,17 +14,7 @@ const (
 	metadataBlockSize = 4096
 )
 
-var (
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-	scratchPool     = sync.Pool{New: func() any { return new([]byte) }}
-)
-
-// getScratch returns a buffer of the given length, which the caller puts back into scratchPool.
-func getScratch(length int) *[]byte {
-	scratch := scratchPool.Get().(*[]byte)
-	*scratch = slices.Grow((*scratch)[:0], length)[:length]
-	return scratch
-}
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // blockRun is a sequence of adjacent blocks of one pair.
 type blockRun struct {
@@ -45,6 +33,11 @@ func (r blockRun) getBlockSize(block int) int {
 		return r.lastSize
 	}
 	return r.blockSize
+}
+
+// getBlock returns the content of one block, given the stored form of the run.
+func (r blockRun) getBlock(stored []byte, block int) []byte {
+	return stored[block*(r.blockSize+checksumSize):][:r.getBlockSize(block)]
 }
 
 // getSubrun returns count blocks, starting with first.
@@ -104,16 +97,15 @@ func (seed checksumSeed) appendBlocks(stored []byte, run blockRun, data []byte) 
 	return stored
 }
 
-// appendContent appends the content of the stored form of run, and reports whether it is intact.
-func (seed checksumSeed) appendContent(data []byte, run blockRun, stored []byte) ([]byte, bool) {
+// isIntact reports whether every block of the stored form of run matches its checksum.
+func (seed checksumSeed) isIntact(run blockRun, stored []byte) bool {
 	offset := run.offset
 	for block := range run.count {
 		size := run.getBlockSize(block)
 		if binary.LittleEndian.Uint32(stored[size:]) != seed.computeChecksum(offset, stored[:size]) {
-			return nil, false
+			return false
 		}
-		data = append(data, stored[:size]...)
 		stored, offset = stored[size+checksumSize:], offset+int64(size+checksumSize)
 	}
-	return data, true
+	return true
 }

@@ -5,16 +5,15 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 	"syscall"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/bufferpool"
 )
 
 // PairReader reads one pair, even after its deletion or relocation. Its read methods are safe for
 // concurrent use. They verify checksums; if the pair is damaged they drop it, call OnPairLost and
-// return ErrCorrupt. A method that takes a buffer overwrites it, and allocates if its capacity is
-// too small.
+// return ErrCorrupt. The caller may pass the bytes that they return to bufferpool.Put.
 type PairReader struct {
 	store   *Store
 	id      blob.ID
@@ -57,51 +56,55 @@ func (r *PairReader) Close() {
 // Layout returns the geometry of the blob.
 func (r *PairReader) Layout() blob.Layout { return r.store.getLayout(r.pair) }
 
-// ReadPrimaries returns the concatenated primary slivers of a range of stripes, with one disk read
-// per group.
-func (r *PairReader) ReadPrimaries(firstStripe, stripeCount int, buffer []byte) (_ []byte, err error) {
+// ReadSlivers appends to slivers the primary slivers of a range of stripes within one group. They are
+// slices of buffer, which it fills with one disk read.
+func (r *PairReader) ReadSlivers(firstStripe, stripeCount int, slivers [][]byte) (buffer []byte, _ [][]byte, err error) {
 	layout := r.Layout()
-	if firstStripe < 0 || stripeCount < 0 || stripeCount > layout.StripeCount()-firstStripe {
-		return nil, fmt.Errorf("store: %d stripes from %d are outside [0, %d)", stripeCount, firstStripe, layout.StripeCount())
+	group := layout.GetGroup(firstStripe)
+	if firstStripe < 0 || stripeCount < 1 || stripeCount > layout.StripeCount()-firstStripe || layout.GetGroup(firstStripe+stripeCount-1) != group {
+		return nil, nil, fmt.Errorf("store: %d stripes from %d are not within one group of a blob of %d", stripeCount, firstStripe, layout.StripeCount())
 	}
-	groupLength := layout.StripesPerGroup()
-	buffer = buffer[:0]
-	for stripeCount > 0 && err == nil {
-		primaries, _ := getGroupRuns(layout, firstStripe/groupLength)
-		count := min(stripeCount, primaries.count-firstStripe%groupLength)
-		buffer, err = r.appendRuns(buffer, primaries.getSubrun(firstStripe%groupLength, count))
-		firstStripe, stripeCount = firstStripe+count, stripeCount-count
+	primaries, _ := getGroupRuns(layout, group)
+	run := primaries.getSubrun(firstStripe%layout.StripesPerGroup(), stripeCount)
+	if buffer, err = r.readBlocks(run); err != nil {
+		return nil, nil, err
 	}
-	return buffer, err
+	for block := range run.count {
+		slivers = append(slivers, run.getBlock(buffer, block))
+	}
+	return buffer, slivers, nil
 }
 
-// ReadPairGroup returns the primary and then the secondary slivers of group.
-func (r *PairReader) ReadPairGroup(group int, buffer []byte) ([]byte, error) {
+// ReadGroup returns the primary slivers of group and then, if withSecondaries is set, its secondary slivers.
+func (r *PairReader) ReadGroup(group int, withSecondaries bool) ([]byte, error) {
 	layout := r.Layout()
 	if group < 0 || group >= layout.GroupCount() {
 		return nil, fmt.Errorf("store: group %d is outside [0, %d)", group, layout.GroupCount())
 	}
 	primaries, secondaries := getGroupRuns(layout, group)
-	return r.appendRuns(buffer[:0], primaries, secondaries)
+	if !withSecondaries {
+		return r.readContent(primaries)
+	}
+	return r.readContent(primaries, secondaries)
 }
 
 // ReadMetadata returns the encoded metadata of the blob.
 func (r *PairReader) ReadMetadata() ([]byte, error) {
-	return r.appendRuns(nil, getMetadataRun(r.Layout()))
+	return r.readContent(getMetadataRun(r.Layout()))
 }
 
 // ReadProof returns the proof of a range of stripes; see blob.ReadProof.
 func (r *PairReader) ReadProof(firstStripe, stripeCount int) ([]byte, error) {
-	blocks := &metadataReader{reader: r, scratch: getScratch(0)}
-	defer scratchPool.Put(blocks.scratch)
-	return blob.ReadProof(blocks, r.Layout(), firstStripe, stripeCount)
+	metadata := &metadataReader{reader: r}
+	defer func() { bufferpool.Put(metadata.content) }()
+	return blob.ReadProof(metadata, r.Layout(), firstStripe, stripeCount)
 }
 
 // metadataReader is an io.ReaderAt over the metadata that keeps the blocks of its last disk read.
 type metadataReader struct {
 	reader  *PairReader
-	scratch *[]byte
-	offset  int // of scratch within the metadata
+	content []byte
+	offset  int // of content within the metadata
 }
 
 func (m *metadataReader) ReadAt(data []byte, offset int64) (_ int, err error) {
@@ -110,34 +113,47 @@ func (m *metadataReader) ReadAt(data []byte, offset int64) (_ int, err error) {
 	if start < 0 || start >= run.getDataLength() || end > run.getDataLength() {
 		return 0, io.EOF
 	}
-	if start < m.offset || end > m.offset+len(*m.scratch) {
+	if start < m.offset || end > m.offset+len(m.content) {
 		first := start / metadataBlockSize
 		m.offset = first * metadataBlockSize
 		count := max(end-1, start)/metadataBlockSize - first + 1
-		if *m.scratch, err = m.reader.appendRuns((*m.scratch)[:0], run.getSubrun(first, count)); err != nil {
+		bufferpool.Put(m.content)
+		if m.content, err = m.reader.readContent(run.getSubrun(first, count)); err != nil {
 			return 0, err
 		}
 	}
-	return copy(data, (*m.scratch)[start-m.offset:]), nil
+	return copy(data, m.content[start-m.offset:]), nil
 }
 
-// appendRuns appends the content of adjacent runs, which it fetches with one disk read.
-func (r *PairReader) appendRuns(data []byte, runs ...blockRun) ([]byte, error) {
+// readContent is readBlocks without the checksums between the blocks.
+func (r *PairReader) readContent(runs ...blockRun) ([]byte, error) {
+	stored, err := r.readBlocks(runs...)
+	if err != nil {
+		return nil, err
+	}
+	content := stored[:0]
+	for _, run := range runs {
+		for block := range run.count {
+			content = append(content, run.getBlock(stored[run.offset-runs[0].offset:], block)...)
+		}
+	}
+	return content, nil
+}
+
+// readBlocks returns the verified stored form of adjacent runs, which it fetches with one disk read.
+func (r *PairReader) readBlocks(runs ...blockRun) ([]byte, error) {
 	start := runs[0].offset
-	scratch := getScratch(int(runs[len(runs)-1].getEndOffset() - start))
-	defer scratchPool.Put(scratch)
-	if err := r.readStoredBytes(*scratch, start); err != nil {
+	stored := bufferpool.Get(int(runs[len(runs)-1].getEndOffset() - start))
+	if err := r.readStoredBytes(stored, start); err != nil {
 		return nil, err
 	}
 	seed := getChecksumSeed(r.id, r.pair.Shard)
 	for _, run := range runs {
-		var isIntact bool
-		data = slices.Grow(data, run.getDataLength())
-		if data, isIntact = seed.appendContent(data, run, (*scratch)[run.offset-start:]); !isIntact {
+		if !seed.isIntact(run, stored[run.offset-start:]) {
 			return nil, r.reportDamage(fmt.Errorf("checksum mismatch after offset %d", run.offset))
 		}
 	}
-	return data, nil
+	return stored, nil
 }
 
 // readStoredBytes fills stored from an offset within the pair.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/bufferpool"
 )
 
 const (
@@ -52,14 +53,19 @@ func (s *Store) scrubPair(id blob.ID, pair Pair, limitRate func(byteCount int) b
 		return err
 	}
 	defer reader.Close()
-	scratch := getScratch(0)
-	defer scratchPool.Put(scratch)
-	if *scratch, err = reader.appendRuns(*scratch, getMetadataRun(reader.Layout())); err != nil {
+	content, err := reader.ReadMetadata()
+	if err != nil {
 		return err
 	}
+	bufferpool.Put(content)
 	for group := range reader.Layout().GroupCount() {
-		if *scratch, err = reader.ReadPairGroup(group, *scratch); err != nil || !limitRate(len(*scratch)) {
+		if content, err = reader.ReadGroup(group, true); err != nil {
 			return err
+		}
+		size := len(content)
+		bufferpool.Put(content)
+		if !limitRate(size) {
+			break
 		}
 	}
 	return nil

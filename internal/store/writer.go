@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/bufferpool"
 )
 
 // writerIdleTimeout is the time without a WriteGroup after which Run aborts a writer.
@@ -81,17 +82,20 @@ func (w *PairWriter) WriteGroup(group int, pairGroup []byte) error {
 		return nil
 	}
 
-	scratch := getScratch(0)
-	defer scratchPool.Put(scratch)
 	seed := getChecksumSeed(w.id, w.pair.Shard)
 	primaries, secondaries := getGroupRuns(layout, group)
 	offset := primaries.offset
 	if group == 0 { // the metadata precedes it, so a small pair takes one write
-		*scratch, offset = seed.appendBlocks(*scratch, getMetadataRun(layout), w.metadata.Bytes()), 0
+		offset = 0
 	}
-	*scratch = seed.appendBlocks(*scratch, primaries, pairGroup)
-	*scratch = seed.appendBlocks(*scratch, secondaries, pairGroup[primaries.getDataLength():])
-	if _, err := w.segment.file.WriteAt(*scratch, w.pair.location.offset+offset); err != nil {
+	stored := bufferpool.Get(int(secondaries.getEndOffset() - offset))[:0]
+	defer bufferpool.Put(stored)
+	if group == 0 {
+		stored = seed.appendBlocks(stored, getMetadataRun(layout), w.metadata.Bytes())
+	}
+	stored = seed.appendBlocks(stored, primaries, pairGroup)
+	stored = seed.appendBlocks(stored, secondaries, pairGroup[primaries.getDataLength():])
+	if _, err := w.segment.file.WriteAt(stored, w.pair.location.offset+offset); err != nil {
 		return w.store.recordWriteError(w.segment, err)
 	}
 	state.isWritten = true
