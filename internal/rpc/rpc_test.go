@@ -111,7 +111,8 @@ func (f *fixture) handleCall(ctx context.Context, call *rpc.Call) error {
 		}
 	case methodQueue: // echoes the payload in parts of 10,000 bytes, two to a buffer
 		for chunk := range slices.Chunk(call.Payload, 20_000) {
-			buffer := append(bufferpool.Get(len(chunk))[:0], chunk...)
+			buffer := bufferpool.Get(len(chunk))
+			copy(buffer, chunk)
 			if err := call.Queue(buffer, rpc.Reply{Payload: buffer[:10_000]}, rpc.Reply{Header: buffer[10_000:]}); err != nil {
 				return err
 			}
