@@ -38,15 +38,26 @@ pending requests. Once the revision number had to make the round trip, sending t
   rolled back by many epochs therefore finds a chain of newer committees, even if all witnesses have changed.
 - Merging takes the union of acceptances and the highest reservation, so the order and age of its inputs do not matter.
   Restoring a backup is the same merge, and needs no downtime.
-- An empty node does not count towards the fast quorum, and a leader hands no committee to nodes before it has recovered.
+- An empty node does not count towards the quorum, and a leader hands no committee to nodes before it has recovered.
   Otherwise former witnesses, wiped as standby nodes, would confirm an old backup or found a new cluster.
 
 ### Past f failures
 
-A quorum of `2f + 1` would stop eviction exactly when it is needed. So after a wait (1 s for a checkpoint, 8 s for recovery) a
-majority of the votes suffices, and nodes declared lost count as answers. Two majorities share a node, but perhaps only one.
-What remains possible: the controllers roll back, the shared witnesses lose their disks or lie, and every other holder of the
-newer state is unreachable for 8 s, all at once. A node that later shows a newer committee sends the leader back to recovery.
+A quorum of `2f + 1` would stop eviction exactly when it is needed. The first version let a majority suffice after a wait: 1 s
+for a checkpoint, 8 s for recovery. That broke the guarantee in three ways, which are now tests:
+
+| Schedule | Result | Now |
+|---|---|---|
+| The controller and a few witnesses are rolled back, and it reaches only them and those that missed the last epoch | Epoch 2 is signed twice | Recovery needs `2f + 1` intact witnesses or every member, however long that takes |
+| The first witnesses are wiped as standby nodes, which is no failure, and a wiped controller reaches only them for 8 s | A second epoch 1 | The same. "Intact" also used to mean "has a committee", which a stale gateway can forward; it now means "has a checkpoint" |
+| A third of the witnesses take more than 1 s to store a checkpoint | Only a majority has it, though nothing is down | A majority suffices only while more than `f` shards are down |
+
+Requiring `2f + 1` for every checkpoint was rejected, because no node could then be evicted past `f` failures. Keeping majority
+checkpoints and making recovery safe against them takes 53 of 64 shards, so 12 dead shards would block every new leader.
+
+The price is that a leader elected while more than `f` shards are down starts no epoch until they return or are declared
+lost, and that the first epoch waits for every node. The longer test also showed that a leader evicted the slowest node to
+reconnect after a long stall; silence during a stall no longer counts.
 
 ### etcd's own membership
 

@@ -140,8 +140,8 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 		reply.Collect = &membership.CollectRequest{Epoch: current.getEpoch(), PolicyVersion: current.policy.Version}
 		return reply, nil
 	}
-	// A stale committee would make an empty node pass for an intact witness. A gateway can use
-	// one to read from the minority of nodes that is up.
+	// A stale checkpoint would make an empty node pass for an intact witness. A gateway can use a
+	// stale committee to read from the minority of nodes that is up.
 	isGateway := peer.Role == identity.RoleGateway
 	if !current.isRecovered && (!isGateway || !t.isStalledLocked()) {
 		return reply, nil
@@ -150,7 +150,8 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 	if poll.Epoch < current.getEpoch() {
 		reply.Documents.Committee = current.documents.Committee
 	}
-	if isWitness && poll.CheckpointHash != current.checkpointHash {
+	// Every node gets one checkpoint, so that it counts as intact as soon as it becomes a witness.
+	if isWitness && poll.CheckpointHash != current.checkpointHash || !isGateway && poll.CheckpointHash == (blob.Hash{}) {
 		reply.Documents.Checkpoint, s.sentCheckpointHash = current.documents.Checkpoint, current.checkpointHash
 	}
 	if (isGateway || isWitness) && poll.PolicyVersion < current.policy.Version {

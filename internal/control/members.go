@@ -59,7 +59,7 @@ func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResu
 	if err != nil {
 		return result, err
 	}
-	err = t.requireCondition(ctx, "the change is queued until a majority of the nodes is up", func() bool {
+	err = t.requireCondition(ctx, "the change is queued until enough nodes are up", func() bool {
 		result.Epoch = t.current.getEpoch()
 		return !t.current.Changes.IsDue
 	})

@@ -22,7 +22,7 @@ var (
 
 	statusGauges = []statusGauge{
 		{newDescription("epoch", "Current epoch."), func(s Status) float64 { return float64(s.Epoch) }},
-		{newDescription("is_stalled", "1 if no majority of the nodes answers, so that no epoch can start."),
+		{newDescription("is_stalled", "1 if too few nodes answer, so that no epoch can start."),
 			func(s Status) float64 { return getIndicator(s.IsStalled) }},
 		{newDescription("is_handover_overdue", "1 if a handover has outlasted its deadline."),
 			func(s Status) float64 { return getIndicator(s.IsOverdue) }},

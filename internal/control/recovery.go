@@ -2,15 +2,15 @@ package control
 
 import (
 	"context"
-	"slices"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
-// recoveryGracePeriod is how long a new leader that has heard a majority waits for the other
-// nodes, if it has no quorum of witnesses with an intact disk. It exceeds an agent's time to fail over.
+// recoveryGracePeriod is how long a new leader that has its quorum and finds a reserved epoch waits
+// for the other nodes. It exceeds an agent's time to fail over.
 const recoveryGracePeriod = 8 * time.Second
 
 // finishRecovery ends the collection of state from the nodes if it has heard enough of them.
@@ -38,29 +38,36 @@ func (t *term) finishRecovery() error {
 	})
 }
 
+// hasCollectedEnough reports whether the leader has heard a quorum of intact witnesses, or every
+// member. No timeout lowers that: a leader cannot tell slow nodes from those with the newest state.
 func (t *term) hasCollectedEnough() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	isCollected := func(s *session) bool { return s.isCollected }
-	switch {
-	case !t.hasQuorumLocked(t.witnesses, true, isCollected):
-		t.majorityCollectedAt = time.Time{}
+	if len(t.getUncollectedNodesLocked()) == 0 {
+		return true
+	}
+	// A node without a checkpoint proves nothing: it may be a former witness that was wiped as a
+	// standby. Any peer can forward a committee, but only a recovered leader sends a checkpoint.
+	isIntact := func(s *session) bool { return s.isCollected && s.checkpointHash != blob.Hash{} }
+	if !t.countVotesLocked(t.witnesses, isIntact).isQuorum() {
+		t.quorumCollectedAt = time.Time{}
 		return false
-	case t.majorityCollectedAt.IsZero():
-		t.majorityCollectedAt = time.Now()
-	case time.Since(t.majorityCollectedAt) > recoveryGracePeriod:
-		return true
 	}
-	// An empty node proves nothing: it may be a former witness that was wiped as a standby.
-	// And while an epoch is reserved, any node may hold its committee.
-	isIntact := func(s *session) bool { return s.isCollected && s.epoch > 0 }
-	if !t.current.hasReservation() && t.hasQuorumLocked(t.witnesses, false, isIntact) {
-		return true
+	if t.quorumCollectedAt.IsZero() {
+		t.quorumCollectedAt = time.Now()
 	}
-	return !slices.ContainsFunc(t.getMembers(t.current), func(member committee.Member) bool {
-		s := t.getNodeSessionLocked(member.ID)
-		return (s == nil || !s.isCollected) && !t.isLostLocked(member.ID)
-	})
+	// Any node may hold the committee of a reserved epoch. Finding it saves abandoning that epoch.
+	return !t.current.hasReservation() || time.Since(t.quorumCollectedAt) > recoveryGracePeriod
+}
+
+// getUncollectedNodesLocked returns the members that have not sent their state and are not declared lost.
+func (t *term) getUncollectedNodesLocked() (nodes []committee.NodeID) {
+	for _, member := range t.getMembers(t.current) {
+		if s := t.getNodeSessionLocked(member.ID); (s == nil || !s.isCollected) && !t.isLostLocked(member.ID) {
+			nodes = append(nodes, member.ID)
+		}
+	}
+	return nodes
 }
 
 // mergeDocuments adds what documents hold and the current snapshot lacks. It never moves

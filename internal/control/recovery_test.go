@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -124,22 +125,71 @@ func TestWipedFormerWitnessesDoNotFoundANewCluster(t *testing.T) {
 				c.processes[committeetest.GetNodeID(index)].restart(vfs.NewMem())
 				c.processes[committeetest.GetNodeID(4+index)].isCutOff.Store(true)
 			}
-			// The grace period starts with the majority, not with the controller.
-			for _, isCutOff := range []bool{true, false} {
-				for index := range 4 {
-					c.processes[committeetest.GetNodeID(index)].isCutOff.Store(isCutOff)
-				}
-				if isCutOff {
-					c.restartController(disk)
-				}
-				time.Sleep(recoveryGracePeriod - 2*time.Second)
-			}
+			c.restartController(disk)
+			time.Sleep(DefaultEvictionTimeout)
 			require.Nil(t, c.processes["n0"].agent.GetView())
+			// A gateway that has been asleep forwards the first committee.
+			for index := range 4 {
+				require.NoError(t, c.processes[committeetest.GetNodeID(index)].agent.Install(c.getCommittee(1).Bytes()))
+			}
+			requestRotation(t, c.controller.Load())
+			time.Sleep(time.Minute)
+			require.EqualValues(t, 1, c.processes["n0"].agent.GetView().Committee.Epoch)
 			for _, process := range c.processes {
 				process.isCutOff.Store(false)
 			}
 			require.Equal(t, epoch, c.waitForHandover().Epoch)
 		}
+	})
+}
+
+// Epoch 2 is signed while n0 to n4 (f shards) are cut off. The controller and n5 to n8 are then rolled
+// back, so a majority knows only of epoch 1, and it is all that the controller reaches.
+func TestMajorityDoesNotCompleteARecovery(t *testing.T) {
+	runClusterTest(t, 16, 0, nil, func(t *testing.T, c *testCluster) {
+		getProcess := func(index int) *testProcess { return c.processes[committeetest.GetNodeID(index)] }
+		c.gateway.stop()
+		backup, oldDisks := c.store.Clone(), map[int]vfs.FS{}
+		for index := range 9 {
+			getProcess(index).isCutOff.Store(index < 5)
+			oldDisks[index] = vfs.NewMem()
+			_, err := vfs.Clone(getProcess(index).fs, oldDisks[index], "/", "/")
+			require.NoError(t, err)
+		}
+		require.EqualValues(t, 2, c.applyChange(Change{}).Epoch)
+
+		c.stopController()
+		for index := range 16 {
+			if getProcess(index).isCutOff.Store(index >= 9); index < 9 {
+				getProcess(index).restart(oldDisks[index])
+			}
+		}
+		c.restartController(backup)
+		_, err := retryCall(c, (*Controller).Rotate, RotateRequest{})
+		require.ErrorIs(t, err, ErrUnavailable)
+		time.Sleep(time.Minute)
+		require.True(t, c.getStatus().IsStalled)
+
+		getProcess(9).isCutOff.Store(false)
+		getProcess(10).isCutOff.Store(false)
+		require.EqualValues(t, 3, c.applyChange(Change{}).Epoch)
+	})
+}
+
+// A witness that is up but does not store a checkpoint is waited for, however long it takes.
+func TestSlowWitnessesDoNotLowerTheQuorum(t *testing.T) {
+	runClusterTest(t, 16, 0, nil, func(t *testing.T, c *testCluster) {
+		writeErrors := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Writes)}
+		for index := range testParams.MaxFaulty() + 1 {
+			process := c.processes[committeetest.GetNodeID(index)]
+			process.restart(errorfs.Wrap(process.fs, writeErrors))
+		}
+		writeErrors.On()
+		requestRotation(t, c.controller.Load())
+		time.Sleep(time.Minute)
+		require.Nil(t, c.getCommittee(2))
+		writeErrors.Off()
+		c.waitForStatus(func(s Status) bool { return s.Epoch == 2 })
 	})
 }
 
@@ -152,7 +202,7 @@ func TestLostNodesUnblockAClusterWithoutAMajority(t *testing.T) {
 		c.restartController(c.store)
 		_, err := retryCall(c, (*Controller).Rotate, RotateRequest{})
 		require.ErrorIs(t, err, ErrUnavailable)
-		require.Contains(t, fmt.Sprint(c.getStatus().Warnings), "no majority")
+		require.Contains(t, fmt.Sprint(c.getStatus().Warnings), "too few nodes")
 
 		_, err = retryCall(c, (*Controller).ApplyChange, Change{DeclareLost: []committee.NodeID{"n5"}})
 		require.ErrorContains(t, err, "is up")

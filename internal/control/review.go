@@ -121,7 +121,7 @@ func (s *snapshot) quarantineNode(node committee.NodeID, entry quarantine) {
 // Within any EvictionTimeout it returns at most a third of the serving nodes.
 func (t *term) selectEvictions(observed observation) []committee.NodeID {
 	t.mutex.Lock()
-	if !t.hasQuorumLocked(t.witnesses, true, func(s *session) bool { return !s.isDown() }) {
+	if !t.countVotesLocked(t.witnesses, (*session).isUp).isMajority() {
 		t.isolatedAt = time.Now()
 	}
 	t.mutex.Unlock()

@@ -75,7 +75,7 @@ func (c *Controller) submitRotation(ctx context.Context, request RotateRequest) 
 	isDue := t.isRotationDueLocked(t.current)
 	t.mutex.Unlock()
 	if isDue {
-		err = t.requireCondition(ctx, "the rotation is queued until a majority of the nodes is up", isStarted)
+		err = t.requireCondition(ctx, "the rotation is queued until enough nodes are up", isStarted)
 	} else {
 		_, err = t.waitUntil(ctx, callTimeout, isStarted)
 	}

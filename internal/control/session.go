@@ -59,6 +59,8 @@ func (s *session) isDown() bool {
 	return s.isDisconnected || time.Since(s.seenAt) > downTimeout
 }
 
+func (s *session) isUp() bool { return !s.isDown() }
+
 func (t *term) getNodeSessionLocked(node committee.NodeID) *session {
 	return t.sessions[identity.Peer{Role: identity.RoleNode, ID: string(node)}]
 }

@@ -12,8 +12,12 @@ import (
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
-// reconnectDuration is how long after an election the status waits for nodes to find the leader.
-const reconnectDuration = 2 * time.Second
+const (
+	// reconnectDuration is how long after an election the status waits for nodes to find the leader.
+	reconnectDuration = 2 * time.Second
+	// maxAwaitedNameCount limits the nodes that an error names.
+	maxAwaitedNameCount = 10
+)
 
 // GetStatus returns the status of the cluster.
 func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
@@ -33,7 +37,11 @@ func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
 		return Status{}, err
 	}
 	if !isKnown {
-		return Status{}, fmt.Errorf("%w: it is waiting for the nodes to connect", ErrUnavailable)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		awaited := t.getUncollectedNodesLocked()
+		return Status{}, fmt.Errorf("%w: it is waiting for %d nodes to connect, such as %v: start them or declare them lost",
+			ErrUnavailable, len(awaited), awaited[:min(len(awaited), maxAwaitedNameCount)])
 	}
 	return t.buildStatus(), nil
 }
@@ -168,7 +176,7 @@ func (t *term) addWarnings(status *Status, tolerance committee.Tolerance) {
 	status.IsStalled = t.isStalledLocked()
 	status.ToleratedNodeFailures, status.Warnings = tolerance.NodeFailures, append([]string{}, tolerance.Warnings...)
 	if status.IsStalled {
-		status.Warnings = append(status.Warnings, "no majority of the nodes answers, so no epoch can start: start them or declare them lost")
+		status.Warnings = append(status.Warnings, "too few nodes answer, so no epoch can start: start them or declare them lost")
 	}
 	if slices.ContainsFunc(status.Nodes, func(node NodeStatus) bool { return node.LostSlotCount > 0 }) {
 		status.Warnings = append(status.Warnings, "some blobs cannot be rebuilt: upload again or delete those that the nodes' logs name")

@@ -48,7 +48,7 @@ type Status struct {
 	HasRemainder bool `json:"has_remainder"`
 	// IsOverdue means that a handover, of this epoch or an earlier one, has outlasted its deadline.
 	IsOverdue bool `json:"is_overdue"`
-	// IsStalled means that no majority of the nodes answers, so that no epoch can start.
+	// IsStalled means that too few nodes answer, so that no epoch can start.
 	IsStalled bool `json:"is_stalled"`
 	// SpareShardCount is f minus the shards whose owner is down, in the worst partition.
 	SpareShardCount int `json:"spare_shard_count"`

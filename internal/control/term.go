@@ -49,8 +49,8 @@ type term struct {
 	// epochSeenAt is when this leader learned of the current committee. It and rotationSeenAt
 	// bound the schedule when the wall clock jumps back.
 	epochSeenAt, rotationSeenAt time.Time
-	// majorityCollectedAt is zero until recovery has heard a majority of the current witnesses.
-	majorityCollectedAt time.Time
+	// quorumCollectedAt is zero until recovery has heard a quorum of the current witnesses.
+	quorumCollectedAt time.Time
 	// lostNodes were declared lost during this term, perhaps before that could be committed.
 	lostNodes map[committee.NodeID]bool
 	sessions  map[identity.Peer]*session
@@ -62,7 +62,7 @@ type term struct {
 
 	// Only run's goroutine uses the fields below.
 	acceptedAt, advisedAt, reviewedAt time.Time
-	// isolatedAt is the latest time at which most witnesses were down.
+	// isolatedAt is the latest time at which most witnesses were down, or the leader was stalled.
 	isolatedAt    time.Time
 	evictionTimes map[committee.NodeID]time.Time
 	announcement  announcement
@@ -121,6 +121,11 @@ func (t *term) run() error {
 }
 
 func (t *term) runStep() error {
+	t.mutex.Lock()
+	if t.isStalledLocked() {
+		t.isolatedAt = time.Now()
+	}
+	t.mutex.Unlock()
 	if !t.getSnapshot().isRecovered {
 		return t.finishRecovery()
 	}
@@ -190,7 +195,7 @@ func (t *term) publishLocked(next *snapshot) {
 	previous := t.current
 	t.current, t.committedAt = next, time.Now()
 	if previous == nil || previous.committee != next.committee {
-		t.epochSeenAt, t.witnesses, t.majorityCollectedAt = time.Now(), t.getWitnesses(next), time.Time{}
+		t.epochSeenAt, t.witnesses, t.quorumCollectedAt = time.Now(), t.getWitnesses(next), time.Time{}
 	}
 	if next.Rotation != nil && (previous == nil || previous.Rotation == nil || !previous.Rotation.StartTime.Equal(next.Rotation.StartTime)) {
 		t.rotationSeenAt = time.Now()
@@ -259,7 +264,7 @@ func (c *Controller) getReadyTerm(ctx context.Context) (*term, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t, t.requireCondition(ctx, "it has not heard from a majority of the nodes", func() bool {
+	return t, t.requireCondition(ctx, "it has not heard from two thirds of the nodes", func() bool {
 		return t.current.isRecovered && t.current.committee != nil
 	})
 }

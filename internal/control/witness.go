@@ -7,9 +7,6 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 )
 
-// witnessGracePeriod is how long a checkpoint waits for 2f+1 shards before a majority suffices.
-const witnessGracePeriod = time.Second
-
 // witnessSet holds the nodes that store an epoch's checkpoints, with their number of votes.
 type witnessSet map[committee.NodeID]int
 
@@ -39,18 +36,34 @@ func (g Genesis) getServingNodes() []committee.NodeID {
 	return serving
 }
 
-// hasQuorumLocked reports whether more than two thirds of the votes have answered, or more than
-// half if allowMajority is set. Two quorums of the first kind share an honest node with an intact
-// disk; two of the second kind share a node. A node that was declared lost counts as an answer.
-func (t *term) hasQuorumLocked(witnesses witnessSet, allowMajority bool, hasAnswered func(*session) bool) bool {
-	answerCount, voteCount := 0, 0
+// voteCount is the votes of a witnessSet that satisfy a condition.
+type voteCount struct{ count, total int }
+
+// isQuorum reports whether the count exceeds two thirds. Two quorums share an honest node with an intact disk.
+func (v voteCount) isQuorum() bool   { return 3*v.count > 2*v.total }
+func (v voteCount) isMajority() bool { return 2*v.count > v.total }
+
+// countVotesLocked counts the witnesses that have answered. A node that was declared lost counts as an answer.
+func (t *term) countVotesLocked(witnesses witnessSet, hasAnswered func(*session) bool) (result voteCount) {
 	for node, votes := range witnesses {
-		voteCount += votes
+		result.total += votes
 		if s := t.getNodeSessionLocked(node); s != nil && hasAnswered(s) || t.isLostLocked(node) {
-			answerCount += votes
+			result.count += votes
 		}
 	}
-	return 3*answerCount > 2*voteCount || allowMajority && 2*answerCount > voteCount
+	return result
+}
+
+// isStoredLocked reports whether enough witnesses store a document. That takes a quorum, unless more
+// than f shards are down, which is outside the fault model. A majority then suffices, so that the
+// dead nodes can be evicted. It still shares a sixth of the shards with the quorum of any recovery.
+func (t *term) isStoredLocked(witnesses witnessSet, hasDocument func(*session) bool) bool {
+	stored := t.countVotesLocked(witnesses, hasDocument)
+	if stored.isQuorum() {
+		return true
+	}
+	// A node gets downTimeout to find a new leader.
+	return stored.isMajority() && time.Since(t.startedAt) > downTimeout && !t.countVotesLocked(witnesses, (*session).isUp).isQuorum()
 }
 
 func (t *term) isLostLocked(node committee.NodeID) bool {
@@ -68,14 +81,13 @@ func (t *term) countWitnesses() bool {
 	if t.witnessed == current {
 		return true
 	}
-	allowMajority := time.Since(t.committedAt) > witnessGracePeriod
 	hasCheckpoint := func(s *session) bool { return s.checkpointHash == current.checkpointHash }
-	if !t.hasQuorumLocked(t.witnesses, allowMajority, hasCheckpoint) {
+	if !t.isStoredLocked(t.witnesses, hasCheckpoint) {
 		return false
 	}
 	// A leader that is rolled back to the previous epoch asks that epoch's witnesses.
 	hasCommittee := func(s *session) bool { return s.epoch == current.getEpoch() }
-	if len(current.PreviousWitnesses) > 0 && !t.hasQuorumLocked(current.PreviousWitnesses, allowMajority, hasCommittee) {
+	if len(current.PreviousWitnesses) > 0 && !t.isStoredLocked(current.PreviousWitnesses, hasCommittee) {
 		return false
 	}
 	t.witnessed = current
@@ -83,8 +95,8 @@ func (t *term) countWitnesses() bool {
 	return true
 }
 
-// isStalledLocked reports whether recovery or a checkpoint has long lacked a majority.
+// isStalledLocked reports whether recovery or a checkpoint has long lacked its witnesses.
 func (t *term) isStalledLocked() bool {
-	isFinishingRecovery := !t.current.isRecovered && !t.majorityCollectedAt.IsZero()
+	isFinishingRecovery := !t.current.isRecovered && !t.quorumCollectedAt.IsZero()
 	return t.witnessed != t.current && !isFinishingRecovery && time.Since(t.committedAt) > recoveryGracePeriod
 }
