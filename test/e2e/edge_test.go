@@ -239,7 +239,7 @@ func TestEdgeSurvivesADeadGatewayAndHidesNoTruncation(t *testing.T) {
 	require.NotEmpty(t, refusal.header.Get("Retry-After"))
 }
 
-func TestEdgeSendsNoErrorPageInPlaceOfALaterSlice(t *testing.T) {
+func TestEdgeSendsNoErrorPageInsteadOfALaterSlice(t *testing.T) {
 	t.Parallel()
 	const sliceSize = 1 << 20
 	for name, failSlice := range map[string]http.HandlerFunc{
@@ -272,4 +272,17 @@ func TestEdgeSendsNoErrorPageInPlaceOfALaterSlice(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEdgeRefusesReadsThatAPausedGatewayHolds(t *testing.T) {
+	t.Parallel()
+	e := startEdge(t, http.HandlerFunc(refuseRequest))
+	e.setHandler(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	var clients sync.WaitGroup
+	for _, method := range []string{http.MethodGet, http.MethodHead} {
+		clients.Go(func() {
+			e.sendRequest(backgroundFailures{t}, method, anyBlobPath, nil).requireStatus(backgroundFailures{t}, http.StatusServiceUnavailable)
+		})
+	}
+	clients.Wait()
 }
