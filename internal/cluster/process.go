@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // stopTimeout is how long a process may take to exit after SIGTERM.
@@ -46,7 +47,7 @@ func (p *Process) GetInfo() ProcessInfo {
 func (p *Process) Start() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if isOpen(p.exited) {
+	if p.isRunningLocked() {
 		return fmt.Errorf("%s is already running", p.Peer)
 	}
 	logFile, err := os.OpenFile(p.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
@@ -90,17 +91,10 @@ func (p *Process) logExit(state *os.ProcessState) {
 func (p *Process) IsRunning() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return isOpen(p.exited)
+	return p.isRunningLocked()
 }
 
-func isOpen(channel chan struct{}) bool {
-	select {
-	case <-channel:
-		return false
-	default:
-		return channel != nil
-	}
-}
+func (p *Process) isRunningLocked() bool { return p.exited != nil && !wait.IsClosed(p.exited) }
 
 // Signal sends signal to the process. The error is os.ErrProcessDone if it is not running.
 func (p *Process) Signal(signal os.Signal) error {

@@ -153,8 +153,10 @@ func (f *retryFile) retrySync(syncFile func() error) error {
 		needsRewrite = len(f.unsynced) > 0
 		return syncFile()
 	})
-	f.syncedLength += int64(len(f.unsynced))
-	f.unsynced = nil
+	// Pebble syncs a directory, which has no unsynced bytes, from several goroutines.
+	if len(f.unsynced) > 0 {
+		f.syncedLength, f.unsynced = f.syncedLength+int64(len(f.unsynced)), nil
+	}
 	return nil
 }
 
