@@ -1,0 +1,59 @@
+# What the code assumes of its libraries
+
+The simulation and the fault checker exercise Gimbal's own protocol. They say little about a library that behaves
+otherwise than its caller believes. So each caller was read for its assumptions, and each assumption was compared with
+the library's source, or tried. Six were wrong in ways that a test now reproduces, and one of those lost data.
+
+Versions: Go 1.26.8, Pebble 2.1.7, etcd 3.7.4, klauspost/reedsolomon 1.14.2, lukechampine.com/blake3 1.5.3, nginx 1.22.1.
+
+## Wrong assumptions
+
+| Assumed | What happens | Effect | Fix and test |
+|---|---|---|---|
+| Pebble compacts only after `Open` has returned. | The flush of the replayed WAL schedules compactions inside `Open`, and a failed `Open` closes its caches without waiting for them (`open.go`). A missing table is marked as corruption (`objstorageprovider/vfs.go`). | After one failed write during `Open`, as on a full disk, `retryFS` discards the flushed table. The compaction missed it and reported corruption, so **the next start discarded the whole store**. A failed read could instead panic. | The scheduler grants nothing until `Open` has succeeded, and Pebble's corruption reports are ignored once writes are discarded. `TestOneFailedOperationDuringOpenLosesNothing` fails each file operation of `Open` in turn. |
+| nginx's `error_page` applies only before the status line. | It also redirects the subrequest of a later slice. That clears the slice context, so the status is not checked and the page becomes body (`ngx_http_slice_filter_module.c`). | With no gateway for a later slice, **the client received the JSON error as bytes of the blob** before the connection closed. A resuming client that does not verify kept them. | `@unavailable` closes the connection in that case. `TestEdgeSendsNoErrorPageInsteadOfALaterSlice`. |
+| `http.Client` repeats a request at its new location. | After 301, 302 or 303 it sends a GET. | Behind a redirect from HTTP to HTTPS, `Delete` read the blob and **reported success**. | A changed method is an error. `TestRedirectThatChangesTheMethodIsAnError`. |
+| `SetWriteDeadline` ends a blocked `Write`. | On HTTP/2 it only queues a stream reset, behind the blocked frame (`onWriteTimeout` in `h2_bundle.go`). | A client that stopped reading its socket held its response's stripes for as long as it stayed connected. | `HTTP2Config.WriteByteTimeout`. `TestClientThatStopsReadingItsSocketIsDisconnected`. |
+| Cancelling a request ends its dial. | The dial and the handshake continue, for a later request to use (`getConn` in `transport.go`). | Each survey of a paused controller leaked a goroutine and a socket. | Dial and handshake timeouts, also in the Go client. `TestSurveyClosesItsConnectionToAPausedPeer`. |
+| Only uploads reach the edge's location with the long read timeout. | HEAD did too. | A HEAD waited 10 minutes for a paused gateway. | HEAD has its own location. `TestEdgeRefusesReadsThatAPausedGatewayHolds`. |
+
+The first test of the error page passed against the faulty configuration. nginx holds output back until it has 1,460
+bytes, and drops what is pending when it closes. The page escapes only when it crosses that threshold, so the test
+sweeps the length of the range before it.
+
+Its fix relies on `$slice_range` being empty in a redirected subrequest. Later nginx source restores the context
+when the variable is evaluated, and then rejects the status itself. Both close the connection; only 1.22.1 was run.
+
+Pebble also syncs one directory handle from several goroutines (`vfsSync`), on which `retryFile` wrote two fields. The
+values never changed, but it was a data race.
+
+## Assumptions that hold
+
+| Library | Assumption | Evidence |
+|---|---|---|
+| Pebble | A failed WAL or MANIFEST write is fatal, so `retryFS` must hide it. | `Fatalf` in `db.go` and `version_set.go` |
+| | The default corruption handler is fatal. | `event.go` |
+| | WAL sync chunks tell corruption from a torn tail. | `FormatWALSyncChunks`. They cannot cover the last batch, whose loss looks like an old disk and is repaired as one. |
+| | An error from the file system keeps its `errno` through `Open`, so it is not taken for corruption. | The test above, with EIO |
+| | Values and iterators are valid until closed. | `parseEntry` copies; no iterator outlives one page; `openLock` keeps `Close` from running beside a read. |
+| etcd | One key, compacted every 64 revisions, stays far below the quota of 2 GiB. | Three members, 2,500 writes of 1 MiB in 85 s: the database stayed at 84 to 91 MB. The WAL is purged every 30 s and reached 737 MB at that rate. |
+| | A request may hold the whole state. | The default of 1.5 MiB is raised to 8 MiB. A full blocklist adds 0.7 MB. |
+| | An in-process `Range` is linearizable. | `LinearizableReadNotify` in `v3_server.go` |
+| | A member with an empty log may start as "new" in a running cluster. | `isMemberBootstrapped` refuses only a member with client URLs, and these have none. |
+| | A leader that remembers a follower's lost entries crashes it, so leadership must move first. | The `tocommit` panic in raft's `log.go` |
+| | A renewed certificate needs no restart. | `GetCertificate` and `GetClientCertificate` read the files at each handshake (`transport/listener.go`). |
+| reedsolomon | A custom matrix is applied as given, in GF(2^8). | `New` switches to GF(2^16) above 256 shards in all; sources and targets are disjoint points, so at most 256. |
+| | Its kernels agree. | The codec's tests also pass with its AVX2 kernels, its AVX GFNI kernels, and `-tags noasm`. |
+| blake3 | `CompressSlice` reads up to the capacity of its input. | `guts/node.go`; the caller clips the capacity. |
+| | The subtree functions compose to plain BLAKE3. | Tests compare with zeebo/blake3. |
+| net/http | `Write` keeps no reference to a pooled stripe. | HTTP/2 encodes a data frame before it writes asynchronously (Go issue 58446). |
+| | A write deadline does not reach the next request of the connection. | `conn.serve` clears it. |
+| | "100 Continue" is sent at the first read of the body. | `TestUploadsOnARealConnection` |
+| nginx | Any status but 206 from a gateway for a later slice closes the connection. | The slice header filter, and the "refusal" case of the test above |
+| | A refusal is neither retried nor cached; a truncated slice is not completed. | The other tests in `test/e2e/edge_test.go` |
+
+## Left as it is
+
+- Under memory pressure a stalled HTTP/1.1 client is disconnected after a second, but a stalled HTTP/2 connection only
+  after `WriteByteTimeout`. By then each of its responses is trimmed to the one stripe being written.
+- crypto/tls checks a certificate's expiry only at the handshake.
