@@ -81,7 +81,7 @@ func (c *Certificate) isLiveAt(instant time.Time) bool {
 func (o *Operation) HasSucceeded() bool { return o.Status/100 == 2 && o.Error == "" }
 
 // IsUnknown reports whether the request has no definite answer. Such a write may take effect at any
-// time after its start.
+// time after its start, but is ordered before every successful write that starts after its end.
 func (o *Operation) IsUnknown() bool { return !o.HasSucceeded() && o.Status != http.StatusNotFound }
 
 // getFailureCause classifies a request that has not succeeded.
@@ -100,5 +100,5 @@ func (o *Operation) getFailureCause() string {
 
 // mayFollow reports whether o may have taken effect after earlier did, and before later ended.
 func (o *Operation) mayFollow(earlier, later *Operation) bool {
-	return o.Start.Before(later.End) && (o.IsUnknown() || o.HasSucceeded() && o.End.After(earlier.Start))
+	return o.Start.Before(later.End) && o.End.After(earlier.Start) && o.Status != http.StatusNotFound
 }
