@@ -103,9 +103,11 @@ func (t *term) recordHeartbeat(peer identity.Peer, heartbeat membership.Heartbea
 			t.requestStep()
 		}
 	}
+	// A node's accusation has the weight of its shards, so like its report it is void in another epoch.
+	hasWeight := peer.Role == identity.RoleGateway || t.current.committee != nil && heartbeat.Report != nil && heartbeat.Report.Epoch == t.current.getEpoch()
 	for _, accusation := range heartbeat.Accusations {
-		if _, isMember := t.current.findMember(accusation.Node); isMember {
-			s.accusations[accusation.Node] = receivedAccusation{accusation.Reason, time.Now()}
+		if _, isMember := t.current.findMember(accusation.Node); isMember && hasWeight {
+			s.accusations[accusation.Node] = receivedAccusation{accusation.Reason, time.Now(), t.current.committee}
 		}
 	}
 	if heartbeat.IsPoll && heartbeat.Sequence > s.pollSequence {

@@ -119,6 +119,19 @@ func TestAccusationsFarApartDoNotAddUp(t *testing.T) {
 	})
 }
 
+func TestAccusationDoesNotGainWeightWithItsAccuser(t *testing.T) {
+	runClusterTest(t, 16, 1, func(*Config) {}, func(t *testing.T, c *testCluster) {
+		for index := range testParams.MaxFaulty() {
+			c.processes[committeetest.GetNodeID(index)].agent.Accuse("n15", "false accusation")
+		}
+		c.processes["n16"].agent.Accuse("n15", "false accusation")
+		time.Sleep(time.Second)
+		require.Positive(t, c.applyChange(Change{Drain: []committee.NodeID{"n10"}, Activate: []committee.NodeID{"n16"}}).GetSlotCount("n16"))
+		time.Sleep(2 * time.Second)
+		require.Empty(t, findNode(c.getStatus(), "n15").QuarantineReason)
+	})
+}
+
 func TestQuarantineNeedsATrustedAccuser(t *testing.T) {
 	runClusterTest(t, 16, 1, func(config *Config) { config.EvictionTimeout = time.Minute }, func(t *testing.T, c *testCluster) {
 		isQuarantined := func(node committee.NodeID) bool {

@@ -19,6 +19,8 @@ const (
 type receivedAccusation struct {
 	reason     string
 	receivedAt time.Time
+	// committee gives the accuser its weight. Shards that it gains later were not in a liar's hands then.
+	committee *committee.Committee
 }
 
 // reviewMembers makes the decisions that no operator asks for: quarantine, eviction, and the
@@ -65,13 +67,13 @@ func (t *term) pruneSessions() {
 }
 
 // findConvictedNodes returns, with a reason, the nodes that a trusted accuser names: a gateway,
-// or nodes that together own more than f shards of a partition and so include an honest one.
+// or nodes that together owned more than f shards of a partition and so include an honest one.
 // It consumes those accusations.
 func (t *term) findConvictedNodes(current *snapshot) map[committee.NodeID]string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	convicted := map[committee.NodeID]string{}
-	shardCounts := map[committee.NodeID][]int{}
+	accusingShards := map[committee.NodeID][]committee.ShardSet{}
 	for peer, s := range t.sessions {
 		accuser := committee.NodeID(peer.ID)
 		for node, accusation := range s.accusations {
@@ -84,12 +86,12 @@ func (t *term) findConvictedNodes(current *snapshot) map[committee.NodeID]string
 				convicted[node] = reason
 				continue
 			}
-			if shardCounts[node] == nil {
-				shardCounts[node] = make([]int, current.committee.Params.PartitionCount)
+			if accusingShards[node] == nil {
+				accusingShards[node] = make([]committee.ShardSet, current.committee.Params.PartitionCount)
 			}
-			for partition := range current.committee.GetOwnedPartitions(accuser).All() {
-				shardCounts[node][partition] += current.committee.GetOwnedShards(accuser, partition).Count()
-				if shardCounts[node][partition] > current.committee.Params.MaxFaulty() {
+			for partition := range accusation.committee.GetOwnedPartitions(accuser).All() {
+				shards := &accusingShards[node][partition]
+				if *shards = shards.Union(accusation.committee.GetOwnedShards(accuser, partition)); shards.Count() > current.committee.Params.MaxFaulty() {
 					convicted[node] = reason
 				}
 			}

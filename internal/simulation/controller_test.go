@@ -145,7 +145,7 @@ func (w *world) checkSettled() error {
 		return err
 	}
 	for _, node := range status.Nodes {
-		if node.QuarantineReason != "" && !w.getNode(rune(node.ID[0])).hasLied && !w.canLiarsConvict() {
+		if node.QuarantineReason != "" && !w.getNode(rune(node.ID[0])).hasLied {
 			w.reportViolation("the honest node %s is in quarantine: %s", node.ID, node.QuarantineReason)
 		}
 		if node.State != control.NodeActive && node.State != control.NodeStandby || node.HeldSlotCount > 0 {
@@ -161,27 +161,6 @@ func (w *world) checkSettled() error {
 		}
 	}
 	return nil
-}
-
-// canLiarsConvict reports whether the nodes that have lied have owned more than f shards of a
-// partition. The controller keeps their accusations, and then has to believe them.
-func (w *world) canLiarsConvict() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for _, c := range w.committees {
-		for partition := range w.params.PartitionCount {
-			var shards committee.ShardSet
-			for _, n := range w.nodes {
-				if n.hasLied {
-					shards = shards.Union(c.GetOwnedShards(n.id, partition))
-				}
-			}
-			if shards.Count() > w.params.MaxFaulty() {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func (w *world) requireSettled() { w.waitUntil(settlingDuration, w.checkSettled) }

@@ -32,6 +32,7 @@ var faults = []fault{
 	{3, (*chaos).partitionNetwork},
 	{2, (*chaos).cutControllerLink},
 	{2, (*chaos).disturbMessages},
+	{2, (*chaos).hideCommit},
 	{2, (*chaos).wipeDisk},
 	{2, (*chaos).rollBackDisk},
 	{2, (*chaos).corruptDisk},
@@ -189,6 +190,32 @@ func (c *chaos) disturbMessages() {
 		c.delayRandomMessages(percent, maxDelay)
 	}
 	c.undoLater(c.clearFilter)
+}
+
+// hideCommit makes a write or deletion fail after its record has reached one node, which then crashes.
+// Another write of that blob follows before the record can spread.
+func (c *chaos) hideCommit() {
+	if len(c.testBlobs) == 0 {
+		return
+	}
+	n, b, g := c.pickNode(), pick(c.random, c.testBlobs...), pick(c.random, c.gateways...)
+	c.logf("commits of %s reach only %s", b.name, n.id)
+	c.refuseMessages(func(m message) bool {
+		request, isCommit := decodeIf[wire.CommitRequest](m.method == wire.MethodCommit, m.header)
+		return isCommit && request.Record.ID == b.id && m.to != n.peer.ID || m.to == n.peer.ID && m.method == wire.MethodListRecords
+	})
+	writes := []func(time.Duration){
+		func(time.Duration) { g.deleteBlob(b) }, func(ttl time.Duration) { g.putBlob(b, ttl) },
+		func(ttl time.Duration) {
+			if ttl > 0 {
+				g.extendBlob(b, ttl)
+			}
+		},
+	}
+	pick(c.random, writes...)(c.drawTTL())
+	c.schedulePowerLoss(n, 0)
+	c.clearFilter()
+	pick(c.random, writes...)(c.drawTTL())
 }
 
 func (c *chaos) wipeDisk() {

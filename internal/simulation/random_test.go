@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 )
 
@@ -21,6 +22,9 @@ const (
 	roundCount = 2
 	// scrubDuration covers one pause between scrub passes.
 	scrubDuration = 6 * time.Minute
+	// accusationLifetime is how long the controller keeps an accusation. The liar's shards count as
+	// failed until then.
+	accusationLifetime = 30 * time.Second
 )
 
 // TestRandomFaults runs the seeds in GIMBAL_SIMULATION_SEEDS, which is "N" or "FIRST-LAST". By
@@ -230,16 +234,49 @@ func (w *world) requireReadable(blobs ...*blobHistory) {
 
 func (c *chaos) healCluster() {
 	c.logf("all faults end")
+	hasAccuser := false
 	for _, n := range c.nodes {
+		hasAccuser = hasAccuser || n.hasLied
 		n.lies.Store(0)
 		c.restartDeadNode(n)
+	}
+	if hasAccuser {
+		c.advanceTime(accusationLifetime)
 	}
 	timeout := settlingDuration
 	if c.needsScrub {
 		timeout += scrubDuration
 	}
+	c.waitUntil(timeout, func() error {
+		c.deleteLostBlobs()
+		return c.checkConverged()
+	})
 	c.requireConverged(timeout)
 	c.needsScrub = false
+}
+
+// deleteLostBlobs does what the operator must if the status reports lost blobs: it deletes those
+// that have a record, too few pairs and no valid certificate. A saved blob is never among them.
+func (c *chaos) deleteLostBlobs() {
+	status, err := c.controller.GetStatus(c.t.Context())
+	if err != nil || !slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool { return node.LostSlotCount > 0 }) {
+		return
+	}
+	contents := c.auditDisks()
+	for _, b := range c.testBlobs {
+		var held committee.ShardSet
+		for _, content := range contents {
+			held = held.Union(content.entries[b.id].shards)
+		}
+		c.mutex.Lock()
+		isLost := held.Count() < c.params.DecodeThreshold() && !b.isSaved(time.Now()) &&
+			b.highestSent != nil && b.highestSent.Generation >= b.highestTombstone
+		c.mutex.Unlock()
+		if isLost {
+			c.logf("operator: %s is lost", b.name)
+			c.gateways[0].deleteBlob(b)
+		}
+	}
 }
 
 // requireSpaceReturned deletes every blob, and waits until no segment file remains.
