@@ -2,6 +2,7 @@ package control
 
 import (
 	"encoding/binary"
+	"maps"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -12,6 +13,10 @@ import (
 
 // adviceIntervalPerNode limits the controller to about 500 advice messages a second.
 const adviceIntervalPerNode = 2 * time.Millisecond
+
+// progressAdviceInterval separates advice that only announces completed slots. Every process answers
+// advice with a new poll. Sources keep a completed slot for 3 s, so gateways still learn of it in time.
+const progressAdviceInterval = time.Second
 
 // announcement caches the planned moves of the pending rotation.
 type announcement struct {
@@ -38,10 +43,18 @@ func (t *term) updateAdvice() {
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.advice == nil || t.advice.Version != advice.Version {
-		t.advice = advice
-		t.notifyLocked()
+	if t.advice != nil && (t.advice.Version == advice.Version ||
+		isOnlyProgress(t.advice, advice) && time.Since(t.publishedAt) < progressAdviceInterval) {
+		return
 	}
+	t.advice, t.publishedAt = advice, time.Now()
+	t.notifyLocked()
+}
+
+// isOnlyProgress reports whether next differs from previous in nothing but IncompleteSlots.
+func isOnlyProgress(previous, next *membership.Advice) bool {
+	return previous.Epoch == next.Epoch && maps.Equal(previous.DownNodes, next.DownNodes) &&
+		maps.Equal(previous.QuarantinedNodes, next.QuarantinedNodes) && maps.EqualFunc(previous.NextOwners, next.NextOwners, maps.Equal)
 }
 
 func (o observation) buildAdvice() *membership.Advice {

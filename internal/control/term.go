@@ -61,7 +61,7 @@ type term struct {
 	planError error
 
 	// Only run's goroutine uses the fields below.
-	acceptedAt, advisedAt, reviewedAt time.Time
+	acceptedAt, advisedAt, publishedAt, reviewedAt time.Time
 	// isolatedAt is the latest time at which most witnesses were down, or the leader was stalled.
 	isolatedAt    time.Time
 	evictionTimes map[committee.NodeID]time.Time

@@ -44,6 +44,9 @@ func (s *service) handleGetDigests(ctx context.Context, call *rpc.Call, request 
 		guard.Unlock()
 		digests = append(digests, digest[:]...)
 	}
+	if request.DigestsHash != nil && *request.DigestsHash == blob.Sum(digests) {
+		reply.IsEqual, digests = true, nil
+	}
 	return sendReply(call, reply, digests)
 }
 

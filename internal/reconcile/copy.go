@@ -227,7 +227,9 @@ func (r *Reconciler) finishGroup(group *groupCopy, err error) {
 	if r.partitions[pair.slot.partition].scan.isTruncated {
 		r.scanSignal.notify()
 	}
-	if counts := r.queue.slotCounts[pair.slot]; counts[stateUntried]+counts[stateFailed] == 0 {
+	// A report that the pacer refuses travels with a later one, or with the next heartbeat.
+	counts := r.queue.slotCounts[pair.slot]
+	if counts[stateUntried]+counts[stateFailed] == 0 && (len(r.queue.pairs) == len(r.queue.waiting) || r.pacer.reports.Allow()) {
 		r.config.Agent.ReportNow()
 	}
 }

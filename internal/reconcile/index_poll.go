@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -20,8 +20,6 @@ import (
 const (
 	controlCallTimeout = 5 * time.Second
 	pageTimeout        = 20 * time.Second
-	// listingLease is how long one slow page may keep other peers from listing the partition.
-	listingLease = 500 * time.Millisecond
 	// commitSettleDelay lets a commit that has reached the peer reach this node too.
 	commitSettleDelay = 200 * time.Millisecond
 	digestSize        = len(store.Digest{})
@@ -58,11 +56,19 @@ func (r *Reconciler) pollPeer(ctx context.Context, poll indexPoll, partitions co
 		}
 	}
 	r.countAnswers(poll, reply, partitions)
-	if len(differing) > 0 && !isUrgent {
+	if len(differing) == 0 {
+		return nil
+	}
+	if !isUrgent {
 		if err := wire.Sleep(ctx, commitSettleDelay); err != nil {
 			return err
 		}
 	}
+	listing, err := r.pacer.listingPeers.acquirePermit(ctx)
+	if err != nil {
+		return err
+	}
+	defer listing.release()
 	// In random order, so that concurrent polls list different partitions.
 	rand.Shuffle(len(differing), func(i, j int) { differing[i], differing[j] = differing[j], differing[i] })
 	for _, partition := range differing {
@@ -83,9 +89,14 @@ func (r *Reconciler) getDigests(
 ) (wire.DigestsReply, map[int]store.Digest, error) {
 	ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)
 	defer cancel()
+	encoded := make([]byte, 0, partitions.Count()*digestSize)
+	for partition := range partitions.All() {
+		digest := r.config.Store.GetDigest(partition)
+		encoded = append(encoded, digest[:]...)
+	}
 	reply, part, err := wire.Call[wire.DigestsReply](ctx, r.config.Client, poll.member, wire.Request{
 		Method: wire.MethodGetDigests, Class: rpc.ClassControl,
-		Header: wire.PartitionsRequest{Epoch: poll.committee.Epoch, Partitions: partitions},
+		Header: wire.PartitionsRequest{Epoch: poll.committee.Epoch, Partitions: partitions, DigestsHash: new(blob.Sum(encoded))},
 	})
 	if err != nil {
 		return reply, nil, err
@@ -94,12 +105,15 @@ func (r *Reconciler) getDigests(
 	if reply.Epoch != poll.committee.Epoch {
 		return reply, nil, errEpochChanged
 	}
-	if len(part.Payload) != partitions.Count()*digestSize {
-		return reply, nil, fmt.Errorf("%w: %d digest bytes for %d partitions", errInvalidData, len(part.Payload), partitions.Count())
+	if !reply.IsEqual {
+		encoded = part.Payload
+	}
+	if len(encoded) != partitions.Count()*digestSize {
+		return reply, nil, fmt.Errorf("%w: %d digest bytes for %d partitions", errInvalidData, len(encoded), partitions.Count())
 	}
 	digests := make(map[int]store.Digest, partitions.Count())
 	for partition := range partitions.All() {
-		digests[partition] = store.Digest(part.Payload[len(digests)*digestSize:])
+		digests[partition] = store.Digest(encoded[len(digests)*digestSize:])
 	}
 	return reply, digests, nil
 }
@@ -113,38 +127,29 @@ func (r *Reconciler) includesDigest(partition int, digest store.Digest) bool {
 func (r *Reconciler) mergeIndex(ctx context.Context, poll indexPoll, partition int, digest store.Digest, isSynced bool) error {
 	request := wire.ListRequest{Partition: partition}
 	for isLast := false; !isLast; {
-		releaseToken, err := r.acquireListingToken(ctx, partition)
+		listing, err := r.partitions[partition].listingPeer.acquirePermit(ctx)
 		if err != nil {
 			return err
 		}
-		if isLast = r.includesDigest(partition, digest); !isLast {
-			isLast, err = r.mergePage(ctx, poll, &request, isSynced)
+		page := wire.RecordPage{IsLast: true}
+		if !r.includesDigest(partition, digest) {
+			page, err = r.fetchPage(ctx, poll, &request, isSynced)
 		}
-		releaseToken()
+		listing.stopLease()
+		if err == nil {
+			err = r.mergePage(ctx, partition, page.Records)
+		}
+		listing.release()
 		if err != nil {
 			return err
 		}
+		isLast = page.IsLast
 	}
 	return nil
 }
 
-func (r *Reconciler) acquireListingToken(ctx context.Context, partition int) (release func(), err error) {
-	token := r.partitions[partition].listingToken
-	select {
-	case token <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	returnToken := sync.OnceFunc(func() { <-token })
-	lease := time.AfterFunc(listingLease, returnToken)
-	return func() {
-		lease.Stop()
-		returnToken()
-	}, nil
-}
-
-// mergePage merges one page of the peer's records, and advances request past it.
-func (r *Reconciler) mergePage(ctx context.Context, poll indexPoll, request *wire.ListRequest, isSynced bool) (isLast bool, err error) {
+// fetchPage returns one page of the peer's records, and advances request past it.
+func (r *Reconciler) fetchPage(ctx context.Context, poll indexPoll, request *wire.ListRequest, isSynced bool) (wire.RecordPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	var bucketDigests []byte
@@ -158,24 +163,38 @@ func (r *Reconciler) mergePage(ctx context.Context, poll indexPoll, request *wir
 	})
 	switch {
 	case err != nil:
-		return false, err
+		return page, err
 	case page.Epoch != poll.committee.Epoch:
-		return false, errEpochChanged
+		return page, errEpochChanged
 	case isSynced && !page.IsSynced:
-		return false, fmt.Errorf("the peer dropped its index of partition %d", request.Partition)
+		return page, fmt.Errorf("the peer dropped its index of partition %d", request.Partition)
 	case len(page.Records) == 0 && !page.IsLast, len(page.Records) > wire.MaxPageRecords:
-		return false, fmt.Errorf("%w: a page of %d records", errInvalidData, len(page.Records))
+		return page, fmt.Errorf("%w: a page of %d records", errInvalidData, len(page.Records))
 	}
 	for _, record := range page.Records {
 		if request.After != nil && compareListOrder(*request.After, record.ID) >= 0 {
-			return false, fmt.Errorf("%w: record %s is out of order", errInvalidData, record.ID)
+			return page, fmt.Errorf("%w: record %s is out of order", errInvalidData, record.ID)
 		}
 		request.After = &record.ID
 	}
-	guard := r.GetGuard(request.Partition)
-	guard.Lock()
-	defer guard.Unlock()
-	return page.IsLast, r.MergeRecords(request.Partition, page.Records)
+	return page, nil
+}
+
+// mergePage merges records at the pacer's rate.
+func (r *Reconciler) mergePage(ctx context.Context, partition int, records []blob.Record) error {
+	guard := r.GetGuard(partition)
+	for chunk := range slices.Chunk(records, recordBurst) {
+		if err := r.pacer.records.WaitN(ctx, len(chunk)); err != nil {
+			return err
+		}
+		guard.Lock()
+		err := r.MergeRecords(partition, chunk)
+		guard.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func compareListOrder(a, b blob.ID) int {

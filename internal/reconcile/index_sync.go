@@ -15,7 +15,7 @@ const (
 	roundInterval = wire.FreshnessWindow * 2 / 5
 	// gossipInterval separates the polls of one random peer, which find missed writes early.
 	gossipInterval = 2 * time.Second
-	minRepollDelay = 20 * time.Millisecond
+	minRepollDelay = 50 * time.Millisecond
 )
 
 // runIndexSync keeps every followed partition's index in sync with its peers until ctx ends.
@@ -42,17 +42,21 @@ func (r *Reconciler) runIndexSync(ctx context.Context) {
 		r.finishRounds(current)
 
 		now := time.Now()
-		targets, youngestAge := r.getRoundTargets(now)
-		if len(targets) == 0 {
+		youngestAge, hasOpenRound := r.getYoungestRoundAge(now)
+		if !hasOpenRound {
 			if !now.Before(nextGossip) {
 				nextGossip = now.Add(drawDelay(gossipInterval))
-				r.startPolls(epochContext, current, r.getGossipTarget(current))
+				if peer, shared := r.getGossipTarget(current); !shared.IsEmpty() {
+					r.startPoll(epochContext, current, peer, shared)
+				}
 			}
 			return nextGossip.Sub(now)
 		}
 		if hasNewRound || !now.Before(nextPollAt) {
 			nextPollAt = now.Add(min(max(youngestAge/2, minRepollDelay), gossipInterval))
-			r.startPolls(epochContext, current, targets)
+			for peer := range r.getRoundPeers() {
+				r.startPoll(epochContext, current, peer, committee.ShardSet{})
+			}
 		}
 		return nextPollAt.Sub(now)
 	})
@@ -153,34 +157,39 @@ func (r *Reconciler) publishRound(partition int, round *syncRound, isComplete, n
 	}
 }
 
-// getRoundTargets returns the partitions that the open rounds need from each peer, and the age
-// of the newest of those rounds.
-func (r *Reconciler) getRoundTargets(now time.Time) (map[committee.NodeID]committee.ShardSet, time.Duration) {
+func (r *Reconciler) getYoungestRoundAge(now time.Time) (age time.Duration, hasOpenRound bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	targets := map[committee.NodeID]committee.ShardSet{}
-	youngestAge := wire.FreshnessWindow
+	age = wire.FreshnessWindow
+	for partition := range r.partitions {
+		if round := r.partitions[partition].round; round != nil {
+			age, hasOpenRound = min(age, now.Sub(round.startedAt)), true
+		}
+	}
+	return age, hasOpenRound
+}
+
+// getRoundPeers returns the peers that an open round needs.
+func (r *Reconciler) getRoundPeers() map[committee.NodeID]bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	peers := map[committee.NodeID]bool{}
 	for partition := range r.partitions {
 		round := r.partitions[partition].round
 		if round == nil {
 			continue
 		}
-		youngestAge = min(youngestAge, now.Sub(round.startedAt))
 		for node := range round.peers {
-			if round.needsPeer(node) {
-				targets[node] = targets[node].With(partition)
+			if !r.polling[node] && !peers[node] && round.needsPeer(node) {
+				peers[node] = true
 			}
 		}
 	}
-	return targets, youngestAge
+	return peers
 }
 
 // getGossipTarget returns one random owner and the partitions that this node shares with it.
-func (r *Reconciler) getGossipTarget(current *roles) map[committee.NodeID]committee.ShardSet {
-	var (
-		peer   committee.NodeID
-		shared committee.ShardSet
-	)
+func (r *Reconciler) getGossipTarget(current *roles) (peer committee.NodeID, shared committee.ShardSet) {
 	c := current.view.Committee
 	for _, partition := range rand.Perm(len(r.partitions)) {
 		if !r.isFollowing(current, partition) {
@@ -193,33 +202,46 @@ func (r *Reconciler) getGossipTarget(current *roles) map[committee.NodeID]commit
 			shared = shared.With(partition)
 		}
 	}
-	if shared.IsEmpty() {
-		return nil
-	}
-	return map[committee.NodeID]committee.ShardSet{peer: shared}
+	return peer, shared
 }
 
-// startPolls polls each target that has no poll in progress.
-func (r *Reconciler) startPolls(ctx context.Context, current *roles, targets map[committee.NodeID]committee.ShardSet) {
+// startPoll queues a poll of node, unless it has one. The poll covers partitions, and those for
+// which a round still needs node when the pacer admits it.
+func (r *Reconciler) startPoll(ctx context.Context, current *roles, node committee.NodeID, partitions committee.ShardSet) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for node, partitions := range targets {
-		if r.polling[node] {
-			continue
-		}
-		r.polling[node] = true
-		r.pollCount++
-		member, _ := current.view.Committee.GetMember(node)
-		poll := indexPoll{number: r.pollCount, committee: current.view.Committee, member: member}
-		r.waitGroup.Go(func() {
-			if err := r.pollPeer(ctx, poll, partitions); err != nil && ctx.Err() == nil {
-				r.config.Logger.Debug("index poll failed", "peer", node, "error", err)
-			}
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			delete(r.polling, node)
-		})
+	if r.polling[node] {
+		return
 	}
+	r.polling[node] = true
+	r.waitGroup.Go(func() {
+		if err := r.runPoll(ctx, current.view.Committee, node, partitions); err != nil && ctx.Err() == nil {
+			r.config.Logger.Debug("index poll failed", "peer", node, "error", err)
+		}
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.polling, node)
+	})
+}
+
+func (r *Reconciler) runPoll(ctx context.Context, c *committee.Committee, node committee.NodeID, partitions committee.ShardSet) error {
+	if err := r.pacer.polls.Wait(ctx); err != nil {
+		return err
+	}
+	member, _ := c.GetMember(node)
+	r.mutex.Lock()
+	for partition := range r.partitions {
+		if round := r.partitions[partition].round; round != nil && !round.isComplete() && round.needsPeer(node) {
+			partitions = partitions.With(partition)
+		}
+	}
+	r.pollCount++
+	poll := indexPoll{number: r.pollCount, committee: c, member: member}
+	r.mutex.Unlock()
+	if partitions.IsEmpty() {
+		return nil
+	}
+	return r.pollPeer(ctx, poll, partitions)
 }
 
 // countAnswers adds a peer's merged indexes to the open rounds.

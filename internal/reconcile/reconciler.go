@@ -51,6 +51,7 @@ type Reconciler struct {
 	params     blob.Params
 	metrics    *metrics
 	peers      *peerHealth
+	pacer      *pacer
 	roles      atomic.Pointer[roles]
 	partitions []partitionState
 	waitGroup  sync.WaitGroup
@@ -76,8 +77,8 @@ type partitionState struct {
 	guard sync.RWMutex
 	// syncedAt is the start of the last index sync that completed in this process, or nil.
 	syncedAt atomic.Pointer[time.Time]
-	// listingToken limits record listing to one peer at a time, so each record arrives once.
-	listingToken chan struct{}
+	// listingPeer limits record listing to one peer at a time, so each record arrives once.
+	listingPeer leasedSemaphore
 
 	// The fields below are guarded by Reconciler.mutex.
 
@@ -109,14 +110,14 @@ func New(config Config) *Reconciler {
 	config.PendingTimeout = cmp.Or(config.PendingTimeout, DefaultPendingTimeout)
 	params := config.Agent.GetView().Committee.Params
 	r := &Reconciler{
-		config: config, params: params, metrics: newMetrics(config.Registerer), peers: newPeerHealth(),
+		config: config, params: params, metrics: newMetrics(config.Registerer), peers: newPeerHealth(), pacer: newPacer(),
 		partitions: make([]partitionState, params.PartitionCount),
 		syncSignal: make(signal, 1), scanSignal: make(signal, 1), copySignal: make(signal, 1),
 		polling: map[committee.NodeID]bool{}, releasingTo: map[committee.NodeID]bool{},
 		offers: map[slotKey]committee.NodeID{}, queue: newCopyQueue(),
 	}
 	for partition := range r.partitions {
-		r.partitions[partition].listingToken = make(chan struct{}, 1)
+		r.partitions[partition].listingPeer = make(leasedSemaphore, 1)
 	}
 	return r
 }
@@ -153,7 +154,7 @@ func (r *Reconciler) getRoles() *roles {
 	view := r.config.Agent.GetView()
 	current := r.roles.Load()
 	if current == nil || current.view != view {
-		current = computeRoles(view, r.config.Self)
+		current = computeRoles(view, r.config.Self, current)
 		r.roles.Store(current)
 	}
 	return current

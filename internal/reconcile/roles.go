@@ -16,26 +16,49 @@ type roles struct {
 // partitionRoles lists this node's shards in one partition, by role.
 type partitionRoles struct {
 	owned committee.ShardSet
-	// accepted is the owned shards for which the node is also the voter or holds an acceptance.
-	accepted committee.ShardSet
+	// kept is the owned shards for which the node is also the voter. accepted adds those for which
+	// it holds an acceptance.
+	kept, accepted committee.ShardSet
 	// announced is the shards that it will own next, and may copy early.
 	announced committee.ShardSet
 	// voted and sourced are shards of other owners for which it is the voter or a source.
 	voted, sourced committee.ShardSet
 }
 
-func computeRoles(view *membership.View, self committee.NodeID) *roles {
-	params := view.Committee.Params
-	result := &roles{view: view, partitions: make([]partitionRoles, params.PartitionCount)}
+// computeRoles reuses what previous, which may be nil, has derived from the same committee.
+func computeRoles(view *membership.View, self committee.NodeID, previous *roles) *roles {
+	result := &roles{view: view}
+	if previous != nil && previous.view.Committee == view.Committee {
+		result.partitions = slices.Clone(previous.partitions)
+	} else {
+		result.partitions = getCommitteeRoles(view.Committee, self)
+	}
 	for partition := range result.partitions {
 		own := &result.partitions[partition]
-		hasAcceptance := view.AcceptedPartitions.Has(partition)
-		for shard := range params.ShardCount {
-			slot := view.Committee.GetSlot(partition, shard)
+		own.accepted, own.announced = own.kept, committee.ShardSet{}
+		if view.AcceptedPartitions.Has(partition) {
+			own.accepted = own.owned
+		}
+		for shard, next := range view.Advice.NextOwners[partition] {
+			if next == self && shard >= 0 && shard < view.Committee.Params.ShardCount && !own.owned.Has(shard) {
+				own.announced = own.announced.With(shard)
+			}
+		}
+	}
+	return result
+}
+
+// getCommitteeRoles returns the roles that depend on neither acceptances nor advice.
+func getCommitteeRoles(c *committee.Committee, self committee.NodeID) []partitionRoles {
+	partitions := make([]partitionRoles, c.Params.PartitionCount)
+	for partition := range partitions {
+		own := &partitions[partition]
+		for shard := range c.Params.ShardCount {
+			slot := c.GetSlot(partition, shard)
 			if slot.Owner == self {
 				own.owned = own.owned.With(shard)
-				if slot.Voter == self || hasAcceptance {
-					own.accepted = own.accepted.With(shard)
+				if slot.Voter == self {
+					own.kept = own.kept.With(shard)
 				}
 				continue
 			}
@@ -45,12 +68,9 @@ func computeRoles(view *membership.View, self committee.NodeID) *roles {
 			if slices.Contains(slot.Sources, self) {
 				own.sourced = own.sourced.With(shard)
 			}
-			if next, _ := view.Advice.GetNextOwner(partition, shard); next == self {
-				own.announced = own.announced.With(shard)
-			}
 		}
 	}
-	return result
+	return partitions
 }
 
 func (r *roles) getEpoch() uint64 { return r.view.Committee.Epoch }

@@ -19,6 +19,9 @@ const (
 	// maxQueuedPairs bounds the pairs that wait for their first attempt, over all partitions.
 	maxQueuedPairs  = 16384
 	maxGarbageBlobs = 16384
+	// A new epoch's scans for expired pairs are spread over expiryScanSteps steps.
+	expiryScanSteps = 8
+	expiryScanStep  = 250 * time.Millisecond
 )
 
 // hint names a blob whose entry changed, so that it is checked without a scan.
@@ -32,6 +35,11 @@ type scanKey struct {
 	epoch                  uint64
 	desired, authoritative committee.ShardSet
 	isReported             bool
+}
+
+// continues reports whether k is the epoch after previous, and gives the node the same shards.
+func (k scanKey) continues(previous scanKey) bool {
+	return k.epoch == previous.epoch+1 && k.desired == previous.desired && k.authoritative == previous.authoritative && !k.isReported
 }
 
 // scanState is the result of a partition's last scan.
@@ -119,6 +127,11 @@ func (r *Reconciler) beginScan(current *roles, partition, quota int) bool {
 	defer r.mutex.Unlock()
 	scan := &r.partitions[partition].scan
 	key, now := r.getScanKey(current, partition), time.Now()
+	if scan.isComplete && key.continues(scan.key) {
+		// No pair is missing that was not before. Some may have expired, which is not urgent.
+		scan.key = key
+		r.requestScan(partition, now.Add(time.Duration(1+partition%expiryScanSteps)*expiryScanStep))
+	}
 	hasRoom := scan.isTruncated && r.queue.getUntriedCount(partition) <= quota/2
 	if key == scan.key && now.Before(scan.dueAt) && !hasRoom {
 		return false

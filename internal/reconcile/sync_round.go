@@ -108,7 +108,7 @@ func (s *syncRound) advancePass(nextPoll uint64) {
 // needsPeer reports whether node has a shard whose accepted owner has not been merged.
 func (s *syncRound) needsPeer(node committee.NodeID) bool {
 	peer := s.peers[node]
-	return node != s.self && !peer.owned.Union(peer.voted).Subtract(s.byOwner).IsEmpty()
+	return peer != nil && node != s.self && !peer.owned.Union(peer.voted).Subtract(s.byOwner).IsEmpty()
 }
 
 func (s *syncRound) isComplete() bool {

@@ -18,6 +18,10 @@ const (
 	maxBackoff = time.Second
 	// failureRetention is how long a target that nobody calls stays known as failed.
 	failureRetention = time.Minute
+	// backgroundDialSpacing separates the first dials of the repair and handover lanes. All nodes need
+	// them when an epoch starts, and a handshake costs each end about 1 ms of CPU.
+	backgroundDialSpacing = 30 * time.Millisecond
+	backgroundDialBurst   = 2
 )
 
 type routeKey struct {
@@ -70,6 +74,9 @@ func (e *Endpoint) getClient(key routeKey) (*clientConnection, error) {
 // runClient dials the target and serves the connection until it fails.
 func (e *Endpoint) runClient(client *clientConnection, key routeKey, previousErr error) {
 	target := key.target
+	if key.lane >= ClassRepair && previousErr == nil {
+		_ = e.backgroundDials.Wait(e.ctx) // If the endpoint is closed, the dial fails.
+	}
 	conn, cause := e.dialTarget(client, target, previousErr)
 	if cause == nil {
 		cause = client.run(conn)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/vanterra/gimbal/internal/identity"
 )
@@ -29,8 +30,9 @@ type Endpoint struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	uplink   uplink
-	downlink downlink
+	uplink          uplink
+	downlink        downlink
+	backgroundDials *rate.Limiter
 
 	sentBytes, receivedBytes [classCount]prometheus.Counter
 
@@ -57,6 +59,7 @@ func NewEndpoint(config Config) *Endpoint {
 	if e.logger == nil {
 		e.logger = slog.New(slog.DiscardHandler)
 	}
+	e.backgroundDials = rate.NewLimiter(rate.Every(backgroundDialSpacing), backgroundDialBurst)
 	e.uplink.meter.rate, e.uplink.queue.floors = initialUplinkRate, defaultFloors
 	e.uplink.timer = newStoppedTimer(e.uplink.wakeWaiter)
 	e.downlink.controller = rateController{rate: initialDownlinkRate, growth: maxGrowth}

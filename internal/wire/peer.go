@@ -10,6 +10,8 @@ type PartitionsRequest struct {
 	// Epoch is the sender's epoch. A node that is behind waits briefly for that committee.
 	Epoch      uint64             `cbor:"1,keyasint"`
 	Partitions committee.ShardSet `cbor:"2,keyasint"`
+	// DigestsHash, for MethodGetDigests, is the hash of the payload with which the sender would reply.
+	DigestsHash *blob.Hash `cbor:"3,keyasint,omitempty"`
 }
 
 // DigestsReply describes a node's indexes. The payload is the index digest of each requested
@@ -21,6 +23,8 @@ type DigestsReply struct {
 	Synced committee.ShardSet `cbor:"1,keyasint"`
 	// Accepted is the partitions for which the node holds an acceptance in this epoch.
 	Accepted committee.ShardSet `cbor:"2,keyasint"`
+	// IsEqual means that the payload is omitted, because it has the request's DigestsHash.
+	IsEqual bool `cbor:"3,keyasint,omitempty"`
 }
 
 // ListRequest asks for a page of a partition's records, in order of bucket and then blob ID.

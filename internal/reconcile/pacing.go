@@ -1,0 +1,68 @@
+package reconcile
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Every node starts an epoch at the same instant, so unpaced work would delay all reads at once.
+// journal/handover.md has the measurements behind these values.
+const (
+	pollSpacing = 10 * time.Millisecond
+	pollBurst   = 4
+	// recordsPerThread is the records per second whose signature checks take about an eighth of a core.
+	recordsPerThread = 2000
+	recordBurst      = 64
+	// maxListingPeers limits the peers that list records at once. Each one costs a TLS handshake.
+	maxListingPeers = 2
+	// listingLease is how long one slow peer may keep the others from listing.
+	listingLease = 500 * time.Millisecond
+	// progressReportInterval separates the reports of completed slots while other copies remain.
+	progressReportInterval = time.Second
+)
+
+// pacer spreads the work of a new epoch over time.
+type pacer struct {
+	polls, records, reports *rate.Limiter
+	listingPeers            leasedSemaphore
+}
+
+func newPacer() *pacer {
+	return &pacer{
+		polls:        rate.NewLimiter(rate.Every(pollSpacing), pollBurst),
+		records:      rate.NewLimiter(rate.Limit(recordsPerThread*runtime.GOMAXPROCS(0)), recordBurst),
+		reports:      rate.NewLimiter(rate.Every(progressReportInterval), 1),
+		listingPeers: make(leasedSemaphore, maxListingPeers),
+	}
+}
+
+// leasedSemaphore is a counting semaphore whose permits return by themselves after listingLease.
+type leasedSemaphore chan struct{}
+
+// permit is one acquisition of a leasedSemaphore.
+type permit struct {
+	lease      *time.Timer
+	returnOnce func()
+}
+
+func (s leasedSemaphore) acquirePermit(ctx context.Context) (permit, error) {
+	select {
+	case s <- struct{}{}:
+	case <-ctx.Done():
+		return permit{}, ctx.Err()
+	}
+	returnOnce := sync.OnceFunc(func() { <-s })
+	return permit{time.AfterFunc(listingLease, returnOnce), returnOnce}, nil
+}
+
+// stopLease keeps the permit until release, unless its lease has already ended.
+func (p permit) stopLease() { p.lease.Stop() }
+
+func (p permit) release() {
+	p.stopLease()
+	p.returnOnce()
+}
