@@ -21,7 +21,12 @@ func (c *Codec) GetSymbols(l blob.Layout, group int, pairGroup []byte, targetInd
 	}
 	primarySize := l.GroupPrimarySize(group)
 	return c.extendSlivers(l, group, pairGroup[:primarySize], l.Quorum(), targetIndex),
-		c.extendSlivers(l, group, pairGroup[primarySize:], l.DecodeThreshold(), targetIndex)
+		c.GetPrimarySymbols(l, group, pairGroup[primarySize:], targetIndex)
+}
+
+// GetPrimarySymbols returns the second result of GetSymbols, which needs only the group's secondary slivers.
+func (c *Codec) GetPrimarySymbols(l blob.Layout, group int, secondaries []byte, targetIndex int) []byte {
+	return c.extendSlivers(l, group, secondaries, l.DecodeThreshold(), targetIndex)
 }
 
 // RepairPairGroup rebuilds the pair group at targetIndex from the results of GetSymbols, keyed by the sliver index of
@@ -67,13 +72,24 @@ func (c *Codec) RebuildPairGroup(l blob.Layout, group, targetIndex int, primarie
 
 // extendSlivers evaluates each of a group's slivers, which have symbolCount symbols, at targetIndex.
 func (c *Codec) extendSlivers(l blob.Layout, group int, slivers []byte, symbolCount, targetIndex int) []byte {
-	extension := c.newTransform(c.points[:symbolCount], []int{targetIndex})
+	extension := c.getExtension(symbolCount, targetIndex)
 	symbols, inputs := make([]byte, l.GroupSymbolSize(group)), make([][]byte, symbolCount)
 	for offset, symbolSize := range iterateSymbols(l, group) {
 		splitSymbols(inputs, slivers[offset*symbolCount:], symbolSize)
 		extension.apply(inputs, [][]byte{symbols[offset:][:symbolSize]})
 	}
 	return symbols
+}
+
+// getExtension returns the transform from symbolCount systematic symbols to targetIndex. Preparing one takes longer
+// than applying it to a small pair, and a codec needs at most 2n.
+func (c *Codec) getExtension(symbolCount, targetIndex int) *transform {
+	key := [2]int{symbolCount, targetIndex}
+	extension, isCached := c.extensions.Load(key)
+	if !isCached {
+		extension, _ = c.extensions.LoadOrStore(key, c.newTransform(c.points[:symbolCount], []int{targetIndex}))
+	}
+	return extension.(*transform)
 }
 
 // interpolateSlivers fills a group's slivers, which have len(known) symbols each, from as many other symbols.

@@ -28,6 +28,7 @@ var methods = map[uint8]method{
 	wire.MethodGetDigests:  newMethod((*service).handleGetDigests, identity.RoleNode),
 	wire.MethodListRecords: newMethod((*service).handleListRecords, identity.RoleNode, identity.RoleAdmin),
 	wire.MethodGetPair:     newMethod((*service).handleGetPair, identity.RoleNode, identity.RoleGateway),
+	wire.MethodGetGroups:   newMethod((*service).handleGetGroups, identity.RoleNode),
 	wire.MethodGetSymbols:  newMethod((*service).handleGetSymbols, identity.RoleNode),
 	wire.MethodGetProgress: newMethod((*service).handleGetProgress, identity.RoleNode),
 	wire.MethodConfirm:     newMethod((*service).handleConfirm, identity.RoleNode),

@@ -37,7 +37,7 @@ func (s *service) openGroup(id blob.ID, shard, group int) (*store.PairReader, er
 	return reader, nil
 }
 
-// handleGetPair serves one group of a pair for handover, a full decode or the search for a liar.
+// handleGetPair serves one group of a pair for a repair or the search for a liar.
 func (s *service) handleGetPair(ctx context.Context, call *rpc.Call, request *wire.PairRequest) error {
 	reply := wire.PairReply{Stamp: s.getStamp()}
 	var metadata, slivers []byte
@@ -59,14 +59,8 @@ func (s *service) readParts(request *wire.PairRequest) (metadata, slivers []byte
 		return nil, nil, err
 	}
 	defer reader.Close()
-	switch request.Parts &^ wire.PartMetadata {
-	case 0:
-	case wire.PartPrimaries:
+	if request.Parts&wire.PartPrimaries != 0 {
 		slivers, err = reader.ReadGroup(request.Group, false)
-	case wire.PartPrimaries | wire.PartSecondaries:
-		slivers, err = reader.ReadGroup(request.Group, true)
-	default:
-		err = fmt.Errorf("parts is %#b, expected no secondaries without primaries", request.Parts)
 	}
 	if err == nil && request.Parts&wire.PartMetadata != 0 {
 		metadata, err = reader.ReadMetadata()
@@ -77,48 +71,71 @@ func (s *service) readParts(request *wire.PairRequest) (metadata, slivers []byte
 	return metadata, slivers, nil
 }
 
-// handleGetSymbols serves this node's contribution to the repair of another shard.
-func (s *service) handleGetSymbols(ctx context.Context, call *rpc.Call, request *wire.SymbolsRequest) error {
-	if err := errors.Join(
-		checkIndex("target shard", request.TargetShard, s.params.ShardCount),
-		checkIndex("item count", len(request.Items), wire.MaxSymbolItems+1),
-	); err != nil {
+// itemReader returns the bytes that answer one item, which the caller then owns.
+type itemReader func(reader *store.PairReader, item wire.GroupItem) ([]byte, error)
+
+// serveItems sends a GroupsReply. Each item takes its own turn at the disk.
+func (s *service) serveItems(ctx context.Context, call *rpc.Call, shard int, items []wire.GroupItem, readItem itemReader) error {
+	if err := checkIndex("item count", len(items), wire.MaxGroupItems+1); err != nil {
 		return err
 	}
-	reply := wire.SymbolsReply{Stamp: s.getStamp()}
-	var payload [][]byte
-	for index, item := range request.Items {
-		var forSecondary, forPrimary []byte
-		err := s.disk.runRead(ctx, call.Class, func() (err error) {
-			forSecondary, forPrimary, err = s.computeSymbols(request, item)
+	reply, payload, size := wire.GroupsReply{Stamp: s.getStamp()}, make([][]byte, 0, len(items)), 0
+	defer func() {
+		for _, data := range payload {
+			bufferpool.Put(data)
+		}
+	}()
+	for index, item := range items {
+		if size > wire.MaxGroupsSize {
+			return fmt.Errorf("the first %d items have %d bytes, expected at most %d", index, size, wire.MaxGroupsSize)
+		}
+		err := s.disk.runRead(ctx, call.Class, func() error {
+			reader, err := s.openGroup(item.ID, shard, item.Group)
+			if err != nil {
+				return err
+			}
+			defer reader.Close()
+			data, err := readItem(reader, item)
+			payload, size = append(payload, data), size+len(data)
 			return err
 		})
-		switch {
-		case isMissing(err):
+		if isMissing(err) {
 			reply.Missing |= 1 << index
-		case err != nil || ctx.Err() != nil:
+		} else if err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
-		case request.WithSecondary:
-			payload = append(payload, forPrimary, forSecondary)
-		default:
-			payload = append(payload, forPrimary)
 		}
 	}
 	return sendReply(call, reply, payload...)
 }
 
-func (s *service) computeSymbols(request *wire.SymbolsRequest, item wire.SymbolItem) (forSecondary, forPrimary []byte, err error) {
-	reader, err := s.openGroup(item.ID, request.Shard, item.Group)
-	if err != nil {
-		return nil, nil, err
+// handleGetGroups serves a handover.
+func (s *service) handleGetGroups(ctx context.Context, call *rpc.Call, request *wire.GroupsRequest) error {
+	return s.serveItems(ctx, call, request.Shard, request.Items, func(reader *store.PairReader, item wire.GroupItem) ([]byte, error) {
+		return reader.ReadTransfer(item.Group)
+	})
+}
+
+// handleGetSymbols serves this node's contribution to the repair of another shard.
+func (s *service) handleGetSymbols(ctx context.Context, call *rpc.Call, request *wire.SymbolsRequest) error {
+	if err := checkIndex("target shard", request.TargetShard, s.params.ShardCount); err != nil {
+		return err
 	}
-	defer reader.Close()
-	pairGroup, err := reader.ReadGroup(item.Group, true)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer bufferpool.Put(pairGroup)
-	targetIndex := s.params.GetSliverIndex(item.ID, request.TargetShard)
-	forSecondary, forPrimary = s.codec.GetSymbols(reader.Layout(), item.Group, pairGroup, targetIndex)
-	return forSecondary, forPrimary, nil
+	return s.serveItems(ctx, call, request.Shard, request.Items, func(reader *store.PairReader, item wire.GroupItem) ([]byte, error) {
+		layout, targetIndex := reader.Layout(), s.params.GetSliverIndex(item.ID, request.TargetShard)
+		if !request.WithSecondary {
+			secondaries, err := reader.ReadSecondaries(item.Group)
+			if err != nil {
+				return nil, err
+			}
+			defer bufferpool.Put(secondaries)
+			return s.codec.GetPrimarySymbols(layout, item.Group, secondaries, targetIndex), nil
+		}
+		pairGroup, err := reader.ReadGroup(item.Group, true)
+		if err != nil {
+			return nil, err
+		}
+		defer bufferpool.Put(pairGroup)
+		forSecondary, forPrimary := s.codec.GetSymbols(layout, item.Group, pairGroup, targetIndex)
+		return append(forPrimary, forSecondary...), nil
+	})
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/store"
@@ -65,9 +64,9 @@ func (r *Reconciler) dispatchCopies(ctx context.Context, current *roles) time.Du
 		r.queue.startAttempt(pair, r.getSources(current, pair.slot), false)
 	}
 	r.queue.updateOffload(now)
-	for _, group := range r.queue.takeCopies(now) {
-		copyContext := r.queue.getCopyContext(ctx, group)
-		r.waitGroup.Go(func() { r.runCopy(copyContext, group) })
+	for _, batch := range r.queue.takeCopies(now) {
+		copyContext := batch.getContext(ctx)
+		r.waitGroup.Go(func() { r.runCopy(copyContext, batch) })
 	}
 	r.queue.cancelSlowCopies(now)
 	for {
@@ -79,29 +78,32 @@ func (r *Reconciler) dispatchCopies(ctx context.Context, current *roles) time.Du
 	}
 }
 
-// runCopy copies group from its first source, or passes it on to the next.
-func (r *Reconciler) runCopy(ctx context.Context, group *groupCopy) {
-	source, startedAt := group.sources[0], time.Now()
-	err := r.prepareGroup(group)
-	if err == nil {
-		err = r.copyGroup(ctx, group, source)
+// runCopy copies batch from its source, and passes the groups that this fails on to their next.
+func (r *Reconciler) runCopy(ctx context.Context, batch *copyBatch) {
+	startedAt := time.Now()
+	var requested []*groupCopy
+	for _, group := range batch.groups {
+		if group.err = r.prepareGroup(group); group.err == nil {
+			requested = append(requested, group)
+		}
 	}
-	if errors.Is(err, errInvalidData) {
-		r.quarantinePeer(source, err)
+	if len(requested) > 0 {
+		r.copyGroups(ctx, batch, requested)
 	}
-	isRequeued := errors.Is(err, errSourceFailed) || errors.Is(err, errInvalidData)
 
+	var finished []*groupCopy
 	r.mutex.Lock()
-	r.queue.finishCopy(group, err == nil, time.Since(startedAt), time.Now())
-	if isRequeued {
-		group.sources = group.sources[1:]
-		r.queue.push(group.group > 0, group)
+	r.queue.finishCopy(batch, time.Since(startedAt), time.Now())
+	for _, group := range batch.groups {
+		if errors.Is(group.err, errSourceFailed) || errors.Is(group.err, errInvalidData) {
+			group.sources = group.sources[1:]
+			r.queue.push(group.group > 0, group)
+		} else {
+			finished = append(finished, group)
+		}
 	}
 	r.mutex.Unlock()
-	r.copySignal.notify()
-	if !isRequeued {
-		r.finishGroup(group, err)
-	}
+	r.finishGroups(finished)
 }
 
 // prepareGroup returns an error if group should not be transferred now. For group 0, it loads the
@@ -131,119 +133,69 @@ func (r *Reconciler) prepareGroup(group *groupCopy) error {
 	return nil
 }
 
-func (r *Reconciler) copyGroup(ctx context.Context, group *groupCopy, source committee.NodeID) error {
-	pair := group.pair
-	member, isMember := r.getRoles().view.Committee.GetMember(source)
+// copyGroups obtains and writes groups, which belong to batch, and sets the err of each.
+func (r *Reconciler) copyGroups(ctx context.Context, batch *copyBatch, groups []*groupCopy) {
+	missing, part, err := r.requestGroups(ctx, batch, groups)
+	defer part.Release()
+	payload := part.Payload
+	for index, group := range groups {
+		switch {
+		case err != nil:
+			group.err = err
+		case missing&(1<<index) != 0:
+			group.err = fmt.Errorf("%w: node %s lacks the pair", errSourceFailed, batch.node)
+		default:
+			size := group.getSize()
+			group.err, payload = r.writeCopy(group, payload[:size]), payload[size:]
+		}
+		if errors.Is(group.err, errInvalidData) {
+			r.quarantinePeer(batch.node, group.err)
+		}
+	}
+}
+
+// requestGroups returns the mask of the groups that the source lacks, and a payload of the size of the others.
+func (r *Reconciler) requestGroups(ctx context.Context, batch *copyBatch, groups []*groupCopy) (missing uint64, _ rpc.Part, _ error) {
+	member, isMember := r.getRoles().view.Committee.GetMember(batch.node)
 	if !isMember {
-		return fmt.Errorf("%w: node %s has left the cluster", errSourceFailed, source)
+		return 0, rpc.Part{}, fmt.Errorf("%w: node %s has left the cluster", errSourceFailed, batch.node)
 	}
-	request := wire.PairRequest{ID: pair.id, Shard: pair.slot.shard, Group: group.group, Parts: wire.PartPrimaries | wire.PartSecondaries}
-	if group.group == 0 {
-		request.Parts |= wire.PartMetadata
+	request := wire.GroupsRequest{Shard: groups[0].pair.slot.shard}
+	for _, group := range groups {
+		request.Items = append(request.Items, wire.GroupItem{ID: group.pair.id, Group: group.group})
 	}
-	ctx, cancel := context.WithTimeout(ctx, getTransferTimeout(group.getSize()))
+	ctx, cancel := context.WithTimeout(ctx, getTransferTimeout(batch.size))
 	defer cancel()
-	reply, part, err := wire.Call[wire.PairReply](ctx, r.config.Client, member, wire.Request{
-		Method: wire.MethodGetPair, Class: rpc.ClassHandover, Header: request,
+	reply, part, err := wire.Call[wire.GroupsReply](ctx, r.config.Client, member, wire.Request{
+		Method: wire.MethodGetGroups, Class: rpc.ClassHandover, Header: request,
 	})
 	if err != nil {
-		return fmt.Errorf("%w: %w", errSourceFailed, err)
+		return 0, part, fmt.Errorf("%w: %w", errSourceFailed, err)
 	}
-	defer part.Release()
 	r.mutex.Lock()
-	r.queue.setLinkRates(source, part.Report.BytesPerSecond, r.config.Client.Endpoint.GetUplinkRate())
+	batch.source.setLinkRates(part.Report.BytesPerSecond, r.config.Client.Endpoint.GetUplinkRate())
 	r.mutex.Unlock()
 	r.metrics.receivedBytes.WithLabelValues(methodSource).Add(float64(len(part.Payload)))
-	if reply.IsMissing {
-		return fmt.Errorf("%w: node %s lacks the pair", errSourceFailed, source)
+	expectedSize := 0
+	for index, group := range groups {
+		if reply.Missing&(1<<index) == 0 {
+			expectedSize += group.getSize()
+		}
 	}
-	if len(part.Payload) != group.getSize() {
-		return fmt.Errorf("%w: group %d of blob %s has %d bytes, expected %d",
-			errInvalidData, group.group, pair.id, len(part.Payload), group.getSize())
+	if len(part.Payload) != expectedSize {
+		err = fmt.Errorf("%w: %d groups have %d bytes, expected %d", errInvalidData, len(groups), len(part.Payload), expectedSize)
 	}
-	metadataSize := len(part.Payload) - pair.layout.PairGroupSize(group.group)
+	return reply.Missing, part, err
+}
+
+// writeCopy verifies and writes what a source sent for group.
+func (r *Reconciler) writeCopy(group *groupCopy, data []byte) (err error) {
+	pair := group.pair
+	metadataSize := len(data) - pair.layout.PairGroupSize(group.group)
 	if pair.metadata == nil {
-		if pair.metadata, err = parseMetadata(pair.record, part.Payload[:metadataSize]); err != nil {
+		if pair.metadata, err = parseMetadata(pair.record, data[:metadataSize]); err != nil {
 			return err
 		}
 	}
-	return r.writeGroup(group, part.Payload[metadataSize:], methodSource)
-}
-
-// parseMetadata returns a copy of data as metadata, if record names it.
-func parseMetadata(record blob.Record, data []byte) (*blob.Metadata, error) {
-	metadata, err := blob.ParseMetadata(slices.Clone(data))
-	if err != nil || metadata.Hash() != record.MetadataHash {
-		return nil, fmt.Errorf("%w: the metadata of blob %s does not match its record", errInvalidData, record.ID)
-	}
-	return metadata, nil
-}
-
-// writeGroup verifies pairGroup and writes it. The pair's metadata is already set.
-func (r *Reconciler) writeGroup(group *groupCopy, pairGroup []byte, method string) (err error) {
-	pair := group.pair
-	if pair.writer == nil {
-		if pair.writer, err = r.config.Store.CreatePair(pair.metadata, pair.slot.shard, pair.record.Generation); err != nil {
-			return err
-		}
-	}
-	err = pair.writer.WriteGroup(group.group, pairGroup)
-	if errors.Is(err, blob.ErrMismatch) {
-		return fmt.Errorf("%w: %w", errInvalidData, err)
-	}
-	if err == nil {
-		r.metrics.addRestored(method, group.getSize())
-	}
-	return err
-}
-
-// finishGroup records the outcome of group. After the pair's last group it stores the pair, or
-// schedules another attempt.
-func (r *Reconciler) finishGroup(group *groupCopy, err error) {
-	pair := group.pair
-	r.mutex.Lock()
-	isAttemptOver := r.queue.finishGroup(group, err)
-	err = pair.err
-	r.mutex.Unlock()
-	r.copySignal.notify()
-	if !isAttemptOver {
-		return
-	}
-	if err == nil {
-		err = r.commitPair(pair)
-	} else if pair.writer != nil {
-		pair.writer.Abort()
-	}
-	if err != nil && !errors.Is(err, errUnneeded) {
-		r.config.Logger.Debug("cannot obtain a pair", "blob", pair.id, "shard", pair.slot.shard, "error", err)
-	}
-
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	wasLost := pair.state == stateLost
-	if r.queue.finishAttempt(pair, err, time.Now()); pair.state == stateLost && !wasLost {
-		r.config.Logger.Error("a blob cannot be rebuilt; upload it again or delete it", "blob", pair.id, "shard", pair.slot.shard)
-	}
-	if r.partitions[pair.slot.partition].scan.isTruncated {
-		r.scanSignal.notify()
-	}
-	// A report that the pacer refuses travels with a later one, or with the next heartbeat.
-	counts := r.queue.slotCounts[pair.slot]
-	if counts[stateUntried]+counts[stateFailed] == 0 && (len(r.queue.pairs) == len(r.queue.waiting) || r.pacer.reports.Allow()) {
-		r.config.Agent.ReportNow()
-	}
-}
-
-func (r *Reconciler) commitPair(pair *pairCopy) error {
-	guard := r.GetGuard(pair.slot.partition)
-	guard.Lock()
-	defer guard.Unlock()
-	if err := pair.writer.Commit(); err != nil {
-		return err
-	}
-	// A tombstone that arrived during the copy found no pair to delete.
-	if entry, err := r.config.Store.GetEntry(pair.id); err != nil || entry.Record == nil || *entry.Record != pair.record {
-		r.CheckBlob(pair.id)
-	}
-	return nil
+	return r.writeGroup(group, data[metadataSize:], methodSource)
 }

@@ -67,6 +67,8 @@ type groupCopy struct {
 	group int
 	// sources are the nodes that have not failed this copy. With none left, it uses symbols.
 	sources []committee.NodeID
+	// err is the outcome of the latest transfer. It belongs to that transfer's worker.
+	err error
 }
 
 func (g *groupCopy) getSize() int {
@@ -91,6 +93,8 @@ type copyQueue struct {
 	repairCount  int
 	offload      offloadPolicy
 	inFlightSize int
+	// meanLatency is a moving average over the copies from all sources.
+	meanLatency time.Duration
 }
 
 func newCopyQueue() *copyQueue {

@@ -12,12 +12,16 @@ import (
 const (
 	minSourceWindow = 256 << 10
 	maxInFlightSize = 48 << 20
-	// minGroupCharge bounds the number of concurrent copies of very small pairs.
-	minGroupCharge = 32 << 10
+	// batchesPerWindow keeps a source busy while one of its batches is stored and replaced.
+	batchesPerWindow = 3
+	// minBatchCharge bounds the number of concurrent calls for very small pairs.
+	minBatchCharge = 32 << 10
 	// targetCopyLatency sizes a source's window: it grows while copies are faster than this.
 	targetCopyLatency = 250 * time.Millisecond
-	// stallTimeout is how long a source may deliver nothing before its queue goes to symbol repair.
-	stallTimeout = 2 * time.Second
+	// A source that delivers nothing for twice the mean latency of a copy, within these bounds, loses
+	// its queue to symbol repair.
+	minStallTimeout = 2 * time.Second
+	maxStallTimeout = 5 * time.Second
 
 	// slowLinkRatio is how many times slower a source's uplink must be to skip the offload trial.
 	slowLinkRatio = 3
@@ -32,8 +36,7 @@ type sourceQueue struct {
 	groups       []*groupCopy
 	window       int
 	inFlightSize int
-	// cancels ends the copies in flight that are their pair's first attempt.
-	cancels map[*groupCopy]context.CancelFunc
+	batches      map[*copyBatch]bool // in flight
 	// progressAt is when the source last delivered, or its first request was sent.
 	progressAt time.Time
 	// deliveredSize is the bytes delivered in the current offloadInterval; rate, in the previous.
@@ -42,12 +45,38 @@ type sourceQueue struct {
 	hasSlowLink bool
 }
 
-func newSourceQueue() *sourceQueue {
-	return &sourceQueue{window: minSourceWindow, cancels: map[*groupCopy]context.CancelFunc{}}
+// copyBatch is one call to a source, for groups of one slot.
+type copyBatch struct {
+	node   committee.NodeID
+	source *sourceQueue
+	groups []*groupCopy
+	size   int
+	// cancel is nil if the batch must not be cancelled for slowness.
+	cancel context.CancelFunc
 }
 
-func (s *sourceQueue) isSlow(now time.Time) bool {
-	return s.hasSlowLink || now.Sub(s.progressAt) > stallTimeout
+func (b *copyBatch) getCharge() int { return max(b.size, minBatchCharge) }
+
+// getContext returns the context for the batch's call. A retry is never cancelled for slowness,
+// because the slow source may be the only way to obtain it.
+func (b *copyBatch) getContext(ctx context.Context) context.Context {
+	if !slices.ContainsFunc(b.groups, func(group *groupCopy) bool { return group.pair.state != stateUntried }) {
+		ctx, b.cancel = context.WithCancel(ctx)
+	}
+	return ctx
+}
+
+func newSourceQueue() *sourceQueue {
+	return &sourceQueue{window: minSourceWindow, batches: map[*copyBatch]bool{}}
+}
+
+// setLinkRates records the uplink rates of the source and of this node. 0 is unknown.
+func (s *sourceQueue) setLinkRates(sourceRate, ownRate int) {
+	s.hasSlowLink = sourceRate > 0 && slowLinkRatio*sourceRate < ownRate
+}
+
+func (q *copyQueue) isSlow(source *sourceQueue, now time.Time) bool {
+	return source.hasSlowLink || now.Sub(source.progressAt) > min(max(2*q.meanLatency, minStallTimeout), maxStallTimeout)
 }
 
 // getBacklog estimates how long the source needs for its queue.
@@ -63,75 +92,89 @@ func (s *sourceQueue) getBacklog() time.Duration {
 	return time.Duration(queuedSize / float64(max(s.rate, 1024)) * float64(offloadInterval))
 }
 
-// takeCopies removes and returns the groups that the sources' windows have room for.
-func (q *copyQueue) takeCopies(now time.Time) (groups []*groupCopy) {
+// takeBatch removes and returns groups of the first group's slot from queue, until they have maxSize bytes.
+func takeBatch(queue *[]*groupCopy, maxSize int) (batch []*groupCopy, size int) {
+	slot := (*queue)[0].pair.slot
+	var skipped []*groupCopy
+	for _, group := range (*queue)[:min(len(*queue), batchSearchLength)] {
+		if size >= maxSize || len(batch) == wire.MaxGroupItems {
+			break
+		}
+		if group.pair.slot == slot {
+			batch, size = append(batch, group), size+group.getSize()
+		} else {
+			skipped = append(skipped, group)
+		}
+	}
+	*queue = (*queue)[len(batch):]
+	copy(*queue, skipped)
+	return batch, size
+}
+
+// takeCopies removes and returns the batches that the sources' windows have room for.
+func (q *copyQueue) takeCopies(now time.Time) (batches []*copyBatch) {
 	for node, source := range q.sources {
 		if source.inFlightSize == 0 {
 			source.progressAt = now
 		}
 		for len(source.groups) > 0 && source.inFlightSize < source.window &&
 			(q.inFlightSize < maxInFlightSize || source.inFlightSize == 0) {
-			group := source.groups[0]
-			source.groups = source.groups[1:]
-			charge := max(group.getSize(), minGroupCharge)
-			source.inFlightSize += charge
-			q.inFlightSize += charge
-			groups = append(groups, group)
+			batch := &copyBatch{node: node, source: source}
+			batch.groups, batch.size = takeBatch(&source.groups, min(source.window/batchesPerWindow, wire.MaxGroupsSize))
+			source.batches[batch] = true
+			source.inFlightSize += batch.getCharge()
+			q.inFlightSize += batch.getCharge()
+			batches = append(batches, batch)
 		}
 		if source.inFlightSize == 0 {
 			delete(q.sources, node)
 		}
 	}
-	return groups
-}
-
-// getCopyContext returns the context for a group from takeCopies. A retry is never cancelled for
-// slowness, because the slow source may be the only way to obtain it.
-func (q *copyQueue) getCopyContext(ctx context.Context, group *groupCopy) context.Context {
-	if group.pair.state == stateUntried {
-		ctx, q.sources[group.sources[0]].cancels[group] = context.WithCancel(ctx)
-	}
-	return ctx
+	return batches
 }
 
 // cancelSlowCopies passes on the last copies of each slow source, so that they do not set the
 // duration of the whole handover.
 func (q *copyQueue) cancelSlowCopies(now time.Time) {
 	for _, source := range q.sources {
-		if len(source.groups) == 0 && source.isSlow(now) {
-			for _, cancel := range source.cancels {
-				cancel()
+		if len(source.groups) > 0 || !q.isSlow(source, now) {
+			continue
+		}
+		for batch := range source.batches {
+			if batch.cancel != nil {
+				batch.cancel()
 			}
 		}
 	}
 }
 
-// finishCopy returns the window share of a group from takeCopies.
-func (q *copyQueue) finishCopy(group *groupCopy, isDelivered bool, latency time.Duration, now time.Time) {
-	source, size := q.sources[group.sources[0]], group.getSize()
-	if cancel := source.cancels[group]; cancel != nil {
-		cancel()
-		delete(source.cancels, group)
+// finishCopy returns the window share of a batch whose groups have their outcomes.
+func (q *copyQueue) finishCopy(batch *copyBatch, latency time.Duration, now time.Time) {
+	source, charge := batch.source, batch.getCharge()
+	if batch.cancel != nil {
+		batch.cancel()
 	}
-	charge := max(size, minGroupCharge)
+	delete(source.batches, batch)
 	source.inFlightSize -= charge
 	q.inFlightSize -= charge
-	if !isDelivered {
+	deliveredSize := 0
+	for _, group := range batch.groups {
+		if group.err == nil {
+			deliveredSize += group.getSize()
+		}
+	}
+	if deliveredSize == 0 {
 		return
 	}
 	source.progressAt = now
-	source.deliveredSize += size
-	q.offload.deliveredSize += size
+	source.deliveredSize += deliveredSize
+	q.offload.deliveredSize += deliveredSize
+	q.meanLatency += (latency - q.meanLatency) / 8
 	if latency < targetCopyLatency {
 		source.window = min(source.window+charge, maxInFlightSize)
 	} else {
 		source.window = max(source.window-charge/2, minSourceWindow)
 	}
-}
-
-// setLinkRates records the uplink rates of a source with a copy in flight and of this node. 0 is unknown.
-func (q *copyQueue) setLinkRates(node committee.NodeID, sourceRate, ownRate int) {
-	q.sources[node].hasSlowLink = sourceRate > 0 && slowLinkRatio*sourceRate < ownRate
 }
 
 // updateOffload ends the measuring interval if it is due.
@@ -161,18 +204,7 @@ func (q *copyQueue) takeRepairBatch(now time.Time) (batch []*groupCopy) {
 		}
 		queue = &source.groups
 	}
-	slot, size := (*queue)[0].pair.slot, 0
-	searchLength := min(len(*queue), batchSearchLength)
-	kept := slices.DeleteFunc(slices.Clone((*queue)[:searchLength]), func(group *groupCopy) bool {
-		isTaken := group.pair.slot == slot && size < maxRepairBatchSize && len(batch) < wire.MaxSymbolItems
-		if isTaken {
-			batch = append(batch, group)
-			size += group.getSize()
-		}
-		return isTaken
-	})
-	*queue = (*queue)[len(batch):]
-	copy(*queue, kept)
+	batch, _ = takeBatch(queue, maxRepairBatchSize)
 	q.repairCount++
 	return batch
 }
@@ -181,7 +213,7 @@ func (q *copyQueue) takeRepairBatch(now time.Time) (batch []*groupCopy) {
 func (q *copyQueue) getSlowestSource(now time.Time) (slowest *sourceQueue) {
 	longestBacklog := offloadInterval
 	for _, source := range q.sources {
-		if len(source.groups) > 0 && source.isSlow(now) {
+		if len(source.groups) > 0 && q.isSlow(source, now) {
 			return source
 		}
 		if !q.offload.isActive() {

@@ -18,14 +18,14 @@ func TestSourceWithSlowLinkLosesItsQueueAndItsFirstAttempts(t *testing.T) {
 		queue.startAttempt(pair, []committee.NodeID{"n0"}, false)
 	}
 	var contexts []context.Context
-	for _, group := range queue.takeCopies(now) {
-		contexts = append(contexts, queue.getCopyContext(t.Context(), group))
+	for _, batch := range queue.takeCopies(now) {
+		contexts = append(contexts, batch.getContext(t.Context()))
 	}
 	require.Len(t, contexts, 2)
 
-	queue.setLinkRates("n0", 5_000_000, 6_000_000)
+	queue.sources["n0"].setLinkRates(5_000_000, 6_000_000)
 	require.Empty(t, queue.takeRepairBatch(now))
-	queue.setLinkRates("n0", 600_000, 6_000_000)
+	queue.sources["n0"].setLinkRates(600_000, 6_000_000)
 	queue.cancelSlowCopies(now)
 	require.NoError(t, contexts[0].Err(), "the source still has a queue")
 	require.Len(t, queue.takeRepairBatch(now), 1)

@@ -34,37 +34,30 @@ func (r *Reconciler) runRepair(ctx context.Context, batch []*groupCopy) {
 	if len(batch[0].sources) > 0 {
 		class = rpc.ClassHandover
 	}
-	results := make([]error, len(batch))
 	var waitGroup sync.WaitGroup
-	for index, group := range batch {
-		waitGroup.Go(func() {
-			if results[index] = r.prepareGroup(group); results[index] == nil && group.pair.metadata == nil {
-				results[index] = r.fetchMetadata(ctx, group.pair, class)
-			}
-		})
+	for _, group := range batch {
+		if group.err = r.prepareGroup(group); group.err == nil && group.pair.metadata == nil {
+			waitGroup.Go(func() { group.err = r.fetchMetadata(ctx, group.pair, class) })
+		}
 	}
 	waitGroup.Wait()
 
 	var repairs []*groupRepair
-	for index, group := range batch {
-		if results[index] != nil {
-			r.finishGroup(group, results[index])
-			continue
+	for _, group := range batch {
+		if group.err == nil {
+			repairs = append(repairs, &groupRepair{group, map[int][]byte{}, map[int][]byte{}, map[int]committee.NodeID{}})
 		}
-		repairs = append(repairs, &groupRepair{group, map[int][]byte{}, map[int][]byte{}, map[int]committee.NodeID{}})
 	}
 	if len(repairs) > 0 {
 		r.fetchSymbols(ctx, repairs, class)
 	}
 	for _, repair := range repairs {
-		err := r.rebuildGroup(ctx, repair, class)
-		// The pair is committed in the background, so that the batch shares one fsync.
-		r.waitGroup.Go(func() { r.finishGroup(repair.groupCopy, err) })
+		repair.err = r.rebuildGroup(ctx, repair, class)
 	}
 	r.mutex.Lock()
 	r.queue.repairCount--
 	r.mutex.Unlock()
-	r.copySignal.notify()
+	r.finishGroups(batch)
 }
 
 func (r *Reconciler) fetchMetadata(ctx context.Context, pair *pairCopy, class rpc.Class) error {
@@ -94,7 +87,7 @@ func (r *Reconciler) fetchSymbols(ctx context.Context, repairs []*groupRepair, c
 	for _, repair := range repairs {
 		totalSize += repair.getSize()
 	}
-	_ = gather(ctx, r, gatherPlan[wire.SymbolsReply]{
+	_ = gather(ctx, r, gatherPlan[wire.GroupsReply]{
 		target: target, initialCount: r.params.Quorum(), totalSize: totalSize, hasFallback: true, method: methodSymbols,
 		isComplete: func() bool {
 			for _, repair := range repairs {
@@ -104,7 +97,7 @@ func (r *Reconciler) fetchSymbols(ctx context.Context, repairs []*groupRepair, c
 			}
 			return true
 		},
-		buildCall: func(helper holder) *gatherCall[wire.SymbolsReply] {
+		buildCall: func(helper holder) *gatherCall[wire.GroupsReply] {
 			// The first f + 1 helpers supply both kinds. So does any spare, since it may replace one.
 			request := wire.SymbolsRequest{
 				Shard: helper.shard, TargetShard: target.shard,
@@ -114,16 +107,16 @@ func (r *Reconciler) fetchSymbols(ctx context.Context, repairs []*groupRepair, c
 			for _, repair := range repairs {
 				if _, hasSymbols := repair.senders[repair.getSliverIndex(helper.shard)]; !hasSymbols && !repair.isComplete() {
 					requested = append(requested, repair)
-					request.Items = append(request.Items, wire.SymbolItem{ID: repair.pair.id, Group: repair.group})
+					request.Items = append(request.Items, wire.GroupItem{ID: repair.pair.id, Group: repair.group})
 				}
 			}
 			if len(requested) == 0 || helper.shard == target.shard {
 				return nil
 			}
 			callCount++
-			return &gatherCall[wire.SymbolsReply]{
+			return &gatherCall[wire.GroupsReply]{
 				request: wire.Request{Method: wire.MethodGetSymbols, Class: class, Header: request},
-				accept: func(reply wire.SymbolsReply, payload []byte) error {
+				accept: func(reply wire.GroupsReply, payload []byte) error {
 					r.mutex.Lock()
 					r.queue.offload.deliveredSize += len(payload)
 					r.mutex.Unlock()
@@ -134,7 +127,7 @@ func (r *Reconciler) fetchSymbols(ctx context.Context, repairs []*groupRepair, c
 	})
 }
 
-// acceptSymbols distributes the payload of a SymbolsReply over the requested repairs.
+// acceptSymbols distributes the payload of a GroupsReply over the requested repairs.
 func acceptSymbols(requested []*groupRepair, helper holder, withSecondary bool, missing uint64, payload []byte) error {
 	for index, repair := range requested {
 		if missing&(1<<index) != 0 {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -55,8 +56,9 @@ func TestSourceKeepsPairsWhileTheReceiverFails(t *testing.T) {
 				copied, remaining := s.storeBlob(0), s.storeBlob(0)
 				s.requireConverged(time.Minute)
 				s.refuseMessages(func(m message) bool {
-					request, isCopy := decodeIf[wire.PairRequest](m.method == wire.MethodGetPair, m.header)
-					return isCopy && request.ID == remaining.id
+					pair, _ := decodeIf[wire.PairRequest](m.method == wire.MethodGetPair, m.header)
+					groups, _ := decodeIf[wire.GroupsRequest](m.method == wire.MethodGetGroups, m.header)
+					return pair.ID == remaining.id || slices.Contains(groups.Items, wire.GroupItem{ID: remaining.id})
 				})
 				s.moveSlots("A", "E")
 				s.advanceTime(time.Second)

@@ -83,6 +83,8 @@ func (n *nodeHost) inventReply(c *committee.Committee, lies uint32, call *rpc.Ca
 		return wire.DigestsReply{Stamp: stamp, Synced: request.Partitions, Accepted: request.Partitions}, make([]byte, 16*request.Partitions.Count())
 	case isLie(lieAbsent, wire.MethodGetPair):
 		return wire.PairReply{Stamp: stamp, IsMissing: true}, nil
+	case isLie(lieAbsent, wire.MethodGetGroups):
+		return wire.GroupsReply{Stamp: stamp, Missing: 1<<wire.MaxGroupItems - 1}, nil
 	case isLie(lieFalseAcks, wire.MethodStore):
 		return wire.StoreReply{Stamp: stamp, IsComplete: true}, nil
 	case isLie(lieFalseAcks, wire.MethodCommit):

@@ -77,15 +77,41 @@ func (r *PairReader) ReadSlivers(firstStripe, stripeCount int, slivers [][]byte)
 
 // ReadGroup returns the primary slivers of group and then, if withSecondaries is set, its secondary slivers.
 func (r *PairReader) ReadGroup(group int, withSecondaries bool) ([]byte, error) {
-	layout := r.Layout()
-	if group < 0 || group >= layout.GroupCount() {
-		return nil, fmt.Errorf("store: group %d is outside [0, %d)", group, layout.GroupCount())
+	primaries, secondaries, err := r.findGroup(group)
+	if err != nil {
+		return nil, err
 	}
-	primaries, secondaries := getGroupRuns(layout, group)
 	if !withSecondaries {
 		return r.readContent(primaries)
 	}
 	return r.readContent(primaries, secondaries)
+}
+
+// ReadSecondaries returns the secondary slivers of group.
+func (r *PairReader) ReadSecondaries(group int) ([]byte, error) {
+	_, secondaries, err := r.findGroup(group)
+	if err != nil {
+		return nil, err
+	}
+	return r.readContent(secondaries)
+}
+
+// ReadTransfer returns all slivers of group, after the metadata if group is 0, with one disk read.
+func (r *PairReader) ReadTransfer(group int) ([]byte, error) {
+	if group != 0 {
+		return r.ReadGroup(group, true)
+	}
+	primaries, secondaries := getGroupRuns(r.Layout(), 0)
+	return r.readContent(getMetadataRun(r.Layout()), primaries, secondaries)
+}
+
+func (r *PairReader) findGroup(group int) (primaries, secondaries blockRun, err error) {
+	layout := r.Layout()
+	if group < 0 || group >= layout.GroupCount() {
+		return primaries, secondaries, fmt.Errorf("store: group %d is outside [0, %d)", group, layout.GroupCount())
+	}
+	primaries, secondaries = getGroupRuns(layout, group)
+	return primaries, secondaries, nil
 }
 
 // ReadMetadata returns the encoded metadata of the blob.

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -108,21 +110,49 @@ func (w *PairWriter) IsComplete() bool { return w.missingCount.Load() == 0 }
 
 // Commit makes a complete pair visible and durable, and closes the writer. If the pair exists,
 // the store keeps one copy with the higher generation and renews UpdatedAt.
-func (w *PairWriter) Commit() error {
-	if missingCount := w.missingCount.Load(); missingCount > 0 {
-		return fmt.Errorf("store: commit of blob %s with %d groups missing", w.id, missingCount)
+func (w *PairWriter) Commit() error { return w.store.CommitPairs([]*PairWriter{w})[0] }
+
+// CommitPairs is Commit for several writers, with one fsync per segment and one of the index. It
+// returns the result of each.
+func (s *Store) CommitPairs(writers []*PairWriter) []error {
+	results, syncResults := make([]error, len(writers)), map[*segment]error{}
+	for index, w := range writers {
+		if missingCount := w.missingCount.Load(); missingCount > 0 {
+			results[index] = fmt.Errorf("store: commit of blob %s with %d groups missing", w.id, missingCount)
+		} else if !w.markClosed() {
+			results[index] = ErrWriterClosed
+		} else {
+			syncResults[w.segment] = nil
+		}
 	}
-	if !w.markClosed() {
-		return ErrWriterClosed
+	for target := range syncResults {
+		if err := s.segments.syncSegment(target); err != nil {
+			syncResults[target] = s.recordWriteError(target, err)
+		}
 	}
-	s, isIndexed := w.store, false
-	defer func() { s.segments.finishWrite(w.segment, isIndexed) }()
-	if err := s.segments.syncSegment(w.segment); err != nil {
-		return s.recordWriteError(w.segment, err)
+	for index, w := range writers {
+		if results[index] != nil {
+			continue
+		}
+		isIndexed := false
+		if results[index] = syncResults[w.segment]; results[index] == nil {
+			isIndexed, results[index] = w.addToIndex()
+		}
+		defer s.segments.finishWrite(w.segment, isIndexed)
 	}
-	err := s.updateEntry(w.id, func(entry Entry) (Entry, bool) {
+	if slices.Contains(results, nil) {
+		err := s.Sync()
+		for index := range results {
+			results[index] = cmp.Or(results[index], err)
+		}
+	}
+	return results
+}
+
+func (w *PairWriter) addToIndex() (isIndexed bool, err error) {
+	err = w.store.updateEntry(w.id, func(entry Entry) (Entry, bool) {
 		pair := w.pair
-		pair.UpdatedAt = time.Unix(0, s.config.Now().UnixNano())
+		pair.UpdatedAt = time.Unix(0, w.store.config.Now().UnixNano())
 		// The new copy wins: it was just verified, and the old one may have rotted.
 		if existing, found := entry.GetPair(pair.Shard); found {
 			pair.Generation = max(pair.Generation, existing.Generation)
@@ -130,10 +160,7 @@ func (w *PairWriter) Commit() error {
 		isIndexed = true
 		return entry.withPair(pair), true
 	})
-	if err != nil {
-		return err
-	}
-	return s.Sync()
+	return isIndexed, err
 }
 
 // Abort discards the pair. It does nothing after Commit or Abort.

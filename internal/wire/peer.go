@@ -50,7 +50,6 @@ type PairPart uint8
 const (
 	PartMetadata PairPart = 1 << iota
 	PartPrimaries
-	PartSecondaries
 )
 
 // PairRequest asks for parts of one group of a stored pair.
@@ -67,25 +66,33 @@ type PairReply struct {
 	IsMissing bool `cbor:"1,keyasint,omitempty"`
 }
 
+// GroupsRequest asks for whole groups of the pairs of Shard.
+type GroupsRequest struct {
+	Shard int         `cbor:"1,keyasint,omitempty"`
+	Items []GroupItem `cbor:"2,keyasint"`
+}
+
 // SymbolsRequest asks the holder of Shard for the symbols that repair TargetShard.
 type SymbolsRequest struct {
 	Shard       int `cbor:"1,keyasint,omitempty"`
 	TargetShard int `cbor:"2,keyasint,omitempty"`
 	// WithSecondary also asks for the symbols of the target's secondary slivers.
-	WithSecondary bool         `cbor:"3,keyasint,omitempty"`
-	Items         []SymbolItem `cbor:"4,keyasint"`
+	WithSecondary bool        `cbor:"3,keyasint,omitempty"`
+	Items         []GroupItem `cbor:"4,keyasint"`
 }
 
-// SymbolItem names one group of a blob.
-type SymbolItem struct {
+// GroupItem names one group of a blob.
+type GroupItem struct {
 	_     struct{} `cbor:",toarray"`
 	ID    blob.ID
 	Group int
 }
 
-// SymbolsReply answers a SymbolsRequest. For each item that is not missing, the payload has the
-// symbols for the primary slivers and then, if requested, those for the secondary slivers.
-type SymbolsReply struct {
+// GroupsReply answers a GroupsRequest or a SymbolsRequest. The payload covers the items that are not
+// missing. For a GroupsRequest each has the metadata if it is group 0, the primary slivers and the
+// secondary slivers. For a SymbolsRequest each has the symbols for the primary slivers and then, if
+// requested, those for the secondary slivers.
+type GroupsReply struct {
 	Stamp
 	// Missing has bit i set if the node lacks the pair of item i.
 	Missing uint64 `cbor:"1,keyasint,omitempty"`

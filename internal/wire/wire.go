@@ -24,6 +24,7 @@ const (
 	MethodGetSymbols
 	MethodGetProgress
 	MethodConfirm
+	MethodGetGroups
 )
 
 // Limits that a node enforces on requests.
@@ -32,8 +33,10 @@ const (
 	MaxReadStripes = 64
 	// MaxPageRecords is the most records in one RecordPage and the most items in one ConfirmRequest.
 	MaxPageRecords = 1024
-	// MaxSymbolItems is the most items in one SymbolsRequest.
-	MaxSymbolItems = 64
+	// MaxGroupItems is the most items in one GroupsRequest or SymbolsRequest.
+	MaxGroupItems = 64
+	// MaxGroupsSize limits the payload that answers a GroupsRequest, without its last item.
+	MaxGroupsSize = 1 << 20
 	// UploadIdleTimeout is how long a node keeps an incomplete upload without a request for it.
 	UploadIdleTimeout = time.Minute
 )

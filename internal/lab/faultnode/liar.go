@@ -124,6 +124,12 @@ func (l *Liar) rewriteHeader(fault Fault, method uint8, header []byte) []byte {
 		})
 	case wire.MethodGetPair:
 		return editHeader(header, func(reply *wire.PairReply) { reply.IsMissing = reply.IsMissing || fault == FalseAbsence })
+	case wire.MethodGetGroups:
+		return editHeader(header, func(reply *wire.GroupsReply) {
+			if fault == FalseAbsence {
+				reply.Missing = 1<<wire.MaxGroupItems - 1
+			}
+		})
 	case wire.MethodConfirm:
 		return editHeader(header, func(reply *wire.ConfirmReply) {
 			if fault == FalseAbsence {
