@@ -122,7 +122,8 @@ type Listener interface {
 // Conn is a byte stream with one reader and one writer. Close never blocks, and interrupts both.
 type Conn interface {
 	io.ReadWriteCloser
-	// Authenticate completes the handshake and returns the process at the other end.
+	// Authenticate completes the handshake and returns the process at the other end. An accepted
+	// connection may be read and written only after it has succeeded.
 	Authenticate(ctx context.Context) (identity.Peer, error)
 	// GetBacklog returns the written bytes that are queued for this host's link. It never blocks.
 	GetBacklog() int

@@ -2,90 +2,139 @@ package rpc
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
-	"sync"
 	"syscall"
 
 	"github.com/vanterra/gimbal/internal/bufferpool"
+	"github.com/vanterra/gimbal/internal/tlsrecord"
 )
 
 // readAheadSize is the most that one read system call returns.
 const readAheadSize = 128 << 10
 
-// socket batches the system calls below crypto/tls. It holds no buffer while it is idle.
+// socket is a TCP connection that is read in whole TLS records. It holds no buffer while it is idle.
 type socket struct {
 	net.Conn
-	raw       syscall.RawConn
+	raw syscall.RawConn
+
 	readAhead func(descriptor uintptr) bool // fillInput, bound once to save an allocation per read
 	input     []byte
-	unread    []byte // the unconsumed end of input
+	unread    []byte // the part of input after the last returned record
+	record    []byte // the part of that record that Read has not returned
+	wakeSize  int    // the socket's SO_RCVLOWAT
 	readErr   error
 
-	writeMutex  sync.Mutex                    // the reader also writes: alerts and key updates
-	output      []byte                        // if not nil, collects writes
 	writeBehind func(descriptor uintptr) bool // drainOutput
 	unwritten   []byte
 	writeErr    error
 }
 
-func (s *socket) Write(data []byte) (int, error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if s.output == nil {
-		if err := s.writeAll(data); err != nil {
-			return 0, err
-		}
-		return len(data), nil
+// newSocket takes ownership of tcp.
+func newSocket(tcp net.Conn) (*socket, error) {
+	raw, err := tcp.(*net.TCPConn).SyscallConn()
+	var optionErr error
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) { optionErr = configureSocket(int(descriptor)) })
 	}
-	s.output = append(s.output, data...)
-	return len(data), nil
+	if err := errors.Join(err, optionErr); err != nil {
+		tcp.Close()
+		return nil, err
+	}
+	s := &socket{Conn: tcp, raw: raw, wakeSize: 1}
+	s.readAhead, s.writeBehind = s.fillInput, s.drainOutput
+	return s, nil
 }
 
-func (s *socket) Read(data []byte) (int, error) {
-	if s.input == nil {
+// Read stops at the end of a record, so crypto/tls buffers nothing that follows its handshake.
+func (s *socket) Read(data []byte) (_ int, err error) {
+	if len(s.record) == 0 {
+		s.record, err = s.readRecord()
+	}
+	count := copy(data, s.record)
+	if s.record = s.record[count:]; len(s.record) == 0 {
+		s.record = nil // An empty slice would keep input alive.
+	}
+	return count, err
+}
+
+// readRecord returns the next record, which the caller may modify and use until the next call.
+func (s *socket) readRecord() ([]byte, error) {
+	for s.readErr == nil {
+		size := tlsrecord.GetRecordSize(s.unread)
+		if size > tlsrecord.MaxRecordSize {
+			return nil, fmt.Errorf("tls: record has %d bytes, expected at most %d", size, tlsrecord.MaxRecordSize)
+		}
+		if size <= len(s.unread) {
+			record := s.unread[:size]
+			s.unread = s.unread[size:]
+			return record, nil
+		}
 		if err := s.raw.Read(s.readAhead); err != nil {
-			return 0, err
-		}
-		if s.readErr != nil {
-			return 0, s.readErr
+			return nil, err
 		}
 	}
-	count := copy(data, s.unread)
-	if s.unread = s.unread[count:]; len(s.unread) == 0 {
-		bufferpool.Put(s.input)
-		s.input, s.unread = nil, nil
-	}
-	return count, nil
+	return nil, s.readErr
 }
 
 // fillInput returns false if the socket has no data yet.
 func (s *socket) fillInput(descriptor uintptr) bool {
-	input := bufferpool.Get(readAheadSize)
-	count, err := readSocket(int(descriptor), input)
+	s.moveUnread(readAheadSize)
+	count, err := 0, error(syscall.EINTR)
 	for errors.Is(err, syscall.EINTR) {
-		count, err = readSocket(int(descriptor), input)
+		count, err = readSocket(int(descriptor), s.input[len(s.unread):])
 	}
-	if count > 0 {
-		s.input, s.unread = input, input[:count]
-		return true
-	}
-	bufferpool.Put(input)
-	if errors.Is(err, syscall.EAGAIN) {
-		return false
-	}
-	if s.readErr = err; err == nil {
+	switch {
+	case count > 0:
+		s.unread = s.input[:len(s.unread)+count]
+	case errors.Is(err, syscall.EAGAIN):
+		s.moveUnread(len(s.unread))
+		s.readErr = s.updateWakeSize(int(descriptor))
+		return s.readErr != nil
+	case err == nil:
 		s.readErr = io.EOF
+	default:
+		s.readErr = err
 	}
 	return true
 }
 
-// writeAll blocks until the kernel has data. The caller holds writeMutex.
-func (s *socket) writeAll(data []byte) error {
+// moveUnread moves the unread bytes to the start of a buffer of the given size.
+func (s *socket) moveUnread(size int) {
+	previous := s.input
+	if size == len(previous) {
+		s.unread = previous[:copy(previous, s.unread)]
+		return
+	}
+	if s.input = nil; size > 0 {
+		s.input = bufferpool.Get(size)
+	}
+	s.unread = s.input[:copy(s.input, s.unread)]
+	bufferpool.Put(previous)
+}
+
+// updateWakeSize keeps the kernel from waking the reader before the current record is complete. On a slow link, its
+// packets arrive one by one.
+func (s *socket) updateWakeSize(descriptor int) error {
+	size := 1
+	if len(s.unread) >= tlsrecord.HeaderSize {
+		size = tlsrecord.GetRecordSize(s.unread) - len(s.unread)
+	}
+	if size == s.wakeSize {
+		return nil
+	}
+	s.wakeSize = size
+	return setSocketWakeSize(descriptor, size)
+}
+
+// Write blocks until the kernel has data.
+func (s *socket) Write(data []byte) (int, error) {
 	s.unwritten, s.writeErr = data, nil
 	err := s.raw.Write(s.writeBehind)
+	count := len(data) - len(s.unwritten)
 	s.unwritten = nil
-	return errors.Join(err, s.writeErr)
+	return count, errors.Join(err, s.writeErr)
 }
 
 // drainOutput returns false if the socket has no room for the rest.

@@ -39,6 +39,16 @@ func getSocketRoundTrip(descriptor int) time.Duration {
 	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
 }
 
+// setSocketWakeSize sets SO_RCVLOWAT. Like transferBytes, it bypasses the Go scheduler.
+func setSocketWakeSize(descriptor, size int) error {
+	value := int32(size)
+	if _, _, errno := unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT,
+		uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
 func readSocket(descriptor int, data []byte) (int, error) {
 	return transferBytes(unix.SYS_RECVFROM, descriptor, data, 0)
 }

@@ -16,4 +16,6 @@ func getSocketBacklog(int) int { return 0 }
 
 func getSocketRoundTrip(int) time.Duration { return 0 }
 
+func setSocketWakeSize(int, int) error { return nil }
+
 var readSocket, writeSocket = syscall.Read, syscall.Write

@@ -3,12 +3,12 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/tlsrecord"
 )
 
 type tlsNetwork struct{ identity *identity.Identity }
@@ -23,7 +23,7 @@ func (n tlsNetwork) Dial(ctx context.Context, address string, expected identity.
 	if err != nil {
 		return nil, err
 	}
-	conn, err := newTLSConn(n.identity, tcp, tls.Client, tuneTLSConfig(n.identity.GetClientTLSConfig(expected)))
+	conn, err := newTLSConn(n.identity, tcp, true, tuneTLSConfig(n.identity.GetClientTLSConfig(expected)))
 	if err != nil {
 		return nil, err
 	}
@@ -45,8 +45,7 @@ func (n tlsNetwork) Listen(address string) (Listener, error) {
 }
 
 func tuneTLSConfig(config *tls.Config) *tls.Config {
-	// Small first records only help a reader that can use part of a message.
-	config.DynamicRecordSizingDisabled = true
+	// tlsrecord requires that crypto/tls sends nothing after the handshake.
 	config.SessionTicketsDisabled = true
 	return config
 }
@@ -62,72 +61,94 @@ func (l *tlsListener) Accept() (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTLSConn(l.self, tcp, tls.Server, l.config)
+	return newTLSConn(l.self, tcp, false, l.config)
 }
 
+// tlsConn uses crypto/tls for the handshake, and tlsrecord for everything after it.
 type tlsConn struct {
-	*tls.Conn
-	socket *socket
-	self   *identity.Identity
-	// peer is set by Authenticate.
-	peer identity.Credential
+	socket   *socket
+	self     *identity.Identity
+	isClient bool
+	config   *tls.Config
+
+	// Authenticate sets these fields.
+	peer                    identity.Credential
+	readCipher, writeCipher *tlsrecord.Cipher
+
+	plaintext []byte // what Read has not returned of the last record
 }
 
-func newTLSConn(self *identity.Identity, tcp net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (Conn, error) {
-	raw, err := tcp.(*net.TCPConn).SyscallConn()
-	var optionErr error
-	if err == nil {
-		err = raw.Control(func(descriptor uintptr) { optionErr = configureSocket(int(descriptor)) })
-	}
-	if err := errors.Join(err, optionErr); err != nil {
-		tcp.Close()
+func newTLSConn(self *identity.Identity, tcp net.Conn, isClient bool, config *tls.Config) (Conn, error) {
+	s, err := newSocket(tcp)
+	if err != nil {
 		return nil, err
 	}
-	s := &socket{Conn: tcp, raw: raw}
-	s.readAhead, s.writeBehind = s.fillInput, s.drainOutput
-	return &tlsConn{Conn: wrap(s, config), socket: s, self: self}, nil
+	return &tlsConn{socket: s, self: self, isClient: isClient, config: config}, nil
 }
 
 func (c *tlsConn) Authenticate(ctx context.Context) (identity.Peer, error) {
-	if err := c.HandshakeContext(ctx); err != nil {
-		return identity.Peer{}, err
-	}
-	var err error
-	if c.peer, err = identity.GetCredential(c.ConnectionState()); err != nil {
-		return identity.Peer{}, err
+	if c.readCipher == nil {
+		if err := c.performHandshake(ctx); err != nil {
+			return identity.Peer{}, err
+		}
 	}
 	return c.peer.Peer, c.self.CheckPeer(c.peer)
 }
 
-// Read fails once the peer is revoked, which ends a connection that was open at the revocation.
-func (c *tlsConn) Read(data []byte) (int, error) {
-	count, err := c.Conn.Read(data)
-	if err := c.self.CheckPeer(c.peer); err != nil {
-		return 0, err
+func (c *tlsConn) performHandshake(ctx context.Context) (err error) {
+	secrets, config, newConn := new(tlsrecord.Secrets), c.config.Clone(), tls.Server
+	if config.KeyLogWriter = secrets; c.isClient {
+		newConn = tls.Client
 	}
-	return count, err
+	conn := newConn(c.socket, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	state := conn.ConnectionState()
+	if c.peer, err = identity.GetCredential(state); err != nil {
+		return err
+	}
+	client, server, err := secrets.TakeCiphers(state.CipherSuite)
+	if err != nil {
+		return err
+	}
+	if c.readCipher, c.writeCipher = client, server; c.isClient {
+		c.readCipher, c.writeCipher = server, client
+	}
+	return nil
 }
 
-// Write sends all the records of data in one system call; crypto/tls makes one per 16 KiB.
+// Read fails once the peer is revoked, which ends a connection that was open at the revocation.
+func (c *tlsConn) Read(data []byte) (int, error) {
+	for len(c.plaintext) == 0 {
+		c.plaintext = nil // It would keep the socket's buffer alive while the connection is idle.
+		record, err := c.socket.readRecord()
+		if err == nil {
+			err = c.self.CheckPeer(c.peer)
+		}
+		if err == nil {
+			c.plaintext, err = c.readCipher.Open(record)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	count := copy(data, c.plaintext)
+	c.plaintext = c.plaintext[count:]
+	return count, nil
+}
+
+// Write sends all the records of data in one system call.
 func (c *tlsConn) Write(data []byte) (int, error) {
-	if len(data) <= 16<<10 {
-		return c.Conn.Write(data)
-	}
-	s, output := c.socket, bufferpool.Get(len(data)+len(data)/256)
-	defer bufferpool.Put(output)
-	s.writeMutex.Lock()
-	s.output = output[:0]
-	s.writeMutex.Unlock()
-
-	count, err := c.Conn.Write(data)
-
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
+	records, err := c.writeCipher.Seal(bufferpool.Get(tlsrecord.GetMaxSealedSize(len(data)))[:0], data)
 	if err == nil {
-		err = s.writeAll(s.output)
+		_, err = c.socket.Write(records)
 	}
-	s.output = nil
-	return count, err
+	bufferpool.Put(records)
+	if err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }
 
 func (c *tlsConn) GetBacklog() (size int) {

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package tlsrecord
+
+var newAES128GCM = newStandardGCM
