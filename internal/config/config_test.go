@@ -73,3 +73,15 @@ func TestInvalidFilesAreRejected(t *testing.T) {
 	_, err := parseFlags(t, "", "--config=missing.yaml")
 	require.ErrorIs(t, err, os.ErrNotExist)
 }
+
+func FuzzConfigurationFile(f *testing.F) {
+	for _, content := range []string{"listen: a\ncontroller: [b, c]\ncache-bytes: 1GiB", "epoch: {}", "a: &a [*a]"} {
+		f.Add(content)
+	}
+	f.Fuzz(func(t *testing.T, content string) {
+		if flags, err := parseFlags(t, content, "--listen", "flag"); err == nil {
+			require.Equal(t, "flag", flags.Listen)
+			require.GreaterOrEqual(t, flags.CacheBytes, config.ByteCount(0))
+		}
+	})
+}

@@ -1,0 +1,68 @@
+package inventory
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/rpc/rpctest"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// listRecords lists a cluster whose first nodes each answer with one of pages. The others are down.
+func listRecords(t *testing.T, cluster *committeetest.Cluster, pages ...wire.RecordPage) (records []blob.Record, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		network := rpctest.NewNetwork(1)
+		for index, page := range pages {
+			id := string(committeetest.GetNodeID(index))
+			host := network.NewHost(identity.Peer{Role: identity.RoleNode, ID: id})
+			listener, err := host.Listen(id)
+			require.NoError(t, err)
+			node := rpc.NewEndpoint(rpc.Config{Network: host})
+			defer node.Close()
+			go func() {
+				_ = node.Serve(listener, func(_ context.Context, call *rpc.Call) error { return call.Send(codec.Marshal(page)) })
+			}()
+		}
+		endpoint := rpc.NewEndpoint(rpc.Config{Network: network.NewHost(identity.RootOperator)})
+		defer endpoint.Close()
+		err = VisitRecords(t.Context(), endpoint, cluster.Committee, func(record blob.Record) error {
+			records = append(records, record)
+			return nil
+		})
+	})
+	return records, err
+}
+
+func TestListingMergesAQuorumOfSyncedIndexes(t *testing.T) {
+	cluster := committeetest.New(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: 1 << 10}, 4)
+	newRecord := func(firstByte byte, generation uint32) blob.Record {
+		return cluster.SignRecord(blob.Record{ID: blob.ID{firstByte}, Generation: generation, ExpiresAt: blob.NoExpiry})
+	}
+	newPage := func(records ...blob.Record) wire.RecordPage {
+		return wire.RecordPage{Records: records, IsLast: true, IsSynced: true}
+	}
+	deleted, tombstone, other := newRecord(1, 0), newRecord(1, 1), newRecord(2, 0)
+	forged := other
+	forged.Generation++
+
+	records, err := listRecords(t, cluster, newPage(other), newPage(tombstone), newPage(deleted), newPage(forged))
+	require.NoError(t, err)
+	require.Equal(t, []blob.Record{tombstone, other}, records)
+
+	for name, thirdPage := range map[string]wire.RecordPage{
+		"not synced": {IsLast: true},
+		"forged":     newPage(forged),
+		"endless":    {IsSynced: true},
+	} {
+		_, err := listRecords(t, cluster, newPage(other), newPage(other), thirdPage)
+		require.ErrorContains(t, err, "2 shards of partition 0 answered", name)
+	}
+}
