@@ -74,7 +74,7 @@ func (c *Committee) BuildCertificate(record blob.Record, acknowledgements map[No
 	return &Certificate{Record: record, Epoch: c.Epoch, Shards: shards, encoded: encoded}, nil
 }
 
-// Bytes returns the binary encoding, which VerifyCertificate accepts.
+// Bytes returns the binary encoding, which ParseCertificate accepts.
 func (c *Certificate) Bytes() []byte { return c.encoded }
 
 // String returns the text form: the binary encoding in standard base64, as in a JSON byte slice.
@@ -83,17 +83,8 @@ func (c *Certificate) String() string { return base64.StdEncoding.EncodeToString
 // MarshalText returns the text form.
 func (c *Certificate) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
 
-// VerifyCertificate checks a binary certificate and returns the record that it certifies. The
-// record may be expired or a tombstone.
-func VerifyCertificate(data []byte, clusterKey ed25519.PublicKey) (blob.Record, error) {
-	certificate, err := ParseCertificate(data, clusterKey)
-	if err != nil {
-		return blob.Record{}, err
-	}
-	return certificate.Record, nil
-}
-
-// ParseCertificate is VerifyCertificate with the epoch and the shards in its result. It retains data.
+// ParseCertificate verifies and decodes a binary certificate, whose record may be expired or a
+// tombstone. It retains data.
 func ParseCertificate(data []byte, clusterKey ed25519.PublicKey) (*Certificate, error) {
 	content, err := decodeCertificate(data)
 	if err != nil {

@@ -18,9 +18,9 @@ func TestCertificateVerifiesWithOnlyTheClusterKey(t *testing.T) {
 			record := c.keys.SignRecord(blob.Record{ID: blob.ID{firstByte}, Size: 5, ExpiresAt: blob.NoExpiry})
 			certificate := c.keys.Certify(record)
 			require.Less(t, len(certificate.Bytes()), 7000)
-			verified, err := committee.VerifyCertificate(certificate.Bytes(), c.keys.ClusterPublicKey)
+			verified, err := committee.ParseCertificate(certificate.Bytes(), c.keys.ClusterPublicKey)
 			require.NoError(t, err)
-			require.Equal(t, record, verified)
+			require.Equal(t, record, verified.Record)
 		}
 	}
 }
@@ -28,7 +28,7 @@ func TestCertificateVerifiesWithOnlyTheClusterKey(t *testing.T) {
 func TestAlteredCertificateIsRejected(t *testing.T) {
 	cluster := committeetest.New(t, smallParams, 4)
 	requireEveryByteChecked(t, cluster.Certify(cluster.SignRecord(blob.Record{})).Bytes(), func(data []byte) error {
-		_, err := committee.VerifyCertificate(data, cluster.ClusterPublicKey)
+		_, err := committee.ParseCertificate(data, cluster.ClusterPublicKey)
 		return err
 	})
 }
@@ -67,13 +67,13 @@ func TestAcknowledgementBindsNodeRecordEpochAndShards(t *testing.T) {
 	}
 }
 
-func FuzzVerifyCertificate(f *testing.F) {
+func FuzzParseCertificate(f *testing.F) {
 	cluster := committeetest.New(f, smallParams, 4)
 	record := cluster.SignRecord(blob.Record{Size: 3})
 	f.Add(cluster.Certify(record).Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if verified, err := committee.VerifyCertificate(data, cluster.ClusterPublicKey); err == nil {
-			require.Equal(t, record, verified)
+		if verified, err := committee.ParseCertificate(data, cluster.ClusterPublicKey); err == nil {
+			require.Equal(t, record, verified.Record)
 		}
 	})
 }

@@ -30,7 +30,7 @@ func TestValidSignaturesBelowAQuorumAreRejected(t *testing.T) {
 		return shardSignature{Shards: acknowledgement.Shards, Signature: acknowledgement.Signature}
 	}
 	verifySignatures := func(signatures ...shardSignature) error {
-		_, err := VerifyCertificate(codec.Marshal(certificateContent{
+		_, err := ParseCertificate(codec.Marshal(certificateContent{
 			Version: formatVersion, SignedHeader: signed.signedHeader, Owners: signed.getPartitionOwners(0), Signatures: signatures,
 		}), clusterPublicKey)
 		return err

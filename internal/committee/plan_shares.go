@@ -127,7 +127,7 @@ func (p *planner) divideWithLimits(shares []*share, slotCount float64, getGroup 
 	return true
 }
 
-// fillInitial deals consecutive partitions to one node after another, zone by zone.
+// fillInitial assigns consecutive partitions to one node after another, zone by zone.
 func (a *allocation) fillInitial() {
 	slices.SortStableFunc(a.shares, func(x, y *share) int { return x.zone - y.zone })
 	position, end := 0, 0.0

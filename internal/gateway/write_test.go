@@ -29,8 +29,9 @@ func decodeBlobResponse(t *testing.T, h *harness, response *httptest.ResponseRec
 	require.NoError(t, json.Unmarshal(response.Body.Bytes(), &decoded))
 	certificate, err := base64.StdEncoding.DecodeString(decoded.Certificate)
 	require.NoError(t, err)
-	record, err := committee.VerifyCertificate(certificate, h.keys.ClusterPublicKey)
+	verified, err := committee.ParseCertificate(certificate, h.keys.ClusterPublicKey)
 	require.NoError(t, err)
+	record := verified.Record
 	require.Equal(t, record.ID, decoded.BlobID)
 	return decoded
 }

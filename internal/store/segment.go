@@ -26,7 +26,6 @@ const (
 	// maxActiveSegments bounds the files that receive new pairs. The kernel serialises the writes
 	// to one file, so concurrent writers use several.
 	maxActiveSegments = 4
-	maxIdleFiles      = 256
 )
 
 // segment is a file of pairs. Its extents are allocated once and never reused.
@@ -179,80 +178,6 @@ func (set *segmentSet) addLiveBytes(number uint64, delta int64, relocationSequen
 	}
 }
 
-// acquireSegment returns a segment with its file open, or fs.ErrNotExist. The caller must call
-// releaseSegment.
-func (set *segmentSet) acquireSegment(number uint64) (*segment, error) {
-	set.mutex.Lock()
-	target := set.segments[number]
-	if target == nil {
-		set.mutex.Unlock()
-		return nil, fs.ErrNotExist
-	}
-	set.addReference(target)
-	set.mutex.Unlock()
-	if err := set.openFile(target); err != nil {
-		set.releaseSegment(target)
-		return nil, err
-	}
-	return target, nil
-}
-
-func (set *segmentSet) addReference(target *segment) {
-	target.referenceCount++
-	if target.idleElement != nil {
-		set.idleFiles.MoveToBack(target.idleElement)
-	}
-}
-
-func (set *segmentSet) openFile(target *segment) error {
-	target.openMutex.Lock()
-	defer target.openMutex.Unlock()
-	if target.file != nil {
-		return nil
-	}
-	var file vfs.File
-	var err error
-	if path := set.getPath(target.number); target.isNew {
-		file, err = set.fs.Create(path, vfs.WriteCategoryUnspecified)
-	} else {
-		file, err = set.fs.Open(path, vfs.RandomReadsOption)
-	}
-	if err == nil {
-		target.file, target.isNew = file, false
-	}
-	return err
-}
-
-func (set *segmentSet) releaseSegment(target *segment) {
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	if target.referenceCount--; target.referenceCount > 0 || target.file == nil {
-		return
-	}
-	if set.isClosed {
-		set.closeFile(target)
-	} else if target.idleElement == nil {
-		target.idleElement = set.idleFiles.PushBack(target)
-		if set.idleFiles.Len() > maxIdleFiles {
-			set.closeFile(set.idleFiles.Front().Value.(*segment))
-		}
-	}
-}
-
-// closeFile removes target from the descriptor cache and closes its file unless it is in use.
-// A file is reopened read-only, so the segment is sealed.
-func (set *segmentSet) closeFile(target *segment) {
-	if target.idleElement != nil {
-		set.idleFiles.Remove(target.idleElement)
-		target.idleElement = nil
-	}
-	set.deactivateSegment(target)
-	if target.referenceCount == 0 && target.file != nil {
-		_ = target.file.Close() // whatever the index refers to was synced
-		target.file = nil
-	}
-}
-
 // syncSegment makes the writes that preceded the call durable. Concurrent calls share one fsync.
 func (set *segmentSet) syncSegment(target *segment) error {
 	request := target.syncRequestCount.Add(1)
@@ -300,16 +225,6 @@ func (set *segmentSet) removeSegment(target *segment) error {
 	}
 	set.totalBytes -= target.size
 	return nil
-}
-
-// closeFiles closes every file that is not in use. With isFinal, the others close on release.
-func (set *segmentSet) closeFiles(isFinal bool) {
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	set.isClosed = set.isClosed || isFinal
-	for set.idleFiles.Len() > 0 {
-		set.closeFile(set.idleFiles.Front().Value.(*segment))
-	}
 }
 
 func (set *segmentSet) getTotalBytes() int64 {

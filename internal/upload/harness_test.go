@@ -231,9 +231,9 @@ func (h *harness) put(content []byte, ttl time.Duration) (*committee.Certificate
 func (h *harness) requireCertified(certificate *committee.Certificate, err error) blob.Record {
 	h.t.Helper()
 	require.NoError(h.t, err)
-	record, err := committee.VerifyCertificate(certificate.Bytes(), h.ClusterPublicKey)
+	verified, err := committee.ParseCertificate(certificate.Bytes(), h.ClusterPublicKey)
 	require.NoError(h.t, err)
-	return record
+	return verified.Record
 }
 
 // getHolders returns the indexes of the nodes that have both record and a pair.

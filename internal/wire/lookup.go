@@ -21,65 +21,6 @@ const (
 // ErrUndecided is returned by Lookup when its context ends before the votes decide.
 var ErrUndecided = errors.New("too few shards answered")
 
-// Tally sums the votes of one epoch's owners on a blob.
-type Tally struct {
-	Committee *committee.Committee
-	// Record is the highest validly signed record in any vote, or nil.
-	Record *blob.Record
-	// LiveRecord is the highest of those records that is not a tombstone, or nil.
-	LiveRecord *blob.Record
-	// Absent is the authoritative shards that answered "absent, deleted or expired". With a quorum
-	// of them the blob does not exist (invariant I5).
-	Absent committee.ShardSet
-	// Live is the authoritative shards that hold a live record.
-	Live committee.ShardSet
-	// Fresh is the shards whose owner's vote was fresh.
-	Fresh committee.ShardSet
-	// Held is the shards whose owner stores the pair.
-	Held committee.ShardSet
-	// Answered is the shards whose owner has replied or failed at least once.
-	Answered committee.ShardSet
-}
-
-// HasQuorum reports whether 2f + 1 authoritative shards have voted. Record then equals or
-// supersedes every record that was certified before the lookup began.
-func (t *Tally) HasQuorum() bool {
-	return t.Absent.Union(t.Live).Count() >= t.Committee.Params.Quorum()
-}
-
-// IsAbsent reports whether the votes justify a 404.
-func (t *Tally) IsAbsent() bool {
-	return t.Absent.Count() >= t.Committee.Params.Quorum()
-}
-
-// add counts the vote of the owner of the shards in owned.
-func (t *Tally) add(id blob.ID, owned committee.ShardSet, vote Vote) {
-	if record := vote.Record; record != nil && (t.Record == nil || *record != *t.Record) {
-		if record.ID != id || t.Committee.VerifyRecord(*record) != nil {
-			return
-		}
-		if t.Record == nil || record.Supersedes(*t.Record) {
-			t.Record = record
-		}
-		if !record.IsTombstone() && (t.LiveRecord == nil || record.Supersedes(*t.LiveRecord)) {
-			t.LiveRecord = record
-		}
-	}
-	if vote.Epoch != t.Committee.Epoch {
-		return
-	}
-	authoritative := vote.Authoritative.Intersect(owned)
-	if vote.IsLive && vote.Record != nil && !vote.Record.IsTombstone() {
-		t.Live = t.Live.Union(authoritative)
-	} else {
-		t.Absent = t.Absent.Union(authoritative)
-	}
-	if vote.IsFresh {
-		t.Fresh = t.Fresh.Union(owned)
-	}
-	t.Held = t.Held.Union(vote.Held.Intersect(owned))
-}
-
 // Lookup asks every owner in the blob's partition for its vote, until isDecided returns true for
 // the tally. It repeats the request to owners that fail or are not authoritative. A new epoch
 // restarts the count. If ctx ends first, it returns the tally so far and ErrUndecided.
@@ -103,8 +44,8 @@ func (c *Client) SendLookup(ctx context.Context, request LookupRequest, isDecide
 	}
 }
 
-// ballot is the outcome of one lookup request. vote is nil if the request failed.
-type ballot struct {
+// lookupResult is the outcome of one lookup request. vote is nil if the request failed.
+type lookupResult struct {
 	owned committee.ShardSet
 	vote  *Vote
 }
@@ -116,10 +57,10 @@ func (c *Client) collectVotes(ctx context.Context, request LookupRequest, tally 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	ballots := make(chan ballot)
+	results := make(chan lookupResult)
 	for node, owned := range GetOwners(tally.Committee, tally.Committee.Params.GetPartition(request.ID)) {
 		member, _ := tally.Committee.GetMember(node)
-		waitGroup.Go(func() { c.pollOwner(ctx, member, tally.Committee.Epoch, request, owned, ballots) })
+		waitGroup.Go(func() { c.pollOwner(ctx, member, tally.Committee.Epoch, request, owned, results) })
 	}
 	for {
 		changed := c.agent.Changed()
@@ -127,7 +68,7 @@ func (c *Client) collectVotes(ctx context.Context, request LookupRequest, tally 
 			return false
 		}
 		select {
-		case received := <-ballots:
+		case received := <-results:
 			tally.Answered = tally.Answered.Union(received.owned)
 			if received.vote != nil {
 				tally.add(request.ID, received.owned, *received.vote)
@@ -142,21 +83,21 @@ func (c *Client) collectVotes(ctx context.Context, request LookupRequest, tally 
 	}
 }
 
-// pollOwner sends the votes of member to ballots. No vote is final: a concurrent write or deletion
+// pollOwner sends the votes of member to results. No vote is final: a concurrent write or deletion
 // can split the votes so that neither side decides, until the earlier voters are asked again.
 func (c *Client) pollOwner(
-	ctx context.Context, member committee.Member, epoch uint64, lookup LookupRequest, owned committee.ShardSet, ballots chan<- ballot,
+	ctx context.Context, member committee.Member, epoch uint64, lookup LookupRequest, owned committee.ShardSet, results chan<- lookupResult,
 ) {
 	request := Request{Method: MethodLookup, Class: rpc.ClassControl, Header: lookup}
 	for delay := minLookupRetryDelay; ; delay = min(2*delay, maxLookupRetryDelay) {
-		result := ballot{owned: owned}
+		result := lookupResult{owned: owned}
 		vote, part, err := Call[Vote](ctx, c, member, request)
 		if err == nil {
 			part.Release()
 			result.vote = &vote
 		}
 		select {
-		case ballots <- result:
+		case results <- result:
 		case <-ctx.Done():
 			return
 		}

@@ -1,0 +1,65 @@
+package wire
+
+import (
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+// Tally sums the votes of one epoch's owners on a blob.
+type Tally struct {
+	Committee *committee.Committee
+	// Record is the highest validly signed record in any vote, or nil.
+	Record *blob.Record
+	// LiveRecord is the highest of those records that is not a tombstone, or nil.
+	LiveRecord *blob.Record
+	// Absent is the authoritative shards that answered "absent, deleted or expired". With a quorum
+	// of them the blob does not exist (invariant I5).
+	Absent committee.ShardSet
+	// Live is the authoritative shards that hold a live record.
+	Live committee.ShardSet
+	// Fresh is the shards whose owner's vote was fresh.
+	Fresh committee.ShardSet
+	// Held is the shards whose owner stores the pair.
+	Held committee.ShardSet
+	// Answered is the shards whose owner has replied or failed at least once.
+	Answered committee.ShardSet
+}
+
+// HasQuorum reports whether 2f + 1 authoritative shards have voted. Record then equals or
+// supersedes every record that was certified before the lookup began.
+func (t *Tally) HasQuorum() bool {
+	return t.Absent.Union(t.Live).Count() >= t.Committee.Params.Quorum()
+}
+
+// IsAbsent reports whether the votes justify a 404.
+func (t *Tally) IsAbsent() bool {
+	return t.Absent.Count() >= t.Committee.Params.Quorum()
+}
+
+// add counts the vote of the owner of the shards in owned.
+func (t *Tally) add(id blob.ID, owned committee.ShardSet, vote Vote) {
+	if record := vote.Record; record != nil && (t.Record == nil || *record != *t.Record) {
+		if record.ID != id || t.Committee.VerifyRecord(*record) != nil {
+			return
+		}
+		if t.Record == nil || record.Supersedes(*t.Record) {
+			t.Record = record
+		}
+		if !record.IsTombstone() && (t.LiveRecord == nil || record.Supersedes(*t.LiveRecord)) {
+			t.LiveRecord = record
+		}
+	}
+	if vote.Epoch != t.Committee.Epoch {
+		return
+	}
+	authoritative := vote.Authoritative.Intersect(owned)
+	if vote.IsLive && vote.Record != nil && !vote.Record.IsTombstone() {
+		t.Live = t.Live.Union(authoritative)
+	} else {
+		t.Absent = t.Absent.Union(authoritative)
+	}
+	if vote.IsFresh {
+		t.Fresh = t.Fresh.Union(owned)
+	}
+	t.Held = t.Held.Union(vote.Held.Intersect(owned))
+}
