@@ -27,9 +27,13 @@ The store uses the last one, and makes a single flush goroutine the only caller 
 an in-memory buffer, and `Sync` fails at once while a retry is pending. A retried fsync first rewrites the unsynced
 bytes, since Linux marks the pages of a failed fsync clean.
 
-**No salvage after index corruption.** Self-describing segments would allow a rebuild, but uncommitted and deleted
-pairs look like live ones until all 6.6 TB are verified. That takes about as long as repair from peers, which must
-exist anyway.
+**Salvage after index corruption.** The first version discarded the store, reasoning that verifying 6.6 TB takes about as long
+as repair from peers. That holds for one node. But index damage can be correlated (a bug, or a file system that misorders
+writes in a power loss), and discarding then turns a damaged 0.5 GB into a lost shard on every node at once. One failed write
+during startup was in fact taken for corruption. The pair format needed no change: the metadata names the blob, and the
+checksum seed gives the shard. Checking only each pair's first and last block would be faster, but groups are written in
+any order, so an aborted pair could pass and be acknowledged. Records are not salvaged from the damaged index, since every
+peer has them; its files are kept.
 
 **Compaction without a reverse index.** One index scan finds the pairs of up to 1 GiB of victims. This saves a second
 key per pair. Hole punching was left out: it does not reduce file sizes, and Pebble's `vfs` has no call for it.

@@ -1,9 +1,11 @@
 package blob
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 )
 
 const metadataVersion = 1
@@ -45,6 +47,37 @@ func ParseMetadata(data []byte) (*Metadata, error) {
 			len(data), layout.MetadataSize(), layout.Size)
 	}
 	return &Metadata{layout: layout, data: data, hash: Sum(data)}, nil
+}
+
+// getMetadataPrefix returns the bytes with which all metadata of params begins.
+func getMetadataPrefix(params Params) []byte {
+	prefix := binary.BigEndian.AppendUint16([]byte{metadataVersion}, uint16(params.ShardCount))
+	prefix = binary.BigEndian.AppendUint16(prefix, uint16(params.PartitionCount))
+	return binary.BigEndian.AppendUint32(prefix, uint32(params.StripeSize))
+}
+
+// MetadataHeader is the start of encoded metadata.
+type MetadataHeader struct {
+	Layout
+	ID ID
+}
+
+// FindMetadataHeaders yields each offset in data at which a valid header with params starts. Any
+// content can contain such bytes, so the caller must verify them.
+func FindMetadataHeaders(params Params, data []byte) iter.Seq2[int, MetadataHeader] {
+	return func(yield func(int, MetadataHeader) bool) {
+		prefix := getMetadataPrefix(params)
+		for offset := 0; ; offset++ {
+			distance := bytes.Index(data[offset:], prefix)
+			if offset += distance; distance < 0 || offset+metadataHeaderSize > len(data) {
+				return
+			}
+			layout := Layout{Params: params, Size: int64(binary.BigEndian.Uint64(data[offset+len(prefix):]))}
+			if layout.Validate() == nil && !yield(offset, MetadataHeader{layout, ID(data[offset+metadataHeaderSize-HashSize:])}) {
+				return
+			}
+		}
+	}
 }
 
 // Bytes returns the encoding, which the caller must not modify.
@@ -110,10 +143,7 @@ func NewMetadataBuilder(layout Layout, stripes []StripeHash) (*MetadataBuilder, 
 		return nil, fmt.Errorf("got %d stripe hashes, expected %d for size %d", len(stripes), layout.StripeCount(), layout.Size)
 	}
 	data := make([]byte, layout.MetadataSize())
-	data[0] = metadataVersion
-	binary.BigEndian.PutUint16(data[1:], uint16(layout.ShardCount))
-	binary.BigEndian.PutUint16(data[3:], uint16(layout.PartitionCount))
-	binary.BigEndian.PutUint32(data[5:], uint32(layout.StripeSize))
+	copy(data, getMetadataPrefix(layout.Params))
 	binary.BigEndian.PutUint64(data[9:], uint64(layout.Size))
 	id := getRootHash(buildTree(stripes, data[metadataHeaderSize:]))
 	copy(data[metadataHeaderSize-HashSize:], id[:])

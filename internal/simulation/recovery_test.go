@@ -211,3 +211,26 @@ func TestUndecidedLookupSeesAConcurrentWrite(t *testing.T) {
 		require.Equal(t, http.StatusOK, status)
 	})
 }
+
+// Three of four shards lose their index, so the blob survives only if their pairs are salvaged.
+func TestPairsSurviveTheLossOfMostIndexes(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		saved, deleted := s.storeBlob(0), s.storeBlob(0)
+		s.requireConverged(time.Minute)
+		s.getNode('A').stop()
+		require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(deleted))
+		for _, name := range "ABC" {
+			n := s.getNode(name)
+			n.stop()
+			require.NoError(t, n.disk.memory.RemoveAll(storeDirectory+"/index"))
+		}
+		s.advanceTime(2 * pendingTimeout)
+		for _, name := range "ABC" {
+			s.getNode(name).start()
+		}
+		s.advanceTime(3 * pendingTimeout)
+		require.False(t, s.holdsPair('A', deleted))
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(deleted))
+		s.finishScript(saved)
+	})
+}

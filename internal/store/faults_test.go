@@ -231,7 +231,7 @@ func TestCorruptIndexOpensEmptyOrComplete(t *testing.T) {
 
 func TestIndexCorruptionAtRunTimeRequiresReopen(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.fillIndex()
+		b := f.fillIndex()
 		f.editFile(f.listFiles("/data/index", ".sst")[0], func(data []byte) []byte { data[len(data)/2]++; return data })
 		require.ErrorIs(t, f.ScanEntries(0, func(Entry) bool { return true }), ErrReopen)
 		require.ErrorIs(t, <-f.runResult, ErrReopen)
@@ -240,7 +240,8 @@ func TestIndexCorruptionAtRunTimeRequiresReopen(t *testing.T) {
 		f.startStore()
 		require.False(t, f.IsSynced(0))
 		advanceTime(5 * time.Second)
-		require.Zero(t, f.getSegmentFileBytes())
+		require.NoError(t, b.readPair(t, f.Store, 0))
+		require.NotEmpty(t, f.listFiles("/data/"+damagedDirectoryName, ".sst"))
 	})
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +33,7 @@ type index struct {
 	db           *database
 	params       blob.Params
 	onCorruption func(error)
+	hasReadError atomic.Bool  // set by EIO
 	openLock     sync.RWMutex // read-locked while db is read; locked forever by close
 
 	changed, syncRequested chan struct{} // wake the flush loop
@@ -105,6 +108,8 @@ func (x *index) classifyReadError(err error) error {
 	}
 	if !isSystemError(err) {
 		x.onCorruption(err)
+	} else if errors.Is(err, syscall.EIO) {
+		x.hasReadError.Store(true)
 	}
 	return fmt.Errorf("store: read index: %w", err)
 }

@@ -47,6 +47,11 @@ func (s *Store) maintainDisk(context.Context) error {
 		s.fail(fmt.Errorf("%w: %w", ErrReopen, err))
 		return nil
 	}
+	// Open reads the whole index, and so tells a bad sector from a transient error.
+	if s.index.hasReadError.Load() && s.probeDisk() == nil {
+		s.fail(fmt.Errorf("%w: a read of the index failed", ErrReopen))
+		return nil
+	}
 	s.abortWriters(writerIdleTimeout)
 	err := s.removeEmptySegments()
 	if (s.disk.isFailing.Load() || s.index.db.readOnly) && s.probeDisk() == nil {

@@ -191,9 +191,7 @@ func (r *PairReader) readStoredBytes(stored []byte, offset int64) error {
 	switch {
 	case err == nil:
 		return nil
-	// A repeated EIO is a bad sector, unless the whole disk is failing: then the data may come
-	// back, and no replacement could be stored.
-	case errors.Is(err, io.EOF), errors.Is(err, syscall.EIO) && r.store.probeDisk() == nil:
+	case errors.Is(err, io.EOF), r.store.isBadSector(err):
 		return r.reportDamage(err)
 	default:
 		return fmt.Errorf("store: read segment %d: %w", r.segment.number, err)

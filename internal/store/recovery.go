@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,7 +20,8 @@ const (
 	segmentDirectoryName = "segments"
 	lockFileName         = "lock"
 	probeFileName        = "probe"
-	corruptFileName      = "index-corrupt" // makes the next Open discard the index
+	corruptFileName      = "index-corrupt" // makes the next Open rebuild the index
+	damagedDirectoryName = "index-damaged" // the first index that was found corrupt
 
 	loadConcurrency = 4
 )
@@ -35,12 +37,12 @@ func (s *Store) openDirectory() (err error) {
 	}
 	if _, statError := s.config.FS.Stat(s.getPath(corruptFileName)); statError == nil {
 		err = errors.New("corruption was detected before the last shutdown")
-	} else {
+	} else if err = s.loadState(); s.isBadSector(err) {
 		err = s.loadState()
 	}
-	if err != nil && !isSystemError(err) && !errors.Is(err, errIncompatible) {
-		s.config.Logger.Error("the index is corrupt; discarding the store so that it is repaired from peers", "error", err)
-		if err = s.discardIndex(); err == nil {
+	if err != nil && !isSystemError(err) && !errors.Is(err, errIncompatible) || s.isBadSector(err) {
+		s.config.Logger.Error("the index is corrupt; setting it aside", "error", err)
+		if err = s.setIndexAside(); err == nil {
 			err = s.loadState()
 		}
 	}
@@ -62,12 +64,18 @@ func (s *Store) createDirectories() error {
 	return nil
 }
 
-// discardIndex empties the index, which turns every segment into garbage. The corrupt file makes
-// this atomic: a crash never leaves part of the old index in use.
-func (s *Store) discardIndex() error {
+// setIndexAside replaces the index with an empty one. It keeps the old files, which hold the commit
+// records, unless those of an earlier index are still there. The corrupt file makes this atomic: a
+// crash never leaves part of the old index in use.
+func (s *Store) setIndexAside() error {
 	fileSystem, corruptPath := s.config.FS, s.getPath(corruptFileName)
 	if err := durable.WriteFile(fileSystem, corruptPath, nil); err != nil {
 		return err
+	}
+	if _, err := fileSystem.Stat(s.getPath(damagedDirectoryName)); errors.Is(err, fs.ErrNotExist) {
+		if err := fileSystem.Rename(s.getPath(indexDirectoryName), s.getPath(damagedDirectoryName)); err != nil {
+			return err
+		}
 	}
 	if err := fileSystem.RemoveAll(s.getPath(indexDirectoryName)); err != nil {
 		return err
@@ -105,7 +113,10 @@ func (s *Store) loadState() (err error) {
 		return err
 	}
 	s.index = newIndex(db, s.config.Params, onCorruption)
-	if err = s.checkFormat(); err == nil {
+	isEmpty, err := s.checkFormat()
+	if err == nil && isEmpty {
+		err = s.initializeIndex()
+	} else if err == nil {
 		err = s.loadPartitions()
 	}
 	if err != nil {
@@ -114,37 +125,46 @@ func (s *Store) loadState() (err error) {
 	return err
 }
 
-// checkFormat compares the format key with the configuration, or writes it to an empty index.
-func (s *Store) checkFormat() error {
-	db, params := s.index.db, s.config.Params
-	expected := fmt.Sprintf("version=%d shards=%d partitions=%d stripe=%d", formatVersion, params.ShardCount, params.PartitionCount, params.StripeSize)
-	value, closer, err := db.Get([]byte{formatPrefix})
+func (s *Store) getFormat() string {
+	params := s.config.Params
+	return fmt.Sprintf("version=%d shards=%d partitions=%d stripe=%d", formatVersion, params.ShardCount, params.PartitionCount, params.StripeSize)
+}
+
+// checkFormat compares the format key with the configuration, unless the index has no key at all.
+func (s *Store) checkFormat() (isEmpty bool, err error) {
+	value, closer, err := s.index.db.Get([]byte{formatPrefix})
 	if err == nil {
 		defer closer.Close()
-		if string(value) != expected {
-			return fmt.Errorf("%w: it has %q, expected %q", errIncompatible, value, expected)
+		if expected := s.getFormat(); string(value) != expected {
+			return false, fmt.Errorf("%w: it has %q, expected %q", errIncompatible, value, expected)
 		}
-		return nil
+		return false, nil
 	}
 	if !errors.Is(err, pebble.ErrNotFound) {
-		return err
+		return false, err
 	}
-	iterator, err := db.NewIter(nil)
+	iterator, err := s.index.db.NewIter(nil)
 	if err != nil {
-		return err
+		return false, err
 	}
 	hasKeys := iterator.First()
 	if err := iterator.Close(); err != nil {
-		return err
+		return false, err
 	}
 	if hasKeys {
-		return errors.New("the index has keys but no format key")
+		return false, errors.New("the index has keys but no format key")
 	}
-	if db.readOnly {
-		return nil
+	return true, nil
+}
+
+// initializeIndex fills an empty index from the segments, if there are any. The format key comes last,
+// so that the next Open repeats a salvage that was interrupted.
+func (s *Store) initializeIndex() error {
+	if err := s.salvagePairs(); err != nil || s.index.db.readOnly {
+		return err
 	}
 	// The first synced batch makes it durable.
-	return db.Set([]byte{formatPrefix}, []byte(expected), pebble.NoSync)
+	return s.index.db.Set([]byte{formatPrefix}, []byte(s.getFormat()), pebble.NoSync)
 }
 
 func (s *Store) loadPartitions() error {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -110,6 +111,12 @@ func (s *Store) recordWriteError(target *segment, err error) error {
 		s.config.Logger.Error("segment write failed; refusing new pairs until the disk recovers", "error", err)
 	}
 	return fmt.Errorf("%w: %w", ErrFull, err)
+}
+
+// isBadSector reports whether err is an I/O error on a disk that otherwise works. If the whole disk is
+// failing, its data may come back, and no replacement could be stored.
+func (s *Store) isBadSector(err error) bool {
+	return errors.Is(err, syscall.EIO) && s.probeDisk() == nil
 }
 
 // probeDisk writes, syncs, reads and removes a small file.

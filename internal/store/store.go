@@ -87,8 +87,8 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 }
 
 // Open opens or creates the store in config.Directory. It drops the pairs whose segment is missing
-// or truncated. If the index is corrupt it discards the content of the store, so that the node
-// recovers as from an empty disk. An error that wraps ErrFull may end when the disk recovers.
+// or truncated. If the index is corrupt or missing, it reads all segments and keeps their intact
+// pairs, without records. An error that wraps ErrFull may end when the disk recovers.
 func Open(config Config) (*Store, error) {
 	if err := config.Params.Validate(); err != nil {
 		return nil, err

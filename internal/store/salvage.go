@@ -1,0 +1,103 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+const (
+	// unknownGeneration marks a salvaged pair. No tombstone deletes it at once, since it may belong to
+	// a later upload; without a live record it is collected like a pending pair.
+	unknownGeneration = math.MaxUint32
+	// searchStep is the distance between two reads that look for the start of a pair.
+	searchStep = 32 << 10
+)
+
+// salvagePairs adds every intact pair in the segments to an empty index, durably. The pairs have no
+// records: the node's index sync supplies those, and the pairs that get none are collected.
+func (s *Store) salvagePairs() error {
+	segments := slices.Collect(maps.Values(s.segments.segments))
+	if len(segments) == 0 {
+		return nil
+	}
+	if s.index.db.readOnly {
+		return fmt.Errorf("%w: the index must be rebuilt", ErrFull)
+	}
+	s.config.Logger.Warn("rebuilding the index from the segments", "bytes", s.segments.getTotalBytes())
+	var pairCount atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(loadConcurrency)
+	for _, source := range segments {
+		group.Go(func() error { return s.salvageSegment(source.number, source.size, &pairCount) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	s.config.Logger.Warn("rebuilt the index from the segments", "pair_count", pairCount.Load())
+	return s.Sync()
+}
+
+// salvageSegment indexes the intact pairs of one segment. Aborted writes leave gaps between them.
+func (s *Store) salvageSegment(number uint64, size int64, pairCount *atomic.Int64) error {
+	source, err := s.segments.acquireSegment(number)
+	if err != nil {
+		return err
+	}
+	defer s.segments.releaseSegment(source)
+	// A pair that starts within searchStep has its whole first block in the window.
+	window := make([]byte, searchStep+metadataBlockSize+checksumSize)
+	for offset := int64(0); offset < size; {
+		count, err := source.file.ReadAt(window, offset)
+		if err != nil && !errors.Is(err, io.EOF) && !s.isBadSector(err) {
+			return err
+		}
+		found, isFound := findPair(s.config.Params, window[:count])
+		if !isFound {
+			offset += searchStep
+			continue
+		}
+		found.location = location{number, offset + found.location.offset}
+		if offset = found.location.offset + s.getPairLength(found.Pair); offset > size {
+			return nil
+		}
+		if err := s.salvagePair(found); err == nil {
+			pairCount.Add(1)
+		} else if !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+	}
+	return nil
+}
+
+// findPair returns the first pair whose first block is intact in data, with its offset in data. The
+// block names the blob, and only one shard's checksum matches it.
+func findPair(params blob.Params, data []byte) (identifiedPair, bool) {
+	for offset, header := range blob.FindMetadataHeaders(params, data) {
+		firstBlock := getMetadataRun(header.Layout).getSubrun(0, 1)
+		for shard := 0; shard < params.ShardCount && offset+firstBlock.getStoredLength() <= len(data); shard++ {
+			if getChecksumSeed(header.ID, shard).isIntact(firstBlock, data[offset:]) {
+				return identifiedPair{header.ID, Pair{Shard: shard, BlobSize: header.Size, location: location{offset: int64(offset)}}}, true
+			}
+		}
+	}
+	return identifiedPair{}, false
+}
+
+// salvagePair verifies every checksum of found, and indexes it.
+func (s *Store) salvagePair(found identifiedPair) error {
+	if err := s.scrubPair(found.id, found.Pair, func(int) bool { return true }); err != nil {
+		return err
+	}
+	found.Generation, found.UpdatedAt = unknownGeneration, time.Unix(0, s.config.Now().UnixNano())
+	return s.updateEntry(found.id, func(entry Entry) (Entry, bool) { return entry.withPair(found.Pair), true })
+}
