@@ -27,11 +27,26 @@ marks its replies fresh for 30 s. With the gateway's revalidation that stays wit
 Wrong guess: that rounds could run on a fixed period. All nodes of a cluster start together, so their rounds coincided and
 set the steady p99 ([read-policy.md](read-policy.md)). They are jittered now.
 
-## Records are kept forever
+## Which records can be dropped
 
-Dropping an expired record of generation 2 lets an old disk bring back the tombstone of generation 1, which would then delete
-a new upload of generation 0. Nodes would also drop records at different times, so their digests would differ. The cost of
-keeping them is one index entry per blob and node.
+Dropping a tombstone, or an expired record of generation 2, lets an old disk bring back generation 0 without an expiry. No
+bound on the age of a disk is assumed, so those stay. An expired record of generation 0 supersedes only records that expired
+earlier, so it can go, and it is the common case for blobs with a `ttl`. If nodes dropped it by their own clocks, their digests
+would differ and they would copy it back and forth. So the rule also needs the committee's start time, and merges ignore a
+record that it would drop.
+
+## Short epochs and release
+
+A confirmation is void in another epoch, and a source waited 3 s after each one. With epochs of 1 s, it therefore never
+released anything. It now waits once and has the same pairs confirmed again just before it deletes them.
+
+## Lost blobs in the status
+
+A pair that cannot be rebuilt used to leave its node `active`, so that one lost blob would not block rotations. But `active`
+promises that the node holds all its data. The report now has two sets: release, eviction and `rotate --wait` use "nothing more
+can be obtained", and the status uses "nothing is missing". The cost is that a record whose upload failed, and which was hidden
+on a dead node until its pairs were collected, keeps its owners `catching_up` until somebody deletes the blob. Nodes cannot tell
+it from a certified one.
 
 ## Slow sources
 

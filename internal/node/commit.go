@@ -67,5 +67,9 @@ func (s *service) mergeRecord(partition int, record blob.Record) (store.Entry, e
 	if err := s.reconciler.MergeRecords(partition, []blob.Record{record}); err != nil {
 		return store.Entry{}, err
 	}
-	return s.store.GetEntry(record.ID)
+	entry, err := s.store.GetEntry(record.ID)
+	if err == nil && (entry.Record == nil || record.Supersedes(*entry.Record)) {
+		err = fmt.Errorf("the record of blob %s expired days ago, at %d ms; check the gateway's clock", record.ID, record.ExpiresAt)
+	}
+	return entry, err
 }

@@ -209,6 +209,7 @@ func (r *Reconciler) MergeRecords(partition int, records []blob.Record) error {
 		return fmt.Errorf("partition %d is not assigned to this node in epoch %d", partition, current.getEpoch())
 	}
 	var newer []blob.Record
+	policy := r.getRetention(current)
 	for _, record := range records {
 		if r.params.GetPartition(record.ID) != partition {
 			return fmt.Errorf("%w: record %s is not in partition %d", errInvalidData, record.ID, partition)
@@ -217,7 +218,7 @@ func (r *Reconciler) MergeRecords(partition int, records []blob.Record) error {
 		if err != nil {
 			return err
 		}
-		if entry.Record != nil && !record.Supersedes(*entry.Record) {
+		if entry.Record != nil && !record.Supersedes(*entry.Record) || policy.isObsolete(&record) {
 			continue
 		}
 		if err := current.view.Committee.VerifyRecord(record); err != nil {

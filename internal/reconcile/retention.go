@@ -7,8 +7,13 @@ import (
 	"github.com/vanterra/gimbal/internal/store"
 )
 
-// expiryGrace is how long both clocks must be past a blob's expiry before its pairs are deleted.
-const expiryGrace = 30 * time.Second
+const (
+	// expiryGrace is how long both clocks must be past a blob's expiry before its pairs are deleted.
+	expiryGrace = 30 * time.Second
+	// recordGrace is the same for its record. It is long, because a record that two wrong clocks
+	// remove causes a false 404, and is cheap to keep.
+	recordGrace = 7 * 24 * time.Hour
+)
 
 // retention decides which pairs are still needed.
 type retention struct {
@@ -30,7 +35,18 @@ func (t retention) isRetained(record *blob.Record) bool {
 	if record == nil || record.IsTombstone() {
 		return false
 	}
-	return !record.IsExpired(t.now.Add(-expiryGrace)) || !record.IsExpired(t.epochStartTime.Add(-expiryGrace))
+	return !t.isExpired(record, expiryGrace)
+}
+
+func (t retention) isExpired(record *blob.Record, grace time.Duration) bool {
+	return record.IsExpired(t.now.Add(-grace)) && record.IsExpired(t.epochStartTime.Add(-grace))
+}
+
+// isObsolete reports whether an index can do without record. Only generation 0 qualifies: whatever it
+// supersedes has expired too, so an old disk can bring back nothing that matters. The committee's start
+// time makes all nodes drop a record in the same epoch, which keeps their digests equal.
+func (t retention) isObsolete(record *blob.Record) bool {
+	return record != nil && record.Generation == 0 && t.isExpired(record, recordGrace)
 }
 
 // isDeleted reports whether a tombstone covers pair. No later record can need that pair without

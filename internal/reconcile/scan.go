@@ -238,13 +238,13 @@ func (r *Reconciler) appendMissingPairs(missing []*pairCopy, policy retention, e
 }
 
 func hasGarbage(policy retention, entry store.Entry) bool {
-	return slices.ContainsFunc(entry.Pairs, func(pair store.Pair) bool {
+	return len(entry.Pairs) == 0 && policy.isObsolete(entry.Record) || slices.ContainsFunc(entry.Pairs, func(pair store.Pair) bool {
 		return isDeleted(entry.Record, pair) || policy.isCollectable(entry.Record, pair)
 	})
 }
 
-// collectGarbage deletes the blob's pairs that are deleted, expired or abandoned. It returns false
-// if one has to be retried.
+// collectGarbage deletes the blob's pairs that are deleted, expired or abandoned, or else its obsolete
+// record. It returns false if one has to be retried.
 func (r *Reconciler) collectGarbage(id blob.ID) (isDone bool) {
 	partition := r.params.GetPartition(id)
 	guard := &r.partitions[partition].guard
@@ -255,6 +255,9 @@ func (r *Reconciler) collectGarbage(id blob.ID) (isDone bool) {
 		return false
 	}
 	policy := r.getRetention(r.getRoles())
+	if len(entry.Pairs) == 0 && policy.isObsolete(entry.Record) {
+		return r.config.Store.DeleteRecord(*entry.Record) == nil
+	}
 	isDone = true
 	for _, pair := range entry.Pairs {
 		switch {

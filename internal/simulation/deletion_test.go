@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -103,5 +105,48 @@ func TestConcurrentDeletionsUploadsAndExtensionsAllFinish(t *testing.T) {
 		}
 		require.Equal(t, http.StatusCreated, s.writer.putBlob(b, 0))
 		s.finishScript(b)
+	})
+}
+
+func TestOnlyExpiredRecordsOfGenerationZeroAreCollected(t *testing.T) {
+	t.Parallel()
+	config := newScriptConfig(blob.MinStripeSize)
+	config.isExpiryUnused = true // The clocks jump only after the expiries, so that is no failure.
+	runWorld(t, config, func(w *world) {
+		t, s := w.t, newScript(w)
+		expired, storedAgain, saved := s.storeBlob(time.Minute), s.storeBlob(0), s.storeBlob(0)
+		s.requireConverged(time.Minute)
+		image := s.getNode('A').disk.cloneSynced()
+		require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(storedAgain))
+		require.Equal(t, http.StatusCreated, s.writer.putBlob(storedAgain, time.Minute))
+		s.advanceTime(2 * time.Minute)
+		// The checkers require every certified record, and use the real time.
+		s.mutex.Lock()
+		expired.certificates = nil
+		s.mutex.Unlock()
+		hasRecord := func(name committee.NodeID, b *blobHistory) bool {
+			return s.auditDisks()[name].entries[b.id].record != nil
+		}
+
+		const offset = int64(8 * 24 * time.Hour)
+		s.controllerClock.offset.Store(offset)
+		s.advanceEpoch()
+		s.advanceTime(2 * pendingTimeout)
+		require.True(t, hasRecord("B", expired), "I4: the node's own clock has not passed the grace period")
+		for _, n := range s.nodes {
+			n.clock.offset.Store(offset)
+		}
+		s.advanceTime(2 * pendingTimeout)
+		s.restartWithDisk('A', image)
+		s.advanceTime(3 * pendingTimeout)
+		for _, name := range getNodeIDs("ABCD") {
+			require.False(t, hasRecord(name, expired), "node %s", name)
+			require.True(t, hasRecord(name, storedAgain), "node %s", name)
+		}
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(expired))
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(storedAgain), "the old disk has generation 0, without expiry")
+		require.Equal(t, http.StatusServiceUnavailable, s.writer.putBlob(expired, time.Minute), "the gateway's clock is 8 days behind")
+		require.Equal(t, http.StatusCreated, s.writer.putBlob(expired, 0))
+		s.finishScript(saved, expired)
 	})
 }

@@ -31,9 +31,14 @@ func runScript(t *testing.T, test func(*testing.T, script)) {
 
 func runScriptWithStripeSize(t *testing.T, stripeSize int, test func(*testing.T, script)) {
 	t.Parallel()
-	config := worldConfig{params: blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: stripeSize}, nodeCount: 4, standbyCount: 3}
-	runWorld(t, config, func(w *world) { test(w.t, script{w, w.gateways[0], w.gateways[1]}) })
+	runWorld(t, newScriptConfig(stripeSize), func(w *world) { test(w.t, newScript(w)) })
 }
+
+func newScriptConfig(stripeSize int) worldConfig {
+	return worldConfig{params: blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: stripeSize}, nodeCount: 4, standbyCount: 3}
+}
+
+func newScript(w *world) script { return script{w, w.gateways[0], w.gateways[1]} }
 
 func (m message) isFrom(nodes string) bool { return strings.Contains(nodes, m.from) }
 func (m message) isTo(nodes string) bool   { return strings.Contains(nodes, m.to) }

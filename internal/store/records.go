@@ -134,6 +134,15 @@ func (s *Store) MergeRecords(records ...blob.Record) (changed []blob.Record, err
 	return changed, nil
 }
 
+// DeleteRecord removes record, unless another has replaced it. The change is durable after Sync.
+func (s *Store) DeleteRecord(record blob.Record) error {
+	return s.updateEntry(record.ID, func(entry Entry) (Entry, bool) {
+		isCurrent := entry.Record != nil && *entry.Record == record
+		entry.Record = nil
+		return entry, isCurrent
+	})
+}
+
 // Sync makes every change that was visible before the call durable. Concurrent calls share one fsync.
 func (s *Store) Sync() error {
 	if err := s.getFailure(); err != nil {
@@ -181,7 +190,8 @@ func (s *Store) GetDigest(partition int) Digest {
 }
 
 // HadDigest reports whether digest is the current digest of partition or one of the last 64 since
-// Open or DropIndex. If so, the partition has every record that digest covers, or a newer one.
+// Open or DropIndex. If so, the partition has every record that digest covers, or a newer one,
+// except those passed to DeleteRecord.
 func (s *Store) HadDigest(partition int, digest Digest) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
