@@ -46,7 +46,7 @@ var mutations = map[string][]patch{
 	"restart-sync":    {{"internal/reconcile/reconciler.go", "r.partitions[partition].syncedAt.Load() == nil", "false"}},
 	"sync-quorum":     {{"internal/reconcile/sync_round.go", "quorum: c.Params.Quorum()", "quorum: c.Params.DecodeThreshold()"}},
 	"synced-marker":   {{"internal/reconcile/sync_round.go", "!answer.isSynced", "false"}},
-	"vote-epoch":      {{"internal/wire/lookup.go", "vote.Epoch != t.Committee.Epoch", "false"}},
+	"vote-epoch":      {{"internal/wire/tally.go", "vote.Epoch != t.Committee.Epoch", "false"}},
 }
 
 // overlay maps the absolute path of a source file to its patched content.
