@@ -35,6 +35,13 @@ earlier, so it can go, and it is the common case for blobs with a `ttl`. If node
 would differ and they would copy it back and forth. So the rule also needs the committee's start time, and merges ignore a
 record that it would drop.
 
+## Order of repair
+
+Counting a blob's slivers takes a call to every shard, which is the cost of the repair itself. So the order uses what a node
+already has: the controller's advice says which slots of a partition are on no healthy node, and a missed write may lack `f`
+more. Sorting the queue once a second was rejected: a partition has only its share of the queue, and would wait for the next
+sort after each refill. Each batch searches the queue instead, which has about 16,000 entries at most.
+
 ## Short epochs and release
 
 A confirmation is void in another epoch, and a source waited 3 s after each one. With epochs of 1 s, it therefore never
@@ -58,5 +65,4 @@ not one pair, so that a large pair on a slow source can be taken over halfway.
 ## Open
 
 - Pairs of 18 KB move at a fraction of the link rate ([scale.md](scale.md)). Each is its own call; batching calls is untried.
-- Repair is not ordered by how close a blob is to loss, beyond putting missed writes first.
 - Pairs are copied in order of blob ID, not of disk offset.

@@ -35,6 +35,8 @@ func (r *Reconciler) queueCopies(current *roles, missing []*pairCopy, isUrgent b
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, pair := range missing {
+		// Until its first sync, an empty node learns of every blob as if it had missed the write.
+		pair.isMissedWrite = isUrgent && r.IsFresh(pair.slot.partition)
 		if r.queue.add(pair) {
 			r.queue.startAttempt(pair, r.getSources(current, pair.slot), isUrgent)
 		}
@@ -69,6 +71,9 @@ func (r *Reconciler) dispatchCopies(ctx context.Context, current *roles) time.Du
 		r.waitGroup.Go(func() { r.runCopy(copyContext, batch) })
 	}
 	r.queue.cancelSlowCopies(now)
+	if len(r.queue.repairs) > 0 {
+		r.queue.risk.setView(current.view)
+	}
 	for {
 		batch := r.queue.takeRepairBatch(now)
 		if batch == nil {

@@ -50,6 +50,8 @@ type pairCopy struct {
 	// needsRecheck means that a scan found the pair missing during the current attempt, whose own
 	// reason to end may be out of date.
 	needsRecheck bool
+	// isMissedWrite means that the blob may be on only 2f + 1 shards.
+	isMissedWrite bool
 
 	// The fields below belong to the current attempt. The worker of group 0 sets record, metadata
 	// and writer before any other group is queued.
@@ -91,6 +93,7 @@ type copyQueue struct {
 	// repairs is the groups that have no source.
 	repairs      []*groupCopy
 	repairCount  int
+	risk         riskEstimate
 	offload      offloadPolicy
 	inFlightSize int
 	// meanLatency is a moving average over the copies from all sources.

@@ -191,20 +191,18 @@ func (q *copyQueue) updateOffload(now time.Time) {
 }
 
 // takeRepairBatch removes and returns groups of one slot to rebuild from symbols, or nil. They
-// are groups without a source, or else groups of a source that is too slow.
+// are groups without a source, closest to loss first, or else groups of a source that is too slow.
 func (q *copyQueue) takeRepairBatch(now time.Time) (batch []*groupCopy) {
 	if q.repairCount >= maxRepairCount {
 		return nil
 	}
-	queue := &q.repairs
-	if len(q.repairs) == 0 {
-		source := q.getSlowestSource(now)
-		if source == nil {
-			return nil
-		}
-		queue = &source.groups
+	if len(q.repairs) > 0 {
+		batch = q.risk.takeRiskiestBatch(&q.repairs, maxRepairBatchSize)
+	} else if source := q.getSlowestSource(now); source != nil {
+		batch, _ = takeBatch(&source.groups, maxRepairBatchSize)
+	} else {
+		return nil
 	}
-	batch, _ = takeBatch(queue, maxRepairBatchSize)
 	q.repairCount++
 	return batch
 }
