@@ -12,7 +12,7 @@ import (
 
 const (
 	// DefaultParallelism is a number of concurrent uploads that hides the latency of small ones.
-	DefaultParallelism = 16
+	DefaultParallelism = 32
 	// maxUnreportedCount bounds how far uploads run ahead of the earliest unfinished one.
 	maxUnreportedCount = 1024
 )

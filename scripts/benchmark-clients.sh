@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Times put and get of gimbal and gimbal-client against curl on a local cluster, alternately, and prints milliseconds.
+# Times put and get of gimbal and gimbal-client against curl on a local cluster, in random order, and prints milliseconds.
 # Usage: scripts/benchmark-clients.sh BINARY_DIRECTORY SCRATCH_DIRECTORY
-# BINARY_DIRECTORY holds gimbal and gimbal-client. SCRATCH_DIRECTORY needs 12 GB.
+# BINARY_DIRECTORY holds gimbal and gimbal-client. SCRATCH_DIRECTORY needs 16 GB.
 set -euo pipefail
 
 binaries=$(realpath "$1")
@@ -28,7 +28,7 @@ create_input() {
 run_put() {
   local files=(input/*) IFS=,
   if [[ $1 == curl ]]; then
-    curl -fs -Z --parallel-immediate --parallel-max 16 -H @authorization -T "{${files[*]}}" "$url" >answers 2>&1
+    curl -fs -Z --parallel-immediate --parallel-max 32 -H @authorization -T "{${files[*]}}" "$url" >answers 2>&1
   else
     "$binaries/$1" put input >ids
   fi
@@ -47,7 +47,7 @@ compare_tools() {
   local tool start run
   rm -f ./*.times
   for ((run = 0; run < $3; run++)); do
-    for tool in gimbal gimbal-client curl; do
+    for tool in $(shuf -e gimbal gimbal-client curl); do
       rm -f output
       [[ $2 == get ]] || create_input "$4" "$5"
       start=${EPOCHREALTIME/./}
@@ -64,8 +64,8 @@ compare_tools() {
 
 compare_tools "200 KB" put 21 1 200000
 compare_tools "200 KB" get 21
-compare_tools "10 MB" put 5 1 10000000
+compare_tools "10 MB" put 11 1 10000000
 compare_tools "10 MB" get 21
-compare_tools "200 x 200 KB" put 3 200 200000
+compare_tools "200 x 200 KB" put 7 200 200000
 compare_tools "200 MB" put 3 1 200000000
 compare_tools "200 MB" get 11

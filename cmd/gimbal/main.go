@@ -5,6 +5,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/vanterra/gimbal/internal/clientcli"
+	_ "github.com/vanterra/gimbal/internal/clientcli/faststart"
 )
 
 // globals are the flags of every command. A Run method may take *globals and context.Context,

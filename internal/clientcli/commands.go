@@ -1,11 +1,13 @@
 // Package clientcli holds the commands that need only a gateway, which gimbal and gimbal-client
-// share. It must not import the servers, whose initialisation takes longer than a small download.
+// share. It must not import the servers: see package faststart.
 package clientcli
 
 import (
 	"context"
 	"os"
 	"os/signal"
+	"reflect"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -26,6 +28,20 @@ type Commands struct {
 	Certificate certificateCommand `cmd:"" group:"Storing and reading" help:"Print fresh certificates of blobs as JSON."`
 	Verify      verifyCommand      `cmd:"" group:"Storing and reading" help:"Check certificates offline."`
 	Completion  completionCommand  `cmd:"" help:"Print the script that enables shell completion."`
+}
+
+// IsClientCommand reports whether arguments select one of Commands.
+func IsClientCommand(arguments []string) bool {
+	switch {
+	case len(arguments) == 0:
+		return false
+	case arguments[0] == "--dir":
+		return IsClientCommand(arguments[min(2, len(arguments)):])
+	case strings.HasPrefix(arguments[0], "--dir="):
+		return IsClientCommand(arguments[1:])
+	}
+	_, isField := reflect.TypeFor[Commands]().FieldByNameFunc(func(name string) bool { return strings.ToLower(name) == arguments[0] })
+	return isField
 }
 
 // NewParser returns the parser of commandLine, which embeds globals and Commands.

@@ -2,6 +2,7 @@ package clientcli
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/alecthomas/kong"
 	"github.com/posener/complete"
@@ -26,5 +27,8 @@ func (c *completionCommand) Run(parser *kong.Kong) error {
 
 // answerCompletion prints the candidates and exits if a shell asked for them.
 func answerCompletion(parser *kong.Kong) {
+	if os.Getenv("COMP_LINE") == "" {
+		return
+	}
 	kongplete.Complete(parser, kongplete.WithPredictor("file", complete.PredictFiles("*")))
 }

@@ -17,7 +17,7 @@ const standardStreamPath = "-"
 type putCommand struct {
 	Paths    []string `arg:"" name:"file" predictor:"file" help:"Files and directories to store; - is standard input."`
 	TTL      ttlFlag  `default:"none" placeholder:"D" help:"Time to live, such as 720h. Default: no expiry."`
-	Parallel int      `default:"16" placeholder:"N" help:"Number of concurrent uploads. Default: 16."`
+	Parallel int      `default:"32" placeholder:"N" help:"Number of concurrent uploads. Default: 32."`
 	outputFlags
 	progressFlags
 	clientFlags

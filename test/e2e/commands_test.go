@@ -151,3 +151,19 @@ func TestShellCompletion(t *testing.T) {
 		require.Equal(t, expected, string(output))
 	}
 }
+
+func TestClientCommandsRunBeforeTheServersAreInitialised(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, buildExecutable())
+	traceInitialisation := func(arguments ...string) string {
+		command := exec.Command(executablePath, arguments...)
+		command.Env = []string{"GODEBUG=inittrace=1"}
+		output, err := command.CombinedOutput()
+		require.NoError(t, err)
+		return string(output)
+	}
+	const serverPackage = "init go.etcd.io/etcd/server/v3/etcdserver "
+	require.Contains(t, traceInitialisation("version"), serverPackage)
+	require.NotContains(t, traceInitialisation("completion", "bash"), serverPackage)
+	require.NotContains(t, traceInitialisation("--dir", "unused", "get", "--help"), serverPackage)
+}
