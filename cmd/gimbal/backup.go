@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
 )
@@ -13,7 +16,7 @@ import (
 type backupCommand struct {
 	operatorFlags
 
-	Path string `arg:"" name:"file" type:"path" help:"File to write."`
+	Path string `arg:"" name:"file" type:"path" help:"File to write. Only an earlier backup is overwritten."`
 }
 
 type restoreCommand struct {
@@ -27,6 +30,13 @@ func (c *backupCommand) Run(ctx context.Context, g *globals) error {
 	if err != nil {
 		return err
 	}
+	if info, err := os.Stat(c.Path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", c.Path)
+	} else if err == nil && info.Size() > 0 {
+		if _, err := readBackup(c.Path); err != nil {
+			return fmt.Errorf("refusing to overwrite: %w", err)
+		}
+	}
 	backup, err := client.GetBackup(ctx)
 	if err != nil {
 		return err
@@ -39,13 +49,19 @@ func (c *restoreCommand) Run(ctx context.Context, g *globals) error {
 	if err != nil {
 		return err
 	}
-	content, err := os.ReadFile(c.Path)
+	backup, err := readBackup(c.Path)
 	if err != nil {
 		return err
 	}
-	var backup membership.Documents
-	if err := codec.Unmarshal(content, &backup); err != nil {
-		return fmt.Errorf("%s is not a backup: %w", c.Path, err)
-	}
 	return client.RestoreBackup(ctx, backup)
+}
+
+func readBackup(path string) (membership.Documents, error) {
+	return readInputFile(path, func(input io.Reader) (backup membership.Documents, err error) {
+		content, err := io.ReadAll(io.LimitReader(input, committee.MaxEncodedSize))
+		if err == nil && codec.Unmarshal(content, &backup) != nil {
+			err = errors.New("the file is not from gimbal backup")
+		}
+		return backup, err
+	})
 }

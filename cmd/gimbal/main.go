@@ -35,7 +35,8 @@ type commandLine struct {
 	Backup    backupCommand    `cmd:"" group:"Operating a cluster" help:"Save the state of the controllers."`
 	Restore   restoreCommand   `cmd:"" group:"Operating a cluster" help:"Merge a backup into the state of the controllers."`
 
-	Version versionCommand `cmd:"" help:"Print the version."`
+	PrintVersion versionFlag    `name:"version" env:"-" hidden:""`
+	Version      versionCommand `cmd:"" help:"Print the version."`
 }
 
 func newParser(commands *commandLine) *kong.Kong {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -24,14 +23,16 @@ type operatorFlags struct {
 // loadIdentity returns the operator's identity, after renewing its certificate if that is due.
 func (f operatorFlags) loadIdentity(g *globals) (*identity.Identity, error) {
 	self, err := daemon.LoadIdentity(g.Directory)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case self.Peer.Role != identity.RoleAdmin:
+	}
+	if self.Peer.Role != identity.RoleAdmin {
 		return nil, fmt.Errorf("%s belongs to %s, expected an operator's directory", g.Directory, self.Peer)
-	case len(f.ControllerAddresses) == 0:
-		return nil, errors.New("no controller address: set --controller")
-	case self.IsRenewalDue(time.Now()):
+	}
+	if err := config.CheckControllerAddresses(f.ControllerAddresses); err != nil {
+		return nil, err
+	}
+	if self.IsRenewalDue(time.Now()) {
 		identityDirectory := filepath.Join(g.Directory, daemon.IdentityDirectory)
 		if err := daemon.RenewCertificate(context.Background(), self, identityDirectory, f.ControllerAddresses); err != nil {
 			fmt.Fprintln(os.Stderr, "gimbal: warning:", err)

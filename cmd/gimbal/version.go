@@ -5,12 +5,24 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/alecthomas/kong"
 )
 
 // version is set by the linker in release archives.
 var version string
 
 type versionCommand struct{}
+
+// versionFlag is --version.
+type versionFlag bool
+
+// BeforeReset is the kong hook that runs before any other argument is checked.
+func (versionFlag) BeforeReset(parser *kong.Kong) error {
+	parser.FatalIfErrorf(versionCommand{}.Run())
+	parser.Exit(0)
+	return nil
+}
 
 func (versionCommand) Run() error {
 	moduleVersion := "(devel)"

@@ -60,8 +60,16 @@ func RunCommand(parser *kong.Kong) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	answerCompletion(parser)
-	command, err := parser.Parse(os.Args[1:])
+	command, err := parser.Parse(expandHelpCommand(os.Args[1:]))
 	parser.FatalIfErrorf(err)
 	command.BindTo(ctx, (*context.Context)(nil))
 	parser.FatalIfErrorf(command.Run())
+}
+
+// expandHelpCommand turns no arguments and "help COMMAND" into requests for help.
+func expandHelpCommand(arguments []string) []string {
+	if len(arguments) > 0 && arguments[0] != "help" {
+		return arguments
+	}
+	return append(arguments[min(1, len(arguments)):], "--help")
 }

@@ -8,13 +8,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/vanterra/gimbal/client"
 )
 
 type verifyCommand struct {
-	Path       string `arg:"" name:"file" predictor:"file" help:"One certificate per line: JSON from put --json, certificate or the gateway, or base64; - is standard input."`
+	Path       string `arg:"" name:"file" predictor:"file" help:"Certificates: JSON objects from put --json, certificate or the gateway, or lines of base64; - is standard input."`
 	Content    string `placeholder:"FILE" env:"-" predictor:"file" help:"Also require that each certificate is for the content of this file."`
 	ClusterKey string `placeholder:"FILE" predictor:"file" help:"Public key of the cluster. Default: that of the cluster in --dir."`
 	outputFlags
@@ -38,15 +39,17 @@ func (c *verifyCommand) Run(g *Globals) error {
 	}
 	lines := bufio.NewScanner(input)
 	lines.Buffer(nil, client.MaxCertificateJSONSize)
+	lines.Split(scanCertificate)
 	result := errors.New("found no certificate in " + formatPath(c.Path))
-	for lineNumber := 1; lines.Scan(); lineNumber++ {
+	for number := 0; lines.Scan(); {
 		line := bytes.TrimSpace(lines.Bytes())
 		if len(line) == 0 {
 			continue
 		}
+		number++
 		certificate, err := verifyCertificateLine(line, clusterKey, contentID)
 		if err != nil {
-			return fmt.Errorf("%s, line %d: %w", formatPath(c.Path), lineNumber, err)
+			return fmt.Errorf("%s, certificate %d: %w", formatPath(c.Path), number, err)
 		}
 		text := fmt.Sprintf("%s  valid  %d bytes  epoch %d  %s", certificate.ID, certificate.Size, certificate.Epoch, formatExpiry(certificate.ExpiresAt))
 		if result = c.printResult(certificate, text); result != nil {
@@ -57,6 +60,20 @@ func (c *verifyCommand) Run(g *Globals) error {
 		return fmt.Errorf("read %s: %w", formatPath(c.Path), err)
 	}
 	return result
+}
+
+// scanCertificate is a bufio.SplitFunc that returns a JSON object, which may span lines, or else one line.
+func scanCertificate(data []byte, isAtEOF bool) (int, []byte, error) {
+	if bytes.HasPrefix(bytes.TrimLeft(data, " \t"), []byte("{")) {
+		var object json.RawMessage
+		decoder := json.NewDecoder(bytes.NewReader(data))
+		if err := decoder.Decode(&object); err == nil {
+			return int(decoder.InputOffset()), object, nil
+		} else if errors.Is(err, io.ErrUnexpectedEOF) && !isAtEOF {
+			return 0, nil, nil
+		}
+	}
+	return bufio.ScanLines(data, isAtEOF)
 }
 
 // hashContent returns nil without --content.

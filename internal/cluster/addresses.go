@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strconv"
 
+	"github.com/vanterra/gimbal/internal/config"
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
@@ -50,7 +51,7 @@ func (s Spec) AssignLocalAddresses() error {
 
 // probeAddress checks that address can be bound, and replaces port 0 with a free port.
 func probeAddress(address string) (string, error) {
-	host, _, err := splitAddress(address)
+	host, _, err := config.SplitAddress(address)
 	if err != nil {
 		return "", err
 	}
@@ -63,7 +64,7 @@ func probeAddress(address string) (string, error) {
 
 // getGatewayAddresses returns count free addresses: consecutive ports from that of listen, or any if it is 0.
 func getGatewayAddresses(listen string, count int) ([]string, error) {
-	host, port, err := splitAddress(listen)
+	host, port, err := config.SplitAddress(listen)
 	if err != nil {
 		return nil, err
 	}

@@ -85,6 +85,11 @@ func (r Request) validate() error {
 			return fmt.Errorf("a node needs --address: %w", err)
 		}
 	}
+	for _, address := range []string{r.Address, r.Listen} {
+		if _, _, err := config.SplitAddress(address); address != "" && err != nil {
+			return err
+		}
+	}
 	return peer.Validate()
 }
 

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/config"
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
@@ -167,7 +168,7 @@ func (s Spec) Validate() error {
 		usedIDs[process.ID] = true
 		if role == identity.RoleGateway {
 			// No other process dials a gateway, so its address is optional and may be a wildcard.
-			if _, _, err := splitAddress(process.Address); err != nil && process.Address != "" {
+			if _, _, err := config.SplitAddress(process.Address); err != nil && process.Address != "" {
 				return fmt.Errorf("gateway %s: %w", process.ID, err)
 			}
 			continue
@@ -191,25 +192,16 @@ func (s Spec) Validate() error {
 
 // ValidateAddress returns an error unless other machines could dial address.
 func ValidateAddress(address string) error {
-	host, port, err := splitAddress(address)
+	host, port, err := config.SplitAddress(address)
 	if err == nil && (host == "" || port == 0 || net.ParseIP(host).IsUnspecified()) {
 		err = fmt.Errorf("address %q cannot be dialed: expected a specific host and a nonzero port", address)
 	}
 	return err
 }
 
-func splitAddress(address string) (host string, port int, err error) {
-	host, portText, splitErr := net.SplitHostPort(address)
-	parsedPort, parseErr := strconv.ParseUint(portText, 10, 16)
-	if splitErr != nil || parseErr != nil {
-		return "", 0, fmt.Errorf("invalid address %q: expected HOST:PORT with a port up to 65535", address)
-	}
-	return host, int(parsedPort), nil
-}
-
 // OffsetPort returns address with offset added to its port.
 func OffsetPort(address string, offset int) (string, error) {
-	host, port, err := splitAddress(address)
+	host, port, err := config.SplitAddress(address)
 	return net.JoinHostPort(host, strconv.Itoa(port+offset)), err
 }
 

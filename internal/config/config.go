@@ -52,7 +52,7 @@ func (File) BeforeResolve(ctx *kong.Context) error {
 	} else if err != nil {
 		return err
 	}
-	for _, name := range []string{"config", "dir", "help"} {
+	for _, name := range []string{"config", "dir", "help", "version"} {
 		delete(flags, name)
 	}
 	values, err := parseValues(content, flags)

@@ -51,6 +51,8 @@ type Config struct {
 	LogFormat           string   `default:"text" enum:"text,json" help:"Format of the log on standard error: text or json."`
 }
 
+func (c Config) checkAddresses() error { return config.CheckControllerAddresses(c.ControllerAddresses) }
+
 // process holds what every role needs.
 type process struct {
 	config            Config
@@ -71,8 +73,8 @@ func runProcess(ctx context.Context, directory string, role identity.Role, confi
 	if self.Peer.Role != role {
 		return fmt.Errorf("%s belongs to %s, expected the directory of a %s", directory, self.Peer, role)
 	}
-	if len(config.ControllerAddresses) == 0 {
-		return errors.New("no controller address: set --controller")
+	if err := config.checkAddresses(); err != nil {
+		return err
 	}
 	lock, err := LockDirectory(directory, lockTimeout)
 	if err != nil {

@@ -67,6 +67,8 @@ func checkOfflineCertificates(t *testing.T, c *localCluster) {
 	stored := requireSuccess(t, "certified", "put", "--json", "--dir", c.directory, "-")
 	fresh := requireSuccess(t, "", "certificate", "--dir", c.directory, computeID([]byte("certified")))
 	require.Equal(t, 2, strings.Count(requireSuccess(t, stored+fresh, verify...), "valid  9 bytes"))
+	indented := strings.ReplaceAll(stored, `,"`, ",\r\n  \"")
+	require.Equal(t, 2, strings.Count(requireSuccess(t, indented+indented, verify...), "valid  9 bytes"))
 	require.Contains(t, runCommand(t, strings.Replace(stored, `"size":9`, `"size":8`, 1), verify...).stderr, "fields differ")
 	require.Contains(t, runCommand(t, stored, append(verify, "--content", verify[3])...).stderr, "--content hashes to")
 	requireFailure(t, "found no certificate", verify...)
@@ -166,4 +168,17 @@ func TestClientCommandsRunBeforeTheServersAreInitialised(t *testing.T) {
 	require.Contains(t, traceInitialisation("version"), serverPackage)
 	require.NotContains(t, traceInitialisation("completion", "bash"), serverPackage)
 	require.NotContains(t, traceInitialisation("--dir", "unused", "get", "--help"), serverPackage)
+}
+
+func TestHelpVersionAndMalformedAddresses(t *testing.T) {
+	t.Parallel()
+	require.Contains(t, requireSuccess(t, ""), "Usage: gimbal <command>")
+	require.Contains(t, requireSuccess(t, "", "help", "nodes", "drain"), "Usage: gimbal nodes drain")
+	require.Equal(t, requireSuccess(t, "", "version"), requireSuccess(t, "", "--version"))
+
+	directory := t.TempDir()
+	requireFailure(t, `invalid address "8080"`, "enroll", "request", "gateway", "web", "--address=8080", "--dir", directory)
+	requireSuccess(t, "", "init", "--dir", directory)
+	requireFailure(t, `--controller: invalid address "127.0.0.1:x"`, "status", "--controller=127.0.0.1:x", "--dir", directory)
+	requireFailure(t, "refusing to overwrite", "backup", filepath.Join(directory, "token"), "--dir", directory)
 }

@@ -1,0 +1,31 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+)
+
+// SplitAddress parses HOST:PORT. The host may be empty, and the port 0.
+func SplitAddress(address string) (host string, port int, err error) {
+	host, portText, splitErr := net.SplitHostPort(address)
+	parsedPort, parseErr := strconv.ParseUint(portText, 10, 16)
+	if splitErr != nil || parseErr != nil {
+		return "", 0, fmt.Errorf("invalid address %q: expected HOST:PORT with a port up to 65535", address)
+	}
+	return host, int(parsedPort), nil
+}
+
+// CheckControllerAddresses returns an error unless the value of --controller lists at least one HOST:PORT.
+func CheckControllerAddresses(addresses []string) error {
+	if len(addresses) == 0 {
+		return errors.New("no controller address: set --controller")
+	}
+	for _, address := range addresses {
+		if _, _, err := SplitAddress(address); err != nil {
+			return fmt.Errorf("--controller: %w", err)
+		}
+	}
+	return nil
+}
