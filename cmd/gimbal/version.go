@@ -19,9 +19,11 @@ type versionFlag bool
 
 // BeforeReset is the kong hook that runs before any other argument is checked.
 func (versionFlag) BeforeReset(parser *kong.Kong) error {
-	parser.FatalIfErrorf(versionCommand{}.Run())
-	parser.Exit(0)
-	return nil
+	err := versionCommand{}.Run()
+	if err == nil {
+		parser.Exit(0)
+	}
+	return err
 }
 
 func (versionCommand) Run() error {

@@ -60,7 +60,20 @@ func (c *Controller) NewHandler() http.Handler {
 	restoreEndpoint.register(mux, ignorePeer(func(ctx context.Context, backup membership.Documents) (struct{}, error) {
 		return struct{}{}, c.RestoreBackup(ctx, backup)
 	}))
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var caller identity.Credential
+		if r.TLS != nil {
+			// An error leaves the invalid role, which no endpoint admits.
+			caller, _ = identity.GetCredential(*r.TLS)
+		}
+		// Each request is checked, because its connection may be older than a revocation.
+		ctx := context.WithValue(r.Context(), callerKey{}, caller)
+		if err := c.checkCaller(ctx); err != nil {
+			writeError(w, err)
+			return
+		}
+		mux.ServeHTTP(w, r.WithContext(ctx))
+	})
 }
 
 func ignorePeer[Request, Reply any](serve func(context.Context, Request) (Reply, error)) func(context.Context, identity.Peer, Request) (Reply, error) {
@@ -73,11 +86,7 @@ func ignoreRequest[Reply any](serve func(context.Context) (Reply, error)) func(c
 
 func (e endpoint[Request, Reply]) register(mux *http.ServeMux, serve func(context.Context, identity.Peer, Request) (Reply, error)) {
 	mux.HandleFunc("POST "+e.path, func(w http.ResponseWriter, r *http.Request) {
-		var peer identity.Peer
-		if r.TLS != nil {
-			// An error leaves the invalid role, which no endpoint admits.
-			peer, _ = identity.GetPeer(*r.TLS)
-		}
+		peer := r.Context().Value(callerKey{}).(identity.Credential).Peer
 		if !slices.Contains(e.roles, peer.Role) {
 			http.Error(w, fmt.Sprintf("%s requires one of the roles %v", e.path, e.roles), http.StatusForbidden)
 			return
@@ -110,6 +119,8 @@ func writeError(w http.ResponseWriter, err error) {
 	switch {
 	case errors.Is(err, ErrInvalid):
 		status = http.StatusBadRequest
+	case errors.Is(err, identity.ErrRevoked):
+		status = http.StatusForbidden
 	case errors.Is(err, errNotLeader):
 		status = http.StatusMisdirectedRequest
 	}

@@ -1,19 +1,25 @@
 package control
 
 import (
+	"context"
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
-// GetRevocationEpoch is an identity.RevocationSource. Only the leader knows of revocations.
-func (c *Controller) GetRevocationEpoch(role, id string) uint64 {
-	t, err := c.getTerm()
-	if err != nil {
-		return 0
+// callerKey is the context key of the identity.Credential behind a call of the control API.
+type callerKey struct{}
+
+// checkCaller returns an error if this controller knows that the caller in ctx is revoked. Only the
+// leader knows, and one that lost its disk knows only after recovery, so getReadyTerm checks again.
+func (c *Controller) checkCaller(ctx context.Context) error {
+	caller, hasCaller := ctx.Value(callerKey{}).(identity.Credential)
+	t := c.term.Load()
+	if !hasCaller || t == nil {
+		return nil
 	}
-	return t.getSnapshot().committee.GetRevocationEpoch(role, id)
+	return caller.CheckRevocation(t.getSnapshot().committee.GetRevocationEpoch)
 }
 
 // queueRevocations adds peers to the pending changes. keys are the writer keys, which name the gateways.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -264,7 +265,8 @@ func (c *Controller) getReadyTerm(ctx context.Context) (*term, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t, t.requireCondition(ctx, "it has not heard from two thirds of the nodes", func() bool {
+	err = t.requireCondition(ctx, "it has not heard from two thirds of the nodes", func() bool {
 		return t.current.isRecovered && t.current.committee != nil
 	})
+	return t, cmp.Or(err, c.checkCaller(ctx))
 }

@@ -64,7 +64,7 @@ func (p *process) runController(ctx context.Context, genesisPath string, config 
 	api.Handle("/", controller.NewHandler())
 	api.Handle(etcdstore.PathPrefix, store)
 	api.Handle("POST "+renewalPath, newRenewalHandler(authority, control.NewClient(p.identity, config.ControllerAddresses)))
-	p.startServer(ctx, listener, refuseRevokedPeers(api, controller.GetRevocationEpoch), p.identity.GetServerTLSConfig())
+	p.startServer(ctx, listener, api, p.identity.GetServerTLSConfig())
 	metrics, err := p.startMetrics(ctx, config.Listen, func() bool { return true })
 	if err != nil {
 		return err
@@ -72,21 +72,6 @@ func (p *process) runController(ctx context.Context, genesisPath string, config 
 	statuspage.Register(metrics, control.NewClient(p.identity, config.ControllerAddresses).GetLiveStatus)
 	p.group.Go(func() error { return store.Run(ctx) })
 	return controller.Run(ctx)
-}
-
-// refuseRevokedPeers checks each request, because a connection may be older than the revocation.
-func refuseRevokedPeers(next http.Handler, source identity.RevocationSource) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		credential, err := identity.GetCredential(*r.TLS)
-		if err == nil {
-			err = credential.CheckRevocation(source)
-		}
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusForbidden)
-			return
-		}
-		next.ServeHTTP(w, r)
-	}
 }
 
 func readGenesis(path string) (genesis control.Genesis, err error) {

@@ -108,6 +108,9 @@ func TestRevokedOperatorStaysRefusedAfterTheControllersLoseTheirDisks(t *testing
 	killProcess(t, c.Controllers[0])
 	require.NoError(t, os.RemoveAll(c.Controllers[0].DataDirectory))
 	startProcess(t, c.Controllers[0].Command...)
-	waitUntilSettled(t, c.directory)
-	requireFailure(t, "the certificate is revoked", "rotate", "--dir", directory)
+	// The first call that connects arrives before the controller has recovered the revocation.
+	waitUntil(t, func(collect *assert.CollectT) {
+		assert.Contains(collect, runCommand(t, "", "token", "create", "late", "--dir", directory).stderr, "the certificate is revoked")
+	})
+	require.NotContains(t, c.runOperatorCommand(t, "token", "list"), "late")
 }
