@@ -187,7 +187,7 @@ func (q *copyQueue) updateOffload(now time.Time) {
 		source.rate, source.deliveredSize = source.deliveredSize, 0
 		hasBacklog = hasBacklog || source.getBacklog() > minOffloadBacklog
 	}
-	q.offload.endInterval(now, hasBacklog)
+	q.offload.endInterval(now, hasBacklog && len(q.sources) <= maxOffloadSources)
 }
 
 // takeRepairBatch removes and returns groups of one slot to rebuild from symbols, or nil. They
@@ -209,7 +209,7 @@ func (q *copyQueue) takeRepairBatch(now time.Time) (batch []*groupCopy) {
 
 // getSlowestSource returns the source whose queue should go to symbol repair, or nil.
 func (q *copyQueue) getSlowestSource(now time.Time) (slowest *sourceQueue) {
-	longestBacklog := offloadInterval
+	longestBacklog := offloadInterval / 2
 	for _, source := range q.sources {
 		if len(source.groups) > 0 && q.isSlow(source, now) {
 			return source

@@ -5,7 +5,9 @@ import "time"
 const (
 	offloadInterval = time.Second
 	// minOffloadBacklog is the least remaining copy time that justifies a trial.
-	minOffloadBacklog = 3 * time.Second
+	minOffloadBacklog = time.Second
+	// maxOffloadSources is the most sources during a trial. More of them leave symbols little to add.
+	maxOffloadSources = 3
 	// minOffloadGain is the throughput ratio that a trial must reach.
 	minOffloadGain       = 1.4
 	trialIntervalCount   = 2
