@@ -1,6 +1,7 @@
 package download
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -59,6 +60,7 @@ func (d *Downloader) getPlacement(id blob.ID) *placement {
 		next := &routes{view: view, nodes: d.nodes.setMembers(view.Committee.Members)}
 		if current != nil {
 			next.codec = current.codec
+			next.keepPlacements(current)
 		} else {
 			next.codec, _ = erasure.NewCodec(view.Committee.Params) // A parsed committee has valid parameters.
 		}
@@ -72,6 +74,20 @@ func (d *Downloader) getPlacement(id blob.ID) *placement {
 		current.placements[partition].Store(result)
 	}
 	return result
+}
+
+// keepPlacements adopts the placements of previous that the new view does not change.
+func (r *routes) keepPlacements(previous *routes) {
+	before, after := previous.view.Advice, r.view.Advice
+	if previous.view.Committee != r.view.Committee || before.Epoch != after.Epoch ||
+		!maps.Equal(before.DownNodes, after.DownNodes) || !maps.Equal(before.QuarantinedNodes, after.QuarantinedNodes) {
+		return
+	}
+	for partition := range r.placements {
+		if before.IncompleteSlots[partition] == after.IncompleteSlots[partition] {
+			r.placements[partition].Store(previous.placements[partition].Load())
+		}
+	}
 }
 
 func (r *routes) buildPlacement(partition int) *placement {

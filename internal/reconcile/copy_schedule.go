@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	minSourceWindow = 256 << 10
+	// minSourceWindow is small because a node may start with dozens of sources at once.
+	minSourceWindow = 64 << 10
 	maxInFlightSize = 48 << 20
 	// batchesPerWindow keeps a source busy while one of its batches is stored and replaced.
 	batchesPerWindow = 3

@@ -14,7 +14,7 @@ import (
 func TestSourceWithSlowLinkLosesItsQueueAndItsFirstAttempts(t *testing.T) {
 	queue, now := newCopyQueue(), time.Now()
 	for index, state := range []copyState{stateUntried, stateFailed, stateUntried} {
-		pair := &pairCopy{id: blob.ID{byte(index)}, layout: blob.Layout{Params: testParams, Size: 200_000}, state: state}
+		pair := &pairCopy{id: blob.ID{byte(index)}, layout: blob.Layout{Params: testParams, Size: 50_000}, state: state}
 		queue.startAttempt(pair, []committee.NodeID{"n0"}, false)
 	}
 	var contexts []context.Context

@@ -67,6 +67,7 @@ type Reconciler struct {
 	queue       *copyQueue
 	offers      map[slotKey]committee.NodeID
 	releasingTo map[committee.NodeID]bool
+	nextOfferAt map[committee.NodeID]time.Time
 }
 
 // partitionState is the reconciler's state of one partition. None of it is durable.
@@ -113,7 +114,7 @@ func New(config Config) *Reconciler {
 		config: config, params: params, metrics: newMetrics(config.Registerer), peers: newPeerHealth(), pacer: newPacer(),
 		partitions: make([]partitionState, params.PartitionCount),
 		syncSignal: make(signal, 1), scanSignal: make(signal, 1), copySignal: make(signal, 1),
-		polling: map[committee.NodeID]bool{}, releasingTo: map[committee.NodeID]bool{},
+		polling: map[committee.NodeID]bool{}, releasingTo: map[committee.NodeID]bool{}, nextOfferAt: map[committee.NodeID]time.Time{},
 		offers: map[slotKey]committee.NodeID{}, queue: newCopyQueue(),
 	}
 	for partition := range r.partitions {

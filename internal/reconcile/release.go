@@ -3,6 +3,7 @@ package reconcile
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,6 +21,7 @@ const (
 	// releaseInterval is the polling interval while there is something to release.
 	releaseInterval     = 500 * time.Millisecond
 	idleReleaseInterval = 10 * time.Second
+	blindOfferInterval  = 3 * time.Second
 	// maxReleaseCount bounds the confirmed pairs that wait for one grace period.
 	maxReleaseCount = 65536
 )
@@ -74,8 +76,9 @@ func (r *Reconciler) releaseSlots(ctx context.Context, current *roles) time.Dura
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.nextOfferAt, func(owner committee.NodeID, _ time.Time) bool { return slotsByOwner[owner] == nil })
 	for owner, slots := range slotsByOwner {
-		if r.releasingTo[owner] {
+		if r.releasingTo[owner] || !r.claimOffer(current, owner, slots) {
 			continue
 		}
 		r.releasingTo[owner] = true
@@ -91,8 +94,23 @@ func (r *Reconciler) releaseSlots(ctx context.Context, current *roles) time.Dura
 	return releaseInterval
 }
 
+// claimOffer reports whether to ask owner about slots now: when the controller advises that one is
+// complete, and otherwise about every blindOfferInterval. The caller holds r.mutex.
+func (r *Reconciler) claimOffer(current *roles, owner committee.NodeID, slots []slotKey) bool {
+	now := time.Now()
+	dueAt, isKnown := r.nextOfferAt[owner]
+	isDue := isKnown && !now.Before(dueAt)
+	if isDue || !isKnown {
+		r.nextOfferAt[owner] = now.Add(drawDelay(blindOfferInterval))
+	}
+	return isDue || slices.ContainsFunc(slots, func(slot slotKey) bool { return current.view.Advice.IsSlotComplete(slot.partition, slot.shard) })
+}
+
 // releaseToOwner deletes the pairs of slots that owner confirms.
 func (r *Reconciler) releaseToOwner(ctx context.Context, current *roles, owner committee.NodeID, slots []slotKey) error {
+	if err := r.pacer.polls.Wait(ctx); err != nil {
+		return err
+	}
 	member, _ := current.view.Committee.GetMember(owner)
 	slots, err := r.getSettledSlots(ctx, current.getEpoch(), member, slots)
 	if err != nil || len(slots) == 0 {

@@ -32,7 +32,8 @@ type partitionState struct {
 
 	// Guarded by Store.mutex.
 	recordCount   int
-	pairCounts    map[int]int // by shard; no zero values
+	pairCounts    map[int]int        // by shard; no zero values
+	storedShards  committee.ShardSet // the keys of pairCounts
 	digest        Digest
 	digestHistory []Digest
 	bucketDigests []Digest // nil until the first record
@@ -54,8 +55,10 @@ func (s *Store) countEntry(entry Entry, sign int) {
 		if state.pairCounts == nil {
 			state.pairCounts = map[int]int{}
 		}
+		state.storedShards = state.storedShards.With(pair.Shard)
 		if state.pairCounts[pair.Shard] += sign; state.pairCounts[pair.Shard] == 0 {
 			delete(state.pairCounts, pair.Shard)
+			state.storedShards = state.storedShards.Without(pair.Shard)
 		}
 		s.pairCount += int64(sign)
 	}
@@ -223,13 +226,10 @@ func (s *Store) GetPairCount(partition, shard int) int {
 }
 
 // GetStoredShards returns the shards of partition that have at least one pair.
-func (s *Store) GetStoredShards(partition int) (shards committee.ShardSet) {
+func (s *Store) GetStoredShards(partition int) committee.ShardSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for shard := range s.partitions[partition].pairCounts {
-		shards = shards.With(shard)
-	}
-	return shards
+	return s.partitions[partition].storedShards
 }
 
 func (s *Store) hasPairs(partition int) bool {
