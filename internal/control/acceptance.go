@@ -10,7 +10,10 @@ import (
 
 // acceptanceIntervalPerNode spaces batches of acceptances. Each batch sends every witness a
 // checkpoint, whose size grows with the number of nodes.
-const acceptanceIntervalPerNode = time.Millisecond
+const (
+	acceptanceIntervalPerNode = 8 * time.Millisecond
+	maxAcceptanceInterval     = time.Second
+)
 
 // getUnacceptedPartitions returns the partitions for which node awaits an acceptance.
 func getUnacceptedPartitions(current *snapshot, node committee.NodeID, s *session) committee.ShardSet {
@@ -25,7 +28,7 @@ func getUnacceptedPartitions(current *snapshot, node committee.NodeID, s *sessio
 func (t *term) grantAcceptances() error {
 	isDue := false
 	t.mutex.Lock()
-	if time.Since(t.acceptedAt) >= time.Duration(len(t.sessions))*acceptanceIntervalPerNode {
+	if time.Since(t.acceptedAt) >= min(time.Duration(len(t.sessions))*acceptanceIntervalPerNode, maxAcceptanceInterval) {
 		t.visitUnacceptedLocked(t.current, func(committee.NodeID, committee.ShardSet) { isDue = true })
 	}
 	t.mutex.Unlock()

@@ -13,9 +13,11 @@ import (
 
 // routes caches what follows from one view of the cluster.
 type routes struct {
-	view       *membership.View
-	codec      *erasure.Codec
-	nodes      map[committee.NodeID]*node
+	view  *membership.View
+	codec *erasure.Codec
+	nodes map[committee.NodeID]*node
+	// complete is, by partition, the shards whose owner is known to hold the slot's data.
+	complete   [blob.MaxPartitionCount]committee.ShardSet
 	placements [blob.MaxPartitionCount]atomic.Pointer[placement]
 }
 
@@ -58,6 +60,7 @@ func (d *Downloader) getPlacement(id blob.ID) *placement {
 	view, current := d.config.Agent.GetView(), d.routes.Load()
 	if current == nil || current.view != view {
 		next := &routes{view: view, nodes: d.nodes.setMembers(view.Committee.Members)}
+		next.findCompleteSlots(current)
 		if current != nil {
 			next.codec = current.codec
 			next.keepPlacements(current)
@@ -76,15 +79,35 @@ func (d *Downloader) getPlacement(id blob.ID) *placement {
 	return result
 }
 
+// findCompleteSlots sets r.complete. previous may be nil. A slot stays complete while it keeps its owner: the first
+// advice of an epoch knows nothing yet, and would send reads to sources that have released the slot.
+func (r *routes) findCompleteSlots(previous *routes) {
+	current := r.view.Committee
+	for partition := range current.Params.PartitionCount {
+		var complete committee.ShardSet
+		if r.view.Advice.Epoch != 0 {
+			complete = committee.NewFullSet(current.Params.ShardCount).Subtract(r.view.Advice.IncompleteSlots[partition])
+		}
+		if previous != nil {
+			for shard := range previous.complete[partition].Subtract(complete).All() {
+				if previous.view.Committee.GetSlot(partition, shard).Owner == current.GetSlot(partition, shard).Owner {
+					complete = complete.With(shard)
+				}
+			}
+		}
+		r.complete[partition] = complete
+	}
+}
+
 // keepPlacements adopts the placements of previous that the new view does not change.
 func (r *routes) keepPlacements(previous *routes) {
 	before, after := previous.view.Advice, r.view.Advice
-	if previous.view.Committee != r.view.Committee || before.Epoch != after.Epoch ||
+	if previous.view.Committee != r.view.Committee ||
 		!maps.Equal(before.DownNodes, after.DownNodes) || !maps.Equal(before.QuarantinedNodes, after.QuarantinedNodes) {
 		return
 	}
 	for partition := range r.placements {
-		if before.IncompleteSlots[partition] == after.IncompleteSlots[partition] {
+		if previous.complete[partition] == r.complete[partition] {
 			r.placements[partition].Store(previous.placements[partition].Load())
 		}
 	}
@@ -97,7 +120,7 @@ func (r *routes) buildPlacement(partition int) *placement {
 	for shard := range current.Params.ShardCount {
 		slot := current.GetSlot(partition, shard)
 		candidates := slices.Concat([]committee.NodeID{slot.Owner}, slot.Sources)
-		if !advice.IsSlotComplete(partition, shard) {
+		if !r.complete[partition].Has(shard) {
 			// Until the owner has copied the slot, most blobs are on the oldest source.
 			slices.Reverse(candidates)
 		}

@@ -35,6 +35,9 @@ func (r *Reconciler) runIndexSync(ctx context.Context) {
 			epochContext, cancelEpoch = context.WithCancel(ctx)
 			epoch = current.getEpoch()
 		}
+		if delay := time.Until(current.workStartAt); delay > 0 {
+			return delay
+		}
 		hasNewRound := r.openRounds(current, roundAge)
 		if hasNewRound {
 			roundAge = drawDelay(roundInterval)

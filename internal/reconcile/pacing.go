@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
@@ -12,8 +13,10 @@ import (
 // Every node starts an epoch at the same instant, so unpaced work would delay all reads at once.
 // journal/handover.md has the measurements behind these values.
 const (
-	pollSpacing = 10 * time.Millisecond
-	pollBurst   = 4
+	startDelayPerMember = 30 * time.Millisecond
+	maxStartDelay       = 800 * time.Millisecond
+	pollSpacing         = 10 * time.Millisecond
+	pollBurst           = 4
 	// recordsPerThread is the records per second whose signature checks take about an eighth of a core.
 	recordsPerThread = 2000
 	recordBurst      = 64
@@ -24,6 +27,12 @@ const (
 	// progressReportInterval separates the reports of completed slots while other copies remain.
 	progressReportInterval = time.Second
 )
+
+// drawStartDelay returns how long a node postpones the work of a new epoch. A read can avoid a few busy
+// nodes, but not all. The delay stays short beside the previous epoch, so rapid epochs still progress.
+func drawStartDelay(memberCount int, previousDuration time.Duration) time.Duration {
+	return rand.N(1 + min(time.Duration(memberCount)*startDelayPerMember, maxStartDelay, previousDuration/4))
+}
 
 // pacer spreads the work of a new epoch over time.
 type pacer struct {

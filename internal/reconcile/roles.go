@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
@@ -11,6 +12,8 @@ import (
 type roles struct {
 	view       *membership.View
 	partitions []partitionRoles
+	// installedAt is when the reconciler first saw the committee. Sync and scans wait for workStartAt.
+	installedAt, workStartAt time.Time
 }
 
 // partitionRoles lists this node's shards in one partition, by role.
@@ -29,9 +32,12 @@ type partitionRoles struct {
 func computeRoles(view *membership.View, self committee.NodeID, previous *roles) *roles {
 	result := &roles{view: view}
 	if previous != nil && previous.view.Committee == view.Committee {
-		result.partitions = slices.Clone(previous.partitions)
+		result.partitions, result.installedAt, result.workStartAt = slices.Clone(previous.partitions), previous.installedAt, previous.workStartAt
 	} else {
-		result.partitions = getCommitteeRoles(view.Committee, self)
+		result.partitions, result.installedAt = getCommitteeRoles(view.Committee, self), time.Now()
+		if previous != nil {
+			result.workStartAt = result.installedAt.Add(drawStartDelay(len(view.Committee.Members), time.Since(previous.installedAt)))
+		}
 	}
 	for partition := range result.partitions {
 		own := &result.partitions[partition]

@@ -94,6 +94,9 @@ func (r *Reconciler) getScanKey(current *roles, partition int) scanKey {
 
 // scanPartitions checks the hints and partitions that are due, and returns the delay to the next.
 func (r *Reconciler) scanPartitions(ctx context.Context, current *roles) time.Duration {
+	if delay := time.Until(current.workStartAt); delay > 0 {
+		return delay
+	}
 	r.checkHints(current)
 	desiredCount := 1
 	for partition := range current.partitions {
