@@ -3,6 +3,7 @@ package blob
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"lukechampine.com/blake3/guts"
 )
@@ -81,12 +82,23 @@ func (r *proofReader) appendChild(child stripeRange, offset int, chainingValue [
 	return nil
 }
 
+// RangeProof is a proof together with the range of stripes that it covers.
+type RangeProof struct {
+	_                        struct{} `cbor:",toarray"`
+	FirstStripe, StripeCount int
+	Hashes                   []byte
+}
+
 // StripeVerifier checks the stripes of one range against the blob ID. It is safe for concurrent use.
 type StripeVerifier struct {
 	layout    Layout
 	requested stripeRange
 	expected  []Hash // by stripe in the range: its chaining value, or the ID if the blob has one stripe
+	proof     *RangeProof
 }
+
+// GetProof returns the proof that v was built from. The caller must not change it.
+func (v *StripeVerifier) GetProof() *RangeProof { return v.proof }
 
 // VerifyProof checks the proof of a range of stripes against id. The result does not alias proof.
 func VerifyProof(id ID, l Layout, firstStripe, stripeCount int, proof []byte) (*StripeVerifier, error) {
@@ -94,7 +106,7 @@ func VerifyProof(id ID, l Layout, firstStripe, stripeCount int, proof []byte) (*
 	if err != nil {
 		return nil, err
 	}
-	verifier := &StripeVerifier{layout: l, requested: requested}
+	verifier := &StripeVerifier{layout: l, requested: requested, proof: &RangeProof{FirstStripe: firstStripe, StripeCount: stripeCount}}
 	if l.StripeCount() == 1 && len(proof) == 0 {
 		verifier.expected = []Hash{Hash(id)}
 		return verifier, nil
@@ -104,7 +116,7 @@ func VerifyProof(id ID, l Layout, firstStripe, stripeCount int, proof []byte) (*
 		return nil, fmt.Errorf("proof of %d stripes from stripe %d has unexpected length %d: %w",
 			stripeCount, firstStripe, len(proof), ErrMismatch)
 	}
-	verifier.expected = make([]Hash, stripeCount)
+	verifier.expected, verifier.proof.Hashes = make([]Hash, stripeCount), slices.Clone(proof)
 	if ID(getRootHash(verifier.consumeSubtree(whole, &proof))) != id {
 		return nil, fmt.Errorf("proof of %d stripes from stripe %d: %w", stripeCount, firstStripe, ErrMismatch)
 	}

@@ -3,11 +3,13 @@ package control
 import (
 	"encoding/binary"
 	"maps"
+	"net/netip"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
@@ -36,7 +38,7 @@ func (t *term) updateAdvice() {
 	}
 	t.advisedAt = time.Now()
 	advice := t.observe(current).buildAdvice()
-	advice.NextOwners = t.getNextOwners(current)
+	advice.NextOwners, advice.FillAddresses = t.getNextOwners(current), t.getFillAddresses()
 	// The version is a hash, so that a new leader with the same advice sends nothing.
 	hash := blob.Sum(codec.Marshal(advice))
 	advice.Version = binary.BigEndian.Uint64(hash[:])
@@ -53,7 +55,7 @@ func (t *term) updateAdvice() {
 
 // isOnlyProgress reports whether next differs from previous in nothing but IncompleteSlots.
 func isOnlyProgress(previous, next *membership.Advice) bool {
-	return previous.Epoch == next.Epoch && maps.Equal(previous.DownNodes, next.DownNodes) &&
+	return previous.Epoch == next.Epoch && maps.Equal(previous.FillAddresses, next.FillAddresses) && maps.Equal(previous.DownNodes, next.DownNodes) &&
 		maps.Equal(previous.QuarantinedNodes, next.QuarantinedNodes) && maps.EqualFunc(previous.NextOwners, next.NextOwners, maps.Equal)
 }
 
@@ -83,6 +85,31 @@ func (o observation) buildAdvice() *membership.Advice {
 		}
 	}
 	return advice
+}
+
+func (t *term) getFillAddresses() map[string]string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	addresses := map[string]string{}
+	for peer, s := range t.sessions {
+		if peer.Role == identity.RoleGateway && s.fillAddress.IsValid() && !s.isDown() {
+			addresses[peer.ID] = s.fillAddress.String()
+		}
+	}
+	return addresses
+}
+
+// resolveFillAddress returns where other gateways reach a listener on announced, whose gateway
+// connected from remote. The result is invalid if they cannot.
+func resolveFillAddress(announced netip.AddrPort, remote netip.Addr) netip.AddrPort {
+	switch host := announced.Addr().Unmap(); {
+	case host.IsUnspecified():
+		return netip.AddrPortFrom(remote, announced.Port())
+	case host.IsLoopback() && !remote.IsLoopback():
+		return netip.AddrPort{}
+	default:
+		return netip.AddrPortFrom(host, announced.Port())
+	}
 }
 
 // getNextOwners plans the pending rotation if it was requested with notice. The rotation is

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/codec"
@@ -99,6 +100,10 @@ func (e endpoint[Request, Reply]) register(mux *http.ServeMux, serve func(contex
 		if err != nil {
 			writeError(w, newInvalidError("%v", err))
 			return
+		}
+		if heartbeat, isHeartbeat := any(&request).(*membership.Heartbeat); isHeartbeat {
+			remote, _ := netip.ParseAddrPort(r.RemoteAddr) // net/http sets it for every TCP connection.
+			heartbeat.FillAddress = resolveFillAddress(heartbeat.FillAddress, remote.Addr())
 		}
 		reply, err := serve(r.Context(), peer, request)
 		if err == nil {

@@ -124,7 +124,7 @@ func (t *term) recordPollLocked(s *session, poll membership.Heartbeat) error {
 	isAhead := poll.Epoch > t.current.getEpoch() || poll.PolicyVersion > t.current.policy.Version
 	s.pollSequence, s.isDisconnected, s.isCollected = poll.Sequence, false, isCheckpointKnown && !isAhead
 	s.epoch, s.policyVersion, s.checkpointHash = poll.Epoch, poll.PolicyVersion, poll.CheckpointHash
-	s.traffic, s.slowNodes = poll.Traffic, poll.SlowNodes
+	s.traffic, s.slowNodes, s.fillAddress = poll.Traffic, poll.SlowNodes, poll.FillAddress
 	if isAhead && poll.Collected != nil {
 		return newInvalidError("no document supports epoch %d and policy version %d", poll.Epoch, poll.PolicyVersion)
 	}
@@ -160,7 +160,9 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 		reply.Documents.Policy = current.documents.Policy
 	}
 	if t.advice != nil && poll.AdviceVersion != t.advice.Version {
-		reply.Advice = t.advice
+		if reply.Advice = new(*t.advice); !isGateway {
+			reply.Advice.FillAddresses = nil
+		}
 	}
 	if isGateway {
 		return reply, nil

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -37,8 +38,9 @@ type session struct {
 	// Unlike IncompleteSlots, they do not return when the node misses a write.
 	awaitedSlots map[int]committee.ShardSet
 	traffic      *membership.Traffic
-	// slowNodes is set only for gateways.
-	slowNodes []committee.NodeID
+	// slowNodes and fillAddress are set only for gateways.
+	slowNodes   []committee.NodeID
+	fillAddress netip.AddrPort
 
 	// accusations is keyed by the accused node.
 	accusations map[committee.NodeID]receivedAccusation

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -33,6 +34,7 @@ type GatewayConfig struct {
 	Config
 
 	Listen          string           `default:"127.0.0.1:8080" placeholder:"HOST:PORT" help:"Address of the HTTP API (default: ${default})."`
+	FillListen      string           `placeholder:"HOST:PORT" help:"Address at which other gateways fill their caches from this one, over mutual TLS (default: a free port on the host of --listen)."`
 	CacheBytes      config.ByteCount `default:"1GiB" placeholder:"BYTES" help:"Memory for cached stripes; 0 disables the cache (default: ${default})."`
 	ReadMemory      config.ByteCount `default:"512MiB" placeholder:"BYTES" help:"Memory for reads in progress, apart from the cache; at least 64MiB (default: ${default})."`
 	MaxBlobSize     config.ByteCount `default:"4GiB" placeholder:"BYTES" help:"Largest accepted upload (default: ${default})."`
@@ -40,6 +42,11 @@ type GatewayConfig struct {
 	KeyFile         string           `name:"tls-key" and:"tls" placeholder:"FILE" help:"PEM private key of --tls-cert."`
 	DrainDelay      time.Duration    `default:"0s" help:"How long to keep serving after SIGTERM while /readyz fails, so that a load balancer notices."`
 	ShutdownTimeout time.Duration    `default:"30s" help:"How long running requests may take after the drain delay."`
+}
+
+func (c GatewayConfig) getFillAddress() string {
+	host, _, _ := net.SplitHostPort(c.Listen) // The public listener has checked it.
+	return cmp.Or(c.FillListen, net.JoinHostPort(host, "0"))
 }
 
 // RunGateway runs the gateway in directory until ctx ends and its running requests have finished.
@@ -63,8 +70,8 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig) error {
 	if err != nil {
 		return err
 	}
-	p.group.Go(func() error { return agent.Run(serviceCtx, nil) })
-	endpoint := rpc.NewEndpoint(rpc.Config{Network: rpc.NewTLSNetwork(p.identity), Logger: p.logger, Registerer: p.registry})
+	network := rpc.NewTLSNetwork(p.identity)
+	endpoint := rpc.NewEndpoint(rpc.Config{Network: network, Logger: p.logger, Registerer: p.registry})
 	defer endpoint.Close()
 	client := wire.NewClient(endpoint, agent)
 	defer client.Close()
@@ -83,9 +90,10 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig) error {
 		}
 		return nil
 	}
+	downloader := download.New(download.Config{Client: client, Agent: agent, Logger: p.logger, Registerer: p.registry})
 	handler := gateway.New(gateway.Config{
-		Downloader: download.New(download.Config{Client: client, Agent: agent, Logger: p.logger, Registerer: p.registry}),
-		Uploader:   uploader, GetCommittee: getCommittee, Authorizer: agent, Blocklist: agent,
+		Fill:       &gateway.FillConfig{Endpoint: endpoint, SelfID: p.identity.Peer.ID, GetView: agent.GetView, IsLinkLimited: downloader.IsLinkLimited},
+		Downloader: downloader, Uploader: uploader, GetCommittee: getCommittee, Authorizer: agent, Blocklist: agent,
 		MaxBlobSize: int64(config.MaxBlobSize), CacheBytes: int64(config.CacheBytes), MemoryBytes: int64(config.ReadMemory),
 		Now: time.Now, Logger: p.logger, Registerer: p.registry,
 	})
@@ -96,6 +104,15 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig) error {
 	if err := p.startPublicServer(server, config); err != nil {
 		return err
 	}
+	if config.CacheBytes > 0 {
+		listener, err := network.Listen(config.getFillAddress())
+		if err != nil {
+			return fmt.Errorf("--fill-listen: %w", err)
+		}
+		agent.SetFillAddress(listener.Addr().(*net.TCPAddr).AddrPort())
+		p.group.Go(func() error { return endpoint.Serve(listener, handler.HandleFill) })
+	}
+	p.group.Go(func() error { return agent.Run(serviceCtx, nil) })
 	if _, err := p.startMetrics(serviceCtx, config.Listen, func() bool { return ctx.Err() == nil && getCommittee() != nil }); err != nil {
 		return err
 	}

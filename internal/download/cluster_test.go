@@ -175,7 +175,7 @@ func (s *checkingSink) OnRecord(record blob.Record) {
 	s.hasRecord = true
 }
 
-func (s *checkingSink) OnStripe(index int, data []byte) {
+func (s *checkingSink) OnStripe(index int, data []byte, _ *blob.RangeProof) {
 	layout := s.cluster.metadata.Layout()
 	require.True(s.cluster.t, s.hasRecord)
 	require.True(s.cluster.t, bytes.Equal(s.cluster.content[layout.StripeOffset(index):][:layout.StripeLength(index)], data))

@@ -27,10 +27,14 @@ type conditions struct {
 	secondsPerByte float64
 	requestCost    float64
 	hedgeDelay     time.Duration
+	isLinkLimited  bool
 }
 
 // initialConditions assumes 100 Mbit/s until the first read has finished.
 var initialConditions = conditions{secondsPerByte: 8 / 100e6, requestCost: limitedRequestCost, hedgeDelay: minHedgeDelay}
+
+// IsLinkLimited reports whether the nodes' uplinks have lately been the bottleneck.
+func (d *Downloader) IsLinkLimited() bool { return d.conditions.Load().isLinkLimited }
 
 func summarizeEstimates(estimates []estimate, sliverSize int) *conditions {
 	rates, responseTimes := make([]float64, len(estimates)), make([]float64, len(estimates))
@@ -42,7 +46,7 @@ func summarizeEstimates(estimates []estimate, sliverSize int) *conditions {
 		}
 	}
 	result := &conditions{secondsPerByte: getMedian(rates), requestCost: unlimitedRequestCost}
-	if 4*limitedCount >= len(estimates) {
+	if result.isLinkLimited = 4*limitedCount >= len(estimates); result.isLinkLimited {
 		result.requestCost = limitedRequestCost
 	}
 	delaySeconds := max(hedgeDelaySlivers*result.secondsPerByte*float64(sliverSize), hedgeDelayResponses*getMedian(responseTimes))

@@ -58,7 +58,7 @@ type Sink interface {
 	// OnRecord is called once, before any stripe, with a record whose signature is valid.
 	OnRecord(blob.Record)
 	// OnStripe is called once per stripe, in any order, with verified content from bufferpool that the sink then owns.
-	OnStripe(index int, data []byte)
+	OnStripe(index int, data []byte, proof *blob.RangeProof)
 }
 
 // Downloader reads blobs. It is safe for concurrent use and has no goroutine outside its calls.
@@ -75,6 +75,8 @@ type Downloader struct {
 	// These times count from creationTime: the last reply of any node, and the next search for a node to probe.
 	arrivalNanoseconds, nextScanNanoseconds atomic.Int64
 	conditions                              atomic.Pointer[conditions]
+	// isOverloaded suspends deferral.
+	isOverloaded atomic.Bool
 
 	// auditSlots bounds the memory of concurrent audits.
 	auditSlots chan struct{}
@@ -130,5 +132,5 @@ func (d *Downloader) runFetch(ctx context.Context, request Request, sink Sink) (
 
 type discardSink struct{}
 
-func (discardSink) OnRecord(blob.Record) {}
-func (discardSink) OnStripe(int, []byte) {}
+func (discardSink) OnRecord(blob.Record)                   {}
+func (discardSink) OnStripe(int, []byte, *blob.RangeProof) {}

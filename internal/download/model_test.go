@@ -189,7 +189,7 @@ func (m *model) measureRead(record blob.Record, downloader *Downloader) (seconds
 
 type recyclingSink struct{ discardSink }
 
-func (recyclingSink) OnStripe(_ int, data []byte) { bufferpool.Put(data) }
+func (recyclingSink) OnStripe(_ int, data []byte, _ *blob.RangeProof) { bufferpool.Put(data) }
 
 // injectFaults picks other nodes every 10 s. A stopped node runs for 50 ms of every 500.
 func (m *model) injectFaults(ctx context.Context) {

@@ -133,7 +133,7 @@ func (f *fetch) deliverStripe(offset int, inputs []erasure.Sliver) error {
 	f.progressTime, f.retryCount = f.now, 0
 	f.stripes[offset].releaseSlivers()
 	f.downloader.metrics.contentBytes.Add(float64(len(content)))
-	f.sink.OnStripe(index, content)
+	f.sink.OnStripe(index, content, f.verifier.GetProof())
 	return nil
 }
 

@@ -26,7 +26,7 @@ type Codec struct {
 	getSecondaryParity func() *transform
 
 	workspaces sync.Pool // of *workspace
-	extensions sync.Map // see getExtension
+	extensions sync.Map  // see getExtension
 }
 
 // workspace is the reusable memory of one call.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"sync/atomic"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/bufferpool"
 )
 
@@ -24,13 +25,14 @@ func (m *memoryBudget) isCritical() bool { return !m.hasRoom(m.limit / 8) }
 // stripeBuffer is the verified content of one stripe. It is recycled when its last holder releases it.
 type stripeBuffer struct {
 	data           []byte
+	proof          *blob.RangeProof
 	budget         *memoryBudget
 	referenceCount atomic.Int32
 }
 
 // newStripeBuffer takes ownership of data, and returns the first reference.
-func newStripeBuffer(data []byte, budget *memoryBudget) *stripeBuffer {
-	buffer := &stripeBuffer{data: data, budget: budget}
+func newStripeBuffer(data []byte, proof *blob.RangeProof, budget *memoryBudget) *stripeBuffer {
+	buffer := &stripeBuffer{data: data, proof: proof, budget: budget}
 	budget.usedBytes.Add(buffer.getSize())
 	return buffer.retain()
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"container/list"
+	"math"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -12,12 +13,21 @@ const (
 	recordIndex = -1
 	// entryOverhead is charged per entry. It also covers the entry's later time as a ghost.
 	entryOverhead = 1 << 10
-	// probationDivisor gives the probation queue a tenth of a full cache.
-	probationDivisor = 10
-	maxFrequency     = 3
-	// largeStreamDivisor excludes the streams of a blob above a quarter of the capacity from
+	// The probation queue has a tenth of a full cache, which a launch fills before its stripes are read again. So an
+	// entry that returns within earlyReturnTime enlarges it by probationGrowthFactor times its size, up to
+	// maxExtraProbationShare of the cache. A scan never does.
+	probationDivisor       = 10
+	earlyReturnTime        = time.Second
+	probationGrowthFactor  = 32
+	maxExtraProbationShare = 0.4
+	// Copies from a home gateway have a twentieth of a full cache. Only those that are used copyPromotionFrequency
+	// times there stay, so the gateways' caches add up, and yet no home serves a hot stripe alone.
+	copyDivisor            = 20
+	copyPromotionFrequency = 2
+	maxFrequency           = 3
+	// largeBlobDivisor excludes the streams of a blob above a quarter of the capacity from
 	// promotion through ghosts. They would displace the small blobs, whose misses cost more latency.
-	largeStreamDivisor = 4
+	largeBlobDivisor = 4
 )
 
 type cacheKey struct {
@@ -34,12 +44,13 @@ type validatedRecord struct {
 type cacheEntry struct {
 	key cacheKey
 	// An entry has either a buffer or a record, and a ghost has neither.
-	buffer    *stripeBuffer
-	record    *validatedRecord
-	size      int64
-	frequency int
-	queue     *cacheQueue
-	element   *list.Element
+	buffer        *stripeBuffer
+	record        *validatedRecord
+	size          int64
+	frequency     int
+	insertionTime time.Time
+	queue         *cacheQueue
+	element       *list.Element
 }
 
 type cacheQueue struct {
@@ -55,16 +66,19 @@ type cacheQueue struct {
 // A stripe is named by its content and never becomes stale. Whether it may be served depends on
 // the record. The caller serializes all calls.
 type cache struct {
-	capacity                int64
-	entries                 map[cacheKey]*cacheEntry
-	probation, main, ghosts cacheQueue
+	capacity                        int64
+	entries                         map[cacheKey]*cacheEntry
+	probation, copies, main, ghosts cacheQueue
+	// extraProbationSize halves every earlyReturnTime. It was last updated at decayTime.
+	extraProbationSize float64
+	decayTime          time.Time
 }
 
 func newCache(capacity int64) *cache {
 	return &cache{capacity: capacity, entries: map[cacheKey]*cacheEntry{}}
 }
 
-func (c *cache) getSize() int64 { return c.probation.size + c.main.size }
+func (c *cache) getSize() int64 { return c.probation.size + c.copies.size + c.main.size }
 
 // get returns the entry of key, or nil, and counts the use.
 func (c *cache) get(key cacheKey) *cacheEntry {
@@ -76,27 +90,46 @@ func (c *cache) get(key cacheKey) *cacheEntry {
 	return entry
 }
 
-// addStripe retains buffer. isShared means that several reads have already asked for it.
-// streamSize is the size of the blob if the stripe was fetched for a stream, and otherwise 0.
-func (c *cache) addStripe(key cacheKey, buffer *stripeBuffer, isShared bool, streamSize int64) {
+// stripeOrigin describes the fetch that supplied a stripe.
+type stripeOrigin struct {
+	isShared bool // several reads have already asked for the stripe
+	isCopy   bool // it came from its home gateway
+	isStream bool
+	blobSize int64
+}
+
+// addStripe retains buffer.
+func (c *cache) addStripe(key cacheKey, buffer *stripeBuffer, origin stripeOrigin) {
 	// A blob larger than the cache evicts its own start before it can be streamed again.
-	if streamSize > c.capacity && !isShared {
+	if origin.isStream && origin.blobSize > c.capacity && !origin.isShared {
 		return
 	}
-	if entry := c.entries[key]; entry != nil && entry.queue == &c.ghosts && streamSize > c.capacity/largeStreamDivisor {
-		c.remove(entry)
+	now := time.Now()
+	c.extraProbationSize *= math.Exp2(-float64(now.Sub(c.decayTime)) / float64(earlyReturnTime))
+	c.decayTime = now
+	if ghost := c.entries[key]; ghost != nil && ghost.queue == &c.ghosts {
+		switch isLarge := origin.blobSize > c.capacity/largeBlobDivisor; {
+		case isLarge && origin.isStream:
+			c.remove(ghost)
+		case !isLarge && now.Sub(ghost.insertionTime) < earlyReturnTime:
+			c.extraProbationSize = min(c.extraProbationSize+probationGrowthFactor*float64(ghost.size), maxExtraProbationShare*float64(c.capacity))
+		}
 	}
-	if entry := c.insert(key, entryOverhead+buffer.getSize()); entry != nil && entry.buffer == nil {
+	queue := &c.probation
+	if origin.isCopy {
+		queue = &c.copies
+	}
+	if entry := c.insert(key, entryOverhead+buffer.getSize(), queue); entry != nil && entry.buffer == nil {
 		entry.buffer = buffer.retain()
 		buffer.budget.usedBytes.Add(-buffer.getSize())
-		if isShared {
+		if origin.isShared {
 			entry.frequency = 1
 		}
 	}
 }
 
 func (c *cache) addRecord(record validatedRecord) {
-	entry := c.insert(cacheKey{record.ID, recordIndex}, entryOverhead)
+	entry := c.insert(cacheKey{record.ID, recordIndex}, entryOverhead, &c.probation)
 	if entry != nil && (entry.record == nil || !record.validationTime.Before(entry.record.validationTime)) {
 		entry.record = &record
 	}
@@ -109,11 +142,10 @@ func (c *cache) removeRecord(id blob.ID) {
 }
 
 // insert returns the existing entry of key or an empty new one, or nil if size can never fit.
-func (c *cache) insert(key cacheKey, size int64) *cacheEntry {
+func (c *cache) insert(key cacheKey, size int64, queue *cacheQueue) *cacheEntry {
 	if size > c.capacity {
 		return nil
 	}
-	queue := &c.probation
 	if entry := c.entries[key]; entry != nil {
 		if entry.queue != &c.ghosts {
 			return entry
@@ -124,24 +156,34 @@ func (c *cache) insert(key cacheKey, size int64) *cacheEntry {
 	for c.getSize()+size > c.capacity {
 		c.advanceEviction()
 	}
-	entry := &cacheEntry{key: key, size: size}
+	entry := &cacheEntry{key: key, size: size, insertionTime: time.Now()}
 	c.entries[key] = entry
 	entry.moveTo(queue)
 	return entry
 }
 
+// selectEvictionQueue returns a queue that is not empty. The cache must have an entry.
+func (c *cache) selectEvictionQueue() *cacheQueue {
+	switch {
+	case c.copies.size > c.capacity/copyDivisor || c.copies.size == c.getSize():
+		return &c.copies
+	case c.main.size == 0 || c.probation.size > c.capacity/probationDivisor+int64(c.extraProbationSize):
+		return &c.probation
+	default:
+		return &c.main
+	}
+}
+
 // advanceEviction evicts the oldest entry of one queue, or gives it another round in the main queue.
 func (c *cache) advanceEviction() {
-	isProbation := c.probation.size > c.capacity/probationDivisor || c.main.size == 0
-	queue := &c.main
-	if isProbation {
-		queue = &c.probation
-	}
+	queue := c.selectEvictionQueue()
 	switch entry := queue.getOldest(); {
+	case queue == &c.copies && entry.frequency < copyPromotionFrequency:
+		c.remove(entry)
 	case entry.frequency > 0:
 		entry.frequency--
 		entry.moveTo(&c.main)
-	case isProbation:
+	case queue == &c.probation:
 		entry.dropValue()
 		entry.moveTo(&c.ghosts)
 		for c.ghosts.size > c.capacity {

@@ -14,12 +14,13 @@ import (
 // dispatchInterval is how often waiting fetches are checked for timeouts and for freed memory.
 const dispatchInterval = 10 * time.Millisecond
 
-// fetch is one call to the Downloader, which any number of reads share. Without stripes it
-// fetches only the record. Unless noted, its fields are guarded by fetcher.mutex.
+// fetch is one request to a home gateway or the Downloader, which any number of reads share. Without
+// stripes it fetches only the record. Unless noted, its fields are guarded by fetcher.mutex.
 type fetch struct {
 	fetcher *fetcher
 	request download.Request // immutable after admission
 	params  blob.Params
+	home    *home // nil if the fetch asks only the nodes; immutable
 	ticket  ticket
 	// sequence orders admissions with the arrivals of reads. It is 0 while the fetch waits.
 	sequence uint64
@@ -34,16 +35,22 @@ type fetch struct {
 
 	// progressTime is when the fetch last received something, as the time since fetcher.creationTime.
 	progressTime atomic.Int64
-	received     [][]byte // only for the goroutine of the fetch
+	received     []receivedStripe // only for the goroutine of the fetch
+	isFilled     bool             // likewise; the stripes came from the home
 
 	hasRecord   chan struct{} // closed once record is final
-	record      blob.Record
+	record      validatedRecord
 	isSizeKnown bool
 
 	done       chan struct{} // closed once err, sequence and stripes are final
 	err        error
 	stripes    []*stripeBuffer // one reference each, until the last subscription ends
 	finishTime time.Time
+}
+
+type receivedStripe struct {
+	data  []byte
+	proof *blob.RangeProof
 }
 
 func (f *fetch) isFinished() bool { return !f.finishTime.IsZero() }
@@ -64,7 +71,15 @@ func (f *fetch) getProgressTime() time.Time {
 
 // OnRecord implements download.Sink.
 func (f *fetch) OnRecord(record blob.Record) {
+	f.setRecord(validatedRecord{record, f.ticket.admissionTime})
+}
+
+// setRecord keeps the first record: the nodes send another after a fill that failed midway.
+func (f *fetch) setRecord(record validatedRecord) {
 	f.recordProgress()
+	if f.isSizeKnown {
+		return
+	}
 	s := f.fetcher
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -75,8 +90,10 @@ func (f *fetch) OnRecord(record blob.Record) {
 }
 
 // OnStripe implements download.Sink.
-func (f *fetch) OnStripe(index int, data []byte) {
-	f.received[index-f.request.FirstStripe] = data
+func (f *fetch) OnStripe(index int, data []byte, proof *blob.RangeProof) {
+	offset := index - f.request.FirstStripe
+	bufferpool.Put(f.received[offset].data) // from a fill that failed midway
+	f.received[offset] = receivedStripe{data, proof}
 	f.recordProgress()
 }
 
@@ -109,7 +126,6 @@ func (s *fetcher) startFetch(f *fetch, now time.Time) {
 		// Nodes must serve reads in admission order, and an old stream must not starve newer ones.
 		f.request.StartTime = now
 	}
-	s.metrics.fetches.Inc()
 	var ctx context.Context
 	ctx, f.cancel = context.WithCancel(s.ctx)
 	s.waitGroup.Go(func() { s.finishFetch(f, f.run(ctx)) })
@@ -118,9 +134,16 @@ func (s *fetcher) startFetch(f *fetch, now time.Time) {
 func (f *fetch) run(ctx context.Context) error {
 	defer f.cancel()
 	if f.request.StripeCount > 0 {
-		f.received = make([][]byte, f.request.StripeCount)
+		f.received = make([]receivedStripe, f.request.StripeCount)
+		if f.home != nil && f.fillFromHome(ctx) == nil {
+			f.isFilled = true
+			f.fetcher.metrics.fills.Inc()
+			return nil
+		}
+		f.fetcher.metrics.fetches.Inc()
 		return f.fetcher.downloader.Fetch(ctx, f.request, f)
 	}
+	f.fetcher.metrics.fetches.Inc()
 	record, err := f.fetcher.downloader.Stat(ctx, f.request.ID)
 	if err == nil {
 		f.OnRecord(record)
@@ -139,25 +162,22 @@ func (s *fetcher) finishFetch(f *fetch, err error) {
 		deliveredBytes = f.ticket.cost
 		// A record that the request supplied may have been extended since.
 		if f.request.Record == nil && !f.isDetached {
-			s.cache.addRecord(validatedRecord{f.record, f.ticket.admissionTime})
+			s.cache.addRecord(f.record)
 		}
 	case errors.Is(err, download.ErrNotFound):
 		deliveredBytes = minFetchCost
 		s.cache.removeRecord(f.request.ID)
 	}
 	s.admission.finish(&f.ticket, deliveredBytes, now)
-	var streamSize int64
-	if f.ticket.isStream {
-		streamSize = f.record.Size
-	}
-	for offset, data := range f.received {
-		if data == nil || err != nil {
-			bufferpool.Put(data)
+	origin := stripeOrigin{isShared: f.isShared, isCopy: f.isFilled, isStream: f.ticket.isStream, blobSize: f.record.Size}
+	for offset, received := range f.received {
+		if received.data == nil || err != nil {
+			bufferpool.Put(received.data)
 			continue
 		}
-		buffer := newStripeBuffer(data, &s.memory)
+		buffer := newStripeBuffer(received.data, received.proof, &s.memory)
 		f.stripes = append(f.stripes, buffer)
-		s.cache.addStripe(cacheKey{f.request.ID, f.request.FirstStripe + offset}, buffer, f.isShared, streamSize)
+		s.cache.addStripe(cacheKey{f.request.ID, f.request.FirstStripe + offset}, buffer, origin)
 	}
 	f.received = nil
 	s.completeFetch(f, err, now)

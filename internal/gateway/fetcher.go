@@ -36,12 +36,16 @@ type demand struct {
 	record    *blob.Record // nil until the read has one
 	// minSequence excludes earlier fetches from being joined.
 	minSequence uint64
+	// isFill means that the read is another gateway's. It never waits for a third.
+	isFill bool
 }
 
 // fetcher supplies stripes and records from the cache, from a fetch that is under way, or from a
 // new fetch once that is admitted.
 type fetcher struct {
 	downloader   Downloader
+	fill         *FillConfig // nil if there are no fills
+	homes        *homeTable
 	now          func() time.Time
 	metrics      *metrics
 	memory       memoryBudget
@@ -64,6 +68,9 @@ func newFetcher(config Config, metrics *metrics) *fetcher {
 		downloader: config.Downloader, now: config.Now, metrics: metrics, cache: newCache(config.CacheBytes),
 		fetches: map[blob.ID][]*fetch{}, creationTime: time.Now(),
 	}
+	if fill := config.Fill; fill != nil && config.CacheBytes > 0 {
+		s.fill, s.homes = fill, &homeTable{selfID: fill.SelfID, getView: fill.GetView}
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.memory.limit = config.MemoryBytes
 	s.admission.memory, s.admission.meanCost = &s.memory, maxFetchSize/4
@@ -82,6 +89,9 @@ func (s *fetcher) invalidate(id blob.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.cache.removeRecord(id)
+	if s.fill != nil {
+		s.homes.recordChange(id, time.Now())
+	}
 	for _, f := range s.fetches[id] {
 		f.isDetached = true
 	}
@@ -182,6 +192,8 @@ func (s *fetcher) findFetch(d *demand, index int, now time.Time) *fetch {
 		case index == recordIndex && (run.count > 0 || f.isFinished()):
 		case index != recordIndex && (index < run.first || index >= run.getEnd()):
 		case f.sequence != 0 && (f.sequence < d.minSequence || now.Sub(f.ticket.admissionTime) >= revalidationAge):
+		case f.isSizeKnown && now.Sub(f.record.validationTime) >= maxRecordAge:
+		case d.isFill && f.home != nil && !f.isFinished():
 		case f.isFinished() && now.Sub(f.finishTime) >= lingerDuration:
 		case f.ticket.isStream && d.class != rpc.ClassStream: // It would make a small read wait behind all others.
 		default:
@@ -208,6 +220,9 @@ func (s *fetcher) createFetch(d *demand, run stripeRun, now time.Time) *fetch {
 		f.request.Record, f.ticket.cost = d.record, f.getCost(d.record.Size)
 	} else {
 		f.ticket.isEstimated = run.first == 0 && run.count > 1
+	}
+	if s.fill != nil && run.count > 0 && !d.isFill && s.fill.IsLinkLimited() {
+		f.home = s.homes.selectHome(d.id, run.first, now)
 	}
 	s.fetches[d.id] = append(s.fetches[d.id], f)
 	s.admission.enqueue(&f.ticket, now)

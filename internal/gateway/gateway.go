@@ -55,7 +55,8 @@ type Config struct {
 	// GetCommittee returns the current committee, or nil until there is one.
 	GetCommittee func() *committee.Committee
 	Authorizer   Authorizer
-	Blocklist    Blocklist // may be nil
+	Blocklist    Blocklist   // may be nil
+	Fill         *FillConfig // may be nil; unused without a cache
 	// MaxBlobSize is the largest accepted upload in bytes, at most blob.MaxSize. 0 means DefaultMaxBlobSize.
 	MaxBlobSize int64
 	// CacheBytes is the capacity of the cache. 0 disables it.

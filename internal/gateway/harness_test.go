@@ -38,6 +38,8 @@ type fakeCluster struct {
 	records map[blob.ID]blob.Record
 	content map[blob.ID][]byte
 	blocked map[blob.ID]bool
+	// metadata has the blobs whose stripes come with a proof.
+	metadata map[blob.ID]*blob.Metadata
 	// latency follows the existence check of each call. bytesPerSecond 0 is unlimited.
 	latency        time.Duration
 	bytesPerSecond float64
@@ -69,7 +71,7 @@ func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink 
 	c.mutex.Lock()
 	c.callCount++
 	record, isStored := c.records[request.ID]
-	content, latency, beforeFetch := c.content[request.ID], c.latency, c.beforeFetch
+	content, metadata, latency, beforeFetch := c.content[request.ID], c.metadata[request.ID], c.latency, c.beforeFetch
 	c.mutex.Unlock()
 	if beforeFetch != nil {
 		if err := beforeFetch(ctx, request); err != nil {
@@ -96,6 +98,10 @@ func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink 
 			arrivalTimes = append(arrivalTimes, c.linkIdleTime)
 		}
 	})
+	proof := &blob.RangeProof{FirstStripe: request.FirstStripe, StripeCount: len(arrivalTimes)}
+	if metadata != nil {
+		proof.Hashes, _ = blob.ReadProof(bytes.NewReader(metadata.Bytes()), layout, proof.FirstStripe, proof.StripeCount)
+	}
 	sink.OnRecord(record)
 	for offset, arrivalTime := range arrivalTimes {
 		if !wait.Sleep(ctx, time.Until(arrivalTime)) {
@@ -104,15 +110,15 @@ func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink 
 		index := request.FirstStripe + offset
 		data := bufferpool.Get(layout.StripeLength(index))
 		copy(data, content[layout.StripeOffset(index):])
-		sink.OnStripe(index, data)
+		sink.OnStripe(index, data, proof)
 	}
 	return nil
 }
 
 type recordSink struct{ record blob.Record }
 
-func (s *recordSink) OnRecord(record blob.Record) { s.record = record }
-func (s *recordSink) OnStripe(int, []byte)        {}
+func (s *recordSink) OnRecord(record blob.Record)            { s.record = record }
+func (s *recordSink) OnStripe(int, []byte, *blob.RangeProof) {}
 
 func (c *fakeCluster) Stat(ctx context.Context, id blob.ID) (blob.Record, error) {
 	var sink recordSink
@@ -185,19 +191,27 @@ type harness struct {
 	gateway *Gateway
 }
 
-func newHarness(t testing.TB, config Config) *harness {
-	cluster := &fakeCluster{
+func newFakeCluster(t testing.TB) *fakeCluster {
+	return &fakeCluster{
 		keys:    committeetest.New(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: testStripeSize}, 4),
 		records: map[blob.ID]blob.Record{}, content: map[blob.ID][]byte{}, blocked: map[blob.ID]bool{},
+		metadata: map[blob.ID]*blob.Metadata{},
 	}
-	config.Downloader, config.Uploader, config.Blocklist = cluster, cluster, cluster
+}
+
+func newHarness(t testing.TB, config Config) *harness {
+	return newFakeCluster(t).startGateway(t, config)
+}
+
+func (c *fakeCluster) startGateway(t testing.TB, config Config) *harness {
+	config.Downloader, config.Uploader, config.Blocklist = c, c, c
 	if config.Authorizer == nil {
 		config.Authorizer = staticToken(testToken)
 	}
 	if config.GetCommittee == nil {
-		config.GetCommittee = func() *committee.Committee { return cluster.keys.Committee }
+		config.GetCommittee = func() *committee.Committee { return c.keys.Committee }
 	}
-	h := &harness{fakeCluster: cluster, t: t, gateway: New(config)}
+	h := &harness{fakeCluster: c, t: t, gateway: New(config)}
 	t.Cleanup(h.gateway.Close)
 	return h
 }
@@ -207,15 +221,19 @@ func runInBubble(t *testing.T, config Config, test func(t *testing.T, h *harness
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, config)
 		test(t, h)
-		time.Sleep(2 * lingerDuration)
-		s := h.gateway.fetcher
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		require.Empty(t, s.fetches)
-		require.Zero(t, s.memory.usedBytes.Load())
-		require.Zero(t, s.admission.windowBytes)
-		require.LessOrEqual(t, s.cache.getSize(), config.CacheBytes)
+		h.requireIdle()
 	})
+}
+
+func (h *harness) requireIdle() {
+	time.Sleep(2 * lingerDuration)
+	s := h.gateway.fetcher
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	require.Empty(h.t, s.fetches)
+	require.Zero(h.t, s.memory.usedBytes.Load())
+	require.Zero(h.t, s.admission.windowBytes)
+	require.LessOrEqual(h.t, s.cache.getSize(), s.cache.capacity)
 }
 
 // getRandomBytes returns the same 48 MiB on every call. Blobs are slices of it.

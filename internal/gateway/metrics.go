@@ -18,6 +18,8 @@ type metrics struct {
 	cacheHits        prometheus.Counter
 	cacheMisses      prometheus.Counter
 	fetches          prometheus.Counter
+	fills            prometheus.Counter
+	failedFills      prometheus.Counter
 	joins            prometheus.Counter
 	trimmedResponses prometheus.Counter
 	stalledClients   prometheus.Counter
@@ -40,6 +42,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		cacheHits:        factory.NewCounter(counter("cache_hits_total", "Reads answered with X-Cache: HIT.")),
 		cacheMisses:      factory.NewCounter(counter("cache_misses_total", "Reads answered with X-Cache: MISS.")),
 		fetches:          factory.NewCounter(counter("fetches_total", "Fetches sent to the nodes.")),
+		fills:            factory.NewCounter(counter("fills_total", "Fetches that another gateway served.")),
+		failedFills:      factory.NewCounter(counter("failed_fills_total", "Fetches that went to the nodes because another gateway failed or was slow.")),
 		joins:            factory.NewCounter(counter("joins_total", "Times that a read joined another read's fetch.")),
 		trimmedResponses: factory.NewCounter(counter("trimmed_responses_total", "Times that a slow client's unsent stripes were dropped for lack of memory.")),
 		stalledClients:   factory.NewCounter(counter("stalled_clients_total", "Stalled clients disconnected for lack of memory.")),

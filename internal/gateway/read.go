@@ -32,7 +32,7 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	conditions := evaluateConditions(r, entityTag)
 	hasBody := r.Method == http.MethodGet && conditions.status == 0
 
-	reader := g.newBlobReader(r.Context(), w, id, c.Params)
+	reader := g.newBlobReader(r.Context(), w, id, c.Params, w.startTime)
 	defer reader.close()
 	record, err := reader.open(conditions.specs, hasBody)
 	ranges, isPartial := resolveRanges(conditions.specs, record.Size)

@@ -31,7 +31,7 @@ type blobReader struct {
 	gateway *Gateway
 	fetcher *fetcher
 	ctx     context.Context
-	w       *responseWriter
+	w       *responseWriter // nil in a fill
 	demand  demand
 	// arrivalSequence is the sequence of the last fetch that began before the read arrived.
 	arrivalSequence uint64
@@ -40,6 +40,7 @@ type blobReader struct {
 	validationTime time.Time
 	isStreamed     bool
 	isMiss         bool
+	isOpen         bool // open has succeeded, so the response has begun
 
 	// mutex guards stream.isWriting and stream.trimTimer. The fields below it belong to trim while
 	// isWriting is set, and to the response's goroutine otherwise.
@@ -49,15 +50,15 @@ type blobReader struct {
 	stream  streamState
 }
 
-func (g *Gateway) newBlobReader(ctx context.Context, w *responseWriter, id blob.ID, params blob.Params) *blobReader {
+func (g *Gateway) newBlobReader(ctx context.Context, w *responseWriter, id blob.ID, params blob.Params, startTime time.Time) *blobReader {
 	return &blobReader{
 		gateway: g, fetcher: g.fetcher, ctx: ctx, w: w, arrivalSequence: g.fetcher.sequence.Load(),
-		demand: demand{id: id, params: params, startTime: w.startTime, class: rpc.ClassRead, priority: priorityNew},
+		demand: demand{id: id, params: params, startTime: startTime, class: rpc.ClassRead, priority: priorityNew},
 	}
 }
 
 func (r *blobReader) close() {
-	r.releaseHandles(r.w.status == 0)
+	r.releaseHandles(!r.isOpen && !r.demand.isFill)
 	r.stopTrimming()
 }
 
@@ -80,6 +81,7 @@ func (r *blobReader) open(specs []rangeSpec, hasBody bool) (blob.Record, error) 
 	if err != nil {
 		return blob.Record{}, err
 	}
+	r.isOpen = true
 	return *r.demand.record, nil
 }
 
@@ -95,7 +97,14 @@ func (r *blobReader) prepare(specs []rangeSpec, hasBody bool) error {
 	if hasBody {
 		ranges, _ = resolveRanges(specs, r.demand.record.Size)
 	}
-	r.planStripes(ranges)
+	var runs []stripeRun
+	for _, part := range ranges {
+		runs = append(runs, r.getStripes(part))
+	}
+	r.planStripes(runs)
+	if r.isStreamed = sumLengths(ranges) > maxBufferedSize; r.isStreamed {
+		r.stream.readAheadCount = r.getMaxFetchCount()
+	}
 
 	// The first fetch of stripes is admitted or refused for the whole read.
 	r.requestWhile(func() bool { return r.getFirstFetch() == nil })
@@ -111,6 +120,11 @@ func (r *blobReader) prepare(specs []rangeSpec, hasBody bool) error {
 	} else {
 		r.fillReadAhead()
 	}
+	return r.waitForStripes()
+}
+
+// waitForStripes gives every handle its buffer, and makes the record final.
+func (r *blobReader) waitForStripes() error {
 	// Nothing is resolved before all has arrived, so that a retry can still join every fetch.
 	for _, handle := range slices.Concat(r.recordHandles, r.handles) {
 		if f := handle.fetch; f != nil {
@@ -155,7 +169,7 @@ func (r *blobReader) obtainRecord(expected stripeRun) error {
 	if err := r.waitFor(f, f.hasRecord); err != nil {
 		return err
 	}
-	r.demand.record, r.validationTime = new(f.record), f.ticket.admissionTime
+	r.demand.record, r.validationTime = new(f.record.Record), f.record.validationTime
 	return nil
 }
 
@@ -172,13 +186,9 @@ func predictRange(specs []rangeSpec) byteRange {
 	}
 }
 
-// planStripes lists the stripes of ranges, and keeps those of the predicted handles that they start with.
-func (r *blobReader) planStripes(ranges []byteRange) {
-	for _, part := range ranges {
-		if part.length > 0 {
-			r.pending = append(r.pending, r.getStripes(part))
-		}
-	}
+// planStripes makes runs pending, and keeps those of the predicted handles that they start with.
+func (r *blobReader) planStripes(runs []stripeRun) {
+	r.pending = slices.DeleteFunc(runs, func(run stripeRun) bool { return run.count <= 0 })
 	keptCount := 0
 	if len(r.pending) > 0 {
 		keptCount = min(len(r.handles), r.pending[0].count)
@@ -186,11 +196,7 @@ func (r *blobReader) planStripes(ranges []byteRange) {
 	}
 	r.fetcher.release(r.handles[keptCount:], false)
 	r.handles = r.handles[:keptCount]
-	r.isStreamed = sumLengths(ranges) > maxBufferedSize
 	r.stream.readAheadCount = unlimitedReadAhead
-	if r.isStreamed {
-		r.stream.readAheadCount = r.getMaxFetchCount()
-	}
 }
 
 func (r *blobReader) getStripes(part byteRange) stripeRun {
@@ -241,8 +247,8 @@ func (r *blobReader) getFirstFetch() *fetch {
 // waitFor waits for event or the end of f. It fails if no fetch of the reader makes progress for
 // firstByteTimeout, or for streamTimeout after the status line.
 func (r *blobReader) waitFor(f *fetch, event <-chan struct{}) error {
-	progressTime, timeout := r.w.startTime, firstByteTimeout
-	if r.w.status != 0 {
+	progressTime, timeout := r.demand.startTime, firstByteTimeout
+	if r.isOpen {
 		progressTime, timeout = time.Now(), streamTimeout
 	}
 	for !wait.IsClosed(event) && !wait.IsClosed(f.done) {

@@ -111,7 +111,7 @@ func (r *blobReader) revalidate() error {
 	if err := r.waitFor(f, f.done); err != nil {
 		return err
 	}
-	r.demand.record, r.validationTime = new(f.record), f.ticket.admissionTime
+	r.demand.record, r.validationTime = new(f.record.Record), f.record.validationTime
 	return nil
 }
 

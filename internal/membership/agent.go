@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,6 +46,7 @@ type Config struct {
 type Agent struct {
 	config       Config
 	incarnation  uint64
+	fillAddress  atomic.Pointer[netip.AddrPort]
 	view         atomic.Pointer[View]
 	policy       atomic.Pointer[Policy]
 	changed      atomic.Pointer[chan struct{}]
@@ -113,6 +115,9 @@ func (a *Agent) Changed() <-chan struct{} {
 func (a *Agent) Incarnation() uint64 {
 	return a.incarnation
 }
+
+// SetFillAddress makes later polls announce where this gateway serves fills.
+func (a *Agent) SetFillAddress(address netip.AddrPort) { a.fillAddress.Store(&address) }
 
 // Install verifies, persists and then publishes a committee that a peer forwarded.
 // It ignores one that is not newer than the current committee.

@@ -101,6 +101,9 @@ func (s *heartbeatSender) buildPoll(previous HeartbeatReply) Heartbeat {
 	}
 	poll := s.agent.describeDocuments(previous.Collect)
 	poll.Traffic = s.traffic
+	if address := s.agent.fillAddress.Load(); address != nil {
+		poll.FillAddress = *address
+	}
 	if getSlowNodes := s.agent.getSlowNodes.Load(); getSlowNodes != nil {
 		poll.SlowNodes = (*getSlowNodes)()
 	}

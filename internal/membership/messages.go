@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -64,6 +65,8 @@ type Heartbeat struct {
 	Accusations        []Accusation       `cbor:"10,keyasint,omitempty"`
 	// Collected answers the CollectRequest of the previous reply.
 	Collected *Documents `cbor:"11,keyasint,omitempty"`
+	// FillAddress is where a gateway serves fills, if it does. The controller completes an unspecified host.
+	FillAddress netip.AddrPort `cbor:"14,keyasint,omitzero"`
 
 	// The fields below are only shown to operators, and only polls carry them.
 	Traffic   *Traffic           `cbor:"12,keyasint,omitempty"`

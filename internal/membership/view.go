@@ -23,6 +23,8 @@ type Advice struct {
 	IncompleteSlots  map[int]committee.ShardSet `cbor:"4,keyasint,omitempty"`
 	DownNodes        map[committee.NodeID]bool  `cbor:"5,keyasint,omitempty"`
 	QuarantinedNodes map[committee.NodeID]bool  `cbor:"6,keyasint,omitempty"`
+	// FillAddresses has, by ID, the gateways that serve fills to the others. Only gateways receive it.
+	FillAddresses map[string]string `cbor:"7,keyasint,omitempty"`
 }
 
 // GetNextOwner returns the announced next owner of a slot that will move.

@@ -47,7 +47,7 @@ func sendZeros(_ context.Context, call *rpc.Call) error {
 }
 
 func getTarget(index int) rpc.Target {
-	return rpc.Target{ID: fmt.Sprint("node-", index), Address: fmt.Sprint("address-", index)}
+	return rpc.Target{Role: identity.RoleNode, ID: fmt.Sprint("node-", index), Address: fmt.Sprint("address-", index)}
 }
 
 func (s *star) fetch(client, server int, class rpc.Class, priority int64, size int) (rpc.Part, error) {

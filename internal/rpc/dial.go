@@ -81,9 +81,9 @@ func (e *Endpoint) runClient(client *clientConnection, key routeKey, previousErr
 	if cause == nil {
 		cause = client.run(conn)
 	}
-	err := fmt.Errorf("%w: node %s at %s: %s", ErrUnavailable, target.ID, target.Address, cause.Error())
+	err := fmt.Errorf("%w: %s %s at %s: %s", ErrUnavailable, target.Role, target.ID, target.Address, cause.Error())
 	if !isOrderlyClose(cause) && previousErr == nil {
-		e.logger.Debug("connection failed", "node", target.ID, "address", target.Address, "error", cause)
+		e.logger.Debug("connection failed", "peer", target.ID, "address", target.Address, "error", cause)
 	}
 
 	e.mutex.Lock()
@@ -122,7 +122,7 @@ func (e *Endpoint) dialTarget(client *clientConnection, target Target, previousE
 	}
 	ctx, cancel := context.WithTimeout(e.ctx, handshakeTimeout)
 	defer cancel()
-	return e.network.Dial(ctx, target.Address, identity.Peer{Role: identity.RoleNode, ID: target.ID})
+	return e.network.Dial(ctx, target.Address, identity.Peer{Role: target.Role, ID: target.ID})
 }
 
 func (e *Endpoint) deleteUnusedRoutes() {

@@ -58,8 +58,11 @@ func (c Class) String() string {
 	return classNames[c]
 }
 
-// Target names a node.
-type Target struct{ ID, Address string }
+// Target names a process and where it listens.
+type Target struct {
+	Role        identity.Role
+	ID, Address string
+}
 
 // Request starts a call. Header and Payload must not change until the call ends.
 type Request struct {

@@ -34,7 +34,7 @@ const (
 var (
 	nodePeer    = identity.Peer{Role: identity.RoleNode, ID: "node-1"}
 	gatewayPeer = identity.Peer{Role: identity.RoleGateway, ID: "gateway-1"}
-	nodeTarget  = rpc.Target{ID: nodePeer.ID, Address: "node-1:1"}
+	nodeTarget  = rpc.Target{Role: identity.RoleNode, ID: nodePeer.ID, Address: "node-1:1"}
 )
 
 // fixture is one gateway and one node on an in-memory network.

@@ -35,7 +35,7 @@ func newTLSClient(t testing.TB, authority *identity.Authority) *rpc.Endpoint {
 func TestTLSCarriesCallsAndAuthenticatesBothEnds(t *testing.T) {
 	authority := newAuthority(t)
 	server, address := startServer(t, newTLSNetwork(t, authority, nodePeer), "127.0.0.1:0", new(fixture).handleCall)
-	client, target := newTLSClient(t, authority), rpc.Target{ID: nodePeer.ID, Address: address}
+	client, target := newTLSClient(t, authority), rpc.Target{Role: identity.RoleNode, ID: nodePeer.ID, Address: address}
 
 	var workers errgroup.Group
 	for seed := range uint64(200) {
@@ -45,7 +45,7 @@ func TestTLSCarriesCallsAndAuthenticatesBothEnds(t *testing.T) {
 
 	_, err := client.Call(t.Context(), target, rpc.Request{Method: methodFail})
 	require.ErrorContains(t, err, gatewayPeer.ID)
-	_, err = client.Call(t.Context(), rpc.Target{ID: "node-2", Address: address}, rpc.Request{})
+	_, err = client.Call(t.Context(), rpc.Target{Role: identity.RoleNode, ID: "node-2", Address: address}, rpc.Request{})
 	require.ErrorIs(t, err, rpc.ErrUnavailable)
 	_, err = newTLSClient(t, newAuthority(t)).Call(t.Context(), target, rpc.Request{})
 	require.ErrorIs(t, err, rpc.ErrUnavailable)
@@ -61,7 +61,7 @@ func BenchmarkCall(b *testing.B) {
 	_, address := startServer(b, newTLSNetwork(b, authority, nodePeer), "127.0.0.1:0", func(_ context.Context, call *rpc.Call) error {
 		return call.Send(nil, payload[:binary.BigEndian.Uint32(call.Header)])
 	})
-	client, target := newTLSClient(b, authority), rpc.Target{ID: nodePeer.ID, Address: address}
+	client, target := newTLSClient(b, authority), rpc.Target{Role: identity.RoleNode, ID: nodePeer.ID, Address: address}
 	for _, test := range []struct {
 		class rpc.Class
 		size  int

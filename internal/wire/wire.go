@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/rpc"
 )
 
@@ -25,6 +26,7 @@ const (
 	MethodGetProgress
 	MethodConfirm
 	MethodGetGroups
+	MethodFill
 )
 
 // Limits that a node enforces on requests.
@@ -62,5 +64,5 @@ type CommitteeExchange struct {
 
 // GetTarget returns the transport address of member.
 func GetTarget(member committee.Member) rpc.Target {
-	return rpc.Target{ID: string(member.ID), Address: member.Address}
+	return rpc.Target{Role: identity.RoleNode, ID: string(member.ID), Address: member.Address}
 }

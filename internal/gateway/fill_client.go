@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/bufferpool"
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/download"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	// fillReplyTimeout detects a home that is paused or disconnected, and fillTimeout one that is slow.
+	// Both leave the nodes time to answer within firstByteTimeout.
+	fillReplyTimeout = 100 * time.Millisecond
+	fillTimeout      = 700 * time.Millisecond
+	// streamFillTimeout is longer, because a stream waits behind all other reads.
+	streamFillTimeout = 2 * time.Second
+)
+
+var errFillTimeout = errors.New("the home gateway did not answer in time")
+
+// fillReceiver queues the reply of one fill for the goroutine of its fetch.
+type fillReceiver struct {
+	parts chan rpc.Part // closed after err is set
+	err   error
+}
+
+// OnPart implements rpc.Receiver. It drops the parts that the request did not ask for.
+func (r *fillReceiver) OnPart(part rpc.Part) {
+	select {
+	case r.parts <- part:
+	default:
+		part.Release()
+	}
+}
+
+// OnDone implements rpc.Receiver.
+func (r *fillReceiver) OnDone(err error) {
+	r.err = err
+	close(r.parts)
+}
+
+// fillFromHome obtains the record and the stripes of f from its home, and verifies them. After an
+// error, f must ask the nodes: only their votes can establish that a blob is absent (invariant I5).
+func (f *fetch) fillFromHome(ctx context.Context) error {
+	receiver := &fillReceiver{parts: make(chan rpc.Part, 2+f.request.StripeCount)}
+	call := f.fetcher.fill.Endpoint.Start(f.home.target, rpc.Request{
+		Method: wire.MethodFill, Class: f.request.Class, Priority: f.request.StartTime.UnixNano(),
+		Header: codec.Marshal(wire.FillRequest{ID: f.request.ID, FirstStripe: f.request.FirstStripe, StripeCount: f.request.StripeCount}),
+	}, receiver)
+	defer call.Cancel()
+	err := f.receiveFill(ctx, receiver)
+	switch remote, isRemote := errors.AsType[*rpc.RemoteError](err); {
+	case err == nil, isRemote && remote.Message == download.ErrNotFound.Error():
+		f.home.recordSuccess()
+	case ctx.Err() == nil:
+		f.home.recordFailure()
+		f.fetcher.metrics.failedFills.Inc()
+	}
+	return err
+}
+
+func (f *fetch) receiveFill(ctx context.Context, receiver *fillReceiver) error {
+	timer := time.NewTimer(fillReplyTimeout)
+	defer timer.Stop()
+	for partIndex := 0; ; partIndex++ {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timer.C:
+			return errFillTimeout
+		case part, isOpen := <-receiver.parts:
+			if !isOpen {
+				if receiver.err == nil && (!f.isSizeKnown || partIndex != 2+f.getStripeCount()) {
+					return fmt.Errorf("the reply ended after %d parts", partIndex)
+				}
+				return receiver.err
+			}
+			var err error
+			switch {
+			case partIndex == 0 && f.ticket.isStream:
+				timer.Reset(streamFillTimeout)
+			case partIndex == 0:
+				timer.Reset(fillTimeout - time.Since(f.ticket.admissionTime))
+			case partIndex == 1:
+				err = f.acceptFillRecord(part)
+			default:
+				err = f.acceptFillStripe(partIndex-2, part)
+			}
+			if part.Release(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// getStripeCount returns how many of the requested stripes exist. The size must be known.
+func (f *fetch) getStripeCount() int {
+	layout := blob.Layout{Params: f.params, Size: f.record.Size}
+	return max(0, min(f.request.StripeCount, layout.StripeCount()-f.request.FirstStripe))
+}
+
+func (f *fetch) acceptFillRecord(part rpc.Part) error {
+	var reply wire.FillRecord
+	if err := codec.Unmarshal(part.Header, &reply); err != nil {
+		return err
+	}
+	if f.request.Record != nil {
+		f.OnRecord(*f.request.Record)
+		return nil
+	}
+	if reply.Record.ID != f.request.ID || !reply.Record.IsLive(f.fetcher.now()) || reply.Age < 0 || reply.Age >= maxRecordAge {
+		return fmt.Errorf("the record of blob %s, checked %s ago, does not allow the read", reply.Record.ID, reply.Age)
+	}
+	if err := f.fetcher.fill.GetView().Committee.VerifyRecord(reply.Record); err != nil {
+		return err
+	}
+	f.setRecord(validatedRecord{reply.Record, f.ticket.admissionTime.Add(-reply.Age)})
+	return nil
+}
+
+func (f *fetch) acceptFillStripe(offset int, part rpc.Part) error {
+	var header wire.FillStripe
+	if err := codec.Unmarshal(part.Header, &header); err != nil {
+		return err
+	}
+	if offset >= f.getStripeCount() {
+		return fmt.Errorf("the reply has more than %d stripes", offset)
+	}
+	index, proof := f.request.FirstStripe+offset, &header.Proof
+	verifier, err := blob.VerifyProof(f.request.ID, blob.Layout{Params: f.params, Size: f.record.Size}, proof.FirstStripe, proof.StripeCount, proof.Hashes)
+	if err == nil {
+		err = verifier.Verify(index, part.Payload)
+	}
+	if err == nil {
+		f.OnStripe(index, append(bufferpool.Get(len(part.Payload))[:0], part.Payload...), verifier.GetProof())
+	}
+	return err
+}

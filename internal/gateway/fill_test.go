@@ -1,0 +1,269 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/download"
+	"github.com/vanterra/gimbal/internal/erasure"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/rpc/rpctest"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// fillGroup is several gateways on one fakeCluster.
+type fillGroup struct {
+	*fakeCluster
+	t             *testing.T
+	network       *rpctest.Network
+	members       []*harness
+	isLinkLimited atomic.Bool
+	// rewritePart, if set, changes the replies of every home.
+	rewritePart func(header, payload []byte) (newHeader, newPayload []byte)
+}
+
+func runFillGroup(t *testing.T, gatewayCount int, test func(t *testing.T, g *fillGroup)) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &fillGroup{fakeCluster: newFakeCluster(t), t: t, network: rpctest.NewNetwork(1)}
+		g.isLinkLimited.Store(true)
+		g.latency = 5 * time.Millisecond
+		view := &membership.View{Committee: g.keys.Committee, Advice: membership.Advice{FillAddresses: map[string]string{}}}
+		for index := range gatewayCount {
+			id := fmt.Sprint("g", index)
+			view.Advice.FillAddresses[id] = id
+			host := g.network.NewHost(identity.Peer{Role: identity.RoleGateway, ID: id})
+			endpoint := rpc.NewEndpoint(rpc.Config{Network: host})
+			t.Cleanup(endpoint.Close)
+			member := g.startGateway(t, Config{CacheBytes: 256 << 20, Fill: &FillConfig{
+				Endpoint: endpoint, SelfID: id, GetView: func() *membership.View { return view }, IsLinkLimited: g.isLinkLimited.Load,
+			}})
+			g.members = append(g.members, member)
+			listener, err := host.Listen(id)
+			require.NoError(t, err)
+			go func() {
+				_ = endpoint.Serve(listener, func(ctx context.Context, call *rpc.Call) error {
+					call.RewritePart = g.rewritePart
+					return member.gateway.HandleFill(ctx, call)
+				})
+			}()
+		}
+		test(t, g)
+		for _, member := range g.members {
+			member.requireIdle()
+		}
+	})
+}
+
+// addRemoteBlob stores a blob that can be verified, and whose first stripes g0 obtains from another gateway.
+func (g *fillGroup) addRemoteBlob(size int) testBlob {
+	encoder, err := erasure.NewCodec(g.keys.Params)
+	require.NoError(g.t, err)
+	view := g.members[0].gateway.config.Fill.GetView
+	for offset := 0; ; offset++ {
+		content := getRandomBytes()[offset:][:size]
+		id := blob.ID(blob.Sum(content))
+		table := &homeTable{selfID: "g0", getView: view}
+		if g.content[id] != nil || table.selectHome(id, 0, time.Now()) == nil {
+			continue
+		}
+		metadata, _, err := encoder.EncodeBlob(content)
+		require.NoError(g.t, err)
+		g.edit(func() {
+			g.records[id] = g.keys.SignRecord(blob.Record{ID: id, Size: int64(size), MetadataHash: metadata.Hash(), ExpiresAt: blob.NoExpiry})
+			g.content[id], g.metadata[id] = content, metadata
+		})
+		return testBlob{id: id, path: "/v1/blobs/" + id.String(), content: content}
+	}
+}
+
+func TestNodesSendEachStripeOnceForAllGateways(t *testing.T) {
+	for _, size := range []int{1, testStripeSize, 3*testStripeSize + 5, 20 << 20} {
+		runFillGroup(t, 4, func(t *testing.T, g *fillGroup) {
+			b := g.addRemoteBlob(size)
+			var waitGroup sync.WaitGroup
+			for _, member := range g.members[:3] {
+				waitGroup.Go(func() { member.requireRead(b) })
+			}
+			waitGroup.Wait()
+			g.members[3].requireRead(b)
+			require.Equal(t, size, g.getFetchedBytes())
+			require.Equal(t, "HIT", g.members[0].requireRead(b))
+		})
+	}
+}
+
+func TestRangesAreFilledFromStripesOfOtherFetches(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		b := g.addRemoteBlob(6 << 20)
+		g.members[1].requireRead(b)
+		response := g.members[0].get(b.path, "Range", "bytes=3500000-5000000")
+		require.Equal(t, b.content[3500000:5000001], response.Body.Bytes())
+		require.Equal(t, http.StatusRequestedRangeNotSatisfiable, g.members[0].get(g.addRemoteBlob(10).path, "Range", "bytes=3500000-").Code)
+		require.Equal(t, len(b.content), g.getFetchedBytes())
+	})
+}
+
+func TestGatewaysAskTheNodesWhileLinksAreNotTheLimit(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		g.isLinkLimited.Store(false)
+		b := g.addRemoteBlob(1000)
+		g.members[0].requireRead(b)
+		require.Equal(t, "MISS", g.members[1].requireRead(b))
+	})
+}
+
+func TestWrongFillIsNeverServed(t *testing.T) {
+	rewrites := map[string]func(header, payload []byte) ([]byte, []byte){
+		"content": func(header, payload []byte) ([]byte, []byte) {
+			if len(payload) == 5 {
+				payload[0] ^= 1
+			}
+			return header, payload
+		},
+		"record": func(header, payload []byte) ([]byte, []byte) {
+			if reply := new(wire.FillRecord); len(payload) == 0 && codec.Unmarshal(header, reply) == nil {
+				reply.Record.Size = testStripeSize
+				header = codec.Marshal(reply)
+			}
+			return header, payload
+		},
+		"no header": func(_, payload []byte) ([]byte, []byte) { return nil, payload },
+	}
+	for name, rewrite := range rewrites {
+		t.Run(name, func(t *testing.T) {
+			runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+				g.rewritePart = rewrite
+				b := g.addRemoteBlob(2*testStripeSize + 5)
+				g.members[0].requireRead(b)
+				require.Equal(t, 2, g.getCallCount(), "the home and then the gateway itself ask the nodes")
+			})
+		})
+	}
+}
+
+func TestPausedHomeDelaysOneReadPerRetryInterval(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		measureRead := func() time.Duration {
+			b, startTime := g.addRemoteBlob(1000), time.Now()
+			g.members[0].requireRead(b)
+			return time.Since(startTime)
+		}
+		measureRead()
+		g.network.Pause("g1")
+		for range 2 {
+			require.Equal(t, fillReplyTimeout+g.latency, measureRead())
+			require.Equal(t, g.latency, measureRead())
+			time.Sleep(homeRetryInterval)
+		}
+		g.network.Resume("g1")
+		measureRead()
+		b := g.addRemoteBlob(1000)
+		g.members[0].requireRead(b)
+		require.Equal(t, "HIT", g.members[1].requireRead(b))
+	})
+}
+
+func TestHomeWithoutNodesFailsNoRead(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		var callCount atomic.Int32
+		g.beforeFetch = func(ctx context.Context, _ download.Request) error {
+			if callCount.Add(1) == 1 {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+		g.members[0].requireRead(g.addRemoteBlob(1000))
+		require.EqualValues(t, 2, callCount.Load())
+	})
+}
+
+func TestOnlyTheNodesEstablishAbsence(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		var callCount atomic.Int32
+		g.beforeFetch = func(context.Context, download.Request) error {
+			if callCount.Add(1) == 1 {
+				return download.ErrNotFound
+			}
+			return nil
+		}
+		g.members[0].requireRead(g.addRemoteBlob(1000))
+		b := g.addRemoteBlob(1000)
+		g.members[0].requireRead(b)
+		require.Equal(t, "HIT", g.members[1].requireRead(b), "an absent blob is no failure of the home")
+	})
+}
+
+func TestGatewayReadsItsOwnDeletion(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		b := g.addRemoteBlob(1000)
+		g.members[0].requireRead(b)
+		require.Equal(t, http.StatusNoContent, g.members[0].sendAuthorized(http.MethodDelete, b.path, nil).Code)
+		for range 30 {
+			requireError(t, g.members[0].get(b.path), http.StatusNotFound, "not_found")
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestFillDoesNotRenewADeletionCheck(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		b := g.addRemoteBlob(1000)
+		g.members[1].requireRead(b)
+		_, err := g.Delete(t.Context(), b.id)
+		require.NoError(t, err)
+		time.Sleep(revalidationAge - time.Second)
+		g.members[0].requireRead(b)
+		time.Sleep(maxRecordAge - revalidationAge + time.Second)
+		requireError(t, g.members[0].get(b.path), http.StatusNotFound, "not_found")
+	})
+}
+
+func TestFillChecksRoleAndRange(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		id := g.addRemoteBlob(1000).id
+		sendFill := func(role identity.Role, first, count int) error {
+			return g.members[1].gateway.HandleFill(t.Context(), &rpc.Call{
+				Peer: identity.Peer{Role: role, ID: "x"}, Method: wire.MethodFill, Class: rpc.ClassRead,
+				Header: codec.Marshal(wire.FillRequest{ID: id, FirstStripe: first, StripeCount: count}),
+			})
+		}
+		require.ErrorContains(t, sendFill(identity.RoleNode, 0, 1), "may not call")
+		for _, run := range []stripeRun{{-1, 1}, {0, 0}, {0, 17}, {1 << 40, 1}} {
+			require.ErrorContains(t, sendFill(identity.RoleGateway, run.first, run.count), "invalid range")
+		}
+		require.Zero(t, g.getCallCount())
+	})
+}
+
+func TestLeavingGatewayMovesOnlyItsOwnShare(t *testing.T) {
+	newTable := func(count int) *homeTable {
+		view := &membership.View{Advice: membership.Advice{FillAddresses: map[string]string{}}}
+		for index := range count {
+			view.Advice.FillAddresses[fmt.Sprint("g", index)] = "address"
+		}
+		return &homeTable{getView: func() *membership.View { return view }}
+	}
+	before, after, counts := newTable(10), newTable(9), map[string]int{}
+	for index := range 10_000 {
+		id, stripe := blob.ID(blob.Sum(fmt.Append(nil, index/10))), index%10*homeStripeCount
+		homeID := before.selectHome(id, stripe, time.Now()).target.ID
+		if counts[homeID]++; homeID != "g9" {
+			require.Equal(t, homeID, after.selectHome(id, stripe, time.Now()).target.ID)
+		}
+	}
+	for _, count := range counts {
+		require.InDelta(t, 1000, count, 120)
+	}
+}
