@@ -56,7 +56,9 @@ type estimate struct {
 	secondsPerByte float64
 	missPenalties  [2]float64
 	isLinkLimited  bool
-	responseTime   time.Duration
+	// linkRate is what the node reports, and queueSeconds the time that it needs for its queue. Both are 0 unless isLinkLimited.
+	linkRate, queueSeconds float64
+	responseTime           time.Duration
 }
 
 // getEstimate uses defaultSecondsPerByte for a node without samples.
@@ -71,7 +73,10 @@ func (n *node) getEstimate(now time.Time, class rpc.Class, defaultSecondsPerByte
 	result.delay = n.latency.Seconds() + float64(queuedBytes)*result.secondsPerByte
 	if result.isLinkLimited = n.report.BytesPerSecond > 0; result.isLinkLimited {
 		// Other gateways' bytes drain at the link rate.
-		result.delay += max(0, float64(n.report.QueuedBytes)/float64(n.report.BytesPerSecond)-now.Sub(n.arrivalTime).Seconds())
+		result.linkRate = float64(n.report.BytesPerSecond)
+		otherSeconds := max(0, float64(n.report.QueuedBytes)/result.linkRate-now.Sub(n.arrivalTime).Seconds())
+		result.delay += otherSeconds
+		result.queueSeconds = otherSeconds + float64(queuedBytes)/result.linkRate
 	}
 	if n.transferCount > 0 {
 		// The longer the next sliver is overdue, the longer it is likely to take.

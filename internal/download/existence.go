@@ -104,7 +104,7 @@ func (f *fetch) sendInquiries() bool {
 			expectedFresh = expectedFresh.Union(r.witnessed)
 		}
 	}
-	needsFresh := expectedFresh.Count() < threshold
+	needsFresh := expectedFresh.Count() < threshold && (f.deferral != deferralAwaitingSize || f.hasLayout)
 	if !needsRecord && !needsProof && !needsFresh {
 		return true
 	}

@@ -52,6 +52,7 @@ type fetch struct {
 
 	requests    []*request // that have not ended
 	isStarted   bool       // the first slivers have been requested
+	deferral    deferralState
 	excluded    map[holderKey]bool
 	inquired    map[*node]bool
 	earlyMisses []holder // count against their nodes only if the blob turns out to exist
@@ -126,6 +127,7 @@ func (f *fetch) advance() (isDone bool, err error) {
 		f.acceptRecord(*f.existence.record)
 	}
 	f.verifyProofs()
+	f.checkDeferral()
 	f.hedgeRequests()
 	f.requests = slices.DeleteFunc(f.requests, func(r *request) bool { return r.isEnded })
 	isShort := false
@@ -173,9 +175,19 @@ func (f *fetch) requestSlivers() bool {
 	if len(demands) == 0 {
 		return true
 	}
+	s := f.downloader.newSelector(f.placement, f.now, f.Class, f.excluded)
+	if f.deferral < deferralActive {
+		switch f.decideDeferral(s); f.deferral {
+		case deferralAwaitingSize:
+			return true
+		case deferralActive:
+			s = f.downloader.newSelector(f.placement, f.now, f.Class, f.excluded)
+		default:
+		}
+	}
 	// A few nodes suffice for the record and the proof, which would otherwise add 2% to the bytes of a read.
 	isFirstRound := len(f.requests) == 0
-	for rank, chosen := range f.downloader.newSelector(f.placement, f.now, f.Class, f.excluded).assign(demands) {
+	for rank, chosen := range s.assign(demands) {
 		f.sendRequest(chosen, isFirstRound && rank < inquiryCount)
 	}
 	return len(f.getDemands()) == 0

@@ -8,7 +8,7 @@ import (
 type metrics struct {
 	requests, failedRequests, lateRequests, missingShards prometheus.Counter
 	sliverBytes, contentBytes                             prometheus.Counter
-	probes, budgetRefusals                                prometheus.Counter
+	probes, budgetRefusals, deferrals                     prometheus.Counter
 	lookups, audits, quarantines                          prometheus.Counter
 }
 
@@ -25,6 +25,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		contentBytes:   newCounter("content_bytes", "Content bytes decoded and verified."),
 		probes:         newCounter("probes", "Slivers requested only to measure a node that looks slow."),
 		budgetRefusals: newCounter("budget_refusals", "Hedges and probes that the retry budget refused."),
+		deferrals:      newCounter("deferrals", "Large fetches that gave way to other reads while the uplinks had a backlog."),
 		lookups:        newCounter("lookups", "Quorum lookups that decided whether a blob exists."),
 		audits:         newCounter("audits", "Groups fetched again because a decoded stripe did not match the blob ID."),
 		quarantines:    newCounter("quarantines", "Nodes quarantined for sending provably wrong data."),

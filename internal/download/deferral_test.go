@@ -1,0 +1,62 @@
+package download
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// offerLargeReads starts count whole reads, one per interval. Each takes 6 ms of all uplinks.
+func (c *testCluster) offerLargeReads(waitGroup *sync.WaitGroup, count int, interval time.Duration) (longest *time.Duration) {
+	var mutex sync.Mutex
+	longest = new(time.Duration)
+	for range count {
+		waitGroup.Go(func() {
+			duration := c.measureRange(wire.MaxReadStripes)
+			mutex.Lock()
+			defer mutex.Unlock()
+			*longest = max(*longest, duration)
+		})
+		time.Sleep(interval)
+	}
+	return longest
+}
+
+func (c *testCluster) measureRange(stripeCount int) time.Duration {
+	start := time.Now()
+	require.NoError(c.t, c.fetchRange(Request{StripeCount: stripeCount}))
+	return time.Since(start)
+}
+
+func TestBacklogOfLargeReadsDoesNotDelayASmallOne(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		require.Zero(t, testutil.ToFloat64(c.downloader.metrics.deferrals))
+		var waitGroup sync.WaitGroup
+		longest := c.offerLargeReads(&waitGroup, 50, time.Millisecond)
+		require.Less(t, c.measureRange(2), 40*time.Millisecond, "the backlog is 250 ms")
+		waitGroup.Wait()
+		require.Less(t, *longest, 300*time.Millisecond, "the uplinks stay busy")
+	})
+}
+
+func TestDeferralEndsInLastingOverloadAndResumesAfterIt(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		var waitGroup sync.WaitGroup
+		longest := c.offerLargeReads(&waitGroup, 250, 3*time.Millisecond)
+		c.offerLargeReads(&waitGroup, 100, 6*time.Millisecond)
+		deferralCount := testutil.ToFloat64(c.downloader.metrics.deferrals)
+		c.offerLargeReads(&waitGroup, 20, 6*time.Millisecond)
+		require.Equal(t, deferralCount, testutil.ToFloat64(c.downloader.metrics.deferrals))
+		waitGroup.Wait()
+		require.Less(t, *longest, 900*time.Millisecond, "the backlog is 750 ms")
+
+		c.offerLargeReads(&waitGroup, 20, time.Millisecond)
+		waitGroup.Wait()
+		require.Greater(t, testutil.ToFloat64(c.downloader.metrics.deferrals), deferralCount)
+	})
+}
