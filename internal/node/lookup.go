@@ -12,7 +12,7 @@ import (
 
 func (s *service) handleLookup(_ context.Context, call *rpc.Call, request *wire.LookupRequest) error {
 	partition := s.params.GetPartition(request.ID)
-	vote := wire.Vote{IsFresh: s.reconciler.IsFresh(partition)}
+	vote := wire.Vote{IsFresh: s.reconciler.IsFresh(partition), Clock: s.config.Now().UnixMilli()}
 	vote.Epoch, vote.Authoritative = s.reconciler.GetAuthority(partition)
 	if request.Reservation != nil && !vote.Authoritative.IsEmpty() {
 		if err := s.storeReservation(request.ID, *request.Reservation); err != nil {

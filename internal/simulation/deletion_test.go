@@ -145,8 +145,20 @@ func TestOnlyExpiredRecordsOfGenerationZeroAreCollected(t *testing.T) {
 		}
 		require.Equal(t, http.StatusNotFound, s.reader.readBlob(expired))
 		require.Equal(t, http.StatusNotFound, s.reader.readBlob(storedAgain), "the old disk has generation 0, without expiry")
-		require.Equal(t, http.StatusServiceUnavailable, s.writer.putBlob(expired, time.Minute), "the gateway's clock is 8 days behind")
+		require.Equal(t, http.StatusCreated, s.writer.putBlob(expired, time.Minute), "the gateway's clock is 8 days behind")
+		require.Greater(t, expired.certificates[0].Record.ExpiresAt, s.controllerClock.getTime().UnixMilli())
 		require.Equal(t, http.StatusCreated, s.writer.putBlob(expired, 0))
 		s.finishScript(saved, expired)
+	})
+}
+
+// The nodes' clocks decide on expiry, so a certificate by a slow gateway clock would expire early or at once.
+func TestGatewayClockThatIsBehindDoesNotShortenATTL(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.writer.clock.offset.Store(int64(-72 * time.Hour))
+		s.getNode('A').clock.offset.Store(int64(72 * time.Hour))
+		b := s.storeBlob(time.Hour)
+		require.WithinDuration(t, time.Now().Add(time.Hour), time.UnixMilli(b.certificates[0].Record.ExpiresAt), time.Second)
+		s.finishScript(b)
 	})
 }

@@ -45,6 +45,7 @@ func (u *Uploader) runOperation(
 			return nil, err
 		}
 		p.current, newest = tally.Record, tally.Record
+		p.clockLag = max(0, tally.GetNodeTime().Sub(u.config.Now()))
 		p.raiseGeneration(minGeneration)
 		if p.needsReservation(request.Reservation) {
 			request.Reservation = new(blob.NewReservation(id, p.record.Generation).Sign(u.config.WriterKey))

@@ -116,6 +116,8 @@ type plan struct {
 	// record is unsigned. If ttl is set, its expiry is raised to that long after the commit.
 	record blob.Record
 	ttl    *time.Duration
+	// clockLag is how far the gateway's clock is behind the nodes' clocks, which decide on expiry.
+	clockLag time.Duration
 	// current is the highest record that the lookup found, or nil.
 	current *blob.Record
 	// isStored skips the first phase. Pairs are then sent only to nodes that report them missing.
@@ -134,7 +136,7 @@ func (u *Uploader) signRecord(p plan, c *committee.Committee) blob.Record {
 	case *p.ttl == NoTTL:
 		record.ExpiresAt = blob.NoExpiry
 	default:
-		record.ExpiresAt = max(record.ExpiresAt, u.config.Now().UnixMilli()+p.ttl.Milliseconds())
+		record.ExpiresAt = max(record.ExpiresAt, u.config.Now().Add(p.clockLag).UnixMilli()+p.ttl.Milliseconds())
 	}
 	if current := p.current; current != nil && current.Generation == record.Generation &&
 		current.ExpiresAt == record.ExpiresAt && c.IsWriterKeyActive(current.WriterKey) {

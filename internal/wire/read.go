@@ -79,4 +79,6 @@ type Vote struct {
 	Authoritative committee.ShardSet `cbor:"4,keyasint"`
 	// Held is the shards whose pair the node stores.
 	Held committee.ShardSet `cbor:"5,keyasint"`
+	// Clock is the node's wall clock, in Unix milliseconds.
+	Clock int64 `cbor:"6,keyasint"`
 }

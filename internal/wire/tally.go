@@ -1,6 +1,10 @@
 package wire
 
 import (
+	"maps"
+	"slices"
+	"time"
+
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 )
@@ -23,6 +27,16 @@ type Tally struct {
 	Held committee.ShardSet
 	// Answered is the shards whose owner has replied or failed at least once.
 	Answered committee.ShardSet
+
+	// clocks has Vote.Clock for each shard that has voted.
+	clocks map[int]int64
+}
+
+// GetNodeTime returns a time that the clocks of f + 1 shards, and so that of an honest node, had
+// reached when they voted. It requires HasQuorum.
+func (t *Tally) GetNodeTime() time.Time {
+	clocks := slices.Sorted(maps.Values(t.clocks))
+	return time.UnixMilli(clocks[len(clocks)-t.Committee.Params.DecodeThreshold()])
 }
 
 // HasQuorum reports whether 2f + 1 authoritative shards have voted. Record then equals or
@@ -57,6 +71,12 @@ func (t *Tally) add(id blob.ID, owned committee.ShardSet, vote Vote) {
 		t.Live = t.Live.Union(authoritative)
 	} else {
 		t.Absent = t.Absent.Union(authoritative)
+	}
+	if t.clocks == nil {
+		t.clocks = map[int]int64{}
+	}
+	for shard := range authoritative.All() {
+		t.clocks[shard] = vote.Clock
 	}
 	if vote.IsFresh {
 		t.Fresh = t.Fresh.Union(owned)
