@@ -2,11 +2,11 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/lab/faultnode"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
 	"github.com/vanterra/gimbal/internal/wait"
 )
@@ -23,17 +23,22 @@ const (
 type phase struct {
 	name         string
 	chooseFaults func(*scheduler) []*fault
-	// isServing holds the faults until every gateway has stored and read blobs.
+	// isServing holds the faults until every gateway has stored and read blobs. Otherwise they
+	// exceed the fault model, and the cluster may refuse every request.
 	isServing bool
+	// isSettled injects the faults after a complete handover, when only owners count. Otherwise an
+	// epoch starts just before them.
+	isSettled bool
 }
 
 var phases = []phase{
-	{"f_shards_fail", chooseMaxNodeFaults, true},
-	{"all_controllers_kill", chooseEveryProcess("controller_kill"), true},
-	{"f_shards_fail", chooseMaxNodeFaults, true},
-	{"all_controllers_wipe", chooseEveryProcess("controller_wipe"), true},
-	{"f_shards_fail", chooseMaxNodeFaults, true},
-	{"all_processes_kill", chooseEveryProcess("kill", "gateway_kill", "controller_kill"), false},
+	{name: "f_shards_fail", chooseFaults: chooseMaxNodeFaults(faultKinds...), isServing: true},
+	{name: "all_controllers_kill", chooseFaults: chooseEveryProcess("controller_kill"), isServing: true},
+	{name: "all_nodes_pause", chooseFaults: chooseEveryProcess("pause")},
+	{name: "f_owners_down", chooseFaults: chooseMaxNodeFaults(getFaultKind("kill"), getFaultKind("pause")), isServing: true, isSettled: true},
+	{name: "all_controllers_wipe", chooseFaults: chooseEveryProcess("controller_wipe"), isServing: true},
+	{name: "all_nodes_lie", chooseFaults: chooseEveryProcess(string(faultnode.WrongMetadata))},
+	{name: "all_processes_kill", chooseFaults: chooseEveryProcess("kill", "gateway_kill", "controller_kill")},
 }
 
 func getFaultKind(name string) faultKind {
@@ -51,58 +56,58 @@ func chooseEveryProcess(kindNames ...string) func(*scheduler) []*fault {
 	}
 }
 
-// chooseMaxNodeFaults returns random faults of nodes that together have exactly f shards of some
-// partition and no more of any, or else as many as it found.
-func chooseMaxNodeFaults(s *scheduler) (best []*fault) {
-	kinds := slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return kind.role != identity.RoleNode })
-	nodes := s.getHealthyProcesses(identity.RoleNode)
-	for draw := 0; draw < maxPhaseDrawCount && countFailedShards(best) < params.MaxFaulty(); draw++ {
-		var faults []*fault
-		for _, index := range s.random.Perm(len(nodes)) {
-			extended := append(slices.Clone(faults), s.newFault(kinds[s.random.IntN(len(kinds))], nodes[index]))
-			if countFailedShards(extended) <= params.MaxFaulty() {
-				faults = extended
+// chooseMaxNodeFaults draws faults of nodes that together have exactly f shards of some partition
+// and no more of any, or else as many as it found.
+func chooseMaxNodeFaults(kinds ...faultKind) func(*scheduler) []*fault {
+	kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind faultKind) bool { return kind.role != identity.RoleNode })
+	return func(s *scheduler) (best []*fault) {
+		nodes := s.getHealthyProcesses(identity.RoleNode)
+		for draw := 0; draw < maxPhaseDrawCount && countFailedShards(best) < params.MaxFaulty(); draw++ {
+			var faults []*fault
+			for _, index := range s.random.Perm(len(nodes)) {
+				extended := append(slices.Clone(faults), s.newFault(kinds[s.random.IntN(len(kinds))], nodes[index]))
+				if countFailedShards(extended) <= params.MaxFaulty() {
+					faults = extended
+				}
+			}
+			if countFailedShards(faults) > countFailedShards(best) {
+				best = faults
 			}
 		}
-		if countFailedShards(faults) > countFailedShards(best) {
-			best = faults
-		}
+		return best
 	}
-	return best
 }
 
 func (s *scheduler) getHealthyProcesses(role identity.Role) []testbed.Process {
 	return slices.DeleteFunc(slices.Clone(s.lab.Processes), func(p testbed.Process) bool { return p.Peer.Role != role || s.isFaulty(p.Peer.ID) })
 }
 
-// runPhase starts an epoch, so that the faults meet a handover, and returns once they have ended.
+// runPhase returns once the phase's faults have ended.
 func (s *scheduler) runPhase(ctx context.Context, p phase) error {
 	if err := s.waitUntilHealed(ctx); err != nil {
 		return err
 	}
-	s.startEpoch(ctx)
-	// The shards must be counted in the last epoch of the rotation, since none may start during the phase.
-	if err := s.waitUntil(ctx, func() bool { return !s.status.HasRemainder }); err != nil {
-		return err
+	if !p.isSettled {
+		s.startEpoch(ctx)
 	}
-	var err error
-	for _, f := range p.chooseFaults(s) {
-		err = errors.Join(err, s.injectFault(f, 0))
-	}
-	s.Logger.Info("phase", "name", p.name, "failed_shards", countFailedShards(s.faults))
-	s.result.FaultCounts[p.name]++
+	// The shards must be counted in the last epoch of a rotation, since none may start during the phase.
+	err := s.waitUntil(ctx, func() bool { return !s.status.HasRemainder && (!p.isSettled || s.status.HandoverComplete) })
 	if err != nil {
 		return err
 	}
-	if p.isServing {
-		s.result.MaxFailedShardCount = max(s.result.MaxFailedShardCount, countFailedShards(s.faults))
-		for deadline := time.Now().Add(maxFaultDuration); time.Now().Before(deadline); wait.Sleep(ctx, faultPeriod) {
+	s.phase = &p
+	defer func() { s.phase, s.faultTime = nil, time.Now() }()
+	for _, f := range p.chooseFaults(s) {
+		if err := s.injectFault(f, 0); err != nil {
+			return err
+		}
+	}
+	s.Logger.Info("phase", "name", p.name, "failed_shards", countFailedShards(s.faults))
+	s.result.FaultCounts[p.name]++
+	for deadline := time.Now().Add(maxFaultDuration); time.Now().Before(deadline) && wait.Sleep(ctx, stepPeriod); {
+		if p.isServing {
 			s.workload.verifyService(ctx, s.random, phaseSampleSize)
 		}
 	}
-	s.isOutage = !p.isServing
-	err = s.waitUntilHealed(ctx)
-	s.isOutage = false
-	s.faultTime = time.Now()
-	return err
+	return s.waitUntilHealed(ctx)
 }

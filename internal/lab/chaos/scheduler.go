@@ -27,7 +27,7 @@ const (
 	// two replaced nodes. Faults and rotations start only while that many more shards may fail.
 	rotationShardCount = 8
 	// faultsPerPhase is how many random faults separate two phases.
-	faultsPerPhase = 12
+	faultsPerPhase = 10
 )
 
 // fault is an injected fault whose shards count as failed.
@@ -57,8 +57,8 @@ type scheduler struct {
 	pendingKinds              []faultKind
 	rotationTime, faultTime   time.Time
 	rotationCount, faultCount uint64
-	// isOutage is set while more than f shards are down on purpose. None of them loses data.
-	isOutage bool
+	// phase is nil between phases.
+	phase *phase
 }
 
 // runFaults returns after Duration or EpochCount, with faults still in place.
@@ -127,7 +127,7 @@ func (s *scheduler) runStep(ctx context.Context) (isObserved bool, err error) {
 	for _, f := range s.faults {
 		s.updateShards(f)
 	}
-	if !s.isOutage {
+	if s.phase == nil || s.phase.isServing {
 		s.result.MaxFailedShardCount = max(s.result.MaxFailedShardCount, countFailedShards(s.faults))
 	}
 	s.faults = slices.DeleteFunc(s.faults, s.hasRecovered)
@@ -165,7 +165,8 @@ func (s *scheduler) updateShards(f *fault) {
 	}
 	for partition := range f.shards {
 		for shard := range params.ShardCount {
-			if slices.Contains(s.committee.GetSlot(partition, shard).GetHolders(), committee.NodeID(f.process.Peer.ID)) {
+			slot, node := s.committee.GetSlot(partition, shard), committee.NodeID(f.process.Peer.ID)
+			if slot.Owner == node || (s.phase == nil || !s.phase.isSettled) && slices.Contains(slot.GetHolders(), node) {
 				f.shards[partition] = f.shards[partition].With(shard)
 			}
 		}
