@@ -190,8 +190,7 @@ func (s *serverConnection) handleFrame(reader *frameReader, f *frame) error {
 		s.mutex.Lock()
 		call.cancel = cancel
 		s.mutex.Unlock()
-		s.endpoint.goroutines.Go(func() {
-			growStack()
+		s.endpoint.workers.startTask(func() {
 			err := s.handler(ctx, call)
 			cancel()
 			request.Release()

@@ -3,7 +3,6 @@ package rpc
 import (
 	"fmt"
 	"math"
-	"runtime"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/bufferpool"
@@ -38,10 +37,7 @@ func (c *connection) claimWriter() bool {
 func (c *connection) startWriter() {
 	if c.claimWriter() {
 		// The reader is still counted in the wait group, because it sets err before it ends.
-		c.endpoint.goroutines.Go(func() {
-			growStack()
-			c.writeFrames()
-		})
+		c.endpoint.workers.startTask(c.writeFrames)
 	}
 }
 
@@ -124,14 +120,6 @@ func (c *connection) writeFrames() {
 		bufferpool.Put(batch)
 	}
 	c.isWriting = false
-}
-
-// growStack gives a new goroutine a 16 KiB stack in one step, while there are few frames to adjust.
-//
-//go:noinline
-func growStack() {
-	var padding [9 << 10]byte
-	runtime.KeepAlive(&padding)
 }
 
 func (c *connection) hasEmptyMessage() bool {
