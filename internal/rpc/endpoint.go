@@ -29,7 +29,6 @@ type Endpoint struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	workers    workerPool
 
 	uplink          uplink
 	downlink        downlink
@@ -73,7 +72,6 @@ func NewEndpoint(config Config) *Endpoint {
 		Name: "gimbal_rpc_credit_bytes_per_second", Help: "Rate at which the classes below reads may arrive.",
 	}, e.downlink.getRate)
 	e.ctx, e.cancel = context.WithCancel(context.Background())
-	e.workers.goroutines = &e.goroutines
 	e.goroutines.Go(e.runTicker)
 	return e
 }
@@ -104,7 +102,6 @@ func (e *Endpoint) Close() {
 		c.closeLocked(ErrClosed)
 		c.mutex.Unlock()
 	}
-	e.workers.close()
 	e.goroutines.Wait()
 	e.uplink.timer.Stop()
 	e.downlink.timer.Stop()

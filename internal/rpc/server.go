@@ -190,7 +190,8 @@ func (s *serverConnection) handleFrame(reader *frameReader, f *frame) error {
 		s.mutex.Lock()
 		call.cancel = cancel
 		s.mutex.Unlock()
-		s.endpoint.workers.startTask(func() {
+		s.endpoint.goroutines.Go(func() {
+			growStack()
 			err := s.handler(ctx, call)
 			cancel()
 			request.Release()

@@ -3,6 +3,7 @@ package rpc
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/bufferpool"
@@ -37,7 +38,10 @@ func (c *connection) claimWriter() bool {
 func (c *connection) startWriter() {
 	if c.claimWriter() {
 		// The reader is still counted in the wait group, because it sets err before it ends.
-		c.endpoint.workers.startTask(c.writeFrames)
+		c.endpoint.goroutines.Go(func() {
+			growStack()
+			c.writeFrames()
+		})
 	}
 }
 
@@ -120,6 +124,14 @@ func (c *connection) writeFrames() {
 		bufferpool.Put(batch)
 	}
 	c.isWriting = false
+}
+
+// growStack gives a new goroutine a 16 KiB stack in one step, while there are few frames to adjust.
+//
+//go:noinline
+func growStack() {
+	var padding [9 << 10]byte
+	runtime.KeepAlive(&padding)
 }
 
 func (c *connection) hasEmptyMessage() bool {
