@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -28,6 +29,10 @@ import (
 // gatewayGCPercent is below Go's default of 100, which would let garbage double the cache and the
 // buffers. They hold no pointers, so collections are cheap.
 const gatewayGCPercent = 40
+
+// gatewayBallastSize is an allocation that is never touched, and so takes no memory. It lets 26 MiB more garbage
+// accumulate, which keeps a gateway with a small heap from collecting many times a second.
+const gatewayBallastSize = 64 << 20
 
 // GatewayConfig holds the settings of a gateway.
 type GatewayConfig struct {
@@ -56,6 +61,7 @@ func RunGateway(ctx context.Context, directory string, config GatewayConfig) err
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gatewayGCPercent)
+		defer runtime.KeepAlive(make([]byte, gatewayBallastSize))
 	}
 	return runProcess(ctx, directory, identity.RoleGateway, config.Config, func(ctx context.Context, p *process) error {
 		return p.runGateway(ctx, config)
