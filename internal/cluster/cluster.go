@@ -133,7 +133,7 @@ func (c *Cluster) newProcess(peer identity.Peer, spec ProcessSpec, options Start
 			info.Command = append(info.Command, "--epoch", options.EpochDuration.String())
 		}
 	case identity.RoleNode:
-		info.Command = append(info.Command, "--threads", strconv.Itoa(getThreadCount(runtime.GOMAXPROCS(0), len(c.Spec.Nodes))))
+		info.Command = append(info.Command, "--threads", strconv.Itoa(c.getThreadCount(options)))
 	case identity.RoleGateway:
 		info.URL = getURL(spec.Address)
 		info.Command = append(info.Command, "--listen", cmp.Or(spec.Listen, spec.Address))
@@ -147,10 +147,16 @@ func (c *Cluster) newProcess(peer identity.Peer, spec ProcessSpec, options Start
 	return &Process{Peer: peer, LogPath: filepath.Join(directory, "log"), logger: c.logger, info: info}
 }
 
-// getThreadCount returns GOMAXPROCS for each of nodeCount nodes that share coreCount cores. A node may
-// use twice its share, and two threads at least, but not every core: idle Go schedulers spin.
-func getThreadCount(coreCount, nodeCount int) int {
-	return min(coreCount, max(2, 2*coreCount/nodeCount))
+// getThreadCount returns GOMAXPROCS for each node on this machine. A node may use twice its share of the cores, but not
+// every core: each request wakes an idle Go scheduler, which then spins. With one thread there is none to wake.
+func (c *Cluster) getThreadCount(options StartOptions) int {
+	coreCount, nodeCount := runtime.GOMAXPROCS(0), 0
+	for _, spec := range c.Spec.Nodes {
+		if options.Include == nil || options.Include(identity.Peer{Role: identity.RoleNode, ID: spec.ID}) {
+			nodeCount++
+		}
+	}
+	return min(coreCount, max(1, 2*coreCount/max(1, nodeCount)))
 }
 
 // GetProcess returns the started process with the given ID, or nil.
