@@ -106,12 +106,13 @@ func (c *Cluster) Start(options StartOptions) (err error) {
 			c.Spec.Gateways[i].Address, c.Spec.Gateways[i].Listen = address, address
 		}
 	}
+	nodeThreadCount := c.getThreadCount(options)
 	for role, spec := range c.Spec.All() {
 		peer := identity.Peer{Role: role, ID: spec.ID}
 		if options.Include != nil && !options.Include(peer) {
 			continue
 		}
-		process := c.newProcess(peer, *spec, options)
+		process := c.newProcess(peer, *spec, options, nodeThreadCount)
 		if err := process.Start(); err != nil {
 			return err
 		}
@@ -120,7 +121,7 @@ func (c *Cluster) Start(options StartOptions) (err error) {
 	return nil
 }
 
-func (c *Cluster) newProcess(peer identity.Peer, spec ProcessSpec, options StartOptions) *Process {
+func (c *Cluster) newProcess(peer identity.Peer, spec ProcessSpec, options StartOptions, nodeThreadCount int) *Process {
 	directory := GetProcessDirectory(c.Directory, peer)
 	metricsAddress := cmp.Or(spec.MetricsListen, daemon.GetDefaultMetricsAddress(cmp.Or(spec.Listen, spec.Address)))
 	info := ProcessInfo{
@@ -133,7 +134,7 @@ func (c *Cluster) newProcess(peer identity.Peer, spec ProcessSpec, options Start
 			info.Command = append(info.Command, "--epoch", options.EpochDuration.String())
 		}
 	case identity.RoleNode:
-		info.Command = append(info.Command, "--threads", strconv.Itoa(c.getThreadCount(options)))
+		info.Command = append(info.Command, "--threads", strconv.Itoa(nodeThreadCount))
 	case identity.RoleGateway:
 		info.URL = getURL(spec.Address)
 		info.Command = append(info.Command, "--listen", cmp.Or(spec.Listen, spec.Address))
