@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// fillReplyTimeout detects a home that is paused or disconnected, and fillTimeout one that is slow.
+	// A home that sends nothing to this gateway for fillReplyTimeout after a request is paused or
+	// disconnected. fillTimeout detects one that is slow.
 	// Both leave the nodes time to answer within firstByteTimeout.
 	fillReplyTimeout = 100 * time.Millisecond
 	fillTimeout      = 700 * time.Millisecond
@@ -27,12 +28,14 @@ var errFillTimeout = errors.New("the home gateway did not answer in time")
 
 // fillReceiver queues the reply of one fill for the goroutine of its fetch.
 type fillReceiver struct {
+	home  *home
 	parts chan rpc.Part // closed after err is set
 	err   error
 }
 
 // OnPart implements rpc.Receiver. It drops the parts that the request did not ask for.
 func (r *fillReceiver) OnPart(part rpc.Part) {
+	r.home.partCount.Add(1)
 	select {
 	case r.parts <- part:
 	default:
@@ -49,7 +52,7 @@ func (r *fillReceiver) OnDone(err error) {
 // fillFromHome obtains the record and the stripes of f from its home, and verifies them. After an
 // error, f must ask the nodes: only their votes can establish that a blob is absent (invariant I5).
 func (f *fetch) fillFromHome(ctx context.Context) error {
-	receiver := &fillReceiver{parts: make(chan rpc.Part, 2+f.request.StripeCount)}
+	receiver := &fillReceiver{home: f.home, parts: make(chan rpc.Part, 2+f.request.StripeCount)}
 	call := f.fetcher.fill.Endpoint.Start(f.home.target, rpc.Request{
 		Method: wire.MethodFill, Class: f.request.Class, Priority: f.request.StartTime.UnixNano(),
 		Header: codec.Marshal(wire.FillRequest{ID: f.request.ID, FirstStripe: f.request.FirstStripe, StripeCount: f.request.StripeCount}),
@@ -67,14 +70,21 @@ func (f *fetch) fillFromHome(ctx context.Context) error {
 }
 
 func (f *fetch) receiveFill(ctx context.Context, receiver *fillReceiver) error {
-	timer := time.NewTimer(fillReplyTimeout)
-	defer timer.Stop()
-	for partIndex := 0; ; partIndex++ {
+	timeout := fillTimeout
+	if f.ticket.isStream {
+		timeout = streamFillTimeout
+	}
+	replyDeadline, deadline, initialPartCount := time.After(fillReplyTimeout), time.After(timeout), f.home.partCount.Load()
+	for partIndex := 0; ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-timer.C:
+		case <-deadline:
 			return errFillTimeout
+		case <-replyDeadline:
+			if partIndex == 0 && len(receiver.parts) == 0 && f.home.partCount.Load() == initialPartCount {
+				return errFillTimeout
+			}
 		case part, isOpen := <-receiver.parts:
 			if !isOpen {
 				if receiver.err == nil && (!f.isSizeKnown || partIndex != 2+f.getStripeCount()) {
@@ -83,19 +93,15 @@ func (f *fetch) receiveFill(ctx context.Context, receiver *fillReceiver) error {
 				return receiver.err
 			}
 			var err error
-			switch {
-			case partIndex == 0 && f.ticket.isStream:
-				timer.Reset(streamFillTimeout)
-			case partIndex == 0:
-				timer.Reset(fillTimeout - time.Since(f.ticket.admissionTime))
-			case partIndex == 1:
+			if partIndex == 1 {
 				err = f.acceptFillRecord(part)
-			default:
+			} else if partIndex > 1 {
 				err = f.acceptFillStripe(partIndex-2, part)
 			}
 			if part.Release(); err != nil {
 				return err
 			}
+			partIndex++
 		}
 	}
 }

@@ -25,6 +25,8 @@ const (
 type home struct {
 	target rpc.Target
 	seed   uint64
+	// partCount counts the reply parts received from it.
+	partCount atomic.Uint64
 	// retryTime is when the next fill may test the home, or nil unless its last fill failed.
 	retryTime atomic.Pointer[time.Time]
 }
