@@ -130,3 +130,12 @@ func TestStuckFetchesDoNotKeepHealthyReadsOut(t *testing.T) {
 		require.Equal(t, len(clients), countComplete(clients))
 	})
 }
+
+func TestRecordWithoutStripesDoesNotPostponeTheRefusal(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.latency, h.bytesPerSecond = 800*time.Millisecond, 1
+		startTime := time.Now()
+		requireError(t, h.get(h.addBlob(loadBlobSize).path), http.StatusServiceUnavailable, "unavailable")
+		require.Equal(t, firstByteTimeout, time.Since(startTime))
+	})
+}

@@ -33,7 +33,8 @@ type fetch struct {
 	// lingerTimer holds a subscription on behalf of a retry.
 	lingerTimer *time.Timer
 
-	// progressTime is when the fetch last received something, as the time since fetcher.creationTime.
+	// progressTime is when the fetch last received a stripe, as the time since fetcher.creationTime. A record
+	// does not count: it arrives even in overload, and would postpone the refusal.
 	progressTime atomic.Int64
 	received     []receivedStripe // only for the goroutine of the fetch
 	isFilled     bool             // likewise; the stripes came from the home
@@ -76,7 +77,6 @@ func (f *fetch) OnRecord(record blob.Record) {
 
 // setRecord keeps the first record: the nodes send another after a fill that failed midway.
 func (f *fetch) setRecord(record validatedRecord) {
-	f.recordProgress()
 	if f.isSizeKnown {
 		return
 	}

@@ -260,7 +260,9 @@ func (r *blobReader) waitFor(f *fetch, event <-chan struct{}) error {
 			}
 		}
 		remaining := timeout - time.Since(progressTime)
-		if remaining <= 0 {
+		if remaining <= 0 && progressTime.After(r.demand.startTime) {
+			return errNoProgress
+		} else if remaining <= 0 {
 			return r.fetcher.describeTimeout(f)
 		}
 		select {
