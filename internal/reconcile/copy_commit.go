@@ -26,6 +26,8 @@ func (r *Reconciler) writeGroup(group *groupCopy, pairGroup []byte, method strin
 		if pair.writer, err = r.config.Store.CreatePair(pair.metadata, pair.slot.shard, pair.record.Generation); err != nil {
 			return err
 		}
+		// A pair that was written after the expiry would count as a new upload, and be collected late.
+		pair.writer.LimitUpdateTime(pair.record.ExpiresAt)
 	}
 	err = pair.writer.WriteGroup(group.group, pairGroup)
 	if errors.Is(err, blob.ErrMismatch) {

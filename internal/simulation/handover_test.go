@@ -46,6 +46,21 @@ func TestBlobExpiresDuringTheCopy(t *testing.T) {
 	})
 }
 
+func TestPairThatIsCopiedAfterItsExpiryIsCollectedWithTheOthers(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(10 * time.Second)
+		s.refuseMessages(message.isTransfer)
+		s.moveSlots("A", "E")
+		s.advanceTime(2 * time.Minute)
+		s.clearFilter()
+		s.waitForState('E', control.NodeActive)
+		require.True(t, s.holdsPair('E', b), "I4: no committee has started since the expiry")
+		s.advanceEpoch()
+		s.advanceTime(10 * time.Second)
+		require.False(t, s.holdsPair('E', b))
+	})
+}
+
 func TestSourceKeepsPairsWhileTheReceiverFails(t *testing.T) {
 	for name, fail := range map[string]func(*nodeHost){
 		"full disk": func(n *nodeHost) { n.disk.writeError.Store(uintptr(syscall.ENOSPC)) },

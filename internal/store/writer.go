@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,8 @@ type PairWriter struct {
 	id       blob.ID
 	pair     Pair
 	segment  *segment
+	// maxUpdateTime limits Pair.UpdatedAt, in Unix milliseconds.
+	maxUpdateTime int64
 
 	lastWriteTime atomic.Int64 // Unix nanoseconds
 	missingCount  atomic.Int64
@@ -49,7 +52,7 @@ func (s *Store) CreatePair(metadata *blob.Metadata, shard int, generation uint32
 	}
 	w := &PairWriter{
 		store: s, metadata: metadata, id: metadata.ID(), groups: make([]writerGroup, layout.GroupCount()),
-		pair: Pair{Shard: shard, Generation: generation, BlobSize: layout.Size},
+		pair: Pair{Shard: shard, Generation: generation, BlobSize: layout.Size}, maxUpdateTime: math.MaxInt64,
 	}
 	var err error
 	if w.segment, w.pair.location, err = s.allocateExtent(s.getPairLength(w.pair), false); err != nil {
@@ -105,6 +108,10 @@ func (w *PairWriter) WriteGroup(group int, pairGroup []byte) error {
 	return nil
 }
 
+// LimitUpdateTime keeps Commit from advancing Pair.UpdatedAt past unixMilli. It must not run
+// concurrently with Commit.
+func (w *PairWriter) LimitUpdateTime(unixMilli int64) { w.maxUpdateTime = unixMilli }
+
 // IsComplete reports whether every group has been written.
 func (w *PairWriter) IsComplete() bool { return w.missingCount.Load() == 0 }
 
@@ -153,9 +160,15 @@ func (w *PairWriter) addToIndex() (isIndexed bool, err error) {
 	err = w.store.updateEntry(w.id, func(entry Entry) (Entry, bool) {
 		pair := w.pair
 		pair.UpdatedAt = time.Unix(0, w.store.config.Now().UnixNano())
+		if pair.UpdatedAt.UnixMilli() > w.maxUpdateTime {
+			pair.UpdatedAt = time.UnixMilli(w.maxUpdateTime)
+		}
 		// The new copy wins: it was just verified, and the old one may have rotted.
 		if existing, found := entry.GetPair(pair.Shard); found {
 			pair.Generation = max(pair.Generation, existing.Generation)
+			if existing.UpdatedAt.After(pair.UpdatedAt) {
+				pair.UpdatedAt = existing.UpdatedAt
+			}
 		}
 		isIndexed = true
 		return entry.withPair(pair), true
