@@ -61,14 +61,22 @@ func (d *disk) schedulePowerLoss(writeCount int, onPowerLoss func()) {
 // cloneSynced returns what a power loss would leave in the worst case.
 func (d *disk) cloneSynced() *vfs.MemFS { return d.memory.CrashClone(vfs.CrashCloneCfg{}) }
 
-func listFiles(fs vfs.FS, directory string) (paths []string) {
+// listFiles returns the files under directory that are not empty.
+func listFiles(fs vfs.FS, directory string) []string {
+	return slices.DeleteFunc(listAllFiles(fs, directory), func(path string) bool {
+		info, err := fs.Stat(path)
+		return err != nil || info.Size() == 0
+	})
+}
+
+func listAllFiles(fs vfs.FS, directory string) (paths []string) {
 	names, _ := fs.List(directory) // a missing directory has no files
 	slices.Sort(names)
 	for _, name := range names {
 		path := fs.PathJoin(directory, name)
 		if info, err := fs.Stat(path); err == nil && info.IsDir() {
-			paths = append(paths, listFiles(fs, path)...)
-		} else if err == nil && info.Size() > 0 {
+			paths = append(paths, listAllFiles(fs, path)...)
+		} else if err == nil {
 			paths = append(paths, path)
 		}
 	}

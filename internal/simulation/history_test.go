@@ -46,9 +46,17 @@ type timedCertificate struct {
 
 func (w *world) newBlob(size int) *blobHistory {
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	seed := blob.Sum(fmt.Append(nil, w.seed, len(w.blobs)))
+	w.mutex.Unlock()
 	content := make([]byte, size)
-	_, _ = rand.NewChaCha8(blob.Sum(fmt.Append(nil, w.seed, len(w.blobs)))).Read(content) // cannot fail
+	_, _ = rand.NewChaCha8(seed).Read(content) // cannot fail
+	return w.addBlob(content)
+}
+
+// addBlob returns the history of content, which it creates if needed.
+func (w *world) addBlob(content []byte) *blobHistory {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	id := blob.ID(blob.Sum(content))
 	if w.blobs[id] == nil {
 		name := fmt.Sprintf("b%d/p%d/%.6s", len(w.blobs), w.params.GetPartition(id), id)

@@ -39,6 +39,8 @@ type worldConfig struct {
 	evictsNodes             bool
 	// isExpiryUnused means that no blob expires, so a wrong clock is not a failure.
 	isExpiryUnused bool
+	// prepare, if set, runs before any process starts.
+	prepare func(*world)
 }
 
 // world is a cluster and its checkers. One goroutine drives it: only that one may start and stop
@@ -92,6 +94,9 @@ func runWorld(t *testing.T, config worldConfig, test func(*world)) {
 		w.stateStore = &observedStore{&control.MemoryStore{}, w}
 		w.network.SetDelay(time.Millisecond, 3*time.Millisecond)
 		w.createHosts()
+		if config.prepare != nil {
+			config.prepare(w)
+		}
 		defer w.stopProcesses()
 		w.startController()
 		for _, n := range w.nodes {
@@ -151,6 +156,12 @@ func (w *world) logf(format string, arguments ...any) {
 
 func (w *world) logfLocked(format string, arguments ...any) {
 	fmt.Fprintf(&w.trace, "%8.3f %s\n", time.Since(w.startTime).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+func (w *world) getTrace() string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.trace.String()
 }
 
 // reportViolation fails the test. Any goroutine may call it, also with w.mutex held.

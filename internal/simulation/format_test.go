@@ -1,0 +1,191 @@
+package simulation
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"flag"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/durable"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// A fixture is an archive with a directory for the disk of each node, and these two files.
+const (
+	fixturePattern       = "testdata/format-*.zip"
+	fixtureManifestPath  = "manifest.json"
+	fixtureStateFilePath = "controller-state"
+)
+
+var fixtureOutputPath = flag.String("write-fixture", "", "write a fixture of the current disk formats to this new file")
+
+// fixtureBlob describes one blob of a fixture.
+type fixtureBlob struct {
+	// The content is Size bytes of a repeated Text, so that the archive compresses it.
+	Text string
+	Size int
+	// Certificate is the last one. It is empty unless IsReadable.
+	Certificate []byte
+	IsReadable  bool
+}
+
+func (f fixtureBlob) getContent() []byte {
+	return bytes.Repeat([]byte(f.Text), f.Size/len(f.Text)+1)[:f.Size]
+}
+
+func newFixtureConfig() worldConfig {
+	config := newScriptConfig(blob.DefaultStripeSize)
+	config.params.PartitionCount = 2
+	return config
+}
+
+// TestWriteFixture is the generator; see docs/disk-format.md.
+func TestWriteFixture(t *testing.T) {
+	if *fixtureOutputPath == "" {
+		t.Skip("-write-fixture is not set")
+	}
+	runWorld(t, newFixtureConfig(), func(w *world) {
+		manifest, err := json.MarshalIndent(newScript(w).storeFixtureBlobs(), "", "  ")
+		require.NoError(w.t, err)
+		state, _, err := w.stateStore.Load(w.t.Context())
+		require.NoError(w.t, err)
+		files := map[string][]byte{fixtureManifestPath: manifest, fixtureStateFilePath: state}
+		for _, n := range w.nodes {
+			image := n.disk.cloneSynced()
+			for _, filePath := range listAllFiles(image, "/") {
+				files[n.peer.ID+filePath], err = durable.ReadFile(image, filePath)
+				require.NoError(w.t, err)
+			}
+		}
+		writeArchive(w.t, *fixtureOutputPath, files)
+	})
+}
+
+// storeFixtureBlobs leaves the cluster in an unfinished handover, with entries in both Pebble's tables
+// and its log.
+func (s script) storeFixtureBlobs() (blobs []fixtureBlob) {
+	addBlob := func(text string, size int, isReadable bool, write func(*blobHistory)) {
+		entry := fixtureBlob{Text: text, Size: size, IsReadable: isReadable}
+		b := s.addBlob(entry.getContent())
+		if write(b); isReadable {
+			entry.Certificate = b.certificates[len(b.certificates)-1].Bytes()
+		}
+		blobs = append(blobs, entry)
+	}
+	put := func(b *blobHistory) { require.Equal(s.t, http.StatusCreated, s.writer.putBlob(b, 0)) }
+	putAndDelete := func(b *blobHistory) { put(b); require.Equal(s.t, http.StatusNoContent, s.writer.deleteBlob(b)) }
+	addBlob("empty", 0, true, put)
+	addBlob("one byte", 1, true, put)
+	addBlob("two groups ", s.params.GroupSize()+100_000, true, put)
+	addBlob("deleted ", 1000, false, putAndDelete)
+	addBlob("stored again ", 1000, true, func(b *blobHistory) { putAndDelete(b); put(b) })
+	s.requireConverged(time.Minute)
+	for _, n := range s.nodes {
+		n.stop()
+		n.start()
+	}
+	s.requireConverged(time.Minute)
+	addBlob("with expiry ", 3000, true, func(b *blobHistory) {
+		require.Equal(s.t, http.StatusCreated, s.writer.putBlob(b, 24*time.Hour))
+	})
+	s.refuseMessages(message.isTransfer)
+	s.applyChange(control.Change{Drain: getNodeIDs("A"), Activate: getNodeIDs("E")})
+	addBlob("two stripes ", s.params.StripeSize+1, true, put)
+	s.refuseMessages(func(m message) bool { return m.isTransfer() || m.method == wire.MethodCommit })
+	addBlob("pending ", 1000, false, func(b *blobHistory) {
+		require.Equal(s.t, http.StatusServiceUnavailable, s.writer.putBlob(b, 0))
+	})
+	return blobs
+}
+
+func writeArchive(t *testing.T, outputPath string, files map[string][]byte) {
+	output, err := os.OpenFile(outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	require.NoError(t, err)
+	archive := zip.NewWriter(output)
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		file, err := archive.Create(name)
+		require.NoError(t, err)
+		_, err = file.Write(files[name])
+		require.NoError(t, err)
+	}
+	require.NoError(t, archive.Close())
+	require.NoError(t, output.Close())
+}
+
+// A change of format must keep this passing for every fixture, by migrating the old data.
+func TestClusterStartsFromEveryFixture(t *testing.T) {
+	t.Parallel()
+	paths, err := fs.Glob(os.DirFS("."), fixturePattern)
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, fixturePath := range paths {
+		archive, err := zip.OpenReader(fixturePath)
+		require.NoError(t, err)
+		defer archive.Close()
+		var manifest []fixtureBlob
+		config := newFixtureConfig()
+		config.prepare = func(w *world) { manifest = w.loadFixture(archive) }
+		runWorld(t, config, func(w *world) {
+			require.EqualValues(w.t, 2, w.getLatestCommittee().Epoch)
+			w.requireConverged(time.Minute)
+			for _, entry := range manifest {
+				expected := map[bool]int{true: http.StatusOK, false: http.StatusNotFound}[entry.IsReadable]
+				require.Equal(w.t, expected, w.gateways[0].readBlob(w.addBlob(entry.getContent())), "%s: %s", fixturePath, entry.Text)
+			}
+			// Each half of the shards must decode alone, so that the parity slivers are read too.
+			for _, half := range []string{"BC", "DE"} {
+				for _, name := range half {
+					w.getNode(name).stop()
+				}
+				w.requireReadable(slices.Collect(maps.Values(w.blobs))...)
+				for _, name := range half {
+					w.getNode(name).start()
+				}
+			}
+			// The product hides an unreadable file by recovering without it.
+			require.NotRegexp(w.t, "corrupt|damaged|rebuilding", w.getTrace())
+		})
+	}
+}
+
+// loadFixture fills the disks and the controller's store, and tells the checkers of the certificates.
+func (w *world) loadFixture(archive *zip.ReadCloser) (manifest []fixtureBlob) {
+	for _, file := range archive.File {
+		content, err := fs.ReadFile(archive, file.Name)
+		require.NoError(w.t, err)
+		switch id, filePath, _ := strings.Cut(file.Name, "/"); file.Name {
+		case fixtureManifestPath:
+			require.NoError(w.t, json.Unmarshal(content, &manifest))
+		case fixtureStateFilePath:
+			_, err = w.stateStore.CompareAndSwap(w.t.Context(), 0, content)
+			require.NoError(w.t, err)
+		default:
+			memory := w.hosts[id].disk.memory
+			require.NoError(w.t, durable.CreateDirectory(memory, path.Dir("/"+filePath)))
+			require.NoError(w.t, durable.WriteFile(memory, "/"+filePath, content))
+		}
+	}
+	for _, entry := range manifest {
+		if b := w.addBlob(entry.getContent()); entry.IsReadable {
+			certificate, err := committee.ParseCertificate(entry.Certificate, getPublicKey(clusterKey))
+			require.NoError(w.t, err)
+			require.Equal(w.t, b.id, certificate.Record.ID)
+			b.certificates, b.highestSent = []timedCertificate{{certificate, time.Now()}}, &certificate.Record
+		}
+	}
+	return manifest
+}
