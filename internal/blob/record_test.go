@@ -2,6 +2,7 @@ package blob
 
 import (
 	"crypto/ed25519"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,6 +50,25 @@ func FuzzUnmarshalRecord(f *testing.F) {
 		var parsed Record
 		if parsed.UnmarshalBinary(data) == nil {
 			require.Equal(t, data, parsed.Bytes())
+		}
+	})
+}
+
+func TestReservationHasItsOwnIDInTheSamePartition(t *testing.T) {
+	id, params := ID{200, 100, 3}, Params{PartitionCount: 255}
+	reservation := NewReservation(id, 6)
+	require.NotEqual(t, id, reservation.ID)
+	require.NotEqual(t, id, GetReservationID(reservation.ID))
+	require.Equal(t, params.GetPartition(id), params.GetPartition(reservation.ID))
+	require.EqualValues(t, 6, reservation.GetReservedGeneration())
+	require.True(t, reservation.IsTombstone() && NewReservation(id, 7).Supersedes(reservation))
+}
+
+func FuzzParseID(f *testing.F) {
+	f.Add(strings.Repeat("aF", HashSize))
+	f.Fuzz(func(t *testing.T, text string) {
+		if id, err := ParseID(text); err == nil {
+			require.Equal(t, strings.ToLower(text), id.String())
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package committee_test
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"slices"
 	"testing"
@@ -152,4 +153,16 @@ func BenchmarkCommittee(b *testing.B) {
 			b.ReportMetric(float64(len(c.current.Bytes())), "encoded-bytes")
 		})
 	}
+}
+
+func FuzzUnmarshalShardSet(f *testing.F) {
+	f.Add([]byte{1, 0, 255, 0})
+	f.Add(make([]byte, 33))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var set committee.ShardSet
+		require.Equal(t, len(data) <= 32, set.UnmarshalBinary(data) == nil)
+		if encoded, _ := set.MarshalBinary(); len(data) <= 32 {
+			require.Equal(t, string(bytes.TrimRight(data, "\x00")), string(encoded))
+		}
+	})
 }

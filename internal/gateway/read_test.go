@@ -191,3 +191,14 @@ func FuzzParseRange(f *testing.F) {
 		}
 	})
 }
+
+func FuzzMatchEntityTag(f *testing.F) {
+	f.Add(`W/"a,b", "id"`)
+	f.Fuzz(func(t *testing.T, value string) {
+		const tag = `"id"`
+		isStrongMatch, isWeakMatch := matchEntityTag([]string{value}, tag, false), matchEntityTag([]string{value}, tag, true)
+		require.True(t, isWeakMatch || !isStrongMatch)
+		require.True(t, !isWeakMatch || value == "*" || strings.Contains(value, tag))
+		require.True(t, matchEntityTag([]string{value + ", " + tag}, tag, false))
+	})
+}

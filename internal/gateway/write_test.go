@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"syscall"
 	"testing"
 	"time"
@@ -235,4 +236,18 @@ func TestFailureResetsAStreamAndRefusesABufferedResponse(t *testing.T) {
 	_, err = io.Copy(io.Discard, response.Body)
 	require.ErrorIs(t, err, syscall.ECONNRESET)
 	require.EqualValues(t, 1, testutil.ToFloat64(h.gateway.metrics.streamErrors))
+}
+
+// A ttl that is present but read as absent would store a blob forever.
+func FuzzParseTTL(f *testing.F) {
+	for _, query := range []string{"", "ttl=720h", "ttl=none", "ttl=0s", "ttl=1s&ttl=2s", "ttl=1h;x", "ttl=2562047h47m16s"} {
+		f.Add(query)
+	}
+	f.Fuzz(func(t *testing.T, query string) {
+		request := &http.Request{URL: &url.URL{RawQuery: query}}
+		if ttl, isPresent, err := parseTTL(request); err == nil {
+			require.Equal(t, request.URL.Query().Has("ttl"), isPresent)
+			require.True(t, ttl >= minTTL || ttl == 0 && (!isPresent || request.URL.Query().Get("ttl") == "none"))
+		}
+	})
 }

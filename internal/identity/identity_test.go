@@ -2,6 +2,8 @@ package identity_test
 
 import (
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"net"
 	"os"
 	"path/filepath"
@@ -100,4 +102,17 @@ func TestSavedFilesLoadAndArePrivate(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, info.Mode().Perm()&0o077, path)
 	}
+}
+
+func FuzzGetCredential(f *testing.F) {
+	f.Add("node", "n0", "7")
+	f.Add("controller", "../c0", "-1")
+	f.Fuzz(func(t *testing.T, role, id, epoch string) {
+		certificate := &x509.Certificate{Subject: pkix.Name{OrganizationalUnit: []string{role}, CommonName: id, SerialNumber: epoch}}
+		credential, err := identity.GetCredential(tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{certificate}}})
+		if err == nil {
+			require.NoError(t, credential.Peer.Validate())
+			require.Equal(t, []string{role, id}, []string{credential.Peer.Role.String(), credential.Peer.ID})
+		}
+	})
 }

@@ -22,10 +22,11 @@ import (
 const testTimeout = time.Minute
 
 type testMember struct {
-	t      *testing.T
-	config Config
-	store  *Store
-	stop   func()
+	t         *testing.T
+	authority *identity.Authority
+	config    Config
+	store     *Store
+	stop      func()
 }
 
 // getFreeAddress uses a loopback address of its own for each member, so that no other test's
@@ -49,7 +50,10 @@ func startMembers(t *testing.T, count int) []*testMember {
 	for _, address := range addresses {
 		self, err := authority.Issue(identity.Peer{Role: identity.RoleController, ID: address.ID})
 		require.NoError(t, err)
-		member := &testMember{t: t, config: Config{Identity: self, IdentityDirectory: t.TempDir(), DataDirectory: t.TempDir(), Members: addresses}}
+		member := &testMember{
+			t: t, authority: authority,
+			config: Config{Identity: self, IdentityDirectory: t.TempDir(), DataDirectory: t.TempDir(), Members: addresses},
+		}
 		require.NoError(t, self.Save(member.config.IdentityDirectory))
 		member.start()
 		t.Cleanup(func() { member.stop() })
@@ -224,4 +228,24 @@ func TestSurveyClosesItsConnectionToAPausedPeer(t *testing.T) {
 	require.NoError(t, connection.SetReadDeadline(time.Now().Add(testTimeout)))
 	_, err = io.Copy(io.Discard, connection)
 	require.NoError(t, err)
+}
+
+func TestOnlyControllersReachTheSurveyAndEtcd(t *testing.T) {
+	members := startMembers(t, 1)
+	writeValue(t, members, "value")
+	address := members[0].config.Members[0]
+	for _, role := range []identity.Role{identity.RoleController, identity.RoleNode, identity.RoleGateway, identity.RoleAdmin} {
+		caller, err := members[0].authority.Issue(identity.Peer{Role: role, ID: "c0"})
+		require.NoError(t, err)
+		client := &http.Client{Timeout: testTimeout, Transport: &http.Transport{
+			TLSClientConfig: caller.GetClientTLSConfig(identity.Peer{Role: identity.RoleController}), DisableKeepAlives: true,
+		}}
+		for _, target := range []string{address.APIAddress + surveyPath, address.PeerAddress + "/members"} {
+			response, err := client.Get("https://" + target)
+			if err == nil {
+				require.NoError(t, response.Body.Close())
+			}
+			require.Equal(t, role == identity.RoleController, err == nil && response.StatusCode == http.StatusOK, "%s calls %s: %v", role, target, err)
+		}
+	}
 }

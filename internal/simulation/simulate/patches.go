@@ -43,6 +43,8 @@ var mutations = map[string][]patch{
 	"early-release":   {{"internal/reconcile/release.go", "if isReleasable[index] {", "if isReleasable[index] || true {"}},
 	"release-recheck": {{"internal/reconcile/release.go", "current.getEpoch() != epoch || current.partitions[partition].getDesired().Has(shard)", "current == nil"}},
 	"reservation":     {{"internal/node/commit.go", "reserved.Record != nil && ", "false && "}},
+	"acceptance":      {{"internal/control/acceptance.go", "s.report.SyncedPartitions.Intersect(current.committee.GetOwnedPartitions(node))", "current.committee.GetOwnedPartitions(node)"}},
+	"voter":           {{"internal/control/session.go", "return o.Acceptances[node].Has(partition)", "return node != \"\" && partition >= 0"}},
 	"restart-sync":    {{"internal/reconcile/reconciler.go", "r.partitions[partition].syncedAt.Load() == nil", "false"}},
 	"sync-quorum":     {{"internal/reconcile/sync_round.go", "quorum: c.Params.Quorum()", "quorum: c.Params.DecodeThreshold()"}},
 	"synced-marker":   {{"internal/reconcile/sync_round.go", "!answer.isSynced", "false"}},

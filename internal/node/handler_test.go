@@ -1,0 +1,201 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/erasure"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/rpc/rpctest"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+var handlerParams = blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.MinStripeSize}
+
+// handlerFixture is one node that owns every shard, and so needs no peer to become authoritative.
+type handlerFixture struct {
+	*committeetest.Cluster
+	node    *Node
+	network *rpctest.Network
+	record  blob.Record
+	// requests has a valid request for each method, in an order in which they succeed.
+	requests []rpc.Request
+}
+
+// startNode must run in a synctest bubble.
+func startNode(t *testing.T) *handlerFixture {
+	f := newHandlerFixture(t)
+	self, fs := identity.Peer{Role: identity.RoleNode, ID: "n0"}, vfs.NewMem()
+	agent, err := membership.NewAgent(membership.Config{FS: fs, Directory: "/agent", ClusterKey: f.ClusterPublicKey, Self: self})
+	require.NoError(t, err)
+	require.NoError(t, agent.Install(f.Committee.Bytes()))
+	f.network = rpctest.NewNetwork(1)
+	host := f.network.NewHost(self)
+	listener, err := host.Listen(self.ID)
+	require.NoError(t, err)
+	endpoint := rpc.NewEndpoint(rpc.Config{Network: host})
+	f.node = New(Config{
+		ID: "n0", SigningKey: committeetest.GetSigningKey("n0"), FS: fs, Directory: "/store", Now: time.Now, Endpoint: endpoint, Agent: agent,
+	})
+	var tasks sync.WaitGroup
+	tasks.Go(func() { _ = endpoint.Serve(listener, f.node.Handle) })
+	tasks.Go(func() { _ = f.node.Run(t.Context()) })
+	t.Cleanup(func() { endpoint.Close(); tasks.Wait() })
+	time.Sleep(time.Second)
+	return f
+}
+
+func newHandlerFixture(t require.TestingT) *handlerFixture {
+	f := &handlerFixture{Cluster: committeetest.New(t, handlerParams, 1)}
+	epoch := f.Advance().Epoch
+	coder, err := erasure.NewCodec(handlerParams)
+	require.NoError(t, err)
+	metadata, pairGroups, err := coder.EncodeBlob(slices.Repeat([]byte("content"), 400))
+	require.NoError(t, err)
+	id, partitions := metadata.ID(), committee.NewFullSet(1)
+	f.record = f.SignRecord(blob.Record{ID: id, Size: metadata.Layout().Size, MetadataHash: metadata.Hash(), ExpiresAt: blob.NoExpiry})
+	upload := slices.Clone(metadata.Bytes())
+	for shard := range handlerParams.ShardCount {
+		upload = append(upload, pairGroups[0][handlerParams.GetSliverIndex(id, shard)]...)
+	}
+	addRequest := func(method uint8, header any, payload []byte) {
+		f.requests = append(f.requests, rpc.Request{Method: method, Class: rpc.ClassControl, Header: codec.Marshal(header), Payload: [][]byte{payload}})
+	}
+	addRequest(wire.MethodStore, wire.StoreRequest{Shards: committee.NewFullSet(4), MetadataSize: len(metadata.Bytes())}, upload)
+	addRequest(wire.MethodCommit, wire.CommitRequest{Epoch: epoch, Record: f.record}, nil)
+	addRequest(wire.MethodExchangeCommittee, wire.CommitteeExchange{}, f.Committee.Bytes())
+	addRequest(wire.MethodRead, wire.ReadRequest{
+		ID: id, StripeCount: 3, Masks: []wire.StripeMask{{Shard: 1, Stripes: 7}}, WithRecord: true, WithProof: true,
+	}, nil)
+	addRequest(wire.MethodLookup, wire.LookupRequest{ID: id, Reservation: new(f.SignRecord(blob.NewReservation(id, 0)))}, nil)
+	addRequest(wire.MethodGetDigests, wire.PartitionsRequest{Epoch: epoch, Partitions: partitions}, nil)
+	addRequest(wire.MethodListRecords, wire.ListRequest{After: &blob.ID{}}, nil)
+	addRequest(wire.MethodGetPair, wire.PairRequest{ID: id, Shard: 1, Parts: wire.PartMetadata | wire.PartPrimaries}, nil)
+	addRequest(wire.MethodGetGroups, wire.GroupsRequest{Shard: 1, Items: []wire.GroupItem{{ID: id}}}, nil)
+	addRequest(wire.MethodGetSymbols, wire.SymbolsRequest{Shard: 1, TargetShard: 2, WithSecondary: true, Items: []wire.GroupItem{{ID: id}}}, nil)
+	addRequest(wire.MethodGetProgress, wire.PartitionsRequest{Epoch: epoch, Partitions: partitions}, nil)
+	addRequest(wire.MethodConfirm, wire.ConfirmRequest{Shard: 1, Items: []wire.ConfirmItem{{ID: id, Record: &f.record}}}, nil)
+	return f
+}
+
+// replyReceiver keeps the header of a reply's last part.
+type replyReceiver struct {
+	header []byte
+	done   chan error
+}
+
+func (r *replyReceiver) OnPart(part rpc.Part) {
+	r.header = slices.Clone(part.Header)
+	part.Release()
+}
+
+func (r *replyReceiver) OnDone(err error) { r.done <- err }
+
+// sendRequest returns the header of the reply's last part, or the node's refusal.
+func (f *handlerFixture) sendRequest(role identity.Role, request rpc.Request) ([]byte, error) {
+	endpoint := rpc.NewEndpoint(rpc.Config{Network: f.network.NewHost(identity.Peer{Role: role, ID: "caller"})})
+	defer endpoint.Close()
+	receiver := &replyReceiver{done: make(chan error, 1)}
+	endpoint.Start(wire.GetTarget(committeetest.NewMember("n0")), request, receiver)
+	select {
+	case err := <-receiver.done:
+		return receiver.header, err
+	case <-time.After(time.Minute):
+		return nil, context.DeadlineExceeded
+	}
+}
+
+func (f *handlerFixture) storeBlob(t *testing.T) {
+	for _, request := range f.requests[:2] {
+		_, err := f.sendRequest(identity.RoleGateway, request)
+		require.NoError(t, err)
+	}
+}
+
+func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
+	const node, gateway, admin, controller = identity.RoleNode, identity.RoleGateway, identity.RoleAdmin, identity.RoleController
+	expectedRoles := map[uint8][]identity.Role{
+		wire.MethodExchangeCommittee: {node, gateway, admin, controller},
+		wire.MethodRead:              {gateway}, wire.MethodStore: {gateway}, wire.MethodCommit: {gateway},
+		wire.MethodLookup: {gateway, admin}, wire.MethodListRecords: {node, admin}, wire.MethodGetPair: {node, gateway},
+		wire.MethodGetDigests: {node}, wire.MethodGetGroups: {node}, wire.MethodGetSymbols: {node},
+		wire.MethodGetProgress: {node}, wire.MethodConfirm: {node},
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := startNode(t)
+		require.Len(t, f.requests, len(methods)+1, "every method needs a request here")
+		for _, request := range f.requests {
+			for _, role := range []identity.Role{node, gateway, admin, controller} {
+				if _, err := f.sendRequest(role, request); slices.Contains(expectedRoles[request.Method], role) {
+					require.NoError(t, err, "method %d, role %s", request.Method, role)
+				} else {
+					require.ErrorContains(t, err, "may not call", "method %d, role %s", request.Method, role)
+				}
+			}
+		}
+	})
+}
+
+func TestNodeCannotWriteARecordOrChangeTheCommittee(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startNode(t)
+		f.storeBlob(t)
+		nodeKey, tombstone := committeetest.GetSigningKey("n1"), f.record
+		tombstone.Generation = 1
+		draft := f.Committee.GetDraft()
+		draft.Epoch++
+		forged, err := committee.Sign(draft, nodeKey)
+		require.NoError(t, err)
+		for _, record := range []blob.Record{tombstone, tombstone.Sign(nodeKey)} {
+			header := codec.Marshal(wire.ConfirmRequest{Items: []wire.ConfirmItem{{ID: record.ID, Record: &record}}})
+			_, err = f.sendRequest(identity.RoleNode, rpc.Request{Method: wire.MethodConfirm, Header: header})
+			require.ErrorContains(t, err, "invalid data")
+		}
+		_, err = f.sendRequest(identity.RoleNode, rpc.Request{
+			Method: wire.MethodExchangeCommittee, Header: codec.Marshal(wire.CommitteeExchange{}), Payload: [][]byte{forged.Bytes()},
+		})
+		require.Error(t, err)
+		f.requireBlobUnchanged(t)
+	})
+}
+
+func (f *handlerFixture) requireBlobUnchanged(t *testing.T) {
+	time.Sleep(5 * time.Second)
+	header, err := f.sendRequest(identity.RoleGateway, rpc.Request{Method: wire.MethodLookup, Header: codec.Marshal(wire.LookupRequest{ID: f.record.ID})})
+	require.NoError(t, err)
+	var vote wire.Vote
+	require.NoError(t, codec.Unmarshal(header, &vote))
+	allShards := committee.NewFullSet(handlerParams.ShardCount)
+	require.Equal(t, []any{f.Committee.Epoch, &f.record, allShards, allShards}, []any{vote.Epoch, vote.Record, vote.Held, vote.Authoritative})
+}
+
+// FuzzHandle checks that no request stops the node, goes unanswered or harms a stored blob.
+func FuzzHandle(f *testing.F) {
+	for _, request := range newHandlerFixture(f).requests {
+		f.Add(request.Method, request.Header, request.Payload[0])
+	}
+	f.Fuzz(func(t *testing.T, method uint8, header, payload []byte) {
+		synctest.Test(t, func(t *testing.T) {
+			fixture := startNode(t)
+			fixture.storeBlob(t)
+			for _, role := range []identity.Role{identity.RoleGateway, identity.RoleNode} {
+				_, err := fixture.sendRequest(role, rpc.Request{Method: method, Header: header, Payload: [][]byte{payload}})
+				require.NotErrorIs(t, err, context.DeadlineExceeded, "method %d got no answer", method)
+			}
+			fixture.requireBlobUnchanged(t)
+		})
+	})
+}
