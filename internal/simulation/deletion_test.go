@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -160,5 +161,33 @@ func TestGatewayClockThatIsBehindDoesNotShortenATTL(t *testing.T) {
 		b := s.storeBlob(time.Hour)
 		require.WithinDuration(t, time.Now().Add(time.Hour), time.UnixMilli(b.certificates[0].Record.ExpiresAt), time.Second)
 		s.finishScript(b)
+	})
+}
+
+// Each gateway's cache could renew its record from the other's.
+func TestFillsDoNotKeepADeletedBlobReadable(t *testing.T) {
+	t.Parallel()
+	config := newScriptConfig(blob.MinStripeSize)
+	config.cacheBytes, config.usesFills = 1<<20, true
+	runWorld(t, config, func(w *world) {
+		t, s := w.t, newScript(w)
+		s.advanceTime(10 * time.Second)
+		blobs := []*blobHistory{s.storeBlob(0), s.storeBlob(0), s.storeBlob(0), s.storeBlob(0)}
+		readAll := func() (statuses []int) {
+			for _, b := range blobs {
+				statuses = append(statuses, s.reader.readBlob(b), s.writer.readBlob(b))
+			}
+			return slices.Compact(statuses)
+		}
+		require.Equal(t, []int{http.StatusOK}, readAll())
+		require.Positive(t, s.fillCount.Load())
+		for _, b := range blobs {
+			require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(b))
+		}
+		for range staleReadLimit / time.Second {
+			readAll()
+			s.advanceTime(time.Second)
+		}
+		require.Equal(t, []int{http.StatusNotFound}, readAll())
 	})
 }

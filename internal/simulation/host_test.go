@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -218,6 +220,9 @@ func (g *gatewayHost) start() {
 	handler := gateway.New(gateway.Config{
 		Downloader: download.New(download.Config{Client: client, Agent: p.agent, Now: g.clock.getTime, Logger: logger}),
 		Uploader:   uploader, Authorizer: p.agent, Blocklist: p.agent, CacheBytes: g.world.cacheBytes, Now: g.clock.getTime, Logger: logger,
+		Fill: &gateway.FillConfig{
+			Endpoint: p.endpoint, SelfID: g.peer.ID, GetView: p.agent.GetView, IsLinkLimited: func() bool { return g.world.usesFills },
+		},
 		GetCommittee: func() *committee.Committee {
 			if view := p.agent.GetView(); view != nil {
 				return view.Committee
@@ -226,6 +231,17 @@ func (g *gatewayHost) start() {
 		},
 	})
 	p.handler = handler
+	// The address is only a name in the simulated network.
+	fillAddress := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(1+slices.Index(g.world.gateways, g)))
+	listener, err := g.world.network.NewHost(g.peer).Listen(fillAddress.String())
+	require.NoError(g.world.t, err)
+	p.agent.SetFillAddress(fillAddress)
+	go func() {
+		_ = p.endpoint.Serve(listener, func(ctx context.Context, call *rpc.Call) error {
+			g.world.fillCount.Add(1)
+			return handler.HandleFill(ctx, call)
+		})
+	}()
 	stopAgent := startGoroutine(func(ctx context.Context) { _ = p.agent.Run(ctx, nil) })
 	p.cleanups = append(p.cleanups, stopAgent, client.Close, uploader.Close, handler.Close)
 	g.process.Store(p)

@@ -63,6 +63,7 @@ func drawConfig(seed uint64) worldConfig {
 		// With fewer nodes than shards, a node owns several shards of a partition.
 		nodeCount: pick(random, 4, 5, min(shardCount, 7)), standbyCount: random.IntN(3),
 		cacheBytes: pick[int64](random, 0, 0, 1<<20), evictsNodes: random.IntN(2) == 0, isExpiryUnused: random.IntN(4) == 0,
+		usesFills: random.IntN(3) > 0,
 	}
 }
 

@@ -36,6 +36,7 @@ type worldConfig struct {
 	params                  blob.Params
 	nodeCount, standbyCount int
 	cacheBytes              int64
+	usesFills               bool // if there is a cache
 	evictsNodes             bool
 	// isExpiryUnused means that no blob expires, so a wrong clock is not a failure.
 	isExpiryUnused bool
@@ -64,6 +65,7 @@ type world struct {
 	filter      atomic.Pointer[messageFilter]
 	roundFilter atomic.Pointer[func(message) bool] // if set, refuses requests in addition to filter
 	hasFailed   atomic.Bool
+	fillCount   atomic.Int64
 
 	mutex      sync.Mutex // guards the fields below
 	trace      strings.Builder

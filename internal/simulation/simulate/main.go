@@ -32,6 +32,7 @@ type command struct {
 	First    int    `arg:"" help:"First seed."`
 	Last     int    `arg:"" optional:"" help:"Last seed. Without it, the trace of the first seed is printed."`
 	Mutation string `enum:",${mutations}" default:"" help:"Remove a safety rule, run the directed tests too, and require a failure. One of ${mutations}."`
+	Output   string `type:"path" placeholder:"FILE" help:"Also copy the test binary here, to run seeds on other machines."`
 }
 
 func main() {
@@ -51,6 +52,15 @@ func (c command) runCommand(ctx context.Context) error {
 	binary, err := buildTests(ctx, directory, mutations[c.Mutation])
 	if err != nil {
 		return err
+	}
+	if c.Output != "" {
+		content, err := os.ReadFile(binary)
+		if err == nil {
+			err = os.WriteFile(c.Output, content, 0o755)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if c.Last == 0 {
 		output, err := runSeed(ctx, binary, c.First, "-test.v")
