@@ -15,7 +15,7 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/network/networktest"
 )
 
-// The test is not parallel: its 24 processes would starve the other labs on a small machine.
+// The test is not parallel: its 26 processes would starve the other labs on a small machine.
 func TestCheckFindsNoViolationUnderFaults(t *testing.T) {
 	networktest.RequireNamespaces(t)
 	requireProgram(t, "nft")

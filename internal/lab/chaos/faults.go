@@ -17,6 +17,8 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/testbed"
 )
 
+const slowUplinkMbit = 0.5
+
 // faultKind is one way in which a process fails.
 type faultKind struct {
 	name string
@@ -30,6 +32,7 @@ var faultKinds = []faultKind{
 	{"kill", identity.RoleNode, false, killProcess, startProcess},
 	{"pause", identity.RoleNode, false, pauseProcess, resumeProcess},
 	{"partition", identity.RoleNode, false, partitionNode, reconnectNode},
+	{"slow_uplink", identity.RoleNode, false, slowUplink, restoreUplink},
 	newSwitchedKind(faultnode.FlippedBits),
 	newSwitchedKind(faultnode.FalseAbsence),
 	newSwitchedKind(faultnode.StaleIndex),
@@ -72,6 +75,9 @@ func startProcess(_ *scheduler, p testbed.Process) error  { return p.Start() }
 func pauseProcess(_ *scheduler, p testbed.Process) error  { return p.Signal(syscall.SIGSTOP) }
 func resumeProcess(_ *scheduler, p testbed.Process) error { return p.Signal(syscall.SIGCONT) }
 func reconnectNode(_ *scheduler, p testbed.Process) error { return p.Host.SetFilter(network.Filter{}) }
+
+func slowUplink(_ *scheduler, p testbed.Process) error    { return p.Host.SetUplinkRate(slowUplinkMbit) }
+func restoreUplink(_ *scheduler, p testbed.Process) error { return p.Host.SetUplinkRate(0) }
 
 func wipeDisk(_ *scheduler, p testbed.Process) error {
 	p.Kill()

@@ -23,8 +23,8 @@ import (
 var (
 	// Few partitions and small stripes keep a handover short.
 	params = blob.Params{ShardCount: 64, PartitionCount: 4, StripeSize: 64 << 10}
-	// 17 nodes hold 3 or 4 shards each, so that some sets of them hold exactly f = 21.
-	clusterSize = cluster.Size{NodeCount: 17, StandbyCount: 2, GatewayCount: 2, ControllerCount: 3}
+	// 18 nodes hold 3 or 4 shards each, so that some sets of them hold exactly f = 21.
+	clusterSize = cluster.Size{NodeCount: 18, StandbyCount: 2, GatewayCount: 3, ControllerCount: 3}
 )
 
 // RunLocal starts a cluster, and checks it under rotations and random faults. A violation is an error.
@@ -65,7 +65,7 @@ func getGroupID(peer identity.Peer) int {
 }
 
 // startTestbed runs every node as `gimbal-lab node`, so that any can lie. The first gateway has no
-// cache, so that each of its reads reaches the nodes.
+// cache, so that each of its reads reaches the nodes. The others have small ones, and fill them from each other.
 func startTestbed(ctx context.Context, options Options, directory string) (*testbed.Testbed, error) {
 	self, err := os.Executable()
 	if err != nil {
@@ -84,6 +84,8 @@ func startTestbed(ctx context.Context, options Options, directory string) (*test
 			}
 			if peer.ID == getGatewayID(0) {
 				command = append(command, "--cache-bytes=0")
+			} else if peer.Role == identity.RoleGateway {
+				command = append(command, "--cache-bytes=32MiB")
 			}
 			return append([]string{"setpriv", "--keep-groups", "--pdeathsig=keep", "--regid", strconv.Itoa(getGroupID(peer))}, command...)
 		},

@@ -2,7 +2,9 @@ package chaos
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/identity"
@@ -29,6 +31,8 @@ type phase struct {
 	// isSettled injects the faults after a complete handover, when only owners count. Otherwise an
 	// epoch starts just before them.
 	isSettled bool
+	// crowdSize is the number of additional readers.
+	crowdSize int
 }
 
 var phases = []phase{
@@ -38,6 +42,7 @@ var phases = []phase{
 	{name: "f_owners_down", chooseFaults: chooseMaxNodeFaults(getFaultKind("kill"), getFaultKind("pause")), isServing: true, isSettled: true},
 	{name: "all_controllers_wipe", chooseFaults: chooseEveryProcess("controller_wipe"), isServing: true},
 	{name: "all_nodes_lie", chooseFaults: chooseEveryProcess(string(faultnode.WrongMetadata))},
+	{name: "overload", chooseFaults: chooseEveryProcess("slow_uplink"), crowdSize: 200},
 	{name: "all_processes_kill", chooseFaults: chooseEveryProcess("kill", "gateway_kill", "controller_kill")},
 }
 
@@ -104,6 +109,18 @@ func (s *scheduler) runPhase(ctx context.Context, p phase) error {
 	}
 	s.Logger.Info("phase", "name", p.name, "failed_shards", countFailedShards(s.faults))
 	s.result.FaultCounts[p.name]++
+	crowdContext, cancel := context.WithTimeout(ctx, maxFaultDuration)
+	defer cancel()
+	var crowd sync.WaitGroup
+	defer crowd.Wait()
+	for range p.crowdSize {
+		random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
+		crowd.Go(func() {
+			for wait.Sleep(crowdContext, time.Duration(random.Int64N(int64(retryDelay)))) {
+				s.workload.readRandomBlob(ctx, random)
+			}
+		})
+	}
 	for deadline := time.Now().Add(maxFaultDuration); time.Now().Before(deadline) && wait.Sleep(ctx, stepPeriod); {
 		if p.isServing {
 			s.workload.verifyService(ctx, s.random, phaseSampleSize)
