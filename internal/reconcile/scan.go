@@ -48,8 +48,9 @@ type scanState struct {
 	dueAt time.Time
 	// isComplete means that every pair that was missing at the time has been queued.
 	isComplete bool
-	// isTruncated means that the scan stopped at its quota, and resumes when the queue has room.
+	// isTruncated means that the scan stopped at its quota, and resumes after cursor when the queue has room.
 	isTruncated bool
+	cursor      *blob.ID
 	// isOutdated means that a pair has become missing since the scan began, and has no hint.
 	isOutdated bool
 }
@@ -124,7 +125,7 @@ func (r *Reconciler) scanPartitions(ctx context.Context, current *roles) time.Du
 	return delay
 }
 
-// beginScan reports whether partition must be scanned now, and if so resets its scan state.
+// beginScan reports whether partition must be scanned now, and resets its scan state unless the scan resumes.
 func (r *Reconciler) beginScan(current *roles, partition, quota int) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -135,9 +136,8 @@ func (r *Reconciler) beginScan(current *roles, partition, quota int) bool {
 		scan.key = key
 		r.requestScan(partition, now.Add(time.Duration(1+partition%expiryScanSteps)*expiryScanStep))
 	}
-	hasRoom := scan.isTruncated && r.queue.getUntriedCount(partition) <= quota/2
-	if key == scan.key && now.Before(scan.dueAt) && !hasRoom {
-		return false
+	if key == scan.key && now.Before(scan.dueAt) {
+		return scan.isTruncated && r.queue.getUntriedCount(partition) <= quota/2
 	}
 	*scan = scanState{key: key, dueAt: now.Add(r.config.PendingTimeout), isComplete: scan.isComplete && !scan.isOutdated && key == scan.key}
 	return true
@@ -151,7 +151,13 @@ func (r *Reconciler) scanPartition(current *roles, partition, quota int) {
 		isTruncated bool
 	)
 	policy, desired := r.getRetention(current), current.partitions[partition].getDesired()
-	err := r.config.Store.ScanEntries(partition, func(entry store.Entry) bool {
+	r.mutex.Lock()
+	scan := &r.partitions[partition].scan
+	after := scan.cursor
+	r.mutex.Unlock()
+	var lastID blob.ID
+	err := r.config.Store.ScanEntriesAfter(partition, after, func(entry store.Entry) bool {
+		lastID = entry.ID
 		missing = r.appendMissingPairs(missing, policy, entry, desired)
 		if hasGarbage(policy, entry) && len(garbage) < maxGarbageBlobs {
 			garbage = append(garbage, entry.ID)
@@ -167,9 +173,9 @@ func (r *Reconciler) scanPartition(current *roles, partition, quota int) {
 	r.queueCopies(current, missing, false)
 
 	r.mutex.Lock()
-	scan := &r.partitions[partition].scan
+	scan.cursor = &lastID
 	wasComplete := scan.isComplete
-	scan.isComplete, scan.isTruncated = err == nil && !isTruncated, isTruncated
+	scan.isComplete, scan.isTruncated = err == nil && !isTruncated, err == nil && isTruncated
 	isChanged := scan.isComplete != wasComplete
 	r.mutex.Unlock()
 	if isChanged && !desired.IsEmpty() {

@@ -146,7 +146,18 @@ func (x *index) appendStoredEntries(page []Entry, bounds idRange) (_ []Entry, er
 // change that preceded the call. visit may block and may call the store. A scan that fails halfway
 // returns the error.
 func (s *Store) ScanEntries(partition int, visit func(Entry) bool) error {
-	_, err := s.index.scanRange(getPartitionRange(s.config.Params, partition), visit)
+	return s.ScanEntriesAfter(partition, nil, visit)
+}
+
+// ScanEntriesAfter is ScanEntries for the IDs greater than after, which may be nil.
+func (s *Store) ScanEntriesAfter(partition int, after *blob.ID, visit func(Entry) bool) (err error) {
+	bounds, hasIDs := getPartitionRange(s.config.Params, partition), true
+	if after != nil {
+		bounds, hasIDs = bounds.startAfter(*after)
+	}
+	if hasIDs {
+		_, err = s.index.scanRange(bounds, visit)
+	}
 	return errors.Join(err, s.getFailure())
 }
 
