@@ -18,6 +18,9 @@ const (
 	// A transfer times out after baseTransferTimeout plus its size at minTransferRate bytes/s.
 	baseTransferTimeout = 5 * time.Second
 	minTransferRate     = 32 << 10
+	// copyPriority puts copies behind symbols. A repair waits for its slowest helper, which must not
+	// send a whole copy first.
+	copyPriority = 1
 )
 
 // errSourceFailed marks a failure that another source or symbol repair may overcome.
@@ -65,7 +68,7 @@ func (r *Reconciler) dispatchCopies(ctx context.Context, current *roles) time.Du
 	for _, pair := range r.queue.takeDuePairs(now) {
 		r.queue.startAttempt(pair, r.getSources(current, pair.slot), false)
 	}
-	r.queue.updateOffload(now)
+	r.queue.updateOffload(now, current.hasIdlePeers)
 	for _, batch := range r.queue.takeCopies(now) {
 		copyContext := batch.getContext(ctx)
 		r.waitGroup.Go(func() { r.runCopy(copyContext, batch) })
@@ -172,7 +175,7 @@ func (r *Reconciler) requestGroups(ctx context.Context, batch *copyBatch, groups
 	ctx, cancel := context.WithTimeout(ctx, getTransferTimeout(batch.size))
 	defer cancel()
 	reply, part, err := wire.Call[wire.GroupsReply](ctx, r.config.Client, member, wire.Request{
-		Method: wire.MethodGetGroups, Class: rpc.ClassHandover, Header: request,
+		Method: wire.MethodGetGroups, Class: rpc.ClassHandover, Priority: copyPriority, Header: request,
 	})
 	if err != nil {
 		return 0, part, fmt.Errorf("%w: %w", errSourceFailed, err)

@@ -179,7 +179,7 @@ func (q *copyQueue) finishCopy(batch *copyBatch, latency time.Duration, now time
 }
 
 // updateOffload ends the measuring interval if it is due.
-func (q *copyQueue) updateOffload(now time.Time) {
+func (q *copyQueue) updateOffload(now time.Time, hasIdlePeers func() bool) {
 	if !q.offload.isIntervalOver(now) {
 		return
 	}
@@ -188,7 +188,7 @@ func (q *copyQueue) updateOffload(now time.Time) {
 		source.rate, source.deliveredSize = source.deliveredSize, 0
 		hasBacklog = hasBacklog || source.getBacklog() > minOffloadBacklog
 	}
-	q.offload.endInterval(now, hasBacklog && len(q.sources) <= maxOffloadSources)
+	q.offload.endInterval(now, hasBacklog && hasIdlePeers())
 }
 
 // takeRepairBatch removes and returns groups of one slot to rebuild from symbols, or nil. They

@@ -1,13 +1,15 @@
 package reconcile
 
-import "time"
+import (
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+)
 
 const (
 	offloadInterval = time.Second
 	// minOffloadBacklog is the least remaining copy time that justifies a trial.
 	minOffloadBacklog = time.Second
-	// maxOffloadSources is the most sources during a trial. More of them leave symbols little to add.
-	maxOffloadSources = 3
 	// minOffloadGain is the throughput ratio that a trial must reach.
 	minOffloadGain       = 1.4
 	trialIntervalCount   = 2
@@ -40,6 +42,20 @@ type offloadPolicy struct {
 	// sourceRate is the throughput in bytes per second before the last trial.
 	sourceRate float64
 	holdUntil  time.Time
+}
+
+// hasIdlePeers reports whether at most half of the members are sources of incomplete slots. Otherwise
+// symbols would take their bandwidth from other handovers, and a trial would count that as a gain.
+func (r *roles) hasIdlePeers() bool {
+	c, busy := r.view.Committee, map[committee.NodeID]bool{}
+	for partition := range c.Params.PartitionCount {
+		for shard := range r.view.Advice.IncompleteSlots[partition].Intersect(committee.NewFullSet(c.Params.ShardCount)).All() {
+			if sources := c.GetSlot(partition, shard).Sources; len(sources) > 0 {
+				busy[sources[0]] = true
+			}
+		}
+	}
+	return 2*len(busy) <= len(c.Members)
 }
 
 func (p *offloadPolicy) isActive() bool { return p.phase == phaseTrial || p.phase == phaseOffloading }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -195,5 +196,28 @@ func TestLostBlobKeepsItsOwnersCatchingUpButBlocksNoHandover(t *testing.T) {
 		}
 		require.Equal(t, http.StatusCreated, s.writer.putBlob(lost, 0))
 		s.finishScript(saved, lost)
+	})
+}
+
+func TestSmallPairsAreCopiedInBatches(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		const blobCount = 40
+		var blobs []*blobHistory
+		for range blobCount {
+			blobs = append(blobs, s.storeBlob(0))
+		}
+		s.requireConverged(time.Minute)
+		var callCount atomic.Int32
+		s.refuseMessages(func(m message) bool {
+			if m.isTransfer() {
+				callCount.Add(1)
+			}
+			return false
+		})
+		s.moveSlots("A", "E")
+		s.requireConverged(time.Minute)
+		require.Positive(t, callCount.Load())
+		require.LessOrEqual(t, int(callCount.Load()), blobCount/4)
+		s.finishScript(blobs...)
 	})
 }

@@ -55,10 +55,12 @@ func (c *Client) Close() {
 
 // Request is a call with one reply.
 type Request struct {
-	Method  uint8
-	Class   rpc.Class
-	Header  any
-	Payload [][]byte
+	Method uint8
+	Class  rpc.Class
+	// Priority orders calls within their class, lowest first.
+	Priority int64
+	Header   any
+	Payload  [][]byte
 }
 
 // Call sends request to member and decodes the reply's header as a Reply. The caller may release
@@ -68,7 +70,7 @@ func Call[Reply interface{ GetEpoch() uint64 }](
 ) (Reply, rpc.Part, error) {
 	var reply Reply
 	part, err := c.Endpoint.Call(ctx, GetTarget(member), rpc.Request{
-		Method: request.Method, Class: request.Class,
+		Method: request.Method, Class: request.Class, Priority: request.Priority,
 		Header: codec.Marshal(request.Header), Payload: request.Payload,
 	})
 	if _, isRemote := errors.AsType[*rpc.RemoteError](err); isRemote {
