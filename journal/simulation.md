@@ -41,7 +41,15 @@ Together these two changes raised detection to 18 and 36 of 150 seeds.
 | `synced-marker`: count a dropped index as empty | 0 | 1 |
 | `vote-epoch`: add up votes of different epochs | 0 | 2 |
 
-The last three show that a large number of passing seeds says little about the quorum rules. Those rest on the directed
+Three were added later, and measured at other commits:
+
+| Removed rule | Seeds that fail | Directed tests that fail |
+|---|---|---|
+| `reservation`: acknowledge below a reserved generation | 3 of 300 (0 of 100 before a fault hid commits on one node) | 3 |
+| `acceptance`: accept an owner without its report | 4 of 60 | 5 |
+| `voter`: make every owner the next voter | 0 of 60 | 0, until `TestOwnerThatHasNotSyncedDoesNotBecomeTheVoter` was written for it |
+
+The rows with no failing seed show that a large number of passing seeds says little about the quorum rules. Those rest on the directed
 tests.
 
 ## The long run
@@ -103,5 +111,5 @@ A model that wrote neither the simulation nor the product checked the three corr
 
 The exemption covers a real weakness: an accusation lasted until its sender restarts or the leader changes. Nodes that lie
 at different times, each within `f`, can therefore add up to a conviction of an honest node. That node is quarantined and
-then evicted by an ordinary handover. Accusations now expire after 30 s, which narrows that window; the check's
-exemption is unchanged.
+then evicted by an ordinary handover. Accusations now expire after 30 s, and each weighs the shards that its sender owned when it
+was made. The exemption is gone: a liar's shards now count as failed until its accusations have expired.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"archive/zip"
 	"bytes"
+	"embed"
 	"encoding/json"
 	"flag"
 	"io/fs"
@@ -26,10 +27,14 @@ import (
 
 // A fixture is an archive with a directory for the disk of each node, and these two files.
 const (
-	fixturePattern       = "testdata/format-*.zip"
 	fixtureManifestPath  = "manifest.json"
 	fixtureStateFilePath = "controller-state"
 )
+
+// The fixtures are embedded, because the simulate command runs this binary in another directory.
+//
+//go:embed testdata/format-*.zip
+var fixtures embed.FS
 
 var fixtureOutputPath = flag.String("write-fixture", "", "write a fixture of the current disk formats to this new file")
 
@@ -129,13 +134,14 @@ func writeArchive(t *testing.T, outputPath string, files map[string][]byte) {
 // A change of format must keep this passing for every fixture, by migrating the old data.
 func TestClusterStartsFromEveryFixture(t *testing.T) {
 	t.Parallel()
-	paths, err := fs.Glob(os.DirFS("."), fixturePattern)
+	paths, err := fs.Glob(fixtures, "testdata/*")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, fixturePath := range paths {
-		archive, err := zip.OpenReader(fixturePath)
+		content, err := fixtures.ReadFile(fixturePath)
 		require.NoError(t, err)
-		defer archive.Close()
+		archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
+		require.NoError(t, err)
 		var manifest []fixtureBlob
 		config := newFixtureConfig()
 		config.prepare = func(w *world) { manifest = w.loadFixture(archive) }
@@ -163,7 +169,7 @@ func TestClusterStartsFromEveryFixture(t *testing.T) {
 }
 
 // loadFixture fills the disks and the controller's store, and tells the checkers of the certificates.
-func (w *world) loadFixture(archive *zip.ReadCloser) (manifest []fixtureBlob) {
+func (w *world) loadFixture(archive *zip.Reader) (manifest []fixtureBlob) {
 	for _, file := range archive.File {
 		content, err := fs.ReadFile(archive, file.Name)
 		require.NoError(w.t, err)

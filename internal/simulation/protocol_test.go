@@ -166,6 +166,23 @@ func TestReleasedVoterDoesNotCountAsEmpty(t *testing.T) {
 	})
 }
 
+// ABCD>EFCD>EFCD {A,B,C}. E and F never reach A and B, and C lies. A and B must stay the voters, or
+// the four owners would agree on an empty index.
+func TestOwnerThatHasNotSyncedDoesNotBecomeTheVoter(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.refuseMessages(func(m message) bool {
+			return m.isTo("D") && m.isWrite() || m.isFrom("DEF") && m.isTo("AB") || m.isFrom("AB") && m.isRelease() ||
+				m.isFrom("DEF") && m.method == wire.MethodListRecords || m.from == "g1" && m.isTo("AB")
+		})
+		b := s.storeBlob(0)
+		s.getNode('C').lies.Store(lieAbsent)
+		s.moveSlots("AB", "EF")
+		s.advanceEpoch()
+		require.Equal(t, http.StatusServiceUnavailable, s.readRepeatedly(b, 30*time.Second))
+		s.finishScript(b)
+	})
+}
+
 // The commits of epoch 1 arrive after E has synced in epoch 2. The fence must refuse them, and the
 // write must finish in epoch 2.
 func TestWriteStraddlesTheEpochBoundary(t *testing.T) {
