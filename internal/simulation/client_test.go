@@ -129,7 +129,7 @@ func (g *gatewayHost) commitBlob(b *blobHistory, method, target string, body []b
 	if status != http.StatusOK && status != http.StatusCreated {
 		w.logfLocked("%s: %s %s: %d after %s %s", g.peer.ID, method, b.name, status, time.Since(startTime), getErrorText(status, response))
 		w.checkRefusal(g, b, startTime, status, response)
-		if method == http.MethodPut && w.isWithinTolerance(b) {
+		if method == http.MethodPut && w.isWithinTolerance(b) && !w.canWitnessesBlockAcceptances(b) {
 			w.reportViolation("PUT of %s returned %d with at most f failed shards", b.name, status)
 		}
 		return status

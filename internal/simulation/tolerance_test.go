@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
@@ -71,4 +72,24 @@ func (w *world) isWithinTolerance(b *blobHistory) bool {
 		}
 	}
 	return shards.Count() <= w.params.MaxFaulty()
+}
+
+// canWitnessesBlockAcceptances reports whether, in an epoch of this round that moves slots of the
+// blob's partition, the faulty nodes are more than f of its or the previous epoch's witnesses. No new
+// owner can then be accepted, so writes may fail. Reads must not. The caller holds w.mutex.
+func (w *world) canWitnessesBlockAcceptances(b *blobHistory) bool {
+	isBlocking := func(c *committee.Committee) bool {
+		count := 0
+		for _, n := range w.tolerance.faultyNodes {
+			count += c.GetOwnedShards(n.id, 0).Count()
+		}
+		return count > w.params.MaxFaulty()
+	}
+	for epoch, c := range w.committees {
+		hasNewOwner := slices.ContainsFunc(c.GetDraft().Slots[w.params.GetPartition(b.id)], func(slot committee.Slot) bool { return slot.Owner != slot.Voter })
+		if previous := w.committees[epoch-1]; epoch > w.tolerance.firstEpoch && hasNewOwner && (isBlocking(c) || previous != nil && isBlocking(previous)) {
+			return true
+		}
+	}
+	return false
 }
