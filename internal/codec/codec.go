@@ -23,14 +23,28 @@ var (
 	}.DecMode())
 )
 
-// Marshal encodes value. It panics if the type of value has no CBOR encoding.
+// fixedEncoder and fixedDecoder replace CBOR for the few messages so frequent that its reflection costs too much.
+type (
+	fixedEncoder interface{ EncodeFixed() []byte }
+	fixedDecoder interface{ DecodeFixed(data []byte) error }
+)
+
+// Marshal encodes value, with its EncodeFixed method if it has one. It panics if the type of value has no encoding.
 func Marshal(value any) []byte {
+	if fixed, isFixed := value.(fixedEncoder); isFixed {
+		return fixed.EncodeFixed()
+	}
 	return mustCreate(encoder.Marshal(value))
 }
 
 // Unmarshal decodes data into the pointer target. The result does not alias data.
-func Unmarshal(data []byte, target any) error {
-	if err := decoder.Unmarshal(data, target); err != nil {
+func Unmarshal(data []byte, target any) (err error) {
+	if fixed, isFixed := target.(fixedDecoder); isFixed {
+		err = fixed.DecodeFixed(data)
+	} else {
+		err = decoder.Unmarshal(data, target)
+	}
+	if err != nil {
 		return fmt.Errorf("decode %T: %w", target, err)
 	}
 	return nil

@@ -1,9 +1,6 @@
 package wire
 
 import (
-	"encoding/binary"
-	"fmt"
-
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 )
@@ -12,18 +9,17 @@ import (
 // part for each requested sliver that the node holds. Stripes past the end of the blob are
 // ignored. With no Masks, it only fetches the status.
 type ReadRequest struct {
-	ID          blob.ID `cbor:"1,keyasint"`
-	FirstStripe int     `cbor:"2,keyasint,omitempty"`
+	ID          blob.ID
+	FirstStripe int
 	// StripeCount bounds Masks and is the range that the proof covers, after clamping to the blob.
-	StripeCount int          `cbor:"3,keyasint,omitempty"`
-	Masks       []StripeMask `cbor:"4,keyasint,omitempty"`
-	WithRecord  bool         `cbor:"5,keyasint,omitempty"`
-	WithProof   bool         `cbor:"6,keyasint,omitempty"`
+	StripeCount int
+	Masks       []StripeMask
+	WithRecord  bool
+	WithProof   bool
 }
 
 // StripeMask selects stripes of one shard: bit i is stripe FirstStripe + i.
 type StripeMask struct {
-	_       struct{} `cbor:",toarray"`
 	Shard   int
 	Stripes uint64
 }
@@ -33,33 +29,16 @@ type StripeMask struct {
 type ReadStatus struct {
 	Stamp
 	// Record is set if requested, and always if it is a tombstone or has expired.
-	Record *blob.Record `cbor:"1,keyasint,omitempty"`
+	Record *blob.Record
 	// IsFresh means that the node compared this partition's index with a quorum within
 	// FreshnessWindow.
-	IsFresh bool `cbor:"2,keyasint,omitempty"`
+	IsFresh bool
 	// Missing lists the requested shards for which no slivers follow.
-	Missing []int `cbor:"3,keyasint,omitempty"`
+	Missing []int
 }
 
-// SliverHeader precedes one primary sliver, which is the part's payload. It is the most frequent
-// header, so it has a fixed encoding instead of CBOR: the shard (1 byte) and the stripe (4, big-endian).
+// SliverHeader precedes one primary sliver, which is the part's payload.
 type SliverHeader struct{ Shard, Stripe int }
-
-// SliverHeaderSize is the length of an encoded SliverHeader.
-const SliverHeaderSize = 5
-
-// AppendTo appends the encoding of h to data.
-func (h SliverHeader) AppendTo(data []byte) []byte {
-	return binary.BigEndian.AppendUint32(append(data, byte(h.Shard)), uint32(h.Stripe))
-}
-
-// ParseSliverHeader is the inverse of AppendTo.
-func ParseSliverHeader(data []byte) (SliverHeader, error) {
-	if len(data) != SliverHeaderSize {
-		return SliverHeader{}, fmt.Errorf("sliver header has %d bytes, expected %d", len(data), SliverHeaderSize)
-	}
-	return SliverHeader{Shard: int(data[0]), Stripe: int(binary.BigEndian.Uint32(data[1:]))}, nil
-}
 
 // LookupRequest asks for a node's Vote on a blob.
 type LookupRequest struct {

@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/codec"
 )
 
 func FuzzParseSliverHeader(f *testing.F) {
@@ -16,4 +19,32 @@ func FuzzParseSliverHeader(f *testing.F) {
 			require.Equal(t, data, header.AppendTo(nil))
 		}
 	})
+}
+
+func FuzzReadHeaders(f *testing.F) {
+	request := ReadRequest{ID: blob.ID{1, 31: 2}, FirstStripe: 1 << 20, StripeCount: 64, WithProof: true,
+		Masks: []StripeMask{{Shard: 255, Stripes: 1<<63 | 1}, {Shard: 3, Stripes: 2}}}
+	status := ReadStatus{Stamp: Stamp{Epoch: 1 << 40}, Record: &blob.Record{Size: 5}, Missing: []int{0, 255}}
+	checkRoundTrip(f, request)
+	checkRoundTrip(f, status)
+	f.Add(codec.Marshal(request))
+	f.Add(codec.Marshal(status))
+	f.Add(codec.Marshal(status)[:20])
+	f.Add(make([]byte, 3008))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if request := new(ReadRequest); codec.Unmarshal(data, request) == nil {
+			require.LessOrEqual(t, len(request.Masks), blob.MaxShardCount)
+			checkRoundTrip(t, *request)
+		}
+		if status := new(ReadStatus); codec.Unmarshal(data, status) == nil {
+			require.LessOrEqual(t, len(status.Missing), blob.MaxShardCount)
+			checkRoundTrip(t, *status)
+		}
+	})
+}
+
+func checkRoundTrip[Header any](t testing.TB, expected Header) {
+	var actual Header
+	require.NoError(t, codec.Unmarshal(codec.Marshal(expected), &actual))
+	require.Equal(t, expected, actual)
 }

@@ -1,7 +1,8 @@
 // Package wire defines the data-plane messages between gateways and nodes, and a typed client.
 //
-// A message header is CBOR with integer keys, so a later version can add fields. Slivers travel
-// in the payload. Every reply names the epoch of the node that sent it.
+// A message header is CBOR with integer keys, so a later version can add fields; only those of
+// a read have fixed encodings. Slivers travel in the payload.
+// Every reply names the epoch of the node that sent it.
 package wire
 
 import (
