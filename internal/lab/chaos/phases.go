@@ -101,7 +101,10 @@ func (s *scheduler) runPhase(ctx context.Context, p phase) error {
 		return err
 	}
 	s.phase = &p
-	defer func() { s.phase, s.faultTime = nil, time.Now() }()
+	defer func(startTime time.Time) {
+		s.phase, s.faultTime = nil, time.Now()
+		s.endedFaults = append(s.endedFaults, interval{Name: p.name, Start: startTime, End: s.faultTime})
+	}(time.Now())
 	for _, f := range p.chooseFaults(s) {
 		if err := s.injectFault(f, 0); err != nil {
 			return err

@@ -27,7 +27,7 @@ const (
 	minStallDuration = 75 * time.Millisecond
 )
 
-// interval is a time in which a gateway was stalled, or a fault was in place.
+// interval is a time in which a gateway was stalled, or a fault was in place. A phase has no Process.
 type interval struct {
 	Name    string    `json:"name"`
 	Process string    `json:"process"`

@@ -138,8 +138,8 @@ func (w *workload) checkHistory(result *Result, faults []interval, directory str
 			}
 		}
 		for _, fault := range faults {
-			if fault.Process == gatewayID && fault.getOverlap(o) > 0 {
-				o.GatewayFault = fault.Name
+			if (fault.Process == gatewayID || fault.Process == "") && fault.getOverlap(o) > 0 {
+				o.Fault = fault.Name
 			}
 		}
 	}

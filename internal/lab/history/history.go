@@ -46,8 +46,8 @@ type Operation struct {
 	LongestWait time.Duration `json:"longest_wait"`
 	// StallDuration is the part of the request in which the gateway or the client was not running.
 	StallDuration time.Duration `json:"stall_duration,omitempty"`
-	// GatewayFault names the fault that was injected into the gateway during the request, if any.
-	GatewayFault string `json:"gateway_fault,omitempty"`
+	// Fault names the phase, or else the fault of the gateway, that overlapped the request, if any.
+	Fault string `json:"fault,omitempty"`
 
 	// Body is set for a Get with a 2xx status.
 	Body *Body `json:"body,omitempty"`
@@ -92,8 +92,8 @@ func (o *Operation) getFailureCause() string {
 	} else if o.Error != "" {
 		cause = "reset in the body"
 	}
-	if o.GatewayFault != "" {
-		cause += " during " + o.GatewayFault
+	if o.Fault != "" {
+		cause += " during " + o.Fault
 	}
 	return cause
 }
