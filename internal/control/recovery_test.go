@@ -213,6 +213,30 @@ func TestLostNodesUnblockAClusterWithoutAMajority(t *testing.T) {
 	})
 }
 
+func TestFirstEpochWaitsForEveryNodeThatIsNotDeclaredLost(t *testing.T) {
+	runClusterTest(t, 8, 1, nil, func(t *testing.T, c *testCluster) {
+		// Emptying every disk and the checker's history gives a cluster that has never run.
+		c.stopController()
+		c.gateway.restart(vfs.NewMem())
+		for _, process := range c.processes {
+			process.restart(vfs.NewMem())
+		}
+		c.processes["n3"].stop()
+		c.mutex.Lock()
+		clear(c.committees)
+		clear(c.acceptances)
+		clear(c.sentEpochs)
+		c.mutex.Unlock()
+		c.restartController(&MemoryStore{})
+		time.Sleep(time.Minute)
+		_, err := c.controller.Load().GetStatus(t.Context())
+		require.ErrorContains(t, err, "such as [n3]")
+
+		require.Zero(t, c.applyChange(Change{DeclareLost: []committee.NodeID{"n3"}}).GetSlotCount("n3"))
+		c.waitForStatus(func(s Status) bool { return s.HandoverComplete })
+	})
+}
+
 func TestNodeCannotForgeState(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
 		forged := membership.SignDocument(committeetest.GetSigningKey("n0"), membership.Checkpoint{Revision: 99, Epoch: 1, ReservedEpoch: 99})
