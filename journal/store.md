@@ -35,6 +35,9 @@ checksum seed gives the shard. Checking only each pair's first and last block wo
 any order, so an aborted pair could pass and be acknowledged. Records are not salvaged from the damaged index, since every
 peer has them; its files are kept.
 
+On `gimbal up` (16 nodes, tmpfs, 11 cores, one run) with 201 blobs, one of 2 GB, the index manifests of 15 nodes were overwritten
+with random bytes. The cluster was serving 2.3 s after its restart, copied no byte, and every blob had the right hash.
+
 **Compaction without a reverse index.** One index scan finds the pairs of up to 1 GiB of victims. This saves a second
 key per pair. Hole punching was left out: it does not reduce file sizes, and Pebble's `vfs` has no call for it.
 
