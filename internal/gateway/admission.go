@@ -12,6 +12,8 @@ const (
 	targetDelay = 200 * time.Millisecond
 	// maxBaseDelay bounds the escalation of gateways that take each other's queues for base delay.
 	maxBaseDelay = 300 * time.Millisecond
+	// baseDelayRiseTime is long beside the onset of an overload, whose queue must not count as base delay.
+	baseDelayRiseTime = 5 * time.Second
 	// minFetchCount fetches are always admitted. They start the growth of the window.
 	minFetchCount = 4
 	// probeInterval is the longest time without an admission, in case the window holds only stuck fetches.
@@ -60,7 +62,7 @@ type ticket struct {
 // admission decides when a fetch may start. Its window allows as many bytes in flight as were
 // delivered during the last baseDelay + targetDelay. By Little's law that holds the queue at the
 // nodes to targetDelay, whatever their capacity, and the window grows every round trip while they
-// are faster. Deliveries are forgotten within a second, and one quick fetch resets baseDelay.
+// are faster. Deliveries are forgotten within a second.
 //
 // It has no goroutine or timer, and the caller serializes all calls.
 type admission struct {
@@ -69,15 +71,18 @@ type admission struct {
 	window list.List                // of *ticket, by admission time
 
 	windowBytes int64
-	// baseDelay is the part of a fetch's duration that is not a queue of this gateway's fetches.
-	baseDelay time.Duration
+	// baseDelay is the part of a fetch's duration that is not a queue of this gateway's fetches. It is a mean
+	// by bytes, like the delay in Little's law: on slow links, a large fetch takes long even when they are idle.
+	baseDelay  time.Duration
+	finishTime time.Time // of the last fetch that updated baseDelay
 	// meanCost is the moving average of the true costs of estimated tickets.
 	meanCost int64
-	// deliveredBytes decays with the time constant baseDelay + targetDelay. It was last updated at decayTime.
-	deliveredBytes float64
-	decayTime      time.Time
-	admissionTime  time.Time
-	refusalTime    time.Time
+	// deliveredBytes, and the sum of each delivery's bytes times its duration, decay with the time constant
+	// baseDelay + targetDelay. They were last updated at decayTime.
+	deliveredBytes, deliveredByteSeconds float64
+	decayTime                            time.Time
+	admissionTime                        time.Time
+	refusalTime                          time.Time
 }
 
 func (a *admission) getQueueLength() (length int) {
@@ -188,12 +193,11 @@ func (a *admission) finish(t *ticket, deliveredBytes int64, now time.Time) {
 	}
 	a.decay(now)
 	a.deliveredBytes += float64(deliveredBytes)
+	a.deliveredByteSeconds += float64(deliveredBytes) * now.Sub(t.admissionTime).Seconds()
 	if deliveredBytes <= minFetchCost {
 		return // It may be only a record, which has priority at the nodes and so says nothing of their queues.
 	}
-	if duration := now.Sub(t.admissionTime); t.isAlone || duration < a.baseDelay {
-		a.baseDelay = min(duration, maxBaseDelay)
-	}
+	a.updateBaseDelay(t, now)
 	// Nodes serve reads in order. A much older fetch is therefore stuck on a fault, not in a
 	// queue, and must not keep healthy reads out.
 	for a.window.Len() > 0 {
@@ -205,6 +209,20 @@ func (a *admission) finish(t *ticket, deliveredBytes int64, now time.Time) {
 	}
 }
 
+// updateBaseDelay follows the mean duration down at once. It follows it up at once if t ran nearly alone,
+// slowly if the window had room for t, and not at all if the window was the limit.
+func (a *admission) updateBaseDelay(t *ticket, now time.Time) {
+	mean := min(time.Duration(a.deliveredByteSeconds/a.deliveredBytes*float64(time.Second)), maxBaseDelay)
+	switch {
+	case t.isAlone || mean < a.baseDelay:
+		a.baseDelay = mean
+	case a.getQueueLength() == 0 && !a.isOverloaded(now):
+		share := min(float64(now.Sub(a.finishTime))/float64(baseDelayRiseTime), 1)
+		a.baseDelay += time.Duration(share * float64(mean-a.baseDelay))
+	}
+	a.finishTime = now
+}
+
 func (a *admission) leaveWindow(t *ticket) {
 	if t.windowElement != nil {
 		a.window.Remove(t.windowElement)
@@ -214,6 +232,7 @@ func (a *admission) leaveWindow(t *ticket) {
 }
 
 func (a *admission) decay(now time.Time) {
-	a.deliveredBytes *= math.Exp(-float64(now.Sub(a.decayTime)) / float64(a.baseDelay+targetDelay))
+	factor := math.Exp(-float64(now.Sub(a.decayTime)) / float64(a.baseDelay+targetDelay))
+	a.deliveredBytes, a.deliveredByteSeconds = factor*a.deliveredBytes, factor*a.deliveredByteSeconds
 	a.decayTime = now
 }

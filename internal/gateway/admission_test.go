@@ -82,8 +82,23 @@ func TestLatencyThatIsNotAQueueDoesNotCloseTheWindow(t *testing.T) {
 		require.Equal(t, len(secondHalf), countComplete(secondHalf))
 
 		h.edit(func() { h.latency = time.Millisecond })
-		h.requireRead(h.addBlob(loadBlobSize))
+		h.runLoad(0.5, 2*time.Second)
 		require.Less(t, h.gateway.fetcher.admission.baseDelay, 10*time.Millisecond)
+	})
+}
+
+func TestQuickFetchesDoNotCloseTheWindowToSlowOnes(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.latency = time.Millisecond
+		h.beforeFetch = func(ctx context.Context, request download.Request) error {
+			if request.ID[0] >= 32 {
+				wait.Sleep(ctx, targetDelay-10*time.Millisecond+time.Duration(request.ID[1])*time.Millisecond/2)
+			}
+			return nil
+		}
+		clients := h.runLoad(0.5, 10*time.Second)
+		secondHalf := clients[len(clients)/2:]
+		require.Equal(t, len(secondHalf), countComplete(secondHalf))
 	})
 }
 
