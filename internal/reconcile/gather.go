@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -154,11 +155,12 @@ func acceptAttempt[Reply any](r *Reconciler, attempt *gatherAttempt[Reply], meth
 }
 
 // getHelpers returns the holders of every shard in target's partition, in the order in which to
-// ask them: healthy before suspect, likely holders before unlikely ones, and otherwise random.
+// ask them: healthy before suspect, likely holders before unlikely ones, connected peers
+// before those that need a handshake, and otherwise random.
 func (r *Reconciler) getHelpers(target slotKey) []holder {
 	type rankedHolder struct {
 		holder
-		suspicion, position int
+		suspicion, position, dialCount int
 	}
 	var ranked []rankedHolder
 	current := r.getRoles()
@@ -172,11 +174,15 @@ func (r *Reconciler) getHelpers(target slotKey) []holder {
 			if member.Lost || current.view.Advice.IsDown(node) || current.view.Advice.IsQuarantined(node) {
 				suspicion = maxSuspicion
 			}
-			ranked = append(ranked, rankedHolder{holder{shard, member}, suspicion, position})
+			dialCount := 1
+			if r.config.Client.Endpoint.IsConnected(wire.GetTarget(member), rpc.ClassRepair) {
+				dialCount = 0
+			}
+			ranked = append(ranked, rankedHolder{holder{shard, member}, suspicion, position, dialCount})
 		}
 	}
 	slices.SortStableFunc(ranked, func(a, b rankedHolder) int {
-		return cmp.Or(a.suspicion-b.suspicion, a.position-b.position)
+		return cmp.Or(a.suspicion-b.suspicion, a.position-b.position, a.dialCount-b.dialCount)
 	})
 	holders := make([]holder, len(ranked))
 	for index := range ranked {

@@ -19,7 +19,10 @@ import (
 
 const (
 	controlCallTimeout = 5 * time.Second
-	pageTimeout        = 20 * time.Second
+	// pollPriority puts polls before all other repair traffic. In ClassControl they would need a second
+	// connection to each peer.
+	pollPriority = -1
+	pageTimeout  = 20 * time.Second
 	// commitSettleDelay lets a commit that has reached the peer reach this node too.
 	commitSettleDelay = 200 * time.Millisecond
 	digestSize        = len(store.Digest{})
@@ -95,7 +98,7 @@ func (r *Reconciler) getDigests(
 		encoded = append(encoded, digest[:]...)
 	}
 	reply, part, err := wire.Call[wire.DigestsReply](ctx, r.config.Client, poll.member, wire.Request{
-		Method: wire.MethodGetDigests, Class: rpc.ClassControl,
+		Method: wire.MethodGetDigests, Class: rpc.ClassRepair, Priority: pollPriority,
 		Header: wire.PartitionsRequest{Epoch: poll.committee.Epoch, Partitions: partitions, DigestsHash: new(blob.Sum(encoded))},
 	})
 	if err != nil {

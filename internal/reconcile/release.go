@@ -168,7 +168,7 @@ func (r *Reconciler) getSettledSlots(ctx context.Context, epoch uint64, owner co
 		request.Partitions = request.Partitions.With(slot.partition)
 	}
 	reply, _, err := wire.Call[wire.ProgressReply](ctx, r.config.Client, owner, wire.Request{
-		Method: wire.MethodGetProgress, Class: rpc.ClassControl, Header: request,
+		Method: wire.MethodGetProgress, Class: rpc.ClassRepair, Priority: pollPriority, Header: request,
 	})
 	if err != nil {
 		return nil, err

@@ -18,10 +18,6 @@ const (
 	maxBackoff = time.Second
 	// failureRetention is how long a target that nobody calls stays known as failed.
 	failureRetention = time.Minute
-	// backgroundDialSpacing separates the first dials of the repair and handover lanes. All nodes need
-	// them when an epoch starts, and a handshake costs each end about 1 ms of CPU.
-	backgroundDialSpacing = 30 * time.Millisecond
-	backgroundDialBurst   = 2
 )
 
 type routeKey struct {
@@ -46,6 +42,14 @@ func (e *Endpoint) getRouteKey(target Target, class Class) routeKey {
 		key.index = e.downlink.getParallelIndex()
 	}
 	return key
+}
+
+// IsConnected reports whether a call of class to target probably needs no handshake.
+func (e *Endpoint) IsConnected(target Target, class Class) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	r := e.routes[routeKey{target: target, lane: getLane(class)}]
+	return r != nil && r.client != nil
 }
 
 // getClient returns the connection for key, which may still be dialing.
@@ -74,9 +78,6 @@ func (e *Endpoint) getClient(key routeKey) (*clientConnection, error) {
 // runClient dials the target and serves the connection until it fails.
 func (e *Endpoint) runClient(client *clientConnection, key routeKey, previousErr error) {
 	target := key.target
-	if key.lane >= ClassRepair && previousErr == nil {
-		_ = e.backgroundDials.Wait(e.ctx) // If the endpoint is closed, the dial fails.
-	}
 	conn, cause := e.dialTarget(client, target, previousErr)
 	if cause == nil {
 		cause = client.run(conn)

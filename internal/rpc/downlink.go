@@ -113,8 +113,11 @@ func (d *downlink) handleProgress(c *connection, f *frame) {
 	// A longer path has more jitter, so one round trip of delay is not counted as a queue.
 	delay := state.baseline.getQueueDelay(f.sentAt, now) - f.localDelay - state.roundTrip
 	size := min(max(f.offset-state.receivedOffset, 0), maxBatchSize)
-	if pause := d.controller.addSample(now, delay, int(size)); pause > 0 {
-		d.tokens, d.refilledAt = -pause.Seconds()*d.controller.rate, now
+	// A lone small message builds no queue, so its delay says nothing about the rate.
+	if size+int64(f.queuedSize) > maxUnscheduledSize {
+		if pause := d.controller.addSample(now, delay, int(size)); pause > 0 {
+			d.tokens, d.refilledAt = -pause.Seconds()*d.controller.rate, now
+		}
 	}
 	if size > 0 {
 		state.isSlow = now-state.grantedAt > slowSenderTime+state.roundTrip

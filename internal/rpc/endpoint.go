@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
 	"github.com/vanterra/gimbal/internal/identity"
 )
@@ -30,9 +29,8 @@ type Endpoint struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	uplink          uplink
-	downlink        downlink
-	backgroundDials *rate.Limiter
+	uplink   uplink
+	downlink downlink
 
 	sentBytes, receivedBytes [classCount]prometheus.Counter
 
@@ -59,7 +57,6 @@ func NewEndpoint(config Config) *Endpoint {
 	if e.logger == nil {
 		e.logger = slog.New(slog.DiscardHandler)
 	}
-	e.backgroundDials = rate.NewLimiter(rate.Every(backgroundDialSpacing), backgroundDialBurst)
 	e.uplink.meter.rate, e.uplink.queue.floors = initialUplinkRate, defaultFloors
 	e.uplink.timer = newStoppedTimer(e.uplink.wakeWaiter)
 	e.downlink.controller = rateController{rate: initialDownlinkRate, growth: maxGrowth}

@@ -5,9 +5,10 @@ import (
 	"slices"
 )
 
-// getLane returns the class that names the connection on which class travels. Each class below
-// reads has its own, so that its bytes in the kernel never block a more urgent class.
-func getLane(class Class) Class { return max(class, ClassRead) }
+// getLane returns the class that names the connection on which class travels. Bytes in the kernel
+// block everything behind them, so most classes have their own. Repair and handover, which is all that
+// nodes send each other, share one: credits keep those bytes few, and a handshake is expensive.
+func getLane(class Class) Class { return min(max(class, ClassRead), ClassRepair) }
 
 // usesCredits reports whether the receiver paces the lane.
 func usesCredits(lane Class) bool { return lane >= ClassWrite }

@@ -155,11 +155,12 @@ func (c *connection) buildBatch(size int, localDelay time.Duration) []byte {
 	}
 	messagesStart := len(batch)
 	// The progress frame goes first, so that the receiver renews the credit while the rest arrives.
-	progress := frame{kind: frameProgress, class: c.lane, localDelay: localDelay}
+	progress := frame{kind: frameProgress, localDelay: localDelay}
 	hasProgress := usesCredits(c.lane) && (size > 0 || c.hasNewDemand())
 	if hasProgress {
+		progress.class = c.queue[0].urgency.class
 		batch = progress.appendTo(batch)
-		sentBytes[c.lane].Add(float64(len(batch) - messagesStart))
+		sentBytes[progress.class].Add(float64(len(batch) - messagesStart))
 	}
 	for size > 0 || c.hasEmptyMessage() {
 		box := c.queue[0]
