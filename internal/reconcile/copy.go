@@ -66,24 +66,23 @@ func (r *Reconciler) dispatchCopies(ctx context.Context, current *roles) time.Du
 	}
 	now := time.Now()
 	for _, pair := range r.queue.takeDuePairs(now) {
-		r.queue.startAttempt(pair, r.getSources(current, pair.slot), false)
+		r.queue.startAttempt(pair, r.getSources(current, pair.slot), pair.state == stateUntried)
 	}
 	r.queue.updateOffload(now, current.hasIdlePeers)
-	for _, batch := range r.queue.takeCopies(now) {
-		copyContext := batch.getContext(ctx)
-		r.waitGroup.Go(func() { r.runCopy(copyContext, batch) })
-	}
+	r.probeSignal.notify()
+	r.queue.isThrottled = false
 	r.queue.cancelSlowCopies(now)
 	if len(r.queue.repairs) > 0 {
 		r.queue.risk.setView(current.view)
 	}
-	for {
-		batch := r.queue.takeRepairBatch(now)
-		if batch == nil {
-			return copyTickInterval
-		}
+	for batch := r.queue.takeRepairBatch(now); batch != nil; batch = r.queue.takeRepairBatch(now) {
 		r.waitGroup.Go(func() { r.runRepair(ctx, batch) })
 	}
+	for _, batch := range r.queue.takeCopies(now) {
+		copyContext := batch.getContext(ctx)
+		r.waitGroup.Go(func() { r.runCopy(copyContext, batch) })
+	}
+	return copyTickInterval
 }
 
 // runCopy copies batch from its source, and passes the groups that this fails on to their next.
@@ -104,7 +103,7 @@ func (r *Reconciler) runCopy(ctx context.Context, batch *copyBatch) {
 	r.queue.finishCopy(batch, time.Since(startedAt), time.Now())
 	for _, group := range batch.groups {
 		if errors.Is(group.err, errSourceFailed) || errors.Is(group.err, errInvalidData) {
-			group.sources = group.sources[1:]
+			group.sources, group.isHandover = group.sources[1:], errors.Is(group.err, context.Canceled)
 			r.queue.push(group.group > 0, group)
 		} else {
 			finished = append(finished, group)
@@ -120,6 +119,9 @@ func (r *Reconciler) prepareGroup(group *groupCopy) error {
 	pair, current := group.pair, r.getRoles()
 	r.mutex.Lock()
 	err := pair.err
+	if group.group == 0 {
+		pair.needsRecheck = false // The entry is read after this.
+	}
 	r.mutex.Unlock()
 	if err != nil {
 		return err

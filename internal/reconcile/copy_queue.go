@@ -69,6 +69,8 @@ type groupCopy struct {
 	group int
 	// sources are the nodes that have not failed this copy. With none left, it uses symbols.
 	sources []committee.NodeID
+	// isHandover means that the last source has the group, but was too slow.
+	isHandover bool
 	// err is the outcome of the latest transfer. It belongs to that transfer's worker.
 	err error
 }
@@ -96,6 +98,9 @@ type copyQueue struct {
 	risk         riskEstimate
 	offload      offloadPolicy
 	inFlightSize int
+	governor     cpuGovernor
+	// isThrottled means that the governor refused a transfer in the latest dispatch.
+	isThrottled bool
 	// meanLatency is a moving average over the copies from all sources.
 	meanLatency time.Duration
 }
@@ -172,7 +177,7 @@ func (q *copyQueue) finishGroup(group *groupCopy, err error) (isAttemptOver bool
 	if groupCount := pair.layout.GroupCount(); group.group == 0 && groupCount > 1 && err == nil {
 		remaining := make([]*groupCopy, groupCount-1)
 		for index := range remaining {
-			remaining[index] = &groupCopy{pair: pair, group: index + 1, sources: group.sources}
+			remaining[index] = &groupCopy{pair: pair, group: index + 1, sources: group.sources, isHandover: group.isHandover}
 		}
 		// Started pairs go first, which bounds the number of open writers.
 		q.push(true, remaining...)

@@ -77,7 +77,8 @@ func (s *sourceQueue) setLinkRates(sourceRate, ownRate int) {
 }
 
 func (q *copyQueue) isSlow(source *sourceQueue, now time.Time) bool {
-	return source.hasSlowLink || now.Sub(source.progressAt) > min(max(2*q.meanLatency, minStallTimeout), maxStallTimeout)
+	return source.hasSlowLink ||
+		source.inFlightSize > 0 && now.Sub(source.progressAt) > min(max(2*q.meanLatency, minStallTimeout), maxStallTimeout)
 }
 
 // getBacklog estimates how long the source needs for its queue.
@@ -112,6 +113,11 @@ func takeBatch(queue *[]*groupCopy, maxSize int) (batch []*groupCopy, size int) 
 	return batch, size
 }
 
+func (q *copyQueue) mayStart(now time.Time) bool {
+	q.isThrottled = !q.governor.mayStart(now)
+	return !q.isThrottled
+}
+
 // takeCopies removes and returns the batches that the sources' windows have room for.
 func (q *copyQueue) takeCopies(now time.Time) (batches []*copyBatch) {
 	for node, source := range q.sources {
@@ -119,15 +125,16 @@ func (q *copyQueue) takeCopies(now time.Time) (batches []*copyBatch) {
 			source.progressAt = now
 		}
 		for len(source.groups) > 0 && source.inFlightSize < source.window &&
-			(q.inFlightSize < maxInFlightSize || source.inFlightSize == 0) {
+			(q.inFlightSize < maxInFlightSize || source.inFlightSize == 0) && q.mayStart(now) {
 			batch := &copyBatch{node: node, source: source}
 			batch.groups, batch.size = takeBatch(&source.groups, min(source.window/batchesPerWindow, wire.MaxGroupsSize))
 			source.batches[batch] = true
+			q.governor.chargeBytes(batch.size, now)
 			source.inFlightSize += batch.getCharge()
 			q.inFlightSize += batch.getCharge()
 			batches = append(batches, batch)
 		}
-		if source.inFlightSize == 0 {
+		if source.inFlightSize == 0 && len(source.groups) == 0 {
 			delete(q.sources, node)
 		}
 	}
@@ -188,13 +195,13 @@ func (q *copyQueue) updateOffload(now time.Time, hasIdlePeers func() bool) {
 		source.rate, source.deliveredSize = source.deliveredSize, 0
 		hasBacklog = hasBacklog || source.getBacklog() > minOffloadBacklog
 	}
-	q.offload.endInterval(now, hasBacklog && hasIdlePeers())
+	q.offload.endInterval(now, hasBacklog && q.governor.limit == 0 && hasIdlePeers())
 }
 
 // takeRepairBatch removes and returns groups of one slot to rebuild from symbols, or nil. They
 // are groups without a source, closest to loss first, or else groups of a source that is too slow.
 func (q *copyQueue) takeRepairBatch(now time.Time) (batch []*groupCopy) {
-	if q.repairCount >= maxRepairCount {
+	if q.repairCount >= maxRepairCount || !q.mayStart(now) {
 		return nil
 	}
 	if len(q.repairs) > 0 {
@@ -203,6 +210,9 @@ func (q *copyQueue) takeRepairBatch(now time.Time) (batch []*groupCopy) {
 		batch, _ = takeBatch(&source.groups, maxRepairBatchSize)
 	} else {
 		return nil
+	}
+	for _, group := range batch {
+		q.governor.chargeBytes(symbolCostFactor*group.getSize(), now)
 	}
 	q.repairCount++
 	return batch

@@ -60,6 +60,7 @@ func TestBatchTakesOneSlotAndKeepsTheOrderOfTheRest(t *testing.T) {
 
 func TestStallTimeoutFollowsTheLatencyOfOtherSources(t *testing.T) {
 	queue, source := newCopyQueue(), newSourceQueue()
+	source.inFlightSize = minBatchCharge
 	require.True(t, queue.isSlow(source, source.progressAt.Add(3*time.Second)))
 	queue.meanLatency = 2 * time.Second
 	require.False(t, queue.isSlow(source, source.progressAt.Add(3*time.Second)))

@@ -56,7 +56,7 @@ type Reconciler struct {
 	partitions []partitionState
 	waitGroup  sync.WaitGroup
 
-	syncSignal, scanSignal, copySignal signal
+	syncSignal, scanSignal, copySignal, probeSignal signal
 
 	// mutex guards the fields below and the marked fields of partitionState. It is never held
 	// during I/O, and is acquired after a partition's guard.
@@ -113,7 +113,7 @@ func New(config Config) *Reconciler {
 	r := &Reconciler{
 		config: config, params: params, metrics: newMetrics(config.Registerer), peers: newPeerHealth(), pacer: newPacer(),
 		partitions: make([]partitionState, params.PartitionCount),
-		syncSignal: make(signal, 1), scanSignal: make(signal, 1), copySignal: make(signal, 1),
+		syncSignal: make(signal, 1), scanSignal: make(signal, 1), copySignal: make(signal, 1), probeSignal: make(signal, 1),
 		polling: map[committee.NodeID]bool{}, releasingTo: map[committee.NodeID]bool{}, nextOfferAt: map[committee.NodeID]time.Time{},
 		offers: map[slotKey]committee.NodeID{}, queue: newCopyQueue(),
 	}
@@ -128,6 +128,7 @@ func (r *Reconciler) Run(ctx context.Context) {
 	r.waitGroup.Go(func() { r.runIndexSync(ctx) })
 	r.waitGroup.Go(func() { r.runLoop(ctx, r.scanSignal, r.scanPartitions) })
 	r.waitGroup.Go(func() { r.runLoop(ctx, r.copySignal, r.dispatchCopies) })
+	r.waitGroup.Go(func() { r.runLoop(ctx, r.probeSignal, r.probeCPU) })
 	r.waitGroup.Go(func() { r.runLoop(ctx, nil, r.releaseSlots) })
 	r.waitGroup.Wait()
 	r.queue.abortWriters()

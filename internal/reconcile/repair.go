@@ -31,7 +31,7 @@ func (g *groupRepair) isComplete() bool {
 // transfers about their size, and otherwise by a full decode.
 func (r *Reconciler) runRepair(ctx context.Context, batch []*groupCopy) {
 	class := rpc.ClassRepair
-	if len(batch[0].sources) > 0 {
+	if len(batch[0].sources) > 0 || batch[0].isHandover {
 		class = rpc.ClassHandover
 	}
 	var waitGroup sync.WaitGroup
