@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -78,5 +79,28 @@ func BenchmarkCall(b *testing.B) {
 				part.Release()
 			}
 		})
+	}
+}
+
+// BenchmarkHandshake measures both ends of a new connection.
+func BenchmarkHandshake(b *testing.B) {
+	authority := newAuthority(b)
+	server := identity.Peer{Role: identity.RoleNode, ID: "server"}
+	listener, err := newTLSNetwork(b, authority, server).Listen("127.0.0.1:0")
+	require.NoError(b, err)
+	defer listener.Close()
+	results := make(chan error)
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			_, err := conn.Authenticate(b.Context())
+			results <- errors.Join(err, conn.Close())
+		}
+	}()
+	network := newTLSNetwork(b, authority, gatewayPeer)
+	b.ReportAllocs()
+	for b.Loop() {
+		conn, err := network.Dial(b.Context(), listener.Addr().String(), server)
+		require.NoError(b, err)
+		require.NoError(b, errors.Join(<-results, conn.Close()))
 	}
 }
