@@ -11,21 +11,20 @@ import (
 )
 
 const (
-	// roundInterval leaves time for a second round within the freshness window.
-	roundInterval = wire.FreshnessWindow * 2 / 5
-	// gossipInterval separates the polls of one random peer, which find missed writes early.
-	gossipInterval = 2 * time.Second
-	minRepollDelay = 50 * time.Millisecond
+	// roundInterval, with its jitter, leaves a round at least a quarter of the freshness window.
+	roundInterval = wire.FreshnessWindow * 3 / 5
+	// minRefreshAge is the age from which a partition joins the periodic round of another.
+	minRefreshAge = roundInterval / 4
 )
 
 // runIndexSync keeps every followed partition's index in sync with its peers until ctx ends.
 func (r *Reconciler) runIndexSync(ctx context.Context) {
 	var (
-		epoch                  uint64
-		epochContext           context.Context
-		cancelEpoch            = func() {}
-		nextPollAt, nextGossip time.Time
-		roundAge               = drawDelay(roundInterval)
+		epoch        uint64
+		epochContext context.Context
+		cancelEpoch  = func() {}
+		roundAge     = drawDelay(roundInterval)
+		schedule     = pollSchedule{firstShard: rand.N(r.params.ShardCount)}
 	)
 	defer func() { cancelEpoch() }()
 	r.runLoop(ctx, r.syncSignal, func(ctx context.Context, current *roles) time.Duration {
@@ -38,30 +37,12 @@ func (r *Reconciler) runIndexSync(ctx context.Context) {
 		if delay := time.Until(current.workStartAt); delay > 0 {
 			return delay
 		}
-		hasNewRound := r.openRounds(current, roundAge)
-		if hasNewRound {
+		if r.openRounds(current, roundAge) {
 			roundAge = drawDelay(roundInterval)
+			schedule.restartPass()
 		}
 		r.finishRounds(current)
-
-		now := time.Now()
-		youngestAge, hasOpenRound := r.getYoungestRoundAge(now)
-		if !hasOpenRound {
-			if !now.Before(nextGossip) {
-				nextGossip = now.Add(drawDelay(gossipInterval))
-				if peer, shared := r.getGossipTarget(current); !shared.IsEmpty() {
-					r.startPoll(epochContext, current, peer, shared)
-				}
-			}
-			return nextGossip.Sub(now)
-		}
-		if hasNewRound || !now.Before(nextPollAt) {
-			nextPollAt = now.Add(min(max(youngestAge/2, minRepollDelay), gossipInterval))
-			for peer := range r.getRoundPeers() {
-				r.startPoll(epochContext, current, peer, committee.ShardSet{})
-			}
-		}
-		return nextPollAt.Sub(now)
+		return r.startDuePolls(epochContext, current, &schedule)
 	})
 }
 
@@ -80,6 +61,10 @@ func (r *Reconciler) openRounds(current *roles, roundAge time.Duration) (hasNewR
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
+	// Rounds that start together share one poll per peer.
+	if r.hasDueRefresh(current, now.Add(-roundAge)) {
+		roundAge = minRefreshAge
+	}
 	for partition := range r.partitions {
 		state := &r.partitions[partition]
 		isFollowing := r.isFollowing(current, partition)
@@ -97,6 +82,19 @@ func (r *Reconciler) openRounds(current *roles, roundAge time.Duration) (hasNewR
 		}
 	}
 	return hasNewRound
+}
+
+// hasDueRefresh reports whether a followed partition without an open round was last synced at or
+// before deadline. The caller holds r.mutex.
+func (r *Reconciler) hasDueRefresh(current *roles, deadline time.Time) bool {
+	for partition := range r.partitions {
+		state := &r.partitions[partition]
+		syncedAt := state.syncedAt.Load()
+		if syncedAt != nil && !syncedAt.After(deadline) && state.round == nil && r.isFollowing(current, partition) {
+			return true
+		}
+	}
+	return false
 }
 
 // finishRounds makes the result of each round that has its quorum durable, and publishes it.
@@ -158,93 +156,6 @@ func (r *Reconciler) publishRound(partition int, round *syncRound, isComplete, n
 		r.scanSignal.notify()
 		r.config.Agent.ReportNow()
 	}
-}
-
-func (r *Reconciler) getYoungestRoundAge(now time.Time) (age time.Duration, hasOpenRound bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	age = wire.FreshnessWindow
-	for partition := range r.partitions {
-		if round := r.partitions[partition].round; round != nil {
-			age, hasOpenRound = min(age, now.Sub(round.startedAt)), true
-		}
-	}
-	return age, hasOpenRound
-}
-
-// getRoundPeers returns the peers that an open round needs.
-func (r *Reconciler) getRoundPeers() map[committee.NodeID]bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	peers := map[committee.NodeID]bool{}
-	for partition := range r.partitions {
-		round := r.partitions[partition].round
-		if round == nil {
-			continue
-		}
-		for node := range round.peers {
-			if !r.polling[node] && !peers[node] && round.needsPeer(node) {
-				peers[node] = true
-			}
-		}
-	}
-	return peers
-}
-
-// getGossipTarget returns one random owner and the partitions that this node shares with it.
-func (r *Reconciler) getGossipTarget(current *roles) (peer committee.NodeID, shared committee.ShardSet) {
-	c := current.view.Committee
-	for _, partition := range rand.Perm(len(r.partitions)) {
-		if !r.isFollowing(current, partition) {
-			continue
-		}
-		if peer == "" || peer == r.config.Self {
-			peer = c.GetSlot(partition, rand.N(r.params.ShardCount)).Owner
-		}
-		if peer != r.config.Self && !c.GetOwnedShards(peer, partition).IsEmpty() {
-			shared = shared.With(partition)
-		}
-	}
-	return peer, shared
-}
-
-// startPoll queues a poll of node, unless it has one. The poll covers partitions, and those for
-// which a round still needs node when the pacer admits it.
-func (r *Reconciler) startPoll(ctx context.Context, current *roles, node committee.NodeID, partitions committee.ShardSet) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.polling[node] {
-		return
-	}
-	r.polling[node] = true
-	r.waitGroup.Go(func() {
-		if err := r.runPoll(ctx, current.view.Committee, node, partitions); err != nil && ctx.Err() == nil {
-			r.config.Logger.Debug("index poll failed", "peer", node, "error", err)
-		}
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		delete(r.polling, node)
-	})
-}
-
-func (r *Reconciler) runPoll(ctx context.Context, c *committee.Committee, node committee.NodeID, partitions committee.ShardSet) error {
-	if err := r.pacer.polls.Wait(ctx); err != nil {
-		return err
-	}
-	member, _ := c.GetMember(node)
-	r.mutex.Lock()
-	for partition := range r.partitions {
-		if round := r.partitions[partition].round; round != nil && !round.isComplete() && round.needsPeer(node) {
-			partitions = partitions.With(partition)
-		}
-	}
-	r.pollCount++
-	poll := indexPoll{number: r.pollCount, committee: c, member: member}
-	r.mutex.Unlock()
-	if partitions.IsEmpty() {
-		return nil
-	}
-	return r.pollPeer(ctx, poll, partitions)
 }
 
 // countAnswers adds a peer's merged indexes to the open rounds.

@@ -15,8 +15,8 @@ import (
 const (
 	startDelayPerMember = 30 * time.Millisecond
 	maxStartDelay       = 800 * time.Millisecond
-	pollSpacing         = 10 * time.Millisecond
-	pollBurst           = 4
+	releaseSpacing      = 10 * time.Millisecond
+	releaseBurst        = 4
 	// recordsPerThread is the records per second whose signature checks take about an eighth of a core.
 	recordsPerThread = 2000
 	recordBurst      = 64
@@ -36,13 +36,13 @@ func drawStartDelay(memberCount int, previousDuration time.Duration) time.Durati
 
 // pacer spreads the work of a new epoch over time.
 type pacer struct {
-	polls, records, reports *rate.Limiter
-	listingPeers            leasedSemaphore
+	releases, records, reports *rate.Limiter
+	listingPeers               leasedSemaphore
 }
 
 func newPacer() *pacer {
 	return &pacer{
-		polls:        rate.NewLimiter(rate.Every(pollSpacing), pollBurst),
+		releases:     rate.NewLimiter(rate.Every(releaseSpacing), releaseBurst),
 		records:      rate.NewLimiter(rate.Limit(recordsPerThread*runtime.GOMAXPROCS(0)), recordBurst),
 		reports:      rate.NewLimiter(rate.Every(progressReportInterval), 1),
 		listingPeers: make(leasedSemaphore, maxListingPeers),

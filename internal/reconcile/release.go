@@ -108,7 +108,7 @@ func (r *Reconciler) claimOffer(current *roles, owner committee.NodeID, slots []
 
 // releaseToOwner deletes the pairs of slots that owner confirms.
 func (r *Reconciler) releaseToOwner(ctx context.Context, current *roles, owner committee.NodeID, slots []slotKey) error {
-	if err := r.pacer.polls.Wait(ctx); err != nil {
+	if err := r.pacer.releases.Wait(ctx); err != nil {
 		return err
 	}
 	member, _ := current.view.Committee.GetMember(owner)

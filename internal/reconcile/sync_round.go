@@ -37,6 +37,8 @@ type syncRound struct {
 type roundPeer struct {
 	owned, voted committee.ShardSet
 	isLost       bool
+	// firstShard is the lowest shard in owned or voted.
+	firstShard int
 	// lastPoll is the number of the latest poll that merged this peer's index.
 	lastPoll uint64
 }
@@ -54,22 +56,22 @@ func newSyncRound(c *committee.Committee, partition int, self committee.NodeID, 
 		epoch: c.Epoch, startedAt: now, quorum: c.Params.Quorum(), self: self,
 		peers: map[committee.NodeID]*roundPeer{}, firstPoll: firstPoll, passFirstPoll: firstPoll,
 	}
-	getPeer := func(node committee.NodeID) *roundPeer {
+	getPeer := func(node committee.NodeID, shard int) *roundPeer {
 		if round.peers[node] == nil {
 			member, _ := c.GetMember(node)
-			round.peers[node] = &roundPeer{isLost: member.Lost}
+			round.peers[node] = &roundPeer{isLost: member.Lost, firstShard: shard}
 		}
 		return round.peers[node]
 	}
 	for shard := range c.Params.ShardCount {
 		slot := c.GetSlot(partition, shard)
-		owner := getPeer(slot.Owner)
+		owner := getPeer(slot.Owner, shard)
 		owner.owned = owner.owned.With(shard)
 		if slot.Voter == "" {
 			round.byVoter = round.byVoter.With(shard)
 			continue
 		}
-		voter := getPeer(slot.Voter)
+		voter := getPeer(slot.Voter, shard)
 		voter.voted = voter.voted.With(shard)
 	}
 	return round

@@ -1,0 +1,20 @@
+package reconcile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+func TestPassListsNeededPeersInShardOrder(t *testing.T) {
+	round := newSyncRound(newMovedCommittee(t), 0, "n4", 1, time.Time{})
+	rounds := []*syncRound{round}
+	require.Equal(t, []committee.NodeID{"n2", "n3", "n0", "n1", "n5"}, listNeededPeers(rounds, 2, testParams.ShardCount))
+
+	round.addAnswer("n3", indexAnswer{poll: 1, epoch: 2, isSynced: true})
+	round.addAnswer("n5", indexAnswer{poll: 1, epoch: 2, isSynced: true, hasAcceptance: true})
+	require.Equal(t, []committee.NodeID{"n2", "n0"}, listNeededPeers(rounds, 2, testParams.ShardCount))
+}
