@@ -21,7 +21,7 @@ process. When all slots move at once, that costs one more round after the accept
 ## Deletions and reads from f + 1 shards
 
 A read asks too few shards to be sure of meeting a tombstone, and former owners receive no commits. Asking `2f + 1` shards on
-every read would double its messages. Instead every holder, former owners included, completes a round every 9 to 15 s and
+every read would double its messages. Instead every holder, former owners included, completes a round every 14 to 22 s (at first 9 to 15) and
 marks its replies fresh for 30 s. With the gateway's revalidation that stays within the 60 s limit.
 
 Wrong guess: that rounds could run on a fixed period. All nodes of a cluster start together, so their rounds coincided and
