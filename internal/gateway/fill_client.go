@@ -15,16 +15,20 @@ import (
 )
 
 const (
-	// A home that sends nothing to this gateway for fillReplyTimeout after a request is paused or
-	// disconnected. fillTimeout detects one that is slow.
-	// Both leave the nodes time to answer within firstByteTimeout.
+	// A home is unresponsive if it sends this gateway nothing for fillReplyTimeout after a request, or if
+	// the first part of the reply, which needs no node, takes fillQueueTimeout.
 	fillReplyTimeout = 100 * time.Millisecond
-	fillTimeout      = 700 * time.Millisecond
+	fillQueueTimeout = 250 * time.Millisecond
+	// fillTimeout leaves the nodes time to answer within firstByteTimeout.
+	fillTimeout = 700 * time.Millisecond
 	// streamFillTimeout is longer, because a stream waits behind all other reads.
 	streamFillTimeout = 2 * time.Second
 )
 
-var errFillTimeout = errors.New("the home gateway did not answer in time")
+var (
+	errUnresponsiveHome = errors.New("the home gateway did not begin its reply in time")
+	errFillTimeout      = errors.New("the home gateway did not finish its reply in time")
+)
 
 // fillReceiver queues the reply of one fill for the goroutine of its fetch.
 type fillReceiver struct {
@@ -61,9 +65,9 @@ func (f *fetch) fillFromHome(ctx context.Context) error {
 	err := f.receiveFill(ctx, receiver)
 	switch remote, isRemote := errors.AsType[*rpc.RemoteError](err); {
 	case err == nil, isRemote && remote.Message == download.ErrNotFound.Error():
-		f.home.recordSuccess()
+		f.home.recordSuccess(f.ticket.admissionTime)
 	case ctx.Err() == nil:
-		f.home.recordFailure()
+		f.home.recordFailure(time.Now(), errors.Is(err, errUnresponsiveHome))
 		f.fetcher.metrics.failedFills.Inc()
 	}
 	return err
@@ -74,7 +78,8 @@ func (f *fetch) receiveFill(ctx context.Context, receiver *fillReceiver) error {
 	if f.ticket.isStream {
 		timeout = streamFillTimeout
 	}
-	replyDeadline, deadline, initialPartCount := time.After(fillReplyTimeout), time.After(timeout), f.home.partCount.Load()
+	startTime, initialPartCount := time.Now(), f.home.partCount.Load()
+	replyDeadline, deadline := time.After(fillReplyTimeout), time.After(timeout)
 	for partIndex := 0; ; {
 		select {
 		case <-ctx.Done():
@@ -82,9 +87,13 @@ func (f *fetch) receiveFill(ctx context.Context, receiver *fillReceiver) error {
 		case <-deadline:
 			return errFillTimeout
 		case <-replyDeadline:
-			if partIndex == 0 && len(receiver.parts) == 0 && f.home.partCount.Load() == initialPartCount {
-				return errFillTimeout
+			if partIndex > 0 || len(receiver.parts) > 0 {
+				continue
 			}
+			if f.home.partCount.Load() == initialPartCount || time.Since(startTime) >= fillQueueTimeout {
+				return errUnresponsiveHome
+			}
+			replyDeadline = time.After(fillQueueTimeout - fillReplyTimeout)
 		case part, isOpen := <-receiver.parts:
 			if !isOpen {
 				if receiver.err == nil && (!f.isSizeKnown || partIndex != 2+f.getStripeCount()) {

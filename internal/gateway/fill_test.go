@@ -30,6 +30,7 @@ type fillGroup struct {
 	network       *rpctest.Network
 	members       []*harness
 	isLinkLimited atomic.Bool
+	contentOffset int
 	// rewritePart, if set, changes the replies of every home.
 	rewritePart func(header, payload []byte) (newHeader, newPayload []byte)
 }
@@ -71,8 +72,8 @@ func (g *fillGroup) addRemoteBlob(size int) testBlob {
 	encoder, err := erasure.NewCodec(g.keys.Params)
 	require.NoError(g.t, err)
 	view := g.members[0].gateway.config.Fill.GetView
-	for offset := 0; ; offset++ {
-		content := getRandomBytes()[offset:][:size]
+	for ; ; g.contentOffset++ {
+		content := getRandomBytes()[g.contentOffset:][:size]
 		id := blob.ID(blob.Sum(content))
 		table := &homeTable{selfID: "g0", getView: view}
 		if g.content[id] != nil || table.selectHome(id, 0, time.Now()) == nil {
@@ -168,10 +169,32 @@ func TestPausedHomeDelaysOneReadPerRetryInterval(t *testing.T) {
 			time.Sleep(homeRetryInterval)
 		}
 		g.network.Resume("g1")
+		time.Sleep(homeRetryInterval)
 		measureRead()
 		b := g.addRemoteBlob(1000)
 		g.members[0].requireRead(b)
 		require.Equal(t, "HIT", g.members[1].requireRead(b))
+	})
+}
+
+func TestHomeWithASlowLinkDelaysFewReads(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		const readCount, size, interval = 1200, 20_000, 50 * time.Millisecond
+		g.network.SetUplinkRate("g1", size*int(time.Second/interval)/4)
+		var waitGroup sync.WaitGroup
+		var slowCount atomic.Int32
+		for range readCount {
+			b := g.addRemoteBlob(size)
+			waitGroup.Go(func() {
+				startTime := time.Now()
+				if g.members[0].requireRead(b); time.Since(startTime) > fillReplyTimeout {
+					slowCount.Add(1)
+				}
+			})
+			time.Sleep(interval)
+		}
+		waitGroup.Wait()
+		require.Less(t, int(slowCount.Load()), readCount/20)
 	})
 }
 

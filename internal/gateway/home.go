@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/binary"
 	"hash/fnv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +16,10 @@ import (
 const (
 	// homeStripeCount consecutive stripes have the same home, so a large blob spreads over the gateways.
 	homeStripeCount = 64
-	// homeRetryInterval separates the fills that test a home after a failure.
-	homeRetryInterval = time.Second
+	// homeRetryInterval separates the fills that test a home after a failure. It doubles up to maxHomeRetryInterval
+	// for a home that keeps falling behind, since a slow one passes each test and then fails under its share.
+	homeRetryInterval    = time.Second
+	maxHomeRetryInterval = 16 * time.Second
 	// changeBucketCount keeps the share of blobs that bypass their home below 1% at 25 writes/s.
 	changeBucketCount = 1 << 16
 )
@@ -27,18 +30,49 @@ type home struct {
 	seed   uint64
 	// partCount counts the reply parts received from it.
 	partCount atomic.Uint64
-	// retryTime is when the next fill may test the home, or nil unless its last fill failed.
-	retryTime atomic.Pointer[time.Time]
+
+	mutex sync.Mutex
+	// retryTime is when the next fill may test the home. It is zero unless the last fill failed.
+	retryTime     time.Time
+	retryInterval time.Duration
+	failureTime   time.Time
 }
 
-func (h *home) recordFailure() { h.retryTime.Store(new(time.Now().Add(homeRetryInterval))) }
+// recordFailure suspends fills. isUnresponsive means that the nodes cannot have caused the failure.
+func (h *home) recordFailure(now time.Time, isUnresponsive bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch elapsed := now.Sub(h.failureTime); {
+	case elapsed < homeRetryInterval:
+		// It was sent before the previous failure.
+	case isUnresponsive && elapsed < 2*maxHomeRetryInterval:
+		h.retryInterval, h.failureTime = min(2*h.retryInterval, maxHomeRetryInterval), now
+	default:
+		h.retryInterval, h.failureTime = homeRetryInterval, now
+	}
+	h.retryTime = now.Add(h.retryInterval)
+}
 
-func (h *home) recordSuccess() { h.retryTime.Store(nil) }
+// recordSuccess resumes fills, unless this one was sent before the last failure.
+func (h *home) recordSuccess(sendTime time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if sendTime.After(h.failureTime) {
+		h.retryTime = time.Time{}
+	}
+}
 
 // claimFill reports whether a fill may be sent.
 func (h *home) claimFill(now time.Time) bool {
-	retryTime := h.retryTime.Load()
-	return retryTime == nil || !now.Before(*retryTime) && h.retryTime.CompareAndSwap(retryTime, new(now.Add(homeRetryInterval)))
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if now.Before(h.retryTime) {
+		return false
+	}
+	if !h.retryTime.IsZero() {
+		h.retryTime = now.Add(h.retryInterval)
+	}
+	return true
 }
 
 // homeTable assigns stripes to gateways by rendezvous hashing, so a gateway that joins or leaves
