@@ -183,7 +183,9 @@ func (m *meter) countPart(now time.Time, part rpc.Part) {
 	n.arrivalTime, n.isStalled, n.report = now, false, part.Report
 	if !m.hasPart {
 		m.hasPart = true
-		n.responseTime += (min(now.Sub(m.sendTime), requestTimeout) - n.responseTime) / 16
+		if m.outstanding == &n.readBytes { // The wait of a stream says nothing about that of other reads.
+			n.responseTime += (min(now.Sub(m.sendTime), requestTimeout) - n.responseTime) / 16
+		}
 		n.latency = min(now.Sub(m.sendTime), n.latency+n.latency/64+10*time.Microsecond)
 	} else if m.isTransfer {
 		receivedBytes := min(payloadSize, m.chargedBytes)
