@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -87,7 +86,7 @@ func NewTransport() *http.Transport {
 	return &http.Transport{
 		Proxy: http.ProxyFromEnvironment,
 		// net/http continues a dial after its request is cancelled.
-		DialContext:           (&net.Dialer{Timeout: DefaultStallTimeout}).DialContext,
+		DialContext:           dialConnection,
 		TLSHandshakeTimeout:   DefaultStallTimeout,
 		MaxIdleConnsPerHost:   256,
 		IdleConnTimeout:       30 * time.Second,
