@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -86,7 +87,7 @@ func NewTransport() *http.Transport {
 	return &http.Transport{
 		Proxy: http.ProxyFromEnvironment,
 		// net/http continues a dial after its request is cancelled.
-		DialContext:           dialConnection,
+		DialContext:           (&net.Dialer{Timeout: DefaultStallTimeout}).DialContext,
 		TLSHandshakeTimeout:   DefaultStallTimeout,
 		MaxIdleConnsPerHost:   256,
 		IdleConnTimeout:       30 * time.Second,
