@@ -100,6 +100,7 @@ func (r *Reconciler) GetReport() membership.NodeReport {
 		if r.partitions[partition].reportedEpoch == report.Epoch {
 			report.SyncedPartitions = report.SyncedPartitions.With(partition)
 		}
+		report.MissingPairs += r.partitions[partition].scan.unscannedCount
 		shards := r.getProgress(current, partition)
 		if shards.restored != own.owned {
 			report.IncompleteSlots[partition] = own.owned.Subtract(shards.restored)

@@ -51,6 +51,8 @@ type scanState struct {
 	// isTruncated means that the scan stopped at its quota, and resumes after cursor when the queue has room.
 	isTruncated bool
 	cursor      *blob.ID
+	// unscannedCount estimates the missing pairs after cursor, for the operator's view of the progress.
+	unscannedCount int
 	// isOutdated means that a pair has become missing since the scan began, and has no hint.
 	isOutdated bool
 }
@@ -176,6 +178,9 @@ func (r *Reconciler) scanPartition(current *roles, partition, quota int) {
 	scan.cursor = &lastID
 	wasComplete := scan.isComplete
 	scan.isComplete, scan.isTruncated = err == nil && !isTruncated, err == nil && isTruncated
+	if scan.unscannedCount = 0; scan.isTruncated {
+		scan.unscannedCount = estimateUnscannedCount(r.params, after, lastID, len(missing))
+	}
 	isChanged := scan.isComplete != wasComplete
 	r.mutex.Unlock()
 	if isChanged && !desired.IsEmpty() {
