@@ -1,13 +1,16 @@
 #!/usr/bin/env bash
 # Times put and get of gimbal and gimbal-client against curl on a local cluster, in random order, and prints milliseconds.
 # Usage: scripts/benchmark-clients.sh BINARY_DIRECTORY SCRATCH_DIRECTORY
-# BINARY_DIRECTORY holds gimbal and gimbal-client. SCRATCH_DIRECTORY needs 16 GB.
+# BINARY_DIRECTORY holds gimbal and gimbal-client. SCRATCH_DIRECTORY needs 16 GB, and the machine 4 cores or more.
 set -euo pipefail
 
 binaries=$(realpath "$1")
 scratch=$(realpath "$(mktemp -d "$2/clients.XXXXXX")")
 cd "$scratch"
-"$binaries/gimbal" up --listen 127.0.0.1:0 >up.log 2>&1 &
+# The clients get the last two cores to themselves, as they would on another machine.
+core_count=$(nproc)
+taskset -pc "$((core_count - 2))-$((core_count - 1))" $$ >/dev/null
+taskset -c "0-$((core_count - 3))" "$binaries/gimbal" up --listen 127.0.0.1:0 >up.log 2>&1 &
 cluster_pid=$!
 trap 'kill "$cluster_pid"; wait; rm -r "$scratch"' EXIT
 until [[ -f gimbal-data/cluster.json ]]; do
