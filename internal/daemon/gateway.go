@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,14 +23,6 @@ import (
 	"github.com/vanterra/gimbal/internal/upload"
 	"github.com/vanterra/gimbal/internal/wire"
 )
-
-// gatewayGCPercent is below Go's default of 100, which would let garbage double the cache and the
-// buffers. They hold no pointers, so collections are cheap.
-const gatewayGCPercent = 40
-
-// gatewayBallastSize is an allocation that is never touched, and so takes no memory. It lets 26 MiB more garbage
-// accumulate, which keeps a gateway with a small heap from collecting many times a second.
-const gatewayBallastSize = 64 << 20
 
 // GatewayConfig holds the settings of a gateway.
 type GatewayConfig struct {
@@ -60,8 +50,7 @@ func RunGateway(ctx context.Context, directory string, config GatewayConfig) err
 		return fmt.Errorf("--max-blob-size is %d, expected 1 to %d bytes", config.MaxBlobSize, int64(blob.MaxSize))
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gatewayGCPercent)
-		defer runtime.KeepAlive(make([]byte, gatewayBallastSize))
+		tuneCollector(ctx, 0)
 	}
 	return runProcess(ctx, directory, identity.RoleGateway, config.Config, func(ctx context.Context, p *process) error {
 		return p.runGateway(ctx, config)

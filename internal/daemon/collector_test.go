@@ -1,0 +1,29 @@
+package daemon
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
+	previousPercent := debug.SetGCPercent(100)
+	t.Cleanup(func() { debug.SetGCPercent(previousPercent) })
+	waitForPercent := func(isExpected func(percent uint64) bool) {
+		require.Eventually(t, func() bool {
+			runtime.GC()
+			sample := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+			metrics.Read(sample)
+			return isExpected(sample[0].Value.Uint64())
+		}, time.Minute, time.Millisecond)
+	}
+	tuneCollector(t.Context(), 0)
+	liveData := make([]byte, 4*minGarbageSize)
+	waitForPercent(func(percent uint64) bool { return percent == minGCPercent })
+	runtime.KeepAlive(liveData)
+	waitForPercent(func(percent uint64) bool { return percent > 100 })
+}
