@@ -4,7 +4,7 @@
 
 The simulation has no real processes, sockets or disks. `gimbal-lab check` covers those, and judges only what clients
 sent and received, so that it shares no logic with the read, write or repair paths. It does use the product's BLAKE3 and
-certificate verification. [The lab](../docs/lab.md#checking-the-promises) lists its faults and rules.
+certificate verification. [Its page](../docs/check.md) lists its faults and rules.
 
 ## Results
 
