@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -37,6 +38,10 @@ func openDatabase(fs vfs.FS, path string, logger *slog.Logger, onCorruption func
 	opened.Store(true)
 	if !wait.IsClosed(writableFS.abandoned) {
 		if err == nil {
+			if err = checkSequenceNumbers(db); err != nil {
+				writableFS.abandon()
+				return nil, errors.Join(err, db.Close())
+			}
 			scheduler.startCompactions()
 		}
 		return &database{DB: db, fs: writableFS}, err
@@ -50,6 +55,25 @@ func openDatabase(fs vfs.FS, path string, logger *slog.Logger, onCorruption func
 		return nil, fmt.Errorf("%w: open read-only: %w", ErrFull, err)
 	}
 	return &database{DB: db, fs: writableFS, readOnly: true}, nil
+}
+
+// checkSequenceNumbers detects a manifest that has lost everything after its first record. Pebble
+// takes that for a torn write and restarts its sequence numbers below those in its tables. Old values
+// would then be invisible at first, and later replace newer ones.
+func checkSequenceNumbers(db *pebble.DB) error {
+	// Pebble reveals its next sequence number only in a committed batch.
+	batch := db.NewBatch()
+	defer batch.Close()
+	if err := errors.Join(batch.LogData(nil, nil), batch.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	levels, err := db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= batch.SeqNum() {
+			return fmt.Errorf("table %s has sequence number %d, expected less than %d", table.FileNum, table.LargestSeqNum, batch.SeqNum())
+		}
+	}
+	return err
 }
 
 // openPebble converts the panics with which Pebble rejects some corrupt files into errors.

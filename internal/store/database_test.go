@@ -1,7 +1,10 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -10,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
 )
 
 // Each Open replays a WAL, whose flush makes a compaction due.
@@ -44,6 +49,41 @@ func TestOneFailedOperationDuringOpenLosesNothing(t *testing.T) {
 				require.NoError(t, b.readPair(t, f.Store, 0), description)
 				require.NoError(t, b.readPair(t, f.Store, 1), description)
 			}
+			f.stopStore()
+		}
+	})
+}
+
+// Whatever a truncated manifest leaves, lookups and scans must agree on the changes that follow.
+func TestTruncatedManifestNeverRevivesOldEntries(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		b := newTestBlob(t, testParams, 0, 100)
+		for range 5 {
+			require.NoError(t, b.storePair(f.Store, 0, 0))
+		}
+		for range 2 {
+			f.stopStore()
+			f.startStore()
+		}
+		f.crashStore()
+		isOtherFile := func(path string) bool { return !strings.Contains(path, "/MANIFEST-") }
+		image, path := f.disk, slices.Max(slices.DeleteFunc(f.listFiles("/data/index", ""), isOtherFile))
+		info, err := image.Stat(path)
+		require.NoError(t, err)
+		for size := int64(0); size < info.Size(); size += 5 {
+			f.disk = image.CrashClone(vfs.CrashCloneCfg{})
+			f.editFile(path, func(data []byte) []byte { return data[:size] })
+			f.startStore()
+			require.NoError(t, b.readPair(t, f.Store, 0), "size %d", size)
+			require.NoError(t, errors.Join(f.DeletePair(b.id, 0), f.Sync()))
+			for generation := range uint32(10) {
+				_, err := f.MergeRecords(newTestRecord(blob.ID{}, generation, 0))
+				require.NoError(t, errors.Join(err, f.Sync()))
+			}
+			require.NoError(t, f.ScanEntries(testParams.GetPartition(b.id), func(entry Entry) bool {
+				require.Empty(t, entry.Pairs, "size %d", size)
+				return true
+			}))
 			f.stopStore()
 		}
 	})
