@@ -62,6 +62,7 @@ These were not committed separately.
 | One total for fast and slow senders | 1.8 of 6 MB/s with three slow senders (virtual time) | Two totals: over 5.1 MB/s |
 | A third of the unused credit (two grants of 2 ms, remembered for 120 ms) | Queue p99 3.8 ms instead of 8.0, but handover took 15.2 s instead of 11.1, and reads did not improve | not adopted |
 | Treat all delay as a queue | Path jitter of 1 to 80 ms held the rate at 32 KB/s (found by the simulation) | Tolerate delay that cuts do not remove |
+| Forget earlier cuts at any rate | Jitter that began after the connections did held the rate near its minimum: 84, 117 and 82 KB/s (simulation seed 201075) | Below 128 KB/s, keep counting them: 403, 366 and 437 KB/s |
 
 Ignoring one round trip of delay is a precaution for jittery paths. Its gain was not measured.
 

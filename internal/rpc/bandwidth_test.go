@@ -216,6 +216,23 @@ func TestPathJitterDoesNotStarveTransfer(t *testing.T) {
 	})
 }
 
+// The connections keep the round trip of the earlier path, as TCP keeps its minimum.
+func TestJitterThatStartsLaterDoesNotStarveTransfer(t *testing.T) {
+	runStar(t, 5, func(t *testing.T, s *star) {
+		var receivedSize atomic.Int64
+		s.network.SetDelay(time.Millisecond, 2*time.Millisecond)
+		for sender := range 4 {
+			s.startTransfer(0, 1+sender, rpc.ClassRepair, &receivedSize)
+		}
+		time.Sleep(time.Second)
+		s.network.SetDelay(time.Millisecond, 80*time.Millisecond)
+		time.Sleep(10 * time.Second)
+		initialSize := receivedSize.Load()
+		time.Sleep(2 * time.Minute)
+		require.Greater(t, (receivedSize.Load()-initialSize)/120, int64(200_000))
+	})
+}
+
 func TestSmallMessagesFillLinkDespiteJitter(t *testing.T) {
 	runStar(t, 2, func(t *testing.T, s *star) {
 		var receivedSize atomic.Int64

@@ -87,7 +87,10 @@ func (r *rateController) addSample(now, delay time.Duration, size int) (pause ti
 		r.lowerRate(arrivalRate, threshold)
 		pause = min(max(delay, r.minDelay), maxPause)
 	} else {
-		r.recentCuts *= cutDecay
+		// Near the minimum the rate grows so slowly that even rare cuts would keep it there.
+		if r.rate >= foreignDelayRate/2 {
+			r.recentCuts *= cutDecay
+		}
 		if r.wasLimiting && arrivalRate > minUtilization*r.rate {
 			r.rate = min(r.rate*(1+r.growth), maxDownlinkRate)
 			r.growth = min(r.growth*growthAcceleration, maxGrowth)
