@@ -86,6 +86,8 @@ blobs at the end, in epochs 21 to 23. Each cluster was on one machine, and this 
 | A read of a saved blob got 503 with one faulty node (1 of 400 seeds, with coalescing). | It joined a fetch from before the write. The trace fits a lookup whose votes were split between "absent" and "live", and "absent" was never requested again; a directed test reproduces that. | An undecided lookup asks every owner again. |
 | A node stayed `catching_up` for minutes (seed 3502 of 20,000, with ranking and scheduling). | Symbol repair had no spare shard and waited the whole call timeout, over 8 minutes, for one silent liar. The first guess, a downlink stuck at its minimum rate, was wrong: a log of every call showed the single one. | When no spare is left, it waits 5 s plus four times as long as the other peers took, and then decodes in full. |
 | A node exited at its start (seed 9090 of the same run). | It had to replace a corrupt index while the disk was full. | That error is retried like any full disk. |
+| A node never released a pair, and was `active` without another (seed 217424 of 20,000). | Its index manifest was damaged after the first record. Pebble took that for a torn write and restarted its sequence numbers, so old entries later won in scans but not in lookups. | The store compares the next sequence number with its tables when it opens. |
+| A repair ran at 28 KB/s (seed 201075 of the same run). | Path jitter that began after the connections did kept the downlink near its minimum rate. | See [bandwidth.md](bandwidth.md). |
 
 The link in the repair case had no bottleneck. An early version of the downlink rate controller took 80 ms of jitter for a
 queue and fell to its minimum rate.
@@ -102,6 +104,11 @@ queue and fell to its minimum rate.
   node one shard of the blob's partition and two of the four of partition 0, whose owners are the controller's witnesses. So no
   new owner could be accepted anywhere. That is the price of controllers that survive a rollback, and is now a stated limit. The
   check excuses uploads, and not reads, in exactly that case.
+- "No blob is served 60 s after its deletion" (seed 212079, 1 of 20,000). Only one of four nodes was up. It had missed the
+  deletion and held two shards, one as a source. The manual states that limit: refusing instead would stop all reads 30 s into
+  any outage of more than `f` shards. The check now excuses a read while every node that acknowledged the tombstone is down.
+- The simulated operator did not delete a lost blob if a failed deletion had sent a tombstone (seed 219439). That tombstone
+  had removed the pairs on a node with more than `f` shards, and was dropped with its index.
 
 ## Independent review
 

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -35,6 +36,11 @@ type blobHistory struct {
 	// had ended. No tombstone may supersede it, even if that deletion failed.
 	isProtected         bool
 	protectedGeneration uint32
+	// tombstoneHolders is the honest nodes that acknowledged a tombstone.
+	tombstoneHolders []*nodeHost
+	// excusedUntil is when gateways must have stopped serving a blob that they read while all
+	// tombstoneHolders were down.
+	excusedUntil time.Time
 	// promises holds, by shard, the highest record for which a node has stored the pair durably.
 	promises map[int]blob.Record
 }
@@ -118,11 +124,20 @@ func (h *blobHistory) getRemovalReason(startTime time.Time, checksExpiry bool) s
 		return "it has expired"
 	}
 	for _, certificate := range h.certificates {
-		if certificate.Record.Generation > h.highestSent.Generation && startTime.Sub(certificate.receivedAt) > staleReadLimit {
+		if certificate.Record.Generation > h.highestSent.Generation && startTime.Sub(certificate.receivedAt) > staleReadLimit && !h.isTombstoneOutOfReach() {
 			return "it was deleted"
 		}
 	}
 	return ""
+}
+
+// isTombstoneOutOfReach reports whether the limit in docs/promises.md applies: every node that
+// acknowledged the deletion is down, which is more than f shards, or was during a read that may be cached.
+func (h *blobHistory) isTombstoneOutOfReach() bool {
+	if len(h.tombstoneHolders) > 0 && !slices.ContainsFunc(h.tombstoneHolders, (*nodeHost).isRunning) {
+		h.excusedUntil = time.Now().Add(staleReadLimit)
+	}
+	return time.Now().Before(h.excusedUntil)
 }
 
 func (h *blobHistory) addPromises(record blob.Record, shards committee.ShardSet) {

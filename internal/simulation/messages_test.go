@@ -132,6 +132,9 @@ func (n *nodeHost) checkAcknowledgement(p *process, record blob.Record, ack comm
 	}
 	history := w.blobs[record.ID]
 	history.addPromises(record, ack.Shards)
+	if record.IsTombstone() {
+		history.tombstoneHolders = append(history.tombstoneHolders, n)
+	}
 	shards := ack.Shards.Subtract(w.failedShards[partition])
 	if content == nil || shards.IsEmpty() || p.isDead.Load() {
 		return

@@ -266,12 +266,13 @@ func (c *chaos) deleteLostBlobs() {
 	contents := c.auditDisks()
 	for _, b := range c.testBlobs {
 		var held committee.ShardSet
+		hasLiveRecord := false
 		for _, content := range contents {
-			held = held.Union(content.entries[b.id].shards)
+			entry := content.entries[b.id]
+			held, hasLiveRecord = held.Union(entry.shards), hasLiveRecord || entry.record != nil && !entry.record.IsTombstone()
 		}
 		c.mutex.Lock()
-		isLost := held.Count() < c.params.DecodeThreshold() && !b.isSaved(time.Now()) &&
-			b.highestSent != nil && b.highestSent.Generation >= b.highestTombstone
+		isLost := held.Count() < c.params.DecodeThreshold() && hasLiveRecord && !b.isSaved(time.Now())
 		c.mutex.Unlock()
 		if isLost {
 			c.logf("operator: %s is lost", b.name)
