@@ -37,6 +37,9 @@ func (r *Reconciler) queueCopies(current *roles, missing []*pairCopy, isUrgent b
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if len(r.queue.pairs) == 0 {
+		r.queue.governor.restart(r.config.Client.Endpoint.GetUplinkRate())
+	}
 	for _, pair := range missing {
 		// Until its first sync, an empty node learns of every blob as if it had missed the write.
 		pair.isMissedWrite = isUrgent && r.IsFresh(pair.slot.partition)
@@ -70,7 +73,6 @@ func (r *Reconciler) dispatchCopies(ctx context.Context, current *roles) time.Du
 	}
 	r.queue.updateOffload(now, current.hasIdlePeers)
 	r.probeSignal.notify()
-	r.queue.isThrottled = false
 	r.queue.cancelSlowCopies(now)
 	if len(r.queue.repairs) > 0 {
 		r.queue.risk.setView(current.view)

@@ -73,7 +73,7 @@ func (r *Reconciler) finishGroups(groups []*groupCopy) {
 	}
 	// A report that the pacer refuses travels with a later one, or with the next heartbeat.
 	counts := r.queue.slotCounts[slot]
-	if counts[stateUntried]+counts[stateFailed] == 0 && (len(r.queue.pairs) == len(r.queue.waiting) || r.pacer.reports.Allow()) {
+	if counts[stateUntried]+counts[stateFailed] == 0 && (r.queue.isIdle() || r.pacer.reports.Allow()) {
 		r.config.Agent.ReportNow()
 	}
 }

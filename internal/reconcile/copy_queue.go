@@ -99,8 +99,6 @@ type copyQueue struct {
 	offload      offloadPolicy
 	inFlightSize int
 	governor     cpuGovernor
-	// isThrottled means that the governor refused a transfer in the latest dispatch.
-	isThrottled bool
 	// meanLatency is a moving average over the copies from all sources.
 	meanLatency time.Duration
 }
@@ -113,6 +111,9 @@ func newCopyQueue() *copyQueue {
 }
 
 func (q *copyQueue) getUntriedCount(partition int) int { return q.untried[partition] }
+
+// isIdle reports whether no pair has an attempt in progress.
+func (q *copyQueue) isIdle() bool { return len(q.pairs) == len(q.waiting) }
 
 // recheck reports whether the pair is already tracked, and if so notes that it is still missing.
 func (q *copyQueue) recheck(pair *pairCopy) (isTracked bool) {

@@ -113,11 +113,6 @@ func takeBatch(queue *[]*groupCopy, maxSize int) (batch []*groupCopy, size int) 
 	return batch, size
 }
 
-func (q *copyQueue) mayStart(now time.Time) bool {
-	q.isThrottled = !q.governor.mayStart(now)
-	return !q.isThrottled
-}
-
 // takeCopies removes and returns the batches that the sources' windows have room for.
 func (q *copyQueue) takeCopies(now time.Time) (batches []*copyBatch) {
 	for node, source := range q.sources {
@@ -125,11 +120,11 @@ func (q *copyQueue) takeCopies(now time.Time) (batches []*copyBatch) {
 			source.progressAt = now
 		}
 		for len(source.groups) > 0 && source.inFlightSize < source.window &&
-			(q.inFlightSize < maxInFlightSize || source.inFlightSize == 0) && q.mayStart(now) {
+			(q.inFlightSize < maxInFlightSize || source.inFlightSize == 0) && q.governor.mayStart() {
 			batch := &copyBatch{node: node, source: source}
 			batch.groups, batch.size = takeBatch(&source.groups, min(source.window/batchesPerWindow, wire.MaxGroupsSize))
 			source.batches[batch] = true
-			q.governor.chargeBytes(batch.size, now)
+			q.governor.chargeBytes(batch.size)
 			source.inFlightSize += batch.getCharge()
 			q.inFlightSize += batch.getCharge()
 			batches = append(batches, batch)
@@ -201,7 +196,7 @@ func (q *copyQueue) updateOffload(now time.Time, hasIdlePeers func() bool) {
 // takeRepairBatch removes and returns groups of one slot to rebuild from symbols, or nil. They
 // are groups without a source, closest to loss first, or else groups of a source that is too slow.
 func (q *copyQueue) takeRepairBatch(now time.Time) (batch []*groupCopy) {
-	if q.repairCount >= maxRepairCount || !q.mayStart(now) {
+	if q.repairCount >= maxRepairCount || !q.governor.mayStart() {
 		return nil
 	}
 	if len(q.repairs) > 0 {
@@ -212,7 +207,7 @@ func (q *copyQueue) takeRepairBatch(now time.Time) (batch []*groupCopy) {
 		return nil
 	}
 	for _, group := range batch {
-		q.governor.chargeBytes(symbolCostFactor*group.getSize(), now)
+		q.governor.chargeBytes(symbolCostFactor * group.getSize())
 	}
 	q.repairCount++
 	return batch

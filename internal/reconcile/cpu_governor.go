@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/wait"
@@ -12,17 +11,21 @@ import (
 const (
 	probeInterval     = 20 * time.Millisecond
 	probesPerDecision = 10
-	// targetLateness is the mean lateness of a timer above which copies slow down. On an idle machine
-	// it is about 0.6 ms.
-	targetLateness = 2 * time.Millisecond
+	// targetLateness is the mean lateness of a timer above which transfers slow down. On an idle
+	// machine it is about 0.5 ms.
+	targetLateness = 1200 * time.Microsecond
 	// maxLateness limits the weight of one pause of the process.
-	maxLateness = 10 * time.Millisecond
+	maxLateness = 5 * time.Millisecond
 
-	rateCutFactor    = 0.75
-	rateGrowthFactor = 1.15
-	minCopyRate      = 128 << 10 // bytes/s
-	// maxRateCut is how far the limit may fall below the rate at the first cut.
-	maxRateCut = 16
+	// One decision multiplies the limit by target / lateness, within these bounds.
+	minRateFactor, maxRateFactor = 0.7, 1.4
+	// A limit of over unusedLimitRatio times the actual rate is removed.
+	unusedLimitRatio = 4
+	// The limit stays above minCopyRate bytes/s, and above 1/maxRateCut of the rate before it applied.
+	minCopyRate = 128 << 10
+	maxRateCut  = 16
+	// initialLinkShare of the link's rate is the first limit, because an epoch begins with other work.
+	initialLinkShare = 0.1
 	// Lateness that outlasts maxFutileCuts decisions at the lowest rate has another cause. It is
 	// tolerated, and forgotten by toleranceDecay per decision.
 	maxFutileCuts  = 25
@@ -37,91 +40,91 @@ const (
 type cpuGovernor struct {
 	// limit and floor are bytes per second. limit is 0 while the CPU is not the bottleneck.
 	limit, floor float64
-	nextStartAt  time.Time
+	// credit is the bytes that may start; a large transfer makes it negative.
+	credit float64
+	// meanRate and meanLateness are moving averages over decisions.
+	meanRate     float64
+	meanLateness time.Duration
 
-	// meanRate is a moving average of the rate at which transfers start.
-	meanRate    float64
-	startedSize int
-	decidedAt   time.Time
-	latenessSum time.Duration
-	probeCount  int
+	// These sums cover the probes since the last decision.
+	startedSize, probeCount int
+	latenessSum             time.Duration
 
 	futileCutCount int
 	tolerance      time.Duration
 }
 
-// mayStart reports whether the limit admits another transfer.
-func (g *cpuGovernor) mayStart(now time.Time) bool { return g.limit == 0 || !now.Before(g.nextStartAt) }
-
-// chargeBytes records the start of a transfer.
-func (g *cpuGovernor) chargeBytes(size int, now time.Time) {
-	g.startedSize += size
-	if g.limit == 0 {
-		return
+// restart begins a period of transfers. linkRate is in bytes per second, or 0 if it is unknown.
+func (g *cpuGovernor) restart(linkRate int) {
+	*g = cpuGovernor{floor: minCopyRate, tolerance: g.tolerance}
+	if linkRate > 0 {
+		g.limit = max(initialLinkShare*float64(linkRate), g.floor)
 	}
-	// Time since the previous probe is kept as credit, because only a probe retries a refused start.
-	if earliest := now.Add(-probeInterval); g.nextStartAt.Before(earliest) {
-		g.nextStartAt = earliest
-	}
-	g.nextStartAt = g.nextStartAt.Add(time.Duration(float64(size) / g.limit * float64(time.Second)))
+	g.meanRate = g.limit
 }
 
-// addProbe records how late one timer was.
-func (g *cpuGovernor) addProbe(lateness time.Duration, now time.Time) {
-	if g.decidedAt.IsZero() {
-		g.decidedAt = now.Add(-probeInterval)
+// mayStart reports whether the limit admits another transfer.
+func (g *cpuGovernor) mayStart() bool { return g.limit == 0 || g.credit >= 0 }
+
+// chargeBytes records the start of a transfer.
+func (g *cpuGovernor) chargeBytes(size int) {
+	g.startedSize += size
+	if g.limit > 0 {
+		g.credit -= float64(size)
 	}
+}
+
+// addProbe records how late a timer of probeInterval was.
+func (g *cpuGovernor) addProbe(lateness time.Duration) {
+	g.credit = min(g.credit, 0) + g.limit*(probeInterval+lateness).Seconds()
 	g.latenessSum += min(lateness, maxLateness)
 	if g.probeCount++; g.probeCount < probesPerDecision {
 		return
 	}
-	mean, rate := g.latenessSum/probesPerDecision, float64(g.startedSize)/now.Sub(g.decidedAt).Seconds()
-	g.latenessSum, g.probeCount, g.startedSize, g.decidedAt = 0, 0, 0, now
-	if g.meanRate == 0 {
-		g.meanRate = rate
-	}
+	rate := float64(g.startedSize) / (probesPerDecision*probeInterval + g.latenessSum).Seconds()
 	g.meanRate += (rate - g.meanRate) / 4
+	g.meanLateness += (g.latenessSum/probesPerDecision - g.meanLateness) / 2
+	g.latenessSum, g.probeCount, g.startedSize = 0, 0, 0
 	g.tolerance = time.Duration(float64(g.tolerance) * toleranceDecay)
-	if mean > targetLateness+g.tolerance {
-		g.lowerLimit(mean)
-		return
-	}
-	g.futileCutCount = 0
-	if g.limit *= rateGrowthFactor; g.limit > maxRateCut*g.floor*2 {
-		g.limit = 0
-	}
+	g.adjustLimit(min(max(float64(targetLateness+g.tolerance)/float64(g.meanLateness+1), minRateFactor), maxRateFactor))
 }
 
-func (g *cpuGovernor) lowerLimit(lateness time.Duration) {
-	if g.limit == 0 {
-		g.limit, g.floor = math.Inf(1), max(g.meanRate/maxRateCut, minCopyRate)
+func (g *cpuGovernor) adjustLimit(factor float64) {
+	if factor >= 1 {
+		g.futileCutCount = 0
+		if g.limit *= factor; g.credit >= 0 && g.limit > unusedLimitRatio*g.meanRate {
+			g.limit = 0
+		}
+		return
 	}
-	if g.limit = max(rateCutFactor*min(g.limit, g.meanRate), g.floor); g.limit > g.floor {
+	if g.limit == 0 {
+		g.limit, g.floor = g.meanRate, max(g.meanRate/maxRateCut, minCopyRate)
+	} else if g.credit >= 0 {
+		g.limit = min(g.limit, g.meanRate)
+	}
+	if g.limit = max(factor*g.limit, g.floor); g.limit > g.floor {
 		return
 	}
 	if g.futileCutCount++; g.futileCutCount >= maxFutileCuts {
-		g.futileCutCount, g.tolerance = 0, lateness
+		g.futileCutCount, g.tolerance = 0, g.meanLateness
 	}
 }
 
 // probeCPU measures the lateness of one timer, while there is something to copy.
 func (r *Reconciler) probeCPU(ctx context.Context, _ *roles) time.Duration {
 	r.mutex.Lock()
-	governor, isIdle := &r.queue.governor, len(r.queue.pairs) == len(r.queue.waiting)
-	if isIdle {
-		governor.decidedAt, governor.latenessSum, governor.probeCount = time.Time{}, 0, 0
-	}
+	isIdle := r.queue.isIdle()
 	r.mutex.Unlock()
 	if isIdle {
 		return time.Hour
 	}
 	dueAt := time.Now().Add(probeInterval)
 	wait.SleepUntil(ctx, dueAt)
-	now := time.Now()
+	lateness := max(time.Since(dueAt), 0)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	governor.addProbe(now.Sub(dueAt), now)
-	if r.queue.isThrottled && governor.mayStart(now) {
+	wasBlocked := !r.queue.governor.mayStart()
+	if r.queue.governor.addProbe(lateness); wasBlocked && r.queue.governor.mayStart() {
 		r.copySignal.notify()
 	}
 	return 0
