@@ -40,7 +40,7 @@ var mutations = map[string][]patch{
 	},
 	"segment-fsync":   {{"internal/store/segment.go", "err := target.file.SyncData()", "var err error"}},
 	"commit-fsync":    {{"internal/node/commit.go", "s.store.Sync()", "error(nil)"}},
-	"early-release":   {{"internal/reconcile/release.go", "if isReleasable[index] {", "if isReleasable[index] || true {"}},
+	"early-release":   {{"internal/reconcile/release_offer.go", "if isReleasable[index] {", "if isReleasable[index] || true {"}},
 	"release-recheck": {{"internal/reconcile/release.go", "current.getEpoch() != epoch || current.partitions[partition].getDesired().Has(shard)", "current == nil"}},
 	"reservation":     {{"internal/node/commit.go", "reserved.Record != nil && ", "false && "}},
 	"acceptance":      {{"internal/control/acceptance.go", "s.report.SyncedPartitions.Intersect(current.committee.GetOwnedPartitions(node))", "current.committee.GetOwnedPartitions(node)"}},
