@@ -21,11 +21,48 @@ initialisation before `main`, half of it etcd registering its metrics.
 | Option | Result |
 |---|---|
 | No garbage collection during start-up (`GOGC=off`) | `gimbal version` 36.6 ms instead of 41.0 ms; `curl -V` takes 15.6 ms. Not enough. |
-| Run client commands from an `init` that precedes etcd's | Not built. The order follows import paths, so any new dependency could undo it. |
+| Run client commands from an `init` that precedes etcd's | Rejected at first, because the order follows import paths and a new dependency could undo it. Built later, with a test of the order: see below. |
 | A second program without the servers | 13 ms for the same download, and 14 MB instead of 42 MB. Chosen: `gimbal-client`. |
 
-`gimbal` keeps the commands, and its delay. For the same reason package `client` parses the cluster key itself: importing
+For the same reason package `client` parses the cluster key itself: importing
 `identity` linked Pebble's file system and an error reporting SDK into every caller.
+
+### Skipping the servers' initialisation
+
+Users type `gimbal`, so its delay mattered after all. Mean (standard deviation) in milliseconds of `get` for 200 KB, 100 runs
+each under hyperfine, on one 8-core virtual machine:
+
+| Build | Time |
+|---|---|
+| `gimbal` before | 43.1 (3.3) |
+| Client commands run from the `init` of package `faststart`, with a parser for those commands alone | 22.5 (1.5) |
+| And `GOGC=400`, so that the heap that initialisation left does not start a collection | 19.9 (1.5) |
+| `gimbal-client` | 11.7 (0.9) |
+| curl | 16.8 (1.6) |
+
+The rest cannot be skipped in one program. Go initialises the lexically first package whose imports are ready, so the
+protobuf registries under `go.etcd.io` and `google.golang.org` precede `net/http`, which the client needs. And the controller cannot
+move to a second program, because `go run ./cmd/gimbal up` must work by itself.
+
+So `gimbal-client` stays. It is 14 lines, it is the only one of the two that beats curl on a small blob, and it builds for Windows.
+
+## Many small uploads
+
+200 files of 200 KB took 13% longer than with curl. The client uses 0.55 s of CPU for them against curl's 0.2 s, for hashing and about a
+dozen signatures per certificate, and in that benchmark it took this time from the cluster's cores.
+
+| Change | Seconds, five runs in random order |
+|---|---|
+| curl, 16 at a time | 1.26, 1.49, 1.52, 1.67, 1.69 |
+| 16 at a time | 1.49, 1.53, 1.57, 1.58, 1.68 |
+| 32 at a time (chosen) | 1.25, 1.42, 1.45, 1.50, 1.54 |
+| 64 at a time; it would let eight clients fill a gateway's 512 upload slots | 1.18, 1.22, 1.23, 1.41, 1.54 |
+
+curl gains from 32 as well, and stays 6 to 20% ahead while both share the cluster's cores. With two cores for the client alone, the
+difference is -4 to +5% for `gimbal-client`; the benchmark now runs that way.
+
+A wrong guess was that net/http's writes of 32 KiB slow uploads down. Writes of 256 KiB (8152743) changed the medians from
+96 to 94 ms for 10 MB, 1,116 to 1,067 ms for 100 MB and 1,688 to 1,625 ms for the 200 files, all within the noise, and were removed.
 
 ## Checking a certificate without the cluster key
 
