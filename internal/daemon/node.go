@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/node"
+	"github.com/vanterra/gimbal/internal/reconcile"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/store"
 )
@@ -58,7 +59,8 @@ func (p *process) runNode(ctx context.Context, config NodeConfig, hooks NodeHook
 	storageNode := node.New(node.Config{
 		ID: committee.NodeID(p.identity.Peer.ID), SigningKey: p.identity.SigningKey,
 		FS: disk, Directory: filepath.Join(p.config.DataDirectory, "store"), Now: now,
-		Endpoint: endpoint, Agent: agent, Logger: p.logger, Registerer: p.registry,
+		Endpoint: endpoint, Agent: agent, ReadRunQueueTotals: reconcile.ReadRunQueueTotals,
+		Logger: p.logger, Registerer: p.registry,
 	})
 	handler := rpc.Handler(storageNode.Handle)
 	if hooks.WrapHandler != nil {

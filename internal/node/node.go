@@ -40,6 +40,8 @@ type Config struct {
 	Endpoint  *rpc.Endpoint
 	// Agent is run by Node.Run.
 	Agent *membership.Agent
+	// ReadRunQueueTotals is reconcile.ReadRunQueueTotals, or nil in virtual time.
+	ReadRunQueueTotals func() reconcile.RunQueueTotals
 	// PendingTimeout is how long uncommitted pairs are kept; zero means the reconciler's default.
 	PendingTimeout time.Duration
 	Logger         *slog.Logger
@@ -134,7 +136,7 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 	}
 	s.reconciler = reconcile.New(reconcile.Config{
 		Self: config.ID, Store: s.store, Codec: s.codec, Agent: config.Agent, Client: client, Now: config.Now,
-		IsUploading: s.uploads.isUploading, PendingTimeout: config.PendingTimeout,
+		IsUploading: s.uploads.isUploading, PendingTimeout: config.PendingTimeout, ReadRunQueueTotals: config.ReadRunQueueTotals,
 		Logger: config.Logger, Registerer: registerer,
 	})
 

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -9,45 +10,46 @@ import (
 
 const testLinkRate = 6_000_000
 
-// runGovernor starts transfers as fast as the link and g allow, and returns the mean rate over
-// duration. getLateness models the machine at the rate of the last 200 ms.
-func runGovernor(g *cpuGovernor, duration time.Duration, getLateness func(rate float64) time.Duration) float64 {
+// runGovernor starts transfers as fast as the link and g allow, and returns their mean rate over
+// duration. getPressure models the machine.
+func runGovernor(g *cpuGovernor, duration time.Duration, getPressure func(rate float64) float64) float64 {
 	const transferSize = 20_000
-	totalSize, recentRate := 0, 0.0
-	for range duration / probeInterval {
-		size := 0
-		for ; g.mayStart() && float64(size) < testLinkRate*probeInterval.Seconds(); size += transferSize {
-			g.chargeBytes(transferSize)
+	totalSize := 0
+	for range duration / (probesPerDecision * probeInterval) {
+		for range probesPerDecision {
+			for size := 0.0; g.mayStart() && size < testLinkRate*probeInterval.Seconds(); size += transferSize {
+				g.chargeBytes(transferSize)
+			}
+			g.addTime(probeInterval.Seconds())
 		}
-		totalSize += size
-		recentRate += (float64(size)/probeInterval.Seconds() - recentRate) / 10
-		g.addProbe(getLateness(recentRate))
+		totalSize += g.startedSize
+		g.adjustLimit(getPressure(float64(g.startedSize) / g.elapsedSeconds))
 	}
 	return float64(totalSize) / duration.Seconds()
 }
 
-func getIdleLateness(float64) time.Duration { return targetLateness / 3 }
-
 func TestGovernorFindsTheRateThatTheCPUAllows(t *testing.T) {
-	const cpuRate = 2_000_000
 	var g cpuGovernor
 	g.restart(testLinkRate)
-	runGovernor(&g, 3*time.Second, getIdleLateness)
-	require.InEpsilon(t, testLinkRate, runGovernor(&g, 5*time.Second, getIdleLateness), 0.01)
-
-	getBusyLateness := func(rate float64) time.Duration { return time.Duration(float64(targetLateness) * rate / cpuRate) }
-	runGovernor(&g, 3*time.Second, getBusyLateness)
-	require.InEpsilon(t, cpuRate, runGovernor(&g, 20*time.Second, getBusyLateness), 0.25)
-
-	runGovernor(&g, 2*time.Second, getIdleLateness)
-	require.InEpsilon(t, testLinkRate, runGovernor(&g, 5*time.Second, getIdleLateness), 0.01)
+	for _, cpuRate := range []float64{math.Inf(1), 2_000_000, math.Inf(1), 1_000_000} {
+		getPressure := func(rate float64) float64 { return rate / cpuRate }
+		runGovernor(&g, 4*time.Second, getPressure)
+		require.InEpsilon(t, min(cpuRate, testLinkRate), runGovernor(&g, 20*time.Second, getPressure), 0.1)
+	}
 }
 
-func TestLatenessThatCopiesDoNotCauseCannotStarveThem(t *testing.T) {
-	for _, lateness := range []time.Duration{2 * targetLateness, time.Second} {
+func TestPressureThatCopiesDoNotCauseCannotStarveThem(t *testing.T) {
+	for _, pressure := range []float64{1.5, 100} {
 		var g cpuGovernor
 		g.restart(0)
-		rate := runGovernor(&g, 10*time.Minute, func(float64) time.Duration { return lateness })
-		require.Greater(t, rate, 0.5*testLinkRate, "lateness %s", lateness)
+		rate := runGovernor(&g, 10*time.Minute, func(float64) float64 { return pressure })
+		require.Greater(t, rate, 0.5*testLinkRate, "pressure %g", pressure)
 	}
+}
+
+func TestPressureIsTheGreaterOfBothSignals(t *testing.T) {
+	before, after := RunQueueTotals{time.Second, 100}, RunQueueTotals{time.Second + 20*targetRunQueueWait, 110}
+	require.InDelta(t, 2, getPressure(before, after, probesPerDecision*targetLateness), 1e-9)
+	require.InDelta(t, 1, getPressure(before, before, probesPerDecision*targetLateness), 1e-9)
+	require.Zero(t, getPressure(after, before, 0), "the totals fall when a thread ends")
 }

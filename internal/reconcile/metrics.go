@@ -17,6 +17,7 @@ const (
 type metrics struct {
 	receivedBytes, restoredBytes, deletedPairs *prometheus.CounterVec
 	missingPairs, lostPairs                    prometheus.Gauge
+	copyLimit                                  prometheus.Gauge
 	restoredTotal                              atomic.Int64
 }
 
@@ -32,6 +33,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		deletedPairs: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "gimbal_reconcile_deleted_pairs_total", Help: "Pairs released to a new owner, or collected.",
 		}, []string{"reason"}),
+		copyLimit: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "gimbal_reconcile_limit_bytes_per_second", Help: "Rate to which a busy CPU limits copies; 0 while there is no limit.",
+		}),
 		missingPairs: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "gimbal_reconcile_missing_pairs", Help: "Missing pairs that are queued, in transfer or awaiting a retry.",
 		}),

@@ -1,8 +1,9 @@
 // Package reconcile brings a node's store to what the committee says it should hold. One
 // mechanism covers handover, restarts, lost or old disks, missed writes and corruption.
 //
-// Four loops share a Reconciler: index sync merges the peers' commit records, the scan compares
-// records with stored pairs, the copy loop obtains missing pairs, and release deletes the pairs
+// Five loops share a Reconciler: index sync merges the peers' commit records, the scan compares
+// records with stored pairs, the copy loop obtains missing pairs, the governor slows it
+// while the CPU is busy, and release deletes the pairs
 // of former slots. Their decisions are in roles, syncRound, retention, copyQueue and
 // offloadPolicy, which do no I/O.
 package reconcile
@@ -39,6 +40,8 @@ type Config struct {
 	Now func() time.Time
 	// IsUploading reports whether a gateway is still sending a pair of the blob to this node.
 	IsUploading func(blob.ID) bool
+	// ReadRunQueueTotals may be nil. Transfers then yield only to late timers.
+	ReadRunQueueTotals func() RunQueueTotals
 	// PendingTimeout defaults to DefaultPendingTimeout.
 	PendingTimeout time.Duration
 	Logger         *slog.Logger
@@ -109,6 +112,9 @@ func (s signal) notify() {
 // New returns a Reconciler that does nothing until Run.
 func New(config Config) *Reconciler {
 	config.PendingTimeout = cmp.Or(config.PendingTimeout, DefaultPendingTimeout)
+	if config.ReadRunQueueTotals == nil {
+		config.ReadRunQueueTotals = func() RunQueueTotals { return RunQueueTotals{} }
+	}
 	params := config.Agent.GetView().Committee.Params
 	r := &Reconciler{
 		config: config, params: params, metrics: newMetrics(config.Registerer), peers: newPeerHealth(), pacer: newPacer(),
@@ -128,7 +134,7 @@ func (r *Reconciler) Run(ctx context.Context) {
 	r.waitGroup.Go(func() { r.runIndexSync(ctx) })
 	r.waitGroup.Go(func() { r.runLoop(ctx, r.scanSignal, r.scanPartitions) })
 	r.waitGroup.Go(func() { r.runLoop(ctx, r.copySignal, r.dispatchCopies) })
-	r.waitGroup.Go(func() { r.runLoop(ctx, r.probeSignal, r.probeCPU) })
+	r.waitGroup.Go(func() { r.runLoop(ctx, r.probeSignal, r.governCPU) })
 	r.waitGroup.Go(func() { r.runLoop(ctx, nil, r.releaseSlots) })
 	r.waitGroup.Wait()
 	r.queue.abortWriters()
