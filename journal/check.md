@@ -2,41 +2,91 @@
 
 ## Problem
 
-The simulation has no real processes, sockets or disks. `gimbal-lab check` covers those, and judges only what clients
-sent and received, so that it shares no logic with the read, write or repair paths. It does use the product's BLAKE3 and
-certificate verification. [Its page](../docs/check.md) lists its faults and rules.
+The simulation has no real processes, sockets, disks or machines. [`gimbal-lab check`](../docs/check.md) covers those. Its
+rules come from the documents, and it judges only what clients sent and received.
 
-## Results
+## What is promised, and what checks it
 
-`gimbal-lab check --seed N --epochs 200 --duration 8m`, both seeds at once on 10 shared cores, with data on tmpfs.
+Rules and phases are those of the check. Names that start with `Test` are Go tests.
 
-| | Seed 1 | Seed 2 |
+| Promise | Page | Checked by |
 |---|---|---|
-| Epochs | 200 | 200 |
-| Time, with the 60 s wait | 277 s | 305 s |
-| Faults (8 to 10 of each of 9 kinds) | 74 | 84 |
-| Most failed shards in a partition (`f` = 21) | 17 | 15 |
-| Requests | 27,530 | 31,159 |
-| Certificates verified | 4,373 | 4,824 |
-| Writes with unknown outcome | 18 | 12 |
-| Reads of saved blobs | 15,530 | 17,023 |
-| Of those, attempts refused or disconnected (gateway kills included) | 212 | 238 |
-| Reads of blobs deleted for 60 s | 646 | 871 |
-| Reads of expired or unwritten blobs | 4,154 | 5,236 |
-| **Violations** | **0** | **0** |
+| A certified blob stays readable with up to `f` failed shards, in any epoch and during handover | promises | `unreadable` and `false_404` on every read; both `f` phases; the final read of every blob |
+| A certificate means that the data is on disk | promises | The same rules after power loss of every machine |
+| No wrong byte and no short body, for any number of failures | promises | `wrong_bytes`, `short_body`; four kinds of lie, `corrupt`, `all_nodes_lie` |
+| A stream that fails is reset | HTTP API | `short_body` on streamed blobs; `TestShardsStopDuringAStreamedRead` |
+| No 404 for a saved blob | promises | `false_404`, for reads and extensions through any gateway; `lie_absent`, `lie_stale`, `wipe`, `old_disk` |
+| A read never hangs; overload is refused within 1 s, with `Retry-After` | promises | `hang`, `slow_refusal`, `missing_retry_after`; `overload`, `all_nodes_pause` |
+| p99 stays below three times steady state | promises | Not here: the `launch` and `churn` scenarios |
+| Writes succeed with `f` failed shards | promises | `unwritable` in both `f` phases |
+| Reads and writes continue without controllers | promises | `all_controllers_kill` |
+| Controllers recover from lost or old disks | operations | `controller_wipe`, `controller_old_disk`, `all_controllers_wipe`; rotations must resume. That no epoch is signed twice is invisible to clients: `TestRandomRollbacks` |
+| A deletion takes effect within 60 s, and no old disk undoes it | promises | `served_after_delete`; `old_disk`, `lie_stale` |
+| A failed deletion or write undoes no later one | promises | `false_404`, `served_after_delete`. Few real deletions fail halfway, so `TestFailedDeletionDoesNotRemoveALaterCertificate` is the stronger test |
+| A `ttl` never shortens a life; an expired blob gets 404 | HTTP API | `shortened_life`, `invalid_certificate`, `served_after_expiry` |
+| A certificate verifies with only the cluster key | clients | `invalid_certificate`, on every certificate |
+| A failed write leaves no partial blob | HTTP API | `wrong_bytes` and `short_body` on blobs with unknown outcome |
+| One wrong clock deletes no saved blob (I4) | promises | Blobs with a 6 h `ttl`, under clocks that are wrong by days |
+| A full disk refuses writes, serves, and recovers unaided | runbooks | `full_disk`; a real full file system, with a restart while full |
+| Repair, handover and restarts finish unaided | protocol | `handover_complete` within 2 minutes before each phase; no process may exit |
+| Fills are verified and honour deletions | gateway | The same rules, but only `overload` and `slow_uplink` turn fills on, so there are few |
+| I1 to I3 and I5 to I8 | protocol | Only through their effects. The simulation checks them directly |
+| Ranges | HTTP API | Single ranges here. Headers, HEAD and several ranges: `TestRangeAndConditionalHeaders` |
+| Space returns after deletion and expiry | promises | No rule: `TestCompactionReturnsSpaceUnderConcurrentReads`, `TestUncommittedPairsAreInvisibleAndCollected` |
+| Tokens, blocks, revocation, backup, restarts without a failed read, the edge | operations, deployment, edge | Not here: `test/e2e` |
+| Clients verify, retry and resume | clients | Not here: the tests of `client` and `web` |
 
-The controllers quarantined a node after 12 of the 17 `lie` faults. Each quarantine that the run ended was of the latest liar.
+## Does it catch a broken product?
 
-## A wrong first schedule
+Each build had one rule removed or changed.
 
-The first scheduler rotated every 0.7 s without a break. It passed 200 epochs on both seeds, but injected only 17 and 13
-faults; on seed 1 the last began after 26 s. The likely cause: a confirmation is void in a later epoch and a release waits
-3 s, so sources accumulate until any one node exceeds the share that may fail. Rotations now stop while the next fault is 4 s
-overdue, and faults continue for the whole run.
+| Change | Result |
+|---|---|
+| Stripes are not verified | 47 `wrong_bytes` in 100 s |
+| Three absent shards suffice for 404 | 18 `false_404` in 100 s |
+| No fsync of segments or commits | 16 `unreadable` after two power losses |
+| A read is refused after 3 s, not 0.9 s | **Missed** in 100 s: no read was refused at all. With the new phase `all_nodes_pause`: 6 `slow_refusal` |
+| A write needs `2f + 2` shards | **Missed** twice. Liars among the `f` failed shards still acknowledge, which led to `f_owners_down`; and 17 nodes had no subset that owned exactly 21 shards in the worst partition. With 18 nodes: 3 `unwritable` |
+
+## What it found
+
+1. **A late refusal.** A read that had queued for admission and then received its record, but no stripe, was refused as
+   `overloaded` after up to 1.77 s, because the record counted as progress. It first appeared by accident, when nodes with
+   slow clocks called collected blobs live. The `overload` phase was added to reproduce it (3 violations in one phase). Now
+   only stripes count as progress.
+2. **A certificate that had already expired.** A gateway whose clock was 3 days behind answered 201 for a 6 h `ttl`, and the
+   blob was gone at once: 96 `invalid_certificate`. Votes now carry the node's clock, and a `ttl` counts from the later of the
+   gateway's clock and the time that `f + 1` shards have reached. The committee's start time would have needed no new field,
+   but it lags by up to an epoch and trusts one clock.
+3. **Not fixed: such a gateway serves expired blobs** until the nodes collect them. The bytes are right. Asking a quorum would
+   cost every read a lookup, and trusting the controller's clock would let one fast clock disable every cache.
+4. **Outside the fault model:** with every node's clock 3 days ahead, extensions of live blobs got 404 (61 times). Reads did
+   not, and nothing was deleted.
+
+## Why reads of saved blobs fail
+
+An earlier version reported only that 1.4% of attempts failed. Each failure is now attributed to the phase, or the fault of
+its own gateway, that it overlaps. In one run of 200 epochs, 1,127 of 44,733 attempts failed:
+
+| Cause | Attempts |
+|---|---|
+| 503 during `overload` | 808 |
+| No connection, because the gateway had been killed | 269 |
+| 503 while every node was paused or lying | 39 |
+| 503 from a partitioned gateway | 11 |
+| Faults of nodes within `f` shards, or of controllers | **0** |
+
+## Wrong guesses
+
+- The first scheduler rotated every 0.7 s without a break. It passed 200 epochs on two seeds, but injected only 17 and 13
+  faults: sources accumulated until no node could fail within `f`. Rotations now stop while the next fault is 4 s overdue.
+- Random faults of 4 s cannot show that a cluster serves *during* a fault, since a client retries for 30 s. Hence the phases,
+  which hold their faults until the requests have succeeded.
+- TLS was expected to break under clock skew. It did not, because certificates are backdated by 30 days.
 
 ## Limits
 
-- The schedule reserves 8 shards for the next rotation, so these runs never reached exactly `f` failed shards. The `outage`
-  scenario and the simulation do.
-- The checker's rules are tested on constructed histories. No run with a deliberately broken product has been made.
-- A deletion with unknown outcome excuses every later 404 of its blob. Half of the blobs are never deleted and never expire.
+- A failed deletion excuses every later 404 of its blob, until the next certificate. Three quarters of the blobs are never deleted.
+- The virtual machines' power loss drops unsynced data, but tears no 4 KiB block, and any fsync saves all creates and renames.
+  The simulation's disk is stricter about directories.
+- Nodes lie to gateways and peers, but not to the controller, and forge no acknowledgement. The simulation does both.

@@ -82,7 +82,8 @@ func TestRemoteCheckSurvivesTheLossOfEveryGateway(t *testing.T) {
 
 func TestRemoteCheckReportsLostBlobs(t *testing.T) {
 	manifest, check, output := startRemoteCheck(t)
-	restartProcesses(t, manifest.Nodes)
+	// The gateway dies too: a write that spans the wipe would leave a blob that is refused for 30 s.
+	restartProcesses(t, append(manifest.Gateways, manifest.Nodes...))
 	require.Error(t, check.Wait())
 	require.Contains(t, output.String(), `"rule":"false_404"`)
 }
