@@ -10,8 +10,12 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 )
 
-// staleReadLimit is how long a gateway may serve a blob after its deletion or expiry.
-const staleReadLimit = 60 * time.Second
+const (
+	// staleReadLimit is how long a gateway may serve a blob after its deletion or expiry.
+	staleReadLimit = 60 * time.Second
+	// reconnectTime is how long a gateway may wait before it dials a node that has restarted.
+	reconnectTime = 2 * time.Second
+)
 
 // blobHistory is what clients were told of one blob, and what nodes were asked to store.
 // world.mutex guards all but the first three fields.
@@ -36,8 +40,8 @@ type blobHistory struct {
 	// had ended. No tombstone may supersede it, even if that deletion failed.
 	isProtected         bool
 	protectedGeneration uint32
-	// tombstoneHolders is the honest nodes that acknowledged a tombstone.
-	tombstoneHolders []*nodeHost
+	// tombstoneHolders is the honest nodes that acknowledged a tombstone, by its generation.
+	tombstoneHolders map[uint32][]*nodeHost
 	// excusedUntil is when gateways must have stopped serving a blob that they read while all
 	// tombstoneHolders were down.
 	excusedUntil time.Time
@@ -66,7 +70,7 @@ func (w *world) addBlob(content []byte) *blobHistory {
 	id := blob.ID(blob.Sum(content))
 	if w.blobs[id] == nil {
 		name := fmt.Sprintf("b%d/p%d/%.6s", len(w.blobs), w.params.GetPartition(id), id)
-		w.blobs[id] = &blobHistory{name: name, id: id, content: content, promises: map[int]blob.Record{}}
+		w.blobs[id] = &blobHistory{name: name, id: id, content: content, promises: map[int]blob.Record{}, tombstoneHolders: map[uint32][]*nodeHost{}}
 	}
 	return w.blobs[id]
 }
@@ -134,7 +138,17 @@ func (h *blobHistory) getRemovalReason(startTime time.Time, checksExpiry bool) s
 // isTombstoneOutOfReach reports whether the limit in docs/promises.md applies: every node that
 // acknowledged the deletion is down, which is more than f shards, or was during a read that may be cached.
 func (h *blobHistory) isTombstoneOutOfReach() bool {
-	if len(h.tombstoneHolders) > 0 && !slices.ContainsFunc(h.tombstoneHolders, (*nodeHost).isRunning) {
+	isInReach := func(n *nodeHost) bool {
+		p := n.process.Load()
+		return p != nil && !p.isDead.Load() && time.Since(p.startTime) > reconnectTime
+	}
+	var holders []*nodeHost
+	for generation, nodes := range h.tombstoneHolders {
+		if generation > h.highestSent.Generation {
+			holders = append(holders, nodes...)
+		}
+	}
+	if len(holders) > 0 && !slices.ContainsFunc(holders, isInReach) {
 		h.excusedUntil = time.Now().Add(staleReadLimit)
 	}
 	return time.Now().Before(h.excusedUntil)

@@ -133,7 +133,7 @@ func (n *nodeHost) checkAcknowledgement(p *process, record blob.Record, ack comm
 	history := w.blobs[record.ID]
 	history.addPromises(record, ack.Shards)
 	if record.IsTombstone() {
-		history.tombstoneHolders = append(history.tombstoneHolders, n)
+		history.tombstoneHolders[record.Generation] = append(history.tombstoneHolders[record.Generation], n)
 	}
 	shards := ack.Shards.Subtract(w.failedShards[partition])
 	if content == nil || shards.IsEmpty() || p.isDead.Load() {
