@@ -18,3 +18,5 @@ checks:
   - {metric: background_ratio, window: first_20s, below: 3, must: true}
   - {metric: error_percent, max: 0.01}
   - {metric: cache_hit_percent, max: 40}
+  # A fill from another gateway's cache counts as a miss, so only this shows what the nodes served.
+  - {metric: node_bytes_per_byte, min: 0.6}
