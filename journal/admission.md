@@ -79,3 +79,29 @@ its client gives its stripes back when memory is low. Doing that always would fe
 The same scale with `--edge deploy/nginx/gimbal.conf`, seed 11, once each. `overload` holds every check (slowest 503: 618 ms;
 recovery: 1 s), but nginx evicts lazily and absorbed most of the demand, so that says little about the gateways. `launch`
 has no errors, and ratios of 0.94 (background), 1.02 (cold) and 1.14 (cold, first 20 s); its handover did not finish.
+
+## Base delay as a mean, and late refusals
+
+The base delay was the shortest recent duration. One small fetch, or a fill from another gateway's cache, set it to nearly zero.
+With 250 nodes at 5 Mbit/s on 8 full cores, the mean fetch took longer than 200 ms, so the window closed, links were a third used, and
+10.4% of a launch's reads failed. As a mean by bytes that also rises while the window has room, 3.6% failed.
+
+That version made overload worse. Fetches that ended after the 3 s freeze raised the base to its cap, and in overload the mean is
+always above the base, so it stayed there. Over 100 admitted reads per run then waited 900 ms for their first stripe, and the slowest
+refusal took 1,026 and 1,067 ms in two of eight runs. Now such durations are ignored, and the base falls during an overload with a
+queue. The timeout is 800 ms, since a busy machine added up to 170 ms outside the handler. A record no longer counts as progress: the fault
+check had found refusals after 1.8 s that way.
+
+After this, five seeds of `overload --scale 0.25 --duration 45s` gave slowest refusals of 816, 808, 559, 543 and 618 ms, and recovery in 2 to
+3 s. The 250 nodes gave 0.11% errors, with the handover's CPU governor also new.
+
+The mechanisms again, with `overload --scale 0.25 --duration 30s`, seeds 11, 12 and 13, before that last change:
+
+| Variant | Goodput, % of capacity | Node bytes per byte | Slowest 503, ms |
+|---|---|---|---|
+| Everything | 130, 128, 125 | 0.75, 0.76, 0.78 | 938, 739, 910 |
+| No coalescing or lingering | 85, 86, 86 | 1.13, 1.12, 1.12 | 910, 611, 611 |
+| No window | 91, 99, 90 | 1.00, 0.93, 1.01 | over 2,000 |
+| Neither | **10, 9, 9** | **8.4, 9.5, 9.9** | over 2,000 |
+
+The last row is retry amplification. The first seed's runs without a window are void, because the generator lagged.

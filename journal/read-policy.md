@@ -108,9 +108,32 @@ why: all nodes had started together, so all ran their periodic index comparison 
 are now jittered, and the bad second is gone. The rest of the distance to the model is probably CPU: p50 is 13 ms
 instead of 7, with the cores 70% busy.
 
+## Each mechanism, on real processes
+
+`gimbal-lab bench slow --scale 0.25 --duration 40s`, seeds 11, 12 and 13, with the variants in turn on one 8-core VM per seed.
+
+| Policy | Control cold p99, ms | With slow nodes, ms | Ratio |
+|---|---|---|---|
+| **Chosen** | 81, 65, 68 | 94, 73, 71 | 1.16, 1.12, 1.05 |
+| No hedge before 600 ms | 84, 69, 71 | 199, 213, 209 | 2.38, 3.08, 2.96 |
+| No ranking by queue or rate | 114, 89, 94 | 133, 104, 114 | 1.17, 1.17, 1.21 |
+| No splitting | 120, 101, 108 | 129, 105, 105 | 1.08, 1.04, 0.97 |
+| Hedging at 2.5 response times instead of 5 | 82, 72, 71 | 89, 76, 74 | 1.08, 1.05, 1.05 |
+
+The last row changes nothing in milliseconds. Stripe sizes, with `steady --scale 0.25 --duration 20s` on the same seeds:
+
+| Stripe | p50, ms | p99, ms | Node bytes per byte |
+|---|---|---|---|
+| 128 KiB | 16.3, 15.9, 16.7 | 85, 70, 73 | 1.10, 1.11, 1.11 |
+| **256 KiB** | 16.0, 14.8, 15.6 | 80, 68, 65 | 1.13, 1.14, 1.13 |
+| 512 KiB | 17.3, 16.5, 17.5 | 86, 69, 71 | 1.18, 1.21, 1.19 |
+| 1 MiB | 22.7, 24.3, 24.1 | 97, 91, 105 | 1.29, 1.34, 1.31 |
+
 ## The first two seconds of a launch
 
-**`launch` misses its ratios in the first 20 s**, the limit of 3 included. When the crowd arrives, nothing of it is
+This section's conclusion was wrong; [launch.md](launch.md) has what worked.
+
+**`launch` missed its ratios in the first 20 s**, the limit of 3 included. When the crowd arrives, nothing of it is
 cached: it needs 100% of the uplinks, decaying in 0.8 s as two gateways each fetch 300 blobs. Background reads, headers
 and slow links leave about half of the capacity, so a backlog of 0.1 to 0.15 s builds up and lasts 1 to 1.5 s. That is 5%
 or more of a 20 s window, so the backlog is the p99. The model, with no CPU cost and no handover, gives 155 ms against a steady
