@@ -14,13 +14,15 @@ const (
 	maxBaseDelay = 300 * time.Millisecond
 	// baseDelayRiseTime is long beside the onset of an overload, whose queue must not count as base delay.
 	baseDelayRiseTime = 5 * time.Second
+	// baseDelayFallTime corrects a base delay that includes a queue. In overload no fetch would show that.
+	baseDelayFallTime = 2 * time.Second
 	// minFetchCount fetches are always admitted. They start the growth of the window.
 	minFetchCount = 4
 	// probeInterval is the longest time without an admission, in case the window holds only stuck fetches.
 	probeInterval = 250 * time.Millisecond
 	// burstQueueTimeout absorbs bursts. Once a fetch has exceeded it, overloadQueueTimeout applies
 	// until nothing has been refused for overloadDuration, so that retries end soon after the overload.
-	burstQueueTimeout    = 600 * time.Millisecond
+	burstQueueTimeout    = 520 * time.Millisecond
 	overloadQueueTimeout = 50 * time.Millisecond
 	overloadDuration     = 500 * time.Millisecond
 	maxQueueLength       = 16384
@@ -193,7 +195,7 @@ func (a *admission) finish(t *ticket, deliveredBytes int64, now time.Time) {
 	}
 	a.decay(now)
 	a.deliveredBytes += float64(deliveredBytes)
-	a.deliveredByteSeconds += float64(deliveredBytes) * now.Sub(t.admissionTime).Seconds()
+	a.deliveredByteSeconds += float64(deliveredBytes) * min(now.Sub(t.admissionTime), firstByteTimeout).Seconds()
 	if deliveredBytes <= minFetchCost {
 		return // It may be only a record, which has priority at the nodes and so says nothing of their queues.
 	}
@@ -209,16 +211,23 @@ func (a *admission) finish(t *ticket, deliveredBytes int64, now time.Time) {
 	}
 }
 
-// updateBaseDelay follows the mean duration down at once. It follows it up at once if t ran nearly alone,
-// slowly if the window had room for t, and not at all if the window was the limit.
+// updateBaseDelay follows the mean duration down at once, and up slowly while the window has room. In
+// overload with a queue it falls. If the window then closes, the fetches that run nearly alone restore it.
 func (a *admission) updateBaseDelay(t *ticket, now time.Time) {
 	mean := min(time.Duration(a.deliveredByteSeconds/a.deliveredBytes*float64(time.Second)), maxBaseDelay)
-	switch {
-	case t.isAlone || mean < a.baseDelay:
+	moveBaseDelay := func(target, timeConstant time.Duration) {
+		a.baseDelay += time.Duration(min(float64(now.Sub(a.finishTime))/float64(timeConstant), 1) * float64(target-a.baseDelay))
+	}
+	switch duration := now.Sub(t.admissionTime); {
+	case duration >= firstByteTimeout: // A pause or a fault delayed it.
+	case t.isAlone:
+		a.baseDelay = min(max(a.baseDelay, duration), mean)
+	case mean < a.baseDelay:
 		a.baseDelay = mean
-	case a.getQueueLength() == 0 && !a.isOverloaded(now):
-		share := min(float64(now.Sub(a.finishTime))/float64(baseDelayRiseTime), 1)
-		a.baseDelay += time.Duration(share * float64(mean-a.baseDelay))
+	case a.isOverloaded(now) && a.deliveredByteSeconds > a.deliveredBytes*(a.baseDelay+targetDelay/2).Seconds():
+		moveBaseDelay(0, baseDelayFallTime)
+	case !a.isOverloaded(now) && a.getQueueLength() == 0:
+		moveBaseDelay(mean, baseDelayRiseTime)
 	}
 	a.finishTime = now
 }

@@ -102,6 +102,17 @@ func TestQuickFetchesDoNotCloseTheWindowToSlowOnes(t *testing.T) {
 	})
 }
 
+func TestPauseLeavesNoLongQueueInOverload(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.latency, h.bytesPerSecond = 2*time.Millisecond, loadCapacity*loadBlobSize
+		time.AfterFunc(time.Second, func() { h.edit(func() { h.linkIdleTime = time.Now().Add(600 * time.Millisecond) }) })
+		clients := h.runLoad(2, 10*time.Second)
+		for _, client := range clients[len(clients)*8/10:] {
+			require.Less(t, client.duration, 2*targetDelay)
+		}
+	})
+}
+
 func TestCacheHitsAreServedDuringOverload(t *testing.T) {
 	runInBubble(t, Config{CacheBytes: 8 << 20}, func(t *testing.T, h *harness) {
 		h.bytesPerSecond = loadCapacity * loadBlobSize
@@ -148,7 +159,7 @@ func TestStuckFetchesDoNotKeepHealthyReadsOut(t *testing.T) {
 
 func TestRecordWithoutStripesDoesNotPostponeTheRefusal(t *testing.T) {
 	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
-		h.latency, h.bytesPerSecond = 800*time.Millisecond, 1
+		h.latency, h.bytesPerSecond = 700*time.Millisecond, 1
 		startTime := time.Now()
 		requireError(t, h.get(h.addBlob(loadBlobSize).path), http.StatusServiceUnavailable, "unavailable")
 		require.Equal(t, firstByteTimeout, time.Since(startTime))

@@ -20,7 +20,7 @@ const (
 	fillReplyTimeout = 100 * time.Millisecond
 	fillQueueTimeout = 250 * time.Millisecond
 	// fillTimeout leaves the nodes time to answer within firstByteTimeout.
-	fillTimeout = 700 * time.Millisecond
+	fillTimeout = 600 * time.Millisecond
 	// streamFillTimeout is longer, because a stream waits behind all other reads.
 	streamFillTimeout = 2 * time.Second
 )

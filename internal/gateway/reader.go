@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// firstByteTimeout limits the time without progress before the status line.
-	firstByteTimeout = 900 * time.Millisecond
+	// firstByteTimeout limits the time without progress before the status line. The rest of the
+	// promised second is for a busy gateway to accept the connection and send the refusal.
+	firstByteTimeout = 800 * time.Millisecond
 	// maxBufferedSize is the largest response that is complete and verified before its status line.
 	maxBufferedSize = 16 << 20
 	// maxFetchSize is the most content in one fetch.

@@ -16,7 +16,7 @@ const (
 	maxWait = 11 * time.Second
 	// maxOverloadDelay is the promised 1 s, plus the stalls that are too short for the client to measure.
 	maxOverloadDelay = 1100 * time.Millisecond
-	// Any other refusal comes 0.9 s after the last progress, which a client cannot see. Up to
+	// Any other refusal comes 0.8 s after the last progress, which a client cannot see. Up to
 	// maxSmallBlobSize, the transfer before it is assumed to take no longer than that timeout.
 	maxRefusalDelay  = 2 * time.Second
 	maxSmallBlobSize = 1 << 20
