@@ -136,7 +136,7 @@ func TestNoticeAnnouncesTheNextOwners(t *testing.T) {
 		}
 		require.InDelta(t, time.Minute, time.Since(start), float64(time.Second))
 		slot, partition, shard := findMovedSlot(t, c.getCommittee(2))
-		announced, _ := advice.GetNextOwner(partition, shard)
+		announced := advice.NextOwners[partition][shard]
 		require.Equal(t, slot.Owner, announced)
 	})
 }

@@ -27,12 +27,6 @@ type Advice struct {
 	FillAddresses map[string]string `cbor:"7,keyasint,omitempty"`
 }
 
-// GetNextOwner returns the announced next owner of a slot that will move.
-func (a Advice) GetNextOwner(partition, shard int) (committee.NodeID, bool) {
-	node, isAnnounced := a.NextOwners[partition][shard]
-	return node, isAnnounced
-}
-
 // IsSlotComplete reports whether this epoch's owner is known to hold all the slot's data.
 func (a Advice) IsSlotComplete(partition, shard int) bool {
 	return a.Epoch != 0 && !a.IncompleteSlots[partition].Has(shard)

@@ -48,6 +48,8 @@ type segment struct {
 	file      vfs.File // valid while the caller holds a reference
 	isNew     bool     // the file has yet to be created
 
+	writeMutex sync.Mutex
+
 	syncMutex         sync.Mutex
 	syncRequestCount  atomic.Uint64
 	syncedCount       uint64 // requests that a successful fsync covers
@@ -136,6 +138,15 @@ func (set *segmentSet) chooseSegment(length int64) *segment {
 		set.active = append(set.active, created)
 	}
 	return created
+}
+
+// writeBytes writes to an allocated extent. The kernel serialises the writes to one file by spinning,
+// so they queue here, where waiting takes no core.
+func (s *segment) writeBytes(data []byte, offset int64) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	_, err := s.file.WriteAt(data, offset)
+	return err
 }
 
 // finishWrite releases the reference of allocateExtent. isIndexed tells whether the extent is in use.

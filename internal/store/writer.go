@@ -100,7 +100,7 @@ func (w *PairWriter) WriteGroup(group int, pairGroup []byte) error {
 	}
 	stored = seed.appendBlocks(stored, primaries, pairGroup)
 	stored = seed.appendBlocks(stored, secondaries, pairGroup[primaries.getDataLength():])
-	if _, err := w.segment.file.WriteAt(stored, w.pair.location.offset+offset); err != nil {
+	if err := w.segment.writeBytes(stored, w.pair.location.offset+offset); err != nil {
 		return w.store.recordWriteError(w.segment, err)
 	}
 	state.isWritten = true
