@@ -109,9 +109,11 @@ func (d *downlink) getGrantSize(state *downlinkState) int {
 
 func (d *downlink) handleProgress(c *connection, f *frame) {
 	d.mutex.Lock()
+	// Time in the socket's buffer means that this process is busy, not its link.
+	readDelay := c.conn.GetReadDelay()
 	now, state := time.Since(d.epoch), &c.downlink
 	// A longer path has more jitter, so one round trip of delay is not counted as a queue.
-	delay := state.baseline.getQueueDelay(f.sentAt, now) - f.localDelay - state.roundTrip
+	delay := state.baseline.getQueueDelay(f.sentAt, now) - readDelay - f.localDelay - state.roundTrip
 	size := min(max(f.offset-state.receivedOffset, 0), maxBatchSize)
 	// A lone small message builds no queue, so its delay says nothing about the rate.
 	if size+int64(f.queuedSize) > maxUnscheduledSize {
@@ -120,7 +122,7 @@ func (d *downlink) handleProgress(c *connection, f *frame) {
 		}
 	}
 	if size > 0 {
-		state.isSlow = now-state.grantedAt > slowSenderTime+state.roundTrip
+		state.isSlow = now-readDelay-state.grantedAt > slowSenderTime+state.roundTrip
 	}
 	if state.roundTrip == 0 || state.roundTrip > creditTime {
 		state.roundTrip = c.conn.GetRoundTrip()

@@ -51,6 +51,7 @@ type scriptedConn struct{ io.Reader }
 func (scriptedConn) Write(data []byte) (int, error) { return len(data), nil }
 func (scriptedConn) GetBacklog() int                { return 0 }
 func (scriptedConn) GetRoundTrip() time.Duration    { return 0 }
+func (scriptedConn) GetReadDelay() time.Duration    { return 0 }
 func (scriptedConn) Close() error                   { return nil }
 func (scriptedConn) Authenticate(context.Context) (identity.Peer, error) {
 	return identity.Peer{}, nil

@@ -132,4 +132,7 @@ type Conn interface {
 	GetBacklog() int
 	// GetRoundTrip returns the smallest round-trip time seen, or 0 if it is unknown.
 	GetRoundTrip() time.Duration
+	// GetReadDelay returns how long ago the host received the bytes that were last read, or 0 if that
+	// is unknown. Only the reader calls it.
+	GetReadDelay() time.Duration
 }

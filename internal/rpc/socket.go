@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"syscall"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/tlsrecord"
@@ -25,6 +26,9 @@ type socket struct {
 	record    []byte // the part of that record that Read has not returned
 	wakeSize  int    // the socket's SO_RCVLOWAT
 	readErr   error
+	// With hasTimestamps, arrivedAt is when the kernel received the end of input, or zero.
+	hasTimestamps bool
+	arrivedAt     time.Time
 
 	writeBehind func(descriptor uintptr) bool // drainOutput
 	unwritten   []byte
@@ -83,7 +87,11 @@ func (s *socket) fillInput(descriptor uintptr) bool {
 	s.moveUnread(readAheadSize)
 	count, err := 0, error(syscall.EINTR)
 	for errors.Is(err, syscall.EINTR) {
-		count, err = readSocket(int(descriptor), s.input[len(s.unread):])
+		if s.hasTimestamps {
+			count, s.arrivedAt, err = readSocketWithTime(int(descriptor), s.input[len(s.unread):])
+		} else {
+			count, err = readSocket(int(descriptor), s.input[len(s.unread):])
+		}
 	}
 	switch {
 	case count > 0:

@@ -53,6 +53,30 @@ func readSocket(descriptor int, data []byte) (int, error) {
 	return transferBytes(unix.SYS_RECVFROM, descriptor, data, 0)
 }
 
+func enableTimestamps(descriptor int) {
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+}
+
+// readSocketWithTime is readSocket that also returns when the last packet arrived, or the zero time.
+func readSocketWithTime(descriptor int, data []byte) (int, time.Time, error) {
+	var control struct {
+		header    unix.Cmsghdr
+		arrivedAt unix.Timespec
+	}
+	vector := unix.Iovec{Base: unsafe.SliceData(data)}
+	vector.SetLen(len(data))
+	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	count, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&message)), 0)
+	if errno != 0 {
+		return 0, time.Time{}, errno
+	}
+	if control.header.Type != unix.SCM_TIMESTAMPNS {
+		return int(count), time.Time{}, nil
+	}
+	return int(count), time.Unix(control.arrivedAt.Unix()), nil
+}
+
 func writeSocket(descriptor int, data []byte) (int, error) {
 	return transferBytes(unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL)
 }

@@ -18,4 +18,11 @@ func getSocketRoundTrip(int) time.Duration { return 0 }
 
 func setSocketWakeSize(int, int) error { return nil }
 
+func enableTimestamps(int) {}
+
+func readSocketWithTime(descriptor int, data []byte) (int, time.Time, error) {
+	count, err := readSocket(descriptor, data)
+	return count, time.Time{}, err
+}
+
 var readSocket, writeSocket = syscall.Read, syscall.Write

@@ -162,5 +162,18 @@ func (c *tlsConn) GetRoundTrip() (roundTrip time.Duration) {
 	return roundTrip
 }
 
+// GetReadDelay turns timestamps on at its first call, so connections without credits do not pay for them.
+func (c *tlsConn) GetReadDelay() time.Duration {
+	s := c.socket
+	if !s.hasTimestamps {
+		s.hasTimestamps = true
+		_ = s.raw.Control(func(descriptor uintptr) { enableTimestamps(int(descriptor)) })
+	}
+	if s.arrivedAt.IsZero() {
+		return 0
+	}
+	return max(time.Since(s.arrivedAt), 0)
+}
+
 // Close skips the TLS close alert, whose write could block. Frames make truncation detectable.
 func (c *tlsConn) Close() error { return c.socket.Close() }

@@ -168,6 +168,8 @@ func (c *conn) GetRoundTrip() time.Duration {
 	return n.minDelay + n.maxDelay
 }
 
+func (*conn) GetReadDelay() time.Duration { return 0 }
+
 func (c *conn) Close() error {
 	c.input.from.network.update(c.closeLocked)
 	return nil
