@@ -74,6 +74,20 @@ A response of up to 16 MiB is held whole, so 32 slow clients could fill a budget
 also refuse a crowd that shares one blob. Buffers are therefore counted once, by reference, and a response that waits for
 its client gives its stripes back when memory is low. Doing that always would fetch every mobile client's blob twice.
 
+On real processes, slow clients did delay small reads. The test had 16 nodes at 100 Mbit/s, no cache, and 66 reads/s of 500 KB beside one
+other kind of client at a time, all on a 2 GB blob. Each of 300 slow clients began with a fetch of 4 MiB at the priority of a small
+read. A seek now begins with 0.5 MiB, and read-ahead with 1 MiB. One run each, on a busy machine:
+
+| Other clients | p99 of the small reads before, ms | After |
+|---|---|---|
+| None | 26 and 8 | 10 |
+| 4 streams at full speed | 22 | 25 |
+| 300 seeks within 8 s, each then read at 100 KB/s | **789, and 4 of 1,000 failed** | 21 |
+| 10 seeks/s, abandoned after 64 KiB | 33 | 13 |
+| Two-byte ranges, 10 ms apart | 13 | 10 |
+
+The gateway's resident memory stayed below 520 MiB before, and 410 MiB after.
+
 ## Through the edge
 
 The same scale with `--edge deploy/nginx/gimbal.conf`, seed 11, once each. `overload` holds every check (slowest 503: 618 ms;

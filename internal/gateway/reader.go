@@ -91,6 +91,9 @@ func (r *blobReader) prepare(specs []rangeSpec, hasBody bool) error {
 	if hasBody {
 		expected = predictRange(specs)
 	}
+	if expected.offset > 0 && expected.length > maxBufferedSize {
+		expected.length = initialReadAheadSize / 2 // A seek in a large blob, which the player may abandon.
+	}
 	if err := r.obtainRecord(r.getStripes(expected)); err != nil {
 		return err
 	}
@@ -104,7 +107,7 @@ func (r *blobReader) prepare(specs []rangeSpec, hasBody bool) error {
 	}
 	r.planStripes(runs)
 	if r.isStreamed = sumLengths(ranges) > maxBufferedSize; r.isStreamed {
-		r.stream.readAheadCount = r.getMaxFetchCount()
+		r.stream.readAheadCount = max(initialReadAheadSize/r.demand.params.StripeSize, 1)
 	}
 
 	// The first fetch of stripes is admitted or refused for the whole read.

@@ -10,6 +10,8 @@ import (
 const (
 	// streamTimeout limits the time without progress after the status line.
 	streamTimeout = 10 * time.Second
+	// initialReadAheadSize is small, because the first fetch of a stream has the priority of a small read.
+	initialReadAheadSize = 1 << 20
 	// maxReadAheadFetches bounds the read-ahead of a stream, in fetches of maxFetchSize.
 	maxReadAheadFetches = 8
 	unlimitedReadAhead  = 1 << 24

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -113,5 +114,20 @@ func TestStalledClientsAreDisconnectedWhenMemoryRunsOut(t *testing.T) {
 	runInBubble(t, Config{MemoryBytes: MinMemoryBytes}, func(t *testing.T, h *harness) {
 		runBesideSmallReads(t, h, 400, 2*testStripeSize, 20*time.Millisecond, time.Hour)
 		require.Positive(t, testutil.ToFloat64(h.gateway.metrics.stalledClients))
+	})
+}
+
+func TestAbandonedSeekFetchesLittle(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		b := h.addBlob(40 << 20)
+		client := &testClient{ctx: ctx, header: http.Header{}, writeDelay: time.Hour, deadlineTimer: time.AfterFunc(time.Hour, cancel)}
+		defer client.deadlineTimer.Stop()
+		require.PanicsWithValue(t, http.ErrAbortHandler, func() {
+			h.gateway.ServeHTTP(client, newRequest(ctx, http.MethodGet, b.path, nil, "Range", "bytes=1048576-"))
+		})
+		require.Equal(t, http.StatusPartialContent, client.status)
+		require.LessOrEqual(t, h.getFetchedBytes(), initialReadAheadSize)
 	})
 }
