@@ -65,19 +65,6 @@ func (g *vectorGCM) Seal(output, nonce, plaintext, additionalData []byte) []byte
 	return append(output, tag[:]...)
 }
 
-// sealWithSuffix is Seal for the plaintext of content and one more byte. content must not overlap output.
-func (g *vectorGCM) sealWithSuffix(output, nonce, content []byte, suffix byte, additionalData []byte) []byte {
-	start, blockCount := len(output), len(content)/len(block{})
-	wholeBlocks, rest := content[:blockCount*len(block{})], content[blockCount*len(block{}):]
-	output = slices.Grow(output, len(content)+1+tagSize)[:start+len(wholeBlocks)]
-	g.applyKeystream(nonce, 2, output[start:], wholeBlocks)
-	output = append(append(output, rest...), suffix)
-	lastBlock := output[start+len(wholeBlocks):]
-	g.applyKeystream(nonce, 2+uint32(blockCount), lastBlock, lastBlock)
-	tag := g.computeTag(nonce, output[start:], additionalData)
-	return append(output, tag[:]...)
-}
-
 func (g *vectorGCM) Open(output, nonce, sealed, additionalData []byte) ([]byte, error) {
 	start, size := len(output), len(sealed)-tagSize
 	if size < 0 {
@@ -91,9 +78,8 @@ func (g *vectorGCM) Open(output, nonce, sealed, additionalData []byte) ([]byte, 
 	return output, nil
 }
 
-func (g *vectorGCM) applyKeystream(nonce []byte, firstCounter uint32, output, input []byte) {
-	var counter block
-	binary.BigEndian.PutUint32(counter[nonceSize:], firstCounter)
+func (g *vectorGCM) applyKeystream(nonce []byte, firstCounter byte, output, input []byte) {
+	counter := block{15: firstCounter}
 	*(*[nonceSize]byte)(counter[:]) = [nonceSize]byte(nonce)
 	xorKeystream(&g.roundKeys, &counter, unsafe.SliceData(output[:len(input)]), input)
 }

@@ -25,10 +25,6 @@ func checkGCM(t *testing.T, key, nonce, plaintext, additionalData []byte, bitInd
 	require.NoError(t, err)
 	expected := reference.Seal(nil, nonce, plaintext, additionalData)
 
-	if sealer, isFused := actual.(suffixSealer); isFused && len(plaintext) > 0 {
-		last := len(plaintext) - 1
-		require.True(t, bytes.Equal(expected, sealer.sealWithSuffix(nil, nonce, plaintext[:last], plaintext[last], additionalData)))
-	}
 	guard := bytes.Repeat([]byte{0xa5}, 64)
 	buffer := slices.Concat(guard, plaintext, make([]byte, tagSize), guard)
 	sealed := actual.Seal(buffer[:64], nonce, buffer[64:][:len(plaintext)], additionalData)[64:]

@@ -70,17 +70,9 @@ func (c *Cipher) Seal(output, data []byte) ([]byte, error) {
 	return output, nil
 }
 
-// suffixSealer is an AEAD that needs no copy to join a record's content and its type.
-type suffixSealer interface {
-	sealWithSuffix(output, nonce, content []byte, suffix byte, additionalData []byte) []byte
-}
-
 func (c *Cipher) sealRecord(output []byte, contentType byte, content []byte) []byte {
 	output = binary.BigEndian.AppendUint16(append(output, typeApplicationData, 3, 3), uint16(len(content)+1+tagSize))
 	start := len(output)
-	if sealer, isFused := c.aead.(suffixSealer); isFused {
-		return sealer.sealWithSuffix(output, c.takeNonce(), content, contentType, output[start-HeaderSize:])
-	}
 	output = append(append(output, content...), contentType)
 	return c.aead.Seal(output[:start], c.takeNonce(), output[start:], output[start-HeaderSize:start])
 }
