@@ -185,7 +185,7 @@ func (r *Reconciler) requestGroups(ctx context.Context, batch *copyBatch, groups
 		return 0, part, fmt.Errorf("%w: %w", errSourceFailed, err)
 	}
 	r.mutex.Lock()
-	batch.source.setLinkRates(part.Report.BytesPerSecond, r.config.Client.Endpoint.GetUplinkRate())
+	r.queue.setLinkRates(batch.source, part.Report.BytesPerSecond, r.config.Client.Endpoint.GetUplinkRate())
 	r.mutex.Unlock()
 	r.metrics.receivedBytes.WithLabelValues(methodSource).Add(float64(len(part.Payload)))
 	expectedSize := 0

@@ -101,6 +101,8 @@ type copyQueue struct {
 	governor     cpuGovernor
 	// meanLatency is a moving average over the copies from all sources.
 	meanLatency time.Duration
+	// medianLinkRate approaches the median of the sources' reported uplink rates, one step per reply.
+	medianLinkRate int
 }
 
 func newCopyQueue() *copyQueue {

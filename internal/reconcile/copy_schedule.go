@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -42,7 +43,7 @@ type sourceQueue struct {
 	progressAt time.Time
 	// deliveredSize is the bytes delivered in the current offloadInterval; rate, in the previous.
 	deliveredSize, rate int
-	// hasSlowLink means that the source reports an uplink much slower than this node's.
+	// hasSlowLink means that the source reports an uplink much slower than is usual.
 	hasSlowLink bool
 }
 
@@ -71,9 +72,17 @@ func newSourceQueue() *sourceQueue {
 	return &sourceQueue{window: minSourceWindow, batches: map[*copyBatch]bool{}}
 }
 
-// setLinkRates records the uplink rates of the source and of this node. 0 is unknown.
-func (s *sourceQueue) setLinkRates(sourceRate, ownRate int) {
-	s.hasSlowLink = sourceRate > 0 && slowLinkRatio*sourceRate < ownRate
+// setLinkRates records the uplink rates of source and of this node. 0 is unknown. The source is also
+// compared with the others, because this node's own uplink may be slow too.
+func (q *copyQueue) setLinkRates(source *sourceQueue, sourceRate, ownRate int) {
+	switch {
+	case sourceRate <= 0:
+	case q.medianLinkRate == 0:
+		q.medianLinkRate = sourceRate
+	default:
+		q.medianLinkRate += cmp.Compare(sourceRate, q.medianLinkRate) * (q.medianLinkRate / 8)
+	}
+	source.hasSlowLink = sourceRate > 0 && sourceRate < max(ownRate, q.medianLinkRate)/slowLinkRatio
 }
 
 func (q *copyQueue) isSlow(source *sourceQueue, now time.Time) bool {

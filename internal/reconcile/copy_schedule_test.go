@@ -28,15 +28,29 @@ func TestSourceWithSlowLinkLosesItsQueueAndItsFirstAttempts(t *testing.T) {
 	}
 	require.Len(t, contexts, 2)
 
-	queue.sources["n0"].setLinkRates(5_000_000, 6_000_000)
+	queue.setLinkRates(queue.sources["n0"], 5_000_000, 6_000_000)
 	require.Empty(t, queue.takeRepairBatch(now))
-	queue.sources["n0"].setLinkRates(600_000, 6_000_000)
+	queue.setLinkRates(queue.sources["n0"], 600_000, 6_000_000)
 	queue.cancelSlowCopies(now)
 	require.NoError(t, contexts[0].Err(), "the source still has a queue")
 	require.Len(t, queue.takeRepairBatch(now), 1)
 	queue.cancelSlowCopies(now)
 	require.ErrorIs(t, contexts[0].Err(), context.Canceled)
 	require.NoError(t, contexts[1].Err())
+}
+
+func TestReceiverWithSlowLinkRecognisesASlowSource(t *testing.T) {
+	queue, slow, fast := newCopyQueue(), newSourceQueue(), newSourceQueue()
+	for range 10 {
+		queue.setLinkRates(slow, 600_000, 600_000)
+		for range 3 {
+			queue.setLinkRates(fast, 6_000_000, 600_000)
+		}
+	}
+	require.True(t, slow.hasSlowLink)
+	queue.setLinkRates(slow, 1<<40, 600_000)
+	queue.setLinkRates(fast, 6_000_000, 600_000)
+	require.False(t, fast.hasSlowLink, "one false report does not make the others slow")
 }
 
 func TestBatchTakesOneSlotAndKeepsTheOrderOfTheRest(t *testing.T) {
