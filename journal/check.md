@@ -58,9 +58,13 @@ Each build had one rule removed or changed.
    blob was gone at once: 96 `invalid_certificate`. Votes now carry the node's clock, and a `ttl` counts from the later of the
    gateway's clock and the time that `f + 1` shards have reached. The committee's start time would have needed no new field,
    but it lags by up to an epoch and trusts one clock.
-3. **Not fixed: such a gateway serves expired blobs** until the nodes collect them. The bytes are right. Asking a quorum would
+3. **Repair starved by other processes' CPU use.** With three checks on one 8-core machine, a wiped node was not whole after
+   3 minutes: the CPU governor held it at 128 KB/s. Its protection against pressure that copies do not cause had been tested
+   only with constant pressure; each dip of a noisy one reset it. Time at the lowest limit now counts cumulatively and doubles
+   that limit. In a model with log-normal pressure, the rate rose from 0.18 MB/s to over half of the link's 6 MB/s.
+4. **Not fixed: such a gateway serves expired blobs** until the nodes collect them. The bytes are right. Asking a quorum would
    cost every read a lookup, and trusting the controller's clock would let one fast clock disable every cache.
-4. **Outside the fault model:** with every node's clock 3 days ahead, extensions of live blobs got 404 (61 times). Reads did
+5. **Outside the fault model:** with every node's clock 3 days ahead, extensions of live blobs got 404 (61 times). Reads did
    not, and nothing was deleted.
 
 ## Why reads of saved blobs fail

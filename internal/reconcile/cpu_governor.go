@@ -1,5 +1,7 @@
 package reconcile
 
+import "math"
+
 // journal/handover.md has the measurements behind these values.
 const (
 	// One decision divides the limit by the pressure, within these factors.
@@ -10,10 +12,13 @@ const (
 	floorShare  = 0.1
 	minCopyRate = 128 << 10 // bytes/s
 	// Pressure that outlasts maxFutileCuts decisions at the lowest limit has another cause. It is
-	// tolerated up to toleranceMargin times, and forgotten by toleranceDecay per decision.
+	// tolerated up to toleranceMargin times, and forgotten by toleranceDecay per decision. Noisy pressure
+	// defeats that, so those decisions need not be consecutive, and they also double the lowest limit.
 	maxFutileCuts   = 15
 	toleranceMargin = 1.3
 	toleranceDecay  = 0.995
+	// Each decision without a cut undoes floorBoostDecay doublings.
+	maxFloorBoost, floorBoostDecay = 10, 0.02
 	// symbolCostFactor weighs a byte from symbols against a copied byte.
 	symbolCostFactor = 3
 )
@@ -33,6 +38,8 @@ type cpuGovernor struct {
 
 	futileCutCount int
 	tolerance      float64
+	// floorBoost is how often the floor has been doubled.
+	floorBoost float64
 }
 
 // restart begins a period of transfers. linkRate is in bytes per second, or 0 if the link is not a
@@ -72,7 +79,7 @@ func (g *cpuGovernor) adjustLimit(pressure float64) {
 	g.tolerance = min(g.tolerance*toleranceDecay, g.meanPressure)
 	factor := min(max(max(1, toleranceMargin*g.tolerance)/g.meanPressure, minRateFactor), maxRateFactor)
 	if factor >= 1 {
-		g.futileCutCount = 0
+		g.floorBoost = max(g.floorBoost-floorBoostDecay, 0)
 		if g.limit *= factor; g.credit >= 0 && g.limit > unusedLimitRatio*g.meanRate {
 			g.limit = 0
 		}
@@ -83,10 +90,12 @@ func (g *cpuGovernor) adjustLimit(pressure float64) {
 	} else if g.credit >= 0 {
 		g.limit = min(g.limit, g.meanRate)
 	}
-	if g.limit = max(factor*g.limit, g.floor); g.limit > g.floor {
+	floor := g.floor * math.Exp2(g.floorBoost)
+	if g.limit = max(factor*g.limit, floor); g.limit > floor {
 		return
 	}
 	if g.futileCutCount++; g.futileCutCount >= maxFutileCuts {
 		g.futileCutCount, g.tolerance = 0, g.meanPressure
+		g.floorBoost = min(g.floorBoost+1, maxFloorBoost)
 	}
 }

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -44,6 +45,22 @@ func TestPressureThatCopiesDoNotCauseCannotStarveThem(t *testing.T) {
 		g.restart(0)
 		rate := runGovernor(&g, 10*time.Minute, func(float64) float64 { return pressure })
 		require.Greater(t, rate, 0.5*testLinkRate, "pressure %g", pressure)
+	}
+}
+
+func TestNoisyPressureThatCopiesDoNotCauseCannotStarveThem(t *testing.T) {
+	for seed := range uint64(5) {
+		var g cpuGovernor
+		g.restart(0)
+		random := rand.New(rand.NewPCG(seed, 0))
+		getPressure := func(float64) float64 { return 10 * math.Exp(1.5*random.NormFloat64()) }
+		runGovernor(&g, 40*time.Second, getPressure)
+		require.Greater(t, runGovernor(&g, 20*time.Second, getPressure), 0.5*testLinkRate, "seed %d", seed)
+
+		// Once that pressure has ended, the governor yields again.
+		runGovernor(&g, 2*time.Minute, func(float64) float64 { return 0.1 })
+		rate := runGovernor(&g, 20*time.Second, func(rate float64) float64 { return rate / 2_000_000 })
+		require.InEpsilon(t, 2_000_000, rate, 0.2, "seed %d", seed)
 	}
 }
 
