@@ -172,6 +172,9 @@ func (s *fetcher) subscribe(d *demand, run stripeRun, handles []stripeHandle) []
 		handles = append(handles, stripeHandle{index: index, fetch: f})
 	}
 	if missing.count > 0 {
+		if s.isFillUseful(d) { // A fetch has one home.
+			missing.count = min(missing.count, homeStripeCount-missing.first%homeStripeCount)
+		}
 		f := s.createFetch(d, missing, now)
 		f.subscriptionCount = missing.count
 		for index := missing.first; index < missing.getEnd(); index++ {
@@ -182,6 +185,10 @@ func (s *fetcher) subscribe(d *demand, run stripeRun, handles []stripeHandle) []
 		s.dispatch(now)
 	}
 	return handles
+}
+
+func (s *fetcher) isFillUseful(d *demand) bool {
+	return s.fill != nil && !d.isFill && s.fill.IsLinkLimited()
 }
 
 // findFetch returns a fetch of the stripe, or of recordIndex, that d may join.
@@ -221,7 +228,7 @@ func (s *fetcher) createFetch(d *demand, run stripeRun, now time.Time) *fetch {
 	} else {
 		f.ticket.isEstimated = run.first == 0 && run.count > 1
 	}
-	if s.fill != nil && run.count > 0 && !d.isFill && s.fill.IsLinkLimited() {
+	if run.count > 0 && s.isFillUseful(d) {
 		f.home = s.homes.selectHome(d.id, run.first, now)
 	}
 	s.fetches[d.id] = append(s.fetches[d.id], f)
