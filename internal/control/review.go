@@ -33,18 +33,18 @@ func (t *term) reviewMembers() error {
 	t.reviewedAt = time.Now()
 	t.pruneSessions()
 	observed := t.observe(current)
-	convicted, evicted := t.findConvictedNodes(current), t.selectEvictions(observed)
+	faultyNodes, evicted := t.findFaultyNodes(current), t.selectEvictions(observed)
 	isEpochDue := len(evicted) > 0 || observed.isFollowUpDue()
-	if len(convicted) == 0 && !isEpochDue {
+	if len(faultyNodes) == 0 && !isEpochDue {
 		return nil
 	}
 	return t.commit(func(next *snapshot) error {
 		if next.committee != current.committee {
 			return nil
 		}
-		for _, node := range slices.Sorted(maps.Keys(convicted)) {
-			t.config.Logger.Warn("quarantining a node", "node", node, "reason", convicted[node])
-			next.quarantineNode(node, quarantine{Reason: convicted[node], StartTime: t.config.Now()})
+		for _, node := range slices.Sorted(maps.Keys(faultyNodes)) {
+			t.config.Logger.Warn("quarantining a node", "node", node, "reason", faultyNodes[node])
+			next.quarantineNode(node, quarantine{Reason: faultyNodes[node], StartTime: t.config.Now()})
 		}
 		for _, node := range evicted {
 			t.config.Logger.Warn("evicting a node", "node", node)
@@ -66,13 +66,13 @@ func (t *term) pruneSessions() {
 	})
 }
 
-// findConvictedNodes returns, with a reason, the nodes that a trusted accuser names: a gateway,
+// findFaultyNodes returns, with a reason, the nodes that a trusted accuser names: a gateway,
 // or nodes that together owned more than f shards of a partition and so include an honest one.
 // It consumes those accusations.
-func (t *term) findConvictedNodes(current *snapshot) map[committee.NodeID]string {
+func (t *term) findFaultyNodes(current *snapshot) map[committee.NodeID]string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	convicted := map[committee.NodeID]string{}
+	faultyNodes := map[committee.NodeID]string{}
 	accusingShards := map[committee.NodeID][]committee.ShardSet{}
 	for peer, s := range t.sessions {
 		accuser := committee.NodeID(peer.ID)
@@ -83,7 +83,7 @@ func (t *term) findConvictedNodes(current *snapshot) map[committee.NodeID]string
 			}
 			reason := accusation.reason
 			if peer.Role == identity.RoleGateway {
-				convicted[node] = reason
+				faultyNodes[node] = reason
 				continue
 			}
 			if accusingShards[node] == nil {
@@ -92,20 +92,20 @@ func (t *term) findConvictedNodes(current *snapshot) map[committee.NodeID]string
 			for partition := range accusation.committee.GetOwnedPartitions(accuser).All() {
 				shards := &accusingShards[node][partition]
 				if *shards = shards.Union(accusation.committee.GetOwnedShards(accuser, partition)); shards.Count() > current.committee.Params.MaxFaulty() {
-					convicted[node] = reason
+					faultyNodes[node] = reason
 				}
 			}
 		}
 	}
-	for node := range convicted {
+	for node := range faultyNodes {
 		for _, s := range t.sessions {
 			delete(s.accusations, node)
 		}
 		if _, isKnown := current.QuarantinedNodes[node]; isKnown {
-			delete(convicted, node)
+			delete(faultyNodes, node)
 		}
 	}
-	return convicted
+	return faultyNodes
 }
 
 // quarantineNode keeps at most a third of the members in quarantine, by releasing the earliest.

@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -140,10 +141,7 @@ func (t *term) runStep() error {
 }
 
 func (t *term) requestStep() {
-	select {
-	case t.stepDue <- struct{}{}:
-	default:
-	}
+	wait.SendSignal(t.stepDue)
 }
 
 // commit lets edit modify a copy of the current snapshot, stores the result and then publishes it.
@@ -250,11 +248,11 @@ func (t *term) pollUntil(ctx context.Context, timeout time.Duration, condition f
 	}
 }
 
-// requireCondition is waitUntil for operator calls, to which a timeout is an error that names obstacle.
-func (t *term) requireCondition(ctx context.Context, obstacle string, condition func() bool) error {
+// requireCondition is waitUntil for operator calls, to which a timeout is an error that names reason.
+func (t *term) requireCondition(ctx context.Context, reason string, condition func() bool) error {
 	isMet, err := t.waitUntil(ctx, callTimeout, condition)
 	if err == nil && !isMet {
-		return fmt.Errorf("%w: %s", ErrUnavailable, obstacle)
+		return fmt.Errorf("%w: %s", ErrUnavailable, reason)
 	}
 	return err
 }

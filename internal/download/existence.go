@@ -25,9 +25,9 @@ type existence struct {
 	// record is the highest validly signed record seen, or the one that a lookup decided on.
 	record *blob.Record
 	// isConfirmed is set once a lookup has found the blob live, whatever the gateway's clock says. Only a record above
-	// judgedGeneration, the highest that the lookup considered, reopens the question.
-	isConfirmed      bool
-	judgedGeneration uint32
+	// consideredGeneration, the highest that the lookup considered, reopens the question.
+	isConfirmed          bool
+	consideredGeneration uint32
 	// answered and fresh are the shards whose node sent a status, and a fresh status.
 	answered, fresh committee.ShardSet
 	// emptyReplyCount counts the nodes that were asked for the record and had none.
@@ -50,8 +50,8 @@ func (f *fetch) countStatus(r *request, status *wire.ReadStatus) error {
 	if record != nil && record.ID != f.ID {
 		return fmt.Errorf("record names blob %s, expected %s", record.ID, f.ID)
 	}
-	isNews := record != nil && (e.record == nil || record.Supersedes(*e.record))
-	if isNews && (!e.isConfirmed || record.Generation > e.judgedGeneration) {
+	isNewer := record != nil && (e.record == nil || record.Supersedes(*e.record))
+	if isNewer && (!e.isConfirmed || record.Generation > e.consideredGeneration) {
 		if err := f.placement.committee.VerifyRecord(*record); err == nil {
 			e.record, e.isConfirmed = record, false
 		} else if f.placement.committee.IsWriterKeyActive(record.WriterKey) {
@@ -189,9 +189,9 @@ func getConfirmedRecord(tally *wire.Tally, known *blob.Record) *blob.Record {
 }
 
 // confirm adopts a lookup's result, unless a record that it did not consider arrived meanwhile.
-func (e *existence) confirm(record *blob.Record, judgedGeneration uint32) {
-	if getHighestGeneration(e.record) <= judgedGeneration {
-		e.record, e.isConfirmed, e.judgedGeneration = record, true, judgedGeneration
+func (e *existence) confirm(record *blob.Record, consideredGeneration uint32) {
+	if getHighestGeneration(e.record) <= consideredGeneration {
+		e.record, e.isConfirmed, e.consideredGeneration = record, true, consideredGeneration
 	}
 }
 

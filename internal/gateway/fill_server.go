@@ -53,7 +53,7 @@ func (g *Gateway) HandleFill(ctx context.Context, call *rpc.Call) error {
 	reader.demand.class, reader.demand.priority, reader.demand.isFill = call.Class, priorityStarted, true
 	err := reader.sendFill(call, stripeRun{request.FirstStripe, request.StripeCount})
 	if errors.Is(err, download.ErrNotFound) || errors.Is(err, errStaleFailure) {
-		return download.ErrNotFound // The caller matches this text, and asks the nodes without blaming this gateway.
+		return download.ErrNotFound // The caller matches this text, and asks the nodes without counting a failure of this gateway.
 	}
 	return err
 }

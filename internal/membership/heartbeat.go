@@ -8,6 +8,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -40,10 +41,7 @@ func (a *Agent) Run(ctx context.Context, getReport func() NodeReport) error {
 
 // ReportNow sends the node's report without waiting for the next poll. It never blocks.
 func (a *Agent) ReportNow() {
-	select {
-	case a.reportDue <- struct{}{}:
-	default:
-	}
+	wait.SendSignal(a.reportDue)
 }
 
 // Accuse tells the controller that node served provably wrong data. It never blocks.
@@ -87,7 +85,7 @@ func (s *heartbeatSender) pollUpdates(ctx context.Context) {
 		if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay {
 			s.agent.config.Logger.Warn("heartbeats are failing", "error", err)
 		}
-		waitForDelay(ctx, retryDelay/2+rand.N(retryDelay/2))
+		wait.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2))
 		retryDelay = min(2*retryDelay, maxRetryDelay)
 	}
 }
@@ -123,7 +121,7 @@ func (s *heartbeatSender) sendReports(ctx context.Context) {
 		}
 		// The next poll repeats the report, so a failure needs no retry.
 		_, _ = s.sendHeartbeat(ctx, heartbeat)
-		waitForDelay(ctx, minReportInterval)
+		wait.Sleep(ctx, minReportInterval)
 	}
 }
 
@@ -166,11 +164,4 @@ func (a *Agent) describeDocuments(collect *CollectRequest) Heartbeat {
 		}
 	}
 	return heartbeat
-}
-
-func waitForDelay(ctx context.Context, delay time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
-	}
 }

@@ -11,12 +11,12 @@ const (
 	// The lowest limit is floorShare of the link's rate, or else of the rate before the first cut.
 	floorShare  = 0.1
 	minCopyRate = 128 << 10 // bytes/s
-	// Pressure that outlasts maxFutileCuts decisions at the lowest limit has another cause. It is
+	// Pressure that outlasts maxIneffectiveCuts decisions at the lowest limit has another cause. It is
 	// tolerated up to toleranceMargin times, and forgotten by toleranceDecay per decision. Noisy pressure
 	// defeats that, so those decisions need not be consecutive, and they also double the lowest limit.
-	maxFutileCuts   = 15
-	toleranceMargin = 1.3
-	toleranceDecay  = 0.995
+	maxIneffectiveCuts = 15
+	toleranceMargin    = 1.3
+	toleranceDecay     = 0.995
 	// Each decision without a cut undoes floorBoostDecay doublings.
 	maxFloorBoost, floorBoostDecay = 10, 0.02
 	// symbolCostFactor weighs a byte from symbols against a copied byte.
@@ -36,8 +36,8 @@ type cpuGovernor struct {
 	// meanRate and meanPressure are moving averages over decisions.
 	meanRate, meanPressure float64
 
-	futileCutCount int
-	tolerance      float64
+	ineffectiveCutCount int
+	tolerance           float64
 	// floorBoost is how often the floor has been doubled.
 	floorBoost float64
 }
@@ -62,7 +62,7 @@ func (g *cpuGovernor) chargeBytes(size int) {
 	}
 }
 
-// addTime earns credit. What the previous call earned and nobody used is lost.
+// addTime adds credit. What the previous call added and nobody used is lost.
 func (g *cpuGovernor) addTime(seconds float64) {
 	g.credit = min(g.credit, 0) + g.limit*seconds
 	g.elapsedSeconds += seconds
@@ -94,8 +94,8 @@ func (g *cpuGovernor) adjustLimit(pressure float64) {
 	if g.limit = max(factor*g.limit, floor); g.limit > floor {
 		return
 	}
-	if g.futileCutCount++; g.futileCutCount >= maxFutileCuts {
-		g.futileCutCount, g.tolerance = 0, g.meanPressure
+	if g.ineffectiveCutCount++; g.ineffectiveCutCount >= maxIneffectiveCuts {
+		g.ineffectiveCutCount, g.tolerance = 0, g.meanPressure
 		g.floorBoost = min(g.floorBoost+1, maxFloorBoost)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -63,8 +64,8 @@ func (r *Reconciler) pollPeer(ctx context.Context, poll indexPoll, partitions co
 		return nil
 	}
 	if !isUrgent {
-		if err := wire.Sleep(ctx, commitSettleDelay); err != nil {
-			return err
+		if !wait.Sleep(ctx, commitSettleDelay) {
+			return ctx.Err()
 		}
 	}
 	listing, err := r.pacer.listingPeers.acquirePermit(ctx)

@@ -39,12 +39,12 @@ func (r *Reconciler) startDuePolls(ctx context.Context, current *roles, s *pollS
 	defer r.mutex.Unlock()
 	now, c := time.Now(), current.view.Committee
 	var rounds []*syncRound
-	var youngestStart time.Time
+	var latestStartTime time.Time
 	for partition := range r.partitions {
 		if round := r.partitions[partition].round; round != nil {
 			rounds = append(rounds, round)
-			if round.startedAt.After(youngestStart) {
-				youngestStart = round.startedAt
+			if round.startedAt.After(latestStartTime) {
+				latestStartTime = round.startedAt
 			}
 		}
 	}
@@ -65,7 +65,7 @@ func (r *Reconciler) startDuePolls(ctx context.Context, current *roles, s *pollS
 			return s.nextPassAt.Sub(now)
 		}
 		s.queue = listNeededPeers(rounds, s.firstShard, r.params.ShardCount)
-		s.nextPassAt = now.Add(min(now.Sub(youngestStart)/2, gossipInterval))
+		s.nextPassAt = now.Add(min(now.Sub(latestStartTime)/2, gossipInterval))
 	}
 	for startedCount := 0; startedCount < pollBatchSize && len(s.queue) > 0; s.queue = s.queue[1:] {
 		if r.startPoll(ctx, c, s.queue[0], r.getNeededPartitions(s.queue[0])) {

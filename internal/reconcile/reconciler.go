@@ -2,10 +2,9 @@
 // mechanism covers handover, restarts, lost or old disks, missed writes and corruption.
 //
 // Five loops share a Reconciler: index sync merges the peers' commit records, the scan compares
-// records with stored pairs, the copy loop obtains missing pairs, the governor slows it
-// while the CPU is busy, and release deletes the pairs
-// of former slots. Their decisions are in roles, syncRound, retention, copyQueue and
-// offloadPolicy, which do no I/O.
+// records with stored pairs, the copy loop obtains missing pairs, the governor slows it while the
+// CPU is busy, and release deletes the pairs of former slots. Their decisions are in roles,
+// syncRound, retention, copyQueue, offloadPolicy and cpuGovernor, which do no I/O.
 package reconcile
 
 import (
@@ -23,6 +22,7 @@ import (
 	"github.com/vanterra/gimbal/internal/erasure"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -102,12 +102,7 @@ type slotKey struct{ partition, shard int }
 // signal wakes a loop. Notifications coalesce.
 type signal chan struct{}
 
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
+func (s signal) notify() { wait.SendSignal(s) }
 
 // New returns a Reconciler that does nothing until Run.
 func New(config Config) *Reconciler {

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Timeouts count ticks instead of elapsed time, so a process that was paused does not blame its peers.
+// Timeouts count ticks instead of elapsed time, so a process that was paused does not time its peers out.
 const (
 	tickInterval = time.Second
 	// silenceTicks is how long a connection with open calls may receive nothing.

@@ -14,7 +14,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/wire"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -129,7 +129,8 @@ func (l controllerLink) Heartbeat(ctx context.Context, heartbeat membership.Hear
 }
 
 func (l controllerLink) crossLink(ctx context.Context) error {
-	if err := errors.Join(wire.Sleep(ctx, controllerDelay), l.waitWhilePaused(ctx)); err != nil {
+	wait.Sleep(ctx, controllerDelay)
+	if err := errors.Join(ctx.Err(), l.waitWhilePaused(ctx)); err != nil {
 		return err
 	}
 	if l.isDead.Load() || l.isControllerUnreachable.Load() {

@@ -293,12 +293,12 @@ func (c *chaos) skewClock() {
 // failController restarts the controller with its state intact, lost or old, or lets a second
 // leader run beside it.
 func (c *chaos) failController() {
-	previous, kind := c.controller, pick(c.random, "restarts", "is wiped", "is rolled back", "gets a rival")
+	previous, kind := c.controller, pick(c.random, "restarts", "is wiped", "is rolled back", "gets a second leader")
 	if previous == nil {
 		return
 	}
 	c.logf("the controller %s", kind)
-	if kind == "gets a rival" {
+	if kind == "gets a second leader" {
 		c.startController()
 		for range len(c.nodes) / 2 {
 			c.pickHost().controller.Store(previous.Controller)

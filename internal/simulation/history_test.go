@@ -42,9 +42,9 @@ type blobHistory struct {
 	protectedGeneration uint32
 	// tombstoneHolders is the honest nodes that acknowledged a tombstone, by its generation.
 	tombstoneHolders map[uint32][]*nodeHost
-	// excusedUntil is when gateways must have stopped serving a blob that they read while all
+	// exemptUntil is when gateways must have stopped serving a blob that they read while all
 	// tombstoneHolders were down.
-	excusedUntil time.Time
+	exemptUntil time.Time
 	// promises holds, by shard, the highest record for which a node has stored the pair durably.
 	promises map[int]blob.Record
 }
@@ -128,17 +128,17 @@ func (h *blobHistory) getRemovalReason(startTime time.Time, checksExpiry bool) s
 		return "it has expired"
 	}
 	for _, certificate := range h.certificates {
-		if certificate.Record.Generation > h.highestSent.Generation && startTime.Sub(certificate.receivedAt) > staleReadLimit && !h.isTombstoneOutOfReach() {
+		if certificate.Record.Generation > h.highestSent.Generation && startTime.Sub(certificate.receivedAt) > staleReadLimit && !h.isTombstoneUnreachable() {
 			return "it was deleted"
 		}
 	}
 	return ""
 }
 
-// isTombstoneOutOfReach reports whether the limit in docs/promises.md applies: every node that
+// isTombstoneUnreachable reports whether the limit in docs/promises.md applies: every node that
 // acknowledged the deletion is down, which is more than f shards, or was during a read that may be cached.
-func (h *blobHistory) isTombstoneOutOfReach() bool {
-	isInReach := func(n *nodeHost) bool {
+func (h *blobHistory) isTombstoneUnreachable() bool {
+	isReachable := func(n *nodeHost) bool {
 		p := n.process.Load()
 		return p != nil && !p.isDead.Load() && time.Since(p.startTime) > reconnectTime
 	}
@@ -148,10 +148,10 @@ func (h *blobHistory) isTombstoneOutOfReach() bool {
 			holders = append(holders, nodes...)
 		}
 	}
-	if len(holders) > 0 && !slices.ContainsFunc(holders, isInReach) {
-		h.excusedUntil = time.Now().Add(staleReadLimit)
+	if len(holders) > 0 && !slices.ContainsFunc(holders, isReachable) {
+		h.exemptUntil = time.Now().Add(staleReadLimit)
 	}
-	return time.Now().Before(h.excusedUntil)
+	return time.Now().Before(h.exemptUntil)
 }
 
 func (h *blobHistory) addPromises(record blob.Record, shards committee.ShardSet) {

@@ -23,7 +23,7 @@ type message struct {
 	header   []byte
 }
 
-// messageFilter decides the fate of a request before the node sees it. It may block to delay the
+// messageFilter sees a request before the node does. It may block to delay the
 // request, at most until replaced is closed. The request fails if it returns false.
 type messageFilter struct {
 	apply    func(m message, replaced <-chan struct{}) (isDelivered bool)

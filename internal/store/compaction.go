@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/bufferpool"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -163,7 +164,7 @@ func (s *Store) compactSegment(ctx context.Context, chosen *victim) error {
 			return err
 		}
 		s.metrics.compactedBytes.Add(float64(batchBytes))
-		if !sleepFor(ctx, getTransferTime(batchBytes, maxCompactionRate*chosen.garbageFraction)) {
+		if !wait.Sleep(ctx, getTransferTime(batchBytes, maxCompactionRate*chosen.garbageFraction)) {
 			return ctx.Err()
 		}
 	}

@@ -64,16 +64,6 @@ func (s *Store) maintainDisk(context.Context) error {
 	return err
 }
 
-// sleepFor reports whether duration passed before ctx ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 func getTransferTime(byteCount int64, bytesPerSecond float64) time.Duration {
 	return time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second))
 }

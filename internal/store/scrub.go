@@ -7,6 +7,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/bufferpool"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -24,15 +25,15 @@ func (s *Store) scrubPairs(ctx context.Context) error {
 	// A cached descriptor would hide a file that was removed or replaced.
 	s.segments.closeFiles(false)
 	rate := max(minScrubRate, float64(s.segments.getTotalBytes())/maxScrubDuration.Seconds())
-	var debt time.Duration
+	var pendingDelay time.Duration
 	limitRate := func(byteCount int) bool {
 		s.metrics.scrubbedBytes.Add(float64(byteCount))
 		// Sleeping once per second of budget keeps an idle process from waking up often.
-		if debt += getTransferTime(int64(max(byteCount, minScrubCost)), rate); debt < time.Second {
+		if pendingDelay += getTransferTime(int64(max(byteCount, minScrubCost)), rate); pendingDelay < time.Second {
 			return ctx.Err() == nil
 		}
-		defer func() { debt = 0 }()
-		return sleepFor(ctx, debt)
+		defer func() { pendingDelay = 0 }()
+		return wait.Sleep(ctx, pendingDelay)
 	}
 	// The start moves with the clock, so that a node that restarts often still covers every partition.
 	firstPartition := int(time.Now().Unix() / 60 % int64(len(s.partitions)))

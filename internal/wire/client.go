@@ -139,16 +139,3 @@ func (c *Client) exchangeCommittee(ctx context.Context, member committee.Member,
 	}
 	return reply.Epoch < current.Epoch
 }
-
-// Sleep waits for duration, or returns the error of ctx if that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return ctx.Err()
-	}
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

@@ -21,7 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// testTimeout bounds every wait. It is generous, because it only turns a hang into a failure.
+// testTimeout bounds every wait. It is long, because it only turns a hang into a failure.
 const testTimeout = 3 * time.Minute
 
 var executablePath string

@@ -130,7 +130,7 @@ func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServ
 		switch {
 		case hasLeader && leader.Generation != s.running.Load().generation:
 			return false
-		case hasLeader || !members.isWaitingFutile():
+		case hasLeader || !members.isElectionImpossible():
 			electionPossibleAt = time.Now()
 		case time.Since(electionPossibleAt) > resetDelay:
 			return true

@@ -67,8 +67,8 @@ func (s survey) canBootstrap() bool {
 	return len(s.statuses) > s.memberCount/2 && s.countEmptyMembers() == len(s.statuses)
 }
 
-// isWaitingFutile reports whether the return of the unreachable members could not make an election succeed.
-func (s survey) isWaitingFutile() bool {
+// isElectionImpossible reports whether the return of the unreachable members could not make an election succeed.
+func (s survey) isElectionImpossible() bool {
 	return s.countEmptyMembers() > s.memberCount/2 || len(s.statuses) == s.memberCount
 }
 

@@ -182,7 +182,7 @@ func (g *Generator) performAttempt(ctx context.Context, read *operation) outcome
 	case errors.Is(result.err, errConnection):
 		read.failovers.Add(1)
 	case errors.Is(result.err, errWrongAnswer):
-		g.Logger.Error("the cluster broke a promise", "error", result.err)
+		g.Logger.Error("wrong answer", "error", result.err)
 	}
 	g.Recorder.Record(startTime, func(interval *measure.Interval) {
 		interval.Counters[measure.Attempts]++

@@ -96,7 +96,7 @@ func (p Placement) GetGeneratorPosition() (index, count int) {
 }
 
 // locate returns the machine of the process with this index in its role, and its index on that machine.
-// Processes are dealt out in turn, so that each machine gets its share of the standby nodes.
+// Processes are assigned round-robin, so that each machine gets its share of the standby nodes.
 func (p Placement) locate(role identity.Role, index int) (machine, localIndex int) {
 	if !p.IsDistributed() || role == identity.RoleController {
 		return 0, index
