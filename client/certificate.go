@@ -94,7 +94,7 @@ func (c *Client) requestCertificateOf(ctx context.Context, id ID, r request) (*C
 func (c *Client) requestCertificate(ctx context.Context, r request) (*Certificate, error) {
 	var body []byte
 	r.needsToken = true
-	err := c.call(ctx, r, func(response *http.Response) (err error) {
+	err := c.sendWithRetries(ctx, r, func(response *http.Response) (err error) {
 		body, err = io.ReadAll(io.LimitReader(response.Body, MaxCertificateJSONSize))
 		return err
 	})

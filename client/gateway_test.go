@@ -35,7 +35,7 @@ type fakeGateway struct {
 }
 
 func startFakeGateway(t *testing.T) *fakeGateway {
-	g := &fakeGateway{cluster: committeetest.New(t, blob.DefaultParams(), 16), blobs: map[string][]byte{}}
+	g := &fakeGateway{cluster: committeetest.New(t, blob.GetDefaultParams(), 16), blobs: map[string][]byte{}}
 	server := httptest.NewServer(g)
 	t.Cleanup(server.Close)
 	g.url = server.URL

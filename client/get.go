@@ -56,9 +56,9 @@ type download struct {
 }
 
 func (c *Client) runDownload(ctx context.Context, d *download) error {
-	err := c.retry(ctx, func(baseURL string) (bool, error) {
+	err := c.retryAttempts(ctx, func(baseURL string) (bool, error) {
 		offset := d.hasher.size
-		err := c.send(ctx, baseURL, request{method: http.MethodGet, path: getBlobPath(d.id), rangeStart: offset}, d.receive)
+		err := c.sendAttempt(ctx, baseURL, request{method: http.MethodGet, path: getBlobPath(d.id), rangeStart: offset}, d.receiveBody)
 		if refusal, isRefusal := errors.AsType[*StatusError](err); isRefusal && offset > 0 && refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable {
 			err = nil // No byte follows offset. The hash decides whether those before it are the blob.
 		}
@@ -67,13 +67,13 @@ func (c *Client) runDownload(ctx context.Context, d *download) error {
 	if err != nil {
 		return fmt.Errorf("get %s: %w", d.id, err)
 	}
-	if actual := d.hasher.finish(); actual != d.id {
+	if actual := d.hasher.computeID(); actual != d.id {
 		return fmt.Errorf("get %s: %w: its %d bytes hash to %s", d.id, ErrMismatch, d.hasher.size, actual)
 	}
 	return nil
 }
 
-func (d *download) receive(response *http.Response) error {
+func (d *download) receiveBody(response *http.Response) error {
 	offset := d.hasher.size
 	start, totalSize, err := getBodyPosition(response)
 	if err != nil {

@@ -58,8 +58,8 @@ func (h *hasher) collectHashes(pendingCount int) {
 	}
 }
 
-// finish returns the ID of all that was read. readFrom must have returned nil.
-func (h *hasher) finish() ID {
+// computeID returns the ID of all that was read. readFrom must have returned nil.
+func (h *hasher) computeID() ID {
 	var tail []byte
 	if h.block != nil {
 		tail = h.block[:h.size%blockSize]
@@ -82,7 +82,7 @@ func ComputeID(content io.Reader) (ID, error) {
 	if err := h.readFrom(content); err != nil {
 		return ID{}, err
 	}
-	return h.finish(), nil
+	return h.computeID(), nil
 }
 
 // readerFunc adapts a function to io.Reader.

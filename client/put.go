@@ -19,7 +19,7 @@ const NoExpiry time.Duration = math.MaxInt64
 
 // PutBytes stores content. The blob is saved once the call returns its certificate.
 func (c *Client) PutBytes(ctx context.Context, content []byte, list ...Option) (*Certificate, error) {
-	return c.upload(ctx, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), list)
+	return c.uploadContent(ctx, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), list)
 }
 
 // PutFile stores the content of the file at path.
@@ -37,7 +37,7 @@ func (c *Client) PutFile(ctx context.Context, path string, list ...Option) (*Cer
 // in progress after Put returns.
 func (c *Client) Put(ctx context.Context, content io.Reader, list ...Option) (*Certificate, error) {
 	if section, isFile := getFileSection(content); isFile {
-		return c.upload(ctx, section, list)
+		return c.uploadContent(ctx, section, list)
 	}
 	var buffered spool
 	copyResult := make(chan error)
@@ -59,7 +59,7 @@ func (c *Client) Put(ctx context.Context, content io.Reader, list ...Option) (*C
 			return nil, err
 		}
 	}
-	return c.upload(ctx, buffered.getContent(), list)
+	return c.uploadContent(ctx, buffered.getContent(), list)
 }
 
 // getFileSection returns the unread part of a regular file. It declines a file of one page or
@@ -77,8 +77,8 @@ func getFileSection(content io.Reader) (*io.SectionReader, bool) {
 	return io.NewSectionReader(file, offset, info.Size()-offset), true
 }
 
-// upload hashes content while it sends it, and requires a certificate for that hash.
-func (c *Client) upload(ctx context.Context, content *io.SectionReader, list []Option) (*Certificate, error) {
+// uploadContent hashes content while it sends it, and requires a certificate for that hash.
+func (c *Client) uploadContent(ctx context.Context, content *io.SectionReader, list []Option) (*Certificate, error) {
 	settings, path := applyOptions(list), "/v1/blobs"
 	if settings.ttl != NoExpiry {
 		query, err := formatTTLQuery(settings.ttl)

@@ -27,13 +27,13 @@ type request struct {
 	onSent func(sentBytes int64)
 }
 
-// call sends r with retries and passes the first successful response to handle.
-func (c *Client) call(ctx context.Context, r request, handle func(*http.Response) error) error {
-	return c.retry(ctx, func(baseURL string) (bool, error) { return false, c.send(ctx, baseURL, r, handle) })
+// sendWithRetries sends r with retries and passes the first successful response to handle.
+func (c *Client) sendWithRetries(ctx context.Context, r request, handle func(*http.Response) error) error {
+	return c.retryAttempts(ctx, func(baseURL string) (bool, error) { return false, c.sendAttempt(ctx, baseURL, r, handle) })
 }
 
-// send makes one attempt. It passes a 2xx response to handle, and cancels the attempt when it stalls.
-func (c *Client) send(ctx context.Context, baseURL string, r request, handle func(*http.Response) error) error {
+// sendAttempt makes one attempt. It passes a 2xx response to handle, and cancels the attempt when it stalls.
+func (c *Client) sendAttempt(ctx context.Context, baseURL string, r request, handle func(*http.Response) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timeout := c.config.StallTimeout

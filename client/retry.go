@@ -20,9 +20,9 @@ const (
 	initialDialAttemptCount = 4
 )
 
-// retry calls attempt until it succeeds, fails permanently or the retry budget is spent. An attempt
+// retryAttempts calls attempt until it succeeds, fails permanently or the retry budget is spent. An attempt
 // that made progress renews the budget.
-func (c *Client) retry(ctx context.Context, attempt func(baseURL string) (madeProgress bool, err error)) error {
+func (c *Client) retryAttempts(ctx context.Context, attempt func(baseURL string) (madeProgress bool, err error)) error {
 	var deadline time.Time
 	for failureCount := 0; ; failureCount++ {
 		urlIndex := c.urlIndex.Load()

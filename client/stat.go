@@ -19,7 +19,7 @@ type Info struct {
 // Stat describes a blob without reading its content.
 func (c *Client) Stat(ctx context.Context, id ID) (*Info, error) {
 	info := &Info{ID: id}
-	err := c.call(ctx, request{method: http.MethodHead, path: getBlobPath(id)}, func(response *http.Response) error {
+	err := c.sendWithRetries(ctx, request{method: http.MethodHead, path: getBlobPath(id)}, func(response *http.Response) error {
 		info.Size, info.ContentType = response.ContentLength, response.Header.Get("Content-Type")
 		if header := response.Header.Get("X-Expires-At"); header != "" {
 			info.ExpiresAt = new(time.Time)
@@ -36,7 +36,7 @@ func (c *Client) Stat(ctx context.Context, id ID) (*Info, error) {
 // Delete deletes a blob. Gateways stop serving it within 60 seconds.
 func (c *Client) Delete(ctx context.Context, id ID) error {
 	r := request{method: http.MethodDelete, path: getBlobPath(id), needsToken: true}
-	if err := c.call(ctx, r, func(*http.Response) error { return nil }); err != nil {
+	if err := c.sendWithRetries(ctx, r, func(*http.Response) error { return nil }); err != nil {
 		return fmt.Errorf("delete %s: %w", id, err)
 	}
 	return nil

@@ -26,9 +26,9 @@ func (p Params) HashStripe(stripe int, content []byte) StripeHash {
 // HashStripes hashes all stripes of a blob that is in memory.
 func (p Params) HashStripes(content []byte) []StripeHash {
 	layout := Layout{Params: p, Size: int64(len(content))}
-	hashes := make([]StripeHash, layout.StripeCount())
+	hashes := make([]StripeHash, layout.GetStripeCount())
 	for stripe := range hashes {
-		hashes[stripe] = p.HashStripe(stripe, content[layout.StripeOffset(stripe):][:layout.StripeLength(stripe)])
+		hashes[stripe] = p.HashStripe(stripe, content[layout.GetStripeOffset(stripe):][:layout.GetStripeLength(stripe)])
 	}
 	return hashes
 }

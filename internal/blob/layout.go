@@ -37,31 +37,31 @@ func (l Layout) Validate() error {
 	return l.Params.Validate()
 }
 
-// GroupSize returns the content length of every group but the last.
-func (p Params) GroupSize() int {
+// GetGroupSize returns the content length of every group but the last.
+func (p Params) GetGroupSize() int {
 	return max(minGroupSize, 1<<bits.Len(uint(groupBytesPerShard*p.ShardCount-1)))
 }
 
-// StripesPerGroup returns the stripe count of every group but the last.
-func (p Params) StripesPerGroup() int { return p.GroupSize() / p.StripeSize }
+// GetStripesPerGroup returns the stripe count of every group but the last.
+func (p Params) GetStripesPerGroup() int { return p.GetGroupSize() / p.StripeSize }
 
-// StripeCount returns the number of stripes, at least 1.
-func (l Layout) StripeCount() int {
+// GetStripeCount returns the number of stripes, at least 1.
+func (l Layout) GetStripeCount() int {
 	return max(1, int((l.Size+int64(l.StripeSize)-1)/int64(l.StripeSize)))
 }
 
-// StripeOffset returns the position of the stripe in the content.
-func (l Layout) StripeOffset(stripe int) int64 { return int64(stripe) * int64(l.StripeSize) }
+// GetStripeOffset returns the position of the stripe in the content.
+func (l Layout) GetStripeOffset(stripe int) int64 { return int64(stripe) * int64(l.StripeSize) }
 
-// StripeLength returns the content length of the stripe.
-func (l Layout) StripeLength(stripe int) int {
-	return int(min(int64(l.StripeSize), l.Size-l.StripeOffset(stripe)))
+// GetStripeLength returns the content length of the stripe.
+func (l Layout) GetStripeLength(stripe int) int {
+	return int(min(int64(l.StripeSize), l.Size-l.GetStripeOffset(stripe)))
 }
 
-// SymbolSize returns the smallest symbol size whose matrix holds the stripe.
-func (l Layout) SymbolSize(stripe int) int {
-	symbolCount := l.DecodeThreshold() * l.Quorum()
-	return (l.StripeLength(stripe) + symbolCount - 1) / symbolCount
+// GetSymbolSize returns the smallest symbol size whose matrix holds the stripe.
+func (l Layout) GetSymbolSize(stripe int) int {
+	symbolCount := l.GetDecodeThreshold() * l.GetQuorum()
+	return (l.GetStripeLength(stripe) + symbolCount - 1) / symbolCount
 }
 
 // SumSymbolSizes returns the length of one symbol from each of stripeCount stripes.
@@ -69,60 +69,64 @@ func (l Layout) SumSymbolSizes(firstStripe, stripeCount int) int {
 	if stripeCount == 0 {
 		return 0
 	}
-	return (stripeCount-1)*l.SymbolSize(firstStripe) + l.SymbolSize(firstStripe+stripeCount-1)
+	return (stripeCount-1)*l.GetSymbolSize(firstStripe) + l.GetSymbolSize(firstStripe+stripeCount-1)
 }
 
-// PrimarySize returns the length of one primary sliver of the stripe.
-func (l Layout) PrimarySize(stripe int) int { return l.Quorum() * l.SymbolSize(stripe) }
+// GetPrimarySize returns the length of one primary sliver of the stripe.
+func (l Layout) GetPrimarySize(stripe int) int { return l.GetQuorum() * l.GetSymbolSize(stripe) }
 
-// SecondarySize returns the length of one secondary sliver of the stripe.
-func (l Layout) SecondarySize(stripe int) int { return l.DecodeThreshold() * l.SymbolSize(stripe) }
-
-// RangePrimarySize returns the length of one shard's primary slivers of stripeCount stripes.
-func (l Layout) RangePrimarySize(firstStripe, stripeCount int) int {
-	return l.Quorum() * l.SumSymbolSizes(firstStripe, stripeCount)
+// GetSecondarySize returns the length of one secondary sliver of the stripe.
+func (l Layout) GetSecondarySize(stripe int) int {
+	return l.GetDecodeThreshold() * l.GetSymbolSize(stripe)
 }
 
-// GroupCount returns the number of groups, at least 1.
-func (l Layout) GroupCount() int { return l.GetGroup(l.StripeCount()-1) + 1 }
+// GetRangePrimarySize returns the length of one shard's primary slivers of stripeCount stripes.
+func (l Layout) GetRangePrimarySize(firstStripe, stripeCount int) int {
+	return l.GetQuorum() * l.SumSymbolSizes(firstStripe, stripeCount)
+}
+
+// GetGroupCount returns the number of groups, at least 1.
+func (l Layout) GetGroupCount() int { return l.GetGroup(l.GetStripeCount()-1) + 1 }
 
 // GetGroup returns the group that contains the stripe.
-func (l Layout) GetGroup(stripe int) int { return stripe / l.StripesPerGroup() }
+func (l Layout) GetGroup(stripe int) int { return stripe / l.GetStripesPerGroup() }
 
-// GroupStripes returns the range of stripes in the group.
-func (l Layout) GroupStripes(group int) (first, count int) {
-	first = group * l.StripesPerGroup()
-	return first, min(l.StripesPerGroup(), l.StripeCount()-first)
+// GetGroupStripes returns the range of stripes in the group.
+func (l Layout) GetGroupStripes(group int) (first, count int) {
+	first = group * l.GetStripesPerGroup()
+	return first, min(l.GetStripesPerGroup(), l.GetStripeCount()-first)
 }
 
-// GroupOffset returns the position of the group in the content.
-func (l Layout) GroupOffset(group int) int64 { return int64(group) * int64(l.GroupSize()) }
+// GetGroupOffset returns the position of the group in the content.
+func (l Layout) GetGroupOffset(group int) int64 { return int64(group) * int64(l.GetGroupSize()) }
 
-// GroupLength returns the content length of the group.
-func (l Layout) GroupLength(group int) int {
-	return int(min(int64(l.GroupSize()), l.Size-l.GroupOffset(group)))
+// GetGroupLength returns the content length of the group.
+func (l Layout) GetGroupLength(group int) int {
+	return int(min(int64(l.GetGroupSize()), l.Size-l.GetGroupOffset(group)))
 }
 
-// GroupSymbolSize returns the length of one symbol from each stripe of the group.
-func (l Layout) GroupSymbolSize(group int) int { return l.SumSymbolSizes(l.GroupStripes(group)) }
+// GetGroupSymbolSize returns the length of one symbol from each stripe of the group.
+func (l Layout) GetGroupSymbolSize(group int) int { return l.SumSymbolSizes(l.GetGroupStripes(group)) }
 
-// GroupPrimarySize returns the length of the primary slivers in one pair group.
-func (l Layout) GroupPrimarySize(group int) int { return l.Quorum() * l.GroupSymbolSize(group) }
-
-// GroupSecondarySize returns the length of the secondary slivers in one pair group.
-func (l Layout) GroupSecondarySize(group int) int {
-	return l.DecodeThreshold() * l.GroupSymbolSize(group)
+// GetGroupPrimarySize returns the length of the primary slivers in one pair group.
+func (l Layout) GetGroupPrimarySize(group int) int {
+	return l.GetQuorum() * l.GetGroupSymbolSize(group)
 }
 
-// PairGroupSize returns the length of one pair group.
-func (l Layout) PairGroupSize(group int) int {
-	return l.GroupPrimarySize(group) + l.GroupSecondarySize(group)
+// GetGroupSecondarySize returns the length of the secondary slivers in one pair group.
+func (l Layout) GetGroupSecondarySize(group int) int {
+	return l.GetDecodeThreshold() * l.GetGroupSymbolSize(group)
 }
 
-// PairSize returns the length of all pair groups of one shard, without the metadata.
-func (l Layout) PairSize() int64 {
-	last := l.GroupCount() - 1
-	return int64(last)*int64(l.PairGroupSize(0)) + int64(l.PairGroupSize(last))
+// GetPairGroupSize returns the length of one pair group.
+func (l Layout) GetPairGroupSize(group int) int {
+	return l.GetGroupPrimarySize(group) + l.GetGroupSecondarySize(group)
+}
+
+// GetPairSize returns the length of all pair groups of one shard, without the metadata.
+func (l Layout) GetPairSize() int64 {
+	last := l.GetGroupCount() - 1
+	return int64(last)*int64(l.GetPairGroupSize(0)) + int64(l.GetPairGroupSize(last))
 }
 
 // The metadata is a header, the chaining-value tree and the sliver hashes.
@@ -135,9 +139,9 @@ const (
 	pairHashesSize = 2 * HashSize
 )
 
-// MetadataSize returns the length of the encoded metadata.
-func (l Layout) MetadataSize() int { return l.getPairHashesOffset(l.GroupCount(), 0) }
+// GetMetadataSize returns the length of the encoded metadata.
+func (l Layout) GetMetadataSize() int { return l.getPairHashesOffset(l.GetGroupCount(), 0) }
 
 func (l Layout) getPairHashesOffset(group, sliverIndex int) int {
-	return metadataHeaderSize + (l.StripeCount()-1)*parentSize + (group*l.ShardCount+sliverIndex)*pairHashesSize
+	return metadataHeaderSize + (l.GetStripeCount()-1)*parentSize + (group*l.ShardCount+sliverIndex)*pairHashesSize
 }

@@ -34,14 +34,14 @@ func TestParseID(t *testing.T) {
 }
 
 func TestValidateRefusesParamsOutOfRange(t *testing.T) {
-	require.NoError(t, DefaultParams().Validate())
+	require.NoError(t, GetDefaultParams().Validate())
 	for _, params := range []Params{
 		{1, 1, 1024}, {5, 1, 1024}, {259, 1, 1024}, {4, 0, 1024}, {4, 257, 1024}, {4, 1, 512}, {4, 1, 3072}, {4, 1, 2 << 20},
 	} {
 		require.Error(t, params.Validate(), "%+v", params)
 	}
-	require.Error(t, Layout{DefaultParams(), -1}.Validate())
-	require.Error(t, Layout{DefaultParams(), MaxSize + 1}.Validate())
+	require.Error(t, Layout{GetDefaultParams(), -1}.Validate())
+	require.Error(t, Layout{GetDefaultParams(), MaxSize + 1}.Validate())
 }
 
 func TestPlacement(t *testing.T) {
@@ -61,35 +61,35 @@ func TestPlacement(t *testing.T) {
 func TestStripesAndGroupsCoverTheBlob(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		params := drawParams(t)
-		unit := rapid.SampledFrom([]int{1, params.StripeSize, params.GroupSize()}).Draw(t, "unit")
+		unit := rapid.SampledFrom([]int{1, params.StripeSize, params.GetGroupSize()}).Draw(t, "unit")
 		layout := Layout{params, int64(max(0, unit*rapid.IntRange(0, 3).Draw(t, "units")+rapid.IntRange(-1, 1).Draw(t, "extra")))}
 		var stripeCount, contentSize, pairSize int
-		for group := range layout.GroupCount() {
-			first, count := layout.GroupStripes(group)
+		for group := range layout.GetGroupCount() {
+			first, count := layout.GetGroupStripes(group)
 			require.Equal(t, stripeCount, first)
-			require.EqualValues(t, contentSize, layout.GroupOffset(group))
+			require.EqualValues(t, contentSize, layout.GetGroupOffset(group))
 			var groupLength, primarySize, secondarySize int
 			for stripe := first; stripe < first+count; stripe++ {
-				groupLength += layout.StripeLength(stripe)
-				primarySize += layout.PrimarySize(stripe)
-				secondarySize += layout.SecondarySize(stripe)
+				groupLength += layout.GetStripeLength(stripe)
+				primarySize += layout.GetPrimarySize(stripe)
+				secondarySize += layout.GetSecondarySize(stripe)
 			}
-			require.Equal(t, groupLength, layout.GroupLength(group))
-			require.Equal(t, primarySize, layout.GroupPrimarySize(group))
-			require.Equal(t, secondarySize, layout.GroupSecondarySize(group))
+			require.Equal(t, groupLength, layout.GetGroupLength(group))
+			require.Equal(t, primarySize, layout.GetGroupPrimarySize(group))
+			require.Equal(t, secondarySize, layout.GetGroupSecondarySize(group))
 			stripeCount, contentSize, pairSize = stripeCount+count, contentSize+groupLength, pairSize+primarySize+secondarySize
 		}
-		require.Equal(t, layout.StripeCount(), stripeCount)
+		require.Equal(t, layout.GetStripeCount(), stripeCount)
 		require.EqualValues(t, layout.Size, contentSize)
-		require.EqualValues(t, layout.PairSize(), pairSize)
+		require.EqualValues(t, layout.GetPairSize(), pairSize)
 	})
 }
 
 func TestStoredBytesMeetTheTargets(t *testing.T) {
 	const indexBytesPerPair = 512 // allowance for the record, the index entry and the checksums
 	getExpansion := func(size int64) float64 {
-		layout := Layout{DefaultParams(), size}
-		return float64(layout.ShardCount) * float64(layout.PairSize()+int64(layout.MetadataSize())+indexBytesPerPair) / float64(size)
+		layout := Layout{GetDefaultParams(), size}
+		return float64(layout.ShardCount) * float64(layout.GetPairSize()+int64(layout.GetMetadataSize())+indexBytesPerPair) / float64(size)
 	}
 	for size, limit := range map[int64]float64{200_000: 6, 1 << 20: 5, 4 << 20: 4.8, 4<<20 + 1: 4.8, 2 << 30: 4.8, MaxSize: 4.8} {
 		t.Logf("size %d is stored at %.3fx", size, getExpansion(size))

@@ -16,7 +16,7 @@ var ErrMismatch = errors.New("hash mismatch")
 // Metadata describes the encoding of one blob: a header, the BLAKE3 parent nodes above the stripes in pre-order, and
 // for each group and sliver index the hashes of the primary and of the secondary slivers. It is immutable.
 //
-// Metadata is authentic only if its Hash equals the MetadataHash of a signed Record.
+// Metadata is authentic only if its hash equals the MetadataHash of a signed Record.
 type Metadata struct {
 	layout Layout
 	data   []byte
@@ -42,9 +42,9 @@ func ParseMetadata(data []byte) (*Metadata, error) {
 	if err := layout.Validate(); err != nil {
 		return nil, fmt.Errorf("metadata: %w", err)
 	}
-	if len(data) != layout.MetadataSize() {
+	if len(data) != layout.GetMetadataSize() {
 		return nil, fmt.Errorf("metadata has %d bytes, expected %d for a blob of size %d",
-			len(data), layout.MetadataSize(), layout.Size)
+			len(data), layout.GetMetadataSize(), layout.Size)
 	}
 	return &Metadata{layout: layout, data: data, hash: Sum(data)}, nil
 }
@@ -83,14 +83,14 @@ func FindMetadataHeaders(params Params, data []byte) iter.Seq2[int, MetadataHead
 // Bytes returns the encoding, which the caller must not modify.
 func (m *Metadata) Bytes() []byte { return m.data }
 
-// Hash returns the hash of the encoding.
-func (m *Metadata) Hash() Hash { return m.hash }
+// GetHash returns the hash of the encoding.
+func (m *Metadata) GetHash() Hash { return m.hash }
 
-// Layout returns the geometry of the blob.
-func (m *Metadata) Layout() Layout { return m.layout }
+// GetLayout returns the geometry of the blob.
+func (m *Metadata) GetLayout() Layout { return m.layout }
 
-// ID returns the ID of the blob.
-func (m *Metadata) ID() ID { return ID(m.data[metadataHeaderSize-HashSize:]) }
+// GetID returns the ID of the blob.
+func (m *Metadata) GetID() ID { return ID(m.data[metadataHeaderSize-HashSize:]) }
 
 // VerifyPrimary checks one shard's primary slivers of a whole group.
 func (m *Metadata) VerifyPrimary(group, sliverIndex int, primaries []byte) error {
@@ -110,10 +110,10 @@ func (m *Metadata) VerifyPairGroup(group, sliverIndex int, pairGroup []byte) err
 	if err != nil {
 		return err
 	}
-	if expectedSize := m.layout.PairGroupSize(group); len(pairGroup) != expectedSize {
+	if expectedSize := m.layout.GetPairGroupSize(group); len(pairGroup) != expectedSize {
 		return fmt.Errorf("pair group %d has %d bytes, expected %d: %w", group, len(pairGroup), expectedSize, ErrMismatch)
 	}
-	primarySize := m.layout.GroupPrimarySize(group)
+	primarySize := m.layout.GetGroupPrimarySize(group)
 	if Sum(pairGroup[primarySize:]) != Hash(hashes[HashSize:]) {
 		return fmt.Errorf("secondary slivers of group %d, sliver index %d: %w", group, sliverIndex, ErrMismatch)
 	}
@@ -121,9 +121,9 @@ func (m *Metadata) VerifyPairGroup(group, sliverIndex int, pairGroup []byte) err
 }
 
 func (m *Metadata) getPairHashes(group, sliverIndex int) ([]byte, error) {
-	if group < 0 || group >= m.layout.GroupCount() || sliverIndex < 0 || sliverIndex >= m.layout.ShardCount {
+	if group < 0 || group >= m.layout.GetGroupCount() || sliverIndex < 0 || sliverIndex >= m.layout.ShardCount {
 		return nil, fmt.Errorf("group %d, sliver index %d is outside %d groups of %d slivers",
-			group, sliverIndex, m.layout.GroupCount(), m.layout.ShardCount)
+			group, sliverIndex, m.layout.GetGroupCount(), m.layout.ShardCount)
 	}
 	return m.data[m.layout.getPairHashesOffset(group, sliverIndex):][:pairHashesSize], nil
 }
@@ -139,10 +139,10 @@ func NewMetadataBuilder(layout Layout, stripes []StripeHash) (*MetadataBuilder, 
 	if err := layout.Validate(); err != nil {
 		return nil, err
 	}
-	if len(stripes) != layout.StripeCount() {
-		return nil, fmt.Errorf("got %d stripe hashes, expected %d for size %d", len(stripes), layout.StripeCount(), layout.Size)
+	if len(stripes) != layout.GetStripeCount() {
+		return nil, fmt.Errorf("got %d stripe hashes, expected %d for size %d", len(stripes), layout.GetStripeCount(), layout.Size)
 	}
-	data := make([]byte, layout.MetadataSize())
+	data := make([]byte, layout.GetMetadataSize())
 	copy(data, getMetadataPrefix(layout.Params))
 	binary.BigEndian.PutUint64(data[9:], uint64(layout.Size))
 	id := getRootHash(buildTree(stripes, data[metadataHeaderSize:]))
@@ -152,7 +152,7 @@ func NewMetadataBuilder(layout Layout, stripes []StripeHash) (*MetadataBuilder, 
 
 // AddGroup hashes the n pair groups of one group, ordered by sliver index. Calls for different groups may be concurrent.
 func (b *MetadataBuilder) AddGroup(group int, pairGroups [][]byte) {
-	primarySize := b.layout.GroupPrimarySize(group)
+	primarySize := b.layout.GetGroupPrimarySize(group)
 	for sliverIndex, pairGroup := range pairGroups {
 		hashes := b.data[b.layout.getPairHashesOffset(group, sliverIndex):]
 		*(*Hash)(hashes) = Sum(pairGroup[:primarySize])

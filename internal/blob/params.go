@@ -25,8 +25,8 @@ type Params struct {
 	StripeSize     int `json:"stripe_size" cbor:"3,keyasint"`     // a power of two, so a stripe is a BLAKE3 subtree
 }
 
-// DefaultParams returns the parameters of a cluster that is created without options.
-func DefaultParams() Params {
+// GetDefaultParams returns the parameters of a cluster that is created without options.
+func GetDefaultParams() Params {
 	return Params{ShardCount: DefaultShardCount, PartitionCount: DefaultPartitionCount, StripeSize: DefaultStripeSize}
 }
 
@@ -45,14 +45,14 @@ func (p Params) Validate() error {
 	return nil
 }
 
-// MaxFaulty returns f, the number of shards that may fail.
-func (p Params) MaxFaulty() int { return (p.ShardCount - 1) / 3 }
+// GetMaxFaulty returns f, the number of shards that may fail.
+func (p Params) GetMaxFaulty() int { return (p.ShardCount - 1) / 3 }
 
-// DecodeThreshold returns f + 1, the number of primary slivers that rebuild a stripe.
-func (p Params) DecodeThreshold() int { return p.MaxFaulty() + 1 }
+// GetDecodeThreshold returns f + 1, the number of primary slivers that rebuild a stripe.
+func (p Params) GetDecodeThreshold() int { return p.GetMaxFaulty() + 1 }
 
-// Quorum returns 2f + 1. Any two quorums share a shard that has not failed.
-func (p Params) Quorum() int { return 2*p.MaxFaulty() + 1 }
+// GetQuorum returns 2f + 1. Any two quorums share a shard that has not failed.
+func (p Params) GetQuorum() int { return 2*p.GetMaxFaulty() + 1 }
 
 // GetPartition returns the partition of id. It is monotonic in id, so a partition is a contiguous range of IDs.
 func (p Params) GetPartition(id ID) int {

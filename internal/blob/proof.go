@@ -17,7 +17,7 @@ const proofReadSize = 4096
 // stripeRange is a non-empty run of stripes.
 type stripeRange struct{ first, count int }
 
-func (r stripeRange) split() (left, right stripeRange) {
+func (r stripeRange) splitSubtree() (left, right stripeRange) {
 	leftCount := getLeftCount(r.count)
 	return stripeRange{r.first, leftCount}, stripeRange{r.first + leftCount, r.count - leftCount}
 }
@@ -28,9 +28,9 @@ func (r stripeRange) isExpanded(subtree stripeRange) bool {
 }
 
 func (l Layout) getStripeRange(firstStripe, stripeCount int) (stripeRange, error) {
-	if firstStripe < 0 || stripeCount < 1 || stripeCount > l.StripeCount()-firstStripe {
+	if firstStripe < 0 || stripeCount < 1 || stripeCount > l.GetStripeCount()-firstStripe {
 		return stripeRange{}, fmt.Errorf("range of %d stripes from stripe %d is outside the blob's %d stripes",
-			stripeCount, firstStripe, l.StripeCount())
+			stripeCount, firstStripe, l.GetStripeCount())
 	}
 	return stripeRange{firstStripe, stripeCount}, nil
 }
@@ -39,11 +39,11 @@ func (l Layout) getStripeRange(firstStripe, stripeCount int) (stripeRange, error
 // reads once for up to 65 stripes, and beyond that about once more per doubling of the blob.
 func ReadProof(metadata io.ReaderAt, l Layout, firstStripe, stripeCount int) ([]byte, error) {
 	requested, err := l.getStripeRange(firstStripe, stripeCount)
-	if err != nil || l.StripeCount() == 1 {
+	if err != nil || l.GetStripeCount() == 1 {
 		return nil, err
 	}
-	reader := proofReader{metadata: metadata, requested: requested, treeSize: (l.StripeCount() - 1) * parentSize}
-	if err := reader.appendSubtree(stripeRange{0, l.StripeCount()}, 0); err != nil {
+	reader := proofReader{metadata: metadata, requested: requested, treeSize: (l.GetStripeCount() - 1) * parentSize}
+	if err := reader.appendSubtree(stripeRange{0, l.GetStripeCount()}, 0); err != nil {
 		return nil, fmt.Errorf("read proof: %w", err)
 	}
 	return reader.proof, nil
@@ -67,7 +67,7 @@ func (r *proofReader) appendSubtree(subtree stripeRange, offset int) error {
 		}
 	}
 	parent := r.window[offset-r.windowOffset:]
-	left, right := subtree.split()
+	left, right := subtree.splitSubtree()
 	if err := r.appendChild(left, offset+parentSize, parent[:HashSize]); err != nil {
 		return err
 	}
@@ -107,11 +107,11 @@ func VerifyProof(id ID, l Layout, firstStripe, stripeCount int, proof []byte) (*
 		return nil, err
 	}
 	verifier := &StripeVerifier{layout: l, requested: requested, proof: &RangeProof{FirstStripe: firstStripe, StripeCount: stripeCount}}
-	if l.StripeCount() == 1 && len(proof) == 0 {
+	if l.GetStripeCount() == 1 && len(proof) == 0 {
 		verifier.expected = []Hash{Hash(id)}
 		return verifier, nil
 	}
-	whole := stripeRange{0, l.StripeCount()}
+	whole := stripeRange{0, l.GetStripeCount()}
 	if expectedSize := requested.getProofSize(whole); whole.count == 1 || len(proof) != expectedSize {
 		return nil, fmt.Errorf("proof of %d stripes from stripe %d has unexpected length %d: %w",
 			stripeCount, firstStripe, len(proof), ErrMismatch)
@@ -127,13 +127,13 @@ func (r stripeRange) getProofSize(subtree stripeRange) int {
 	if !r.isExpanded(subtree) {
 		return HashSize
 	}
-	left, right := subtree.split()
+	left, right := subtree.splitSubtree()
 	return r.getProofSize(left) + r.getProofSize(right)
 }
 
 // consumeSubtree computes the root of an expanded subtree from the front of proof, and records the stripes' values.
 func (v *StripeVerifier) consumeSubtree(subtree stripeRange, proof *[]byte) guts.Node {
-	left, right := subtree.split()
+	left, right := subtree.splitSubtree()
 	var values [2]Hash
 	for i, child := range [2]stripeRange{left, right} {
 		if v.requested.isExpanded(child) {
@@ -156,10 +156,10 @@ func (v *StripeVerifier) Verify(stripe int, content []byte) error {
 			stripe, v.requested.count, v.requested.first)
 	}
 	finalize := getChainingValue
-	if v.layout.StripeCount() == 1 {
+	if v.layout.GetStripeCount() == 1 {
 		finalize = getRootHash
 	}
-	if len(content) != v.layout.StripeLength(stripe) ||
+	if len(content) != v.layout.GetStripeLength(stripe) ||
 		finalize(v.layout.HashStripe(stripe, content).node) != v.expected[index] {
 		return fmt.Errorf("content of stripe %d: %w", stripe, ErrMismatch)
 	}

@@ -23,10 +23,10 @@ func buildMetadata(t require.TestingT, params Params, content []byte) *Metadata 
 	layout := Layout{params, int64(len(content))}
 	builder, err := NewMetadataBuilder(layout, params.HashStripes(content))
 	require.NoError(t, err)
-	for group := range layout.GroupCount() {
+	for group := range layout.GetGroupCount() {
 		pairGroups := make([][]byte, params.ShardCount)
 		for i := range pairGroups {
-			pairGroups[i] = bytes.Repeat([]byte{byte(i)}, layout.PairGroupSize(group))
+			pairGroups[i] = bytes.Repeat([]byte{byte(i)}, layout.GetPairGroupSize(group))
 		}
 		builder.AddGroup(group, pairGroups)
 	}
@@ -52,16 +52,16 @@ func TestProofsAcceptExactlyTheContent(t *testing.T) {
 		params := Params{ShardCount: 4, PartitionCount: 1, StripeSize: MinStripeSize}
 		content := generateContent(rapid.IntRange(1, 300*MinStripeSize).Draw(t, "size"))
 		metadata := buildMetadata(t, params, content)
-		id, layout := ID(reference.Sum256(content)), metadata.Layout()
-		require.Equal(t, id, metadata.ID())
-		first := rapid.IntRange(0, layout.StripeCount()-1).Draw(t, "first")
-		count := rapid.IntRange(1, layout.StripeCount()-first).Draw(t, "count")
+		id, layout := ID(reference.Sum256(content)), metadata.GetLayout()
+		require.Equal(t, id, metadata.GetID())
+		first := rapid.IntRange(0, layout.GetStripeCount()-1).Draw(t, "first")
+		count := rapid.IntRange(1, layout.GetStripeCount()-first).Draw(t, "count")
 		proof, err := ReadProof(bytes.NewReader(metadata.Bytes()), layout, first, count)
 		require.NoError(t, err)
 		verifier, err := VerifyProof(id, layout, first, count, proof)
 		require.NoError(t, err)
 		for stripe := first; stripe < first+count; stripe++ {
-			data := slices.Clone(content[layout.StripeOffset(stripe):][:layout.StripeLength(stripe)])
+			data := slices.Clone(content[layout.GetStripeOffset(stripe):][:layout.GetStripeLength(stripe)])
 			require.NoError(t, verifier.Verify(stripe, data))
 			require.Error(t, verifier.Verify(stripe+1, data))
 			require.ErrorIs(t, verifier.Verify(stripe, data[1:]), ErrMismatch)
@@ -90,13 +90,13 @@ func (r *countingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func TestReadProofReadsLittle(t *testing.T) {
 	for stripeCount, maxReadCount := range map[int]int{1: 0, 65: 1, 8192: 8} {
-		layout := Layout{DefaultParams(), int64(stripeCount) * DefaultStripeSize}
-		reader := &countingReader{ReaderAt: bytes.NewReader(make([]byte, layout.MetadataSize()))}
+		layout := Layout{GetDefaultParams(), int64(stripeCount) * DefaultStripeSize}
+		reader := &countingReader{ReaderAt: bytes.NewReader(make([]byte, layout.GetMetadataSize()))}
 		_, err := ReadProof(reader, layout, stripeCount-1, 1)
 		require.NoError(t, err)
 		require.LessOrEqual(t, reader.readCount, maxReadCount)
 	}
-	_, err := ReadProof(bytes.NewReader(nil), Layout{DefaultParams(), 1 << 20}, 0, 1)
+	_, err := ReadProof(bytes.NewReader(nil), Layout{GetDefaultParams(), 1 << 20}, 0, 1)
 	require.ErrorIs(t, err, io.EOF)
 }
 
@@ -105,7 +105,7 @@ func TestMetadataVerifiesPairGroups(t *testing.T) {
 	metadata, err := ParseMetadata(built.Bytes())
 	require.NoError(t, err)
 	require.Equal(t, built, metadata)
-	pairGroup := bytes.Repeat([]byte{2}, metadata.Layout().PairGroupSize(1))
+	pairGroup := bytes.Repeat([]byte{2}, metadata.GetLayout().GetPairGroupSize(1))
 	require.NoError(t, metadata.VerifyPairGroup(1, 2, pairGroup))
 	require.ErrorIs(t, metadata.VerifyPairGroup(1, 3, pairGroup), ErrMismatch)
 	require.ErrorIs(t, metadata.VerifyPairGroup(0, 2, pairGroup), ErrMismatch)
@@ -122,7 +122,7 @@ func FuzzParseMetadata(f *testing.F) {
 	f.Add(buildMetadata(f, Params{ShardCount: 4, PartitionCount: 1, StripeSize: MinStripeSize}, generateContent(3000)).Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if metadata, err := ParseMetadata(data); err == nil {
-			_, err := ReadProof(bytes.NewReader(data), metadata.Layout(), 0, metadata.Layout().StripeCount())
+			_, err := ReadProof(bytes.NewReader(data), metadata.GetLayout(), 0, metadata.GetLayout().GetStripeCount())
 			require.NoError(t, err)
 		}
 	})
@@ -131,9 +131,9 @@ func FuzzParseMetadata(f *testing.F) {
 func FuzzVerifyProof(f *testing.F) {
 	f.Add(uint32(5000), 1, 2, make([]byte, 5*HashSize))
 	f.Fuzz(func(t *testing.T, size uint32, first, count int, proof []byte) {
-		layout := Layout{DefaultParams(), int64(size)}
+		layout := Layout{GetDefaultParams(), int64(size)}
 		_, err := VerifyProof(ID{}, layout, first, count, proof)
-		require.True(t, err != nil || layout.StripeCount() == 1)
+		require.True(t, err != nil || layout.GetStripeCount() == 1)
 	})
 }
 
@@ -142,6 +142,6 @@ func BenchmarkHashStripe(b *testing.B) {
 	b.SetBytes(DefaultStripeSize)
 	b.ReportAllocs()
 	for b.Loop() {
-		DefaultParams().HashStripe(1, content)
+		GetDefaultParams().HashStripe(1, content)
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func newLocalSpec(t *testing.T) cluster.Spec {
-	spec, err := cluster.NewSpec(cluster.Size{NodeCount: 4, StandbyCount: 1, GatewayCount: 1, ControllerCount: 3}, blob.DefaultParams())
+	spec, err := cluster.NewSpec(cluster.Size{NodeCount: 4, StandbyCount: 1, GatewayCount: 1, ControllerCount: 3}, blob.GetDefaultParams())
 	require.NoError(t, err)
 	require.NoError(t, spec.AssignLocalAddresses())
 	return spec

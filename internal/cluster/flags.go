@@ -39,7 +39,7 @@ func (u *UpFlags) Resolve(directory string) (size Size, params blob.Params, isNe
 	if _, err := OffsetPort(u.Listen, 0); err != nil {
 		return size, params, isNew, fmt.Errorf("--listen: %w", err)
 	}
-	size, params = DefaultLocalSize, blob.DefaultParams()
+	size, params = DefaultLocalSize, blob.GetDefaultParams()
 	existing, err := ReadSpec(directory)
 	isNew = errors.Is(err, fs.ErrNotExist)
 	if !isNew {

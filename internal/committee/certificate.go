@@ -58,7 +58,7 @@ func (c *Committee) BuildCertificate(record blob.Record, acknowledgements map[No
 	var signatures []shardSignature
 	for _, node := range nodes {
 		acknowledgement := acknowledgements[node]
-		if shards.Count() < c.Params.Quorum() && c.checkOwnership(node, record, acknowledgement) == nil {
+		if shards.Count() < c.Params.GetQuorum() && c.checkOwnership(node, record, acknowledgement) == nil {
 			shards = shards.Union(acknowledgement.Shards)
 			signatures = append(signatures, shardSignature{Shards: acknowledgement.Shards, Signature: acknowledgement.Signature})
 		}
@@ -90,7 +90,7 @@ func ParseCertificate(data []byte, clusterKey ed25519.PublicKey) (*Certificate, 
 	if err != nil {
 		return nil, err
 	}
-	verified, err := content.SignedHeader.verify(clusterKey)
+	verified, err := content.SignedHeader.verifySignature(clusterKey)
 	if err != nil {
 		return nil, err
 	}
@@ -164,8 +164,8 @@ func (c *certificateContent) verifySignatures(epoch uint64) (ShardSet, error) {
 }
 
 func checkQuorum(params blob.Params, shards ShardSet) error {
-	if shards.Count() < params.Quorum() {
-		return fmt.Errorf("%w: %d shards, expected %d", ErrNoQuorum, shards.Count(), params.Quorum())
+	if shards.Count() < params.GetQuorum() {
+		return fmt.Errorf("%w: %d shards, expected %d", ErrNoQuorum, shards.Count(), params.GetQuorum())
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestCertificateVerifiesWithOnlyTheClusterKey(t *testing.T) {
-	for _, params := range []blob.Params{smallParams, {ShardCount: 4, PartitionCount: 1, StripeSize: 1024}, blob.DefaultParams()} {
+	for _, params := range []blob.Params{smallParams, {ShardCount: 4, PartitionCount: 1, StripeSize: 1024}, blob.GetDefaultParams()} {
 		c := newPlannedCluster(t, params, newMembers(100, 0), 100)
 		c.keys.Committee = c.current
 		for _, firstByte := range []byte{0, 77, 130, 255} {
@@ -37,7 +37,7 @@ func TestCertificateNeedsAQuorumFromOneEpoch(t *testing.T) {
 	cluster := committeetest.New(t, smallParams, 7)
 	record := cluster.SignRecord(blob.Record{})
 	previous := cluster.Acknowledge(record)
-	current := cluster.Advance()
+	current := cluster.AdvanceEpoch()
 	acknowledgements := cluster.Acknowledge(record)
 	acknowledgements["n0"], acknowledgements["n1"] = previous["n0"], previous["n1"]
 	_, err := current.BuildCertificate(record, acknowledgements)

@@ -115,7 +115,7 @@ func TestRetiredWriterKeyStillVerifies(t *testing.T) {
 	cluster := committeetest.New(t, smallParams, 4)
 	record := cluster.SignRecord(blob.Record{Size: 1})
 	require.True(t, cluster.Committee.IsWriterKeyActive(record.WriterKey))
-	retired := cluster.Advance(func(draft *committee.Draft) { draft.WriterKeys[0].Retired = true })
+	retired := cluster.AdvanceEpoch(func(draft *committee.Draft) { draft.WriterKeys[0].Retired = true })
 	require.False(t, retired.IsWriterKeyActive(record.WriterKey))
 	require.NoError(t, retired.VerifyRecord(record))
 	require.ErrorIs(t, retired.VerifyRecord(record.Sign(cluster.ClusterKey)), committee.ErrUnknownWriterKey)
@@ -125,7 +125,7 @@ func TestRetiredWriterKeyStillVerifies(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	cluster := committeetest.New(f, smallParams, 4)
-	f.Add(cluster.Move("n9", 1).Bytes())
+	f.Add(cluster.MoveOwner("n9", 1).Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if parsed, err := committee.Parse(data, cluster.ClusterPublicKey); err == nil {
 			require.Equal(t, smallParams, parsed.Params)
@@ -136,8 +136,8 @@ func FuzzParse(f *testing.F) {
 // BenchmarkCommittee uses 1,000 nodes whose slots are fully shuffled, in mid-handover.
 func BenchmarkCommittee(b *testing.B) {
 	c := newDefaultCluster(b, 1000, 100, 5)
-	c.plan(committee.Request{Mode: committee.ModeReshuffle, Fraction: 1})
-	c.plan(replaceTenth)
+	c.planEpoch(committee.Request{Mode: committee.ModeReshuffle, Fraction: 1})
+	c.planEpoch(replaceTenth)
 	owner := c.current.GetSlot(9, 9).Owner
 	for name, run := range map[string]func(){
 		"GetSlot":        func() { c.current.GetSlot(9, 9) },

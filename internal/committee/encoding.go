@@ -91,7 +91,7 @@ func Sign(draft Draft, clusterKey ed25519.PrivateKey) (*Committee, error) {
 	if err != nil {
 		return nil, err
 	}
-	compressed, err := compress(codec.Marshal(content))
+	compressed, err := compressBody(codec.Marshal(content))
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ func Parse(signed []byte, clusterKey ed25519.PublicKey) (*Committee, error) {
 	if err := codec.Unmarshal(signed, &outer); err != nil {
 		return nil, err
 	}
-	verified, err := outer.SignedHeader.verify(clusterKey)
+	verified, err := outer.SignedHeader.verifySignature(clusterKey)
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +142,7 @@ func Parse(signed []byte, clusterKey ed25519.PublicKey) (*Committee, error) {
 	return c, nil
 }
 
-func (s signedHeader) verify(clusterKey ed25519.PublicKey) (header, error) {
+func (s signedHeader) verifySignature(clusterKey ed25519.PublicKey) (header, error) {
 	if len(clusterKey) != ed25519.PublicKeySize {
 		return header{}, fmt.Errorf("cluster key has %d bytes, expected %d", len(clusterKey), ed25519.PublicKeySize)
 	}
@@ -163,7 +163,7 @@ func (h header) getParams() blob.Params {
 	return blob.Params{ShardCount: h.ShardCount, PartitionCount: h.PartitionCount, StripeSize: h.StripeSize}
 }
 
-func compress(data []byte) ([]byte, error) {
+func compressBody(data []byte) ([]byte, error) {
 	var buffer bytes.Buffer
 	writer, err := flate.NewWriter(&buffer, flate.DefaultCompression)
 	if err != nil {

@@ -131,11 +131,11 @@ func Plan(input PlanInput) (*PlanResult, error) {
 		target.fillInitial()
 	} else {
 		for index := range min(len(change.leaving), len(change.joining)) {
-			target.inherit(change.joining[index], p.nodes[change.leaving[index]].ownedCounts)
+			target.inheritCounts(change.joining[index], p.nodes[change.leaving[index]].ownedCounts)
 		}
-		target.balance(p.random)
-		target.compact(reshuffleCount / 2)
-		if p.params.MaxFaulty() == 1 {
+		target.balanceShares(p.random)
+		target.compactShares(reshuffleCount / 2)
+		if p.params.GetMaxFaulty() == 1 {
 			target.exchangePartitions(reshuffleCount, p.random)
 		}
 	}
@@ -146,7 +146,7 @@ func Plan(input PlanInput) (*PlanResult, error) {
 		partitions[index] = p.newPartitionPlan(index, target)
 		isComplete = partitions[index].moveToTarget() && isComplete
 	}
-	deferredCount := p.reshuffle(partitions, reshuffleCount)
+	deferredCount := p.reshuffleSlots(partitions, reshuffleCount)
 
 	result := p.buildResult(partitions)
 	result.Mode = change.mode

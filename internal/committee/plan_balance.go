@@ -6,16 +6,16 @@ import (
 	"slices"
 )
 
-// maxCompactionPassCount bounds the local search of compact.
+// maxCompactionPassCount bounds the local search of compactShares.
 const maxCompactionPassCount = 30
 
-// balance changes as few counts as it can until every shard is assigned and every node and zone is
+// balanceShares changes as few counts as it can until every shard is assigned and every node and zone is
 // within its limits.
-func (a *allocation) balance(random *rand.Rand) {
+func (a *allocation) balanceShares(random *rand.Rand) {
 	var newRows []*share
 	for _, row := range a.shares {
 		for partition, count := range row.counts {
-			a.add(row, partition, min(max(count, row.minCount), row.maxCount)-count)
+			a.addShards(row, partition, min(max(count, row.minCount), row.maxCount)-count)
 		}
 		if !a.updateCenter(row) {
 			newRows = append(newRows, row)
@@ -47,7 +47,7 @@ func (a *allocation) removeExcess(partition int) {
 		if !found {
 			return
 		}
-		a.add(donor, partition, -1)
+		a.addShards(donor, partition, -1)
 	}
 }
 
@@ -83,7 +83,7 @@ func (a *allocation) takeNearest(receiver *share, donors []*share, mayUseBalance
 			continue
 		}
 		if a.freeCounts[partition] > 0 && a.zoneRoom[receiver.zone][partition] > 0 {
-			a.add(receiver, partition, 1)
+			a.addShards(receiver, partition, 1)
 			return nil, true
 		}
 		donor, found := findBest(donors, func(row *share) (score, bool) {
@@ -94,7 +94,7 @@ func (a *allocation) takeNearest(receiver *share, donors []*share, mayUseBalance
 			return score{row.getRemoveCost(partition), countTrue(row.total <= row.maxTotal), -a.getDistance(row, partition)}, true
 		})
 		if found {
-			a.transfer(donor, receiver, partition)
+			a.transferShard(donor, receiver, partition)
 			return donor, true
 		}
 	}
@@ -110,7 +110,7 @@ func (a *allocation) assignFree(partition int) {
 			addsMove := row.total >= row.maxTotal && !row.hasGained()
 			return score{overflow, row.getAddCost(partition), countTrue(row.total >= row.maxTotal) + countTrue(addsMove), a.getDistance(row, partition)}, true
 		})
-		a.add(receiver, partition, 1)
+		a.addShards(receiver, partition, 1)
 	}
 }
 
@@ -138,7 +138,7 @@ func (a *allocation) lowerTotals() {
 			if !found {
 				break
 			}
-			a.transfer(donor, best.second, best.firstPartition)
+			a.transferShard(donor, best.second, best.firstPartition)
 		}
 	}
 }
@@ -149,9 +149,9 @@ type exchange struct {
 	firstPartition, secondPartition int
 }
 
-// compact exchanges slots so that the partitions of each node lie closer together. It adds at most
+// compactShares exchanges slots so that the partitions of each node lie closer together. It adds at most
 // moveBudget slots to the handover.
-func (a *allocation) compact(moveBudget int) {
+func (a *allocation) compactShares(moveBudget int) {
 	// A node with half of the partitions shares one with nearly every other node in any layout.
 	rows := slices.DeleteFunc(slices.Clone(a.shares), func(row *share) bool { return 2*row.maxTotal > a.partitionCount })
 	for range maxCompactionPassCount {
@@ -236,14 +236,14 @@ func (a *allocation) canTransfer(donor, receiver *share, partition int) bool {
 		(donor.zone == receiver.zone || a.zoneRoom[receiver.zone][partition] > 0)
 }
 
-func (a *allocation) transfer(donor, receiver *share, partition int) {
-	a.add(donor, partition, -1)
-	a.add(receiver, partition, 1)
+func (a *allocation) transferShard(donor, receiver *share, partition int) {
+	a.addShards(donor, partition, -1)
+	a.addShards(receiver, partition, 1)
 }
 
 func (a *allocation) applyExchange(e exchange) {
-	a.transfer(e.first, e.second, e.firstPartition)
-	a.transfer(e.second, e.first, e.secondPartition)
+	a.transferShard(e.first, e.second, e.firstPartition)
+	a.transferShard(e.second, e.first, e.secondPartition)
 }
 
 // getTransferCost returns the change in moved slots and in the sum of squared distances.

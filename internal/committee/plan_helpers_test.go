@@ -46,11 +46,11 @@ func newPlannedCluster(t require.TestingT, params blob.Params, members []committ
 		IsAccepted: func(committee.NodeID, int) bool { return true },
 		IsReleased: func(committee.NodeID, int, int) bool { return true },
 	}}
-	c.plan(committee.Request{Activate: getNodeIDs(0, servingCount)})
+	c.planEpoch(committee.Request{Activate: getNodeIDs(0, servingCount)})
 	return c
 }
 
-func (c *plannedCluster) plan(request committee.Request) *committee.PlanResult {
+func (c *plannedCluster) planEpoch(request committee.Request) *committee.PlanResult {
 	c.input.Previous, c.input.Request = c.current, request
 	c.input.Epoch++
 	result, err := committee.Plan(c.input)
@@ -63,7 +63,7 @@ func (c *plannedCluster) plan(request committee.Request) *committee.PlanResult {
 func (c *plannedCluster) planAll(request committee.Request, check func()) (movedSlotCount, epochCount int) {
 	for next := &request; next != nil; epochCount++ {
 		require.Less(c.t, epochCount, 100, "request %+v does not converge", request)
-		result := c.plan(*next)
+		result := c.planEpoch(*next)
 		movedSlotCount += result.MovedSlotCount
 		next = result.Remainder
 		check()
@@ -71,9 +71,9 @@ func (c *plannedCluster) planAll(request committee.Request, check func()) (moved
 	return movedSlotCount, epochCount
 }
 
-// release plans an epoch without a request, which must move nothing.
-func (c *plannedCluster) release() {
-	require.Zero(c.t, c.plan(committee.Request{}).MovedSlotCount)
+// releaseSources plans an epoch without a request, which must move nothing.
+func (c *plannedCluster) releaseSources() {
+	require.Zero(c.t, c.planEpoch(committee.Request{}).MovedSlotCount)
 }
 
 func (c *plannedCluster) requireTolerance() {

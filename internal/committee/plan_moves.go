@@ -101,7 +101,7 @@ func (p *partitionPlan) liftLimits() bool {
 // canHold reports whether node and its zone hold at most f shards if node gets shard. A limit that
 // the target itself has to exceed does not apply.
 func (p *partitionPlan) canHold(node, shard int) bool {
-	limit, zone := p.params.MaxFaulty(), p.nodes[node].zone
+	limit, zone := p.params.GetMaxFaulty(), p.nodes[node].zone
 	nodeShards, zoneShards := p.nodeShards[node], p.zoneShards[zone]
 	for movedShard := range p.moved.All() {
 		if owner := p.owners[movedShard]; owner == node {
@@ -128,9 +128,9 @@ func (p *partitionPlan) setOwner(shard, node int) {
 	p.owners[shard], p.moved = node, p.moved.With(shard)
 }
 
-// reshuffle swaps slots inside partitions until moveCount slots have moved in this plan. Swaps keep
+// reshuffleSlots swaps slots inside partitions until moveCount slots have moved in this plan. Swaps keep
 // every count, and so the balance and the peers. It returns the number of moves left for a later epoch.
-func (p *planner) reshuffle(partitions []*partitionPlan, moveCount int) (deferredCount int) {
+func (p *planner) reshuffleSlots(partitions []*partitionPlan, moveCount int) (deferredCount int) {
 	for _, partition := range partitions {
 		moveCount -= partition.moved.Count()
 	}

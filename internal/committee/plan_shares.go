@@ -54,7 +54,7 @@ func (p *planner) newAllocation() (*allocation, error) {
 		row := &share{node: index, zone: node.zone, counts: make([]int16, partitionCount), ownedCounts: node.ownedCounts}
 		a.sharesByNode[index] = row
 		for partition, count := range node.ownedCounts {
-			a.add(row, partition, count)
+			a.addShards(row, partition, count)
 		}
 		if node.isAvailable {
 			a.shares = append(a.shares, row)
@@ -73,7 +73,7 @@ func (p *planner) newAllocation() (*allocation, error) {
 		row.minCount, row.maxCount = int16(row.minTotal/partitionCount), int16((row.maxTotal+partitionCount-1)/partitionCount)
 	}
 	for zone, total := range zoneTotals {
-		a.zoneLimits[zone] = max(p.params.MaxFaulty(), int(math.Ceil(total/float64(partitionCount)-roundingMargin)))
+		a.zoneLimits[zone] = max(p.params.GetMaxFaulty(), int(math.Ceil(total/float64(partitionCount)-roundingMargin)))
 		for partition := range partitionCount {
 			a.zoneRoom[zone][partition] += int16(a.zoneLimits[zone])
 		}
@@ -84,7 +84,7 @@ func (p *planner) newAllocation() (*allocation, error) {
 // divideSlots sets exactTotal in proportion to weight, with at most f shards of each partition per
 // zone; if that is impossible, per node; if that is impossible too, with no limit.
 func (p *planner) divideSlots(shares []*share, slotCount float64, fixedZoneTotals []float64) {
-	limit := float64(p.params.MaxFaulty() * p.params.PartitionCount)
+	limit := float64(p.params.GetMaxFaulty() * p.params.PartitionCount)
 	zoneLimits := make([]float64, p.zoneCount)
 	for zone, total := range fixedZoneTotals {
 		zoneLimits[zone] = max(limit-total, 0)
@@ -133,19 +133,19 @@ func (a *allocation) fillInitial() {
 	position, end := 0, 0.0
 	for _, row := range a.shares {
 		for end += row.exactTotal; position < int(end+1e-4); position++ {
-			a.add(row, position%a.partitionCount, 1)
+			a.addShards(row, position%a.partitionCount, 1)
 		}
 	}
 }
 
-// inherit gives node the counts of a node that it replaces.
-func (a *allocation) inherit(node int, counts []int16) {
+// inheritCounts gives node the counts of a node that it replaces.
+func (a *allocation) inheritCounts(node int, counts []int16) {
 	for partition, count := range counts {
-		a.add(a.sharesByNode[node], partition, count)
+		a.addShards(a.sharesByNode[node], partition, count)
 	}
 }
 
-func (a *allocation) add(row *share, partition int, count int16) {
+func (a *allocation) addShards(row *share, partition int, count int16) {
 	row.counts[partition] += count
 	row.total += int(count)
 	a.freeCounts[partition] -= int(count)

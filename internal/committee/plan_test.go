@@ -22,7 +22,7 @@ var (
 )
 
 func newDefaultCluster(t require.TestingT, servingCount, standbyCount, zoneCount int) *plannedCluster {
-	return newPlannedCluster(t, blob.DefaultParams(), newMembers(servingCount+standbyCount, zoneCount), servingCount)
+	return newPlannedCluster(t, blob.GetDefaultParams(), newMembers(servingCount+standbyCount, zoneCount), servingCount)
 }
 
 func TestPlanKeepsBalanceAndMovesFewSlots(t *testing.T) {
@@ -41,7 +41,7 @@ func TestPlanKeepsBalanceAndMovesFewSlots(t *testing.T) {
 				}
 				require.InDelta(t, expectedMoveCount, movedSlotCount, allowedDeviation, "%+v", request)
 				c.requireBalance(servingCount)
-				c.release()
+				c.releaseSources()
 			}
 			apply(replaceTenth, nodeCount, float64(defaultSlotCount*replacedCount)/float64(nodeCount))
 			apply(reshuffleTenth, nodeCount, 0.1*defaultSlotCount)
@@ -55,8 +55,8 @@ func TestPlanKeepsBalanceAndMovesFewSlots(t *testing.T) {
 func TestPlanIsDeterministic(t *testing.T) {
 	first, second := newDefaultCluster(t, 30, 3, 5), newDefaultCluster(t, 30, 3, 5)
 	for _, request := range []committee.Request{replaceTenth, reshuffleTenth, {Drain: getNodeIDs(5, 9)}} {
-		first.plan(request)
-		second.plan(request)
+		first.planEpoch(request)
+		second.planEpoch(request)
 		require.Equal(t, first.current.Bytes(), second.current.Bytes())
 	}
 }
@@ -68,7 +68,7 @@ func TestFiveOfSixteenNodesMayFailAfterEveryHandover(t *testing.T) {
 		{Mode: committee.ModeReplace, Fraction: 1}, {Evict: getNodeIDs(8, 10)},
 	} {
 		c.planAll(request, func() { c.requireBalance(16) })
-		c.release()
+		c.releaseSources()
 		require.Equal(t, 5, c.current.GetTolerance().NodeFailures)
 	}
 }
@@ -77,7 +77,7 @@ func TestReplaceRotatesLongestServingNodes(t *testing.T) {
 	c := newDefaultCluster(t, 20, 2, 0)
 	replaced := map[committee.NodeID]bool{}
 	for range 10 {
-		require.Equal(t, committee.ModeReplace, c.plan(replaceTenth).Mode)
+		require.Equal(t, committee.ModeReplace, c.planEpoch(replaceTenth).Mode)
 		transfers, _ := c.countTransfers()
 		for source := range transfers {
 			replaced[source] = true
@@ -89,29 +89,29 @@ func TestReplaceRotatesLongestServingNodes(t *testing.T) {
 func TestReplaceWithoutStandbyReshuffles(t *testing.T) {
 	c := newDefaultCluster(t, 16, 2, 0)
 	c.input.IsReleased = nil
-	c.plan(replaceTenth)
-	result := c.plan(replaceTenth)
+	c.planEpoch(replaceTenth)
+	result := c.planEpoch(replaceTenth)
 	require.Equal(t, committee.ModeReshuffle, result.Mode, "draining nodes are not standby")
 	require.InDelta(t, 0.1*defaultSlotCount, result.MovedSlotCount, 2)
 }
 
 func TestEveryFractionMovesSlots(t *testing.T) {
 	c := newDefaultCluster(t, 16, 1, 0)
-	require.Equal(t, 2, c.plan(committee.Request{Mode: committee.ModeReshuffle, Fraction: 1e-9}).MovedSlotCount)
-	require.Equal(t, defaultSlotCount/16, c.plan(committee.Request{Mode: committee.ModeReplace, Fraction: 1e-9}).MovedSlotCount)
-	require.Equal(t, defaultSlotCount, c.plan(committee.Request{Mode: committee.ModeReshuffle, Fraction: 1}).MovedSlotCount)
+	require.Equal(t, 2, c.planEpoch(committee.Request{Mode: committee.ModeReshuffle, Fraction: 1e-9}).MovedSlotCount)
+	require.Equal(t, defaultSlotCount/16, c.planEpoch(committee.Request{Mode: committee.ModeReplace, Fraction: 1e-9}).MovedSlotCount)
+	require.Equal(t, defaultSlotCount, c.planEpoch(committee.Request{Mode: committee.ModeReshuffle, Fraction: 1}).MovedSlotCount)
 }
 
 func TestRotationsSpreadOverNodesAndPartitions(t *testing.T) {
 	for _, nodeCount := range []int{100, 1000} {
 		c := newDefaultCluster(t, nodeCount, nodeCount/10, 0)
-		c.plan(replaceTenth)
+		c.planEpoch(replaceTenth)
 		transfers, partitionCounts := c.countTransfers()
 		require.LessOrEqual(t, slices.Max(partitionCounts), 9)
 		for source, receivers := range transfers {
 			require.GreaterOrEqual(t, len(receivers), 4, "receivers of %s", source)
 		}
-		c.plan(reshuffleTenth)
+		c.planEpoch(reshuffleTenth)
 		transfers, partitionCounts = c.countTransfers()
 		require.LessOrEqual(t, slices.Max(partitionCounts), 9)
 		require.Len(t, transfers, nodeCount)
@@ -129,9 +129,9 @@ func TestPeersStayFew(t *testing.T) {
 	t.Parallel()
 	c := newDefaultCluster(t, 1000, 100, 5)
 	for range 10 {
-		c.plan(replaceTenth)
-		c.plan(committee.Request{Drain: c.getServingNodes()[500:501]})
-		c.plan(reshuffleTenth)
+		c.planEpoch(replaceTenth)
+		c.planEpoch(committee.Request{Drain: c.getServingNodes()[500:501]})
+		c.planEpoch(reshuffleTenth)
 	}
 	mean, maximum := c.countPeers()
 	require.LessOrEqual(t, mean, 135)
@@ -149,7 +149,7 @@ func TestLargeRotationIsSplitOverEpochs(t *testing.T) {
 	for index := 16; index < 20; index++ {
 		members[index].Zone = "zone1"
 	}
-	c = newPlannedCluster(t, blob.DefaultParams(), members, 16)
+	c = newPlannedCluster(t, blob.GetDefaultParams(), members, 16)
 	c.planAll(committee.Request{Mode: committee.ModeReplace, Fraction: 0.25}, c.requireTolerance)
 	require.Len(t, c.getServingNodes(), 16)
 }
@@ -158,7 +158,7 @@ func TestUnreleasedSourcesCountAgainstTheLimit(t *testing.T) {
 	c := newDefaultCluster(t, 8, 0, 0)
 	c.input.IsAccepted, c.input.IsReleased = nil, nil
 	for range 8 {
-		c.plan(committee.Request{Mode: committee.ModeReshuffle, Fraction: 0.5})
+		c.planEpoch(committee.Request{Mode: committee.ModeReshuffle, Fraction: 0.5})
 		c.requireTolerance()
 	}
 	require.Equal(t, 21, c.current.GetTolerance().MaxNodeShards, "the test must reach the limit")
@@ -167,11 +167,11 @@ func TestUnreleasedSourcesCountAgainstTheLimit(t *testing.T) {
 func TestFourShardsReshuffleWithinTheLimitIfPossible(t *testing.T) {
 	params := blob.Params{ShardCount: 4, PartitionCount: 16, StripeSize: blob.MinStripeSize}
 	c := newPlannedCluster(t, params, newMembers(8, 0), 8)
-	require.Equal(t, 6, c.plan(reshuffleTenth).MovedSlotCount)
+	require.Equal(t, 6, c.planEpoch(reshuffleTenth).MovedSlotCount)
 	c.requireTolerance()
 
 	c = newPlannedCluster(t, params, newMembers(4, 0), 4)
-	require.Equal(t, 6, c.plan(reshuffleTenth).MovedSlotCount)
+	require.Equal(t, 6, c.planEpoch(reshuffleTenth).MovedSlotCount)
 	require.Len(t, c.current.GetTolerance().Warnings, 1)
 }
 
@@ -182,27 +182,27 @@ func TestVotersAndSourcesFollowReports(t *testing.T) {
 	c.input.IsAccepted = func(node committee.NodeID, _ int) bool { return node != "n4" }
 	c.input.IsReleased = nil
 
-	c.plan(committee.Request{Drain: getNodeIDs(0, 1), Activate: getNodeIDs(4, 5)})
+	c.planEpoch(committee.Request{Drain: getNodeIDs(0, 1), Activate: getNodeIDs(4, 5)})
 	require.Equal(t, committee.Slot{Owner: "n4", Voter: "n0", Sources: []committee.NodeID{"n0"}}, c.current.GetSlot(0, 0))
 
 	c.input.Members = c.input.Members[1:]
-	c.plan(committee.Request{Drain: getNodeIDs(4, 5), Activate: getNodeIDs(5, 6)})
+	c.planEpoch(committee.Request{Drain: getNodeIDs(4, 5), Activate: getNodeIDs(5, 6)})
 	require.Equal(t, committee.Slot{Owner: "n5", Voter: "n0", Sources: []committee.NodeID{"n4", "n0"}}, c.current.GetSlot(0, 0))
 
 	c.input.IsReleased = func(node committee.NodeID, _, _ int) bool { return node == "n0" }
-	c.release()
+	c.releaseSources()
 	require.Equal(t, committee.Slot{Owner: "n5", Voter: "n5", Sources: []committee.NodeID{"n4"}}, c.current.GetSlot(0, 0))
 	_, found := c.current.GetMember("n0")
 	require.False(t, found, "an omitted member leaves once no slot names it")
 
 	c.input.Members[3].Lost, c.input.Members[4].Lost = true, true
-	c.plan(committee.Request{})
+	c.planEpoch(committee.Request{})
 	require.Equal(t, committee.Slot{Owner: "n6", Voter: "n5"}, c.current.GetSlot(0, 0))
 }
 
 func TestEvictionIsLimitedToAThird(t *testing.T) {
 	c := newDefaultCluster(t, 16, 2, 0)
-	result := c.plan(committee.Request{Evict: getNodeIDs(0, 8)})
+	result := c.planEpoch(committee.Request{Evict: getNodeIDs(0, 8)})
 	require.Equal(t, getNodeIDs(5, 18), c.getServingNodes())
 	require.Equal(t, getNodeIDs(5, 8), result.Remainder.Evict)
 	require.Equal(t, defaultSlotCount/16, c.current.GetSlotCount("n5"))
@@ -220,8 +220,8 @@ func TestWeightsAreLimitedByTolerance(t *testing.T) {
 
 func TestTooFewZonesAreReported(t *testing.T) {
 	c := newDefaultCluster(t, 12, 0, 3)
-	require.Nil(t, c.plan(reshuffleTenth).Remainder)
-	c.release()
+	require.Nil(t, c.planEpoch(reshuffleTenth).Remainder)
+	c.releaseSources()
 	tolerance := c.current.GetTolerance()
 	require.Equal(t, []int{6, 22, 3, 0}, []int{tolerance.MaxNodeShards, tolerance.MaxZoneShards, tolerance.NodeFailures, tolerance.ZoneFailures})
 	require.Len(t, tolerance.Warnings, 1)
@@ -286,7 +286,7 @@ func TestRandomRequestsConverge(t *testing.T) {
 func TestEvictionDoesNotWaitForTheDeadNode(t *testing.T) {
 	params := blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.MinStripeSize}
 	c := newPlannedCluster(t, params, newMembers(5, 0), 4)
-	c.plan(committee.Request{Drain: getNodeIDs(0, 1), Activate: getNodeIDs(4, 5)})
+	c.planEpoch(committee.Request{Drain: getNodeIDs(0, 1), Activate: getNodeIDs(4, 5)})
 	c.input.Unavailable["n1"], c.input.Unavailable["n4"] = true, true
 	c.input.IsAccepted, c.input.IsReleased = nil, nil
 	// The only possible receiver, n0, already holds f shards as the source of n4.

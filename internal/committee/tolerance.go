@@ -28,10 +28,10 @@ func (c *Committee) GetTolerance() Tolerance {
 	tolerance.MaxZoneShards, tolerance.ZoneFailures, zoneMember = c.measureDomains(func(member int) int { return zones[member] })
 	const format = "%s %q holds %d shards of one partition, but only %d may fail; surviving its loss takes at least four %[1]ss"
 	if tolerance.NodeFailures == 0 {
-		tolerance.Warnings = append(tolerance.Warnings, fmt.Sprintf(format, "node", c.Members[node].ID, tolerance.MaxNodeShards, c.Params.MaxFaulty()))
+		tolerance.Warnings = append(tolerance.Warnings, fmt.Sprintf(format, "node", c.Members[node].ID, tolerance.MaxNodeShards, c.Params.GetMaxFaulty()))
 	}
 	if zone := c.Members[zoneMember].Zone; tolerance.ZoneFailures == 0 && zone != "" {
-		tolerance.Warnings = append(tolerance.Warnings, fmt.Sprintf(format, "zone", zone, tolerance.MaxZoneShards, c.Params.MaxFaulty()))
+		tolerance.Warnings = append(tolerance.Warnings, fmt.Sprintf(format, "zone", zone, tolerance.MaxZoneShards, c.Params.GetMaxFaulty()))
 	}
 	return tolerance
 }
@@ -39,7 +39,7 @@ func (c *Committee) GetTolerance() Tolerance {
 // measureDomains returns the most shards of a partition in one failure domain, the number of domains
 // that may fail, and the index of a member of the fullest domain.
 func (c *Committee) measureDomains(getDomain func(member int) int) (maxShardCount, failureCount, fullestMember int) {
-	failureCount = c.Params.MaxFaulty()
+	failureCount = c.Params.GetMaxFaulty()
 	for partition := range c.Params.PartitionCount {
 		held := map[int]ShardSet{}
 		for shard := range c.Params.ShardCount {
@@ -59,7 +59,7 @@ func (c *Committee) measureDomains(getDomain func(member int) int) (maxShardCoun
 		slices.SortFunc(counts, func(x, y int) int { return y - x })
 		failedShardCount := 0
 		for index, count := range counts {
-			if failedShardCount += count; failedShardCount > c.Params.MaxFaulty() {
+			if failedShardCount += count; failedShardCount > c.Params.GetMaxFaulty() {
 				failureCount = min(failureCount, index)
 				break
 			}

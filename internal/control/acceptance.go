@@ -36,7 +36,7 @@ func (t *term) grantAcceptances() error {
 		return nil
 	}
 	t.acceptedAt = time.Now()
-	return t.commit(func(next *snapshot) error {
+	return t.commitState(func(next *snapshot) error {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		if next.isRecovered {

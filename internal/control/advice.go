@@ -37,7 +37,7 @@ func (t *term) updateAdvice() {
 		return
 	}
 	t.advisedAt = time.Now()
-	advice := t.observe(current).buildAdvice()
+	advice := t.observeNodes(current).buildAdvice()
 	advice.NextOwners, advice.FillAddresses = t.getNextOwners(current), t.getFillAddresses()
 	// The version is a hash, so that a new leader with the same advice sends nothing.
 	hash := blob.Sum(codec.Marshal(advice))

@@ -51,7 +51,7 @@ var (
 // NewHandler returns the control API. It must be served with Identity.GetServerTLSConfig.
 func (c *Controller) NewHandler() http.Handler {
 	mux := http.NewServeMux()
-	heartbeatEndpoint.register(mux, c.Heartbeat)
+	heartbeatEndpoint.register(mux, c.ServeHeartbeat)
 	statusEndpoint.register(mux, ignoreRequest(c.GetStatus))
 	liveStatusEndpoint.register(mux, ignoreRequest(c.GetLiveStatus))
 	rotateEndpoint.register(mux, ignorePeer(c.submitRotation))

@@ -120,7 +120,7 @@ func TestEndpointsCheckRoleAndSize(t *testing.T) {
 	oversized := append(bytes.Repeat([]byte(" "), maxMessageSize), "{}"...)
 	require.Equal(t, http.StatusBadRequest, getStatusCode(admin, rotateEndpoint.path, oversized))
 
-	_, err := f.newClient(identity.RoleGateway, "n0").Heartbeat(t.Context(), membership.Heartbeat{Incarnation: 1, Report: &membership.NodeReport{}})
+	_, err := f.newClient(identity.RoleGateway, "n0").ExchangeHeartbeat(t.Context(), membership.Heartbeat{Incarnation: 1, Report: &membership.NodeReport{}})
 	require.ErrorIs(t, err, ErrInvalid, "a gateway cannot report for a node")
 }
 
@@ -140,7 +140,7 @@ func FuzzHeartbeat(f *testing.F) {
 		runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
 			node := c.processes["n0"]
 			node.stop()
-			if _, err := c.controller.Load().Heartbeat(t.Context(), node.peer, heartbeat); err != nil {
+			if _, err := c.controller.Load().ServeHeartbeat(t.Context(), node.peer, heartbeat); err != nil {
 				require.ErrorIs(t, err, ErrInvalid)
 			}
 			time.Sleep(time.Second)

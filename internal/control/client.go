@@ -76,8 +76,8 @@ func (c *Client) Close() {
 	c.client.CloseIdleConnections()
 }
 
-// Heartbeat tries each controller at most once. The agent does the retries.
-func (c *Client) Heartbeat(ctx context.Context, heartbeat membership.Heartbeat) (membership.HeartbeatReply, error) {
+// ExchangeHeartbeat tries each controller at most once. The agent does the retries.
+func (c *Client) ExchangeHeartbeat(ctx context.Context, heartbeat membership.Heartbeat) (membership.HeartbeatReply, error) {
 	return heartbeatEndpoint.callLeader(ctx, c, heartbeat)
 }
 

@@ -204,11 +204,11 @@ func (p *testProcess) buildReport(view *membership.View) membership.NodeReport {
 	return report
 }
 
-func (p *testProcess) Heartbeat(ctx context.Context, heartbeat membership.Heartbeat) (reply membership.HeartbeatReply, err error) {
+func (p *testProcess) ExchangeHeartbeat(ctx context.Context, heartbeat membership.Heartbeat) (reply membership.HeartbeatReply, err error) {
 	p.cluster.delayMessage()
 	defer p.cluster.delayMessage()
 	if !p.isCutOff.Load() {
-		reply, err = p.cluster.controller.Load().Heartbeat(ctx, p.peer, heartbeat)
+		reply, err = p.cluster.controller.Load().ServeHeartbeat(ctx, p.peer, heartbeat)
 	}
 	if p.isCutOff.Load() {
 		return membership.HeartbeatReply{}, errors.New("cut off")
@@ -354,7 +354,7 @@ func retryCall[Request, Reply any](c *testCluster, call func(*Controller, contex
 	}
 }
 
-func (c *testCluster) rotate(request RotateRequest) *committee.Committee {
+func (c *testCluster) rotateEpoch(request RotateRequest) *committee.Committee {
 	c.t.Helper()
 	request.RequestID = rand.Uint64()
 	result, err := retryCall(c, (*Controller).Rotate, request)

@@ -26,7 +26,7 @@ func (t *term) advanceEpoch() error {
 	case current.hasReservation():
 		return t.startEpoch(current.reservedEpoch)
 	case isDue:
-		return t.commit(func(next *snapshot) error {
+		return t.commitState(func(next *snapshot) error {
 			if next.isRecovered && !next.hasReservation() {
 				next.reserveEpoch()
 			}
@@ -39,7 +39,7 @@ func (t *term) advanceEpoch() error {
 // startEpoch signs the committee of the witnessed reservation epoch. It signs inside a commit,
 // whose failure ends the term, and the next leader skips the number. So no number is signed twice.
 func (t *term) startEpoch(epoch uint64) error {
-	return t.commit(func(next *snapshot) error {
+	return t.commitState(func(next *snapshot) error {
 		if !next.isRecovered || next.reservedEpoch != epoch || !next.hasReservation() {
 			return nil
 		}
@@ -56,7 +56,7 @@ func (t *term) startEpoch(epoch uint64) error {
 		t.setPlanError(err)
 		if err != nil && next.committee != nil {
 			// The reservation blocks acceptances, so an epoch must start even if it moves nothing.
-			plan, err = &committee.PlanResult{Draft: t.observe(next).buildUnchangedDraft()}, nil
+			plan, err = &committee.PlanResult{Draft: t.observeNodes(next).buildUnchangedDraft()}, nil
 		}
 		if err != nil {
 			return err
@@ -113,7 +113,7 @@ func (t *term) planEpoch(s *snapshot, request committee.Request) (*committee.Pla
 	if s.committee == nil {
 		return t.config.Genesis.planFirstEpoch(epoch)
 	}
-	observed := t.observe(s)
+	observed := t.observeNodes(s)
 	input := committee.PlanInput{
 		Previous: s.committee, Epoch: epoch, Members: t.getMembers(s), Request: s.addNodeLists(request),
 		IsAccepted: observed.isAccepted, IsReleased: observed.isReleased, Unavailable: map[committee.NodeID]bool{},

@@ -17,8 +17,8 @@ const (
 	maxReasonSize     = 1024
 )
 
-// Heartbeat serves a heartbeat of the authenticated node or gateway peer.
-func (c *Controller) Heartbeat(ctx context.Context, peer identity.Peer, heartbeat membership.Heartbeat) (membership.HeartbeatReply, error) {
+// ServeHeartbeat serves a heartbeat of the authenticated node or gateway peer.
+func (c *Controller) ServeHeartbeat(ctx context.Context, peer identity.Peer, heartbeat membership.Heartbeat) (membership.HeartbeatReply, error) {
 	var reply membership.HeartbeatReply
 	t, err := c.getTerm()
 	if err != nil {

@@ -54,7 +54,7 @@ func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResu
 		t, err = c.getReadyTerm(ctx)
 	}
 	if err == nil {
-		err = t.commit(func(next *snapshot) error { return t.queueChange(next, change) })
+		err = t.commitState(func(next *snapshot) error { return t.queueChange(next, change) })
 	}
 	if err != nil {
 		return result, err

@@ -29,7 +29,7 @@ func TestAddWeighDrainAndRemove(t *testing.T) {
 		c.applyChange(Change{Drain: added})
 		c.waitForHandover()
 		c.restartController(&MemoryStore{})
-		require.Zero(t, c.rotate(RotateRequest{}).GetSlotCount("n7"), "a drained node takes no part in rotations")
+		require.Zero(t, c.rotateEpoch(RotateRequest{}).GetSlotCount("n7"), "a drained node takes no part in rotations")
 
 		c.setProgress(progressCopied)
 		c.applyChange(Change{Remove: []committee.NodeID{"n0", "n7"}})
@@ -66,7 +66,7 @@ func TestWriterKeyRotation(t *testing.T) {
 		newKey := committeetest.GetSigningKey("g1").Public().(ed25519.PublicKey)
 		oldID := blob.GetWriterKeyID(testPublicKey)
 		c.applyChange(Change{AddWriterKeys: []committee.WriterKey{{PublicKey: newKey}}, RetireWriterKeys: []uint32{oldID}})
-		next := c.rotate(RotateRequest{})
+		next := c.rotateEpoch(RotateRequest{})
 		require.True(t, next.IsWriterKeyActive(blob.GetWriterKeyID(newKey)))
 		require.False(t, next.IsWriterKeyActive(oldID))
 		require.NoError(t, next.VerifyRecord(blob.Record{}.Sign(testClusterKey)))
@@ -109,11 +109,11 @@ func TestIsolatedControllerEvictsNobody(t *testing.T) {
 
 func TestAccusationsFarApartDoNotAddUp(t *testing.T) {
 	runClusterTest(t, 16, 1, func(*Config) {}, func(t *testing.T, c *testCluster) {
-		for index := range testParams.MaxFaulty() {
-			c.processes[committeetest.GetNodeID(index)].agent.Accuse("n15", "wrong symbol")
+		for index := range testParams.GetMaxFaulty() {
+			c.processes[committeetest.GetNodeID(index)].agent.AccuseNode("n15", "wrong symbol")
 		}
 		time.Sleep(2 * accusationLifetime)
-		c.processes["n10"].agent.Accuse("n15", "wrong symbol")
+		c.processes["n10"].agent.AccuseNode("n15", "wrong symbol")
 		time.Sleep(2 * time.Second)
 		require.False(t, c.processes["n9"].agent.GetView().Advice.IsQuarantined("n15"))
 	})
@@ -121,10 +121,10 @@ func TestAccusationsFarApartDoNotAddUp(t *testing.T) {
 
 func TestAccusationDoesNotGainWeightWithItsAccuser(t *testing.T) {
 	runClusterTest(t, 16, 1, func(*Config) {}, func(t *testing.T, c *testCluster) {
-		for index := range testParams.MaxFaulty() {
-			c.processes[committeetest.GetNodeID(index)].agent.Accuse("n15", "false accusation")
+		for index := range testParams.GetMaxFaulty() {
+			c.processes[committeetest.GetNodeID(index)].agent.AccuseNode("n15", "false accusation")
 		}
-		c.processes["n16"].agent.Accuse("n15", "false accusation")
+		c.processes["n16"].agent.AccuseNode("n15", "false accusation")
 		time.Sleep(time.Second)
 		require.Positive(t, c.applyChange(Change{Drain: []committee.NodeID{"n10"}, Activate: []committee.NodeID{"n16"}}).GetSlotCount("n16"))
 		time.Sleep(2 * time.Second)
@@ -138,15 +138,15 @@ func TestQuarantineNeedsATrustedAccuser(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			return c.processes["n9"].agent.GetView().Advice.IsQuarantined(node)
 		}
-		for index := range testParams.MaxFaulty() {
-			c.processes[committeetest.GetNodeID(index)].agent.Accuse("n15", "wrong symbol")
+		for index := range testParams.GetMaxFaulty() {
+			c.processes[committeetest.GetNodeID(index)].agent.AccuseNode("n15", "wrong symbol")
 		}
-		c.processes["n16"].agent.Accuse("n15", "a standby node has no weight")
+		c.processes["n16"].agent.AccuseNode("n15", "a standby node has no weight")
 		require.False(t, isQuarantined("n15"))
-		c.processes["n10"].agent.Accuse("n15", "wrong symbol")
+		c.processes["n10"].agent.AccuseNode("n15", "wrong symbol")
 		require.True(t, isQuarantined("n15"))
 
-		c.gateway.agent.Accuse("n14", "wrong sliver")
+		c.gateway.agent.AccuseNode("n14", "wrong sliver")
 		require.True(t, isQuarantined("n14"))
 		c.applyChange(Change{Activate: []committee.NodeID{"n15"}})
 		require.False(t, isQuarantined("n15"))

@@ -55,7 +55,7 @@ type PolicyListing struct {
 func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (PolicyListing, error) {
 	t, err := c.getReadyTerm(ctx)
 	if err == nil {
-		err = t.commit(func(next *snapshot) error { return t.editPolicy(next, change) })
+		err = t.commitState(func(next *snapshot) error { return t.editPolicy(next, change) })
 	}
 	if err != nil {
 		return PolicyListing{}, err

@@ -19,7 +19,7 @@ func (t *term) finishRecovery() error {
 	if !t.hasCollectedEnough() {
 		return nil
 	}
-	return t.commit(func(next *snapshot) error {
+	return t.commitState(func(next *snapshot) error {
 		// A merge may have changed the witnesses since the check above.
 		if !t.hasCollectedEnough() {
 			return nil
@@ -77,7 +77,7 @@ func (t *term) mergeDocuments(documents membership.Documents) error {
 	if err != nil {
 		return newInvalidError("%v", err)
 	}
-	return t.commit(func(next *snapshot) error {
+	return t.commitState(func(next *snapshot) error {
 		if checkpointEpoch > max(other.getEpoch(), next.getEpoch()) {
 			return newInvalidError("the checkpoint of epoch %d lacks its committee", checkpointEpoch)
 		}

@@ -25,7 +25,7 @@ func TestCleanRestartContinuesWithTheNextEpoch(t *testing.T) {
 		c.processes["n3"].stop()
 		c.restartController(c.store)
 		start := time.Now()
-		require.EqualValues(t, 2, c.rotate(RotateRequest{}).Epoch)
+		require.EqualValues(t, 2, c.rotateEpoch(RotateRequest{}).Epoch)
 		require.Less(t, time.Since(start), recoveryGracePeriod, "a quorum of intact witnesses needs no grace period")
 	})
 }
@@ -37,7 +37,7 @@ func TestRolledBackControllerRemembersAnAcceptance(t *testing.T) {
 			runClusterTest(t, 8, 1, nil, func(t *testing.T, c *testCluster) {
 				disks := map[string]*MemoryStore{"wiped": {}, "earlier epoch": c.store.Clone()}
 				c.setProgress(progressNone)
-				slot, partition, shard := findMovedSlot(t, c.rotate(RotateRequest{}))
+				slot, partition, shard := findMovedSlot(t, c.rotateEpoch(RotateRequest{}))
 				disks["same epoch"] = c.store.Clone()
 				c.setProgress(progressSynced)
 				require.NotEmpty(t, c.processes[slot.Owner].agent.GetView().AcceptedPartitions)
@@ -116,7 +116,7 @@ func TestRivalLeadersNeverShareAnEpoch(t *testing.T) {
 func TestWipedFormerWitnessesDoNotFoundANewCluster(t *testing.T) {
 	runClusterTest(t, 4, 4, nil, func(t *testing.T, c *testCluster) {
 		backup := c.store.Clone()
-		c.rotate(RotateRequest{Fraction: 1})
+		c.rotateEpoch(RotateRequest{Fraction: 1})
 		epoch := c.waitForHandover().Epoch
 		for _, disk := range []*MemoryStore{backup, {}} {
 			c.stopController()
@@ -130,7 +130,7 @@ func TestWipedFormerWitnessesDoNotFoundANewCluster(t *testing.T) {
 			require.Nil(t, c.processes["n0"].agent.GetView())
 			// A gateway that has been asleep forwards the first committee.
 			for index := range 4 {
-				require.NoError(t, c.processes[committeetest.GetNodeID(index)].agent.Install(c.getCommittee(1).Bytes()))
+				require.NoError(t, c.processes[committeetest.GetNodeID(index)].agent.InstallCommittee(c.getCommittee(1).Bytes()))
 			}
 			requestRotation(t, c.controller.Load())
 			time.Sleep(time.Minute)
@@ -180,7 +180,7 @@ func TestMajorityDoesNotCompleteARecovery(t *testing.T) {
 func TestSlowWitnessesDoNotLowerTheQuorum(t *testing.T) {
 	runClusterTest(t, 16, 0, nil, func(t *testing.T, c *testCluster) {
 		writeErrors := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Writes)}
-		for index := range testParams.MaxFaulty() + 1 {
+		for index := range testParams.GetMaxFaulty() + 1 {
 			process := c.processes[committeetest.GetNodeID(index)]
 			process.restart(errorfs.Wrap(process.fs, writeErrors))
 		}
@@ -241,11 +241,11 @@ func TestNodeCannotForgeState(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
 		forged := membership.SignDocument(committeetest.GetSigningKey("n0"), membership.Checkpoint{Revision: 99, Epoch: 1, ReservedEpoch: 99})
 		for _, collected := range []membership.Documents{{}, {Checkpoint: forged}} {
-			_, err := c.controller.Load().Heartbeat(t.Context(), c.processes["n0"].peer,
+			_, err := c.controller.Load().ServeHeartbeat(t.Context(), c.processes["n0"].peer,
 				membership.Heartbeat{Incarnation: 2, Sequence: 1, IsPoll: true, Epoch: 50, Collected: &collected})
 			require.ErrorIs(t, err, ErrInvalid)
 		}
-		require.EqualValues(t, 2, c.rotate(RotateRequest{}).Epoch)
+		require.EqualValues(t, 2, c.rotateEpoch(RotateRequest{}).Epoch)
 	})
 }
 
@@ -253,7 +253,7 @@ func TestRestoringAnOldBackupChangesNothing(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
 		backup, err := c.controller.Load().GetBackup(t.Context())
 		require.NoError(t, err)
-		c.rotate(RotateRequest{})
+		c.rotateEpoch(RotateRequest{})
 		_, err = c.controller.Load().ChangePolicy(t.Context(), PolicyChange{RevokeTokens: []string{"initial"}})
 		require.NoError(t, err)
 
@@ -324,6 +324,6 @@ func runRandomRollbacks(t *testing.T, c *testCluster, random *rand.Rand) {
 		node.isCutOff.Store(false)
 	}
 	time.Sleep(2 * time.Second)
-	epoch := c.rotate(RotateRequest{}).Epoch
+	epoch := c.rotateEpoch(RotateRequest{}).Epoch
 	c.waitForStatus(func(s Status) bool { return s.Epoch >= epoch && s.HandoverComplete })
 }

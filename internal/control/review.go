@@ -32,13 +32,13 @@ func (t *term) reviewMembers() error {
 	}
 	t.reviewedAt = time.Now()
 	t.pruneSessions()
-	observed := t.observe(current)
+	observed := t.observeNodes(current)
 	faultyNodes, evicted := t.findFaultyNodes(current), t.selectEvictions(observed)
 	isEpochDue := len(evicted) > 0 || observed.isFollowUpDue()
 	if len(faultyNodes) == 0 && !isEpochDue {
 		return nil
 	}
-	return t.commit(func(next *snapshot) error {
+	return t.commitState(func(next *snapshot) error {
 		if next.committee != current.committee {
 			return nil
 		}
@@ -91,7 +91,7 @@ func (t *term) findFaultyNodes(current *snapshot) map[committee.NodeID]string {
 			}
 			for partition := range accusation.committee.GetOwnedPartitions(accuser).All() {
 				shards := &accusingShards[node][partition]
-				if *shards = shards.Union(accusation.committee.GetOwnedShards(accuser, partition)); shards.Count() > current.committee.Params.MaxFaulty() {
+				if *shards = shards.Union(accusation.committee.GetOwnedShards(accuser, partition)); shards.Count() > current.committee.Params.GetMaxFaulty() {
 					faultyNodes[node] = reason
 				}
 			}

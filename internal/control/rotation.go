@@ -64,7 +64,7 @@ func (c *Controller) submitRotation(ctx context.Context, request RotateRequest) 
 	if err != nil {
 		return result, err
 	}
-	if err := t.commit(func(next *snapshot) error { return t.queueRotation(next, rotation) }); err != nil {
+	if err := t.commitState(func(next *snapshot) error { return t.queueRotation(next, rotation) }); err != nil {
 		return result, err
 	}
 	isStarted := func() bool {
@@ -135,7 +135,7 @@ func (t *term) scheduleRotation(current *snapshot) error {
 	if notice > t.config.EpochDuration/scheduledNoticeDivisor {
 		return nil
 	}
-	return t.commit(func(next *snapshot) error {
+	return t.commitState(func(next *snapshot) error {
 		if next.Rotation == nil && next.committee == current.committee {
 			next.Rotation = &pendingRotation{
 				Mode: committee.ModeReplace, Fraction: DefaultFraction, Notice: notice, StartTime: t.config.Now().Add(notice),

@@ -20,7 +20,7 @@ func TestStatusFollowsAHandover(t *testing.T) {
 		require.Equal(t, NodeStandby, findNode(status, "n8").State)
 
 		c.setProgress(progressNone)
-		slot, partition, shard := findMovedSlot(t, c.rotate(RotateRequest{}))
+		slot, partition, shard := findMovedSlot(t, c.rotateEpoch(RotateRequest{}))
 		require.EqualValues(t, "n8", slot.Owner)
 		for _, step := range []struct {
 			progress                progress
@@ -56,7 +56,7 @@ func TestNextVoterAndSources(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runClusterTest(t, 8, 1, nil, func(t *testing.T, c *testCluster) {
 				c.setProgress(progressNone)
-				slot, partition, shard := findMovedSlot(t, c.rotate(RotateRequest{}))
+				slot, partition, shard := findMovedSlot(t, c.rotateEpoch(RotateRequest{}))
 				c.processes[slot.Owner].setProgress(test.owner)
 				c.processes[slot.Voter].setProgress(test.source)
 				time.Sleep(time.Second)
@@ -86,9 +86,9 @@ func TestStaleReportsAreVoid(t *testing.T) {
 	runClusterTest(t, 8, 1, nil, func(t *testing.T, c *testCluster) {
 		owner := c.processes["n8"]
 		owner.isCutOff.Store(true)
-		c.rotate(RotateRequest{})
+		c.rotateEpoch(RotateRequest{})
 		sendReport := func(incarnation, epoch uint64) error {
-			_, err := c.controller.Load().Heartbeat(t.Context(), owner.peer, membership.Heartbeat{
+			_, err := c.controller.Load().ServeHeartbeat(t.Context(), owner.peer, membership.Heartbeat{
 				Incarnation: incarnation, Sequence: math.MaxUint32,
 				Report: &membership.NodeReport{Epoch: epoch, SyncedPartitions: committee.NewFullSet(testParams.PartitionCount)},
 			})
@@ -96,7 +96,7 @@ func TestStaleReportsAreVoid(t *testing.T) {
 			return err
 		}
 		require.NoError(t, sendReport(2, 1))
-		require.ErrorContains(t, sendReport(owner.agent.Incarnation(), 2), "restarted")
+		require.ErrorContains(t, sendReport(owner.agent.GetIncarnation(), 2), "restarted")
 		require.Equal(t, NodeCatchingUp, findNode(c.getStatus(), "n8").State)
 		slot, _, _ := findMovedSlot(t, c.applyChange(Change{}))
 		require.NotEqual(t, slot.Owner, slot.Voter)
@@ -114,7 +114,7 @@ func TestKilledAndSilentNodesAreDown(t *testing.T) {
 		require.Equal(t, NodeDown, findNode(c.getStatus(), "n1").State)
 		require.True(t, c.gateway.agent.GetView().Advice.IsDown("n1"))
 
-		epoch := c.rotate(RotateRequest{Mode: committee.ModeReshuffle}).Epoch
+		epoch := c.rotateEpoch(RotateRequest{Mode: committee.ModeReshuffle}).Epoch
 		require.False(t, c.waitForStatus(func(s Status) bool { return s.IsRotationFinished(epoch) }).HandoverComplete)
 	})
 }
@@ -162,7 +162,7 @@ func TestScheduleSurvivesAClockThatJumpsBack(t *testing.T) {
 
 func TestSplitRotationContinuesUnaided(t *testing.T) {
 	runClusterTest(t, 8, 8, nil, func(t *testing.T, c *testCluster) {
-		c.rotate(RotateRequest{Fraction: 1})
+		c.rotateEpoch(RotateRequest{Fraction: 1})
 		for index, node := range c.waitForHandover().Nodes {
 			require.Equal(t, index >= 8, node.SlotCount > 0, node.ID)
 		}

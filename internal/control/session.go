@@ -83,8 +83,8 @@ type observation struct {
 	nodes map[committee.NodeID]*nodeObservation
 }
 
-// observe requires that s has a committee.
-func (t *term) observe(s *snapshot) observation {
+// observeNodes requires that s has a committee.
+func (t *term) observeNodes(s *snapshot) observation {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	result := observation{snapshot: s, nodes: make(map[committee.NodeID]*nodeObservation, len(s.committee.Members))}

@@ -48,7 +48,7 @@ func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
 
 // buildStatus requires a committee.
 func (t *term) buildStatus() Status {
-	observed := t.observe(t.getSnapshot())
+	observed := t.observeNodes(t.getSnapshot())
 	current := observed.committee
 	status := Status{
 		Epoch: current.Epoch, StartTime: current.StartTime, Deadline: current.Deadline,
@@ -80,9 +80,9 @@ func (t *term) buildStatus() Status {
 // that a slot names as voter or source.
 func (s *Status) countSlots(o observation) (incompleteCounts map[committee.NodeID]int, isNamed map[committee.NodeID]bool) {
 	incompleteCounts, isNamed = map[committee.NodeID]int{}, map[committee.NodeID]bool{}
-	s.SpareShardCount = o.committee.Params.MaxFaulty()
+	s.SpareShardCount = o.committee.Params.GetMaxFaulty()
 	for partition := range s.PartitionCount {
-		spareCount := o.committee.Params.MaxFaulty()
+		spareCount := o.committee.Params.GetMaxFaulty()
 		for shard := range s.ShardCount {
 			slot := o.committee.GetSlot(partition, shard)
 			owner := o.nodes[slot.Owner]

@@ -144,9 +144,9 @@ func (t *term) requestStep() {
 	wait.SendSignal(t.stepDue)
 }
 
-// commit lets edit modify a copy of the current snapshot, stores the result and then publishes it.
+// commitState lets edit modify a copy of the current snapshot, stores the result and then publishes it.
 // edit runs without the mutex, and no other commit intervenes. A store failure ends the term.
-func (t *term) commit(edit func(next *snapshot) error) error {
+func (t *term) commitState(edit func(next *snapshot) error) error {
 	t.commitSemaphore <- struct{}{}
 	defer func() { <-t.commitSemaphore }()
 	if t.ctx.Err() != nil {

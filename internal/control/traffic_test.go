@@ -53,6 +53,6 @@ gimbal_controller_epoch 3
 # TYPE gimbal_controller_is_handover_overdue gauge
 gimbal_controller_is_handover_overdue 1
 `), "gimbal_controller_epoch", "gimbal_controller_is_handover_overdue"))
-		require.Equal(t, testParams.MaxFaulty()-2, c.getStatus().SpareShardCount)
+		require.Equal(t, testParams.GetMaxFaulty()-2, c.getStatus().SpareShardCount)
 	})
 }

@@ -60,11 +60,11 @@ func (f *fetch) startAudit(group int) {
 // recoverStripes delivers stripes from the verified primaries of their group. It also quarantines the senders of
 // wrong slivers, which catches a node that lies in reads and answers audits correctly.
 func (f *fetch) recoverStripes(group int, stripes uint64, primaries map[int][]byte) error {
-	firstStripe, _ := f.layout.GroupStripes(group)
+	firstStripe, _ := f.layout.GetGroupStripes(group)
 	correct := maps.Clone(primaries)
 	for offset := range iterateBits(stripes) {
 		index := f.FirstStripe + offset
-		start, size := f.layout.RangePrimarySize(firstStripe, index-firstStripe), f.layout.PrimarySize(index)
+		start, size := f.layout.GetRangePrimarySize(firstStripe, index-firstStripe), f.layout.GetPrimarySize(index)
 		for _, received := range f.stripes[offset].slivers {
 			sliverIndex := f.layout.GetSliverIndex(f.ID, received.shard)
 			if correct[sliverIndex] == nil {
@@ -75,7 +75,7 @@ func (f *fetch) recoverStripes(group int, stripes uint64, primaries map[int][]by
 				correct[sliverIndex] = pairGroup
 			}
 			if !bytes.Equal(received.part.Payload, correct[sliverIndex][start:][:size]) {
-				f.downloader.quarantine(received.sender,
+				f.downloader.quarantineNode(received.sender,
 					fmt.Errorf("sliver of blob %s, shard %d, stripe %d: %w", f.ID, received.shard, index, blob.ErrMismatch))
 			}
 		}
@@ -98,7 +98,7 @@ func (a audit) fetchPrimaries(ctx context.Context) (map[int][]byte, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	copies, err := a.collectParts(ctx, wire.PartMetadata, 1, a.layout.MetadataSize(), func(_ int, data []byte) error {
+	copies, err := a.collectParts(ctx, wire.PartMetadata, 1, a.layout.GetMetadataSize(), func(_ int, data []byte) error {
 		if blob.Sum(data) != a.record.MetadataHash {
 			return fmt.Errorf("metadata: %w", blob.ErrMismatch)
 		}
@@ -111,7 +111,7 @@ func (a audit) fetchPrimaries(ctx context.Context) (map[int][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.collectParts(ctx, wire.PartPrimaries, a.layout.DecodeThreshold(), a.layout.GroupPrimarySize(a.group),
+	return a.collectParts(ctx, wire.PartPrimaries, a.layout.GetDecodeThreshold(), a.layout.GetGroupPrimarySize(a.group),
 		func(sliverIndex int, data []byte) error { return metadata.VerifyPrimary(a.group, sliverIndex, data) })
 }
 
@@ -164,7 +164,7 @@ func (a audit) fetchPart(ctx context.Context, source holder, part wire.PairPart,
 	}
 	sliverIndex := a.layout.GetSliverIndex(a.record.ID, source.shard)
 	if err := verify(sliverIndex, received.Payload); err != nil {
-		a.downloader.quarantine(source.peer, fmt.Errorf("blob %s: %w", a.record.ID, err))
+		a.downloader.quarantineNode(source.peer, fmt.Errorf("blob %s: %w", a.record.ID, err))
 		return nil
 	}
 	return &erasure.Sliver{Index: sliverIndex, Data: received.Payload}

@@ -20,8 +20,8 @@ type budget struct {
 	balance decayingValue
 }
 
-// earn records that byteCount necessary bytes were requested.
-func (b *budget) earn(now time.Time, byteCount int) {
+// addRequestedBytes records that byteCount necessary bytes were requested.
+func (b *budget) addRequestedBytes(now time.Time, byteCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.balance = decayingValue{b.balance.getValue(now, budgetHalfLife) + budgetShare*float64(byteCount), now}

@@ -80,7 +80,7 @@ func newTestCluster(t *testing.T, params blob.Params, nodeCount, size int) *test
 		node := &mockNode{id: member.ID, blob: c.storedBlob}
 		node.behavior = behavior{committee: c.Committee, record: &c.record, held: c.Committee.GetOwnedShards(member.ID, 0)}
 		c.nodes = append(c.nodes, node)
-		startEndpoint(t, c.network, identity.Peer{Role: identity.RoleNode, ID: string(member.ID)}, node.handle)
+		startEndpoint(t, c.network, identity.Peer{Role: identity.RoleNode, ID: string(member.ID)}, node.handleCall)
 	}
 	c.downloader = startDownloader(t, c.Cluster, c.network, "g0")
 	c.downloader.config.Now = func() time.Time { return time.Now().Add(c.clockSkew) }
@@ -95,7 +95,7 @@ func newStoredBlob(t *testing.T, cluster *committeetest.Cluster, size int) *stor
 	require.NoError(t, err)
 	b.metadata, b.groups, err = encoder.EncodeBlob(b.content)
 	require.NoError(t, err)
-	b.record = cluster.SignRecord(blob.Record{ID: b.metadata.ID(), Size: int64(size), MetadataHash: b.metadata.Hash(), ExpiresAt: blob.NoExpiry})
+	b.record = cluster.SignRecord(blob.Record{ID: b.metadata.GetID(), Size: int64(size), MetadataHash: b.metadata.GetHash(), ExpiresAt: blob.NoExpiry})
 	return b
 }
 
@@ -103,7 +103,7 @@ func startDownloader(t *testing.T, cluster *committeetest.Cluster, network *rpct
 	self := identity.Peer{Role: identity.RoleGateway, ID: id}
 	agent, err := membership.NewAgent(membership.Config{FS: vfs.NewMem(), Directory: "state", ClusterKey: cluster.ClusterPublicKey, Self: self})
 	require.NoError(t, err)
-	require.NoError(t, agent.Install(cluster.Committee.Bytes()))
+	require.NoError(t, agent.InstallCommittee(cluster.Committee.Bytes()))
 	client := wire.NewClient(startEndpoint(t, network, self, nil), agent)
 	t.Cleanup(client.Close)
 	return New(Config{Client: client, Agent: agent})
@@ -176,9 +176,9 @@ func (s *checkingSink) OnRecord(record blob.Record) {
 }
 
 func (s *checkingSink) OnStripe(index int, data []byte, _ *blob.RangeProof) {
-	layout := s.cluster.metadata.Layout()
+	layout := s.cluster.metadata.GetLayout()
 	require.True(s.cluster.t, s.hasRecord)
-	require.True(s.cluster.t, bytes.Equal(s.cluster.content[layout.StripeOffset(index):][:layout.StripeLength(index)], data))
+	require.True(s.cluster.t, bytes.Equal(s.cluster.content[layout.GetStripeOffset(index):][:layout.GetStripeLength(index)], data))
 	s.stripes = append(s.stripes, index)
 }
 
@@ -190,7 +190,7 @@ func (c *testCluster) fetchRange(request Request) error {
 		return err
 	}
 	var expected []int
-	for index := request.FirstStripe; index < min(request.FirstStripe+request.StripeCount, c.metadata.Layout().StripeCount()); index++ {
+	for index := request.FirstStripe; index < min(request.FirstStripe+request.StripeCount, c.metadata.GetLayout().GetStripeCount()); index++ {
 		expected = append(expected, index)
 	}
 	require.True(c.t, sink.hasRecord)
@@ -208,7 +208,7 @@ func (c *testCluster) requireOutcome(expected error) {
 	}
 }
 
-func (n *mockNode) handle(ctx context.Context, call *rpc.Call) error {
+func (n *mockNode) handleCall(ctx context.Context, call *rpc.Call) error {
 	n.mutex.Lock()
 	b := n.behavior
 	if call.Method == wire.MethodRead {
@@ -245,8 +245,8 @@ func (n *mockNode) handleRead(ctx context.Context, call *rpc.Call, b behavior) e
 	if err := codec.Unmarshal(call.Header, &request); err != nil {
 		return err
 	}
-	layout := n.blob.metadata.Layout()
-	stripeCount := min(request.StripeCount, layout.StripeCount()-request.FirstStripe)
+	layout := n.blob.metadata.GetLayout()
+	stripeCount := min(request.StripeCount, layout.GetStripeCount()-request.FirstStripe)
 	status := wire.ReadStatus{Stamp: wire.Stamp{Epoch: b.committee.Epoch}, IsFresh: !b.isStale}
 	if b.record != nil && (request.WithRecord || !b.record.IsLive(time.Now())) {
 		status.Record = b.record
@@ -275,11 +275,11 @@ func (n *mockNode) sendSliver(ctx context.Context, call *rpc.Call, b behavior, h
 	if b.delay > 0 && !wait.Sleep(ctx, b.delay) {
 		return ctx.Err()
 	}
-	layout := n.blob.metadata.Layout()
+	layout := n.blob.metadata.GetLayout()
 	group := layout.GetGroup(header.Stripe)
-	first, _ := layout.GroupStripes(group)
+	first, _ := layout.GetGroupStripes(group)
 	pairGroup := n.blob.groups[group][layout.GetSliverIndex(n.blob.record.ID, header.Shard)]
-	data := pairGroup[layout.RangePrimarySize(first, header.Stripe-first):][:layout.PrimarySize(header.Stripe)]
+	data := pairGroup[layout.GetRangePrimarySize(first, header.Stripe-first):][:layout.GetPrimarySize(header.Stripe)]
 	if b.editHeader != nil {
 		b.editHeader(&header)
 	}
@@ -294,9 +294,9 @@ func (n *mockNode) handleGetPair(call *rpc.Call, b behavior) error {
 	if err := codec.Unmarshal(call.Header, &request); err != nil {
 		return err
 	}
-	layout, payload := n.blob.metadata.Layout(), n.blob.metadata.Bytes()
+	layout, payload := n.blob.metadata.GetLayout(), n.blob.metadata.Bytes()
 	if request.Parts == wire.PartPrimaries {
-		payload = n.blob.groups[request.Group][layout.GetSliverIndex(request.ID, request.Shard)][:layout.GroupPrimarySize(request.Group)]
+		payload = n.blob.groups[request.Group][layout.GetSliverIndex(request.ID, request.Shard)][:layout.GetGroupPrimarySize(request.Group)]
 	}
 	reply := wire.PairReply{Stamp: wire.Stamp{Epoch: b.committee.Epoch}, IsMissing: !b.held.Has(request.Shard)}
 	return call.Send(codec.Marshal(reply), applyEdit(b.editPair, payload))

@@ -38,7 +38,7 @@ func (f *fetch) getStripeLimit(s *selector) float64 {
 		queueSeconds[i], rates[i] = e.queueSeconds, e.linkRate
 	}
 	queue, rate := getMedian(queueSeconds), getMedian(rates)
-	referenceBytes := float64(referenceStripeCount*f.layout.DecodeThreshold()*f.fullSliverSize) / float64(len(s.estimates))
+	referenceBytes := float64(referenceStripeCount*f.layout.GetDecodeThreshold()*f.fullSliverSize) / float64(len(s.estimates))
 	limit := max(minQueueLimit.Seconds(), referenceBytes/rate)
 	if queue <= limit {
 		f.downloader.isOverloaded.Store(false)

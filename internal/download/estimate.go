@@ -159,8 +159,8 @@ type meter struct {
 	hasPart      bool
 }
 
-// start charges the node for byteCount expected bytes, which is 0 for an inquiry.
-func (m *meter) start(target *node, now time.Time, class rpc.Class, byteCount int) {
+// startRequest charges the node for byteCount expected bytes, which is 0 for an inquiry.
+func (m *meter) startRequest(target *node, now time.Time, class rpc.Class, byteCount int) {
 	*m = meter{node: target, sendTime: now, isTransfer: byteCount > 0, outstanding: &target.readBytes, chargedBytes: byteCount}
 	if class == rpc.ClassStream {
 		m.outstanding = &target.streamBytes
@@ -195,8 +195,8 @@ func (m *meter) countPart(now time.Time, part rpc.Part) {
 	}
 }
 
-// finish removes the request from the node's queue. If it was cut short, the time spent waiting counts as a sample.
-func (m *meter) finish(now time.Time, isCutShort bool) {
+// finishRequest removes the request from the node's queue. If it was cut short, the time spent waiting counts as a sample.
+func (m *meter) finishRequest(now time.Time, isCutShort bool) {
 	if !m.isTransfer {
 		return
 	}

@@ -75,7 +75,7 @@ func (f *fetch) countStatus(r *request, status *wire.ReadStatus) error {
 // isDeletionChecked reports whether a deletion older than wire.FreshnessWindow would have been seen. Of f+1 fresh
 // shards one is honest and has the tombstone. Without so many, reads continue once every owner has had time to object.
 func (f *fetch) isDeletionChecked() bool {
-	e, threshold := &f.existence, f.layout.DecodeThreshold()
+	e, threshold := &f.existence, f.layout.GetDecodeThreshold()
 	if e.fresh.Count() >= threshold {
 		return true
 	}
@@ -93,7 +93,7 @@ func (f *fetch) isUnaskedOwner(p *peer) bool {
 // sendInquiries asks more nodes for their status if the awaited replies cannot supply the record, the proof or f+1
 // fresh shards. It returns false if the fetch lacks one of these and has nobody left to ask.
 func (f *fetch) sendInquiries() bool {
-	e, threshold := &f.existence, f.layout.DecodeThreshold()
+	e, threshold := &f.existence, f.layout.GetDecodeThreshold()
 	if e.isLookupRunning && !f.isLive() {
 		return true
 	}
@@ -136,7 +136,7 @@ func (f *fetch) needsLookup(isShort bool) bool {
 	case e.isLookupRunning || e.isConfirmed:
 		return false
 	case e.record == nil:
-		return e.emptyReplyCount >= min(inquiryCount, f.layout.DecodeThreshold()) || isShort && len(f.requests) == 0
+		return e.emptyReplyCount >= min(inquiryCount, f.layout.GetDecodeThreshold()) || isShort && len(f.requests) == 0
 	}
 	return !f.isLive() || isShort && len(f.requests) == 0 && !e.hasCheckedShortfall
 }
@@ -161,7 +161,7 @@ func (f *fetch) startLookup(isShort bool) {
 			case err == nil && tally.IsAbsent():
 				return ErrNotFound
 			case err == nil:
-				e.confirm(confirmed, getHighestGeneration(known, tally.Record))
+				e.confirmRecord(confirmed, getHighestGeneration(known, tally.Record))
 			case err != nil && !f.isLive():
 				return fmt.Errorf("%w: %w", ErrUnavailable, err)
 			}
@@ -177,10 +177,10 @@ func getConfirmedRecord(tally *wire.Tally, known *blob.Record) *blob.Record {
 	if live == nil {
 		return nil
 	}
-	requiredCount := params.DecodeThreshold() // So an honest node's clock says that the blob has not expired.
+	requiredCount := params.GetDecodeThreshold() // So an honest node's clock says that the blob has not expired.
 	if getHighestGeneration(known, tally.Record) > live.Generation {
 		// A tombstone is overruled only by a quorum, which proves that the deletion was not certified.
-		requiredCount = params.Quorum()
+		requiredCount = params.GetQuorum()
 	}
 	if tally.Live.Count() < requiredCount {
 		return nil
@@ -188,8 +188,8 @@ func getConfirmedRecord(tally *wire.Tally, known *blob.Record) *blob.Record {
 	return live
 }
 
-// confirm adopts a lookup's result, unless a record that it did not consider arrived meanwhile.
-func (e *existence) confirm(record *blob.Record, consideredGeneration uint32) {
+// confirmRecord adopts a lookup's result, unless a record that it did not consider arrived meanwhile.
+func (e *existence) confirmRecord(record *blob.Record, consideredGeneration uint32) {
 	if getHighestGeneration(e.record) <= consideredGeneration {
 		e.record, e.isConfirmed, e.consideredGeneration = record, true, consideredGeneration
 	}

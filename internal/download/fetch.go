@@ -71,8 +71,8 @@ func newFetch(ctx context.Context, d *Downloader, request Request, sink Sink) *f
 	f.beginTime, f.progressTime = f.now, f.now
 	f.assumedStripeCount = d.stripeCounts.getMedian()
 	f.layout.Params = f.placement.committee.Params
-	f.inbox.open(request.FirstStripe, f.layout.DecodeThreshold())
-	f.fullSliverSize = blob.Layout{Params: f.layout.Params, Size: blob.MaxSize}.PrimarySize(0)
+	f.inbox.open(request.FirstStripe, f.layout.GetDecodeThreshold())
+	f.fullSliverSize = blob.Layout{Params: f.layout.Params, Size: blob.MaxSize}.GetPrimarySize(0)
 	if request.Record != nil && request.Record.ID == request.ID {
 		f.existence.record = request.Record
 	}
@@ -98,7 +98,7 @@ func (f *fetch) run() error {
 	timer := time.NewTimer(progressTimeout)
 	defer timer.Stop()
 	for f.ctx.Err() == nil {
-		if isDone, err := f.advance(); isDone || err != nil {
+		if isDone, err := f.advanceState(); isDone || err != nil {
 			return err
 		}
 		if delay := time.Until(f.wakeTime); delay > 0 {
@@ -110,7 +110,7 @@ func (f *fetch) run() error {
 			}
 		}
 		f.now, f.placement = time.Now(), f.downloader.getPlacement(f.ID)
-		for _, e := range f.inbox.drain() {
+		for _, e := range f.inbox.drainEvents() {
 			if err := f.handleEvent(e); err != nil {
 				return err
 			}
@@ -119,8 +119,8 @@ func (f *fetch) run() error {
 	return fmt.Errorf("%w: %w", ErrUnavailable, context.Cause(f.ctx))
 }
 
-// advance does everything that the current state allows, and sets wakeTime.
-func (f *fetch) advance() (isDone bool, err error) {
+// advanceState does everything that the current state allows, and sets wakeTime.
+func (f *fetch) advanceState() (isDone bool, err error) {
 	f.wakeTime = f.now.Add(progressTimeout)
 	isLive := f.isLive()
 	if isLive && !f.hasLayout {
@@ -187,7 +187,7 @@ func (f *fetch) requestSlivers() bool {
 	}
 	// A few nodes suffice for the record and the proof, which would otherwise add 2% to the bytes of a read.
 	isFirstRound := len(f.requests) == 0
-	for rank, chosen := range s.assign(demands) {
+	for rank, chosen := range s.assignDemands(demands) {
 		f.sendRequest(chosen, isFirstRound && rank < inquiryCount)
 	}
 	return len(f.getDemands()) == 0
@@ -235,5 +235,5 @@ func (f *fetch) newUnavailableError(reason string) error {
 
 // startTask runs task on its own goroutine, and then the function that it returns on the fetch's goroutine.
 func (f *fetch) startTask(task func() (apply func() error)) {
-	f.tasks.Go(func() { f.inbox.push(event{apply: task()}) })
+	f.tasks.Go(func() { f.inbox.pushEvent(event{apply: task()}) })
 }

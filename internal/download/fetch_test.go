@@ -111,7 +111,7 @@ func (c *testCluster) moveAllShards() {
 	for shard := range 16 {
 		moves = append(moves, committeetest.MoveShards(committeetest.GetNodeID(16+shard), shard))
 	}
-	next := c.Advance(moves...)
+	next := c.AdvanceEpoch(moves...)
 	c.editAllNodes(func(b *behavior) { b.committee = next })
 }
 
@@ -126,13 +126,13 @@ func (c *testCluster) finishCopy() {
 func TestMovingSlots(t *testing.T) {
 	runWithCluster(t, "before and after the copy", func(t *testing.T, c *testCluster) {
 		c.moveAllShards()
-		require.NoError(t, c.agent.Install(c.Committee.Bytes()))
+		require.NoError(t, c.agent.InstallCommittee(c.Committee.Bytes()))
 		c.editNodes(16, 32, func(b *behavior) { b.record, b.isUnsynced, b.isStale = nil, true, true })
 		c.requireOutcome(nil)
 		c.finishCopy()
 		c.requireOutcome(nil)
 
-		require.NoError(t, c.agent.Apply(membership.HeartbeatReply{Advice: &membership.Advice{Version: 1, Epoch: 2}}))
+		require.NoError(t, c.agent.ApplyReply(membership.HeartbeatReply{Advice: &membership.Advice{Version: 1, Epoch: 2}}))
 		synctest.Wait()
 		c.countTraffic(16)
 		require.NoError(t, c.fetchRange(Request{StripeCount: 6}))

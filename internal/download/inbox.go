@@ -40,7 +40,7 @@ func (b *inbox) open(firstStripe, decodeThreshold int) {
 	b.firstStripe, b.decodeThreshold = firstStripe, decodeThreshold
 }
 
-func (b *inbox) push(e event) {
+func (b *inbox) pushEvent(e event) {
 	b.mutex.Lock()
 	if b.buffers == nil {
 		b.mutex.Unlock()
@@ -74,8 +74,8 @@ func (b *inbox) countEvent(e *event) (isUrgent bool) {
 	return int(b.sliverCounts[offset]) >= b.decodeThreshold
 }
 
-// drain returns the queued events, which are valid until the next call.
-func (b *inbox) drain() []event {
+// drainEvents returns the queued events, which are valid until the next call.
+func (b *inbox) drainEvents() []event {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	buffers := b.buffers

@@ -78,7 +78,7 @@ func TestModel(t *testing.T) {
 }
 
 func newModel(t *testing.T) *model {
-	params := blob.DefaultParams()
+	params := blob.GetDefaultParams()
 	params.StripeSize = *modelStripeSize
 	plan, err := committee.Plan(committee.PlanInput{Epoch: 1, Params: params, Members: committeetest.NewMembers(*modelNodeCount)})
 	require.NoError(t, err)
@@ -90,7 +90,7 @@ func newModel(t *testing.T) *model {
 	m.network.SetDelay(250*time.Microsecond, 250*time.Microsecond)
 	for _, member := range m.Committee.Members {
 		m.setLinkShare(member.ID, 1)
-		startEndpoint(t, m.network, identity.Peer{Role: identity.RoleNode, ID: string(member.ID)}, m.handle)
+		startEndpoint(t, m.network, identity.Peer{Role: identity.RoleNode, ID: string(member.ID)}, m.handleCall)
 	}
 	for index := range *modelGatewayCount {
 		m.downloaders = append(m.downloaders, startDownloader(t, m.Cluster, m.network, fmt.Sprint("g", index)))
@@ -115,12 +115,12 @@ func (m *model) storeCorpus() {
 	}
 }
 
-func (m *model) handle(ctx context.Context, call *rpc.Call) error {
+func (m *model) handleCall(ctx context.Context, call *rpc.Call) error {
 	var request wire.ReadRequest
 	if err := codec.Unmarshal(call.Header, &request); err != nil {
 		return err
 	}
-	return m.blobs[request.ID].handle(ctx, call)
+	return m.blobs[request.ID].handleCall(ctx, call)
 }
 
 func (m *model) countTraffic() (readCount, sliverBytes int) {

@@ -31,8 +31,8 @@ func (t *nodeTable) setMembers(members []committee.Member) map[committee.NodeID]
 	return nodes
 }
 
-// quarantine demotes a node that sent provably wrong data, and reports it to the controller.
-func (d *Downloader) quarantine(faulty *peer, cause error) {
+// quarantineNode demotes a node that sent provably wrong data, and reports it to the controller.
+func (d *Downloader) quarantineNode(faulty *peer, cause error) {
 	now := time.Now()
 	faulty.node.mutex.Lock()
 	isKnown := now.Before(faulty.node.quarantineEnd)
@@ -45,7 +45,7 @@ func (d *Downloader) quarantine(faulty *peer, cause error) {
 	}
 	d.metrics.quarantines.Inc()
 	d.config.Logger.Warn("node sent wrong data and is quarantined", "node", faulty.member.ID, "cause", cause)
-	d.config.Agent.Accuse(faulty.member.ID, cause.Error())
+	d.config.Agent.AccuseNode(faulty.member.ID, cause.Error())
 }
 
 // slowFactor is how many times slower than the typical node a node must be for the status page to list it.

@@ -20,13 +20,13 @@ func TestSlotStaysCompleteWhileItKeepsItsOwner(t *testing.T) {
 		current = next
 		return next.buildPlacement(0).holders[0].member.ID
 	}
-	moved, incomplete := cluster.Move("n4", 0), map[int]committee.ShardSet{0: committee.NewShardSet(0)}
+	moved, incomplete := cluster.MoveOwner("n4", 0), map[int]committee.ShardSet{0: committee.NewShardSet(0)}
 	require.EqualValues(t, "n0", getFirstHolder(moved, membership.Advice{Epoch: 2, IncompleteSlots: incomplete}))
 	require.EqualValues(t, "n4", getFirstHolder(moved, membership.Advice{Epoch: 2}))
 
-	unchanged := cluster.Advance()
+	unchanged := cluster.AdvanceEpoch()
 	require.NotEmpty(t, unchanged.GetSlot(0, 0).Sources)
 	require.EqualValues(t, "n4", getFirstHolder(unchanged, membership.Advice{}))
 	require.EqualValues(t, "n4", getFirstHolder(unchanged, membership.Advice{Epoch: 3, IncompleteSlots: incomplete}))
-	require.NotEqualValues(t, "n5", getFirstHolder(cluster.Move("n5", 0), membership.Advice{}))
+	require.NotEqualValues(t, "n5", getFirstHolder(cluster.MoveOwner("n5", 0), membership.Advice{}))
 }

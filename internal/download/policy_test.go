@@ -115,7 +115,7 @@ func TestShortFreezeOfAllNodesCausesNoHedges(t *testing.T) {
 func TestBudgetAllowsItsShareAndRecovers(t *testing.T) {
 	var b budget
 	now, spentBytes := time.Now(), 0
-	b.earn(now, 100<<20)
+	b.addRequestedBytes(now, 100<<20)
 	for b.trySpend(now, 1<<20) {
 		spentBytes += 1 << 20
 	}

@@ -31,7 +31,7 @@ func (f *fetch) sendProbe() {
 	s := d.newSelector(f.placement, f.now, rpc.ClassRead, nil)
 	d.conditions.Store(summarizeEstimates(s.estimates, f.fullSliverSize))
 	size := f.estimateSliverSize(0)
-	if 2*size < f.fullSliverSize && f.layout.StripeCount() > 1 {
+	if 2*size < f.fullSliverSize && f.layout.GetStripeCount() > 1 {
 		return // The short last sliver of a blob is a poor sample.
 	}
 	slowSeconds := 1.5*f.getSliverTime().Seconds() + minSlowSeconds
@@ -69,7 +69,7 @@ type probe struct {
 func (f *fetch) startProbe(target holder, size int) {
 	f.downloader.metrics.probes.Inc()
 	p := new(probe)
-	p.meter.start(target.node, f.now, rpc.ClassRead, size)
+	p.meter.startRequest(target.node, f.now, rpc.ClassRead, size)
 	calls := make(chan *rpc.PendingCall, 1)
 	p.timer = time.AfterFunc(probeTimeout, func() { (<-calls).Cancel() })
 	calls <- f.downloader.config.Client.Endpoint.Start(wire.GetTarget(target.member), rpc.Request{
@@ -89,7 +89,7 @@ func (p *probe) OnPart(part rpc.Part) {
 // OnDone implements rpc.Receiver.
 func (p *probe) OnDone(err error) {
 	p.timer.Stop()
-	p.meter.finish(time.Now(), err != nil)
+	p.meter.finishRequest(time.Now(), err != nil)
 	if err != nil {
 		p.meter.node.markStalled()
 	}

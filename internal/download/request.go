@@ -55,13 +55,13 @@ func (r *request) OnPart(part rpc.Part) {
 	if err != nil {
 		part.Release()
 		r.maxPartCount = 0
-		r.inbox.push(event{request: r, isEnd: true, err: fmt.Errorf("%w: part %d: %w", errMalformedReply, r.partCount, err)})
+		r.inbox.pushEvent(event{request: r, isEnd: true, err: fmt.Errorf("%w: part %d: %w", errMalformedReply, r.partCount, err)})
 		return
 	}
 	now := time.Now()
 	r.meter.countPart(now, part)
 	r.downloader.arrivalNanoseconds.Store(int64(now.Sub(r.downloader.creationTime)))
-	r.inbox.push(e)
+	r.inbox.pushEvent(e)
 }
 
 func (r *request) parsePart(part rpc.Part) (e event, err error) {
@@ -79,8 +79,8 @@ func (r *request) parsePart(part rpc.Part) (e event, err error) {
 
 // OnDone implements rpc.Receiver.
 func (r *request) OnDone(err error) {
-	r.meter.finish(time.Now(), err != nil)
-	r.inbox.push(event{request: r, isEnd: true, err: err})
+	r.meter.finishRequest(time.Now(), err != nil)
+	r.inbox.pushEvent(event{request: r, isEnd: true, err: err})
 }
 
 // isAwaited reports whether the fetch still expects the status of r.
@@ -96,8 +96,8 @@ func (f *fetch) sendRequest(chosen assignment, withContent bool) {
 		predicted: min(chosen.duration, maxPredictedTime), progressTime: f.now, checkTime: f.now.Add(f.downloader.conditions.Load().hedgeDelay),
 		maxPartCount: 1, maxSliverSize: f.fullSliverSize,
 	}
-	r.meter.start(target.node, f.now, f.Class, chosen.byteCount)
-	f.downloader.budget.earn(f.now, chosen.byteCount)
+	r.meter.startRequest(target.node, f.now, f.Class, chosen.byteCount)
+	f.downloader.budget.addRequestedBytes(f.now, chosen.byteCount)
 	f.wakeAt(r.checkTime)
 	for _, mask := range masks {
 		r.witnessed = r.witnessed.With(mask.Shard)
@@ -196,7 +196,7 @@ func (f *fetch) endRequest(r *request, err error) {
 	}
 	if errors.Is(err, errMalformedReply) {
 		r.call.Cancel()
-		f.downloader.quarantine(r.peer, err)
+		f.downloader.quarantineNode(r.peer, err)
 	} else if _, isRemote := errors.AsType[*rpc.RemoteError](err); isRemote {
 		// A node with an empty disk refuses every call until it has a committee.
 		f.downloader.config.Client.ObserveEpoch(r.peer.member, 0)

@@ -78,8 +78,8 @@ func (d *Downloader) newSelector(p *placement, now time.Time, class rpc.Class, e
 	return s
 }
 
-// assign meets the demands as far as holders remain. The nodes that are expected to answer first come first.
-func (s *selector) assign(demands []demand) []assignment {
+// assignDemands meets the demands as far as holders remain. The nodes that are expected to answer first come first.
+func (s *selector) assignDemands(demands []demand) []assignment {
 	assignments := make([]assignment, 0, len(s.estimates))
 	positions := make([]int, len(s.estimates)) // by peer index: 1 + the position in assignments, or 0
 	costs := make([]float64, len(s.holders))
@@ -174,7 +174,7 @@ func (f *fetch) getDemands() (demands []demand) {
 	}
 	for offset := range iterateBits(stripes) {
 		taken := f.stripes[offset].received.Union(f.stripes[offset].expected)
-		count := f.layout.DecodeThreshold() - taken.Count()
+		count := f.layout.GetDecodeThreshold() - taken.Count()
 		if count <= 0 {
 			continue
 		}
@@ -192,7 +192,7 @@ func (f *fetch) getDemands() (demands []demand) {
 func (f *fetch) estimateSliverSize(offset int) int {
 	switch {
 	case f.hasLayout:
-		return max(1, f.layout.PrimarySize(f.FirstStripe+offset))
+		return max(1, f.layout.GetPrimarySize(f.FirstStripe+offset))
 	case offset < f.assumedStripeCount:
 		return f.fullSliverSize
 	}

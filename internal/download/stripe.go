@@ -43,9 +43,9 @@ func (s *stripe) releaseSlivers() {
 func (f *fetch) acceptRecord(record blob.Record) {
 	f.acceptedRecord, f.layout.Size, f.hasLayout, f.progressTime = record, record.Size, true, f.now
 	if f.Record == nil && f.StripeCount > 0 {
-		f.downloader.stripeCounts.addSample(f.layout.StripeCount() - f.FirstStripe)
+		f.downloader.stripeCounts.addSample(f.layout.GetStripeCount() - f.FirstStripe)
 	}
-	f.StripeCount = max(0, min(f.StripeCount, f.layout.StripeCount()-f.FirstStripe))
+	f.StripeCount = max(0, min(f.StripeCount, f.layout.GetStripeCount()-f.FirstStripe))
 	f.incomplete &= getLowBits(f.StripeCount)
 	f.sink.OnRecord(record)
 	for _, missed := range f.earlyMisses {
@@ -58,7 +58,7 @@ func (f *fetch) acceptRecord(record blob.Record) {
 			f.addSliver(offset, received)
 		}
 	}
-	if f.incomplete != 0 && f.layout.StripeCount() == 1 {
+	if f.incomplete != 0 && f.layout.GetStripeCount() == 1 {
 		f.verifier, _ = blob.VerifyProof(f.ID, f.layout, 0, 1, nil) // The ID is the hash of the only stripe.
 	}
 }
@@ -69,15 +69,15 @@ func (f *fetch) addSliver(offset int, received sliver) {
 		received.part.Release()
 		return
 	}
-	if size := len(received.part.Payload); f.hasLayout && size != f.layout.PrimarySize(f.FirstStripe+offset) {
+	if size := len(received.part.Payload); f.hasLayout && size != f.layout.GetPrimarySize(f.FirstStripe+offset) {
 		received.part.Release()
 		f.excludeHolder(holderKey{received.sender.node, received.shard})
-		f.downloader.quarantine(received.sender, fmt.Errorf("sliver of blob %s, stripe %d has %d bytes, expected %d",
-			f.ID, f.FirstStripe+offset, size, f.layout.PrimarySize(f.FirstStripe+offset)))
+		f.downloader.quarantineNode(received.sender, fmt.Errorf("sliver of blob %s, stripe %d has %d bytes, expected %d",
+			f.ID, f.FirstStripe+offset, size, f.layout.GetPrimarySize(f.FirstStripe+offset)))
 		return
 	}
 	if target.slivers == nil {
-		target.slivers = make([]sliver, 0, f.layout.DecodeThreshold())
+		target.slivers = make([]sliver, 0, f.layout.GetDecodeThreshold())
 	}
 	target.slivers, target.received = append(target.slivers, received), target.received.With(received.shard)
 	f.progressTime = f.now
@@ -95,7 +95,7 @@ func (f *fetch) verifyProofs() {
 		}
 		var err error
 		if f.verifier, err = blob.VerifyProof(f.ID, f.layout, f.FirstStripe, f.StripeCount, candidate.data); err != nil {
-			f.downloader.quarantine(candidate.sender, fmt.Errorf("blob %s: %w", f.ID, err))
+			f.downloader.quarantineNode(candidate.sender, fmt.Errorf("blob %s: %w", f.ID, err))
 		}
 	}
 	f.proofs = nil
@@ -103,7 +103,7 @@ func (f *fetch) verifyProofs() {
 
 // decodeStripes delivers every stripe that has enough slivers, or starts an audit if they decode to wrong content.
 func (f *fetch) decodeStripes() {
-	threshold := f.layout.DecodeThreshold()
+	threshold := f.layout.GetDecodeThreshold()
 	for offset := range iterateBits(f.incomplete) {
 		slivers := f.stripes[offset].slivers
 		if f.verifier == nil || len(slivers) < threshold || f.audited>>offset&1 == 1 {
@@ -122,7 +122,7 @@ func (f *fetch) decodeStripes() {
 // deliverStripe decodes and verifies one stripe, and passes it to the sink.
 func (f *fetch) deliverStripe(offset int, inputs []erasure.Sliver) error {
 	index := f.FirstStripe + offset
-	content := bufferpool.Get(f.layout.StripeLength(index))
+	content := bufferpool.Get(f.layout.GetStripeLength(index))
 	if err := f.placement.codec.DecodeStripe(f.layout, index, inputs, content); err != nil {
 		return err
 	}

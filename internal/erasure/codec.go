@@ -46,8 +46,8 @@ func NewCodec(params blob.Params) (*Codec, error) {
 	for i := range codec.points {
 		codec.points[i] = i
 	}
-	codec.getPrimaryParity = codec.deferParityTransform(params.DecodeThreshold())
-	codec.getSecondaryParity = codec.deferParityTransform(params.Quorum())
+	codec.getPrimaryParity = codec.deferParityTransform(params.GetDecodeThreshold())
+	codec.getSecondaryParity = codec.deferParityTransform(params.GetQuorum())
 	codec.workspaces.New = func() any { return new(workspace) }
 	return codec, nil
 }
@@ -65,12 +65,12 @@ func (c *Codec) newTransform(sources, targets []int) *transform {
 }
 
 // EncodeGroup returns the n pair groups of one group's content, ordered by sliver index. They are consecutive slices
-// of buffer if its capacity is at least n * l.PairGroupSize(group), and otherwise of a new allocation.
+// of buffer if its capacity is at least n * l.GetPairGroupSize(group), and otherwise of a new allocation.
 func (c *Codec) EncodeGroup(l blob.Layout, group int, content, buffer []byte) ([][]byte, error) {
 	if err := c.checkGroup(l, group); err != nil {
 		return nil, err
 	}
-	pairSize := l.PairGroupSize(group)
+	pairSize := l.GetPairGroupSize(group)
 	buffer = slices.Grow(buffer[:0], l.ShardCount*pairSize)
 	pairGroups := make([][]byte, l.ShardCount)
 	for i := range pairGroups {
@@ -82,16 +82,16 @@ func (c *Codec) EncodeGroup(l blob.Layout, group int, content, buffer []byte) ([
 	return pairGroups, nil
 }
 
-// EncodeGroupInto is EncodeGroup with a separate buffer of length l.PairGroupSize(group) for each sliver index.
+// EncodeGroupInto is EncodeGroup with a separate buffer of length l.GetPairGroupSize(group) for each sliver index.
 func (c *Codec) EncodeGroupInto(l blob.Layout, group int, content []byte, pairGroups [][]byte) error {
 	if err := c.checkGroup(l, group); err != nil {
 		return err
 	}
-	if len(content) != l.GroupLength(group) {
-		return fmt.Errorf("content of group %d has %d bytes, expected %d", group, len(content), l.GroupLength(group))
+	if len(content) != l.GetGroupLength(group) {
+		return fmt.Errorf("content of group %d has %d bytes, expected %d", group, len(content), l.GetGroupLength(group))
 	}
-	shardCount, rowCount, columnCount := l.ShardCount, l.DecodeThreshold(), l.Quorum()
-	pairSize, primarySize := l.PairGroupSize(group), l.GroupPrimarySize(group)
+	shardCount, rowCount, columnCount := l.ShardCount, l.GetDecodeThreshold(), l.GetQuorum()
+	pairSize, primarySize := l.GetPairGroupSize(group), l.GetGroupPrimarySize(group)
 	primaries, secondaries := make([][]byte, shardCount), make([][]byte, shardCount)
 	for i := range shardCount {
 		primaries[i], secondaries[i] = pairGroups[i][:primarySize], pairGroups[i][primarySize:pairSize]
@@ -122,9 +122,9 @@ func (c *Codec) EncodeBlob(content []byte) (*blob.Metadata, [][][]byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	groups := make([][][]byte, layout.GroupCount())
+	groups := make([][][]byte, layout.GetGroupCount())
 	for group := range groups {
-		groups[group], err = c.EncodeGroup(layout, group, content[layout.GroupOffset(group):][:layout.GroupLength(group)], nil)
+		groups[group], err = c.EncodeGroup(layout, group, content[layout.GetGroupOffset(group):][:layout.GetGroupLength(group)], nil)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -139,13 +139,13 @@ type Sliver struct {
 	Data  []byte
 }
 
-// DecodeStripe fills content, of length l.StripeLength(stripe), from f+1 primary slivers with distinct indexes.
+// DecodeStripe fills content, of length l.GetStripeLength(stripe), from f+1 primary slivers with distinct indexes.
 func (c *Codec) DecodeStripe(l blob.Layout, stripe int, slivers []Sliver, content []byte) error {
-	if l.Params != c.params || stripe < 0 || stripe >= l.StripeCount() || len(content) != l.StripeLength(stripe) {
+	if l.Params != c.params || stripe < 0 || stripe >= l.GetStripeCount() || len(content) != l.GetStripeLength(stripe) {
 		return fmt.Errorf("stripe %d of length %d is not part of layout %+v under %+v", stripe, len(content), l, c.params)
 	}
-	rowSize := l.PrimarySize(stripe)
-	if err := c.checkSlivers(slivers, l.DecodeThreshold(), rowSize); err != nil {
+	rowSize := l.GetPrimarySize(stripe)
+	if err := c.checkSlivers(slivers, l.GetDecodeThreshold(), rowSize); err != nil {
 		return err
 	}
 	w := c.workspaces.Get().(*workspace)
@@ -182,7 +182,7 @@ func (c *Codec) DecodeStripe(l blob.Layout, stripe int, slivers []Sliver, conten
 }
 
 func (c *Codec) checkGroup(l blob.Layout, group int) error {
-	if l.Params != c.params || group < 0 || group >= l.GroupCount() {
+	if l.Params != c.params || group < 0 || group >= l.GetGroupCount() {
 		return fmt.Errorf("group %d is not part of layout %+v under %+v", group, l, c.params)
 	}
 	return nil

@@ -34,7 +34,7 @@ func newFixture(t require.TestingT, params blob.Params, size int, seed uint64, u
 	_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(f.content)
 	f.metadata, f.groups, err = codec.EncodeBlob(f.content)
 	require.NoError(t, err)
-	f.layout = f.metadata.Layout()
+	f.layout = f.metadata.GetLayout()
 	return f
 }
 
@@ -46,23 +46,23 @@ func (f *fixture) drawIndexes(count int) []int { return f.random.Perm(f.layout.S
 
 func (f *fixture) getSlivers(stripe int, indexes []int) []Sliver {
 	group := f.layout.GetGroup(stripe)
-	first, _ := f.layout.GroupStripes(group)
-	offset := f.layout.RangePrimarySize(first, stripe-first)
+	first, _ := f.layout.GetGroupStripes(group)
+	offset := f.layout.GetRangePrimarySize(first, stripe-first)
 	slivers := make([]Sliver, len(indexes))
 	for i, index := range indexes {
-		slivers[i] = Sliver{index, f.groups[group][index][offset:][:f.layout.PrimarySize(stripe)]}
+		slivers[i] = Sliver{index, f.groups[group][index][offset:][:f.layout.GetPrimarySize(stripe)]}
 	}
 	return slivers
 }
 
 func (f *fixture) checkDecode(t require.TestingT) {
-	for stripe := range f.layout.StripeCount() {
-		length := f.layout.StripeLength(stripe)
+	for stripe := range f.layout.GetStripeCount() {
+		length := f.layout.GetStripeLength(stripe)
 		guard := bytes.Repeat([]byte{0xa5}, 300)
 		buffer := append(bytes.Repeat([]byte{0xa5}, length), guard...)
-		slivers := f.getSlivers(stripe, f.drawIndexes(f.layout.DecodeThreshold()))
+		slivers := f.getSlivers(stripe, f.drawIndexes(f.layout.GetDecodeThreshold()))
 		require.NoError(t, f.codec.DecodeStripe(f.layout, stripe, slivers, buffer[:length]))
-		require.True(t, bytes.Equal(f.content[f.layout.StripeOffset(stripe):][:length], buffer[:length]), "stripe %d", stripe)
+		require.True(t, bytes.Equal(f.content[f.layout.GetStripeOffset(stripe):][:length], buffer[:length]), "stripe %d", stripe)
 		require.Equal(t, guard, buffer[length:])
 	}
 }
@@ -71,11 +71,11 @@ func (f *fixture) checkRepair(t require.TestingT) {
 	for group, pairGroups := range f.groups {
 		target := f.random.IntN(f.layout.ShardCount)
 		forSecondary, forPrimary, primaries := map[int][]byte{}, map[int][]byte{}, map[int][]byte{}
-		for i, index := range f.drawIndexes(f.layout.Quorum()) {
+		for i, index := range f.drawIndexes(f.layout.GetQuorum()) {
 			var symbols []byte
 			symbols, forPrimary[index] = f.codec.GetSymbols(f.layout, group, pairGroups[index], target)
-			if i < f.layout.DecodeThreshold() {
-				forSecondary[index], primaries[index] = symbols, pairGroups[index][:f.layout.GroupPrimarySize(group)]
+			if i < f.layout.GetDecodeThreshold() {
+				forSecondary[index], primaries[index] = symbols, pairGroups[index][:f.layout.GetGroupPrimarySize(group)]
 			}
 		}
 		repaired, err := f.codec.RepairPairGroup(f.layout, group, target, forSecondary, forPrimary)
@@ -92,8 +92,8 @@ func TestRoundTripAtSizeBoundaries(t *testing.T) {
 		t.Run(fmt.Sprint("n=", shardCount), func(t *testing.T) {
 			t.Parallel()
 			params := newParams(shardCount, blob.DefaultStripeSize)
-			symbolCount := params.DecodeThreshold() * params.Quorum()
-			for _, boundary := range []int{1, params.Quorum(), symbolCount, 64 * symbolCount, params.StripeSize, params.GroupSize()} {
+			symbolCount := params.GetDecodeThreshold() * params.GetQuorum()
+			for _, boundary := range []int{1, params.GetQuorum(), symbolCount, 64 * symbolCount, params.StripeSize, params.GetGroupSize()} {
 				for size := boundary - 1; size <= boundary+1; size++ {
 					f := newFixture(t, params, size, uint64(size), true)
 					f.checkDecode(t)
@@ -109,7 +109,7 @@ func TestKernelAndLibraryAgree(t *testing.T) {
 		params := newParams(rapid.SampledFrom(testShardCounts).Draw(t, "shardCount"), 1<<rapid.IntRange(10, 18).Draw(t, "stripeBits"))
 		size, seed := rapid.IntRange(0, 3*params.StripeSize).Draw(t, "size"), rapid.Uint64().Draw(t, "seed")
 		kernel, library := newFixture(t, params, size, seed, true), newFixture(t, params, size, seed, false)
-		require.Equal(t, library.metadata.Hash(), kernel.metadata.Hash())
+		require.Equal(t, library.metadata.GetHash(), kernel.metadata.GetHash())
 		for _, f := range []*fixture{kernel, library} {
 			f.checkDecode(t)
 			f.checkRepair(t)
@@ -123,10 +123,10 @@ func TestEncodingIsTheStandardReedSolomonCode(t *testing.T) {
 		f := newFixture(t, newParams(shardCount, blob.DefaultStripeSize), 300_000, 1, true)
 		var primaries, secondaries [][]byte
 		for _, pairGroup := range f.groups[0] {
-			primarySize := f.layout.GroupPrimarySize(0)
+			primarySize := f.layout.GetGroupPrimarySize(0)
 			primaries, secondaries = append(primaries, pairGroup[:primarySize]), append(secondaries, pairGroup[primarySize:])
 		}
-		for systematicCount, slivers := range map[int][][]byte{f.layout.DecodeThreshold(): primaries, f.layout.Quorum(): secondaries} {
+		for systematicCount, slivers := range map[int][][]byte{f.layout.GetDecodeThreshold(): primaries, f.layout.GetQuorum(): secondaries} {
 			encoder, err := reedsolomon.New(systematicCount, shardCount-systematicCount)
 			require.NoError(t, err)
 			isValid, err := encoder.Verify(slivers)
@@ -158,7 +158,7 @@ func TestMalformedInputIsRefused(t *testing.T) {
 	require.Error(t, f.codec.DecodeStripe(f.layout, 0, valid, make([]byte, 999)))
 	_, err := f.codec.EncodeGroup(f.layout, 0, f.content[1:], nil)
 	require.Error(t, err)
-	symbol := make([]byte, f.layout.GroupSymbolSize(0))
+	symbol := make([]byte, f.layout.GetGroupSymbolSize(0))
 	two := map[int][]byte{1: symbol, 2: symbol}
 	_, err = f.codec.RepairPairGroup(f.layout, 0, 0, two, two)
 	require.ErrorContains(t, err, "expected 3")
@@ -188,7 +188,7 @@ func BenchmarkDecodeStripe(b *testing.B) {
 	runBenchmark(b, blob.DefaultStripeSize, func(f *fixture) func() error {
 		patterns, next := make([][]Sliver, 64), 0
 		for i := range patterns {
-			patterns[i] = f.getSlivers(0, f.drawIndexes(f.layout.DecodeThreshold()))
+			patterns[i] = f.getSlivers(0, f.drawIndexes(f.layout.GetDecodeThreshold()))
 		}
 		content := make([]byte, len(f.content))
 		return func() error {
@@ -200,7 +200,7 @@ func BenchmarkDecodeStripe(b *testing.B) {
 
 func BenchmarkEncodeGroup(b *testing.B) {
 	runBenchmark(b, 4<<20, func(f *fixture) func() error {
-		buffer := make([]byte, f.layout.ShardCount*f.layout.PairGroupSize(0))
+		buffer := make([]byte, f.layout.ShardCount*f.layout.GetPairGroupSize(0))
 		return func() error {
 			_, err := f.codec.EncodeGroup(f.layout, 0, f.content, buffer)
 			return err
@@ -210,10 +210,10 @@ func BenchmarkEncodeGroup(b *testing.B) {
 
 // BenchmarkDecodeColdStripe cycles through 500 MB, as a busy gateway does, so neither slivers nor content are cached.
 func BenchmarkDecodeColdStripe(b *testing.B) {
-	f := newFixture(b, blob.DefaultParams(), blob.DefaultStripeSize, 1, true)
+	f := newFixture(b, blob.GetDefaultParams(), blob.DefaultStripeSize, 1, true)
 	patterns, contents := make([][]Sliver, 1000), make([][]byte, 1000)
 	for i := range patterns {
-		patterns[i], contents[i] = f.getSlivers(0, f.drawIndexes(f.layout.DecodeThreshold())), slices.Clone(f.content)
+		patterns[i], contents[i] = f.getSlivers(0, f.drawIndexes(f.layout.GetDecodeThreshold())), slices.Clone(f.content)
 		for j := range patterns[i] {
 			patterns[i][j].Data = slices.Clone(patterns[i][j].Data)
 		}

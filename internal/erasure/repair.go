@@ -11,22 +11,22 @@ import (
 
 // GetSymbols returns what the holder of pairGroup contributes to the repair of the pair at targetIndex, one symbol per
 // stripe each: from its primary for the target's secondary, and from its secondary for the target's primary.
-// It panics unless group and targetIndex are in range and pairGroup has length l.PairGroupSize(group).
+// It panics unless group and targetIndex are in range and pairGroup has length l.GetPairGroupSize(group).
 func (c *Codec) GetSymbols(l blob.Layout, group int, pairGroup []byte, targetIndex int) (forSecondary, forPrimary []byte) {
 	if err := c.checkTarget(l, group, targetIndex); err != nil {
 		panic(err)
 	}
-	if len(pairGroup) != l.PairGroupSize(group) {
-		panic(fmt.Sprintf("pair group %d has %d bytes, expected %d", group, len(pairGroup), l.PairGroupSize(group)))
+	if len(pairGroup) != l.GetPairGroupSize(group) {
+		panic(fmt.Sprintf("pair group %d has %d bytes, expected %d", group, len(pairGroup), l.GetPairGroupSize(group)))
 	}
-	primarySize := l.GroupPrimarySize(group)
-	return c.extendSlivers(l, group, pairGroup[:primarySize], l.Quorum(), targetIndex),
+	primarySize := l.GetGroupPrimarySize(group)
+	return c.extendSlivers(l, group, pairGroup[:primarySize], l.GetQuorum(), targetIndex),
 		c.GetPrimarySymbols(l, group, pairGroup[primarySize:], targetIndex)
 }
 
 // GetPrimarySymbols returns the second result of GetSymbols, which needs only the group's secondary slivers.
 func (c *Codec) GetPrimarySymbols(l blob.Layout, group int, secondaries []byte, targetIndex int) []byte {
-	return c.extendSlivers(l, group, secondaries, l.DecodeThreshold(), targetIndex)
+	return c.extendSlivers(l, group, secondaries, l.GetDecodeThreshold(), targetIndex)
 }
 
 // RepairPairGroup rebuilds the pair group at targetIndex from the results of GetSymbols, keyed by the sliver index of
@@ -35,15 +35,15 @@ func (c *Codec) RepairPairGroup(l blob.Layout, group, targetIndex int, forSecond
 	if err := c.checkTarget(l, group, targetIndex); err != nil {
 		return nil, err
 	}
-	columnSymbols, err := c.selectSlivers(forSecondary, l.DecodeThreshold(), l.GroupSymbolSize(group))
+	columnSymbols, err := c.selectSlivers(forSecondary, l.GetDecodeThreshold(), l.GetGroupSymbolSize(group))
 	if err != nil {
 		return nil, fmt.Errorf("symbols for the secondary: %w", err)
 	}
-	rowSymbols, err := c.selectSlivers(forPrimary, l.Quorum(), l.GroupSymbolSize(group))
+	rowSymbols, err := c.selectSlivers(forPrimary, l.GetQuorum(), l.GetGroupSymbolSize(group))
 	if err != nil {
 		return nil, fmt.Errorf("symbols for the primary: %w", err)
 	}
-	pairGroup, primarySize := make([]byte, l.PairGroupSize(group)), l.GroupPrimarySize(group)
+	pairGroup, primarySize := make([]byte, l.GetPairGroupSize(group)), l.GetGroupPrimarySize(group)
 	c.interpolateSlivers(l, group, rowSymbols, pairGroup[:primarySize])
 	c.interpolateSlivers(l, group, columnSymbols, pairGroup[primarySize:])
 	return pairGroup, nil
@@ -55,15 +55,15 @@ func (c *Codec) RebuildPairGroup(l blob.Layout, group, targetIndex int, primarie
 	if err := c.checkTarget(l, group, targetIndex); err != nil {
 		return nil, err
 	}
-	pairGroup, primarySize := make([]byte, l.PairGroupSize(group)), l.GroupPrimarySize(group)
-	rows, err := c.selectSlivers(primaries, l.DecodeThreshold(), primarySize)
+	pairGroup, primarySize := make([]byte, l.GetPairGroupSize(group)), l.GetGroupPrimarySize(group)
+	rows, err := c.selectSlivers(primaries, l.GetDecodeThreshold(), primarySize)
 	if err != nil {
 		return nil, fmt.Errorf("primary slivers: %w", err)
 	}
 	sources, inputs, columnSymbols := make([]int, len(rows)), make([][]byte, len(rows)), make([]Sliver, len(rows))
 	for i, row := range rows {
 		sources[i], inputs[i] = row.Index, row.Data
-		columnSymbols[i] = Sliver{row.Index, c.extendSlivers(l, group, row.Data, l.Quorum(), targetIndex)}
+		columnSymbols[i] = Sliver{row.Index, c.extendSlivers(l, group, row.Data, l.GetQuorum(), targetIndex)}
 	}
 	c.newTransform(sources, []int{targetIndex}).apply(inputs, [][]byte{pairGroup[:primarySize]})
 	c.interpolateSlivers(l, group, columnSymbols, pairGroup[primarySize:])
@@ -73,7 +73,7 @@ func (c *Codec) RebuildPairGroup(l blob.Layout, group, targetIndex int, primarie
 // extendSlivers evaluates each of a group's slivers, which have symbolCount symbols, at targetIndex.
 func (c *Codec) extendSlivers(l blob.Layout, group int, slivers []byte, symbolCount, targetIndex int) []byte {
 	extension := c.getExtension(symbolCount, targetIndex)
-	symbols, inputs := make([]byte, l.GroupSymbolSize(group)), make([][]byte, symbolCount)
+	symbols, inputs := make([]byte, l.GetGroupSymbolSize(group)), make([][]byte, symbolCount)
 	for offset, symbolSize := range iterateSymbols(l, group) {
 		splitSymbols(inputs, slivers[offset*symbolCount:], symbolSize)
 		extension.apply(inputs, [][]byte{symbols[offset:][:symbolSize]})
@@ -120,9 +120,9 @@ func (c *Codec) interpolateSlivers(l blob.Layout, group int, known []Sliver, sli
 // iterateSymbols yields, for each stripe of the group, the sum of the earlier symbol sizes and its own symbol size.
 func iterateSymbols(l blob.Layout, group int) iter.Seq2[int, int] {
 	return func(yield func(offset, symbolSize int) bool) {
-		first, count := l.GroupStripes(group)
+		first, count := l.GetGroupStripes(group)
 		for i := range count {
-			if !yield(i*l.SymbolSize(first), l.SymbolSize(first+i)) {
+			if !yield(i*l.GetSymbolSize(first), l.GetSymbolSize(first+i)) {
 				return
 			}
 		}

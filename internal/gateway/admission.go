@@ -98,22 +98,22 @@ func (a *admission) isOverloaded(now time.Time) bool {
 	return now.Sub(a.refusalTime) < overloadDuration
 }
 
-func (a *admission) enqueue(t *ticket, now time.Time) {
+func (a *admission) enqueueTicket(t *ticket, now time.Time) {
 	t.enqueueTime = now
 	t.queueElement = a.queues[t.priority].PushBack(t)
 }
 
-func (a *admission) dequeue(t *ticket) {
+func (a *admission) dequeueTicket(t *ticket) {
 	a.queues[t.priority].Remove(t.queueElement)
 	t.queueElement = nil
 }
 
-// promote raises the priority of t if it is waiting. Its queue timeout starts again.
-func (a *admission) promote(t *ticket, to priority, now time.Time) {
+// promoteTicket raises the priority of t if it is waiting. Its queue timeout starts again.
+func (a *admission) promoteTicket(t *ticket, to priority, now time.Time) {
 	if t.queueElement != nil && to < t.priority {
-		a.dequeue(t)
+		a.dequeueTicket(t)
 		t.priority = to
-		a.enqueue(t, now)
+		a.enqueueTicket(t, now)
 	}
 }
 
@@ -133,7 +133,7 @@ func (a *admission) admitNext(now time.Time) *ticket {
 		if !a.memory.hasRoom(t.cost) || (!isStarted && (a.memory.isCritical() || !a.hasWindowRoom(now))) {
 			return nil
 		}
-		a.dequeue(t)
+		a.dequeueTicket(t)
 		if t.isEstimated {
 			t.cost = min(t.cost, a.meanCost)
 		}
@@ -151,7 +151,7 @@ func (a *admission) admitNext(now time.Time) *ticket {
 }
 
 func (a *admission) hasWindowRoom(now time.Time) bool {
-	a.decay(now)
+	a.decayDeliveredBytes(now)
 	return a.window.Len() < minFetchCount || float64(a.windowBytes) < a.deliveredBytes ||
 		now.Sub(a.admissionTime) >= probeInterval
 }
@@ -165,7 +165,7 @@ func (a *admission) refuseNext(now time.Time) *ticket {
 	for _, level := range []priority{priorityNew, priorityShared} {
 		if element := a.queues[level].Front(); element != nil {
 			if t := element.Value.(*ticket); now.Sub(t.enqueueTime) >= timeout || a.queues[level].Len() > maxQueueLength {
-				a.dequeue(t)
+				a.dequeueTicket(t)
 				a.refusalTime = now
 				return t
 			}
@@ -186,14 +186,14 @@ func (a *admission) setCost(t *ticket, cost int64) {
 	}
 }
 
-// finish ends an admitted ticket whose fetch delivered that many bytes, or 0 if it failed.
-func (a *admission) finish(t *ticket, deliveredBytes int64, now time.Time) {
+// finishTicket ends an admitted ticket whose fetch delivered that many bytes, or 0 if it failed.
+func (a *admission) finishTicket(t *ticket, deliveredBytes int64, now time.Time) {
 	a.memory.usedBytes.Add(-t.cost)
 	a.leaveWindow(t)
 	if t.isStream || deliveredBytes == 0 {
 		return
 	}
-	a.decay(now)
+	a.decayDeliveredBytes(now)
 	a.deliveredBytes += float64(deliveredBytes)
 	a.deliveredByteSeconds += float64(deliveredBytes) * min(now.Sub(t.admissionTime), firstByteTimeout).Seconds()
 	if deliveredBytes <= minFetchCost {
@@ -240,7 +240,7 @@ func (a *admission) leaveWindow(t *ticket) {
 	}
 }
 
-func (a *admission) decay(now time.Time) {
+func (a *admission) decayDeliveredBytes(now time.Time) {
 	factor := math.Exp(-float64(now.Sub(a.decayTime)) / float64(a.baseDelay+targetDelay))
 	a.deliveredBytes, a.deliveredByteSeconds = factor*a.deliveredBytes, factor*a.deliveredByteSeconds
 	a.decayTime = now

@@ -28,7 +28,7 @@ func (h *harness) runLoad(load float64, duration time.Duration) []*testClient {
 		b := h.addBlob(loadBlobSize)
 		client := &testClient{expected: b.content}
 		clients = append(clients, client)
-		waitGroup.Go(func() { client.read(h.t.Context(), h, b.path) })
+		waitGroup.Go(func() { client.readBlob(h.t.Context(), h, b.path) })
 	}
 	waitGroup.Wait()
 	return clients
@@ -81,7 +81,7 @@ func TestLatencyThatIsNotAQueueDoesNotCloseTheWindow(t *testing.T) {
 		secondHalf := clients[len(clients)/2:]
 		require.Equal(t, len(secondHalf), countComplete(secondHalf))
 
-		h.edit(func() { h.latency = time.Millisecond })
+		h.editState(func() { h.latency = time.Millisecond })
 		h.runLoad(0.5, 2*time.Second)
 		require.Less(t, h.gateway.fetcher.admission.baseDelay, 10*time.Millisecond)
 	})
@@ -105,7 +105,7 @@ func TestQuickFetchesDoNotCloseTheWindowToSlowOnes(t *testing.T) {
 func TestPauseLeavesNoLongQueueInOverload(t *testing.T) {
 	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
 		h.latency, h.bytesPerSecond = 2*time.Millisecond, loadCapacity*loadBlobSize
-		time.AfterFunc(time.Second, func() { h.edit(func() { h.linkIdleTime = time.Now().Add(600 * time.Millisecond) }) })
+		time.AfterFunc(time.Second, func() { h.editState(func() { h.linkIdleTime = time.Now().Add(600 * time.Millisecond) }) })
 		clients := h.runLoad(2, 10*time.Second)
 		for _, client := range clients[len(clients)*8/10:] {
 			require.Less(t, client.duration, 2*targetDelay)
@@ -147,7 +147,7 @@ func TestStuckFetchesDoNotKeepHealthyReadsOut(t *testing.T) {
 			for index := range 50 {
 				id := blob.ID{31: byte(index)}
 				copy(id[:], stuckMark)
-				waitGroup.Go(func() { h.get("/v1/blobs/" + id.String()) })
+				waitGroup.Go(func() { h.sendGet("/v1/blobs/" + id.String()) })
 				time.Sleep(100 * time.Millisecond)
 			}
 		})
@@ -161,7 +161,7 @@ func TestRecordWithoutStripesDoesNotPostponeTheRefusal(t *testing.T) {
 	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
 		h.latency, h.bytesPerSecond = 700*time.Millisecond, 1
 		startTime := time.Now()
-		requireError(t, h.get(h.addBlob(loadBlobSize).path), http.StatusServiceUnavailable, "unavailable")
+		requireError(t, h.sendGet(h.addBlob(loadBlobSize).path), http.StatusServiceUnavailable, "unavailable")
 		require.Equal(t, firstByteTimeout, time.Since(startTime))
 	})
 }

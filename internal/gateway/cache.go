@@ -80,8 +80,8 @@ func newCache(capacity int64) *cache {
 
 func (c *cache) getSize() int64 { return c.probation.size + c.copies.size + c.main.size }
 
-// get returns the entry of key, or nil, and counts the use.
-func (c *cache) get(key cacheKey) *cacheEntry {
+// getEntry returns the entry of key, or nil, and counts the use.
+func (c *cache) getEntry(key cacheKey) *cacheEntry {
 	entry := c.entries[key]
 	if entry == nil || entry.queue == &c.ghosts {
 		return nil
@@ -110,7 +110,7 @@ func (c *cache) addStripe(key cacheKey, buffer *stripeBuffer, origin stripeOrigi
 	if ghost := c.entries[key]; ghost != nil && ghost.queue == &c.ghosts {
 		switch isLarge := origin.blobSize > c.capacity/largeBlobDivisor; {
 		case isLarge && origin.isStream:
-			c.remove(ghost)
+			c.removeEntry(ghost)
 		case !isLarge && now.Sub(ghost.insertionTime) < earlyReturnTime:
 			c.extraProbationSize = min(c.extraProbationSize+probationGrowthFactor*float64(ghost.size), maxExtraProbationShare*float64(c.capacity))
 		}
@@ -119,7 +119,7 @@ func (c *cache) addStripe(key cacheKey, buffer *stripeBuffer, origin stripeOrigi
 	if origin.isCopy {
 		queue = &c.copies
 	}
-	if entry := c.insert(key, entryOverhead+buffer.getSize(), queue); entry != nil && entry.buffer == nil {
+	if entry := c.insertEntry(key, entryOverhead+buffer.getSize(), queue); entry != nil && entry.buffer == nil {
 		entry.buffer = buffer.retain()
 		buffer.budget.usedBytes.Add(-buffer.getSize())
 		if origin.isShared {
@@ -129,7 +129,7 @@ func (c *cache) addStripe(key cacheKey, buffer *stripeBuffer, origin stripeOrigi
 }
 
 func (c *cache) addRecord(record validatedRecord) {
-	entry := c.insert(cacheKey{record.ID, recordIndex}, entryOverhead, &c.probation)
+	entry := c.insertEntry(cacheKey{record.ID, recordIndex}, entryOverhead, &c.probation)
 	if entry != nil && (entry.record == nil || !record.validationTime.Before(entry.record.validationTime)) {
 		entry.record = &record
 	}
@@ -137,12 +137,12 @@ func (c *cache) addRecord(record validatedRecord) {
 
 func (c *cache) removeRecord(id blob.ID) {
 	if entry := c.entries[cacheKey{id, recordIndex}]; entry != nil {
-		c.remove(entry)
+		c.removeEntry(entry)
 	}
 }
 
-// insert returns the existing entry of key or an empty new one, or nil if size can never fit.
-func (c *cache) insert(key cacheKey, size int64, queue *cacheQueue) *cacheEntry {
+// insertEntry returns the existing entry of key or an empty new one, or nil if size can never fit.
+func (c *cache) insertEntry(key cacheKey, size int64, queue *cacheQueue) *cacheEntry {
 	if size > c.capacity {
 		return nil
 	}
@@ -150,7 +150,7 @@ func (c *cache) insert(key cacheKey, size int64, queue *cacheQueue) *cacheEntry 
 		if entry.queue != &c.ghosts {
 			return entry
 		}
-		c.remove(entry)
+		c.removeEntry(entry)
 		queue = &c.main
 	}
 	for c.getSize()+size > c.capacity {
@@ -179,7 +179,7 @@ func (c *cache) advanceEviction() {
 	queue := c.selectEvictionQueue()
 	switch entry := queue.getOldest(); {
 	case queue == &c.copies && entry.frequency < copyPromotionFrequency:
-		c.remove(entry)
+		c.removeEntry(entry)
 	case entry.frequency > 0:
 		entry.frequency--
 		entry.moveTo(&c.main)
@@ -187,14 +187,14 @@ func (c *cache) advanceEviction() {
 		entry.dropValue()
 		entry.moveTo(&c.ghosts)
 		for c.ghosts.size > c.capacity {
-			c.remove(c.ghosts.getOldest())
+			c.removeEntry(c.ghosts.getOldest())
 		}
 	default:
-		c.remove(entry)
+		c.removeEntry(entry)
 	}
 }
 
-func (c *cache) remove(entry *cacheEntry) {
+func (c *cache) removeEntry(entry *cacheEntry) {
 	entry.dropValue()
 	entry.moveTo(nil)
 	delete(c.entries, entry.key)

@@ -31,7 +31,7 @@ func runWithFullCache(t *testing.T, test func(c *cache, addStripes func(first, e
 
 func countCachedStripes(c *cache, first, end int) (count int) {
 	for index := first; index < end; index++ {
-		if c.get(cacheKey{stripe: index}) != nil {
+		if c.getEntry(cacheKey{stripe: index}) != nil {
 			count++
 		}
 	}

@@ -61,7 +61,7 @@ func (f *fetch) getRun() stripeRun { return stripeRun{f.request.FirstStripe, f.r
 // getCost returns the content length of the fetch for a blob of the given size.
 func (f *fetch) getCost(blobSize int64) int64 {
 	layout, run := blob.Layout{Params: f.params, Size: blobSize}, f.getRun()
-	return max(min(layout.StripeOffset(run.getEnd()), blobSize)-layout.StripeOffset(run.first), minFetchCost)
+	return max(min(layout.GetStripeOffset(run.getEnd()), blobSize)-layout.GetStripeOffset(run.first), minFetchCost)
 }
 
 func (f *fetch) recordProgress() { f.progressTime.Store(int64(time.Since(f.fetcher.creationTime))) }
@@ -86,7 +86,7 @@ func (f *fetch) setRecord(record validatedRecord) {
 	f.record, f.isSizeKnown = record, true
 	close(f.hasRecord)
 	s.admission.setCost(&f.ticket, f.getCost(record.Size))
-	s.dispatch(time.Now())
+	s.dispatchFetches(time.Now())
 }
 
 // OnStripe implements download.Sink.
@@ -97,8 +97,8 @@ func (f *fetch) OnStripe(index int, data []byte, proof *blob.RangeProof) {
 	f.recordProgress()
 }
 
-// dispatch starts and refuses waiting fetches. The caller holds the mutex.
-func (s *fetcher) dispatch(now time.Time) {
+// dispatchFetches starts and refuses waiting fetches. The caller holds the mutex.
+func (s *fetcher) dispatchFetches(now time.Time) {
 	for t := s.admission.admitNext(now); t != nil; t = s.admission.admitNext(now) {
 		s.startFetch(t.fetch, now)
 	}
@@ -110,7 +110,7 @@ func (s *fetcher) dispatch(now time.Time) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			s.dispatchTimer = nil
-			s.dispatch(time.Now())
+			s.dispatchFetches(time.Now())
 		})
 	}
 }
@@ -118,7 +118,7 @@ func (s *fetcher) dispatch(now time.Time) {
 func (s *fetcher) startFetch(f *fetch, now time.Time) {
 	f.sequence = s.sequence.Add(1)
 	if s.ctx.Err() != nil {
-		s.admission.finish(&f.ticket, 0, now)
+		s.admission.finishTicket(&f.ticket, 0, now)
 		s.completeFetch(f, errDraining, now)
 		return
 	}
@@ -168,7 +168,7 @@ func (s *fetcher) finishFetch(f *fetch, err error) {
 		deliveredBytes = minFetchCost
 		s.cache.removeRecord(f.request.ID)
 	}
-	s.admission.finish(&f.ticket, deliveredBytes, now)
+	s.admission.finishTicket(&f.ticket, deliveredBytes, now)
 	origin := stripeOrigin{isShared: f.isShared, isCopy: f.isFilled, isStream: f.ticket.isStream, blobSize: f.record.Size}
 	for offset, received := range f.received {
 		if received.data == nil || err != nil {
@@ -181,7 +181,7 @@ func (s *fetcher) finishFetch(f *fetch, err error) {
 	}
 	f.received = nil
 	s.completeFetch(f, err, now)
-	s.dispatch(now)
+	s.dispatchFetches(now)
 }
 
 // completeFetch wakes the subscribers of f. A failure is never kept for later reads.
@@ -189,10 +189,10 @@ func (s *fetcher) completeFetch(f *fetch, err error, now time.Time) {
 	f.err, f.finishTime = err, now
 	close(f.done)
 	if err != nil {
-		s.detach(f)
+		s.detachFetch(f)
 	}
 	if f.subscriptionCount == 0 {
-		s.discard(f)
+		s.discardFetch(f)
 	} else if err != nil || s.memory.isLow() {
 		s.stopLingering(f)
 	}

@@ -84,8 +84,8 @@ func (s *fetcher) close() {
 	s.waitGroup.Wait()
 }
 
-// invalidate makes later reads of id ask the nodes for its record, which this gateway has changed.
-func (s *fetcher) invalidate(id blob.ID) {
+// invalidateRecord makes later reads of id ask the nodes for its record, which this gateway has changed.
+func (s *fetcher) invalidateRecord(id blob.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.cache.removeRecord(id)
@@ -102,7 +102,7 @@ func (s *fetcher) invalidate(id blob.ID) {
 func (s *fetcher) getCachedRecord(d *demand) (record *validatedRecord, isValid bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entry := s.cache.get(cacheKey{d.id, recordIndex})
+	entry := s.cache.getEntry(cacheKey{d.id, recordIndex})
 	if entry == nil {
 		return nil, false
 	}
@@ -111,8 +111,8 @@ func (s *fetcher) getCachedRecord(d *demand) (record *validatedRecord, isValid b
 	age := now.Sub(record.validationTime)
 	isValid = age < maxRecordAge && !record.IsExpired(s.now())
 	if isValid && age >= revalidationAge && s.findFetch(d, recordIndex, now) == nil {
-		s.linger(s.createFetch(&demand{id: d.id, params: d.params, class: rpc.ClassRead, priority: priorityStarted}, stripeRun{}, now))
-		s.dispatch(now)
+		s.startLingering(s.createFetch(&demand{id: d.id, params: d.params, class: rpc.ClassRead, priority: priorityStarted}, stripeRun{}, now))
+		s.dispatchFetches(now)
 	}
 	return record, isValid
 }
@@ -124,30 +124,30 @@ func (s *fetcher) subscribeRecord(d *demand) stripeHandle {
 	now := time.Now()
 	f := s.findFetch(d, recordIndex, now)
 	if f != nil {
-		s.join(f, d, now)
+		s.joinFetch(f, d, now)
 	} else {
 		f = s.createFetch(d, stripeRun{}, now)
 	}
 	f.subscriptionCount++
-	s.dispatch(now)
+	s.dispatchFetches(now)
 	return stripeHandle{index: recordIndex, fetch: f}
 }
 
-// subscribe appends handles for the stripes of run, up to the end of the first fetch that it has
+// subscribeStripes appends handles for the stripes of run, up to the end of the first fetch that it has
 // to create, or to the end of the blob if a fetch has revealed that.
-func (s *fetcher) subscribe(d *demand, run stripeRun, handles []stripeHandle) []stripeHandle {
+func (s *fetcher) subscribeStripes(d *demand, run stripeRun, handles []stripeHandle) []stripeHandle {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now, end := time.Now(), run.getEnd()
 	for _, f := range s.fetches[d.id] {
 		if f.isSizeKnown {
-			end = min(end, blob.Layout{Params: d.params, Size: f.record.Size}.StripeCount())
+			end = min(end, blob.Layout{Params: d.params, Size: f.record.Size}.GetStripeCount())
 		}
 	}
 	missing := stripeRun{first: run.first}
 	var joined *fetch
 	for index := run.first; index < end; index++ {
-		entry := s.cache.get(cacheKey{d.id, index})
+		entry := s.cache.getEntry(cacheKey{d.id, index})
 		var f *fetch
 		if entry == nil {
 			f = s.findFetch(d, index, now)
@@ -166,7 +166,7 @@ func (s *fetcher) subscribe(d *demand, run stripeRun, handles []stripeHandle) []
 		}
 		if f != joined {
 			joined = f
-			s.join(f, d, now)
+			s.joinFetch(f, d, now)
 		}
 		f.subscriptionCount++
 		handles = append(handles, stripeHandle{index: index, fetch: f})
@@ -182,7 +182,7 @@ func (s *fetcher) subscribe(d *demand, run stripeRun, handles []stripeHandle) []
 		}
 	}
 	if missing.count > 0 || joined != nil {
-		s.dispatch(now)
+		s.dispatchFetches(now)
 	}
 	return handles
 }
@@ -210,13 +210,13 @@ func (s *fetcher) findFetch(d *demand, index int, now time.Time) *fetch {
 	return nil
 }
 
-func (s *fetcher) join(f *fetch, d *demand, now time.Time) {
+func (s *fetcher) joinFetch(f *fetch, d *demand, now time.Time) {
 	f.isShared = true
-	s.admission.promote(&f.ticket, min(d.priority, priorityShared), now)
+	s.admission.promoteTicket(&f.ticket, min(d.priority, priorityShared), now)
 	s.metrics.joins.Inc()
 }
 
-// createFetch queues a fetch that has no subscription yet. The caller then calls dispatch.
+// createFetch queues a fetch that has no subscription yet. The caller then calls dispatchFetches.
 func (s *fetcher) createFetch(d *demand, run stripeRun, now time.Time) *fetch {
 	f := &fetch{
 		fetcher: s, params: d.params, hasRecord: make(chan struct{}), done: make(chan struct{}),
@@ -232,6 +232,6 @@ func (s *fetcher) createFetch(d *demand, run stripeRun, now time.Time) *fetch {
 		f.home = s.homes.selectHome(d.id, run.first, now)
 	}
 	s.fetches[d.id] = append(s.fetches[d.id], f)
-	s.admission.enqueue(&f.ticket, now)
+	s.admission.enqueueTicket(&f.ticket, now)
 	return f
 }

@@ -21,10 +21,10 @@ func TestConcurrentReadsShareEachStripe(t *testing.T) {
 		var waitGroup sync.WaitGroup
 		for index := range clients {
 			clients[index].expected = b.content
-			waitGroup.Go(func() { clients[index].read(t.Context(), h, b.path) })
+			waitGroup.Go(func() { clients[index].readBlob(t.Context(), h, b.path) })
 		}
 		time.Sleep(time.Millisecond)
-		require.Equal(t, http.StatusPartialContent, h.get(b.path, "Range", "bytes=300000-900000").Code)
+		require.Equal(t, http.StatusPartialContent, h.sendGet(b.path, "Range", "bytes=300000-900000").Code)
 		waitGroup.Wait()
 		for index := range clients {
 			require.True(t, clients[index].isComplete())
@@ -42,7 +42,7 @@ func TestRetriesCostTheNodesOneRead(t *testing.T) {
 		for range 26 {
 			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 			client := &testClient{expected: b.content}
-			client.read(ctx, h, b.path)
+			client.readBlob(ctx, h, b.path)
 			cancel()
 			require.Equal(t, statusClientClosed, client.status)
 		}
@@ -56,7 +56,7 @@ func TestReadWithoutProgressIsRefusedAndItsFetchEnds(t *testing.T) {
 	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
 		h.latency = time.Hour
 		startTime := time.Now()
-		requireError(t, h.get(h.addBlob(1).path), 503, "unavailable")
+		requireError(t, h.sendGet(h.addBlob(1).path), 503, "unavailable")
 		require.Equal(t, firstByteTimeout, time.Since(startTime))
 	})
 }
@@ -69,12 +69,12 @@ func TestJoinedFetchCannotHideABlobThatWasJustCertified(t *testing.T) {
 			record := h.records[b.id]
 			delete(h.records, b.id)
 			var waitGroup sync.WaitGroup
-			waitGroup.Go(func() { h.get(b.path) })
-			waitGroup.Go(func() { h.send(http.MethodHead, b.path, nil) })
+			waitGroup.Go(func() { h.sendGet(b.path) })
+			waitGroup.Go(func() { h.sendRequest(http.MethodHead, b.path, nil) })
 			time.Sleep(50 * time.Millisecond)
-			h.edit(func() { h.records[b.id] = record }) // as if through another gateway
+			h.editState(func() { h.records[b.id] = record }) // as if through another gateway
 			var headStatus int
-			waitGroup.Go(func() { headStatus = h.send(http.MethodHead, b.path, nil).Code })
+			waitGroup.Go(func() { headStatus = h.sendRequest(http.MethodHead, b.path, nil).Code })
 			h.requireRead(b)
 			waitGroup.Wait()
 			require.Equal(t, http.StatusOK, headStatus)
@@ -88,7 +88,7 @@ func TestPollersOfAnAbsentBlobShareLookups(t *testing.T) {
 		statuses := make([]int, 200)
 		var waitGroup sync.WaitGroup
 		for index := range statuses {
-			waitGroup.Go(func() { statuses[index] = h.get("/v1/blobs/" + blob.ID{}.String()).Code })
+			waitGroup.Go(func() { statuses[index] = h.sendGet("/v1/blobs/" + blob.ID{}.String()).Code })
 			time.Sleep(1001 * time.Microsecond)
 		}
 		waitGroup.Wait()
@@ -114,12 +114,12 @@ func TestCacheHonoursDeletionsAndBlocksFromElsewhere(t *testing.T) {
 		require.Equal(t, "HIT", h.requireRead(idle))
 		require.Equal(t, 2<<20, h.getFetchedBytes())
 
-		h.edit(func() { h.blocked[idle.id] = true })
-		requireError(t, h.get(idle.path), 451, "blocked")
+		h.editState(func() { h.blocked[idle.id] = true })
+		requireError(t, h.sendGet(idle.path), 451, "blocked")
 		_, err := h.Delete(t.Context(), hot.id)
 		require.NoError(t, err)
 		time.Sleep(maxRecordAge)
-		requireError(t, h.get(hot.path), 404, "not_found")
+		requireError(t, h.sendGet(hot.path), 404, "not_found")
 	})
 }
 
@@ -127,13 +127,13 @@ func TestUncheckedRecordIsNotServedFromTheCache(t *testing.T) {
 	runInBubble(t, Config{CacheBytes: 1 << 20}, func(t *testing.T, h *harness) {
 		b := h.addBlob(100)
 		h.requireRead(b)
-		h.edit(func() {
+		h.editState(func() {
 			h.beforeFetch = func(context.Context, download.Request) error { return download.ErrUnavailable }
 		})
 		time.Sleep(maxRecordAge - time.Second)
 		h.requireRead(b)
 		time.Sleep(time.Second)
-		requireError(t, h.get(b.path), 503, "unavailable")
+		requireError(t, h.sendGet(b.path), 503, "unavailable")
 	})
 }
 
@@ -150,11 +150,11 @@ func TestFetchThatRacesADeletionIsNotCached(t *testing.T) {
 	runInBubble(t, Config{CacheBytes: 1 << 20}, func(t *testing.T, h *harness) {
 		h.latency = 100 * time.Millisecond
 		b := h.addBlob(100)
-		go h.get(b.path)
+		go h.sendGet(b.path)
 		time.Sleep(50 * time.Millisecond)
 		require.Equal(t, 204, h.sendAuthorized(http.MethodDelete, b.path, nil).Code)
 		time.Sleep(time.Second)
-		requireError(t, h.get(b.path), 404, "not_found")
+		requireError(t, h.sendGet(b.path), 404, "not_found")
 	})
 }
 

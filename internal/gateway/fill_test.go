@@ -81,8 +81,8 @@ func (g *fillGroup) addRemoteBlob(size int) testBlob {
 		}
 		metadata, _, err := encoder.EncodeBlob(content)
 		require.NoError(g.t, err)
-		g.edit(func() {
-			g.records[id] = g.keys.SignRecord(blob.Record{ID: id, Size: int64(size), MetadataHash: metadata.Hash(), ExpiresAt: blob.NoExpiry})
+		g.editState(func() {
+			g.records[id] = g.keys.SignRecord(blob.Record{ID: id, Size: int64(size), MetadataHash: metadata.GetHash(), ExpiresAt: blob.NoExpiry})
 			g.content[id], g.metadata[id] = content, metadata
 		})
 		return testBlob{id: id, path: "/v1/blobs/" + id.String(), content: content}
@@ -109,9 +109,9 @@ func TestRangesAreFilledFromStripesOfOtherFetches(t *testing.T) {
 	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
 		b := g.addRemoteBlob(6 << 20)
 		g.members[1].requireRead(b)
-		response := g.members[0].get(b.path, "Range", "bytes=3500000-5000000")
+		response := g.members[0].sendGet(b.path, "Range", "bytes=3500000-5000000")
 		require.Equal(t, b.content[3500000:5000001], response.Body.Bytes())
-		require.Equal(t, http.StatusRequestedRangeNotSatisfiable, g.members[0].get(g.addRemoteBlob(10).path, "Range", "bytes=3500000-").Code)
+		require.Equal(t, http.StatusRequestedRangeNotSatisfiable, g.members[0].sendGet(g.addRemoteBlob(10).path, "Range", "bytes=3500000-").Code)
 		require.Equal(t, len(b.content), g.getFetchedBytes())
 	})
 }
@@ -234,7 +234,7 @@ func TestGatewayReadsItsOwnDeletion(t *testing.T) {
 		g.members[0].requireRead(b)
 		require.Equal(t, http.StatusNoContent, g.members[0].sendAuthorized(http.MethodDelete, b.path, nil).Code)
 		for range 30 {
-			requireError(t, g.members[0].get(b.path), http.StatusNotFound, "not_found")
+			requireError(t, g.members[0].sendGet(b.path), http.StatusNotFound, "not_found")
 			time.Sleep(time.Second)
 		}
 	})
@@ -249,7 +249,7 @@ func TestFillDoesNotRenewADeletionCheck(t *testing.T) {
 		time.Sleep(revalidationAge - time.Second)
 		g.members[0].requireRead(b)
 		time.Sleep(maxRecordAge - revalidationAge + time.Second)
-		requireError(t, g.members[0].get(b.path), http.StatusNotFound, "not_found")
+		requireError(t, g.members[0].sendGet(b.path), http.StatusNotFound, "not_found")
 	})
 }
 

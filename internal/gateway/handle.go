@@ -12,8 +12,8 @@ type stripeHandle struct {
 	buffer *stripeBuffer
 }
 
-// duplicate returns a further handle on f, to which the caller has a subscription.
-func (s *fetcher) duplicate(f *fetch) stripeHandle {
+// duplicateHandle returns a further handle on f, to which the caller has a subscription.
+func (s *fetcher) duplicateHandle(f *fetch) stripeHandle {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	f.subscriptionCount++
@@ -30,20 +30,20 @@ func (s *fetcher) describeTimeout(f *fetch) error {
 	return errNoProgress
 }
 
-// resolve turns subscriptions to the finished, successful fetch f into references to its buffers.
-func (s *fetcher) resolve(f *fetch, handles []stripeHandle) {
+// resolveHandles turns subscriptions to the finished, successful fetch f into references to its buffers.
+func (s *fetcher) resolveHandles(f *fetch, handles []stripeHandle) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for position := range handles {
 		if handle := &handles[position]; handle.fetch == f {
 			handle.fetch, handle.buffer = nil, f.stripes[handle.index-f.request.FirstStripe].retain()
-			s.unsubscribe(f)
+			s.endSubscription(f)
 		}
 	}
 }
 
-// release ends handles. If isRetryLikely, their admitted fetches continue for lingerDuration.
-func (s *fetcher) release(handles []stripeHandle, isRetryLikely bool) {
+// releaseHandles ends handles. If isRetryLikely, their admitted fetches continue for lingerDuration.
+func (s *fetcher) releaseHandles(handles []stripeHandle, isRetryLikely bool) {
 	isLocked := false
 	for _, handle := range handles {
 		f := handle.fetch
@@ -56,17 +56,17 @@ func (s *fetcher) release(handles []stripeHandle, isRetryLikely bool) {
 			s.mutex.Lock()
 		}
 		if isRetryLikely && f.sequence != 0 && !f.isDetached && !f.ticket.isStream && !s.memory.isLow() {
-			s.linger(f)
+			s.startLingering(f)
 		}
-		s.unsubscribe(f)
+		s.endSubscription(f)
 	}
 	if isLocked {
 		s.mutex.Unlock()
 	}
 }
 
-// linger holds a subscription to f until lingerDuration from now.
-func (s *fetcher) linger(f *fetch) {
+// startLingering holds a subscription to f until lingerDuration from now.
+func (s *fetcher) startLingering(f *fetch) {
 	if f.lingerTimer != nil {
 		f.lingerTimer.Reset(lingerDuration)
 		return
@@ -83,21 +83,21 @@ func (s *fetcher) stopLingering(f *fetch) {
 	if f.lingerTimer != nil {
 		f.lingerTimer.Stop()
 		f.lingerTimer = nil
-		s.unsubscribe(f)
+		s.endSubscription(f)
 	}
 }
 
-func (s *fetcher) unsubscribe(f *fetch) {
+func (s *fetcher) endSubscription(f *fetch) {
 	if f.subscriptionCount--; f.subscriptionCount == 0 {
-		s.discard(f)
+		s.discardFetch(f)
 	}
 }
 
-// discard ends a fetch that has no subscription. A running one is discarded again when it finishes.
-func (s *fetcher) discard(f *fetch) {
-	s.detach(f)
+// discardFetch ends a fetch that has no subscription. A running one is discarded again when it finishes.
+func (s *fetcher) discardFetch(f *fetch) {
+	s.detachFetch(f)
 	if f.ticket.queueElement != nil {
-		s.admission.dequeue(&f.ticket)
+		s.admission.dequeueTicket(&f.ticket)
 	}
 	if f.cancel != nil {
 		f.cancel()
@@ -108,7 +108,7 @@ func (s *fetcher) discard(f *fetch) {
 	f.stripes = nil
 }
 
-func (s *fetcher) detach(f *fetch) {
+func (s *fetcher) detachFetch(f *fetch) {
 	f.isDetached = true
 	id := f.request.ID
 	if s.fetches[id] = slices.DeleteFunc(s.fetches[id], func(other *fetch) bool { return other == f }); len(s.fetches[id]) == 0 {

@@ -50,20 +50,20 @@ type fakeCluster struct {
 	fetchedBytes int
 }
 
-// edit changes or reads the cluster under its lock.
-func (c *fakeCluster) edit(change func()) {
+// editState changes or reads the cluster under its lock.
+func (c *fakeCluster) editState(change func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	change()
 }
 
 func (c *fakeCluster) getCallCount() (count int) {
-	c.edit(func() { count = c.callCount })
+	c.editState(func() { count = c.callCount })
 	return count
 }
 
 func (c *fakeCluster) getFetchedBytes() (size int) {
-	c.edit(func() { size = c.fetchedBytes })
+	c.editState(func() { size = c.fetchedBytes })
 	return size
 }
 
@@ -86,14 +86,14 @@ func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink 
 	}
 	layout := blob.Layout{Params: c.keys.Params, Size: record.Size}
 	var arrivalTimes []time.Time
-	c.edit(func() {
-		for index := request.FirstStripe; index < min(request.FirstStripe+request.StripeCount, layout.StripeCount()); index++ {
-			c.fetchedBytes += layout.StripeLength(index)
+	c.editState(func() {
+		for index := request.FirstStripe; index < min(request.FirstStripe+request.StripeCount, layout.GetStripeCount()); index++ {
+			c.fetchedBytes += layout.GetStripeLength(index)
 			if c.linkIdleTime.Before(time.Now()) {
 				c.linkIdleTime = time.Now()
 			}
 			if c.bytesPerSecond > 0 {
-				c.linkIdleTime = c.linkIdleTime.Add(time.Duration(float64(layout.StripeLength(index)) / c.bytesPerSecond * 1e9))
+				c.linkIdleTime = c.linkIdleTime.Add(time.Duration(float64(layout.GetStripeLength(index)) / c.bytesPerSecond * 1e9))
 			}
 			arrivalTimes = append(arrivalTimes, c.linkIdleTime)
 		}
@@ -108,8 +108,8 @@ func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink 
 			return ctx.Err()
 		}
 		index := request.FirstStripe + offset
-		data := bufferpool.Get(layout.StripeLength(index))
-		copy(data, content[layout.StripeOffset(index):])
+		data := bufferpool.Get(layout.GetStripeLength(index))
+		copy(data, content[layout.GetStripeOffset(index):])
 		sink.OnStripe(index, data, proof)
 	}
 	return nil
@@ -145,11 +145,11 @@ func (c *fakeCluster) Put(_ context.Context, request upload.PutRequest) (*commit
 	if err := request.CheckID(record.ID); err != nil {
 		return nil, err
 	}
-	c.edit(func() { c.records[record.ID], c.content[record.ID] = record, content })
+	c.editState(func() { c.records[record.ID], c.content[record.ID] = record, content })
 	return c.keys.Certify(c.keys.SignRecord(record)), nil
 }
 
-func (c *fakeCluster) commit(id blob.ID, change func(*blob.Record)) (*committee.Certificate, error) {
+func (c *fakeCluster) commitRecord(id blob.ID, change func(*blob.Record)) (*committee.Certificate, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	record, isStored := c.records[id]
@@ -162,19 +162,19 @@ func (c *fakeCluster) commit(id blob.ID, change func(*blob.Record)) (*committee.
 }
 
 func (c *fakeCluster) Extend(_ context.Context, id blob.ID, ttl time.Duration) (*committee.Certificate, error) {
-	return c.commit(id, func(record *blob.Record) { record.ExpiresAt = getExpiry(ttl) })
+	return c.commitRecord(id, func(record *blob.Record) { record.ExpiresAt = getExpiry(ttl) })
 }
 
 func (c *fakeCluster) Certify(_ context.Context, id blob.ID) (*committee.Certificate, error) {
-	return c.commit(id, func(*blob.Record) {})
+	return c.commitRecord(id, func(*blob.Record) {})
 }
 
 func (c *fakeCluster) Delete(_ context.Context, id blob.ID) (*committee.Certificate, error) {
-	return c.commit(id, func(record *blob.Record) { record.Generation |= 1 })
+	return c.commitRecord(id, func(record *blob.Record) { record.Generation |= 1 })
 }
 
 func (c *fakeCluster) IsBlocked(id blob.ID) (isBlocked bool) {
-	c.edit(func() { isBlocked = c.blocked[id] })
+	c.editState(func() { isBlocked = c.blocked[id] })
 	return isBlocked
 }
 
@@ -269,25 +269,25 @@ func newRequest(ctx context.Context, method, path string, body []byte, headers .
 	return request
 }
 
-func (h *harness) send(method, path string, body []byte, headers ...string) *httptest.ResponseRecorder {
+func (h *harness) sendRequest(method, path string, body []byte, headers ...string) *httptest.ResponseRecorder {
 	request, response := newRequest(h.t.Context(), method, path, body, headers...), httptest.NewRecorder()
 	h.gateway.ServeHTTP(response, request)
 	requireDocumented(h.t, request, response)
 	return response
 }
 
-func (h *harness) get(path string, headers ...string) *httptest.ResponseRecorder {
-	return h.send(http.MethodGet, path, nil, headers...)
+func (h *harness) sendGet(path string, headers ...string) *httptest.ResponseRecorder {
+	return h.sendRequest(http.MethodGet, path, nil, headers...)
 }
 
 func (h *harness) sendAuthorized(method, path string, body []byte) *httptest.ResponseRecorder {
-	return h.send(method, path, body, "Authorization", "Bearer "+testToken)
+	return h.sendRequest(method, path, body, "Authorization", "Bearer "+testToken)
 }
 
 // requireRead reads b whole and returns its X-Cache header.
 func (h *harness) requireRead(b testBlob) string {
 	client := &testClient{expected: b.content}
-	client.read(h.t.Context(), h, b.path)
+	client.readBlob(h.t.Context(), h, b.path)
 	require.True(h.t, client.isComplete(), "status %d, %d bytes", client.status, client.receivedCount)
 	return client.header.Get("X-Cache")
 }
@@ -323,7 +323,7 @@ type testClient struct {
 	deadlineTimer *time.Timer
 }
 
-func (c *testClient) read(ctx context.Context, h *harness, path string) {
+func (c *testClient) readBlob(ctx context.Context, h *harness, path string) {
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithCancel(ctx)
 	c.header, c.deadlineTimer = http.Header{}, time.AfterFunc(time.Hour, cancel)

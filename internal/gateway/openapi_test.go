@@ -47,7 +47,7 @@ func TestSpecificationListsExactlyTheRoutes(t *testing.T) {
 	for pattern, path := range specification.Paths.Map() {
 		for method, operation := range path.Operations() {
 			documented = append(documented, method+" "+pattern)
-			needsToken := h.send(method, fillPath(pattern), nil).Code == http.StatusUnauthorized
+			needsToken := h.sendRequest(method, fillPath(pattern), nil).Code == http.StatusUnauthorized
 			require.Equal(t, operation.Security != nil, needsToken, "%s %s", method, pattern)
 		}
 	}

@@ -34,7 +34,7 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 
 	reader := g.newBlobReader(r.Context(), w, id, c.Params, w.startTime)
 	defer reader.close()
-	record, err := reader.open(conditions.specs, hasBody)
+	record, err := reader.openBlob(conditions.specs, hasBody)
 	ranges, isPartial := resolveRanges(conditions.specs, record.Size)
 	switch {
 	case err != nil:

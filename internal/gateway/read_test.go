@@ -23,7 +23,7 @@ func TestReadSendsHeadersAndContentAtEverySizeBoundary(t *testing.T) {
 		for _, size := range []int{0, 1, testStripeSize, testStripeSize + 1, maxFetchSize, maxFetchSize + 1, maxBufferedSize, maxBufferedSize + 1} {
 			b := h.addBlob(size)
 			require.Equal(t, "MISS", h.requireRead(b))
-			response := h.send(http.MethodHead, "/v1/blobs/"+strings.ToUpper(b.id.String())+"/name.html", nil, "Range", "bytes=0-0")
+			response := h.sendRequest(http.MethodHead, "/v1/blobs/"+strings.ToUpper(b.id.String())+"/name.html", nil, "Range", "bytes=0-0")
 			require.Equal(t, http.StatusOK, response.Code)
 			require.Zero(t, response.Body.Len())
 			for name, expected := range map[string]string{
@@ -73,7 +73,7 @@ func TestRangeAndConditionalHeaders(t *testing.T) {
 		{[]string{"If-Match", "W/" + tag}, 412, 0, 0},
 	} {
 		t.Run(fmt.Sprintf("%.60s", strings.Join(test.headers, " ")), func(t *testing.T) {
-			response := h.get(b.path, test.headers...)
+			response := h.sendGet(b.path, test.headers...)
 			require.Equal(t, test.status, response.Code)
 			switch contentRange := response.Header().Get("Content-Range"); test.status {
 			case http.StatusRequestedRangeNotSatisfiable:
@@ -90,11 +90,11 @@ func TestRangeAndConditionalHeaders(t *testing.T) {
 			default:
 				require.True(t, bytes.Equal(b.content[test.first:test.last+1], response.Body.Bytes()))
 			}
-			requireError(t, h.get("/v1/blobs/"+blob.ID{}.String(), test.headers...), http.StatusNotFound, "not_found")
+			requireError(t, h.sendGet("/v1/blobs/"+blob.ID{}.String(), test.headers...), http.StatusNotFound, "not_found")
 		})
 	}
 	// An edge that slices sends a range for every blob.
-	require.Equal(t, http.StatusOK, h.get(h.addBlob(0).path, "Range", "bytes=0-1048575").Code)
+	require.Equal(t, http.StatusOK, h.sendGet(h.addBlob(0).path, "Range", "bytes=0-1048575").Code)
 }
 
 func TestRandomRangesMatchTheContentWithAPartlyFilledCache(t *testing.T) {
@@ -108,7 +108,7 @@ func TestRandomRangesMatchTheContentWithAPartlyFilledCache(t *testing.T) {
 			length := min(rapid.Int64Range(1, 6<<20).Draw(t, "length"), int64(len(b.content))-first)
 			ranges, specs = append(ranges, byteRange{first, length}), append(specs, fmt.Sprintf("%d-%d", first, first+length-1))
 		}
-		response := h.get(b.path, "Range", "bytes="+strings.Join(specs, ", "))
+		response := h.sendGet(b.path, "Range", "bytes="+strings.Join(specs, ", "))
 		require.Equal(t, http.StatusPartialContent, response.Code)
 		require.Equal(t, strconv.Itoa(response.Body.Len()), response.Header().Get("Content-Length"))
 		if len(ranges) == 1 {
@@ -135,7 +135,7 @@ func TestRandomRangesMatchTheContentWithAPartlyFilledCache(t *testing.T) {
 func TestSmallReadsTakeOneCallAndOnlyTheirStripes(t *testing.T) {
 	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
 		h.requireRead(h.addBlob(1 << 20))
-		require.Equal(t, http.StatusPartialContent, h.get(h.addBlob(40<<20).path, "Range", "bytes=0-1").Code)
+		require.Equal(t, http.StatusPartialContent, h.sendGet(h.addBlob(40<<20).path, "Range", "bytes=0-1").Code)
 		require.Equal(t, 2, h.getCallCount())
 		require.Equal(t, 1<<20+testStripeSize, h.getFetchedBytes())
 	})
@@ -145,12 +145,12 @@ func TestFreshnessIsBoundedByExpiry(t *testing.T) {
 	runInBubble(t, Config{CacheBytes: 1 << 20}, func(t *testing.T, h *harness) {
 		path := h.sendAuthorized(http.MethodPut, "/v1/blobs?ttl=10s", []byte("text")).Header().Get("Location")
 		time.Sleep(2500 * time.Millisecond)
-		header := h.get(path).Header()
+		header := h.sendGet(path).Header()
 		require.Equal(t, "public, max-age=7, s-maxage=7, immutable", header.Get("Cache-Control"))
 		require.Equal(t, "2000-01-01T00:00:10Z", header.Get("X-Expires-At"))
-		require.Equal(t, "HIT", h.get(path).Header().Get("X-Cache"))
+		require.Equal(t, "HIT", h.sendGet(path).Header().Get("X-Cache"))
 		time.Sleep(7500 * time.Millisecond)
-		requireError(t, h.get(path), http.StatusNotFound, "not_found")
+		requireError(t, h.sendGet(path), http.StatusNotFound, "not_found")
 	})
 }
 

@@ -27,7 +27,7 @@ const (
 // about a blob that was certified in between (invariant I5).
 var errStaleFailure = errors.New("a joined fetch failed")
 
-// blobReader supplies the verified content of one response: open, then writeRange for each range.
+// blobReader supplies the verified content of one response: openBlob, then writeRange for each range.
 type blobReader struct {
 	gateway *Gateway
 	fetcher *fetcher
@@ -36,14 +36,14 @@ type blobReader struct {
 	demand  demand
 	// arrivalSequence is the sequence of the last fetch that began before the read arrived.
 	arrivalSequence uint64
-	// recordHandles holds the fetch that supplies the record, until open returns.
+	// recordHandles holds the fetch that supplies the record, until openBlob returns.
 	recordHandles  []stripeHandle
 	validationTime time.Time
 	isStreamed     bool
 	isMiss         bool
-	isOpen         bool // open has succeeded, so the response has begun
+	isOpen         bool // openBlob has succeeded, so the response has begun
 
-	// mutex guards stream.isWriting and stream.trimTimer. The fields below it belong to trim while
+	// mutex guards stream.isWriting and stream.trimTimer. The fields below it belong to trimReadAhead while
 	// isWriting is set, and to the response's goroutine otherwise.
 	mutex   sync.Mutex
 	handles []stripeHandle // requested and not yet written, in response order
@@ -64,20 +64,20 @@ func (r *blobReader) close() {
 }
 
 func (r *blobReader) releaseHandles(isRetryLikely bool) {
-	r.fetcher.release(r.handles, isRetryLikely)
-	r.fetcher.release(r.recordHandles, isRetryLikely)
+	r.fetcher.releaseHandles(r.handles, isRetryLikely)
+	r.fetcher.releaseHandles(r.recordHandles, isRetryLikely)
 	r.handles, r.recordHandles, r.pending = nil, nil, nil
 }
 
-// open returns the record once the response may start: with all its stripes if it has at most
+// openBlob returns the record once the response may start: with all its stripes if it has at most
 // maxBufferedSize bytes, and otherwise with the first ones.
-func (r *blobReader) open(specs []rangeSpec, hasBody bool) (blob.Record, error) {
-	err := r.prepare(specs, hasBody)
+func (r *blobReader) openBlob(specs []rangeSpec, hasBody bool) (blob.Record, error) {
+	err := r.prepareResponse(specs, hasBody)
 	if errors.Is(err, errStaleFailure) {
 		r.releaseHandles(false)
 		r.demand.minSequence, r.demand.record = r.arrivalSequence+1, nil
 		r.demand.class, r.demand.priority = rpc.ClassRead, priorityNew
-		err = r.prepare(specs, hasBody)
+		err = r.prepareResponse(specs, hasBody)
 	}
 	if err != nil {
 		return blob.Record{}, err
@@ -86,7 +86,7 @@ func (r *blobReader) open(specs []rangeSpec, hasBody bool) (blob.Record, error) 
 	return *r.demand.record, nil
 }
 
-func (r *blobReader) prepare(specs []rangeSpec, hasBody bool) error {
+func (r *blobReader) prepareResponse(specs []rangeSpec, hasBody bool) error {
 	var expected byteRange
 	if hasBody {
 		expected = predictRange(specs)
@@ -138,9 +138,9 @@ func (r *blobReader) waitForStripes() error {
 		}
 	}
 	for f := r.getFirstFetch(); f != nil; f = r.getFirstFetch() {
-		r.fetcher.resolve(f, r.handles)
+		r.fetcher.resolveHandles(f, r.handles)
 	}
-	r.fetcher.release(r.recordHandles, false)
+	r.fetcher.releaseHandles(r.recordHandles, false)
 	r.recordHandles = nil
 	return nil
 }
@@ -155,9 +155,9 @@ func (r *blobReader) obtainRecord(expected stripeRun) error {
 	}
 	expected.count = min(expected.count, r.getMaxFetchCount())
 	if cached != nil {
-		expected.count = min(expected.count, blob.Layout{Params: r.demand.params, Size: cached.Size}.StripeCount()-expected.first)
+		expected.count = min(expected.count, blob.Layout{Params: r.demand.params, Size: cached.Size}.GetStripeCount()-expected.first)
 	}
-	r.handles = r.fetcher.subscribe(&r.demand, expected, nil)
+	r.handles = r.fetcher.subscribeStripes(&r.demand, expected, nil)
 	f := r.getFirstFetch()
 	r.isMiss = f != nil || cached == nil
 	if f == nil {
@@ -168,7 +168,7 @@ func (r *blobReader) obtainRecord(expected stripeRun) error {
 		r.recordHandles = []stripeHandle{r.fetcher.subscribeRecord(&recordDemand)}
 		f = r.recordHandles[0].fetch
 	} else {
-		r.recordHandles = []stripeHandle{r.fetcher.duplicate(f)}
+		r.recordHandles = []stripeHandle{r.fetcher.duplicateHandle(f)}
 	}
 	if err := r.waitFor(f, f.hasRecord); err != nil {
 		return err
@@ -198,7 +198,7 @@ func (r *blobReader) planStripes(runs []stripeRun) {
 		keptCount = min(len(r.handles), r.pending[0].count)
 		r.consumePending(keptCount)
 	}
-	r.fetcher.release(r.handles[keptCount:], false)
+	r.fetcher.releaseHandles(r.handles[keptCount:], false)
 	r.handles = r.handles[:keptCount]
 	r.stream.readAheadCount = unlimitedReadAhead
 }
@@ -225,7 +225,7 @@ func (r *blobReader) requestWhile(isNeeded func() bool) {
 		if previousCount+run.count > r.stream.readAheadCount {
 			return
 		}
-		r.handles = r.fetcher.subscribe(&r.demand, run, r.handles)
+		r.handles = r.fetcher.subscribeStripes(&r.demand, run, r.handles)
 		r.consumePending(len(r.handles) - previousCount)
 	}
 }

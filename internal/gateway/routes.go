@@ -61,20 +61,20 @@ func (g *Gateway) newMux() *http.ServeMux {
 		}}
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			if selected, isAllowed := operations[r.Method]; isAllowed {
-				g.serve(w, r, selected)
+				g.serveOperation(w, r, selected)
 			} else {
-				g.serve(w, r, fallback)
+				g.serveOperation(w, r, fallback)
 			}
 		})
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		g.serve(w, r, operation{"other", func(*responseWriter, *http.Request) error { return errUnknownRoute }})
+		g.serveOperation(w, r, operation{"other", func(*responseWriter, *http.Request) error { return errUnknownRoute }})
 	})
 	return mux
 }
 
-// serve runs an operation, turns its error into a response, and counts the outcome.
-func (g *Gateway) serve(inner http.ResponseWriter, r *http.Request, selected operation) {
+// serveOperation runs an operation, turns its error into a response, and counts the outcome.
+func (g *Gateway) serveOperation(inner http.ResponseWriter, r *http.Request, selected operation) {
 	w := &responseWriter{ResponseWriter: inner, startTime: time.Now()}
 	maps.Copy(w.Header(), commonHeaders)
 	if r.ContentLength != 0 {

@@ -35,7 +35,7 @@ type streamState struct {
 	stalledIntervals int
 }
 
-// writeRange writes the next of the ranges that open has planned.
+// writeRange writes the next of the ranges that openBlob has planned.
 func (r *blobReader) writeRange(part byteRange) error {
 	for part.length > 0 {
 		buffer, err := r.takeStripe()
@@ -67,7 +67,7 @@ func (r *blobReader) setWriting(isWriting bool) {
 	defer r.mutex.Unlock()
 	r.stream.isWriting = isWriting
 	if r.stream.trimTimer == nil {
-		r.stream.trimTimer = time.AfterFunc(trimInterval, r.trim)
+		r.stream.trimTimer = time.AfterFunc(trimInterval, r.trimReadAhead)
 	}
 }
 
@@ -77,7 +77,7 @@ func (r *blobReader) takeStripe() (*stripeBuffer, error) {
 		return nil, err
 	}
 	if r.isStreamed && time.Since(r.validationTime) >= maxRecordAge {
-		if err := r.revalidate(); err != nil {
+		if err := r.revalidateRecord(); err != nil {
 			return nil, err
 		}
 	}
@@ -94,21 +94,21 @@ func (r *blobReader) takeStripe() (*stripeBuffer, error) {
 		if err := r.waitFor(f, f.done); err != nil {
 			return nil, err
 		}
-		r.fetcher.resolve(f, r.handles)
+		r.fetcher.resolveHandles(f, r.handles)
 	}
 	buffer := r.handles[0].buffer
 	r.handles[0], r.handles = stripeHandle{}, r.handles[1:]
 	return buffer, nil
 }
 
-// revalidate ends a long stream of a blob that has been deleted, even if all its stripes are cached.
-func (r *blobReader) revalidate() error {
+// revalidateRecord ends a long stream of a blob that has been deleted, even if all its stripes are cached.
+func (r *blobReader) revalidateRecord() error {
 	if cached, isValid := r.fetcher.getCachedRecord(&r.demand); isValid {
 		r.demand.record, r.validationTime = &cached.Record, cached.validationTime
 		return nil
 	}
 	handles := []stripeHandle{r.fetcher.subscribeRecord(&r.demand)}
-	defer r.fetcher.release(handles, false)
+	defer r.fetcher.releaseHandles(handles, false)
 	f := handles[0].fetch
 	if err := r.waitFor(f, f.done); err != nil {
 		return err
@@ -117,10 +117,10 @@ func (r *blobReader) revalidate() error {
 	return nil
 }
 
-// trim runs every trimInterval. If the response is waiting for its client and memory is low, it
+// trimReadAhead runs every trimInterval. If the response is waiting for its client and memory is low, it
 // drops the stripes that are held for later, which are then fetched again as the client
 // proceeds. So slow clients cannot take the memory that other reads need.
-func (r *blobReader) trim() {
+func (r *blobReader) trimReadAhead() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.stream.trimTimer == nil {
@@ -154,7 +154,7 @@ func (r *blobReader) dropHandles(keptCount int) {
 			r.pending = slices.Insert(r.pending, 0, stripeRun{handle.index, 1})
 		}
 	}
-	r.fetcher.release(r.handles[keptCount:], false)
+	r.fetcher.releaseHandles(r.handles[keptCount:], false)
 	r.handles = slices.Delete(r.handles, keptCount, len(r.handles))
 	r.stream.readAheadCount = max(keptCount, 1)
 }

@@ -21,12 +21,12 @@ func TestReadAheadFollowsTheClient(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		abandoning := &testClient{expected: b.content, writeDelay: 100 * time.Millisecond}
-		abandoning.read(ctx, h, b.path)
+		abandoning.readBlob(ctx, h, b.path)
 		require.LessOrEqual(t, h.getFetchedBytes(), abandoning.receivedCount+maxFetchSize+testStripeSize)
 		require.Zero(t, testutil.ToFloat64(h.gateway.metrics.streamErrors))
 
 		fast := &testClient{expected: b.content}
-		fast.read(t.Context(), h, b.path)
+		fast.readBlob(t.Context(), h, b.path)
 		require.True(t, fast.isComplete())
 		require.LessOrEqual(t, fast.duration, 6*h.latency, "12 fetches overlap")
 	})
@@ -40,7 +40,7 @@ func TestStreamWithoutProgressIsReset(t *testing.T) {
 		}
 		b := h.addBlob(20 << 20)
 		client := &testClient{expected: b.content}
-		client.read(t.Context(), h, b.path)
+		client.readBlob(t.Context(), h, b.path)
 		require.True(t, client.isReset)
 		require.Equal(t, streamTimeout, client.duration)
 		require.EqualValues(t, 1, testutil.ToFloat64(h.gateway.metrics.streamErrors))
@@ -52,12 +52,12 @@ func TestCachedStreamEndsAfterADeletionOrBlock(t *testing.T) {
 		deleted, blocked := h.addBlob(20<<20), h.addBlob(20<<20)
 		for b, takeDown := range map[*testBlob]func(){
 			&deleted: func() { _, _ = h.Delete(t.Context(), deleted.id) },
-			&blocked: func() { h.edit(func() { h.blocked[blocked.id] = true }) },
+			&blocked: func() { h.editState(func() { h.blocked[blocked.id] = true }) },
 		} {
 			h.requireRead(*b)
 			time.AfterFunc(30500*time.Millisecond, takeDown)
 			client := &testClient{expected: b.content, writeDelay: time.Second}
-			client.read(t.Context(), h, b.path)
+			client.readBlob(t.Context(), h, b.path)
 			require.True(t, client.isReset)
 			require.Greater(t, client.duration, 30*time.Second)
 			require.LessOrEqual(t, client.duration, 31*time.Second+maxRecordAge)
@@ -71,7 +71,7 @@ func TestStalledClientTimesOutAndHoldsUpNobody(t *testing.T) {
 		b := h.addBlob(20 << 20)
 		stalled := &testClient{expected: b.content, writeDelay: time.Hour}
 		var waitGroup sync.WaitGroup
-		waitGroup.Go(func() { stalled.read(t.Context(), h, b.path) })
+		waitGroup.Go(func() { stalled.readBlob(t.Context(), h, b.path) })
 		startTime := time.Now()
 		h.requireRead(b)
 		require.Less(t, time.Since(startTime), 100*time.Millisecond)
@@ -90,7 +90,7 @@ func runBesideSmallReads(t *testing.T, h *harness, count, size int, interval, wr
 		b := h.addBlob(size)
 		client := &testClient{expected: b.content, writeDelay: writeDelay}
 		clients = append(clients, client)
-		waitGroup.Go(func() { client.read(t.Context(), h, b.path) })
+		waitGroup.Go(func() { client.readBlob(t.Context(), h, b.path) })
 		time.Sleep(interval)
 		startTime := time.Now()
 		h.requireRead(h.addBlob(1000))

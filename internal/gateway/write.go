@@ -63,7 +63,7 @@ func (g *Gateway) handlePut(w *responseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	g.fetcher.invalidate(certificate.Record.ID)
+	g.fetcher.invalidateRecord(certificate.Record.ID)
 	w.Header().Set("Location", "/v1/blobs/"+certificate.Record.ID.String())
 	writeCertificate(w, http.StatusCreated, certificate)
 	return nil
@@ -85,7 +85,7 @@ func (g *Gateway) handleExtend(w *responseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	g.fetcher.invalidate(id)
+	g.fetcher.invalidateRecord(id)
 	writeCertificate(w, http.StatusOK, certificate)
 	return nil
 }
@@ -109,7 +109,7 @@ func (g *Gateway) handleDelete(w *responseWriter, r *http.Request) error {
 		return err
 	}
 	_, err = g.config.Uploader.Delete(r.Context(), id)
-	g.fetcher.invalidate(id) // A deletion that failed may still take effect.
+	g.fetcher.invalidateRecord(id) // A deletion that failed may still take effect.
 	if err != nil {
 		return err
 	}

@@ -42,17 +42,17 @@ func TestWritesTakeEffectAtOnceOnTheSameGateway(t *testing.T) {
 		content := []byte("content")
 		path := "/v1/blobs/" + blob.ID(blob.Sum(content)).String()
 		requireError(t, h.sendAuthorized(http.MethodPut, path, []byte("other")), 400, "malformed")
-		requireError(t, h.get(path), 404, "not_found")
+		requireError(t, h.sendGet(path), 404, "not_found")
 		stored := decodeBlobResponse(t, h, h.sendAuthorized(http.MethodPut, path+"?ttl=1h", content), 201)
 		require.EqualValues(t, len(content), stored.Size)
 		require.True(t, time.Now().Add(time.Hour).Equal(*stored.ExpiresAt))
-		require.Equal(t, "content", h.get(path).Body.String())
+		require.Equal(t, "content", h.sendGet(path).Body.String())
 
 		require.Nil(t, decodeBlobResponse(t, h, h.sendAuthorized(http.MethodPost, path+"/extend?ttl=none", nil), 200).ExpiresAt)
-		require.Empty(t, h.get(path).Header().Get("X-Expires-At"))
+		require.Empty(t, h.sendGet(path).Header().Get("X-Expires-At"))
 		decodeBlobResponse(t, h, h.sendAuthorized(http.MethodGet, path+"/certificate", nil), 200)
 		require.Equal(t, 204, h.sendAuthorized(http.MethodDelete, path, nil).Code)
-		requireError(t, h.get(path), 404, "not_found")
+		requireError(t, h.sendGet(path), 404, "not_found")
 	})
 }
 
@@ -99,18 +99,18 @@ func TestTokensAndRights(t *testing.T) {
 	b := h.addBlob(1)
 	for _, authorization := range []string{"", "Bearer", "Bearer wrong", "Basic " + testToken, testToken} {
 		for method, path := range map[string]string{"PUT": "/v1/blobs", "POST": b.path + "/extend?ttl=1h", "GET": b.path + "/certificate", "DELETE": b.path} {
-			response := h.send(method, path, nil, "Authorization", authorization)
+			response := h.sendRequest(method, path, nil, "Authorization", authorization)
 			requireError(t, response, 401, "unauthorized")
 			require.Contains(t, response.Header().Get("WWW-Authenticate"), "Bearer")
 		}
 	}
-	require.Equal(t, 201, h.send("PUT", "/v1/blobs", nil, "Authorization", "bearer  "+testToken).Code)
+	require.Equal(t, 201, h.sendRequest("PUT", "/v1/blobs", nil, "Authorization", "bearer  "+testToken).Code)
 	requireError(t, h.sendAuthorized("DELETE", b.path, nil), 403, "forbidden")
 }
 
 func TestPreflightNeedsNoToken(t *testing.T) {
 	h := newHarness(t, Config{})
-	response := h.send("OPTIONS", h.addBlob(1).path, nil, "Origin", "https://site.example", "Access-Control-Request-Method", "GET")
+	response := h.sendRequest("OPTIONS", h.addBlob(1).path, nil, "Origin", "https://site.example", "Access-Control-Request-Method", "GET")
 	require.Equal(t, 204, response.Code)
 	require.Equal(t, "DELETE, GET, HEAD, PUT, OPTIONS", response.Header().Get("Access-Control-Allow-Methods"))
 	require.Contains(t, response.Header().Get("Access-Control-Allow-Headers"), "Authorization")
@@ -119,18 +119,18 @@ func TestPreflightNeedsNoToken(t *testing.T) {
 func TestHealthAndCommittee(t *testing.T) {
 	h := newHarness(t, Config{})
 	var decoded committeeResponse
-	require.NoError(t, json.Unmarshal(h.get("/v1/committee").Body.Bytes(), &decoded))
+	require.NoError(t, json.Unmarshal(h.sendGet("/v1/committee").Body.Bytes(), &decoded))
 	parsed, err := committee.Parse(decoded.Committee, h.keys.ClusterPublicKey)
 	require.NoError(t, err)
 	require.Equal(t, parsed.Epoch, decoded.Epoch)
-	require.Equal(t, 200, h.get("/readyz").Code)
+	require.Equal(t, 200, h.sendGet("/readyz").Code)
 	h.gateway.Drain()
-	requireError(t, h.get("/readyz"), 503, "unavailable")
+	requireError(t, h.sendGet("/readyz"), 503, "unavailable")
 
 	h = newHarness(t, Config{GetCommittee: func() *committee.Committee { return nil }})
-	require.Equal(t, 200, h.get("/healthz").Code)
+	require.Equal(t, 200, h.sendGet("/healthz").Code)
 	for _, path := range []string{"/readyz", "/v1/committee", h.addBlob(1).path} {
-		requireError(t, h.get(path), 503, "unavailable")
+		requireError(t, h.sendGet(path), 503, "unavailable")
 	}
 }
 
@@ -178,7 +178,7 @@ func TestUploadsOnARealConnection(t *testing.T) {
 		require.Equal(t, test.status, readStatus(t, connection), "%+v", test)
 		require.NoError(t, connection.Close())
 	}
-	h.edit(func() { require.Empty(t, h.records) })
+	h.editState(func() { require.Empty(t, h.records) })
 }
 
 // pipeListener accepts in-memory connections, whose deadlines follow virtual time.
@@ -226,7 +226,7 @@ func TestFailureResetsAStreamAndRefusesABufferedResponse(t *testing.T) {
 		}
 		return nil
 	}
-	requireError(t, h.get(h.addBlob(maxBufferedSize).path), 503, "unavailable")
+	requireError(t, h.sendGet(h.addBlob(maxBufferedSize).path), 503, "unavailable")
 
 	server := h.startServer()
 	response, err := server.Client().Get(server.URL + h.addBlob(maxBufferedSize+1).path)

@@ -86,7 +86,7 @@ func (m *mergedIndex) mergeOwners(ctx context.Context) error {
 		}
 	}
 	waitGroup.Wait()
-	if count, quorum := m.syncedShards.Count(), m.committee.Params.Quorum(); count < quorum {
+	if count, quorum := m.syncedShards.Count(), m.committee.Params.GetQuorum(); count < quorum {
 		err := fmt.Errorf("the listing is incomplete: %d shards of partition %d answered, expected at least %d", count, m.partition, quorum)
 		return errors.Join(append([]error{err}, slices.Collect(maps.Values(m.failedNodes))...)...)
 	}

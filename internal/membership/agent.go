@@ -34,7 +34,7 @@ type Config struct {
 	// Directory holds the persisted documents. NewAgent creates it.
 	Directory  string
 	ClusterKey ed25519.PublicKey
-	// Controller may be nil. The agent then learns only through Install and Apply.
+	// Controller may be nil. The agent then learns only through InstallCommittee and ApplyReply.
 	Controller Controller
 	Self       identity.Peer
 	// Gatherer, unless nil, holds the metrics from which the status page's traffic is measured.
@@ -106,22 +106,22 @@ func (a *Agent) GetView() *View {
 	return a.view.Load()
 }
 
-// Changed returns a channel that is closed at the next view change. Call it before GetView.
-func (a *Agent) Changed() <-chan struct{} {
+// GetChangeSignal returns a channel that is closed at the next view change. Call it before GetView.
+func (a *Agent) GetChangeSignal() <-chan struct{} {
 	return *a.changed.Load()
 }
 
-// Incarnation returns the nonzero random number that identifies this run of the process.
-func (a *Agent) Incarnation() uint64 {
+// GetIncarnation returns the nonzero random number that identifies this run of the process.
+func (a *Agent) GetIncarnation() uint64 {
 	return a.incarnation
 }
 
 // SetFillAddress makes later polls announce where this gateway serves fills.
 func (a *Agent) SetFillAddress(address netip.AddrPort) { a.fillAddress.Store(&address) }
 
-// Install verifies, persists and then publishes a committee that a peer forwarded.
+// InstallCommittee verifies, persists and then publishes a committee that a peer forwarded.
 // It ignores one that is not newer than the current committee.
-func (a *Agent) Install(signed []byte) error {
+func (a *Agent) InstallCommittee(signed []byte) error {
 	next, err := committee.Parse(signed, a.config.ClusterKey)
 	if err != nil {
 		return err
@@ -140,8 +140,8 @@ func (a *Agent) Install(signed []byte) error {
 	return nil
 }
 
-// Apply verifies, persists and then publishes the content of a controller's reply.
-func (a *Agent) Apply(reply HeartbeatReply) error {
+// ApplyReply verifies, persists and then publishes the content of a controller's reply.
+func (a *Agent) ApplyReply(reply HeartbeatReply) error {
 	defer a.lockDocuments()()
 	err := a.adoptDocuments(reply.Documents, a.writeFile)
 	if reply.Advice != nil {

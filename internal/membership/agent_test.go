@@ -26,23 +26,23 @@ func newAgent(t *testing.T, cluster *committeetest.Cluster, fs vfs.FS) *membersh
 }
 
 func applyDocuments(agent *membership.Agent, documents membership.Documents) error {
-	return agent.Apply(membership.HeartbeatReply{Documents: documents})
+	return agent.ApplyReply(membership.HeartbeatReply{Documents: documents})
 }
 
 func TestPublishedViewSurvivesPowerLoss(t *testing.T) {
 	cluster, fs := committeetest.New(t, testParams, 4), vfs.NewCrashableMem()
 	agent := newAgent(t, cluster, fs)
 	require.Nil(t, agent.GetView())
-	changed, first := agent.Changed(), cluster.Committee
+	changed, first := agent.GetChangeSignal(), cluster.Committee
 	partitions := committee.ShardSet{}.With(1)
 	require.NoError(t, applyDocuments(agent, membership.Documents{
-		Committee:  cluster.Advance().Bytes(),
+		Committee:  cluster.AdvanceEpoch().Bytes(),
 		Acceptance: membership.SignDocument(cluster.ClusterKey, membership.Acceptance{Epoch: 2, Node: "n0", Partitions: partitions}),
 	}))
 	<-changed
 
 	agent = newAgent(t, cluster, fs.CrashClone(vfs.CrashCloneCfg{}))
-	require.NoError(t, agent.Install(first.Bytes()))
+	require.NoError(t, agent.InstallCommittee(first.Bytes()))
 	require.EqualValues(t, 2, agent.GetView().Committee.Epoch)
 	require.Equal(t, partitions, agent.GetView().AcceptedPartitions)
 }
@@ -50,7 +50,7 @@ func TestPublishedViewSurvivesPowerLoss(t *testing.T) {
 func TestAcceptanceAndAdviceAreBoundToTheirEpoch(t *testing.T) {
 	cluster := committeetest.New(t, testParams, 4)
 	agent := newAgent(t, cluster, vfs.NewMem())
-	require.NoError(t, agent.Apply(membership.HeartbeatReply{
+	require.NoError(t, agent.ApplyReply(membership.HeartbeatReply{
 		Documents: membership.Documents{Committee: cluster.Committee.Bytes()},
 		Advice:    &membership.Advice{Epoch: 1, DownNodes: map[committee.NodeID]bool{"n1": true}},
 	}))
@@ -64,7 +64,7 @@ func TestAcceptanceAndAdviceAreBoundToTheirEpoch(t *testing.T) {
 	require.NotEmpty(t, accept(1, "n0"))
 	require.True(t, agent.GetView().Advice.IsSlotComplete(0, 0))
 
-	require.NoError(t, agent.Install(cluster.Advance().Bytes()))
+	require.NoError(t, agent.InstallCommittee(cluster.AdvanceEpoch().Bytes()))
 	require.Empty(t, accept(1, "n0"))
 	require.False(t, agent.GetView().Advice.IsSlotComplete(0, 0))
 	require.True(t, agent.GetView().Advice.IsDown("n1"))
@@ -90,13 +90,13 @@ func TestAbandonedEpochIsNotInstalled(t *testing.T) {
 	require.NoError(t, applyDocuments(agent, membership.Documents{Committee: cluster.Committee.Bytes(), Checkpoint: checkpoint}))
 	older := membership.SignDocument(cluster.ClusterKey, membership.Checkpoint{Revision: 4, Epoch: 1, ReservedEpoch: 2})
 	require.Error(t, applyDocuments(agent, membership.Documents{Checkpoint: older}))
-	require.ErrorContains(t, agent.Install(cluster.Advance().Bytes()), "abandoned")
-	require.NoError(t, agent.Install(cluster.Advance().Bytes()))
+	require.ErrorContains(t, agent.InstallCommittee(cluster.AdvanceEpoch().Bytes()), "abandoned")
+	require.NoError(t, agent.InstallCommittee(cluster.AdvanceEpoch().Bytes()))
 }
 
 func TestDamagedFileCountsAsAbsent(t *testing.T) {
 	cluster, fs := committeetest.New(t, testParams, 4), vfs.NewMem()
-	require.NoError(t, newAgent(t, cluster, fs).Install(cluster.Committee.Bytes()))
+	require.NoError(t, newAgent(t, cluster, fs).InstallCommittee(cluster.Committee.Bytes()))
 	require.NoError(t, durable.WriteFile(fs, "/m/committee", []byte("damaged")))
 	require.Nil(t, newAgent(t, cluster, fs).GetView())
 }
@@ -118,6 +118,6 @@ func TestRemovedDirectoryIsCreatedAgain(t *testing.T) {
 	cluster, fs := committeetest.New(t, testParams, 4), vfs.NewMem()
 	agent := newAgent(t, cluster, fs)
 	require.NoError(t, fs.RemoveAll("/m"))
-	require.NoError(t, agent.Install(cluster.Committee.Bytes()))
+	require.NoError(t, agent.InstallCommittee(cluster.Committee.Bytes()))
 	require.NotNil(t, newAgent(t, cluster, fs).GetView())
 }

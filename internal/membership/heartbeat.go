@@ -44,9 +44,9 @@ func (a *Agent) ReportNow() {
 	wait.SendSignal(a.reportDue)
 }
 
-// Accuse tells the controller that node served provably wrong data. It never blocks.
+// AccuseNode tells the controller that node served provably wrong data. It never blocks.
 // Delivery is best effort: a node that keeps lying is accused again.
-func (a *Agent) Accuse(node committee.NodeID, reason string) {
+func (a *Agent) AccuseNode(node committee.NodeID, reason string) {
 	// Truncation by runes keeps the text valid UTF-8, which CBOR requires.
 	runes := []rune(reason)
 	select {
@@ -75,7 +75,7 @@ func (s *heartbeatSender) pollUpdates(ctx context.Context) {
 		var err error
 		reply, err = s.sendHeartbeat(ctx, s.buildPoll(reply))
 		if err == nil {
-			err = s.agent.Apply(reply)
+			err = s.agent.ApplyReply(reply)
 		}
 		if err == nil {
 			retryDelay = minRetryDelay
@@ -136,7 +136,7 @@ func (s *heartbeatSender) sendHeartbeat(ctx context.Context, heartbeat Heartbeat
 
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
-	return s.agent.config.Controller.Heartbeat(ctx, heartbeat)
+	return s.agent.config.Controller.ExchangeHeartbeat(ctx, heartbeat)
 }
 
 // describeDocuments returns a poll that names the persisted documents and answers collect.

@@ -17,7 +17,7 @@ const MaxAccusationCount = 32
 
 // Controller is an agent's connection to the leading controller.
 type Controller interface {
-	Heartbeat(ctx context.Context, heartbeat Heartbeat) (HeartbeatReply, error)
+	ExchangeHeartbeat(ctx context.Context, heartbeat Heartbeat) (HeartbeatReply, error)
 }
 
 // NodeReport is a node's account of its slots.

@@ -13,7 +13,7 @@ import (
 
 // handleCommit stores a commit record, and acknowledges it under invariants I1 and I2.
 func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wire.CommitRequest) error {
-	s.catchUp(ctx, request.Epoch)
+	s.waitForCallerEpoch(ctx, request.Epoch)
 	current, record := s.config.Agent.GetView().Committee, request.Record
 	reply := wire.CommitReply{Stamp: wire.Stamp{Epoch: current.Epoch}}
 	partition := s.params.GetPartition(record.ID)

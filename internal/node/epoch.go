@@ -17,7 +17,7 @@ const catchUpTimeout = 100 * time.Millisecond
 // waitForEpoch returns once agent has the committee of epoch or a later one, or ctx ends.
 func waitForEpoch(ctx context.Context, agent *membership.Agent, epoch uint64) {
 	for {
-		changed := agent.Changed()
+		changed := agent.GetChangeSignal()
 		if view := agent.GetView(); view != nil && view.Committee.Epoch >= epoch {
 			return
 		}
@@ -29,8 +29,8 @@ func waitForEpoch(ctx context.Context, agent *membership.Agent, epoch uint64) {
 	}
 }
 
-// catchUp waits briefly if the caller's epoch is later than the node's.
-func (s *service) catchUp(ctx context.Context, epoch uint64) {
+// waitForCallerEpoch waits briefly if the caller's epoch is later than the node's.
+func (s *service) waitForCallerEpoch(ctx context.Context, epoch uint64) {
 	if s.getStamp().Epoch < epoch {
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
@@ -49,7 +49,7 @@ func (n *Node) handleExchangeCommittee(call *rpc.Call) error {
 		return err
 	}
 	if len(call.Payload) > 0 {
-		if err := n.config.Agent.Install(call.Payload); err != nil {
+		if err := n.config.Agent.InstallCommittee(call.Payload); err != nil {
 			return err
 		}
 	}

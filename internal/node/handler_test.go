@@ -41,7 +41,7 @@ func startNode(t *testing.T) *handlerFixture {
 	self, fs := identity.Peer{Role: identity.RoleNode, ID: "n0"}, vfs.NewMem()
 	agent, err := membership.NewAgent(membership.Config{FS: fs, Directory: "/agent", ClusterKey: f.ClusterPublicKey, Self: self})
 	require.NoError(t, err)
-	require.NoError(t, agent.Install(f.Committee.Bytes()))
+	require.NoError(t, agent.InstallCommittee(f.Committee.Bytes()))
 	f.network = rpctest.NewNetwork(1)
 	host := f.network.NewHost(self)
 	listener, err := host.Listen(self.ID)
@@ -60,13 +60,13 @@ func startNode(t *testing.T) *handlerFixture {
 
 func newHandlerFixture(t require.TestingT) *handlerFixture {
 	f := &handlerFixture{Cluster: committeetest.New(t, handlerParams, 1)}
-	epoch := f.Advance().Epoch
+	epoch := f.AdvanceEpoch().Epoch
 	coder, err := erasure.NewCodec(handlerParams)
 	require.NoError(t, err)
 	metadata, pairGroups, err := coder.EncodeBlob(slices.Repeat([]byte("content"), 400))
 	require.NoError(t, err)
-	id, partitions := metadata.ID(), committee.NewFullSet(1)
-	f.record = f.SignRecord(blob.Record{ID: id, Size: metadata.Layout().Size, MetadataHash: metadata.Hash(), ExpiresAt: blob.NoExpiry})
+	id, partitions := metadata.GetID(), committee.NewFullSet(1)
+	f.record = f.SignRecord(blob.Record{ID: id, Size: metadata.GetLayout().Size, MetadataHash: metadata.GetHash(), ExpiresAt: blob.NoExpiry})
 	upload := slices.Clone(metadata.Bytes())
 	for shard := range handlerParams.ShardCount {
 		upload = append(upload, pairGroups[0][handlerParams.GetSliverIndex(id, shard)]...)

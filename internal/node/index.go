@@ -26,7 +26,7 @@ func (s *service) handleGetDigests(ctx context.Context, call *rpc.Call, request 
 	if err := s.checkPartitions(request.Partitions); err != nil {
 		return err
 	}
-	s.catchUp(ctx, request.Epoch)
+	s.waitForCallerEpoch(ctx, request.Epoch)
 	view := s.config.Agent.GetView()
 	reply := wire.DigestsReply{Stamp: wire.Stamp{Epoch: view.Committee.Epoch}}
 	digests := make([]byte, 0, request.Partitions.Count()*digestSize)
@@ -95,7 +95,7 @@ func (s *service) handleGetProgress(ctx context.Context, call *rpc.Call, request
 	if err := s.checkPartitions(request.Partitions); err != nil {
 		return err
 	}
-	s.catchUp(ctx, request.Epoch)
+	s.waitForCallerEpoch(ctx, request.Epoch)
 	return sendReply(call, s.reconciler.GetSettledSlots(request.Partitions))
 }
 
@@ -107,7 +107,7 @@ func (s *service) handleConfirm(_ context.Context, call *rpc.Call, request *wire
 	); err != nil {
 		return err
 	}
-	reply, err := s.reconciler.Confirm(committee.NodeID(call.Peer.ID), *request)
+	reply, err := s.reconciler.ConfirmPairs(committee.NodeID(call.Peer.ID), *request)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (s *service) handleRead(ctx context.Context, call *rpc.Call, request *wire.
 			return err
 		}
 	}
-	if err := call.Queue(nil, rpc.Reply{Header: codec.Marshal(status), Payload: proof}); err != nil {
+	if err := call.QueueParts(nil, rpc.Reply{Header: codec.Marshal(status), Payload: proof}); err != nil {
 		return err
 	}
 	flushTime := time.Now().Add(flushDelay)
@@ -69,7 +69,7 @@ func (s *service) isLive(record *blob.Record) bool {
 
 // getStripeCount returns how many of the request's stripes exist.
 func getStripeCount(layout blob.Layout, request *wire.ReadRequest) int {
-	return max(0, min(request.StripeCount, layout.StripeCount()-request.FirstStripe))
+	return max(0, min(request.StripeCount, layout.GetStripeCount()-request.FirstStripe))
 }
 
 func (s *service) readProof(entry store.Entry, request *wire.ReadRequest) ([]byte, error) {
@@ -78,7 +78,7 @@ func (s *service) readProof(entry store.Entry, request *wire.ReadRequest) ([]byt
 		return nil, err
 	}
 	defer reader.Close()
-	stripeCount := getStripeCount(reader.Layout(), request)
+	stripeCount := getStripeCount(reader.GetLayout(), request)
 	if stripeCount == 0 {
 		return nil, nil
 	}
@@ -92,8 +92,8 @@ func (s *service) sendSlivers(ctx context.Context, call *rpc.Call, entry store.E
 		return err
 	}
 	defer reader.Close()
-	groupLength := s.params.StripesPerGroup()
-	for stripes := mask.Stripes & (1<<getStripeCount(reader.Layout(), request) - 1); stripes != 0 && ctx.Err() == nil; {
+	groupLength := s.params.GetStripesPerGroup()
+	for stripes := mask.Stripes & (1<<getStripeCount(reader.GetLayout(), request) - 1); stripes != 0 && ctx.Err() == nil; {
 		offset := bits.TrailingZeros64(stripes)
 		first := request.FirstStripe + offset
 		runLength := min(bits.TrailingZeros64(^(stripes >> offset)), groupLength-first%groupLength)
@@ -114,7 +114,7 @@ func (s *service) sendSlivers(ctx context.Context, call *rpc.Call, entry store.E
 			header := wire.SliverHeader{Shard: mask.Shard, Stripe: first + i}.AppendTo(headers[i*wire.SliverHeaderSize:][:0])
 			parts = append(parts, rpc.Reply{Header: header, Payload: sliver})
 		}
-		if err := call.Queue(buffer, parts...); err != nil {
+		if err := call.QueueParts(buffer, parts...); err != nil {
 			return err
 		}
 	}

@@ -30,7 +30,7 @@ func (s *service) openGroup(id blob.ID, shard, group int) (*store.PairReader, er
 	if err != nil {
 		return nil, err
 	}
-	if err := checkIndex("group", group, reader.Layout().GroupCount()); err != nil {
+	if err := checkIndex("group", group, reader.GetLayout().GetGroupCount()); err != nil {
 		reader.Close()
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func (s *service) handleGetSymbols(ctx context.Context, call *rpc.Call, request 
 		return err
 	}
 	return s.serveItems(ctx, call, request.Shard, request.Items, func(reader *store.PairReader, item wire.GroupItem) ([]byte, error) {
-		layout, targetIndex := reader.Layout(), s.params.GetSliverIndex(item.ID, request.TargetShard)
+		layout, targetIndex := reader.GetLayout(), s.params.GetSliverIndex(item.ID, request.TargetShard)
 		if !request.WithSecondary {
 			secondaries, err := reader.ReadSecondaries(item.Group)
 			if err != nil {

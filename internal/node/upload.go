@@ -56,7 +56,7 @@ type uploadTable struct {
 
 func newUploadTable() *uploadTable { return &uploadTable{uploads: map[uploadKey]*upload{}} }
 
-func (t *uploadTable) add(key uploadKey, opened *upload) error {
+func (t *uploadTable) addUpload(key uploadKey, opened *upload) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.uploads[key] != nil {
@@ -66,12 +66,12 @@ func (t *uploadTable) add(key uploadKey, opened *upload) error {
 		return fmt.Errorf("%d uploads are open, which is the limit", maxUploadCount)
 	}
 	opened.activeAt = time.Now()
-	opened.idleTimer = time.AfterFunc(wire.UploadIdleTimeout, func() { t.remove(key) })
+	opened.idleTimer = time.AfterFunc(wire.UploadIdleTimeout, func() { t.removeUpload(key) })
 	t.uploads[key] = opened
 	return nil
 }
 
-func (t *uploadTable) get(key uploadKey) (*upload, error) {
+func (t *uploadTable) getUpload(key uploadKey) (*upload, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	found := t.uploads[key]
@@ -83,8 +83,8 @@ func (t *uploadTable) get(key uploadKey) (*upload, error) {
 	return found, nil
 }
 
-// remove forgets an upload, and discards its pairs unless they are committed.
-func (t *uploadTable) remove(key uploadKey) {
+// removeUpload forgets an upload, and discards its pairs unless they are committed.
+func (t *uploadTable) removeUpload(key uploadKey) {
 	t.mutex.Lock()
 	found := t.uploads[key]
 	delete(t.uploads, key)
@@ -109,7 +109,7 @@ func (t *uploadTable) isUploading(id blob.ID) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, open := range t.uploads {
-		if time.Since(open.activeAt) < uploadActivityWindow && open.metadata.ID() == id {
+		if time.Since(open.activeAt) < uploadActivityWindow && open.metadata.GetID() == id {
 			return true
 		}
 	}
@@ -127,13 +127,13 @@ func (s *service) handleStore(_ context.Context, call *rpc.Call, request *wire.S
 			return err
 		}
 	}
-	open, err := s.uploads.get(key)
+	open, err := s.uploads.getUpload(key)
 	if err != nil {
 		return err
 	}
 	isComplete, err := s.writeGroup(open, request, call.Payload[request.MetadataSize:])
 	if err != nil || isComplete {
-		s.uploads.remove(key)
+		s.uploads.removeUpload(key)
 	}
 	if err != nil {
 		return err
@@ -158,7 +158,7 @@ func (s *service) openUpload(key uploadKey, request *wire.StoreRequest, encodedM
 		}
 		opened.writers = append(opened.writers, writer)
 	}
-	if err := s.uploads.add(key, opened); err != nil {
+	if err := s.uploads.addUpload(key, opened); err != nil {
 		opened.abort()
 		return err
 	}
@@ -166,11 +166,11 @@ func (s *service) openUpload(key uploadKey, request *wire.StoreRequest, encodedM
 }
 
 func (s *service) writeGroup(open *upload, request *wire.StoreRequest, pairGroups []byte) (isComplete bool, err error) {
-	layout := open.metadata.Layout()
-	if err := checkIndex("group", request.Group, layout.GroupCount()); err != nil {
+	layout := open.metadata.GetLayout()
+	if err := checkIndex("group", request.Group, layout.GetGroupCount()); err != nil {
 		return false, err
 	}
-	size := layout.PairGroupSize(request.Group)
+	size := layout.GetPairGroupSize(request.Group)
 	if request.Shards != open.shards {
 		return false, errors.New("shards differ from those that opened the upload")
 	}
@@ -190,7 +190,7 @@ func (s *service) writeGroup(open *upload, request *wire.StoreRequest, pairGroup
 }
 
 func (s *service) commitUpload(open *upload) error {
-	id := open.metadata.ID()
+	id := open.metadata.GetID()
 	guard := s.reconciler.GetGuard(s.params.GetPartition(id))
 	guard.Lock()
 	defer guard.Unlock()

@@ -8,9 +8,9 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// Confirm tells source which of its pairs of a slot this node no longer needs (invariant I3).
+// ConfirmPairs tells source which of its pairs of a slot this node no longer needs (invariant I3).
 // Records that only source had are merged first, so that their pairs are handed over too.
-func (r *Reconciler) Confirm(source committee.NodeID, request wire.ConfirmRequest) (wire.ConfirmReply, error) {
+func (r *Reconciler) ConfirmPairs(source committee.NodeID, request wire.ConfirmRequest) (wire.ConfirmReply, error) {
 	guard := r.GetGuard(request.Partition)
 	guard.Lock()
 	defer guard.Unlock()

@@ -38,12 +38,12 @@ func (r *Reconciler) queueCopies(current *roles, missing []*pairCopy, isUrgent b
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.queue.pairs) == 0 {
-		r.queue.governor.restart(r.config.Client.Endpoint.GetUplinkRate())
+		r.queue.governor.startPeriod(r.config.Client.Endpoint.GetUplinkRate())
 	}
 	for _, pair := range missing {
 		// Until its first sync, an empty node learns of every blob as if it had missed the write.
 		pair.isMissedWrite = isUrgent && r.IsFresh(pair.slot.partition)
-		if r.queue.add(pair) {
+		if r.queue.addPair(pair) {
 			r.queue.startAttempt(pair, r.getSources(current, pair.slot), isUrgent)
 		}
 	}
@@ -106,7 +106,7 @@ func (r *Reconciler) runCopy(ctx context.Context, batch *copyBatch) {
 	for _, group := range batch.groups {
 		if errors.Is(group.err, errSourceFailed) || errors.Is(group.err, errInvalidData) {
 			group.sources, group.isHandover = group.sources[1:], errors.Is(group.err, context.Canceled)
-			r.queue.push(group.group > 0, group)
+			r.queue.pushGroups(group.group > 0, group)
 		} else {
 			finished = append(finished, group)
 		}
@@ -203,7 +203,7 @@ func (r *Reconciler) requestGroups(ctx context.Context, batch *copyBatch, groups
 // writeCopy verifies and writes what a source sent for group.
 func (r *Reconciler) writeCopy(group *groupCopy, data []byte) (err error) {
 	pair := group.pair
-	metadataSize := len(data) - pair.layout.PairGroupSize(group.group)
+	metadataSize := len(data) - pair.layout.GetPairGroupSize(group.group)
 	if pair.metadata == nil {
 		if pair.metadata, err = parseMetadata(pair.record, data[:metadataSize]); err != nil {
 			return err

@@ -13,7 +13,7 @@ import (
 // parseMetadata returns a copy of data as metadata, if record names it.
 func parseMetadata(record blob.Record, data []byte) (*blob.Metadata, error) {
 	metadata, err := blob.ParseMetadata(slices.Clone(data))
-	if err != nil || metadata.Hash() != record.MetadataHash {
+	if err != nil || metadata.GetHash() != record.MetadataHash {
 		return nil, fmt.Errorf("%w: the metadata of blob %s does not match its record", errInvalidData, record.ID)
 	}
 	return metadata, nil

@@ -76,9 +76,9 @@ type groupCopy struct {
 }
 
 func (g *groupCopy) getSize() int {
-	size := g.pair.layout.PairGroupSize(g.group)
+	size := g.pair.layout.GetPairGroupSize(g.group)
 	if g.group == 0 {
-		size += g.pair.layout.MetadataSize()
+		size += g.pair.layout.GetMetadataSize()
 	}
 	return size
 }
@@ -117,8 +117,8 @@ func (q *copyQueue) getUntriedCount(partition int) int { return q.untried[partit
 // isIdle reports whether no pair has an attempt in progress.
 func (q *copyQueue) isIdle() bool { return len(q.pairs) == len(q.waiting) }
 
-// recheck reports whether the pair is already tracked, and if so notes that it is still missing.
-func (q *copyQueue) recheck(pair *pairCopy) (isTracked bool) {
+// recheckPair reports whether the pair is already tracked, and if so notes that it is still missing.
+func (q *copyQueue) recheckPair(pair *pairCopy) (isTracked bool) {
 	tracked := q.pairs[pairKey{pair.id, pair.slot.shard}]
 	if tracked != nil {
 		tracked.needsRecheck = true
@@ -126,9 +126,9 @@ func (q *copyQueue) recheck(pair *pairCopy) (isTracked bool) {
 	return tracked != nil
 }
 
-// add tracks pair, unless it already is tracked.
-func (q *copyQueue) add(pair *pairCopy) (isAdded bool) {
-	if q.recheck(pair) {
+// addPair tracks pair, unless it already is tracked.
+func (q *copyQueue) addPair(pair *pairCopy) (isAdded bool) {
+	if q.recheckPair(pair) {
 		return false
 	}
 	q.pairs[pairKey{pair.id, pair.slot.shard}] = pair
@@ -151,11 +151,11 @@ func (q *copyQueue) adjustCounts(pair *pairCopy, delta int) {
 // startAttempt queues group 0 of pair.
 func (q *copyQueue) startAttempt(pair *pairCopy, sources []committee.NodeID, isUrgent bool) {
 	pair.openGroupCount, pair.err, pair.needsRecheck = 1, nil, false
-	q.push(isUrgent, &groupCopy{pair: pair, sources: sources})
+	q.pushGroups(isUrgent, &groupCopy{pair: pair, sources: sources})
 }
 
-// push queues groups, which have the same sources, at their first source or for repair.
-func (q *copyQueue) push(isUrgent bool, groups ...*groupCopy) {
+// pushGroups queues groups, which have the same sources, at their first source or for repair.
+func (q *copyQueue) pushGroups(isUrgent bool, groups ...*groupCopy) {
 	queue := &q.repairs
 	if sources := groups[0].sources; len(sources) > 0 {
 		if q.sources[sources[0]] == nil {
@@ -177,13 +177,13 @@ func (q *copyQueue) finishGroup(group *groupCopy, err error) (isAttemptOver bool
 	if pair.err == nil {
 		pair.err = err
 	}
-	if groupCount := pair.layout.GroupCount(); group.group == 0 && groupCount > 1 && err == nil {
+	if groupCount := pair.layout.GetGroupCount(); group.group == 0 && groupCount > 1 && err == nil {
 		remaining := make([]*groupCopy, groupCount-1)
 		for index := range remaining {
 			remaining[index] = &groupCopy{pair: pair, group: index + 1, sources: group.sources, isHandover: group.isHandover}
 		}
 		// Started pairs go first, which bounds the number of open writers.
-		q.push(true, remaining...)
+		q.pushGroups(true, remaining...)
 		pair.openGroupCount += len(remaining)
 	}
 	return pair.openGroupCount == 0

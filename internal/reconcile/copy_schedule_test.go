@@ -83,7 +83,7 @@ func TestStallTimeoutFollowsTheLatencyOfOtherSources(t *testing.T) {
 }
 
 func TestPeersAreIdleWhileAtMostHalfAreSources(t *testing.T) {
-	moved := committeetest.New(t, testParams, 6).Advance(
+	moved := committeetest.New(t, testParams, 6).AdvanceEpoch(
 		committeetest.MoveShards("n4", 0, 1), committeetest.MoveShards("n5", 2, 3))
 	hasIdlePeers := func(incomplete ...int) bool {
 		advice := membership.Advice{Epoch: 2, IncompleteSlots: map[int]committee.ShardSet{0: committee.NewShardSet(incomplete...)}}

@@ -42,9 +42,9 @@ type cpuGovernor struct {
 	floorBoost float64
 }
 
-// restart begins a period of transfers. linkRate is in bytes per second, or 0 if the link is not a
+// startPeriod begins a period of transfers. linkRate is in bytes per second, or 0 if the link is not a
 // bottleneck. Otherwise the node is busy, and the period starts at the lowest limit.
-func (g *cpuGovernor) restart(linkRate int) {
+func (g *cpuGovernor) startPeriod(linkRate int) {
 	*g = cpuGovernor{floor: max(floorShare*float64(linkRate), minCopyRate), tolerance: g.tolerance}
 	if linkRate > 0 {
 		g.limit, g.meanRate = g.floor, g.floor

@@ -31,7 +31,7 @@ func runGovernor(g *cpuGovernor, duration time.Duration, getPressure func(rate f
 
 func TestGovernorFindsTheRateThatTheCPUAllows(t *testing.T) {
 	var g cpuGovernor
-	g.restart(testLinkRate)
+	g.startPeriod(testLinkRate)
 	for _, cpuRate := range []float64{math.Inf(1), 2_000_000, math.Inf(1), 1_000_000} {
 		getPressure := func(rate float64) float64 { return rate / cpuRate }
 		runGovernor(&g, 4*time.Second, getPressure)
@@ -42,7 +42,7 @@ func TestGovernorFindsTheRateThatTheCPUAllows(t *testing.T) {
 func TestPressureThatCopiesDoNotCauseCannotStarveThem(t *testing.T) {
 	for _, pressure := range []float64{1.5, 100} {
 		var g cpuGovernor
-		g.restart(0)
+		g.startPeriod(0)
 		rate := runGovernor(&g, 10*time.Minute, func(float64) float64 { return pressure })
 		require.Greater(t, rate, 0.5*testLinkRate, "pressure %g", pressure)
 	}
@@ -51,7 +51,7 @@ func TestPressureThatCopiesDoNotCauseCannotStarveThem(t *testing.T) {
 func TestNoisyPressureThatCopiesDoNotCauseCannotStarveThem(t *testing.T) {
 	for seed := range uint64(5) {
 		var g cpuGovernor
-		g.restart(0)
+		g.startPeriod(0)
 		random := rand.New(rand.NewPCG(seed, 0))
 		getPressure := func(float64) float64 { return 10 * math.Exp(1.5*random.NormFloat64()) }
 		runGovernor(&g, 40*time.Second, getPressure)

@@ -17,7 +17,7 @@ var testParams = blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: 16 <<
 // newMovedCommittee returns epoch 2, in which n4 and n5 replace n0 and n1.
 func newMovedCommittee(t *testing.T, edits ...func(*committee.Draft)) *committee.Committee {
 	edits = append(edits, committeetest.MoveShards("n4", 0), committeetest.MoveShards("n5", 1))
-	return committeetest.New(t, testParams, 6).Advance(edits...)
+	return committeetest.New(t, testParams, 6).AdvanceEpoch(edits...)
 }
 
 func TestVotersMakeARoundReportableButNotComplete(t *testing.T) {

@@ -46,7 +46,7 @@ type gatherPlan[Reply any] struct {
 	buildCall func(holder) *gatherCall[Reply]
 }
 
-// gatherCall is one request. An error from accept makes gather ask one more holder.
+// gatherCall is one request. An error from accept makes gatherReplies ask one more holder.
 type gatherCall[Reply any] struct {
 	request wire.Request
 	accept  func(reply Reply, payload []byte) error
@@ -62,9 +62,9 @@ type gatherAttempt[Reply any] struct {
 	err      error
 }
 
-// gather calls holders until plan is complete, and replaces each one that fails or falls behind.
+// gatherReplies calls holders until plan is complete, and replaces each one that fails or falls behind.
 // It returns errLost if all that are not declared lost have answered without completing it.
-func gather[Reply interface{ GetEpoch() uint64 }](ctx context.Context, r *Reconciler, plan gatherPlan[Reply]) error {
+func gatherReplies[Reply interface{ GetEpoch() uint64 }](ctx context.Context, r *Reconciler, plan gatherPlan[Reply]) error {
 	var waitGroup sync.WaitGroup
 	defer waitGroup.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -113,7 +113,7 @@ func gather[Reply interface{ GetEpoch() uint64 }](ctx context.Context, r *Reconc
 			for attempt := range running {
 				if !attempt.isHedged {
 					attempt.isHedged = true
-					r.peers.demote(attempt.helper.member.ID, slowPeerDemotion)
+					r.peers.demotePeer(attempt.helper.member.ID, slowPeerDemotion)
 					hedgeCount++
 				}
 			}
@@ -143,7 +143,7 @@ func runAttempt[Reply interface{ GetEpoch() uint64 }](
 // acceptAttempt reports whether a finished attempt delivered everything that it asked for.
 func acceptAttempt[Reply any](r *Reconciler, attempt *gatherAttempt[Reply], method string) bool {
 	if attempt.err != nil {
-		r.peers.demote(attempt.helper.member.ID, slowPeerDemotion)
+		r.peers.demotePeer(attempt.helper.member.ID, slowPeerDemotion)
 		return false
 	}
 	r.metrics.receivedBytes.WithLabelValues(method).Add(float64(len(attempt.payload)))

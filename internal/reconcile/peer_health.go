@@ -26,7 +26,7 @@ func newPeerHealth() *peerHealth {
 	return &peerHealth{demotedUntil: map[committee.NodeID]time.Time{}}
 }
 
-func (h *peerHealth) demote(node committee.NodeID, duration time.Duration) {
+func (h *peerHealth) demotePeer(node committee.NodeID, duration time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if until := time.Now().Add(duration); until.After(h.demotedUntil[node]) {
@@ -66,6 +66,6 @@ func (r *Reconciler) quarantinePeer(node committee.NodeID, cause error) {
 	if r.peers.getSuspicion(node) < maxSuspicion {
 		r.config.Logger.Warn("peer sent wrong data", "peer", node, "error", cause)
 	}
-	r.peers.demote(node, lyingPeerDemotion)
-	r.config.Agent.Accuse(node, cause.Error())
+	r.peers.demotePeer(node, lyingPeerDemotion)
+	r.config.Agent.AccuseNode(node, cause.Error())
 }

@@ -141,7 +141,7 @@ func (r *Reconciler) runLoop(ctx context.Context, wake signal, step func(context
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {
-		changed := r.config.Agent.Changed()
+		changed := r.config.Agent.GetChangeSignal()
 		timer.Reset(step(ctx, r.getRoles()))
 		select {
 		case <-changed:

@@ -24,7 +24,7 @@ func (g *groupRepair) getSliverIndex(shard int) int {
 }
 
 func (g *groupRepair) isComplete() bool {
-	return len(g.forPrimary) >= g.pair.layout.Quorum() && len(g.forSecondary) >= g.pair.layout.DecodeThreshold()
+	return len(g.forPrimary) >= g.pair.layout.GetQuorum() && len(g.forSecondary) >= g.pair.layout.GetDecodeThreshold()
 }
 
 // runRepair rebuilds groups of one slot from the other shards: from symbols if it can, which
@@ -61,8 +61,8 @@ func (r *Reconciler) runRepair(ctx context.Context, batch []*groupCopy) {
 }
 
 func (r *Reconciler) fetchMetadata(ctx context.Context, pair *pairCopy, class rpc.Class) error {
-	return gather(ctx, r, gatherPlan[wire.PairReply]{
-		target: pair.slot, initialCount: 1, totalSize: pair.layout.MetadataSize(), method: methodSymbols,
+	return gatherReplies(ctx, r, gatherPlan[wire.PairReply]{
+		target: pair.slot, initialCount: 1, totalSize: pair.layout.GetMetadataSize(), method: methodSymbols,
 		isComplete: func() bool { return pair.metadata != nil },
 		buildCall: func(helper holder) *gatherCall[wire.PairReply] {
 			request := wire.PairRequest{ID: pair.id, Shard: helper.shard, Parts: wire.PartMetadata}
@@ -87,8 +87,8 @@ func (r *Reconciler) fetchSymbols(ctx context.Context, repairs []*groupRepair, c
 	for _, repair := range repairs {
 		totalSize += repair.getSize()
 	}
-	_ = gather(ctx, r, gatherPlan[wire.GroupsReply]{
-		target: target, initialCount: r.params.Quorum(), totalSize: totalSize, hasFallback: true, method: methodSymbols,
+	_ = gatherReplies(ctx, r, gatherPlan[wire.GroupsReply]{
+		target: target, initialCount: r.params.GetQuorum(), totalSize: totalSize, hasFallback: true, method: methodSymbols,
 		isComplete: func() bool {
 			for _, repair := range repairs {
 				if !repair.isComplete() {
@@ -101,7 +101,7 @@ func (r *Reconciler) fetchSymbols(ctx context.Context, repairs []*groupRepair, c
 			// The first f + 1 helpers supply both kinds. So does any spare, since it may replace one.
 			request := wire.SymbolsRequest{
 				Shard: helper.shard, TargetShard: target.shard,
-				WithSecondary: callCount < r.params.DecodeThreshold() || callCount >= r.params.Quorum(),
+				WithSecondary: callCount < r.params.GetDecodeThreshold() || callCount >= r.params.GetQuorum(),
 			}
 			var requested []*groupRepair
 			for _, repair := range repairs {
@@ -133,7 +133,7 @@ func acceptSymbols(requested []*groupRepair, helper holder, withSecondary bool, 
 		if missing&(1<<index) != 0 {
 			continue
 		}
-		size, sliverIndex := repair.pair.layout.GroupSymbolSize(repair.group), repair.getSliverIndex(helper.shard)
+		size, sliverIndex := repair.pair.layout.GetGroupSymbolSize(repair.group), repair.getSliverIndex(helper.shard)
 		itemSize := size
 		if withSecondary {
 			itemSize = 2 * size
@@ -187,10 +187,10 @@ func (r *Reconciler) rebuildGroup(ctx context.Context, repair *groupRepair, clas
 // fetchPrimaries returns the verified primary slivers of the group from f + 1 shards.
 func (r *Reconciler) fetchPrimaries(ctx context.Context, repair *groupRepair, class rpc.Class) (map[int][]byte, error) {
 	pair, primaries := repair.pair, map[int][]byte{}
-	err := gather(ctx, r, gatherPlan[wire.PairReply]{
-		target: pair.slot, initialCount: r.params.DecodeThreshold(), method: methodDecode,
-		totalSize:  pair.layout.GroupPrimarySize(repair.group) * r.params.DecodeThreshold(),
-		isComplete: func() bool { return len(primaries) >= r.params.DecodeThreshold() },
+	err := gatherReplies(ctx, r, gatherPlan[wire.PairReply]{
+		target: pair.slot, initialCount: r.params.GetDecodeThreshold(), method: methodDecode,
+		totalSize:  pair.layout.GetGroupPrimarySize(repair.group) * r.params.GetDecodeThreshold(),
+		isComplete: func() bool { return len(primaries) >= r.params.GetDecodeThreshold() },
 		buildCall: func(helper holder) *gatherCall[wire.PairReply] {
 			sliverIndex := repair.getSliverIndex(helper.shard)
 			if _, hasPrimary := primaries[sliverIndex]; hasPrimary {

@@ -44,7 +44,7 @@ func (e *riskEstimate) getRisk(group *groupCopy) int {
 	case pair.state == stateLost:
 		return -1
 	case pair.isMissedWrite:
-		return e.absentCounts[pair.slot.partition] + pair.layout.MaxFaulty()
+		return e.absentCounts[pair.slot.partition] + pair.layout.GetMaxFaulty()
 	default:
 		return e.absentCounts[pair.slot.partition]
 	}

@@ -15,7 +15,7 @@ import (
 func TestRepairsClosestToLossGoFirst(t *testing.T) {
 	params := blob.Params{ShardCount: 10, PartitionCount: 4, StripeSize: 16 << 10}
 	// Partition 1 has three shards in handover, partition 2 one on a dead node, and partition 3 two on wiped nodes.
-	c := committeetest.New(t, params, 14).Advance(func(draft *committee.Draft) {
+	c := committeetest.New(t, params, 14).AdvanceEpoch(func(draft *committee.Draft) {
 		for shard := range 3 {
 			slot := &draft.Slots[1][shard]
 			slot.Owner, slot.Sources = committeetest.GetNodeID(10+shard), []committee.NodeID{slot.Owner}

@@ -36,7 +36,7 @@ func TestWorkOfAnEpochStartsWithinAQuarterOfThePreviousOne(t *testing.T) {
 		require.True(t, current.workStartAt.IsZero(), "a starting process does not wait")
 		for range 50 {
 			time.Sleep(400 * time.Millisecond)
-			current = computeRoles(&membership.View{Committee: cluster.Advance()}, "n0", current)
+			current = computeRoles(&membership.View{Committee: cluster.AdvanceEpoch()}, "n0", current)
 			require.WithinRange(t, current.workStartAt, time.Now(), time.Now().Add(100*time.Millisecond))
 		}
 	})

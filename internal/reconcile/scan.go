@@ -37,8 +37,8 @@ type scanKey struct {
 	isReported             bool
 }
 
-// continues reports whether k is the epoch after previous, and gives the node the same shards.
-func (k scanKey) continues(previous scanKey) bool {
+// continuesScan reports whether k is the epoch after previous, and gives the node the same shards.
+func (k scanKey) continuesScan(previous scanKey) bool {
 	return k.epoch == previous.epoch+1 && k.desired == previous.desired && k.authoritative == previous.authoritative && !k.isReported
 }
 
@@ -133,7 +133,7 @@ func (r *Reconciler) beginScan(current *roles, partition, quota int) bool {
 	defer r.mutex.Unlock()
 	scan := &r.partitions[partition].scan
 	key, now := r.getScanKey(current, partition), time.Now()
-	if scan.isComplete && key.continues(scan.key) {
+	if scan.isComplete && key.continuesScan(scan.key) {
 		// No pair is missing that was not before. Some may have expired, which is not urgent.
 		scan.key = key
 		r.requestScan(partition, now.Add(time.Duration(1+partition%expiryScanSteps)*expiryScanStep))
@@ -244,7 +244,7 @@ func (r *Reconciler) appendMissingPairs(missing []*pairCopy, policy retention, e
 			id: entry.ID, slot: slotKey{r.params.GetPartition(entry.ID), shard},
 			layout: blob.Layout{Params: r.params, Size: entry.Record.Size},
 		}
-		if !r.queue.recheck(pair) {
+		if !r.queue.recheckPair(pair) {
 			missing = append(missing, pair)
 		}
 	}

@@ -46,7 +46,7 @@ func TestScanThatFailsHalfwayDoesNotCompleteASlot(t *testing.T) {
 			FS: fs, Directory: "/agent", ClusterKey: cluster.ClusterPublicKey, Self: identity.Peer{Role: identity.RoleNode, ID: "n0"},
 		})
 		require.NoError(t, err)
-		require.NoError(t, agent.Install(cluster.Advance().Bytes()))
+		require.NoError(t, agent.InstallCommittee(cluster.AdvanceEpoch().Bytes()))
 		r := New(Config{Self: "n0", Store: index, Agent: agent, Now: time.Now, Logger: slog.New(slog.DiscardHandler)})
 		r.partitions[0].syncedAt.Store(new(time.Now()))
 

@@ -53,7 +53,7 @@ type indexAnswer struct {
 
 func newSyncRound(c *committee.Committee, partition int, self committee.NodeID, firstPoll uint64, now time.Time) *syncRound {
 	round := &syncRound{
-		epoch: c.Epoch, startedAt: now, quorum: c.Params.Quorum(), self: self,
+		epoch: c.Epoch, startedAt: now, quorum: c.Params.GetQuorum(), self: self,
 		peers: map[committee.NodeID]*roundPeer{}, firstPoll: firstPoll, passFirstPoll: firstPoll,
 	}
 	getPeer := func(node committee.NodeID, shard int) *roundPeer {

@@ -32,8 +32,8 @@ type rateSample struct {
 	duration time.Duration
 }
 
-// add returns the rate, and resets the sample, once it covers rateInterval.
-func (s *rateSample) add(size int, duration time.Duration) (bytesPerSecond float64, isComplete bool) {
+// addSample returns the rate, and resets the sample, once it covers rateInterval.
+func (s *rateSample) addSample(size int, duration time.Duration) (bytesPerSecond float64, isComplete bool) {
 	s.size, s.duration = s.size+size, s.duration+duration
 	if s.duration < rateInterval {
 		return 0, false
@@ -77,8 +77,8 @@ func (m *backlogMeter) addWrite(socket *socketBacklog, size int, now time.Time) 
 	}
 }
 
-// measure updates size and rate.
-func (m *backlogMeter) measure(now time.Time) {
+// measureBacklog updates size and rate.
+func (m *backlogMeter) measureBacklog(now time.Time) {
 	stuckTime := max(minStuckTime, 4*m.getDrainTime(m.size))
 	drainedSize := 0
 	m.size = 0
@@ -99,7 +99,7 @@ func (m *backlogMeter) measure(now time.Time) {
 	})
 
 	elapsed := now.Sub(m.measuredAt)
-	if rate, isComplete := m.overallSample.add(drainedSize, min(elapsed, time.Second)); isComplete && rate > 1.25*m.rate {
+	if rate, isComplete := m.overallSample.addSample(drainedSize, min(elapsed, time.Second)); isComplete && rate > 1.25*m.rate {
 		m.rate = rate
 	}
 	if m.wasBusy {
@@ -116,7 +116,7 @@ func (m *backlogMeter) addBusyTime(now time.Time, drainedSize int) {
 	} else if elapsed >= minTimerDelay {
 		m.saturatedAt = now
 	}
-	rate, isComplete := m.busySample.add(drainedSize, elapsed)
+	rate, isComplete := m.busySample.addSample(drainedSize, elapsed)
 	switch {
 	case !isComplete || rate == 0:
 	case rate < m.rate/2:

@@ -14,11 +14,11 @@ func (stuckConn) GetBacklog() int { return 10_000 }
 func TestBacklogThatNeverDrainsIsIgnored(t *testing.T) {
 	meter, socket, now := backlogMeter{rate: initialUplinkRate}, &socketBacklog{conn: stuckConn{}}, time.Now()
 	meter.addWrite(socket, 10_000, now)
-	meter.measure(now)
+	meter.measureBacklog(now)
 	require.Equal(t, 10_000, meter.size)
 	for range 50 {
 		now = now.Add(time.Millisecond)
-		meter.measure(now)
+		meter.measureBacklog(now)
 	}
 	require.Zero(t, meter.size)
 	require.InDelta(t, initialUplinkRate, meter.rate, 0)

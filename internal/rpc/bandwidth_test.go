@@ -50,7 +50,7 @@ func getTarget(index int) rpc.Target {
 	return rpc.Target{Role: identity.RoleNode, ID: fmt.Sprint("node-", index), Address: fmt.Sprint("address-", index)}
 }
 
-func (s *star) fetch(client, server int, class rpc.Class, priority int64, size int) (rpc.Part, error) {
+func (s *star) fetchBytes(client, server int, class rpc.Class, priority int64, size int) (rpc.Part, error) {
 	return s.nodes[client].Call(s.t.Context(), getTarget(server), rpc.Request{
 		Class: class, Priority: priority, Header: binary.BigEndian.AppendUint32(nil, uint32(size)),
 	})
@@ -61,7 +61,7 @@ func (s *star) startTransfer(client, server int, class rpc.Class, receivedSize *
 	for range 4 {
 		go func() {
 			for {
-				part, err := s.fetch(client, server, class, 0, 30_000)
+				part, err := s.fetchBytes(client, server, class, 0, 30_000)
 				if err != nil {
 					return
 				}
@@ -81,7 +81,7 @@ func (s *star) measureReads(client int, receivedSize *atomic.Int64) (time.Durati
 	for index := range latencies {
 		time.Sleep(9700 * time.Microsecond)
 		sentAt := time.Now()
-		_, err := s.fetch(client, 0, rpc.ClassRead, 0, 1100)
+		_, err := s.fetchBytes(client, 0, rpc.ClassRead, 0, 1100)
 		require.NoError(s.t, err)
 		latencies[index] = time.Since(sentAt)
 	}
@@ -147,14 +147,14 @@ func TestEarlierReadOvertakesAndLearnsTheQueue(t *testing.T) {
 	runStar(t, 3, func(t *testing.T, s *star) {
 		s.network.SetUplinkRate("node-0", linkRate)
 		for range 4 {
-			go func() { _, _ = s.fetch(1, 0, rpc.ClassRead, 2, len(zeros)) }()
+			go func() { _, _ = s.fetchBytes(1, 0, rpc.ClassRead, 2, len(zeros)) }()
 		}
 		time.Sleep(300 * time.Millisecond)
 		var part rpc.Part
 		for _, client := range []int{1, 2} {
 			start := time.Now()
 			var err error
-			part, err = s.fetch(client, 0, rpc.ClassRead, 1, 12_000)
+			part, err = s.fetchBytes(client, 0, rpc.ClassRead, 1, 12_000)
 			require.NoError(t, err)
 			require.Less(t, time.Since(start), 10*time.Millisecond)
 		}

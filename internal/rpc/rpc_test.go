@@ -105,7 +105,7 @@ func (f *fixture) handleCall(ctx context.Context, call *rpc.Call) error {
 		}
 	case methodQueueForever:
 		for ; ; f.addCounts(0, 10_000) {
-			if buffer := bufferpool.Get(10_000); call.Queue(buffer, rpc.Reply{Payload: buffer}) != nil {
+			if buffer := bufferpool.Get(10_000); call.QueueParts(buffer, rpc.Reply{Payload: buffer}) != nil {
 				return context.Canceled
 			}
 		}
@@ -113,7 +113,7 @@ func (f *fixture) handleCall(ctx context.Context, call *rpc.Call) error {
 		for chunk := range slices.Chunk(call.Payload, 20_000) {
 			buffer := bufferpool.Get(len(chunk))
 			copy(buffer, chunk)
-			if err := call.Queue(buffer, rpc.Reply{Payload: buffer[:10_000]}, rpc.Reply{Header: buffer[10_000:]}); err != nil {
+			if err := call.QueueParts(buffer, rpc.Reply{Payload: buffer[:10_000]}, rpc.Reply{Header: buffer[10_000:]}); err != nil {
 				return err
 			}
 		}

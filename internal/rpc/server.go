@@ -66,13 +66,13 @@ func (c *Call) Send(header []byte, payload ...[]byte) error {
 	return c.waitUntilSent()
 }
 
-// Reply is one reply part for Queue.
+// Reply is one reply part for QueueParts.
 type Reply struct{ Header, Payload []byte }
 
-// Queue is Send for one or more parts, without a copy and without a timer: they wait for Flush or the handler's
+// QueueParts is Send for one or more parts, without a copy and without a timer: they wait for Flush or the handler's
 // return, and their memory must never change. It takes ownership of buffer, which may be nil and returns to bufferpool
 // after the last part.
-func (c *Call) Queue(buffer []byte, parts ...Reply) error {
+func (c *Call) QueueParts(buffer []byte, parts ...Reply) error {
 	for i, part := range parts {
 		if c.RewritePart != nil {
 			parts[i].Header, parts[i].Payload = c.RewritePart(slices.Clone(part.Header), slices.Clone(part.Payload))

@@ -88,7 +88,7 @@ func (u *uplink) getNext(now time.Time) (next *connection, excessSize int) {
 }
 
 func (u *uplink) measureBacklog(now time.Time) {
-	u.meter.measure(now)
+	u.meter.measureBacklog(now)
 	rate := 0.0
 	if u.meter.isSaturated(now) {
 		rate = u.meter.rate

@@ -60,7 +60,7 @@ func isPairIntact(s *store.Store, entry store.Entry, shard int) bool {
 	}
 	defer reader.Close()
 	_, err = reader.ReadMetadata()
-	for group := 0; group < reader.Layout().GroupCount() && err == nil; group++ {
+	for group := 0; group < reader.GetLayout().GetGroupCount() && err == nil; group++ {
 		_, err = reader.ReadGroup(group, true)
 	}
 	return err == nil
@@ -107,7 +107,7 @@ func (w *world) auditDisks() map[committee.NodeID]*diskContent {
 				w.reportViolation("I3: no node has shard %d of %s any more", shard, history.name)
 			}
 		}
-		if history.isSaved(time.Now()) && held.Count() < w.params.DecodeThreshold() {
+		if history.isSaved(time.Now()) && held.Count() < w.params.GetDecodeThreshold() {
 			w.reportViolation("promise 1: the saved blob %s is on %d shards", history.name, held.Count())
 		}
 	}
@@ -166,7 +166,7 @@ func (w *world) chargeNode(node committee.NodeID, view *membership.View) bool {
 		for _, c := range committees {
 			failed[partition] = failed[partition].Union(getRoleShards(c, node, partition))
 		}
-		if failed[partition].Count() > w.params.MaxFaulty() {
+		if failed[partition].Count() > w.params.GetMaxFaulty() {
 			return false
 		}
 	}

@@ -114,14 +114,14 @@ func (w *world) stopController() {
 // controllerLink carries the heartbeats of one process.
 type controllerLink struct{ *process }
 
-func (l controllerLink) Heartbeat(ctx context.Context, heartbeat membership.Heartbeat) (membership.HeartbeatReply, error) {
+func (l controllerLink) ExchangeHeartbeat(ctx context.Context, heartbeat membership.Heartbeat) (membership.HeartbeatReply, error) {
 	if err := l.crossLink(ctx); err != nil {
 		return membership.HeartbeatReply{}, err
 	}
 	if l.rewriteHeartbeat != nil {
 		l.rewriteHeartbeat(&heartbeat)
 	}
-	reply, err := l.controller.Load().Heartbeat(ctx, l.peer, heartbeat)
+	reply, err := l.controller.Load().ServeHeartbeat(ctx, l.peer, heartbeat)
 	if err := errors.Join(err, l.crossLink(ctx)); err != nil {
 		return membership.HeartbeatReply{}, err
 	}

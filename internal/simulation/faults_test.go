@@ -22,13 +22,13 @@ type fault struct {
 }
 
 var faults = []fault{
-	{6, (*chaos).rotate},
+	{6, (*chaos).rotateEpoch},
 	{1, (*chaos).changeMembers},
 	{4, (*chaos).crashNode},
 	{1, (*chaos).crashAllNodes},
 	{1, (*chaos).crashGateway},
 	{2, (*chaos).pauseHost},
-	{1, (*chaos).slowUplink},
+	{1, (*chaos).throttleUplink},
 	{3, (*chaos).partitionNetwork},
 	{2, (*chaos).cutControllerLink},
 	{2, (*chaos).disturbMessages},
@@ -42,21 +42,21 @@ var faults = []fault{
 	{2, (*chaos).failController},
 }
 
-func pick[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
+func pickElement[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
 
-func (c *chaos) pickNode() *nodeHost { return pick(c.random, c.targets...) }
+func (c *chaos) pickNode() *nodeHost { return pickElement(c.random, c.targets...) }
 
 func (c *chaos) pickHost() *host {
 	if c.random.IntN(4) == 0 && !c.isTolerated() {
-		return pick(c.random, c.gateways...).host
+		return pickElement(c.random, c.gateways...).host
 	}
 	return c.pickNode().host
 }
 
-func (c *chaos) rotate() {
+func (c *chaos) rotateEpoch() {
 	request := control.RotateRequest{
-		RequestID: c.random.Uint64() | 1, Mode: pick(c.random, committee.ModeReplace, committee.ModeReshuffle),
-		Fraction: pick(c.random, 0.1, 0.3, 0.5, 1), Notice: pick(c.random, 0, 0, 2*time.Second),
+		RequestID: c.random.Uint64() | 1, Mode: pickElement(c.random, committee.ModeReplace, committee.ModeReshuffle),
+		Fraction: pickElement(c.random, 0.1, 0.3, 0.5, 1), Notice: pickElement(c.random, 0, 0, 2*time.Second),
 	}
 	c.callController(fmt.Sprintf("%s %.1f after %s", request.Mode, request.Fraction, request.Notice), func(ctx context.Context, controller *control.Controller) error {
 		_, err := controller.Rotate(ctx, request)
@@ -66,7 +66,7 @@ func (c *chaos) rotate() {
 
 func (c *chaos) changeMembers() {
 	id := c.pickNode().id
-	change := pick(c.random,
+	change := pickElement(c.random,
 		control.Change{Drain: []committee.NodeID{id}},
 		control.Change{Activate: []committee.NodeID{id}},
 		control.Change{Weights: map[committee.NodeID]int{id: 1 + c.random.IntN(2)}})
@@ -77,7 +77,7 @@ func (c *chaos) changeMembers() {
 }
 
 // crashNode cuts the power now or in the middle of later writes.
-func (c *chaos) crashNode() { c.schedulePowerLoss(c.pickNode(), pick(c.random, 0, 30)) }
+func (c *chaos) crashNode() { c.schedulePowerLoss(c.pickNode(), pickElement(c.random, 0, 30)) }
 
 func (c *chaos) crashAllNodes() {
 	for _, n := range c.nodes {
@@ -115,7 +115,7 @@ func (w *world) restartDeadNode(n *nodeHost) {
 }
 
 func (c *chaos) crashGateway() {
-	g, losesDisk := pick(c.random, c.gateways...), c.random.IntN(2) == 0
+	g, losesDisk := pickElement(c.random, c.gateways...), c.random.IntN(2) == 0
 	c.logf("%s crashes; loses its disk: %t", g.peer.ID, losesDisk)
 	if g.stop(); losesDisk {
 		g.disk = newDisk(vfs.NewCrashableMem())
@@ -130,8 +130,8 @@ func (c *chaos) pauseHost() {
 	c.undoLater(func() { c.logf("%s resumes", h.peer.ID); h.resume() })
 }
 
-func (c *chaos) slowUplink() {
-	id, bytesPerSecond := c.pickHost().peer.ID, pick(c.random, 2000, 20000)
+func (c *chaos) throttleUplink() {
+	id, bytesPerSecond := c.pickHost().peer.ID, pickElement(c.random, 2000, 20000)
 	if c.params.StripeSize == blob.MinStripeSize { // a backlog of large blobs would outlast the round
 		c.logf("the uplink of %s carries %d bytes/s", id, bytesPerSecond)
 		c.network.SetUplinkRate(id, bytesPerSecond)
@@ -185,7 +185,7 @@ func (c *chaos) disturbMessages() {
 		c.logf("method %d fails, except on %s", method, id)
 		c.refuseMessages(func(m message) bool { return m.method == method && m.to != id })
 	default:
-		percent, maxDelay := pick(c.random, 10, 50), pick(c.random, 100*time.Millisecond, time.Second, 5*time.Second)
+		percent, maxDelay := pickElement(c.random, 10, 50), pickElement(c.random, 100*time.Millisecond, time.Second, 5*time.Second)
 		c.logf("%d%% of the requests are delayed by up to %s", percent, maxDelay)
 		c.delayRandomMessages(percent, maxDelay)
 	}
@@ -198,7 +198,7 @@ func (c *chaos) hideCommit() {
 	if len(c.testBlobs) == 0 {
 		return
 	}
-	n, b, g := c.pickNode(), pick(c.random, c.testBlobs...), pick(c.random, c.gateways...)
+	n, b, g := c.pickNode(), pickElement(c.random, c.testBlobs...), pickElement(c.random, c.gateways...)
 	c.logf("commits of %s reach only %s", b.name, n.id)
 	c.refuseMessages(func(m message) bool {
 		request, isCommit := decodeIf[wire.CommitRequest](m.method == wire.MethodCommit, m.header)
@@ -212,10 +212,10 @@ func (c *chaos) hideCommit() {
 			}
 		},
 	}
-	pick(c.random, writes...)(c.drawTTL())
+	pickElement(c.random, writes...)(c.drawTTL())
 	c.schedulePowerLoss(n, 0)
 	c.clearFilter()
-	pick(c.random, writes...)(c.drawTTL())
+	pickElement(c.random, writes...)(c.drawTTL())
 }
 
 func (c *chaos) wipeDisk() {
@@ -241,7 +241,7 @@ func (c *chaos) rollBackDisk() {
 
 // corruptDisk damages a segment under the running node, or any file of a stopped one.
 func (c *chaos) corruptDisk() {
-	n, pattern := c.pickNode(), pick(c.random, "/segments/", "/segments/", "/index/", "/membership/")
+	n, pattern := c.pickNode(), pickElement(c.random, "/segments/", "/segments/", "/index/", "/membership/")
 	if !n.chargeDisk() {
 		return
 	}
@@ -255,7 +255,7 @@ func (c *chaos) corruptDisk() {
 }
 
 func (c *chaos) failDisk() {
-	n, errno := c.pickNode(), pick(c.random, syscall.ENOSPC, syscall.EIO)
+	n, errno := c.pickNode(), pickElement(c.random, syscall.ENOSPC, syscall.EIO)
 	c.logf("writes on %s fail: %v", n.id, errno)
 	n.disk.writeError.Store(uintptr(errno))
 	c.undoLater(func() { c.logf("writes on %s succeed", n.id); n.disk.writeError.Store(0) })
@@ -272,9 +272,9 @@ func (c *chaos) startLying() {
 }
 
 func (c *chaos) skewClock() {
-	offset := pick(c.random, -72*time.Hour, -time.Minute, time.Minute, 72*time.Hour)
+	offset := pickElement(c.random, -72*time.Hour, -time.Minute, time.Minute, 72*time.Hour)
 	name, target := controllerID, &c.controllerClock
-	switch n, g := c.pickNode(), pick(c.random, c.gateways...); c.random.IntN(4) {
+	switch n, g := c.pickNode(), pickElement(c.random, c.gateways...); c.random.IntN(4) {
 	case 0:
 	case 1:
 		g.wasSkewed.Store(true)
@@ -293,7 +293,7 @@ func (c *chaos) skewClock() {
 // failController restarts the controller with its state intact, lost or old, or lets a second
 // leader run beside it.
 func (c *chaos) failController() {
-	previous, kind := c.controller, pick(c.random, "restarts", "is wiped", "is rolled back", "gets a second leader")
+	previous, kind := c.controller, pickElement(c.random, "restarts", "is wiped", "is rolled back", "gets a second leader")
 	if previous == nil {
 		return
 	}
@@ -334,7 +334,7 @@ func (c *chaos) suppressHealing() {
 		}
 		return names
 	}
-	lagging, stalled := pickNodes(c.params.MaxFaulty()), pickNodes(3)
+	lagging, stalled := pickNodes(c.params.GetMaxFaulty()), pickNodes(3)
 	c.logf("%s miss writes and cannot list records; %s cannot copy pairs", lagging, stalled)
 	c.roundFilter.Store(new(func(m message) bool {
 		return m.isTo(lagging) && m.isWrite() || m.isFrom(lagging) && m.method == wire.MethodListRecords || m.isFrom(stalled) && m.isTransfer()

@@ -95,7 +95,7 @@ func (s script) storeFixtureBlobs() (blobs []fixtureBlob) {
 	putAndDelete := func(b *blobHistory) { put(b); require.Equal(s.t, http.StatusNoContent, s.writer.deleteBlob(b)) }
 	addBlob("empty", 0, true, put)
 	addBlob("one byte", 1, true, put)
-	addBlob("two groups ", s.params.GroupSize()+100_000, true, put)
+	addBlob("two groups ", s.params.GetGroupSize()+100_000, true, put)
 	addBlob("deleted ", 1000, false, putAndDelete)
 	addBlob("stored again ", 1000, true, func(b *blobHistory) { putAndDelete(b); put(b) })
 	s.requireConverged(time.Minute)

@@ -52,17 +52,17 @@ func TestRandomFaults(t *testing.T) {
 
 func drawConfig(seed uint64) worldConfig {
 	random := rand.New(rand.NewPCG(seed, 0))
-	shardCount := pick(random, 4, 4, 4, 4, 4, 7, 7, 7, 10)
+	shardCount := pickElement(random, 4, 4, 4, 4, 4, 7, 7, 7, 10)
 	stripeSize := blob.MinStripeSize
 	if random.IntN(50) == 0 {
 		stripeSize = blob.DefaultStripeSize
 	}
 	return worldConfig{
 		seed:   seed,
-		params: blob.Params{ShardCount: shardCount, PartitionCount: pick(random, 1, 1, 2, 3), StripeSize: stripeSize},
+		params: blob.Params{ShardCount: shardCount, PartitionCount: pickElement(random, 1, 1, 2, 3), StripeSize: stripeSize},
 		// With fewer nodes than shards, a node owns several shards of a partition.
-		nodeCount: pick(random, 4, 5, min(shardCount, 7)), standbyCount: random.IntN(3),
-		cacheBytes: pick[int64](random, 0, 0, 1<<20), evictsNodes: random.IntN(2) == 0, isExpiryUnused: random.IntN(4) == 0,
+		nodeCount: pickElement(random, 4, 5, min(shardCount, 7)), standbyCount: random.IntN(3),
+		cacheBytes: pickElement[int64](random, 0, 0, 1<<20), evictsNodes: random.IntN(2) == 0, isExpiryUnused: random.IntN(4) == 0,
 		usesFills: random.IntN(3) > 0,
 	}
 }
@@ -110,7 +110,7 @@ func runChaos(w *world) {
 }
 
 func (c *chaos) runFaults() {
-	c.network.SetDelay(time.Millisecond, pick(c.random, 2*time.Millisecond, 20*time.Millisecond, 80*time.Millisecond))
+	c.network.SetDelay(time.Millisecond, pickElement(c.random, 2*time.Millisecond, 20*time.Millisecond, 80*time.Millisecond))
 	if c.random.IntN(2) == 0 {
 		c.suppressHealing()
 		defer c.roundFilter.Store(nil)
@@ -122,12 +122,12 @@ func (c *chaos) runFaults() {
 func (c *chaos) runSteps(kinds []fault) {
 	for range 30 + c.random.IntN(40) {
 		if c.random.IntN(4) == 0 {
-			pick(c.random, kinds...).inject(c)
+			pickElement(c.random, kinds...).inject(c)
 		} else {
 			c.startRequest()
 		}
 		// Short steps put faults in the middle of requests and epoch changes.
-		c.advanceTime(time.Duration(c.random.Int64N(int64(pick(c.random, 5*time.Millisecond, 50*time.Millisecond, 1500*time.Millisecond)))))
+		c.advanceTime(time.Duration(c.random.Int64N(int64(pickElement(c.random, 5*time.Millisecond, 50*time.Millisecond, 1500*time.Millisecond)))))
 		c.runUndoActions(false)
 		if c.random.IntN(150) == 0 {
 			// The faults stay while grace periods, freshness and cached records run out.
@@ -142,7 +142,7 @@ func (c *chaos) runSteps(kinds []fault) {
 
 // undoLater schedules the end of a fault.
 func (c *chaos) undoLater(run func()) {
-	maxDuration := pick(c.random, 200*time.Millisecond, 3*time.Second, 10*time.Second, 30*time.Second)
+	maxDuration := pickElement(c.random, 200*time.Millisecond, 3*time.Second, 10*time.Second, 30*time.Second)
 	c.undoQueue = append(c.undoQueue, undoAction{time.Now().Add(time.Duration(c.random.Int64N(int64(maxDuration)))), run})
 }
 
@@ -160,23 +160,23 @@ func (c *chaos) drawTTL() time.Duration {
 	if c.isExpiryUnused {
 		return 0
 	}
-	return pick(c.random, 0, 0, 2*time.Second, 15*time.Second, time.Minute, time.Hour)
+	return pickElement(c.random, 0, 0, 2*time.Second, 15*time.Second, time.Minute, time.Hour)
 }
 
 // startRequest starts one client request in the background.
 func (c *chaos) startRequest() {
-	g, other, ttl, choice := pick(c.random, c.gateways...), pick(c.random, c.gateways...), c.drawTTL(), c.random.IntN(100)
+	g, other, ttl, choice := pickElement(c.random, c.gateways...), pickElement(c.random, c.gateways...), c.drawTTL(), c.random.IntN(100)
 	if choice < 25 || len(c.testBlobs) == 0 {
-		size := pick(c.random, 0, 1+c.random.IntN(1024), 1024, c.random.IntN(6000), c.random.IntN(6000))
+		size := pickElement(c.random, 0, 1+c.random.IntN(1024), 1024, c.random.IntN(6000), c.random.IntN(6000))
 		if len(c.testBlobs) == 0 && c.params.StripeSize == blob.DefaultStripeSize {
-			size += c.params.GroupSize() // two groups
+			size += c.params.GetGroupSize() // two groups
 		}
 		b := c.newBlob(size)
 		c.testBlobs = append(c.testBlobs, b)
 		c.tasks.Go(func() { g.putBlob(b, ttl); other.readBlob(b) })
 		return
 	}
-	b := pick(c.random, c.testBlobs...)
+	b := pickElement(c.random, c.testBlobs...)
 	start := c.random.IntN(len(b.content) + 1)
 	end := start + c.random.IntN(len(b.content)-start+1)
 	c.tasks.Go(func() {
@@ -205,7 +205,7 @@ func (c *chaos) requireAvailable() {
 		c.restartDeadNode(n)
 	}
 	c.tasks.Wait()
-	for range c.params.MaxFaulty() {
+	for range c.params.GetMaxFaulty() {
 		if n := c.pickNode(); c.chargeNode(n.id, nil) {
 			c.logf("%s stays down", n.id)
 			n.stop()
@@ -272,7 +272,7 @@ func (c *chaos) deleteLostBlobs() {
 			held, hasLiveRecord = held.Union(entry.shards), hasLiveRecord || entry.record != nil && !entry.record.IsTombstone()
 		}
 		c.mutex.Lock()
-		isLost := held.Count() < c.params.DecodeThreshold() && hasLiveRecord && !b.isSaved(time.Now())
+		isLost := held.Count() < c.params.GetDecodeThreshold() && hasLiveRecord && !b.isSaved(time.Now())
 		c.mutex.Unlock()
 		if isLost {
 			c.logf("operator: %s is lost", b.name)

@@ -169,7 +169,7 @@ func TestSymbolRepairFinishesOnASlowLink(t *testing.T) {
 		b := s.newBlob(1 << 20)
 		require.Equal(t, http.StatusCreated, s.writer.putBlob(b, 0))
 		s.requireConverged(time.Minute)
-		pairSize := blob.Layout{Params: s.params, Size: int64(len(b.content))}.PairSize()
+		pairSize := blob.Layout{Params: s.params, Size: int64(len(b.content))}.GetPairSize()
 		s.setFilter(func(m message, _ <-chan struct{}) bool {
 			if m.method == wire.MethodGetSymbols {
 				time.Sleep(time.Duration(pairSize) * time.Second / linkRate)

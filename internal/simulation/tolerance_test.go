@@ -9,8 +9,8 @@ import (
 
 // toleratedFaults hit only the target nodes, or no node.
 var toleratedFaults = []fault{
-	{inject: (*chaos).rotate}, {inject: (*chaos).rotate}, {inject: (*chaos).rotate},
-	{inject: (*chaos).crashNode}, {inject: (*chaos).pauseHost}, {inject: (*chaos).slowUplink},
+	{inject: (*chaos).rotateEpoch}, {inject: (*chaos).rotateEpoch}, {inject: (*chaos).rotateEpoch},
+	{inject: (*chaos).crashNode}, {inject: (*chaos).pauseHost}, {inject: (*chaos).throttleUplink},
 	{inject: (*chaos).partitionNetwork}, {inject: (*chaos).cutControllerLink}, {inject: (*chaos).wipeDisk},
 	{inject: (*chaos).rollBackDisk}, {inject: (*chaos).corruptDisk}, {inject: (*chaos).failDisk}, {inject: (*chaos).startLying},
 }
@@ -28,7 +28,7 @@ func (c *chaos) runToleratedFaults() {
 	// Connections that failed in the previous round leave their backoff.
 	c.advanceTime(15 * time.Second)
 	var faultyNodes []*nodeHost
-	for range c.params.MaxFaulty() {
+	for range c.params.GetMaxFaulty() {
 		if n := c.pickNode(); c.chargeNode(n.id, nil) {
 			c.logf("only a faulty node has faults: %s is one", n.id)
 			faultyNodes = append(faultyNodes, n)
@@ -71,7 +71,7 @@ func (w *world) isWithinTolerance(b *blobHistory) bool {
 			}
 		}
 	}
-	return shards.Count() <= w.params.MaxFaulty()
+	return shards.Count() <= w.params.GetMaxFaulty()
 }
 
 // canWitnessesBlockAcceptances reports whether, in an epoch of this round that moves slots of the
@@ -83,7 +83,7 @@ func (w *world) canWitnessesBlockAcceptances(b *blobHistory) bool {
 		for _, n := range w.tolerance.faultyNodes {
 			count += c.GetOwnedShards(n.id, 0).Count()
 		}
-		return count > w.params.MaxFaulty()
+		return count > w.params.GetMaxFaulty()
 	}
 	for epoch, c := range w.committees {
 		hasNewOwner := slices.ContainsFunc(c.GetDraft().Slots[w.params.GetPartition(b.id)], func(slot committee.Slot) bool { return slot.Owner != slot.Voter })

@@ -68,10 +68,10 @@ func BenchmarkFootprint(b *testing.B) {
 		if err != nil {
 			return err
 		}
-		if _, err := s.MergeRecords(newTestRecord(metadata.ID(), 0, 1)); err != nil {
+		if _, err := s.MergeRecords(newTestRecord(metadata.GetID(), 0, 1)); err != nil {
 			return err
 		}
-		return testBlob{metadata.ID(), metadata, pairGroups}.storePair(s, 0, 0)
+		return testBlob{metadata.GetID(), metadata, pairGroups}.storePair(s, 0, 0)
 	})
 	b.ReportMetric(float64(*footprintPairCount)/b.Elapsed().Seconds(), "commits/s")
 	require.NoError(b, s.Close())
@@ -150,10 +150,10 @@ func readFirstSliver(s *Store, id blob.ID) error {
 }
 
 func BenchmarkHotRead(b *testing.B) {
-	s, err := Open(Config{FS: DefaultFS, Directory: b.TempDir(), Params: blob.DefaultParams()})
+	s, err := Open(Config{FS: DefaultFS, Directory: b.TempDir(), Params: blob.GetDefaultParams()})
 	require.NoError(b, err)
 	defer s.Close()
-	stored := newTestBlob(b, blob.DefaultParams(), 0, 1<<20)
+	stored := newTestBlob(b, blob.GetDefaultParams(), 0, 1<<20)
 	require.NoError(b, stored.storePair(s, 0, 0))
 	require.NoError(b, s.index.db.Flush())
 	b.ReportAllocs()
@@ -167,13 +167,13 @@ func BenchmarkHotRead(b *testing.B) {
 // disk: each goroutine appends as many bytes to its own file and syncs it.
 func BenchmarkIngest(b *testing.B) {
 	const workerCount = 32
-	params := blob.DefaultParams()
+	params := blob.GetDefaultParams()
 	for _, size := range []int{1 << 20, 36 << 20} {
 		var blobs []testBlob
 		for seed := range 4 {
 			blobs = append(blobs, newTestBlob(b, params, seed, size))
 		}
-		pairSize := blobs[0].metadata.Layout().PairSize()
+		pairSize := blobs[0].metadata.GetLayout().GetPairSize()
 		b.Run(fmt.Sprintf("store/blob=%dMiB", size>>20), func(b *testing.B) {
 			s, err := Open(Config{FS: vfs.Default, Directory: b.TempDir(), Params: params})
 			require.NoError(b, err)

@@ -34,11 +34,11 @@ func newTestBlob(t require.TestingT, params blob.Params, seed, size int) testBlo
 	require.NoError(t, err)
 	metadata, pairGroups, err := codec.EncodeBlob(content)
 	require.NoError(t, err)
-	return testBlob{metadata.ID(), metadata, pairGroups}
+	return testBlob{metadata.GetID(), metadata, pairGroups}
 }
 
 func (b testBlob) getPairGroup(group, shard int) []byte {
-	return b.pairGroups[group][b.metadata.Layout().GetSliverIndex(b.id, shard)]
+	return b.pairGroups[group][b.metadata.GetLayout().GetSliverIndex(b.id, shard)]
 }
 
 // storePair writes and commits one pair, last group first.

@@ -46,20 +46,20 @@ func (r blockRun) getSubrun(first, count int) blockRun {
 }
 
 func getMetadataRun(layout blob.Layout) blockRun {
-	size := layout.MetadataSize()
+	size := layout.GetMetadataSize()
 	count := (size + metadataBlockSize - 1) / metadataBlockSize
 	return blockRun{0, metadataBlockSize, count, size - (count-1)*metadataBlockSize}
 }
 
 // getGroupRuns returns the blocks of the primary and of the secondary slivers of group.
 func getGroupRuns(layout blob.Layout, group int) (primaries, secondaries blockRun) {
-	first, count := layout.GroupStripes(group)
+	first, count := layout.GetGroupStripes(group)
 	offset := getMetadataRun(layout).getEndOffset()
 	if group > 0 { // only the last group can be short
-		offset += int64(first+group)*checksumSize + int64(group)*int64(layout.PairGroupSize(0))
+		offset += int64(first+group)*checksumSize + int64(group)*int64(layout.GetPairGroupSize(0))
 	}
-	primaries = blockRun{offset, layout.PrimarySize(first), count, layout.PrimarySize(first + count - 1)}
-	return primaries, blockRun{primaries.getEndOffset(), 0, 1, layout.GroupSecondarySize(group)}
+	primaries = blockRun{offset, layout.GetPrimarySize(first), count, layout.GetPrimarySize(first + count - 1)}
+	return primaries, blockRun{primaries.getEndOffset(), 0, 1, layout.GetGroupSecondarySize(group)}
 }
 
 func (s *Store) getLayout(pair Pair) blob.Layout {
@@ -69,7 +69,7 @@ func (s *Store) getLayout(pair Pair) blob.Layout {
 // getPairLength returns the number of bytes that pair occupies in its segment.
 func (s *Store) getPairLength(pair Pair) int64 {
 	layout := s.getLayout(pair)
-	_, secondaries := getGroupRuns(layout, layout.GroupCount()-1)
+	_, secondaries := getGroupRuns(layout, layout.GetGroupCount()-1)
 	return secondaries.getEndOffset()
 }
 

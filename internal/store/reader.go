@@ -53,19 +53,19 @@ func (r *PairReader) Close() {
 	}
 }
 
-// Layout returns the geometry of the blob.
-func (r *PairReader) Layout() blob.Layout { return r.store.getLayout(r.pair) }
+// GetLayout returns the geometry of the blob.
+func (r *PairReader) GetLayout() blob.Layout { return r.store.getLayout(r.pair) }
 
 // ReadSlivers appends to slivers the primary slivers of a range of stripes within one group. They are
 // slices of buffer, which it fills with one disk read.
 func (r *PairReader) ReadSlivers(firstStripe, stripeCount int, slivers [][]byte) (buffer []byte, _ [][]byte, err error) {
-	layout := r.Layout()
+	layout := r.GetLayout()
 	group := layout.GetGroup(firstStripe)
-	if firstStripe < 0 || stripeCount < 1 || stripeCount > layout.StripeCount()-firstStripe || layout.GetGroup(firstStripe+stripeCount-1) != group {
-		return nil, nil, fmt.Errorf("store: %d stripes from %d are not within one group of a blob of %d", stripeCount, firstStripe, layout.StripeCount())
+	if firstStripe < 0 || stripeCount < 1 || stripeCount > layout.GetStripeCount()-firstStripe || layout.GetGroup(firstStripe+stripeCount-1) != group {
+		return nil, nil, fmt.Errorf("store: %d stripes from %d are not within one group of a blob of %d", stripeCount, firstStripe, layout.GetStripeCount())
 	}
 	primaries, _ := getGroupRuns(layout, group)
-	run := primaries.getSubrun(firstStripe%layout.StripesPerGroup(), stripeCount)
+	run := primaries.getSubrun(firstStripe%layout.GetStripesPerGroup(), stripeCount)
 	if buffer, err = r.readBlocks(run); err != nil {
 		return nil, nil, err
 	}
@@ -101,14 +101,14 @@ func (r *PairReader) ReadTransfer(group int) ([]byte, error) {
 	if group != 0 {
 		return r.ReadGroup(group, true)
 	}
-	primaries, secondaries := getGroupRuns(r.Layout(), 0)
-	return r.readContent(getMetadataRun(r.Layout()), primaries, secondaries)
+	primaries, secondaries := getGroupRuns(r.GetLayout(), 0)
+	return r.readContent(getMetadataRun(r.GetLayout()), primaries, secondaries)
 }
 
 func (r *PairReader) findGroup(group int) (primaries, secondaries blockRun, err error) {
-	layout := r.Layout()
-	if group < 0 || group >= layout.GroupCount() {
-		return primaries, secondaries, fmt.Errorf("store: group %d is outside [0, %d)", group, layout.GroupCount())
+	layout := r.GetLayout()
+	if group < 0 || group >= layout.GetGroupCount() {
+		return primaries, secondaries, fmt.Errorf("store: group %d is outside [0, %d)", group, layout.GetGroupCount())
 	}
 	primaries, secondaries = getGroupRuns(layout, group)
 	return primaries, secondaries, nil
@@ -116,14 +116,14 @@ func (r *PairReader) findGroup(group int) (primaries, secondaries blockRun, err 
 
 // ReadMetadata returns the encoded metadata of the blob.
 func (r *PairReader) ReadMetadata() ([]byte, error) {
-	return r.readContent(getMetadataRun(r.Layout()))
+	return r.readContent(getMetadataRun(r.GetLayout()))
 }
 
 // ReadProof returns the proof of a range of stripes; see blob.ReadProof.
 func (r *PairReader) ReadProof(firstStripe, stripeCount int) ([]byte, error) {
 	metadata := &metadataReader{reader: r}
 	defer func() { bufferpool.Put(metadata.content) }()
-	return blob.ReadProof(metadata, r.Layout(), firstStripe, stripeCount)
+	return blob.ReadProof(metadata, r.GetLayout(), firstStripe, stripeCount)
 }
 
 // metadataReader is an io.ReaderAt over the metadata that keeps the blocks of its last disk read.
@@ -134,7 +134,7 @@ type metadataReader struct {
 }
 
 func (m *metadataReader) ReadAt(data []byte, offset int64) (_ int, err error) {
-	run := getMetadataRun(m.reader.Layout())
+	run := getMetadataRun(m.reader.GetLayout())
 	start, end := int(offset), int(offset)+len(data)
 	if start < 0 || start >= run.getDataLength() || end > run.getDataLength() {
 		return 0, io.EOF

@@ -130,7 +130,7 @@ func TestOnlyALastingReadErrorInTheIndexCausesASalvage(t *testing.T) {
 
 func FuzzFindPair(f *testing.F) {
 	b := newTestBlob(f, testParams, 0, 100)
-	f.Add(getChecksumSeed(b.id, 1).appendBlocks([]byte("gap"), getMetadataRun(b.metadata.Layout()), b.metadata.Bytes()))
+	f.Add(getChecksumSeed(b.id, 1).appendBlocks([]byte("gap"), getMetadataRun(b.metadata.GetLayout()), b.metadata.Bytes()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if found, isFound := findPair(testParams, data); isFound {
 			require.Less(t, found.location.offset, int64(len(data)))

@@ -59,7 +59,7 @@ func (s *Store) scrubPair(id blob.ID, pair Pair, limitRate func(byteCount int) b
 		return err
 	}
 	bufferpool.Put(content)
-	for group := range reader.Layout().GroupCount() {
+	for group := range reader.GetLayout().GetGroupCount() {
 		if content, err = reader.ReadGroup(group, true); err != nil {
 			return err
 		}

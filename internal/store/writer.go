@@ -46,12 +46,12 @@ type writerGroup struct {
 // CreatePair allocates space for the pair of shard. metadata must stay unchanged until the writer
 // is closed. The error is ErrFull if the free space is below the reserve or the disk is failing.
 func (s *Store) CreatePair(metadata *blob.Metadata, shard int, generation uint32) (*PairWriter, error) {
-	layout := metadata.Layout()
+	layout := metadata.GetLayout()
 	if layout.Params != s.config.Params || shard < 0 || shard >= layout.ShardCount {
 		return nil, fmt.Errorf("store: shard %d with parameters %+v does not match %+v", shard, layout.Params, s.config.Params)
 	}
 	w := &PairWriter{
-		store: s, metadata: metadata, id: metadata.ID(), groups: make([]writerGroup, layout.GroupCount()),
+		store: s, metadata: metadata, id: metadata.GetID(), groups: make([]writerGroup, layout.GetGroupCount()),
 		pair: Pair{Shard: shard, Generation: generation, BlobSize: layout.Size}, maxUpdateTime: math.MaxInt64,
 	}
 	var err error
@@ -67,7 +67,7 @@ func (s *Store) CreatePair(metadata *blob.Metadata, shard int, generation uint32
 // WriteGroup verifies one pair group against the metadata and writes it. Groups may arrive in any
 // order, concurrently and more than once. pairGroup is not retained.
 func (w *PairWriter) WriteGroup(group int, pairGroup []byte) error {
-	layout := w.metadata.Layout()
+	layout := w.metadata.GetLayout()
 	if group < 0 || group >= len(w.groups) {
 		return fmt.Errorf("store: group %d is outside [0, %d)", group, len(w.groups))
 	}

@@ -75,7 +75,7 @@ func (w *write) handleCommitReply(o *owner, reply wire.CommitReply) {
 		w.maxAcknowledgedCount = count
 		w.recordProgress()
 	}
-	if w.certificate != nil || count < w.committee.Params.Quorum() {
+	if w.certificate != nil || count < w.committee.Params.GetQuorum() {
 		return
 	}
 	acknowledgements := map[committee.NodeID]committee.Acknowledgement{}

@@ -21,7 +21,7 @@ func (u *Uploader) encodeGroup(ctx context.Context, s *spool, group int) ([][]by
 	if err != nil {
 		return nil, err
 	}
-	contentSize := s.layout.GroupLength(group)
+	contentSize := s.layout.GetGroupLength(group)
 	if err := u.encodingBudget.Acquire(ctx, int64(contentSize)+getCharge(s.layout, group, s.layout.ShardCount)); err != nil {
 		return nil, err
 	}
@@ -30,7 +30,7 @@ func (u *Uploader) encodeGroup(ctx context.Context, s *spool, group int) ([][]by
 	defer recycleBuffer(s.layout, group, content)
 	pairGroups := make([][]byte, s.layout.ShardCount)
 	for index := range pairGroups {
-		pairGroups[index] = allocateBuffer(s.layout, group, s.layout.PairGroupSize(group))
+		pairGroups[index] = allocateBuffer(s.layout, group, s.layout.GetPairGroupSize(group))
 	}
 	if err = s.readGroup(group, content); err != nil {
 		err = u.reportSpoolError(err)
@@ -47,14 +47,14 @@ func (u *Uploader) encodeGroup(ctx context.Context, s *spool, group int) ([][]by
 // allocateBuffer uses the pool only for full groups. The others have arbitrary sizes, and the pool
 // would retain up to a whole budget in each size class.
 func allocateBuffer(layout blob.Layout, group, size int) []byte {
-	if layout.GroupLength(group) < layout.GroupSize() {
+	if layout.GetGroupLength(group) < layout.GetGroupSize() {
 		return make([]byte, size)
 	}
 	return bufferpool.Get(size)
 }
 
 func recycleBuffer(layout blob.Layout, group int, buffer []byte) {
-	if layout.GroupLength(group) == layout.GroupSize() {
+	if layout.GetGroupLength(group) == layout.GetGroupSize() {
 		bufferpool.Put(buffer)
 	}
 }
@@ -62,7 +62,7 @@ func recycleBuffer(layout blob.Layout, group int, buffer []byte) {
 // getCharge returns what count pair groups cost in a budget. It is capped so that one group always
 // fits the encoding budget, also when tiny stripes are mostly padding.
 func getCharge(layout blob.Layout, group, count int) int64 {
-	return int64(count) * int64(min(layout.PairGroupSize(group), (encodingMemory-layout.GroupSize())/layout.ShardCount))
+	return int64(count) * int64(min(layout.GetPairGroupSize(group), (encodingMemory-layout.GetGroupSize())/layout.ShardCount))
 }
 
 // releasePairGroups recycles the pair groups that are not nil.
@@ -86,7 +86,7 @@ func (u *Uploader) buildMetadata(ctx context.Context, s *spool) (*blob.Metadata,
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(metadataConcurrency)
-	for group := range s.layout.GroupCount() {
+	for group := range s.layout.GetGroupCount() {
 		workers.Go(func() error {
 			pairGroups, err := u.encodeGroup(ctx, s, group)
 			if err == nil {

@@ -36,7 +36,7 @@ func (u *Uploader) runOperation(
 		minGeneration uint32
 	)
 	for range maxLookupCount {
-		tally, err := u.lookUp(ctx, request, newest, isDecided)
+		tally, err := u.lookUpBlob(ctx, request, newest, isDecided)
 		if err != nil {
 			return nil, err
 		}
@@ -51,7 +51,7 @@ func (u *Uploader) runOperation(
 			request.Reservation = new(blob.NewReservation(id, p.record.Generation).Sign(u.config.WriterKey))
 			continue
 		}
-		certificate, err := u.execute(ctx, p)
+		certificate, err := u.executePlan(ctx, p)
 		superseded, isSuperseded := errors.AsType[*supersededError](err)
 		if !isSuperseded {
 			return certificate, err
@@ -64,8 +64,8 @@ func (u *Uploader) runOperation(
 	return nil, fmt.Errorf("%w: blob %s kept changing generation during %d lookups", ErrUnavailable, id, maxLookupCount)
 }
 
-// lookUp counts newest, which the quorum may not hold yet, among the records of the votes.
-func (u *Uploader) lookUp(
+// lookUpBlob counts newest, which the quorum may not hold yet, among the records of the votes.
+func (u *Uploader) lookUpBlob(
 	ctx context.Context, request wire.LookupRequest, newest *blob.Record, isDecided func(*wire.Tally) bool,
 ) (*wire.Tally, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)

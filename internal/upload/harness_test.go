@@ -69,7 +69,7 @@ func runInBubble(t *testing.T, test func(t *testing.T, h *harness)) {
 		var err error
 		h.agent, err = membership.NewAgent(membership.Config{FS: h.fs, Directory: "/agent", ClusterKey: h.ClusterPublicKey, Self: self})
 		require.NoError(t, err)
-		require.NoError(t, h.agent.Install(h.Committee.Bytes()))
+		require.NoError(t, h.agent.InstallCommittee(h.Committee.Bytes()))
 		endpoint := rpc.NewEndpoint(rpc.Config{Network: network.NewHost(self)})
 		defer endpoint.Close()
 		client := wire.NewClient(endpoint, h.agent)
@@ -103,7 +103,7 @@ func (h *harness) startNode(network *rpctest.Network, id committee.NodeID) {
 	go func() {
 		_ = endpoint.Serve(listener, func(ctx context.Context, call *rpc.Call) error {
 			var beforeCall func(context.Context, uint8) error
-			h.edit(func() { beforeCall = node.beforeCall })
+			h.editState(func() { beforeCall = node.beforeCall })
 			if beforeCall != nil {
 				if err := beforeCall(ctx, call.Method); err != nil {
 					return err
@@ -111,7 +111,7 @@ func (h *harness) startNode(network *rpctest.Network, id committee.NodeID) {
 			}
 			var reply any
 			var err error
-			h.edit(func() { reply, err = node.handle(h.agent.GetView().Committee, call) })
+			h.editState(func() { reply, err = node.handleCall(h.agent.GetView().Committee, call) })
 			if err != nil {
 				return err
 			}
@@ -120,16 +120,16 @@ func (h *harness) startNode(network *rpctest.Network, id committee.NodeID) {
 	}()
 }
 
-// edit changes or reads the nodes under their lock.
-func (h *harness) edit(change func()) {
+// editState changes or reads the nodes under their lock.
+func (h *harness) editState(change func()) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	change()
 }
 
-// intercept runs action before each call of method on the given nodes.
-func (h *harness) intercept(method uint8, action func(context.Context) error, nodeIndexes ...int) {
-	h.edit(func() {
+// interceptCalls runs action before each call of method on the given nodes.
+func (h *harness) interceptCalls(method uint8, action func(context.Context) error, nodeIndexes ...int) {
+	h.editState(func() {
 		for _, index := range nodeIndexes {
 			h.nodes[index].beforeCall = func(ctx context.Context, called uint8) error {
 				if called != method {
@@ -150,7 +150,7 @@ func delayBy(duration time.Duration) func(context.Context) error {
 
 func failCall(context.Context) error { return errors.New("injected failure") }
 
-func (n *fakeNode) handle(c *committee.Committee, call *rpc.Call) (any, error) {
+func (n *fakeNode) handleCall(c *committee.Committee, call *rpc.Call) (any, error) {
 	stamp, owned := wire.Stamp{Epoch: c.Epoch}, c.GetOwnedShards(n.id, 0)
 	switch call.Method {
 	case wire.MethodLookup:
@@ -162,17 +162,17 @@ func (n *fakeNode) handle(c *committee.Committee, call *rpc.Call) (any, error) {
 		}
 		return vote, err
 	case wire.MethodStore:
-		isComplete, err := n.store(call)
+		isComplete, err := n.handleStore(call)
 		return wire.StoreReply{Stamp: stamp, IsComplete: isComplete}, err
 	case wire.MethodCommit:
 		var request wire.CommitRequest
 		err := codec.Unmarshal(call.Header, &request)
-		return n.commit(request, stamp, owned), errors.Join(err, c.VerifyRecord(request.Record))
+		return n.handleCommit(request, stamp, owned), errors.Join(err, c.VerifyRecord(request.Record))
 	}
 	return nil, errors.ErrUnsupported
 }
 
-func (n *fakeNode) store(call *rpc.Call) (isComplete bool, err error) {
+func (n *fakeNode) handleStore(call *rpc.Call) (isComplete bool, err error) {
 	var request wire.StoreRequest
 	if err := codec.Unmarshal(call.Header, &request); err != nil {
 		return false, err
@@ -185,22 +185,22 @@ func (n *fakeNode) store(call *rpc.Call) (isComplete bool, err error) {
 		n.uploads[request.UploadID] = &fakeUpload{metadata: metadata}
 	}
 	open, payload := n.uploads[request.UploadID], call.Payload[request.MetadataSize:]
-	id, layout := open.metadata.ID(), open.metadata.Layout()
+	id, layout := open.metadata.GetID(), open.metadata.GetLayout()
 	n.storedBytes += len(payload)
 	for shard := range request.Shards.All() {
-		size := layout.PairGroupSize(request.Group)
+		size := layout.GetPairGroupSize(request.Group)
 		if err := open.metadata.VerifyPairGroup(request.Group, layout.GetSliverIndex(id, shard), payload[:size]); err != nil {
 			panic(err)
 		}
 		payload = payload[size:]
 	}
-	if open.groupCount++; open.groupCount == layout.GroupCount() {
+	if open.groupCount++; open.groupCount == layout.GetGroupCount() {
 		n.pairs[id] = n.pairs[id].Union(request.Shards)
 	}
-	return open.groupCount == layout.GroupCount(), nil
+	return open.groupCount == layout.GetGroupCount(), nil
 }
 
-func (n *fakeNode) commit(request wire.CommitRequest, stamp wire.Stamp, owned committee.ShardSet) wire.CommitReply {
+func (n *fakeNode) handleCommit(request wire.CommitRequest, stamp wire.Stamp, owned committee.ShardSet) wire.CommitReply {
 	reply, record := wire.CommitReply{Stamp: stamp}, request.Record
 	if current, isKnown := n.records[record.ID]; isKnown && current.Supersedes(record) {
 		reply.Newer = &current
@@ -223,7 +223,7 @@ var getRandomBytes = sync.OnceValue(func() []byte {
 	return data
 })
 
-func (h *harness) put(content []byte, ttl time.Duration) (*committee.Certificate, error) {
+func (h *harness) putBlob(content []byte, ttl time.Duration) (*committee.Certificate, error) {
 	return h.uploader.Put(h.t.Context(), PutRequest{Body: bytes.NewReader(content), TTL: ttl})
 }
 
@@ -238,7 +238,7 @@ func (h *harness) requireCertified(certificate *committee.Certificate, err error
 
 // getHolders returns the indexes of the nodes that have both record and a pair.
 func (h *harness) getHolders(record blob.Record) (indexes []int) {
-	h.edit(func() {
+	h.editState(func() {
 		for index, node := range h.nodes {
 			if node.records[record.ID] == record && !node.pairs[record.ID].IsEmpty() {
 				indexes = append(indexes, index)
@@ -249,7 +249,7 @@ func (h *harness) getHolders(record blob.Record) (indexes []int) {
 }
 
 func (h *harness) getStoredBytes() (total int) {
-	h.edit(func() {
+	h.editState(func() {
 		for _, node := range h.nodes {
 			total += node.storedBytes
 		}

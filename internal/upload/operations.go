@@ -39,7 +39,7 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 	}
 	defer u.uploadSlots.Release(1)
 
-	content, err := u.receive(ctx, params, request.Body)
+	content, err := u.spoolBody(ctx, params, request.Body)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +57,7 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 	if err != nil {
 		return nil, err
 	}
-	record.MetadataHash = metadata.Hash()
+	record.MetadataHash = metadata.GetHash()
 
 	return u.runOperation(ctx, record.ID, (*wire.Tally).HasQuorum, func(tally *wire.Tally) (plan, error) {
 		result := plan{record: record, ttl: &request.TTL, content: content, metadata: metadata}
@@ -67,7 +67,7 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 			result.record.Generation = current.Generation + 1
 		default:
 			result.record.Generation, result.record.ExpiresAt = current.Generation, current.ExpiresAt
-			result.isStored = tally.Held.Intersect(tally.Live).Count() >= params.DecodeThreshold()
+			result.isStored = tally.Held.Intersect(tally.Live).Count() >= params.GetDecodeThreshold()
 		}
 		return result, nil
 	})
@@ -75,19 +75,19 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 
 // Extend makes a live blob expire no earlier than ttl from now, or never if ttl is NoTTL.
 func (u *Uploader) Extend(ctx context.Context, id blob.ID, ttl time.Duration) (*committee.Certificate, error) {
-	return u.recommit(ctx, id, &ttl)
+	return u.recommitRecord(ctx, id, &ttl)
 }
 
 // Certify returns a certificate of a live blob from the current committee.
 func (u *Uploader) Certify(ctx context.Context, id blob.ID) (*committee.Certificate, error) {
-	return u.recommit(ctx, id, nil)
+	return u.recommitRecord(ctx, id, nil)
 }
 
-func (u *Uploader) recommit(ctx context.Context, id blob.ID, ttl *time.Duration) (*committee.Certificate, error) {
+func (u *Uploader) recommitRecord(ctx context.Context, id blob.ID, ttl *time.Duration) (*committee.Certificate, error) {
 	// One tombstone rules out a commit, but ErrNotFound has to wait for a quorum (invariant I5).
 	isDecided := func(tally *wire.Tally) bool {
 		return tally.IsAbsent() || (tally.HasQuorum() && !tally.Record.IsTombstone() &&
-			tally.Live.Count() >= tally.Committee.Params.DecodeThreshold())
+			tally.Live.Count() >= tally.Committee.Params.GetDecodeThreshold())
 	}
 	return u.runOperation(ctx, id, isDecided, func(tally *wire.Tally) (plan, error) {
 		if tally.IsAbsent() {

@@ -22,27 +22,27 @@ import (
 func TestStoringAgainAndExtendingNeverShortenALife(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
 		content := []byte("content")
-		first := h.requireCertified(h.put(content, time.Hour))
+		first := h.requireCertified(h.putBlob(content, time.Hour))
 		require.InDelta(t, time.Now().Add(time.Hour).UnixMilli(), first.ExpiresAt, 1000)
 		time.Sleep(time.Second)
 		storedBytes := h.getStoredBytes()
-		require.Equal(t, first, h.requireCertified(h.put(content, time.Second)))
+		require.Equal(t, first, h.requireCertified(h.putBlob(content, time.Second)))
 		require.Equal(t, first, h.requireCertified(h.uploader.Extend(t.Context(), first.ID, time.Minute)))
 		require.Equal(t, first, h.requireCertified(h.uploader.Certify(t.Context(), first.ID)))
 		require.Greater(t, h.requireCertified(h.uploader.Extend(t.Context(), first.ID, 2*time.Hour)).ExpiresAt, first.ExpiresAt)
-		require.Equal(t, blob.NoExpiry, h.requireCertified(h.put(content, NoTTL)).ExpiresAt)
-		require.Equal(t, blob.NoExpiry, h.requireCertified(h.put(content, time.Second)).ExpiresAt)
+		require.Equal(t, blob.NoExpiry, h.requireCertified(h.putBlob(content, NoTTL)).ExpiresAt)
+		require.Equal(t, blob.NoExpiry, h.requireCertified(h.putBlob(content, time.Second)).ExpiresAt)
 		require.Equal(t, storedBytes, h.getStoredBytes(), "pairs that nodes hold are not sent again")
 	})
 }
 
 func TestExpiredBlobCanBeStoredAgainButNotExtended(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
-		record := h.requireCertified(h.put([]byte("content"), time.Second))
+		record := h.requireCertified(h.putBlob([]byte("content"), time.Second))
 		time.Sleep(2 * time.Second)
 		_, err := h.uploader.Extend(t.Context(), record.ID, time.Hour)
 		require.ErrorIs(t, err, ErrNotFound)
-		require.True(t, h.requireCertified(h.put([]byte("content"), time.Hour)).IsLive(time.Now()))
+		require.True(t, h.requireCertified(h.putBlob([]byte("content"), time.Hour)).IsLive(time.Now()))
 	})
 }
 
@@ -50,13 +50,13 @@ func TestDeletionAndUploadAlternateGenerations(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
 		_, err := h.uploader.Delete(t.Context(), blob.ID{})
 		require.ErrorIs(t, err, ErrNotFound)
-		id := h.requireCertified(h.put([]byte("content"), NoTTL)).ID
+		id := h.requireCertified(h.putBlob([]byte("content"), NoTTL)).ID
 		for range 2 {
 			require.EqualValues(t, 1, h.requireCertified(h.uploader.Delete(t.Context(), id)).Generation)
 		}
 		_, err = h.uploader.Certify(t.Context(), id)
 		require.ErrorIs(t, err, ErrNotFound)
-		record := h.requireCertified(h.put([]byte("content"), time.Hour))
+		record := h.requireCertified(h.putBlob([]byte("content"), time.Hour))
 		require.EqualValues(t, 2, record.Generation)
 		require.NotEqual(t, blob.NoExpiry, record.ExpiresAt)
 	})
@@ -66,16 +66,16 @@ func TestUploadThatRacesADeletionTakesTheNextGeneration(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
 		tombstone := h.SignRecord(blob.Record{ID: blob.ID(blob.Sum([]byte("content"))), Generation: 1})
 		deleteBlob := sync.OnceFunc(func() {
-			h.edit(func() { h.nodes[0].records[tombstone.ID], h.nodes[1].records[tombstone.ID] = tombstone, tombstone })
+			h.editState(func() { h.nodes[0].records[tombstone.ID], h.nodes[1].records[tombstone.ID] = tombstone, tombstone })
 		})
-		h.intercept(wire.MethodStore, func(context.Context) error { deleteBlob(); return nil }, 0, 1)
-		require.EqualValues(t, 2, h.requireCertified(h.put([]byte("content"), NoTTL)).Generation)
+		h.interceptCalls(wire.MethodStore, func(context.Context) error { deleteBlob(); return nil }, 0, 1)
+		require.EqualValues(t, 2, h.requireCertified(h.putBlob([]byte("content"), NoTTL)).Generation)
 	})
 }
 
 func TestTooFewVotesAreNeverNotFound(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
-		h.intercept(wire.MethodLookup, failCall, 0, 1)
+		h.interceptCalls(wire.MethodLookup, failCall, 0, 1)
 		_, err := h.uploader.Certify(t.Context(), blob.ID{})
 		require.ErrorIs(t, err, ErrUnavailable)
 		_, err = h.uploader.Delete(t.Context(), blob.ID{})
@@ -100,7 +100,7 @@ func TestRefusedContentReachesNoNode(t *testing.T) {
 				}
 				return nil
 			}))
-			_, err = h.put([]byte("content"), NoTTL)
+			_, err = h.putBlob([]byte("content"), NoTTL)
 			require.ErrorIs(t, err, ErrUnavailable)
 		}
 		require.Zero(t, h.getStoredBytes())
@@ -109,7 +109,7 @@ func TestRefusedContentReachesNoNode(t *testing.T) {
 
 func TestCorruptSpoolIsNotEncoded(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
-		content, err := h.uploader.receive(t.Context(), testParams, strings.NewReader("content"))
+		content, err := h.uploader.spoolBody(t.Context(), testParams, strings.NewReader("content"))
 		require.NoError(t, err)
 		defer content.release()
 		_, err = content.file.WriteAt([]byte("C"), 0)
@@ -127,7 +127,7 @@ func TestUploadsBeyondTheLimitAreRefused(t *testing.T) {
 			go func() { _, _ = h.uploader.Put(t.Context(), PutRequest{Body: reader}) }()
 		}
 		synctest.Wait()
-		_, err := h.put(nil, NoTTL)
+		_, err := h.putBlob(nil, NoTTL)
 		require.ErrorIs(t, err, ErrOverloaded)
 	})
 }

@@ -55,8 +55,8 @@ func prepareSpoolDirectory(fs vfs.FS, directory string) error {
 	return err
 }
 
-// receive copies body to a new spool, which the caller must release.
-func (u *Uploader) receive(ctx context.Context, params blob.Params, body io.Reader) (*spool, error) {
+// spoolBody copies body to a new spool, which the caller must release.
+func (u *Uploader) spoolBody(ctx context.Context, params blob.Params, body io.Reader) (*spool, error) {
 	path := u.config.FS.PathJoin(u.config.SpoolDirectory, spoolFilePrefix+rand.Text())
 	file, err := u.config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -143,12 +143,12 @@ func (s *spool) getStripeHashes() []blob.StripeHash {
 	return hashes
 }
 
-// readGroup fills content, of length GroupLength(group), and checks it.
+// readGroup fills content, of length GetGroupLength(group), and checks it.
 func (s *spool) readGroup(group int, content []byte) error {
-	if count, err := s.file.ReadAt(content, s.layout.GroupOffset(group)); count < len(content) {
+	if count, err := s.file.ReadAt(content, s.layout.GetGroupOffset(group)); count < len(content) {
 		return fmt.Errorf("read group %d: %w", group, err)
 	}
-	index, _ := s.layout.GroupStripes(group)
+	index, _ := s.layout.GetGroupStripes(group)
 	for stripe := range slices.Chunk(content, s.layout.StripeSize) {
 		if crc32.Checksum(stripe, checksumTable) != s.stripes[index].checksum {
 			return fmt.Errorf("stripe %d does not match its checksum", index)

@@ -68,14 +68,14 @@ func (w *write) chooseGroup() (group int, isChosen bool) {
 	type cohort struct{ hasFull, hasIdle bool }
 	cohorts := map[int]cohort{}
 	for _, o := range w.owners {
-		if t := o.transfer; t != nil && t.nextGroup < w.content.layout.GroupCount() {
+		if t := o.transfer; t != nil && t.nextGroup < w.content.layout.GetGroupCount() {
 			c := cohorts[t.nextGroup]
 			cohorts[t.nextGroup] = cohort{hasFull: c.hasFull || !t.hasRoom(), hasIdle: c.hasIdle || len(t.inFlight) == 0}
 		}
 	}
 	for _, group := range slices.Backward(slices.Sorted(maps.Keys(cohorts))) {
 		canProceed := func(t *transfer) bool { return t.nextGroup > group || (t.nextGroup == group && t.hasRoom()) }
-		if c := cohorts[group]; !c.hasFull || (c.hasIdle && w.countShardsWhere(canProceed) >= w.committee.Params.Quorum()) {
+		if c := cohorts[group]; !c.hasFull || (c.hasIdle && w.countShardsWhere(canProceed) >= w.committee.Params.GetQuorum()) {
 			return group, true
 		}
 	}
@@ -185,7 +185,7 @@ func (w *write) handleStoreReply(o *owner, reply wire.StoreReply, err error) {
 			o.maxStoredGroups = t.storedGroups
 			w.recordProgress()
 		}
-		if !reply.IsComplete && t.storedGroups == w.content.layout.GroupCount() {
+		if !reply.IsComplete && t.storedGroups == w.content.layout.GetGroupCount() {
 			err = fmt.Errorf("node %s accepted all %d groups without completing the upload", o.member.ID, t.storedGroups)
 		}
 	}
@@ -219,7 +219,7 @@ func (w *write) demoteStragglers() {
 		for group, isDemoted := range t.inFlight {
 			if _, isKnown := isBehindQuorum[group]; !isKnown {
 				hasStored := func(other *transfer) bool { return other.storedGroups > group }
-				isBehindQuorum[group] = w.countShardsWhere(hasStored) >= w.committee.Params.Quorum()
+				isBehindQuorum[group] = w.countShardsWhere(hasStored) >= w.committee.Params.GetQuorum()
 			}
 			if isDemoted || !isBehindQuorum[group] {
 				continue

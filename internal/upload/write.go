@@ -86,8 +86,8 @@ func (e *supersededError) Error() string {
 	return fmt.Sprintf("the blob has reached generation %d", e.generation)
 }
 
-// execute returns the certificate of p. The write continues in the background after that.
-func (u *Uploader) execute(ctx context.Context, p plan) (*committee.Certificate, error) {
+// executePlan returns the certificate of p. The write continues in the background after that.
+func (u *Uploader) executePlan(ctx context.Context, p plan) (*committee.Certificate, error) {
 	w := &write{
 		plan: p, uploader: u, events: make(chan func()),
 		owners: map[committee.NodeID]*owner{}, maxEncodedGroup: -1,
@@ -132,8 +132,8 @@ func (w *write) handleEvents(isDone func() bool) {
 	timer := time.NewTimer(stallTimeout)
 	defer timer.Stop()
 	for w.ctx.Err() == nil {
-		changed := w.uploader.config.Agent.Changed()
-		w.advance()
+		changed := w.uploader.config.Agent.GetChangeSignal()
+		w.advanceState()
 		if isDone() {
 			return
 		}
@@ -163,8 +163,8 @@ func (w *write) stopTasks() {
 	}
 }
 
-// advance starts everything that the current state allows.
-func (w *write) advance() {
+// advanceState starts everything that the current state allows.
+func (w *write) advanceState() {
 	if current := w.uploader.config.Agent.GetView().Committee; current != w.committee {
 		w.adoptCommittee(current)
 	}
@@ -182,7 +182,7 @@ func (w *write) advance() {
 		w.demoteStragglers()
 		w.startEncoding()
 	}
-	if w.signed == nil && w.countShards(getStoredShards) >= w.committee.Params.Quorum() {
+	if w.signed == nil && w.countShards(getStoredShards) >= w.committee.Params.GetQuorum() {
 		w.signed = new(w.uploader.signRecord(w.plan, w.committee))
 	}
 	if w.signed != nil {
@@ -243,7 +243,7 @@ func getAcknowledgedShards(o *owner) committee.ShardSet { return o.acknowledgeme
 func (w *write) describeStall() error {
 	err := fmt.Errorf("%w: no progress for %v in epoch %d: %d shards stored and %d acknowledged, quorum is %d",
 		ErrUnavailable, stallTimeout, w.committee.Epoch,
-		w.countShards(getStoredShards), w.countShards(getAcknowledgedShards), w.committee.Params.Quorum())
+		w.countShards(getStoredShards), w.countShards(getAcknowledgedShards), w.committee.Params.GetQuorum())
 	if w.lastError != nil {
 		err = fmt.Errorf("%w; last error: %w", err, w.lastError)
 	}

@@ -18,10 +18,10 @@ import (
 
 func TestPutReachesEveryShardAtEverySizeBoundary(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
-		stripe, group := testParams.StripeSize, testParams.GroupSize()
+		stripe, group := testParams.StripeSize, testParams.GetGroupSize()
 		for _, size := range []int{0, 1, stripe, stripe + 1, group, group + 1, (transferWindow + 1) * group} {
 			content := getRandomBytes()[:size]
-			record := h.requireCertified(h.put(content, NoTTL))
+			record := h.requireCertified(h.putBlob(content, NoTTL))
 			require.Equal(t, blob.ID(blake3.Sum256(content)), record.ID)
 			require.EqualValues(t, size, record.Size)
 			require.Equal(t, blob.NoExpiry, record.ExpiresAt)
@@ -33,10 +33,10 @@ func TestPutReachesEveryShardAtEverySizeBoundary(t *testing.T) {
 
 func TestStragglerDelaysNothingAndIsCompletedLater(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
-		h.intercept(wire.MethodStore, delayBy(2*time.Second), 3)
-		for _, size := range []int{1000, 2 * transferWindow * testParams.GroupSize()} {
+		h.interceptCalls(wire.MethodStore, delayBy(2*time.Second), 3)
+		for _, size := range []int{1000, 2 * transferWindow * testParams.GetGroupSize()} {
 			startTime := time.Now()
-			record := h.requireCertified(h.put(getRandomBytes()[:size], NoTTL))
+			record := h.requireCertified(h.putBlob(getRandomBytes()[:size], NoTTL))
 			require.Less(t, time.Since(startTime), 2*time.Second)
 			require.Equal(t, []int{0, 1, 2}, h.getHolders(record))
 			time.Sleep(minBackgroundTime)
@@ -47,13 +47,13 @@ func TestStragglerDelaysNothingAndIsCompletedLater(t *testing.T) {
 
 func TestStalledNodeCannotHoldTheMemoryOfConcurrentUploads(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
-		h.intercept(wire.MethodStore, delayBy(time.Hour), 3)
+		h.interceptCalls(wire.MethodStore, delayBy(time.Hour), 3)
 		startTime := time.Now()
 		var uploads errgroup.Group
 		// Together, the stalled node's pairs exceed the encoding budget.
 		for index := range 20 {
 			uploads.Go(func() error {
-				_, err := h.put(getRandomBytes()[index:][:2*testParams.GroupSize()], NoTTL)
+				_, err := h.putBlob(getRandomBytes()[index:][:2*testParams.GetGroupSize()], NoTTL)
 				return err
 			})
 		}
@@ -65,14 +65,14 @@ func TestStalledNodeCannotHoldTheMemoryOfConcurrentUploads(t *testing.T) {
 
 func TestBacklogOfCertifiedWritesEndsTheOldest(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
-		h.intercept(wire.MethodCommit, delayBy(time.Hour), 3)
-		id := h.requireCertified(h.put(nil, NoTTL)).ID
+		h.interceptCalls(wire.MethodCommit, delayBy(time.Hour), 3)
+		id := h.requireCertified(h.putBlob(nil, NoTTL)).ID
 		for range maxBackgroundCount {
 			_, err := h.uploader.Certify(t.Context(), id)
 			require.NoError(t, err)
 		}
-		h.intercept(wire.MethodStore, delayBy(time.Second), 3)
-		record := h.requireCertified(h.put([]byte("content"), NoTTL))
+		h.interceptCalls(wire.MethodStore, delayBy(time.Second), 3)
+		record := h.requireCertified(h.putBlob([]byte("content"), NoTTL))
 		time.Sleep(2 * time.Second)
 		require.Equal(t, []int{0, 1, 2, 3}, h.getHolders(record))
 		require.Less(t, int(testutil.ToFloat64(h.uploader.metrics.backgroundWrites)), maxBackgroundCount)
@@ -81,23 +81,23 @@ func TestBacklogOfCertifiedWritesEndsTheOldest(t *testing.T) {
 
 func TestFailedStoreStillGetsTheRecord(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
-		h.intercept(wire.MethodStore, failCall, 0)
-		record := h.requireCertified(h.put([]byte("content"), NoTTL))
+		h.interceptCalls(wire.MethodStore, failCall, 0)
+		record := h.requireCertified(h.putBlob([]byte("content"), NoTTL))
 		time.Sleep(time.Second)
-		h.edit(func() { require.Equal(t, record, h.nodes[0].records[record.ID]) })
+		h.editState(func() { require.Equal(t, record, h.nodes[0].records[record.ID]) })
 	})
 }
 
 func TestWriteWithoutAQuorumCommitsNothingAndWaitsForRecovery(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
-		h.intercept(wire.MethodStore, failCall, 0, 1)
-		_, err := h.put([]byte("content"), NoTTL)
+		h.interceptCalls(wire.MethodStore, failCall, 0, 1)
+		_, err := h.putBlob([]byte("content"), NoTTL)
 		require.ErrorIs(t, err, ErrUnavailable)
 		require.ErrorContains(t, err, "injected failure")
-		h.edit(func() { require.Empty(t, h.nodes[2].records) })
+		h.editState(func() { require.Empty(t, h.nodes[2].records) })
 
-		time.AfterFunc(3*time.Second, func() { h.intercept(wire.MethodStore, delayBy(time.Millisecond), 1) })
-		h.requireCertified(h.put([]byte("content"), NoTTL))
+		time.AfterFunc(3*time.Second, func() { h.interceptCalls(wire.MethodStore, delayBy(time.Millisecond), 1) })
+		h.requireCertified(h.putBlob([]byte("content"), NoTTL))
 	})
 }
 
@@ -105,10 +105,10 @@ func TestWriteFinishesInTheNewEpoch(t *testing.T) {
 	for _, method := range []uint8{wire.MethodStore, wire.MethodCommit} {
 		for _, newOwner := range []int{2, 4} {
 			runInBubble(t, func(t *testing.T, h *harness) {
-				h.intercept(method, delayBy(time.Hour), 0, 1)
-				next := h.Move(h.nodes[newOwner].id, 0)
-				time.AfterFunc(time.Second, func() { _ = h.agent.Install(next.Bytes()) })
-				certificate, err := h.put(getRandomBytes()[:5<<20], NoTTL)
+				h.interceptCalls(method, delayBy(time.Hour), 0, 1)
+				next := h.MoveOwner(h.nodes[newOwner].id, 0)
+				time.AfterFunc(time.Second, func() { _ = h.agent.InstallCommittee(next.Bytes()) })
+				certificate, err := h.putBlob(getRandomBytes()[:5<<20], NoTTL)
 				require.Contains(t, h.getHolders(h.requireCertified(certificate, err)), newOwner)
 				require.Equal(t, next.Epoch, certificate.Epoch)
 			})
@@ -119,23 +119,23 @@ func TestWriteFinishesInTheNewEpoch(t *testing.T) {
 func TestPairsThatACommitFindsMissingAreSentAgain(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
 		for _, index := range []int{0, 1} {
-			losePairs := sync.OnceFunc(func() { h.edit(func() { clear(h.nodes[index].pairs) }) })
-			h.intercept(wire.MethodCommit, func(context.Context) error { losePairs(); return nil }, index)
+			losePairs := sync.OnceFunc(func() { h.editState(func() { clear(h.nodes[index].pairs) }) })
+			h.interceptCalls(wire.MethodCommit, func(context.Context) error { losePairs(); return nil }, index)
 		}
-		h.intercept(wire.MethodStore, failCall, 3)
-		record := h.requireCertified(h.put([]byte("content"), NoTTL))
+		h.interceptCalls(wire.MethodStore, failCall, 3)
+		record := h.requireCertified(h.putBlob([]byte("content"), NoTTL))
 		require.Equal(t, []int{0, 1, 2}, h.getHolders(record))
 	})
 }
 
 func TestCancelledPutEndsItsWrite(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
-		h.intercept(wire.MethodStore, delayBy(2*time.Second), 0, 1)
+		h.interceptCalls(wire.MethodStore, delayBy(2*time.Second), 0, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err := h.uploader.Put(ctx, PutRequest{Body: bytes.NewReader(getRandomBytes()[:5<<20])})
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		time.Sleep(time.Minute)
-		h.edit(func() { require.Empty(t, h.nodes[2].records) })
+		h.editState(func() { require.Empty(t, h.nodes[2].records) })
 	})
 }

@@ -135,7 +135,7 @@ func (c *Client) exchangeCommittee(ctx context.Context, member committee.Member,
 		return false
 	}
 	if len(part.Payload) > 0 {
-		_ = c.agent.Install(part.Payload)
+		_ = c.agent.InstallCommittee(part.Payload)
 	}
 	return reply.Epoch < current.Epoch
 }

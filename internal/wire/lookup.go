@@ -39,7 +39,7 @@ func (c *Client) SendLookup(ctx context.Context, request LookupRequest, isDecide
 		}
 		if ctx.Err() != nil {
 			return tally, fmt.Errorf("look up blob %s: %w: %d live, %d absent, quorum %d",
-				request.ID, ErrUndecided, tally.Live.Count(), tally.Absent.Count(), tally.Committee.Params.Quorum())
+				request.ID, ErrUndecided, tally.Live.Count(), tally.Absent.Count(), tally.Committee.Params.GetQuorum())
 		}
 	}
 }
@@ -63,7 +63,7 @@ func (c *Client) collectVotes(ctx context.Context, request LookupRequest, tally 
 		waitGroup.Go(func() { c.pollOwner(ctx, member, tally.Committee.Epoch, request, owned, results) })
 	}
 	for {
-		changed := c.agent.Changed()
+		changed := c.agent.GetChangeSignal()
 		if c.agent.GetView().Committee.Epoch != tally.Committee.Epoch {
 			return false
 		}
@@ -71,7 +71,7 @@ func (c *Client) collectVotes(ctx context.Context, request LookupRequest, tally 
 		case received := <-results:
 			tally.Answered = tally.Answered.Union(received.owned)
 			if received.vote != nil {
-				tally.add(request.ID, received.owned, *received.vote)
+				tally.addVote(request.ID, received.owned, *received.vote)
 			}
 			if isDecided(tally) {
 				return true

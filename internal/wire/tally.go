@@ -36,22 +36,22 @@ type Tally struct {
 // reached when they voted. It requires HasQuorum.
 func (t *Tally) GetNodeTime() time.Time {
 	clocks := slices.Sorted(maps.Values(t.clocks))
-	return time.UnixMilli(clocks[len(clocks)-t.Committee.Params.DecodeThreshold()])
+	return time.UnixMilli(clocks[len(clocks)-t.Committee.Params.GetDecodeThreshold()])
 }
 
 // HasQuorum reports whether 2f + 1 authoritative shards have voted. Record then equals or
 // supersedes every record that was certified before the lookup began.
 func (t *Tally) HasQuorum() bool {
-	return t.Absent.Union(t.Live).Count() >= t.Committee.Params.Quorum()
+	return t.Absent.Union(t.Live).Count() >= t.Committee.Params.GetQuorum()
 }
 
 // IsAbsent reports whether the votes justify a 404.
 func (t *Tally) IsAbsent() bool {
-	return t.Absent.Count() >= t.Committee.Params.Quorum()
+	return t.Absent.Count() >= t.Committee.Params.GetQuorum()
 }
 
-// add counts the vote of the owner of the shards in owned.
-func (t *Tally) add(id blob.ID, owned committee.ShardSet, vote Vote) {
+// addVote counts the vote of the owner of the shards in owned.
+func (t *Tally) addVote(id blob.ID, owned committee.ShardSet, vote Vote) {
 	if record := vote.Record; record != nil && (t.Record == nil || *record != *t.Record) {
 		if record.ID != id || t.Committee.VerifyRecord(*record) != nil {
 			return

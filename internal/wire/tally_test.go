@@ -36,9 +36,9 @@ func TestOnlyAQuorumOfValidVotesProvesAbsence(t *testing.T) {
 		tally := Tally{Committee: cluster.Committee}
 		// A repeated vote counts once.
 		for _, shard := range []int{0, 1, 1} {
-			tally.add(id, committee.NewShardSet(shard), Vote{Stamp: stamp, Authoritative: allShards})
+			tally.addVote(id, committee.NewShardSet(shard), Vote{Stamp: stamp, Authoritative: allShards})
 		}
-		tally.add(id, committee.NewShardSet(2), test.thirdVote)
+		tally.addVote(id, committee.NewShardSet(2), test.thirdVote)
 		require.Equal(t, test.isAbsent, tally.IsAbsent(), name)
 		require.Equal(t, test.hasQuorum, tally.HasQuorum(), name)
 		require.Equal(t, test.record, tally.Record, name)

@@ -100,7 +100,7 @@ func (e *edge) requireRequests(t *testing.T, expected ...string) {
 	require.Equal(t, expected, summaries)
 }
 
-func (e *edge) get(t require.TestingT, path string, headers ...string) httpResponse {
+func (e *edge) sendGet(t require.TestingT, path string, headers ...string) httpResponse {
 	return e.sendRequest(t, http.MethodGet, path, nil, headers...)
 }
 
@@ -122,7 +122,7 @@ func TestEdgeInFrontOfARealGateway(t *testing.T) {
 
 	large := testBlob{size: 33 << 20}
 	content, path := large.getContent(), "/v1/blobs/"+large.getID()
-	e.get(t, path).requireStatus(t, http.StatusNotFound)
+	e.sendGet(t, path).requireStatus(t, http.StatusNotFound)
 	for _, blob := range []testBlob{{size: 0}, {size: 700_000}, large} {
 		e.putBlob(t, blob)
 		e.checkBlob(t, blob)
@@ -130,22 +130,22 @@ func TestEdgeInFrontOfARealGateway(t *testing.T) {
 		e.checkBlob(t, blob)
 		e.requireRequests(t)
 	}
-	response := e.get(t, path+"/clip.mp4?cache-buster", "Range", "bytes=0-1").requireStatus(t, http.StatusPartialContent)
+	response := e.sendGet(t, path+"/clip.mp4?cache-buster", "Range", "bytes=0-1").requireStatus(t, http.StatusPartialContent)
 	require.Equal(t, content[:2], response.body)
 	require.Equal(t, "*", response.header.Get("Access-Control-Allow-Origin"))
 	e.requireRequests(t, "GET bytes=0-1048575")
-	require.Equal(t, content[len(content)-5:], e.get(t, path, "Range", "bytes=-5").body)
+	require.Equal(t, content[len(content)-5:], e.sendGet(t, path, "Range", "bytes=-5").body)
 	e.requireRequests(t, "GET bytes=33554432-34603007")
-	require.Equal(t, "HIT", e.get(t, path, "If-None-Match", `"`+large.getID()+`"`).requireStatus(t, http.StatusNotModified).header.Get("X-Edge-Cache"))
-	require.True(t, bytes.Equal(content, e.get(t, path, "Range", "bytes=5000000-5000001", "If-Range", `"other"`).body))
+	require.Equal(t, "HIT", e.sendGet(t, path, "If-None-Match", `"`+large.getID()+`"`).requireStatus(t, http.StatusNotModified).header.Get("X-Edge-Cache"))
+	require.True(t, bytes.Equal(content, e.sendGet(t, path, "Range", "bytes=5000000-5000001", "If-Range", `"other"`).body))
 	for _, size := range []int{700_000, large.size} {
-		response = e.get(t, "/v1/blobs/"+testBlob{size: size}.getID(), "Range", fmt.Sprintf("bytes=%d-", size))
+		response = e.sendGet(t, "/v1/blobs/"+testBlob{size: size}.getID(), "Range", fmt.Sprintf("bytes=%d-", size))
 		require.Equal(t, fmt.Sprintf("bytes */%d", size), response.requireStatus(t, http.StatusRequestedRangeNotSatisfiable).header.Get("Content-Range"))
 		require.Equal(t, "*", response.header.Get("Access-Control-Allow-Origin"))
 	}
 	e.takeRequests()
 	require.Equal(t, fmt.Sprint(large.size), e.sendRequest(t, http.MethodHead, path, nil).header.Get("Content-Length"))
-	e.get(t, path+"/certificate").parseWriteReply(t, http.StatusOK)
+	e.sendGet(t, path+"/certificate").parseWriteReply(t, http.StatusOK)
 	e.requireRequests(t, "HEAD", "GET")
 
 	// The test shortens the two minutes that gateways allow, and leaves max-age at a year.
@@ -159,12 +159,12 @@ func TestEdgeInFrontOfARealGateway(t *testing.T) {
 	e.putBlob(t, blocked)
 	e.checkBlob(t, blocked)
 	waitUntil(t, func(c *assert.CollectT) {
-		assert.Equal(c, "REVALIDATED", e.get(c, "/v1/blobs/"+blocked.getID()).header.Get("X-Edge-Cache"))
+		assert.Equal(c, "REVALIDATED", e.sendGet(c, "/v1/blobs/"+blocked.getID()).header.Get("X-Edge-Cache"))
 	})
 	requireSuccess(t, "", "block", "--dir", c.directory, blocked.getID())
 	waitUntil(t, func(c *assert.CollectT) {
-		e.get(c, "/v1/blobs/"+blocked.getID()).requireStatus(c, http.StatusUnavailableForLegalReasons)
-		e.get(c, "/v1/blobs/"+blocked.getID(), "Range", "bytes=0-0").requireStatus(c, http.StatusUnavailableForLegalReasons)
+		e.sendGet(c, "/v1/blobs/"+blocked.getID()).requireStatus(c, http.StatusUnavailableForLegalReasons)
+		e.sendGet(c, "/v1/blobs/"+blocked.getID(), "Range", "bytes=0-0").requireStatus(c, http.StatusUnavailableForLegalReasons)
 	})
 }
 
@@ -182,7 +182,7 @@ func TestEdgePassesConcurrentRefusalsOnWithoutRetrying(t *testing.T) {
 	}))
 	for range clientCount {
 		clients.Go(func() {
-			response := e.get(backgroundFailures{t}, anyBlobPath).requireStatus(backgroundFailures{t}, http.StatusServiceUnavailable)
+			response := e.sendGet(backgroundFailures{t}, anyBlobPath).requireStatus(backgroundFailures{t}, http.StatusServiceUnavailable)
 			assert.Equal(t, "3", response.header.Get("Retry-After"))
 		})
 	}
@@ -200,7 +200,7 @@ func TestEdgeSpreadsAHotBlobOverAtMostThreeGateways(t *testing.T) {
 		for host := range byte(20) {
 			dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1+host)}}
 			e.client.Transport = &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}
-			e.get(t, "/v1/blobs/"+testBlob{seed: seed, size: 8}.getID())
+			e.sendGet(t, "/v1/blobs/"+testBlob{seed: seed, size: 8}.getID())
 		}
 		_, upstreamIndexes := e.takeRequests()
 		maxCount = max(maxCount, len(upstreamIndexes))
@@ -211,12 +211,12 @@ func TestEdgeSpreadsAHotBlobOverAtMostThreeGateways(t *testing.T) {
 func TestEdgeSurvivesADeadGatewayAndHidesNoTruncation(t *testing.T) {
 	t.Parallel()
 	e := startEdge(t, http.HandlerFunc(refuseRequest))
-	e.get(t, anyBlobPath)
+	e.sendGet(t, anyBlobPath)
 	_, upstreamIndexes := e.takeRequests()
 	for index := range upstreamIndexes {
 		e.upstreams[index].Close()
 	}
-	require.Equal(t, "3", e.get(t, anyBlobPath).header.Get("Retry-After"), "another gateway answers")
+	require.Equal(t, "3", e.sendGet(t, anyBlobPath).header.Get("Retry-After"), "another gateway answers")
 
 	e.setHandler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Cache-Control", "max-age=100")
@@ -234,7 +234,7 @@ func TestEdgeSurvivesADeadGatewayAndHidesNoTruncation(t *testing.T) {
 	for _, upstream := range e.upstreams {
 		upstream.Close()
 	}
-	refusal := e.get(t, anyBlobPath).requireStatus(t, http.StatusServiceUnavailable)
+	refusal := e.sendGet(t, anyBlobPath).requireStatus(t, http.StatusServiceUnavailable)
 	require.JSONEq(t, `{"code":"unavailable","message":"no gateway answered"}`, string(refusal.body))
 	require.NotEmpty(t, refusal.header.Get("Retry-After"))
 }

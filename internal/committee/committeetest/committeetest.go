@@ -20,7 +20,7 @@ type Cluster struct {
 	ClusterKey       ed25519.PrivateKey
 	ClusterPublicKey ed25519.PublicKey
 	WriterKey        ed25519.PrivateKey
-	// Committee is the result of the latest call to New, Advance or Move.
+	// Committee is the result of the latest call to New, AdvanceEpoch or MoveOwner.
 	Committee *committee.Committee
 
 	t require.TestingT
@@ -41,7 +41,7 @@ func New(t require.TestingT, params blob.Params, nodeCount int, edits ...func(*c
 			slots[shard].Owner = GetNodeID(shard % nodeCount)
 		}
 	}
-	c.publish(draft, edits)
+	c.publishDraft(draft, edits)
 	return c
 }
 
@@ -74,9 +74,9 @@ func (c *Cluster) Sign(draft committee.Draft) *committee.Committee {
 	return signed
 }
 
-// Advance starts the next epoch, in which every owner is the voter of its slots and sources are
+// AdvanceEpoch starts the next epoch, in which every owner is the voter of its slots and sources are
 // kept. The edits are then applied before signing.
-func (c *Cluster) Advance(edits ...func(*committee.Draft)) *committee.Committee {
+func (c *Cluster) AdvanceEpoch(edits ...func(*committee.Draft)) *committee.Committee {
 	draft := c.Committee.GetDraft()
 	draft.Epoch++
 	for _, slots := range draft.Slots {
@@ -84,12 +84,12 @@ func (c *Cluster) Advance(edits ...func(*committee.Draft)) *committee.Committee 
 			slots[shard].Voter = slots[shard].Owner
 		}
 	}
-	return c.publish(draft, edits)
+	return c.publishDraft(draft, edits)
 }
 
-// Move starts the next epoch, in which newOwner owns shards in every partition.
-func (c *Cluster) Move(newOwner committee.NodeID, shards ...int) *committee.Committee {
-	return c.Advance(MoveShards(newOwner, shards...))
+// MoveOwner starts the next epoch, in which newOwner owns shards in every partition.
+func (c *Cluster) MoveOwner(newOwner committee.NodeID, shards ...int) *committee.Committee {
+	return c.AdvanceEpoch(MoveShards(newOwner, shards...))
 }
 
 // MoveShards returns an edit that gives shards to newOwner in every partition, and makes the former
@@ -131,7 +131,7 @@ func (c *Cluster) Certify(record blob.Record) *committee.Certificate {
 	return certificate
 }
 
-func (c *Cluster) publish(draft committee.Draft, edits []func(*committee.Draft)) *committee.Committee {
+func (c *Cluster) publishDraft(draft committee.Draft, edits []func(*committee.Draft)) *committee.Committee {
 	draft.StartTime = time.Now()
 	draft.Deadline = draft.StartTime.Add(time.Hour)
 	for _, edit := range edits {

@@ -15,12 +15,12 @@ import (
 
 func TestFailuresReachExactlyFWithSourceAndReceiver(t *testing.T) {
 	params := blob.Params{ShardCount: 16, PartitionCount: 4, StripeSize: blob.DefaultStripeSize}
-	current := committeetest.New(t, params, 17).Move("n16", 3)
+	current := committeetest.New(t, params, 17).MoveOwner("n16", 3)
 	for seed := range uint64(20) {
 		nodeIDs, failedShardCount := selectFailures(current, rand.New(rand.NewPCG(seed, 0)))
-		require.Equal(t, params.MaxFaulty(), failedShardCount)
+		require.Equal(t, params.GetMaxFaulty(), failedShardCount)
 		require.Subset(t, nodeIDs, []string{"n3", "n16"})
-		require.Len(t, nodeIDs, params.MaxFaulty()+1, "the source and the receiver share a shard")
+		require.Len(t, nodeIDs, params.GetMaxFaulty()+1, "the source and the receiver share a shard")
 	}
 }
 

@@ -108,14 +108,14 @@ func (p *player) injectFault(ctx context.Context, event scenario.Event, node tes
 	case scenario.SlowDisk:
 		return holdFault(node.Signal(faultnode.SlowDiskSignal), func() error { return node.Signal(faultnode.NormalDiskSignal) })
 	case scenario.Stutter:
-		return stutter(ctx, node, time.Duration(event.Amount*float64(stutterPeriod)))
+		return pausePeriodically(ctx, node, time.Duration(event.Amount*float64(stutterPeriod)))
 	default:
 		return node.Signal(syscall.SIGKILL)
 	}
 }
 
-// stutter stops the node for stoppedTime of every period. Each node has its own phase.
-func stutter(ctx context.Context, node testbed.Process, stoppedTime time.Duration) error {
+// pausePeriodically stops the node for stoppedTime of every period. Each node has its own phase.
+func pausePeriodically(ctx context.Context, node testbed.Process, stoppedTime time.Duration) error {
 	resumeTime := time.Now().Add(rand.N(stoppedTime))
 	for {
 		stopErr := node.Signal(syscall.SIGSTOP)

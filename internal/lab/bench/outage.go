@@ -30,7 +30,7 @@ func (p *player) playDiskLoss(ctx context.Context, event scenario.Event) error {
 	}
 	nodeIDs, failedShardCount := selectFailures(current, rand.New(rand.NewPCG(^p.Seed, math.MaxUint64)))
 	repair := &measure.Repair{Start: p.getElapsed(), End: measure.Infinite}
-	p.recordEvent("%s lose their disks: up to %d shards of a partition, f = %d", describeNodes(nodeIDs), failedShardCount, current.Params.MaxFaulty())
+	p.recordEvent("%s lose their disks: up to %d shards of a partition, f = %d", describeNodes(nodeIDs), failedShardCount, current.Params.GetMaxFaulty())
 	if err := p.testbed.WipeNodes(nodeIDs...); err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func selectFailures(current *committee.Committee, random *rand.Rand) (nodeIDs []
 			extended[partition] = shards.Union(heldShards[id][partition])
 			extendedCount = max(extendedCount, extended[partition].Count())
 		}
-		if extendedCount <= current.Params.MaxFaulty() && !slices.Contains(nodeIDs, string(id)) {
+		if extendedCount <= current.Params.GetMaxFaulty() && !slices.Contains(nodeIDs, string(id)) {
 			nodeIDs, failedShards, worstCount = append(nodeIDs, string(id)), extended, extendedCount
 		}
 	}

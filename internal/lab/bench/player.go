@@ -26,9 +26,9 @@ type player struct {
 	faultCounts map[string]int
 }
 
-// start begins all events. Faults that last to the end of the run return when ctx ends; whatever
+// startEvents begins all events. Faults that last to the end of the run return when ctx ends; whatever
 // the run must wait for is in measurements.
-func (p *player) start(ctx context.Context, faults, measurements *errgroup.Group) {
+func (p *player) startEvents(ctx context.Context, faults, measurements *errgroup.Group) {
 	for index, event := range p.scenario.Events {
 		switch event.Action {
 		case scenario.Replace, scenario.Reshuffle:

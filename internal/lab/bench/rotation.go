@@ -15,7 +15,7 @@ import (
 // playRotations performs one rotation or, with a handover load, a series.
 func (p *player) playRotations(ctx context.Context, event scenario.Event) error {
 	for at := event.At; at < p.scenario.GetEnd(event.Until) && p.sleepUntil(ctx, at); {
-		handover, err := p.rotate(ctx, event)
+		handover, err := p.rotateEpoch(ctx, event)
 		if err != nil {
 			return fmt.Errorf("%s at %s: %w", event.Action, at, err)
 		}
@@ -31,8 +31,8 @@ func (p *player) playRotations(ctx context.Context, event scenario.Event) error 
 	return nil
 }
 
-// rotate starts an epoch and follows its handover.
-func (p *player) rotate(ctx context.Context, event scenario.Event) (measure.Handover, error) {
+// rotateEpoch starts an epoch and follows its handover.
+func (p *player) rotateEpoch(ctx context.Context, event scenario.Event) (measure.Handover, error) {
 	admin, cluster := p.testbed.Cluster.Admin, p.scenario.Cluster
 	handover := measure.Handover{Start: p.getElapsed(), End: measure.Infinite, HealthyEnd: measure.Infinite}
 	before, err := admin.GetStatus(ctx)

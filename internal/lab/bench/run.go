@@ -29,7 +29,7 @@ func (b *bench) performRun(ctx context.Context, plan runPlan) (*measure.Run, err
 	var requests []workload.Request
 	if b.workload != nil {
 		var err error
-		if requests, err = b.workload.Schedule(plan.isTest, b.share); err != nil {
+		if requests, err = b.workload.BuildSchedule(plan.isTest, b.share); err != nil {
 			return nil, err
 		}
 	}
@@ -48,7 +48,7 @@ func (b *bench) performRun(ctx context.Context, plan runPlan) (*measure.Run, err
 	var measurements errgroup.Group
 	events := &player{bench: b, recorder: recorder, run: run, faultCounts: map[string]int{}}
 	if plan.isTest {
-		events.start(faultContext, faults, &measurements)
+		events.startEvents(faultContext, faults, &measurements)
 	}
 	measurements.Go(func() (err error) {
 		observer := monitor.Monitor{Network: b.testbed.Network, Targets: b.testbed.ListTargets(), Recorder: recorder, Duration: s.Duration}

@@ -24,7 +24,7 @@ const clusterDirectoryName = "cluster"
 
 // GetTestbedConfig returns the cluster of a scenario.
 func GetTestbedConfig(s *scenario.Scenario, directory string, placement testbed.Placement) testbed.Config {
-	defaults := blob.DefaultParams()
+	defaults := blob.GetDefaultParams()
 	return testbed.Config{
 		Directory: directory,
 		Size:      cluster.Size{NodeCount: s.Cluster.Nodes, StandbyCount: s.Cluster.Standby, GatewayCount: s.Cluster.Gateways, ControllerCount: 1},

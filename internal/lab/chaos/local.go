@@ -45,7 +45,7 @@ func RunLocal(ctx context.Context, options Options) (*Result, error) {
 			gatewayURLs = append(gatewayURLs, strings.TrimSuffix(url, "/v1/blobs"))
 		}
 		w := &workload{LoadOptions: options.LoadOptions, recorder: newRecorder(gatewayURLs, lab.Cluster.Token, lab.Cluster.ClusterKey)}
-		result := &Result{FaultCounts: map[string]int{}, MaxFaulty: params.MaxFaulty()}
+		result := &Result{FaultCounts: map[string]int{}, MaxFaulty: params.GetMaxFaulty()}
 		s := &scheduler{Options: options, lab: lab, workload: w, directory: directory, random: rand.New(rand.NewPCG(options.Seed, 0)), result: result}
 		err = w.recordHistory(ctx, options, func() error {
 			if err := s.runFaults(ctx); err != nil {

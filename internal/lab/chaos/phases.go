@@ -67,11 +67,11 @@ func chooseMaxNodeFaults(kinds ...faultKind) func(*scheduler) []*fault {
 	kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind faultKind) bool { return kind.role != identity.RoleNode })
 	return func(s *scheduler) (best []*fault) {
 		nodes := s.getHealthyProcesses(identity.RoleNode)
-		for draw := 0; draw < maxPhaseDrawCount && countFailedShards(best) < params.MaxFaulty(); draw++ {
+		for draw := 0; draw < maxPhaseDrawCount && countFailedShards(best) < params.GetMaxFaulty(); draw++ {
 			var faults []*fault
 			for _, index := range s.random.Perm(len(nodes)) {
 				extended := append(slices.Clone(faults), s.newFault(kinds[s.random.IntN(len(kinds))], nodes[index]))
-				if countFailedShards(extended) <= params.MaxFaulty() {
+				if countFailedShards(extended) <= params.GetMaxFaulty() {
 					faults = extended
 				}
 			}

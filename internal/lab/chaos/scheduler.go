@@ -186,7 +186,7 @@ func countFailedShards(faults []*fault) (worstCount int) {
 }
 
 func (s *scheduler) hasShardReserve(faults []*fault) bool {
-	return countFailedShards(faults)+rotationShardCount <= params.MaxFaulty()
+	return countFailedShards(faults)+rotationShardCount <= params.GetMaxFaulty()
 }
 
 func (s *scheduler) isFaulty(processID string) bool {

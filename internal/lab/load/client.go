@@ -79,8 +79,8 @@ type outcome struct {
 	isCacheHit, hasRetryAfter bool
 }
 
-// read performs one GET and compares the body with the expected content.
-func (c *Client) read(ctx context.Context, route int, request *workload.Request) outcome {
+// readBlob performs one GET and compares the body with the expected content.
+func (c *Client) readBlob(ctx context.Context, route int, request *workload.Request) outcome {
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, c.getURL(route, request.Blob), nil)
 	if err != nil {
 		return outcome{err: err}
@@ -139,7 +139,7 @@ func classifyError(ctx context.Context, err error) error {
 	return fmt.Errorf("%w: %w", errConnection, err)
 }
 
-func (c *Client) upload(ctx context.Context, route int, item *workload.Blob) error {
+func (c *Client) uploadBlob(ctx context.Context, route int, item *workload.Blob) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPut, c.getURL(route, item), c.pool.NewReader(item.Number, item.Size))
 	if err != nil {
 		return err
@@ -166,7 +166,7 @@ func (c *Client) UploadAll(ctx context.Context, blobs []*workload.Blob, share wo
 	group.SetLimit(getBulkConcurrency())
 	for index := share.Index; index < len(blobs) && ctx.Err() == nil; index += share.Count {
 		group.Go(func() error {
-			err := retryBulk(ctx, func(ctx context.Context, attempt int) error { return c.upload(ctx, index+attempt, blobs[index]) })
+			err := retryBulk(ctx, func(ctx context.Context, attempt int) error { return c.uploadBlob(ctx, index+attempt, blobs[index]) })
 			if err != nil {
 				return fmt.Errorf("upload blob %s of %d bytes: %w", blobs[index].ID, blobs[index].Size, err)
 			}
@@ -184,7 +184,7 @@ func (c *Client) ReadAll(ctx context.Context, blobs []*workload.Blob) (failures 
 	for index, item := range blobs {
 		group.Go(func() error {
 			errs[index] = retryBulk(ctx, func(ctx context.Context, attempt int) error {
-				return c.read(ctx, index+attempt, &workload.Request{Blob: item, Length: item.Size}).err
+				return c.readBlob(ctx, index+attempt, &workload.Request{Blob: item, Length: item.Size}).err
 			})
 			return nil
 		})

@@ -122,7 +122,7 @@ func (g *Generator) performRequest(ctx context.Context, request *workload.Reques
 func (g *Generator) performUpload(ctx context.Context, request *workload.Request) error {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
-	err := g.Client.upload(ctx, int(request.Route), request.Blob)
+	err := g.Client.uploadBlob(ctx, int(request.Route), request.Blob)
 	if err == nil {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
@@ -212,7 +212,7 @@ func (g *Generator) sendAttempt(ctx context.Context, read *operation) outcome {
 	defer g.openAttemptCount.Add(-1)
 	ctx, cancel := context.WithTimeout(ctx, read.timeout)
 	defer cancel()
-	return g.Client.read(ctx, g.selectRoute(read), read.Request)
+	return g.Client.readBlob(ctx, g.selectRoute(read), read.Request)
 }
 
 func (g *Generator) selectRoute(read *operation) int {

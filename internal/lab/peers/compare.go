@@ -188,7 +188,7 @@ func (t *trial) measureWork(ctx context.Context, work string) (Row, error) {
 			return Row{}, err
 		}
 	}
-	requests, err := t.workload.Schedule(false, workload.Share{Count: 1})
+	requests, err := t.workload.BuildSchedule(false, workload.Share{Count: 1})
 	if err != nil {
 		return Row{}, err
 	}

@@ -95,9 +95,9 @@ func (p Placement) GetGeneratorPosition() (index, count int) {
 	return slices.Index(p.machinesByPart[partLoad], p.localIndex), len(p.machinesByPart[partLoad])
 }
 
-// locate returns the machine of the process with this index in its role, and its index on that machine.
+// locateProcess returns the machine of the process with this index in its role, and its index on that machine.
 // Processes are assigned round-robin, so that each machine gets its share of the standby nodes.
-func (p Placement) locate(role identity.Role, index int) (machine, localIndex int) {
+func (p Placement) locateProcess(role identity.Role, index int) (machine, localIndex int) {
 	if !p.IsDistributed() || role == identity.RoleController {
 		return 0, index
 	}
@@ -111,7 +111,7 @@ func (p Placement) assignAddresses(spec cluster.Spec, config network.Config) {
 	loopback := netip.AddrFrom4([4]byte{127, 0, 0, 1})
 	counts := map[identity.Role]int{}
 	for role, process := range spec.All() {
-		machine, localIndex := p.locate(role, counts[role])
+		machine, localIndex := p.locateProcess(role, counts[role])
 		counts[role]++
 		formatAddress := func(address netip.Addr, firstPort int) string {
 			return netip.AddrPortFrom(address, uint16(firstPort+localIndex)).String()

@@ -138,7 +138,7 @@ func (t *Testbed) createNetwork() (err error) {
 	}
 	counts := map[identity.Role]int{}
 	for role, process := range spec.All() {
-		if machine, _ := placement.locate(role, counts[role]); machine == placement.localIndex {
+		if machine, _ := placement.locateProcess(role, counts[role]); machine == placement.localIndex {
 			t.Processes = append(t.Processes, Process{Peer: identity.Peer{Role: role, ID: process.ID}})
 		}
 		counts[role]++

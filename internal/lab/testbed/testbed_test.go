@@ -17,7 +17,7 @@ func TestPlacementDealsProcessesToTheirHosts(t *testing.T) {
 	require.NoError(t, err)
 	index, count := placement.GetGeneratorPosition()
 	require.Equal(t, []int{1, 2}, []int{index, count})
-	spec, err := cluster.NewSpec(cluster.Size{NodeCount: 4, GatewayCount: 2, ControllerCount: 1}, blob.DefaultParams())
+	spec, err := cluster.NewSpec(cluster.Size{NodeCount: 4, GatewayCount: 2, ControllerCount: 1}, blob.GetDefaultParams())
 	require.NoError(t, err)
 	placement.assignAddresses(spec, network.Config{Subnet: 9})
 	require.NoError(t, spec.Validate())

@@ -23,8 +23,8 @@ func newReferenceCache(capacityBytes int64) *referenceCache {
 	return &referenceCache{freeBytes: capacityBytes, elements: make(map[chunkKey]*list.Element)}
 }
 
-// access records a read and reports whether any part of it missed.
-func (c *referenceCache) access(item *Blob, offset, length int64) (isCold bool) {
+// recordRead records a read and reports whether any part of it missed.
+func (c *referenceCache) recordRead(item *Blob, offset, length int64) (isCold bool) {
 	for index := offset / chunkSize; index*chunkSize < offset+length; index++ {
 		key := chunkKey{item, index}
 		if element, found := c.elements[key]; found {

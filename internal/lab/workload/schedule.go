@@ -30,10 +30,10 @@ type Request struct {
 // Share selects the requests of one load generator among Count.
 type Share struct{ Index, Count int }
 
-// Schedule returns one generator's requests of the next run, in order of time. Every run has the
+// BuildSchedule returns one generator's requests of the next run, in order of time. Every run has the
 // same background requests, except that its uploads are new blobs. The reference cache carries
 // over from the previous run, as the gateways' caches do.
-func (w *Workload) Schedule(withCrowd bool, share Share) ([]Request, error) {
+func (w *Workload) BuildSchedule(withCrowd bool, share Share) ([]Request, error) {
 	s := w.scenario
 	backgroundRate, crowdRate := w.GetBackgroundRate(), w.GetCrowdRate()
 	requestCount := (backgroundRate + crowdRate) * (s.Warmup + s.Duration).Seconds()
@@ -51,7 +51,7 @@ func (w *Workload) Schedule(withCrowd bool, share Share) ([]Request, error) {
 	var uploads []*Blob
 	for _, request := range requests {
 		if request.Kind != measure.Upload {
-			request.IsCold = w.cache.access(request.Blob, request.Offset, request.Length)
+			request.IsCold = w.cache.recordRead(request.Blob, request.Offset, request.Length)
 		}
 		if int(request.Route)%share.Count != share.Index {
 			continue

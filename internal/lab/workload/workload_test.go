@@ -20,7 +20,7 @@ func createWorkload(t *testing.T, overrides ...string) *Workload {
 }
 
 func getSchedule(t *testing.T, w *Workload, withCrowd bool, share Share) []Request {
-	requests, err := w.Schedule(withCrowd, share)
+	requests, err := w.BuildSchedule(withCrowd, share)
 	require.NoError(t, err)
 	return requests
 }
@@ -103,13 +103,13 @@ func TestSharesPartitionTheSchedule(t *testing.T) {
 
 func TestReferenceCacheEvictsLeastRecentChunk(t *testing.T) {
 	cache, clip := newReferenceCache(2*chunkSize), &Blob{Size: 10 * chunkSize}
-	require.True(t, cache.access(clip, chunkSize-1, 2))
-	require.False(t, cache.access(clip, 0, 10))
-	require.True(t, cache.access(clip, 5*chunkSize, 1))
-	require.False(t, cache.access(clip, 0, chunkSize))
-	require.True(t, cache.access(clip, chunkSize, 1))
+	require.True(t, cache.recordRead(clip, chunkSize-1, 2))
+	require.False(t, cache.recordRead(clip, 0, 10))
+	require.True(t, cache.recordRead(clip, 5*chunkSize, 1))
+	require.False(t, cache.recordRead(clip, 0, chunkSize))
+	require.True(t, cache.recordRead(clip, chunkSize, 1))
 
 	disabled := newReferenceCache(0)
-	require.True(t, disabled.access(clip, 0, 1))
-	require.True(t, disabled.access(clip, 0, 1))
+	require.True(t, disabled.recordRead(clip, 0, 1))
+	require.True(t, disabled.recordRead(clip, 0, 1))
 }

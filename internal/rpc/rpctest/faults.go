@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// update runs change under the mutex, and then wakes every waiter.
-func (n *Network) update(change func()) {
+// updateState runs change under the mutex, and then wakes every waiter.
+func (n *Network) updateState(change func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	change()
@@ -19,22 +19,22 @@ func (n *Network) update(change func()) {
 
 // SetDelay gives every later write a one-way delay that is uniform in [minimum, maximum].
 func (n *Network) SetDelay(minimum, maximum time.Duration) {
-	n.update(func() { n.minDelay, n.maxDelay = minimum, max(minimum, maximum) })
+	n.updateState(func() { n.minDelay, n.maxDelay = minimum, max(minimum, maximum) })
 }
 
 // SetUplinkRate sends the host's later writes through one FIFO of that rate. Zero means unlimited.
 func (n *Network) SetUplinkRate(hostID string, bytesPerSecond int) {
-	n.update(func() { n.getMachine(hostID).uplink.bytesPerSecond = bytesPerSecond })
+	n.updateState(func() { n.getMachine(hostID).uplink.bytesPerSecond = bytesPerSecond })
 }
 
 // SetDownlinkRate is SetUplinkRate for what the host receives.
 func (n *Network) SetDownlinkRate(hostID string, bytesPerSecond int) {
-	n.update(func() { n.getMachine(hostID).downlink.bytesPerSecond = bytesPerSecond })
+	n.updateState(func() { n.getMachine(hostID).downlink.bytesPerSecond = bytesPerSecond })
 }
 
 // PartitionOneWay silently holds what fromID sends to toID, until Heal. Dials block in both directions.
 func (n *Network) PartitionOneWay(fromID, toID string) {
-	n.update(func() { n.partitions[[2]*machine{n.getMachine(fromID), n.getMachine(toID)}] = true })
+	n.updateState(func() { n.partitions[[2]*machine{n.getMachine(fromID), n.getMachine(toID)}] = true })
 }
 
 // Partition silently holds the traffic between two hosts, until Heal.
@@ -45,24 +45,24 @@ func (n *Network) Partition(firstID, secondID string) {
 
 // Heal ends all partitions. Held bytes arrive on the connections that are still open.
 func (n *Network) Heal() {
-	n.update(func() { clear(n.partitions) })
+	n.updateState(func() { clear(n.partitions) })
 }
 
 // Pause silently holds all traffic from and to the host, until Resume. Its goroutines keep running.
 func (n *Network) Pause(hostID string) {
-	n.update(func() { n.getMachine(hostID).isPaused = true })
+	n.updateState(func() { n.getMachine(hostID).isPaused = true })
 }
 
 // Resume undoes Pause.
 func (n *Network) Resume(hostID string) {
-	n.update(func() { n.getMachine(hostID).isPaused = false })
+	n.updateState(func() { n.getMachine(hostID).isPaused = false })
 }
 
 // Kill closes the host's listeners and connections, and makes the results of earlier NewHost calls
 // for hostID fail forever. Undelivered bytes are lost. Peers notice unless the host is paused or
 // partitioned, so Pause and then Kill is a power loss.
 func (n *Network) Kill(hostID string) {
-	n.update(func() {
+	n.updateState(func() {
 		m := n.getMachine(hostID)
 		m.killCount++
 		for _, l := range n.listeners {
@@ -81,7 +81,7 @@ func (n *Network) Kill(hostID string) {
 
 // ResetConnections fails both ends of every connection of the host. Undelivered bytes are lost.
 func (n *Network) ResetConnections(hostID string) {
-	n.update(func() {
+	n.updateState(func() {
 		for _, p := range n.pipes {
 			if p.from.peer.ID == hostID {
 				p.resetConnection()
@@ -92,7 +92,7 @@ func (n *Network) ResetConnections(hostID string) {
 
 // ResetRandomConnection fails both ends of one connection, if there is any.
 func (n *Network) ResetRandomConnection() {
-	n.update(func() {
+	n.updateState(func() {
 		if len(n.pipes) > 0 {
 			n.pipes[n.random.IntN(len(n.pipes))].resetConnection()
 		}

@@ -90,7 +90,7 @@ func (h *host) isKilled() bool { return h.killCount != h.machine.killCount }
 
 func (h *host) Dial(ctx context.Context, address string, expected identity.Peer) (rpc.Conn, error) {
 	n := h.network
-	defer context.AfterFunc(ctx, func() { n.update(func() {}) })()
+	defer context.AfterFunc(ctx, func() { n.updateState(func() {}) })()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for {
@@ -158,7 +158,7 @@ func (l *listener) Accept() (rpc.Conn, error) {
 func (l *listener) Addr() net.Addr { return &net.UnixAddr{Net: "rpctest", Name: l.address} }
 
 func (l *listener) Close() error {
-	l.host.network.update(l.closeLocked)
+	l.host.network.updateState(l.closeLocked)
 	return nil
 }
 

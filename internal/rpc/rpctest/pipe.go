@@ -67,8 +67,8 @@ type link struct {
 	busyUntil      time.Time
 }
 
-// transmit returns when size bytes that are queued at now will have passed.
-func (l *link) transmit(now time.Time, size int) time.Time {
+// transmitBytes returns when size bytes that are queued at now will have passed.
+func (l *link) transmitBytes(now time.Time, size int) time.Time {
 	if l.bytesPerSecond == 0 {
 		return now
 	}
@@ -93,8 +93,8 @@ func (p *pipe) pushChunks(data []byte) {
 		if uplink.bytesPerSecond > 0 || downlink.bytesPerSecond > 0 {
 			size = min(size, packetSize)
 		}
-		departureTime := uplink.transmit(now, size)
-		arrivalTime := getLaterTime(departureTime, downlink.transmit(now, size)).Add(delay)
+		departureTime := uplink.transmitBytes(now, size)
+		arrivalTime := getLaterTime(departureTime, downlink.transmitBytes(now, size)).Add(delay)
 		p.chunks, data = append(p.chunks, chunk{data[:size], departureTime, arrivalTime}), data[size:]
 	}
 }
@@ -171,7 +171,7 @@ func (c *conn) GetRoundTrip() time.Duration {
 func (*conn) GetReadDelay() time.Duration { return 0 }
 
 func (c *conn) Close() error {
-	c.input.from.network.update(c.closeLocked)
+	c.input.from.network.updateState(c.closeLocked)
 	return nil
 }
 

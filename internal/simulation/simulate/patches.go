@@ -46,7 +46,7 @@ var mutations = map[string][]patch{
 	"acceptance":      {{"internal/control/acceptance.go", "s.report.SyncedPartitions.Intersect(current.committee.GetOwnedPartitions(node))", "current.committee.GetOwnedPartitions(node)"}},
 	"voter":           {{"internal/control/session.go", "return o.Acceptances[node].Has(partition)", "return node != \"\" && partition >= 0"}},
 	"restart-sync":    {{"internal/reconcile/reconciler.go", "r.partitions[partition].syncedAt.Load() == nil", "false"}},
-	"sync-quorum":     {{"internal/reconcile/sync_round.go", "quorum: c.Params.Quorum()", "quorum: c.Params.DecodeThreshold()"}},
+	"sync-quorum":     {{"internal/reconcile/sync_round.go", "quorum: c.Params.GetQuorum()", "quorum: c.Params.GetDecodeThreshold()"}},
 	"synced-marker":   {{"internal/reconcile/sync_round.go", "!answer.isSynced", "false"}},
 	"vote-epoch":      {{"internal/wire/tally.go", "vote.Epoch != t.Committee.Epoch", "false"}},
 }
