@@ -90,7 +90,9 @@ One of four uncapped nodes was replaced, with its data in memory-backed files:
 | 95% of bytes in clips; 12 threads per node | 0.73 GB/s | 2.2 GB/s (5.63 GB in 2.51 s) |
 | Standard sizes; default threads; a busier machine | 0.5 GB/s | 0.8 GB/s, limited by the receiver's CPU |
 
-## What remains
+## What remained
+
+[handover.md](handover.md) follows these up.
 
 - **`churn` misses its ratio** of 1.35 on this machine: 2.0 and 2.5. Without slow nodes, the seconds within a handover had
   ratios of 0.9 to 1.7, about 1.25 at the median. The p99 comes from the second in which an epoch starts, when all nodes scan, dial and

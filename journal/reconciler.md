@@ -59,10 +59,10 @@ it from a certified one.
 
 Symbol repair can always fill a receiver's downlink, but it makes `2f + 1` peers read their whole pair. So it takes work from a
 source only when the source stalls, or when a 2 s trial raises the total throughput by 40%. The trial alone was too slow for
-short epochs; comparing reported link rates was added later ([bandwidth.md](bandwidth.md)). The unit of work is one group and
+short epochs; comparing reported link rates was added later ([bandwidth.md](bandwidth.md)), and so was a limit on trials
+([handover.md](handover.md)). The unit of work is one group and
 not one pair, so that a large pair on a slow source can be taken over halfway.
 
 ## Open
 
-- Pairs of 18 KB move at a fraction of the link rate ([scale.md](scale.md)). Each is its own call; batching calls is untried.
 - Pairs are copied in order of blob ID, not of disk offset.

@@ -62,7 +62,7 @@ scenario's warm-up is now 20 s instead of 10; that has not been run.
 and 99 ms, and no background read failed after the fourth second. The failures belong to the unsettled start.
 
 **Handover of small pairs misses its target.** Pairs of 18 KB moved at about 25 Mbit/s per receiver or less, on links of 160. The
-one handover that ended within its run took 25 s, eight times its line-rate time. The cause is not established.
+one handover that ended within its run took 25 s, eight times its line-rate time. [handover.md](handover.md) has a likely cause.
 
 ## What grows with the cluster
 

@@ -1,0 +1,145 @@
+# Making a rotation invisible to reads
+
+## Problem
+
+The traffic classes of [bandwidth.md](bandwidth.md) kept handover out of the reads' queues, yet `churn` broke its limit of 3: the
+worst epoch of a quarter-size run had a ratio of 2.5 to 6.4, and the standard cluster 14. Pairs of 18 KB moved at a fraction of
+the link's rate.
+
+## Method
+
+*Quarter* is `gimbal-lab bench churn --scale 0.25` for 20 to 40 s, one seed per 8-core VM. A VM's speed varied by up to a factor
+of two, also between runs. *Standard* is 100 nodes for 20 s on 21 cores, of which the control run alone uses 9 to 10. Builds with
+one change removed were patched outside the repository. So was a trace of every read's latency and of `/proc/stat` in steps of
+100 ms. Other work made the read path cheaper during these runs, so only the figures within one table are comparable.
+
+## The cause was CPU, not links
+
+- For 300 to 500 ms after each epoch start, the machine had no idle time, and the median read took up to 160 ms instead of 16.
+  Of the nodes' CPU in that second, 23% was TLS handshakes, 6% scans and 6% heartbeats. The rest was spread thinly.
+- Within a handover the median still doubled. The time from a read's start to the node's handler rose from 3 to 10 ms at p90.
+- **Wrong guess:** that this was the downlink's queue. With all downlinks uncapped it was 8.7 and 9.1 ms. A quarter of the unused
+  credit, grants twice as large and cubic instead of BBR changed nothing either. Writes of 4 ms raised it to 14 ms and saved no CPU.
+- In the standard cluster the burst fed itself. Each node dialed its 100 peers once per class. Sources that waited for a handshake
+  or a core looked stalled, their queues went to symbol repair, and that dialed 43 more peers.
+
+## The sequence
+
+| Build | Quarter: worst epoch on four VMs | Standard: ratio, first handover (one run) |
+|---|---|---|
+| Before | 6.4, 5.4, 3.7, 6.0 | |
+| Paced polls and dials, digest hash, no rescans, reports once a second | 3.8, 4.2, 2.9, 7.8 | |
+| and batches, start delay, offers after advice, one thread per node | 1.5, 1.7, 1.9, 1.7 | 14.1, 21.8 s |
+| and one connection between nodes, governor on timer lateness | 1.5, 2.4, 1.5, 1.5 | 2.4, 13.6 s |
+| and governor on the wait for a core | 1.3, 1.4, 1.6 | 1.8, 13.4 s |
+
+The third row passed at a quarter of the size and hid the failure: 25 nodes are already connected to each other, and had more
+cores per node.
+
+## Each change by itself
+
+Each row removes one change from the build of the last row above, run alternately with it.
+
+| Quarter, three VMs | Read p99, ms | Ratio | Idle capacity used |
+|---|---|---|---|
+| All changes | 87, 108, 110 | 1.30, 1.28, 1.61 | 70%, 52%, 50% |
+| No governor | 100, 131, 106 | 1.47, 1.56, 1.45 | 73%, 63%, 74% |
+| Offload trials while most nodes are sources, and no priority for symbols | 80, 124, 88 | 1.20, 1.49, 1.21 | 69%, 69%, 64% |
+
+| Standard, seeds 1 and 2, no control run (its p99 is 31 ms) | Read p99, ms | First handover, s | Node cores |
+|---|---|---|---|
+| All changes | 53, 58 | 13.3, 17.8 | 10.3, 9.5 |
+| No governor | 99, 106 | 14.1, 15.9 | 13.2, 12.6 |
+| A connection per class, and helpers at random | 58, 58 | 16.0, 18.7 | 10.9, 10.3 |
+
+| Quarter with 1% of the slots moving every 3 s, three VMs | Read p99, ms | Node cores |
+|---|---|---|
+| All changes, first run | 73, 85, 77 | 2.19, 2.37, 1.99 |
+| All changes, second run | 69, 91, 76 | 2.04, 2.27, 2.04 |
+| No start delay | 76, 91, 73 | 2.03, 2.02, 1.94 |
+| Digests always sent | 69, 88, 73 | 2.20, 2.30, 1.97 |
+| Reports, advice, acceptances and offers at their old rates | 65, 101, 79 | 2.12, 2.67, 2.27 |
+| Every partition rescanned at once | 71, 112, 76 | 2.15, 2.79, 2.44 |
+
+With the governor in place, no other single change moves the p99 by more than the noise: the governor turns spare CPU into
+handover speed instead. The start delay costs about 0.5 s per epoch. It stays because it came with the step that removed the
+spike, but its own gain is not established; nor is that of the limit on trials. The digest hash cut control traffic from 0.4 to
+0.2 MB/s, together with the other changes of its row. The pacing of signature checks was not measured by itself.
+
+## The governor
+
+A receiver limits the rate at which it starts transfers while the CPU is contended.
+
+| Signal and rule (standard, seed 1, one run each) | Ratio | Idle capacity used | What went wrong |
+|---|---|---|---|
+| Timer lateness over 2 ms, fixed steps (657c194) | 2.40 | 66% | It reacted too late. |
+| The same over 1.2 ms | 2.28 | 45% | The first 3 s ran unlimited and set the p99; single nodes then stayed throttled. |
+| Slow start, steps in proportion (ece1fb6) | 2.35 | 63% | It oscillated. |
+| **The threads' wait for a core over 0.25 ms** | 1.76 | 64% | |
+
+Go rounds its sleeps to milliseconds, so lateness ranged only from 0.5 ms (idle) to 1.4 ms (saturated), from ten samples. The
+kernel's wait per wake-up ranged from 0.04 to 0.66 ms, over thousands. Reads' p97 was 28 ms at a wait of 0.1 ms, 38 at 0.24, 45 at
+0.3 and 71 at 0.66. Lateness remains as a second signal, since the kernel does not see goroutines that wait inside a process.
+Noisy pressure from other processes later starved a repair; [check.md](check.md) has that case.
+
+## Symbol offload
+
+A quarter of a reshuffle came from symbols, although 4% of the sources were slow, and serving them took 12% of the nodes' CPU.
+A trial gained by taking bandwidth from other receivers, and its small replies waited behind whole copies.
+
+- Allowing trials only with at most three sources left (9c015ae) lowered the share to 14%, but still began while every uplink
+  was busy. The rule is now that at most half of the members are sources.
+- A helper that supplies only primary symbols reads a third of its pair, and transforms are cached. In `outage`, serving symbols is
+  still 31% of a node's CPU, half of it in `pread`. That follows from the code: 43 helpers read about 29 times the restored bytes.
+- Scrub costs 0.7 CPU s/GB, or 0.14% of a core at its lowest rate. It was left alone.
+
+## Small pairs
+
+**Wrong guess:** one call per pair. The receiver read its socket late while it verified pairs, took that for a queue on its link,
+and cut its credits. The delay now ends at the kernel's arrival time (`SO_TIMESTAMPNS`).
+
+One of eight single-threaded nodes is replaced; blobs have 200 KB; three VMs.
+
+| Build | 160 Mbit/s, line rate 17.9 s | Uncapped, 40,000 pairs, s |
+|---|---|---|
+| Arrival time and batches | 21.3, 23.5, 21.4 | 11.6, 16.0, 9.6 |
+| Time of the read | 26.7, 27.3, 25.7 | 24.6, 25.5, 24.1 |
+| One call per pair | 21.1, 21.3, 21.0 | 14.7, 15.5, 12.7 |
+
+The factor of eight in [scale.md](scale.md) did not repeat on one machine: the worst was 1.5.
+
+## Uncapped
+
+One of four nodes with 11 threads is replaced, on 21 cores, with the standard corpus in memory-backed files. The rate holds at
+2.0 to 2.5 GB/s. With the index sync, the ramp and the last report, 4.7 GB took 3.4 s and 2.4 GB took 1.9 s (one run each).
+
+Writers that met on one file spun on its lock in the kernel. Queueing them in the process shortened the 4.7 GB from 4.2 s, and 2.4
+GB on an 8-core VM from 7.6 and 7.0 s to 6.1 and 5.3 s (4.8 and 4.9 s without the governor). That VM is limited by first writes to
+its memory: `dd` reached 0.4 to 0.7 GB/s. The memory of these runs was written and freed just before. No real disk was measured.
+
+## Without classes and pacing
+
+This build has no uplink scheduler, credits, disk priority or governor. All runs are at a quarter of the size.
+
+| Scenario | Build | Control p99, ms | Test p99, ms | Failed reads |
+|---|---|---|---|---|
+| `churn` | with | 67, 84, 69 | 87, 108, 110 | none |
+| | without | 131, 164, 131 | infinite; the median is 357, 537, 482 | 9%, 12%, 11% |
+| `outage`, first 24 s | with | 73, 57, 49 | 123, 143, 86 | none |
+| | without | 117, 109, 106 | 333, 340, 257 | none |
+
+## Result and what remains
+
+| Quarter, new seeds | Result | Target |
+|---|---|---|
+| `churn`, worst epoch | 1.37, 1.49, 1.49 | below 3 |
+| `churn`, overall | 1.32, 1.43, 1.40 | 1.35 |
+| `churn`, idle capacity used | 68%, 46%, 71% | 80% |
+| `launch`, handover over its line-rate time | 1.79, 1.85, 1.57 (standard: 1.36) | 2 |
+| `outage`, ratio during repair | 1.53, 1.91, 1.76 (standard: 2.4) | 2.5 |
+
+- **Idle capacity misses its target.** The middle of a handover fills the uplinks, but the ramp takes 2 s and the tail 3 to 6 s of 12
+  to 20. The tail is sources with more clips than average, and nodes that the governor slowed more than others: it has no rule
+  that evens out their rates. Without the governor and its ramp, one VM reached 80%.
+- **Handover costs about 55 CPU s/GB on these links**, mostly wake-ups and system calls for writes of 8 to 11 KB. At full speed the
+  standard cluster would need about 20 cores.
