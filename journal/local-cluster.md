@@ -49,4 +49,4 @@ The last two rows are one alternating pair, so the gain is an indication only. T
 The limit was not kept. Nodes on machines of their own gain nothing from it, and it has a cost there: a new owner with
 42 unresponsive peers would wait up to 21 s to reach the healthy ones. Without it, the 60 s target is missed on 18
 cores; by the CPU total it needs about 20 free ones. One connection per pair of nodes instead of one each way would
-halve the handshakes at no such cost.
+halve the handshakes at no such cost. An idle machine of 32 cores is [ready in 17 s](idle-node.md) without either.

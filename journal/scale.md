@@ -1,6 +1,6 @@
 # 1,000 nodes and 80,000 reads a second
 
-The question was whether anything in Gimbal grows faster than the cluster. Every figure is from one run. All runs used
+The question was whether anything in Gimbal grows faster than the cluster. On many machines, every figure is from one run. Those runs used
 the read policy, cache, admission and link scheduler as they were shortly before they were committed, so no commit
 reproduces them exactly. No run had a wrong answer.
 
@@ -82,11 +82,50 @@ spread so thinly over connections that each sliver is its own packet and wake-up
 
 ## 1,000 nodes on one machine
 
-This target is not met. On 18 cores of a busy 32-core VM, 1,100 node processes were ready in 59, 62 and about 95 s, at 67 to 70 MiB
-resident each. Creating the 1,100 links takes about 5 s more. `launch-1000` at its full load saturated the cores: 90% of
-reads failed and the generator lagged by 11 s. The standard cluster alone needs 14 cores for the same bytes, and 1,100
-idle nodes need 7 more. At the epoch's start, TLS handshakes with new peers were a sixth of the nodes' samples. A try at
-40% of the load was stopped by a time limit before it had measured anything.
+Start-up meets its target, and **the launch does not**. A first try on 18 cores of a busy VM was ready in 59 to 95 s and failed 90% of
+its reads. The runs below are `gimbal-lab bench launch-1000 --duration 30s` at `b770f63` on an idle 32-core AMD EPYC VM, with
+`background.load` and `crowd.load` scaled together. The 1,100 nodes were ready in 17 to 19 s, and once in 26 s.
 
-The shapers' own share of that CPU was not measured, and no user-space link was built to compare with
-([lab.md](lab.md) has the reasons). It has not been tried on an idle machine of 32 cores or more.
+| Load | Seeds | Control p99, ms | Background ratio | In the first 20 s | Failed reads, % | Cores: control, test |
+|---|---|---|---|---|---|---|
+| Full | 101, 102, 103 | 317, 299, 311 | infinite | infinite | 1.2, 1.1, 0.9 | 15, 28 |
+| Half | 101, 102, 103 | 314, 323, 320 | 10.5, infinite, 7.1 | 12.3, infinite, 7.5 | 0.20, 0.65, 0.07 | 8, 24 |
+| Quarter | 101, 102 | 320, 317 | 1.66, 3.91 | 1.75, 4.77 | 0, 0.012 | 5, 21 |
+
+The earlier `3c254a8` had ratios of infinite, 3.7 and 2.0 at these loads with seed 11. So a quarter of the load passes the limit of 3
+in two runs of three, and no load that was tried passes in all. No answer was wrong. In the runs that refused reads, the slowest refusal
+took 1.0 to 1.8 s, which breaks the limit of 1 s. At full load, the control run already fails some uploads.
+
+**The rotation is the cost.** The nodes use 12 to 14 more cores in the test run at every load, while handover moves only 90 to
+240 Mbit/s. A hundred receivers on 5 Mbit/s links get their data in writes of 8 KB, or in far smaller symbols, and each
+message wakes a process with cold caches. A profile of a quarter of the cluster on 8 cores, at quarter load, has no large item:
+
+| Part | % of busy samples |
+|---|---|
+| Transport: frames, records and socket calls | 16 |
+| Go scheduler and monitor thread | 16 |
+| Kernel receive path and interrupts | 17 |
+| Request handlers, two thirds of it symbols for repair | 7 |
+| Index sync | 5 |
+| TLS handshakes | 5 |
+| Copy and repair | 5 |
+| The lab, and the metrics that it collects | 8 |
+| Heartbeats | 3 |
+| Shapers | 2 |
+| Gateways, collector and the rest | 16 |
+
+Handshakes were 17% of a full-load profile before two nodes shared [one connection](handover.md) for all their traffic.
+Nothing in the profile grows with the square of the cluster: idle polls total 10 Mbit/s, and the controller takes 0.4 cores.
+
+**Headroom.** Reads alone fit twice into the machine. The launch would need a handover with several times fewer messages, or one that
+yields more of the CPU; larger writes on slow links and no symbol offload under CPU pressure are untried. More cores are untried too.
+
+**The shapers are not the limit.** Stacks in `tbf` and the transmit interrupt were 1.5 to 3.3% of all samples in five profiles of 160
+or 250 nodes, at most 3.5% of the busy ones. That leaves out the per-packet receive work which a slow link causes, but a user-space
+link would add wake-ups of its own. It was [not built](lab.md).
+
+## A smaller fleet on the final code
+
+`fleet --scale 0.067` with 40 s runs and without fills, on 17 VMs of 4 cores at the full run's load per VM, once: 5,362 reads/s, none
+failed, ratio 1.30. A VM with 8 nodes was destroyed at 25 s, and the ratio after that was 1.28. The VMs were 25 to 49% idle. The check of
+`node_bytes_per_byte` failed with 0.585, because the counters of that VM, 8 links of 74, were lost with it.
