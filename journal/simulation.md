@@ -66,6 +66,15 @@ and no false 404. Two seeds failed:
 With ranking, the cache and the link scheduler (bb1e57b), the same seeds again had two failures, 3502 and 9090, both listed
 below. After their fixes, all 20,000 pass at 66f013b.
 
+After reservations, salvage and cache fills, each run used new seeds. The failures are in the two lists below.
+
+| Commit | Seeds | Failed | Cause |
+|---|---|---|---|
+| db3c21d | 12,000 from 100001 | 1 | a check |
+| 59f3982 | 20,000 from 200001 | 4 | two bugs, two checks |
+| 5ad4845 | 40,000 from 300001 | 1 | a check |
+| e53026d | 20,000 from 400001 | 0 | |
+
 ## Real power loss
 
 The simulation's disks are a model, so `gimbal up --controllers 3` also ran on three VMs whose disks drop unsynced writes. Three
