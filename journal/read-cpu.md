@@ -76,7 +76,7 @@ between 2.4 and 5.3 s/GB within half an hour. Compare only within a row.
   that, but a 2 GB blob then took 257 and 275 MiB. A `GOGC` that follows the live heap (`3de4549`) takes 210 to 250 MiB,
   for about the same CPU time: 0.77, 0.79, 0.88 cores against 0.74, 0.78, 0.83.
 
-### What did not pay
+### Variants without a gain
 
 To resolve a few percent, some variants were switched on and off every 500 ms within one run. Those results are ratios of
 CPU per byte, on over off, each with a standard error of about 0.02.

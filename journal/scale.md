@@ -43,16 +43,16 @@ Caches served 35 to 39% of the reads. VMs were being added to the network during
 mean nothing.
 
 **The first two tries at 1,000 nodes failed, with 5 to 6% errors even in the control run.** The first guess was the node
-VMs' tunnels, at about 88% of a core. Forty-four more node VMs did not cure it. Results by host then showed that about a
+VMs' tunnels, at about 88% of a core. Forty-four more node VMs did not fix it. Results by host then showed that about a
 tenth of the gateway VMs, which had next to no idle CPU, had nearly all the failures. There, refusals brought 27-fold retries
 from a generator on the same cores, which kept the gateway short of CPU.
 
 The gateways' counters showed why they were so busy: 41 requests per cold read, where 22 suffice. Before it knew a blob's
 size, a read spread three stripes over different nodes, and these blobs have one. With the stripe count learned from
-recent reads it is 23. That and 20 more gateways came together, so their shares of the cure are unknown. Gateway CPU in
+recent reads it is 23. That and 20 more gateways came together, so their shares of the gain are unknown. Gateway CPU in
 the control run fell from 166 to 134 cores, and node CPU from 313 (on more VMs) to 262.
 
-**The ratio of 1.22 flatters.** That control run had not settled after the corpus upload: its first second had a p99 of
+**The ratio of 1.22 is too low.** That control run had not settled after the corpus upload: its first second had a p99 of
 1.9 s, and 618 reads (0.05%) failed in its first 8 s. Its last 10 s had 66 to 106 ms per second. The test run had 242 to
 463 ms in each of its first four seconds, while 120 caches each fetched the fresh blobs and the epoch began, and
 74 to 135 ms from the sixth on. Against the settled control it is about 1.7 overall, and 3 to 6 in those four seconds. The
@@ -124,7 +124,7 @@ yields more of the CPU; larger writes on slow links and no symbol offload under 
 or 250 nodes, at most 3.5% of the busy ones. That leaves out the per-packet receive work which a slow link causes, but a user-space
 link would add wake-ups of its own. It was [not built](lab.md).
 
-## A smaller fleet on the final code
+## A smaller fleet on later code
 
 `fleet --scale 0.067` with 40 s runs and without fills, on 17 VMs of 4 cores at the full run's load per VM, once: 5,362 reads/s, none
 failed, ratio 1.30. A VM with 8 nodes was destroyed at 25 s, and the ratio after that was 1.28. The VMs were 25 to 49% idle. The check of

@@ -20,8 +20,8 @@ places in the standard library through a build overlay. Three runs each of seeds
 traces on a loaded machine. Running without garbage collection adds about a quarter in system time. Even adding a timer
 for debugging changes the run, since timers draw a random number; adding log lines does not.
 
-**Healing hides weak rules.** In the first version, random seeds caught neither an early release nor a missing sync
-after a restart (0 of 100 each), because missed writes healed within seconds. Half of the unrestricted rounds now keep
+**Index sync hides weak rules.** In the first version, random seeds caught neither an early release nor a missing sync
+after a restart (0 of 100 each), because missed writes were repaired within seconds. Half of the unrestricted rounds now keep
 some nodes behind and some copies stalled, and a vote must include every certificate from before the node's restart.
 Together these two changes raised detection to 18 and 36 of 150 seeds.
 
