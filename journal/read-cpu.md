@@ -115,13 +115,27 @@ Shares of all samples in Gimbal's processes during cold reads at 2.7 s/GB (`71d1
 
 So about a fifth could still go, in steps that are each below this benchmark's noise, and a further tenth with a limit on
 concurrent fetches that adapts. Gimbal's remaining work is mostly memory traffic. It therefore suffers more than SeaweedFS from a
-busy host: the ratio of the two was 0.40 at 2.4 s/GB, 0.51 at 3.2, and 0.52 and 0.58 at 4.6.
+busy host: the ratio of the two was 0.40 at 2.4 s/GB, 0.51 at 3.2, and 0.49 to 0.58 in six runs between 4.3 and 5.6.
+**The target is mostly missed, by up to 16%.**
 
 A cached read is 70% `write`, of which half copies the bytes and clears the kernel's pages; `net/http` and the handler are most
-of the rest. Gimbal took 0.46 and 0.48 s/GB against nginx's 0.59 and 0.61 on one VM. On another, whose kernel clears each
-page that it allocates, it took 0.73 and 0.75 against 0.64 and 0.60: `sendfile` allocates none. Matching that would need a cache in
+of the rest. Gimbal took 0.46 and 0.48 s/GB against nginx's 0.59 and 0.61 on one VM, and 0.78 against 0.76 when its host was busy. On two others, whose kernel clears each
+page that it allocates, it took 1.08 to 1.38 times nginx's in five runs: `sendfile` allocates no pages. Matching that would need a cache in
 files or pinned pages, which was not built.
 
 On capped links with 55 nodes, a node's profile is flat: the scheduler and `epoll` 15%, paced writes 13%, the disk read 8%, the
 index lookup 7%. Each step runs from cold caches, so the index lookup takes several times its 5 us in a loop. What is left is
 the number of requests, which the [read policy](read-policy.md) trades for latency.
+
+## One 2 GB blob
+
+`curl -T` and `curl` against a fresh `gimbal up --cache-bytes 0` on tmpfs, with all 20 processes on one 8-core VM, alternately:
+
+| Build | Write, MB/s | Second read, MB/s | Gateway's peak above idle, MiB |
+|---|---|---|---|
+| `5ecc841` | 133, 171, 146 | 970, 925, 880 | 207, 204, 208 |
+| `e53026d` | 187, 172, 193 | 1,569, 1,128, 1,184 | 223, 218, 206 |
+
+The write misses its 250 MB/s here, and reached 249 to 308 on the same VM in a quieter hour. In a profile of a fresh VM's first write
+(153 MB/s), `pwrite` into tmpfs, for the spool and the pairs, was 60% of the busy samples, and the cores were idle for a third of the
+time: the gateway spools, then hashes, then sends. Overlapping those passes was not tried.
