@@ -13,7 +13,8 @@ encrypts one block per instruction. The processor can do four, with VAES and VPC
 | A faster cipher inside `crypto/tls` | It has no way to register one. |
 | OpenSSL through cgo | Not built: Gimbal builds with Go alone. |
 | No encryption of slivers, which are public and verified | Not built: internal traffic is specified as mutual TLS. |
-| **`crypto/tls` for the handshake, then Gimbal's own records** (`0b676b3`) | Below. |
+| `crypto/tls` for the handshake, then Gimbal's own records (`0b676b3`) | Built, measured below, and removed. |
+| **`crypto/tls` for everything** | Chosen; see the decision. |
 
 The traffic secrets come from `KeyLogWriter`. The socket hands `crypto/tls` one record at a time, so it cannot buffer
 bytes that follow the handshake. The `tls.Conn` and its buffers are then garbage.
@@ -39,3 +40,10 @@ the hash, the tag checked before decryption, and no branch or address that depen
 Other processors, the other two cipher suites and FIPS mode use the standard libraries' ciphers in the same record layer.
 
 Interleaving the two passes would save at most 1.5% of a read, and was left out.
+
+## Decision
+
+The record layer and the assembly were removed again; `e53026d` still has them. They saved 13 to 16% of a cold read's CPU time. But TLS is
+what stops a node from speaking for a gateway or for another node, and a subtle defect in a cipher passes every test. That gain does not
+justify unaudited cryptography as the default, and nobody should turn it on behind a switch. `SO_RCVLOWAT` stays, since it needs only the
+length in a record's header.

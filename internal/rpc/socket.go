@@ -1,21 +1,36 @@
 package rpc
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/bufferpool"
-	"github.com/vanterra/gimbal/internal/tlsrecord"
 )
 
-// readAheadSize is the most that one read system call returns.
-const readAheadSize = 128 << 10
+const (
+	// readAheadSize is the most that one read system call returns.
+	readAheadSize = 128 << 10
+	// The sizes of a TLS 1.3 record (RFC 8446, section 5.2).
+	recordHeaderSize     = 5
+	maxRecordContentSize = 1 << 14
+	maxRecordSize        = recordHeaderSize + maxRecordContentSize + 256
+)
 
-// socket is a TCP connection that is read in whole TLS records. It holds no buffer while it is idle.
+// getRecordSize returns the length of the TLS record that data starts with, or of its header if that is incomplete.
+func getRecordSize(data []byte) int {
+	if len(data) < recordHeaderSize {
+		return recordHeaderSize
+	}
+	return recordHeaderSize + int(binary.BigEndian.Uint16(data[3:]))
+}
+
+// socket batches the system calls below crypto/tls, and wakes it only for whole records. It holds no buffer while it is idle.
 type socket struct {
 	net.Conn
 	raw syscall.RawConn
@@ -30,6 +45,8 @@ type socket struct {
 	hasTimestamps bool
 	arrivedAt     time.Time
 
+	writeMutex  sync.Mutex                    // the reader also writes: alerts and key updates
+	output      []byte                        // if not nil, collects writes
 	writeBehind func(descriptor uintptr) bool // drainOutput
 	unwritten   []byte
 	writeErr    error
@@ -51,7 +68,7 @@ func newSocket(tcp net.Conn) (*socket, error) {
 	return s, nil
 }
 
-// Read stops at the end of a record, so crypto/tls buffers nothing that follows its handshake.
+// Read stops at the end of a record, so the buffer of crypto/tls never grows beyond one.
 func (s *socket) Read(data []byte) (_ int, err error) {
 	if len(s.record) == 0 {
 		s.record, err = s.readRecord()
@@ -66,9 +83,9 @@ func (s *socket) Read(data []byte) (_ int, err error) {
 // readRecord returns the next record, which the caller may modify and use until the next call.
 func (s *socket) readRecord() ([]byte, error) {
 	for s.readErr == nil {
-		size := tlsrecord.GetRecordSize(s.unread)
-		if size > tlsrecord.MaxRecordSize {
-			return nil, fmt.Errorf("tls: record has %d bytes, expected at most %d", size, tlsrecord.MaxRecordSize)
+		size := getRecordSize(s.unread)
+		if size > maxRecordSize {
+			return nil, fmt.Errorf("tls: record has %d bytes, expected at most %d", size, maxRecordSize)
 		}
 		if size <= len(s.unread) {
 			record := s.unread[:size]
@@ -126,8 +143,8 @@ func (s *socket) moveUnread(size int) {
 // packets arrive one by one.
 func (s *socket) updateWakeSize(descriptor int) error {
 	size := 1
-	if len(s.unread) >= tlsrecord.HeaderSize {
-		size = tlsrecord.GetRecordSize(s.unread) - len(s.unread)
+	if len(s.unread) >= recordHeaderSize {
+		size = getRecordSize(s.unread) - len(s.unread)
 	}
 	if size == s.wakeSize {
 		return nil
@@ -136,13 +153,42 @@ func (s *socket) updateWakeSize(descriptor int) error {
 	return setSocketWakeSize(descriptor, size)
 }
 
-// Write blocks until the kernel has data.
 func (s *socket) Write(data []byte) (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.output != nil {
+		s.output = append(s.output, data...)
+	} else if err := s.writeAll(data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// batchWrites sends what write produces, about size bytes, in one system call.
+func (s *socket) batchWrites(size int, write func() error) error {
+	output := bufferpool.Get(size)
+	defer bufferpool.Put(output)
+	s.writeMutex.Lock()
+	s.output = output[:0]
+	s.writeMutex.Unlock()
+
+	err := write()
+
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if err == nil {
+		err = s.writeAll(s.output)
+	}
+	s.output = nil
+	return err
+}
+
+// writeAll blocks until the kernel has data. The caller holds writeMutex.
+func (s *socket) writeAll(data []byte) error {
 	s.unwritten, s.writeErr = data, nil
 	err := s.raw.Write(s.writeBehind)
-	count := len(data) - len(s.unwritten)
 	s.unwritten = nil
-	return count, errors.Join(err, s.writeErr)
+	return errors.Join(err, s.writeErr)
 }
 
 // drainOutput returns false if the socket has no room for the rest.

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/tlsrecord"
 )
 
 func newSocketPair(t *testing.T) (*socket, net.Conn) {
@@ -53,7 +51,7 @@ func TestSocketReturnsEachRecordOnceItsFragmentsHaveArrived(t *testing.T) {
 }
 
 func TestSocketFailsOnTruncatedAndOversizedRecords(t *testing.T) {
-	for size, expected := range map[int]string{1000: io.EOF.Error(), tlsrecord.MaxRecordSize: "expected at most"} {
+	for size, expected := range map[int]string{1000: io.EOF.Error(), maxRecordSize: "expected at most"} {
 		receiver, sender := newSocketPair(t)
 		_, err := sender.Write(binary.BigEndian.AppendUint16([]byte{23, 3, 3}, uint16(size)))
 		require.NoError(t, err)

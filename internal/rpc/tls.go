@@ -6,9 +6,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/tlsrecord"
 )
 
 type tlsNetwork struct{ identity *identity.Identity }
@@ -23,7 +21,7 @@ func (n tlsNetwork) Dial(ctx context.Context, address string, expected identity.
 	if err != nil {
 		return nil, err
 	}
-	conn, err := newTLSConn(n.identity, tcp, true, tuneTLSConfig(n.identity.GetClientTLSConfig(expected)))
+	conn, err := newTLSConn(n.identity, tcp, tls.Client, tuneTLSConfig(n.identity.GetClientTLSConfig(expected)))
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +43,8 @@ func (n tlsNetwork) Listen(address string) (Listener, error) {
 }
 
 func tuneTLSConfig(config *tls.Config) *tls.Config {
-	// tlsrecord requires that crypto/tls sends nothing after the handshake.
+	// Small first records only help a reader that can use part of a message.
+	config.DynamicRecordSizingDisabled = true
 	config.SessionTicketsDisabled = true
 	return config
 }
@@ -61,94 +60,58 @@ func (l *tlsListener) Accept() (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTLSConn(l.self, tcp, false, l.config)
+	return newTLSConn(l.self, tcp, tls.Server, l.config)
 }
 
-// tlsConn uses crypto/tls for the handshake, and tlsrecord for everything after it.
 type tlsConn struct {
-	socket   *socket
-	self     *identity.Identity
-	isClient bool
-	config   *tls.Config
-
+	conn   *tls.Conn
+	socket *socket
+	self   *identity.Identity
 	// Authenticate sets these fields.
-	peer                    identity.Credential
-	readCipher, writeCipher *tlsrecord.Cipher
-
-	plaintext []byte // what Read has not returned of the last record
+	peer            identity.Credential
+	isAuthenticated bool
 }
 
-func newTLSConn(self *identity.Identity, tcp net.Conn, isClient bool, config *tls.Config) (Conn, error) {
+func newTLSConn(self *identity.Identity, tcp net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (Conn, error) {
 	s, err := newSocket(tcp)
 	if err != nil {
 		return nil, err
 	}
-	return &tlsConn{socket: s, self: self, isClient: isClient, config: config}, nil
+	return &tlsConn{conn: wrap(s, config), socket: s, self: self}, nil
 }
 
-func (c *tlsConn) Authenticate(ctx context.Context) (identity.Peer, error) {
-	if c.readCipher == nil {
-		if err := c.performHandshake(ctx); err != nil {
+func (c *tlsConn) Authenticate(ctx context.Context) (_ identity.Peer, err error) {
+	if !c.isAuthenticated {
+		if err := c.conn.HandshakeContext(ctx); err != nil {
 			return identity.Peer{}, err
 		}
+		if c.peer, err = identity.GetCredential(c.conn.ConnectionState()); err != nil {
+			return identity.Peer{}, err
+		}
+		c.isAuthenticated = true
 	}
 	return c.peer.Peer, c.self.CheckPeer(c.peer)
 }
 
-func (c *tlsConn) performHandshake(ctx context.Context) (err error) {
-	secrets, config, newConn := new(tlsrecord.Secrets), c.config.Clone(), tls.Server
-	if config.KeyLogWriter = secrets; c.isClient {
-		newConn = tls.Client
-	}
-	conn := newConn(c.socket, config)
-	if err := conn.HandshakeContext(ctx); err != nil {
-		return err
-	}
-	state := conn.ConnectionState()
-	if c.peer, err = identity.GetCredential(state); err != nil {
-		return err
-	}
-	client, server, err := secrets.TakeCiphers(state.CipherSuite)
-	if err != nil {
-		return err
-	}
-	if c.readCipher, c.writeCipher = client, server; c.isClient {
-		c.readCipher, c.writeCipher = server, client
-	}
-	return nil
-}
-
 // Read fails once the peer is revoked, which ends a connection that was open at the revocation.
 func (c *tlsConn) Read(data []byte) (int, error) {
-	for len(c.plaintext) == 0 {
-		c.plaintext = nil // It would keep the socket's buffer alive while the connection is idle.
-		record, err := c.socket.readRecord()
-		if err == nil {
-			err = c.self.CheckPeer(c.peer)
-		}
-		if err == nil {
-			c.plaintext, err = c.readCipher.Open(record)
-		}
-		if err != nil {
-			return 0, err
-		}
+	count, err := c.conn.Read(data)
+	if revocationErr := c.self.CheckPeer(c.peer); revocationErr != nil {
+		return 0, revocationErr
 	}
-	count := copy(data, c.plaintext)
-	c.plaintext = c.plaintext[count:]
-	return count, nil
+	return count, err
 }
 
-// Write sends all the records of data in one system call.
-func (c *tlsConn) Write(data []byte) (int, error) {
-	records, err := c.writeCipher.Seal(bufferpool.Get(tlsrecord.GetMaxSealedSize(len(data)))[:0], data)
-	if err == nil {
-		_, err = c.socket.Write(records)
+// Write sends all the records of data in one system call; crypto/tls makes one per record.
+func (c *tlsConn) Write(data []byte) (count int, err error) {
+	if len(data) <= maxRecordContentSize {
+		return c.conn.Write(data)
 	}
-	bufferpool.Put(records)
-	if err != nil {
-		return 0, err
-	}
-	return len(data), nil
+	err = c.socket.batchWrites(len(data)+len(data)/256, func() (err error) {
+		count, err = c.conn.Write(data)
+		return err
+	})
+	return count, err
 }
 
 func (c *tlsConn) GetBacklog() (size int) {

@@ -1,5 +1,0 @@
-//go:build !amd64
-
-package tlsrecord
-
-var newAES128GCM = newStandardGCM
