@@ -94,6 +94,11 @@ The same scale with `--edge deploy/nginx/gimbal.conf`, seed 11, once each. `over
 recovery: 1 s), but nginx evicts lazily and absorbed most of the demand, so that says little about the gateways. `launch`
 has no errors, and ratios of 0.94 (background), 1.02 (cold) and 1.14 (cold, first 20 s); its handover did not finish.
 
+So `overload` was repeated at a quarter size with nginx's cache off ([figures](../docs/edge.md#under-load)). With seed 1 the slowest refusal was
+1,342 ms while a record still counted as progress, and 910 ms afterwards; recovery took 15 s both times. Two of three later seeds exceeded 1 s again, with a p99
+of 458 ms. The cause was not isolated. The likely one is a read that received a stripe and then nothing for 0.9 s: each run had 100 to 260 `unavailable`
+refusals among over 200,000.
+
 ## Base delay as a mean, and late refusals
 
 The base delay was the shortest recent duration. One small fetch, or a fill from another gateway's cache, set it to nearly zero.
