@@ -37,7 +37,8 @@ reasoning; neither was timed. Heartbeats, and so failure detection, are unchange
 ## Result
 
 `gimbal up --nodes 1000 --standby 100` on an idle 32-core AMD EPYC VM, alternately. The later commit also has one thread per node,
-one connection between nodes and [its own TLS records](record-layer.md).
+one connection between nodes and [its own TLS records](record-layer.md). Those were removed afterwards, and
+`crypto/tls` keeps buffers for each connection, so memory may now be higher.
 
 | | `df0ef1d` | `3c254a8` |
 |---|---|---|

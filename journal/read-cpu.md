@@ -56,7 +56,7 @@ between 2.4 and 5.3 s/GB within half an hour. Compare only within a row.
 | | cold, s/GB | 7.76, 5.93, 5.78 | 6.56, 5.87, 5.13 |
 | No copy and no timer per sliver (`4973ee5`) | capped, node cores | 1.31, 1.04, 1.35 | 1.26, 0.94, 1.15 |
 | | cold, s/GB | 6.56, 5.87, 5.13 | 4.42, 5.05, 4.51 |
-| [Own TLS records](record-layer.md) (`0b676b3`) | cold, s/GB; both at once | 6.05, 5.58, 5.53 | 5.29, 4.70, 4.81 |
+| [Own TLS records](record-layer.md) (`0b676b3`, later removed) | cold, s/GB; both at once | 6.05, 5.58, 5.53 | 5.29, 4.70, 4.81 |
 | One thread per node when nodes outnumber cores (`b559f94`) | capped, node cores | 1.26, 0.94, 1.15 | 0.81, 0.76, 1.10 |
 | | `launch`, node cores | 2.85, 3.16, 3.24 | 2.13, 2.18, 2.53 |
 | | `launch`, p99 ms | 287, 287, 379 | 287, 247, 340 |
@@ -97,7 +97,9 @@ CPU per byte, on over off, each with a standard error of about 0.02.
 | At most 48 fetches at a time | 0.88, 0.93 | No. It keeps slivers in the processor's cache, but a fixed limit would cap throughput behind slow disks or links. |
 | A cache of verified record signatures, or of index entries | Not built | The benchmark's 1,500 blobs would always hit it; cold reads of 40 million would not. |
 
-## Where the time goes now
+## Where the time goes
+
+Every figure from here on is from builds with the own TLS records, which were [removed afterwards](record-layer.md#decision).
 
 Shares of all samples in Gimbal's processes during cold reads at 2.7 s/GB (`71d1a8d`):
 

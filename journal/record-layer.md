@@ -16,8 +16,8 @@ encrypts one block per instruction. The processor can do four, with VAES and VPC
 | `crypto/tls` for the handshake, then Gimbal's own records (`0b676b3`) | Built, measured below, and removed. |
 | **`crypto/tls` for everything** | Chosen; see the decision. |
 
-The traffic secrets come from `KeyLogWriter`. The socket hands `crypto/tls` one record at a time, so it cannot buffer
-bytes that follow the handshake. The `tls.Conn` and its buffers are then garbage.
+The traffic secrets came from `KeyLogWriter`. The socket handed `crypto/tls` one record at a time, so it could not buffer
+bytes that followed the handshake. The `tls.Conn` and its buffers were then garbage.
 
 ## Measurements
 
@@ -34,10 +34,10 @@ the gateway; its gain there was not measured by itself.
 
 ## The cost
 
-This is cryptographic code without an external audit. It is kept small: AES-128 only, separate passes for the keystream and
-the hash, the tag checked before decryption, and no branch or address that depends on a secret. The tests compare it with
-`crypto/cipher` at 1,800 lengths and by fuzzing, and exchange records, alerts and key updates with a `crypto/tls` peer.
-Other processors, the other two cipher suites and FIPS mode use the standard libraries' ciphers in the same record layer.
+This was cryptographic code without an external audit. It was kept small: AES-128 only, separate passes for the keystream and
+the hash, the tag checked before decryption, and no branch or address that depends on a secret. The tests compared it with
+`crypto/cipher` at 1,800 lengths and by fuzzing, and exchanged records, alerts and key updates with a `crypto/tls` peer.
+Other processors, the other two cipher suites and FIPS mode used the standard libraries' ciphers in the same record layer.
 
 Interleaving the two passes would save at most 1.5% of a read, and was left out.
 
