@@ -66,6 +66,24 @@ Each build had one rule removed or changed.
    cost every read a lookup, and trusting the controller's clock would let one fast clock disable every cache.
 5. **Outside the fault model:** with every node's clock 3 days ahead, extensions of live blobs got 404 (61 times). Reads did
    not, and nothing was deleted.
+6. **A false alarm.** After the controllers' clocks jumped back, `status` reported lost blobs for a while. The seven that one
+   machine's logs named had all expired minutes earlier: under I4 the earlier start time made collected blobs needed again.
+
+## Runs
+
+[The manual](../docs/check.md#results) has the figures of the last two.
+
+| Build | Run | Result |
+|---|---|---|
+| Before the fixes | Separate machines: power loss, partitions, wrong clocks on one machine's nodes and on controllers | 0 violations |
+| The same, nearly | Separate machines: wrong clocks on each gateway, and on all nodes | 410 violations: findings 1, 2, 4 and 5 |
+| `5b7a4af` | Separate machines: a slow gateway clock, a full disk, power loss during recovery, slow clocks on all nodes, a clock 10 days ahead on the controllers and one machine's nodes | 89 `served_after_expiry` (finding 4) |
+| `7bca75d` | 200 epochs, seeds 22 to 26, two at once | 0 violations |
+| `55126a6` | 200 epochs, seeds 31 to 33, three at once | Seed 32 did not recover (finding 3); the others were stopped |
+| `cf82a4c` | The same again | 0 violations, all recovered |
+| `e53026d` | 200 epochs, seeds 1001 and 1002; separate machines, seed 1003 | 0 violations. The slowest `unavailable` took 1.5 s |
+| `e53026d` | Separate machines, seed 1004: one gateway's clock 3 days behind throughout | 250 `served_after_expiry` (finding 4), no `invalid_certificate` |
+| `afd6e9e` | 200 epochs, seed 1005; separate machines, seed 1006 | 0 violations |
 
 ## Why reads of saved blobs fail
 
@@ -90,6 +108,7 @@ its own gateway, that it overlaps. In one run of 200 epochs, 1,127 of 44,733 att
 
 ## Limits
 
+- Only `overloaded` is held to 1 s. An `unavailable` may take up to 2 s, since its timeout restarts with progress that a client cannot see.
 - A failed deletion excuses every later 404 of its blob, until the next certificate. Three quarters of the blobs are never deleted.
 - The virtual machines' power loss drops unsynced data, but tears no 4 KiB block, and any fsync saves all creates and renames.
   The simulation's disk is stricter about directories.
