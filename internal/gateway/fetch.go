@@ -103,6 +103,7 @@ func (s *fetcher) dispatchFetches(now time.Time) {
 		s.startFetch(t.fetch, now)
 	}
 	for t := s.admission.refuseNext(now); t != nil; t = s.admission.refuseNext(now) {
+		s.overloadEndTime.Store(int64(now.Sub(s.creationTime) + overloadDuration))
 		s.completeFetch(t.fetch, errOverloaded, now)
 	}
 	if s.dispatchTimer == nil && s.admission.getQueueLength() > 0 {

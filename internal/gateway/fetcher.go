@@ -51,12 +51,14 @@ type fetcher struct {
 	memory       memoryBudget
 	creationTime time.Time
 	sequence     atomic.Uint64 // of the latest admitted fetch
+	// overloadEndTime is overloadDuration after the last refusal of a fetch, as the time since creationTime.
+	overloadEndTime atomic.Int64
 
 	ctx       context.Context
 	cancel    context.CancelFunc
 	waitGroup sync.WaitGroup
 
-	mutex         sync.Mutex
+	mutex         countingMutex
 	cache         *cache
 	admission     admission
 	fetches       map[blob.ID][]*fetch // those that are not detached

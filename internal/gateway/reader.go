@@ -72,6 +72,10 @@ func (r *blobReader) releaseHandles(isRetryLikely bool) {
 // openBlob returns the record once the response may start: with all its stripes if it has at most
 // maxBufferedSize bytes, and otherwise with the first ones.
 func (r *blobReader) openBlob(specs []rangeSpec, hasBody bool) (blob.Record, error) {
+	if r.fetcher.isContended() {
+		wait.Sleep(r.ctx, overloadQueueTimeout) // It paces blind retries, as the queue does.
+		return blob.Record{}, errOverloaded
+	}
 	err := r.prepareResponse(specs, hasBody)
 	if errors.Is(err, errStaleFailure) {
 		r.releaseHandles(false)
