@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"runtime"
@@ -22,6 +23,7 @@ import (
 const (
 	readBufferBytes = 128 << 10
 	// bulkAttemptCount and bulkTimeout apply to each blob of the corpus upload and of the read-back.
+	transportCount   = 16
 	bulkAttemptCount = 20
 	bulkTimeout      = 3 * time.Minute
 )
@@ -38,22 +40,27 @@ var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) 
 
 // Client reads and writes blobs at URL/ID on any of several equivalent endpoints.
 type Client struct {
-	urls      []string
-	token     string
-	pool      *workload.Pool
-	transport *http.Transport
+	urls  []string
+	token string
+	pool  *workload.Pool
+	// Each request takes a random transport. With one, a retry storm would queue at its mutex.
+	transports [transportCount]*http.Transport
 }
 
 // NewClient returns a client for base URLs such as http://host/v1/blobs. A token authorizes uploads.
 func NewClient(urls []string, token string, pool *workload.Pool) *Client {
-	return &Client{urls: urls, token: token, pool: pool, transport: &http.Transport{
-		DialContext:         dialWithoutLinger,
-		MaxIdleConns:        4096,
-		MaxIdleConnsPerHost: 4096,
-		IdleConnTimeout:     30 * time.Second,
-		DisableCompression:  true,
-		WriteBufferSize:     16 << 10,
-	}}
+	c := &Client{urls: urls, token: token, pool: pool}
+	for index := range c.transports {
+		c.transports[index] = &http.Transport{
+			DialContext:         dialWithoutLinger,
+			MaxIdleConns:        4096,
+			MaxIdleConnsPerHost: 4096,
+			IdleConnTimeout:     30 * time.Second,
+			DisableCompression:  true,
+			WriteBufferSize:     16 << 10,
+		}
+	}
+	return c
 }
 
 // dialWithoutLinger returns a connection that closes with a reset. In a retry storm, sockets in
@@ -67,7 +74,15 @@ func dialWithoutLinger(ctx context.Context, protocol, address string) (net.Conn,
 }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	for _, transport := range c.transports {
+		transport.CloseIdleConnections()
+	}
+}
+
+func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
+	return c.transports[rand.IntN(transportCount)].RoundTrip(request)
+}
 
 func (c *Client) getURL(route int, item *workload.Blob) string {
 	return c.urls[route%len(c.urls)] + "/" + item.ID.String()
@@ -90,7 +105,7 @@ func (c *Client) readBlob(ctx context.Context, route int, request *workload.Requ
 		httpRequest.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", request.Offset, request.Offset+request.Length-1))
 		expectedStatus = http.StatusPartialContent
 	}
-	response, err := c.transport.RoundTrip(httpRequest)
+	response, err := c.sendRequest(httpRequest)
 	if err != nil {
 		return outcome{err: classifyError(ctx, err)}
 	}
@@ -148,7 +163,7 @@ func (c *Client) uploadBlob(ctx context.Context, route int, item *workload.Blob)
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
-	response, err := c.transport.RoundTrip(request)
+	response, err := c.sendRequest(request)
 	if err != nil {
 		return classifyError(ctx, err)
 	}
