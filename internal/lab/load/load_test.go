@@ -42,13 +42,16 @@ func createClient(t *testing.T, handler http.HandlerFunc) *Client {
 	listener, server := pipeListener{make(chan net.Conn)}, &http.Server{Handler: handler}
 	go func() { _ = server.Serve(listener) }()
 	client := NewClient([]string{"http://up", "http://down"}, "secret", testPool)
-	client.transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
+	dial := func(_ context.Context, _, address string) (net.Conn, error) {
 		if address == "down:80" {
 			return nil, net.ErrClosed
 		}
 		clientEnd, serverEnd := net.Pipe()
 		listener.connections <- serverEnd
 		return clientEnd, nil
+	}
+	for _, transport := range client.transports {
+		transport.DialContext = dial
 	}
 	t.Cleanup(func() {
 		synctest.Wait()
