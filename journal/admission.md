@@ -124,3 +124,22 @@ The mechanisms again, with `overload --scale 0.25 --duration 30s`, seeds 11, 12 
 | Neither | **10, 9, 9** | **8.4, 9.5, 9.9** | over 2,000 |
 
 The last row is retry amplification. The first seed's runs without a window are void, because the generator lagged.
+
+## A convoy after the freeze
+
+On the standard cluster, `overload` failed where the quarter size had passed: for 12 s after the freeze, refusals took up to 2 s. The
+first guess was a lack of cores, but 32 did no better than 21. Timing inside the handler showed 10,000 refusals a second that took over
+300 ms there. About 5,000 retries per gateway queued at the fetcher's mutex, five times each.
+
+| `overload`, 24 or 30 s, one run each | Refusals over 300 ms in the handler, per second | Slowest at the client, ms | Unanswered, % |
+|---|---|---|---|
+| Before | 4,000 to 12,000, in both of two runs | 1,978 (the second run) | 2.9 |
+| Refuse before the mutex if 64 wait for it, in overload only | 0 to 800 | 1,670 | 2.0 |
+| The same, and 16 transports in the generator | not measured | 1,067 | 0.02 |
+
+The rest was the same convoy inside the generator's one `http.Transport`. Early refusals cannot join a fetch, so goodput fell from 118 to
+106% in the second row; it was 120% in the third. Sharding the mutex by blob was not built: the cache and the window are shared.
+
+Three fresh seeds of 45 s on 32 cores then gave 976, **1,453** and 824 ms, with no unanswered attempt. So the limit still fails on one seed
+of three. The late refusals began 1 to 3 s after the freeze, at 55,000 to 60,000 attempts a second. Whether they waited in the
+generator, for `accept` or in the handler was not separated.

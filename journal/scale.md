@@ -129,3 +129,22 @@ link would add wake-ups of its own. It was [not built](lab.md).
 `fleet --scale 0.067` with 40 s runs and without fills, on 17 VMs of 4 cores at the full run's load per VM, once: 5,362 reads/s, none
 failed, ratio 1.30. A VM with 8 nodes was destroyed at 25 s, and the ratio after that was 1.28. The VMs were 25 to 49% idle. The check of
 `node_bytes_per_byte` failed with 0.585, because the counters of that VM, 8 links of 74, were lost with it.
+
+## The fleet again
+
+`fleet` at `afd6e9e` with 40 s runs and without fills, once: 120 gateway VMs of 6 cores, each with its generator, and 134 node VMs of 4.
+A VM with 8 nodes was destroyed at 25 s. **The run is void and misses the error target.** No answer was wrong.
+
+| Gateways | Control: failed, p99 | Test: failed, background p99 | Ratio |
+|---|---|---|---|
+| All 120 | 45,565 (2.3%), infinite | 18,539 (0.58%), 287 ms | none |
+| The 111 without a failure | 0, 102 ms | 0, 143 ms | 1.40 |
+
+The second row is selected after the fact. The failures are those of the first two tries: a VM that is short of CPU refuses reads, and
+its own generator then retries them 27 times on the same cores. Nine VMs did so in the control run, and one in the test run, whose
+generator lagged by 1 s. Their refusals took up to 3.5 s, which fits the [lock convoy](admission.md#a-convoy-after-the-freeze) that was
+fixed afterwards. Destroying the machine failed no read at the other 119 gateways.
+
+Two things are unexplained. The call that starts the rotation returned after 12 s instead of 2 to 4, and the slow links were in place
+at 15 s, so the first 20 s were partly without them. And the handover had not finished at 40 s, against 3 s at line rate; the destroyed
+machine and the CPU governor are both candidates. Nodes took 129 cores in the control run, half of the earlier 262.
