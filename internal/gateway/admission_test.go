@@ -123,7 +123,7 @@ func TestLockContentionRefusesReadsOnlyInOverload(t *testing.T) {
 
 		h.runLoad(4, time.Second)
 		userCount.Add(maxLockWaiterCount + 1)
-		requireError(t, h.get(hot.path), http.StatusServiceUnavailable, "overloaded")
+		requireError(t, h.sendGet(hot.path), http.StatusServiceUnavailable, "overloaded")
 		time.Sleep(overloadDuration)
 		h.requireRead(hot)
 	})
