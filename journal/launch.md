@@ -107,3 +107,9 @@ unless the row says so.
 The 3 MB launch of 290 MB does not fit in 200 MB of caches, so it is a lasting overload. With 250 nodes the 8 cores were full, and
 the admission window then closed although the links were a third used. That was the worst case; [admission.md](admission.md) has its
 fix. In rows with two or four values, the second and fourth came after it.
+
+## The tests' bounds
+
+The first bounds of the deferral tests were guesses, and one failed in 13% of runs, because the choice of nodes has unseeded jitter. In 420
+runs the three durations were 22 to 39, 260 to 298 and 827 to 1,018 ms of virtual time. Their bounds went from 40, 300 and 900 ms to 100,
+400 and 1,200. Without deferral the first is 250 ms. In the lasting overload, deferral costs the slowest read about 55 ms at the median.

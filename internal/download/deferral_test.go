@@ -38,9 +38,9 @@ func TestBacklogOfLargeReadsDoesNotDelayASmallOne(t *testing.T) {
 		require.Zero(t, testutil.ToFloat64(c.downloader.metrics.deferrals))
 		var waitGroup sync.WaitGroup
 		longest := c.offerLargeReads(&waitGroup, 50, time.Millisecond)
-		require.Less(t, c.measureRange(2), 40*time.Millisecond, "the backlog is 250 ms")
+		require.Less(t, c.measureRange(2), 100*time.Millisecond, "the backlog is 250 ms")
 		waitGroup.Wait()
-		require.Less(t, *longest, 300*time.Millisecond, "the uplinks stay busy")
+		require.Less(t, *longest, 400*time.Millisecond, "the uplinks stay busy, so no deferral lasts its 500 ms")
 	})
 }
 
@@ -53,7 +53,7 @@ func TestDeferralEndsInLastingOverloadAndResumesAfterIt(t *testing.T) {
 		c.offerLargeReads(&waitGroup, 20, 6*time.Millisecond)
 		require.Equal(t, deferralCount, testutil.ToFloat64(c.downloader.metrics.deferrals))
 		waitGroup.Wait()
-		require.Less(t, *longest, 900*time.Millisecond, "the backlog is 750 ms")
+		require.Less(t, *longest, 1200*time.Millisecond, "the backlog is 750 ms plus hedges; a starved read waits for 2,200 ms")
 
 		c.offerLargeReads(&waitGroup, 20, time.Millisecond)
 		waitGroup.Wait()
