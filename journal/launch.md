@@ -112,4 +112,4 @@ fix. In rows with two or four values, the second and fourth came after it.
 
 The first bounds of the deferral tests were guesses, and one failed in 13% of runs, because the choice of nodes has unseeded jitter. In 420
 runs the three durations were 22 to 39, 260 to 298 and 827 to 1,018 ms of virtual time. Their bounds went from 40, 300 and 900 ms to 100,
-400 and 1,200. Without deferral the first is 250 ms. In the lasting overload, deferral costs the slowest read about 55 ms at the median.
+400 and 1,100. Without deferral the first is 250 ms. In the lasting overload, deferral costs the slowest read about 55 ms at the median.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/wire"
@@ -51,9 +52,9 @@ func TestDeferralEndsInLastingOverloadAndResumesAfterIt(t *testing.T) {
 		c.offerLargeReads(&waitGroup, 100, 6*time.Millisecond)
 		deferralCount := testutil.ToFloat64(c.downloader.metrics.deferrals)
 		c.offerLargeReads(&waitGroup, 20, 6*time.Millisecond)
-		require.Equal(t, deferralCount, testutil.ToFloat64(c.downloader.metrics.deferrals))
+		assert.Equal(t, deferralCount, testutil.ToFloat64(c.downloader.metrics.deferrals))
 		waitGroup.Wait()
-		require.Less(t, *longest, 1200*time.Millisecond, "the backlog is 750 ms plus hedges; a starved read waits for 2,200 ms")
+		require.Less(t, *longest, 1100*time.Millisecond, "the backlog is 750 ms plus hedges")
 
 		c.offerLargeReads(&waitGroup, 20, time.Millisecond)
 		waitGroup.Wait()
