@@ -145,3 +145,8 @@ func (l Layout) GetMetadataSize() int { return l.getPairHashesOffset(l.GetGroupC
 func (l Layout) getPairHashesOffset(group, sliverIndex int) int {
 	return metadataHeaderSize + (l.GetStripeCount()-1)*parentSize + (group*l.ShardCount+sliverIndex)*pairHashesSize
 }
+
+// ClampStripeCount returns how many of the stripeCount stripes from firstStripe exist.
+func (l Layout) ClampStripeCount(firstStripe, stripeCount int) int {
+	return max(0, min(stripeCount, l.GetStripeCount()-firstStripe))
+}

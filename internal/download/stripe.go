@@ -45,7 +45,7 @@ func (f *fetch) acceptRecord(record blob.Record) {
 	if f.Record == nil && f.StripeCount > 0 {
 		f.downloader.stripeCounts.addSample(f.layout.GetStripeCount() - f.FirstStripe)
 	}
-	f.StripeCount = max(0, min(f.StripeCount, f.layout.GetStripeCount()-f.FirstStripe))
+	f.StripeCount = f.layout.ClampStripeCount(f.FirstStripe, f.StripeCount)
 	f.incomplete &= getLowBits(f.StripeCount)
 	f.sink.OnRecord(record)
 	for _, missed := range f.earlyMisses {

@@ -118,7 +118,7 @@ func (f *fetch) receiveFill(ctx context.Context, receiver *fillReceiver) error {
 // getStripeCount returns how many of the requested stripes exist. The size must be known.
 func (f *fetch) getStripeCount() int {
 	layout := blob.Layout{Params: f.params, Size: f.record.Size}
-	return max(0, min(f.request.StripeCount, layout.GetStripeCount()-f.request.FirstStripe))
+	return layout.ClampStripeCount(f.request.FirstStripe, f.request.StripeCount)
 }
 
 func (f *fetch) acceptFillRecord(part rpc.Part) error {

@@ -69,7 +69,7 @@ func (r *blobReader) sendFill(call *rpc.Call, run stripeRun) error {
 		return err
 	}
 	layout := blob.Layout{Params: r.demand.params, Size: r.demand.record.Size}
-	run.count = min(run.count, layout.GetStripeCount()-run.first)
+	run.count = layout.ClampStripeCount(run.first, run.count)
 	r.planStripes([]stripeRun{run})
 	r.fillReadAhead()
 	if err := r.waitForStripes(); err != nil {

@@ -67,18 +67,13 @@ func (s *service) isLive(record *blob.Record) bool {
 	return record != nil && !record.IsTombstone() && !record.IsExpired(s.config.Now())
 }
 
-// getStripeCount returns how many of the request's stripes exist.
-func getStripeCount(layout blob.Layout, request *wire.ReadRequest) int {
-	return max(0, min(request.StripeCount, layout.GetStripeCount()-request.FirstStripe))
-}
-
 func (s *service) readProof(entry store.Entry, request *wire.ReadRequest) ([]byte, error) {
 	reader, err := s.store.OpenPair(entry, entry.Pairs[0].Shard)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	stripeCount := getStripeCount(reader.GetLayout(), request)
+	stripeCount := reader.GetLayout().ClampStripeCount(request.FirstStripe, request.StripeCount)
 	if stripeCount == 0 {
 		return nil, nil
 	}
@@ -93,7 +88,7 @@ func (s *service) sendSlivers(ctx context.Context, call *rpc.Call, entry store.E
 	}
 	defer reader.Close()
 	groupLength := s.params.GetStripesPerGroup()
-	for stripes := mask.Stripes & (1<<getStripeCount(reader.GetLayout(), request) - 1); stripes != 0 && ctx.Err() == nil; {
+	for stripes := mask.Stripes & (1<<reader.GetLayout().ClampStripeCount(request.FirstStripe, request.StripeCount) - 1); stripes != 0 && ctx.Err() == nil; {
 		offset := bits.TrailingZeros64(stripes)
 		first := request.FirstStripe + offset
 		runLength := min(bits.TrailingZeros64(^(stripes >> offset)), groupLength-first%groupLength)
