@@ -9,7 +9,6 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/codec"
-	"github.com/vanterra/gimbal/internal/download"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -28,6 +27,7 @@ const (
 var (
 	errUnresponsiveHome = errors.New("the home gateway did not begin its reply in time")
 	errFillTimeout      = errors.New("the home gateway did not finish its reply in time")
+	errFillDeclined     = errors.New("the home gateway declined the fill")
 )
 
 // fillReceiver queues the reply of one fill for the goroutine of its fetch.
@@ -35,6 +35,8 @@ type fillReceiver struct {
 	home  *home
 	parts chan rpc.Part // closed after err is set
 	err   error
+	// verifier is built from the last proof in the reply. Only the goroutine of the fetch uses it.
+	verifier *blob.StripeVerifier
 }
 
 // OnPart implements rpc.Receiver. It drops the parts that the request did not ask for.
@@ -63,8 +65,8 @@ func (f *fetch) fillFromHome(ctx context.Context) error {
 	}, receiver)
 	defer call.Cancel()
 	err := f.receiveFill(ctx, receiver)
-	switch remote, isRemote := errors.AsType[*rpc.RemoteError](err); {
-	case err == nil, isRemote && remote.Message == download.ErrNotFound.Error():
+	switch {
+	case err == nil, errors.Is(err, errFillDeclined):
 		f.home.recordSuccess(f.ticket.admissionTime)
 	case ctx.Err() == nil:
 		f.home.recordFailure(time.Now(), errors.Is(err, errUnresponsiveHome))
@@ -101,12 +103,7 @@ func (f *fetch) receiveFill(ctx context.Context, receiver *fillReceiver) error {
 				}
 				return receiver.err
 			}
-			var err error
-			if partIndex == 1 {
-				err = f.acceptFillRecord(part)
-			} else if partIndex > 1 {
-				err = f.acceptFillStripe(partIndex-2, part)
-			}
+			err := f.acceptFillPart(receiver, partIndex, part)
 			if part.Release(); err != nil {
 				return err
 			}
@@ -121,10 +118,26 @@ func (f *fetch) getStripeCount() int {
 	return layout.ClampStripeCount(f.request.FirstStripe, f.request.StripeCount)
 }
 
-func (f *fetch) acceptFillRecord(part rpc.Part) error {
-	var reply wire.FillRecord
-	if err := codec.Unmarshal(part.Header, &reply); err != nil {
+func (f *fetch) acceptFillPart(receiver *fillReceiver, partIndex int, part rpc.Part) error {
+	if partIndex == 0 {
+		return nil
+	}
+	var header wire.FillPart
+	switch err := codec.Unmarshal(part.Header, &header); {
+	case err != nil:
 		return err
+	case header.IsDeclined:
+		return errFillDeclined
+	case partIndex == 1:
+		return f.acceptFillRecord(header)
+	default:
+		return f.acceptFillStripe(receiver, partIndex-2, header.Proof, part.Payload)
+	}
+}
+
+func (f *fetch) acceptFillRecord(reply wire.FillPart) error {
+	if reply.Record == nil {
+		return errors.New("the reply has no record")
 	}
 	if f.request.Record != nil {
 		f.OnRecord(*f.request.Record)
@@ -133,28 +146,29 @@ func (f *fetch) acceptFillRecord(part rpc.Part) error {
 	if reply.Record.ID != f.request.ID || !reply.Record.IsLive(f.fetcher.now()) || reply.Age < 0 || reply.Age >= maxRecordAge {
 		return fmt.Errorf("the record of blob %s, checked %s ago, does not allow the read", reply.Record.ID, reply.Age)
 	}
-	if err := f.fetcher.fill.GetView().Committee.VerifyRecord(reply.Record); err != nil {
+	if err := f.fetcher.fill.GetView().Committee.VerifyRecord(*reply.Record); err != nil {
 		return err
 	}
-	f.setRecord(validatedRecord{reply.Record, f.ticket.admissionTime.Add(-reply.Age)})
+	f.setRecord(validatedRecord{*reply.Record, f.ticket.admissionTime.Add(-reply.Age)})
 	return nil
 }
 
-func (f *fetch) acceptFillStripe(offset int, part rpc.Part) error {
-	var header wire.FillStripe
-	if err := codec.Unmarshal(part.Header, &header); err != nil {
+func (f *fetch) acceptFillStripe(receiver *fillReceiver, offset int, proof *blob.RangeProof, content []byte) (err error) {
+	switch {
+	case offset >= f.getStripeCount():
+		return fmt.Errorf("the reply has more than %d stripes", offset)
+	case proof != nil:
+		layout := blob.Layout{Params: f.params, Size: f.record.Size}
+		if receiver.verifier, err = blob.VerifyProof(f.request.ID, layout, proof.FirstStripe, proof.StripeCount, proof.Hashes); err != nil {
+			return err
+		}
+	case receiver.verifier == nil:
+		return errors.New("the first stripe of the reply has no proof")
+	}
+	index := f.request.FirstStripe + offset
+	if err := receiver.verifier.Verify(index, content); err != nil {
 		return err
 	}
-	if offset >= f.getStripeCount() {
-		return fmt.Errorf("the reply has more than %d stripes", offset)
-	}
-	index, proof := f.request.FirstStripe+offset, &header.Proof
-	verifier, err := blob.VerifyProof(f.request.ID, blob.Layout{Params: f.params, Size: f.record.Size}, proof.FirstStripe, proof.StripeCount, proof.Hashes)
-	if err == nil {
-		err = verifier.Verify(index, part.Payload)
-	}
-	if err == nil {
-		f.OnStripe(index, append(bufferpool.Get(len(part.Payload))[:0], part.Payload...), verifier.GetProof())
-	}
-	return err
+	f.OnStripe(index, append(bufferpool.Get(len(content))[:0], content...), receiver.verifier.GetProof())
+	return nil
 }

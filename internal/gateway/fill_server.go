@@ -53,7 +53,7 @@ func (g *Gateway) HandleFill(ctx context.Context, call *rpc.Call) error {
 	reader.demand.class, reader.demand.priority, reader.demand.isFill = call.Class, priorityStarted, true
 	err := reader.sendFill(call, stripeRun{request.FirstStripe, request.StripeCount})
 	if errors.Is(err, download.ErrNotFound) || errors.Is(err, errStaleFailure) {
-		return download.ErrNotFound // The caller matches this text, and asks the nodes without counting a failure of this gateway.
+		return call.Send(codec.Marshal(wire.FillPart{IsDeclined: true}))
 	}
 	return err
 }
@@ -65,7 +65,7 @@ func (r *blobReader) sendFill(call *rpc.Call, run stripeRun) error {
 	if err := r.obtainRecord(run); err != nil {
 		return err
 	}
-	if err := call.Send(codec.Marshal(wire.FillRecord{Record: *r.demand.record, Age: time.Since(r.validationTime)})); err != nil {
+	if err := call.Send(codec.Marshal(wire.FillPart{Record: r.demand.record, Age: time.Since(r.validationTime)})); err != nil {
 		return err
 	}
 	layout := blob.Layout{Params: r.demand.params, Size: r.demand.record.Size}
@@ -75,8 +75,13 @@ func (r *blobReader) sendFill(call *rpc.Call, run stripeRun) error {
 	if err := r.waitForStripes(); err != nil {
 		return err
 	}
+	var sentProof *blob.RangeProof
 	for _, handle := range r.handles {
-		if err := call.Send(codec.Marshal(wire.FillStripe{Proof: *handle.buffer.proof}), handle.buffer.data); err != nil {
+		var header wire.FillPart
+		if proof := handle.buffer.proof; proof != sentProof {
+			header.Proof, sentProof = proof, proof
+		}
+		if err := call.Send(codec.Marshal(header), handle.buffer.data); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -116,6 +117,21 @@ func TestRangesAreFilledFromStripesOfOtherFetches(t *testing.T) {
 	})
 }
 
+func TestFillSendsEachProofOnce(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		var proofCount atomic.Int32
+		g.rewritePart = func(header, payload []byte) ([]byte, []byte) {
+			if reply := new(wire.FillPart); codec.Unmarshal(header, reply) == nil && reply.Proof != nil {
+				proofCount.Add(1)
+			}
+			return header, payload
+		}
+		g.members[0].requireRead(g.addRemoteBlob(4 * testStripeSize))
+		require.EqualValues(t, 1, proofCount.Load())
+		require.Equal(t, 1, g.getCallCount())
+	})
+}
+
 func TestGatewaysAskTheNodesWhileLinksAreNotTheLimit(t *testing.T) {
 	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
 		g.isLinkLimited.Store(false)
@@ -134,9 +150,16 @@ func TestWrongFillIsNeverServed(t *testing.T) {
 			return header, payload
 		},
 		"record": func(header, payload []byte) ([]byte, []byte) {
-			if reply := new(wire.FillRecord); len(payload) == 0 && codec.Unmarshal(header, reply) == nil {
+			if reply := new(wire.FillPart); codec.Unmarshal(header, reply) == nil && reply.Record != nil {
 				reply.Record.Size = testStripeSize
 				header = codec.Marshal(reply)
+			}
+			return header, payload
+		},
+		"no record": func(_, payload []byte) ([]byte, []byte) { return codec.Marshal(wire.FillPart{}), payload },
+		"no proof": func(header, payload []byte) ([]byte, []byte) {
+			if len(payload) > 0 {
+				header = codec.Marshal(wire.FillPart{})
 			}
 			return header, payload
 		},
@@ -148,6 +171,7 @@ func TestWrongFillIsNeverServed(t *testing.T) {
 				g.rewritePart = rewrite
 				b := g.addRemoteBlob(2*testStripeSize + 5)
 				g.members[0].requireRead(b)
+				require.EqualValues(t, 1, testutil.ToFloat64(g.members[0].gateway.metrics.failedFills))
 				require.Equal(t, 2, g.getCallCount(), "the home and then the gateway itself ask the nodes")
 			})
 		})

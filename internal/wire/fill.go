@@ -6,24 +6,23 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
-// FillRequest asks another gateway for decoded stripes. The reply is an empty part at once, then one
-// FillRecord part, then one FillStripe part for each stripe that exists, in order. The parts are
-// void unless the call succeeds.
+// FillRequest asks another gateway for decoded stripes. The reply is an empty part at once, then a FillPart
+// with the record, then one for each stripe that exists, in order, with the content as its payload. The
+// parts are void unless the call succeeds.
 type FillRequest struct {
 	ID          blob.ID `cbor:"1,keyasint"`
 	FirstStripe int     `cbor:"2,keyasint,omitempty"`
 	StripeCount int     `cbor:"3,keyasint"`
 }
 
-// FillRecord carries the blob's commit record.
-type FillRecord struct {
-	Record blob.Record `cbor:"1,keyasint"`
-	// Age is the time since the record's deletion check began.
+// FillPart is the header of a part of the reply to a FillRequest.
+type FillPart struct {
+	Record *blob.Record `cbor:"1,keyasint,omitempty"`
+	// Age is the time since the deletion check of Record began.
 	Age time.Duration `cbor:"2,keyasint,omitempty"`
-}
-
-// FillStripe precedes the content of one stripe, which is the part's payload.
-type FillStripe struct {
-	// Proof covers a range that includes the stripe.
-	Proof blob.RangeProof `cbor:"1,keyasint"`
+	// Proof covers a range that includes the stripe. It is nil if the previous stripe has the same proof.
+	Proof *blob.RangeProof `cbor:"3,keyasint,omitempty"`
+	// IsDeclined ends the reply at any part. The caller must ask the nodes, although the sender has not
+	// failed: it found the blob absent, or joined an earlier fetch that failed.
+	IsDeclined bool `cbor:"4,keyasint,omitempty"`
 }
