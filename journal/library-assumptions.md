@@ -13,7 +13,7 @@ Versions: Go 1.26.8, Pebble 2.1.7, etcd 3.7.4, klauspost/reedsolomon 1.14.2, luk
 | Pebble compacts only after `Open` has returned. | The flush of the replayed WAL schedules compactions inside `Open`, and a failed `Open` closes its caches without waiting for them (`open.go`). A missing table is marked as corruption (`objstorageprovider/vfs.go`). | After one failed write during `Open`, as on a full disk, `retryFS` discards the flushed table. The compaction missed it and reported corruption, so **the next start discarded the whole store**. A failed read could instead panic. | The scheduler grants nothing until `Open` has succeeded, and Pebble's corruption reports are ignored once writes are discarded. `TestOneFailedOperationDuringOpenLosesNothing` fails each file operation of `Open` in turn. |
 | nginx's `error_page` applies only before the status line. | It also redirects the subrequest of a later slice. That clears the slice context, so the status is not checked and the page becomes body (`ngx_http_slice_filter_module.c`). | With no gateway for a later slice, **the client received the JSON error as bytes of the blob** before the connection closed. A resuming client that does not verify kept them. | `@unavailable` closes the connection in that case. `TestEdgeSendsNoErrorPageInsteadOfALaterSlice`. |
 | `http.Client` repeats a request at its new location. | After 301, 302 or 303 it sends a GET. | Behind a redirect from HTTP to HTTPS, `Delete` read the blob and **reported success**. | A changed method is an error. `TestRedirectThatChangesTheMethodIsAnError`. |
-| `SetWriteDeadline` ends a blocked `Write`. | On HTTP/2 it only queues a stream reset, behind the blocked frame (`onWriteTimeout` in `h2_bundle.go`). | A client that stopped reading its socket held its response's stripes for as long as it stayed connected. | `HTTP2Config.WriteByteTimeout`. `TestClientThatStopsReadingItsSocketIsDisconnected`. |
+| `SetWriteDeadline` ends a blocked `Write`. | On HTTP/2 it only queues a stream reset, behind the blocked frame (`onWriteTimeout` in `h2_bundle.go`). | A client that stopped reading its socket held its response's stripes for as long as it stayed connected. | `HTTP2Config.WriteByteTimeout`. While memory is critical, the connection is closed 1 s after a deadline that had no effect. `TestClientThatStopsReadingItsSocketIsDisconnected`. |
 | Cancelling a request ends its dial. | The dial and the handshake continue, for a later request to use (`getConn` in `transport.go`). | Each survey of a paused controller leaked a goroutine and a socket. | Dial and handshake timeouts, also in the Go client. `TestSurveyClosesItsConnectionToAPausedPeer`. |
 | Only uploads reach the edge's location with the long read timeout. | HEAD did too. | A HEAD waited 10 minutes for a paused gateway. | HEAD has its own location. `TestEdgeRefusesReadsThatAPausedGatewayHolds`. |
 
@@ -54,6 +54,4 @@ values never changed, but it was a data race.
 
 ## Left as it is
 
-- Under memory pressure a stalled HTTP/1.1 client is disconnected after a second, but a stalled HTTP/2 connection only
-  after `WriteByteTimeout`. By then each of its responses is trimmed to the one stripe being written.
 - crypto/tls checks a certificate's expiry only at the handshake.

@@ -83,13 +83,21 @@ func (g *Gateway) abortResponse(w *responseWriter, r *http.Request, cause error)
 	}
 	// HTTP/2 cannot be hijacked. There, the panic resets the stream.
 	if connection, _, err := http.NewResponseController(w.ResponseWriter).Hijack(); err == nil {
-		if tlsConnection, isTLS := connection.(*tls.Conn); isTLS {
-			connection = tlsConnection.NetConn()
-		}
-		if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
-			_ = tcpConnection.SetLinger(0) // Otherwise the short body still shows the failure.
-		}
-		_ = connection.Close()
+		resetConnection(connection)
 	}
 	panic(http.ErrAbortHandler)
+}
+
+// connectionKey is the key of a request's net.Conn in its context.
+type connectionKey struct{}
+
+// resetConnection closes connection without blocking, and discards the data that it has not sent.
+func resetConnection(connection net.Conn) {
+	if tlsConnection, isTLS := connection.(*tls.Conn); isTLS {
+		connection = tlsConnection.NetConn()
+	}
+	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
+		_ = tcpConnection.SetLinger(0) // Otherwise the short body still shows the failure.
+	}
+	_ = connection.Close()
 }

@@ -42,11 +42,11 @@ func (l channelListener) Close() error { close(l); return nil }
 func (channelListener) Addr() net.Addr { return &net.TCPAddr{} }
 
 func TestClientThatStopsReadingItsSocketIsDisconnected(t *testing.T) {
-	for _, isHTTP2 := range []bool{false, true} {
+	for _, test := range []struct{ isHTTP2, isMemoryCritical bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		runInBubble(t, Config{}, func(t *testing.T, h *harness) {
 			var protocols http.Protocols
-			protocols.SetHTTP1(!isHTTP2)
-			protocols.SetUnencryptedHTTP2(isHTTP2)
+			protocols.SetHTTP1(!test.isHTTP2)
+			protocols.SetUnencryptedHTTP2(test.isHTTP2)
 			server, listener := NewServer(h.gateway), make(channelListener, 1)
 			server.Protocols = &protocols
 			go func() { _ = server.Serve(listener) }()
@@ -62,9 +62,16 @@ func TestClientThatStopsReadingItsSocketIsDisconnected(t *testing.T) {
 			response, err := client.Get("http://gateway" + h.addBlob(2<<20).path)
 			require.NoError(t, err)
 			defer response.Body.Close()
-			require.Positive(t, h.gateway.fetcher.memory.usedBytes.Load())
-			time.Sleep(3 * clientTimeout)
-			require.Zero(t, h.gateway.fetcher.memory.usedBytes.Load(), "over %s", response.Proto)
+			memory := &h.gateway.fetcher.memory
+			require.Positive(t, memory.usedBytes.Load())
+			if test.isMemoryCritical {
+				memory.usedBytes.Add(memory.limit)
+				time.Sleep(3 * maxStalledIntervals * trimInterval)
+				memory.usedBytes.Add(-memory.limit)
+			} else {
+				time.Sleep(3 * clientTimeout)
+			}
+			require.Zero(t, memory.usedBytes.Load(), "%+v", test)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net"
 	"slices"
 	"time"
 
@@ -33,6 +34,7 @@ type streamState struct {
 	isWriting        bool
 	writtenCount     int // stripes since the last trim check
 	stalledIntervals int
+	isTimedOut       bool // trimReadAhead has expired the write deadline
 }
 
 // writeRange writes the next of the ranges that openBlob has planned.
@@ -140,8 +142,19 @@ func (r *blobReader) trimReadAhead() {
 		r.dropHandles(keptCount)
 		r.gateway.metrics.trimmedResponses.Inc()
 	} else if memory.isCritical() && r.stream.stalledIntervals >= maxStalledIntervals {
+		r.disconnectClient()
+	}
+}
+
+// disconnectClient ends a stalled write. On HTTP/2 a deadline only queues the reset of one stream, so if the
+// write is still blocked after another maxStalledIntervals, the whole connection is stalled and is closed.
+func (r *blobReader) disconnectClient() {
+	if !r.stream.isTimedOut {
+		r.stream.isTimedOut, r.stream.stalledIntervals = true, 0
 		r.w.setWriteDeadline(time.Now())
 		r.gateway.metrics.stalledClients.Inc()
+	} else if connection, isKnown := r.ctx.Value(connectionKey{}).(net.Conn); isKnown {
+		resetConnection(connection)
 	}
 }
 
