@@ -85,12 +85,13 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig) error {
 		}
 		return nil
 	}
-	downloader := download.New(download.Config{Client: client, Agent: agent, Logger: p.logger, Registerer: p.registry})
+	clock := wire.NewExpiryClock(client, time.Now)
+	downloader := download.New(download.Config{Client: client, Agent: agent, Now: clock.GetTime, Logger: p.logger, Registerer: p.registry})
 	handler := gateway.New(gateway.Config{
 		Fill:       &gateway.FillConfig{Endpoint: endpoint, SelfID: p.identity.Peer.ID, GetView: agent.GetView, IsLinkLimited: downloader.IsLinkLimited},
 		Downloader: downloader, Uploader: uploader, GetCommittee: getCommittee, Authorizer: agent, Blocklist: agent,
 		MaxBlobSize: int64(config.MaxBlobSize), CacheBytes: int64(config.CacheBytes), MemoryBytes: int64(config.ReadMemory),
-		Now: time.Now, Logger: p.logger, Registerer: p.registry,
+		Now: clock.GetTime, Logger: p.logger, Registerer: p.registry,
 	})
 	defer handler.Close()
 
@@ -108,6 +109,10 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig) error {
 		p.group.Go(func() error { return endpoint.Serve(listener, handler.HandleFill) })
 	}
 	p.group.Go(func() error { return agent.Run(serviceCtx, nil) })
+	p.group.Go(func() error {
+		clock.Run(ctx)
+		return nil
+	})
 	if _, err := p.startMetrics(serviceCtx, config.Listen, func() bool { return ctx.Err() == nil && getCommittee() != nil }); err != nil {
 		return err
 	}

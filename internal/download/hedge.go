@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -45,7 +46,7 @@ func (f *fetch) checkRequest(r *request) {
 	if f.Class == rpc.ClassStream && r.meter.isTransfer {
 		delay, overrunTime = streamDelayFactor*delay, streamDelayFactor*overrunTime
 	}
-	silence := f.now.Sub(getLaterTime(r.meter.sendTime, r.peer.node.getArrivalTime()))
+	silence := f.now.Sub(wait.GetLaterTime(r.meter.sendTime, r.peer.node.getArrivalTime()))
 	remaining := min(delay-silence, overrunTime-f.now.Sub(r.meter.sendTime))
 	if remaining <= 0 {
 		// If no node at all has answered since the fetch began, other nodes would be no faster.
@@ -80,11 +81,4 @@ func (f *fetch) countPendingBytes(r *request) (byteCount int) {
 		}
 	}
 	return byteCount
-}
-
-func getLaterTime(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -53,7 +54,7 @@ func (f *fetch) sendProbe() {
 func (n *node) claimProbe(now time.Time, interval time.Duration) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.transferCount > 0 || now.Sub(getLaterTime(n.probeTime, n.sampleTime)) < interval {
+	if n.transferCount > 0 || now.Sub(wait.GetLaterTime(n.probeTime, n.sampleTime)) < interval {
 		return false
 	}
 	n.probeTime = now

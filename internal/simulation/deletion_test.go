@@ -164,6 +164,23 @@ func TestGatewayClockThatIsBehindDoesNotShortenATTL(t *testing.T) {
 	})
 }
 
+func TestGatewayClockThatIsBehindServesNoExpiredBlob(t *testing.T) {
+	t.Parallel()
+	config := newScriptConfig(blob.MinStripeSize)
+	config.cacheBytes = 1 << 20
+	runWorld(t, config, func(w *world) {
+		t, s := w.t, newScript(w)
+		s.writer.clock.offset.Store(int64(-72 * time.Hour))
+		s.getNode('A').clock.offset.Store(int64(72 * time.Hour))
+		s.advanceTime(10 * time.Second)
+		cached, uncached := s.storeBlob(10*time.Second), s.storeBlob(10*time.Second)
+		require.Equal(t, http.StatusOK, s.writer.readBlob(cached))
+		s.advanceTime(11 * time.Second)
+		require.Equal(t, http.StatusNotFound, s.writer.readBlob(cached))
+		require.Equal(t, http.StatusNotFound, s.writer.readBlob(uncached))
+	})
+}
+
 // Each gateway's cache could renew its record from the other's.
 func TestFillsDoNotKeepADeletedBlobReadable(t *testing.T) {
 	t.Parallel()

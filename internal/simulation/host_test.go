@@ -217,9 +217,10 @@ func (g *gatewayHost) start() {
 		Client: client, Agent: p.agent, WriterKey: g.writerKey, FS: vfs.NewMem(), SpoolDirectory: "/spool", Now: g.clock.getTime, Logger: logger,
 	})
 	require.NoError(g.world.t, err)
+	expiryClock := wire.NewExpiryClock(client, g.clock.getTime)
 	handler := gateway.New(gateway.Config{
-		Downloader: download.New(download.Config{Client: client, Agent: p.agent, Now: g.clock.getTime, Logger: logger}),
-		Uploader:   uploader, Authorizer: p.agent, Blocklist: p.agent, CacheBytes: g.world.cacheBytes, Now: g.clock.getTime, Logger: logger,
+		Downloader: download.New(download.Config{Client: client, Agent: p.agent, Now: expiryClock.GetTime, Logger: logger}),
+		Uploader:   uploader, Authorizer: p.agent, Blocklist: p.agent, CacheBytes: g.world.cacheBytes, Now: expiryClock.GetTime, Logger: logger,
 		Fill: &gateway.FillConfig{
 			Endpoint: p.endpoint, SelfID: g.peer.ID, GetView: p.agent.GetView, IsLinkLimited: func() bool { return g.world.usesFills },
 		},
@@ -243,6 +244,6 @@ func (g *gatewayHost) start() {
 		})
 	}()
 	stopAgent := startGoroutine(func(ctx context.Context) { _ = p.agent.Run(ctx, nil) })
-	p.cleanups = append(p.cleanups, stopAgent, client.Close, uploader.Close, handler.Close)
+	p.cleanups = append(p.cleanups, stopAgent, client.Close, startGoroutine(expiryClock.Run), uploader.Close, handler.Close)
 	g.process.Store(p)
 }

@@ -154,7 +154,7 @@ func (n *nodeHost) checkVote(p *process, id blob.ID, vote wire.Vote) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	history, c, partition := w.blobs[id], w.committees[vote.Epoch], w.params.GetPartition(id)
-	if vote.Authoritative.IsEmpty() {
+	if vote.Authoritative.IsEmpty() || history == nil { // A sample of the clocks names no blob.
 		return
 	}
 	isNewOwner := slices.ContainsFunc(slices.Collect(vote.Authoritative.Subtract(w.failedShards[partition]).All()), func(shard int) bool {

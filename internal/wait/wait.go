@@ -1,4 +1,4 @@
-// Package wait holds the cancellable sleep and the non-blocking channel operations that all packages share.
+// Package wait holds the operations on times and channels that all packages share.
 package wait
 
 import (
@@ -20,6 +20,14 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 // SleepUntil is Sleep with a deadline.
 func SleepUntil(ctx context.Context, deadline time.Time) bool {
 	return Sleep(ctx, time.Until(deadline))
+}
+
+// GetLaterTime returns the later of two times.
+func GetLaterTime(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
 }
 
 // IsClosed reports whether signal, on which nothing is ever sent, is closed.

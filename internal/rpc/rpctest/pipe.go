@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -72,15 +73,8 @@ func (l *link) transmitBytes(now time.Time, size int) time.Time {
 	if l.bytesPerSecond == 0 {
 		return now
 	}
-	l.busyUntil = getLaterTime(l.busyUntil, now).Add(time.Duration(size) * time.Second / time.Duration(l.bytesPerSecond))
+	l.busyUntil = wait.GetLaterTime(l.busyUntil, now).Add(time.Duration(size) * time.Second / time.Duration(l.bytesPerSecond))
 	return l.busyUntil
-}
-
-func getLaterTime(first, second time.Time) time.Time {
-	if first.After(second) {
-		return first
-	}
-	return second
 }
 
 func (p *pipe) pushChunks(data []byte) {
@@ -94,7 +88,7 @@ func (p *pipe) pushChunks(data []byte) {
 			size = min(size, packetSize)
 		}
 		departureTime := uplink.transmitBytes(now, size)
-		arrivalTime := getLaterTime(departureTime, downlink.transmitBytes(now, size)).Add(delay)
+		arrivalTime := wait.GetLaterTime(departureTime, downlink.transmitBytes(now, size)).Add(delay)
 		p.chunks, data = append(p.chunks, chunk{data[:size], departureTime, arrivalTime}), data[size:]
 	}
 }
