@@ -62,8 +62,10 @@ Each build had one rule removed or changed.
    3 minutes: the CPU governor held it at 128 KB/s. Its protection against pressure that copies do not cause had been tested
    only with constant pressure; each dip of a noisy one reset it. Time at the lowest limit now counts cumulatively and doubles
    that limit. In a model with log-normal pressure, the rate rose from 0.18 MB/s to over half of the link's 6 MB/s.
-4. **Not fixed: such a gateway serves expired blobs** until the nodes collect them. The bytes are right. Asking a quorum would
-   cost every read a lookup, and trusting the controller's clock would let one fast clock disable every cache.
+4. **Such a gateway served expired blobs** until the nodes collected them. Asking a quorum would cost every read a lookup. The
+   committee's start time as a lower bound lags by up to an epoch, and one fast controller clock would make every read of an
+   expiring blob need a lookup. Now a gateway samples the time that `f + 1` shards have reached, with one lookup a minute, and
+   advances it by its monotonic clock, so a later jump of its wall clock has no effect either.
 5. **Outside the fault model:** with every node's clock 3 days ahead, extensions of live blobs got 404 (61 times). Reads did
    not, and nothing was deleted.
 6. **A false alarm.** After the controllers' clocks jumped back, `status` reported lost blobs for a while. The seven that one
