@@ -27,13 +27,13 @@ import (
 )
 
 var (
-	modelDuration     = flag.Duration("model.duration", 0, "virtual time for which TestModel generates reads; 0 skips it")
+	modelDuration     = flag.Duration("model.duration", time.Second, "virtual time for which TestModel generates reads")
 	modelNodeCount    = flag.Int("model.nodes", 100, "number of nodes")
 	modelGatewayCount = flag.Int("model.gateways", 2, "number of gateways")
 	modelLinkMbit     = flag.Int("model.mbit", 50, "uplink rate of each node")
 	modelLoad         = flag.Float64("model.load", 0.5, "demand as a share of the uplinks' capacity")
 	modelStripeSize   = flag.Int("model.stripe", blob.DefaultStripeSize, "stripe size in bytes")
-	modelFault        = flag.String("model.fault", "none", "fault of a changing 5% of the nodes: none, link or stop")
+	modelFault        = flag.String("model.fault", "link", "fault of a changing 5% of the nodes: none, link or stop")
 	modelCrowdLoad    = flag.Float64("model.crowd", 0, "initial load of a crowd's cache misses, which decays in 0.8 s; their latency is not reported")
 	modelSeed         = flag.Uint64("model.seed", 1, "seed of the corpus, the requests and the faults")
 )
@@ -52,11 +52,9 @@ type model struct {
 	downloaders []*Downloader
 }
 
-// TestModel is a measuring tool: go test -run Model -v -model.duration 20s. See journal/read-policy.md.
+// TestModel requires slow nodes to cost no read and few spare slivers. With -v and other flags, it measures
+// a policy: see journal/read-policy.md.
 func TestModel(t *testing.T) {
-	if *modelDuration == 0 {
-		t.Skip("set -model.duration to run the model")
-	}
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t)
 		ctx, cancel := context.WithCancel(t.Context())
@@ -74,6 +72,8 @@ func TestModel(t *testing.T) {
 		t.Logf("p50 %.1f, p99 %.1f, p99.9 %.1f ms; %.1f requests per read; %.3f sliver bytes per byte",
 			getMilliseconds(0.5), getMilliseconds(0.99), getMilliseconds(0.999),
 			float64(readCount)/float64(len(latencies)), float64(sliverBytes)/float64(contentBytes))
+		require.False(t, math.IsInf(slices.Max(latencies), 1), "a read failed")
+		require.Less(t, float64(sliverBytes), 1.2*float64(contentBytes))
 	})
 }
 
