@@ -40,11 +40,7 @@ func startRemoteCheck(t *testing.T) (manifest cluster.Manifest, check *exec.Cmd,
 		require.NoError(t, up.Process.Signal(syscall.SIGTERM))
 		require.NoError(t, up.Wait())
 	})
-	require.Eventually(t, func() bool {
-		var err error
-		manifest, err = cluster.ReadManifest(directory)
-		return err == nil
-	}, testTimeout, 20*time.Millisecond)
+	manifest = waitForManifest(t, directory)
 	check = newLabCommand(t, t.TempDir(), "check", "--duration=6s", "--skip-deletion-wait", "--upload-period=20ms", "--gateway", manifest.Gateways[0].URL,
 		"--token-file", filepath.Join(directory, cluster.TokenFile), "--cluster-key", filepath.Join(directory, "identity", "cluster.pub"))
 	output = &bytes.Buffer{}

@@ -73,12 +73,15 @@ func startLab(t *testing.T, directory string) (lab *exec.Cmd, manifest cluster.M
 	_ = os.Remove(filepath.Join(directory, cluster.ManifestFile))
 	lab = newLabCommand(t, directory, "up", "--nodes=4", "--standby=0", "--shards=4", "--partitions=4", "--link-mbit=100", "--cache-bytes=0")
 	require.NoError(t, lab.Start())
+	return lab, waitForManifest(t, directory)
+}
+
+func waitForManifest(t *testing.T, directory string) (manifest cluster.Manifest) {
 	require.Eventually(t, func() bool {
-		var err error
-		manifest, err = cluster.ReadManifest(directory)
-		return err == nil
+		content, err := os.ReadFile(filepath.Join(directory, cluster.ManifestFile))
+		return err == nil && json.Unmarshal(content, &manifest) == nil
 	}, testTimeout, 20*time.Millisecond)
-	return lab, manifest
+	return manifest
 }
 
 func TestLabServesThroughLinksAndResumesAfterSIGKILL(t *testing.T) {

@@ -2,11 +2,8 @@ package cluster
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/vanterra/gimbal/internal/identity"
 )
@@ -31,17 +28,6 @@ type ProcessInfo struct {
 	Command       []string `json:"command"`
 	DataDirectory string   `json:"data_dir"`
 	MetricsURL    string   `json:"metrics_url"`
-}
-
-// ReadManifest returns the manifest of the cluster that is running in directory.
-// The error wraps fs.ErrNotExist if there is none.
-func ReadManifest(directory string) (Manifest, error) {
-	var manifest Manifest
-	err := readJSON(filepath.Join(directory, ManifestFile), &manifest)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("no local cluster is running in %s: %w", directory, err)
-	}
-	return manifest, err
 }
 
 func readJSON(path string, value any) error {

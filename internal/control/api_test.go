@@ -16,12 +16,13 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
 // followerStore never leads.
-type followerStore struct{ MemoryStore }
+type followerStore struct{ controltest.MemoryStore }
 
 func (*followerStore) IsLeader() bool { return false }
 
@@ -36,7 +37,7 @@ func newAPIFixture(t *testing.T) *apiFixture {
 	authority, err := identity.NewAuthority()
 	require.NoError(t, err)
 	f := &apiFixture{t: t, authority: authority}
-	for _, store := range []StateStore{nil, &followerStore{}, &MemoryStore{}} {
+	for _, store := range []StateStore{nil, &followerStore{}, &controltest.MemoryStore{}} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		f.addresses = append(f.addresses, listener.Addr().String())

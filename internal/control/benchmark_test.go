@@ -16,6 +16,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
 )
@@ -71,7 +72,7 @@ func BenchmarkLargeCluster(b *testing.B) {
 	const nodeCount, gatewayCount, idleDuration = 1000, 200, 4 * membership.PollDuration
 	genesis := newTestGenesis(nodeCount*9/10, nodeCount/10)
 	genesis.Params = blob.Params{ShardCount: 64, PartitionCount: 256, StripeSize: 256 << 10}
-	controller, err := New(Config{StateStore: &MemoryStore{}, ClusterKey: testClusterKey, Genesis: genesis})
+	controller, err := New(Config{StateStore: &controltest.MemoryStore{}, ClusterKey: testClusterKey, Genesis: genesis})
 	require.NoError(b, err)
 	b.Cleanup(startGoroutine(b, controller.Run))
 	authority, err := identity.NewAuthority()

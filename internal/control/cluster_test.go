@@ -21,6 +21,7 @@ import (
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
 )
@@ -38,7 +39,7 @@ const testToken = "first secret"
 type testCluster struct {
 	t              *testing.T
 	config         Config
-	store          *MemoryStore
+	store          *controltest.MemoryStore
 	controller     atomic.Pointer[Controller]
 	stopController func()
 	processes      map[committee.NodeID]*testProcess
@@ -79,7 +80,7 @@ type testProcess struct {
 func runClusterTest(t *testing.T, servingCount, standbyCount int, editConfig func(*Config), test func(*testing.T, *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
-			t: t, store: &MemoryStore{}, processes: map[committee.NodeID]*testProcess{},
+			t: t, store: &controltest.MemoryStore{}, processes: map[committee.NodeID]*testProcess{},
 			committees: map[uint64]*committee.Committee{}, acceptances: map[uint64]map[committee.NodeID]committee.ShardSet{},
 			sentEpochs: map[uint64]bool{},
 		}
@@ -142,7 +143,7 @@ func (c *testCluster) startControllerWithStore(store StateStore) {
 }
 
 // restartController starts a controller whose disk holds store.
-func (c *testCluster) restartController(store *MemoryStore) {
+func (c *testCluster) restartController(store *controltest.MemoryStore) {
 	c.stopController()
 	c.store = store
 	c.startController()

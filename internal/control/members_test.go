@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
@@ -28,7 +29,7 @@ func TestAddWeighDrainAndRemove(t *testing.T) {
 
 		c.applyChange(Change{Drain: added})
 		c.waitForHandover()
-		c.restartController(&MemoryStore{})
+		c.restartController(&controltest.MemoryStore{})
 		require.Zero(t, c.rotateEpoch(RotateRequest{}).GetSlotCount("n7"), "a drained node takes no part in rotations")
 
 		c.setProgress(progressCopied)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
@@ -29,7 +30,7 @@ func TestBlocklistSurvivesRestartsAndWipes(t *testing.T) {
 		require.True(t, c.gateway.agent.IsBlocked(id))
 
 		c.gateway.restart(vfs.NewMem())
-		c.restartController(&MemoryStore{})
+		c.restartController(&controltest.MemoryStore{})
 		c.waitForStatus(func(Status) bool { return c.gateway.agent.IsBlocked(id) })
 
 		c.gateway.stop()

@@ -17,6 +17,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
@@ -35,7 +36,7 @@ func TestRolledBackControllerRemembersAnAcceptance(t *testing.T) {
 	for _, name := range []string{"wiped", "earlier epoch", "same epoch"} {
 		t.Run(name, func(t *testing.T) {
 			runClusterTest(t, 8, 1, nil, func(t *testing.T, c *testCluster) {
-				disks := map[string]*MemoryStore{"wiped": {}, "earlier epoch": c.store.Clone()}
+				disks := map[string]*controltest.MemoryStore{"wiped": {}, "earlier epoch": c.store.Clone()}
 				c.setProgress(progressNone)
 				slot, partition, shard := findMovedSlot(t, c.rotateEpoch(RotateRequest{}))
 				disks["same epoch"] = c.store.Clone()
@@ -118,7 +119,7 @@ func TestWipedFormerWitnessesDoNotFoundANewCluster(t *testing.T) {
 		backup := c.store.Clone()
 		c.rotateEpoch(RotateRequest{Fraction: 1})
 		epoch := c.waitForHandover().Epoch
-		for _, disk := range []*MemoryStore{backup, {}} {
+		for _, disk := range []*controltest.MemoryStore{backup, {}} {
 			c.stopController()
 			c.gateway.restart(vfs.NewMem())
 			for index := range 4 {
@@ -227,7 +228,7 @@ func TestFirstEpochWaitsForEveryNodeThatIsNotDeclaredLost(t *testing.T) {
 		clear(c.acceptances)
 		clear(c.sentEpochs)
 		c.mutex.Unlock()
-		c.restartController(&MemoryStore{})
+		c.restartController(&controltest.MemoryStore{})
 		time.Sleep(time.Minute)
 		_, err := c.controller.Load().GetStatus(t.Context())
 		require.ErrorContains(t, err, "such as [n3]")
@@ -257,7 +258,7 @@ func TestRestoringAnOldBackupChangesNothing(t *testing.T) {
 		_, err = c.controller.Load().ChangePolicy(t.Context(), PolicyChange{RevokeTokens: []string{"initial"}})
 		require.NoError(t, err)
 
-		c.restartController(&MemoryStore{})
+		c.restartController(&controltest.MemoryStore{})
 		require.NoError(t, c.controller.Load().RestoreBackup(t.Context(), backup))
 		require.EqualValues(t, 2, c.waitForHandover().Epoch)
 		require.NoError(t, c.controller.Load().RestoreBackup(t.Context(), backup))
@@ -298,7 +299,7 @@ func TestRandomRollbacks(t *testing.T) {
 }
 
 func runRandomRollbacks(t *testing.T, c *testCluster, random *rand.Rand) {
-	disks := []*MemoryStore{{}}
+	disks := []*controltest.MemoryStore{{}}
 	pickNode := func() *testProcess { return c.processes[committeetest.GetNodeID(random.IntN(len(c.processes)))] }
 	cutOff := []*testProcess{pickNode(), pickNode()}
 	for range 60 {

@@ -83,7 +83,7 @@ func (r *Reconciler) pollPeer(ctx context.Context, poll indexPoll, partitions co
 		if err != nil {
 			return err
 		}
-		r.countAnswers(poll, reply, committee.ShardSet{}.With(partition))
+		r.countAnswers(poll, reply, committee.NewShardSet(partition))
 	}
 	return nil
 }

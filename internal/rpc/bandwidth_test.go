@@ -89,39 +89,42 @@ func (s *star) measureReads(client int, receivedSize *atomic.Int64) (time.Durati
 	return latencies[190], float64(receivedSize.Load()-initialSize) / time.Since(start).Seconds()
 }
 
+// linkTargets bound the p95 latency of reads on the full and the slow link, and the background transfers' share of it.
+type linkTargets struct {
+	maxLatency, maxSlowLatency time.Duration
+	minShare                   float64
+}
+
+// requireSharedLink checks targets while a link of node 0 has linkRate, a tenth of it, and linkRate again.
+func (s *star) requireSharedLink(setRate func(string, int), client int, receivedSize *atomic.Int64, targets linkTargets) {
+	for _, step := range []struct {
+		rate       int
+		maxLatency time.Duration
+	}{{linkRate, targets.maxLatency}, {linkRate / 10, targets.maxSlowLatency}, {linkRate, targets.maxLatency}} {
+		setRate("node-0", step.rate)
+		latency, rate := s.measureReads(client, receivedSize)
+		require.Less(s.t, latency, step.maxLatency)
+		require.Greater(s.t, rate, targets.minShare*float64(step.rate))
+	}
+}
+
 func TestHandoverFillsUplinkWithoutDelayingReads(t *testing.T) {
-	runStar(t, 4, func(t *testing.T, s *star) {
+	runStar(t, 4, func(_ *testing.T, s *star) {
 		var receivedSize atomic.Int64
 		s.network.SetUplinkRate("node-0", linkRate)
 		s.startTransfer(1, 0, rpc.ClassHandover, &receivedSize)
 		s.startTransfer(2, 0, rpc.ClassHandover, &receivedSize)
-		for _, step := range []struct {
-			rate       int
-			maxLatency time.Duration
-		}{{linkRate, 4 * time.Millisecond}, {linkRate / 10, 25 * time.Millisecond}, {linkRate, 4 * time.Millisecond}} {
-			s.network.SetUplinkRate("node-0", step.rate)
-			latency, rate := s.measureReads(3, &receivedSize)
-			require.Less(t, latency, step.maxLatency)
-			require.Greater(t, rate, 0.8*float64(step.rate))
-		}
+		s.requireSharedLink(s.network.SetUplinkRate, 3, &receivedSize, linkTargets{4 * time.Millisecond, 25 * time.Millisecond, 0.8})
 	})
 }
 
 func TestCreditsKeepDownlinkQueueShort(t *testing.T) {
-	runStar(t, 8, func(t *testing.T, s *star) {
+	runStar(t, 8, func(_ *testing.T, s *star) {
 		var receivedSize atomic.Int64
 		for source := 2; source < 8; source++ {
 			s.startTransfer(0, source, rpc.ClassHandover, &receivedSize)
 		}
-		for _, step := range []struct {
-			rate       int
-			maxLatency time.Duration
-		}{{linkRate, 8 * time.Millisecond}, {linkRate / 10, 50 * time.Millisecond}, {linkRate, 8 * time.Millisecond}} {
-			s.network.SetDownlinkRate("node-0", step.rate)
-			latency, rate := s.measureReads(1, &receivedSize)
-			require.Less(t, latency, step.maxLatency)
-			require.Greater(t, rate, 0.75*float64(step.rate))
-		}
+		s.requireSharedLink(s.network.SetDownlinkRate, 1, &receivedSize, linkTargets{8 * time.Millisecond, 50 * time.Millisecond, 0.75})
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/wait"
 )
@@ -33,7 +34,7 @@ type controllerProcess struct {
 
 // observedStore shows the world every committee that a controller signs.
 type observedStore struct {
-	*control.MemoryStore
+	*controltest.MemoryStore
 	world *world
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -317,7 +318,7 @@ func (c *chaos) failController() {
 	current := c.stateStore.Clone()
 	switch kind {
 	case "is wiped":
-		c.stateStore = &observedStore{&control.MemoryStore{}, c.world}
+		c.stateStore = &observedStore{&controltest.MemoryStore{}, c.world}
 	case "is rolled back":
 		c.stateStore = &observedStore{c.oldControllerState, c.world}
 	}

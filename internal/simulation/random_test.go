@@ -16,6 +16,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/controltest"
 )
 
 const (
@@ -74,7 +75,7 @@ type chaos struct {
 	targets            []*nodeHost // the nodes that faults may hit
 	undoQueue          []undoAction
 	testBlobs          []*blobHistory
-	oldControllerState *control.MemoryStore
+	oldControllerState *controltest.MemoryStore
 	needsScrub         bool
 }
 

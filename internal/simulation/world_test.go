@@ -20,6 +20,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/rpc/rpctest"
 )
@@ -93,7 +94,7 @@ func runWorld(t *testing.T, config worldConfig, test func(*world)) {
 			network: rpctest.NewNetwork(config.seed), hosts: map[string]*host{}, committees: map[uint64]*committee.Committee{},
 			blobs: map[blob.ID]*blobHistory{}, failedShards: make([]committee.ShardSet, config.params.PartitionCount),
 		}
-		w.stateStore = &observedStore{&control.MemoryStore{}, w}
+		w.stateStore = &observedStore{&controltest.MemoryStore{}, w}
 		w.network.SetDelay(time.Millisecond, 3*time.Millisecond)
 		w.createHosts()
 		if config.prepare != nil {

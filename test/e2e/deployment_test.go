@@ -98,15 +98,21 @@ func deployCluster(t *testing.T) (operatorDirectory string, hosts []*testHost, g
 	return operatorDirectory, hosts, gateway
 }
 
+// addUncachedGateway enrolls and starts the gateway web-2, each of whose reads reaches the nodes.
+func addUncachedGateway(t *testing.T, operatorDirectory, token string) (*testHost, gatewayClient) {
+	host := newHost(t, "gateway", "web-2")
+	host.flags = []string{"--cache-bytes=0"}
+	host.enrollProcess(t, operatorDirectory)
+	host.startProcess(t)
+	gateway := newGatewayClient("http://"+host.ip+testPort, token)
+	gateway.waitUntilWritable(t)
+	return host, gateway
+}
+
 func TestDeployedClusterGrowsRestartsAndDrainsUnderTraffic(t *testing.T) {
 	t.Parallel()
 	operatorDirectory, hosts, gateway := deployCluster(t)
-	secondGateway := newHost(t, "gateway", "web-2")
-	secondGateway.flags = []string{"--cache-bytes=0"}
-	secondGateway.enrollProcess(t, operatorDirectory)
-	secondGateway.startProcess(t)
-	uncached := newGatewayClient("http://"+secondGateway.ip+testPort, gateway.token)
-	uncached.waitUntilWritable(t)
+	_, uncached := addUncachedGateway(t, operatorDirectory, gateway.token)
 	stopTraffic := startTraffic(t, gateway, uncached, uncached.putBlobs(t, 10))
 
 	added := newHost(t, "node", "e")

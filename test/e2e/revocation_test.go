@@ -37,12 +37,7 @@ func waitUntilRefused(t *testing.T, revoked, node *testHost) {
 func TestRevokedGatewayLosesItsOpenConnections(t *testing.T) {
 	t.Parallel()
 	operatorDirectory, hosts, gateway := deployCluster(t)
-	second := newHost(t, "gateway", "web-2")
-	second.flags = []string{"--cache-bytes=0"}
-	second.enrollProcess(t, operatorDirectory)
-	second.startProcess(t)
-	revoked := newGatewayClient("http://"+second.ip+testPort, gateway.token)
-	revoked.waitUntilWritable(t)
+	second, revoked := addUncachedGateway(t, operatorDirectory, gateway.token)
 	blobs := revoked.putBlobs(t, 3)
 	revoked.checkBlobs(t, blobs)
 	require.True(t, isAdmitted(t, second.directory, hosts[3].ip+testPort))

@@ -1,4 +1,5 @@
-package control
+// Package controltest provides a control.StateStore for tests and simulations.
+package controltest
 
 import (
 	"context"
@@ -6,7 +7,7 @@ import (
 	"sync"
 )
 
-// MemoryStore is a StateStore for tests and simulations. The zero value is empty and leads.
+// MemoryStore holds the state in memory. The zero value is empty and leads.
 type MemoryStore struct {
 	mutex   sync.Mutex
 	data    []byte
@@ -16,14 +17,14 @@ type MemoryStore struct {
 // IsLeader returns true. Embed the store to control leadership.
 func (*MemoryStore) IsLeader() bool { return true }
 
-// Load implements StateStore.
+// Load implements control.StateStore.
 func (s *MemoryStore) Load(context.Context) ([]byte, int64, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.data, s.version, nil
 }
 
-// CompareAndSwap implements StateStore.
+// CompareAndSwap implements control.StateStore.
 func (s *MemoryStore) CompareAndSwap(_ context.Context, version int64, data []byte) (int64, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
