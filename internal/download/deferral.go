@@ -53,7 +53,7 @@ func (f *fetch) getStripeLimit(s *selector) float64 {
 // decideDeferral runs before the first slivers are requested. It may change the class of the fetch.
 func (f *fetch) decideDeferral(s *selector) {
 	switch {
-	case f.Class != rpc.ClassRead || !f.downloader.IsLinkLimited() || float64(f.StripeCount) <= f.getStripeLimit(s):
+	case f.Class != rpc.ClassRead || f.IsOverloaded || !f.downloader.IsLinkLimited() || float64(f.StripeCount) <= f.getStripeLimit(s):
 		f.deferral = deferralEnded
 	case !f.hasLayout:
 		f.deferral = deferralAwaitingSize

@@ -61,3 +61,16 @@ func TestDeferralEndsInLastingOverloadAndResumesAfterIt(t *testing.T) {
 		require.Greater(t, testutil.ToFloat64(c.downloader.metrics.deferrals), deferralCount)
 	})
 }
+
+func TestOverloadedGatewayDefersNothing(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		var waitGroup sync.WaitGroup
+		defer waitGroup.Wait()
+		c.offerLargeReads(&waitGroup, 50, time.Millisecond)
+		time.Sleep(20 * time.Millisecond)
+		deferralCount := testutil.ToFloat64(c.downloader.metrics.deferrals)
+		require.Positive(t, deferralCount)
+		require.NoError(t, c.fetchRange(Request{StripeCount: wire.MaxReadStripes, IsOverloaded: true}))
+		require.Equal(t, deferralCount, testutil.ToFloat64(c.downloader.metrics.deferrals))
+	})
+}

@@ -113,22 +113,6 @@ func TestPauseLeavesNoLongQueueInOverload(t *testing.T) {
 	})
 }
 
-func TestLockContentionRefusesReadsOnlyInOverload(t *testing.T) {
-	runInBubble(t, Config{CacheBytes: 8 << 20}, func(t *testing.T, h *harness) {
-		h.bytesPerSecond = loadCapacity * loadBlobSize
-		hot, userCount := h.addBlob(1000), &h.gateway.fetcher.mutex.userCount
-		userCount.Add(maxLockWaiterCount + 1)
-		h.requireRead(hot)
-		userCount.Add(-maxLockWaiterCount - 1)
-
-		h.runLoad(4, time.Second)
-		userCount.Add(maxLockWaiterCount + 1)
-		requireError(t, h.sendGet(hot.path), http.StatusServiceUnavailable, "overloaded")
-		time.Sleep(overloadDuration)
-		h.requireRead(hot)
-	})
-}
-
 func TestCacheHitsAreServedDuringOverload(t *testing.T) {
 	runInBubble(t, Config{CacheBytes: 8 << 20}, func(t *testing.T, h *harness) {
 		h.bytesPerSecond = loadCapacity * loadBlobSize

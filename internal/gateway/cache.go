@@ -69,13 +69,14 @@ type cache struct {
 	capacity                        int64
 	entries                         map[cacheKey]*cacheEntry
 	probation, copies, main, ghosts cacheQueue
+	recordFilter                    *blobFilter // counts each cached record
 	// extraProbationSize halves every earlyReturnTime. It was last updated at decayTime.
 	extraProbationSize float64
 	decayTime          time.Time
 }
 
-func newCache(capacity int64) *cache {
-	return &cache{capacity: capacity, entries: map[cacheKey]*cacheEntry{}}
+func newCache(capacity int64, recordFilter *blobFilter) *cache {
+	return &cache{capacity: capacity, recordFilter: recordFilter, entries: map[cacheKey]*cacheEntry{}}
 }
 
 func (c *cache) getSize() int64 { return c.probation.size + c.copies.size + c.main.size }
@@ -130,7 +131,12 @@ func (c *cache) addStripe(key cacheKey, buffer *stripeBuffer, origin stripeOrigi
 
 func (c *cache) addRecord(record validatedRecord) {
 	entry := c.insertEntry(cacheKey{record.ID, recordIndex}, entryOverhead, &c.probation)
-	if entry != nil && (entry.record == nil || !record.validationTime.Before(entry.record.validationTime)) {
+	switch {
+	case entry == nil:
+	case entry.record == nil:
+		c.recordFilter.addBlob(record.ID)
+		entry.record = &record
+	case !record.validationTime.Before(entry.record.validationTime):
 		entry.record = &record
 	}
 }
@@ -184,7 +190,7 @@ func (c *cache) advanceEviction() {
 		entry.frequency--
 		entry.moveTo(&c.main)
 	case queue == &c.probation:
-		entry.dropValue()
+		c.dropValue(entry)
 		entry.moveTo(&c.ghosts)
 		for c.ghosts.size > c.capacity {
 			c.removeEntry(c.ghosts.getOldest())
@@ -195,7 +201,7 @@ func (c *cache) advanceEviction() {
 }
 
 func (c *cache) removeEntry(entry *cacheEntry) {
-	entry.dropValue()
+	c.dropValue(entry)
 	entry.moveTo(nil)
 	delete(c.entries, entry.key)
 }
@@ -214,7 +220,10 @@ func (e *cacheEntry) moveTo(queue *cacheQueue) {
 	}
 }
 
-func (e *cacheEntry) dropValue() {
+func (c *cache) dropValue(e *cacheEntry) {
+	if e.record != nil {
+		c.recordFilter.removeBlob(e.key.id)
+	}
 	if e.buffer != nil {
 		e.buffer.budget.usedBytes.Add(e.buffer.getSize())
 		e.buffer.release()

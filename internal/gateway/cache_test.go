@@ -14,7 +14,7 @@ import (
 func runWithFullCache(t *testing.T, test func(c *cache, addStripes func(first, end int, origin stripeOrigin))) {
 	synctest.Test(t, func(*testing.T) {
 		const size = 4096
-		c := newCache(100 * (size + entryOverhead))
+		c := newCache(100*(size+entryOverhead), &blobFilter{})
 		addStripes := func(first, end int, origin stripeOrigin) {
 			for index := first; index < end; index++ {
 				buffer := newStripeBuffer(bufferpool.Get(size), nil, &memoryBudget{})

@@ -11,7 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/download"
 )
 
-// dispatchInterval is how often waiting fetches are checked for timeouts and for freed memory.
+// dispatchInterval is how often waiting fetches are checked for timeouts and for freed memory, and overload for its end.
 const dispatchInterval = 10 * time.Millisecond
 
 // fetch is one request to a home gateway or the Downloader, which any number of reads share. Without
@@ -103,10 +103,10 @@ func (s *fetcher) dispatchFetches(now time.Time) {
 		s.startFetch(t.fetch, now)
 	}
 	for t := s.admission.refuseNext(now); t != nil; t = s.admission.refuseNext(now) {
-		s.overloadEndTime.Store(int64(now.Sub(s.creationTime) + overloadDuration))
 		s.completeFetch(t.fetch, errOverloaded, now)
 	}
-	if s.dispatchTimer == nil && s.admission.getQueueLength() > 0 {
+	s.shedder.updateQueueRoom(&s.admission, now)
+	if s.dispatchTimer == nil && (s.admission.getQueueLength() > 0 || s.admission.isOverloaded(now)) {
 		s.dispatchTimer = time.AfterFunc(dispatchInterval, func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -127,6 +127,7 @@ func (s *fetcher) startFetch(f *fetch, now time.Time) {
 		// Nodes must serve reads in admission order, and an old stream must not starve newer ones.
 		f.request.StartTime = now
 	}
+	f.request.IsOverloaded = s.admission.isOverloaded(now)
 	var ctx context.Context
 	ctx, f.cancel = context.WithCancel(s.ctx)
 	s.waitGroup.Go(func() { s.finishFetch(f, f.run(ctx)) })

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,16 +50,15 @@ type fetcher struct {
 	now          func() time.Time
 	metrics      *metrics
 	memory       memoryBudget
+	shedder      shedder
 	creationTime time.Time
 	sequence     atomic.Uint64 // of the latest admitted fetch
-	// overloadEndTime is overloadDuration after the last refusal of a fetch, as the time since creationTime.
-	overloadEndTime atomic.Int64
 
 	ctx       context.Context
 	cancel    context.CancelFunc
 	waitGroup sync.WaitGroup
 
-	mutex         countingMutex
+	mutex         sync.Mutex
 	cache         *cache
 	admission     admission
 	fetches       map[blob.ID][]*fetch // those that are not detached
@@ -67,15 +67,17 @@ type fetcher struct {
 
 func newFetcher(config Config, metrics *metrics) *fetcher {
 	s := &fetcher{
-		downloader: config.Downloader, now: config.Now, metrics: metrics, cache: newCache(config.CacheBytes),
+		downloader: config.Downloader, now: config.Now, metrics: metrics,
 		fetches: map[blob.ID][]*fetch{}, creationTime: time.Now(),
 	}
 	if fill := config.Fill; fill != nil && config.CacheBytes > 0 {
 		s.fill, s.homes = fill, &homeTable{selfID: fill.SelfID, getView: fill.GetView}
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.cache = newCache(config.CacheBytes, &s.shedder.knownBlobs)
 	s.memory.limit = config.MemoryBytes
 	s.admission.memory, s.admission.meanCost = &s.memory, maxFetchSize/4
+	s.shedder.updateQueueRoom(&s.admission, s.creationTime)
 	return s
 }
 
@@ -94,45 +96,60 @@ func (s *fetcher) invalidateRecord(id blob.ID) {
 	if s.fill != nil {
 		s.homes.recordChange(id, time.Now())
 	}
-	for _, f := range s.fetches[id] {
-		f.isDetached = true
+	for len(s.fetches[id]) > 0 {
+		s.detachFetch(s.fetches[id][0])
 	}
-	delete(s.fetches, id)
 }
 
-// getCachedRecord returns the cached record or nil. Unless isValid, only its size may be used.
-func (s *fetcher) getCachedRecord(d *demand) (record *validatedRecord, isValid bool) {
+// recordSource is either a valid cached record or a subscription to the fetch that will supply one.
+type recordSource struct {
+	cached *validatedRecord
+	handle stripeHandle
+	// isMiss means that the read needs more from the nodes than a deletion check.
+	isMiss bool
+}
+
+// subscribeRecord returns the source of a read's record. Unless the record is cached, it also returns handles for the
+// first stripes of expected, whose fetch brings the record along.
+func (s *fetcher) subscribeRecord(d *demand, expected stripeRun) (recordSource, []stripeHandle) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entry := s.cache.getEntry(cacheKey{d.id, recordIndex})
-	if entry == nil {
-		return nil, false
-	}
 	now := time.Now()
-	record = entry.record
+	entry := s.cache.getEntry(cacheKey{d.id, recordIndex})
+	if entry != nil {
+		if s.checkCachedRecord(d, entry.record, now) {
+			return recordSource{cached: entry.record}, nil
+		}
+		expected.count = blob.Layout{Params: d.params, Size: entry.record.Size}.ClampStripeCount(expected.first, expected.count)
+	}
+	handles := s.appendHandles(d, expected, nil, now)
+	f := getFirstFetch(handles)
+	isMiss := f != nil || entry == nil
+	if f == nil {
+		recordDemand := *d
+		if !isMiss {
+			recordDemand.priority = priorityStarted // A cache hit is never refused for load.
+		}
+		if f = s.findFetch(d, recordIndex, now); f != nil {
+			s.joinFetch(f, &recordDemand, now)
+		} else {
+			f = s.createFetch(&recordDemand, stripeRun{}, now)
+		}
+	}
+	f.subscriptionCount++
+	s.dispatchFetches(now)
+	return recordSource{handle: stripeHandle{index: recordIndex, fetch: f}, isMiss: isMiss}, handles
+}
+
+// checkCachedRecord reports whether a read may use record. It starts the revalidation of one that is still valid but old.
+func (s *fetcher) checkCachedRecord(d *demand, record *validatedRecord, now time.Time) bool {
 	age := now.Sub(record.validationTime)
-	isValid = age < maxRecordAge && !record.IsExpired(s.now())
+	isValid := age < maxRecordAge && !record.IsExpired(s.now())
 	if isValid && age >= revalidationAge && s.findFetch(d, recordIndex, now) == nil {
 		s.startLingering(s.createFetch(&demand{id: d.id, params: d.params, class: rpc.ClassRead, priority: priorityStarted}, stripeRun{}, now))
 		s.dispatchFetches(now)
 	}
-	return record, isValid
-}
-
-// subscribeRecord returns a handle on a fetch of only the record.
-func (s *fetcher) subscribeRecord(d *demand) stripeHandle {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	now := time.Now()
-	f := s.findFetch(d, recordIndex, now)
-	if f != nil {
-		s.joinFetch(f, d, now)
-	} else {
-		f = s.createFetch(d, stripeRun{}, now)
-	}
-	f.subscriptionCount++
-	s.dispatchFetches(now)
-	return stripeHandle{index: recordIndex, fetch: f}
+	return isValid
 }
 
 // subscribeStripes appends handles for the stripes of run, up to the end of the first fetch that it has
@@ -140,7 +157,17 @@ func (s *fetcher) subscribeRecord(d *demand) stripeHandle {
 func (s *fetcher) subscribeStripes(d *demand, run stripeRun, handles []stripeHandle) []stripeHandle {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now, end := time.Now(), run.getEnd()
+	now, previousCount := time.Now(), len(handles)
+	if handles = s.appendHandles(d, run, handles, now); getFirstFetch(handles[previousCount:]) != nil {
+		s.dispatchFetches(now)
+	}
+	return handles
+}
+
+// appendHandles is subscribeStripes for a caller that holds the mutex and then calls dispatchFetches.
+func (s *fetcher) appendHandles(d *demand, run stripeRun, handles []stripeHandle, now time.Time) []stripeHandle {
+	end := run.getEnd()
+	handles = slices.Grow(handles, max(run.count, 0))
 	for _, f := range s.fetches[d.id] {
 		if f.isSizeKnown {
 			end = min(end, blob.Layout{Params: d.params, Size: f.record.Size}.GetStripeCount())
@@ -182,9 +209,6 @@ func (s *fetcher) subscribeStripes(d *demand, run stripeRun, handles []stripeHan
 		for index := missing.first; index < missing.getEnd(); index++ {
 			handles = append(handles, stripeHandle{index: index, fetch: f})
 		}
-	}
-	if missing.count > 0 || joined != nil {
-		s.dispatchFetches(now)
 	}
 	return handles
 }
@@ -234,6 +258,7 @@ func (s *fetcher) createFetch(d *demand, run stripeRun, now time.Time) *fetch {
 		f.home = s.homes.selectHome(d.id, run.first, now)
 	}
 	s.fetches[d.id] = append(s.fetches[d.id], f)
+	s.shedder.knownBlobs.addBlob(d.id)
 	s.admission.enqueueTicket(&f.ticket, now)
 	return f
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"slices"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // stripeHandle is a read's hold on one stripe: a subscription to a fetch, or a reference to a buffer.
@@ -12,12 +14,14 @@ type stripeHandle struct {
 	buffer *stripeBuffer
 }
 
-// duplicateHandle returns a further handle on f, to which the caller has a subscription.
-func (s *fetcher) duplicateHandle(f *fetch) stripeHandle {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	f.subscriptionCount++
-	return stripeHandle{index: recordIndex, fetch: f}
+// getFirstFetch returns the first fetch to which handles have a subscription, or nil.
+func getFirstFetch(handles []stripeHandle) *fetch {
+	for _, handle := range handles {
+		if handle.fetch != nil {
+			return handle.fetch
+		}
+	}
+	return nil
 }
 
 // describeTimeout returns the error of a read that has given up waiting for f.
@@ -50,6 +54,9 @@ func (s *fetcher) releaseHandles(handles []stripeHandle, isRetryLikely bool) {
 		if f == nil {
 			handle.buffer.release()
 			continue
+		}
+		if wait.IsClosed(f.done) && f.err != nil {
+			continue // A failed fetch holds nothing, so a refusal needs no mutex.
 		}
 		if !isLocked {
 			isLocked = true
@@ -109,8 +116,12 @@ func (s *fetcher) discardFetch(f *fetch) {
 }
 
 func (s *fetcher) detachFetch(f *fetch) {
+	if f.isDetached {
+		return
+	}
 	f.isDetached = true
 	id := f.request.ID
+	s.shedder.knownBlobs.removeBlob(id)
 	if s.fetches[id] = slices.DeleteFunc(s.fetches[id], func(other *fetch) bool { return other == f }); len(s.fetches[id]) == 0 {
 		delete(s.fetches, id)
 	}

@@ -234,6 +234,17 @@ func (h *harness) requireIdle() {
 	require.Zero(h.t, s.memory.usedBytes.Load())
 	require.Zero(h.t, s.admission.windowBytes)
 	require.LessOrEqual(h.t, s.cache.getSize(), s.cache.capacity)
+	var recordCount, knownCount int32
+	for _, entry := range s.cache.entries {
+		if entry.record != nil {
+			recordCount++
+			require.True(h.t, s.shedder.knownBlobs.mayContainBlob(entry.key.id))
+		}
+	}
+	for index := range s.shedder.knownBlobs {
+		knownCount += s.shedder.knownBlobs[index].Load()
+	}
+	require.Equal(h.t, recordCount, knownCount)
 }
 
 // getRandomBytes returns the same 48 MiB on every call. Blobs are slices of it.

@@ -72,7 +72,7 @@ func (r *blobReader) releaseHandles(isRetryLikely bool) {
 // openBlob returns the record once the response may start: with all its stripes if it has at most
 // maxBufferedSize bytes, and otherwise with the first ones.
 func (r *blobReader) openBlob(specs []rangeSpec, hasBody bool) (blob.Record, error) {
-	if r.fetcher.isContended() {
+	if r.fetcher.shedder.shouldRefuse(r.demand.id) {
 		wait.Sleep(r.ctx, overloadQueueTimeout) // It paces blind retries, as the queue does.
 		return blob.Record{}, errOverloaded
 	}
@@ -115,8 +115,8 @@ func (r *blobReader) prepareResponse(specs []rangeSpec, hasBody bool) error {
 	}
 
 	// The first fetch of stripes is admitted or refused for the whole read.
-	r.requestWhile(func() bool { return r.getFirstFetch() == nil })
-	if first := r.getFirstFetch(); first != nil {
+	r.requestWhile(func() bool { return getFirstFetch(r.handles) == nil })
+	if first := getFirstFetch(r.handles); first != nil {
 		r.isMiss = true
 		if err := r.waitFor(first, first.hasRecord); err != nil {
 			return err
@@ -141,7 +141,7 @@ func (r *blobReader) waitForStripes() error {
 			}
 		}
 	}
-	for f := r.getFirstFetch(); f != nil; f = r.getFirstFetch() {
+	for f := getFirstFetch(r.handles); f != nil; f = getFirstFetch(r.handles) {
 		r.fetcher.resolveHandles(f, r.handles)
 	}
 	r.fetcher.releaseHandles(r.recordHandles, false)
@@ -152,33 +152,23 @@ func (r *blobReader) waitForStripes() error {
 // obtainRecord sets the record, which is provisional until the fetch in recordHandles has
 // succeeded. It asks for the start of expected with it, so that a small read takes one round trip.
 func (r *blobReader) obtainRecord(expected stripeRun) error {
-	cached, isValid := r.fetcher.getCachedRecord(&r.demand)
-	if isValid {
-		r.demand.record, r.validationTime = &cached.Record, cached.validationTime
-		return nil
-	}
 	expected.count = min(expected.count, r.getMaxFetchCount())
-	if cached != nil {
-		expected.count = min(expected.count, blob.Layout{Params: r.demand.params, Size: cached.Size}.GetStripeCount()-expected.first)
-	}
-	r.handles = r.fetcher.subscribeStripes(&r.demand, expected, nil)
-	f := r.getFirstFetch()
-	r.isMiss = f != nil || cached == nil
-	if f == nil {
-		recordDemand := r.demand
-		if !r.isMiss {
-			recordDemand.priority = priorityStarted // A cache hit is never refused for load.
+	source, handles := r.fetcher.subscribeRecord(&r.demand, expected)
+	r.handles, r.isMiss = handles, source.isMiss
+	record := source.cached
+	if f := source.handle.fetch; f != nil {
+		r.recordHandles = []stripeHandle{source.handle}
+		if err := r.waitFor(f, f.hasRecord); err != nil {
+			return err
 		}
-		r.recordHandles = []stripeHandle{r.fetcher.subscribeRecord(&recordDemand)}
-		f = r.recordHandles[0].fetch
-	} else {
-		r.recordHandles = []stripeHandle{r.fetcher.duplicateHandle(f)}
+		record = &f.record
 	}
-	if err := r.waitFor(f, f.hasRecord); err != nil {
-		return err
-	}
-	r.demand.record, r.validationTime = new(f.record.Record), f.record.validationTime
+	r.setRecord(record)
 	return nil
+}
+
+func (r *blobReader) setRecord(record *validatedRecord) {
+	r.demand.record, r.validationTime = new(record.Record), record.validationTime
 }
 
 // predictRange returns the bytes that the response starts with if the blob is large enough, so
@@ -241,15 +231,6 @@ func (r *blobReader) consumePending(count int) {
 	if r.pending[0] = (stripeRun{run.first + count, run.count - count}); run.count == count {
 		r.pending = r.pending[1:]
 	}
-}
-
-func (r *blobReader) getFirstFetch() *fetch {
-	for _, handle := range r.handles {
-		if handle.fetch != nil {
-			return handle.fetch
-		}
-	}
-	return nil
 }
 
 // waitFor waits for event or the end of f. It fails if no fetch of the reader makes progress for

@@ -105,17 +105,16 @@ func (r *blobReader) takeStripe() (*stripeBuffer, error) {
 
 // revalidateRecord ends a long stream of a blob that has been deleted, even if all its stripes are cached.
 func (r *blobReader) revalidateRecord() error {
-	if cached, isValid := r.fetcher.getCachedRecord(&r.demand); isValid {
-		r.demand.record, r.validationTime = &cached.Record, cached.validationTime
-		return nil
+	source, _ := r.fetcher.subscribeRecord(&r.demand, stripeRun{})
+	record := source.cached
+	if f := source.handle.fetch; f != nil {
+		defer r.fetcher.releaseHandles([]stripeHandle{source.handle}, false)
+		if err := r.waitFor(f, f.done); err != nil {
+			return err
+		}
+		record = &f.record
 	}
-	handles := []stripeHandle{r.fetcher.subscribeRecord(&r.demand)}
-	defer r.fetcher.releaseHandles(handles, false)
-	f := handles[0].fetch
-	if err := r.waitFor(f, f.done); err != nil {
-		return err
-	}
-	r.demand.record, r.validationTime = new(f.record.Record), f.record.validationTime
+	r.setRecord(record)
 	return nil
 }
 
