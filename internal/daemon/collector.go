@@ -13,16 +13,12 @@ const (
 	minGCPercent = 40
 	// minGarbageSize keeps a gateway with a small heap from collecting many times a second.
 	minGarbageSize = 48 << 20
-	// garbagePerGoroutine spreads the cost of scanning the stacks. Without it, a gateway with 5,000 connections in a
-	// retry storm collects a third of the time (journal/admission.md).
-	garbagePerGoroutine = 32 << 10
 	// maxGCPercent bounds the heap's growth if the live heap jumps between two adjustments.
 	maxGCPercent = 400
 )
 
-func getGCPercent(liveSize uint64, goroutineCount int) int {
-	garbageSize := uint64(max(minGarbageSize, garbagePerGoroutine*goroutineCount))
-	return int(min(max(100*garbageSize/max(liveSize, 1), minGCPercent), maxGCPercent))
+func getGCPercent(liveSize uint64) int {
+	return int(min(max(100*minGarbageSize/max(liveSize, 1), minGCPercent), maxGCPercent))
 }
 
 // tuneCollector sets GOGC now and after each collection, until ctx ends.
@@ -33,7 +29,7 @@ func tuneCollector(ctx context.Context, currentPercent int) {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(sample)
 	// A change stops the world, so small ones are skipped.
-	if percent := getGCPercent(sample[0].Value.Uint64(), runtime.NumGoroutine()); 8*max(percent-currentPercent, currentPercent-percent) > percent {
+	if percent := getGCPercent(sample[0].Value.Uint64()); 8*max(percent-currentPercent, currentPercent-percent) > percent {
 		debug.SetGCPercent(percent)
 		currentPercent = percent
 	}

@@ -10,12 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestGarbageGrowsWithTheGoroutineCount(t *testing.T) {
-	const liveSize = 4 * minGarbageSize
-	require.Equal(t, minGCPercent, getGCPercent(liveSize, 1000))
-	require.Equal(t, 200, getGCPercent(liveSize, 2*liveSize/garbagePerGoroutine))
-}
-
 func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
 	previousPercent := debug.SetGCPercent(100)
 	t.Cleanup(func() { debug.SetGCPercent(previousPercent) })
