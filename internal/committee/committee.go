@@ -105,6 +105,7 @@ type Committee struct {
 	encoded      []byte
 	signedHeader signedHeader
 	getOwnerTree func() ownerTree
+	getTolerance func() Tolerance
 }
 
 // GetSlot returns the slot of shard in partition, without allocating.

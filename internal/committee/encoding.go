@@ -197,7 +197,7 @@ func buildCommittee(epoch uint64, params blob.Params, content body) (*Committee,
 		writerKeys:       writerKeys,
 		revocationEpochs: indexRevocations(content.Revocations),
 	}
-	c.getOwnerTree = sync.OnceValue(c.buildOwnerTree)
+	c.getOwnerTree, c.getTolerance = sync.OnceValue(c.buildOwnerTree), sync.OnceValue(c.computeTolerance)
 	for index, slot := range content.Slots {
 		if c.slots[index], err = slot.decode(content.Members); err != nil {
 			return nil, err

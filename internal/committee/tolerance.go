@@ -19,8 +19,10 @@ type Tolerance struct {
 	Warnings []string `json:"warnings,omitempty"`
 }
 
-// GetTolerance computes the tolerance of the committee. It visits every slot.
-func (c *Committee) GetTolerance() Tolerance {
+// GetTolerance returns the tolerance of the committee. The first call visits every slot.
+func (c *Committee) GetTolerance() Tolerance { return c.getTolerance() }
+
+func (c *Committee) computeTolerance() Tolerance {
 	var tolerance Tolerance
 	var node, zoneMember int
 	zones, _ := indexZones(c.Members)

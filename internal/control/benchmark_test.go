@@ -19,6 +19,7 @@ import (
 	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // countingListener counts the bytes that its connections send.
@@ -119,5 +120,37 @@ func BenchmarkLargeCluster(b *testing.B) {
 			}
 			b.ReportMetric(float64(sentBytes.Load()-startBytes)/float64(b.N)/(nodeCount+gatewayCount), "B/agent")
 		})
+	}
+	b.Run("status", func(b *testing.B) {
+		admin := f.newClient(identity.RoleAdmin, "admin")
+		for b.Loop() {
+			require.NoError(b, requestStatus(b.Context(), admin))
+		}
+	})
+	b.Run("start-with-status-clients", func(b *testing.B) { benchmarkStartWithStatusClients(b, f, controller) })
+}
+
+// requestStatus does not decode the reply, since the client's CPU time is not the controller's.
+func requestStatus(ctx context.Context, admin *Client) error {
+	_, err := admin.postBody(ctx, "https://"+admin.addresses[0]+statusEndpoint.path, jsonFormat.contentType, []byte("{}"))
+	return err
+}
+
+// benchmarkStartWithStatusClients times the start of a rotation while, as in a lab of 254 machines, each
+// machine asks for the status every second.
+func benchmarkStartWithStatusClients(b *testing.B, f *apiFixture, controller *Controller) {
+	for range 254 {
+		admin := f.newClient(identity.RoleAdmin, "admin")
+		b.Cleanup(startGoroutine(b, func(ctx context.Context) error {
+			for ctx.Err() == nil {
+				_ = requestStatus(ctx, admin) // Only its load matters.
+				wait.Sleep(ctx, time.Second)
+			}
+			return nil
+		}))
+	}
+	for b.Loop() {
+		_, err := controller.Rotate(b.Context(), RotateRequest{})
+		require.NoError(b, err)
 	}
 }
