@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -18,7 +19,7 @@ func (a *Agent) adoptDocuments(documents Documents, persist persistFunc) error {
 		failures = append(failures, a.adoptPolicy(documents.Policy, persist))
 	}
 	if documents.Committee != nil {
-		next, err := committee.Parse(documents.Committee, a.config.ClusterKey)
+		next, err := a.parseCommittee(documents.Committee)
 		if err == nil && next.Epoch > a.getEpoch() {
 			err = a.adoptCommittee(next, persist)
 		}
@@ -31,6 +32,14 @@ func (a *Agent) adoptDocuments(documents Documents, persist persistFunc) error {
 		failures = append(failures, a.adoptCheckpoint(documents.Checkpoint, persist))
 	}
 	return errors.Join(failures...)
+}
+
+// parseCommittee skips the work for the held committee, which the controller and several peers may all send.
+func (a *Agent) parseCommittee(signed []byte) (*committee.Committee, error) {
+	if a.committee != nil && bytes.Equal(signed, a.committee.Bytes()) {
+		return a.committee, nil
+	}
+	return committee.Parse(signed, a.config.ClusterKey)
 }
 
 func (a *Agent) adoptCommittee(next *committee.Committee, persist persistFunc) error {

@@ -122,11 +122,11 @@ func (a *Agent) SetFillAddress(address netip.AddrPort) { a.fillAddress.Store(&ad
 // InstallCommittee verifies, persists and then publishes a committee that a peer forwarded.
 // It ignores one that is not newer than the current committee.
 func (a *Agent) InstallCommittee(signed []byte) error {
-	next, err := committee.Parse(signed, a.config.ClusterKey)
+	defer a.lockDocuments()()
+	next, err := a.parseCommittee(signed)
 	if err != nil {
 		return err
 	}
-	defer a.lockDocuments()()
 	if next.Epoch <= a.getEpoch() {
 		return nil
 	}

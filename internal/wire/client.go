@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// exchangeDelay gives the controller time to deliver a committee before peers forward it.
-	exchangeDelay   = 100 * time.Millisecond
-	exchangeTimeout = 5 * time.Second
+	// exchangeDelay gives the controller time to deliver a committee before peers forward it. A large
+	// cluster waits exchangeDelayPerMember instead, since both the committee and its recipients grow with it.
+	exchangeDelay          = 100 * time.Millisecond
+	exchangeDelayPerMember = 900 * time.Microsecond
+	exchangeTimeout        = 5 * time.Second
 	// maxExchangeCount limits concurrent exchanges, each of which may transfer a committee.
 	maxExchangeCount = 2
 )
@@ -106,7 +108,8 @@ func (c *Client) ObserveEpoch(member committee.Member, epoch uint64) {
 			delete(c.exchanging, member.ID)
 		})
 		defer release()
-		if !wait.Sleep(c.ctx, exchangeDelay) || epoch == c.agent.GetView().Committee.Epoch {
+		delay := max(exchangeDelay, time.Duration(len(c.agent.GetView().Committee.Members))*exchangeDelayPerMember)
+		if !wait.Sleep(c.ctx, delay) || epoch == c.agent.GetView().Committee.Epoch {
 			return
 		}
 		defer time.AfterFunc(2*exchangeDelay, release).Stop()
