@@ -41,10 +41,14 @@ func ReadRunQueueTotals() (totals RunQueueTotals) {
 	return totals
 }
 
+// getMeanWait returns the mean wait for a core since before.
+func (t RunQueueTotals) getMeanWait(before RunQueueTotals) time.Duration {
+	return (t.WaitTime - before.WaitTime) / time.Duration(max(t.WaitCount-before.WaitCount, 1))
+}
+
 // getPressure takes the totals around one decision's probes, and the sum of their lateness.
 func getPressure(before, after RunQueueTotals, latenessSum time.Duration) float64 {
-	meanWait := float64(after.WaitTime-before.WaitTime) / float64(max(after.WaitCount-before.WaitCount, 1))
-	return max(meanWait/float64(targetRunQueueWait), float64(latenessSum)/float64(probesPerDecision*targetLateness))
+	return max(float64(after.getMeanWait(before))/float64(targetRunQueueWait), float64(latenessSum)/float64(probesPerDecision*targetLateness))
 }
 
 // governCPU drives the governor for as long as there is something to copy.

@@ -40,8 +40,13 @@ func (r *Reconciler) runIndexSync(ctx context.Context) {
 		if r.openRounds(current, roundAge) {
 			roundAge = drawDelay(roundInterval)
 			schedule.restartPass()
+			schedule.runQueue = r.config.ReadRunQueueTotals()
 		}
 		r.finishRounds(current)
+		// A node that has just started answers nothing until it has synced, so it does not pause.
+		if !current.workStartAt.IsZero() {
+			schedule.pauseAfterDials(time.Now(), r.config.ReadRunQueueTotals)
+		}
 		return r.startDuePolls(epochContext, current, &schedule)
 	})
 }

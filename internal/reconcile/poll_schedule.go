@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // journal/idle-node.md has the measurements behind these values.
@@ -21,6 +23,16 @@ const (
 	maxGossipPeers = 2
 )
 
+// A new owner dials about 100 peers. Where many nodes share cores, the handshakes of a rotation would take
+// them from reads for seconds. journal/scale.md has the measurements behind these values.
+const (
+	// saturatedRunQueueWait is the mean wait for a core above which a batch that dialed is followed by a pause.
+	saturatedRunQueueWait = 400 * time.Microsecond
+	// dialPauseFactor converts the excess wait to the pause.
+	dialPauseFactor = 4000
+	maxDialPause    = 4 * time.Second
+)
+
 // pollSchedule is the progress of the polls for the open rounds. A pass goes over the peers that they need.
 type pollSchedule struct {
 	// firstShard is where each pass starts. With a fixed order, the rounds of all partitions reach
@@ -28,7 +40,21 @@ type pollSchedule struct {
 	firstShard int
 	queue      []committee.NodeID
 
+	// hasDialed means that the last batch needed a handshake. runQueue is the totals before that batch.
+	hasDialed bool
+	runQueue  RunQueueTotals
+
 	nextPassAt, nextBatchAt, nextGossipAt time.Time
+}
+
+// pauseAfterDials postpones the next batch if the last one dialed while the cores were saturated.
+func (s *pollSchedule) pauseAfterDials(now time.Time, readTotals func() RunQueueTotals) {
+	if !s.hasDialed || now.Before(s.nextBatchAt) {
+		return
+	}
+	before := s.runQueue
+	s.hasDialed, s.runQueue = false, readTotals()
+	s.nextBatchAt = now.Add(min(dialPauseFactor*(s.runQueue.getMeanWait(before)-saturatedRunQueueWait), maxDialPause))
 }
 
 func (s *pollSchedule) restartPass() { s.queue, s.nextPassAt = nil, time.Time{} }
@@ -38,6 +64,10 @@ func (r *Reconciler) startDuePolls(ctx context.Context, current *roles, s *pollS
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now, c := time.Now(), current.view.Committee
+	isConnected := func(node committee.NodeID) bool {
+		member, _ := c.GetMember(node)
+		return r.config.Client.Endpoint.IsConnected(wire.GetTarget(member), rpc.ClassRepair)
+	}
 	var rounds []*syncRound
 	var latestStartTime time.Time
 	for partition := range r.partitions {
@@ -64,12 +94,14 @@ func (r *Reconciler) startDuePolls(ctx context.Context, current *roles, s *pollS
 		if now.Before(s.nextPassAt) {
 			return s.nextPassAt.Sub(now)
 		}
-		s.queue = listNeededPeers(rounds, s.firstShard, r.params.ShardCount)
+		s.queue = listNeededPeers(rounds, s.firstShard, r.params.ShardCount, isConnected)
 		s.nextPassAt = now.Add(min(now.Sub(latestStartTime)/2, gossipInterval))
 	}
 	for startedCount := 0; startedCount < pollBatchSize && len(s.queue) > 0; s.queue = s.queue[1:] {
+		needsDial := !isConnected(s.queue[0])
 		if r.startPoll(ctx, c, s.queue[0], r.getNeededPartitions(s.queue[0])) {
 			startedCount++
+			s.hasDialed = s.hasDialed || needsDial
 		}
 	}
 	s.nextBatchAt = now.Add(pollBatchSpacing)
@@ -77,12 +109,16 @@ func (r *Reconciler) startDuePolls(ctx context.Context, current *roles, s *pollS
 }
 
 // listNeededPeers returns the peers that rounds need, in the cyclic order of their shards from firstShard.
-func listNeededPeers(rounds []*syncRound, firstShard, shardCount int) []committee.NodeID {
+// Those that need a handshake are last, since the others usually make up the quorum.
+func listNeededPeers(rounds []*syncRound, firstShard, shardCount int, isConnected func(committee.NodeID) bool) []committee.NodeID {
 	ranks := map[committee.NodeID]int{}
 	for _, round := range rounds {
 		for node, peer := range round.peers {
 			if _, isListed := ranks[node]; !isListed && round.needsPeer(node) {
 				ranks[node] = (peer.firstShard + shardCount - firstShard) % shardCount
+				if !isConnected(node) {
+					ranks[node] += shardCount
+				}
 			}
 		}
 	}
