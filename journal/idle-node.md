@@ -48,8 +48,24 @@ one connection between nodes and [its own TLS records](record-layer.md). Those w
 | Not shared, mean MiB | 28.7, 28.2, 28.0 | 24.5, 24.5, 24.4 |
 | Ready, s | 25.6, 16.8, 16.4 | 17.6, 18.0, 16.9 |
 
-Memory meets its target only on average. Unmapping the program's pages after start-up would lower the figure and free nothing, so it
+Memory then met its target only on average. Unmapping the program's pages after start-up would lower the figure and free nothing, so it
 was not done. A node that keeps the default thread count on a large machine was not measured.
+
+## Releasing garbage
+
+An idle node's live heap and stacks are 9 MB. The runtime kept 20 MB for them, since it lets garbage equal the live heap and returns
+free pages slowly. A lower `GOGC` would also collect more often under load. Instead, a node that has served no client and no handover
+since its last check, 4 to 8 s earlier, calls `debug.FreeOSMemory` if that frees 3 MiB and a quarter of the live heap.
+
+`gimbal up --nodes 130 --standby 0`, in which a node has as many peers as in a cluster of 1,000:
+
+| | Before | After |
+|---|---|---|
+| CPU, % of a core | 0.38 | 0.40 |
+| Resident, mean MiB | 63.4 | 56.1 |
+| Resident, largest MiB | 68.6 | 62.0 |
+
+Of that, 37 MiB are the program's file.
 
 ## Wrong guesses
 

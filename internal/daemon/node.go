@@ -62,7 +62,9 @@ func (p *process) runNode(ctx context.Context, config NodeConfig, hooks NodeHook
 		Endpoint: endpoint, Agent: agent, ReadRunQueueTotals: reconcile.ReadRunQueueTotals,
 		Logger: p.logger, Registerer: p.registry,
 	})
-	handler := rpc.Handler(storageNode.Handle)
+	collector := new(idleCollector)
+	p.group.Go(func() error { return collector.run(ctx) })
+	handler := collector.wrapHandler(storageNode.Handle)
 	if hooks.WrapHandler != nil {
 		handler = hooks.WrapHandler(handler)
 	}
