@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -79,6 +80,8 @@ func (u *Uploader) spoolBody(ctx context.Context, params blob.Params, body io.Re
 // fillSpool reads stripes from body while workers hash and write the previous ones.
 func (u *Uploader) fillSpool(ctx context.Context, s *spool, body io.Reader) (err error) {
 	workers, ctx := errgroup.WithContext(ctx)
+	// The kernel serializes the writes to one file by spinning. Waiting here takes no core.
+	var writeMutex sync.Mutex
 	defer func() {
 		if writeError := workers.Wait(); writeError != nil {
 			err = u.reportSpoolError(writeError)
@@ -107,6 +110,8 @@ func (u *Uploader) fillSpool(ctx context.Context, s *spool, body io.Reader) (err
 			defer u.workerSlots.Release(1)
 			defer bufferpool.Put(buffer)
 			stripe.hash, stripe.checksum = params.HashStripe(index, buffer), crc32.Checksum(buffer, checksumTable)
+			writeMutex.Lock()
+			defer writeMutex.Unlock()
 			_, err := s.file.WriteAt(buffer, offset)
 			return err
 		})
