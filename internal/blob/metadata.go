@@ -150,14 +150,23 @@ func NewMetadataBuilder(layout Layout, stripes []StripeHash) (*MetadataBuilder, 
 	return &MetadataBuilder{layout: layout, data: data}, nil
 }
 
-// AddGroup hashes the n pair groups of one group, ordered by sliver index. Calls for different groups may be concurrent.
-func (b *MetadataBuilder) AddGroup(group int, pairGroups [][]byte) {
-	primarySize := b.layout.GetGroupPrimarySize(group)
-	for sliverIndex, pairGroup := range pairGroups {
-		hashes := b.data[b.layout.getPairHashesOffset(group, sliverIndex):]
-		*(*Hash)(hashes) = Sum(pairGroup[:primarySize])
-		*(*Hash)(hashes[HashSize:]) = Sum(pairGroup[primarySize:])
+// GroupHashes is one group's part of the metadata. That of a full group does not depend on the size of the blob, so an
+// uploader can compute it while later content is still arriving.
+type GroupHashes []byte
+
+// HashGroup hashes the n pair groups of one group, ordered by sliver index.
+func (l Layout) HashGroup(group int, pairGroups [][]byte) GroupHashes {
+	primarySize, hashes := l.GetGroupPrimarySize(group), make(GroupHashes, 0, len(pairGroups)*pairHashesSize)
+	for _, pairGroup := range pairGroups {
+		primaryHash, secondaryHash := Sum(pairGroup[:primarySize]), Sum(pairGroup[primarySize:])
+		hashes = append(append(hashes, primaryHash[:]...), secondaryHash[:]...)
 	}
+	return hashes
+}
+
+// AddGroup stores the hashes of one group. Calls for different groups may be concurrent.
+func (b *MetadataBuilder) AddGroup(group int, hashes GroupHashes) {
+	copy(b.data[b.layout.getPairHashesOffset(group, 0):], hashes)
 }
 
 // Build returns the metadata. Every group must have been added, and the builder must not be used again.

@@ -28,7 +28,7 @@ func buildMetadata(t require.TestingT, params Params, content []byte) *Metadata 
 		for i := range pairGroups {
 			pairGroups[i] = bytes.Repeat([]byte{byte(i)}, layout.GetPairGroupSize(group))
 		}
-		builder.AddGroup(group, pairGroups)
+		builder.AddGroup(group, layout.HashGroup(group, pairGroups))
 	}
 	return builder.Build()
 }

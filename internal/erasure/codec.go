@@ -128,7 +128,7 @@ func (c *Codec) EncodeBlob(content []byte) (*blob.Metadata, [][][]byte, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		builder.AddGroup(group, groups[group])
+		builder.AddGroup(group, layout.HashGroup(group, groups[group]))
 	}
 	return builder.Build(), groups, nil
 }

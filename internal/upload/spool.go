@@ -33,6 +33,7 @@ type spool struct {
 	layout  blob.Layout
 	prefix  []byte
 	stripes []*spooledStripe
+	groups  []*spooledGroup
 	// referenceCount counts Put and each write that is still sending.
 	referenceCount atomic.Int32
 }
@@ -41,6 +42,11 @@ type spooledStripe struct {
 	hash blob.StripeHash
 	// checksum detects corruption of the file, which would otherwise be encoded and certified.
 	checksum uint32
+}
+
+type spooledGroup struct {
+	writes sync.WaitGroup   // of its stripes
+	hashes blob.GroupHashes // nil until they are computed
 }
 
 func prepareSpoolDirectory(fs vfs.FS, directory string) error {
@@ -77,12 +83,15 @@ func (u *Uploader) spoolBody(ctx context.Context, params blob.Params, body io.Re
 	return s, nil
 }
 
-// fillSpool reads stripes from body while workers hash and write the previous ones.
+// fillSpool reads stripes from body while workers hash and write the previous ones, and hash complete groups.
 func (u *Uploader) fillSpool(ctx context.Context, s *spool, body io.Reader) (err error) {
 	workers, ctx := errgroup.WithContext(ctx)
 	// The kernel serializes the writes to one file by spinning. Waiting here takes no core.
 	var writeMutex sync.Mutex
+	var hashers errgroup.Group
+	hashers.SetLimit(metadataConcurrency)
 	defer func() {
+		defer func() { _ = hashers.Wait() }() // They return no errors, and workers.Wait cancels those that wait for memory.
 		if writeError := workers.Wait(); writeError != nil {
 			err = u.reportSpoolError(writeError)
 		}
@@ -104,9 +113,15 @@ func (u *Uploader) fillSpool(ctx context.Context, s *spool, body io.Reader) (err
 		}
 		stripe, params, offset := &spooledStripe{}, s.layout.Params, s.layout.Size
 		s.stripes = append(s.stripes, stripe)
+		if index%params.GetStripesPerGroup() == 0 {
+			s.groups = append(s.groups, new(spooledGroup))
+		}
+		group := s.groups[len(s.groups)-1]
+		group.writes.Add(1)
 		s.layout.Size += int64(len(buffer))
 		u.metrics.receivedBytes.Add(float64(len(buffer)))
 		workers.Go(func() error {
+			defer group.writes.Done()
 			defer u.workerSlots.Release(1)
 			defer bufferpool.Put(buffer)
 			stripe.hash, stripe.checksum = params.HashStripe(index, buffer), crc32.Checksum(buffer, checksumTable)
@@ -115,6 +130,9 @@ func (u *Uploader) fillSpool(ctx context.Context, s *spool, body io.Reader) (err
 			_, err := s.file.WriteAt(buffer, offset)
 			return err
 		})
+		if !isLast && s.layout.Size%int64(params.GetGroupSize()) == 0 {
+			u.startEarlyHash(ctx, &hashers, s)
+		}
 	}
 	return nil
 }
