@@ -28,6 +28,7 @@ type conditions struct {
 	requestCost    float64
 	hedgeDelay     time.Duration
 	isLinkLimited  bool
+	linkRate       float64 // in bytes per second, or 0 unless isLinkLimited
 }
 
 // initialConditions assumes 100 Mbit/s until the first read has finished.
@@ -38,16 +39,16 @@ func (d *Downloader) IsLinkLimited() bool { return d.conditions.Load().isLinkLim
 
 func summarizeEstimates(estimates []estimate, sliverSize int) *conditions {
 	rates, responseTimes := make([]float64, len(estimates)), make([]float64, len(estimates))
-	limitedCount := 0
+	linkRates := make([]float64, 0, len(estimates))
 	for i, e := range estimates {
 		rates[i], responseTimes[i] = e.secondsPerByte, e.responseTime.Seconds()
 		if e.isLinkLimited {
-			limitedCount++
+			linkRates = append(linkRates, e.linkRate)
 		}
 	}
 	result := &conditions{secondsPerByte: getMedian(rates), requestCost: unlimitedRequestCost}
-	if result.isLinkLimited = 4*limitedCount >= len(estimates); result.isLinkLimited {
-		result.requestCost = limitedRequestCost
+	if result.isLinkLimited = 4*len(linkRates) >= len(estimates); result.isLinkLimited {
+		result.requestCost, result.linkRate = limitedRequestCost, getMedian(linkRates)
 	}
 	delaySeconds := max(hedgeDelaySlivers*result.secondsPerByte*float64(sliverSize), hedgeDelayResponses*getMedian(responseTimes))
 	result.hedgeDelay = min(max(time.Duration(delaySeconds*float64(time.Second)), minHedgeDelay), requestTimeout)

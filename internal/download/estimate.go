@@ -61,23 +61,25 @@ type estimate struct {
 	responseTime           time.Duration
 }
 
-// getEstimate uses defaultSecondsPerByte for a node without samples.
-func (n *node) getEstimate(now time.Time, class rpc.Class, defaultSecondsPerByte float64) estimate {
+// getEstimate uses the typical rate for a node without samples.
+func (n *node) getEstimate(now time.Time, class rpc.Class, typical *conditions) estimate {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	result := estimate{secondsPerByte: n.getSecondsPerByte(defaultSecondsPerByte), responseTime: n.responseTime}
+	result := estimate{secondsPerByte: n.getSecondsPerByte(typical.secondsPerByte), responseTime: n.responseTime}
 	queuedBytes := n.readBytes
 	if class == rpc.ClassStream {
 		queuedBytes += n.streamBytes
 	}
-	result.delay = n.latency.Seconds() + float64(queuedBytes)*result.secondsPerByte
 	if result.isLinkLimited = n.report.BytesPerSecond > 0; result.isLinkLimited {
 		// Other gateways' bytes drain at the link rate.
 		result.linkRate = float64(n.report.BytesPerSecond)
-		otherSeconds := max(0, float64(n.report.QueuedBytes)/result.linkRate-now.Sub(n.arrivalTime).Seconds())
-		result.delay += otherSeconds
-		result.queueSeconds = otherSeconds + float64(queuedBytes)/result.linkRate
+		result.delay = max(0, float64(n.report.QueuedBytes)/result.linkRate-now.Sub(n.arrivalTime).Seconds())
+		result.queueSeconds = result.delay + float64(queuedBytes)/result.linkRate
+		// A shaper passes a short reply as one burst, so samples overstate the rate of a long one. A report below the
+		// typical one may predate the node's recovery, which only samples can show.
+		result.secondsPerByte = max(result.secondsPerByte, 1/max(result.linkRate, typical.linkRate))
 	}
+	result.delay += n.latency.Seconds() + float64(queuedBytes)*result.secondsPerByte
 	if n.transferCount > 0 {
 		// The longer the next sliver is overdue, the longer it is likely to take.
 		result.delay += max(0, (now.Sub(n.busyTime)-n.latency).Seconds()-overdueBytes*result.secondsPerByte)
@@ -157,6 +159,7 @@ type meter struct {
 	outstanding  *int // the node's counter of this request's class
 	chargedBytes int
 	hasPart      bool
+	isFinished   bool
 }
 
 // startRequest charges the node for byteCount expected bytes, which is 0 for an inquiry.
@@ -173,6 +176,16 @@ func (m *meter) startRequest(target *node, now time.Time, class rpc.Class, byteC
 	*m.outstanding += byteCount
 	if target.transferCount++; target.transferCount == 1 {
 		target.busyTime = now.Add(target.latency)
+	}
+}
+
+// setExpectedBytes corrects the charge of a request that was sent before the size of the blob was known.
+func (m *meter) setExpectedBytes(byteCount int) {
+	m.node.mutex.Lock()
+	defer m.node.mutex.Unlock()
+	if m.isTransfer && !m.isFinished {
+		*m.outstanding += byteCount - m.chargedBytes
+		m.chargedBytes = byteCount
 	}
 }
 
@@ -204,6 +217,7 @@ func (m *meter) finishRequest(now time.Time, isCutShort bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	*m.outstanding -= m.chargedBytes
+	m.isFinished = true
 	if n.transferCount--; isCutShort && n.transferCount == 0 {
 		n.addSample(now, 0)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -152,4 +153,26 @@ func TestBlobsOfOneStripeCauseNoRequestsForOtherStripes(t *testing.T) {
 		readCount, _ := c.countTraffic(16)
 		require.Equal(t, 10*(testMaxFaulty+1), readCount)
 	})
+}
+
+func TestReportedLinkRateLimitsTheRateOfBursts(t *testing.T) {
+	getRate := func(sampledRate, reportedRate int) float64 {
+		n := &node{sampleBytes: float64(sampledRate), sampleSeconds: 1, report: rpc.QueueReport{BytesPerSecond: reportedRate}}
+		return 1 / n.getEstimate(time.Now(), rpc.ClassRead, &conditions{linkRate: 1000}).secondsPerByte
+	}
+	require.InEpsilon(t, 2000, getRate(5000, 2000), 1e-9)
+	require.InEpsilon(t, 1000, getRate(5000, 100), 1e-9, "a recovered node still reports its former rate")
+	require.InEpsilon(t, 100, getRate(100, 1000), 1e-9, "a slow disk shows only in the samples")
+	require.InEpsilon(t, 5000, getRate(5000, 0), 1e-9, "the link is not the bottleneck")
+}
+
+func TestCorrectedChargeEndsWithItsRequest(t *testing.T) {
+	var m meter
+	n, now := new(node), time.Now()
+	m.startRequest(n, now, rpc.ClassRead, 1000)
+	m.setExpectedBytes(5000)
+	require.Equal(t, 5000, n.readBytes)
+	m.finishRequest(now, false)
+	m.setExpectedBytes(7000)
+	require.Zero(t, n.readBytes)
 }

@@ -55,7 +55,7 @@ func (d *Downloader) newSelector(p *placement, now time.Time, class rpc.Class, e
 	typical := d.conditions.Load()
 	s := &selector{requestCost: typical.requestCost, holders: p.holders, penalties: make([]float64, len(p.holders)), estimates: make([]estimate, len(p.peers))}
 	for i, candidate := range p.peers {
-		s.estimates[i] = candidate.node.getEstimate(now, class, typical.secondsPerByte)
+		s.estimates[i] = candidate.node.getEstimate(now, class, typical)
 		s.estimates[i].delay += rand.Float64() * maxJitter
 	}
 	var offered committee.ShardSet

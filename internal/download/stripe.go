@@ -47,6 +47,9 @@ func (f *fetch) acceptRecord(record blob.Record) {
 	}
 	f.StripeCount = f.layout.ClampStripeCount(f.FirstStripe, f.StripeCount)
 	f.incomplete &= getLowBits(f.StripeCount)
+	for _, r := range f.requests {
+		r.meter.setExpectedBytes(f.countPendingBytes(r))
+	}
 	f.sink.OnRecord(record)
 	for _, missed := range f.earlyMisses {
 		missed.node.countPair(f.now, missed.owned.Has(missed.shard), true)
