@@ -135,7 +135,7 @@ func (p *process) startPublicServer(server *http.Server, config GatewayConfig) e
 		}
 		server.TLSConfig = &tls.Config{GetCertificate: loader.getCertificate}
 	}
-	listener, err := net.Listen("tcp", config.Listen)
+	listener, err := rpc.ListenTCP(net.ListenConfig{}, config.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}

@@ -14,6 +14,11 @@ func configureSocket(descriptor int) error {
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
 }
 
+// setCongestionControl keeps the current algorithm if the kernel refuses name.
+func setCongestionControl(descriptor int, name string) {
+	_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+}
+
 // getSocketBacklog returns the bytes that wait for this host's link, or 0 on any error.
 func getSocketBacklog(descriptor int) int {
 	var memory [unix.SK_MEMINFO_VARS]uint32

@@ -12,6 +12,8 @@ import (
 
 func configureSocket(int) error { return nil }
 
+func setCongestionControl(int, string) {}
+
 func getSocketBacklog(int) int { return 0 }
 
 func getSocketRoundTrip(int) time.Duration { return 0 }

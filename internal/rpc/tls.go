@@ -16,11 +16,12 @@ func NewTLSNetwork(self *identity.Identity) Network { return tlsNetwork{self} }
 
 func (n tlsNetwork) Dial(ctx context.Context, address string, expected identity.Peer) (Conn, error) {
 	// TCP keepalives are off at both ends: the protocol has its own timeouts.
-	dialer := net.Dialer{KeepAlive: -1}
+	dialer := net.Dialer{KeepAlive: -1, Control: disablePacing}
 	tcp, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
+	restorePacing(tcp, maxUnpacedRoundTrip)
 	conn, err := newTLSConn(n.identity, tcp, tls.Client, tuneTLSConfig(n.identity.GetClientTLSConfig(expected)))
 	if err != nil {
 		return nil, err
@@ -35,7 +36,7 @@ func (n tlsNetwork) Dial(ctx context.Context, address string, expected identity.
 func (n tlsNetwork) Listen(address string) (Listener, error) {
 	config := net.ListenConfig{KeepAlive: -1}
 	config.SetMultipathTCP(false)
-	listener, err := config.Listen(context.Background(), "tcp", address)
+	listener, err := ListenTCP(config, address)
 	if err != nil {
 		return nil, err
 	}
