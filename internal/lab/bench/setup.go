@@ -34,6 +34,7 @@ func GetTestbedConfig(s *scenario.Scenario, directory string, placement testbed.
 			StripeSize:     cmp.Or(s.Cluster.StripeBytes, defaults.StripeSize),
 		},
 		Network:       network.Config{Subnet: network.DefaultSubnet, MTU: s.Cluster.MTU, MinBurstBytes: s.Cluster.MinBurstBytes},
+		HasRouterHop:  s.Cluster.RouterHop,
 		Placement:     placement,
 		EpochDuration: new(time.Duration(0)), // No scheduled rotations.
 		CacheBytes:    new(int64(s.Cluster.CacheMB * 1e6)),

@@ -41,8 +41,11 @@ type Cluster struct {
 	LinkMbit      float64 `yaml:"link_mbit"`
 	MinBurstBytes int     `yaml:"min_burst_bytes"`
 	MTU           int     `yaml:"mtu"`
-	Gateways      int     `yaml:"gateways"`
-	CacheMB       float64 `yaml:"cache_mb"`
+	// RouterHop keeps gateways from taking the nodes' downlink queues for their own, which matters on very slow
+	// links. It is off because it adds a forwarding step to every packet of a gateway. See journal/scale.md.
+	RouterHop bool    `yaml:"router_hop"`
+	Gateways  int     `yaml:"gateways"`
+	CacheMB   float64 `yaml:"cache_mb"`
 	// EdgeCacheMB is the cache of the nginx edge, in a benchmark that has one.
 	EdgeCacheMB float64 `yaml:"edge_cache_mb"`
 	Shards      int     `yaml:"shards"`

@@ -29,8 +29,10 @@ type Config struct {
 	Size      cluster.Size
 	Params    blob.Params
 	// Network needs no HostCount.
-	Network   network.Config
-	Placement Placement
+	Network network.Config
+	// HasRouterHop calls Network.AddRouterHop, unless the placement is distributed.
+	HasRouterHop bool
+	Placement    Placement
 
 	// Executable is the gimbal binary. Empty means the one beside this program, or else on PATH.
 	Executable    string
@@ -156,6 +158,9 @@ func (t *Testbed) createNetwork() (err error) {
 	}
 	if placement.IsDistributed() && config.HostCount > 0 {
 		return t.Network.Publish(placement.addresses[placement.localIndex], firstNodePort)
+	}
+	if t.config.HasRouterHop && !placement.IsDistributed() {
+		return t.Network.AddRouterHop()
 	}
 	return nil
 }
