@@ -101,6 +101,9 @@ type copyQueue struct {
 	governor     cpuGovernor
 	// meanLatency is a moving average over the copies from all sources.
 	meanLatency time.Duration
+	// meanServiceTime and meanBatchSize average the time between two deliveries of one source, and their bytes.
+	meanServiceTime time.Duration
+	meanBatchSize   int
 	// medianLinkRate approaches the median of the sources' reported uplink rates, one step per reply.
 	medianLinkRate int
 }

@@ -20,8 +20,9 @@ const (
 	minBatchCharge = 32 << 10
 	// targetCopyLatency sizes a source's window: it grows while copies are faster than this.
 	targetCopyLatency = 250 * time.Millisecond
-	// A source that delivers nothing for twice the mean latency of a copy, within these bounds, loses
-	// its queue to symbol repair.
+	// A source that delivers nothing for stallRatio times what the others need for a batch of that size, and
+	// for twice the mean latency of a copy, within these bounds, loses its queue to symbol repair.
+	stallRatio      = 4
 	minStallTimeout = 2 * time.Second
 	maxStallTimeout = 5 * time.Second
 
@@ -86,8 +87,18 @@ func (q *copyQueue) setLinkRates(source *sourceQueue, sourceRate, ownRate int) {
 }
 
 func (q *copyQueue) isSlow(source *sourceQueue, now time.Time) bool {
-	return source.hasSlowLink ||
-		source.inFlightSize > 0 && now.Sub(source.progressAt) > min(max(2*q.meanLatency, minStallTimeout), maxStallTimeout)
+	return source.hasSlowLink || source.inFlightSize > 0 && now.Sub(source.progressAt) > q.getStallTimeout(source)
+}
+
+// getStallTimeout returns how long source may complete no batch. It follows the size of the largest batch
+// in flight, because one group of a large blob takes many times longer than the average batch.
+func (q *copyQueue) getStallTimeout(source *sourceQueue) time.Duration {
+	size := 0
+	for batch := range source.batches {
+		size = max(size, batch.size)
+	}
+	expectedTime := time.Duration(float64(q.meanServiceTime) * float64(size) / float64(max(q.meanBatchSize, 1)))
+	return min(max(stallRatio*expectedTime, 2*q.meanLatency, minStallTimeout), maxStallTimeout)
 }
 
 // getBacklog estimates how long the source needs for its queue.
@@ -178,6 +189,8 @@ func (q *copyQueue) finishCopy(batch *copyBatch, latency time.Duration, now time
 	if deliveredSize == 0 {
 		return
 	}
+	q.meanServiceTime += (now.Sub(source.progressAt) - q.meanServiceTime) / 16
+	q.meanBatchSize += (deliveredSize - q.meanBatchSize) / 16
 	source.progressAt = now
 	source.deliveredSize += deliveredSize
 	q.offload.deliveredSize += deliveredSize

@@ -82,6 +82,24 @@ func TestStallTimeoutFollowsTheLatencyOfOtherSources(t *testing.T) {
 	require.True(t, queue.isSlow(source, source.progressAt.Add(6*time.Second)))
 }
 
+func TestLargeGroupAtTheUsualRateIsNoStall(t *testing.T) {
+	queue, now := newCopyQueue(), time.Now()
+	startCopy := func(blobSize int64) *copyBatch {
+		queue.startAttempt(&pairCopy{layout: blob.Layout{Params: testParams, Size: blobSize}}, []committee.NodeID{"n0"}, false)
+		return queue.takeCopies(now)[0]
+	}
+	for range 50 {
+		batch := startCopy(50_000)
+		now = now.Add(250 * time.Millisecond)
+		queue.finishCopy(batch, 250*time.Millisecond, now)
+	}
+	small := startCopy(50_000)
+	require.True(t, queue.isSlow(small.source, now.Add(3*time.Second)))
+	large := startCopy(600_000)
+	require.False(t, queue.isSlow(large.source, now.Add(3*time.Second)))
+	require.True(t, queue.isSlow(large.source, now.Add(maxStallTimeout+time.Second)))
+}
+
 func TestPeersAreIdleWhileAtMostHalfAreSources(t *testing.T) {
 	moved := committeetest.New(t, testParams, 6).AdvanceEpoch(
 		committeetest.MoveShards("n4", 0, 1), committeetest.MoveShards("n5", 2, 3))
