@@ -42,6 +42,8 @@ type Config struct {
 	IsUploading func(blob.ID) bool
 	// ReadRunQueueTotals may be nil. Transfers then yield only to late timers.
 	ReadRunQueueTotals func() RunQueueTotals
+	// ReadCoreTotals may be nil. Every wait for a core then counts as pressure.
+	ReadCoreTotals func() CoreTotals
 	// PendingTimeout defaults to DefaultPendingTimeout.
 	PendingTimeout time.Duration
 	Logger         *slog.Logger
@@ -58,6 +60,7 @@ type Reconciler struct {
 	roles      atomic.Pointer[roles]
 	partitions []partitionState
 	waitGroup  sync.WaitGroup
+	pressure   pressureMeter // only governCPU uses it
 
 	syncSignal, scanSignal, copySignal, probeSignal signal
 
@@ -109,6 +112,9 @@ func New(config Config) *Reconciler {
 	config.PendingTimeout = cmp.Or(config.PendingTimeout, DefaultPendingTimeout)
 	if config.ReadRunQueueTotals == nil {
 		config.ReadRunQueueTotals = func() RunQueueTotals { return RunQueueTotals{} }
+	}
+	if config.ReadCoreTotals == nil {
+		config.ReadCoreTotals = func() CoreTotals { return CoreTotals{} }
 	}
 	params := config.Agent.GetView().Committee.Params
 	r := &Reconciler{
