@@ -149,6 +149,7 @@ func benchmarkStartWithStatusClients(b *testing.B, f *apiFixture, controller *Co
 			return nil
 		}))
 	}
+	time.Sleep(3 * time.Second) // The clients connect first.
 	for b.Loop() {
 		_, err := controller.Rotate(b.Context(), RotateRequest{})
 		require.NoError(b, err)

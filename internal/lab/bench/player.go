@@ -40,6 +40,10 @@ func (p *player) startEvents(ctx context.Context, faults, measurements *errgroup
 		case scenario.Freeze:
 			faults.Go(func() error { p.playFreeze(ctx, event); return nil })
 		default:
+			// Selecting the nodes may poll the controller, so a machine with nothing to inject or record does not.
+			if !p.isLeader() && len(p.testbed.GetNodes()) == 0 {
+				continue
+			}
 			for round, interval := range p.listRounds(event) {
 				faults.Go(func() error { return p.playFault(ctx, event, interval, uint64(index)<<32|uint64(round)) })
 			}
