@@ -8,17 +8,20 @@ import (
 )
 
 const (
-	// minGCPercent is below Go's default of 100, which would let garbage double the cache and the buffers. They hold
-	// no pointers, so collections are cheap.
-	minGCPercent = 40
+	// maxGarbagePercent is below Go's default of 100, which would let garbage double the cache and the buffers.
+	maxGarbagePercent = 40
+	// They hold no pointers, so a collection costs only the scanned memory. Garbage beyond this multiple of it would save
+	// little, and must be faulted in first.
+	maxGarbagePerScannedByte = 16
 	// minGarbageSize keeps a gateway with a small heap from collecting many times a second.
 	minGarbageSize = 48 << 20
 	// maxGCPercent bounds the heap's growth if the live heap jumps between two adjustments.
 	maxGCPercent = 400
 )
 
-func getGCPercent(liveSize uint64) int {
-	return int(min(max(100*minGarbageSize/max(liveSize, 1), minGCPercent), maxGCPercent))
+func getGCPercent(liveSize, scannedSize uint64) int {
+	garbageSize := max(min(liveSize*maxGarbagePercent/100, scannedSize*maxGarbagePerScannedByte), minGarbageSize)
+	return int(min(max(100*garbageSize/max(liveSize, 1), 1), maxGCPercent))
 }
 
 // tuneCollector sets GOGC now and after each collection, until ctx ends.
@@ -26,10 +29,11 @@ func tuneCollector(ctx context.Context, currentPercent int) {
 	if ctx.Err() != nil {
 		return
 	}
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(sample)
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	metrics.Read(samples)
+	percent := getGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64())
 	// A change stops the world, so small ones are skipped.
-	if percent := getGCPercent(sample[0].Value.Uint64()); 8*max(percent-currentPercent, currentPercent-percent) > percent {
+	if 8*max(percent-currentPercent, currentPercent-percent) > percent {
 		debug.SetGCPercent(percent)
 		currentPercent = percent
 	}

@@ -10,6 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestGarbageIsLimitedByTheLiveAndTheScannedSize(t *testing.T) {
+	require.Equal(t, 100, getGCPercent(minGarbageSize, 1<<20))
+	require.Equal(t, maxGarbagePercent, getGCPercent(1000<<20, 100<<20))
+	require.Equal(t, 16, getGCPercent(1000<<20, 10<<20))
+	require.Equal(t, 1, getGCPercent(100<<30, 1<<20), "0 would collect continuously")
+}
+
 func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
 	previousPercent := debug.SetGCPercent(100)
 	t.Cleanup(func() { debug.SetGCPercent(previousPercent) })
@@ -23,7 +30,7 @@ func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
 	}
 	tuneCollector(t.Context(), 0)
 	liveData := make([]byte, 4*minGarbageSize)
-	waitForPercent(func(percent uint64) bool { return percent == minGCPercent })
+	waitForPercent(func(percent uint64) bool { return percent <= maxGarbagePercent })
 	runtime.KeepAlive(liveData)
 	waitForPercent(func(percent uint64) bool { return percent > 100 })
 }
