@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -60,6 +61,11 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	delimiters := writeContentHeaders(w, record, ranges, isPartial)
 	if !hasBody {
 		return nil
+	}
+	// Each write would otherwise end with a short segment. A stream is left alone, because it waits between writes.
+	if connection, isPlain := r.Context().Value(connectionKey{}).(*net.TCPConn); isPlain && !reader.isStreamed {
+		setCork(connection, true)
+		defer setCork(connection, false)
 	}
 	return writeBody(w, reader, ranges, delimiters)
 }
