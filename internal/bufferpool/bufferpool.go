@@ -25,6 +25,10 @@ func Get(size int) []byte {
 	return make([]byte, size, capacity)
 }
 
+// GetTransient is Get for a buffer that is usually returned at once. It uses one class per power of two, so the
+// same few buffers are reused while they are still in the processor's cache.
+func GetTransient(size int) []byte { return Get(1 << bits.Len(uint(max(size, 1)-1)))[:size] }
+
 // Put recycles buffer up to its capacity, so the caller must own all of it and keep no reference.
 // A buffer whose capacity is not a size class is left to the garbage collector.
 func Put(buffer []byte) {

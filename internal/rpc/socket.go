@@ -166,7 +166,7 @@ func (s *socket) Write(data []byte) (int, error) {
 
 // batchWrites sends what write produces, about size bytes, in one system call.
 func (s *socket) batchWrites(size int, write func() error) error {
-	output := bufferpool.Get(size)
+	output := bufferpool.GetTransient(size)
 	defer bufferpool.Put(output)
 	s.writeMutex.Lock()
 	s.output = output[:0]

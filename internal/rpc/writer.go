@@ -148,7 +148,7 @@ func (c *connection) hasNewDemand() bool {
 // the mutex is held, so a cancelled message is never read again.
 func (c *connection) buildBatch(size int, localDelay time.Duration) []byte {
 	sentBytes := &c.endpoint.sentBytes
-	batch := bufferpool.Get(len(c.control) + size + maxErrorSize)[:0]
+	batch := bufferpool.GetTransient(len(c.control) + size + maxErrorSize)[:0]
 	if len(c.control) > 0 {
 		sentBytes[ClassControl].Add(float64(len(c.control)))
 		batch, c.control = append(batch, c.control...), nil
