@@ -27,6 +27,7 @@ type conditions struct {
 	secondsPerByte float64
 	requestCost    float64
 	hedgeDelay     time.Duration
+	queueDelay     time.Duration
 	isLinkLimited  bool
 	linkRate       float64 // in bytes per second, or 0 unless isLinkLimited
 }
@@ -37,11 +38,15 @@ var initialConditions = conditions{secondsPerByte: 8 / 100e6, requestCost: limit
 // IsLinkLimited reports whether the nodes' uplinks have lately been the bottleneck.
 func (d *Downloader) IsLinkLimited() bool { return d.conditions.Load().isLinkLimited }
 
+// GetQueueDelay returns the time that the median node's uplink needed for the reads of all gateways, after a recent
+// fetch. It is 0 unless the uplinks are the bottleneck.
+func (d *Downloader) GetQueueDelay() time.Duration { return d.conditions.Load().queueDelay }
+
 func summarizeEstimates(estimates []estimate, sliverSize int) *conditions {
 	rates, responseTimes := make([]float64, len(estimates)), make([]float64, len(estimates))
-	linkRates := make([]float64, 0, len(estimates))
+	linkRates, queueSeconds := make([]float64, 0, len(estimates)), make([]float64, len(estimates))
 	for i, e := range estimates {
-		rates[i], responseTimes[i] = e.secondsPerByte, e.responseTime.Seconds()
+		rates[i], responseTimes[i], queueSeconds[i] = e.secondsPerByte, e.responseTime.Seconds(), e.queueSeconds
 		if e.isLinkLimited {
 			linkRates = append(linkRates, e.linkRate)
 		}
@@ -50,6 +55,7 @@ func summarizeEstimates(estimates []estimate, sliverSize int) *conditions {
 	if result.isLinkLimited = 4*len(linkRates) >= len(estimates); result.isLinkLimited {
 		result.requestCost, result.linkRate = limitedRequestCost, getMedian(linkRates)
 	}
+	result.queueDelay = time.Duration(getMedian(queueSeconds) * float64(time.Second))
 	delaySeconds := max(hedgeDelaySlivers*result.secondsPerByte*float64(sliverSize), hedgeDelayResponses*getMedian(responseTimes))
 	result.hedgeDelay = min(max(time.Duration(delaySeconds*float64(time.Second)), minHedgeDelay), requestTimeout)
 	return result

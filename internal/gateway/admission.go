@@ -14,9 +14,12 @@ const (
 	maxBaseDelay = 300 * time.Millisecond
 	// baseDelayRiseTime is long beside the onset of an overload, whose queue must not count as base delay.
 	baseDelayRiseTime = 5 * time.Second
+	// baseDelayCorrectionTime applies while the window is closed or the nodes report too long a queue. It is long beside
+	// a pause of the gateway itself.
+	baseDelayCorrectionTime = 500 * time.Millisecond
 	// baseDelayFallTime corrects a base delay that includes a queue. In overload no fetch would show that.
 	baseDelayFallTime = 2 * time.Second
-	// minFetchCount fetches are always admitted. They start the growth of the window.
+	// minFetchCount fetches start the growth of the window. They are admitted unless the nodes' links are full.
 	minFetchCount = 4
 	// probeInterval is the longest time without an admission, in case the window holds only stuck fetches.
 	probeInterval = 250 * time.Millisecond
@@ -77,6 +80,8 @@ type admission struct {
 	// by bytes, like the delay in Little's law: on slow links, a large fetch takes long even when they are idle.
 	baseDelay  time.Duration
 	finishTime time.Time // of the last fetch that updated baseDelay
+	// nodeQueueDelay is what the nodes last reported. It includes the fetches of other gateways.
+	nodeQueueDelay time.Duration
 	// meanCost is the moving average of the true costs of estimated tickets.
 	meanCost int64
 	// deliveredBytes, and the sum of each delivery's bytes times its duration, decay with the time constant
@@ -97,6 +102,9 @@ func (a *admission) getQueueLength() (length int) {
 func (a *admission) isOverloaded(now time.Time) bool {
 	return now.Sub(a.refusalTime) < overloadDuration
 }
+
+// areLinksFull is how a gateway with few fetches of its own tells the queue of the others from latency.
+func (a *admission) areLinksFull() bool { return a.nodeQueueDelay > targetDelay/2 }
 
 func (a *admission) enqueueTicket(t *ticket, now time.Time) {
 	t.enqueueTime = now
@@ -152,8 +160,8 @@ func (a *admission) admitNext(now time.Time) *ticket {
 
 func (a *admission) hasWindowRoom(now time.Time) bool {
 	a.decayDeliveredBytes(now)
-	return a.window.Len() < minFetchCount || float64(a.windowBytes) < a.deliveredBytes ||
-		now.Sub(a.admissionTime) >= probeInterval
+	return a.window.Len() == 0 || a.window.Len() < minFetchCount && !a.areLinksFull() ||
+		float64(a.windowBytes) < a.deliveredBytes || now.Sub(a.admissionTime) >= probeInterval
 }
 
 // refuseNext returns a ticket whose fetch must now be refused, or nil.
@@ -220,10 +228,12 @@ func (a *admission) updateBaseDelay(t *ticket, now time.Time) {
 	}
 	switch duration := now.Sub(t.admissionTime); {
 	case duration >= firstByteTimeout: // A pause or a fault delayed it.
-	case t.isAlone:
-		a.baseDelay = min(max(a.baseDelay, duration), mean)
 	case mean < a.baseDelay:
 		a.baseDelay = mean
+	case a.isOverloaded(now) && a.nodeQueueDelay > targetDelay:
+		moveBaseDelay(0, baseDelayCorrectionTime)
+	case t.isAlone && !a.areLinksFull():
+		moveBaseDelay(min(max(a.baseDelay, duration), mean), baseDelayCorrectionTime)
 	case a.isOverloaded(now) && a.deliveredByteSeconds > a.deliveredBytes*(a.baseDelay+targetDelay/2).Seconds():
 		moveBaseDelay(0, baseDelayFallTime)
 	case !a.isOverloaded(now) && a.getQueueLength() == 0:

@@ -113,6 +113,25 @@ func TestPauseLeavesNoLongQueueInOverload(t *testing.T) {
 	})
 }
 
+func TestQueueOfOtherGatewaysDoesNotOpenTheWindow(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		const otherQueueDelay = 400 * time.Millisecond
+		h.bytesPerSecond = loadCapacity * loadBlobSize
+		var waitGroup sync.WaitGroup
+		defer waitGroup.Wait()
+		waitGroup.Go(func() {
+			for range 6000 {
+				h.editState(func() { h.linkIdleTime = time.Now().Add(otherQueueDelay) })
+				time.Sleep(time.Millisecond)
+			}
+		})
+		clients := h.runLoad(0.2, 5*time.Second)
+		require.Less(t, h.gateway.fetcher.admission.baseDelay, 50*time.Millisecond)
+		secondHalf := clients[len(clients)/2:]
+		require.Less(t, countComplete(secondHalf), 25, "four fetches at a time would complete 25 reads in 2.5 s")
+	})
+}
+
 func TestCacheHitsAreServedDuringOverload(t *testing.T) {
 	runInBubble(t, Config{CacheBytes: 8 << 20}, func(t *testing.T, h *harness) {
 		h.bytesPerSecond = loadCapacity * loadBlobSize

@@ -105,7 +105,7 @@ func (s *fetcher) dispatchFetches(now time.Time) {
 	for t := s.admission.refuseNext(now); t != nil; t = s.admission.refuseNext(now) {
 		s.completeFetch(t.fetch, errOverloaded, now)
 	}
-	s.shedder.updateQueueRoom(&s.admission, now)
+	s.shedder.updateLimits(&s.admission, now)
 	if s.dispatchTimer == nil && (s.admission.getQueueLength() > 0 || s.admission.isOverloaded(now)) {
 		s.dispatchTimer = time.AfterFunc(dispatchInterval, func() {
 			s.mutex.Lock()
@@ -170,6 +170,7 @@ func (s *fetcher) finishFetch(f *fetch, err error) {
 		deliveredBytes = minFetchCost
 		s.cache.removeRecord(f.request.ID)
 	}
+	s.admission.nodeQueueDelay = s.downloader.GetQueueDelay()
 	s.admission.finishTicket(&f.ticket, deliveredBytes, now)
 	origin := stripeOrigin{isShared: f.isShared, isCopy: f.isFilled, isStream: f.ticket.isStream, blobSize: f.record.Size}
 	for offset, received := range f.received {

@@ -77,7 +77,7 @@ func newFetcher(config Config, metrics *metrics) *fetcher {
 	s.cache = newCache(config.CacheBytes, &s.shedder.knownBlobs)
 	s.memory.limit = config.MemoryBytes
 	s.admission.memory, s.admission.meanCost = &s.memory, maxFetchSize/4
-	s.shedder.updateQueueRoom(&s.admission, s.creationTime)
+	s.shedder.updateLimits(&s.admission, s.creationTime)
 	return s
 }
 

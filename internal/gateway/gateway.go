@@ -39,6 +39,7 @@ const (
 type Downloader interface {
 	Fetch(ctx context.Context, request download.Request, sink download.Sink) error
 	Stat(ctx context.Context, id blob.ID) (blob.Record, error)
+	GetQueueDelay() time.Duration
 }
 
 // Uploader is the write path, implemented by *upload.Uploader.

@@ -115,6 +115,11 @@ func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink 
 	return nil
 }
 
+func (c *fakeCluster) GetQueueDelay() (delay time.Duration) {
+	c.editState(func() { delay = max(time.Until(c.linkIdleTime), 0) })
+	return delay
+}
+
 type recordSink struct{ record blob.Record }
 
 func (s *recordSink) OnRecord(record blob.Record)            { s.record = record }

@@ -39,6 +39,7 @@ type blobReader struct {
 	// recordHandles holds the fetch that supplies the record, until openBlob returns.
 	recordHandles  []stripeHandle
 	validationTime time.Time
+	initialTimeout time.Duration // replaces firstByteTimeout until there is progress
 	isStreamed     bool
 	isMiss         bool
 	isOpen         bool // openBlob has succeeded, so the response has begun
@@ -54,7 +55,8 @@ type blobReader struct {
 func (g *Gateway) newBlobReader(ctx context.Context, w *responseWriter, id blob.ID, params blob.Params, startTime time.Time) *blobReader {
 	return &blobReader{
 		gateway: g, fetcher: g.fetcher, ctx: ctx, w: w, arrivalSequence: g.fetcher.sequence.Load(),
-		demand: demand{id: id, params: params, startTime: startTime, class: rpc.ClassRead, priority: priorityNew},
+		initialTimeout: time.Duration(g.fetcher.shedder.initialTimeout.Load()),
+		demand:         demand{id: id, params: params, startTime: startTime, class: rpc.ClassRead, priority: priorityNew},
 	}
 }
 
@@ -248,8 +250,12 @@ func (r *blobReader) waitFor(f *fetch, event <-chan struct{}) error {
 				}
 			}
 		}
-		remaining := timeout - time.Since(progressTime)
-		if remaining <= 0 && progressTime.After(r.demand.startTime) {
+		hasProgress := r.isOpen || progressTime.After(r.demand.startTime)
+		remaining := r.initialTimeout - time.Since(progressTime)
+		if hasProgress {
+			remaining = timeout - time.Since(progressTime)
+		}
+		if remaining <= 0 && hasProgress {
 			return errNoProgress
 		} else if remaining <= 0 {
 			return r.fetcher.describeTimeout(f)

@@ -12,6 +12,8 @@ import (
 const (
 	// overloadQueueLength keeps the window full in overload. Further tickets would only time out.
 	overloadQueueLength = 64
+	// overloadTimeoutFactor times the target delay, plus the base delay, is the initial timeout in overload.
+	overloadTimeoutFactor = 3
 	// filterBucketCount gives a fifth of false positives with 64 GiB of blobs of 1 MiB in the cache.
 	filterBucketCount = 1 << 18
 )
@@ -34,14 +36,19 @@ type shedder struct {
 	knownBlobs blobFilter
 	// queueRoom is how many more reads of other blobs may enter the admission queue.
 	queueRoom atomic.Int64
+	// initialTimeout is how long a read that arrives now may wait for its first stripe.
+	initialTimeout atomic.Int64
 }
 
-func (s *shedder) updateQueueRoom(a *admission, now time.Time) {
-	room := int64(math.MaxInt64)
+func (s *shedder) updateLimits(a *admission, now time.Time) {
+	room, timeout := int64(math.MaxInt64), firstByteTimeout
 	if a.isOverloaded(now) {
 		room = int64(overloadQueueLength - a.getQueueLength())
+		// A retry storm adds delays before and after the handler, which count towards the promised second.
+		timeout = min(timeout, a.baseDelay+overloadTimeoutFactor*targetDelay)
 	}
 	s.queueRoom.Store(room)
+	s.initialTimeout.Store(int64(timeout))
 }
 
 // shouldRefuse is never true for a cache hit or for a read that can join a fetch.

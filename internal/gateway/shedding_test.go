@@ -70,3 +70,19 @@ func TestFetchesInOverloadAreMarkedForTheDownloader(t *testing.T) {
 		require.Greater(t, int(markedCount.Load()), loadCapacity/2)
 	})
 }
+
+func TestReadWithoutProgressIsRefusedSoonerInOverload(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.latency = time.Hour
+		stuck := h.addBlob(1000)
+		var waitGroup sync.WaitGroup
+		defer waitGroup.Wait()
+		waitGroup.Go(func() { h.sendGet(stuck.path) })
+		time.Sleep(time.Millisecond)
+		waitGroup.Go(func() { h.runLoad(1, time.Second) })
+		time.Sleep(700 * time.Millisecond)
+		startTime := time.Now()
+		requireError(t, h.sendGet(stuck.path), http.StatusServiceUnavailable, "unavailable")
+		require.Equal(t, overloadTimeoutFactor*targetDelay, time.Since(startTime))
+	})
+}
