@@ -157,6 +157,9 @@ func (p *player) selectNodes(ctx context.Context, event scenario.Event, at time.
 		}
 	}
 	p.mutex.Unlock()
+	if len(candidates) == 0 {
+		return nil, fmt.Errorf("no node is eligible for %s at %s, expected a larger cluster.nodes than %d", event.Action, at, p.scenario.Cluster.Nodes)
+	}
 	includedIndex := 0
 	switch event.Include {
 	case scenario.IncludeBusiest:
