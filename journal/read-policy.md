@@ -129,6 +129,42 @@ The last row changes nothing in milliseconds. Stripe sizes, with `steady --scale
 | 512 KiB | 17.3, 16.5, 17.5 | 86, 69, 71 | 1.18, 1.21, 1.19 |
 | 1 MiB | 22.7, 24.3, 24.1 | 97, 91, 105 | 1.29, 1.34, 1.31 |
 
+## Bursts that look like fast links
+
+In the peer comparison (16 nodes, 100 Mbit/s), p99 was 47 ms. One FIFO server with the rate of all links, given the same arrivals,
+needs 25 ms. A trace of every request of the 3 to 4 MB reads showed why: some nodes sent 470 KB of a read and others none.
+
+- The shaper passes 4 ms of data at once, so a node that had lately sent only short replies was estimated at up to 40 MB/s on a link of
+  12. The model has no token bucket, which is why the same bound had gained nothing there. A rate now counts as at most the link rate that
+  the node reports, or the median report if that is higher. So a recovered node is not held to its former rate.
+- The first round of requests was charged for three stripes, though it covers up to seven. The second round did not see the difference.
+
+`gimbal-lab peers --work steady --set corpus.size_mb=400`, 25 s, seeds 1 and 2. The variants of a group ran at the same time on one 8-core VM.
+*Excess* is the median time above that FIFO server's, for reads of 2.5 to 4.2 MB.
+
+| Group | Variant | p50, ms | p99, ms | Excess, ms |
+|---|---|---|---|---|
+| 1 | Corrected charge | 9.8, 9.9 | 43, 54 | 18, 21 |
+| | Bounded rate | 7.5, 7.7 | 37, 52 | 10, 11 |
+| | Both | 7.6, 7.5 | 37, 51 | 10, 10 |
+| 2 | Neither | 9.6, 9.3 | 47, 54 | 19, 21 |
+| | **Both** | 7.1, 6.9 | 44, 47 | 9, 10 |
+| | Both, with sets of two stripes instead of four | 6.9, 6.3 | 52, 45 | 9, 9 |
+
+The corrected charge adds nothing measurable to the bound at these rates. It stays because the estimate is otherwise wrong, by more on faster links. Smaller sets took a fifth more CPU time in
+seed 1. The complete comparison with seed 1 went from 47 to 37 ms, and from 52 to 40 ms with a slow and a rebuilding node.
+
+Before and after, with `--scale 0.25 --duration 24s`, alternately. The runs of `launch` and `churn`, and the last of `slow`, also [change BBR to Reno](read-cpu.md#pacing-timers).
+
+| Scenario | Control cold p99, ms | With faults, ms |
+|---|---|---|
+| `slow` | 69, 61, 67 to 63, 61, 64 | 74, 68, 76 to 81, 67, 76 |
+| `launch` | 51, 56, 50 to 48, 43, 45 | 68, 60, 85 to 61, 58, 64 |
+| `churn` | 68, 61, 78 to 65, 61, 80 | 85, 79, 112 to 87, 75, 110 |
+
+A node needs 3 to 5 s of light load to lower its inferred rate after its link has been capped, and attracts too many requests until then. Lowering
+it from the intervals with an unbroken backlog alone was about 2 s faster, but left estimates of 7 to 12 MB/s, and p99 was 44 and 78 ms against 43 and 56. That was not committed.
+
 ## The first two seconds of a launch
 
 This section's conclusion was wrong; [launch.md](launch.md) has what worked.
