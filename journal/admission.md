@@ -140,6 +140,51 @@ first guess was a lack of cores, but 32 did no better than 21. Timing inside the
 The rest was the same convoy inside the generator's one `http.Transport`. Early refusals cannot join a fetch, so goodput fell from 118 to
 106% in the second row; it was 120% in the third. Sharding the mutex by blob was not built: the cache and the window are shared.
 
-Three fresh seeds of 45 s on 32 cores then gave 976, **1,453** and 824 ms, with no unanswered attempt. So the limit still fails on one seed
-of three. The late refusals began 1 to 3 s after the freeze, at 55,000 to 60,000 attempts a second. Whether they waited in the
-generator, for `accept` or in the handler was not separated.
+Three fresh seeds of 45 s on 32 cores then gave 976, **1,453** and 824 ms, with no unanswered attempt. The late refusals began 1 to 3 s
+after the freeze, at 55,000 to 60,000 attempts a second.
+
+## Where late refusals wait
+
+A build that returned the handler's start and end in a header split each refusal into four parts. The late ones were admitted reads that
+waited out the 800 ms, plus up to 400 ms before or after the handler, while the storm filled the cores. Each step below includes the
+ones above it. `overload --duration 24s` on 32 cores, which also ran test suites at idle priority:
+
+| Step | Slowest refusal by seed, ms | What the trace showed |
+|---|---|---|
+| The counting mutex | 1: 816 (30 s), 3: 543, 4: 808 | It passes here, but also refuses cache hits. |
+| One acquisition per refusal instead of five, and no counting | 1: **1,558** | Wrong guess. 4,400 s of mutex wait in 3 s: a holder that assists the collector stops everyone, admitted fetches included. |
+| Refusal without the mutex, by a filter of known blobs | 1: 929 | 130 s of mutex wait. Deferred fetches took 500 ms and then queued again. |
+| No deferral in overload | 1: 565, 2: 808, 3: **1,057**, 4: 938 | A pause of the gateway raised the base delay to 300 ms at once, and fetches took 550 ms. |
+| 32 KiB of garbage per goroutine (`3ea6032`, removed) | 2: 582, 3: 832 | Pauses of 400 ms remained, also in the generator, for up to 250 MiB more. |
+| A gradual base delay, and 600 ms for the first stripe in overload | 3: 938, 4: 543, 5: 527 | The 938 ms was a refusal of 221 ms, which the generator read 566 ms later. |
+
+These few runs do not separate the first row from the last by the maximum alone. The choice rests on the traces, and on cache hits never
+being refused. Goodput is 114 to 119% instead of 122 to 124%, since fewer waiting reads find each other.
+
+Holding refusals longer in a storm was not built. Each read makes its 27 attempts whatever the delay, so that would move the load
+without lowering it, and keep more connections open.
+
+## Many gateways
+
+With 20 gateways on 25 nodes, each has fewer than four fetches. It took the others' queue for its base delay, and the minimum of
+four fetches was by itself 700 ms of all links. The nodes' queue reports now decide: above 100 ms the minimum is one fetch and lone
+fetches no longer raise the base, and above 200 ms it falls. Subtracting the reported queue from the mean duration was tried first.
+It failed because a fetch waits for its slowest node, about twice the median's queue.
+
+`overload --scale 0.25` with one key changed, once each on an 8-core VM; seed 11 and 45 s, but seed 12 and 30 s in the last column:
+
+| Change | Before: slowest refusal, ms; goodput | Subtracting | Chosen |
+|---|---|---|---|
+| 1 gateway | 808; 148% | | |
+| 8 gateways | 832; 96% | 808; 102% | 808; 100% |
+| 20 gateways | **1,006**; 82% | **1,191**; 61% | 816; 88% |
+| 10 Mbit/s | 808; 100% | | 808; 100% |
+| Median 3 MB | 824; 136% | | |
+| Batches of 8 | 808; 123% | | |
+| Through nginx without its cache | 901; 126% | 532; 122% | |
+| Blobs of 200 to 400 KB | **2,038**; 68%; void | | |
+
+The last row has four times the requests. Their retries fill the 8 cores, which the generator shares, and it was not fixed. Recovery was
+7 s in every seed-11 run with the standard links, sizes and arrivals, whatever the gateway count, which suggests a burst in that seed's background requests.
+
+`slow --scale 0.25 --duration 40s`, seed 11, had a worst ratio of 1.21 at 10 Mbit/s, 1.14 with 20 gateways and 1.95 at 70% load.
