@@ -34,6 +34,13 @@ func drawStartDelay(memberCount int, previousDuration time.Duration) time.Durati
 	return rand.N(1 + min(time.Duration(memberCount)*startDelayPerMember, maxStartDelay, previousDuration/4))
 }
 
+// updateUplinkPacing paces the uplink while most members are sources. Otherwise reads avoid the few that
+// are, which also shortens the handover. An epoch has no advice at first.
+func (r *Reconciler) updateUplinkPacing(_ context.Context, current *roles) time.Duration {
+	r.config.Client.Endpoint.SetPacing(current.view.Advice.Epoch == 0 || !current.hasIdlePeers())
+	return time.Hour
+}
+
 // pacer spreads the work of a new epoch over time.
 type pacer struct {
 	releases, records, reports *rate.Limiter

@@ -137,6 +137,7 @@ func (r *Reconciler) Run(ctx context.Context) {
 	r.waitGroup.Go(func() { r.runLoop(ctx, r.copySignal, r.dispatchCopies) })
 	r.waitGroup.Go(func() { r.runLoop(ctx, r.probeSignal, r.governCPU) })
 	r.waitGroup.Go(func() { r.runLoop(ctx, nil, r.releaseSlots) })
+	r.waitGroup.Go(func() { r.runLoop(ctx, nil, r.updateUplinkPacing) })
 	r.waitGroup.Wait()
 	r.queue.abortWriters()
 }

@@ -57,12 +57,16 @@ func (q *waitQueue) removeWaiter(c *connection) {
 	q.waiters = slices.DeleteFunc(q.waiters, func(w waiter) bool { return w.connection == c })
 }
 
+func (q *waitQueue) isBehindFloor(class Class, quantum int) bool {
+	return q.deficits[class] >= float64(quantum)
+}
+
 // getNext returns the eligible waiter to serve, or a zero one.
 func (q *waitQueue) getNext(quantum int, isEligible func(*connection) bool) (first waiter) {
 	for _, w := range q.waiters {
 		switch {
 		case !isEligible(w.connection):
-		case q.deficits[w.urgency.class] >= float64(quantum):
+		case q.isBehindFloor(w.urgency.class, quantum):
 			return w
 		case first.connection == nil:
 			first = w

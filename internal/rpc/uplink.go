@@ -12,6 +12,10 @@ const (
 	quantumTime = 2 * time.Millisecond
 	// minQuantum bounds the writes per byte on a slow link.
 	minQuantum = 8 << 10
+	// The CPU time of repair and handover is mostly per write and per grant, so those grow to bulkQuantum
+	// if the link carries that in maxBulkTime. With its frame headers it fits one TLS record.
+	bulkQuantum = 16_000
+	maxBulkTime = 8 * time.Millisecond
 	// minReadQuantum lets a whole sliver of a default stripe leave in one write.
 	minReadQuantum = 13 << 10
 	// unsaturatedQuantum applies to reads while the link is not the bottleneck.
@@ -30,6 +34,11 @@ func getQuantum(bytesPerSecond float64, duration time.Duration, minSize int) int
 	return int(max(bytesPerSecond*duration.Seconds(), min(float64(minSize), bytesPerSecond*maxQuantumTime.Seconds()), 2*maxUnscheduledSize))
 }
 
+// getBulkQuantum is getQuantum for repair and handover.
+func getBulkQuantum(bytesPerSecond float64, duration time.Duration) int {
+	return max(getQuantum(bytesPerSecond, duration, minQuantum), int(min(bytesPerSecond*maxBulkTime.Seconds(), bulkQuantum)))
+}
+
 // uplinkState is the scheduler's state for one connection. The uplink's mutex guards it.
 type uplinkState struct {
 	backlog  socketBacklog
@@ -45,6 +54,7 @@ type uplink struct {
 
 	mutex        sync.Mutex
 	meter        backlogMeter
+	pacer        burstPacer
 	queue        waitQueue
 	timer        *time.Timer
 	reservedSize int // granted and not yet written
@@ -62,7 +72,12 @@ type grant struct {
 func (u *uplink) getLimits(class Class, now time.Time) (quantum, threshold int) {
 	if class > ClassRead {
 		quantum = getQuantum(u.meter.rate, quantumTime, minQuantum)
-		return quantum, quantum / 4
+		threshold = quantum / 4
+		// Without pacing, reads would wait for the larger write too.
+		if class >= ClassRepair && u.pacer.isEnabled {
+			quantum = getBulkQuantum(u.meter.rate, quantumTime)
+		}
+		return quantum, threshold
 	}
 	quantum = getQuantum(u.meter.rate, quantumTime, minReadQuantum)
 	if !u.meter.isSaturated(now) {
@@ -84,7 +99,12 @@ func (u *uplink) getNext(now time.Time) (next *connection, excessSize int) {
 	quantum, _ := u.getLimits(ClassHandover, now)
 	w := u.queue.getNext(quantum, func(*connection) bool { return true })
 	_, threshold := u.getLimits(w.urgency.class, now)
-	return w.connection, u.getBacklog(now) - threshold
+	excessSize = u.getBacklog(now) - threshold
+	// A class that is behind its floor is not paced: it would hold up the reads behind it.
+	if class := w.urgency.class; !u.queue.isBehindFloor(class, quantum) {
+		excessSize = max(excessSize, u.pacer.getExcessSize(&u.meter, class, now))
+	}
+	return w.connection, excessSize
 }
 
 func (u *uplink) measureBacklog(now time.Time) {
@@ -116,6 +136,7 @@ func (u *uplink) requestWrite(c *connection, head urgency, size int) grant {
 	quantum, _ := u.getLimits(head.class, now)
 	size = min(size, quantum, maxBatchSize)
 	u.queue.chargeBytes(head.class, size)
+	u.pacer.addWrite(&u.meter, head.class, size, now)
 	u.reservedSize, u.reservedAt = u.reservedSize+size, now
 	u.setTimer(now, reservationTime)
 	if !isBusy {
