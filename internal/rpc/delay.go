@@ -19,8 +19,6 @@ const (
 	minUtilization = 0.85
 	maxPause       = 50 * time.Millisecond
 	maxGrowth      = 0.25
-	// Until its first cut, a rate above doublingRate doubles instead.
-	doublingRate = 16e6
 	// A delay that outlasts maxRecentCuts cuts, down to foreignDelayRate, has another cause, such as
 	// path jitter, and is tolerated. Each interval without a cut multiplies their count by cutDecay.
 	maxRecentCuts        = 4
@@ -56,7 +54,6 @@ type rateController struct {
 	rate   float64
 	growth float64 // the next relative increase; it accelerates while no queue appears
 
-	wasCut       bool
 	recentCuts   float64
 	foreignDelay time.Duration
 
@@ -83,7 +80,7 @@ func (r *rateController) addSample(now, delay time.Duration, size int) (pause ti
 		return 0
 	}
 	// One write takes time to cross a slow link even without a queue.
-	writeTime := getTransferTime(getBulkQuantum(r.rate, 0), r.rate)
+	writeTime := getTransferTime(getQuantum(r.rate, 0, minQuantum), r.rate)
 	r.foreignDelay -= time.Duration(float64(r.foreignDelay) * min(elapsed.Seconds()/foreignDelayLifetime.Seconds(), 1))
 	arrivalRate := float64(r.receivedSize) / elapsed.Seconds()
 	if threshold := targetDelay + writeTime + r.foreignDelay; r.minDelay > threshold {
@@ -97,9 +94,6 @@ func (r *rateController) addSample(now, delay time.Duration, size int) (pause ti
 		if r.wasLimiting && arrivalRate > minUtilization*r.rate {
 			r.rate = min(r.rate*(1+r.growth), maxDownlinkRate)
 			r.growth = min(r.growth*growthAcceleration, maxGrowth)
-			if !r.wasCut && r.rate > doublingRate {
-				r.growth = 1
-			}
 		}
 	}
 	// Samples that are already in the queue say nothing about the new rate.
@@ -108,7 +102,6 @@ func (r *rateController) addSample(now, delay time.Duration, size int) (pause ti
 }
 
 func (r *rateController) lowerRate(arrivalRate float64, threshold time.Duration) {
-	r.wasCut = true
 	if r.recentCuts++; r.recentCuts > maxRecentCuts && r.rate < foreignDelayRate {
 		r.foreignDelay, r.recentCuts = 2*min(r.minDelay, time.Second), 0
 		return

@@ -57,7 +57,7 @@ type downlink struct {
 	callCount  int
 }
 
-func (d *downlink) getQuantum() int { return getBulkQuantum(d.controller.rate, creditTime) }
+func (d *downlink) getQuantum() int { return getQuantum(d.controller.rate, creditTime, minQuantum) }
 
 func (d *downlink) getRate() float64 {
 	d.mutex.Lock()
@@ -98,7 +98,7 @@ func (d *downlink) getUnusedCredit(now time.Duration) (fastSize, slowSize int64)
 func (d *downlink) getGrantSize(state *downlinkState) int {
 	quantum := int64(d.getQuantum())
 	if state.isSlow {
-		quantum = int64(getBulkQuantum(d.controller.rate, 0))
+		quantum = int64(getQuantum(d.controller.rate, 0, minQuantum))
 	}
 	size := min(state.demandOffset-state.grantedOffset, quantum)
 	if size < standingCredit/2 || state.getUnusedCredit()+size > d.getWindow(state, windowGrants*int(quantum)) {

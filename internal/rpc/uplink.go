@@ -12,7 +12,7 @@ const (
 	quantumTime = 2 * time.Millisecond
 	// minQuantum bounds the writes per byte on a slow link.
 	minQuantum = 8 << 10
-	// The CPU time of repair and handover is mostly per write and per grant, so those grow to bulkQuantum
+	// The CPU time of repair and handover is mostly per write, so a paced write grows to bulkQuantum
 	// if the link carries that in maxBulkTime. With its frame headers it fits one TLS record.
 	bulkQuantum = 16_000
 	maxBulkTime = 8 * time.Millisecond
@@ -32,11 +32,6 @@ const (
 // getQuantum returns the bytes that a link of bytesPerSecond carries in duration, or about minSize if that is more.
 func getQuantum(bytesPerSecond float64, duration time.Duration, minSize int) int {
 	return int(max(bytesPerSecond*duration.Seconds(), min(float64(minSize), bytesPerSecond*maxQuantumTime.Seconds()), 2*maxUnscheduledSize))
-}
-
-// getBulkQuantum is getQuantum for repair and handover.
-func getBulkQuantum(bytesPerSecond float64, duration time.Duration) int {
-	return max(getQuantum(bytesPerSecond, duration, minQuantum), int(min(bytesPerSecond*maxBulkTime.Seconds(), bulkQuantum)))
 }
 
 // uplinkState is the scheduler's state for one connection. The uplink's mutex guards it.
@@ -75,7 +70,7 @@ func (u *uplink) getLimits(class Class, now time.Time) (quantum, threshold int) 
 		threshold = quantum / 4
 		// Without pacing, reads would wait for the larger write too.
 		if class >= ClassRepair && u.pacer.isEnabled {
-			quantum = getBulkQuantum(u.meter.rate, quantumTime)
+			quantum = max(quantum, int(min(u.meter.rate*maxBulkTime.Seconds(), bulkQuantum)))
 		}
 		return quantum, threshold
 	}
