@@ -48,7 +48,7 @@ port among sockets in TIME_WAIT, and 35% in the collector's scan of blocked goro
 | `htb` on the host's interface, by source port | No namespaces | Shapes neither downlinks nor a node's outgoing connections |
 | **The same namespaces, behind address translation** | One shaper and the real binary everywhere | Changes the host's forwarding setting and nftables |
 
-The user-space link was not built, so there is no comparison with it. The shapers take [about 3%](scale.md) of the CPU.
+The user-space link was not built, so there is no comparison with it. At 1,000 nodes, the shapers' interrupts and the receive work in them take [a sixth](scale.md#profile) of the CPU.
 
 ## Results that merge
 

@@ -82,47 +82,88 @@ spread so thinly over connections that each sliver is its own packet and wake-up
 
 ## 1,000 nodes on one machine
 
-Start-up meets its target, and **the launch does not**. A first try on 18 cores of a busy VM was ready in 59 to 95 s and failed 90% of
-its reads. The runs below are `gimbal-lab bench launch-1000 --duration 30s` at `b770f63` on an idle 32-core AMD EPYC VM, with
-`background.load` and `crowd.load` scaled together. The 1,100 nodes were ready in 17 to 19 s, and once in 26 s.
+Start-up meets its target, and **the launch does not**: 3 to 4% of its reads fail because the cores are full. All runs are
+`gimbal-lab bench launch-1000` on a 32-core AMD EPYC VM. Half load halves `background.load` and `crowd.load`.
 
-| Load | Seeds | Control p99, ms | Background ratio | In the first 20 s | Failed reads, % | Cores: control, test |
-|---|---|---|---|---|---|---|
-| Full | 101, 102, 103 | 317, 299, 311 | infinite | infinite | 1.2, 1.1, 0.9 | 15, 28 |
-| Half | 101, 102, 103 | 314, 323, 320 | 10.5, infinite, 7.1 | 12.3, infinite, 7.5 | 0.20, 0.65, 0.07 | 8, 24 |
-| Quarter | 101, 102 | 320, 317 | 1.66, 3.91 | 1.75, 4.77 | 0, 0.012 | 5, 21 |
+| Commit, seed, length | Load | Ready, s | Control p99, ms | Background ratio | Failed reads, % | Slowest refusal, s | Cores: control, test |
+|---|---|---|---|---|---|---|---|
+| `6641069`, 101, 45 s | Full | 23 | 169 | infinite | 4.1 | 1.4 | 13, 28 |
+| `b12d40a`, 102, 45 s | Full | 25 | 153 | infinite | 3.1 | 2.0 | 16, 29 |
+| `b12d40a`, 103, 30 s | Half | 33 | 189 | 4.2 | 0 | 1.0 | 10, 24 |
+| `b770f63`, 101 to 103, 30 s | Full | 17 to 26 | 317, 299, 311 | infinite | 1.2, 1.1, 0.9 | 1.0 to 1.8 | 15, 28 |
+| `b770f63`, 101 to 103, 30 s | Half | | 314, 323, 320 | 10.5, infinite, 7.1 | 0.20, 0.65, 0.07 | | 8, 24 |
+| `b770f63`, 101 and 102, 30 s | Quarter | | 320, 317 | 1.66, 3.91 | 0, 0.012 | | 5, 21 |
 
-The earlier `3c254a8` had ratios of infinite, 3.7 and 2.0 at these loads with seed 11. So a quarter of the load passes the limit of 3
-in two runs of three, and no load that was tried passes in all. No answer was wrong. In the runs that refused reads, the slowest refusal
-took 1.0 to 1.8 s, which breaks the limit of 1 s. At full load, the control run already fails some uploads.
+No answer was wrong, and no handover ended within its run. Builds ran at idle priority during seed 101's first row. **At full load the
+newer commits fail more reads than `b770f63` did**, and the cause is not established. The two were not run alternately, the runs differ in
+length, and the newer ones have the [router hop](#the-gateways-false-uplink), so their uploads and fills now do their work.
+`bf445dc`, which has none of the changes below, failed 3.6% in a shorter run on the same day.
 
-**The rotation is the cost.** The nodes use 12 to 14 more cores in the test run at every load, while handover moves only 90 to
-240 Mbit/s. A hundred receivers on 5 Mbit/s links get their data in writes of 8 KB, or in far smaller symbols, and each
-message wakes a process with cold caches. A profile of a quarter of the cluster on 8 cores, at quarter load, has no large item:
+### Profile
 
-| Part | % of busy samples |
-|---|---|
-| Transport: frames, records and socket calls | 16 |
-| Go scheduler and monitor thread | 16 |
-| Kernel receive path and interrupts | 17 |
-| Request handlers, two thirds of it symbols for repair | 7 |
-| Index sync | 5 |
-| TLS handshakes | 5 |
-| Copy and repair | 5 |
-| The lab, and the metrics that it collects | 8 |
-| Heartbeats | 3 |
-| Shapers | 2 |
-| Gateways, collector and the rest | 16 |
+Cores by part in the run of seed 102, from `perf record -a -g` at 199 Hz. The profile starts about 3 s before the launch.
 
-Handshakes were 17% of a full-load profile before two nodes shared [one connection](handover.md) for all their traffic.
-Nothing in the profile grows with the square of the cluster: idle polls total 10 Mbit/s, and the controller takes 0.4 cores.
+| Part | 0 to 8 s | 8 to 16 s | 16 to 24 s | 24 to 32 s |
+|---|---|---|---|---|
+| Interrupts: shaper timers, forwarding and TCP receive | 5.1 | 6.0 | 5.7 | 5.9 |
+| Gateways | 5.1 | 5.3 | 4.6 | 4.8 |
+| Nodes: frames, TLS records and socket calls | 4.6 | 5.7 | 6.1 | 6.7 |
+| Nodes: Go scheduler, monitor thread and collector | 3.6 | 4.1 | 4.4 | 4.4 |
+| Nodes: page faults | 1.5 | 1.3 | 1.4 | 0.9 |
+| Nodes: TLS handshakes | 1.2 | 1.6 | 1.5 | 0.6 |
+| Nodes: index sync and scans | 1.9 | 0.9 | 1.0 | 1.2 |
+| Nodes: read handlers | 0.8 | 0.9 | 0.7 | 0.9 |
+| Nodes: symbols | 0 | 0.5 | 1.4 | 0.9 |
+| Nodes: copies and their governor | 0.2 | 0.8 | 0.8 | 0.6 |
+| Nodes: heartbeats and the new committee | 0.9 | 0.1 | 0.1 | 0.2 |
+| Load generator with its retries, and metrics | 1.6 | 2.0 | 2.0 | 2.0 |
+| Controller | 0.4 | 0.2 | 0.2 | 0.3 |
+| Idle | 3.9 | 1.0 | 0.9 | 1.1 |
 
-**Headroom.** Reads alone fit twice into the machine. The launch would need a handover with several times fewer messages, or one that
-yields more of the CPU; larger writes on slow links and no symbol offload under CPU pressure are untried. More cores are untried too.
+The first four rows, two thirds of the machine, are the cost of moving small messages. At 5 Mbit/s a link releases a packet every 2.4 ms, each
+from its own timer interrupt, and nearly every message wakes a process with cold caches. An earlier profile counted only the shaper's own
+functions, about 3%, and so understated what a slow link causes. A user-space link would add wake-ups of its own, and was [not built](lab.md).
 
-**The shapers are not the limit.** Stacks in `tbf` and the transmit interrupt were 1.5 to 3.3% of all samples in five profiles of 160
-or 250 nodes, at most 3.5% of the busy ones. That leaves out the per-packet receive work which a slow link causes, but a user-space
-link would add wake-ups of its own. It was [not built](lab.md).
+### Headroom
+
+- **The crowd alone breaks the limit.** Without the rotation, no read failed, but the p99 of the first 20 s was 1,100 ms, 3.6 times that
+  build's control. The cores were full at 3.7 Gbit/s, three quarters of the links' capacity, so the crowd's first fetches queued for 3 s.
+- **The rotation takes 7 to 13 more cores**, for 200 to 300 Mbit/s, and only 6 to 9 were idle in that run. Its start costs about 30 core-seconds
+  of handshakes and 10 for the committee, half of those in page faults.
+- **Symbols are the largest part that could go.** From about 15 s, receivers replace stalled or failed copies by symbol repair, at 43 or more calls
+  a batch. At half load its handlers then take 1.5 cores and those of copies 0.15, before the transport. Keeping a slow source while the CPU is the limit is untried.
+- Passing would take about 40 cores by that arithmetic, and more for the first seconds. No larger machine was tried.
+
+### What was tried
+
+Seed 1, 20 or 24 s, no control run, one run each. Idle-priority builds and tests shared the machine, and that matters: with
+a test suite on 8 cores, the build of the fourth row failed 20%. Only the first row against the fourth and fifth is beyond that noise.
+
+| Build | Failed background reads, % | Handshakes in 20 s, core-seconds |
+|---|---|---|
+| `bf445dc` | 9.9 | 50, in another run |
+| The same with gateways and controller at niceness -10 | 7.4 | 42 |
+| Connected peers first, later forwarding of committees, and a pause from a wait of 1 ms | 7.6 | 31 |
+| **The same with a pause eight times as steep, from 0.4 ms** (kept) | 0.01; 3.7 when repeated | 30 |
+| and gateways with 6 threads at niceness -8 | 0.4 | 28 |
+| Kept build, and a stall timeout of 8 s while the governor limits | 2.7 | 30 |
+| and the router hop | 4.0 | 30 |
+| Kept build, the router hop and Reno on short paths | 0.4 | 29 |
+
+- **Connected peers first.** Each member's next round dialed the new owners, although the other 58 shards make a quorum.
+- **Later forwarding.** The controller needs more than 100 ms to reach 1,100 nodes, so peers forwarded a committee that was on its way,
+  on a second connection. Parsing committees fell from 9 core-seconds to 5, and control traffic between nodes from 12 Mbit/s to 2.
+- **The pause.** A new owner dials about 100 peers, 8 at a time. It now waits between batches in proportion to its threads' wait for a
+  core, up to 4 s. That spreads the handshakes over about 14 s instead of 7. A node with free cores does not pause.
+- **Wrong guesses.** That the gateways lose the cores to 1,100 nodes: priority shortened the recovery, but the failures stayed. And that a
+  scheduler slice of 100 µs would cut the generator's lag: it was 3 ms in one run, and 49 and 56 ms in the next two.
+
+### The gateways' false uplink
+
+Even control runs failed a fifth of their uploads, and the rest took 7 s. Gateways run in the router's namespace, where the kernel charges a
+packet in a node's downlink queue to the socket that sent it. An uncapped gateway therefore inferred an uplink of 1 to 7 MB/s, and paced
+uploads and fills to it. With one more forwarding step (`cluster.router_hop`), no upload failed, their median in a control run was 0.12 s,
+and 11% of the fills failed instead of 70%. Only `launch-1000` sets it. Gateways of the standard cluster infer about 120 MB/s; the hop was not tried there.
 
 ## A smaller fleet on later code
 
@@ -145,6 +186,15 @@ its own generator then retries them 27 times on the same cores. Nine VMs did so 
 generator lagged by 1 s. Their refusals took up to 3.5 s, which fits the [lock convoy](admission.md#a-convoy-after-the-freeze) that was
 fixed afterwards. Destroying the machine failed no read at the other 119 gateways.
 
-Two things are unexplained. The call that starts the rotation returned after 12 s instead of 2 to 4, and the slow links were in place
-at 15 s, so the first 20 s were partly without them. And the handover had not finished at 40 s, against 3 s at line rate; the destroyed
-machine and the CPU governor are both candidates. Nodes took 129 cores in the control run, half of the earlier 262.
+Nodes took 129 cores in the control run, half of the earlier 262.
+
+**The call that starts the rotation took 12 s** instead of 2 to 4, so the slow links were in place only at 15 s. Planning takes 75 ms and was
+not the cause. To choose a slow source, each of the 254 labs asked for the status every second until the epoch began. A status took 16 ms,
+three quarters of it for the committee's tolerance, so they asked for four cores of a VM that also ran a gateway. The tolerance is now computed once,
+a status takes 5.7 ms, and machines without nodes do not ask. In `BenchmarkLargeCluster/start` on two cores, run alternately, a rotation starts in
+0.18, 0.23 and 0.18 s instead of 1.09, 0.90 and 1.75 s. That benchmark has no etcd and no gateway, and does not reach 12 s.
+
+**The handover had not finished at 40 s**, against 3 s at line rate, because of the CPU governor. Receivers got 18 Mbit/s each for 2 s, were
+cut to 5, and reached only 11 to 15 in the next 25 s. Their threads waited for a core because of the other nodes on the VM, which no cut could
+change. The governor now [ignores that wait](handover.md) while most cores are idle. The destroyed VM also held a receiver, so from 25 s on the
+handover could not have ended.
