@@ -89,12 +89,12 @@ Start-up meets its target, and **the launch does not**: 3 to 4% of its reads fai
 |---|---|---|---|---|---|---|---|
 | `6641069`, 101, 45 s | Full | 23 | 169 | infinite | 4.1 | 1.4 | 13, 28 |
 | `b12d40a`, 102, 45 s | Full | 25 | 153 | infinite | 3.1 | 2.0 | 16, 29 |
-| `b12d40a`, 103, 30 s | Half | 33 | 189 | 4.2 | 0 | 1.0 | 10, 24 |
+| `b12d40a`, 103, 30 s | Half | 33 | 189 | 4.2 | 0 | 1.0 | 10, 25 |
 | `b770f63`, 101 to 103, 30 s | Full | 17 to 26 | 317, 299, 311 | infinite | 1.2, 1.1, 0.9 | 1.0 to 1.8 | 15, 28 |
 | `b770f63`, 101 to 103, 30 s | Half | | 314, 323, 320 | 10.5, infinite, 7.1 | 0.20, 0.65, 0.07 | | 8, 24 |
 | `b770f63`, 101 and 102, 30 s | Quarter | | 320, 317 | 1.66, 3.91 | 0, 0.012 | | 5, 21 |
 
-No answer was wrong, and no handover ended within its run. Builds ran at idle priority during seed 101's first row. **At full load the
+No answer was wrong, and no handover ended within its run. Builds ran at idle priority during the first row's run. **At full load the
 newer commits fail more reads than `b770f63` did**, and the cause is not established. The two were not run alternately, the runs differ in
 length, and the newer ones have the [router hop](#the-gateways-false-uplink), so their uploads and fills now do their work.
 `bf445dc`, which has none of the changes below, failed 3.6% in a shorter run on the same day.
@@ -128,16 +128,16 @@ functions, about 3%, and so understated what a slow link causes. A user-space li
 
 - **The crowd alone breaks the limit.** Without the rotation, no read failed, but the p99 of the first 20 s was 1,100 ms, 3.6 times that
   build's control. The cores were full at 3.7 Gbit/s, three quarters of the links' capacity, so the crowd's first fetches queued for 3 s.
-- **The rotation takes 7 to 13 more cores**, for 200 to 300 Mbit/s, and only 6 to 9 were idle in that run. Its start costs about 30 core-seconds
+- **The rotation takes 7 or more further cores**, for 200 to 300 Mbit/s, and only 6 to 9 were idle in that run. Its start costs about 30 core-seconds
   of handshakes and 10 for the committee, half of those in page faults.
-- **Symbols are the largest part that could go.** From about 15 s, receivers replace stalled or failed copies by symbol repair, at 43 or more calls
+- **Symbols are the largest part that could go.** From about 15 s, receivers replace slow or failed copies by symbol repair, at 43 or more calls
   a batch. At half load its handlers then take 1.5 cores and those of copies 0.15, before the transport. Keeping a slow source while the CPU is the limit is untried.
 - Passing would take about 40 cores by that arithmetic, and more for the first seconds. No larger machine was tried.
 
 ### What was tried
 
 Seed 1, 20 or 24 s, no control run, one run each. Idle-priority builds and tests shared the machine, and that matters: with
-a test suite on 8 cores, the build of the fourth row failed 20%. Only the first row against the fourth and fifth is beyond that noise.
+a test suite on 8 cores, the build of the fourth row failed 20%. The failures therefore show only a tendency; the CPU times are firmer.
 
 | Build | Failed background reads, % | Handshakes in 20 s, core-seconds |
 |---|---|---|
@@ -146,7 +146,7 @@ a test suite on 8 cores, the build of the fourth row failed 20%. Only the first 
 | Connected peers first, later forwarding of committees, and a pause from a wait of 1 ms | 7.6 | 31 |
 | **The same with a pause eight times as steep, from 0.4 ms** (kept) | 0.01; 3.7 when repeated | 30 |
 | and gateways with 6 threads at niceness -8 | 0.4 | 28 |
-| Kept build, and a stall timeout of 8 s while the governor limits | 2.7 | 30 |
+| Kept build, and a stall timeout of 8 s while the governor limits | 2.7 | 27 |
 | and the router hop | 4.0 | 30 |
 | Kept build, the router hop and Reno on short paths | 0.4 | 29 |
 
