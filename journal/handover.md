@@ -128,7 +128,7 @@ This build has no uplink scheduler, credits, disk priority or governor. All runs
 | `outage`, first 24 s | with | 73, 57, 49 | 123, 143, 86 | none |
 | | without | 117, 109, 106 | 333, 340, 257 | none |
 
-## Result and what remains
+## The first result
 
 | Quarter, new seeds | Result | Target |
 |---|---|---|
@@ -143,3 +143,109 @@ This build has no uplink scheduler, credits, disk priority or governor. All runs
   that evens out their rates. Without the governor and its ramp, one VM reached 80%.
 - **Handover costs about 55 CPU s/GB on these links**, mostly wake-ups and system calls for writes of 8 to 11 KB. At full speed the
   standard cluster would need about 20 cores.
+
+## False stalls and the shaper's burst
+
+On 32 cores the standard `churn` still had a ratio of 1.8 to 2.1, and used 46 to 65% of the idle capacity. These runs use that cluster for
+18 to 30 s, on a VM that runs nothing else. Variants were switched by temporary variables, and ran **once each** unless a cell has
+several values. The p99 of such a run varies by about 10%, and by more when the host withholds CPU time.
+
+**Healthy sources were judged stalled.** A source serves about 15 receivers, at 170 KB/s each, so one 290 KB group of a clip takes
+nearly the whole stall timeout of 2 s. Of an epoch's 1,900 MB, 300 to 720 came from symbols, where the slow sources hold 95. The median read
+rose from 22 to between 27 and 45 ms in those seconds. The timeout now follows the batch's size, which leaves 100 to 230 MB. **Wrong guess:** offload
+trials; they moved 9 MB.
+
+**Handover emptied every token bucket.** The kernel shows a backlog only once the shaper's burst of 4 ms is spent, so the scheduler always spent it, and
+reads lost it. A pacer now models a link without a burst, and sends repair and handover when that link is idle.
+
+| Seed 1; the control p99 is 31.5 ms | Read p99, ms | Idle capacity used | Node cores |
+|---|---|---|---|
+| Before (the host withheld 6% of the CPU time) | 64.5 | 59% | 13.0 |
+| No governor | 87.0 | 66% | 15.7 |
+| and only the pacer, at the inferred rate | 54.5 | 68% | 15.9 |
+| and only writes and grants of 16 KB | 59.0 | 71% | 14.3 |
+| and both | 49.8, 69.9 | 72%, 65% | 14.6, 15.2 |
+| Both, with the governor | 48.3 | 71% | 13.4 |
+| Writes of 24 KB and grants of 48 KB, start at half the link, half the start delay | 56.1 | 77% | 14.7 |
+| Stall timeout by size, pacer at 85%, grants of 32 KB, start at half the link, no governor | 40.0 | 74% | 12.5 |
+| Stall timeout by size, pacer at 95%, grants of 16 KB, start at half the link, 40% of the start delay | 43.3 | 79% | 12.9 |
+
+| Other seeds | Ratio | Worst epoch | Idle capacity used |
+|---|---|---|---|
+| Before (21e0ba2), seeds 2 to 4 | 2.90, 1.85, 1.99 | 3.50, 2.15, 2.24 | 57, 65, 68% |
+| Alternately with it: grants of 16 KB and a start delay of 3 ms per member | 1.49, 1.61, 1.61 | 1.63, 1.89, 1.99 | 71, 72, 73% |
+| Grants of 16 KB and the old delay (875beb9), seeds 5 to 7 | 1.71, 1.69, 1.55 | 2.22, 2.01, 1.75 | 63, 64, 67% |
+| **The old grants and delay (8e46afe)**, seed 4 | 1.83 | 2.79 | 71% |
+
+The last two rows have a faster read path, with a control p99 of 27 to 31 ms instead of 31 to 37. Their test p99 is 44 to 52 ms, against 61 to 94 before.
+The host withheld 1 to 6% of the CPU time in the runs with a worst epoch of 3.50, 1.63, 2.22, 2.01 and 2.79.
+
+What was not kept:
+
+- **Grants of 16 KB** (875beb9, removed in 8e46afe). The credit rate grows once per three writes, so a downlink whose rate had returned carried 2.1 MB/s
+  in the next seconds instead of over 4.5. They probably gain 0.1 to 0.2 of the ratio, and need a growth that follows time.
+- **A shorter start delay** gains about 3 points of idle capacity, but puts the epoch's work into a launch's first second. With it and unpaced writes
+  of 16 KB, a quarter-size `launch` had a p99 of 109, 117 and 81 ms against 90, 89 and 82.
+- **Unpaced writes of 16 KB** alone: 106, 115, 105 and 123 ms against 93, 89, 81 and 117. With large writes only under pacing it is 150, 115, 80 and 94
+  against 109, 107, 91 and 97. The standard `launch` did not change even with them: 37, 51 and 44 ms against 43, 51 and 41.
+- **Pacing at all times** changed nothing in `churn` (43.3 against 44.6 ms). It is on only while most members are sources, since reads can avoid a few.
+- Without offload trials, the tail is 0.4 to 0.9 s longer at the same p99. A pacer at 80% uses 58% of the idle capacity, and gains nothing (46.9 ms).
+
+A quarter-size `outage` was repaired in 54, 55 and 57 s against 54, 62 and 63 with the second row's build, at the same p99.
+
+The governor now ignores waits for a core while under 55% of the cores' time is used. In the [fleet](scale.md), neighbours' reads had held receivers at
+a tenth of their links on machines whose nodes used 27% of the cores. This rule was not measured by itself.
+
+## The roofline
+
+**Ratio.** A simulation with 5% slow links, a 2 ms queue, and neither CPU time nor a shaper's burst gives 1.23, so the target of 1.35 leaves about 3 ms
+for everything else. The measured 1.5 to 1.8 is 8 to 16 ms above that floor.
+
+| Cause | Evidence |
+|---|---|
+| Slow uplinks | The `slow` scenario has 1.1 to 1.2 without a handover. They were not removed from `churn`. |
+| Queues and spent tokens | The pacer alone took the p99 from 87 to 55 ms, and larger grants with fewer symbols to 40. A paced write still takes 2.7 ms of the burst. |
+| Reads sent to a node that lacks the pair | Not counted. Read bytes rise by under 1% over the control run. |
+| Shared cores | The cluster uses 19 to 20 of 32 cores instead of 10 to 11. Quiet seconds of a handover have a p97 of 28 to 35 ms; one or two seconds of a run have 45 to 80, and set the p99. One is an epoch's start. The others, 18 to 21 s into most runs, are unexplained. |
+
+Handover costs 47 CPU s/GB on these links (55 before), and about 8 when uncapped, so five sixths of it is per message. A quarter-size profile from before these changes has
+no large item. Its shares are of the Gimbal processes' samples, reads included:
+
+| Part | % |
+|---|---|
+| Receiving: socket, records and frames | 20 |
+| Sending | 16 |
+| Go scheduler | 14 |
+| Request handlers, a third of it symbols | 13 |
+| Verifying and storing copies, two thirds of it writes to new memory-backed pages | 11 |
+| Kernel packet processing, partly within the rows above | 19 |
+
+The best run, 1.27, shows the headroom: it needs large grants, and a run without slow seconds.
+
+**Idle capacity.** Reads leave about 250 MB/s, and an epoch moves 2,050 MB with headers, so 80% means a handover of 10.1 s. It takes 11 to 14.
+
+| Part of an epoch | Measured | Lost, s |
+|---|---|---|
+| Start delay, index sync and ramp | 125 to 145 MB in the first second | 0.5 to 0.8 |
+| Middle | 210 to 240 MB/s; the pacer gives up the rest | 0.7 |
+| Tail | The median receiver ends after 8.3 to 9.6 s, the last after 10.7 to 14 | 2 to 4 |
+| Last report | 0.2 to 0.3 s | 0.3 |
+
+The planner balances slots, not bytes, and a fifth of the bytes is in about ten clips. The mean node receives 19 MB and the largest 29 to 39, and sources draw
+from the same slots. If no work moved between nodes, that would limit the use to 49 to 66%. Reads that avoid busy sources and symbols for the last groups lift it to
+63 to 73%. Reaching 80% needs a planner that knows the slots' sizes, or reads that avoid the largest sources from the start; neither was built. The imbalance shrinks as a node holds more blobs.
+
+**Uncapped.** One of four nodes receives 4.7 GB in 3.10, 3.31 and 2.69 s (b12d40a, seeds 5 to 7, 32 cores, memory written and freed just before): 1.52, 1.42 and
+1.75 GB/s. The rate holds at 2.05 to 2.4 GB/s, and about 1.1 s is fixed: 0.5 s for the epoch, the index sync and the lab's polling, and the rest for the ramp. By that model the
+average passes 1.9 GB/s from about 10 GB up. The one larger run, 18.8 GB into memory that the VM had never written, took 23.8 s and does not confirm it. Doubling the credit rate until its first
+cut (875beb9) gave 2.89, 2.71 and 2.90 s, within the noise, and was removed.
+
+```yaml
+name: uncapped        # gimbal-lab --dir /dev/shm/lab bench uncapped.yaml --seed 5 --skip-control
+duration: 5s
+settle: 20s
+cluster: {nodes: 4, standby: 1, link_mbit: 0, gateways: 2}
+background: {load: 0, requests_per_second: 1, upload_share: 0}
+events: [{action: replace, at: 0s, share: 0.25}]
+checks: []
+```
