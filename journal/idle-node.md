@@ -65,7 +65,7 @@ since its last check, 4 to 8 s earlier, calls `debug.FreeOSMemory` if that frees
 | Resident, mean MiB | 63.4 | 56.1 |
 | Resident, largest MiB | 68.6 | 62.0 |
 
-Of that, 37 MiB are the program's file.
+Of that, 37 MiB are the program's file. Each figure is from one run. With 400 nodes on an 8-core VM (`bc58479`), a node took 0.36% of a core, 50 MiB on average and 57 at most.
 
 ## Wrong guesses
 

@@ -97,35 +97,83 @@ CPU per byte, on over off, each with a standard error of about 0.02.
 | At most 48 fetches at a time | 0.88, 0.93 | No. It keeps slivers in the processor's cache, but a fixed limit would cap throughput behind slow disks or links. |
 | A cache of verified record signatures, or of index entries | Not built | The benchmark's 1,500 blobs would always hit it; cold reads of 40 million would not. |
 
+The second round's builds had [their own TLS records](record-layer.md#decision). Without those, cold reads took 56 to 67% of SeaweedFS's CPU time.
+
+## Third round: the kernel's share
+
+Consecutive runs of one build on one VM took 4.7 and 6.5 s/GB, and two builds that ran at the same time also differed by 10% for no reason. So a
+patched generator kept two or three clusters running and loaded them in turn, 500 ms each, for 10 s. Each column position below is one such run.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Reno set after the handshake (not committed) | cold, s/GB | 5.59, 5.88 | 5.18, 5.41 |
+| **Reno set before the handshake** (`4df40b1`) | cold, s/GB | 4.57, 6.34, 5.18 | 3.84, 5.07, 4.53 |
+| | cached, s/GB; consecutive runs | 0.62, 0.61, 0.60 | 0.51, 0.48, 0.57 |
+| One size class per power of two for a write's buffers (`bc58479`) | cold, s/GB | 3.64, 3.27, 3.73, 3.85 | 3.49, 3.20, 3.80, 3.49 |
+| `TCP_CORK` around a buffered body | cached, reads/s | 5,012, 5,493, 5,134, 5,220 | 5,149, 5,646, 5,395, 5,528 |
+| | cached, s/GB | 0.457, 0.433, 0.463, 0.448 | 0.435, 0.414, 0.473, 0.483 |
+| Garbage limited to 16 times the scanned memory | cached, s/GB; consecutive runs | 0.51, 0.66, 0.64 | 0.62, 0.61, 0.60 |
+| | page faults and collections, share of one profile | 5.3% | 0.6% |
+
+- In the last two corked runs the nodes sent 6 and 11 times as much as in the uncorked ones, probably repairs, whose CPU time counts.
+- A gateway with 1.3 GB of cache allowed 500 MB of garbage, and spent the benchmark touching those pages for the first time. Only the profile resolves that gain.
+- Wrong guess: that a limit on concurrent fetches is worth a tenth. With 256, 64, 32 and 16 connections, all samples over those of AES-GCM
+  were 7.0, 7.4, 6.6 and 7.0. What the processor's cache saves, the extra wake-ups cost.
+
+### Pacing timers
+
+The VMs' default congestion control is BBR. Without the `fq` queueing discipline it sets a high-resolution timer for each 64 KiB packet. In a profile that
+appears only as `_raw_spin_unlock_irqrestore` below `tcp_write_xmit`, since the timer is programmed with interrupts off. The second round had compared cubic only on capped links, where a write is one packet.
+
+Changing an open socket to Reno gained half as much, and `tcp_pace_kick` stayed in the profile: the kernel keeps pacing it. So where BBR is the default, sockets
+start with Reno and change to BBR if the handshake took over 0.2 ms. Internet clients therefore keep BBR, and pay for it.
+Latency on capped links [did not suffer](read-policy.md#bursts-that-look-like-fast-links).
+
+The peers keep the host's default, and the same timers are a third of nginx's samples. **So the cached target is met only on a host with BBR.** With
+`net.ipv4.tcp_congestion_control=cubic`, at `bc58479`, seeds 1 and 2:
+
+| CPU s/GB | Gimbal | Peer | Ratio |
+|---|---|---|---|
+| Cold, against SeaweedFS | 3.97, 4.33 | 7.99, 7.49 | 50, 58% |
+| Cached, against nginx | 0.476, 0.457 | 0.261, 0.255 | 182, 179% |
+
 ## Where the time goes
 
-Every figure from here on is from builds with the own TLS records, which were [removed afterwards](record-layer.md#decision).
+`perf record -a -g` for 4 s of `gimbal-lab peers` at `bc58479`, on an 8-core VM. Shares are of all samples in Gimbal's processes. The headroom is an estimate.
 
-Shares of all samples in Gimbal's processes during cold reads at 2.7 s/GB (`71d1a8d`):
+Cold reads, at 4.6 s/GB on a busy host:
 
-| Work | Share | Avoidable? |
+| Work | Share, % | Headroom, points | What it would take |
+|---|---|---|---|
+| AES-GCM, both ends | 17.4 | 10 | VAES in Go's `crypto/tls`, or kernel TLS |
+| Framing, selection and bookkeeping, of which 6.1 on nodes | 15.4 | 4 | One reply part per run of slivers: 28 parts a read instead of 70 |
+| `sendto` and `recvfrom` between nodes and gateway, with the virtual links | 13.0 | 0 | |
+| Copies in user space, of which 4.0 on nodes | 9.3 | 4 | Encrypting within the write batch, and receiving into the stripe's buffer |
+| `preadv2` from memory, and checksums | 8.8 | 1 | A vector CRC |
+| Decoding, mostly waiting for memory | 8.2 | 3 | Decoding in place |
+| HTTP write to the client | 7.2 | 0 | |
+| Allocation, collection and scheduling | 7.2 | 2 | A dozen sites of at most 0.5 each |
+| BLAKE3 | 5.0 | 0 | |
+| The record's signature and the index lookups | 4.4 | 1 | Precomputed tables for the writer's key |
+| `net/http` and the handler | 4.0 | 0 | |
+
+So about 15% could go within this project, in steps of at most 4%, and 10% more with a faster cipher library. Gimbal's remaining work is mostly memory traffic and
+encryption, and the host's load changes it by a third between minutes. The ratio to SeaweedFS therefore lies on either side of the target.
+
+Cached reads, at 0.45 s/GB:
+
+| Work | Share, % | Headroom, points |
 |---|---|---|
-| `sendto` and `recvfrom` between nodes and gateway, with the virtual links | 21% | no |
-| HTTP write to the client | 11% | no |
-| `preadv2` from memory, and checksums | 9% | 1.5 points, with a vector CRC |
-| Decoding | 7% | about 3 points |
-| Copies in user space: into the write batch, and out of the record | 7% | about half |
-| AES-GCM, both ends | 6% | 1.5 points |
-| BLAKE3 | 6% | no |
-| The record's signature and the index lookups | 4% | no |
-| Framing, selection, HTTP headers, scheduler, collector | 29% | perhaps a third |
+| `write`: TCP, and delivery to the local client | 31.6 | 1, with `writev` |
+| `write`: copying the bytes | 29.8 | With the next row, about 20: `sendfile` avoids both, but must look up each page |
+| `write`: clearing the kernel's pages | 9.7 | |
+| `net/http` and the handler | 20.1 | About 10, with an HTTP server of our own |
+| Allocation, collection and scheduling | 7.3 | Most of it, likewise |
+| Idle nodes | 1.2 | |
 
-So about a fifth could still go, in steps that are each below this benchmark's noise, and a further tenth with a limit on
-concurrent fetches that adapts. Gimbal's remaining work is mostly memory traffic. It therefore suffers more than SeaweedFS from a
-busy host: the ratio of the two was 0.40 at 2.4 s/GB, 0.51 at 3.2, and 0.49 to 0.58 in six runs between 4.3 and 5.6.
-**The target is mostly missed, by up to 16%.**
+All of these together would still leave Gimbal slightly above an unpaced nginx, and none was built. `sendfile` needs a cache in files, since the kernel would still refer to a recycled buffer.
 
-A cached read is 70% `write`, of which half copies the bytes and clears the kernel's pages; `net/http` and the handler are most
-of the rest. Gimbal took 0.46 and 0.48 s/GB against nginx's 0.59 and 0.61 on one VM, and 0.78 against 0.76 when its host was busy. On two others, whose kernel clears each
-page that it allocates, it took 1.08 to 1.38 times nginx's in five runs: `sendfile` allocates no pages. Matching that would need a cache in
-files or pinned pages, which was not built.
-
-On capped links with 55 nodes, a node's profile is flat: the scheduler and `epoll` 15%, paced writes 13%, the disk read 8%, the
+On capped links with 55 nodes, a node's profile was flat in the second round: the scheduler and `epoll` 15%, paced writes 13%, the disk read 8%, the
 index lookup 7%. Each step runs from cold caches, so the index lookup takes several times its 5 us in a loop. What is left is
 the number of requests, which the [read policy](read-policy.md) trades for latency.
 
@@ -138,6 +186,26 @@ the number of requests, which the [read policy](read-policy.md) trades for laten
 | `5ecc841` | 133, 171, 146 | 970, 925, 880 | 207, 204, 208 |
 | `e53026d` | 187, 172, 193 | 1,569, 1,128, 1,184 | 223, 218, 206 |
 
-The write misses its 250 MB/s here, and reached 249 to 308 on the same VM in a quieter hour. In a profile of a fresh VM's first write
-(153 MB/s), `pwrite` into tmpfs, for the spool and the pairs, was 60% of the busy samples, and the cores were idle for a third of the
-time: the gateway spools, then hashes, then sends. Overlapping those passes was not tried.
+Later changes, by the same method. Each row is its own series.
+
+| Change | Write before, MB/s | After |
+|---|---|---|
+| The spool's writes wait at a mutex instead of spinning on the inode lock (`2d2859e`) | 192, 198 | 125, 201 |
+| Full groups are hashed while the body arrives (`d0b6002`), together with Reno | 197, 181, 162 | 175, 205, 227 |
+
+The spinning was 25% of the busy samples in a fresh VM's first write, which took 83 MB/s. Removing it frees cores but did not shorten the write.
+
+**The write misses its 250 MB/s on 8 cores.** At 212 MB/s (`bc58479`), the spool and the hashes take 3 s, and sending takes 6.5 s with all cores over 90% busy.
+
+| Work | Share of Gimbal's samples |
+|---|---|
+| Nodes' `pwrite` of 9 GB into tmpfs | 40%, of which 29 points clear new pages |
+| BLAKE3, in the gateway and again on the nodes | 11% |
+| AES-GCM | 9% |
+| `sendto` and `recvmsg` | 7% |
+| Encoding, twice | 5% |
+
+Clearing runs at about 0.5 GB/s a core, probably because the host must first back each page. Without that share, sending would take about 4.5 s and the write
+would reach about 270 MB/s; a build of the second round reached 249 to 308 in a quieter hour.
+
+A 256 KiB range across two stripes fetches, decodes and hashes both, so it takes about a fifth longer than a blob of that size. Only smaller verified units would avoid that.
