@@ -1,6 +1,6 @@
 # 1,000 nodes and 80,000 reads a second
 
-The question was whether anything in Gimbal grows faster than the cluster. On many machines, every figure is from one run. Those runs used
+The question was whether anything in Gimbal grows faster than the cluster. On many machines, every figure is from one run. Those without a named commit used
 the read policy, cache, admission and link scheduler as they were shortly before they were committed, so no commit
 reproduces them exactly. No run had a wrong answer.
 
@@ -196,5 +196,36 @@ a status takes 5.7 ms, and machines without nodes do not ask. In `BenchmarkLarge
 
 **The handover had not finished at 40 s**, against 3 s at line rate, because of the CPU governor. Receivers got 18 Mbit/s each for 2 s, were
 cut to 5, and reached only 11 to 15 in the next 25 s. Their threads waited for a core because of the other nodes on the VM, which no cut could
-change. The governor now [ignores that wait](handover.md) while most cores are idle. The destroyed VM also held a receiver, so from 25 s on the
+change. The governor now [ignores that wait](handover.md) while most cores are idle, which no fleet run has tested. The destroyed VM also held a receiver, so from 25 s on the
 handover could not have ended.
+
+## The fleet at a quarter of the rate
+
+`fleet` at `00c4fd0`, seed 402, once, with all 1,100 nodes and the defined 60 s. To fit 356 cores, the request rates and links were a quarter
+(20,000 reads/s, 40 Mbit/s), with 48 gateways, 120 MB caches, a 4 GB corpus and no fills. Each gateway and its generator had a VM of 4
+cores (8 with the controller), and 40 such VMs had 27 or 28 nodes each. One of those was destroyed at 45 s.
+**The run is valid, and breaks the limit on the ratio.** No answer was wrong, and no upload failed.
+
+| Seconds | Background p99, ms | Ratio | Failed reads | Idle time of the median node VM |
+|---|---|---|---|---|
+| Control run | 71 | | 0 | 25% |
+| Test run | 784 | 11.1 | 2,153 (0.18%) | |
+| 0 to 12 | infinite | infinite | 2,153 | 5 to 11% |
+| 12 to 45 | 255 | 3.6 | 0 | 10% |
+| 45 to 60, after the destruction | 142 | 2.1 | 0 | 19% |
+
+It delivered 19,958 verified reads/s, 36% from caches. The slowest refusal took 0.92 s, and the generators' lag was 3.3 ms at p99.
+
+- **The node VMs were too small**, a mistake in planning the run. They were 75% busy before the launch, tunnels included, and 37 of the 39
+  were over 90% busy around its tenth second. The gateway VMs stayed about 37% idle. The failures were refusals at 10 of the 48 gateways. That more
+  cores would pass is likely, from the [smaller fleet](#a-smaller-fleet-on-later-code), but not measured.
+- The crowd was also harder than in the full scenario. Every gateway fetches all 300 blobs, which is 0.58 s of the links' capacity instead of 0.36 s.
+- **The rotation started in 1.0 s**, and the slow links were in place at 1.2 s. There were 41 status clients, not 254, so this is a weaker test of that fix.
+- **The handover was slow again**, this time on cores that were really full. It peaked at 7 Mbit/s per receiver, and had moved its volume
+  after about 48 s, ten times its line-rate time. It could not end, because the destroyed VM held receivers.
+- Destroying 27 nodes failed no read.
+- A cold read took 3.0 ms of gateway CPU and 3.8 ms over all nodes. A node's peak memory was 60 MiB on average and 73 MiB at most.
+
+**A run with fills was lost**, so fills remain unmeasured at this size. Hosts without a gateway wait until every slot is complete, with no fallback
+to a quorum. The gateway hosts were ready first and began the corpus upload, whose missed writes presumably kept slots incomplete until the start time, and
+the node hosts then gave up. That race in the lab's start-up is not fixed.
