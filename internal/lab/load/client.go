@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	readBufferBytes = 128 << 10
+	readBufferBytes    = 128 << 10
+	readTransportCount = 16
 	// bulkAttemptCount and bulkTimeout apply to each blob of the corpus upload and of the read-back.
-	transportCount   = 16
 	bulkAttemptCount = 20
 	bulkTimeout      = 3 * time.Minute
 )
@@ -43,22 +43,18 @@ type Client struct {
 	urls  []string
 	token string
 	pool  *workload.Pool
-	// Each request takes a random transport. With one, a retry storm would queue at its mutex.
-	transports [transportCount]*http.Transport
+	// Each read takes a random transport. With one, a retry storm would queue at its mutex.
+	readTransports  [readTransportCount]*readTransport
+	uploadTransport *http.Transport
 }
 
 // NewClient returns a client for base URLs such as http://host/v1/blobs. A token authorizes uploads.
 func NewClient(urls []string, token string, pool *workload.Pool) *Client {
-	c := &Client{urls: urls, token: token, pool: pool}
-	for index := range c.transports {
-		c.transports[index] = &http.Transport{
-			DialContext:         dialWithoutLinger,
-			MaxIdleConns:        4096,
-			MaxIdleConnsPerHost: 4096,
-			IdleConnTimeout:     30 * time.Second,
-			DisableCompression:  true,
-			WriteBufferSize:     16 << 10,
-		}
+	c := &Client{urls: urls, token: token, pool: pool, uploadTransport: &http.Transport{
+		DialContext: dialWithoutLinger, MaxIdleConnsPerHost: 64, IdleConnTimeout: maxIdleTime, WriteBufferSize: 16 << 10,
+	}}
+	for index := range c.readTransports {
+		c.readTransports[index] = &readTransport{dial: dialWithoutLinger, idle: map[string][]*readConnection{}}
 	}
 	return c
 }
@@ -75,13 +71,10 @@ func dialWithoutLinger(ctx context.Context, protocol, address string) (net.Conn,
 
 // Close closes the idle connections.
 func (c *Client) Close() {
-	for _, transport := range c.transports {
-		transport.CloseIdleConnections()
+	c.uploadTransport.CloseIdleConnections()
+	for _, transport := range c.readTransports {
+		transport.closeIdleConnections()
 	}
-}
-
-func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
-	return c.transports[rand.IntN(transportCount)].RoundTrip(request)
 }
 
 func (c *Client) getURL(route int, item *workload.Blob) string {
@@ -105,7 +98,7 @@ func (c *Client) readBlob(ctx context.Context, route int, request *workload.Requ
 		httpRequest.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", request.Offset, request.Offset+request.Length-1))
 		expectedStatus = http.StatusPartialContent
 	}
-	response, err := c.sendRequest(httpRequest)
+	response, err := c.readTransports[rand.IntN(readTransportCount)].RoundTrip(httpRequest)
 	if err != nil {
 		return outcome{err: classifyError(ctx, err)}
 	}
@@ -163,7 +156,7 @@ func (c *Client) uploadBlob(ctx context.Context, route int, item *workload.Blob)
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
-	response, err := c.sendRequest(request)
+	response, err := c.uploadTransport.RoundTrip(request)
 	if err != nil {
 		return classifyError(ctx, err)
 	}

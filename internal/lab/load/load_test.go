@@ -50,8 +50,9 @@ func createClient(t *testing.T, handler http.HandlerFunc) *Client {
 		listener.connections <- serverEnd
 		return clientEnd, nil
 	}
-	for _, transport := range client.transports {
-		transport.DialContext = dial
+	client.uploadTransport.DialContext = dial
+	for _, transport := range client.readTransports {
+		transport.dial = dial
 	}
 	t.Cleanup(func() {
 		synctest.Wait()
@@ -176,5 +177,24 @@ func TestUploadedBlobsReadBack(t *testing.T) {
 		failures := client.ReadAll(t.Context(), blobs)
 		require.Len(t, failures, 1)
 		require.ErrorContains(t, failures[0], "404 for saved blob "+blobs[0].ID.String())
+	})
+}
+
+func TestOnlyCompleteResponsesKeepTheirConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := createClient(t, serveContent).readTransports[0]
+		for _, test := range []struct {
+			readSize          int64
+			expectedIdleCount int
+		}{{testBlob.Size + 1, 1}, {testBlob.Size + 1, 1}, {10, 0}} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://up/id", nil)
+			require.NoError(t, err)
+			response, err := transport.RoundTrip(request)
+			require.NoError(t, err)
+			count, _ := io.CopyN(io.Discard, response.Body, test.readSize)
+			require.Equal(t, min(test.readSize, testBlob.Size), count)
+			require.NoError(t, response.Body.Close())
+			require.Len(t, transport.idle["up:80"], test.expectedIdleCount)
+		}
 	})
 }
