@@ -193,8 +193,19 @@ What was not kept:
 
 A quarter-size `outage` was repaired in 54, 55 and 57 s against 54, 62 and 63 with the second row's build, at the same p99.
 
-The governor now ignores waits for a core while under 55% of the cores' time is used. In the [fleet](scale.md), neighbours' reads had held receivers at
-a tenth of their links on machines whose nodes used 27% of the cores. This rule was not measured by itself.
+Two changes of the governor were removed again. Copies started at half of the link instead of a tenth (`875beb9`). And waits for a core were ignored
+while under 55% of the cores' time was used (`4e00b41`), because in the [fleet](scale.md) neighbours' reads had held receivers at a tenth of their links.
+With both, a full-length `launch-churn` at `00c4fd0` had background ratios of **3.24** and 2.47, and cold ratios of **3.57** and 2.63 (seeds 401 and 402). In each epoch's first or second
+second, all nodes copied at once and filled the cores, and the median cold read took up to 91 ms. Seed 402 for 50 s, once each:
+
+| Governor | Background p99, ms | Cold p99, ms | Handovers, s |
+|---|---|---|---|
+| Both changes (the 120 s run) | 45.1 | 67.8 | about 12 to 15 |
+| Only the rule for idle cores | 43.8 | 55.0 | 11.5 to 14.3 |
+| **Neither** | 40.8 | 49.3 | 11.1 to 13.1 |
+| Neither, and a target wait of 150 µs instead of 250 | 36.6 | 46.9 | 13.4 to 17.1 |
+
+The last row was not chosen, since its effect on a launch's handover and on repair is unmeasured. The fleet's slow handover on busy machines therefore remains.
 
 ## The roofline
 

@@ -59,7 +59,7 @@ func (p *process) runNode(ctx context.Context, config NodeConfig, hooks NodeHook
 	storageNode := node.New(node.Config{
 		ID: committee.NodeID(p.identity.Peer.ID), SigningKey: p.identity.SigningKey,
 		FS: disk, Directory: filepath.Join(p.config.DataDirectory, "store"), Now: now,
-		Endpoint: endpoint, Agent: agent, ReadRunQueueTotals: reconcile.ReadRunQueueTotals, ReadCoreTotals: reconcile.ReadCoreTotals,
+		Endpoint: endpoint, Agent: agent, ReadRunQueueTotals: reconcile.ReadRunQueueTotals,
 		Logger: p.logger, Registerer: p.registry,
 	})
 	collector := new(idleCollector)

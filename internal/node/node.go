@@ -40,9 +40,8 @@ type Config struct {
 	Endpoint  *rpc.Endpoint
 	// Agent is run by Node.Run.
 	Agent *membership.Agent
-	// ReadRunQueueTotals and ReadCoreTotals are those of package reconcile, or nil in virtual time.
+	// ReadRunQueueTotals is reconcile.ReadRunQueueTotals, or nil in virtual time.
 	ReadRunQueueTotals func() reconcile.RunQueueTotals
-	ReadCoreTotals     func() reconcile.CoreTotals
 	// PendingTimeout is how long uncommitted pairs are kept; zero means the reconciler's default.
 	PendingTimeout time.Duration
 	Logger         *slog.Logger
@@ -137,8 +136,7 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 	}
 	s.reconciler = reconcile.New(reconcile.Config{
 		Self: config.ID, Store: s.store, Codec: s.codec, Agent: config.Agent, Client: client, Now: config.Now,
-		IsUploading: s.uploads.isUploading, PendingTimeout: config.PendingTimeout,
-		ReadRunQueueTotals: config.ReadRunQueueTotals, ReadCoreTotals: config.ReadCoreTotals,
+		IsUploading: s.uploads.isUploading, PendingTimeout: config.PendingTimeout, ReadRunQueueTotals: config.ReadRunQueueTotals,
 		Logger: config.Logger, Registerer: registerer,
 	})
 

@@ -9,9 +9,7 @@ const (
 	// A limit of over unusedLimitRatio times the actual rate is removed.
 	unusedLimitRatio = 4
 	// The lowest limit is floorShare of the link's rate, or else of the rate before the first cut.
-	floorShare = 0.1
-	// startShare is the first limit of a busy node, as a share of the link's rate.
-	startShare  = 0.5
+	floorShare  = 0.1
 	minCopyRate = 128 << 10 // bytes/s
 	// Pressure that outlasts maxIneffectiveCuts decisions at the lowest limit has another cause. It is
 	// tolerated up to toleranceMargin times, and forgotten by toleranceDecay per decision. Noisy pressure
@@ -45,12 +43,11 @@ type cpuGovernor struct {
 }
 
 // startPeriod begins a period of transfers. linkRate is in bytes per second, or 0 if the link is not a
-// bottleneck. Otherwise the node is busy, and the period starts with a limit.
+// bottleneck. Otherwise the node is busy, and the period starts at the lowest limit.
 func (g *cpuGovernor) startPeriod(linkRate int) {
 	*g = cpuGovernor{floor: max(floorShare*float64(linkRate), minCopyRate), tolerance: g.tolerance}
 	if linkRate > 0 {
-		g.limit = max(startShare*float64(linkRate), g.floor)
-		g.meanRate = g.limit
+		g.limit, g.meanRate = g.floor, g.floor
 	}
 }
 

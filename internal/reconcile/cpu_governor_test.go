@@ -3,7 +3,6 @@ package reconcile
 import (
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"testing"
 	"time"
 
@@ -67,30 +66,7 @@ func TestNoisyPressureThatCopiesDoNotCauseCannotStarveThem(t *testing.T) {
 
 func TestPressureIsTheGreaterOfBothSignals(t *testing.T) {
 	before, after := RunQueueTotals{time.Second, 100}, RunQueueTotals{time.Second + 20*targetRunQueueWait, 110}
-	getPressure := func(before, after RunQueueTotals, latenessSum time.Duration) float64 {
-		meter := pressureMeter{runQueue: before}
-		return meter.measurePressure(after, func() CoreTotals { return CoreTotals{} }, latenessSum)
-	}
 	require.InDelta(t, 2, getPressure(before, after, probesPerDecision*targetLateness), 1e-9)
 	require.InDelta(t, 1, getPressure(before, before, probesPerDecision*targetLateness), 1e-9)
 	require.Zero(t, getPressure(after, before, 0), "the totals fall when a thread ends")
-}
-
-func TestWaitsCountOnlyWhileTheCoresAreBusy(t *testing.T) {
-	meter, cores := pressureMeter{}, CoreTotals{}
-	measurePressure := func(busyShare float64) float64 {
-		cores = CoreTotals{cores.BusySeconds + busyShare, cores.IdleSeconds + 1 - busyShare}
-		runQueue := RunQueueTotals{meter.runQueue.WaitTime + 4*targetRunQueueWait, meter.runQueue.WaitCount + 1}
-		return meter.measurePressure(runQueue, func() CoreTotals { return cores }, 0)
-	}
-	require.Greater(t, measurePressure(0.9), 1/minRateFactor)
-	require.Less(t, measurePressure(0.3), 1/maxRateFactor)
-	require.InDelta(t, 4, measurePressure(1), 1e-9)
-}
-
-func TestKernelReportsTheTimeOfTheCores(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("ReadCoreTotals needs /proc")
-	}
-	require.Positive(t, ReadCoreTotals().BusySeconds)
 }

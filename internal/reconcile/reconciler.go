@@ -42,8 +42,6 @@ type Config struct {
 	IsUploading func(blob.ID) bool
 	// ReadRunQueueTotals may be nil. Transfers then yield only to late timers.
 	ReadRunQueueTotals func() RunQueueTotals
-	// ReadCoreTotals may be nil. Every wait for a core then counts as pressure.
-	ReadCoreTotals func() CoreTotals
 	// PendingTimeout defaults to DefaultPendingTimeout.
 	PendingTimeout time.Duration
 	Logger         *slog.Logger
@@ -60,7 +58,6 @@ type Reconciler struct {
 	roles      atomic.Pointer[roles]
 	partitions []partitionState
 	waitGroup  sync.WaitGroup
-	pressure   pressureMeter // only governCPU uses it
 
 	syncSignal, scanSignal, copySignal, probeSignal signal
 
@@ -112,9 +109,6 @@ func New(config Config) *Reconciler {
 	config.PendingTimeout = cmp.Or(config.PendingTimeout, DefaultPendingTimeout)
 	if config.ReadRunQueueTotals == nil {
 		config.ReadRunQueueTotals = func() RunQueueTotals { return RunQueueTotals{} }
-	}
-	if config.ReadCoreTotals == nil {
-		config.ReadCoreTotals = func() CoreTotals { return CoreTotals{} }
 	}
 	params := config.Agent.GetView().Committee.Params
 	r := &Reconciler{
