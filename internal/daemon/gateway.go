@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -139,6 +140,20 @@ func (p *process) startPublicServer(server *http.Server, config GatewayConfig) e
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	p.group.Go(func() error { return serveUntilClosed(server, listener) })
+	shared := sharedListener{listener, sync.OnceValue(listener.Close)}
+	for range acceptorCount {
+		p.group.Go(func() error { return serveUntilClosed(server, shared, config.CertificateFile != "") })
+	}
 	return nil
 }
+
+// acceptorCount goroutines accept clients. One alone gets too little of a busy gateway to empty the listen queue.
+const acceptorCount = 8
+
+// sharedListener can be closed by each call of Serve without an error.
+type sharedListener struct {
+	net.Listener
+	closeOnce func() error
+}
+
+func (l sharedListener) Close() error { return l.closeOnce() }

@@ -72,12 +72,12 @@ func (p *process) startMetrics(ctx context.Context, listen string, isReady func(
 func (p *process) startServer(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) {
 	server := &http.Server{Handler: handler, TLSConfig: tlsConfig, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout}
 	context.AfterFunc(ctx, func() { server.Close() })
-	p.group.Go(func() error { return serveUntilClosed(server, listener) })
+	p.group.Go(func() error { return serveUntilClosed(server, listener, tlsConfig != nil) })
 }
 
-// serveUntilClosed serves HTTPS with HTTP/2 if server has a TLS configuration, and otherwise HTTP.
-func serveUntilClosed(server *http.Server, listener net.Listener) (err error) {
-	if server.TLSConfig != nil {
+// serveUntilClosed serves HTTPS with HTTP/2 if isTLS, and otherwise HTTP.
+func serveUntilClosed(server *http.Server, listener net.Listener, isTLS bool) (err error) {
+	if isTLS {
 		err = server.ServeTLS(listener, "", "")
 	} else {
 		err = server.Serve(listener)

@@ -49,7 +49,8 @@ type Request struct {
 	Class       rpc.Class
 	// StartTime orders requests at the nodes, earliest first.
 	StartTime time.Time
-	// IsOverloaded means that the gateway is refusing reads. A backlog is then no burst, so the fetch is not deferred.
+	// IsOverloaded means that the gateway is refusing reads. A backlog is then no burst, so the fetch is not
+	// deferred, and it uses few messages.
 	IsOverloaded bool
 	// Record, if set, is a record of the blob that an earlier call returned. It saves the nodes from sending one.
 	Record *blob.Record

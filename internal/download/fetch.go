@@ -185,6 +185,7 @@ func (f *fetch) requestSlivers() bool {
 		default:
 		}
 	}
+	s.requestCost = f.getRequestCost()
 	// A few nodes suffice for the record and the proof, which would otherwise add 2% to the bytes of a read.
 	isFirstRound := len(f.requests) == 0
 	for rank, chosen := range s.assignDemands(demands) {

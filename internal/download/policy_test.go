@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -175,4 +176,17 @@ func TestCorrectedChargeEndsWithItsRequest(t *testing.T) {
 	m.finishRequest(now, false)
 	m.setExpectedBytes(7000)
 	require.Zero(t, n.readBytes)
+}
+
+func TestReadInOverloadUsesFewerRequests(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		countRequests := func(isOverloaded bool) float64 {
+			before := testutil.ToFloat64(c.downloader.metrics.requests)
+			for range 10 {
+				require.NoError(t, c.fetchRange(Request{StripeCount: 4, IsOverloaded: isOverloaded}))
+			}
+			return testutil.ToFloat64(c.downloader.metrics.requests) - before
+		}
+		require.Less(t, countRequests(true), 0.8*countRequests(false))
+	})
 }

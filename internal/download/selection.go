@@ -164,10 +164,19 @@ func (f *fetch) getSliverTime() time.Duration {
 	return time.Duration(f.downloader.conditions.Load().secondsPerByte * float64(f.fullSliverSize) * float64(time.Second))
 }
 
+// getRequestCost makes a read in overload use few messages. Spreading it would save little beside the nodes' queues,
+// and a retry storm needs the CPU time.
+func (f *fetch) getRequestCost() float64 {
+	if f.IsOverloaded {
+		return unlimitedRequestCost
+	}
+	return f.downloader.conditions.Load().requestCost
+}
+
 // getDemands returns what the stripes lack. Stripes with equal needs are merged while their slivers together take
 // little longer than a request costs. Until the size is known, it covers only the stripes that a blob probably has.
 func (f *fetch) getDemands() (demands []demand) {
-	setSize := min(max(int(2*f.downloader.conditions.Load().requestCost/(f.getSliverTime().Seconds()+1e-9)), 1), maxSetSize)
+	setSize := min(max(int(2*f.getRequestCost()/(f.getSliverTime().Seconds()+1e-9)), 1), maxSetSize)
 	stripes := f.incomplete &^ f.audited
 	if !f.hasLayout {
 		stripes &= getLowBits(max(setSize, f.assumedStripeCount))
