@@ -129,7 +129,7 @@ Changing an open socket to Reno gained half as much, and `tcp_pace_kick` stayed 
 start with Reno and change to BBR if the handshake took over 0.2 ms. Internet clients therefore keep BBR, and pay for it.
 Latency on capped links [did not suffer](read-policy.md#bursts-that-look-like-fast-links).
 
-The peers keep the host's default, and the same timers are a third of nginx's samples. **So the cached target is met only on a host with BBR.** With
+The peers keep the host's default, and the same timers are a third of nginx's samples. **So the cached target is within reach only on a host with BBR.** With
 `net.ipv4.tcp_congestion_control=cubic`, at `bc58479`, seeds 1 and 2:
 
 | CPU s/GB | Gimbal | Peer | Ratio |
@@ -158,7 +158,7 @@ Cold reads, at 4.6 s/GB on a busy host:
 | `net/http` and the handler | 4.0 | 0 | |
 
 So about 15% could go within this project, in steps of at most 4%, and 10% more with a faster cipher library. Gimbal's remaining work is mostly memory traffic and
-encryption, and the host's load changes it by a third between minutes. The ratio to SeaweedFS therefore lies on either side of the target.
+encryption, and the host's load changes it by a third between minutes. The ratio to SeaweedFS was 45, 53 and 57% at `00c4fd0`, so **the target is missed in two runs of three**.
 
 Cached reads, at 0.45 s/GB:
 
@@ -195,7 +195,7 @@ Later changes, by the same method. Each row is its own series.
 
 The spinning was 25% of the busy samples in a fresh VM's first write, which took 83 MB/s. Removing it frees cores but did not shorten the write.
 
-**The write misses its 250 MB/s on 8 cores.** At 212 MB/s (`bc58479`), the spool and the hashes take 3 s, and sending takes 6.5 s with all cores over 90% busy.
+**The write mostly misses its 250 MB/s on 8 cores:** 203, 261 and 217 at `00c4fd0`. At 212 MB/s (`bc58479`), the spool and the hashes take 3 s, and sending takes 6.5 s with all cores over 90% busy.
 
 | Work | Share of Gimbal's samples |
 |---|---|
