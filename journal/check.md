@@ -25,6 +25,7 @@ Rules and phases are those of the check. Names that start with `Test` are Go tes
 | A failed deletion or write undoes no later one | promises | `false_404`, `served_after_delete`. Few real deletions fail halfway, so `TestFailedDeletionDoesNotRemoveALaterCertificate` is the stronger test |
 | A `ttl` never shortens a life; an expired blob gets 404 | HTTP API | `shortened_life`, `invalid_certificate`, `served_after_expiry` |
 | A certificate verifies with only the cluster key | clients | `invalid_certificate`, on every certificate |
+| A gateway with a slow clock serves no expired blob | promises | `served_after_expiry`; `TestGatewayClockThatIsBehindServesNoExpiredBlob` |
 | A failed write leaves no partial blob | HTTP API | `wrong_bytes` and `short_body` on blobs with unknown outcome |
 | One wrong clock deletes no saved blob (I4) | promises | Blobs with a 6 h `ttl`, under clocks that are wrong by days |
 | A full disk refuses writes, serves, and recovers unaided | runbooks | `full_disk`; a real full file system, with a restart while full |
@@ -65,15 +66,23 @@ Each build had one rule removed or changed.
 4. **Such a gateway served expired blobs** until the nodes collected them. Asking a quorum would cost every read a lookup. The
    committee's start time as a lower bound lags by up to an epoch, and one fast controller clock would make every read of an
    expiring blob need a lookup. Now a gateway samples the time that `f + 1` shards have reached, with one lookup a minute, and
-   advances it by its monotonic clock, so a later jump of its wall clock has no effect either.
+   advances it by its monotonic clock, so a later jump of its wall clock has no effect either. **Not fixed:** it serves before its
+   first sample. After a power loss of everything, that sample fails until the nodes have synced, and is retried only after 5 s.
 5. **Outside the fault model:** with every node's clock 3 days ahead, extensions of live blobs got 404 (61 times). Reads did
    not, and nothing was deleted.
 6. **A false alarm.** After the controllers' clocks jumped back, `status` reported lost blobs for a while. The seven that one
    machine's logs named had all expired minutes earlier: under I4 the earlier start time made collected blobs needed again.
+7. **Another false alarm.** A run without faults had 12 `false_404`, each 1 to 59 ms before the blob's expiry by the checker's clock.
+   The expiries in the certificates showed that clock to be 60 to 97 ms behind the cluster's. The rule is unchanged; the checker's
+   clock was advanced by 100 ms for the later runs.
+8. **Not fixed: a fill and a hedge both wait 600 ms** (simulation seed 520252: 4 shards, one node paused). The hedge delay of both
+   gateways was at its maximum, which equals the fill's timeout. So the home hedged 2 ms after the other gateway had given up. That one
+   then met a missing pair and the paused node, and refused the read at 0.8 s. A maximum below the fill's timeout would have served
+   it, but changes the policy on slow links, and has not been measured.
 
 ## Runs
 
-[The manual](../docs/check.md#results) has the figures of the last two.
+[The manual](../docs/check.md#results) has the figures of seeds 2005 to 2007.
 
 | Build | Run | Result |
 |---|---|---|
@@ -86,6 +95,13 @@ Each build had one rule removed or changed.
 | `e53026d` | 200 epochs, seeds 1001 and 1002; separate machines, seed 1003 | 0 violations. The slowest `unavailable` took 1.5 s |
 | `e53026d` | Separate machines, seed 1004: one gateway's clock 3 days behind throughout | 250 `served_after_expiry` (finding 4), no `invalid_certificate` |
 | `afd6e9e` | 200 epochs, seed 1005; separate machines, seed 1006 | 0 violations |
+| `85b5652` | 200 epochs, seed 1007; separate machines, seed 1008 | 0 violations |
+| `b12d40a` | 200 epochs, seed 2001 | 0 violations |
+| `00c4fd0` | 200 epochs, seeds 2002 and 2003 | 0 violations |
+| `00c4fd0` | Separate machines, seed 2004: rotations only, since the faults were not started | 12 `false_404` (finding 7) |
+| `00c4fd0` | Separate machines, seed 2005: among other faults, both gateways' clocks jump back 3 days | 0 violations |
+| `b82d237` | 200 epochs, seed 2006 | 0 violations |
+| `b82d237` | Separate machines, seed 2007: one gateway's clock 3 days behind throughout, and two power losses | 7 `served_after_expiry` (finding 4) |
 
 ## Why reads of saved blobs fail
 
