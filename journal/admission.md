@@ -188,3 +188,17 @@ The last row has four times the requests. Their retries fill the 8 cores, which 
 7 s in every seed-11 run with the standard links, sizes and arrivals, whatever the gateway count, which suggests a burst in that seed's background requests.
 
 `slow --scale 0.25 --duration 40s`, seed 11, had a worst ratio of 1.21 at 10 Mbit/s, 1.14 with 20 gateways and 1.95 at 70% load.
+
+## The full length
+
+The runs of 24 s passed, and the defined 60 s did not. An attempt is also unanswered if the generator has 10,000 open and does not send it.
+
+| Build | Seeds | Slowest refusal, ms | Unanswered, % (limit 0.1) | CPU time that the host withheld, s | Generator's cores |
+|---|---|---|---|---|---|
+| `00c4fd0`; the first two runs are void | 401, 402, 403 | **1,329, 1,191**, 938 | **0.31, 0.27, 0.12** | 497, 234, 130 | 4.4 to 4.6 |
+| `b82d237`: the generator reads on the calling goroutine | 411 | **1,227** | **0.12** | 193 | 3.4 |
+| `e05e80b`: few messages per read in overload, and 8 accept loops | 421, 422, 423 | 527, 527, 808 | 0, 0, 0 | 12, 63, 61 | |
+
+The last two changes were made together, and the host was quieter for their runs, so neither one's gain is established. The builds were not run
+alternately. With seed 411 and no other runs before it, the nodes took 6.2 cores instead of 7.4, and the backlog of retries was gone 3 s after
+the freeze instead of 6.

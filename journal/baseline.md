@@ -82,3 +82,15 @@ much is delivered, so the reads that it delays go on to delay each other.
   it delivers 91 to 100 Mbit/s, because nodes work on reads that then time out.
 - The collapse outlasts its cause. In the 15 s after demand drops back to half of capacity, all reads of seed 101 still
   fail, and no seed recovers before the run ends.
+
+## Alternately with `00c4fd0`
+
+`--scale 0.25 --duration 60s --set settle=20s` (`overload`: 45 s), seeds 401, 402 and 403, each scenario on one 8-core VM.
+
+| Scenario | Measure | `9bd7350` | `00c4fd0` |
+|---|---|---|---|
+| `churn` | Background ratio | infinite; one run void | 1.52, 1.30, 1.47 |
+| `launch-churn` | Cold ratio | infinite; all void | 1.09, 1.63, 1.21 |
+| `slow` | Control cold p99, ms; worst ratio | 203, 185, 205; 1.30, 1.15, 1.15 | 76, 64, 73; 1.18, 1.20, 1.09 |
+| `overload` | Goodput, %; recovery, s | 4, 4, 4; never; all void | 127, 126, 125; 2, 2, **10** |
+| `outage` | Ratio during repair | infinite, 5.7, 4.9 | 1.69, 1.85, 1.87 |

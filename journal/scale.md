@@ -82,11 +82,12 @@ spread so thinly over connections that each sliver is its own packet and wake-up
 
 ## 1,000 nodes on one machine
 
-Start-up meets its target, and **the launch does not**: 3 to 4% of its reads fail because the cores are full. All runs are
+Start-up meets its target, and **the launch does not**: 3 to 7% of its reads fail because the cores are full. All runs are
 `gimbal-lab bench launch-1000` on a 32-core AMD EPYC VM. Half load halves `background.load` and `crowd.load`.
 
 | Commit, seed, length | Load | Ready, s | Control p99, ms | Background ratio | Failed reads, % | Slowest refusal, s | Cores: control, test |
 |---|---|---|---|---|---|---|---|
+| `e05e80b`, 421, 30 s | Full | 28 | 245 (cold) | infinite | 7.4 | | |
 | `6641069`, 101, 45 s | Full | 23 | 169 | infinite | 4.1 | 1.4 | 13, 28 |
 | `b12d40a`, 102, 45 s | Full | 25 | 153 | infinite | 3.1 | 2.0 | 16, 29 |
 | `b12d40a`, 103, 30 s | Half | 33 | 189 | 4.2 | 0 | 1.0 | 10, 25 |
@@ -94,7 +95,7 @@ Start-up meets its target, and **the launch does not**: 3 to 4% of its reads fai
 | `b770f63`, 101 to 103, 30 s | Half | | 314, 323, 320 | 10.5, infinite, 7.1 | 0.20, 0.65, 0.07 | | 8, 24 |
 | `b770f63`, 101 and 102, 30 s | Quarter | | 320, 317 | 1.66, 3.91 | 0, 0.012 | | 5, 21 |
 
-No answer was wrong, and no handover ended within its run. Builds ran at idle priority during the first row's run. **At full load the
+No answer was wrong, and no handover ended within its run. Builds ran at idle priority during the run of `6641069`. **At full load the
 newer commits fail more reads than `b770f63` did**, and the cause is not established. The two were not run alternately, the runs differ in
 length, and the newer ones have the [router hop](#the-gateways-false-uplink), so their uploads and fills now do their work.
 `bf445dc`, which has none of the changes below, failed 3.6% in a shorter run on the same day.
@@ -196,7 +197,7 @@ a status takes 5.7 ms, and machines without nodes do not ask. In `BenchmarkLarge
 
 **The handover had not finished at 40 s**, against 3 s at line rate, because of the CPU governor. Receivers got 18 Mbit/s each for 2 s, were
 cut to 5, and reached only 11 to 15 in the next 25 s. Their threads waited for a core because of the other nodes on the VM, which no cut could
-change. The governor now [ignores that wait](handover.md) while most cores are idle, which no fleet run has tested. The destroyed VM also held a receiver, so from 25 s on the
+change. A rule that ignored that wait while most cores are idle was built and [removed again](handover.md), so this cause remains. The destroyed VM also held a receiver, so from 25 s on the
 handover could not have ended.
 
 ## The fleet at a quarter of the rate
