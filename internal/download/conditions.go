@@ -28,15 +28,14 @@ type conditions struct {
 	requestCost    float64
 	hedgeDelay     time.Duration
 	queueDelay     time.Duration
-	isLinkLimited  bool
-	linkRate       float64 // in bytes per second, or 0 unless isLinkLimited
+	linkRate       float64 // in bytes per second, or 0 unless the uplinks are the bottleneck
 }
 
 // initialConditions assumes 100 Mbit/s until the first read has finished.
 var initialConditions = conditions{secondsPerByte: 8 / 100e6, requestCost: limitedRequestCost, hedgeDelay: minHedgeDelay}
 
 // IsLinkLimited reports whether the nodes' uplinks have lately been the bottleneck.
-func (d *Downloader) IsLinkLimited() bool { return d.conditions.Load().isLinkLimited }
+func (d *Downloader) IsLinkLimited() bool { return d.conditions.Load().linkRate > 0 }
 
 // GetQueueDelay returns the time that the median node's uplink needed for the reads of all gateways, after a recent
 // fetch. It is 0 unless the uplinks are the bottleneck.
@@ -52,7 +51,7 @@ func summarizeEstimates(estimates []estimate, sliverSize int) *conditions {
 		}
 	}
 	result := &conditions{secondsPerByte: getMedian(rates), requestCost: unlimitedRequestCost}
-	if result.isLinkLimited = 4*len(linkRates) >= len(estimates); result.isLinkLimited {
+	if 4*len(linkRates) >= len(estimates) {
 		result.requestCost, result.linkRate = limitedRequestCost, getMedian(linkRates)
 	}
 	result.queueDelay = time.Duration(getMedian(queueSeconds) * float64(time.Second))

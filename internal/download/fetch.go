@@ -185,10 +185,9 @@ func (f *fetch) requestSlivers() bool {
 		default:
 		}
 	}
-	s.requestCost = f.getRequestCost()
 	// A few nodes suffice for the record and the proof, which would otherwise add 2% to the bytes of a read.
 	isFirstRound := len(f.requests) == 0
-	for rank, chosen := range s.assignDemands(demands) {
+	for rank, chosen := range s.assignDemands(demands, f.getRequestCost()) {
 		f.sendRequest(chosen, isFirstRound && rank < inquiryCount)
 	}
 	return len(f.getDemands()) == 0

@@ -44,16 +44,15 @@ type assignment struct {
 
 // selector chooses holders by expected completion time. It charges each choice to the node before making the next.
 type selector struct {
-	requestCost float64
-	holders     []holder
-	penalties   []float64  // by index in holders
-	estimates   []estimate // by peer index
+	holders   []holder
+	penalties []float64  // by index in holders
+	estimates []estimate // by peer index
 }
 
 // newSelector takes a snapshot of the nodes' state. It ignores the holders in excluded.
 func (d *Downloader) newSelector(p *placement, now time.Time, class rpc.Class, excluded map[holderKey]bool) *selector {
 	typical := d.conditions.Load()
-	s := &selector{requestCost: typical.requestCost, holders: p.holders, penalties: make([]float64, len(p.holders)), estimates: make([]estimate, len(p.peers))}
+	s := &selector{holders: p.holders, penalties: make([]float64, len(p.holders)), estimates: make([]estimate, len(p.peers))}
 	for i, candidate := range p.peers {
 		s.estimates[i] = candidate.node.getEstimate(now, class, typical)
 		s.estimates[i].delay += rand.Float64() * maxJitter
@@ -79,7 +78,7 @@ func (d *Downloader) newSelector(p *placement, now time.Time, class rpc.Class, e
 }
 
 // assignDemands meets the demands as far as holders remain. The nodes that are expected to answer first come first.
-func (s *selector) assignDemands(demands []demand) []assignment {
+func (s *selector) assignDemands(demands []demand, requestCost float64) []assignment {
 	assignments := make([]assignment, 0, len(s.estimates))
 	positions := make([]int, len(s.estimates)) // by peer index: 1 + the position in assignments, or 0
 	costs := make([]float64, len(s.holders))
@@ -92,7 +91,7 @@ func (s *selector) assignDemands(demands []demand) []assignment {
 			e := &s.estimates[candidate.index]
 			cost := s.penalties[i] + e.delay + float64(need.byteCount)*e.secondsPerByte
 			if positions[candidate.index] == 0 {
-				cost += s.requestCost
+				cost += requestCost
 			}
 			return cost
 		}

@@ -157,20 +157,23 @@ func (r *blobReader) obtainRecord(expected stripeRun) error {
 	expected.count = min(expected.count, r.getMaxFetchCount())
 	source, handles := r.fetcher.subscribeRecord(&r.demand, expected)
 	r.handles, r.isMiss = handles, source.isMiss
-	record := source.cached
 	if f := source.handle.fetch; f != nil {
 		r.recordHandles = []stripeHandle{source.handle}
 		if err := r.waitFor(f, f.hasRecord); err != nil {
 			return err
 		}
-		record = &f.record
 	}
-	r.setRecord(record)
+	r.setRecord(source)
 	return nil
 }
 
-func (r *blobReader) setRecord(record *validatedRecord) {
-	r.demand.record, r.validationTime = new(record.Record), record.validationTime
+// setRecord takes the record of source, whose fetch must have received it.
+func (r *blobReader) setRecord(source recordSource) {
+	record := source.cached
+	if record == nil {
+		record = new(source.handle.fetch.record) // A copy, so that the read does not retain the fetch.
+	}
+	r.demand.record, r.validationTime = &record.Record, record.validationTime
 }
 
 // predictRange returns the bytes that the response starts with if the blob is large enough, so
@@ -236,7 +239,7 @@ func (r *blobReader) consumePending(count int) {
 }
 
 // waitFor waits for event or the end of f. It fails if no fetch of the reader makes progress for
-// firstByteTimeout, or for streamTimeout after the status line.
+// initialTimeout at first, then for firstByteTimeout, or for streamTimeout after the status line.
 func (r *blobReader) waitFor(f *fetch, event <-chan struct{}) error {
 	progressTime, timeout := r.demand.startTime, firstByteTimeout
 	if r.isOpen {
@@ -245,19 +248,17 @@ func (r *blobReader) waitFor(f *fetch, event <-chan struct{}) error {
 	for !wait.IsClosed(event) && !wait.IsClosed(f.done) {
 		for _, handles := range [][]stripeHandle{r.recordHandles, r.handles} {
 			for _, handle := range handles {
-				if handle.fetch != nil && handle.fetch.getProgressTime().After(progressTime) {
-					progressTime = handle.fetch.getProgressTime()
+				if handle.fetch != nil {
+					progressTime = wait.GetLaterTime(progressTime, handle.fetch.getProgressTime())
 				}
 			}
 		}
-		hasProgress := r.isOpen || progressTime.After(r.demand.startTime)
-		remaining := r.initialTimeout - time.Since(progressTime)
-		if hasProgress {
-			remaining = timeout - time.Since(progressTime)
-		}
-		if remaining <= 0 && hasProgress {
-			return errNoProgress
-		} else if remaining <= 0 {
+		var remaining time.Duration
+		if r.isOpen || progressTime.After(r.demand.startTime) {
+			if remaining = timeout - time.Since(progressTime); remaining <= 0 {
+				return errNoProgress
+			}
+		} else if remaining = r.initialTimeout - time.Since(progressTime); remaining <= 0 {
 			return r.fetcher.describeTimeout(f)
 		}
 		select {

@@ -106,15 +106,13 @@ func (r *blobReader) takeStripe() (*stripeBuffer, error) {
 // revalidateRecord ends a long stream of a blob that has been deleted, even if all its stripes are cached.
 func (r *blobReader) revalidateRecord() error {
 	source, _ := r.fetcher.subscribeRecord(&r.demand, stripeRun{})
-	record := source.cached
 	if f := source.handle.fetch; f != nil {
 		defer r.fetcher.releaseHandles([]stripeHandle{source.handle}, false)
 		if err := r.waitFor(f, f.done); err != nil {
 			return err
 		}
-		record = &f.record
 	}
-	r.setRecord(record)
+	r.setRecord(source)
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -73,9 +74,7 @@ func (r *Reconciler) startDuePolls(ctx context.Context, current *roles, s *pollS
 	for partition := range r.partitions {
 		if round := r.partitions[partition].round; round != nil {
 			rounds = append(rounds, round)
-			if round.startedAt.After(latestStartTime) {
-				latestStartTime = round.startedAt
-			}
+			latestStartTime = wait.GetLaterTime(latestStartTime, round.startedAt)
 		}
 	}
 	if len(rounds) == 0 {

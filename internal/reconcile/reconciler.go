@@ -1,10 +1,11 @@
 // Package reconcile brings a node's store to what the committee says it should hold. One
 // mechanism covers handover, restarts, lost or old disks, missed writes and corruption.
 //
-// Five loops share a Reconciler: index sync merges the peers' commit records, the scan compares
+// Six loops share a Reconciler: index sync merges the peers' commit records, the scan compares
 // records with stored pairs, the copy loop obtains missing pairs, the governor slows it while the
-// CPU is busy, and release deletes the pairs of former slots. Their decisions are in roles,
-// syncRound, retention, copyQueue, offloadPolicy and cpuGovernor, which do no I/O.
+// CPU is busy, release deletes the pairs of former slots, and the last turns the uplink's pacing
+// on and off. Their decisions are in roles, syncRound,
+// retention, copyQueue, offloadPolicy and cpuGovernor, which do no I/O.
 package reconcile
 
 import (
