@@ -200,7 +200,7 @@ second, all nodes copied at once and filled the cores, and the median cold read 
 
 | Governor | Background p99, ms | Cold p99, ms | Handovers, s |
 |---|---|---|---|
-| Both changes (the 120 s run) | 45.1 | 67.8 | about 12 to 15 |
+| Both changes (the 120 s run) | 45.1 | 67.8 | 9.0 to 16.3 |
 | Only the rule for idle cores | 43.8 | 55.0 | 11.5 to 14.3 |
 | **Neither** | 40.8 | 49.3 | 11.1 to 13.1 |
 | Neither, and a target wait of 150 µs instead of 250 | 36.6 | 46.9 | 13.4 to 17.1 |

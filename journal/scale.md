@@ -164,7 +164,7 @@ a test suite on 8 cores, the build of the fourth row failed 20%. The failures th
 Even control runs failed a fifth of their uploads, and the rest took 7 s. Gateways run in the router's namespace, where the kernel charges a
 packet in a node's downlink queue to the socket that sent it. An uncapped gateway therefore inferred an uplink of 1 to 7 MB/s, and paced
 uploads and fills to it. With one more forwarding step (`cluster.router_hop`), no upload failed, their median in a control run was 0.12 s,
-and 11% of the fills failed instead of 70%. Only `launch-1000` sets it. Gateways of the standard cluster infer about 120 MB/s; the hop was not tried there.
+and 11% of the fills failed instead of 70%. Only `launch-1000` sets it. Gateways of the standard cluster infer about 120 MB/s; there, `launch` for 20 s had a cold p99 of 45 and 34 ms without the hop, and 33 and 34 with it (seeds 1 and 2).
 
 ## A smaller fleet on later code
 
