@@ -3,6 +3,7 @@ package simulation
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -179,6 +180,33 @@ func TestGatewayClockThatIsBehindServesNoExpiredBlob(t *testing.T) {
 		require.Equal(t, http.StatusNotFound, s.writer.readBlob(cached))
 		require.Equal(t, http.StatusNotFound, s.writer.readBlob(uncached))
 	})
+}
+
+func TestRestartedGatewayWithASlowClockServesOnlyLiveBlobs(t *testing.T) {
+	for stopped, expiredStatus := range map[string]int{"": http.StatusNotFound, "A": http.StatusNotFound, "AB": http.StatusServiceUnavailable} {
+		t.Run("stopped="+stopped, func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				expired, live := s.storeBlob(10*time.Second), s.storeBlob(time.Hour)
+				s.advanceTime(11 * time.Second)
+				s.reader.stop()
+				s.reader.clock.offset.Store(int64(-72 * time.Hour))
+				for _, name := range "ABCD" {
+					s.getNode(name).stop()
+				}
+				s.reader.start()
+				s.advanceTime(1500 * time.Millisecond) // The first attempt to sample fails.
+				for _, name := range strings.TrimPrefix("ABCD", stopped) {
+					s.getNode(name).start()
+				}
+				for range 20 {
+					require.NotEqual(t, http.StatusOK, s.reader.readBlob(expired))
+					s.advanceTime(100 * time.Millisecond)
+				}
+				require.Equal(t, expiredStatus, s.reader.readBlob(expired))
+				require.Equal(t, http.StatusOK, s.reader.readBlob(live))
+			})
+		})
+	}
 }
 
 // Each gateway's cache could renew its record from the other's.

@@ -26,21 +26,22 @@ type ExpiryClock struct {
 	sample      atomic.Pointer[clockSample]
 }
 
-// clockSample is a time that an honest node's clock had reached at arrivalTime, which has a monotonic reading.
+// clockSample is the nodes' time at arrivalTime, which has a monotonic reading.
 type clockSample struct{ nodeTime, arrivalTime time.Time }
 
-// NewExpiryClock returns a clock that equals getWallTime until Run has taken a sample.
+// NewExpiryClock returns a clock whose caller must call Run.
 func NewExpiryClock(client *Client, getWallTime func() time.Time) *ExpiryClock {
 	return &ExpiryClock{client: client, getWallTime: getWallTime}
 }
 
-// GetTime returns the later of the wall clock and the nodes' time. It is safe for concurrent use.
+// GetTime returns the later of the wall clock and the nodes' time. Before the first sample it returns a time after
+// every expiry but blob.NoExpiry, so that the nodes vote on each blob that has one. It is safe for concurrent use.
 func (c *ExpiryClock) GetTime() time.Time {
-	now := c.getWallTime()
-	if sample := c.sample.Load(); sample != nil {
-		return wait.GetLaterTime(now, sample.nodeTime.Add(time.Since(sample.arrivalTime)))
+	sample := c.sample.Load()
+	if sample == nil {
+		return time.UnixMilli(blob.NoExpiry - 1)
 	}
-	return now
+	return wait.GetLaterTime(c.getWallTime(), sample.nodeTime.Add(time.Since(sample.arrivalTime)))
 }
 
 // Run samples the nodes' time until ctx ends, from the first committee on.
@@ -53,7 +54,9 @@ func (c *ExpiryClock) Run(ctx context.Context) {
 		}
 	}
 	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
-		if delay = clockSamplePeriod; c.takeSample(ctx) != nil {
+		if c.takeSample(ctx) == nil {
+			delay = clockSamplePeriod
+		} else if c.sample.Load() != nil {
 			delay = clockRetryDelay
 		}
 	}
@@ -65,8 +68,9 @@ func (c *ExpiryClock) takeSample(ctx context.Context) error {
 	defer cancel()
 	var id blob.ID
 	binary.BigEndian.PutUint64(id[:], rand.Uint64())
-	tally, err := c.client.Lookup(ctx, id, (*Tally).HasQuorum)
-	if err == nil {
+	tally, err := c.client.Lookup(ctx, id, func(t *Tally) bool { return len(t.clocks) >= t.Committee.Params.GetQuorum() })
+	// Reads need only f + 1 shards. A liar among so few can put the sample ahead, but no further than having none.
+	if err == nil || c.sample.Load() == nil && len(tally.clocks) >= tally.Committee.Params.GetDecodeThreshold() {
 		c.sample.Store(&clockSample{nodeTime: tally.GetNodeTime(), arrivalTime: time.Now()})
 	}
 	return err

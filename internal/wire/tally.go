@@ -28,15 +28,14 @@ type Tally struct {
 	// Answered is the shards whose owner has replied or failed at least once.
 	Answered committee.ShardSet
 
-	// clocks has Vote.Clock for each shard that has voted.
+	// clocks has Vote.Clock for each shard that has voted, with or without authority.
 	clocks map[int]int64
 }
 
-// GetNodeTime returns a time that the clocks of f + 1 shards, and so that of an honest node, had
-// reached when they voted. It requires HasQuorum.
+// GetNodeTime requires the votes of f + 1 shards, and returns a time that is not before every honest clock among
+// them. With 2f + 1 votes, it is not after every honest clock either.
 func (t *Tally) GetNodeTime() time.Time {
-	clocks := slices.Sorted(maps.Values(t.clocks))
-	return time.UnixMilli(clocks[len(clocks)-t.Committee.Params.GetDecodeThreshold()])
+	return time.UnixMilli(slices.Sorted(maps.Values(t.clocks))[t.Committee.Params.GetDecodeThreshold()-1])
 }
 
 // HasQuorum reports whether 2f + 1 authoritative shards have voted. Record then equals or
@@ -63,6 +62,12 @@ func (t *Tally) addVote(id blob.ID, owned committee.ShardSet, vote Vote) {
 			t.LiveRecord = record
 		}
 	}
+	if t.clocks == nil {
+		t.clocks = map[int]int64{}
+	}
+	for shard := range owned.All() {
+		t.clocks[shard] = vote.Clock
+	}
 	if vote.Epoch != t.Committee.Epoch {
 		return
 	}
@@ -71,12 +76,6 @@ func (t *Tally) addVote(id blob.ID, owned committee.ShardSet, vote Vote) {
 		t.Live = t.Live.Union(authoritative)
 	} else {
 		t.Absent = t.Absent.Union(authoritative)
-	}
-	if t.clocks == nil {
-		t.clocks = map[int]int64{}
-	}
-	for shard := range authoritative.All() {
-		t.clocks[shard] = vote.Clock
 	}
 	if vote.IsFresh {
 		t.Fresh = t.Fresh.Union(owned)
