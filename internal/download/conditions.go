@@ -20,6 +20,8 @@ const (
 	minHedgeDelay       = 20 * time.Millisecond
 	hedgeDelaySlivers   = 8
 	hedgeDelayResponses = 5
+	// maxHedgeDelay leaves time for two hedges before another gateway abandons a fill, and for three before a refusal.
+	maxHedgeDelay = 250 * time.Millisecond
 )
 
 // conditions describes the typical node. The policy has no configured rate or latency; it scales with these values.

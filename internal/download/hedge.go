@@ -39,9 +39,18 @@ func (f *fetch) hedgeRequests() {
 	}
 }
 
+// getHedgeDelay lifts maxHedgeDelay in overload, where a read may be refused and a hedge takes capacity from others.
+func (f *fetch) getHedgeDelay() time.Duration {
+	delay := f.downloader.conditions.Load().hedgeDelay
+	if f.IsOverloaded {
+		return delay
+	}
+	return min(delay, maxHedgeDelay)
+}
+
 // checkRequest marks r as late, or sets the time of its next check.
 func (f *fetch) checkRequest(r *request) {
-	delay := f.downloader.conditions.Load().hedgeDelay
+	delay := f.getHedgeDelay()
 	overrunTime := overrunFactor*r.predicted + delay
 	if f.Class == rpc.ClassStream && r.meter.isTransfer {
 		delay, overrunTime = streamDelayFactor*delay, streamDelayFactor*overrunTime
@@ -59,7 +68,7 @@ func (f *fetch) checkRequest(r *request) {
 			f.markLate(r)
 			return
 		}
-		remaining = delay
+		remaining = min(delay, requestTimeout-silence)
 	}
 	r.checkTime = f.now.Add(remaining)
 	f.wakeAt(r.checkTime)

@@ -91,6 +91,22 @@ func TestStalledNodeDelaysOneReadByTheHedgeDelay(t *testing.T) {
 	})
 }
 
+func TestSlowRepliesInThePastDoNotPostponeAHedge(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		c.editAllNodes(func(b *behavior) { b.statusDelay = requestTimeout / 3 })
+		c.measureReads(60)
+		require.Equal(t, requestTimeout, c.downloader.conditions.Load().hedgeDelay)
+
+		c.editAllNodes(func(b *behavior) { b.statusDelay = 0 })
+		for _, node := range c.nodes[:testMaxFaulty] {
+			c.network.Pause(string(node.id))
+		}
+		duration := c.measureReads(1)
+		require.GreaterOrEqual(t, duration, maxHedgeDelay)
+		require.Less(t, duration, requestTimeout)
+	})
+}
+
 func TestNodeWithoutPairsIsAvoided(t *testing.T) {
 	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
 		c.editNodes(0, 1, func(b *behavior) { b.held = committee.ShardSet{} })

@@ -93,7 +93,7 @@ func (f *fetch) sendRequest(chosen assignment, withContent bool) {
 	r := &request{
 		downloader: f.downloader, peer: target, inbox: &f.inbox, witnessed: target.owned, pending: masks,
 		withRecord: withContent && f.existence.record == nil, withProof: withContent && f.needsProof(),
-		predicted: min(chosen.duration, maxPredictedTime), progressTime: f.now, checkTime: f.now.Add(f.downloader.conditions.Load().hedgeDelay),
+		predicted: min(chosen.duration, maxPredictedTime), progressTime: f.now, checkTime: f.now.Add(f.getHedgeDelay()),
 		maxPartCount: 1, maxSliverSize: f.fullSliverSize,
 	}
 	r.meter.startRequest(target.node, f.now, f.Class, chosen.byteCount)
