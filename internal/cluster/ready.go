@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -29,12 +28,28 @@ const (
 // WaitUntilReady returns once the cluster serves reads and writes. It fails if a controller or a
 // gateway exits first, but tolerates nodes that exit as long as every partition has a quorum.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	transport := &http.Transport{MaxIdleConnsPerHost: maxConcurrency}
-	defer transport.CloseIdleConnections()
-	client := &http.Client{Transport: transport, Timeout: pollTimeout}
+	if err := c.WaitForProcesses(ctx); err != nil {
+		return err
+	}
+	client := newPollClient()
+	defer client.CloseIdleConnections()
+	// Slots may never all be complete: a node may be down, or another machine may already be uploading.
+	settleDeadline := time.Now().Add(settleTimeout)
+	return c.waitUntil(ctx, func() error {
+		err := c.checkNodeStates(ctx)
+		if err != nil && time.Now().After(settleDeadline) && len(c.Spec.Gateways) > 0 {
+			return c.checkQuorums(ctx, client)
+		}
+		return err
+	})
+}
 
-	pending := slices.Clone(c.processes)
-	err := c.waitUntil(ctx, func() error {
+// WaitForProcesses returns once each running process on this machine answers /readyz.
+func (c *Cluster) WaitForProcesses(ctx context.Context) error {
+	client := newPollClient()
+	defer client.CloseIdleConnections()
+	pending := c.processes
+	return c.waitUntil(ctx, func() error {
 		for ; len(pending) > 0; pending = pending[1:] {
 			url := strings.TrimSuffix(pending[0].GetInfo().MetricsURL, "/metrics") + "/readyz"
 			if err := expectStatus(ctx, client, url, http.StatusOK); err != nil && pending[0].IsRunning() {
@@ -43,17 +58,10 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	settleDeadline := time.Now().Add(settleTimeout)
-	return c.waitUntil(ctx, func() error {
-		err := c.checkNodeStates(ctx)
-		if err != nil && time.Now().After(settleDeadline) && len(c.GetProcesses(identity.RoleGateway)) > 0 {
-			return c.checkQuorums(ctx, client)
-		}
-		return err
-	})
+}
+
+func newPollClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxConcurrency}, Timeout: pollTimeout}
 }
 
 // waitUntil polls check until it returns nil.
@@ -110,7 +118,10 @@ func (c *Cluster) checkNodeStates(ctx context.Context) error {
 
 // checkQuorums asks for an absent blob in every partition. A 404 takes the same quorum as a write.
 func (c *Cluster) checkQuorums(ctx context.Context, client *http.Client) error {
-	gatewayURL := c.GetProcesses(identity.RoleGateway)[0].GetInfo().URL
+	gatewayURL := getURL(c.Spec.Gateways[0].Address)
+	if local := c.GetProcesses(identity.RoleGateway); len(local) > 0 {
+		gatewayURL = local[0].GetInfo().URL
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrency)
 	for firstByte := range blob.MaxPartitionCount {

@@ -77,7 +77,7 @@ func Create(config Config) error {
 	return cluster.Create(config.Directory, spec)
 }
 
-// Start runs this machine's processes, with uncapped links, and waits until the cluster serves.
+// Start runs this machine's processes, with uncapped links, and waits until they serve.
 // Unless the placement is distributed, the caller must have called network.Isolate.
 func Start(ctx context.Context, config Config) (_ *Testbed, err error) {
 	if config.Executable, err = findExecutable(config.Executable); err != nil {
@@ -102,11 +102,20 @@ func Start(ctx context.Context, config Config) (_ *Testbed, err error) {
 	if err := t.startProcesses(); err != nil {
 		return nil, err
 	}
-	if err := t.Cluster.WaitUntilReady(ctx); err != nil {
+	if err := t.waitUntilReady(ctx); err != nil {
 		return nil, err
 	}
 	t.ReadyTime = time.Since(startTime)
 	return t, nil
+}
+
+// waitUntilReady waits for the whole cluster only on a machine that generates load. The others send no
+// requests, and would otherwise wait for the end of the generators' corpus upload.
+func (t *Testbed) waitUntilReady(ctx context.Context) error {
+	if index, _ := t.config.Placement.GetGeneratorPosition(); index < 0 {
+		return t.Cluster.WaitForProcesses(ctx)
+	}
+	return t.Cluster.WaitUntilReady(ctx)
 }
 
 func findExecutable(path string) (string, error) {
