@@ -64,7 +64,7 @@ func (p *process) runController(ctx context.Context, genesisPath string, config 
 	api.Handle("/", controller.NewHandler())
 	api.Handle(etcdstore.PathPrefix, store)
 	api.Handle("POST "+renewalPath, newRenewalHandler(authority, control.NewClient(p.identity, config.ControllerAddresses)))
-	p.startServer(ctx, listener, api, p.identity.GetServerTLSConfig())
+	p.startServer(ctx, newHTTPSListener(listener, p.identity.GetServerTLSConfig()), api)
 	metrics, err := p.startMetrics(ctx, config.Listen, func() bool { return true })
 	if err != nil {
 		return err

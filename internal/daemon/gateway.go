@@ -3,13 +3,10 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -127,33 +124,3 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig) error {
 	}
 	return nil
 }
-
-func (p *process) startPublicServer(server *http.Server, config GatewayConfig) error {
-	if config.CertificateFile != "" {
-		loader, err := newCertificateLoader(config.CertificateFile, config.KeyFile, p.logger)
-		if err != nil {
-			return err
-		}
-		server.TLSConfig = &tls.Config{GetCertificate: loader.getCertificate}
-	}
-	listener, err := rpc.ListenTCP(net.ListenConfig{}, config.Listen)
-	if err != nil {
-		return fmt.Errorf("--listen: %w", err)
-	}
-	shared := sharedListener{listener, sync.OnceValue(listener.Close)}
-	for range acceptorCount {
-		p.group.Go(func() error { return serveUntilClosed(server, shared, config.CertificateFile != "") })
-	}
-	return nil
-}
-
-// acceptorCount goroutines accept clients. One alone gets too little of a busy gateway to empty the listen queue.
-const acceptorCount = 8
-
-// sharedListener can be closed by each call of Serve without an error.
-type sharedListener struct {
-	net.Listener
-	closeOnce func() error
-}
-
-func (l sharedListener) Close() error { return l.closeOnce() }

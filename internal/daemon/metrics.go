@@ -3,14 +3,11 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"strconv"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -19,12 +16,8 @@ import (
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
-const (
-	// metricsPortOffset gives several processes on one machine distinct default metrics ports.
-	metricsPortOffset = 1000
-	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 2 * time.Minute
-)
+// metricsPortOffset gives several processes on one machine distinct default metrics ports.
+const metricsPortOffset = 1000
 
 func newRegistry(self *identity.Identity) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
@@ -63,27 +56,7 @@ func (p *process) startMetrics(ctx context.Context, listen string, isReady func(
 			http.Error(w, "not ready", http.StatusServiceUnavailable)
 		}
 	})
-	p.startServer(ctx, listener, mux, nil)
+	p.startServer(ctx, listener, mux)
 	p.logger.Info("listening", "address", listen, "metrics_address", listener.Addr().String())
 	return mux, nil
-}
-
-// startServer serves handler on listener until ctx ends, and then closes its connections.
-func (p *process) startServer(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) {
-	server := &http.Server{Handler: handler, TLSConfig: tlsConfig, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout}
-	context.AfterFunc(ctx, func() { server.Close() })
-	p.group.Go(func() error { return serveUntilClosed(server, listener, tlsConfig != nil) })
-}
-
-// serveUntilClosed serves HTTPS with HTTP/2 if isTLS, and otherwise HTTP.
-func serveUntilClosed(server *http.Server, listener net.Listener, isTLS bool) (err error) {
-	if isTLS {
-		err = server.ServeTLS(listener, "", "")
-	} else {
-		err = server.Serve(listener)
-	}
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
-	return err
 }

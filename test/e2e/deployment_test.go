@@ -181,6 +181,20 @@ func writeServerCertificate(t *testing.T, certificatePath, keyPath string) *http
 	return &http.Client{Timeout: testTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}
 }
 
+// requireHTTP2AndResumption opens enough connections to meet each of the gateway's acceptors.
+func requireHTTP2AndResumption(t *testing.T, gateway gatewayClient) {
+	transport := gateway.client.Transport.(*http.Transport).Clone()
+	transport.TLSClientConfig.ClientSessionCache, transport.DisableKeepAlives = tls.NewLRUClientSessionCache(1), true
+	client := &http.Client{Timeout: testTimeout, Transport: transport}
+	for index := range 32 {
+		response, err := client.Get(gateway.url + "/readyz")
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, 2, response.ProtoMajor)
+		require.Equal(t, index > 0, response.TLS.DidResume, "resumption of connection %d", index)
+	}
+}
+
 func TestGatewayServesHTTPSAndReloadsItsCertificate(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, t.TempDir(), smallClusterFlags...)
@@ -192,6 +206,7 @@ func TestGatewayServesHTTPSAndReloadsItsCertificate(t *testing.T) {
 	gateway.waitUntilWritable(t)
 	blobs := gateway.putBlobs(t, 5)
 	gateway.checkBlobs(t, blobs)
+	requireHTTP2AndResumption(t, gateway)
 
 	renewed := gateway
 	renewed.client = writeServerCertificate(t, certificatePath, keyPath)
