@@ -134,7 +134,8 @@ func (w *write) handleEvents(isDone func() bool) {
 	for w.ctx.Err() == nil {
 		changed := w.uploader.config.Agent.GetChangeSignal()
 		w.advanceState()
-		if isDone() {
+		// After a stall, wakeTime has passed. Rearming with it crashes the race detector in virtual time.
+		if isDone() || w.ctx.Err() != nil {
 			return
 		}
 		timer.Reset(time.Until(w.wakeTime))
