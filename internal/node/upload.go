@@ -5,116 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
-	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wire"
 )
-
-const (
-	maxUploadCount = 1024
-	// uploadActivityWindow is how long after its last request an upload postpones repair.
-	uploadActivityWindow = 3 * time.Second
-)
-
-type uploadKey struct {
-	gateway  string
-	uploadID uint64
-}
-
-// upload is the pairs of one blob that one gateway is sending.
-type upload struct {
-	metadata *blob.Metadata
-	shards   committee.ShardSet
-	// writers has one element per shard, in ascending order.
-	writers []*store.PairWriter
-	// isCommitting is set by the request that commits the writers.
-	isCommitting atomic.Bool
-	// activeAt and idleTimer are guarded by uploadTable.mutex.
-	activeAt  time.Time
-	idleTimer *time.Timer
-}
-
-func (u *upload) abort() {
-	for _, writer := range u.writers {
-		writer.Abort()
-	}
-}
-
-// uploadTable holds the open uploads.
-type uploadTable struct {
-	mutex   sync.Mutex
-	uploads map[uploadKey]*upload
-}
-
-func newUploadTable() *uploadTable { return &uploadTable{uploads: map[uploadKey]*upload{}} }
-
-func (t *uploadTable) addUpload(key uploadKey, opened *upload) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.uploads[key] != nil {
-		return fmt.Errorf("upload %d is already open", key.uploadID)
-	}
-	if len(t.uploads) >= maxUploadCount {
-		return fmt.Errorf("%d uploads are open, which is the limit", maxUploadCount)
-	}
-	opened.activeAt = time.Now()
-	opened.idleTimer = time.AfterFunc(wire.UploadIdleTimeout, func() { t.removeUpload(key) })
-	t.uploads[key] = opened
-	return nil
-}
-
-func (t *uploadTable) getUpload(key uploadKey) (*upload, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	found := t.uploads[key]
-	if found == nil {
-		return nil, fmt.Errorf("upload %d is not open", key.uploadID)
-	}
-	found.activeAt = time.Now()
-	found.idleTimer.Reset(wire.UploadIdleTimeout)
-	return found, nil
-}
-
-// removeUpload forgets an upload, and discards its pairs unless they are committed.
-func (t *uploadTable) removeUpload(key uploadKey) {
-	t.mutex.Lock()
-	found := t.uploads[key]
-	delete(t.uploads, key)
-	t.mutex.Unlock()
-	if found != nil {
-		found.idleTimer.Stop()
-		found.abort()
-	}
-}
-
-func (t *uploadTable) abortAll() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, open := range t.uploads {
-		open.idleTimer.Stop()
-		open.abort()
-	}
-	clear(t.uploads)
-}
-
-func (t *uploadTable) isUploading(id blob.ID) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, open := range t.uploads {
-		if time.Since(open.activeAt) < uploadActivityWindow && open.metadata.GetID() == id {
-			return true
-		}
-	}
-	return false
-}
 
 // handleStore writes one group of an upload, and makes the pairs durable after the last.
 func (s *service) handleStore(_ context.Context, call *rpc.Call, request *wire.StoreRequest) error {

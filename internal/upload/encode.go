@@ -2,17 +2,10 @@ package upload
 
 import (
 	"context"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/bufferpool"
-	"github.com/vanterra/gimbal/internal/committee"
 )
-
-// metadataConcurrency is how many groups of one upload are encoded at once for their hashes.
-const metadataConcurrency = 4
 
 // encodeGroup returns the pair groups of one group, by sliver index. They are charged to the
 // encoding budget until releasePairGroups. With 256 shards, one group takes 90 MiB of it.
@@ -75,81 +68,4 @@ func (u *Uploader) releasePairGroups(layout blob.Layout, group int, pairGroups [
 		}
 	}
 	u.encodingBudget.Release(getCharge(layout, group, count))
-}
-
-// hashGroup encodes one group for its sliver hashes. Nodes need all of those before the first
-// sliver, so the groups are encoded again for sending: that is cheaper than spooling them.
-func (u *Uploader) hashGroup(ctx context.Context, s *spool, group int) (blob.GroupHashes, error) {
-	pairGroups, err := u.encodeGroup(ctx, s, group)
-	if err != nil {
-		return nil, err
-	}
-	defer u.releasePairGroups(s.layout, group, pairGroups)
-	return s.layout.HashGroup(group, pairGroups), nil
-}
-
-// startEarlyHash hashes the last group of s, which is full, while the rest of the body arrives. It
-// leaves the group to buildMetadata if hashers is at its limit, or after any error.
-func (u *Uploader) startEarlyHash(ctx context.Context, hashers *errgroup.Group, s *spool) {
-	snapshot, index := &spool{file: s.file, layout: s.layout, stripes: s.stripes}, len(s.groups)-1
-	group := s.groups[index]
-	hashers.TryGo(func() error {
-		group.writes.Wait()
-		group.hashes, _ = u.hashGroup(ctx, snapshot, index)
-		return nil
-	})
-}
-
-// buildMetadata hashes the groups that startEarlyHash has left.
-func (u *Uploader) buildMetadata(ctx context.Context, s *spool) (*blob.Metadata, error) {
-	builder, err := blob.NewMetadataBuilder(s.layout, s.getStripeHashes())
-	if err != nil {
-		return nil, err
-	}
-	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(metadataConcurrency)
-	for index, group := range s.groups {
-		workers.Go(func() (err error) {
-			if group.hashes == nil {
-				group.hashes, err = u.hashGroup(ctx, s, index)
-			}
-			builder.AddGroup(index, group.hashes)
-			return err
-		})
-	}
-	if err := workers.Wait(); err != nil {
-		return nil, err
-	}
-	return builder.Build(), nil
-}
-
-// stragglerBudget accounts for the pair groups in flight to nodes that are behind the quorum. A
-// node may hold no more than remains free, so stalled nodes leave room for those that are only late.
-type stragglerBudget struct {
-	mutex      sync.Mutex
-	totalBytes int64
-	nodeBytes  map[committee.NodeID]int64
-}
-
-func (b *stragglerBudget) tryAcquire(node committee.NodeID, size int64) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.nodeBytes[node]+size > stragglerMemory-b.totalBytes {
-		return false
-	}
-	if b.nodeBytes == nil {
-		b.nodeBytes = map[committee.NodeID]int64{}
-	}
-	b.nodeBytes[node] += size
-	b.totalBytes += size
-	return true
-}
-
-func (b *stragglerBudget) release(node committee.NodeID, size int64) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.totalBytes -= size
-	if b.nodeBytes[node] -= size; b.nodeBytes[node] == 0 {
-		delete(b.nodeBytes, node)
-	}
 }

@@ -81,22 +81,3 @@ func (u *Uploader) lookUpBlob(
 	}
 	return tally, nil
 }
-
-// raiseGeneration moves the record to the first generation from minGeneration that keeps it live, or
-// keeps it a tombstone.
-func (p *plan) raiseGeneration(minGeneration uint32) {
-	if p.record.Generation >= minGeneration {
-		return
-	}
-	p.record.Generation = minGeneration + (minGeneration-p.record.Generation)%2
-	// The stored pairs are of an earlier generation, which a tombstone that is still spreading deletes.
-	p.isStored = p.isStored && p.content == nil
-}
-
-// needsReservation reports whether the record starts a generation other than the one that the lookup
-// reserved. reservation may be nil.
-func (p *plan) needsReservation(reservation *blob.Record) bool {
-	generation := p.record.Generation
-	isStarted := generation == 0 || p.current != nil && p.current.Generation == generation
-	return !isStarted && (reservation == nil || reservation.GetReservedGeneration() != generation)
-}

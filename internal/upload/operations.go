@@ -110,37 +110,3 @@ func (u *Uploader) Delete(ctx context.Context, id blob.ID) (*committee.Certifica
 		return plan{record: tombstone, isStored: true}, nil
 	})
 }
-
-// plan is one record to commit, and the content to store first.
-type plan struct {
-	// record is unsigned. If ttl is set, its expiry is raised to that long after the commit.
-	record blob.Record
-	ttl    *time.Duration
-	// clockLag is how far the gateway's clock is behind the nodes' clocks, which decide on expiry.
-	clockLag time.Duration
-	// current is the highest record that the lookup found, or nil.
-	current *blob.Record
-	// isStored skips the first phase. Pairs are then sent only to nodes that report them missing.
-	isStored bool
-	// content and metadata are nil if the operation has no content.
-	content  *spool
-	metadata *blob.Metadata
-}
-
-// signRecord returns the record to commit. It reuses an equivalent current record, so that the
-// nodes' indexes do not change.
-func (u *Uploader) signRecord(p plan, c *committee.Committee) blob.Record {
-	record := p.record
-	switch {
-	case p.ttl == nil:
-	case *p.ttl == NoTTL:
-		record.ExpiresAt = blob.NoExpiry
-	default:
-		record.ExpiresAt = max(record.ExpiresAt, u.config.Now().Add(p.clockLag).UnixMilli()+p.ttl.Milliseconds())
-	}
-	if current := p.current; current != nil && current.Generation == record.Generation &&
-		current.ExpiresAt == record.ExpiresAt && c.IsWriterKeyActive(current.WriterKey) {
-		return *current
-	}
-	return record.Sign(u.config.WriterKey)
-}

@@ -205,34 +205,3 @@ func (w *write) handleStoreReply(o *owner, reply wire.StoreReply, err error) {
 		o.storeBackoff.recordFailure()
 	}
 }
-
-// demoteStragglers moves groups that a quorum has already stored from the encoding budget to the
-// straggler budget, so that no upload waits for a slow node's memory. It abandons a transfer that
-// does not fit.
-func (w *write) demoteStragglers() {
-	isBehindQuorum := map[int]bool{}
-	for node, o := range w.owners {
-		t := o.transfer
-		if t == nil {
-			continue
-		}
-		for group, isDemoted := range t.inFlight {
-			if _, isKnown := isBehindQuorum[group]; !isKnown {
-				hasStored := func(other *transfer) bool { return other.storedGroups > group }
-				isBehindQuorum[group] = w.countShardsWhere(hasStored) >= w.committee.Params.GetQuorum()
-			}
-			if isDemoted || !isBehindQuorum[group] {
-				continue
-			}
-			charge := getCharge(w.content.layout, group, t.shards.Count())
-			if !w.uploader.stragglerBudget.tryAcquire(node, charge) {
-				w.uploader.metrics.abandonedTransfers.Inc()
-				o.endTransfer()
-				o.storeBackoff = backoff{delay: maxRetryDelay, retryTime: time.Now().Add(maxRetryDelay)}
-				break
-			}
-			t.inFlight[group] = true
-			w.uploader.encodingBudget.Release(charge)
-		}
-	}
-}

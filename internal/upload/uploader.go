@@ -1,6 +1,10 @@
 // Package upload implements the two-phase write: it stores sliver pairs on a quorum of shards,
 // commits a signed record, and returns the certificate. Extension, certification and deletion are
 // commits without the first phase.
+//
+// Put (operations.go) spools the body (spool.go), hashes its slivers (metadata.go), and looks the blob up to
+// choose a record (generation.go, plan.go). One event loop (write.go) then sends the pairs (transfer.go) and
+// collects the acknowledgements (commit.go).
 package upload
 
 import (

@@ -1,0 +1,115 @@
+package control
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+// Change edits the members and the writer keys. It applies whole or not at all, and applying
+// it twice does no harm.
+type Change struct {
+	// AddNodes registers standby nodes. For a known node it replaces the address, zone, weight and key.
+	AddNodes []committee.Member       `json:"add_nodes,omitempty"`
+	Weights  map[committee.NodeID]int `json:"weights,omitempty"`
+	// Activate gives nodes their share of slots, and ends their drain, quarantine or loss.
+	Activate []committee.NodeID `json:"activate,omitempty"`
+	// Drain moves all slots off nodes and keeps them out of rotations.
+	Drain []committee.NodeID `json:"drain,omitempty"`
+	// Remove drains nodes, and unregisters each once no slot names it.
+	Remove []committee.NodeID `json:"remove,omitempty"`
+	// DeclareLost states that the data of nodes will never return, so that nothing waits for them.
+	DeclareLost []committee.NodeID `json:"declare_lost,omitempty"`
+
+	AddWriterKeys []committee.WriterKey `json:"add_writer_keys,omitempty"`
+	// RetireWriterKeys lists key IDs that may sign no new commit record.
+	RetireWriterKeys []uint32 `json:"retire_writer_keys,omitempty"`
+
+	// Revoke voids all certificates that these processes hold. It retires the writer keys of a gateway,
+	// except those in AddWriterKeys.
+	Revoke []identity.Peer `json:"revoke,omitempty"`
+}
+
+// ChangeResult names the first epoch known to include a Change.
+type ChangeResult struct {
+	Epoch uint64 `json:"epoch"`
+}
+
+// ApplyChange starts an early epoch that includes change, and returns once it has started.
+func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResult, error) {
+	var result ChangeResult
+	t, err := c.getTerm()
+	if err == nil {
+		// Recovery and every commit need a quorum, which may exist only without the lost nodes.
+		err = t.excludeLostNodes(change.DeclareLost)
+	}
+	if err == nil {
+		t, err = c.getReadyTerm(ctx)
+	}
+	if err == nil {
+		err = t.commitState(func(next *snapshot) error { return t.queueChange(next, change) })
+	}
+	if err != nil {
+		return result, err
+	}
+	err = t.requireCondition(ctx, "the change is queued until enough nodes are up", func() bool {
+		result.Epoch = t.current.getEpoch()
+		return !t.current.Changes.IsDue
+	})
+	return result, err
+}
+
+func (t *term) excludeLostNodes(nodes []committee.NodeID) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	members := t.getMembers(t.current)
+	for _, node := range nodes {
+		if !slices.ContainsFunc(members, func(member committee.Member) bool { return member.ID == node }) {
+			return newInvalidError("node %q is not a member", node)
+		}
+		if s := t.getNodeSessionLocked(node); s != nil && !s.isDown() {
+			return newInvalidError("node %q is up; stop it before declaring it lost", node)
+		}
+	}
+	for _, node := range nodes {
+		t.lostNodes[node] = true
+	}
+	return nil
+}
+
+func (t *term) queueChange(next *snapshot, change Change) error {
+	if !next.isRecovered {
+		return errNotLeader
+	}
+	if err := next.queueRevocations(change.Revoke, t.getWriterKeys(next)); err != nil {
+		return err
+	}
+	if err := next.editMembers(change); err != nil {
+		return err
+	}
+	if err := next.editWriterKeys(t.getWriterKeys(next), change); err != nil {
+		return err
+	}
+	next.Changes.IsDue = true
+	plan, err := t.planEpoch(next, committee.Request{})
+	if err == nil {
+		plan.Draft.WriterKeys = t.getWriterKeys(next)
+		// Signing validates the draft. The cluster key must sign only one committee for an epoch.
+		_, err = committee.Sign(plan.Draft, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	}
+	if err != nil {
+		return newInvalidError("%v", err)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, node := range change.Activate {
+		delete(t.lostNodes, node)
+		for _, s := range t.sessions {
+			delete(s.accusations, node)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package control
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+// getWriterKeys returns the writer keys of the next committee.
+func (t *term) getWriterKeys(s *snapshot) []committee.WriterKey {
+	switch {
+	case s.Changes.WriterKeys != nil:
+		return s.Changes.WriterKeys
+	case s.committee != nil:
+		return s.committee.WriterKeys
+	}
+	return t.config.Genesis.WriterKeys
+}
+
+func (s *snapshot) editWriterKeys(keys []committee.WriterKey, change Change) error {
+	if len(change.AddWriterKeys)+len(change.RetireWriterKeys)+len(change.Revoke) == 0 {
+		return nil
+	}
+	keys = slices.Clone(keys)
+	containsKey := func(list []committee.WriterKey, key committee.WriterKey) bool {
+		return slices.ContainsFunc(list, func(listed committee.WriterKey) bool { return bytes.Equal(listed.PublicKey, key.PublicKey) })
+	}
+	for index, key := range keys {
+		if slices.Contains(change.Revoke, identity.Peer{Role: identity.RoleGateway, ID: key.Gateway}) && !containsKey(change.AddWriterKeys, key) {
+			keys[index].Retired = true
+		}
+	}
+	for _, added := range change.AddWriterKeys {
+		if !containsKey(keys, added) {
+			keys = append(keys, added)
+		}
+	}
+	for _, id := range change.RetireWriterKeys {
+		index := slices.IndexFunc(keys, func(key committee.WriterKey) bool { return blob.GetWriterKeyID(key.PublicKey) == id })
+		if index < 0 {
+			return newInvalidError("no writer key has the ID %08x", id)
+		}
+		keys[index].Retired = true
+	}
+	s.Changes.WriterKeys = keys
+	return nil
+}
