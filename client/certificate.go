@@ -12,7 +12,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 )
 
@@ -59,11 +58,7 @@ func VerifyCertificate(encoded []byte, clusterKey ed25519.PublicKey) (*Certifica
 	if record.IsTombstone() {
 		return nil, fmt.Errorf("%w: it certifies the deletion of blob %s", ErrInvalidCertificate, record.ID)
 	}
-	certificate := &Certificate{ID: record.ID, Size: record.Size, Epoch: parsed.Epoch, Encoded: encoded}
-	if record.ExpiresAt != blob.NoExpiry {
-		certificate.ExpiresAt = new(time.UnixMilli(record.ExpiresAt).UTC())
-	}
-	return certificate, nil
+	return &Certificate{ID: record.ID, Size: record.Size, ExpiresAt: record.GetExpiryTime(), Epoch: parsed.Epoch, Encoded: encoded}, nil
 }
 
 // GetCertificate returns a fresh certificate from the current committee.

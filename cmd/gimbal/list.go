@@ -39,7 +39,7 @@ func (c *listCommand) Run(ctx context.Context, g *globals) error {
 	defer endpoint.Close()
 	output := bufio.NewWriter(os.Stdout)
 	err = inventory.VisitRecords(ctx, endpoint, current, func(record blob.Record) error {
-		if record.IsTombstone() || record.IsExpired(time.Now()) {
+		if !record.IsLive(time.Now()) {
 			return nil
 		}
 		return c.printRecord(output, record)
@@ -48,10 +48,8 @@ func (c *listCommand) Run(ctx context.Context, g *globals) error {
 }
 
 func (c *listCommand) printRecord(output *bufio.Writer, record blob.Record) error {
-	var expiresAt *time.Time
-	expiryText := "never"
-	if record.ExpiresAt != blob.NoExpiry {
-		expiresAt = new(time.UnixMilli(record.ExpiresAt).UTC())
+	expiresAt, expiryText := record.GetExpiryTime(), "never"
+	if expiresAt != nil {
 		expiryText = expiresAt.Format(time.RFC3339)
 	}
 	if c.IsJSON {

@@ -2,6 +2,7 @@
 package blob
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 )
@@ -26,6 +27,9 @@ func ParseID(text string) (ID, error) {
 	}
 	return id, nil
 }
+
+// CompareIDs orders IDs by their bytes, like cmp.Compare.
+func CompareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
 
 // String returns 64 lower-case hexadecimal digits.
 func (id ID) String() string { return hex.EncodeToString(id[:]) }

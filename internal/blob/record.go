@@ -50,6 +50,14 @@ func (r Record) IsExpired(now time.Time) bool { return now.UnixMilli() >= r.Expi
 // IsLive reports whether the record is neither a tombstone nor expired.
 func (r Record) IsLive(now time.Time) bool { return !r.IsTombstone() && !r.IsExpired(now) }
 
+// GetExpiryTime returns ExpiresAt in UTC, or nil if it is NoExpiry.
+func (r Record) GetExpiryTime() *time.Time {
+	if r.ExpiresAt == NoExpiry {
+		return nil
+	}
+	return new(time.UnixMilli(r.ExpiresAt).UTC())
+}
+
 // Supersedes is the strict total order by which two records of one blob merge: generation, expiry, signature.
 func (r Record) Supersedes(other Record) bool {
 	return cmp.Or(

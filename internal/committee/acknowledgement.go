@@ -54,8 +54,7 @@ func (a Acknowledgement) hasValidSignature(key ed25519.PublicKey, record blob.Re
 }
 
 func (a Acknowledgement) getMessage(record blob.Record) []byte {
-	encodedRecord, _ := record.MarshalBinary() // The fixed-size encoding cannot fail.
 	message := make([]byte, 0, len(acknowledgementDomain)+blob.RecordSize+8+shardSetSize)
-	message = append(append(message, acknowledgementDomain...), encodedRecord...)
+	message = append(append(message, acknowledgementDomain...), record.Bytes()...)
 	return a.Shards.appendBitmap(binary.LittleEndian.AppendUint64(message, a.Epoch))
 }

@@ -12,10 +12,7 @@ import (
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
-const (
-	maxPartitionCount = 256
-	maxReasonSize     = 1024
-)
+const maxReasonSize = 1024
 
 // ServeHeartbeat serves a heartbeat of the authenticated node or gateway peer.
 func (c *Controller) ServeHeartbeat(ctx context.Context, peer identity.Peer, heartbeat membership.Heartbeat) (membership.HeartbeatReply, error) {
@@ -63,8 +60,8 @@ func validateHeartbeat(peer identity.Peer, heartbeat membership.Heartbeat) error
 	if heartbeat.Incarnation == 0 {
 		return newInvalidError("the heartbeat has no incarnation")
 	}
-	if report := heartbeat.Report; report != nil && max(len(report.IncompleteSlots), len(report.HeldSlots), len(report.LostSlots)) > maxPartitionCount {
-		return newInvalidError("the report lists more than %d partitions", maxPartitionCount)
+	if report := heartbeat.Report; report != nil && max(len(report.IncompleteSlots), len(report.HeldSlots), len(report.LostSlots)) > blob.MaxPartitionCount {
+		return newInvalidError("the report lists more than %d partitions", blob.MaxPartitionCount)
 	}
 	if !isTrafficValid(heartbeat.Traffic) || peer.Role != identity.RoleGateway && len(heartbeat.SlowNodes) > 0 {
 		return newInvalidError("the traffic or the slow nodes in the heartbeat are out of range")

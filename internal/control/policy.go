@@ -66,7 +66,7 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 		Blocked: slices.AppendSeq([]blob.ID{}, maps.Keys(policy.Blocklist)),
 		Tokens:  slices.AppendSeq([]membership.Token{}, maps.Values(policy.Tokens)),
 	}
-	slices.SortFunc(listing.Blocked, func(a, b blob.ID) int { return slices.Compare(a[:], b[:]) })
+	slices.SortFunc(listing.Blocked, blob.CompareIDs)
 	slices.SortFunc(listing.Tokens, func(a, b membership.Token) int { return strings.Compare(a.Name, b.Name) })
 	listing.StaleGateways, err = t.waitForGateways(ctx, policy.Version)
 	return listing, err

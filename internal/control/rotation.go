@@ -20,6 +20,8 @@ const (
 	maxRememberedRequestCount = 16
 )
 
+var errRotationStarting = fmt.Errorf("%w: another rotation is starting", ErrUnavailable)
+
 // RotateRequest asks for the next epoch.
 type RotateRequest struct {
 	// RequestID makes the request idempotent. If it is 0, Rotate chooses one.
@@ -83,12 +85,8 @@ func (c *Controller) submitRotation(ctx context.Context, request RotateRequest) 
 }
 
 func (r *pendingRotation) validate() error {
-	switch {
-	case r.Mode != committee.ModeReplace && r.Mode != committee.ModeReshuffle:
-		return newInvalidError("mode is %q, expected replace or reshuffle", r.Mode)
-	case r.Fraction > 0 && r.Fraction <= 1:
-	default:
-		return newInvalidError("fraction is %v, expected above 0 and at most 1", r.Fraction)
+	if err := r.getRequest().Validate(); err != nil {
+		return newInvalidError("%v", err)
 	}
 	if r.Notice < 0 || r.Notice > MaxNotice {
 		return newInvalidError("notice is %s, expected 0 to %s", r.Notice, MaxNotice)
@@ -175,5 +173,3 @@ func repeatRotateRequest(ctx context.Context, request RotateRequest, submit func
 		}
 	}
 }
-
-var errRotationStarting = fmt.Errorf("%w: another rotation is starting", ErrUnavailable)

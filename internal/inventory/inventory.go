@@ -2,7 +2,6 @@
 package inventory
 
 import (
-	"bytes"
 	"context"
 	"crypto/subtle"
 	"errors"
@@ -24,7 +23,6 @@ const (
 	pageTimeout = 5 * time.Second
 	// maxPageCount ends the listing of a node that repeats itself. Real partitions are far smaller.
 	maxPageCount = 1 << 16
-	digestSize   = len(store.Digest{})
 )
 
 // VisitRecords calls visit for the newest record of every blob, tombstones and expired ones included,
@@ -36,12 +34,12 @@ func VisitRecords(ctx context.Context, endpoint *rpc.Endpoint, current *committe
 	for partition := range current.Params.PartitionCount {
 		index := &mergedIndex{
 			endpoint: endpoint, committee: current, partition: partition, failedNodes: failedNodes,
-			records: map[blob.ID]blob.Record{}, digests: make([]byte, store.BucketCount*digestSize),
+			records: map[blob.ID]blob.Record{}, digests: make([]byte, store.BucketCount*store.DigestSize),
 		}
 		if err := index.mergeOwners(ctx); err != nil {
 			return err
 		}
-		for _, id := range slices.SortedFunc(maps.Keys(index.records), func(a, b blob.ID) int { return bytes.Compare(a[:], b[:]) }) {
+		for _, id := range slices.SortedFunc(maps.Keys(index.records), blob.CompareIDs) {
 			if err := visit(index.records[id]); err != nil {
 				return err
 			}
@@ -145,7 +143,7 @@ func (m *mergedIndex) mergeRecords(records []blob.Record) error {
 		}
 		m.records[record.ID] = record
 		// An unknown record has a zero signature, which leaves the digest unchanged.
-		digest := m.digests[store.GetBucket(record.ID)*digestSize:][:digestSize]
+		digest := m.digests[store.GetBucket(record.ID)*store.DigestSize:][:store.DigestSize]
 		subtle.XORBytes(digest, digest, known.Signature[:])
 		subtle.XORBytes(digest, digest, record.Signature[:])
 	}

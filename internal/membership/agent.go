@@ -4,6 +4,7 @@ package membership
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -109,6 +110,21 @@ func (a *Agent) GetView() *View {
 // GetChangeSignal returns a channel that is closed at the next view change. Call it before GetView.
 func (a *Agent) GetChangeSignal() <-chan struct{} {
 	return *a.changed.Load()
+}
+
+// WaitForEpoch returns once the view has the committee of epoch or a later one, or ctx ends.
+func (a *Agent) WaitForEpoch(ctx context.Context, epoch uint64) {
+	for {
+		changed := a.GetChangeSignal()
+		if view := a.GetView(); view != nil && view.Committee.Epoch >= epoch {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // GetIncarnation returns the nonzero random number that identifies this run of the process.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/codec"
-	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -14,27 +13,12 @@ import (
 // usually on its way from the controller.
 const catchUpTimeout = 100 * time.Millisecond
 
-// waitForEpoch returns once agent has the committee of epoch or a later one, or ctx ends.
-func waitForEpoch(ctx context.Context, agent *membership.Agent, epoch uint64) {
-	for {
-		changed := agent.GetChangeSignal()
-		if view := agent.GetView(); view != nil && view.Committee.Epoch >= epoch {
-			return
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
 // waitForCallerEpoch waits briefly if the caller's epoch is later than the node's.
 func (s *service) waitForCallerEpoch(ctx context.Context, epoch uint64) {
 	if s.getStamp().Epoch < epoch {
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
-		waitForEpoch(ctx, s.config.Agent, epoch)
+		s.config.Agent.WaitForEpoch(ctx, epoch)
 	}
 }
 

@@ -12,8 +12,6 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-const digestSize = len(store.Digest{})
-
 func (s *service) checkPartitions(partitions committee.ShardSet) error {
 	if !partitions.Subtract(committee.NewFullSet(s.params.PartitionCount)).IsEmpty() {
 		return fmt.Errorf("partitions must be a subset of [0, %d)", s.params.PartitionCount)
@@ -29,7 +27,7 @@ func (s *service) handleGetDigests(ctx context.Context, call *rpc.Call, request 
 	s.waitForCallerEpoch(ctx, request.Epoch)
 	view := s.config.Agent.GetView()
 	reply := wire.DigestsReply{Stamp: wire.Stamp{Epoch: view.Committee.Epoch}}
-	digests := make([]byte, 0, request.Partitions.Count()*digestSize)
+	digests := make([]byte, 0, request.Partitions.Count()*store.DigestSize)
 	for partition := range request.Partitions.All() {
 		if view.AcceptedPartitions.Has(partition) {
 			reply.Accepted = reply.Accepted.With(partition)
@@ -54,8 +52,8 @@ func (s *service) handleListRecords(_ context.Context, call *rpc.Call, request *
 	if err := checkIndex("partition", request.Partition, s.params.PartitionCount); err != nil {
 		return err
 	}
-	if size := len(call.Payload); size != 0 && size != store.BucketCount*digestSize {
-		return fmt.Errorf("bucket digests have %d bytes, expected 0 or %d", size, store.BucketCount*digestSize)
+	if size := len(call.Payload); size != 0 && size != store.BucketCount*store.DigestSize {
+		return fmt.Errorf("bucket digests have %d bytes, expected 0 or %d", size, store.BucketCount*store.DigestSize)
 	}
 	page, err := s.listRecords(request, call.Payload)
 	if err != nil {
@@ -76,7 +74,7 @@ func (s *service) listRecords(request *wire.ListRequest, peerDigests []byte) (wi
 	}
 	for ; bucket < store.BucketCount; bucket, after = bucket+1, nil {
 		isEmpty := digests[bucket] == store.Digest{}
-		if isEmpty || len(peerDigests) > 0 && digests[bucket] == store.Digest(peerDigests[bucket*digestSize:]) {
+		if isEmpty || len(peerDigests) > 0 && digests[bucket] == store.Digest(peerDigests[bucket*store.DigestSize:]) {
 			continue
 		}
 		err := s.store.ScanRecords(request.Partition, bucket, after, func(record blob.Record) bool {

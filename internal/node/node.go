@@ -95,7 +95,7 @@ func (n *Node) Run(ctx context.Context) error {
 	waitGroup.Go(func() { _ = n.config.Agent.Run(ctx, n.GetReport) })
 
 	// The coding parameters, which the store needs, come with the first committee.
-	if waitForEpoch(ctx, n.config.Agent, 1); ctx.Err() != nil {
+	if n.config.Agent.WaitForEpoch(ctx, 1); ctx.Err() != nil {
 		return nil
 	}
 	waitGroup.Go(func() { n.runHandoverFloor(ctx) })

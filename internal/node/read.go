@@ -64,7 +64,7 @@ func (s *service) handleRead(ctx context.Context, call *rpc.Call, request *wire.
 }
 
 func (s *service) isLive(record *blob.Record) bool {
-	return record != nil && !record.IsTombstone() && !record.IsExpired(s.config.Now())
+	return record != nil && record.IsLive(s.config.Now())
 }
 
 func (s *service) readProof(entry store.Entry, request *wire.ReadRequest) ([]byte, error) {

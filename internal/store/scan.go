@@ -20,20 +20,18 @@ const scanPageSize = 1024
 // idRange is an inclusive range of IDs within one partition.
 type idRange struct{ first, last blob.ID }
 
-func compareIDs(a, b blob.ID) int { return bytes.Compare(a[:], b[:]) }
-
 func (r idRange) containsID(id blob.ID) bool {
-	return compareIDs(r.first, id) <= 0 && compareIDs(id, r.last) <= 0
+	return blob.CompareIDs(r.first, id) <= 0 && blob.CompareIDs(id, r.last) <= 0
 }
 
 func (r idRange) getUpperBound() []byte { return append(getEntryKey(r.last), 0) }
 
 // startAfter returns the part of r that is greater than id, and whether that part is not empty.
 func (r idRange) startAfter(id blob.ID) (idRange, bool) {
-	if compareIDs(id, r.last) >= 0 {
+	if blob.CompareIDs(id, r.last) >= 0 {
 		return r, false
 	}
-	if compareIDs(id, r.first) >= 0 {
+	if blob.CompareIDs(id, r.first) >= 0 {
 		r.first = id
 		for i := len(id) - 1; i >= 0; i-- {
 			if r.first[i]++; r.first[i] != 0 {
@@ -111,7 +109,7 @@ func (x *index) readPage(bounds idRange, page []Entry) ([]Entry, blob.ID, error)
 	if bufferedCount > 0 {
 		// The stable sort and CompactFunc keep the buffered version of an entry.
 		page = slices.DeleteFunc(page, func(e Entry) bool { return !bounds.containsID(e.ID) })
-		slices.SortStableFunc(page, func(a, b Entry) int { return compareIDs(a.ID, b.ID) })
+		slices.SortStableFunc(page, func(a, b Entry) int { return blob.CompareIDs(a.ID, b.ID) })
 		page = slices.CompactFunc(page, func(a, b Entry) bool { return a.ID == b.ID })
 	}
 	return page, bounds.last, nil
@@ -190,7 +188,7 @@ func (s *Store) ScanRecords(partition, bucket int, after *blob.ID, visit func(bl
 func (s *Store) scanPairs(firstPartition int, visit func(blob.ID, Pair) bool) error {
 	for i := range s.partitions {
 		partition := (firstPartition + i) % len(s.partitions)
-		if !s.hasPairs(partition) {
+		if s.GetStoredShards(partition).IsEmpty() {
 			continue
 		}
 		completed, err := s.index.scanRange(getPartitionRange(s.config.Params, partition), func(entry Entry) bool {

@@ -15,8 +15,11 @@ const BucketCount = 256
 // digestHistoryLength is the number of earlier digests that HadDigest remembers.
 const digestHistoryLength = 64
 
-// Digest summarises a set of records: the XOR of the first 16 bytes of their signatures.
-type Digest [16]byte
+// DigestSize is the length of a Digest in bytes.
+const DigestSize = 16
+
+// Digest summarises a set of records: the XOR of the first DigestSize bytes of their signatures.
+type Digest [DigestSize]byte
 
 // GetBucket returns the bucket of id within its partition.
 func GetBucket(id blob.ID) int { return int(id[1]) }
@@ -108,10 +111,4 @@ func (s *Store) GetStoredShards(partition int) committee.ShardSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.partitions[partition].storedShards
-}
-
-func (s *Store) hasPairs(partition int) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.partitions[partition].pairCounts) > 0
 }

@@ -94,7 +94,7 @@ func TestScansSpanPagesAndTheWriteBuffer(t *testing.T) {
 				expected = append(expected, record)
 			}
 		}
-		slices.SortFunc(expected, func(a, b blob.Record) int { return compareIDs(a.ID, b.ID) })
+		slices.SortFunc(expected, func(a, b blob.Record) int { return blob.CompareIDs(a.ID, b.ID) })
 		var actual []blob.Record
 		require.NoError(t, f.ScanEntries(1, func(e Entry) bool { actual = append(actual, *e.Record); return true }))
 		require.Equal(t, expected, actual)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/bufferpool"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // writerIdleTimeout is the time without a WriteGroup after which Run aborts a writer.
@@ -166,9 +167,7 @@ func (w *PairWriter) addToIndex() (isIndexed bool, err error) {
 		// The new copy wins: it was just verified, and the old one may have rotted.
 		if existing, found := entry.GetPair(pair.Shard); found {
 			pair.Generation = max(pair.Generation, existing.Generation)
-			if existing.UpdatedAt.After(pair.UpdatedAt) {
-				pair.UpdatedAt = existing.UpdatedAt
-			}
+			pair.UpdatedAt = wait.GetLaterTime(existing.UpdatedAt, pair.UpdatedAt)
 		}
 		isIndexed = true
 		return entry.withPair(pair), true
