@@ -10,12 +10,8 @@ import (
 	"sync"
 )
 
-const (
-	// DefaultParallelism is a number of concurrent uploads that hides the latency of small ones.
-	DefaultParallelism = 32
-	// maxUnreportedCount bounds how far uploads run ahead of the earliest unfinished one.
-	maxUnreportedCount = 1024
-)
+// maxUnreportedCount bounds how far uploads run ahead of the earliest unfinished one.
+const maxUnreportedCount = 1024
 
 // File is a file to upload and, once PutFiles has yielded it, the outcome.
 type File struct {

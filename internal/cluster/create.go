@@ -163,7 +163,6 @@ func getSettings(process ProcessSpec, controllerAddresses []string) map[string]a
 		"controller":     controllerAddresses,
 		"listen":         cmp.Or(process.Listen, daemon.GetListenAddress(process.Address)),
 		"metrics-listen": process.MetricsListen,
-		"peer-listen":    process.PeerListen,
 	}
 	maps.DeleteFunc(settings, func(_ string, value any) bool { return value == "" })
 	return settings

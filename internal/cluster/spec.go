@@ -40,9 +40,8 @@ type ProcessSpec struct {
 	Listen  string `json:"listen,omitempty"`
 	// MetricsListen is the address of the metrics listener; empty means the role's default.
 	MetricsListen string `json:"metrics_listen,omitempty"`
-	// PeerAddress is where controllers reach a controller's etcd member. PeerListen is like Listen.
+	// PeerAddress is where controllers reach a controller's etcd member.
 	PeerAddress string `json:"peer_address,omitempty"`
-	PeerListen  string `json:"peer_listen,omitempty"`
 	// Zone, Weight and IsStandby apply to nodes. Weight 0 means DefaultWeight.
 	Zone      string `json:"zone,omitempty"`
 	Weight    int    `json:"weight,omitempty"`

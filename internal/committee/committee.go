@@ -113,11 +113,6 @@ func (c *Committee) GetSlot(partition, shard int) Slot {
 	return c.slots[c.slotIndexes[partition*c.Params.ShardCount+shard]]
 }
 
-// GetOwnerIndex returns the index in Members of the owner of shard in partition.
-func (c *Committee) GetOwnerIndex(partition, shard int) int {
-	return int(c.ownerIndexes[partition*c.Params.ShardCount+shard])
-}
-
 // GetMember returns the member with the given ID.
 func (c *Committee) GetMember(id NodeID) (Member, bool) {
 	index, found := c.memberIndexes[id]

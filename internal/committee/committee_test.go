@@ -62,9 +62,8 @@ func TestSignedCommitteeKeepsEverySlot(t *testing.T) {
 			for shard, slot := range slots {
 				require.True(t, slot.Equal(parsed.GetSlot(partition, shard)))
 				require.Equal(t, slotCounts[slot.Owner], parsed.GetSlotCount(slot.Owner))
-				for index, member := range parsed.Members {
+				for _, member := range parsed.Members {
 					require.Equal(t, member.ID == slot.Owner, parsed.GetOwnedShards(member.ID, partition).Has(shard))
-					require.Equal(t, member.ID == slot.Owner, parsed.GetOwnerIndex(partition, shard) == index)
 				}
 			}
 		}

@@ -56,7 +56,7 @@ func Load(directory string) (*Identity, error) {
 	if grant.AuthorityCertificate, err = readPEM(directory, AuthorityCertificateFile); err != nil {
 		return nil, err
 	}
-	if grant.ClusterKey, err = LoadClusterKey(filepath.Join(directory, ClusterPublicKeyFile)); err != nil {
+	if grant.ClusterKey, err = readKey[ed25519.PublicKey](directory, ClusterPublicKeyFile, x509.ParsePKIXPublicKey); err != nil {
 		return nil, err
 	}
 	return loadWithGrant(directory, grant)
@@ -68,11 +68,6 @@ func loadWithGrant(directory string, grant Grant) (*Identity, error) {
 		return nil, err
 	}
 	return newIdentity(key, signingKey, grant)
-}
-
-// LoadClusterKey reads a cluster's public key from the PEM file at path.
-func LoadClusterKey(path string) (ed25519.PublicKey, error) {
-	return readKey[ed25519.PublicKey]("", path, x509.ParsePKIXPublicKey)
 }
 
 // Save writes the authority to directory, which may also hold an Identity.
