@@ -2,7 +2,7 @@
 
 The simulation and the fault checker exercise Gimbal's own protocol. They say little about a library that behaves
 otherwise than its caller believes. So each caller was read for its assumptions, and each assumption was compared with
-the library's source, or tried. Six were wrong in ways that a test now reproduces, and one of those lost data.
+the library's source, or tried. Eight were wrong in ways that a test now reproduces, and one of those lost data.
 
 Versions: Go 1.26.8, Pebble 2.1.7, etcd 3.7.4, klauspost/reedsolomon 1.14.2, lukechampine.com/blake3 1.5.3, nginx 1.22.1.
 
@@ -16,6 +16,8 @@ Versions: Go 1.26.8, Pebble 2.1.7, etcd 3.7.4, klauspost/reedsolomon 1.14.2, luk
 | `SetWriteDeadline` ends a blocked `Write`. | On HTTP/2 it only queues a stream reset, behind the blocked frame (`onWriteTimeout` in `h2_bundle.go`). | A client that stopped reading its socket held its response's stripes for as long as it stayed connected. | `HTTP2Config.WriteByteTimeout`. While memory is critical, the connection is closed 1 s after a deadline that had no effect. `TestClientThatStopsReadingItsSocketIsDisconnected`. |
 | Cancelling a request ends its dial. | The dial and the handshake continue, for a later request to use (`getConn` in `transport.go`). | Each survey of a paused controller leaked a goroutine and a socket. | Dial and handshake timeouts, also in the Go client. `TestSurveyClosesItsConnectionToAPausedPeer`. |
 | Only uploads reach the edge's location with the long read timeout. | HEAD did too. | A HEAD waited 10 minutes for a paused gateway. | HEAD has its own location. `TestEdgeRefusesReadsThatAPausedGatewayHolds`. |
+| Several `ServeTLS` calls on one server act as one. | Each clones `TLSConfig` (`server.go`), and each clone draws its own session ticket keys (`ticketKeys` in crypto/tls). | With the eight acceptors of `e05e80b`, an HTTPS client resumed its session only if it met the same acceptor again. | One TLS listener under all `Serve` calls. `TestGatewayServesHTTPSAndReloadsItsCertificate`. |
+| Timers in a `synctest` bubble are safe under the race detector. | `Reset` to a past time runs the timer on the caller's thread, with the one race context of the bubble (`modify` and `unlockAndRun` in `runtime/time.go`). | `TestBacklogOfCertifiedWritesEndsTheOldest` stalls about 1,000 writes at one instant. Each rearmed its timer before it returned, and ThreadSanitizer aborted. Real time is not affected. | A stalled write returns at once. That test, with `-race`. |
 
 The first test of the error page passed against the faulty configuration. nginx holds output back until it has 1,460
 bytes, and drops what is pending when it closes. The page escapes only when it crosses that threshold, so the test
@@ -27,6 +29,9 @@ when the variable is evaluated, and then rejects the status itself. Both close t
 Pebble also syncs one directory handle from several goroutines (`vfsSync`), on which `retryFile` wrote two fields. The
 values never changed, but it was a data race.
 
+The timer crash needs no code of Gimbal. In a bubble, 1,024 goroutines that each call `Reset(0)` crashed the race
+detector in 5 of 5 runs. With `Reset(1)` none of 5 did, and with `GOMAXPROCS=1` none of 3.
+
 ## Assumptions that hold
 
 | Library | Assumption | Evidence |
@@ -36,6 +41,7 @@ values never changed, but it was a data race.
 | | WAL sync chunks tell corruption from a torn tail. | `FormatWALSyncChunks`. They cannot cover the last batch, whose loss looks like an old disk and is repaired as one. |
 | | An error from the file system keeps its `errno` through `Open`, so it is not taken for corruption. | The test above, with EIO |
 | | Values and iterators are valid until closed. | `parseEntry` copies; no iterator outlives one page; `openLock` keeps `Close` from running beside a read. |
+| | A spool file can be read while later stripes are written. | `vfs.Default` creates it with `O_RDWR`, and both calls take an offset. `memFile` locks in both. |
 | etcd | One key, compacted every 64 revisions, stays far below the quota of 2 GiB. | Three members, 2,500 writes of 1 MiB in 85 s: the database stayed at 84 to 91 MB. The WAL is purged every 30 s and reached 737 MB at that rate. |
 | | A request may hold the whole state. | The default of 1.5 MiB is raised to 8 MiB. A full blocklist adds 0.7 MB. |
 | | An in-process `Range` is linearizable. | `LinearizableReadNotify` in `v3_server.go` |
@@ -49,6 +55,13 @@ values never changed, but it was a data race.
 | net/http | `Write` keeps no reference to a pooled stripe. | HTTP/2 encodes a data frame before it writes asynchronously (Go issue 58446). |
 | | A write deadline does not reach the next request of the connection. | `conn.serve` clears it. |
 | | "100 Continue" is sent at the first read of the body. | `TestUploadsOnARealConnection` |
+| | Several `Serve` calls may share one server and one listener. | `trackListener` keys each call by its own wrapper, and HTTP/2 is set up under a `sync.Once`. The descriptor's read lock serializes `accept` itself, so only the work after it is parallel. |
+| | `Shutdown` ends them all, also one that starts late. | It closes each wrapper and returns the first error, hence `sharedListener`. A late `Serve` gets `ErrServerClosed`. |
+| | `Serve` speaks HTTP/2 on a TLS listener. | `shouldConfigureHTTP2ForServe`, if `Server.TLSConfig` is nil. The HTTPS test checks the protocol. |
+| | `ReadResponse` reports a truncated body, so the lab reuses no broken connection. | `body.readLocked` returns `ErrUnexpectedEOF` short of `Content-Length`. |
+| net | An accepted socket has its listener's congestion control, although Go listens with Multipath TCP by default. | `TestOnlyLongPathsKeepBBR` uses that default. It was run on Linux 7.3 only. |
+| Go runtime | The five heap metrics that the daemons read exist; `Uint64` would otherwise panic. | `metrics/description.go`; the tests of `internal/daemon` read each. |
+| | A cleanup on a 64-byte object follows each collection. | Only objects of at most 16 bytes are batched (`mcleanup.go`). `TestGCPercentFollowsTheLiveHeap`. |
 | nginx | Any status but 206 from a gateway for a later slice closes the connection. | The slice header filter, and the "refusal" case of the test above |
 | | A refusal is neither retried nor cached; a truncated slice is not completed. | The other tests in `test/e2e/edge_test.go` |
 
