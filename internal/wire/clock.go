@@ -37,21 +37,19 @@ func NewExpiryClock(client *Client, getWallTime func() time.Time) *ExpiryClock {
 // GetTime returns the later of the wall clock and the nodes' time. Before the first sample it returns a time after
 // every expiry but blob.NoExpiry, so that the nodes vote on each blob that has one. It is safe for concurrent use.
 func (c *ExpiryClock) GetTime() time.Time {
-	sample := c.sample.Load()
-	if sample == nil {
-		return time.UnixMilli(blob.NoExpiry - 1)
+	maxTime := time.UnixMilli(blob.NoExpiry - 1)
+	if sample := c.sample.Load(); sample != nil {
+		if nodeTime := sample.nodeTime.Add(time.Since(sample.arrivalTime)); nodeTime.Before(maxTime) {
+			return wait.GetLaterTime(c.getWallTime(), nodeTime)
+		}
 	}
-	return wait.GetLaterTime(c.getWallTime(), sample.nodeTime.Add(time.Since(sample.arrivalTime)))
+	return maxTime
 }
 
 // Run samples the nodes' time until ctx ends, from the first committee on.
 func (c *ExpiryClock) Run(ctx context.Context) {
-	for changed := c.client.agent.GetChangeSignal(); c.client.agent.GetView() == nil; changed = c.client.agent.GetChangeSignal() {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
+	if c.client.agent.WaitForEpoch(ctx, 1); ctx.Err() != nil {
+		return
 	}
 	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
 		if c.takeSample(ctx) == nil {

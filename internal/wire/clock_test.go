@@ -1,0 +1,33 @@
+package wire
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
+)
+
+func TestOneLiarCannotKeepAnExpiredRecordLive(t *testing.T) {
+	cluster := committeetest.New(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: 1 << 10}, 4)
+	const honestClock = 1_800_000_000_000
+	for _, falseClock := range []int64{math.MinInt64, 0, 2 * honestClock, math.MaxInt64} {
+		for _, clocks := range [][]int64{{falseClock, honestClock}, {falseClock, honestClock, honestClock}} {
+			tally := Tally{Committee: cluster.Committee}
+			for shard, clock := range clocks {
+				tally.addVote(blob.ID{}, committee.NewShardSet(shard), Vote{Clock: clock})
+			}
+			clock := NewExpiryClock(nil, func() time.Time { return time.UnixMilli(0) })
+			clock.sample.Store(&clockSample{nodeTime: tally.GetNodeTime(), arrivalTime: time.Now().Add(-time.Second)})
+			require.True(t, blob.Record{ExpiresAt: honestClock}.IsExpired(clock.GetTime()), clocks)
+			require.False(t, blob.Record{ExpiresAt: blob.NoExpiry}.IsExpired(clock.GetTime()), clocks)
+			if len(clocks) == cluster.Committee.Params.GetQuorum() {
+				require.EqualValues(t, honestClock, tally.GetNodeTime().UnixMilli())
+			}
+		}
+	}
+}
