@@ -48,7 +48,7 @@ func summarizeEstimates(estimates []estimate, sliverSize int) *conditions {
 	linkRates, queueSeconds := make([]float64, 0, len(estimates)), make([]float64, len(estimates))
 	for i, e := range estimates {
 		rates[i], responseTimes[i], queueSeconds[i] = e.secondsPerByte, e.responseTime.Seconds(), e.queueSeconds
-		if e.isLinkLimited {
+		if e.linkRate > 0 {
 			linkRates = append(linkRates, e.linkRate)
 		}
 	}

@@ -41,10 +41,10 @@ func (f *fetch) getStripeLimit(s *selector) float64 {
 	referenceBytes := float64(referenceStripeCount*f.layout.GetDecodeThreshold()*f.fullSliverSize) / float64(len(s.estimates))
 	limit := max(minQueueLimit.Seconds(), referenceBytes/rate)
 	if queue <= limit {
-		f.downloader.isOverloaded.Store(false)
+		f.downloader.isDeferralSuspended.Store(false)
 		return math.Inf(1)
 	}
-	if f.downloader.isOverloaded.Load() {
+	if f.downloader.isDeferralSuspended.Load() {
 		return math.Inf(1)
 	}
 	return max(referenceStripeCount*limit*limit/(queue*queue), minDeferredStripeCount-1)
@@ -70,7 +70,7 @@ func (f *fetch) checkDeferral() {
 		return
 	}
 	f.deferral, f.Class, f.StartTime = deferralEnded, rpc.ClassRead, f.StartTime.Add(deferredPriorityLead)
-	f.downloader.isOverloaded.Store(true)
+	f.downloader.isDeferralSuspended.Store(true)
 	for _, r := range f.requests {
 		if !r.isEnded && len(r.pending) > 0 {
 			r.call.Cancel()

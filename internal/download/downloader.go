@@ -78,8 +78,8 @@ type Downloader struct {
 	// These times count from creationTime: the last reply of any node, and the next search for a node to probe.
 	arrivalNanoseconds, nextScanNanoseconds atomic.Int64
 	conditions                              atomic.Pointer[conditions]
-	// isOverloaded suspends deferral.
-	isOverloaded atomic.Bool
+	// isDeferralSuspended lasts from the timeout of a deferral until the nodes' queues are short again.
+	isDeferralSuspended atomic.Bool
 
 	// auditSlots bounds the memory of concurrent audits.
 	auditSlots chan struct{}

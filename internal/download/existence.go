@@ -162,7 +162,7 @@ func (f *fetch) startLookup(isShort bool) {
 				return ErrNotFound
 			case err == nil:
 				e.confirmRecord(confirmed, getHighestGeneration(known, tally.Record))
-			case err != nil && !f.isLive():
+			case !f.isLive():
 				return fmt.Errorf("%w: %w", ErrUnavailable, err)
 			}
 			return nil

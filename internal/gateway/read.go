@@ -72,9 +72,9 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 
 func setCacheHeaders(header http.Header, record blob.Record, entityTag string, now time.Time) {
 	seconds := int64(maxAge.Seconds())
-	if record.ExpiresAt != blob.NoExpiry {
+	if expiryTime := record.GetExpiryTime(); expiryTime != nil {
 		seconds = min(seconds, max(record.ExpiresAt-now.UnixMilli(), 0)/1000)
-		header["X-Expires-At"] = []string{time.UnixMilli(record.ExpiresAt).UTC().Format(time.RFC3339Nano)}
+		header["X-Expires-At"] = []string{expiryTime.Format(time.RFC3339Nano)}
 	}
 	header["Etag"] = []string{entityTag}
 	header["Accept-Ranges"] = []string{"bytes"}

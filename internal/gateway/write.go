@@ -23,11 +23,7 @@ type blobResponse struct {
 
 func writeCertificate(w *responseWriter, status int, certificate *committee.Certificate) {
 	record := certificate.Record
-	response := blobResponse{BlobID: record.ID, Size: record.Size, Certificate: certificate.String()}
-	if record.ExpiresAt != blob.NoExpiry {
-		response.ExpiresAt = new(time.UnixMilli(record.ExpiresAt).UTC())
-	}
-	w.writeJSON(status, response)
+	w.writeJSON(status, blobResponse{BlobID: record.ID, Size: record.Size, ExpiresAt: record.GetExpiryTime(), Certificate: certificate.String()})
 }
 
 // handlePut makes every check that it can before the first read of the body, which is when

@@ -1,7 +1,6 @@
 package reconcile
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -26,7 +25,6 @@ const (
 	pageTimeout  = 20 * time.Second
 	// commitSettleDelay lets a commit that has reached the peer reach this node too.
 	commitSettleDelay = 200 * time.Millisecond
-	digestSize        = len(store.Digest{})
 )
 
 var (
@@ -93,7 +91,7 @@ func (r *Reconciler) getDigests(
 ) (wire.DigestsReply, map[int]store.Digest, error) {
 	ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)
 	defer cancel()
-	encoded := make([]byte, 0, partitions.Count()*digestSize)
+	encoded := make([]byte, 0, partitions.Count()*store.DigestSize)
 	for partition := range partitions.All() {
 		digest := r.config.Store.GetDigest(partition)
 		encoded = append(encoded, digest[:]...)
@@ -112,12 +110,12 @@ func (r *Reconciler) getDigests(
 	if !reply.IsEqual {
 		encoded = part.Payload
 	}
-	if len(encoded) != partitions.Count()*digestSize {
+	if len(encoded) != partitions.Count()*store.DigestSize {
 		return reply, nil, fmt.Errorf("%w: %d digest bytes for %d partitions", errInvalidData, len(encoded), partitions.Count())
 	}
 	digests := make(map[int]store.Digest, partitions.Count())
 	for partition := range partitions.All() {
-		digests[partition] = store.Digest(encoded[len(digests)*digestSize:])
+		digests[partition] = store.Digest(encoded[len(digests)*store.DigestSize:])
 	}
 	return reply, digests, nil
 }
@@ -202,7 +200,7 @@ func (r *Reconciler) mergePage(ctx context.Context, partition int, records []blo
 }
 
 func compareListOrder(a, b blob.ID) int {
-	return cmp.Or(cmp.Compare(store.GetBucket(a), store.GetBucket(b)), bytes.Compare(a[:], b[:]))
+	return cmp.Or(cmp.Compare(store.GetBucket(a), store.GetBucket(b)), blob.CompareIDs(a, b))
 }
 
 // MergeRecords verifies records of partition, adds them to the index and schedules the repairs

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -29,9 +30,7 @@ func newPeerHealth() *peerHealth {
 func (h *peerHealth) demotePeer(node committee.NodeID, duration time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if until := time.Now().Add(duration); until.After(h.demotedUntil[node]) {
-		h.demotedUntil[node] = until
-	}
+	h.demotedUntil[node] = wait.GetLaterTime(h.demotedUntil[node], time.Now().Add(duration))
 }
 
 // getSuspicion returns 0 for a healthy peer, 1 for a slow one and maxSuspicion for a liar.

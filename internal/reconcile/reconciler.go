@@ -4,8 +4,8 @@
 // Six loops share a Reconciler: index sync merges the peers' commit records, the scan compares
 // records with stored pairs, the copy loop obtains missing pairs, the governor slows it while the
 // CPU is busy, release deletes the pairs of former slots, and the last turns the uplink's pacing
-// on and off. Their decisions are in roles, syncRound,
-// retention, copyQueue, offloadPolicy and cpuGovernor, which do no I/O.
+// on and off. Their decisions are in roles, syncRound, retention, copyQueue, offloadPolicy and
+// cpuGovernor, which do no I/O.
 package reconcile
 
 import (

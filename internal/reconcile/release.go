@@ -117,6 +117,7 @@ func (r *Reconciler) releaseToOwner(ctx context.Context, current *roles, owner c
 	confirmed, confirmedCount := make([][]confirmedPair, len(slots)), 0
 	for index, slot := range slots {
 		if confirmedCount >= maxReleaseCount {
+			slots = slots[:index]
 			break
 		}
 		if confirmed[index], err = r.listHeldPairs(slot); err == nil {
