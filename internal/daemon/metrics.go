@@ -7,7 +7,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -21,14 +23,25 @@ const metricsPortOffset = 1000
 
 func newRegistry(self *identity.Identity) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(
-		collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "gimbal_certificate_expiry_timestamp_seconds",
-			Help: "Unix time at which the process's internal TLS certificate expires.",
-		}, func() float64 { return float64(self.GetCertificate().NotAfter.Unix()) }))
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "gimbal_certificate_expiry_timestamp_seconds",
+		Help: "Unix time at which the process's internal TLS certificate expires.",
+	}, func() float64 { return float64(self.GetCertificate().NotAfter.Unix()) }))
 	return registry
+}
+
+// newMetricsHandler adds the metrics of the Go runtime and the process to those of registry. promhttp collects
+// everything before it filters by name, so they are left out if a scrape names only gimbal_ metrics.
+func newMetricsHandler(registry *prometheus.Registry) http.HandlerFunc {
+	runtimeRegistry := prometheus.NewRegistry()
+	runtimeRegistry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return func(w http.ResponseWriter, r *http.Request) {
+		gatherers, names := prometheus.Gatherers{registry}, r.URL.Query()["name[]"]
+		if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return !strings.HasPrefix(name, "gimbal_") }) {
+			gatherers = append(gatherers, runtimeRegistry)
+		}
+		promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	}
 }
 
 // GetDefaultMetricsAddress returns the metrics address of a process whose main address is listen.
@@ -46,7 +59,7 @@ func (p *process) startMetrics(ctx context.Context, listen string, isReady func(
 		return nil, fmt.Errorf("--metrics-listen: %w", err)
 	}
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", newMetricsHandler(p.registry))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
