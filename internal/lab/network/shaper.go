@@ -21,6 +21,8 @@ const (
 
 	burstDuration = 4 * time.Millisecond
 	queueDuration = 50 * time.Millisecond
+	// burstMarginBytes covers the rounding of a burst to a time. The kernel drops frames that exceed the burst.
+	burstMarginBytes = 42
 )
 
 // ValidateRate returns an error unless mbit is 0 or a supported cap.
@@ -61,7 +63,7 @@ func setRate(handle *netlink.Handle, link netlink.Link, mbit float64, minBurstBy
 	}
 	bytesPerSecond := cmp.Or(mbit, uncappedMbit) * 1e6 / 8
 	frameBytes := link.Attrs().MTU + 14
-	burstBytes := max(bytesPerSecond*burstDuration.Seconds(), float64(max(minBurstBytes, 2*frameBytes)))
+	burstBytes := max(bytesPerSecond*burstDuration.Seconds(), float64(max(minBurstBytes, frameBytes+burstMarginBytes)))
 	shaper := &netlink.Tbf{
 		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT},
 		Rate:       uint64(bytesPerSecond),
