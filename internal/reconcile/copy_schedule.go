@@ -44,8 +44,8 @@ type sourceQueue struct {
 	progressAt time.Time
 	// deliveredSize is the bytes delivered in the current offloadInterval; rate, in the previous.
 	deliveredSize, rate int
-	// slowLinkRate is the uplink rate that the source reports if that is much lower than is usual, and otherwise 0.
-	slowLinkRate int
+	// hasSlowLink means that the source reports an uplink much slower than is usual.
+	hasSlowLink bool
 }
 
 // copyBatch is one call to a source, for groups of one slot.
@@ -83,14 +83,11 @@ func (q *copyQueue) setLinkRates(source *sourceQueue, sourceRate, ownRate int) {
 	default:
 		q.medianLinkRate += cmp.Compare(sourceRate, q.medianLinkRate) * (q.medianLinkRate / 8)
 	}
-	if source.slowLinkRate = 0; sourceRate < max(ownRate, q.medianLinkRate)/slowLinkRatio {
-		source.slowLinkRate = sourceRate
-	}
+	source.hasSlowLink = sourceRate > 0 && sourceRate < max(ownRate, q.medianLinkRate)/slowLinkRatio
 }
 
 func (q *copyQueue) isSlow(source *sourceQueue, now time.Time) bool {
-	return source.slowLinkRate > 0 && q.governor.allowsSymbolRate(source.slowLinkRate) ||
-		source.inFlightSize > 0 && now.Sub(source.progressAt) > q.getStallTimeout(source)
+	return source.hasSlowLink || source.inFlightSize > 0 && now.Sub(source.progressAt) > q.getStallTimeout(source)
 }
 
 // getStallTimeout returns how long source may complete no batch. It follows the size of the largest batch

@@ -47,10 +47,10 @@ func TestReceiverWithSlowLinkRecognisesASlowSource(t *testing.T) {
 			queue.setLinkRates(fast, 6_000_000, 600_000)
 		}
 	}
-	require.Positive(t, slow.slowLinkRate)
+	require.True(t, slow.hasSlowLink)
 	queue.setLinkRates(slow, 1<<40, 600_000)
 	queue.setLinkRates(fast, 6_000_000, 600_000)
-	require.Zero(t, fast.slowLinkRate, "one false report does not make the others slow")
+	require.False(t, fast.hasSlowLink, "one false report does not make the others slow")
 }
 
 func TestBatchTakesOneSlotAndKeepsTheOrderOfTheRest(t *testing.T) {

@@ -54,11 +54,6 @@ func (g *cpuGovernor) startPeriod(linkRate int) {
 // mayStart reports whether the limit admits another transfer.
 func (g *cpuGovernor) mayStart() bool { return g.limit == 0 || g.credit >= 0 }
 
-// allowsSymbolRate reports whether symbol repair could exceed bytesPerSecond under the limit.
-func (g *cpuGovernor) allowsSymbolRate(bytesPerSecond int) bool {
-	return g.limit == 0 || g.limit > symbolCostFactor*float64(bytesPerSecond)
-}
-
 // chargeBytes records the start of a transfer.
 func (g *cpuGovernor) chargeBytes(size int) {
 	g.startedSize += size
