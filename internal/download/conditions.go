@@ -56,7 +56,6 @@ func summarizeEstimates(estimates []estimate, sliverSize int) *conditions {
 	if 4*len(linkRates) >= len(estimates) {
 		result.requestCost, result.linkRate = limitedRequestCost, getMedian(linkRates)
 	}
-	result.requestCost = max(result.requestCost, result.secondsPerByte*float64(sliverSize), getMedian(responseTimes))
 	result.queueDelay = time.Duration(getMedian(queueSeconds) * float64(time.Second))
 	delaySeconds := max(hedgeDelaySlivers*result.secondsPerByte*float64(sliverSize), hedgeDelayResponses*getMedian(responseTimes))
 	result.hedgeDelay = min(max(time.Duration(delaySeconds*float64(time.Second)), minHedgeDelay), requestTimeout)

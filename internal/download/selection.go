@@ -167,7 +167,7 @@ func (f *fetch) getSliverTime() time.Duration {
 // and a retry storm needs the CPU time.
 func (f *fetch) getRequestCost() float64 {
 	if f.IsOverloaded {
-		return max(unlimitedRequestCost, f.downloader.conditions.Load().requestCost, 8*f.getSliverTime().Seconds())
+		return unlimitedRequestCost
 	}
 	return f.downloader.conditions.Load().requestCost
 }
