@@ -3,7 +3,6 @@ package simulation
 import (
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -195,7 +194,7 @@ func TestRestartedGatewayWithASlowClockServesOnlyLiveBlobs(t *testing.T) {
 				}
 				s.reader.start()
 				s.advanceTime(1500 * time.Millisecond) // The first attempt to sample fails.
-				for _, name := range strings.TrimPrefix("ABCD", stopped) {
+				for _, name := range "ABCD"[len(stopped):] {
 					s.getNode(name).start()
 				}
 				for range 20 {
