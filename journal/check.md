@@ -18,14 +18,14 @@ Rules and phases are those of the check. Names that start with `Test` are Go tes
 | No 404 for a saved blob | promises | `false_404`, for reads and extensions through any gateway; `lie_absent`, `lie_stale`, `wipe`, `old_disk` |
 | A read never hangs; overload is refused within 1 s, with `Retry-After` | promises | `hang`, `slow_refusal`, `missing_retry_after`; `overload`, `all_nodes_pause` |
 | p99 stays below three times steady state | promises | Not here: the `launch` and `churn` scenarios |
-| Writes succeed with `f` failed shards | promises | `unwritable` in both `f` phases |
+| Writes succeed with `f` failed shards | promises | Uploads: `unwritable` in both `f` phases. **No rule** requires an extension or a deletion to succeed (finding 9) |
 | Reads and writes continue without controllers | promises | `all_controllers_kill` |
 | Controllers recover from lost or old disks | operations | `controller_wipe`, `controller_old_disk`, `all_controllers_wipe`; rotations must resume. That no epoch is signed twice is invisible to clients: `TestRandomRollbacks` |
 | A deletion takes effect within 60 s, and no old disk undoes it | promises | `served_after_delete`; `old_disk`, `lie_stale` |
 | A failed deletion or write undoes no later one | promises | `false_404`, `served_after_delete`. Few real deletions fail halfway, so `TestFailedDeletionDoesNotRemoveALaterCertificate` is the stronger test |
 | A `ttl` never shortens a life; an expired blob gets 404 | HTTP API | `shortened_life`, `invalid_certificate`, `served_after_expiry` |
 | A certificate verifies with only the cluster key | clients | `invalid_certificate`, on every certificate |
-| A gateway with a slow clock serves no expired blob | promises | `served_after_expiry`; `TestGatewayClockThatIsBehindServesNoExpiredBlob` |
+| A gateway with a slow clock serves no expired blob | promises | `served_after_expiry`; `TestGatewayClockThatIsBehindServesNoExpiredBlob`, `TestRestartedGatewayWithASlowClockServesOnlyLiveBlobs`, `TestOneLiarCannotKeepAnExpiredRecordLive` |
 | A failed write leaves no partial blob | HTTP API | `wrong_bytes` and `short_body` on blobs with unknown outcome |
 | One wrong clock deletes no saved blob (I4) | promises | Blobs with a 6 h `ttl`, under clocks that are wrong by days |
 | A full disk refuses writes, serves, and recovers unaided | runbooks | `full_disk`; a real full file system, with a restart while full |
@@ -35,6 +35,15 @@ Rules and phases are those of the check. Names that start with `Test` are Go tes
 | Ranges | HTTP API | Single ranges here. Headers, HEAD and several ranges: `TestRangeAndConditionalHeaders` |
 | Space returns after deletion and expiry | promises | No rule: `TestCompactionReturnsSpaceUnderConcurrentReads`, `TestUncommittedPairsAreInvisibleAndCollected` |
 | Tokens, blocks, revocation, backup, restarts without a failed read, the edge | operations, deployment, edge | Not here: `test/e2e` |
+| Reads continue with only `f + 1` shards | promises | Not here: `TestReadSurvivesTwoThirdsOfShardsUnavailable` |
+| A restart of everything with `f` shards down does not deadlock | protocol | `all_processes_kill` restarts all shards; `TestClusterRestartsWithoutTheControllerAndFShards` |
+| The deleting gateway stops serving at once, and streams end too | HTTP API | Not here: `TestWritesTakeEffectAtOnceOnTheSameGateway`, `TestCachedStreamEndsAfterADeletionOrBlock` |
+| Retries cost the nodes one read; slow clients cannot exhaust memory | gateway | Not here: `TestRetriesCostTheNodesOneRead`, `TestStalledClientsAreDisconnectedWhenMemoryRunsOut` |
+| Handover yields to reads, but keeps a floor | bandwidth | Not here: `TestHandoverFillsUplinkWithoutDelayingReads`, `TestHandoverKeepsItsFloorUnderConstantReads` |
+| An unsafe rotation is split; at most a third of the nodes is evicted; liars are quarantined | operations | Not here: `TestLargeRotationIsSplitOverEpochs`, `TestEvictionTakesAtMostAThird`, `TestLiarsAreQuarantined` |
+| A node cannot write a record or change a committee | promises | Not here: `TestNodeCannotWriteARecordOrChangeTheCommittee` |
+| Pairs survive a lost index; existing disks stay readable | disk format | Not here: `TestPairsSurviveTheLossOfMostIndexes`, `TestClusterStartsFromEveryFixture` |
+| The ID is plain BLAKE3; a blob takes about 4.5 times its size | README | `invalid_certificate`; `TestIDMatchesAnIndependentBLAKE3`, `TestStoredBytesMeetTheTargets` |
 | Clients verify, retry and resume | clients | Not here: the tests of `client` and `web` |
 
 ## Does it catch a broken product?
@@ -66,23 +75,34 @@ Each build had one rule removed or changed.
 4. **Such a gateway served expired blobs** until the nodes collected them. Asking a quorum would cost every read a lookup. The
    committee's start time as a lower bound lags by up to an epoch, and one fast controller clock would make every read of an
    expiring blob need a lookup. Now a gateway samples the time that `f + 1` shards have reached, with one lookup a minute, and
-   advances it by its monotonic clock, so a later jump of its wall clock has no effect either. **Not fixed:** it serves before its
-   first sample. After a power loss of everything, that sample fails until the nodes have synced, and is retried only after 5 s.
+   advances it by its monotonic clock, so a later jump of its wall clock has no effect either. That version still served before
+   its first sample, which after a power loss of everything failed until the nodes had synced: 7 violations, all within 6 s of a restart.
+   Since `159c912`, the nodes vote on every blob with an expiry until there is a sample, and the first sample needs only `f + 1`
+   shards and no synced index. A code review, not a run, then found that a liar among so few could report a clock that overflowed
+   and made expired blobs live; `bbb0f57` caps the time. The test of each fix fails without it.
 5. **Outside the fault model:** with every node's clock 3 days ahead, extensions of live blobs got 404 (61 times). Reads did
    not, and nothing was deleted.
 6. **A false alarm.** After the controllers' clocks jumped back, `status` reported lost blobs for a while. The seven that one
    machine's logs named had all expired minutes earlier: under I4 the earlier start time made collected blobs needed again.
+   With seed 3003, nodes whose own clock was behind logged the same for 21 blobs, all expired.
 7. **Another false alarm.** A run without faults had 12 `false_404`, each 1 to 59 ms before the blob's expiry by the checker's clock.
    The expiries in the certificates showed that clock to be 60 to 97 ms behind the cluster's. The rule is unchanged; the checker's
    clock was advanced by 100 ms for the later runs.
-8. **Not fixed: a fill and a hedge both wait 600 ms** (simulation seed 520252: 4 shards, one node paused). The hedge delay of both
-   gateways was at its maximum, which equals the fill's timeout. So the home hedged 2 ms after the other gateway had given up. That one
-   then met a missing pair and the paused node, and refused the read at 0.8 s. A maximum below the fill's timeout would have served
-   it, but changes the policy on slow links, and has not been measured.
+8. **A fill and a hedge both waited 600 ms** (simulation seed 520252: 4 shards, one node paused). The hedge delay of both
+   gateways was at its maximum, which equalled the fill's timeout. So the home hedged 2 ms after the other gateway had given up. That one
+   then met a missing pair and the paused node, and refused the read at 0.8 s. `9fc14dd` caps the delay at 250 ms outside
+   overload. That narrows the failure, but waits can [still add up](../docs/promises.md#limits) to 0.8 s. The seed now passes even
+   without the cap, since other changes altered its schedule. The evidence is `TestSlowRepliesInThePastDoNotPostponeAHedge`, which
+   fails without the cap, at 604 ms.
+9. **Not fixed: extensions wait for handover.** With seed 3003, the gateways twice lost one of the five node machines for 12 s, while
+   an epoch began every 2.6 s. Three extensions got 503 after 10 s, with 40 to 43 shards counted as stored and 30 to 39
+   acknowledged, of a quorum of 43. In the second partition, every upload and read of a saved blob succeeded, and two reads of expired
+   blobs got 503 just after an epoch began. The likely cause, from the code and not reproduced: an extension sends no slivers, so a new owner
+   acknowledges only after its copy, and each epoch voids the acknowledgements. No rule covers this; it was found in the gateways' logs.
 
 ## Runs
 
-[The manual](../docs/check.md#results) has the figures of seeds 2005 to 2007.
+[The manual](../docs/check.md#results) has the figures of seeds 3001 to 3003.
 
 | Build | Run | Result |
 |---|---|---|
@@ -97,11 +117,16 @@ Each build had one rule removed or changed.
 | `afd6e9e` | 200 epochs, seed 1005; separate machines, seed 1006 | 0 violations |
 | `85b5652` | 200 epochs, seed 1007; separate machines, seed 1008 | 0 violations |
 | `b12d40a` | 200 epochs, seed 2001 | 0 violations |
-| `00c4fd0` | 200 epochs, seeds 2002 and 2003 | 0 violations |
+| `00c4fd0` | 200 epochs, seeds 2002 and 2003 | 0 violations in 126,643 requests. The slowest 503 took 1.45 s |
 | `00c4fd0` | Separate machines, seed 2004: rotations only, since the faults were not started | 12 `false_404` (finding 7) |
-| `00c4fd0` | Separate machines, seed 2005: among other faults, both gateways' clocks jump back 3 days | 0 violations |
-| `b82d237` | 200 epochs, seed 2006 | 0 violations |
-| `b82d237` | Separate machines, seed 2007: one gateway's clock 3 days behind throughout, and two power losses | 7 `served_after_expiry` (finding 4) |
+| `00c4fd0` | Separate machines, seed 2005: five power losses, one-way partitions, a full file system across a power loss, and clocks 3 days ahead and behind on one machine's nodes, all controllers and both gateways | 0 violations in 46,848 requests and 175 epochs |
+| `00c4fd0` | Simulation, seeds 510001 to 514000 | All pass |
+| `b82d237` | 200 epochs, seed 2006 | 0 violations in 65,449 requests |
+| `b82d237` | Separate machines, seed 2007: one gateway's clock 3 days behind throughout, and two power losses | 7 `served_after_expiry` in 19,541 requests (finding 4) |
+| `b82d237` | Simulation, seeds 520001 to 521500 | 520252 fails (finding 8) |
+| `1e658ad` | 200 epochs, seeds 3001 and 3002, both at once | 0 violations in 131,995 requests |
+| `1e658ad` | Separate machines, seed 3003: one gateway's clock 3 days behind throughout, and five power losses | 0 violations in 38,267 requests; finding 9 |
+| `1e658ad` | Simulation, seeds 530001 to 535000 and 520252 | All pass |
 
 ## Why reads of saved blobs fail
 
@@ -115,6 +140,9 @@ its own gateway, that it overlaps. In one run of 200 epochs, 1,127 of 44,733 att
 | 503 while every node was paused or lying | 39 |
 | 503 from a partitioned gateway | 11 |
 | Faults of nodes within `f` shards, or of controllers | **0** |
+
+With seeds 3001 and 3002, 4.9% of the attempts failed: 3,246 during `overload`, 542 in the other phases that allow refusals or at a
+faulty gateway, and again none otherwise. Seed 2006 had 2.9%.
 
 ## Wrong guesses
 
@@ -130,4 +158,5 @@ its own gateway, that it overlaps. In one run of 200 epochs, 1,127 of 44,733 att
 - A failed deletion excuses every later 404 of its blob, until the next certificate. Three quarters of the blobs are never deleted.
 - The virtual machines' power loss drops unsynced data, but tears no 4 KiB block, and any fsync saves all creates and renames.
   The simulation's disk is stricter about directories.
+- No run or test reaches the limit of 65,536 pairs per release, so its fix in `2ffdd76` has only been read.
 - Nodes lie to gateways and peers, but not to the controller, and forge no acknowledgement. The simulation does both.
