@@ -49,6 +49,7 @@ port among sockets in TIME_WAIT, and 35% in the collector's scan of blocked goro
 | **The same namespaces, behind address translation** | One shaper and the real binary everywhere | Changes the host's forwarding setting and nftables |
 
 The user-space link was not built, so there is no comparison with it. At 1,000 nodes, the shapers' interrupts and the receive work in them take [a sixth](scale.md#profile) of the CPU.
+Larger frames with the same burst make the kernel's link cheaper, and [agree with it](scale.md#requests-packets-and-the-epochs-start) at 100 nodes.
 
 ## Results that merge
 

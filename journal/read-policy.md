@@ -189,3 +189,17 @@ The best is still 5.6 times the steady p99, and it triples the worst delays, so 
 Preferring blobs that the gateway has seen before was not built: it would suit a benchmark's small corpus, but among
 40 million blobs nearly every cold read is new. What does remove the backlog is outside the policy: warming the caches
 before a launch, or a crowd that takes a few seconds to arrive.
+
+## A cap on the hedge delay
+
+The delay could reach 600 ms, which left no time for the hedge ([finding 8](check.md#what-it-found)). It is now at most 250 ms, except in overload, where
+a refusal is allowed and a hedge takes capacity from other reads. The cap applies only on slow links or busy cores, so its cost was measured with
+`launch-1000 --scale 0.1 --duration 30s` for seeds 431 to 433, both builds at once on ten cores each.
+
+| | `d278404` | `1e658ad`, with the cap |
+|---|---|---|
+| Control run's cold p99, ms | 191, 160, 175 | 191, 156, 169 |
+| Test run's background p99, ms | 270, 217, 235 | 314, 245, 238 |
+| Hedged requests, % | 0.11, 0.15, 0.30 | 0.23, 0.20, 0.25 |
+
+No read failed. The test run's p99 was higher with every seed, by 1 to 16%. Each rests on about ten reads, so that may or may not be the cap's cost.

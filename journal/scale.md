@@ -82,7 +82,7 @@ spread so thinly over connections that each sliver is its own packet and wake-up
 
 ## 1,000 nodes on one machine
 
-Start-up meets its target, and **the launch does not**: 3 to 7% of its reads fail because the cores are full. All runs are
+Start-up meets its target, and **the launch does not**: reads fail because the cores are full. All runs are
 `gimbal-lab bench launch-1000` on a 32-core AMD EPYC VM. Half load halves `background.load` and `crowd.load`.
 
 | Commit, seed, length | Load | Ready, s | Control p99, ms | Background ratio | Failed reads, % | Slowest refusal, s | Cores: control, test |
@@ -95,10 +95,22 @@ Start-up meets its target, and **the launch does not**: 3 to 7% of its reads fai
 | `b770f63`, 101 to 103, 30 s | Half | | 314, 323, 320 | 10.5, infinite, 7.1 | 0.20, 0.65, 0.07 | | 8, 24 |
 | `b770f63`, 101 and 102, 30 s | Quarter | | 320, 317 | 1.66, 3.91 | 0, 0.012 | | 5, 21 |
 
-No answer was wrong, and no handover ended within its run. Builds ran at idle priority during the run of `6641069`. **At full load the
-newer commits fail more reads than `b770f63` did**, and the cause is not established. The two were not run alternately, the runs differ in
-length, and the newer ones have the [router hop](#the-gateways-false-uplink), so their uploads and fills now do their work.
+No answer was wrong, and no handover ended within its run. Builds ran at idle priority during the run of `6641069`.
 `bf445dc`, which has none of the changes below, failed 3.6% in a shorter run on the same day.
+
+### A regression that was the host
+
+The table suggests that the code got worse after `b770f63`. But one build (`9fc14dd`, seed 1) failed 9.4% in a run during which the host
+withheld 45 core-seconds, and 20% in the next, with 1,245 and a profiler. So builds were compared *side by side*: three labs at once, each with
+`--scale 0.3 --duration 30s` on ten cores of its own.
+
+| Build | Failed reads, %: seeds 431, 432 | Median cold read in the test run, s |
+|---|---|---|
+| `b770f63`, which has no router hop | 8.2, 7.7 | 3.3, 3.1 |
+| `d278404` without the router hop | 8.4, 6.6 | 1.7, 1.3 |
+| `d278404` | 13.8, 8.4 | 2.6, 1.7 |
+
+The old build fails as many reads as the new one on the same host. The [router hop](#the-gateways-false-uplink), which is part of the lab, adds the rest.
 
 ### Profile
 
@@ -158,6 +170,38 @@ a test suite on 8 cores, the build of the fourth row failed 20%. The failures th
   core, up to 4 s. That spreads the handshakes over about 14 s instead of 7. A node with free cores does not pause.
 - **Wrong guesses.** That the gateways lose the cores to 1,100 nodes: priority shortened the recovery, but the failures stayed. And that a
   scheduler slice of 100 µs would cut the generator's lag: it was 3 ms in one run, and 49 and 56 ms in the next two.
+
+### Requests, packets and the epoch's start
+
+Each group is one side-by-side run of seed 1 for 25 s. Cores are those of gateways and nodes together, out of ten.
+
+| Group | Variant | Requests per fetch | Control: cold p99, ms; cores | Failed reads, % |
+|---|---|---|---|---|
+| 1 | `9fc14dd` | 54 | 205; 5.6 | 6.1 |
+| | A request costs at least the response time | 35 | 226; 5.5 | 6.2 |
+| | and at least two sliver times | 27 | 250; 5.5 | 6.8 |
+| 2 | `cluster.mtu` of 1,500 | 55 | 193; 5.4 | 2.9 |
+| | 3,000, with the same burst | 56 | 168; 5.1 | 0.6 |
+| | 6,100, with a burst of one frame | 57 | 158; 5.0 | 0; ratio 5.1 |
+| 3 | 6,100, and cheaper scrapes (`e259358`, kept) | 56 | 180; 4.8 | 1.2 |
+| | and no symbols for a slow source under a CPU limit (`db9b637`, removed) | 55 | 178; 4.8 | 1.1 |
+| | and fewer requests (`587205c`, removed) | 35 | 213; 4.8 | 1.3 |
+| 4 | The second row of group 3 | 56 | 168; 4.8 | 0.4 |
+| | with copies held at a tenth of the link | 57 | 176; 4.8 | 0.9 |
+| | without the rotation | 58 | 166; 4.8 | **0; ratio 1.7** |
+
+- **Wrong guess: that requests are the cost.** Half as many saved 2% of the CPU time. On a slow link every sliver is its own paced write and
+  its own packets, however it was requested.
+- **Packets matter more.** In full-size control runs, interrupts took 4.0 cores with frames of 6,100 bytes and 7.1 with 1,500, the latter on a busier host.
+  The one run without a failure did not repeat. The scenario keeps Ethernet's frames, since it fails either way.
+- **The two links agree at 100 nodes**, where cores are spare (`--scale 0.1`, 30 s, seeds 431 to 433, `1e658ad`). The control's cold p99 was 191, 156 and 169 ms
+  with small frames, and 182, 163 and 171 with large ones. The test run's background p99 was 314, 245 and 238 ms, against 262, 231 and 235.
+- **The scrapes** collected the runtime's metrics only to filter them out. That took 0.49 cores at full size, and now 0.07.
+- **What remains is the start of the epoch.** In a full-size run of the middle row of group 4, reads failed only from the second to the eighth
+  second, and the cold p99 of each second after the 20th was 314 to 472 ms. For four seconds the nodes took 20.7 cores instead of 10.5: 3.0 more for
+  the committee, 1.8 for handshakes, 1.4 for index sync, 1.1 for the runtime's monitor thread and 0.8 each for scans and collections. That is 37 ms per node,
+  which matters only because 1,100 nodes share 32 cores.
+- **Left:** the receivers' CPU governors take 0.6 cores, mostly to read `/proc`, and their timers keep the runtime awake for up to 0.9 more.
 
 ### The gateways' false uplink
 
