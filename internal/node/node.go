@@ -127,9 +127,10 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 	defer registerer.unregisterAll()
 	s.store, err = store.Open(store.Config{
 		FS: config.FS, Directory: config.Directory, Params: s.params, Now: config.Now,
-		OnPairLost: func(id blob.ID, _ int) { s.reconciler.CheckBlob(id) },
-		IsDraining: func(partition, shard int) bool { return s.reconciler.IsDraining(partition, shard) },
-		Logger:     config.Logger, Registerer: registerer,
+		OnPairLost:        func(id blob.ID, _ int) { s.reconciler.CheckBlob(id) },
+		IsDraining:        func(partition, shard int) bool { return s.reconciler.IsDraining(partition, shard) },
+		IsHandoverRunning: func() bool { return s.reconciler.IsHandoverRunning() },
+		Logger:            config.Logger, Registerer: registerer,
 	})
 	if err != nil {
 		return fmt.Errorf("open the store in %s: %w", config.Directory, err)

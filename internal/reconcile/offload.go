@@ -46,7 +46,10 @@ type offloadPolicy struct {
 
 // hasIdlePeers reports whether at most half of the members are sources of incomplete slots. Otherwise
 // symbols would take their bandwidth from other handovers, and a trial would count that as a gain.
-func (r *roles) hasIdlePeers() bool {
+func (r *roles) hasIdlePeers() bool { return 2*r.countBusySources() <= len(r.view.Committee.Members) }
+
+// countBusySources returns the number of nodes that are the first source of an incomplete slot.
+func (r *roles) countBusySources() int {
 	c, busy := r.view.Committee, map[committee.NodeID]bool{}
 	for partition := range c.Params.PartitionCount {
 		for shard := range r.view.Advice.IncompleteSlots[partition].Intersect(committee.NewFullSet(c.Params.ShardCount)).All() {
@@ -55,7 +58,7 @@ func (r *roles) hasIdlePeers() bool {
 			}
 		}
 	}
-	return 2*len(busy) <= len(c.Members)
+	return len(busy)
 }
 
 func (p *offloadPolicy) isActive() bool { return p.phase == phaseTrial || p.phase == phaseOffloading }

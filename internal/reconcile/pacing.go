@@ -41,6 +41,12 @@ func (r *Reconciler) updateUplinkPacing(_ context.Context, current *roles) time.
 	return time.Hour
 }
 
+// IsHandoverRunning reports whether any slot still needs its source, or the epoch has no advice yet.
+func (r *Reconciler) IsHandoverRunning() bool {
+	current := r.getRoles()
+	return current.view.Advice.Epoch == 0 || current.countBusySources() > 0
+}
+
 // pacer spreads the work of a new epoch over time.
 type pacer struct {
 	releases, records, reports *rate.Limiter

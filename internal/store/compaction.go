@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,6 +23,9 @@ const (
 	minGarbageFraction    = 0.05
 	// Copying is limited to maxCompactionRate bytes/s times the segment's garbage fraction.
 	maxCompactionRate = 256 << 20
+	// A release leaves garbage on many nodes at once, and a read cannot avoid them all. During a handover, a round
+	// without a backlog therefore takes one to two times minSpreadTime (journal/store.md).
+	minSpreadTime = 40 * time.Second
 	// One scan of the index finds the pairs of at most this many bytes of segments, or of one segment.
 	compactionRoundBytes = 1 << 30
 	copyChunkSize        = 1 << 20
@@ -80,11 +85,11 @@ func (s *Store) removeEmptySegments() error {
 }
 
 // chooseVictims returns the segments that are due for compaction, those with most garbage first.
-func (set *segmentSet) chooseVictims() []*victim {
+// hasBacklog means that more are due than fit in a round.
+func (set *segmentSet) chooseVictims() (victims []*victim, hasBacklog bool) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	now := time.Now()
-	var victims []*victim
 	for _, candidate := range set.segments {
 		fraction := 1 - float64(candidate.liveBytes)/float64(candidate.size)
 		isDue := now.Sub(candidate.lastGarbageAt) >= compactionQuietPeriod || now.Sub(candidate.firstGarbageAt) >= maxCompactionDelay
@@ -98,12 +103,12 @@ func (set *segmentSet) chooseVictims() []*victim {
 	var totalBytes int64
 	for i, chosen := range victims {
 		if totalBytes += chosen.copyBytes; i > 0 && totalBytes > compactionRoundBytes {
-			return victims[:i]
+			return victims[:i], true
 		}
 		set.deactivateSegment(chosen.segment)
 		chosen.postponedUntil = now.Add(compactionRetryDelay)
 	}
-	return victims
+	return victims, false
 }
 
 // compactSegments moves the pairs of one round of victims to the active segments.
@@ -111,13 +116,19 @@ func (s *Store) compactSegments(ctx context.Context) error {
 	if s.isDiskFailing() {
 		return nil
 	}
-	victims := s.segments.chooseVictims()
+	victims, hasBacklog := s.segments.chooseVictims()
 	if len(victims) == 0 {
 		return nil
 	}
 	victimsByNumber := map[uint64]*victim{}
+	var roundBytes int64
 	for _, chosen := range victims {
 		victimsByNumber[chosen.number] = chosen
+		roundBytes += chosen.copyBytes
+	}
+	spreadRate := float64(roundBytes) / (minSpreadTime + rand.N(minSpreadTime)).Seconds()
+	if hasBacklog {
+		spreadRate = math.Inf(1)
 	}
 	err := s.scanPairs(0, func(id blob.ID, pair Pair) bool {
 		if chosen := victimsByNumber[pair.location.segment]; chosen != nil {
@@ -127,7 +138,7 @@ func (s *Store) compactSegments(ctx context.Context) error {
 	})
 	for _, chosen := range victims {
 		if err == nil && !s.isMostlyDraining(chosen) {
-			err = s.compactSegment(ctx, chosen)
+			err = s.compactSegment(ctx, chosen, spreadRate)
 		}
 	}
 	return err
@@ -146,13 +157,22 @@ func (s *Store) isMostlyDraining(chosen *victim) bool {
 	return float64(drainingBytes) >= min(garbageBytes, float64(chosen.copyBytes)/2) && s.GetUsage().FreeBytes > 0
 }
 
-// compactSegment copies the pairs of chosen in ID order, which is the order of a handover.
-func (s *Store) compactSegment(ctx context.Context, chosen *victim) error {
+// compactSegment copies the pairs of chosen in ID order, which is the order of a handover. spreadRate limits its bytes
+// per second during a handover, unless the disk is full.
+func (s *Store) compactSegment(ctx context.Context, chosen *victim, spreadRate float64) error {
+	getRate := func() int64 {
+		rate := maxCompactionRate * chosen.garbageFraction
+		if spreadRate < rate && s.config.IsHandoverRunning() && s.GetUsage().FreeBytes > 0 {
+			rate = spreadRate
+		}
+		return max(int64(rate), 1)
+	}
 	for remaining := chosen.pairs; len(remaining) > 0; {
+		maxBatchBytes := min(copyBatchBytes, getRate())
 		var batch []relocation
 		var batchBytes int64
 		var err error
-		for ; len(remaining) > 0 && batchBytes < copyBatchBytes && err == nil; remaining = remaining[1:] {
+		for ; len(remaining) > 0 && batchBytes < maxBatchBytes && err == nil; remaining = remaining[1:] {
 			var copied relocation
 			if copied, err = s.copyPair(remaining[0]); err == nil {
 				batch, batchBytes = append(batch, copied), batchBytes+s.getPairLength(copied.Pair)
@@ -164,8 +184,13 @@ func (s *Store) compactSegment(ctx context.Context, chosen *victim) error {
 			return err
 		}
 		s.metrics.compactedBytes.Add(float64(batchBytes))
-		if !wait.Sleep(ctx, getTransferTime(batchBytes, maxCompactionRate*chosen.garbageFraction)) {
-			return ctx.Err()
+		// The pause is taken a second at a time, because the rate may rise.
+		for batchBytes > 0 {
+			rate := getRate()
+			if !wait.Sleep(ctx, getTransferTime(min(batchBytes, rate), float64(rate))) {
+				return ctx.Err()
+			}
+			batchBytes -= rate
 		}
 	}
 	return nil

@@ -98,6 +98,7 @@ type fixture struct {
 	injector       atomic.Pointer[errorfs.InjectorFunc]
 	availableBytes atomic.Int64 // zero: unknown
 	isDraining     atomic.Bool
+	hasHandover    atomic.Bool
 	lostPairs      sync.Map // blob.ID to shard
 	stopStore      func()
 	runResult      chan error
@@ -134,7 +135,7 @@ func (f *fixture) getConfig() Config {
 	return Config{
 		FS: limitedFS{fs, &f.availableBytes}, Directory: "/data", Params: testParams,
 		OnPairLost: func(id blob.ID, shard int) { f.lostPairs.Store(id, shard) },
-		IsDraining: func(int, int) bool { return f.isDraining.Load() },
+		IsDraining: func(int, int) bool { return f.isDraining.Load() }, IsHandoverRunning: f.hasHandover.Load,
 	}
 }
 

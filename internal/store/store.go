@@ -46,8 +46,11 @@ type Config struct {
 	// IsDraining reports whether the pairs of a slot will soon be deleted, so that compaction
 	// should avoid copying them. It is called with no lock of the store held.
 	IsDraining func(partition, shard int) bool
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// IsHandoverRunning reports whether slots are moving anywhere in the cluster, which slows compaction that is
+	// not urgent. It is called with no lock of the store held.
+	IsHandoverRunning func() bool
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // Store is the durable state of one node. Its methods are safe for concurrent use. A partition
@@ -101,6 +104,9 @@ func Open(config Config) (*Store, error) {
 	}
 	if config.IsDraining == nil {
 		config.IsDraining = func(int, int) bool { return false }
+	}
+	if config.IsHandoverRunning == nil {
+		config.IsHandoverRunning = func() bool { return false }
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)

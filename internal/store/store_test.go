@@ -223,6 +223,28 @@ func TestCompactionWaitsForDrainingPairs(t *testing.T) {
 	})
 }
 
+func TestCompactionIsSpreadOutDuringAHandover(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		blobs := f.storeBlobs(10, 20000)
+		pairBytes := f.getSegmentFileBytes() / 10
+		startCompaction := func(deletedIndex int) {
+			initialBytes := f.getSegmentFileBytes()
+			f.hasHandover.Store(true)
+			require.NoError(t, f.DeletePair(blobs[deletedIndex].id, 0))
+			advanceTime(minSpreadTime / 3)
+			require.Greater(t, f.getSegmentFileBytes(), initialBytes, "copying has begun, and the segment remains")
+		}
+		startCompaction(0)
+		advanceTime(2 * minSpreadTime)
+		require.Equal(t, 9*pairBytes, f.getSegmentFileBytes())
+
+		startCompaction(1)
+		f.hasHandover.Store(false)
+		advanceTime(minSpreadTime / 3)
+		require.Equal(t, 8*pairBytes, f.getSegmentFileBytes())
+	})
+}
+
 func TestAbandonedWritersAndCrashLeftoversAreCollected(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		b := newTestBlob(t, testParams, 99, 20000)
