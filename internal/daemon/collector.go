@@ -15,12 +15,17 @@ const (
 	maxGarbagePerScannedByte = 16
 	// minGarbageSize keeps a gateway with a small heap from collecting many times a second.
 	minGarbageSize = 48 << 20
+	// A retry storm has thousands of goroutines, and requests stall while their stacks are scanned. So stacks raise
+	// the garbage limit, to at most maxStackGarbageSize (journal/admission.md).
+	garbagePerStackByte = 40
+	maxStackGarbageSize = 512 << 20
 	// maxGCPercent bounds the heap's growth if the live heap jumps between two adjustments.
 	maxGCPercent = 400
 )
 
-func getGCPercent(liveSize, scannedSize uint64) int {
+func getGCPercent(liveSize, scannedSize, stackSize uint64) int {
 	garbageSize := max(min(liveSize*maxGarbagePercent/100, scannedSize*maxGarbagePerScannedByte), minGarbageSize)
+	garbageSize = max(garbageSize, min(stackSize*garbagePerStackByte, maxStackGarbageSize))
 	return int(min(max(100*garbageSize/max(liveSize, 1), 1), maxGCPercent))
 }
 
@@ -29,9 +34,9 @@ func tuneCollector(ctx context.Context, currentPercent int) {
 	if ctx.Err() != nil {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	metrics.Read(samples)
-	percent := getGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64())
+	percent := getGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64())
 	// A change stops the world, so small ones are skipped.
 	if 8*max(percent-currentPercent, currentPercent-percent) > percent {
 		debug.SetGCPercent(percent)

@@ -11,10 +11,16 @@ import (
 )
 
 func TestGarbageIsLimitedByTheLiveAndTheScannedSize(t *testing.T) {
-	require.Equal(t, 100, getGCPercent(minGarbageSize, 1<<20))
-	require.Equal(t, maxGarbagePercent, getGCPercent(1000<<20, 100<<20))
-	require.Equal(t, 16, getGCPercent(1000<<20, 10<<20))
-	require.Equal(t, 1, getGCPercent(100<<30, 1<<20), "0 would collect continuously")
+	require.Equal(t, 100, getGCPercent(minGarbageSize, 1<<20, 0))
+	require.Equal(t, maxGarbagePercent, getGCPercent(1000<<20, 100<<20, 0))
+	require.Equal(t, 16, getGCPercent(1000<<20, 10<<20, 0))
+	require.Equal(t, 1, getGCPercent(100<<30, 1<<20, 0), "0 would collect continuously")
+}
+
+func TestStacksRaiseTheGarbageLimitUpToItsMaximum(t *testing.T) {
+	require.Equal(t, maxGarbagePercent, getGCPercent(200<<20, 100<<20, 1<<20))
+	require.Equal(t, 200, getGCPercent(200<<20, 100<<20, 10<<20))
+	require.Equal(t, 100, getGCPercent(maxStackGarbageSize, 400<<20, 200<<20))
 }
 
 func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
