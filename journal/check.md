@@ -33,7 +33,7 @@ Rules and phases are those of the check. Names that start with `Test` are Go tes
 | Fills are verified and honour deletions | gateway | The same rules, but only `overload` and `slow_uplink` turn fills on, so there are few |
 | I1 to I3 and I5 to I8 | protocol | Only through their effects. The simulation checks them directly |
 | Ranges | HTTP API | Single ranges here. Headers, HEAD and several ranges: `TestRangeAndConditionalHeaders` |
-| Space returns after deletion and expiry | promises | No rule: `TestCompactionReturnsSpaceUnderConcurrentReads`, `TestUncommittedPairsAreInvisibleAndCollected` |
+| Space returns after deletion and expiry | promises | No rule: `TestCompactionReturnsSpaceUnderConcurrentReads`, `TestCompactionIsSpreadOutDuringAHandover`, `TestUncommittedPairsAreInvisibleAndCollected` |
 | Tokens, blocks, revocation, backup, restarts without a failed read, the edge | operations, deployment, edge | Not here: `test/e2e` |
 | Reads continue with only `f + 1` shards | promises | Not here: `TestReadSurvivesTwoThirdsOfShardsUnavailable` |
 | A restart of everything with `f` shards down does not deadlock | protocol | `all_processes_kill` restarts all shards; `TestClusterRestartsWithoutTheControllerAndFShards` |
@@ -84,7 +84,7 @@ Each build had one rule removed or changed.
    not, and nothing was deleted.
 6. **A false alarm.** After the controllers' clocks jumped back, `status` reported lost blobs for a while. The seven that one
    machine's logs named had all expired minutes earlier: under I4 the earlier start time made collected blobs needed again.
-   With seed 3003, nodes whose own clock was behind logged the same for 21 blobs, all expired.
+   With seed 3003, nodes whose own clock was behind logged the same for 21 blobs, and with seed 3006 for 16, all expired.
 7. **Another false alarm.** A run without faults had 12 `false_404`, each 1 to 59 ms before the blob's expiry by the checker's clock.
    The expiries in the certificates showed that clock to be 60 to 97 ms behind the cluster's. The rule is unchanged; the checker's
    clock was advanced by 100 ms for the later runs.
@@ -99,10 +99,12 @@ Each build had one rule removed or changed.
    acknowledged, of a quorum of 43. In the second partition, every upload and read of a saved blob succeeded, and two reads of expired
    blobs got 503 just after an epoch began. The likely cause, from the code and not reproduced: an extension sends no slivers, so a new owner
    acknowledges only after its copy, and each epoch voids the acknowledgements. No rule covers this; it was found in the gateways' logs.
+   With seed 3006, no request failed in the partitions. But while one machine's file system was full for 30 s, two extensions got 503, with 36 and 38
+   shards acknowledged, as did six reads of deleted or expired blobs. No upload or read of a saved blob failed then.
 
 ## Runs
 
-[The manual](../docs/check.md#results) has the figures of seeds 3001 to 3003.
+[The manual](../docs/check.md#results) has the figures of seeds 3004 to 3006.
 
 | Build | Run | Result |
 |---|---|---|
@@ -127,6 +129,9 @@ Each build had one rule removed or changed.
 | `1e658ad` | 200 epochs, seeds 3001 and 3002, both at once | 0 violations in 131,995 requests |
 | `1e658ad` | Separate machines, seed 3003: one gateway's clock 3 days behind throughout, and five power losses | 0 violations in 38,267 requests; finding 9 |
 | `1e658ad` | Simulation, seeds 530001 to 535000 and 520252 | All pass |
+| `43a42b5` | 200 epochs, seeds 3004 and 3005, both at once | 0 violations in 120,883 requests |
+| `43a42b5` | Separate machines, seed 3006: the kinds of fault of seed 3003, and a full file system | 0 violations in 37,951 requests; finding 9 |
+| `43a42b5` | Simulation, seeds 540001 to 543000 | All pass |
 
 ## Why reads of saved blobs fail
 
@@ -141,7 +146,7 @@ its own gateway, that it overlaps. In one run of 200 epochs, 1,127 of 44,733 att
 | 503 from a partitioned gateway | 11 |
 | Faults of nodes within `f` shards, or of controllers | **0** |
 
-With seeds 3001 and 3002, 4.9% of the attempts failed: 3,246 during `overload`, 542 in the other phases that allow refusals or at a
+With seeds 3004 and 3005, 5.0% of the attempts failed: 3,135 during `overload`, 416 in the other phases that allow refusals or at a
 faulty gateway, and again none otherwise. Seed 2006 had 2.9%.
 
 ## Wrong guesses
@@ -159,4 +164,6 @@ faulty gateway, and again none otherwise. Seed 2006 had 2.9%.
 - The virtual machines' power loss drops unsynced data, but tears no 4 KiB block, and any fsync saves all creates and renames.
   The simulation's disk is stricter about directories.
 - No run or test reaches the limit of 65,536 pairs per release, so its fix in `2ffdd76` has only been read.
+- No test asserts that a backlog or a full disk lifts the compaction limit of `1caedd0`.
+- The check does not measure memory, and its 200 extra clients are not the thousands of connections that `43a42b5` is for.
 - Nodes lie to gateways and peers, but not to the controller, and forge no acknowledgement. The simulation does both.
