@@ -202,3 +202,20 @@ The runs of 24 s passed, and the defined 60 s did not. An attempt is also unansw
 The last two changes were made together, and the host was quieter for their runs, so neither one's gain is established. The builds were not run
 alternately. With seed 411 and no other runs before it, the nodes took 6.2 cores instead of 7.4, and the backlog of retries was gone 3 s after
 the freeze instead of 6.
+
+## The collector, again
+
+On a slower host, `1e658ad` failed all of seeds 441 to 443: the slowest refusals took **1,203, 1,773 and 1,111 ms**, although the host withheld only 4
+and 25 s in the last two. So the quiet host had hidden the defect. The failure now also repeated in runs of 24 s, which made it possible to compare.
+
+The trace showed one gateway at a time stalling, for up to 1.5 s before its handler, while the other answered and 5 cores were idle. That pointed inside
+the process. Its collections took 150 to 240 ms with 15 MB of stacks, two within 0.7 s, and assists took a core.
+
+| `overload --duration 24s`, seed 2 unless stated | Slowest refusal, ms | Unanswered, % | Gateway's peak, MiB |
+|---|---|---|---|
+| `1e658ad`, traced | **1,424, 1,264** | **0.12**, 0.04 | 599, 595 |
+| `GOGC=400` for every process | 630 | 0 | 1,086 |
+| **40 bytes of garbage per scanned byte of stack, up to 512 MiB** (`43a42b5`) | **1,089**; traced: 808, 816; seed 3: 669 | 0 | 963 to 1,006 |
+
+Most of these short runs are void, because the storm is a large share of them. This is nearly the rule of `3ea6032`, which had been removed for lack of a gain
+on a host where neither build failed. A gateway with few connections is not affected. The one run above a second shows that the margin is still small.

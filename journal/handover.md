@@ -217,7 +217,7 @@ for everything else. The measured 1.5 to 1.8 is 8 to 16 ms above that floor.
 | Slow uplinks | The `slow` scenario has 1.1 to 1.2 without a handover. They were not removed from `churn`. |
 | Queues and spent tokens | The pacer alone took the p99 from 87 to 55 ms, and larger grants with fewer symbols to 40. A paced write still takes 2.7 ms of the burst. |
 | Reads sent to a node that lacks the pair | Not counted. Read bytes rise by under 1% over the control run. |
-| Shared cores | The cluster uses 19 to 20 of 32 cores instead of 10 to 11. Quiet seconds of a handover have a p97 of 28 to 35 ms; one or two seconds of a run have 45 to 80, and set the p99. One is an epoch's start. The others, 18 to 21 s into most runs, are unexplained. |
+| Shared cores | The cluster uses 19 to 20 of 32 cores instead of 10 to 11. Quiet seconds of a handover have a p97 of 28 to 35 ms; one or two seconds of a run have 45 to 80, and set the p99. One is an epoch's start. The others, 18 to 21 s into most runs, were [compaction](store.md#compaction-during-a-handover). |
 
 Handover costs 47 CPU s/GB on these links (55 before), and about 8 when uncapped, so five sixths of it is per message. A quarter-size profile from before these changes has
 no large item. Its shares are of the Gimbal processes' samples, reads included:

@@ -94,6 +94,22 @@ Four nodes on 20 MB tmpfs mounts were filled to `ENOSPC`, restarted while full, 
 succeeded throughout, and writes resumed without intervention. On so small a disk the 1 MB reserve could not hold a
 1.7 MB pair, so compaction failed until whole segments were empty.
 
+## Compaction during a handover
+
+At its full 120 s, on a slower host, `churn` broke its limit: at `1e658ad`, seeds 441 to 443 had ratios of 1.99, 2.15 and 2.22, and 2.40, 2.70 and
+**3.43** in the worst epoch. Each epoch had a slow second about 4 s after its start. The period matched that of the index sync, which was a wrong
+guess. A profile by the second showed compaction at 7.0 and 5.5 of 32 cores, and the removal of its segments at 1.8. The previous epoch's releases
+had left a tenth of garbage on every node, and all 100 copied at 25 MB/s at once.
+
+| Option | Judgement |
+|---|---|
+| No compaction during a handover | Not built. With hourly rotations, a handover may always be running. |
+| A rate that follows the square of the garbage fraction | Not built. A round of 1 GiB could then block more urgent segments for 13 minutes. |
+| The copies' CPU governor | Not built. It runs only on a node that has something to copy, and reacts after the burst has begun. |
+| **Spread a round over 40 to 80 s during a handover, unless there is a backlog or the disk is full** (`1caedd0`) | The delay is bounded, and the highest rate is unchanged. |
+
+A node with terabytes to compact has a backlog, and so compacts at the full rate as before. That has not been measured beside reads.
+
 ## Wrong guess
 
 Small pairs were expected to be limited by fsync. On tmpfs they stop at 19,000 commits/s all the same, so the limit is
