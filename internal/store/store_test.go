@@ -224,25 +224,29 @@ func TestCompactionWaitsForDrainingPairs(t *testing.T) {
 }
 
 func TestCompactionIsSpreadOutDuringAHandover(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		blobs := f.storeBlobs(10, 20000)
-		pairBytes := f.getSegmentFileBytes() / 10
-		startCompaction := func(deletedIndex int) {
-			initialBytes := f.getSegmentFileBytes()
-			f.hasHandover.Store(true)
-			require.NoError(t, f.DeletePair(blobs[deletedIndex].id, 0))
-			advanceTime(minSpreadTime / 3)
-			require.Greater(t, f.getSegmentFileBytes(), initialBytes, "copying has begun, and the segment remains")
-		}
-		startCompaction(0)
-		advanceTime(2 * minSpreadTime)
-		require.Equal(t, 9*pairBytes, f.getSegmentFileBytes())
+	for name, test := range map[string]struct {
+		applyChange   func(*fixture)
+		remainingTime time.Duration
+	}{
+		"handover continues":       {func(*fixture) {}, 2 * minSpreadTime},
+		"handover ends":            {func(f *fixture) { f.hasHandover.Store(false) }, minSpreadTime / 3},
+		"only the reserve is free": {func(f *fixture) { f.availableBytes.Store(1 << 20) }, minSpreadTime / 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				blobs := f.storeBlobs(10, 20000)
+				initialBytes := f.getSegmentFileBytes()
+				f.hasHandover.Store(true)
+				require.NoError(t, f.DeletePair(blobs[0].id, 0))
+				advanceTime(minSpreadTime / 3)
+				require.Greater(t, f.getSegmentFileBytes(), initialBytes, "copying has begun, and the segment remains")
 
-		startCompaction(1)
-		f.hasHandover.Store(false)
-		advanceTime(minSpreadTime / 3)
-		require.Equal(t, 8*pairBytes, f.getSegmentFileBytes())
-	})
+				test.applyChange(f)
+				advanceTime(test.remainingTime)
+				require.Equal(t, initialBytes/10*9, f.getSegmentFileBytes())
+			})
+		})
+	}
 }
 
 func TestAbandonedWritersAndCrashLeftoversAreCollected(t *testing.T) {
