@@ -159,6 +159,8 @@ Cold reads, at 4.6 s/GB on a busy host:
 
 So about 15% could go within this project, in steps of at most 4%, and 10% more with a faster cipher library. Gimbal's remaining work is mostly memory traffic and
 encryption, and the host's load changes it by a third between minutes. The ratio to SeaweedFS was 45, 53 and 57% at `00c4fd0`, so **the target is missed in two runs of three**.
+Cached reads took 85, 114 and 89% of nginx's time in those runs, each on a VM of its own. At `43a42b5`, with three runs sharing a slower machine, both targets were missed in every run.
+The two commits were not run alternately.
 
 Cached reads, at 0.45 s/GB:
 
