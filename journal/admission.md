@@ -219,3 +219,7 @@ the process. Its collections took 150 to 240 ms with 15 MB of stacks, two within
 
 Most of these short runs are void, because the storm is a large share of them. This is nearly the rule of `3ea6032`, which had been removed for lack of a gain
 on a host where neither build failed. A gateway with few connections is not affected. The one run above a second shows that the margin is still small.
+
+Run alternately on a faster host (24 s, seeds 461 to 463), neither build failed, and there is no clear gain: 938, 565 and 565 ms for `1e658ad`, and 532, 527 and
+808 for `43a42b5`. The cost is about 400 MiB. On the slower host, the [full runs](../docs/benchmarks.md#the-other-scenarios) went from three failures to three passes, though
+with other seeds and not alternately.

@@ -108,6 +108,9 @@ had left a tenth of garbage on every node, and all 100 copied at 25 MB/s at once
 | The copies' CPU governor | Not built. It runs only on a node that has something to copy, and reacts after the burst has begun. |
 | **Spread a round over 40 to 80 s during a handover, unless there is a backlog or the disk is full** (`1caedd0`) | The delay is bounded, and the highest rate is unchanged. |
 
+Run alternately on a faster host (`churn --duration 40s`, seeds 461 to 463), `1e658ad` had a p99 of 70.6, 43.3 and 42.9 ms, and `43a42b5` of 42.9, 37.0 and 40.0.
+The host withheld CPU time during the first of those runs. The [full runs](../docs/benchmarks.md#the-other-scenarios) on the slower host all keep the limit.
+
 A node with terabytes to compact has a backlog, and so compacts at the full rate as before. That has not been measured beside reads.
 
 ## Wrong guess
