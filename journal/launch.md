@@ -113,3 +113,11 @@ fix. In rows with two or four values, the second and fourth came after it.
 The first bounds of the deferral tests were guesses, and one failed in 13% of runs, because the choice of nodes has unseeded jitter. In 420
 runs the three durations were 22 to 39, 260 to 298 and 827 to 1,018 ms of virtual time. Their bounds went from 40, 300 and 900 ms to 100,
 400 and 1,100. Without deferral the first is 250 ms. In the lasting overload, deferral costs the slowest read about 55 ms at the median.
+
+## Seed 451: not fixed
+
+`launch --seed 451` at `43a42b5` had a cold ratio of 1.49 overall, but **5.01** in the first 20 s. No read failed. Runs of 20 s on the same host, one each, gave
+**4.03** for `1e658ad` and **3.61** for `43a42b5`, so the last two fixes are not the cause. The host was slow and withheld 68 to 264 core-seconds per run.
+But seconds 0, 2, 3 and 5 had a cold p99 of 112 to 463 ms in all three runs, which points to the seed's requests and not to noise.
+
+The untested guess is that bursts of background reads meet the crowd's first fetches, so that more than 1% of the window's reads are deferred.

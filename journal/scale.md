@@ -87,6 +87,7 @@ Start-up meets its target, and **the launch does not**: reads fail because the c
 
 | Commit, seed, length | Load | Ready, s | Control p99, ms | Background ratio | Failed reads, % | Slowest refusal, s | Cores: control, test |
 |---|---|---|---|---|---|---|---|
+| `43a42b5`, 451, 120 s | Full | 32 | 233 (cold) | infinite | 9.1, over at least 90 s | | |
 | `e05e80b`, 421, 30 s | Full | 28 | 245 (cold) | infinite | 7.4 | | |
 | `6641069`, 101, 45 s | Full | 23 | 169 | infinite | 4.1 | 1.4 | 13, 28 |
 | `b12d40a`, 102, 45 s | Full | 25 | 153 | infinite | 3.1 | 2.0 | 16, 29 |
