@@ -116,8 +116,9 @@ runs the three durations were 22 to 39, 260 to 298 and 827 to 1,018 ms of virtua
 
 ## Seed 451: not fixed
 
-`launch --seed 451` at `43a42b5` had a cold ratio of 1.49 overall, but **5.01** in the first 20 s. No read failed. Runs of 20 s on the same host, one each, gave
-**4.03** for `1e658ad` and **3.61** for `43a42b5`, so the last two fixes are not the cause. The host was slow and withheld 68 to 264 core-seconds per run.
-But seconds 0, 2, 3 and 5 had a cold p99 of 112 to 463 ms in all three runs, which points to the seed's requests and not to noise.
+`launch --seed 451` at `43a42b5` had a cold ratio of 1.49 overall, but **5.01** in the first 20 s. No read failed. Runs of 20 s on the same host gave
+**4.03** and 2.70 for `1e658ad` and **3.61** for `43a42b5`, so the last two fixes are not the cause. The host was slow and withheld 60 to 264 core-seconds per run.
+But seconds 0, 2, 3 and 5 had a cold p99 of 112 to 463 ms in the three runs that failed, which points to the seed's requests and not to noise.
 
-The untested guess is that bursts of background reads meet the crowd's first fetches, so that more than 1% of the window's reads are deferred.
+Deferral is not the cause: the two short runs that failed deferred only 6 and 8 fetches. The untested guess is that bursts of background reads meet the
+crowd's first fetches, and fill the links or the cores.

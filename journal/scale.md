@@ -274,4 +274,11 @@ It delivered 19,958 verified reads/s, 36% from caches. The slowest refusal took 
 
 **A run with fills was lost**, so fills remain unmeasured at this size. Hosts without a gateway wait until every slot is complete, with no fallback
 to a quorum. The gateway hosts were ready first and began the corpus upload, whose missed writes presumably kept slots incomplete until the start time, and
-the node hosts then gave up. That race in the lab's start-up is not fixed.
+the node hosts then gave up. That race in the lab's start-up was fixed in `23d84e6`.
+
+## A tenth of the fleet on one machine
+
+`fleet --scale 0.1` at `43a42b5`, seed 451, once, with 12 gateways and no fills. Four network namespaces of one 32-core VM were the hosts, and all four started
+in time. **The run is void:** the control run's 5,000 reads/s already took 30 cores, 3.1 ms each in the gateways and 2.5 ms on the nodes. The test run then failed
+51% of its reads, while their retries gave 12 cores to the generators and 13 to the gateways. At that cost the full fleet's background needs 280 cores, and about 560 with
+the reserve that a launch needs.
