@@ -16,7 +16,8 @@ const (
 	// minGarbageSize keeps a gateway with a small heap from collecting many times a second.
 	minGarbageSize = 48 << 20
 	// A retry storm has thousands of goroutines, and requests stall while their stacks are scanned. So stacks raise
-	// the garbage limit, to at most maxStackGarbageSize (journal/admission.md).
+	// the garbage limit, to maxStackGarbageSize. The runtime adds to that, since it applies GOGC to stacks too
+	// (journal/admission.md).
 	garbagePerStackByte = 40
 	maxStackGarbageSize = 512 << 20
 	// maxGCPercent bounds the heap's growth if the live heap jumps between two adjustments.

@@ -62,6 +62,6 @@ func (t retention) isCollectable(record *blob.Record, pair store.Pair) bool {
 		return false
 	}
 	// A pair that was written after the expiry belongs to a new upload, so it is pending.
-	isPending := record == nil || record.IsTombstone() || record.IsExpired(pair.UpdatedAt.Add(-expiryGrace))
+	isPending := record == nil || !record.IsLive(pair.UpdatedAt.Add(-expiryGrace))
 	return !isPending || t.now.Sub(pair.UpdatedAt).Abs() >= t.pendingTimeout
 }
