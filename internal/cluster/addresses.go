@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/config"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/port"
 )
 
 // Internal ports lie below the kernel's ephemeral range, so that an outgoing connection
@@ -32,8 +33,8 @@ func (s Spec) AssignLocalAddresses() error {
 	assignAddress := func(address *string) error {
 		err := errors.New("all ports are assigned")
 		for ; attemptCount < portCount && err != nil; attemptCount++ {
-			port := firstInternalPort + (offset+attemptCount)%portCount
-			*address, err = probeAddress(net.JoinHostPort(host, strconv.Itoa(port)))
+			*address = net.JoinHostPort(host, strconv.Itoa(firstInternalPort+(offset+attemptCount)%portCount))
+			err = probeAddress(*address)
 		}
 		return err
 	}
@@ -49,35 +50,36 @@ func (s Spec) AssignLocalAddresses() error {
 	return nil
 }
 
-// probeAddress checks that address can be bound, and replaces port 0 with a free port.
-func probeAddress(address string) (string, error) {
-	host, _, err := config.SplitAddress(address)
-	if err != nil {
-		return "", err
-	}
+// probeAddress checks that address can be bound.
+func probeAddress(address string) error {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return "", err
+		return err
 	}
-	return net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)), listener.Close()
+	return listener.Close()
 }
 
-// getGatewayAddresses returns count free addresses: consecutive ports from that of listen, or any if it is 0.
-func getGatewayAddresses(listen string, count int) ([]string, error) {
-	host, port, err := config.SplitAddress(listen)
+// assignGatewayAddresses gives the gateways consecutive ports from that of listen. If it is 0, they get free ports,
+// which stay reserved until Close.
+func (c *Cluster) assignGatewayAddresses(listen string) error {
+	host, firstPort, err := config.SplitAddress(listen)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var addresses []string
-	for i := range count {
-		listener, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port+i*min(port, 1))))
-		if err != nil {
-			return nil, fmt.Errorf("gateway %d cannot listen (choose another --listen address; port 0 picks a free port): %w", i, err)
+	for i := range c.Spec.Gateways {
+		address := net.JoinHostPort(host, strconv.Itoa(firstPort+i))
+		var reservation *port.Reservation
+		if firstPort != 0 {
+			err = probeAddress(address)
+		} else if reservation, err = port.Reserve(host); err == nil {
+			address, c.reservations = reservation.Address, append(c.reservations, reservation)
 		}
-		defer listener.Close() // Held until the end, so that the ports differ.
-		addresses = append(addresses, net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)))
+		if err != nil {
+			return fmt.Errorf("gateway %d cannot listen (choose another --listen address; port 0 picks a free port): %w", i, err)
+		}
+		c.Spec.Gateways[i].Address, c.Spec.Gateways[i].Listen = address, address
 	}
-	return addresses, nil
+	return nil
 }
 
 // getURL returns the HTTP URL at which this machine reaches a listener on address.

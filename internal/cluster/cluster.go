@@ -19,6 +19,7 @@ import (
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/daemon"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/port"
 )
 
 // Cluster runs the processes of a cluster directory as children.
@@ -30,9 +31,10 @@ type Cluster struct {
 	ClusterKey ed25519.PublicKey
 	Admin      *control.Client
 
-	lock      io.Closer
-	logger    *slog.Logger
-	processes []*Process
+	lock         io.Closer
+	logger       *slog.Logger
+	processes    []*Process
+	reservations []*port.Reservation
 }
 
 // StartOptions apply to one run of a cluster. The zero value runs every process with its configuration file.
@@ -98,12 +100,8 @@ func (c *Cluster) Start(options StartOptions) (err error) {
 		return err
 	}
 	if options.GatewayListen != "" {
-		addresses, err := getGatewayAddresses(options.GatewayListen, len(c.Spec.Gateways))
-		if err != nil {
+		if err := c.assignGatewayAddresses(options.GatewayListen); err != nil {
 			return err
-		}
-		for i, address := range addresses {
-			c.Spec.Gateways[i].Address, c.Spec.Gateways[i].Listen = address, address
 		}
 	}
 	nodeThreadCount := c.getThreadCount(options)
@@ -210,6 +208,9 @@ func (c *Cluster) Close() error {
 			waitGroup.Go(process.Stop)
 		}
 		waitGroup.Wait()
+	}
+	for _, reservation := range c.reservations {
+		err = errors.Join(err, reservation.Close())
 	}
 	c.Admin.Close()
 	return errors.Join(err, c.lock.Close())

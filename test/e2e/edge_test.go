@@ -20,6 +20,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/port"
 )
 
 // edge is real nginx with deploy/nginx/gimbal.conf. Its upstream servers record requests and
@@ -57,10 +59,10 @@ func startEdge(t *testing.T, handler http.Handler) *edge {
 		e.upstreams = append(e.upstreams, upstream)
 		fmt.Fprintf(&servers, "server %s $1\n", upstream.Listener.Addr())
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	reservation, err := port.Reserve("127.0.0.1")
 	require.NoError(t, err)
-	address, directory := listener.Addr().String(), t.TempDir()
-	require.NoError(t, listener.Close())
+	t.Cleanup(func() { reservation.Close() })
+	address, directory := reservation.Address, t.TempDir()
 
 	site, err := os.ReadFile("../../deploy/nginx/gimbal.conf")
 	require.NoError(t, err)

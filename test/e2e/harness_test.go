@@ -1,5 +1,5 @@
 // Package e2e_test checks the gimbal program from outside, on real processes, sockets and disks.
-// It imports none of the product's packages.
+// Of the product's packages it imports only port.
 package e2e_test
 
 import (

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/port"
 )
 
 const testTimeout = time.Minute
@@ -29,13 +30,11 @@ type testMember struct {
 	stop      func()
 }
 
-// getFreeAddress uses a loopback address of its own for each member, so that no other test's
-// outgoing connection takes the port while the member is stopped.
-func getFreeAddress(t *testing.T, index int) string {
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.%d:0", 10+index))
+func reserveAddress(t *testing.T, index int) string {
+	reservation, err := port.Reserve(fmt.Sprintf("127.0.0.%d", 10+index))
 	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	t.Cleanup(func() { reservation.Close() })
+	return reservation.Address
 }
 
 func startMembers(t *testing.T, count int) []*testMember {
@@ -44,7 +43,7 @@ func startMembers(t *testing.T, count int) []*testMember {
 	require.NoError(t, err)
 	var addresses []Member
 	for index := range count {
-		addresses = append(addresses, Member{ID: fmt.Sprint("c", index), APIAddress: getFreeAddress(t, index), PeerAddress: getFreeAddress(t, index)})
+		addresses = append(addresses, Member{ID: fmt.Sprint("c", index), APIAddress: reserveAddress(t, index), PeerAddress: reserveAddress(t, index)})
 	}
 	var members []*testMember
 	for _, address := range addresses {
