@@ -60,7 +60,7 @@ detector in 5 of 5 runs. With `Reset(1)` none of 5 did, and with `GOMAXPROCS=1` 
 | | `Serve` speaks HTTP/2 on a TLS listener. | `shouldConfigureHTTP2ForServe`, if `Server.TLSConfig` is nil. The HTTPS test checks the protocol. |
 | | `ReadResponse` reports a truncated body, so the lab reuses no broken connection. | `body.readLocked` returns `ErrUnexpectedEOF` short of `Content-Length`. |
 | net | An accepted socket has its listener's congestion control, although Go listens with Multipath TCP by default. | `TestOnlyLongPathsKeepBBR` uses that default. It was run on Linux 7.3 only. |
-| Go runtime | The five heap metrics that the daemons read exist; `Uint64` would otherwise panic. | `metrics/description.go`; the tests of `internal/daemon` read each. |
+| Go runtime | The six heap metrics that the daemons read exist; `Uint64` would otherwise panic. | `metrics/description.go`; the tests of `internal/daemon` read each. |
 | | A cleanup on a 64-byte object follows each collection. | Only objects of at most 16 bytes are batched (`mcleanup.go`). `TestGCPercentFollowsTheLiveHeap`. |
 | nginx | Any status but 206 from a gateway for a later slice closes the connection. | The slice header filter, and the "refusal" case of the test above |
 | | A refusal is neither retried nor cached; a truncated slice is not completed. | The other tests in `test/e2e/edge_test.go` |

@@ -64,7 +64,7 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig) error {
 		return err
 	}
 	network := rpc.NewTLSNetwork(p.identity)
-	endpoint := rpc.NewEndpoint(rpc.Config{Network: network, Logger: p.logger, Registerer: p.registry})
+	endpoint := rpc.NewEndpoint(rpc.Config{Network: network, Logger: p.logger, Registerer: p.registry, HasUnscheduledReads: true})
 	defer endpoint.Close()
 	client := wire.NewClient(endpoint, agent)
 	defer client.Close()

@@ -19,6 +19,9 @@ type Config struct {
 	Network    Network
 	Logger     *slog.Logger          // nil discards the log
 	Registerer prometheus.Registerer // nil registers no metrics
+	// HasUnscheduledReads lets ClassRead and ClassStream write without waiting for the uplink. It is for a process whose
+	// other reads bypass the scheduler, as a gateway's HTTP responses do (journal/launch.md).
+	HasUnscheduledReads bool
 }
 
 // Endpoint is the client and the server of one process. It is safe for concurrent use.
@@ -31,6 +34,8 @@ type Endpoint struct {
 
 	uplink   uplink
 	downlink downlink
+	// firstScheduledLane is the most urgent lane that waits for the uplink.
+	firstScheduledLane Class
 
 	sentBytes, receivedBytes [classCount]prometheus.Counter
 
@@ -56,6 +61,9 @@ func NewEndpoint(config Config) *Endpoint {
 	}
 	if e.logger == nil {
 		e.logger = slog.New(slog.DiscardHandler)
+	}
+	if config.HasUnscheduledReads {
+		e.firstScheduledLane = ClassWrite
 	}
 	e.uplink.meter.rate, e.uplink.queue.floors = initialUplinkRate, defaultFloors
 	e.uplink.timer = newStoppedTimer(e.uplink.wakeWaiter)

@@ -100,10 +100,13 @@ func (c *connection) writeFrames() {
 	c.stopFlushTimer()
 	for c.err == nil {
 		size, permit := c.getSendableSize(), grant{}
-		if size > maxUnscheduledSize {
+		switch {
+		case c.lane < c.endpoint.firstScheduledLane:
+			size = min(size, maxBatchSize)
+		case size > maxUnscheduledSize:
 			permit = uplink.requestWrite(c, c.queue[0].urgency, size)
 			size, c.isWaiting = permit.size, permit.size == 0
-		} else if c.isWaiting {
+		case c.isWaiting:
 			c.isWaiting = false
 			uplink.withdrawRequest(c)
 		}
