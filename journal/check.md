@@ -163,7 +163,5 @@ faulty gateway, and again none otherwise. Seed 2006 had 2.9%.
 - A failed deletion excuses every later 404 of its blob, until the next certificate. Three quarters of the blobs are never deleted.
 - The virtual machines' power loss drops unsynced data, but tears no 4 KiB block, and any fsync saves all creates and renames.
   The simulation's disk is stricter about directories.
-- No run or test reaches the limit of 65,536 pairs per release, so its fix in `2ffdd76` has only been read.
-- No test asserts that a backlog lifts the compaction limit of `1caedd0`.
 - The check does not measure memory, and its 200 extra clients are not the thousands of connections that `43a42b5` is for.
 - Nodes lie to gateways and peers, but not to the controller, and forge no acknowledgement. The simulation does both.

@@ -249,6 +249,35 @@ func TestCompactionIsSpreadOutDuringAHandover(t *testing.T) {
 	}
 }
 
+func TestBacklogLiftsTheCompactionLimitOfAHandover(t *testing.T) {
+	for _, hasBacklog := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			blobs := f.storeBlobs(10, 20000)
+			pairBytes := f.getSegmentFileBytes() / 10
+			f.hasHandover.Store(true)
+			require.NoError(t, f.DeletePair(blobs[0].id, 0))
+			if hasBacklog {
+				// This stub has counters but no file, which avoids writing compactionRoundBytes. It is due together with
+				// the real segment and has a lower garbage fraction, so the round contains only the real segment.
+				stub := &segment{number: 1 << 20, liveBytes: compactionRoundBytes, size: compactionRoundBytes * 17 / 16}
+				stub.recordGarbage()
+				f.segments.mutex.Lock()
+				f.segments.segments[stub.number] = stub
+				f.segments.mutex.Unlock()
+			}
+			advanceTime(minSpreadTime / 3)
+			if hasBacklog {
+				require.Equal(t, 9*pairBytes, f.getSegmentFileBytes(), "with a backlog, compaction must have finished")
+			} else {
+				require.Greater(t, f.getSegmentFileBytes(), 10*pairBytes, "without a backlog, compaction must still be running")
+			}
+			for _, b := range blobs[1:] {
+				require.NoError(t, b.readPair(t, f.Store, 0))
+			}
+		})
+	}
+}
+
 func TestAbandonedWritersAndCrashLeftoversAreCollected(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		b := newTestBlob(t, testParams, 99, 20000)
