@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"strconv"
+	"syscall"
 )
 
 // Reservation holds an accepted connection on a port that has no listener. The kernel then gives the port neither to a
@@ -20,7 +21,7 @@ func Reserve(host string) (*Reservation, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer listener.Close()
+	defer closeListener(listener.(*net.TCPListener))
 	r := &Reservation{Address: net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))}
 	if r.client, err = net.Dial("tcp", r.Address); err != nil {
 		return nil, err
@@ -29,6 +30,14 @@ func Reserve(host string) (*Reservation, error) {
 		return nil, errors.Join(err, r.client.Close())
 	}
 	return r, nil
+}
+
+// closeListener shuts the socket down first. A child process that was just forked would keep it listening until its exec.
+func closeListener(listener *net.TCPListener) {
+	if raw, err := listener.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RD) })
+	}
+	listener.Close()
 }
 
 // Close releases the port. It does not affect a listener on it.

@@ -1,10 +1,13 @@
 package port_test
 
 import (
+	"context"
 	"net"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/port"
 )
@@ -40,4 +43,25 @@ func TestListenersOnPortZeroAvoidReservedPorts(t *testing.T) {
 		require.NoError(t, listener.Close())
 		require.False(t, isReserved[listener.Addr().String()], listener.Addr())
 	}
+}
+
+func TestReservedPortIsFreeWhileProcessesStart(t *testing.T) {
+	var group errgroup.Group
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range 4 {
+		group.Go(func() (err error) {
+			for ctx.Err() == nil && err == nil {
+				err = exec.Command("true").Run()
+			}
+			return err
+		})
+	}
+	for range 300 {
+		listener, err := net.Listen("tcp", reserveAddress(t, "127.0.0.1"))
+		require.NoError(t, err)
+		require.NoError(t, listener.Close())
+	}
+	cancel()
+	require.NoError(t, group.Wait())
 }

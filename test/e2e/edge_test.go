@@ -48,21 +48,22 @@ func startEdge(t *testing.T, handler http.Handler) *edge {
 	e := &edge{handler: handler}
 	var servers strings.Builder
 	for index := range 16 {
-		upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		listener, err := net.Listen("tcp", reserveAddress(t)) // nginx also dials the upstreams that a test has closed.
+		require.NoError(t, err)
+		upstream := &httptest.Server{Listener: listener, Config: &http.Server{ReadHeaderTimeout: testTimeout}}
+		upstream.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			e.mutex.Lock()
 			e.requests = append(e.requests, upstreamRequest{index, strings.TrimSpace(r.Method + " " + r.Header.Get("Range"))})
 			current := e.handler
 			e.mutex.Unlock()
 			current.ServeHTTP(w, r)
-		}))
+		})
+		upstream.Start()
 		t.Cleanup(upstream.Close)
 		e.upstreams = append(e.upstreams, upstream)
 		fmt.Fprintf(&servers, "server %s $1\n", upstream.Listener.Addr())
 	}
-	reservation, err := port.Reserve("127.0.0.1")
-	require.NoError(t, err)
-	t.Cleanup(func() { reservation.Close() })
-	address, directory := reservation.Address, t.TempDir()
+	address, directory := reserveAddress(t), t.TempDir()
 
 	site, err := os.ReadFile("../../deploy/nginx/gimbal.conf")
 	require.NoError(t, err)
@@ -76,6 +77,13 @@ func startEdge(t *testing.T, handler http.Handler) *edge {
 	waitUntil(t, func(c *assert.CollectT) { e.sendRequest(c, http.MethodGet, "/healthz", nil) })
 	e.takeRequests()
 	return e
+}
+
+func reserveAddress(t *testing.T) string {
+	reservation, err := port.Reserve("127.0.0.1")
+	require.NoError(t, err)
+	t.Cleanup(func() { reservation.Close() })
+	return reservation.Address
 }
 
 func (e *edge) setHandler(handler http.Handler) {
