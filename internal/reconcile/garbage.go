@@ -43,7 +43,7 @@ func (r *Reconciler) collectGarbage(id blob.ID) (isDone bool) {
 // deletePair deletes one pair. The caller holds the partition's guard exclusively.
 func (r *Reconciler) deletePair(id blob.ID, shard int, reason string) (isDeleted bool) {
 	if err := r.config.Store.DeletePair(id, shard); err != nil {
-		r.config.Logger.Warn("cannot delete a pair", "blob", id, "shard", shard, "error", err)
+		r.logStoreFailure("cannot delete a pair", "blob", id, "shard", shard, "error", err)
 		return false
 	}
 	r.metrics.deletedPairs.WithLabelValues(reason).Inc()

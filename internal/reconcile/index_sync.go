@@ -143,7 +143,7 @@ func (r *Reconciler) publishRound(partition int, round *syncRound, isComplete, n
 	isFirst := state.syncedAt.Load() == nil
 	if needsReport || !r.config.Store.IsSynced(partition) {
 		if err := r.config.Store.MarkSynced(partition); err != nil {
-			r.config.Logger.Warn("cannot mark the index as synced", "partition", partition, "error", err)
+			r.logStoreFailure("cannot mark the index as synced", "partition", partition, "error", err)
 			return
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
@@ -59,6 +60,7 @@ type Reconciler struct {
 	roles      atomic.Pointer[roles]
 	partitions []partitionState
 	waitGroup  sync.WaitGroup
+	failureLog rate.Sometimes
 
 	syncSignal, scanSignal, copySignal, probeSignal signal
 
@@ -114,7 +116,7 @@ func New(config Config) *Reconciler {
 	params := config.Agent.GetView().Committee.Params
 	r := &Reconciler{
 		config: config, params: params, metrics: newMetrics(config.Registerer), peers: newPeerHealth(), pacer: newPacer(),
-		partitions: make([]partitionState, params.PartitionCount),
+		partitions: make([]partitionState, params.PartitionCount), failureLog: rate.Sometimes{Interval: time.Second},
 		syncSignal: make(signal, 1), scanSignal: make(signal, 1), copySignal: make(signal, 1), probeSignal: make(signal, 1),
 		polling: map[committee.NodeID]bool{}, releasingTo: map[committee.NodeID]bool{}, nextOfferAt: map[committee.NodeID]time.Time{},
 		offers: map[slotKey]committee.NodeID{}, queue: newCopyQueue(),
@@ -190,4 +192,9 @@ func (r *Reconciler) getAuthoritativeShards(current *roles, partition int) commi
 func (r *Reconciler) IsFresh(partition int) bool {
 	syncedAt := r.partitions[partition].syncedAt.Load()
 	return syncedAt != nil && time.Since(*syncedAt) < wire.FreshnessWindow
+}
+
+// logStoreFailure logs at most once a second. A full or failing disk fails every retry in every partition.
+func (r *Reconciler) logStoreFailure(message string, attributes ...any) {
+	r.failureLog.Do(func() { r.config.Logger.Warn(message, attributes...) })
 }

@@ -214,7 +214,7 @@ func (r *Reconciler) dropIndex(partition int) {
 	}
 	state.syncedAt.Store(nil)
 	if err := r.config.Store.DropIndex(partition); err != nil {
-		r.config.Logger.Warn("cannot drop the index", "partition", partition, "error", err)
+		r.logStoreFailure("cannot drop the index", "partition", partition, "error", err)
 	}
 	// A round that was open during the drop may have compared digests with the old index.
 	r.mutex.Lock()

@@ -168,7 +168,7 @@ func (r *Reconciler) scanPartition(current *roles, partition, quota int) {
 		return !isTruncated
 	})
 	if err != nil {
-		r.config.Logger.Warn("index scan failed", "partition", partition, "error", err)
+		r.logStoreFailure("index scan failed", "partition", partition, "error", err)
 	}
 	// Pairs of one slot are adjacent in the queue, so that symbol requests can be batched.
 	slices.SortStableFunc(missing, func(a, b *pairCopy) int { return a.slot.shard - b.slot.shard })
