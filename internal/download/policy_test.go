@@ -68,6 +68,14 @@ func TestFastLinksUseOneRequestPerShard(t *testing.T) {
 
 func TestSlowNodeIsAvoidedUntilAProbeFindsItRecovered(t *testing.T) {
 	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		// Only a queue lets the nodes measure their links. Until then they report a guess, which skews their shares.
+		var group sync.WaitGroup
+		for range 40 {
+			group.Go(func() { c.measureReads(1) })
+		}
+		group.Wait()
+		c.measureReads(40)
+
 		c.network.SetUplinkRate("n0", policyLinkRate/20)
 		require.Less(t, c.measureReads(5), 50*time.Millisecond, "its share would take 120 ms")
 		require.Less(t, c.measureReads(100), 11*time.Millisecond)
