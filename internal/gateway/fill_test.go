@@ -46,7 +46,7 @@ func runFillGroup(t *testing.T, gatewayCount int, test func(t *testing.T, g *fil
 			id := fmt.Sprint("g", index)
 			view.Advice.FillAddresses[id] = id
 			host := g.network.NewHost(identity.Peer{Role: identity.RoleGateway, ID: id})
-			endpoint := rpc.NewEndpoint(rpc.Config{Network: host})
+			endpoint := rpc.NewEndpoint(rpc.Config{Network: host, HasUnscheduledReads: true})
 			t.Cleanup(endpoint.Close)
 			member := g.startGateway(t, Config{CacheBytes: 256 << 20, Fill: &FillConfig{
 				Endpoint: endpoint, SelfID: id, GetView: func() *membership.View { return view }, IsLinkLimited: g.isLinkLimited.Load,

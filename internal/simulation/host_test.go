@@ -91,7 +91,7 @@ func (h *host) newProcess() *process {
 		h.world.logf("%s cannot start: %v", h.peer.ID, err)
 		return nil
 	}
-	p.endpoint = rpc.NewEndpoint(rpc.Config{Network: h.world.network.NewHost(h.peer), Logger: logger})
+	p.endpoint = rpc.NewEndpoint(rpc.Config{Network: h.world.network.NewHost(h.peer), Logger: logger, HasUnscheduledReads: h.peer.Role == identity.RoleGateway})
 	p.cleanups = append(p.cleanups, p.endpoint.Close)
 	return p
 }
