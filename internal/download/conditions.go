@@ -30,6 +30,7 @@ type conditions struct {
 	requestCost    float64
 	hedgeDelay     time.Duration
 	queueDelay     time.Duration
+	queueTrend     queueTrend
 	linkRate       float64 // in bytes per second, or 0 unless the uplinks are the bottleneck
 }
 

@@ -14,6 +14,11 @@ const (
 	// below minQueueLimit.
 	referenceStripeCount = 16
 	minQueueLimit        = 12 * time.Millisecond
+	// queueRiseWeight times the rise of the queue's average is added to the queue. That sets a burst apart from one large
+	// fetch and from steady load.
+	queueRiseWeight = 4
+	// These are the time constants of queueTrend.
+	shortQueueTime, longQueueTime = 50 * time.Millisecond, 2 * time.Second
 	// minDeferredStripeCount exempts the reads that are too small to relieve the queues.
 	minDeferredStripeCount = 3
 	// maxDeferralTime ends a deferral well before the gateway would refuse the read.
@@ -31,6 +36,24 @@ const (
 	deferralEnded
 )
 
+// queueTrend holds two moving averages of the median node's queue.
+type queueTrend struct {
+	shortMean, longMean time.Duration
+	sampleTime          time.Time
+}
+
+// addSample counts delay for two scan intervals at most. Any more time since the last sample had no fetch, and counts as no queue.
+func (t queueTrend) addSample(now time.Time, delay time.Duration) queueTrend {
+	elapsed := now.Sub(t.sampleTime)
+	updateMean := func(mean, timeConstant time.Duration) time.Duration {
+		weight := 1 - math.Exp(-float64(min(elapsed, 2*probeScanInterval))/float64(timeConstant))
+		return time.Duration(float64(mean)*math.Exp(-float64(elapsed)/float64(timeConstant)) + weight*float64(delay))
+	}
+	return queueTrend{updateMean(t.shortMean, shortQueueTime), updateMean(t.longMean, longQueueTime), now}
+}
+
+func (t queueTrend) getRise() time.Duration { return max(t.shortMean-t.longMean, 0) }
+
 // getStripeLimit returns the most stripes that a fetch may have in order not to be deferred now.
 func (f *fetch) getStripeLimit(s *selector) float64 {
 	queueSeconds, rates := make([]float64, len(s.estimates)), make([]float64, len(s.estimates))
@@ -38,6 +61,7 @@ func (f *fetch) getStripeLimit(s *selector) float64 {
 		queueSeconds[i], rates[i] = e.queueSeconds, e.linkRate
 	}
 	queue, rate := getMedian(queueSeconds), getMedian(rates)
+	queue += queueRiseWeight * f.downloader.conditions.Load().queueTrend.getRise().Seconds()
 	referenceBytes := float64(referenceStripeCount*f.layout.GetDecodeThreshold()*f.fullSliverSize) / float64(len(s.estimates))
 	limit := max(minQueueLimit.Seconds(), referenceBytes/rate)
 	if queue <= limit {

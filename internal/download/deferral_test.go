@@ -74,3 +74,19 @@ func TestOverloadedGatewayDefersNothing(t *testing.T) {
 		require.Equal(t, deferralCount, testutil.ToFloat64(c.downloader.metrics.deferrals))
 	})
 }
+
+func TestQueueTrendRisesOnlyInABurst(t *testing.T) {
+	const queueDelay = 10 * time.Millisecond
+	trend, now := queueTrend{}, time.Unix(0, 0)
+	addSamples := func(count int, interval, delay time.Duration) time.Duration {
+		for range count {
+			now = now.Add(interval)
+			trend = trend.addSample(now, delay)
+		}
+		return trend.getRise()
+	}
+	require.Less(t, addSamples(10, time.Second, queueDelay), queueDelay/5, "single large fetches")
+	require.Greater(t, addSamples(30, probeScanInterval, queueDelay), queueDelay*4/5, "a burst")
+	require.Zero(t, addSamples(1, time.Second, 0), "the first fetch after an idle second")
+	require.Less(t, addSamples(2000, probeScanInterval, queueDelay), queueDelay/100, "steady load")
+}

@@ -30,7 +30,9 @@ func (f *fetch) sendProbe() {
 		return
 	}
 	s := d.newSelector(f.placement, f.now, rpc.ClassRead, nil)
-	d.conditions.Store(summarizeEstimates(s.estimates, f.fullSliverSize))
+	current := summarizeEstimates(s.estimates, f.fullSliverSize)
+	current.queueTrend = d.conditions.Load().queueTrend.addSample(f.now, current.queueDelay)
+	d.conditions.Store(current)
 	size := f.estimateSliverSize(0)
 	if 2*size < f.fullSliverSize && f.layout.GetStripeCount() > 1 {
 		return // The short last sliver of a blob is a poor sample.
