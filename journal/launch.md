@@ -114,11 +114,67 @@ The first bounds of the deferral tests were guesses, and one failed in 13% of ru
 runs the three durations were 22 to 39, 260 to 298 and 827 to 1,018 ms of virtual time. Their bounds went from 40, 300 and 900 ms to 100,
 400 and 1,100. Without deferral the first is 250 ms. In the lasting overload, deferral costs the slowest read about 55 ms at the median.
 
-## Seed 451: not fixed
+## Fills behind an upload
 
-`launch --seed 451` at `43a42b5` had a cold ratio of 1.49 overall, but **5.01** in the first 20 s. No read failed. Runs of 20 s on the same host gave
-**4.03** and 2.70 for `1e658ad` and **3.61** for `43a42b5`, so the last two fixes are not the cause. The host was slow and withheld 60 to 264 core-seconds per run.
-But seconds 0, 2, 3 and 5 had a cold p99 of 112 to 463 ms in the three runs that failed, which points to the seed's requests and not to noise.
+`launch --seed 451` at `43a42b5` had a cold ratio of **5.01** in the first 20 s, with spikes in seconds 2, 3 and 5 of every failing run.
+Two guesses were wrong: deferral, and bursts of background reads. A trace of every read, fill and fetch showed that the nodes answered in
+10 ms, and that the fills then waited up to 300 ms in the home gateway. Its socket was idle, with 13 MB queued above it.
 
-Deferral is not the cause: the two short runs that failed deferred only 6 and 8 fetches. The untested guess is that bursts of background reads meet the
-crowd's first fetches, and fill the links or the cores.
+The seed uploads 10 MB at second 2 and 5 MB at second 5. About 100 KB of those stood in the kernel on their way to the slow nodes. The uplink
+scheduler took that for its own link's backlog, inferred a rate as low as 10 MB/s, and held the fills. The gateway sees that queue only because
+it shares the router's namespace in the lab. [scale.md](scale.md) had found this effect, and wrongly judged it harmless at 50 Mbit/s.
+
+| Option | Result |
+|---|---|
+| `cluster.router_hop` in the lab | Cold ratio 0.99 for the old code (one run, with a control p99 of 40 ms), which confirms the cause. Not adopted: any queue on the sending host that holds one connection would do the same. |
+| Ignore a connection's backlog once others overtake it | Not built. When the inferred rate has collapsed, nothing is sent that could overtake. |
+| **A gateway does not schedule fills** | Chosen. Its uplink mostly carries HTTP responses, which never were scheduled. |
+
+Alternate runs of 20 s on seed 451, `daa2512` against `efb8666`:
+
+| | Before | After |
+|---|---|---|
+| Cold ratio | 4.15, 3.76, 5.59 | 1.35, 1.52, 1.45 |
+| Control run's cold p99, ms | 33.8, 28.2, 28.0 | 25.1, 23.4, 24.3 |
+| Median upload during the launch, ms | 58, 48, 43 | 115, 128, 133 |
+
+Uploads pay for it in the lab, probably because fills no longer raise the inferred rate. With `router_hop` their median was 31 ms before and 28 ms
+after (one run each). A gateway also no longer puts read fills before stream fills, or uploads' floor before either. The lab's gateways are
+uncapped, so that cost was not measured.
+
+## Deferring when the queues rise
+
+After that fix, seed 471 still had a cold ratio of 2.79 in the first 20 s. That p99 is about the 50th slowest read, and the burst of the first
+half second holds about 120. So it is set by the *median* read of the burst. The median node's queue was then only 10 to 15 ms, next to the limit
+of 12, and 0 to 9 fetches were deferred. But a read waits for the slowest of 22 or more nodes, and took about three times that queue.
+
+The table gives the 51st slowest cold read of the first 2 s in ms, one run each, and `churn` for 15 s.
+
+| Added to the queue | Seed 471 | 442 | 443 | 452 | `churn` ratio; p99 above 2 MB, ms |
+|---|---|---|---|---|---|
+| Nothing | 35 | 35 | 44 | 40 | 1.73; 58 |
+| 1.5 times its mean over 8 samples | 42 | 46 | | | |
+| 3 times that mean | 29 | 28 | 28 | 34 | 1.80; 105 |
+| 4 times the excess of that mean over one of 256 samples | 69 | | 25 | | 1.69; 68 |
+
+The runs of 42, 46 and 69 ms had gateway stalls of 26 to 40 ms on full cores. In the one examined, they coincided with a garbage collection; that remains.
+The last variant failed a test that follows a burst with 20 reads/s, and means by sample count keep a burst for seconds on so quiet a gateway. The chosen
+version is the same with means over time, 50 ms and 2 s. Alternate runs of 20 s on the new seeds 474 to 477, `efb8666` against `f93127d`:
+
+| | Before | After |
+|---|---|---|
+| Cold ratio | 1.64, 1.53, 1.56, 1.58 | 1.26, 1.31, 1.31, 1.32 |
+| Crowd's p99, ms | 41, 20, 29, 34 | 24, 17, 21, 24 |
+| Cold p99.9, ms | 219, 76, 93, 71 | 368, 132, 128, 90 |
+| p99 of reads above 2 MB, ms | 76, 49, 42, 53 | 305, 52, 39, 58 |
+
+The backlog is moved, not removed: the largest reads wait longer. A run with `--skip-control` is no substitute for these. Its gateways have nearly empty
+caches and are still growing their heaps, and that read took 104 and 132 ms (before this change, two runs).
+
+A review found two flaws that remain. The rise is updated only by a successful fetch, so the first large fetch after a burst and an idle period is
+still deferred, though idle links do not delay it. And a sample that is stored out of order distorts the rise until the next one.
+
+## Where the background ratio comes from
+
+One traced run of 70 s (seed 442, before the last change) had a ratio of 1.39. Without the first second it was 1.26, and after the handover 1.16.
+Background reads hit the caches 19% of the time instead of 27%.

@@ -42,7 +42,7 @@ type queueTrend struct {
 	sampleTime          time.Time
 }
 
-// addSample counts delay for two scan intervals at most. Any more time since the last sample had no fetch, and counts as no queue.
+// addSample counts delay for two scan intervals at most. Any more time since the last sample counts as no queue.
 func (t queueTrend) addSample(now time.Time, delay time.Duration) queueTrend {
 	elapsed := now.Sub(t.sampleTime)
 	updateMean := func(mean, timeConstant time.Duration) time.Duration {

@@ -1,6 +1,8 @@
 package download
 
 import (
+	"math"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -87,6 +89,19 @@ func TestQueueTrendRisesOnlyInABurst(t *testing.T) {
 	}
 	require.Less(t, addSamples(10, time.Second, queueDelay), queueDelay/5, "single large fetches")
 	require.Greater(t, addSamples(30, probeScanInterval, queueDelay), queueDelay*4/5, "a burst")
-	require.Zero(t, addSamples(1, time.Second, 0), "the first fetch after an idle second")
+	require.Zero(t, addSamples(1, time.Second, 0), "the first sample after an idle second")
 	require.Less(t, addSamples(2000, probeScanInterval, queueDelay), queueDelay/100, "steady load")
+}
+
+func TestQueueBelowTheLimitDefersOnlyWhileItRises(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		const queueDelay = minQueueLimit / 2
+		f := newFetch(t.Context(), c.downloader, Request{ID: c.record.ID}, nil)
+		defer f.close()
+		s := &selector{estimates: slices.Repeat([]estimate{{linkRate: policyLinkRate, queueSeconds: queueDelay.Seconds()}}, len(c.nodes))}
+		c.downloader.conditions.Store(&conditions{queueTrend: queueTrend{shortMean: queueDelay, longMean: queueDelay}})
+		require.True(t, math.IsInf(f.getStripeLimit(s), 1))
+		c.downloader.conditions.Store(&conditions{queueTrend: queueTrend{shortMean: queueDelay}})
+		require.Less(t, f.getStripeLimit(s), float64(policyStripeCount))
+	})
 }
