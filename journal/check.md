@@ -104,7 +104,7 @@ Each build had one rule removed or changed.
 
 ## Runs
 
-[The manual](../docs/check.md#results) has the figures of seeds 3004 to 3006.
+[The manual](../docs/check.md#results) has the figures of seeds 3009 to 3011.
 
 | Build | Run | Result |
 |---|---|---|
@@ -132,6 +132,9 @@ Each build had one rule removed or changed.
 | `43a42b5` | 200 epochs, seeds 3004 and 3005, both at once | 0 violations in 120,883 requests |
 | `43a42b5` | Separate machines, seed 3006: the kinds of fault of seed 3003, and a full file system | 0 violations in 37,951 requests; finding 9 |
 | `43a42b5` | Simulation, seeds 540001 to 543000 | All pass |
+| `efb8666` | 200 epochs, seeds 3007 and 3008; simulation, seeds 550001 to 552000 | 0 violations in 136,526 requests; all pass |
+| `f93127d` | 200 epochs, seeds 3009 and 3010; simulation, seeds 560001 to 562000 | 0 violations in 121,256 requests; all pass. One `unavailable` in `overload` took 1.67 s, for a reason that was not established |
+| `f93127d` | Separate machines, seed 3011: the kinds of fault of seed 3006 | 0 violations in 34,165 requests; findings 6 and 9 |
 
 ## Why reads of saved blobs fail
 
