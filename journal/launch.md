@@ -178,3 +178,14 @@ still deferred, though idle links do not delay it. And a sample that is stored o
 
 One traced run of 70 s (seed 442, before the last change) had a ratio of 1.39. Without the first second it was 1.26, and after the handover 1.16.
 Background reads hit the caches 19% of the time instead of 27%.
+
+## The other scenarios before these changes
+
+| Scenario | Commit, seeds | Result |
+|---|---|---|
+| `launch` | `1e658ad`, 441 to 443 | Background ratio 1.30, 1.42, 1.31; cold 1.26, 1.47, 1.27, and 1.53, 2.17, 2.35 in the first 20 s |
+| `churn` | `43a42b5`, 451 to 453 | Ratio 1.46, 1.61, 1.75; worst epoch 1.53, 2.01, 1.89 |
+| `launch-churn` | `1e658ad`, 441 to 443 | Cold ratio 1.87, 1.91, 1.89 |
+| `slow` | `efb8666`, 471 to 473 | Ratio 1.87, 1.13, 1.16. In the first run the VM waited 1,680 core-seconds for its host, and the control p99 was 50 ms. |
+| `overload` | `43a42b5`, 451 to 453 | Slowest refusal 808, 832, 808 ms |
+| `outage` | `1e658ad`, 441 to 443 | Ratio 1.91, 2.22, 2.35 |
