@@ -251,8 +251,8 @@ from the same slots. If no work moved between nodes, that would limit the use to
 average passes 1.9 GB/s from about 10 GB up. The one larger run, 18.8 GB into memory that the VM had never written, took 23.8 s and does not confirm it. Doubling the credit rate until its first
 cut (875beb9) gave 2.89, 2.71 and 2.90 s, within the noise, and was removed.
 
-On another host, `f93127d` took 3.72, 3.93 and 4.78 s. Two alternate pairs there took 4.12 and 4.34 s for b12d40a, and 4.34 and 4.57 s for `f93127d`; a third run of b12d40a took
-3.32 s. So most of the difference is the host, but a loss of about 5% is not excluded.
+On another host, `f93127d` took 3.72, 3.93 and 4.78 s. Alternate runs there took 4.12, 4.34 and 3.32 s for b12d40a, and 4.34, 4.57 and 4.34 s for `f93127d`, whose last run
+shared the cores with the test suite. So the host explains most of the difference, but the newer code was slower in every pair. The cause was not examined.
 
 ```yaml
 name: uncapped        # gimbal-lab --dir /dev/shm/lab bench uncapped.yaml --seed 5 --skip-control
