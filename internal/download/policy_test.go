@@ -70,9 +70,7 @@ func TestSlowNodeIsAvoidedUntilAProbeFindsItRecovered(t *testing.T) {
 	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
 		// Only a queue lets the nodes measure their links. Until then they report a guess, which skews their shares.
 		var group sync.WaitGroup
-		for range 40 {
-			group.Go(func() { c.measureReads(1) })
-		}
+		c.offerLargeReads(&group, 40, 0)
 		group.Wait()
 		c.measureReads(40)
 

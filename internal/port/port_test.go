@@ -9,19 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vanterra/gimbal/internal/port"
+	"github.com/vanterra/gimbal/internal/port/porttest"
 )
-
-func reserveAddress(t *testing.T, host string) string {
-	reservation, err := port.Reserve(host)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, reservation.Close()) })
-	return reservation.Address
-}
 
 func TestReservedPortAcceptsSuccessiveListeners(t *testing.T) {
 	for _, host := range []string{"127.0.0.1", "localhost", ""} {
-		address := reserveAddress(t, host)
+		address := porttest.ReserveAddress(t, host)
 		for range 2 {
 			listener, err := net.Listen("tcp", address)
 			require.NoError(t, err, host)
@@ -34,7 +27,7 @@ func TestReservedPortAcceptsSuccessiveListeners(t *testing.T) {
 func TestListenersOnPortZeroAvoidReservedPorts(t *testing.T) {
 	isReserved := map[string]bool{}
 	for range 200 {
-		isReserved[reserveAddress(t, "127.0.0.1")] = true
+		isReserved[porttest.ReserveAddress(t, "127.0.0.1")] = true
 	}
 	require.Len(t, isReserved, 200)
 	for range 3000 {
@@ -58,7 +51,7 @@ func TestReservedPortIsFreeWhileProcessesStart(t *testing.T) {
 		})
 	}
 	for range 300 {
-		listener, err := net.Listen("tcp", reserveAddress(t, "127.0.0.1"))
+		listener, err := net.Listen("tcp", porttest.ReserveAddress(t, "127.0.0.1"))
 		require.NoError(t, err)
 		require.NoError(t, listener.Close())
 	}

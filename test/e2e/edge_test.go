@@ -21,7 +21,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/port"
+	"github.com/vanterra/gimbal/internal/port/porttest"
 )
 
 // edge is real nginx with deploy/nginx/gimbal.conf. Its upstream servers record requests and
@@ -48,7 +48,7 @@ func startEdge(t *testing.T, handler http.Handler) *edge {
 	e := &edge{handler: handler}
 	var servers strings.Builder
 	for index := range 16 {
-		listener, err := net.Listen("tcp", reserveAddress(t)) // nginx also dials the upstreams that a test has closed.
+		listener, err := net.Listen("tcp", porttest.ReserveAddress(t, "127.0.0.1")) // nginx also dials the upstreams that a test has closed.
 		require.NoError(t, err)
 		upstream := &httptest.Server{Listener: listener, Config: &http.Server{ReadHeaderTimeout: testTimeout}}
 		upstream.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -63,7 +63,7 @@ func startEdge(t *testing.T, handler http.Handler) *edge {
 		e.upstreams = append(e.upstreams, upstream)
 		fmt.Fprintf(&servers, "server %s $1\n", upstream.Listener.Addr())
 	}
-	address, directory := reserveAddress(t), t.TempDir()
+	address, directory := porttest.ReserveAddress(t, "127.0.0.1"), t.TempDir()
 
 	site, err := os.ReadFile("../../deploy/nginx/gimbal.conf")
 	require.NoError(t, err)
@@ -77,13 +77,6 @@ func startEdge(t *testing.T, handler http.Handler) *edge {
 	waitUntil(t, func(c *assert.CollectT) { e.sendRequest(c, http.MethodGet, "/healthz", nil) })
 	e.takeRequests()
 	return e
-}
-
-func reserveAddress(t *testing.T) string {
-	reservation, err := port.Reserve("127.0.0.1")
-	require.NoError(t, err)
-	t.Cleanup(func() { reservation.Close() })
-	return reservation.Address
 }
 
 func (e *edge) setHandler(handler http.Handler) {

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/port"
+	"github.com/vanterra/gimbal/internal/port/porttest"
 )
 
 const testTimeout = time.Minute
@@ -30,20 +30,14 @@ type testMember struct {
 	stop      func()
 }
 
-func reserveAddress(t *testing.T, index int) string {
-	reservation, err := port.Reserve(fmt.Sprintf("127.0.0.%d", 10+index))
-	require.NoError(t, err)
-	t.Cleanup(func() { reservation.Close() })
-	return reservation.Address
-}
-
 func startMembers(t *testing.T, count int) []*testMember {
 	t.Parallel()
 	authority, err := identity.NewAuthority()
 	require.NoError(t, err)
 	var addresses []Member
 	for index := range count {
-		addresses = append(addresses, Member{ID: fmt.Sprint("c", index), APIAddress: reserveAddress(t, index), PeerAddress: reserveAddress(t, index)})
+		host := fmt.Sprintf("127.0.0.%d", 10+index)
+		addresses = append(addresses, Member{ID: fmt.Sprint("c", index), APIAddress: porttest.ReserveAddress(t, host), PeerAddress: porttest.ReserveAddress(t, host)})
 	}
 	var members []*testMember
 	for _, address := range addresses {
