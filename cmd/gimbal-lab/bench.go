@@ -50,7 +50,6 @@ type benchCommand struct {
 
 	HostIndex int    `group:"Several hosts" help:"This host's position in --hosts, from 0."`
 	Template  string `group:"Several hosts" type:"existingdir" placeholder:"DIR" help:"A copy of the directory that the prepare command wrote."`
-	StartTime int64  `group:"Several hosts" placeholder:"UNIX_SECONDS" help:"When the first run begins; set-up must end before it."`
 }
 
 func (c *benchCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) error {
@@ -80,8 +79,7 @@ func (c *benchCommand) Run(ctx context.Context, g *globals, logger *slog.Logger)
 	options := bench.Options{
 		Seed: c.Seed, Directory: g.Directory, Executable: g.Executable, Flags: flags, SkipControl: c.SkipControl,
 		EdgeFile: c.Edge, OutputDirectory: c.Output, Profile: c.Profile,
-		Placement: placement, Template: c.Template, StartTime: time.Unix(c.StartTime, 0),
-		Logger: logger,
+		Placement: placement, Template: c.Template, Logger: logger,
 	}
 	if c.Seeds > 1 {
 		return c.runSweep(ctx, s, options)

@@ -182,23 +182,22 @@ func TestHostsPlayTheirPartsAndMerge(t *testing.T) {
 	t.Parallel()
 	networktest.RequireNamespaces(t)
 	requireProgram(t, "nft")
-	machines, err := network.New(network.Config{HostCount: 2, Subnet: 1})
+	machines, err := network.New(network.Config{HostCount: 3, Subnet: 1})
 	require.NoError(t, err)
 	defer machines.Close()
 	template := t.TempDir()
 	shared := []string{"testdata/faults.yaml", "--set", "events=[{action: replace, at: 0s, share: 0.15}, {action: cut_off, at: 2s, share: 0.5}]",
 		"--set=retries={layers: 1, attempts: 1}", "--set=settle=0s", "--set=read_back=false", "--duration=3s",
-		"--hosts", fmt.Sprintf("%s,%s=node+load", machines.Hosts[0].Address, machines.Hosts[1].Address)}
+		"--hosts", fmt.Sprintf("%s=controller,%s,%s=node+load", machines.Hosts[0].Address, machines.Hosts[1].Address, machines.Hosts[2].Address)}
 	runLab(t, template, append([]string{"prepare"}, shared...)...)
 
-	startTime := strconv.FormatInt(time.Now().Add(20*time.Second).Unix(), 10)
 	var results []string
 	var group errgroup.Group
 	for index, machine := range machines.Hosts {
 		output := t.TempDir()
 		results = append(results, filepath.Join(output, resultFileName))
 		arguments := slices.Concat(network.GetEnterCommand(machine.GetNamespacePath()), newLabCommand(t, t.TempDir(), "bench").Args, shared,
-			[]string{"--skip-control", "--template", template, "--host-index", strconv.Itoa(index), "--start-time", startTime, "--output", output})
+			[]string{"--skip-control", "--template", template, "--host-index", strconv.Itoa(index), "--output", output})
 		group.Go(func() error {
 			if log, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
 				return fmt.Errorf("host %d: %w: %s", index, err, log)
@@ -207,10 +206,10 @@ func TestHostsPlayTheirPartsAndMerge(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	merged := decodeReport(t, runLab(t, template, "merge", "--json", results[0], results[1]))
+	merged := decodeReport(t, runLab(t, template, "merge", "--json", results[0], results[1], results[2]))
 	require.Contains(t, fmt.Sprint(merged.Runs), "{node 8}")
 	require.Regexp(t, "cut_off on (n0 n2 n4 n6|n1 n3 n5 n7)", fmt.Sprint(merged.Events))
-	require.Contains(t, runLab(t, template, "merge", results[1]), "results of 1 of 2 hosts")
+	require.Contains(t, runLab(t, template, "merge", results[1]), "results of 1 of 3 hosts")
 }
 
 func TestPeersComparesCachedReadsWithNginx(t *testing.T) {

@@ -50,10 +50,8 @@ type Options struct {
 	Profile         bool
 
 	Placement testbed.Placement
-	// Template is the directory written by Prepare, and StartTime the start of the first run's
-	// warm-up. A distributed lab needs both.
-	Template  string
-	StartTime time.Time
+	// Template is the directory written by Prepare. A distributed lab needs it.
+	Template string
 
 	Logger *slog.Logger
 }
@@ -67,6 +65,8 @@ type bench struct {
 	runCount         int
 	edge             *program.Program
 	scratchDirectory string
+	// startTime is the start of the first run's warm-up in a distributed lab.
+	startTime time.Time
 	// certificate is set if the gateways serve TLS, and cores lists the cores that this process may use.
 	certificate *certificate
 	cores       []int
@@ -146,8 +146,8 @@ func validateOptions(s *scenario.Scenario, options Options) error {
 	if !options.Placement.IsDistributed() {
 		return nil
 	}
-	if options.Template == "" || !options.StartTime.After(time.Now()) || options.OutputDirectory == "" {
-		return errors.New("a distributed lab needs a template directory, an output directory and a start time in the future")
+	if options.Template == "" || options.OutputDirectory == "" {
+		return errors.New("a distributed lab needs a template directory and an output directory")
 	}
 	for setting, isSet := range map[string]bool{
 		"the edge": options.EdgeFile != "", "read_back": s.ReadBack, "background.addresses": s.Background.Addresses > 0,
@@ -234,7 +234,7 @@ func (b *bench) performRuns(ctx context.Context, plans []*runPlan) (err error) {
 
 // getNextRunTime returns when the next run's warm-up begins in a distributed lab.
 func (b *bench) getNextRunTime() time.Time {
-	return b.StartTime.Add(time.Duration(b.runCount) * (b.scenario.Warmup + b.scenario.Duration + runGap))
+	return b.startTime.Add(time.Duration(b.runCount) * (b.scenario.Warmup + b.scenario.Duration + runGap))
 }
 
 // readBack counts the saved blobs that can no longer be read.

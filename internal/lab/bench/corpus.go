@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -35,51 +34,55 @@ func (b *bench) storeCorpus(ctx context.Context) error {
 	return err
 }
 
-// waitForFirstRun waits for the repair of the shards that the upload missed, and in a distributed
-// lab for the start time.
-func (b *bench) waitForFirstRun(ctx context.Context) error {
-	deadline := time.Now().Add(repairTimeout)
-	if b.Placement.IsDistributed() {
-		if lateness := time.Since(b.StartTime); lateness > 0 {
-			return fmt.Errorf("set-up ended %s after the start time; choose a later one", lateness.Round(time.Second))
+// waitForFirstRun waits for the set-up of all machines, and then for the repair of the shards that the upload missed.
+// It sets startTime.
+func (b *bench) waitForFirstRun(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout+repairTimeout)
+	defer cancel()
+	hostIndex, hostCount := b.Placement.GetPosition()
+	if !b.isLeader() {
+		b.startTime, err = receiveStartTime(ctx, b.Placement.GetBarrierAddress(), hostIndex)
+		return err
+	}
+	barrier := startBarrier{hostCount: hostCount, logger: b.Logger}
+	defer barrier.closeConnections()
+	if hostCount > 1 {
+		if err := barrier.waitForHosts(ctx, b.Placement.GetBarrierAddress()); err != nil {
+			return err
 		}
-		deadline = b.StartTime
-		b.Logger.Info("set-up has ended", "remaining", time.Until(deadline).Round(time.Second))
-		defer wait.SleepUntil(ctx, deadline)
 	}
-	if b.isLeader() {
-		b.result.RepairTime = b.waitForRepair(ctx, deadline)
+	if b.result.RepairTime = b.waitForRepair(ctx); ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
-	return context.Cause(ctx)
+	b.startTime = time.Now().Add(restartLead)
+	return barrier.sendStartTime(b.startTime)
 }
 
-// waitForRepair returns how long repair took, or measure.Infinite at deadline. A distributed lab watches until
-// then, since other machines may still be uploading.
-func (b *bench) waitForRepair(ctx context.Context, deadline time.Time) time.Duration {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+// waitForRepair returns how long repair took, or measure.Infinite after repairTimeout.
+func (b *bench) waitForRepair(ctx context.Context) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
 	startTime := time.Now()
-	changeTime, isSettled := startTime, false
-	for (!isSettled || b.Placement.IsDistributed()) && wait.Sleep(ctx, b.getStatusPeriod()) {
+	for changeTime, logTime := startTime, startTime; wait.Sleep(ctx, b.getStatusPeriod()); {
 		status, err := b.testbed.Cluster.Admin.GetStatus(ctx)
 		if err != nil {
 			continue
 		}
 		storedBytes := sumStoredBytes(status)
-		if storedBytes != b.result.StoredBytes || !status.HandoverComplete ||
-			slices.ContainsFunc(status.Nodes, lacksPairs) {
+		incomplete := slices.DeleteFunc(status.Nodes, func(node control.NodeStatus) bool { return node.MissingPairs == 0 })
+		if storedBytes != b.result.StoredBytes || !status.HandoverComplete || len(incomplete) > 0 {
 			changeTime, b.result.StoredBytes = time.Now(), storedBytes
 		}
-		wasSettled := isSettled
-		if isSettled = time.Since(changeTime) >= settledTime; isSettled && !wasSettled {
+		if time.Since(changeTime) >= settledTime {
 			b.Logger.Info("no node lacks any of the corpus", "after", changeTime.Sub(startTime).Round(time.Second))
+			return changeTime.Sub(startTime)
+		}
+		if time.Since(logTime) >= settledTime {
+			logTime = time.Now()
+			b.Logger.Info("waiting for the repair of the corpus", "incomplete_nodes", len(incomplete),
+				"handover_complete", status.HandoverComplete, "stored_bytes", storedBytes)
 		}
 	}
-	if !isSettled {
-		b.Logger.Warn("the repair of the corpus has not ended, so the report is void")
-		return measure.Infinite
-	}
-	return changeTime.Sub(startTime)
+	b.Logger.Warn("the repair of the corpus has not ended, so the report is void")
+	return measure.Infinite
 }
-
-func lacksPairs(node control.NodeStatus) bool { return node.MissingPairs > 0 }

@@ -83,11 +83,7 @@ func (b *bench) startTestbed(ctx context.Context) (*testbed.Testbed, error) {
 		return confineCommand(b.scenario.Cluster, b.cores, peer, command)
 	}
 	b.Logger.Info("starting the cluster", "directory", config.Directory)
-	deadline := time.Now().Add(readyTimeout)
-	if b.Placement.IsDistributed() {
-		deadline = b.StartTime
-	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	started, err := testbed.Start(ctx, config)
 	if err != nil {

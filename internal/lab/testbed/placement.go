@@ -24,13 +24,16 @@ const (
 	firstNodePort              = 10000
 	// nodeMetricsPort is the same for all nodes, since each has its own namespace.
 	nodeMetricsPort = 9100
+	// barrierPort is that of the first machine's lab.
+	barrierPort = 7030
 )
 
-// The parts that a machine can play. Controllers run on the first machine.
+// The parts that a machine can play. Controllers run on the first machine, with or without partController.
 const (
-	partNode    = "node"
-	partGateway = "gateway"
-	partLoad    = "load"
+	partController = "controller"
+	partNode       = "node"
+	partGateway    = "gateway"
+	partLoad       = "load"
 )
 
 // Placement distributes a lab over machines. The zero value is one machine, isolated from any network.
@@ -41,8 +44,9 @@ type Placement struct {
 	localIndex     int
 }
 
-// ParsePlacement reads entries of the form HOST or HOST=PART+PART, where a part is node, gateway
-// or load; HOST alone plays all three. localIndex is this machine's position among the entries.
+// ParsePlacement reads entries of the form HOST or HOST=PART+PART, where a part is node, gateway or load; HOST alone
+// plays all three. The first entry may be HOST=controller, which plays none.
+// localIndex is this machine's position among the entries.
 func ParsePlacement(ctx context.Context, entries []string, localIndex int) (Placement, error) {
 	if localIndex < 0 || localIndex >= max(len(entries), 1) {
 		return Placement{}, fmt.Errorf("host index is %d, but there are %d hosts", localIndex, len(entries))
@@ -59,6 +63,9 @@ func ParsePlacement(ctx context.Context, entries []string, localIndex int) (Plac
 			parts = strings.Split(partList, "+")
 		}
 		for _, part := range parts {
+			if part == partController && index == 0 {
+				continue
+			}
 			if !slices.Contains(allParts, part) || slices.Contains(p.machinesByPart[part], index) {
 				return Placement{}, fmt.Errorf("host %q has the part %q, expected each of %q at most once", name, part, allParts)
 			}
@@ -87,6 +94,11 @@ func (p Placement) IsDistributed() bool { return len(p.addresses) > 0 }
 
 // GetPosition returns this machine's index and the number of machines.
 func (p Placement) GetPosition() (index, count int) { return p.localIndex, max(len(p.addresses), 1) }
+
+// GetBarrierAddress returns the address at which the machines of a distributed lab agree on the start time.
+func (p Placement) GetBarrierAddress() netip.AddrPort {
+	return netip.AddrPortFrom(p.addresses[0], barrierPort)
+}
 
 // GetGeneratorPosition returns this machine's index among the load generators, or -1, and their number.
 func (p Placement) GetGeneratorPosition() (index, count int) {
