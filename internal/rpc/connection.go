@@ -41,9 +41,11 @@ type connection struct {
 	endpoint     *Endpoint
 	side         side
 	maxIdleTicks int
-	hasReceived  atomic.Bool // since the last tick
-	sender       bandwidth.Sender
-	receiver     bandwidth.Receiver
+	// sharesThreads is for the many connections on which a gateway receives slivers.
+	sharesThreads bool
+	hasReceived   atomic.Bool // since the last tick
+	sender        bandwidth.Sender
+	receiver      bandwidth.Receiver
 
 	mutex      sync.Mutex
 	conn       Conn  // nil while dialing
@@ -79,6 +81,10 @@ func (c *connection) Read(data []byte) (int, error) {
 
 // run serves conn until it fails, and returns the first cause.
 func (c *connection) run(conn Conn) error {
+	runReader := func(read func()) { read() }
+	if secure, isTLS := conn.(*tlsConn); isTLS && c.sharesThreads {
+		runReader = secure.enablePolling()
+	}
 	c.mutex.Lock()
 	c.conn, c.control = conn, []byte(preface)
 	c.sender.Socket, c.sender.Resume = conn, c.writeOnCaller
@@ -89,7 +95,8 @@ func (c *connection) run(conn Conn) error {
 	c.startWriter()
 	c.mutex.Unlock()
 
-	err := c.readFrames(&frameReader{input: c})
+	var err error
+	runReader(func() { err = c.readFrames(&frameReader{input: c}) })
 	c.endpoint.removeConnection(c)
 	c.endpoint.downlink.RemoveReceiver(&c.receiver)
 	c.mutex.Lock()

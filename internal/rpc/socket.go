@@ -3,6 +3,7 @@ package rpc
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/tcp"
@@ -13,6 +14,8 @@ const (
 	maxUnsentSize = 64 << 10
 	// readAheadSize is the most that one read system call returns.
 	readAheadSize = 128 << 10
+	// maxKeptOutputSize exceeds any one write. It limits the answers to key updates.
+	maxKeptOutputSize = 4 * maxControlSize
 	// The sizes of a TLS 1.3 record (RFC 8446, section 5.2).
 	recordHeaderSize     = 5
 	maxRecordContentSize = 1 << 14
@@ -31,18 +34,24 @@ func getRecordSize(data []byte) int {
 type socket struct {
 	*tcp.Conn
 
-	readAhead func(descriptor uintptr) bool // fillInput, bound once to save an allocation per read
-	input     []byte
-	unread    []byte // the part of input after the last returned record
-	record    []byte // the part of that record that Read has not returned
-	readErr   error
+	waitForInput func() error // calls fillInput
+	input        []byte
+	unread       []byte // the part of input after the last returned record
+	record       []byte // the part of that record that Read has not returned
+	readErr      error
+
+	// isPolled makes Write keep its records until sendKeptOutput. A polled reader must not block, but crypto/tls writes
+	// on the reader's goroutine after a key update or a bad record.
+	isPolled    bool
+	outputMutex sync.Mutex
+	output      []byte // from bufferpool, or nil
 }
 
 // newSocket takes ownership of connection.
 func newSocket(connection *tcp.Conn) *socket {
 	connection.SetMaxUnsentSize(maxUnsentSize)
 	s := &socket{Conn: connection}
-	s.readAhead = s.fillInput
+	s.waitForInput = connection.NewInputWaiter(s.fillInput)
 	return s
 }
 
@@ -70,7 +79,10 @@ func (s *socket) readRecord() ([]byte, error) {
 			s.unread = s.unread[size:]
 			return record, nil
 		}
-		if err := s.WaitForInput(s.readAhead); err != nil {
+		if s.isPolled { // It waits before its first read.
+			s.moveUnread(len(s.unread))
+		}
+		if err := s.waitForInput(); err != nil {
 			return nil, err
 		}
 	}
@@ -100,4 +112,31 @@ func (s *socket) moveUnread(size int) {
 	}
 	s.unread = s.input[:copy(s.input, s.unread)]
 	bufferpool.Put(previous)
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	if !s.isPolled {
+		return s.Conn.Write(data)
+	}
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if len(s.output) > maxKeptOutputSize {
+		return 0, fmt.Errorf("tls: %d bytes of records are unsent, expected at most %d", len(s.output), maxKeptOutputSize)
+	}
+	if s.output == nil {
+		s.output = bufferpool.GetTransient(len(data))[:0]
+	}
+	s.output = append(s.output, data...)
+	return len(data), nil
+}
+
+// sendKeptOutput sends what Write has kept. Only the connection's writer calls it.
+func (s *socket) sendKeptOutput() error {
+	s.outputMutex.Lock()
+	output := s.output
+	s.output = nil
+	s.outputMutex.Unlock()
+	defer bufferpool.Put(output)
+	_, err := s.Conn.Write(output)
+	return err
 }

@@ -61,3 +61,22 @@ func TestSocketFailsOnTruncatedAndOversizedRecords(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestPolledSocketKeepsBoundedOutputUntilItsWriterSendsIt(t *testing.T) {
+	polled, peer := newSocketPair(t)
+	polled.isPolled = true
+	for _, record := range []string{"first ", "second"} {
+		_, err := polled.Write([]byte(record))
+		require.NoError(t, err)
+	}
+	require.NoError(t, polled.sendKeptOutput())
+	var err error
+	for err == nil { // The peer is not reading, so a write to the kernel would block.
+		_, err = polled.Write(make([]byte, maxRecordSize))
+	}
+	require.ErrorContains(t, err, "unsent")
+	polled.Close()
+	actual, err := io.ReadAll(peer)
+	require.NoError(t, err)
+	require.Equal(t, "first second", string(actual))
+}

@@ -118,12 +118,22 @@ func (c *tlsConn) Write(data []byte) (count int, err error) {
 	if err := c.checkPeer(); err != nil {
 		return 0, err
 	}
+	if c.socket.isPolled {
+		count, err = c.conn.Write(data)
+		return count, errors.Join(err, c.socket.sendKeptOutput())
+	}
 	if len(data) <= maxRecordContentSize {
 		return c.conn.Write(data)
 	}
 	c.socket.BeginBatch(len(data) + len(data)/256)
 	count, err = c.conn.Write(data)
 	return count, errors.Join(err, c.socket.Flush())
+}
+
+// enablePolling returns tcp.Conn.RunPolledReader. It follows the handshake, and precedes any Read or Write.
+func (c *tlsConn) enablePolling() (runReader func(read func())) {
+	c.socket.isPolled = true
+	return c.socket.RunPolledReader
 }
 
 func (c *tlsConn) GetBacklog() int { return c.socket.GetBacklog() }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/bufferpool"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // Conn is a TCP connection with one reader and any number of writers.
@@ -27,6 +28,10 @@ type Conn struct {
 	readErr       error
 	hasTimestamps bool
 	arrivalTime   time.Time
+
+	// waitForEvent is nil except in RunPolledReader. It returns false once pollingStopped has been signalled.
+	waitForEvent   func(struct{}) bool
+	pollingStopped chan struct{}
 
 	writeMutex sync.Mutex
 	// batch holds the bytes that precede the next write. It is from bufferpool, or nil.
@@ -55,7 +60,7 @@ func newConn(connection *net.TCPConn, maxUnpacedRoundTrip time.Duration) (*Conn,
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
-	c := &Conn{Conn: connection, connection: connection, raw: raw}
+	c := &Conn{Conn: connection, connection: connection, raw: raw, pollingStopped: make(chan struct{}, 1)}
 	c.receive, c.send = c.receiveInput, c.sendOutput
 	c.restorePacing(maxUnpacedRoundTrip)
 	return c, nil
@@ -63,6 +68,14 @@ func newConn(connection *net.TCPConn, maxUnpacedRoundTrip time.Duration) (*Conn,
 
 // NetConn returns the underlying connection.
 func (c *Conn) NetConn() net.Conn { return c.connection }
+
+// Close closes the socket, and interrupts the reader and the writers.
+func (c *Conn) Close() error {
+	defer c.stopPolling()
+	return c.connection.Close()
+}
+
+func (c *Conn) stopPolling() { wait.SendSignal(c.pollingStopped) }
 
 // CloseWrite shuts down the sending side.
 func (c *Conn) CloseWrite() error { return c.connection.CloseWrite() }
@@ -89,10 +102,21 @@ func (c *Conn) receiveInput(descriptor uintptr) bool {
 	return c.inputSize > 0 || c.readErr != nil
 }
 
-// WaitForInput calls receive now and whenever input arrives, until it returns true.
-func (c *Conn) WaitForInput(receive func(descriptor uintptr) bool) error { return c.raw.Read(receive) }
+// NewInputWaiter returns a function that calls receive whenever there may be input, until receive returns true.
+func (c *Conn) NewInputWaiter(receive func(descriptor uintptr) bool) func() error {
+	isReceived := false
+	control := func(descriptor uintptr) { isReceived = receive(descriptor) }
+	return func() error {
+		for c.waitForEvent != nil && c.waitForEvent(struct{}{}) {
+			if err := c.raw.Control(control); err != nil || isReceived {
+				return err
+			}
+		}
+		return c.raw.Read(receive)
+	}
+}
 
-// ReadAvailable is Read for the callback of WaitForInput. It returns 0 and nil if there is no input yet.
+// ReadAvailable is Read for the callback of NewInputWaiter. It returns 0 and nil if there is no input yet.
 func (c *Conn) ReadAvailable(descriptor uintptr, data []byte) (count int, err error) {
 	errno := syscall.EINTR
 	for errno == syscall.EINTR {

@@ -48,3 +48,6 @@ func sendBytes(descriptor int, o *output) (int, syscall.Errno) {
 	count, err := syscall.Write(descriptor, data)
 	return count, getErrno(err)
 }
+
+// RunPolledReader calls read.
+func (c *Conn) RunPolledReader(read func()) { read() }
