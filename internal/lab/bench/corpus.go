@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/measure"
+	"github.com/vanterra/gimbal/internal/lab/monitor"
 	"github.com/vanterra/gimbal/internal/lab/workload"
 	"github.com/vanterra/gimbal/internal/wait"
 )
@@ -17,6 +19,10 @@ const (
 	// settledTime is how long the status must show no repair and the same stored bytes. It covers the nodes'
 	// reports, and the expiry of workload.Expiring.
 	settledTime = 3 * time.Second
+	// maxBackgroundWrites is the certified writes that a gateway may still be sending when the upload continues.
+	maxBackgroundWrites    = 16
+	backgroundWritesMetric = "gimbal_upload_background_writes"
+	throttlePollInterval   = 20 * time.Millisecond
 )
 
 func (b *bench) storeCorpus(ctx context.Context) error {
@@ -25,6 +31,7 @@ func (b *bench) storeCorpus(ctx context.Context) error {
 		b.result.CorpusBytes/1e6)
 	client := load.NewClient(load.Config{
 		URLs: b.testbed.GetBlobURLs(), Token: b.testbed.Cluster.Token, Pool: b.workload.Pool,
+		WaitForCapacity: b.newUploadThrottle(),
 	})
 	defer client.Close()
 	startTime := time.Now()
@@ -32,6 +39,24 @@ func (b *bench) storeCorpus(ctx context.Context) error {
 	b.result.LoadTime = time.Since(startTime)
 	b.saveMetrics(ctx, "upload-metrics") // A restart of the gateways resets their counters.
 	return err
+}
+
+// newUploadThrottle returns a load.Config.WaitForCapacity that limits the upload to the rate of the slowest node. At
+// the rate of the quorum, gateways would leave a much slower node to repair, which takes longer.
+func (b *bench) newUploadThrottle() func(context.Context) {
+	gateways := slices.DeleteFunc(b.testbed.ListTargets(), func(target monitor.Target) bool {
+		return target.Role != identity.RoleGateway.String()
+	})
+	uploadCount := 0
+	return func(ctx context.Context) {
+		if uploadCount++; len(gateways) == 0 || uploadCount%maxBackgroundWrites != 0 {
+			return
+		}
+		gateway := gateways[uploadCount/maxBackgroundWrites%len(gateways)]
+		for gateway.FetchGauge(ctx, backgroundWritesMetric) > maxBackgroundWrites {
+			wait.Sleep(ctx, throttlePollInterval)
+		}
+	}
 }
 
 // waitForFirstRun waits for the set-up of all machines, and then for the repair of the shards that the upload missed.

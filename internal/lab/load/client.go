@@ -59,6 +59,8 @@ type Config struct {
 	Sources []netip.Addr
 	// TLS is required for https URLs.
 	TLS *tls.Config
+	// WaitForCapacity, if set, is called before UploadAll starts each upload.
+	WaitForCapacity func(context.Context)
 }
 
 // Client reads and writes blobs at URL/ID on any of several equivalent endpoints.
@@ -264,6 +266,9 @@ func (c *Client) UploadAll(ctx context.Context, blobs []*workload.Blob, share wo
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(getBulkConcurrency())
 	for index := share.Index; index < len(blobs) && ctx.Err() == nil; index += share.Count {
+		if c.config.WaitForCapacity != nil {
+			c.config.WaitForCapacity(ctx)
+		}
 		group.Go(func() error {
 			err := retryBulk(ctx, func(ctx context.Context, attempt int) error { return c.uploadBlob(ctx, index+attempt, blobs[index]) })
 			if err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
@@ -39,6 +40,15 @@ func (t Target) FetchPage(ctx context.Context, path string) ([]byte, error) {
 
 func (t Target) fetchPage(ctx context.Context, transport *http.Transport, path string) ([]byte, error) {
 	return load.FetchBody(ctx, transport, strings.TrimSuffix(t.MetricsURL, "/metrics")+path)
+}
+
+// FetchGauge returns the value of the target's gauge with this name, or 0 if it cannot be read.
+func (t Target) FetchGauge(ctx context.Context, name string) (value float64) {
+	page, _ := t.FetchPage(ctx, "/metrics?name[]="+name) // The page is empty after an error.
+	for _, metric := range parseMetrics(page)[name].GetMetric() {
+		value += metric.GetGauge().GetValue()
+	}
+	return value
 }
 
 // startScrapers reads each node's traffic by class, at evenly staggered times.
@@ -90,12 +100,16 @@ func (m *Monitor) recordClassBytes(previous, current map[string]float64, start, 
 	}
 }
 
+func parseMetrics(page []byte) map[string]*dto.MetricFamily {
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, _ := parser.TextToMetricFamilies(bytes.NewReader(page)) // A malformed page has no metrics.
+	return families
+}
+
 // parseSentBytes returns the values of sentBytesMetric by class; it is empty if the page has none.
 func parseSentBytes(page []byte) map[string]float64 {
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, _ := parser.TextToMetricFamilies(bytes.NewReader(page))
 	sentBytes := map[string]float64{}
-	for _, metric := range families[sentBytesMetric].GetMetric() {
+	for _, metric := range parseMetrics(page)[sentBytesMetric].GetMetric() {
 		for _, label := range metric.GetLabel() {
 			if label.GetName() == "class" {
 				sentBytes[label.GetValue()] += metric.GetCounter().GetValue()
