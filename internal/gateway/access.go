@@ -25,44 +25,39 @@ type Blocklist interface {
 	HasPolicy() bool
 }
 
-// caller is the sender of a request. The zero value is an anonymous caller.
-type caller struct {
-	Owner                             string
-	CanWrite, CanDelete, CanDeleteAll bool
-}
+// right selects one right of a token.
+type right func(membership.Token) bool
 
-// right selects one right of a caller.
-type right func(caller) bool
+func canWrite(membership.Token) bool           { return true }
+func canDelete(token membership.Token) bool    { return token.CanDelete }
+func canDeleteAll(token membership.Token) bool { return token.CanDeleteAll }
 
-func canWrite(c caller) bool  { return c.CanWrite }
-func canDelete(c caller) bool { return c.CanDelete }
-
-// getCaller returns the sender of r, who is anonymous if r has no bearer token. With an error it
-// returns the anonymous caller: 401 for an unknown token, and 503 while the policy is unknown.
-func (g *Gateway) getCaller(r *http.Request) (caller, error) {
+// findToken returns the bearer token of r, or the zero token if r has none. Its errors are 401 for an unknown token,
+// and 503 while the policy is unknown.
+func (g *Gateway) findToken(r *http.Request) (membership.Token, error) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	secret = strings.TrimLeft(secret, " ")
 	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
-		return caller{}, nil
+		return membership.Token{}, nil
 	}
 	token, err := g.config.Authorizer.FindToken(secret)
 	switch {
 	case errors.Is(err, membership.ErrUnknownToken):
-		return caller{}, errUnauthorized
+		return membership.Token{}, errUnauthorized
 	case err != nil:
-		return caller{}, errNoPolicy
+		return membership.Token{}, errNoPolicy
 	}
-	return caller{Owner: token.Owner, CanWrite: true, CanDelete: token.CanDelete, CanDeleteAll: token.CanDeleteAll}, nil
+	return token, nil
 }
 
 // checkRight returns an error unless the token of r has the right under the current policy.
 // An upload calls it again before it commits.
 func (g *Gateway) checkRight(r *http.Request, hasRight right) error {
-	sender, err := g.getCaller(r)
+	sender, err := g.findToken(r)
 	switch {
 	case err != nil:
 		return err
-	case sender == caller{}:
+	case sender == membership.Token{}:
 		return errUnauthorized
 	case !hasRight(sender):
 		return errForbidden
@@ -89,10 +84,4 @@ func (g *Gateway) checkBlocklist(id blob.ID) error {
 		return errBlocked
 	}
 	return nil
-}
-
-// getAudience returns the owner of a read's token, or "" for a read without one.
-func (g *Gateway) getAudience(r *http.Request) (string, error) {
-	sender, err := g.getCaller(r)
-	return sender.Owner, err
 }

@@ -1,8 +1,7 @@
 package gateway
 
 import (
-	"encoding/binary"
-	"encoding/hex"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -32,7 +31,7 @@ func (g *Gateway) identifyRequest(r *http.Request) (address netip.Addr, requestI
 		}
 	}
 	if requestID == "" || len(requestID) > maxRequestIDSize || strings.Trim(requestID, requestIDRunes) != "" {
-		requestID = hex.EncodeToString(binary.BigEndian.AppendUint64(make([]byte, 0, 8), rand.Uint64()))
+		requestID = fmt.Sprintf("%016x", rand.Uint64())
 	}
 	return address, requestID
 }

@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 
@@ -15,85 +13,54 @@ import (
 // ranges is ignored, as RFC 9110 section 14.2 permits.
 const maxRangeCount = 32
 
-// unbounded is the last position of a range that extends to the end of the blob.
-const unbounded = math.MaxInt64
-
-var errInvalidRange = errors.New("invalid Range header")
-
-// rangeSpec is one element of a Range header, before the blob size is known.
-type rangeSpec struct {
-	first, last  int64 // inclusive; unused if isSuffix
-	suffixLength int64
-	isSuffix     bool
-}
+// positionBits lets the end of every range fit in an int64.
+const positionBits = 62
 
 func formatContentRange(part fetch.Range, size int64) string {
 	return fmt.Sprintf("bytes %d-%d/%d", part.Offset, part.Offset+part.Length-1, size)
 }
 
-// parseRange parses a Range header. It returns no specs and no error for a header that must be
-// ignored: an empty one, another unit than bytes, or more than maxRangeCount ranges.
-func parseRange(header string) ([]rangeSpec, error) {
+// parseRange parses a Range header. A range may extend beyond the blob, and a negative offset counts from its end. There
+// is none for a header that must be ignored: an empty one, another unit than bytes, or more than maxRangeCount ranges.
+func parseRange(header string) (specs []fetch.Range, isValid bool) {
 	unit, list, _ := strings.Cut(header, "=")
 	if !strings.EqualFold(unit, "bytes") {
-		return nil, nil
+		return nil, true
 	}
-	var specs []rangeSpec
 	for element := range strings.SplitSeq(list, ",") {
-		if element = strings.Trim(element, " \t"); element == "" {
-			continue
+		firstText, lastText, hasSeparator := strings.Cut(strings.Trim(element, " \t"), "-")
+		// ParseUint returns 0 for an empty position, and saturates a large one.
+		first, _ := strconv.ParseUint(firstText, 10, positionBits)
+		last, _ := strconv.ParseUint(lastText, 10, positionBits)
+		if lastText == "" {
+			last = 1 << positionBits
 		}
-		spec, isValid := parseRangeSpec(element)
-		if !isValid {
-			return nil, errInvalidRange
+		switch digits := firstText + lastText; {
+		case digits == "" && !hasSeparator:
+		case digits == "" || !hasSeparator || strings.Trim(digits, "0123456789") != "" || first > last:
+			return nil, false
+		case len(specs) == maxRangeCount:
+			return nil, true
+		case firstText == "":
+			specs = append(specs, fetch.Range{Offset: -int64(last), Length: int64(last)})
+		default:
+			specs = append(specs, fetch.Range{Offset: int64(first), Length: int64(last - first + 1)})
 		}
-		if len(specs) == maxRangeCount {
-			return nil, nil
-		}
-		specs = append(specs, spec)
 	}
-	if len(specs) == 0 {
-		return nil, errInvalidRange
-	}
-	return specs, nil
-}
-
-func parseRangeSpec(text string) (spec rangeSpec, isValid bool) {
-	firstText, lastText, hasSeparator := strings.Cut(text, "-")
-	first, isFirstValid := parsePosition(firstText)
-	last, isLastValid := parsePosition(lastText)
-	switch {
-	case firstText == "":
-		return rangeSpec{suffixLength: last, isSuffix: true}, isLastValid
-	case lastText == "":
-		return rangeSpec{first: first, last: unbounded}, isFirstValid && hasSeparator
-	default:
-		return rangeSpec{first: first, last: last}, isFirstValid && isLastValid && first <= last
-	}
-}
-
-// parsePosition parses decimal digits. Values beyond int64 are valid and saturate.
-func parsePosition(text string) (position int64, isValid bool) {
-	if text == "" || strings.Trim(text, "0123456789") != "" {
-		return 0, false
-	}
-	value, err := strconv.ParseUint(text, 10, 63)
-	return int64(value), err == nil || errors.Is(err, strconv.ErrRange)
+	return specs, len(specs) > 0
 }
 
 // resolveRanges returns the ranges to send for a blob of the given size, or none if specs is
 // unsatisfiable. isPartial is false if the response is the whole blob with status 200: without
 // specs, for an empty blob, and if overlapping ranges add up to more than the blob.
-func resolveRanges(specs []rangeSpec, size int64) (ranges []fetch.Range, isPartial bool) {
+func resolveRanges(specs []fetch.Range, size int64) (ranges []fetch.Range, isPartial bool) {
 	var totalLength int64
 	for _, spec := range specs {
-		first, last := spec.first, min(spec.last, size-1)
-		if spec.isSuffix {
-			first, last = max(size-spec.suffixLength, 0), size-1
+		if spec.Offset < 0 {
+			spec.Offset = max(size+spec.Offset, 0)
 		}
-		if first <= last {
-			ranges = append(ranges, fetch.Range{Offset: first, Length: last - first + 1})
-			totalLength += last - first + 1
+		if spec.Length = min(spec.Length, size-spec.Offset); spec.Length > 0 {
+			ranges, totalLength = append(ranges, spec), totalLength+spec.Length
 		}
 	}
 	if len(specs) == 0 || size == 0 || totalLength > size {
@@ -104,13 +71,12 @@ func resolveRanges(specs []rangeSpec, size int64) (ranges []fetch.Range, isParti
 
 // predictRange returns the bytes that the response starts with if the blob is large enough. Its length is 0 if they
 // depend on the size.
-func predictRange(specs []rangeSpec) fetch.Range {
+func predictRange(specs []fetch.Range) fetch.Range {
 	switch {
 	case len(specs) == 0:
 		return fetch.Range{Length: blob.MaxSize}
-	case len(specs) > 1 || specs[0].isSuffix || specs[0].first >= blob.MaxSize:
+	case len(specs) > 1 || specs[0].Offset < 0 || specs[0].Offset >= blob.MaxSize:
 		return fetch.Range{}
-	default:
-		return fetch.Range{Offset: specs[0].first, Length: min(specs[0].last, blob.MaxSize) - specs[0].first + 1}
 	}
+	return fetch.Range{Offset: specs[0].Offset, Length: min(specs[0].Length, blob.MaxSize-specs[0].Offset)}
 }

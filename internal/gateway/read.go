@@ -37,26 +37,26 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		return err
 	}
 	// A token that is invalid or cannot be checked reads what the public may, and its error replaces a 404.
-	audience, tokenError := g.getAudience(r)
+	token, tokenError := g.findToken(r)
 	c := g.config.GetCommittee()
 	if c == nil {
 		return errNoCommittee
 	}
 	entityTag := `"` + id.String() + `"`
-	conditions := evaluatePreconditions(r, entityTag)
-	hasBody := r.Method == http.MethodGet && conditions.status == 0
+	status, specs := evaluatePreconditions(r, entityTag)
+	hasBody := r.Method == http.MethodGet && status == 0
 	request := fetch.ReadRequest{
-		ID: id, Params: c.Params, Audience: audience, Client: httpserver.GetClientKey(w.clientAddress),
+		ID: id, Params: c.Params, Audience: token.Owner, Client: httpserver.GetClientKey(w.clientAddress),
 		ArrivalTime: w.startTime,
 		GetRanges: func(size int64) (ranges []fetch.Range) {
 			if hasBody {
-				ranges, _ = resolveRanges(conditions.specs, size)
+				ranges, _ = resolveRanges(specs, size)
 			}
 			return ranges
 		},
 	}
 	if hasBody {
-		request.Expected = predictRange(conditions.specs)
+		request.Expected = predictRange(specs)
 	}
 
 	reader := g.fetcher.NewReader(r.Context(), request)
@@ -67,15 +67,15 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		reader.KeepForRetry()
 	}
 	record := result.Record
-	ranges, isPartial := resolveRanges(conditions.specs, record.Size)
+	ranges, isPartial := resolveRanges(specs, record.Size)
 	switch {
 	case tokenError != nil && errors.Is(err, liveness.ErrNotFound):
 		return tokenError
 	case err != nil:
 		return err
-	case conditions.status == http.StatusPreconditionFailed:
+	case status == http.StatusPreconditionFailed:
 		return errPrecondition
-	case conditions.status == http.StatusRequestedRangeNotSatisfiable || len(ranges) == 0:
+	case status == http.StatusRequestedRangeNotSatisfiable || len(ranges) == 0:
 		w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", record.Size))
 		return errUnsatisfiable
 	}
@@ -87,7 +87,7 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	}
 	w.Header()["X-Cache"] = []string{outcome}
 	counter.Inc()
-	if conditions.status == http.StatusNotModified {
+	if status == http.StatusNotModified {
 		w.WriteHeader(http.StatusNotModified)
 		return nil
 	}
@@ -122,9 +122,6 @@ func (w bodyWriter) WriteStripe(stripe *cache.Entry, data []byte) error {
 
 // getDisposition returns the Content-Disposition that the parameter download asks for, or "".
 func getDisposition(r *http.Request) (string, error) {
-	if r.URL.RawQuery == "" {
-		return "", nil
-	}
 	switch names := r.URL.Query()["download"]; {
 	case len(names) == 0:
 		return "", nil
@@ -176,11 +173,10 @@ func writeContentHeaders(
 	case len(ranges) == 1:
 		header["Content-Range"] = []string{formatContentRange(ranges[0], record.Size)}
 	default:
-		boundary, lineBreak := rand.Text(), ""
+		boundary := rand.Text()
 		for _, part := range ranges {
-			delimiters = append(delimiters, fmt.Sprintf("%s--%s\r\nContent-Type: %s\r\nContent-Range: %s\r\n\r\n",
-				lineBreak, boundary, contentType, formatContentRange(part, record.Size)))
-			lineBreak = "\r\n"
+			delimiters = append(delimiters, fmt.Sprintf("\r\n--%s\r\nContent-Type: %s\r\nContent-Range: %s\r\n\r\n",
+				boundary, contentType, formatContentRange(part, record.Size)))
 		}
 		delimiters = append(delimiters, "\r\n--"+boundary+"--\r\n")
 		for _, delimiter := range delimiters {

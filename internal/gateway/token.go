@@ -4,7 +4,7 @@ import "net/http"
 
 // handleToken tells the caller its owner and rights.
 func (g *Gateway) handleToken(w *responseWriter, r *http.Request) error {
-	sender, err := g.getCaller(r)
+	sender, err := g.findToken(r)
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func (g *Gateway) finishWrite(w *responseWriter, r *http.Request, status int, ce
 
 // logWrite adds a certified write or deletion to the audit log.
 func (g *Gateway) logWrite(w *responseWriter, r *http.Request, record blob.Record) {
-	sender, _ := g.getCaller(r)
+	sender, _ := g.findToken(r)
 	g.config.Logger.Info("audit", "method", r.Method, "route", r.Pattern, "owner", sender.Owner, "blob_id", record.ID,
 		"reference", record.Reference.Name, "state", record.GetRank().GetKind().String(), "size", record.Size,
 		"expires_at", record.GetExpiryTime(), "request_id", w.Header().Get("X-Request-Id"))

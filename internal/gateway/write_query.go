@@ -31,7 +31,7 @@ type writeQuery struct {
 // parseWriteQuery accepts each of allowed once, and no other parameter: a ttl or visibility that is dropped by mistake
 // would store a blob forever, or publish it. It leaves Target.ID to the caller.
 func (g *Gateway) parseWriteQuery(r *http.Request, allowed ...string) (query writeQuery, err error) {
-	sender, err := g.getCaller(r)
+	sender, err := g.findToken(r)
 	if err != nil {
 		return query, err
 	}
@@ -83,8 +83,6 @@ func (g *Gateway) parseWriteQuery(r *http.Request, allowed ...string) (query wri
 	}
 	return query, nil
 }
-
-func canDeleteAll(c caller) bool { return c.CanDeleteAll }
 
 func (g *Gateway) checkReferencesEnabled() error {
 	switch {
