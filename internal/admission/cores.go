@@ -8,13 +8,8 @@ import (
 	"github.com/vanterra/gimbal/internal/ewma"
 )
 
-const (
-	// maxCoreUtilization is the share of the cores' time above which a dominant client gets no further fetch. The Go
-	// scheduler has no priorities, so only idle time keeps the other clients' reads from queueing for a core.
-	maxCoreUtilization = 0.6
-	// utilizationHorizon is about the duration of a fetch, during which its CPU time accrues.
-	utilizationHorizon = 50 * time.Millisecond
-)
+// utilizationHorizon is about the duration of a fetch, during which its CPU time accrues.
+const utilizationHorizon = 50 * time.Millisecond
 
 // GetProcessCoreTime returns the CPU time of this process, divided by the number of cores that it may use.
 func GetProcessCoreTime() time.Duration {
@@ -23,19 +18,15 @@ func GetProcessCoreTime() time.Duration {
 	return time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
 }
 
-// coreMeter measures the recent utilization of the gateway's cores.
+// coreMeter measures the recent utilization of the gateway's cores. It gets samples only while tickets wait.
 type coreMeter struct {
-	getCoreTime func() time.Duration
 	coreTime    time.Duration
 	sampleTime  time.Time
 	utilization float64
 }
 
-func (m *coreMeter) isBusy(now time.Time) bool {
-	if elapsed := now.Sub(m.sampleTime); m.getCoreTime != nil && elapsed >= time.Millisecond {
-		coreTime, weight := m.getCoreTime(), min(float64(elapsed)/float64(utilizationHorizon), 1)
-		m.utilization = ewma.UpdateMean(m.utilization, float64(coreTime-m.coreTime)/float64(elapsed), weight)
-		m.coreTime, m.sampleTime = coreTime, now
-	}
-	return m.utilization > maxCoreUtilization
+func (m *coreMeter) addSample(now time.Time, coreTime time.Duration) {
+	elapsed := float64(now.Sub(m.sampleTime))
+	m.utilization = ewma.UpdateMean(m.utilization, float64(coreTime-m.coreTime)/elapsed, min(elapsed/float64(utilizationHorizon), 1))
+	m.coreTime, m.sampleTime = coreTime, now
 }

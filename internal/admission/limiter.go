@@ -1,8 +1,9 @@
 // Package admission decides when a fetch may start. It is the only stage that delays a read on purpose.
 //
-// One window bounds the cost in flight (window.go), and clients that wait for it take turns by the cost that each has in
-// flight (client.go). Streams and a dominant client get only spare capacity (dispatch.go, cores.go). A memory budget
-// bounds what reads hold (memory.go). It does no I/O.
+// Each fetch has a cost, and belongs to the flow of its client address or to that of all streams (flow.go). Clients
+// take turns at a shared window, which bounds the queue at the nodes (dispatch.go, window.go). Streams and a dominant
+// client keep to their flow's own window, because their lower traffic class has no effect on the queue for a core. A
+// memory budget bounds what reads hold (memory.go). The package does no I/O.
 package admission
 
 import (
@@ -14,7 +15,6 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/ewma"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -27,8 +27,6 @@ const (
 	overloadDuration    = 500 * time.Millisecond
 	overloadQueueLength = 64 // per client
 	maxQueueLength      = 16384
-	// slowResponseSize is the heap and the stack of a response that waits for its client.
-	slowResponseSize = 20 << 10
 )
 
 // ErrOverloaded is the refusal of a ticket.
@@ -36,22 +34,21 @@ var ErrOverloaded = errors.New("the read was not admitted")
 
 // Limiter is safe for concurrent use.
 type Limiter struct {
-	Memory Memory
+	Memory      Memory
+	getCoreTime func() time.Duration
 
-	mutex         sync.Mutex
-	window        window
-	cores         coreMeter
-	clients       map[netip.Addr]*client
-	waiting       clientHeap
-	started       list.List // of *Ticket that wait for memory
-	nodeQueueTime time.Time // when the nodes last reported a queue
-	streams       client    // stands for all stream tickets, and is never in waiting
-	waitingCount  int
-	flightCount   int
-	turn          uint64
-	deferredBytes int64
-	meanCost      int64 // the moving average of the true costs of estimated tickets
-	refusalTime   time.Time
+	mutex             sync.Mutex
+	window            window // shared by the tickets that do not yield
+	cores             coreMeter
+	clients           map[netip.Addr]*flow
+	streams           flow
+	waiting           list.List // of the clients' *flow, by their last admission
+	started           list.List // of *Ticket that wait only for memory
+	waitingCount      int
+	clientTicketCount int
+	deferredBytes     int64
+	meanCost          int64 // the moving average of the true costs of estimated tickets
+	refusalTime       time.Time
 	// lastClient sent the latest new ticket. It replaced another client at clientChangeTime.
 	lastClient       netip.Addr
 	clientChangeTime time.Time
@@ -60,104 +57,105 @@ type Limiter struct {
 
 // New returns a Limiter with a budget of memoryBytes. getCoreTime is GetProcessCoreTime, or nil for unlimited cores.
 func New(memoryBytes int64, getCoreTime func() time.Duration) *Limiter {
-	return &Limiter{
-		Memory: Memory{Limit: memoryBytes}, cores: coreMeter{getCoreTime: getCoreTime},
-		clients: map[netip.Addr]*client{}, meanCost: initialMeanCost,
+	if getCoreTime == nil {
+		getCoreTime = func() time.Duration { return 0 }
 	}
+	return &Limiter{
+		Memory: Memory{Limit: memoryBytes}, getCoreTime: getCoreTime,
+		clients: map[netip.Addr]*flow{}, meanCost: initialMeanCost,
+	}
+}
+
+// updateState calls change under the mutex, and then admits the tickets that may start.
+func (l *Limiter) updateState(change func(now time.Time)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	change(now)
+	l.dispatchTickets(now)
 }
 
 // Enqueue refuses t at once, or else requires a call of Wait.
 func (l *Limiter) Enqueue(t *Ticket) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now, c := time.Now(), &l.streams
-	if t.IsStream {
-		t.Deadline = now.Add(maxStreamWait)
-	} else {
-		c = l.getClient(t.Client)
-	}
-	if !t.IsStarted {
+	now := time.Now()
+	l.attachTicket(t)
+	if t.flow.offeredCount.AddTerm(now, TargetDelay, 1); !t.IsStarted {
 		if t.Client != l.lastClient && l.lastClient.IsValid() {
 			l.clientChangeTime = now
 		}
 		l.lastClient = t.Client
-		isOverloaded := l.isOverloaded(now) || now.Sub(c.refusalTime) < overloadDuration
-		if l.waitingCount >= maxQueueLength || isOverloaded && c.queue.Len() >= overloadQueueLength ||
-			c.slowResponseCount > 0 && !l.Memory.HasRoom(useSlowClient, 0) {
-			l.releaseClient(c)
+		isOverloaded := l.isOverloaded(now) || now.Sub(t.flow.refusalTime) < overloadDuration
+		if l.waitingCount >= maxQueueLength || isOverloaded && t.flow.queue.Len() >= overloadQueueLength {
+			l.detachTicket(t)
 			return ErrOverloaded
 		}
 		if timeout := now.Add(OverloadTimeout); isOverloaded && timeout.Before(t.Deadline) {
 			t.Deadline = timeout
 		}
 	}
-	l.enqueueTicket(t, c)
+	l.enqueueTicket(t)
 	if l.dispatchTickets(now); t.queueElement != nil {
-		t.admitted = make(chan struct{})
+		t.decided = make(chan struct{})
 	}
 	return nil
 }
 
 // Wait returns nil once t is admitted, and then requires a call of Finish.
-func (l *Limiter) Wait(ctx context.Context, t *Ticket) (grant Grant, err error) {
-	for t.admitted != nil && !wait.IsClosed(t.admitted) {
-		var timeout <-chan time.Time
-		l.mutex.Lock()
-		now := time.Now()
-		switch {
-		case t.queueElement == nil:
-		case ctx.Err() != nil:
-			err = ctx.Err()
-		case t.IsStarted:
-		case now.Before(t.Deadline):
-			timeout = time.After(t.Deadline.Sub(now))
-		default:
-			if err, t.client.refusalTime = ErrOverloaded, now; !t.client.isThrottled(now) {
+func (l *Limiter) Wait(ctx context.Context, t *Ticket) (Grant, error) {
+	if t.HasWaited() {
+		defer time.AfterFunc(time.Until(t.Deadline), func() { l.failTicket(t, ErrOverloaded) }).Stop()
+		select {
+		case <-t.decided:
+		case <-ctx.Done():
+			l.failTicket(t, ctx.Err())
+		}
+	}
+	return t.grant, t.err
+}
+
+// failTicket ends the wait of t with err, unless t has been admitted or err would refuse a started ticket.
+func (l *Limiter) failTicket(t *Ticket, err error) {
+	l.updateState(func(now time.Time) {
+		isRefusal := errors.Is(err, ErrOverloaded)
+		if t.queueElement == nil || isRefusal && t.IsStarted {
+			return
+		}
+		if isRefusal {
+			if t.flow.refusalTime = now; !t.flow.isThrottled(now) {
 				l.refusalTime = now
 			}
 		}
-		if err != nil {
-			l.dequeueTicket(t)
-			l.releaseClient(t.client)
-			l.mutex.Unlock()
-			return Grant{}, err
-		}
-		l.mutex.Unlock()
-		select {
-		case <-t.admitted:
-		case <-timeout:
-		case <-ctx.Done():
-		}
-	}
-	return t.grant, nil
+		l.dequeueTicket(t)
+		l.detachTicket(t)
+		t.err = err
+		close(t.decided)
+	})
 }
 
 // Share tells that another read waits for t. If t is waiting, it goes first in the queue of the client that has less
 // in flight.
 func (l *Limiter) Share(t *Ticket, address netip.Addr, isStarted bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if t.queueElement == nil || t.IsStarted {
-		return
-	}
-	kept, released := t.client, l.getClient(address)
-	if released.flightBytes < kept.flightBytes {
-		kept, released = released, kept
-	}
-	l.dequeueTicket(t)
-	t.IsStarted = isStarted
-	l.enqueueTicket(t, kept)
-	l.getQueue(t).MoveToFront(t.queueElement)
-	l.releaseClient(released)
-	l.dispatchTickets(time.Now())
+	l.updateState(func(time.Time) {
+		if t.queueElement == nil || t.IsStarted {
+			return
+		}
+		l.dequeueTicket(t)
+		if other := l.clients[address]; other == nil || other.flightBytes < t.flow.flightBytes {
+			l.detachTicket(t)
+			t.Client = address
+			l.attachTicket(t)
+		}
+		t.IsStarted = isStarted
+		l.enqueueTicket(t)
+		l.getQueue(t).MoveToFront(t.queueElement)
+	})
 }
 
 // SetCost corrects the cost of an admitted ticket.
 func (l *Limiter) SetCost(t *Ticket, cost int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.setCost(t, cost)
-	l.dispatchTickets(time.Now())
+	l.updateState(func(time.Time) { l.setCost(t, cost) })
 }
 
 func (l *Limiter) setCost(t *Ticket, cost int64) {
@@ -165,67 +163,47 @@ func (l *Limiter) setCost(t *Ticket, cost int64) {
 		t.IsEstimate, l.meanCost = false, ewma.UpdateMean(l.meanCost, cost, 1.0/16)
 	}
 	l.chargeTicket(t, 0, cost-t.Cost)
-	if t.windowElement != nil {
-		l.window.flightBytes += cost - t.Cost
-	}
 	t.Cost = cost
 }
 
 // MarkLookup tells that an admitted ticket only waits for votes, which take no room on the nodes' links and may not
-// decide. It leaves the window, and still counts against its client.
+// decide. It leaves the shared window, and still counts against its flow.
 func (l *Limiter) MarkLookup(t *Ticket) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	now := time.Now()
-	if l.setCost(t, MinCost); t.windowElement != nil {
-		l.window.removeTicket(t)
-		l.window.countDelivery(t, now, false, false)
-	}
-	t.isLookup = true
-	l.dispatchTickets(now)
+	l.updateState(func(now time.Time) {
+		if l.setCost(t, MinCost); t.windowElement != nil {
+			l.window.removeTicket(t)
+			l.window.countDelivery(t, now, false, false)
+		}
+		t.isLookup = true
+	})
 }
 
-// MarkDeferred tells that an admitted ticket now waits behind other reads at the nodes. It leaves the window, so that
-// they do not wait for it here either.
+// MarkDeferred tells that an admitted ticket now waits behind other reads at the nodes. It leaves the shared window, so
+// that they do not wait for it here either.
 func (l *Limiter) MarkDeferred(t *Ticket) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	t.isDeferred, l.deferredBytes = true, l.deferredBytes+t.Cost
-	l.window.removeTicket(t)
-	l.dispatchTickets(time.Now())
+	l.updateState(func(time.Time) {
+		t.isDeferred, l.deferredBytes = true, l.deferredBytes+t.Cost
+		l.window.removeTicket(t)
+	})
 }
 
 // Finish ends an admitted ticket. nodeQueueDelay is the queue that the nodes last reported.
 func (l *Limiter) Finish(t *Ticket, isDelivered bool, nodeQueueDelay time.Duration) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	now := time.Now()
-	if l.window.nodeQueueDelay = nodeQueueDelay; nodeQueueDelay > 0 {
-		l.nodeQueueTime = now
-	}
-	l.window.removeTicket(t)
-	l.chargeTicket(t, -1, -t.Cost)
-	if t.isDeferred {
-		l.deferredBytes -= t.Cost
-	}
-	if isDelivered && !t.isLookup {
-		t.client.deliveredBytes.AddTerm(now, l.getYieldHorizon(t.client, now), float64(t.Cost))
-		if !t.IsStream && !t.grant.MustYield && !t.isDeferred {
-			l.window.countDelivery(t, now, l.isOverloaded(now), l.waitingCount == 0)
+	l.updateState(func(now time.Time) {
+		l.window.nodeQueueDelay = nodeQueueDelay
+		l.window.removeTicket(t)
+		l.chargeTicket(t, -1, -t.Cost)
+		if t.isDeferred {
+			l.deferredBytes -= t.Cost
 		}
-	}
-	l.releaseClient(t.client)
-	l.dispatchTickets(now)
-}
-
-// CountSlowResponses adds change to the number of responses that wait for the client at address.
-func (l *Limiter) CountSlowResponses(address netip.Addr, change int) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	c := l.getClient(address)
-	c.slowResponseCount += change
-	l.Memory.UsedBytes.Add(int64(change) * slowResponseSize)
-	l.releaseClient(c)
+		if isDelivered && !t.isLookup {
+			t.flow.deliveredBytes.AddTerm(now, l.getFlowHorizon(), float64(t.Cost))
+			if !t.grant.MustYield && !t.isDeferred {
+				l.window.countDelivery(t, now, l.isOverloaded(now), l.waitingCount == 0)
+			}
+		}
+		l.detachTicket(t)
+	})
 }
 
 // State is a snapshot for metrics.

@@ -1,14 +1,18 @@
 package admission
 
 import (
+	"context"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // enqueueTicket enqueues a ticket of 1 MiB from the address 192.0.2.host.
@@ -91,69 +95,82 @@ func TestOverloadSuspendsDeferralUntilItEnds(t *testing.T) {
 	})
 }
 
-func TestDominantClientWaitsForIdleCores(t *testing.T) {
-	for _, isBusy := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			var coreTime time.Duration
-			l := New(1<<30, func() time.Duration { return coreTime })
-			l.cores.isBusy(time.Now())
-			if time.Sleep(utilizationHorizon); isBusy {
-				coreTime = utilizationHorizon
-			}
-			var tickets []*Ticket
-			for range 5 * minFetchCount {
-				tickets = append(tickets, enqueueTicket(t, l, 1))
-			}
-			others := []*Ticket{enqueueTicket(t, l, 2), enqueueTicket(t, l, 2), enqueueTicket(t, l, 2)}
-			for _, ticket := range tickets[:minFetchCount] {
-				l.Finish(ticket, true, 0)
-			}
-			require.Equal(t, isBusy, others[2].queueElement == nil, "another client passes a throttled one")
-			for _, ticket := range others {
-				l.Finish(ticket, true, 0)
-			}
-			require.Equal(t, isBusy, tickets[0].client.flightCount == 1)
-			for _, ticket := range tickets {
-				_, _ = l.Wait(t.Context(), ticket)
-			}
-		})
-	}
-}
-
 func TestStuckStreamsDelayOnlyStreamsAndForABoundedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, startTime := New(1<<30, nil), time.Now()
 		var stream *Ticket
 		for index := range minStreamFetchCount + 1 {
-			stream = &Ticket{Cost: 1 << 20, IsStarted: true, IsStream: true}
+			stream = &Ticket{Cost: 1 << 20, IsStarted: true, IsStream: true, Deadline: startTime.Add(time.Second)}
 			require.NoError(t, l.Enqueue(stream))
 			require.Equal(t, index == minStreamFetchCount, stream.HasWaited())
 		}
 		require.False(t, enqueueTicket(t, l, 1).HasWaited())
 		_, err := l.Wait(t.Context(), stream)
 		require.NoError(t, err)
-		require.Equal(t, maxStreamWait, time.Since(startTime))
+		require.Equal(t, time.Second, time.Since(startTime))
 	})
 }
 
-func TestStreamsKeepTheirRateBehindOtherReadsAtTheNodes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const fetchDuration = 40 * time.Millisecond
-		l := New(1<<30, nil)
-		var fetches sync.WaitGroup
-		for range 1000 {
-			stream := &Ticket{Cost: 256 << 10, IsStarted: true, IsStream: true}
-			require.NoError(t, l.Enqueue(stream))
-			fetches.Go(func() {
-				_, err := l.Wait(t.Context(), stream)
-				assert.NoError(t, err)
-				time.Sleep(fetchDuration)
-				l.Finish(stream, true, time.Millisecond)
-			})
-			time.Sleep(time.Millisecond)
-		}
-		endTime := time.Now()
-		fetches.Wait()
-		require.LessOrEqual(t, time.Since(endTime), fetchDuration)
-	})
+// coreModel is a gateway with one core, on which a fetch takes fetchCoreTime after a round trip to the nodes.
+type coreModel struct {
+	limiter *Limiter
+
+	mutex    sync.Mutex
+	workTime time.Duration // includes the work that lasts until idleTime
+	idleTime time.Time
+}
+
+const fetchCoreTime, roundTripTime = time.Millisecond, 20 * time.Millisecond
+
+func (m *coreModel) getCoreTime() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.workTime - max(time.Until(m.idleTime), 0)
+}
+
+func (m *coreModel) runFetch(ctx context.Context, host byte) (isAdmitted bool) {
+	ticket := &Ticket{Client: netip.AddrFrom4([4]byte{192, 0, 2, host}), Cost: 1 << 20, Deadline: time.Now().Add(500 * time.Millisecond)}
+	if m.limiter.Enqueue(ticket) != nil {
+		return false
+	}
+	if _, err := m.limiter.Wait(ctx, ticket); err != nil {
+		return false
+	}
+	time.Sleep(roundTripTime)
+	m.mutex.Lock()
+	m.workTime += fetchCoreTime
+	m.idleTime = wait.GetLaterTime(m.idleTime, time.Now()).Add(fetchCoreTime)
+	delay := time.Until(m.idleTime)
+	m.mutex.Unlock()
+	time.Sleep(delay)
+	m.limiter.Finish(ticket, true, 0)
+	return true
+}
+
+func TestDominantClientIsLimitedOnlyIfItsDemandExceedsTheCores(t *testing.T) {
+	const duration = 10 * time.Second
+	for _, demand := range []float64{0.7, 0.8, 0.9, 3} {
+		synctest.Test(t, func(t *testing.T) {
+			model, random := &coreModel{}, rand.New(rand.NewPCG(1, 2))
+			model.limiter = New(1<<30, model.getCoreTime)
+			var refusalCounts [2]atomic.Int32
+			var fetches sync.WaitGroup
+			for endTime := time.Now().Add(duration); time.Now().Before(endTime); {
+				host := byte(min(random.IntN(20), 1))
+				fetches.Go(func() {
+					if !model.runFetch(t.Context(), host) {
+						refusalCounts[host].Add(1)
+					}
+				})
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(fetchCoreTime) / demand))
+			}
+			fetches.Wait()
+			require.Zero(t, refusalCounts[0].Load())
+			if demand < 1 {
+				require.Zero(t, refusalCounts[1].Load(), "demand %v", demand)
+			} else {
+				require.InDelta(t, 0.55, model.getCoreTime().Seconds()/duration.Seconds(), 0.15, "the core has idle time")
+			}
+		})
+	}
 }

@@ -12,10 +12,8 @@ const (
 	UseOptional Use = 8
 	// UseNewStream is a response that will hold memory at its client's pace.
 	UseNewStream Use = 13
-	// useSlowClient is a new read of a client that is slow to accept another response.
-	useSlowClient Use = 14
-	useNewRead    Use = 15
-	useStarted    Use = 16
+	useNewRead   Use = 15
+	useStarted   Use = 16
 )
 
 // Memory accounts for the content that the cache does not pay for: that of running fetches, and the stripes that only

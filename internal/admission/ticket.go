@@ -13,22 +13,23 @@ type Ticket struct {
 	// upper bound until SetCost.
 	Cost       int64
 	IsEstimate bool
-	// IsStarted continues a read that has been admitted. It skips the main window, and is never refused.
+	// IsStarted continues a read that has been admitted. It is never refused, and unless IsStream waits only for memory.
 	IsStarted bool
-	// IsStream puts a started ticket in the window of streams, which nodes send only when no other read waits.
+	// IsStream puts a started ticket in the flow of streams, which nodes send only when no other read waits.
 	IsStream bool
-	// Deadline is the latest admission of a ticket that is not started.
+	// Deadline ends the wait for a window. A stream is then admitted, and a ticket that is not started is refused.
 	Deadline time.Time
 
-	client        *client
-	admitted      chan struct{} // nil if the ticket never waited
-	queueElement  *list.Element // while it waits
-	windowElement *list.Element // while it counts in the window
-	admissionTime time.Time
-	grant         Grant
-	isDeferred    bool
-	isLookup      bool
-	isUnqueued    bool // it was admitted with too few others to queue behind them
+	flow                 *flow
+	queueElement         *list.Element // while it waits
+	windowElement        *list.Element // while it counts in the shared window
+	admissionTime        time.Time
+	isDeferred, isLookup bool
+	isUnqueued           bool // it was admitted with too few others to queue behind them
+
+	decided chan struct{} // closed once grant and err are final; nil if the ticket never waited
+	grant   Grant
+	err     error
 }
 
 // Grant is the admission of a ticket.
@@ -40,4 +41,4 @@ type Grant struct {
 }
 
 // HasWaited follows Enqueue, and reports whether t was not admitted at once.
-func (t *Ticket) HasWaited() bool { return t.admitted != nil }
+func (t *Ticket) HasWaited() bool { return t.decided != nil }

@@ -86,6 +86,11 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 		Client: f.client, Cost: cost, IsEstimate: r.record == nil && run.first == 0 && run.count > 1,
 		IsStarted: isStarted, IsStream: f.class == rpc.ClassStream, Deadline: request.Deadline.Add(-minFetchTime),
 	}
+	if f.ticket.IsStream && s.config.Downloader.IsLinkLimited() {
+		f.ticket.Deadline = now // Its duration is the wait behind other reads, which a window would not shorten.
+	} else if f.ticket.IsStream {
+		f.ticket.Deadline = now.Add(maxStreamWait)
+	}
 	if err := s.limiter.Enqueue(&f.ticket); err != nil {
 		return nil, err
 	}

@@ -31,6 +31,8 @@ const (
 	StreamTimeout = 10 * time.Second
 	// minFetchTime is the part of a read's deadline that admission leaves to its fetch.
 	minFetchTime = 280 * time.Millisecond
+	// maxStreamWait is the longest that a stream waits for the window of streams.
+	maxStreamWait = time.Second
 	// MaxResultAge is how long a liveness result stays valid. With the nodes' freshness window of 30 s, a deleted blob is
 	// served for less than 60 s.
 	MaxResultAge = 25 * time.Second
@@ -55,6 +57,7 @@ var ErrTimeout = errors.New("the read made no progress until its deadline")
 type Downloader interface {
 	Fetch(ctx context.Context, request download.Request, sink download.Sink) (liveness.Result, error)
 	GetQueueDelay() time.Duration
+	IsLinkLimited() bool
 }
 
 // Config holds the dependencies and limits of a Fetcher.

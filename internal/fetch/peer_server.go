@@ -60,8 +60,8 @@ func (r *Reader) sendFill(call *rpc.Call, run stripeRun) error {
 		return err
 	}
 	checkTime := r.result.CheckTime
-	if f := r.resultHandle.fetch; f != nil {
-		checkTime = f.getStartTime()
+	if checkTime.IsZero() {
+		checkTime = r.findFirstFetch().fetch.getStartTime()
 	}
 	recordPart := wire.FillPart{Record: r.record, Age: time.Since(checkTime), Wait: waitTime}
 	if err := call.Send(codec.Marshal(recordPart)); err != nil {
@@ -71,26 +71,29 @@ func (r *Reader) sendFill(call *rpc.Call, run stripeRun) error {
 	if r.mayStream && r.record.Size > MaxBufferedSize {
 		run.count = min(run.count, 1)
 	}
-	if err := r.requestResponse([]stripeRun{run}, false); err != nil {
+	r.runs = []stripeRun{run}
+	if err := r.requestStripes(allStripes); err != nil {
 		return err
 	}
 	var sentProof *blob.RangeProof
-	for _, h := range r.handles {
-		stripe := h.stripe
-		for stripe == nil {
-			var added <-chan struct{}
-			if stripe, added = h.fetch.getStripe(h.index); stripe == nil {
-				if err := measureWait(func() error { return r.waitFor(h, added) }); err != nil {
-					return err
+	for _, h := range r.segments {
+		for index := h.first; index < min(h.getEnd(), run.getEnd()); index++ {
+			stripe := h.stripe
+			for stripe == nil {
+				var added <-chan struct{}
+				if stripe, added = h.fetch.getStripe(index); stripe == nil {
+					if err := measureWait(func() error { return r.waitFor(h, added) }); err != nil {
+						return err
+					}
 				}
 			}
-		}
-		header := wire.FillPart{Wait: waitTime}
-		if stripe.Proof != sentProof {
-			header.Proof, sentProof = stripe.Proof, stripe.Proof
-		}
-		if err := call.Send(codec.Marshal(header), stripe.Data); err != nil {
-			return err
+			header := wire.FillPart{Wait: waitTime}
+			if stripe.Proof != sentProof {
+				header.Proof, sentProof = stripe.Proof, stripe.Proof
+			}
+			if err := call.Send(codec.Marshal(header), stripe.Data); err != nil {
+				return err
+			}
 		}
 	}
 	if err := r.waitForStripes(); err != nil || r.result.ExpiresAt >= r.record.ExpiresAt {

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -23,6 +24,8 @@ var errNotApplicable = errors.New("the outcome of a joined fetch does not apply"
 // the last stripe proves a size.
 var errForgedSize = errors.New("the size in the record does not match the blob ID")
 
+const allStripes = 1 << 30
+
 var emptyBlobID = blob.ID(blob.Sum(nil))
 
 // Range is a sequence of bytes of a blob.
@@ -36,7 +39,7 @@ type ReadRequest struct {
 	Audience    string
 	Client      netip.Addr
 	ArrivalTime time.Time
-	// Expected is what the response starts with if the blob is large enough. It is requested together with the record.
+	// Expected is empty, or the content of the response if the blob is large enough. It is requested with the record.
 	Expected Range
 	// GetRanges returns the content of the response for a blob of the given size.
 	GetRanges func(size int64) []Range
@@ -60,12 +63,10 @@ type Reader struct {
 	request ReadRequest
 	timeout time.Duration // without a stripe, before the response begins
 
-	// record is provisional, and result not set, until resultHandle has succeeded.
-	record       *blob.Record
-	result       cache.Result
-	resultHandle handle
-	lastJoined   *fetch
-	inlineFetch  func()
+	// record is provisional, and result not set, until the fetch that supplied the record has succeeded.
+	record      *blob.Record
+	result      cache.Result
+	inlineFetch func()
 
 	isForPeer  bool // the read is another gateway's
 	mayStream  bool // it is a stream if the blob is above MaxBufferedSize
@@ -73,9 +74,11 @@ type Reader struct {
 	isStarted  bool // it has been admitted
 	isOpen     bool // the response has begun
 
-	handles []handle    // requested and not yet written, in response order
-	pending []stripeRun // not yet requested
-	pace    pace
+	// runs lists the stripes of the response. segments holds those from writtenCount to requestedCount.
+	runs                         []stripeRun
+	segments                     []segment
+	writtenCount, requestedCount int
+	pace                         pace
 }
 
 // NewReader returns a Reader, which the caller must close. The end of ctx fails the read.
@@ -86,33 +89,19 @@ func (s *Fetcher) NewReader(ctx context.Context, request ReadRequest) *Reader {
 
 // Close releases what the read holds.
 func (r *Reader) Close() {
-	r.stopPacing()
-	r.releaseAll()
+	if r.isOpen {
+		r.fetcher.limiter.Memory.UsedBytes.Add(-responseSize)
+	}
+	r.releaseSegments()
 }
 
 // KeepForRetry follows Open. It lets the read's fetches run, and keeps their results for LingerDuration.
 func (r *Reader) KeepForRetry() {
-	if f := r.getMainFetch(); f == nil || !f.isWorthKeeping() || r.fetcher.isMemoryLow() {
-		return
+	if f := r.findFirstFetch().fetch; f != nil && f.isWorthKeeping() && !r.fetcher.isMemoryLow() {
+		for _, held := range r.segments {
+			time.AfterFunc(LingerDuration, held.clone().release)
+		}
 	}
-	kept := []handle{r.resultHandle.clone()}
-	for _, h := range r.handles {
-		kept = append(kept, h.clone())
-	}
-	time.AfterFunc(LingerDuration, func() { releaseHandles(kept) })
-}
-
-func (r *Reader) getMainFetch() *fetch {
-	if r.resultHandle.fetch != nil {
-		return r.resultHandle.fetch
-	}
-	return getFirstFetch(r.handles).fetch
-}
-
-func (r *Reader) releaseAll() {
-	releaseHandles(r.handles)
-	r.resultHandle.release()
-	r.handles, r.resultHandle, r.pending = nil, handle{}, nil
 }
 
 // Open returns once the response may start: with all its stripes if it has at most MaxBufferedSize bytes, and
@@ -120,8 +109,8 @@ func (r *Reader) releaseAll() {
 func (r *Reader) Open() (liveness.Result, error) {
 	err := r.prepareResponse()
 	for errors.Is(err, errNotApplicable) {
-		r.releaseAll()
-		r.record, r.isStarted, r.isStreamed = nil, false, false
+		r.releaseSegments()
+		r.record, r.result, r.runs, r.isStarted, r.isStreamed = nil, cache.Result{}, nil, false, false
 		err = r.prepareResponse()
 	}
 	if errors.Is(err, admission.ErrOverloaded) {
@@ -130,7 +119,9 @@ func (r *Reader) Open() (liveness.Result, error) {
 	if err == nil && (r.result.Record.Size != r.record.Size || r.record.Size == 0 && r.request.ID != emptyBlobID) {
 		err = errForgedSize
 	}
-	r.isOpen = err == nil
+	if r.isOpen = err == nil; r.isOpen {
+		r.fetcher.limiter.Memory.UsedBytes.Add(responseSize)
+	}
 	return r.result.Result, err
 }
 
@@ -142,16 +133,17 @@ func (r *Reader) prepareResponse() error {
 	if err := r.obtainRecord(r.getStripes(expected)); err != nil {
 		return err
 	}
-	var runs []stripeRun
 	var totalLength int64
 	for _, part := range r.request.GetRanges(r.record.Size) {
-		runs, totalLength = append(runs, r.getStripes(part)), totalLength+part.Length
+		r.runs, totalLength = append(r.runs, r.getStripes(part)), totalLength+part.Length
 	}
-	r.isStreamed = totalLength > MaxBufferedSize
-	if r.isStreamed && !r.fetcher.limiter.Memory.HasRoom(admission.UseNewStream, 0) {
-		return admission.ErrOverloaded
+	stripeCount := allStripes
+	if r.isStreamed = totalLength > MaxBufferedSize; r.isStreamed {
+		if stripeCount = 1; !r.fetcher.limiter.Memory.HasRoom(admission.UseNewStream, 0) {
+			return admission.ErrOverloaded
+		}
 	}
-	if err := r.requestResponse(runs, r.isStreamed); err != nil {
+	if err := r.requestStripes(stripeCount); err != nil {
 		return err
 	}
 	return r.waitForStripes()
@@ -159,7 +151,7 @@ func (r *Reader) prepareResponse() error {
 
 // obtainRecord sets the record. Unless a valid result is cached, it asks for the start of expected with it, so that a
 // small read takes one round trip.
-func (r *Reader) obtainRecord(expected stripeRun) (err error) {
+func (r *Reader) obtainRecord(expected stripeRun) error {
 	cached, isValid := r.findResult()
 	if isValid {
 		r.result, r.record = *cached, &cached.Record
@@ -169,23 +161,19 @@ func (r *Reader) obtainRecord(expected stripeRun) (err error) {
 	if cached != nil {
 		expected.count = r.getLayout(cached.Record.Size).ClampStripeCount(expected.first, expected.count)
 	}
-	if r.handles, err = r.appendHandles(r.handles, expected); err != nil {
-		return err
+	for r.record == nil && r.requestedCount < expected.count {
+		if err := r.requestSegment(expected.skipStripes(r.requestedCount)); err != nil {
+			return err
+		}
 	}
-	r.runInlineFetch()
-	first := getFirstFetch(r.handles)
-	isMiss := first.fetch != nil || cached == nil
-	if r.Trace.IsMiss = r.Trace.IsMiss || isMiss; first.fetch != nil {
-		first = first.clone()
-	} else if first, err = r.subscribeResult(r.isStarted || !isMiss); err != nil {
-		return err
+	if r.record == nil {
+		r.Trace.IsMiss = r.Trace.IsMiss || cached == nil
+		if err := r.fetchResult(r.isStarted || cached != nil); err != nil {
+			return err
+		}
+		r.record = new(r.result.Record)
 	}
-	r.resultHandle = first
-	if err := r.waitFor(first, first.fetch.hasRecord); err != nil {
-		return err
-	}
-	r.record, r.Trace.Record = first.fetch.record, time.Since(r.request.ArrivalTime)
-	r.isStarted = r.isStarted || first.fetch.run.count > 0
+	r.Trace.Record = time.Since(r.request.ArrivalTime)
 	return nil
 }
 
@@ -205,81 +193,95 @@ func (r *Reader) findResult() (result *cache.Result, isValid bool) {
 	return result, false
 }
 
-// requestResponse replaces the handles that were taken on a guess by those that the response needs before it starts.
-func (r *Reader) requestResponse(runs []stripeRun, isFirstEnough bool) error {
-	guessed := r.handles
-	defer releaseHandles(guessed)
-	r.handles, r.pending = nil, slices.DeleteFunc(runs, func(run stripeRun) bool { return run.count <= 0 })
-	// The guess covers the first stripes, if it covers any.
-	for len(guessed) > 0 && len(r.pending) > 0 && guessed[0].index == r.pending[0].first {
-		if f := guessed[0].fetch; f != nil && guessed[0].index >= f.run.getEnd() {
-			break
-		}
-		r.handles, guessed[0], guessed = append(r.handles, guessed[0]), handle{}, guessed[1:]
-		r.consumePending(1)
+func (r *Reader) appendSegment(held segment) {
+	r.segments, r.requestedCount = append(r.segments, held), r.requestedCount+held.count
+}
+
+func (r *Reader) releaseSegments() {
+	for _, held := range r.segments {
+		held.release()
 	}
-	for len(r.pending) > 0 && (!isFirstEnough || len(r.handles) == 0) {
-		previousCount, count := len(r.handles), r.getMaxFetchCount()
-		if isFirstEnough {
-			count = 1
+	r.segments, r.requestedCount = nil, r.writtenCount
+}
+
+// getPending returns the first run of stripes that has not been requested, or an empty one.
+func (r *Reader) getPending() stripeRun {
+	offset := r.requestedCount
+	for _, run := range r.runs {
+		if offset < run.count {
+			return run.skipStripes(offset)
 		}
-		if err := r.requestPending(count); err != nil {
+		offset -= run.count
+	}
+	return stripeRun{}
+}
+
+// requestStripes lets the read hold up to maxCount stripes, which may be allStripes. It waits for room for half of
+// these, because small fetches cost more messages per byte.
+func (r *Reader) requestStripes(maxCount int) error {
+	batchCount := min((maxCount+1)/2, r.getMaxFetchCount())
+	for run := r.getPending(); run.count > 0 && r.requestedCount+batchCount <= r.writtenCount+maxCount; run = r.getPending() {
+		if err := r.requestSegment(stripeRun{run.first, min(run.count, batchCount)}); err != nil {
 			return err
-		}
-		// The first fetch of stripes is admitted or refused for the whole read.
-		first := getFirstFetch(r.handles[previousCount:])
-		if r.Trace.IsMiss = r.Trace.IsMiss || first.fetch != nil; first.fetch != nil && !r.isStarted && len(r.pending) > 0 {
-			if err := r.waitFor(first, first.fetch.hasRecord); err != nil {
-				return err
-			}
-			r.isStarted = true
 		}
 	}
 	return nil
 }
 
-// requestPending appends handles for up to count pending stripes.
-func (r *Reader) requestPending(count int) (err error) {
-	previousCount := len(r.handles)
-	r.handles, err = r.appendHandles(r.handles, stripeRun{r.pending[0].first, min(r.pending[0].count, count)})
-	r.consumePending(len(r.handles) - previousCount)
-	return err
-}
-
-func (r *Reader) consumePending(count int) {
-	run := r.pending[0]
-	if r.pending[0] = (stripeRun{run.first + count, run.count - count}); run.count == count {
-		r.pending = r.pending[1:]
+// requestSegment appends a segment for the start of run. If that is a fetch, it supplies a record that the read lacks.
+func (r *Reader) requestSegment(run stripeRun) error {
+	held, err := r.acquireSegment(run, r.isStarted)
+	if err != nil {
+		return err
 	}
+	defer func() { r.appendSegment(held) }()
+	r.Trace.IsMiss = r.Trace.IsMiss || held.fetch != nil
+	if held.fetch == nil || r.record != nil && r.isStarted {
+		return nil
+	}
+	// The first fetch of stripes is admitted or refused for the whole read.
+	r.runInlineFetch()
+	if err := r.waitFor(held, held.fetch.hasRecord); err != nil {
+		return err
+	}
+	held.count = max(min(held.count, held.fetch.run.getEnd()-held.first), 0)
+	r.record, r.isStarted = cmp.Or(r.record, held.fetch.record), true
+	return nil
 }
 
 // waitForStripes waits for every fetch of the read, and makes the result final.
 func (r *Reader) waitForStripes() error {
-	for _, h := range r.handles {
-		if err := r.waitFor(h, nil); err != nil {
+	for _, held := range r.segments {
+		if err := r.waitFor(held, nil); err != nil {
 			return err
 		}
 	}
-	if err := r.waitForResult(); err != nil {
-		return err
-	}
-	if f := r.getMainFetch(); f != nil {
+	first := r.findFirstFetch()
+	if f := first.fetch; f != nil {
 		r.Trace.Admission, r.Trace.SourceName = max(f.startTime.Sub(r.request.ArrivalTime), 0), f.sourceName
 	}
-	r.isStarted = true
+	if r.isStarted = true; r.result.CheckTime.IsZero() {
+		return r.waitForResult(first)
+	}
 	return nil
 }
 
-// waitForResult takes the result from resultHandle, if the read has that.
-func (r *Reader) waitForResult() error {
-	f := r.resultHandle.fetch
-	if f == nil {
-		return nil
-	}
-	if err := r.waitFor(r.resultHandle, nil); err != nil {
+// fetchResult takes the result from a fetch without stripes. With isStarted, that is never refused for load.
+func (r *Reader) fetchResult(isStarted bool) error {
+	held, err := r.acquireSegment(stripeRun{}, isStarted)
+	if err != nil {
 		return err
 	}
-	if r.result = f.result; r.resultHandle.isJoined && !r.fetcher.isValid(&f.result) && r.isOlder(f) {
+	defer held.release()
+	return r.waitForResult(held)
+}
+
+// waitForResult takes the result from the fetch of held.
+func (r *Reader) waitForResult(held segment) error {
+	if err := r.waitFor(held, nil); err != nil {
+		return err
+	}
+	if r.result = held.fetch.result; held.isJoined && !r.fetcher.isValid(&r.result) && r.isOlder(held.fetch) {
 		return errNotApplicable
 	}
 	return nil
@@ -294,18 +296,18 @@ func (r *Reader) getDeadline(waitTime time.Time) time.Time {
 	if r.isOpen {
 		progressTime, timeout = waitTime, StreamTimeout
 	}
-	for _, h := range r.handles {
-		if h.fetch != nil {
-			fetchTime := r.fetcher.creationTime.Add(time.Duration(h.fetch.progressTime.Load()))
+	for _, held := range r.segments {
+		if held.fetch != nil {
+			fetchTime := r.fetcher.creationTime.Add(time.Duration(held.fetch.progressTime.Load()))
 			progressTime = wait.GetLaterTime(progressTime, fetchTime)
 		}
 	}
 	return progressTime.Add(timeout)
 }
 
-// waitFor waits until the deadline for the end of the fetch of h, if it has one, or for event, which may be nil.
-func (r *Reader) waitFor(h handle, event <-chan struct{}) error {
-	f := h.fetch
+// waitFor waits until the deadline for the end of the fetch of held, if it has one, or for event, which may be nil.
+func (r *Reader) waitFor(held segment, event <-chan struct{}) error {
+	f := held.fetch
 	if f == nil {
 		return nil
 	}
@@ -329,9 +331,9 @@ func (r *Reader) waitFor(h handle, event <-chan struct{}) error {
 	switch {
 	case !wait.IsClosed(f.done) || f.err == nil:
 		return nil
-	case h.isJoined && r.isOlder(f) && time.Now().Before(r.getDeadline(time.Now())):
+	case held.isJoined && r.isOlder(f) && time.Now().Before(r.getDeadline(time.Now())):
 		return errNotApplicable
-	case h.isJoined && r.isOlder(f):
+	case held.isJoined && r.isOlder(f):
 		return ErrTimeout
 	}
 	return f.err

@@ -3,7 +3,6 @@ package fetch
 import (
 	"errors"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,10 +14,14 @@ const (
 	// ReadAheadTime is how far a stream is fetched ahead, in time at the rate of its client.
 	ReadAheadTime    = 250 * time.Millisecond
 	maxReadAheadSize = 8 * MaxFetchSize
+	// trimInterval times the rate of fetches bounds what slow clients hold of responses that were fetched whole.
+	trimInterval = 100 * time.Millisecond
 	// While memory is low, a write that may block sends a copy of at most copiedChunkSize bytes. If it blocks for
 	// stallTimeout, the response releases the stripe. That doubles its timeout, so a slow client causes few refetches.
 	copiedChunkSize = 16 << 10
 	stallTimeout    = time.Second
+	// responseSize is the heap and the stack of a response that has begun.
+	responseSize = 20 << 10
 )
 
 // Writer sends a response to its client.
@@ -35,16 +38,14 @@ type pace struct {
 	// recentBytes is what the client accepted in the last ReadAheadTime that the response spent waiting for it. Waiting
 	// for the cluster does not count, so the read-ahead of a fast client doubles with every round trip.
 	recentBytes float64
-	// isWithinStripe means that a part of the first handle's stripe has been written.
+	// isWithinStripe means that a part of the next stripe has been written.
 	isWithinStripe bool
 	stallCount     int
 
 	// While waitTime is set, the response waits for its client, and trimReadAhead may access the Reader.
-	mutex       sync.Mutex
-	waitTime    time.Time
-	timer       *time.Timer
-	isTimerSet  bool
-	hasBeenSlow bool
+	mutex    sync.Mutex
+	waitTime time.Time
+	timer    *time.Timer // nil unless trimReadAhead is scheduled
 }
 
 // isPaced reports whether the client has content to accept before it needs the stripes that are requested now.
@@ -66,9 +67,7 @@ func (r *Reader) WriteRange(w Writer, part Range) error {
 func (r *Reader) writeChunk(w Writer, part Range) (size int, err error) {
 	mayHoldStripe := !r.fetcher.isMemoryLow()
 	if !mayHoldStripe {
-		r.beginClientWait()
-		mayHoldStripe, err = w.WaitUntilDrained()
-		if r.endClientWait(0); err != nil {
+		if r.waitForClient(0, func() { mayHoldStripe, err = w.WaitUntilDrained() }); err != nil {
 			return 0, err
 		}
 	}
@@ -76,7 +75,7 @@ func (r *Reader) writeChunk(w Writer, part Range) (size int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	data := stripe.Data[part.Offset%int64(r.request.Params.StripeSize):]
+	data := stripe.Data[part.Offset-r.getLayout(r.record.Size).GetStripeOffset(r.segments[0].first):]
 	remainingSize := int(min(int64(len(data)), part.Length))
 	if data = data[:remainingSize]; mayHoldStripe {
 		stripe.Retain()
@@ -85,28 +84,28 @@ func (r *Reader) writeChunk(w Writer, part Range) (size int, err error) {
 		defer bufferpool.Put(data)
 	}
 	if r.pace.isWithinStripe = len(data) < remainingSize; !r.pace.isWithinStripe {
-		r.handles[0].release()
-		r.handles[0], r.handles = handle{}, r.handles[1:]
+		r.consumeStripe()
 	}
-	isMorePending := len(r.pending) > 0
-	r.beginClientWait()
-	err = w.WriteStripe(stripe, data)
-	if stripe.Release(); err == nil && isMorePending {
-		_, err = w.WaitUntilDrained()
-	}
-	r.endClientWait(len(data))
+	isMorePending := r.getPending().count > 0
+	r.waitForClient(len(data), func() {
+		err = w.WriteStripe(stripe, data)
+		if stripe.Release(); err == nil && isMorePending {
+			_, err = w.WaitUntilDrained()
+		}
+	})
 	return len(data), err
 }
 
-// waitForNextStripe returns the stripe of the first handle, which keeps the reference.
+// waitForNextStripe returns the first stripe of the first segment, which keeps the reference.
 func (r *Reader) waitForNextStripe() (*cache.Entry, error) {
+	r.releaseEmptySegments() // A fetch that shrinks may leave one.
 	for {
 		err := r.renewResult()
 		if err == nil {
-			err = r.fillReadAhead()
+			err = r.requestStripes(r.getReadAheadCount())
 		}
 		if err == nil {
-			err = r.waitFor(r.handles[0], nil)
+			err = r.waitFor(r.segments[0], nil)
 		}
 		if err == nil {
 			break
@@ -114,45 +113,34 @@ func (r *Reader) waitForNextStripe() (*cache.Entry, error) {
 		if !errors.Is(err, errNotApplicable) {
 			return nil, err
 		}
-		r.dropHandles(0)
+		r.releaseSegments()
 	}
-	if f := r.handles[0].fetch; f != nil {
-		r.resolveHandles(f)
-	}
-	r.resultHandle.release()
-	r.resultHandle = handle{}
-	stripe, size := r.handles[0].stripe, r.record.Size
-	if r.handles[0].index == r.getLayout(size).GetStripeCount()-1 && stripe.Proof.BlobSize != size {
+	stripe, size := r.segments[0].getFirstStripe(), r.record.Size
+	if stripe == nil || r.segments[0].first == r.getLayout(size).GetStripeCount()-1 && stripe.Proof.BlobSize != size {
 		return nil, errForgedSize
 	}
 	return stripe, nil
 }
 
-// resolveHandles turns the subscriptions to f, which has succeeded, into references, so that each stripe is freed as
-// soon as it is written. It keeps the stripes that a fetch had requested before it shrank.
-func (r *Reader) resolveHandles(f *fetch) {
-	for len(r.pending) > 0 && r.pending[0].first >= f.run.getEnd() {
-		offset := r.pending[0].first - f.run.first
-		if offset >= len(f.stripes) || f.stripes[offset] == nil {
-			break
-		}
-		r.handles = append(r.handles, handle{index: r.pending[0].first, stripe: f.stripes[offset].Retain()})
-		r.consumePending(1)
+func (r *Reader) consumeStripe() {
+	held := &r.segments[0]
+	if held.fetch != nil && held.fetch.result.CheckTime.After(r.result.CheckTime) {
+		r.result = held.fetch.result
 	}
-	for position, h := range r.handles {
-		if h.fetch == f {
-			r.handles[position] = handle{index: h.index, stripe: f.stripes[h.index-f.run.first].Retain()}
-			h.release()
-		}
+	held.stripeRun = held.skipStripes(1)
+	r.writtenCount++
+	r.releaseEmptySegments()
+}
+
+func (r *Reader) releaseEmptySegments() {
+	for len(r.segments) > 0 && r.segments[0].count == 0 {
+		r.segments[0].release()
+		r.segments[0], r.segments = segment{}, r.segments[1:]
 	}
-	if f.result.CheckTime.After(r.result.CheckTime) {
-		r.result = f.result
-	}
-	r.lastJoined = nil
 }
 
 // renewResult ends a long stream of a blob that has been deleted, even if all its stripes are cached.
-func (r *Reader) renewResult() (err error) {
+func (r *Reader) renewResult() error {
 	if !r.isStreamed || time.Since(r.result.CheckTime) < MaxResultAge {
 		return nil
 	}
@@ -160,49 +148,31 @@ func (r *Reader) renewResult() (err error) {
 		r.result = *cached
 		return nil
 	}
-	r.resultHandle.release()
-	if r.resultHandle, err = r.subscribeResult(true); err != nil {
-		return err
-	}
-	return r.waitForResult()
+	return r.fetchResult(true)
 }
 
-// fillReadAhead requests the next stripe, and those that the client will accept within ReadAheadTime. It waits for
-// room for half of these, because small fetches cost more messages per byte.
-func (r *Reader) fillReadAhead() error {
-	limit := 1
-	if !r.fetcher.isMemoryLow() {
-		limit += int(min(r.pace.recentBytes, maxReadAheadSize)) / r.request.Params.StripeSize
+// getReadAheadCount counts the next stripe, and those that the client will accept within ReadAheadTime.
+func (r *Reader) getReadAheadCount() int {
+	if r.fetcher.isMemoryLow() {
+		return 1
 	}
-	count := min((limit+1)/2, r.getMaxFetchCount())
-	for len(r.pending) > 0 && len(r.handles)+count <= limit {
-		if err := r.requestPending(count); err != nil {
-			return err
-		}
-	}
-	return nil
+	return 1 + int(min(r.pace.recentBytes, maxReadAheadSize))/r.request.Params.StripeSize
 }
 
-func (r *Reader) beginClientWait() {
+// waitForClient calls write, during which the client accepts byteCount bytes, and trimReadAhead may access the Reader.
+func (r *Reader) waitForClient(byteCount int, write func()) {
 	p := &r.pace
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	switch p.waitTime = time.Now(); {
-	case p.timer == nil:
-		p.timer = time.AfterFunc(ReadAheadTime, r.trimReadAhead)
-	case !p.isTimerSet && (len(r.handles) > 0 || !p.hasBeenSlow):
-		p.timer.Reset(ReadAheadTime)
-	default:
-		return
-	}
-	p.isTimerSet = true
-}
-
-func (r *Reader) endClientWait(byteCount int) {
-	p := &r.pace
+	p.waitTime = time.Now()
+	r.scheduleTrim()
+	p.mutex.Unlock()
+	write()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.recentBytes, p.waitTime = p.getRecentBytes(byteCount), time.Time{}
+	if p.timer != nil && len(r.segments) == 0 && p.timer.Stop() {
+		p.timer = nil
+	}
 }
 
 // getRecentBytes returns recentBytes after the current wait, if the client accepts byteCount bytes evenly during it.
@@ -211,56 +181,33 @@ func (p *pace) getRecentBytes(byteCount int) float64 {
 	return p.recentBytes*math.Exp(-elapsed) - float64(byteCount)*math.Expm1(-elapsed)/elapsed
 }
 
-// trimReadAhead runs every ReadAheadTime while a response holds stripes for later. If memory is low, it drops those
-// that the client will not accept soon, which are then fetched again at its pace.
+func (r *Reader) scheduleTrim() {
+	if r.pace.timer == nil && len(r.segments) > 0 {
+		r.pace.timer = time.AfterFunc(trimInterval, r.trimReadAhead)
+	}
+}
+
+// trimReadAhead runs every trimInterval while a response holds stripes for later. If memory is low and the client
+// will not accept them soon, it releases them. They are then fetched again at its pace.
 func (r *Reader) trimReadAhead() {
 	p := &r.pace
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isTimerSet = false; p.waitTime.IsZero() {
+	if p.timer = nil; p.waitTime.IsZero() {
 		return
 	}
-	if !p.hasBeenSlow {
-		p.hasBeenSlow = true
-		r.fetcher.limiter.CountSlowResponses(r.request.Client, 1)
+	defer r.scheduleTrim()
+	heldCount := r.requestedCount - r.writtenCount
+	mayKeepStripe := p.isWithinStripe && time.Since(p.waitTime) < stallTimeout<<p.stallCount
+	if !r.fetcher.isMemoryLow() || mayKeepStripe && heldCount == 1 ||
+		heldCount*r.request.Params.StripeSize <= 2*int(p.getRecentBytes(0)) {
+		return
 	}
-	keptCount := 2 * int(p.getRecentBytes(0)) / r.request.Params.StripeSize
-	if p.isWithinStripe && time.Since(p.waitTime) < stallTimeout<<p.stallCount {
-		keptCount = max(keptCount, 1)
+	if first := r.segments[0]; mayKeepStripe {
+		defer r.appendSegment(segment{stripeRun: stripeRun{first.first, 1}, stripe: first.getFirstStripe().Retain()})
+	} else if p.isWithinStripe {
+		p.stallCount++
 	}
-	if r.fetcher.isMemoryLow() && keptCount < len(r.handles) {
-		if p.isWithinStripe && keptCount == 0 {
-			p.stallCount++
-		}
-		r.dropHandles(keptCount)
-		r.fetcher.metrics.trimmedResponses.Inc()
-	}
-	if p.isTimerSet = len(r.handles) > 0; p.isTimerSet {
-		p.timer.Reset(ReadAheadTime)
-	}
-}
-
-// dropHandles returns the handles from keptCount on to the pending stripes.
-func (r *Reader) dropHandles(keptCount int) {
-	for _, h := range slices.Backward(r.handles[keptCount:]) {
-		if len(r.pending) > 0 && r.pending[0].first == h.index+1 {
-			r.pending[0] = stripeRun{h.index, r.pending[0].count + 1}
-		} else {
-			r.pending = slices.Insert(r.pending, 0, stripeRun{h.index, 1})
-		}
-		h.release()
-	}
-	r.handles = slices.Delete(r.handles, keptCount, len(r.handles))
-}
-
-func (r *Reader) stopPacing() {
-	p := &r.pace
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.timer != nil {
-		p.timer.Stop()
-	}
-	if p.hasBeenSlow {
-		r.fetcher.limiter.CountSlowResponses(r.request.Client, -1)
-	}
+	r.releaseSegments()
+	r.fetcher.metrics.trimmedResponses.Inc()
 }

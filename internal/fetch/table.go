@@ -24,133 +24,109 @@ type stripeRun struct{ first, count int }
 
 func (r stripeRun) getEnd() int { return r.first + r.count }
 
-// handle is a read's hold on one stripe: a subscription to a fetch, or a reference to the stripe.
-type handle struct {
-	index  int
+func (r stripeRun) skipStripes(count int) stripeRun {
+	return stripeRun{r.first + count, r.count - count}
+}
+
+// segment is a read's hold on a run: a subscription to a fetch, or else a reference to one stripe.
+type segment struct {
+	stripeRun
 	fetch  *fetch
 	stripe *cache.Entry
 	// isJoined means that another read created the fetch.
 	isJoined bool
 }
 
-func (h handle) release() {
-	if h.fetch != nil {
-		h.fetch.unsubscribe()
+// getFirstStripe requires that the fetch, if any, has succeeded. The segment keeps the reference.
+func (s segment) getFirstStripe() *cache.Entry {
+	if s.fetch != nil {
+		return s.fetch.stripes[s.first-s.fetch.run.first]
 	}
-	h.stripe.Release()
+	return s.stripe
 }
 
-// clone returns another hold on the same stripe.
-func (h handle) clone() handle {
-	if f := h.fetch; f != nil {
-		f.shard.mutex.Lock()
-		defer f.shard.mutex.Unlock()
-		f.subscriptionCount++
-	} else if h.stripe != nil {
-		h.stripe.Retain()
+// release ends the hold. The last subscription cancels its fetch, or releases the results.
+func (s segment) release() {
+	if f := s.fetch; f != nil {
+		f.addSubscriptions(-1)
 	}
-	return h
+	s.stripe.Release()
 }
 
-func releaseHandles(handles []handle) {
-	for _, h := range handles {
-		h.release()
+// clone returns another hold on the same stripes.
+func (s segment) clone() segment {
+	if s.fetch != nil {
+		s.fetch.addSubscriptions(1)
+	} else {
+		s.stripe.Retain()
 	}
+	return s
 }
 
-// getFirstFetch returns the first of handles that is a subscription, or the zero handle.
-func getFirstFetch(handles []handle) handle {
-	if position := slices.IndexFunc(handles, func(h handle) bool { return h.fetch != nil }); position >= 0 {
-		return handles[position]
+// findFirstFetch returns the first segment that is a subscription, or the zero segment.
+func (r *Reader) findFirstFetch() segment {
+	if index := slices.IndexFunc(r.segments, func(s segment) bool { return s.fetch != nil }); index >= 0 {
+		return r.segments[index]
 	}
-	return handle{}
+	return segment{}
 }
 
-// appendHandles appends handles for the stripes of run, up to the end of the first fetch that it has to create. While
-// the read lacks the size, it stops at the first fetch that it joins too.
-func (r *Reader) appendHandles(handles []handle, run stripeRun) ([]handle, error) {
-	s, index := r.fetcher, run.first
-	for ; index < run.getEnd(); index++ {
-		stripe := s.cache.GetStripe(r.request.ID, index)
-		if stripe == nil {
-			break
-		}
-		handles = append(handles, handle{index: index, stripe: stripe})
+// acquireSegment returns the start of run: a stripe in memory, a part of a running fetch, or a new fetch up to the next
+// of these. For an empty run it returns a fetch without stripes.
+func (r *Reader) acquireSegment(run stripeRun, isStarted bool) (held segment, err error) {
+	if held = r.findStripe(run); held.count > 0 {
+		return held, nil
 	}
-	if index == run.getEnd() {
-		return handles, nil
-	}
-
 	r.shard.mutex.Lock()
 	defer r.shard.mutex.Unlock()
-	missing, end := stripeRun{first: index}, min(run.getEnd(), (index/peerStripeCount+1)*peerStripeCount)
-	for ; index < end; index++ {
-		found := handle{index: index, fetch: r.findFetch(index)}
-		if found.fetch == nil {
-			found.stripe = s.cache.GetStripe(r.request.ID, index)
-		}
-		if found.fetch == nil && found.stripe == nil {
-			missing.count++
-			continue
-		}
-		if missing.count > 0 {
-			found.stripe.Release()
-			break
-		}
-		missing.first++
-		if found.fetch != nil {
-			found = r.joinFetch(found.fetch, index)
-		}
-		if handles = append(handles, found); found.fetch != nil && r.record == nil {
-			break
+	if f := r.findFetch(run); f != nil {
+		return r.joinFetch(f, run), nil
+	}
+	if held = r.findStripe(run); held.count > 0 { // Its fetch has finished since the first lookup.
+		return held, nil
+	}
+	run.count = min(run.count, peerStripeCount-run.first%peerStripeCount) // A fetch has one cache owner.
+	for count := 1; count < run.count; count++ {
+		next := r.findStripe(run.skipStripes(count))
+		if next.release(); next.count > 0 || r.findFetch(run.skipStripes(count)) != nil {
+			run.count = count
 		}
 	}
-	if missing.count == 0 {
-		return handles, nil
-	}
-	f, err := r.createFetch(missing, r.isStarted)
-	for index := missing.first; err == nil && index < missing.getEnd(); index++ {
-		f.subscriptionCount++
-		handles = append(handles, handle{index: index, fetch: f})
-	}
-	return handles, err
-}
-
-// subscribeResult returns a subscription to a fetch without stripes. With isStarted, it is never refused for load.
-func (r *Reader) subscribeResult(isStarted bool) (handle, error) {
-	r.shard.mutex.Lock()
-	defer r.shard.mutex.Unlock()
-	if f := r.findFetch(noStripe); f != nil {
-		return r.joinFetch(f, noStripe), nil
-	}
-	f, err := r.createFetch(stripeRun{}, isStarted)
+	f, err := r.createFetch(run, isStarted)
 	if err == nil {
 		f.subscriptionCount++
 	}
-	return handle{fetch: f}, err
+	return segment{stripeRun: run, fetch: f}, err
+}
+
+// findStripe returns the first stripe of run if it is in memory, or else the zero segment.
+func (r *Reader) findStripe(run stripeRun) segment {
+	if run.count > 0 {
+		if stripe := r.fetcher.cache.GetStripe(r.request.ID, run.first); stripe != nil {
+			return segment{stripeRun: stripeRun{run.first, 1}, stripe: stripe}
+		}
+	}
+	return segment{}
 }
 
 // startRevalidation starts a fetch without stripes that nobody waits for, unless there is one.
 func (r *Reader) startRevalidation() {
 	r.shard.mutex.Lock()
 	defer r.shard.mutex.Unlock()
-	if r.findFetch(noStripe) == nil {
+	if r.findFetch(stripeRun{}) == nil {
 		_, _ = r.createFetch(stripeRun{}, true) // It fails only after Close.
 	}
 }
 
-// noStripe is the index under which a fetch without stripes is found.
-const noStripe = -1
-
-// findFetch returns a fetch of the stripe that the read may join, or nil. The caller holds the shard's mutex.
-func (r *Reader) findFetch(index int) *fetch {
+// findFetch returns a fetch of the start of run that the read may join, or nil. The caller holds the shard's mutex.
+func (r *Reader) findFetch(run stripeRun) *fetch {
 	for _, f := range r.shard.fetches[r.request.ID] {
 		switch {
-		case index == noStripe && f.run.count > 0:
-		case index != noStripe && (index < f.run.first || index >= f.run.getEnd()):
+		case run.count == 0 && f.run.count > 0:
+		case run.count > 0 && (run.first < f.run.first || run.first >= f.run.getEnd()):
 		case f.audience != r.request.Audience: // It could not decide for this audience.
 		case r.fetcher.hasChangedSince(r.request.ID, f.creationTime):
-		case f.mayShrink && r.record != nil && index > f.run.first:
+		case f.mayShrink && r.record != nil && run.first > f.run.first:
 		case r.isForPeer && f.attempt != nil: // Two gateways must not wait for each other.
 		case f.class == rpc.ClassStream && !r.isPaced() && f.client != r.request.Client: // It waits behind all reads.
 		default:
@@ -161,24 +137,23 @@ func (r *Reader) findFetch(index int) *fetch {
 }
 
 // joinFetch requires the shard's mutex.
-func (r *Reader) joinFetch(f *fetch, index int) handle {
+func (r *Reader) joinFetch(f *fetch, run stripeRun) segment {
 	f.subscriptionCount++
-	if r.lastJoined != f {
-		r.lastJoined = f
-		f.isShared.Store(true)
-		r.fetcher.metrics.joins.Inc()
-		if f.startTime.IsZero() {
-			r.fetcher.limiter.Share(&f.ticket, r.request.Client, r.isStarted)
-		}
+	f.isShared.Store(true)
+	r.fetcher.metrics.joins.Inc()
+	if f.startTime.IsZero() {
+		r.fetcher.limiter.Share(&f.ticket, r.request.Client, r.isStarted)
 	}
-	return handle{index: index, fetch: f, isJoined: true}
+	if run.count = min(run.count, f.run.getEnd()-run.first); f.mayShrink && r.record != nil {
+		run.count = 1
+	}
+	return segment{stripeRun: run, fetch: f, isJoined: true}
 }
 
-// unsubscribe ends one subscription. The last one cancels f, or releases its results.
-func (f *fetch) unsubscribe() {
+func (f *fetch) addSubscriptions(count int) {
 	f.shard.mutex.Lock()
 	defer f.shard.mutex.Unlock()
-	if f.subscriptionCount--; f.subscriptionCount == 0 {
+	if f.subscriptionCount += count; f.subscriptionCount == 0 {
 		f.discard()
 	}
 }

@@ -144,6 +144,11 @@ func (c *fakeCluster) GetQueueDelay() (delay time.Duration) {
 	return delay
 }
 
+func (c *fakeCluster) IsLinkLimited() (isLimited bool) {
+	c.editState(func() { isLimited = c.bytesPerSecond > 0 })
+	return isLimited
+}
+
 func getExpiry(ttl time.Duration) int64 {
 	if ttl == blob.NoTTL {
 		return blob.NoExpiry

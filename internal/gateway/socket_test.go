@@ -70,7 +70,7 @@ func TestStreamDoesNotFillTheSocketBuffer(t *testing.T) {
 	h := newHarness(t, Config{})
 	b := h.addBlob(20 << 20)
 	connection := h.sendOverTCP(b.path)
-	require.Eventually(t, func() bool { return h.getMetric("active_clients") == 1 && h.getMetric("admitted_bytes") == 0 },
+	require.Eventually(t, func() bool { return h.getMetric("read_memory_bytes") > 0 && h.getMetric("admitted_bytes") == 0 },
 		time.Minute, 10*time.Millisecond)
 	require.Never(t, func() bool { return h.getFetchedBytes() > 4*testStripeSize }, 300*time.Millisecond, 10*time.Millisecond)
 	requireBody(t, connection, b.content)

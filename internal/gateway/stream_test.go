@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/download"
@@ -172,5 +173,28 @@ func TestSlowDownloadsFetchLittleAheadAndBehindOtherReads(t *testing.T) {
 		waitGroup.Wait()
 		require.EqualValues(t, downloadCount, readClassCount.Load())
 		require.Equal(t, downloadCount*10*testStripeSize, h.getFetchedBytes(), "9 are sent, and one is being sent")
+	})
+}
+
+func TestStreamsKeepTheirRateBehindOtherReadsAtTheNodes(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		const nodeWait, writeDelay, stripeCount = 40 * time.Millisecond, 100 * time.Millisecond, 48
+		h.bytesPerSecond, h.beforeFetch = 1e10, func(ctx context.Context, request download.Request) error {
+			if request.Class == rpc.ClassStream {
+				wait.Sleep(ctx, nodeWait)
+			}
+			return nil
+		}
+		var waitGroup sync.WaitGroup
+		for range 50 {
+			b := h.addBlob(stripeCount * testStripeSize)
+			waitGroup.Go(func() {
+				client := testClient{expected: b.content, writeDelay: writeDelay}
+				client.readBlob(t.Context(), h, b.path)
+				assert.True(t, client.isComplete())
+				assert.Less(t, client.duration, stripeCount*writeDelay*11/10)
+			})
+		}
+		waitGroup.Wait()
 	})
 }
