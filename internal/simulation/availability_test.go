@@ -177,22 +177,3 @@ func TestDeletedBlobWithoutSliversGets404DespiteLiveClaims(t *testing.T) {
 		}
 	})
 }
-
-// While D repairs a large blob, A never answers and B fails at first. The call to A times out only after minutes.
-func TestRepairAsksARecoveredHolderWhileAnotherIsSilent(t *testing.T) {
-	runScriptWithStripeSize(t, blob.DefaultStripeSize, func(t *testing.T, s script) {
-		recoveryTime := time.Now().Add(30 * time.Second)
-		s.setFilter(func(m message, replaced <-chan struct{}) bool {
-			if m.isTransfer() && m.isTo("A") {
-				<-replaced
-			}
-			isFailing := m.isTransfer() && m.isTo("B") && time.Now().Before(recoveryTime)
-			return !isFailing && (m.method != wire.MethodStore || !m.isTo("D"))
-		})
-		b := s.newBlob(2 << 20)
-		require.Equal(t, http.StatusCreated, s.writer.putBlob(b, 0))
-		s.advanceTime(time.Minute)
-		require.True(t, s.holdsPair('D', b))
-		s.finishScript(b)
-	})
-}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
@@ -16,8 +17,12 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// stragglerRatio is how many times longer than the other holders the last one may take.
-const stragglerRatio = 4
+const (
+	// stragglerRatio is how many times longer than the other holders the last one may take.
+	stragglerRatio = 4
+	// stallTimeout ends the calls for one plan if none of them receives a byte. Their own timeouts can be minutes.
+	stallTimeout = 20 * time.Second
+)
 
 // errMissing means that a holder answered, but lacks some of what was requested.
 var errMissing = errors.New("the holder lacks the pair")
@@ -63,119 +68,154 @@ type gatherAttempt[Reply any] struct {
 	err      error
 }
 
+// gatherer is the state of one call of gatherReplies.
+type gatherer[Reply interface{ GetEpoch() uint64 }] struct {
+	gatherPlan[Reply]
+	repairer *Repairer
+	calls    sync.WaitGroup
+	results  chan *gatherAttempt[Reply]
+	running  map[*gatherAttempt[Reply]]bool
+	// spares have not been asked. The unreachable holders become spares again at retryAt, if no other is left.
+	spares, unreachable []holder
+	retryAt             time.Time
+	// possibleShards have a holder that has delivered, or that is unreachable.
+	possibleShards committee.ShardSet
+	// callError is that of the latest unreachable holder.
+	callError error
+
+	// lastReplyAt is zero until a holder has replied.
+	startedAt, lastReplyAt time.Time
+	// receivedBytes had the value progressBytes from progressAt on.
+	receivedBytes atomic.Int64
+	progressBytes int64
+	progressAt    time.Time
+}
+
 // gatherReplies calls holders until plan is complete, and replaces each one that fails or falls behind.
 // It returns ErrLost if all that are not declared lost have answered without completing it, or if those that have not
 // would be too few for a decode.
-func gatherReplies[Reply interface{ GetEpoch() uint64 }](
-	ctx context.Context,
-	r *Repairer,
-	plan gatherPlan[Reply],
-) error {
-	var waitGroup sync.WaitGroup
-	defer waitGroup.Wait()
+func gatherReplies[Reply interface{ GetEpoch() uint64 }](ctx context.Context, r *Repairer, plan gatherPlan[Reply]) error {
+	holders, now := r.getHelpers(plan.target), time.Now()
+	g := &gatherer[Reply]{
+		gatherPlan: plan, repairer: r, spares: holders,
+		results: make(chan *gatherAttempt[Reply], len(holders)), running: map[*gatherAttempt[Reply]]bool{},
+		startedAt: now, progressAt: now, retryAt: now.Add(assignment.BaseTransferTimeout),
+	}
+	defer g.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	holders := r.getHelpers(plan.target)
-	results := make(chan *gatherAttempt[Reply], len(holders))
-	running := map[*gatherAttempt[Reply]]bool{}
-	startCalls := func(count int) {
-		for ; count > 0 && len(holders) > 0; holders = holders[1:] {
-			attempt := &gatherAttempt[Reply]{gatherCall: plan.buildCall(holders[0]), helper: holders[0]}
-			if attempt.gatherCall != nil {
-				count--
-				running[attempt] = true
-				waitGroup.Go(func() { results <- runAttempt(ctx, r, attempt, plan.totalSize) })
-			}
-		}
-	}
-	result, startedAt := ErrLost, time.Now()
-	// lastReplyDelay is the time from startedAt to the latest reply.
-	var lastReplyDelay time.Duration
-	// possibleShards have a holder that has delivered, or that is unreachable.
-	var possibleShards committee.ShardSet
-	// unreachable is asked again at retryAt if no other holder is left, since a silent one may take minutes to time out.
-	var unreachable []holder
-	retryAt := startedAt.Add(assignment.BaseTransferTimeout)
-	hasReply := false
-	for startCalls(plan.initialCount); len(running) > 0; {
+	for g.startCalls(ctx, plan.initialCount); len(g.running) > 0; {
 		select {
-		case attempt := <-results:
-			delete(running, attempt)
-			if attempt.err == nil {
-				hasReply, lastReplyDelay = true, time.Since(startedAt)
-			}
-			isUnreachable := attempt.err != nil && !attempt.helper.member.Lost
-			if isUnreachable {
-				unreachable = append(unreachable, attempt.helper)
-				result = fmt.Errorf("too few shards are reachable: %w", attempt.err)
-			}
-			isSufficient := acceptAttempt(r, attempt, plan.method)
-			if isSufficient || isUnreachable {
-				possibleShards = possibleShards.With(attempt.helper.shard)
-			}
+		case attempt := <-g.results:
+			isSufficient := g.finishAttempt(attempt)
 			if plan.isComplete() {
 				return nil
 			}
-			if !isSufficient && !attempt.isHedged || len(running) == 0 {
-				startCalls(1)
+			if !isSufficient && !attempt.isHedged || len(g.running) == 0 {
+				g.startCalls(ctx, 1)
 			}
 		case <-time.After(r.Peers.GetHedgeDelay()):
-			isOverdue := hasReply &&
-				time.Since(startedAt) > assignment.BaseTransferTimeout+stragglerRatio*lastReplyDelay
-			if plan.hasFallback && isOverdue && len(holders) == 0 {
-				return fmt.Errorf("%d holders are silent and no spare is left", len(running))
-			}
-			hedgeCount := 0
-			for attempt := range running {
-				if !attempt.isHedged {
-					attempt.isHedged = true
-					r.Peers.DemoteSlowPeer(attempt.helper.member.ID)
-					hedgeCount++
+			if g.isStalled() {
+				for attempt := range g.running {
+					g.addUnreachableHolder(attempt.helper, fmt.Errorf("node %s is silent", attempt.helper.member.ID))
 				}
+				return g.getFailure()
 			}
-			if len(holders) == 0 && time.Now().After(retryAt) {
-				holders, unreachable, retryAt = unreachable, nil, time.Now().Add(assignment.BaseTransferTimeout)
-				hedgeCount = len(running)
-			}
-			startCalls(hedgeCount)
+			g.hedgeCalls(ctx)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	if possibleShards.Count() < r.Params.GetDecodeThreshold() {
-		return ErrLost
-	}
-	return result
+	return g.getFailure()
 }
 
-func runAttempt[Reply interface{ GetEpoch() uint64 }](
-	ctx context.Context, r *Repairer, attempt *gatherAttempt[Reply], totalSize int,
-) *gatherAttempt[Reply] {
+// startCalls asks up to count spares.
+func (g *gatherer[Reply]) startCalls(ctx context.Context, count int) {
+	for ; count > 0 && len(g.spares) > 0; g.spares = g.spares[1:] {
+		attempt := &gatherAttempt[Reply]{gatherCall: g.buildCall(g.spares[0]), helper: g.spares[0]}
+		if attempt.gatherCall != nil {
+			count--
+			g.running[attempt] = true
+			g.calls.Go(func() { g.runAttempt(ctx, attempt) })
+		}
+	}
+}
+
+func (g *gatherer[Reply]) runAttempt(ctx context.Context, attempt *gatherAttempt[Reply]) {
 	// All calls of all repairs share this node's link. Hedging, not the timeout, replaces a slow holder.
-	ctx, cancel := context.WithTimeout(ctx, assignment.GetTransferTimeout(totalSize*MaxConcurrency))
+	ctx, cancel := context.WithTimeout(ctx, assignment.GetTransferTimeout(g.totalSize*MaxConcurrency))
 	defer cancel()
-	startedAt := time.Now()
-	reply, part, err := wire.Call[Reply](ctx, r.Client, attempt.helper.member, attempt.request)
+	request, startedAt := attempt.request, time.Now()
+	request.ReceivedBytes = &g.receivedBytes
+	reply, part, err := wire.Call[Reply](ctx, g.repairer.Client, attempt.helper.member, request)
 	if err == nil {
-		r.Peers.AddLatency(time.Since(startedAt))
+		g.repairer.Peers.AddLatency(time.Since(startedAt))
 	}
 	attempt.reply, attempt.payload, attempt.err = reply, part.Payload, err
-	return attempt
+	g.results <- attempt
 }
 
-// acceptAttempt reports whether a finished attempt delivered everything that it asked for.
-func acceptAttempt[Reply any](r *Repairer, attempt *gatherAttempt[Reply], method string) bool {
+// finishAttempt reports whether attempt delivered everything that it asked for.
+func (g *gatherer[Reply]) finishAttempt(attempt *gatherAttempt[Reply]) bool {
+	delete(g.running, attempt)
 	if attempt.err != nil {
-		r.Peers.DemoteSlowPeer(attempt.helper.member.ID)
+		g.addUnreachableHolder(attempt.helper, attempt.err)
 		return false
 	}
-	r.Metrics.ReceivedBytes.WithLabelValues(method).Add(float64(len(attempt.payload)))
+	g.lastReplyAt = time.Now()
+	g.repairer.Metrics.ReceivedBytes.WithLabelValues(g.method).Add(float64(len(attempt.payload)))
 	err := attempt.accept(attempt.reply, attempt.payload)
-	if errors.Is(err, assignment.ErrInvalidData) {
-		r.QuarantinePeer(attempt.helper.member.ID, err)
+	if err == nil {
+		g.possibleShards = g.possibleShards.With(attempt.helper.shard)
+	} else if errors.Is(err, assignment.ErrInvalidData) {
+		g.repairer.QuarantinePeer(attempt.helper.member.ID, err)
 	}
 	return err == nil
+}
+
+func (g *gatherer[Reply]) addUnreachableHolder(helper holder, cause error) {
+	g.repairer.Peers.DemoteSlowPeer(helper.member.ID)
+	if !helper.member.Lost {
+		g.unreachable, g.callError = append(g.unreachable, helper), cause
+		g.possibleShards = g.possibleShards.With(helper.shard)
+	}
+}
+
+// hedgeCalls asks a spare for each running call that has none yet. It asks at least one, since the running calls may
+// be fewer than the missing replies.
+func (g *gatherer[Reply]) hedgeCalls(ctx context.Context) {
+	hedgeCount := 0
+	for attempt := range g.running {
+		if !attempt.isHedged {
+			attempt.isHedged = true
+			g.repairer.Peers.DemoteSlowPeer(attempt.helper.member.ID)
+			hedgeCount++
+		}
+	}
+	if len(g.spares) == 0 && time.Now().After(g.retryAt) {
+		g.spares, g.unreachable, g.retryAt = g.unreachable, nil, time.Now().Add(assignment.BaseTransferTimeout)
+		hedgeCount = len(g.running)
+	}
+	g.startCalls(ctx, max(hedgeCount, 1))
+}
+
+// isStalled reports whether no spare is left and the running calls should not be awaited any longer.
+func (g *gatherer[Reply]) isStalled() bool {
+	if receivedBytes := g.receivedBytes.Load(); receivedBytes != g.progressBytes {
+		g.progressBytes, g.progressAt = receivedBytes, time.Now()
+	}
+	isOverdue := g.hasFallback && !g.lastReplyAt.IsZero() &&
+		time.Since(g.startedAt) > assignment.BaseTransferTimeout+stragglerRatio*g.lastReplyAt.Sub(g.startedAt)
+	return len(g.spares) == 0 && (isOverdue || time.Since(g.progressAt) > stallTimeout)
+}
+
+// getFailure returns the error of gatherReplies for an incomplete plan.
+func (g *gatherer[Reply]) getFailure() error {
+	if g.callError == nil || g.possibleShards.Count() < g.repairer.Params.GetDecodeThreshold() {
+		return ErrLost
+	}
+	return fmt.Errorf("too few shards are reachable: %w", g.callError)
 }
 
 // getHelpers returns the holders of every shard in target's partition, in the order in which to
