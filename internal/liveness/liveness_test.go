@@ -104,3 +104,20 @@ func TestVoteWithAnUnreadableVisibleRecordProvesNoAbsence(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 	}
 }
+
+func TestAbandonedVoteDeniesTheBlobOnceForEachShardWithoutAPair(t *testing.T) {
+	cluster := committeetest.New(t, testParams, 1)
+	tally, owned := wire.NewTally(cluster.Committee, wire.LookupRequest{}), committee.NewFullSet(testParams.ShardCount)
+	decideVote := func(heldShards ...int) error {
+		tally.CountVote(owned, wire.Vote{
+			Stamp: wire.Stamp{Epoch: cluster.Committee.Epoch}, Authoritative: owned,
+			Record: new(cluster.SignRecord(blob.Record{ExpiresAt: blob.NoExpiry})), IsLive: true,
+			Held: committee.NewShardSet(heldShards...), IsAbandoned: true,
+		})
+		_, err := DecideVotes(tally, blob.ID{}, "")
+		return err
+	}
+	require.ErrorIs(t, decideVote(0, 1), wire.ErrUndecided)
+	require.ErrorIs(t, decideVote(0, 2), wire.ErrUndecided)
+	require.ErrorIs(t, decideVote(0), ErrNotFound)
+}

@@ -19,7 +19,7 @@ func (s *service) handleListHoldings(_ context.Context, call *rpc.Call, request 
 	listsAll, scannedCount := !page.IsSynced || request.Complete.IsEmpty(), 0
 	err := s.store.ScanEntriesAfter(request.Partition, request.After, func(entry store.Entry) bool {
 		shards := entry.GetShards()
-		isLive := entry.Record != nil && entry.Record.IsLive(s.config.Now()) && !entry.IsUnacknowledged
+		isLive := entry.Record != nil && entry.Record.IsLive(s.config.Now()) && !s.reconciler.Backfiller.IsAbandoned(entry)
 		if isLive && (listsAll || !request.Complete.Subtract(shards).IsEmpty()) {
 			page.Holdings = append(page.Holdings, wire.Holding{ID: entry.ID, Shards: shards})
 		}

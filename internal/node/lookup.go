@@ -7,7 +7,6 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
-	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -92,24 +91,15 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 		return err
 	}
 	vote.Record, vote.Held = state.Record, state.Entry.GetShards()
-	vote.IsLive = isSynced && state.Record != nil && state.Record.IsLive(s.config.Now()) &&
-		!s.reconciler.Backfiller.IsAbandoned(state.Entry)
-	vote.Bound = omitIfEqual(state.Bound, state.Record)
+	vote.IsLive = isSynced && state.Record != nil && state.Record.IsLive(s.config.Now())
+	vote.Bound, vote.IsAbandoned = omitIfEqual(state.Bound, state.Record), s.reconciler.Backfiller.IsAbandoned(state.Entry)
 	if request.Audience == nil || !isSynced {
 		return nil
 	}
-	entry, visible, err := s.findVisibleRecord(request.ID, *request.Audience)
+	entry, visible, err := s.store.FindVisibleRecord(request.ID, *request.Audience, s.config.Now())
 	vote.Visible, vote.Digest = omitIfEqual(visible, state.Record), wire.RecordDigest(entry.GetDigest())
+	vote.IsAbandoned = vote.IsAbandoned && entry.GetShards() == vote.Held
 	return err
-}
-
-// findVisibleRecord is store.Store.FindVisibleRecord, for which an abandoned blob has no live record.
-func (s *service) findVisibleRecord(id blob.ID, audience string) (store.Entry, *blob.Record, error) {
-	entry, visible, err := s.store.FindVisibleRecord(id, audience, s.config.Now())
-	if s.reconciler.Backfiller.IsAbandoned(entry) {
-		visible = nil
-	}
-	return entry, visible, err
 }
 
 func omitIfEqual(record, sent *blob.Record) *blob.Record {

@@ -77,7 +77,11 @@ func (s *service) getReadStatus(request *wire.ReadRequest) (wire.ReadStatus, sto
 			return status, entry, nil
 		}
 	}
-	entry, visible, err := s.findVisibleRecord(request.ID, request.Audience)
+	entry, visible, err := s.store.FindVisibleRecord(request.ID, request.Audience, s.config.Now())
+	if s.reconciler.Backfiller.IsAbandoned(entry) {
+		// Only a vote can call the blob absent for some of the node's shards.
+		visible, isAuthoritative = nil, isAuthoritative && len(entry.Pairs) == 0
+	}
 	switch {
 	case !request.WithState:
 		if request.WithRecord || visible == nil {

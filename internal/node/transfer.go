@@ -7,6 +7,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/bufferpool"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/disk"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/store"
@@ -59,13 +60,24 @@ func (s *service) handleGetPair(ctx context.Context, call *rpc.Call, request *wi
 	if reply.IsMissing = isMissing(err); err != nil && !reply.IsMissing {
 		return err
 	}
-	if reply.IsMissing {
-		entry, _ := s.store.GetEntry(request.ID)
-		reply.IsUnacknowledged = entry.IsUnacknowledged
-	}
+	reply.IsUnacknowledged = reply.IsMissing && s.isUnacknowledged(request.ID, request.Shard)
 	defer bufferpool.Put(metadata)
 	defer bufferpool.Put(slivers)
 	return sendReply(call, reply, metadata, slivers)
+}
+
+// isUnacknowledged is wire.PairReply.IsUnacknowledged for a pair that the node lacks.
+func (s *service) isUnacknowledged(id blob.ID, shard int) bool {
+	entry, err := s.store.GetEntry(id)
+	current, partition := s.reconciler.GetRoles(), s.params.GetPartition(id)
+	if err != nil || current.View.Committee.GetFormat() < committee.ReferenceFormat {
+		return false
+	}
+	if !s.reconciler.Collector.GetRetention(current).IsRetained(entry.Record) {
+		return false && current.Partitions[partition].GetAcceptedOrFormer().Has(shard)
+	}
+	shards, err := s.store.GetUnacknowledgedShards(id)
+	return err == nil && shards.Has(shard)
 }
 
 func (s *service) readParts(ctx context.Context, class rpc.Class, request *wire.PairRequest) (metadata, slivers []byte, err error) {

@@ -69,29 +69,6 @@ func (s script) requireServiceInAHandover(fail func(*host)) {
 	s.finishScript(blobs...)
 }
 
-// The commit of an upload reaches only D, which is down until the others have collected their pairs.
-func TestUncertifiedRecordWithoutPairsHarmsNothing(t *testing.T) {
-	runScript(t, func(t *testing.T, s script) {
-		saved, failed := s.storeBlob(0), s.newBlob(3000)
-		s.failOnlyOnD(func() int { return s.writer.putBlob(failed, 0) })
-		s.advanceTime(3 * pendingTimeout)
-		s.finishScript(saved)
-		require.Contains(t, []int{http.StatusOK, http.StatusNotFound}, s.readRepeatedly(failed, time.Minute))
-		s.moveSlots("A", "E")
-		s.finishScript(saved)
-		s.advanceTime(time.Minute)
-		s.getNode('D').stop()
-		for range 3 {
-			s.advanceEpoch()
-			s.advanceTime(20 * time.Millisecond)
-			require.Equal(t, http.StatusNotFound, s.reader.readBlob(failed))
-		}
-		s.finishScript(saved)
-		require.Equal(t, http.StatusCreated, s.writer.putBlob(failed, 0))
-		s.finishScript(saved, failed)
-	})
-}
-
 // raiseHedgeDelay makes the reader wait for a silent node as long as it ever does.
 func (s script) raiseHedgeDelay() {
 	b := s.storeBlob(0)

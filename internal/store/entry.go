@@ -44,7 +44,7 @@ type Entry struct {
 	// blob has no record at all.
 	Record *blob.Record
 	Pairs  []Pair
-	// IsUnacknowledged is set by MarkUnacknowledged, until the blob has a pair.
+	// IsUnacknowledged means that Store.GetUnacknowledgedShards is not empty.
 	IsUnacknowledged bool
 	others           otherRecords
 }
@@ -103,7 +103,7 @@ func (e Entry) withoutPair(shard int) Entry {
 
 func (e Entry) withPair(pair Pair) Entry {
 	e = e.withoutPair(pair.Shard)
-	e.Pairs, e.IsUnacknowledged = append(e.Pairs, pair), false
+	e.Pairs = append(e.Pairs, pair)
 	slices.SortFunc(e.Pairs, func(a, b Pair) int { return a.Shard - b.Shard })
 	return e
 }

@@ -53,7 +53,7 @@ func findRows(rows []locationRow, key uint64) (start, end int) {
 // putEntry replaces the rows of entry's blob.
 func (t *locationTable) putEntry(entry Entry) {
 	row := locationRow{key: getLocationKey(entry.ID)}
-	if record := entry.Record; record != nil && !record.IsTombstone() && !record.IsPrivate() {
+	if record := entry.Record; record != nil && !record.IsTombstone() && !record.IsPrivate() && !entry.IsUnacknowledged {
 		row.publicUntil = record.ExpiresAt
 	}
 	added := make([]locationRow, 0, 8)

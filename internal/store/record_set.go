@@ -13,10 +13,11 @@ import (
 // The first byte of a row's key; see docs/internals/disk-format.md. The rows of the expiry index have empty values, and keys that
 // continue with the inverted expiry, the kind and the record's key.
 const (
-	recordRows       = "\x00" // by record key
-	anyExpiryRows    = "\x01" // the expiry index of every reference
-	publicExpiryRows = "\x02" // that of the public references
-	ownerExpiryRows  = "\x03" // that of one owner's private references, after a hash of the owner
+	recordRows        = "\x00" // by record key
+	anyExpiryRows     = "\x01" // the expiry index of every reference
+	publicExpiryRows  = "\x02" // that of the public references
+	ownerExpiryRows   = "\x03" // that of one owner's private references, after a hash of the owner
+	unacknowledgedRow = "\x04" // the shards of Store.MarkUnacknowledged
 )
 
 // recordSet reads and changes the records of one blob. Each is stored once: the one that keeps the content longest in

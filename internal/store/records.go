@@ -22,6 +22,9 @@ func (s *Store) updateRecords(id blob.ID, update func(*recordSet) (bool, error))
 
 // applyChanges stores records in place of previous. The caller holds the partition's updateMutex.
 func (s *Store) applyChanges(previous Entry, records *recordSet) {
+	if previous.IsUnacknowledged {
+		records.dropUnacknowledgedRow()
+	}
 	next := records.entry
 	s.partitions[s.config.Params.GetPartition(next.ID)].invalidateChanges(previous, records)
 	s.mutex.Lock()

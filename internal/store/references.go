@@ -38,16 +38,6 @@ func (s *Store) IsNewRecord(record blob.Record) (isNew bool, err error) {
 	return isNew, err
 }
 
-// MarkUnacknowledged notes that blob id was not acknowledged here, if it has a record and no pair. The change is
-// durable after Sync, and needs format 2.
-func (s *Store) MarkUnacknowledged(id blob.ID) error {
-	return s.updateEntry(id, func(entry Entry) (Entry, bool) {
-		isChanged := !entry.IsUnacknowledged && entry.Record != nil && len(entry.Pairs) == 0
-		entry.IsUnacknowledged = true
-		return entry, isChanged
-	})
-}
-
 // GetReference returns the state of reference, which may be blob.AllReferences.
 func (s *Store) GetReference(id blob.ID, reference blob.Reference) (state ReferenceState, err error) {
 	raiseBound := func(record *blob.Record) {

@@ -218,7 +218,11 @@ func (s *Store) finishPair(target *segment, offset int64, pair Pair, isIndexed b
 
 // addPair indexes a pair whose bytes are durable. maxUpdateTime is in Unix milliseconds.
 func (s *Store) addPair(id blob.ID, pair Pair, maxUpdateTime int64) error {
-	return s.updateEntry(id, func(entry Entry) (Entry, bool) { return s.withNewPair(entry, pair, maxUpdateTime), true })
+	return s.updateEntry(id, func(entry Entry) (Entry, bool) {
+		// An upload or a repair shows that the content exists. A pair from a handover does not.
+		entry.IsUnacknowledged = false
+		return s.withNewPair(entry, pair, maxUpdateTime), true
+	})
 }
 
 func (s *Store) withNewPair(entry Entry, pair Pair, maxUpdateTime int64) Entry {

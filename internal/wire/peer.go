@@ -87,7 +87,7 @@ type PairRequest struct {
 type PairReply struct {
 	Stamp
 	IsMissing bool `cbor:"1,keyasint,omitempty"`
-	// IsUnacknowledged means that the node has had no pair since the blob became live in its synced index.
+	// IsUnacknowledged means that the shard is known to have acknowledged no live record of the blob.
 	IsUnacknowledged bool `cbor:"2,keyasint,omitempty"`
 }
 

@@ -29,7 +29,7 @@ type Tally struct {
 	Held committee.ShardSet
 	// Answered is the shards whose owner has replied or failed at least once.
 	Answered committee.ShardSet
-	// Ballots has the latest valid vote of each owner, in order of first arrival.
+	// Ballots has the latest valid vote of each owner, in order of first arrival. One with Vote.IsAbandoned has two.
 	Ballots []*Ballot
 
 	request LookupRequest
@@ -120,7 +120,12 @@ func (t *Tally) AddRecord(record *blob.Record) bool {
 
 // addVote counts the vote of the owner of the shards in owned, which was requested when voteCount was requestedAt.
 func (t *Tally) addVote(owned committee.ShardSet, vote Vote, requestedAt int) {
-	if vote.Record != nil && !t.AddRecord(vote.Record) {
+	if vote.IsAbandoned {
+		vote.IsAbandoned = false
+		t.addVote(owned.Intersect(vote.Held), vote, requestedAt)
+		vote.IsLive, vote.Visible, owned = false, nil, owned.Subtract(vote.Held)
+	}
+	if owned.IsEmpty() || vote.Record != nil && !t.AddRecord(vote.Record) {
 		return
 	}
 	if vote.Bound != nil {
@@ -156,7 +161,8 @@ func (t *Tally) updateBallot(owned committee.ShardSet, vote Vote, requestedAt in
 	ballot := &Ballot{Vote: vote, Shards: owned, UnchangedFrom: t.voteCount}
 	index := slices.IndexFunc(t.Ballots, func(other *Ballot) bool { return other.Shards == owned })
 	if index < 0 {
-		t.Ballots = append(t.Ballots, ballot)
+		isReplaced := func(other *Ballot) bool { return !other.Shards.Intersect(owned).IsEmpty() }
+		t.Ballots = append(slices.DeleteFunc(t.Ballots, isReplaced), ballot)
 		return
 	}
 	// A record that expires changes the answer and not the digest.

@@ -37,6 +37,8 @@ type Vote struct {
 	Visible *blob.Record `cbor:"8,keyasint,omitempty"`
 	// Digest was read together with Visible.
 	Digest RecordDigest `cbor:"9,keyasint,omitzero"`
+	// IsAbandoned means that IsLive and Visible apply only to Held. The other shards call the blob absent.
+	IsAbandoned bool `cbor:"10,keyasint,omitempty"`
 }
 
 // GetVisibleRecord returns the unverified record under which the vote lets audience read the blob, or nil.

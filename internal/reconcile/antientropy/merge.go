@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/reconcile/assignment"
 	"github.com/vanterra/gimbal/internal/reconcile/gc"
+	"github.com/vanterra/gimbal/internal/store"
 )
 
 // MergeRecords verifies records of partition, adds them to the index and schedules the repairs and deletions that
@@ -36,10 +37,10 @@ func (s *Syncer) MergeRecords(partition int, records []blob.Record) error {
 	if err := current.View.Committee.VerifyRecords(newer); err != nil {
 		return fmt.Errorf("%w: %w", assignment.ErrInvalidData, err)
 	}
-	unacknowledged := s.findUnacknowledgedBlobs(current, policy, partition, newer)
+	own, unacknowledged := &current.Partitions[partition], s.findUnacknowledgedBlobs(current, policy, partition, newer)
 	changed, err := s.Store.MergeRecords(newer...)
-	for _, id := range unacknowledged {
-		err = cmp.Or(err, s.Store.MarkUnacknowledged(id))
+	for _, entry := range unacknowledged {
+		err = cmp.Or(err, s.Store.MarkUnacknowledged(entry, own.GetAcceptedOrFormer().Union(own.GetDesired())))
 	}
 	s.Collector.AddRecords(policy, changed)
 	s.OnRecordsMerged(partition, changed)
@@ -50,7 +51,7 @@ func (s *Syncer) MergeRecords(partition int, records []blob.Record) error {
 // see repair.Repairer.IsUncertified. An index without the synced marker is still learning of certified blobs.
 func (s *Syncer) findUnacknowledgedBlobs(
 	current *assignment.Roles, policy gc.Retention, partition int, records []blob.Record,
-) (ids []blob.ID) {
+) (entries []store.Entry) {
 	if !s.Store.IsSynced(partition) || current.View.Committee.GetFormat() < committee.ReferenceFormat {
 		return nil
 	}
@@ -58,12 +59,10 @@ func (s *Syncer) findUnacknowledgedBlobs(
 		if !policy.IsRetained(&record) {
 			continue
 		}
-		if entry, err := s.Store.GetEntry(
-			record.ID,
-		); err == nil && len(entry.Pairs) == 0 &&
-			!policy.IsRetained(entry.Record) {
-			ids = append(ids, record.ID)
+		entry, err := s.Store.GetEntry(record.ID)
+		if err == nil && len(entry.Pairs) == 0 && !policy.IsRetained(entry.Record) {
+			entries = append(entries, entry)
 		}
 	}
-	return ids
+	return entries
 }

@@ -99,6 +99,11 @@ func (r *Roles) GetEpoch() uint64 { return r.View.Committee.Epoch }
 // GetDesired returns the shards whose pairs the node should hold.
 func (p *PartitionRoles) GetDesired() committee.ShardSet { return p.Owned.Union(p.Announced) }
 
+// GetAcceptedOrFormer returns the shards for which the node may have acknowledged commits.
+func (p *PartitionRoles) GetAcceptedOrFormer() committee.ShardSet {
+	return p.Accepted.Union(p.VoterShards).Union(p.SourceShards)
+}
+
 // NeedsAcceptance reports whether the node owns a shard for which it is not yet accepted.
 func (p *PartitionRoles) NeedsAcceptance() bool { return p.Owned != p.Accepted }
 

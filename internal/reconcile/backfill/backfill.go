@@ -188,7 +188,8 @@ func (b *Backfiller) findNeededRecord(pair *missingPair) (*blob.Record, error) {
 	return entry.Record, err
 }
 
-// checkStoredPairs has pairs collected whose blob was deleted or expired during their transfer.
+// checkStoredPairs has pairs collected whose blob was deleted or expired during their transfer, and ends
+// store.Entry.IsUnacknowledged for the blobs that lack no pair any more.
 func (b *Backfiller) checkStoredPairs(pairs []*missingPair) {
 	policy := b.Collector.GetRetention(b.GetRoles())
 	ids := make([]blob.ID, len(pairs))
@@ -197,8 +198,11 @@ func (b *Backfiller) checkStoredPairs(pairs []*missingPair) {
 	}
 	entries, err := b.Store.GetEntries(ids)
 	for index, id := range ids {
+		desired := b.GetRoles().Partitions[pairs[index].slot.Partition].GetDesired()
 		if err != nil || !policy.IsRetained(entries[index].Record) {
 			b.Collector.CheckBlob(id)
+		} else if entries[index].IsUnacknowledged && desired.Subtract(entries[index].GetShards()).IsEmpty() {
+			_ = b.Store.ClearUnacknowledged(id) // A failed store reports itself.
 		}
 	}
 }
@@ -237,8 +241,9 @@ func (b *Backfiller) finishAttempts(pairs []*missingPair) {
 	}
 }
 
-// IsAbandoned reports whether the node treats the blob of entry as absent, whatever its records say. That holds only in
-// the epoch in which the blob was found to be lost, because a later upload's certificate names that epoch's owners.
+// IsAbandoned reports whether the shards without a pair in entry treat its blob as absent, whatever its records say. That
+// holds only in the epoch in which the blob was found to be lost, because a later upload's certificate names that
+// epoch's owners.
 func (b *Backfiller) IsAbandoned(entry store.Entry) bool {
 	if !entry.IsUnacknowledged {
 		return false

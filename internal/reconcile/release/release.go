@@ -82,12 +82,12 @@ func (r *Releaser) markReleased(epoch uint64, slot assignment.Slot) {
 	}
 }
 
-// getUnreleasedShards returns the shards of other owners for which the node must keep pairs or
-// the index until the owner confirms.
+// getUnreleasedShards returns the shards of other owners for which the node must keep pairs or the index until the
+// owner confirms. That includes a slot without pairs, since its owner may need the evidence against a failed upload.
 func (r *Releaser) getUnreleasedShards(current *assignment.Roles, partition int) committee.ShardSet {
 	own, shards := &current.Partitions[partition], r.Store.GetStoredShards(partition)
-	if own.Owned.IsEmpty() && !own.VoterShards.IsEmpty() && r.hasIndex(partition) {
-		shards = shards.Union(own.VoterShards.Subtract(r.getReleasedShards(current.GetEpoch(), partition)))
+	if former := own.SourceShards.Union(own.VoterShards); !former.IsEmpty() && r.hasIndex(partition) {
+		shards = shards.Union(former.Subtract(r.getReleasedShards(current.GetEpoch(), partition)))
 	}
 	return shards.Subtract(own.Owned)
 }

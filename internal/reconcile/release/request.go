@@ -61,7 +61,8 @@ func (r *Releaser) releaseToOwner(
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		for page := range pages {
-			if !wait.SleepUntil(ctx, page.confirmedAt.Add(releaseGrace)) || r.isReleaseDeferred(owner) {
+			hasPairs := r.Store.GetStoredShards(page.slot.Partition).Has(page.slot.Shard)
+			if hasPairs && !wait.SleepUntil(ctx, page.confirmedAt.Add(releaseGrace)) || r.isReleaseDeferred(owner) {
 				return fmt.Errorf("the release to node %s is deferred", owner)
 			}
 			if err := r.releasePage(ctx, current.GetEpoch(), page); err != nil {

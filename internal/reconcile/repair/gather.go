@@ -20,7 +20,8 @@ import (
 const (
 	// stragglerRatio is how many times longer than the other holders the last one may take.
 	stragglerRatio = 4
-	// stallTimeout ends the calls for one plan if none of them receives a byte. Their own timeouts can be minutes.
+	// stallTimeout is how long the calls for one plan may receive no byte before they are repeated. Their own timeouts
+	// can be minutes.
 	stallTimeout = 20 * time.Second
 )
 
@@ -31,6 +32,10 @@ var errMissing = errors.New("the holder lacks the pair")
 type holder struct {
 	shard  int
 	member committee.Member
+}
+
+func (h holder) isSameAs(other holder) bool {
+	return h.shard == other.shard && h.member.ID == other.member.ID
 }
 
 // gatherPlan describes data to collect from several shards of a partition. Its functions are
@@ -78,6 +83,8 @@ type gatherer[Reply interface{ GetEpoch() uint64 }] struct {
 	// spares have not been asked. The unreachable holders become spares again at retryAt, if no other is left.
 	spares, unreachable []holder
 	retryAt             time.Time
+	// isRepeating means that every spare has been asked before.
+	isRepeating bool
 	// possibleShards have a holder that has delivered, or that is unreachable.
 	possibleShards committee.ShardSet
 	// callError is that of the latest unreachable holder.
@@ -116,35 +123,46 @@ func gatherReplies[Reply interface{ GetEpoch() uint64 }](ctx context.Context, r 
 				g.startCalls(ctx, 1)
 			}
 		case <-time.After(r.Peers.GetHedgeDelay()):
-			if g.isStalled() {
-				for attempt := range g.running {
-					g.addUnreachableHolder(attempt.helper, fmt.Errorf("node %s is silent", attempt.helper.member.ID))
-				}
-				return g.getFailure()
+			if g.isFallbackDue() {
+				return fmt.Errorf("%d holders are silent and no spare is left", len(g.running))
 			}
 			g.hedgeCalls(ctx)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	return g.getFailure()
+	if g.callError == nil || g.possibleShards.Count() < r.Params.GetDecodeThreshold() {
+		return ErrLost
+	}
+	return fmt.Errorf("too few shards are reachable: %w", g.callError)
 }
 
 // startCalls asks up to count spares.
 func (g *gatherer[Reply]) startCalls(ctx context.Context, count int) {
+	// All calls of all repairs share this node's link. Hedging, not the timeout, replaces a slow holder.
+	timeout := assignment.GetTransferTimeout(g.totalSize * MaxConcurrency)
+	deadline := time.Now().Add(timeout)
+	if g.isRepeating {
+		deadline = g.startedAt.Add(timeout) // Otherwise two silent holders could be asked in turn forever.
+	}
 	for ; count > 0 && len(g.spares) > 0; g.spares = g.spares[1:] {
 		attempt := &gatherAttempt[Reply]{gatherCall: g.buildCall(g.spares[0]), helper: g.spares[0]}
 		if attempt.gatherCall != nil {
 			count--
 			g.running[attempt] = true
-			g.calls.Go(func() { g.runAttempt(ctx, attempt) })
+			g.calls.Go(func() {
+				g.runAttempt(ctx, attempt, deadline)
+				select {
+				case g.results <- attempt:
+				case <-ctx.Done():
+				}
+			})
 		}
 	}
 }
 
-func (g *gatherer[Reply]) runAttempt(ctx context.Context, attempt *gatherAttempt[Reply]) {
-	// All calls of all repairs share this node's link. Hedging, not the timeout, replaces a slow holder.
-	ctx, cancel := context.WithTimeout(ctx, assignment.GetTransferTimeout(g.totalSize*MaxConcurrency))
+func (g *gatherer[Reply]) runAttempt(ctx context.Context, attempt *gatherAttempt[Reply], deadline time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	request, startedAt := attempt.request, time.Now()
 	request.ReceivedBytes = &g.receivedBytes
@@ -153,14 +171,17 @@ func (g *gatherer[Reply]) runAttempt(ctx context.Context, attempt *gatherAttempt
 		g.repairer.Peers.AddLatency(time.Since(startedAt))
 	}
 	attempt.reply, attempt.payload, attempt.err = reply, part.Payload, err
-	g.results <- attempt
 }
 
 // finishAttempt reports whether attempt delivered everything that it asked for.
 func (g *gatherer[Reply]) finishAttempt(attempt *gatherAttempt[Reply]) bool {
 	delete(g.running, attempt)
 	if attempt.err != nil {
-		g.addUnreachableHolder(attempt.helper, attempt.err)
+		g.repairer.Peers.DemoteSlowPeer(attempt.helper.member.ID)
+		if !attempt.helper.member.Lost {
+			g.unreachable, g.callError = append(g.unreachable, attempt.helper), attempt.err
+			g.possibleShards = g.possibleShards.With(attempt.helper.shard)
+		}
 		return false
 	}
 	g.lastReplyAt = time.Now()
@@ -172,14 +193,6 @@ func (g *gatherer[Reply]) finishAttempt(attempt *gatherAttempt[Reply]) bool {
 		g.repairer.QuarantinePeer(attempt.helper.member.ID, err)
 	}
 	return err == nil
-}
-
-func (g *gatherer[Reply]) addUnreachableHolder(helper holder, cause error) {
-	g.repairer.Peers.DemoteSlowPeer(helper.member.ID)
-	if !helper.member.Lost {
-		g.unreachable, g.callError = append(g.unreachable, helper), cause
-		g.possibleShards = g.possibleShards.With(helper.shard)
-	}
 }
 
 // hedgeCalls asks a spare for each running call that has none yet. It asks at least one, since the running calls may
@@ -194,28 +207,35 @@ func (g *gatherer[Reply]) hedgeCalls(ctx context.Context) {
 		}
 	}
 	if len(g.spares) == 0 && time.Now().After(g.retryAt) {
-		g.spares, g.unreachable, g.retryAt = g.unreachable, nil, time.Now().Add(assignment.BaseTransferTimeout)
+		g.renewSpares()
 		hedgeCount = len(g.running)
 	}
 	g.startCalls(ctx, max(hedgeCount, 1))
 }
 
-// isStalled reports whether no spare is left and the running calls should not be awaited any longer.
-func (g *gatherer[Reply]) isStalled() bool {
+// renewSpares makes spares of the unreachable holders and, after stallTimeout, of those that are still being asked.
+func (g *gatherer[Reply]) renewSpares() {
+	now := time.Now()
+	g.spares, g.unreachable, g.isRepeating = g.unreachable, nil, true
+	g.retryAt = now.Add(assignment.BaseTransferTimeout)
 	if receivedBytes := g.receivedBytes.Load(); receivedBytes != g.progressBytes {
-		g.progressBytes, g.progressAt = receivedBytes, time.Now()
+		g.progressBytes, g.progressAt = receivedBytes, now
 	}
-	isOverdue := g.hasFallback && !g.lastReplyAt.IsZero() &&
-		time.Since(g.startedAt) > assignment.BaseTransferTimeout+stragglerRatio*g.lastReplyAt.Sub(g.startedAt)
-	return len(g.spares) == 0 && (isOverdue || time.Since(g.progressAt) > stallTimeout)
+	if now.Sub(g.progressAt) < stallTimeout {
+		return
+	}
+	g.progressAt = now
+	for attempt := range g.running {
+		if !slices.ContainsFunc(g.spares, attempt.helper.isSameAs) {
+			g.spares = append(g.spares, attempt.helper)
+		}
+	}
 }
 
-// getFailure returns the error of gatherReplies for an incomplete plan.
-func (g *gatherer[Reply]) getFailure() error {
-	if g.callError == nil || g.possibleShards.Count() < g.repairer.Params.GetDecodeThreshold() {
-		return ErrLost
-	}
-	return fmt.Errorf("too few shards are reachable: %w", g.callError)
+// isFallbackDue reports whether the plan has a fallback, no spare is left and the running calls are stragglers.
+func (g *gatherer[Reply]) isFallbackDue() bool {
+	return g.hasFallback && len(g.spares) == 0 && !g.lastReplyAt.IsZero() &&
+		time.Since(g.startedAt) > assignment.BaseTransferTimeout+stragglerRatio*g.lastReplyAt.Sub(g.startedAt)
 }
 
 // getHelpers returns the holders of every shard in target's partition, in the order in which to

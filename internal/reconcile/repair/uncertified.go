@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -16,14 +17,22 @@ func (p *Pair) countEvidence(helper holder, reply wire.PairReply) {
 }
 
 // IsUncertified reports whether the failed attempt of pair has shown that its blob has no certificate. The node then
-// keeps that evidence too, so that it outlasts the shards that gave it.
+// states that for any shard, so that the evidence outlasts the holders that gave it. Otherwise it takes over only what a
+// source has stated for the shard of pair.
 func (r *Repairer) IsUncertified(pair *Pair) bool {
-	shards := pair.unacknowledgedShards
-	if shards.IsEmpty() {
+	entry, err := r.Store.GetEntry(pair.Record.ID)
+	if err != nil || entry.GetShards().Has(pair.Slot.Shard) {
 		return false
 	}
-	if entry, err := r.Store.GetEntry(pair.Record.ID); err == nil && entry.IsUnacknowledged {
-		shards = shards.With(pair.Slot.Shard)
+	marked, err := r.Store.GetUnacknowledgedShards(entry.ID)
+	if err != nil {
+		return false
 	}
-	return shards.Count() >= r.Params.GetDecodeThreshold() && r.Store.MarkUnacknowledged(pair.Record.ID) == nil
+	target := committee.ShardSet{}.With(pair.Slot.Shard)
+	evidence := pair.unacknowledgedShards.Union(marked.Intersect(target))
+	isProven, shards := evidence.Count() >= r.Params.GetDecodeThreshold(), evidence.Intersect(target)
+	if isProven {
+		shards = committee.NewFullSet(r.Params.ShardCount)
+	}
+	return r.Store.MarkUnacknowledged(entry, shards) == nil && isProven
 }

@@ -1,0 +1,135 @@
+package simulation
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/lab/history"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// The commit of an upload reaches only D, which is down until the others have collected their pairs.
+func TestUncertifiedRecordWithoutPairsHarmsNothing(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		saved, failed := s.storeBlob(0), s.failUpload()
+		s.finishScript(saved)
+		require.Contains(t, []int{http.StatusOK, http.StatusNotFound}, s.readRepeatedly(failed, time.Minute))
+		s.moveSlots("A", "E")
+		s.finishScript(saved)
+		s.advanceTime(time.Minute)
+		s.getNode('D').stop()
+		for range 3 {
+			s.advanceEpoch()
+			s.advanceTime(20 * time.Millisecond)
+			require.Equal(t, http.StatusNotFound, s.reader.readBlob(failed))
+		}
+		s.finishScript(saved)
+		require.Equal(t, http.StatusCreated, s.writer.putBlob(failed, 0))
+		s.finishScript(saved, failed)
+	})
+}
+
+// failUpload leaves the record and the pairs of a new blob only on D, which is down.
+func (s script) failUpload() *blobHistory {
+	failed := s.newBlob(3000)
+	s.failOnlyOnD(func() int { return s.writer.putBlob(failed, 0) })
+	s.advanceTime(3 * pendingTimeout)
+	return failed
+}
+
+// requireAbandoned requires convergence, so that no blob is reported as lost, and 404 for failed.
+func (s script) requireAbandoned(failed *blobHistory) {
+	s.finishScript()
+	s.advanceTime(time.Minute)
+	s.finishScript()
+	require.Equal(s.t, http.StatusNotFound, s.reader.readBlob(failed))
+	require.Equal(s.t, http.StatusNotFound, s.reader.sendOperation(failed, history.Operation{Kind: history.Head}))
+	require.Equal(s.t, http.StatusNotFound, s.reader.extendBlob(failed, time.Hour))
+}
+
+// The pairs of D move to nodes with several shards, until fewer than f + 1 shards belong to a node without a pair.
+func TestFailedUploadIsAbsentAfterItsPairsAreHandedOver(t *testing.T) {
+	t.Parallel()
+	config := newScriptConfig(blob.MinStripeSize)
+	config.params.ShardCount = 16
+	runWorld(t, config, func(w *world) {
+		s := newScript(w)
+		failed := s.failUpload()
+		s.applyChange(control.Change{Drain: getNodeIDs("D"), IsForced: true})
+		s.advanceTime(5 * time.Second)
+		s.requireAbandoned(failed)
+		s.applyChange(control.Change{Drain: getNodeIDs("ABC"), Activate: getNodeIDs("EFG")})
+		s.requireAbandoned(failed)
+		require.Equal(s.t, http.StatusCreated, s.writer.putBlob(failed, 0))
+		require.Equal(s.t, http.StatusOK, s.reader.readBlob(failed))
+		s.finishScript(failed)
+	})
+}
+
+// The new owners get the record from D before their acceptance. Each can ask only its own source for a pair, with a
+// delay of many epochs, until the sources have dropped their indexes.
+func TestFailedUploadIsAbsentIfItsRecordSpreadsDuringAHandover(t *testing.T) {
+	for name, uninformed := range map[string]string{"sources with the record": "", "sources without it": "ABC"} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(_ *testing.T, s script) {
+				failed := s.failUpload()
+				s.setFilter(func(m message, _ <-chan struct{}) bool {
+					if !m.isTransfer() {
+						return m.method != wire.MethodGetDigests || !m.isFrom(uninformed)
+					}
+					current := s.getLatestCommittee()
+					sourced := getRoleShards(current, committee.NodeID(m.to), 0)
+					if sourced.Intersect(current.GetOwnedShards(committee.NodeID(m.from), 0)).IsEmpty() {
+						return false
+					}
+					time.Sleep(2 * time.Second)
+					return true
+				})
+				s.getNode('D').start()
+				s.advanceTime(time.Second)
+				s.moveSlots("ABC", "EFG")
+				for range 10 {
+					s.advanceTime(100 * time.Millisecond)
+					s.advanceEpoch()
+				}
+				s.advanceTime(time.Minute)
+				s.requireAbandoned(failed)
+			})
+		})
+	}
+}
+
+// A has missed a certified upload, whose pairs on B and C are then lost. Its evidence must stay that of one shard.
+func TestLostBlobIsReportedAfterAnyNumberOfHandovers(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.refuseMessages(func(m message) bool { return m.isTransfer() || m.isWrite() && m.isTo("A") })
+		b := s.storeBlob(0)
+		s.advanceTime(time.Minute)
+		s.mutex.Lock()
+		b.certificates = nil // The schedule leaves the fault model.
+		s.mutex.Unlock()
+		for _, name := range "BC" {
+			s.wipeNode(name)
+			s.advanceTime(30 * time.Second)
+			s.auditDisks()
+			s.mutex.Lock()
+			clear(s.failedShards)
+			s.mutex.Unlock()
+		}
+		s.clearFilter()
+		for _, move := range []string{"AE", "BA", "CB", "EC", "AF"} {
+			s.applyChange(control.Change{Drain: getNodeIDs(move[:1]), Activate: getNodeIDs(move[1:]), IsForced: true})
+			s.advanceTime(time.Minute)
+			status, err := s.controller.GetStatus(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, 1, status.LostBlobCount)
+			require.Equal(t, http.StatusServiceUnavailable, s.reader.readBlob(b))
+		}
+	})
+}

@@ -1,0 +1,65 @@
+package store
+
+import (
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+// MarkUnacknowledged notes that shards have acknowledged no live record of the blob of observed. It does nothing if
+// the blob has no record, or has gained a pair since observed was read. The change is durable after Sync, and needs
+// format 2.
+func (s *Store) MarkUnacknowledged(observed Entry, shards committee.ShardSet) error {
+	return s.updateRecords(observed.ID, func(records *recordSet) (bool, error) {
+		if records.entry.Record == nil || !records.entry.GetShards().Subtract(observed.GetShards()).IsEmpty() {
+			return false, nil
+		}
+		marked, err := records.getUnacknowledgedShards()
+		records.entry.IsUnacknowledged = true
+		records.changes = rowChanges{unacknowledgedRow: codec.Marshal(marked.Union(shards))}
+		return !shards.Subtract(marked).IsEmpty(), err
+	})
+}
+
+// ClearUnacknowledged undoes MarkUnacknowledged for blob id. So does every pair that a PairWriter commits.
+func (s *Store) ClearUnacknowledged(id blob.ID) error {
+	return s.updateEntry(id, func(entry Entry) (_ Entry, isChanged bool) {
+		entry.IsUnacknowledged, isChanged = false, entry.IsUnacknowledged
+		return entry, isChanged
+	})
+}
+
+// GetUnacknowledgedShards returns the shards that are marked for blob id.
+func (s *Store) GetUnacknowledgedShards(id blob.ID) (shards committee.ShardSet, err error) {
+	err = s.readRecords(id, func(records *recordSet) error {
+		shards, err = records.getUnacknowledgedShards()
+		return err
+	})
+	return shards, err
+}
+
+func (r *recordSet) getUnacknowledgedShards() (shards committee.ShardSet, _ error) {
+	if !r.entry.IsUnacknowledged {
+		return shards, nil
+	}
+	value, err := r.index.getRow(r.entry.ID, unacknowledgedRow)
+	if err != nil {
+		return shards, err
+	}
+	if value == nil {
+		return committee.NewFullSet(r.index.params.ShardCount), nil
+	}
+	err = codec.Unmarshal(value, &shards)
+	return shards, r.index.classifyReadError(err)
+}
+
+// dropUnacknowledgedRow deletes the row of an entry that was marked, once it has lost the mark or its last record.
+func (r *recordSet) dropUnacknowledgedRow() {
+	if r.entry.IsUnacknowledged && r.entry.Record != nil {
+		return
+	}
+	if r.entry.IsUnacknowledged = false; r.changes == nil {
+		r.changes = rowChanges{}
+	}
+	r.changes[unacknowledgedRow] = nil
+}

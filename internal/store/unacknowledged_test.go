@@ -1,0 +1,44 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+func TestUnacknowledgedShardsOutlastAHandoverButNotAnUpload(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		params := f.getConfig().Params
+		b := newTestBlob(t, params, 1, 100)
+		requireMarked := func(expected committee.ShardSet) {
+			require.NoError(t, f.Sync())
+			f.crashStore()
+			f.startStore()
+			marked, err := f.GetUnacknowledgedShards(b.id)
+			require.NoError(t, err)
+			require.Equal(t, expected, marked)
+		}
+		_, err := f.MergeRecords(newTestRecord(b.id, 0, blob.NoExpiry))
+		require.NoError(t, err)
+		require.NoError(t, f.updateEntry(b.id, func(entry Entry) (Entry, bool) {
+			entry.IsUnacknowledged = true // without the row
+			return entry, true
+		}))
+		requireMarked(committee.NewFullSet(params.ShardCount))
+		require.NoError(t, f.ClearUnacknowledged(b.id))
+
+		require.NoError(t, f.MarkUnacknowledged(Entry{ID: b.id}, committee.NewShardSet(1)))
+		require.NoError(t, b.appendPair(f.Store, 0, 0))
+		require.NoError(t, f.MarkUnacknowledged(Entry{ID: b.id}, committee.NewShardSet(2)))
+		requireMarked(committee.NewShardSet(1))
+
+		require.NoError(t, b.storePair(f.Store, 1, 0))
+		requireMarked(committee.ShardSet{})
+		value, err := f.index.getRow(b.id, unacknowledgedRow)
+		require.NoError(t, err)
+		require.Nil(t, value)
+	})
+}
