@@ -15,10 +15,15 @@ const (
 	maxAcceptanceInterval     = time.Second
 )
 
+// allowsAcceptances reports whether s has a committee, and no successor that already names the voters can exist. A
+// recovered leader skips every number that another has reserved, so the next one is its own and still unsigned.
+func (s *snapshot) allowsAcceptances() bool {
+	return s.committee != nil && (!s.hasReservation() || s.isRecovered && !s.skipsEpoch())
+}
+
 // getUnacceptedPartitions returns the partitions for which node awaits an acceptance.
 func getUnacceptedPartitions(current *snapshot, node committee.NodeID, s *session) committee.ShardSet {
-	// Once the next number is reserved, its committee may already name the voters.
-	if current.committee == nil || current.hasReservation() || s.report.Epoch != current.committee.Epoch {
+	if !current.allowsAcceptances() || s.report.Epoch != current.committee.Epoch {
 		return committee.ShardSet{}
 	}
 	return s.report.SyncedPartitions.Intersect(current.committee.GetOwnedPartitions(node)).Subtract(current.Acceptances[node])
@@ -33,9 +38,7 @@ func (t *term) grantAcceptances() error {
 	return t.commitState(func(next *snapshot) error {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		if next.isRecovered {
-			t.visitUnacceptedLocked(next, next.addAcceptance)
-		}
+		t.visitUnacceptedLocked(next, next.addAcceptance)
 		return nil
 	})
 }
@@ -47,6 +50,9 @@ func (t *term) areAcceptancesDue() bool {
 	t.visitUnacceptedLocked(t.current, func(_ committee.NodeID, partitions committee.ShardSet) {
 		awaited = awaited.Union(partitions)
 	})
+	if t.witnessed != t.current {
+		awaited = awaited.Intersect(t.fallbackPartitions)
+	}
 	interval := min(time.Duration(len(t.sessions))*acceptanceIntervalPerNode, maxAcceptanceInterval)
 	for partition := range awaited.All() {
 		if time.Since(t.acceptedAt) >= interval || !t.hasVotingQuorumLocked(partition) {
@@ -62,8 +68,8 @@ func (t *term) hasVotingQuorumLocked(partition int) bool {
 	c, shardCount := t.current.committee, 0
 	for shard := range c.Params.ShardCount {
 		slot := c.GetSlot(partition, shard)
-		isAccepted := slot.Owner == slot.Voter || t.current.Acceptances[slot.Owner].Has(partition)
-		if s := t.getNodeSessionLocked(slot.Owner); isAccepted && s != nil && s.epoch == c.Epoch && s.isUp() {
+		s := t.getNodeSessionLocked(slot.Owner)
+		if s != nil && s.epoch == c.Epoch && s.isUp() && (slot.Owner == slot.Voter || s.acceptedPartitions.Has(partition)) {
 			shardCount++
 		}
 	}
@@ -79,14 +85,19 @@ func (t *term) visitUnacceptedLocked(current *snapshot, visit func(node committe
 	}
 }
 
-// getAcceptanceLocked returns the witnessed acceptance of node, or nil if the sender of poll holds it.
+// getAcceptanceLocked returns the replicated acceptance of node, or nil if the sender of poll holds it.
 func (t *term) getAcceptanceLocked(node committee.NodeID, poll membership.Heartbeat) *membership.Acceptance {
-	if t.witnessed == nil || t.witnessed.committee != t.current.committee || t.witnessed.hasReservation() {
+	epoch, accepted := t.current.getEpoch(), t.replicatedAcceptances[node]
+	// A leader that has not recovered sends no committee.
+	if accepted.IsEmpty() || poll.Epoch != epoch && !t.current.isRecovered {
 		return nil
 	}
-	epoch, accepted := t.witnessed.getEpoch(), t.witnessed.Acceptances[node]
-	if accepted.IsEmpty() || poll.Epoch == epoch && poll.AcceptedPartitions.Count() >= accepted.Count() {
-		return nil
+	if poll.Epoch == epoch {
+		// An agent replaces its acceptance only with a larger one, and an earlier leader may have sent other partitions.
+		accepted = accepted.Union(poll.AcceptedPartitions.Intersect(t.current.Acceptances[node]))
+		if poll.AcceptedPartitions.Count() >= accepted.Count() {
+			return nil
+		}
 	}
 	return &membership.Acceptance{Epoch: epoch, Node: node, Partitions: accepted}
 }

@@ -13,11 +13,11 @@ import (
 // reserves the number, then plans and signs the committee.
 func (t *term) advanceEpoch() error {
 	t.mutex.Lock()
-	current, isWitnessed := t.current, t.current == t.witnessed
+	current, isReplicated := t.current, t.isReplicatedLocked()
 	isRotationDue, areNodesObserved := t.isRotationDueLocked(current), t.areNodesObservedLocked()
 	t.mutex.Unlock()
 	switch {
-	case !isWitnessed || current.committee != nil && !areNodesObserved:
+	case !isReplicated || current.committee != nil && !areNodesObserved:
 		return nil
 	case current.hasReservation():
 		return t.startEpoch(current.reservedEpoch)

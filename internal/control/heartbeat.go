@@ -147,12 +147,20 @@ func (t *term) recordPollLocked(s *session, poll membership.Heartbeat) error {
 	isAhead := poll.Epoch > t.current.getEpoch() || poll.PolicyVersion > t.current.policy.Version
 	s.pollSequence, s.isDisconnected, s.isCollected = poll.Sequence, false, isCheckpointKnown && !isAhead
 	s.epoch, s.policyVersion, s.checkpointHash = poll.Epoch, poll.PolicyVersion, poll.CheckpointHash
+	switch s.acceptedPartitions = poll.AcceptedPartitions; poll.CheckpointHash {
+	case t.current.checkpointHash:
+		s.storedSequence = t.current.sequence
+	case s.sentCheckpointHash:
+		s.storedSequence = s.sentSequence
+	default:
+		s.storedSequence = 0
+	}
 	s.traffic, s.slowNodes, s.fillAddress = poll.Traffic, poll.SlowNodes, poll.FillAddress
 	s.format, s.version = max(poll.Format, 1), poll.Version
 	if isAhead && poll.Collected != nil {
 		return newInvalidError("no document supports epoch %d and policy version %d", poll.Epoch, poll.PolicyVersion)
 	}
-	if t.witnessed != t.current {
+	if t.witnessed != t.current || t.current.hasReservation() {
 		t.requestStep()
 	}
 	return nil
@@ -166,19 +174,20 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 		reply.Collect = &membership.CollectRequest{Epoch: current.getEpoch(), PolicyVersion: current.policy.Version}
 		return reply, nil
 	}
-	// A stale checkpoint would make an empty node pass for an intact witness. A gateway can use a
-	// stale committee to read from the minority of nodes that is up.
 	isGateway := peer.Role == identity.RoleGateway
-	if !current.isRecovered && (!isGateway || !t.isStalledLocked()) {
-		return reply, nil
+	var acceptance *membership.Acceptance
+	if !isGateway {
+		if acceptance = t.getAcceptanceLocked(node, poll); t.needsCheckpointLocked(node, poll.CheckpointHash) {
+			reply.Documents.Checkpoint = current.documents.Checkpoint
+			s.sentCheckpointHash, s.sentSequence = current.checkpointHash, current.sequence
+		}
 	}
-	isWitness := !isGateway && t.witnesses[node] > 0
+	// A gateway can use a stale committee to read from the minority of nodes that is up.
+	if !current.isRecovered && (!isGateway || !t.isStalledLocked()) {
+		return reply, acceptance
+	}
 	if poll.Epoch < current.getEpoch() {
 		reply.Documents.Committee = current.documents.Committee
-	}
-	// Every node gets one checkpoint, so that it counts as intact as soon as it becomes a witness.
-	if isWitness && poll.CheckpointHash != current.checkpointHash || !isGateway && poll.CheckpointHash == (blob.Hash{}) {
-		reply.Documents.Checkpoint, s.sentCheckpointHash = current.documents.Checkpoint, current.checkpointHash
 	}
 	if poll.PolicyVersion < current.policy.Version {
 		reply.Documents.Policy = current.documents.Policy
@@ -190,7 +199,6 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 	}
 	if isGateway {
 		reply.LeaseKey = deriveLeaseKey(t.config.ClusterKey, current.committee)
-		return reply, nil
 	}
-	return reply, t.getAcceptanceLocked(node, poll)
+	return reply, acceptance
 }

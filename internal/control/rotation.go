@@ -113,7 +113,7 @@ func (c *Controller) submitRotation(ctx context.Context, request RotateRequest) 
 		return isAnswered
 	})
 	t.mutex.Lock()
-	isStalled = t.isRotationDueLocked(t.current) && t.witnessed != t.current
+	isStalled = t.isRotationDueLocked(t.current) && !t.isReplicatedLocked()
 	t.mutex.Unlock()
 	switch {
 	case outcome.IsCancelled:

@@ -30,8 +30,12 @@ type session struct {
 	checkpointHash blob.Hash
 	// isCollected means that the agent holds no document that the leader has not merged.
 	isCollected bool
-	// sentCheckpointHash identifies the latest checkpoint that this leader sent to the agent.
-	sentCheckpointHash blob.Hash
+	// sentCheckpointHash and sentSequence identify the latest snapshot whose checkpoint this leader sent to the agent.
+	// storedSequence is that of the one that the agent holds, or 0.
+	sentCheckpointHash           blob.Hash
+	sentSequence, storedSequence uint64
+	// acceptedPartitions is the acceptance that the agent holds for epoch.
+	acceptedPartitions committee.ShardSet
 
 	// format and version are those of the latest poll.
 	format  int

@@ -104,6 +104,8 @@ type snapshot struct {
 
 	// isRecovered means that this leader has merged what a quorum of nodes holds. It is not stored.
 	isRecovered bool
+	// sequence numbers the snapshots of one term, from 1. It is not stored either.
+	sequence uint64
 }
 
 // parseSnapshot verifies and decodes documents, any of which may be absent.
@@ -195,6 +197,11 @@ func (s *snapshot) reserveEpoch() {
 // hasReservation reports whether the number of the next epoch is reserved.
 func (s *snapshot) hasReservation() bool {
 	return s.reservedEpoch > s.getEpoch()
+}
+
+// skipsEpoch reports whether another leader may have signed a successor of the committee.
+func (s *snapshot) skipsEpoch() bool {
+	return s.reservedEpoch > s.getEpoch()+1
 }
 
 func (s *state) addAcceptance(node committee.NodeID, partitions committee.ShardSet) {

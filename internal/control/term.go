@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/identity"
@@ -48,7 +49,15 @@ type term struct {
 	// stores too, or nil.
 	current, witnessed *snapshot
 	witnesses          witnessSet
-	committedAt        time.Time
+	// committedAt is when current was published, and unwitnessedSince when the first snapshot after witnessed was.
+	committedAt, unwitnessedSince time.Time
+	// replicatedAcceptances are those of the current epoch that every later leader will find, and that may be sent.
+	replicatedAcceptances map[committee.NodeID]committee.ShardSet
+	// acceptanceSequences is, by partition, the sequence of the latest snapshot that added an acceptance.
+	acceptanceSequences [blob.MaxPartitionCount]uint64
+	// The owners of fallbackPartitions store checkpoints for their acceptances, and those of reservedPartitions for the
+	// reservation.
+	fallbackPartitions, reservedPartitions committee.ShardSet
 	// epochSeenAt and rotationSeenAt are when this leader learned of the current committee and of the pending
 	// rotation. The latter bounds the notice when the wall clock jumps back.
 	epochSeenAt, rotationSeenAt time.Time
@@ -143,13 +152,13 @@ func (t *term) runStep() error {
 	}
 	t.mutex.Unlock()
 	if !t.getSnapshot().isRecovered {
-		return t.finishRecovery()
+		return errors.Join(t.finishRecovery(), t.acceptWithoutWitnesses())
 	}
 	defer t.updateAdvice()
 	// Each commit restarts the count of witnesses, so the next waits for a quorum.
 	// This also batches acceptances.
 	if !t.countWitnesses() {
-		return nil
+		return t.acceptWithoutWitnesses()
 	}
 	return errors.Join(t.grantAcceptances(), t.reviewMembers(), t.advanceFormat(), t.advanceEpoch(), t.saveStoreCounters())
 }
@@ -206,7 +215,11 @@ func (t *term) commitState(edit func(next *snapshot) error) error {
 
 func (t *term) publishLocked(next *snapshot) {
 	previous := t.current
-	t.current, t.committedAt = next, time.Now()
+	next.sequence++
+	if t.current, t.committedAt = next, time.Now(); previous == t.witnessed {
+		t.unwitnessedSince = t.committedAt
+	}
+	t.trackAcceptancesLocked(previous)
 	if previous == nil || previous.committee != next.committee {
 		t.epochSeenAt, t.witnesses, t.quorumCollectedAt = time.Now(), t.getWitnesses(next), time.Time{}
 	}

@@ -14,17 +14,23 @@ type witnessSet map[committee.NodeID]int
 // getWitnesses returns the owners of partition 0, with a vote for each shard, so that their
 // number does not grow with the cluster. Before the first epoch, each serving node has one vote.
 func (t *term) getWitnesses(s *snapshot) witnessSet {
-	witnesses := witnessSet{}
-	if s.committee == nil {
-		for _, node := range t.config.Genesis.getServingNodes() {
-			witnesses[node] = 1
-		}
-		return witnesses
+	if s.committee != nil {
+		return getOwnerVotes(s.committee, 0)
 	}
-	for shard := range s.committee.Params.ShardCount {
-		witnesses[s.committee.GetSlot(0, shard).Owner]++
+	witnesses := witnessSet{}
+	for _, node := range t.config.Genesis.getServingNodes() {
+		witnesses[node] = 1
 	}
 	return witnesses
+}
+
+// getOwnerVotes returns the owners of partition, with a vote for each shard.
+func getOwnerVotes(c *committee.Committee, partition int) witnessSet {
+	owners := witnessSet{}
+	for shard := range c.Params.ShardCount {
+		owners[c.GetSlot(partition, shard).Owner]++
+	}
+	return owners
 }
 
 func (g Genesis) getServingNodes() []committee.NodeID {
@@ -41,8 +47,9 @@ func (g Genesis) getServingNodes() []committee.NodeID {
 type voteCount struct{ count, total int }
 
 // isQuorum reports whether the count exceeds two thirds. Two quorums share an honest node with an intact disk.
-func (v voteCount) isQuorum() bool   { return 3*v.count > 2*v.total }
-func (v voteCount) isMajority() bool { return 2*v.count > v.total }
+func (v voteCount) isQuorum() bool        { return 3*v.count > 2*v.total }
+func (v voteCount) isMajority() bool      { return 2*v.count > v.total }
+func (v voteCount) exceedsOneThird() bool { return 3*v.count > v.total }
 
 // countVotesLocked counts the witnesses that have answered. A node that was declared lost counts as an answer.
 func (t *term) countVotesLocked(witnesses witnessSet, hasAnswered func(*session) bool) (result voteCount) {
@@ -56,9 +63,9 @@ func (t *term) countVotesLocked(witnesses witnessSet, hasAnswered func(*session)
 }
 
 // isStoredLocked reports whether enough witnesses store a document. That takes a quorum, unless more
-// than f shards are down or have no working disk, which is outside the fault model. A majority then suffices, so that the
-// dead nodes can be evicted. It still shares a sixth of the shards with the quorum of any recovery.
-func (t *term) isStoredLocked(witnesses witnessSet, hasDocument func(*session) bool) bool {
+// than f shards are down or have no working disk, which is outside the fault model. The votes that satisfy
+// isMinimum then suffice, so that the dead nodes can be evicted.
+func (t *term) isStoredLocked(witnesses witnessSet, hasDocument func(*session) bool, isMinimum func(voteCount) bool) bool {
 	stored := t.countVotesLocked(witnesses, hasDocument)
 	if stored.isQuorum() {
 		return true
@@ -70,7 +77,7 @@ func (t *term) isStoredLocked(witnesses witnessSet, hasDocument func(*session) b
 		return s.isUp() && (hasDocument(s) || disk != membership.DiskFailed && (disk != membership.DiskFull || !isDelayed))
 	}
 	// A node gets downTimeout to find a new leader.
-	return stored.isMajority() && time.Since(t.startedAt) > downTimeout &&
+	return isMinimum(stored) && time.Since(t.startedAt) > downTimeout &&
 		!t.countVotesLocked(witnesses, canStore).isQuorum()
 }
 
@@ -79,9 +86,8 @@ func (t *term) isLostLocked(node committee.NodeID) bool {
 	return member.Lost || t.lostNodes[node]
 }
 
-// countWitnesses reports whether a quorum stores the current checkpoint. Only then may its
-// acceptances be sent and its reserved epoch be signed, because only then would the next
-// leader find them even with an empty StateStore.
+// countWitnesses reports whether a quorum stores the current checkpoint. The next leader then finds its
+// acceptances and its reserved epoch even with an empty StateStore.
 func (t *term) countWitnesses() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -90,21 +96,28 @@ func (t *term) countWitnesses() bool {
 		return true
 	}
 	hasCheckpoint := func(s *session) bool { return s.checkpointHash == current.checkpointHash }
-	if !t.isStoredLocked(t.witnesses, hasCheckpoint) {
+	// A majority still shares a sixth of the shards with the quorum of any recovery.
+	if !t.isStoredLocked(t.witnesses, hasCheckpoint, voteCount.isMajority) {
 		return false
 	}
 	// A leader that is rolled back to the previous epoch asks that epoch's witnesses.
 	hasCommittee := func(s *session) bool { return s.epoch == current.getEpoch() }
-	if len(current.PreviousWitnesses) > 0 && !t.isStoredLocked(current.PreviousWitnesses, hasCommittee) {
+	if len(current.PreviousWitnesses) > 0 && !t.isStoredLocked(current.PreviousWitnesses, hasCommittee, voteCount.isMajority) {
 		return false
 	}
 	t.witnessed = current
+	t.replicateAllAcceptancesLocked()
 	t.notifyLocked()
 	return true
+}
+
+// isReplicatedLocked reports whether every quorum that must store the current checkpoint does.
+func (t *term) isReplicatedLocked() bool {
+	return t.witnessed == t.current && t.isReservationStoredLocked()
 }
 
 // isStalledLocked reports whether recovery or a checkpoint has long lacked its witnesses.
 func (t *term) isStalledLocked() bool {
 	isFinishingRecovery := !t.current.isRecovered && !t.quorumCollectedAt.IsZero()
-	return t.witnessed != t.current && !isFinishingRecovery && time.Since(t.committedAt) > recoveryGracePeriod
+	return !t.isReplicatedLocked() && !isFinishingRecovery && time.Since(t.committedAt) > recoveryGracePeriod
 }

@@ -86,7 +86,7 @@ func (w *world) isWithinTolerance(b *blobHistory) bool {
 	return shards.Count() <= w.params.GetMaxFaulty()
 }
 
-// canWitnessesBlockAcceptances reports whether, in an epoch of this round that moves slots of the
+// canWitnessesBlockAcceptances reports whether, in a format 1 epoch of this round that moves slots of the
 // blob's partition, the faulty nodes are more than f of its or the previous epoch's witnesses. No new
 // owner can then be accepted, so writes may fail. Reads must not. The caller holds w.mutex.
 func (w *world) canWitnessesBlockAcceptances(b *blobHistory) bool {
@@ -99,7 +99,8 @@ func (w *world) canWitnessesBlockAcceptances(b *blobHistory) bool {
 	}
 	for epoch, c := range w.committees {
 		hasNewOwner := slices.ContainsFunc(c.GetDraft().Slots[w.params.GetPartition(b.id)], func(slot committee.Slot) bool { return slot.Owner != slot.Voter })
-		if previous := w.committees[epoch-1]; epoch > w.tolerance.firstEpoch && hasNewOwner && (isBlocking(c) || previous != nil && isBlocking(previous)) {
+		if previous := w.committees[epoch-1]; epoch > w.tolerance.firstEpoch && c.GetFormat() == 1 && hasNewOwner &&
+			(isBlocking(c) || previous != nil && isBlocking(previous)) {
 			return true
 		}
 	}
