@@ -246,6 +246,7 @@ func TestUnfinishedEvictionsCountTowardsTheThird(t *testing.T) {
 		c.setProgress(progressSynced)
 		for _, id := range getNodeIDs(0, 4) {
 			c.processes[id].stop()
+			time.Sleep(10 * time.Second)
 		}
 		time.Sleep(5 * time.Minute)
 		require.Equal(t, 1, countDownOwners(c.getStatus()))

@@ -81,7 +81,7 @@ func (m *Monitor) ProposeRepair(c Cluster, vacancyCount int) (evicted []committe
 	canFillVacancy := func(member committee.Member) bool {
 		return c.Committee.GetSlotCount(member.ID) == 0 && m.hasLasted(m.eligibleSince, member.ID, m.getSettlingTime())
 	}
-	evicted = m.selectEvictions(c)
+	evicted = m.selectEvictions(c, vacancyCount)
 	isProposed = len(evicted) > 0 || vacancyCount > 0 && slices.ContainsFunc(c.Committee.Members, canFillVacancy) ||
 		len(c.findReversals(m.GetStuckNodes())) > 0
 	if isProposed {
@@ -99,7 +99,7 @@ func (m *Monitor) RecordEvictions(nodes []committee.NodeID) {
 
 // selectEvictions keeps the evicted nodes to a third of the cluster. One counts for the eviction timeout, and then
 // for as long as its slots are not rebuilt.
-func (m *Monitor) selectEvictions(c Cluster) (due []committee.NodeID) {
+func (m *Monitor) selectEvictions(c Cluster, vacancyCount int) (due []committee.NodeID) {
 	servingCount := 0
 	for _, member := range c.Committee.Members {
 		if c.Committee.GetSlotCount(member.ID) == 0 {
@@ -124,6 +124,8 @@ func (m *Monitor) selectEvictions(c Cluster) (due []committee.NodeID) {
 			}
 		}
 	})
+	// An evicted node without a replacement still counts, or the limit would depend on the order of the failures.
+	servingCount += min(vacancyCount, len(evicted))
 	return due[:min(len(due), max(0, servingCount/3-len(evicted)))]
 }
 
