@@ -26,7 +26,12 @@ func getUnacceptedPartitions(current *snapshot, node committee.NodeID, s *sessio
 	if !current.allowsAcceptances() || s.report.Epoch != current.committee.Epoch {
 		return committee.ShardSet{}
 	}
-	return s.report.SyncedPartitions.Intersect(current.committee.GetOwnedPartitions(node)).Subtract(current.Acceptances[node])
+	synced := s.report.SyncedPartitions
+	if s.epoch == current.committee.Epoch {
+		// This leader may lack an acceptance that only the partition's owners store.
+		synced = synced.Union(s.acceptedPartitions)
+	}
+	return synced.Intersect(current.committee.GetOwnedPartitions(node)).Subtract(current.Acceptances[node])
 }
 
 // grantAcceptances stores, in one commit, an acceptance for each sync reported in this epoch.

@@ -177,7 +177,7 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 	isGateway := peer.Role == identity.RoleGateway
 	var acceptance *membership.Acceptance
 	if !isGateway {
-		if acceptance = t.getAcceptanceLocked(node, poll); t.needsCheckpointLocked(node, poll.CheckpointHash) {
+		if acceptance = t.getAcceptanceLocked(node, poll); t.needsCheckpointLocked(node, poll) {
 			reply.Documents.Checkpoint = current.documents.Checkpoint
 			s.sentCheckpointHash, s.sentSequence = current.checkpointHash, current.sequence
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
 )
 
 // A partition must not depend on the witnesses, which belong to another. So while they do not store a checkpoint, an
@@ -48,17 +49,20 @@ func (s *snapshot) getReservedPartitions() (partitions committee.ShardSet) {
 	return partitions
 }
 
-// needsCheckpointLocked reports whether node, whose checkpoint has checkpointHash, is sent the current one.
-func (t *term) needsCheckpointLocked(node committee.NodeID, checkpointHash blob.Hash) bool {
-	current := t.current
-	if checkpointHash == (blob.Hash{}) {
-		// Every node gets one checkpoint, so that it counts as intact as soon as it becomes a witness. A stale one would
-		// make an empty node pass for intact.
-		return current.isRecovered
+// needsCheckpointLocked reports whether the reply to node's poll carries the current checkpoint.
+func (t *term) needsCheckpointLocked(node committee.NodeID, poll membership.Heartbeat) bool {
+	current, isEmpty := t.current, poll.CheckpointHash == blob.Hash{}
+	if poll.CheckpointHash == current.checkpointHash {
+		return false
 	}
-	isAsked := current.isRecovered && t.witnesses[node] > 0 || current.committee != nil &&
-		!current.committee.GetOwnedPartitions(node).Intersect(t.fallbackPartitions.Union(t.reservedPartitions)).IsEmpty()
-	return isAsked && checkpointHash != current.checkpointHash && (current.isRecovered || current.allowsAcceptances())
+	partitions := t.fallbackPartitions.Union(t.reservedPartitions)
+	isOwner := !partitions.IsEmpty() && !current.committee.GetOwnedPartitions(node).Intersect(partitions).IsEmpty()
+	if !current.isRecovered {
+		// A stale checkpoint would make an empty node pass for an intact witness.
+		return isOwner && !isEmpty && poll.Epoch == current.getEpoch() && current.allowsAcceptances()
+	}
+	// Every node gets one checkpoint, so that it counts as intact as soon as it becomes a witness.
+	return isOwner || isEmpty || t.witnesses[node] > 0
 }
 
 // isReservationStoredLocked reports whether the owners of t.reservedPartitions have revealed their acceptances and

@@ -154,3 +154,30 @@ func TestDeletedBlobWithoutSliversGets404DespiteLiveClaims(t *testing.T) {
 		}
 	})
 }
+
+// Partition 0 has no owner left, and partition 1 needs its new owner for a quorum.
+func TestFailedPartitionDoesNotDelayTheHandoverOfAnother(t *testing.T) {
+	t.Parallel()
+	config := newScriptConfig(blob.MinStripeSize)
+	config.params.PartitionCount, config.nodeCount = 2, 8
+	runWorld(t, config, func(w *world) {
+		s, first := newScript(w), w.getLatestCommittee()
+		s.refuseMessages(func(m message) bool { return m.isFrom("I") })
+		s.moveSlots(string(first.GetSlot(1, 0).Owner), "I")
+		s.advanceTime(100 * time.Millisecond)
+		s.hosts[string(first.GetSlot(1, 1).Owner)].pause()
+		for shard := range s.params.ShardCount {
+			s.hosts[string(first.GetSlot(0, shard).Owner)].pause()
+		}
+		s.clearFilter()
+		b := s.newBlob(100)
+		for s.params.GetPartition(b.id) != 1 {
+			b = s.newBlob(100)
+		}
+		require.Equal(s.t, http.StatusCreated, s.writer.putBlob(b, 0))
+		for _, n := range s.nodes {
+			n.resume()
+		}
+		s.finishScript(b)
+	})
+}

@@ -48,7 +48,7 @@ var mutations = map[string][]patch{
 		"internal/reconcile/release/request.go", "if current.GetEpoch() != epoch {", "if current == nil {",
 	}},
 	"reservation":   {{"internal/node/commit.go", "state.Bound.GetBound(record.ID, record.Reference) > record.GetRank()", "false"}},
-	"acceptance":    {{"internal/control/acceptance.go", "s.report.SyncedPartitions.Intersect(current.committee.GetOwnedPartitions(node))", "current.committee.GetOwnedPartitions(node)"}},
+	"acceptance":    {{"internal/control/acceptance.go", "synced.Intersect(current.committee.GetOwnedPartitions(node))", "current.committee.GetOwnedPartitions(node)"}},
 	"voter":         {{"internal/control/session.go", "return o.Acceptances[node].Has(partition)", "return node != \"\" && partition >= 0"}},
 	"restart-sync":  {{"internal/reconcile/assignment/node.go", "n.GetSyncTime(partition) == nil", "false"}},
 	"sync-quorum":   {{"internal/reconcile/antientropy/round.go", "quorum: c.Params.GetQuorum()", "quorum: c.Params.GetDecodeThreshold()"}},
