@@ -73,6 +73,20 @@ func (e *Endpoint) IsConnected(target Target, class Class) bool {
 	return r != nil && r.client != nil
 }
 
+// KeepConnected opens the connection for class in the background, so that a burst of calls needs no handshake. Without
+// calls, the connection then stays open for at least 270 s.
+func (e *Endpoint) KeepConnected(target Target, class Class) {
+	client, err := e.getClient(routeKey{target: target, lane: class.GetLane()})
+	if err != nil {
+		return // A later call dials again.
+	}
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if client.idleTicks >= clientIdleTicks/10 {
+		client.sendControl(frame{kind: framePing})
+	}
+}
+
 // getClient returns the connection for key, which may still be dialing.
 func (e *Endpoint) getClient(key routeKey) (*clientConnection, error) {
 	if e.ctx.Err() != nil {

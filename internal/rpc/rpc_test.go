@@ -357,6 +357,18 @@ func TestCallsResumeAfterRestartAndIdleClose(t *testing.T) {
 	})
 }
 
+func TestKeptConnectionStaysOpenWithoutCalls(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		for range 10 {
+			f.client.KeepConnected(nodeTarget, rpc.ClassStream)
+			time.Sleep(4 * time.Minute)
+			require.True(t, f.client.IsConnected(nodeTarget, rpc.ClassStream))
+		}
+		time.Sleep(time.Hour)
+		require.False(t, f.client.IsConnected(nodeTarget, rpc.ClassStream))
+	})
+}
+
 func TestCallLimitAndClose(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		receivers := make([]*recorder, 4096)
