@@ -30,7 +30,8 @@ const (
 	rangeBlobs    = 1 << 16
 )
 
-// corpus is the blobs of a run. The first MissedCount are withheld from one node, and the next ExpiringCount expire.
+// corpus is the blobs of a run. The first MissedCount are withheld from one node, and the next ExpiringCount expire
+// or are deleted.
 type corpus struct {
 	Options
 	random []byte
@@ -114,7 +115,7 @@ func (f *filler) storeBlobs(numbers []int) error {
 		}
 		id, layout := metadata.GetID(), metadata.GetLayout()
 		record := blob.Record{ID: id, Size: layout.Size, MetadataHash: metadata.GetHash(), ExpiresAt: blob.NoExpiry}
-		if number >= f.MissedCount && number < f.MissedCount+f.ExpiringCount {
+		if f.DeleterCount == 0 && number >= f.MissedCount && number < f.MissedCount+f.ExpiringCount {
 			record.ExpiresAt = f.expiresAt
 		}
 		record = record.Sign(f.writerKey)
