@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 
 	"github.com/vanterra/gimbal/internal/blob"
 )
@@ -13,8 +12,6 @@ const (
 	checksumSize      = 4
 	metadataBlockSize = 4096
 )
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // blockRun is a sequence of adjacent blocks of one pair.
 type blockRun struct {
@@ -82,7 +79,7 @@ func getChecksumSeed(id blob.ID, shard int) checksumSeed {
 }
 
 func (seed checksumSeed) computeChecksum(offset int64, block []byte) uint32 {
-	return crc32.Update(uint32(seed)+uint32(offset), castagnoliTable, block)
+	return updateChecksum(uint32(seed)+uint32(offset), block)
 }
 
 // appendBlocks appends the stored form of run, whose content is data.

@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package store
+
+const hasFoldKernel = false
+
+func foldBlocks(uint32, []byte) uint32 { panic("the CRC-32C kernel requires amd64") }
