@@ -290,7 +290,7 @@ func (a *PairAppender) CutBatch(ctx context.Context) (*PairBatch, error) {
 		return nil, err
 	}
 	batch := &PairBatch{store: a.store, pairs: a.complete, isRelocating: a.isRelocating}
-	a.complete = nil
+	a.complete = make([]appendedPair, 0, len(a.complete))
 	return batch, nil
 }
 
@@ -312,7 +312,11 @@ type PairBatch struct {
 	store        *Store
 	pairs        []appendedPair
 	isRelocating bool
+	entries      []Entry
 }
+
+// GetEntries returns, for each pair that Commit has made visible, the entry of its blob right after that.
+func (b *PairBatch) GetEntries() []Entry { return b.entries }
 
 // GetPairCount returns the number of pairs that Commit will store.
 func (b *PairBatch) GetPairCount() int { return len(b.pairs) }
@@ -325,6 +329,7 @@ func (b *PairBatch) Commit(ctx context.Context, getLock func(partition int) sync
 		return nil
 	}
 	ids := make([]blob.ID, len(b.pairs))
+	b.entries = make([]Entry, 0, len(b.pairs))
 	for index, pair := range b.pairs {
 		if ids[index] = pair.id; index == 0 || pair.target != b.pairs[index-1].target {
 			if err := b.store.runBackground(ctx, 0, b.store.newSyncRequest(pair.target)); err != nil {
@@ -350,6 +355,9 @@ func (b *PairBatch) indexRun(run []blob.ID, getLock func(partition int) sync.Loc
 	isIndexed := make([]bool, len(run))
 	err := b.store.updateBatch(run, func(index int, records *recordSet) (bool, error) {
 		records.entry, isIndexed[index] = b.indexPair(records.entry, &b.pairs[index])
+		if isIndexed[index] {
+			b.entries = append(b.entries, records.entry)
+		}
 		return isIndexed[index], nil
 	})
 	for index, pair := range b.pairs[:len(run)] {

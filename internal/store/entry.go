@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -43,7 +44,7 @@ type Entry struct {
 	// Record is the reference that expires last or, without one, some tombstone or reservation. It is nil if the
 	// blob has no record at all.
 	Record *blob.Record
-	Pairs  []Pair
+	Pairs  []Pair // sorted by shard
 	// IsUnacknowledged means that Store.GetUnacknowledgedShards is not empty.
 	IsUnacknowledged bool
 	others           otherRecords
@@ -86,12 +87,15 @@ func (e Entry) GetShards() committee.ShardSet {
 
 // GetPair returns the entry's pair for shard.
 func (e Entry) GetPair(shard int) (Pair, bool) {
-	for _, pair := range e.Pairs {
-		if pair.Shard == shard {
-			return pair, true
-		}
+	if index, isFound := e.findPair(shard); isFound {
+		return e.Pairs[index], true
 	}
 	return Pair{}, false
+}
+
+// findPair returns the index in Pairs at which the pair of shard is, or belongs.
+func (e Entry) findPair(shard int) (index int, isFound bool) {
+	return sort.Find(len(e.Pairs), func(index int) int { return shard - e.Pairs[index].Shard })
 }
 
 func (e Entry) isEmpty() bool { return e.Record == nil && len(e.Pairs) == 0 }
@@ -102,9 +106,12 @@ func (e Entry) withoutPair(shard int) Entry {
 }
 
 func (e Entry) withPair(pair Pair) Entry {
-	e = e.withoutPair(pair.Shard)
-	e.Pairs = append(e.Pairs, pair)
-	slices.SortFunc(e.Pairs, func(a, b Pair) int { return a.Shard - b.Shard })
+	start, isFound := e.findPair(pair.Shard)
+	end := start
+	if isFound {
+		end++
+	}
+	e.Pairs = slices.Concat(e.Pairs[:start], []Pair{pair}, e.Pairs[end:])
 	return e
 }
 
@@ -175,6 +182,9 @@ func parseEntry(id blob.ID, value []byte) (Entry, error) {
 		}
 		if pair.BlobSize < 0 || pair.BlobSize > blob.MaxSize || pair.location.offset < 0 {
 			return Entry{}, fmt.Errorf("entry %s: invalid size %d or offset %d", id, pair.BlobSize, pair.location.offset)
+		}
+		if count := len(entry.Pairs); count > 0 && pair.Shard <= entry.Pairs[count-1].Shard {
+			return Entry{}, fmt.Errorf("entry %s: shard %d follows shard %d", id, pair.Shard, entry.Pairs[count-1].Shard)
 		}
 		entry.Pairs = append(entry.Pairs, pair)
 	}

@@ -251,7 +251,7 @@ func (r *groupReader) readBytes(ctx context.Context, span readSpan, buffer []byt
 		r.file, r.segment = file, span.segment
 		disk.BypassCache(file)
 	}
-	if disk.ReadCached(r.file, buffer, span.offset) {
+	if r.readCachedGroups(span, buffer) {
 		return len(buffer), nil
 	}
 	err = s.scheduler.RunBackground(ctx, r.priority, len(buffer), func() error {
@@ -259,6 +259,21 @@ func (r *groupReader) readBytes(ctx context.Context, span readSpan, buffer []byt
 		return nil
 	})
 	return size, err
+}
+
+// readCachedGroups reads the groups of span into buffer and returns true, if that needs no disk access. Unlike a disk
+// request, it skips the gaps between them.
+func (r *groupReader) readCachedGroups(span readSpan, buffer []byte) bool {
+	for indexes := span.indexes; len(indexes) > 0; {
+		start, end := r.groups[indexes[0]].offset, r.groups[indexes[0]].offset
+		for ; len(indexes) > 0 && r.groups[indexes[0]].offset <= end; indexes = indexes[1:] {
+			end = max(end, r.groups[indexes[0]].getEnd())
+		}
+		if !disk.ReadCached(r.file, buffer[start-span.offset:end-span.offset], start) {
+			return false
+		}
+	}
+	return true
 }
 
 // getVerifiedBlocks returns the blocks in stored, or nil unless they all match their checksums.

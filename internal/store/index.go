@@ -55,6 +55,7 @@ type partitionBuffer struct {
 	entries        map[blob.ID]*bufferedEntry
 	rows           map[blob.ID]map[string]bufferedRow
 	synced         bool   // the current value of the marker
+	entrySequence  uint64 // of the last change to entries
 	markerSequence uint64 // of the last change to synced
 	dropSequence   uint64 // until it is durable, the partition's entries in Pebble are obsolete
 }
@@ -144,6 +145,7 @@ func (x *index) putEntryAndRows(entry Entry, changes rowChanges) uint64 {
 	x.sequence++
 	x.bufferedCount -= len(buffer.entries)
 	buffer.entries[entry.ID] = &bufferedEntry{entry, x.sequence}
+	buffer.entrySequence = x.sequence
 	x.bufferedCount += len(buffer.entries)
 	x.bufferRows(buffer, entry.ID, changes)
 	wait.SendSignal(x.changed)
@@ -245,7 +247,9 @@ func (x *index) flushBuffers() {
 		if buffer.entries == nil {
 			continue
 		}
-		buffer.removeDurableRows(sequence)
+		if buffer.removeDurableRows(sequence); buffer.entrySequence <= sequence {
+			x.bufferedCount, buffer.entries = x.bufferedCount-len(buffer.entries), nil
+		}
 		for id, buffered := range buffer.entries {
 			if buffered.sequence <= sequence {
 				delete(buffer.entries, id)

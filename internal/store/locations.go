@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 	"math"
 	"slices"
@@ -19,12 +20,14 @@ var locationSeed = maphash.MakeSeed()
 // derived from the index, which answers whatever the table lacks.
 type locationTable struct {
 	mutex sync.RWMutex
-	// buckets is indexed by the high bits of the key, and each is sorted by key. It is nil until the first pair.
+	// partitionCount is that of the cluster.
+	partitionCount uint64
+	// buckets is indexed by getBucketIndex, and each is sorted by key. It is nil until the first pair.
 	buckets *[1 << locationBucketBits][]locationRow
 }
 
-// locationRow describes one pair in 32 bytes without pointers. Two of 2.6 million blobs share a key with a
-// probability of 2e-7. The checksums, which depend on the ID, would then send the read to the index.
+// locationRow describes one pair in 32 bytes without pointers. If two blobs of a bucket share a key, the checksums,
+// which depend on the ID, send the read to the index.
 type locationRow struct {
 	key             uint64
 	publicUntil     int64 // Unix milliseconds, or 0 unless Entry.Record is a public reference
@@ -32,12 +35,26 @@ type locationRow struct {
 	segment, offset uint32
 }
 
+func (r locationRow) getShard() int { return int(uint8(r.sizeAndShard)) }
+
+func (r locationRow) getPair() Pair {
+	return Pair{
+		Shard: r.getShard(), BlobSize: int64(r.sizeAndShard >> 8), location: location{uint64(r.segment), int64(r.offset)},
+	}
+}
+
 func getLocationKey(id blob.ID) uint64 { return maphash.Bytes(locationSeed, id[:]) }
+
+// getBucketIndex divides the partition into equal ranges of IDs. So a handover or a start, which visit IDs in order, find
+// each bucket in the processor's cache.
+func (t *locationTable) getBucketIndex(id blob.ID) uint64 {
+	return binary.BigEndian.Uint64(id[:]) * t.partitionCount >> (64 - locationBucketBits)
+}
 
 // findRows returns the range of a bucket's rows that have key. Keys are uniform, so a linear search from the
 // interpolated index touches fewer cache lines than a binary one.
 func findRows(rows []locationRow, key uint64) (start, end int) {
-	start = int((key << locationBucketBits >> 32) * uint64(len(rows)) >> 32)
+	start = int((key >> 32) * uint64(len(rows)) >> 32)
 	for start > 0 && rows[start-1].key >= key {
 		start--
 	}
@@ -56,7 +73,7 @@ func (t *locationTable) putEntry(entry Entry) {
 	if record := entry.Record; record != nil && !record.IsTombstone() && !record.IsPrivate() && !entry.IsUnacknowledged {
 		row.publicUntil = record.ExpiresAt
 	}
-	added := make([]locationRow, 0, 8)
+	added := slices.Grow(make([]locationRow, 0, 8), len(entry.Pairs))
 	for _, pair := range entry.Pairs {
 		if max(pair.location.segment, uint64(pair.location.offset)) > math.MaxUint32 {
 			added = nil
@@ -71,7 +88,7 @@ func (t *locationTable) putEntry(entry Entry) {
 	if t.buckets == nil {
 		t.buckets = new([1 << locationBucketBits][]locationRow)
 	}
-	bucket := &t.buckets[row.key>>(64-locationBucketBits)]
+	bucket := &t.buckets[t.getBucketIndex(entry.ID)]
 	start, end := findRows(*bucket, row.key)
 	// The capacity stays close to the length, since the table is most of a full node's memory.
 	if length := len(*bucket) - (end - start) + len(added); length > cap(*bucket) || length < cap(*bucket)/2 {
@@ -84,22 +101,36 @@ func (t *locationTable) putEntry(entry Entry) {
 
 // findPairs returns the pairs of id without their Generation and UpdatedAt, or nil if the table has none.
 func (t *locationTable) findPairs(id blob.ID) (pairs []Pair, publicUntil int64) {
-	key := getLocationKey(id)
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if t.buckets == nil {
-		return nil, 0
-	}
-	rows := t.buckets[key>>(64-locationBucketBits)]
-	start, end := findRows(rows, key)
-	pairs = slices.Grow(pairs, end-start)
-	for _, row := range rows[start:end] {
-		pairs, publicUntil = append(pairs, Pair{
-			Shard: int(uint8(row.sizeAndShard)), BlobSize: int64(row.sizeAndShard >> 8),
-			location: location{uint64(row.segment), int64(row.offset)},
-		}), row.publicUntil
+	rows := t.getRows(id)
+	pairs = slices.Grow(pairs, len(rows))
+	for _, row := range rows {
+		pairs, publicUntil = append(pairs, row.getPair()), row.publicUntil
 	}
 	return pairs, publicUntil
+}
+
+// findPair is findPairs for one shard.
+func (t *locationTable) findPair(id blob.ID, shard int) (_ Pair, isFound bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, row := range t.getRows(id) {
+		if row.getShard() == shard {
+			return row.getPair(), true
+		}
+	}
+	return Pair{}, false
+}
+
+// getRows returns the rows of id. The caller holds t.mutex.
+func (t *locationTable) getRows(id blob.ID) []locationRow {
+	if t.buckets == nil {
+		return nil
+	}
+	rows := t.buckets[t.getBucketIndex(id)]
+	start, end := findRows(rows, getLocationKey(id))
+	return rows[start:end]
 }
 
 func (s *Store) getLocations(id blob.ID) *locationTable {
@@ -120,8 +151,7 @@ func (s *Store) FindPublicPairs(id blob.ID, now time.Time) (_ Entry, liveUntil i
 
 // findPair returns the pair of shard, for reading only.
 func (s *Store) findPair(id blob.ID, shard int) (_ Pair, isStored bool, _ error) {
-	pairs, _ := s.getLocations(id).findPairs(id)
-	if pair, isStored := (Entry{Pairs: pairs}).GetPair(shard); isStored {
+	if pair, isStored := s.getLocations(id).findPair(id, shard); isStored {
 		return pair, true, s.getFailure()
 	}
 	entry, err := s.GetEntry(id)

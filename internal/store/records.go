@@ -30,27 +30,35 @@ func (s *Store) applyChanges(previous Entry, records *recordSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	sequence := s.index.putEntryAndRows(next, records.changes)
-	s.countEntry(previous, -1)
-	s.countEntry(next, 1)
-	s.updateLiveBytes(previous, next, sequence)
+	s.countRecords(previous, -1)
+	s.countRecords(next, 1)
+	s.applyPairChanges(previous, next, sequence)
 }
 
-// updateLiveBytes tells the segments which extents the change with this sequence number added,
-// deleted and relocated, and updates the location table.
-func (s *Store) updateLiveBytes(previous, next Entry, sequence uint64) {
-	if len(previous.Pairs)+len(next.Pairs) > 0 {
-		s.getLocations(next.ID).putEntry(next)
+// applyPairChanges tells the statistics, the segments and the location table which pairs the change with this sequence
+// number added, deleted and relocated. The caller holds s.mutex.
+func (s *Store) applyPairChanges(previous, next Entry, sequence uint64) {
+	if len(previous.Pairs)+len(next.Pairs) == 0 {
+		return
 	}
-	for _, pair := range next.Pairs {
-		if old, _ := previous.GetPair(pair.Shard); old.location != pair.location {
-			s.segments.claimExtent(s.config.Params.GetPartition(next.ID), pair.location, s.getPairLength(pair))
-		}
-	}
-	for _, old := range previous.Pairs {
-		if pair, found := next.GetPair(old.Shard); !found {
-			s.segments.freeExtent(old.location, s.getPairLength(old), 0)
-		} else if pair.location != old.location {
-			s.segments.freeExtent(old.location, s.getPairLength(old), sequence)
+	partition := s.config.Params.GetPartition(next.ID)
+	s.locations[partition].putEntry(next)
+	for before, after := previous.Pairs, next.Pairs; len(before)+len(after) > 0; {
+		switch {
+		case len(after) == 0 || len(before) > 0 && before[0].Shard < after[0].Shard:
+			s.countPair(partition, before[0].Shard, -1)
+			s.segments.freeExtent(before[0].location, s.getPairLength(before[0]), 0)
+			before = before[1:]
+		case len(before) == 0 || after[0].Shard < before[0].Shard:
+			s.countPair(partition, after[0].Shard, 1)
+			s.segments.claimExtent(partition, after[0].location, s.getPairLength(after[0]))
+			after = after[1:]
+		default:
+			if before[0].location != after[0].location {
+				s.segments.claimExtent(partition, after[0].location, s.getPairLength(after[0]))
+				s.segments.freeExtent(before[0].location, s.getPairLength(before[0]), sequence)
+			}
+			before, after = before[1:], after[1:]
 		}
 	}
 }

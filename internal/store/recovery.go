@@ -140,6 +140,9 @@ func (s *Store) loadState() (err error) {
 	}
 	s.missing.numbers = map[uint64]int64{}
 	s.locations = make([]locationTable, s.config.Params.PartitionCount)
+	for partition := range s.locations {
+		s.locations[partition].partitionCount = uint64(len(s.locations))
+	}
 	s.partitions, s.pairCount = make([]partitionState, s.config.Params.PartitionCount), 0
 	if s.segments, err = openSegmentSet(s.config.FS, s.getPath(segmentDirectoryName), s.config.MaxOpenSegments); err != nil {
 		return err
@@ -242,7 +245,10 @@ func (s *Store) loadPartition(partition int) error {
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.countEntry(intact, 1)
+		s.countRecords(intact, 1)
+		for _, pair := range intact.Pairs {
+			s.countPair(partition, pair.Shard, 1)
+		}
 		return true
 	})
 	if lostCount > 0 {

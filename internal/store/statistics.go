@@ -39,9 +39,9 @@ type partitionState struct {
 	bucketDigests []Digest // nil until the first record
 }
 
-// countEntry adds (sign 1) or removes (sign -1) an entry's contribution to the statistics.
+// countRecords adds (sign 1) or removes (sign -1) the records of entry in the statistics.
 // The caller holds s.mutex.
-func (s *Store) countEntry(entry Entry, sign int) {
+func (s *Store) countRecords(entry Entry, sign int) {
 	state := &s.partitions[s.config.Params.GetPartition(entry.ID)]
 	if entry.Record != nil {
 		if state.bucketDigests == nil {
@@ -52,17 +52,20 @@ func (s *Store) countEntry(entry Entry, sign int) {
 		state.digest.toggleBytes(digest[:])
 		state.bucketDigests[GetBucket(entry.ID)].toggleBytes(digest[:])
 	}
-	for _, pair := range entry.Pairs {
-		if state.pairCounts == nil {
-			state.pairCounts = map[int]int{}
-		}
-		state.storedShards = state.storedShards.With(pair.Shard)
-		if state.pairCounts[pair.Shard] += sign; state.pairCounts[pair.Shard] == 0 {
-			delete(state.pairCounts, pair.Shard)
-			state.storedShards = state.storedShards.Without(pair.Shard)
-		}
-		s.pairCount += int64(sign)
+}
+
+// countPair is countRecords for a pair of one slot.
+func (s *Store) countPair(partition, shard, sign int) {
+	state := &s.partitions[partition]
+	if state.pairCounts == nil {
+		state.pairCounts = map[int]int{}
 	}
+	state.storedShards = state.storedShards.With(shard)
+	if state.pairCounts[shard] += sign; state.pairCounts[shard] == 0 {
+		delete(state.pairCounts, shard)
+		state.storedShards = state.storedShards.Without(shard)
+	}
+	s.pairCount += int64(sign)
 }
 
 // GetDigest returns the digest of the records of partition.

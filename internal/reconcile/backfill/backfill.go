@@ -188,21 +188,15 @@ func (b *Backfiller) findNeededRecord(pair *missingPair) (*blob.Record, error) {
 	return entry.Record, err
 }
 
-// checkStoredPairs has pairs collected whose blob was deleted or expired during their transfer, and ends
-// store.Entry.IsUnacknowledged for the blobs that lack no pair any more.
-func (b *Backfiller) checkStoredPairs(pairs []*missingPair) {
-	policy := b.Collector.GetRetention(b.GetRoles())
-	ids := make([]blob.ID, len(pairs))
-	for index, pair := range pairs {
-		ids[index] = pair.id
-	}
-	entries, err := b.Store.GetEntries(ids)
-	for index, id := range ids {
-		desired := b.GetRoles().Partitions[pairs[index].slot.Partition].GetDesired()
-		if err != nil || !policy.IsRetained(entries[index].Record) {
-			b.Collector.CheckBlob(id)
-		} else if entries[index].IsUnacknowledged && desired.Subtract(entries[index].GetShards()).IsEmpty() {
-			_ = b.Store.ClearUnacknowledged(id) // A failed store reports itself.
+// checkStoredEntry takes the entry of a blob that has just received a pair. It has the pair collected if the blob was
+// deleted or expired during the transfer, and ends store.Entry.IsUnacknowledged if the blob lacks no pair any more.
+func (b *Backfiller) checkStoredEntry(policy gc.Retention, entry store.Entry) {
+	if !policy.IsRetained(entry.Record) {
+		b.Collector.CheckBlob(entry.ID)
+	} else if entry.IsUnacknowledged {
+		desired := b.GetRoles().Partitions[b.Params.GetPartition(entry.ID)].GetDesired()
+		if current, err := b.Store.GetEntry(entry.ID); err == nil && desired.Subtract(current.GetShards()).IsEmpty() {
+			_ = b.Store.ClearUnacknowledged(entry.ID) // A failed store reports itself.
 		}
 	}
 }

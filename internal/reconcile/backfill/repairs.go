@@ -169,5 +169,12 @@ func (b *Backfiller) commitRepairs(pairs []*missingPair) {
 		complete[index].err = err
 	}
 	lock.Unlock()
-	b.checkStoredPairs(complete)
+	policy := b.Collector.GetRetention(b.GetRoles())
+	for _, pair := range complete {
+		if entry, err := b.Store.GetEntry(pair.id); err == nil {
+			b.checkStoredEntry(policy, entry)
+		} else {
+			b.Collector.CheckBlob(pair.id)
+		}
+	}
 }

@@ -113,7 +113,10 @@ func (w *streamWriter) commitPairs(ctx context.Context) {
 	batch, err := w.appender.CutBatch(ctx)
 	if err == nil {
 		err = batch.Commit(ctx, w.GetPartitionReadLock)
-		w.checkStoredPairs(w.written)
+		policy := w.Collector.GetRetention(w.GetRoles())
+		for _, entry := range batch.GetEntries() {
+			w.checkStoredEntry(policy, entry)
+		}
 	}
 	w.finishPairs(err)
 }
