@@ -3,6 +3,7 @@ package disk
 import (
 	"io"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -34,4 +35,34 @@ func TestDefaultFSReadsCachedAndEvictedBytes(t *testing.T) {
 	count, err := file.ReadAt(make([]byte, 20), size-10)
 	require.ErrorIs(t, err, io.EOF)
 	require.Equal(t, 10, count)
+}
+
+func TestBatchReadsScatteredExtentsAndReportsShortOnes(t *testing.T) {
+	const blockCount, tailSize = 300, 10
+	content, path := make([]byte, blockCount*BlockSize+tailSize), filepath.Join(t.TempDir(), "file")
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	for _, isDirect := range []bool{false, true} {
+		file, err := DefaultFS.Open(path)
+		require.NoError(t, err)
+		isDirect = isDirect && BypassCache(file)
+		var reads []Read
+		buffer := GetBuffer((blockCount + 2) * BlockSize)
+		for index, block := range rand.New(rand.NewPCG(1, 0)).Perm(blockCount + 2) {
+			destination := buffer.Bytes[index*BlockSize:][:BlockSize]
+			reads = append(reads, Read{File: file, Buffer: destination, Offset: int64(block) * BlockSize})
+		}
+		const invalidIndex = 70
+		reads[invalidIndex].Offset = -BlockSize // The kernel stops the submission here.
+		require.NoError(t, new(Scheduler).ReadInBackground(t.Context(), Normal, reads))
+		for index, read := range reads {
+			expected := []byte{}
+			if offset := int(read.Offset); index != invalidIndex && offset < len(content) {
+				expected = content[offset:min(offset+BlockSize, len(content))]
+			}
+			require.Equal(t, expected, read.Buffer[:read.Size], "read %d, direct I/O %t", index, isDirect)
+		}
+		buffer.Release()
+		require.NoError(t, file.Close())
+	}
 }

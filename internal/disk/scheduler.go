@@ -123,6 +123,33 @@ func (s *Scheduler) GetRequestSize() int {
 	return minRequestSize << s.sizeShift
 }
 
+// getBatchCost returns the size that count reads of size bytes in all are taken to have, and GetRequestSize. The smallest
+// request holds one read, and each doubling four times as many, so a disk with slow seeks gets one at a time.
+func (s *Scheduler) getBatchCost(count, size int) (cost, limit int) {
+	limit = s.GetRequestSize()
+	scale := limit / minRequestSize
+	return max(size, count*limit/min(scale*scale, maxBatchCount)), limit
+}
+
+// IsWithinRequest reports whether count reads of size bytes in all may be one background request.
+func (s *Scheduler) IsWithinRequest(count, size int) bool {
+	cost, limit := s.getBatchCost(count, size)
+	return cost <= limit
+}
+
+// ReadInBackground performs reads as one background request. Its only error is that of ctx.
+func (s *Scheduler) ReadInBackground(ctx context.Context, priority Priority, reads []Read) error {
+	size := 0
+	for _, read := range reads {
+		size += len(read.Buffer)
+	}
+	cost, _ := s.getBatchCost(len(reads), size)
+	return s.RunBackground(ctx, priority, cost, func() error {
+		readBatch(reads)
+		return nil
+	})
+}
+
 // getForegroundIdleTime returns how long no foreground request has used the device.
 func (s *Scheduler) getForegroundIdleTime() time.Duration {
 	last := s.foregroundTime.Load()

@@ -107,9 +107,9 @@ func (s *Store) batchGroups(pairs []identifiedPair, batchBytes int64) iter.Seq[[
 	}
 }
 
-// ReadGroups reads groups of the pairs of shard as background work, past the page cache, with one request for
-// those that are adjacent on the disk. It verifies their checksums, and treats damage like PairReader. It fails
-// if the groups before the last have more than maxSize bytes.
+// ReadGroups reads groups of the pairs of shard as background work, past the page cache, in the order of
+// the disk, and with one request for those that are adjacent. It verifies their checksums, and treats damage like PairReader.
+// It fails if the groups before the last have more than maxSize bytes.
 func (s *Store) ReadGroups(
 	ctx context.Context,
 	priority disk.Priority,
@@ -165,17 +165,18 @@ func planSpans(groups []storedGroup, isMissing []bool, sizeLimit int64) (spans [
 	}
 	getLocation := func(index int) location { return location{groups[index].location.segment, groups[index].offset} }
 	slices.SortFunc(order, func(a, b int) int { return compareLocations(getLocation(a), getLocation(b)) })
+	spans = make([]readSpan, 0, len(order))
 	var last *readSpan
-	for _, index := range order {
+	for position, index := range order {
 		group := &groups[index]
 		start, end := disk.AlignDown(group.offset), disk.AlignUp(group.getEnd())
 		if last == nil || last.segment != group.location.segment || start > last.getEnd()+maxReadGap ||
 			end-last.offset > sizeLimit {
-			spans = append(spans, readSpan{segment: group.location.segment, extent: extent{offset: start}})
+			spans = append(spans, readSpan{segment: group.location.segment, extent: extent{offset: start}, indexes: order[position:position]})
 			last = &spans[len(spans)-1]
 		}
 		last.length = max(last.length, end-last.offset)
-		last.indexes = append(last.indexes, index)
+		last.indexes = last.indexes[:len(last.indexes)+1]
 	}
 	return spans
 }
@@ -186,9 +187,11 @@ type groupReader struct {
 	priority disk.Priority
 	groups   []storedGroup
 	content  GroupContent
-	// file is that of segment, or nil.
-	file    vfs.File
-	segment uint64
+	// reads is the next batch for the disk, with the span and the acquired segment of each.
+	reads     []disk.Read
+	spans     []readSpan
+	segments  []*segment
+	batchSize int
 }
 
 // readStoredGroups skips the groups for which isMissing is set.
@@ -201,75 +204,78 @@ func (s *Store) readStoredGroups(
 	}
 	r := groupReader{store: s, priority: priority, groups: groups}
 	r.content = GroupContent{make([][][]byte, len(groups)), disk.GetBuffer(size)}
-	defer r.closeFile()
-	remaining := r.content.buffer.Bytes
-	for _, span := range spans {
-		if err := r.readGroups(ctx, span, remaining[:span.length]); err != nil {
-			r.content.Release()
-			return GroupContent{}, err
+	err := r.readSpans(ctx, spans)
+	for index := 0; index < len(groups) && err == nil; index++ {
+		if !isMissing[index] && r.content.Groups[index] == nil {
+			r.content.Groups[index], err = r.readSingleGroup(ctx, &groups[index])
 		}
-		remaining = remaining[span.length:]
+	}
+	if err != nil {
+		r.content.Release()
+		return GroupContent{}, err
 	}
 	return r.content, nil
 }
 
-func (r *groupReader) closeFile() {
-	if r.file != nil {
-		_ = r.file.Close() // nothing was written
-		r.file = nil
+// readSpans sets the content of the intact groups of spans. Its only error is that of ctx: readSingleGroup meets any
+// other again if it matters.
+func (r *groupReader) readSpans(ctx context.Context, spans []readSpan) error {
+	set, remaining := r.store.segments, r.content.buffer.Bytes
+	for _, span := range spans {
+		buffer := remaining[:span.length]
+		remaining = remaining[span.length:]
+		if !r.store.scheduler.IsWithinRequest(len(r.reads)+1, r.batchSize+len(buffer)) {
+			if err := r.readBatch(ctx); err != nil {
+				return err
+			}
+		}
+		target, file, err := set.acquireBackgroundFile(span.segment)
+		if err != nil {
+			continue
+		}
+		if r.readCachedGroups(file, span, buffer) {
+			set.releaseSegment(target)
+			r.verifySpan(span, buffer)
+			continue
+		}
+		r.reads = append(r.reads, disk.Read{File: file, Buffer: buffer, Offset: span.offset})
+		r.spans, r.segments, r.batchSize = append(r.spans, span), append(r.segments, target), r.batchSize+len(buffer)
 	}
+	return r.readBatch(ctx)
 }
 
-// readGroups sets the content of the groups of span, which it reads into buffer.
-func (r *groupReader) readGroups(ctx context.Context, span readSpan, buffer []byte) error {
-	size, err := r.readBytes(ctx, span, buffer)
-	for _, index := range span.indexes {
-		if err != nil {
-			break
-		}
-		group, blocks := &r.groups[index], &r.content.Groups[index]
-		if group.getEnd() <= span.offset+int64(size) {
-			*blocks = group.getVerifiedBlocks(buffer[group.offset-span.offset:])
-		}
-		if *blocks == nil {
-			*blocks, err = r.readSingleGroup(ctx, group)
-		}
+// readBatch performs r.reads in one turn at the disk, and empties the batch.
+func (r *groupReader) readBatch(ctx context.Context) error {
+	if len(r.reads) == 0 {
+		return nil
 	}
+	err := r.store.scheduler.ReadInBackground(ctx, r.priority, r.reads)
+	for index, read := range r.reads {
+		r.store.segments.releaseSegment(r.segments[index])
+		r.verifySpan(r.spans[index], read.Buffer[:read.Size])
+	}
+	r.reads, r.spans, r.segments, r.batchSize = r.reads[:0], r.spans[:0], r.segments[:0], 0
 	return err
 }
 
-// readBytes returns the number of bytes of span that it has read into buffer. Its only error is that of ctx:
-// readSingleGroup meets any other again if it matters.
-func (r *groupReader) readBytes(ctx context.Context, span readSpan, buffer []byte) (size int, err error) {
-	s := r.store
-	if r.file == nil || r.segment != span.segment {
-		r.closeFile()
-		file, err := s.config.FS.Open(s.segments.getPath(span.segment))
-		if err != nil {
-			return 0, ctx.Err()
+// verifySpan sets the content of the groups of span that are intact in stored, which starts at the span's offset.
+func (r *groupReader) verifySpan(span readSpan, stored []byte) {
+	for _, index := range span.indexes {
+		if group := &r.groups[index]; group.getEnd() <= span.offset+int64(len(stored)) {
+			r.content.Groups[index] = group.getVerifiedBlocks(stored[group.offset-span.offset:])
 		}
-		r.file, r.segment = file, span.segment
-		disk.BypassCache(file)
 	}
-	if r.readCachedGroups(span, buffer) {
-		return len(buffer), nil
-	}
-	err = s.scheduler.RunBackground(ctx, r.priority, len(buffer), func() error {
-		size, _ = r.file.ReadAt(buffer, span.offset)
-		return nil
-	})
-	return size, err
 }
 
 // readCachedGroups reads the groups of span into buffer and returns true, if that needs no disk access. Unlike a disk
 // request, it skips the gaps between them.
-func (r *groupReader) readCachedGroups(span readSpan, buffer []byte) bool {
+func (r *groupReader) readCachedGroups(file vfs.File, span readSpan, buffer []byte) bool {
 	for indexes := span.indexes; len(indexes) > 0; {
 		start, end := r.groups[indexes[0]].offset, r.groups[indexes[0]].offset
 		for ; len(indexes) > 0 && r.groups[indexes[0]].offset <= end; indexes = indexes[1:] {
 			end = max(end, r.groups[indexes[0]].getEnd())
 		}
-		if !disk.ReadCached(r.file, buffer[start-span.offset:end-span.offset], start) {
+		if !disk.ReadCached(file, buffer[start-span.offset:end-span.offset], start) {
 			return false
 		}
 	}

@@ -67,6 +67,7 @@ func (s *Store) maintainDisk(context.Context) error {
 		return nil
 	}
 	s.abortWriters(writerIdleTimeout)
+	s.segments.closeBackgroundFiles()
 	if (s.disk.writeError.Load() != nil || s.index.db.readOnly) && s.probeDisk() == nil {
 		s.config.Logger.Info("the disk accepts writes again")
 		s.disk.writeError.Store(nil)

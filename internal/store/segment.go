@@ -56,9 +56,10 @@ type segment struct {
 	idleElement    *list.Element // in segmentSet.idleFiles while file is open without references
 	garbageState
 
-	openMutex sync.Mutex
-	file      vfs.File // valid while the caller holds a reference
-	isNew     bool     // the file has yet to be created
+	openMutex      sync.Mutex
+	file           vfs.File // valid while the caller holds a reference
+	backgroundFile vfs.File // likewise; see acquireBackgroundFile
+	isNew          bool     // the file has yet to be created
 
 	writeMutex sync.Mutex
 
@@ -115,11 +116,13 @@ type segmentSet struct {
 	maxIdleFiles  int
 	directorySync sharedSync
 
-	mutex      sync.Mutex
-	segments   map[uint64]*segment
-	active     map[segmentGroup][]*segment
-	idleFiles  list.List // least recently used first
-	nextNumber uint64
+	mutex     sync.Mutex
+	segments  map[uint64]*segment
+	active    map[segmentGroup][]*segment
+	idleFiles list.List // least recently used first
+	// backgroundSegments is those that have a backgroundFile.
+	backgroundSegments map[*segment]bool
+	nextNumber         uint64
 	// The sums of the segments' size less holeBytes, of their liveBytes, and of the lengths of their garbage.
 	totalBytes, liveBytes int64
 	garbageCount          int
@@ -131,6 +134,7 @@ func openSegmentSet(fileSystem vfs.FS, directory string, maxIdleFiles int) (*seg
 	set := &segmentSet{
 		fs: fileSystem, directory: directory, maxIdleFiles: maxIdleFiles, nextNumber: 1,
 		segments: map[uint64]*segment{}, active: map[segmentGroup][]*segment{},
+		backgroundSegments: map[*segment]bool{},
 	}
 	names, err := fileSystem.List(directory)
 	if err != nil {

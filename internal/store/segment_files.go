@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vanterra/gimbal/internal/disk"
 )
 
 // acquireSegment returns a segment with its file open, or fs.ErrNotExist. The caller must call
@@ -23,6 +25,54 @@ func (set *segmentSet) acquireSegment(number uint64) (*segment, error) {
 		return nil, err
 	}
 	return target, nil
+}
+
+// acquireBackgroundFile is acquireSegment that also returns a descriptor which bypasses the page cache.
+func (set *segmentSet) acquireBackgroundFile(number uint64) (*segment, vfs.File, error) {
+	target, err := set.acquireSegment(number)
+	if err != nil {
+		return nil, nil, err
+	}
+	file, err := set.openBackgroundFile(target)
+	if err != nil {
+		set.releaseSegment(target)
+	}
+	return target, file, err
+}
+
+func (set *segmentSet) openBackgroundFile(target *segment) (vfs.File, error) {
+	target.openMutex.Lock()
+	defer target.openMutex.Unlock()
+	if target.backgroundFile != nil {
+		return target.backgroundFile, nil
+	}
+	file, err := set.fs.Open(set.getPath(target.number))
+	if err != nil {
+		return nil, err
+	}
+	disk.BypassCache(file)
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	target.backgroundFile, set.backgroundSegments[target] = file, true
+	return file, nil
+}
+
+// closeBackgroundFiles closes those that are not in use. So a scrub opens each file by its name, and notices one that
+// was removed or replaced.
+func (set *segmentSet) closeBackgroundFiles() {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for target := range set.backgroundSegments {
+		set.closeBackgroundFile(target)
+	}
+}
+
+func (set *segmentSet) closeBackgroundFile(target *segment) {
+	if target.referenceCount == 0 && target.backgroundFile != nil {
+		_ = target.backgroundFile.Close() // nothing was written
+		target.backgroundFile = nil
+		delete(set.backgroundSegments, target)
+	}
 }
 
 func (set *segmentSet) addReference(target *segment) {
@@ -78,6 +128,7 @@ func (set *segmentSet) closeFile(target *segment) {
 		target.idleElement = nil
 	}
 	set.deactivateSegment(target)
+	set.closeBackgroundFile(target)
 	if target.referenceCount == 0 && target.file != nil {
 		_ = target.file.Close() // whatever the index refers to was synced
 		target.file = nil
