@@ -29,7 +29,7 @@ import (
 // testHost runs one process from a directory of its own, on a loopback address of its own.
 type testHost struct {
 	role, id, ip, directory string
-	flags                   []string
+	flags, enrollmentFlags  []string
 	process                 *backgroundProcess
 }
 
@@ -41,7 +41,8 @@ func newHost(t *testing.T, role, id string) *testHost {
 }
 
 func (h *testHost) createRequest(t *testing.T) string {
-	return requireSuccess(t, "", "enroll", "request", h.role, h.id, "--address", h.ip+testPort, "--dir", h.directory)
+	arguments := []string{"enroll", "request", h.role, h.id, "--address", h.ip + testPort, "--dir", h.directory}
+	return requireSuccess(t, "", append(arguments, h.enrollmentFlags...)...)
 }
 
 func (h *testHost) enrollProcess(t *testing.T, operatorDirectory string) {
@@ -63,16 +64,23 @@ func (h *testHost) waitUntilReady(t *testing.T) {
 
 // deployCluster follows docs/deployment.md. The last host is the gateway.
 func deployCluster(t *testing.T) (operatorDirectory string, hosts []*testHost, gateway gatewayClient) {
+	for _, name := range []string{"controller/c0", "controller/c1", "controller/c2", "node/a", "node/b", "node/c", "node/d", "gateway/web"} {
+		role, id, _ := strings.Cut(name, "/")
+		hosts = append(hosts, newHost(t, role, id))
+	}
+	operatorDirectory, gateway = deployHosts(t, hosts)
+	return operatorDirectory, hosts, gateway
+}
+
+// deployHosts is deployCluster for any hosts.
+func deployHosts(t *testing.T, hosts []*testHost) (operatorDirectory string, gateway gatewayClient) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has many loopback addresses")
 	}
 	operatorDirectory = t.TempDir()
 	arguments := []string{"init", "--dir", operatorDirectory, "--shards=4", "--partitions=8"}
-	for _, name := range []string{"controller/c0", "controller/c1", "controller/c2", "node/a", "node/b", "node/c", "node/d", "gateway/web"} {
-		role, id, _ := strings.Cut(name, "/")
-		host := newHost(t, role, id)
-		hosts = append(hosts, host)
-		if role == "controller" {
+	for _, host := range hosts {
+		if host.role == "controller" {
 			arguments = append(arguments, "--controller", host.ip+testPort)
 			continue
 		}
@@ -95,7 +103,7 @@ func deployCluster(t *testing.T) (operatorDirectory string, hosts []*testHost, g
 	gateway = newGatewayClient("http://"+hosts[len(hosts)-1].ip+testPort, strings.TrimSpace(string(token)))
 	waitUntilSettled(t, operatorDirectory)
 	gateway.waitUntilWritable(t)
-	return operatorDirectory, hosts, gateway
+	return operatorDirectory, gateway
 }
 
 // addUncachedGateway enrolls and starts the gateway web-2, each of whose reads reaches the nodes.
@@ -107,6 +115,31 @@ func addUncachedGateway(t *testing.T, operatorDirectory, token string) (*testHos
 	gateway := newGatewayClient("http://"+host.ip+testPort, token)
 	gateway.waitUntilWritable(t)
 	return host, gateway
+}
+
+func TestMachineWithOneNodePerDiskMayFailAfterARotation(t *testing.T) {
+	t.Parallel()
+	// Without --host, the first machine would hold half of the shards.
+	diskCounts := []int{3, 1, 1, 1}
+	hosts := []*testHost{newHost(t, "controller", "c0")}
+	for machine, diskCount := range diskCounts {
+		for disk := range diskCount {
+			node := newHost(t, "node", fmt.Sprintf("store-%d-disk-%d", machine, disk))
+			node.enrollmentFlags = []string{"--host", fmt.Sprint("store-", machine)}
+			hosts = append(hosts, node)
+		}
+	}
+	web := newHost(t, "gateway", "web")
+	web.flags = []string{"--cache-bytes=0"}
+	operatorDirectory, gateway := deployHosts(t, append(hosts, web))
+	blobs := gateway.putBlobs(t, 30)
+	requireSuccess(t, "", "rotate", "--mode=reshuffle", "--fraction=0.25", "--wait", "--dir", operatorDirectory)
+	require.Greater(t, waitUntilSettled(t, operatorDirectory).Epoch, uint64(1))
+
+	for _, node := range hosts[1 : 1+diskCounts[0]] {
+		node.process.stopWithSignal(t, syscall.SIGKILL)
+	}
+	gateway.checkBlobs(t, append(blobs, gateway.putBlobs(t, 30)...))
 }
 
 func TestDeployedClusterGrowsRestartsAndDrainsUnderTraffic(t *testing.T) {
