@@ -61,7 +61,10 @@ func (b *bench) performRun(ctx context.Context, plan *runPlan) (*measure.Run, er
 		events.startEvents(faultContext, faults, &measurements)
 	}
 	measurements.Go(func() (err error) {
-		observer := monitor.Monitor{Network: b.testbed.Network, Targets: b.testbed.ListTargets(), Recorder: recorder, Duration: s.Duration}
+		observer := monitor.Monitor{
+			Network: b.testbed.Network, Targets: b.testbed.ListTargets(), Recorder: recorder, Duration: s.Duration,
+			HasDisk: s.Cluster.PageCacheShare > 0,
+		}
 		if b.edge != nil {
 			observer.Targets = append(observer.Targets, b.edge.ListTargets("edge")...)
 		}

@@ -28,6 +28,8 @@ const (
 	maxBatchBlobs = 1024
 	maxBatchBytes = 16 << 20
 	rangeBlobs    = 1 << 16
+	// pairAge backdates the pairs. A node treats one from just before its start as pending, and collects it late.
+	pairAge = 24 * time.Hour
 )
 
 // corpus is the blobs of a run. The first MissedCount are withheld from one node, and the next ExpiringCount expire
@@ -133,7 +135,7 @@ func (f *filler) storeBlobs(numbers []int) error {
 				if err != nil {
 					return err
 				}
-				writer.LimitUpdateTime(record.ExpiresAt) // A pair from after its expiry would count as pending.
+				writer.LimitUpdateTime(f.expiresAt - pairAge.Milliseconds())
 				writers[target] = append(writers[target], writer)
 			}
 		}

@@ -93,6 +93,9 @@ const (
 	LostCapacityBytes Counter = "lost_capacity_bytes"
 )
 
+// DeviceReadBytes is what the nodes read from the disk, and not from the page cache.
+const DeviceReadBytes Counter = "device_read_bytes"
+
 // GetClassCounter returns the counter of the bytes that nodes report having sent in a traffic class.
 func GetClassCounter(class string) Counter { return Counter("class_" + class + "_bytes") }
 

@@ -30,6 +30,8 @@ type Monitor struct {
 	Targets  []Target
 	Recorder *measure.Recorder
 	Duration time.Duration
+	// HasDisk turns on the counter measure.DeviceReadBytes.
+	HasDisk bool
 }
 
 // Run samples at every second of the run, and returns the usage by role at its end.
@@ -56,13 +58,17 @@ func (m *Monitor) Run(ctx context.Context) (map[string]measure.Usage, error) {
 			interval.Counters[measure.DownlinkBytes] += float64(total.DownlinkBytes - previous.DownlinkBytes)
 		})
 		previous = total
-		cpuSeconds := map[string]float64{}
+		cpuSeconds, deviceReadBytes := map[string]float64{}, 0.0
 		for _, sampler := range samplers {
 			before := sampler.cpuSeconds
 			sampler.takeSample(elapsed == 0)
 			cpuSeconds[sampler.target.Role] += sampler.cpuSeconds - before
+			if m.HasDisk && sampler.target.Role == "node" {
+				deviceReadBytes += sampler.takeDeviceReadBytes()
+			}
 		}
 		m.Recorder.Record(m.Recorder.StartTime.Add(elapsed-time.Second), func(interval *measure.Interval) {
+			interval.Counters[measure.DeviceReadBytes] += deviceReadBytes
 			for role, seconds := range cpuSeconds {
 				interval.Counters[measure.GetCPUCounter(role)] += seconds
 			}
@@ -81,10 +87,26 @@ func (m *Monitor) Run(ctx context.Context) (map[string]measure.Usage, error) {
 
 // processSampler accumulates the CPU time and peak memory of a target across restarts.
 type processSampler struct {
-	target     Target
-	last       procfs.ProcStat
-	cpuSeconds float64
-	peakBytes  int64
+	target          Target
+	last            procfs.ProcStat
+	cpuSeconds      float64
+	peakBytes       int64
+	deviceReadBytes float64
+}
+
+// takeDeviceReadBytes returns the bytes that the process has read from block devices since the previous call.
+func (s *processSampler) takeDeviceReadBytes() float64 {
+	process, err := procfs.NewProc(s.target.GetProcessID())
+	if err != nil {
+		return 0
+	}
+	counters, err := process.IO()
+	if err != nil {
+		return 0
+	}
+	previousBytes := s.deviceReadBytes
+	s.deviceReadBytes = float64(counters.ReadBytes)
+	return max(s.deviceReadBytes-previousBytes, 0)
 }
 
 func (s *processSampler) takeSample(isFirst bool) {

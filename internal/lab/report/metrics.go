@@ -174,15 +174,21 @@ func addRunMetrics(metrics map[string]Value, result *measure.Result) {
 }
 
 // addDiskMetrics compares the handovers with the time that the disk needs to read and write their bytes sequentially.
+// The reads' share of the disk's time is that of the control run, where no handover reads beside them.
 func addDiskMetrics(metrics map[string]Value, result *measure.Result, run *measure.Run) {
+	readShare := notMeasured
+	if control := result.Control; control != nil {
+		readShare = divide(control.Sum(selectAll).Counters[measure.DeviceReadBytes],
+			result.Disk.RandomRead*result.Scenario.Duration.Seconds())
+	}
+	metrics["disk_read_load_percent"] = 100 * readShare
 	var neededSeconds, idleSeconds Value
 	for _, handover := range run.Handovers {
 		neededSeconds += divide(handover.MovedBytes, result.Disk.SequentialRead) +
 			divide(handover.MovedBytes, result.Disk.SequentialWrite)
 		// Reads end with the run, and a handover that continues has the whole disk.
 		idleSeconds += getElapsed(handover.Start, handover.End) -
-			Value(result.Scenario.Background.Load)*getElapsed(handover.Start,
-				min(handover.End, result.Scenario.Duration))
+			min(readShare, 1)*getElapsed(handover.Start, min(handover.End, result.Scenario.Duration))
 	}
 	metrics["idle_disk_used_percent"] = 100 * divide(neededSeconds, idleSeconds)
 }
