@@ -19,6 +19,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/disk"
 	"github.com/vanterra/gimbal/internal/erasure"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/store"
 )
 
@@ -117,7 +118,9 @@ func (f *filler) storeBlobs(numbers []int) error {
 		}
 		id, layout := metadata.GetID(), metadata.GetLayout()
 		record := blob.Record{ID: id, Size: layout.Size, MetadataHash: metadata.GetHash(), ExpiresAt: blob.NoExpiry}
-		if f.DeleterCount == 0 && number >= f.MissedCount && number < f.MissedCount+f.ExpiringCount {
+		if f.DeleterCount > 0 {
+			record.Reference.Owner = membership.InitialTokenName
+		} else if number >= f.MissedCount && number < f.MissedCount+f.ExpiringCount {
 			record.ExpiresAt = f.expiresAt
 		}
 		record = record.Sign(f.writerKey)

@@ -78,7 +78,7 @@ func (r *run) deleteBlobs(ctx context.Context) error {
 	deleters.SetLimit(r.DeleterCount)
 	for index := 0; index < r.ExpiringCount && ctx.Err() == nil; index++ {
 		id := blob.ID(blob.Sum(r.corpus.getContent(r.MissedCount + index)))
-		deleters.Go(func() error { return gateway.DeleteAll(ctx, id) })
+		deleters.Go(func() error { return gateway.Delete(ctx, id) })
 	}
 	err = deleters.Wait()
 	r.printResult("deletions_per_second", float64(r.ExpiringCount)/time.Since(startTime).Seconds())
