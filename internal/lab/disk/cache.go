@@ -23,6 +23,10 @@ const (
 // LimitCache calls TrimCache periodically until ctx ends. Unlike a memory cgroup, it leaves the processes' heaps
 // out of the limit.
 func LimitCache(ctx context.Context, directory string, share float64, random *rand.Rand) error {
+	// Nodes do not sync their whole copies, and dirty pages cannot be evicted.
+	if err := useFile(directory, unix.Syncfs); err != nil {
+		return err
+	}
 	for {
 		if _, err := TrimCache(directory, share, random); err != nil || !wait.Sleep(ctx, evictionPeriod) {
 			return err
