@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/disk"
 	"github.com/vanterra/gimbal/internal/wait"
 )
 
@@ -68,6 +69,7 @@ func (s *Store) maintainDisk(context.Context) error {
 	}
 	s.abortWriters(writerIdleTimeout)
 	s.segments.closeBackgroundFiles()
+	disk.TrimBuffers()
 	if (s.disk.writeError.Load() != nil || s.index.db.readOnly) && s.probeDisk() == nil {
 		s.config.Logger.Info("the disk accepts writes again")
 		s.disk.writeError.Store(nil)
