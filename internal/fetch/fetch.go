@@ -131,12 +131,13 @@ func (f *fetch) runRequest(ctx context.Context, request Request) {
 	if request.StartTime.IsZero() {
 		request.StartTime = f.startTime // Nodes serve reads in the order of their admission.
 	}
-	if f.isInline {
-		f.runInlineAttempt(ctx, request)
-		return
+	switch {
+	case f.attempt != nil && f.runAttempt(ctx, request):
+	case f.isInline:
+		s.waitGroup.Go(func() { f.fetchFromNodes(ctx, request) })
+	default:
+		f.fetchFromNodes(ctx, request)
 	}
-	result, sourceName, err := f.raceSources(ctx, request)
-	f.completeRequest(request, result, sourceName, err)
 }
 
 func (f *fetch) completeRequest(request Request, result cache.Result, sourceName string, err error) {
@@ -163,12 +164,10 @@ func (f *fetch) finish(result cache.Result, sourceName string, err error) {
 	}
 }
 
-// sink is the download.Sink of one of a fetch's sources. Both sources of a hedged fetch may deliver at once.
+// sink is the download.Sink of one of a fetch's sources.
 type sink struct {
 	*fetch
 	isCopy bool
-	// onProgress, if set, follows the record and each stripe.
-	onProgress func(stripeCount int)
 }
 
 // OnRecord implements download.Sink.
@@ -184,9 +183,6 @@ func (k sink) OnRecord(record blob.Record) (neededCount int) {
 		f.record, f.mayShrink = &record, false
 		close(f.hasRecord)
 		f.fetcher.limiter.SetCost(&f.ticket, f.getCost(record.Size))
-	}
-	if k.onProgress != nil {
-		k.onProgress(f.run.count)
 	}
 	return f.run.count
 }
@@ -226,9 +222,6 @@ func (k sink) OnStripe(index int, data []byte, proof *blob.RangeProof) {
 	if f.stripeAdded != nil {
 		close(f.stripeAdded)
 		f.stripeAdded = nil
-	}
-	if k.onProgress != nil {
-		k.onProgress(f.run.count)
 	}
 }
 

@@ -97,7 +97,7 @@ func New(config Config) *Fetcher {
 	s.cache = cache.New(config.CacheBytes, &s.limiter.Memory.UsedBytes)
 	s.metrics = newMetrics(config.Registerer, s)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.nodeTime.Store(int64(minSourceHedgeDelay))
+	s.nodeTime.Store(int64(minSilenceTimeout))
 	for index := range s.shards {
 		s.shards[index].fetches = map[blob.ID][]*fetch{}
 	}

@@ -2,8 +2,8 @@ package fetch
 
 import "context"
 
-// InlineAttempt is an Attempt that usually ends within one round trip. The read that creates its fetch runs it, which
-// saves three wake-ups, and cancels it instead of hedging it.
+// InlineAttempt is an Attempt that ends within Request.SilenceTimeout. The read that creates its fetch runs it, which
+// saves three wake-ups.
 type InlineAttempt interface {
 	Attempt
 	// AllowInline only marks the type.
@@ -30,21 +30,4 @@ func (r *Reader) runInlineFetch() {
 		r.inlineFetch = nil
 		run()
 	}
-}
-
-// runInlineAttempt returns by the hedge delay. If the attempt has failed, a goroutine then asks the nodes.
-func (f *fetch) runInlineAttempt(ctx context.Context, request Request) {
-	s := f.fetcher
-	attemptCtx, cancel := context.WithTimeout(ctx, f.getHedgeDelay(request, 0))
-	result, err := f.attempt.Fetch(attemptCtx, request, sink{fetch: f, isCopy: true})
-	if cancel(); err == nil {
-		s.metrics.fills.Inc()
-		f.completeRequest(request, result, f.attempt.GetName(), nil)
-		return
-	}
-	s.metrics.failedFills.Inc()
-	s.waitGroup.Go(func() {
-		result, err := f.fetchFromNodes(ctx, request)
-		f.completeRequest(request, result, nodesName, err)
-	})
 }

@@ -57,7 +57,7 @@ func (p *peer) GetName() string { return "peer" }
 func (p *peer) Fetch(ctx context.Context, request Request, sink download.Sink) (cache.Result, error) {
 	f := &fill{peer: p, request: request, sink: sink, sendTime: time.Now()}
 	f.parts = make(chan rpc.Part, 2+request.StripeCount)
-	p.beginSilence(f.sendTime)
+	p.silenceTime.CompareAndSwap(nil, &f.sendTime)
 	call := p.config.Endpoint.Start(p.target, rpc.Request{
 		Method: wire.MethodFill, Class: request.Class, Priority: request.StartTime.UnixNano(),
 		Header: codec.Marshal(wire.FillRequest{
@@ -67,29 +67,38 @@ func (p *peer) Fetch(ctx context.Context, request Request, sink download.Sink) (
 	}, f)
 	defer call.Cancel()
 	err := f.receiveParts(ctx)
-	switch elapsed := time.Since(f.sendTime); {
-	case err == nil:
+	if err == nil {
 		// The time to transfer one stripe counts, so that a large fill says no more about the peer than a small one.
-		transferTime := max(elapsed-f.acknowledgementDelay-f.peerWait, 0) / time.Duration(max(f.neededCount, 1))
-		p.overhead.AddSample(min(f.acknowledgementDelay+transferTime, maxOverheadSample))
-	case errors.Is(err, ErrOvertaken) && f.acknowledgementDelay > 0:
-		p.overhead.AddSample(min(elapsed, maxOverheadSample))
-	case errors.Is(err, ErrOvertaken), ctx.Err() == nil && !errors.Is(err, errFillDeclined):
-		p.overhead.AddSample(maxOverheadSample)
+		transferTime := max(time.Since(f.sendTime)-f.acknowledgementDelay-f.peerWait, 0)
+		p.addSample(f.acknowledgementDelay + transferTime/time.Duration(max(f.neededCount, 1)))
+	} else if ctx.Err() == nil && !errors.Is(err, errFillDeclined) {
+		p.addSample(maxOverheadSample)
 	}
 	if f.acknowledgementDelay == 0 { // Only the end of another call can end the silence now.
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.sendProbe(time.Now())
+		p.sendProbe()
 	}
 	return f.result, err
 }
 
+// receiveParts waits for a peer that still answers probes until a quarter of the time is left. Such a peer is waiting
+// for the nodes, so asking them again would only add to their backlog.
 func (f *fill) receiveParts(ctx context.Context) error {
-	for partIndex := 0; ; partIndex++ {
+	timeout, progressTime := f.request.SilenceTimeout, f.sendTime
+	ticker := time.NewTicker(timeout)
+	defer ticker.Stop()
+	for partIndex := 0; ; {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		case now := <-ticker.C:
+			idleTime, silence := now.Sub(progressTime), f.peer.getSilence(now)
+			if len(f.parts) == 0 && (min(idleTime, silence) >= timeout || idleTime+timeout > f.request.Deadline.Sub(f.sendTime)*3/4) {
+				return fmt.Errorf("the peer sent nothing for %s", idleTime)
+			}
+			if silence == 0 {
+				f.peer.sendProbe()
+				ticker.Reset(timeout)
+			}
 		case part, isOpen := <-f.parts:
 			if !isOpen {
 				if f.err == nil && partIndex < 2+f.neededCount {
@@ -101,6 +110,7 @@ func (f *fill) receiveParts(ctx context.Context) error {
 			if part.Release(); err != nil {
 				return err
 			}
+			partIndex, progressTime = partIndex+1, time.Now()
 		}
 	}
 }
@@ -108,7 +118,7 @@ func (f *fill) receiveParts(ctx context.Context) error {
 func (f *fill) acceptPart(partIndex int, part rpc.Part) error {
 	if partIndex == 0 {
 		f.acknowledgementDelay = time.Since(f.sendTime) + 1
-		f.peer.endSilence()
+		f.peer.silenceTime.Store(nil)
 		return nil
 	}
 	var header wire.FillPart

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/fnv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,11 +60,10 @@ type peer struct {
 	seed   uint64
 	// overhead is what a fill takes beyond the peer's own wait for the nodes.
 	overhead ewma.AtomicDuration
-
-	mutex sync.Mutex
-	// silenceTime is when the first request since the last acknowledgement was sent, or zero.
-	silenceTime time.Time
-	probeTime   time.Time
+	// silenceTime is when the first request since the last acknowledgement was sent, or nil.
+	silenceTime atomic.Pointer[time.Time]
+	// probeTime is when a peer that is being skipped may be measured again.
+	probeTime atomic.Pointer[time.Time]
 }
 
 // NewPeers returns the Source. now is the wall clock, for expiry.
@@ -86,21 +84,29 @@ func (p *Peers) SelectAttempt(request Request, nodeTime time.Duration) Attempt {
 		return nil
 	}
 	limit, now := max(nodeTime, minOverheadLimit), time.Now()
-	owner.mutex.Lock()
-	defer owner.mutex.Unlock()
-	switch isSilent := !owner.silenceTime.IsZero(); {
-	case isSilent && now.Sub(owner.silenceTime) > hedgeNodeTimes*limit:
+	switch silence := owner.getSilence(now); {
+	case silence > timeoutNodeTimes*limit:
 	case owner.overhead.GetMean() <= limit:
 		return owner
-	case !isSilent && now.Sub(owner.probeTime) >= probeInterval:
-		owner.sendProbe(now)
+	case silence == 0 && now.After(*owner.probeTime.Load()):
+		owner.sendProbe()
 	}
 	return nil
 }
 
-// sendProbe requires the mutex.
-func (p *peer) sendProbe(now time.Time) {
-	p.probeTime, p.silenceTime = now, cmp.Or(p.silenceTime, now)
+func (p *peer) addSample(sample time.Duration) {
+	p.probeTime.Store(new(time.Now().Add(probeInterval)))
+	p.overhead.AddSample(min(sample, maxOverheadSample))
+}
+
+// getSilence returns for how long an acknowledgement has been awaited.
+func (p *peer) getSilence(now time.Time) time.Duration {
+	return now.Sub(*cmp.Or(p.silenceTime.Load(), &now))
+}
+
+func (p *peer) sendProbe() {
+	now := time.Now()
+	p.silenceTime.CompareAndSwap(nil, &now)
 	p.config.Endpoint.Start(p.target, rpc.Request{
 		Method: wire.MethodFill, Class: rpc.ClassRead, Priority: now.UnixNano(), Header: codec.Marshal(wire.FillRequest{}),
 	}, probe{p, now})
@@ -121,30 +127,8 @@ func (p probe) OnDone(err error) {
 	if _, isRemote := errors.AsType[*rpc.RemoteError](err); err != nil && !isRemote {
 		sample = maxOverheadSample
 	}
-	p.peer.overhead.AddSample(min(sample, maxOverheadSample))
-	p.peer.endSilence()
-}
-
-// ProbeHolder implements RelayAttempt.
-func (p *peer) ProbeHolder() (silenceTime time.Time) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.silenceTime.IsZero() {
-		p.sendProbe(time.Now())
-	}
-	return p.silenceTime
-}
-
-func (p *peer) beginSilence(now time.Time) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.silenceTime = cmp.Or(p.silenceTime, now)
-}
-
-func (p *peer) endSilence() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.silenceTime = time.Time{}
+	p.peer.addSample(sample)
+	p.peer.silenceTime.Store(nil)
 }
 
 // FindOwner returns the ID of the gateway that caches a stripe for the others, or "" if no gateway offers fills.

@@ -2,8 +2,6 @@ package fetch
 
 import (
 	"context"
-	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -12,11 +10,15 @@ import (
 	"github.com/vanterra/gimbal/internal/rpc"
 )
 
-// nodesName is the source name of the slivers.
-const nodesName = "nodes"
-
-// ErrOvertaken is the cause with which the context of an Attempt ends when the nodes have finished first.
-var ErrOvertaken = errors.New("the nodes finished first")
+const (
+	// nodesName is the source name of the slivers.
+	nodesName = "nodes"
+	// An attempt fails when its holder has been silent for timeoutNodeTimes mean fetches from the nodes.
+	timeoutNodeTimes  = 3
+	minSilenceTimeout = 10 * time.Millisecond
+	// streamSilenceTimeout applies to a stream, which waits behind all reads.
+	streamSilenceTimeout = 2 * time.Second
+)
 
 // Request is what a fetch asks of a Source.
 type Request struct {
@@ -26,6 +28,8 @@ type Request struct {
 	MayShrink bool
 	// ChangeTime is when this gateway may last have written the blob, or zero. A result must be from a later check.
 	ChangeTime time.Time
+	// SilenceTimeout is how long an attempt may wait for a holder that does not answer.
+	SilenceTimeout time.Duration
 }
 
 // Source is a kind of holder of decoded content, which can stand in for the slivers.
@@ -44,14 +48,6 @@ type Attempt interface {
 	GetName() string
 }
 
-// RelayAttempt is an Attempt whose holder may have to wait for the nodes itself. Asking them again would then gain
-// nothing and add to their backlog, so it is hedged only if the holder also falls behind on other requests.
-type RelayAttempt interface {
-	Attempt
-	// ProbeHolder returns since when an acknowledgement of the holder has been awaited. If none is, it requests one.
-	ProbeHolder() (silenceTime time.Time)
-}
-
 func (s *Fetcher) selectAttempt(request Request) Attempt {
 	if changeTime := s.getChangeTime(request.ID).Load(); changeTime != 0 {
 		request.ChangeTime = s.creationTime.Add(time.Duration(changeTime))
@@ -64,49 +60,32 @@ func (s *Fetcher) selectAttempt(request Request) Attempt {
 	return nil
 }
 
-// raceSources runs the attempt, and asks the nodes too once it fails or falls silent. The first success wins.
-func (f *fetch) raceSources(ctx context.Context, request Request) (result cache.Result, sourceName string, err error) {
-	if f.attempt == nil {
-		result, err = f.fetchFromNodes(ctx, request)
-		return result, nodesName, err
+// runAttempt reports whether the attempt has completed the fetch. Its timeout leaves the nodes half of the time.
+func (f *fetch) runAttempt(ctx context.Context, request Request) bool {
+	s := f.fetcher
+	timeout := timeoutNodeTimes * s.nodeTime.GetMean()
+	if request.Class == rpc.ClassStream {
+		timeout = streamSilenceTimeout
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	var isClaimed atomic.Bool
-	var nodeResult cache.Result
-	nodeError := make(chan error, 1)
-	askNodes := func() {
-		if isClaimed.Swap(true) {
-			return
+	request.SilenceTimeout = max(min(timeout, time.Until(request.Deadline)/2), minSilenceTimeout)
+	result, err := f.attempt.Fetch(ctx, request, sink{fetch: f, isCopy: true})
+	if err != nil {
+		if ctx.Err() == nil {
+			s.metrics.failedFills.Inc()
 		}
-		err := ctx.Err()
-		if err == nil {
-			f.fetcher.metrics.failedFills.Inc()
-			if nodeResult, err = f.fetchFromNodes(ctx, request); !errors.Is(err, download.ErrUnavailable) {
-				cancel(ErrOvertaken)
-			}
-		}
-		nodeError <- err
+		return false
 	}
-	hedge := f.startHedgeTimer(request, askNodes)
-	result, err = f.attempt.Fetch(ctx, request, sink{fetch: f, isCopy: true, onProgress: hedge.countProgress})
-	if hedge.timer.Stop(); err == nil {
-		f.fetcher.metrics.fills.Inc()
-		cancel(nil)
-	}
-	askNodes()
-	if lastError := <-nodeError; err != nil {
-		return nodeResult, nodesName, lastError
-	}
-	return result, f.attempt.GetName(), nil
+	s.metrics.fills.Inc()
+	f.completeRequest(request, result, f.attempt.GetName(), nil)
+	return true
 }
 
-func (f *fetch) fetchFromNodes(ctx context.Context, request Request) (cache.Result, error) {
+func (f *fetch) fetchFromNodes(ctx context.Context, request Request) {
 	s, startTime := f.fetcher, time.Now()
 	s.metrics.fetches.Inc()
 	result, err := s.config.Downloader.Fetch(ctx, request.Request, sink{fetch: f})
 	if err == nil && request.Class == rpc.ClassRead && request.StripeCount > 0 {
 		s.nodeTime.AddSample(min(time.Since(startTime), FirstByteTimeout))
 	}
-	return cache.Result{Result: result, CheckTime: startTime}, err
+	f.completeRequest(request, cache.Result{Result: result, CheckTime: startTime}, nodesName, err)
 }

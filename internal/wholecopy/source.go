@@ -153,6 +153,8 @@ func (*attempt) AllowInline() {}
 // Fetch implements fetch.Attempt.
 func (a *attempt) Fetch(ctx context.Context, request fetch.Request, sink download.Sink) (result cache.Result, err error) {
 	s := a.source
+	ctx, cancel := context.WithTimeout(ctx, request.SilenceTimeout)
+	defer cancel()
 	parts, err := s.config.Downloader.ReadCopy(ctx, a.holder, request.Request)
 	if err == nil {
 		result, err = a.acceptParts(request, parts, sink)
