@@ -34,8 +34,10 @@ type fetch struct {
 	// progressTime is when the last stripe arrived, as the time since Fetcher.creationTime. A record does not count: it
 	// arrives even in overload, and would postpone the refusal.
 	progressTime atomic.Int64
-	hasRecord    chan struct{} // closed once record, run and isStreamed are final
-	done         chan struct{} // closed once every field is final
+	// arrivedStripes has a bit for each stripe that has set progressTime, by its index modulo 64.
+	arrivedStripes atomic.Uint64
+	hasRecord      chan struct{} // closed once record, run and isStreamed are final
+	done           chan struct{} // closed once every field is final
 
 	// The rest is guarded by shard.mutex.
 	run stripeRun
@@ -211,6 +213,7 @@ func (k sink) OnStripe(index int, data []byte, proof *blob.RangeProof) {
 	stripe := s.cache.AddStripe(f.id, index, data, proof, origin)
 	if f.run.count > 1 { // After its only stripe, a fetch waits for nothing but the liveness check.
 		f.progressTime.Store(int64(time.Since(s.creationTime)))
+		f.arrivedStripes.Or(stripeRun{index, 1}.getMask())
 	}
 	f.shard.mutex.Lock()
 	defer f.shard.mutex.Unlock()

@@ -297,7 +297,7 @@ func (r *Reader) getDeadline(waitTime time.Time) time.Time {
 		progressTime, timeout = waitTime, StreamTimeout
 	}
 	for _, held := range r.segments {
-		if held.fetch != nil {
+		if held.fetch != nil && (r.isOpen || held.fetch.arrivedStripes.Load()&held.getMask() != 0) {
 			fetchTime := r.fetcher.creationTime.Add(time.Duration(held.fetch.progressTime.Load()))
 			progressTime = wait.GetLaterTime(progressTime, fetchTime)
 		}

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,9 @@ type tableShard struct {
 type stripeRun struct{ first, count int }
 
 func (r stripeRun) getEnd() int { return r.first + r.count }
+
+// getMask returns a bit for each stripe, by its index modulo 64. No fetch has more stripes than that.
+func (r stripeRun) getMask() uint64 { return bits.RotateLeft64(1<<r.count-1, r.first) }
 
 func (r stripeRun) skipStripes(count int) stripeRun {
 	return stripeRun{r.first + count, r.count - count}

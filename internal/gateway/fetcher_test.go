@@ -63,6 +63,20 @@ func TestReadWithoutProgressIsRefusedAndItsFetchEnds(t *testing.T) {
 	})
 }
 
+func TestStripesOfAnotherReadDoNotPostponeARefusal(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.bytesPerSecond = 512 << 10
+		b := h.addBlob(1 << 20)
+		var waitGroup sync.WaitGroup
+		defer waitGroup.Wait()
+		waitGroup.Go(func() { h.sendGet(b.path) })
+		time.Sleep(time.Millisecond)
+		startTime := time.Now()
+		requireError(t, h.sendGet(b.path, "Range", "bytes=1000000-1000001"), 503, "unavailable")
+		require.Equal(t, fetch.FirstByteTimeout, time.Since(startTime))
+	})
+}
+
 func TestJoinedFetchCannotHideABlobThatWasJustCertified(t *testing.T) {
 	for _, cacheBytes := range []int64{0, 1 << 20} {
 		runInBubble(t, Config{CacheBytes: cacheBytes}, func(t *testing.T, h *harness) {
