@@ -18,6 +18,9 @@ const (
 	maxBulkTime = 8 * time.Millisecond
 	// minReadQuantum lets a whole sliver of a default stripe leave in one write.
 	minReadQuantum = 13 << 10
+	// minReadBacklog is the backlog up to which reads write without waiting. One that waits resumes only at a backlog of
+	// one quantum, so that each timer wake-up serves several writes.
+	minReadBacklog = 2 * minReadQuantum
 	// unlimitedQuantum applies to reads while the link is not limited. The backlog is measured only between writes, so
 	// a reply must be split in order to find a limit.
 	unlimitedQuantum = 64 << 10
@@ -119,6 +122,15 @@ func (u *Uplink) getLimits(class Class, now time.Time) (quantum, threshold int) 
 	return quantum, quantum
 }
 
+// getHysteresis returns the bytes by which the backlog may exceed the threshold of class before a writer must wait.
+func (u *Uplink) getHysteresis(class Class, now time.Time) int {
+	if class > ClassRead {
+		return 0
+	}
+	_, threshold := u.getLimits(class, now)
+	return max(getQuantum(u.meter.rate, quantumTime, minReadBacklog)-threshold, 0)
+}
+
 // getBacklog returns the bytes that class waits for. Those of less urgent lanes do not count: they are at most one
 // write per lane, and may be waiting for one slow peer instead of the link. Writes in progress count only on a limited
 // link, and elsewhere run in parallel.
@@ -177,7 +189,7 @@ func (u *Uplink) RequestWrite(s *Sender, head Urgency, size int) Grant {
 	if !s.isChosen {
 		u.queue.putWaiter(s, head)
 		u.measureBacklog(now)
-		if next, excessSize := u.getNext(now); next != s || excessSize > 0 {
+		if next, excessSize := u.getNext(now); next != s || excessSize > u.getHysteresis(head.Class, now) {
 			u.setTimer(now, 0)
 			return Grant{}
 		}

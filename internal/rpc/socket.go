@@ -50,6 +50,7 @@ type socket struct {
 // newSocket takes ownership of connection.
 func newSocket(connection *tcp.Conn) *socket {
 	connection.SetMaxUnsentSize(maxUnsentSize)
+	connection.SeparateWrites()
 	s := &socket{Conn: connection}
 	s.waitForInput = connection.NewInputWaiter(s.fillInput)
 	return s

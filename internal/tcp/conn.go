@@ -40,7 +40,8 @@ type Conn struct {
 	output     output
 	writeErr   error
 
-	maxUnsentSize int
+	maxUnsentSize   int
+	separatesWrites bool
 }
 
 // output is what one write has left to send.
@@ -48,6 +49,7 @@ type output struct {
 	head, body []byte
 	// isShared lets the kernel refer to the pages of body. With hasMore, it may hold back a partial segment.
 	isShared, hasMore bool
+	endsPacket        bool
 }
 
 func (o *output) consumeBytes(count int) {
@@ -211,7 +213,7 @@ func (c *Conn) WriteBody(body []byte, isShared, hasMore bool) error {
 // writeOutput blocks until the kernel has the batch and next. The caller holds writeMutex. A failure is permanent,
 // since a part of the bytes may have been sent.
 func (c *Conn) writeOutput(next output) error {
-	c.output, c.output.head = next, c.batch
+	c.output, c.output.head, c.output.endsPacket = next, c.batch, c.separatesWrites
 	if c.writeErr == nil && len(c.batch)+len(next.body) > 0 {
 		if err := c.raw.Write(c.send); err != nil {
 			c.writeErr = err
@@ -237,6 +239,10 @@ func (c *Conn) sendOutput(descriptor uintptr) bool {
 	}
 	return true
 }
+
+// SeparateWrites keeps the kernel from merging queued writes into one offloaded packet. A shaper splits a packet that
+// exceeds its burst into single segments, each of which wakes the receiver. It precedes the first write, and needs Linux.
+func (c *Conn) SeparateWrites() { c.separatesWrites = true }
 
 // SetMaxUnsentSize makes writes wait while the kernel has size bytes that it has not yet sent. It needs Linux.
 func (c *Conn) SetMaxUnsentSize(size int) {

@@ -123,6 +123,8 @@ func sendBytes(descriptor int, o *output) (int, syscall.Errno) {
 	}
 	if o.hasMore || len(body) < len(o.body) {
 		flags |= unix.MSG_MORE
+	} else if o.endsPacket {
+		flags |= unix.MSG_EOR
 	}
 	vectors := [2]unix.Iovec{getVector(o.head), getVector(body)}
 	message := unix.Msghdr{Iov: &vectors[0], Iovlen: 2}
