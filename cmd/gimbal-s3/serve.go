@@ -10,8 +10,10 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,6 +58,8 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	if c.LogFormat == "json" {
 		logger = slog.New(slog.NewJSONHandler(os.Stderr, nil))
 	}
+	// Like the other servers, it outlives its terminal and a reload by a service manager.
+	signal.Ignore(syscall.SIGHUP)
 	var isReady atomic.Bool
 	server := s3.Config{
 		Listen: c.Listen, SpoolDirectory: filepath.Join(g.Directory, "spool"), MaxObjectSize: int64(c.MaxObjectSize),

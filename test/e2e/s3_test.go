@@ -317,6 +317,13 @@ func (s s3Setup) checkKeys(t *testing.T) {
 	s.server.waitUntilCollected(t)
 }
 
+func TestS3SurvivesSIGHUP(t *testing.T) {
+	s := startS3Setup(t, "")
+	require.NoError(t, s.server.process.command.Process.Signal(syscall.SIGHUP))
+	bucket := createS3Bucket(t, s.server.url, s.alice, "hangup", types.BucketCannedACLPrivate)
+	require.NoError(t, bucket.putObject("key", []byte("after SIGHUP")))
+}
+
 func TestUpStartsS3AndKeepsItsKey(t *testing.T) {
 	t.Parallel()
 	s3Path, err := buildS3Executable()
