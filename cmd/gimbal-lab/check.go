@@ -111,6 +111,10 @@ func printCheckResult(result *chaos.Result) {
 		fmt.Printf("  %s: %d\n", cause, verdict.FailedReadCounts[cause])
 	}
 	fmt.Printf("slowest refusal of a read: %s\n", verdict.SlowestRefusal.Round(time.Millisecond))
+	if o := verdict.SlowestRefusedRead; o != nil {
+		fmt.Printf("  %s at %s of a blob of %d bytes, range %q: %s, after stalls of %s\n",
+			o.Kind, o.Start.UTC().Format(time.RFC3339Nano), o.BlobSize, o.Range, o.Code, o.StallDuration.Round(time.Millisecond))
+	}
 	fmt.Printf("reads of private blobs: %d by an owner, %d by others\n", verdict.PrivateReadCount, verdict.HiddenReadCount)
 	fmt.Printf("reads of blobs deleted for %s: %d\nreads of expired or unwritten blobs: %d\nviolations: %d\n",
 		history.DeletionDelay, verdict.DeletedReadCount, verdict.ExpiredReadCount, len(verdict.Violations))

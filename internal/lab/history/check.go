@@ -64,6 +64,8 @@ type Verdict struct {
 	FailedReadCounts map[string]int
 	// SlowestRefusal is the longest time to a read's 503, without stalls.
 	SlowestRefusal time.Duration
+	// SlowestRefusedRead is that read, or nil.
+	SlowestRefusedRead *Operation
 	// FirstEpoch and LastEpoch bound the epochs of the certificates.
 	FirstEpoch, LastEpoch uint64
 	// DeletedReadCount, ExpiredReadCount and HiddenReadCount count reads that must not return content.
@@ -148,7 +150,9 @@ func (v *Verdict) checkLatency(o *Operation) {
 	delay := o.End.Sub(o.Start) - o.StallDuration
 	v.reportIf(o.LongestWait-o.StallDuration > maxWait || o.IsTimeout && delay > maxWait, Hang, o, nil)
 	if o.Status == http.StatusServiceUnavailable {
-		v.SlowestRefusal = max(v.SlowestRefusal, delay)
+		if delay > v.SlowestRefusal {
+			v.SlowestRefusal, v.SlowestRefusedRead = delay, o
+		}
 		isSlow := o.Code == "overloaded" && delay > maxOverloadDelay ||
 			o.BlobSize <= maxSmallBlobSize && delay > maxRefusalDelay
 		v.reportIf(isSlow, SlowRefusal, o, nil)
