@@ -72,6 +72,25 @@ func TestFailedUploadIsAbsentAfterItsPairsAreHandedOver(t *testing.T) {
 	})
 }
 
+// Twelve nodes leave and release their pending pairs. The record then reaches nodes with one pair for four shards.
+func TestFailedUploadIsAbsentIfItsRecordMeetsTooFewPendingPairs(t *testing.T) {
+	t.Parallel()
+	config := newScriptConfig(blob.MinStripeSize)
+	config.params.ShardCount, config.nodeCount = 16, 16
+	runWorld(t, config, func(w *world) {
+		s, failed := newScript(w), w.newBlob(3000)
+		isolateD := func(m message) bool {
+			return m.method == wire.MethodCommit && !m.isTo("D") || m.isFrom("D") || m.isTo("D") && m.from != s.writer.peer.ID
+		}
+		s.refuseMessages(isolateD)
+		require.Equal(s.t, http.StatusServiceUnavailable, s.writer.putBlob(failed, 0))
+		s.applyChange(control.Change{Drain: getNodeIDs("DFGHIJKLMNOP"), IsForced: true})
+		s.advanceTime(pendingTimeout / 2)
+		require.True(s.t, s.holdsPair('A', failed))
+		s.requireAbandoned(failed)
+	})
+}
+
 // The new owners get the record from D before their acceptance. Each can ask only its own source for a pair, with a
 // delay of many epochs, until the sources have dropped their indexes.
 func TestFailedUploadIsAbsentIfItsRecordSpreadsDuringAHandover(t *testing.T) {

@@ -6,10 +6,11 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 )
 
-// MarkUnacknowledged notes that shards have acknowledged no live record of the blob of observed. It does nothing if
-// the blob has no record, or has gained a pair since observed was read. The change is durable after Sync, and needs
-// format 2.
+// MarkUnacknowledged notes that those of shards without a pair in observed have acknowledged no live record of its blob.
+// It does nothing if the blob has no record, or has gained a pair since observed was read. The change is durable after
+// Sync, and needs format 2.
 func (s *Store) MarkUnacknowledged(observed Entry, shards committee.ShardSet) error {
+	shards = shards.Subtract(observed.GetShards())
 	return s.updateRecords(observed.ID, func(records *recordSet) (bool, error) {
 		if records.entry.Record == nil || !records.entry.GetShards().Subtract(observed.GetShards()).IsEmpty() {
 			return false, nil

@@ -47,7 +47,7 @@ func (s *Syncer) MergeRecords(partition int, records []blob.Record) error {
 	return err
 }
 
-// findUnacknowledgedBlobs returns the blobs to which records give their first reference while this node has no pair;
+// findUnacknowledgedBlobs returns the blobs to which records give their first reference while this node lacks a pair;
 // see repair.Repairer.IsUncertified. An index without the synced marker is still learning of certified blobs.
 func (s *Syncer) findUnacknowledgedBlobs(
 	current *assignment.Roles, policy gc.Retention, partition int, records []blob.Record,
@@ -60,7 +60,8 @@ func (s *Syncer) findUnacknowledgedBlobs(
 			continue
 		}
 		entry, err := s.Store.GetEntry(record.ID)
-		if err == nil && len(entry.Pairs) == 0 && !policy.IsRetained(entry.Record) {
+		lacksPair := len(entry.Pairs) == 0 || !current.Partitions[partition].Owned.Subtract(entry.GetShards()).IsEmpty()
+		if err == nil && lacksPair && !policy.IsRetained(entry.Record) {
 			entries = append(entries, entry)
 		}
 	}
