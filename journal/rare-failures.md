@@ -21,7 +21,7 @@ directed test that fails without it, except the bound on restarts, whose test wa
 | 779320 | A failed upload counted as absent only if every holder answered, and not at all from a new epoch until the next retry. | Silent holders count as having a sliver. A new epoch retries at once. |
 | 806942 | A source on an empty mount reported that it held nothing, and was dropped. Reads then missed its real disk. | An empty or old store reports every slot of which it is a source. |
 | 802005 | Four writes of one reference overtook each other for a minute, since a lookup took 0.5 s and their backoff grew by 20 ms. | The backoff grows with the time so far. The slowest of 480 such writes took 23 s instead of 54 s; the test failed 1 run of 40 before. |
-| 902721 | The repair of a large blob waited minutes for a silent liar, although the holders that had failed were back. | It asks those again every 5 s. [The seed still fails](reference-check.md#failures), so that was not its only cause. |
+| 902721 | The repair of a large blob waited minutes for a silent liar, although the holders that had failed were back. | It asks those again every 5 s. That was [not its only cause](#a-repair-that-waits-for-a-silent-holder). |
 
 Wrong guesses: 705554 was blamed on a slow uplink, which had no part in it. For 745272 the check looked stricter than the manual, and a wider
 exemption was written. A trace of the messages then showed the ignored denial, so the exemption was dropped.
@@ -37,9 +37,6 @@ These seeds changed the checks instead:
 | 807700, 809484 | A failed upload without content got 503: in the 3 s before it was recognised, and while a liar withheld the evidence. | Allowed for a blob that is in that state when the round starts. A saved blob on faulty shards can look the same, so it is now a stated limit. |
 | 912707, 914143 | As 792746, with a paused node; as 754503, with an extension. | The same two rules cover them. |
 
-Seed 905050 is open. Nodes keep the evidence against a failed upload for each blob, and drop it with their first pair. Two nodes with several shards each took over a pair from the one node that
-had kept any, so too little evidence remained, and `status` reports a loss. Keeping the evidence beside a pair could hide a real loss, so that was not done.
-
 | Sweep | Failures of 20,000 |
 |---|---|
 | 730001 to 750000 | 4 |
@@ -48,9 +45,56 @@ had kept any, so too little evidence remained, and `status` reports a loss. Keep
 | 790001 to 810000 | 7 |
 | 900001 to 920000 | 4 |
 | 920001 to 940000 | 0 |
+| 1000001 to 1020000, on `e9b053d` | 1 |
 
 The fault check's seed 9422 got one 404 for a saved private blob while all 64 shards lied, which the promises allow. A vote with an invalid visible record counted as "absent". It is now ignored.
 Fifteen runs of that phase had four such answers before, and none after.
+
+## A repair that waits for a silent holder
+
+Seeds 902721 and 1008086. The first fix asked one recovered holder for each running call. With one silent call and three recovered holders, two
+stayed unasked: a success starts no call, and a hedged call is not hedged again. Each hedge now asks at least one.
+
+A request that is never answered also held its repair for minutes, even if the holder would answer the next one. Cancelling all calls after 20 s without a byte
+was tried first, and failed `TestSymbolRepairFinishesOnASlowLink`, whose replies come late and at once. The requests are now repeated beside the old ones, within the first timeout.
+Both seeds pass on their own commits with the new `gather.go`. That may have shifted their schedules, so the evidence is `TestRepairFinishesAfterItsHoldersRecover`, two of whose three cases failed before.
+
+## A failed upload that was reported as lost
+
+Seed 905050. A node kept one bit for "I got this record without a pair", and cleared it with its first pair. Nodes with several shards each took over one of the
+few pairs, so fewer than `f + 1` shards had evidence left.
+
+| Option | Result |
+|---|---|
+| Keep the bit until the node acknowledges | Every repaired missed write would keep it for good. Not built. |
+| Let a new owner inherit the bit | A node that moves to another shard keeps it, so one missed write grows into `f + 1` shards and hides a real loss. Not built; `TestLostBlobIsReportedAfterAnyNumberOfHandovers` has that schedule. |
+| **Keep it for each shard** | Chosen. The set is a row beside the entry. An entry without the row means what it did, so format 2 is unchanged. |
+
+Directed schedules then showed three more ways to lose the evidence, none of which a seed had reached:
+
+| Schedule | Change |
+|---|---|
+| The record spreads just before the new owners sync | A source keeps its index until the owner has attempted every pair, also for an empty slot. Holding it only while it had evidence failed, since it may not know the record yet. |
+| A node has a pending pair of one shard and lacks the others | It marks the others. |
+| Every node holds some pair, so none calls the blob absent | A vote is split by shard. |
+
+The bit had also hidden missed writes from the list of blobs at risk, which assumes that a node holds whatever it does not list. That was found by reading, and has no test.
+
+Evidence can still be false outside the fault model: a source marks blobs that its successor has acknowledged. If more than `f` shards move at once and
+more than `2f` are then lost, a blob from that handover gets 404 and is not reported.
+
+## One 503 after 1.52 s
+
+The fault check's seed 9422 kept no history, so the request cannot be identified. The figure already excludes pauses of the gateway and of the machine.
+A read's 0.8 s start again with each verified stripe, and a silent request is replaced after 0.6 s. So a stripe at 0.72 s explains it, and
+promise 3 allows that. This is an inference; the check now prints the size, range and error code of its slowest refusal.
+
+Reading the code found one real escape: a range read that joined a larger fetch had its deadline renewed by stripes that it did not need.
+
+## An eviction test that failed 6 of 30 runs
+
+The limit of a third was computed from the nodes that still served. When four of nine failed within one review, three were evicted, and otherwise two.
+Evicted nodes without a replacement now count. The test stops its nodes 10 s apart, and passed 30 of 30.
 
 ## A 404 with f shards silent in a handover
 
@@ -82,10 +126,21 @@ A write restarts for that key's reservations only in its first four lookups. Hon
 
 **A refused private upload: removed.** A node stores the reservation of a first write only if the reference has no record. One that has missed the record still does, which costs that blob its whole copy.
 
-**Acceptances need partition 0: kept.** A controller may lose its disk, so whoever stores an acceptance must overlap whoever the next leader hears.
-If each partition stored its own, a new epoch would need an answer from every partition with an unaccepted owner. The dependency would grow from one partition to
-as many as 256, and a failed one would block the eviction that repairs it. Today the limit applies only when partition 0 is outside the fault model, and a majority then suffices.
-This is a trade-off, not an impossibility: a committee that named both candidates as voters would need no memory of acceptances. That is another format, and was not built.
+**Acceptances need partition 0: removed.** A controller may lose its disk, so whoever stores an acceptance must overlap whoever the signer of the next committee hears.
+
+| Option | Result |
+|---|---|
+| Each partition always stores its own acceptances | A checkpoint would go to every node for every batch. Not built. |
+| A committee names both candidates as voters | Another format, and a dead new owner could not be undone. Not built. |
+| **The partition's owners store it only while the witnesses do not** | Chosen. No message or file changes. The signer asks only the partitions with an unaccepted owner, which are normally none. |
+
+It had been kept because a failed partition would block the eviction that repairs it. `f + 1` of its shards intersect any quorum, so that happens only once it cannot
+serve reads either, and until its nodes are declared lost. That intersection may be one liar, in a partition that is already outside the fault model.
+The simulation's exemption now covers only format 1. Without the signer's half, five directed cases fail. A random test with failed partitions passed 200 seeds, but
+also 60 with that mutation, and was dropped.
+
+**A snapshot of the last 5 s passes for current: kept.** This is a trade-off, not an impossibility, as long as the identity's disk or a controller remembers. Each
+acknowledgement would wait for two more syncs or for a controller, to protect against more than `f` such rollbacks at once. Its cost was not measured.
 
 **A failed upload of format 1 is reported as lost: kept.** Take a blob whose record spread after its pairs were collected, and a certified one whose pairs were all lost.
 The previous release leaves the same disks in both cases, and the second must be reported. Upgraded nodes could note the difference before format 2 is active, but a node that is rolled back would

@@ -119,13 +119,13 @@ None lost a certified blob or returned a wrong byte.
 |---|---|---|
 | Simulation 912707 | The one stale node served a deleted blob, while the others were down or paused | A stated limit. The check now counts a pause. |
 | Simulation 914143 | An extension took effect before its 404, so a concurrent new reference had no expiry | Now a stated limit |
-| Simulation 902721 | A repair did not end in three minutes | **Open.** The guess was a call to a silent holder, whose timeout is minutes for a large blob. `a485987` asks recovered holders again meanwhile, and the seed still fails. |
-| Simulation 905050 | A failed upload is reported as lost | **Open** |
+| Simulation 902721 | A repair did not end in three minutes | [Fixed later.](rare-failures.md#a-repair-that-waits-for-a-silent-holder) The guess was a call to a silent holder, whose timeout is minutes for a large blob. `a485987` asks recovered holders again meanwhile, and the seed still failed. |
+| Simulation 905050 | A failed upload is reported as lost | [Fixed later](rare-failures.md#a-failed-upload-that-was-reported-as-lost) |
 | Check 9422, `9338d52` | A 404 for a saved private blob in `all_nodes_lie` | A vote with an invalid visible record counted as "absent". Fifteen such phases (seed 9423) had 4 `false_404` before `71a2f48`, and 0 with it. |
 | Check 9422, `71a2f48`; both runs of 9423 | The last verdict was `degraded` | The status was right: the run ended just after a lie, and the check did not end that quarantine. It now does, and 9423 passes. Seed 9422 was not run again. |
 | Rotation 9403, `9338d52` | One of 200 rotations moved nothing and had no reason | 1.4 s after an early epoch, the planner found no available node. Since `2a3b88f`, its error is the reason. |
 
-With seed 9422 on `9338d52`, one 503 took 1.52 s. The rules allow that, since a client cannot see progress. Its cause was not established.
+With seed 9422 on `9338d52`, one 503 took 1.52 s. The rules allow that, since a client cannot see progress. [A later entry](rare-failures.md#one-503-after-152-s) has the likely cause.
 On the separate machines, the nodes whose clock was three days behind logged 470 times that a blob could not be rebuilt, all under that clock. No blob was lost afterwards.
 
 | Unattended rotation, `9338d52` | 9401 | 9402 | 9403 |

@@ -44,8 +44,9 @@ That test failed once on a heavily loaded machine. Ten runs passed, eight of the
 With random processes paused for up to 7 s, one of five runs failed because the check of a key timed out after 5 s: the test took that 503 for the
 object's state. It now repeats a request after a 503, and after nothing else; eight more runs with pauses passed, and a model that
 did not write the change found it as strict on content. In another of the five, four
-restarted servers ended without a message as the shell that had started the run exited. That was not explained and did not recur. A failed test now
-prints each process's exit status.
+restarted servers ended without a message as the shell that had started the run exited. A failed test now
+prints each process's exit status. The likely cause is SIGHUP, which the kernel sends to a process group that is orphaned while a member is paused. The other servers
+handle it, and `gimbal-s3` did not: `TestS3SurvivesSIGHUP` showed the same silent exit. It now ignores the signal.
 
 Three faults were found by reading the first version:
 
