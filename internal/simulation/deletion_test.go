@@ -280,3 +280,16 @@ func TestRacingWritesFinishBehindASlowNode(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletionThatGets404CancelsAFailedUploadOfFormat1(t *testing.T) {
+	runFormat1Script(t, func(t *testing.T, s script) {
+		b := s.newBlob(3000)
+		s.failOperationOnlyOnD(b, newOperation(history.Put, alice))
+		s.refuseMessages(func(m message) bool { return m.isTo("D") })
+		s.getNode('D').start()
+		s.activateFormat2()
+		require.Equal(t, http.StatusNotFound, s.writer.sendOperation(b, newOperation(history.Delete, alice)))
+		s.finishScript()
+		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, 2*staleReadLimit))
+	})
+}

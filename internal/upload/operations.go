@@ -161,7 +161,8 @@ func newDeletion(target Target, fallback blob.Record) operation {
 		result := plan{record: fallback, kind: blob.KindTombstone}
 		if tally.HasOwnRecord() {
 			result.record = *tally.Record
-		} else if tally.GetReference().IsLegacy() {
+		} else if tally.Committee.GetFormat() < committee.ReferenceFormat {
+			// The previous release would take the tombstone for a deleted blob.
 			return plan{}, ErrNotFound
 		}
 		result.record.ExpiresAt = blob.NoExpiry
