@@ -46,6 +46,7 @@ These seeds changed the checks instead:
 | 900001 to 920000 | 4 |
 | 920001 to 940000 | 0 |
 | 1000001 to 1020000, on `e9b053d` | 1 |
+| From 1020001, stopped after 8,691 | 1 |
 
 The fault check's seed 9422 got one 404 for a saved private blob while all 64 shards lied, which the promises allow. A vote with an invalid visible record counted as "absent". It is now ignored.
 Fifteen runs of that phase had four such answers before, and none after.
@@ -74,14 +75,24 @@ Directed schedules then showed three more ways to lose the evidence, none of whi
 
 | Schedule | Change |
 |---|---|
-| The record spreads just before the new owners sync | A source keeps its index until the owner has attempted every pair, also for an empty slot. Holding it only while it had evidence failed, since it may not know the record yet. |
+| The record spreads just before the new owners sync | A source keeps its index until the owner has attempted every pair, also for an empty slot. It may not know the record yet, so a fresh index without a live record is evidence too. |
 | A node has a pending pair of one shard and lacks the others | It marks the others. |
 | Every node holds some pair, so none calls the blob absent | A vote is split by shard. |
+
+The simulation used to check only that no loss is reported at the end. It now fails on any report, except with format 1, a wrong clock or empty mounts on all nodes.
+That found, in 3 of 600 seeds, a node that had missed a deletion and reported the blob as lost. The rule for a fresh index covers that, but an experiment had left it
+disabled, and no test had noticed. With it, all 600 pass.
 
 The bit had also hidden missed writes from the list of blobs at risk, which assumes that a node holds whatever it does not list. That was found by reading, and has no test.
 
 Evidence can still be false outside the fault model: a source marks blobs that its successor has acknowledged. If more than `f` shards move at once and
 more than `2f` are then lost, a blob from that handover gets 404 and is not reported.
+
+## A deletion that did not cancel a failed upload
+
+Seed 1024769. An upload of format 1 failed and left its record on one node. After format 2 was activated, a deletion fell back to the format 1 reference, found none,
+and answered 404 without a tombstone for it. The record then spread, and the blob was public. In format 2 that tombstone is now always committed, which costs
+a deletion of an unknown blob two more commits.
 
 ## One 503 after 1.52 s
 
@@ -89,7 +100,7 @@ The fault check's seed 9422 kept no history, so the request cannot be identified
 A read's 0.8 s start again with each verified stripe, and a silent request is replaced after 0.6 s. So a stripe at 0.72 s explains it, and
 promise 3 allows that. This is an inference; the check now prints the size, range and error code of its slowest refusal.
 
-Reading the code found one real escape: a range read that joined a larger fetch had its deadline renewed by stripes that it did not need.
+Reading the code found one real escape: a range read that joined a larger fetch had its deadline renewed by stripes that it did not need. Only its own now count.
 
 ## An eviction test that failed 6 of 30 runs
 

@@ -98,7 +98,11 @@ func TestFailedUploadIsAbsentIfItsRecordSpreadsDuringAHandover(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(_ *testing.T, s script) {
 				failed := s.failUpload()
+				syncTime := time.Now().Add(2 * time.Second)
 				s.setFilter(func(m message, _ <-chan struct{}) bool {
+					if m.method == wire.MethodGetDigests && m.isFrom("EFG") && !m.isTo("D") {
+						return time.Now().After(syncTime)
+					}
 					if !m.isTransfer() {
 						return m.method != wire.MethodGetDigests || !m.isFrom(uninformed)
 					}
@@ -113,7 +117,7 @@ func TestFailedUploadIsAbsentIfItsRecordSpreadsDuringAHandover(t *testing.T) {
 				s.getNode('D').start()
 				s.advanceTime(time.Second)
 				s.moveSlots("ABC", "EFG")
-				for range 10 {
+				for range 20 {
 					s.advanceTime(100 * time.Millisecond)
 					s.advanceEpoch()
 				}

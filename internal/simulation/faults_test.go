@@ -233,6 +233,7 @@ func (c *chaos) failEveryMount() {
 		return
 	}
 	c.logf("every node restarts on an empty disk")
+	c.forbidsLossReports.Store(false)
 	var realDisks []*disk
 	for _, n := range c.nodes {
 		n.stop()
@@ -316,6 +317,9 @@ func (c *chaos) skewClock() {
 		name, target = n.peer.ID, &n.clock
 	}
 	c.logf("the clock of %s is off by %s", name, offset)
+	if !c.isExpiryUnused {
+		c.forbidsLossReports.Store(false)
+	}
 	target.offset.Store(int64(offset))
 	c.undoLater(func() { target.offset.Store(0) })
 }

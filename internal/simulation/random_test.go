@@ -93,6 +93,7 @@ type undoAction struct {
 func runChaos(w *world) {
 	c := &chaos{world: w, targets: w.nodes, oldControllerState: w.stateStore.Clone()}
 	defer c.runUndoActions(true)
+	w.forbidsLossReports.Store(!w.startsInFormat1)
 	// With few references, writes conflict more often.
 	c.clients = history.Clients{
 		Owners: []string{admin, alice, bob}[:1+w.random.IntN(3)], ReferenceNames: []string{"", "x"}[:1+w.random.IntN(2)],

@@ -132,3 +132,21 @@ func TestReadOnlyDiskKeepsItsFlagAcrossEpochs(t *testing.T) {
 		s.finishScript(blobs...)
 	})
 }
+
+// A lacks its pair, and has missed the deletion after which the others collected theirs.
+func TestDeletedBlobIsNotReportedAsLostByAStaleNode(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlobs(1)[0]
+		s.forbidsLossReports.Store(true)
+		s.refuseMessages(message.isTransfer)
+		s.wipeNode('A')
+		s.advanceTime(10 * time.Second)
+		isUpdateOfA := func(m message) bool { return m.isTo("A") || m.isFrom("A") && !m.isTransfer() }
+		s.refuseMessages(func(m message) bool { return isUpdateOfA(m) || m.isTransfer() })
+		require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(b))
+		s.advanceTime(time.Minute)
+		s.refuseMessages(isUpdateOfA)
+		s.advanceTime(time.Minute)
+		s.finishScript()
+	})
+}

@@ -75,6 +75,9 @@ type world struct {
 	cutLinks sync.Map
 	// isActivationHeld makes every heartbeat report format 1.
 	isActivationHeld atomic.Bool
+	// forbidsLossReports means that no node may report a blob as lost, even briefly. Format 1, a wrong clock and empty
+	// mounts on all nodes each allow that.
+	forbidsLossReports atomic.Bool
 
 	mutex      sync.Mutex // guards the fields below
 	trace      strings.Builder
@@ -199,6 +202,9 @@ type traceWriter struct {
 func (t traceWriter) Write(line []byte) (int, error) {
 	_, text, _ := strings.Cut(strings.TrimSpace(string(line)), "msg=")
 	t.world.logf("  [%s] %s", t.id, text)
+	if strings.Contains(text, "cannot be rebuilt") && t.world.forbidsLossReports.Load() {
+		t.world.reportViolation("%s reports a loss within the fault model: %s", t.id, text)
+	}
 	return len(line), nil
 }
 
