@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -16,18 +17,24 @@ import (
 	"github.com/vanterra/gimbal/internal/wait"
 )
 
+// InlineAttempt is an Attempt that ends within Request.SilenceTimeout. The read that creates its fetch runs it, which
+// saves three wake-ups.
+type InlineAttempt interface {
+	Attempt
+	// AllowInline only marks the type.
+	AllowInline()
+}
+
 // fetch obtains consecutive stripes and a liveness result, and any number of reads share it.
 type fetch struct {
 	fetcher      *Fetcher
 	shard        *tableShard
-	id           blob.ID
-	audience     string
 	client       netip.Addr
-	params       blob.Params
 	creationTime time.Time
 	attempt      Attempt // nil if the fetch asks only the nodes
-	isInline     bool
+	isInline     bool    // its creator must call runRequest
 	ticket       admission.Ticket
+	ctx          context.Context
 	cancel       context.CancelFunc
 
 	isShared atomic.Bool
@@ -40,11 +47,9 @@ type fetch struct {
 	done           chan struct{} // closed once every field is final
 
 	// The rest is guarded by shard.mutex.
-	run stripeRun
-	// mayShrink means that only the first stripe is needed if the record shows a blob above MaxBufferedSize.
-	mayShrink         bool
+	request           Request
+	run               stripeRun
 	isStreamed        bool
-	class             rpc.Class
 	startTime         time.Time // zero until admission
 	subscriptionCount int
 	record            *blob.Record
@@ -52,7 +57,6 @@ type fetch struct {
 	// stripes has a reference, or nil, for each requested stripe. It may have more than a run that has shrunk.
 	stripes     []*cache.Entry
 	stripeAdded chan struct{} // nil unless a read waits for a single stripe
-	isFinished  bool
 	err         error
 	result      cache.Result
 	resultEntry *cache.Entry
@@ -62,64 +66,56 @@ type fetch struct {
 // createFetch starts a fetch that has no subscription yet. The caller holds the shard's mutex.
 func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 	s, now := r.fetcher, time.Now()
-	if r.shard.isClosed {
-		return nil, s.ctx.Err()
+	if err := s.ctx.Err(); err != nil {
+		return nil, err
 	}
-	request := Request{Request: download.Request{
+	f := &fetch{fetcher: s, shard: r.shard, client: r.request.Client, creationTime: now, run: run, isStreamed: r.isStreamed}
+	f.request = Request{Params: r.request.Params, Request: download.Request{
 		ID: r.request.ID, Audience: r.request.Audience, FirstStripe: run.first, StripeCount: run.count,
 		Class: rpc.ClassRead, Deadline: r.getDeadline(now),
-	}, Params: r.request.Params}
-	f := &fetch{
-		fetcher: s, shard: r.shard, id: r.request.ID, audience: r.request.Audience, client: r.request.Client,
-		params: r.request.Params, creationTime: now, run: run, isStreamed: r.isStreamed,
-	}
-	cost := f.getCost(blob.MaxSize)
+	}}
 	if run.count > 0 {
-		if r.record != nil {
-			request.Record, cost = r.record, f.getCost(r.record.Size)
-		}
-		if r.isPaced() {
-			request.Class = rpc.ClassStream
-		}
-		request.MayShrink = r.mayStream && r.record == nil
+		f.request.Record, f.request.MayShrink = r.record, r.mayStream && r.record == nil
 	}
-	f.class, f.mayShrink = request.Class, request.MayShrink
 	f.ticket = admission.Ticket{
-		Client: f.client, Cost: cost, IsEstimate: r.record == nil && run.first == 0 && run.count > 1,
-		IsStarted: isStarted, IsStream: f.class == rpc.ClassStream, Deadline: request.Deadline.Add(-minFetchTime),
+		Client: f.client, Cost: f.getCost(r.record), IsEstimate: r.record == nil && run.first == 0 && run.count > 1,
+		IsStarted: isStarted, IsStream: run.count > 0 && r.isPaced(), Deadline: f.request.Deadline.Add(-minFetchTime),
 	}
-	if f.ticket.IsStream && s.config.Downloader.IsLinkLimited() {
-		f.ticket.Deadline = now // Its duration is the wait behind other reads, which a window would not shorten.
-	} else if f.ticket.IsStream {
-		f.ticket.Deadline = now.Add(maxStreamWait)
+	switch {
+	case f.ticket.IsStream && s.config.Downloader.IsLinkLimited():
+		f.request.Class, f.ticket.Deadline = rpc.ClassStream, now // No window would shorten its wait behind other reads.
+	case f.ticket.IsStream:
+		f.request.Class, f.ticket.Deadline = rpc.ClassStream, now.Add(maxStreamWait)
+	case isStarted:
+		f.request.StartTime = r.request.ArrivalTime // The rest of a read goes before newer reads.
 	}
 	if err := s.limiter.Enqueue(&f.ticket); err != nil {
 		return nil, err
 	}
-	if isStarted && f.class == rpc.ClassRead {
-		request.StartTime = r.request.ArrivalTime // The rest of a read goes before newer reads.
-	}
 	if run.count > 0 && !r.isForPeer {
-		f.attempt = s.selectAttempt(request)
+		f.attempt = s.selectAttempt(f.request)
 	}
 	f.hasRecord, f.done, f.stripes = make(chan struct{}), make(chan struct{}), make([]*cache.Entry, run.count)
-	var ctx context.Context
-	ctx, f.cancel = context.WithCancel(s.ctx)
-	r.shard.fetches[f.id] = append(r.shard.fetches[f.id], f)
-	r.startFetch(ctx, f, request)
+	f.ctx, f.cancel = context.WithCancel(s.ctx)
+	r.shard.fetches[r.request.ID] = append(r.shard.fetches[r.request.ID], f)
+	s.waitGroup.Add(1)
+	_, mayInline := f.attempt.(InlineAttempt)
+	if f.isInline = mayInline && r.record == nil && !f.ticket.HasWaited(); !f.isInline {
+		go f.runRequest()
+	}
 	return f, nil
 }
 
-// getCost returns the content length of the fetch for a blob of the given size.
-func (f *fetch) getCost(blobSize int64) int64 {
-	layout := blob.Layout{Params: f.params, Size: blobSize}
-	end := min(layout.GetStripeOffset(f.run.getEnd()), blobSize)
+// getCost returns the content length of the fetch. With a nil record, that is an upper bound.
+func (f *fetch) getCost(record *blob.Record) int64 {
+	layout := blob.Layout{Params: f.request.Params, Size: cmp.Or(record, &blob.Record{Size: blob.MaxSize}).Size}
+	end := min(layout.GetStripeOffset(f.run.getEnd()), layout.Size)
 	return max(end-layout.GetStripeOffset(f.run.first), admission.MinCost)
 }
 
-func (f *fetch) runRequest(ctx context.Context, request Request) {
-	s := f.fetcher
-	grant, err := s.limiter.Wait(ctx, &f.ticket)
+func (f *fetch) runRequest() {
+	ctx, request := f.ctx, f.request
+	grant, err := f.fetcher.limiter.Wait(ctx, &f.ticket)
 	if err != nil {
 		f.finish(cache.Result{}, "", err)
 		return
@@ -128,7 +124,7 @@ func (f *fetch) runRequest(ctx context.Context, request Request) {
 		request.Class = rpc.ClassStream
 	}
 	f.shard.mutex.Lock()
-	f.startTime, f.class = time.Now(), request.Class
+	f.startTime, f.request.Class = time.Now(), request.Class
 	f.shard.mutex.Unlock()
 	if request.StartTime.IsZero() {
 		request.StartTime = f.startTime // Nodes serve reads in the order of their admission.
@@ -136,7 +132,7 @@ func (f *fetch) runRequest(ctx context.Context, request Request) {
 	switch {
 	case f.attempt != nil && f.runAttempt(ctx, request):
 	case f.isInline:
-		s.waitGroup.Go(func() { f.fetchFromNodes(ctx, request) })
+		go f.fetchFromNodes(ctx, request)
 	default:
 		f.fetchFromNodes(ctx, request)
 	}
@@ -146,9 +142,9 @@ func (f *fetch) completeRequest(request Request, result cache.Result, sourceName
 	s := f.fetcher
 	switch {
 	case errors.Is(err, liveness.ErrNotFound):
-		s.cache.RemoveResults(f.id, f.audience)
+		s.cache.RemoveResults(f.request.ID, f.request.Audience)
 	case err == nil && request.Record == nil: // A record that the request supplied may have been extended since.
-		f.resultEntry = s.cache.AddResult(f.audience, result)
+		f.resultEntry = s.cache.AddResult(f.request.Audience, result)
 	}
 	s.limiter.Finish(&f.ticket, err == nil, s.config.Downloader.GetQueueDelay())
 	f.finish(result, sourceName, err)
@@ -156,9 +152,10 @@ func (f *fetch) completeRequest(request Request, result cache.Result, sourceName
 
 // finish wakes the subscribers. Later reads find the stripes and the result through the cache, and never a failure.
 func (f *fetch) finish(result cache.Result, sourceName string, err error) {
+	defer f.fetcher.waitGroup.Done()
 	f.shard.mutex.Lock()
 	defer f.shard.mutex.Unlock()
-	f.result, f.sourceName, f.err, f.isFinished = result, sourceName, err, true
+	f.result, f.sourceName, f.err = result, sourceName, err
 	close(f.done)
 	f.removeFromTable()
 	if f.subscriptionCount == 0 {
@@ -178,13 +175,13 @@ func (k sink) OnRecord(record blob.Record) (neededCount int) {
 	f.shard.mutex.Lock()
 	defer f.shard.mutex.Unlock()
 	if f.record == nil {
-		f.run.count = blob.Layout{Params: f.params, Size: record.Size}.ClampStripeCount(f.run.first, f.run.count)
-		if f.mayShrink && record.Size > MaxBufferedSize {
+		f.run.count = blob.Layout{Params: f.request.Params, Size: record.Size}.ClampStripeCount(f.run.first, f.run.count)
+		if f.request.MayShrink && record.Size > MaxBufferedSize {
 			f.run.count, f.isStreamed = min(f.run.count, 1), true
 		}
-		f.record, f.mayShrink = &record, false
+		f.record = &record
 		close(f.hasRecord)
-		f.fetcher.limiter.SetCost(&f.ticket, f.getCost(record.Size))
+		f.fetcher.limiter.SetCost(&f.ticket, f.getCost(f.record))
 	}
 	return f.run.count
 }
@@ -210,7 +207,7 @@ func (k sink) OnStripe(index int, data []byte, proof *blob.RangeProof) {
 	if f.isStreamed {
 		origin.StreamedSize = f.record.Size
 	}
-	stripe := s.cache.AddStripe(f.id, index, data, proof, origin)
+	stripe := s.cache.AddStripe(f.request.ID, index, data, proof, origin)
 	if f.run.count > 1 { // After its only stripe, a fetch waits for nothing but the liveness check.
 		f.progressTime.Store(int64(time.Since(s.creationTime)))
 		f.arrivedStripes.Or(stripeRun{index, 1}.getMask())

@@ -106,12 +106,10 @@ func New(config Config) *Fetcher {
 
 // Close fails the reads in progress and waits for their fetches.
 func (s *Fetcher) Close() {
-	s.cancel()
 	for index := range s.shards {
-		shard := &s.shards[index]
-		shard.mutex.Lock()
-		shard.isClosed = true
-		shard.mutex.Unlock()
+		s.shards[index].mutex.Lock() // createFetch checks s.ctx and adds to s.waitGroup under this mutex.
+		s.cancel()
+		s.shards[index].mutex.Unlock()
 	}
 	s.waitGroup.Wait()
 }

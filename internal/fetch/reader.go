@@ -64,9 +64,8 @@ type Reader struct {
 	timeout time.Duration // without a stripe, before the response begins
 
 	// record is provisional, and result not set, until the fetch that supplied the record has succeeded.
-	record      *blob.Record
-	result      cache.Result
-	inlineFetch func()
+	record *blob.Record
+	result cache.Result
 
 	isForPeer  bool // the read is another gateway's
 	mayStream  bool // it is a stream if the blob is above MaxBufferedSize
@@ -239,8 +238,10 @@ func (r *Reader) requestSegment(run stripeRun) error {
 	if held.fetch == nil || r.record != nil && r.isStarted {
 		return nil
 	}
+	if held.fetch.isInline && !held.isJoined {
+		held.fetch.runRequest()
+	}
 	// The first fetch of stripes is admitted or refused for the whole read.
-	r.runInlineFetch()
 	if err := r.waitFor(held, held.fetch.hasRecord); err != nil {
 		return err
 	}
@@ -256,12 +257,8 @@ func (r *Reader) waitForStripes() error {
 			return err
 		}
 	}
-	first := r.findFirstFetch()
-	if f := first.fetch; f != nil {
-		r.Trace.Admission, r.Trace.SourceName = max(f.startTime.Sub(r.request.ArrivalTime), 0), f.sourceName
-	}
 	if r.isStarted = true; r.result.CheckTime.IsZero() {
-		return r.waitForResult(first)
+		return r.waitForResult(r.findFirstFetch())
 	}
 	return nil
 }
@@ -329,8 +326,10 @@ func (r *Reader) waitFor(held segment, event <-chan struct{}) error {
 		}
 	}
 	switch {
-	case !wait.IsClosed(f.done) || f.err == nil:
+	case !wait.IsClosed(f.done) || f.err == nil && (r.isOpen || r.Trace.SourceName != ""):
 		return nil
+	case f.err == nil:
+		r.Trace.Admission, r.Trace.SourceName = max(f.startTime.Sub(r.request.ArrivalTime), 0), f.sourceName
 	case held.isJoined && r.isOlder(f) && time.Now().Before(r.getDeadline(time.Now())):
 		return errNotApplicable
 	case held.isJoined && r.isOlder(f):

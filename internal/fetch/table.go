@@ -9,15 +9,15 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cache"
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const tableShardCount = 256
 
 // tableShard lists the unfinished fetches of some blobs. Its mutex comes before those of the cache and the limiter.
 type tableShard struct {
-	mutex    sync.Mutex
-	fetches  map[blob.ID][]*fetch
-	isClosed bool
+	mutex   sync.Mutex
+	fetches map[blob.ID][]*fetch
 }
 
 // stripeRun is a sequence of consecutive stripes.
@@ -127,17 +127,24 @@ func (r *Reader) findFetch(run stripeRun) *fetch {
 	for _, f := range r.shard.fetches[r.request.ID] {
 		switch {
 		case run.count == 0 && f.run.count > 0:
-		case run.count > 0 && (run.first < f.run.first || run.first >= f.run.getEnd()):
-		case f.audience != r.request.Audience: // It could not decide for this audience.
+		case run.count > 0 && (run.first < f.run.first || run.first >= r.getJoinEnd(f)):
+		case f.request.Audience != r.request.Audience: // It could not decide for this audience.
 		case r.fetcher.hasChangedSince(r.request.ID, f.creationTime):
-		case f.mayShrink && r.record != nil && run.first > f.run.first:
 		case r.isForPeer && f.attempt != nil: // Two gateways must not wait for each other.
-		case f.class == rpc.ClassStream && !r.isPaced() && f.client != r.request.Client: // It waits behind all reads.
+		case f.request.Class == rpc.ClassStream && !r.isPaced() && f.client != r.request.Client: // It waits behind all reads.
 		default:
 			return f
 		}
 	}
 	return nil
+}
+
+// getJoinEnd returns the end of the stripes that the read may expect of f. A read without a record follows a shrink.
+func (r *Reader) getJoinEnd(f *fetch) int {
+	if f.request.MayShrink && f.record == nil && r.record != nil {
+		return f.run.first + 1
+	}
+	return f.run.getEnd()
 }
 
 // joinFetch requires the shard's mutex.
@@ -148,9 +155,7 @@ func (r *Reader) joinFetch(f *fetch, run stripeRun) segment {
 	if f.startTime.IsZero() {
 		r.fetcher.limiter.Share(&f.ticket, r.request.Client, r.isStarted)
 	}
-	if run.count = min(run.count, f.run.getEnd()-run.first); f.mayShrink && r.record != nil {
-		run.count = 1
-	}
+	run.count = min(run.count, r.getJoinEnd(f)-run.first)
 	return segment{stripeRun: run, fetch: f, isJoined: true}
 }
 
@@ -166,7 +171,7 @@ func (f *fetch) addSubscriptions(count int) {
 func (f *fetch) discard() {
 	f.removeFromTable()
 	f.cancel()
-	if f.isFinished {
+	if wait.IsClosed(f.done) {
 		for _, stripe := range f.stripes {
 			stripe.Release()
 		}
@@ -176,9 +181,9 @@ func (f *fetch) discard() {
 
 func (f *fetch) removeFromTable() {
 	fetches := f.shard.fetches
-	fetches[f.id] = slices.DeleteFunc(fetches[f.id], func(other *fetch) bool { return other == f })
-	if len(fetches[f.id]) == 0 {
-		delete(fetches, f.id)
+	fetches[f.request.ID] = slices.DeleteFunc(fetches[f.request.ID], func(other *fetch) bool { return other == f })
+	if len(fetches[f.request.ID]) == 0 {
+		delete(fetches, f.request.ID)
 	}
 }
 
