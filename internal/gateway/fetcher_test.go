@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"sync"
@@ -198,5 +199,17 @@ func TestCacheAdmitsAtOnceAndSurvivesAScan(t *testing.T) {
 		for _, b := range hotBlobs {
 			require.Equal(t, "HIT", h.requireRead(b))
 		}
+	})
+}
+
+func TestRangeThatJoinedAFetchBeforeItShrankGetsItsContent(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.latency = 10 * time.Millisecond
+		b := h.addBlob(2 * fetch.MaxBufferedSize)
+		var waitGroup sync.WaitGroup
+		defer waitGroup.Wait()
+		waitGroup.Go(func() { h.requireRead(b) })
+		time.Sleep(time.Millisecond)
+		require.True(t, bytes.Equal(b.content[600_000:900_001], h.sendGet(b.path, "Range", "bytes=600000-900000").Body.Bytes()))
 	})
 }
