@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/ewma"
 	"github.com/vanterra/gimbal/internal/wait"
 )
 
@@ -32,6 +33,10 @@ const (
 	// maxIdleCredit is the most surplus idle time that later requests may use. Timers fire a millisecond late, which
 	// is several times the duration of a request.
 	maxIdleCredit = 2 * time.Millisecond
+	// Under a rate limit, requests are fast until its burst is spent, and then stall with the clients' requests. So the
+	// idle time is at least stallShare of the slowest recent transfer, which decays with stallTimeConstant.
+	stallShare        = 0.25
+	stallTimeConstant = 500 * time.Millisecond
 )
 
 // Priority orders the background requests that wait.
@@ -46,7 +51,7 @@ const (
 )
 
 // Scheduler shares one disk. Foreground requests never wait in it. While there are any, background
-// requests run one at a time, are short, and leave the disk idle in between.
+// requests run one at a time, are short, and leave the disk idle in between, until SetUrgency relaxes that.
 // The zero value is ready for use.
 type Scheduler struct {
 	foregroundCount atomic.Int64
@@ -65,6 +70,7 @@ type Scheduler struct {
 	// idleUntil is when the disk will have had the idle time that the background requests owe it, also if no client
 	// of this process waits.
 	idleUntil time.Time
+	stallTime ewma.DecayingValue
 }
 
 type waiter struct {
@@ -98,9 +104,10 @@ func (s *Scheduler) RunBackground(ctx context.Context, priority Priority, size i
 	if !s.yieldToForeground(ctx) {
 		return ctx.Err()
 	}
-	startedAt := time.Now()
+	// A sync is slow on any disk, and so is a request that was queued deep while no client used it.
+	mayStall, startedAt := size > 0 && s.isShared(), time.Now()
 	err := request()
-	s.recordRequest(size, time.Since(startedAt))
+	s.recordRequest(size, time.Since(startedAt), mayStall)
 	return err
 }
 
@@ -162,6 +169,8 @@ func (s *Scheduler) getForegroundIdleTime() time.Duration {
 	return time.Since(*last)
 }
 
+func (s *Scheduler) isShared() bool { return s.getForegroundIdleTime() < activityWindow }
+
 // yieldToForeground waits for a pause in the foreground requests, unless the previous background request was
 // short. A client's requests follow each other closely, so the pause must be a fraction of a request's time.
 func (s *Scheduler) yieldToForeground(ctx context.Context) bool {
@@ -177,13 +186,17 @@ func (s *Scheduler) yieldToForeground(ctx context.Context) bool {
 	}
 }
 
-func (s *Scheduler) recordRequest(size int, duration time.Duration) {
-	isShared, quantum := s.getForegroundIdleTime() < activityWindow, idleQuantum
+func (s *Scheduler) recordRequest(size int, duration time.Duration, mayStall bool) {
+	isShared, quantum := s.isShared(), idleQuantum
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.excessTime, s.finishedAt = 0, time.Now(); isShared {
+		stallTime := s.stallTime.GetValue(s.finishedAt, stallTimeConstant)
+		if mayStall {
+			stallTime = s.stallTime.SetValue(s.finishedAt, max(stallTime, float64(duration)))
+		}
 		// A disk that is never idle has a queue: below a rate limit, or with other processes on it.
-		idleTime := time.Duration((1 - s.urgency) * float64(duration))
+		idleTime := time.Duration((1 - s.urgency) * max(float64(duration), stallShare*stallTime))
 		credit := min(max(s.finishedAt.Sub(s.idleUntil)-duration, 0), maxIdleCredit)
 		s.idleUntil = s.finishedAt.Add(idleTime - credit)
 		quantum, s.excessTime = s.applyUrgency(urgentQuantum), max(0, duration-s.applyUrgency(urgentTolerance))
@@ -193,11 +206,12 @@ func (s *Scheduler) recordRequest(size int, duration time.Duration) {
 		s.sizeShift = max(s.sizeShift-1, 0)
 	} else if size > limit/2 && duration < quantum*3/4 && limit < MaxRequestSize {
 		s.sizeShift++
+		return // A larger request is cheaper than another one.
 	}
 	// The first client request waits for everything that is in flight.
 	if duration > quantum {
 		s.extraConcurrency = max(s.extraConcurrency-1, 0)
-	} else if !isShared {
+	} else {
 		s.extraConcurrency = min(s.extraConcurrency+1, maxConcurrency-1)
 	}
 }
@@ -226,9 +240,9 @@ func (s *Scheduler) removeWaiter(removed *waiter) {
 }
 
 func (s *Scheduler) admitWaiters() {
-	limit := 1
-	if s.getForegroundIdleTime() >= activityWindow {
-		limit += s.extraConcurrency
+	limit := 1 + s.extraConcurrency
+	if s.isShared() {
+		limit = 1 + int(s.urgency*float64(s.extraConcurrency))
 	}
 	for len(s.waiters) > 0 && s.runningCount < limit {
 		close(s.waiters[0].admitted)

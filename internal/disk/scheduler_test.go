@@ -100,6 +100,69 @@ func TestBackgroundYieldsASlowDiskButIsNotStarved(t *testing.T) {
 	})
 }
 
+// runBesideReads issues background requests from 16 goroutines, and a client read of 64 KiB each millisecond for
+// readCount of them. It returns the number of reads that took longer than maxLatency, and the background's bytes.
+func runBesideReads(
+	t *testing.T, scheduler *Scheduler, readCount int, maxLatency time.Duration, transfer func(size int),
+) (lateCount, backgroundBytes int64) {
+	var lateReads, transferredBytes atomic.Int64
+	var workers sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	for index := range readCount {
+		workers.Go(func() {
+			startTime := time.Now()
+			_ = scheduler.RunForeground(func() error { transfer(64 << 10); return nil })
+			if time.Since(startTime) > maxLatency {
+				lateReads.Add(1)
+			}
+		})
+		if time.Sleep(time.Millisecond); index >= 16 {
+			continue
+		}
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				size := scheduler.GetRequestSize()
+				if scheduler.RunBackground(ctx, Normal, size, func() error { transfer(size); return nil }) == nil {
+					transferredBytes.Add(int64(size))
+				}
+			}
+		})
+	}
+	cancel()
+	workers.Wait()
+	return lateReads.Load(), transferredBytes.Load()
+}
+
+func TestBackgroundSeldomExhaustsTheRateLimitOfADisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The reads take half of the bytes that the disk allows in each period.
+		const period, periodBytes, readCount = 100 * time.Millisecond, 200 * 64 << 10, 10_000
+		var mutex sync.Mutex
+		startTime, usedBytes := time.Now(), 0
+		lateCount, backgroundBytes := runBesideReads(t, new(Scheduler), readCount, period/4, func(size int) {
+			mutex.Lock()
+			usedBytes = max(usedBytes, int(time.Since(startTime)/period)*periodBytes) + size
+			allowedAt := startTime.Add(time.Duration(usedBytes/periodBytes) * period)
+			mutex.Unlock()
+			time.Sleep(max(time.Until(allowedAt), 0) + 500*time.Microsecond)
+		})
+		require.Less(t, lateCount, int64(readCount/20))
+		require.Greater(t, backgroundBytes, int64(readCount*64<<10/2), "half of what the reads leave")
+	})
+}
+
+func TestUrgentBackgroundOverlapsRequestsOnADiskThatServesThemTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount, requestRate = 1000, 500 << 20
+		var scheduler Scheduler
+		scheduler.SetUrgency(1)
+		_, backgroundBytes := runBesideReads(t, &scheduler, readCount, 0, func(size int) {
+			time.Sleep(time.Duration(size) * time.Second / requestRate)
+		})
+		require.Greater(t, backgroundBytes, int64(3*requestRate))
+	})
+}
+
 func TestSurplusIdleTimeIsCreditedUpToALimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const latency = maxIdleCredit / 10
