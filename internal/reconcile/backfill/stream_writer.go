@@ -11,9 +11,10 @@ import (
 )
 
 // A stream commits what it has written after commitSize bytes, maxPageBlobs pairs or commitInterval, and at its end.
+// A commit takes two syncs, and in a reshuffle a node has a stream from every other.
 const (
 	commitSize     = 64 << 20
-	commitInterval = time.Second
+	commitInterval = 5 * time.Second
 )
 
 // streamWriter verifies and appends the groups of one stream, and commits them in batches.
