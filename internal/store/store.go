@@ -59,7 +59,8 @@ type Config struct {
 	// GetSlotCount returns the number of slots that the node owns. With few, each gets segments of its own.
 	// It is called with no lock of the store held.
 	GetSlotCount func() int
-	// MaxOpenSegments bounds the descriptors of segments that are kept open for reading. The default is 256.
+	// MaxOpenSegments bounds the segments that are kept open for reading. Each takes one descriptor, and a second
+	// while background work reads it. The default is 256.
 	MaxOpenSegments int
 	Logger          *slog.Logger
 	Registerer      prometheus.Registerer
