@@ -43,7 +43,7 @@ func (c *getCommand) Run(ctx context.Context, g *Globals) error {
 	default:
 		_, err = gateway.Copy(ctx, c.ID, os.Stdout, bar.getOption())
 	}
-	bar.stop()
+	bar.stopRendering()
 	if err != nil || !c.JSON {
 		return err
 	}

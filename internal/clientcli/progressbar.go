@@ -73,7 +73,7 @@ func (p *progressBar) getWriter(file *os.File) io.Writer {
 	return file
 }
 
-func (p *progressBar) stop() {
+func (p *progressBar) stopRendering() {
 	if p.bar != nil {
 		p.bar.Abort(true)
 		p.container.Wait()

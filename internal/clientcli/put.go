@@ -47,7 +47,7 @@ func (c *putCommand) Run(ctx context.Context, g *Globals) error {
 		return errors.New("found no regular file to store")
 	}
 	bar := c.startProgressBar("put")
-	defer bar.stop()
+	defer bar.stopRendering()
 	output, errorOutput := bar.getWriter(os.Stdout), bar.getWriter(os.Stderr)
 	options := append(c.getOptions(), bar.getOption())
 	if len(files) > 1 {

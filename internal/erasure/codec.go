@@ -60,7 +60,7 @@ func (c *Codec) deferParityTransform(systematicCount int) func() *transform {
 
 func (c *Codec) newTransform(sources, targets []int) *transform {
 	result := new(transform)
-	if result.prepare(sources, targets, c.useKernel); !c.useKernel {
+	if result.buildMatrix(sources, targets, c.useKernel); !c.useKernel {
 		result.buildEncoder(len(sources))
 	}
 	return result
@@ -112,8 +112,8 @@ func (c *Codec) EncodeGroupInto(l blob.Layout, group int, content []byte, pairGr
 		}
 	}
 	// The code acts on each byte position separately, so one pass covers all stripes of the group.
-	c.getPrimaryParity().apply(primaries[:rowCount], primaries[rowCount:])
-	c.getSecondaryParity().apply(secondaries[:columnCount], secondaries[columnCount:])
+	c.getPrimaryParity().computeOutputs(primaries[:rowCount], primaries[rowCount:])
+	c.getSecondaryParity().computeOutputs(secondaries[:columnCount], secondaries[columnCount:])
 	return nil
 }
 
@@ -171,8 +171,8 @@ func (c *Codec) DecodeStripe(l blob.Layout, stripe int, slivers []Sliver, conten
 		w.targets, w.outputs = append(w.targets, row), append(w.outputs, output)
 	}
 	if len(w.targets) > 0 {
-		w.transform.prepare(w.sources, w.targets, c.useKernel)
-		w.transform.apply(w.inputs, w.outputs)
+		w.transform.buildMatrix(w.sources, w.targets, c.useKernel)
+		w.transform.computeOutputs(w.inputs, w.outputs)
 		copy(partialRow, w.paddedRow)
 	}
 	for _, sliver := range slivers {

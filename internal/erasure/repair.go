@@ -65,7 +65,7 @@ func (c *Codec) RebuildPairGroup(l blob.Layout, group, targetIndex int, primarie
 		sources[i], inputs[i] = row.Index, row.Data
 		columnSymbols[i] = Sliver{row.Index, c.extendSlivers(l, group, row.Data, l.GetQuorum(), targetIndex)}
 	}
-	c.newTransform(sources, []int{targetIndex}).apply(inputs, [][]byte{pairGroup[:primarySize]})
+	c.newTransform(sources, []int{targetIndex}).computeOutputs(inputs, [][]byte{pairGroup[:primarySize]})
 	c.interpolateSlivers(l, group, columnSymbols, pairGroup[primarySize:])
 	return pairGroup, nil
 }
@@ -76,7 +76,7 @@ func (c *Codec) extendSlivers(l blob.Layout, group int, slivers []byte, symbolCo
 	symbols, inputs := make([]byte, l.GetGroupSymbolSize(group)), make([][]byte, symbolCount)
 	for offset, symbolSize := range iterateSymbols(l, group) {
 		splitSymbols(inputs, slivers[offset*symbolCount:], symbolSize)
-		extension.apply(inputs, [][]byte{symbols[offset:][:symbolSize]})
+		extension.computeOutputs(inputs, [][]byte{symbols[offset:][:symbolSize]})
 	}
 	return symbols
 }
@@ -113,7 +113,7 @@ func (c *Codec) interpolateSlivers(l blob.Layout, group int, known []Sliver, sli
 		for i, target := range targets {
 			missing[i] = outputs[target]
 		}
-		interpolation.apply(inputs, missing)
+		interpolation.computeOutputs(inputs, missing)
 	}
 }
 

@@ -15,8 +15,8 @@ type transform struct {
 	encoder  reedsolomon.Encoder // may apply rows when the GFNI kernel is not used
 }
 
-// prepare requires distinct sources, and at most 256 sources and targets together.
-func (t *transform) prepare(sources, targets []int, useKernel bool) {
+// buildMatrix requires distinct sources, and at most 256 sources and targets together.
+func (t *transform) buildMatrix(sources, targets []int, useKernel bool) {
 	t.rows = appendLagrangeRows(t.rows[:0], sources, targets)
 	t.matrices, t.encoder = t.matrices[:0], nil
 	if useKernel {
@@ -36,8 +36,8 @@ func (t *transform) buildEncoder(sourceCount int) {
 	t.encoder = encoder
 }
 
-// apply overwrites outputs, which must not overlap inputs.
-func (t *transform) apply(inputs, outputs [][]byte) {
+// computeOutputs overwrites outputs, which must not overlap inputs.
+func (t *transform) computeOutputs(inputs, outputs [][]byte) {
 	length := len(inputs[0])
 	hasOtherLength := func(vector []byte) bool { return len(vector) != length }
 	if len(inputs)*len(outputs) != len(t.rows) ||

@@ -74,7 +74,7 @@ func (c Cluster) planOnce(input committee.PlanInput, options Options) (Result, e
 	}
 	plan.SlotBytes, plan.FullNodes = c.EstimateSlotBytes(), append(plan.FullNodes, overfilled...)
 	if result.IsShort() || plan.Mode != request.Mode {
-		result.Reasons = slices.Concat(reasons, c.explainNodes(result, request.Mode))
+		result.Reasons = slices.Concat(reasons, c.describeExcludedNodes(result, request.Mode))
 	}
 	if result.IsShort() && input.Announced != nil && len(plan.Moves) < len(input.Announced.Moves) {
 		result.Reasons = append(result.Reasons, "nodes of the announced moves failed or changed during the notice")
@@ -151,8 +151,8 @@ func (c Cluster) limitScheduledRotation(input *committee.PlanInput) (reasons []s
 	return reasons
 }
 
-// explainNodes names the nodes that could not take part in a rotation, by cause.
-func (c Cluster) explainNodes(result Result, requestedMode committee.Mode) (reasons []string) {
+// describeExcludedNodes names the nodes that could not take part in a rotation, by cause.
+func (c Cluster) describeExcludedNodes(result Result, requestedMode committee.Mode) (reasons []string) {
 	names := map[string][]committee.NodeID{}
 	for _, member := range c.Committee.Members {
 		isStandby := c.Committee.GetSlotCount(member.ID) == 0 && !slices.Contains(result.Joining, member.ID)

@@ -42,13 +42,13 @@ func (s Schedule) Update(now, firstEpochTime time.Time, interval time.Duration) 
 		s.NextTime = now.Add(remaining % interval)
 	}
 	if s.IsPaused {
-		s = s.skipPast(now, interval)
+		s = s.advanceNextTime(now, interval)
 	}
 	return s
 }
 
-// skipPast moves NextTime, by whole intervals, past limit.
-func (s Schedule) skipPast(limit time.Time, interval time.Duration) Schedule {
+// advanceNextTime moves NextTime, by whole intervals, past limit.
+func (s Schedule) advanceNextTime(limit time.Time, interval time.Duration) Schedule {
 	if interval > 0 && !s.NextTime.After(limit) {
 		s.NextTime = limit.Add(interval - limit.Sub(s.NextTime)%interval)
 	}
@@ -72,7 +72,7 @@ func (s Schedule) RecordRotation(now time.Time, interval time.Duration, isSchedu
 	if !isScheduled && s.NextTime.After(now) {
 		return s
 	}
-	return s.skipPast(now.Add(interval/2), interval)
+	return s.advanceNextTime(now.Add(interval/2), interval)
 }
 
 // Handover describes the moves at the start of an epoch.

@@ -25,14 +25,14 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 	case fields["x-amz-acl"] == "":
 		return newNotImplementedError("Only the canned ACLs private and public-read are implemented.")
 	}
-	return b.useObject(ctx, bucket.Name, *input.Key, nil, func(current *catalog.Object) error {
+	return b.visitReadableObject(ctx, bucket.Name, *input.Key, nil, func(current *catalog.Object) error {
 		getRequest(ctx).Set(blobIDHeader, current.BlobID.String())
 		if current.IsPublic == isPublic {
 			return nil
 		}
 		object, cluster := *current, b.getClient(ctx)
 		object.IsPublic = isPublic
-		if _, err := cluster.AddReference(b.ctx, object.BlobID, b.nameReference(&object)...); err != nil {
+		if _, err := cluster.AddReference(b.ctx, object.BlobID, b.assignReference(&object)...); err != nil {
 			return b.translateGatewayError(err)
 		}
 		return b.commitObject(cluster, bucket, &object, func() error {

@@ -17,8 +17,8 @@ import (
 //  3. The cluster removes the reference's expiry. This fails, however late it arrives, once the reference is deleted.
 //  4. The catalog adds the object and cancels the deletion in one transaction, unless the collector has claimed it.
 
-// nameReference gives object a new reference, and returns the options of step 1.
-func (b *backend) nameReference(object *catalog.Object) []client.Option {
+// assignReference gives object a new reference, and returns the options of step 1.
+func (b *backend) assignReference(object *catalog.Object) []client.Option {
 	object.Reference = "s3/" + rand.Text()
 	visibility := client.Private
 	if object.IsPublic {

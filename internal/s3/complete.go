@@ -158,7 +158,7 @@ func (b *backend) runCompletion(c *completion) error {
 	if isWholeBlob(c.parts) {
 		storeBlob = b.referenceParts
 	}
-	if err := storeBlob(c, b.nameReference(c.object)); errors.Is(err, errBlobDeleted) {
+	if err := storeBlob(c, b.assignReference(c.object)); errors.Is(err, errBlobDeleted) {
 		return s3err.GetAPIError(s3err.ErrInvalidPart)
 	} else if err != nil {
 		return err

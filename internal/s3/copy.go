@@ -31,7 +31,7 @@ func (b *backend) referenceSource(
 	} else if owner := aws.ToString(expectedOwner); owner != "" && owner != bucket.Owner {
 		return nil, errAccessDenied
 	}
-	err = b.useObject(ctx, bucketName, key, &versionID, func(object *catalog.Object) error {
+	err = b.visitReadableObject(ctx, bucketName, key, &versionID, func(object *catalog.Object) error {
 		source = object
 		if err := versity.EvaluateCopySourcePreconditions(object.ETag, object.ModifiedAt, expected); err != nil {
 			return err
@@ -85,7 +85,7 @@ func (b *backend) CopyObject(
 	source, err := b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
-	}, b.nameReference(object), func(source *catalog.Object) error {
+	}, b.assignReference(object), func(source *catalog.Object) error {
 		object.ETag, object.Checksum, object.Parts = source.ETag, source.Checksum, source.Parts
 		if algorithm == "" || algorithm == source.Checksum.Algorithm {
 			return nil

@@ -54,10 +54,10 @@ func (b *backend) getReadableObject(
 	return object, checkVersionID(key, versionID)
 }
 
-// useObject calls use with a readable object. If its blob is gone because the key has changed since the lookup, it
+// visitReadableObject calls visit with the object. If its blob is gone because the key has changed since the lookup, it
 // starts again.
-func (b *backend) useObject(
-	ctx context.Context, bucketName, key string, versionID *string, use func(*catalog.Object) error,
+func (b *backend) visitReadableObject(
+	ctx context.Context, bucketName, key string, versionID *string, visit func(*catalog.Object) error,
 ) error {
 	for previousReference := ""; ; {
 		object, err := b.getReadableObject(ctx, bucketName, key, versionID)
@@ -66,7 +66,7 @@ func (b *backend) useObject(
 		} else if object.Reference == previousReference {
 			return errBlobDeleted
 		}
-		if err := use(object); !errors.Is(err, errBlobDeleted) {
+		if err := visit(object); !errors.Is(err, errBlobDeleted) {
 			return err
 		}
 		previousReference = object.Reference
@@ -170,7 +170,7 @@ func (b *backend) GetObject(ctx context.Context, input *s3.GetObjectInput) (outp
 	if input.SSECustomerKey != nil {
 		return nil, newNotImplementedError("Server-side encryption is not implemented.")
 	}
-	err = b.useObject(ctx, *input.Bucket, *input.Key, input.VersionId, func(object *catalog.Object) (err error) {
+	err = b.visitReadableObject(ctx, *input.Bucket, *input.Key, input.VersionId, func(object *catalog.Object) (err error) {
 		var s selection
 		if output, s, err = describeObject(ctx, object, input); err == nil {
 			setChecksum(output, s.checksum)

@@ -91,7 +91,7 @@ func (b *backend) PutObject(
 			content.size = b.MaxObjectSize
 		}
 	}
-	digest, id, err := b.storeBody(ctx, content, b.nameReference(object)...)
+	digest, id, err := b.storeBody(ctx, content, b.assignReference(object)...)
 	if err != nil {
 		return output, err
 	}
