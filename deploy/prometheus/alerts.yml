@@ -88,7 +88,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: No majority of the nodes answers the controller.
+          summary: Too few nodes answer the controller, so no epoch can start.
           runbook: docs/runbooks.md#gimbalepochsstalled
       - alert: GimbalHandoverOverdue
         expr: max(gimbal_controller_is_handover_overdue) == 1
