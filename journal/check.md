@@ -24,6 +24,15 @@ Rules and phases are those of the check. Names that start with `Test` are Go tes
 | A deletion takes effect within 60 s, and no old disk undoes it | promises | `served_after_delete`; `old_disk`, `lie_stale` |
 | A failed deletion or write undoes no later one | promises | `false_404`, `served_after_delete`. Few real deletions fail halfway, so `TestFailedDeletionDoesNotRemoveALaterCertificate` is the stronger test |
 | A `ttl` never shortens a life; an expired blob gets 404 | HTTP API | `shortened_life`, `invalid_certificate`, `served_after_expiry` |
+| An owner's request never affects another's reference, and a blob stays while any is live | concepts | `false_404`, `shortened_life`, `removed_expiry`, `revived_reference`, with three owners |
+| A blob that was never public is served only to its owners, and no cache may keep it | promises | `served_private`, `cacheable_private`; `lie_stale`. At the edge: `TestEdgeNeitherCachesNorSharesAResponseToAToken` |
+| An upload never changes a live reference's visibility | HTTP API | `changed_visibility`, `false_409` |
+| `health` says within 30 s whether reads and writes work | promises | The six phases that compare it with a read and an upload in every partition |
+| More than `f` empty or old disks cause 503, never 404 or a loss | promises | `most_disks_empty`, `half_disks_old` |
+| Reads and writes depend only on the blob's own partition | promises | Not here, since every node owns shards of every partition: the simulation |
+| Only eligible nodes gain slots | operations | `standby_gray` |
+| An upgrade from format 1 fails no read, in any order, and can be rolled back | deployment | `--upgrade-from`, `--upgrade-order`, `--rollback` |
+| An S3 request sees every acknowledged write; a crash loses no object and leaks no reference | S3 | `TestS3KeysAreLinearizableWhileProcessesCrash`, `TestS3SurvivesACrashAtEveryWrite`. Several instances: only the catalog's tests |
 | A certificate verifies with only the cluster key | clients | `invalid_certificate`, on every certificate |
 | A gateway with a slow clock serves no expired blob | promises | `served_after_expiry`; `TestGatewayClockThatIsBehindServesNoExpiredBlob`, `TestRestartedGatewayWithASlowClockServesOnlyLiveBlobs`, `TestOneLiarCannotKeepAnExpiredRecordLive` |
 | A failed write leaves no partial blob | HTTP API | `wrong_bytes` and `short_body` on blobs with unknown outcome |
@@ -33,12 +42,12 @@ Rules and phases are those of the check. Names that start with `Test` are Go tes
 | Fills are verified and honour deletions | gateway | The same rules, but only `overload` and `slow_uplink` turn fills on, so there are few |
 | I1 to I3 and I5 to I8 | protocol | Only through their effects. The simulation checks them directly |
 | Ranges | HTTP API | Single ranges here. Headers, HEAD and several ranges: `TestRangeAndConditionalHeaders` |
-| Space returns after deletion and expiry | promises | No rule: `TestCompactionReturnsSpaceUnderConcurrentReads`, `TestCompactionIsSpreadOutDuringAHandover`, `TestUncommittedPairsAreInvisibleAndCollected` |
+| Space returns after deletion and expiry | promises | No rule: `TestCompactionReturnsSpaceUnderConcurrentReads`, `TestGarbageBeyondTheMemoryLimitIsSwept`, `TestUncommittedPairsAreInvisibleAndCollected` |
 | Tokens, blocks, revocation, backup, restarts without a failed read, the edge | operations, deployment, edge | Not here: `test/e2e` |
 | Reads continue with only `f + 1` shards | promises | Not here: `TestReadSurvivesTwoThirdsOfShardsUnavailable` |
 | A restart of everything with `f` shards down does not deadlock | protocol | `all_processes_kill` restarts all shards; `TestClusterRestartsWithoutTheControllerAndFShards` |
 | The deleting gateway stops serving at once, and streams end too | HTTP API | Not here: `TestWritesTakeEffectAtOnceOnTheSameGateway`, `TestCachedStreamEndsAfterADeletionOrBlock` |
-| Retries cost the nodes one read; slow clients cannot exhaust memory | gateway | Not here: `TestRetriesCostTheNodesOneRead`, `TestStalledClientsAreDisconnectedWhenMemoryRunsOut` |
+| Retries cost the nodes one read; slow clients cannot exhaust memory | gateway | Not here: `TestRetriesCostTheNodesOneRead`, `TestStalledClientsCannotTakeTheMemoryOfOthers` |
 | Handover yields to reads, but keeps a floor | bandwidth | Not here: `TestHandoverFillsUplinkWithoutDelayingReads`, `TestHandoverKeepsItsFloorUnderConstantReads` |
 | An unsafe rotation is split; at most a third of the nodes is evicted; liars are quarantined | operations | Not here: `TestLargeRotationIsSplitOverEpochs`, `TestEvictionTakesAtMostAThird`, `TestLiarsAreQuarantined` |
 | A node cannot write a record or change a committee | promises | Not here: `TestNodeCannotWriteARecordOrChangeTheCommittee` |

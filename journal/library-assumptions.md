@@ -96,6 +96,22 @@ These hold:
 | nginx | Without `sendfile`, slices are fetched at the client's pace. | `TestEdgeFetchesOnlyWhatAViewerPlays` |
 | | A cached slice ends at the blob's expiry, and a response to a token is not stored. | `TestEdgeAndBrowsersStopServingAtExpiry`, `TestEdgeNeitherCachesNorSharesAResponseToAToken`. nginx's source was not read again. |
 
+## Asynchronous reads, the shared poller and the checksum kernel
+
+A third reading, again by a model that did not write the code, of the changes after `e9b053d`. They add no assumption about versitygw,
+PostgreSQL or SQLite, whose versions are unchanged. No assumption was wrong.
+
+| Library | Assumption | Evidence |
+|---|---|---|
+| Linux | `controlBlock` has the layout of `struct iocb` on 64-bit little-endian machines. | `linux/aio_abi.h`; the file is built only for amd64 and arm64. |
+| | `io_submit` may accept only the first requests, and `io_setup` may refuse a context. | io_submit(2); `ioctx_alloc` beyond `fs.aio-max-nr`. The rest are submitted again or read singly. `TestBatchReadsScatteredExtentsAndReportsShortOnes` has the first case. |
+| | After `io_destroy`, the kernel writes to no buffer, so they can be reused. | It waits for all requests of the context (`fs/aio.c`). |
+| | `MSG_EOR` changes only the packets of a TCP stream, also after a partial write. | `tcp_sendmsg` sets the flag only once it has copied the whole message. |
+| Go runtime | A coroutine of `iter.Pull` may be resumed by any goroutine. | That holds unless one of them has locked its thread (`runtime/coro.go`). Only the lab and the goroutine that starts child processes do. |
+| crypto/tls | `Read` can write, and takes the writer's lock for that. So on a shared thread, `Write` must not block. | `handleKeyUpdate` in `conn.go`; `TestPolledSocketKeepsBoundedOutputUntilItsWriterSendsIt` |
+| hash/crc32 | The folded CRC-32C equals the library's, so existing disks stay readable. | `TestChecksumEqualsTheStandardLibrarys` and `TestClusterStartsFromEveryFixture`. They reach the kernel only on a processor with AVX-512 and VPCLMULQDQ. |
+| nginx | The patterns for small slices match the ranges that the manual names. | 200,000 random ranges agreed, with Python's `re` in place of PCRE. A mismatch would change only the slice size. |
+
 ## Left as it is
 
 - PostgreSQL with `fsync=off` is not detected.
