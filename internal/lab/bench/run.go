@@ -88,6 +88,9 @@ func (b *bench) performRun(ctx context.Context, plan *runPlan) (*measure.Run, er
 		return nil, err
 	}
 	run.Seconds = recorder.Finish()
+	if b.Placement.IsDistributed() {
+		run.HostTotals = map[int]*measure.Interval{b.result.HostIndexes[0]: run.Sum(func(int) bool { return true })}
+	}
 	return run, measurementErr
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -53,6 +54,8 @@ type Run struct {
 	Events    []Event
 	// FailureCauses counts failed requests by their last error.
 	FailureCauses map[string]int64
+	// HostTotals is, in a distributed lab, the sum of each host's Seconds, by host index.
+	HostTotals map[int]*Interval
 }
 
 // LabRole is the key in Run.Usage of the lab itself: load generator and monitor.
@@ -123,6 +126,7 @@ func (r *Result) Merge(other *Result) error {
 	r.HostIndexes = append(r.HostIndexes, other.HostIndexes...)
 	r.ReadyTime, r.LoadTime = max(r.ReadyTime, other.ReadyTime), max(r.LoadTime, other.LoadTime)
 	r.StoredBytes, r.RepairTime = max(r.StoredBytes, other.StoredBytes), max(r.RepairTime, other.RepairTime)
+	r.CorpusBytes = max(r.CorpusBytes, other.CorpusBytes)
 	r.ReadBackCount += other.ReadBackCount
 	r.LostCount += other.LostCount
 	return errors.Join(r.WithoutCaches.merge(other.WithoutCaches), r.Control.merge(other.Control),
@@ -145,6 +149,7 @@ func (r *Run) merge(other *Run) error {
 	for cause, count := range other.FailureCauses {
 		r.FailureCauses[cause] += count
 	}
+	maps.Copy(r.HostTotals, other.HostTotals)
 	r.Handovers = append(r.Handovers, other.Handovers...)
 	r.Events = append(r.Events, other.Events...)
 	return nil

@@ -85,6 +85,14 @@ const (
 // GetCPUCounter returns the counter of the CPU seconds of a role.
 func GetCPUCounter(role string) Counter { return Counter(role + "_cpu_seconds") }
 
+// Counters of the machines' cores. HostCPUSeconds includes the other two.
+const (
+	HostCPUSeconds  Counter = "host_cpu_seconds"
+	HostIdleSeconds Counter = "host_idle_seconds"
+	// HostStealSeconds is the time for which a hypervisor withheld a runnable core.
+	HostStealSeconds Counter = "host_steal_seconds"
+)
+
 // Counters of the nodes' links.
 const (
 	UplinkBytes   Counter = "uplink_bytes"

@@ -44,6 +44,7 @@ func (m *Monitor) Run(ctx context.Context) (map[string]measure.Usage, error) {
 		samplers = append(samplers, &processSampler{target: target})
 	}
 	var previous network.Traffic
+	var hostCounters map[measure.Counter]float64
 	for elapsed := time.Duration(0); elapsed <= m.Duration; elapsed += time.Second {
 		if !wait.SleepUntil(ctx, m.Recorder.StartTime.Add(elapsed)) {
 			return nil, context.Cause(ctx)
@@ -67,7 +68,12 @@ func (m *Monitor) Run(ctx context.Context) (map[string]measure.Usage, error) {
 				deviceReadBytes += sampler.takeDeviceReadBytes()
 			}
 		}
+		previousHostCounters := hostCounters
+		hostCounters = readHostCounters()
 		m.Recorder.Record(m.Recorder.StartTime.Add(elapsed-time.Second), func(interval *measure.Interval) {
+			for counter, seconds := range hostCounters {
+				interval.Counters[counter] += seconds - previousHostCounters[counter]
+			}
 			interval.Counters[measure.DeviceReadBytes] += deviceReadBytes
 			for role, seconds := range cpuSeconds {
 				interval.Counters[measure.GetCPUCounter(role)] += seconds

@@ -135,6 +135,7 @@ func computeWindowMetrics(result *measure.Result, start, end int) map[string]Val
 		"refusal_max_ms":               refusalMax,
 		"refusals_without_retry_after": Value(total.Counters[measure.MissingRetryAfter]),
 		"unanswered_attempt_percent":   100 * divide(answerable.Counters[measure.AttemptTimeouts], answerable.Counters[measure.Attempts]),
+		"steal_percent":                100 * divide(total.Counters[measure.HostStealSeconds], total.Counters[measure.HostCPUSeconds]),
 		"goodput_percent":              100 * divide(running.Counters[measure.DeliveredBytes], runningCount*s.Cluster.GetCapacity()),
 		"node_bytes_per_byte":          getTrafficRatio(total, measure.DeliveredBytes),
 		"node_bytes_per_stripe_byte":   getTrafficRatio(total, measure.StripeBytes),

@@ -31,6 +31,7 @@ type Report struct {
 	Runs       []RunSummary     `json:"runs"`
 	Handovers  []Handover       `json:"handovers"`
 	Events     []Event          `json:"events"`
+	Hosts      []HostRow        `json:"hosts,omitempty"`
 
 	result *measure.Result
 }
@@ -110,6 +111,7 @@ func New(result *measure.Result) *Report {
 		Scenario: s.Name, Description: s.Description, Seed: result.Seed, Setup: describeSetup(result),
 		Deviations: append([]string{}, s.Deviations...),
 		Metrics:    computeWindowMetrics(result, 0, len(run.Seconds)),
+		Hosts:      summarizeHosts(result),
 		result:     result,
 	}
 	if len(result.HostIndexes) < result.HostCount {

@@ -182,3 +182,23 @@ func TestSweepReportsMedianAndWorstOfTheValidSeeds(t *testing.T) {
 	_, err = NewSweep(append(reports, New(createResult(t, "churn", nil))))
 	require.ErrorContains(t, err, "another scenario")
 }
+
+func TestMergedReportListsTheWorstHostFirst(t *testing.T) {
+	var merged *measure.Result
+	for index, latency := range []time.Duration{0, measure.Infinite, time.Second} {
+		result := createResult(t, "fleet", map[int]time.Duration{5: latency})
+		result.HostIndexes, result.HostCount = []int{index}, 3
+		total := result.Test.Sum(selectAll)
+		total.Counters[measure.HostCPUSeconds], total.Counters[measure.HostStealSeconds] = 10, float64(index)
+		result.Test.HostTotals = map[int]*measure.Interval{index: total}
+		if merged == nil {
+			merged = result
+		} else {
+			require.NoError(t, merged.Merge(result))
+		}
+	}
+	hosts := New(merged).Hosts
+	require.Equal(t, []int{1, 2, 0}, []int{hosts[0].Index, hosts[1].Index, hosts[2].Index})
+	require.EqualValues(t, 1, hosts[0].Failures)
+	require.EqualValues(t, 10, hosts[0].StealPercent)
+}

@@ -46,6 +46,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	r.addEvents(table)
 	r.addLatency(table)
 	r.addResources(table)
+	r.addHosts(table)
 	r.addMetrics(table)
 	table.AddHeader("Check", "Metric", "Window", "Value", "Bound", "Verdict")
 	for _, check := range r.Checks {
