@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/liveness"
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -82,8 +83,8 @@ func (r *Reader) sendFill(call *rpc.Call, run stripeRun) error {
 			for stripe == nil {
 				var added <-chan struct{}
 				if stripe, added = h.fetch.getStripe(index); stripe == nil {
-					if err := measureWait(func() error { return r.waitFor(h, added) }); err != nil {
-						return err
+					if err := measureWait(func() error { return r.waitFor(h, added) }); err != nil || !wait.IsClosed(added) {
+						return cmp.Or(err, errForgedSize) // Without err, the fetch had a record with a smaller size.
 					}
 				}
 			}
