@@ -236,8 +236,8 @@ func (f *fetch) getStripe(index int) (*cache.Entry, <-chan struct{}) {
 	return stripe, f.stripeAdded
 }
 
-// isWorthKeeping reports whether a retry would gain from f. It would have to repeat a vote on absence.
-func (f *fetch) isWorthKeeping() bool {
+// isUsefulToRetry reports whether a retry would gain from f. It would have to repeat a vote on absence.
+func (f *fetch) isUsefulToRetry() bool {
 	f.shard.mutex.Lock()
 	defer f.shard.mutex.Unlock()
 	return !f.startTime.IsZero() && f.err == nil && (!f.isLookupRunning || wait.IsClosed(f.hasRecord))

@@ -77,13 +77,13 @@ func (r *Reader) sendFill(call *rpc.Call, run stripeRun) error {
 		return err
 	}
 	var sentProof *blob.RangeProof
-	for _, h := range r.segments {
+	for _, h := range r.handles {
 		for index := h.first; index < min(h.getEnd(), run.getEnd()); index++ {
 			stripe := h.stripe
 			for stripe == nil {
 				var added <-chan struct{}
 				if stripe, added = h.fetch.getStripe(index); stripe == nil {
-					if err := measureWait(func() error { return r.waitFor(h, added) }); err != nil || !wait.IsClosed(added) {
+					if err := measureWait(func() error { return r.waitForFetch(h, added) }); err != nil || !wait.IsClosed(added) {
 						return cmp.Or(err, errForgedSize) // Without err, the fetch had a record with a smaller size.
 					}
 				}

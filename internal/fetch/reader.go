@@ -73,11 +73,11 @@ type Reader struct {
 	isStarted  bool // it has been admitted
 	isOpen     bool // the response has begun
 
-	// runs lists the stripes of the response. segments holds those from writtenCount to requestedCount.
+	// runs lists the stripes of the response. handles holds those from writtenCount to requestedCount.
 	runs                         []stripeRun
-	segments                     []segment
+	handles                      []handle
 	writtenCount, requestedCount int
-	pace                         pace
+	pacing                       pacingState
 }
 
 // NewReader returns a Reader, which the caller must close. The end of ctx fails the read.
@@ -91,13 +91,13 @@ func (r *Reader) Close() {
 	if r.isOpen {
 		r.fetcher.limiter.Memory.UsedBytes.Add(-responseSize)
 	}
-	r.releaseSegments()
+	r.releaseHandles()
 }
 
 // KeepForRetry follows Open. It lets the read's fetches run, and keeps their results for LingerDuration.
 func (r *Reader) KeepForRetry() {
-	if f := r.findFirstFetch().fetch; f != nil && f.isWorthKeeping() && !r.fetcher.isMemoryLow() {
-		for _, held := range r.segments {
+	if f := r.findFirstFetch().fetch; f != nil && f.isUsefulToRetry() && !r.fetcher.isMemoryLow() {
+		for _, held := range r.handles {
 			time.AfterFunc(LingerDuration, held.clone().release)
 		}
 	}
@@ -108,7 +108,7 @@ func (r *Reader) KeepForRetry() {
 func (r *Reader) Open() (liveness.Result, error) {
 	err := r.prepareResponse()
 	for errors.Is(err, errNotApplicable) {
-		r.releaseSegments()
+		r.releaseHandles()
 		r.record, r.result, r.runs, r.isStarted, r.isStreamed = nil, cache.Result{}, nil, false, false
 		err = r.prepareResponse()
 	}
@@ -161,7 +161,7 @@ func (r *Reader) obtainRecord(expected stripeRun) error {
 		expected.count = r.getLayout(cached.Record.Size).ClampStripeCount(expected.first, expected.count)
 	}
 	for r.record == nil && r.requestedCount < expected.count {
-		if err := r.requestSegment(expected.skipStripes(r.requestedCount)); err != nil {
+		if err := r.requestHandle(expected.skipStripes(r.requestedCount)); err != nil {
 			return err
 		}
 	}
@@ -192,15 +192,15 @@ func (r *Reader) findResult() (result *cache.Result, isValid bool) {
 	return result, false
 }
 
-func (r *Reader) appendSegment(held segment) {
-	r.segments, r.requestedCount = append(r.segments, held), r.requestedCount+held.count
+func (r *Reader) appendHandle(held handle) {
+	r.handles, r.requestedCount = append(r.handles, held), r.requestedCount+held.count
 }
 
-func (r *Reader) releaseSegments() {
-	for _, held := range r.segments {
+func (r *Reader) releaseHandles() {
+	for _, held := range r.handles {
 		held.release()
 	}
-	r.segments, r.requestedCount = nil, r.writtenCount
+	r.handles, r.requestedCount = nil, r.writtenCount
 }
 
 // getPending returns the first run of stripes that has not been requested, or an empty one.
@@ -220,20 +220,20 @@ func (r *Reader) getPending() stripeRun {
 func (r *Reader) requestStripes(maxCount int) error {
 	batchCount := min((maxCount+1)/2, r.getMaxFetchCount())
 	for run := r.getPending(); run.count > 0 && r.requestedCount+batchCount <= r.writtenCount+maxCount; run = r.getPending() {
-		if err := r.requestSegment(stripeRun{run.first, min(run.count, batchCount)}); err != nil {
+		if err := r.requestHandle(stripeRun{run.first, min(run.count, batchCount)}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// requestSegment appends a segment for the start of run. If that is a fetch, it supplies a record that the read lacks.
-func (r *Reader) requestSegment(run stripeRun) error {
-	held, err := r.acquireSegment(run, r.isStarted)
+// requestHandle appends a handle for the start of run. If that is a fetch, it supplies a record that the read lacks.
+func (r *Reader) requestHandle(run stripeRun) error {
+	held, err := r.acquireHandle(run, r.isStarted)
 	if err != nil {
 		return err
 	}
-	defer func() { r.appendSegment(held) }()
+	defer func() { r.appendHandle(held) }()
 	r.Trace.IsMiss = r.Trace.IsMiss || held.fetch != nil
 	if held.fetch == nil || r.record != nil && r.isStarted {
 		return nil
@@ -242,7 +242,7 @@ func (r *Reader) requestSegment(run stripeRun) error {
 		held.fetch.runRequest()
 	}
 	// The first fetch of stripes is admitted or refused for the whole read.
-	if err := r.waitFor(held, held.fetch.hasRecord); err != nil {
+	if err := r.waitForFetch(held, held.fetch.hasRecord); err != nil {
 		return err
 	}
 	held.count = max(min(held.count, held.fetch.run.getEnd()-held.first), 0)
@@ -252,8 +252,8 @@ func (r *Reader) requestSegment(run stripeRun) error {
 
 // waitForStripes waits for every fetch of the read, and makes the result final.
 func (r *Reader) waitForStripes() error {
-	for _, held := range r.segments {
-		if err := r.waitFor(held, nil); err != nil {
+	for _, held := range r.handles {
+		if err := r.waitForFetch(held, nil); err != nil {
 			return err
 		}
 	}
@@ -265,7 +265,7 @@ func (r *Reader) waitForStripes() error {
 
 // fetchResult takes the result from a fetch without stripes. With isStarted, that is never refused for load.
 func (r *Reader) fetchResult(isStarted bool) error {
-	held, err := r.acquireSegment(stripeRun{}, isStarted)
+	held, err := r.acquireHandle(stripeRun{}, isStarted)
 	if err != nil {
 		return err
 	}
@@ -274,8 +274,8 @@ func (r *Reader) fetchResult(isStarted bool) error {
 }
 
 // waitForResult takes the result from the fetch of held.
-func (r *Reader) waitForResult(held segment) error {
-	if err := r.waitFor(held, nil); err != nil {
+func (r *Reader) waitForResult(held handle) error {
+	if err := r.waitForFetch(held, nil); err != nil {
 		return err
 	}
 	if r.result = held.fetch.result; held.isJoined && !r.fetcher.isValid(&r.result) && r.isOlder(held.fetch) {
@@ -293,7 +293,7 @@ func (r *Reader) getDeadline(waitTime time.Time) time.Time {
 	if r.isOpen {
 		progressTime, timeout = waitTime, StreamTimeout
 	}
-	for _, held := range r.segments {
+	for _, held := range r.handles {
 		if held.fetch != nil && (r.isOpen || held.fetch.arrivedStripes.Load()&held.getMask() != 0) {
 			fetchTime := r.fetcher.creationTime.Add(time.Duration(held.fetch.progressTime.Load()))
 			progressTime = wait.GetLaterTime(progressTime, fetchTime)
@@ -302,8 +302,8 @@ func (r *Reader) getDeadline(waitTime time.Time) time.Time {
 	return progressTime.Add(timeout)
 }
 
-// waitFor waits until the deadline for the end of the fetch of held, if it has one, or for event, which may be nil.
-func (r *Reader) waitFor(held segment, event <-chan struct{}) error {
+// waitForFetch waits until the deadline for the end of the fetch of held, if it has one, or for event, which may be nil.
+func (r *Reader) waitForFetch(held handle, event <-chan struct{}) error {
 	f := held.fetch
 	if f == nil {
 		return nil

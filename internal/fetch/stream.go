@@ -33,8 +33,8 @@ type Writer interface {
 	WaitUntilDrained() (isDrained bool, err error)
 }
 
-// pace follows the client of a response that has begun.
-type pace struct {
+// pacingState follows the client of a response that has begun.
+type pacingState struct {
 	// recentBytes is what the client accepted in the last ReadAheadTime that the response spent waiting for it. Waiting
 	// for the cluster does not count, so the read-ahead of a fast client doubles with every round trip.
 	recentBytes float64
@@ -75,7 +75,7 @@ func (r *Reader) writeChunk(w Writer, part Range) (size int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	data := stripe.Data[part.Offset-r.getLayout(r.record.Size).GetStripeOffset(r.segments[0].first):]
+	data := stripe.Data[part.Offset-r.getLayout(r.record.Size).GetStripeOffset(r.handles[0].first):]
 	remainingSize := int(min(int64(len(data)), part.Length))
 	if data = data[:remainingSize]; mayHoldStripe {
 		stripe.Retain()
@@ -83,7 +83,7 @@ func (r *Reader) writeChunk(w Writer, part Range) (size int, err error) {
 		data, stripe = append(bufferpool.Get(copiedChunkSize)[:0], data[:min(remainingSize, copiedChunkSize)]...), nil
 		defer bufferpool.Put(data)
 	}
-	if r.pace.isWithinStripe = len(data) < remainingSize; !r.pace.isWithinStripe {
+	if r.pacing.isWithinStripe = len(data) < remainingSize; !r.pacing.isWithinStripe {
 		r.consumeStripe()
 	}
 	isMorePending := r.getPending().count > 0
@@ -96,16 +96,16 @@ func (r *Reader) writeChunk(w Writer, part Range) (size int, err error) {
 	return len(data), err
 }
 
-// waitForNextStripe returns the first stripe of the first segment, which keeps the reference.
+// waitForNextStripe returns the first stripe of the first handle, which keeps the reference.
 func (r *Reader) waitForNextStripe() (*cache.Entry, error) {
-	r.releaseEmptySegments() // A fetch that shrinks may leave one.
+	r.releaseEmptyHandles() // A fetch that shrinks may leave one.
 	for {
 		err := r.renewResult()
 		if err == nil {
 			err = r.requestStripes(r.getReadAheadCount())
 		}
 		if err == nil {
-			err = r.waitFor(r.segments[0], nil)
+			err = r.waitForFetch(r.handles[0], nil)
 		}
 		if err == nil {
 			break
@@ -113,29 +113,29 @@ func (r *Reader) waitForNextStripe() (*cache.Entry, error) {
 		if !errors.Is(err, errNotApplicable) {
 			return nil, err
 		}
-		r.releaseSegments()
+		r.releaseHandles()
 	}
-	stripe, size := r.segments[0].getFirstStripe(), r.record.Size
-	if stripe == nil || r.segments[0].first == r.getLayout(size).GetStripeCount()-1 && stripe.Proof.BlobSize != size {
+	stripe, size := r.handles[0].getFirstStripe(), r.record.Size
+	if stripe == nil || r.handles[0].first == r.getLayout(size).GetStripeCount()-1 && stripe.Proof.BlobSize != size {
 		return nil, errForgedSize
 	}
 	return stripe, nil
 }
 
 func (r *Reader) consumeStripe() {
-	held := &r.segments[0]
+	held := &r.handles[0]
 	if held.fetch != nil && held.fetch.result.CheckTime.After(r.result.CheckTime) {
 		r.result = held.fetch.result
 	}
 	held.stripeRun = held.skipStripes(1)
 	r.writtenCount++
-	r.releaseEmptySegments()
+	r.releaseEmptyHandles()
 }
 
-func (r *Reader) releaseEmptySegments() {
-	for len(r.segments) > 0 && r.segments[0].count == 0 {
-		r.segments[0].release()
-		r.segments[0], r.segments = segment{}, r.segments[1:]
+func (r *Reader) releaseEmptyHandles() {
+	for len(r.handles) > 0 && r.handles[0].count == 0 {
+		r.handles[0].release()
+		r.handles[0], r.handles = handle{}, r.handles[1:]
 	}
 }
 
@@ -156,12 +156,12 @@ func (r *Reader) getReadAheadCount() int {
 	if r.fetcher.isMemoryLow() {
 		return 1
 	}
-	return 1 + int(min(r.pace.recentBytes, maxReadAheadSize))/r.request.Params.StripeSize
+	return 1 + int(min(r.pacing.recentBytes, maxReadAheadSize))/r.request.Params.StripeSize
 }
 
 // waitForClient calls write, during which the client accepts byteCount bytes, and trimReadAhead may access the Reader.
 func (r *Reader) waitForClient(byteCount int, write func()) {
-	p := &r.pace
+	p := &r.pacing
 	p.mutex.Lock()
 	p.waitTime = time.Now()
 	r.scheduleTrim()
@@ -170,27 +170,27 @@ func (r *Reader) waitForClient(byteCount int, write func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.recentBytes, p.waitTime = p.getRecentBytes(byteCount), time.Time{}
-	if p.timer != nil && len(r.segments) == 0 && p.timer.Stop() {
+	if p.timer != nil && len(r.handles) == 0 && p.timer.Stop() {
 		p.timer = nil
 	}
 }
 
 // getRecentBytes returns recentBytes after the current wait, if the client accepts byteCount bytes evenly during it.
-func (p *pace) getRecentBytes(byteCount int) float64 {
+func (p *pacingState) getRecentBytes(byteCount int) float64 {
 	elapsed := float64(time.Since(p.waitTime)+1) / float64(ReadAheadTime)
 	return p.recentBytes*math.Exp(-elapsed) - float64(byteCount)*math.Expm1(-elapsed)/elapsed
 }
 
 func (r *Reader) scheduleTrim() {
-	if r.pace.timer == nil && len(r.segments) > 0 {
-		r.pace.timer = time.AfterFunc(trimInterval, r.trimReadAhead)
+	if r.pacing.timer == nil && len(r.handles) > 0 {
+		r.pacing.timer = time.AfterFunc(trimInterval, r.trimReadAhead)
 	}
 }
 
 // trimReadAhead runs every trimInterval while a response holds stripes for later. If memory is low and the client
 // will not accept them soon, it releases them. They are then fetched again at its pace.
 func (r *Reader) trimReadAhead() {
-	p := &r.pace
+	p := &r.pacing
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.timer = nil; p.waitTime.IsZero() {
@@ -203,11 +203,11 @@ func (r *Reader) trimReadAhead() {
 		heldCount*r.request.Params.StripeSize <= 2*int(p.getRecentBytes(0)) {
 		return
 	}
-	if first := r.segments[0]; mayKeepStripe {
-		defer r.appendSegment(segment{stripeRun: stripeRun{first.first, 1}, stripe: first.getFirstStripe().Retain()})
+	if first := r.handles[0]; mayKeepStripe {
+		defer r.appendHandle(handle{stripeRun: stripeRun{first.first, 1}, stripe: first.getFirstStripe().Retain()})
 	} else if p.isWithinStripe {
 		p.stallCount++
 	}
-	r.releaseSegments()
+	r.releaseHandles()
 	r.fetcher.metrics.trimmedResponses.Inc()
 }

@@ -32,8 +32,8 @@ func (r stripeRun) skipStripes(count int) stripeRun {
 	return stripeRun{r.first + count, r.count - count}
 }
 
-// segment is a read's hold on a run: a subscription to a fetch, or else a reference to one stripe.
-type segment struct {
+// handle is a read's hold on a run: a subscription to a fetch, or else a reference to one stripe.
+type handle struct {
 	stripeRun
 	fetch  *fetch
 	stripe *cache.Entry
@@ -41,8 +41,8 @@ type segment struct {
 	isJoined bool
 }
 
-// getFirstStripe requires that the fetch, if any, has succeeded. The segment keeps the reference.
-func (s segment) getFirstStripe() *cache.Entry {
+// getFirstStripe requires that the fetch, if any, has succeeded. The handle keeps the reference.
+func (s handle) getFirstStripe() *cache.Entry {
 	if s.fetch != nil {
 		return s.fetch.stripes[s.first-s.fetch.run.first]
 	}
@@ -50,7 +50,7 @@ func (s segment) getFirstStripe() *cache.Entry {
 }
 
 // release ends the hold. The last subscription cancels its fetch, or releases the results.
-func (s segment) release() {
+func (s handle) release() {
 	if f := s.fetch; f != nil {
 		f.addSubscriptions(-1)
 	}
@@ -58,7 +58,7 @@ func (s segment) release() {
 }
 
 // clone returns another hold on the same stripes.
-func (s segment) clone() segment {
+func (s handle) clone() handle {
 	if s.fetch != nil {
 		s.fetch.addSubscriptions(1)
 	} else {
@@ -67,17 +67,17 @@ func (s segment) clone() segment {
 	return s
 }
 
-// findFirstFetch returns the first segment that is a subscription, or the zero segment.
-func (r *Reader) findFirstFetch() segment {
-	if index := slices.IndexFunc(r.segments, func(s segment) bool { return s.fetch != nil }); index >= 0 {
-		return r.segments[index]
+// findFirstFetch returns the first handle that is a subscription, or the zero handle.
+func (r *Reader) findFirstFetch() handle {
+	if index := slices.IndexFunc(r.handles, func(s handle) bool { return s.fetch != nil }); index >= 0 {
+		return r.handles[index]
 	}
-	return segment{}
+	return handle{}
 }
 
-// acquireSegment returns the start of run: a stripe in memory, a part of a running fetch, or a new fetch up to the next
+// acquireHandle returns the start of run: a stripe in memory, a part of a running fetch, or a new fetch up to the next
 // of these. For an empty run it returns a fetch without stripes.
-func (r *Reader) acquireSegment(run stripeRun, isStarted bool) (held segment, err error) {
+func (r *Reader) acquireHandle(run stripeRun, isStarted bool) (held handle, err error) {
 	if held = r.findStripe(run); held.count > 0 {
 		return held, nil
 	}
@@ -100,17 +100,17 @@ func (r *Reader) acquireSegment(run stripeRun, isStarted bool) (held segment, er
 	if err == nil {
 		f.subscriptionCount++
 	}
-	return segment{stripeRun: run, fetch: f}, err
+	return handle{stripeRun: run, fetch: f}, err
 }
 
-// findStripe returns the first stripe of run if it is in memory, or else the zero segment.
-func (r *Reader) findStripe(run stripeRun) segment {
+// findStripe returns the first stripe of run if it is in memory, or else the zero handle.
+func (r *Reader) findStripe(run stripeRun) handle {
 	if run.count > 0 {
 		if stripe := r.fetcher.cache.GetStripe(r.request.ID, run.first); stripe != nil {
-			return segment{stripeRun: stripeRun{run.first, 1}, stripe: stripe}
+			return handle{stripeRun: stripeRun{run.first, 1}, stripe: stripe}
 		}
 	}
-	return segment{}
+	return handle{}
 }
 
 // startRevalidation starts a fetch without stripes that nobody waits for, unless there is one.
@@ -148,7 +148,7 @@ func (r *Reader) getJoinEnd(f *fetch) int {
 }
 
 // joinFetch requires the shard's mutex.
-func (r *Reader) joinFetch(f *fetch, run stripeRun) segment {
+func (r *Reader) joinFetch(f *fetch, run stripeRun) handle {
 	f.subscriptionCount++
 	f.isShared.Store(true)
 	r.fetcher.metrics.joins.Inc()
@@ -156,7 +156,7 @@ func (r *Reader) joinFetch(f *fetch, run stripeRun) segment {
 		r.fetcher.limiter.Share(&f.ticket, r.request.Client, r.isStarted)
 	}
 	run.count = min(run.count, r.getJoinEnd(f)-run.first)
-	return segment{stripeRun: run, fetch: f, isJoined: true}
+	return handle{stripeRun: run, fetch: f, isJoined: true}
 }
 
 func (f *fetch) addSubscriptions(count int) {
