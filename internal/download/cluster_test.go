@@ -154,7 +154,7 @@ func (c *testCluster) countTraffic(end int) (readCount, sliverCount int) {
 
 func (c *testCluster) getQuarantinedIndexes() (indexes []int) {
 	for index, mock := range c.nodes {
-		if state := c.downloader.nodes.nodes[mock.id]; state != nil && time.Now().Before(state.quarantineEnd) {
+		if state := c.downloader.routes.Load().nodes[mock.id]; state != nil && time.Now().Before(state.quarantineEnd) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -35,6 +35,10 @@ type CopyHolder struct {
 // than a fetch of slivers, which takes sliverTime. That holds while cores are the limit, and not while links are.
 func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration) (CopyHolder, bool) {
 	p, typical := d.getPlacement(request.ID), d.stats.Load()
+	// Without the size, the holder may decline. That costs a round trip, which is too much on a long path.
+	if request.Record == nil && typical.latencySeconds > unlimitedRequestCost/2 {
+		return CopyHolder{}, false
+	}
 	params := p.committee.Params
 	shard := wire.GetCopyShard(params, request.ID)
 	index := slices.IndexFunc(p.holders, func(h holder) bool { return h.shard == shard && h.owned.Has(shard) })

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/ewma"
 	"github.com/vanterra/gimbal/internal/rpc"
 )
 
@@ -31,19 +32,14 @@ const (
 )
 
 // queueTrend holds two moving averages of the median node's queue, in seconds.
-type queueTrend struct {
-	shortMean, longMean float64
-	sampleTime          time.Time
-}
+type queueTrend struct{ shortMean, longMean ewma.DecayingValue }
 
-// addSample counts delay for two scan intervals at most. Any more time since the last sample counts as no queue.
-func (t queueTrend) addSample(now time.Time, delay time.Duration) queueTrend {
-	elapsed := now.Sub(t.sampleTime)
-	updateMean := func(mean float64, timeConstant time.Duration) float64 {
-		weight := 1 - math.Exp(-float64(min(elapsed, 2*probeScanInterval))/float64(timeConstant))
-		return mean*math.Exp(-float64(elapsed)/float64(timeConstant)) + weight*delay.Seconds()
-	}
-	return queueTrend{updateMean(t.shortMean, shortQueueTime), updateMean(t.longMean, longQueueTime), now}
+// addSample counts delay for twice statsInterval at most. The rest of elapsed counts as no queue.
+func (t queueTrend) addSample(now time.Time, elapsed, delay time.Duration) queueTrend {
+	area := min(elapsed, 2*statsInterval).Seconds() * delay.Seconds()
+	t.shortMean.AddTerm(now, shortQueueTime, area/shortQueueTime.Seconds())
+	t.longMean.AddTerm(now, longQueueTime, area/longQueueTime.Seconds())
+	return t
 }
 
 // getStripeLimit returns the most stripes that a fetch may have in order not to be deferred now. It falls with the
@@ -53,7 +49,9 @@ func (f *fetch) getStripeLimit() float64 {
 	if !f.MayDefer || f.Class != rpc.ClassRead || typical.linkRate == 0 || f.StripeCount <= minStripeLimit {
 		return math.Inf(1)
 	}
-	queue := f.getQueueSeconds() + queueRiseWeight*max(typical.queueTrend.shortMean-typical.queueTrend.longMean, 0)
+	trend, sampleTime := typical.queueTrend, typical.updateTime
+	rise := trend.shortMean.GetValue(sampleTime, shortQueueTime) - trend.longMean.GetValue(sampleTime, longQueueTime)
+	queue := f.getQueueSeconds() + queueRiseWeight*max(rise, 0)
 	referenceBytes := float64(referenceStripeCount*f.layout.StripeSize) / float64(len(f.placement.peers))
 	limit := max(minQueueLimit.Seconds(), referenceBytes/typical.linkRate)
 	if queue <= limit || f.getStalledShare(typical) > maxStalledShare {

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -75,18 +76,19 @@ type Sink interface {
 type Downloader struct {
 	config  Config
 	metrics *metrics
-	routes  atomic.Pointer[routes]
-	nodes   nodeTable
 	budget  budget
+	// routesMutex serializes the changes of routes.
+	routesMutex sync.Mutex
+	routes      atomic.Pointer[routes]
 
 	stripeCounts         stripeCountMedian
 	selectorCount        atomic.Uint64
 	copyMisses, copyRate decayingMean
 
 	creationTime time.Time
-	// These times count from creationTime: the last reply of any node, and the next search for a node to probe.
-	arrivalNanoseconds, nextScanNanoseconds atomic.Int64
-	stats                                   atomic.Pointer[clusterStats]
+	// arrivalNanoseconds is the time from creationTime to the last reply of any node.
+	arrivalNanoseconds atomic.Int64
+	stats              atomic.Pointer[clusterStats]
 
 	// refetchSlots bounds the memory of concurrent refetches.
 	refetchSlots chan struct{}
@@ -106,6 +108,7 @@ func New(config Config) *Downloader {
 	}
 	d.arrivalNanoseconds.Store(-1)
 	d.stats.Store(&initialStats)
+	d.routes.Store(new(routes))
 	config.Agent.SetSlowNodeSource(d.getSlowNodes)
 	return d
 }
@@ -126,7 +129,7 @@ func (d *Downloader) Fetch(ctx context.Context, request Request, sink Sink) (liv
 	if err := f.run(); err != nil {
 		return liveness.Result{}, fmt.Errorf("read blob %s: %w", request.ID, err)
 	}
-	f.sendProbe()
+	f.updateStats()
 	result, _ := f.check.GetResult()
 	return result, nil
 }

@@ -107,8 +107,8 @@ func (n *node) computeEstimate(now time.Time, class rpc.Class, typical *clusterS
 
 // getSecondsPerByte requires the mutex.
 func (n *node) getSecondsPerByte(defaultValue float64) float64 {
-	if n.sampleBytes == 0 {
-		return defaultValue
+	if n.sampleBytes == 0 { // Any time is that of cancelled requests.
+		return defaultValue + n.sampleSeconds/overdueBytes
 	}
 	return n.sampleSeconds / n.sampleBytes
 }

@@ -11,17 +11,16 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/liveness"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
-const (
-	// progressTimeout ends a fetch that has received nothing new for this long.
-	progressTimeout = 10 * time.Second
-	// When every holder has failed, a fetch asks them again, up to maxRetryCount times with doubling delays.
-	firstRetryDelay = 50 * time.Millisecond
-	maxRetryCount   = 5
-)
+// progressTimeout ends a fetch that has received nothing new for this long.
+const progressTimeout = 10 * time.Second
 
-// fetch is the state of one call of Fetch or Stat. Only the calling goroutine accesses it, except for inbox.
+// When every holder has failed, a fetch asks them again after each delay of retryBackoff, up to its MaxDelay.
+var retryBackoff = wait.Backoff{MinDelay: 50 * time.Millisecond, MaxDelay: 800 * time.Millisecond}
+
+// fetch is the state of one call of Fetch. Only the calling goroutine accesses it, except for inbox.
 type fetch struct {
 	Request
 	downloader *Downloader
@@ -54,14 +53,15 @@ type fetch struct {
 	verifier   *blob.StripeVerifier
 
 	requests    []*request // that have not ended
+	sentCount   int        // of requests
 	isVoting    bool       // the sink has been told that the blob is probably absent
 	isDeferred  bool
 	isStarted   bool // the first slivers have been requested
 	excluded    map[holderKey]bool
 	askedNodes  map[*node]bool
-	earlyMisses []holder // count against their nodes only if the blob turns out to exist
-	retryCount  int
-	retryTime   time.Time // zero unless a retry is scheduled
+	earlyMisses []holder      // count against their nodes only if the blob turns out to exist
+	retryDelay  time.Duration // before the last retry
+	retryTime   time.Time     // zero unless a retry is scheduled
 	sliverBytes int
 	lastError   error
 	// failedShards are those whose owner has failed a request since the last retry.
@@ -135,6 +135,7 @@ func (f *fetch) advanceState() (isDone bool, err error) {
 	}
 	f.verifyProofs()
 	f.checkDeferral()
+	f.requests = slices.DeleteFunc(f.requests, func(r *request) bool { return r.isEnded })
 	f.hedgeRequests()
 	f.requests = slices.DeleteFunc(f.requests, func(r *request) bool { return r.isEnded })
 	isShort := false
@@ -215,14 +216,14 @@ func (f *fetch) excludeHolder(key holderKey) {
 // scheduleRetry makes the holders that failed selectable again after a delay. They may have restarted, received the
 // pair in a handover, or been replaced in a newer committee.
 func (f *fetch) scheduleRetry() error {
-	if f.retryCount >= maxRetryCount {
+	if f.retryDelay == retryBackoff.MaxDelay {
 		if len(f.requests) > 0 {
 			return nil // Late replies can still complete the fetch, until progressTimeout.
 		}
 		return f.newUnavailableError("too few shards answered")
 	}
 	if f.retryTime.IsZero() {
-		f.retryTime = f.now.Add(firstRetryDelay << f.retryCount)
+		f.retryTime = f.now.Add(retryBackoff.GetNextDelay(f.retryDelay))
 	}
 	if !f.checkDeadline(f.retryTime) {
 		return nil
@@ -230,7 +231,7 @@ func (f *fetch) scheduleRetry() error {
 	if f.check.MayBeOutdated() && !f.check.IsLookupRunning() {
 		f.startLookup() // The slivers may be missing because the blob has been deleted.
 	}
-	f.retryCount++
+	f.retryDelay = retryBackoff.GetNextDelay(f.retryDelay)
 	f.retryTime, f.wakeTime, f.failedShards = time.Time{}, f.now, committee.ShardSet{}
 	isBusy := map[*node]bool{}
 	for _, r := range f.requests {

@@ -11,6 +11,9 @@ const (
 	// A request is hedged when its node has been silent for the hedge delay, or when it has taken that much longer
 	// than overrunFactor times the prediction.
 	overrunFactor = 3
+	// Once all but a sixth of a fetch's requests have ended, the delay is not the gateway's own. The rest is then
+	// hedged when it exceeds its prediction by a third of the hedge delay.
+	stragglerDivisor, stragglerDelayDivisor = 6, 3
 	// maxPredictedTime keeps the penalties of a last-resort node from postponing its hedge.
 	maxPredictedTime = time.Second
 	// streamDelayFactor stretches both limits for streams, which wait behind all other reads.
@@ -81,6 +84,9 @@ func (f *fetch) checkRequest(r *request, delay time.Duration) {
 	if f.Class == rpc.ClassStream && r.meter.isTransfer {
 		delay, overrunTime = streamDelayFactor*delay, streamDelayFactor*overrunTime
 	}
+	if stragglerDivisor*len(f.requests) <= f.sentCount && f.Class != rpc.ClassStream {
+		overrunTime = r.predicted + delay/stragglerDelayDivisor
+	}
 	silence := f.now.Sub(wait.GetLaterTime(r.meter.sendTime, r.peer.node.getArrivalTime()))
 	remaining := min(delay-silence, overrunTime-f.now.Sub(r.meter.sendTime))
 	if remaining <= 0 {
@@ -97,7 +103,7 @@ func (f *fetch) checkRequest(r *request, delay time.Duration) {
 		remaining = min(delay, requestTimeout-silence)
 	}
 	if f.Class != rpc.ClassStream {
-		remaining = min(remaining, f.getHedgeDelay(0)) // The queue may end sooner.
+		remaining = min(remaining, f.getHedgeDelay(0)/stragglerDelayDivisor) // The queue may end sooner.
 	}
 	r.checkTime = f.now.Add(remaining)
 	f.wakeAt(r.checkTime)

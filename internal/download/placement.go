@@ -1,6 +1,7 @@
 package download
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -58,20 +59,11 @@ func (h holder) getKey() holderKey { return holderKey{h.node, h.shard} }
 
 // getPlacement returns the holders of id in the current view, which must exist.
 func (d *Downloader) getPlacement(id blob.ID) *placement {
-	view, current := d.config.Agent.GetView(), d.routes.Load()
-	if current == nil || current.view != view {
-		next := &routes{view: view, nodes: d.nodes.setMembers(view.Committee.Members)}
-		next.findCompleteSlots(current)
-		if current != nil {
-			next.codec = current.codec
-			next.keepPlacements(current)
-		} else {
-			next.codec, _ = erasure.NewCodec(view.Committee.Params) // A parsed committee has valid parameters.
-		}
-		d.routes.CompareAndSwap(current, next)
-		current = next
+	current := d.routes.Load()
+	if current.view != d.config.Agent.GetView() {
+		current = d.updateRoutes()
 	}
-	partition := view.Committee.Params.GetPartition(id)
+	partition := current.view.Committee.Params.GetPartition(id)
 	result := current.placements[partition].Load()
 	if result == nil {
 		result = current.buildPlacement(partition)
@@ -80,8 +72,29 @@ func (d *Downloader) getPlacement(id blob.ID) *placement {
 	return result
 }
 
-// findCompleteSlots sets r.complete. previous may be nil. A slot stays complete while it keeps its owner: the first
-// advice of an epoch knows nothing yet, and would send reads to sources that have released the slot.
+// updateRoutes adopts the current view, and keeps what is known of the nodes that are still members.
+func (d *Downloader) updateRoutes() *routes {
+	d.routesMutex.Lock()
+	defer d.routesMutex.Unlock()
+	view, previous := d.config.Agent.GetView(), d.routes.Load()
+	if previous.view == view {
+		return previous
+	}
+	next := &routes{view: view, codec: previous.codec, nodes: map[committee.NodeID]*node{}}
+	if next.codec == nil {
+		next.codec, _ = erasure.NewCodec(view.Committee.Params) // A parsed committee has valid parameters.
+	}
+	for _, member := range view.Committee.Members {
+		next.nodes[member.ID] = cmp.Or(previous.nodes[member.ID], new(node))
+	}
+	next.findCompleteSlots(previous)
+	next.keepPlacements(previous)
+	d.routes.Store(next)
+	return next
+}
+
+// findCompleteSlots sets r.complete. A slot stays complete while it keeps its owner: the first advice of an epoch
+// knows nothing yet, and would send reads to sources that have released the slot.
 func (r *routes) findCompleteSlots(previous *routes) {
 	current := r.view.Committee
 	for partition := range current.Params.PartitionCount {
@@ -89,11 +102,9 @@ func (r *routes) findCompleteSlots(previous *routes) {
 		if r.view.Advice.Epoch != 0 {
 			complete = committee.NewFullSet(current.Params.ShardCount).Subtract(r.view.Advice.IncompleteSlots[partition])
 		}
-		if previous != nil {
-			for shard := range previous.complete[partition].Subtract(complete).All() {
-				if previous.view.Committee.GetSlot(partition, shard).Owner == current.GetSlot(partition, shard).Owner {
-					complete = complete.With(shard)
-				}
+		for shard := range previous.complete[partition].Subtract(complete).All() {
+			if previous.view.Committee.GetSlot(partition, shard).Owner == current.GetSlot(partition, shard).Owner {
+				complete = complete.With(shard)
 			}
 		}
 		r.complete[partition] = complete
@@ -102,9 +113,10 @@ func (r *routes) findCompleteSlots(previous *routes) {
 
 // keepPlacements adopts the placements of previous that the new view does not change.
 func (r *routes) keepPlacements(previous *routes) {
-	before, after := previous.view.Advice, r.view.Advice
-	if previous.view.Committee != r.view.Committee ||
-		!maps.Equal(before.DownNodes, after.DownNodes) || !maps.Equal(before.QuarantinedNodes, after.QuarantinedNodes) {
+	before, after := previous.view, r.view
+	if before == nil || before.Committee != after.Committee ||
+		!maps.Equal(before.Advice.DownNodes, after.Advice.DownNodes) ||
+		!maps.Equal(before.Advice.QuarantinedNodes, after.Advice.QuarantinedNodes) {
 		return
 	}
 	for partition := range r.placements {

@@ -13,7 +13,7 @@ import (
 
 func TestSlotStaysCompleteWhileItKeepsItsOwner(t *testing.T) {
 	cluster := committeetest.New(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.MinStripeSize}, 6)
-	var current *routes
+	current := new(routes)
 	getFirstHolder := func(c *committee.Committee, advice membership.Advice) committee.NodeID {
 		next := &routes{view: &membership.View{Committee: c, Advice: advice}}
 		next.findCompleteSlots(current)

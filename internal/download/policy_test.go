@@ -156,7 +156,7 @@ func TestEndedRequestsLeaveNoCharge(t *testing.T) {
 		c.editNodes(6, 9, func(b *behavior) { b.editSliver = func(data []byte) []byte { return append(data, 0) } })
 		c.measureReads(20)
 		time.Sleep(2 * probeTimeout)
-		for id, state := range c.downloader.nodes.nodes {
+		for id, state := range c.downloader.routes.Load().nodes {
 			state.mutex.Lock()
 			require.Zero(t, [3]int{state.readBytes, state.streamBytes, state.transferCount}, id)
 			state.mutex.Unlock()
@@ -246,5 +246,12 @@ func TestBacklogAtAllNodesCausesFewHedges(t *testing.T) {
 		group.Wait()
 		_, sliverCount := c.countTraffic(16)
 		require.Less(t, sliverCount, readCount*policySliverCount*11/10)
+	})
+}
+
+func TestLastRequestOfAFetchIsHedgedBeforeTheHedgeDelay(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		c.network.Pause("n0")
+		require.Less(t, c.measureReads(1), c.downloader.stats.Load().hedgeDelay)
 	})
 }

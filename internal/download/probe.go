@@ -1,17 +1,17 @@
 package download
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
 const (
-	// One fetch per probeScanInterval looks for a node to probe.
-	probeScanInterval = 5 * time.Millisecond
 	// A node is probed at most once per probeIntervalSlivers of its sliver times, within these bounds.
 	probeIntervalSlivers = 25
 	minProbeInterval     = 250 * time.Millisecond
@@ -21,19 +21,9 @@ const (
 	probeTimeout   = 5 * time.Second
 )
 
-// sendProbe follows a successful fetch. It updates the cluster statistics, and requests one sliver from an idle node
-// that looks slow. Reads avoid such a node, so without probes its recovery would go unnoticed.
-func (f *fetch) sendProbe() {
-	d, elapsed := f.downloader, int64(f.now.Sub(f.downloader.creationTime))
-	scanTime := d.nextScanNanoseconds.Load()
-	if f.StripeCount == 0 || elapsed < scanTime ||
-		!d.nextScanNanoseconds.CompareAndSwap(scanTime, elapsed+int64(probeScanInterval)) {
-		return
-	}
-	s := d.newSelector(f.placement, f.now, rpc.ClassRead, nil)
-	current := summarizeEstimates(s.estimates, f.fullSliverSize)
-	current.queueTrend = d.stats.Load().queueTrend.addSample(f.now, current.queueDelay)
-	d.stats.Store(current)
+// sendProbe follows a successful fetch, and requests one sliver from an idle node that looks slow in s. Reads avoid such
+// a node, so without probes its recovery would go unnoticed.
+func (f *fetch) sendProbe(s *selector) {
 	size := f.estimateSliverSize(0)
 	if 2*size < f.fullSliverSize && f.layout.GetStripeCount() > 1 {
 		return // The short last sliver of a blob is a poor sample.
@@ -65,37 +55,33 @@ func (n *node) claimProbe(now time.Time, interval time.Duration) bool {
 	return true
 }
 
-// probe is a request whose only purpose is to be metered. It outlives the fetch that sent it.
-type probe struct {
-	meter meter
-	timer *time.Timer
-}
-
+// startProbe sends a request that is only metered. It outlives the fetch, so its inbox is a closed one.
 func (f *fetch) startProbe(target holder, size int) {
 	f.downloader.metrics.probes.Inc()
-	p := new(probe)
-	p.meter.startRequest(target.node, f.now, rpc.ClassRead, size)
-	calls := make(chan *rpc.PendingCall, 1)
-	p.timer = time.AfterFunc(probeTimeout, func() { (<-calls).Cancel() })
-	calls <- f.downloader.config.Client.Endpoint.Start(wire.GetTarget(target.member), rpc.Request{
+	r := &request{downloader: f.downloader, inbox: new(inbox), maxPartCount: 2, maxSliverSize: f.fullSliverSize}
+	r.meter.startRequest(target.node, f.now, rpc.ClassRead, size)
+	call := f.downloader.config.Client.Endpoint.Start(wire.GetTarget(target.member), rpc.Request{
 		Method: wire.MethodRead, Class: rpc.ClassRead, Priority: f.now.UnixNano(),
 		Header: codec.Marshal(wire.ReadRequest{
 			ID: f.ID, FirstStripe: f.FirstStripe, StripeCount: 1, Masks: []wire.StripeMask{{Shard: target.shard, Stripes: 1}},
 		}),
-	}, p)
+	}, r)
+	time.AfterFunc(probeTimeout, call.Cancel)
 }
 
-// OnPart implements rpc.Receiver.
-func (p *probe) OnPart(part rpc.Part) {
-	p.meter.countPart(time.Now(), part)
-	part.Release()
-}
+// slowFactor is how many times slower than the typical node a node must be for the status page to list it.
+const slowFactor = 4
 
-// OnDone implements rpc.Receiver.
-func (p *probe) OnDone(err error) {
-	p.timer.Stop()
-	p.meter.finishRequest(time.Now(), err != nil)
-	if err != nil {
-		p.meter.node.markStalled()
+func (d *Downloader) getSlowNodes() (slowNodes []committee.NodeID) {
+	typical := d.stats.Load().secondsPerByte
+	for id, state := range d.routes.Load().nodes {
+		state.mutex.Lock()
+		excessSeconds := (state.getSecondsPerByte(typical) - slowFactor*typical) * overdueBytes
+		if (state.isStalled || excessSeconds > minSlowSeconds) && time.Since(state.probeTime) < 2*probeTimeout {
+			slowNodes = append(slowNodes, id)
+		}
+		state.mutex.Unlock()
 	}
+	slices.Sort(slowNodes)
+	return slowNodes
 }

@@ -97,7 +97,8 @@ func (f *fetch) sendRequest(chosen assignment, withContent bool) {
 	r := &request{
 		downloader: f.downloader, peer: target, inbox: &f.inbox, pending: masks,
 		withRecord: withContent && f.check.GetRecord() == nil, withProof: withContent && f.needsProof(),
-		predicted: min(chosen.duration, maxPredictedTime), progressTime: f.now, checkTime: f.now.Add(f.getHedgeDelay(0)),
+		predicted: min(chosen.duration, maxPredictedTime), progressTime: f.now,
+		checkTime:    f.now.Add(f.getHedgeDelay(0) / stragglerDelayDivisor),
 		maxPartCount: 1, maxSliverSize: f.fullSliverSize,
 	}
 	r.meter.startRequest(target.node, f.now, f.Class, chosen.byteCount)
@@ -113,7 +114,7 @@ func (f *fetch) sendRequest(chosen assignment, withContent bool) {
 	if len(masks) == 0 {
 		class = rpc.ClassControl
 	}
-	f.requests = append(f.requests, r)
+	f.requests, f.sentCount = append(f.requests, r), f.sentCount+1
 	f.downloader.metrics.requests.Inc()
 	header := wire.ReadRequest{
 		ID: f.ID, FirstStripe: f.FirstStripe, StripeCount: f.StripeCount, Masks: masks,

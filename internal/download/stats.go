@@ -5,9 +5,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/rpc"
 )
 
 const (
+	statsInterval = 5 * time.Millisecond
+
 	// A stripe goes to one more node only if that saves more seconds than the request cost. While links are the limit,
 	// the cost is about one sliver at 50 Mbit/s, and reads spread out. Otherwise delays come from the CPU time of
 	// messages, and reads use few.
@@ -24,6 +28,7 @@ const (
 
 // clusterStats describes the typical node. The policy has no configured rate or latency; it scales with these values.
 type clusterStats struct {
+	updateTime     time.Time
 	secondsPerByte float64
 	latencySeconds float64 // of a round trip
 	requestCost    float64
@@ -42,6 +47,21 @@ func (d *Downloader) IsLinkLimited() bool { return d.stats.Load().linkRate > 0 }
 // GetQueueDelay returns the time that the median node's uplink needed for the reads of all gateways, after a recent
 // fetch. It is 0 unless the uplinks are the bottleneck.
 func (d *Downloader) GetQueueDelay() time.Duration { return d.stats.Load().queueDelay }
+
+// updateStats follows a successful fetch. Once per statsInterval, it summarizes that fetch's holders and probes one.
+func (f *fetch) updateStats() {
+	d, previous := f.downloader, f.downloader.stats.Load()
+	if f.StripeCount == 0 || f.now.Sub(previous.updateTime) < statsInterval {
+		return
+	}
+	s := d.newSelector(f.placement, f.now, rpc.ClassRead, nil)
+	next := summarizeEstimates(s.estimates, f.fullSliverSize)
+	next.updateTime = f.now
+	next.queueTrend = previous.queueTrend.addSample(f.now, f.now.Sub(previous.updateTime), next.queueDelay)
+	if d.stats.CompareAndSwap(previous, next) {
+		f.sendProbe(s)
+	}
+}
 
 func summarizeEstimates(estimates []estimate, sliverSize int) *clusterStats {
 	values := make([]float64, len(estimates))

@@ -138,7 +138,7 @@ func (f *fetch) deliverStripe(offset int, inputs []erasure.Sliver) error {
 		return err
 	}
 	f.incomplete &^= 1 << offset
-	f.progressTime, f.retryCount = f.now, 0
+	f.progressTime, f.retryDelay = f.now, 0
 	f.stripes[offset].releaseSlivers()
 	f.downloader.metrics.contentBytes.Add(float64(len(content)))
 	f.sink.OnStripe(index, content, f.verifier.GetProof())
