@@ -83,8 +83,8 @@ type Fetcher struct {
 	creationTime time.Time
 	// changeTimes has, by a hash of the blob ID, 1 + the time from creationTime to the last call of Invalidate, or 0.
 	changeTimes [changeBucketCount]atomic.Int64
-	// nodeTime is the mean duration of recent fetches from the nodes.
-	nodeTime ewma.AtomicDuration
+	// nodeTime is the mean duration of recent fetches from the nodes, and usualNodeTime its value without a backlog.
+	nodeTime, usualNodeTime ewma.AtomicDuration
 
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -98,6 +98,7 @@ func New(config Config) *Fetcher {
 	s.metrics = newMetrics(config.Registerer, s)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.nodeTime.Store(int64(minSilenceTimeout))
+	s.usualNodeTime.Store(int64(minSilenceTimeout))
 	for index := range s.shards {
 		s.shards[index].fetches = map[blob.ID][]*fetch{}
 	}

@@ -28,11 +28,11 @@ type fill struct {
 	err      error
 
 	// These fields belong to the goroutine of Fetch.
-	result      cache.Result
-	neededCount int
-	verifier    *blob.StripeVerifier // from the last proof in the reply
-	// acknowledgementDelay is the time to the first part, and peerWait the time that the peer waited for the nodes.
-	acknowledgementDelay, peerWait time.Duration
+	result         cache.Result
+	neededCount    int
+	verifier       *blob.StripeVerifier // from the last proof in the reply
+	peerWait       time.Duration        // for the nodes
+	isAcknowledged bool
 }
 
 // OnPart implements rpc.Receiver. It drops the parts that the request did not ask for.
@@ -68,13 +68,12 @@ func (p *peer) Fetch(ctx context.Context, request Request, sink download.Sink) (
 	defer call.Cancel()
 	err := f.receiveParts(ctx)
 	if err == nil {
-		// The time to transfer one stripe counts, so that a large fill says no more about the peer than a small one.
-		transferTime := max(time.Since(f.sendTime)-f.acknowledgementDelay-f.peerWait, 0)
-		p.addSample(f.acknowledgementDelay + transferTime/time.Duration(max(f.neededCount, 1)))
+		// The time per stripe counts, so that a large fill says no more about the peer than a small one.
+		p.addSample(max(time.Since(f.sendTime)-f.peerWait, 0) / time.Duration(max(f.neededCount, 1)))
 	} else if ctx.Err() == nil && !errors.Is(err, errFillDeclined) {
 		p.addSample(maxOverheadSample)
 	}
-	if f.acknowledgementDelay == 0 { // Only the end of another call can end the silence now.
+	if !f.isAcknowledged { // Only the end of another call can end the silence now.
 		p.sendProbe()
 	}
 	return f.result, err
@@ -117,7 +116,7 @@ func (f *fill) receiveParts(ctx context.Context) error {
 
 func (f *fill) acceptPart(partIndex int, part rpc.Part) error {
 	if partIndex == 0 {
-		f.acknowledgementDelay = time.Since(f.sendTime) + 1
+		f.isAcknowledged = true
 		f.peer.silenceTime.Store(nil)
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/fnv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,12 +21,15 @@ import (
 const (
 	// peerStripeCount consecutive stripes have the same cache owner, so a large blob spreads over the gateways.
 	peerStripeCount = 64
-	// A peer is asked while it adds no more time than a fetch from the nodes takes, or minOverheadLimit.
-	minOverheadLimit = time.Millisecond
+	// A peer is asked while it adds at most minOverheadLimit to a fetch, or Request.NodeDelay if that is more.
+	minOverheadLimit = 2 * time.Millisecond
 	// maxOverheadSample is the sample of a failure. It bounds the probes that a recovered peer needs.
 	maxOverheadSample = 200 * time.Millisecond
-	// probeInterval separates the empty fills that measure a peer which is not being asked.
-	probeInterval = 50 * time.Millisecond
+	// A sample has at least minSampleWeight in a peer's overhead, and replaces a mean that is maxSampleAge old.
+	minSampleWeight = 1.0 / 8
+	maxSampleAge    = 500 * time.Millisecond
+	// probeIntervalPerPeer times the gateway count separates the empty fills that measure a peer which is being skipped.
+	probeIntervalPerPeer = 8 * time.Millisecond
 )
 
 // PeerConfig lets gateways fill their caches from each other, so that the nodes send a popular stripe once instead of
@@ -49,8 +53,9 @@ type Peers struct {
 }
 
 type peerTable struct {
-	view  *membership.View
-	peers []*peer
+	view        *membership.View
+	peers       []*peer
+	connectOnce sync.Once
 }
 
 // peer is another gateway, or this one.
@@ -62,8 +67,7 @@ type peer struct {
 	overhead ewma.AtomicDuration
 	// silenceTime is when the first request since the last acknowledgement was sent, or nil.
 	silenceTime atomic.Pointer[time.Time]
-	// probeTime is when a peer that is being skipped may be measured again.
-	probeTime atomic.Pointer[time.Time]
+	sampleTime  atomic.Pointer[time.Time]
 }
 
 // NewPeers returns the Source. now is the wall clock, for expiry.
@@ -79,24 +83,32 @@ func (p *Peers) SelectAttempt(request Request, nodeTime time.Duration) Attempt {
 	if !p.config.IsLinkLimited() || time.Since(request.ChangeTime) < MaxResultAge {
 		return nil
 	}
-	owner := p.findOwner(request.ID, request.FirstStripe)
+	table := p.getTable()
+	table.connectOnce.Do(func() { // The first fill of each peer then needs no handshake.
+		for _, other := range table.peers {
+			p.config.Endpoint.KeepConnected(other.target, rpc.ClassRead)
+		}
+	})
+	owner := table.findOwner(request.ID, request.FirstStripe)
 	if owner == nil || owner.target.ID == p.config.SelfID {
 		return nil
 	}
-	limit, now := max(nodeTime, minOverheadLimit), time.Now()
+	limit, now := max(request.NodeDelay, minOverheadLimit), time.Now()
 	switch silence := owner.getSilence(now); {
-	case silence > timeoutNodeTimes*limit:
+	case silence > timeoutNodeTimes*max(limit, nodeTime):
 	case owner.overhead.GetMean() <= limit:
 		return owner
-	case silence == 0 && now.After(*owner.probeTime.Load()):
+	case silence == 0 && now.Sub(*owner.sampleTime.Load()) > probeIntervalPerPeer*time.Duration(len(table.peers)):
 		owner.sendProbe()
 	}
 	return nil
 }
 
+// addSample gives sample more weight the older the previous one is.
 func (p *peer) addSample(sample time.Duration) {
-	p.probeTime.Store(new(time.Now().Add(probeInterval)))
-	p.overhead.AddSample(min(sample, maxOverheadSample))
+	age := time.Since(*p.sampleTime.Swap(new(time.Now())))
+	weight := min(max(age.Seconds()/maxSampleAge.Seconds(), minSampleWeight), 1)
+	p.overhead.Store(ewma.UpdateMean(p.overhead.Load(), int64(min(sample, maxOverheadSample)), weight))
 }
 
 // getSilence returns for how long an acknowledgement has been awaited.
@@ -133,16 +145,16 @@ func (p probe) OnDone(err error) {
 
 // FindOwner returns the ID of the gateway that caches a stripe for the others, or "" if no gateway offers fills.
 func (p *Peers) FindOwner(id blob.ID, stripe int) string {
-	if owner := p.findOwner(id, stripe); owner != nil {
+	if owner := p.getTable().findOwner(id, stripe); owner != nil {
 		return owner.target.ID
 	}
 	return ""
 }
 
-func (p *Peers) findOwner(id blob.ID, stripe int) (owner *peer) {
+func (t *peerTable) findOwner(id blob.ID, stripe int) (owner *peer) {
 	key := mixBits(binary.BigEndian.Uint64(id[16:]) + uint64(stripe/peerStripeCount))
 	var bestScore uint64
-	for _, candidate := range p.getPeers() {
+	for _, candidate := range t.peers {
 		if score := mixBits(key ^ candidate.seed); score >= bestScore {
 			owner, bestScore = candidate, score
 		}
@@ -150,10 +162,10 @@ func (p *Peers) findOwner(id blob.ID, stripe int) (owner *peer) {
 	return owner
 }
 
-func (p *Peers) getPeers() []*peer {
+func (p *Peers) getTable() *peerTable {
 	view, current := p.config.GetView(), p.table.Load()
 	if view == current.view {
-		return current.peers
+		return current
 	}
 	known := make(map[rpc.Target]*peer, len(current.peers))
 	for _, kept := range current.peers {
@@ -166,11 +178,12 @@ func (p *Peers) getPeers() []*peer {
 			hash := fnv.New64a()
 			hash.Write([]byte(id))
 			known[target] = &peer{Peers: p, target: target, seed: mixBits(hash.Sum64())}
+			known[target].sampleTime.Store(&time.Time{})
 		}
 		next.peers = append(next.peers, known[target])
 	}
 	p.table.CompareAndSwap(current, next)
-	return next.peers
+	return next
 }
 
 // mixBits is the finalizer of SplitMix64. Unlike hash/maphash, it gives every process the same result.

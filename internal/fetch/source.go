@@ -7,6 +7,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cache"
 	"github.com/vanterra/gimbal/internal/download"
+	"github.com/vanterra/gimbal/internal/ewma"
 	"github.com/vanterra/gimbal/internal/rpc"
 )
 
@@ -18,6 +19,8 @@ const (
 	minSilenceTimeout = 10 * time.Millisecond
 	// streamSilenceTimeout applies to a stream, which waits behind all reads.
 	streamSilenceTimeout = 2 * time.Second
+	// These weights keep the usual time of a fetch near the low end of its recent means, and out of reach of a burst.
+	usualRiseWeight, usualFallWeight = 1.0 / 4096, 1.0 / 64
 )
 
 // Request is what a fetch asks of a Source.
@@ -28,6 +31,8 @@ type Request struct {
 	MayShrink bool
 	// ChangeTime is when this gateway may last have written the blob, or zero. A result must be from a later check.
 	ChangeTime time.Time
+	// NodeDelay is how much longer than usual the fetches from the nodes take at present.
+	NodeDelay time.Duration
 	// SilenceTimeout is how long an attempt may wait for a holder that does not answer.
 	SilenceTimeout time.Duration
 }
@@ -52,6 +57,7 @@ func (s *Fetcher) selectAttempt(request Request) Attempt {
 	if changeTime := s.getChangeTime(request.ID).Load(); changeTime != 0 {
 		request.ChangeTime = s.creationTime.Add(time.Duration(changeTime))
 	}
+	request.NodeDelay = s.nodeTime.GetMean() - s.usualNodeTime.GetMean()
 	for _, source := range s.config.Sources {
 		if attempt := source.SelectAttempt(request, s.nodeTime.GetMean()); attempt != nil {
 			return attempt
@@ -85,7 +91,16 @@ func (f *fetch) fetchFromNodes(ctx context.Context, request Request) {
 	s.metrics.fetches.Inc()
 	result, err := s.config.Downloader.Fetch(ctx, request.Request, sink{fetch: f})
 	if err == nil && request.Class == rpc.ClassRead && request.StripeCount > 0 {
-		s.nodeTime.AddSample(min(time.Since(startTime), FirstByteTimeout))
+		s.addNodeTime(min(time.Since(startTime), FirstByteTimeout))
 	}
 	f.completeRequest(request, cache.Result{Result: result, CheckTime: startTime}, nodesName, err)
+}
+
+func (s *Fetcher) addNodeTime(sample time.Duration) {
+	s.nodeTime.AddSample(sample)
+	usual, recent, weight := s.usualNodeTime.Load(), s.nodeTime.Load(), usualRiseWeight
+	if recent < usual {
+		weight = usualFallWeight
+	}
+	s.usualNodeTime.Store(ewma.UpdateMean(usual, recent, weight))
 }

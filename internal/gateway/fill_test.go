@@ -370,3 +370,24 @@ func TestFillIsHedgedOnlyIfThePeerStopsAnswering(t *testing.T) {
 		})
 	}
 }
+
+func TestDistantPeerIsAskedOnlyWhileTheNodesAreSlowerThanUsual(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		const size = 20_000
+		g.network.SetUplinkRate("g1", size*250) // A fill adds 4 ms to a fetch of 5 ms.
+		countFills := func(readCount int) (fillCount int) {
+			for range readCount {
+				b := g.addRemoteBlob(size)
+				g.members[0].requireRead(b)
+				if g.members[1].sendGet(b.path).Header().Get("X-Cache") == "HIT" {
+					fillCount++
+				}
+			}
+			return fillCount
+		}
+		countFills(200)
+		require.Less(t, countFills(100), 33)
+		g.editState(func() { g.latency = 30 * time.Millisecond })
+		require.Greater(t, countFills(100), 90)
+	})
+}
