@@ -75,13 +75,16 @@ Directed schedules then showed three more ways to lose the evidence, none of whi
 
 | Schedule | Change |
 |---|---|
-| The record spreads just before the new owners sync | A source keeps its index until the owner has attempted every pair, also for an empty slot. It may not know the record yet, so a fresh index without a live record is evidence too. |
+| The record spreads just before the new owners sync | A source keeps its index until the owner has attempted every pair, also for an empty slot. It may not know the record yet, so a synced index without a live record is evidence too. |
 | A node has a pending pair of one shard and lacks the others | It marks the others. |
 | Every node holds some pair, so none calls the blob absent | A vote is split by shard. |
 
 The simulation used to check only that no loss is reported at the end. It now fails on any report, except with format 1, a wrong clock or empty mounts on all nodes.
-That found, in 3 of 600 seeds, a node that had missed a deletion and reported the blob as lost. The rule for a fresh index covers that, but an experiment had left it
-disabled, and no test had noticed. With it, all 600 pass.
+That found, in 3 of 600 seeds, a node that had missed a deletion and reported the blob as lost. The rule for an index without a live record covers that, but an experiment had left it
+disabled, and no test had noticed. With it, all 600 pass. It first required a fresh index, which no node has after a power loss without a quorum (seed 1050070).
+
+A second model's review found that any failed attempt took `f + 1` such shards as proof, although a missed write and a stale source can be that many. The false
+proof would have hidden a later loss. It now also needs an attempt that found too few slivers.
 
 The bit had also hidden missed writes from the list of blobs at risk, which assumes that a node holds whatever it does not list. That was found by reading, and has no test.
 

@@ -23,7 +23,7 @@ type state struct {
 	StoreCounters map[committee.NodeID]committee.StoreCounter `cbor:"19,keyasint,omitempty"`
 	// PreviousWitnesses are the previous committee's witnesses, until a quorum of them has
 	// installed the current committee.
-	PreviousWitnesses witnessSet `cbor:"2,keyasint,omitempty"`
+	PreviousWitnesses voteWeights `cbor:"2,keyasint,omitempty"`
 
 	Changes  pendingChanges   `cbor:"3,keyasint"`
 	Rotation *pendingRotation `cbor:"4,keyasint,omitempty"`

@@ -48,7 +48,7 @@ type term struct {
 	// current is in the StateStore. witnessed is the latest snapshot that a quorum of nodes
 	// stores too, or nil.
 	current, witnessed *snapshot
-	witnesses          witnessSet
+	witnesses          voteWeights
 	// committedAt is when current was published, and unwitnessedSince when the first snapshot after witnessed was.
 	committedAt, unwitnessedSince time.Time
 	// replicatedAcceptances are those of the current epoch that every later leader will find, and that may be sent.

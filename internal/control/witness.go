@@ -8,16 +8,16 @@ import (
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
-// witnessSet holds the nodes that store an epoch's checkpoints, with their number of votes.
-type witnessSet map[committee.NodeID]int
+// voteWeights holds the nodes of a quorum system, with their number of votes.
+type voteWeights map[committee.NodeID]int
 
 // getWitnesses returns the owners of partition 0, with a vote for each shard, so that their
 // number does not grow with the cluster. Before the first epoch, each serving node has one vote.
-func (t *term) getWitnesses(s *snapshot) witnessSet {
+func (t *term) getWitnesses(s *snapshot) voteWeights {
 	if s.committee != nil {
 		return getOwnerVotes(s.committee, 0)
 	}
-	witnesses := witnessSet{}
+	witnesses := voteWeights{}
 	for _, node := range t.config.Genesis.getServingNodes() {
 		witnesses[node] = 1
 	}
@@ -25,8 +25,8 @@ func (t *term) getWitnesses(s *snapshot) witnessSet {
 }
 
 // getOwnerVotes returns the owners of partition, with a vote for each shard.
-func getOwnerVotes(c *committee.Committee, partition int) witnessSet {
-	owners := witnessSet{}
+func getOwnerVotes(c *committee.Committee, partition int) voteWeights {
+	owners := voteWeights{}
 	for shard := range c.Params.ShardCount {
 		owners[c.GetSlot(partition, shard).Owner]++
 	}
@@ -43,7 +43,7 @@ func (g Genesis) getServingNodes() []committee.NodeID {
 	return serving
 }
 
-// voteCount is the votes of a witnessSet that satisfy a condition.
+// voteCount is the votes of a voteWeights that satisfy a condition.
 type voteCount struct{ count, total int }
 
 // isQuorum reports whether the count exceeds two thirds. Two quorums share an honest node with an intact disk.
@@ -52,7 +52,7 @@ func (v voteCount) isMajority() bool      { return 2*v.count > v.total }
 func (v voteCount) exceedsOneThird() bool { return 3*v.count > v.total }
 
 // countVotesLocked counts the witnesses that have answered. A node that was declared lost counts as an answer.
-func (t *term) countVotesLocked(witnesses witnessSet, hasAnswered func(*session) bool) (result voteCount) {
+func (t *term) countVotesLocked(witnesses voteWeights, hasAnswered func(*session) bool) (result voteCount) {
 	for node, votes := range witnesses {
 		result.total += votes
 		if s := t.getNodeSessionLocked(node); s != nil && hasAnswered(s) || t.isLostLocked(node) {
@@ -65,7 +65,7 @@ func (t *term) countVotesLocked(witnesses witnessSet, hasAnswered func(*session)
 // isStoredLocked reports whether enough witnesses store a document. That takes a quorum, unless more
 // than f shards are down or have no working disk, which is outside the fault model. The votes that satisfy
 // isMinimum then suffice, so that the dead nodes can be evicted.
-func (t *term) isStoredLocked(witnesses witnessSet, hasDocument func(*session) bool, isMinimum func(voteCount) bool) bool {
+func (t *term) isStoredLocked(witnesses voteWeights, hasDocument func(*session) bool, isMinimum func(voteCount) bool) bool {
 	stored := t.countVotesLocked(witnesses, hasDocument)
 	if stored.isQuorum() {
 		return true

@@ -74,7 +74,7 @@ func (s *service) isUnacknowledged(id blob.ID, shard int) bool {
 		return false
 	}
 	if !s.reconciler.Collector.GetRetention(current).IsRetained(entry.Record) {
-		return s.reconciler.IsFresh(partition) && current.Partitions[partition].GetAcceptedOrFormer().Has(shard)
+		return s.store.IsSynced(partition) && current.Partitions[partition].GetAcceptedOrFormer().Has(shard)
 	}
 	shards, err := s.store.GetUnacknowledgedShards(id)
 	return err == nil && shards.Has(shard)

@@ -156,3 +156,25 @@ func TestLostBlobIsReportedAfterAnyNumberOfHandovers(t *testing.T) {
 		}
 	})
 }
+
+// B has missed a certified upload, and so has the source A. Together they are f + 1 shards, while the holders are unreachable.
+func TestLostBlobIsReportedAfterAFailedRepairThatMetStaleShards(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.refuseMessages(func(m message) bool {
+			return m.isFrom("A") || m.isWrite() && m.isTo("B") || m.isTransfer() && !m.isTo("A")
+		})
+		s.moveSlots("A", "E")
+		b := s.storeBlob(0)
+		s.advanceTime(time.Minute)
+		s.mutex.Lock()
+		b.certificates, s.failedShards[0] = nil, committee.NewFullSet(s.params.ShardCount) // beyond the fault model
+		s.mutex.Unlock()
+		for _, name := range "ACDEFG" {
+			s.getNode(name).stop()
+		}
+		s.clearFilter()
+		s.applyChange(control.Change{DeclareLost: getNodeIDs("ACDEFG"), IsForced: true})
+		s.advanceTime(time.Minute)
+		require.Equal(t, 1, s.readStatus().LostBlobCount)
+	})
+}

@@ -147,6 +147,8 @@ func TestDeletedBlobIsNotReportedAsLostByAStaleNode(t *testing.T) {
 		s.advanceTime(time.Minute)
 		s.refuseMessages(isUpdateOfA)
 		s.advanceTime(time.Minute)
+		s.getNode('D').stop() // No index stays fresh.
+		s.advanceTime(2 * time.Minute)
 		s.finishScript()
 	})
 }

@@ -157,7 +157,7 @@ func (b *Backfiller) commitRepairs(pairs []*missingPair) {
 				b.Collector.GetRetention(b.GetRoles()).IsLocallyExpired(pair.record) {
 				pair.err = errUnneeded
 			}
-			pair.isUncertified = b.Repairer.IsUncertified(pair.repair)
+			pair.isUncertified = b.Repairer.IsUncertified(pair.repair, pair.err)
 		}
 	}
 	if len(complete) == 0 {

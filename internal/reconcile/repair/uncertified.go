@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"errors"
+
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -16,10 +18,10 @@ func (p *Pair) countEvidence(helper holder, reply wire.PairReply) {
 	}
 }
 
-// IsUncertified reports whether the failed attempt of pair has shown that its blob has no certificate. The node then
-// states that for any shard, so that the evidence outlasts the holders that gave it. Otherwise it takes over only what a
-// source has stated for the shard of pair.
-func (r *Repairer) IsUncertified(pair *Pair) bool {
+// IsUncertified reports whether the attempt of pair, which failed with cause, has shown that its blob has no certificate.
+// The node then states that for any shard, so that the evidence outlasts the holders that gave it. Otherwise it takes
+// over only what a source has stated for the shard of pair.
+func (r *Repairer) IsUncertified(pair *Pair, cause error) bool {
 	entry, err := r.Store.GetEntry(pair.Record.ID)
 	if err != nil || entry.GetShards().Has(pair.Slot.Shard) {
 		return false
@@ -30,7 +32,9 @@ func (r *Repairer) IsUncertified(pair *Pair) bool {
 	}
 	target := committee.ShardSet{}.With(pair.Slot.Shard)
 	evidence := pair.unacknowledgedShards.Union(marked.Intersect(target))
-	isProven, shards := evidence.Count() >= r.Params.GetDecodeThreshold(), evidence.Intersect(target)
+	// Liars and shards that missed the write can be f + 1 for a saved blob too, but its slivers then exist.
+	isProven := errors.Is(cause, ErrLost) && evidence.Count() >= r.Params.GetDecodeThreshold()
+	shards := evidence.Intersect(target)
 	if isProven {
 		shards = committee.NewFullSet(r.Params.ShardCount)
 	}
