@@ -64,7 +64,7 @@ var mutations = map[string][]patch{
 	"pending-pair":     {{"internal/reconcile/gc/deletion.go", "case c.pending.hasWrite(", "case false && c.pending.hasWrite("}},
 	"claim-quorum":     {{"internal/liveness/claims.go", "shards.Count() < params.GetDecodeThreshold()", "shards.IsEmpty()"}},
 	"cache-audience":   {{"internal/cache/cache.go", "if !result.IsPrivate {", "if true {"}},
-	"fetch-audience":   {{"internal/fetch/table.go", "case f.audience != r.request.Audience:", "case false:"}},
+	"fetch-audience":   {{"internal/fetch/table.go", "case f.request.Audience != r.request.Audience:", "case false:"}},
 	"lease-revocation": {{"internal/lease/table.go", "isListed && revokedEpoch >= l.Epoch", "isListed && revokedEpoch > l.Epoch"}},
 	"lease-quorum": {
 		{"internal/lease/table.go", "t.selectPolls(c.Params.GetDecodeThreshold())", "t.selectPolls(1)"},
