@@ -49,14 +49,9 @@ func (r *run) measureReplacement(ctx context.Context) error {
 	var isCopied atomic.Bool
 	if r.ReplacementReadRate > 0 {
 		r.printResult("replace_control_p99_ms", r.measureControl(ctx, r.ReplacementReadRate))
-		var p99 float64
-		var reads sync.WaitGroup
-		reads.Go(func() { p99 = r.measureReads(ctx, r.ReplacementReadRate, isCopied.Load) })
-		defer func() {
-			isCopied.Store(true)
-			reads.Wait()
-			r.printResult("replace_read_p99_ms", p99)
-		}()
+		observers.Go(func() {
+			r.printResult("replace_read_p99_ms", r.measureReads(ctx, r.ReplacementReadRate, isCopied.Load))
+		})
 	}
 	if r.ProfileDirectory != "" {
 		r.startProfiles(ctx, &profiles, source)
