@@ -33,6 +33,8 @@ const (
 	// maxIdleCredit is the most surplus idle time that later requests may use. Timers fire a millisecond late, which
 	// is several times the duration of a request.
 	maxIdleCredit = 2 * time.Millisecond
+	// maxCountedDuration bounds the pause that follows a request in which the disk hung or the process was stopped.
+	maxCountedDuration = time.Second
 	// Under a rate limit, requests are fast until its burst is spent, and then stall with the clients' requests. So the
 	// idle time is at least stallShare of the slowest recent transfer, which decays with stallTimeConstant.
 	stallShare        = 0.25
@@ -107,7 +109,7 @@ func (s *Scheduler) RunBackground(ctx context.Context, priority Priority, size i
 	// A sync is slow on any disk, and so is a request that was queued deep while no client used it.
 	mayStall, startedAt := size > 0 && s.isShared(), time.Now()
 	err := request()
-	s.recordRequest(size, time.Since(startedAt), mayStall)
+	s.recordRequest(size, min(time.Since(startedAt), maxCountedDuration), mayStall)
 	return err
 }
 

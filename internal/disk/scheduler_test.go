@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // device serves one request at a time, in latency plus the time of its bytes.
@@ -160,6 +162,24 @@ func TestUrgentBackgroundOverlapsRequestsOnADiskThatServesThemTogether(t *testin
 			time.Sleep(time.Duration(size) * time.Second / requestRate)
 		})
 		require.Greater(t, backgroundBytes, int64(3*requestRate))
+	})
+}
+
+func TestBackgroundResumesSoonAfterTheDiskHasHung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var scheduler Scheduler
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.Sleep(time.Second)
+		defer cancel()
+		go func() {
+			for wait.Sleep(ctx, time.Millisecond) {
+				_ = scheduler.RunForeground(func() error { time.Sleep(time.Millisecond); return nil })
+			}
+		}()
+		require.NoError(t, scheduler.RunBackground(ctx, Normal, 1<<16, func() error { time.Sleep(time.Minute); return nil }))
+		recoveryTime := time.Now()
+		require.NoError(t, scheduler.RunBackground(ctx, Normal, 1<<16, func() error { return nil }))
+		require.Less(t, time.Since(recoveryTime), 10*time.Second)
 	})
 }
 
