@@ -9,8 +9,8 @@ import (
 	"github.com/vanterra/gimbal/internal/rpc"
 )
 
-// When a burst exceeds the uplinks, its backlog must delay some reads. In order of arrival it delays all of them.
-// Deferral puts it on the few largest instead, by giving them the traffic class of streams.
+// When a burst exceeds the uplinks or the cores, its backlog must delay some reads. In order of arrival it delays all of
+// them. Deferral puts it on the few largest instead, which request no slivers until it has drained.
 const (
 	// referenceStripeCount is the size of a large fetch. The queue that one of them causes is normal, and so is any
 	// below minQueueLimit.
@@ -27,11 +27,11 @@ const (
 	// With more than maxStalledShare of the nodes failed, a backlog comes from the lost capacity and not from a burst,
 	// and too little is idle for the deferred fetches.
 	maxStalledShare = 0.25
-	// deferredPriorityLead puts deferred reads before the streams of their class, without starving those.
-	deferredPriorityLead = time.Second
+	// deferralCheckInterval is below minQueueLimit, so the links do not run idle while fetches are deferred.
+	deferralCheckInterval = 10 * time.Millisecond
 )
 
-// queueTrend holds two moving averages of the median node's queue, in seconds.
+// queueTrend holds two moving averages of the median node's queue plus its response delay, in seconds.
 type queueTrend struct{ shortMean, longMean ewma.DecayingValue }
 
 // addSample counts delay for twice statsInterval at most. The rest of elapsed counts as no queue.
@@ -49,8 +49,8 @@ func (f *fetch) getStripeLimit() float64 {
 	if !f.MayDefer || f.Class != rpc.ClassRead || typical.linkRate == 0 || f.StripeCount <= minStripeLimit {
 		return math.Inf(1)
 	}
-	trend, sampleTime := typical.queueTrend, typical.updateTime
-	rise := trend.shortMean.GetValue(sampleTime, shortQueueTime) - trend.longMean.GetValue(sampleTime, longQueueTime)
+	trend := typical.queueTrend
+	rise := trend.shortMean.GetValue(f.now, shortQueueTime) - trend.longMean.GetValue(f.now, longQueueTime)
 	queue := f.getQueueSeconds() + queueRiseWeight*max(rise, 0)
 	referenceBytes := float64(referenceStripeCount*f.layout.StripeSize) / float64(len(f.placement.peers))
 	limit := max(minQueueLimit.Seconds(), referenceBytes/typical.linkRate)
@@ -73,29 +73,21 @@ func (f *fetch) getStalledShare(typical *clusterStats) float64 {
 // deferIfLarge runs once the size is known. Until then, a fetch that may be deferred asks for only one stripe.
 func (f *fetch) deferIfLarge() {
 	if float64(bits.OnesCount64(f.incomplete)) > f.stripeLimit {
-		f.isDeferred, f.Class, f.StartTime = true, rpc.ClassStream, f.StartTime.Add(-deferredPriorityLead)
+		f.isDeferred = true
 		f.downloader.metrics.deferrals.Inc()
 		f.sink.OnDeferral()
 	}
 }
 
-// checkDeferral makes a fetch request its slivers again as a normal read, once it has waited for maxDeferralShare of
-// the time to its deadline.
+// checkDeferral ends a deferral after maxDeferralShare of the time to the deadline, or once the median node has no
+// queue or the fetch is within the stripe limit.
 func (f *fetch) checkDeferral() {
 	if !f.isDeferred {
 		return
 	}
-	if !f.checkDeadline(f.beginTime.Add(toDuration(maxDeferralShare * f.Deadline.Sub(f.beginTime).Seconds()))) {
-		return
-	}
-	f.isDeferred, f.Class, f.StartTime = false, rpc.ClassRead, f.StartTime.Add(deferredPriorityLead)
-	for _, r := range f.requests {
-		if !r.isEnded && len(r.pending) > 0 {
-			r.call.Cancel()
-			for _, mask := range r.pending {
-				f.cancelExpectation(r, mask)
-			}
-			r.isEnded, r.pending = true, nil
-		}
+	endTime := f.beginTime.Add(toDuration(maxDeferralShare * f.Deadline.Sub(f.beginTime).Seconds()))
+	f.isDeferred = !f.checkDeadline(endTime) && f.getQueueSeconds() > 0 && float64(f.StripeCount) > f.getStripeLimit()
+	if f.isDeferred {
+		f.wakeAt(f.now.Add(deferralCheckInterval))
 	}
 }

@@ -47,3 +47,26 @@ func TestBacklogFromFailedNodesDefersNothing(t *testing.T) {
 		require.Zero(t, testutil.ToFloat64(c.downloader.metrics.deferrals))
 	})
 }
+
+func TestRisingResponseTimeDefersLargeReadsOnlyUntilItIsSteady(t *testing.T) {
+	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+		countDeferrals := func(duration time.Duration) float64 {
+			initialCount := testutil.ToFloat64(c.downloader.metrics.deferrals)
+			var waitGroup sync.WaitGroup
+			for index := range duration / (10 * time.Millisecond) {
+				request := Request{StripeCount: 1, MayDefer: true, Deadline: time.Now().Add(time.Second)}
+				if index%20 == 0 {
+					request.StripeCount = wire.MaxReadStripes
+				}
+				waitGroup.Go(func() { assert.NoError(t, c.fetchRange(request)) })
+				time.Sleep(10 * time.Millisecond)
+			}
+			waitGroup.Wait()
+			return testutil.ToFloat64(c.downloader.metrics.deferrals) - initialCount
+		}
+		require.Zero(t, countDeferrals(time.Second))
+		c.editNodes(0, len(c.nodes), func(b *behavior) { b.statusDelay = 30 * time.Millisecond })
+		require.Positive(t, countDeferrals(6*time.Second))
+		require.Zero(t, countDeferrals(time.Second))
+	})
+}

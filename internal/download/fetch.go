@@ -139,7 +139,7 @@ func (f *fetch) advanceState() (isDone bool, err error) {
 	f.hedgeRequests()
 	f.requests = slices.DeleteFunc(f.requests, func(r *request) bool { return r.isEnded })
 	isShort := false
-	if f.hasLayout || !f.isStarted {
+	if f.hasLayout && !f.isDeferred || !f.isStarted {
 		isShort = !f.requestSlivers()
 	}
 	f.decodeStripes()

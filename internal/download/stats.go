@@ -34,8 +34,10 @@ type clusterStats struct {
 	requestCost    float64
 	hedgeDelay     time.Duration
 	queueDelay     time.Duration
-	queueTrend     queueTrend
-	linkRate       float64 // in bytes per second, or 0 unless the uplinks are the bottleneck
+	// responseDelay is the time to a reply's first part beyond the round trip. It includes the waits for a core.
+	responseDelay time.Duration
+	queueTrend    queueTrend
+	linkRate      float64 // in bytes per second, or 0 unless the uplinks are the bottleneck
 }
 
 // initialStats assumes 100 Mbit/s until the first read has finished.
@@ -57,7 +59,7 @@ func (f *fetch) updateStats() {
 	s := d.newSelector(f.placement, f.now, rpc.ClassRead, nil)
 	next := summarizeEstimates(s.estimates, f.fullSliverSize)
 	next.updateTime = f.now
-	next.queueTrend = previous.queueTrend.addSample(f.now, f.now.Sub(previous.updateTime), next.queueDelay)
+	next.queueTrend = previous.queueTrend.addSample(f.now, f.now.Sub(previous.updateTime), next.queueDelay+next.responseDelay)
 	if d.stats.CompareAndSwap(previous, next) {
 		f.sendProbe(s)
 	}
@@ -78,6 +80,7 @@ func summarizeEstimates(estimates []estimate, sliverSize int) *clusterStats {
 		requestCost:    unlimitedRequestCost,
 	}
 	responseSeconds := findMedian(func(e estimate) float64 { return e.responseTime.Seconds() })
+	result.responseDelay = toDuration(max(responseSeconds-result.latencySeconds, 0))
 	delaySeconds := max(hedgeDelaySlivers*result.secondsPerByte*float64(sliverSize), hedgeDelayResponses*responseSeconds)
 	result.hedgeDelay = min(max(toDuration(delaySeconds), minHedgeDelay), requestTimeout)
 	linkRates := values[:0]
