@@ -61,8 +61,6 @@ func (p *prober) callNode(ctx context.Context, member committee.Member) bool {
 	}
 	if p.isGateway() {
 		request.Class = rpc.ClassControl
-		// A launch defers reads to this class, and would otherwise begin with a handshake per node.
-		p.Endpoint.KeepConnected(wire.GetTarget(member), rpc.ClassStream)
 	}
 	for {
 		part, err := p.Endpoint.Call(ctx, wire.GetTarget(member), request)
