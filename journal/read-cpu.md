@@ -137,6 +137,50 @@ The peers keep the host's default, and the same timers are a third of nginx's sa
 | Cold, against SeaweedFS | 3.97, 4.33 | 7.99, 7.49 | 50, 58% |
 | Cached, against nginx | 0.476, 0.457 | 0.261, 0.255 | 182, 179% |
 
+## Fourth round: threads and timers
+
+At `e9b053d`, with 44 nodes at 55% of 50 Mbit/s, tracepoints counted these events per request of about two slivers:
+
+| | Node | Gateway | Least possible |
+|---|---|---|---|
+| Socket writes | 2.4 | 1.2 | 1 each |
+| Socket reads; those that found nothing | 1.0; 1.0 | 2.0; 2.0 | 1; 0 |
+| `epoll_pwait` | 4.2 | 1.4 | 1; under 1 |
+| Backlog queries | 7.9 | 0 | 0 |
+| File reads | 1.7 | | 1 |
+| `futex` | 0.1 | 1.7 | 0 |
+| Context switches | 3.1 | 1.7 | 1; under 1 |
+| Timer and interrupt register writes, which trap to the hypervisor | 2.1 | 1.4 | |
+
+**Wrong guess:** that the number of system calls matters. The backlog queries were 40% of a node's calls and 5% of its time. The cost is in wake-ups, after each of
+which all code and data are cold. Half of the samples are in the kernel, and no function of Gimbal's has 1%.
+
+*Paired* runs are two labs of 36 nodes at half load, at the same time on one 8-core VM, for 8 s; equal builds gave 0.99 and 0.96 for the gateway, and 1.00 and 0.89
+for the nodes. *Launches* are [those on 150 nodes](busy-cores.md#deferring-for-the-cores), seven per variant. Values are CPU time over that without the change.
+
+| Change | Method | Result | Decision |
+|---|---|---|---|
+| A gateway with 2 threads instead of 8 | paired | gateway 0.68, 0.66; p99 36 and 60% higher | No, but it located the cost: the runtime wakes a thread for nearly every readable connection. |
+| **Readers as coroutines of one epoll loop** (`6688e9f`) | paired | gateway 0.89, 0.86, 0.85 | Kept |
+| | paired, 200 KB at 25% load | gateway 0.79 to 0.92 in five runs; p99 from 15% lower to 14% higher | |
+| | the same at 30%, on a host that withheld CPU time | gateway 0.90, 0.91, 0.90; p99 34, 17, 15 ms against 25, 11, 17 | A stalled worker holds up every connection. |
+| A timer of 1 ms that replaces a stalled worker | paired, 200 KB | gateway 0.98 to 1.07; p99 1 to 10% lower in four runs, and halved in one | No. It may suit oversubscribed hosts. |
+| One goroutine that writes the requests of all connections | paired, on top of the loop | gateway 1.05, 0.95, 0.98 | No |
+| Reads write up to a kernel backlog of 20 ms, with `MSG_EOR` | paired | nodes 0.80, 0.77 | No. At 64 KiB an earlier read already waited 13 ms, and handover missed its floor, in the tests. |
+| Only replies that fit a backlog of 80 KiB do so | launches | nodes 0.87; without `MSG_EOR` 0.98, and gateways 1.15 | No: little more than the next row, for three times the queue |
+| **Reads stop at a backlog of two slivers and resume at one**, with `MSG_EOR` (`0759923`) | launches | nodes 0.91; without `MSG_EOR` 0.94, and gateways 1.03 | Kept |
+| A request cost of 4 ms instead of 2 | launches | nodes 0.94, or 0.89 on top of the 80 KiB; p90 between launches 12 to 17% higher | No |
+| Reusing handler and writer goroutines, last in first out | paired | nodes 0.99, 0.98, 0.96, 0.89; with the shared writer 1.00, 1.10, 1.07 | No, for the second time |
+| The program's code in huge pages (`MADV_COLLAPSE`) | paired | nodes 0.96, 1.06; with the heap too 0.95, 0.99 | No |
+| Checking a peer's revocation once per TLS record | profile | at most 1.5% of a node | No: a test requires that buffered bytes are refused too. |
+
+Only the two bold rows were committed. `MSG_EOR` matters because the kernel otherwise merges queued writes, and `tbf` splits a packet above its burst (25 KB here) into single
+segments. That probably also explains the loss with writes of 26 KiB in the second round.
+
+Serving a cached read on the connection's reader was not built. The goroutine, its stack and its context are about 6% of a node's profile, and the reuse above,
+which removes most of that, did not show. The read that finds nothing runs from warm caches. So a node saves only a tenth of its 300 µs per request, against a roofline
+near 100. What remains is one wake-up per request and about 47 requests per fetch.
+
 ## Where the time goes
 
 `perf record -a -g` for 4 s of `gimbal-lab peers` at `bc58479`, on an 8-core VM. Shares are of all samples in Gimbal's processes. The headroom is an estimate.
