@@ -47,6 +47,10 @@ These seeds changed the checks instead:
 | 920001 to 940000 | 0 |
 | 1000001 to 1020000, on `e9b053d` | 1 |
 | From 1020001, stopped after 8,691 | 1 |
+| From 1040001, on `753a61a`, stopped after 16,512 | 1 |
+| 1060001 to 1080000, on `dfdbf58` | 0 |
+
+On `dfdbf58`, the fault check found no violation in 66,128 requests (seed 3114, 8 minutes), nor in 16,562 during an upgrade from `40aec3d` with `--rollback` (seed 3115).
 
 The fault check's seed 9422 got one 404 for a saved private blob while all 64 shards lied, which the promises allow. A vote with an invalid visible record counted as "absent". It is now ignored.
 Fifteen runs of that phase had four such answers before, and none after.
