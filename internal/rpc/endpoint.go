@@ -112,7 +112,7 @@ func (e *Endpoint) getCoreDelay(class Class) time.Duration {
 	if class != ClassHandover {
 		return 0
 	}
-	return e.cores.GetDelay()
+	return e.uplink.DiscountCoreDelay(e.cores.GetDelay())
 }
 
 // startGoroutine runs task as one that Close waits for. It returns false if the endpoint is closed.
