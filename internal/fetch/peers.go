@@ -79,16 +79,18 @@ func NewPeers(config PeerConfig, now func() time.Time) *Peers {
 
 // SelectAttempt implements Source.
 func (p *Peers) SelectAttempt(request Request, nodeTime time.Duration) Attempt {
+	table := p.getTable()
+	table.connectOnce.Do(func() { // A launch then needs no handshakes.
+		for _, other := range table.peers {
+			if other.target.ID != p.config.SelfID {
+				p.config.Endpoint.KeepConnected(other.target, rpc.ClassRead)
+			}
+		}
+	})
 	// A peer may still hold a result that this gateway's own write has replaced.
 	if !p.config.IsLinkLimited() || time.Since(request.ChangeTime) < MaxResultAge {
 		return nil
 	}
-	table := p.getTable()
-	table.connectOnce.Do(func() { // The first fill of each peer then needs no handshake.
-		for _, other := range table.peers {
-			p.config.Endpoint.KeepConnected(other.target, rpc.ClassRead)
-		}
-	})
 	owner := table.findOwner(request.ID, request.FirstStripe)
 	if owner == nil || owner.target.ID == p.config.SelfID {
 		return nil
@@ -135,7 +137,7 @@ func (probe) OnPart(part rpc.Part) { part.Release() }
 
 // OnDone implements rpc.Receiver. A gateway of format 1 answers an empty fill with an error.
 func (p probe) OnDone(err error) {
-	sample := time.Since(p.sendTime)
+	sample := 2 * time.Since(p.sendTime) // A fill with content takes about twice as long.
 	if _, isRemote := errors.AsType[*rpc.RemoteError](err); err != nil && !isRemote {
 		sample = maxOverheadSample
 	}

@@ -57,7 +57,7 @@ func (s *Fetcher) selectAttempt(request Request) Attempt {
 	if changeTime := s.getChangeTime(request.ID).Load(); changeTime != 0 {
 		request.ChangeTime = s.creationTime.Add(time.Duration(changeTime))
 	}
-	request.NodeDelay = s.nodeTime.GetMean() - s.usualNodeTime.GetMean()
+	request.NodeDelay = s.nodeTime.GetMean() - s.usualNodeTime.GetMean()*4/3 // The third is the mean's noise.
 	for _, source := range s.config.Sources {
 		if attempt := source.SelectAttempt(request, s.nodeTime.GetMean()); attempt != nil {
 			return attempt
