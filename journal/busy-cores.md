@@ -111,8 +111,66 @@ encryption, backlog queries, allocation and the runtime's monitor thread. None o
 | Quarter, 1103 | 1.22, **3.65** | 1.37, 2.55 |
 | Quarter, 1107 | | 1.08, 2.73 |
 
-**The limit of 3 is still broken**, and the cold ratios at full size are 4.27 and 5.06. The launch's first second has a p97 of 305 to 387 ms with 19 of 20 cores busy; most later ones have 20 to 35.
+**The limit of 3 was still broken**, and the cold ratios at full size were 4.27 and 5.06. The launch's first second has a p97 of 305 to 387 ms with 19 of 20 cores busy; most later ones have 20 to 35.
 `SCHED_BATCH` with the rising request cost changed the quarter runs' launch p99 from 136, 115 and 135 ms to 129, 107 and 228.
 
 By estimate, that second holds 2 to 3 CPU s that are not reads, or over 100 ms of backlog: heartbeats with full reports, the controller, handshakes, and copies until the throttle
 reacts. The rest of the headroom is the cost of a sliver request. The effect of the priority on other scenarios was not measured by itself.
+
+## Deferring for the cores
+
+### Method
+
+A patched lab launched 300 fresh blobs for one second in every two, on 150 nodes without a rotation, and changed the variant each time. A cell is the median, and the range, of
+the background's p85 in six or seven such seconds, in ms. Only the cells of one column are comparable. The limit of 3 needs about 60, with the rotation.
+
+### Cheaper requests were not enough
+
+[An epoll loop in the gateway and fewer timers on the nodes](read-cpu.md#fourth-round-threads-and-timers) saved about a tenth of the CPU time. Opening the stream connections ahead (`49b9575`)
+removed 300 handshakes, or 0.5 CPU s, from the launch's first 400 ms. The launch's 20 s then had a p99 of 79 ms on seeds 101 and 106, about 3.5 times the control's.
+
+Profiles put these beside the reads in the first 1.2 s: heartbeats and the committee 0.7 CPU s, the controller 0.6, index sync 0.5, and handshakes between nodes 0.2. The largest
+single item is parsing the committee, with 0.19. None was reduced. The handover throttle reacts within 200 ms.
+
+A trace of every request showed what the mean core delay hides. In the worst 100 ms of the first half second (p50, p90 and p98, in ms):
+
+| Request | In the node's socket | Handler | In the node's queue | From its last write to the gateway's receipt |
+|---|---|---|---|---|
+| 20, 43, 61 | 3, 12, 26 | 0, 2, 16 | 6, 26, 41 | 4, 10, 18 |
+
+The reads' class used half of the links, and a fetch took two rounds of such requests, or 95 ms. Demand exceeded what the cores could do by about 165 MB, which is some 90 large fetches.
+[Deferral](launch.md) exists to delay just those, but it had two defects here. It measured the backlog in link time. And a deferred fetch went on in the stream class, which idle links serve at once.
+
+| Variant | 20 cores | 17 cores | 16 cores |
+|---|---|---|---|
+| Unchanged | 51 (30 to 60) | 58 (50 to 133) | 111 (66 to 213) |
+| A request cost of 4 ms | 36 (26 to 46) | | |
+| A request cost that rises with the queue | | 80 (53 to 137) | |
+| The same with nodes in `SCHED_BATCH` | | 70 (45 to 95) | |
+| The same cost, and a kernel backlog of up to 80 KiB | | 62 (32 to 93) | |
+| A kernel backlog of up to 160 KiB | | | 115 (79 to 186) |
+| Gateways at niceness -3 instead of -10 | | | 262 (160 to 404) |
+| Admitting the newest fetch first, with 10 MB in flight | 33 (29 to 38) | 56 (29 to 102) | |
+| The same with 5 MB | 155 (27 to 454) | | |
+| Deferral also counts the nodes' response time | | | 137 (93 to 242) |
+| A deferred fetch requests nothing | | | 86 (61 to 160) |
+| **Both** | | | 57 (39 to 89) |
+
+So the earlier trial of holding deferred fetches probably failed for lack of the signal. Admitting the newest first needs no sizes, but a window that is too small by half is worse than none, so it was not committed.
+
+The committed form (`343a6d6`) differs from that row in three ways:
+
+- The response time counts only by its rise. Its level would defer large reads for ever on slow disks.
+- A deferral ends when the median node has no queue. Without that, the links idled and a test's slowest read took 630 ms instead of under 400.
+- The move to the stream class is deleted, and with it the early stream connections to nodes.
+
+**Wrong guess:** that a released fetch should queue behind newer reads. In `overload` at a quarter, the slowest refusal then took 1,006 ms. With its original priority it took 543, 808, 527 and 527.
+
+| Background reads above 60 ms in the launch's first second, with the rotation, seed 107 | |
+|---|---|
+| Before, with an access log | 199 |
+| The bold row | 52 |
+| With the three differences, the wrong guess, and earlier hedges (`0d127a8`) | 17 |
+
+That last build against the one before, at a quarter and once each, as p99 in ms: `launch` for 8 s 95 against 238, and 368 against 570 at 25 Mbit/s; `churn` 79 against 80; `outage` 126 against 135.
+The bold row alone changed `launch` from 80, 59, 65 and 82 to 63, 60, 56 and 66.
