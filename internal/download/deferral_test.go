@@ -13,13 +13,15 @@ import (
 )
 
 func TestBacklogOfLargeReadsDoesNotDelayASmallOne(t *testing.T) {
-	for _, mayDefer := range []bool{true, false} {
+	for _, test := range []struct{ mayDefer, hasRecord bool }{{true, false}, {true, true}, {false, false}} {
 		runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
 			measureRange := func(stripeCount int) time.Duration {
 				startTime := time.Now()
-				assert.NoError(t, c.fetchRange(Request{
-					StripeCount: stripeCount, MayDefer: mayDefer, Deadline: startTime.Add(time.Second),
-				}))
+				request := Request{StripeCount: stripeCount, MayDefer: test.mayDefer, Deadline: startTime.Add(time.Second)}
+				if test.hasRecord {
+					request.Record = &c.record
+				}
+				assert.NoError(t, c.fetchRange(request))
 				return time.Since(startTime)
 			}
 			var waitGroup sync.WaitGroup
@@ -28,7 +30,7 @@ func TestBacklogOfLargeReadsDoesNotDelayASmallOne(t *testing.T) {
 				waitGroup.Go(func() { assert.Less(t, measureRange(wire.MaxReadStripes), 400*time.Millisecond) })
 				time.Sleep(time.Millisecond)
 			}
-			require.Equal(t, mayDefer, measureRange(2) < 100*time.Millisecond, "the backlog is 250 ms")
+			require.Equal(t, test.mayDefer, measureRange(2) < 100*time.Millisecond, "the backlog is 250 ms")
 		})
 	}
 }

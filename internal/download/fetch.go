@@ -134,7 +134,9 @@ func (f *fetch) advanceState() (isDone bool, err error) {
 		f.acceptRecord(*record)
 	}
 	f.verifyProofs()
-	f.checkDeferral()
+	if f.checkDeferral(); f.isDeferred && !f.isStarted {
+		return false, nil // The statuses will come with the slivers.
+	}
 	f.requests = slices.DeleteFunc(f.requests, func(r *request) bool { return r.isEnded })
 	f.hedgeRequests()
 	f.requests = slices.DeleteFunc(f.requests, func(r *request) bool { return r.isEnded })
