@@ -174,3 +174,22 @@ The committed form (`343a6d6`) differs from that row in three ways:
 
 That last build against the one before, at a quarter and once each, as p99 in ms: `launch` for 8 s 95 against 238, and 368 against 570 at 25 Mbit/s; `churn` 79 against 80; `outage` 126 against 135.
 The bold row alone changed `launch` from 80, 59, 65 and 82 to 63, 60, 56 and 66.
+
+A pause also raises the response time. With three freezes of 40 ms in 10 s of steady load on 40 nodes, p99 was 65, 65, 58 and 61 ms, against 73, 67, 54 and 58 before.
+
+At first, a fetch whose record was known left the admission window but still requested its slivers. `601fae8` fixed that after the runs below.
+
+### Result
+
+Full size for 40 s, with the notice of 20 s, both control runs and no settling time. The generator had two further cores, and other builds ran on the remaining ten. No read failed or was refused.
+
+| Seed | Background ratio: notice, launch | Cold ratio: notice, launch | Both parts: background, cold (target 1.5) |
+|---|---|---|---|
+| 2101 | 1.15, 1.75 | 1.12, 1.75 | 1.46, 1.49 |
+| 2102 | 1.12, 2.52 | 1.10, 2.63 | 1.78, 1.87 |
+| 2103 | 1.12, 2.24 | 1.12, 2.45 | 1.60, 1.71 |
+
+**The limit of 3 holds.** The margin depends on the host: before the launch, the last two runs needed 11 cores for the load that took 8.4 in the first. The target applies to the scenario's
+140 s, in which the launch's first second has less weight; that length was not run. That second still fills the cores, and has a p85 of 37 to 63 ms against 13 to 21 in the next.
+
+Deferral cannot help blobs of one or two stripes, or uncapped links, on which it stays off.

@@ -181,7 +181,42 @@ Serving a cached read on the connection's reader was not built. The goroutine, i
 which removes most of that, did not show. The read that finds nothing runs from warm caches. So a node saves only a tenth of its 300 µs per request, against a roofline
 near 100. What remains is one wake-up per request and about 47 requests per fetch.
 
-## Where the time goes
+## Every CPU row after the fourth round
+
+At `7556ee1`, on one 8-core VM, over all of Gimbal's processes. The first four rows are `gimbal-lab peers --duration 15s --set warmup=2s` for seeds 2201 to 2203, with a corpus of 200 MB for small reads and 500 MB otherwise.
+The others ran twice on `gimbal up --standby 0`, with a small generator that does not check the bytes. Bold values miss a target.
+
+| Row | Gimbal | Over the peer's | Target |
+|---|---|---|---|
+| 200 KB, saturated; ms | 0.95, 0.95, 0.91 | **0.61, 0.63, 0.65** | 1, then 0.5 |
+| 200 KB, 30% load; ms | 1.56, 1.43, 1.33 | **0.66, 0.63, 0.72** | 1, then 0.5 |
+| Cold; s/GB | 3.58, 3.46, 2.73 | **0.41, 0.41**, 0.35 | 0.4 |
+| Cached, with cubic; s/GB | 0.293, 0.281, 0.238 | **1.14, 1.07**, 0.98 | 1 |
+| Unaligned cold ranges of 256 KB; s/GB | 7.2, 6.6; their blobs of 24 MB whole 3.6, 4.0 | | |
+| HTTPS, cached blobs of 800 KB; s/GB | 0.78, 0.70 | [nginx](http-server.md#https-and-http2) took 1.1 on another VM | |
+| HTTP/2, the same | 1.58, 1.46 | nginx took 1.4 there | |
+| Eight concurrent uploads of 24 MB; s/GB | 23 for the first 0.4 GB, then 42, 43 | | |
+| An idle node of 130, without blobs; once | 0.45% of a core; 56 MiB, at most **68** | | 0.5%; 64 MiB |
+
+The shares below are percent of the samples of `perf record -a -g`. The headroom is an estimate: half of the copies and of the scheduler, and a third of allocation and the rest, which is dozens of small sites.
+A vector AES-GCM in `crypto/tls` would [save two thirds](record-layer.md) of its column.
+
+| Row | Sockets | Files | AES-GCM | Hashes, coding, signatures | Copies | Scheduler | Allocation, page faults | Rest | Headroom: here; in `crypto/tls` |
+|---|---|---|---|---|---|---|---|---|---|
+| 200 KB, saturated | 24 | 7 | 14 | 7 | 7 | 8 | 9 | 24 | 18; 9 |
+| 200 KB, 30% load | 23 | 6 | 15 | 6 | 7 | 14 | 5 | 23 | 20; 10 |
+| Cold | 26 | 8 | 24 | 10 | 10 | 6 | 2 | 13 | 13; 16 |
+| Cached | 71 | | | | | 7 | 3 | 18 | 10; 0 |
+| Ranges | 18 | 6 | 18 | 14 | 7 | 7 | 5 | 24 | 17; 12 |
+| HTTPS | 30 | | 42 | | 15 | 2 | 1 | 9 | 12; 28 |
+| HTTP/2 | 24 | | 18 | | 9 | 11 | 3 | 35, in `net/http`'s HTTP/2 server | 23; 12 |
+| Uploads | 6 | 53 | 7 | 12 | 5 | 5 | 6 | 5 | 9; 5 |
+| Idle node | 15 | | 1 | 2 | 1 | 22 | 23 | 36, of which 14 in index sync and heartbeats | 31; 0 |
+
+So the small reads would reach 0.5 only with all of that headroom, and the cold and cached rows with most of Gimbal's own. A range costs twice a whole blob's bytes because it fetches two stripes.
+An upload's file share is the write to tmpfs.
+
+## Where the time went after the third round
 
 `perf record -a -g` for 4 s of `gimbal-lab peers` at `bc58479`, on an 8-core VM. Shares are of all samples in Gimbal's processes. The headroom is an estimate.
 
