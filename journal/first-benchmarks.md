@@ -89,7 +89,7 @@ The [baseline](baseline.md) ran with its own lab, alternately and on the same se
 The CPU rows depend on the host. On a busier one, `43a42b5` had *50.2 to 52%* and *118 to 136%*, and no later change aimed at CPU time.
 These VMs default to BBR. Gimbal avoids its [pacing timers](read-cpu.md#pacing-timers) on short paths, and the peers do not. With cubic
 as the default, cached reads cost *182 and 179%* of nginx's, and cold reads 50 and *58%* of SeaweedFS's (`bc58479`, seeds 1 and 2).
-Only Gimbal encrypts its internal traffic. The [profile](read-cpu.md#where-the-time-goes) leaves an estimated 15% of cold CPU time to gain, and a third of cached.
+Only Gimbal encrypts its internal traffic. The [profile](read-cpu.md#where-the-time-went-after-the-third-round) leaves an estimated 15% of cold CPU time to gain, and a third of cached.
 
 ## Scale and footprint
 

@@ -213,7 +213,7 @@ A vector AES-GCM in `crypto/tls` would [save two thirds](record-layer.md) of its
 | Uploads | 6 | 53 | 7 | 12 | 5 | 5 | 6 | 5 | 9; 5 |
 | Idle node | 15 | | 1 | 2 | 1 | 22 | 23 | 36, of which 14 in index sync and heartbeats | 31; 0 |
 
-So the small reads would reach 0.5 only with all of that headroom, and the cold and cached rows with most of Gimbal's own. A range costs twice a whole blob's bytes because it fetches two stripes.
+So the small reads would reach 0.5 only with a faster cipher too. The cold row needs little of its headroom, and the cached row all of it. A range costs twice a whole blob's bytes because it fetches two stripes.
 An upload's file share is the write to tmpfs.
 
 ## Where the time went after the third round
