@@ -1,5 +1,7 @@
 # Sharing a disk between reads and a handover
 
+Later changes and results are in [full-node-rotation.md](full-node-rotation.md).
+
 ## Problem
 
 The first version scheduled only the reads of a handover. Its writes were buffered and its syncs unscheduled. On disks of 20 operations/s, a reshuffle

@@ -1,5 +1,7 @@
 # Streaming a handover, and filling the links
 
+Later changes and results are in [full-node-rotation.md](full-node-rotation.md).
+
 ## Problem
 
 Replacing a node of 6.75 TB within an hour takes 1.9 GB/s. The first version reached 1.0 to 1.3 GB/s in memory, with one disk read, one write and up

@@ -1,5 +1,7 @@
 # Syncing indexes and collecting without reading them whole
 
+Later changes and results are in [full-node-rotation.md](full-node-rotation.md).
+
 ## Problem
 
 Measured on the first version, with a million pairs on a node: an epoch that moved nothing scanned every index (1.6 CPU s), 1,000 missed writes cost
