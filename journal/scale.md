@@ -285,8 +285,8 @@ the reserve that a launch needs.
 
 ## The fleet after the new read path
 
-`fleet` as defined, with default settings, at `66a0fcc`: 120 gateway VMs of 8 cores and 125 node VMs of 6. [benchmarks.md](../docs/benchmarks.md#1000-nodes)
-has both runs. Earlier trials of the first version gave a ratio of 3.3 with defaults and 1.33 without fills, on 324 cores.
+`fleet` as defined, with default settings, at `66a0fcc`: 120 gateway VMs of 8 cores and 125 node VMs of 6. Seeds 9121 and 9122 had
+ratios of 1.73 and 2.05, of 2.79 and 3.5 in the first 20 s, 0.004% and 0.02% of failed reads, and 365 cores. Earlier trials of the first version gave a ratio of 3.3 with defaults and 1.33 without fills, on 324 cores.
 
 - **The control p99 is 87 to 93 ms,** against 24 to 36 on a tenth of the fleet, and the median is 12 ms. Nearly every gateway has that tail,
   with and without caches, so fills are no longer its cause. The cause was not isolated. Such a control run flatters the ratios.
@@ -298,3 +298,66 @@ has both runs. Earlier trials of the first version gave a ratio of 3.3 with defa
   traffic equals that of seed 9121, so its failures should be taken as real.
 - Handover traffic ended about 20 s after the rotation, against 9 s at line rate. The handover itself cannot finish, since receivers are cut off.
 - Partitions between other VMs of the same network were switched during seed 9121's test run.
+
+## Looking for the fleet's tail
+
+Each figure is one run. A *tenth* is `fleet --scale 0.1` on 12 gateway VMs and 12 node VMs of 6 cores, and one for the controller. A separate program
+on each VM recorded UDP round trips to the others, steal time and the CPU time of the VM's tunnel.
+
+| Suspect | Test | Control p99, ms |
+|---|---|---|
+| Work in a gateway that grows with the nodes | `e9b053d`, 1,000 nodes on one machine, 2 gateways at the fleet's rate each | 11.5 |
+| | A tenth, for comparison: seeds 101 and 102 (9 node VMs), without and with caches | 34 and 33; 21 and 27 |
+| Stale estimates and idle connections, at 9 requests/s each | `97da74c`, a tenth with 120 gateways, ten on each VM | 30 and 33 |
+| The same | 1,000 nodes on the tenth's 12 node VMs | never ready: the tunnels were full, with round trips of 20 s |
+
+**Wrong guess: that some loop grows with the cluster.** Neither many nodes nor many gateways reproduce 87 ms. A gateway's collections took 5 to 10 ms
+every 5 s. The VMs have three tails of their own:
+
+- A node VM's tunnel is one thread, and took 0.7 to 0.9 of a core on the busier VMs of a tenth.
+- Steal time was up to 20% on some VMs, and changed by the minute. Those gateways had two to four times the median gateway's p99. The report now lists it.
+- Writing to 256 MiB took 1,000 to 1,700 ms on a new VM, and 120 to 280 ms once its memory had been used. The final runs write to 40% of it first.
+
+**The ratio does grow with the gateways.** Each finds each slow or dead node by a hedged read of its own. On the full fleet that is 120 times 67 reads, or 0.8%
+of the first 20 s, so the hedge delay sets the p99. On one machine with 70 nodes, a second with a new fault had a p99 of 8 to 11 ms with 6 gateways, and 22 to 23 ms with 60.
+The tenth with 120 gateways had a ratio of 2.4, against 1.5 and 2.2 with 12. With its events apart, the crowd's first second was the worst, and in its
+first three, fills were 18% of the misses and 56% of the reads over 40 ms. [read-path.md](read-path.md) has the earlier hedge and the stricter rule for fills that followed.
+
+| Ablation on a tenth, at `e9b053d` | Run | p50, p99, ms | Gateway + node cores |
+|---|---|---|---|
+| Defaults, seed 101 | Control | 9.1, 33 | 13.5 + 12.3 |
+| Whole copies forced, no fills | Control | 12.7, 45 | **7.9 + 8.6** |
+| Defaults, seed 102 | Test | 13.0, 46 | 16.9 + 15.6 |
+| Reno instead of BBR | Test, no control before it | 13.1, 40 | 16.3 + 15.3 |
+| No fills | The same | 10.8, **35** | 14.1 + 16.9 |
+
+**The targets of 160 cores and 30 ms exclude each other on these links.** Whole copies save 36% of the cores, which reaches 165 for the background alone. But one link
+needs 10 ms for a copy, and at half load copies queue behind each other.
+
+### Why an upload left repair behind
+
+The lab uploaded in a closed loop on certificates, which runs at the rate of the quorum. A gateway pauses for a lagging node only up to a
+[limit](upload.md), and then leaves it to repair. In one run gateways abandoned 4,572 transfers, and nine nodes then needed 31 s at about 1 MB/s each. The lab now
+also waits for the gateways' background writes. In the later runs on a tenth, the corpus settled 3 to 7 s after its upload. The hosts now start when it has, instead of at a time chosen in advance.
+
+One cause of slow nodes remains. Under round trips that varied from 3 to 30 ms, nodes on uncapped links granted credit for only 1 to 17 MB/s each, presumably because they take that jitter for a queue.
+
+### A tenth, `launch-wide` and the sweep
+
+No read failed in these runs. `launch-wide` ran for 40 s with `cluster.mtu=32000`.
+
+| Run | Commit, seed | Control p99 without and with caches, ms | Test p99 | Ratio; in the first 20 s | Cores |
+|---|---|---|---|---|---|
+| A tenth | `08f8a0c`, 2601 | 21.6, 20.5 | 23.4 | 1.14; 1.32 | 28 |
+| | 2602 | 14.6, 13.3 | 18.1 | 1.36; 1.47 | 26 |
+| | 2603 | 15.9, 13.7 | 21.2 | 1.55; 1.78 | 27 |
+| A tenth, 20 ms round trip, 24 s | `d074020`, 2606 | 44.2, 39.6 | 77.9 | 1.97; 2.03 | 31 |
+| `launch-wide` | `08f8a0c`, 2604 | 38.5, **53.4** | 75.7 | 1.97; 2.19 | |
+| | `a996709`, 2605 | 42.1, 43.3 | 77.2 | 1.83; 2.24 | |
+
+- The tenth meets the ratio of 1.25 only in the run whose control was slowed by steal time. The launch adds 3 to 8 ms. Files were copied to the VMs during the test run of seed 2603.
+- With a round trip of 20 ms, a hedge costs a second one, which probably explains that ratio. Cold medians on uncapped links were 23 ms up to 500 KB, 27 ms up to 2 MB and 36 ms from
+  3 MB to 4 MiB. Blobs above 2 MB had taken 60 to 64 ms while gateways asked for a whole copy first on such a path.
+- Seed 2604 breaks the limit of 1.25 on the cost of caches. `bf91042` followed from it.
+- A first `launch-wide` at `97da74c`, on gateway VMs of 2 cores with frames of 1,500 bytes, was void by a lag of 16 ms. It had a ratio of 3.65.
+- The sweep of `launch --scale 0.2 --duration 20s` at `a996709`, seeds 2701 to 2724, each on its own VM, had a median ratio of 1.68 and a worst of 2.60.
