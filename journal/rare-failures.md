@@ -136,6 +136,13 @@ The first change looked useless until only one shard moved: 18 runs failed witho
 The failure of the real phase did not repeat: beside 24 busy loops on 8 cores, the old and the new code both passed 8 of 8. So the cause is established only in the simulation.
 A new owner that must first copy a large index still takes longer than a read may wait. Letting its voter answer for it would end that, but changes invariant I1.
 
+## A new reference during a release
+
+In seed 1211518, an owner confirmed a pair and was then half cut off. It missed a new reference, received the deletion of the old one, and collected its pair. The source had the new record as the owner of another
+shard, and still deleted its own pair after the grace period. The certificate did not count that shard, so no blob was at risk, but the pair had to be rebuilt from symbols.
+
+A source now has a pair confirmed again if the blob's records have changed. Skipping such a pair until a later round would be simpler, but a blob that gains a reference every second would then never be released.
+
 ## Limits
 
 **A retired key: removed.** A read takes size, metadata hash and media type from such a record only if `f + 1` shards state the same. Asking every node for its

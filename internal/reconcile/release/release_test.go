@@ -22,6 +22,7 @@ import (
 	"github.com/vanterra/gimbal/internal/reconcile/gc"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/rpc/rpctest"
+	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -64,6 +65,24 @@ func startMockOwner(
 	go func() { _ = endpoint.Serve(listener, handleCall) }()
 }
 
+// newTestReleaser returns the Releaser of a node whose shards 0 and 1 have moved to the mock owner n4.
+func newTestReleaser(t *testing.T, source *store.Store, isFailing func() bool) *Releaser {
+	cluster := committeetest.New(t, testParams, 4, func(draft *committee.Draft) { draft.Slots[0][1].Owner = "n0" })
+	cluster.MoveOwner("n4", 0, 1)
+	node, network := assignmenttest.NewNode(t, cluster, "n0", source), rpctest.NewNetwork(1)
+	startMockOwner(t, network, cluster.Committee, "n4", isFailing)
+	endpoint := rpc.NewEndpoint(
+		rpc.Config{Network: network.NewHost(identity.Peer{Role: identity.RoleNode, ID: "n0"})},
+	)
+	t.Cleanup(endpoint.Close)
+	node.Client = wire.NewClient(endpoint, node.Agent)
+	t.Cleanup(node.Client.Close)
+	return New(Config{
+		Node: node, Collector: gc.New(node, time.Hour), Syncer: antientropy.New(antientropy.Config{Node: node}),
+		Backfiller: backfill.New(backfill.Config{Node: node}),
+	})
+}
+
 func TestSlotIsReleasedOnlyAfterAllItsPagesWereOffered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := assignmenttest.OpenStore(t, testParams)
@@ -72,22 +91,10 @@ func TestSlotIsReleasedOnlyAfterAllItsPagesWereOffered(t *testing.T) {
 		_, err := source.MergeRecords(blob.Record{Generation: 1})
 		require.NoError(t, err)
 
-		cluster := committeetest.New(t, testParams, 4, func(draft *committee.Draft) { draft.Slots[0][1].Owner = "n0" })
-		cluster.MoveOwner("n4", 0, 1)
-		node, network, requestCount := assignmenttest.NewNode(t, cluster, "n0", source), rpctest.NewNetwork(1), 0
-		startMockOwner(t, network, cluster.Committee, "n4", func() bool {
+		requestCount := 0
+		r := newTestReleaser(t, source, func() bool {
 			requestCount++
 			return requestCount == 3
-		})
-		endpoint := rpc.NewEndpoint(
-			rpc.Config{Network: network.NewHost(identity.Peer{Role: identity.RoleNode, ID: "n0"})},
-		)
-		defer endpoint.Close()
-		node.Client = wire.NewClient(endpoint, node.Agent)
-		defer node.Client.Close()
-		r := New(Config{
-			Node: node, Collector: gc.New(node, time.Hour), Syncer: antientropy.New(antientropy.Config{Node: node}),
-			Backfiller: backfill.New(backfill.Config{Node: node}),
 		})
 		releaseSlots := func() error {
 			return r.releaseToOwner(t.Context(), r.GetRoles(), "n4", []assignment.Slot{{Shard: 0}, {Shard: 1}})
@@ -97,7 +104,7 @@ func TestSlotIsReleasedOnlyAfterAllItsPagesWereOffered(t *testing.T) {
 		require.ErrorContains(t, releaseSlots(), "injected failure")
 		require.EqualValues(t, 2, source.GetUsage().PairCount, "the two confirmed pages must be deleted")
 		require.WithinRange(t, time.Now(), startTime.Add(releaseGrace), startTime.Add(releaseGrace+time.Second))
-		require.True(t, r.getReleasedShards(cluster.Committee.Epoch, 0).IsEmpty())
+		require.True(t, r.getReleasedShards(r.GetRoles().GetEpoch(), 0).IsEmpty())
 		require.Equal(t, committee.NewShardSet(0, 1), r.getUnreleasedShards(r.GetRoles(), 0))
 		require.True(t, r.hasIndex(0))
 
@@ -105,4 +112,31 @@ func TestSlotIsReleasedOnlyAfterAllItsPagesWereOffered(t *testing.T) {
 		require.Zero(t, source.GetUsage().PairCount)
 		require.False(t, r.hasIndex(0))
 	})
+}
+
+func TestPairWithANewRecordNeedsAnotherConfirmation(t *testing.T) {
+	for _, isOwnerCutOff := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			source := assignmenttest.OpenStore(t, testParams)
+			ids := assignmenttest.StorePairs(t, source, testParams, 0, 2)
+			record := blob.Record{ID: ids[0], ExpiresAt: blob.NoExpiry}
+			_, err := source.MergeRecords(record)
+			require.NoError(t, err)
+			startTime := time.Now()
+			r := newTestReleaser(t, source, func() bool { return isOwnerCutOff && time.Since(startTime) > time.Second })
+			releaseError := make(chan error)
+			go func() {
+				releaseError <- r.releaseToOwner(t.Context(), r.GetRoles(), "n4", []assignment.Slot{{Shard: 0}})
+			}()
+
+			time.Sleep(releaseGrace / 2)
+			record.Reference, record.Signature[0] = blob.Reference{Owner: "alice"}, 1
+			_, err = source.MergeRecords(record)
+			require.NoError(t, err)
+			require.Equal(t, isOwnerCutOff, <-releaseError != nil)
+			entries, err := source.GetEntries(ids[:1])
+			require.NoError(t, err)
+			require.Equal(t, isOwnerCutOff, entries[0].GetShards().Has(0))
+		})
+	}
 }

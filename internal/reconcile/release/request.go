@@ -37,6 +37,8 @@ type confirmedPair struct {
 	updatedAt int64
 	// expiresAt is that of the record that the owner was shown, or math.MinInt64 if that keeps no content.
 	expiresAt int64
+	// digestPrefix is that of the records that the owner was shown.
+	digestPrefix [8]byte
 }
 
 // confirmedPage is the result of one request.
@@ -157,7 +159,7 @@ func (r *Releaser) requestConfirmation(
 	for _, entry := range entries {
 		if !offered.isRefused[entry.ID] {
 			pair, _ := entry.GetPair(slot.Shard)
-			candidate := confirmedPair{entry.ID, pair.UpdatedAt.UnixNano(), math.MinInt64}
+			candidate := confirmedPair{entry.ID, pair.UpdatedAt.UnixNano(), math.MinInt64, getDigestPrefix(entry)}
 			if entry.Record != nil && !entry.Record.IsTombstone() {
 				candidate.expiresAt = entry.Record.ExpiresAt
 			}
@@ -167,30 +169,18 @@ func (r *Releaser) requestConfirmation(
 	return confirmed, nil
 }
 
-// releasePage deletes the pairs of a page that was confirmed in epoch. A confirmation is void in a later
-// epoch, so it is then requested again. The grace period is not repeated, or epochs shorter than it
-// would prevent every release.
+// releasePage deletes the pairs of a page that was confirmed in epoch.
 func (r *Releaser) releasePage(ctx context.Context, epoch uint64, page confirmedPage) (err error) {
 	current := r.GetRoles()
-	if current.GetEpoch() != epoch {
-		if current.Partitions[page.slot.Partition].GetDesired().Has(page.slot.Shard) {
-			return nil
-		}
-		if page.pairs, err = r.repeatConfirmation(ctx, current, page); err != nil {
-			return err
-		}
+	if current.Partitions[page.slot.Partition].GetDesired().Has(page.slot.Shard) {
+		return nil
+	}
+	if page.pairs, err = r.renewConfirmations(ctx, current, page, current.GetEpoch() != epoch); err != nil {
+		return err
 	}
 	for batch := range slices.Chunk(page.pairs, deletionBatchSize) {
 		if err := r.deletePairs(current.GetEpoch(), page.slot, batch); err != nil {
-			r.LogStoreFailure(
-				"cannot delete a pair",
-				"partition",
-				page.slot.Partition,
-				"shard",
-				page.slot.Shard,
-				"error",
-				err,
-			)
+			r.LogStoreFailure("cannot delete a pair", "partition", page.slot.Partition, "shard", page.slot.Shard, "error", err)
 			return err
 		}
 	}
@@ -201,26 +191,33 @@ func (r *Releaser) releasePage(ctx context.Context, epoch uint64, page confirmed
 	return nil
 }
 
-// repeatConfirmation returns the unchanged pairs of page that the slot's owner in current confirms.
-func (r *Releaser) repeatConfirmation(
-	ctx context.Context,
-	current *assignment.Roles,
-	page confirmedPage,
-) ([]confirmedPair, error) {
+// renewConfirmations returns the pairs of page that are still confirmed. It asks the slot's owner again in a new epoch,
+// and for a blob whose records have changed: the owner may have missed a new reference, and collected its pair. The
+// grace period is not repeated, or frequent epochs or writes would prevent every release.
+func (r *Releaser) renewConfirmations(
+	ctx context.Context, current *assignment.Roles, page confirmedPage, isNewEpoch bool,
+) (confirmed []confirmedPair, _ error) {
 	entries, err := r.Store.GetEntries(getIDs(page.pairs))
 	if err != nil {
 		return nil, err
 	}
-	var unchanged []store.Entry
+	var outdated []store.Entry
 	for index, entry := range entries {
-		if pair, isHeld := entry.GetPair(
-			page.slot.Shard,
-		); isHeld &&
-			pair.UpdatedAt.UnixNano() == page.pairs[index].updatedAt {
-			unchanged = append(unchanged, entry)
+		switch pair, isHeld := entry.GetPair(page.slot.Shard); {
+		case !isHeld || pair.UpdatedAt.UnixNano() != page.pairs[index].updatedAt:
+		case isNewEpoch || getDigestPrefix(entry) != page.pairs[index].digestPrefix:
+			outdated = append(outdated, entry)
+		default:
+			confirmed = append(confirmed, page.pairs[index])
 		}
 	}
-	return r.requestConfirmation(ctx, current, page.slot, unchanged)
+	renewed, err := r.requestConfirmation(ctx, current, page.slot, outdated)
+	return append(confirmed, renewed...), err
+}
+
+func getDigestPrefix(entry store.Entry) [8]byte {
+	digest := entry.GetDigest()
+	return [8]byte(digest[:8])
 }
 
 // deletePairs deletes pairs that were confirmed in epoch, unless the epoch or the pair has changed
