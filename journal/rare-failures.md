@@ -143,6 +143,18 @@ shard, and still deleted its own pair after the grace period. The certificate di
 
 A source now has a pair confirmed again if the blob's records have changed. Skipping such a pair until a later round would be simpler, but a blob that gains a reference every second would then never be released.
 
+## A power loss during a start that destroyed the index
+
+Seed 1216322 on `d074020` did not converge: node B never released a slot. The release was correct. The slot's owner, E, had lost power while it opened its index, and
+then found a marker that named a missing manifest. It set the index aside. E owned 3 of 7 shards of another partition, more than `f`, so by I9 it never voted or confirmed again.
+
+Pebble 2.1.7 creates a manifest, creates its marker and removes the previous marker, and only then syncs the directory. That is safe only if directory changes persist in order,
+which POSIX does not promise. It happens at every start and every manifest rotation. The failure was seen only on the simulated disk.
+
+`retryFS.Create` now syncs the directory before and after it creates a marker. The second sync prevents an index without any marker, which the simulated disk
+cannot produce, because it never persists an unsynced removal. `TestIndexSurvivesReorderedDirectoryChangesDuringOpen` builds both kinds of crash image at every write of a start.
+The time of the two syncs was not measured.
+
 ## Limits
 
 **A retired key: removed.** A read takes size, metadata hash and media type from such a record only if `f + 1` shards state the same. Asking every node for its

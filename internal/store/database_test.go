@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -49,6 +50,61 @@ func TestOneFailedOperationDuringOpenLosesNothing(t *testing.T) {
 				require.NoError(t, b.readPair(t, f.Store, 0), description)
 				require.NoError(t, b.readPair(t, f.Store, 1), description)
 			}
+			f.stopStore()
+		}
+	})
+}
+
+// buildReorderedCrashImages returns crash images of disk in which the unsynced changes of directory persisted out of
+// order: one without each unsynced entry, and, if op is a removal, one in which only op persisted.
+func buildReorderedCrashImages(disk *vfs.MemFS, directory string, op errorfs.Op) (images []*vfs.MemFS) {
+	synced := disk.CrashClone(vfs.CrashCloneCfg{})
+	complete := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+	addImage := func(base *vfs.MemFS, removedPath string) {
+		if image := base.CrashClone(vfs.CrashCloneCfg{}); image.Remove(removedPath) == nil {
+			images = append(images, image)
+		}
+	}
+	names, _ := complete.List(directory) // The caller requires images.
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		path := disk.PathJoin(directory, name)
+		if _, err := synced.Stat(path); err != nil {
+			addImage(complete, path)
+		}
+	}
+	if op.Kind == errorfs.OpRemove {
+		addImage(synced, op.Path)
+	}
+	return images
+}
+
+func TestIndexSurvivesReorderedDirectoryChangesDuringOpen(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		record := newTestRecord(blob.ID{}, 1, 0)
+		_, err := f.MergeRecords(record)
+		// Without Flush, Pebble would recover record from the WAL even if the manifest were lost.
+		require.NoError(t, errors.Join(err, f.Sync(), f.index.db.Flush()))
+		f.crashStore()
+		images := make(chan *vfs.MemFS, 1000)
+		f.setInjector(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				for _, image := range buildReorderedCrashImages(f.disk, "/data/index", op) {
+					images <- image
+				}
+			}
+			return nil
+		})
+		f.startStore()
+		f.stopStore()
+		f.setInjector(nil)
+		require.NotEmpty(t, images)
+		for len(images) > 0 {
+			f.disk = <-images
+			paths := f.listFiles("/data/index", "")
+			f.startStore()
+			entry, err := f.GetEntry(record.ID)
+			require.NoError(t, err)
+			require.Equal(t, &record, entry.Record, "index files %v", paths)
 			f.stopStore()
 		}
 	})

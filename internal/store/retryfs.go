@@ -4,18 +4,22 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vanterra/gimbal/internal/bufferpool"
+	"github.com/vanterra/gimbal/internal/durable"
 )
 
 const (
 	writeRetryInterval = 500 * time.Millisecond
 	// writeChunkSize is the most bytes that a retryFile passes to one write.
 	writeChunkSize = 32 << 10
+	// markerFilePrefix starts the file names in which Pebble stores its current manifest and its format version.
+	markerFilePrefix = "marker."
 )
 
 // retryFS hides write errors from Pebble, which exits the process when a write to its WAL or
@@ -104,7 +108,14 @@ func (r *retryFS) retryOperation(operation func() error) bool {
 	return true
 }
 
+// Create syncs the directory before and after it creates a marker file. Pebble creates a manifest, creates its marker
+// and removes the previous marker before one directory sync, so a power loss could persist any subset of the three.
 func (r *retryFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(r.PathBase(name), markerFilePrefix) {
+		syncDirectory := func() error { return durable.SyncDirectory(r.FS, r.PathDir(name)) }
+		r.retryOperation(syncDirectory)
+		defer r.retryOperation(syncDirectory)
+	}
 	var file vfs.File
 	if !r.retryOperation(func() (err error) { file, err = r.FS.Create(name, category); return err }) {
 		return vfs.NewMem().Create("discarded", category)
