@@ -145,6 +145,35 @@ These are the runs of format 1; [reference-check.md](reference-check.md) has the
 | `f93127d` | 200 epochs, seeds 3009 and 3010; simulation, seeds 560001 to 562000 | 0 violations in 121,256 requests; all pass. One `unavailable` in `overload` took 1.67 s, for a reason that was not established |
 | `f93127d` | Separate machines, seed 3011: the kinds of fault of seed 3006 | 0 violations in 34,165 requests; findings 6 and 9 |
 
+## The check of `d074020`
+
+A model that had written none of the changes after `e9b053d` read those to the protocol, the store, the transport and the read path, and then ran new seeds.
+It did not read the lab's changes. It found no loss, no wrong answer and no loosened test, but these defects, all fixed before `d074020`:
+
+| Found by reading | Fix |
+|---|---|
+| Any failed repair could take `f + 1` shards as proof that a saved blob had no certificate. That would have hidden its later loss. | [`a720f68`](rare-failures.md#a-failed-upload-that-was-reported-as-lost) |
+| After a disk had hung for 60 s in a background request, all repair waited 180 s more while clients read. The first test of this passed, because its reads took no time and so did not count as using the disk. | `08f8a0c` |
+| A fill looped without waiting if two records of a blob differed in size. | `3906acc` |
+| A deferred fetch with a known record left the admission window, and still requested all its slivers. | `601fae8` |
+| Gateways connected to each other only once links were the limit, which is when a launch begins. | `bf91042` |
+
+No run failed, and none was repeated.
+
+| Build | Run | Result |
+|---|---|---|
+| `6ffbce4` | Separate machines, seed 9541: four power losses and a partition; seed 9542: one phase, and 6 faults of S3 | 0 violations; 16,319 requests with 9541 |
+| `54aa37b` | One machine for 600 s, seed 9543; an upgrade with `--rollback`, 9544; S3, 9545 | 0 violations in 83,817, 28,217 and 8,230 requests |
+| `d074020` | Seeds 9551 to 9559, as in [the manual](../docs/internals/check.md#results) | 0 violations in 295,683 requests and 13,571 to S3 |
+
+The runs on one machine shared 8 cores in pairs. A random run does not reach every phase, so two runs named all 15.
+
+`--upgrade-from` injects no fault. So the separate machines now start with `40aec3d`, and are upgraded one at a time under a script that uploads and reads,
+with a rotation and a power loss of all five while the versions are mixed. With seed 9559, 15 of its 3,909 reads failed, with 503 or without a response; it does not retry,
+and each gateway was restarted. None got 404 or wrong bytes, and all 662 blobs were intact through both gateways after the fault check. The script is not part of the repository.
+
+The S3 runs used SQLite and one instance. No run had clocks that were behind on nodes, or wrong on controllers.
+
 ## Why reads of saved blobs fail
 
 An earlier version reported only that 1.4% of attempts failed. Each failure is now attributed to the phase, or the fault of

@@ -94,7 +94,33 @@ likely cause, not established: with exactly `f` shards silent, a 404 needs every
 ## The independent check
 
 Somebody who had written none of the code reviewed every loosened check, and then ran new seeds.
-[The manual](../docs/internals/check.md#results) has the figures of the fault check.
+These are the figures of the fault check; [check.md](check.md#the-check-of-d074020) has the next one.
+
+| | One machine | One machine | One machine | Separate machines | Upgrade from `40aec3d` |
+|---|---|---|---|---|---|
+| Commit | `9338d52` | `9338d52` | `71a2f48` | `9338d52` | `9338d52` |
+| Seed, duration | 9421, 600 s | 9422, 600 s | 9422, 600 s | 9451, 330 s | 9431 to 9433 |
+| Faults | 143 random, 14 phases | 120 random, 12 phases | 130 random, 13 phases | Listed below | Two orders by role, and a random one with `--rollback` |
+| Last epoch | 143 | 199 | 166 | 92 | 7 to 13 |
+| Requests | 83,826 | 84,964 | 79,617 | 51,550 | 52,253 |
+| Certificates | 12,381 | 11,599 | 12,478 | 8,402 | 10,943 |
+| Writes with unknown outcome | 333 | 405 | 351 | 265 | 0 |
+| Reads of saved blobs (attempts that failed) | 41,959 (721) | 42,837 (720) | 39,453 (693) | 23,312 (54) | 31,219 (0) |
+| Reads of private blobs by others | 9,581 | 10,936 | 9,833 | 8,136 | 734 |
+| Slowest 503 of a read | 0.81 s | 1.52 s | 0.82 s | 0.81 s | |
+| Violations of the rules | 0 | **1** | 0 | 0 | 0 |
+| Other failures | 0 | 0 | **1** | | 0 |
+
+The violation was a `false_404` while every node lied. The promises allow that, and `71a2f48` removes its cause. The other failure was the
+check's own: its last verdict expected `healthy` while a liar was still in quarantine. With that corrected, seeds 9422 and 9441 passed 480 s on `2a3b88f`. On one machine, every failed read of a saved blob
+met a fault of its own gateway, or a phase that allows refusals. Seed 9424 passed four phases on `71a2f48`, among them `all_controllers_kill`, which the runs above did not reach.
+
+The separate machines were five with four nodes each, three of which also ran a controller, two gateways and the checker, with the default 64 shards
+and 256 partitions, and `--upload-period 50ms --large-upload-period 10s`. All five lost power, and with it their unsynced
+writes, five times, twice together with the gateways, and one of them once more. A machine was cut off three times for 12 s: one way from the other nodes, one way from the gateways, and
+entirely. The clocks of a gateway and of three other machines were three days ahead or behind for 30 to 100 s.
+
+The S3 history of `GIMBAL_S3_HISTORY=9441,120` had 15,356 requests on `9338d52`, and was linearizable.
 
 ### Loosened checks
 
