@@ -18,6 +18,8 @@ completes 0.4 to 3% of its handshakes instead of 21%, which is less than its bud
 
 ## A dominant client
 
+The fixed 60% below was [replaced](flows.md).
+
 That alone left a p99 of 432 ms in the crawl and 337 in the ranges (on 4 cores). With few connections the crawler's queue often emptied, which ended its throttling, and
 slow reads of others raised the number of fetches that it was allowed.
 
