@@ -142,6 +142,7 @@ In seed 1211518, an owner confirmed a pair and was then half cut off. It missed 
 shard, and still deleted its own pair after the grace period. The certificate did not count that shard, so no blob was at risk, but the pair had to be rebuilt from symbols.
 
 A source now has a pair confirmed again if the blob's records have changed. Skipping such a pair until a later round would be simpler, but a blob that gains a reference every second would then never be released.
+So a record that arrives during that second request is not offered, just as one that arrives after the release.
 
 ## A power loss during a start that destroyed the index
 

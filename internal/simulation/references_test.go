@@ -233,9 +233,11 @@ func TestCommitBelowAReservationIsRefused(t *testing.T) {
 				var firstStatus, secondStatus int
 				commitTime := time.Now().Add(400 * time.Millisecond)
 				s.setFilter(func(m message, _ <-chan struct{}) bool {
-					if m.method == wire.MethodCommit && m.from == s.reader.peer.ID {
+					// A deletion first commits a tombstone of the legacy reference, which must not postpone its reservation.
+					request, isCommit := decodeIf[wire.CommitRequest](m.method == wire.MethodCommit, m.header)
+					if isCommit && m.from == s.reader.peer.ID {
 						time.Sleep(time.Until(commitTime))
-					} else if m.method == wire.MethodCommit {
+					} else if isCommit && request.Record.Reference.Owner == race.second.Owner {
 						time.Sleep(time.Until(commitTime.Add(200 * time.Millisecond)))
 					}
 					return true
@@ -246,6 +248,11 @@ func TestCommitBelowAReservationIsRefused(t *testing.T) {
 				s.tasks.Wait()
 				require.Equal(t, race.first.GetSuccessStatus(), firstStatus)
 				require.NotEqual(t, http.StatusServiceUnavailable, secondStatus)
+				// The first request planned at most the rank of the private upload, and the second reserved a higher one.
+				require.Greater(t, len(b.certificates), 1)
+				for _, certificate := range b.certificates[1:] {
+					require.Greater(t, certificate.Record.GetRank(), b.certificates[0].Record.GetRank())
+				}
 				// The model decides whether the blob must be readable.
 				s.advanceTime(2 * staleReadLimit)
 				require.NotEqual(t, http.StatusServiceUnavailable, s.reader.readBlob(b))

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/durable"
 )
 
 // Each Open replays a WAL, whose flush makes a compaction due.
@@ -82,8 +83,12 @@ func TestIndexSurvivesReorderedDirectoryChangesDuringOpen(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		record := newTestRecord(blob.ID{}, 1, 0)
 		_, err := f.MergeRecords(record)
-		// Without Flush, Pebble would recover record from the WAL even if the manifest were lost.
-		require.NoError(t, errors.Join(err, f.Sync(), f.index.db.Flush()))
+		require.NoError(t, errors.Join(err, f.Sync()))
+		// The restart deletes the WAL, from which Pebble would recover record even without a manifest.
+		f.stopStore()
+		f.startStore()
+		synctest.Wait()
+		require.NoError(t, durable.SyncDirectory(f.disk, "/data/index"))
 		f.crashStore()
 		images := make(chan *vfs.MemFS, 1000)
 		f.setInjector(func(op errorfs.Op) error {
