@@ -45,7 +45,7 @@ var mutations = map[string][]patch{
 		"internal/reconcile/release/request.go",
 		"current.GetEpoch() != epoch || current.Partitions[slot.Partition].GetDesired().Has(slot.Shard)", "current == nil",
 	}, {
-		"internal/reconcile/release/request.go", "if current.GetEpoch() != epoch {", "if current == nil {",
+		"internal/reconcile/release/request.go", "page, current.GetEpoch() != epoch)", "page, false)",
 	}},
 	"reservation":   {{"internal/node/commit.go", "state.Bound.GetBound(record.ID, record.Reference) > record.GetRank()", "false"}},
 	"acceptance":    {{"internal/control/acceptance.go", "synced.Intersect(current.committee.GetOwnedPartitions(node))", "current.committee.GetOwnedPartitions(node)"}},
