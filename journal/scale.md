@@ -361,3 +361,38 @@ No read failed in these runs. `launch-wide` ran for 40 s with `cluster.mtu=32000
 - Seed 2604 breaks the limit of 1.25 on the cost of caches. `bf91042` followed from it.
 - A first `launch-wide` at `97da74c`, on gateway VMs of 2 cores with frames of 1,500 bytes, was void by a lag of 16 ms. It had a ratio of 3.65.
 - The sweep of `launch --scale 0.2 --duration 20s` at `a996709`, seeds 2701 to 2724, each on its own VM, had a median ratio of 1.68 and a worst of 2.60.
+
+## The fleet at `d074020`
+
+`fleet` as defined, with default settings. **Both runs are valid, and both break a limit.** No answer was wrong, and no other run was made.
+
+254 VMs were not available, so the runs had 221 of 6 cores: one for the controller, 120 for gateways and 100 with 11 nodes each. The runs at `66a0fcc` had
+8 cores per gateway and 9 nodes per VM. Three more VMs were left out beforehand, as the slowest in a test of CPU speed and round trips without Gimbal.
+
+| | Seed 9521 | Seed 9522 |
+|---|---|---|
+| Verified reads/s | 79,856 | 79,994 |
+| Control p99 without and with caches, ms | 93, 93 | 63, 62 |
+| Failed reads in those two runs | 3,837; 1,084 | 0; 0 |
+| Test p99, ms | 268 | 146 |
+| Ratio; in the first 20 s | 2.87; **3.08** | 2.35; 2.47 |
+| Cold ratio; in the first 20 s | **3.11; 3.17** | 2.47; 2.63 |
+| Failed reads | **2,324 (0.065%)** | **1,877 (0.052%)** |
+| Gateways with a failed read | 3 | 1 |
+| Their steal time, and their median UDP round trip | 10 to 39%; 31 to 114 ms | 32%; 93 ms |
+| Cores | 304 | 306 |
+| Gateway memory beyond the cache, MiB | 351 | 348 |
+
+- **The control run's tail is mostly the network's.** In the control run of seed 9522, the median gateway had a p99 of 51 ms. Its VM's UDP echoes, which pass no
+  Gimbal process and no shaper, took 8 ms at the median and 19 ms at p90, and the slowest of each second's hundred took 40 ms. On a tenth those are about 2, 4 and 8 ms. A read needs
+  22 replies. A node VM's tunnel typically took 0.85 to 0.9 of its one core. Delays also rose every other second, as they did before Gimbal started.
+- **Every failed read was a refusal at a gateway whose VM was starved.** It was a different VM in the second run, and the test beforehand did not rank these among the four slowest.
+  Refusals took at most 0.92 s. The lab's clients then retry 27 times at the same gateway, whereas an edge could try another. That was not measured.
+- Without its three gateways, selected after the fact, seed 9521 has no failure and a ratio of 2.03, but still 3.08 in the first 20 s. A starved gateway also slowed its control runs.
+- **The launch's first seconds set that ratio.** Their p99 was 361 to 559 ms for five seconds in seed 9521, and 133 to 375 ms for four in seed 9522. The nodes then sent up to a quarter
+  more bytes, and the echoes' p90 rose to 32 to 94 ms.
+- Gateways refused about 0.7 million hedges and probes for lack of budget in each seed, and none on a tenth. Their 1.5 million probes share that budget. What this adds to the tail was not measured.
+- Handover moved about 3 MB/s per receiver, on links of 20, and did not end.
+- The uploads took 145 and 199 s. The second still left ten nodes to repair, for 42 s: a gateway abandons a background write after 10 s, whatever the lab waits for.
+
+A pass probably needs hosts with dedicated cores and a real network, or clients that leave a failing gateway. Neither was tried.
