@@ -164,13 +164,32 @@ No run failed, and none was repeated.
 |---|---|---|
 | `6ffbce4` | Separate machines, seed 9541: four power losses and a partition; seed 9542: one phase, and 6 faults of S3 | 0 violations; 16,319 requests with 9541 |
 | `54aa37b` | One machine for 600 s, seed 9543; an upgrade with `--rollback`, 9544; S3, 9545 | 0 violations in 83,817, 28,217 and 8,230 requests |
-| `d074020` | Seeds 9551 to 9559, as in [the manual](../docs/internals/check.md#results) | 0 violations in 295,683 requests and 13,571 to S3 |
+| `d074020` | Seeds 9551 to 9559, in the next table | 0 violations in 295,683 requests and 13,571 to S3 |
+| `ad24ac3` | Seeds 9561 to 9569, as in [the manual](../docs/internals/check.md#results) | 0 violations in 268,198 requests and 10,340 to S3 |
+
+| | One machine | Each phase once | Separate machines | Upgrade from `40aec3d` |
+|---|---|---|---|---|
+| Seeds, duration | 9551 and 9552, 480 s each | 9553, 9554 | 9559, 330 s | 9555 to 9557 |
+| Faults | 280 random, 28 phases | 15 phases | Listed below | Two orders by role, and a random one with `--rollback` |
+| Last epoch | 151, 170 | 6, 11 | 133 | 7 to 13 |
+| Requests | 152,936 | 39,305 | 51,041 | 52,401 |
+| Certificates | 21,312 | 3,843 | 8,089 | 10,793 |
+| Writes with unknown outcome | 773 | 231 | 21 | 0 |
+| Reads of saved blobs (attempts that failed) | 79,321 (1,575) | 24,986 (766) | 23,606 (25) | 31,073 (0) |
+| Reads of private blobs by others | 16,230 | 3,406 | 8,084 | 801 |
+| Verdicts checked | 12 | 8 | | |
+| Slowest 503 of a read | 0.82 s | 0.82 s | 0.81 s | |
+| Violations | 0 | 0 | 0 | 0 |
+
+The simulation then found two defects in `d074020` that these runs had missed: a release after a blob's records had changed, and
+[a power loss during a start](rare-failures.md#a-power-loss-during-a-start-that-destroyed-the-index). So the whole check was run again, with new seeds, on `ad24ac3`.
+It cannot confirm the second fix, because the virtual machines do not reorder the changes of a directory.
 
 The runs on one machine shared 8 cores in pairs. A random run does not reach every phase, so two runs named all 15.
 
 `--upgrade-from` injects no fault. So the separate machines now start with `40aec3d`, and are upgraded one at a time under a script that uploads and reads,
 with a rotation and a power loss of all five while the versions are mixed. With seed 9559, 15 of its 3,909 reads failed, with 503 or without a response; it does not retry,
-and each gateway was restarted. None got 404 or wrong bytes, and all 662 blobs were intact through both gateways after the fault check. The script is not part of the repository.
+and each gateway was restarted. None got 404 or wrong bytes, and all 662 blobs were intact through both gateways after the fault check. With seed 9569, 17 of 3,972 failed, and all 692 blobs were intact. The script is not part of the repository.
 
 The S3 runs used SQLite and one instance. No run had clocks that were behind on nodes, or wrong on controllers.
 

@@ -99,7 +99,8 @@ These hold:
 ## Asynchronous reads, the shared poller and the checksum kernel
 
 A third reading, again by a model that did not write the code, of the changes after `e9b053d`. They add no assumption about versitygw,
-PostgreSQL or SQLite, whose versions are unchanged. No assumption was wrong.
+PostgreSQL or SQLite, whose versions are unchanged. None of the assumptions below was wrong. But all three readings missed one that the simulation
+then found: [Pebble does not order the directory changes of a new manifest](rare-failures.md#a-power-loss-during-a-start-that-destroyed-the-index).
 
 | Library | Assumption | Evidence |
 |---|---|---|
