@@ -46,6 +46,9 @@ var mutations = map[string][]patch{
 		"current.GetEpoch() != epoch || current.Partitions[slot.Partition].GetDesired().Has(slot.Shard)", "current == nil",
 	}, {
 		"internal/reconcile/release/request.go", "page, current.GetEpoch() != epoch)", "page, false)",
+	}, {
+		"internal/reconcile/release/request.go",
+		"current.Partitions[page.slot.Partition].GetDesired().Has(page.slot.Shard)", "current == nil",
 	}},
 	"reservation":   {{"internal/node/commit.go", "state.Bound.GetBound(record.ID, record.Reference) > record.GetRank()", "false"}},
 	"acceptance":    {{"internal/control/acceptance.go", "synced.Intersect(current.committee.GetOwnedPartitions(node))", "current.committee.GetOwnedPartitions(node)"}},
