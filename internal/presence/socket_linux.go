@@ -1,0 +1,7 @@
+package presence
+
+import "golang.org/x/sys/unix"
+
+func getUnacknowledgedSize(descriptor int) (int, error) {
+	return unix.IoctlGetInt(descriptor, unix.SIOCOUTQ)
+}
