@@ -59,7 +59,7 @@ func (c *restoreCommand) Run(ctx context.Context, g *globals) error {
 func readBackup(path string) (membership.Documents, error) {
 	return readInputFile(path, func(input io.Reader) (backup membership.Documents, err error) {
 		content, err := io.ReadAll(io.LimitReader(input, committee.MaxEncodedSize))
-		if err == nil && codec.Unmarshal(content, &backup) != nil {
+		if err == nil && (codec.Unmarshal(content, &backup) != nil || !backup.IsBackup()) {
 			err = errors.New("the file is not from gimbal backup")
 		}
 		return backup, err

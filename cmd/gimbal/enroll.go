@@ -65,7 +65,8 @@ type enrollApproveCommand struct {
 	operatorFlags
 
 	Path          string `arg:"" name:"request" default:"-" help:"File with the request; - is standard input."`
-	ShouldReplace bool   `name:"replace" env:"-" help:"Accept new keys for a node or gateway that is already a member, and revoke its old ones."`
+	ShouldReplace bool   `name:"replace" env:"-" help:"Accept new keys for a name that is already enrolled, and revoke its earlier certificates."`
+	IsForced      bool   `name:"force" env:"-" help:"With --replace: revoke even if reads or writes stop until the new process runs."`
 }
 
 func (c *enrollApproveCommand) Run(ctx context.Context, g *globals) error {
@@ -100,58 +101,80 @@ func (c *enrollApproveCommand) Run(ctx context.Context, g *globals) error {
 // registerProcess adds a node as a standby member, or a gateway's writer key, to the committee.
 // It returns the epoch of the enrollment.
 func (c *enrollApproveCommand) registerProcess(ctx context.Context, client *control.Client, request cluster.Request) (uint64, error) {
-	current, err := client.GetCommittee(ctx)
+	current, err := client.GetStoredCommittee(ctx)
 	if err != nil {
 		return 0, err
 	}
-	var change control.Change
-	var hasOtherKeys bool
-	switch peer := request.GetPeer(); peer.Role {
+	change, peer := control.Change{IsForced: c.IsForced}, request.GetPeer()
+	// The committee does not list admins, so any such name may have a certificate.
+	earlier := earlierEnrollment{exists: true}
+	switch peer.Role {
 	case identity.RoleGateway:
-		change.AddWriterKeys = []committee.WriterKey{{PublicKey: request.Keys.SigningKey, Gateway: peer.ID}}
-		hasOtherKeys, err = checkWriterKey(current, change.AddWriterKeys[0])
+		added := committee.WriterKey{PublicKey: request.Keys.SigningKey, Gateway: peer.ID}
+		if earlier, err = checkWriterKey(current, added); !earlier.isReadOnly {
+			change.AddWriterKeys = []committee.WriterKey{added}
+		}
 	case identity.RoleNode:
 		known, _ := current.GetMember(committee.NodeID(peer.ID))
 		request.Zone, request.Host = cmp.Or(request.Zone, known.Zone), cmp.Or(request.Host, known.Host)
 		request.Weight = cmp.Or(request.Weight, known.Weight)
 		change.AddNodes = []committee.Member{request.GetMember()}
-		hasOtherKeys, err = checkMember(current, change.AddNodes[0])
-	default:
-		return current.Epoch, nil
+		earlier, err = checkMember(current, change.AddNodes[0])
 	}
 	switch {
 	case err != nil:
 		return 0, err
-	case hasOtherKeys && !c.ShouldReplace:
-		return 0, fmt.Errorf("%s is already a member with other keys: choose another ID, or pass --replace to revoke them", request.GetPeer())
-	case hasOtherKeys:
-		change.Revoke = []identity.Peer{request.GetPeer()}
+	case c.ShouldReplace && earlier.exists:
+		change.Revoke = []identity.Peer{peer}
+	case earlier.hasOtherKeys:
+		return 0, fmt.Errorf("%s is already a member with other keys: choose another ID, or pass --replace to revoke them", peer)
+	case earlier.hasSameKey && !request.HasValidSignature():
+		return 0, fmt.Errorf("%s is already a member, and its key has not signed this request: "+
+			"make the request with this version of gimbal, or pass --replace to revoke its certificates", peer)
+	case peer.Role == identity.RoleAdmin || earlier.isReadOnly:
+		return current.Epoch, nil
 	}
 	result, err := client.ApplyChange(ctx, change)
 	return result.Epoch, err
 }
 
-// checkMember reports whether current lists the node with other keys, and fails if its address is taken.
-func checkMember(current *committee.Committee, added committee.Member) (hasOtherKeys bool, err error) {
+// earlierEnrollment is what a committee shows of the name in a request.
+type earlierEnrollment struct {
+	exists bool
+	// hasSameKey means that the name has the request's signing key, and hasOtherKeys that it has another in use.
+	hasSameKey, hasOtherKeys bool
+	// isReadOnly means that the request's key is a retired writer key of a gateway that was never revoked.
+	isReadOnly bool
+}
+
+// checkMember looks up the node in current, and fails if its address is taken.
+func checkMember(current *committee.Committee, added committee.Member) (earlierEnrollment, error) {
 	for _, member := range current.Members {
 		if member.ID != added.ID && member.Address == added.Address && !member.Lost {
-			return false, fmt.Errorf("node %s already has the address %s", member.ID, member.Address)
+			return earlierEnrollment{}, fmt.Errorf("node %s already has the address %s", member.ID, member.Address)
 		}
 	}
 	member, isMember := current.GetMember(added.ID)
-	return isMember && !member.SigningKey.Equal(added.SigningKey), nil
+	isSame := member.SigningKey.Equal(added.SigningKey)
+	return earlierEnrollment{exists: isMember, hasSameKey: isSame, hasOtherKeys: isMember && !isSame}, nil
 }
 
-// checkWriterKey reports whether current lists another active key of the gateway, and fails if added is unusable.
-func checkWriterKey(current *committee.Committee, added committee.WriterKey) (hasOtherKeys bool, err error) {
+// checkWriterKey looks up the gateway in current, and fails if added is unusable.
+func checkWriterKey(current *committee.Committee, added committee.WriterKey) (earlier earlierEnrollment, _ error) {
+	// Retiring a key revokes no certificate.
+	wasRevoked := current.GetRevocationEpoch(identity.RoleGateway.String(), added.Gateway) > 0
 	for _, key := range current.WriterKeys {
-		isSame := key.PublicKey.Equal(added.PublicKey)
-		if isSame && (key.Retired || key.Gateway != added.Gateway) {
-			return false, errors.New("the request's writer key is retired or belongs to another gateway: make the request in a new directory")
+		isSame, isRevoked := key.PublicKey.Equal(added.PublicKey), key.Retired && wasRevoked
+		switch {
+		case isSame && (isRevoked || key.Gateway != added.Gateway):
+			return earlier, errors.New("the request's writer key is retired or belongs to another gateway: make the request in a new directory")
+		case isSame:
+			return earlierEnrollment{exists: true, hasSameKey: true, isReadOnly: key.Retired}, nil
+		case key.Gateway == added.Gateway:
+			earlier.exists, earlier.hasOtherKeys = true, earlier.hasOtherKeys || !isRevoked
 		}
-		hasOtherKeys = hasOtherKeys || !isSame && !key.Retired && key.Gateway == added.Gateway
 	}
-	return hasOtherKeys, nil
+	return earlier, nil
 }
 
 type enrollAcceptCommand struct {

@@ -47,7 +47,10 @@ func (u *upCommand) Run(ctx context.Context, g *globals) (err error) {
 	}); err != nil {
 		return err
 	}
-	if err = local.WaitUntilReady(ctx); err == nil && s3Executable != "" {
+	if err = local.RemoveRevokedProcesses(ctx); err == nil {
+		err = local.WaitUntilReady(ctx)
+	}
+	if err == nil && s3Executable != "" {
 		err = local.StartS3(ctx, s3Executable, u.S3Listen, u.Listen)
 	}
 	if errors.Is(err, context.Canceled) && ctx.Err() != nil {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
+	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/config"
 	"github.com/vanterra/gimbal/internal/daemon"
 	"github.com/vanterra/gimbal/internal/identity"
@@ -30,10 +32,12 @@ func WriteControllers(directory, source string, controllers []ProcessSpec) error
 	if operator.Peer != identity.RootOperator || !operator.ClusterKey.Equal(authority.ClusterKey.Public()) {
 		return fmt.Errorf("%s is not the directory from gimbal init of the cluster of %s", directory, source)
 	}
-	genesis, err := os.ReadFile(filepath.Join(source, daemon.GenesisFile))
+	genesis, err := daemon.ReadGenesis(filepath.Join(source, daemon.GenesisFile))
 	if err != nil {
 		return err
 	}
+	// The clock covers a source that belongs to an earlier set of controllers.
+	genesis.ControllerSetVersion = max(genesis.ControllerSetVersion+1, uint64(max(0, time.Now().UnixMilli())))
 	operatorSettings, err := config.Read(directory)
 	if err != nil {
 		return err
@@ -51,7 +55,7 @@ func WriteControllers(directory, source string, controllers []ProcessSpec) error
 		settings["listen"] = daemon.GetListenAddress(controller.Address)
 		controllerDirectory := GetProcessDirectory(directory, self.Peer)
 		err = errors.Join(writeProcess(controllerDirectory, self, settings),
-			writeControllerFiles(controllerDirectory, authority, genesis))
+			writeControllerFiles(controllerDirectory, authority, codec.Marshal(genesis)))
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type Request struct {
 	Format string `json:"format"`
 	Role   string `json:"role"`
 	ProcessSpec
+	// Signature binds the name, the address and the TLS key to the signing key. Earlier releases omit it.
+	Signature []byte `json:"signature,omitempty"`
 }
 
 // Grant answers a Request. It holds no secret.
@@ -50,9 +53,21 @@ func NewRequest(directory string, role identity.Role, process ProcessSpec) (Requ
 	if existing, err := daemon.LoadIdentity(directory); err == nil && existing.Peer != request.GetPeer() {
 		return Request{}, fmt.Errorf("%s already belongs to %s: choose another --dir", directory, existing.Peer)
 	}
+	identityDirectory := filepath.Join(directory, daemon.IdentityDirectory)
 	var err error
-	*request.Keys, err = identity.CreateKeys(filepath.Join(directory, daemon.IdentityDirectory))
+	if *request.Keys, err = identity.CreateKeys(identityDirectory); err == nil {
+		request.Signature, err = identity.SignMessage(identityDirectory, request.getSignedMessage())
+	}
 	return request, err
+}
+
+func (r Request) getSignedMessage() []byte {
+	return fmt.Appendf(nil, "%s %q %q %q %x", requestFormat, r.Role, r.ID, r.Address, r.Keys.TLSKey)
+}
+
+// HasValidSignature reports whether the holder of the signing key made the request.
+func (r Request) HasValidSignature() bool {
+	return len(r.Keys.SigningKey) == ed25519.PublicKeySize && ed25519.Verify(r.Keys.SigningKey, r.getSignedMessage(), r.Signature)
 }
 
 // ReadRequest parses and validates the JSON form of a Request.

@@ -12,7 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/daemon"
 	"github.com/vanterra/gimbal/internal/health"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/wait"
@@ -26,6 +28,33 @@ const (
 	// reportInterval separates the log lines that say what readiness is waiting for.
 	reportInterval = 10 * time.Second
 )
+
+// RemoveRevokedProcesses stops and forgets the started processes whose certificate is revoked, which never become ready.
+func (c *Cluster) RemoveRevokedProcesses(ctx context.Context) error {
+	var current *committee.Committee
+	err := c.waitUntil(ctx, func() (err error) {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		current, err = c.Admin.GetStoredCommittee(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	c.processes = slices.DeleteFunc(c.processes, func(process *Process) bool {
+		self, err := daemon.LoadIdentity(GetProcessDirectory(c.Directory, process.Peer))
+		isRevoked := err == nil && self.CheckRevocation(current.GetRevocationEpoch) != nil
+		if isRevoked {
+			c.logger.Warn("not running a revoked process", "process", process.Peer)
+			process.Stop()
+		}
+		return isRevoked
+	})
+	if len(c.GetProcesses(identity.RoleGateway)) == 0 {
+		return errors.New("every gateway of the cluster is revoked")
+	}
+	return nil
+}
 
 // WaitUntilReady returns once the cluster serves reads and writes. It fails if a controller or a
 // gateway exits first, but tolerates nodes that exit as long as every partition has a quorum.

@@ -50,7 +50,7 @@ var (
 	checkStopEndpoint   = endpoint[[]committee.NodeID, StopVerdict]{"/v1/check-stop", adminRoles, jsonFormat}
 	changeEndpoint      = endpoint[Change, ChangeResult]{"/v1/change", adminRoles, jsonFormat}
 	policyEndpoint      = endpoint[PolicyChange, PolicyListing]{"/v1/policy", adminRoles, jsonFormat}
-	backupEndpoint      = endpoint[struct{}, membership.Documents]{"/v1/backup", adminRoles, cborFormat}
+	backupEndpoint      = endpoint[backupRequest, membership.Documents]{"/v1/backup", adminRoles, cborFormat}
 	restoreEndpoint     = endpoint[membership.Documents, struct{}]{"/v1/restore", adminRoles, cborFormat}
 )
 
@@ -67,7 +67,7 @@ func (c *Controller) NewHandler() http.Handler {
 	checkStopEndpoint.register(mux, ignorePeer(c.CheckStop))
 	changeEndpoint.register(mux, ignorePeer(c.ApplyChange))
 	policyEndpoint.register(mux, ignorePeer(c.ChangePolicy))
-	backupEndpoint.register(mux, ignoreRequest(c.GetBackup))
+	backupEndpoint.register(mux, ignorePeer(c.getDocuments))
 	restoreEndpoint.register(mux, ignorePeer(func(ctx context.Context, backup membership.Documents) (struct{}, error) {
 		return struct{}{}, c.RestoreBackup(ctx, backup)
 	}))
@@ -134,7 +134,7 @@ func writeError(w http.ResponseWriter, err error) {
 	switch {
 	case errors.Is(err, ErrInvalid):
 		status = http.StatusBadRequest
-	case errors.Is(err, identity.ErrRevoked):
+	case errors.Is(err, identity.ErrRevoked), errors.Is(err, errNoAuthority):
 		status = http.StatusForbidden
 	case errors.Is(err, errNotLeader):
 		status = http.StatusMisdirectedRequest

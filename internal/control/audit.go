@@ -6,16 +6,26 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
-// NewAuditHandler returns api, with a line of JSON in output for each call that an operator makes to the leader. It
-// leaves out calls that only read the status. A record that output refuses goes to logger.
-func NewAuditHandler(api http.Handler, output io.Writer, logger *slog.Logger) http.Handler {
-	auditHandler := slog.NewJSONHandler(output, nil)
+// NewAuditHandler is NewHandler, with a line of JSON in output for each call that an operator makes to the leader. It
+// leaves out calls that only read the status. A call that can change the state gets a line before it runs too, since
+// a crash may follow its effect. A record that output refuses goes to the log.
+func (c *Controller) NewAuditHandler(output io.Writer) http.Handler {
+	api, auditHandler := c.NewHandler(), slog.NewJSONHandler(output, nil)
+	writeRecord := func(r *http.Request, message string, attributes []any) {
+		record := slog.NewRecord(time.Now(), slog.LevelInfo, message, 0)
+		record.Add(attributes...)
+		if err := auditHandler.Handle(r.Context(), record); err != nil {
+			c.config.Logger.Error("cannot write the audit log", append(attributes, "write_error", err)...)
+		}
+	}
+	readOnlyPaths := []string{previewEndpoint.path, checkStopEndpoint.path, backupEndpoint.path}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller, err := identity.GetPeer(*r.TLS)
 		isStatusCall := r.URL.Path == statusEndpoint.path || r.URL.Path == liveStatusEndpoint.path
@@ -23,30 +33,30 @@ func NewAuditHandler(api http.Handler, output io.Writer, logger *slog.Logger) ht
 			api.ServeHTTP(w, r)
 			return
 		}
-		var request bytes.Buffer
-		r.Body = struct {
-			io.Reader
-			io.Closer
-		}{io.TeeReader(r.Body, &request), r.Body}
-		response := &recordingWriter{ResponseWriter: w, status: http.StatusOK}
-		api.ServeHTTP(response, r)
-		if response.status == http.StatusMisdirectedRequest {
+		request, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxMessageSize))
+		if err != nil {
+			writeError(w, newInvalidError("%v", err))
 			return
 		}
-		call := strings.TrimPrefix(r.URL.Path, "/v1/")
-		attributes := []any{"operator", caller.ID, "address", r.RemoteAddr, "call", call}
-		if json.Valid(request.Bytes()) {
-			attributes = append(attributes, "request", json.RawMessage(request.Bytes()))
+		if _, err := c.getTerm(); err != nil {
+			writeError(w, err)
+			return
 		}
+		attributes := []any{"operator", caller.ID, "address", r.RemoteAddr, "call", strings.TrimPrefix(r.URL.Path, "/v1/")}
+		if json.Valid(request) {
+			attributes = append(attributes, "request", json.RawMessage(request))
+		}
+		if !slices.Contains(readOnlyPaths, r.URL.Path) {
+			writeRecord(r, "operator call started", attributes)
+		}
+		r.Body = io.NopCloser(bytes.NewReader(request))
+		response := &recordingWriter{ResponseWriter: w, status: http.StatusOK}
+		api.ServeHTTP(response, r)
 		attributes = append(attributes, "status", response.status)
 		if response.status != http.StatusOK {
 			attributes = append(attributes, "error", strings.TrimSpace(response.errorText.String()))
 		}
-		record := slog.NewRecord(time.Now(), slog.LevelInfo, "operator call", 0)
-		record.Add(attributes...)
-		if err := auditHandler.Handle(r.Context(), record); err != nil {
-			logger.Error("cannot write the audit log", append(attributes, "write_error", err)...)
-		}
+		writeRecord(r, "operator call", attributes)
 	})
 }
 

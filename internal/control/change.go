@@ -3,7 +3,7 @@ package control
 import (
 	"context"
 	"crypto/ed25519"
-	"slices"
+	"errors"
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/identity"
@@ -45,48 +45,37 @@ type ChangeResult struct {
 // ApplyChange starts an early epoch that includes change, and returns once it has started.
 func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResult, error) {
 	var result ChangeResult
-	t, err := c.getTerm()
+	t, err := c.getConfirmedTerm(ctx)
+	if err == nil && change.isEnrollment() {
+		if result.Epoch, err = c.checkEnrollment(ctx, change); result.Epoch != 0 {
+			return result, nil
+		}
+	}
 	var recovering []*session
-	if err == nil {
-		recovering, change.DeclareLost = t.splitDeclaredLosses(change.DeclareLost)
-		// Recovery and every commit need a quorum, which may exist only without the lost nodes.
-		err = t.excludeLostNodes(change.DeclareLost)
+	if err == nil && len(change.DeclareLost) > 0 {
+		change, recovering, err = t.declareLosses(ctx, change)
 	}
 	if err == nil {
-		err = t.declareStoresLost(ctx, recovering)
+		// If this is another term than t, the calls below fail.
+		_, err = c.getObservedTerm(ctx)
 	}
 	if err == nil {
-		t, err = c.getObservedTerm(ctx)
+		err = t.waitForLossDelivery(ctx, recovering)
 	}
 	if err == nil {
 		err = t.commitState(func(next *snapshot) error { return t.queueChange(next, change) })
+	}
+	if len(change.DeclareLost) > 0 && (errors.Is(err, ErrInvalid) || errors.Is(err, identity.ErrRevoked)) {
+		t.cancel(errLossRefused)
 	}
 	if err != nil {
 		return result, err
 	}
 	err = t.requireCondition(ctx, "the change is queued until enough nodes are up", func() bool {
 		result.Epoch = t.current.getEpoch()
-		return !t.current.Changes.IsDue
+		return !t.current.Changes.IsDue && (!change.isEnrollment() && len(change.Revoke) == 0 || t.isEpochFinalLocked())
 	})
 	return result, err
-}
-
-func (t *term) excludeLostNodes(nodes []committee.NodeID) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	members := t.getMembers(t.current)
-	for _, node := range nodes {
-		if !slices.ContainsFunc(members, func(member committee.Member) bool { return member.ID == node }) {
-			return newInvalidError("node %q is not a member", node)
-		}
-		if s := t.getNodeSessionLocked(node); s != nil && !s.isDown() {
-			return newInvalidError("node %q is up and has its data; stop it before declaring it lost", node)
-		}
-	}
-	for _, node := range nodes {
-		t.lostNodes[node] = true
-	}
-	return nil
 }
 
 func (t *term) queueChange(next *snapshot, change Change) error {

@@ -142,12 +142,21 @@ func (c *Client) ChangePolicy(ctx context.Context, change PolicyChange) (PolicyL
 
 // GetBackup calls Controller.GetBackup.
 func (c *Client) GetBackup(ctx context.Context) (membership.Documents, error) {
-	return backupEndpoint.callWithRetries(ctx, c, struct{}{})
+	return backupEndpoint.callWithRetries(ctx, c, backupRequest{})
 }
 
 // GetCommittee returns the leader's committee.
 func (c *Client) GetCommittee(ctx context.Context) (*committee.Committee, error) {
-	documents, err := c.GetBackup(ctx)
+	return c.requestCommittee(ctx, backupRequest{})
+}
+
+// GetStoredCommittee is GetCommittee, but the result may be outdated while the leader hears too few nodes.
+func (c *Client) GetStoredCommittee(ctx context.Context) (*committee.Committee, error) {
+	return c.requestCommittee(ctx, backupRequest{AllowsUnrecovered: true})
+}
+
+func (c *Client) requestCommittee(ctx context.Context, request backupRequest) (*committee.Committee, error) {
+	documents, err := backupEndpoint.callWithRetries(ctx, c, request)
 	if err != nil {
 		return nil, err
 	}

@@ -61,6 +61,8 @@ type Genesis struct {
 	Tokens map[blob.Hash]membership.Token
 	// Format is the format of the first committee. Zero means 1.
 	Format int
+	// ControllerSetVersion rises whenever the controllers move or their number changes. It is never ignored.
+	ControllerSetVersion uint64 `cbor:",omitempty"`
 }
 
 // Config configures a Controller.
@@ -68,6 +70,8 @@ type Config struct {
 	StateStore StateStore
 	ClusterKey ed25519.PrivateKey
 	Genesis    Genesis
+	// PeerAddresses are the Raft addresses of all controllers.
+	PeerAddresses []string
 	// EpochDuration is the time between scheduled rotations. Zero disables them.
 	EpochDuration time.Duration
 	// EvictionTimeout defaults to DefaultEvictionTimeout.
@@ -87,7 +91,8 @@ type Config struct {
 type Controller struct {
 	config Config
 	// term is nil unless this controller leads.
-	term atomic.Pointer[term]
+	term    atomic.Pointer[term]
+	callers callerSet
 }
 
 // New returns a controller that starts to work with Run.
@@ -140,7 +145,7 @@ func (c *Controller) runTerm(ctx context.Context) error {
 
 func (c *Controller) getTerm() (*term, error) {
 	if t := c.term.Load(); t != nil {
-		return t, nil
+		return t, t.checkControllerSet()
 	}
 	return nil, errNotLeader
 }

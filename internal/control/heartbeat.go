@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,6 +18,7 @@ const maxReasonSize = 1024
 // ServeHeartbeat serves a heartbeat of the authenticated node or gateway peer.
 func (c *Controller) ServeHeartbeat(ctx context.Context, peer identity.Peer, heartbeat membership.Heartbeat) (membership.HeartbeatReply, error) {
 	var reply membership.HeartbeatReply
+	c.callers.recordCall(peer)
 	t, err := c.getTerm()
 	if err != nil {
 		return reply, err
@@ -29,12 +31,12 @@ func (c *Controller) ServeHeartbeat(ctx context.Context, peer identity.Peer, hea
 	}
 	// A starting gateway takes the reply as proof of the current policy, so a deposed leader must not answer.
 	if peer.Role == identity.RoleGateway && heartbeat.IsPoll && heartbeat.AdviceVersion == 0 {
-		if _, _, err := t.config.StateStore.Load(ctx); err != nil || !t.config.StateStore.IsLeader() {
-			return reply, errNotLeader
+		if err := t.confirmLeadership(ctx); err != nil {
+			return reply, err
 		}
 	}
 	if heartbeat.Collected != nil {
-		if err := t.mergeDocuments(*heartbeat.Collected); err != nil {
+		if err := cmp.Or(t.mergeDocuments(*heartbeat.Collected), t.checkControllerSet()); err != nil {
 			return reply, err
 		}
 	}

@@ -101,7 +101,8 @@ func (t *term) editPolicy(next *snapshot, change PolicyChange) error {
 	if !next.isRecovered {
 		return errNotLeader
 	}
-	policy := membership.Policy{Blocklist: maps.Clone(next.policy.Blocklist), Tokens: maps.Clone(next.policy.Tokens)}
+	policy := next.policy
+	policy.Blocklist, policy.Tokens = maps.Clone(policy.Blocklist), maps.Clone(policy.Tokens)
 	allocateMap(&policy.Blocklist)
 	allocateMap(&policy.Tokens)
 	for _, id := range change.Block {
@@ -131,11 +132,16 @@ func (t *term) editPolicy(next *snapshot, change PolicyChange) error {
 		return newInvalidError("the limits are %d blocked blobs and %d tokens", MaxBlockedCount, MaxTokenCount)
 	}
 	if !maps.Equal(policy.Blocklist, next.policy.Blocklist) || !maps.Equal(policy.Tokens, next.policy.Tokens) {
-		// The clock keeps a rolled-back controller from reusing a version that only an absent gateway holds.
-		policy.Version = max(next.policy.Version+1, uint64(max(0, t.config.Now().UnixMilli())))
-		next.setPolicy(policy, t.config.ClusterKey)
+		t.replacePolicy(next, policy)
 	}
 	return nil
+}
+
+// replacePolicy signs policy with a new version.
+func (t *term) replacePolicy(next *snapshot, policy membership.Policy) {
+	// The clock keeps a rolled-back controller from reusing a version that only an absent gateway holds.
+	policy.Version = max(next.policy.Version+1, uint64(max(0, t.config.Now().UnixMilli())))
+	next.setPolicy(policy, t.config.ClusterKey)
 }
 
 // waitForDelivery waits briefly until a quorum of witnesses and every gateway that is up have the version of

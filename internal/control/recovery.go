@@ -1,7 +1,7 @@
 package control
 
 import (
-	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -26,6 +26,12 @@ func (t *term) finishRecovery() error {
 		}
 		// The new revision that this causes also fences the previous leader's next write.
 		next.isRecovered = true
+		if next.committee == nil {
+			next.GenesisID = rand.Uint64() | 1
+			if t.hasDeclaredStoreLoss() {
+				next.skipLostEpochs(t.config.Now().Unix())
+			}
+		}
 		if next.hasReservation() {
 			// The previous leader may have signed the reserved number.
 			next.reserveEpoch()
@@ -33,6 +39,7 @@ func (t *term) finishRecovery() error {
 		if next.documents.Policy == nil {
 			next.setPolicy(membership.Policy{Version: 1, Tokens: t.config.Genesis.Tokens}, t.config.ClusterKey)
 		}
+		t.recordControllerSet(next)
 		t.config.Logger.Info("recovered the state", "epoch", next.getEpoch(), "revision", next.revision)
 		return nil
 	})
@@ -43,6 +50,9 @@ func (t *term) finishRecovery() error {
 func (t *term) hasCollectedEnough() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.checkGenesisLocked() != nil {
+		return false
+	}
 	if len(t.getUncollectedNodesLocked()) == 0 {
 		return true
 	}
@@ -77,25 +87,30 @@ func (t *term) mergeDocuments(documents membership.Documents) error {
 	if err != nil {
 		return newInvalidError("%v", err)
 	}
-	return t.commitState(func(next *snapshot) error {
-		if checkpointEpoch > max(other.getEpoch(), next.getEpoch()) {
-			return newInvalidError("the checkpoint of epoch %d lacks its committee", checkpointEpoch)
+	return t.commitState(func(next *snapshot) error { return t.mergeSnapshot(next, other, checkpointEpoch) })
+}
+
+// mergeSnapshot merges other, whose checkpoint is of checkpointEpoch, into next.
+func (t *term) mergeSnapshot(next, other *snapshot, checkpointEpoch uint64) error {
+	if checkpointEpoch > max(other.getEpoch(), next.getEpoch()) {
+		return newInvalidError("the checkpoint of epoch %d lacks its committee", checkpointEpoch)
+	}
+	if other.getEpoch() > next.getEpoch() {
+		t.config.Logger.Warn("the stored state was behind", "stored_epoch", next.getEpoch(), "epoch", other.getEpoch())
+		next.isRecovered = false
+		next.PreviousWitnesses = nil
+		if next.reservedEpoch == other.getEpoch() {
+			next.PreviousWitnesses = t.getWitnesses(next)
+		} else {
+			next.GenesisID = other.GenesisID
 		}
-		if other.getEpoch() > next.getEpoch() {
-			t.config.Logger.Warn("the stored state was behind", "stored_epoch", next.getEpoch(), "epoch", other.getEpoch())
-			next.isRecovered = false
-			next.PreviousWitnesses = nil
-			if next.reservedEpoch == other.getEpoch() {
-				next.PreviousWitnesses = t.getWitnesses(next)
-			}
-			next.setCommittee(other.committee)
-		}
-		if other.policy.Version > next.policy.Version {
-			next.policy, next.documents.Policy = other.policy, other.documents.Policy
-		}
-		next.mergeCheckpoint(other, checkpointEpoch == next.getEpoch())
-		return nil
-	})
+		next.setCommittee(other.committee)
+	}
+	if other.policy.Version > next.policy.Version {
+		next.policy, next.documents.Policy = other.policy, other.documents.Policy
+	}
+	next.mergeCheckpoint(other, checkpointEpoch == next.getEpoch())
+	return nil
 }
 
 // mergeCheckpoint takes the union of the acceptances and the highest reservation. During
@@ -123,25 +138,4 @@ func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 			s.reserveEpoch()
 		}
 	}
-}
-
-// GetBackup returns the whole state of the controllers as signed documents. It holds no secret.
-func (c *Controller) GetBackup(ctx context.Context) (membership.Documents, error) {
-	t, err := c.getReadyTerm(ctx)
-	if err != nil {
-		return membership.Documents{}, err
-	}
-	return t.getSnapshot().documents, nil
-}
-
-// RestoreBackup merges the result of GetBackup into the state. Whatever is newer stays.
-func (c *Controller) RestoreBackup(_ context.Context, backup membership.Documents) error {
-	if backup.Committee == nil || backup.Checkpoint == nil || backup.Policy == nil {
-		return newInvalidError("the backup lacks a committee, a checkpoint or a policy")
-	}
-	t, err := c.getTerm()
-	if err != nil {
-		return err
-	}
-	return t.mergeDocuments(backup)
 }

@@ -44,6 +44,10 @@ type state struct {
 	// Formats bounds those of the next committee from below. The witnesses store it before that is signed, so a
 	// leader that never sees the committee cannot sign a successor with a lower format.
 	Formats formats `cbor:"11,keyasint,omitzero"`
+	// GenesisID is random, and tells apart two histories that began with the same keys. Zero means unknown.
+	GenesisID uint64 `cbor:"60,keyasint,omitempty"`
+	// MinEpoch is the lowest number that the next reservation may take.
+	MinEpoch uint64 `cbor:"61,keyasint,omitempty"`
 
 	Schedule            rotation.Schedule              `cbor:"20,keyasint,omitzero"`
 	MaintenanceEndTimes map[committee.NodeID]time.Time `cbor:"21,keyasint,omitempty"`
@@ -191,7 +195,7 @@ func (s *snapshot) getEpoch() uint64 {
 
 // reserveEpoch reserves a number above every one that may have been signed.
 func (s *snapshot) reserveEpoch() {
-	s.reservedEpoch, s.ReservationID = s.reservedEpoch+1, rand.Uint64()
+	s.reservedEpoch, s.ReservationID = max(s.reservedEpoch+1, s.MinEpoch), rand.Uint64()
 }
 
 // hasReservation reports whether the number of the next epoch is reserved.

@@ -22,7 +22,7 @@ const (
 
 // GetStatus returns the status of the cluster.
 func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
-	t, err := c.getTerm()
+	t, err := c.getConfirmedTerm(ctx)
 	if err != nil {
 		return Status{}, err
 	}
@@ -33,6 +33,9 @@ func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
 	if !isKnown {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
+		if err := t.checkGenesisLocked(); err != nil {
+			return Status{}, err
+		}
 		awaited := t.getUncollectedNodesLocked()
 		return Status{}, fmt.Errorf("%w: it is waiting for %d nodes to connect, such as %v: start them or declare them lost",
 			ErrUnavailable, len(awaited), awaited[:min(len(awaited), maxAwaitedNameCount)])

@@ -1,10 +1,7 @@
 package control
 
 import (
-	"context"
-	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
@@ -83,37 +80,4 @@ func (t *term) saveStoreCounters() error {
 		}
 		return nil
 	})
-}
-
-// splitDeclaredLosses separates the running nodes with an empty or old store from the other nodes.
-func (t *term) splitDeclaredLosses(nodes []committee.NodeID) (recovering []*session, others []committee.NodeID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, node := range nodes {
-		s := t.getNodeSessionLocked(node)
-		if s != nil && s.isUp() && (s.report.Disk.IsRecovering() || s.loss != lossUndeclared) {
-			recovering = append(recovering, s)
-		} else {
-			others = append(others, node)
-		}
-	}
-	return recovering, others
-}
-
-// declareStoresLost lets the nodes of sessions sync from whatever indexes remain, and returns once they know.
-// They keep their slots.
-func (t *term) declareStoresLost(ctx context.Context, sessions []*session) error {
-	t.mutex.Lock()
-	for _, s := range sessions {
-		if s.report.Disk.IsRecovering() {
-			s.loss = lossDeclared
-		}
-	}
-	t.mutex.Unlock()
-	isUnaware := func(s *session) bool { return s.loss == lossDeclared && !s.report.IsLossDeclared }
-	isMet, err := t.pollUntil(ctx, callTimeout, func() bool { return !slices.ContainsFunc(sessions, isUnaware) })
-	if err == nil && !isMet {
-		return fmt.Errorf("%w: a node has not yet received the declaration", ErrUnavailable)
-	}
-	return err
 }

@@ -63,8 +63,8 @@ type term struct {
 	epochSeenAt, rotationSeenAt time.Time
 	// quorumCollectedAt is zero until recovery has heard a quorum of the current witnesses.
 	quorumCollectedAt time.Time
-	// lostNodes were declared lost during this term, perhaps before that could be committed.
-	lostNodes map[committee.NodeID]bool
+	// lostNodes holds the time until which a declaration of loss counts without being committed.
+	lostNodes map[committee.NodeID]time.Time
 	sessions  map[identity.Peer]*session
 	advice    *membership.Advice
 	// announcedSlots is the NextOwners of advice, by the node that they name.
@@ -100,7 +100,7 @@ func newTerm(ctx context.Context, config Config) (*term, error) {
 		changed:         make(chan struct{}),
 		storeCounters:   map[committee.NodeID]committee.StoreCounter{},
 		countersSavedAt: time.Now(),
-		lostNodes:       map[committee.NodeID]bool{},
+		lostNodes:       map[committee.NodeID]time.Time{},
 		sessions:        map[identity.Peer]*session{},
 		monitor:         rotation.NewMonitor(config.EvictionTimeout),
 		isolatedAt:      time.Now(),
@@ -284,14 +284,55 @@ func (t *term) requireCondition(ctx context.Context, reason string, condition fu
 	return err
 }
 
-// getReadyTerm returns the term once it has recovered and has a committee.
-func (c *Controller) getReadyTerm(ctx context.Context) (*term, error) {
+// confirmLeadership returns errNotLeader unless no other leader has changed the state before this call.
+func (t *term) confirmLeadership(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	defer context.AfterFunc(t.ctx, cancel)()
+	_, version, err := t.config.StateStore.Load(ctx)
+	if err != nil || !t.config.StateStore.IsLeader() {
+		return errNotLeader
+	}
+	select {
+	case t.commitSemaphore <- struct{}{}:
+		defer func() { <-t.commitSemaphore }()
+	case <-ctx.Done():
+		return errNotLeader
+	}
+	if version > t.storeVersion {
+		t.cancel(errNotLeader)
+		return errNotLeader
+	}
+	return nil
+}
+
+// getConfirmedTerm is getTerm for operator calls, which a deposed leader must not answer from its old state.
+func (c *Controller) getConfirmedTerm(ctx context.Context) (*term, error) {
 	t, err := c.getTerm()
 	if err != nil {
 		return nil, err
 	}
+	return t, t.confirmLeadership(ctx)
+}
+
+// getReadyTerm returns the term once it has recovered and has a committee.
+func (c *Controller) getReadyTerm(ctx context.Context) (*term, error) {
+	return c.waitForTerm(ctx, false)
+}
+
+// waitForTerm returns the term once it has a committee, and has recovered or, with allowsUnrecovered, has long failed to.
+func (c *Controller) waitForTerm(ctx context.Context, allowsUnrecovered bool) (*term, error) {
+	t, err := c.getConfirmedTerm(ctx)
+	if err != nil {
+		return nil, err
+	}
 	err = t.requireCondition(ctx, "it has not heard from two thirds of the nodes", func() bool {
-		return t.current.isRecovered && t.current.committee != nil
+		return t.current.committee != nil && (t.current.isRecovered || allowsUnrecovered && time.Since(t.startedAt) > recoveryGracePeriod)
 	})
-	return t, cmp.Or(err, c.checkCaller(ctx))
+	if err != nil {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		return t, cmp.Or(t.checkGenesisLocked(), err)
+	}
+	return t, c.checkCaller(ctx)
 }

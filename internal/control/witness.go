@@ -83,7 +83,7 @@ func (t *term) isStoredLocked(witnesses voteWeights, hasDocument func(*session) 
 
 func (t *term) isLostLocked(node committee.NodeID) bool {
 	member, _ := t.current.findMember(node)
-	return member.Lost || t.lostNodes[node]
+	return member.Lost || time.Now().Before(t.lostNodes[node])
 }
 
 // countWitnesses reports whether a quorum stores the current checkpoint. The next leader then finds its

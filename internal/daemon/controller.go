@@ -44,7 +44,7 @@ func (p *process) runController(ctx context.Context, directory string, config Co
 	if err != nil {
 		return err
 	}
-	genesis, err := readGenesis(filepath.Join(directory, GenesisFile))
+	genesis, err := ReadGenesis(filepath.Join(directory, GenesisFile))
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (p *process) runController(ctx context.Context, directory string, config Co
 	}
 	monitor := store.NewMonitor()
 	controller, err := control.New(control.Config{
-		StateStore: store, ClusterKey: authority.ClusterKey, Genesis: genesis,
+		StateStore: store, ClusterKey: authority.ClusterKey, Genesis: genesis, PeerAddresses: config.PeerAddresses,
 		EpochDuration: config.EpochDuration, EvictionTimeout: config.EvictionTimeout,
 		GetControllers: monitor.GetControllers, GetControllerFormat: store.GetLowestFormat,
 		Logger: p.logger, Registerer: p.registry,
@@ -67,12 +67,13 @@ func (p *process) runController(ctx context.Context, directory string, config Co
 	if err != nil {
 		return err
 	}
+	store.SetCallerCounter(controller.CountCallers)
 	listener, err := net.Listen("tcp", config.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	api := http.NewServeMux()
-	api.Handle("/", control.NewAuditHandler(controller.NewHandler(), auditLog, p.logger))
+	api.Handle("/", controller.NewAuditHandler(auditLog))
 	api.Handle(etcdstore.PathPrefix, store)
 	api.Handle("POST "+renewalPath, newRenewalHandler(authority, control.NewClient(p.identity, config.ControllerAddresses)))
 	p.startServer(ctx, newHTTPSListener(listener, p.identity.GetServerTLSConfig()), api)
@@ -86,7 +87,8 @@ func (p *process) runController(ctx context.Context, directory string, config Co
 	return controller.Run(ctx)
 }
 
-func readGenesis(path string) (genesis control.Genesis, err error) {
+// ReadGenesis parses a controller's GenesisFile.
+func ReadGenesis(path string) (genesis control.Genesis, err error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return genesis, err

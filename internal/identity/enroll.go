@@ -40,6 +40,15 @@ func CreateKeys(directory string) (PublicKeys, error) {
 	return PublicKeys{TLSKey: encoded, SigningKey: signingKey.Public().(ed25519.PublicKey)}, err
 }
 
+// SignMessage signs message with the signing key that CreateKeys generated in directory.
+func SignMessage(directory string, message []byte) ([]byte, error) {
+	_, signingKey, err := readKeys(directory, KeyFile, signingKeyFile)
+	if err != nil {
+		return nil, err
+	}
+	return ed25519.Sign(signingKey, message), nil
+}
+
 // SignKeys certifies that the holder of keys has credential.
 func (a *Authority) SignKeys(credential Credential, keys PublicKeys) (Grant, error) {
 	if len(keys.SigningKey) != ed25519.PublicKeySize {

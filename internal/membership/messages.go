@@ -106,6 +106,11 @@ type Documents struct {
 	Policy     []byte `cbor:"4,keyasint,omitempty"`
 }
 
+// IsBackup reports whether d has every document of the controllers' state.
+func (d Documents) IsBackup() bool {
+	return d.Committee != nil && d.Checkpoint != nil && d.Policy != nil
+}
+
 // CollectRequest asks an agent for its checkpoint, and for its committee and policy if
 // they are newer than these.
 type CollectRequest struct {

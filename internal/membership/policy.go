@@ -24,6 +24,14 @@ type Policy struct {
 	Blocklist map[blob.ID]bool `cbor:"2,keyasint,omitempty"`
 	// Tokens are keyed by HashToken. The secrets are stored nowhere.
 	Tokens map[blob.Hash]Token `cbor:"3,keyasint,omitempty"`
+	// Controllers is zero until the controllers have moved.
+	Controllers ControllerSet `cbor:"10,keyasint,omitzero"`
+}
+
+// ControllerSet names the controllers that have replaced all those with a lower Version.
+type ControllerSet struct {
+	Version       uint64   `cbor:"1,keyasint"`
+	PeerAddresses []string `cbor:"2,keyasint"`
 }
 
 // Token describes one bearer token. Every token may write.

@@ -99,6 +99,7 @@ func (n *Node) Run(ctx context.Context) error {
 	defer waitGroup.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	n.detectEmptyDirectory()
 	n.config.Agent.SetStoreReplyHandler(n.applyStoreReply)
 	waitGroup.Go(func() { _ = n.config.Agent.Run(ctx, n.GetReport) })
 
@@ -175,6 +176,7 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 	config.Agent.ReportNow()
 	err = s.store.Run(ctx)
 
+	n.storeState.isDirectoryEmpty.Store(false)
 	n.service.Store(nil)
 	config.Agent.ReportNow()
 	cancel()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
@@ -21,6 +22,9 @@ type storeState struct {
 	controllerCounter committee.StoreCounter
 	// openError is why the latest attempt to open the store failed.
 	openError error
+	// isDirectoryEmpty means that the node has had a store, but started without a committee. It is
+	// reported until the store is open.
+	isDirectoryEmpty atomic.Bool
 }
 
 func (s *storeState) getControllerCounter() committee.StoreCounter {
@@ -33,6 +37,14 @@ func (s *storeState) setOpenError(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.openError = err
+}
+
+// detectEmptyDirectory lets the controllers tell a cluster that has lost every data directory from a new one.
+func (n *Node) detectEmptyDirectory() {
+	if n.config.CounterFS != nil && n.config.Agent.GetView() == nil {
+		_, err := n.config.CounterFS.Stat(n.config.CounterPath)
+		n.storeState.isDirectoryEmpty.Store(err == nil)
+	}
 }
 
 func (n *Node) applyStoreReply(reply membership.StoreReply) {
@@ -56,6 +68,9 @@ func (n *Node) GetReport() (report membership.NodeReport) {
 	if current == nil {
 		n.storeState.mutex.Lock()
 		defer n.storeState.mutex.Unlock()
+		if n.storeState.isDirectoryEmpty.Load() {
+			report.Disk = membership.DiskEmpty
+		}
 		describeDiskError(&report.DiskReport, n.storeState.openError)
 		return report
 	}

@@ -28,6 +28,8 @@ const (
 	rejoinDelay = 3 * time.Second
 	// resetDelay is how long an election must be impossible before a member discards its log.
 	resetDelay = 10 * time.Second
+	// callerComparisonInterval exceeds the time for which a former leader still counts its callers.
+	callerComparisonInterval = 15 * time.Second
 )
 
 func init() {
@@ -53,6 +55,10 @@ func (s *Store) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	if backoff := s.getRejoinBackoff(); backoff > 0 {
+		s.config.Logger.Warn("this controller has crashed repeatedly, and delays joining a leader; restart it to join at once", "delay", backoff)
+		s.rejoinTime = time.Now().Add(backoff)
+	}
 	for ctx.Err() == nil {
 		generation, err := s.selectGeneration(ctx)
 		if err == nil && generation != "" {
@@ -63,6 +69,7 @@ func (s *Store) Run(ctx context.Context) error {
 		}
 		wait.Sleep(ctx, checkInterval)
 	}
+	s.resetRejoinCount()
 	return nil
 }
 
@@ -76,12 +83,18 @@ func (s *Store) selectGeneration(ctx context.Context) (string, error) {
 		})
 	}
 	if leader, found := members.findLeader(); found {
+		if time.Now().Before(s.rejoinTime) {
+			return "", nil
+		}
+		if err := s.checkResources(); err != nil {
+			return "", err
+		}
 		if err := s.callPeer(ctx, leader.member, transferPath, transferTimeout, &memberStatus{}); err != nil {
 			s.config.Logger.Warn("cannot rejoin the controllers yet", "error", err)
 			return "", nil
 		}
 		s.config.Logger.Info("copying the etcd log from the other controllers")
-		return leader.Generation, s.discardLog()
+		return leader.Generation, errors.Join(s.recordRejoin(), s.discardLog())
 	}
 	if generation := s.readGeneration(); generation != "" || !members.canBootstrap() {
 		return generation, nil
@@ -124,7 +137,8 @@ func (s *Store) runMember(ctx context.Context, generation string) error {
 func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServer) (mustReset bool) {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
-	leaderSeenAt, electionPossibleAt := time.Now(), time.Now()
+	defer time.AfterFunc(stableDuration, s.resetRejoinCount).Stop()
+	leaderSeenAt, electionPossibleAt, callersComparedAt := time.Now(), time.Now(), time.Now()
 	for {
 		select {
 		case <-ctx.Done():
@@ -136,6 +150,12 @@ func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServ
 		if s.readGeneration() == "" {
 			// The directory was emptied, and etcd would exit the process at its next snapshot.
 			return false
+		}
+		if !s.IsLeader() {
+			callersComparedAt = time.Now()
+		} else if time.Since(callersComparedAt) > callerComparisonInterval {
+			s.yieldToReachableMember(ctx)
+			callersComparedAt = time.Now()
 		}
 		if server.Leader() != 0 {
 			leaderSeenAt = time.Now()

@@ -40,6 +40,8 @@ type memberStatus struct {
 	Format int `json:"format"`
 	// Membership is the result of getMembership. A program of format 1 sends none.
 	Membership string `json:"membership"`
+	// CallerCount is the number of nodes and gateways that have recently reached the member.
+	CallerCount int `json:"caller_count"`
 }
 
 // survey holds the status of the reachable members, this one included, in the configured order.
@@ -77,13 +79,16 @@ func (s survey) canBootstrap() bool {
 	return len(s.statuses) > s.memberCount/2 && s.countEmptyMembers() == len(s.statuses) && !hasOtherLeader
 }
 
-// isElectionImpossible reports whether the return of the unreachable members could not make an election succeed.
+// isElectionImpossible reports whether members without a leader must not wait for others: all are reachable, or a
+// majority is, but too few of those have a log.
 func (s survey) isElectionImpossible() bool {
-	return s.countEmptyMembers() > s.memberCount/2 || len(s.statuses) == s.memberCount
+	minority := s.memberCount / 2
+	return len(s.statuses) > minority && len(s.statuses)-s.countEmptyMembers() <= minority || len(s.statuses) == s.memberCount
 }
 
 func (s *Store) getStatus() memberStatus {
 	status := memberStatus{Version: s.config.Version, Format: committee.LatestFormat, Membership: s.getMembership()}
+	status.CallerCount = s.countCallers()
 	running := s.running.Load()
 	if running == nil {
 		status.IsEmpty = s.readGeneration() == ""
@@ -154,7 +159,7 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if r.URL.Path == transferPath {
-		if err := s.transferLeadership(r.Context()); err != nil {
+		if err := s.transferLeadership(r.Context(), func(memberStatus) bool { return true }); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
@@ -172,15 +177,24 @@ func (s *Store) GetLowestFormat(ctx context.Context) int {
 	return format
 }
 
-// transferLeadership hands leadership to a running follower. That proves that a majority without
+// yieldToReachableMember hands leadership to a follower that more nodes and gateways reach, if there is one.
+func (s *Store) yieldToReachableMember(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	if s.transferLeadership(ctx, func(status memberStatus) bool { return status.CallerCount > s.countCallers() }) == nil {
+		s.config.Logger.Warn("transferred leadership to a controller that more nodes and gateways reach")
+	}
+}
+
+// transferLeadership hands leadership to an eligible running follower. That proves that a majority without
 // the stopped caller holds every entry, and the new leader assumes nothing about the caller's log.
-func (s *Store) transferLeadership(ctx context.Context) error {
+func (s *Store) transferLeadership(ctx context.Context, isEligible func(memberStatus) bool) error {
 	running := s.running.Load()
 	if running == nil || !s.IsLeader() {
 		return errors.New("this member does not lead")
 	}
 	follower, _ := s.surveyMembers(ctx).findMember(func(status memberStatus) bool {
-		return status.Generation == running.generation && status.HasLeader && status.member != s.self
+		return status.Generation == running.generation && status.HasLeader && status.member != s.self && isEligible(status)
 	})
 	for _, member := range running.Cluster().Members() {
 		if member.Name == follower.member.ID && member.Name != "" {

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -59,8 +60,11 @@ type Store struct {
 	self   Member
 	client *http.Client
 	// running is nil while the member is stopped.
-	running     atomic.Pointer[runningMember]
-	mismatchLog rate.Sometimes
+	running      atomic.Pointer[runningMember]
+	mismatchLog  rate.Sometimes
+	countCallers func() int
+	// rejoinTime is the earliest time at which the member may depose a leader in order to rejoin.
+	rejoinTime time.Time
 }
 
 type runningMember struct {
@@ -77,6 +81,10 @@ func New(config Config) (*Store, error) {
 	if index < 0 {
 		return nil, fmt.Errorf("controller %q is not among the configured controllers", config.Identity.Peer.ID)
 	}
+	// etcd's peer transport always uses http.ProxyFromEnvironment, and no traffic of a controller is meant for a proxy.
+	if err := os.Setenv("NO_PROXY", "*"); err != nil {
+		return nil, err
+	}
 	self := config.Members[index]
 	config.ListenAddress = cmp.Or(config.ListenAddress, self.PeerAddress)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -89,9 +97,13 @@ func New(config Config) (*Store, error) {
 	}
 	return &Store{
 		config: config, self: self, client: &http.Client{Transport: transport},
-		mismatchLog: rate.Sometimes{Interval: time.Minute},
+		mismatchLog: rate.Sometimes{Interval: time.Minute}, countCallers: func() int { return 0 },
 	}, nil
 }
+
+// SetCallerCounter sets the source of the number of processes that reach this member. A leader yields to a
+// follower with a higher number. Call it before Run and ServeHTTP.
+func (s *Store) SetCallerCounter(countCallers func() int) { s.countCallers = countCallers }
 
 // IsLeader reports whether this member believes that it leads the Raft group.
 func (s *Store) IsLeader() bool {

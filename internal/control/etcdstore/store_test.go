@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,11 +24,12 @@ import (
 const testTimeout = time.Minute
 
 type testMember struct {
-	t         *testing.T
-	authority *identity.Authority
-	config    Config
-	store     *Store
-	stop      func()
+	t           *testing.T
+	authority   *identity.Authority
+	config      Config
+	store       *Store
+	stop        func()
+	callerCount atomic.Int32
 }
 
 func startMembers(t *testing.T, count int) []*testMember {
@@ -58,6 +60,7 @@ func startMembers(t *testing.T, count int) []*testMember {
 func (m *testMember) start() {
 	store, err := New(m.config)
 	require.NoError(m.t, err)
+	store.SetCallerCounter(func() int { return int(m.callerCount.Load()) })
 	listener, err := net.Listen("tcp", store.self.APIAddress)
 	require.NoError(m.t, err)
 	server := &http.Server{Handler: store, TLSConfig: m.config.Identity.GetServerTLSConfig()}

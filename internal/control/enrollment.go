@@ -1,0 +1,64 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"slices"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+var errNoAuthority = errors.New("only the directory from gimbal init can add nodes and writer keys")
+
+func (c Change) isEnrollment() bool { return len(c.AddNodes)+len(c.AddWriterKeys) > 0 }
+
+// checkEnrollment refuses a caller that may not approve requests. If no epoch can start and change would change nothing,
+// it returns the stored epoch, and otherwise 0: the witnesses that an epoch lacks may be waiting for this enrollment.
+func (c *Controller) checkEnrollment(ctx context.Context, change Change) (epoch uint64, _ error) {
+	if caller, hasCaller := ctx.Value(callerKey{}).(identity.Credential); hasCaller && !caller.Peer.HoldsAuthority() {
+		return 0, errNoAuthority
+	}
+	if !reflect.DeepEqual(change, Change{AddNodes: change.AddNodes, AddWriterKeys: change.AddWriterKeys, IsForced: change.IsForced}) {
+		return 0, nil
+	}
+	t, err := c.waitForTerm(ctx, true)
+	if err != nil {
+		return 0, err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	lacksWitnesses := t.isStalledLocked() || !t.countVotesLocked(t.witnesses, (*session).isUp).isQuorum()
+	if lacksWitnesses && t.current.isEnrolled(change) {
+		return t.current.getEpoch(), nil
+	}
+	return 0, nil
+}
+
+// isEnrolled reports whether the committee already lists the nodes and writer keys of change, and none is being removed.
+func (s *snapshot) isEnrolled(change Change) bool {
+	for _, added := range change.AddNodes {
+		listed, _ := s.committee.GetMember(added.ID)
+		added.Lost, added.SinceEpoch = listed.Lost, listed.SinceEpoch
+		if !reflect.DeepEqual(added, listed) || s.DrainedNodes[added.ID] {
+			return false
+		}
+	}
+	for _, added := range change.AddWriterKeys {
+		if !slices.ContainsFunc(s.committee.WriterKeys, func(listed committee.WriterKey) bool {
+			return listed.PublicKey.Equal(added.PublicKey) && listed.Gateway == added.Gateway && !listed.Retired
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
+// isEpochFinalLocked reports whether a leader that recovers from the witnesses would find the current committee, or
+// too few of them are up to store it. Until then, that leader would sign the committee's revocations again in a
+// later epoch, which voids a certificate that was issued in this one.
+func (t *term) isEpochFinalLocked() bool {
+	return t.witnessed != nil && t.witnessed.committee == t.current.committee ||
+		!t.countVotesLocked(t.witnesses, (*session).isUp).isQuorum()
+}

@@ -1,0 +1,100 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+var errLossRefused = errors.New("a declaration of lost nodes was refused after quorums had counted it")
+
+// declareLosses validates change and then makes quorums count its lost nodes, since recovery and the commit of change
+// may have no quorum otherwise. It returns change without the running nodes, which keep their slots.
+func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*session, error) {
+	isAwaited := func(node committee.NodeID) bool { return t.isMemberLocked(node) && t.getNodeSessionLocked(node) == nil }
+	isKnown, err := t.pollUntil(ctx, callTimeout, func() bool {
+		return time.Since(t.startedAt) > downTimeout || !slices.ContainsFunc(change.DeclareLost, isAwaited)
+	})
+	if err == nil && !isKnown {
+		err = fmt.Errorf("%w: it has not led long enough to know which nodes are down", ErrUnavailable)
+	}
+	if err != nil {
+		return change, nil, err
+	}
+	var recovering []*session
+	if recovering, change.DeclareLost, err = t.splitDeclaredLosses(change.DeclareLost); err == nil {
+		err = t.validateChange(change)
+	}
+	if err != nil {
+		return change, nil, err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, node := range change.DeclareLost {
+		t.lostNodes[node] = time.Now().Add(attemptTimeout)
+	}
+	for _, s := range recovering {
+		if s.report.Disk.IsRecovering() {
+			s.loss = lossDeclared
+		}
+	}
+	return change, recovering, nil
+}
+
+func (t *term) isMemberLocked(node committee.NodeID) bool {
+	if t.current.committee == nil {
+		return slices.ContainsFunc(t.config.Genesis.Members, func(member committee.Member) bool { return member.ID == node })
+	}
+	_, isMember := t.current.findMember(node)
+	return isMember
+}
+
+// splitDeclaredLosses separates the running nodes with an empty or old store from the nodes that are down.
+// Any other node is an error.
+func (t *term) splitDeclaredLosses(nodes []committee.NodeID) (recovering []*session, down []committee.NodeID, _ error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, node := range nodes {
+		switch s := t.getNodeSessionLocked(node); {
+		case !t.isMemberLocked(node):
+			return nil, nil, newInvalidError("node %q is not a member", node)
+		case s == nil || s.isDown():
+			down = append(down, node)
+		case s.report.Disk.IsRecovering() || s.loss != lossUndeclared:
+			recovering = append(recovering, s)
+		default:
+			return nil, nil, newInvalidError("node %q is up and has its data; stop it before declaring it lost", node)
+		}
+	}
+	return recovering, down, nil
+}
+
+// validateChange returns the error with which the current state would refuse change.
+func (t *term) validateChange(change Change) error {
+	next := t.getSnapshot().clone()
+	if next.committee != nil {
+		next.isRecovered = true
+		return t.queueChange(next, change)
+	}
+	remaining := Genesis{Params: t.config.Genesis.Params, Members: slices.DeleteFunc(t.getMembers(next), func(member committee.Member) bool {
+		return slices.Contains(change.DeclareLost, member.ID)
+	})}
+	if _, err := remaining.planFirstEpoch(1); err != nil {
+		return newInvalidError("%v", err)
+	}
+	return nil
+}
+
+// waitForLossDelivery returns once the nodes of sessions know that they may sync from whatever indexes remain.
+func (t *term) waitForLossDelivery(ctx context.Context, sessions []*session) error {
+	isUnaware := func(s *session) bool { return s.loss == lossDeclared && !s.report.IsLossDeclared }
+	isMet, err := t.pollUntil(ctx, callTimeout, func() bool { return !slices.ContainsFunc(sessions, isUnaware) })
+	if err == nil && !isMet {
+		return fmt.Errorf("%w: a node has not yet received the declaration", ErrUnavailable)
+	}
+	return err
+}
