@@ -27,6 +27,8 @@ type edge struct {
 	gatewayClient
 	upstreams []*httptest.Server
 	directory string
+	// http2Address serves HTTP/2 without TLS.
+	http2Address string
 
 	mutex    sync.Mutex
 	handler  http.Handler
@@ -66,9 +68,12 @@ func startEdge(t *testing.T, handler http.Handler) *edge {
 	site, err := os.ReadFile("../../deploy/nginx/gimbal.conf")
 	require.NoError(t, err)
 	site = regexp.MustCompile(`server 127\.0\.0\.1:8080 (.*;)`).ReplaceAll(site, []byte(servers.String()))
+	e.http2Address = porttest.ReserveAddress(t, "127.0.0.1")
+	replacer := strings.NewReplacer("listen 80;", "listen "+address+"; listen "+e.http2Address+" http2;",
+		"/var/cache/nginx/gimbal", "cache", "/var/log/nginx/", "")
 	configuration := `daemon off; master_process off; pid nginx.pid; events {} http { access_log off;
 		client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
-		` + strings.NewReplacer("listen 80;", "listen "+address+";", "/var/cache/nginx/gimbal", "cache").Replace(string(site)) + "}"
+		` + replacer.Replace(string(site)) + "}"
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o600))
 	e.directory = directory
 	startProcess(t, nginxPath, "-p", directory, "-c", "nginx.conf", "-e", "stderr")

@@ -78,7 +78,7 @@ func TestEdgeInFrontOfARealGateway(t *testing.T) {
 	writer.putBlob(t, blocked)
 	e.checkBlob(t, blocked)
 	waitUntil(t, func(c *assert.CollectT) {
-		assert.Equal(c, "REVALIDATED", e.sendGet(c, "/v1/blobs/"+blocked.getID()).header.Get("X-Edge-Cache"))
+		assert.Equal(c, "EXPIRED", e.sendGet(c, "/v1/blobs/"+blocked.getID()).header.Get("X-Edge-Cache"))
 	})
 	requireSuccess(t, "", "block", "--dir", c.directory, blocked.getID())
 	waitUntil(t, func(c *assert.CollectT) {

@@ -62,7 +62,7 @@ func adaptEdge(configuration string, gatewayAddresses []string, cacheMB float64)
 		}
 		configuration = expression.ReplaceAllString(configuration, replacement)
 	}
-	return configuration, nil
+	return strings.ReplaceAll(configuration, "/var/log/nginx/access.log", os.DevNull), nil
 }
 
 // applySysctlFile writes the settings in the file at path, if it exists, below sysctlDirectory. It accepts only keys
