@@ -37,7 +37,13 @@ func RunNode(ctx context.Context, directory string, config NodeConfig, hooks Nod
 }
 
 func (p *process) runNode(ctx context.Context, config NodeConfig, hooks NodeHooks) error {
-	fileSystem, now := disk.DefaultFS, time.Now
+	guard, err := newDirectoryGuard(p.config.DataDirectory, getOwnerName(p.identity))
+	if err != nil {
+		return err
+	}
+	defer guard.closeDirectory()
+	p.group.Go(func() error { return guard.watchDirectory(ctx) })
+	fileSystem, now := vfs.FS(disk.GuardedFS{FS: disk.DefaultFS, Check: guard.checkDirectory}), time.Now
 	if hooks.WrapFS != nil {
 		fileSystem = hooks.WrapFS(fileSystem)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -60,7 +61,9 @@ func moveEdge(file vfs.File, edge, outer, inner int64) (int64, error) {
 		return edge, nil
 	}
 	block, blockStart := make([]byte, BlockSize), AlignDown(edge)
-	if _, err := file.ReadAt(block, blockStart); err != nil && !errors.Is(err, io.EOF) {
+	if _, err := file.ReadAt(block, blockStart); errors.Is(err, syscall.EIO) {
+		return edge, nil
+	} else if err != nil && !errors.Is(err, io.EOF) {
 		return 0, err
 	}
 	for _, candidate := range []int64{outer, inner} {
@@ -78,10 +81,13 @@ func writeZeros(file vfs.File, start, end int64) error {
 	buffer := make([]byte, min(end-start, minRequestSize))
 	for ; start < end; start += int64(len(buffer)) {
 		count, err := file.ReadAt(buffer[:min(end-start, int64(len(buffer)))], start)
-		if err != nil && !errors.Is(err, io.EOF) {
+		isBadSector := errors.Is(err, syscall.EIO)
+		if isBadSector {
+			count = int(min(end-start, int64(len(buffer))))
+		} else if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if !isZero(buffer[:count]) {
+		if isBadSector || !isZero(buffer[:count]) {
 			clear(buffer)
 			if _, err := file.WriteAt(buffer[:count], start); err != nil {
 				return err

@@ -20,6 +20,7 @@ type Opener struct {
 }
 
 // OpenFile is FS.Open. With DefaultFS, it bypasses the Go scheduler if the kernel has the path in memory.
+// It then also skips GuardedFS.Check, so the caller must not trust the content.
 func (o *Opener) OpenFile(path string) (Reader, error) {
 	if file := o.openCached(path); file != nil {
 		return file, nil

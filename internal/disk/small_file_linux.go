@@ -22,7 +22,11 @@ type cachedFile struct{ file linuxFile }
 // openCached returns nil after any error.
 func (o *Opener) openCached(path string) Reader {
 	name, err := unix.BytePtrFromString(path)
-	if _, isDefault := o.FS.(linuxFS); !isDefault || err != nil {
+	base := o.FS
+	if guarded, isGuarded := base.(GuardedFS); isGuarded {
+		base = guarded.FS
+	}
+	if _, isDefault := base.(linuxFS); !isDefault || err != nil {
 		return nil
 	}
 	directory := unix.AT_FDCWD

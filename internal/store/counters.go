@@ -19,6 +19,8 @@ const (
 	countersKey = 'i'
 	// counterStepInterval is the longest time for which a snapshot of a changing store passes for current.
 	counterStepInterval = 5 * time.Second
+	// maxCopyDelay is how long acknowledgements continue while the copy is being written.
+	maxCopyDelay = time.Second
 )
 
 // Counter is a value of one of a store's progress counters.
@@ -51,8 +53,9 @@ type counters struct {
 type counterState struct {
 	// isFirstStepDue makes Sync fail until the counters have advanced and been copied.
 	isFirstStepDue atomic.Bool
-	// copyError is set while the first step fails for lack of its copy.
-	copyError atomic.Pointer[error]
+	// copyError is set while a step fails for lack of its copy, and copyStartedAt while the copy is being written.
+	copyError     atomic.Pointer[error]
+	copyStartedAt atomic.Pointer[time.Time]
 	// semaphore serialises the steps and guards the fields up to mutex. It is held across disk writes.
 	semaphore  chan struct{}
 	isCopyDue  bool
@@ -65,6 +68,13 @@ type counterState struct {
 	// reported is the latest value of Shared that the store and the copy hold durably.
 	reported    Counter
 	isConfirmed bool // the controllers hold current.Shared
+}
+
+// isStepRequired reports whether a step must precede the next acknowledgement. While the copy fails or hangs the
+// counters stand still, so a snapshot of any age would pass for current.
+func (c *counterState) isStepRequired() bool {
+	startedAt := c.copyStartedAt.Load()
+	return c.isFirstStepDue.Load() || c.copyError.Load() != nil || startedAt != nil && time.Since(*startedAt) > maxCopyDelay
 }
 
 // loadCounters compares the store's counters with their copies. A store that is behind one loses its
@@ -178,7 +188,7 @@ func (s *Store) syncWithCounters() error {
 	if err := s.syncDirectories(); err != nil {
 		return err
 	}
-	if s.counters.isFirstStepDue.Load() {
+	if s.counters.isStepRequired() {
 		if err := s.advanceCounters(false); err != nil {
 			return err
 		}
@@ -195,7 +205,7 @@ func (s *Store) stepBeforeClose() {
 	}
 }
 
-// advanceCounters takes the first step if it is due, and with isPeriodic one that follows a change.
+// advanceCounters takes the step that isStepRequired asks for, and with isPeriodic one that follows a change.
 // It writes the store and then the copy, and only then offers the value to the controllers.
 func (s *Store) advanceCounters(isPeriodic bool) error {
 	state := &s.counters
@@ -203,7 +213,7 @@ func (s *Store) advanceCounters(isPeriodic bool) error {
 	defer func() { <-state.semaphore }()
 	state.mutex.Lock()
 	isFirst := state.isFirstStepDue.Load()
-	if !isFirst && !isPeriodic {
+	if !isPeriodic && !state.isStepRequired() {
 		state.mutex.Unlock()
 		return nil
 	}
@@ -224,7 +234,7 @@ func (s *Store) advanceCounters(isPeriodic bool) error {
 			return err
 		}
 		if err := s.writeCounterCopy(next); err != nil {
-			if isFirst {
+			if next.Recency == Current {
 				state.copyError.Store(&err)
 			}
 			return err
@@ -246,6 +256,8 @@ func (s *Store) writeCounterCopy(next counters) error {
 		return nil
 	}
 	next.Recency = Current
+	s.counters.copyStartedAt.Store(new(time.Now()))
+	defer s.counters.copyStartedAt.Store(nil)
 	if err := durable.WriteFile(s.config.CounterFS, s.config.CounterPath, codec.Marshal(next)); err != nil {
 		return fmt.Errorf("%w: write %s: %w", ErrFull, s.config.CounterPath, err)
 	}

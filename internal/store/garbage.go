@@ -101,7 +101,9 @@ func (set *segmentSet) sealEmptySegments() (empty []garbageBatch) {
 func (s *Store) removeEmptySegments(ctx context.Context) error {
 	empty := slices.DeleteFunc(
 		s.segments.sealEmptySegments(),
-		func(e garbageBatch) bool { return s.mayHoldUnindexedPairs(e.target) },
+		func(e garbageBatch) bool {
+			return s.mayHoldUnindexedPairs(e.target) || s.hasUnreadablePairs(e.target.number)
+		},
 	)
 	if len(empty) == 0 {
 		return nil
@@ -118,16 +120,17 @@ func (s *Store) removeEmptySegments(ctx context.Context) error {
 }
 
 // takeDueGarbage returns the garbage to erase now. Unless isUrgent, it leaves the segments in which deletions
-// continue, and those that compaction will remove.
-func (set *segmentSet) takeDueGarbage(isUrgent bool) (due []garbageBatch) {
+// continue, and those that compaction will remove. It leaves an empty segment to its removal, unless isKept.
+func (set *segmentSet) takeDueGarbage(isUrgent bool, isKept func(number uint64) bool) (due []garbageBatch) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	now := time.Now()
 	for _, candidate := range set.segments {
-		isCompactionDue := candidate.isSparse() && candidate.postponedUntil.IsZero() && candidate.writerCount == 0
+		isCompactionDue := candidate.isSparse() && candidate.postponedUntil.IsZero() && candidate.writerCount == 0 &&
+			candidate.liveBytes > 0
 		isDue := isUrgent || candidate.isQuiet(now) && !isCompactionDue
 		if isDue && len(candidate.garbage) > 0 && !candidate.isAppending &&
-			candidate.liveBytes+int64(candidate.writerCount) > 0 {
+			(candidate.liveBytes+int64(candidate.writerCount) > 0 || isKept(candidate.number)) {
 			candidate.isErasing = true
 			candidate.referenceCount++
 			due = append(due, garbageBatch{candidate, set.takeGarbage(candidate), candidate.relocationSequence})
@@ -155,7 +158,7 @@ func (set *segmentSet) returnGarbage(done garbageBatch, info fs.FileInfo) {
 
 // eraseGarbage punches holes where deleted pairs were, once their deletion is durable.
 func (s *Store) eraseGarbage(ctx context.Context) (err error) {
-	due := s.segments.takeDueGarbage(s.GetUsage().isFull)
+	due := s.segments.takeDueGarbage(s.GetUsage().isFull, s.hasUnreadablePairs)
 	if len(due)+len(s.unverifiedPaths) == 0 {
 		return nil
 	}
@@ -249,7 +252,7 @@ func (s *Store) sweepSegments(ctx context.Context) error {
 	var roundBytes int64
 	set.mutex.Lock()
 	for number, candidate := range set.segments {
-		isDue := candidate.needsSweep && candidate.liveBytes > 0 && candidate.writerCount == 0
+		isDue := candidate.needsSweep && candidate.liveBytes > 0 && candidate.writerCount == 0 && !s.hasUnreadablePairs(number)
 		if isDue && roundBytes < sweepRoundBytes && set.garbageCount < maxGarbageExtents/2 {
 			set.deactivateSegment(candidate)
 			candidate.needsSweep, candidate.isErasing = false, true
@@ -272,7 +275,7 @@ func (s *Store) sweepSegments(ctx context.Context) error {
 		if target == nil {
 			continue
 		}
-		if target.isErasing = false; err != nil {
+		if target.isErasing = false; err != nil || s.hasUnreadablePairs(number) {
 			target.needsSweep = true
 			continue
 		}
@@ -305,7 +308,8 @@ func (s *Store) saveErasedBytes(context.Context) error {
 	erasedBytes := map[uint64]int64{}
 	s.segments.mutex.Lock()
 	for number, saved := range s.segments.segments {
-		if saved.size > saved.liveBytes && !saved.hasGarbage() && !saved.isErasing && saved.writerCount == 0 {
+		if saved.size > saved.liveBytes && !saved.hasGarbage() && !saved.isErasing && saved.writerCount == 0 &&
+			!s.hasUnreadablePairs(number) {
 			erasedBytes[number] = saved.size - saved.liveBytes
 		}
 	}

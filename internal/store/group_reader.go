@@ -306,6 +306,7 @@ func (r *groupReader) readSingleGroup(ctx context.Context, group *storedGroup) (
 	var content []byte
 	if err == nil {
 		reader.SetBackground(ctx, r.priority)
+		reader.isDirect = true
 		content, err = reader.ReadTransfer(group.index)
 		reader.Close()
 	}

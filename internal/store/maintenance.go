@@ -54,13 +54,23 @@ func (s *Store) repeatTask(
 }
 
 func (s *Store) collectGarbage(ctx context.Context) error {
-	return errors.Join(s.removeEmptySegments(ctx), s.sweepSegments(ctx), s.compactSegments(ctx), s.eraseGarbage(ctx))
+	return errors.Join(
+		s.retryUnreadablePairs(ctx), s.removeEmptySegments(ctx), s.sweepSegments(ctx), s.compactSegments(ctx), s.eraseGarbage(ctx),
+	)
 }
 
 func (s *Store) maintainDisk(context.Context) error {
-	if _, err := s.config.FS.Stat(s.getPath(indexDirectoryName)); errors.Is(err, fs.ErrNotExist) {
-		s.fail(fmt.Errorf("%w: %w", ErrReopen, err))
-		return nil
+	for _, path := range s.getDirectories() {
+		if _, err := s.config.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			s.fail(fmt.Errorf("%w: %w", ErrReopen, err))
+			return nil
+		}
+	}
+	for number := range s.segments.statErrors {
+		if s.getFileSize(number) >= 0 {
+			s.fail(fmt.Errorf("%w: segment %d is accessible again", ErrReopen, number))
+			return nil
+		}
 	}
 	// Open reads the whole index, and so tells a bad sector from a transient error.
 	if s.index.hasReadError.Load() && s.probeDisk() == nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,15 +10,21 @@ import (
 	"github.com/vanterra/gimbal/internal/codec"
 )
 
-// missingSegmentsKey holds the numbers of the segments that were missing or short while the index
-// referred to them.
-const missingSegmentsKey = 'm'
+const (
+	// missingSegmentsKey holds the numbers of the segments that were missing, short or unreadable while the index
+	// referred to them.
+	missingSegmentsKey = 'm'
+	// indexedSizesKey holds missingSegments.numbers for the segments that exist and are readable.
+	indexedSizesKey = 'n'
+)
 
 // missingSegments keeps a segment that returns from being taken for garbage (invariant I10).
 type missingSegments struct {
-	mutex sync.Mutex
-	// numbers maps each to the size that its file had when it was found short, or to -1.
-	numbers map[uint64]int64
+	mutex sync.Mutex // acquired after segmentSet.mutex
+	// numbers maps each to the file size up to which the index has all its pairs, or to -1.
+	numbers             map[uint64]int64
+	unreadable          map[uint64]*unreadableSegment
+	unreadablePairCount int
 }
 
 func (s *Store) loadMissingSegments() error {
@@ -29,19 +36,26 @@ func (s *Store) loadMissingSegments() error {
 	if err := codec.Unmarshal(value, &numbers); err != nil {
 		return fmt.Errorf("list of missing segments: %w", err)
 	}
+	var sizes map[uint64]int64
+	if value, err = readValue(s.index.db.DB, indexedSizesKey); value != nil {
+		_ = codec.Unmarshal(value, &sizes) // without it, more is salvaged
+	}
 	for _, number := range numbers {
-		s.missing.numbers[number] = -1
+		s.missing.numbers[number] = cmp.Or(sizes[number], -1)
 		s.segments.nextNumber = max(s.segments.nextNumber, number+1)
 	}
-	return nil
+	return err
 }
 
-// recordMissingSegment must precede the change that drops the segment's pairs.
-func (s *Store) recordMissingSegment(number uint64) {
+// recordMissingSegment must precede the change that drops pair because its segment is missing or ends before it does.
+func (s *Store) recordMissingSegment(pair Pair) {
+	// The file may have returned since the read that failed.
+	number := pair.location.segment
+	size := min(s.getFileSize(number), pair.location.offset+s.getPairLength(pair)-1)
 	s.missing.mutex.Lock()
 	defer s.missing.mutex.Unlock()
-	if _, isKnown := s.missing.numbers[number]; !isKnown {
-		s.missing.numbers[number] = s.getFileSize(number)
+	if knownSize, isKnown := s.missing.numbers[number]; !isKnown || size < knownSize {
+		s.missing.numbers[number] = size
 		s.putMissingSegments()
 	}
 }
@@ -71,16 +85,26 @@ func (s *Store) hasLostIndex() bool {
 }
 
 func (s *Store) putMissingSegments() {
-	numbers := slices.Sorted(maps.Keys(s.missing.numbers))
-	s.index.putValue(missingSegmentsKey, codec.Marshal(numbers[max(0, len(numbers)-codec.MaxElementCount):]))
+	numbers := slices.AppendSeq(slices.Collect(maps.Keys(s.missing.numbers)), maps.Keys(s.missing.unreadable))
+	slices.Sort(numbers)
+	numbers = slices.Compact(numbers)
+	numbers = numbers[max(0, len(numbers)-codec.MaxElementCount):]
+	sizes := map[uint64]int64{}
+	for _, number := range numbers {
+		if size := s.missing.numbers[number]; size > 0 && s.missing.unreadable[number] == nil {
+			sizes[number] = size
+		}
+	}
+	s.index.putValue(indexedSizesKey, codec.Marshal(sizes))
+	s.index.putValue(missingSegmentsKey, codec.Marshal(numbers))
 }
 
-// salvageReturnedSegments indexes the segments that were missing before. An old index knows nothing of the
+// salvageReturnedSegments indexes the segments that were missing or shorter before. An old index knows nothing of the
 // pairs that were written since, so with isOld it also reads the segments that have bytes it cannot account for.
 func (s *Store) salvageReturnedSegments(isOld bool) error {
 	var returned []*segment
 	for number, candidate := range s.segments.segments {
-		if _, wasMissing := s.missing.numbers[number]; wasMissing || isOld && candidate.needsSweep {
+		if size, wasMissing := s.missing.numbers[number]; wasMissing && candidate.size > size || isOld && candidate.needsSweep {
 			returned = append(returned, candidate)
 		}
 	}
@@ -91,7 +115,10 @@ func (s *Store) salvageReturnedSegments(isOld bool) error {
 		return err
 	}
 	for _, candidate := range returned {
-		delete(s.missing.numbers, candidate.number)
+		// The segment stays listed, because it may still be incomplete.
+		if _, wasMissing := s.missing.numbers[candidate.number]; wasMissing {
+			s.missing.numbers[candidate.number] = candidate.size
+		}
 	}
 	s.putMissingSegments()
 	return nil

@@ -24,6 +24,8 @@ type PairReader struct {
 	// background is nil if a client waits for the reads.
 	background context.Context
 	priority   disk.Priority
+	// isDirect makes the reads verify the device and not the page cache.
+	isDirect bool
 }
 
 // isPairMissing reports whether err means that the store does not have a pair, or no longer has it.
@@ -45,7 +47,7 @@ func (s *Store) OpenPair(entry Entry, shard int) (*PairReader, error) {
 		if err == nil {
 			return &PairReader{store: s, id: entry.ID, pair: pair, segment: source}, nil
 		}
-		if !errors.Is(err, fs.ErrNotExist) {
+		if !errors.Is(err, fs.ErrNotExist) && !s.isUnreadableFile(err) {
 			return nil, fmt.Errorf("store: open segment %d: %w", pair.location.segment, err)
 		}
 		// The file is lost if the index still refers to it; otherwise the pair has moved or is deleted.
@@ -210,14 +212,16 @@ func (r *PairReader) readBlocks(runs ...blockRun) ([]byte, error) {
 
 // readStoredBytes fills stored from an offset within the pair. damage is an error that is the pair's own.
 func (r *PairReader) readStoredBytes(stored []byte, offset int64) (damage, err error) {
-	file, offset := r.segment.file, r.pair.location.offset+offset
-	if disk.ReadCached(file, stored, offset) {
+	readAt, offset := r.segment.file.ReadAt, r.pair.location.offset+offset
+	if r.isDirect {
+		readAt = r.readDirectAt
+	} else if disk.ReadCached(r.segment.file, stored, offset) {
 		return nil, nil
 	}
 	read := func() error {
-		_, err := file.ReadAt(stored, offset)
+		_, err := readAt(stored, offset)
 		if errors.Is(err, syscall.EIO) {
-			_, err = file.ReadAt(stored, offset)
+			_, err = readAt(stored, offset)
 		}
 		return err
 	}
@@ -229,11 +233,27 @@ func (r *PairReader) readStoredBytes(stored []byte, offset int64) (damage, err e
 	switch {
 	case err == nil:
 		return nil, nil
-	case errors.Is(err, io.EOF), r.store.isBadSector(err):
+	case errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist), r.store.isUnreadableFile(err):
 		return err, nil
 	default:
 		return nil, fmt.Errorf("store: read segment %d: %w", r.segment.number, err)
 	}
+}
+
+// readDirectAt is ReadAt past the page cache.
+func (r *PairReader) readDirectAt(data []byte, offset int64) (int, error) {
+	file, err := r.store.segments.openBackgroundFile(r.segment)
+	if err != nil {
+		return 0, err
+	}
+	start := disk.AlignDown(offset)
+	buffer := disk.GetBuffer(int(disk.AlignUp(offset+int64(len(data))) - start))
+	defer buffer.Release()
+	// The file may end within the last block.
+	if count, err := file.ReadAt(buffer.Bytes, start); count < int(offset-start)+len(data) {
+		return 0, err
+	}
+	return copy(data, buffer.Bytes[offset-start:]), nil
 }
 
 // handleDamage drops the pair if the index still refers to the bytes that were read. Otherwise they have been
@@ -251,10 +271,10 @@ func (r *PairReader) handleDamage(damage error, runs []blockRun) ([]byte, error)
 	}
 	moved, err := s.OpenPair(entry, r.pair.Shard)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", err, damage)
 	}
 	defer moved.Close()
-	moved.background, moved.priority = r.background, r.priority
+	moved.background, moved.priority, moved.isDirect = r.background, r.priority, r.isDirect
 	return moved.readBlocks(runs...)
 }
 
@@ -264,7 +284,9 @@ func (s *Store) dropDamagedPair(id blob.ID, pair Pair, cause error) (isDropped b
 		current, found := entry.GetPair(pair.Shard)
 		isDropped = found && current.location == pair.location
 		if isDropped && (errors.Is(cause, fs.ErrNotExist) || errors.Is(cause, io.EOF)) {
-			s.recordMissingSegment(pair.location.segment)
+			s.recordMissingSegment(current)
+		} else if isDropped && isFileError(cause) {
+			s.recordUnreadablePair(identifiedPair{id, current})
 		}
 		return entry.withoutPair(pair.Shard), isDropped
 	})

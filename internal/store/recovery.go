@@ -138,7 +138,7 @@ func (s *Store) loadState() (err error) {
 			fail(errors.Join(fmt.Errorf("%w: corrupt index: %w", ErrReopen, cause), writeError))
 		})
 	}
-	s.missing.numbers = map[uint64]int64{}
+	s.missing = missingSegments{numbers: map[uint64]int64{}, unreadable: map[uint64]*unreadableSegment{}}
 	s.locations = make([]locationTable, s.config.Params.PartitionCount)
 	for partition := range s.locations {
 		s.locations[partition].partitionCount = uint64(len(s.locations))
@@ -146,6 +146,13 @@ func (s *Store) loadState() (err error) {
 	s.partitions, s.pairCount = make([]partitionState, s.config.Params.PartitionCount), 0
 	if s.segments, err = openSegmentSet(s.config.FS, s.getPath(segmentDirectoryName), s.config.MaxOpenSegments); err != nil {
 		return err
+	}
+	for number, statError := range s.segments.statErrors {
+		if !errors.Is(statError, fs.ErrNotExist) && !s.isUnreadableFile(statError) {
+			// The cause is not wrapped, because openDirectory attributes EIO to the index.
+			return fmt.Errorf("%w: %s", ErrFull, statError.Error())
+		}
+		s.config.Logger.Warn("a segment is inaccessible and counts as missing", "segment", number, "error", statError)
 	}
 	db, err := openDatabase(s.config.FS, s.getPath(indexDirectoryName), s.config.Logger, onCorruption)
 	if err != nil {
@@ -231,7 +238,7 @@ func (s *Store) loadPartition(partition int) error {
 		intact := entry
 		for _, pair := range entry.Pairs {
 			if !s.segments.claimExtent(partition, pair.location, s.getPairLength(pair)) {
-				s.recordMissingSegment(pair.location.segment)
+				s.recordMissingSegment(pair)
 				intact = intact.withoutPair(pair.Shard)
 				lostCount++
 			}

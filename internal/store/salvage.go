@@ -50,6 +50,10 @@ func (s *Store) salvageSegment(number uint64, size int64, pairCount *atomic.Int6
 	source, err := s.segments.acquireSegment(number)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // The file has disappeared since the listing, so repair restores its pairs.
+	}
+	if s.isUnreadableFile(err) {
+		s.recordIncompleteSalvage(number)
+		return nil
 	} else if err != nil {
 		return err
 	}
@@ -58,7 +62,9 @@ func (s *Store) salvageSegment(number uint64, size int64, pairCount *atomic.Int6
 	window := make([]byte, searchStep+metadataBlockSize+checksumSize)
 	for offset := int64(0); offset < size; {
 		count, err := source.file.ReadAt(window, offset)
-		if err != nil && !errors.Is(err, io.EOF) && !s.isBadSector(err) {
+		if s.isUnreadableFile(err) {
+			s.recordIncompleteSalvage(number)
+		} else if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		found, isFound := findPair(s.config.Params, window[:count])
@@ -74,6 +80,8 @@ func (s *Store) salvageSegment(number uint64, size int64, pairCount *atomic.Int6
 			pairCount.Add(1)
 		} else if !isPairMissing(err) {
 			return err
+		} else if isFileError(err) {
+			s.recordIncompleteSalvage(number)
 		}
 	}
 	return nil

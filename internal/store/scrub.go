@@ -67,13 +67,14 @@ func (s *Store) scrubPairs(ctx context.Context) (lastError error) {
 	return lastError
 }
 
-// verifyPair reads every block of pair.
+// verifyPair reads every block of pair from the device.
 func (s *Store) verifyPair(id blob.ID, pair Pair) error {
 	reader, err := s.OpenPair(Entry{ID: id, Pairs: []Pair{pair}}, pair.Shard)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
+	reader.isDirect = true
 	for group := range reader.GetLayout().GetGroupCount() {
 		content, err := reader.ReadTransfer(group)
 		if err != nil {

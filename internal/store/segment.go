@@ -115,6 +115,8 @@ type segmentSet struct {
 	directory     string
 	maxIdleFiles  int
 	directorySync sharedSync
+	// statErrors has the files that openSegmentSet listed but left out, by number.
+	statErrors map[uint64]error
 
 	mutex     sync.Mutex
 	segments  map[uint64]*segment
@@ -122,7 +124,9 @@ type segmentSet struct {
 	idleFiles list.List // least recently used first
 	// backgroundSegments is those that have a backgroundFile.
 	backgroundSegments map[*segment]bool
-	nextNumber         uint64
+	// preservedExtents is those that the next freeExtent does not make garbage.
+	preservedExtents map[location]bool
+	nextNumber       uint64
 	// The sums of the segments' size less holeBytes, of their liveBytes, and of the lengths of their garbage.
 	totalBytes, liveBytes int64
 	garbageCount          int
@@ -134,7 +138,7 @@ func openSegmentSet(fileSystem vfs.FS, directory string, maxIdleFiles int) (*seg
 	set := &segmentSet{
 		fs: fileSystem, directory: directory, maxIdleFiles: maxIdleFiles, nextNumber: 1,
 		segments: map[uint64]*segment{}, active: map[segmentGroup][]*segment{},
-		backgroundSegments: map[*segment]bool{},
+		backgroundSegments: map[*segment]bool{}, statErrors: map[uint64]error{}, preservedExtents: map[location]bool{},
 	}
 	names, err := fileSystem.List(directory)
 	if err != nil {
@@ -145,14 +149,15 @@ func openSegmentSet(fileSystem vfs.FS, directory string, maxIdleFiles int) (*seg
 		if err != nil || name != getSegmentName(number) {
 			continue
 		}
+		set.nextNumber = max(set.nextNumber, number+1)
 		info, err := fileSystem.Stat(set.getPath(number))
 		if err != nil {
-			return nil, err
+			set.statErrors[number] = err
+			continue
 		}
 		allocatedSize := min(disk.GetAllocatedSize(info), info.Size())
 		set.segments[number] = &segment{number: number, size: info.Size(), holeBytes: info.Size() - allocatedSize}
 		set.totalBytes += allocatedSize
-		set.nextNumber = max(set.nextNumber, number+1)
 	}
 	return set, nil
 }
@@ -269,7 +274,25 @@ func (set *segmentSet) freeExtent(position location, length int64, relocationSeq
 		target.relocationSequence = max(target.relocationSequence, relocationSequence)
 		target.liveBytes -= length
 		set.liveBytes -= length
-		set.addGarbage(target, extent{position.offset, length})
+		if !set.preservedExtents[position] {
+			set.addGarbage(target, extent{position.offset, length})
+		}
+	}
+	delete(set.preservedExtents, position)
+}
+
+// preserveExtent leaves the erasure of a live extent, which is about to be freed, to a sweep.
+func (set *segmentSet) preserveExtent(position location) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	set.preservedExtents[position] = true
+}
+
+func (set *segmentSet) scheduleSweep(number uint64) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if target := set.segments[number]; target != nil {
+		target.needsSweep = true
 	}
 }
 
@@ -300,7 +323,10 @@ func (set *segmentSet) removeSegment(target *segment) error {
 	set.closeFile(target)
 	delete(set.segments, target.number)
 	set.mutex.Unlock()
-	err := set.fs.Remove(set.getPath(target.number))
+	var err error
+	if !target.isNew { // otherwise a file of that name is not this segment
+		err = set.fs.Remove(set.getPath(target.number))
+	}
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"io/fs"
 	"slices"
 
@@ -91,8 +92,7 @@ func (set *segmentSet) openFile(target *segment) error {
 	var file vfs.File
 	var err error
 	if path := set.getPath(target.number); target.isNew {
-		if file, err = set.fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
-			vfs.RandomReadsOption.Apply(file)
+		if file, err = set.createFile(path); err == nil {
 			target.entryRequest = set.directorySync.addRequest()
 		}
 	} else {
@@ -102,6 +102,22 @@ func (set *segmentSet) openFile(target *segment) error {
 		target.file, target.isNew = file, false
 	}
 	return err
+}
+
+// createFile fails if path has content, which FS.Create would discard.
+func (set *segmentSet) createFile(path string) (vfs.File, error) {
+	file, err := set.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && info.Size() > 0 {
+		err = &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 func (set *segmentSet) releaseSegment(target *segment) {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/vanterra/gimbal/internal/disk"
 	"github.com/vanterra/gimbal/internal/wait"
 )
 
@@ -88,8 +89,10 @@ func (s *Store) isDiskFailing() bool {
 
 // getDiskFailure returns why the store cannot write, or nil.
 func (s *Store) getDiskFailure() error {
-	if startedAt := s.disk.probeStartedAt.Load(); startedAt != nil && time.Since(*startedAt) > writeTimeout {
-		return errWriteTimeout
+	for _, startedAt := range []*time.Time{s.disk.probeStartedAt.Load(), s.counters.copyStartedAt.Load()} {
+		if startedAt != nil && time.Since(*startedAt) > writeTimeout {
+			return errWriteTimeout
+		}
 	}
 	for _, err := range []*error{s.disk.writeError.Load(), s.counters.copyError.Load()} {
 		if err != nil {
@@ -207,7 +210,7 @@ func (s *Store) checkDisk() error {
 	return nil
 }
 
-// probeDisk writes, syncs, reads and removes a small file.
+// probeDisk writes, syncs, reads and removes a small file. The read bypasses the page cache.
 func (s *Store) probeDisk() error {
 	s.disk.probeMutex.Lock()
 	defer s.disk.probeMutex.Unlock()
@@ -216,9 +219,12 @@ func (s *Store) probeDisk() error {
 	if err != nil {
 		return err
 	}
-	data := make([]byte, probeSize)
-	_, writeError := file.Write(data)
+	buffer := disk.GetBuffer(probeSize)
+	defer buffer.Release()
+	clear(buffer.Bytes)
+	_, writeError := file.Write(buffer.Bytes)
 	syncError := file.Sync()
-	_, readError := file.ReadAt(data, 0)
+	disk.BypassCache(file)
+	_, readError := file.ReadAt(buffer.Bytes, 0)
 	return errors.Join(writeError, syncError, readError, file.Close(), s.config.FS.Remove(path))
 }
