@@ -23,6 +23,8 @@ var (
 	ErrBlocked = errors.New("blob blocked")
 	// ErrUnavailable means that the cluster refused the request for now.
 	ErrUnavailable = errors.New("cluster unavailable")
+	// ErrIndeterminate means that a write was refused after an earlier attempt of it had failed with an unknown outcome.
+	ErrIndeterminate = errors.New("an attempt of the write may have taken effect")
 	// ErrRangeNotSatisfiable means that a range starts at or after the end of its blob.
 	ErrRangeNotSatisfiable = errors.New("range starts after the last byte of the blob")
 	// ErrVisibilityConflict means that the reference is live and has the other visibility.
@@ -62,6 +64,8 @@ type StatusError struct {
 	Message string `json:"message"`
 	// RetryAfter is zero if the response has no valid Retry-After header.
 	RetryAfter time.Duration `json:"-"`
+
+	reservation string
 }
 
 func (e *StatusError) Error() string {
@@ -80,6 +84,7 @@ func (e *StatusError) Unwrap() error {
 
 func newStatusError(response *http.Response) *StatusError {
 	result := &StatusError{StatusCode: response.StatusCode, RetryAfter: parseRetryAfter(response.Header.Get("Retry-After"))}
+	result.reservation = response.Header.Get(reservationHeader)
 	// The status code is the error; a proxy's body need not be JSON.
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
 	_ = json.Unmarshal(body, result)

@@ -28,6 +28,9 @@ type request struct {
 	isOptional bool
 	byteRange  string
 	body       *uploadBody
+	// reservations and isIndeterminate are the state of sendWrite.
+	reservations    []string
+	isIndeterminate bool
 }
 
 // uploadBody is the content of an upload, across its attempts.
@@ -48,13 +51,19 @@ func (b *uploadBody) takeSendingTime() time.Duration {
 
 // sendWithRetries sends r with retries and passes the first 2xx response to handle.
 func (c *Client) sendWithRetries(ctx context.Context, r request, handle func(*http.Response) error) error {
-	return c.retryAttempts(ctx, &r, func(baseURL string) error {
+	send := func(baseURL string) error {
 		response, err := c.openAttempt(ctx, baseURL, &r)
 		if err != nil {
 			return err
 		}
 		defer response.Body.Close()
 		return handle(response)
+	}
+	return c.retryAttempts(ctx, &r, func(baseURL string) error {
+		if r.isWrite() {
+			return r.sendWrite(func() error { return send(baseURL) })
+		}
+		return send(baseURL)
 	})
 }
 
@@ -77,6 +86,9 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 	httpRequest.URL.RawQuery = r.query.Encode()
 	if r.needsToken && c.config.Token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
+	}
+	if r.reservations != nil {
+		httpRequest.Header[reservationHeader] = r.reservations
 	}
 	if r.byteRange != "" {
 		httpRequest.Header.Set("Range", r.byteRange)

@@ -27,6 +27,11 @@ paths:
           in: query
           description: Without it, a live reference keeps its visibility and a new one is public.
           schema: {$ref: "#/components/schemas/Visibility"}
+        - &reservation
+          name: X-Reservation
+          in: header
+          description: The word none, and then the X-Reservation of each 428 that this write has received.
+          schema: {type: string}
       requestBody: &putBody
         content:
           application/octet-stream:
@@ -43,6 +48,7 @@ paths:
         "401": *error
         "408": *error
         "409": *error
+        "428": *error
         "413": *error
         "451": *error
         "503": &refusal {$ref: "#/components/responses/Refusal"}
@@ -109,6 +115,7 @@ paths:
       security: *token
       parameters:
         - *reference
+        - *reservation
         - {name: all, in: query, description: Deletes every owner's references., schema: {type: boolean}}
       responses:
         "204": {description: A quorum of shards holds the tombstone.}
@@ -117,6 +124,7 @@ paths:
         "403": *error
         "404": *error
         "409": *error
+        "428": *error
         "503": *refusal
   /v1/blobs/{id}/{filename}:
     parameters:
@@ -139,6 +147,7 @@ paths:
       security: *token
       parameters:
         - *reference
+        - *reservation
         - name: ttl
           in: query
           required: true
@@ -152,6 +161,7 @@ paths:
         "401": *error
         "404": *error
         "409": *error
+        "428": *error
         "451": *error
         "503": *refusal
   /v1/blobs/{id}/publish:
@@ -165,7 +175,7 @@ paths:
       operationId: publishBlob
       summary: Make a reference public
       security: *token
-      parameters: [*reference]
+      parameters: [*reference, *reservation]
       responses: *certificateResponses
   /v1/blobs/{id}/references:
     parameters: [*id]
@@ -305,5 +315,5 @@ components:
           enum:
             [malformed, unauthorized, forbidden, not_found, unknown_route, method_not_allowed, timeout,
              visibility_conflict, format_not_activated, precondition_failed, too_large,
-             range_not_satisfiable, blocked, overloaded, unavailable]
+             range_not_satisfiable, reservation_required, blocked, overloaded, unavailable]
         message: {type: string}

@@ -38,7 +38,10 @@ type blobResponse struct {
 
 // finishWrite answers a write with its certificate or its error.
 func (g *Gateway) finishWrite(w *responseWriter, r *http.Request, status int, certificate *committee.Certificate, err error) error {
-	if errors.Is(err, upload.ErrVisibility) {
+	if required, isRequired := errors.AsType[*upload.ReservationError](err); isRequired {
+		w.Header().Set(reservationHeader, formatReservation(required.Reservation))
+		return errReservationRequired
+	} else if errors.Is(err, upload.ErrVisibility) {
 		return errVisibilityConflict
 	} else if err != nil {
 		return err
@@ -90,6 +93,10 @@ func (g *Gateway) handlePut(w *responseWriter, r *http.Request) error {
 	}
 	if r.Header.Get("Content-Range") != "" {
 		return newMalformedError("a PUT must carry the whole blob, without Content-Range")
+	}
+	if !r.ProtoAtLeast(1, 1) && r.Header.Get("Content-Length") == "" {
+		// net/http ignores Transfer-Encoding in HTTP/1.0, and would report an empty body.
+		return newMalformedError("an HTTP/1.0 PUT needs Content-Length")
 	}
 	if r.ContentLength > g.config.MaxBlobSize {
 		return &http.MaxBytesError{Limit: g.config.MaxBlobSize}

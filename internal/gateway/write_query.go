@@ -73,6 +73,7 @@ func (g *Gateway) parseWriteQuery(r *http.Request, allowed ...string) (query wri
 	case r.Method == http.MethodDelete:
 		hasRight = canDelete
 	}
+	setCallerChecks(&query.Target, r)
 	// The token may be revoked while a body arrives.
 	query.CheckAccess = func() error { return g.checkRight(r, hasRight) }
 	if err := query.CheckAccess(); err != nil {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/presence"
 	"github.com/vanterra/gimbal/internal/tcp"
 )
 
@@ -23,6 +24,8 @@ type Conn struct {
 	*tcp.Conn
 	set       *connectionSet
 	isRefused bool
+	// presence is set once net/http serves the connection with HTTP/1.
+	presence *presence.Conn
 	// idleTime is when the last request ended or else the connection began, as a time of set.
 	idleTime  atomic.Int64
 	hasServed atomic.Bool
@@ -73,6 +76,9 @@ func (c *Conn) Write(data []byte) (int, error) {
 
 // WaitUntilDrained blocks while the client has much left to accept, at most until the write deadline.
 func (c *Conn) WaitUntilDrained() error { return c.WaitUntilSent(drainedSize) }
+
+// ConfirmPeer is presence.Conn.ConfirmPeer, for an HTTP/1 request other than GET and HEAD.
+func (c *Conn) ConfirmPeer(ctx context.Context) error { return c.presence.ConfirmPeer(ctx) }
 
 // Close is idempotent.
 func (c *Conn) Close() error {

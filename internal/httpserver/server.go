@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vanterra/gimbal/internal/presence"
 	"github.com/vanterra/gimbal/internal/tcp"
 	"github.com/vanterra/gimbal/internal/wait"
 )
@@ -145,7 +146,8 @@ func (s *Server) serveConnection(c *Conn) {
 		}
 	}
 	if unread := s.serveReads(c, stream); unread != nil {
-		s.passToGeneralServer(&resumedConn{stream, unread})
+		c.presence = presence.NewConn(stream)
+		s.passToGeneralServer(&resumedConn{c.presence, unread})
 	} else {
 		stream.Close()
 	}
@@ -213,7 +215,7 @@ func (streamListener) Close() error { return nil }
 
 // resumedConn is a plain or a TLS connection whose first input has already been read.
 type resumedConn struct {
-	net.Conn
+	*presence.Conn
 	unread []byte
 }
 
@@ -229,7 +231,5 @@ func (c *resumedConn) Read(data []byte) (int, error) {
 
 // CloseWrite lets net/http deliver an early refusal to a client that is still sending.
 func (c *resumedConn) CloseWrite() error {
-	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+	return c.NetConn().(interface{ CloseWrite() error }).CloseWrite()
 }
-
-func (c *resumedConn) NetConn() net.Conn { return c.Conn }

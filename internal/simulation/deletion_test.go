@@ -99,7 +99,13 @@ func TestConcurrentDeletionsUploadsAndExtensionsAllFinish(t *testing.T) {
 			var deleteStatus, putStatus, extendStatus int
 			s.tasks.Go(func() { deleteStatus = s.writer.deleteBlob(b) })
 			s.tasks.Go(func() { putStatus = s.reader.putBlob(b, time.Hour) })
-			s.tasks.Go(func() { extendStatus = s.writer.extendBlob(b, 2*time.Hour) })
+			s.tasks.Go(func() {
+				startTime := time.Now()
+				if extendStatus = s.writer.extendBlob(b, 2*time.Hour); extendStatus == http.StatusServiceUnavailable {
+					require.Less(t, time.Since(startTime), time.Second, "only a superseded record may cause a 503, not a timeout")
+					extendStatus = s.writer.extendBlob(b, 2*time.Hour)
+				}
+			})
 			s.tasks.Wait()
 			require.Equal(t, []int{http.StatusNoContent, http.StatusCreated}, []int{deleteStatus, putStatus})
 			require.Contains(t, []int{http.StatusOK, http.StatusNotFound}, extendStatus)
@@ -238,7 +244,7 @@ func TestFillsDoNotKeepADeletedBlobReadable(t *testing.T) {
 }
 
 // The new expiry reaches A and B, and a deletion overtakes it on C and D.
-func TestAddReferenceThatADeletionOvertakesGets404AfterItsEffect(t *testing.T) {
+func TestAddReferenceThatADeletionOvertakesGets503AfterItsEffect(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		b, status := s.storeBlob(2*time.Second), 0
 		s.refuseMessages(func(m message) bool {
@@ -250,7 +256,7 @@ func TestAddReferenceThatADeletionOvertakesGets404AfterItsEffect(t *testing.T) {
 		require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
 		s.clearFilter()
 		s.tasks.Wait()
-		require.Equal(t, http.StatusNotFound, status)
+		require.Equal(t, http.StatusServiceUnavailable, status)
 		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, staleReadLimit))
 	})
 }

@@ -17,14 +17,14 @@ var errNeedsLookup = errors.New("the reference may have a record")
 // tryFirstWrite saves the lookups of a new reference. It makes the plan for a reference without records, and has the
 // nodes reserve its generation and vote in their replies to the transfer. The record is signed once a quorum knows of no
 // record and no higher reservation, as it would be after a lookup. Otherwise the error is errNeedsLookup.
-func (u *Uploader) tryFirstWrite(ctx context.Context, o operation) (*committee.Certificate, error) {
+func (u *Uploader) tryFirstWrite(ctx context.Context, o operation, hasNewRecord *bool) (*committee.Certificate, error) {
 	current := u.config.Agent.GetView().Committee
 	tally := wire.NewTally(current, wire.LookupRequest{ID: o.ID, Reference: o.getReference(current)})
 	p, err := o.makePlan(tally)
-	if err != nil || tally.GetReference().IsLegacy() || p.chooseGeneration(o.ID, tally, 0) != nil {
+	if err != nil || tally.GetReference().IsLegacy() || p.chooseGeneration(o.ID, tally, 0) != nil || o.bindPlan(&p) != nil {
 		return nil, errNeedsLookup
 	}
-	p.checkAccess, p.firstVotes = o.CheckAccess, tally
+	p.hasNewRecord, p.firstVotes = hasNewRecord, tally
 	if p.needsReservation(nil) {
 		p.firstReservation = u.signReservation(p)
 	}

@@ -15,7 +15,8 @@ import (
 
 const (
 	lookupTimeout = 5 * time.Second
-	maxRaceDelay  = 10 * time.Second
+	// raceDelayFactor is the longest delay of a repeated reservation, in durations of a lookup.
+	raceDelayFactor = 4
 	// maxLookupCount limits the restarts of an operation that races with others on its reference.
 	maxLookupCount = 32
 	// maxRetiredBoundLookupCount limits the restarts for bounds that a retired key has signed. Honest nodes gain no
@@ -34,6 +35,8 @@ type operation struct {
 	needsContent bool
 	// isLikelyFirst means that the operation has content which is cheap to send in vain; see tryFirstWrite.
 	isLikelyFirst bool
+	// isReadOnly means that the records of the operation change neither the visibility nor the expiry.
+	isReadOnly bool
 	// audience, if set, makes the votes say whether that owner can read the blob.
 	audience *string
 	// isDecided ends a lookup, and makePlan turns its votes into a plan.
@@ -74,18 +77,31 @@ func (u *Uploader) runOperation(ctx context.Context, o operation) (*committee.Ce
 	if _, err := u.getParams(); err != nil {
 		return nil, err
 	}
+	hasNewRecord := false
+	certificate, err := u.runAttempts(ctx, o, &hasNewRecord)
+	if hasNewRecord && !o.isReadOnly {
+		err = markIndeterminate(err)
+	}
+	return certificate, err
+}
+
+func (u *Uploader) runAttempts(ctx context.Context, o operation, hasNewRecord *bool) (*committee.Certificate, error) {
 	if o.isLikelyFirst {
-		if certificate, err := u.tryFirstWrite(ctx, o); !errors.Is(err, errNeedsLookup) {
+		if certificate, err := u.tryFirstWrite(ctx, o, hasNewRecord); !errors.Is(err, errNeedsLookup) {
 			return certificate, err
 		}
 	}
 	var (
-		request   = wire.LookupRequest{ID: o.ID, Audience: o.audience, IsPending: o.needsContent}
-		newest    *blob.Record
-		minRank   blob.Rank
-		startTime = time.Now()
+		request    = wire.LookupRequest{ID: o.ID, Audience: o.audience, IsPending: o.needsContent}
+		newest     *blob.Record
+		minRank    blob.Rank
+		yield      yieldState
+		isQueued   bool
+		leaveQueue = func() {}
 	)
-	for attempt := range maxLookupCount {
+	defer func() { leaveQueue() }()
+	for attempt := 0; attempt < maxLookupCount; attempt++ {
+		lookupTime := time.Now()
 		if reference := o.getReference(u.config.Agent.GetView().Committee); reference != request.Reference {
 			request.Reference, request.Reservation, newest, minRank = reference, nil, nil, 0
 		}
@@ -100,19 +116,39 @@ func (u *Uploader) runOperation(ctx context.Context, o operation) (*committee.Ce
 		if err != nil {
 			return nil, err
 		}
-		p.checkAccess, newest = o.CheckAccess, tally.Record
+		p.hasNewRecord, newest = hasNewRecord, tally.Record
 		p.clockLag, p.ignoresRetiredBounds = u.getClockLag(tally), attempt >= maxRetiredBoundLookupCount
 		if err := p.chooseGeneration(o.ID, tally, minRank); err != nil {
 			return nil, err
 		}
 		if p.needsReservation(request.Reservation) {
-			request.Reservation = u.signReservation(p)
-			if attempt > 1 {
-				// Operations that race would otherwise keep overtaking each other's reservations. The delay grows with
-				// the time so far, so that it lets one of them finish on a slow network too.
-				wait.Sleep(ctx, rand.N(max(time.Duration(attempt)*retryBackoff.MinDelay, min(time.Since(startTime), maxRaceDelay))))
+			delay, hasWaited := max(retryBackoff.MinDelay, raceDelayFactor*time.Since(lookupTime)), false
+			if request.Reservation = nil; !isQueued {
+				isQueued = true
+				leaveQueue, hasWaited = u.referenceQueues.joinQueue(ctx, p.record.GetPosition())
+			}
+			// A deletion of all references conflicts with every write of the blob, so it has priority.
+			hasPriority := request.Reference == blob.AllReferences
+			switch {
+			case hasWaited: // The votes are outdated.
+			case !hasPriority && yield.shouldYield(p, tally):
+				wait.Sleep(ctx, min(retryBackoff.MinDelay+rand.N(delay), reservationTimeout))
+				attempt--
+			default:
+				request.Reservation = u.signReservation(p)
+				yield.recordOwnReservation(p.record.GetRank())
+				if attempt > 2 && !hasPriority {
+					// Operations that no longer yield would otherwise keep overtaking each other's reservations.
+					wait.Sleep(ctx, rand.N(max(time.Duration(attempt)*retryBackoff.MinDelay, delay)))
+				}
 			}
 			continue
+		}
+		if err := o.bindPlan(&p); err != nil {
+			return nil, err
+		}
+		if p.needsTransfer {
+			leaveQueue() // A deletion must not wait for a transfer.
 		}
 		if err := u.revokeLegacyLeases(ctx, o.Target, p, tally.Committee); err != nil {
 			return nil, err

@@ -15,6 +15,9 @@ import (
 // revocationOwner is not a valid owner of a token.
 const revocationOwner = "/"
 
+// unknownMetadataHash marks the tombstone of a reference that may have existed before a deletion of all references.
+var unknownMetadataHash = blob.Hash{1}
+
 // Target names the reference on which an operation acts.
 type Target struct {
 	ID blob.ID
@@ -23,6 +26,11 @@ type Target struct {
 	Reference blob.Reference
 	// CheckAccess, if set, is called before a record is signed. Its error is returned unchanged.
 	CheckAccess func() error
+	// ConfirmCaller, if set, returns nil only if the caller was waiting for the result at some time during the call.
+	ConfirmCaller func(context.Context) error
+	// IsReservationNamed, if set, reports whether the request repeats one that got a ReservationError with that
+	// reservation. It replaces ConfirmCaller for the first record of a generation.
+	IsReservationNamed func(Reservation) bool
 }
 
 // Terms are what a new or renewed reference asks for.
@@ -77,12 +85,14 @@ func (u *Uploader) AddReference(ctx context.Context, target Target, terms Terms)
 
 // Extend makes a live reference expire no earlier than ttl from now, or never if ttl is blob.NoTTL.
 func (u *Uploader) Extend(ctx context.Context, target Target, ttl time.Duration) (*committee.Certificate, error) {
-	return u.recommitRecord(ctx, target, func(p *plan) { p.ttl = &ttl })
+	return u.recommitRecord(ctx, newRecommit(target, func(p *plan) { p.ttl = &ttl }))
 }
 
 // Certify returns a certificate of a live reference from the current committee.
 func (u *Uploader) Certify(ctx context.Context, target Target) (*committee.Certificate, error) {
-	return u.recommitRecord(ctx, target, func(*plan) {})
+	recommit := newRecommit(target, func(*plan) {})
+	recommit.isReadOnly = true
+	return u.recommitRecord(ctx, recommit)
 }
 
 // Publish makes a live reference public.
@@ -90,8 +100,7 @@ func (u *Uploader) Publish(ctx context.Context, target Target) (*committee.Certi
 	return u.runOperation(ctx, newRecommit(target, func(p *plan) { p.kind = blob.KindPublic }))
 }
 
-func (u *Uploader) recommitRecord(ctx context.Context, target Target, edit func(*plan)) (*committee.Certificate, error) {
-	recommit := newRecommit(target, edit)
+func (u *Uploader) recommitRecord(ctx context.Context, recommit operation) (*committee.Certificate, error) {
 	certificate, err := u.runOperation(ctx, recommit.requireOwnRecord())
 	if errors.Is(err, errNoOwnRecord) {
 		recommit.Reference = blob.Reference{}
@@ -135,6 +144,9 @@ func (u *Uploader) Delete(ctx context.Context, target Target) (*committee.Certif
 			return nil, err
 		}
 		certificate, err = u.runOperation(ctx, newDeletion(target, deleted))
+		if _, isRepeatable := errors.AsType[*ReservationError](err); !isRepeatable && deleted.MetadataHash != (blob.Hash{}) {
+			err = markIndeterminate(err)
+		}
 	}
 	if err == nil && target.Reference != blob.AllReferences && certificate.Record.MetadataHash == (blob.Hash{}) {
 		return nil, fmt.Errorf("%w: the caller has no such reference", ErrNotFound)
@@ -150,6 +162,7 @@ func (u *Uploader) revokeLegacyLeases(ctx context.Context, target Target, p plan
 		return nil
 	}
 	target.Reference = blob.Reference{Owner: revocationOwner, Name: fmt.Sprint(p.record.GetRank())}
+	target.ConfirmCaller, target.IsReservationNamed = nil, nil // This tombstone removes no reference.
 	_, err := u.runOperation(ctx, newDeletion(target, blob.Record{}))
 	return err
 }
@@ -159,9 +172,12 @@ func (u *Uploader) revokeLegacyLeases(ctx context.Context, target Target, p plan
 func newDeletion(target Target, fallback blob.Record) operation {
 	return operation{Target: target, isDecided: (*wire.Tally).HasQuorum, makePlan: func(tally *wire.Tally) (plan, error) {
 		result := plan{record: fallback, kind: blob.KindTombstone}
-		if tally.HasOwnRecord() {
+		switch {
+		case tally.HasOwnRecord():
 			result.record = *tally.Record
-		} else if tally.Committee.GetFormat() < committee.ReferenceFormat {
+		case tally.Record != nil:
+			result.record.MetadataHash = unknownMetadataHash
+		case tally.Committee.GetFormat() < committee.ReferenceFormat:
 			// The previous release would take the tombstone for a deleted blob.
 			return plan{}, ErrNotFound
 		}

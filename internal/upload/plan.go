@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -18,8 +19,12 @@ type plan struct {
 	// clockLag is how far the gateway's clock is behind the nodes' clocks, which decide on expiry.
 	clockLag time.Duration
 	// current is the reference's highest record if it has the same generation, or nil.
-	current     *blob.Record
-	checkAccess func() error
+	current *blob.Record
+	// checkAccess and confirmCaller are those of Target, or nil.
+	checkAccess   func() error
+	confirmCaller func(context.Context) error
+	// hasNewRecord is set when a record other than current is signed. All plans of an operation share it.
+	hasNewRecord *bool
 	// ignoresRetiredBounds is set after maxRetiredBoundLookupCount lookups.
 	ignoresRetiredBounds bool
 	// needsTransfer asks for the first phase. Without it, pairs are sent only to nodes that report them missing.

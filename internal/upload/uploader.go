@@ -84,7 +84,8 @@ type Uploader struct {
 	encodingBudget *semaphore.Weighted
 	backlog        *backlog
 	// firstUploads maps a blob ID to its *firstUpload.
-	firstUploads sync.Map
+	firstUploads    sync.Map
+	referenceQueues referenceQueues
 
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -108,14 +109,15 @@ func New(config Config) (*Uploader, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Uploader{
-		config:         config,
-		metrics:        newMetrics(config.Registerer),
-		uploadSlots:    fairBudget[string]{capacity: maxUploadCount},
-		backlog:        newBacklog(),
-		workerSlots:    semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxWorkerCount))),
-		encodingBudget: semaphore.NewWeighted(encodingMemory),
-		ctx:            ctx,
-		cancel:         cancel,
+		config:          config,
+		metrics:         newMetrics(config.Registerer),
+		uploadSlots:     fairBudget[string]{capacity: maxUploadCount},
+		backlog:         newBacklog(),
+		referenceQueues: referenceQueues{queues: map[blob.Position]*referenceQueue{}},
+		workerSlots:     semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxWorkerCount))),
+		encodingBudget:  semaphore.NewWeighted(encodingMemory),
+		ctx:             ctx,
+		cancel:          cancel,
 	}, nil
 }
 

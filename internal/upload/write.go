@@ -38,8 +38,9 @@ type write struct {
 	events    chan func()
 	taskCount int
 
-	committee *committee.Committee
-	owners    map[committee.NodeID]*owner // former owners remain, with no owned shards
+	committee    *committee.Committee
+	owners       map[committee.NodeID]*owner // former owners remain, with no owned shards
+	isConfirming bool
 	// signed is set once a quorum has stored its pairs, which starts the second phase.
 	signed      *blob.Record
 	certificate *committee.Certificate
@@ -202,13 +203,7 @@ func (w *write) advanceState() {
 		w.startEncoding()
 	}
 	if w.signed == nil && w.countShards(getStoredShards) >= w.committee.Params.GetQuorum() && w.checkFirstVotes(now) {
-		if w.checkAccess != nil {
-			if err := w.checkAccess(); err != nil {
-				w.cancel(err)
-				return
-			}
-		}
-		w.signed = new(w.uploader.signRecord(w.plan, w.committee))
+		w.signForCaller()
 	}
 	if w.signed != nil {
 		w.startCommits(now)

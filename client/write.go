@@ -1,0 +1,46 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+)
+
+const (
+	reservationHeader = "X-Reservation"
+	// maxReservationCount limits the requests of one attempt whose reservations other writes keep overtaking.
+	maxReservationCount = 16
+)
+
+func (r *request) isWrite() bool { return r.method != http.MethodGet && r.method != http.MethodHead }
+
+// sendWrite makes one attempt of the write r, whose requests send sends. A gateway starts a generation of a reference only
+// for a request that names its reservation, so an attempt that arrives late cannot overtake a later write.
+func (r *request) sendWrite(send func() error) error {
+	for r.reservations = []string{"none"}; len(r.reservations) <= maxReservationCount; {
+		err := send()
+		refusal, isRefusal := errors.AsType[*StatusError](err)
+		if !isRefusal || refusal.reservation == "" {
+			return r.classifyWriteError(err)
+		}
+		r.reservations = append(r.reservations, refusal.reservation)
+	}
+	return fmt.Errorf("%w: other writes of the reference overtook %d reservations", ErrUnavailable, maxReservationCount)
+}
+
+// classifyWriteError replaces a refusal that follows an attempt with an unknown outcome, since it would rule out an effect.
+func (r *request) classifyWriteError(err error) error {
+	refusal, isRefusal := errors.AsType[*StatusError](err)
+	operation, isOperation := errors.AsType[*net.OpError](err)
+	switch {
+	case err == nil, isOperation && operation.Op == "dial", isRefusal && refusal.Code == "overloaded":
+	case !isRefusal || refusal.StatusCode >= http.StatusInternalServerError:
+		r.isIndeterminate = true
+	case errors.Is(err, ErrUnavailable):
+	case r.method == http.MethodDelete && errors.Is(err, ErrNotFound): // No attempt can have deleted what never existed.
+	case r.isIndeterminate:
+		return fmt.Errorf("%w, and then the %s", ErrIndeterminate, err.Error())
+	}
+	return err
+}

@@ -1,0 +1,32 @@
+package client_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/client"
+)
+
+func TestWriteIsRepeatedWithItsReservation(t *testing.T) {
+	g := startFakeGateway(t)
+	g.addFaults(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("X-Reservation", "2")
+		w.WriteHeader(http.StatusPreconditionRequired)
+	}, func(w http.ResponseWriter, r *http.Request) {
+		assert.Equal(t, []string{"none", "2"}, r.Header.Values("X-Reservation"))
+		w.WriteHeader(http.StatusNoContent)
+	})
+	require.NoError(t, g.newClient(t).Delete(t.Context(), client.ID{}))
+}
+
+func TestRefusalAfterAnUnknownOutcomeIsIndeterminate(t *testing.T) {
+	g := startFakeGateway(t)
+	g.addFaults(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+	_, err := g.newClient(t).Extend(t.Context(), client.ID{}, time.Hour)
+	require.ErrorIs(t, err, client.ErrIndeterminate)
+	require.NotErrorIs(t, err, client.ErrNotFound)
+}

@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/vanterra/gimbal/internal/httpserver"
+	"github.com/vanterra/gimbal/internal/upload"
+)
+
+const reservationHeader = "X-Reservation"
+
+var errReservationRequired = &apiError{http.StatusPreconditionRequired, "reservation_required",
+	"repeat the request, and add the value of this response's " + reservationHeader + " header to the request's"}
+
+// setCallerChecks keeps a write from taking effect after the later requests of a client that has abandoned r.
+func setCallerChecks(target *upload.Target, r *http.Request) {
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		return // A request for a certificate changes no reference.
+	}
+	target.ConfirmCaller = func(context.Context) error { return r.Context().Err() }
+	if connection := httpserver.GetConn(r.Context()); connection != nil && r.ProtoMajor == 1 {
+		target.ConfirmCaller = connection.ConfirmPeer
+	}
+	if values := r.Header.Values(reservationHeader); len(values) > 0 {
+		target.IsReservationNamed = func(reservation upload.Reservation) bool {
+			return httpguts.HeaderValuesContainsToken(values, formatReservation(reservation))
+		}
+	}
+}
+
+func formatReservation(reservation upload.Reservation) string {
+	if reservation.IsLegacy {
+		return fmt.Sprint("legacy-", reservation.Rank)
+	}
+	return fmt.Sprint(reservation.Rank)
+}

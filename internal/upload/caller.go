@@ -1,0 +1,86 @@
+package upload
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+// A request can start or resume after its caller has timed out and sent later requests. Its record must then rank below
+// theirs. That holds if the caller was still waiting after a quorum had the reservation: all later requests meet that.
+// The proof is either Target.ConfirmCaller, or a request that names the reservation of an earlier one.
+
+// Reservation names a generation that a quorum has reserved.
+type Reservation struct {
+	// IsLegacy selects the legacy reference instead of the request's. A deletion may write both.
+	IsLegacy bool
+	Rank     blob.Rank
+}
+
+// ReservationError asks the caller to repeat its request with Reservation. The request has written no record of it.
+type ReservationError struct{ Reservation }
+
+func (e *ReservationError) Error() string {
+	return fmt.Sprintf("the request does not name the reservation of rank %d", e.Rank)
+}
+
+// bindPlan gives p the checks of the caller. It follows the reservation of p's generation, or precedes a first write.
+func (t Target) bindPlan(p *plan) error {
+	p.checkAccess = t.CheckAccess
+	reservation := Reservation{p.record.Reference.IsLegacy(), p.record.GetRank()}
+	switch {
+	case t.IsReservationNamed == nil || p.current != nil:
+		p.confirmCaller = t.ConfirmCaller
+	case reservation.Rank < blob.Rank(blob.KindTombstone): // Every deletion ranks higher.
+	case !t.IsReservationNamed(reservation):
+		return &ReservationError{reservation}
+	}
+	return nil
+}
+
+// signForCaller signs the record once the caller's checks have passed.
+func (w *write) signForCaller() {
+	if w.confirmCaller != nil {
+		w.startConfirmation()
+		return
+	}
+	if w.checkAccess != nil {
+		if err := w.checkAccess(); err != nil {
+			w.cancel(err)
+			return
+		}
+	}
+	w.signed = new(w.uploader.signRecord(w.plan, w.committee))
+	if w.current == nil || *w.signed != *w.current {
+		*w.hasNewRecord = true
+	}
+}
+
+func (w *write) startConfirmation() {
+	if w.isConfirming {
+		return
+	}
+	w.isConfirming = true
+	confirmCaller := w.confirmCaller
+	w.startTask(func() func() {
+		err := confirmCaller(w.ctx)
+		return func() {
+			if err != nil {
+				w.cancel(fmt.Errorf("%w: %w", ErrUnavailable, err))
+				return
+			}
+			w.confirmCaller = nil
+			w.recordProgress()
+		}
+	})
+}
+
+// markIndeterminate returns the error of a request that has sent a record. Nodes merge even a record that they refuse,
+// so the result matches no error that rules out an effect.
+func markIndeterminate(err error) error {
+	if err == nil || errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	return fmt.Errorf("%w: the request may have taken effect before it was interrupted: %s", ErrUnavailable, err.Error())
+}

@@ -1,0 +1,37 @@
+package upload
+
+import (
+	"context"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+func TestDeletionOfAnUnconfirmedCallerCommitsNothing(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		record := h.requireCertified(h.putReference("a", Terms{}))
+		target := Target{ID: record.ID, Reference: record.Reference}
+		abandoned := target
+		abandoned.ConfirmCaller = func(context.Context) error { return io.ErrClosedPipe }
+		_, err := h.uploader.Delete(t.Context(), abandoned)
+		require.ErrorIs(t, err, ErrUnavailable)
+		h.requireCertified(h.uploader.Certify(t.Context(), target))
+	})
+}
+
+func TestDelayedDeletionDoesNotRemoveALaterUpload(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		record := h.requireCertified(h.putReference("a", Terms{}))
+		named := Reservation{Rank: blob.Rank(blob.KindTombstone)}
+		target := Target{ID: record.ID, Reference: record.Reference}
+		target.IsReservationNamed = func(reservation Reservation) bool { return reservation == named }
+		h.requireCertified(h.uploader.Delete(t.Context(), target))
+		h.requireCertified(h.putReference("a", Terms{}))
+		_, err := h.uploader.Delete(t.Context(), target)
+		require.ErrorAs(t, err, new(*ReservationError))
+		h.requireCertified(h.uploader.Certify(t.Context(), target))
+	})
+}
