@@ -41,7 +41,7 @@ type NodeReport struct {
 	StoredBytes  int64                      `cbor:"8,keyasint,omitempty"`
 	FreeBytes    int64                      `cbor:"9,keyasint,omitempty"`
 	Writable     bool                       `cbor:"10,keyasint,omitempty"`
-	// LostSlots lists, by partition, the other owned slots that lack a pair: one that cannot be rebuilt.
+	// LostSlots lists, by partition, the owned slots that lack a pair that cannot be rebuilt.
 	LostSlots map[int]committee.ShardSet `cbor:"11,keyasint,omitempty"`
 
 	// BehindSlots are the incomplete slots that lack only missed writes, so that their handover is over.

@@ -40,6 +40,15 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 	if state.Bound.GetBound(record.ID, record.Reference) > record.GetRank() {
 		reply.Bound = state.Bound
 	}
+	uncopied := s.reconciler.Backfiller.GetUncopiedShards(partition, reply.Missing)
+	if !uncopied.IsEmpty() && reply.Bound == nil && !s.uploads.isUploading(record.ID) {
+		held := s.commitAtSources(ctx, request, uncopied)
+		if reply.Missing = reply.Missing.Subtract(held); !held.IsEmpty() {
+			if err := s.store.ClearUnacknowledged(record.ID); err != nil {
+				return err
+			}
+		}
+	}
 
 	// The fence: the epoch is checked after the record became visible. If it is still the
 	// request's, every index sync of a later epoch will find the record here.

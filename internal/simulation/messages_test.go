@@ -123,7 +123,10 @@ func (n *nodeHost) checkAcknowledgement(p *process, record blob.Record, ack comm
 	w := n.world
 	partition := w.params.GetPartition(record.ID)
 	var content *diskContent
+	var sourceShards committee.ShardSet
 	if (uint64(record.Signature[0])<<8|uint64(ack.Signature[0]))%100 < ackAuditPercent {
+		// The sources are read first, because they release a pair only after the owner has it.
+		sourceShards = w.getShardsAtSources(record, ack)
 		content = w.readDisk(p.disk)
 	}
 	w.mutex.Lock()
@@ -142,7 +145,7 @@ func (n *nodeHost) checkAcknowledgement(p *process, record blob.Record, ack comm
 	durable := content.entries[record.ID]
 	if !includesRecord(durable.records, record) {
 		w.reportViolation("I2: node %s acknowledged a record of %s that is not durable", n.id, history.name)
-	} else if history.isPromised(record) && !shards.Subtract(durable.shards).IsEmpty() {
+	} else if history.isPromised(record) && !shards.Subtract(durable.shards).Subtract(sourceShards).IsEmpty() {
 		w.reportViolation("I2: node %s acknowledged a pair of %s that is not durable", n.id, history.name)
 	}
 }

@@ -214,7 +214,10 @@ func (b *Backfiller) finishAttempts(pairs []*missingPair) {
 			b.Logger.Debug("cannot obtain a pair", "blob", pair.id, "shard", slot.Shard, "error", pair.err)
 		}
 		wasLost := pair.state == stateLost
-		if isForgotten := b.queue.finishAttempt(pair, now); isForgotten {
+		isLost := errors.Is(pair.err, repair.ErrLost) && !pair.isUncertified
+		if isForgotten := b.queue.finishAttempt(pair, now); isForgotten && isLost {
+			b.countUntrackedLoss(slot)
+		} else if isForgotten {
 			b.partitions[slot.Partition].forgottenCount++
 			b.invalidateScan(slot.Partition, maxRetryDelay)
 		} else if pair.state == stateLost && !wasLost {

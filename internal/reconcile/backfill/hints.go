@@ -22,7 +22,12 @@ const (
 type hint struct {
 	id    blob.ID
 	dueAt time.Time
+	// missedShards is those whose missing pair is a missed write.
+	missedShards committee.ShardSet
 }
+
+// unqueuedShards is the shards that lack a blob's pair, and those of them for which that is not a missed write.
+type unqueuedShards struct{ missing, older committee.ShardSet }
 
 // AddRecords schedules the transfer of the pairs that records, which the index has just received, require.
 func (b *Backfiller) AddRecords(partition int, records []blob.Record) {
@@ -34,12 +39,14 @@ func (b *Backfiller) AddRecords(partition int, records []blob.Record) {
 		return
 	}
 	for index := range records {
-		b.CheckBlob(records[index].ID)
+		b.addHint(records[index].ID, true)
 	}
 }
 
 // CheckBlob schedules the transfer of the blob's pairs, if any is missing.
-func (b *Backfiller) CheckBlob(id blob.ID) {
+func (b *Backfiller) CheckBlob(id blob.ID) { b.addHint(id, false) }
+
+func (b *Backfiller) addHint(id blob.ID, hasNewRecord bool) {
 	current, partition := b.GetRoles(), b.Params.GetPartition(id)
 	entry, err := b.Store.GetEntry(id)
 	if err == nil && !b.Collector.GetRetention(current).IsRetained(entry.Record) {
@@ -52,27 +59,41 @@ func (b *Backfiller) CheckBlob(id blob.ID) {
 	missing := own.GetDesired().Subtract(entry.GetShards())
 	switch {
 	case missing.IsEmpty():
-		b.setUnqueuedShards(id, missing)
+		b.setUnqueuedShards(id, unqueuedShards{})
 	case len(b.hints) >= maxHintCount || len(b.queue.pairs)-b.queue.untriedCount-b.queue.failedCount >= maxMissedWrites:
 		b.invalidateScan(partition, hintDelay)
 	default:
-		if b.hints = append(b.hints, hint{id, time.Now().Add(hintDelay)}); len(b.hints) == 1 {
+		// Only an authoritative shard can miss a write. Until its scan has ended, the record may be that of an older blob.
+		state := &b.partitions[partition]
+		previous := state.unqueued[id]
+		missed := previous.missing
+		if hasNewRecord && !state.isOutdated {
+			missed = missed.Union(state.scannedShards.Intersect(b.GetAuthoritativeShards(current, partition)))
+		}
+		missed = missed.Subtract(previous.older)
+		if b.hints = append(b.hints, hint{id, time.Now().Add(hintDelay), missed}); len(b.hints) == 1 {
 			wait.SendSignal(b.scanSignal)
 		}
-		b.setUnqueuedShards(id, missing)
+		older := missing.Subtract(missed)
+		for shard := range missing.All() {
+			if b.queue.pairs[pairKey{id, shard}] != nil {
+				older = older.Without(shard)
+			}
+		}
+		b.setUnqueuedShards(id, unqueuedShards{missing, older})
 	}
 }
 
 // setUnqueuedShards makes the report count shards as incomplete before their pairs of blob id are
 // queued. The caller holds b.mutex.
-func (b *Backfiller) setUnqueuedShards(id blob.ID, shards committee.ShardSet) {
+func (b *Backfiller) setUnqueuedShards(id blob.ID, shards unqueuedShards) {
 	state := &b.partitions[b.Params.GetPartition(id)]
 	wasEmpty := len(state.unqueued) == 0
 	switch {
-	case shards.IsEmpty():
+	case shards.missing.IsEmpty():
 		delete(state.unqueued, id)
 	case wasEmpty:
-		state.unqueued = map[blob.ID]committee.ShardSet{id: shards}
+		state.unqueued = map[blob.ID]unqueuedShards{id: shards}
 	default:
 		state.unqueued[id] = shards
 	}
@@ -98,7 +119,10 @@ func (b *Backfiller) checkHints(current *assignment.Roles) {
 	for _, hint := range due {
 		partition := b.Params.GetPartition(hint.id)
 		if entry, err := b.Store.GetEntry(hint.id); err == nil {
-			missing = b.appendMissingPairs(missing, policy, entry, current.Partitions[partition].GetDesired())
+			for _, pair := range b.appendMissingPairs(nil, policy, entry, current.Partitions[partition].GetDesired()) {
+				pair.isMissedWrite = hint.missedShards.Has(pair.slot.Shard) && b.IsFresh(partition)
+				missing = append(missing, pair)
+			}
 			continue
 		}
 		b.mutex.Lock()
@@ -108,11 +132,8 @@ func (b *Backfiller) checkHints(current *assignment.Roles) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	// A missed write may be on only 2f + 1 shards, which is closer to loss than a moving slot.
-	for _, pair := range missing {
-		pair.isMissedWrite = b.IsFresh(pair.slot.Partition)
-	}
 	b.queuePairs(current, missing, true)
 	for _, hint := range due {
-		b.setUnqueuedShards(hint.id, committee.ShardSet{})
+		b.setUnqueuedShards(hint.id, unqueuedShards{})
 	}
 }

@@ -178,7 +178,7 @@ func (q *pairQueue) finishAttempt(pair *missingPair, now time.Time) (isForgotten
 	pair.repair, pair.err, pair.isRecordCurrent, pair.hasSlowSource, pair.isUncertified = nil, nil, false, false, false
 	isFinished := err == nil || errors.Is(err, errUnneeded)
 	if isFinished && pair.needsRecheck {
-		pair.retryAt = now
+		pair.retryAt, pair.needsRecheck = now, false
 		q.waiting = append(q.waiting, pair)
 		return false
 	}

@@ -15,8 +15,8 @@ type progress struct {
 	handedOverShards committee.ShardSet
 	// attemptedShards adds those whose missing pairs have all been tried.
 	attemptedShards committee.ShardSet
-	// completeShards lack no pair that can be rebuilt; lostShards is those of them that lack another.
-	completeShards, lostShards committee.ShardSet
+	// completeShards lack no pair that can be rebuilt.
+	completeShards committee.ShardSet
 }
 
 // getProgress requires b.mutex.
@@ -26,10 +26,7 @@ func (b *Backfiller) getProgress(current *assignment.Roles, partition int) (resu
 	if state.isOutdated && state.forgottenCount == 0 {
 		return result
 	}
-	var unqueued committee.ShardSet
-	for _, shards := range state.unqueued {
-		unqueued = unqueued.Union(shards)
-	}
+	unqueued := state.getUnqueuedShards()
 	for shard := range scanned.All() {
 		counts := b.queue.slots[assignment.Slot{Partition: partition, Shard: shard}]
 		if counts.byState[stateUntried] == 0 || counts.olderCount == 0 {
@@ -38,17 +35,56 @@ func (b *Backfiller) getProgress(current *assignment.Roles, partition int) (resu
 		if state.isOutdated {
 			continue
 		}
-		if result.countedShards = result.countedShards.With(shard); counts.olderCount == 0 {
+		if result.countedShards = result.countedShards.With(shard); counts.olderCount == 0 && !unqueued.older.Has(shard) {
 			result.handedOverShards = result.handedOverShards.With(shard)
 		}
-		if counts.byState[stateUntried]+counts.byState[stateFailed] > 0 || unqueued.Has(shard) {
+		if counts.byState[stateUntried]+counts.byState[stateFailed] > 0 || unqueued.missing.Has(shard) {
 			continue
 		}
-		if result.completeShards = result.completeShards.With(shard); counts.byState[stateLost] > 0 {
-			result.lostShards = result.lostShards.With(shard)
-		}
+		result.completeShards = result.completeShards.With(shard)
 	}
 	return result
+}
+
+func (p *partitionState) getUnqueuedShards() (union unqueuedShards) {
+	for _, shards := range p.unqueued {
+		union = unqueuedShards{union.missing.Union(shards.missing), union.older.Union(shards.older)}
+	}
+	return union
+}
+
+// addLostPairs reports the lost pairs of partition, whatever else it lacks, and returns their number. It requires b.mutex.
+func (b *Backfiller) addLostPairs(report *membership.NodeReport, own *assignment.PartitionRoles, partition int) (pairCount int) {
+	state, blobCount := &b.partitions[partition], 0
+	if state.scanningShards.IsEmpty() && b.queue.untriedCounts[partition] == 0 {
+		state.previousLostCounts = nil
+	}
+	for shard := range own.GetDesired().All() {
+		count := b.queue.slots[assignment.Slot{Partition: partition, Shard: shard}].byState[stateLost] +
+			max(state.untrackedLostCounts[shard], state.previousLostCounts[shard])
+		if count > 0 && own.Owned.Has(shard) {
+			report.LostSlots[partition] = report.LostSlots[partition].With(shard)
+		}
+		// The slots of one partition lack the same blobs.
+		pairCount, blobCount = pairCount+count, max(blobCount, count)
+	}
+	if blobCount > 0 {
+		report.LostBlobCounts[partition] = blobCount
+		report.LostBlobs += blobCount
+	}
+	return pairCount
+}
+
+// GetUncopiedShards returns the authoritative shards of missing whose handover is not
+// over. The other shards no longer depend on their sources.
+func (b *Backfiller) GetUncopiedShards(partition int, missing committee.ShardSet) committee.ShardSet {
+	if missing.IsEmpty() {
+		return missing
+	}
+	current := b.GetRoles()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return missing.Intersect(b.GetAuthoritativeShards(current, partition)).Subtract(b.getProgress(current, partition).handedOverShards)
 }
 
 // GetAttemptedSlots returns the slots in partitions that their sources can start to release.
@@ -72,18 +108,13 @@ func (b *Backfiller) FillReport(report *membership.NodeReport, current *assignme
 	report.KnownPairCounts, report.LostBlobCounts = map[int]int{}, map[int]int{}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	lostPairCount := 0
 	for partition := range b.partitions {
 		b.addPartition(report, current, partition)
+		lostPairCount += b.addLostPairs(report, &current.Partitions[partition], partition)
 	}
-	lostPairCount := 0
-	for slot, counts := range b.queue.slots {
+	for _, counts := range b.queue.slots {
 		report.MissingPairs += counts.byState[stateUntried] + counts.byState[stateFailed]
-		lostPairCount += counts.byState[stateLost]
-		// The slots of one partition lack the same blobs.
-		if excess := counts.byState[stateLost] - report.LostBlobCounts[slot.Partition]; excess > 0 {
-			report.LostBlobCounts[slot.Partition] += excess
-			report.LostBlobs += excess
-		}
 	}
 	b.Metrics.MissingPairs.Set(float64(report.MissingPairs))
 	b.Metrics.LostPairs.Set(float64(lostPairCount))
@@ -96,6 +127,7 @@ func (b *Backfiller) addPartition(report *membership.NodeReport, current *assign
 	report.MissingPairs += unqueuedCount
 	uncounted := incomplete.Subtract(shards.countedShards)
 	missing, knownCount := state.missingShards.Intersect(uncounted), unqueuedCount
+	missing = missing.Union(state.getUnqueuedShards().older.Intersect(incomplete))
 	if !own.OwnerVoterShards.IsEmpty() && !b.Store.IsSynced(partition) {
 		missing = missing.Union(own.OwnerVoterShards)
 	}
@@ -122,5 +154,4 @@ func (b *Backfiller) addPartition(report *membership.NodeReport, current *assign
 	setShards(report.IncompleteSlots, incomplete)
 	setShards(report.BehindSlots, shards.handedOverShards.Subtract(shards.completeShards))
 	setShards(report.MissingSlots, missing)
-	setShards(report.LostSlots, shards.lostShards)
 }

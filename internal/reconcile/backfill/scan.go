@@ -35,7 +35,10 @@ type partitionState struct {
 	isOutdated    bool
 	// forgottenCount is the failed pairs for which the queue had no room since the scan began.
 	forgottenCount int
-	scanAt         time.Time
+	// untrackedLostCounts is, by shard, the lost pairs for which it had no room; forgottenCount excludes them.
+	// previousLostCounts is its value before the scan began.
+	untrackedLostCounts, previousLostCounts map[int]int
+	scanAt                                  time.Time
 	// hasFailed means that the last scan ended with an error, so the next waits for scanAt in any case.
 	hasFailed bool
 
@@ -46,7 +49,7 @@ type partitionState struct {
 	unscannedCount int
 
 	// unqueued is the shards that each blob lacks, while its hint waits for hintDelay.
-	unqueued map[blob.ID]committee.ShardSet
+	unqueued map[blob.ID]unqueuedShards
 	// missingShards is what the previous report listed in MissingSlots.
 	missingShards committee.ShardSet
 }
@@ -79,6 +82,22 @@ func (b *Backfiller) invalidateScan(partition int, delay time.Duration) {
 		b.Agent.ReportNow()
 	}
 	state.isOutdated = true
+	b.scheduleScan(partition, delay)
+}
+
+// countUntrackedLoss notes a lost pair of slot that only a later scan retries. The caller holds b.mutex.
+func (b *Backfiller) countUntrackedLoss(slot assignment.Slot) {
+	state := &b.partitions[slot.Partition]
+	if state.untrackedLostCounts == nil {
+		state.untrackedLostCounts = map[int]int{}
+	}
+	state.untrackedLostCounts[slot.Shard]++
+	b.scheduleScan(slot.Partition, maxRetryDelay)
+}
+
+// scheduleScan requires b.mutex.
+func (b *Backfiller) scheduleScan(partition int, delay time.Duration) {
+	state := &b.partitions[partition]
 	if scanAt := time.Now().Add(delay); scanAt.Before(state.scanAt) {
 		state.scanAt = scanAt
 		wait.SendSignal(b.scanSignal)
@@ -158,6 +177,10 @@ func (b *Backfiller) startDueScan(current *assignment.Roles, partition int) time
 	if state.forgottenCount > 0 && !hasNewShard && !b.Store.GetUsage().Writable {
 		return maxRetryDelay // The forgotten pairs would only fail again.
 	}
+	if len(state.untrackedLostCounts) > 0 && !hasNewShard && b.queue.untriedCounts[partition] > 0 {
+		return scanRetryDelay // The untried pairs would be counted twice.
+	}
+	state.previousLostCounts, state.untrackedLostCounts = state.untrackedLostCounts, nil
 	if state.isOutdated {
 		state.scannedShards = committee.ShardSet{}
 	}
