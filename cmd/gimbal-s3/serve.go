@@ -22,6 +22,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/config"
 	"github.com/vanterra/gimbal/internal/https"
+	"github.com/vanterra/gimbal/internal/logwriter"
 	"github.com/vanterra/gimbal/internal/s3"
 )
 
@@ -54,9 +55,9 @@ func (c *serveCommand) Validate() error {
 }
 
 func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
-	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	logger := slog.New(slog.NewTextHandler(logwriter.New(os.Stderr), nil))
 	if c.LogFormat == "json" {
-		logger = slog.New(slog.NewJSONHandler(os.Stderr, nil))
+		logger = slog.New(slog.NewJSONHandler(logwriter.New(os.Stderr), nil))
 	}
 	// Like the other servers, it outlives its terminal and a reload by a service manager.
 	signal.Ignore(syscall.SIGHUP)
@@ -73,7 +74,7 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	if server.Gateway, err = c.getClientConfig(); err != nil {
 		return err
 	}
-	if c.CertificateFile != "" {
+	if c.CertificateFile != "" || c.KeyFile != "" {
 		loader, err := https.NewCertificateLoader(c.CertificateFile, c.KeyFile, logger)
 		if err != nil {
 			return err

@@ -172,6 +172,7 @@ func (t *term) recordPollLocked(s *session, poll membership.Heartbeat) error {
 func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.Heartbeat) (membership.HeartbeatReply, *membership.Acceptance) {
 	var reply membership.HeartbeatReply
 	current, node := t.current, committee.NodeID(peer.ID)
+	reply.IsRecovering = !current.isRecovered
 	if !s.isCollected {
 		reply.Collect = &membership.CollectRequest{Epoch: current.getEpoch(), PolicyVersion: current.policy.Version}
 		return reply, nil

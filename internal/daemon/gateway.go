@@ -22,6 +22,7 @@ import (
 	"github.com/vanterra/gimbal/internal/fetch"
 	"github.com/vanterra/gimbal/internal/gateway"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/logwriter"
 	"github.com/vanterra/gimbal/internal/probe"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/upload"
@@ -66,7 +67,7 @@ func (c GatewayConfig) newAccessLogger() *slog.Logger {
 	if !c.AccessLog {
 		return nil
 	}
-	return slog.New(slog.NewJSONHandler(os.Stdout, nil))
+	return slog.New(slog.NewJSONHandler(logwriter.New(os.Stdout), nil))
 }
 
 func (c GatewayConfig) checkValues() error {

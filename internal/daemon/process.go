@@ -19,6 +19,7 @@ import (
 	"github.com/vanterra/gimbal/internal/config"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/logwriter"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
@@ -116,9 +117,9 @@ func newLogger(config Config) *slog.Logger {
 	_ = level.UnmarshalText([]byte(config.LogLevel)) // The flag parser has checked the name.
 	options := &slog.HandlerOptions{Level: level}
 	if config.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(logwriter.New(os.Stderr), options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(logwriter.New(os.Stderr), options))
 }
 
 func (p *process) newAgent(disk vfs.FS) (*membership.Agent, error) {

@@ -26,8 +26,8 @@ const (
 // maintainCertificate renews the certificate when that is due, and at once on SIGHUP, until ctx ends.
 func (p *process) maintainCertificate(ctx context.Context) error {
 	hangups := make(chan os.Signal, 1)
+	// It stays registered after ctx ends, or SIGHUP would kill a gateway that is finishing its transfers.
 	signal.Notify(hangups, syscall.SIGHUP)
-	defer signal.Stop(hangups)
 	for isForced := false; ; {
 		if isForced || p.identity.IsRenewalDue(time.Now()) {
 			if err := RenewCertificate(ctx, p.identity, p.identityDirectory, p.config.ControllerAddresses); err != nil {

@@ -44,7 +44,7 @@ func (p *process) startPublicServer(
 		Handler: handler, RefusalHandler: http.HandlerFunc(handler.RefuseRequest),
 		MaxConnections: limits.connectionCount, Logger: p.logger, Registerer: p.registry,
 	}
-	if config.CertificateFile != "" {
+	if config.CertificateFile != "" || config.KeyFile != "" {
 		loader, err := p.newCertificateLoader(config.CertificateFile, config.KeyFile)
 		if err != nil {
 			return nil, err

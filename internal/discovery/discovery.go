@@ -151,7 +151,9 @@ func (m *Monitor) runRound(ctx context.Context) time.Duration {
 	}
 	agent.EndPolicySearch()
 	isReached := result.reachedCount >= current.Params.GetDecodeThreshold()
-	m.recordReachability(isReached, isReachedByPeer || agent.HasControllerContact() && areShardsUp(agent.GetView()))
+	// A gateway that has reached nobody since its start has no cache to serve, even if the whole cluster is down.
+	isUnconfirmed := !m.hasReachedShards && !agent.HasControllerContact()
+	m.recordReachability(isReached, isUnconfirmed || isReachedByPeer || agent.HasControllerContact() && areShardsUp(agent.GetView()))
 	if !result.hasQuorum {
 		return retryInterval
 	}

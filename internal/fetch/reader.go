@@ -66,6 +66,8 @@ type Reader struct {
 	// record is provisional, and result not set, until the fetch that supplied the record has succeeded.
 	record *blob.Record
 	result cache.Result
+	// renewalTime is the earliest time at which a buffered response renews result.
+	renewalTime time.Time
 
 	isForPeer  bool // the read is another gateway's
 	mayStream  bool // it is a stream if the blob is above MaxBufferedSize
@@ -120,9 +122,13 @@ func (r *Reader) Open() (liveness.Result, error) {
 	}
 	if r.isOpen = err == nil; r.isOpen {
 		r.fetcher.limiter.Memory.UsedBytes.Add(responseSize)
+		r.renewalTime = time.Now().Add(firstRenewalDelay)
 	}
 	return r.result.Result, err
 }
+
+// IsPrivate reports whether only the read's audience may receive the current stripe.
+func (r *Reader) IsPrivate() bool { return r.result.IsPrivate }
 
 func (r *Reader) prepareResponse() error {
 	expected := r.request.Expected

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/cache"
+	"github.com/vanterra/gimbal/internal/liveness"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	// stallTimeout, the response releases the stripe. That doubles its timeout, so a slow client causes few refetches.
 	copiedChunkSize = 16 << 10
 	stallTimeout    = time.Second
+	// firstRenewalDelay lets a buffered response that races a deletion complete, unless its client is slow.
+	firstRenewalDelay = time.Second
 	// responseSize is the heap and the stack of a response that has begun.
 	responseSize = 20 << 10
 )
@@ -139,16 +142,23 @@ func (r *Reader) releaseEmptyHandles() {
 	}
 }
 
-// renewResult ends a long stream of a blob that has been deleted, even if all its stripes are cached.
+// renewResult ends the response of a blob that has been deleted or has expired, even if all its stripes are in memory.
 func (r *Reader) renewResult() error {
-	if !r.isStreamed || time.Since(r.result.CheckTime) < MaxResultAge {
+	if !r.isStreamed && time.Now().Before(r.renewalTime) || r.fetcher.isValid(&r.result) {
 		return nil
 	}
 	if cached, isValid := r.findResult(); isValid {
 		r.result = *cached
 		return nil
 	}
-	return r.fetchResult(true)
+	err := r.fetchResult(true)
+	if err == nil || r.isStreamed || errors.Is(err, liveness.ErrNotFound) || errors.Is(err, errNotApplicable) ||
+		r.result.IsExpired(r.fetcher.config.Now()) {
+		return err
+	}
+	// No failure of the cluster resets a buffered response.
+	r.renewalTime = time.Now().Add(MaxResultAge)
+	return nil
 }
 
 // getReadAheadCount counts the next stripe, and those that the client will accept within ReadAheadTime.

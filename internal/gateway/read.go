@@ -98,19 +98,35 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	if !hasBody {
 		return nil
 	}
-	return writeBody(bodyWriter{w, g, id}, reader, ranges, delimiters)
+	body := bodyWriter{responseWriter: w, gateway: g, id: id}
+	if token.Owner != "" {
+		// A blob can lose its last public reference during the response.
+		body.checkToken = func() (err error) {
+			if reader.IsPrivate() {
+				_, err = g.findToken(r)
+			}
+			return err
+		}
+	}
+	return writeBody(body, reader, ranges, delimiters)
 }
 
-// bodyWriter ends the response of a blob that is blocked meanwhile.
+// bodyWriter ends the response of a blob that is blocked meanwhile, or that needs a token that is revoked meanwhile.
 type bodyWriter struct {
 	*responseWriter
-	gateway *Gateway
-	id      blob.ID
+	gateway    *Gateway
+	id         blob.ID
+	checkToken func() error // nil without a token
 }
 
 func (w bodyWriter) WriteStripe(stripe *cache.Entry, data []byte) error {
 	if err := w.gateway.checkBlocklist(w.id); err != nil {
 		return err
+	}
+	if w.checkToken != nil {
+		if err := w.checkToken(); err != nil {
+			return err
+		}
 	}
 	var owner httpserver.PageOwner
 	if stripe != nil {

@@ -2,9 +2,13 @@
 package https
 
 import (
+	"bytes"
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 
@@ -35,9 +39,9 @@ func NewCertificateLoader(certificateFile, keyFile string, logger *slog.Logger) 
 
 func (l *CertificateLoader) loadFiles() error {
 	l.loadTime = time.Now()
-	certificate, err := tls.LoadX509KeyPair(l.certificateFile, l.keyFile)
+	certificate, err := loadKeyPair(l.certificateFile, l.keyFile)
 	if err != nil {
-		return fmt.Errorf("load --tls-cert %s and --tls-key %s: %w", l.certificateFile, l.keyFile, err)
+		return fmt.Errorf("load --tls-cert %q and --tls-key %q: %w", l.certificateFile, l.keyFile, err)
 	}
 	if leaf := certificate.Leaf; l.loadTime.Before(leaf.NotBefore) || l.loadTime.After(leaf.NotAfter) {
 		return fmt.Errorf("--tls-cert %s is expired or not yet valid: it is valid from %s to %s",
@@ -45,6 +49,28 @@ func (l *CertificateLoader) loadFiles() error {
 	}
 	l.certificate = &certificate
 	return nil
+}
+
+// loadKeyPair is tls.LoadX509KeyPair, except that it checks every certificate of the chain and skips no malformed one.
+func loadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	chain, chainError := os.ReadFile(certificateFile)
+	key, keyError := os.ReadFile(keyFile)
+	if err := errors.Join(chainError, keyError); err != nil {
+		return tls.Certificate{}, err
+	}
+	pair, err := tls.X509KeyPair(chain, key)
+	if err != nil {
+		return pair, err
+	}
+	if len(pair.Certificate) != bytes.Count(chain, []byte("-----BEGIN CERTIFICATE-----")) {
+		return pair, errors.New("a PEM block of the chain is damaged")
+	}
+	for index, encoded := range pair.Certificate {
+		if _, err := x509.ParseCertificate(encoded); err != nil {
+			return pair, fmt.Errorf("certificate %d of the chain is damaged: %w", index+1, err)
+		}
+	}
+	return pair, nil
 }
 
 // GetCertificate keeps the last good pair while the files are unreadable, mismatched or not valid now.

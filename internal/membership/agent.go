@@ -194,7 +194,7 @@ func (a *Agent) ApplyReply(reply HeartbeatReply) error {
 	if reply.LeaseKey != nil {
 		a.leaseKey.Store(reply.LeaseKey)
 	}
-	if a.advice.Version != 0 {
+	if a.advice.Version != 0 && !reply.IsRecovering {
 		a.contactTime.Store(new(time.Now()))
 	}
 	return err

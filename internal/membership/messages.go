@@ -126,6 +126,8 @@ type HeartbeatReply struct {
 	// IsWatched requests Traffic in the next poll.
 	IsWatched bool        `cbor:"4,keyasint,omitempty"`
 	Store     *StoreReply `cbor:"12,keyasint,omitempty"`
+	// IsRecovering means that the leader has not recovered its state, and so does not confirm the agent's advice.
+	IsRecovering bool `cbor:"60,keyasint,omitempty"`
 	// LeaseKey is the secret of package lease. Only gateways get it.
 	LeaseKey *[32]byte `cbor:"50,keyasint,omitempty"`
 }

@@ -200,3 +200,15 @@ func TestOutageOfTheWholeClusterLeavesGatewaysReady(t *testing.T) {
 		}
 	})
 }
+
+func TestGatewayThatHasReachedNoProcessIsNotReady(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.reader.stop()
+		s.stopController()
+		s.refuseMessages(func(m message) bool { return m.from == "g1" })
+		s.reader.start()
+		require.Equal(t, []int{http.StatusServiceUnavailable}, s.sampleStatuses("/readyz", "", time.Minute))
+		s.clearFilter()
+		s.waitForStatus("/readyz", http.StatusOK)
+	})
+}
