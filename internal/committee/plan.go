@@ -24,6 +24,9 @@ type planner struct {
 	// pinnedOwners has, by partition and shard, the moves that were decided before this plan.
 	pinnedOwners  []map[int]int
 	exceedsLimits bool
+	// isConservative disables the optional steps that can exceed a limit: retiring surplus nodes, and lifting the
+	// limits for a reshuffle.
+	isConservative bool
 }
 
 type plannedNode struct {
@@ -46,13 +49,56 @@ type plannedNode struct {
 
 // Plan computes the next committee. It is a pure function of input.
 //
-// It first decides which nodes serve, then how many shards of each partition each of them owns, and
-// last which slots move in this epoch. See journal/planner.md.
+// No node, host or zone gains a shard beyond f of a partition, unless that level exceeds f even without the rotation
+// and the other optional moves. A replacement that would do so becomes a reshuffle, and else moves nothing.
 func Plan(input PlanInput) (*PlanResult, error) {
-	p, err := newPlanner(input)
+	requested, err := planCandidate(input, false)
+	if err != nil || requested.gainedExcess == 0 {
+		return requested.PlanResult, err
+	}
+	withoutRotation := input
+	withoutRotation.Request.Mode, withoutRotation.Request.Fraction = ModeRebalance, 0
+	minimal, err := planCandidate(withoutRotation, true)
 	if err != nil {
 		return nil, err
 	}
+	unavoidable := minimal.ownedExcess | minimal.gainedExcess
+	if requested.gainedExcess&^unavoidable == 0 {
+		return requested.PlanResult, nil
+	}
+	if input.Request.Mode != ModeRebalance && input.Announced == nil {
+		asReshuffle := input
+		asReshuffle.Request.Mode = ModeReshuffle
+		if reshuffle, err := planCandidate(asReshuffle, true); err == nil && reshuffle.gainedExcess&^unavoidable == 0 {
+			reshuffle.IsLimited = true
+			return reshuffle.PlanResult, nil
+		}
+	}
+	minimal.Mode, minimal.IsLimited = input.Request.Mode, true
+	return minimal.PlanResult, nil
+}
+
+// candidatePlan is a finished plan with the result of findExcess.
+type candidatePlan struct {
+	*PlanResult
+	ownedExcess, gainedExcess levelSet
+}
+
+func planCandidate(input PlanInput, isConservative bool) (candidate candidatePlan, _ error) {
+	p, err := newPlanner(input)
+	if err != nil {
+		return candidate, err
+	}
+	p.isConservative = isConservative
+	if candidate.PlanResult, err = p.planSlots(); err == nil {
+		candidate.ownedExcess, candidate.gainedExcess = p.findExcess(candidate.Moves)
+	}
+	return candidate, err
+}
+
+// planSlots first decides which nodes serve, then how many shards of each partition each of them owns, and
+// last which slots move in this epoch. See journal/planner.md.
+func (p *planner) planSlots() (*PlanResult, error) {
 	change, err := p.selectNodes()
 	if err != nil {
 		return nil, err

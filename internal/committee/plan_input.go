@@ -135,4 +135,6 @@ type PlanResult struct {
 	KeptNodes []NodeID
 	// FullNodes would have gained more slots if they had the headroom.
 	FullNodes []NodeID
+	// IsLimited means that the plan as requested would have given a failure domain more than f shards of a partition.
+	IsLimited bool
 }

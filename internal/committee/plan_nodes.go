@@ -17,6 +17,8 @@ type membershipChange struct {
 	deferredEvictions []NodeID
 	// baseWeight is the weight that should serve, before the replacements change it by weightChange.
 	baseWeight, weightChange int
+	// retiredSlotCount is the slots of the surplus nodes in leaving. They count against a rotation's fraction.
+	retiredSlotCount int
 }
 
 func (c *membershipChange) getServingWeight() int { return c.baseWeight + c.weightChange }
@@ -53,7 +55,9 @@ func (p *planner) selectNodes() (membershipChange, error) {
 		p.addJoiningNode(&change, index)
 	}
 	p.pinMoves(&change)
-	p.retireSurplusNodes(&change)
+	if !p.isConservative {
+		p.retireSurplusNodes(&change)
+	}
 	p.fillVacancies(&change)
 	if request.Mode == ModeReplace && !p.isAnnounced() && !p.replaceNodes(&change) && !p.isAwaitingStandby() {
 		change.mode = ModeReshuffle

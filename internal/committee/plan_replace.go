@@ -36,6 +36,7 @@ type replacement struct {
 func (p *planner) replaceNodes(change *membershipChange) bool {
 	serving := p.findNodes(isServing)
 	r := p.newReplacement(serving)
+	r.cost = float64(change.retiredSlotCount) / r.slotsPerWeight
 	candidates := slices.DeleteFunc(serving, func(index int) bool {
 		return p.nodes[index].slotCount == 0 || p.input.Frozen[p.members[index].ID] ||
 			slices.Contains(change.joining, index)
@@ -109,11 +110,13 @@ func (p *planner) newReplacement(serving []int) *replacement {
 
 // findStandby returns the standby node that best matches replaced.
 func (r *replacement) findStandby(replaced int) (int, bool) {
+	isDispensable := r.keepsSpread(replaced, noOwner)
 	return findBest(r.standby, func(standby int) (score, bool) {
 		member, other := r.members[standby], r.members[replaced]
 		ratio := getWeightRatio(member, other)
 		isMatch := ratioScale*ratio <= maxRatioExcess*r.nearestRatios[standby] && r.isWithinBudget(replaced, standby) &&
-			r.keepsTolerance(replaced, standby) && r.hasHeadroom(replaced, standby)
+			r.keepsTolerance(replaced, standby) && r.hasHeadroom(replaced, standby) &&
+			(isDispensable || r.keepsSpread(replaced, standby))
 		return score{countTrue(member.Zone != other.Zone), ratio, int(member.SinceEpoch)}, isMatch
 	})
 }

@@ -14,7 +14,7 @@ func (p *planner) reshuffleSlots(partitions []*partitionPlan, moveCount int) (de
 		open = slices.DeleteFunc(open, func(partition *partitionPlan) bool {
 			before := partition.moved.Count()
 			if moveCount <= 0 || partition.swapSlots() ||
-				partition.isUnconstrained() && partition.liftLimits() && partition.swapSlots() {
+				!p.isConservative && partition.isUnconstrained() && partition.liftLimits() && partition.swapSlots() {
 				moveCount -= partition.moved.Count() - before
 				return false
 			}

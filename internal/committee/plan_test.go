@@ -171,8 +171,10 @@ func TestFourShardsReshuffleWithinTheLimitIfPossible(t *testing.T) {
 	c.requireTolerance()
 
 	c = newPlannedCluster(t, params, newMembers(4, 0), 4)
-	require.Equal(t, 6, len(c.planEpoch(reshuffleTenth).Moves))
-	require.Len(t, c.current.GetTolerance().Warnings, 1)
+	result := c.planEpoch(reshuffleTenth)
+	require.Empty(t, result.Moves)
+	require.True(t, result.IsLimited)
+	c.requireTolerance()
 }
 
 func TestVotersAndSourcesFollowReports(t *testing.T) {

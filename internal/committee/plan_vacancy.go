@@ -20,21 +20,26 @@ func (p *planner) retireSurplusNodes(change *membershipChange) {
 			node, member := &p.nodes[index], &p.members[index]
 			percent := int(100 * float64(node.slotCount) / (slotsPerWeight * float64(max(member.Weight, 1))))
 			// A node with most of its share waits for a rotation, so that other epochs move little.
-			isDue := node.isStuck || percent < mostPercent || p.input.Request.Mode != ModeRebalance && !p.isAnnounced()
+			isWithinFraction := change.retiredSlotCount+node.slotCount <= p.getRequestedSlotCount() ||
+				change.retiredSlotCount == 0 && !p.input.IsFractionStrict
+			isDue := node.isStuck || percent < mostPercent ||
+				p.input.Request.Mode != ModeRebalance && !p.isAnnounced() && isWithinFraction
 			isCandidate := node.isServing && !p.input.Frozen[member.ID] && !slices.Contains(change.joining, index) &&
 				(len(receivers) > 1 || !node.isAvailable)
 			return score{countTrue(!node.isStuck), min(percent, mostPercent), int(member.SinceEpoch)},
-				isDue && isCandidate && member.Weight <= surplus+tolerance
+				isDue && isCandidate && member.Weight <= surplus+tolerance && p.keepsSpread(index, noOwner)
 		})
 		if !found {
 			return
 		}
 		p.nodes[retired].isServing, change.leaving = false, append(change.leaving, retired)
 		surplus -= p.members[retired].Weight
+		change.retiredSlotCount += p.nodes[retired].slotCount
 	}
 }
 
-// fillVacancies starts nodes while too little weight serves, if it can. A draining node is better than none.
+// fillVacancies starts nodes while too little weight or too few failure domains serve, if it can. A draining node is
+// better than none.
 func (p *planner) fillVacancies(change *membershipChange) {
 	var announced []int
 	if p.input.Announced != nil {
@@ -42,19 +47,22 @@ func (p *planner) fillVacancies(change *membershipChange) {
 	}
 	candidates := p.findNodes(func(node *plannedNode) bool { return node.isAvailable && !node.isServing })
 	tolerance := p.getWeightTolerance()
-	for vacantWeight := change.getServingWeight() - p.sumWeights(isServing); vacantWeight > tolerance; {
-		replaced := Member{Weight: vacantWeight}
+	for vacantWeight := change.getServingWeight() - p.sumWeights(isServing); ; {
+		replaced := Member{Weight: max(vacantWeight, 1)}
 		if len(change.joining) < len(change.leaving) {
 			replaced = p.members[change.leaving[len(change.joining)]]
-			replaced.Weight = min(replaced.Weight, vacantWeight)
+			replaced.Weight = min(replaced.Weight, max(vacantWeight, 1))
 		}
 		standby, found := findBest(candidates, func(index int) (score, bool) {
 			node, member := &p.nodes[index], p.members[index]
 			priority := 8*countTrue(slices.Contains(announced, index)) + 4*countTrue(member.Weight > vacantWeight+tolerance) +
 				2*countTrue(node.isHolder) + countTrue(member.Zone != replaced.Zone)
 			return score{priority, getWeightRatio(member, replaced), -node.slotCount, int(member.SinceEpoch)},
-				!node.isServing && node.headroom.Peak+node.slotCount > 0
+				node.canJoin() && vacantWeight > tolerance
 		})
+		if spreading, isNeeded := p.findSpreadingStandby(replaced); isNeeded {
+			standby, found = spreading, true
+		}
 		if !found {
 			return
 		}

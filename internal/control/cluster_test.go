@@ -83,7 +83,9 @@ type testProcess struct {
 	isFormat1 atomic.Bool
 	// isMarkHeld keeps its store in format 1.
 	isMarkHeld atomic.Bool
-	stop       func()
+	// editHeartbeat, unless nil, modifies each heartbeat before the controller receives it.
+	editHeartbeat atomic.Pointer[func(*membership.Heartbeat)]
+	stop          func()
 }
 
 func runClusterTest(t *testing.T, servingCount, standbyCount int, editConfig func(*Config), test func(*testing.T, *testCluster)) {
@@ -229,6 +231,9 @@ func (p *testProcess) ExchangeHeartbeat(ctx context.Context, heartbeat membershi
 	defer p.cluster.delayMessage()
 	if p.isFormat1.Load() {
 		heartbeat.Format = 0
+	}
+	if edit := p.editHeartbeat.Load(); edit != nil {
+		(*edit)(&heartbeat)
 	}
 	if !p.isCutOff.Load() {
 		reply, err = p.cluster.controller.Load().ServeHeartbeat(ctx, p.peer, heartbeat)

@@ -118,8 +118,16 @@ func (t *term) planReservedEpoch(next *snapshot, due *pendingRotation) epochPlan
 	if t.recordPlan(plan, err); err == nil {
 		return plan
 	}
-	unchanged := t.planUnchangedEpoch(next)
-	plan.PlanResult, plan.cluster = unchanged.PlanResult, unchanged.cluster
+	// The pending changes must not fail with the rotation.
+	var fallback epochPlan
+	if due != nil {
+		fallback, err = t.planEpoch(next, nil)
+		t.recordPlan(fallback, err)
+	}
+	if err != nil {
+		fallback = t.planUnchangedEpoch(next)
+	}
+	plan.PlanResult, plan.cluster = fallback.PlanResult, fallback.cluster
 	return plan
 }
 

@@ -50,7 +50,7 @@ func (c *Controller) getObservedTerm(ctx context.Context) (*term, error) {
 // change, and plan is its plan.
 func (t *term) guardChange(next *snapshot, change Change, plan epochPlan) error {
 	previous := t.getSnapshot()
-	if err := checkActivations(previous, change, plan.cluster); err != nil && !change.IsForced {
+	if err := checkActivations(previous, change, plan); err != nil && !change.IsForced {
 		return err
 	}
 	roomError := t.checkRoom(previous, change, plan)
@@ -77,20 +77,21 @@ func (c Change) getMovingNodes() []committee.NodeID {
 }
 
 // checkActivations refuses to activate a standby node to no effect.
-func checkActivations(previous *snapshot, change Change, cluster rotation.Cluster) error {
+func checkActivations(previous *snapshot, change Change, plan epochPlan) error {
 	for _, node := range change.Activate {
-		member, isListed := previous.committee.GetMember(node)
-		_, isDrained := previous.DrainedNodes[node]
-		_, isQuarantined := previous.QuarantinedNodes[node]
-		if !isListed || isDrained || isQuarantined || member.Lost || previous.committee.GetSlotCount(node) > 0 {
+		if _, isListed := previous.committee.GetMember(node); !isListed || previous.committee.GetSlotCount(node) > 0 {
 			continue
 		}
-		switch condition, cause := cluster.GetCondition(node); {
-		case cause == rotation.CauseDown || cause == rotation.CauseStoreClosed || cause == rotation.CauseLagging:
-			// The client repeats the call, which gives a node that has just been started the time to report.
+		isGain := func(move committee.Move) bool { return move.To == node }
+		switch condition, cause := plan.cluster.GetCondition(node); {
+		case cause == rotation.CauseDown || cause == rotation.CauseStoreClosed || cause == rotation.CauseLagging ||
+			!plan.cluster.Details[node].Reachability.IsReachable():
+			// The client repeats the call, which gives a node that has just been started the time to report and be probed.
 			return fmt.Errorf("%w: node %s cannot gain slots: %s", ErrUnavailable, node, cause)
 		case condition != rotation.Eligible:
 			return newInvalidError("node %s cannot gain slots: %s", node, cause)
+		case slices.Contains(plan.FullNodes, node) && plan.Remainder == nil && !slices.ContainsFunc(plan.Moves, isGain):
+			return newInvalidError("node %s cannot gain slots: too little free space", node)
 		}
 	}
 	return nil

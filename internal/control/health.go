@@ -34,6 +34,7 @@ func (t *term) buildHealthInput(observed observation) health.Input {
 
 			Epoch: report.Epoch, UnsyncedSlots: report.UnsyncedSlots, AwaitedSlots: node.awaitedSlots,
 			MissingSlots: report.MissingSlots, HeldSlots: report.HeldSlots,
+			PartialSlots: report.PartialSlots, DamagedSlots: report.DamagedSlots,
 			LostSlots: report.LostSlots, LostBlobCounts: report.LostBlobCounts,
 
 			IsReadOnly: report.Epoch > 0 && !report.Writable || report.Disk == membership.DiskFailed,

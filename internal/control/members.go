@@ -27,7 +27,7 @@ func (s *snapshot) editMembers(change Change) error {
 	}{
 		{slices.Collect(maps.Keys(change.Weights)), func(m *committee.Member) { m.Weight = change.Weights[m.ID] }},
 		{change.Activate, func(m *committee.Member) {
-			// A removal that has begun leaves the weight 0.
+			// A node with the weight 0 would gain no slot.
 			m.Lost, m.Weight = false, cmp.Or(m.Weight, s.getMedianWeight())
 			delete(s.DrainedNodes, m.ID)
 			delete(s.QuarantinedNodes, m.ID)

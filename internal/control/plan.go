@@ -79,8 +79,16 @@ func (t *term) planEpoch(s *snapshot, request *pendingRotation) (plan epochPlan,
 	}
 	t.mutex.Unlock()
 	plan.cluster = t.describeCluster(observed)
-	plan.Result, err = plan.cluster.Plan(input, options)
-	return plan, err
+	if plan.Result, err = plan.cluster.Plan(input, options); err != nil {
+		return plan, err
+	}
+	// The planner gives an omitted member the weight 0, but its removal may still be cancelled.
+	for index, planned := range plan.Draft.Members {
+		if member, isMember := s.findMember(planned.ID); isMember {
+			plan.Draft.Members[index].Weight = member.Weight
+		}
+	}
+	return plan, nil
 }
 
 // addNodeLists returns request with the nodes that start or stop serving for other reasons:
@@ -107,9 +115,10 @@ func (s *snapshot) addNodeLists(request committee.Request) committee.Request {
 	return request
 }
 
-// planUnchangedEpoch returns the committee of s with only the voters and sources brought up to date.
+// planUnchangedEpoch returns the committee of s with only the members, voters and sources brought up to date.
 func (t *term) planUnchangedEpoch(s *snapshot) epochPlan {
 	observed, draft := t.observeNodes(s), s.committee.GetDraft()
+	draft.Members = t.getMembers(s)
 	for partition, slots := range draft.Slots {
 		for shard, slot := range slots {
 			if observed.isAccepted(slot.Owner, partition) {

@@ -48,6 +48,8 @@ type Node struct {
 	MissingSlots SlotSet
 	// HeldSlots are the slots of other owners for which the node still holds data.
 	HeldSlots SlotSet
+	// PartialSlots are the held slots that it never completed, and DamagedSlots the former slots that have lost pairs.
+	PartialSlots, DamagedSlots SlotSet
 	// LostSlots are the owned slots that lack a pair that cannot be rebuilt.
 	LostSlots SlotSet
 	// LostBlobCounts is the number of blobs that cannot be rebuilt, by partition.
@@ -145,7 +147,16 @@ func (i Input) isLagging(epoch uint64) bool {
 func (n Node) isServing() bool { return !n.IsDown && !n.IsUnreachableFromGateways && n.Epoch > 0 }
 
 // isFaulty reports whether the node cannot be relied on for the data that it holds.
-func (n Node) isFaulty() bool { return !n.isServing() || n.IsUnreachableFromPeers || n.IsQuarantined }
+func (n Node) isFaulty() bool {
+	return !n.isServing() || n.IsUnreachableFromPeers || n.IsQuarantined || n.Disk.IsRecovering()
+}
+
+// isSlotPartial reports whether the node, which is a source of the slot, never completed it. A report of an earlier
+// epoch describes the slot as an owned one.
+func (n Node) isSlotPartial(partition, shard int) bool {
+	return n.PartialSlots[partition].Has(shard) || n.AwaitedSlots[partition].Has(shard) ||
+		n.MissingSlots[partition].Has(shard) || n.LostSlots[partition].Has(shard)
+}
 
 // IsNodeLagging reports whether a node has had the time to adopt the current epoch, and has not.
 func (i Input) IsNodeLagging(id committee.NodeID) bool { return i.isLagging(i.getNode(id).Epoch) }

@@ -124,7 +124,7 @@ func (i Input) addSlot(partition *Partition, index, shard int) {
 	isUnsynced := isUnreported || owner.UnsyncedSlots[index].Has(shard)
 	isLost := owner.LostSlots[index].Has(shard)
 	isAwaited := isUnreported || owner.AwaitedSlots[index].Has(shard)
-	ownerLacksData := isLost || owner.MissingSlots[index].Has(shard)
+	ownerLacksData := isLost || owner.MissingSlots[index].Has(shard) || owner.Disk.IsRecovering()
 
 	isAtSource, hasFaultySource := false, false
 	if (ownerLacksData || isAwaited) && !isLost {
@@ -137,7 +137,8 @@ func (i Input) addSlot(partition *Partition, index, shard int) {
 	}
 	hasFaultyVoter := isNewOwner && isUnsynced && slot.Voter != "" && i.getNode(slot.Voter).isFaulty()
 	isMissing := ownerLacksData && !isAtSource
-	refusesWrites := !owner.isServing() || owner.IsReadOnly || i.isLagging(owner.Epoch) || isUnsynced && !isNewOwner
+	refusesWrites := !owner.isServing() || owner.IsReadOnly || i.isLagging(owner.Epoch) || isUnsynced && !isNewOwner ||
+		owner.Disk.IsRecovering()
 
 	if isAtSource || isNewOwner && isUnsynced {
 		partition.Moving = partition.Moving.With(shard)
@@ -159,14 +160,21 @@ func (i Input) addSlot(partition *Partition, index, shard int) {
 	}
 }
 
-// assessSources reports whether gateways reach a source that holds the slot, and whether a faulty one may hold it.
+// assessSources reports whether gateways reach a source that holds the complete slot, and whether the sources are
+// unreliable: a faulty one may hold it, one has lost pairs of it, or all hold only a part.
 func (i Input) assessSources(slot committee.Slot, partition, shard int) (isAtSource, hasFaultySource bool) {
+	isHeld := false
 	for _, id := range slot.Sources {
 		source := i.getNode(id)
+		if source.Disk.IsRecovering() || source.DamagedSlots[partition].Has(shard) {
+			hasFaultySource = true
+			continue
+		}
 		if source.Epoch == i.Committee.Epoch && !source.HeldSlots[partition].Has(shard) {
 			continue
 		}
-		isAtSource, hasFaultySource = isAtSource || source.isServing(), hasFaultySource || source.isFaulty()
+		isHeld, hasFaultySource = true, hasFaultySource || source.isFaulty()
+		isAtSource = isAtSource || source.isServing() && !source.isSlotPartial(partition, shard)
 	}
-	return isAtSource, hasFaultySource
+	return isAtSource, hasFaultySource || isHeld && !isAtSource
 }

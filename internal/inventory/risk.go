@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/codec"
@@ -33,6 +34,8 @@ type holderListing struct {
 	assumed  committee.ShardSet
 	listed   map[blob.ID]committee.ShardSet
 	isSynced bool
+	// digest is the first page's wire.HoldingsPage.Digest.
+	digest []byte
 }
 
 // VisitBlobs calls visit for each blob at risk, in ID order, with the number of its shards that an owner or a source
@@ -55,6 +58,35 @@ func (s *RiskSurvey) VisitBlobs(ctx context.Context, visit func(id blob.ID, shar
 
 // surveyPartition returns the shard count of each blob at risk.
 func (s *RiskSurvey) surveyPartition(ctx context.Context, partition int) map[blob.ID]int {
+	candidates, areIndexesEqual := s.findCandidates(ctx, partition)
+	if areIndexesEqual || len(candidates) == 0 {
+		return candidates
+	}
+	// A holder that is behind lists deleted blobs too. Without a quorum, the indexes in reach must do.
+	merged := &mergedIndex{endpoint: s.Endpoint, committee: s.Committee, partition: partition, failedNodes: &sync.Map{}}
+	for node, err := range s.FailedNodes {
+		merged.failedNodes.Store(node, err)
+	}
+	_ = merged.mergeOwners(ctx)
+	isLive, now := map[blob.ID]bool{}, time.Now()
+	_ = visitCurrentRecords(merged.index.Records, func(record blob.Record) error {
+		if !record.IsReservation {
+			isLive[record.ID] = isLive[record.ID] || record.IsLive(now)
+		}
+		return nil
+	})
+	// The second count excludes the blobs whose commit was in flight during the first.
+	shardCounts, _ := s.findCandidates(ctx, partition)
+	maps.DeleteFunc(shardCounts, func(id blob.ID, _ int) bool {
+		_, isCandidate := candidates[id]
+		hasLiveRecord, hasRecord := isLive[id]
+		return !isCandidate || hasRecord && !hasLiveRecord
+	})
+	return shardCounts
+}
+
+// findCandidates returns the shard count of each blob that is at risk if it is live, as some holder states.
+func (s *RiskSurvey) findCandidates(ctx context.Context, partition int) (_ map[blob.ID]int, areIndexesEqual bool) {
 	holders := map[committee.NodeID]committee.ShardSet{}
 	for shard := range s.Committee.Params.ShardCount {
 		for _, node := range s.Committee.GetSlot(partition, shard).GetHolders() {
@@ -66,8 +98,8 @@ func (s *RiskSurvey) surveyPartition(ctx context.Context, partition int) map[blo
 	for _, listing := range listings {
 		assumed = assumed.Union(listing.assumed)
 	}
-	if assumed.Count() < s.MinShardCount {
-		// Even a blob that no holder lacks is at risk, so all must be listed.
+	if assumed.Count() < s.MinShardCount || !haveEqualIndexes(listings) {
+		// Even a blob that no holder lacks is at risk, or a holder may lack a blob's record too, so all must be listed.
 		for node := range holders {
 			holders[node] = committee.ShardSet{}
 		}
@@ -85,7 +117,18 @@ func (s *RiskSurvey) surveyPartition(ctx context.Context, partition int) map[blo
 		}
 	}
 	maps.DeleteFunc(shardCounts, func(_ blob.ID, shardCount int) bool { return shardCount >= s.MinShardCount })
-	return shardCounts
+	return shardCounts, haveEqualIndexes(listings)
+}
+
+// haveEqualIndexes reports whether all holders that are synced or list a blob are known to have the same records.
+func haveEqualIndexes(listings []holderListing) bool {
+	digests := map[string]bool{}
+	for _, listing := range listings {
+		if listing.isSynced || len(listing.listed) > 0 {
+			digests[string(listing.digest)] = true
+		}
+	}
+	return len(digests) <= 1 && !digests[""]
 }
 
 func countShards(listings []holderListing, id blob.ID) int {
@@ -143,6 +186,9 @@ func (s *RiskSurvey) listHolder(
 		}
 		if err != nil {
 			return listing, err
+		}
+		if request.After == nil {
+			listing.digest = page.Digest
 		}
 		if !page.IsSynced {
 			listing.assumed, listing.isSynced = committee.ShardSet{}, false

@@ -58,6 +58,10 @@ type NodeReport struct {
 	// KnownPairCounts has the partitions for which MissingPairs may be too low, because a sync or a scan is due.
 	// Each value is the pairs that it stores or knows to be missing for its incomplete slots there.
 	KnownPairCounts map[int]int `cbor:"44,keyasint,omitempty"`
+	// PartialSlots are the held slots that are not known to have been complete when the node lost them.
+	PartialSlots map[int]committee.ShardSet `cbor:"60,keyasint,omitempty"`
+	// DamagedSlots are the slots of which the node is a source and has lost pairs, whether it holds any or not.
+	DamagedSlots map[int]committee.ShardSet `cbor:"61,keyasint,omitempty"`
 }
 
 // Accusation names a node that served provably wrong data.

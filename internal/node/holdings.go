@@ -15,7 +15,8 @@ func (s *service) handleListHoldings(_ context.Context, call *rpc.Call, request 
 	if err := checkIndex("partition", request.Partition, s.params.PartitionCount); err != nil {
 		return err
 	}
-	page := wire.HoldingsPage{Stamp: s.getStamp(), IsSynced: s.store.IsSynced(request.Partition)}
+	digest := s.store.GetDigest(request.Partition)
+	page := wire.HoldingsPage{Stamp: s.getStamp(), IsSynced: s.store.IsSynced(request.Partition), Digest: digest[:]}
 	listsAll, scannedCount := !page.IsSynced || request.Complete.IsEmpty(), 0
 	err := s.store.ScanEntriesAfter(request.Partition, request.After, func(entry store.Entry) bool {
 		shards := entry.GetShards()

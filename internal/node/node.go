@@ -147,7 +147,7 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 		Owner: config.Owner, CounterFS: config.CounterFS, CounterPath: config.CounterPath,
 		ControllerCounter: n.storeState.getControllerCounter(),
 		OnRecordMerged:    s.observeRecord,
-		OnPairLost:        func(id blob.ID, _ int) { s.reconciler.CheckBlob(id) },
+		OnPairLost:        s.handlePairLoss,
 		GetSlotCount:      func() int { return config.Agent.GetView().Committee.GetSlotCount(config.ID) },
 		MaxOpenSegments:   config.MaxOpenSegments,
 		Logger:            config.Logger, Registerer: registerer,
@@ -183,4 +183,9 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 	waitGroup.Wait()
 	s.uploads.abortAll()
 	return errors.Join(err, s.store.Close())
+}
+
+func (s *service) handlePairLoss(id blob.ID, shard int) {
+	s.reconciler.CheckBlob(id)
+	s.reconciler.MarkSlotDamaged(s.params.GetPartition(id), shard)
 }

@@ -44,6 +44,8 @@ type Reconciler struct {
 	Syncer     *antientropy.Syncer
 	Backfiller *backfill.Backfiller
 	Releaser   *release.Releaser
+
+	completeness completeness
 }
 
 // New returns a Reconciler that does nothing until Run.
@@ -62,6 +64,8 @@ func New(config Config) *Reconciler {
 	r.Releaser = release.New(
 		release.Config{Node: node, Collector: r.Collector, Syncer: r.Syncer, Backfiller: r.Backfiller},
 	)
+	r.completeness.partitions = make([]partitionCompleteness, node.Params.PartitionCount)
+	r.markReplacedStore()
 	return r
 }
 
@@ -71,6 +75,7 @@ func (r *Reconciler) Run(ctx context.Context) {
 	for _, run := range []func(context.Context){r.Syncer.Run, r.Backfiller.Run, r.Releaser.Run, r.Collector.Run} {
 		loops.Go(func() { run(ctx) })
 	}
+	loops.Go(func() { r.RunLoop(ctx, nil, r.verifyFormerSlots) })
 	r.RunLoop(ctx, nil, r.updateUplinkPacing)
 	loops.Wait()
 }
@@ -122,5 +127,6 @@ func (r *Reconciler) GetReport() membership.NodeReport {
 	}
 	r.Metrics.VotingSlots.Set(float64(votingCount))
 	r.Backfiller.FillReport(&report, current)
+	r.completeness.fillReport(&report, current.Partitions)
 	return report
 }

@@ -47,6 +47,8 @@ const (
 	CauseLagging     = "not yet in the current epoch"
 )
 
+const causeDiskFull = "the disk is full"
+
 // GetCondition returns the condition of a member, and its cause. The operator's settings are not a condition.
 func (c Cluster) GetCondition(id committee.NodeID) (Condition, string) {
 	node, isKnown := c.Nodes[id]
@@ -61,7 +63,7 @@ func (c Cluster) GetCondition(id committee.NodeID) (Condition, string) {
 	case verdict.JustifiesEviction():
 		return Failed, verdict.GetCause()
 	case node.Disk == membership.DiskFull || node.IsReadOnly:
-		return Impaired, "the disk is full"
+		return Impaired, causeDiskFull
 	case node.Epoch == 0 && c.IsNodeLagging(id):
 		return Failed, CauseStoreClosed
 	case c.IsNodeLagging(id):

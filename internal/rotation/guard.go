@@ -12,7 +12,15 @@ import (
 
 // CheckStop returns an error that says why not, unless reads and writes would work without nodes.
 func (c Cluster) CheckStop(nodes []committee.NodeID) error {
-	after := health.Evaluate(c.WithStoppedNodes(nodes...))
+	input := c.WithStoppedNodes(nodes...)
+	// The verdict counts only the nodes that most gateways cannot reach, but each gateway needs its own quorum.
+	for id, node := range input.Nodes {
+		verdict := c.Details[id].Reachability
+		node.IsUnreachableFromGateways = node.IsUnreachableFromGateways || len(verdict.FailedGateways) > 0
+		node.IsUnreachableFromPeers = node.IsUnreachableFromPeers || verdict.IsCutFromPartners
+		input.Nodes[id] = node
+	}
+	after := health.Evaluate(input)
 	failedCount := 0
 	for _, partition := range after.Partitions {
 		failedCount = max(failedCount, partition.Failed.Count())

@@ -79,8 +79,9 @@ func (c Cluster) planOnce(input committee.PlanInput, options Options) (Result, e
 	if result.IsShort() && input.Announced != nil && len(plan.Moves) < len(input.Announced.Moves) {
 		result.Reasons = append(result.Reasons, "nodes of the announced moves failed or changed during the notice")
 	}
-	if options.IsScheduled && 2*len(plan.Moves) <= result.RequestedSlotCount && len(result.Reasons) == 0 {
-		result.Reasons = []string{"more moves would give a node, host or zone more than f shards of a partition"}
+	if plan.IsLimited && result.IsShort() ||
+		options.IsScheduled && 2*len(plan.Moves) <= result.RequestedSlotCount && len(result.Reasons) == 0 {
+		result.Reasons = append(result.Reasons, "more moves would give a node, host or zone more than f shards of a partition")
 	}
 	return result, nil
 }
@@ -118,6 +119,26 @@ func (c Cluster) restrictNodes(input *committee.PlanInput, options Options, isRo
 	input.Reversals = c.findReversals(stuck)
 	if !options.IgnoresRoom {
 		input.Headroom = c.getHeadroom()
+	}
+	if !isRotation {
+		c.admitFullOwners(input)
+	}
+}
+
+// admitFullOwners replaces the unavailability of each owner whose only problem is a full disk with a headroom of 0.
+// An unavailable node would keep all its slots, whatever its share.
+func (c Cluster) admitFullOwners(input *committee.PlanInput) {
+	for _, member := range input.Members {
+		id, details := member.ID, c.Details[member.ID]
+		isReversed := func(move committee.Move) bool { return move.From == id }
+		if _, cause := c.GetCondition(id); cause != causeDiskFull || c.Committee.GetSlotCount(id) == 0 || details.IsDrained ||
+			details.IsInMaintenance || !details.Reachability.IsReachable() || slices.ContainsFunc(input.Reversals, isReversed) {
+			continue
+		}
+		if input.Headroom == nil {
+			input.Headroom = map[committee.NodeID]committee.Headroom{}
+		}
+		input.Unavailable[id], input.Headroom[id] = false, committee.Headroom{}
 	}
 }
 

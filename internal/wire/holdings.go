@@ -25,6 +25,8 @@ type HoldingsPage struct {
 	Next *blob.ID `cbor:"2,keyasint,omitempty"`
 	// IsSynced means that the index has the synced marker. Otherwise the request's Complete was ignored.
 	IsSynced bool `cbor:"3,keyasint,omitempty"`
+	// Digest is that of the partition's records before the page was read. An earlier release sends none.
+	Digest []byte `cbor:"4,keyasint,omitempty"`
 }
 
 // Holding names the shards for which a node has the pairs of one blob.
