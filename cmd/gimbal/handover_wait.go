@@ -14,6 +14,8 @@ const (
 	progressInterval = 2 * time.Second
 	// catchUpTimeout is how long --wait waits, after the handover, for nodes that keep missing writes.
 	catchUpTimeout = 5 * time.Second
+	// repairStallTimeout is how long --wait waits, after the handover, while the number of missing pairs does not fall.
+	repairStallTimeout = 30 * time.Second
 )
 
 // handoverWaiter decides when --wait returns. After the handover it also waits for the repair of missed writes,
@@ -21,6 +23,7 @@ const (
 type handoverWaiter struct {
 	epoch           uint64
 	finishedAt      time.Time
+	progressedAt    time.Time
 	missingCount    int
 	isFallingBehind bool
 }
@@ -32,15 +35,18 @@ func (w *handoverWaiter) isFinished(status control.Status, now time.Time) bool {
 	}
 	isBehind, missingCount := false, 0
 	for _, node := range status.Nodes {
-		if node.State == control.NodeCatchingUp && node.IncompleteSlotCount > node.LostSlotCount {
+		if node.State == control.NodeCatchingUp && node.IncompleteSlotCount > node.LostSlotCount && node.CanCatchUp() {
 			isBehind, missingCount = true, missingCount+node.MissingPairs
 		}
+	}
+	if w.finishedAt.IsZero() || missingCount < w.missingCount {
+		w.progressedAt = now
 	}
 	if w.finishedAt.IsZero() {
 		w.finishedAt, w.missingCount = now, missingCount
 	}
 	w.isFallingBehind, w.missingCount = w.isFallingBehind || missingCount > w.missingCount, missingCount
-	return !isBehind || w.isFallingBehind && now.Sub(w.finishedAt) > catchUpTimeout
+	return !isBehind || w.isFallingBehind && now.Sub(w.finishedAt) > catchUpTimeout || now.Sub(w.progressedAt) > repairStallTimeout
 }
 
 // reportEpoch prints that epoch has started and, if shouldWait, follows its handover to the end.

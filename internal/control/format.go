@@ -72,14 +72,16 @@ func (t *term) advanceFormat() error {
 }
 
 // isLatestFormatSupported reports whether every running process, and every holder of a slot, has been upgraded.
+// A silent process counts as running for the eviction timeout.
 func (t *term) isLatestFormatSupported(current *committee.Committee) bool {
 	isUpgraded := func(s *session) bool { return s.format >= committee.LatestFormat }
 	// A process gets downTimeout to find a new leader.
 	isSupported := time.Since(t.startedAt) > downTimeout && t.areAllHolders(current, isUpgraded)
 	t.mutex.Lock()
 	for _, s := range t.sessions {
-		isSupported = isSupported && (s.isDown() || isUpgraded(s))
+		isSupported = isSupported && (isUpgraded(s) || time.Since(s.seenAt) > max(t.config.EvictionTimeout, downTimeout))
 	}
+	isSupported = isSupported && (time.Since(t.startedAt) > t.config.EvictionTimeout || !t.hasUnseenProcessLocked())
 	t.mutex.Unlock()
 	getControllerFormat := t.config.GetControllerFormat
 	return isSupported && (getControllerFormat == nil || getControllerFormat(t.ctx) >= committee.LatestFormat)

@@ -152,11 +152,11 @@ func checkRevokedNodes(next *snapshot, change Change, cluster rotation.Cluster) 
 	return cluster.CheckRemoval(revoked)
 }
 
-// checkGateways refuses to revoke the last gateway that is up, or to retire the last writer key.
+// checkGateways refuses to revoke the last gateway that is up, or to retire the last writer key of those.
 func (t *term) checkGateways(previous, next *snapshot, cluster rotation.Cluster) error {
-	hasGateway := func(s *snapshot) bool {
+	hasGateway := func(s *snapshot, mustWrite bool) bool {
 		return slices.ContainsFunc(cluster.Gateways, func(gateway health.Gateway) bool {
-			return !gateway.IsDown &&
+			return !gateway.IsDown && (!mustWrite || hasActiveWriterKey(t.getWriterKeys(s), gateway.ID)) &&
 				!slices.Contains(s.Changes.Revoke, identity.Peer{Role: identity.RoleGateway, ID: gateway.ID})
 		})
 	}
@@ -164,10 +164,12 @@ func (t *term) checkGateways(previous, next *snapshot, cluster rotation.Cluster)
 		return slices.ContainsFunc(t.getWriterKeys(s), func(key committee.WriterKey) bool { return !key.Retired })
 	}
 	switch {
-	case hasGateway(previous) && !hasGateway(next):
+	case hasGateway(previous, false) && !hasGateway(next, false):
 		return errors.New("no other gateway is up, so reads and writes would stop")
 	case hasWriterKey(previous) && !hasWriterKey(next):
 		return errors.New("no other writer key is active, so writes would stop")
+	case hasGateway(previous, true) && !hasGateway(next, true):
+		return errors.New("no other gateway with an active writer key is up, so writes would stop")
 	}
 	return nil
 }

@@ -29,6 +29,7 @@ func (t *term) buildHealthInput(observed observation) health.Input {
 		input.Nodes[id] = health.Node{
 			// Eviction gives a node time to find a new leader. The verdict assumes nothing of one that has not.
 			IsDown: node.isDown || t.getNodeSessionLocked(id) == nil, IsQuarantined: isQuarantined,
+			IsDuplicated:              node.isDuplicated,
 			IsUnreachableFromGateways: observed.verdicts[id].IsCutFromGateways,
 			IsUnreachableFromPeers:    observed.verdicts[id].IsCutFromPeers,
 
@@ -44,12 +45,12 @@ func (t *term) buildHealthInput(observed observation) health.Input {
 	return input
 }
 
-// describeGatewaysLocked returns the gateways that have a session, and those with an active writer key. The keys
+// describeGatewaysLocked returns the gateways that have a session, and the unrevoked ones with a writer key. The keys
 // keep a gateway that is down in the list after a change of leader.
 func (t *term) describeGatewaysLocked(current *committee.Committee) []health.Gateway {
 	gateways := map[string]health.Gateway{}
 	for _, key := range current.WriterKeys {
-		if key.Gateway != "" && !key.Retired {
+		if key.Gateway != "" && (!key.Retired || current.GetRevocationEpoch(identity.RoleGateway.String(), key.Gateway) == 0) {
 			gateways[key.Gateway] = health.Gateway{ID: key.Gateway, IsDown: true}
 		}
 	}
@@ -59,6 +60,7 @@ func (t *term) describeGatewaysLocked(current *committee.Committee) []health.Gat
 			continue
 		}
 		gateway := health.Gateway{ID: peer.ID, IsDown: s.isDown(), Epoch: s.epoch, Version: s.version}
+		gateway.IsReadOnly = !hasActiveWriterKey(current.WriterKeys, peer.ID)
 		if s.traffic != nil && s.isUp() {
 			gateway.Reads = health.ResponseCounts(s.traffic.RecentReads)
 			gateway.Writes = health.ResponseCounts(s.traffic.RecentWrites)

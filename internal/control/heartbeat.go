@@ -116,6 +116,9 @@ func (t *term) recordHeartbeat(peer identity.Peer, heartbeat membership.Heartbea
 				return nil, fmt.Errorf("%w: %s has restarted since this heartbeat", ErrUnavailable, peer)
 			}
 			replacement.previousIncarnation = s.incarnation
+			if heartbeat.Incarnation == s.previousIncarnation {
+				replacement.alternationCount = s.alternationCount + 1
+			}
 		}
 		s, t.sessions[peer] = replacement, replacement
 	}
@@ -137,6 +140,7 @@ func (t *term) recordHeartbeat(peer identity.Peer, heartbeat membership.Heartbea
 		}
 	}
 	if heartbeat.IsPoll && heartbeat.Sequence > s.pollSequence {
+		t.finishPolicyTransferLocked(peer)
 		return s, t.recordPollLocked(s, heartbeat)
 	}
 	return s, nil
@@ -181,20 +185,27 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 	isGateway := peer.Role == identity.RoleGateway
 	var acceptance *membership.Acceptance
 	if !isGateway {
-		if acceptance = t.getAcceptanceLocked(node, poll); t.needsCheckpointLocked(node, poll) {
-			reply.Documents.Checkpoint = current.documents.Checkpoint
-			s.sentCheckpointHash, s.sentSequence = current.checkpointHash, current.sequence
-		}
+		acceptance = t.getAcceptanceLocked(node, poll)
 	}
 	// A gateway can use a stale committee to read from the minority of nodes that is up.
-	if !current.isRecovered && (!isGateway || !t.isStalledLocked()) {
+	sendsState := current.isRecovered || isGateway && t.isStalledLocked()
+	if sendsState && poll.PolicyVersion < current.policy.Version {
+		if t.startPolicyTransferLocked(peer, s) {
+			reply.Documents.Policy = current.documents.Policy
+		} else if isGateway || t.witnesses[node] > 0 {
+			// Advice confirms a gateway's policy, and a checkpoint makes a witness count as intact.
+			return reply, acceptance
+		}
+	}
+	if !isGateway && t.needsCheckpointLocked(node, poll) {
+		reply.Documents.Checkpoint = current.documents.Checkpoint
+		s.sentCheckpointHash, s.sentSequence = current.checkpointHash, current.sequence
+	}
+	if !sendsState {
 		return reply, acceptance
 	}
 	if poll.Epoch < current.getEpoch() {
 		reply.Documents.Committee = current.documents.Committee
-	}
-	if poll.PolicyVersion < current.policy.Version {
-		reply.Documents.Policy = current.documents.Policy
 	}
 	if current.isRecovered && t.advice != nil && poll.AdviceVersion != t.advice.Version {
 		if reply.Advice = new(*t.advice); !isGateway {

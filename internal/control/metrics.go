@@ -110,6 +110,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	status := t.buildStatus()
+	if t.isOutageUnconfirmed(status) {
+		return
+	}
 	for _, state := range health.States {
 		send(healthDescription, getIndicator(status.Health == state), string(state))
 	}

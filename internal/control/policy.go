@@ -157,6 +157,13 @@ func (t *term) waitForDelivery(ctx context.Context, listing *PolicyListing) erro
 				listing.StaleGateways, isAwaited = append(listing.StaleGateways, peer.ID), isAwaited || !s.isDown()
 			}
 		}
+		for _, gateway := range t.describeGatewaysLocked(t.current.committee) {
+			if t.sessions[identity.Peer{Role: identity.RoleGateway, ID: gateway.ID}] == nil {
+				// A gateway gets downTimeout to find a new leader.
+				listing.StaleGateways = append(listing.StaleGateways, gateway.ID)
+				isAwaited = isAwaited || time.Since(t.startedAt) < downTimeout
+			}
+		}
 		return !isAwaited
 	})
 	slices.Sort(listing.StaleGateways)

@@ -2,10 +2,12 @@ package control
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/health"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/reachability"
@@ -20,8 +22,10 @@ type session struct {
 	createdAt   time.Time
 	// previousIncarnation identifies heartbeats that were delayed across a restart.
 	previousIncarnation uint64
-	seenAt              time.Time
-	isDisconnected      bool
+	// alternationCount is how often in a row previousIncarnation has returned. A delayed heartbeat causes that once.
+	alternationCount int
+	seenAt           time.Time
+	isDisconnected   bool
 
 	// pollSequence is the sequence number of the poll that set the next four fields.
 	pollSequence   uint64
@@ -34,6 +38,7 @@ type session struct {
 	// storedSequence is that of the one that the agent holds, or 0.
 	sentCheckpointHash           blob.Hash
 	sentSequence, storedSequence uint64
+	sentPolicyVersion            uint64
 	// acceptedPartitions is the acceptance that the agent holds for epoch.
 	acceptedPartitions committee.ShardSet
 
@@ -76,6 +81,11 @@ func (s *session) isDown() bool {
 	return s.isDisconnected || time.Since(s.seenAt) > downTimeout
 }
 
+// isDuplicated reports whether two running processes have the session's identity.
+func (s *session) isDuplicated() bool {
+	return s.alternationCount > 1 && time.Since(s.createdAt) < downTimeout
+}
+
 func (s *session) isUp() bool { return !s.isDown() }
 
 func (t *term) getNodeSessionLocked(node committee.NodeID) *session {
@@ -84,8 +94,9 @@ func (t *term) getNodeSessionLocked(node committee.NodeID) *session {
 
 // nodeObservation is a copy of what the leader knows of a node, for use without the mutex.
 type nodeObservation struct {
-	isDown  bool
-	silence time.Duration
+	isDown       bool
+	isDuplicated bool
+	silence      time.Duration
 	// hasCurrentReport means that report describes the observed epoch.
 	hasCurrentReport bool
 	report           membership.NodeReport
@@ -113,8 +124,9 @@ func (t *term) observeNodes(s *snapshot) observation {
 		if session := t.getNodeSessionLocked(member.ID); session != nil {
 			*node = nodeObservation{
 				isDown:           session.isDown(),
+				isDuplicated:     session.isDuplicated(),
 				silence:          time.Since(session.seenAt),
-				hasCurrentReport: session.report.Epoch == s.committee.Epoch,
+				hasCurrentReport: session.report.Epoch == s.committee.Epoch && !session.isDuplicated(),
 				report:           session.report,
 				awaitedSlots:     session.awaitedSlots,
 			}
@@ -159,4 +171,14 @@ func (o observation) isReleased(source committee.NodeID, partition, shard int) b
 	_, isQuarantined := o.QuarantinedNodes[source]
 	isFaulty := node.isDown || node.report.Disk == membership.DiskFailed || o.verdicts[source].IsCutFromPeers
 	return (isFaulty || isQuarantined) && o.nodes[slot.Owner].isSlotComplete(partition, shard)
+}
+
+// hasUnseenProcessLocked reports whether a member or an enrolled gateway has no session. It requires a committee.
+func (t *term) hasUnseenProcessLocked() bool {
+	isNodeUnseen := func(member committee.Member) bool { return !member.Lost && t.getNodeSessionLocked(member.ID) == nil }
+	isGatewayUnseen := func(gateway health.Gateway) bool {
+		return t.sessions[identity.Peer{Role: identity.RoleGateway, ID: gateway.ID}] == nil
+	}
+	return slices.ContainsFunc(t.current.committee.Members, isNodeUnseen) ||
+		slices.ContainsFunc(t.describeGatewaysLocked(t.current.committee), isGatewayUnseen)
 }

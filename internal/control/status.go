@@ -40,7 +40,21 @@ func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
 		return Status{}, fmt.Errorf("%w: it is waiting for %d nodes to connect, such as %v: start them or declare them lost",
 			ErrUnavailable, len(awaited), awaited[:min(len(awaited), maxAwaitedNameCount)])
 	}
-	return t.buildStatus(), nil
+	status := t.buildStatus()
+	if t.isOutageUnconfirmed(status) {
+		return Status{}, fmt.Errorf("%w: it is waiting for nodes and gateways to reconnect", ErrUnavailable)
+	}
+	return status, nil
+}
+
+// isOutageUnconfirmed reports whether status shows an outage while processes may still be looking for this leader,
+// after its election or its pause.
+func (t *term) isOutageUnconfirmed(status Status) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.detectPauseLocked()
+	return status.Health.IsWorseThan(health.Degraded) &&
+		(time.Since(t.startedAt) < downTimeout && t.hasUnseenProcessLocked() || time.Since(t.resumedAt) < reconnectDuration)
 }
 
 // isStatusKnownLocked reports whether nodes and gateways have had the time to find this leader.
@@ -71,7 +85,7 @@ func (t *term) buildStatus() Status {
 		HasRemainder: observed.Remainder != nil,
 		Gateways:     input.Gateways, Controllers: input.Controllers,
 	}
-	incompleteCounts, isNamed := status.countSlots(observed)
+	incompleteCounts, isNamed := status.countSlots(observed, input)
 	status.HandoverComplete = status.IncompleteSlotCount == 0 && observed.isRecovered
 	status.IsOverdue = status.AwaitedSlotCount > 0 && (observed.IsOverdue || t.config.Now().After(current.Deadline))
 	isSlow, versions, pairCounts := t.findSlowNodes(), t.getNodeVersions(), observed.getSlotPairCounts()
@@ -93,7 +107,7 @@ func (t *term) buildStatus() Status {
 
 // countSlots fills in the slot counts. It returns the incomplete slots by owner, and the nodes
 // that a slot names as voter or source.
-func (s *Status) countSlots(o observation) (incompleteCounts map[committee.NodeID]int, isNamed map[committee.NodeID]bool) {
+func (s *Status) countSlots(o observation, input health.Input) (incompleteCounts map[committee.NodeID]int, isNamed map[committee.NodeID]bool) {
 	incompleteCounts, isNamed = map[committee.NodeID]int{}, map[committee.NodeID]bool{}
 	for partition := range s.PartitionCount {
 		for shard := range s.ShardCount {
@@ -108,7 +122,10 @@ func (s *Status) countSlots(o observation) (incompleteCounts map[committee.NodeI
 				continue
 			}
 			s.MovedSlotCount++
-			if owner.isSlotAwaited(partition, shard) {
+			isOver := (slot.Voter == slot.Owner || o.isAccepted(slot.Owner, partition)) &&
+				(input.IsSlotReleased(partition, shard) || slot.Voter == "" && len(slot.Sources) == 0)
+			hasFailed := owner.isDown || owner.report.Disk.IsRecovering() || owner.report.MissingSlots[partition].Has(shard)
+			if owner.isSlotAwaited(partition, shard) && (!isOver || !hasFailed) {
 				s.AwaitedSlotCount++
 			}
 			isNamed[slot.Voter] = true

@@ -98,6 +98,11 @@ type NodeStatus struct {
 	MaintenanceEndTime *time.Time `json:"maintenance_end_time,omitempty"`
 }
 
+// CanCatchUp reports whether the node can store the pairs that it lacks.
+func (n NodeStatus) CanCatchUp() bool {
+	return !slices.Contains(n.Flags, health.FlagReadOnly) && !slices.Contains(n.Flags, health.FlagDiskFull)
+}
+
 // WriterKeyStatus describes one writer key of the committee.
 type WriterKeyStatus struct {
 	// ID is blob.GetWriterKeyID in hexadecimal.
@@ -107,11 +112,11 @@ type WriterKeyStatus struct {
 }
 
 // IsRotationFinished reports whether the handover of epoch, and of the epochs into which its
-// request was split, is over. A node that is down delays it only if slots move to that node,
+// request was split, is over. A node that is down or refuses writes delays it only if slots move to that node,
 // and neither a missed write nor a blob that cannot be rebuilt does.
 func (s Status) IsRotationFinished(epoch uint64) bool {
 	isCatchingUp := func(node NodeStatus) bool {
-		return node.State == NodeCatchingUp && node.AwaitedSlotCount > 0
+		return node.State == NodeCatchingUp && node.AwaitedSlotCount > 0 && node.CanCatchUp()
 	}
 	return s.Epoch >= epoch && !s.HasRemainder && s.AwaitedSlotCount == 0 && !slices.ContainsFunc(s.Nodes, isCatchingUp)
 }

@@ -70,7 +70,10 @@ type term struct {
 	// announcedSlots is the NextOwners of advice, by the node that they name.
 	announcedSlots map[committee.NodeID]nextOwners
 	// storeCounters holds the counters that nodes have reported in this term.
-	storeCounters map[committee.NodeID]committee.StoreCounter
+	storeCounters   map[committee.NodeID]committee.StoreCounter
+	policyTransfers policyTransfers
+	// tickedAt is the latest time at which this process was seen running, and resumedAt the end of its latest pause.
+	tickedAt, resumedAt time.Time
 	// watchedAt is the time of the latest call to GetLiveStatus.
 	watchedAt time.Time
 	// planError is why the latest plan failed, and keptNodes are those for whose slots it found no room.
@@ -145,8 +148,17 @@ func (t *term) run() error {
 	return errNotLeader
 }
 
+// detectPauseLocked sets resumedAt if this process has not run for a while, so that its sessions look silent.
+func (t *term) detectPauseLocked() {
+	if !t.tickedAt.IsZero() && time.Since(t.tickedAt) > membership.PollDuration {
+		t.resumedAt = time.Now()
+	}
+	t.tickedAt = time.Now()
+}
+
 func (t *term) runStep() error {
 	t.mutex.Lock()
+	t.detectPauseLocked()
 	if t.isStalledLocked() {
 		t.isolatedAt = time.Now()
 	}

@@ -48,3 +48,11 @@ func (s *snapshot) editWriterKeys(keys []committee.WriterKey, change Change) err
 	s.Changes.WriterKeys = keys
 	return nil
 }
+
+// hasActiveWriterKey reports whether gateway may write. One that no key names may hold any key without a name.
+func hasActiveWriterKey(keys []committee.WriterKey, gateway string) bool {
+	if !slices.ContainsFunc(keys, func(key committee.WriterKey) bool { return key.Gateway == gateway }) {
+		gateway = ""
+	}
+	return slices.ContainsFunc(keys, func(key committee.WriterKey) bool { return key.Gateway == gateway && !key.Retired })
+}

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -61,7 +62,10 @@ func (p *process) runController(ctx context.Context, directory string, config Co
 	controller, err := control.New(control.Config{
 		StateStore: store, ClusterKey: authority.ClusterKey, Genesis: genesis, PeerAddresses: config.PeerAddresses,
 		EpochDuration: config.EpochDuration, EvictionTimeout: config.EvictionTimeout,
-		GetControllers: monitor.GetControllers, GetControllerFormat: store.GetLowestFormat,
+		GetControllers: monitor.GetControllers,
+		GetControllerFormat: func(context.Context) int {
+			return monitor.GetLowestFormat(cmp.Or(config.EvictionTimeout, control.DefaultEvictionTimeout))
+		},
 		Logger: p.logger, Registerer: p.registry,
 	})
 	if err != nil {

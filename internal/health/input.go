@@ -32,6 +32,8 @@ type Node struct {
 	IsUnreachableFromPeers    bool
 	IsQuarantined             bool
 
+	// IsDuplicated means that two processes send heartbeats with the node's identity, so neither report is reliable.
+	IsDuplicated bool
 	// IsReadOnly means that the node refuses new pairs. It still serves reads.
 	IsReadOnly bool
 	// DiskError is the node's own text on Disk.
@@ -62,6 +64,8 @@ type Gateway struct {
 	IsDown  bool   `json:"is_down"`
 	Epoch   uint64 `json:"epoch"`
 	Version string `json:"version"`
+	// IsReadOnly means that all its writer keys are retired.
+	IsReadOnly bool `json:"-"`
 	// UnreachableNodes are the nodes that this gateway fails to reach.
 	UnreachableNodes []committee.NodeID `json:"-"`
 	// Reads and Writes count the responses of the last few seconds.
@@ -148,7 +152,7 @@ func (n Node) isServing() bool { return !n.IsDown && !n.IsUnreachableFromGateway
 
 // isFaulty reports whether the node cannot be relied on for the data that it holds.
 func (n Node) isFaulty() bool {
-	return !n.isServing() || n.IsUnreachableFromPeers || n.IsQuarantined || n.Disk.IsRecovering()
+	return !n.isServing() || n.IsUnreachableFromPeers || n.IsQuarantined || n.IsDuplicated || n.Disk.IsRecovering()
 }
 
 // isSlotPartial reports whether the node, which is a source of the slot, never completed it. A report of an earlier
@@ -160,3 +164,16 @@ func (n Node) isSlotPartial(partition, shard int) bool {
 
 // IsNodeLagging reports whether a node has had the time to adopt the current epoch, and has not.
 func (i Input) IsNodeLagging(id committee.NodeID) bool { return i.isLagging(i.getNode(id).Epoch) }
+
+// IsSlotReleased reports whether the slot has sources and its owner has confirmed the pairs of each, so that its
+// handover is over whatever has happened to the owner since.
+func (i Input) IsSlotReleased(partition, shard int) bool {
+	sources := i.Committee.GetSlot(partition, shard).Sources
+	for _, id := range sources {
+		source := i.Nodes[id]
+		if source.Epoch != i.Committee.Epoch || source.HeldSlots[partition].Has(shard) || source.DamagedSlots[partition].Has(shard) {
+			return false
+		}
+	}
+	return len(sources) > 0
+}

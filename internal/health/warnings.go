@@ -139,6 +139,9 @@ func (v *Verdict) assessGateways(input Input) {
 	if upCount == 0 && len(input.Gateways) > 0 {
 		v.Health = ReadsUnavailable
 		v.Warnings = slices.Insert(v.Warnings, 0, "reads and writes fail: no gateway is up")
+	} else if upCount > 0 && !slices.ContainsFunc(input.Gateways, func(g Gateway) bool { return !g.IsDown && !g.IsReadOnly }) {
+		v.Health = getWorseState(v.Health, WritesUnavailable)
+		v.Warnings = slices.Insert(v.Warnings, 0, "writes fail: no gateway with an active writer key is up")
 	}
 	v.Warnings = append(v.Warnings, list.getWarnings()...)
 	v.describeFailures("reads", reads)
@@ -209,6 +212,7 @@ func (v *Verdict) describeNodes(input Input) {
 		if addProblem(node.IsDown, "", "down"); node.IsDown {
 			continue
 		}
+		addProblem(node.IsDuplicated, "", "two processes run with this identity; stop the one at the unregistered address")
 		addProblem(node.IsUnreachableFromGateways, FlagUnreachable, "unreachable from the gateways")
 		addProblem(node.IsUnreachableFromPeers, FlagUnreachable, "unreachable from other nodes")
 		disk, hasDiskProblem := diskProblems[node.Disk]

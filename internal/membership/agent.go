@@ -63,6 +63,7 @@ type Agent struct {
 	contactTime atomic.Pointer[time.Time]
 	leaseKey    atomic.Pointer[[32]byte]
 	isRevoked   atomic.Bool
+	isSuspended atomic.Bool
 
 	handleStoreReply atomic.Pointer[func(StoreReply)]
 

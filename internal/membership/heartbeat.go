@@ -47,6 +47,9 @@ func (a *Agent) ReportNow() {
 	wait.SendSignal(a.reportDue)
 }
 
+// SuspendHeartbeats stops or resumes all heartbeats, and returns the previous value of isSuspended.
+func (a *Agent) SuspendHeartbeats(isSuspended bool) bool { return a.isSuspended.Swap(isSuspended) }
+
 // SetProbeReport makes later heartbeats carry report.
 func (a *Agent) SetProbeReport(report reachability.Report) { a.probeReport.Store(&report) }
 
@@ -136,6 +139,9 @@ func (s *heartbeatSender) sendReports(ctx context.Context) {
 }
 
 func (s *heartbeatSender) sendHeartbeat(ctx context.Context, heartbeat Heartbeat) (HeartbeatReply, error) {
+	if s.agent.isSuspended.Load() {
+		return HeartbeatReply{}, errors.New("heartbeats are suspended")
+	}
 	s.semaphore <- struct{}{}
 	s.sequence++
 	heartbeat.Incarnation, heartbeat.Sequence = s.agent.incarnation, s.sequence

@@ -60,6 +60,9 @@ func (n *Node) Handle(ctx context.Context, call *rpc.Call) error {
 	if call.Method == wire.MethodExchangeCommittee {
 		return wire.ServeExchange(n.config.Agent, call, wire.CommitteeExchange{})
 	}
+	if call.Method == wire.MethodGetIncarnation && call.Peer == (identity.Peer{Role: identity.RoleNode, ID: string(n.config.ID)}) {
+		return sendReply(call, n.config.Agent.GetIncarnation())
+	}
 	selected, isKnown := methods[call.Method]
 	if !isKnown {
 		return fmt.Errorf("unknown method %d", call.Method)

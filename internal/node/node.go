@@ -101,12 +101,18 @@ func (n *Node) Run(ctx context.Context) error {
 	defer cancel()
 	n.detectEmptyDirectory()
 	n.config.Agent.SetStoreReplyHandler(n.applyStoreReply)
+	hadCommittee := n.config.Agent.GetCommittee() != nil
+	n.checkForDuplicate(ctx)
 	waitGroup.Go(func() { _ = n.config.Agent.Run(ctx, n.GetReport) })
 
 	// The coding parameters, which the store needs, come with the first committee.
 	if n.config.Agent.WaitForEpoch(ctx, 1); ctx.Err() != nil {
 		return nil
 	}
+	if !hadCommittee {
+		n.checkForDuplicate(ctx)
+	}
+	waitGroup.Go(func() { n.runDuplicateChecks(ctx) })
 	waitGroup.Go(func() { n.runHandoverFloor(ctx) })
 	waitGroup.Go(func() {
 		self := identity.Peer{Role: identity.RoleNode, ID: string(n.config.ID)}

@@ -164,3 +164,14 @@ test("says why the status is stale and how old it is", async () => {
   failure = "none";
   await page.locator("#stale").waitFor({ state: "hidden" });
 });
+
+test("shows unknown values as such, and failure flags before harmless ones", async () => {
+  for (const node of status.nodes.slice(0, 25)) node.flags = ["drained"];
+  status.read_p99_seconds = 0;
+  await advanceEpoch();
+  expect((await getNodeIDs()).slice(0, 3)).toEqual(["n700", "n800", "n0"]);
+  const cells = await page.locator("#nodes tbody tr:first-child td").allTextContents();
+  expect(cells.slice(-3)).toEqual(["unknown", "unknown", "unknown"]);
+  expect(await page.textContent("#layout")).toContain("at least");
+  expect(await page.textContent("#latency-legend")).toContain("p99 unknown");
+});

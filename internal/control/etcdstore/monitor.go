@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/health"
 	"github.com/vanterra/gimbal/internal/wait"
 )
@@ -21,6 +22,9 @@ type Monitor struct {
 	store       *Store
 	mutex       sync.Mutex
 	controllers []health.Controller
+	// formats and seenTimes describe each controller's latest answer: 0 and the monitor's creation before the first.
+	formats   []int
+	seenTimes []time.Time
 }
 
 // NewMonitor returns a monitor to which every other controller is down until Run has reached it.
@@ -28,6 +32,7 @@ func (s *Store) NewMonitor() *Monitor {
 	m := &Monitor{store: s}
 	for _, member := range s.config.Members {
 		m.controllers = append(m.controllers, health.Controller{ID: member.ID, State: health.ControllerDown})
+		m.formats, m.seenTimes = append(m.formats, 0), append(m.seenTimes, time.Now())
 	}
 	return m
 }
@@ -52,9 +57,25 @@ func (m *Monitor) pollMember(ctx context.Context, index int, member Member) {
 			controller = describeController(member, status)
 		}
 		m.mutex.Lock()
-		m.controllers[index] = controller
+		if m.controllers[index] = controller; controller.State != health.ControllerDown {
+			m.formats[index], m.seenTimes[index] = status.Format, time.Now()
+		}
 		m.mutex.Unlock()
 	}
+}
+
+// GetLowestFormat returns the highest format that every controller supports, apart from those that have been silent
+// for longer than timeout.
+func (m *Monitor) GetLowestFormat(timeout time.Duration) int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	format := committee.LatestFormat
+	for index, member := range m.store.config.Members {
+		if member != m.store.self && time.Since(m.seenTimes[index]) <= max(timeout, 2*monitorTimeout) {
+			format = min(format, max(m.formats[index], 1))
+		}
+	}
+	return format
 }
 
 // GetControllers returns the latest state of every controller, in the configured order.

@@ -168,15 +168,6 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(s.getStatus())
 }
 
-// GetLowestFormat returns the highest format that every controller in reach supports.
-func (s *Store) GetLowestFormat(ctx context.Context) int {
-	format := committee.LatestFormat
-	for _, status := range s.surveyMembers(ctx).statuses {
-		format = min(format, max(status.Format, 1))
-	}
-	return format
-}
-
 // yieldToReachableMember hands leadership to a follower that more nodes and gateways reach, if there is one.
 func (s *Store) yieldToReachableMember(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)

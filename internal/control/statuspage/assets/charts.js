@@ -43,9 +43,10 @@ function renderChart(id, series, formatValue, minLimit) {
     shapes.push(createShape("text", { x: x - 4, y: CHART.bottom + 15, "text-anchor": "end" }, label));
   });
   const legend = Object.entries(series).map(([name, getValue]) => {
-    const points = samples.map((sample) => `${getX(sample.time)},${getY(getValue(sample))}`).join(" ");
+    const points = samples.filter((sample) => getValue(sample) !== null)
+      .map((sample) => `${getX(sample.time)},${getY(getValue(sample))}`).join(" ");
     shapes.push(createShape("polyline", { class: name, points }));
-    return [`${name} ${formatValue(getValue(latest))}`, name];
+    return [`${name} ${getValue(latest) === null ? "unknown" : formatValue(getValue(latest))}`, name];
   });
   getElement(id).replaceChildren(...shapes);
   updateTexts(getElement(`${id}-legend`), "span", legend);
@@ -55,7 +56,8 @@ export function renderCharts(status) {
   const time = performance.now();
   samples = samples.filter((sample) => time - sample.time < HISTORY_MS);
   const { epoch, read_p50_seconds: p50, read_p99_seconds: p99, sent_bytes_per_second: sent } = status;
-  samples.push({ time, epoch, p50, p99, sent });
+  // The quantiles are 0 without a successful read.
+  samples.push({ time, epoch, p50: p50 || null, p99: p99 || null, sent });
   renderChart("latency", { p50: (sample) => sample.p50, p99: (sample) => sample.p99 }, formatLatency, 0.001);
   const classes = TRAFFIC_CLASSES.map((name) => [name, (sample) => 8 * (sample.sent[name] ?? 0)]);
   renderChart("bandwidth", Object.fromEntries(classes), formatBitRate, 1e6);

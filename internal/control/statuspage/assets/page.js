@@ -12,6 +12,8 @@ const HEALTH_TEXTS = {
   reads_unavailable: ["Reads unavailable", "Some or all blobs cannot be read."],
 };
 
+const hasReport = (node) => node.state !== "down" && !node.flags.includes("store_closed");
+const formatReported = (field, formatValue) => (node) => (hasReport(node) ? formatValue(node[field]) : "unknown");
 const stateColumn = ["State", (process) => process.state, "state"];
 const versionColumn = ["Version", (process) => process.version || "unknown"];
 const nodeTable = new ProcessTable("nodes", "nodes", {
@@ -26,9 +28,9 @@ const nodeTable = new ProcessTable("nodes", "nodes", {
     versionColumn,
     ["Slots", (node) => formatCount(node.slot_count), "number"],
     ["Incomplete", (node) => formatCount(node.incomplete_slot_count), "number"],
-    ["Missing pairs", (node) => formatCount(node.missing_pairs), "number"],
-    ["Disk used", (node) => formatBytes(node.stored_bytes), "number"],
-    ["Disk free", (node) => formatBytes(node.free_bytes), "number"],
+    ["Missing pairs", formatReported("missing_pairs", formatCount), "number"],
+    ["Disk used", formatReported("stored_bytes", formatBytes), "number"],
+    ["Disk free", formatReported("free_bytes", formatBytes), "number"],
   ],
 });
 const serviceTable = new ProcessTable("services", "controllers and gateways", {
@@ -48,6 +50,12 @@ let updatedAt = null;
 
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
 
+// formatTotal returns the sum of field over the nodes, which is a lower bound if one has no report.
+function formatTotal(nodes, field, formatValue) {
+  const total = formatValue(sumValues(nodes.filter(hasReport), (node) => node[field]));
+  return nodes.every(hasReport) ? total : `at least ${total}`;
+}
+
 function formatFailures(counts) {
   return counts ? `${formatCount(counts.failed)} of ${formatCount(counts.total)}` : "";
 }
@@ -61,7 +69,7 @@ function describeSchedule(status) {
 
 function renderHandover(status) {
   const doneCount = status.moved_slot_count - status.awaited_slot_count;
-  const missingText = `${formatCount(sumValues(status.nodes, (node) => node.missing_pairs))} pairs missing`;
+  const missingText = `${formatTotal(status.nodes, "missing_pairs", formatCount)} pairs missing`;
   let texts = ["Complete", "Every owner holds all its data"];
   if (status.awaited_slot_count > 0) {
     texts = [
@@ -94,7 +102,7 @@ function renderSummary(status) {
     started: `Started ${formatTime(status.start_time)}`,
     schedule: describeSchedule(status),
     layout: `${status.shard_count} shards × ${status.partition_count} partitions · format ${status.format} · ` +
-      `${formatBytes(sumValues(status.nodes, (node) => node.stored_bytes))} of disk used, with redundancy`,
+      `${formatTotal(status.nodes, "stored_bytes", formatBytes)} of disk used, with redundancy`,
   };
   for (const [id, text] of Object.entries(texts)) setText(getElement(id), text);
   document.title = `${health} · Gimbal`;

@@ -1,5 +1,7 @@
 import { getElement, setText, updateChildren, updateTexts } from "./dom.js";
 
+const HARMLESS_FLAGS = ["drained", "removed", "lost", "maintenance", "slow"];
+
 // ProcessTable shows one page of the processes that match its filter. Those that need attention come first.
 export class ProcessTable {
   #processes = [];
@@ -21,7 +23,11 @@ export class ProcessTable {
   }
 
   setProcesses(processes) {
-    const getRank = ({ state, flags }) => (state === "down" ? 0 : flags.length ? 1 : 2 + this.states.indexOf(state));
+    const getRank = ({ state, flags }) => {
+      if (state === "down") return 0;
+      if (flags.some((flag) => !HARMLESS_FLAGS.includes(flag))) return 1;
+      return flags.length ? 2 : 3 + this.states.indexOf(state);
+    };
     this.#processes = processes.toSorted((a, b) => getRank(a) - getRank(b));
     const counts = new Map(this.states.map((state) => [state, 0]));
     for (const name of processes.flatMap(({ state, flags }) => [state, ...flags])) {

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	duplicateCheckInterval = 4 * time.Second
+	duplicateCheckTimeout  = time.Second
+)
+
+func (n *Node) runDuplicateChecks(ctx context.Context) {
+	for wait.Sleep(ctx, duplicateCheckInterval) {
+		n.checkForDuplicate(ctx)
+	}
+}
+
+// checkForDuplicate suspends the heartbeats once another process with this node's identity answers at the registered
+// address, until this process does. No answer changes nothing, since a node need not have a route to its own address.
+func (n *Node) checkForDuplicate(ctx context.Context) {
+	agent := n.config.Agent
+	if agent.GetCommittee() == nil {
+		return
+	}
+	member, isMember := agent.GetCommittee().GetMember(n.config.ID)
+	if !isMember {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, duplicateCheckTimeout)
+	defer cancel()
+	part, err := n.config.Endpoint.Call(ctx, wire.GetTarget(member), rpc.Request{Method: wire.MethodGetIncarnation, Class: rpc.ClassControl})
+	defer part.Release()
+	var incarnation uint64
+	if err != nil || codec.Unmarshal(part.Header, &incarnation) != nil {
+		return
+	}
+	isDuplicate := incarnation != agent.GetIncarnation()
+	if wasDuplicate := agent.SuspendHeartbeats(isDuplicate); isDuplicate && !wasDuplicate {
+		n.config.Logger.Error("another process with this identity answers at the registered address; suspending heartbeats",
+			"address", member.Address)
+	}
+}
