@@ -15,6 +15,14 @@ const (
 	duplicateCheckTimeout  = time.Second
 )
 
+func (n *Node) sendIncarnation(call *rpc.Call) error {
+	reply := wire.IncarnationReply{Incarnation: n.config.Agent.GetIncarnation()}
+	if current := n.config.Agent.GetCommittee(); current != nil {
+		reply.Epoch = current.Epoch
+	}
+	return sendReply(call, reply)
+}
+
 func (n *Node) runDuplicateChecks(ctx context.Context) {
 	for wait.Sleep(ctx, duplicateCheckInterval) {
 		n.checkForDuplicate(ctx)
@@ -36,11 +44,11 @@ func (n *Node) checkForDuplicate(ctx context.Context) {
 	defer cancel()
 	part, err := n.config.Endpoint.Call(ctx, wire.GetTarget(member), rpc.Request{Method: wire.MethodGetIncarnation, Class: rpc.ClassControl})
 	defer part.Release()
-	var incarnation uint64
-	if err != nil || codec.Unmarshal(part.Header, &incarnation) != nil {
+	var reply wire.IncarnationReply
+	if err != nil || codec.Unmarshal(part.Header, &reply) != nil {
 		return
 	}
-	isDuplicate := incarnation != agent.GetIncarnation()
+	isDuplicate := reply.Incarnation != agent.GetIncarnation()
 	if wasDuplicate := agent.SuspendHeartbeats(isDuplicate); isDuplicate && !wasDuplicate {
 		n.config.Logger.Error("another process with this identity answers at the registered address; suspending heartbeats",
 			"address", member.Address)

@@ -61,7 +61,7 @@ func (n *Node) Handle(ctx context.Context, call *rpc.Call) error {
 		return wire.ServeExchange(n.config.Agent, call, wire.CommitteeExchange{})
 	}
 	if call.Method == wire.MethodGetIncarnation && call.Peer == (identity.Peer{Role: identity.RoleNode, ID: string(n.config.ID)}) {
-		return sendReply(call, n.config.Agent.GetIncarnation())
+		return n.sendIncarnation(call)
 	}
 	selected, isKnown := methods[call.Method]
 	if !isKnown {
