@@ -72,6 +72,17 @@ func TestNewLeaderReportsAnOutageOnlyAfterTheFailoverTime(t *testing.T) {
 	})
 }
 
+func TestNewLeaderReportsNoOutageForACancelledFirstPoll(t *testing.T) {
+	nameGateway := func(config *Config) { config.Genesis.WriterKeys[0].Gateway = "g0" }
+	runClusterTest(t, 4, 0, nameGateway, func(t *testing.T, c *testCluster) {
+		c.restartController(c.store)
+		time.Sleep(membership.PollDuration)
+		c.gateway.stop()
+		_, err := c.controller.Load().GetStatus(t.Context())
+		require.ErrorIs(t, err, ErrUnavailable)
+	})
+}
+
 func TestOwnerThatIsDownDoesNotReopenAHandover(t *testing.T) {
 	for rotationCount := range 2 {
 		runClusterTest(t, 5, 0, nil, func(t *testing.T, c *testCluster) {

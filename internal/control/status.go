@@ -53,8 +53,10 @@ func (t *term) isOutageUnconfirmed(status Status) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.detectPauseLocked()
+	// A gateway may have a session and still count as down, if its first poll ended with the timeout of the failover.
+	isAwaited := t.hasUnseenProcessLocked() || slices.ContainsFunc(status.Gateways, func(g health.Gateway) bool { return g.IsDown })
 	return status.Health.IsWorseThan(health.Degraded) &&
-		(time.Since(t.startedAt) < downTimeout && t.hasUnseenProcessLocked() || time.Since(t.resumedAt) < reconnectDuration)
+		(time.Since(t.startedAt) < downTimeout && isAwaited || time.Since(t.resumedAt) < reconnectDuration)
 }
 
 // isStatusKnownLocked reports whether nodes and gateways have had the time to find this leader.
