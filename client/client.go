@@ -37,7 +37,8 @@ func ParseID(text string) (ID, error) { return blob.ParseID(text) }
 type Config struct {
 	// URL is the base URL of a gateway, such as "http://127.0.0.1:8080".
 	URL string
-	// FallbackURLs are other gateways of the same cluster, tried in turn when one does not answer.
+	// FallbackURLs are other gateways of the same cluster, tried in turn when one does not answer or
+	// reports that it is unavailable.
 	FallbackURLs []string
 	// Token authorises writes, deletions and certificates. A read sends it only if the blob may be private.
 	Token string
@@ -84,6 +85,7 @@ func New(config Config) (*Client, error) {
 	if config.HTTPClient == nil {
 		c.config.HTTPClient = &http.Client{Transport: NewTransport()}
 	}
+	c.config.HTTPClient = restrictRedirects(c.config.HTTPClient)
 	return c, nil
 }
 

@@ -17,12 +17,7 @@ func (c *Client) PutBytes(ctx context.Context, content []byte, list ...Option) (
 
 // PutFile stores the content of the file at path.
 func (c *Client) PutFile(ctx context.Context, path string, list ...Option) (*Certificate, error) {
-	file, err := openFile(ctx, path, os.O_RDONLY)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return c.Put(ctx, file, list...)
+	return c.putListedFile(ctx, path, nil, list)
 }
 
 // Put stores the rest of content. Anything but a regular file is buffered first, in a temporary file
@@ -59,7 +54,18 @@ func getFileSection(content io.Reader) (*io.SectionReader, bool) {
 	if statErr != nil || seekErr != nil || !info.Mode().IsRegular() || info.Size()-offset <= int64(os.Getpagesize()) {
 		return nil, false
 	}
-	return io.NewSectionReader(file, offset, info.Size()-offset), true
+	return io.NewSectionReader(fixedSizeFile{file}, offset, info.Size()-offset), true
+}
+
+// fixedSizeFile is read only below the size that it had at first, so io.EOF means that it was truncated.
+type fixedSizeFile struct{ *os.File }
+
+func (f fixedSizeFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	if err == io.EOF {
+		err = &os.PathError{Op: "read", Path: f.Name(), Err: io.ErrUnexpectedEOF}
+	}
+	return count, err
 }
 
 // uploadContent hashes content while it sends it, and requires a certificate for that hash.

@@ -5,8 +5,6 @@ import (
 	"io"
 	"io/fs"
 	"iter"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 )
@@ -23,34 +21,9 @@ type File struct {
 	// Certificate is nil if Err is not.
 	Certificate *Certificate
 	Err         error
-}
 
-// ListFiles returns path itself, or the regular files under it in lexical order if it is a directory.
-// Inside a directory it skips special files and symbolic links, so an upload never leaves the tree.
-// A path that cannot be read is listed with Err set.
-func ListFiles(path string) (files []File, skippedPaths []string) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return []File{{Path: path, Err: err}}, nil
-	}
-	if !info.IsDir() {
-		return []File{{Path: path, Size: info.Size()}}, nil
-	}
-	// The separator makes WalkDir follow path if it is a symbolic link. The callback returns no error.
-	_ = filepath.WalkDir(path+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			if info, err = entry.Info(); err == nil {
-				files = append(files, File{Path: path, Size: info.Size()})
-			}
-		} else if err == nil && !entry.IsDir() {
-			skippedPaths = append(skippedPaths, path)
-		}
-		if err != nil {
-			files = append(files, File{Path: path, Err: err})
-		}
-		return nil
-	})
-	return files, skippedPaths
+	// listedInfo identifies a file that ListFiles found inside a directory.
+	listedInfo fs.FileInfo
 }
 
 // PutFiles uploads up to parallelism files at a time and yields each outcome in the order of files.
@@ -86,7 +59,7 @@ func (c *Client) PutFiles(ctx context.Context, files []File, parallelism int, li
 				if file.Content != nil {
 					file.Certificate, file.Err = c.Put(ctx, file.Content, list...)
 				} else if file.Err == nil {
-					file.Certificate, file.Err = c.PutFile(ctx, file.Path, list...)
+					file.Certificate, file.Err = c.putListedFile(ctx, file.Path, file.listedInfo, list)
 				}
 				result <- file
 			}

@@ -124,8 +124,16 @@ func (c *Client) DeleteAll(ctx context.Context, id ID) error {
 
 func (c *Client) sendDeletion(ctx context.Context, id ID, query url.Values) error {
 	r := newBlobRequest(http.MethodDelete, id, "", query)
-	if err := c.sendWithRetries(ctx, r, func(*http.Response) error { return nil }); err != nil {
+	if err := c.sendWithRetries(ctx, r, checkDeletionStatus); err != nil {
 		return fmt.Errorf("delete %s: %w", id, err)
+	}
+	return nil
+}
+
+// checkDeletionStatus rejects the 2xx of a server that is not a gateway.
+func checkDeletionStatus(response *http.Response) error {
+	if response.StatusCode != http.StatusNoContent {
+		return fmt.Errorf("response status is %d, expected %d from a gateway", response.StatusCode, http.StatusNoContent)
 	}
 	return nil
 }

@@ -37,9 +37,12 @@ func (c *Client) retryAttempts(ctx context.Context, r *request, attempt func(bas
 		}
 		backoffDelay = retryBackoff.GetNextDelay(backoffDelay)
 		delay := backoffDelay
-		if refusal, isRefusal := errors.AsType[*StatusError](err); isRefusal {
+		refusal, isRefusal := errors.AsType[*StatusError](err)
+		if isRefusal {
 			delay = max(delay, refusal.RetryAfter)
-		} else {
+		}
+		// An overloaded gateway keeps its fetches for the retry. Any other may be cut off from the nodes.
+		if !isRefusal || refusal.Code != "overloaded" {
 			c.urlIndex.CompareAndSwap(urlIndex, urlIndex+1)
 		}
 		remaining := time.Until(deadline)

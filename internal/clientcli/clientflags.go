@@ -22,6 +22,8 @@ type clientFlags struct {
 	TokenFile   string        `placeholder:"FILE" predictor:"file" help:"File that holds the bearer token."`
 	ClusterKey  string        `placeholder:"FILE" predictor:"file" help:"Public key that certificates must be signed with. Default: that of the cluster in --dir, or else the one that they name."`
 	RetryBudget time.Duration `default:"30s" help:"How long to retry after a refusal or an interruption; 0s disables retries."`
+
+	hasTokenFlag bool
 }
 
 // referenceFlags select one of the references of the token's owner.
@@ -45,24 +47,17 @@ func (f newReferenceFlags) getOptions() []client.Option {
 }
 
 func (f clientFlags) newClient(g *Globals) (*client.Client, error) {
-	config := client.Config{Token: f.Token, RetryBudget: f.RetryBudget}
+	config := client.Config{RetryBudget: f.RetryBudget}
 	if f.RetryBudget == 0 {
 		config.RetryBudget = -1
-	}
-	if f.TokenFile != "" {
-		token, err := os.ReadFile(f.TokenFile)
-		if err != nil {
-			return nil, err
-		}
-		config.Token = strings.TrimSpace(string(token))
 	}
 	urls, localToken, err := f.findGateways(g)
 	if err != nil {
 		return nil, err
 	}
 	config.URL, config.FallbackURLs = urls[0], urls[1:]
-	if config.Token == "" {
-		config.Token = localToken
+	if config.Token, err = f.selectToken(localToken); err != nil {
+		return nil, err
 	}
 	if f.ClusterKey != "" || localToken != "" {
 		if config.ClusterKey, err = loadClusterKey(f.ClusterKey, g); err != nil {
@@ -80,6 +75,10 @@ type manifest struct {
 
 func readManifest(directory string) (result manifest, err error) {
 	content, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
+	if err == nil {
+		// A killed cluster leaves the file behind, and another program may now have its ports.
+		err = checkClusterLock(directory)
+	}
 	if err == nil {
 		err = json.Unmarshal(content, &result)
 	}

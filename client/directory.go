@@ -1,0 +1,85 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+var errReplaced = errors.New("the path names another file than when it was listed")
+
+// ListFiles returns path itself, or the regular files under it in lexical order if it is a directory.
+// Inside a directory it skips special files and symbolic links, and PutFiles refuses a listed file that has
+// since been replaced, so an upload never leaves the tree. A path that cannot be read is listed with Err set.
+func ListFiles(path string) (files []File, skippedPaths []string) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return []File{{Path: path, Err: err}}, nil
+	}
+	if !info.IsDir() {
+		return []File{{Path: path, Size: info.Size()}}, nil
+	}
+	var result listing
+	result.addDirectory(path, func() (*os.Root, error) { return os.OpenRoot(path) })
+	return result.files, result.skippedPaths
+}
+
+// listing reads each directory through its descriptor, so a symbolic link that appears meanwhile is not followed.
+type listing struct {
+	files        []File
+	skippedPaths []string
+}
+
+func (l *listing) addDirectory(path string, openDirectory func() (*os.Root, error)) {
+	var entries []fs.DirEntry
+	directory, err := openDirectory()
+	if err == nil {
+		defer directory.Close()
+		entries, err = fs.ReadDir(directory.FS(), ".")
+	}
+	if err != nil {
+		l.files = append(l.files, File{Path: path, Err: err})
+	}
+	for _, entry := range entries {
+		entryPath := joinPath(path, entry.Name())
+		switch info, err := directory.Lstat(entry.Name()); {
+		case err != nil:
+			l.files = append(l.files, File{Path: entryPath, Err: err})
+		case info.IsDir():
+			l.addDirectory(entryPath, func() (*os.Root, error) { return directory.OpenRoot(entry.Name()) })
+		case info.Mode().IsRegular():
+			l.files = append(l.files, File{Path: entryPath, Size: info.Size(), listedInfo: info})
+		default:
+			l.skippedPaths = append(l.skippedPaths, entryPath)
+		}
+	}
+}
+
+// joinPath is filepath.Join, but keeps "LINK/..", whose removal would change the directory.
+func joinPath(directory, name string) string {
+	if !slices.Contains(strings.Split(filepath.ToSlash(directory), "/"), "..") {
+		return filepath.Join(directory, name)
+	}
+	const separator = string(filepath.Separator)
+	return strings.TrimRight(directory, separator) + separator + name
+}
+
+// putListedFile stores the file at path. If listedInfo is not nil, the opened file must be the one that it describes.
+func (c *Client) putListedFile(ctx context.Context, path string, listedInfo fs.FileInfo, list []Option) (*Certificate, error) {
+	file, err := openFile(ctx, path, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if listedInfo != nil {
+		if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() || !os.SameFile(info, listedInfo) {
+			return nil, &fs.PathError{Op: "open", Path: path, Err: cmp.Or(err, errReplaced)}
+		}
+	}
+	return c.Put(ctx, file, list...)
+}
