@@ -24,7 +24,7 @@ import (
 // crashOperation changes the object "key". The object "source" has the content next.
 type crashOperation struct {
 	name string
-	// writeCount is the number of its requests that change the cluster, with those of the collector.
+	// writeCount is the number of its requests that change the cluster, with those of the collector. A deletion takes two.
 	writeCount int
 	nextSize   int
 	// start returns a function that can be repeated until it succeeds.
@@ -32,19 +32,19 @@ type crashOperation struct {
 }
 
 var crashOperations = []crashOperation{
-	{"put", 3, 100, func(b s3Bucket, next []byte) func() error {
+	{"put", 4, 100, func(b s3Bucket, next []byte) func() error {
 		return func() error { return b.putObject("key", next) }
 	}},
-	{"copy", 3, 100, func(b s3Bucket, _ []byte) func() error {
+	{"copy", 4, 100, func(b s3Bucket, _ []byte) func() error {
 		return func() error { return b.copyObject("key", b, "source") }
 	}},
-	{"publish", 3, 100, func(b s3Bucket, _ []byte) func() error {
+	{"publish", 4, 100, func(b s3Bucket, _ []byte) func() error {
 		return func() error { return b.setACL("key", types.ObjectCannedACLPublicRead) }
 	}},
-	{"delete", 1, 100, func(b s3Bucket, _ []byte) func() error {
+	{"delete", 2, 100, func(b s3Bucket, _ []byte) func() error {
 		return func() error { return b.deleteObject("key") }
 	}},
-	{"multipart", 7, minPartSize + 100, func(b s3Bucket, next []byte) func() error {
+	{"multipart", 10, minPartSize + 100, func(b s3Bucket, next []byte) func() error {
 		var completion *s3.CompleteMultipartUploadInput
 		return func() (err error) {
 			if completion == nil {

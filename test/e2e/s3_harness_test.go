@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -254,6 +255,7 @@ func startInterceptor(t *testing.T, c *localCluster) *interceptor {
 			proxy.ServeHTTP(response, request)
 			return response.Code
 		})
+		maps.Copy(w.Header(), response.Header())
 		w.WriteHeader(response.Code)
 		_, _ = response.Body.WriteTo(w)
 	}))

@@ -62,7 +62,7 @@ var mutations = map[string][]patch{
 	"kind-reservation": {{"internal/upload/plan.go", "isStarted := rank == 0 ||", "isStarted := p.kind != blob.KindTombstone ||"}},
 	"first-votes":      {{"internal/upload/first_write.go", "if w.firstVotes == nil {", "if true {"}},
 	"deletion-bound":   {{"internal/blob/generation.go", " && reference != AllReferences:", ":"}},
-	"unknown-deletion": {{"internal/upload/operations.go", "else if tally.Committee.GetFormat() < committee.ReferenceFormat {", "else {"}},
+	"unknown-deletion": {{"internal/upload/operations.go", "case tally.Committee.GetFormat() < committee.ReferenceFormat:", "default:"}},
 	"fallback":         {{"internal/upload/generation.go", "!tally.HasOwnRecord() {", "(tally.Record == nil || tally.Record.IsTombstone()) {"}},
 	"pending-pair":     {{"internal/reconcile/gc/deletion.go", "case c.pending.hasWrite(", "case false && c.pending.hasWrite("}},
 	"claim-quorum":     {{"internal/liveness/claims.go", "shards.Count() < params.GetDecodeThreshold()", "shards.IsEmpty()"}},
