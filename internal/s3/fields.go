@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -22,9 +21,7 @@ import (
 func (r *request) getFields() map[string]string {
 	if form, isForm := utils.ContextKeyObjectPostResult.Get(r.Ctx).(middlewares.PostObjectResult); isForm {
 		fields := maps.Clone(form.Fields)
-		for _, name := range []string{"acl", "tagging"} {
-			fields["x-amz-"+name] = cmp.Or(fields[name], fields["x-amz-"+name])
-		}
+		fields["x-amz-acl"], fields["x-amz-tagging"] = fields["acl"], fields["tagging"]
 		return fields
 	}
 	fields := map[string]string{}
@@ -62,7 +59,8 @@ func parseVisibility(fields map[string]string) (isPublic bool, err error) {
 		isDefault := value == "" || name == "x-amz-tagging-directive" ||
 			name == "x-amz-storage-class" && value == "STANDARD" ||
 			name == "x-amz-bucket-object-lock-enabled" && strings.EqualFold(value, "false")
-		if !isDefault && hasAnyPrefix(name, unsupportedPrefixes) {
+		hasPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+		if !isDefault && slices.ContainsFunc(unsupportedPrefixes, hasPrefix) {
 			return false, newNotImplementedError("%s is not implemented.", name)
 		}
 	}
@@ -89,7 +87,7 @@ func parseObject(ctx context.Context, bucket *catalog.Bucket, key string) (*cata
 	if err != nil {
 		return nil, err
 	}
-	object := &catalog.Object{IsPublic: isPublic || bucket.IsPublic && fields["x-amz-acl"] == ""}
+	object := &catalog.Object{IsPublic: isPublic || bucket.IsPublic && fields["x-amz-acl"] != "private"}
 	object.Key, object.Headers = strings.Clone(key), map[string][]byte{}
 	metadataSize := 0
 	for name, value := range fields {
