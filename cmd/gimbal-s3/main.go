@@ -26,10 +26,11 @@ type globals struct {
 type commandLine struct {
 	globals
 
-	Serve   serveCommand     `cmd:"" help:"Serve the S3 API."`
-	Key     keyCommand       `cmd:"" help:"Create, list or delete access keys."`
-	Backup  backupCommand    `cmd:"" help:"Copy an SQLite catalog while it is in use."`
-	Version kong.VersionFlag `env:"-" help:"Print the version."`
+	Serve         serveCommand         `cmd:"" help:"Serve the S3 API."`
+	Key           keyCommand           `cmd:"" help:"Create, list or delete access keys."`
+	Backup        backupCommand        `cmd:"" help:"Copy an SQLite catalog while it is in use."`
+	FinishRestore finishRestoreCommand `cmd:"" help:"Keep the blobs of the writes that a restored PostgreSQL catalog shows as unfinished. Run it before serve."`
+	Version       kong.VersionFlag     `env:"-" help:"Print the version."`
 }
 
 type gatewayFlags struct {
@@ -73,6 +74,17 @@ func (c *backupCommand) Run(ctx context.Context, g *globals) error {
 	}
 	defer source.Close()
 	return source.WriteBackup(ctx, c.Path)
+}
+
+type finishRestoreCommand struct{}
+
+func (finishRestoreCommand) Run(ctx context.Context, g *globals) error {
+	restored, err := g.openCatalog(ctx, false)
+	if err != nil {
+		return err
+	}
+	defer restored.Close()
+	return restored.FinishRestore(ctx)
 }
 
 func main() {

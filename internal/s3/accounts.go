@@ -52,6 +52,8 @@ type accounts struct {
 	checks  singleflight.Group
 	// checkedKeys maps access keys of the catalog to a checkedKey, and clients their tokens to a *client.Client.
 	checkedKeys, clients sync.Map
+	// accessKeys maps the secret key of each accepted account to its access key.
+	accessKeys sync.Map
 }
 
 type checkedKey struct {
@@ -68,6 +70,19 @@ func (a *accounts) GetUserAccount(accessKey string) (auth.Account, error) {
 		result, _, _ = a.checks.Do(accessKey, func() (any, error) { return a.checkKey(accessKey), nil })
 	}
 	return result.(checkedKey).account, result.(checkedKey).err
+}
+
+// checkAccount refuses an authenticated account whose key has stopped working since its request began.
+func (a *accounts) checkAccount(account auth.Account) error {
+	accessKey, isKnown := a.accessKeys.Load(account.Secret)
+	if !isKnown {
+		return errAccessDenied
+	}
+	_, err := a.GetUserAccount(accessKey.(string))
+	if errors.Is(err, auth.ErrNoSuchUser) {
+		return errAccessDenied
+	}
+	return err
 }
 
 func (a *accounts) checkKey(accessKey string) checkedKey {
@@ -87,6 +102,7 @@ func (a *accounts) checkKey(accessKey string) checkedKey {
 	case err != nil:
 		return checkedKey{err: errClusterUnavailable}
 	default:
+		a.accessKeys.Store(key.SecretKey, accessKey)
 		result.account = auth.Account{
 			Access: key.Owner, Secret: key.SecretKey, Role: auth.RoleUserPlus, SessionToken: key.Token,
 		}

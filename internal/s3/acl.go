@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"encoding/xml"
+	"errors"
 	"net/http"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -27,22 +28,47 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 	}
 	return b.visitReadableObject(ctx, bucket.Name, *input.Key, nil, func(current *catalog.Object) error {
 		getRequest(ctx).Set(blobIDHeader, current.BlobID.String())
-		if current.IsPublic == isPublic {
+		if !isPublic {
+			if err := b.Catalog.CancelPublications(b.ctx, bucket, current); err != nil || !current.IsPublic {
+				return err
+			}
+		} else if current.IsPublic {
+			return b.Catalog.WaitForReplicas(b.ctx)
+		}
+		err := b.invertVisibility(ctx, bucket, current)
+		if errors.Is(err, catalog.ErrReservationExpired) {
+			return errObjectChanged
+		}
+		return err
+	})
+}
+
+var errObjectChanged = newError(http.StatusConflict, "OperationAborted", "The object changed during the request.")
+
+// invertVisibility reserves the new reference before it exists, so that a withdrawal finds it after a crash.
+func (b *backend) invertVisibility(ctx context.Context, bucket *catalog.Bucket, current *catalog.Object) error {
+	object, cluster := *current, b.getClient(ctx)
+	object.IsPublic = !current.IsPublic
+	options := b.assignReference(&object)
+	if err := b.Catalog.ReserveReference(b.ctx, bucket, &object, b.CommitTimeout); err != nil {
+		return err
+	}
+	err := b.confirmCaller(ctx)
+	if err == nil {
+		_, err = cluster.AddReference(b.ctx, object.BlobID, options...)
+		err = b.translateGatewayError(err)
+	}
+	if err != nil {
+		_ = b.Catalog.CancelReservation(b.ctx, object.Reference) // Without this, the deletion only comes later.
+		return err
+	}
+	return b.commitReservedObject(cluster, &object, func() error {
+		object.ModifiedAt = current.ModifiedAt
+		return b.Catalog.PutObject(b.ctx, bucket, &object, func(latest *catalog.Object) error {
+			if latest == nil || latest.Reference != current.Reference {
+				return errObjectChanged
+			}
 			return nil
-		}
-		object, cluster := *current, b.getClient(ctx)
-		object.IsPublic = isPublic
-		if _, err := cluster.AddReference(b.ctx, object.BlobID, b.assignReference(&object)...); err != nil {
-			return b.translateGatewayError(err)
-		}
-		return b.commitObject(cluster, bucket, &object, func() error {
-			object.ModifiedAt = current.ModifiedAt
-			return b.Catalog.PutObject(b.ctx, bucket, &object, func(latest *catalog.Object) error {
-				if latest == nil || latest.Reference != current.Reference {
-					return newError(http.StatusConflict, "OperationAborted", "The object changed during the request.")
-				}
-				return nil
-			})
 		})
 	})
 }

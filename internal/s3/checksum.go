@@ -35,7 +35,7 @@ func setChecksum(message any, checksum catalog.Checksum) {
 }
 
 func getChecksumField(message any, algorithm string) **string {
-	field := reflect.ValueOf(message).Elem().FieldByName("Checksum" + algorithm)
+	field := reflect.ValueOf(message).Elem().FieldByName("Checksum" + strings.ToUpper(algorithm))
 	if !field.IsValid() {
 		return nil
 	}

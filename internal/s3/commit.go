@@ -33,10 +33,14 @@ func (b *backend) assignReference(object *catalog.Object) []client.Option {
 func (b *backend) commitObject(
 	cluster *client.Client, bucket *catalog.Bucket, object *catalog.Object, writeRow func() error,
 ) error {
-	reference := catalog.Reference{Name: object.Reference, BlobID: object.BlobID, Owner: bucket.Owner}
-	if err := b.Catalog.ReserveReference(b.ctx, reference, b.CommitTimeout); err != nil {
+	if err := b.Catalog.ReserveReference(b.ctx, bucket, object, b.CommitTimeout); err != nil {
 		return err
 	}
+	return b.commitReservedObject(cluster, object, writeRow)
+}
+
+// commitReservedObject runs step 3, and calls writeRow for step 4.
+func (b *backend) commitReservedObject(cluster *client.Client, object *catalog.Object, writeRow func() error) error {
 	_, err := cluster.Extend(b.ctx, object.BlobID, client.NoExpiry, client.WithReference(object.Reference))
 	if errors.Is(err, client.ErrNotFound) {
 		err = catalog.ErrReservationExpired

@@ -179,7 +179,7 @@ func (b *backend) finishCompletion(c *completion, err error) {
 	if err != nil {
 		c.err = err
 	} else if upload.IsComplete && upload.Object.ETag == c.etag {
-		c.object, c.err = &upload.Object, nil
+		c.object, c.err = &upload.Object, b.Catalog.WaitForReplicas(b.ctx)
 	}
 }
 

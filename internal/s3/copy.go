@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -16,11 +17,11 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
-// referenceSource adds a reference with options to the blob of the object that copySource names, and returns that
-// object. inspect may refuse it first.
+// referenceSource adds a reference to the blob of the object that copySource names, and returns that
+// object. inspect may refuse it first, and runs before getOptions.
 func (b *backend) referenceSource(
 	ctx context.Context, copySource string, expectedOwner *string, expected versity.PreConditions,
-	options []client.Option, inspect func(source *catalog.Object) error,
+	getOptions func() []client.Option, inspect func(source *catalog.Object) error,
 ) (source *catalog.Object, err error) {
 	bucketName, key, versionID, err := versity.ParseCopySource(copySource)
 	if err != nil {
@@ -39,7 +40,7 @@ func (b *backend) referenceSource(
 		if err := inspect(object); err != nil {
 			return err
 		}
-		_, err := b.getClient(ctx).AddReference(b.ctx, object.BlobID, options...)
+		_, err := b.getClient(ctx).AddReference(b.ctx, object.BlobID, getOptions()...)
 		return b.translateGatewayError(err)
 	})
 	return source, err
@@ -77,15 +78,21 @@ func (b *backend) CopyObject(
 	if err != nil {
 		return output, err
 	}
-	keepsHeaders, algorithm := input.MetadataDirective != types.MetadataDirectiveReplace, string(input.ChecksumAlgorithm)
+	keepsHeaders := input.MetadataDirective != types.MetadataDirectiveReplace
+	algorithm := strings.ToUpper(string(input.ChecksumAlgorithm))
 	sourceBucketName, sourceKey, _, _ := versity.ParseCopySource(*input.CopySource)
-	if sourceBucketName == bucket.Name && sourceKey == object.Key && keepsHeaders && algorithm == "" {
+	isOwnSource := sourceBucketName == bucket.Name && sourceKey == object.Key
+	if isOwnSource && keepsHeaders && algorithm == "" {
 		return output, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
 	source, err := b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
-	}, b.assignReference(object), func(source *catalog.Object) error {
+	}, func() []client.Option { return b.assignReference(object) }, func(source *catalog.Object) error {
+		// Tools change the headers of an object by copying it onto its own key, which must not publish it.
+		if isOwnSource && !source.IsPublic && getRequest(ctx).getFields()["x-amz-acl"] == "" {
+			object.IsPublic = false
+		}
 		object.ETag, object.Checksum, object.Parts = source.ETag, source.Checksum, source.Parts
 		if algorithm == "" || algorithm == source.Checksum.Algorithm {
 			return nil
@@ -122,7 +129,7 @@ func (b *backend) UploadPartCopy(
 	source, err := b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
-	}, b.getPartOptions(upload), func(source *catalog.Object) error {
+	}, func() []client.Option { return b.getPartOptions(upload) }, func(source *catalog.Object) error {
 		offset, length, err := versity.ParseCopySourceRange(source.Size, *input.CopySourceRange)
 		if part.Offset = offset; err == nil {
 			// The parser makes an open-ended range one byte too long.

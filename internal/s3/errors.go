@@ -12,6 +12,7 @@ import (
 
 var (
 	errAccessDenied   = s3err.GetAPIError(s3err.ErrAccessDenied)
+	errIncompleteBody = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	errNoSuchKey      = s3err.GetAPIError(s3err.ErrNoSuchKey)
 	errBlobDeleted    = newError(http.StatusGone, "BlobDeleted", "The object's reference was deleted outside S3.")
 	errRequestTimeout = newError(http.StatusBadRequest, "RequestTimeout", "The body stalled for %v.", clientTimeout)

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -21,7 +22,9 @@ import (
 func (r *request) getFields() map[string]string {
 	if form, isForm := utils.ContextKeyObjectPostResult.Get(r.Ctx).(middlewares.PostObjectResult); isForm {
 		fields := maps.Clone(form.Fields)
-		fields["x-amz-acl"], fields["x-amz-tagging"] = fields["acl"], fields["tagging"]
+		for _, name := range []string{"acl", "tagging"} {
+			fields["x-amz-"+name] = cmp.Or(fields[name], fields["x-amz-"+name])
+		}
 		return fields
 	}
 	fields := map[string]string{}
@@ -59,8 +62,7 @@ func parseVisibility(fields map[string]string) (isPublic bool, err error) {
 		isDefault := value == "" || name == "x-amz-tagging-directive" ||
 			name == "x-amz-storage-class" && value == "STANDARD" ||
 			name == "x-amz-bucket-object-lock-enabled" && strings.EqualFold(value, "false")
-		hasPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
-		if !isDefault && slices.ContainsFunc(unsupportedPrefixes, hasPrefix) {
+		if !isDefault && hasAnyPrefix(name, unsupportedPrefixes) {
 			return false, newNotImplementedError("%s is not implemented.", name)
 		}
 	}
@@ -87,7 +89,7 @@ func parseObject(ctx context.Context, bucket *catalog.Bucket, key string) (*cata
 	if err != nil {
 		return nil, err
 	}
-	object := &catalog.Object{IsPublic: isPublic || bucket.IsPublic && fields["x-amz-acl"] != "private"}
+	object := &catalog.Object{IsPublic: isPublic || bucket.IsPublic && fields["x-amz-acl"] == ""}
 	object.Key, object.Headers = strings.Clone(key), map[string][]byte{}
 	metadataSize := 0
 	for name, value := range fields {

@@ -4,20 +4,48 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"os"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/presence"
 )
 
 const (
-	// clientTimeout is how long one read or write of a client's connection may wait.
+	// clientTimeout is how long one read or write of a client's connection may make no progress.
 	clientTimeout    = time.Minute
 	acceptRetryDelay = 100 * time.Millisecond
+	// writeRetryInterval is needed because Linux wakes a blocked writer only once a third of the send buffer is free.
+	writeRetryInterval = 5 * time.Second
 )
 
 func (b *backend) wrapListener(listener net.Listener) net.Listener {
 	if b.TLS != nil {
-		return tls.NewListener(timeoutListener{listener}, b.TLS)
+		return presenceListener{tls.NewListener(timeoutListener{listener}, b.TLS)}
 	}
-	return timeoutListener{listener}
+	return presenceListener{timeoutListener{listener}}
+}
+
+// presenceListener gives its connections the method that confirmCaller needs.
+type presenceListener struct{ net.Listener }
+
+// tlsSession has the methods by which fasthttp recognises HTTPS.
+type tlsSession interface {
+	Handshake() error
+	ConnectionState() tls.ConnectionState
+}
+
+func (l presenceListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if session, isTLS := connection.(tlsSession); isTLS {
+		return struct {
+			*presence.Conn
+			tlsSession
+		}{presence.NewConn(connection), session}, nil
+	}
+	return presence.NewConn(connection), nil
 }
 
 // timeoutListener adds the timeouts that versitygw's server lacks.
@@ -52,7 +80,18 @@ func (c *timeoutConnection) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
-func (c *timeoutConnection) Write(content []byte) (int, error) {
-	_ = c.SetWriteDeadline(time.Now().Add(clientTimeout)) // Write reports a closed connection.
-	return c.Conn.Write(content)
+func (c *timeoutConnection) Write(content []byte) (writtenBytes int, _ error) {
+	for progressTime := time.Now(); ; {
+		_ = c.SetWriteDeadline(time.Now().Add(writeRetryInterval)) // Write reports a closed connection.
+		byteCount, err := c.Conn.Write(content[writtenBytes:])
+		if writtenBytes += byteCount; byteCount > 0 {
+			progressTime = time.Now()
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(progressTime) >= clientTimeout {
+			return writtenBytes, err
+		}
+	}
 }
+
+// NetConn returns the wrapped connection.
+func (c *timeoutConnection) NetConn() net.Conn { return c.Conn }

@@ -108,6 +108,10 @@ func (b *backend) ListParts(ctx context.Context, input *s3.ListPartsInput) (s3re
 	marker, _ := strconv.Atoi(*input.PartNumberMarker)
 	limit, owner := int(*input.MaxParts), s3response.Owner{ID: bucket.Owner, DisplayName: bucket.Owner}
 	parts, err := b.Catalog.ListParts(b.ctx, upload, marker, limit+1)
+	if err == nil {
+		// A completion or an abort since the first lookup has removed the parts.
+		_, _, err = b.getOpenUpload(ctx, bucket.Name, upload.Key, upload.ID)
+	}
 	result := s3response.ListPartsResult{
 		Bucket: bucket.Name, Key: upload.Key, UploadID: upload.ID, Owner: owner, Initiator: s3response.Initiator(owner),
 		ChecksumAlgorithm: types.ChecksumAlgorithm(upload.Object.Checksum.Algorithm),

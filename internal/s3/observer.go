@@ -5,11 +5,13 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3log"
@@ -53,8 +55,12 @@ func (o *observer) Log(ctx fiber.Ctx, err error, _ []byte, meta s3log.LogMeta) {
 		return
 	}
 	requestID, _ := utils.EnsureRequestIDs(ctx)
+	path := ctx.Path()
+	if form, isForm := utils.ContextKeyObjectPostResult.Get(ctx).(middlewares.PostObjectResult); isForm {
+		path = strings.TrimSuffix(path, "/") + "/" + form.Fields["key"]
+	}
 	attributes := []any{
-		"operation", meta.Action, "path", ctx.Path(), "code", code, "owner", getAccount(ctx.RequestCtx()).Access,
+		"operation", meta.Action, "path", path, "code", code, "owner", getAccount(ctx.RequestCtx()).Access,
 		"client", ctx.IP(), "blob_id", string(ctx.Response().Header.Peek(blobIDHeader)), "request_id", requestID,
 		"total_ms", time.Since(ctx.RequestCtx().Time()).Milliseconds(),
 	}

@@ -73,14 +73,19 @@ func (b *backend) visitReadableObject(
 	}
 }
 
+// getReadClient returns the client and the option with which the blob of object is read.
+func (b *backend) getReadClient(ctx context.Context, object *catalog.Object) (*client.Client, client.Option) {
+	if object.IsPublic {
+		return b.accounts.getClient(""), client.WithVisibility(client.Public)
+	}
+	return b.getClient(ctx), client.WithVisibility(client.Private)
+}
+
 // openObject starts to read length bytes of object from offset.
 func (b *backend) openObject(
 	ctx context.Context, object *catalog.Object, offset, length int64,
 ) (io.ReadCloser, error) {
-	cluster, visibility := b.getClient(ctx), client.Private
-	if object.IsPublic {
-		cluster, visibility = b.accounts.getClient(""), client.Public
-	}
+	cluster, visibility := b.getReadClient(ctx, object)
 	if length == 0 {
 		return http.NoBody, nil
 	}
@@ -88,7 +93,7 @@ func (b *backend) openObject(
 	if offset+length == object.Size {
 		length = client.ToEnd
 	}
-	reader, err := cluster.OpenRange(b.ctx, object.BlobID, offset, length, client.WithVisibility(visibility))
+	reader, err := cluster.OpenRange(b.ctx, object.BlobID, offset, length, visibility)
 	if err != nil {
 		return nil, b.translateGatewayError(err)
 	}
@@ -175,6 +180,12 @@ func (b *backend) GetObject(ctx context.Context, input *s3.GetObjectInput) (outp
 		if output, s, err = describeObject(ctx, object, input); err == nil {
 			setChecksum(output, s.checksum)
 			output.Body, err = b.openObject(ctx, object, s.offset, s.length)
+		} else if getErrorResponse(err).StatusCode() == http.StatusNotModified {
+			// A cache must not keep its copy of a blocked or deleted blob.
+			cluster, visibility := b.getReadClient(ctx, object)
+			if _, err := cluster.Stat(b.ctx, object.BlobID, visibility); err != nil {
+				return b.translateGatewayError(err)
+			}
 		}
 		return err
 	})

@@ -7,7 +7,9 @@ import (
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/metrics"
 	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3log"
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
@@ -37,13 +39,23 @@ func getRequest(ctx context.Context) *request { return ctx.Value(requestKey{}).(
 func (r *request) isRead() bool { return r.Method() == http.MethodGet || r.Method() == http.MethodHead }
 
 // handleRequest runs around versitygw's handlers.
-func handleRequest(ctx fiber.Ctx) error {
+func (b *backend) handleRequest(ctx fiber.Ctx) error {
 	r := &request{Ctx: ctx}
 	ctx.Locals(requestKey{}, r)
 	// All owners share this origin. The sandbox gives each document an origin of its own, and no scripts.
 	ctx.Set("Content-Security-Policy", "sandbox")
 	ctx.Set("X-Content-Type-Options", "nosniff")
+	if err := r.checkQuery(); err != nil {
+		b.observer.Log(ctx, err, nil, s3log.LogMeta{Action: metrics.ActionUndetected})
+		response := getErrorResponse(err)
+		ctx.Set("Content-Type", fiber.MIMEApplicationXML)
+		return ctx.Status(response.StatusCode()).Send(response.XMLBody(utils.EnsureRequestIDs(ctx)))
+	}
+	r.requireFinalChunk()
 	err := ctx.Next()
+	if ctx.Response().StatusCode() == http.StatusServiceUnavailable {
+		ctx.Set("Retry-After", "1")
+	}
 	if r.finishResponse != nil {
 		r.finishResponse()
 	}
@@ -83,10 +95,12 @@ func (b *backend) getBucket(ctx context.Context, name string) (_ *catalog.Bucket
 
 func (b *backend) getOwnedBucket(ctx context.Context, name string) (*catalog.Bucket, error) {
 	bucket, err := b.getBucket(ctx, name)
-	if err == nil && !isOwner(ctx, bucket) {
+	if err != nil {
+		return nil, err
+	} else if !isOwner(ctx, bucket) {
 		return nil, errAccessDenied
 	}
-	return bucket, err
+	return bucket, b.accounts.checkAccount(getAccount(ctx))
 }
 
 func (b *backend) getListableBucket(ctx context.Context, name string) (*catalog.Bucket, error) {

@@ -60,6 +60,7 @@ type backend struct {
 	// ctx outlives requests, whose contexts fasthttp reuses. It ends after the server has stopped.
 	ctx      context.Context
 	accounts *accounts
+	observer *observer
 	relays   *semaphore.Weighted
 	// completions maps a completionKey to the *completion in progress.
 	completions sync.Map
@@ -84,10 +85,11 @@ func Serve(ctx context.Context, config Config) error {
 	// versitygw requires a root account. Nobody learns this one.
 	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
 	isListening := make(chan struct{})
-	server, err := s3api.New(b, root, region, b.accounts, b.newObserver(), nil, nil, nil,
+	b.observer = b.newObserver()
+	server, err := s3api.New(b, root, region, b.accounts, b.observer, nil, nil, nil,
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithDisableACL(), s3api.WithAllowAnyRegion(),
 		s3api.WithHealth("/_healthz"), s3api.WithConcurrencyLimiter(maxConnectionCount, maxRequestCount),
-		s3api.WithMiddleware("/", handleRequest), s3api.WithWrapListener(b.wrapListener),
+		s3api.WithMiddleware("/", b.handleRequest), s3api.WithWrapListener(b.wrapListener),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) {
 			close(isListening)
 			config.OnListen(addresses[0])

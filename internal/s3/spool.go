@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"os"
+	"strings"
 
+	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/vanterra/gimbal/client"
@@ -55,19 +58,37 @@ func (b body) Read(buffer []byte) (int, error) {
 	} else if response, isResponse := errors.AsType[s3err.S3Error](err); isResponse {
 		return byteCount, response
 	} else if err != nil && err != io.EOF {
-		return byteCount, s3err.GetAPIError(s3err.ErrIncompleteBody)
+		return byteCount, errIncompleteBody
 	}
 	return byteCount, err
+}
+
+// requireFinalChunk makes a signed aws-chunked body fail if it ends before its final chunk. versitygw's decoder stops
+// at that chunk, but also takes the end of its input for success, with the last data chunk unverified.
+func (r *request) requireFinalChunk() {
+	if stream, hasBody := utils.ContextKeyBodyStream.Get(r.Ctx).(io.Reader); hasBody &&
+		strings.HasPrefix(r.Get("X-Amz-Content-Sha256"), "STREAMING-AWS4-") {
+		utils.ContextKeyBodyReader.Set(r.Ctx, signedChunkInput{stream})
+	}
+}
+
+type signedChunkInput struct{ io.Reader }
+
+func (s signedChunkInput) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Reader.Read(buffer)
+	if err != io.EOF && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return byteCount, err
+	} else if byteCount > 0 {
+		return byteCount, nil
+	}
+	return 0, errIncompleteBody
 }
 
 // storeBody receives and verifies all of content before it sends any to the cluster, with options.
 func (b *backend) storeBody(
 	ctx context.Context, content body, options ...client.Option,
 ) (digest catalog.Digest, id client.ID, err error) {
-	if getRequest(ctx).Query("x-amz-copy-source") != "" {
-		// versitygw has taken this copy for an upload, whose empty body would replace the object.
-		return digest, id, newNotImplementedError("x-amz-copy-source must be a header, not a query parameter.")
-	} else if content.size > b.MaxObjectSize {
+	if content.size > b.MaxObjectSize {
 		return digest, id, s3err.GetEntityTooLargeErr(content.size, b.MaxObjectSize)
 	}
 	var (
@@ -88,6 +109,8 @@ func (b *backend) storeBody(
 		return digest, id, err
 	} else if digest.Size > content.size {
 		return digest, id, s3err.GetEntityTooLargeErr(digest.Size, content.size)
+	} else if digest.Size < content.size && getRequest(ctx).Method() != http.MethodPost {
+		return digest, id, errIncompleteBody
 	}
 	var certificate *client.Certificate
 	if file == nil {

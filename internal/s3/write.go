@@ -69,7 +69,13 @@ func (b *backend) putObject(
 	ctx context.Context, bucket *catalog.Bucket, object *catalog.Object, check catalog.Precondition,
 ) error {
 	err := b.commitObject(b.getClient(ctx), bucket, object, func() error {
-		return b.Catalog.PutObject(b.ctx, bucket, object, check)
+		if err := b.accounts.checkAccount(getAccount(ctx)); err != nil {
+			return err
+		}
+		if err := b.confirmCaller(ctx); err != nil {
+			return err
+		}
+		return b.Catalog.PutConfirmedObject(b.ctx, bucket, object, check, func() error { return b.confirmCaller(ctx) })
 	})
 	if err == nil {
 		getRequest(ctx).Set(blobIDHeader, object.BlobID.String())
@@ -87,6 +93,10 @@ func (b *backend) PutObject(
 	}
 	content := body{input.Body, aws.ToInt64(input.ContentLength), getChecksum(&input, input.ChecksumAlgorithm)}
 	if r := getRequest(ctx); r.Method() == http.MethodPost {
+		// versitygw discards the name of the form's file.
+		if strings.Contains(object.Key, "${filename}") {
+			return output, newNotImplementedError("${filename} is not implemented: put the file's name in the field key.")
+		}
 		if content.size = int64(r.Request().Header.ContentLength()); content.size < 0 {
 			content.size = b.MaxObjectSize
 		}
@@ -104,7 +114,29 @@ func (b *backend) PutObject(
 	return output, nil
 }
 
-func (b *backend) deleteObject(ctx context.Context, bucketName string, target types.ObjectIdentifier) error {
+// prepareDeletion returns the references that the keys of targets had before the caller was confirmed.
+func (b *backend) prepareDeletion(
+	ctx context.Context, bucketName string, targets ...types.ObjectIdentifier,
+) (map[string]bool, error) {
+	bucket, err := b.getBucket(ctx, bucketName)
+	if err != nil || !isOwner(ctx, bucket) {
+		return nil, err // deleteObject refuses each target of another owner.
+	}
+	references := map[string]bool{}
+	for _, target := range targets {
+		if current, err := b.Catalog.FindObject(b.ctx, bucket, *target.Key); err != nil {
+			return nil, err
+		} else if current != nil {
+			references[current.Reference] = true
+		}
+	}
+	return references, b.confirmCaller(ctx)
+}
+
+// deleteObject confirms the caller again for an object that is not among the confirmedReferences of prepareDeletion.
+func (b *backend) deleteObject(
+	ctx context.Context, bucketName string, target types.ObjectIdentifier, confirmedReferences map[string]bool,
+) error {
 	bucket, err := b.getOwnedBucket(ctx, bucketName)
 	if err != nil {
 		return err
@@ -116,6 +148,11 @@ func (b *backend) deleteObject(ctx context.Context, bucketName string, target ty
 		if current == nil {
 			return nil
 		}
+		if !confirmedReferences[current.Reference] {
+			if err := b.confirmCaller(ctx); err != nil {
+				return err
+			}
+		}
 		return versity.EvaluateObjectDeletePreconditions(current.ETag, current.ModifiedAt, current.Size,
 			versity.ObjectDeletePreconditions{
 				IfMatch: target.ETag, IfMatchLastModTime: target.LastModifiedTime, IfMatchSize: target.Size,
@@ -124,17 +161,26 @@ func (b *backend) deleteObject(ctx context.Context, bucketName string, target ty
 }
 
 func (b *backend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
-	return &s3.DeleteObjectOutput{}, b.deleteObject(ctx, *input.Bucket, types.ObjectIdentifier{
+	target := types.ObjectIdentifier{
 		Key: input.Key, VersionId: input.VersionId,
 		ETag: input.IfMatch, LastModifiedTime: input.IfMatchLastModifiedTime, Size: input.IfMatchSize,
-	})
+	}
+	references, err := b.prepareDeletion(ctx, *input.Bucket, target)
+	if err == nil {
+		err = b.deleteObject(ctx, *input.Bucket, target, references)
+	}
+	return &s3.DeleteObjectOutput{}, err
 }
 
 func (b *backend) DeleteObjects(
 	ctx context.Context, input *s3.DeleteObjectsInput,
 ) (result s3response.DeleteResult, _ error) {
+	references, err := b.prepareDeletion(ctx, *input.Bucket, input.Delete.Objects...)
+	if err != nil {
+		return result, err
+	}
 	for _, target := range input.Delete.Objects {
-		err := b.deleteObject(ctx, *input.Bucket, target)
+		err := b.deleteObject(ctx, *input.Bucket, target, references)
 		switch {
 		case err == nil:
 			result.Deleted = append(result.Deleted, types.DeletedObject{Key: target.Key, VersionId: target.VersionId})

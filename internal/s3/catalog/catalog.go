@@ -29,14 +29,17 @@ import (
 	"github.com/vanterra/gimbal/internal/durable"
 )
 
-const postgresConnectionCount = 20
+const (
+	postgresPoolSize = 10
+	pingTimeout      = time.Second
+)
 
-//go:embed migrations/*.sql
+//go:embed migrations
 var migrationFiles embed.FS
 
 // Catalog is safe for concurrent use, also by several processes.
 type Catalog struct {
-	// reader and writer are the same pool on PostgreSQL. SQLite has one writing connection.
+	// reader and writer are separate, so that writes which wait for a lock delay no read. SQLite has one writing connection.
 	reader, writer *sql.DB
 	isPostgres     bool
 	// statements maps a query to its *sql.Stmt on reader.
@@ -73,16 +76,35 @@ func (c *Catalog) openPostgres(location string) error {
 	if err != nil {
 		return err
 	}
-	c.reader = stdlib.OpenDB(*config, stdlib.OptionAfterConnect(configureSession))
-	c.writer = c.reader
-	setPoolSize(c.reader, postgresConnectionCount)
+	options := []stdlib.OptionOpenDB{stdlib.OptionAfterConnect(configureSession), stdlib.OptionShouldPing(isUnresponsive)}
+	c.reader, c.writer = stdlib.OpenDB(*config, options...), stdlib.OpenDB(*config, options...)
+	setPoolSize(c.reader, postgresPoolSize)
+	setPoolSize(c.writer, postgresPoolSize)
 	return nil
+}
+
+// isUnresponsive pings an idle connection with a timeout, which the ping of pgx lacks. A timeout closes the connection,
+// so that the ping of pgx fails at once and the query takes another.
+func isUnresponsive(ctx context.Context, idle stdlib.ShouldPingParams) bool {
+	if idle.IdleDuration <= pingTimeout {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	return idle.Conn.Ping(ctx) != nil
 }
 
 // configureSession frees the locks of an instance that is paused or cut off, and makes commits durable on the primary
 // and its synchronous replicas. The collector deletes content after a commit, so a crash must not undo one.
 func configureSession(ctx context.Context, connection *pgx.Conn) error {
-	_, err := connection.Exec(ctx, `SET idle_in_transaction_session_timeout = '10s';
+	var isDurable bool
+	if err := connection.QueryRow(ctx, "SELECT current_setting('fsync') = 'on'").Scan(&isDurable); err != nil {
+		return err
+	} else if !isDurable {
+		return errors.Join(errors.New("PostgreSQL has fsync=off, expected on: a power loss would lose acknowledged objects"),
+			connection.Close(ctx))
+	}
+	_, err := connection.Exec(ctx, `SET idle_in_transaction_session_timeout = '10s'; SET lock_timeout = '5s';
 		SELECT set_config('synchronous_commit', 'on', FALSE) WHERE current_setting('synchronous_commit') <> 'remote_apply'`)
 	return err
 }
@@ -151,7 +173,14 @@ func (c *Catalog) migrateSchema(ctx context.Context, location string) error {
 		}
 		defer migrationLock.Close()
 	}
-	directory, _ := fs.Sub(migrationFiles, "migrations")
+	if err := c.applyMigrations(ctx, dialect, "migrations", options); err != nil {
+		return err
+	}
+	return c.applyMigrations(ctx, dialect, "migrations/compatible", append(options, goose.WithTableName("compatible_db_version")))
+}
+
+func (c *Catalog) applyMigrations(ctx context.Context, dialect goose.Dialect, path string, options []goose.ProviderOption) error {
+	directory, _ := fs.Sub(migrationFiles, path)
 	provider, err := goose.NewProvider(dialect, c.writer, directory, options...)
 	if err != nil {
 		return err
@@ -174,11 +203,27 @@ func (c *Catalog) WriteBackup(ctx context.Context, path string) error {
 	if err := createPrivateFile(path); err != nil {
 		return err
 	}
-	if _, err := c.reader.ExecContext(ctx, "VACUUM INTO $1", path); err != nil {
+	if err := c.copyDatabase(ctx, path); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	// SQLite does not sync the removal of the copy's journal, which would roll the copy back after a power loss.
 	return durable.SyncDirectory(vfs.Default, filepath.Dir(path))
+}
+
+func (c *Catalog) copyDatabase(ctx context.Context, path string) error {
+	if _, err := c.reader.ExecContext(ctx, "VACUUM INTO $1", path); err != nil {
+		return err
+	}
+	var backup Catalog
+	if err := backup.openSQLite(path); err != nil {
+		return err
+	}
+	err := backup.FinishRestore(ctx)
+	if err == nil {
+		// This moves the log into the file and, unlike Close, reports a failure to do so.
+		_, err = backup.writer.ExecContext(ctx, "PRAGMA journal_mode = DELETE")
+	}
+	return errors.Join(err, backup.Close())
 }
 
 // Close closes the connections.

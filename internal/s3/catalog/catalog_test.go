@@ -47,7 +47,7 @@ func allowChange(*Object) error { return nil }
 func (f fixture) reserveObject(t *testing.T, key string, timeout time.Duration) *Object {
 	object := &Object{Summary: Summary{Key: key, ModifiedAt: time.UnixMilli(5).UTC()}, Reference: rand.Text()}
 	object.BlobID = blob.ID{1}
-	assert.NoError(t, f.ReserveReference(t.Context(), Reference{object.Reference, object.BlobID, "owner"}, timeout))
+	assert.NoError(t, f.ReserveReference(t.Context(), f.bucket, object, timeout))
 	return object
 }
 

@@ -1,13 +1,18 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
+	"encoding/xml"
 	"strings"
 	"time"
 )
 
 // MaxKeySize is S3's limit on the bytes of an object's key.
 const MaxKeySize = 1024
+
+// maxPageKeysSize bounds the XML of a page's keys. versitygw refuses to send a document above 4 MiB.
+const maxPageKeysSize = 3 << 20
 
 // Position is a point in a listing. UploadID orders the uploads of one key; if it is empty, they all precede the point.
 type Position struct{ Key, UploadID string }
@@ -77,6 +82,7 @@ func listPage[T interface{ getPosition() Position }](
 	if start.Key < query.Prefix {
 		start = Position{Key: query.Prefix}
 	}
+	var encodedKeys bytes.Buffer
 	for rowCount, entryCount := query.Limit+1, 0; query.Limit > 0; {
 		rows, err := scanRows(start, rowCount)
 		if err != nil {
@@ -88,7 +94,7 @@ func listPage[T interface{ getPosition() Position }](
 			switch {
 			case prefix != "" && prefix == page.Next.Key:
 				continue
-			case entryCount == query.Limit:
+			case entryCount == query.Limit || encodedKeys.Len() >= maxPageKeysSize:
 				page.IsTruncated = true
 				return page, nil
 			case prefix != "":
@@ -96,6 +102,7 @@ func listPage[T interface{ getPosition() Position }](
 			default:
 				page.Rows, page.Next = append(page.Rows, row), row.getPosition()
 			}
+			_ = xml.EscapeText(&encodedKeys, []byte(page.Next.Key)) // A bytes.Buffer does not fail.
 			entryCount++
 		}
 		if len(rows) < rowCount {

@@ -94,6 +94,24 @@ func (c *Catalog) PutObject(ctx context.Context, bucket *Bucket, object *Object,
 	})
 }
 
+// PutConfirmedObject is PutObject that first calls confirmCaller, with the key locked, if another request has written or
+// deleted the key since ReserveReference.
+func (c *Catalog) PutConfirmedObject(
+	ctx context.Context, bucket *Bucket, object *Object, check Precondition, confirmCaller func() error,
+) error {
+	return c.changeKey(ctx, bucket, object.Key, func(t *transaction) error {
+		superseded, err := queryRow[number](t.ctx, t, nil,
+			"SELECT bucket_id FROM reservations WHERE reference = $1 AND is_superseded", object.Reference)
+		if superseded != nil {
+			err = confirmCaller()
+		}
+		if err != nil {
+			return err
+		}
+		return t.putObject(bucket, object, check)
+	})
+}
+
 func (t *transaction) putObject(bucket *Bucket, object *Object, check Precondition) error {
 	if err := t.deleteObject(bucket, object.Key, check); err != nil {
 		return err
@@ -108,7 +126,12 @@ func (t *transaction) putObject(bucket *Bucket, object *Object, check Preconditi
 
 // DeleteObject removes the object of key, if there is one, and queues the deletion of its reference.
 func (c *Catalog) DeleteObject(ctx context.Context, bucket *Bucket, key string, check Precondition) error {
-	return c.changeKey(ctx, bucket, key, func(t *transaction) error { return t.deleteObject(bucket, key, check) })
+	return c.changeKey(ctx, bucket, key, func(t *transaction) error {
+		if err := t.deleteObject(bucket, key, check); err != nil {
+			return err
+		}
+		return t.requireReplication()
+	})
 }
 
 func (t *transaction) deleteObject(bucket *Bucket, key string, check Precondition) error {
@@ -116,7 +139,13 @@ func (t *transaction) deleteObject(bucket *Bucket, key string, check Preconditio
 	if err != nil {
 		return err
 	}
-	if err := check(current); err != nil || current == nil {
+	if err := check(current); err != nil {
+		return err
+	}
+	if err := t.runStatement(`UPDATE reservations SET is_superseded = TRUE
+		WHERE bucket_id = $1 AND object_key = $2 AND NOT is_superseded AND NOT (
+			SELECT is_claimed FROM unused_references WHERE reference = reservations.reference)`,
+		bucket.ID, key); err != nil || current == nil {
 		return err
 	}
 	reference := Reference{Name: current.Reference, BlobID: current.BlobID, Owner: bucket.Owner}

@@ -20,9 +20,22 @@ type Reference struct {
 
 func (r *Reference) getColumns() []any { return []any{&r.Name, &r.BlobID, &r.Owner} }
 
-// ReserveReference queues the deletion of reference for after timeout. Committing its object cancels that.
-func (c *Catalog) ReserveReference(ctx context.Context, reference Reference, timeout time.Duration) error {
-	return c.runTransaction(ctx, func(t *transaction) error { return t.queueReference(reference, timeout) })
+// ReserveReference queues the deletion of the reference of object for after timeout. Committing object cancels that.
+func (c *Catalog) ReserveReference(ctx context.Context, bucket *Bucket, object *Object, timeout time.Duration) error {
+	return c.runTransaction(ctx, func(t *transaction) error {
+		if err := t.queueReference(Reference{object.Reference, object.BlobID, bucket.Owner}, timeout); err != nil {
+			return err
+		}
+		return t.runStatement("INSERT INTO reservations VALUES ($1, $2, $3, $4, $5, FALSE)",
+			object.Reference, &object.BlobID, bucket.ID, object.Key, object.IsPublic)
+	})
+}
+
+// FinishRestore cancels the deletion of all reserved references. In a backup, they belong to writes that may have been
+// acknowledged since.
+func (c *Catalog) FinishRestore(ctx context.Context) error {
+	return c.runStatement(ctx,
+		"DELETE FROM unused_references WHERE NOT is_claimed AND reference IN (SELECT reference FROM reservations)")
 }
 
 func (t *transaction) queueReference(reference Reference, delay time.Duration) error {
@@ -33,6 +46,20 @@ func (t *transaction) queueReference(reference Reference, delay time.Duration) e
 // CancelReservation makes a reserved reference due now. It does nothing if the object was committed.
 func (c *Catalog) CancelReservation(ctx context.Context, name string) error {
 	return c.runStatement(ctx, "UPDATE unused_references SET due_at = $1 WHERE reference = $2", time.Now(), name)
+}
+
+// CancelPublications makes the unfinished writes of a public object with the key and blob of object fail, and their
+// references due now. Like WaitForReplicas, it returns once the synchronous replicas have every visible commit.
+func (c *Catalog) CancelPublications(ctx context.Context, bucket *Bucket, object *Object) error {
+	return c.changeKey(ctx, bucket, object.Key, func(t *transaction) error {
+		if err := t.runStatement(`UPDATE unused_references SET is_claimed = TRUE, due_at = $1
+			WHERE blob_id = $2 AND NOT is_claimed AND reference IN (
+				SELECT reference FROM reservations WHERE bucket_id = $3 AND object_key = $4 AND is_public)`,
+			time.Now(), &object.BlobID, bucket.ID, object.Key); err != nil {
+			return err
+		}
+		return t.requireReplication()
+	})
 }
 
 // ListKeysWithDueReferences returns the keys of the owners who have a reference whose deletion is due.

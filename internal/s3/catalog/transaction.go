@@ -3,9 +3,14 @@ package catalog
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"hash/fnv"
+
+	"github.com/jackc/pgx/v5/pgconn"
 )
+
+const lockNotAvailableCode = "55P03"
 
 type transaction struct {
 	ctx     context.Context
@@ -57,11 +62,36 @@ func (t *transaction) acquireLock(name string, isShared bool) error {
 	return t.runStatement("SELECT "+function+"($1)", int64(hash.Sum64()))
 }
 
+// requireReplication makes the commit wait for the synchronous replicas, which PostgreSQL does only if the transaction
+// has written to the log. A commit whose wait was cancelled is visible, although no replica may have it.
+func (t *transaction) requireReplication() error {
+	if !t.catalog.isPostgres {
+		return nil
+	}
+	return t.runStatement("SELECT pg_logical_emit_message(TRUE, 'gimbal', ''::text) WHERE txid_current_if_assigned() IS NULL")
+}
+
+// WaitForReplicas returns once the synchronous replicas have every visible commit. A write that finds its change
+// already made must call it before it reports success.
+func (c *Catalog) WaitForReplicas(ctx context.Context) error {
+	return c.runTransaction(ctx, (*transaction).requireReplication)
+}
+
 // runTransaction commits what change does, unless it fails. After another error, the commit may have happened.
 func (c *Catalog) runTransaction(ctx context.Context, change func(*transaction) error) (err error) {
 	defer convertError(&err)
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
+	for {
+		// lock_timeout removes the transactions of a paused instance from a lock's queue. Those of a running one return.
+		err := c.attemptTransaction(ctx, change)
+		if failure, _ := errors.AsType[*pgconn.PgError](err); failure == nil || failure.Code != lockNotAvailableCode {
+			return err
+		}
+	}
+}
+
+func (c *Catalog) attemptTransaction(ctx context.Context, change func(*transaction) error) error {
 	// Each statement must see the commits that preceded its locks, whatever the server's default level is.
 	var options sql.TxOptions
 	if c.isPostgres {
