@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/bufferpool"
@@ -17,14 +16,10 @@ import (
 
 const (
 	copyDirectoryName = "copies"
-	// copySweepPeriod is the time in which every partition's copies are checked once.
-	copySweepPeriod = 10 * time.Minute
 	// Copies yield their space to pairs. New ones need free space of 1/copyFreeDivisor of the stored bytes, and
 	// all are removed below 1/copyEvictionDivisor.
 	copyFreeDivisor     = 2
 	copyEvictionDivisor = 3
-	// maxCopyRemovalCount bounds the copies that wait for removal. The sweep finds any others.
-	maxCopyRemovalCount = 1024
 )
 
 // ownsCopy reports whether the whole copy of blob id belongs on this node.
@@ -94,50 +89,11 @@ func (s *service) handleStoreCopy(ctx context.Context, call *rpc.Call, request *
 	isActivated := s.config.Agent.GetView().Committee.GetFormat() >= committee.ReferenceFormat
 	if isActivated && s.ownsCopy(request.ID) && s.hasFreeSpace(copyFreeDivisor) {
 		if err := s.store.RunBackground(ctx, len(call.Payload), func() error {
+			defer s.removeCopyIfEnded(request.ID)
 			return s.copies.WriteCopy(request.ID, request.Lease, call.Payload)
 		}); err != nil {
 			return err
 		}
 	}
 	return sendReply(call, s.getStamp())
-}
-
-// scheduleCopyRemoval does not block.
-func (s *service) scheduleCopyRemoval(id blob.ID) {
-	if s.ownsCopy(id) {
-		select {
-		case s.copyRemovals <- id:
-		default:
-		}
-	}
-}
-
-// runCopySweep removes the copies of deleted, expired and moved blobs until ctx ends.
-func (s *service) runCopySweep(ctx context.Context) {
-	isKept := func(id blob.ID) bool {
-		entry, err := s.store.GetEntry(id)
-		return ctx.Err() != nil || s.ownsCopy(id) && err == nil && entry.Record != nil && entry.Record.IsLive(s.config.Now())
-	}
-	// A short step also notices a filling disk in time.
-	const stepCount = 64
-	ticker := time.NewTicker(copySweepPeriod / stepCount)
-	defer ticker.Stop()
-	for step, isEvicted := 0, false; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case id := <-s.copyRemovals:
-			s.copies.RemoveCopy(id)
-		case <-ticker.C:
-			wasEvicted := isEvicted
-			step, isEvicted = (step+1)%stepCount, !s.hasFreeSpace(copyEvictionDivisor)
-			for partition := range s.params.PartitionCount {
-				if isEvicted && !wasEvicted {
-					s.copies.RemoveCopies(partition, func(blob.ID) bool { return false })
-				} else if partition%stepCount == step {
-					s.copies.RemoveCopies(partition, isKept)
-				}
-			}
-		}
-	}
 }

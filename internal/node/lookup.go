@@ -68,10 +68,8 @@ func (s *service) prepareCommit(request *wire.LookupRequest) error {
 			return fmt.Errorf("record %s is not a reservation of this reference of blob %s", reservation.ID, request.ID)
 		}
 	}
-	if request.IsPending {
-		if err := s.reconciler.Collector.MarkCommitPending(request.ID, request.Reference, rank); err != nil {
-			return err
-		}
+	if err := s.markPendingCommit(request, rank); err != nil {
+		return err
 	}
 	if reservation == nil {
 		return nil
@@ -80,6 +78,28 @@ func (s *service) prepareCommit(request *wire.LookupRequest) error {
 		return err
 	}
 	return s.store.Sync()
+}
+
+// markPendingCommit keeps the pairs for the commit that request announces, unless the write will be refused.
+func (s *service) markPendingCommit(request *wire.LookupRequest, rank blob.Rank) error {
+	if !request.IsPending {
+		return nil
+	}
+	if request.NeedsLiveRecord {
+		if isUsable, err := s.hasUsableRecord(request); !isUsable {
+			return err
+		}
+	}
+	return s.reconciler.Collector.MarkCommitPending(request.ID, request.Reference, rank)
+}
+
+func (s *service) hasUsableRecord(request *wire.LookupRequest) (bool, error) {
+	if request.Audience != nil {
+		_, visible, err := s.store.FindVisibleRecord(request.ID, *request.Audience, s.config.Now())
+		return visible != nil, err
+	}
+	state, err := s.store.GetReference(request.ID, request.Reference)
+	return state.Record != nil && state.Record.IsLive(s.config.Now()), err
 }
 
 // readVote fills the fields of vote that come from the index. An index without the synced marker may be from an old

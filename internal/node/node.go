@@ -75,10 +75,11 @@ type service struct {
 	reconciler *reconcile.Reconciler
 	uploads    *uploadTable
 
-	copies           *copystore.Store
-	copyRemovals     chan blob.ID
-	revocations      []revocationList // by partition
-	revocationListID uint64
+	copies              *copystore.Store
+	copyRemovals        chan blob.ID
+	copyRemovalOverflow chan struct{}
+	revocations         []revocationList // by partition
+	revocationListID    uint64
 }
 
 // New returns a node that does nothing until Run.
@@ -141,7 +142,7 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 	config := &n.config
 	s := &service{config: config, params: config.Agent.GetView().Committee.Params, uploads: newUploadTable()}
 	s.copies = copystore.New(config.FS, config.FS.PathJoin(config.Directory, copyDirectoryName), s.params)
-	s.copyRemovals = make(chan blob.ID, maxCopyRemovalCount)
+	s.copyRemovals, s.copyRemovalOverflow = make(chan blob.ID, maxCopyRemovalCount), make(chan struct{}, 1)
 	s.revocations, s.revocationListID = make([]revocationList, s.params.PartitionCount), rand.Uint64()
 	if s.codec, err = erasure.NewCodec(s.params); err != nil {
 		return err

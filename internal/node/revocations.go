@@ -24,10 +24,13 @@ type revocationList struct {
 
 // observeRecord follows every merge of a record into the index.
 func (s *service) observeRecord(record blob.Record) {
-	if !lease.IsRevoking(record) {
+	isRevoking := lease.IsRevoking(record)
+	if isRevoking || record.IsTombstone() && !record.IsReservation {
+		s.scheduleCopyRemoval(record.ID)
+	}
+	if !isRevoking {
 		return
 	}
-	s.scheduleCopyRemoval(record.ID)
 	state := &s.revocations[s.params.GetPartition(record.ID)]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()

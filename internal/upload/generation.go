@@ -33,6 +33,8 @@ type operation struct {
 	Target
 	// needsContent means that the operation commits a live record, so the nodes must keep their pairs for it.
 	needsContent bool
+	// needsLiveRecord means that the operation fails unless the caller can use a live record of the blob.
+	needsLiveRecord bool
 	// isLikelyFirst means that the operation has content which is cheap to send in vain; see tryFirstWrite.
 	isLikelyFirst bool
 	// isReadOnly means that the records of the operation change neither the visibility nor the expiry.
@@ -92,7 +94,7 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, hasNewRecord *b
 		}
 	}
 	var (
-		request    = wire.LookupRequest{ID: o.ID, Audience: o.audience, IsPending: o.needsContent}
+		request    = wire.LookupRequest{ID: o.ID, Audience: o.audience, IsPending: o.needsContent, NeedsLiveRecord: o.needsLiveRecord}
 		newest     *blob.Record
 		minRank    blob.Rank
 		yield      yieldState

@@ -69,7 +69,7 @@ func (u *Uploader) AddReference(ctx context.Context, target Target, terms Terms)
 		readError error
 	)
 	return u.runOperation(ctx, operation{
-		Target: target, needsContent: true, audience: &target.Reference.Owner,
+		Target: target, needsContent: true, needsLiveRecord: true, audience: &target.Reference.Owner,
 		isDecided: func(tally *wire.Tally) bool {
 			readable, readError = liveness.DecideVotes(tally, target.ID, target.Reference.Owner)
 			return tally.HasQuorum() && !errors.Is(readError, wire.ErrUndecided)
@@ -112,7 +112,7 @@ func (u *Uploader) recommitRecord(ctx context.Context, recommit operation) (*com
 // newRecommit returns the operation that commits a live reference again, with the changes that edit makes.
 func newRecommit(target Target, edit func(*plan)) operation {
 	return operation{
-		Target: target, needsContent: true,
+		Target: target, needsContent: true, needsLiveRecord: true,
 		// One tombstone rules out a commit unless a quorum lacks it. ErrNotFound needs a quorum too (invariant I5).
 		isDecided: func(tally *wire.Tally) bool {
 			return tally.IsAbsent() || tally.IsLive() || (tally.HasQuorum() && !tally.Record.IsTombstone() &&

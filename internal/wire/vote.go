@@ -15,6 +15,9 @@ type LookupRequest struct {
 	Audience *string `cbor:"4,keyasint,omitempty"`
 	// IsPending makes the node keep its pairs of the blob for a commit of Reference that may follow.
 	IsPending bool `cbor:"5,keyasint,omitempty"`
+	// NeedsLiveRecord limits IsPending to a node that has a live record of Reference, or one that Audience can read.
+	// The write has no content of its own, so it is refused without such a record.
+	NeedsLiveRecord bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Vote is what one node knows of a blob.

@@ -117,17 +117,16 @@ func (c *Collector) scheduleBlob(id blob.ID, due dueTimes) {
 func (c *Collector) collectDueRanges(ctx context.Context, current *assignment.Roles) time.Duration {
 	c.resumedAt = time.Now()
 	now, isScanning := c.getCurrentTimes(c.GetRetention(current)), false
+	timeoutCheckTime := time.Now()
 	for partition := range c.schedules {
-		schedule := &c.schedules[partition]
-		c.mutex.Lock()
-		dueRanges := schedule.listDueRanges(now)
-		c.mutex.Unlock()
-		for len(dueRanges) > 0 && ctx.Err() == nil {
-			batchSize := c.getBatchSize(partition, dueRanges)
-			c.collectRanges(ctx, partition, dueRanges[:batchSize], now)
-			dueRanges = dueRanges[batchSize:]
-		}
-		if !isScanning && !time.Now().Before(schedule.scanAt) {
+		c.collectPartition(ctx, partition, now, func() {
+			// A mass expiry takes up to maxTotalPause, and a deletion must not wait for it.
+			if time.Since(timeoutCheckTime) >= checkDelay {
+				c.collectTimedOutRanges(ctx)
+				timeoutCheckTime = time.Now()
+			}
+		})
+		if !isScanning && !time.Now().Before(c.schedules[partition].scanAt) {
 			isScanning = c.scanPage(ctx, partition)
 		}
 	}
@@ -145,6 +144,27 @@ func (c *Collector) collectDueRanges(ctx context.Context, current *assignment.Ro
 		delay = min(delay, earliest.expiry-c.Now().UnixMilli())
 	}
 	return time.Duration(max(delay, 0))*time.Millisecond + checkDelay/4
+}
+
+// collectTimedOutRanges examines the ranges whose timeout is due, and none for its expiry.
+func (c *Collector) collectTimedOutRanges(ctx context.Context) {
+	now := dueTimes{math.MinInt64, c.getDueTimesAfter(0).timeout}
+	for partition := range c.schedules {
+		c.collectPartition(ctx, partition, now, func() {})
+	}
+}
+
+// collectPartition examines the ranges of partition that are due at now, and calls afterBatch after each batch.
+func (c *Collector) collectPartition(ctx context.Context, partition int, now dueTimes, afterBatch func()) {
+	c.mutex.Lock()
+	dueRanges := c.schedules[partition].listDueRanges(now)
+	c.mutex.Unlock()
+	for len(dueRanges) > 0 && ctx.Err() == nil {
+		batchSize := c.getBatchSize(partition, dueRanges)
+		c.collectRanges(ctx, partition, dueRanges[:batchSize], now)
+		dueRanges = dueRanges[batchSize:]
+		afterBatch()
+	}
 }
 
 func (c *Collector) pauseAfterQuantum(ctx context.Context) {

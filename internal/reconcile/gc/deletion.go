@@ -97,7 +97,7 @@ func (c *Collector) countDeletablePairs(retention Retention, entry store.Entry) 
 		if retention.isCollectable(entry.Record, pair) {
 			pairCount++
 		} else {
-			c.postponeBlob(entry.ID, min(c.pendingTimeout, pair.UpdatedAt.Add(c.pendingTimeout).Sub(retention.now)))
+			c.postponeBlob(entry.ID, retention.getPendingTime(entry.Record, pair))
 		}
 	}
 	switch {

@@ -8,8 +8,12 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
-// commitTimeout is how long a gateway normally needs from its last message of a write's first phase to the commit.
-const commitTimeout = 10 * time.Second
+const (
+	// commitTimeout is how long a gateway normally needs from its last message of a write's first phase to the commit.
+	commitTimeout = 10 * time.Second
+	// pendingCommitTimeout is how long pairs are kept for a write that has only its commit left.
+	pendingCommitTimeout = 3 * commitTimeout
+)
 
 // pendingWrites lists the writes that count on a blob's pairs and whose record has not arrived. Without it, the
 // deletion of one reference would collect the content of another that is about to be committed. It is not durable,
@@ -105,7 +109,7 @@ func (c *Collector) MarkCommitPending(id blob.ID, reference blob.Reference, minR
 	if state.Record != nil {
 		minRank = max(minRank, state.Record.GetRank())
 	}
-	return c.markPending(id, reference, minRank, min(3*commitTimeout, c.pendingTimeout))
+	return c.markPending(id, reference, minRank, min(pendingCommitTimeout, c.pendingTimeout))
 }
 
 func (c *Collector) markPending(id blob.ID, reference blob.Reference, rank blob.Rank, timeout time.Duration) error {

@@ -93,11 +93,19 @@ func (t Retention) IsObsolete(record *blob.Record) bool {
 // isCollectable reports whether no reference keeps pair, given the record that would keep it longest. Before it is
 // deleted, pendingWrites must agree and the index must be fresh, since this node may have missed a commit.
 func (t Retention) isCollectable(record *blob.Record, pair store.Pair) bool {
-	if t.IsRetained(record) {
-		return false
+	return !t.IsRetained(record) && t.getPendingTime(record, pair) <= 0
+}
+
+// getPendingTime returns how much longer pair, which record does not retain, may belong to a write that pendingWrites
+// does not list.
+func (t Retention) getPendingTime(record *blob.Record, pair store.Pair) time.Duration {
+	remaining := t.pendingTimeout - t.now.Sub(pair.UpdatedAt).Abs()
+	if record == nil {
+		return remaining
 	}
-	// A restart forgets the pending writes. An earlier pair that no live record explains may belong to one.
-	mayBePending := record == nil ||
-		!pair.UpdatedAt.After(t.startTime) && !record.IsLive(pair.UpdatedAt.Add(-expiryGrace))
-	return !mayBePending || t.now.Sub(pair.UpdatedAt).Abs() >= t.pendingTimeout
+	if pair.UpdatedAt.After(t.startTime) || record.IsLive(pair.UpdatedAt.Add(-expiryGrace)) {
+		return 0
+	}
+	// A restart forgets the pending writes, so an earlier pair that no live record explains waits for a commit.
+	return min(remaining, pendingCommitTimeout-t.now.Sub(t.startTime).Abs())
 }
