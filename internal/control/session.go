@@ -170,6 +170,10 @@ func (o observation) isReleased(source committee.NodeID, partition, shard int) b
 	// A quarantined source's report may claim to hold the slot forever, and these faults prevent a release.
 	_, isQuarantined := o.QuarantinedNodes[source]
 	isFaulty := node.isDown || node.report.Disk == membership.DiskFailed || o.verdicts[source].IsCutFromPeers
+	// A node that cannot store the current committee never learns that it is a source.
+	isLagging := node.report.Epoch+1 < o.committee.Epoch ||
+		node.report.Epoch < o.committee.Epoch && time.Since(o.committee.StartTime) > downTimeout
+	isFaulty = isFaulty || isLagging && node.report.Disk == membership.DiskFull
 	return (isFaulty || isQuarantined) && o.nodes[slot.Owner].isSlotComplete(partition, shard)
 }
 

@@ -1,13 +1,16 @@
 package daemon
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -23,6 +26,7 @@ import (
 const (
 	lockFile            = "lock"
 	membershipDirectory = "membership"
+	storeDirectory      = "store"
 	// counterFile, in a node's identity directory, holds the copy of its store's counters.
 	counterFile = "store-counters"
 	// lockTimeout covers the exit of a predecessor that was killed a moment ago.
@@ -136,7 +140,43 @@ func checkUnboundDirectory(self *identity.Identity, dataDirectory string) error 
 	if isOtherCluster(documents, self.ClusterKey) {
 		return fmt.Errorf("%w: %s belongs to another cluster", store.ErrIncompatible, dataDirectory)
 	}
+	// A node that has gained no slot since it got this disk has no acceptance.
+	if stored, err := committee.Parse(documents.Committee, self.ClusterKey); err == nil && acceptanceError != nil {
+		return checkStoredSlots(self.Peer, dataDirectory, stored)
+	}
 	return nil
+}
+
+// checkStoredSlots refuses a store whose pairs, by the committee stored with it, are those of another node.
+func checkStoredSlots(self identity.Peer, dataDirectory string, stored *committee.Committee) error {
+	// A store that cannot be read shows no owner, and has no slots here.
+	slots, _ := store.ReadStoredSlots(vfs.Default, filepath.Join(dataDirectory, storeDirectory), stored.Params)
+	heldCounts, slotCount := map[committee.NodeID]int{}, 0
+	for partition, shards := range slots {
+		for shard := range shards.Intersect(committee.NewFullSet(stored.Params.ShardCount)).All() {
+			slot := stored.GetSlot(partition, shard)
+			slotCount++
+			for _, holder := range slices.Compact(append([]committee.NodeID{slot.Owner}, slot.Sources...)) {
+				heldCounts[holder]++
+			}
+		}
+	}
+	ownCount := 0
+	if self.Role == identity.RoleNode {
+		ownCount = heldCounts[committee.NodeID(self.ID)]
+	}
+	if ownCount >= slotCount {
+		return nil
+	}
+	holder := slices.MaxFunc(slices.Sorted(maps.Keys(heldCounts)), func(a, b committee.NodeID) int {
+		return cmp.Compare(heldCounts[a], heldCounts[b])
+	})
+	// A node's own store may also have pairs of slots that it has lost.
+	if ownCount > 0 && heldCounts[holder] < slotCount {
+		return nil
+	}
+	return fmt.Errorf("%w: %s has the slots of node %s in epoch %d, expected those of %s: mount the right disk, or use an empty one",
+		store.ErrIncompatible, dataDirectory, holder, stored.Epoch, self)
 }
 
 // isOtherCluster reports whether key verifies neither the committee nor the checkpoint. One alone may be damaged.

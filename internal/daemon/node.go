@@ -69,7 +69,7 @@ func (p *process) runNode(ctx context.Context, config NodeConfig, hooks NodeHook
 	}
 	storageNode := node.New(node.Config{
 		ID: committee.NodeID(p.identity.Peer.ID), SigningKey: p.identity.SigningKey,
-		FS: fileSystem, Directory: filepath.Join(p.config.DataDirectory, "store"), Now: now,
+		FS: fileSystem, Directory: filepath.Join(p.config.DataDirectory, storeDirectory), Now: now,
 		Owner: getOwnerName(p.identity), CounterFS: vfs.Default, CounterPath: filepath.Join(p.identityDirectory, counterFile),
 		MaxOpenSegments: available.descriptorCount / 4,
 		Endpoint:        endpoint, Agent: agent,

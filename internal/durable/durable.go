@@ -56,6 +56,11 @@ func CreateDirectory(fs vfs.FS, path string) error {
 	return SyncDirectory(fs, parent)
 }
 
+// IsOutOfSpace reports whether err means that a file system or quota is full.
+func IsOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // isUnwritable reports whether err is from a directory in which this process cannot have created anything.
 func isUnwritable(err error) bool {
 	return errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)

@@ -102,6 +102,9 @@ func NewAgent(config Config) (*Agent, error) {
 	if err := a.adoptDocuments(stored, func(string, []byte) error { return nil }); err != nil {
 		config.Logger.Warn("ignoring a damaged membership file", "error", err)
 	}
+	if config.Self.Role == identity.RoleNode && a.committee != nil {
+		a.refillReserve(len(a.documents.Committee))
+	}
 	a.publishView()
 	return a, nil
 }
@@ -235,11 +238,10 @@ func (a *Agent) getEpoch() uint64 {
 }
 
 func (a *Agent) writeFile(name string, content []byte) error {
-	path := a.config.FS.PathJoin(a.config.Directory, name)
-	err := durable.WriteFile(a.config.FS, path, content)
+	err := a.writeWithReserve(name, content)
 	// The data directory may have been emptied under the running process.
 	if errors.Is(err, fs.ErrNotExist) && durable.CreateDirectory(a.config.FS, a.config.Directory) == nil {
-		err = durable.WriteFile(a.config.FS, path, content)
+		err = a.writeWithReserve(name, content)
 	}
 	if err != nil && a.config.Self.Role == identity.RoleGateway {
 		// A gateway's files fence nothing: they only let it start while the controllers are down.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/durable"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/store"
 )
@@ -81,7 +82,7 @@ func (n *Node) GetReport() (report membership.NodeReport) {
 		StoreFormat: current.store.GetFormat(), StoreCounter: current.store.GetSharedCounter(),
 	}
 	switch {
-	case usage.Failure != nil && !store.IsOutOfSpace(usage.Failure):
+	case usage.Failure != nil && !durable.IsOutOfSpace(usage.Failure):
 		describeDiskError(&report.DiskReport, usage.Failure)
 	case current.store.GetRecency() == store.Old:
 		report.Disk = membership.DiskOld
@@ -104,7 +105,7 @@ func describeDiskError(report *membership.DiskReport, err error) {
 	if err == nil {
 		return
 	}
-	if report.Disk = membership.DiskFailed; store.IsOutOfSpace(err) {
+	if report.Disk = membership.DiskFailed; durable.IsOutOfSpace(err) {
 		report.Disk = membership.DiskFull
 	}
 	text := err.Error()

@@ -19,16 +19,19 @@ func (s script) retireWriterKey() {
 	s.applyChange(control.Change{RetireWriterKeys: []uint32{blob.GetWriterKeyID(getPublicKey(s.writer.writerKey))}})
 }
 
-// plantRecord restarts a node with record, signed by the writer, in its index.
-func (s script) plantRecord(name rune, record blob.Record) {
+// plantRecord restarts a node with records, signed by the writer, in its index.
+func (s script) plantRecord(name rune, records ...blob.Record) {
 	n := s.getNode(name)
 	require.True(s.t, n.chargeDisk())
 	n.stop()
 	opened, err := store.Open(store.Config{FS: n.disk.memory, Directory: storeDirectory, Params: s.params})
 	require.NoError(s.t, err)
-	changed, err := opened.MergeRecords(record.Sign(s.writer.writerKey))
+	for index := range records {
+		records[index] = records[index].Sign(s.writer.writerKey)
+	}
+	changed, err := opened.MergeRecords(records...)
 	require.NoError(s.t, err)
-	require.Len(s.t, changed, 1)
+	require.Len(s.t, changed, len(records))
 	require.NoError(s.t, opened.Sync())
 	require.NoError(s.t, opened.Close())
 	n.start()
@@ -63,6 +66,32 @@ func TestRecordOfARetiredKeyDoesNotSpreadFromOneNode(t *testing.T) {
 					require.True(t, s.holdsPair(name, b), "node %c", name)
 				}
 				require.Equal(t, http.StatusOK, s.reader.readBlob(b))
+			})
+		})
+	}
+}
+
+func TestHolderReplacesARefutedRecord(t *testing.T) {
+	for name, forge := range map[string]func(*blob.Record){
+		"tombstone":                   func(record *blob.Record) { record.Generation = 2 },
+		"tombstone of all references": func(record *blob.Record) { record.Generation, record.Reference = 2, blob.AllReferences },
+		"extension":                   func(record *blob.Record) { record.ExpiresAt = blob.NoExpiry },
+		"reference":                   func(record *blob.Record) { record.Reference = blob.Reference{Owner: "other"} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				b := s.storeBlob(time.Hour)
+				s.retireWriterKey()
+				s.advanceTime(time.Second)
+				certified := s.getRecords('A', b)
+				refuted := certified[0]
+				forge(&refuted)
+				s.plantRecord('A', refuted)
+				s.advanceTime(time.Minute)
+				for _, name := range "ABCD" {
+					require.Equal(t, certified, s.getRecords(name, b), "node %c", name)
+					require.True(t, s.holdsPair(name, b), "node %c", name)
+				}
 			})
 		})
 	}

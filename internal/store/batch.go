@@ -101,14 +101,19 @@ func (s *Store) GetEntries(ids []blob.ID) ([]Entry, error) {
 }
 
 // updateBatch is updateRecords for each of ids, in order, until an error. update gets the index of the ID.
+// While IsIndexFull, it changes only blobs that have pairs, so that deletions can still free space.
 func (s *Store) updateBatch(ids []blob.ID, update func(int, *recordSet) (bool, error)) error {
 	entries := make([]Entry, min(len(ids), maxRunLength))
 	for offset, run := range s.splitRuns(ids) {
-		if err := s.index.waitForBufferSpace(); err != nil {
-			return err
+		spaceError := s.index.waitForBufferSpace()
+		if spaceError != nil && !errors.Is(spaceError, ErrFull) {
+			return spaceError
 		}
 		if err := s.visitRun(run, entries, func(index int, records *recordSet) error {
 			previous := records.entry
+			if spaceError != nil && len(previous.Pairs) == 0 {
+				return spaceError
+			}
 			isChanged, err := update(offset+index, records)
 			if isChanged && err == nil {
 				s.applyChanges(previous, records)
@@ -163,6 +168,17 @@ func (s *Store) SelectNewRecords(records []blob.Record) ([]blob.Record, error) {
 		}
 	}
 	return selected, nil
+}
+
+// SelectRecordsWithPairs returns those of records whose blob has a pair.
+func (s *Store) SelectRecordsWithPairs(records []blob.Record) (selected []blob.Record, _ error) {
+	entries, err := s.GetEntries(getRecordIDs(records))
+	for index, entry := range entries {
+		if len(entry.Pairs) > 0 {
+			selected = append(selected, records[index])
+		}
+	}
+	return selected, err
 }
 
 // DeletePairs is DeletePair for the pairs of ids that isDeleted selects, given the index of the ID and Entry.Record.

@@ -122,13 +122,16 @@ func (x *index) classifyReadError(err error) error {
 
 // waitForBufferSpace blocks while the write buffer is full.
 func (x *index) waitForBufferSpace() error {
-	x.mutex.RLock()
-	isFull := x.bufferedCount >= maxBufferedEntries
-	x.mutex.RUnlock()
-	if isFull {
+	if x.isBufferFull() {
 		return x.syncChanges()
 	}
 	return nil
+}
+
+func (x *index) isBufferFull() bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.bufferedCount >= maxBufferedEntries
 }
 
 // putEntry replaces an entry; an empty one deletes it. It returns the change's sequence number.

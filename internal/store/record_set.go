@@ -207,29 +207,34 @@ func (r *recordSet) isNewRecord(record *blob.Record) (bool, error) {
 	}), err
 }
 
-// mergeRecord adds record if it is new, and removes the records that it replaces.
-func (r *recordSet) mergeRecord(record *blob.Record) (isChanged bool, err error) {
-	if isNew, err := r.isNewRecord(record); !isNew || err != nil {
-		return false, err
-	}
+// listReplacedRecords returns the stored records that the new record would replace.
+func (r *recordSet) listReplacedRecords(record *blob.Record) (related []blob.Record, err error) {
 	key := record.GetKey()
-	var related []blob.Record
 	if key == allReferencesKey {
 		related, err = r.listRecords(nil, math.MaxInt)
 	} else {
 		related, err = r.getRecords(key, key.GetReservationKey())
 	}
+	return slices.DeleteFunc(related, func(stored blob.Record) bool {
+		return stored.GetKey() != key && !record.Obsoletes(stored)
+	}), err
+}
+
+// mergeRecord adds record if it is new, and removes the records that it replaces.
+func (r *recordSet) mergeRecord(record *blob.Record) (isChanged bool, err error) {
+	if isNew, err := r.isNewRecord(record); !isNew || err != nil {
+		return false, err
+	}
+	replaced, err := r.listReplacedRecords(record)
 	if err != nil {
 		return false, err
 	}
 	// The entry's record goes last, so that its successor is searched for only once.
 	inline, isInlineReplaced := r.entry.Record, false
-	for _, stored := range related {
-		switch {
-		case stored.GetKey() != key && !record.Obsoletes(stored):
-		case stored == *inline:
+	for _, stored := range replaced {
+		if stored == *inline {
 			isInlineReplaced = true
-		default:
+		} else {
 			r.setRows(&stored, false)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/vanterra/gimbal/internal/disk"
+	"github.com/vanterra/gimbal/internal/durable"
 	"github.com/vanterra/gimbal/internal/wait"
 )
 
@@ -40,11 +41,6 @@ type Usage struct {
 	// Failure is why writes fail or do not complete, or nil.
 	Failure error
 	isFull  bool
-}
-
-// IsOutOfSpace reports whether err means that a file system or quota is full.
-func IsOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 var errWriteTimeout = fmt.Errorf("a write has not completed within %s", writeTimeout)
@@ -87,6 +83,11 @@ func (s *Store) isDiskFailing() bool {
 	return s.disk.writeError.Load() != nil || wait.IsClosed(s.index.db.fs.getFailingSignal())
 }
 
+// IsIndexFull reports whether the disk refuses the index's writes, and the write buffer has no room for more blobs.
+func (s *Store) IsIndexFull() bool {
+	return wait.IsClosed(s.index.db.fs.getFailingSignal()) && s.index.isBufferFull()
+}
+
 // getDiskFailure returns why the store cannot write, or nil.
 func (s *Store) getDiskFailure() error {
 	for _, startedAt := range []*time.Time{s.disk.probeStartedAt.Load(), s.counters.copyStartedAt.Load()} {
@@ -111,7 +112,7 @@ func (s *Store) GetUsage() Usage {
 	// One very large pair that does not fit does not make the disk full.
 	usage.isFull = usage.FreeBytes <= max(s.disk.reserveBytes/fullDivisor, min(s.disk.refusedBytes-1, minSegmentSize))
 	s.disk.mutex.Unlock()
-	usage.isFull = usage.isFull || IsOutOfSpace(usage.Failure)
+	usage.isFull = usage.isFull || durable.IsOutOfSpace(usage.Failure)
 	usage.Writable = !usage.isFull && usage.Failure == nil && s.getFailure() == nil
 	usage.StoredBytes, usage.LiveBytes = s.segments.getSizes()
 	s.mutex.Lock()

@@ -21,6 +21,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/disk"
+	"github.com/vanterra/gimbal/internal/durable"
 )
 
 var (
@@ -139,7 +140,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{config: config, metrics: newMetrics(config.Registerer), unverifiedPaths: map[string]bool{}}
 	s.counters.semaphore = make(chan struct{}, 1)
 	if err := s.openDirectory(); err != nil {
-		if IsOutOfSpace(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
+		if durable.IsOutOfSpace(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
 			err = fmt.Errorf("%w: %w", ErrFull, err)
 		}
 		return nil, fmt.Errorf("store: open %s: %w", config.Directory, err)

@@ -9,6 +9,10 @@ const MethodCheckRecords uint8 = 40
 type CheckRequest struct {
 	Partition int           `cbor:"1,keyasint"`
 	Records   []blob.Record `cbor:"2,keyasint"`
+	// IsRefuted means that the caller has found 2f + 1 shards to lack Records. A node that holds one checks that itself.
+	IsRefuted bool `cbor:"3,keyasint,omitempty"`
+	// WithReplaced asks for CheckReply.Replaced.
+	WithReplaced bool `cbor:"4,keyasint,omitempty"`
 }
 
 // CheckReply answers a CheckRequest.
@@ -19,4 +23,7 @@ type CheckReply struct {
 	// IsSynced and IsAccepted are the partition's bits of DigestsReply.
 	IsSynced   bool `cbor:"2,keyasint,omitempty"`
 	IsAccepted bool `cbor:"3,keyasint,omitempty"`
+	// Replaced is the records of the index that the lacking ones would replace, if HasReplaced is set.
+	Replaced    []blob.Record `cbor:"4,keyasint,omitempty"`
+	HasReplaced bool          `cbor:"5,keyasint,omitempty"`
 }

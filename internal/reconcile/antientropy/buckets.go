@@ -29,7 +29,7 @@ func (s *Syncer) pullBuckets(ctx context.Context, poll indexPoll, pull *pull, sy
 			if err := advanceCursor(&request, page); err != nil {
 				return err
 			}
-			if err := s.mergePage(ctx, pull, committee.NewShardSet(partition), page.Records); err != nil {
+			if err := s.mergePage(ctx, poll, pull, committee.NewShardSet(partition), page.Records); err != nil {
 				return err
 			}
 			isLast = page.IsLast

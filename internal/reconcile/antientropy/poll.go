@@ -154,7 +154,7 @@ func (s *Syncer) pullRecords(ctx context.Context, poll indexPoll, pull *pull, sy
 		if !page.Unsynced.Intersect(synced).IsEmpty() {
 			return errIndexDropped
 		}
-		merges.Go(func() error { return s.mergePage(ctx, pull, pull.partitions, page.Records) })
+		merges.Go(func() error { return s.mergePage(ctx, poll, pull, pull.partitions, page.Records) })
 		if err := comparison.AddReply(
 			merkle.Reply{AnswerCount: page.AnswerCount, Branches: page.Branches},
 		); err != nil {
@@ -181,7 +181,9 @@ func (s *Syncer) requestPage(
 }
 
 // mergePage merges records of pull, which must be of partitions.
-func (s *Syncer) mergePage(ctx context.Context, pull *pull, partitions committee.ShardSet, records []blob.Record) error {
+func (s *Syncer) mergePage(
+	ctx context.Context, poll indexPoll, pull *pull, partitions committee.ShardSet, records []blob.Record,
+) error {
 	for len(records) > 0 {
 		partition, count := s.Params.GetPartition(records[0].ID), 1
 		if !partitions.Has(partition) {
@@ -190,9 +192,16 @@ func (s *Syncer) mergePage(ctx context.Context, pull *pull, partitions committee
 		for count < min(len(records), wire.MaxPageRecords) && s.Params.GetPartition(records[count].ID) == partition {
 			count++
 		}
-		accepted, err := s.DropRefutedRecords(ctx, partition, records[:count])
+		mergeable, err := s.selectMergeableRecords(partition, records[:count])
 		if err != nil {
 			return err
+		}
+		accepted, err := s.DropRefutedRecords(ctx, partition, mergeable)
+		if err != nil {
+			return err
+		}
+		if len(accepted) < len(mergeable) {
+			s.reportRefutedRecords(ctx, poll, partition, mergeable, accepted)
 		}
 		lock := s.GetPartitionReadLock(partition)
 		lock.Lock()

@@ -30,6 +30,8 @@ const (
 type recordCheck struct {
 	params           blob.Params
 	holding, lacking []committee.ShardSet
+	// replaced is each CheckReply.Replaced that is not empty, unverified.
+	replaced [][]blob.Record
 }
 
 // addReply counts the reply of peer, which is from the epoch of the check.
@@ -37,6 +39,9 @@ func (c *recordCheck) addReply(peer *roundPeer, reply wire.CheckReply) {
 	authoritative := peer.voted
 	if reply.IsAccepted {
 		authoritative = authoritative.Union(peer.owned)
+	}
+	if len(reply.Replaced) > 0 {
+		c.replaced = append(c.replaced, reply.Replaced)
 	}
 	for index, isLacking := range reply.IsLacking {
 		if !isLacking {
@@ -72,32 +77,44 @@ func (s *Syncer) DropRefutedRecords(
 	if c.GetFormat() < committee.ReferenceFormat {
 		return records, nil
 	}
-	request := wire.CheckRequest{Partition: partition}
+	return s.dropRefutedRecords(ctx, c, partition, records, s.Store.IsNewRecord)
+}
+
+// dropRefutedRecords checks only the records that isChecked selects, or all if it is nil.
+func (s *Syncer) dropRefutedRecords(
+	ctx context.Context, c *committee.Committee, partition int, records []blob.Record,
+	isChecked func(blob.Record) (bool, error),
+) ([]blob.Record, error) {
+	var checked []blob.Record
 	for _, record := range records {
 		if !c.IsWriterKeyRetired(record.WriterKey) || s.Params.GetPartition(record.ID) != partition {
 			continue
 		}
-		if isNew, err := s.Store.IsNewRecord(record); err != nil {
+		if isChecked == nil {
+			checked = append(checked, record)
+		} else if isSelected, err := isChecked(record); err != nil {
 			return nil, err
-		} else if isNew {
-			request.Records = append(request.Records, record)
+		} else if isSelected {
+			checked = append(checked, record)
 		}
 	}
-	if len(request.Records) == 0 {
+	if len(checked) == 0 {
 		return records, nil
 	}
-	check, err := s.runRecordCheck(ctx, c, request)
-	if err != nil {
-		return nil, err
-	}
 	isRefuted := map[blob.Record]bool{}
-	for index, record := range request.Records {
-		if check.isRefuted(index) {
-			isRefuted[record] = true
-			s.refutationLog.Do(func() {
-				s.Logger.Warn("ignoring an uncertified record of a retired writer key",
-					"blob", record.ID, "writer_key", fmt.Sprintf("%08x", record.WriterKey))
-			})
+	for page := range slices.Chunk(checked, wire.MaxPageRecords) {
+		check, err := s.runRecordCheck(ctx, c, wire.CheckRequest{Partition: partition, Records: page})
+		if err != nil {
+			return nil, err
+		}
+		for index, record := range page {
+			if check.isRefuted(index) {
+				isRefuted[record] = true
+				s.refutationLog.Do(func() {
+					s.Logger.Warn("ignoring an uncertified record of a retired writer key",
+						"blob", record.ID, "writer_key", fmt.Sprintf("%08x", record.WriterKey))
+				})
+			}
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(records), func(record blob.Record) bool { return isRefuted[record] }), nil
@@ -140,7 +157,8 @@ func (s *Syncer) runRecordCheck(
 			// A peer that is a moment behind in the epoch, or restarting, must not pass for a failed one.
 			for ; wait.Sleep(callContext, delay); delay = checkRetryDelay {
 				reply, err := s.requestRecordCheck(callContext, c, node, request)
-				if err != nil || reply.Epoch != c.Epoch || len(reply.IsLacking) != len(request.Records) {
+				if err != nil || reply.Epoch != c.Epoch || len(reply.IsLacking) != len(request.Records) ||
+					reply.HasReplaced != request.WithReplaced {
 					continue
 				}
 				mutex.Lock()
@@ -188,6 +206,17 @@ func (s *Syncer) CheckRecords(request wire.CheckRequest) (reply wire.CheckReply,
 		if reply.IsLacking[index], err = s.Store.IsNewRecord(record); err != nil {
 			return reply, err
 		}
+		if request.IsRefuted && !reply.IsLacking[index] {
+			s.scheduleReplacement(record)
+		}
+		if request.WithReplaced && reply.IsLacking[index] {
+			replaced, err := s.Store.ListReplacedRecords(record)
+			if err != nil {
+				return reply, err
+			}
+			reply.Replaced = append(reply.Replaced, replaced...)
+		}
 	}
+	reply.HasReplaced = request.WithReplaced
 	return reply, nil
 }

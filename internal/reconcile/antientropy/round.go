@@ -33,6 +33,8 @@ type syncRound struct {
 	// isLossDeclared means that the operator has given up this node's earlier store. Its index is then
 	// whatever the peers still have.
 	isLossDeclared bool
+	// isPartial means that a full index has skipped records of blobs without pairs.
+	isPartial bool
 
 	passCount     int
 	passFirstPoll uint64

@@ -48,6 +48,7 @@ type Syncer struct {
 	isLossDeclared atomic.Bool
 	expeditedEpoch atomic.Uint64
 	refutationLog  rate.Sometimes
+	replacements   chan blob.Record
 
 	// mutex guards the fields below. It is never held during I/O, and is acquired after a partition's lock.
 	mutex      sync.Mutex
@@ -64,14 +65,16 @@ type partitionState struct {
 	reportedEpoch uint64
 	// wasSynced means that the partition has had its marker during a recovery. Only Run uses it.
 	wasSynced bool
+	// partialRoundEndedAt is the time of the last finishPartialRound.
+	partialRoundEndedAt time.Time
 }
 
 // New returns a Syncer that calls no peer until Run.
 func New(config Config) *Syncer {
 	return &Syncer{
 		Config: config, wakeSignal: make(chan struct{}, 1), pulls: newPullTable(),
-		refutationLog: rate.Sometimes{Interval: time.Second},
-		partitions:    make([]partitionState, config.Params.PartitionCount), isPolling: map[committee.NodeID]bool{},
+		refutationLog: rate.Sometimes{Interval: time.Second}, replacements: make(chan blob.Record, maxQueuedReplacementCount),
+		partitions: make([]partitionState, config.Params.PartitionCount), isPolling: map[committee.NodeID]bool{},
 	}
 }
 
@@ -97,6 +100,7 @@ func (s *Syncer) Run(ctx context.Context) {
 	)
 	defer s.polls.Wait()
 	defer func() { cancelEpoch() }()
+	s.polls.Go(func() { s.runReplacements(ctx) })
 	s.loadTries()
 	s.RunLoop(ctx, s.wakeSignal, func(ctx context.Context, current *assignment.Roles) time.Duration {
 		if current.GetEpoch() != epoch {
@@ -183,7 +187,7 @@ func (s *Syncer) openRounds(current *assignment.Roles, roundAge time.Duration) (
 		if state.round != nil && (state.round.epoch != current.GetEpoch() || !isFollowing) {
 			state.round = nil
 		}
-		if state.round != nil || !isFollowing {
+		if state.round != nil || !isFollowing || s.isPausedAfterPartialRound(partition) {
 			continue
 		}
 		syncedAt := s.GetSyncTime(partition)
@@ -232,6 +236,15 @@ func (s *Syncer) finishRounds(current *assignment.Roles) {
 		round.advancePass(s.pollCount + 1)
 		round.isLossDeclared = hasLostIndex && s.IsLossDeclared()
 		isComplete := round.isComplete()
+		if round.isPartial {
+			if isComplete {
+				s.finishPartialRound(partition)
+			} else if !s.Store.IsIndexFull() {
+				state.round = nil
+				s.Wake()
+			}
+			continue
+		}
 		needsReport := current.Partitions[partition].NeedsAcceptance() && state.reportedEpoch != round.epoch
 		// The voters' indexes lack what this node acknowledged in this epoch, before it lost its own.
 		if isComplete || needsReport && round.isReportable() && !hasLostIndex {

@@ -68,6 +68,8 @@ type partitionState struct {
 	lock sync.RWMutex
 	// syncedAt is the start of the last index sync that completed in this process, or nil.
 	syncedAt atomic.Pointer[time.Time]
+	// storedSyncedAt is the same for a sync that merged only the records of blobs with pairs.
+	storedSyncedAt atomic.Pointer[time.Time]
 }
 
 // NewNode returns a node that has synced no partition.
@@ -148,8 +150,19 @@ func (n *Node) HasFullAuthority(partition int) (epoch uint64, isAuthoritative bo
 
 // IsFresh reports whether the index of partition includes every record that was certified more
 // than wire.FreshnessWindow ago.
-func (n *Node) IsFresh(partition int) bool {
-	syncedAt := n.GetSyncTime(partition)
+func (n *Node) IsFresh(partition int) bool { return isRecent(n.GetSyncTime(partition)) }
+
+// SetStoredBlobSyncTime records the start of a complete round that merged only the records of blobs with pairs.
+func (n *Node) SetStoredBlobSyncTime(partition int, startTime time.Time) {
+	n.partitions[partition].storedSyncedAt.Store(&startTime)
+}
+
+// AreStoredBlobsFresh is IsFresh for the blobs of partition that have pairs on this node.
+func (n *Node) AreStoredBlobsFresh(partition int) bool {
+	return n.IsFresh(partition) || n.Store.IsSynced(partition) && isRecent(n.partitions[partition].storedSyncedAt.Load())
+}
+
+func isRecent(syncedAt *time.Time) bool {
 	return syncedAt != nil && time.Since(*syncedAt) < wire.FreshnessWindow
 }
 

@@ -104,7 +104,7 @@ func (c *Collector) countDeletablePairs(retention Retention, entry store.Entry) 
 	case pairCount == 0:
 	case c.pending.hasWrite(entry.ID, c.pendingTimeout):
 		c.postponeBlob(entry.ID, commitTimeout)
-	case !c.IsFresh(c.Params.GetPartition(entry.ID)):
+	case !c.AreStoredBlobsFresh(c.Params.GetPartition(entry.ID)):
 		c.postponeBlob(entry.ID, retryDelay)
 	default:
 		return pairCount

@@ -1,0 +1,37 @@
+package daemon
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/reconcile/assignment/assignmenttest"
+	"github.com/vanterra/gimbal/internal/store"
+)
+
+func TestUnboundDirectoryWithoutAnAcceptanceBelongsToTheOwnerOfItsSlots(t *testing.T) {
+	params := blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.MinStripeSize}
+	cluster, directory := committeetest.New(t, params, 4), t.TempDir()
+	agent, err := membership.NewAgent(membership.Config{
+		FS: vfs.Default, Directory: filepath.Join(directory, membershipDirectory), ClusterKey: cluster.ClusterPublicKey,
+	})
+	require.NoError(t, err)
+	require.NoError(t, agent.InstallCommittee(cluster.Committee.Bytes()))
+	opened, err := store.Open(store.Config{FS: vfs.Default, Directory: filepath.Join(directory, "store"), Params: params})
+	require.NoError(t, err)
+	assignmenttest.StorePairs(t, opened, params, 1, 3)
+	require.NoError(t, opened.Close())
+
+	checkAsOwner := func(shard int) error {
+		peer := identity.Peer{Role: identity.RoleNode, ID: string(cluster.Committee.GetSlot(0, shard).Owner)}
+		return checkUnboundDirectory(&identity.Identity{Credential: identity.Credential{Peer: peer}, ClusterKey: cluster.ClusterPublicKey}, directory)
+	}
+	require.NoError(t, checkAsOwner(1))
+	require.ErrorIs(t, checkAsOwner(2), store.ErrIncompatible)
+}
