@@ -73,10 +73,14 @@ func (s *Store) salvageSegment(number uint64, size int64, pairCount *atomic.Int6
 			continue
 		}
 		found.location = location{number, offset + found.location.offset}
-		if offset = found.location.offset + s.getPairLength(found.Pair); offset > size {
-			return nil
+		// After an aborted copy, the next pair starts within the length of this one.
+		offset = found.location.offset + 1
+		end := found.location.offset + s.getPairLength(found.Pair)
+		if end > size {
+			continue
 		}
 		if err := s.salvagePair(found); err == nil {
+			offset = end
 			pairCount.Add(1)
 		} else if !isPairMissing(err) {
 			return err

@@ -160,3 +160,18 @@ func FuzzFindPair(f *testing.F) {
 		}
 	})
 }
+
+func TestSalvageFindsThePairsAfterAnAbortedCopy(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		aborted, intact := newTestBlob(t, testParams, 1, 9<<20), newTestBlob(t, testParams, 2, 3000)
+		appender := f.NewPairAppender()
+		require.NoError(t, aborted.appendGroups(appender, 0, 0, 0, 1))
+		require.NoError(t, intact.appendGroups(appender, 0, 0, 0, 1))
+		require.NoError(t, commitBatch(appender))
+		appender.Close()
+		f.stopStore()
+		f.markIndexCorrupt()
+		f.startStore()
+		require.NoError(t, intact.readPair(t, f.Store, 0))
+	})
+}

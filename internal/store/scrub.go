@@ -15,18 +15,24 @@ import (
 const (
 	scrubStartDelay = 20 * time.Second // after Run starts
 	scrubPause      = 5 * time.Minute  // between passes
-	// A pass reads at minScrubRate bytes/s, or faster if it would exceed maxScrubDuration.
+	// A pass reads at minScrubRate bytes/s, or faster if it would exceed maxScrubDuration. That leaves a day of
+	// the week for a store that grows or shrinks during the pass.
 	minScrubRate     = 2 << 20
-	maxScrubDuration = 7 * 24 * time.Hour
+	maxScrubDuration = 6 * 24 * time.Hour
 	scrubBatchBytes  = 1 << 20
 	// minScrubCost is the least that a group counts against the rate, which limits seeks and CPU.
 	minScrubCost = 16 << 10
 )
 
+// getScrubRate returns the bytes per second at which the scrub is charged.
+func getScrubRate(usage Usage) float64 {
+	return max(minScrubRate, float64(usage.LiveBytes+usage.PairCount*minScrubCost)/maxScrubDuration.Seconds())
+}
+
 // scrubPairs verifies every pair once, in the order of the disk within each partition. It drops those that are damaged.
 func (s *Store) scrubPairs(ctx context.Context) (lastError error) {
-	_, liveBytes := s.segments.getSizes()
-	rate := max(minScrubRate, float64(liveBytes)/maxScrubDuration.Seconds())
+	usage := s.GetUsage()
+	liveBytes, rate := usage.LiveBytes, getScrubRate(usage)
 	var partitions []int
 	for partition := range s.partitions {
 		if !s.GetStoredShards(partition).IsEmpty() {
@@ -45,6 +51,7 @@ func (s *Store) scrubPairs(ctx context.Context) (lastError error) {
 		)
 		lastError = cmp.Or(err, lastError)
 		for groups := range s.batchGroups(pairs, scrubBatchBytes) {
+			startTime := time.Now()
 			content, err := s.readStoredGroups(ctx, disk.Normal, groups, make([]bool, len(groups)))
 			lastError = cmp.Or(err, lastError)
 			size := 0
@@ -55,9 +62,10 @@ func (s *Store) scrubPairs(ctx context.Context) (lastError error) {
 			cost := max(size, len(groups)*minScrubCost)
 			content.Release()
 			// Sleeping once per second of budget keeps an idle process from waking up often.
-			if pendingDelay += time.Duration(float64(cost) / rate * float64(time.Second)); pendingDelay >= time.Second {
+			pendingDelay += max(0, time.Duration(float64(cost)/rate*float64(time.Second))-time.Since(startTime))
+			if pendingDelay >= time.Second {
 				wait.Sleep(ctx, pendingDelay)
-				pendingDelay = 0
+				pendingDelay, rate = 0, max(rate, getScrubRate(s.GetUsage()))
 			}
 			if ctx.Err() != nil {
 				return ctx.Err()

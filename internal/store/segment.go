@@ -190,8 +190,12 @@ func (set *segmentSet) addWriter(target *segment) {
 	set.addReference(target)
 }
 
+func (set *segmentSet) getSizeLimit() int64 {
+	return min(max(set.totalBytes/segmentSizeDivisor, minSegmentSize), maxSegmentSize)
+}
+
 func (set *segmentSet) chooseSegment(group segmentGroup, length int64) *segment {
-	sizeLimit := min(max(set.totalBytes/segmentSizeDivisor, minSegmentSize), maxSegmentSize)
+	sizeLimit := set.getSizeLimit()
 	// A large pair gets its own file, which its deletion removes.
 	if length >= sizeLimit/2 {
 		return set.addSegment()

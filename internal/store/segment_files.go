@@ -126,6 +126,9 @@ func (set *segmentSet) releaseSegment(target *segment) {
 	if target.referenceCount--; target.referenceCount > 0 || target.file == nil {
 		return
 	}
+	if target.size >= set.getSizeLimit() {
+		set.deactivateSegment(target)
+	}
 	if set.isClosed {
 		set.closeFile(target)
 	} else if target.idleElement == nil && !slices.Contains(set.active[target.group], target) {
