@@ -12,10 +12,19 @@ import (
 // GetFile downloads a blob to path and returns its size. The file appears, or is replaced, only when
 // its content is complete and verified. Until then the bytes are in a file beside it whose name ends
 // in ".part", from which a later call resumes, also after the process was killed.
+// A device, a pipe or a descriptor such as /dev/fd/1 is not replaced: it receives the verified content.
 func (c *Client) GetFile(ctx context.Context, id ID, path string, list ...Option) (int64, error) {
-	existing, err := os.Stat(path)
-	if err == nil && !existing.Mode().IsRegular() {
-		return c.copyToSpecialFile(ctx, id, path, list)
+	existing, _ := os.Stat(path)
+	special, err := duplicateDescriptor(path)
+	if special == nil && err == nil && existing != nil && !existing.Mode().IsRegular() {
+		special, err = openFile(ctx, path, os.O_WRONLY)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if special != nil {
+		size, err := c.Copy(ctx, id, special, list...)
+		return size, errors.Join(err, special.Close())
 	}
 	if resolved, err := filepath.EvalSymlinks(path); err == nil {
 		path = resolved
@@ -57,16 +66,6 @@ func (c *Client) resumeDownload(ctx context.Context, id ID, file *os.File, list 
 		err = c.downloadRemainder(ctx, id, &content, file, list)
 	}
 	return content.size, resumedSize, err
-}
-
-// copyToSpecialFile writes to a device or a pipe, which a rename would replace.
-func (c *Client) copyToSpecialFile(ctx context.Context, id ID, path string, list []Option) (int64, error) {
-	file, err := openFile(ctx, path, os.O_WRONLY)
-	if err != nil {
-		return 0, err
-	}
-	size, err := c.Copy(ctx, id, file, list...)
-	return size, errors.Join(err, file.Close())
 }
 
 // getPartialPath names the blob, so a download never resumes from another blob's bytes. A long name

@@ -13,3 +13,6 @@ func publishFile(file *os.File, path string) error {
 	}
 	return os.Rename(file.Name(), path)
 }
+
+// duplicateDescriptor returns nil: no path names a descriptor.
+func duplicateDescriptor(string) (*os.File, error) { return nil, nil }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/wait"
@@ -23,14 +24,22 @@ var retryBackoff = wait.Backoff{MinDelay: 50 * time.Millisecond, MaxDelay: 4 * t
 func (c *Client) retryAttempts(ctx context.Context, r *request, attempt func(baseURL string) error) error {
 	var deadline time.Time
 	var backoffDelay time.Duration
+	misconfiguredURLs := map[string]bool{}
 	for failureCount := 0; ; failureCount++ {
 		urlIndex := c.urlIndex.Load()
-		err := attempt(c.baseURLs[urlIndex%uint32(len(c.baseURLs))])
+		baseURL := c.baseURLs[urlIndex%uint32(len(c.baseURLs))]
+		err := attempt(baseURL)
 		if err != nil && ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		if err == nil || r.isOptional || !c.isRetryable(err, failureCount+1) {
 			return err
+		}
+		if isTLSConfigurationError(err) {
+			misconfiguredURLs[baseURL] = true
+			if !slices.ContainsFunc(c.baseURLs, func(other string) bool { return !misconfiguredURLs[other] }) {
+				return err
+			}
 		}
 		if deadline = deadline.Add(r.body.takeSendingTime()); failureCount == 0 {
 			deadline = time.Now().Add(c.config.RetryBudget)
@@ -60,10 +69,13 @@ func (c *Client) isRetryable(err error, attemptCount int) bool {
 	if _, isNetwork := errors.AsType[networkError](err); !isNetwork {
 		return errors.Is(err, ErrUnavailable)
 	}
-	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted || errors.Is(err, http.ErrSchemeMismatch) {
-		return false
-	}
 	operation, isOperation := errors.AsType[*net.OpError](err)
 	isInitialDial := isOperation && operation.Op == "dial" && !c.hasConnected.Load()
 	return !isInitialDial || attemptCount < initialDialAttemptCount*len(c.baseURLs)
+}
+
+// isTLSConfigurationError reports whether the handshake failed in a way that only another gateway can avoid. No request was sent.
+func isTLSConfigurationError(err error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUntrusted || errors.Is(err, http.ErrSchemeMismatch)
 }

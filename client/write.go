@@ -34,7 +34,7 @@ func (r *request) classifyWriteError(err error) error {
 	refusal, isRefusal := errors.AsType[*StatusError](err)
 	operation, isOperation := errors.AsType[*net.OpError](err)
 	switch {
-	case err == nil, isOperation && operation.Op == "dial", isRefusal && refusal.Code == "overloaded":
+	case err == nil, isOperation && operation.Op == "dial", isTLSConfigurationError(err), isRefusal && refusal.Code == "overloaded":
 	case !isRefusal || refusal.StatusCode >= http.StatusInternalServerError:
 		r.isIndeterminate = true
 	case errors.Is(err, ErrUnavailable):

@@ -11,6 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/vanterra/gimbal/internal/clientcli"
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 )
 
@@ -45,6 +46,7 @@ func main() {
 		kong.Name("gimbal-lab"),
 		kong.Description("Runs Gimbal behind kernel-shaped links in network namespaces. It requires root."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		clientcli.KeepArgumentBytes(),
 		kong.Vars{
 			"scenarios": strings.Join(scenario.ListBuiltins(), ", "),
 			"systems":   "gimbal,minio,seaweedfs,seaweedfs-replicated,nginx",

@@ -12,7 +12,7 @@ import (
 type mergeCommand struct {
 	reportFlags
 
-	Files []string `arg:"" type:"existingfile" help:"The result.bin of each host and seed."`
+	Files []string `arg:"" help:"The result.bin of each host and seed."`
 }
 
 func (c *mergeCommand) Run() error {

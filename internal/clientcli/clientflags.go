@@ -2,10 +2,9 @@ package clientcli
 
 import (
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -51,15 +50,18 @@ func (f clientFlags) newClient(g *Globals) (*client.Client, error) {
 	if f.RetryBudget == 0 {
 		config.RetryBudget = -1
 	}
-	urls, localToken, err := f.findGateways(g)
+	urls, local, err := f.findGateways(g)
 	if err != nil {
 		return nil, err
 	}
 	config.URL, config.FallbackURLs = urls[0], urls[1:]
-	if config.Token, err = f.selectToken(localToken); err != nil {
+	if config.Token, err = f.selectToken(local.Token); err != nil {
 		return nil, err
 	}
-	if f.ClusterKey != "" || localToken != "" {
+	if local.Token != "" {
+		config.HTTPClient = &http.Client{Transport: localTransport{local, client.NewTransport()}}
+	}
+	if f.ClusterKey != "" || local.Token != "" {
 		if config.ClusterKey, err = loadClusterKey(f.ClusterKey, g); err != nil {
 			return nil, err
 		}
@@ -67,45 +69,24 @@ func (f clientFlags) newClient(g *Globals) (*client.Client, error) {
 	return client.New(config)
 }
 
-// manifest is the part of cluster.json that clients use.
-type manifest struct {
-	Token    string
-	Gateways []struct{ URL string }
-}
-
-func readManifest(directory string) (result manifest, err error) {
-	content, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
-	if err == nil {
-		// A killed cluster leaves the file behind, and another program may now have its ports.
-		err = checkClusterLock(directory)
-	}
-	if err == nil {
-		err = json.Unmarshal(content, &result)
-	}
-	if err != nil {
-		err = fmt.Errorf("no local cluster is running in %s: %w", directory, err)
-	}
-	return result, err
-}
-
-// findGateways returns the token of the local cluster only if every URL is one of its gateways.
-func (f clientFlags) findGateways(g *Globals) (urls []string, localToken string, err error) {
-	manifest, err := readManifest(g.Directory)
-	for _, gateway := range manifest.Gateways {
+// findGateways returns the manifest of the local cluster only if every URL is one of its gateways.
+func (f clientFlags) findGateways(g *Globals) (urls []string, local manifest, err error) {
+	local, err = readManifest(g.Directory)
+	for _, gateway := range local.Gateways {
 		urls = append(urls, gateway.URL)
 	}
 	switch {
 	case slices.ContainsFunc(f.Gateway, func(url string) bool { return !slices.Contains(urls, strings.TrimRight(url, "/")) }):
-		return f.Gateway, "", nil
+		return f.Gateway, manifest{}, nil
 	case len(f.Gateway) > 0:
-		return f.Gateway, manifest.Token, nil
+		return f.Gateway, local, nil
 	case err == nil && len(urls) == 0:
 		err = errors.New("the local cluster has no gateway")
 	}
 	if err != nil {
-		return nil, "", fmt.Errorf("%w; start one with \"gimbal up\", or pass --dir or --gateway", err)
+		return nil, manifest{}, fmt.Errorf("%w; start one with \"gimbal up\", or pass --dir or --gateway", err)
 	}
-	return urls, manifest.Token, nil
+	return urls, local, nil
 }
 
 // loadClusterKey reads path, or the key of the cluster in --dir if path is empty.

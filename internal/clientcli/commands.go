@@ -62,9 +62,7 @@ func NewParser(name, description string, commandLine any, globals *Globals) *kon
 		kong.DefaultEnvars("GIMBAL"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)),
-		kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
-		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
-		kong.NamedMapper("existingfile", kong.MapperFunc(decodePath)),
+		KeepArgumentBytes(),
 		kong.Bind(globals))
 }
 

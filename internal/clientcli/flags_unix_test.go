@@ -29,9 +29,9 @@ type testCommandLine struct {
 
 // localCluster is a locked cluster directory whose gateway accepts every deletion.
 type localCluster struct {
-	directory, url string
-	lock           *os.File
-	tokens         chan string
+	directory, url    string
+	lock, gatewayLock *os.File
+	tokens            chan string
 }
 
 func startLocalCluster(t *testing.T) *localCluster {
@@ -42,15 +42,20 @@ func startLocalCluster(t *testing.T) *localCluster {
 	}))
 	t.Cleanup(server.Close)
 	c.url = server.URL
-	c.writeFile(t, "cluster.json", fmt.Sprintf(`{"token":"local","gateways":[{"url":%q}]}`, c.url))
+	c.writeFile(t, "cluster.json", fmt.Sprintf(`{"token":"local","gateways":[{"id":"g0","url":%q}]}`, c.url))
 	key, err := x509.MarshalPKIXPublicKey(make(ed25519.PublicKey, ed25519.PublicKeySize))
 	require.NoError(t, err)
 	c.writeFile(t, "identity/cluster.pub", string(pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: key})))
-	c.lock, err = os.Open(c.writeFile(t, "lock", ""))
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = c.lock.Close() })
-	require.NoError(t, unix.Flock(int(c.lock.Fd()), unix.LOCK_EX))
+	c.lock, c.gatewayLock = c.lockFile(t, "lock"), c.lockFile(t, "gateways/g0/lock")
 	return c
+}
+
+func (c *localCluster) lockFile(t *testing.T, name string) *os.File {
+	file, err := os.Open(c.writeFile(t, name, ""))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = file.Close() })
+	require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
+	return file
 }
 
 func (c *localCluster) writeFile(t *testing.T, name, content string) string {
@@ -96,6 +101,16 @@ func TestTokenOfAKilledClusterIsNotSent(t *testing.T) {
 	require.ErrorContains(t, c.runDelete(t), "no local cluster is running")
 	require.Empty(t, c.tokens)
 	c.requireToken(t, "", "--gateway", c.url)
+}
+
+func TestTokenIsNotSentToThePortOfAnExitedGateway(t *testing.T) {
+	c := startLocalCluster(t)
+	require.NoError(t, c.gatewayLock.Close())
+	require.ErrorContains(t, c.runDelete(t), "gateway g0 is not running")
+	require.ErrorContains(t, c.runDelete(t, "--gateway", c.url), "gateway g0 is not running")
+	require.Empty(t, c.tokens)
+	c.lockFile(t, "gateways/g0/lock")
+	c.requireToken(t, "local")
 }
 
 func TestArgumentsKeepInvalidUTF8(t *testing.T) {

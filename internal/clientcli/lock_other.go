@@ -4,4 +4,4 @@ package clientcli
 
 import "errors"
 
-func checkClusterLock(string) error { return errors.New(`"gimbal up" runs only on Unix`) }
+func checkDirectoryLock(string) error { return errors.New(`"gimbal up" runs only on Unix`) }

@@ -4,14 +4,15 @@ package clientcli
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
 
-// checkClusterLock returns nil if a process, normally "gimbal up", holds the lock of directory.
-func checkClusterLock(directory string) error {
+// checkDirectoryLock returns nil if a process holds the lock of directory.
+func checkDirectoryLock(directory string) error {
 	file, err := os.Open(filepath.Join(directory, "lock"))
 	if err != nil {
 		return err
@@ -19,7 +20,7 @@ func checkClusterLock(directory string) error {
 	defer file.Close()
 	switch err := unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB); {
 	case err == nil:
-		return errors.New("the process that wrote cluster.json has exited")
+		return fmt.Errorf("the process that held %s has exited", file.Name())
 	case errors.Is(err, unix.EWOULDBLOCK):
 		return nil
 	default:
