@@ -1,12 +1,9 @@
-# Bug 430 (open)
+# Bug 430: a cancelled HTTP/2 write took effect without a log line
 
-A cancelled HTTP/2 write can take effect without a line in the gateway's log.
-
-**Found by** the model tester `connector` at 253fbd9. The cause is from reading the code.
-
-- Promise: O37 (gateways log every write and deletion).
-- Trigger: an HTTP/2 client cancels a write within milliseconds. It takes effect without a log line: 7 of 49 and 13 of 54 effective deletions. One probe also showed 25 of 40 publications and 4 of 51 uploads. `--access-log` was off, as by default. Bug 415 concerns the controller's log.
-- Control: closing an HTTP/1.1 connection after the same delays; 80 of 80 are logged.
-- Cause: internal/gateway/routes.go:89-94 detaches the context only for HTTP/1, and write.go:49 logs only certified writes.
-- Fix: also log writes whose outcome is unknown. Detaching the context would extend bug 101 to HTTP/2.
-- Repeats: the script exited 1 in 2 of 2 runs, and its control 0 in 1 of 1, at 253fbd9. The cause is from reading the code; the fix is untried.
+- **Found by** the model tester `connector`: 7 of 49 and 13 of 54 effective deletions had no line.
+- **Cause:** only certified writes were logged. The same held for a write that got 503.
+- **Fix:** a write that has sent a record is logged however it ends, with `outcome` `certified` or `unknown`. The owner is that of the token when the
+  request arrived; it was empty after a revocation.
+- **Test:** `TestWriteWithAnUnknownOutcomeIsLogged`, `TestCancelledWriteReportsTheRecordThatItSent`.
+- **Rejected:** ignoring the cancellation, which would extend bug 101 to HTTP/2.
+- **Limit:** a gateway that is killed between the commit and the response logs nothing.

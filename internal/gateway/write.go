@@ -37,7 +37,16 @@ type blobResponse struct {
 }
 
 // finishWrite answers a write with its certificate or its error.
-func (g *Gateway) finishWrite(w *responseWriter, r *http.Request, status int, certificate *committee.Certificate, err error) error {
+func (g *Gateway) finishWrite(
+	w *responseWriter, r *http.Request, query writeQuery, status int, certificate *committee.Certificate, err error,
+) error {
+	switch {
+	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+	case err == nil:
+		g.recordWrite(w, r, query, certificate.Record, "certified")
+	case *query.signed != blob.Record{} && !errors.Is(err, upload.ErrNotFound):
+		g.recordWrite(w, r, query, *query.signed, "unknown")
+	}
 	if required, isRequired := errors.AsType[*upload.ReservationError](err); isRequired {
 		w.Header().Set(reservationHeader, formatReservation(required.Reservation))
 		return errReservationRequired
@@ -47,10 +56,6 @@ func (g *Gateway) finishWrite(w *responseWriter, r *http.Request, status int, ce
 		return err
 	}
 	record := certificate.Record
-	if r.Method != http.MethodGet && r.Method != http.MethodHead {
-		g.fetcher.Invalidate(record.ID)
-		g.logWrite(w, r, record)
-	}
 	if status == http.StatusNoContent {
 		w.WriteHeader(status)
 		return nil
@@ -66,12 +71,12 @@ func (g *Gateway) finishWrite(w *responseWriter, r *http.Request, status int, ce
 	return nil
 }
 
-// logWrite adds a certified write or deletion to the audit log.
-func (g *Gateway) logWrite(w *responseWriter, r *http.Request, record blob.Record) {
-	sender, _ := g.findToken(r)
-	g.config.Logger.Info("audit", "method", r.Method, "route", r.Pattern, "owner", sender.Owner, "blob_id", record.ID,
+// recordWrite invalidates the cache for a record that has or may have taken effect, and adds it to the audit log.
+func (g *Gateway) recordWrite(w *responseWriter, r *http.Request, query writeQuery, record blob.Record, outcome string) {
+	g.fetcher.Invalidate(record.ID)
+	g.config.Logger.Info("audit", "method", r.Method, "route", r.Pattern, "owner", query.owner, "blob_id", record.ID,
 		"reference", record.Reference.Name, "state", record.GetRank().GetKind().String(), "size", record.Size,
-		"expires_at", record.GetExpiryTime(), "request_id", w.Header().Get("X-Request-Id"))
+		"expires_at", record.GetExpiryTime(), "outcome", outcome, "request_id", w.Header().Get("X-Request-Id"))
 }
 
 // handlePut makes every check that it can before the first read of the body, which is when
@@ -87,7 +92,7 @@ func (g *Gateway) handlePut(w *responseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	body := &bodyReader{ReadCloser: r.Body, w: w}
+	body := &bodyReader{ReadCloser: r.Body, w: w, checkAccess: query.CheckAccess}
 	if body.digests, err = parseBodyDigests(r); err != nil {
 		return err
 	}
@@ -97,6 +102,10 @@ func (g *Gateway) handlePut(w *responseWriter, r *http.Request) error {
 	if !r.ProtoAtLeast(1, 1) && r.Header.Get("Content-Length") == "" {
 		// net/http ignores Transfer-Encoding in HTTP/1.0, and would report an empty body.
 		return newMalformedError("an HTTP/1.0 PUT needs Content-Length")
+	}
+	if declared := r.Header.Get("Content-Length"); r.ContentLength == 0 && strings.Trim(declared, "0") != "" {
+		// net/http reports an empty body for an HTTP/2 stream that ends with its headers, or has an invalid length.
+		return newMalformedError("the body is empty, but Content-Length is %q", declared)
 	}
 	if r.ContentLength > g.config.MaxBlobSize {
 		return &http.MaxBytesError{Limit: g.config.MaxBlobSize}
@@ -118,7 +127,7 @@ func (g *Gateway) handlePut(w *responseWriter, r *http.Request) error {
 			return g.checkBlocklist(id)
 		},
 	})
-	return g.finishWrite(w, r, http.StatusCreated, certificate, err)
+	return g.finishWrite(w, r, query, http.StatusCreated, certificate, err)
 }
 
 // parseBlobWrite is parseWriteQuery for a request whose path names a blob that must not be blocked.
@@ -135,7 +144,7 @@ func (g *Gateway) handleAddReference(w *responseWriter, r *http.Request) error {
 		return err
 	}
 	certificate, err := g.config.Uploader.AddReference(r.Context(), query.Target, query.Terms)
-	return g.finishWrite(w, r, http.StatusCreated, certificate, err)
+	return g.finishWrite(w, r, query, http.StatusCreated, certificate, err)
 }
 
 func (g *Gateway) handleExtend(w *responseWriter, r *http.Request) error {
@@ -147,7 +156,7 @@ func (g *Gateway) handleExtend(w *responseWriter, r *http.Request) error {
 		return newMalformedError("extend needs the parameter ttl: a duration such as 720h, or none for no expiry")
 	}
 	certificate, err := g.config.Uploader.Extend(r.Context(), query.Target, query.TTL)
-	return g.finishWrite(w, r, http.StatusOK, certificate, err)
+	return g.finishWrite(w, r, query, http.StatusOK, certificate, err)
 }
 
 func (g *Gateway) handlePublish(w *responseWriter, r *http.Request) error {
@@ -156,7 +165,7 @@ func (g *Gateway) handlePublish(w *responseWriter, r *http.Request) error {
 		return err
 	}
 	certificate, err := g.config.Uploader.Publish(r.Context(), query.Target)
-	return g.finishWrite(w, r, http.StatusOK, certificate, err)
+	return g.finishWrite(w, r, query, http.StatusOK, certificate, err)
 }
 
 func (g *Gateway) handleCertificate(w *responseWriter, r *http.Request) error {
@@ -165,7 +174,7 @@ func (g *Gateway) handleCertificate(w *responseWriter, r *http.Request) error {
 		return err
 	}
 	certificate, err := g.config.Uploader.Certify(r.Context(), query.Target)
-	return g.finishWrite(w, r, http.StatusOK, certificate, err)
+	return g.finishWrite(w, r, query, http.StatusOK, certificate, err)
 }
 
 func (g *Gateway) handleDelete(w *responseWriter, r *http.Request) error {
@@ -180,7 +189,7 @@ func (g *Gateway) handleDelete(w *responseWriter, r *http.Request) error {
 	if err != nil {
 		g.fetcher.Invalidate(query.ID) // A deletion that failed may still take effect.
 	}
-	return g.finishWrite(w, r, http.StatusNoContent, certificate, err)
+	return g.finishWrite(w, r, query, http.StatusNoContent, certificate, err)
 }
 
 func (g *Gateway) parseUnblockedID(r *http.Request) (blob.ID, error) {

@@ -59,16 +59,20 @@ func parseBodyDigests(r *http.Request) (digests []bodyDigest, _ error) {
 	return digests, nil
 }
 
-// bodyReader times out a client that stops sending its body, and feeds the digests.
+// bodyReader times out a client that stops sending its body, fails once its token is revoked, and feeds the digests.
 type bodyReader struct {
 	io.ReadCloser
-	w       *responseWriter
-	digests []bodyDigest
+	w           *responseWriter
+	digests     []bodyDigest
+	checkAccess func() error
 }
 
 func (b *bodyReader) Read(buffer []byte) (int, error) {
 	b.w.setReadDeadline(time.Now().Add(clientTimeout))
 	count, err := b.ReadCloser.Read(buffer)
+	if err := b.checkAccess(); err != nil {
+		return 0, err
+	}
 	for _, digest := range b.digests {
 		digest.Write(buffer[:count])
 	}

@@ -26,6 +26,10 @@ type writeQuery struct {
 	upload.Target
 	upload.Terms
 	hasTTL bool
+	// owner is that of the token.
+	owner string
+	// signed is the last record that the write has sent to the nodes, or the zero record.
+	signed *blob.Record
 }
 
 // parseWriteQuery accepts each of allowed once, and no other parameter: a ttl or visibility that is dropped by mistake
@@ -73,6 +77,8 @@ func (g *Gateway) parseWriteQuery(r *http.Request, allowed ...string) (query wri
 	case r.Method == http.MethodDelete:
 		hasRight = canDelete
 	}
+	query.owner, query.signed = sender.Owner, new(blob.Record)
+	query.OnSigned = func(record blob.Record) { *query.signed = record }
 	setCallerChecks(&query.Target, r)
 	// The token may be revoked while a body arrives.
 	query.CheckAccess = func() error { return g.checkRight(r, hasRight) }

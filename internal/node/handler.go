@@ -35,6 +35,8 @@ var methods = map[uint8]method{
 	wire.MethodCheckRecords: newMethod((*service).handleCheckRecords, identity.RoleNode),
 	wire.MethodConfirm:      newMethod((*service).handleConfirm, identity.RoleNode),
 
+	wire.MethodVerifyPairs: newMethod((*service).handleVerifyPairs, identity.RoleGateway),
+
 	wire.MethodCommitAtSource: newMethod((*service).handleCommitAtSource, identity.RoleNode),
 
 	wire.MethodReadCopy:        newMethod((*service).handleReadCopy, identity.RoleGateway),

@@ -82,9 +82,15 @@ func (s *Store) verifyPair(id blob.ID, pair Pair) error {
 		return err
 	}
 	defer reader.Close()
-	reader.isDirect = true
-	for group := range reader.GetLayout().GetGroupCount() {
-		content, err := reader.ReadTransfer(group)
+	return reader.VerifyGroups(0, reader.GetLayout().GetGroupCount())
+}
+
+// VerifyGroups reads the groups in [firstGroup, endGroup) from the device, and with group 0 the metadata.
+func (r *PairReader) VerifyGroups(firstGroup, endGroup int) error {
+	direct := *r
+	direct.isDirect = true
+	for group := firstGroup; group < endGroup; group++ {
+		content, err := direct.ReadTransfer(group)
 		if err != nil {
 			return err
 		}

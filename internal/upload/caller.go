@@ -27,7 +27,7 @@ func (e *ReservationError) Error() string {
 
 // bindPlan gives p the checks of the caller. It follows the reservation of p's generation, or precedes a first write.
 func (t Target) bindPlan(p *plan) error {
-	p.checkAccess = t.CheckAccess
+	p.checkAccess, p.onSigned = t.CheckAccess, t.OnSigned
 	reservation := Reservation{p.record.Reference.IsLegacy(), p.record.GetRank()}
 	switch {
 	case t.IsReservationNamed == nil || p.current != nil:
@@ -54,6 +54,9 @@ func (w *write) signForCaller() {
 	w.signed = new(w.uploader.signRecord(w.plan, w.committee))
 	if w.current == nil || *w.signed != *w.current {
 		*w.hasNewRecord = true
+	}
+	if w.onSigned != nil {
+		w.onSigned(*w.signed)
 	}
 }
 

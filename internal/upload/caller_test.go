@@ -4,10 +4,12 @@ import (
 	"context"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 func TestDeletionOfAnUnconfirmedCallerCommitsNothing(t *testing.T) {
@@ -33,5 +35,18 @@ func TestDelayedDeletionDoesNotRemoveALaterUpload(t *testing.T) {
 		_, err := h.uploader.Delete(t.Context(), target)
 		require.ErrorAs(t, err, new(*ReservationError))
 		h.requireCertified(h.uploader.Certify(t.Context(), target))
+	})
+}
+
+func TestCancelledWriteReportsTheRecordThatItSent(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		record := h.requireCertified(h.putReference("a", Terms{}))
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithCancel(t.Context())
+		h.interceptCalls(wire.MethodCommit, func(context.Context) error { cancel(); return delayBy(time.Second)(t.Context()) }, 0, 1, 2, 3)
+		var signed blob.Record
+		_, err := h.uploader.Delete(ctx, Target{ID: record.ID, Reference: record.Reference, OnSigned: func(r blob.Record) { signed = r }})
+		require.Error(t, err)
+		require.True(t, signed.IsTombstone())
 	})
 }

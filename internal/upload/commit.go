@@ -15,7 +15,7 @@ import (
 func (w *write) startCommits(now time.Time) {
 	for _, o := range w.owners {
 		pending := o.owned.Subtract(o.acknowledgement.Shards)
-		if o.transfer != nil {
+		if o.transfer != nil || o.isVerifying {
 			pending = pending.Intersect(o.stored)
 		}
 		if o.isCommitting || pending.IsEmpty() {

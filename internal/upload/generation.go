@@ -149,7 +149,7 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, hasNewRecord *b
 		if err := o.bindPlan(&p); err != nil {
 			return nil, err
 		}
-		if p.needsTransfer {
+		if p.content != nil {
 			leaveQueue() // A deletion must not wait for a transfer.
 		}
 		if err := u.revokeLegacyLeases(ctx, o.Target, p, tally.Committee); err != nil {

@@ -161,6 +161,10 @@ func (n *fakeNode) handleCall(c *committee.Committee, call *rpc.Call) (any, erro
 		err := codec.Unmarshal(call.Header, &request)
 		n.lookupCount++
 		return n.buildVote(request, stamp, owned), err
+	case wire.MethodVerifyPairs:
+		var request wire.VerifyRequest
+		err := codec.Unmarshal(call.Header, &request)
+		return wire.VerifyReply{Stamp: stamp, Intact: n.pairs[request.ID].Intersect(request.Shards)}, err
 	case wire.MethodStore:
 		return n.handleStore(call, stamp, owned)
 	case wire.MethodCommit:

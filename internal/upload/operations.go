@@ -31,6 +31,9 @@ type Target struct {
 	// IsReservationNamed, if set, reports whether the request repeats one that got a ReservationError with that
 	// reservation. It replaces ConfirmCaller for the first record of a generation.
 	IsReservationNamed func(Reservation) bool
+	// OnSigned, if set, gets each record before it is sent, and never after the operation has returned. The record may
+	// take effect even if the operation fails.
+	OnSigned func(blob.Record)
 }
 
 // Terms are what a new or renewed reference asks for.
@@ -162,7 +165,7 @@ func (u *Uploader) revokeLegacyLeases(ctx context.Context, target Target, p plan
 		return nil
 	}
 	target.Reference = blob.Reference{Owner: revocationOwner, Name: fmt.Sprint(p.record.GetRank())}
-	target.ConfirmCaller, target.IsReservationNamed = nil, nil // This tombstone removes no reference.
+	target.ConfirmCaller, target.IsReservationNamed, target.OnSigned = nil, nil, nil // This tombstone removes no reference.
 	_, err := u.runOperation(ctx, newDeletion(target, blob.Record{}))
 	return err
 }

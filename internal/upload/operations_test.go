@@ -111,7 +111,7 @@ func TestRefusedContentReachesNoNode(t *testing.T) {
 
 func TestCorruptSpoolIsNotEncoded(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
-		content, err := h.uploader.spoolBody(t.Context(), testParams, strings.NewReader("content"), 0)
+		content, err := h.uploader.spoolBody(t.Context(), testParams, PutRequest{Body: strings.NewReader("content")})
 		require.NoError(t, err)
 		defer content.release()
 		_, err = content.file.WriteAt([]byte("C"), 0)

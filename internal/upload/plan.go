@@ -20,16 +20,15 @@ type plan struct {
 	clockLag time.Duration
 	// current is the reference's highest record if it has the same generation, or nil.
 	current *blob.Record
-	// checkAccess and confirmCaller are those of Target, or nil.
+	// checkAccess, confirmCaller and onSigned are those of Target, or nil.
+	onSigned      func(blob.Record)
 	checkAccess   func() error
 	confirmCaller func(context.Context) error
 	// hasNewRecord is set when a record other than current is signed. All plans of an operation share it.
 	hasNewRecord *bool
 	// ignoresRetiredBounds is set after maxRetiredBoundLookupCount lookups.
 	ignoresRetiredBounds bool
-	// needsTransfer asks for the first phase. Without it, pairs are sent only to nodes that report them missing.
-	needsTransfer bool
-	// held is the shards that the first phase skips.
+	// held is the shards whose pairs the first phase verifies instead of sending them.
 	held committee.ShardSet
 	// firstVotes is set if no lookup has preceded the plan; see tryFirstWrite. firstReservation may be nil.
 	firstVotes       *wire.Tally

@@ -39,7 +39,7 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 	}
 	defer u.uploadSlots.release(request.Reference.Owner, 1)
 
-	content, err := u.spoolBody(ctx, params, request.Body, request.ExpectedSize)
+	content, err := u.spoolBody(ctx, params, request)
 	if err != nil {
 		return nil, err
 	}
@@ -115,8 +115,11 @@ func (u *Uploader) storeContent(
 		makePlan: func(tally *wire.Tally) (plan, error) {
 			result, err := request.planReference(tally, description)
 			result.content, result.metadata = content, metadata
-			result.needsTransfer, result.held = !isStored(tally), tally.Held
-			isTransferred = isTransferred || result.needsTransfer
+			if isStored(tally) {
+				result.held = committee.NewFullSet(params.ShardCount)
+			} else {
+				result.held, isTransferred = tally.Held, true
+			}
 			return result, err
 		},
 	})

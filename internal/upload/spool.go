@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -35,6 +34,10 @@ type spool struct {
 	prefix  []byte
 	stripes []*spooledStripe
 	groups  []*spooledGroup
+	// chargedSize is charged to owner in space. It is 0 for content of one stripe.
+	space       *spoolSpace
+	owner       string
+	chargedSize int64
 	// referenceCount counts Put and each write that is still sending.
 	referenceCount atomic.Int32
 }
@@ -63,22 +66,22 @@ func prepareSpoolDirectory(fs vfs.FS, directory string) error {
 	return err
 }
 
-// spoolBody copies body to a new spool, which the caller must release.
-func (u *Uploader) spoolBody(ctx context.Context, params blob.Params, body io.Reader, expectedSize int64) (*spool, error) {
+// spoolBody copies the body of request to a new spool, which the caller must release.
+func (u *Uploader) spoolBody(ctx context.Context, params blob.Params, request PutRequest) (*spool, error) {
 	path := u.config.FS.PathJoin(u.config.SpoolDirectory, spoolFilePrefix+rand.Text())
 	file, err := u.config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, u.reportSpoolError(err)
 	}
-	s := &spool{file: file, layout: blob.Layout{Params: params}}
+	s := &spool{file: file, layout: blob.Layout{Params: params}, space: u.spoolSpace, owner: request.Reference.Owner}
 	s.retain()
 	if err = u.config.FS.Remove(path); err != nil {
 		err = u.reportSpoolError(err)
-	} else if expectedSize > int64(params.GetGroupSize()) && errors.Is(file.Preallocate(0, expectedSize), syscall.ENOSPC) {
-		// Without the reservation, uploads that do not fit together would each fail after taking a part of the space.
-		err = fmt.Errorf("%w: the spool has no room for %d bytes", ErrOverloaded, expectedSize)
-	} else {
-		err = u.fillSpool(ctx, s, body)
+	} else if request.ExpectedSize > int64(params.GetGroupSize()) {
+		err = s.space.chargeSpool(s, request.ExpectedSize, true)
+	}
+	if err == nil {
+		err = u.fillSpool(ctx, s, request.Body)
 	}
 	if err != nil {
 		s.release()
@@ -111,6 +114,8 @@ func (u *Uploader) fillSpool(ctx context.Context, s *spool, body io.Reader) (err
 		} else if len(buffer) == 0 {
 			bufferpool.Put(buffer)
 			break
+		} else if err := s.space.chargeSpool(s, s.layout.Size+int64(len(buffer)), false); err != nil {
+			return err
 		}
 		if err := u.workerSlots.Acquire(ctx, 1); err != nil {
 			return err
@@ -190,5 +195,6 @@ func (s *spool) retain() { s.referenceCount.Add(1) }
 func (s *spool) release() {
 	if s.referenceCount.Add(-1) == 0 {
 		_ = s.file.Close() // The content is no longer needed.
+		s.space.releaseCharge(s)
 	}
 }

@@ -46,7 +46,7 @@ func (w *write) startTransfers(now time.Time) {
 	}
 	isQuorumExpected := w.countShardsWhere(func(*transfer) bool { return true }) >= w.committee.Params.GetQuorum()
 	for _, o := range w.owners {
-		missing, retry := o.owned.Subtract(o.stored), o.storeBackoff
+		missing, retry := o.owned.Subtract(o.stored).Subtract(o.unverified), o.storeBackoff
 		if isQuorumExpected && retry.delay > 0 {
 			// A retry costs another encoding, and the node may be down or still receiving another upload of the blob.
 			retry.retryTime = retry.retryTime.Add(retryBackoff.MaxDelay - retry.delay)

@@ -52,7 +52,7 @@ var (
 	ErrNotFound = errors.New("blob not found")
 	// ErrVisibility means that the reference is live and has the other visibility.
 	ErrVisibility = errors.New("the reference has another visibility")
-	// ErrOverloaded means that the upload was refused before its content was read.
+	// ErrOverloaded means that the upload was refused before anything was sent to a node.
 	ErrOverloaded = errors.New("too many uploads in progress")
 	// ErrUnavailable means that there is no certificate. The operation may still take effect.
 	ErrUnavailable = errors.New("write unavailable")
@@ -80,6 +80,7 @@ type Uploader struct {
 	metrics *metrics
 
 	uploadSlots    fairBudget[string] // by owner
+	spoolSpace     *spoolSpace
 	workerSlots    *semaphore.Weighted
 	encodingBudget *semaphore.Weighted
 	backlog        *backlog
@@ -112,6 +113,7 @@ func New(config Config) (*Uploader, error) {
 		config:          config,
 		metrics:         newMetrics(config.Registerer),
 		uploadSlots:     fairBudget[string]{capacity: maxUploadCount},
+		spoolSpace:      &spoolSpace{fs: config.FS, directory: config.SpoolDirectory, sizes: map[string]int64{}},
 		backlog:         newBacklog(),
 		referenceQueues: referenceQueues{queues: map[blob.Position]*referenceQueue{}},
 		workerSlots:     semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxWorkerCount))),

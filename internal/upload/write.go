@@ -69,6 +69,11 @@ type owner struct {
 	owned  committee.ShardSet
 	stored committee.ShardSet
 
+	// unverified is the pairs that count as stored once the node has verified all their groups.
+	unverified         committee.ShardSet
+	verifiedGroupCount int
+	isVerifying        bool
+
 	transfer     *transfer
 	storeBackoff backoff
 	// maxStoredGroups is the high-water mark over all transfers, so that retries are not progress.
@@ -198,6 +203,7 @@ func (w *write) advanceState() {
 	}
 	w.wakeTime = w.deadline
 	if w.content != nil {
+		w.startVerifications()
 		w.startTransfers(now)
 		w.demoteStragglers()
 		w.startEncoding()
@@ -217,14 +223,14 @@ func (w *write) adoptCommittee(c *committee.Committee) {
 	ownedShards := wire.GetOwners(c, c.Params.GetPartition(w.record.ID))
 	for node, owned := range ownedShards {
 		if w.owners[node] == nil {
-			w.owners[node] = &owner{needsCommit: true, stored: w.held.Intersect(owned)}
+			w.owners[node] = &owner{needsCommit: true, unverified: w.held.Intersect(owned)}
 		}
 	}
 	w.held = committee.ShardSet{} // It describes the owners of one epoch.
 	for node, o := range w.owners {
 		o.owned = ownedShards[node]
 		o.acknowledgement, o.commitBackoff = committee.Acknowledgement{}, backoff{}
-		if !w.needsTransfer && w.signed == nil {
+		if w.content == nil && w.signed == nil {
 			o.stored = o.owned
 		}
 		if !o.owned.IsEmpty() {

@@ -1,0 +1,56 @@
+package upload
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// spoolSpace shares the spool's file system among owners. The uploads of one owner may take no more than they leave
+// free. An owner's only upload may take more, but only for bytes that have arrived.
+type spoolSpace struct {
+	fs        vfs.FS
+	directory string
+
+	// mutex is held during a preallocation, so that the next charge finds the free space reduced.
+	mutex sync.Mutex
+	sizes map[string]int64 // by owner
+}
+
+// chargeSpool raises the charge of s to size bytes. With isReserved, it preallocates them if they fit the owner's share.
+func (p *spoolSpace) chargeSpool(s *spool, size int64, isReserved bool) error {
+	addedSize := size - s.chargedSize
+	if addedSize <= 0 {
+		return nil
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	freeSize := int64(math.MaxInt64)
+	if usage, err := p.fs.GetDiskUsage(p.directory); err == nil { // A failing file system also fails the writes.
+		freeSize = int64(min(usage.AvailBytes, math.MaxInt64))
+	}
+	ownerSize := p.sizes[s.owner] + addedSize
+	isWithinShare := ownerSize <= freeSize-addedSize
+	// Without the reservation, uploads that do not fit together would each fail after taking a part of the space.
+	if addedSize > freeSize || !isWithinShare && ownerSize > size ||
+		isReserved && isWithinShare && errors.Is(s.file.Preallocate(0, size), syscall.ENOSPC) {
+		return fmt.Errorf("%w: the spool has no room for %d bytes of owner %q", ErrOverloaded, size, s.owner)
+	}
+	p.sizes[s.owner], s.chargedSize = ownerSize, size
+	return nil
+}
+
+func (p *spoolSpace) releaseCharge(s *spool) {
+	if s.chargedSize == 0 {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.sizes[s.owner] -= s.chargedSize; p.sizes[s.owner] == 0 {
+		delete(p.sizes, s.owner)
+	}
+}

@@ -1,0 +1,53 @@
+package upload
+
+import (
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// verificationSize is how many bytes of pairs one call verifies, unless one group has more.
+const verificationSize = 16 << 20
+
+// startVerifications has the owners check the pairs that the write does not intend to send. An index entry alone does
+// not show that a pair is intact. Pairs that fail the check, or whose node fails the call, are sent.
+func (w *write) startVerifications() {
+	for _, o := range w.owners {
+		if o.unverified = o.unverified.Intersect(o.owned); !o.isVerifying && !o.unverified.IsEmpty() {
+			w.startVerification(o)
+		}
+	}
+}
+
+func (w *write) startVerification(o *owner) {
+	o.isVerifying = true
+	member, layout := o.member, w.content.layout
+	groupCount := max(1, verificationSize/max(1, layout.GetPairGroupSize(0)*o.unverified.Count()))
+	request := wire.VerifyRequest{
+		ID: w.record.ID, Shards: o.unverified,
+		FirstGroup: o.verifiedGroupCount, EndGroup: min(o.verifiedGroupCount+groupCount, layout.GetGroupCount()),
+	}
+	w.startTask(func() func() {
+		reply, part, err := wire.Call[wire.VerifyReply](w.ctx, w.uploader.config.Client, member, wire.Request{
+			Method: wire.MethodVerifyPairs, Class: rpc.ClassWrite, Header: request,
+		})
+		part.Release()
+		return func() {
+			o.isVerifying = false
+			if err != nil || !request.Shards.Subtract(reply.Intact).IsEmpty() {
+				o.storeBackoff.retryTime = time.Now().Add(spareReplyTimeout) // The others may suffice for a certificate.
+			}
+			if err != nil {
+				w.lastError, o.unverified = err, committee.ShardSet{}
+				return
+			}
+			w.recordProgress()
+			o.unverified, o.verifiedGroupCount = o.unverified.Intersect(reply.Intact), request.EndGroup
+			if o.verifiedGroupCount == layout.GetGroupCount() {
+				o.stored, o.unverified, o.needsCommit = o.stored.Union(o.unverified), committee.ShardSet{}, true
+			}
+		}
+	})
+}
