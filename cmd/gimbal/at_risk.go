@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/inventory"
 	"github.com/vanterra/gimbal/internal/rpc"
 )
@@ -26,27 +27,35 @@ type atRiskCommand struct {
 }
 
 func (c *atRiskCommand) Help() string {
-	return "Prints each blob's ID, the number of its shards on nodes that answer, and whether they suffice to read " +
-		"it. It needs a route to the nodes."
+	return "Prints each blob's ID, the number of its shards on nodes that serve reads, whether they suffice to read " +
+		"it, and the number of further shards on old disks. It needs a route to the nodes."
 }
 
 func (c *atRiskCommand) Run(ctx context.Context, g *globals) error {
-	endpoint, current, err := c.connectToNodes(ctx, g)
+	self, err := c.loadIdentity(g)
 	if err != nil {
 		return err
 	}
+	// A leader cannot recover while more than f shards are down. The survey replaces an outdated committee.
+	current, err := control.NewClient(self, c.ControllerAddresses).GetStoredCommittee(ctx)
+	if err != nil {
+		return err
+	}
+	endpoint := newNodeEndpoint(self, current)
 	defer endpoint.Close()
 	survey := inventory.RiskSurvey{
-		Endpoint: endpoint, Committee: current, MinShardCount: cmp.Or(int(c.MinShardCount), current.Params.GetQuorum()),
+		Endpoint: endpoint, Committee: current, ClusterKey: self.ClusterKey,
+		MinShardCount: cmp.Or(int(c.MinShardCount), current.Params.GetQuorum()),
 	}
 	output := bufio.NewWriter(os.Stdout)
-	err = survey.VisitBlobs(ctx, func(id blob.ID, shardCount int) error {
-		isReadable := shardCount > current.Params.GetMaxFaulty()
+	err = survey.VisitBlobs(ctx, func(id blob.ID, counts inventory.ShardCounts) error {
+		isReadable := counts.Served > current.Params.GetMaxFaulty()
 		if c.IsJSON {
-			fields := map[string]any{"blob_id": id, "shard_count": shardCount, "is_readable": isReadable}
+			fields := map[string]any{"blob_id": id, "shard_count": counts.Served, "old_shard_count": counts.Old, "is_readable": isReadable}
 			return json.NewEncoder(output).Encode(fields)
 		}
-		_, err := fmt.Fprintf(output, "%s  %3d  %s\n", id, shardCount, selectText(isReadable, "readable", "unreadable"))
+		_, err := fmt.Fprintf(output, "%s  %3d  %s%s\n", id, counts.Served, selectText(isReadable, "readable", "unreadable"),
+			selectText(counts.Old > 0, fmt.Sprintf("  (%d more on old disks)", counts.Old), ""))
 		return err
 	})
 	if err := errors.Join(err, output.Flush()); err != nil {
@@ -61,16 +70,8 @@ func (c *atRiskCommand) Run(ctx context.Context, g *globals) error {
 	return nil
 }
 
-// connectToNodes returns an endpoint for the data plane, which the caller closes, and the current committee.
-func (f operatorFlags) connectToNodes(ctx context.Context, g *globals) (*rpc.Endpoint, *committee.Committee, error) {
-	self, err := f.loadIdentity(g)
-	if err != nil {
-		return nil, nil, err
-	}
-	current, err := control.NewClient(self, f.ControllerAddresses).GetCommittee(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
+// newNodeEndpoint returns an endpoint for the data plane, which the caller closes.
+func newNodeEndpoint(self *identity.Identity, current *committee.Committee) *rpc.Endpoint {
 	self.SetRevocationSource(current.GetRevocationEpoch)
-	return rpc.NewEndpoint(rpc.Config{Network: rpc.NewTLSNetwork(self)}), current, nil
+	return rpc.NewEndpoint(rpc.Config{Network: rpc.NewTLSNetwork(self)})
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/inventory"
 )
 
@@ -31,10 +32,15 @@ func (c *listCommand) Help() string {
 }
 
 func (c *listCommand) Run(ctx context.Context, g *globals) error {
-	endpoint, current, err := c.connectToNodes(ctx, g)
+	self, err := c.loadIdentity(g)
 	if err != nil {
 		return err
 	}
+	current, err := control.NewClient(self, c.ControllerAddresses).GetCommittee(ctx)
+	if err != nil {
+		return err
+	}
+	endpoint := newNodeEndpoint(self, current)
 	defer endpoint.Close()
 	output := bufio.NewWriter(os.Stdout)
 	usages := inventory.UsageTable{}

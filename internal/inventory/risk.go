@@ -1,8 +1,11 @@
 package inventory
 
 import (
+	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -15,10 +18,15 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
+// maxSurveyAttemptCount limits the epochs in which the survey of one partition is attempted.
+const maxSurveyAttemptCount = 8
+
 // RiskSurvey finds the live blobs of which too few shards are in reach.
 type RiskSurvey struct {
-	Endpoint  *rpc.Endpoint
-	Committee *committee.Committee
+	Endpoint *rpc.Endpoint
+	// Committee is replaced whenever a holder has a newer one that ClusterKey has signed.
+	Committee  *committee.Committee
+	ClusterKey ed25519.PublicKey
 	// MinShardCount is the fewest shards of a blob that is not at risk.
 	MinShardCount int
 
@@ -28,27 +36,53 @@ type RiskSurvey struct {
 	UnlistedPartitionCount int
 }
 
+// ShardCounts counts the shards of a blob that an owner or a source holds.
+type ShardCounts struct {
+	// Served shards are on nodes that serve reads. Old ones are only on old stores, which refuse reads until they sync.
+	Served, Old int
+}
+
+// partitionRisk is the result for one partition.
+type partitionRisk struct {
+	shardCounts                     map[blob.ID]ShardCounts
+	hasSyncedIndex, areIndexesEqual bool
+}
+
 // holderListing is what one owner or source has of a partition.
 type holderListing struct {
 	// assumed is the shards that it holds of every blob that is not in listed.
-	assumed  committee.ShardSet
-	listed   map[blob.ID]committee.ShardSet
-	isSynced bool
+	assumed              committee.ShardSet
+	listed               map[blob.ID]committee.ShardSet
+	isSynced, isStoreOld bool
 	// digest is the first page's wire.HoldingsPage.Digest.
 	digest []byte
+	// newerCommittee is the holder's committee if that succeeds the survey's. The other fields are then incomplete.
+	newerCommittee *committee.Committee
 }
 
-// VisitBlobs calls visit for each blob at risk, in ID order, with the number of its shards that an owner or a source
-// holds. It keeps one partition in memory at a time. The result is not a snapshot.
-func (s *RiskSurvey) VisitBlobs(ctx context.Context, visit func(id blob.ID, shardCount int) error) error {
+// errEpochChanged means that RiskSurvey.Committee was replaced, so that the slots may have other holders.
+var errEpochChanged = errors.New("a new epoch started")
+
+// VisitBlobs calls visit for each blob at risk, in ID order. It keeps one partition in memory at a time. The result is
+// not a snapshot.
+func (s *RiskSurvey) VisitBlobs(ctx context.Context, visit func(blob.ID, ShardCounts) error) error {
 	s.FailedNodes = map[committee.NodeID]error{}
 	for partition := range s.Committee.Params.PartitionCount {
-		shardCounts := s.surveyPartition(ctx, partition)
+		risk, err := s.surveyPartition(ctx, partition)
+		for attemptCount := 1; err != nil && attemptCount < maxSurveyAttemptCount; attemptCount++ {
+			risk, err = s.surveyPartition(ctx, partition)
+		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		for _, id := range slices.SortedFunc(maps.Keys(shardCounts), blob.CompareIDs) {
-			if err := visit(id, shardCounts[id]); err != nil {
+		if err != nil {
+			return fmt.Errorf("the listing is incomplete: %w during each of %d surveys of partition %d", err, maxSurveyAttemptCount, partition)
+		}
+		if !risk.hasSyncedIndex {
+			s.UnlistedPartitionCount++
+		}
+		for _, id := range slices.SortedFunc(maps.Keys(risk.shardCounts), blob.CompareIDs) {
+			if err := visit(id, risk.shardCounts[id]); err != nil {
 				return err
 			}
 		}
@@ -56,13 +90,39 @@ func (s *RiskSurvey) VisitBlobs(ctx context.Context, visit func(id blob.ID, shar
 	return nil
 }
 
-// surveyPartition returns the shard count of each blob at risk.
-func (s *RiskSurvey) surveyPartition(ctx context.Context, partition int) map[blob.ID]int {
-	candidates, areIndexesEqual := s.findCandidates(ctx, partition)
-	if areIndexesEqual || len(candidates) == 0 {
-		return candidates
+// surveyPartition returns the blobs at risk, or errEpochChanged.
+func (s *RiskSurvey) surveyPartition(ctx context.Context, partition int) (partitionRisk, error) {
+	first, err := s.findCandidates(ctx, partition)
+	if err != nil || len(first.shardCounts) == 0 || first.areIndexesEqual && !s.hasSources(partition) {
+		return first, err
 	}
-	// A holder that is behind lists deleted blobs too. Without a quorum, the indexes in reach must do.
+	var isLive map[blob.ID]bool
+	if !first.areIndexesEqual {
+		isLive = s.mergeIndexes(ctx, partition)
+	}
+	// The second count excludes the blobs whose commit or handover was in flight during the first.
+	second, err := s.findCandidates(ctx, partition)
+	maps.DeleteFunc(second.shardCounts, func(id blob.ID, _ ShardCounts) bool {
+		_, isCandidate := first.shardCounts[id]
+		hasLiveRecord, hasRecord := isLive[id]
+		return !isCandidate || hasRecord && !hasLiveRecord
+	})
+	second.hasSyncedIndex = second.hasSyncedIndex && first.hasSyncedIndex
+	return second, err
+}
+
+func (s *RiskSurvey) hasSources(partition int) bool {
+	for shard := range s.Committee.Params.ShardCount {
+		if len(s.Committee.GetSlot(partition, shard).Sources) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// mergeIndexes returns, for each blob with a record, whether it is live. A holder that is behind lists deleted blobs
+// too. Without a quorum, the indexes in reach must do.
+func (s *RiskSurvey) mergeIndexes(ctx context.Context, partition int) map[blob.ID]bool {
 	merged := &mergedIndex{endpoint: s.Endpoint, committee: s.Committee, partition: partition, failedNodes: &sync.Map{}}
 	for node, err := range s.FailedNodes {
 		merged.failedNodes.Store(node, err)
@@ -75,49 +135,45 @@ func (s *RiskSurvey) surveyPartition(ctx context.Context, partition int) map[blo
 		}
 		return nil
 	})
-	// The second count excludes the blobs whose commit was in flight during the first.
-	shardCounts, _ := s.findCandidates(ctx, partition)
-	maps.DeleteFunc(shardCounts, func(id blob.ID, _ int) bool {
-		_, isCandidate := candidates[id]
-		hasLiveRecord, hasRecord := isLive[id]
-		return !isCandidate || hasRecord && !hasLiveRecord
-	})
-	return shardCounts
+	return isLive
 }
 
-// findCandidates returns the shard count of each blob that is at risk if it is live, as some holder states.
-func (s *RiskSurvey) findCandidates(ctx context.Context, partition int) (_ map[blob.ID]int, areIndexesEqual bool) {
+// findCandidates returns each blob that is at risk if it is live, as some holder states, or errEpochChanged.
+func (s *RiskSurvey) findCandidates(ctx context.Context, partition int) (partitionRisk, error) {
 	holders := map[committee.NodeID]committee.ShardSet{}
 	for shard := range s.Committee.Params.ShardCount {
 		for _, node := range s.Committee.GetSlot(partition, shard).GetHolders() {
 			holders[node] = holders[node].With(shard)
 		}
 	}
-	listings := s.listHolders(ctx, partition, holders)
+	listings, err := s.listHolders(ctx, partition, holders)
 	var assumed committee.ShardSet
 	for _, listing := range listings {
-		assumed = assumed.Union(listing.assumed)
+		if !listing.isStoreOld {
+			assumed = assumed.Union(listing.assumed)
+		}
 	}
-	if assumed.Count() < s.MinShardCount || !haveEqualIndexes(listings) {
+	if err == nil && (assumed.Count() < s.MinShardCount || !haveEqualIndexes(listings)) {
 		// Even a blob that no holder lacks is at risk, or a holder may lack a blob's record too, so all must be listed.
 		for node := range holders {
 			holders[node] = committee.ShardSet{}
 		}
-		listings = s.listHolders(ctx, partition, holders)
+		listings, err = s.listHolders(ctx, partition, holders)
 	}
-	if !slices.ContainsFunc(listings, func(listing holderListing) bool { return listing.isSynced }) {
-		s.UnlistedPartitionCount++
+	if err != nil {
+		return partitionRisk{}, err
 	}
-	shardCounts := map[blob.ID]int{}
+	risk := partitionRisk{shardCounts: map[blob.ID]ShardCounts{}, areIndexesEqual: haveEqualIndexes(listings)}
 	for _, listing := range listings {
+		risk.hasSyncedIndex = risk.hasSyncedIndex || listing.isSynced
 		for id := range listing.listed {
-			if _, isCounted := shardCounts[id]; !isCounted {
-				shardCounts[id] = countShards(listings, id)
+			if _, isCounted := risk.shardCounts[id]; !isCounted {
+				risk.shardCounts[id] = countShards(listings, id)
 			}
 		}
 	}
-	maps.DeleteFunc(shardCounts, func(_ blob.ID, shardCount int) bool { return shardCount >= s.MinShardCount })
-	return shardCounts, haveEqualIndexes(listings)
+	maps.DeleteFunc(risk.shardCounts, func(_ blob.ID, counts ShardCounts) bool { return counts.Served >= s.MinShardCount })
+	return risk, nil
 }
 
 // haveEqualIndexes reports whether all holders that are synced or list a blob are known to have the same records.
@@ -131,22 +187,27 @@ func haveEqualIndexes(listings []holderListing) bool {
 	return len(digests) <= 1 && !digests[""]
 }
 
-func countShards(listings []holderListing, id blob.ID) int {
-	var union committee.ShardSet
+func countShards(listings []holderListing, id blob.ID) ShardCounts {
+	var served, old committee.ShardSet
 	for _, listing := range listings {
 		shards, isListed := listing.listed[id]
 		if !isListed {
 			shards = listing.assumed
 		}
-		union = union.Union(shards)
+		if listing.isStoreOld {
+			old = old.Union(shards)
+		} else {
+			served = served.Union(shards)
+		}
 	}
-	return union.Count()
+	return ShardCounts{Served: served.Count(), Old: old.Subtract(served).Count()}
 }
 
 // listHolders asks each holder for the blobs that lack one of its shards, or for all if it is given none.
+// If one has a newer committee, it adopts that and returns errEpochChanged.
 func (s *RiskSurvey) listHolders(
 	ctx context.Context, partition int, holders map[committee.NodeID]committee.ShardSet,
-) (listings []holderListing) {
+) (listings []holderListing, _ error) {
 	// A node that has failed once is skipped, so that it costs one timeout and not one per partition.
 	maps.DeleteFunc(holders, func(node committee.NodeID, _ committee.ShardSet) bool {
 		return s.FailedNodes[node] != nil
@@ -166,7 +227,43 @@ func (s *RiskSurvey) listHolders(
 		})
 	}
 	waitGroup.Wait()
-	return listings
+	var err error
+	for _, listing := range listings {
+		if next := listing.newerCommittee; next != nil && next.Epoch > s.Committee.Epoch {
+			s.adoptCommittee(next)
+			err = errEpochChanged
+		}
+	}
+	return listings, err
+}
+
+// adoptCommittee forgets the failure of each node that has gained slots, which takes a running node, or has moved.
+func (s *RiskSurvey) adoptCommittee(next *committee.Committee) {
+	maps.DeleteFunc(s.FailedNodes, func(node committee.NodeID, _ error) bool {
+		before, _ := s.Committee.GetMember(node)
+		after, _ := next.GetMember(node)
+		return after.Address != before.Address || next.GetSlotCount(node) > s.Committee.GetSlotCount(node)
+	})
+	s.Committee = next
+}
+
+// fetchCommittee returns the committee of member, which must be newer than the survey's.
+func (s *RiskSurvey) fetchCommittee(ctx context.Context, member committee.Member) (*committee.Committee, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	part, err := s.Endpoint.Call(ctx, wire.GetTarget(member), rpc.Request{
+		Method: wire.MethodExchangeCommittee, Class: rpc.ClassControl,
+		Header: codec.Marshal(wire.CommitteeExchange{Stamp: wire.Stamp{Epoch: s.Committee.Epoch}}),
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer part.Release()
+	next, err := committee.Parse(bytes.Clone(part.Payload), s.ClusterKey)
+	if err == nil && next.Epoch <= s.Committee.Epoch {
+		err = fmt.Errorf("it sent the committee of epoch %d, expected one after epoch %d", next.Epoch, s.Committee.Epoch)
+	}
+	return next, err
 }
 
 func (s *RiskSurvey) listHolder(
@@ -187,6 +284,11 @@ func (s *RiskSurvey) listHolder(
 		if err != nil {
 			return listing, err
 		}
+		if page.Epoch > s.Committee.Epoch {
+			listing.newerCommittee, err = s.fetchCommittee(ctx, member)
+			return listing, err
+		}
+		listing.isStoreOld = listing.isStoreOld || page.IsStoreOld
 		if request.After == nil {
 			listing.digest = page.Digest
 		}

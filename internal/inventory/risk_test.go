@@ -57,8 +57,8 @@ func TestSurveyHandlesAHolderThatMissedAWriteAndADeletion(t *testing.T) {
 		endpoint := rpc.NewEndpoint(rpc.Config{Network: network.NewHost(identity.RootOperator)})
 		defer endpoint.Close()
 		survey, shardCounts := RiskSurvey{Endpoint: endpoint, Committee: cluster.Committee, MinShardCount: 3}, map[blob.ID]int{}
-		require.NoError(t, survey.VisitBlobs(t.Context(), func(id blob.ID, shardCount int) error {
-			shardCounts[id] = shardCount
+		require.NoError(t, survey.VisitBlobs(t.Context(), func(id blob.ID, counts ShardCounts) error {
+			shardCounts[id] = counts.Served
 			return nil
 		}))
 		require.Equal(t, map[blob.ID]int{written.ID: 2}, shardCounts)

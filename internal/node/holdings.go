@@ -17,6 +17,7 @@ func (s *service) handleListHoldings(_ context.Context, call *rpc.Call, request 
 	}
 	digest := s.store.GetDigest(request.Partition)
 	page := wire.HoldingsPage{Stamp: s.getStamp(), IsSynced: s.store.IsSynced(request.Partition), Digest: digest[:]}
+	page.IsStoreOld = s.store.GetRecency() == store.Old
 	listsAll, scannedCount := !page.IsSynced || request.Complete.IsEmpty(), 0
 	err := s.store.ScanEntriesAfter(request.Partition, request.After, func(entry store.Entry) bool {
 		shards := entry.GetShards()

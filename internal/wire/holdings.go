@@ -27,6 +27,8 @@ type HoldingsPage struct {
 	IsSynced bool `cbor:"3,keyasint,omitempty"`
 	// Digest is that of the partition's records before the page was read. An earlier release sends none.
 	Digest []byte `cbor:"4,keyasint,omitempty"`
+	// IsStoreOld means that the node refuses reads, because its store is an earlier state that has not synced.
+	IsStoreOld bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Holding names the shards for which a node has the pairs of one blob.
