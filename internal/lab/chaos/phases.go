@@ -76,6 +76,7 @@ var phases = []phase{
 	newOutagePhase("most_owners_down", 80, nil, getFaultKinds("kill", "pause", "cut_from_gateways")...),
 	newOutagePhase("most_disks_empty", 80, (*scheduler).killProcesses, emptyMount),
 	newOutagePhase("half_disks_old", 50, (*scheduler).saveDisks, oldMount),
+	{name: "abandoned_writes", chooseFaults: chooseOneProcess("gateway_pause"), verify: (*scheduler).abandonWrites},
 }
 
 // ListPhases returns the names of the phases.
@@ -109,6 +110,13 @@ func chooseEveryProcess(kindNames ...string) func(*scheduler) []*fault {
 			}
 		}
 		return faults
+	}
+}
+
+func chooseOneProcess(kindName string) func(*scheduler) []*fault {
+	return func(s *scheduler) []*fault {
+		faults := chooseEveryProcess(kindName)(s)
+		return faults[s.random.IntN(len(faults)):][:1]
 	}
 }
 

@@ -19,7 +19,7 @@ type write struct {
 	targets []reference
 	// mayHaveEffect is false if the write certainly changed no live reference.
 	mayHaveEffect bool
-	// keepsPrivate means that it omits the visibility, or gets 409, while its reference is certainly live and private.
+	// keepsPrivate means that it omits the visibility while its reference is certainly live and private.
 	keepsPrivate bool
 }
 
@@ -42,30 +42,21 @@ func NewModel(operations []*Operation) Model {
 		w.targets = m.resolveTargets(w)
 	}
 	for _, w := range m {
-		w.mayHaveEffect = w.HasSucceeded() || w.Kind != AddReference && m.mayHaveFailedAfterCommit(w)
+		w.mayHaveEffect = w.HasSucceeded() || w.Kind != AddReference && w.IsUnknown()
 	}
 	for _, w := range m {
-		w.keepsPrivate = (w.OmitsVisibility || w.Status == http.StatusConflict) && w.Status != 0 &&
-			m.findConflictingWrite(w) != nil
+		w.keepsPrivate = w.OmitsVisibility && w.Status != 0 && m.findConflictingWrite(w) != nil
 	}
 	// A failed AddReference has an effect only if its caller could read the blob, maybe through another one.
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for _, w := range m {
-			if !w.mayHaveEffect && m.mayHaveFailedAfterCommit(w) && m.mayBeReadable(w.Owner, newReadWindow(w.Operation)) {
+			if !w.mayHaveEffect && w.IsUnknown() && m.mayBeReadable(w.Owner, newReadWindow(w.Operation)) {
 				w.mayHaveEffect, hasChanged = true, true
 			}
 		}
 	}
 	return m
-}
-
-// mayHaveFailedAfterCommit reports whether w has no definite answer, or may have committed on some nodes before it met
-// the write that caused its 409 or 404.
-func (m Model) mayHaveFailedAfterCommit(w *write) bool {
-	isLate := w.Status == http.StatusConflict ||
-		w.Status == http.StatusNotFound && (w.Kind == Publish || w.Kind == AddReference || w.Kind == Extend)
-	return w.IsUnknown() || isLate && m.isContended(w)
 }
 
 // resolveTargets applies the rule that a request without a name acts on the format 1 reference while
@@ -122,14 +113,6 @@ func (w *write) isPublishing() bool { return w.mayPublish() && !w.OmitsVisibilit
 
 func (m Model) excludeWrite(w *write) Model {
 	return slices.DeleteFunc(slices.Clone(m), func(other *write) bool { return other == w })
-}
-
-// isContended reports whether another write of the same reference was undecided while w ran.
-func (m Model) isContended(w *write) bool {
-	return slices.ContainsFunc(m, func(other *write) bool {
-		return other != w && other.mayShareTarget(w) && other.Start.Before(w.End) &&
-			(other.IsUnknown() || other.End.After(w.Start))
-	})
 }
 
 // hasFollowing reports whether a write that matches may have changed the reference of earlier before end.
@@ -286,7 +269,6 @@ func (m Model) mayBePermanent(w *write) bool {
 }
 
 // mayHaveOtherVisibility reports whether the reference of the creation w may be live with the other visibility.
-// A concurrent Publish can find the reference that w itself has begun to commit.
 func (m Model) mayHaveOtherVisibility(w *write) bool {
 	span := newWriteWindow(w)
 	return slices.ContainsFunc(w.targets, func(r reference) bool {

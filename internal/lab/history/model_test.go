@@ -91,7 +91,7 @@ func TestCheckAppliesTheRulesOfReferences(t *testing.T) {
 		"put a 201 private; publish a 503; get - 404; get - 200 cacheable":   "",
 		"put a 201 private; put a 409 end=7; extend a 200; @300 get - 200":   ServedPrivate,
 		"put a 201 private; extend a 503; @100 put a 409; @300 get - 200":    ServedPrivate,
-		"put a 201 ttl=9; extend a 404 end=7; delete a 204; @30 get - 200":   "",
+		"put a 201 ttl=9; extend a 404 end=7; delete a 204; @30 get - 200":   ServedAfterExpiry,
 		"put a 201 ttl=9; delete a 204; extend a 404; @30 get - 200":         ServedAfterExpiry,
 		"put a 201 private; publish b 503; get - 200":                        ServedPrivate,
 		"put a 201 private; put a 409; get - 200":                            ServedPrivate,
@@ -112,9 +112,7 @@ func TestCheckAppliesTheRulesOfReferences(t *testing.T) {
 		"put a 201 private; put a 201 omitted; get - 200":                    ServedPrivate,
 		"put a 201 private; put a 409 omitted":                               FalseConflict,
 		"put a 201 private; put b 201 omitted; get - 404":                    FalseNotFound,
-		"put a 409 private end=9; publish a 200":                             "",
-		"put a 409 private end=9; extend a 200":                              FalseConflict,
-		"put a 201 private; publish a 404 end=9; delete a 204; get - 200":    "",
+		"put a 201 private; publish a 404 end=9; delete a 204; get - 200":    ServedPrivate,
 		"put a 201 private; delete a 204; publish a 404; get - 200":          ServedPrivate,
 		"put a 201 private; publish b 404 end=9; delete a 204; get - 200":    ServedPrivate,
 		// The format 1 reference.
@@ -130,15 +128,16 @@ func TestCheckAppliesTheRulesOfReferences(t *testing.T) {
 	}
 }
 
-func TestRefusedAddReferenceTakesEffectOnlyInARaceForItsReference(t *testing.T) {
-	for history, isAllowed := range map[string]bool{
-		"put a 201 ttl=9; add_reference a 404 end=7; delete a 204; @30 get - 200":   true,
-		"put a 201 ttl=9; add_reference a 404 end=7; delete b 404; @30 get - 200":   false,
-		"put a 201 ttl=9; delete a 204; add_reference a 404; @30 get - 200":         false,
-		"put a 201 private; add_reference b 404 end=7; delete b 404; @30 get b 200": false,
+func TestRefusedWriteHasNoEffectEvenInARace(t *testing.T) {
+	for _, history := range []string{
+		"put a 201 ttl=9; add_reference a 404 end=7; delete a 204; @30 get - 200",
+		"put a 201 ttl=9; add_reference a 404 end=7; delete b 404; @30 get - 200",
+		"put a 201 ttl=9; delete a 204; add_reference a 404; @30 get - 200",
+		"put a 201 private; add_reference b 404 end=7; delete b 404; @30 get b 200",
+		"put a 409 private end=9; publish a 200",
+		"put a 409 private end=9; extend a 200",
 	} {
 		operations := parseHistory(t, history)
-		violations := NewModel(operations).CheckOperation(operations[len(operations)-1])
-		require.Equal(t, isAllowed, len(violations) == 0, history)
+		require.NotEmpty(t, NewModel(operations).CheckOperation(operations[len(operations)-1]), history)
 	}
 }
