@@ -57,6 +57,8 @@ type Request struct {
 	Deadline time.Time
 	// Record, if set, is a record of the blob that an earlier call returned. It saves the nodes from sending one.
 	Record *blob.Record
+	// Deletions, if set, overrules the nodes that have not learned of them.
+	Deletions *liveness.Deletions
 }
 
 // Sink receives the results of Fetch, on the goroutine that called it.
@@ -132,4 +134,17 @@ func (d *Downloader) Fetch(ctx context.Context, request Request, sink Sink) (liv
 	f.updateStats()
 	result, _ := f.check.GetResult()
 	return result, nil
+}
+
+// IsOutageConfirmed reports whether a controller has just confirmed that more than f shards of blob id are down.
+func (d *Downloader) IsOutageConfirmed(id blob.ID) bool {
+	current := d.config.Agent.GetCommittee()
+	advice, _ := d.config.Agent.GetConfirmedAdvice(current.Epoch)
+	downCount := 0
+	for owner, owned := range wire.GetOwners(current, current.Params.GetPartition(id)) {
+		if advice.IsDown(owner) {
+			downCount += owned.Count()
+		}
+	}
+	return downCount >= current.Params.GetDecodeThreshold()
 }

@@ -80,7 +80,7 @@ func newFetch(ctx context.Context, d *Downloader, request Request, sink Sink) *f
 	f.inbox.open(request.FirstStripe, f.layout.GetDecodeThreshold())
 	f.fullSliverSize = blob.Layout{Params: f.layout.Params, Size: blob.MaxSize}.GetPrimarySize(0)
 	f.stripeLimit = f.getStripeLimit()
-	f.check = liveness.NewCheck(request.ID, request.Audience, request.Record)
+	f.check = liveness.NewCheck(request.ID, request.Audience, request.Record, request.Deletions)
 	return f
 }
 

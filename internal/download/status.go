@@ -60,7 +60,7 @@ func (f *fetch) markAsked(target *node) {
 
 // startLookup collects the owners' votes in the background.
 func (f *fetch) startLookup() {
-	config, lookup := f.downloader.config, f.check.StartLookup()
+	config, lookup := f.downloader.config, f.check.StartLookup(f.downloader.config.Agent)
 	f.downloader.metrics.lookups.Inc()
 	f.startTask(func() func() error {
 		apply := lookup(f.ctx, config.Client, config.Now)

@@ -72,7 +72,7 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 	f := &fetch{fetcher: s, shard: r.shard, client: r.request.Client, creationTime: now, run: run, isStreamed: r.isStreamed}
 	f.request = Request{Params: r.request.Params, Request: download.Request{
 		ID: r.request.ID, Audience: r.request.Audience, FirstStripe: run.first, StripeCount: run.count,
-		Class: rpc.ClassRead, Deadline: r.getDeadline(now),
+		Class: rpc.ClassRead, Deadline: r.getDeadline(now), Deletions: &s.deletions,
 	}}
 	if run.count > 0 {
 		f.request.Record, f.request.MayShrink = r.record, r.mayStream && r.record == nil
@@ -92,7 +92,7 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 	if err := s.limiter.Enqueue(&f.ticket); err != nil {
 		return nil, err
 	}
-	if run.count > 0 && !r.isForPeer {
+	if run.count > 0 && !r.isForPeer && !s.deletions.HasBlob(r.request.ID) {
 		f.attempt = s.selectAttempt(f.request)
 	}
 	f.hasRecord, f.done, f.stripes = make(chan struct{}), make(chan struct{}), make([]*cache.Entry, run.count)

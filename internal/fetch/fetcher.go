@@ -58,6 +58,7 @@ type Downloader interface {
 	Fetch(ctx context.Context, request download.Request, sink download.Sink) (liveness.Result, error)
 	GetQueueDelay() time.Duration
 	IsLinkLimited() bool
+	IsOutageConfirmed(id blob.ID) bool
 }
 
 // Config holds the dependencies and limits of a Fetcher.
@@ -83,6 +84,7 @@ type Fetcher struct {
 	creationTime time.Time
 	// changeTimes has, by a hash of the blob ID, 1 + the time from creationTime to the last call of Invalidate, or 0.
 	changeTimes [changeBucketCount]atomic.Int64
+	deletions   liveness.Deletions
 	// nodeTime is the mean duration of recent fetches from the nodes, and usualNodeTime its value without a backlog.
 	nodeTime, usualNodeTime ewma.AtomicDuration
 
@@ -120,6 +122,10 @@ func (s *Fetcher) Close() {
 func (s *Fetcher) Invalidate(id blob.ID) {
 	s.getChangeTime(id).Store(1 + int64(time.Since(s.creationTime)))
 }
+
+// AddTombstone makes later checks ignore the records that a certified tombstone replaces, which some nodes may still
+// call live. It must precede Invalidate, so that every valid result comes from such a check.
+func (s *Fetcher) AddTombstone(tombstone blob.Record) { s.deletions.AddTombstone(tombstone) }
 
 func (s *Fetcher) getChangeTime(id blob.ID) *atomic.Int64 {
 	return &s.changeTimes[binary.BigEndian.Uint32(id[8:])%changeBucketCount]

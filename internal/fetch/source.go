@@ -81,6 +81,9 @@ func (f *fetch) runAttempt(ctx context.Context, request Request) bool {
 		}
 		return false
 	}
+	if s.deletions.HasBlob(request.ID) { // The holder's result may ignore a deletion that ended during the fetch.
+		return false
+	}
 	s.metrics.fills.Inc()
 	f.completeRequest(request, result, f.attempt.GetName(), nil)
 	return true

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"context"
 	"errors"
 	"math"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/cache"
 	"github.com/vanterra/gimbal/internal/liveness"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 	stallTimeout    = time.Second
 	// firstRenewalDelay lets a buffered response that races a deletion complete, unless its client is slow.
 	firstRenewalDelay = time.Second
+	// renewalRetryDelay separates the attempts to renew a result.
+	renewalRetryDelay = time.Second
 	// responseSize is the heap and the stack of a response that has begun.
 	responseSize = 20 << 10
 )
@@ -151,14 +155,37 @@ func (r *Reader) renewResult() error {
 		r.result = *cached
 		return nil
 	}
-	err := r.fetchResult(true)
-	if err == nil || r.isStreamed || errors.Is(err, liveness.ErrNotFound) || errors.Is(err, errNotApplicable) ||
-		r.result.IsExpired(r.fetcher.config.Now()) {
-		return err
+	return r.fetchRenewal()
+}
+
+// fetchRenewal repeats fetchResult until the nodes decide, for at most StreamTimeout.
+func (r *Reader) fetchRenewal() error {
+	readCtx := r.ctx
+	ctx, cancel := context.WithTimeout(readCtx, StreamTimeout)
+	defer cancel()
+	r.ctx = ctx
+	defer func() { r.ctx = readCtx }()
+	for {
+		err := r.fetchResult(true)
+		if err == nil || errors.Is(err, liveness.ErrNotFound) || errors.Is(err, errNotApplicable) {
+			return err
+		}
+		if r.mayContinueUndecided() {
+			r.renewalTime = time.Now().Add(RevalidationAge)
+			return nil
+		}
+		if !wait.Sleep(ctx, renewalRetryDelay) {
+			return err
+		}
 	}
-	// No failure of the cluster resets a buffered response.
-	r.renewalTime = time.Now().Add(MaxResultAge)
-	return nil
+}
+
+// mayContinueUndecided reports whether a response outlasts a failed renewal. A buffered one does in an outage, when no
+// deletion can be certified. Any other failure may be the gateway's isolation.
+func (r *Reader) mayContinueUndecided() bool {
+	s := r.fetcher
+	return !r.isStreamed && !r.result.IsExpired(s.config.Now()) && !s.deletions.HasBlob(r.request.ID) &&
+		s.config.Downloader.IsOutageConfirmed(r.request.ID)
 }
 
 // getReadAheadCount counts the next stripe, and those that the client will accept within ReadAheadTime.

@@ -51,10 +51,11 @@ type fakeCluster struct {
 	// metadata has the blobs whose stripes come with a proof.
 	metadata map[blob.ID]*blob.Metadata
 	// latency follows the existence check of each call. bytesPerSecond 0 is unlimited.
-	latency        time.Duration
-	bytesPerSecond float64
-	linkIdleTime   time.Time
-	lookupDelay    time.Duration // before an absent blob is reported
+	latency           time.Duration
+	bytesPerSecond    float64
+	linkIdleTime      time.Time
+	lookupDelay       time.Duration // before an absent blob is reported
+	isOutageConfirmed bool
 	// beforeFetch, if set, may delay or fail a call.
 	beforeFetch  func(context.Context, download.Request) error
 	callCount    int
@@ -148,6 +149,8 @@ func (c *fakeCluster) IsLinkLimited() (isLimited bool) {
 	c.editState(func() { isLimited = c.bytesPerSecond > 0 })
 	return isLimited
 }
+
+func (c *fakeCluster) IsOutageConfirmed(blob.ID) bool { return c.isOutageConfirmed }
 
 func getExpiry(ttl time.Duration) int64 {
 	if ttl == blob.NoTTL {

@@ -188,6 +188,8 @@ func (g *Gateway) handleDelete(w *responseWriter, r *http.Request) error {
 	certificate, err := g.config.Uploader.Delete(r.Context(), query.Target)
 	if err != nil {
 		g.fetcher.Invalidate(query.ID) // A deletion that failed may still take effect.
+	} else {
+		g.fetcher.AddTombstone(certificate.Record)
 	}
 	return g.finishWrite(w, r, query, http.StatusNoContent, certificate, err)
 }

@@ -50,6 +50,16 @@ func (s claimSet) findSupport(record *blob.Record) (shards committee.ShardSet, w
 	return shards, weakest
 }
 
+// findUnexpired returns the shards whose claim shows that their clock is before expiresAt.
+func (s claimSet) findUnexpired(expiresAt int64) (shards committee.ShardSet) {
+	for _, known := range s {
+		if !known.isUndated && known.liveUntil <= expiresAt {
+			shards = shards.Union(known.shards)
+		}
+	}
+	return shards
+}
+
 // decide allows serving the blob under record if f+1 shards support that. One of them is honest, and has every
 // tombstone older than wire.FreshnessWindow. Its clock decides on expiry, unless its claim is undated.
 func (s claimSet) decide(params blob.Params, record *blob.Record, now time.Time) (Result, bool) {

@@ -10,10 +10,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -38,6 +40,8 @@ func (r Result) IsExpired(now time.Time) bool { return now.UnixMilli() >= r.Expi
 type Check struct {
 	id       blob.ID
 	audience string
+	// deletions is nil unless the gateway has recently deleted a reference of the blob.
+	deletions *Deletions
 
 	// record is the best validly signed record seen that the audience may see.
 	record    *blob.Record
@@ -47,15 +51,17 @@ type Check struct {
 	// descriptions counts the records of retired keys while record is nil.
 	descriptions descriptionSupport
 	claims       claimSet
-	// live is the shards that claim a live reference, fresh or not.
-	live committee.ShardSet
+	// live is the shards that claim a live reference, fresh or not, and allClaims has their claims.
+	live      committee.ShardSet
+	allClaims claimSet
 	// absent has the shards that answered wire.StateNone in absentEpoch, and mostAbsent is its largest set.
 	absent      map[wire.RecordDigest]committee.ShardSet
 	absentEpoch uint64
 	mostAbsent  committee.ShardSet
 	// denying is the owners' shards that answered wire.StateNone, in any epoch and with any digest.
 	denying committee.ShardSet
-	// isDisputed means that a node of format 1 has no live record. Only its vote can say more.
+	// isDisputed means that only votes can say more: a node of format 1 has no live record, or the claims, which name
+	// no reference, may rest on one in deletions.
 	isDisputed bool
 	// hasUnreadyOwner means that an owner has answered wire.StateUnknown. Only a lookup asks it again.
 	hasUnreadyOwner bool
@@ -63,9 +69,12 @@ type Check struct {
 }
 
 // NewCheck starts the check of id for audience, which is a token's owner, or empty for the public. known is a
-// verified record from an earlier Result, or nil.
-func NewCheck(id blob.ID, audience string, known *blob.Record) Check {
+// verified record from an earlier Result, or nil. deletions may be nil.
+func NewCheck(id blob.ID, audience string, known *blob.Record, deletions *Deletions) Check {
 	check := Check{id: id, audience: audience}
+	if deletions.HasBlob(id) {
+		check.deletions = deletions
+	}
 	if known != nil && known.ID == id && known.IsVisibleTo(audience) {
 		check.record = known
 	}
@@ -147,13 +156,18 @@ func (c *Check) AddStatus(current *committee.Committee, status Status, now time.
 		stated.isUndated, c.isDisputed = true, c.isDisputed || !isLive
 	}
 	if isLive {
+		c.allClaims.addClaim(stated)
 		if c.live = c.live.Union(status.Shards); status.IsFresh {
 			c.claims.addClaim(stated)
 		}
 	}
 	c.publishStatuses()
 	if c.record != nil && !c.isAllowed {
-		c.result, c.isAllowed = c.claims.decide(current.Params, c.record, now)
+		if result, isSupported := c.claims.decide(current.Params, c.record, now); c.deletions == nil {
+			c.result, c.isAllowed = result, isSupported
+		} else if isSupported {
+			c.isDisputed = true
+		}
 	}
 	return nil
 }
@@ -161,7 +175,7 @@ func (c *Check) AddStatus(current *committee.Committee, status Status, now time.
 // publishStatuses passes the statuses so far to the running lookup, if there is one.
 func (c *Check) publishStatuses() {
 	if c.lookup != nil {
-		c.lookup.reported.Store(&statusSets{live: c.live, denying: c.denying})
+		c.lookup.reported.Store(&statusSets{live: c.live, denying: c.denying, allClaims: slices.Clone(c.allClaims)})
 	}
 }
 
@@ -232,8 +246,8 @@ func (c *Check) NeedsLookup(isExhausted, isOverdue bool) bool {
 type Lookup func(ctx context.Context, client *wire.Client, getTime func() time.Time) (apply func() error)
 
 // StartLookup returns the lookup that NeedsLookup asked for.
-func (c *Check) StartLookup() Lookup {
-	state := &lookup{id: c.id, audience: c.audience, candidate: c.record, trusted: c.record}
+func (c *Check) StartLookup(agent *membership.Agent) Lookup {
+	state := &lookup{id: c.id, audience: c.audience, candidate: c.record, trusted: c.record, deletions: c.deletions, agent: agent}
 	c.lookup = state
 	c.publishStatuses()
 	return func(ctx context.Context, client *wire.Client, getTime func() time.Time) func() error {

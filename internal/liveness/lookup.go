@@ -8,6 +8,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -21,6 +22,11 @@ const (
 // DecideVotes applies the package's two rules to the votes of a lookup of blob id for audience. The error is
 // ErrNotFound, or wire.ErrUndecided if neither rule applies.
 func DecideVotes(tally *wire.Tally, id blob.ID, audience string) (Result, error) {
+	return decideVotes(tally, id, audience, nil)
+}
+
+// decideVotes is DecideVotes without the votes for a record that deletions, which may be nil, replaces.
+func decideVotes(tally *wire.Tally, id blob.ID, audience string, deletions *Deletions) (Result, error) {
 	var claims claimSet
 	var absent []*wire.Ballot
 	for _, ballot := range tally.Ballots {
@@ -28,11 +34,11 @@ func DecideVotes(tally *wire.Tally, id blob.ID, audience string) (Result, error)
 		case record == nil && ballot.Visible != nil: // No honest node sends a record that the audience cannot read.
 		case record == nil:
 			absent = append(absent, ballot)
-		case ballot.IsFresh:
+		case ballot.IsFresh && !deletions.isDeleted(record):
 			claims.addClaim(claim{shards: ballot.Shards, liveUntil: record.ExpiresAt, isPrivate: record.IsPrivate()})
 		}
 	}
-	for _, record := range listVisibleRecords(tally, id, audience) {
+	for _, record := range listVisibleRecords(tally, id, audience, deletions) {
 		result, isAllowed := claims.decide(tally.Committee.Params, record, time.Time{})
 		if isAllowed && tally.IsAuthentic(record) && isDescriptionSupported(tally, record, audience) {
 			return result, nil
@@ -45,10 +51,11 @@ func DecideVotes(tally *wire.Tally, id blob.ID, audience string) (Result, error)
 }
 
 // listVisibleRecords returns the distinct, unverified records under which votes call the blob live, the best first.
-func listVisibleRecords(tally *wire.Tally, id blob.ID, audience string) (records []*blob.Record) {
+// It omits those that deletions replaces.
+func listVisibleRecords(tally *wire.Tally, id blob.ID, audience string, deletions *Deletions) (records []*blob.Record) {
 	for _, ballot := range tally.Ballots {
 		record := ballot.GetVisibleRecord(audience)
-		if record != nil && record.ID == id &&
+		if record != nil && record.ID == id && !deletions.isDeleted(record) &&
 			!slices.ContainsFunc(records, func(known *blob.Record) bool { return *known == *record }) {
 			records = append(records, record)
 		}
@@ -83,10 +90,10 @@ func provesAbsence(params blob.Params, ballots []*wire.Ballot) bool {
 // lookup decides by votes. With fewer than f+1 fresh shards, as when more than f are down, it names one reference, and
 // allows the read if no owner shows a record that ends it. So content that was never public never becomes so.
 type lookup struct {
-	id       blob.ID
-	audience string
-	// live is the shards that have claimed some live reference, fresh or not.
-	live committee.ShardSet
+	id        blob.ID
+	audience  string
+	deletions *Deletions // may be nil
+	agent     *membership.Agent
 	// reported is the Check's own sets, which grow meanwhile. Only they have the sources, which do not vote.
 	reported atomic.Pointer[statusSets]
 	// candidate is a verified record of the named reference, or nil. ended lists the references that it no longer is.
@@ -97,7 +104,10 @@ type lookup struct {
 }
 
 // statusSets is a snapshot of the fields of Check with the same names.
-type statusSets struct{ live, denying committee.ShardSet }
+type statusSets struct {
+	live, denying committee.ShardSet
+	allClaims     claimSet
+}
 
 func (l *lookup) run(ctx context.Context, client *wire.Client, getTime func() time.Time) (result Result, err error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
@@ -108,7 +118,7 @@ func (l *lookup) run(ctx context.Context, client *wire.Client, getTime func() ti
 			request.Reference = l.candidate.Reference
 		}
 		_, lookupError := client.Lookup(ctx, request, func(tally *wire.Tally) bool {
-			if result, err = DecideVotes(tally, l.id, l.audience); err != wire.ErrUndecided { //nolint:errorlint // It is not wrapped.
+			if result, err = decideVotes(tally, l.id, l.audience, l.deletions); err != wire.ErrUndecided { //nolint:errorlint // It is not wrapped.
 				return true
 			}
 			if l.updateCandidate(tally, request.Reference, getTime()); l.candidate == nil {
@@ -138,7 +148,7 @@ func (l *lookup) run(ctx context.Context, client *wire.Client, getTime func() ti
 func (l *lookup) isCandidateServable(tally *wire.Tally) bool {
 	reported, threshold := l.reported.Load(), tally.Committee.Params.GetDecodeThreshold()
 	// At most f shards can have missed a certified write, so f+1 denials forbid the read.
-	if l.live.Union(reported.live).Count() < threshold || reported.denying.Count() >= threshold {
+	if l.findSupportingShards(tally, reported).Count() < threshold || reported.denying.Count() >= threshold {
 		return false
 	}
 	// Only its vote tells whether a shard denies the blob because it has a tombstone.
@@ -153,13 +163,32 @@ func (l *lookup) isCandidateServable(tally *wire.Tally) bool {
 		isDescriptionSupported(tally, l.candidate, l.audience)
 }
 
+// findSupportingShards returns the shards whose claim of a live reference counts without being fresh. If f+1 of them
+// have all missed a deletion, more than f shards have failed. That holds for owners, and for sources on which their slot
+// still depends. Any number of other sources may be cut off together with the gateway, so those count only if 2f+1
+// shards have voted, one of which would have the tombstone.
+func (l *lookup) findSupportingShards(tally *wire.Tally, reported *statusSets) (supporting committee.ShardSet) {
+	current := tally.Committee
+	var voted committee.ShardSet
+	for _, ballot := range tally.Ballots {
+		if ballot.Epoch > current.Epoch {
+			continue // The node may no longer be an owner.
+		}
+		if voted = voted.Union(ballot.Shards); ballot.GetVisibleRecord(l.audience) != nil {
+			supporting = supporting.Union(ballot.Shards)
+		}
+	}
+	if voted.Count() >= current.Params.GetQuorum() {
+		return supporting.Union(reported.live)
+	}
+	advice, _ := l.agent.GetConfirmedAdvice(current.Epoch)
+	return supporting.Union(reported.live.Intersect(advice.IncompleteSlots[current.Params.GetPartition(l.id)]))
+}
+
 // updateCandidate applies the votes on the reference named, and picks another if they end that one.
 func (l *lookup) updateCandidate(tally *wire.Tally, named blob.Reference, now time.Time) {
 	var unexpired committee.ShardSet
 	for _, ballot := range tally.Ballots {
-		if ballot.GetVisibleRecord(l.audience) != nil {
-			l.live = l.live.Union(ballot.Shards)
-		}
 		if ballot.IsLive {
 			unexpired = unexpired.Union(ballot.Shards)
 		}
@@ -168,7 +197,8 @@ func (l *lookup) updateCandidate(tally *wire.Tally, named blob.Reference, now ti
 		tally.AddRecord(l.candidate)
 	}
 	// The gateway's clock may be ahead, or unknown.
-	if highest := tally.Record; highest != nil && highest.IsVisibleTo(l.audience) {
+	if highest := tally.Record; highest != nil && highest.IsVisibleTo(l.audience) && !l.deletions.isDeleted(highest) {
+		unexpired = unexpired.Union(l.reported.Load().allClaims.findUnexpired(highest.ExpiresAt))
 		if !highest.IsExpired(now) || unexpired.Count() >= tally.Committee.Params.GetDecodeThreshold() {
 			l.candidate = highest
 			return
@@ -177,7 +207,7 @@ func (l *lookup) updateCandidate(tally *wire.Tally, named blob.Reference, now ti
 		l.ended = append(l.ended, named)
 	}
 	l.candidate = nil
-	for _, record := range listVisibleRecords(tally, l.id, l.audience) {
+	for _, record := range listVisibleRecords(tally, l.id, l.audience, l.deletions) {
 		if record.Reference != named && !slices.Contains(l.ended, record.Reference) && tally.IsAuthentic(record) {
 			l.candidate = record
 			return

@@ -210,6 +210,14 @@ func (a *Agent) HasControllerContact() bool {
 	return contactTime != nil && time.Since(*contactTime) < heartbeatTimeout
 }
 
+// GetConfirmedAdvice returns the advice, if a controller has just confirmed it and that epoch is the current one.
+func (a *Agent) GetConfirmedAdvice(epoch uint64) (advice Advice, isConfirmed bool) {
+	if view := a.GetView(); view != nil && view.Advice.Epoch == epoch && a.HasControllerContact() {
+		return view.Advice, true
+	}
+	return Advice{}, false
+}
+
 // GetLeaseKey returns HeartbeatReply.LeaseKey, or nil until a controller has sent it.
 func (a *Agent) GetLeaseKey() *[32]byte { return a.leaseKey.Load() }
 

@@ -116,6 +116,7 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	if request.Audience == nil || !isSynced {
 		return nil
 	}
+	vote.VisibilityVersion = s.store.GetVisibilityVersion(request.ID, *request.Audience)
 	entry, visible, err := s.store.FindVisibleRecord(request.ID, *request.Audience, s.config.Now())
 	vote.Visible, vote.Digest = omitIfEqual(visible, state.Record), wire.RecordDigest(entry.GetDigest())
 	vote.IsAbandoned = vote.IsAbandoned && entry.GetShards() == vote.Held

@@ -86,6 +86,7 @@ func (s *Store) MergeRecords(records ...blob.Record) (changed []blob.Record, err
 		isChanged, err := stored.mergeRecord(new(records[index]))
 		if isChanged {
 			changed = append(changed, records[index])
+			s.visibility.countRecord(&records[index])
 		}
 		return isChanged, err
 	})

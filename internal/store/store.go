@@ -98,7 +98,8 @@ type Store struct {
 	partitions []partitionState
 	pairCount  int64
 
-	locations []locationTable // by partition
+	locations  []locationTable // by partition
+	visibility *visibilityCounters
 }
 
 type metrics struct {
@@ -138,7 +139,7 @@ func Open(config Config) (*Store, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{config: config, metrics: newMetrics(config.Registerer), unverifiedPaths: map[string]bool{}}
-	s.counters.semaphore = make(chan struct{}, 1)
+	s.counters.semaphore, s.visibility = make(chan struct{}, 1), newVisibilityCounters()
 	if err := s.openDirectory(); err != nil {
 		if durable.IsOutOfSpace(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
 			err = fmt.Errorf("%w: %w", ErrFull, err)

@@ -47,7 +47,7 @@ type Tally struct {
 type Ballot struct {
 	Vote
 	Shards committee.ShardSet
-	// The node had Vote.Digest and gave this answer from before the tally counted its UnchangedFrom-th vote until after
+	// The node would have given this answer from before the tally counted its UnchangedFrom-th vote until after
 	// it counted its UnchangedUntil-th. That interval is empty until the node has voted twice.
 	UnchangedFrom, UnchangedUntil int
 }
@@ -166,7 +166,7 @@ func (t *Tally) updateBallot(owned committee.ShardSet, vote Vote, requestedAt in
 		return
 	}
 	// A record that expires changes the answer and not the digest.
-	if previous := t.Ballots[index]; previous.Digest == vote.Digest && previous.Authoritative == vote.Authoritative &&
+	if previous := t.Ballots[index]; vote.hasSameRecords(&previous.Vote) && previous.Authoritative == vote.Authoritative &&
 		previous.IsLive == vote.IsLive && (previous.Visible == nil) == (vote.Visible == nil) {
 		ballot.UnchangedFrom, ballot.UnchangedUntil = previous.UnchangedFrom, requestedAt
 	}

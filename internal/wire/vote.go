@@ -42,6 +42,14 @@ type Vote struct {
 	Digest RecordDigest `cbor:"9,keyasint,omitzero"`
 	// IsAbandoned means that IsLive and Visible apply only to Held. The other shards call the blob absent.
 	IsAbandoned bool `cbor:"10,keyasint,omitempty"`
+	// VisibilityVersion was read before Visible. Unlike Digest, it changes only when the node gains a record that the
+	// audience may see. It is comparable only with the same node's, and 0 if the node does not report it.
+	VisibilityVersion uint64 `cbor:"30,keyasint,omitempty"`
+}
+
+// hasSameRecords reports whether the node that sent earlier and then v has gained no record for the audience in between.
+func (v *Vote) hasSameRecords(earlier *Vote) bool {
+	return v.Digest == earlier.Digest || v.VisibilityVersion != 0 && v.VisibilityVersion == earlier.VisibilityVersion
 }
 
 // GetVisibleRecord returns the unverified record under which the vote lets audience read the blob, or nil.
