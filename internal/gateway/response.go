@@ -18,6 +18,8 @@ const (
 	// minClientRate, in bytes per second, is the rate that a client must keep up in order not to be cut off.
 	minClientRate = 4 << 10
 	maxClientLead = time.Hour
+	// minTimedSize is the least content whose time a write is allowed, however the response is split into writes.
+	minTimedSize = 256 << 10
 )
 
 // errClientGone marks a failure to write to the client, as opposed to one of the cluster.
@@ -81,7 +83,7 @@ func markClientError(err error) error {
 func (w *responseWriter) extendWriteDeadline(now time.Time, byteCount int) {
 	getDuration := func(size int64) time.Duration { return time.Duration(size/minClientRate) * time.Second }
 	lead := min(max(getDuration(w.sentBytes)-now.Sub(w.statusTime), 0), maxClientLead)
-	deadline := now.Add(lead + getDuration(int64(byteCount)) + clientTimeout)
+	deadline := now.Add(lead + getDuration(int64(max(byteCount, minTimedSize))) + clientTimeout)
 	if deadline.Sub(w.writeDeadline) > time.Second {
 		w.writeDeadline = deadline
 		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline)

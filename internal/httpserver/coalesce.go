@@ -19,21 +19,24 @@ func (w streamResponse) Write(data []byte) (int, error) {
 	if len(data) < minSharedSize {
 		return w.ResponseWriter.Write(data)
 	}
-	w.conn.streamWriteCount.Add(1)
+	state := w.conn.http2.Load()
+	state.writeCount.Add(1)
 	count, err := w.ResponseWriter.Write(data)
-	if w.conn.streamWriteCount.Add(-1) == 0 && err == nil {
-		w.conn.flushTimer.Stop()
+	if state.writeCount.Add(-1) == 0 && err == nil {
+		state.flushTimer.Stop()
 		err = w.conn.Flush()
 	}
 	return count, err
 }
 
+// SetWriteDeadline serves http.ResponseController. The connection stays open at least until deadline.
+func (w streamResponse) SetWriteDeadline(deadline time.Time) error {
+	w.conn.http2.Load().extendDeadline(deadline)
+	return http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline)
+}
+
 // Unwrap serves http.ResponseController.
 func (w streamResponse) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
-func (c *Conn) enableCoalescing() {
-	c.flushTimer = time.AfterFunc(maxCoalescingDelay, func() { _ = c.Flush() }) // An error recurs in the next write.
-}
 
 func (c *Conn) coalesceWrite(data []byte) (int, error) {
 	isFirst, err := c.AppendToBatch(data, tlsBatchSize)
@@ -41,7 +44,7 @@ func (c *Conn) coalesceWrite(data []byte) (int, error) {
 		return 0, err
 	}
 	if isFirst {
-		c.flushTimer.Reset(maxCoalescingDelay)
+		c.http2.Load().flushTimer.Reset(maxCoalescingDelay)
 	}
 	return len(data), nil
 }

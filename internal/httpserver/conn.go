@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"github.com/vanterra/gimbal/internal/presence"
 	"github.com/vanterra/gimbal/internal/tcp"
@@ -31,9 +30,7 @@ type Conn struct {
 	hasServed atomic.Bool
 	// endComputing, unless nil, returns the handshake's slot. It is called before the handshake waits for the network.
 	endComputing func()
-	// streamWriteCount counts the HTTP/2 handlers that are writing. flushTimer exists only for HTTP/2.
-	streamWriteCount atomic.Int32
-	flushTimer       *time.Timer
+	http2        atomic.Pointer[http2State] // nil for HTTP/1
 }
 
 type connKey struct{}
@@ -63,12 +60,15 @@ func (c *Conn) endRequest() { c.idleTime.Store(int64(c.set.getTime())) }
 
 func (c *Conn) Read(data []byte) (int, error) {
 	c.releaseHandshakeSlot()
+	if state := c.http2.Load(); state != nil && state.isLingering.Load() {
+		return 0, net.ErrClosed
+	}
 	return c.Conn.Read(data)
 }
 
 func (c *Conn) Write(data []byte) (int, error) {
 	c.releaseHandshakeSlot()
-	if c.streamWriteCount.Load() > 0 {
+	if state := c.http2.Load(); state != nil && state.writeCount.Load() > 0 {
 		return c.coalesceWrite(data)
 	}
 	return c.Conn.Write(data)
@@ -80,14 +80,23 @@ func (c *Conn) WaitUntilDrained() error { return c.WaitUntilSent(drainedSize) }
 // ConfirmPeer is presence.Conn.ConfirmPeer, for an HTTP/1 request other than GET and HEAD.
 func (c *Conn) ConfirmPeer(ctx context.Context) error { return c.presence.ConfirmPeer(ctx) }
 
-// Close is idempotent.
+// Close is idempotent. The socket of HTTP/2 stays open in the background until its responses are delivered.
 func (c *Conn) Close() error {
+	if state := c.http2.Load(); state == nil {
+		c.closeSocket()
+	} else if !state.isLingering.Swap(true) {
+		go c.closeAfterDelivery(state.getDeadline())
+	}
+	return nil
+}
+
+func (c *Conn) closeSocket() {
 	c.set.removeConnection(c)
-	return c.Conn.Close()
+	_ = c.Conn.Close() // It fails only if it is repeated.
 }
 
 // Reset closes the connection so that the client sees an error, and discards the data that it has not sent.
 func (c *Conn) Reset() {
 	_ = c.NetConn().(*net.TCPConn).SetLinger(0) // After an error, the short body still shows the failure.
-	_ = c.Close()
+	c.closeSocket()
 }

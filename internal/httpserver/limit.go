@@ -72,7 +72,7 @@ func (s *connectionSet) addConnection(socket *tcp.Conn) *Conn {
 	reservedCount := s.maxCount / refusalDivisor
 	if now := s.getTime(); s.getCount() >= s.maxCount-reservedCount && now >= s.evictionTime {
 		s.evictionTime = now + evictionInterval
-		s.evictions.Add(float64(s.closeIdle(2*reservedCount + 1)))
+		s.evictions.Add(float64(s.closeIdle(2*reservedCount+1, (*Conn).closeSocket)))
 	}
 	c := &Conn{Conn: socket, set: s}
 	c.endRequest()
@@ -97,7 +97,7 @@ func (s *connectionSet) removeConnection(c *Conn) {
 
 // closeIdle closes up to maxCount idle connections whose responses have been delivered: first those that never sent a
 // request, and then the longest idle.
-func (s *connectionSet) closeIdle(maxCount int) (closedCount int) {
+func (s *connectionSet) closeIdle(maxCount int, closeConn func(*Conn)) (closedCount int) {
 	type candidate struct {
 		conn           *Conn
 		idleTime, rank int64
@@ -118,7 +118,7 @@ func (s *connectionSet) closeIdle(maxCount int) (closedCount int) {
 		c := next.conn
 		if closedCount < maxCount && c.GetUnacknowledgedSize() == 0 && c.idleTime.CompareAndSwap(next.idleTime,
 			stateEvicted) {
-			c.Close()
+			closeConn(c)
 			closedCount++
 		}
 	}
@@ -127,7 +127,7 @@ func (s *connectionSet) closeIdle(maxCount int) (closedCount int) {
 
 // drainConnections closes the idle connections, and returns the number of the others.
 func (s *connectionSet) drainConnections() int {
-	s.closeIdle(s.maxCount)
+	s.closeIdle(s.maxCount, func(c *Conn) { c.Close() })
 	return s.getCount()
 }
 
@@ -136,6 +136,6 @@ func (s *connectionSet) closeAll() {
 	s.isClosed = true
 	s.mutex.Unlock()
 	for _, c := range s.listConnections() {
-		c.Close()
+		c.closeSocket()
 	}
 }

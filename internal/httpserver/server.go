@@ -100,7 +100,7 @@ func NewGeneralServer(handler http.Handler) *http.Server {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		HTTP2: &http.HTTP2Config{
-			// A stream's write deadline only queues a reset, which a blocked connection never sends.
+			// A stream's write deadline only queues a reset, which a blocked connection never sends. Conn extends this.
 			WriteByteTimeout:              writeTimeout,
 			MaxReceiveBufferPerConnection: uploadWindowSize,
 			MaxReceiveBufferPerStream:     uploadWindowSize,
@@ -140,7 +140,7 @@ func (s *Server) serveConnection(c *Conn) {
 			return
 		}
 		if stream = secure; secure.ConnectionState().NegotiatedProtocol == http2Protocol {
-			c.enableCoalescing()
+			c.enableHTTP2()
 			s.passToGeneralServer(secure)
 			return
 		}
@@ -165,6 +165,10 @@ func (s *Server) handleRequest(w http.ResponseWriter, r *http.Request) {
 	c, handler := GetConn(r.Context()), s.config.Handler
 	if r.ProtoMajor == 2 {
 		w = streamResponse{w, c}
+		defer func() { c.http2.Load().extendDeadline(time.Now().Add(writeTimeout)) }() // For a handler that sets none.
+		if s.isDraining.Load() {
+			w.Header().Set("Connection", "close") // Otherwise net/http sends GOAWAY only once no stream is open.
+		}
 		if r.Method != http.MethodPut {
 			r.Body.Close() // Otherwise any client could keep uploadWindowSize bytes in memory.
 		}
