@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/clientcli"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/version"
 )
@@ -96,7 +97,7 @@ func main() {
 	var commands commandLine
 	command := kong.Parse(&commands, kong.Name("gimbal-s3"), kong.Description("The S3 front end of Gimbal."),
 		kong.DefaultEnvars("GIMBAL_S3"), kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.Vars{"version": "gimbal-s3 " + version.GetVersion()})
+		clientcli.KeepArgumentBytes(), kong.Vars{"version": "gimbal-s3 " + version.GetVersion()})
 	command.BindTo(ctx, (*context.Context)(nil))
 	command.FatalIfErrorf(command.Run(&commands.globals))
 }

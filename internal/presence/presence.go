@@ -64,6 +64,14 @@ func (c *Conn) ConfirmPeer(ctx context.Context) error {
 	return nil
 }
 
+// WaitForAcknowledgement replaces ConfirmPeer once the response has begun. It returns nil only if the client's socket
+// was open at some time after the start of the last Write.
+func (c *Conn) WaitForAcknowledgement(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, acknowledgementTimeout)
+	defer cancel()
+	return waitForAcknowledgement(ctx, c.Conn)
+}
+
 // sendProbe sends the next byte of statusLinePrefix. The first probe has two segments, since Linux would delay the
 // acknowledgement of a single one by 40 ms.
 func (c *Conn) sendProbe() error {

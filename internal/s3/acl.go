@@ -26,17 +26,17 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 	case fields["x-amz-acl"] == "":
 		return newNotImplementedError("Only the canned ACLs private and public-read are implemented.")
 	}
-	return b.visitReadableObject(ctx, bucket.Name, *input.Key, nil, func(current *catalog.Object) error {
-		getRequest(ctx).Set(blobIDHeader, current.BlobID.String())
-		if !isPublic {
-			if err := b.Catalog.CancelPublications(b.ctx, bucket, current); err != nil || !current.IsPublic {
-				return err
-			}
-		} else if current.IsPublic {
-			return b.Catalog.WaitForReplicas(b.ctx)
+	return b.visitReadableObject(ctx, bucket.Name, *input.Key, nil, func(*catalog.Object) error {
+		current, err := b.Catalog.BeginVisibilityChange(b.ctx, bucket, *input.Key, isPublic)
+		if err != nil {
+			return err
+		} else if current == nil {
+			return errNoSuchKey
 		}
-		err := b.invertVisibility(ctx, bucket, current)
-		if errors.Is(err, catalog.ErrReservationExpired) {
+		if getRequest(ctx).Set(blobIDHeader, current.BlobID.String()); current.IsPublic == isPublic {
+			return nil
+		}
+		if err = b.invertVisibility(ctx, bucket, current); errors.Is(err, catalog.ErrReservationExpired) {
 			return errObjectChanged
 		}
 		return err
@@ -47,29 +47,29 @@ var errObjectChanged = newError(http.StatusConflict, "OperationAborted", "The ob
 
 // invertVisibility reserves the new reference before it exists, so that a withdrawal finds it after a crash.
 func (b *backend) invertVisibility(ctx context.Context, bucket *catalog.Bucket, current *catalog.Object) error {
-	object, cluster := *current, b.getClient(ctx)
+	object, w := *current, b.getWriter(ctx)
 	object.IsPublic = !current.IsPublic
 	options := b.assignReference(&object)
 	if err := b.Catalog.ReserveReference(b.ctx, bucket, &object, b.CommitTimeout); err != nil {
 		return err
 	}
-	err := b.confirmCaller(ctx)
+	err := w.confirmCaller()
 	if err == nil {
-		_, err = cluster.AddReference(b.ctx, object.BlobID, options...)
+		_, err = b.getClient(ctx).AddReference(b.ctx, object.BlobID, options...)
 		err = b.translateGatewayError(err)
 	}
 	if err != nil {
 		_ = b.Catalog.CancelReservation(b.ctx, object.Reference) // Without this, the deletion only comes later.
 		return err
 	}
-	return b.commitReservedObject(cluster, &object, func() error {
+	return b.commitReservedObject(w, &object, func() error {
 		object.ModifiedAt = current.ModifiedAt
 		return b.Catalog.PutObject(b.ctx, bucket, &object, func(latest *catalog.Object) error {
 			if latest == nil || latest.Reference != current.Reference {
 				return errObjectChanged
 			}
 			return nil
-		})
+		}, w.confirmCaller)
 	})
 }
 

@@ -22,6 +22,9 @@ func (b *backend) CreateBucket(ctx context.Context, input *s3.CreateBucketInput,
 	if len(input.CreateBucketConfiguration.Tags) > 0 {
 		return newNotImplementedError("Tags are not implemented.")
 	}
+	if err := b.confirmCaller(ctx); err != nil {
+		return err
+	}
 	bucket, err := b.Catalog.CreateBucket(b.ctx, *input.Bucket, getAccount(ctx).Access, isPublic)
 	switch {
 	case err != nil:
@@ -37,6 +40,9 @@ func (b *backend) CreateBucket(ctx context.Context, input *s3.CreateBucketInput,
 func (b *backend) DeleteBucket(ctx context.Context, name string) error {
 	bucket, err := b.getOwnedBucket(ctx, name)
 	if err != nil {
+		return err
+	}
+	if err := b.confirmCaller(ctx); err != nil {
 		return err
 	}
 	return b.Catalog.DeleteBucket(b.ctx, bucket)
@@ -107,6 +113,9 @@ func (b *backend) GetBucketCors(ctx context.Context, name string) ([]byte, error
 func (b *backend) PutBucketCors(ctx context.Context, name string, configuration []byte) error {
 	bucket, err := b.getOwnedBucket(ctx, name)
 	if err != nil {
+		return err
+	}
+	if err := b.confirmCaller(ctx); err != nil {
 		return err
 	}
 	return b.Catalog.SetCORS(b.ctx, bucket, string(configuration))

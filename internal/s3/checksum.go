@@ -58,7 +58,7 @@ func computeDigest(destination io.Writer, source io.Reader, expected catalog.Che
 		writers = append(writers, checksumHash)
 	}
 	size, err := copyContent(io.MultiWriter(writers...), source)
-	digest := catalog.Digest{Size: size, ETag: fmt.Sprintf(`"%x"`, etagHash.Sum(nil))}
+	digest := catalog.Digest{Size: size, ETag: formatETag(etagHash.Sum(nil))}
 	if err != nil || checksumHash == nil {
 		return digest, err
 	}
@@ -78,6 +78,20 @@ func verifyChecksum(actual, expected catalog.Checksum) error {
 	}
 	return nil
 }
+
+// verifyContentMD5 compares the ETag of digest with expected, which is in base64 or empty.
+func verifyContentMD5(digest catalog.Digest, expected string) error {
+	switch decoded, err := base64.StdEncoding.DecodeString(expected); {
+	case expected == "":
+	case err != nil || len(decoded) != md5.Size:
+		return s3err.GetInvalidDigestErr(expected)
+	case formatETag(decoded) != digest.ETag:
+		return s3err.GetAPIError(s3err.ErrBadDigest)
+	}
+	return nil
+}
+
+func formatETag(md5Sum []byte) string { return fmt.Sprintf(`"%x"`, md5Sum) }
 
 // combineChecksums returns the checksum of an object from those of its parts. declared has its algorithm and type.
 func combineChecksums(declared catalog.Checksum, parts []catalog.Digest) (_ catalog.Checksum, err error) {

@@ -1,9 +1,12 @@
 package s3
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"time"
+
+	"github.com/versity/versitygw/auth"
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
@@ -16,6 +19,19 @@ import (
 //  2. The catalog queues the deletion of that reference for the same time.
 //  3. The cluster removes the reference's expiry. This fails, however late it arrives, once the reference is deleted.
 //  4. The catalog adds the object and cancels the deletion in one transaction, unless the collector has claimed it.
+//
+// Between steps 3 and 4 the write confirms that its client is still waiting. A request that the client sends after
+// abandoning this one therefore finds the reservation of step 2 and marks it, and step 4 then confirms the client again.
+
+// writer is the origin of a write.
+type writer struct {
+	account       auth.Account
+	confirmCaller func() error
+}
+
+func (b *backend) getWriter(ctx context.Context) writer {
+	return writer{getAccount(ctx), func() error { return b.confirmCaller(ctx) }}
+}
 
 // assignReference gives object a new reference, and returns the options of step 1.
 func (b *backend) assignReference(object *catalog.Object) []client.Option {
@@ -30,26 +46,33 @@ func (b *backend) assignReference(object *catalog.Object) []client.Option {
 }
 
 // commitObject runs steps 2 and 3, and calls writeRow for step 4.
-func (b *backend) commitObject(
-	cluster *client.Client, bucket *catalog.Bucket, object *catalog.Object, writeRow func() error,
-) error {
+func (b *backend) commitObject(w writer, bucket *catalog.Bucket, object *catalog.Object, writeRow func() error) error {
 	if err := b.Catalog.ReserveReference(b.ctx, bucket, object, b.CommitTimeout); err != nil {
 		return err
 	}
-	return b.commitReservedObject(cluster, object, writeRow)
+	return b.commitReservedObject(w, object, writeRow)
 }
 
 // commitReservedObject runs step 3, and calls writeRow for step 4.
-func (b *backend) commitReservedObject(cluster *client.Client, object *catalog.Object, writeRow func() error) error {
-	_, err := cluster.Extend(b.ctx, object.BlobID, client.NoExpiry, client.WithReference(object.Reference))
+func (b *backend) commitReservedObject(w writer, object *catalog.Object, writeRow func() error) (err error) {
+	defer func() {
+		if err != nil {
+			_ = b.Catalog.CancelReservation(b.ctx, object.Reference) // Without this, the deletion only comes later.
+		}
+	}()
+	cluster := b.accounts.getClient(w.account.SessionToken)
+	_, err = cluster.Extend(b.ctx, object.BlobID, client.NoExpiry, client.WithReference(object.Reference))
 	if errors.Is(err, client.ErrNotFound) {
-		err = catalog.ErrReservationExpired
-	} else if err = b.translateGatewayError(err); err == nil {
-		object.ModifiedAt = time.Now().UTC().Truncate(time.Millisecond)
-		err = writeRow()
+		return catalog.ErrReservationExpired
+	} else if err != nil {
+		return b.translateGatewayError(err)
 	}
-	if err != nil {
-		_ = b.Catalog.CancelReservation(b.ctx, object.Reference) // Without this, the deletion only comes later.
+	if err := b.accounts.checkAccount(w.account); err != nil {
+		return err
 	}
-	return err
+	if err := w.confirmCaller(); err != nil {
+		return err
+	}
+	object.ModifiedAt = time.Now().UTC().Truncate(time.Millisecond)
+	return writeRow()
 }

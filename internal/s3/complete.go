@@ -1,37 +1,28 @@
 package s3
 
 import (
-	"bufio"
-	"bytes"
 	"context"
-	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/auth"
 	versity "github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
 	maxPartCount        = 10000
 	partReadConcurrency = 4
-	// keepAliveInterval is how long a completion may send nothing.
-	keepAliveInterval = 10 * time.Second
-	// maxHeaderDelay is how long a completion holds back its headers for the blob ID. Clients time out after 60 s.
-	maxHeaderDelay = 45 * time.Second
 )
 
 // completionKey is equal for the requests that can share one completion.
@@ -40,9 +31,11 @@ type completionKey struct {
 	preconditions
 }
 
-// completion joins the parts of an upload. It outlives its request, so that a retry finds it.
+// completion joins the parts of an upload. It outlives its request, so that a retry finds it, but commits only while a
+// client waits for it.
 type completion struct {
 	completionKey
+	account auth.Account
 	cluster *client.Client
 	bucket  *catalog.Bucket
 	upload  *catalog.Upload
@@ -52,6 +45,8 @@ type completion struct {
 	blobID            client.ID
 	object            *catalog.Object
 	err               error
+	// probes asks one waiting request to confirm its client. The request sends the result to the channel that it receives.
+	probes chan chan<- error
 }
 
 func (b *backend) CompleteMultipartUpload(
@@ -67,8 +62,8 @@ func (b *backend) CompleteMultipartUpload(
 	}
 	c := &completion{
 		completionKey: completionKey{upload.ID, etag, newPreconditions(input.IfMatch, input.IfNoneMatch)},
-		cluster:       b.getClient(ctx), bucket: bucket, upload: upload,
-		hasBlobID: make(chan struct{}), isDone: make(chan struct{}),
+		account:       getAccount(ctx), cluster: b.getClient(ctx), bucket: bucket, upload: upload,
+		hasBlobID: make(chan struct{}), isDone: make(chan struct{}), probes: make(chan chan<- error),
 	}
 	if err := b.planCompletion(c, input); err != nil {
 		b.finishCompletion(c, err)
@@ -82,19 +77,8 @@ func (b *backend) CompleteMultipartUpload(
 			b.Logger.Info("completion", "path", "/"+c.bucket.Name+"/"+c.upload.Key, "blob_id", c.blobID, "error", c.err)
 		})
 	}
-
-	r := getRequest(ctx)
-	select {
-	case <-c.isDone:
-		if c.err != nil {
-			return output, "", c.err
-		}
-		r.Set(blobIDHeader, c.object.BlobID.String())
-		return c.getResult(), "", nil
-	case <-time.After(keepAliveInterval):
-		r.finishResponse = func() { b.streamCompletion(r, c) }
-		return output, "", nil
-	}
+	output, err = b.waitForCompletion(ctx, c)
+	return output, "", err
 }
 
 // planCompletion checks the request against the stored parts, and sets the parts and the object of c.
@@ -164,8 +148,8 @@ func (b *backend) runCompletion(c *completion) error {
 		return err
 	}
 	c.object.BlobID = c.blobID
-	return b.commitObject(c.cluster, c.bucket, c.object, func() error {
-		return b.Catalog.CompleteUpload(b.ctx, c.bucket, c.upload, c.object, c.checkObject)
+	return b.commitObject(writer{c.account, c.confirmCaller}, c.bucket, c.object, func() error {
+		return b.Catalog.CompleteUpload(b.ctx, c.bucket, c.upload, c.object, c.checkObject, c.confirmCaller)
 	})
 }
 
@@ -237,9 +221,10 @@ func copyPart(ctx context.Context, cluster *client.Client, destination io.Writer
 		return err
 	}
 	defer reader.Close()
-	byteCount, err := copyContent(destination, reader)
-	if err == nil && byteCount != part.Size {
-		return io.ErrUnexpectedEOF
+	// OpenRange verifies nothing, and the joined blob's ID would cover any corruption.
+	digest, err := computeDigest(destination, reader, catalog.Checksum{})
+	if err == nil && digest.ETag != part.ETag {
+		return fmt.Errorf("part %d was read with the MD5 %s, expected %s", part.Number, digest.ETag, part.ETag)
 	}
 	return err
 }
@@ -251,39 +236,4 @@ func (c *completion) getResult() s3response.CompleteMultipartUploadResult {
 		setChecksum(&result, checksum)
 	}
 	return result
-}
-
-// streamCompletion answers as S3 does when a completion is slow: with 200, spaces, and then the result or the error.
-func (b *backend) streamCompletion(r *request, c *completion) {
-	select {
-	case <-c.hasBlobID:
-	case <-c.isDone:
-	case <-time.After(maxHeaderDelay - keepAliveInterval):
-	}
-	if wait.IsClosed(c.hasBlobID) {
-		r.Set(blobIDHeader, c.blobID.String())
-	} else if wait.IsClosed(c.isDone) && c.err == nil {
-		r.Set(blobIDHeader, c.object.BlobID.String())
-	}
-	requestID, hostID := utils.EnsureRequestIDs(r.Ctx)
-	location := strings.Clone(utils.GenerateObjectLocation(r.Ctx, "", c.bucket.Name, c.upload.Key))
-	r.Set("X-Accel-Buffering", "no")
-	r.Response().SetBodyStreamWriter(func(w *bufio.Writer) {
-		for _, _ = w.WriteString(xml.Header); !wait.IsClosed(c.isDone); _ = w.WriteByte(' ') {
-			if w.Flush() != nil {
-				return
-			}
-			select {
-			case <-c.isDone:
-			case <-time.After(keepAliveInterval):
-			}
-		}
-		if c.err != nil {
-			_, _ = w.Write(bytes.TrimPrefix(getErrorResponse(c.err).XMLBody(requestID, hostID), []byte(xml.Header)))
-			return
-		}
-		result := c.getResult()
-		result.Location = &location
-		_ = xml.NewEncoder(w).Encode(result) // A client that has left repeats the request.
-	})
 }

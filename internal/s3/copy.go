@@ -60,13 +60,29 @@ func (b *backend) digestRange(
 		}
 		partOffset += part.Size
 	}
-	reader, err := b.openObject(ctx, object, offset, length)
-	if err != nil {
+	var (
+		reader io.ReadCloser
+		err    error
+	)
+	if length == object.Size {
+		reader = b.openVerifiedObject(ctx, object)
+	} else if reader, err = b.openObject(ctx, object, offset, length); err != nil {
 		return catalog.Digest{}, err
 	}
 	defer reader.Close()
 	digest, err := computeDigest(io.Discard, reader, catalog.Checksum{Algorithm: algorithm})
 	return digest, b.translateGatewayError(err)
+}
+
+// openVerifiedObject returns all of object. The last Read fails unless the content matches the blob ID.
+func (b *backend) openVerifiedObject(ctx context.Context, object *catalog.Object) io.ReadCloser {
+	cluster, visibility := b.getReadClient(ctx, object)
+	reader, destination := io.Pipe()
+	go func() {
+		_, err := cluster.Stream(b.ctx, object.BlobID, destination, visibility)
+		destination.CloseWithError(err)
+	}()
+	return reader
 }
 
 // CopyObject adds a reference to the source's blob. The copy keeps the source's ETag and parts.
@@ -144,5 +160,5 @@ func (b *backend) UploadPartCopy(
 	part.BlobID, part.BlobSize = source.BlobID, source.Size
 	output.ETag, output.LastModified = &part.ETag, part.ModifiedAt
 	setChecksum(&output, part.Checksum)
-	return output, b.Catalog.PutPart(b.ctx, bucket, upload, part, b.MaxObjectSize)
+	return output, b.putPart(ctx, bucket, upload, part)
 }

@@ -23,7 +23,7 @@ func (r *request) getFields() map[string]string {
 	if form, isForm := utils.ContextKeyObjectPostResult.Get(r.Ctx).(middlewares.PostObjectResult); isForm {
 		fields := maps.Clone(form.Fields)
 		for _, name := range []string{"acl", "tagging"} {
-			fields["x-amz-"+name] = cmp.Or(fields[name], fields["x-amz-"+name])
+			fields["x-amz-"+name] = cmp.Or(fields["x-amz-"+name], fields[name])
 		}
 		return fields
 	}
@@ -42,6 +42,21 @@ func (r *request) getFields() map[string]string {
 	addFields(r.Request().Header.All(), "")
 	fields["content-encoding"] = strings.Clone(utils.ParseContentEncoding(r.Ctx))
 	return fields
+}
+
+// checkForm refuses the fields of a POST form that cannot be applied.
+func checkForm(fields map[string]string) error {
+	for name, value := range fields {
+		// versitygw discards the name of the form's file.
+		if strings.Contains(value, "${filename}") {
+			return newNotImplementedError("${filename} is not implemented: put the file's name in the field %q.", name)
+		}
+	}
+	if acl := fields["acl"]; acl != "" && acl != fields["x-amz-acl"] {
+		return newError(http.StatusBadRequest, "InvalidArgument",
+			"The field acl is %q and x-amz-acl is %q, expected one ACL.", acl, fields["x-amz-acl"])
+	}
+	return nil
 }
 
 var (

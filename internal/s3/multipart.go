@@ -72,7 +72,7 @@ func (b *backend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s
 	if err != nil {
 		return nil, err
 	}
-	content := body{input.Body, *input.ContentLength, getChecksum(input, input.ChecksumAlgorithm)}
+	content := body{Reader: input.Body, size: *input.ContentLength, checksum: getChecksum(input, input.ChecksumAlgorithm)}
 	if declared, sent := upload.Object.Checksum.Algorithm, content.checksum.Algorithm; sent == "" {
 		content.checksum.Algorithm = declared
 	} else if declared != "" && declared != sent {
@@ -84,9 +84,18 @@ func (b *backend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s
 	}
 	output := &s3.UploadPartOutput{ETag: &digest.ETag}
 	setChecksum(output, digest.Checksum)
-	return output, b.Catalog.PutPart(b.ctx, bucket, upload, catalog.Part{
+	return output, b.putPart(ctx, bucket, upload, catalog.Part{
 		Digest: digest, Number: *input.PartNumber, BlobID: id, BlobSize: digest.Size, ModifiedAt: time.Now().UTC(),
-	}, b.MaxObjectSize)
+	})
+}
+
+// putPart commits part, whose reference exists.
+func (b *backend) putPart(ctx context.Context, bucket *catalog.Bucket, upload *catalog.Upload, part catalog.Part) error {
+	w := b.getWriter(ctx)
+	if err := b.accounts.checkAccount(w.account); err != nil {
+		return err
+	}
+	return b.Catalog.PutPart(b.ctx, bucket, upload, part, b.MaxObjectSize, w.confirmCaller)
 }
 
 func (b *backend) AbortMultipartUpload(ctx context.Context, input *s3.AbortMultipartUploadInput) error {
@@ -96,6 +105,9 @@ func (b *backend) AbortMultipartUpload(ctx context.Context, input *s3.AbortMulti
 	}
 	if expected := input.IfMatchInitiatedTime; expected != nil && expected.Unix() != upload.CreatedAt.Unix() {
 		return s3err.GetAPIError(s3err.ErrPreconditionFailed)
+	}
+	if err := b.confirmCaller(ctx); err != nil {
+		return err
 	}
 	return b.Catalog.AbortUpload(b.ctx, bucket, upload)
 }

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -45,7 +46,7 @@ func (b *backend) handleRequest(ctx fiber.Ctx) error {
 	// All owners share this origin. The sandbox gives each document an origin of its own, and no scripts.
 	ctx.Set("Content-Security-Policy", "sandbox")
 	ctx.Set("X-Content-Type-Options", "nosniff")
-	if err := r.checkQuery(); err != nil {
+	if err := cmp.Or(r.checkQuery(), r.checkWriteHeaders()); err != nil {
 		b.observer.Log(ctx, err, nil, s3log.LogMeta{Action: metrics.ActionUndetected})
 		response := getErrorResponse(err)
 		ctx.Set("Content-Type", fiber.MIMEApplicationXML)

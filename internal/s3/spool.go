@@ -48,6 +48,8 @@ type body struct {
 	// size is the declared one. That of a POST form is an upper bound.
 	size     int64
 	checksum catalog.Checksum
+	// formMD5 is the field Content-MD5 of a POST form, or empty. versitygw verifies only the header.
+	formMD5 string
 }
 
 // Read reports a failure of the client's connection as the client's error.
@@ -111,6 +113,8 @@ func (b *backend) storeBody(
 		return digest, id, s3err.GetEntityTooLargeErr(digest.Size, content.size)
 	} else if digest.Size < content.size && getRequest(ctx).Method() != http.MethodPost {
 		return digest, id, errIncompleteBody
+	} else if err := verifyContentMD5(digest, content.formMD5); err != nil {
+		return digest, id, err
 	}
 	var certificate *client.Certificate
 	if file == nil {

@@ -68,14 +68,9 @@ func (b *backend) prepareWrite(
 func (b *backend) putObject(
 	ctx context.Context, bucket *catalog.Bucket, object *catalog.Object, check catalog.Precondition,
 ) error {
-	err := b.commitObject(b.getClient(ctx), bucket, object, func() error {
-		if err := b.accounts.checkAccount(getAccount(ctx)); err != nil {
-			return err
-		}
-		if err := b.confirmCaller(ctx); err != nil {
-			return err
-		}
-		return b.Catalog.PutConfirmedObject(b.ctx, bucket, object, check, func() error { return b.confirmCaller(ctx) })
+	w := b.getWriter(ctx)
+	err := b.commitObject(w, bucket, object, func() error {
+		return b.Catalog.PutObject(b.ctx, bucket, object, check, w.confirmCaller)
 	})
 	if err == nil {
 		getRequest(ctx).Set(blobIDHeader, object.BlobID.String())
@@ -91,12 +86,15 @@ func (b *backend) PutObject(
 	if err != nil {
 		return output, err
 	}
-	content := body{input.Body, aws.ToInt64(input.ContentLength), getChecksum(&input, input.ChecksumAlgorithm)}
+	content := body{
+		Reader: input.Body, size: aws.ToInt64(input.ContentLength), checksum: getChecksum(&input, input.ChecksumAlgorithm),
+	}
 	if r := getRequest(ctx); r.Method() == http.MethodPost {
-		// versitygw discards the name of the form's file.
-		if strings.Contains(object.Key, "${filename}") {
-			return output, newNotImplementedError("${filename} is not implemented: put the file's name in the field key.")
+		fields := r.getFields()
+		if err := checkForm(fields); err != nil {
+			return output, err
 		}
+		content.formMD5 = fields["content-md5"]
 		if content.size = int64(r.Request().Header.ContentLength()); content.size < 0 {
 			content.size = b.MaxObjectSize
 		}

@@ -44,6 +44,8 @@ func runWithFixture(t *testing.T, test func(*testing.T, fixture)) {
 
 func allowChange(*Object) error { return nil }
 
+func confirmCaller() error { return nil }
+
 func (f fixture) reserveObject(t *testing.T, key string, timeout time.Duration) *Object {
 	object := &Object{Summary: Summary{Key: key, ModifiedAt: time.UnixMilli(5).UTC()}, Reference: rand.Text()}
 	object.BlobID = blob.ID{1}
@@ -71,8 +73,8 @@ func TestReplacingAnObjectQueuesOnlyItsOldReference(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f fixture) {
 		first, second := f.reserveObject(t, "key", time.Hour), f.reserveObject(t, "key", time.Hour)
 		second.Size, second.IsPublic, second.Headers = 1<<40, true, map[string][]byte{"x-amz-meta-a": {0xff, 0xe9}}
-		require.NoError(t, f.PutObject(t.Context(), f.bucket, first, allowChange))
-		require.NoError(t, f.PutObject(t.Context(), f.bucket, second, allowChange))
+		require.NoError(t, f.PutObject(t.Context(), f.bucket, first, allowChange, confirmCaller))
+		require.NoError(t, f.PutObject(t.Context(), f.bucket, second, allowChange, confirmCaller))
 		require.NoError(t, f.CancelReservation(t.Context(), second.Reference))
 		actual, err := openFixture(t, f.location).FindObject(t.Context(), f.bucket, "key")
 		require.NoError(t, err)
@@ -99,7 +101,7 @@ func TestReferenceIsCommittedOrClaimedButNeverBoth(t *testing.T) {
 			if group.Go(func() { claimed = collector.claimNames(t) }); i == 0 {
 				group.Wait()
 			}
-			err := f.PutObject(t.Context(), f.bucket, object, allowChange)
+			err := f.PutObject(t.Context(), f.bucket, object, allowChange, confirmCaller)
 			if group.Wait(); err == nil {
 				require.Empty(t, claimed)
 			} else {
@@ -123,7 +125,7 @@ func TestOneOfConcurrentConditionalWritesSucceeds(t *testing.T) {
 						return errExists
 					}
 					return nil
-				})
+				}, confirmCaller)
 				if err == nil {
 					successCount.Add(1)
 				} else {
@@ -143,7 +145,7 @@ func TestDeletedBucketNeverKeepsAnObject(t *testing.T) {
 			go func() { deleted <- other.DeleteBucket(t.Context(), f.bucket) }()
 			time.Sleep(100 * time.Millisecond)
 			return nil
-		}))
+		}, confirmCaller))
 		requireCode(t, "BucketNotEmpty", <-deleted)
 
 		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "key", allowChange))
@@ -152,7 +154,7 @@ func TestDeletedBucketNeverKeepsAnObject(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "other", successor.Owner)
 		object := f.reserveObject(t, "key", time.Hour)
-		requireCode(t, "NoSuchBucket", f.PutObject(t.Context(), f.bucket, object, allowChange))
+		requireCode(t, "NoSuchBucket", f.PutObject(t.Context(), f.bucket, object, allowChange, confirmCaller))
 		requireCode(t, "NoSuchBucket", f.DeleteBucket(t.Context(), f.bucket))
 	})
 }
@@ -166,9 +168,9 @@ func TestPausedInstanceLosesItsLocks(t *testing.T) {
 		other := openFixture(t, f.location)
 		paused, running := f.reserveObject(t, "key", time.Hour), f.reserveObject(t, "key", time.Hour)
 		require.Error(t, f.PutObject(t.Context(), f.bucket, paused, func(*Object) error {
-			require.NoError(t, other.PutObject(t.Context(), f.bucket, running, allowChange))
+			require.NoError(t, other.PutObject(t.Context(), f.bucket, running, allowChange, confirmCaller))
 			return nil
-		}))
+		}, confirmCaller))
 		actual, err := f.FindObject(t.Context(), f.bucket, "key")
 		require.NoError(t, err)
 		require.Equal(t, running, actual)
@@ -182,18 +184,18 @@ func TestUploadsEndByCompletionAbortOrExpiry(t *testing.T) {
 			require.NoError(t, f.CreateUpload(t.Context(), f.bucket, upload))
 			for _, number := range []int32{2, 1, 2} {
 				part := Part{Number: number, Digest: Digest{Size: 5}}
-				require.NoError(t, f.PutPart(t.Context(), f.bucket, upload, part, 10))
+				require.NoError(t, f.PutPart(t.Context(), f.bucket, upload, part, 10, confirmCaller))
 			}
-			requireCode(t, "EntityTooLarge", f.PutPart(t.Context(), f.bucket, upload, Part{Digest: Digest{Size: 1}}, 10))
+			requireCode(t, "EntityTooLarge", f.PutPart(t.Context(), f.bucket, upload, Part{Digest: Digest{Size: 1}}, 10, confirmCaller))
 			return upload
 		}
 		completed, aborted, expired := createUpload(time.Hour), createUpload(time.Hour), createUpload(-time.Second)
 		object := f.reserveObject(t, "key", time.Hour)
-		require.NoError(t, f.CompleteUpload(t.Context(), f.bucket, completed, object, allowChange))
+		require.NoError(t, f.CompleteUpload(t.Context(), f.bucket, completed, object, allowChange, confirmCaller))
 		require.NoError(t, f.AbortUpload(t.Context(), f.bucket, aborted))
 		require.NoError(t, f.DeleteExpiredUploads(t.Context(), 10))
 		for _, upload := range []*Upload{completed, aborted, expired} {
-			requireCode(t, "NoSuchUpload", f.PutPart(t.Context(), f.bucket, upload, Part{}, 10))
+			requireCode(t, "NoSuchUpload", f.PutPart(t.Context(), f.bucket, upload, Part{}, 10, confirmCaller))
 			parts, err := f.ListParts(t.Context(), upload, 0, 10)
 			require.NoError(t, err)
 			require.Empty(t, parts)
@@ -226,7 +228,7 @@ func TestLaterSchemaIsRefused(t *testing.T) {
 func TestBackupIsPrivateAndComplete(t *testing.T) {
 	f, path := openFixture(t, catalogtest.NewSQLiteLocation(t)), filepath.Join(t.TempDir(), "backup")
 	object := f.reserveObject(t, "key", time.Hour)
-	require.NoError(t, f.PutObject(t.Context(), f.bucket, object, allowChange))
+	require.NoError(t, f.PutObject(t.Context(), f.bucket, object, allowChange, confirmCaller))
 	require.NoError(t, f.WriteBackup(t.Context(), path))
 	require.ErrorIs(t, f.WriteBackup(t.Context(), path), os.ErrExist)
 	restored, err := openFixture(t, path).FindObject(t.Context(), f.bucket, "key")

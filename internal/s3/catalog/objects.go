@@ -87,32 +87,25 @@ func findObject(ctx context.Context, source querier, bucket *Bucket, key string)
 		is_public, details FROM objects WHERE bucket_id = $1 AND object_key = $2`, bucket.ID, key)
 }
 
-// PutObject adds or replaces object, whose reference must come from ReserveReference.
-func (c *Catalog) PutObject(ctx context.Context, bucket *Bucket, object *Object, check Precondition) error {
-	return c.changeKey(ctx, bucket, object.Key, func(t *transaction) error {
-		return t.putObject(bucket, object, check)
-	})
-}
-
-// PutConfirmedObject is PutObject that first calls confirmCaller, with the key locked, if another request has written or
-// deleted the key since ReserveReference.
-func (c *Catalog) PutConfirmedObject(
+// PutObject adds or replaces object, whose reference must come from ReserveReference. If another request has changed
+// the key since then, it first calls confirmCaller, with the key locked.
+func (c *Catalog) PutObject(
 	ctx context.Context, bucket *Bucket, object *Object, check Precondition, confirmCaller func() error,
 ) error {
 	return c.changeKey(ctx, bucket, object.Key, func(t *transaction) error {
-		superseded, err := queryRow[number](t.ctx, t, nil,
-			"SELECT bucket_id FROM reservations WHERE reference = $1 AND is_superseded", object.Reference)
-		if superseded != nil {
-			err = confirmCaller()
-		}
-		if err != nil {
-			return err
-		}
-		return t.putObject(bucket, object, check)
+		return t.putObject(bucket, object, check, confirmCaller)
 	})
 }
 
-func (t *transaction) putObject(bucket *Bucket, object *Object, check Precondition) error {
+func (t *transaction) putObject(bucket *Bucket, object *Object, check Precondition, confirmCaller func() error) error {
+	superseded, err := queryRow[number](t.ctx, t, nil,
+		"SELECT bucket_id FROM reservations WHERE reference = $1 AND is_superseded", object.Reference)
+	if superseded != nil {
+		err = confirmCaller()
+	}
+	if err != nil {
+		return err
+	}
 	if err := t.deleteObject(bucket, object.Key, check); err != nil {
 		return err
 	}
@@ -142,10 +135,7 @@ func (t *transaction) deleteObject(bucket *Bucket, key string, check Preconditio
 	if err := check(current); err != nil {
 		return err
 	}
-	if err := t.runStatement(`UPDATE reservations SET is_superseded = TRUE
-		WHERE bucket_id = $1 AND object_key = $2 AND NOT is_superseded AND NOT (
-			SELECT is_claimed FROM unused_references WHERE reference = reservations.reference)`,
-		bucket.ID, key); err != nil || current == nil {
+	if err := t.supersedeReservations(bucket, key); err != nil || current == nil {
 		return err
 	}
 	reference := Reference{Name: current.Reference, BlobID: current.BlobID, Owner: bucket.Owner}

@@ -48,18 +48,37 @@ func (c *Catalog) CancelReservation(ctx context.Context, name string) error {
 	return c.runStatement(ctx, "UPDATE unused_references SET due_at = $1 WHERE reference = $2", time.Now(), name)
 }
 
-// CancelPublications makes the unfinished writes of a public object with the key and blob of object fail, and their
-// references due now. Like WaitForReplicas, it returns once the synchronous replicas have every visible commit.
-func (c *Catalog) CancelPublications(ctx context.Context, bucket *Bucket, object *Object) error {
-	return c.changeKey(ctx, bucket, object.Key, func(t *transaction) error {
-		if err := t.runStatement(`UPDATE unused_references SET is_claimed = TRUE, due_at = $1
-			WHERE blob_id = $2 AND NOT is_claimed AND reference IN (
-				SELECT reference FROM reservations WHERE bucket_id = $3 AND object_key = $4 AND is_public)`,
-			time.Now(), &object.BlobID, bucket.ID, object.Key); err != nil {
+// supersedeReservations makes each unfinished write of key confirm its caller again before it commits.
+func (t *transaction) supersedeReservations(bucket *Bucket, key string) error {
+	return t.runStatement(`UPDATE reservations SET is_superseded = TRUE
+		WHERE bucket_id = $1 AND object_key = $2 AND NOT is_superseded AND NOT (
+			SELECT is_claimed FROM unused_references WHERE reference = reservations.reference)`, bucket.ID, key)
+}
+
+// BeginVisibilityChange returns the object of key, or nil, once the synchronous replicas have it. It counts as a change
+// of the key even if the object already has that visibility. Unless isPublic is set, it makes the unfinished public
+// writes of the key with the object's blob fail, and their references due now.
+func (c *Catalog) BeginVisibilityChange(
+	ctx context.Context, bucket *Bucket, key string, isPublic bool,
+) (current *Object, err error) {
+	err = c.changeKey(ctx, bucket, key, func(t *transaction) (err error) {
+		if current, err = findObject(t.ctx, t, bucket, key); current == nil {
+			return err
+		}
+		if !isPublic {
+			if err := t.runStatement(`UPDATE unused_references SET is_claimed = TRUE, due_at = $1
+				WHERE blob_id = $2 AND NOT is_claimed AND reference IN (
+					SELECT reference FROM reservations WHERE bucket_id = $3 AND object_key = $4 AND is_public)`,
+				time.Now(), &current.BlobID, bucket.ID, key); err != nil {
+				return err
+			}
+		}
+		if err := t.supersedeReservations(bucket, key); err != nil {
 			return err
 		}
 		return t.requireReplication()
 	})
+	return current, err
 }
 
 // ListKeysWithDueReferences returns the keys of the owners who have a reference whose deletion is due.

@@ -72,8 +72,19 @@ func (c *Catalog) changeUpload(
 
 // PutPart adds or replaces part, unless all parts would then exceed maxTotalSize. The reference to the blob of a
 // replaced part may be shared with other parts, so it is left to expire.
-func (c *Catalog) PutPart(ctx context.Context, bucket *Bucket, upload *Upload, part Part, maxTotalSize int64) error {
+// Before it replaces a part with other content, it calls confirmCaller, with the upload locked.
+func (c *Catalog) PutPart(
+	ctx context.Context, bucket *Bucket, upload *Upload, part Part, maxTotalSize int64, confirmCaller func() error,
+) error {
 	return c.changeUpload(ctx, bucket, upload, func(t *transaction) error {
+		current, err := queryRow[Part](t.ctx, t, nil,
+			"SELECT details FROM parts WHERE upload_id = $1 AND number = $2", upload.ID, part.Number)
+		if current != nil && (current.Digest != part.Digest || current.BlobID != part.BlobID) {
+			err = confirmCaller()
+		}
+		if err != nil {
+			return err
+		}
 		if err := t.runStatement(`INSERT INTO parts VALUES ($1, $2, $3, $4, $5) ON CONFLICT (upload_id, number)
 			DO UPDATE SET size = excluded.size, blob_id = excluded.blob_id, details = excluded.details`,
 			upload.ID, part.Number, part.Size, &part.BlobID, jsonColumn{&part}); err != nil {
@@ -107,10 +118,10 @@ func (c *Catalog) AbortUpload(ctx context.Context, bucket *Bucket, upload *Uploa
 
 // CompleteUpload is PutObject that also marks upload as complete and queues the deletion of its parts.
 func (c *Catalog) CompleteUpload(
-	ctx context.Context, bucket *Bucket, upload *Upload, object *Object, check Precondition,
+	ctx context.Context, bucket *Bucket, upload *Upload, object *Object, check Precondition, confirmCaller func() error,
 ) error {
 	return c.changeUpload(ctx, bucket, upload, func(t *transaction) error {
-		if err := t.putObject(bucket, object, check); err != nil {
+		if err := t.putObject(bucket, object, check, confirmCaller); err != nil {
 			return err
 		}
 		if err := t.deleteParts(bucket, upload); err != nil {

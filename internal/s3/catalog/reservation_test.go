@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
+)
+
+func TestWriteConfirmsItsCallerAgainOnlyAfterAnotherChangeOfItsKey(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		errAbandoned := errors.New("abandoned")
+		commitAbandoned := func(object *Object) error {
+			return f.PutObject(t.Context(), f.bucket, object, allowChange, func() error { return errAbandoned })
+		}
+		putObject := func(key string) error {
+			return f.PutObject(t.Context(), f.bucket, f.reserveObject(t, key, time.Hour), allowChange, confirmCaller)
+		}
+		require.NoError(t, putObject("visibility"))
+		for key, changeKey := range map[string]func(string) error{
+			"put":    putObject,
+			"delete": func(key string) error { return f.DeleteObject(t.Context(), f.bucket, key, allowChange) },
+			"visibility": func(key string) error {
+				_, err := f.BeginVisibilityChange(t.Context(), f.bucket, key, false)
+				return err
+			},
+		} {
+			paused, unrelated := f.reserveObject(t, key, time.Hour), f.reserveObject(t, "unrelated", time.Hour)
+			require.NoError(t, changeKey(key))
+			require.ErrorIs(t, commitAbandoned(paused), errAbandoned, key)
+			require.NoError(t, commitAbandoned(unrelated))
+			require.NoError(t, f.PutObject(t.Context(), f.bucket, paused, allowChange, confirmCaller))
+		}
+	})
+}
+
+// queueDeletionAndWrite returns the reference of a deleted object. Its deletion is due, as is that of a reserved one.
+func (f fixture) queueDeletionAndWrite(t *testing.T) string {
+	deleted := f.reserveObject(t, "deleted", time.Hour)
+	require.NoError(t, f.PutObject(t.Context(), f.bucket, deleted, allowChange, confirmCaller))
+	require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "deleted", allowChange))
+	f.reserveObject(t, "unfinished", 0)
+	return deleted.Reference
+}
+
+func TestBackupQueuesNoDeletionOfAnUnfinishedWrite(t *testing.T) {
+	f, path := openFixture(t, catalogtest.NewSQLiteLocation(t)), filepath.Join(t.TempDir(), "backup")
+	deleted := f.queueDeletionAndWrite(t)
+	require.NoError(t, f.WriteBackup(t.Context(), path))
+	require.Equal(t, []string{deleted}, openFixture(t, path).claimNames(t))
+	require.Len(t, f.claimNames(t), 2)
+}
+
+func TestFinishRestoreKeepsOnlyUnfinishedWrites(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		deleted := f.queueDeletionAndWrite(t)
+		require.NoError(t, f.FinishRestore(t.Context()))
+		require.Equal(t, []string{deleted}, f.claimNames(t))
+	})
+}
