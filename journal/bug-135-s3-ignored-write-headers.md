@@ -1,12 +1,9 @@
-# Bug 135 (open)
+# Bug 135: Writes ignored Content-Range and If-Unmodified-Since
 
-S3 writes ignore `Content-Range` and `If-Unmodified-Since`, so a resumed `curl -C` upload replaces the object with its tail. Upload whole objects.
-
-**Found by** the model tester `connector` at 253fbd9. The cause is from reading the code.
-
-- Promises: S2 (anything else answers NotImplemented), B1, B2.
-- Trigger: `curl -C 200000 -T FILE PRESIGNED_URL` (a resumed upload, with Content-Range) exits 0 and replaces a 300,000-byte object with 100,000 bytes. PUT and DELETE also ignore a failing If-Unmodified-Since, and replace or delete the object. AWS's behaviour for these headers was not checked. Related to bugs 106 and 121, but through headers.
-- Control: a non-matching If-Match instead; the object stays intact.
-- Cause: internal/s3/fields.go:49 refuses only x-amz- fields, and the write preconditions in internal/s3/write.go have no If-Unmodified-Since. The gateway's handlePut does refuse Content-Range.
-- Fix: refuse Content-Range on PutObject and UploadPart; evaluate or refuse If-Unmodified-Since on writes and deletions.
-- Repeats: the script exited 1 in 2 of 2 runs, and its control 0 in 1 of 1, at 253fbd9. The cause is from reading the code; the fix is untried.
+- **Found by:** The model tester `connector`.
+- **Symptom:** A resumed `curl -C` upload replaced a 300,000-byte object with its last 100,000 bytes.
+- **Cause:** Only `x-amz-` headers were checked for unsupported features.
+- **Fix:** `checkWriteHeaders` refuses both with 501. It also refuses what the same mistake let through: lists of ETags, `If-None-Match` on
+  a deletion, conditions on an ACL change, an empty `If-Match` (412), and an empty `x-amz-copy-source` (400), which emptied the object.
+- **Test:** `TestS3AppliesOrRefusesEachParameter/write_headers` and `/ETag_lists`.
+- **Cost and limits:** None known.

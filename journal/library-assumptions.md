@@ -84,7 +84,7 @@ These hold:
 | Library | Assumption | Evidence |
 |---|---|---|
 | versitygw | The backend runs only after the signature has been checked, also for a streamed body. | `VerifyV4Signature`, `VerifyPresignedV4Signature`. The payload's hash is checked as the body is read, and `storeBody` reads to its end first. |
-| | A body that ends early is an error, although fasthttp reports a plain EOF. | `ContentLengthReader`, both chunk readers, and `finalFileReader` for a form. `TestS3Interface` cuts a PUT. |
+| | A body that ends early is an error, although fasthttp reports a plain EOF. | `ContentLengthReader`, the unsigned chunk reader, and `finalFileReader` for a form. `TestS3Interface` cuts a PUT. False for the signed chunk reader, which `requireFinalChunk` guards. |
 | | A client cannot choose `Account.SessionToken`, which carries the cluster's token. | `ResolveDerivedKey` refuses any session token for this kind of account service. |
 | | Each entry of DeleteObjects has a key, and there are at most 1,000. | Its controller refuses the request otherwise. |
 | SQLite | `$2` is the second argument wherever it occurs first, and `busy_timeout` is set before the other pragmas. | `conn.go` and `sqlite.go` of the driver |
