@@ -50,6 +50,8 @@ type Config struct {
 	// Zero means DefaultRetryBudget; a negative value disables retries.
 	RetryBudget time.Duration
 	// StallTimeout ends an attempt that transfers nothing for this long. Zero means DefaultStallTimeout.
+	// After its last byte, an upload waits up to 8 s per MiB longer while the gateway answers GET /healthz,
+	// for which HTTPClient must allow a second connection.
 	StallTimeout time.Duration
 	// HTTPClient sends the requests. Nil means a client tuned for parallel transfers.
 	HTTPClient *http.Client

@@ -105,3 +105,20 @@ func parseRetryAfter(header string) time.Duration {
 type networkError struct{ error }
 
 func (e networkError) Unwrap() error { return e.error }
+
+// stallError ends an attempt that has made no progress for this long.
+type stallError time.Duration
+
+func (e stallError) Error() string {
+	return fmt.Sprintf("gateway made no progress for %v", time.Duration(e))
+}
+
+func (stallError) Timeout() bool { return true }
+
+func isTimeout(err error) bool {
+	cause, hasMethod := errors.AsType[interface {
+		error
+		Timeout() bool
+	}](err)
+	return hasMethod && cause.Timeout()
+}

@@ -12,6 +12,7 @@ const NoExpiry time.Duration = math.MaxInt64
 type Option func(*options)
 
 type options struct {
+	group        *uploadGroup
 	ttl          time.Duration
 	reference    string
 	visibility   Visibility

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -69,8 +70,13 @@ func (f fixedSizeFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // uploadContent hashes content while it sends it, and requires a certificate for that hash.
-func (c *Client) uploadContent(ctx context.Context, content *io.SectionReader, list []Option) (*Certificate, error) {
+func (c *Client) uploadContent(ctx context.Context, content *io.SectionReader, list []Option) (_ *Certificate, err error) {
 	settings := applyOptions(list)
+	settings.group.startUpload()
+	defer func() {
+		_, isRefusal := errors.AsType[*StatusError](err)
+		settings.group.finishUpload(err == nil || isRefusal)
+	}()
 	query, err := c.buildUploadQuery(ctx, settings)
 	if err != nil {
 		return nil, err
@@ -99,7 +105,8 @@ func (c *Client) uploadContent(ctx context.Context, content *io.SectionReader, l
 	}
 	certificate, err := c.requestCertificate(ctx, request{
 		method: http.MethodPut, path: "/v1/blobs", query: query, needsToken: true,
-		body: &uploadBody{content: content, onSent: func(sentBytes int64) { settings.onProgress(sentBytes, content.Size()) }},
+		body:  &uploadBody{content: content, onSent: func(sentBytes int64) { settings.onProgress(sentBytes, content.Size()) }},
+		group: settings.group,
 	}, settings)
 	if err != nil {
 		return nil, err

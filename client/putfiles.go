@@ -28,6 +28,7 @@ type File struct {
 
 // PutFiles uploads up to parallelism files at a time and yields each outcome in the order of files.
 // A failure does not stop the others; ending the iteration does. Progress covers all files together.
+// An upload that times out is repeated once another has finished, since together they may have saturated the link.
 func (c *Client) PutFiles(ctx context.Context, files []File, parallelism int, list ...Option) iter.Seq[File] {
 	return func(yield func(File) bool) {
 		var workers sync.WaitGroup
@@ -35,6 +36,7 @@ func (c *Client) PutFiles(ctx context.Context, files []File, parallelism int, li
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		progress := newSharedProgress(files, applyOptions(list).onProgress)
+		group := new(uploadGroup)
 		jobs := make(chan func(), maxUnreportedCount)
 		defer close(jobs)
 		for range min(max(parallelism, 1), len(files), maxUnreportedCount) {
@@ -55,7 +57,7 @@ func (c *Client) PutFiles(ctx context.Context, files []File, parallelism int, li
 			result := make(chan File, 1)
 			results = append(results, result)
 			jobs <- func() {
-				list := append(slices.Clip(list), progress.addTransfer(file.Size))
+				list := append(slices.Clip(list), progress.addTransfer(file.Size), func(o *options) { o.group = group })
 				if file.Content != nil {
 					file.Certificate, file.Err = c.Put(ctx, file.Content, list...)
 				} else if file.Err == nil {

@@ -6,18 +6,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"sync/atomic"
 	"time"
 )
 
-const (
-	// expectContinueSize is the body size from which a refusal is awaited before the body is sent.
-	expectContinueSize = 4 << 20
-	// minStoreRate is the lowest rate, in bytes per second, at which a gateway is expected to store a
-	// body that it has received. It sends nothing in that time.
-	minStoreRate = 128 << 10
-)
+// expectContinueSize is the body size from which a refusal is awaited before the body is sent.
+const expectContinueSize = 4 << 20
 
 // request describes an HTTP request that can be sent more than once.
 type request struct {
@@ -28,6 +24,7 @@ type request struct {
 	isOptional bool
 	byteRange  string
 	body       *uploadBody
+	group      *uploadGroup
 	// reservations and isIndeterminate are the state of sendWrite.
 	reservations    []string
 	isIndeterminate bool
@@ -38,7 +35,7 @@ type uploadBody struct {
 	content *io.SectionReader
 	// onSent receives the number of bytes sent in the current attempt.
 	onSent func(sentBytes int64)
-	// sendingTime is the time.Duration from the start of the last attempt to its last read of content.
+	// sendingTime is the time.Duration from the start of the last attempt to its last progress in sending content.
 	sendingTime atomic.Int64
 }
 
@@ -71,7 +68,7 @@ func (c *Client) sendWithRetries(ctx context.Context, r request, handle func(*ht
 func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_ *http.Response, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timeout := c.config.StallTimeout
-	watchdog := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("gateway made no progress for %v", timeout)) })
+	watchdog := time.AfterFunc(timeout, func() { cancel(stallError(timeout)) })
 	body := &responseBody{ReadCloser: http.NoBody, watchdog: watchdog, timeout: timeout, cancel: cancel}
 	defer func() {
 		if watchdog.Stop(); err != nil {
@@ -94,7 +91,10 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 		httpRequest.Header.Set("Range", r.byteRange)
 	}
 	if r.body != nil && r.body.content.Size() > 0 {
-		attachBody(httpRequest, r.body, watchdog, timeout)
+		progress := c.startUploadProgress(ctx, baseURL, r.body, watchdog)
+		defer progress.stopMonitoring()
+		httpRequest = httpRequest.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: progress.setConnection}))
+		attachBody(httpRequest, r.body.content, progress.recordSentBytes)
 	}
 	response, err := c.config.HTTPClient.Do(httpRequest)
 	if local, isLocal := errors.AsType[sourceError](err); isLocal {
@@ -115,21 +115,13 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 	return response, nil
 }
 
-func attachBody(httpRequest *http.Request, body *uploadBody, watchdog *time.Timer, timeout time.Duration) {
-	size, startTime := body.content.Size(), time.Now()
-	httpRequest.ContentLength = size
+func attachBody(httpRequest *http.Request, content *io.SectionReader, onSent func(sentBytes int64)) {
+	httpRequest.ContentLength = content.Size()
 	httpRequest.GetBody = func() (io.ReadCloser, error) {
-		return io.NopCloser(&requestBody{source: body.content, onSent: func(sentBytes int64) {
-			watchdog.Reset(timeout)
-			if sentBytes == size {
-				watchdog.Reset(timeout + time.Duration(size/minStoreRate)*time.Second)
-			}
-			body.sendingTime.Store(int64(time.Since(startTime)))
-			body.onSent(sentBytes)
-		}}), nil
+		return io.NopCloser(&requestBody{source: content, onSent: onSent}), nil
 	}
 	httpRequest.Body, _ = httpRequest.GetBody()
-	if size >= expectContinueSize {
+	if content.Size() >= expectContinueSize {
 		httpRequest.Header.Set("Expect", "100-continue")
 	}
 }

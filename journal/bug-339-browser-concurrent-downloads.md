@@ -1,12 +1,8 @@
-# Bug 339 (open)
+# Bug 339: Concurrent browser downloads ran out of WebAssembly memory
 
-Beyond about 125 concurrent `getBlob` calls, the browser client fails with a `RangeError`. Use batches.
-
-**Found by** the model tester `connector` at 253fbd9. The cause is from reading the code.
-
-- Promises: C18, C19. Plain use, no fault.
-- Trigger: a page in Chromium has over about 125 `getBlob` calls pending. The rest reject with a raw `RangeError: WebAssembly.instantiate(): Out of memory`, not a `GimbalError` (25 of 150, 75 and 76 of 200, 175 of 300).
-- Control: the same calls in batches of 50.
-- Cause: web/src/client.ts:70 creates a WebAssembly instance per download before its request, also for queued requests.
-- Fix: share one hasher and use its `save()` and `load()`, or bound the hashers with a pool.
-- Repeats: the script exited 1 in 2 of 2 runs, and its control 0 in 1 of 1, at 253fbd9. The cause is from reading the code; the fix is untried.
+- **Found by:** The model tester `connector`.
+- **Symptom:** Beyond about 125 pending `getBlob` calls, the rest rejected with a `RangeError`.
+- **Cause:** Each download created a WebAssembly instance for its hash.
+- **Fix:** All downloads share one instance, and save and load their state around each chunk.
+- **Test:** "runs 300 downloads at once" in `web/test/browser.test.ts`.
+- **Cost:** Two copies of the hash state per chunk, not measured.

@@ -1,6 +1,7 @@
-import { createBLAKE3 } from "hash-wasm";
 import { Download, type Progress } from "./download.js";
 import { GimbalError } from "./errors.js";
+import { createHasher } from "./hasher.js";
+import { QueueProbe } from "./probe.js";
 import { RetryBudget } from "./retry.js";
 
 export type { Progress };
@@ -8,7 +9,7 @@ export type { Progress };
 export interface ClientOptions {
   /** How long after a failure a download keeps retrying. New bytes renew it. Default: 30,000. */
   retryBudgetMs?: number;
-  /** A request that receives nothing for this long is retried. Default: 20,000. */
+  /** A request that receives nothing for this long is retried; `Infinity` is allowed. Default: 20,000. */
   stallTimeoutMs?: number;
   /** The largest blob to accept, in bytes. Default: 4 GiB. */
   maxSize?: number;
@@ -25,12 +26,14 @@ export interface DownloadOptions {
 /** Reads blobs from a gateway, or from an edge in front of gateways. */
 export class GimbalClient {
   readonly #baseUrl: string;
+  readonly #probe: QueueProbe;
   readonly #options: Required<ClientOptions>;
 
   /** @param baseUrl Such as `https://blobs.example.com`, or `""` for the origin of the page. */
   constructor(baseUrl: string, options: ClientOptions = {}) {
     const { retryBudgetMs = 30_000, stallTimeoutMs = 20_000, maxSize = 2 ** 32 } = options;
     this.#baseUrl = baseUrl.replace(/\/$/, "");
+    this.#probe = new QueueProbe(`${this.#baseUrl}/healthz`);
     this.#options = { retryBudgetMs, stallTimeoutMs, maxSize };
     for (const [name, value] of Object.entries(this.#options)) {
       if (!(value >= 0)) {
@@ -67,7 +70,7 @@ export class GimbalClient {
 
   async #downloadBlob(id: string, cache: RequestCache, options: DownloadOptions): Promise<Blob> {
     const url = this.getUrl(id);
-    const download = new Download(url, await createBLAKE3(), { ...options, ...this.#options, cache });
+    const download = new Download(url, await createHasher(), this.#probe, { ...options, ...this.#options, cache });
     const budget = new RetryBudget(this.#options.retryBudgetMs);
     for (;;) {
       const offset = download.receivedBytes;

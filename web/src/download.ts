@@ -1,5 +1,6 @@
-import type { IHasher } from "hash-wasm";
 import { createStatusError, GimbalError } from "./errors.js";
+import type { Hasher } from "./hasher.js";
+import type { QueueProbe } from "./probe.js";
 import { Watchdog } from "./watchdog.js";
 
 export interface Progress {
@@ -35,17 +36,38 @@ export class Download {
   #chunks: Uint8Array<ArrayBuffer>[] = [];
   #bufferedBytes = 0;
   #type = "application/octet-stream";
+  /**
+   * Whether the last response had neither a length nor a body. Without TLS, Chromium passes on, and may cache, a
+   * response whose connection closed inside its headers.
+   */
+  #hasTruncatedHeaders = false;
 
   constructor(
     private readonly url: string,
-    private readonly hasher: IHasher,
+    private readonly hasher: Hasher,
+    private readonly probe: QueueProbe,
     private readonly settings: DownloadSettings,
   ) {}
 
-  /** Makes one request for the missing bytes. */
+  /** Makes one attempt to receive the missing bytes. */
   async fetchRemainder(): Promise<void> {
-    const { cache, signal, stallTimeoutMs, token } = this.settings;
-    const watchdog = new Watchdog(stallTimeoutMs);
+    const { signal, stallTimeoutMs } = this.settings;
+    // A repeated request is last in the browser's queue, so it waits twice as long.
+    for (let responseTimeoutMs = stallTimeoutMs; ; responseTimeoutMs *= 2) {
+      const watchdog = new Watchdog(stallTimeoutMs, responseTimeoutMs, this.probe);
+      try {
+        return await this.#sendRequest(watchdog);
+      } catch (error) {
+        if (signal?.aborted || !(await watchdog.checkWasQueued())) {
+          throw error;
+        }
+      }
+    }
+  }
+
+  async #sendRequest(watchdog: Watchdog): Promise<void> {
+    const { signal, token } = this.settings;
+    const cache = this.#hasTruncatedHeaders ? "reload" : this.settings.cache;
     const awaitNetwork = async <T>(operation: Promise<T>): Promise<T> => {
       try {
         return await watchdog.watchOperation(operation);
@@ -76,7 +98,10 @@ export class Download {
 
   /** Returns the content if it hashes to `id`. */
   async finish(id: string): Promise<Blob> {
-    const actualId = this.hasher.digest("hex");
+    const actualId = this.hasher.computeDigest();
+    if (actualId !== id && this.#hasTruncatedHeaders) {
+      throw new GimbalError("network", `response for ${id} ended before its body`);
+    }
     if (actualId !== id) {
       throw new GimbalError("mismatch", `the ${this.receivedBytes} bytes received for ${id} hash to ${actualId}`);
     }
@@ -84,7 +109,9 @@ export class Download {
   }
 
   async #receive(response: Response, readChunk: () => Promise<Uint8Array<ArrayBuffer> | undefined>): Promise<void> {
+    this.#hasTruncatedHeaders = true;
     let { offset, totalBytes } = getBodyPosition(response, this.receivedBytes);
+    this.#hasTruncatedHeaders = totalBytes === undefined;
     this.#checkSize(totalBytes ?? 0);
     const type = response.headers.get("Content-Type") ?? "";
     if (passiveTypePatterns.some((pattern) => pattern.test(type))) {
@@ -92,6 +119,7 @@ export class Download {
     }
     this.settings.onProgress?.({ receivedBytes: this.receivedBytes, totalBytes });
     for (let chunk = await readChunk(); chunk; chunk = await readChunk()) {
+      this.#hasTruncatedHeaders = false;
       // A proxy may ignore Range and repeat bytes.
       await this.#append(chunk.subarray(this.receivedBytes - offset));
       offset += chunk.length;
@@ -107,7 +135,7 @@ export class Download {
       return;
     }
     this.#checkSize(this.receivedBytes + chunk.length);
-    this.hasher.update(chunk);
+    this.hasher.addBytes(chunk);
     this.#chunks.push(chunk);
     this.receivedBytes += chunk.length;
     this.#bufferedBytes += chunk.length;
@@ -139,12 +167,14 @@ export class Download {
 function getBodyPosition(response: Response, maxOffset: number): { offset: number; totalBytes: number | undefined } {
   if (response.status !== 206) {
     const length = response.headers.get("Content-Length");
-    return { offset: 0, totalBytes: length === null ? undefined : Number(length) };
+    return { offset: 0, totalBytes: length ? Number(length) : undefined };
   }
   const header = response.headers.get("Content-Range") ?? "";
-  const match = /^bytes (\d+)-\d+\/(\d+)$/.exec(header);
-  if (!match || Number(match[1]) > maxOffset) {
-    throw new GimbalError("invalid_response", `Content-Range is "${header}", expected a range from byte ${maxOffset}`);
+  const match = /^bytes (\d+)-(\d+)\/(\d+)$/.exec(header);
+  const isComplete = match && Number(match[2]) < Number(match[3]);
+  if (!isComplete || Number(match[1]) > maxOffset) {
+    const code = isComplete ? "invalid_response" : "network";
+    throw new GimbalError(code, `Content-Range is "${header}", expected a range from byte ${maxOffset}`);
   }
-  return { offset: Number(match[1]), totalBytes: Number(match[2]) };
+  return { offset: Number(match[1]), totalBytes: Number(match[3]) };
 }

@@ -35,7 +35,8 @@ const codesByStatus: Record<number, ErrorCode> = {
 };
 
 export function createStatusError(response: Response): GimbalError {
-  const code = codesByStatus[response.status] ?? "invalid_response";
+  // A status below 100 is the start of a truncated status line.
+  const code = codesByStatus[response.status] ?? (response.status < 100 ? "network" : "invalid_response");
   const retryAfterMs = parseRetryAfter(response.headers.get("Retry-After") ?? "");
   return new GimbalError(code, `gateway answered ${response.status} for ${response.url}`, retryAfterMs);
 }

@@ -1,4 +1,5 @@
 import { GimbalError } from "./errors.js";
+import { startTimer } from "./timer.js";
 
 const minBackoffMs = 100;
 const maxBackoffMs = 4000;
@@ -40,7 +41,7 @@ function waitForDelay(delayMs: number, signal?: AbortSignal): Promise<void> {
       clearTimeout(timer);
       reject(signal?.reason);
     };
-    const timer = setTimeout(() => {
+    const timer = startTimer(() => {
       signal?.removeEventListener("abort", handleAbort);
       resolve();
     }, delayMs);

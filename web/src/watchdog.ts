@@ -1,3 +1,6 @@
+import type { QueueProbe } from "./probe.js";
+import { startTimer } from "./timer.js";
+
 /** The watchdogs of the page's requests that have no response yet, in the order in which they were sent. */
 const unansweredWatchdogs = new Set<Watchdog>();
 let requestCount = 0;
@@ -10,9 +13,17 @@ export class Watchdog {
   readonly #controller = new AbortController();
   readonly #requestIndex = requestCount++;
   #timer: ReturnType<typeof setTimeout> | undefined;
+  #probeTimer: ReturnType<typeof setTimeout> | undefined;
+  #isGatewayRunning = false;
+  #mayBeQueued = false;
   readonly signal = this.#controller.signal;
 
-  constructor(private readonly timeoutMs: number) {
+  /** `responseTimeoutMs` applies until the response begins, and `timeoutMs` to each read of its body. */
+  constructor(
+    private readonly timeoutMs: number,
+    private readonly responseTimeoutMs: number,
+    private readonly probe: QueueProbe,
+  ) {
     unansweredWatchdogs.add(this);
   }
 
@@ -29,17 +40,39 @@ export class Watchdog {
       return result;
     } finally {
       unansweredWatchdogs.delete(this);
-      clearTimeout(this.#timer);
+      this.#clearTimers();
     }
   }
 
-  abortRequest(): void {
+  abortRequest(timeoutMs = this.timeoutMs): void {
     unansweredWatchdogs.delete(this);
-    this.#controller.abort(new Error(`no progress for ${this.timeoutMs} ms`));
+    this.#controller.abort(new Error(`no progress for ${timeoutMs} ms`));
+  }
+
+  /** Resolves to whether the request timed out behind requests whose progress this module cannot see. */
+  async checkWasQueued(): Promise<boolean> {
+    return this.#mayBeQueued && (await this.probe.checkPoolIsFull(this.timeoutMs / 2));
   }
 
   #restartTimer(): void {
+    this.#clearTimers();
+    if (!unansweredWatchdogs.has(this)) {
+      this.#timer = startTimer(() => this.abortRequest(), this.timeoutMs);
+      return;
+    }
+    const probeTimeoutMs = this.timeoutMs / 2;
+    this.#isGatewayRunning = false;
+    this.#probeTimer = startTimer(async () => {
+      this.#isGatewayRunning = await this.probe.checkGateway(probeTimeoutMs);
+    }, this.responseTimeoutMs / 2);
+    this.#timer = startTimer(() => {
+      this.#mayBeQueued = this.#isGatewayRunning;
+      this.abortRequest(this.responseTimeoutMs);
+    }, this.responseTimeoutMs);
+  }
+
+  #clearTimers(): void {
     clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => this.abortRequest(), this.timeoutMs);
+    clearTimeout(this.#probeTimer);
   }
 }

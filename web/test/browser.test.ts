@@ -160,6 +160,84 @@ test("a request that the browser queues behind slow downloads does not time out"
   expect(results.map((result) => result.hash)).toEqual(await Promise.all(parts.map(computeHash)));
 });
 
+test.each(["same-origin", "include"] as const)(
+  "a request queued behind the page's own downloads does not time out, credentials=%s",
+  async (credentials) => {
+    // Requests with credentials share their connections with those to the page's own origin.
+    const proxy = await startProxy(async (exchange) => {
+      if (!exchange.response.req.url?.includes("?")) {
+        return forwardResponse(exchange);
+      }
+      exchange.response.writeHead(200, exchange.headers).write("partial");
+      await delay(5000);
+      exchange.response.destroy();
+    });
+    if (credentials === "include") {
+      await page.route(`${proxy.url}/{,gimbal.js}`, async (route) => {
+        const url = route.request().url().replace(proxy.url, site.url);
+        await route.fulfill({ response: await route.fetch({ url }) });
+      });
+      await page.goto(proxy.url);
+      await page.unrouteAll();
+    }
+    await page.evaluate(async (url) => {
+      const requests = Array.from({ length: 6 }, (_, index) => fetch(`${url}?${index}`));
+      Object.assign(globalThis, { responses: await Promise.all(requests) });
+    }, `${proxy.url}/v1/blobs/${id}`);
+    const result = await downloadBlob(proxy.url, id, { stallTimeoutMs: 2000, retryBudgetMs: 0 });
+    expect(result.hash).toEqual(await computeHash(content));
+  },
+);
+
+test.each([1, 6])("%i lost requests to a running gateway time out", async (count) => {
+  const proxy = await startProxy((exchange) => exchange.status === 404 || forwardResponse(exchange));
+  const absentIds = Array.from({ length: count }, (_, index) => `${index}`.repeat(64));
+  const options = { stallTimeoutMs: 1000, retryBudgetMs: 0 };
+  const results = await Promise.all(absentIds.map((id) => downloadBlob(proxy.url, id, options)));
+  expect(results.map((result) => result.code)).toEqual(absentIds.map(() => "network"));
+});
+
+test.each([Infinity, 2 ** 31])("stallTimeoutMs=%d does not abort a request", async (stallTimeoutMs) => {
+  const proxy = await startProxy((exchange) => setTimeout(() => forwardResponse(exchange), 200));
+  const result = await downloadBlob(proxy.url, id, { stallTimeoutMs, retryBudgetMs: 0 });
+  expect(result.hash).toEqual(await computeHash(content));
+});
+
+const allowOrigin = "Access-Control-Allow-Origin: *\r\nAccess-Control-Expose-Headers: *\r\n";
+
+test.each([
+  { firstIndex: 0, head: `HTTP/1.1 200 OK\r\n${allowOrigin}Cache-Control: max-age=1000\r\nContent-Le` },
+  { firstIndex: 0, head: `HTTP/1.1 200 OK\r\n${allowOrigin}Cache-Control: max-age=1000\r\n` },
+  { firstIndex: 1, head: `HTTP/1.1 206 Partial Content\r\n${allowOrigin}Content-Ran` },
+  { firstIndex: 1, head: `HTTP/1.1 206 Partial Content\r\n${allowOrigin}Content-Range: bytes 1000-3000000/30` },
+])("retries a response that ends inside its headers, case %#", async ({ firstIndex, head }) => {
+  const proxy = await startProxy((exchange) => {
+    const { index, status, headers, body, response } = exchange;
+    if (index >= firstIndex + 4) {
+      forwardResponse(exchange);
+    } else if (index >= firstIndex) {
+      response.socket?.end(head);
+    } else {
+      response.writeHead(status, { ...headers, "cache-control": "no-store" }).write(body.subarray(0, 1000));
+      setTimeout(() => response.destroy(), 300);
+    }
+  });
+  expect((await downloadBlob(proxy.url, id)).hash).toEqual(await computeHash(content));
+});
+
+test("runs 300 downloads at once", async () => {
+  const ids = await Promise.all([600_000, 600_001, 600_002].map((size) => cluster.putBlob(randomBytes(size))));
+  const sizes = await page.evaluate(
+    async ({ url, ids }) => {
+      const client = new gimbal.GimbalClient(url);
+      const downloads = Array.from({ length: 100 }, () => ids.map(async (id) => (await client.getBlob(id)).size));
+      return [...new Set(await Promise.all(downloads.flat()))];
+    },
+    { url: cluster.url, ids },
+  );
+  expect(sizes).toEqual([600_000, 600_001, 600_002]);
+});
+
 test("a request that is never answered times out", async () => {
   const proxy = await startProxy(() => {});
   expect((await downloadBlob(proxy.url, id, { stallTimeoutMs: 500, retryBudgetMs: 0 })).code).toBe("network");
