@@ -1,12 +1,15 @@
-# Bug 338 (open)
+# Bug 338: a controller restart in an outage disabled `at-risk`, `block` and `token revoke`
 
-With over `f` shards down, a controller restart makes `at-risk`, `block` and `token revoke` fail.
+**Found by** the model tester `admin` at 253fbd9.
 
-**Found by** the model tester `admin` at 253fbd9. The cause is from reading the code.
+**Symptom.** With 3 of 7 nodes down, all three failed after a controller restart.
 
-- Promises: O34 (it fails only "if a partition has no synced index in reach"); runbook GimbalUnavailable step 4. Also A8 and A10: docs/promises.md states this limit only for new epochs.
-- Trigger: 3 of 7 nodes are down (more than f), and the controller restarts on its intact disk.
-- Got: all three exit 1 with "it has not heard from two thirds of the nodes". So does `backup` (once). The blob is still served with 200, and `status` answers.
-- Repeats: 2 of 2. Control (no restart): all exit 0, and the blob gets 451.
-- Cause: `Client.GetCommittee` (internal/control/client.go) uses `GetBackup` (recovery.go), which requires `getReadyTerm`. So does `ChangePolicy` (policy.go).
-- Suggested fix: give `at-risk` the stored committee of a stalled leader, as heartbeat.go does for gateways, with a warning. Refusing policy changes before recovery is safe; document it.
+**Cause.** They required a leader that has recovered, which takes `2f + 1` witnesses.
+
+**Fix.** `at-risk` starts from the stored committee and takes newer ones from the nodes. A stalled leader that has heard `f + 1` intact witnesses accepts blocks and token revocations (internal/control/restriction.go). Signing them with an ordinary version, which is the time, would override a newer policy on the absent nodes and revive its revoked tokens. So the version is only incremented, a newer policy wins, and the leader applies the stored restrictions to it again.
+
+**Test.** `TestAtRiskWorksAfterAControllerRestartInAnOutage`, `TestRestartedLeaderBlocksAndRevokesTokensDuringAnOutage` and `TestBlockDuringAnOutageKeepsANewerPolicyOfAbsentNodes` fail without the fix and pass with it.
+
+**Cost.** An optional field in the checkpoint.
+
+**Limit.** `unblock`, `token create` and `backup` still wait for recovery. If the controller is also rolled back, a policy that only absent nodes hold is lost if its version exceeds the known one by no more than the number of restrictions, which takes changes within milliseconds of each other.

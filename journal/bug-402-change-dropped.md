@@ -6,3 +6,4 @@
 - **Fix:** The epoch is planned again without the rotation, and the last fallback keeps the member edits.
 - **Test:** `TestChangeSurvivesARotationThatCannotBePlanned`.
 - **Cost and limits:** None known.
+- **Second fix:** If no plan was possible at all, the epoch dropped a pending `activate`. It now stays pending, the leader plans again every 5 s, and `--wait` waits for it. `TestActivationSurvivesAnEpochThatCannotBePlanned` fails without that.

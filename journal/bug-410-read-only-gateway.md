@@ -5,4 +5,4 @@
 - **Cause:** A retired key was taken for a revocation.
 - **Fix:** The committee's revocations decide.
 - **Test:** `TestReadOnlyGatewayThatIsDownStaysInTheStatus`.
-- **Cost and limits:** A name that was revoked, enrolled again and then made read-only is still listed only while it runs.
+- **Second fix:** A name that was revoked, enrolled again and made read-only was listed only while it ran. The checkpoint now records that it has enrolled since its revocation, from an active key or a session. `TestEnrolledAgainReadOnlyGatewayThatIsDownStaysInTheStatus` fails without that.

@@ -5,4 +5,5 @@
 - **Cause:** Every moved slot of an owner without a report was awaited.
 - **Fix:** A failed owner's slot is not awaited once it was accepted and its sources have released it.
 - **Test:** `TestOwnerThatIsDownDoesNotReopenAHandover`.
-- **Cost and limits:** A slot whose source is down too stays awaited.
+- **Second fix:** A slot whose source was down too stayed awaited. The checkpoint now records the finished slots, every 30 s and at the end of a handover. `TestOwnerAndSourceThatAreDownDoNotReopenAHandover` fails without that.
+- **Cost:** At least one more checkpoint per handover.

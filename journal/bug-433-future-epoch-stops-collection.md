@@ -1,14 +1,13 @@
-# Bug 433 (open)
+# Bug 433: an epoch from the future stopped collection
 
-After an epoch that started while the controller's clock was ahead, a paused schedule starts no epoch to collect expired data.
+**Found by** the model tester `quorum` at 253fbd9.
 
-**Found by** the model tester `quorum` at 253fbd9. The cause is from reading the code.
+**Symptom.** After an epoch that started with the controller's clock 30 days ahead, a paused schedule started no epoch.
 
-- Promises: O12, and so D12 (expired content is not removed; that consequence is from the code).
-- Trigger: `schedule pause`; an epoch starts while the controller's clock is 30 days ahead; the clock is corrected; all clocks advance by 3 h.
-- Expected: a new epoch. Got: none, with `health=healthy`. By the code, none starts for 30 days.
-- Repeats: 2 of 2 (seeds 2435994475, 885131979). Control (no wrong clock): a new epoch starts.
-- Cause: internal/rotation/schedule.go:66. `IsRenewalDue` is false while `StartTime` is in the future.
-- Suggested fix (untried): also renew when `StartTime` is ahead of the leader's clock by over a small tolerance, and do not inherit that epoch's
-  deadline in `GetDeadline`.
-- Script: quorum-future-epoch-stops-collection (40 s). It needs quorum_clock.py, which shifts one process's CLOCK_REALTIME in its vDSO; binaries are unchanged.
+**Cause.** `IsRenewalDue` was false while the start time was in the future, and a successor inherited the deadline.
+
+**Fix.** A start time over a minute ahead of the leader's clock makes a renewal due, and the inherited deadline moves back by the same amount.
+
+**Test.** `TestStartTimeAdvancesAfterAnEpochFromTheFuture` fails without the fix and passes with it.
+
+**Cost.** One more epoch after a clock jumps back.

@@ -66,7 +66,7 @@ type enrollApproveCommand struct {
 
 	Path          string `arg:"" name:"request" default:"-" help:"File with the request; - is standard input."`
 	ShouldReplace bool   `name:"replace" env:"-" help:"Accept new keys for a name that is already enrolled, and revoke its earlier certificates."`
-	IsForced      bool   `name:"force" env:"-" help:"With --replace: revoke even if reads or writes stop until the new process runs."`
+	IsForced      bool   `name:"force" env:"-" help:"Approve new keys or a new address even if reads or writes stop until the process runs with them."`
 }
 
 func (c *enrollApproveCommand) Run(ctx context.Context, g *globals) error {
@@ -115,10 +115,12 @@ func (c *enrollApproveCommand) registerProcess(ctx context.Context, client *cont
 			change.AddWriterKeys = []committee.WriterKey{added}
 		}
 	case identity.RoleNode:
-		known, _ := current.GetMember(committee.NodeID(peer.ID))
+		known, isMember := current.GetMember(committee.NodeID(peer.ID))
 		request.Zone, request.Host = cmp.Or(request.Zone, known.Zone), cmp.Or(request.Host, known.Host)
-		request.Weight = cmp.Or(request.Weight, known.Weight)
 		change.AddNodes = []committee.Member{request.GetMember()}
+		if isMember {
+			change.AddNodes[0].Weight = cmp.Or(request.Weight, known.Weight)
+		}
 		earlier, err = checkMember(current, change.AddNodes[0])
 	}
 	switch {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/identity"
@@ -85,6 +86,7 @@ func (t *term) queueChange(next *snapshot, change Change) error {
 	if err := next.queueRevocations(change.Revoke, t.getWriterKeys(next)); err != nil {
 		return err
 	}
+	change.Activate = slices.Concat(change.Activate, next.findReweightedNodes(change.Weights))
 	if err := next.editMembers(change); err != nil {
 		return err
 	}

@@ -85,7 +85,11 @@ type testProcess struct {
 	isMarkHeld atomic.Bool
 	// editHeartbeat, unless nil, modifies each heartbeat before the controller receives it.
 	editHeartbeat atomic.Pointer[func(*membership.Heartbeat)]
-	stop          func()
+	// credential, unless nil, is the certificate with which its heartbeats are authenticated.
+	credential atomic.Pointer[identity.Credential]
+	// storeReply is the latest one that it has received.
+	storeReply atomic.Pointer[membership.StoreReply]
+	stop       func()
 }
 
 func runClusterTest(t *testing.T, servingCount, standbyCount int, editConfig func(*Config), test func(*testing.T, *testCluster)) {
@@ -235,8 +239,15 @@ func (p *testProcess) ExchangeHeartbeat(ctx context.Context, heartbeat membershi
 	if edit := p.editHeartbeat.Load(); edit != nil {
 		(*edit)(&heartbeat)
 	}
-	if !p.isCutOff.Load() {
-		reply, err = p.cluster.controller.Load().ServeHeartbeat(ctx, p.peer, heartbeat)
+	if credential := p.credential.Load(); credential != nil {
+		ctx = context.WithValue(ctx, callerKey{}, *credential)
+	}
+	controller := p.cluster.controller.Load()
+	if err = controller.checkCaller(ctx); err == nil && !p.isCutOff.Load() {
+		reply, err = controller.ServeHeartbeat(ctx, p.peer, heartbeat)
+	}
+	if reply.Store != nil {
+		p.storeReply.Store(reply.Store)
 	}
 	if p.isCutOff.Load() {
 		return membership.HeartbeatReply{}, errors.New("cut off")

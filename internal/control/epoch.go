@@ -67,7 +67,7 @@ func (t *term) startEpoch(epoch uint64) error {
 		next.setCommittee(signed)
 		t.probeRound.requestedAt = time.Time{}
 		t.endSessions(next.Changes.Revoke)
-		next.Changes, next.Remainder, next.Vacancy = pendingChanges{}, getRemainder(plan), plan.Vacancy
+		next.Changes, next.Remainder, next.Vacancy = next.Changes.getDeferred(), getRemainder(plan), plan.Vacancy
 		next.forgetRemovedNodes()
 		t.config.Logger.Info("starting an epoch", "epoch", epoch, "mode", plan.Mode, "moved_slot_count", len(plan.Moves))
 		return nil
@@ -94,7 +94,7 @@ func (t *term) prepareEpoch(next *snapshot, now time.Time) (*committee.PlanResul
 	plan := t.planReservedEpoch(next, due)
 	_, unfinishedCount := plan.cluster.CountUnfinishedSlots()
 	handover := rotation.Handover{
-		PreviousDeadline: next.committee.Deadline, IsUnfinished: unfinishedCount > 0,
+		PreviousDeadline: rotation.GetCorrectedDeadline(next.committee, now), IsUnfinished: unfinishedCount > 0,
 		IsScheduled: due.isScheduled(), HasNewMoves: len(plan.Moves) > 0,
 	}
 	hasPassedDeadline := now.After(handover.PreviousDeadline) ||
@@ -115,6 +115,8 @@ func (t *term) planReservedEpoch(next *snapshot, due *pendingRotation) epochPlan
 		return t.planUnchangedEpoch(next)
 	}
 	plan, err := t.planEpoch(next, due)
+	hasMemberEdits := next.Changes.IsDeferred || len(next.Changes.Members) > 0
+	next.Changes.IsDeferred = false
 	if t.recordPlan(plan, err); err == nil {
 		return plan
 	}
@@ -125,7 +127,7 @@ func (t *term) planReservedEpoch(next *snapshot, due *pendingRotation) epochPlan
 		t.recordPlan(fallback, err)
 	}
 	if err != nil {
-		fallback = t.planUnchangedEpoch(next)
+		fallback, next.Changes.IsDeferred = t.planUnchangedEpoch(next), hasMemberEdits
 	}
 	plan.PlanResult, plan.cluster = fallback.PlanResult, fallback.cluster
 	return plan

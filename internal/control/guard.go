@@ -57,6 +57,7 @@ func (t *term) guardChange(next *snapshot, change Change, plan epochPlan) error 
 	err := errors.Join(
 		roomError, checkMaintenance(change, plan.cluster),
 		checkRevokedNodes(next, change, plan.cluster), t.checkGateways(previous, next, plan.cluster),
+		plan.cluster.CheckInterruption(t.recordAddressChanges(previous, next, change)),
 	)
 	if err != nil && !change.IsForced {
 		return newInvalidError("%v; --force overrides this check", err)
@@ -148,6 +149,10 @@ func checkRevokedNodes(next *snapshot, change Change, cluster rotation.Cluster) 
 	}
 	if len(change.Revoke) == 0 || len(revoked) == 0 {
 		return nil
+	}
+	if len(change.Remove) == 0 {
+		// A node with new keys keeps its slots, so replacing one that has failed leads back to service.
+		return cluster.CheckInterruption(revoked)
 	}
 	return cluster.CheckRemoval(revoked)
 }

@@ -22,7 +22,7 @@ func (t *term) buildHealthInput(observed observation) health.Input {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	input.EpochAge, input.Gateways = time.Since(t.epochSeenAt), t.describeGatewaysLocked(observed.committee)
+	input.EpochAge, input.Gateways = time.Since(t.epochSeenAt), t.describeGatewaysLocked(observed.snapshot)
 	for id, node := range observed.nodes {
 		report := node.report
 		_, isQuarantined := observed.QuarantinedNodes[id]
@@ -47,10 +47,10 @@ func (t *term) buildHealthInput(observed observation) health.Input {
 
 // describeGatewaysLocked returns the gateways that have a session, and the unrevoked ones with a writer key. The keys
 // keep a gateway that is down in the list after a change of leader.
-func (t *term) describeGatewaysLocked(current *committee.Committee) []health.Gateway {
-	gateways := map[string]health.Gateway{}
+func (t *term) describeGatewaysLocked(state *snapshot) []health.Gateway {
+	current, gateways := state.committee, map[string]health.Gateway{}
 	for _, key := range current.WriterKeys {
-		if key.Gateway != "" && (!key.Retired || current.GetRevocationEpoch(identity.RoleGateway.String(), key.Gateway) == 0) {
+		if key.Gateway != "" && (!key.Retired || state.History.isGatewayEnrolled(current, key.Gateway)) {
 			gateways[key.Gateway] = health.Gateway{ID: key.Gateway, IsDown: true}
 		}
 	}

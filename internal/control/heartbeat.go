@@ -40,7 +40,7 @@ func (c *Controller) ServeHeartbeat(ctx context.Context, peer identity.Peer, hea
 			return reply, err
 		}
 	}
-	s, err := t.recordHeartbeat(peer, heartbeat)
+	s, err := t.recordHeartbeat(peer, getCredential(ctx), heartbeat)
 	if err != nil {
 		return reply, err
 	}
@@ -48,13 +48,20 @@ func (c *Controller) ServeHeartbeat(ctx context.Context, peer identity.Peer, hea
 		return membership.HeartbeatReply{Store: t.buildStoreReply(peer, s)}, nil
 	}
 	var acceptance *membership.Acceptance
+	var revocationError error
 	pollDuration, isWatched := t.getPollDuration()
 	_, err = t.waitUntil(ctx, pollDuration, func() bool {
+		if revocationError = t.current.checkCredential(getCredential(ctx)); revocationError != nil {
+			return true
+		}
 		reply, acceptance = t.buildReplyLocked(peer, s, heartbeat)
 		documents := reply.Documents
 		return acceptance != nil || reply.Advice != nil || reply.Collect != nil ||
 			documents.Committee != nil || documents.Checkpoint != nil || documents.Policy != nil
 	})
+	if revocationError != nil {
+		return membership.HeartbeatReply{}, revocationError
+	}
 	if ctx.Err() != nil {
 		t.mutex.Lock()
 		s.isDisconnected = s.isDisconnected || s.pollSequence == heartbeat.Sequence
@@ -104,9 +111,13 @@ func validateHeartbeat(peer identity.Peer, heartbeat membership.Heartbeat) error
 	return nil
 }
 
-func (t *term) recordHeartbeat(peer identity.Peer, heartbeat membership.Heartbeat) (*session, error) {
+func (t *term) recordHeartbeat(peer identity.Peer, credential *identity.Credential, heartbeat membership.Heartbeat) (*session, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	// A merge may have revealed the revocation since the call began.
+	if err := t.current.checkCredential(credential); err != nil {
+		return nil, err
+	}
 	s := t.sessions[peer]
 	if s == nil || s.incarnation != heartbeat.Incarnation {
 		replacement := &session{incarnation: heartbeat.Incarnation, createdAt: time.Now(), accusations: map[committee.NodeID]receivedAccusation{}}
@@ -122,7 +133,7 @@ func (t *term) recordHeartbeat(peer identity.Peer, heartbeat membership.Heartbea
 		}
 		s, t.sessions[peer] = replacement, replacement
 	}
-	s.seenAt = time.Now()
+	s.seenAt, s.credential, s.isAddressSilent = time.Now(), credential, heartbeat.IsAddressSilent
 	s.recordProbes(heartbeat)
 	if heartbeat.Report != nil && heartbeat.Sequence > s.reportSequence {
 		s.reportSequence = heartbeat.Sequence

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -43,6 +44,14 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 		}
 	}
 	return change, recovering, nil
+}
+
+// forgetCommittedLossesLocked leaves a committed declaration to the state, where it ends with the node's removal.
+func (t *term) forgetCommittedLossesLocked() {
+	maps.DeleteFunc(t.lostNodes, func(node committee.NodeID, _ time.Time) bool {
+		member, _ := t.current.findMember(node)
+		return member.Lost && t.current.isRecovered
+	})
 }
 
 func (t *term) isMemberLocked(node committee.NodeID) bool {

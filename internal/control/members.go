@@ -50,6 +50,19 @@ func (s *snapshot) editMembers(change Change) error {
 	return nil
 }
 
+// findReweightedNodes returns the nodes to which weights give a share, and that only their weight of 0 keeps from serving.
+func (s *snapshot) findReweightedNodes(weights map[committee.NodeID]int) (nodes []committee.NodeID) {
+	for _, node := range slices.Sorted(maps.Keys(weights)) {
+		member, isMember := s.findMember(node)
+		_, isDrained := s.DrainedNodes[node]
+		_, isQuarantined := s.QuarantinedNodes[node]
+		if isMember && member.Weight == 0 && weights[node] > 0 && !member.Lost && !isDrained && !isQuarantined {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // getMedianWeight returns the median of the committee's positive weights.
 func (s *snapshot) getMedianWeight() int {
 	var weights []int
@@ -98,5 +111,6 @@ func (s *snapshot) forgetRemovedNodes() {
 		return !isListed
 	}
 	maps.DeleteFunc(s.DrainedNodes, func(node committee.NodeID, _ bool) bool { return isRemoved(node) })
+	maps.DeleteFunc(s.StoreCounters, func(node committee.NodeID, _ committee.StoreCounter) bool { return isRemoved(node) })
 	maps.DeleteFunc(s.QuarantinedNodes, func(node committee.NodeID, _ quarantine) bool { return isRemoved(node) })
 }

@@ -26,12 +26,13 @@ func (t *term) describeCluster(observed observation) rotation.Cluster {
 	for id, node := range observed.nodes {
 		_, isDrained := observed.DrainedNodes[id]
 		cluster.Details[id] = rotation.NodeDetails{
-			Reachability:    observed.verdicts[id],
-			IsDrained:       isDrained,
-			IsInMaintenance: observed.isInMaintenance(id, now),
-			StoredBytes:     node.report.StoredBytes,
-			LiveBytes:       node.report.LiveBytes,
-			FreeBytes:       node.report.FreeBytes,
+			Reachability:         observed.verdicts[id],
+			IsDrained:            isDrained,
+			IsInMaintenance:      observed.isInMaintenance(id, now),
+			IsAddressUnconfirmed: observed.isAddressUnconfirmed(id, now),
+			StoredBytes:          node.report.StoredBytes,
+			LiveBytes:            node.report.LiveBytes,
+			FreeBytes:            node.report.FreeBytes,
 		}
 	}
 	return cluster

@@ -75,7 +75,7 @@ type PolicyListing struct {
 // ChangePolicy stores change, waits briefly for the witnesses and gateways to confirm it, and
 // returns the resulting policy. An empty change only lists it.
 func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (PolicyListing, error) {
-	t, err := c.getReadyTerm(ctx)
+	t, err := c.waitForTerm(ctx, change.isRestriction())
 	if err == nil {
 		err = t.commitState(func(next *snapshot) error { return t.editPolicy(next, change) })
 	}
@@ -98,22 +98,13 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 }
 
 func (t *term) editPolicy(next *snapshot, change PolicyChange) error {
+	if !next.isRecovered && change.isRestriction() {
+		return t.restrictPolicy(next, change)
+	}
 	if !next.isRecovered {
 		return errNotLeader
 	}
-	policy := next.policy
-	policy.Blocklist, policy.Tokens = maps.Clone(policy.Blocklist), maps.Clone(policy.Tokens)
-	allocateMap(&policy.Blocklist)
-	allocateMap(&policy.Tokens)
-	for _, id := range change.Block {
-		policy.Blocklist[id] = true
-	}
-	for _, id := range change.Unblock {
-		delete(policy.Blocklist, id)
-	}
-	maps.DeleteFunc(policy.Tokens, func(_ blob.Hash, token membership.Token) bool {
-		return slices.Contains(change.RevokeTokens, token.Name)
-	})
+	policy := copyWithEdits(next.policy, change)
 	if added := change.AddToken; added != nil && (added.Name == "" || policy.Tokens[added.Hash].Name != added.Name) {
 		if err := added.validate(next.committee); err != nil {
 			return err
@@ -128,19 +119,45 @@ func (t *term) editPolicy(next *snapshot, change PolicyChange) error {
 			CanDelete: added.CanDelete || added.CanDeleteAll, CanDeleteAll: added.CanDeleteAll,
 		}
 	}
-	if len(policy.Blocklist) > MaxBlockedCount || len(policy.Tokens) > MaxTokenCount {
-		return newInvalidError("the limits are %d blocked blobs and %d tokens", MaxBlockedCount, MaxTokenCount)
+	if err := checkPolicySize(policy); err != nil {
+		return err
 	}
-	if !maps.Equal(policy.Blocklist, next.policy.Blocklist) || !maps.Equal(policy.Tokens, next.policy.Tokens) {
+	if !areRulesEqual(policy, next.policy) {
 		t.replacePolicy(next, policy)
 	}
 	return nil
 }
 
+// copyWithEdits returns policy with change applied, except for change.AddToken. It does not modify the maps of policy.
+func copyWithEdits(policy membership.Policy, change PolicyChange) membership.Policy {
+	policy.Blocklist, policy.Tokens = maps.Clone(policy.Blocklist), maps.Clone(policy.Tokens)
+	allocateMap(&policy.Blocklist)
+	allocateMap(&policy.Tokens)
+	for _, id := range change.Block {
+		policy.Blocklist[id] = true
+	}
+	for _, id := range change.Unblock {
+		delete(policy.Blocklist, id)
+	}
+	maps.DeleteFunc(policy.Tokens, func(_ blob.Hash, token membership.Token) bool {
+		return slices.Contains(change.RevokeTokens, token.Name)
+	})
+	return policy
+}
+
+func checkPolicySize(policy membership.Policy) error {
+	if len(policy.Blocklist) > MaxBlockedCount || len(policy.Tokens) > MaxTokenCount {
+		return newInvalidError("the limits are %d blocked blobs and %d tokens", MaxBlockedCount, MaxTokenCount)
+	}
+	return nil
+}
+
+func (t *term) getUnixMilli() uint64 { return uint64(max(0, t.config.Now().UnixMilli())) }
+
 // replacePolicy signs policy with a new version.
 func (t *term) replacePolicy(next *snapshot, policy membership.Policy) {
 	// The clock keeps a rolled-back controller from reusing a version that only an absent gateway holds.
-	policy.Version = max(next.policy.Version+1, uint64(max(0, t.config.Now().UnixMilli())))
+	policy.Version = max(next.policy.Version+1, t.getUnixMilli())
 	next.setPolicy(policy, t.config.ClusterKey)
 }
 
@@ -157,7 +174,7 @@ func (t *term) waitForDelivery(ctx context.Context, listing *PolicyListing) erro
 				listing.StaleGateways, isAwaited = append(listing.StaleGateways, peer.ID), isAwaited || !s.isDown()
 			}
 		}
-		for _, gateway := range t.describeGatewaysLocked(t.current.committee) {
+		for _, gateway := range t.describeGatewaysLocked(t.current) {
 			if t.sessions[identity.Peer{Role: identity.RoleGateway, ID: gateway.ID}] == nil {
 				// A gateway gets downTimeout to find a new leader.
 				listing.StaleGateways = append(listing.StaleGateways, gateway.ID)

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 )
@@ -39,6 +38,7 @@ func (t *term) finishRecovery() error {
 		if next.documents.Policy == nil {
 			next.setPolicy(membership.Policy{Version: 1, Tokens: t.config.Genesis.Tokens}, t.config.ClusterKey)
 		}
+		t.finishRestrictions(next)
 		t.recordControllerSet(next)
 		t.config.Logger.Info("recovered the state", "epoch", next.getEpoch(), "revision", next.revision)
 		return nil
@@ -56,10 +56,7 @@ func (t *term) hasCollectedEnough() bool {
 	if len(t.getUncollectedNodesLocked()) == 0 {
 		return true
 	}
-	// A node without a checkpoint proves nothing: it may be a former witness that was wiped as a
-	// standby. Any peer can forward a committee, but only a recovered leader sends a checkpoint.
-	isIntact := func(s *session) bool { return s.isCollected && s.checkpointHash != blob.Hash{} }
-	if !t.countVotesLocked(t.witnesses, isIntact).isQuorum() {
+	if !t.countVotesLocked(t.witnesses, (*session).isIntact).isQuorum() {
 		t.quorumCollectedAt = time.Time{}
 		return false
 	}
@@ -104,11 +101,14 @@ func (t *term) mergeSnapshot(next, other *snapshot, checkpointEpoch uint64) erro
 		} else {
 			next.GenesisID = other.GenesisID
 		}
+		forgetRevokedCounters(next.StoreCounters, next.getEpoch(), other.committee)
 		next.setCommittee(other.committee)
 	}
 	if other.policy.Version > next.policy.Version {
 		next.policy, next.documents.Policy = other.policy, other.documents.Policy
+		t.applyRestrictions(next)
 	}
+	forgetRevokedCounters(other.StoreCounters, checkpointEpoch, next.committee)
 	next.mergeCheckpoint(other, checkpointEpoch == next.getEpoch())
 	return nil
 }
@@ -123,11 +123,11 @@ func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 		}
 	}
 	if other.revision > s.revision && !s.isRecovered {
-		acceptances, previousWitnesses := s.Acceptances, s.PreviousWitnesses
+		own := s.state
 		s.state = other.state
-		s.Acceptances = acceptances
+		s.Acceptances, s.Restrictions = own.Acceptances, own.Restrictions
 		if !isSameEpoch {
-			s.PreviousWitnesses = previousWitnesses
+			s.PreviousWitnesses, s.History.FinishedSlots = own.PreviousWitnesses, own.History.FinishedSlots
 		}
 	}
 	s.revision, s.Formats = max(s.revision, other.revision), mergedFormats

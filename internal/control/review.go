@@ -9,7 +9,11 @@ import (
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
-const reviewInterval = 500 * time.Millisecond
+const (
+	reviewInterval = 500 * time.Millisecond
+	// replanInterval separates the attempts to plan deferred changes.
+	replanInterval = 5 * time.Second
+)
 
 // reviewMembers makes the decisions that no operator asks for: quarantine, repair, and the
 // early epoch that continues a split request or completes a removal.
@@ -19,14 +23,17 @@ func (t *term) reviewMembers() error {
 		time.Since(t.reviewedAt) < reviewInterval {
 		return nil
 	}
+	if t.reviewedAt.IsZero() {
+		t.monitor.RestoreFailures(current.History.FailureDurations, time.Now())
+	}
 	t.reviewedAt = time.Now()
 	t.pruneSessions()
 	observed := t.observeNodes(current)
 	faultyNodes := t.findFaultyNodes(current)
 	evicted, isRepairDue := t.planRepair(observed)
-	isEpochDue := isRepairDue || observed.isFollowUpDue()
-	if len(faultyNodes) == 0 && !isEpochDue {
-		return nil
+	isEpochDue := isRepairDue || observed.isFollowUpDue() || t.canPlanDeferredChanges(current)
+	if err := t.saveHistory(observed); err != nil || len(faultyNodes) == 0 && !isEpochDue {
+		return err
 	}
 	return t.commitState(func(next *snapshot) error {
 		if next.committee != current.committee {
@@ -44,6 +51,16 @@ func (t *term) reviewMembers() error {
 		next.Changes.IsDue = next.Changes.IsDue || isEpochDue
 		return nil
 	})
+}
+
+// canPlanDeferredChanges reports whether current has deferred changes for which an epoch can now be planned.
+func (t *term) canPlanDeferredChanges(current *snapshot) bool {
+	if !current.Changes.IsDeferred || time.Since(t.replannedAt) < replanInterval {
+		return false
+	}
+	t.replannedAt = time.Now()
+	_, err := t.planEpoch(current, nil)
+	return err == nil
 }
 
 // pruneSessions forgets processes that are neither members nor recently seen.

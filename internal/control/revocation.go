@@ -14,12 +14,27 @@ type callerKey struct{}
 // checkCaller returns an error if this controller knows that the caller in ctx is revoked. Only the
 // leader knows, and one that lost its disk knows only after recovery, so getReadyTerm checks again.
 func (c *Controller) checkCaller(ctx context.Context) error {
-	caller, hasCaller := ctx.Value(callerKey{}).(identity.Credential)
 	t := c.term.Load()
-	if !hasCaller || t == nil {
+	if t == nil {
 		return nil
 	}
-	return caller.CheckRevocation(t.getSnapshot().committee.GetRevocationEpoch)
+	return t.getSnapshot().checkCredential(getCredential(ctx))
+}
+
+// getCredential returns the credential of the caller in ctx, or nil for a call from within the process.
+func getCredential(ctx context.Context) *identity.Credential {
+	if caller, hasCaller := ctx.Value(callerKey{}).(identity.Credential); hasCaller {
+		return &caller
+	}
+	return nil
+}
+
+// checkCredential returns an error if the committee of s revokes credential, which may be nil.
+func (s *snapshot) checkCredential(credential *identity.Credential) error {
+	if credential == nil {
+		return nil
+	}
+	return credential.CheckRevocation(s.committee.GetRevocationEpoch)
 }
 
 // queueRevocations adds peers to the pending changes. keys are the writer keys, which name the gateways.
@@ -55,15 +70,30 @@ func (s *snapshot) getRevocations(draft committee.Draft) []committee.Revocation 
 	return s.committee.GetNextRevocations(draft, names)
 }
 
-// endSessions makes revoked nodes count as down at once, and removes revoked gateways from the status.
+// endSessions calls endSessionLocked for each of revoked.
 func (t *term) endSessions(revoked []identity.Peer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, peer := range revoked {
-		if s := t.sessions[peer]; s != nil && peer.Role == identity.RoleNode {
-			s.isDisconnected = true
-		} else {
-			delete(t.sessions, peer)
+		t.endSessionLocked(peer)
+	}
+}
+
+// endRevokedSessionsLocked ends the sessions that began before this leader knew of their revocation.
+func (t *term) endRevokedSessionsLocked() {
+	for peer, s := range t.sessions {
+		if t.current.checkCredential(s.credential) != nil {
+			t.endSessionLocked(peer)
 		}
+	}
+}
+
+// endSessionLocked makes a revoked node count as down at once and as no witness of a recovery, and removes a revoked
+// gateway from the status.
+func (t *term) endSessionLocked(peer identity.Peer) {
+	if s := t.sessions[peer]; s != nil && peer.Role == identity.RoleNode {
+		s.isDisconnected, s.isCollected = true, false
+	} else {
+		delete(t.sessions, peer)
 	}
 }

@@ -20,6 +20,10 @@ const downTimeout = 4 * membership.PollDuration
 type session struct {
 	incarnation uint64
 	createdAt   time.Time
+	// credential is that of the latest heartbeat, or nil.
+	credential *identity.Credential
+	// isAddressSilent is the latest Heartbeat.IsAddressSilent.
+	isAddressSilent bool
 	// previousIncarnation identifies heartbeats that were delayed across a restart.
 	previousIncarnation uint64
 	// alternationCount is how often in a row previousIncarnation has returned. A delayed heartbeat causes that once.
@@ -88,15 +92,21 @@ func (s *session) isDuplicated() bool {
 
 func (s *session) isUp() bool { return !s.isDown() }
 
+// isIntact reports whether the session counts as a witness of a recovery. A node without a checkpoint proves nothing: it may be
+// a former witness that was wiped as a standby. Any peer can forward a committee, but only a recovered leader sends a checkpoint.
+func (s *session) isIntact() bool { return s.isCollected && s.checkpointHash != blob.Hash{} }
+
 func (t *term) getNodeSessionLocked(node committee.NodeID) *session {
 	return t.sessions[identity.Peer{Role: identity.RoleNode, ID: string(node)}]
 }
 
 // nodeObservation is a copy of what the leader knows of a node, for use without the mutex.
 type nodeObservation struct {
-	isDown       bool
-	isDuplicated bool
-	silence      time.Duration
+	isDown          bool
+	isDuplicated    bool
+	isAddressSilent bool
+	incarnation     uint64
+	silence         time.Duration
 	// hasCurrentReport means that report describes the observed epoch.
 	hasCurrentReport bool
 	report           membership.NodeReport
@@ -125,6 +135,8 @@ func (t *term) observeNodes(s *snapshot) observation {
 			*node = nodeObservation{
 				isDown:           session.isDown(),
 				isDuplicated:     session.isDuplicated(),
+				isAddressSilent:  session.isAddressSilent,
+				incarnation:      session.incarnation,
 				silence:          time.Since(session.seenAt),
 				hasCurrentReport: session.report.Epoch == s.committee.Epoch && !session.isDuplicated(),
 				report:           session.report,
@@ -184,5 +196,5 @@ func (t *term) hasUnseenProcessLocked() bool {
 		return t.sessions[identity.Peer{Role: identity.RoleGateway, ID: gateway.ID}] == nil
 	}
 	return slices.ContainsFunc(t.current.committee.Members, isNodeUnseen) ||
-		slices.ContainsFunc(t.describeGatewaysLocked(t.current.committee), isGatewayUnseen)
+		slices.ContainsFunc(t.describeGatewaysLocked(t.current), isGatewayUnseen)
 }

@@ -53,6 +53,10 @@ type state struct {
 	MaintenanceEndTimes map[committee.NodeID]time.Time `cbor:"21,keyasint,omitempty"`
 	Vacancy             committee.Vacancy              `cbor:"22,keyasint,omitzero"`
 	LastRotation        *rotation.Summary              `cbor:"23,keyasint,omitempty"`
+
+	History        history                            `cbor:"62,keyasint,omitzero"`
+	Restrictions   restrictions                       `cbor:"63,keyasint,omitzero"`
+	AddressChanges map[committee.NodeID]addressChange `cbor:"64,keyasint,omitempty"`
 }
 
 // pendingChanges are applied by an early epoch.
@@ -67,6 +71,16 @@ type pendingChanges struct {
 	Revoke     []identity.Peer       `cbor:"6,keyasint,omitempty"`
 	// IgnoresRoom lets the epoch fill disks, as the operator has insisted.
 	IgnoresRoom bool `cbor:"20,keyasint,omitempty"`
+	// IsDeferred means that the latest epoch could not be planned, so that the slots have yet to follow the member edits.
+	IsDeferred bool `cbor:"60,keyasint,omitempty"`
+}
+
+// getDeferred returns what remains of p once its epoch has started.
+func (p pendingChanges) getDeferred() pendingChanges {
+	if !p.IsDeferred {
+		return pendingChanges{}
+	}
+	return pendingChanges{IsDeferred: true, Activate: p.Activate, IgnoresRoom: p.IgnoresRoom}
 }
 
 type pendingRotation struct {
@@ -181,6 +195,7 @@ func (s *snapshot) setPolicy(policy membership.Policy, key ed25519.PrivateKey) {
 
 // setCommittee starts the epoch of next, which voids all acceptances.
 func (s *snapshot) setCommittee(next *committee.Committee) {
+	s.History.advanceCommittee(s.committee, next)
 	s.committee, s.documents.Committee = next, next.Bytes()
 	s.reservedEpoch = max(s.reservedEpoch, next.Epoch)
 	clear(s.Acceptances)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -27,7 +28,7 @@ func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
 		return Status{}, err
 	}
 	isKnown, err := t.pollUntil(ctx, callTimeout, t.isStatusKnownLocked)
-	if err != nil {
+	if err := cmp.Or(err, c.checkCaller(ctx)); err != nil {
 		return Status{}, err
 	}
 	if !isKnown {
@@ -69,7 +70,7 @@ func (t *term) isStatusKnownLocked() bool {
 	isGatewayAwaited := func(gateway health.Gateway) bool { return gateway.IsDown }
 	return time.Since(t.startedAt) > reconnectDuration ||
 		!slices.ContainsFunc(t.current.committee.Members, isNodeAwaited) &&
-			!slices.ContainsFunc(t.describeGatewaysLocked(t.current.committee), isGatewayAwaited)
+			!slices.ContainsFunc(t.describeGatewaysLocked(t.current), isGatewayAwaited)
 }
 
 // buildStatus requires a committee.
@@ -78,13 +79,14 @@ func (t *term) buildStatus() Status {
 	cluster := t.describeCluster(observed)
 	current, input := observed.committee, cluster.Input
 	for id, node := range observed.nodes {
-		node.isDown = input.Nodes[id].IsDown
+		// If neither its peers nor the sender itself reach the registered address, the heartbeats are from a process elsewhere.
+		node.isDown = input.Nodes[id].IsDown || node.isAddressSilent && input.Nodes[id].IsUnreachableFromPeers
 	}
 	status := Status{
 		Verdict: health.Evaluate(input), Format: current.GetConfirmedFormat(),
 		Epoch: current.Epoch, StartTime: current.StartTime, Deadline: current.Deadline,
 		ShardCount: current.Params.ShardCount, PartitionCount: current.Params.PartitionCount,
-		HasRemainder: observed.Remainder != nil,
+		HasRemainder: observed.Remainder != nil || observed.Changes.IsDeferred,
 		Gateways:     input.Gateways, Controllers: input.Controllers,
 	}
 	incompleteCounts, isNamed := status.countSlots(observed, input)
@@ -120,12 +122,13 @@ func (s *Status) countSlots(o observation, input health.Input) (incompleteCounts
 				s.IncompleteSlotCount++
 				incompleteCounts[slot.Owner]++
 			}
-			if slot.Voter == slot.Owner && len(slot.Sources) == 0 {
+			if !isMoved(slot) {
 				continue
 			}
 			s.MovedSlotCount++
 			isOver := (slot.Voter == slot.Owner || o.isAccepted(slot.Owner, partition)) &&
 				(input.IsSlotReleased(partition, shard) || slot.Voter == "" && len(slot.Sources) == 0)
+			isOver = isOver || owner.isDown && o.History.FinishedSlots[partition].Has(shard)
 			hasFailed := owner.isDown || owner.report.Disk.IsRecovering() || owner.report.MissingSlots[partition].Has(shard)
 			if owner.isSlotAwaited(partition, shard) && (!isOver || !hasFailed) {
 				s.AwaitedSlotCount++

@@ -21,7 +21,7 @@ const (
 	NodeDraining NodeState = "draining"
 	// NodeStandby holds nothing that is needed.
 	NodeStandby NodeState = "standby"
-	// NodeDown has no connection to the controller.
+	// NodeDown has no connection to the controller, or no process at its registered address.
 	NodeDown NodeState = "down"
 )
 

@@ -49,8 +49,20 @@ func (t *term) buildStoreReply(peer identity.Peer, s *session) *membership.Store
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	counter := t.getStoreCounterLocked(committee.NodeID(peer.ID))
-	return &membership.StoreReply{Counter: counter, IsLossDeclared: s.loss == lossDeclared}
+	reply := &membership.StoreReply{IsLossDeclared: s.loss == lossDeclared}
+	// In a state that precedes the node's enrollment, its name may be that of another node.
+	if s.credential == nil || s.credential.EnrollmentEpoch <= t.current.getEpoch() {
+		reply.Counter = t.getStoreCounterLocked(committee.NodeID(peer.ID))
+	}
+	return reply
+}
+
+// forgetRevokedCounters deletes from counters, which are of epoch, those of the nodes that current has revoked since.
+// Another node may have taken the name. current may be nil.
+func forgetRevokedCounters(counters map[committee.NodeID]committee.StoreCounter, epoch uint64, current *committee.Committee) {
+	maps.DeleteFunc(counters, func(node committee.NodeID, _ committee.StoreCounter) bool {
+		return current.GetRevocationEpoch(identity.RoleNode.String(), string(node)) > epoch
+	})
 }
 
 // saveStoreCounters commits the counters if one has advanced and counterSaveInterval has passed.

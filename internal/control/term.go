@@ -84,7 +84,7 @@ type term struct {
 
 	// Only run's goroutine uses the fields below.
 	acceptedAt, advisedAt, publishedAt, reviewedAt time.Time
-	countersSavedAt                                time.Time
+	countersSavedAt, historySavedAt, replannedAt   time.Time
 	// isolatedAt is the latest time at which most witnesses were down, or the leader was stalled.
 	isolatedAt  time.Time
 	monitor     *rotation.Monitor
@@ -103,6 +103,7 @@ func newTerm(ctx context.Context, config Config) (*term, error) {
 		changed:         make(chan struct{}),
 		storeCounters:   map[committee.NodeID]committee.StoreCounter{},
 		countersSavedAt: time.Now(),
+		historySavedAt:  time.Now(),
 		lostNodes:       map[committee.NodeID]time.Time{},
 		sessions:        map[identity.Peer]*session{},
 		monitor:         rotation.NewMonitor(config.EvictionTimeout),
@@ -228,12 +229,21 @@ func (t *term) commitState(edit func(next *snapshot) error) error {
 func (t *term) publishLocked(next *snapshot) {
 	previous := t.current
 	next.sequence++
-	if t.current, t.committedAt = next, time.Now(); previous == t.witnessed {
+	// A restriction does not interrupt the stall of a recovery.
+	if previous == nil || next.isRecovered || next.Restrictions.UnixMilli == previous.Restrictions.UnixMilli {
+		t.committedAt = time.Now()
+	}
+	if t.current = next; previous == t.witnessed {
 		t.unwitnessedSince = t.committedAt
 	}
+	t.forgetCommittedLossesLocked()
 	t.trackAcceptancesLocked(previous)
 	if previous == nil || previous.committee != next.committee {
 		t.epochSeenAt, t.witnesses, t.quorumCollectedAt = time.Now(), t.getWitnesses(next), time.Time{}
+	}
+	if previous != nil && previous.committee != next.committee {
+		t.endRevokedSessionsLocked()
+		forgetRevokedCounters(t.storeCounters, previous.getEpoch(), next.committee)
 	}
 	if next.Rotation != nil && (previous == nil || previous.Rotation == nil || !previous.Rotation.StartTime.Equal(next.Rotation.StartTime)) {
 		t.rotationSeenAt = time.Now()

@@ -60,10 +60,11 @@ type Agent struct {
 	// isPolicyConfirmed and isPolicySearched are set by ConfirmPolicy and EndPolicySearch.
 	isPolicyConfirmed, isPolicySearched atomic.Bool
 	// contactTime is when a controller that has recovered its state last answered a poll, or nil.
-	contactTime atomic.Pointer[time.Time]
-	leaseKey    atomic.Pointer[[32]byte]
-	isRevoked   atomic.Bool
-	isSuspended atomic.Bool
+	contactTime     atomic.Pointer[time.Time]
+	leaseKey        atomic.Pointer[[32]byte]
+	isRevoked       atomic.Bool
+	isSuspended     atomic.Bool
+	isAddressSilent atomic.Bool
 
 	handleStoreReply atomic.Pointer[func(StoreReply)]
 

@@ -50,6 +50,9 @@ func (a *Agent) ReportNow() {
 // SuspendHeartbeats stops or resumes all heartbeats, and returns the previous value of isSuspended.
 func (a *Agent) SuspendHeartbeats(isSuspended bool) bool { return a.isSuspended.Swap(isSuspended) }
 
+// SetAddressSilent sets IsAddressSilent in later heartbeats.
+func (a *Agent) SetAddressSilent(isSilent bool) { a.isAddressSilent.Store(isSilent) }
+
 // SetProbeReport makes later heartbeats carry report.
 func (a *Agent) SetProbeReport(report reachability.Report) { a.probeReport.Store(&report) }
 
@@ -145,7 +148,7 @@ func (s *heartbeatSender) sendHeartbeat(ctx context.Context, heartbeat Heartbeat
 	s.semaphore <- struct{}{}
 	s.sequence++
 	heartbeat.Incarnation, heartbeat.Sequence = s.agent.incarnation, s.sequence
-	heartbeat.Probes = s.agent.probeReport.Load()
+	heartbeat.Probes, heartbeat.IsAddressSilent = s.agent.probeReport.Load(), s.agent.isAddressSilent.Load()
 	heartbeat.Format = committee.LatestFormat
 	if s.getReport != nil {
 		heartbeat.Report = new(s.getReport())

@@ -96,6 +96,9 @@ type Heartbeat struct {
 	// Probes is nil from a release that does not probe.
 	Probes *reachability.Report `cbor:"20,keyasint,omitempty"`
 
+	// IsAddressSilent means that a node's latest call to its own registered address got no answer.
+	IsAddressSilent bool `cbor:"60,keyasint,omitempty"`
+
 	// The fields below are only shown to operators, and only polls carry them.
 	Traffic   *Traffic           `cbor:"12,keyasint,omitempty"`
 	SlowNodes []committee.NodeID `cbor:"13,keyasint,omitempty"`

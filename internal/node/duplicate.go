@@ -30,7 +30,7 @@ func (n *Node) runDuplicateChecks(ctx context.Context) {
 }
 
 // checkForDuplicate suspends the heartbeats once another process with this node's identity answers at the registered
-// address, until this process does. No answer changes nothing, since a node need not have a route to its own address.
+// address, until this process does. No answer is only reported, since a node need not have a route to its own address.
 func (n *Node) checkForDuplicate(ctx context.Context) {
 	agent := n.config.Agent
 	if agent.GetCommittee() == nil {
@@ -44,6 +44,7 @@ func (n *Node) checkForDuplicate(ctx context.Context) {
 	defer cancel()
 	part, err := n.config.Endpoint.Call(ctx, wire.GetTarget(member), rpc.Request{Method: wire.MethodGetIncarnation, Class: rpc.ClassControl})
 	defer part.Release()
+	agent.SetAddressSilent(err != nil)
 	var reply wire.IncarnationReply
 	if err != nil || codec.Unmarshal(part.Header, &reply) != nil {
 		return

@@ -23,6 +23,8 @@ type NodeDetails struct {
 	// StoredBytes includes garbage, and LiveBytes does not. FreeBytes is available to new pairs.
 	StoredBytes, LiveBytes, FreeBytes int64
 	IsDrained, IsInMaintenance        bool
+	// IsAddressUnconfirmed means that the node's address has changed while it runs, and that probes may not yet have failed.
+	IsAddressUnconfirmed bool
 }
 
 // Condition is the most serious problem of a node. The values are in order of severity.

@@ -25,7 +25,7 @@ type Monitor struct {
 
 // NewMonitor returns a monitor that evicts a node after it has been Failed for evictionTimeout.
 func NewMonitor(evictionTimeout time.Duration) *Monitor {
-	return &Monitor{evictionTimeout: evictionTimeout, evictionTimes: map[committee.NodeID]time.Time{}}
+	return &Monitor{evictionTimeout: evictionTimeout, evictionTimes: newTimeMap(0), impairedSince: newTimeMap(0), failedSince: newTimeMap(0)}
 }
 
 func (m *Monitor) getSettlingTime() time.Duration { return m.evictionTimeout / settlingDivisor }
@@ -59,6 +59,22 @@ func newTimeMap(size int) map[committee.NodeID]time.Time {
 func (m *Monitor) hasLasted(since map[committee.NodeID]time.Time, id committee.NodeID, duration time.Duration) bool {
 	start, isKnown := since[id]
 	return isKnown && m.now.Sub(start) >= duration
+}
+
+// RestoreFailures continues at now, before the first Observe, the GetFailureDurations of an earlier monitor.
+func (m *Monitor) RestoreFailures(durations map[committee.NodeID]time.Duration, now time.Time) {
+	for id, duration := range durations {
+		m.impairedSince[id], m.failedSince[id] = now.Add(-duration), now.Add(-duration)
+	}
+}
+
+// GetFailureDurations returns how long each Failed node has been so.
+func (m *Monitor) GetFailureDurations() map[committee.NodeID]time.Duration {
+	durations := make(map[committee.NodeID]time.Duration, len(m.failedSince))
+	for id, startTime := range m.failedSince {
+		durations[id] = m.now.Sub(startTime)
+	}
+	return durations
 }
 
 // GetStuckNodes returns the nodes that have been impaired for the settling time.

@@ -14,6 +14,8 @@ const (
 	defaultHandoverDuration = time.Hour
 	// minRenewalAge is the least time between an epoch and its renewal.
 	minRenewalAge = time.Hour
+	// maxClockSkew is how far an epoch's start time may be ahead of the leader's clock before one of them counts as wrong.
+	maxClockSkew = time.Minute
 )
 
 // Schedule is the durable state of the scheduled rotations. Their times are one interval apart, whatever other
@@ -63,7 +65,15 @@ func (s Schedule) IsNoticeDue(now time.Time, interval time.Duration) bool {
 // IsRenewalDue reports whether current needs a successor although no slot has to move. Nodes delete expired data only up
 // to the start time of their committee (invariant I4), so that time must advance without rotations too.
 func IsRenewalDue(current *committee.Committee, now time.Time) bool {
-	return now.After(current.Deadline) && now.Sub(current.StartTime) > minRenewalAge
+	return now.After(current.Deadline) && now.Sub(current.StartTime) > minRenewalAge || current.StartTime.Sub(now) > maxClockSkew
+}
+
+// GetCorrectedDeadline returns the deadline of current. If current starts in the future, it counts as starting now.
+func GetCorrectedDeadline(current *committee.Committee, now time.Time) time.Time {
+	if skew := current.StartTime.Sub(now); skew > maxClockSkew {
+		return current.Deadline.Add(-skew)
+	}
+	return current.Deadline
 }
 
 // RecordRotation returns the schedule after a rotation at now. An operator's rotation stands in for a scheduled one

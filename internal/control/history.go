@@ -1,0 +1,125 @@
+package control
+
+import (
+	"maps"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/health"
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+const (
+	// progressSaveInterval spaces the commits of history.FinishedSlots during a handover.
+	progressSaveInterval = 30 * time.Second
+	// failureSaveInterval spaces those of history.FailureDurations. A change of the leader delays an eviction by that much.
+	failureSaveInterval = 10 * time.Second
+)
+
+// history holds the observations that a new leader cannot repeat, because their processes may be down.
+type history struct {
+	// FailureDurations holds the part of each failed owner's eviction timeout that has passed under a leader.
+	FailureDurations map[committee.NodeID]time.Duration `cbor:"1,keyasint,omitempty"`
+	// FinishedSlots are the moved slots that their current owner has completed.
+	FinishedSlots health.SlotSet `cbor:"2,keyasint,omitempty"`
+	// GatewayEnrollments holds, by gateway, the epoch of a revocation after which it has enrolled again.
+	GatewayEnrollments map[string]uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// advanceCommittee adapts h, which describes previous, to next. previous may be nil.
+func (h *history) advanceCommittee(previous, next *committee.Committee) {
+	finished := health.SlotSet{}
+	for partition, shards := range h.FinishedSlots {
+		for shard := range shards.All() {
+			slot := next.GetSlot(partition, shard)
+			if previous != nil && isMoved(slot) && slot.Owner == previous.GetSlot(partition, shard).Owner {
+				finished[partition] = finished[partition].With(shard)
+			}
+		}
+	}
+	h.FinishedSlots = finished
+	for _, key := range next.WriterKeys {
+		if !key.Retired {
+			h.recordGatewayEnrollment(next, key.Gateway)
+		}
+	}
+}
+
+func isMoved(slot committee.Slot) bool { return slot.Voter != slot.Owner || len(slot.Sources) > 0 }
+
+// isGatewayEnrolled reports whether gateway was never revoked, or is known to have enrolled since.
+func (h *history) isGatewayEnrolled(current *committee.Committee, gateway string) bool {
+	return current.GetRevocationEpoch(identity.RoleGateway.String(), gateway) <= h.GatewayEnrollments[gateway]
+}
+
+func (h *history) recordGatewayEnrollment(current *committee.Committee, gateway string) {
+	if !h.isGatewayEnrolled(current, gateway) {
+		allocateMap(&h.GatewayEnrollments)
+		h.GatewayEnrollments[gateway] = current.GetRevocationEpoch(identity.RoleGateway.String(), gateway)
+	}
+}
+
+// saveHistory commits what observed and the monitor add to the history.
+func (t *term) saveHistory(observed observation) error {
+	saved := observed.History
+	updated := history{
+		FailureDurations: t.getFailureDurations(observed), FinishedSlots: t.getFinishedSlots(observed),
+		GatewayEnrollments: maps.Clone(saved.GatewayEnrollments),
+	}
+	t.mutex.Lock()
+	for peer := range t.sessions {
+		// A revocation ends the session.
+		if peer.Role == identity.RoleGateway {
+			updated.recordGatewayEnrollment(observed.committee, peer.ID)
+		}
+	}
+	t.mutex.Unlock()
+	if maps.Equal(updated.FailureDurations, saved.FailureDurations) && maps.Equal(updated.FinishedSlots, saved.FinishedSlots) &&
+		maps.Equal(updated.GatewayEnrollments, saved.GatewayEnrollments) {
+		return nil
+	}
+	t.historySavedAt = time.Now()
+	return t.commitState(func(next *snapshot) error {
+		if next.isRecovered && next.committee == observed.committee {
+			next.History = updated
+		}
+		return nil
+	})
+}
+
+// getFailureDurations returns the saved durations, without the nodes that have recovered, until one has grown by
+// failureSaveInterval. Silence is no evidence while this leader is isolated.
+func (t *term) getFailureDurations(observed observation) map[committee.NodeID]time.Duration {
+	saved, current := maps.Clone(observed.History.FailureDurations), t.monitor.GetFailureDurations()
+	maps.DeleteFunc(current, func(node committee.NodeID, _ time.Duration) bool { return observed.committee.GetSlotCount(node) == 0 })
+	maps.DeleteFunc(saved, func(node committee.NodeID, _ time.Duration) bool {
+		_, isFailed := current[node]
+		return !isFailed
+	})
+	for node, duration := range current {
+		if saved[node] < t.config.EvictionTimeout && duration-saved[node] > failureSaveInterval && time.Since(t.isolatedAt) > downTimeout {
+			return current
+		}
+	}
+	return saved
+}
+
+// getFinishedSlots returns the saved slots while the handover continues and a commit is recent.
+func (t *term) getFinishedSlots(observed observation) health.SlotSet {
+	saved, finished, isHandoverOver := observed.History.FinishedSlots, health.SlotSet{}, true
+	for partition := range observed.committee.Params.PartitionCount {
+		for shard := range observed.committee.Params.ShardCount {
+			switch slot := observed.committee.GetSlot(partition, shard); {
+			case !isMoved(slot) || slot.Voter == "" && len(slot.Sources) == 0:
+			case saved[partition].Has(shard) || !observed.nodes[slot.Owner].isSlotAwaited(partition, shard):
+				finished[partition] = finished[partition].With(shard)
+			default:
+				isHandoverOver = false
+			}
+		}
+	}
+	if isHandoverOver || time.Since(t.historySavedAt) > progressSaveInterval {
+		return finished
+	}
+	return saved
+}
