@@ -60,7 +60,7 @@ func (l *Limiter) selectTicket(now time.Time) *Ticket {
 			continue
 		}
 		switch t := queue.Front().Value.(*Ticket); {
-		case !l.Memory.HasRoom(useStarted, t.Cost):
+		case !l.Memory.HasRoom(useStarted, 0): // The room that new responses leave may be less than t.Cost.
 			return nil
 		case !t.IsStream || !now.Before(t.Deadline) || l.hasFlowRoom(t.flow, minStreamFetchCount, now):
 			return t

@@ -73,6 +73,7 @@ type Reader struct {
 	mayStream  bool // it is a stream if the blob is above MaxBufferedSize
 	isStreamed bool
 	isStarted  bool // it has been admitted
+	isCharged  bool // it counts as responseSize
 	isOpen     bool // the response has begun
 
 	// runs lists the stripes of the response. handles holds those from writtenCount to requestedCount.
@@ -90,7 +91,7 @@ func (s *Fetcher) NewReader(ctx context.Context, request ReadRequest) *Reader {
 
 // Close releases what the read holds.
 func (r *Reader) Close() {
-	if r.isOpen {
+	if r.isCharged {
 		r.fetcher.limiter.Memory.UsedBytes.Add(-responseSize)
 	}
 	r.releaseHandles()
@@ -121,7 +122,6 @@ func (r *Reader) Open() (liveness.Result, error) {
 		err = errForgedSize
 	}
 	if r.isOpen = err == nil; r.isOpen {
-		r.fetcher.limiter.Memory.UsedBytes.Add(responseSize)
 		r.renewalTime = time.Now().Add(firstRenewalDelay)
 	}
 	return r.result.Result, err
@@ -142,11 +142,15 @@ func (r *Reader) prepareResponse() error {
 	for _, part := range r.request.GetRanges(r.record.Size) {
 		r.runs, totalLength = append(r.runs, r.getStripes(part)), totalLength+part.Length
 	}
-	stripeCount := allStripes
+	stripeCount, use := allStripes, admission.UseNewResponse
 	if r.isStreamed = totalLength > MaxBufferedSize; r.isStreamed {
-		if stripeCount = 1; !r.fetcher.limiter.Memory.HasRoom(admission.UseNewStream, 0) {
+		stripeCount, use = 1, admission.UseNewStream
+	}
+	if memory := &r.fetcher.limiter.Memory; totalLength > 0 && !r.isCharged {
+		if r.isCharged = memory.HasRoom(use, 0); !r.isCharged {
 			return admission.ErrOverloaded
 		}
+		memory.UsedBytes.Add(responseSize)
 	}
 	if err := r.requestStripes(stripeCount); err != nil {
 		return err

@@ -19,8 +19,13 @@ const (
 	maxReadAheadSize = 8 * MaxFetchSize
 	// trimInterval times the rate of fetches bounds what slow clients hold of responses that were fetched whole.
 	trimInterval = 100 * time.Millisecond
-	// While memory is low, a write that may block sends a copy of at most copiedChunkSize bytes. If it blocks for
-	// stallTimeout, the response releases the stripe. That doubles its timeout, so a slow client causes few refetches.
+	// A stripe cannot be released during its write. So writes that may block hold at most one part in pinnedDivisor of
+	// the memory, and none while that is low.
+	pinnedDivisor = 16
+	// Any other such write sends a copy of at most copiedChunkSize bytes. If it blocks for stallTimeout while memory is
+	// low, the response releases the stripe. That doubles its timeout up to maxStallCount times, so a slow client causes
+	// few refetches.
+	maxStallCount   = 4
 	copiedChunkSize = 16 << 10
 	stallTimeout    = time.Second
 	// firstRenewalDelay lets a buffered response that races a deletion complete, unless its client is slow.
@@ -47,7 +52,9 @@ type pacingState struct {
 	recentBytes float64
 	// isWithinStripe means that a part of the next stripe has been written.
 	isWithinStripe bool
-	stallCount     int
+	// isDrained means that the next write cannot block.
+	isDrained  bool
+	stallCount int
 
 	// While waitTime is set, the response waits for its client, and trimReadAhead may access the Reader.
 	mutex    sync.Mutex
@@ -72,9 +79,9 @@ func (r *Reader) WriteRange(w Writer, part Range) error {
 
 // writeChunk writes the start of part, at most to the end of its stripe.
 func (r *Reader) writeChunk(w Writer, part Range) (size int, err error) {
-	mayHoldStripe := !r.fetcher.isMemoryLow()
-	if !mayHoldStripe {
-		if r.waitForClient(0, func() { mayHoldStripe, err = w.WaitUntilDrained() }); err != nil {
+	p := &r.pacing
+	if !p.isDrained {
+		if r.waitForClient(0, func() { p.isDrained, err = w.WaitUntilDrained() }); err != nil {
 			return 0, err
 		}
 	}
@@ -84,23 +91,36 @@ func (r *Reader) writeChunk(w Writer, part Range) (size int, err error) {
 	}
 	data := stripe.Data[part.Offset-r.getLayout(r.record.Size).GetStripeOffset(r.handles[0].first):]
 	remainingSize := int(min(int64(len(data)), part.Length))
-	if data = data[:remainingSize]; mayHoldStripe {
+	isPinned := !p.isDrained && r.fetcher.reservePin(len(stripe.Data))
+	if isPinned {
+		defer r.fetcher.pinnedBytes.Add(-int64(len(stripe.Data)))
+	}
+	if data = data[:remainingSize]; p.isDrained || isPinned {
 		stripe.Retain()
 	} else {
 		data, stripe = append(bufferpool.Get(copiedChunkSize)[:0], data[:min(remainingSize, copiedChunkSize)]...), nil
 		defer bufferpool.Put(data)
 	}
-	if r.pacing.isWithinStripe = len(data) < remainingSize; !r.pacing.isWithinStripe {
+	if p.isWithinStripe = len(data) < remainingSize; !p.isWithinStripe {
 		r.consumeStripe()
 	}
 	isMorePending := r.getPending().count > 0
 	r.waitForClient(len(data), func() {
-		err = w.WriteStripe(stripe, data)
+		p.isDrained, err = false, w.WriteStripe(stripe, data)
 		if stripe.Release(); err == nil && isMorePending {
-			_, err = w.WaitUntilDrained()
+			p.isDrained, err = w.WaitUntilDrained()
 		}
 	})
 	return len(data), err
+}
+
+// reservePin adds size to pinnedBytes if a write that may block can hold a stripe of that size.
+func (s *Fetcher) reservePin(size int) (isReserved bool) {
+	if s.pinnedBytes.Add(int64(size)) <= s.config.MemoryBytes/pinnedDivisor && !s.isMemoryLow() {
+		return true
+	}
+	s.pinnedBytes.Add(-int64(size))
+	return false
 }
 
 // waitForNextStripe returns the first stripe of the first handle, which keeps the reference.
@@ -243,7 +263,7 @@ func (r *Reader) trimReadAhead() {
 	if first := r.handles[0]; mayKeepStripe {
 		defer r.appendHandle(handle{stripeRun: stripeRun{first.first, 1}, stripe: first.getFirstStripe().Retain()})
 	} else if p.isWithinStripe {
-		p.stallCount++
+		p.stallCount = min(p.stallCount+1, maxStallCount)
 	}
 	r.releaseHandles()
 	r.fetcher.metrics.trimmedResponses.Inc()
