@@ -89,6 +89,9 @@ func (g *Gateway) serveOperation(inner http.ResponseWriter, r *http.Request, sel
 	if r.ProtoMajor == 1 {
 		w.connection = httpserver.GetConn(r.Context())
 	}
+	if r.ContentLength < 0 && r.Trailer == nil {
+		r.Trailer = http.Header{} // net/http adds undeclared trailers to this map, which a copy of r shares.
+	}
 	if w.connection != nil && r.Context().Done() != nil {
 		// net/http ends the context of a client that has only closed its sending side, and still awaits the response.
 		r = r.WithContext(context.WithoutCancel(r.Context()))

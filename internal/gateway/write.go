@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -121,7 +122,7 @@ func (g *Gateway) handlePut(w *responseWriter, r *http.Request) error {
 			if hasExpectedID && id != query.ID {
 				return newMalformedError("the body hashes to %s, expected %s", id, query.ID)
 			}
-			if err := body.checkDigests(); err != nil {
+			if err := cmp.Or(checkTrailers(r), body.checkDigests()); err != nil {
 				return err
 			}
 			return g.checkBlocklist(id)

@@ -24,12 +24,20 @@ type bodyDigest struct {
 	hash.Hash
 }
 
-// parseBodyDigests returns the digests in Content-MD5 and Content-Digest. It refuses those that it could not check.
-func parseBodyDigests(r *http.Request) (digests []bodyDigest, _ error) {
+// checkTrailers refuses a digest in a trailer that r has declared or, after its body, sent.
+func checkTrailers(r *http.Request) error {
 	for _, name := range []string{"Content-Md5", "Content-Digest"} {
 		if _, isTrailer := r.Trailer[name]; isTrailer {
-			return nil, newMalformedError("%s is a trailer, expected a header", name)
+			return newMalformedError("%s is a trailer, expected a header", name)
 		}
+	}
+	return nil
+}
+
+// parseBodyDigests returns the digests in Content-MD5 and Content-Digest. It refuses those that it could not check.
+func parseBodyDigests(r *http.Request) (digests []bodyDigest, _ error) {
+	if err := checkTrailers(r); err != nil {
+		return nil, err
 	}
 	for _, text := range r.Header.Values("Content-MD5") {
 		expected, err := base64.StdEncoding.DecodeString(text)

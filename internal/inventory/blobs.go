@@ -9,17 +9,18 @@ import (
 )
 
 // VisitBlobs is VisitRecords with one call per blob, for its records that isCounted accepts. It skips a blob that has
-// none. visit must not retain the slice.
+// none, or that 2f + 1 shards call absent. visit must not retain the slice.
 func VisitBlobs(
 	ctx context.Context, endpoint *rpc.Endpoint, current *committee.Committee,
 	isCounted func(blob.Record) bool, visit func([]blob.Record) error,
 ) error {
 	var records []blob.Record
+	denials := findDenials(ctx, endpoint, current)
 	err := VisitRecords(ctx, endpoint, current, func(record blob.Record) (err error) {
 		if len(records) > 0 && records[0].ID != record.ID {
 			err, records = visit(records), records[:0]
 		}
-		if isCounted(record) {
+		if isCounted(record) && denials[record.ID].Count() < current.Params.GetQuorum() {
 			records = append(records, record)
 		}
 		return err

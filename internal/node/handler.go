@@ -43,6 +43,7 @@ var methods = map[uint8]method{
 	wire.MethodStoreCopy:       newMethod((*service).handleStoreCopy, identity.RoleGateway),
 	wire.MethodListRevocations: newMethod((*service).handleListRevocations, identity.RoleGateway),
 
+	wire.MethodListDenials:  newMethod((*service).handleListDenials, identity.RoleAdmin),
 	wire.MethodListHoldings: newMethod((*service).handleListHoldings, identity.RoleAdmin),
 }
 

@@ -95,6 +95,7 @@ func newHandlerFixture(t require.TestingT) *handlerFixture {
 	addRequest(wire.MethodStoreCopy, wire.StoreCopyRequest{ID: id, Lease: []byte("lease")}, []byte("content"))
 	addRequest(wire.MethodReadCopy, wire.CopyRequest{ReadRequest: wire.ReadRequest{ID: id, StripeCount: 1}, MaxSize: 1 << 20}, nil)
 	addRequest(wire.MethodListRevocations, wire.RevocationsRequest{Cursors: map[int]uint64{0: 1}}, nil)
+	addRequest(wire.MethodListDenials, wire.DenialsRequest{}, nil)
 	addRequest(wire.MethodListHoldings, wire.HoldingsRequest{}, nil)
 	addRequest(wire.MethodVerifyPairs, wire.VerifyRequest{ID: id, Shards: committee.NewFullSet(4), EndGroup: 1}, nil)
 	addRequest(wire.MethodCommitAtSource, wire.CommitRequest{Epoch: epoch, Record: f.record}, nil)
@@ -143,7 +144,7 @@ func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
 		wire.MethodRead:              {gateway}, wire.MethodStore: {gateway}, wire.MethodCommit: {gateway},
 		wire.MethodLookup: {gateway, admin}, wire.MethodListRecords: {node, admin}, wire.MethodGetPair: {node, gateway},
 		wire.MethodGetDigests: {node}, wire.MethodGetGroups: {node}, wire.MethodGetSymbols: {node},
-		wire.MethodListHoldings: {admin}, wire.MethodVerifyPairs: {gateway},
+		wire.MethodListHoldings: {admin}, wire.MethodListDenials: {admin}, wire.MethodVerifyPairs: {gateway},
 		wire.MethodReadCopy: {gateway}, wire.MethodStoreCopy: {gateway}, wire.MethodListRevocations: {gateway},
 		wire.MethodGetProgress: {node}, wire.MethodConfirm: {node}, wire.MethodCommitAtSource: {node}, wire.MethodCheckRecords: {node},
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/vanterra/gimbal/internal/rpc"
@@ -32,6 +33,27 @@ func (s *service) handleListHoldings(_ context.Context, call *rpc.Call, request 
 	})
 	if err != nil {
 		return err
+	}
+	return sendReply(call, page)
+}
+
+func (s *service) handleListDenials(_ context.Context, call *rpc.Call, request *wire.DenialsRequest) error {
+	page := wire.HoldingsPage{Stamp: s.getStamp()}
+	for _, id := range s.reconciler.ListDeniedBlobs() {
+		if request.After != nil && bytes.Compare(id[:], request.After[:]) <= 0 {
+			continue
+		}
+		entry, err := s.store.GetEntry(id)
+		if err != nil {
+			return err
+		}
+		if _, authoritative := s.reconciler.GetAuthority(s.params.GetPartition(id)); s.reconciler.IsDenied(entry) {
+			page.Holdings = append(page.Holdings, wire.Holding{ID: id, Shards: authoritative.Subtract(entry.GetShards())})
+		}
+		if len(page.Holdings) == wire.MaxPageRecords {
+			page.Next = &id
+			break
+		}
 	}
 	return sendReply(call, page)
 }

@@ -112,7 +112,7 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	}
 	vote.Record, vote.Held = state.Record, state.Entry.GetShards()
 	vote.IsLive = isSynced && state.Record != nil && state.Record.IsLive(s.config.Now())
-	vote.Bound, vote.IsAbandoned = omitIfEqual(state.Bound, state.Record), s.reconciler.Backfiller.IsAbandoned(state.Entry)
+	vote.Bound, vote.IsAbandoned = omitIfEqual(state.Bound, state.Record), s.reconciler.IsDenied(state.Entry)
 	if request.Audience == nil || !isSynced {
 		return nil
 	}

@@ -14,6 +14,8 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
+var errAbandoned = errors.New("the blob has a live record, but no pair")
+
 // handleStore writes one group of an upload, and makes the pairs durable after the last.
 func (s *service) handleStore(_ context.Context, call *rpc.Call, request *wire.StoreRequest) error {
 	if err := checkIndex("metadata size", request.MetadataSize, len(call.Payload)+1); err != nil {
@@ -21,7 +23,9 @@ func (s *service) handleStore(_ context.Context, call *rpc.Call, request *wire.S
 	}
 	key := uploadKey{call.Peer.ID, request.UploadID}
 	if request.MetadataSize > 0 {
-		if err := s.openUpload(key, request, call.Payload[:request.MetadataSize]); err != nil {
+		if err := s.openUpload(key, request, call.Payload[:request.MetadataSize]); errors.Is(err, errAbandoned) {
+			return sendReply(call, wire.StoreReply{Stamp: s.getStamp(), IsAbandoned: true})
+		} else if err != nil {
 			return err
 		}
 	}
@@ -55,6 +59,11 @@ func (s *service) openUpload(key uploadKey, request *wire.StoreRequest, encodedM
 	}
 	if err := request.Reference.Validate(); err != nil {
 		return err
+	}
+	if request.UnlessAbandoned {
+		if entry, err := s.store.GetEntry(metadata.GetID()); err == nil && s.reconciler.IsDenied(entry) {
+			return errAbandoned
+		}
 	}
 	rank := blob.Record{Reference: request.Reference, Generation: request.Generation}.GetRank()
 	opened := &upload{metadata: metadata, shards: request.Shards, reference: request.Reference, rank: rank}

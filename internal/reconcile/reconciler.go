@@ -76,6 +76,7 @@ func (r *Reconciler) Run(ctx context.Context) {
 		loops.Go(func() { run(ctx) })
 	}
 	loops.Go(func() { r.RunLoop(ctx, nil, r.verifyFormerSlots) })
+	loops.Go(func() { r.RunLoop(ctx, nil, r.Syncer.PruneMissedWrites) })
 	r.RunLoop(ctx, nil, r.updateUplinkPacing)
 	loops.Wait()
 }

@@ -35,6 +35,9 @@ type blobHistory struct {
 	// highestReserved is the highest rank whose reservation has reached a node, and maxEndedTombstone its
 	// value when the last deletion ended.
 	highestReserved, maxEndedTombstone blob.Rank
+	// uploadReservations has the ranks that were reserved for all references while an upload ran. An
+	// upload deletes the records of an abandoned blob.
+	uploadReservations []blob.Rank
 	// exemptUntil is when gateways must have stopped serving a blob that they read while all the
 	// nodes that acknowledged its deletion were down.
 	exemptUntil time.Time
@@ -52,6 +55,7 @@ type promiseKey struct {
 
 type sentRecord struct {
 	blob.Record
+	sentAt time.Time
 	// holders is the honest nodes that acknowledged it.
 	holders []*nodeHost
 }
@@ -105,7 +109,7 @@ func (h *blobHistory) addSentRecord(record blob.Record) *sentRecord {
 	if index := slices.IndexFunc(h.sent, func(sent *sentRecord) bool { return sent.Record == record }); index >= 0 {
 		return h.sent[index]
 	}
-	h.sent = append(h.sent, &sentRecord{Record: record})
+	h.sent = append(h.sent, &sentRecord{Record: record, sentAt: time.Now()})
 	return h.sent[len(h.sent)-1]
 }
 
@@ -117,7 +121,7 @@ func (w *world) observeRecord(record blob.Record) {
 	if b.addSentRecord(record); !record.IsTombstone() {
 		return
 	}
-	isDeleting := slices.ContainsFunc(b.writes, func(o *history.Operation) bool { return o.Kind.IsDeletion() && o.End.Equal(endOfTime) })
+	isDeleting := b.isRunning(history.Kind.IsDeletion) || b.isFromUpload(record)
 	if rank := record.GetRank(); rank > b.highestReserved || !isDeleting && rank > b.maxEndedTombstone {
 		w.reportViolation("%s has a tombstone of rank %d that no reservation or no deletion explains", b.name, rank)
 	}
@@ -130,6 +134,18 @@ func (w *world) observeReservation(id blob.ID, reservation blob.Record) {
 	defer w.mutex.Unlock()
 	b := w.blobs[id]
 	b.highestReserved = max(b.highestReserved, reservation.GetBound(id, reservation.Reference))
+	if reservation.Reference == blob.AllReferences && b.isRunning(func(kind history.Kind) bool { return kind == history.Put }) {
+		b.uploadReservations = append(b.uploadReservations, reservation.GetBound(id, reservation.Reference))
+	}
+}
+
+func (h *blobHistory) isRunning(matches func(history.Kind) bool) bool {
+	return slices.ContainsFunc(h.writes, func(o *history.Operation) bool { return matches(o.Kind) && o.End.Equal(endOfTime) })
+}
+
+// isFromUpload reports whether an upload may have sent tombstone. checkTombstones requires that it ends no saved reference.
+func (h *blobHistory) isFromUpload(tombstone blob.Record) bool {
+	return tombstone.Reference == blob.AllReferences && slices.Contains(h.uploadReservations, tombstone.GetRank())
 }
 
 // mayDelete reports whether o is a deletion that can act on r.
@@ -145,7 +161,10 @@ func (w *world) checkTombstones(b *blobHistory) {
 		isExplained := slices.ContainsFunc(b.writes, func(o *history.Operation) bool {
 			return mayDelete(o, c.Record.Reference) && o.End.After(c.requestedAt)
 		})
-		if !c.Record.IsTombstone() && b.isDeleted(c.Record) && !isExplained {
+		isDeleted := slices.ContainsFunc(b.sent, func(sent *sentRecord) bool {
+			return sent.IsTombstone() && outranks(sent.Record, c.Record) && (!b.isFromUpload(sent.Record) || c.Record.IsLive(sent.sentAt))
+		})
+		if !c.Record.IsTombstone() && isDeleted && !isExplained {
 			w.reportViolation("promise 1: a tombstone of %s supersedes the later certificate of rank %d", b.name, c.Record.GetRank())
 		}
 	}

@@ -44,6 +44,19 @@ type Terms struct {
 	Kind *blob.Kind
 }
 
+// hasConflict reports whether the reference's highest record is live, and of another kind than t asks for.
+func (t Terms) hasConflict(tally *wire.Tally) bool {
+	current := tally.Record
+	return t.Kind != nil && current != nil && current.IsLive(tally.GetNodeTime()) && current.GetRank().GetKind() != *t.Kind
+}
+
+// isDecided reports whether the votes suffice for planReference. A record may be that of a failed write, so it causes
+// ErrVisibility only if enough shards hold it for a read.
+func (t Terms) isDecided(tally *wire.Tally) bool {
+	return tally.HasQuorum() &&
+		(tally.IsAbsent() || tally.Live.Count() >= tally.Committee.Params.GetDecodeThreshold() || !t.hasConflict(tally))
+}
+
 // planReference returns the plan that adds or renews a reference to the blob that content describes.
 func (t Terms) planReference(tally *wire.Tally, content blob.Record) (plan, error) {
 	result := plan{ttl: &t.TTL, kind: blob.KindPublic, record: blob.Record{
@@ -52,12 +65,14 @@ func (t Terms) planReference(tally *wire.Tally, content blob.Record) (plan, erro
 	if t.Kind != nil {
 		result.kind = *t.Kind
 	}
-	if current := tally.Record; current != nil && current.IsLive(tally.GetNodeTime()) {
-		if kind := current.GetRank().GetKind(); t.Kind == nil {
-			result.kind = kind
-		} else if kind != *t.Kind {
-			return plan{}, ErrVisibility
+	if t.hasConflict(tally) {
+		if tally.IsAbsent() {
+			return result, nil // The other kind has a higher generation, which replaces the uncertified record.
 		}
+		return plan{}, ErrVisibility
+	}
+	if current := tally.Record; current != nil && current.IsLive(tally.GetNodeTime()) {
+		result.kind = current.GetRank().GetKind()
 	}
 	if current := tally.Record; current != nil && !current.IsTombstone() {
 		result.record.ExpiresAt = current.ExpiresAt
@@ -75,7 +90,7 @@ func (u *Uploader) AddReference(ctx context.Context, target Target, terms Terms)
 		Target: target, needsContent: true, needsLiveRecord: true, audience: &target.Reference.Owner,
 		isDecided: func(tally *wire.Tally) bool {
 			readable, readError = liveness.DecideVotes(tally, target.ID, target.Reference.Owner)
-			return tally.HasQuorum() && !errors.Is(readError, wire.ErrUndecided)
+			return terms.isDecided(tally) && !errors.Is(readError, wire.ErrUndecided)
 		},
 		makePlan: func(tally *wire.Tally) (plan, error) {
 			if readError != nil {

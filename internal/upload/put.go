@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -98,14 +99,14 @@ func (u *Uploader) storeContent(
 			tally.Held.Intersect(tally.Live).Count() >= params.GetDecodeThreshold()
 	}
 	var (
-		isTransferred bool
-		quorumTime    time.Time
+		isTransferred, isAbandonmentHandled bool
+		quorumTime                          time.Time
 	)
-	certificate, err := u.runOperation(ctx, operation{
+	put := operation{
 		Target: request.Target, needsContent: true, isLikelyFirst: isFirst && content.layout.Size <= maxFirstWriteSize,
 		// The first quorum to vote need not be the one that holds the pairs.
 		isDecided: func(tally *wire.Tally) bool {
-			if !tally.HasQuorum() {
+			if !request.isDecided(tally) {
 				return false
 			}
 			quorumTime = cmp.Or(quorumTime, time.Now())
@@ -113,6 +114,9 @@ func (u *Uploader) storeContent(
 				time.Since(quorumTime) >= spareReplyTimeout
 		},
 		makePlan: func(tally *wire.Tally) (plan, error) {
+			if !isAbandonmentHandled && tally.Abandoned.Count() >= params.GetDecodeThreshold() {
+				return plan{}, errAbandoned
+			}
 			result, err := request.planReference(tally, description)
 			result.content, result.metadata = content, metadata
 			if isStored(tally) {
@@ -122,7 +126,14 @@ func (u *Uploader) storeContent(
 			}
 			return result, err
 		},
-	})
+	}
+	certificate, err := u.runOperation(ctx, put)
+	if errors.Is(err, errAbandoned) && !errors.Is(err, ErrUnavailable) {
+		if err = u.deleteAbandonedRecords(ctx, request.Target); err == nil {
+			isAbandonmentHandled, put.isLikelyFirst = true, false
+			certificate, err = u.runOperation(ctx, put)
+		}
+	}
 	if err == nil && isTransferred && u.config.OnStored != nil && content.layout.GetGroupCount() == 1 {
 		readContent := func(buffer []byte) error { return content.readGroup(0, buffer) }
 		u.config.OnStored(certificate.Record, certificate.Epoch, readContent)

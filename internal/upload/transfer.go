@@ -138,7 +138,7 @@ func (w *write) startStore(o *owner, pairGroups [][]byte) {
 	}
 	header := wire.StoreRequest{
 		UploadID: t.uploadID, Reference: w.record.Reference, Generation: w.record.Generation, Shards: t.shards, Group: group,
-		WithVote: w.firstVotes != nil, Reservation: w.firstReservation,
+		WithVote: w.firstVotes != nil, Reservation: w.firstReservation, UnlessAbandoned: w.firstVotes != nil && w.signed == nil,
 	}
 	var payload, buffers [][]byte
 	if group == 0 {
@@ -196,6 +196,11 @@ func (w *write) releaseBuffers(node committee.NodeID, t *transfer, group int, bu
 
 func (w *write) handleStoreReply(o *owner, reply wire.StoreReply, err error) {
 	t := o.transfer
+	if err == nil && reply.IsAbandoned {
+		if err = errAbandoned; w.firstVotes != nil && w.signed == nil {
+			w.cancel(errNeedsLookup)
+		}
+	}
 	if err == nil {
 		if t.storedGroups++; t.storedGroups > o.maxStoredGroups {
 			o.maxStoredGroups = t.storedGroups

@@ -37,3 +37,13 @@ type Holding struct {
 	ID     blob.ID
 	Shards committee.ShardSet
 }
+
+// MethodListDenials tells an operator which blobs a node calls absent in spite of a live record. The reply is a
+// HoldingsPage, in which Holding.Shards is the authoritative shards that do so.
+const MethodListDenials uint8 = 81
+
+// DenialsRequest asks for a page of those blobs of all partitions, in ID order.
+type DenialsRequest struct {
+	// After is the Next of the previous page.
+	After *blob.ID `cbor:"1,keyasint,omitempty"`
+}

@@ -101,6 +101,14 @@ func (c *Client) collectVotes(ctx context.Context, tally *Tally, isDecided func(
 			}
 			// A quorum whose digests differ needs a second round to prove absence.
 			isSecondRoundDue = !hadQuorum && tally.HasQuorum()
+			// A record that is spreading can invalidate that round too, and the read's deadline is near.
+			if tally.isDeniedToAudience() {
+				for _, poll := range polls {
+					if dueTime := time.Now().Add(maxUnreadyDelay); poll.dueTime.After(dueTime) {
+						poll.dueTime = dueTime
+					}
+				}
+			}
 		case <-timer.C:
 		case <-changed:
 		case <-ctx.Done():

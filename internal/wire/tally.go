@@ -23,6 +23,8 @@ type Tally struct {
 	// Absent is the authoritative shards that answered "absent, deleted or expired". With a quorum
 	// of them the reference does not exist (invariant I5).
 	Absent committee.ShardSet
+	// Abandoned is those of Absent that did so in spite of a live record of the blob, of which they have acknowledged none.
+	Abandoned committee.ShardSet
 	// Live is the authoritative shards that hold a live record.
 	Live committee.ShardSet
 	// Held is the shards whose owner stores the pair.
@@ -80,6 +82,17 @@ func (t *Tally) IsAbsent() bool {
 // IsLive reports whether the votes prove that no tombstone of the reference was certified above LiveRecord.
 func (t *Tally) IsLive() bool { return t.Live.Count() >= t.Committee.Params.GetQuorum() }
 
+// isDeniedToAudience reports whether a quorum's latest votes have no record that the lookup's audience can read.
+func (t *Tally) isDeniedToAudience() bool {
+	count := 0
+	for _, ballot := range t.Ballots {
+		if audience := t.request.Audience; audience != nil && ballot.GetVisibleRecord(*audience) == nil {
+			count += ballot.Authoritative.Count()
+		}
+	}
+	return count >= t.Committee.Params.GetQuorum()
+}
+
 // GetReference returns the reference that the lookup names.
 func (t *Tally) GetReference() blob.Reference { return t.request.Reference }
 
@@ -120,7 +133,8 @@ func (t *Tally) AddRecord(record *blob.Record) bool {
 
 // addVote counts the vote of the owner of the shards in owned, which was requested when voteCount was requestedAt.
 func (t *Tally) addVote(owned committee.ShardSet, vote Vote, requestedAt int) {
-	if vote.IsAbandoned {
+	isAbandoned := vote.IsAbandoned
+	if isAbandoned {
 		vote.IsAbandoned = false
 		t.addVote(owned.Intersect(vote.Held), vote, requestedAt)
 		vote.IsLive, vote.Visible, owned = false, nil, owned.Subtract(vote.Held)
@@ -151,6 +165,9 @@ func (t *Tally) addVote(owned committee.ShardSet, vote Vote, requestedAt int) {
 		t.Live = t.Live.Union(vote.Authoritative)
 	} else {
 		t.Absent = t.Absent.Union(vote.Authoritative)
+	}
+	if isAbandoned {
+		t.Abandoned = t.Abandoned.Union(vote.Authoritative)
 	}
 	t.Held = t.Held.Union(vote.Held.Intersect(owned))
 	t.updateBallot(owned, vote, requestedAt)

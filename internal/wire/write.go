@@ -23,6 +23,8 @@ type StoreRequest struct {
 	// WithVote asks for StoreReply.Vote, which Reservation precedes as in a LookupRequest.
 	WithVote    bool         `cbor:"7,keyasint,omitempty"`
 	Reservation *blob.Record `cbor:"8,keyasint,omitempty"`
+	// UnlessAbandoned asks a node that would vote with Vote.IsAbandoned to say so instead of opening the upload.
+	UnlessAbandoned bool `cbor:"9,keyasint,omitempty"`
 }
 
 // StoreReply answers a StoreRequest.
@@ -32,6 +34,8 @@ type StoreReply struct {
 	IsComplete bool `cbor:"1,keyasint,omitempty"`
 	// Vote accompanies IsComplete. It is the answer to a lookup of the upload's reference.
 	Vote *Vote `cbor:"2,keyasint,omitempty"`
+	// IsAbandoned answers StoreRequest.UnlessAbandoned. Nothing was stored.
+	IsAbandoned bool `cbor:"3,keyasint,omitempty"`
 }
 
 // CommitRequest asks a node to store Record and to acknowledge it in Epoch.

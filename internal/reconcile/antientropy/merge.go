@@ -37,9 +37,11 @@ func (s *Syncer) MergeRecords(partition int, records []blob.Record) error {
 	if err := current.View.Committee.VerifyRecords(newer); err != nil {
 		return fmt.Errorf("%w: %w", assignment.ErrInvalidData, err)
 	}
+	authoritative := s.GetAuthoritativeShards(current, partition)
 	own, unacknowledged := &current.Partitions[partition], s.findUnacknowledgedBlobs(current, policy, partition, newer)
 	changed, err := s.Store.MergeRecords(newer...)
 	for _, entry := range unacknowledged {
+		s.addMissedWrite(current, entry.ID, authoritative)
 		err = cmp.Or(err, s.Store.MarkUnacknowledged(entry, own.GetAcceptedOrFormer().Union(own.GetDesired())))
 	}
 	s.Collector.AddRecords(policy, changed)

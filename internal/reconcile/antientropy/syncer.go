@@ -42,6 +42,7 @@ type Config struct {
 // Syncer runs the rounds and polls of all partitions.
 type Syncer struct {
 	Config
+	missedWrites   missedWrites
 	wakeSignal     chan struct{}
 	polls          sync.WaitGroup
 	pulls          *pullTable

@@ -256,3 +256,15 @@ func (b *Backfiller) IsAbandoned(entry store.Entry) bool {
 	}
 	return false
 }
+
+// ListAbandonedBlobs returns the blobs for which IsAbandoned may be true, with repetitions.
+func (b *Backfiller) ListAbandonedBlobs() (ids []blob.ID) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, pair := range b.queue.pairs {
+		if pair.state == stateAbandoned {
+			ids = append(ids, pair.id)
+		}
+	}
+	return ids
+}

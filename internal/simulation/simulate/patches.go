@@ -61,6 +61,10 @@ var mutations = map[string][]patch{
 	"private":          {{"internal/blob/record.go", "!r.IsPrivate() || r.Reference.Owner == audience", "audience == audience"}},
 	"kind-reservation": {{"internal/upload/plan.go", "isStarted := rank == 0 ||", "isStarted := p.kind != blob.KindTombstone ||"}},
 	"first-votes":      {{"internal/upload/first_write.go", "if w.firstVotes == nil {", "if true {"}},
+	"abandonment-quorum": {
+		{"internal/upload/put.go", "tally.Abandoned.Count() >= params.GetDecodeThreshold()", "!tally.Abandoned.IsEmpty()"},
+		{"internal/upload/abandoned.go", "tally.Abandoned.Count() >= tally.Committee.Params.GetQuorum()", "!tally.Abandoned.IsEmpty()"},
+	},
 	"deletion-bound":   {{"internal/blob/generation.go", " && reference != AllReferences:", ":"}},
 	"unknown-deletion": {{"internal/upload/operations.go", "case tally.Committee.GetFormat() < committee.ReferenceFormat:", "default:"}},
 	"fallback":         {{"internal/upload/generation.go", "!tally.HasOwnRecord() {", "(tally.Record == nil || tally.Record.IsTombstone()) {"}},

@@ -1,0 +1,97 @@
+package simulation
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/inventory"
+	"github.com/vanterra/gimbal/internal/lab/history"
+	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// abandonUpload fails a public upload of alice, whose record spreads from D after the others have collected their pairs.
+// Reads must get 404 throughout.
+func (s script) abandonUpload(size int) *blobHistory {
+	failed := s.newBlob(size)
+	s.failOperationOnlyOnD(failed, newOperation(history.Put, alice))
+	s.advanceTime(3 * pendingTimeout)
+	s.getNode('D').start()
+	for range 60 {
+		require.Equal(s.t, http.StatusNotFound, s.reader.readBlob(failed))
+		s.advanceTime(500 * time.Millisecond)
+	}
+	return failed
+}
+
+func TestPrivateUploadDoesNotReviveAnAbandonedPublicRecord(t *testing.T) {
+	for name, test := range map[string]struct {
+		owner string
+		size  int
+	}{"same reference": {alice, 3000}, "other owner": {bob, 3000}, "other owner, with a lookup": {bob, 1<<20 + 1}} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(_ *testing.T, s script) {
+				b := s.abandonUpload(test.size)
+				s.requireSuccess(b, newPrivateOperation(history.Put, test.owner))
+				s.requireFinalAudience(b, test.owner)
+			})
+		})
+	}
+}
+
+func TestListingOmitsAnAbandonedBlob(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		saved := s.storeBlob(0)
+		s.abandonUpload(3000)
+		endpoint := rpc.NewEndpoint(rpc.Config{Network: s.network.NewHost(identity.Peer{Role: identity.RoleAdmin, ID: "operator"})})
+		defer endpoint.Close()
+		var listed []blob.ID
+		isLive := func(record blob.Record) bool { return record.IsLive(time.Now()) }
+		require.NoError(t, inventory.VisitBlobs(t.Context(), endpoint, s.getLatestCommittee(), isLive, func(records []blob.Record) error {
+			listed = append(listed, records[0].ID)
+			return nil
+		}))
+		require.Equal(t, []blob.ID{saved.id}, listed)
+	})
+}
+
+// D answers the gateways, but its record does not spread.
+func TestRecordOfAFailedWriteOnOneNodeCausesNoConflict(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.newBlob(1<<20 + 1) // It needs a lookup.
+		isolateD := func(m message) bool { return m.isTo("D") && m.isFrom("ABCEFG") || m.isFrom("D") }
+		s.refuseMessages(func(m message) bool { return m.method == wire.MethodCommit && !m.isTo("D") || isolateD(m) })
+		require.Equal(t, http.StatusServiceUnavailable, s.writer.sendOperation(b, newOperation(history.Put, alice)))
+		s.setFilter(func(m message, _ <-chan struct{}) bool {
+			if m.method == wire.MethodLookup && m.isTo("A") {
+				time.Sleep(50 * time.Millisecond)
+			}
+			return !isolateD(m)
+		})
+		require.Equal(t, http.StatusCreated, s.writer.sendOperation(b, newPrivateOperation(history.Put, alice)))
+		s.requireFinalAudience(b, alice)
+	})
+}
+
+// A has missed the upload, and calls the blob absent.
+func TestUploadKeepsTheReferencesOfABlobThatFewShardsDeny(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.newBlob(3000)
+		s.refuseMessages(func(m message) bool { return m.isTransfer() || m.method == wire.MethodStore && m.isTo("A") })
+		s.requireSuccess(b, newOperation(history.Put, alice))
+		s.advanceTime(5 * time.Second)
+		s.setFilter(func(m message, _ <-chan struct{}) bool {
+			if !m.isTo("A") {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return !m.isTransfer()
+		})
+		s.requireSuccess(b, newPrivateOperation(history.Put, bob), newOperation(history.Certify, alice))
+		s.requireFinalAudience(b, "")
+	})
+}

@@ -1,0 +1,18 @@
+# Bug 215: a failed write applied in part
+
+- **Found by** the model testers `history` and `core`, with `history-failed-write-partial`, `history-failed-write-refusal` and
+  `core-private-upload-revives-public-record`. A record reached one node, and spread after the pairs had been collected. Reads got 503 for up to 13 s and
+  then 404, but `gimbal list` showed the blob, a private upload got 409, and another owner's private upload made it public.
+- **Cause:** only reads knew that the blob was abandoned, and only after four failed repairs. The record stayed live.
+- **Fix:**
+  - An authoritative shard that gets a blob's only live record without a pair goes on calling it absent.
+  - An upload of an abandoned blob first commits a tombstone of all references. The quorum that calls it abandoned has reserved that rank.
+    A node refuses the pairs of a write without a lookup in that state.
+  - A record causes 409 only if `f + 1` shards hold it. If `2f + 1` lack it, the upload replaces it.
+  - `gimbal list` asks the nodes which blobs they deny.
+  - A lookup in which only differing digests prevent a 404 polls every 60 ms. At 250 to 500 ms, a spreading record still caused a 503.
+- **Test:** `TestPrivateUploadDoesNotReviveAnAbandonedPublicRecord`, `TestListingOmitsAnAbandonedBlob`, `TestRecordOfAFailedWriteOnOneNodeCausesNoConflict`,
+  `TestUploadKeepsTheReferencesOfABlobThatFewShardsDeny`. The simulation now accepts an upload's tombstone, unless it supersedes a live certificate.
+- **Cost:** one index lookup per node for an upload of up to 1 MiB. After the tombstone, a DELETE of a reference that never existed gets 204.
+- **Limit:** the first rule is in memory, and excludes slots with a source. After a restart or handover of more than `f` shards, the blob gets 503 until
+  the repairs have failed. An upload in those seconds, or before the record has spread, lets the failed write take effect as a whole.
