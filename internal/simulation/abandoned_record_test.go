@@ -80,7 +80,7 @@ func TestRecordOfAFailedWriteOnOneNodeCausesNoConflict(t *testing.T) {
 
 // A has missed the upload, and calls the blob absent.
 func TestUploadKeepsTheReferencesOfABlobThatFewShardsDeny(t *testing.T) {
-	runScript(t, func(t *testing.T, s script) {
+	runScript(t, func(_ *testing.T, s script) {
 		b := s.newBlob(3000)
 		s.refuseMessages(func(m message) bool { return m.isTransfer() || m.method == wire.MethodStore && m.isTo("A") })
 		s.requireSuccess(b, newOperation(history.Put, alice))

@@ -10,12 +10,14 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/upload"
 )
 
 const (
@@ -247,7 +249,7 @@ func (g *gatewayHost) checkWrite(b *blobHistory, o *history.Operation, startTime
 		w.reportViolation("promise 2: %s answered %s for a saved reference", g.peer.ID, describeOperation(b, o))
 	}
 	lacksContent := b.hasOrphanedRecord && o.Kind != history.Put && !o.Kind.IsDeletion()
-	if o.IsUnknown() && w.isWithinTolerance(b) && !w.canWitnessesBlockAcceptances(b) && !lacksContent {
+	if o.IsUnknown() && w.isWithinTolerance(b) && !w.canWitnessesBlockAcceptances(b) && !lacksContent && !b.isSuperseded(o) {
 		w.reportViolation("%s with at most f failed shards", describeOperation(b, o))
 	}
 	switch {
@@ -258,6 +260,17 @@ func (g *gatewayHost) checkWrite(b *blobHistory, o *history.Operation, startTime
 	case o.Certificate != nil && o.Certificate.Error == "":
 		g.addCertificate(b, o, startTime)
 	}
+}
+
+// isSuperseded reports whether o had sent a record when a concurrent write made it a conflict or its reference absent.
+// The record may have had an effect, so neither 409 nor 404 would be true.
+func (h *blobHistory) isSuperseded(o *history.Operation) bool {
+	isRefused := func(cause error) bool { return strings.HasSuffix(o.Message, "interrupted: "+cause.Error()) }
+	return (isRefused(upload.ErrVisibility) || isRefused(upload.ErrNotFound)) &&
+		slices.ContainsFunc(h.writes, func(other *history.Operation) bool {
+			return other != o && other.End.After(o.Start) &&
+				(other.Kind == history.DeleteAll || other.Owner == o.Owner && other.Reference == o.Reference)
+		})
 }
 
 func (g *gatewayHost) addCertificate(b *blobHistory, o *history.Operation, startTime time.Time) {
