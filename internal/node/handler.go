@@ -35,6 +35,7 @@ var methods = map[uint8]method{
 	wire.MethodCheckRecords: newMethod((*service).handleCheckRecords, identity.RoleNode),
 	wire.MethodConfirm:      newMethod((*service).handleConfirm, identity.RoleNode),
 
+	wire.MethodKeepUpload:  newMethod((*service).handleKeepUpload, identity.RoleGateway),
 	wire.MethodVerifyPairs: newMethod((*service).handleVerifyPairs, identity.RoleGateway),
 
 	wire.MethodCommitAtSource: newMethod((*service).handleCommitAtSource, identity.RoleNode),

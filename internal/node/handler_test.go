@@ -37,9 +37,11 @@ type handlerFixture struct {
 }
 
 // startNode must run in a synctest bubble.
-func startNode(t *testing.T) *handlerFixture {
+func startNode(t *testing.T) *handlerFixture { return startNodeOnFS(t, vfs.NewMem()) }
+
+func startNodeOnFS(t *testing.T, fs vfs.FS) *handlerFixture {
 	f := newHandlerFixture(t)
-	self, fs := identity.Peer{Role: identity.RoleNode, ID: "n0"}, vfs.NewMem()
+	self := identity.Peer{Role: identity.RoleNode, ID: "n0"}
 	agent, err := membership.NewAgent(membership.Config{FS: fs, Directory: "/agent", ClusterKey: f.ClusterPublicKey, Self: self})
 	require.NoError(t, err)
 	require.NoError(t, agent.InstallCommittee(f.Committee.Bytes()))
@@ -96,6 +98,7 @@ func newHandlerFixture(t require.TestingT) *handlerFixture {
 	addRequest(wire.MethodReadCopy, wire.CopyRequest{ReadRequest: wire.ReadRequest{ID: id, StripeCount: 1}, MaxSize: 1 << 20}, nil)
 	addRequest(wire.MethodListRevocations, wire.RevocationsRequest{Cursors: map[int]uint64{0: 1}}, nil)
 	addRequest(wire.MethodListDenials, wire.DenialsRequest{}, nil)
+	addRequest(wire.MethodKeepUpload, wire.KeepUploadRequest{}, nil)
 	addRequest(wire.MethodListHoldings, wire.HoldingsRequest{}, nil)
 	addRequest(wire.MethodVerifyPairs, wire.VerifyRequest{ID: id, Shards: committee.NewFullSet(4), EndGroup: 1}, nil)
 	addRequest(wire.MethodCommitAtSource, wire.CommitRequest{Epoch: epoch, Record: f.record}, nil)
@@ -144,7 +147,7 @@ func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
 		wire.MethodRead:              {gateway}, wire.MethodStore: {gateway}, wire.MethodCommit: {gateway},
 		wire.MethodLookup: {gateway, admin}, wire.MethodListRecords: {node, admin}, wire.MethodGetPair: {node, gateway},
 		wire.MethodGetDigests: {node}, wire.MethodGetGroups: {node}, wire.MethodGetSymbols: {node},
-		wire.MethodListHoldings: {admin}, wire.MethodListDenials: {admin}, wire.MethodVerifyPairs: {gateway},
+		wire.MethodListHoldings: {admin}, wire.MethodListDenials: {admin}, wire.MethodVerifyPairs: {gateway}, wire.MethodKeepUpload: {gateway},
 		wire.MethodReadCopy: {gateway}, wire.MethodStoreCopy: {gateway}, wire.MethodListRevocations: {gateway},
 		wire.MethodGetProgress: {node}, wire.MethodConfirm: {node}, wire.MethodCommitAtSource: {node}, wire.MethodCheckRecords: {node},
 	}

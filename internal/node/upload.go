@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -47,6 +46,16 @@ func (s *service) handleStore(_ context.Context, call *rpc.Call, request *wire.S
 		return err
 	}
 	return sendReply(call, reply)
+}
+
+// handleKeepUpload ignores an upload that is not open, since it may have been completed meanwhile.
+func (s *service) handleKeepUpload(_ context.Context, call *rpc.Call, request *wire.KeepUploadRequest) error {
+	if open, err := s.uploads.getUpload(uploadKey{call.Peer.ID, request.UploadID}); err == nil {
+		for _, writer := range open.writers {
+			writer.ResetIdleTime()
+		}
+	}
+	return sendReply(call, s.getStamp())
 }
 
 func (s *service) openUpload(key uploadKey, request *wire.StoreRequest, encodedMetadata []byte) error {
@@ -100,7 +109,13 @@ func (s *service) writeGroup(open *upload, request *wire.StoreRequest, pairGroup
 		}
 	}
 	// Writers are filled in order, so the last one completes last.
-	if !open.writers[len(open.writers)-1].IsComplete() || open.isCommitting.Swap(true) {
+	if !open.writers[len(open.writers)-1].IsComplete() {
+		if s.uploads.addUnsyncedSize(open, len(pairGroups)) {
+			return false, open.runOnWriters((*store.PairWriter).SyncGroups)
+		}
+		return false, nil
+	}
+	if open.isCommitting.Swap(true) {
 		return false, nil
 	}
 	return true, s.commitUpload(open)
@@ -114,12 +129,7 @@ func (s *service) commitUpload(open *upload) error {
 	if err := s.reconciler.Collector.MarkUploadPending(id, open.reference, open.rank); err != nil {
 		return err
 	}
-	// Concurrent commits share one fsync.
-	var commits errgroup.Group
-	for _, writer := range open.writers {
-		commits.Go(writer.Commit)
-	}
 	// The blob may have been deleted while this upload was in transit.
 	defer s.reconciler.CheckBlob(id)
-	return commits.Wait()
+	return open.runOnWriters((*store.PairWriter).Commit)
 }

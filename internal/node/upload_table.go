@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/store"
@@ -16,6 +18,10 @@ const (
 	maxUploadCount = 1024
 	// uploadActivityWindow is how long after its last request an upload postpones repair.
 	uploadActivityWindow = 3 * time.Second
+	// An upload syncs its groups once it has written maxUnsyncedSize bytes, or all uploads maxTotalUnsyncedSize. Its last
+	// call would otherwise wait for the disk to write the whole pair, for longer than the gateway does.
+	maxUnsyncedSize      = 32 << 20
+	maxTotalUnsyncedSize = 128 << 20
 )
 
 type uploadKey struct {
@@ -34,15 +40,25 @@ type upload struct {
 	writers []*store.PairWriter
 	// isCommitting is set by the request that commits the writers.
 	isCommitting atomic.Bool
-	// activeAt and idleTimer are guarded by uploadTable.mutex.
-	activeAt  time.Time
-	idleTimer *time.Timer
+	// The fields below are guarded by uploadTable.mutex.
+	unsyncedSize int
+	activeAt     time.Time
+	idleTimer    *time.Timer
 }
 
 func (u *upload) abort() {
 	for _, writer := range u.writers {
 		writer.Abort()
 	}
+}
+
+// runOnWriters calls action concurrently, so that the writers share their fsyncs.
+func (u *upload) runOnWriters(action func(*store.PairWriter) error) error {
+	var actions errgroup.Group
+	for _, writer := range u.writers {
+		actions.Go(func() error { return action(writer) })
+	}
+	return actions.Wait()
 }
 
 // uploadTable holds the open uploads.
@@ -78,6 +94,21 @@ func (t *uploadTable) getUpload(key uploadKey) (*upload, error) {
 	found.activeAt = time.Now()
 	found.idleTimer.Reset(wire.UploadIdleTimeout)
 	return found, nil
+}
+
+// addUnsyncedSize counts size written bytes of open, and reports whether the caller must sync it.
+func (t *uploadTable) addUnsyncedSize(open *upload, size int) (needsSync bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open.unsyncedSize += size
+	totalSize := 0
+	for _, other := range t.uploads {
+		totalSize += other.unsyncedSize
+	}
+	if needsSync = open.unsyncedSize >= maxUnsyncedSize || totalSize >= maxTotalUnsyncedSize; needsSync {
+		open.unsyncedSize = 0
+	}
+	return needsSync
 }
 
 // removeUpload forgets an upload, and discards its pairs unless they are committed.

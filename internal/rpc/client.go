@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/bandwidth"
 )
@@ -30,8 +31,9 @@ type PendingCall struct {
 
 	// The connection's mutex guards the fields below.
 	outbox         outbox
-	incompleteSize int  // this call's share of clientConnection.incompleteSize
-	isDelivering   bool // OnPart is running, so the reader calls OnDone
+	incompleteSize int       // this call's share of clientConnection.incompleteSize
+	isDelivering   bool      // OnPart is running, so the reader calls OnDone
+	sentTime       time.Time // connection.sendTime after the last byte of the request
 	isDone         bool
 	err            error
 }
@@ -41,6 +43,8 @@ func (e *Endpoint) Start(target Target, request Request, receiver Receiver) *Pen
 	call := &PendingCall{receiver: receiver, receivedBytes: request.ReceivedBytes}
 	if err := e.startCall(call, target, request); err != nil {
 		go receiver.OnDone(err)
+	} else if request.SendProgress != nil {
+		request.SendProgress.call.Store(call)
 	}
 	return call
 }
@@ -125,7 +129,11 @@ func newClientConnection(e *Endpoint, lane Class) *clientConnection {
 
 func (c *clientConnection) getCallCount() int { return len(c.calls) }
 
-func (c *clientConnection) onSent(uint32, frameKind) {}
+func (c *clientConnection) onSent(callID uint32, _ frameKind) {
+	if c.lane.UsesCredits() {
+		c.calls[callID].sentTime = c.sendTime
+	}
+}
 
 func (c *clientConnection) addCall(call *PendingCall, request outgoingMessage) error {
 	c.mutex.Lock()

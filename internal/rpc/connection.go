@@ -66,6 +66,8 @@ type connection struct {
 	// Offsets count the body bytes of messages since the connection began.
 	sentOffset, creditOffset, announcedOffset int64
 	announcedClass                            Class
+	// sendTime is when a lane with credits last sent body bytes.
+	sendTime time.Time
 
 	silentTicks, stalledTicks, creditTicks, idleTicks int
 }

@@ -65,6 +65,8 @@ type Request struct {
 	Payload [][]byte
 	// ReceivedBytes, unless nil, grows by the size of each frame of the reply as it arrives.
 	ReceivedBytes *atomic.Int64
+	// SendProgress may be nil.
+	SendProgress *SendProgress
 }
 
 // Part is one reply message. Its receiver owns it.

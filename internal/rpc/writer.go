@@ -164,6 +164,9 @@ func (c *connection) buildBatch(size int, localDelay time.Duration) []byte {
 	// The progress frame goes first, so that the receiver renews the credit while the rest arrives.
 	progress := frame{kind: frameProgress, localDelay: localDelay}
 	hasProgress := c.lane.UsesCredits() && (size > 0 || c.hasUnannouncedBytes())
+	if hasProgress && size > 0 {
+		c.sendTime = time.Now()
+	}
 	if hasProgress {
 		progress.class = c.queue[0].urgency.Class
 		batch = progress.appendTo(batch)

@@ -72,7 +72,7 @@ func (s *Store) CreatePair(metadata *blob.Metadata, shard int, generation uint32
 	}
 	w.addUnwrittenBytes(length)
 	w.missingCount.Store(int64(len(w.groups)))
-	w.lastWriteTime.Store(time.Now().UnixNano())
+	w.ResetIdleTime()
 	s.writers.Store(w, nil)
 	return w, nil
 }
@@ -106,7 +106,7 @@ func (w *PairWriter) WriteGroup(group int, pairGroup []byte) error {
 	if w.isClosed {
 		return ErrWriterClosed
 	}
-	w.lastWriteTime.Store(time.Now().UnixNano())
+	w.ResetIdleTime()
 	state := &w.groups[group]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -134,6 +134,19 @@ func (w *PairWriter) WriteGroup(group int, pairGroup []byte) error {
 	state.isWritten = true
 	w.missingCount.Add(-1)
 	return nil
+}
+
+// ResetIdleTime restarts the timeout after which the writer is aborted.
+func (w *PairWriter) ResetIdleTime() { w.lastWriteTime.Store(time.Now().UnixNano()) }
+
+// SyncGroups writes the groups so far to the device, which shortens Commit. It does nothing once the writer is closed.
+func (w *PairWriter) SyncGroups() error {
+	w.closeLock.RLock()
+	defer w.closeLock.RUnlock()
+	if w.isClosed {
+		return nil
+	}
+	return w.store.scheduler.RunForeground(w.store.newSyncRequest(w.segment))
 }
 
 // addUnwrittenBytes keeps the pair's space reserved until the file system counts it.

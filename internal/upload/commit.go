@@ -49,7 +49,10 @@ func (w *write) startCommit(o *owner) {
 				return
 			}
 			// A transfer that ended during the call may have stored what the reply calls missing.
-			o.stored = o.stored.Subtract(reply.Missing.Intersect(storedBefore))
+			if lost := reply.Missing.Intersect(storedBefore); !lost.IsEmpty() {
+				o.stored = o.stored.Subtract(lost)
+				o.restartCount++
+			}
 			if !reply.Missing.IsEmpty() && o.storeBackoff.delay == 0 {
 				o.storeBackoff.increaseDelay()
 			}

@@ -48,12 +48,14 @@ type fakeNode struct {
 type fakeUpload struct {
 	metadata   *blob.Metadata
 	groupCount int
+	activeTime time.Time
 }
 
 type harness struct {
 	*committeetest.Cluster
 	t        *testing.T
 	fs       vfs.FS
+	network  *rpctest.Network
 	agent    *membership.Agent
 	uploader *Uploader
 	mutex    sync.Mutex
@@ -62,10 +64,14 @@ type harness struct {
 
 // runInBubble runs test in virtual time, and then requires that no memory or spool file is left.
 func runInBubble(t *testing.T, test func(t *testing.T, h *harness)) {
+	runWithParams(t, testParams, 5, test)
+}
+
+func runWithParams(t *testing.T, params blob.Params, nodeCount int, test func(t *testing.T, h *harness)) {
 	synctest.Test(t, func(t *testing.T) {
-		h := &harness{Cluster: committeetest.New(t, testParams, 5), t: t, fs: vfs.NewMem()}
 		network := rpctest.NewNetwork(1)
-		for index := range 5 {
+		h := &harness{Cluster: committeetest.New(t, params, nodeCount), t: t, fs: vfs.NewMem(), network: network}
+		for index := range nodeCount {
 			h.startNode(network, committeetest.GetNodeID(index))
 		}
 		self := identity.Peer{Role: identity.RoleGateway, ID: "g0"}
@@ -165,6 +171,11 @@ func (n *fakeNode) handleCall(c *committee.Committee, call *rpc.Call) (any, erro
 		var request wire.VerifyRequest
 		err := codec.Unmarshal(call.Header, &request)
 		return wire.VerifyReply{Stamp: stamp, Intact: n.pairs[request.ID].Intersect(request.Shards)}, err
+	case wire.MethodKeepUpload:
+		var request wire.KeepUploadRequest
+		err := codec.Unmarshal(call.Header, &request)
+		n.findUpload(request.UploadID)
+		return stamp, err
 	case wire.MethodStore:
 		return n.handleStore(call, stamp, owned)
 	case wire.MethodCommit:
@@ -190,6 +201,16 @@ func (n *fakeNode) buildVote(request wire.LookupRequest, stamp wire.Stamp, owned
 	return vote
 }
 
+// findUpload returns an open upload and restarts its idle timeout, or returns nil.
+func (n *fakeNode) findUpload(uploadID uint64) *fakeUpload {
+	open := n.uploads[uploadID]
+	if open == nil || time.Since(open.activeTime) >= wire.UploadIdleTimeout {
+		return nil
+	}
+	open.activeTime = time.Now()
+	return open
+}
+
 func (n *fakeNode) handleStore(call *rpc.Call, stamp wire.Stamp, owned committee.ShardSet) (*wire.StoreReply, error) {
 	var request wire.StoreRequest
 	if err := codec.Unmarshal(call.Header, &request); err != nil {
@@ -200,9 +221,12 @@ func (n *fakeNode) handleStore(call *rpc.Call, stamp wire.Stamp, owned committee
 		if err != nil {
 			return nil, err
 		}
-		n.uploads[request.UploadID] = &fakeUpload{metadata: metadata}
+		n.uploads[request.UploadID] = &fakeUpload{metadata: metadata, activeTime: time.Now()}
 	}
-	open, payload := n.uploads[request.UploadID], call.Payload[request.MetadataSize:]
+	open, payload := n.findUpload(request.UploadID), call.Payload[request.MetadataSize:]
+	if open == nil {
+		return nil, errors.New("the upload is not open")
+	}
 	id, layout := open.metadata.GetID(), open.metadata.GetLayout()
 	n.storedBytes += len(payload)
 	for shard := range request.Shards.All() {

@@ -30,8 +30,8 @@ func (w *write) demoteStragglers() {
 		if t == nil {
 			continue
 		}
-		for group, isDemoted := range t.inFlight {
-			if isDemoted || group >= quorumGroupCount {
+		for group, call := range t.inFlight {
+			if call.isDemoted || group >= quorumGroupCount {
 				continue
 			}
 			charge := getCharge(w.content.layout, group, t.shards.Count())
@@ -41,7 +41,7 @@ func (w *write) demoteStragglers() {
 				o.storeBackoff = backoff{delay: retryBackoff.MaxDelay, retryTime: time.Now().Add(retryBackoff.MaxDelay)}
 				break
 			}
-			t.inFlight[group] = true
+			call.isDemoted = true
 			w.uploader.encodingBudget.Release(charge)
 		}
 	}

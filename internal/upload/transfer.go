@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -16,6 +17,9 @@ import (
 // transferWindow is the most groups in flight to one node. Nodes that stay within it of each
 // other share the encoding of each group.
 const transferWindow = 4
+
+// maxStoreHeaderSize exceeds every encoded wire.StoreRequest.
+const maxStoreHeaderSize = 16 << 10
 
 // transfer is one attempt to store some shards' pairs on one node.
 type transfer struct {
@@ -27,8 +31,25 @@ type transfer struct {
 	opened       chan struct{}
 	nextGroup    int
 	storedGroups int
-	// inFlight maps a group to whether it is charged to the backlog.
-	inFlight map[int]bool
+	inFlight     map[int]*storeCall // by group
+	// callTime is when a call was last started or answered, and sendTime when bytes were last known to be sent.
+	callTime, sendTime time.Time
+}
+
+// storeCall is the call for one group.
+type storeCall struct {
+	// isDemoted means that it is charged to the backlog instead of the encoding budget.
+	isDemoted bool
+	progress  rpc.SendProgress
+}
+
+func (t *transfer) holdsEncodingMemory() bool {
+	for _, call := range t.inFlight {
+		if !call.isDemoted {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *transfer) hasRoom() bool { return len(t.inFlight) < transferWindow }
@@ -54,9 +75,22 @@ func (w *write) startTransfers(now time.Time) {
 		if o.transfer != nil || missing.IsEmpty() || !w.isDue(retry, now) {
 			continue
 		}
-		o.transfer = &transfer{uploadID: rand.Uint64(), shards: missing, opened: make(chan struct{}), inFlight: map[int]bool{}}
+		o.transfer = &transfer{
+			uploadID: rand.Uint64(), shards: limitShards(w.content.layout, missing), opened: make(chan struct{}), inFlight: map[int]*storeCall{},
+		}
 		o.transfer.ctx, o.transfer.cancel = context.WithCancel(w.ctx)
 	}
+}
+
+// limitShards returns those of shards whose pair groups fit in one request with the metadata. The next transfer takes the others.
+func limitShards(layout blob.Layout, shards committee.ShardSet) committee.ShardSet {
+	maxCount := max(1, (rpc.MaxMessageSize-maxStoreHeaderSize-layout.GetMetadataSize())/max(1, layout.GetPairGroupSize(0)))
+	if shards.Count() > maxCount {
+		for _, shard := range slices.Collect(shards.All())[maxCount:] {
+			shards = shards.Without(shard)
+		}
+	}
+	return shards
 }
 
 // countShardsWhere counts the shards that are stored, or in a transfer that satisfies isCounted.
@@ -99,7 +133,7 @@ func (w *write) startEncoding() {
 	if !isChosen {
 		return
 	}
-	w.isEncoding, w.encodingGroup = true, group
+	w.isEncoding = true
 	isFirstEncoding := group == len(w.groupStartTimes)
 	w.startTask(func() func() {
 		if isFirstEncoding {
@@ -116,7 +150,6 @@ func (w *write) startEncoding() {
 			w.uploader.metrics.encodedGroups.Inc()
 			if isFirstEncoding {
 				w.groupStartTimes = append(w.groupStartTimes, startTime)
-				w.recordProgress()
 			}
 			for _, o := range w.owners {
 				if t := o.transfer; t != nil && t.nextGroup == group && t.hasRoom() {
@@ -148,11 +181,15 @@ func (w *write) startStore(o *owner, pairGroups [][]byte) {
 		index := layout.GetSliverIndex(w.record.ID, shard)
 		buffers, pairGroups[index] = append(buffers, pairGroups[index]), nil
 	}
-	t.inFlight[group] = false
+	call := &storeCall{}
+	t.inFlight[group], t.callTime = call, time.Now()
 	t.nextGroup++
 	w.startTask(func() func() {
-		reply, err := w.callStore(t, member, header, append(payload, buffers...))
+		reply, err := w.callStore(t, member, header, append(payload, buffers...), &call.progress)
 		return func() {
+			if o.transfer == t && err != nil {
+				w.recordSentBytes(o)
+			}
 			w.releaseBuffers(member.ID, t, group, buffers, err == nil)
 			if o.transfer == t {
 				w.handleStoreReply(o, reply, err)
@@ -162,7 +199,7 @@ func (w *write) startStore(o *owner, pairGroups [][]byte) {
 }
 
 func (w *write) callStore(
-	t *transfer, member committee.Member, header wire.StoreRequest, payload [][]byte,
+	t *transfer, member committee.Member, header wire.StoreRequest, payload [][]byte, progress *rpc.SendProgress,
 ) (wire.StoreReply, error) {
 	if header.Group > 0 {
 		select {
@@ -172,7 +209,7 @@ func (w *write) callStore(
 		}
 	}
 	reply, part, err := wire.Call[wire.StoreReply](t.ctx, w.uploader.config.Client, member, wire.Request{
-		Method: wire.MethodStore, Class: rpc.ClassWrite, Header: header, Payload: payload,
+		Method: wire.MethodStore, Class: rpc.ClassWrite, Header: header, Payload: payload, SendProgress: progress,
 	})
 	part.Release()
 	if err == nil && header.Group == 0 {
@@ -183,7 +220,7 @@ func (w *write) callStore(
 
 func (w *write) releaseBuffers(node committee.NodeID, t *transfer, group int, buffers [][]byte, isStored bool) {
 	charge := getCharge(w.content.layout, group, len(buffers))
-	if t.inFlight[group] {
+	if t.inFlight[group].isDemoted {
 		w.uploader.backlog.removeCall(node, charge, isStored)
 	} else {
 		w.uploader.encodingBudget.Release(charge)
@@ -202,8 +239,9 @@ func (w *write) handleStoreReply(o *owner, reply wire.StoreReply, err error) {
 		}
 	}
 	if err == nil {
-		if t.storedGroups++; t.storedGroups > o.maxStoredGroups {
-			o.maxStoredGroups = t.storedGroups
+		t.storedGroups, t.callTime = t.storedGroups+1, time.Now()
+		if t.storedGroups > o.maxStoredGroups || o.restartCount <= maxRestartCount {
+			o.maxStoredGroups = max(o.maxStoredGroups, t.storedGroups)
 			w.recordProgress()
 		}
 		if !reply.IsComplete && t.storedGroups == w.content.layout.GetGroupCount() {
@@ -215,10 +253,7 @@ func (w *write) handleStoreReply(o *owner, reply wire.StoreReply, err error) {
 		w.uploader.metrics.abandonedTransfers.Inc()
 		o.endTransfer()
 	case err != nil:
-		w.uploader.metrics.failedTransfers.Inc()
-		w.lastError = err
-		o.endTransfer()
-		o.storeBackoff.increaseDelay()
+		w.failTransfer(o, err)
 	case reply.IsComplete:
 		o.stored, o.needsCommit = o.stored.Union(t.shards), true
 		w.countFirstVote(o, reply.Vote)
@@ -226,4 +261,13 @@ func (w *write) handleStoreReply(o *owner, reply wire.StoreReply, err error) {
 		// The delay applies only if the node then reports the pairs missing.
 		o.storeBackoff.increaseDelay()
 	}
+}
+
+func (w *write) failTransfer(o *owner, err error) {
+	w.uploader.metrics.failedTransfers.Inc()
+	if w.lastError = err; o.transfer.storedGroups > 0 || !o.transfer.sendTime.IsZero() {
+		o.restartCount++
+	}
+	o.endTransfer()
+	o.storeBackoff.increaseDelay()
 }

@@ -31,7 +31,7 @@ func (w *write) startVerification(o *owner) {
 	}
 	w.startTask(func() func() {
 		reply, part, err := wire.Call[wire.VerifyReply](w.ctx, w.uploader.config.Client, member, wire.Request{
-			Method: wire.MethodVerifyPairs, Class: rpc.ClassWrite, Header: request,
+			Method: wire.MethodVerifyPairs, Class: rpc.ClassControl, Header: request,
 		})
 		part.Release()
 		return func() {

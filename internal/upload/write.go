@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// stallTimeout fails a write in which no node has made progress.
-	stallTimeout = 10 * time.Second
 	// A certified write keeps sending for minBackgroundTime plus the time that it took, at most
 	// maxBackgroundTime. Repair completes what is missing then.
 	minBackgroundTime = 10 * time.Second
@@ -47,8 +45,7 @@ type write struct {
 	// isCertified tells the tasks that further acknowledgements need no verification.
 	isCertified atomic.Bool
 
-	isEncoding    bool
-	encodingGroup int
+	isEncoding bool
 	// groupStartTimes has, for each group that has been encoded, when the backlog admitted it.
 	groupStartTimes     []time.Time
 	maxQuorumGroupCount int
@@ -58,6 +55,8 @@ type write struct {
 	voteDeadline time.Time
 
 	deadline             time.Time
+	suspensionTime       time.Time // since when the deadline is suspended, or zero
+	keepaliveTime        time.Time
 	wakeTime             time.Time // the next retry or the deadline
 	maxAcknowledgedCount int       // the most shards that have acknowledged in one epoch
 	lastError            error
@@ -76,7 +75,9 @@ type owner struct {
 
 	transfer     *transfer
 	storeBackoff backoff
-	// maxStoredGroups is the high-water mark over all transfers, so that retries are not progress.
+	// restartCount is how often the node has lost bytes that were sent. Beyond maxRestartCount, only groups above
+	// maxStoredGroups, the high-water mark over all transfers, are progress.
+	restartCount    int
 	maxStoredGroups int
 
 	acknowledgement committee.Acknowledgement // of the current epoch
@@ -162,6 +163,7 @@ func (w *write) handleEvents(isDone func() bool) {
 		timer.Reset(time.Until(w.wakeTime))
 		select {
 		case event := <-w.events:
+			w.resumeDeadline()
 			w.taskCount--
 			event()
 			for ; len(w.events) > 0 && w.ctx.Err() == nil; w.taskCount-- {
@@ -193,11 +195,9 @@ func (w *write) advanceState() {
 	if current := w.uploader.config.Agent.GetView().Committee; current != w.committee {
 		w.adoptCommittee(current)
 	}
+	w.resumeDeadline()
 	now := time.Now()
-	if w.isEncoding && w.encodingGroup == len(w.groupStartTimes) {
-		w.recordProgress() // Waiting for other uploads' memory or for the backlog is not a stall.
-	}
-	if !now.Before(w.deadline) {
+	if w.isStalled(now) {
 		w.cancel(w.describeStall())
 		return
 	}
@@ -207,6 +207,8 @@ func (w *write) advanceState() {
 		w.startTransfers(now)
 		w.demoteStragglers()
 		w.startEncoding()
+		w.startKeepalives(now)
+		w.suspendDeadline(now)
 	}
 	if w.signed == nil && w.countShards(getStoredShards) >= w.committee.Params.GetQuorum() && w.checkFirstVotes(now) {
 		w.signForCaller()
@@ -247,12 +249,6 @@ func (w *write) isDue(b backoff, now time.Time) bool {
 		w.wakeTime = b.retryTime
 	}
 	return !b.retryTime.After(now)
-}
-
-func (w *write) recordProgress() {
-	if w.certificate == nil {
-		w.deadline = time.Now().Add(stallTimeout)
-	}
 }
 
 // countShards sums the owned shards that getShards returns for each owner.

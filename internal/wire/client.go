@@ -64,8 +64,9 @@ type Request struct {
 	Priority int64
 	Header   any
 	Payload  [][]byte
-	// ReceivedBytes is that of rpc.Request.
+	// ReceivedBytes and SendProgress are those of rpc.Request.
 	ReceivedBytes *atomic.Int64
+	SendProgress  *rpc.SendProgress
 }
 
 // Call sends request to member and decodes the reply's header as a Reply. The caller may release
@@ -77,6 +78,7 @@ func Call[Reply interface{ GetEpoch() uint64 }](
 	part, err := c.Endpoint.Call(ctx, GetTarget(member), rpc.Request{
 		Method: request.Method, Class: request.Class, Priority: request.Priority,
 		Header: codec.Marshal(request.Header), Payload: request.Payload, ReceivedBytes: request.ReceivedBytes,
+		SendProgress: request.SendProgress,
 	})
 	if _, isRemote := errors.AsType[*rpc.RemoteError](err); isRemote {
 		// A node with an empty disk refuses every call until it has a committee.

@@ -38,6 +38,14 @@ type StoreReply struct {
 	IsAbandoned bool `cbor:"3,keyasint,omitempty"`
 }
 
+// MethodKeepUpload restarts the UploadIdleTimeout of an open upload. The reply is a Stamp.
+const MethodKeepUpload uint8 = 82
+
+// KeepUploadRequest names the upload of MethodKeepUpload.
+type KeepUploadRequest struct {
+	UploadID uint64 `cbor:"1,keyasint"`
+}
+
 // CommitRequest asks a node to store Record and to acknowledge it in Epoch.
 type CommitRequest struct {
 	Epoch  uint64      `cbor:"1,keyasint"`
