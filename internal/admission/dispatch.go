@@ -21,6 +21,9 @@ func (l *Limiter) dispatchTickets(now time.Time) {
 			MustYield: t.IsStream || t.flow.isThrottled(now) && !t.IsStarted,
 			MayDefer:  !l.isOverloaded(now) && float64(l.deferredBytes) < maxDeferredWindows*l.window.getLimit(now),
 		}
+		if t.grant.YieldTime = t.yieldTime; t.grant.MustYield && !t.IsStream {
+			t.grant.YieldTime = throttledYieldTime
+		}
 		if !t.IsStarted {
 			l.waiting.MoveToBack(t.flow.waitingElement)
 		}

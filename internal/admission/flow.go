@@ -51,6 +51,7 @@ func (l *Limiter) hasFlowRoom(f *flow, minCount int, now time.Time) bool {
 // attachTicket sets the flow of t, until detachTicket.
 func (l *Limiter) attachTicket(t *Ticket) {
 	if t.flow = &l.streams; t.IsStream {
+		l.streamLoad.addTicket(t, time.Now())
 		return
 	}
 	if t.flow = l.clients[t.Client]; t.flow == nil {
@@ -63,6 +64,7 @@ func (l *Limiter) attachTicket(t *Ticket) {
 
 func (l *Limiter) detachTicket(t *Ticket) {
 	if t.IsStream {
+		l.streamLoad.removeTicket(t)
 		return
 	}
 	l.clientTicketCount--

@@ -2,8 +2,9 @@
 //
 // Each fetch has a cost, and belongs to the flow of its client address or to that of all streams (flow.go). Clients
 // take turns at a shared window, which bounds the queue at the nodes (dispatch.go, window.go). Streams and a dominant
-// client keep to their flow's own window, because their lower traffic class has no effect on the queue for a core. A
-// memory budget bounds what reads hold (memory.go). The package does no I/O.
+// client keep to their flow's own window, because their lower traffic class has no effect on the queue for a core. New
+// streams are refused while the running ones have a backlog (streams.go). A memory budget bounds what reads hold
+// (memory.go). The package does no I/O.
 package admission
 
 import (
@@ -42,6 +43,7 @@ type Limiter struct {
 	cores             coreMeter
 	clients           map[netip.Addr]*flow
 	streams           flow
+	streamLoad        streamLoad
 	waiting           list.List // of the clients' *flow, by their last admission
 	started           list.List // of *Ticket that wait only for memory
 	waitingCount      int
@@ -63,6 +65,7 @@ func New(memoryBytes int64, getCoreTime func() time.Duration) *Limiter {
 	return &Limiter{
 		Memory: Memory{Limit: memoryBytes}, getCoreTime: getCoreTime,
 		clients: map[netip.Addr]*flow{}, meanCost: initialMeanCost,
+		streamLoad: streamLoad{clients: map[netip.Addr]streamShare{}},
 	}
 }
 
@@ -198,7 +201,9 @@ func (l *Limiter) Finish(t *Ticket, isDelivered bool, nodeQueueDelay time.Durati
 		}
 		if isDelivered && !t.isLookup {
 			t.flow.deliveredBytes.AddTerm(now, l.getFlowHorizon(), float64(t.Cost))
-			if !t.grant.MustYield && !t.isDeferred {
+			if t.IsStream {
+				l.streamLoad.countDelivery(t, now)
+			} else if !t.grant.MustYield && !t.isDeferred {
 				l.window.countDelivery(t, now, l.isOverloaded(now), l.waitingCount == 0)
 			}
 		}

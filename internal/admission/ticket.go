@@ -20,10 +20,14 @@ type Ticket struct {
 	// Deadline ends the wait for a window. A stream is then admitted, and a ticket that is not started is refused.
 	Deadline time.Time
 
-	flow                 *flow
-	queueElement         *list.Element // while it waits
-	windowElement        *list.Element // while it counts in the shared window
-	admissionTime        time.Time
+	flow          *flow
+	queueElement  *list.Element // while it waits
+	windowElement *list.Element // while it counts in the shared window
+	admissionTime time.Time
+	// enqueueTime, enqueuedCost and yieldTime are set for a stream.
+	enqueueTime          time.Time
+	enqueuedCost         int64
+	yieldTime            time.Duration
 	isDeferred, isLookup bool
 	isUnqueued           bool // it was admitted with too few others to queue behind them
 
@@ -36,6 +40,8 @@ type Ticket struct {
 type Grant struct {
 	// MustYield says that the fetch must give way to other reads at the nodes.
 	MustYield bool
+	// YieldTime is how much later than its admission the fetch must rank among those that yield.
+	YieldTime time.Duration
 	// MayDefer lets it do so if it is large. That helps only while a backlog at the nodes is going to end.
 	MayDefer bool
 }

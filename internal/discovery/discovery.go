@@ -94,9 +94,13 @@ func (m *Monitor) CheckReadiness() error {
 }
 
 // WrapHandler returns a handler that answers the monitors of other gateways, and passes every other call to next.
+// It refuses those while the gateway does not reach the shards, so that other gateways do not wait for its fills.
 func (m *Monitor) WrapHandler(next rpc.Handler) rpc.Handler {
 	return func(ctx context.Context, call *rpc.Call) error {
 		if call.Method != wire.MethodExchangeCommittee {
+			if !m.reachesShards.Load() {
+				return errIsolated
+			}
 			return next(ctx, call)
 		}
 		return wire.ServeExchange(m.config.Agent, call, wire.CommitteeExchange{ReachesShards: m.reachesShards.Load()})

@@ -58,7 +58,7 @@ func (n *node) claimProbe(now time.Time, interval time.Duration) bool {
 // startProbe sends a request that is only metered. It outlives the fetch, so its inbox is a closed one.
 func (f *fetch) startProbe(target holder, size int) {
 	f.downloader.metrics.probes.Inc()
-	r := &request{downloader: f.downloader, inbox: new(inbox), maxPartCount: 2, maxSliverSize: f.fullSliverSize}
+	r := &request{downloader: f.downloader, inbox: new(inbox), maxPartCount: 2, maxSliverSize: f.fullSliverSize, isProbe: true}
 	r.meter.startRequest(target.node, f.now, rpc.ClassRead, size)
 	call := f.downloader.config.Client.Endpoint.Start(wire.GetTarget(target.member), rpc.Request{
 		Method: wire.MethodRead, Class: rpc.ClassRead, Priority: f.now.UnixNano(),

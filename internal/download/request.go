@@ -29,6 +29,7 @@ type request struct {
 	call                  *rpc.PendingCall
 	committee             *committee.Committee // under which the request was sent
 	withRecord, withProof bool
+	isProbe               bool // no fetch handles its end
 
 	// These fields belong to the fetch's goroutine.
 	pending      []wire.StripeMask // slivers that are neither received nor abandoned
@@ -80,7 +81,9 @@ func (r *request) parsePart(part rpc.Part) (e event, err error) {
 
 // OnDone implements rpc.Receiver.
 func (r *request) OnDone(err error) {
-	r.meter.finishRequest(time.Now(), err != nil)
+	if r.meter.finishRequest(time.Now(), err != nil); err != nil && r.isProbe {
+		r.meter.node.markStalled()
+	}
 	r.inbox.pushEvent(event{request: r, isEnd: true, err: err})
 }
 

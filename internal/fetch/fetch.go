@@ -57,6 +57,7 @@ type fetch struct {
 	// stripes has a reference, or nil, for each requested stripe. It may have more than a run that has shrunk.
 	stripes     []*cache.Entry
 	stripeAdded chan struct{} // nil unless a read waits for a single stripe
+	duration    time.Duration // from creationTime to the end
 	err         error
 	result      cache.Result
 	resultEntry *cache.Entry
@@ -88,6 +89,9 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 		f.request.Class, f.ticket.Deadline = rpc.ClassStream, now.Add(maxStreamWait)
 	case isStarted:
 		f.request.StartTime = r.request.ArrivalTime // The rest of a read goes before newer reads.
+	}
+	if f.ticket.IsStream {
+		f.request.StartTime = r.peerStartTime
 	}
 	if err := s.limiter.Enqueue(&f.ticket); err != nil {
 		return nil, err
@@ -127,7 +131,7 @@ func (f *fetch) runRequest() {
 	f.startTime, f.request.Class = time.Now(), request.Class
 	f.shard.mutex.Unlock()
 	if request.StartTime.IsZero() {
-		request.StartTime = f.startTime // Nodes serve reads in the order of their admission.
+		request.StartTime = f.startTime.Add(grant.YieldTime) // Nodes serve reads in the order of their admission.
 	}
 	switch {
 	case f.attempt != nil && f.runAttempt(ctx, request):
@@ -155,7 +159,7 @@ func (f *fetch) finish(result cache.Result, sourceName string, err error) {
 	defer f.fetcher.waitGroup.Done()
 	f.shard.mutex.Lock()
 	defer f.shard.mutex.Unlock()
-	f.result, f.sourceName, f.err = result, sourceName, err
+	f.result, f.sourceName, f.err, f.duration = result, sourceName, err, time.Since(f.creationTime)
 	close(f.done)
 	f.removeFromTable()
 	if f.subscriptionCount == 0 {

@@ -16,6 +16,9 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
+// maxFillIdleTime bounds the stall of a stream whose peer answers only probes.
+const maxFillIdleTime = 3 * time.Second
+
 var errFillDeclined = errors.New("the peer declined the fill")
 
 // fill is one request to a peer.
@@ -70,8 +73,11 @@ func (p *peer) Fetch(ctx context.Context, request Request, sink download.Sink) (
 	if err == nil {
 		// The time per stripe counts, so that a large fill says no more about the peer than a small one.
 		p.addSample(max(time.Since(f.sendTime)-f.peerWait, 0) / time.Duration(max(f.neededCount, 1)))
+		p.stall.Store(nil)
 	} else if ctx.Err() == nil && !errors.Is(err, errFillDeclined) {
-		p.addSample(maxOverheadSample)
+		if p.addSample(maxOverheadSample); f.isAcknowledged {
+			p.recordStall(time.Since(f.sendTime))
+		}
 	}
 	if !f.isAcknowledged { // Only the end of another call can end the silence now.
 		p.sendProbe()
@@ -79,8 +85,8 @@ func (p *peer) Fetch(ctx context.Context, request Request, sink download.Sink) (
 	return f.result, err
 }
 
-// receiveParts waits for a peer that still answers probes until a quarter of the time is left. Such a peer is waiting
-// for the nodes, so asking them again would only add to their backlog.
+// receiveParts waits for a peer that still answers probes until a quarter of the time is left, or for
+// maxFillIdleTime. Such a peer is waiting for the nodes, so asking them again would only add to their backlog.
 func (f *fill) receiveParts(ctx context.Context) error {
 	timeout, progressTime := f.request.SilenceTimeout, f.sendTime
 	ticker := time.NewTicker(timeout)
@@ -91,7 +97,8 @@ func (f *fill) receiveParts(ctx context.Context) error {
 			return context.Cause(ctx)
 		case now := <-ticker.C:
 			idleTime, silence := now.Sub(progressTime), f.peer.getSilence(now)
-			if len(f.parts) == 0 && (min(idleTime, silence) >= timeout || idleTime+timeout > f.request.Deadline.Sub(f.sendTime)*3/4) {
+			isOverdue := idleTime+timeout > min(f.request.Deadline.Sub(f.sendTime)*3/4, maxFillIdleTime)
+			if len(f.parts) == 0 && (min(idleTime, silence) >= timeout || isOverdue) {
 				return fmt.Errorf("the peer sent nothing for %s", idleTime)
 			}
 			if silence == 0 {

@@ -39,6 +39,7 @@ func (s *Fetcher) ServeFill(ctx context.Context, call *rpc.Call, params blob.Par
 	}
 	// The other gateway has admitted the read, and sets its deadline.
 	r.isForPeer, r.isStarted, r.mayStream, r.isStreamed = true, true, request.MayShrink, call.Class == rpc.ClassStream
+	r.peerStartTime = time.Unix(0, call.Priority)
 	r.timeout = min(cmp.Or(request.Timeout, StreamTimeout), StreamTimeout)
 	err := r.sendFill(call, stripeRun{request.FirstStripe, request.StripeCount})
 	if errors.Is(err, liveness.ErrNotFound) || errors.Is(err, errNotApplicable) {

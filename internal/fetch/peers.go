@@ -15,6 +15,7 @@ import (
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -68,6 +69,34 @@ type peer struct {
 	// silenceTime is when the first request since the last acknowledgement was sent, or nil.
 	silenceTime atomic.Pointer[time.Time]
 	sampleTime  atomic.Pointer[time.Time]
+	// stall is nil unless a fill has failed after the peer acknowledged it. Probes do not show such a fault.
+	stall atomic.Pointer[peerStall]
+}
+
+// peerStall is the backoff from a peer that answers, but does not deliver.
+type peerStall struct {
+	lostTime   time.Duration // that the last failed fill took
+	retryDelay time.Duration
+	retryTime  time.Time
+}
+
+var stallBackoff = wait.Backoff{MinDelay: time.Second, MaxDelay: 30 * time.Second}
+
+// recordStall follows a failed fill that took lostTime.
+func (p *peer) recordStall(lostTime time.Duration) {
+	delay := cmp.Or(p.stall.Load(), &peerStall{retryDelay: stallBackoff.MinDelay}).retryDelay
+	p.stall.Store(&peerStall{lostTime, delay, time.Now().Add(delay)})
+}
+
+// claimFill allows one fill per retry delay of a stall. A stall does not count while fetches from the nodes, which take
+// nodeTime, are about as slow.
+func (p *peer) claimFill(now time.Time, nodeTime time.Duration) bool {
+	stall := p.stall.Load()
+	if stall == nil || stall.lostTime <= timeoutNodeTimes*nodeTime {
+		return true
+	}
+	delay := stallBackoff.GetNextDelay(stall.retryDelay)
+	return !now.Before(stall.retryTime) && p.stall.CompareAndSwap(stall, &peerStall{stall.lostTime, delay, now.Add(delay)})
 }
 
 // NewPeers returns the Source. now is the wall clock, for expiry.
@@ -99,7 +128,9 @@ func (p *Peers) SelectAttempt(request Request, nodeTime time.Duration) Attempt {
 	switch silence := owner.getSilence(now); {
 	case silence > timeoutNodeTimes*max(limit, nodeTime):
 	case owner.overhead.GetMean() <= limit:
-		return owner
+		if owner.claimFill(now, nodeTime) {
+			return owner
+		}
 	case silence == 0 && now.Sub(*owner.sampleTime.Load()) > probeIntervalPerPeer*time.Duration(len(table.peers)):
 		owner.sendProbe()
 	}

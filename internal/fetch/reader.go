@@ -68,6 +68,8 @@ type Reader struct {
 	result cache.Result
 	// renewalTime is the earliest time at which a buffered response renews result.
 	renewalTime time.Time
+	// peerStartTime is zero, or the rank at the nodes that another gateway has given to its fill.
+	peerStartTime time.Time
 
 	isForPeer  bool // the read is another gateway's
 	mayStream  bool // it is a stream if the blob is above MaxBufferedSize
@@ -144,7 +146,9 @@ func (r *Reader) prepareResponse() error {
 	}
 	stripeCount, use := allStripes, admission.UseNewResponse
 	if r.isStreamed = totalLength > MaxBufferedSize; r.isStreamed {
-		stripeCount, use = 1, admission.UseNewStream
+		if stripeCount, use = 1, admission.UseNewStream; !r.hasStreamRoom() {
+			return admission.ErrOverloaded
+		}
 	}
 	if memory := &r.fetcher.limiter.Memory; totalLength > 0 && !r.isCharged {
 		if r.isCharged = memory.HasRoom(use, 0); !r.isCharged {
@@ -158,6 +162,10 @@ func (r *Reader) prepareResponse() error {
 	return r.waitForStripes()
 }
 
+func (r *Reader) hasStreamRoom() bool {
+	return r.fetcher.limiter.HasStreamRoom(r.request.Client, r.request.Params.StripeSize)
+}
+
 // obtainRecord sets the record. Unless a valid result is cached, it asks for the start of expected with it, so that a
 // small read takes one round trip.
 func (r *Reader) obtainRecord(expected stripeRun) error {
@@ -167,7 +175,9 @@ func (r *Reader) obtainRecord(expected stripeRun) error {
 		return nil
 	}
 	expected.count = min(expected.count, r.getMaxFetchCount())
-	if cached != nil {
+	if r.mayStream && !r.isForPeer && !r.hasStreamRoom() {
+		expected.count = 0 // A stream would be refused, so no stripe is fetched until the size is known.
+	} else if cached != nil {
 		expected.count = r.getLayout(cached.Record.Size).ClampStripeCount(expected.first, expected.count)
 	}
 	for r.record == nil && r.requestedCount < expected.count {

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -17,6 +18,8 @@ const (
 	// ReadAheadTime is how far a stream is fetched ahead, in time at the rate of its client.
 	ReadAheadTime    = 250 * time.Millisecond
 	maxReadAheadSize = 8 * MaxFetchSize
+	// maxFetchTime is the duration of a stream's fetches above which its read-ahead shrinks, since it only queues.
+	maxFetchTime = time.Second
 	// trimInterval times the rate of fetches bounds what slow clients hold of responses that were fetched whole.
 	trimInterval = 100 * time.Millisecond
 	// A stripe cannot be released during its write. So writes that may block hold at most one part in pinnedDivisor of
@@ -50,6 +53,8 @@ type pacingState struct {
 	// recentBytes is what the client accepted in the last ReadAheadTime that the response spent waiting for it. Waiting
 	// for the cluster does not count, so the read-ahead of a fast client doubles with every round trip.
 	recentBytes float64
+	// maxAheadCount is 0, or the stripes that the cluster would deliver to the stream within maxFetchTime.
+	maxAheadCount int
 	// isWithinStripe means that a part of the next stripe has been written.
 	isWithinStripe bool
 	// isDrained means that the next write cannot block.
@@ -154,6 +159,9 @@ func (r *Reader) consumeStripe() {
 	if held.fetch != nil && held.fetch.result.CheckTime.After(r.result.CheckTime) {
 		r.result = held.fetch.result
 	}
+	if f := held.fetch; f != nil && !held.isJoined && f.ticket.IsStream { // A fetch is about half of the read-ahead.
+		r.pacing.maxAheadCount = max(int(time.Duration(2*f.run.count)*maxFetchTime/max(f.duration, time.Millisecond)), 1)
+	}
 	held.stripeRun = held.skipStripes(1)
 	r.writtenCount++
 	r.releaseEmptyHandles()
@@ -213,7 +221,8 @@ func (r *Reader) getReadAheadCount() int {
 	if r.fetcher.isMemoryLow() {
 		return 1
 	}
-	return 1 + int(min(r.pacing.recentBytes, maxReadAheadSize))/r.request.Params.StripeSize
+	count := 1 + int(min(r.pacing.recentBytes, maxReadAheadSize))/r.request.Params.StripeSize
+	return min(count, cmp.Or(r.pacing.maxAheadCount, count))
 }
 
 // waitForClient calls write, during which the client accepts byteCount bytes, and trimReadAhead may access the Reader.

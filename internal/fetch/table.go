@@ -132,6 +132,7 @@ func (r *Reader) findFetch(run stripeRun) *fetch {
 		case r.fetcher.hasChangedSince(r.request.ID, f.creationTime):
 		case r.isForPeer && f.attempt != nil: // Two gateways must not wait for each other.
 		case f.request.Class == rpc.ClassStream && !r.isPaced() && f.client != r.request.Client: // It waits behind all reads.
+		case f.request.Class == rpc.ClassStream && r.isPaced() && !f.ticket.IsStream: // It waits behind all streams too.
 		default:
 			return f
 		}

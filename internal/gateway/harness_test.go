@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -222,10 +223,25 @@ func (s staticToken) FindToken(secret string) (membership.Token, error) {
 	return membership.Token{Name: secret, Owner: secret, CanDelete: true, CanDeleteAll: true}, nil
 }
 
+// gatewayLink is the Downloader of one gateway. Its fetches hang while isCut.
+type gatewayLink struct {
+	*fakeCluster
+	isCut atomic.Bool
+}
+
+func (l *gatewayLink) Fetch(ctx context.Context, request download.Request, sink download.Sink) (liveness.Result, error) {
+	if l.isCut.Load() {
+		<-ctx.Done()
+		return liveness.Result{}, ctx.Err()
+	}
+	return l.fakeCluster.Fetch(ctx, request, sink)
+}
+
 // harness is a Gateway on a fakeCluster.
 type harness struct {
 	*fakeCluster
 	t        testing.TB
+	link     *gatewayLink
 	gateway  *Gateway
 	registry *prometheus.Registry
 }
@@ -243,7 +259,9 @@ func newHarness(t testing.TB, config Config) *harness {
 }
 
 func (c *fakeCluster) startGateway(t testing.TB, config Config) *harness {
-	config.Downloader, config.Uploader, config.Blocklist = c, c, c
+	config.Uploader, config.Blocklist = c, c
+	link := &gatewayLink{fakeCluster: c}
+	config.Downloader = link
 	if config.Authorizer == nil {
 		config.Authorizer = staticToken(testToken)
 	}
@@ -252,7 +270,7 @@ func (c *fakeCluster) startGateway(t testing.TB, config Config) *harness {
 	}
 	registry := prometheus.NewRegistry()
 	config.Registerer = registry
-	h := &harness{fakeCluster: c, t: t, gateway: New(config), registry: registry}
+	h := &harness{fakeCluster: c, t: t, link: link, gateway: New(config), registry: registry}
 	t.Cleanup(h.gateway.Close)
 	return h
 }

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPeerThatAnswersOnlyProbesDelaysFewReads(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		const readCount, interval = 600, 100 * time.Millisecond
+		countSlowReads := func() int {
+			var waitGroup sync.WaitGroup
+			var slowCount atomic.Int32
+			for range readCount {
+				b := g.addRemoteBlob(1000)
+				waitGroup.Go(func() {
+					startTime := time.Now()
+					if g.members[0].requireRead(b); time.Since(startTime) > interval {
+						slowCount.Add(1)
+					}
+				})
+				time.Sleep(interval)
+			}
+			waitGroup.Wait()
+			return int(slowCount.Load())
+		}
+		g.members[1].link.isCut.Store(true)
+		require.Less(t, countSlowReads(), readCount/40)
+
+		g.members[1].link.isCut.Store(false)
+		require.Zero(t, countSlowReads())
+		b := g.addRemoteBlob(1000)
+		g.members[0].requireRead(b)
+		require.Equal(t, "HIT", g.members[1].requireRead(b), "fills resume")
+	})
+}
+
+func TestPeerThatAnswersOnlyProbesStallsAStreamBriefly(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		b := g.addRemoteBlob(12 << 20)
+		time.AfterFunc(500*time.Millisecond, func() { g.members[1].link.isCut.Store(true) })
+		client := &testClient{expected: b.content, writeDelay: 20 * time.Millisecond}
+		client.readBlob(t.Context(), g.members[0], b.path)
+		require.True(t, client.isComplete())
+		require.Positive(t, g.members[0].getMetric("failed_fills_total"))
+		require.Less(t, client.duration, 4*time.Second)
+	})
+}
