@@ -30,7 +30,7 @@ type commandLine struct {
 	Serve         serveCommand         `cmd:"" help:"Serve the S3 API."`
 	Key           keyCommand           `cmd:"" help:"Create, list or delete access keys."`
 	Backup        backupCommand        `cmd:"" help:"Copy an SQLite catalog while it is in use."`
-	FinishRestore finishRestoreCommand `cmd:"" help:"Keep the blobs of the writes that a restored PostgreSQL catalog shows as unfinished. Run it before serve."`
+	FinishRestore finishRestoreCommand `cmd:"" help:"Prepare a restored PostgreSQL catalog, so that it deletes no acknowledged blob and revives no access key. Run it before serve."`
 	Version       kong.VersionFlag     `env:"-" help:"Print the version."`
 }
 

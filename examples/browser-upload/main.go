@@ -32,6 +32,8 @@ var page []byte
 type upload struct {
 	Key, ContentType, UploadID string
 	PartCount                  int32
+	// ETags are those of all parts. The page keeps them, because a completed upload has no parts to list.
+	ETags []string
 }
 
 type server struct {
@@ -83,11 +85,21 @@ func (s *server) signMissingParts(ctx context.Context, u upload) (any, error) {
 	return urls, nil
 }
 
-// completeUpload returns the blob ID.
-func (s *server) completeUpload(ctx context.Context, u upload) (any, error) {
+// listETags returns the ETag of each stored part.
+func (s *server) listETags(ctx context.Context, u upload) (any, error) {
 	parts, err := s.listParts(ctx, u)
-	if err != nil {
-		return nil, err
+	var etags []string
+	for _, part := range parts {
+		etags = append(etags, *part.ETag)
+	}
+	return etags, err
+}
+
+// completeUpload returns the blob ID, also when it is repeated.
+func (s *server) completeUpload(ctx context.Context, u upload) (any, error) {
+	var parts []types.CompletedPart
+	for i, etag := range u.ETags {
+		parts = append(parts, types.CompletedPart{PartNumber: new(int32(i + 1)), ETag: &etag})
 	}
 	output, err := s.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 		Bucket: &s.bucket, Key: &u.Key, UploadId: &u.UploadID,
@@ -103,7 +115,7 @@ func (s *server) completeUpload(ctx context.Context, u upload) (any, error) {
 func newJSONHandler(handle func(context.Context, upload) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var u upload
-		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 1<<16)).Decode(&u); err != nil {
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 1<<20)).Decode(&u); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
@@ -134,6 +146,7 @@ func main() {
 	mux.HandleFunc("GET 127.0.0.1/{$}", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(page) })
 	mux.Handle("POST 127.0.0.1/create", newJSONHandler(s.createUpload))
 	mux.Handle("POST 127.0.0.1/sign", newJSONHandler(s.signMissingParts))
+	mux.Handle("POST 127.0.0.1/etags", newJSONHandler(s.listETags))
 	mux.Handle("POST 127.0.0.1/complete", newJSONHandler(s.completeUpload))
 	listener, err := net.Listen("tcp", "127.0.0.1:"+*port)
 	if err != nil {

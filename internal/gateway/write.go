@@ -141,6 +141,10 @@ func (g *Gateway) parseBlobWrite(r *http.Request, allowed ...string) (query writ
 
 func (g *Gateway) handleAddReference(w *responseWriter, r *http.Request) error {
 	query, err := g.parseBlobWrite(r, parameterTTL, parameterReference, parameterVisibility)
+	// An owner withdraws a blocked blob by replacing its public reference with a private one, which it may then extend.
+	if errors.Is(err, errBlocked) && query.Kind != nil && *query.Kind == blob.KindPrivate {
+		err = nil
+	}
 	if err != nil {
 		return err
 	}
@@ -150,6 +154,9 @@ func (g *Gateway) handleAddReference(w *responseWriter, r *http.Request) error {
 
 func (g *Gateway) handleExtend(w *responseWriter, r *http.Request) error {
 	query, err := g.parseBlobWrite(r, parameterTTL, parameterReference)
+	if errors.Is(err, errBlocked) {
+		err = g.checkReferenceIsPrivate(r, query)
+	}
 	if err != nil {
 		return err
 	}
@@ -158,6 +165,15 @@ func (g *Gateway) handleExtend(w *responseWriter, r *http.Request) error {
 	}
 	certificate, err := g.config.Uploader.Extend(r.Context(), query.Target, query.TTL)
 	return g.finishWrite(w, r, query, http.StatusOK, certificate, err)
+}
+
+// checkReferenceIsPrivate returns errBlocked unless query names a live private reference.
+func (g *Gateway) checkReferenceIsPrivate(r *http.Request, query writeQuery) error {
+	certificate, err := g.config.Uploader.Certify(r.Context(), query.Target)
+	if errors.Is(err, upload.ErrNotFound) || err == nil && certificate.Record.GetRank().GetKind() != blob.KindPrivate {
+		return errBlocked
+	}
+	return err
 }
 
 func (g *Gateway) handlePublish(w *responseWriter, r *http.Request) error {

@@ -16,8 +16,14 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
-// keyCheckInterval is how long a key is accepted before the catalog and a gateway are asked about it again.
-const keyCheckInterval = 5 * time.Second
+const (
+	// keyCheckInterval is how long a key is accepted before the catalog and a gateway are asked about it again.
+	keyCheckInterval = 5 * time.Second
+	// readRetryBudget is below every Retry-After, so a read passes a gateway's refusal on, but replaces a failed connection.
+	readRetryBudget = 900 * time.Millisecond
+	// readStallTimeout is how long a read waits for a silent gateway before it tries the next.
+	readStallTimeout = 5 * time.Second
+)
 
 // CreateKey adds an access key that acts with the token of gateway, for that token's owner.
 func CreateKey(ctx context.Context, keys *catalog.Catalog, gateway client.Config) (*catalog.Key, error) {
@@ -50,7 +56,7 @@ type accounts struct {
 	catalog *catalog.Catalog
 	gateway client.Config
 	checks  singleflight.Group
-	// checkedKeys maps access keys of the catalog to a checkedKey, and clients their tokens to a *client.Client.
+	// checkedKeys maps access keys of the catalog to a checkedKey, and clients a clientKey to a *client.Client.
 	checkedKeys, clients sync.Map
 	// accessKeys maps the secret key of each accepted account to its access key.
 	accessKeys sync.Map
@@ -94,10 +100,11 @@ func (a *accounts) checkKey(accessKey string) checkedKey {
 	} else if err != nil {
 		return checkedKey{err: err}
 	}
-	ctx, cancel := context.WithTimeout(a.ctx, keyCheckInterval)
-	defer cancel()
-	switch _, err := a.getClient(key.Token).DescribeToken(ctx); {
-	case errors.Is(err, client.ErrUnauthorized):
+	if _, err = a.getReadClient(key.Token).DescribeToken(a.ctx); err == nil {
+		err = a.verifyRestoredKey(key)
+	}
+	switch {
+	case errors.Is(err, client.ErrUnauthorized) || errors.Is(err, catalog.ErrNoSuchAccessKey):
 		result.err = auth.ErrNoSuchUser
 	case err != nil:
 		return checkedKey{err: errClusterUnavailable}
@@ -111,14 +118,30 @@ func (a *accounts) checkKey(accessKey string) checkedKey {
 	return result
 }
 
+type clientKey struct {
+	token  string
+	isRead bool
+}
+
 // getClient returns the client that sends token, which is empty for anonymous reads.
 func (a *accounts) getClient(token string) *client.Client {
-	cached, isCached := a.clients.Load(token)
+	return a.getCachedClient(clientKey{token, false})
+}
+
+// getReadClient is getClient for requests that fail fast.
+func (a *accounts) getReadClient(token string) *client.Client {
+	return a.getCachedClient(clientKey{token, true})
+}
+
+func (a *accounts) getCachedClient(key clientKey) *client.Client {
+	cached, isCached := a.clients.Load(key)
 	if !isCached {
 		config := a.gateway
-		config.Token = token
+		if config.Token = key.token; key.isRead {
+			config.RetryBudget, config.StallTimeout = readRetryBudget, readStallTimeout
+		}
 		created, _ := client.New(config) // Serve has checked the URLs, and CreateKey the token.
-		cached, _ = a.clients.LoadOrStore(token, created)
+		cached, _ = a.clients.LoadOrStore(key, created)
 	}
 	return cached.(*client.Client)
 }

@@ -4,10 +4,10 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
-	"net/http"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
@@ -33,44 +33,58 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 		} else if current == nil {
 			return errNoSuchKey
 		}
-		if getRequest(ctx).Set(blobIDHeader, current.BlobID.String()); current.IsPublic == isPublic {
-			return nil
+		getRequest(ctx).Set(blobIDHeader, current.BlobID.String())
+		switch isOutdated, err := b.isReferenceOutdated(ctx, current); {
+		case err != nil:
+			return err
+		case isOutdated:
+			return b.replaceReference(ctx, bucket, current, isPublic, maxLostReferenceCount)
+		case current.IsPublic != isPublic:
+			return b.replaceReference(ctx, bucket, current, isPublic, 0)
 		}
-		if err = b.invertVisibility(ctx, bucket, current); errors.Is(err, catalog.ErrReservationExpired) {
-			return errObjectChanged
-		}
-		return err
+		return nil
 	})
 }
 
-var errObjectChanged = newError(http.StatusConflict, "OperationAborted", "The object changed during the request.")
+// maxLostReferenceCount is how many changes of an object's visibility after a backup can be undone after its restore.
+const maxLostReferenceCount = 64
 
-// invertVisibility reserves the new reference before it exists, so that a withdrawal finds it after a crash.
-func (b *backend) invertVisibility(ctx context.Context, bucket *catalog.Bucket, current *catalog.Object) error {
-	object, w := *current, b.getWriter(ctx)
-	object.IsPublic = !current.IsPublic
-	options := b.assignReference(&object)
-	if err := b.Catalog.ReserveReference(b.ctx, bucket, &object, b.CommitTimeout); err != nil {
+// isReferenceOutdated reports whether the cluster may have later references of object than a restored catalog knows.
+func (b *backend) isReferenceOutdated(ctx context.Context, object *catalog.Object) (bool, error) {
+	for name, isExpected := range map[string]bool{
+		object.Reference: true, object.GetNumberedReference(object.ReferenceNumber + 1): false,
+	} {
+		switch _, err := b.getClient(ctx).GetCertificate(b.ctx, object.BlobID, client.WithReference(name)); {
+		case errors.Is(err, client.ErrBlocked):
+			return false, nil // The gateway certifies no reference of a blocked blob.
+		case err != nil && !errors.Is(err, client.ErrNotFound):
+			return false, b.translateGatewayError(err)
+		case (err == nil) != isExpected:
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// replaceReference gives current a new reference, and deletes the skipCount references that would have preceded it.
+func (b *backend) replaceReference(
+	ctx context.Context, bucket *catalog.Bucket, current *catalog.Object, isPublic bool, skipCount int,
+) (err error) {
+	next, w := *current, b.getWriter(ctx)
+	next.IsPublic = isPublic
+	if next.Reference, err = b.Catalog.AllocateReference(b.ctx, bucket, current, skipCount); err != nil {
 		return err
 	}
-	err := w.confirmCaller()
-	if err == nil {
-		_, err = b.getClient(ctx).AddReference(b.ctx, object.BlobID, options...)
-		err = b.translateGatewayError(err)
+	if _, err := b.getClient(ctx).AddReference(b.ctx, next.BlobID, b.getReferenceOptions(&next)...); err != nil {
+		return b.translateGatewayError(err)
 	}
-	if err != nil {
-		_ = b.Catalog.CancelReservation(b.ctx, object.Reference) // Without this, the deletion only comes later.
-		return err
-	}
-	return b.commitReservedObject(w, &object, func() error {
-		object.ModifiedAt = current.ModifiedAt
-		return b.Catalog.PutObject(b.ctx, bucket, &object, func(latest *catalog.Object) error {
-			if latest == nil || latest.Reference != current.Reference {
-				return errObjectChanged
-			}
-			return nil
-		}, w.confirmCaller)
+	err = b.commitObject(w, bucket, &next, func() error {
+		return b.Catalog.ReplaceReference(b.ctx, bucket, current, &next, w.confirmCaller)
 	})
+	if errors.Is(err, catalog.ErrReservationExpired) {
+		return catalog.ErrObjectChanged
+	}
+	return err
 }
 
 // GetObjectAcl writes the response itself, because versitygw's is not the document that clients expect.

@@ -21,11 +21,11 @@ const (
 	maxClaimDuration = time.Minute
 )
 
-// runCollector deletes unused references and expired uploads until the backend stops.
+// runCollector deletes unused references and expired uploads, and records deleted keys, until the backend stops.
 func (b *backend) runCollector() {
 	for delay := time.Duration(0); wait.Sleep(b.ctx, delay); {
 		hasBacklog, err := b.collectReferences()
-		err = errors.Join(err, b.Catalog.DeleteExpiredUploads(b.ctx, collectionBatchSize))
+		err = errors.Join(err, b.Catalog.DeleteExpiredUploads(b.ctx, collectionBatchSize), b.accounts.recordDeletedKeys())
 		if err != nil && b.ctx.Err() == nil {
 			b.Logger.Warn("deleting unused references failed, and will be retried", "error", err)
 		}

@@ -15,9 +15,10 @@ import (
 // An object is written in four steps, so that a crash or a pause between any two leaves no reference forever, and no
 // committed object without one:
 //
-//  1. The cluster gets a new reference that expires after CommitTimeout.
+//  1. The cluster gets a new private reference that expires after CommitTimeout.
 //  2. The catalog queues the deletion of that reference for the same time.
-//  3. The cluster removes the reference's expiry. This fails, however late it arrives, once the reference is deleted.
+//  3. The cluster publishes the reference of a public object, and removes the expiry. Both fail, however late they
+//     arrive, once the reference is deleted.
 //  4. The catalog adds the object and cancels the deletion in one transaction, unless the collector has claimed it.
 //
 // Between steps 3 and 4 the write confirms that its client is still waiting. A request that the client sends after
@@ -36,32 +37,35 @@ func (b *backend) getWriter(ctx context.Context) writer {
 // assignReference gives object a new reference, and returns the options of step 1.
 func (b *backend) assignReference(object *catalog.Object) []client.Option {
 	object.Reference = "s3/" + rand.Text()
-	visibility := client.Private
-	if object.IsPublic {
-		visibility = client.Public
-	}
+	return b.getReferenceOptions(object)
+}
+
+// getReferenceOptions returns the options of step 1.
+func (b *backend) getReferenceOptions(object *catalog.Object) []client.Option {
 	return []client.Option{
-		client.WithReference(object.Reference), client.WithVisibility(visibility), client.WithTTL(b.CommitTimeout),
+		client.WithReference(object.Reference), client.WithVisibility(client.Private), client.WithTTL(b.CommitTimeout),
 	}
 }
 
 // commitObject runs steps 2 and 3, and calls writeRow for step 4.
-func (b *backend) commitObject(w writer, bucket *catalog.Bucket, object *catalog.Object, writeRow func() error) error {
+func (b *backend) commitObject(
+	w writer, bucket *catalog.Bucket, object *catalog.Object, writeRow func() error,
+) (err error) {
 	if err := b.Catalog.ReserveReference(b.ctx, bucket, object, b.CommitTimeout); err != nil {
 		return err
 	}
-	return b.commitReservedObject(w, object, writeRow)
-}
-
-// commitReservedObject runs step 3, and calls writeRow for step 4.
-func (b *backend) commitReservedObject(w writer, object *catalog.Object, writeRow func() error) (err error) {
 	defer func() {
 		if err != nil {
 			_ = b.Catalog.CancelReservation(b.ctx, object.Reference) // Without this, the deletion only comes later.
 		}
 	}()
-	cluster := b.accounts.getClient(w.account.SessionToken)
-	_, err = cluster.Extend(b.ctx, object.BlobID, client.NoExpiry, client.WithReference(object.Reference))
+	cluster, reference := b.accounts.getClient(w.account.SessionToken), client.WithReference(object.Reference)
+	if object.IsPublic {
+		_, err = cluster.Publish(b.ctx, object.BlobID, reference)
+	}
+	if err == nil {
+		_, err = cluster.Extend(b.ctx, object.BlobID, client.NoExpiry, reference)
+	}
 	if errors.Is(err, client.ErrNotFound) {
 		return catalog.ErrReservationExpired
 	} else if err != nil {

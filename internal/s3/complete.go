@@ -96,6 +96,9 @@ func (b *backend) planCompletion(c *completion, input *s3.CompleteMultipartUploa
 	object := new(c.upload.Object)
 	for _, part := range c.parts {
 		object.Size, object.Parts = object.Size+part.Size, append(object.Parts, part.Digest)
+		if part.IsPrivateSelfCopy && object.FollowsBucket {
+			object.IsPublic = false
+		}
 	}
 	if input.MpuObjectSize != nil && *input.MpuObjectSize != object.Size {
 		return s3err.GetIncorrectMpObjectSizeErr(object.Size, *input.MpuObjectSize)

@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"io"
+	"net/http"
 	"strings"
 	"time"
 
@@ -17,11 +18,11 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
-// referenceSource adds a reference to the blob of the object that copySource names, and returns that
-// object. inspect may refuse it first, and runs before getOptions.
+// referenceSource adds a reference with options to the blob of the object that copySource names, and returns that
+// object. inspect may refuse it first.
 func (b *backend) referenceSource(
 	ctx context.Context, copySource string, expectedOwner *string, expected versity.PreConditions,
-	getOptions func() []client.Option, inspect func(source *catalog.Object) error,
+	options []client.Option, inspect func(source *catalog.Object) error,
 ) (source *catalog.Object, err error) {
 	bucketName, key, versionID, err := versity.ParseCopySource(copySource)
 	if err != nil {
@@ -40,7 +41,7 @@ func (b *backend) referenceSource(
 		if err := inspect(object); err != nil {
 			return err
 		}
-		_, err := b.getClient(ctx).AddReference(b.ctx, object.BlobID, getOptions()...)
+		_, err := b.getClient(ctx).AddReference(b.ctx, object.BlobID, options...)
 		return b.translateGatewayError(err)
 	})
 	return source, err
@@ -66,8 +67,10 @@ func (b *backend) digestRange(
 	)
 	if length == object.Size {
 		reader = b.openVerifiedObject(ctx, object)
-	} else if reader, err = b.openObject(ctx, object, offset, length); err != nil {
-		return catalog.Digest{}, err
+	} else if length == 0 {
+		reader = http.NoBody
+	} else if reader, err = b.getClient(ctx).OpenRange(b.ctx, object.BlobID, offset, length, getReadOption(object)); err != nil {
+		return catalog.Digest{}, b.translateGatewayError(err)
 	}
 	defer reader.Close()
 	digest, err := computeDigest(io.Discard, reader, catalog.Checksum{Algorithm: algorithm})
@@ -76,13 +79,18 @@ func (b *backend) digestRange(
 
 // openVerifiedObject returns all of object. The last Read fails unless the content matches the blob ID.
 func (b *backend) openVerifiedObject(ctx context.Context, object *catalog.Object) io.ReadCloser {
-	cluster, visibility := b.getReadClient(ctx, object)
+	cluster, visibility := b.getClient(ctx), getReadOption(object)
 	reader, destination := io.Pipe()
 	go func() {
 		_, err := cluster.Stream(b.ctx, object.BlobID, destination, visibility)
 		destination.CloseWithError(err)
 	}()
 	return reader
+}
+
+func isSelfCopy(copySource string, bucket *catalog.Bucket, key string) bool {
+	sourceBucketName, sourceKey, _, _ := versity.ParseCopySource(copySource) // referenceSource reports an error.
+	return sourceBucketName == bucket.Name && sourceKey == key
 }
 
 // CopyObject adds a reference to the source's blob. The copy keeps the source's ETag and parts.
@@ -96,17 +104,16 @@ func (b *backend) CopyObject(
 	}
 	keepsHeaders := input.MetadataDirective != types.MetadataDirectiveReplace
 	algorithm := strings.ToUpper(string(input.ChecksumAlgorithm))
-	sourceBucketName, sourceKey, _, _ := versity.ParseCopySource(*input.CopySource)
-	isOwnSource := sourceBucketName == bucket.Name && sourceKey == object.Key
+	isOwnSource := isSelfCopy(*input.CopySource, bucket, object.Key)
 	if isOwnSource && keepsHeaders && algorithm == "" {
 		return output, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
 	source, err := b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
-	}, func() []client.Option { return b.assignReference(object) }, func(source *catalog.Object) error {
+	}, b.assignReference(object), func(source *catalog.Object) error {
 		// Tools change the headers of an object by copying it onto its own key, which must not publish it.
-		if isOwnSource && !source.IsPublic && getRequest(ctx).getFields()["x-amz-acl"] == "" {
+		if isOwnSource && !source.IsPublic && object.FollowsBucket {
 			object.IsPublic = false
 		}
 		object.ETag, object.Checksum, object.Parts = source.ETag, source.Checksum, source.Parts
@@ -145,7 +152,7 @@ func (b *backend) UploadPartCopy(
 	source, err := b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
-	}, func() []client.Option { return b.getPartOptions(upload) }, func(source *catalog.Object) error {
+	}, b.getPartOptions(upload), func(source *catalog.Object) error {
 		offset, length, err := versity.ParseCopySourceRange(source.Size, *input.CopySourceRange)
 		if part.Offset = offset; err == nil {
 			// The parser makes an open-ended range one byte too long.
@@ -158,6 +165,7 @@ func (b *backend) UploadPartCopy(
 		return output, err
 	}
 	part.BlobID, part.BlobSize = source.BlobID, source.Size
+	part.IsPrivateSelfCopy = !source.IsPublic && isSelfCopy(*input.CopySource, bucket, upload.Key)
 	output.ETag, output.LastModified = &part.ETag, part.ModifiedAt
 	setChecksum(&output, part.Checksum)
 	return output, b.putPart(ctx, bucket, upload, part)

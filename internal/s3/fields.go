@@ -104,7 +104,8 @@ func parseObject(ctx context.Context, bucket *catalog.Bucket, key string) (*cata
 	if err != nil {
 		return nil, err
 	}
-	object := &catalog.Object{IsPublic: isPublic || bucket.IsPublic && fields["x-amz-acl"] == ""}
+	object := &catalog.Object{FollowsBucket: fields["x-amz-acl"] == ""}
+	object.IsPublic = isPublic || bucket.IsPublic && object.FollowsBucket
 	object.Key, object.Headers = strings.Clone(key), map[string][]byte{}
 	metadataSize := 0
 	for name, value := range fields {

@@ -95,3 +95,16 @@ func (c *timeoutConnection) Write(content []byte) (writtenBytes int, _ error) {
 
 // NetConn returns the wrapped connection.
 func (c *timeoutConnection) NetConn() net.Conn { return c.Conn }
+
+// resetConnection closes the socket of an accepted connection, and discards its unsent bytes.
+func resetConnection(connection net.Conn) {
+	if wrapper, isWrapper := connection.(interface{ NetConn() net.Conn }); isWrapper {
+		resetConnection(wrapper.NetConn())
+		return
+	}
+	// After an error, the short body still shows the failure.
+	if socket, isTCP := connection.(*net.TCPConn); isTCP {
+		_ = socket.SetLinger(0)
+	}
+	_ = connection.Close()
+}

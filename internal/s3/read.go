@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -16,7 +15,6 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
-	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
@@ -71,34 +69,6 @@ func (b *backend) visitReadableObject(
 		}
 		previousReference = object.Reference
 	}
-}
-
-// getReadClient returns the client and the option with which the blob of object is read.
-func (b *backend) getReadClient(ctx context.Context, object *catalog.Object) (*client.Client, client.Option) {
-	if object.IsPublic {
-		return b.accounts.getClient(""), client.WithVisibility(client.Public)
-	}
-	return b.getClient(ctx), client.WithVisibility(client.Private)
-}
-
-// openObject starts to read length bytes of object from offset.
-func (b *backend) openObject(
-	ctx context.Context, object *catalog.Object, offset, length int64,
-) (io.ReadCloser, error) {
-	cluster, visibility := b.getReadClient(ctx, object)
-	if length == 0 {
-		return http.NoBody, nil
-	}
-	body := download{size: length, relays: b.relays}
-	if offset+length == object.Size {
-		length = client.ToEnd
-	}
-	reader, err := cluster.OpenRange(b.ctx, object.BlobID, offset, length, visibility)
-	if err != nil {
-		return nil, b.translateGatewayError(err)
-	}
-	body.ReadCloser = reader
-	return body, nil
 }
 
 // selection is the range of an object that a read asks for.
@@ -182,8 +152,7 @@ func (b *backend) GetObject(ctx context.Context, input *s3.GetObjectInput) (outp
 			output.Body, err = b.openObject(ctx, object, s.offset, s.length)
 		} else if getErrorResponse(err).StatusCode() == http.StatusNotModified {
 			// A cache must not keep its copy of a blocked or deleted blob.
-			cluster, visibility := b.getReadClient(ctx, object)
-			if _, err := cluster.Stat(b.ctx, object.BlobID, visibility); err != nil {
+			if _, err := b.getReadClient(ctx).Stat(b.ctx, object.BlobID, getReadOption(object)); err != nil {
 				return b.translateGatewayError(err)
 			}
 		}

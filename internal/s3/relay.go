@@ -3,8 +3,6 @@ package s3
 import (
 	"io"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/wait"
 )
@@ -15,22 +13,6 @@ const (
 	// maxRelayCount bounds the memory of relays, which have two buffers each. Further downloads use one small buffer.
 	maxRelayCount = 64
 )
-
-// download is the body of a GetObject response.
-type download struct {
-	io.ReadCloser
-	size   int64
-	relays *semaphore.Weighted
-}
-
-// WriteTo replaces fasthttp's copy, which makes a system call for every 4 KiB.
-func (d download) WriteTo(destination io.Writer) (int64, error) {
-	if d.size <= relayBufferSize || !d.relays.TryAcquire(1) {
-		return copyContent(destination, d.ReadCloser)
-	}
-	defer d.relays.Release(1)
-	return relayContent(destination, d.ReadCloser)
-}
 
 // relayContent is io.Copy that reads the next buffer while it writes the previous one. No Read outlasts it.
 func relayContent(destination io.Writer, source io.Reader) (writtenBytes int64, err error) {

@@ -78,6 +78,11 @@ func (b *backend) getClient(ctx context.Context) *client.Client {
 	return b.accounts.getClient(getAccount(ctx).SessionToken)
 }
 
+// getReadClient is getClient for a read, which the caller retries.
+func (b *backend) getReadClient(ctx context.Context) *client.Client {
+	return b.accounts.getReadClient(getAccount(ctx).SessionToken)
+}
+
 // getBucket does not check the caller's rights.
 func (b *backend) getBucket(ctx context.Context, name string) (_ *catalog.Bucket, err error) {
 	r := getRequest(ctx)

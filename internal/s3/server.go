@@ -67,9 +67,20 @@ type backend struct {
 	tasks       sync.WaitGroup
 }
 
+// gatewayTransport closes its idle connections when a request fails, since a firewall may have forgotten all of them.
+type gatewayTransport struct{ *http.Transport }
+
+func (t gatewayTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.Transport.RoundTrip(request)
+	if err != nil {
+		t.CloseIdleConnections()
+	}
+	return response, err
+}
+
 // Serve answers requests and deletes unused references until ctx ends.
 func Serve(ctx context.Context, config Config) error {
-	config.Gateway.HTTPClient = &http.Client{Transport: client.NewTransport()}
+	config.Gateway.HTTPClient = &http.Client{Transport: gatewayTransport{client.NewTransport()}}
 	defer config.Gateway.HTTPClient.CloseIdleConnections()
 	taskContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	b := &backend{

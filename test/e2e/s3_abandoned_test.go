@@ -181,18 +181,26 @@ func TestS3DeletedKeyFinishesNoWrite(t *testing.T) {
 func TestS3WithdrawalRemovesTheReferenceOfAKilledPublication(t *testing.T) {
 	t.Parallel()
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
-	b, _ := s.createBucketWithObject(t, "bucket")
-	victim := s.server.process
-	s.proxy.setHandler(func(_ *http.Request, forward func() int) {
-		s.proxy.setHandler(nil)
-		forward()
-		victim.stopWithSignal(t, syscall.SIGKILL)
-	})
-	require.Error(t, b.setACL("key", types.ObjectCannedACLPublicRead))
-	<-victim.exited
-	s.server.startProcess(t)
-	require.NoError(t, b.setACL("key", types.ObjectCannedACLPrivate))
-	waitUntil(t, func(c *assert.CollectT) {
-		s.requireAnonymousStatuses(c, "/bucket/key", []byte("bucket"), http.StatusForbidden, http.StatusNotFound)
-	})
+	for name, request := range map[string]*http.Request{
+		"acl":    s.signRequest(t, http.MethodPut, "/acl/key?acl", "", "X-Amz-Acl", "public-read"),
+		"upload": s.signRequest(t, http.MethodPut, "/upload/key", "upload", "X-Amz-Acl", "public-read"),
+	} {
+		b, _ := s.createBucketWithObject(t, name)
+		s.server.waitUntilCollected(t)
+		victim := s.server.process
+		s.proxy.setHandler(func(r *http.Request, forward func() int) {
+			isPublishing := strings.HasSuffix(r.URL.Path, "/publish") || r.URL.Query().Get("visibility") == "public"
+			if forward() < http.StatusMultipleChoices && isPublishing {
+				s.proxy.setHandler(nil)
+				victim.stopWithSignal(t, syscall.SIGKILL)
+			}
+		})
+		s.server.sendBytes(t, encodeRequest(t, request))
+		<-victim.exited
+		s.server.startProcess(t)
+		require.NoError(t, b.setACL("key", types.ObjectCannedACLPrivate))
+		waitUntil(t, func(c *assert.CollectT) {
+			s.requireAnonymousStatuses(c, "/"+name+"/key", []byte(name), http.StatusForbidden, http.StatusNotFound)
+		})
+	}
 }

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -38,7 +39,7 @@ var crashOperations = []crashOperation{
 	{"copy", 4, 100, func(b s3Bucket, _ []byte) func() error {
 		return func() error { return b.copyObject("key", b, "source") }
 	}},
-	{"publish", 4, 100, func(b s3Bucket, _ []byte) func() error {
+	{"publish", 5, 100, func(b s3Bucket, _ []byte) func() error {
 		return func() error { return b.setACL("key", types.ObjectCannedACLPublicRead) }
 	}},
 	{"delete", 2, 100, func(b s3Bucket, _ []byte) func() error {
@@ -164,28 +165,18 @@ func (crash s3Crash) runOperation(t *testing.T, c *localCluster, catalogLocation
 	}
 	if err != nil {
 		server.waitUntilCollected(t)
-		require.Contains(t, []string{previous.getID(), expectedID}, b.waitForContentID(t, "key"))
+		require.Contains(t, []string{previous.getID(), expectedID}, b.getContentID(t, "key"))
 		waitUntil(t, func(c *assert.CollectT) { require.NoError(c, sendOperation()) })
 	}
 	server.waitUntilCollected(t)
 	finishCleanup()
 	<-isDelivered
-	require.Equal(t, expectedID, b.waitForContentID(t, "key"))
-	require.Equal(t, next.getID(), b.waitForContentID(t, "source"))
+	require.Equal(t, expectedID, b.getContentID(t, "key"))
+	require.Equal(t, next.getID(), b.getContentID(t, "source"))
 	if crash.name == "delete" {
 		return []string{next.getID() + " private"}
 	}
 	return []string{next.getID() + " private", expectedID + " " + visibility}
-}
-
-// waitForContentID is getContentID that repeats a read after a 503, which says nothing of the object. Any other answer is final.
-func (b s3Bucket) waitForContentID(t *testing.T, key string) (result string) {
-	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		if result = b.getContentID(t, key); !isRefusal(result) {
-			break
-		}
-	}
-	return result
 }
 
 func TestS3WriteThatOutlastsItsReservationFails(t *testing.T) {
@@ -305,7 +296,7 @@ func TestS3DownloadThatLosesItsBlobEndsWithAnError(t *testing.T) {
 	require.NoError(t, b.deleteObject("key"))
 	s.server.waitUntilCollected(t)
 	received, err := io.ReadAll(output.Body)
-	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.True(t, errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET), err)
 	require.True(t, bytes.HasPrefix(content, received))
 }
 

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -187,9 +188,15 @@ func (b s3Bucket) setACL(key string, acl types.ObjectCannedACL) error {
 	return err
 }
 
-// getContentID returns the hash of the object's content, or else the error code.
+// getContentID returns the hash of the object's content, or else the error code. Like an SDK, it repeats a read after a
+// 503, which says nothing of the object. Any other answer is final.
 func (b s3Bucket) getContentID(t require.TestingT, key string) string {
-	output, err := b.GetObject(b.ctx, &s3.GetObjectInput{Bucket: b.name, Key: &key})
+	input := &s3.GetObjectInput{Bucket: b.name, Key: &key}
+	output, err := b.GetObject(b.ctx, input)
+	for deadline := time.Now().Add(testTimeout); isRefusal(getErrorCode(err)) && time.Now().Before(deadline); {
+		time.Sleep(50 * time.Millisecond)
+		output, err = b.GetObject(b.ctx, input)
+	}
 	if err != nil {
 		return getErrorCode(err)
 	}

@@ -287,10 +287,16 @@ func (s s3Setup) checkOwnerACLs(t *testing.T) {
 }
 
 func (s s3Setup) checkHeaderUpdateKeepsVisibility(t *testing.T) {
-	createS3Bucket(t, s.server.url, s.alice, "update", types.BucketCannedACLPublicRead)
+	b := createS3Bucket(t, s.server.url, s.alice, "update", types.BucketCannedACLPublicRead)
 	s.sendSigned(t, http.MethodPut, "/update/key", "update", "X-Amz-Acl", "private").requireStatus(t, http.StatusOK)
 	s.sendSigned(t, http.MethodPut, "/update/key", "", "X-Amz-Copy-Source", "update/key",
 		"X-Amz-Metadata-Directive", "REPLACE", "Cache-Control", "no-cache").requireStatus(t, http.StatusOK)
+	s.requireAnonymousStatuses(t, "/update/key", []byte("update"), http.StatusForbidden, http.StatusNotFound)
+
+	// Tools copy a large object in parts.
+	target, body := uploadSinglePart(t, b, "update")
+	s.sendSigned(t, http.MethodPut, target+"&partNumber=1", "", "X-Amz-Copy-Source", "update/key").requireStatus(t, http.StatusOK)
+	s.sendSigned(t, http.MethodPost, target, body).requireStatus(t, http.StatusOK)
 	s.requireAnonymousStatuses(t, "/update/key", []byte("update"), http.StatusForbidden, http.StatusNotFound)
 }
 

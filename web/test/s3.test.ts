@@ -31,7 +31,7 @@ async function sendSignedPut(path: string, body: string, ...headers: string[]) {
   await runProgram("curl", ["-sS", "--fail", ...signature, ...request]);
 }
 
-test("the example page resumes an upload after a cut and a reload, and the object can be published", async () => {
+test("the example page resumes an upload after a cut, a reload and a lost completion, and the object can be published", async () => {
   const directory = await mkdtemp(join(tmpdir(), "gimbal-upload-"));
   onTestFinished(() => rm(directory, { recursive: true }));
   const [executable, path] = [join(directory, "browser-upload"), join(directory, "asset.bin")];
@@ -75,6 +75,8 @@ test("the example page resumes an upload after a cut and a reload, and the objec
   await page.getByText("Retrying").waitFor();
   expect(storedParts.size).toBeLessThan(partCount);
 
+  // The first completion succeeds, but its response is lost.
+  await page.route("**/complete", (route) => route.fetch({ timeout: 0 }).then(() => route.abort()), { times: 1 });
   await page.goto("about:blank");
   await setNetwork(false, -1);
   await page.goto(origin);

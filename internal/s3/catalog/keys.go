@@ -39,9 +39,39 @@ func (c *Catalog) ListKeys(ctx context.Context) ([]Key, error) {
 	return queryRows[Key](ctx, c, selectKeys+" ORDER BY created_at DESC, access_key")
 }
 
-// DeleteKey removes a key, or returns ErrNoSuchAccessKey.
+// DeleteKey removes a key and adds it to those of ListDeletedKeys, or returns ErrNoSuchAccessKey.
 func (c *Catalog) DeleteKey(ctx context.Context, accessKey string) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
+		if err := t.runStatement(`INSERT INTO deleted_keys SELECT access_key, token FROM access_keys WHERE access_key = $1
+			ON CONFLICT DO NOTHING`, accessKey); err != nil {
+			return err
+		}
 		return t.requireChange(ErrNoSuchAccessKey, "DELETE FROM access_keys WHERE access_key = $1", accessKey)
 	})
+}
+
+// DeletedKey is a key whose deletion the cluster has not recorded yet.
+type DeletedKey struct{ AccessKey, Token string }
+
+func (k *DeletedKey) getColumns() []any { return []any{&k.AccessKey, &k.Token} }
+
+// ListDeletedKeys returns the deleted keys for which ForgetDeletedKey has not been called.
+func (c *Catalog) ListDeletedKeys(ctx context.Context) ([]DeletedKey, error) {
+	return queryRows[DeletedKey](ctx, c, "SELECT access_key, token FROM deleted_keys")
+}
+
+// ForgetDeletedKey records that no restore can revive a deleted key.
+func (c *Catalog) ForgetDeletedKey(ctx context.Context, accessKey string) error {
+	return c.runStatement(ctx, "DELETE FROM deleted_keys WHERE access_key = $1", accessKey)
+}
+
+// IsKeyRestored reports whether a key comes from a backup, and ConfirmKey has not been called for it.
+func (c *Catalog) IsKeyRestored(ctx context.Context, accessKey string) (bool, error) {
+	row, err := queryRow[number](ctx, c, nil, "SELECT 1 FROM restored_keys WHERE access_key = $1", accessKey)
+	return row != nil, err
+}
+
+// ConfirmKey records that a restored key was not deleted after its backup.
+func (c *Catalog) ConfirmKey(ctx context.Context, accessKey string) error {
+	return c.runStatement(ctx, "DELETE FROM restored_keys WHERE access_key = $1", accessKey)
 }

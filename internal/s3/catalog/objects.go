@@ -22,6 +22,8 @@ type Object struct {
 	BlobID    blob.ID
 	Reference string
 	IsPublic  bool
+	// FollowsBucket is set if the write named no ACL. Only a multipart upload stores it.
+	FollowsBucket bool `json:",omitempty"`
 	Details
 }
 
@@ -32,6 +34,8 @@ type Details struct {
 	Checksum Checksum          `json:"checksum,omitzero"`
 	// Parts is empty unless the object comes from a multipart upload.
 	Parts []Digest `json:"parts,omitempty"`
+	// ReferenceNumber is the last number that AllocateReference has given out for the object, or 0.
+	ReferenceNumber int `json:"reference_number,omitempty"`
 }
 
 // Checksum is an x-amz-checksum value with the names that S3 uses. The zero value means none.
@@ -141,6 +145,11 @@ func (t *transaction) deleteObject(bucket *Bucket, key string, check Preconditio
 	reference := Reference{Name: current.Reference, BlobID: current.BlobID, Owner: bucket.Owner}
 	if err := t.queueReference(reference, t.catalog.DeletionDelay); err != nil {
 		return err
+	}
+	if current.IsPublic {
+		if err := t.prioritizeDeletion(current.Reference, publicDeletionPriority); err != nil {
+			return err
+		}
 	}
 	return t.runStatement("DELETE FROM objects WHERE bucket_id = $1 AND object_key = $2", bucket.ID, key)
 }

@@ -14,8 +14,12 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
-// queryTimeout bounds one query or transaction.
-const queryTimeout = 30 * time.Second
+const (
+	// queryTimeout bounds one transaction.
+	queryTimeout = 30 * time.Second
+	// readTimeout bounds one query outside a transaction. It covers the pings of two dead connections and a new one.
+	readTimeout = 5 * time.Second
+)
 
 // querier is a Catalog, whose queries see the latest commit, or a transaction.
 type querier interface {
@@ -32,7 +36,7 @@ type row[T any] interface {
 // limitQuery sets no timeout on SQLite, where a read waits for no server, and watching a context takes three goroutines.
 func (c *Catalog) limitQuery(ctx context.Context) (context.Context, context.CancelFunc) {
 	if c.isPostgres {
-		return context.WithTimeout(ctx, queryTimeout)
+		return context.WithTimeout(ctx, readTimeout)
 	}
 	return context.WithoutCancel(ctx), func() {}
 }

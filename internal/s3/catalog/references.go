@@ -32,10 +32,29 @@ func (c *Catalog) ReserveReference(ctx context.Context, bucket *Bucket, object *
 }
 
 // FinishRestore cancels the deletion of all reserved references. In a backup, they belong to writes that may have been
-// acknowledged since.
+// acknowledged since. It also marks all keys as restored.
 func (c *Catalog) FinishRestore(ctx context.Context) error {
-	return c.runStatement(ctx,
-		"DELETE FROM unused_references WHERE NOT is_claimed AND reference IN (SELECT reference FROM reservations)")
+	return c.runTransaction(ctx, func(t *transaction) error {
+		if err := t.runStatement(
+			"DELETE FROM unused_references WHERE NOT is_claimed AND reference IN (SELECT reference FROM reservations)",
+		); err != nil {
+			return err
+		}
+		return t.runStatement("INSERT INTO restored_keys SELECT access_key FROM access_keys WHERE TRUE ON CONFLICT DO NOTHING")
+	})
+}
+
+// The priorities of public deletions. One request can delete a thousand objects, but withdraw only one.
+const (
+	withdrawalPriority = iota
+	publicDeletionPriority
+)
+
+// prioritizeDeletion makes ClaimReferences prefer a queued reference, which is or may be public.
+func (t *transaction) prioritizeDeletion(name string, priority int) error {
+	return t.runStatement(`INSERT INTO public_deletions
+		SELECT reference, blob_id, owner, due_at, $1 FROM unused_references WHERE reference = $2
+		ON CONFLICT (reference, blob_id) DO UPDATE SET priority = excluded.priority`, priority, name)
 }
 
 func (t *transaction) queueReference(reference Reference, delay time.Duration) error {
@@ -55,53 +74,47 @@ func (t *transaction) supersedeReservations(bucket *Bucket, key string) error {
 			SELECT is_claimed FROM unused_references WHERE reference = reservations.reference)`, bucket.ID, key)
 }
 
-// BeginVisibilityChange returns the object of key, or nil, once the synchronous replicas have it. It counts as a change
-// of the key even if the object already has that visibility. Unless isPublic is set, it makes the unfinished public
-// writes of the key with the object's blob fail, and their references due now.
-func (c *Catalog) BeginVisibilityChange(
-	ctx context.Context, bucket *Bucket, key string, isPublic bool,
-) (current *Object, err error) {
-	err = c.changeKey(ctx, bucket, key, func(t *transaction) (err error) {
-		if current, err = findObject(t.ctx, t, bucket, key); current == nil {
-			return err
-		}
-		if !isPublic {
-			if err := t.runStatement(`UPDATE unused_references SET is_claimed = TRUE, due_at = $1
-				WHERE blob_id = $2 AND NOT is_claimed AND reference IN (
-					SELECT reference FROM reservations WHERE bucket_id = $3 AND object_key = $4 AND is_public)`,
-				time.Now(), &current.BlobID, bucket.ID, key); err != nil {
-				return err
-			}
-		}
-		if err := t.supersedeReservations(bucket, key); err != nil {
-			return err
-		}
-		return t.requireReplication()
-	})
-	return current, err
-}
-
 // ListKeysWithDueReferences returns the keys of the owners who have a reference whose deletion is due.
 func (c *Catalog) ListKeysWithDueReferences(ctx context.Context) ([]Key, error) {
 	return queryRows[Key](ctx, c, selectKeys+` WHERE (
 		SELECT min(due_at) FROM unused_references WHERE unused_references.owner = access_keys.owner) <= $1`, time.Now())
 }
 
-// ClaimReferences returns up to limit references of owner whose deletion is due. No object can be committed with them
-// any more. They are due again after retryDelay, unless ForgetReferences is called.
+// isMarkedReferenceDue is a subquery, because a join may be planned as a scan of the owner's whole backlog.
+const isMarkedReferenceDue = `(SELECT owner = $2 AND due_at <= $3 FROM unused_references
+	WHERE reference = marked.reference AND blob_id = marked.blob_id)`
+
+// claimOrder selects up to $4 references of the owner $2 that are due at $3: unfinished public writes, public
+// deletions, and then any.
+var claimOrder = []string{
+	"SELECT reference, blob_id FROM reservations AS marked WHERE is_public AND " + isMarkedReferenceDue + " LIMIT $4",
+	"SELECT reference, blob_id FROM public_deletions AS marked WHERE owner = $2 AND due_at <= $3 AND " +
+		isMarkedReferenceDue + " ORDER BY priority, due_at LIMIT $4",
+	"SELECT reference, blob_id FROM unused_references WHERE owner = $2 AND due_at <= $3 ORDER BY due_at LIMIT $4",
+}
+
+// ClaimReferences returns up to limit references of owner whose deletion is due, the public ones first. No object can be
+// committed with them any more. They are due again after retryDelay, unless ForgetReferences is called.
 func (c *Catalog) ClaimReferences(
 	ctx context.Context, owner string, limit int, retryDelay time.Duration,
 ) ([]Reference, error) {
 	var claimed []Reference
-	err := c.runTransaction(ctx, func(t *transaction) (err error) {
+	err := c.runTransaction(ctx, func(t *transaction) error {
 		if err := t.acquireLock("/collector", false); err != nil {
 			return err
 		}
-		claimed, err = queryRows[Reference](t.ctx, t, `UPDATE unused_references SET is_claimed = TRUE, due_at = $1
-			WHERE (reference, blob_id) IN (
-				SELECT reference, blob_id FROM unused_references WHERE owner = $2 AND due_at <= $3 ORDER BY due_at LIMIT $4)
-			RETURNING reference, blob_id, owner`, time.Now().Add(retryDelay), owner, time.Now(), limit)
-		return err
+		claimed = nil
+		now := time.Now()
+		for _, selection := range claimOrder {
+			references, err := queryRows[Reference](t.ctx, t, `UPDATE unused_references SET is_claimed = TRUE, due_at = $1
+				WHERE (reference, blob_id) IN (`+selection+`) RETURNING reference, blob_id, owner`,
+				now.Add(retryDelay), owner, now, limit-len(claimed))
+			if err != nil {
+				return err
+			}
+			claimed = append(claimed, references...)
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, err

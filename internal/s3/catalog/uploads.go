@@ -28,6 +28,8 @@ type Part struct {
 	BlobSize   int64     `json:"blob_size"`
 	Offset     int64     `json:"offset"`
 	ModifiedAt time.Time `json:"modified_at"`
+	// IsPrivateSelfCopy is set if the part was copied from a private object with the key of its upload.
+	IsPrivateSelfCopy bool `json:"is_private_self_copy,omitempty"`
 }
 
 const selectUploads = "SELECT id, object_key, created_at, expires_at, is_complete, details FROM uploads"

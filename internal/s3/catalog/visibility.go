@@ -1,0 +1,119 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/versity/versitygw/s3err"
+)
+
+// ErrObjectChanged means that another request has changed an object during a change of its visibility.
+var ErrObjectChanged = s3err.APIError{
+	Code: "OperationAborted", Description: "The object changed during the request.", HTTPStatusCode: http.StatusConflict,
+}
+
+// A change of visibility replaces the reference s3/NAME with s3/NAME/1, s3/NAME/2 and so on, so that a restored
+// catalog can derive the references that it lacks. No number is given out twice.
+
+// splitReference returns the name of the object's first reference, and the number of its current one.
+func (o *Object) splitReference() (firstName string, number int) {
+	if strings.Count(o.Reference, "/") < 2 {
+		return o.Reference, 0
+	}
+	index := strings.LastIndex(o.Reference, "/")
+	number, _ = strconv.Atoi(o.Reference[index+1:]) // GetNumberedReference has written it.
+	return o.Reference[:index], number
+}
+
+// GetNumberedReference returns the name of the object's reference with number, which is at least 1.
+func (o *Object) GetNumberedReference(number int) string {
+	firstName, _ := o.splitReference()
+	return fmt.Sprintf("%s/%d", firstName, number)
+}
+
+// BeginVisibilityChange returns the object of key, or nil, once the synchronous replicas have it. It counts as a change
+// of the key even if the object already has that visibility. Unless isPublic is set, it makes the unfinished public
+// writes of the key with the object's blob fail, and their references due now.
+func (c *Catalog) BeginVisibilityChange(
+	ctx context.Context, bucket *Bucket, key string, isPublic bool,
+) (current *Object, err error) {
+	err = c.changeKey(ctx, bucket, key, func(t *transaction) (err error) {
+		if current, err = findObject(t.ctx, t, bucket, key); current == nil {
+			return err
+		}
+		if !isPublic {
+			if err := t.runStatement(`UPDATE unused_references SET is_claimed = TRUE, due_at = $1
+				WHERE blob_id = $2 AND NOT is_claimed AND reference IN (
+					SELECT reference FROM reservations WHERE bucket_id = $3 AND object_key = $4 AND is_public)`,
+				time.Now(), &current.BlobID, bucket.ID, key); err != nil {
+				return err
+			}
+		}
+		if err := t.supersedeReservations(bucket, key); err != nil {
+			return err
+		}
+		return t.requireReplication()
+	})
+	return current, err
+}
+
+// changeObject passes the latest row of current to change, unless that has another reference.
+func (c *Catalog) changeObject(
+	ctx context.Context, bucket *Bucket, current *Object, change func(t *transaction, latest *Object) error,
+) error {
+	return c.changeKey(ctx, bucket, current.Key, func(t *transaction) error {
+		latest, err := findObject(t.ctx, t, bucket, current.Key)
+		if err != nil {
+			return err
+		} else if latest == nil || latest.Reference != current.Reference {
+			return ErrObjectChanged
+		}
+		return change(t, latest)
+	})
+}
+
+// AllocateReference returns the name of the next reference of current, after it has left out skipCount numbers.
+func (c *Catalog) AllocateReference(
+	ctx context.Context, bucket *Bucket, current *Object, skipCount int,
+) (name string, err error) {
+	err = c.changeObject(ctx, bucket, current, func(t *transaction, latest *Object) error {
+		latest.ReferenceNumber += skipCount + 1
+		name = latest.GetNumberedReference(latest.ReferenceNumber)
+		return t.runStatement("UPDATE objects SET details = $1 WHERE bucket_id = $2 AND object_key = $3",
+			jsonColumn{&latest.Details}, bucket.ID, latest.Key)
+	})
+	return name, err
+}
+
+// ReplaceReference is PutObject that gives current only the reference and the visibility of next. It also queues the
+// deletion of the references whose numbers lie between theirs.
+func (c *Catalog) ReplaceReference(
+	ctx context.Context, bucket *Bucket, current, next *Object, confirmCaller func() error,
+) error {
+	return c.changeObject(ctx, bucket, current, func(t *transaction, object *Object) error {
+		object.Reference, object.IsPublic = next.Reference, next.IsPublic
+		if err := t.putObject(bucket, object, func(*Object) error { return nil }, confirmCaller); err != nil {
+			return err
+		}
+		_, currentNumber := current.splitReference()
+		_, nextNumber := next.splitReference()
+		for number := currentNumber + 1; number < nextNumber; number++ {
+			name := current.GetNumberedReference(number)
+			if err := t.runStatement("INSERT INTO unused_references VALUES ($1, $2, $3, $4, FALSE) ON CONFLICT DO NOTHING",
+				name, &current.BlobID, bucket.Owner, time.Now().Add(c.DeletionDelay)); err != nil {
+				return err
+			}
+			if err := t.prioritizeDeletion(name, withdrawalPriority); err != nil {
+				return err
+			}
+		}
+		if !current.IsPublic {
+			return nil
+		}
+		return t.prioritizeDeletion(current.Reference, withdrawalPriority)
+	})
+}

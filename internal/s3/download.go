@@ -1,0 +1,105 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+	"github.com/vanterra/gimbal/internal/wait"
+)
+
+// takedownCheckInterval is how often a running download asks a gateway whether its blob is still readable.
+const takedownCheckInterval = 5 * time.Second
+
+// getReadOption makes the read of a public object send the caller's token only after a 404. The token then finds the
+// private reference of an object that was withdrawn after the backup of a restored catalog.
+func getReadOption(object *catalog.Object) client.Option {
+	if object.IsPublic {
+		return client.WithVisibility(client.Public)
+	}
+	return client.WithVisibility(client.Private)
+}
+
+// download is the body of a GetObject response.
+type download struct {
+	backend    *backend
+	object     *catalog.Object
+	connection net.Conn
+	// cluster retries for longer than the client that starts the download, since a response cannot be refused midway.
+	cluster     *client.Client
+	reader      io.ReadCloser
+	offset, end int64
+	isResumed   bool
+}
+
+// openObject starts to read length bytes of object from offset.
+func (b *backend) openObject(
+	ctx context.Context, object *catalog.Object, offset, length int64,
+) (io.ReadCloser, error) {
+	if length == 0 {
+		return http.NoBody, nil
+	}
+	d := &download{
+		backend: b, object: object, connection: getRequest(ctx).RequestCtx().Conn(), cluster: b.getClient(ctx),
+		offset: offset, end: offset + length,
+	}
+	if err := d.openRemainder(b.getReadClient(ctx)); err != nil {
+		return nil, b.translateGatewayError(err)
+	}
+	return d, nil
+}
+
+func (d *download) openRemainder(cluster *client.Client) error {
+	length := d.end - d.offset
+	if d.end == d.object.Size {
+		length = client.ToEnd
+	}
+	reader, err := cluster.OpenRange(d.backend.ctx, d.object.BlobID, d.offset, length, getReadOption(d.object))
+	if err == nil {
+		d.reader = reader
+	}
+	return err
+}
+
+func (d *download) Read(buffer []byte) (int, error) {
+	byteCount, err := d.reader.Read(buffer)
+	if d.offset += int64(byteCount); err != nil && err != io.EOF && !d.isResumed {
+		d.isResumed = true
+		err = errors.Join(d.reader.Close(), d.openRemainder(d.cluster))
+	}
+	return byteCount, err
+}
+
+func (d *download) Close() error { return d.reader.Close() }
+
+// WriteTo replaces fasthttp's copy, which makes a system call for every 4 KiB.
+func (d *download) WriteTo(destination io.Writer) (int64, error) {
+	ctx, cancel := context.WithCancel(d.backend.ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { d.watchForTakedown(ctx) })
+	defer watcher.Wait()
+	defer cancel()
+	if d.end-d.offset <= relayBufferSize || !d.backend.relays.TryAcquire(1) {
+		return copyContent(destination, d)
+	}
+	defer d.backend.relays.Release(1)
+	return relayContent(destination, d)
+}
+
+// watchForTakedown resets the connection once the blob is unreadable. The gateway resets its own connection, but that
+// shows only after the buffers on the way have reached the client.
+func (d *download) watchForTakedown(ctx context.Context) {
+	for wait.Sleep(ctx, takedownCheckInterval) {
+		_, err := d.cluster.Stat(ctx, d.object.BlobID, getReadOption(d.object))
+		if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrBlocked) || errors.Is(err, client.ErrUnauthorized) {
+			resetConnection(d.connection)
+			return
+		}
+	}
+}

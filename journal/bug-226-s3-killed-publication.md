@@ -1,0 +1,10 @@
+# Bug 226: A killed publication left a private object public by ID
+
+- **Found by:** The model tester `service`, with `service-s3-killed-publication`.
+- **Symptom:** The object was public by ID for `--commit-timeout`, and `put-object-acl private` answered 200 without effect.
+- **Cause:** The public reference existed before the catalog knew of it.
+- **Fix:** Every reference starts as a private one, and is published only after its reservation. A withdrawal makes the public reservations
+  of its key and blob due at once.
+- **Test:** `TestS3WithdrawalRemovesTheReferenceOfAKilledPublication`.
+- **Cost and limits:** One more write to the cluster per public object, not timed. Without a withdrawal, the reference of a killed
+  publication lasts for `--commit-timeout`.

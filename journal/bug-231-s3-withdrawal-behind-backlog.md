@@ -1,0 +1,8 @@
+# Bug 231: A withdrawal waited behind its owner's deletions
+
+- **Found by:** The model tester `s3`, with `s3-withdrawal-behind-backlog`.
+- **Symptom:** After 35,000 deletions, a withdrawn object stayed public by ID for 35 to 46 s.
+- **Cause:** Each owner had one queue, in the order of the due times.
+- **Fix:** The table `public_deletions` puts withdrawals first, then the deletions of public objects. Unfinished public writes precede both.
+- **Test:** `TestWithdrawalsAndPublicDeletionsPrecedeThePrivateBacklog`.
+- **Cost and limits:** One more row per public deletion. Deletions of public objects still wait for each other.

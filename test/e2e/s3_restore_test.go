@@ -1,0 +1,93 @@
+package e2e_test
+
+import (
+	"net/http"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/knownbug"
+	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
+)
+
+// writeBackup returns a function that restarts the server on the backup.
+func (s *s3Server) writeBackup(t *testing.T) (restoreBackup func()) {
+	path := filepath.Join(t.TempDir(), "backup.db")
+	output, err := s.runCommand("backup", path)
+	require.NoError(t, err, output)
+	return func() {
+		s.process.stopWithSignal(t, syscall.SIGTERM)
+		s.catalogFlags[len(s.catalogFlags)-1] = path
+		s.startProcess(t)
+	}
+}
+
+func TestS3RestoreRevivesNoDeletedKey(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	kept, _ := s.createBucketWithObject(t, "bucket")
+	deletedKey := s.server.createKey(t, s.createToken(t, "alice-2", "--owner=alice", "--allow-delete"))
+	restoreBackup := s.server.writeBackup(t)
+	output, err := s.server.runCommand("key", "delete", deletedKey.AccessKey)
+	require.NoError(t, err, output)
+	waitUntil(t, func(c *assert.CollectT) { require.Len(c, s.listReferences(t, c), 2, "the object and the key's record") })
+	restoreBackup()
+	require.Equal(t, "InvalidAccessKeyId", newS3Bucket(t, s.server.url, deletedKey, "bucket").getContentID(t, "key"))
+	require.Equal(t, computeID([]byte("bucket")), kept.getContentID(t, "key"))
+	output, err = s.server.runCommand("key", "list")
+	require.NoError(t, err, output)
+	require.NotContains(t, output, deletedKey.AccessKey)
+}
+
+func TestS3ChangesTheACLOfAnObjectWhoseACLChangedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	const public, private = types.ObjectCannedACLPublicRead, types.ObjectCannedACLPrivate
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	// Each history has the ACL in the backup, and then the later ones.
+	histories := map[string][]types.ObjectCannedACL{
+		"withdrawn": {public, private}, "published": {private, public}, "republished": {public, private, public},
+	}
+	for key, history := range histories {
+		require.NoError(t, b.putObject(key, []byte(key)))
+		require.NoError(t, b.setACL(key, history[0]))
+	}
+	restoreBackup := s.server.writeBackup(t)
+	for key, history := range histories {
+		for _, acl := range history[1:] {
+			require.NoError(t, b.setACL(key, acl))
+		}
+	}
+	s.server.waitUntilCollected(t)
+	restoreBackup()
+
+	assert.Equal(t, computeID([]byte("withdrawn")), b.getContentID(t, "withdrawn"))
+	s.requireAnonymousStatuses(t, "/bucket/withdrawn", []byte("withdrawn"), http.StatusGone, http.StatusNotFound)
+	for key, acl := range map[string]types.ObjectCannedACL{"withdrawn": public, "published": private, "republished": private} {
+		require.NoError(t, b.setACL(key, acl))
+	}
+	s.server.waitUntilCollected(t)
+	s.requireAnonymousStatuses(t, "/bucket/withdrawn", []byte("withdrawn"), http.StatusOK, http.StatusOK)
+	for _, key := range []string{"published", "republished"} {
+		s.requireAnonymousStatuses(t, "/bucket/"+key, []byte(key), http.StatusForbidden, http.StatusNotFound)
+		require.Equal(t, computeID([]byte(key)), b.getContentID(t, key))
+	}
+	waitUntil(t, func(c *assert.CollectT) { require.Len(c, s.listReferences(t, c), len(histories)) })
+}
+
+func TestS3DeletesAnObjectThatWasPublishedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 225)
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	restoreBackup := s.server.writeBackup(t)
+	require.NoError(t, b.setACL("key", types.ObjectCannedACLPublicRead))
+	restoreBackup()
+	require.NoError(t, b.deleteObject("key"))
+	s.server.waitUntilCollected(t)
+	s.requireAnonymousStatuses(t, "/bucket/key", []byte("bucket"), http.StatusForbidden, http.StatusNotFound)
+}

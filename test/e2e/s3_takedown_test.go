@@ -1,0 +1,56 @@
+package e2e_test
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"syscall"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
+)
+
+func TestS3WithdrawsABlockedObject(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, requireUnchanged := s.createBucketWithObject(t, "bucket")
+	require.NoError(t, b.setACL("key", types.ObjectCannedACLPublicRead))
+	s.runOperatorCommand(t, "block", computeID([]byte("bucket")))
+	waitUntil(t, func(c *assert.CollectT) { require.Equal(c, "BlobBlocked", b.getContentID(c, "key")) })
+	require.NoError(t, b.setACL("key", types.ObjectCannedACLPrivate))
+	require.Equal(t, "BlobBlocked", b.getContentID(t, "key"))
+	require.Equal(t, "BlobBlocked", getErrorCode(b.setACL("key", types.ObjectCannedACLPublicRead)))
+	s.server.waitUntilCollected(t)
+	s.runOperatorCommand(t, "unblock", computeID([]byte("bucket")))
+	waitUntil(t, func(c *assert.CollectT) { require.NotEqual(c, "BlobBlocked", b.getContentID(c, "key")) })
+	s.requireAnonymousStatuses(t, "/bucket/key", []byte("bucket"), http.StatusForbidden, http.StatusNotFound)
+	requireUnchanged()
+}
+
+func TestS3ResetsASlowDownloadOfADeletedObject(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	// The object exceeds what the sockets between S3 and the client can hold.
+	require.NoError(t, b.putObject("key", testBlob{size: 24 << 20}.getContent()))
+	connection := s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodGet, "/bucket/key", "")))
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	require.NoError(t, b.deleteObject("key"))
+	socket, err := connection.SyscallConn()
+	require.NoError(t, err)
+	// A reset makes getpeername fail, while the received bytes can still be read.
+	waitUntil(t, func(c *assert.CollectT) {
+		_, _ = io.CopyN(io.Discard, response.Body, 1)
+		require.NoError(c, socket.Control(func(descriptor uintptr) {
+			_, err := syscall.Getpeername(int(descriptor))
+			assert.Error(c, err)
+		}))
+	})
+}
