@@ -4,7 +4,8 @@
 - **Symptom:** A deleted key read and deleted a private object after a restore.
 - **Cause:** Keys existed only in the catalog.
 - **Fix:** `key delete` queues a record, which an instance stores in the cluster with the key's token. A backup, or `finish-restore`, marks
-  each key as restored, and a restored key is accepted only once the cluster has no such record.
+  each key as restored, and a restored key is accepted only once the cluster has no such record. At first `key delete` did not wait for the
+  record, and the script's immediate restore still revived the key.
 - **Test:** `TestS3RestoreRevivesNoDeletedKey`.
-- **Cost and limits:** One small permanent blob per deleted key. A deletion is not recorded if the catalog is lost before an instance has
-  reached the cluster, or if 253fbd9 made it.
+- **Cost and limits:** One small permanent blob per deleted key. `key delete` takes about a second, or 10 s and warns if no instance runs.
+  Deletions by 253fbd9 have no record.

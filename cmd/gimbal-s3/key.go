@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/s3"
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 type keyCommand struct {
@@ -83,5 +86,21 @@ func (c *deleteKeyCommand) Run(ctx context.Context, g *globals) error {
 		return err
 	}
 	defer keys.Close()
-	return keys.DeleteKey(ctx, c.AccessKey)
+	if err := keys.DeleteKey(ctx, c.AccessKey); err != nil {
+		return err
+	}
+	return c.waitForRecord(ctx, keys)
+}
+
+// waitForRecord waits until a running instance has recorded the deletion in the cluster. It warns after recordTimeout.
+func (c *deleteKeyCommand) waitForRecord(ctx context.Context, keys *catalog.Catalog) error {
+	const recordTimeout, pollInterval = 10 * time.Second, 100 * time.Millisecond
+	for deadline := time.Now().Add(recordTimeout); time.Now().Before(deadline) && wait.Sleep(ctx, pollInterval); {
+		unrecorded, err := keys.ListDeletedKeys(ctx)
+		if !slices.ContainsFunc(unrecorded, func(key catalog.DeletedKey) bool { return key.AccessKey == c.AccessKey }) {
+			return err
+		}
+	}
+	fmt.Fprintln(os.Stderr, "warning: the key is deleted, but until gimbal-s3 serve has reached a gateway, restoring a backup revives it")
+	return nil
 }
