@@ -69,7 +69,7 @@ func (d *download) openRemainder(cluster *client.Client) error {
 
 func (d *download) Read(buffer []byte) (int, error) {
 	byteCount, err := d.reader.Read(buffer)
-	if d.offset += int64(byteCount); err != nil && err != io.EOF && !d.isResumed {
+	if d.offset += int64(byteCount); err != nil && err != io.EOF && !d.isResumed { //nolint:errorlint // A wrapped EOF is a failure.
 		d.isResumed = true
 		err = errors.Join(d.reader.Close(), d.openRemainder(d.cluster))
 	}
