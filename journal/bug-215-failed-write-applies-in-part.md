@@ -14,5 +14,6 @@
 - **Test:** `TestPrivateUploadDoesNotReviveAnAbandonedPublicRecord`, `TestListingOmitsAnAbandonedBlob`, `TestRecordOfAFailedWriteOnOneNodeCausesNoConflict`,
   `TestUploadKeepsTheReferencesOfABlobThatFewShardsDeny`. The simulation now accepts an upload's tombstone, unless it supersedes a live certificate.
 - **Cost:** one index lookup per node for an upload of up to 1 MiB. After the tombstone, a DELETE of a reference that never existed gets 204.
-- **Limit:** the first rule is in memory, and excludes slots with a source. After a restart or handover of more than `f` shards, the blob gets 503 until
+- **Open** (`TestAbandonedBlobStaysAbsentAfterAllNodesRestart` is its expected failure): the first rule is in memory, and excludes slots with a source. After a restart or handover of more than `f` shards, the blob gets 503 until
   the repairs have failed. An upload in those seconds, or before the record has spread, lets the failed write take effect as a whole.
+  A durable mark would have to show that the shard had no other owner since, which a restarted node cannot tell. That was not attempted.

@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/inventory"
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -93,5 +94,23 @@ func TestUploadKeepsTheReferencesOfABlobThatFewShardsDeny(t *testing.T) {
 		})
 		s.requireSuccess(b, newPrivateOperation(history.Put, bob), newOperation(history.Certify, alice))
 		s.requireFinalAudience(b, "")
+	})
+}
+
+func TestAbandonedBlobStaysAbsentAfterAllNodesRestart(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 215)
+	runWorld(t, newScriptConfig(blob.MinStripeSize), func(w *world) {
+		s := newScript(w)
+		failed, neverStored := s.abandonUpload(3000), s.newBlob(3000)
+		for _, name := range "ABCD" {
+			s.getNode(name).stop()
+			s.getNode(name).start()
+		}
+		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); s.advanceTime(100 * time.Millisecond) {
+			if s.reader.readBlob(neverStored) == http.StatusNotFound {
+				require.Equal(s.t, http.StatusNotFound, s.reader.readBlob(failed))
+			}
+		}
 	})
 }

@@ -268,8 +268,9 @@ func (h *blobHistory) isSuperseded(o *history.Operation) bool {
 	isRefused := func(cause error) bool { return strings.HasSuffix(o.Message, "interrupted: "+cause.Error()) }
 	return (isRefused(upload.ErrVisibility) || isRefused(upload.ErrNotFound)) &&
 		slices.ContainsFunc(h.writes, func(other *history.Operation) bool {
-			return other != o && other.End.After(o.Start) &&
-				(other.Kind == history.DeleteAll || other.Owner == o.Owner && other.Reference == o.Reference)
+			// All owners share the unnamed reference of format 1.
+			isSameReference := other.Reference == o.Reference && (other.Owner == o.Owner || o.Reference == "")
+			return other != o && other.End.After(o.Start) && (other.Kind == history.DeleteAll || isSameReference)
 		})
 }
 
