@@ -125,7 +125,24 @@ func (c *localCluster) listReferences(t *testing.T, collect require.TestingT) (r
 	return references
 }
 
-// s3Bucket sends requests for one bucket, without retries.
+// readRetryTransport repeats a GET after a 503, which says nothing of the object. Any other answer is final.
+type readRetryTransport struct{ http.RoundTripper }
+
+func (t readRetryTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	for ; ; time.Sleep(50 * time.Millisecond) {
+		response, err := t.RoundTripper.RoundTrip(request)
+		if err != nil || request.Method != http.MethodGet || response.StatusCode != http.StatusServiceUnavailable {
+			return response, err
+		}
+		response.Body.Close()
+	}
+}
+
+func newS3HTTPClient() *http.Client {
+	return &http.Client{Transport: readRetryTransport{&http.Transport{DisableKeepAlives: true}}, Timeout: testTimeout}
+}
+
+// s3Bucket sends requests for one bucket, and repeats no write.
 type s3Bucket struct {
 	*s3.Client
 	ctx  context.Context
@@ -136,7 +153,7 @@ func newS3Bucket(t *testing.T, serverURL string, key s3Key, name string) s3Bucke
 	return s3Bucket{ctx: t.Context(), name: &name, Client: s3.New(s3.Options{
 		BaseEndpoint: &serverURL, UsePathStyle: true, Region: "us-east-1", Retryer: aws.NopRetryer{},
 		Credentials: credentials.NewStaticCredentialsProvider(key.AccessKey, key.SecretKey, ""),
-		HTTPClient:  &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: testTimeout},
+		HTTPClient:  newS3HTTPClient(),
 	})}
 }
 
@@ -188,15 +205,9 @@ func (b s3Bucket) setACL(key string, acl types.ObjectCannedACL) error {
 	return err
 }
 
-// getContentID returns the hash of the object's content, or else the error code. Like an SDK, it repeats a read after a
-// 503, which says nothing of the object. Any other answer is final.
+// getContentID returns the hash of the object's content, or else the error code.
 func (b s3Bucket) getContentID(t require.TestingT, key string) string {
-	input := &s3.GetObjectInput{Bucket: b.name, Key: &key}
-	output, err := b.GetObject(b.ctx, input)
-	for deadline := time.Now().Add(testTimeout); isRefusal(getErrorCode(err)) && time.Now().Before(deadline); {
-		time.Sleep(50 * time.Millisecond)
-		output, err = b.GetObject(b.ctx, input)
-	}
+	output, err := b.GetObject(b.ctx, &s3.GetObjectInput{Bucket: b.name, Key: &key})
 	if err != nil {
 		return getErrorCode(err)
 	}

@@ -2,10 +2,11 @@ package e2e_test
 
 import (
 	"bufio"
-	"io"
+	"net"
 	"net/http"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
@@ -37,20 +38,21 @@ func TestS3ResetsASlowDownloadOfADeletedObject(t *testing.T) {
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
 	// The object exceeds what the sockets between S3 and the client can hold.
 	require.NoError(t, b.putObject("key", testBlob{size: 24 << 20}.getContent()))
-	connection := s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodGet, "/bucket/key", "")))
-	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	require.Equal(t, http.StatusOK, response.StatusCode)
+	var connection *net.TCPConn
+	waitUntil(t, func(c *assert.CollectT) {
+		connection = s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodGet, "/bucket/key", "")))
+		statusLine, err := bufio.NewReader(connection).ReadString('\n')
+		require.NoError(c, err)
+		require.Contains(c, statusLine, "200 OK")
+	})
 	require.NoError(t, b.deleteObject("key"))
 	socket, err := connection.SyscallConn()
 	require.NoError(t, err)
-	// A reset makes getpeername fail, while the received bytes can still be read.
-	waitUntil(t, func(c *assert.CollectT) {
-		_, _ = io.CopyN(io.Discard, response.Body, 1)
+	// A reset makes getpeername fail. The wait ends before the server's timeout of 60 s for a stalled client.
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		require.NoError(c, socket.Control(func(descriptor uintptr) {
 			_, err := syscall.Getpeername(int(descriptor))
 			assert.Error(c, err)
 		}))
-	})
+	}, 55*time.Second, 50*time.Millisecond)
 }

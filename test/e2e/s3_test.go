@@ -40,6 +40,7 @@ func startS3Setup(t *testing.T, catalogLocation string, flags ...string) s3Setup
 	s.alice = s.server.createKey(t, s.createToken(t, "alice", "--allow-delete"))
 	s.bob = s.server.createKey(t, s.createToken(t, "bob", "--allow-delete"))
 	s.byKey, s.byID = newGatewayClient(s.server.url, ""), newGatewayClient(s.Gateways[0].URL, "")
+	s.byKey.client.Transport = readRetryTransport{http.DefaultTransport}
 	return s
 }
 
