@@ -265,8 +265,9 @@ func (g *gatewayHost) checkWrite(b *blobHistory, o *history.Operation, startTime
 // isSuperseded reports whether o had sent a record when a concurrent write made it a conflict or its reference absent.
 // The record may have had an effect, so neither 409 nor 404 would be true.
 func (h *blobHistory) isSuperseded(o *history.Operation) bool {
-	isRefused := func(cause error) bool { return strings.HasSuffix(o.Message, "interrupted: "+cause.Error()) }
-	return (isRefused(upload.ErrVisibility) || isRefused(upload.ErrNotFound)) &&
+	_, cause, _ := strings.Cut(o.Message, "before it was interrupted: ")
+	refusals := []string{upload.ErrVisibility.Error(), upload.ErrNotFound.Error(), "the caller has no record of the blob"}
+	return slices.Contains(refusals, cause) &&
 		slices.ContainsFunc(h.writes, func(other *history.Operation) bool {
 			// All owners share the unnamed reference of format 1.
 			isSameReference := other.Reference == o.Reference && (other.Owner == o.Owner || o.Reference == "")
