@@ -53,7 +53,7 @@ type Request struct {
 	StartTime time.Time
 	// MayDefer lets a large fetch give way to other reads while the nodes have a backlog. It needs Deadline.
 	MayDefer bool
-	// Deadline, if set, is when the read is refused unless a stripe has arrived. Hedges leave time before it.
+	// Deadline, if set, is when the read is refused or, for a stream, reset. Hedges leave time before it.
 	Deadline time.Time
 	// Record, if set, is a record of the blob that an earlier call returned. It saves the nodes from sending one.
 	Record *blob.Record

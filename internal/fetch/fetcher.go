@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// FirstByteTimeout is a read's deadline, counted from its arrival and again from each stripe. The rest of the
+	// FirstByteTimeout is a read's deadline, counted from its arrival. The rest of the
 	// promised second is for a busy gateway to accept the connection and send the refusal.
 	FirstByteTimeout = 800 * time.Millisecond
 	// StreamTimeout replaces FirstByteTimeout after the status line.
@@ -38,8 +38,9 @@ const (
 	MaxResultAge = 25 * time.Second
 	// RevalidationAge is when a hit renews its result in the background, so that hot reads never wait for that.
 	RevalidationAge = 15 * time.Second
-	// LingerDuration is how long the fetches of a read that gave up are kept for a retry to join.
-	LingerDuration = 4 * time.Second
+	// LingerDuration is how long the fetches of a read that gave up are kept for a retry to join. Clients wait up
+	// to 8 s between two attempts.
+	LingerDuration = 10 * time.Second
 
 	// MaxBufferedSize is the largest response that is complete and verified before its status line.
 	MaxBufferedSize = 10 << 20

@@ -61,7 +61,7 @@ type Reader struct {
 	shard   *tableShard
 	ctx     context.Context
 	request ReadRequest
-	timeout time.Duration // without a stripe, before the response begins
+	timeout time.Duration // before the response begins
 
 	// record is provisional, and result not set, until the fetch that supplied the record has succeeded.
 	record *blob.Record
@@ -99,9 +99,14 @@ func (r *Reader) Close() {
 	r.releaseHandles()
 }
 
-// KeepForRetry follows Open. It lets the read's fetches run, and keeps their results for LingerDuration.
+// KeepForRetry follows Open. It lets the read's fetches run, and keeps their results for LingerDuration. A read
+// that the nodes cannot deliver within FirstByteTimeout depends on that, so one with a stripe may use more memory.
 func (r *Reader) KeepForRetry() {
-	if f := r.findFirstFetch().fetch; f != nil && f.isUsefulToRetry() && !r.fetcher.isMemoryLow() {
+	use := admission.UseOptional
+	if r.hasStripe() {
+		use = admission.UseNewStream
+	}
+	if f := r.findFirstFetch().fetch; f != nil && f.isUsefulToRetry() && r.fetcher.limiter.Memory.HasRoom(use, 0) {
 		for _, held := range r.handles {
 			time.AfterFunc(LingerDuration, held.clone().release)
 		}
@@ -307,14 +312,18 @@ func (r *Reader) waitForResult(held handle) error {
 // isOlder reports whether f, which has finished, may have begun before the read arrived.
 func (r *Reader) isOlder(f *fetch) bool { return !f.startTime.After(r.request.ArrivalTime) }
 
-// getDeadline returns when the read fails unless another stripe arrives. The response has been waiting since waitTime.
+// hasStripe reports whether a fetch of several stripes has delivered one of the read's.
+func (r *Reader) hasStripe() bool { return slices.ContainsFunc(r.handles, handle.hasArrivedStripe) }
+
+// getDeadline returns when the read fails. Only a response that has begun, which has been waiting since waitTime, and a
+// fill, which passes each stripe on, get more time from a stripe.
 func (r *Reader) getDeadline(waitTime time.Time) time.Time {
 	progressTime, timeout := r.request.ArrivalTime, r.timeout
 	if r.isOpen {
 		progressTime, timeout = waitTime, StreamTimeout
 	}
 	for _, held := range r.handles {
-		if held.fetch != nil && (r.isOpen || held.fetch.arrivedStripes.Load()&held.getMask() != 0) {
+		if held.fetch != nil && r.isOpen || r.isForPeer && held.hasArrivedStripe() {
 			fetchTime := r.fetcher.creationTime.Add(time.Duration(held.fetch.progressTime.Load()))
 			progressTime = wait.GetLaterTime(progressTime, fetchTime)
 		}
@@ -332,7 +341,7 @@ func (r *Reader) waitForFetch(held handle, event <-chan struct{}) error {
 		remaining := time.Until(r.getDeadline(waitTime))
 		if remaining <= 0 {
 			startTime := f.getStartTime()
-			if startTime.IsZero() || startTime.Sub(r.request.ArrivalTime) > admission.TargetDelay {
+			if startTime.IsZero() || startTime.Sub(r.request.ArrivalTime) > admission.TargetDelay || !r.isOpen && r.hasStripe() {
 				return admission.ErrOverloaded
 			}
 			return ErrTimeout

@@ -49,6 +49,10 @@ func (s handle) getFirstStripe() *cache.Entry {
 	return s.stripe
 }
 
+func (s handle) hasArrivedStripe() bool {
+	return s.fetch != nil && s.fetch.arrivedStripes.Load()&s.getMask() != 0
+}
+
 // release ends the hold. The last subscription cancels its fetch, or releases the results.
 func (s handle) release() {
 	if f := s.fetch; f != nil {

@@ -191,9 +191,6 @@ func describeOperation(b *blobHistory, o *history.Operation) string {
 // isExcused reports whether a limit in docs/promises.md allows the violation.
 func (g *gatewayHost) isExcused(b *blobHistory, violation history.Violation, wasSkewed bool) bool {
 	switch o := violation.Operation; violation.Rule {
-	case history.SlowRefusal:
-		// A blob of several stripes can make progress before the refusal.
-		return len(b.content) > g.world.params.StripeSize
 	case history.InvalidCertificate:
 		return wasSkewed && o.Certificate.Error == "" && o.Certificate.BlobID == o.BlobID && o.Certificate.Size == o.BlobSize
 	case history.ServedAfterDelete, history.ServedAfterExpiry, history.ServedPrivate, history.CacheablePrivate:
@@ -212,7 +209,7 @@ func (g *gatewayHost) isCutFrom(n *nodeHost) bool {
 // checkRead applies the rules that need more than the clients' history. The caller holds w.mutex.
 func (g *gatewayHost) checkRead(b *blobHistory, o *history.Operation, startTime time.Time) {
 	w, isSaved := g.world, b.isSavedFor(o.Owner, startTime)
-	if delay := time.Since(startTime); o.Status == http.StatusServiceUnavailable && len(b.content) <= w.params.StripeSize && delay > time.Second {
+	if delay := time.Since(startTime); o.Status == http.StatusServiceUnavailable && delay > time.Second {
 		w.reportViolation("promise 3: %s after %s", describeOperation(b, o), delay)
 	}
 	isVisible := func(sent *sentRecord) bool { return sent.IsVisibleTo(o.Owner) }

@@ -14,12 +14,8 @@ const (
 	expiryTolerance = time.Second
 	// maxWait is the 10 s after which a stream without progress is reset, plus 1 s of tolerance.
 	maxWait = 11 * time.Second
-	// maxOverloadDelay is the promised 1 s, plus the stalls that are too short for the client to measure.
-	maxOverloadDelay = 1100 * time.Millisecond
-	// Any other refusal comes 0.8 s after the last progress, which a client cannot see. Up to
-	// maxSmallBlobSize, the transfer before it is assumed to take no longer than that timeout.
-	maxRefusalDelay  = 2 * time.Second
-	maxSmallBlobSize = 1 << 20
+	// maxRefusalDelay is the promised 1 s, plus the stalls that are too short for the client to measure.
+	maxRefusalDelay = 1100 * time.Millisecond
 )
 
 // Rule names a condition that must hold for each operation.
@@ -153,9 +149,7 @@ func (v *Verdict) checkLatency(o *Operation) {
 		if delay > v.SlowestRefusal {
 			v.SlowestRefusal, v.SlowestRefusedRead = delay, o
 		}
-		isSlow := o.Code == "overloaded" && delay > maxOverloadDelay ||
-			o.BlobSize <= maxSmallBlobSize && delay > maxRefusalDelay
-		v.reportIf(isSlow, SlowRefusal, o, nil)
+		v.reportIf(delay > maxRefusalDelay, SlowRefusal, o, nil)
 	}
 }
 
