@@ -78,8 +78,8 @@ If no election can succeed for 10 s, because a majority is empty or all are reac
 discard their logs and the nodes supply the state. That took 14 to 17 s; other rounds without a pause took under 5 s. Each
 such *generation* has a random cluster token, so that a disk from an earlier one cannot talk to it.
 
-Still open: if a majority is rolled back within one generation and elects a leader before the current member does, the logs
-conflict, and etcd may panic. A restart of that process rejoins. The witnesses keep this safe.
+A majority that was rolled back within one generation made etcd panic. No member resumes its log any more; see
+[bug 308](bug-308-rolled-back-majority-panics.md).
 
 ## What testing found
 

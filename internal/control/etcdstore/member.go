@@ -2,7 +2,6 @@ package etcdstore
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/url"
@@ -26,7 +25,7 @@ const (
 	checkInterval = 250 * time.Millisecond
 	// rejoinDelay is how long a running member lacks a leader before it consults its peers.
 	rejoinDelay = 3 * time.Second
-	// resetDelay is how long an election must be impossible before a member discards its log.
+	// resetDelay is how long an election must be impossible before a member leaves its generation.
 	resetDelay = 10 * time.Second
 	// callerComparisonInterval exceeds the time for which a former leader still counts its callers.
 	callerComparisonInterval = 15 * time.Second
@@ -41,8 +40,9 @@ func init() {
 //
 // Raft assumes that no disk forgets, and a member cannot tell that its disk was rolled back.
 // So whenever the others have a leader, a starting member discards its log and copies theirs.
-// When no election can succeed, all members discard their logs and found a new generation, whose
-// leader recovers the state from the nodes. etcd's membership never changes within a generation:
+// Otherwise it must not vote with that log either, since an absent member may hold committed entries
+// that the winner lacks. A majority without a leader therefore founds a new generation, which starts
+// from the latest state in their logs and refuses the members of the old one. etcd's membership never changes within a generation:
 // members that are configured with other addresses found a new one. See journal/controller-recovery.md.
 func (s *Store) Run(ctx context.Context) error {
 	if stored, err := os.ReadFile(s.getMembershipPath()); err == nil && string(stored) != s.getMembership() {
@@ -51,9 +51,10 @@ func (s *Store) Run(ctx context.Context) error {
 			"previous",
 			string(stored),
 		)
-		if err := s.discardLog(); err != nil {
+		if err := errors.Join(os.RemoveAll(s.getSeedPath()), s.discardLog()); err != nil {
 			return err
 		}
+		s.seedPosition.Store(&logPosition{})
 	}
 	if backoff := s.getRejoinBackoff(); backoff > 0 {
 		s.config.Logger.Warn("this controller has crashed repeatedly, and delays joining a leader; restart it to join at once", "delay", backoff)
@@ -64,7 +65,7 @@ func (s *Store) Run(ctx context.Context) error {
 		if err == nil && generation != "" {
 			err = s.runMember(ctx, generation)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, context.Canceled) {
 			return err
 		}
 		wait.Sleep(ctx, checkInterval)
@@ -76,6 +77,7 @@ func (s *Store) Run(ctx context.Context) error {
 // selectGeneration returns the generation to run in, or "" if the member must wait.
 func (s *Store) selectGeneration(ctx context.Context) (string, error) {
 	members := s.surveyMembers(ctx)
+	_, s.isRejoining = members.findLeader()
 	for _, other := range members.mismatched {
 		s.mismatchLog.Do(func() {
 			s.config.Logger.Warn("another controller has other --peer addresses, and the two cannot form a quorum",
@@ -96,45 +98,43 @@ func (s *Store) selectGeneration(ctx context.Context) (string, error) {
 		s.config.Logger.Info("copying the etcd log from the other controllers")
 		return leader.Generation, errors.Join(s.recordRejoin(), s.discardLog())
 	}
-	if generation := s.readGeneration(); generation != "" || !members.canBootstrap() {
+	switch generation := s.readGeneration(); {
+	case generation != "" && len(s.config.Members) > 1:
+		return "", s.convertLogToSeed(ctx, generation)
+	case generation != "" || !members.canBootstrap():
 		return generation, nil
 	}
 	if founder, found := members.findMember(func(status memberStatus) bool { return status.Generation != "" }); found {
 		return founder.Generation, s.discardLog()
 	}
 	if members.statuses[0].member == s.self {
-		return rand.Text(), s.discardLog()
+		return newGeneration(members.findLatestSeed().SeedPosition), s.discardLog()
 	}
 	return "", nil
 }
 
-// runMember returns when ctx ends, or when the member must rejoin or has discarded its log.
+// runMember returns when ctx ends, or when the member must rejoin or found a new generation.
 func (s *Store) runMember(ctx context.Context, generation string) error {
-	isBootstrapped := s.readGeneration() == ""
+	isBootstrapped := s.readGeneration() == "" && !s.isRejoining
 	member, err := embed.StartEtcd(s.newEtcdConfig(generation))
 	if err != nil {
 		return fmt.Errorf("start etcd in %s: %w", s.getLogDirectory(), err)
 	}
 	s.running.Store(&runningMember{member.Server, generation, isBootstrapped})
-	var mustReset bool
 	if err = durable.WriteFile(vfs.Default, s.getMembershipPath(), []byte(s.getMembership())); err == nil {
 		err = durable.WriteFile(vfs.Default, s.getGenerationPath(), []byte(generation))
 	}
 	if err == nil {
-		mustReset = s.superviseMember(ctx, member.Server)
+		s.superviseMember(ctx, member.Server)
 	}
 	s.running.Store(nil)
 	// Close alone would wait seconds to hand leadership to a member that may be stopping too.
 	member.Server.HardStop()
 	member.Close()
-	if mustReset {
-		s.config.Logger.Warn("the controllers cannot elect a leader; discarding the etcd log")
-		return s.discardLog()
-	}
 	return err
 }
 
-func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServer) (mustReset bool) {
+func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServer) {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	defer time.AfterFunc(stableDuration, s.resetRejoinCount).Stop()
@@ -142,14 +142,14 @@ func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServ
 	for {
 		select {
 		case <-ctx.Done():
-			return false
+			return
 		case <-server.StopNotify():
-			return false
+			return
 		case <-ticker.C:
 		}
 		if s.readGeneration() == "" {
 			// The directory was emptied, and etcd would exit the process at its next snapshot.
-			return false
+			return
 		}
 		if !s.IsLeader() {
 			callersComparedAt = time.Now()
@@ -166,13 +166,17 @@ func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServ
 		}
 		members := s.surveyMembers(ctx)
 		leader, hasLeader := members.findLeader()
+		generation := s.running.Load().generation
+		// A member that has just founded a generation gives the others resetDelay to join it.
+		lacksVoters := members.hasReachableMajority() && !members.hasRunningMajority(generation) && !s.getStatus().IsEmpty
 		switch {
-		case hasLeader && leader.Generation != s.running.Load().generation:
-			return false
-		case hasLeader || !members.isElectionImpossible():
+		case hasLeader && leader.Generation != generation:
+			return
+		case hasLeader || !lacksVoters && !members.isElectionImpossible():
 			electionPossibleAt = time.Now()
-		case time.Since(electionPossibleAt) > resetDelay:
-			return true
+		case lacksVoters || time.Since(electionPossibleAt) > resetDelay:
+			s.config.Logger.Warn("the controllers cannot elect a leader; starting a new etcd cluster from their latest state")
+			return
 		}
 	}
 }

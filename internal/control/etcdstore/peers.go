@@ -20,10 +20,12 @@ const (
 	PathPrefix   = "/v1/etcd/"
 	surveyPath   = PathPrefix + "survey"
 	transferPath = PathPrefix + "transfer"
+	seedPath     = PathPrefix + "seed"
 
 	surveyTimeout   = time.Second
 	transferTimeout = 3 * time.Second
-	maxReplySize    = 64 << 10
+	// maxReplySize admits a seed, whose value is in base64.
+	maxReplySize = 16 << 20
 )
 
 // memberStatus is one member's answer to a survey.
@@ -33,7 +35,7 @@ type memberStatus struct {
 	Generation string `json:"generation"`
 	IsLeader   bool   `json:"is_leader"`
 	HasLeader  bool   `json:"has_leader"`
-	// IsEmpty is set if the member's log has seen no election.
+	// IsEmpty is set if the member has no log, or knows of no election in its generation.
 	IsEmpty bool   `json:"is_empty"`
 	Version string `json:"version"`
 	// Format is the highest format that the program supports. Zero means 1.
@@ -42,6 +44,8 @@ type memberStatus struct {
 	Membership string `json:"membership"`
 	// CallerCount is the number of nodes and gateways that have recently reached the member.
 	CallerCount int `json:"caller_count"`
+	// SeedPosition is that of the member's seed.
+	SeedPosition logPosition `json:"seed_position,omitzero"`
 }
 
 // survey holds the status of the reachable members, this one included, in the configured order.
@@ -63,6 +67,19 @@ func (s survey) findLeader() (memberStatus, bool) {
 	return s.findMember(func(status memberStatus) bool { return status.IsLeader })
 }
 
+// findLatestSeed returns the member with the highest SeedPosition.
+func (s survey) findLatestSeed() memberStatus {
+	return slices.MaxFunc(s.statuses, func(a, b memberStatus) int { return comparePositions(a.SeedPosition, b.SeedPosition) })
+}
+
+func (s survey) hasReachableMajority() bool { return len(s.statuses) > s.memberCount/2 }
+
+// hasRunningMajority reports whether a majority is reachable and runs in generation.
+func (s survey) hasRunningMajority(generation string) bool {
+	running := slices.DeleteFunc(slices.Clone(s.statuses), func(status memberStatus) bool { return status.Generation != generation })
+	return len(running) > s.memberCount/2
+}
+
 func (s survey) countEmptyMembers() (emptyCount int) {
 	for _, status := range s.statuses {
 		if status.IsEmpty {
@@ -76,7 +93,7 @@ func (s survey) countEmptyMembers() (emptyCount int) {
 // those with other addresses have no leader.
 func (s survey) canBootstrap() bool {
 	hasOtherLeader := slices.ContainsFunc(s.mismatched, func(status memberStatus) bool { return status.HasLeader })
-	return len(s.statuses) > s.memberCount/2 && s.countEmptyMembers() == len(s.statuses) && !hasOtherLeader
+	return s.hasReachableMajority() && s.countEmptyMembers() == len(s.statuses) && !hasOtherLeader
 }
 
 // isElectionImpossible reports whether members without a leader must not wait for others: all are reachable, or a
@@ -86,9 +103,11 @@ func (s survey) isElectionImpossible() bool {
 	return len(s.statuses) > minority && len(s.statuses)-s.countEmptyMembers() <= minority || len(s.statuses) == s.memberCount
 }
 
-func (s *Store) getStatus() memberStatus {
-	status := memberStatus{Version: s.config.Version, Format: committee.LatestFormat, Membership: s.getMembership()}
+func (s *Store) getStatus() (status memberStatus) {
+	status = memberStatus{Version: s.config.Version, Format: committee.LatestFormat, Membership: s.getMembership()}
 	status.CallerCount = s.countCallers()
+	// The position is read last, since a log is discarded only once its seed is stored.
+	defer func() { status.SeedPosition = *s.seedPosition.Load() }()
 	running := s.running.Load()
 	if running == nil {
 		status.IsEmpty = s.readGeneration() == ""
@@ -130,7 +149,7 @@ func (s *Store) surveyMembers(ctx context.Context) survey {
 	return result
 }
 
-func (s *Store) callPeer(ctx context.Context, peer Member, path string, timeout time.Duration, reply *memberStatus) error {
+func (s *Store) callPeer(ctx context.Context, peer Member, path string, timeout time.Duration, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+peer.APIAddress+path, nil)
@@ -156,6 +175,10 @@ func (s *Store) callPeer(ctx context.Context, peer Member, path string, timeout 
 func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if peer, err := identity.GetPeer(*r.TLS); err != nil || peer.Role != identity.RoleController {
 		http.Error(w, "the caller is not a controller", http.StatusForbidden)
+		return
+	}
+	if r.URL.Path == seedPath {
+		_ = json.NewEncoder(w).Encode(s.readSeed()) // A failed write makes the caller retry.
 		return
 	}
 	if r.URL.Path == transferPath {

@@ -17,10 +17,11 @@ import (
 )
 
 const (
-	// stableDuration is how long a member must run for its rejoin to count as successful.
-	stableDuration = 5 * time.Second
-	// maxFailedRejoinCount limits the backoff to 4^5 s, which exceeds the default eviction timeout.
-	maxFailedRejoinCount = 6
+	// stableDuration is how long a member must run for its rejoin to count as successful. A term of that length
+	// lets its leader hear the nodes, and advance their eviction timeouts.
+	stableDuration = 20 * time.Second
+	// maxFailedRejoinCount limits the backoff to 4^3 s, which exceeds stableDuration.
+	maxFailedRejoinCount = 4
 )
 
 // checkResources returns the error with which etcd would fail to start. A rejoin deposes the leader,

@@ -61,17 +61,20 @@ type Store struct {
 	client *http.Client
 	// running is nil while the member is stopped.
 	running      atomic.Pointer[runningMember]
+	seedPosition atomic.Pointer[logPosition]
 	mismatchLog  rate.Sometimes
 	countCallers func() int
 	// rejoinTime is the earliest time at which the member may depose a leader in order to rejoin.
 	rejoinTime time.Time
+	// isRejoining means that the latest selected generation had a leader.
+	isRejoining bool
 }
 
 type runningMember struct {
 	*etcdserver.EtcdServer
-	// generation is a random name that the members share from the time that they all were empty.
+	// generation is a unique name that the members share from the time that they all were without a log.
 	generation string
-	// isBootstrapped means that the member started with no log.
+	// isBootstrapped means that the member started with no log, in a generation without a leader.
 	isBootstrapped bool
 }
 
@@ -95,10 +98,12 @@ func New(config Config) (*Store, error) {
 		DialContext:         (&net.Dialer{Timeout: transferTimeout}).DialContext,
 		TLSHandshakeTimeout: transferTimeout,
 	}
-	return &Store{
+	s := &Store{
 		config: config, self: self, client: &http.Client{Transport: transport},
 		mismatchLog: rate.Sometimes{Interval: time.Minute}, countCallers: func() int { return 0 },
-	}, nil
+	}
+	s.seedPosition.Store(new(s.readSeed().Position))
+	return s, nil
 }
 
 // SetCallerCounter sets the source of the number of processes that reach this member. A leader yields to a
@@ -112,16 +117,24 @@ func (s *Store) IsLeader() bool {
 }
 
 // Load returns the state and its version by a linearizable read. Version 0 means no state.
+// The first call in a generation stores the latest seed.
 func (s *Store) Load(ctx context.Context) (data []byte, version int64, err error) {
 	server := s.running.Load()
 	if server == nil {
 		return nil, 0, errNotRunning
 	}
 	response, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: stateKey})
-	if err != nil || len(response.Kvs) == 0 {
+	if err != nil {
 		return nil, 0, err
 	}
-	return response.Kvs[0].Value, response.Kvs[0].ModRevision, nil
+	if len(response.Kvs) > 0 {
+		return response.Kvs[0].Value, response.Kvs[0].ModRevision, nil
+	}
+	if data, err = s.fetchLatestSeed(ctx, server.generation); err != nil || data == nil {
+		return nil, 0, err
+	}
+	version, err = s.CompareAndSwap(ctx, 0, data)
+	return data, version, err
 }
 
 // CompareAndSwap durably replaces the state if it still has version, and returns the new version.

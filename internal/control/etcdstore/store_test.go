@@ -165,10 +165,10 @@ func TestRestartOfAllMembersKeepsTheValue(t *testing.T) {
 	waitForValue(t, members, "value")
 }
 
-func TestWipedMajorityStartsAnEmptyStore(t *testing.T) {
+func TestWipedMajorityStartsFromTheRemainingValue(t *testing.T) {
 	members := startMembers(t, 3)
-	writeValue(t, members, "lost")
-	waitForValue(t, members, "lost")
+	writeValue(t, members, "kept")
+	waitForValue(t, members, "kept")
 	for _, member := range members[1:] {
 		member.stop()
 		member.wipeDisk()
@@ -176,7 +176,7 @@ func TestWipedMajorityStartsAnEmptyStore(t *testing.T) {
 	for _, member := range members[1:] {
 		member.start()
 	}
-	require.Empty(t, writeValue(t, members, "new"))
+	require.Equal(t, "kept", writeValue(t, members, "new"))
 	waitForValue(t, members, "new")
 }
 

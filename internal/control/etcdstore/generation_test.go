@@ -1,0 +1,45 @@
+package etcdstore
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A paused or cut-off member keeps its generation, and may hold entries that the majority has lost.
+func TestRestartedMajorityLeavesItsGeneration(t *testing.T) {
+	members := startMembers(t, 3)
+	writeValue(t, members, "value")
+	waitForValue(t, members, "value")
+	generation := members[0].store.readGeneration()
+	for _, member := range members {
+		member.stop()
+	}
+	for _, member := range members[1:] {
+		member.start()
+	}
+	waitForValue(t, members[1:], "value")
+	require.NotEqual(t, generation, members[1].store.readGeneration())
+}
+
+func TestNewGenerationTakesTheLatestValueOfAMajority(t *testing.T) {
+	members := startMembers(t, 3)
+	writeValue(t, members, "first")
+	waitForValue(t, members, "first")
+	members[0].stop()
+	// The writes exceed etcd's snapshot count.
+	for index := range 100 {
+		writeValue(t, members[1:], fmt.Sprint("value ", index))
+	}
+	writeValue(t, members[1:], "last")
+	// A follower may not yet know that its last entry is committed.
+	follower := members[1+slices.IndexFunc(members[1:], func(member *testMember) bool { return !member.store.IsLeader() })]
+	follower.stop()
+	members[1].stop()
+	members[2].stop()
+	members[0].start()
+	follower.start()
+	waitForValue(t, []*testMember{members[0], follower}, "last")
+}
