@@ -12,4 +12,6 @@
 
 **Cost.** Regaining a lost majority takes a few seconds longer, and needs space for a copy of the log. A first leader of an earlier release ignores the seeds and recovers from the nodes.
 
+**A first version** never resumed a log. In random restarts of a cluster that mixed it with 253fbd9, 4 of 5 runs stalled: the earlier release resumed its log and waited for a vote while the third controller was paused. So a member still resumes beside such a peer, and the bug remains until all controllers are upgraded.
+
 **Rejected.** Comparing commit indexes in the survey is too late, because Raft messages flow as soon as the paused member resumes. Discarding the log after a panic still crashes, and misses logs that diverge without one.

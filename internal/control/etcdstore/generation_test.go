@@ -2,8 +2,11 @@ package etcdstore
 
 import (
 	"fmt"
+	"net"
+	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -42,4 +45,24 @@ func TestNewGenerationTakesTheLatestValueOfAMajority(t *testing.T) {
 	members[0].start()
 	follower.start()
 	waitForValue(t, []*testMember{members[0], follower}, "last")
+}
+
+func TestMemberResumesItsLogBesideAnEarlierRelease(t *testing.T) {
+	members := startMembers(t, 3)
+	writeValue(t, members, "value")
+	waitForValue(t, members, "value")
+	generation := members[0].store.readGeneration()
+	for _, member := range members {
+		member.stop()
+	}
+	listener, err := net.Listen("tcp", members[1].store.self.APIAddress)
+	require.NoError(t, err)
+	server := &http.Server{
+		TLSConfig: members[1].config.Identity.GetServerTLSConfig(),
+		Handler:   http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"generation": %q}`, generation) }),
+	}
+	defer server.Close()
+	go func() { _ = server.ServeTLS(listener, "", "") }()
+	members[0].start()
+	require.Eventually(t, func() bool { return members[0].store.getStatus().Generation == generation }, testTimeout, 20*time.Millisecond)
 }

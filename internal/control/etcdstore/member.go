@@ -99,7 +99,9 @@ func (s *Store) selectGeneration(ctx context.Context) (string, error) {
 		return leader.Generation, errors.Join(s.recordRejoin(), s.discardLog())
 	}
 	switch generation := s.readGeneration(); {
-	case generation != "" && len(s.config.Members) > 1:
+	case !members.hasReachableMajority():
+		return "", nil
+	case generation != "" && len(s.config.Members) > 1 && !members.hasResumingMember(generation):
 		return "", s.convertLogToSeed(ctx, generation)
 	case generation != "" || !members.canBootstrap():
 		return generation, nil

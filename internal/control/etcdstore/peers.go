@@ -44,8 +44,9 @@ type memberStatus struct {
 	Membership string `json:"membership"`
 	// CallerCount is the number of nodes and gateways that have recently reached the member.
 	CallerCount int `json:"caller_count"`
-	// SeedPosition is that of the member's seed.
+	// SeedPosition is that of the member's seed. An earlier release has no seeds, and does not send UsesSeeds.
 	SeedPosition logPosition `json:"seed_position,omitzero"`
+	UsesSeeds    bool        `json:"uses_seeds"`
 }
 
 // survey holds the status of the reachable members, this one included, in the configured order.
@@ -70,6 +71,14 @@ func (s survey) findLeader() (memberStatus, bool) {
 // findLatestSeed returns the member with the highest SeedPosition.
 func (s survey) findLatestSeed() memberStatus {
 	return slices.MaxFunc(s.statuses, func(a, b memberStatus) int { return comparePositions(a.SeedPosition, b.SeedPosition) })
+}
+
+// hasResumingMember reports whether a member of an earlier release may have a log of generation. It resumes that log,
+// and would wait for votes that members with a seed never give.
+func (s survey) hasResumingMember(generation string) bool {
+	return slices.ContainsFunc(s.statuses, func(status memberStatus) bool {
+		return !status.UsesSeeds && !status.IsEmpty && (status.Generation == generation || status.Generation == "")
+	})
 }
 
 func (s survey) hasReachableMajority() bool { return len(s.statuses) > s.memberCount/2 }
@@ -105,7 +114,7 @@ func (s survey) isElectionImpossible() bool {
 
 func (s *Store) getStatus() (status memberStatus) {
 	status = memberStatus{Version: s.config.Version, Format: committee.LatestFormat, Membership: s.getMembership()}
-	status.CallerCount = s.countCallers()
+	status.CallerCount, status.UsesSeeds = s.countCallers(), true
 	// The position is read last, since a log is discarded only once its seed is stored.
 	defer func() { status.SeedPosition = *s.seedPosition.Load() }()
 	running := s.running.Load()
