@@ -43,9 +43,9 @@ func (c *listCommand) Run(ctx context.Context, g *globals) error {
 	endpoint := newNodeEndpoint(self, current)
 	defer endpoint.Close()
 	output := bufio.NewWriter(os.Stdout)
-	usages := inventory.UsageTable{}
+	usages, getTime := inventory.UsageTable{}, inventory.SampleNodeClock(ctx, endpoint, current)
 	isCounted := func(record blob.Record) bool {
-		return record.IsLive(time.Now()) && (c.Owner == "" || record.Reference.Owner == c.Owner)
+		return record.IsLive(getTime()) && (c.Owner == "" || record.Reference.Owner == c.Owner)
 	}
 	err = inventory.VisitBlobs(ctx, endpoint, current, isCounted, func(records []blob.Record) error {
 		switch c.By {

@@ -34,6 +34,8 @@ type RiskSurvey struct {
 	FailedNodes map[committee.NodeID]error
 	// UnlistedPartitionCount counts the partitions in which no synced index answered, so that blobs may be omitted.
 	UnlistedPartitionCount int
+
+	getTime func() time.Time
 }
 
 // ShardCounts counts the shards of a blob that an owner or a source holds.
@@ -66,7 +68,7 @@ var errEpochChanged = errors.New("a new epoch started")
 // VisitBlobs calls visit for each blob at risk, in ID order. It keeps one partition in memory at a time. The result is
 // not a snapshot.
 func (s *RiskSurvey) VisitBlobs(ctx context.Context, visit func(blob.ID, ShardCounts) error) error {
-	s.FailedNodes = map[committee.NodeID]error{}
+	s.FailedNodes, s.getTime = map[committee.NodeID]error{}, SampleNodeClock(ctx, s.Endpoint, s.Committee)
 	for partition := range s.Committee.Params.PartitionCount {
 		risk, err := s.surveyPartition(ctx, partition)
 		for attemptCount := 1; err != nil && attemptCount < maxSurveyAttemptCount; attemptCount++ {
@@ -128,7 +130,7 @@ func (s *RiskSurvey) mergeIndexes(ctx context.Context, partition int) map[blob.I
 		merged.failedNodes.Store(node, err)
 	}
 	_ = merged.mergeOwners(ctx)
-	isLive, now := map[blob.ID]bool{}, time.Now()
+	isLive, now := map[blob.ID]bool{}, s.getTime()
 	_ = visitCurrentRecords(merged.index.Records, func(record blob.Record) error {
 		if !record.IsReservation {
 			isLive[record.ID] = isLive[record.ID] || record.IsLive(now)
@@ -212,11 +214,13 @@ func (s *RiskSurvey) listHolders(
 	maps.DeleteFunc(holders, func(node committee.NodeID, _ committee.ShardSet) bool {
 		return s.FailedNodes[node] != nil
 	})
+	// All holders get one time, or a blob that expires meanwhile would seem to lack shards.
+	clock := s.getTime().UnixMilli()
 	var mutex sync.Mutex
 	var waitGroup sync.WaitGroup
 	for node, shards := range holders {
 		waitGroup.Go(func() {
-			listing, err := s.listHolder(ctx, node, wire.HoldingsRequest{Partition: partition, Complete: shards})
+			listing, err := s.listHolder(ctx, node, wire.HoldingsRequest{Partition: partition, Complete: shards, Clock: clock})
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {

@@ -2,7 +2,9 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/store"
@@ -19,10 +21,11 @@ func (s *service) handleListHoldings(_ context.Context, call *rpc.Call, request 
 	digest := s.store.GetDigest(request.Partition)
 	page := wire.HoldingsPage{Stamp: s.getStamp(), IsSynced: s.store.IsSynced(request.Partition), Digest: digest[:]}
 	page.IsStoreOld = s.store.GetRecency() == store.Old
+	now := time.UnixMilli(cmp.Or(request.Clock, s.config.Now().UnixMilli()))
 	listsAll, scannedCount := !page.IsSynced || request.Complete.IsEmpty(), 0
 	err := s.store.ScanEntriesAfter(request.Partition, request.After, func(entry store.Entry) bool {
 		shards := entry.GetShards()
-		isLive := entry.Record != nil && entry.Record.IsLive(s.config.Now()) && !s.reconciler.Backfiller.IsAbandoned(entry)
+		isLive := entry.Record != nil && entry.Record.IsLive(now) && !s.reconciler.Backfiller.IsAbandoned(entry)
 		if isLive && (listsAll || !request.Complete.Subtract(shards).IsEmpty()) {
 			page.Holdings = append(page.Holdings, wire.Holding{ID: entry.ID, Shards: shards})
 		}

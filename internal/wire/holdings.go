@@ -15,6 +15,8 @@ type HoldingsRequest struct {
 	After *blob.ID `cbor:"2,keyasint,omitempty"`
 	// Complete, unless empty, leaves out the blobs that have a pair for each of these shards.
 	Complete committee.ShardSet `cbor:"3,keyasint"`
+	// Clock, unless 0, decides in place of the node's clock which blobs have expired. It is in Unix milliseconds.
+	Clock int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // HoldingsPage answers a HoldingsRequest.
