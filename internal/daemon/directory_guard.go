@@ -2,7 +2,9 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"sync"
 	"syscall"
@@ -31,17 +33,18 @@ func newDirectoryGuard(path, owner string) (*directoryGuard, error) {
 	return &directoryGuard{path: path, owner: owner, directory: directory}, err
 }
 
-// checkDirectory returns an error if the directory has been replaced. It accepts one that was deleted and created again
+// checkDirectory returns an error if the directory has been replaced or detached. It accepts one that was deleted and created again
 // without an owner, which the node rebuilds, and leaves errors of the disk to the operation that follows.
 func (g *directoryGuard) checkDirectory() error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	original, originalError := g.directory.Stat()
 	current, currentError := os.Stat(g.path)
-	if isReplaced := originalError == nil && currentError == nil && !os.SameFile(original, current); !isReplaced {
+	isDeleted := originalError == nil && original.Sys().(*syscall.Stat_t).Nlink == 0
+	isDetached := errors.Is(currentError, fs.ErrNotExist) && !isDeleted
+	if isReplaced := originalError == nil && currentError == nil && !os.SameFile(original, current); !isReplaced && !isDetached {
 		return nil
 	}
-	isDeleted := original.Sys().(*syscall.Stat_t).Nlink == 0
 	if isBound, err := store.CheckOwner(vfs.Default, g.path, g.owner); !isDeleted || isBound || err != nil {
 		return fmt.Errorf("the data directory %s was mounted, unmounted or replaced while the node was running; "+
 			"start the node again: %w", g.path, syscall.ESTALE)

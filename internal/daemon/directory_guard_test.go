@@ -39,3 +39,16 @@ func TestGuardAcceptsAWipedDirectoryAndRefusesAReplacedOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "content", string(content))
 }
+
+func TestGuardDoesNotRecreateADirectoryThatWasDetached(t *testing.T) {
+	mountPoint := filepath.Join(t.TempDir(), "mount")
+	directory := filepath.Join(mountPoint, "data")
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	guard, err := newDirectoryGuard(directory, "n0")
+	require.NoError(t, err)
+	defer guard.closeDirectory()
+
+	require.NoError(t, os.Rename(mountPoint, mountPoint+".detached"))
+	require.ErrorIs(t, disk.GuardedFS{FS: vfs.Default, Check: guard.checkDirectory}.MkdirAll(directory, 0o700), syscall.ESTALE)
+	require.NoDirExists(t, directory)
+}
