@@ -155,7 +155,7 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig, limits g
 		Fill:       &fetch.PeerConfig{Endpoint: endpoint, SelfID: p.identity.Peer.ID, GetView: agent.GetView, IsLinkLimited: downloader.IsLinkLimited},
 		Copies:     copies,
 		Downloader: downloader, Uploader: uploader, GetCommittee: agent.GetCommittee, Authorizer: agent, Blocklist: agent,
-		CheckReadiness: monitor.CheckReadiness, TrustedProxies: trustedProxies, AccessLogger: config.newAccessLogger(),
+		CheckReadiness: monitor.CheckReadiness, IsCutOff: monitor.IsCutOff, TrustedProxies: trustedProxies, AccessLogger: config.newAccessLogger(),
 		MaxBlobSize: int64(config.MaxBlobSize), CacheBytes: limits.cacheSize, MemoryBytes: limits.readMemorySize,
 		Now: clock.GetTime, GetCoreTime: admission.GetProcessCoreTime, Logger: p.logger, Registerer: p.registry,
 	})

@@ -93,6 +93,12 @@ func (m *Monitor) CheckReadiness() error {
 	return nil
 }
 
+// IsCutOff reports whether the gateway is not ready, or reaches neither f + 1 shards nor a controller.
+// The latter may also be an outage of the whole cluster.
+func (m *Monitor) IsCutOff() bool {
+	return m.CheckReadiness() != nil || !m.reachesShards.Load() && !m.config.Agent.HasControllerContact()
+}
+
 // WrapHandler returns a handler that answers the monitors of other gateways, and passes every other call to next.
 // It refuses those while the gateway does not reach the shards, so that other gateways do not wait for its fills.
 func (m *Monitor) WrapHandler(next rpc.Handler) rpc.Handler {

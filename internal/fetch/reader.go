@@ -134,6 +134,9 @@ func (r *Reader) Open() (liveness.Result, error) {
 	return r.result.Result, err
 }
 
+// IsStreamed follows Open. It reports whether the response begins before all of its stripes have arrived.
+func (r *Reader) IsStreamed() bool { return r.isStreamed }
+
 // IsPrivate reports whether only the read's audience may receive the current stripe.
 func (r *Reader) IsPrivate() bool { return r.result.IsPrivate }
 

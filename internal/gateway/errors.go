@@ -96,5 +96,5 @@ func (g *Gateway) writeError(w *responseWriter, r *http.Request, err error) {
 				"request_id", w.requestID)
 		})
 	}
-	w.writeJSON(response.status, response)
+	w.writeJSON(g.getErrorStatus(r, response.status), response)
 }

@@ -37,10 +37,12 @@ type Config struct {
 	GetCommittee func() *committee.Committee
 	// CheckReadiness, unless nil, returns a further reason to fail /readyz.
 	CheckReadiness func() error
-	Authorizer     Authorizer
-	Blocklist      Blocklist         // may be nil
-	Copies         fetch.Source      // of whole copies; may be nil
-	Fill           *fetch.PeerConfig // may be nil; unused without a cache
+	// IsCutOff, unless nil, reports whether a refusal may be due to this gateway's own connections.
+	IsCutOff   func() bool
+	Authorizer Authorizer
+	Blocklist  Blocklist         // may be nil
+	Copies     fetch.Source      // of whole copies; may be nil
+	Fill       *fetch.PeerConfig // may be nil; unused without a cache
 	// MaxBlobSize is the largest accepted upload in bytes, at most blob.MaxSize. 0 means DefaultMaxBlobSize.
 	MaxBlobSize int64
 	// CacheBytes is the capacity of the cache. 0 disables it.

@@ -78,6 +78,8 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	case status == http.StatusRequestedRangeNotSatisfiable || len(ranges) == 0:
 		w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", record.Size))
 		return errUnsatisfiable
+	case redirectStream(w, r, reader):
+		return nil
 	}
 
 	setCacheHeaders(w.Header(), result, entityTag, g.config.Now())

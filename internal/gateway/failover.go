@@ -1,0 +1,34 @@
+package gateway
+
+import (
+	"net/http"
+
+	"github.com/vanterra/gimbal/internal/fetch"
+)
+
+// failoverHeader marks a request that the nginx edge repeats on another gateway after a 502, or after 1.5 s of silence.
+// nginx has one timeout for the status line and the body, so a streamed response needs a request without this header.
+const failoverHeader = "X-Edge-Failover"
+
+func allowsFailover(r *http.Request) bool { return r.Header.Get(failoverHeader) != "" }
+
+// getErrorStatus replaces 503 with 502 if another gateway may do better. The edge must not repeat other refusals.
+func (g *Gateway) getErrorStatus(r *http.Request, status int) int {
+	if status == http.StatusServiceUnavailable && allowsFailover(r) && g.config.IsCutOff != nil && g.config.IsCutOff() {
+		return http.StatusBadGateway
+	}
+	return status
+}
+
+// redirectStream asks the edge to repeat the request with its timeout for streams, and reports whether it did.
+func redirectStream(w *responseWriter, r *http.Request, reader *fetch.Reader) bool {
+	if !allowsFailover(r) || !reader.IsStreamed() {
+		return false
+	}
+	reader.KeepForRetry()
+	// nginx would copy Cache-Control to the final response. Without it, no cache stores a 307.
+	w.Header().Set("X-Accel-Redirect", "@stream")
+	w.Header().Set("Content-Length", "0")
+	w.WriteHeader(http.StatusTemporaryRedirect)
+	return true
+}
