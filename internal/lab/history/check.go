@@ -10,8 +10,8 @@ import (
 const (
 	// DeletionDelay is how long a gateway may serve a deleted blob.
 	DeletionDelay = 60 * time.Second
-	// expiryTolerance covers the rounding of expiry times.
-	expiryTolerance = time.Second
+	// expiryTolerance covers the rounding of expiry times, and the offset between the clocks of the client and a gateway.
+	expiryTolerance = 100 * time.Millisecond
 	// maxWait is the 10 s after which a stream without progress is reset, plus 1 s of tolerance.
 	maxWait = 11 * time.Second
 	// maxRefusalDelay is the promised 1 s, plus the stalls that are too short for the client to measure.

@@ -65,6 +65,7 @@ func TestCheckReportsExactlyTheViolatedRule(t *testing.T) {
 		"404 before expiry":             {operations{shortPut, newOperation(Get, 5, 404)}, FalseNotFound},
 		"404 after expiry":              {operations{shortPut, newOperation(Get, 10, 404)}, ""},
 		"content after expiry":          {operations{shortPut, newOperation(Get, 12, 200)}, ServedAfterExpiry},
+		"content 0.5 s after expiry":    {operations{newOperation(Put, 0, 201, setTTL(9500*time.Millisecond)), newOperation(Get, 10, 200)}, ServedAfterExpiry},
 		"unknown extension":             {operations{shortPut, newOperation(Extend, 5, 503), newOperation(Get, 12, 200)}, ""},
 		"content 50 s after delete":     {operations{put, deletion, newOperation(Get, 61, 200)}, ""},
 		"content 61 s after delete":     {operations{put, deletion, newOperation(Get, 72, 200)}, ServedAfterDelete},
