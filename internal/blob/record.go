@@ -24,8 +24,8 @@ const (
 type Record struct {
 	ID        ID
 	Reference Reference
-	// Size, MetadataHash and MediaType describe the content. They are zero in a reservation, and in the tombstone of a
-	// reference that never existed.
+	// Size, MetadataHash and MediaType describe the content. They are zero in the tombstone of a reference that never
+	// existed, and in a reservation, except that its MediaType is the exponent of its timeout.
 	Size         int64
 	MetadataHash Hash
 	// Generation is numbered as in the record's format; see GetRank.

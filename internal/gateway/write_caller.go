@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -26,6 +27,7 @@ func setCallerChecks(target *upload.Target, r *http.Request) {
 		target.ConfirmCaller = connection.ConfirmPeer
 	}
 	if values := r.Header.Values(reservationHeader); len(values) > 0 {
+		target.NamedReservationCount = strings.Count(strings.Join(values, ","), ",") // The first element is "none".
 		target.IsReservationNamed = func(reservation upload.Reservation) bool {
 			return httpguts.HeaderValuesContainsToken(values, formatReservation(reservation))
 		}

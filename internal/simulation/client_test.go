@@ -109,13 +109,25 @@ func (g *gatewayHost) getConfirmedFormat() int {
 
 // sendOperation sends a request for b, checks the answer against the promises, and returns its status.
 func (g *gatewayHost) sendOperation(b *blobHistory, operation history.Operation) int {
+	return g.sendOperationWith(b, operation, func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder) {
+		return g.serveRequest(newRequest())
+	})
+}
+
+// sendOperationWith is sendOperation for a client whose send may repeat the request.
+func (g *gatewayHost) sendOperationWith(
+	b *blobHistory, operation history.Operation, send func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder),
+) int {
 	w, o, startTime, wasSkewed := g.world, &operation, time.Now(), g.wasSkewed.Load()
 	o.BlobID, o.BlobSize, o.Gateway = b.id.String(), int64(len(b.content)), slices.Index(w.gateways, g)
-	request, err := o.NewRequest(context.Background(), "", tokens[o.Owner], b.content)
-	if err != nil {
-		panic(err)
+	newRequest := func() *http.Request {
+		request, err := o.NewRequest(context.Background(), "", tokens[o.Owner], b.content)
+		if err != nil {
+			panic(err)
+		}
+		request.RemoteAddr = "192.0.2.1:1234" // as in httptest.NewRequest
+		return request
 	}
-	request.RemoteAddr = "192.0.2.1:1234" // as in httptest.NewRequest
 	format := g.getConfirmedFormat()
 	w.mutex.Lock()
 	if o.Start, o.End = w.getTimestamp(), endOfTime; format > 1 {
@@ -126,7 +138,7 @@ func (g *gatewayHost) sendOperation(b *blobHistory, operation history.Operation)
 	}
 	w.mutex.Unlock()
 
-	status, response := g.serveRequest(request)
+	status, response := send(newRequest)
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -25,16 +25,25 @@ func (e *ReservationError) Error() string {
 	return fmt.Sprintf("the request does not name the reservation of rank %d", e.Rank)
 }
 
+func (p *plan) getReservation() Reservation {
+	return Reservation{p.record.Reference.IsLegacy(), p.record.GetRank()}
+}
+
+// namesReservation reports whether the request names the reservation of p's generation.
+func (t Target) namesReservation(p plan) bool {
+	return t.IsReservationNamed != nil && t.IsReservationNamed(p.getReservation())
+}
+
 // bindPlan gives p the checks of the caller. It follows the reservation of p's generation, or precedes a first write.
+// A renewal must name its generation too, which may have begun after a deletion that followed the request.
 func (t Target) bindPlan(p *plan) error {
 	p.checkAccess, p.onSigned = t.CheckAccess, t.OnSigned
-	reservation := Reservation{p.record.Reference.IsLegacy(), p.record.GetRank()}
-	switch {
-	case t.IsReservationNamed == nil || p.current != nil:
+	if t.IsReservationNamed == nil || p.current != nil {
 		p.confirmCaller = t.ConfirmCaller
-	case reservation.Rank < blob.Rank(blob.KindTombstone): // Every deletion ranks higher.
-	case !t.IsReservationNamed(reservation):
-		return &ReservationError{reservation}
+	}
+	precedesDeletions := p.record.GetRank() < blob.Rank(blob.KindTombstone)
+	if t.IsReservationNamed != nil && !precedesDeletions && p.mayChangeRecord() && !t.namesReservation(*p) {
+		return &ReservationError{Reservation: p.getReservation()}
 	}
 	return nil
 }

@@ -14,10 +14,12 @@ import (
 const (
 	// maxQueueTime limits the wait behind this gateway's other writes of a reference, which may all be timing out.
 	maxQueueTime = 4 * time.Second
-	// reservationTimeout is how long a write yields to one reservation, whose request may have ended, and maxYieldTime
-	// how long to all.
-	reservationTimeout = time.Second
-	maxYieldTime       = 4 * time.Second
+	// A write yields to one reservation, whose request may have ended, for minReservationTimeout. That doubles for each
+	// reservation that the same client has lost, at most maxTimeoutExponent times.
+	minReservationTimeout = time.Second
+	maxTimeoutExponent    = 3
+	// maxEarlierYieldTime is how long a write yields to all reservations, beyond the timeout of the latest.
+	maxEarlierYieldTime = 3 * time.Second
 )
 
 // referenceQueues orders the writes that start a generation of one reference. It only reduces conflicts, and safety does
@@ -32,8 +34,20 @@ type referenceQueue struct {
 	userCount int
 }
 
-// joinQueue waits for the earlier writes at position, at most for maxQueueTime. leave is idempotent.
-func (r *referenceQueues) joinQueue(ctx context.Context, position blob.Position) (leave func(), hasWaited bool) {
+// queueEntry is the membership of one operation in the queue of its reference. An operation joins at most once.
+type queueEntry struct {
+	queues *referenceQueues
+	onWait func() // may be nil
+	// release is nil until the operation has joined.
+	release func()
+}
+
+// joinQueue waits for the earlier writes at position, at most for maxQueueTime.
+func (e *queueEntry) joinQueue(ctx context.Context, position blob.Position) (hasWaited bool) {
+	if e.release != nil {
+		return false
+	}
+	r := e.queues
 	r.mutex.Lock()
 	queue, hasWaited := r.queues[position]
 	if !hasWaited {
@@ -43,10 +57,13 @@ func (r *referenceQueues) joinQueue(ctx context.Context, position blob.Position)
 	queue.userCount++
 	r.mutex.Unlock()
 
+	if hasWaited {
+		e.reportWait()
+	}
 	ctx, cancel := context.WithTimeout(ctx, maxQueueTime)
 	defer cancel()
 	isLocked := queue.lock.Acquire(ctx, 1) == nil
-	return sync.OnceFunc(func() {
+	e.release = sync.OnceFunc(func() {
 		if isLocked {
 			queue.lock.Release(1)
 		}
@@ -55,13 +72,27 @@ func (r *referenceQueues) joinQueue(ctx context.Context, position blob.Position)
 		if queue.userCount--; queue.userCount == 0 {
 			delete(r.queues, position)
 		}
-	}), hasWaited
+	})
+	return hasWaited
+}
+
+// leaveQueue is idempotent.
+func (e *queueEntry) leaveQueue() {
+	if e.release != nil {
+		e.release()
+	}
+}
+
+func (e *queueEntry) reportWait() {
+	if e.onWait != nil {
+		e.onWait()
+	}
 }
 
 // yieldState is the wait of one operation for the reservations of other requests.
 type yieldState struct {
-	rank                   blob.Rank
-	rankDeadline, deadline time.Time
+	rank                blob.Rank
+	startTime, deadline time.Time
 }
 
 // shouldYield reports whether p would overtake a reservation whose request may still commit it.
@@ -70,14 +101,27 @@ func (y *yieldState) shouldYield(p plan, tally *wire.Tally) bool {
 	if reserved == 0 || reserved >= p.record.GetRank() || tally.Record != nil && reserved == tally.Record.GetRank() {
 		return false
 	}
-	if y.deadline.IsZero() {
-		y.deadline = now.Add(maxYieldTime)
+	if y.startTime.IsZero() {
+		y.startTime = now
 	}
 	if reserved > y.rank {
-		y.rank, y.rankDeadline = reserved, now.Add(reservationTimeout)
+		y.rank = reserved
+		y.deadline = y.startTime.Add(min(now.Sub(y.startTime), maxEarlierYieldTime) + getReservationTimeout(p, tally))
 	}
-	return now.Before(y.rankDeadline) && now.Before(y.deadline)
+	return now.Before(y.deadline)
+}
+
+// getReservationTimeout returns the timeout of the highest reservation in tally. Its MediaType is the exponent.
+func getReservationTimeout(p plan, tally *wire.Tally) time.Duration {
+	var exponent uint8
+	for _, ballot := range tally.Ballots {
+		if bound := ballot.Bound; bound != nil && bound.MediaType > exponent &&
+			bound.GetBound(p.record.ID, p.record.Reference) == tally.TrustedMinRank && tally.IsAuthentic(bound) {
+			exponent = bound.MediaType
+		}
+	}
+	return minReservationTimeout << min(exponent, maxTimeoutExponent)
 }
 
 // recordOwnReservation keeps the operation from yielding to its own reservation of rank.
-func (y *yieldState) recordOwnReservation(rank blob.Rank) { y.rank, y.rankDeadline = rank, time.Time{} }
+func (y *yieldState) recordOwnReservation(rank blob.Rank) { y.rank, y.deadline = rank, time.Time{} }

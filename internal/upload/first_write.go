@@ -26,7 +26,7 @@ func (u *Uploader) tryFirstWrite(ctx context.Context, o operation, hasNewRecord 
 	}
 	p.hasNewRecord, p.firstVotes = hasNewRecord, tally
 	if p.needsReservation(nil) {
-		p.firstReservation = u.signReservation(p)
+		p.firstReservation = u.signReservation(p, 0)
 	}
 	certificate, err := u.executePlan(ctx, p)
 	if _, isSuperseded := errors.AsType[*supersededError](err); isSuperseded {

@@ -41,6 +41,8 @@ type operation struct {
 	isReadOnly bool
 	// audience, if set, makes the votes say whether that owner can read the blob.
 	audience *string
+	// onWait, if set, is called before the operation waits for another write of its reference.
+	onWait func()
 	// isDecided ends a lookup, and makePlan turns its votes into a plan.
 	isDecided func(*wire.Tally) bool
 	makePlan  func(*wire.Tally) (plan, error)
@@ -94,14 +96,13 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, hasNewRecord *b
 		}
 	}
 	var (
-		request    = wire.LookupRequest{ID: o.ID, Audience: o.audience, IsPending: o.needsContent, NeedsLiveRecord: o.needsLiveRecord}
-		newest     *blob.Record
-		minRank    blob.Rank
-		yield      yieldState
-		isQueued   bool
-		leaveQueue = func() {}
+		request = wire.LookupRequest{ID: o.ID, Audience: o.audience, IsPending: o.needsContent, NeedsLiveRecord: o.needsLiveRecord}
+		newest  *blob.Record
+		minRank blob.Rank
+		yield   yieldState
+		queue   = queueEntry{queues: &u.referenceQueues, onWait: o.onWait}
 	)
-	defer func() { leaveQueue() }()
+	defer queue.leaveQueue()
 	for attempt := 0; attempt < maxLookupCount; attempt++ {
 		lookupTime := time.Now()
 		if reference := o.getReference(u.config.Agent.GetView().Committee); reference != request.Reference {
@@ -124,33 +125,37 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, hasNewRecord *b
 			return nil, err
 		}
 		if p.needsReservation(request.Reservation) {
-			delay, hasWaited := max(retryBackoff.MinDelay, raceDelayFactor*time.Since(lookupTime)), false
-			if request.Reservation = nil; !isQueued {
-				isQueued = true
-				leaveQueue, hasWaited = u.referenceQueues.joinQueue(ctx, p.record.GetPosition())
-			}
+			request.Reservation = nil
+			delay := max(retryBackoff.MinDelay, raceDelayFactor*time.Since(lookupTime))
+			// The head of the queue may be yielding to the reservation that this request names.
+			isNamed := o.namesReservation(p)
 			// A deletion of all references conflicts with every write of the blob, so it has priority.
 			hasPriority := request.Reference == blob.AllReferences
 			switch {
-			case hasWaited: // The votes are outdated.
+			case !isNamed && queue.joinQueue(ctx, p.record.GetPosition()): // The votes are outdated.
 			case !hasPriority && yield.shouldYield(p, tally):
-				wait.Sleep(ctx, min(retryBackoff.MinDelay+rand.N(delay), reservationTimeout))
+				queue.reportWait()
+				wait.Sleep(ctx, min(retryBackoff.MinDelay+rand.N(delay), minReservationTimeout))
 				attempt--
 			default:
-				request.Reservation = u.signReservation(p)
+				request.Reservation = u.signReservation(p, o.NamedReservationCount)
 				yield.recordOwnReservation(p.record.GetRank())
-				if attempt > 2 && !hasPriority {
+				if attempt > 2 && !hasPriority && !isNamed {
 					// Operations that no longer yield would otherwise keep overtaking each other's reservations.
 					wait.Sleep(ctx, rand.N(max(time.Duration(attempt)*retryBackoff.MinDelay, delay)))
 				}
 			}
 			continue
 		}
-		if err := o.bindPlan(&p); err != nil {
+		if err := o.bindPlan(&p); err != nil && p.current != nil && o.NamedReservationCount > 0 {
+			// The generation has changed since the last request. Other writes yield only to a new one.
+			minRank = p.record.GetRank() + 1
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if p.content != nil {
-			leaveQueue() // A deletion must not wait for a transfer.
+			queue.leaveQueue() // A deletion must not wait for a transfer.
 		}
 		if err := u.revokeLegacyLeases(ctx, o.Target, p, tally.Committee); err != nil {
 			return nil, err

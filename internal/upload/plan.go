@@ -65,6 +65,11 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 	return nil
 }
 
+// mayChangeRecord reports whether the record to commit may differ from current in its generation or expiry.
+func (p *plan) mayChangeRecord() bool {
+	return p.current == nil || p.ttl != nil && p.current.ExpiresAt != blob.NoExpiry
+}
+
 // needsReservation reports whether the record starts a generation other than the one that the lookup
 // reserved. reservation may be nil.
 func (p *plan) needsReservation(reservation *blob.Record) bool {
@@ -73,8 +78,11 @@ func (p *plan) needsReservation(reservation *blob.Record) bool {
 	return !isStarted && (reservation == nil || reservation.GetBound(p.record.ID, p.record.Reference) != rank)
 }
 
-func (u *Uploader) signReservation(p plan) *blob.Record {
-	return new(blob.NewReservation(p.record.ID, p.record.Reference, p.record.GetRank()).Sign(u.config.WriterKey))
+// signReservation returns the reservation of p's generation, for a client that has obtained earlierCount before.
+func (u *Uploader) signReservation(p plan, earlierCount int) *blob.Record {
+	reservation := blob.NewReservation(p.record.ID, p.record.Reference, p.record.GetRank())
+	reservation.MediaType = uint8(min(earlierCount, maxTimeoutExponent)) // See getReservationTimeout.
+	return new(reservation.Sign(u.config.WriterKey))
 }
 
 // signRecord returns the record to commit. It reuses an equivalent current record, so that the

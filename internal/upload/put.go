@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -54,18 +55,22 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 	// Concurrent uploads of one content wait for the first, and then find it stored.
 	first := &firstUpload{finished: make(chan struct{})}
 	value, isFollower := u.firstUploads.LoadOrStore(request.ID, first)
+	var releaseFollowers func()
 	if isFollower {
 		first.metadata = value.(*firstUpload).waitForMetadata(ctx)
 	} else {
-		defer close(first.finished)
-		defer u.firstUploads.Delete(request.ID)
+		releaseFollowers = sync.OnceFunc(func() {
+			u.firstUploads.Delete(request.ID)
+			close(first.finished)
+		})
+		defer releaseFollowers()
 	}
 	if first.metadata == nil {
 		if first.metadata, err = u.buildMetadata(ctx, content); err != nil {
 			return nil, err
 		}
 	}
-	return u.storeContent(ctx, request, content, first.metadata, !isFollower)
+	return u.storeContent(ctx, request, content, first.metadata, releaseFollowers)
 }
 
 // firstUpload is the earliest of the concurrent uploads of one content.
@@ -84,9 +89,10 @@ func (f *firstUpload) waitForMetadata(ctx context.Context) *blob.Metadata {
 	}
 }
 
-// storeContent is the part of Put that talks to the nodes.
+// storeContent is the part of Put that talks to the nodes. releaseFollowers is nil for a follower. It is called before a
+// wait for other writes, since those may be yielding to the reservation of a follower.
 func (u *Uploader) storeContent(
-	ctx context.Context, request PutRequest, content *spool, metadata *blob.Metadata, isFirst bool,
+	ctx context.Context, request PutRequest, content *spool, metadata *blob.Metadata, releaseFollowers func(),
 ) (*committee.Certificate, error) {
 	params := content.layout.Params
 	description := blob.Record{Size: content.layout.Size, MetadataHash: metadata.GetHash()}
@@ -103,7 +109,8 @@ func (u *Uploader) storeContent(
 		quorumTime                          time.Time
 	)
 	put := operation{
-		Target: request.Target, needsContent: true, isLikelyFirst: isFirst && content.layout.Size <= maxFirstWriteSize,
+		Target: request.Target, needsContent: true, onWait: releaseFollowers,
+		isLikelyFirst: releaseFollowers != nil && content.layout.Size <= maxFirstWriteSize,
 		// The first quorum to vote need not be the one that holds the pairs.
 		isDecided: func(tally *wire.Tally) bool {
 			if !request.isDecided(tally) {
