@@ -53,7 +53,11 @@ func (c *restoreCommand) Run(ctx context.Context, g *globals) error {
 	if err != nil {
 		return err
 	}
-	return client.RestoreBackup(ctx, backup)
+	result, err := client.RestoreBackup(ctx, backup)
+	if err == nil && result.IsPending {
+		fmt.Fprintln(os.Stderr, "The backup takes effect once the nodes run on their disks or are declared lost: see 'gimbal status'.")
+	}
+	return err
 }
 
 func readBackup(path string) (membership.Documents, error) {

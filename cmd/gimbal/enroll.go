@@ -134,7 +134,7 @@ func (c *enrollApproveCommand) registerProcess(ctx context.Context, client *cont
 		return 0, fmt.Errorf("%s is already a member, and its key has not signed this request: "+
 			"make the request with this version of gimbal, or pass --replace to revoke its certificates", peer)
 	case peer.Role == identity.RoleAdmin || earlier.isReadOnly:
-		return current.Epoch, nil
+		return client.GetEnrollmentEpoch(ctx, peer)
 	}
 	result, err := client.ApplyChange(ctx, change)
 	return result.Epoch, err

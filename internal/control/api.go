@@ -51,7 +51,7 @@ var (
 	changeEndpoint      = endpoint[Change, ChangeResult]{"/v1/change", adminRoles, jsonFormat}
 	policyEndpoint      = endpoint[PolicyChange, PolicyListing]{"/v1/policy", adminRoles, jsonFormat}
 	backupEndpoint      = endpoint[backupRequest, membership.Documents]{"/v1/backup", adminRoles, cborFormat}
-	restoreEndpoint     = endpoint[membership.Documents, struct{}]{"/v1/restore", adminRoles, cborFormat}
+	restoreEndpoint     = endpoint[membership.Documents, RestoreResult]{"/v1/restore", adminRoles, cborFormat}
 )
 
 // NewHandler returns the control API. It must be served with Identity.GetServerTLSConfig.
@@ -68,9 +68,7 @@ func (c *Controller) NewHandler() http.Handler {
 	changeEndpoint.register(mux, ignorePeer(c.ApplyChange))
 	policyEndpoint.register(mux, ignorePeer(c.ChangePolicy))
 	backupEndpoint.register(mux, ignorePeer(c.getDocuments))
-	restoreEndpoint.register(mux, ignorePeer(func(ctx context.Context, backup membership.Documents) (struct{}, error) {
-		return struct{}{}, c.RestoreBackup(ctx, backup)
-	}))
+	restoreEndpoint.register(mux, ignorePeer(c.RestoreBackup))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var caller identity.Credential
 		if r.TLS != nil {

@@ -90,9 +90,11 @@ func TestClientsFindTheLeader(t *testing.T) {
 	require.Equal(t, []blob.ID{{7}}, listing.Blocked)
 	backup, err := admin.GetBackup(ctx)
 	require.NoError(t, err)
-	require.NoError(t, admin.RestoreBackup(ctx, backup))
+	_, err = admin.RestoreBackup(ctx, backup)
+	require.NoError(t, err)
 	backup.Checkpoint[0]++
-	require.ErrorContains(t, admin.RestoreBackup(ctx, backup), "not signed by the cluster key")
+	_, err = admin.RestoreBackup(ctx, backup)
+	require.ErrorContains(t, err, "not signed by the cluster key")
 
 	stopAgent()
 	_, err = admin.WaitForStatus(ctx, func(s Status) bool { return s.Nodes[0].State == NodeDown })

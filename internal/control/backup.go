@@ -28,28 +28,34 @@ func (c *Controller) getDocuments(ctx context.Context, request backupRequest) (m
 	return t.getSnapshot().documents, nil
 }
 
+// RestoreResult answers RestoreBackup.
+type RestoreResult struct {
+	// IsPending means that the restored state takes effect only once the nodes have their disks or are declared lost.
+	IsPending bool `cbor:"1,keyasint,omitempty"`
+}
+
 // RestoreBackup merges the result of GetBackup into the state. Whatever is newer stays. It refuses
 // a backup from which the committee of a running cluster does not descend.
-func (c *Controller) RestoreBackup(ctx context.Context, backup membership.Documents) error {
+func (c *Controller) RestoreBackup(ctx context.Context, backup membership.Documents) (result RestoreResult, _ error) {
 	if !backup.IsBackup() {
-		return newInvalidError("the backup lacks a committee, a checkpoint or a policy")
+		return result, newInvalidError("the backup lacks a committee, a checkpoint or a policy")
 	}
 	t, err := c.getConfirmedTerm(ctx)
 	if err != nil {
-		return err
+		return result, err
 	}
 	restored, checkpointEpoch, err := parseSnapshot(backup, t.publicKey)
 	if err != nil {
-		return newInvalidError("%v", err)
+		return result, newInvalidError("%v", err)
 	}
 	// A running cluster must get the time to show its state to a new leader.
 	if _, err := t.waitUntil(ctx, callTimeout, func() bool { return t.current.isRecovered || t.isStalledLocked() }); err != nil {
-		return err
+		return result, err
 	}
 	if err := c.checkCaller(ctx); err != nil {
-		return err
+		return result, err
 	}
-	return t.commitState(func(next *snapshot) error {
+	err = t.commitState(func(next *snapshot) error {
 		if isFork(next, restored, next.isRecovered || t.hasCollectedEnough()) {
 			return newInvalidError("the cluster, in epoch %d, has run from another state than the backup of epoch %d, whose committee "+
 				"would make stored blobs unreadable; to discard them, stop every process, empty all data directories, "+
@@ -59,11 +65,11 @@ func (c *Controller) RestoreBackup(ctx context.Context, backup membership.Docume
 		if err := t.mergeSnapshot(next, restored, checkpointEpoch); err != nil {
 			return err
 		}
-		if isAhead {
-			next.skipLostEpochs(t.config.Now().Unix())
-		}
+		next.IsRestored = next.IsRestored || isAhead
+		result.IsPending = next.IsRestored
 		return nil
 	})
+	return result, err
 }
 
 // isFork reports whether current is neither an ancestor nor a descendant of restored. isServing means that
@@ -84,21 +90,28 @@ func (s *snapshot) skipLostEpochs(unixSeconds int64) {
 	s.MinEpoch, s.Changes.IsDue = uint64(max(0, unixSeconds)), true
 }
 
-// checkGenesisLocked returns an error while no committee is known although nodes have run before. A first epoch
-// would then reuse epoch numbers and revive the initial tokens, so it needs the operator's declaration.
+// checkGenesisLocked returns an error while nodes that have run before are on empty directories, and the committee is
+// unknown or only restored. The next epoch would reuse epoch numbers, or outrank the committee on disks that are
+// merely unmounted, so it needs the operator's declaration.
 func (t *term) checkGenesisLocked() error {
-	if t.current.committee != nil || t.current.isRecovered {
+	current := t.current
+	if current.isRecovered ||
+		current.committee != nil && (!current.IsRestored || t.countVotesLocked(t.witnesses, (*session).isIntact).isQuorum()) {
 		return nil
 	}
 	var nodes []string
-	for _, member := range t.config.Genesis.Members {
+	for _, member := range t.getMembers(current) {
 		s := t.getNodeSessionLocked(member.ID)
 		if s != nil && s.report.Disk.IsRecovering() && s.loss == lossUndeclared && !t.isLostLocked(member.ID) {
 			nodes = append(nodes, string(member.ID))
 		}
 	}
-	if len(nodes) == 0 {
+	switch {
+	case len(nodes) == 0:
 		return nil
+	case current.IsRestored:
+		return fmt.Errorf("%w: the restored state is not in use, because unmounted disks may hold a later one; mount them, or "+
+			"give up their data with 'gimbal nodes declare-lost %s'", ErrUnavailable, strings.Join(nodes, " "))
 	}
 	return fmt.Errorf("%w: the cluster has run before, but no running process has its state; mount the disks, or run "+
 		"'gimbal restore', or start anew with 'gimbal nodes declare-lost %s'", ErrUnavailable, strings.Join(nodes, " "))

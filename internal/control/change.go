@@ -60,6 +60,12 @@ func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResu
 		// If this is another term than t, the calls below fail.
 		_, err = c.getObservedTerm(ctx)
 	}
+	if err == nil && change.isEnrollment() {
+		err = t.checkWitnessMajority()
+	}
+	if err == nil {
+		err = t.waitForGuardInput(ctx, change)
+	}
 	if err == nil {
 		err = t.waitForLossDelivery(ctx, recovering)
 	}

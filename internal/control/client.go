@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -155,6 +156,23 @@ func (c *Client) GetStoredCommittee(ctx context.Context) (*committee.Committee, 
 	return c.requestCommittee(ctx, backupRequest{AllowsUnrecovered: true})
 }
 
+// GetEnrollmentEpoch returns the epoch for a grant of peer that changes no committee. It fails while a queued
+// revocation would void that grant.
+func (c *Client) GetEnrollmentEpoch(ctx context.Context, peer identity.Peer) (uint64, error) {
+	documents, err := backupEndpoint.callWithRetries(ctx, c, backupRequest{AllowsUnrecovered: true})
+	if err != nil {
+		return 0, err
+	}
+	stored, _, err := parseSnapshot(documents, c.clusterKey)
+	if err != nil {
+		return 0, err
+	}
+	if slices.Contains(stored.Changes.Revoke, peer) {
+		return 0, fmt.Errorf("%w: a revocation of %s is queued until enough nodes are up, and would void the grant", ErrUnavailable, peer)
+	}
+	return stored.getEpoch(), nil
+}
+
 func (c *Client) requestCommittee(ctx context.Context, request backupRequest) (*committee.Committee, error) {
 	documents, err := backupEndpoint.callWithRetries(ctx, c, request)
 	if err != nil {
@@ -164,9 +182,8 @@ func (c *Client) requestCommittee(ctx context.Context, request backupRequest) (*
 }
 
 // RestoreBackup calls Controller.RestoreBackup.
-func (c *Client) RestoreBackup(ctx context.Context, backup membership.Documents) error {
-	_, err := restoreEndpoint.callWithRetries(ctx, c, backup)
-	return err
+func (c *Client) RestoreBackup(ctx context.Context, backup membership.Documents) (RestoreResult, error) {
+	return restoreEndpoint.callWithRetries(ctx, c, backup)
 }
 
 // WaitForStatus polls the status until isReached returns true, and returns that status. Once a

@@ -35,7 +35,8 @@ var (
 	// ErrInvalid means that a request was refused and changed nothing.
 	ErrInvalid = errors.New("invalid request")
 
-	errNotLeader = fmt.Errorf("%w: it is not the leader", ErrUnavailable)
+	errNotLeader    = fmt.Errorf("%w: it is not the leader", ErrUnavailable)
+	errReconnecting = fmt.Errorf("%w: it is waiting for nodes and gateways to reconnect", ErrUnavailable)
 )
 
 // StateStore holds the one value that all controllers of a cluster share. It may lose or roll

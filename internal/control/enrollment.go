@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 
@@ -36,19 +37,37 @@ func (c *Controller) checkEnrollment(ctx context.Context, change Change) (epoch 
 	return 0, nil
 }
 
-// isEnrolled reports whether the committee already lists the nodes and writer keys of change, and none is being removed.
+// checkWitnessMajority returns an error if too few witnesses are up to start an epoch. An enrollment must not be queued
+// then: it would yield no grant, and its revocation would void those that the witnesses need to return.
+func (t *term) checkWitnessMajority() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.countVotesLocked(t.witnesses, (*session).isUp).isMajority() {
+		return fmt.Errorf("%w: too few nodes are up to start the epoch of this enrollment", ErrUnavailable)
+	}
+	return nil
+}
+
+// isEnrolled reports whether the committee already lists the nodes and writer keys of change, and no pending change
+// would alter that.
 func (s *snapshot) isEnrolled(change Change) bool {
 	for _, added := range change.AddNodes {
 		listed, _ := s.committee.GetMember(added.ID)
+		pending, _ := s.findMember(added.ID)
 		added.Lost, added.SinceEpoch = listed.Lost, listed.SinceEpoch
-		if !reflect.DeepEqual(added, listed) || s.DrainedNodes[added.ID] {
+		// A queued weight or loss does not concern the grant.
+		pending.Lost, pending.Weight = listed.Lost, listed.Weight
+		if !reflect.DeepEqual(added, listed) || !reflect.DeepEqual(pending, listed) || s.DrainedNodes[added.ID] ||
+			slices.Contains(s.Changes.Revoke, identity.Peer{Role: identity.RoleNode, ID: string(added.ID)}) {
 			return false
 		}
 	}
 	for _, added := range change.AddWriterKeys {
-		if !slices.ContainsFunc(s.committee.WriterKeys, func(listed committee.WriterKey) bool {
+		isActive := func(listed committee.WriterKey) bool {
 			return listed.PublicKey.Equal(added.PublicKey) && listed.Gateway == added.Gateway && !listed.Retired
-		}) {
+		}
+		if !slices.ContainsFunc(s.committee.WriterKeys, isActive) ||
+			slices.Contains(s.Changes.Revoke, identity.Peer{Role: identity.RoleGateway, ID: added.Gateway}) {
 			return false
 		}
 	}

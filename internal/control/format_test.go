@@ -87,7 +87,8 @@ func TestRestoredControllerNeverLowersTheFormat(t *testing.T) {
 		c.requireFormatsAfterAMinute(formats{2, 2})
 		controllerFormat.Store(1)
 		c.restartController(&controltest.MemoryStore{})
-		require.NoError(t, c.controller.Load().RestoreBackup(t.Context(), backup))
+		_, err = c.controller.Load().RestoreBackup(t.Context(), backup)
+		require.NoError(t, err)
 		require.Equal(t, formats{2, 2}, getFormats(c.rotateEpoch(RotateRequest{})))
 	})
 }

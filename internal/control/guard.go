@@ -21,17 +21,19 @@ type StopVerdict struct {
 
 // CheckStop reports whether reads and writes would work if nodes stopped now.
 func (c *Controller) CheckStop(ctx context.Context, nodes []committee.NodeID) (StopVerdict, error) {
-	t, err := c.getObservedTerm(ctx)
+	t, err := c.getReadyTerm(ctx)
 	if err != nil {
 		return StopVerdict{}, err
 	}
-	current := t.getSnapshot()
 	for _, node := range nodes {
-		if _, isMember := current.findMember(node); !isMember {
+		if _, isMember := t.getSnapshot().findMember(node); !isMember {
 			return StopVerdict{}, newInvalidError("node %q is not a member", node)
 		}
 	}
-	if err := t.describeCluster(t.observeNodes(current)).CheckStop(nodes); err != nil {
+	if err := t.surveyOwners(ctx); err != nil {
+		return StopVerdict{}, err
+	}
+	if err := t.describeCluster(t.observeNodes(t.getSnapshot())).CheckStop(nodes); err != nil {
 		return StopVerdict{Objection: err.Error()}, nil //nolint:nilerr // The objection is the answer.
 	}
 	return StopVerdict{}, nil
@@ -44,6 +46,26 @@ func (c *Controller) getObservedTerm(ctx context.Context) (*term, error) {
 		_, err = t.pollUntil(ctx, callTimeout, t.areNodesObservedLocked)
 	}
 	return t, err
+}
+
+// waitForGuardInput returns nil once the sessions show all that guardChange needs to judge change.
+func (t *term) waitForGuardInput(ctx context.Context, change Change) error {
+	isRevoked := func(role identity.Role) bool {
+		return slices.ContainsFunc(change.Revoke, func(peer identity.Peer) bool { return peer.Role == role })
+	}
+	hasNewAddress := func(added committee.Member) bool {
+		known, isMember := t.getSnapshot().findMember(added.ID)
+		return isMember && known.Address != added.Address
+	}
+	switch {
+	case change.IsForced:
+		return nil
+	case isRevoked(identity.RoleNode) || slices.ContainsFunc(change.AddNodes, hasNewAddress):
+		return t.surveyOwners(ctx)
+	case isRevoked(identity.RoleGateway) || len(change.RetireWriterKeys) > 0:
+		return t.waitForReconnection(ctx)
+	}
+	return nil
 }
 
 // guardChange refuses a change that would stop reads or writes, or fill a disk, unless it is forced. next includes

@@ -71,6 +71,10 @@ func TestEvictionWaitsForRoom(t *testing.T) {
 
 func TestRevocationsStopShortOfAnOutage(t *testing.T) {
 	runClusterTest(t, 11, 0, setSchedule, func(t *testing.T, c *testCluster) {
+		// Without a certificate, a heartbeat of a revoked node would be accepted.
+		for _, process := range c.processes {
+			process.credential.Store(&identity.Credential{Peer: process.peer})
+		}
 		revokeNode := func(id committee.NodeID, isForced bool) error {
 			_, err := retryCall(c, (*Controller).ApplyChange, Change{
 				Revoke: []identity.Peer{

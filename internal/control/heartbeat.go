@@ -198,8 +198,9 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 	if !isGateway {
 		acceptance = t.getAcceptanceLocked(node, poll)
 	}
-	// A gateway can use a stale committee to read from the minority of nodes that is up.
-	sendsState := current.isRecovered || isGateway && t.isStalledLocked()
+	// A gateway can use a stale committee to read from the minority of nodes that is up. It would forward a
+	// restored one to nodes on empty directories, whose real stores would then count as old.
+	sendsState := current.isRecovered || isGateway && t.isStalledLocked() && !current.IsRestored
 	if sendsState && poll.PolicyVersion < current.policy.Version {
 		if t.startPolicyTransferLocked(peer, s) {
 			reply.Documents.Policy = current.documents.Policy

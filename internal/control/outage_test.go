@@ -44,7 +44,7 @@ func TestRestartedLeaderBlocksAndRevokesTokensDuringAnOutage(t *testing.T) {
 
 // Only the nodes that are down hold the policy that blocks blob 1.
 func TestBlockDuringAnOutageKeepsANewerPolicyOfAbsentNodes(t *testing.T) {
-	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+	runClusterTest(t, 4, 0, enrollOneGateway, func(t *testing.T, c *testCluster) {
 		oldDisk := c.store.Clone()
 		c.gateway.stop()
 		c.stopNodes(getNodeIDs(2, 4))

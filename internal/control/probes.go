@@ -15,7 +15,7 @@ import (
 // roundTimeout is how long a rotation waits for the probes of the standby nodes.
 const roundTimeout = reachability.ProbeTimeout + time.Second
 
-// probeRound is a request for fresh probes of the nodes without slots.
+// probeRound is a request for fresh probes.
 type probeRound struct {
 	id          uint64
 	requestedAt time.Time
@@ -54,7 +54,7 @@ func (t *term) getProbeReportsLocked(current *committee.Committee) reachability.
 
 // addProbeAdvice tells the probers what to probe, and the sources which owners they must not yet release to.
 func (t *term) addProbeAdvice(advice *membership.Advice, observed observation) {
-	advice.Probes = reachability.Request{Suspects: map[committee.NodeID]bool{}, Round: t.probeRound.id}
+	advice.Probes = reachability.Request{Suspects: map[committee.NodeID]bool{}, Round: t.probeRound.id, Survey: t.getSurveyID()}
 	advice.UnreachableNodes = map[committee.NodeID]bool{}
 	// Rounding keeps the start of each gateway from changing the advice of all nodes.
 	advice.Probes.GatewayCount = 1 << bits.Len(uint(max(observed.gatewayCount, 1)-1))

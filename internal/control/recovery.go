@@ -27,10 +27,11 @@ func (t *term) finishRecovery() error {
 		next.isRecovered = true
 		if next.committee == nil {
 			next.GenesisID = rand.Uint64() | 1
-			if t.hasDeclaredStoreLoss() {
-				next.skipLostEpochs(t.config.Now().Unix())
-			}
 		}
+		if next.IsRestored || next.committee == nil && t.hasDeclaredStoreLoss() {
+			next.skipLostEpochs(t.config.Now().Unix())
+		}
+		next.IsRestored = false
 		if next.hasReservation() {
 			// The previous leader may have signed the reserved number.
 			next.reserveEpoch()
@@ -125,7 +126,7 @@ func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 	if other.revision > s.revision && !s.isRecovered {
 		own := s.state
 		s.state = other.state
-		s.Acceptances, s.Restrictions = own.Acceptances, own.Restrictions
+		s.Acceptances, s.Restrictions, s.IsRestored = own.Acceptances, own.Restrictions, own.IsRestored
 		if !isSameEpoch {
 			s.PreviousWitnesses, s.History.FinishedSlots = own.PreviousWitnesses, own.History.FinishedSlots
 		}

@@ -259,9 +259,11 @@ func TestRestoringAnOldBackupChangesNothing(t *testing.T) {
 		require.NoError(t, err)
 
 		c.restartController(&controltest.MemoryStore{})
-		require.NoError(t, c.controller.Load().RestoreBackup(t.Context(), backup))
+		_, err = c.controller.Load().RestoreBackup(t.Context(), backup)
+		require.NoError(t, err)
 		require.EqualValues(t, 2, c.waitForHandover().Epoch)
-		require.NoError(t, c.controller.Load().RestoreBackup(t.Context(), backup))
+		_, err = c.controller.Load().RestoreBackup(t.Context(), backup)
+		require.NoError(t, err)
 		listing, err := c.controller.Load().ChangePolicy(t.Context(), PolicyChange{})
 		require.NoError(t, err)
 		require.Empty(t, listing.Tokens)

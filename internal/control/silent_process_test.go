@@ -15,6 +15,9 @@ import (
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
+// enrollOneGateway names g0 in the writer key, so that a new leader knows of it before it connects.
+func enrollOneGateway(config *Config) { config.Genesis.WriterKeys[0].Gateway = "g0" }
+
 // enrollTwoGateways adds the key of gateway g1, which does not run.
 func enrollTwoGateways(config *Config) {
 	otherKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey)
@@ -32,7 +35,7 @@ func TestPolicyChangeNamesAGatewayWithoutASession(t *testing.T) {
 func TestRetiringTheOnlyRunningGatewaysKeyNeedsForce(t *testing.T) {
 	runClusterTest(t, 4, 0, enrollTwoGateways, func(t *testing.T, c *testCluster) {
 		change := Change{RetireWriterKeys: []uint32{blob.GetWriterKeyID(testPublicKey)}}
-		_, err := c.controller.Load().ApplyChange(t.Context(), change)
+		_, err := retryCall(c, (*Controller).ApplyChange, change)
 		require.ErrorContains(t, err, "writes would stop")
 		change.IsForced = true
 		c.applyChange(change)

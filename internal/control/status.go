@@ -43,7 +43,7 @@ func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
 	}
 	status := t.buildStatus()
 	if t.isOutageUnconfirmed(status) {
-		return Status{}, fmt.Errorf("%w: it is waiting for nodes and gateways to reconnect", ErrUnavailable)
+		return Status{}, errReconnecting
 	}
 	return status, nil
 }
@@ -53,11 +53,7 @@ func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
 func (t *term) isOutageUnconfirmed(status Status) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.detectPauseLocked()
-	// A gateway may have a session and still count as down, if its first poll ended with the timeout of the failover.
-	isAwaited := t.hasUnseenProcessLocked() || slices.ContainsFunc(status.Gateways, func(g health.Gateway) bool { return g.IsDown })
-	return status.Health.IsWorseThan(health.Degraded) &&
-		(time.Since(t.startedAt) < downTimeout && isAwaited || time.Since(t.resumedAt) < reconnectDuration)
+	return t.isReconnectionAwaitedLocked() && status.Health.IsWorseThan(health.Degraded)
 }
 
 // isStatusKnownLocked reports whether nodes and gateways have had the time to find this leader.
@@ -231,7 +227,9 @@ func (t *term) addWarnings(status *Status) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	status.IsStalled = t.isStalledLocked()
-	if status.IsStalled {
+	if err := t.checkGenesisLocked(); err != nil {
+		status.Warnings = append(status.Warnings, err.Error())
+	} else if status.IsStalled {
 		status.Warnings = append(status.Warnings, "too few nodes answer, so no epoch can start: start them or declare them lost")
 	}
 	if status.IsOverdue {

@@ -74,6 +74,8 @@ type term struct {
 	policyTransfers policyTransfers
 	// tickedAt is the latest time at which this process was seen running, and resumedAt the end of its latest pause.
 	tickedAt, resumedAt time.Time
+	// survey is the latest request of surveyOwners.
+	survey probeRound
 	// watchedAt is the time of the latest call to GetLiveStatus.
 	watchedAt time.Time
 	// planError is why the latest plan failed, and keptNodes are those for whose slots it found no room.
@@ -349,7 +351,8 @@ func (c *Controller) waitForTerm(ctx context.Context, allowsUnrecovered bool) (*
 		return nil, err
 	}
 	err = t.requireCondition(ctx, "it has not heard from two thirds of the nodes", func() bool {
-		return t.current.committee != nil && (t.current.isRecovered || allowsUnrecovered && time.Since(t.startedAt) > recoveryGracePeriod)
+		return t.current.committee != nil && (t.current.isRecovered ||
+			allowsUnrecovered && time.Since(t.startedAt) > recoveryGracePeriod && t.checkGenesisLocked() == nil)
 	})
 	if err != nil {
 		t.mutex.Lock()

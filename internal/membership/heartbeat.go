@@ -50,6 +50,9 @@ func (a *Agent) ReportNow() {
 // SuspendHeartbeats stops or resumes all heartbeats, and returns the previous value of isSuspended.
 func (a *Agent) SuspendHeartbeats(isSuspended bool) bool { return a.isSuspended.Swap(isSuspended) }
 
+// AreHeartbeatsSuspended returns the latest argument of SuspendHeartbeats.
+func (a *Agent) AreHeartbeatsSuspended() bool { return a.isSuspended.Load() }
+
 // SetAddressSilent sets IsAddressSilent in later heartbeats.
 func (a *Agent) SetAddressSilent(isSilent bool) { a.isAddressSilent.Store(isSilent) }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/codec"
@@ -23,8 +24,13 @@ func (n *Node) sendIncarnation(call *rpc.Call) error {
 	return sendReply(call, reply)
 }
 
-func (n *Node) runDuplicateChecks(ctx context.Context) {
+func (n *Node) runDuplicateChecks(ctx context.Context, client *wire.Client) {
 	for wait.Sleep(ctx, duplicateCheckInterval) {
+		// Without heartbeats, only a peer can deliver the committee that registers this process's address.
+		if agent := n.config.Agent; agent.AreHeartbeatsSuspended() {
+			current := agent.GetCommittee()
+			client.FetchCommittee(ctx, current.Members[rand.IntN(len(current.Members))])
+		}
 		n.checkForDuplicate(ctx)
 	}
 }

@@ -113,14 +113,14 @@ func (n *Node) Run(ctx context.Context) error {
 	if !hadCommittee {
 		n.checkForDuplicate(ctx)
 	}
-	waitGroup.Go(func() { n.runDuplicateChecks(ctx) })
+	client := wire.NewClient(n.config.Endpoint, n.config.Agent)
+	defer client.Close()
+	waitGroup.Go(func() { n.runDuplicateChecks(ctx, client) })
 	waitGroup.Go(func() { n.runHandoverFloor(ctx) })
 	waitGroup.Go(func() {
 		self := identity.Peer{Role: identity.RoleNode, ID: string(n.config.ID)}
 		probe.Run(ctx, probe.Config{Self: self, Endpoint: n.config.Endpoint, Agent: n.config.Agent, CheckDisk: n.checkDisk})
 	})
-	client := wire.NewClient(n.config.Endpoint, n.config.Agent)
-	defer client.Close()
 	for isFirst := true; ; isFirst = false {
 		err := n.runService(ctx, client)
 		if ctx.Err() != nil {

@@ -50,11 +50,12 @@ type prober struct {
 	routine    []committee.NodeID
 	sweepIndex int
 
-	mutex         sync.Mutex // guards the fields below
-	isUnreachable map[committee.NodeID]bool
-	sample        []committee.NodeID
-	finishedRound uint64
-	published     reachability.Report
+	mutex          sync.Mutex // guards the fields below
+	isUnreachable  map[committee.NodeID]bool
+	sample         []committee.NodeID
+	finishedRound  uint64
+	finishedSurvey uint64
+	published      reachability.Report
 }
 
 // Run probes until ctx ends.
@@ -84,7 +85,7 @@ func Run(ctx context.Context, config Config) {
 
 func (p *prober) isGateway() bool { return p.Self.Role == identity.RoleGateway }
 
-// applyView starts the probes that must not wait for the next interval: of new suspects, and of a new round.
+// applyView starts the probes that must not wait for the next interval: of new suspects, a round or a survey.
 func (p *prober) applyView(ctx context.Context, view *membership.View) {
 	previous := p.view
 	if p.view = view; previous == nil {
@@ -98,6 +99,9 @@ func (p *prober) applyView(ctx context.Context, view *membership.View) {
 	p.startProbes(ctx, p.listEscalationTargets(newSuspects), func() {})
 	if round := view.Advice.Probes.Round; round != previous.Advice.Probes.Round && round != 0 {
 		p.startRound(ctx, round)
+	}
+	if survey := view.Advice.Probes.Survey; survey != previous.Advice.Probes.Survey && survey != 0 {
+		p.startSurvey(ctx, survey)
 	}
 }
 
@@ -137,12 +141,33 @@ func (p *prober) startPeriodicProbes(ctx context.Context) {
 	maps.DeleteFunc(p.isUnreachable, func(node committee.NodeID, _ bool) bool { return !p.shouldProbe(view, node) })
 	nodes = slices.Concat(nodes, slices.Collect(maps.Keys(p.isUnreachable)))
 	p.mutex.Unlock()
-	p.startProbes(ctx, append(nodes, p.listEscalationTargets(view.Advice.Probes.Suspects)...), func() {
-		earlier := slices.DeleteFunc(p.sample, func(node committee.NodeID) bool { return slices.Contains(swept, node) })
-		p.sample = slices.DeleteFunc(append(earlier, swept...), func(node committee.NodeID) bool {
-			return !p.shouldProbe(view, node) || view.Committee.GetSlotCount(node) == 0
-		})
-		p.sample = p.sample[max(0, len(p.sample)-sampleSize):]
+	p.startProbes(ctx, append(nodes, p.listEscalationTargets(view.Advice.Probes.Suspects)...), func() { p.updateSample(view, swept) })
+}
+
+// updateSample appends the owners among swept to p.sample. It requires p.mutex.
+func (p *prober) updateSample(view *membership.View, swept []committee.NodeID) {
+	earlier := slices.DeleteFunc(p.sample, func(node committee.NodeID) bool { return slices.Contains(swept, node) })
+	p.sample = slices.DeleteFunc(append(earlier, swept...), func(node committee.NodeID) bool {
+		return !p.shouldProbe(view, node) || view.Committee.GetSlotCount(node) == 0
+	})
+	p.sample = p.sample[max(0, len(p.sample)-sampleSize):]
+}
+
+// startSurvey probes the routine nodes that have slots, and then reports survey.
+func (p *prober) startSurvey(ctx context.Context, survey uint64) {
+	view := p.view
+	nodes := slices.DeleteFunc(slices.Clone(p.routine), func(node committee.NodeID) bool { return view.Committee.GetSlotCount(node) == 0 })
+	p.waitGroup.Go(func() {
+		results := p.probeNodes(ctx, view, nodes)
+		if ctx.Err() != nil {
+			return
+		}
+		p.publishResults(func() {
+			p.recordResults(results)
+			if p.finishedSurvey = survey; p.isGateway() {
+				p.updateSample(view, nodes)
+			}
+		}, true)
 	})
 }
 
@@ -229,7 +254,7 @@ func (p *prober) publishResults(update func(), isAwaited bool) {
 	previous := p.published
 	p.published = reachability.Report{
 		Unreachable: slices.Sorted(maps.Keys(p.isUnreachable)), IsIsolated: 2*failedCount > len(p.sample),
-		Round: p.finishedRound,
+		Round: p.finishedRound, Survey: p.finishedSurvey,
 	}
 	p.Agent.SetProbeReport(p.published)
 	isChanged := previous.IsIsolated != p.published.IsIsolated ||

@@ -126,6 +126,13 @@ func (c *Client) ObserveEpoch(member committee.Member, epoch uint64) {
 	})
 }
 
+// FetchCommittee installs member's committee if it is newer. It ignores failures.
+func (c *Client) FetchCommittee(ctx context.Context, member committee.Member) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	c.exchangeCommittee(ctx, member, false)
+}
+
 // exchangeCommittee installs member's committee if it is newer, and reports whether member is
 // behind. Failures are ignored: the next reply from another epoch starts a new exchange.
 func (c *Client) exchangeCommittee(ctx context.Context, member committee.Member, withCommittee bool) (isBehind bool) {

@@ -1,4 +1,4 @@
-# `list` and `at-risk` judged expiry by single clocks
+# Bug 438: `list` and `at-risk` judged expiry by single clocks
 
 **Found by** a model tester, as a lead from reading the code. It was not reproduced on real processes.
 

@@ -1,0 +1,43 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+// stopWitnessMajority stops three of four nodes, and returns the enrollment that repeats that of n0.
+func (c *testCluster) stopWitnessMajority() Change {
+	for _, id := range getNodeIDs(0, 3) {
+		c.processes[id].stop()
+	}
+	time.Sleep(time.Minute)
+	return Change{AddNodes: c.config.Genesis.Members[:1]}
+}
+
+func TestEnrollmentFailsWhileItsRevocationIsQueued(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		enrollment := c.stopWitnessMajority()
+		_, err := retryCall(c, (*Controller).ApplyChange, Change{Revoke: []identity.Peer{c.processes["n0"].peer}, IsForced: true})
+		require.ErrorContains(t, err, "queued")
+		_, err = retryCall(c, (*Controller).ApplyChange, enrollment)
+		require.ErrorIs(t, err, ErrUnavailable)
+	})
+}
+
+func TestFailedReplacementDoesNotVoidALaterEnrollment(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		enrollment, peer := c.stopWitnessMajority(), c.processes["n0"].peer
+		_, err := retryCall(c, (*Controller).ApplyChange, Change{AddNodes: enrollment.AddNodes, Revoke: []identity.Peer{peer}})
+		require.ErrorIs(t, err, ErrUnavailable)
+		credential := identity.Credential{Peer: peer, EnrollmentEpoch: requireCall(c, (*Controller).ApplyChange, enrollment).Epoch}
+		for _, id := range getNodeIDs(0, 3) {
+			c.processes[id].start()
+		}
+		time.Sleep(time.Minute)
+		require.NoError(t, credential.CheckRevocation(c.getCommittee(c.getStatus().Epoch).GetRevocationEpoch))
+	})
+}
