@@ -1,13 +1,15 @@
-# Bug 225: A restore broke objects whose ACL had changed (partly open)
+# Bug 225: A restore broke objects whose ACL had changed
 
 - **Found by:** The model tester `s3`, with `s3-restore-after-acl-change`.
-- **Symptom:** A withdrawn object answered 410 to its owner, and a published one stayed public by ID after `put-object-acl private`.
+- **Symptom:** A withdrawn object answered 410 to its owner, and a published one stayed public by ID after `put-object-acl private`, a
+  deletion or a replacement.
 - **Cause:** An ACL change replaces the reference with one of a random name, which the restored catalog lacks. A public object was read
   without a token.
 - **Fix:** Replacements are numbered (`s3/NAME/1`). `put-object-acl` asks whether the object's reference is gone or the next one exists, and
-  then skips and deletes the next 64. The read of a public object sends the caller's token after a 404.
-- **Test:** `TestS3ChangesTheACLOfAnObjectWhoseACLChangedAfterTheBackup`.
-- **Cost and limits:** Two certificate requests and one transaction more per ACL change. Open: deleting or replacing such an object without
-  an ACL change first leaves the later reference, so it can stay public by ID (`TestS3DeletesAnObjectThatWasPublishedAfterTheBackup`,
-  expected to fail). Deleting 64 names for each object would leave 64 permanent records, so a fix needs a pass over all objects after a
-  restore.
+  then skips and deletes the next 64. In a catalog that has ever been restored, the collector does the same for each deleted or replaced
+  object. A blocked blob has no certificates, so its next 64 are always deleted. The read of a public object sends the caller's token after
+  a 404.
+- **Test:** `TestS3ChangesTheACLOfAnObjectWhoseACLChangedAfterTheBackup` and `TestS3DeletesAnObjectThatWasPublishedAfterTheBackup`.
+- **Cost and limits:** Two certificate requests and one transaction more per ACL change, and two such requests per deletion in a restored
+  catalog. A repair leaves 64 permanent records. The check misses a change that followed a failed one, if the restore came within
+  `--deletion-delay` of it.

@@ -97,6 +97,7 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	metrics := &http.Server{Handler: newMetricsHandler(&isReady), ReadHeaderTimeout: 10 * time.Second}
 	go metrics.Serve(listener) //nolint:errcheck // It ends at Close.
 	defer metrics.Close()
+	context.AfterFunc(ctx, func() { isReady.Store(false) })
 	return s3.Serve(ctx, server)
 }
 

@@ -6,6 +6,7 @@
 package presence
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -41,8 +42,11 @@ func NewConn(stream net.Conn) *Conn { return &Conn{Conn: stream} }
 func (c *Conn) NetConn() net.Conn { return c.Conn }
 
 func (c *Conn) Write(data []byte) (int, error) {
-	skippedSize := min(c.sentPrefixSize, len(data))
-	c.sentPrefixSize -= skippedSize
+	skippedSize := c.sentPrefixSize
+	if !bytes.HasPrefix(data, []byte(statusLinePrefix[:skippedSize])) {
+		return 0, fmt.Errorf("data does not start with the %d bytes of the status line that have been sent", skippedSize)
+	}
+	c.sentPrefixSize = 0
 	count, err := c.Conn.Write(data[skippedSize:])
 	return skippedSize + count, err
 }

@@ -45,3 +45,10 @@ func TestHalfClosedClientIsConfirmedAndReceivesUnchangedResponses(t *testing.T) 
 	require.NoError(t, err)
 	require.Equal(t, response+response, string(received))
 }
+
+func TestWriteFailsIfAProbeHasInterruptedAResponse(t *testing.T) {
+	server, _ := newConnPair(t)
+	require.NoError(t, server.ConfirmPeer(t.Context()))
+	_, err := io.WriteString(server, "the end of an earlier body")
+	require.Error(t, err)
+}

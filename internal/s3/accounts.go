@@ -55,6 +55,7 @@ type accounts struct {
 	ctx     context.Context
 	catalog *catalog.Catalog
 	gateway client.Config
+	silence *silenceDetector
 	checks  singleflight.Group
 	// checkedKeys maps access keys of the catalog to a checkedKey, and clients a clientKey to a *client.Client.
 	checkedKeys, clients sync.Map
@@ -100,7 +101,11 @@ func (a *accounts) checkKey(accessKey string) checkedKey {
 	} else if err != nil {
 		return checkedKey{err: err}
 	}
-	if _, err = a.getReadClient(key.Token).DescribeToken(a.ctx); err == nil {
+	release, err := a.silence.runRequest(a.ctx, func(ctx context.Context) error {
+		_, err := a.getReadClient(key.Token).DescribeToken(ctx)
+		return err
+	})
+	if release(); err == nil {
 		err = a.verifyRestoredKey(key)
 	}
 	switch {

@@ -26,7 +26,7 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 	case fields["x-amz-acl"] == "":
 		return newNotImplementedError("Only the canned ACLs private and public-read are implemented.")
 	}
-	return b.visitReadableObject(ctx, bucket.Name, *input.Key, nil, func(*catalog.Object) error {
+	return b.visitReadableObject(ctx, bucket.Name, *input.Key, getRequest(ctx).getVersionID(), func(*catalog.Object) error {
 		current, err := b.Catalog.BeginVisibilityChange(b.ctx, bucket, *input.Key, isPublic)
 		if err != nil {
 			return err
@@ -34,9 +34,9 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 			return errNoSuchKey
 		}
 		getRequest(ctx).Set(blobIDHeader, current.BlobID.String())
-		switch isOutdated, err := b.isReferenceOutdated(ctx, current); {
+		switch isOutdated, err := isReferenceOutdated(b.ctx, b.getClient(ctx), current); {
 		case err != nil:
-			return err
+			return b.translateGatewayError(err)
 		case isOutdated:
 			return b.replaceReference(ctx, bucket, current, isPublic, maxLostReferenceCount)
 		case current.IsPublic != isPublic:
@@ -50,15 +50,15 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 const maxLostReferenceCount = 64
 
 // isReferenceOutdated reports whether the cluster may have later references of object than a restored catalog knows.
-func (b *backend) isReferenceOutdated(ctx context.Context, object *catalog.Object) (bool, error) {
+func isReferenceOutdated(ctx context.Context, cluster *client.Client, object *catalog.Object) (bool, error) {
 	for name, isExpected := range map[string]bool{
 		object.Reference: true, object.GetNumberedReference(object.ReferenceNumber + 1): false,
 	} {
-		switch _, err := b.getClient(ctx).GetCertificate(b.ctx, object.BlobID, client.WithReference(name)); {
+		switch _, err := cluster.GetCertificate(ctx, object.BlobID, client.WithReference(name)); {
 		case errors.Is(err, client.ErrBlocked):
-			return false, nil // The gateway certifies no reference of a blocked blob.
+			return true, nil // The gateway certifies no reference of a blocked blob.
 		case err != nil && !errors.Is(err, client.ErrNotFound):
-			return false, b.translateGatewayError(err)
+			return false, err
 		case (err == nil) != isExpected:
 			return true, nil
 		}
@@ -95,7 +95,7 @@ func (b *backend) GetObjectAcl( //nolint:revive
 	if err != nil {
 		return nil, err
 	}
-	object, err := b.getReadableObject(ctx, bucket.Name, *input.Key, nil)
+	object, err := b.getReadableObject(ctx, bucket.Name, *input.Key, getRequest(ctx).getVersionID())
 	if err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ func (b *backend) CreateBucket(ctx context.Context, input *s3.CreateBucketInput,
 	if err := b.confirmCaller(ctx); err != nil {
 		return err
 	}
-	bucket, err := b.Catalog.CreateBucket(b.ctx, *input.Bucket, getAccount(ctx).Access, isPublic)
+	bucket, err := b.Catalog.CreateBucket(b.ctx, *input.Bucket, getAccount(ctx).Access, isPublic, b.getWriter(ctx).confirmCaller)
 	switch {
 	case err != nil:
 		return err
@@ -45,7 +45,7 @@ func (b *backend) DeleteBucket(ctx context.Context, name string) error {
 	if err := b.confirmCaller(ctx); err != nil {
 		return err
 	}
-	return b.Catalog.DeleteBucket(b.ctx, bucket)
+	return b.Catalog.DeleteBucket(b.ctx, bucket, b.getWriter(ctx).confirmCaller)
 }
 
 func (b *backend) HeadBucket(ctx context.Context, input *s3.HeadBucketInput) (*s3.HeadBucketOutput, error) {
@@ -118,7 +118,7 @@ func (b *backend) PutBucketCors(ctx context.Context, name string, configuration 
 	if err := b.confirmCaller(ctx); err != nil {
 		return err
 	}
-	return b.Catalog.SetCORS(b.ctx, bucket, string(configuration))
+	return b.Catalog.SetCORS(b.ctx, bucket, string(configuration), b.getWriter(ctx).confirmCaller)
 }
 
 func (b *backend) DeleteBucketCors(ctx context.Context, name string) error {

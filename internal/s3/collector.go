@@ -64,6 +64,9 @@ func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
 	group.SetLimit(deletionConcurrency)
 	for _, reference := range references {
 		group.Go(func() error {
+			if err := b.queueLostReferences(ctx, cluster, reference); err != nil {
+				return err
+			}
 			err := cluster.Delete(ctx, reference.BlobID, client.WithReference(reference.Name))
 			// Only the gateway's own code proves absence: a proxy may answer 404 for other reasons.
 			if refusal, _ := errors.AsType[*client.StatusError](err); err != nil &&
@@ -78,4 +81,17 @@ func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
 	}
 	err = group.Wait()
 	return len(deleted), errors.Join(err, b.Catalog.ForgetReferences(b.ctx, deleted))
+}
+
+// queueLostReferences queues the references that the deleted object of reference may have gained after the backup of a
+// restored catalog.
+func (b *backend) queueLostReferences(ctx context.Context, cluster *client.Client, reference catalog.Reference) error {
+	object, err := b.Catalog.FindDeletedObject(ctx, reference)
+	if object == nil {
+		return err
+	}
+	if isOutdated, err := isReferenceOutdated(ctx, cluster, object); !isOutdated {
+		return err
+	}
+	return b.Catalog.QueueLaterReferences(ctx, reference.Owner, object, maxLostReferenceCount)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/versity/versitygw/metrics"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3response"
 
@@ -63,7 +64,7 @@ func (b *backend) waitForCompletion(
 	case err != nil:
 		return output, err
 	case !wait.IsClosed(c.isDone):
-		r.finishResponse = func() { b.streamCompletion(r, c) }
+		r.finishResponse, r.isOutcomePending = func() { b.streamCompletion(r, c) }, true
 		return output, nil
 	case c.err != nil:
 		return output, c.err
@@ -105,6 +106,11 @@ func (b *backend) streamCompletion(r *request, c *completion) {
 			if err = c.answerProbes(confirmClient); err == nil {
 				_, err = io.WriteString(w, " ")
 			}
+		}
+		if err == nil {
+			b.observer.countRequest(metrics.ActionCompleteMultipartUpload, c.err)
+		} else {
+			b.observer.countRequest(metrics.ActionCompleteMultipartUpload, errCallerUnconfirmed)
 		}
 		if err == nil && c.err != nil {
 			_, err = w.Write(bytes.TrimPrefix(getErrorResponse(c.err).XMLBody(requestID, hostID), []byte(xml.Header)))

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -61,20 +62,30 @@ func (b *backend) digestRange(
 		}
 		partOffset += part.Size
 	}
-	var (
-		reader io.ReadCloser
-		err    error
-	)
+	digest, err := b.readDigest(ctx, object, offset, length, algorithm)
+	// A range cannot be verified against the blob ID, so a second read must confirm it.
+	if err == nil && length < object.Size {
+		var second catalog.Digest
+		if second, err = b.readDigest(ctx, object, offset, length, ""); err == nil && second.ETag != digest.ETag {
+			err = fmt.Errorf("two reads of %d bytes at offset %d of %s differ", length, offset, object.BlobID)
+		}
+	}
+	return digest, b.translateGatewayError(err)
+}
+
+func (b *backend) readDigest(
+	ctx context.Context, object *catalog.Object, offset, length int64, algorithm string,
+) (_ catalog.Digest, err error) {
+	var reader io.ReadCloser
 	if length == object.Size {
 		reader = b.openVerifiedObject(ctx, object)
 	} else if length == 0 {
 		reader = http.NoBody
 	} else if reader, err = b.getClient(ctx).OpenRange(b.ctx, object.BlobID, offset, length, getReadOption(object)); err != nil {
-		return catalog.Digest{}, b.translateGatewayError(err)
+		return catalog.Digest{}, err
 	}
 	defer reader.Close()
-	digest, err := computeDigest(io.Discard, reader, catalog.Checksum{Algorithm: algorithm})
-	return digest, b.translateGatewayError(err)
+	return computeDigest(io.Discard, reader, catalog.Checksum{Algorithm: algorithm})
 }
 
 // openVerifiedObject returns all of object. The last Read fails unless the content matches the blob ID.

@@ -1,13 +1,17 @@
 package s3
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"hash"
 	"io"
 	"net"
 	"net/http"
 	"sync"
 	"time"
+
+	"lukechampine.com/blake3"
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
@@ -36,6 +40,10 @@ type download struct {
 	reader      io.ReadCloser
 	offset, end int64
 	isResumed   bool
+	// release ends the context of the first request.
+	release func()
+	// hasher is nil for a range, which only the gateway can verify.
+	hasher hash.Hash
 }
 
 // openObject starts to read length bytes of object from offset.
@@ -47,36 +55,54 @@ func (b *backend) openObject(
 	}
 	d := &download{
 		backend: b, object: object, connection: getRequest(ctx).RequestCtx().Conn(), cluster: b.getClient(ctx),
-		offset: offset, end: offset + length,
+		reader: http.NoBody, offset: offset, end: offset + length,
 	}
-	if err := d.openRemainder(b.getReadClient(ctx)); err != nil {
+	var err error
+	if d.release, err = b.readSilence.runRequest(b.ctx, func(readContext context.Context) error {
+		return d.openRemainder(readContext, b.getReadClient(ctx))
+	}); err != nil {
+		_ = d.Close() // err is the cause of any failure.
 		return nil, b.translateGatewayError(err)
+	}
+	if length == object.Size {
+		d.hasher = blake3.New(len(object.BlobID), nil)
 	}
 	return d, nil
 }
 
-func (d *download) openRemainder(cluster *client.Client) error {
+func (d *download) openRemainder(ctx context.Context, cluster *client.Client) error {
 	length := d.end - d.offset
 	if d.end == d.object.Size {
 		length = client.ToEnd
 	}
-	reader, err := cluster.OpenRange(d.backend.ctx, d.object.BlobID, d.offset, length, getReadOption(d.object))
+	reader, err := cluster.OpenRange(ctx, d.object.BlobID, d.offset, length, getReadOption(d.object))
 	if err == nil {
 		d.reader = reader
 	}
 	return err
 }
 
+// Read withholds the last bytes of an object that does not match its blob ID.
 func (d *download) Read(buffer []byte) (int, error) {
 	byteCount, err := d.reader.Read(buffer)
 	if d.offset += int64(byteCount); err != nil && err != io.EOF && !d.isResumed { //nolint:errorlint // A wrapped EOF is a failure.
 		d.isResumed = true
-		err = errors.Join(d.reader.Close(), d.openRemainder(d.cluster))
+		err = errors.Join(d.reader.Close(), d.openRemainder(d.backend.ctx, d.cluster))
+	}
+	if d.hasher != nil {
+		d.hasher.Write(buffer[:byteCount])
+		if d.offset >= d.end && !bytes.Equal(d.hasher.Sum(nil), d.object.BlobID[:]) {
+			d.backend.Logger.Warn("the content from the gateway does not match its ID", "blob_id", d.object.BlobID)
+			return 0, client.ErrMismatch
+		}
 	}
 	return byteCount, err
 }
 
-func (d *download) Close() error { return d.reader.Close() }
+func (d *download) Close() error {
+	defer d.release()
+	return d.reader.Close()
+}
 
 // WriteTo replaces fasthttp's copy, which makes a system call for every 4 KiB.
 func (d *download) WriteTo(destination io.Writer) (int64, error) {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 )
 
@@ -13,13 +14,18 @@ func (r *request) checkWriteHeaders() error {
 	if r.isRead() || r.Method() == http.MethodOptions {
 		return nil
 	}
-	changesACL := r.Request().URI().QueryArgs().Has("acl")
+	if _, err := utils.ExtractChecksumType(r.Ctx); err != nil {
+		return err
+	}
+	query := r.Request().URI().QueryArgs()
+	changesACL, copiesPart := query.Has("acl"), query.Has("uploadId") && r.Get("X-Amz-Copy-Source") != ""
 	for key, value := range r.Request().Header.All() {
 		name := strings.ToLower(string(key))
 		isETagCondition, isEmpty := name == "if-match" || name == "if-none-match", strings.Trim(string(value), `" `) == ""
 		switch {
 		case name == "content-range", name == "if-unmodified-since", isETagCondition && changesACL,
-			name == "if-none-match" && r.Method() == http.MethodDelete:
+			name == "if-none-match" && r.Method() == http.MethodDelete,
+			name == "x-amz-copy-source-range" && !isEmpty && !copiesPart:
 			return newNotImplementedError("The header %s is not implemented for this request.", key)
 		case isETagCondition && strings.Contains(string(value), ","):
 			return newNotImplementedError("The header %s has a list, expected one ETag or *.", key)

@@ -109,7 +109,7 @@ func (b *backend) AbortMultipartUpload(ctx context.Context, input *s3.AbortMulti
 	if err := b.confirmCaller(ctx); err != nil {
 		return err
 	}
-	return b.Catalog.AbortUpload(b.ctx, bucket, upload)
+	return b.Catalog.AbortUpload(b.ctx, bucket, upload, b.getWriter(ctx).confirmCaller)
 }
 
 func (b *backend) ListParts(ctx context.Context, input *s3.ListPartsInput) (s3response.ListPartsResult, error) {

@@ -42,14 +42,13 @@ func (b *backend) newObserver() *observer {
 
 // Log omits the query, which may hold a signature.
 func (o *observer) Log(ctx fiber.Ctx, err error, _ []byte, meta s3log.LogMeta) {
-	code, level := "OK", slog.LevelInfo
-	if err != nil {
-		response := getErrorResponse(err)
-		if code = response.BaseError().Code; response.StatusCode() >= http.StatusInternalServerError {
-			level = slog.LevelWarn
-		}
+	code, level := getErrorCode(err), slog.LevelInfo
+	if err != nil && getErrorResponse(err).StatusCode() >= http.StatusInternalServerError {
+		level = slog.LevelWarn
 	}
-	o.requests.WithLabelValues(meta.Action, code).Inc()
+	if r, _ := ctx.Locals(requestKey{}).(*request); r == nil || !r.isOutcomePending {
+		o.countRequest(meta.Action, err)
+	}
 	isRead := ctx.Method() == http.MethodGet || ctx.Method() == http.MethodHead || ctx.Method() == http.MethodOptions
 	if isRead && !o.logsReads && level == slog.LevelInfo {
 		return
@@ -68,6 +67,17 @@ func (o *observer) Log(ctx fiber.Ctx, err error, _ []byte, meta s3log.LogMeta) {
 		attributes = append(attributes, "error", err)
 	}
 	o.logger.Log(ctx.Context(), level, "request", attributes...)
+}
+
+func (o *observer) countRequest(operation string, err error) {
+	o.requests.WithLabelValues(operation, getErrorCode(err)).Inc()
+}
+
+func getErrorCode(err error) string {
+	if err == nil {
+		return "OK"
+	}
+	return getErrorResponse(err).BaseError().Code
 }
 
 func (*observer) HangUp() error   { return nil }

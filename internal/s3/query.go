@@ -33,7 +33,8 @@ func (r *request) checkQuery() error {
 		parameters = objectParameters
 	}
 	implemented, isWrite := parameters[r.Method()]
-	for key, value := range r.Request().URI().QueryArgs().All() {
+	query := r.Request().URI().QueryArgs()
+	for key, value := range query.All() {
 		name := strings.ToLower(string(key))
 		switch {
 		case name == "x-amz-checksum-mode":
@@ -43,12 +44,16 @@ func (r *request) checkQuery() error {
 			return newNotImplementedError("%q must be a header, not a query parameter.", name)
 		case strings.HasPrefix(name, "x-") || slices.Contains(ignoredParameters, name) || slices.Contains(storedHeaders, name):
 		case isWrite && !slices.Contains(implemented, string(key)),
+			r.Method() == "PUT" && string(key) == "versionId" && !query.Has("acl"),
 			r.isRead() && len(value) == 0 && slices.Contains(unroutedSubresources, string(key)):
 			return newNotImplementedError("The query parameter %q is not implemented for this request.", key)
 		}
 	}
 	return nil
 }
+
+// getVersionID returns the query parameter versionId, which versitygw does not pass to the operations on ACLs.
+func (r *request) getVersionID() *string { return new(r.Query("versionId")) }
 
 func hasAnyPrefix(name string, prefixes []string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })

@@ -152,7 +152,11 @@ func (b *backend) GetObject(ctx context.Context, input *s3.GetObjectInput) (outp
 			output.Body, err = b.openObject(ctx, object, s.offset, s.length)
 		} else if getErrorResponse(err).StatusCode() == http.StatusNotModified {
 			// A cache must not keep its copy of a blocked or deleted blob.
-			if _, err := b.getReadClient(ctx).Stat(b.ctx, object.BlobID, getReadOption(object)); err != nil {
+			release, err := b.readSilence.runRequest(b.ctx, func(readContext context.Context) error {
+				_, err := b.getReadClient(ctx).Stat(readContext, object.BlobID, getReadOption(object))
+				return err
+			})
+			if release(); err != nil {
 				return b.translateGatewayError(err)
 			}
 		}

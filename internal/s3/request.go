@@ -5,11 +5,14 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/metrics"
 	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3log"
 
 	"github.com/vanterra/gimbal/client"
@@ -31,6 +34,9 @@ type request struct {
 	object *catalog.Object
 	// finishResponse, if set, replaces the response that versitygw has built.
 	finishResponse func()
+	// isOutcomePending is set if the handler returns before its outcome is known.
+	isOutcomePending bool
+	activeCount      *atomic.Int64
 }
 
 type requestKey struct{}
@@ -39,28 +45,60 @@ func getRequest(ctx context.Context) *request { return ctx.Value(requestKey{}).(
 
 func (r *request) isRead() bool { return r.Method() == http.MethodGet || r.Method() == http.MethodHead }
 
-// handleRequest runs around versitygw's handlers.
+// Close is called by fasthttp, as for every value of its context, once the response has been sent or has failed.
+func (r *request) Close() error {
+	r.activeCount.Add(-1)
+	return nil
+}
+
+// handleRequest runs around versitygw's handlers, for every request.
 func (b *backend) handleRequest(ctx fiber.Ctx) error {
-	r := &request{Ctx: ctx}
+	r := &request{Ctx: ctx, activeCount: &b.activeRequestCount}
+	r.activeCount.Add(1)
 	ctx.Locals(requestKey{}, r)
+	// fasthttp keeps the end of a response in its buffer while a pipelined request waits, unless the handler has set a
+	// write deadline. confirmCaller writes past that buffer.
+	if err := ctx.RequestCtx().SetWriteDeadline(time.Time{}); err != nil {
+		return err
+	}
 	// All owners share this origin. The sandbox gives each document an origin of its own, and no scripts.
 	ctx.Set("Content-Security-Policy", "sandbox")
 	ctx.Set("X-Content-Type-Options", "nosniff")
-	if err := cmp.Or(r.checkQuery(), r.checkWriteHeaders()); err != nil {
-		b.observer.Log(ctx, err, nil, s3log.LogMeta{Action: metrics.ActionUndetected})
-		response := getErrorResponse(err)
-		ctx.Set("Content-Type", fiber.MIMEApplicationXML)
-		return ctx.Status(response.StatusCode()).Send(response.XMLBody(utils.EnsureRequestIDs(ctx)))
-	}
-	r.requireFinalChunk()
-	err := ctx.Next()
+	err := b.routeRequest(r)
 	if ctx.Response().StatusCode() == http.StatusServiceUnavailable {
 		ctx.Set("Retry-After", "1")
 	}
+	if b.isStopping.Load() {
+		ctx.Response().SetConnectionClose()
+	}
+	return err
+}
+
+// routeRequest replaces the health check and the request limit of versitygw, which would precede handleRequest.
+func (b *backend) routeRequest(r *request) error {
+	if r.isRead() && strings.TrimSuffix(r.Path(), "/") == "/_healthz" {
+		return r.SendStatus(http.StatusOK)
+	}
+	if !b.handlers.TryAcquire(1) {
+		return b.refuseRequest(r, s3err.GetAPIError(s3err.ErrSlowDown))
+	}
+	defer b.handlers.Release(1)
+	if err := cmp.Or(r.checkQuery(), r.checkWriteHeaders()); err != nil {
+		return b.refuseRequest(r, err)
+	}
+	r.requireFinalChunk()
+	err := r.Next()
 	if r.finishResponse != nil {
 		r.finishResponse()
 	}
 	return err
+}
+
+func (b *backend) refuseRequest(r *request, err error) error {
+	b.observer.Log(r.Ctx, err, nil, s3log.LogMeta{Action: metrics.ActionUndetected})
+	response := getErrorResponse(err)
+	r.Set("Content-Type", fiber.MIMEApplicationXML)
+	return r.Status(response.StatusCode()).Send(response.XMLBody(utils.EnsureRequestIDs(r.Ctx)))
 }
 
 // getAccount returns the authenticated caller, or the zero account.

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,9 +25,10 @@ import (
 )
 
 const (
-	region             = "us-east-1"
-	maxConnectionCount = 16384
-	maxRequestCount    = 2048
+	region               = "us-east-1"
+	maxConnectionCount   = 16384
+	maxRequestCount      = 2048
+	shutdownPollInterval = 100 * time.Millisecond
 )
 
 // Config configures Serve.
@@ -61,7 +63,11 @@ type backend struct {
 	ctx      context.Context
 	accounts *accounts
 	observer *observer
-	relays   *semaphore.Weighted
+	// handlers limits the requests in their handler. activeRequestCount also includes those that send their response.
+	relays, handlers   *semaphore.Weighted
+	activeRequestCount atomic.Int64
+	isStopping         atomic.Bool
+	readSilence        *silenceDetector
 	// completions maps a completionKey to the *completion in progress.
 	completions sync.Map
 	tasks       sync.WaitGroup
@@ -78,14 +84,18 @@ func (t gatewayTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	return response, err
 }
 
-// Serve answers requests and deletes unused references until ctx ends.
+// Serve answers requests and deletes unused references until ctx ends, and then finishes the requests in progress.
 func Serve(ctx context.Context, config Config) error {
 	config.Gateway.HTTPClient = &http.Client{Transport: gatewayTransport{client.NewTransport()}}
 	defer config.Gateway.HTTPClient.CloseIdleConnections()
 	taskContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	b := &backend{
 		Config: config, ctx: taskContext, relays: semaphore.NewWeighted(maxRelayCount),
-		accounts: &accounts{ctx: taskContext, catalog: config.Catalog, gateway: config.Gateway},
+		handlers: semaphore.NewWeighted(maxRequestCount), readSilence: newSilenceDetector(config.Gateway, readProbeTimeout),
+		accounts: &accounts{
+			ctx: taskContext, catalog: config.Catalog, gateway: config.Gateway,
+			silence: newSilenceDetector(config.Gateway, keyCheckProbeTimeout),
+		},
 	}
 	defer b.tasks.Wait()
 	defer stopTasks()
@@ -99,7 +109,7 @@ func Serve(ctx context.Context, config Config) error {
 	b.observer = b.newObserver()
 	server, err := s3api.New(b, root, region, b.accounts, b.observer, nil, nil, nil,
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithDisableACL(), s3api.WithAllowAnyRegion(),
-		s3api.WithHealth("/_healthz"), s3api.WithConcurrencyLimiter(maxConnectionCount, maxRequestCount),
+		s3api.WithConcurrencyLimiter(maxConnectionCount, maxConnectionCount),
 		s3api.WithMiddleware("/", b.handleRequest), s3api.WithWrapListener(b.wrapListener),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) {
 			close(isListening)
@@ -121,9 +131,13 @@ func Serve(ctx context.Context, config Config) error {
 		return err
 	case <-ctx.Done():
 	}
-	// Requests that outlast the shutdown are cut, which loses nothing that was acknowledged.
+	b.isStopping.Store(true)
+	// ShutDown waits for 10 s, and leaves the remaining connections open. clientTimeout ends those that stall.
 	if err := errors.Join(server.ShutDown(), <-served); errors.Is(err, context.DeadlineExceeded) {
-		config.Logger.Warn("closing connections with requests in progress")
+		config.Logger.Info("waiting for requests in progress", "request_count", b.activeRequestCount.Load())
+	}
+	for b.activeRequestCount.Load() > 0 {
+		time.Sleep(shutdownPollInterval)
 	}
 	return nil
 }

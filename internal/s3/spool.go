@@ -116,6 +116,7 @@ func (b *backend) storeBody(
 	} else if err := verifyContentMD5(digest, content.formMD5); err != nil {
 		return digest, id, err
 	}
+	defer startKeepAlive(b.ctx, getRequest(ctx).getConnection())()
 	var certificate *client.Certificate
 	if file == nil {
 		certificate, err = b.getClient(ctx).PutBytes(b.ctx, memory.Bytes(), options...)

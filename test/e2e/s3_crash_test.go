@@ -119,9 +119,15 @@ func (crash s3Crash) runOperation(t *testing.T, c *localCluster, catalogLocation
 	server := startS3Server(t, proxy.url, catalogLocation, "--deletion-delay=0s", "--commit-timeout=4s")
 	b := createS3Bucket(t, server.url, server.createKey(t, c.Token), "bucket", "")
 	previous, next := testBlob{seed: crash.seed, size: 100}, testBlob{seed: crash.seed + 1, size: crash.nextSize}
-	// A busy machine can exceed the commit timeout, so every request is repeated.
-	waitUntil(t, func(c *assert.CollectT) { require.NoError(c, b.putObject("key", previous.getContent())) })
-	waitUntil(t, func(c *assert.CollectT) { require.NoError(c, b.putObject("source", next.getContent())) })
+	// A busy machine can exceed the commit timeout, which is answered with 503.
+	for key, content := range map[string]testBlob{"key": previous, "source": next} {
+		var err error
+		waitUntil(t, func(c *assert.CollectT) {
+			err = b.putObject(key, content.getContent())
+			require.False(c, isRefusal(getErrorCode(err)), err)
+		})
+		require.NoError(t, err)
+	}
 	server.waitUntilCollected(t)
 
 	var writeCount atomic.Int32

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -149,11 +150,36 @@ func TestS3ReplacesAllGatewayConnectionsThatAFirewallHasDropped(t *testing.T) {
 
 func TestS3RefusesAReadPromptlyWhenItsOnlyGatewayIsSilent(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 501)
 	link, server, _ := startS3BehindLink(t, []byte("content"), false)
 	link.setHandler(ignoreRequest)
 	startTime := time.Now()
 	newGatewayClient(server.url, "").sendRequest(t, http.MethodGet, "/bucket/key", nil).
 		requireStatus(t, http.StatusServiceUnavailable)
 	require.Less(t, time.Since(startTime), 3*time.Second)
+}
+
+func TestS3WaitsForASlowGatewayThatIsNotSilent(t *testing.T) {
+	t.Parallel()
+	link, _, b := startS3BehindLink(t, []byte("content"), false)
+	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/v1/blobs/") {
+			time.Sleep(2 * time.Second)
+		}
+		link.gateway.ServeHTTP(w, r)
+	})
+	require.Equal(t, computeID([]byte("content")), b.getContentID(t, "key"))
+}
+
+func TestS3RefusesASignedReadPromptlyWhenItsKeyCheckGetsNoAnswer(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 501)
+	link, server, b := startS3BehindLink(t, []byte("content"), false)
+	link.setHandler(ignoreRequest)
+	// A new process has checked no key.
+	server.process.stopWithSignal(t, syscall.SIGTERM)
+	server.startProcess(t)
+	startTime := time.Now()
+	_, err := b.HeadBucket(b.ctx, &s3.HeadBucketInput{Bucket: b.name})
+	require.Error(t, err)
+	require.Less(t, time.Since(startTime), 2*time.Second)
 }

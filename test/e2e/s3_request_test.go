@@ -58,7 +58,7 @@ func (s s3Setup) sendSigned(t *testing.T, method, target, body string, headers .
 	return readS3Response(t, response)
 }
 
-func readS3Response(t *testing.T, response *http.Response) httpResponse {
+func readS3Response(t require.TestingT, response *http.Response) httpResponse {
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	require.NoError(t, err)

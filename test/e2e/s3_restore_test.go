@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -84,13 +83,23 @@ func TestS3ChangesTheACLOfAnObjectWhoseACLChangedAfterTheBackup(t *testing.T) {
 
 func TestS3DeletesAnObjectThatWasPublishedAfterTheBackup(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 225)
+	const public, private = types.ObjectCannedACLPublicRead, types.ObjectCannedACLPrivate
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
 	b, _ := s.createBucketWithObject(t, "bucket")
+	require.NoError(t, b.putObject("replaced", []byte("replaced")))
+	require.NoError(t, b.putObject("kept", []byte("kept")))
 	restoreBackup := s.server.writeBackup(t)
-	require.NoError(t, b.setACL("key", types.ObjectCannedACLPublicRead))
+	for _, acl := range []types.ObjectCannedACL{public, private, public} {
+		require.NoError(t, b.setACL("replaced", acl))
+	}
+	s.server.waitUntilCollected(t)
+	require.NoError(t, b.setACL("key", public))
 	restoreBackup()
 	require.NoError(t, b.deleteObject("key"))
+	require.NoError(t, b.putObject("replaced", []byte("next")))
+	require.NoError(t, b.setACL("kept", public))
 	s.server.waitUntilCollected(t)
 	s.requireAnonymousStatuses(t, "/bucket/key", []byte("bucket"), http.StatusForbidden, http.StatusNotFound)
+	s.requireAnonymousStatuses(t, "/bucket/replaced", []byte("replaced"), http.StatusForbidden, http.StatusNotFound)
+	s.requireAnonymousStatuses(t, "/bucket/kept", []byte("kept"), http.StatusOK, http.StatusOK)
 }

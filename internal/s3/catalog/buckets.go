@@ -29,13 +29,19 @@ func (b *Bucket) getColumns() []any {
 func newNoSuchBucketError(name string) error { return s3err.GetBucketErr(s3err.ErrNoSuchBucket, name) }
 
 // CreateBucket adds a bucket unless the name is taken, and returns the bucket that then has the name.
-func (c *Catalog) CreateBucket(ctx context.Context, name, owner string, isPublic bool) (result *Bucket, err error) {
+// It calls confirmCaller before it commits a new one.
+func (c *Catalog) CreateBucket(
+	ctx context.Context, name, owner string, isPublic bool, confirmCaller func() error,
+) (result *Bucket, err error) {
 	bucket := Bucket{Name: name, ID: rand.Int64(), Owner: owner, IsPublic: isPublic, CreatedAt: time.Now()}
 	err = c.runTransaction(ctx, func(t *transaction) error {
 		// The update changes nothing, but makes the statement return an existing row.
 		result, err = queryRow[Bucket](t.ctx, t, nil, `INSERT INTO buckets VALUES ($1, $2, $3, $4, $5, $6)
 			ON CONFLICT (name) DO UPDATE SET cors = buckets.cors RETURNING *`, bucket.getColumns()...)
-		return err
+		if err != nil || result.ID != bucket.ID {
+			return err
+		}
+		return confirmCaller()
 	})
 	return result, err
 }
@@ -52,16 +58,20 @@ func (c *Catalog) ListBuckets(ctx context.Context, owner, prefix, after string, 
 		owner, prefix, getPrefixEnd(prefix), after, limit)
 }
 
-// SetCORS replaces the CORS configuration of bucket.
-func (c *Catalog) SetCORS(ctx context.Context, bucket *Bucket, configuration string) error {
+// SetCORS replaces the CORS configuration of bucket. It calls confirmCaller with the bucket locked.
+func (c *Catalog) SetCORS(ctx context.Context, bucket *Bucket, configuration string, confirmCaller func() error) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
-		return t.requireChange(newNoSuchBucketError(bucket.Name),
-			"UPDATE buckets SET cors = $1 WHERE id = $2", configuration, bucket.ID)
+		if err := t.requireChange(newNoSuchBucketError(bucket.Name),
+			"UPDATE buckets SET cors = $1 WHERE id = $2", configuration, bucket.ID); err != nil {
+			return err
+		}
+		return confirmCaller()
 	})
 }
 
-// DeleteBucket removes a bucket that has no objects, with its multipart uploads.
-func (c *Catalog) DeleteBucket(ctx context.Context, bucket *Bucket) error {
+// DeleteBucket removes a bucket that has no objects, with its multipart uploads. It calls confirmCaller with the bucket
+// locked.
+func (c *Catalog) DeleteBucket(ctx context.Context, bucket *Bucket, confirmCaller func() error) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
 		if err := t.acquireLock(bucket.Name, false); err != nil {
 			return err
@@ -77,7 +87,10 @@ func (c *Catalog) DeleteBucket(ctx context.Context, bucket *Bucket) error {
 		if err := t.runStatement("DELETE FROM uploads WHERE bucket_id = $1", bucket.ID); err != nil {
 			return err
 		}
-		return t.requireChange(newNoSuchBucketError(bucket.Name), "DELETE FROM buckets WHERE id = $1", bucket.ID)
+		if err := t.requireChange(newNoSuchBucketError(bucket.Name), "DELETE FROM buckets WHERE id = $1", bucket.ID); err != nil {
+			return err
+		}
+		return confirmCaller()
 	})
 }
 

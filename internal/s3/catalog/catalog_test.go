@@ -31,7 +31,7 @@ func openFixture(t *testing.T, location string) fixture {
 	c, err := Open(t.Context(), location)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
-	bucket, err := c.CreateBucket(t.Context(), "bucket", "owner", false)
+	bucket, err := c.CreateBucket(t.Context(), "bucket", "owner", false, confirmCaller)
 	require.NoError(t, err)
 	return fixture{c, location, bucket}
 }
@@ -142,20 +142,20 @@ func TestDeletedBucketNeverKeepsAnObject(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f fixture) {
 		other, deleted := openFixture(t, f.location), make(chan error)
 		require.NoError(t, f.PutObject(t.Context(), f.bucket, f.reserveObject(t, "key", time.Hour), func(*Object) error {
-			go func() { deleted <- other.DeleteBucket(t.Context(), f.bucket) }()
+			go func() { deleted <- other.DeleteBucket(t.Context(), f.bucket, confirmCaller) }()
 			time.Sleep(100 * time.Millisecond)
 			return nil
 		}, confirmCaller))
 		requireCode(t, "BucketNotEmpty", <-deleted)
 
 		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "key", allowChange))
-		require.NoError(t, f.DeleteBucket(t.Context(), f.bucket))
-		successor, err := f.CreateBucket(t.Context(), f.bucket.Name, "other", true)
+		require.NoError(t, f.DeleteBucket(t.Context(), f.bucket, confirmCaller))
+		successor, err := f.CreateBucket(t.Context(), f.bucket.Name, "other", true, confirmCaller)
 		require.NoError(t, err)
 		require.Equal(t, "other", successor.Owner)
 		object := f.reserveObject(t, "key", time.Hour)
 		requireCode(t, "NoSuchBucket", f.PutObject(t.Context(), f.bucket, object, allowChange, confirmCaller))
-		requireCode(t, "NoSuchBucket", f.DeleteBucket(t.Context(), f.bucket))
+		requireCode(t, "NoSuchBucket", f.DeleteBucket(t.Context(), f.bucket, confirmCaller))
 	})
 }
 
@@ -192,7 +192,7 @@ func TestUploadsEndByCompletionAbortOrExpiry(t *testing.T) {
 		completed, aborted, expired := createUpload(time.Hour), createUpload(time.Hour), createUpload(-time.Second)
 		object := f.reserveObject(t, "key", time.Hour)
 		require.NoError(t, f.CompleteUpload(t.Context(), f.bucket, completed, object, allowChange, confirmCaller))
-		require.NoError(t, f.AbortUpload(t.Context(), f.bucket, aborted))
+		require.NoError(t, f.AbortUpload(t.Context(), f.bucket, aborted, confirmCaller))
 		require.NoError(t, f.DeleteExpiredUploads(t.Context(), 10))
 		for _, upload := range []*Upload{completed, aborted, expired} {
 			requireCode(t, "NoSuchUpload", f.PutPart(t.Context(), f.bucket, upload, Part{}, 10, confirmCaller))

@@ -110,7 +110,7 @@ func (t *transaction) putObject(bucket *Bucket, object *Object, check Preconditi
 	if err != nil {
 		return err
 	}
-	if err := t.deleteObject(bucket, object.Key, check); err != nil {
+	if err := t.deleteObject(bucket, object.Key, object, check); err != nil {
 		return err
 	}
 	if err := t.requireChange(ErrReservationExpired,
@@ -124,14 +124,15 @@ func (t *transaction) putObject(bucket *Bucket, object *Object, check Preconditi
 // DeleteObject removes the object of key, if there is one, and queues the deletion of its reference.
 func (c *Catalog) DeleteObject(ctx context.Context, bucket *Bucket, key string, check Precondition) error {
 	return c.changeKey(ctx, bucket, key, func(t *transaction) error {
-		if err := t.deleteObject(bucket, key, check); err != nil {
+		if err := t.deleteObject(bucket, key, nil, check); err != nil {
 			return err
 		}
 		return t.requireReplication()
 	})
 }
 
-func (t *transaction) deleteObject(bucket *Bucket, key string, check Precondition) error {
+// deleteObject removes the object of key before next, which may be nil, is added.
+func (t *transaction) deleteObject(bucket *Bucket, key string, next *Object, check Precondition) error {
 	current, err := findObject(t.ctx, t, bucket, key)
 	if err != nil {
 		return err
@@ -148,6 +149,16 @@ func (t *transaction) deleteObject(bucket *Bucket, key string, check Preconditio
 	}
 	if current.IsPublic {
 		if err := t.prioritizeDeletion(current.Reference, publicDeletionPriority); err != nil {
+			return err
+		}
+	}
+	if next == nil || !next.IsPublic || next.BlobID != current.BlobID {
+		if err := t.expirePublicReservations(bucket, current); err != nil {
+			return err
+		}
+	}
+	if !current.hasSameOrigin(next) {
+		if err := t.recordDeletedObject(current); err != nil {
 			return err
 		}
 	}

@@ -2,14 +2,19 @@ package catalog
 
 import (
 	"context"
-	"errors"
+	"net/http"
 	"time"
+
+	"github.com/versity/versitygw/s3err"
 
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
 // ErrReservationExpired means that the deletion of an object's reference began before the object was committed.
-var ErrReservationExpired = errors.New("the reservation of the object's reference has expired")
+var ErrReservationExpired = s3err.APIError{
+	Code: "ServiceUnavailable", Description: "The reservation of the object's reference has expired.",
+	HTTPStatusCode: http.StatusServiceUnavailable,
+}
 
 // Reference names a reference in the cluster.
 type Reference struct {
@@ -21,26 +26,25 @@ type Reference struct {
 func (r *Reference) getColumns() []any { return []any{&r.Name, &r.BlobID, &r.Owner} }
 
 // ReserveReference queues the deletion of the reference of object for after timeout. Committing object cancels that.
+// For a change of visibility, it fails if the object has been deleted or replaced.
 func (c *Catalog) ReserveReference(ctx context.Context, bucket *Bucket, object *Object, timeout time.Duration) error {
-	return c.runTransaction(ctx, func(t *transaction) error {
+	insertRows := func(t *transaction) error {
 		if err := t.queueReference(Reference{object.Reference, object.BlobID, bucket.Owner}, timeout); err != nil {
 			return err
 		}
 		return t.runStatement("INSERT INTO reservations VALUES ($1, $2, $3, $4, $5, FALSE)",
 			object.Reference, &object.BlobID, bucket.ID, object.Key, object.IsPublic)
-	})
-}
-
-// FinishRestore cancels the deletion of all reserved references. In a backup, they belong to writes that may have been
-// acknowledged since. It also marks all keys as restored.
-func (c *Catalog) FinishRestore(ctx context.Context) error {
-	return c.runTransaction(ctx, func(t *transaction) error {
-		if err := t.runStatement(
-			"DELETE FROM unused_references WHERE NOT is_claimed AND reference IN (SELECT reference FROM reservations)",
-		); err != nil {
+	}
+	if _, number := object.splitReference(); number == 0 {
+		return c.runTransaction(ctx, insertRows)
+	}
+	return c.changeKey(ctx, bucket, object.Key, func(t *transaction) error {
+		if latest, err := findObject(t.ctx, t, bucket, object.Key); err != nil {
 			return err
+		} else if !object.hasSameOrigin(latest) {
+			return ErrObjectChanged
 		}
-		return t.runStatement("INSERT INTO restored_keys SELECT access_key FROM access_keys WHERE TRUE ON CONFLICT DO NOTHING")
+		return insertRows(t)
 	})
 }
 
@@ -74,6 +78,17 @@ func (t *transaction) supersedeReservations(bucket *Bucket, key string) error {
 			SELECT is_claimed FROM unused_references WHERE reference = reservations.reference)`, bucket.ID, key)
 }
 
+// expirePublicReservations gives the unfinished public writes of the key and blob of current DeletionDelay to commit. So
+// the reference of a killed one keeps the blob public no longer than that of current.
+func (t *transaction) expirePublicReservations(bucket *Bucket, current *Object) error {
+	return t.runStatement(`UPDATE unused_references SET due_at = $1 WHERE due_at > $1 AND `+isPublicReservation,
+		time.Now().Add(t.catalog.DeletionDelay), &current.BlobID, bucket.ID, current.Key)
+}
+
+// isPublicReservation selects the unused references of the unfinished public writes of blob $2 to key $4 of bucket $3.
+const isPublicReservation = `blob_id = $2 AND NOT is_claimed AND reference IN (
+	SELECT reference FROM reservations WHERE bucket_id = $3 AND object_key = $4 AND is_public)`
+
 // ListKeysWithDueReferences returns the keys of the owners who have a reference whose deletion is due.
 func (c *Catalog) ListKeysWithDueReferences(ctx context.Context) ([]Key, error) {
 	return queryRows[Key](ctx, c, selectKeys+` WHERE (
@@ -93,8 +108,12 @@ var claimOrder = []string{
 	"SELECT reference, blob_id FROM unused_references WHERE owner = $2 AND due_at <= $3 ORDER BY due_at LIMIT $4",
 }
 
+// maxPublicRetryDelay bounds how long the crash of a collector keeps a blob public. A repeated deletion is harmless.
+const maxPublicRetryDelay = 5 * time.Second
+
 // ClaimReferences returns up to limit references of owner whose deletion is due, the public ones first. No object can be
-// committed with them any more. They are due again after retryDelay, unless ForgetReferences is called.
+// committed with them any more. Unless ForgetReferences is called, they are due again after retryDelay, and the public
+// ones after at most maxPublicRetryDelay.
 func (c *Catalog) ClaimReferences(
 	ctx context.Context, owner string, limit int, retryDelay time.Duration,
 ) ([]Reference, error) {
@@ -105,10 +124,14 @@ func (c *Catalog) ClaimReferences(
 		}
 		claimed = nil
 		now := time.Now()
-		for _, selection := range claimOrder {
+		for i, selection := range claimOrder {
+			delay := retryDelay
+			if i < len(claimOrder)-1 {
+				delay = min(delay, maxPublicRetryDelay)
+			}
 			references, err := queryRows[Reference](t.ctx, t, `UPDATE unused_references SET is_claimed = TRUE, due_at = $1
 				WHERE (reference, blob_id) IN (`+selection+`) RETURNING reference, blob_id, owner`,
-				now.Add(retryDelay), owner, now, limit-len(claimed))
+				now.Add(delay), owner, now, limit-len(claimed))
 			if err != nil {
 				return err
 			}

@@ -108,9 +108,13 @@ func (c *Catalog) ListParts(ctx context.Context, upload *Upload, after, limit in
 		upload.ID, after, limit)
 }
 
-// AbortUpload removes an upload in progress, and queues the deletion of its parts.
-func (c *Catalog) AbortUpload(ctx context.Context, bucket *Bucket, upload *Upload) error {
+// AbortUpload removes an upload in progress, and queues the deletion of its parts. It calls confirmCaller with the
+// upload locked.
+func (c *Catalog) AbortUpload(ctx context.Context, bucket *Bucket, upload *Upload, confirmCaller func() error) error {
 	return c.changeUpload(ctx, bucket, upload, func(t *transaction) error {
+		if err := confirmCaller(); err != nil {
+			return err
+		}
 		if err := t.deleteParts(bucket, upload); err != nil {
 			return err
 		}

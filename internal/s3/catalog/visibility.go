@@ -29,6 +29,11 @@ func (o *Object) splitReference() (firstName string, number int) {
 	return o.Reference[:index], number
 }
 
+// hasSameOrigin reports whether other, which may be nil, differs from o only by changes of visibility.
+func (o *Object) hasSameOrigin(other *Object) bool {
+	return other != nil && o.GetNumberedReference(1) == other.GetNumberedReference(1)
+}
+
 // GetNumberedReference returns the name of the object's reference with number, which is at least 1.
 func (o *Object) GetNumberedReference(number int) string {
 	firstName, _ := o.splitReference()
@@ -46,9 +51,7 @@ func (c *Catalog) BeginVisibilityChange(
 			return err
 		}
 		if !isPublic {
-			if err := t.runStatement(`UPDATE unused_references SET is_claimed = TRUE, due_at = $1
-				WHERE blob_id = $2 AND NOT is_claimed AND reference IN (
-					SELECT reference FROM reservations WHERE bucket_id = $3 AND object_key = $4 AND is_public)`,
+			if err := t.runStatement("UPDATE unused_references SET is_claimed = TRUE, due_at = $1 WHERE "+isPublicReservation,
 				time.Now(), &current.BlobID, bucket.ID, key); err != nil {
 				return err
 			}
@@ -99,21 +102,29 @@ func (c *Catalog) ReplaceReference(
 		if err := t.putObject(bucket, object, func(*Object) error { return nil }, confirmCaller); err != nil {
 			return err
 		}
-		_, currentNumber := current.splitReference()
 		_, nextNumber := next.splitReference()
-		for number := currentNumber + 1; number < nextNumber; number++ {
-			name := current.GetNumberedReference(number)
-			if err := t.runStatement("INSERT INTO unused_references VALUES ($1, $2, $3, $4, FALSE) ON CONFLICT DO NOTHING",
-				name, &current.BlobID, bucket.Owner, time.Now().Add(c.DeletionDelay)); err != nil {
-				return err
-			}
-			if err := t.prioritizeDeletion(name, withdrawalPriority); err != nil {
-				return err
-			}
+		if err := t.queueNumberedReferences(bucket.Owner, current, nextNumber, c.DeletionDelay, withdrawalPriority); err != nil {
+			return err
 		}
 		if !current.IsPublic {
 			return nil
 		}
 		return t.prioritizeDeletion(current.Reference, withdrawalPriority)
 	})
+}
+
+// queueNumberedReferences queues the deletion of the references of object that follow its own and precede endNumber.
+func (t *transaction) queueNumberedReferences(owner string, object *Object, endNumber int, delay time.Duration, priority int) error {
+	_, currentNumber := object.splitReference()
+	for number := currentNumber + 1; number < endNumber; number++ {
+		name := object.GetNumberedReference(number)
+		if err := t.runStatement("INSERT INTO unused_references VALUES ($1, $2, $3, $4, FALSE) ON CONFLICT DO NOTHING",
+			name, &object.BlobID, owner, time.Now().Add(delay)); err != nil {
+			return err
+		}
+		if err := t.prioritizeDeletion(name, priority); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"context"
+	"time"
+)
+
+// FinishRestore cancels the deletion of all reserved references. In a backup, they belong to writes that may have been
+// acknowledged since. It also marks the catalog and all keys as restored.
+func (c *Catalog) FinishRestore(ctx context.Context) error {
+	return c.runTransaction(ctx, func(t *transaction) error {
+		if err := t.runStatement(
+			"DELETE FROM unused_references WHERE NOT is_claimed AND reference IN (SELECT reference FROM reservations)",
+		); err != nil {
+			return err
+		}
+		if err := t.runStatement("INSERT INTO restores VALUES ($1)", time.Now()); err != nil {
+			return err
+		}
+		return t.runStatement("INSERT INTO restored_keys SELECT access_key FROM access_keys WHERE TRUE ON CONFLICT DO NOTHING")
+	})
+}
+
+// recordDeletedObject marks the queued reference of object, if the catalog has ever been restored.
+func (t *transaction) recordDeletedObject(object *Object) error {
+	return t.runStatement("INSERT INTO deleted_objects SELECT $1, $2, $3 FROM restores LIMIT 1",
+		object.Reference, &object.BlobID, object.ReferenceNumber)
+}
+
+// FindDeletedObject returns the object of a restored catalog whose last reference was reference, or nil. The result has
+// only BlobID, Reference and ReferenceNumber.
+func (c *Catalog) FindDeletedObject(ctx context.Context, reference Reference) (*Object, error) {
+	found, err := queryRow[number](ctx, c, nil,
+		"SELECT reference_number FROM deleted_objects WHERE reference = $1 AND blob_id = $2", reference.Name, &reference.BlobID)
+	if found == nil {
+		return nil, err
+	}
+	return &Object{BlobID: reference.BlobID, Reference: reference.Name, Details: Details{ReferenceNumber: int(*found)}}, nil
+}
+
+// QueueLaterReferences makes the next referenceCount references of a deleted object due now.
+func (c *Catalog) QueueLaterReferences(ctx context.Context, owner string, object *Object, referenceCount int) error {
+	return c.runTransaction(ctx, func(t *transaction) error {
+		if err := t.acquireLock("/collector", false); err != nil {
+			return err
+		}
+		return t.queueNumberedReferences(owner, object, object.ReferenceNumber+1+referenceCount, 0, publicDeletionPriority)
+	})
+}

@@ -1,0 +1,18 @@
+# S3 leads that were not bugs
+
+A model checked each on `gimbal-s3` and a cluster, except where the table says otherwise.
+
+| Lead | Result |
+|---|---|
+| `If-None-Match` on a completion | `*` is applied (412). An ETag gets `NotImplemented`, and the object is unchanged. |
+| A part listed twice | `InvalidPartOrder`, and the object is unchanged. |
+| Metadata outside ASCII | UTF-8 is returned byte for byte. A client that signs UTF-8 and sends Latin-1 gets `SignatureDoesNotMatch`. |
+| A presigned PUT with `Content-Encoding: aws-chunked` | The body is stored as it was sent: only `x-amz-content-sha256` declares chunks. With an unsigned `x-amz-decoded-content-length` it gets 403. |
+| PUT with only `partNumber` or only `uploadId`; DELETE with an empty `uploadId` or `versionId` | Each is refused, and the object is unchanged. |
+| Hanging reads fill the request limit | Not run. The wait of 30 s that it needs was bug 501. |
+| A deleted key finishes a deletion; a restore revives keys; a killed publication; a blocked object cannot be withdrawn | These were bugs 228, 224, 226 and 227. |
+| Recovered panics are not counted | Not run: no request is known that panics since bug 122. By the code, it is true. |
+| A completion's status line can wait 45 s | Not run. By the code, it waits that long for `X-Gimbal-Blob-Id`, which is below the clients' timeout of 60 s. |
+
+The set-up of `TestS3SurvivesACrashAtEveryWrite` repeated its uploads after any error, because an expired reservation could be answered with
+500. That is now a 503, and the set-up repeats only after a 503.

@@ -1,0 +1,107 @@
+package e2e_test
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
+)
+
+// waitUntilPrivateByID ends before the default --commit-timeout, and before the minute for which a batch is claimed.
+func (s s3Setup) waitUntilPrivateByID(t *testing.T, content string) {
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		s.byID.sendRequest(c, http.MethodGet, "/v1/blobs/"+computeID([]byte(content)), nil).requireStatus(c, http.StatusNotFound)
+	}, 45*time.Second, 50*time.Millisecond)
+}
+
+func TestS3DelayedPublicationLeavesNoUnknownReference(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	for _, step := range []string{"references", "publish", "extend"} {
+		b, _ := s.createBucketWithObject(t, step)
+		isHeld, release := s.proxy.holdNextWrite(t, "/"+step)
+		result := make(chan error)
+		go func() { result <- b.setACL("key", types.ObjectCannedACLPublicRead) }()
+		<-isHeld
+		require.NoError(t, b.setACL("key", types.ObjectCannedACLPrivate))
+		s.server.waitUntilCollected(t)
+		release()
+		if <-result == nil {
+			s.byKey.sendRequest(t, http.MethodGet, "/"+step+"/key", nil).requireStatus(t, http.StatusOK)
+		} else {
+			s.waitUntilPrivateByID(t, step)
+		}
+		require.NoError(t, b.deleteObject("key"))
+		s.waitUntilPrivateByID(t, step)
+		s.server.waitUntilCollected(t)
+	}
+}
+
+func TestS3DeletionEndsAnUnfinishedPublication(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	parent := t // The restarted process outlives its subtest.
+	for name, removeObject := range map[string]func(s3Bucket) error{
+		"deleted":  func(b s3Bucket) error { return b.deleteObject("key") },
+		"replaced": func(b s3Bucket) error { return b.putObject("key", []byte("next")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, _ := s.createBucketWithObject(t, name)
+			isHeld, release := s.proxy.holdNextWrite(t, "/extend")
+			s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodPut, "/"+name+"/key?acl", "", "X-Amz-Acl", "public-read")))
+			<-isHeld
+			s.server.process.stopWithSignal(t, syscall.SIGKILL)
+			release()
+			s.server.startProcess(parent)
+			require.NoError(t, removeObject(b))
+			s.waitUntilPrivateByID(t, name)
+		})
+	}
+	t.Run("deleted before the reservation", func(t *testing.T) {
+		b, _ := s.createBucketWithObject(t, "early")
+		isHeld, release := s.proxy.holdNextWrite(t, "/references")
+		result := make(chan error)
+		go func() { result <- b.setACL("key", types.ObjectCannedACLPublicRead) }()
+		<-isHeld
+		require.NoError(t, b.deleteObject("key"))
+		var isPublished atomic.Bool
+		s.proxy.setHandler(func(r *http.Request, forward func() int) {
+			if forward(); strings.HasSuffix(r.URL.Path, "/publish") {
+				isPublished.Store(true)
+			}
+		})
+		release()
+		require.Error(t, <-result)
+		require.False(t, isPublished.Load())
+	})
+}
+
+func TestS3CrashOfTheCollectorDelaysNoWithdrawalByAMinute(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", types.BucketCannedACLPublicRead)
+	require.NoError(t, b.putObject("key", []byte("content")))
+	isClaimed := make(chan struct{})
+	s.proxy.setHandler(func(r *http.Request, forward func() int) {
+		if r.Method != http.MethodDelete {
+			forward()
+			return
+		}
+		close(isClaimed)
+		<-r.Context().Done()
+	})
+	require.NoError(t, b.setACL("key", types.ObjectCannedACLPrivate))
+	<-isClaimed
+	s.server.process.stopWithSignal(t, syscall.SIGKILL)
+	s.proxy.setHandler(nil)
+	s.server.startProcess(t)
+	s.waitUntilPrivateByID(t, "content")
+}
