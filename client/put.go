@@ -74,8 +74,8 @@ func (c *Client) uploadContent(ctx context.Context, content *io.SectionReader, l
 	settings := applyOptions(list)
 	settings.group.startUpload()
 	defer func() {
-		_, isRefusal := errors.AsType[*StatusError](err)
-		settings.group.finishUpload(err == nil || isRefusal)
+		_, isNetwork := errors.AsType[networkError](err)
+		settings.group.finishUpload(isNetwork || errors.Is(err, ErrUnavailable))
 	}()
 	query, err := c.buildUploadQuery(ctx, settings)
 	if err != nil {

@@ -54,16 +54,13 @@ func (c *Client) retryAttempts(ctx context.Context, r *request, attempt func(bas
 		if !isRefusal || refusal.Code != "overloaded" {
 			c.urlIndex.CompareAndSwap(urlIndex, urlIndex+1)
 		}
+		if c.config.RetryBudget > 0 && isTimeout(err) && r.group.waitForOtherUpload(ctx) {
+			failureCount, backoffDelay = -1, 0
+			continue
+		}
 		remaining := time.Until(deadline)
 		if delay > remaining {
 			return fmt.Errorf("retry budget of %v is spent at attempt %d: %w", max(c.config.RetryBudget, 0), failureCount+1, err)
-		}
-		if isTimeout(err) {
-			waitStartTime := time.Now()
-			if r.group.waitForOtherUpload(ctx) {
-				failureCount, backoffDelay = -1, 0
-			}
-			deadline = deadline.Add(time.Since(waitStartTime))
 		}
 		// Jitter only adds, so no retry precedes Retry-After.
 		if !wait.Sleep(ctx, min(delay+rand.N(delay), remaining)) {

@@ -22,24 +22,25 @@ func (g *uploadGroup) startUpload() {
 	}
 }
 
-// finishUpload resumes the waiting uploads if the gateway has answered this one, or if it was the last to run.
-func (g *uploadGroup) finishUpload(isAnswered bool) {
+// finishUpload resumes the waiting uploads with a new budget. If this one has given up on the gateways, it resumes
+// them only as the last to run, and with the rest of their budgets.
+func (g *uploadGroup) finishUpload(hasGivenUp bool) {
 	if g == nil {
 		return
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.runningCount--; isAnswered || g.runningCount == 0 {
+	if g.runningCount--; !hasGivenUp || g.runningCount == 0 {
 		for _, waiter := range g.waiters {
-			waiter <- isAnswered
+			waiter <- !hasGivenUp
 		}
 		g.runningCount, g.waiters = g.runningCount+len(g.waiters), nil
 	}
 }
 
-// waitForOtherUpload returns at once if no other upload runs. It reports whether the gateway has answered one.
+// waitForOtherUpload returns at once if no other upload runs. It reports whether the caller gets a new budget.
 // All uploads of the group must have ctx.
-func (g *uploadGroup) waitForOtherUpload(ctx context.Context) (isAnswered bool) {
+func (g *uploadGroup) waitForOtherUpload(ctx context.Context) (hasNewBudget bool) {
 	if g == nil {
 		return false
 	}
@@ -52,8 +53,8 @@ func (g *uploadGroup) waitForOtherUpload(ctx context.Context) (isAnswered bool) 
 	}
 	g.mutex.Unlock()
 	select {
-	case isAnswered = <-waiter:
+	case hasNewBudget = <-waiter:
 	case <-ctx.Done():
 	}
-	return isAnswered
+	return hasNewBudget
 }

@@ -100,5 +100,5 @@ func TestPutFilesGivesUpOnASilentGateway(t *testing.T) {
 	for _, err := range errs {
 		require.ErrorContains(t, err, "no progress for 20s")
 	}
-	require.Less(t, duration, 3*time.Minute)
+	require.LessOrEqual(t, duration, 2*DefaultStallTimeout+DefaultRetryBudget, "the last attempt starts within the budget")
 }

@@ -29,7 +29,8 @@ func (r *request) sendWrite(send func() error) error {
 	return fmt.Errorf("%w: other writes of the reference overtook %d reservations", ErrUnavailable, maxReservationCount)
 }
 
-// classifyWriteError replaces a refusal that follows an attempt with an unknown outcome, since it would rule out an effect.
+// classifyWriteError marks a refusal that follows an attempt with an unknown outcome. It hides a 404 or 409,
+// which would say that the reference is unchanged.
 func (r *request) classifyWriteError(err error) error {
 	refusal, isRefusal := errors.AsType[*StatusError](err)
 	operation, isOperation := errors.AsType[*net.OpError](err)
@@ -39,8 +40,11 @@ func (r *request) classifyWriteError(err error) error {
 		r.isIndeterminate = true
 	case errors.Is(err, ErrUnavailable):
 	case r.method == http.MethodDelete && errors.Is(err, ErrNotFound): // No attempt can have deleted what never existed.
-	case r.isIndeterminate:
+	case !r.isIndeterminate:
+	case refusal.StatusCode == http.StatusNotFound || refusal.StatusCode == http.StatusConflict:
 		return fmt.Errorf("%w, and then the %s", ErrIndeterminate, err.Error())
+	default:
+		return fmt.Errorf("%w, and then the %w", ErrIndeterminate, err)
 	}
 	return err
 }

@@ -30,3 +30,15 @@ func TestRefusalAfterAnUnknownOutcomeIsIndeterminate(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrIndeterminate)
 	require.NotErrorIs(t, err, client.ErrNotFound)
 }
+
+func TestRefusalThatRulesOutNoEffectKeepsItsTypeAfterAnUnknownOutcome(t *testing.T) {
+	g := startFakeGateway(t)
+	for _, status := range []int{http.StatusBadRequest, http.StatusForbidden, http.StatusRequestEntityTooLarge, http.StatusUnavailableForLegalReasons} {
+		g.addFaults(refuseRequest, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
+		_, err := g.newClient(t).PutBytes(t.Context(), []byte("content"))
+		require.ErrorIs(t, err, client.ErrIndeterminate)
+		var refusal *client.StatusError
+		require.ErrorAs(t, err, &refusal)
+		require.Equal(t, status, refusal.StatusCode)
+	}
+}

@@ -8,5 +8,5 @@
   Waiting without the abort would hang if six lost requests of the module itself filled the pool.
 - **Test:** "a request queued behind the page's own downloads does not time out" and "lost requests to a running gateway time out" in
   `web/test/browser.test.ts`, in Chromium only.
-- **Cost and limits:** The module grew from 26 to 28 KB. If the page fills both pools, the request still times out. If the queue ends
-  during the last probe's 2 s, that attempt counts as one failure.
+- **Cost and limits:** The build shortens internal property names, to keep the module at 26 KB. If the page fills both pools, the request still times out. If the queue ends
+  during the last probe (2 s and four round trips), that attempt counts as one failure.

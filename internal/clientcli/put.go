@@ -98,5 +98,5 @@ func isFileError(err error) bool {
 	_, isPathError := errors.AsType[*os.PathError](err)
 	_, isRefusal := errors.AsType[*client.StatusError](err)
 	return isPathError || errors.Is(err, client.ErrMismatch) ||
-		isRefusal && !errors.Is(err, client.ErrUnauthorized) && !errors.Is(err, client.ErrUnavailable)
+		(isRefusal || errors.Is(err, client.ErrIndeterminate)) && !errors.Is(err, client.ErrUnauthorized) && !errors.Is(err, client.ErrUnavailable)
 }

@@ -31,7 +31,7 @@ const passiveTypePatterns = [
 
 /** The bytes of one blob received so far, across requests. */
 export class Download {
-  receivedBytes = 0;
+  #receivedBytes = 0;
   #parts: Blob[] = [];
   #chunks: Uint8Array<ArrayBuffer>[] = [];
   #bufferedBytes = 0;
@@ -48,6 +48,10 @@ export class Download {
     private readonly probe: QueueProbe,
     private readonly settings: DownloadSettings,
   ) {}
+
+  get receivedBytes(): number {
+    return this.#receivedBytes;
+  }
 
   /** Makes one attempt to receive the missing bytes. */
   async fetchRemainder(): Promise<void> {
@@ -78,12 +82,12 @@ export class Download {
     try {
       // An open-ended Range is CORS-safelisted, so resuming needs no preflight request.
       const headers = {
-        ...(this.receivedBytes > 0 && { Range: `bytes=${this.receivedBytes}-` }),
+        ...(this.#receivedBytes > 0 && { Range: `bytes=${this.#receivedBytes}-` }),
         ...(token && { Authorization: `Bearer ${token}` }),
       };
       const signals = AbortSignal.any(signal ? [signal, watchdog.signal] : [watchdog.signal]);
       const response = await awaitNetwork(fetch(this.url, { headers, cache, signal: signals }));
-      if (response.status === 416 && this.receivedBytes > 0) {
+      if (response.status === 416 && this.#receivedBytes > 0) {
         return; // No byte is missing. The hash decides whether those received are the blob.
       }
       if (!response.ok || !response.body) {
@@ -99,34 +103,32 @@ export class Download {
   /** Returns the content if it hashes to `id`. */
   async finish(id: string): Promise<Blob> {
     const actualId = this.hasher.computeDigest();
-    if (actualId !== id && this.#hasTruncatedHeaders) {
-      throw new GimbalError("network", `response for ${id} ended before its body`);
-    }
     if (actualId !== id) {
-      throw new GimbalError("mismatch", `the ${this.receivedBytes} bytes received for ${id} hash to ${actualId}`);
+      const code = this.#hasTruncatedHeaders ? "network" : "mismatch";
+      throw new GimbalError(code, `the ${this.#receivedBytes} bytes received for ${id} hash to ${actualId}`);
     }
     return this.#createBlob([...this.#parts, ...this.#chunks]);
   }
 
   async #receive(response: Response, readChunk: () => Promise<Uint8Array<ArrayBuffer> | undefined>): Promise<void> {
     this.#hasTruncatedHeaders = true;
-    let { offset, totalBytes } = getBodyPosition(response, this.receivedBytes);
+    let { offset, totalBytes } = getBodyPosition(response, this.#receivedBytes);
     this.#hasTruncatedHeaders = totalBytes === undefined;
     this.#checkSize(totalBytes ?? 0);
     const type = response.headers.get("Content-Type") ?? "";
     if (passiveTypePatterns.some((pattern) => pattern.test(type))) {
       this.#type = type;
     }
-    this.settings.onProgress?.({ receivedBytes: this.receivedBytes, totalBytes });
+    this.settings.onProgress?.({ receivedBytes: this.#receivedBytes, totalBytes });
     for (let chunk = await readChunk(); chunk; chunk = await readChunk()) {
       this.#hasTruncatedHeaders = false;
       // A proxy may ignore Range and repeat bytes.
-      await this.#append(chunk.subarray(this.receivedBytes - offset));
+      await this.#append(chunk.subarray(this.#receivedBytes - offset));
       offset += chunk.length;
-      this.settings.onProgress?.({ receivedBytes: this.receivedBytes, totalBytes });
+      this.settings.onProgress?.({ receivedBytes: this.#receivedBytes, totalBytes });
     }
-    if (this.receivedBytes < (totalBytes ?? 0)) {
-      throw new GimbalError("network", `response ended at byte ${this.receivedBytes} of ${totalBytes}`);
+    if (this.#receivedBytes < (totalBytes ?? 0)) {
+      throw new GimbalError("network", `response ended at byte ${this.#receivedBytes} of ${totalBytes}`);
     }
   }
 
@@ -134,10 +136,10 @@ export class Download {
     if (chunk.length === 0) {
       return;
     }
-    this.#checkSize(this.receivedBytes + chunk.length);
+    this.#checkSize(this.#receivedBytes + chunk.length);
     this.hasher.addBytes(chunk);
     this.#chunks.push(chunk);
-    this.receivedBytes += chunk.length;
+    this.#receivedBytes += chunk.length;
     this.#bufferedBytes += chunk.length;
     if (this.#bufferedBytes >= maxBufferedBytes) {
       this.#parts.push(await this.#createBlob(this.#chunks.splice(0)));
@@ -151,7 +153,7 @@ export class Download {
     try {
       await blob.slice(-1).arrayBuffer();
     } catch (error) {
-      throw new GimbalError("too_large", `the browser cannot store ${this.receivedBytes} bytes in a Blob: ${error}`);
+      throw new GimbalError("too_large", `the browser cannot store ${this.#receivedBytes} bytes in a Blob: ${error}`);
     }
     return blob;
   }

@@ -1,7 +1,7 @@
-import { startTimer } from "./timer.js";
-
-/** The longest wait for a probe that shows whether the download's connection pool has a free connection. */
+/** The longest wait, beyond the round trips, for a probe that shows whether a connection pool is full. */
 const maxPoolProbeTimeoutMs = 2000;
+/** The round trips of a request on a new TLS connection. */
+const roundTripCount = 4;
 
 /**
  * Tells a request that the browser has queued from one that is lost, which no API reports. A browser has two
@@ -9,47 +9,38 @@ const maxPoolProbeTimeoutMs = 2000;
  * answers through the other pool, but not through that of the request.
  */
 export class QueueProbe {
-  readonly #otherCredentials: RequestCredentials;
-  #pendingProbe: Promise<boolean> | undefined;
+  readonly #url: string;
+  #pendingProbe: Promise<number | undefined> | undefined;
 
-  constructor(private readonly url: string) {
-    const isSameOrigin = !URL.canParse(url) || new URL(url).origin === globalThis.location?.origin;
-    this.#otherCredentials = isSameOrigin ? "omit" : "include";
+  constructor(url: string) {
+    this.#url = url;
   }
 
-  /** Resolves to whether the gateway answers through the other pool. Concurrent calls share one request. */
-  checkGateway(timeoutMs: number): Promise<boolean> {
-    this.#pendingProbe ??= this.#sendProbe(this.#otherCredentials, timeoutMs)
-      .catch(() => false)
-      .finally(() => {
-        this.#pendingProbe = undefined;
-      });
+  /** Resolves to the gateway's latency through the other pool, if it answers. Concurrent calls share one request. */
+  measureLatency(timeoutMs: number): Promise<number | undefined> {
+    const isSameOrigin = new Request(this.#url).url.startsWith(`${globalThis.origin}/`);
+    const startMs = performance.now();
+    this.#pendingProbe ??= this.#sendProbe(isSameOrigin ? "omit" : "include", timeoutMs).then((error) => {
+      this.#pendingProbe = undefined;
+      return error ? undefined : performance.now() - startMs;
+    });
     return this.#pendingProbe;
   }
 
   /** Resolves to whether the pool of the downloads has no free connection. The caller must have released its own. */
-  checkPoolIsFull(timeoutMs: number): Promise<boolean> {
-    return this.#sendProbe("same-origin", Math.min(timeoutMs, maxPoolProbeTimeoutMs)).then(
-      (isAnswered) => !isAnswered,
-      () => false,
-    );
+  async checkPoolIsFull(timeoutMs: number, latencyMs: number): Promise<boolean> {
+    const probeTimeoutMs = Math.min(timeoutMs, maxPoolProbeTimeoutMs) + roundTripCount * latencyMs;
+    return (await this.#sendProbe("same-origin", probeTimeoutMs))?.name === "TimeoutError";
   }
 
-  /** Resolves to false after `timeoutMs`, and rejects if the request fails. */
-  async #sendProbe(credentials: RequestCredentials, timeoutMs: number): Promise<boolean> {
-    const controller = new AbortController();
-    const { signal } = controller;
-    const timer = startTimer(() => controller.abort(), timeoutMs);
+  /** Resolves to the error of the probe, if any. */
+  async #sendProbe(credentials: RequestCredentials, timeoutMs: number): Promise<Error | undefined> {
     try {
-      await fetch(this.url, { method: "HEAD", mode: "no-cors", cache: "no-store", credentials, signal });
-      return true;
+      const signal = AbortSignal.timeout(timeoutMs);
+      await fetch(this.#url, { method: "HEAD", mode: "no-cors", cache: "no-store", credentials, signal });
+      return undefined;
     } catch (error) {
-      if (signal.aborted) {
-        return false;
-      }
-      throw error;
-    } finally {
-      clearTimeout(timer);
+      return error as Error;
     }
   }
 }

@@ -14,7 +14,8 @@ export class Watchdog {
   readonly #requestIndex = requestCount++;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #probeTimer: ReturnType<typeof setTimeout> | undefined;
-  #isGatewayRunning = false;
+  /** The latency of the last probe that the gateway has answered. */
+  #latencyMs: number | undefined;
   #mayBeQueued = false;
   readonly signal = this.#controller.signal;
 
@@ -51,24 +52,24 @@ export class Watchdog {
 
   /** Resolves to whether the request timed out behind requests whose progress this module cannot see. */
   async checkWasQueued(): Promise<boolean> {
-    return this.#mayBeQueued && (await this.probe.checkPoolIsFull(this.timeoutMs / 2));
+    const latencyMs = this.#latencyMs;
+    return this.#mayBeQueued && latencyMs !== undefined && this.probe.checkPoolIsFull(this.timeoutMs / 2, latencyMs);
   }
 
   #restartTimer(): void {
     this.#clearTimers();
-    if (!unansweredWatchdogs.has(this)) {
-      this.#timer = startTimer(() => this.abortRequest(), this.timeoutMs);
-      return;
+    const isUnanswered = unansweredWatchdogs.has(this);
+    const timeoutMs = isUnanswered ? this.responseTimeoutMs : this.timeoutMs;
+    if (isUnanswered) {
+      this.#latencyMs = undefined;
+      this.#probeTimer = startTimer(async () => {
+        this.#latencyMs = await this.probe.measureLatency(this.timeoutMs / 2);
+      }, timeoutMs / 2);
     }
-    const probeTimeoutMs = this.timeoutMs / 2;
-    this.#isGatewayRunning = false;
-    this.#probeTimer = startTimer(async () => {
-      this.#isGatewayRunning = await this.probe.checkGateway(probeTimeoutMs);
-    }, this.responseTimeoutMs / 2);
     this.#timer = startTimer(() => {
-      this.#mayBeQueued = this.#isGatewayRunning;
-      this.abortRequest(this.responseTimeoutMs);
-    }, this.responseTimeoutMs);
+      this.#mayBeQueued = isUnanswered;
+      this.abortRequest(timeoutMs);
+    }, timeoutMs);
   }
 
   #clearTimers(): void {

@@ -104,6 +104,10 @@ test.each([0, 1, 20_000_000])("downloads and verifies %i bytes from another orig
   expect(result.progress.at(-1)).toEqual({ receivedBytes: size, totalBytes: size });
 });
 
+test("the bundle has the documented size of 26 KB", () => {
+  expect(Math.round(readFileSync("dist/gimbal.min.js").length / 1024)).toBeLessThanOrEqual(26);
+});
+
 test("rejects altered bytes", async () => {
   const proxy = await startProxy((exchange) => forwardResponse({ ...exchange, body: alterByte(exchange.body) }));
   expect((await downloadBlob(proxy.url, id)).code).toBe("mismatch");
@@ -169,7 +173,7 @@ test.each(["same-origin", "include"] as const)(
         return forwardResponse(exchange);
       }
       exchange.response.writeHead(200, exchange.headers).write("partial");
-      await delay(5000);
+      await delay(10_000);
       exchange.response.destroy();
     });
     if (credentials === "include") {
@@ -184,7 +188,7 @@ test.each(["same-origin", "include"] as const)(
       const requests = Array.from({ length: 6 }, (_, index) => fetch(`${url}?${index}`));
       Object.assign(globalThis, { responses: await Promise.all(requests) });
     }, `${proxy.url}/v1/blobs/${id}`);
-    const result = await downloadBlob(proxy.url, id, { stallTimeoutMs: 2000, retryBudgetMs: 0 });
+    const result = await downloadBlob(proxy.url, id, { stallTimeoutMs: 4000, retryBudgetMs: 0 });
     expect(result.hash).toEqual(await computeHash(content));
   },
 );
@@ -195,6 +199,17 @@ test.each([1, 6])("%i lost requests to a running gateway time out", async (count
   const options = { stallTimeoutMs: 1000, retryBudgetMs: 0 };
   const results = await Promise.all(absentIds.map((id) => downloadBlob(proxy.url, id, options)));
   expect(results.map((result) => result.code)).toEqual(absentIds.map(() => "network"));
+});
+
+test("a lost request to a distant gateway times out", async () => {
+  const proxy = await startProxy((exchange) => {
+    if (exchange.status !== 404) {
+      // Every second probe is as slow as one on a new connection.
+      setTimeout(() => forwardResponse(exchange), exchange.index % 3 === 1 ? 500 : 1500);
+    }
+  });
+  const options = { stallTimeoutMs: 2000, retryBudgetMs: 0 };
+  expect((await downloadBlob(proxy.url, "0".repeat(64), options)).code).toBe("network");
 });
 
 test.each([Infinity, 2 ** 31])("stallTimeoutMs=%d does not abort a request", async (stallTimeoutMs) => {

@@ -1,4 +1,4 @@
-# `get -o /dev/fd/1 >> FILE` replaced FILE
+# Bug 143: `get -o /dev/fd/1 >> FILE` replaced FILE
 
 - **Found by:** A model, as a lead from reading the code; reproduced by the test below.
 - **Symptom:** The earlier content of FILE was lost, and later writes to the descriptor went to an unlinked file.

@@ -1,4 +1,4 @@
-# An expired TLS certificate on the first gateway blocked the fallback URLs
+# Bug 343: An expired TLS certificate on the first gateway blocked the fallback URLs
 
 - **Found by:** A model, as a lead from reading the code; reproduced by the test below.
 - **Symptom:** Every request failed at once with the certificate error, although the next URL worked.
