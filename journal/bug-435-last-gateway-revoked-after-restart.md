@@ -6,7 +6,7 @@
 
 **Cause.** A gateway that had not yet found the leader counted as down, so the guard saw none to protect.
 
-**Fix.** Revoking a gateway or a node, and retiring a writer key, wait until every process has reconnected or the leader has led for 12 s. They also wait after a pause of the leader.
+**Fix.** Revoking a gateway or a node, and retiring a writer key, wait until every process has reconnected or the leader has led for 12 s. They also wait after a pause of the leader. A refusal waits at most 2 s.
 
 **Test.** `TestLastGatewayIsProtectedBeforeItFindsANewLeader` fails before and passes after.
 

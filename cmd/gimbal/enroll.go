@@ -109,6 +109,8 @@ func (c *enrollApproveCommand) registerProcess(ctx context.Context, client *cont
 	// The committee does not list admins, so any such name may have a certificate.
 	earlier := earlierEnrollment{exists: true}
 	switch peer.Role {
+	case identity.RoleAdmin:
+		_, err = client.ApplyChange(ctx, control.Change{AddAdmin: peer.ID})
 	case identity.RoleGateway:
 		added := committee.WriterKey{PublicKey: request.Keys.SigningKey, Gateway: peer.ID}
 		if earlier, err = checkWriterKey(current, added); !earlier.isReadOnly {

@@ -27,7 +27,7 @@ type nodesCommand struct {
 type changeFlags struct {
 	operatorFlags
 
-	IsForced bool `name:"force" env:"-" help:"Proceed even if that stops reads or writes, or fills a disk."`
+	IsForced bool `name:"force" env:"-" help:"Proceed even if that stops reads or writes, fills a disk, or revokes an unknown admin."`
 }
 
 // nodeChangeFlags are embedded in the commands that change nodes through an early epoch.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -30,11 +31,15 @@ type Change struct {
 	// RetireWriterKeys lists key IDs that may sign no new commit record.
 	RetireWriterKeys []uint32 `json:"retire_writer_keys,omitempty"`
 
+	// AddAdmin records the name of an admin. It needs no epoch, so the other fields must be empty.
+	AddAdmin string `json:"add_admin,omitempty"`
+
 	// Revoke voids all certificates that these processes hold. It retires the writer keys of a gateway,
 	// except those in AddWriterKeys.
 	Revoke []identity.Peer `json:"revoke,omitempty"`
 
-	// IsForced accepts a change that would stop reads or writes, fill a disk, or end a node's maintenance.
+	// IsForced accepts a change that would stop reads or writes, fill a disk, or end a node's maintenance, and the
+	// revocation of an unknown admin.
 	IsForced bool `json:"force,omitempty"`
 }
 
@@ -45,6 +50,9 @@ type ChangeResult struct {
 
 // ApplyChange starts an early epoch that includes change, and returns once it has started.
 func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResult, error) {
+	if change.AddAdmin != "" {
+		return c.addAdmin(ctx, change)
+	}
 	var result ChangeResult
 	t, err := c.getConfirmedTerm(ctx)
 	if err == nil && change.isEnrollment() {
@@ -64,7 +72,10 @@ func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResu
 		err = t.checkWitnessMajority()
 	}
 	if err == nil {
-		err = t.waitForGuardInput(ctx, change)
+		// Only an acceptance needs the processes that may yet reconnect, since a refusal changes nothing.
+		if err = t.waitForGuardInput(ctx, change); errors.Is(err, errReconnecting) {
+			err = cmp.Or(t.validateChange(change), err)
+		}
 	}
 	if err == nil {
 		err = t.waitForLossDelivery(ctx, recovering)

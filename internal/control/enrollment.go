@@ -11,15 +11,45 @@ import (
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
-var errNoAuthority = errors.New("only the directory from gimbal init can add nodes and writer keys")
+var errNoAuthority = errors.New("only the directory from gimbal init can add nodes, writer keys and admins")
 
 func (c Change) isEnrollment() bool { return len(c.AddNodes)+len(c.AddWriterKeys) > 0 }
+
+func checkAuthority(ctx context.Context) error {
+	if caller := getCredential(ctx); caller != nil && !caller.Peer.HoldsAuthority() {
+		return errNoAuthority
+	}
+	return nil
+}
+
+// addAdmin applies a change with AddAdmin. Like the rest of that enrollment, it works while no epoch can start.
+func (c *Controller) addAdmin(ctx context.Context, change Change) (ChangeResult, error) {
+	if err := checkAuthority(ctx); err != nil {
+		return ChangeResult{}, err
+	}
+	if err := (identity.Peer{Role: identity.RoleAdmin, ID: change.AddAdmin}).Validate(); err != nil {
+		return ChangeResult{}, newInvalidError("%v", err)
+	}
+	if !reflect.DeepEqual(change, Change{AddAdmin: change.AddAdmin}) {
+		return ChangeResult{}, newInvalidError("add_admin cannot be combined with another change")
+	}
+	t, err := c.waitForTerm(ctx, true)
+	if err != nil {
+		return ChangeResult{}, err
+	}
+	err = t.commitState(func(next *snapshot) error {
+		allocateMap(&next.Admins)
+		next.Admins[change.AddAdmin] = true
+		return nil
+	})
+	return ChangeResult{Epoch: t.getSnapshot().getEpoch()}, err
+}
 
 // checkEnrollment refuses a caller that may not approve requests. If no epoch can start and change would change nothing,
 // it returns the stored epoch, and otherwise 0: the witnesses that an epoch lacks may be waiting for this enrollment.
 func (c *Controller) checkEnrollment(ctx context.Context, change Change) (epoch uint64, _ error) {
-	if caller, hasCaller := ctx.Value(callerKey{}).(identity.Credential); hasCaller && !caller.Peer.HoldsAuthority() {
-		return 0, errNoAuthority
+	if err := checkAuthority(ctx); err != nil {
+		return 0, err
 	}
 	if !reflect.DeepEqual(change, Change{AddNodes: change.AddNodes, AddWriterKeys: change.AddWriterKeys, IsForced: change.IsForced}) {
 		return 0, nil

@@ -77,7 +77,7 @@ func (t *term) guardChange(next *snapshot, change Change, plan epochPlan) error 
 	}
 	roomError := t.checkRoom(previous, change, plan)
 	err := errors.Join(
-		roomError, checkMaintenance(change, plan.cluster),
+		roomError, checkMaintenance(change, plan.cluster), checkRevokedAdmins(next, change),
 		checkRevokedNodes(next, change, plan.cluster), t.checkGateways(previous, next, plan.cluster),
 		plan.cluster.CheckInterruption(t.recordAddressChanges(previous, next, change)),
 	)
@@ -177,6 +177,17 @@ func checkRevokedNodes(next *snapshot, change Change, cluster rotation.Cluster) 
 		return cluster.CheckInterruption(revoked)
 	}
 	return cluster.CheckRemoval(revoked)
+}
+
+// checkRevokedAdmins refuses a name that is probably misspelled. Without any recorded name, it cannot tell.
+func checkRevokedAdmins(next *snapshot, change Change) error {
+	for _, peer := range change.Revoke {
+		if peer.Role == identity.RoleAdmin && len(next.Admins) > 0 && !next.Admins[peer.ID] {
+			return fmt.Errorf("no admin named %q is recorded, only %q; one that enrolled under an earlier release, or after "+
+				"a restored backup was made, has no record", peer.ID, slices.Sorted(maps.Keys(next.Admins)))
+		}
+	}
+	return nil
 }
 
 // checkGateways refuses to revoke the last gateway that is up, or to retire the last writer key of those.

@@ -23,6 +23,8 @@ func (t *term) buildHealthInput(observed observation) health.Input {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	input.EpochAge, input.Gateways = time.Since(t.epochSeenAt), t.describeGatewaysLocked(observed.snapshot)
+	start := t.getEpochStartLocked(observed.committee.Epoch)
+	input.IntactSlots = start.selectIntactSlots(observed)
 	for id, node := range observed.nodes {
 		report := node.report
 		_, isQuarantined := observed.QuarantinedNodes[id]
@@ -35,7 +37,7 @@ func (t *term) buildHealthInput(observed observation) health.Input {
 
 			Epoch: report.Epoch, UnsyncedSlots: report.UnsyncedSlots, AwaitedSlots: node.awaitedSlots,
 			MissingSlots: report.MissingSlots, HeldSlots: report.HeldSlots,
-			PartialSlots: report.PartialSlots, DamagedSlots: report.DamagedSlots,
+			PartialSlots: start.selectPartialSlots(observed.committee, id, report), DamagedSlots: report.DamagedSlots,
 			LostSlots: report.LostSlots, LostBlobCounts: report.LostBlobCounts,
 
 			IsReadOnly: report.Epoch > 0 && !report.Writable || report.Disk == membership.DiskFailed,

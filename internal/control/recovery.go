@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -117,7 +118,8 @@ func (t *term) mergeSnapshot(next, other *snapshot, checkpointEpoch uint64) erro
 // mergeCheckpoint takes the union of the acceptances and the highest reservation. During
 // recovery, the operator's pending requests come from the highest revision.
 func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
-	mergedFormats := s.Formats.merge(other.Formats)
+	mergedFormats, admins := s.Formats.merge(other.Formats), maps.Collect(maps.All(s.Admins))
+	maps.Copy(admins, other.Admins)
 	if isSameEpoch {
 		for node, partitions := range other.Acceptances {
 			s.addAcceptance(node, partitions)
@@ -131,7 +133,7 @@ func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 			s.PreviousWitnesses, s.History.FinishedSlots = own.PreviousWitnesses, own.History.FinishedSlots
 		}
 	}
-	s.revision, s.Formats = max(s.revision, other.revision), mergedFormats
+	s.revision, s.Formats, s.Admins = max(s.revision, other.revision), mergedFormats, admins
 	isContested := other.reservedEpoch == s.reservedEpoch && s.hasReservation() && other.ReservationID != s.ReservationID
 	if other.reservedEpoch > s.reservedEpoch || isContested {
 		s.reservedEpoch = other.reservedEpoch

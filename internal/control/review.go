@@ -101,26 +101,30 @@ func (t *term) planRepair(observed observation) (evicted []committee.NodeID, isD
 	return slices.DeleteFunc(evicted, func(node committee.NodeID) bool { return slices.Contains(plan.KeptNodes, node) }), true
 }
 
-// isFollowUpDue reports whether an epoch now would continue a split request or unregister a node.
+// isFollowUpDue reports whether an epoch now would continue a split request, unregister a node, or end the drain of one
+// that cannot release its slots.
 func (o observation) isFollowUpDue() bool {
-	hasRemoval := slices.Contains(slices.Collect(maps.Values(o.DrainedNodes)), true)
-	if o.Remainder == nil && !hasRemoval {
+	awaitsEpoch := func(node committee.NodeID) bool {
+		observed := o.nodes[node]
+		return o.DrainedNodes[node] || observed != nil && !observed.isDown && (!observed.hasCurrentReport || len(observed.report.HeldSlots) > 0)
+	}
+	if o.Remainder == nil && !slices.ContainsFunc(slices.Collect(maps.Keys(o.DrainedNodes)), awaitsEpoch) {
 		return false
 	}
-	isAllReleased, neededNodes := true, map[committee.NodeID]bool{}
+	// isNeeded has an entry for each node that a slot names.
+	isAllReleased, isNeeded := true, map[committee.NodeID]bool{}
 	for partition := range o.committee.Params.PartitionCount {
 		for shard := range o.committee.Params.ShardCount {
 			slot := o.committee.GetSlot(partition, shard)
-			neededNodes[slot.Owner] = true
+			isNeeded[slot.Owner] = true
 			for _, holder := range slot.GetHolders()[1:] {
-				if !o.isReleased(holder, partition, shard) {
-					isAllReleased, neededNodes[holder] = false, true
-				}
+				isReleased := o.isReleased(holder, partition, shard)
+				isAllReleased, isNeeded[holder] = isAllReleased && isReleased, isNeeded[holder] || !isReleased
 			}
 		}
 	}
 	for node, isRemoved := range o.DrainedNodes {
-		if isRemoved && !neededNodes[node] {
+		if isStillNeeded, isNamed := isNeeded[node]; !isStillNeeded && (isRemoved || isNamed && awaitsEpoch(node)) {
 			return true
 		}
 	}

@@ -35,7 +35,7 @@ func TestPolicyChangeNamesAGatewayWithoutASession(t *testing.T) {
 func TestRetiringTheOnlyRunningGatewaysKeyNeedsForce(t *testing.T) {
 	runClusterTest(t, 4, 0, enrollTwoGateways, func(t *testing.T, c *testCluster) {
 		change := Change{RetireWriterKeys: []uint32{blob.GetWriterKeyID(testPublicKey)}}
-		_, err := retryCall(c, (*Controller).ApplyChange, change)
+		_, err := c.controller.Load().ApplyChange(t.Context(), change)
 		require.ErrorContains(t, err, "writes would stop")
 		change.IsForced = true
 		c.applyChange(change)

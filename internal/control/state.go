@@ -48,6 +48,8 @@ type state struct {
 	GenesisID uint64 `cbor:"60,keyasint,omitempty"`
 	// MinEpoch is the lowest number that the next reservation may take.
 	MinEpoch uint64 `cbor:"61,keyasint,omitempty"`
+	// Admins holds the names of the enrolled admins, except those that an earlier release or a lost state enrolled.
+	Admins map[string]bool `cbor:"66,keyasint,omitempty"`
 	// IsRestored means that a backup has supplied a committee since the latest recovery.
 	IsRestored bool `cbor:"65,keyasint,omitempty"`
 

@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/health"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/membership"
 )
 
 const (
@@ -163,6 +164,8 @@ func (o observation) describeNode(member committee.Member, incompleteCount int, 
 			status.LostSlotCount += shards.Intersect(o.committee.GetOwnedShards(member.ID, partition)).Count()
 		}
 	}
+	// Once no slot names the node, only a working store can still release what it holds.
+	canRelease := isNamed || node.hasCurrentReport && report.Disk != membership.DiskFailed
 	switch {
 	case node.isDown:
 		status.State = NodeDown
@@ -170,7 +173,7 @@ func (o observation) describeNode(member committee.Member, incompleteCount int, 
 		status.State = NodeCatchingUp
 	case status.SlotCount > 0:
 		status.State = NodeActive
-	case status.HeldSlotCount > 0 || isNamed && !node.hasCurrentReport || !o.isRecovered:
+	case status.HeldSlotCount > 0 && canRelease || isNamed && !node.hasCurrentReport || !o.isRecovered:
 		status.State = NodeDraining
 	default:
 		status.State = NodeStandby

@@ -27,7 +27,7 @@ func (t *term) isReconnectionAwaitedLocked() bool {
 
 // waitForReconnection returns nil once a process that counts as down is known to be down.
 func (t *term) waitForReconnection(ctx context.Context) error {
-	isMet, err := t.pollUntil(ctx, callTimeout, func() bool { return !t.isReconnectionAwaitedLocked() })
+	isMet, err := t.pollUntil(ctx, reconnectDuration, func() bool { return !t.isReconnectionAwaitedLocked() })
 	if err == nil && !isMet {
 		return errReconnecting
 	}

@@ -19,6 +19,8 @@ type Input struct {
 	Nodes       map[committee.NodeID]Node
 	Gateways    []Gateway
 	Controllers []Controller
+	// IntactSlots had all their data, spread over their holders, when Committee started, and none of those has restarted.
+	IntactSlots SlotSet
 }
 
 // SlotSet holds a set of shards for each partition.

@@ -66,7 +66,9 @@ type Partition struct {
 	Failed, Readable, Writable committee.ShardSet
 	// Missing shards lack data that no source is known to hold. Moving ones still need their voter or a source.
 	Missing, Moving committee.ShardSet
-	LostBlobCount   int
+	// Intact shards have not failed, and are known to have all their data.
+	Intact        committee.ShardSet
+	LostBlobCount int
 }
 
 // Evaluate returns the verdict on input. Its cost is linear in the slots and the processes.
@@ -126,13 +128,15 @@ func (i Input) addSlot(partition *Partition, index, shard int) {
 	isAwaited := isUnreported || owner.AwaitedSlots[index].Has(shard)
 	ownerLacksData := isLost || owner.MissingSlots[index].Has(shard) || owner.Disk.IsRecovering()
 
+	wasIntact := i.IntactSlots[index].Has(shard)
+
 	isAtSource, hasFaultySource := false, false
 	if (ownerLacksData || isAwaited) && !isLost {
 		isAtSource, hasFaultySource = i.assessSources(slot, index, shard)
 	}
 	if isAwaited {
 		// Until the owner has counted its pairs, only sources that hold none show that the slot is empty.
-		lacksSources := isNewOwner && len(slot.Sources) == 0 && i.Committee.Epoch > 1
+		lacksSources := isNewOwner && len(slot.Sources) == 0 && i.Committee.Epoch > 1 && !wasIntact
 		ownerLacksData = ownerLacksData || isAtSource || hasFaultySource || lacksSources
 	}
 	hasFaultyVoter := isNewOwner && isUnsynced && slot.Voter != "" && i.getNode(slot.Voter).isFaulty()
@@ -154,6 +158,8 @@ func (i Input) addSlot(partition *Partition, index, shard int) {
 	}
 	if owner.isFaulty() || refusesWrites || isMissing || hasFaultySource || hasFaultyVoter {
 		partition.Failed = partition.Failed.With(shard)
+	} else if wasIntact || isAtSource || !isAwaited {
+		partition.Intact = partition.Intact.With(shard)
 	}
 	if isLost && !owner.IsDown {
 		partition.LostBlobCount = max(partition.LostBlobCount, owner.LostBlobCounts[index], 1)
@@ -174,7 +180,9 @@ func (i Input) assessSources(slot committee.Slot, partition, shard int) (isAtSou
 			continue
 		}
 		isHeld, hasFaultySource = true, hasFaultySource || source.isFaulty()
-		isAtSource = isAtSource || source.isServing() && !source.isSlotPartial(partition, shard)
+		// An intact slot that moved again during its handover is complete only in the union of its holders.
+		isComplete := i.IntactSlots[partition].Has(shard) || !source.isSlotPartial(partition, shard)
+		isAtSource = isAtSource || source.isServing() && isComplete
 	}
 	return isAtSource, hasFaultySource || isHeld && !isAtSource
 }

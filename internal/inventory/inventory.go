@@ -51,7 +51,7 @@ func VisitRecords(
 				result:      make(chan error, 1),
 			}
 			open = append(open, index)
-			readers.Go(func() { index.result <- index.mergeOwners(ctx) })
+			readers.Go(func() { index.result <- index.mergeQuorum(ctx) })
 		}
 		if err := <-open[0].result; err != nil {
 			return err
@@ -97,12 +97,32 @@ type mergedIndex struct {
 	bucketDigests [store.BucketCount * store.DigestSize]byte
 }
 
-// mergeOwners reads one owner's index whole, and then only the records in which the others differ.
+// mergeQuorum is mergeOwners, but asks the nodes that have failed again before it gives up. They may have restarted.
+func (m *mergedIndex) mergeQuorum(ctx context.Context) error {
+	if m.mergeOwners(ctx) == nil {
+		return nil
+	}
+	sharedFailures := m.failedNodes
+	m.failedNodes = &sync.Map{}
+	if err := m.mergeOwners(ctx); err != nil {
+		return err
+	}
+	for node := range wire.GetOwners(m.committee, m.partition) {
+		if _, hasFailed := m.failedNodes.Load(node); !hasFailed {
+			sharedFailures.Delete(node)
+		}
+	}
+	return nil
+}
+
+// mergeOwners reads one owner's index whole, and then only the records in which the others differ. It skips the owners
+// that an earlier call has merged.
 func (m *mergedIndex) mergeOwners(ctx context.Context) error {
 	var waitGroup sync.WaitGroup
-	hasIndex := false
+	mergedShards := m.syncedShards
+	hasIndex := !mergedShards.IsEmpty()
 	for node, shards := range wire.GetOwners(m.committee, m.partition) {
-		if _, hasFailed := m.failedNodes.Load(node); hasFailed {
+		if _, hasFailed := m.failedNodes.Load(node); hasFailed || shards.Subtract(mergedShards).IsEmpty() {
 			continue
 		}
 		waitGroup.Go(func() {

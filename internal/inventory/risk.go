@@ -30,12 +30,21 @@ type RiskSurvey struct {
 	// MinShardCount is the fewest shards of a blob that is not at risk.
 	MinShardCount int
 
-	// FailedNodes has the error of each node that did not answer. Its pairs count as absent.
+	// FailedNodes has the error of each node that did not answer. Its pairs count as absent until it answers again.
 	FailedNodes map[committee.NodeID]error
 	// UnlistedPartitionCount counts the partitions in which no synced index answered, so that blobs may be omitted.
 	UnlistedPartitionCount int
 
-	getTime func() time.Time
+	// skippedUntil has the time at which each failed node is asked again.
+	skippedUntil map[committee.NodeID]time.Time
+	getTime      func() time.Time
+}
+
+// failedNodeRetryDelay is how long a failed node is skipped, so that it does not cost a timeout in each partition.
+const failedNodeRetryDelay = 2 * pageTimeout
+
+func (s *RiskSurvey) isSkipped(node committee.NodeID) bool {
+	return s.FailedNodes[node] != nil && time.Now().Before(s.skippedUntil[node])
 }
 
 // ShardCounts counts the shards of a blob that an owner or a source holds.
@@ -69,6 +78,7 @@ var errEpochChanged = errors.New("a new epoch started")
 // not a snapshot.
 func (s *RiskSurvey) VisitBlobs(ctx context.Context, visit func(blob.ID, ShardCounts) error) error {
 	s.FailedNodes, s.getTime = map[committee.NodeID]error{}, SampleNodeClock(ctx, s.Endpoint, s.Committee)
+	s.skippedUntil = map[committee.NodeID]time.Time{}
 	for partition := range s.Committee.Params.PartitionCount {
 		risk, err := s.surveyPartition(ctx, partition)
 		for attemptCount := 1; err != nil && attemptCount < maxSurveyAttemptCount; attemptCount++ {
@@ -127,7 +137,9 @@ func (s *RiskSurvey) hasSources(partition int) bool {
 func (s *RiskSurvey) mergeIndexes(ctx context.Context, partition int) map[blob.ID]bool {
 	merged := &mergedIndex{endpoint: s.Endpoint, committee: s.Committee, partition: partition, failedNodes: &sync.Map{}}
 	for node, err := range s.FailedNodes {
-		merged.failedNodes.Store(node, err)
+		if s.isSkipped(node) {
+			merged.failedNodes.Store(node, err)
+		}
 	}
 	_ = merged.mergeOwners(ctx)
 	isLive, now := map[blob.ID]bool{}, s.getTime()
@@ -210,10 +222,7 @@ func countShards(listings []holderListing, id blob.ID) ShardCounts {
 func (s *RiskSurvey) listHolders(
 	ctx context.Context, partition int, holders map[committee.NodeID]committee.ShardSet,
 ) (listings []holderListing, _ error) {
-	// A node that has failed once is skipped, so that it costs one timeout and not one per partition.
-	maps.DeleteFunc(holders, func(node committee.NodeID, _ committee.ShardSet) bool {
-		return s.FailedNodes[node] != nil
-	})
+	maps.DeleteFunc(holders, func(node committee.NodeID, _ committee.ShardSet) bool { return s.isSkipped(node) })
 	// All holders get one time, or a blob that expires meanwhile would seem to lack shards.
 	clock := s.getTime().UnixMilli()
 	var mutex sync.Mutex
@@ -224,7 +233,7 @@ func (s *RiskSurvey) listHolders(
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
-				s.FailedNodes[node] = err
+				s.FailedNodes[node], s.skippedUntil[node] = err, time.Now().Add(failedNodeRetryDelay)
 			} else {
 				listings = append(listings, listing)
 			}

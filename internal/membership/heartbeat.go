@@ -138,8 +138,13 @@ func (s *heartbeatSender) sendReports(ctx context.Context) {
 		for range len(s.agent.accusations) {
 			heartbeat.Accusations = append(heartbeat.Accusations, <-s.agent.accusations)
 		}
-		// The next poll repeats the report, so a failure needs no retry.
-		_, _ = s.sendHeartbeat(ctx, heartbeat)
+		// The next poll repeats the report, so only accusations need a retry.
+		if _, err := s.sendHeartbeat(ctx, heartbeat); err != nil && len(heartbeat.Accusations) > 0 {
+			for _, accusation := range heartbeat.Accusations {
+				s.agent.AccuseNode(accusation.Node, accusation.Reason)
+			}
+			wait.Sleep(ctx, retryBackoff.MaxDelay)
+		}
 		wait.Sleep(ctx, minReportInterval)
 	}
 }

@@ -60,6 +60,8 @@ type NodeReport struct {
 	KnownPairCounts map[int]int `cbor:"44,keyasint,omitempty"`
 	// PartialSlots are the held slots that are not known to have been complete when the node lost them.
 	PartialSlots map[int]committee.ShardSet `cbor:"60,keyasint,omitempty"`
+	// FirstGapEpochs has, by partition, an epoch before which PartialSlots lack no pair.
+	FirstGapEpochs map[int]uint64 `cbor:"62,keyasint,omitempty"`
 	// DamagedSlots are the slots of which the node is a source and has lost pairs, whether it holds any or not.
 	DamagedSlots map[int]committee.ShardSet `cbor:"61,keyasint,omitempty"`
 }

@@ -26,6 +26,8 @@ type partitionCompleteness struct {
 	completeShards, damagedShards committee.ShardSet
 	// scannedShards are the former slots that verifyFormerSlots has scanned.
 	scannedShards committee.ShardSet
+	// firstGapEpoch is the lowest epoch of a record whose pair those scans found missing, or at most their own epoch.
+	firstGapEpoch uint64
 }
 
 func (c *completeness) markDamaged(partition int, shards committee.ShardSet) {
@@ -37,6 +39,7 @@ func (c *completeness) markDamaged(partition int, shards committee.ShardSet) {
 // fillReport records what report says of the owned slots, and adds the state of the former ones.
 func (c *completeness) fillReport(report *membership.NodeReport, roles []assignment.PartitionRoles) {
 	report.PartialSlots, report.DamagedSlots = map[int]committee.ShardSet{}, map[int]committee.ShardSet{}
+	report.FirstGapEpochs = map[int]uint64{}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for partition := range roles {
@@ -55,6 +58,9 @@ func (c *completeness) fillReport(report *membership.NodeReport, roles []assignm
 		addShards(report.MissingSlots, state.damagedShards.Intersect(unproven))
 		addShards(report.DamagedSlots, state.damagedShards.Intersect(own.SourceShards))
 		addShards(report.PartialSlots, held.Subtract(state.completeShards))
+		if partial := report.PartialSlots[partition]; !partial.IsEmpty() && partial.Subtract(state.scannedShards).IsEmpty() {
+			report.FirstGapEpochs[partition] = state.firstGapEpoch
+		}
 	}
 }
 
@@ -65,10 +71,13 @@ func (c *completeness) selectUnverifiedShards(partition int, shards committee.Sh
 	return shards.Subtract(state.completeShards).Subtract(state.damagedShards).Subtract(state.scannedShards)
 }
 
-func (c *completeness) recordScan(partition int, scanned, complete committee.ShardSet) {
+func (c *completeness) recordScan(partition int, scanned, complete committee.ShardSet, firstGapEpoch uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	state := &c.partitions[partition]
+	if state.scannedShards.IsEmpty() || firstGapEpoch < state.firstGapEpoch {
+		state.firstGapEpoch = firstGapEpoch
+	}
 	state.scannedShards, state.completeShards = state.scannedShards.Union(scanned), state.completeShards.Union(complete)
 }
 
@@ -95,19 +104,20 @@ func (r *Reconciler) verifyFormerSlots(ctx context.Context, current *assignment.
 		if shards.IsEmpty() || shards.Intersect(r.Releaser.GetHeldShards(current, partition)).IsEmpty() {
 			continue
 		}
-		policy, complete := r.Collector.GetRetention(current), shards
+		policy, complete, firstGapEpoch := r.Collector.GetRetention(current), shards, current.GetEpoch()
 		visitEntry := func(entry store.Entry) bool {
 			// A generation that began in this epoch was written to the new owner.
-			if policy.IsRetained(entry.Record) && !entry.IsUnacknowledged && entry.Record.Epoch < current.GetEpoch() {
-				complete = complete.Intersect(entry.GetShards())
+			if policy.IsRetained(entry.Record) && !entry.IsUnacknowledged && entry.Record.Epoch < current.GetEpoch() &&
+				!shards.Subtract(entry.GetShards()).IsEmpty() {
+				complete, firstGapEpoch = complete.Intersect(entry.GetShards()), min(firstGapEpoch, entry.Record.Epoch)
 			}
-			return !complete.IsEmpty() && ctx.Err() == nil
+			return ctx.Err() == nil
 		}
 		if !r.Store.IsSynced(partition) || r.Store.ScanEntries(partition, visitEntry) != nil || ctx.Err() != nil {
 			delay = verificationRetryDelay
 			continue
 		}
-		r.completeness.recordScan(partition, shards, complete)
+		r.completeness.recordScan(partition, shards, complete, firstGapEpoch)
 		r.Agent.ReportNow()
 	}
 	return delay

@@ -1,0 +1,16 @@
+package control
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAccusationOutlastsAChangeOfLeader(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		c.stopController()
+		c.gateway.agent.AccuseNode("n0", "wrong sliver")
+		time.Sleep(3 * time.Second)
+		c.startController()
+		c.waitForStatus(func(status Status) bool { return findNode(status, "n0").QuarantineReason != "" })
+	})
+}

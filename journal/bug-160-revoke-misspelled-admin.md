@@ -1,0 +1,13 @@
+# Bug 160: `revoke admin` succeeded for a misspelled name
+
+**Found by** a model, as a lead. The model that fixed it reproduced it on real processes.
+
+**Symptom.** `revoke admin alcie` exited 0, and alice kept her access.
+
+**Cause.** Nothing recorded the names of admins.
+
+**Fix.** `enroll approve` records the name in the checkpoint, without an epoch. Once a name is recorded, revoking another needs `--force`, and the error lists the recorded ones.
+
+**Test.** `TestRevokingAMisspelledAdminNeedsForce` fails before and passes after.
+
+**Cost and limits.** The checkpoint and the change request have an optional field each. An admin that an earlier release enrolled, or that a restored backup lacks, has no record and needs `--force`. A cluster without any record still accepts every name, since it cannot tell. A leader of 253fbd9 drops the records, and starts an epoch for the approval of an admin.
