@@ -6,7 +6,7 @@ import (
 )
 
 func TestAccusationOutlastsAChangeOfLeader(t *testing.T) {
-	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+	runClusterTest(t, 4, 0, nil, func(_ *testing.T, c *testCluster) {
 		c.stopController()
 		c.gateway.agent.AccuseNode("n0", "wrong sliver")
 		time.Sleep(3 * time.Second)

@@ -13,7 +13,7 @@ func TestDrainOfANodeWithAFailedDiskEnds(t *testing.T) {
 		"during the drain": {Epoch: 2, HeldSlots: map[int]committee.ShardSet{0: committee.NewShardSet(0)}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runClusterTest(t, 6, 0, nil, func(t *testing.T, c *testCluster) {
+			runClusterTest(t, 6, 0, nil, func(_ *testing.T, c *testCluster) {
 				c.setProgress(progressCopied)
 				c.applyChange(Change{Drain: getNodeIDs(0, 1)})
 				report.Disk = membership.DiskFailed
