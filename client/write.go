@@ -24,6 +24,7 @@ func (r *request) sendWrite(send func() error) error {
 		if !isRefusal || refusal.reservation == "" {
 			return r.classifyWriteError(err)
 		}
+		r.isIndeterminate = r.isIndeterminate || refusal.Code == "reservation_overtaken"
 		r.reservations = append(r.reservations, refusal.reservation)
 	}
 	return fmt.Errorf("%w: other writes of the reference overtook %d reservations", ErrUnavailable, maxReservationCount)

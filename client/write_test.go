@@ -42,3 +42,14 @@ func TestRefusalThatRulesOutNoEffectKeepsItsTypeAfterAnUnknownOutcome(t *testing
 		require.Equal(t, status, refusal.StatusCode)
 	}
 }
+
+func TestRefusalAfterAnOvertakenRecordIsIndeterminate(t *testing.T) {
+	g := startFakeGateway(t)
+	g.addFaults(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("X-Reservation", "3")
+		w.WriteHeader(http.StatusPreconditionRequired)
+		_, _ = w.Write([]byte(`{"code":"reservation_overtaken"}`))
+	})
+	_, err := g.newClient(t).Extend(t.Context(), client.ID{}, time.Hour)
+	require.ErrorIs(t, err, client.ErrIndeterminate)
+}

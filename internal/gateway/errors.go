@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/admission"
 	"github.com/vanterra/gimbal/internal/liveness"
+	"github.com/vanterra/gimbal/internal/presence"
 	"github.com/vanterra/gimbal/internal/upload"
 )
 
@@ -73,7 +74,7 @@ func classifyError(r *http.Request, err error) *apiError {
 		return newMalformedError("%v", err)
 	case errors.Is(err, upload.ErrOverloaded), errors.Is(err, admission.ErrOverloaded):
 		return errOverloaded
-	case r.Context().Err() != nil:
+	case r.Context().Err() != nil, presence.IsPeerClosed(err):
 		return errClientClosed
 	case errors.Is(err, upload.ErrUnavailable):
 		return newUnavailableError(err.Error())

@@ -32,7 +32,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}, []string{"operation"}),
 		refusals:     factory.NewCounterVec(counter("refusals_total", "Responses with status 503, by error code."), []string{"code"}),
 		sentBytes:    factory.NewCounter(counter("sent_bytes_total", "Response body bytes.")),
-		streamErrors: factory.NewCounter(counter("stream_errors_total", "Responses reset after the status line, unless the client caused it.")),
+		streamErrors: factory.NewCounter(counter("stream_errors_total", "Responses reset after the status line, unless the client left or lost its access to the blob.")),
 		cacheHits:    factory.NewCounter(counter("cache_hits_total", "Reads answered with X-Cache: HIT.")),
 		cacheMisses:  factory.NewCounter(counter("cache_misses_total", "Reads answered with X-Cache: MISS.")),
 	}

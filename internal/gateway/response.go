@@ -111,7 +111,8 @@ func (w *responseWriter) writeJSON(status int, value any) {
 // abortResponse ends a response that failed after its status line. It resets the connection,
 // because some clients take an orderly close for the end of the body. It does not return.
 func (g *Gateway) abortResponse(w *responseWriter, r *http.Request, cause error) {
-	if !errors.Is(cause, errClientGone) && r.Context().Err() == nil {
+	// A status below 500 means that the client has left, or may no longer read the blob.
+	if !errors.Is(cause, errClientGone) && classifyError(r, cause).status >= http.StatusInternalServerError {
 		g.metrics.streamErrors.Inc()
 		g.config.Logger.Warn("response reset", "path", r.URL.Path, "sent_bytes", w.sentBytes, "error", cause)
 	}

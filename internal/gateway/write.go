@@ -50,6 +50,9 @@ func (g *Gateway) finishWrite(
 	}
 	if required, isRequired := errors.AsType[*upload.ReservationError](err); isRequired {
 		w.Header().Set(reservationHeader, formatReservation(required.Reservation))
+		if required.HasSentRecord {
+			return errReservationOvertaken
+		}
 		return errReservationRequired
 	} else if errors.Is(err, upload.ErrVisibility) {
 		return errVisibilityConflict

@@ -17,6 +17,9 @@ const reservationHeader = "X-Reservation"
 var errReservationRequired = &apiError{http.StatusPreconditionRequired, "reservation_required",
 	"repeat the request, and add the value of this response's " + reservationHeader + " header to the request's"}
 
+var errReservationOvertaken = &apiError{http.StatusPreconditionRequired, "reservation_overtaken",
+	"the request may have taken effect before it was interrupted; " + errReservationRequired.Message}
+
 // setCallerChecks keeps a write from taking effect after the later requests of a client that has abandoned r.
 func setCallerChecks(target *upload.Target, r *http.Request) {
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {

@@ -21,6 +21,7 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 	if owned.IsEmpty() || current.Epoch < request.Epoch {
 		return sendReply(call, reply)
 	}
+	s.commitLocks.waitForLocks(record.ID, record)
 	state, err := s.mergeRecord(record)
 	if err != nil {
 		return err
@@ -36,8 +37,10 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 		reply.Missing = owned.Subtract(state.Entry.GetShards())
 	}
 	// The bound is read after the record became visible, and a lookup reads the record after its
-	// reservation did. So either this commit is refused, or the lookup returns its record.
-	if state.Bound.GetBound(record.ID, record.Reference) > record.GetRank() {
+	// reservation did. So either this commit is refused, or the lookup returns its record. The same
+	// holds for a lookup that has waited for the commit's lock.
+	isLocked := s.commitLocks.consumeLock(request) && state.Record.GetRank() == record.GetRank()
+	if !isLocked && state.Bound.GetBound(record.ID, record.Reference) > record.GetRank() {
 		reply.Bound = state.Bound
 	}
 	uncopied := s.reconciler.Backfiller.GetUncopiedShards(partition, reply.Missing)

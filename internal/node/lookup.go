@@ -57,8 +57,11 @@ func (s *service) buildVote(request *wire.LookupRequest) (*wire.Vote, error) {
 	return vote, nil
 }
 
-// prepareCommit marks the pairs pending and makes the reservation durable, if request asks for that.
+// prepareCommit marks the pairs pending, makes the reservation durable and acquires the lock, if request asks for that.
 func (s *service) prepareCommit(request *wire.LookupRequest) error {
+	if request.ReleasedLockID != 0 {
+		s.commitLocks.releaseLocks(request.ID, func(lock *commitLock) bool { return lock.ID == request.ReleasedLockID })
+	}
 	var rank blob.Rank
 	reservation := request.Reservation
 	if reservation != nil {
@@ -71,13 +74,19 @@ func (s *service) prepareCommit(request *wire.LookupRequest) error {
 	if err := s.markPendingCommit(request, rank); err != nil {
 		return err
 	}
-	if reservation == nil {
+	if reservation != nil {
+		if _, err := s.mergeRecord(*reservation); err != nil {
+			return err
+		}
+		if err := s.store.Sync(); err != nil {
+			return err
+		}
+		s.commitLocks.waitForLocks(request.ID, *reservation)
+	}
+	if request.Lock == nil {
 		return nil
 	}
-	if _, err := s.mergeRecord(*reservation); err != nil {
-		return err
-	}
-	return s.store.Sync()
+	return s.acquireCommitLock(request)
 }
 
 // markPendingCommit keeps the pairs for the commit that request announces, unless the write will be refused.

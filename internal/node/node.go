@@ -75,6 +75,8 @@ type service struct {
 	reconciler *reconcile.Reconciler
 	uploads    *uploadTable
 
+	commitLocks commitLocks
+
 	copies              *copystore.Store
 	copyRemovals        chan blob.ID
 	copyRemovalOverflow chan struct{}

@@ -39,7 +39,7 @@ func (s *service) handleStore(_ context.Context, call *rpc.Call, request *wire.S
 	reply := wire.StoreReply{Stamp: s.getStamp(), IsComplete: isComplete}
 	if err == nil && isComplete && request.WithVote {
 		reply.Vote, err = s.buildFirstVote(&wire.LookupRequest{
-			ID: open.metadata.GetID(), Reference: open.reference, Reservation: request.Reservation,
+			ID: open.metadata.GetID(), Reference: open.reference, Reservation: request.Reservation, Lock: request.Lock,
 		})
 	}
 	if err != nil {

@@ -28,6 +28,12 @@ var pollBackoff = wait.Backoff{MinDelay: 50 * time.Microsecond, MaxDelay: 4 * ti
 // ErrUnconfirmed means that the client may have abandoned its request.
 var ErrUnconfirmed = errors.New("the client's presence is unconfirmed")
 
+// IsPeerClosed reports whether err is an ErrUnconfirmed for a client that has closed its socket.
+func IsPeerClosed(err error) bool {
+	return errors.Is(err, ErrUnconfirmed) &&
+		(errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.ENOTCONN))
+}
+
 // Conn is a server's HTTP/1 connection. Its Write omits the bytes of a response that ConfirmPeer has sent.
 type Conn struct {
 	net.Conn

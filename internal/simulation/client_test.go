@@ -10,14 +10,12 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/upload"
 )
 
 const (
@@ -258,7 +256,7 @@ func (g *gatewayHost) checkWrite(b *blobHistory, o *history.Operation, startTime
 		w.reportViolation("promise 2: %s answered %s for a saved reference", g.peer.ID, describeOperation(b, o))
 	}
 	lacksContent := b.hasOrphanedRecord && o.Kind != history.Put && !o.Kind.IsDeletion()
-	if o.IsUnknown() && w.isWithinTolerance(b) && !w.canWitnessesBlockAcceptances(b) && !lacksContent && !b.isSuperseded(o) {
+	if o.IsUnknown() && w.isWithinTolerance(b) && !w.canWitnessesBlockAcceptances(b) && !lacksContent {
 		w.reportViolation("%s with at most f failed shards", describeOperation(b, o))
 	}
 	switch {
@@ -269,19 +267,6 @@ func (g *gatewayHost) checkWrite(b *blobHistory, o *history.Operation, startTime
 	case o.Certificate != nil && o.Certificate.Error == "":
 		g.addCertificate(b, o, startTime)
 	}
-}
-
-// isSuperseded reports whether o had sent a record when a concurrent write made it a conflict or its reference absent.
-// The record may have had an effect, so neither 409 nor 404 would be true.
-func (h *blobHistory) isSuperseded(o *history.Operation) bool {
-	_, cause, _ := strings.Cut(o.Message, "before it was interrupted: ")
-	refusals := []string{upload.ErrVisibility.Error(), upload.ErrNotFound.Error(), "the caller has no record of the blob"}
-	return slices.Contains(refusals, cause) &&
-		slices.ContainsFunc(h.writes, func(other *history.Operation) bool {
-			// All owners share the unnamed reference of format 1.
-			isSameReference := other.Reference == o.Reference && (other.Owner == o.Owner || o.Reference == "")
-			return other != o && other.End.After(o.Start) && (other.Kind == history.DeleteAll || isSameReference)
-		})
 }
 
 func (g *gatewayHost) addCertificate(b *blobHistory, o *history.Operation, startTime time.Time) {

@@ -99,13 +99,7 @@ func TestConcurrentDeletionsUploadsAndExtensionsAllFinish(t *testing.T) {
 			var deleteStatus, putStatus, extendStatus int
 			s.tasks.Go(func() { deleteStatus = s.writer.deleteBlob(b) })
 			s.tasks.Go(func() { putStatus = s.reader.putBlob(b, time.Hour) })
-			s.tasks.Go(func() {
-				startTime := time.Now()
-				if extendStatus = s.writer.extendBlob(b, 2*time.Hour); extendStatus == http.StatusServiceUnavailable {
-					require.Less(t, time.Since(startTime), time.Second, "only a superseded record may cause a 503, not a timeout")
-					extendStatus = s.writer.extendBlob(b, 2*time.Hour)
-				}
-			})
+			s.tasks.Go(func() { extendStatus = s.writer.extendBlob(b, 2*time.Hour) })
 			s.tasks.Wait()
 			require.Equal(t, []int{http.StatusNoContent, http.StatusCreated}, []int{deleteStatus, putStatus})
 			require.Contains(t, []int{http.StatusOK, http.StatusNotFound}, extendStatus)

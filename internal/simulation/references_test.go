@@ -219,7 +219,8 @@ func TestDeletingAnUnknownReferenceCancelsItsFailedUpload(t *testing.T) {
 }
 
 // The first request has looked the reference up before the second reserves a generation, and commits before the second
-// does. If it were acknowledged, the second would replace its record without having seen it.
+// does. If it were acknowledged, the second would replace its record without having seen it. The second starts after the
+// commit lock of the first has expired.
 func TestCommitBelowAReservationIsRefused(t *testing.T) {
 	for name, race := range map[string]struct{ first, second history.Operation }{
 		"upload and deletion":       {newOperation(history.Put, bob), newOperation(history.Delete, bob)},
@@ -231,7 +232,7 @@ func TestCommitBelowAReservationIsRefused(t *testing.T) {
 				expiring.TTL = 30 * time.Second
 				s.requireSuccess(b, expiring)
 				var firstStatus, secondStatus int
-				commitTime := time.Now().Add(400 * time.Millisecond)
+				commitTime := time.Now().Add(wire.CommitLockTimeout + 400*time.Millisecond)
 				s.setFilter(func(m message, _ <-chan struct{}) bool {
 					// A deletion first commits a tombstone of the legacy reference, which must not postpone its reservation.
 					request, isCommit := decodeIf[wire.CommitRequest](m.method == wire.MethodCommit, m.header)
@@ -243,7 +244,7 @@ func TestCommitBelowAReservationIsRefused(t *testing.T) {
 					return true
 				})
 				s.tasks.Go(func() { firstStatus = s.reader.sendOperation(b, race.first) })
-				s.advanceTime(200 * time.Millisecond)
+				s.advanceTime(wire.CommitLockTimeout + 200*time.Millisecond)
 				s.tasks.Go(func() { secondStatus = s.writer.sendOperation(b, race.second) })
 				s.tasks.Wait()
 				require.Equal(t, race.first.GetSuccessStatus(), firstStatus)

@@ -74,6 +74,7 @@ func TestDeletionFinishesBesideSteadyUploads(t *testing.T) {
 				b := s.storeBlob(0)
 				s.delayRandomMessages(100, 20*time.Millisecond)
 				var isFinished atomic.Bool
+				defer time.AfterFunc(test.maxDuration+time.Second, func() { isFinished.Store(true) }).Stop()
 				for index := range 8 {
 					reference := strings.TrimPrefix(strconv.Itoa(index/4*index), "0")
 					s.tasks.Go(func() {

@@ -19,7 +19,11 @@ type Reservation struct {
 }
 
 // ReservationError asks the caller to repeat its request with Reservation. The request has written no record of it.
-type ReservationError struct{ Reservation }
+type ReservationError struct {
+	Reservation
+	// HasSentRecord means that a record of an earlier generation may have taken effect.
+	HasSentRecord bool
+}
 
 func (e *ReservationError) Error() string {
 	return fmt.Sprintf("the request does not name the reservation of rank %d", e.Rank)
@@ -54,6 +58,10 @@ func (w *write) signForCaller() {
 		w.startConfirmation()
 		return
 	}
+	if w.lock != nil && w.lockDeadline.IsZero() {
+		w.startLocking()
+		return
+	}
 	if w.checkAccess != nil {
 		if err := w.checkAccess(); err != nil {
 			w.cancel(err)
@@ -61,7 +69,7 @@ func (w *write) signForCaller() {
 		}
 	}
 	w.signed = new(w.uploader.signRecord(w.plan, w.committee))
-	if w.current == nil || *w.signed != *w.current {
+	if w.highest == nil || w.highest.GetRank().GetKind() != w.kind || w.highest.ExpiresAt != w.signed.ExpiresAt {
 		*w.hasNewRecord = true
 	}
 	if w.onSigned != nil {
@@ -75,7 +83,9 @@ func (w *write) startConfirmation() {
 	}
 	w.isConfirming = true
 	confirmCaller := w.confirmCaller
+	w.confirmation.Add(1)
 	w.startTask(func() func() {
+		defer w.confirmation.Done()
 		err := confirmCaller(w.ctx)
 		return func() {
 			if err != nil {
@@ -91,6 +101,9 @@ func (w *write) startConfirmation() {
 // markIndeterminate returns the error of a request that has sent a record. Nodes merge even a record that they refuse,
 // so the result matches no error that rules out an effect.
 func markIndeterminate(err error) error {
+	if required, isRequired := errors.AsType[*ReservationError](err); isRequired {
+		return &ReservationError{Reservation: required.Reservation, HasSentRecord: true}
+	}
 	if err == nil || errors.Is(err, ErrUnavailable) {
 		return err
 	}

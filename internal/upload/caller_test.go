@@ -3,6 +3,7 @@ package upload
 import (
 	"context"
 	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,5 +49,22 @@ func TestCancelledWriteReportsTheRecordThatItSent(t *testing.T) {
 		_, err := h.uploader.Delete(ctx, Target{ID: record.ID, Reference: record.Reference, OnSigned: func(r blob.Record) { signed = r }})
 		require.Error(t, err)
 		require.True(t, signed.IsTombstone())
+	})
+}
+
+// The confirmation writes to the connection of the response.
+func TestCancelledWriteWaitsForItsConfirmation(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		record := h.requireCertified(h.putReference("a", Terms{}))
+		ctx, cancel := context.WithCancel(t.Context())
+		var isFinished atomic.Bool
+		_, err := h.uploader.Delete(ctx, Target{ID: record.ID, Reference: record.Reference, ConfirmCaller: func(context.Context) error {
+			cancel()
+			time.Sleep(time.Second)
+			isFinished.Store(true)
+			return nil
+		}})
+		require.Error(t, err)
+		require.True(t, isFinished.Load())
 	})
 }

@@ -30,10 +30,13 @@ func (w *write) startCommits(now time.Time) {
 func (w *write) startCommit(o *owner) {
 	o.isCommitting, o.needsCommit = true, false
 	c, member, record, storedBefore := w.committee, o.member, *w.signed, o.stored
+	request := wire.CommitRequest{Epoch: c.Epoch, Record: record}
+	if w.lock != nil {
+		request.LockID = w.lock.ID
+	}
 	w.startTask(func() func() {
 		reply, part, err := wire.Call[wire.CommitReply](w.ctx, w.uploader.config.Client, member, wire.Request{
-			Method: wire.MethodCommit, Class: rpc.ClassControl,
-			Header: wire.CommitRequest{Epoch: c.Epoch, Record: record},
+			Method: wire.MethodCommit, Class: rpc.ClassControl, Header: request,
 		})
 		part.Release()
 		if err == nil && reply.Acknowledgement != nil && !w.isCertified.Load() {
@@ -68,6 +71,9 @@ func (w *write) handleCommitReply(o *owner, reply wire.CommitReply) {
 		}
 		rank := wire.GetBound(w.committee, bound, w.signed.ID, w.signed.Reference)
 		if rank > w.signed.GetRank() && w.committee.VerifyRecord(*bound) == nil {
+			if w.isRefusalTolerated(o.owned) {
+				return
+			}
 			if reply.Newer != nil && !w.committee.IsWriterKeyActive(reply.Newer.WriterKey) {
 				reply.Newer = nil // It may be forged, so only the next lookup can support it.
 			}

@@ -16,8 +16,9 @@ var errNeedsLookup = errors.New("the reference may have a record")
 
 // tryFirstWrite saves the lookups of a new reference. It makes the plan for a reference without records, and has the
 // nodes reserve its generation and vote in their replies to the transfer. The record is signed once a quorum knows of no
-// record and no higher reservation, as it would be after a lookup. Otherwise the error is errNeedsLookup.
-func (u *Uploader) tryFirstWrite(ctx context.Context, o operation, hasNewRecord *bool) (*committee.Certificate, error) {
+// record and no higher reservation, as it would be after a lookup. Otherwise the error is errNeedsLookup, and
+// request releases the lock.
+func (u *Uploader) tryFirstWrite(ctx context.Context, o operation, request *wire.LookupRequest, hasNewRecord *bool) (*committee.Certificate, error) {
 	current := u.config.Agent.GetView().Committee
 	tally := wire.NewTally(current, wire.LookupRequest{ID: o.ID, Reference: o.getReference(current)})
 	p, err := o.makePlan(tally)
@@ -25,6 +26,7 @@ func (u *Uploader) tryFirstWrite(ctx context.Context, o operation, hasNewRecord 
 		return nil, errNeedsLookup
 	}
 	p.hasNewRecord, p.firstVotes = hasNewRecord, tally
+	o.attachCommitLock(&p, request)
 	if p.needsReservation(nil) {
 		p.firstReservation = u.signReservation(p, 0)
 	}
@@ -54,7 +56,9 @@ func (w *write) checkFirstVotes(now time.Time) bool {
 		return true
 	}
 	if w.firstVotes.IsAbsent() {
-		w.clockLag = w.uploader.getClockLag(w.firstVotes)
+		if w.clockLag = w.uploader.getClockLag(w.firstVotes); w.lock != nil && w.lockDeadline.IsZero() {
+			w.lockDeadline = now.Add(wire.CommitLockTimeout)
+		}
 		return true
 	}
 	if w.voteDeadline.IsZero() {

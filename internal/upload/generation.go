@@ -35,6 +35,8 @@ type operation struct {
 	needsContent bool
 	// needsLiveRecord means that the operation fails unless the caller can use a live record of the blob.
 	needsLiveRecord bool
+	// hasKind means that the operation fails if the reference is live with another visibility.
+	hasKind bool
 	// isLikelyFirst means that the operation has content which is cheap to send in vain; see tryFirstWrite.
 	isLikelyFirst bool
 	// isReadOnly means that the records of the operation change neither the visibility nor the expiry.
@@ -51,11 +53,14 @@ type operation struct {
 // requireOwnRecord returns an operation that fails with errNoOwnRecord where Target says that the legacy reference
 // stands in for a missing one.
 func (o operation) requireOwnRecord() operation {
-	makePlan := o.makePlan
+	makePlan, hadOwnRecord := o.makePlan, false
 	o.makePlan = func(tally *wire.Tally) (plan, error) {
 		reference := tally.GetReference()
-		if reference.Name == "" && !reference.IsLegacy() && !tally.IsLive() && !tally.HasOwnRecord() {
-			return plan{}, errNoOwnRecord
+		if reference.Name == "" && !reference.IsLegacy() && !hadOwnRecord {
+			if !tally.IsLive() && !tally.HasOwnRecord() {
+				return plan{}, errNoOwnRecord
+			}
+			hadOwnRecord = true // A deletion of all references may remove it before a restart.
 		}
 		return makePlan(tally)
 	}
@@ -90,13 +95,13 @@ func (u *Uploader) runOperation(ctx context.Context, o operation) (*committee.Ce
 }
 
 func (u *Uploader) runAttempts(ctx context.Context, o operation, hasNewRecord *bool) (*committee.Certificate, error) {
+	request := wire.LookupRequest{ID: o.ID, Audience: o.audience, IsPending: o.needsContent, NeedsLiveRecord: o.needsLiveRecord}
 	if o.isLikelyFirst {
-		if certificate, err := u.tryFirstWrite(ctx, o, hasNewRecord); !errors.Is(err, errNeedsLookup) {
+		if certificate, err := u.tryFirstWrite(ctx, o, &request, hasNewRecord); !errors.Is(err, errNeedsLookup) {
 			return certificate, err
 		}
 	}
 	var (
-		request = wire.LookupRequest{ID: o.ID, Audience: o.audience, IsPending: o.needsContent, NeedsLiveRecord: o.needsLiveRecord}
 		newest  *blob.Record
 		minRank blob.Rank
 		yield   yieldState
@@ -160,6 +165,7 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, hasNewRecord *b
 		if err := u.revokeLegacyLeases(ctx, o.Target, p, tally.Committee); err != nil {
 			return nil, err
 		}
+		o.attachCommitLock(&p, &request)
 		certificate, err := u.executePlan(ctx, p)
 		superseded, isSuperseded := errors.AsType[*supersededError](err)
 		if !isSuperseded {

@@ -164,7 +164,7 @@ func (u *Uploader) Delete(ctx context.Context, target Target) (*committee.Certif
 			return nil, err
 		}
 		certificate, err = u.runOperation(ctx, newDeletion(target, deleted))
-		if _, isRepeatable := errors.AsType[*ReservationError](err); !isRepeatable && deleted.MetadataHash != (blob.Hash{}) {
+		if deleted.MetadataHash != (blob.Hash{}) {
 			err = markIndeterminate(err)
 		}
 	}

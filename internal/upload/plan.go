@@ -18,13 +18,15 @@ type plan struct {
 	ttl    *time.Duration
 	// clockLag is how far the gateway's clock is behind the nodes' clocks, which decide on expiry.
 	clockLag time.Duration
-	// current is the reference's highest record if it has the same generation, or nil.
-	current *blob.Record
+	// highest is the reference's highest record, or nil. current is the same if it has the plan's generation, or nil.
+	highest, current *blob.Record
+	// lock, if set, is acquired before the record is signed.
+	lock *wire.CommitLock
 	// checkAccess, confirmCaller and onSigned are those of Target, or nil.
 	onSigned      func(blob.Record)
 	checkAccess   func() error
 	confirmCaller func(context.Context) error
-	// hasNewRecord is set when a record other than current is signed. All plans of an operation share it.
+	// hasNewRecord is set when a record is signed that differs from highest in kind or expiry. All plans of an operation share it.
 	hasNewRecord *bool
 	// ignoresRetiredBounds is set after maxRetiredBoundLookupCount lookups.
 	ignoresRetiredBounds bool
@@ -57,6 +59,9 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 	}
 	p.record.ID, p.record.Reference, p.record.Epoch = id, reference, 0
 	p.record = p.record.WithRank(minRank.RaiseToKind(p.kind))
+	if tally.HasOwnRecord() {
+		p.highest = highest
+	}
 	if tally.HasOwnRecord() && highest.Generation == p.record.Generation {
 		p.current, p.record.Epoch = highest, highest.Epoch
 	} else if !reference.IsLegacy() {

@@ -173,6 +173,9 @@ func (w *write) startStore(o *owner, pairGroups [][]byte) {
 		UploadID: t.uploadID, Reference: w.record.Reference, Generation: w.record.Generation, Shards: t.shards, Group: group,
 		WithVote: w.firstVotes != nil, Reservation: w.firstReservation, UnlessAbandoned: w.firstVotes != nil && w.signed == nil,
 	}
+	if w.firstVotes != nil && w.signed == nil {
+		header.Lock = w.lock
+	}
 	var payload, buffers [][]byte
 	if group == 0 {
 		payload, header.MetadataSize = [][]byte{w.metadata.Bytes()}, len(w.metadata.Bytes())

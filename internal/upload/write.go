@@ -3,6 +3,7 @@ package upload
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,12 @@ type write struct {
 	committee    *committee.Committee
 	owners       map[committee.NodeID]*owner // former owners remain, with no owned shards
 	isConfirming bool
+	// confirmation counts the running call of confirmCaller, which uses the connection of the response.
+	confirmation sync.WaitGroup
+	// lockDeadline is zero until the lock is acquired.
+	isLocking      bool
+	lockDeadline   time.Time
+	refusingShards committee.ShardSet
 	// signed is set once a quorum has stored its pairs, which starts the second phase.
 	signed      *blob.Record
 	certificate *committee.Certificate
@@ -139,6 +146,7 @@ func (w *write) run(certificates chan<- *committee.Certificate) {
 	w.recordProgress()
 	w.handleEvents(func() bool { return w.certificate != nil })
 	if w.certificate == nil {
+		w.confirmation.Wait()
 		close(certificates)
 		return
 	}

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 )
@@ -18,6 +20,20 @@ type LookupRequest struct {
 	// NeedsLiveRecord limits IsPending to a node that has a live record of Reference, or one that Audience can read.
 	// The write has no content of its own, so it is refused without such a record.
 	NeedsLiveRecord bool `cbor:"6,keyasint,omitempty"`
+	// Lock, if set, is acquired before the node reads its vote. ReleasedLockID names one whose commit will not follow.
+	Lock           *CommitLock `cbor:"7,keyasint,omitempty"`
+	ReleasedLockID uint64      `cbor:"8,keyasint,omitempty"`
+}
+
+// CommitLockTimeout is the longest time for which a node keeps a CommitLock.
+const CommitLockTimeout = time.Second
+
+// CommitLock announces a commit of Rank. A node that knows of no higher rank delays higher commits, and its votes on
+// higher reservations, until that commit has arrived. It then acknowledges the commit in spite of those reservations.
+type CommitLock struct {
+	// ID is random and not 0.
+	ID   uint64    `cbor:"1,keyasint"`
+	Rank blob.Rank `cbor:"2,keyasint,omitempty"`
 }
 
 // Vote is what one node knows of a blob.

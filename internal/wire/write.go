@@ -25,6 +25,8 @@ type StoreRequest struct {
 	Reservation *blob.Record `cbor:"8,keyasint,omitempty"`
 	// UnlessAbandoned asks a node that would vote with Vote.IsAbandoned to say so instead of opening the upload.
 	UnlessAbandoned bool `cbor:"9,keyasint,omitempty"`
+	// Lock precedes StoreReply.Vote as in a LookupRequest.
+	Lock *CommitLock `cbor:"10,keyasint,omitempty"`
 }
 
 // StoreReply answers a StoreRequest.
@@ -50,6 +52,8 @@ type KeepUploadRequest struct {
 type CommitRequest struct {
 	Epoch  uint64      `cbor:"1,keyasint"`
 	Record blob.Record `cbor:"2,keyasint"`
+	// LockID is the ID of the CommitLock that announced Record, or 0.
+	LockID uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // CommitReply answers a CommitRequest. If it has no Acknowledgement and no other cause, the node

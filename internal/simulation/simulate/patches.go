@@ -60,6 +60,7 @@ var mutations = map[string][]patch{
 	// The rules of references.
 	"private":          {{"internal/blob/record.go", "!r.IsPrivate() || r.Reference.Owner == audience", "audience == audience"}},
 	"kind-reservation": {{"internal/upload/plan.go", "isStarted := rank == 0 ||", "isStarted := p.kind != blob.KindTombstone ||"}},
+	"commit-lock":      {{"internal/node/lookup.go", "s.commitLocks.waitForLocks(request.ID, *reservation)", ""}},
 	"first-votes":      {{"internal/upload/first_write.go", "if w.firstVotes == nil {", "if true {"}},
 	"abandonment-quorum": {
 		{"internal/upload/put.go", "tally.Abandoned.Count() >= params.GetDecodeThreshold()", "!tally.Abandoned.IsEmpty()"},

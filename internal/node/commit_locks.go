@@ -1,0 +1,102 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// commitLocks holds the granted wire.CommitLock values, each for at most wire.CommitLockTimeout. A reservation's vote
+// waits for the locks that preceded it, so it returns every record that they let the node acknowledge.
+type commitLocks struct {
+	mutex sync.Mutex
+	locks map[blob.ID][]*commitLock
+}
+
+type commitLock struct {
+	wire.CommitLock
+	reference blob.Reference
+	// epoch is that in which the lock was granted, or 0 before that.
+	epoch    uint64
+	released chan struct{}
+}
+
+// addLock makes later reservations wait. The caller then grants or releases the lock.
+func (c *commitLocks) addLock(request *wire.LookupRequest) *commitLock {
+	lock := &commitLock{CommitLock: *request.Lock, reference: request.Reference, released: make(chan struct{})}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.locks == nil {
+		c.locks = map[blob.ID][]*commitLock{}
+	}
+	id := request.ID
+	c.locks[id] = append(c.locks[id], lock)
+	time.AfterFunc(wire.CommitLockTimeout, func() { c.releaseLocks(id, func(other *commitLock) bool { return other == lock }) })
+	return lock
+}
+
+func (c *commitLocks) grantLock(lock *commitLock, epoch uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	lock.epoch = epoch
+}
+
+// releaseLocks calls matches under the mutex.
+func (c *commitLocks) releaseLocks(id blob.ID, matches func(*commitLock) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	remaining := slices.DeleteFunc(c.locks[id], func(lock *commitLock) bool {
+		isReleased := matches(lock)
+		if isReleased {
+			close(lock.released)
+		}
+		return isReleased
+	})
+	if len(remaining) == 0 {
+		delete(c.locks, id)
+	} else {
+		c.locks[id] = remaining
+	}
+}
+
+// consumeLock releases the lock of request, whose record must be visible, and reports whether it was granted for it.
+func (c *commitLocks) consumeLock(request *wire.CommitRequest) (isGranted bool) {
+	if request.LockID == 0 {
+		return false
+	}
+	c.releaseLocks(request.Record.ID, func(lock *commitLock) bool {
+		isGranted = isGranted || lock.CommitLock == wire.CommitLock{ID: request.LockID, Rank: request.Record.GetRank()} &&
+			lock.reference == request.Record.Reference && lock.epoch != 0 && lock.epoch == request.Epoch
+		return lock.ID == request.LockID
+	})
+	return isGranted
+}
+
+// waitForLocks waits for the current locks on blob id whose commits higher, a record or reservation, would supersede.
+func (c *commitLocks) waitForLocks(id blob.ID, higher blob.Record) {
+	c.mutex.Lock()
+	locks := slices.Clone(c.locks[id])
+	c.mutex.Unlock()
+	for _, lock := range locks {
+		if higher.GetBound(id, lock.reference) > lock.Rank {
+			<-lock.released
+		}
+	}
+}
+
+// acquireCommitLock grants the lock of request if this node is authoritative, and knows of no higher rank.
+func (s *service) acquireCommitLock(request *wire.LookupRequest) error {
+	// The bound is read after the lock is added, and a reservation waits after it is merged, so one of them sees the other.
+	lock := s.commitLocks.addLock(request)
+	epoch, isAuthoritative := s.reconciler.HasFullAuthority(s.params.GetPartition(request.ID))
+	state, err := s.store.GetReference(request.ID, request.Reference)
+	if err == nil && isAuthoritative && (state.Bound == nil || state.Bound.GetBound(request.ID, request.Reference) <= lock.Rank) {
+		s.commitLocks.grantLock(lock, epoch)
+	} else {
+		s.commitLocks.releaseLocks(request.ID, func(other *commitLock) bool { return other == lock })
+	}
+	return err
+}

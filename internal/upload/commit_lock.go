@@ -1,0 +1,50 @@
+package upload
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// A write that is superseded after it has sent its record may have had an effect. If the reference then has a state
+// that refuses the write, it has no definite answer. So such a write locks a quorum before it signs: see wire.CommitLock.
+
+// attachCommitLock gives p a lock if o needs one, and makes nextLookup release it.
+func (o operation) attachCommitLock(p *plan, nextLookup *wire.LookupRequest) {
+	isUnchanged := p.highest != nil && p.highest.GetRank().GetKind() == p.kind && (p.ttl == nil || p.highest.ExpiresAt == blob.NoExpiry)
+	if isRefusable := o.needsLiveRecord || o.hasKind; isRefusable && !o.isReadOnly && !isUnchanged {
+		p.lock = &wire.CommitLock{ID: max(rand.Uint64(), 1), Rank: p.record.GetRank()}
+		nextLookup.ReleasedLockID = p.lock.ID
+	}
+}
+
+// startLocking asks the owners for w.lock, and ends the write if one knows of a higher rank. Without a quorum of
+// answers, the write continues unlocked.
+func (w *write) startLocking() {
+	if w.isLocking {
+		return
+	}
+	w.isLocking = true
+	request := wire.LookupRequest{ID: w.record.ID, Reference: w.record.Reference, Lock: w.lock}
+	w.startTask(func() func() {
+		deadline := time.Now().Add(wire.CommitLockTimeout)
+		ctx, cancel := context.WithDeadline(w.ctx, deadline)
+		defer cancel()
+		tally, _ := w.uploader.config.Client.Lookup(ctx, request, (*wire.Tally).HasQuorum)
+		return func() {
+			if w.lockDeadline = deadline; tally.TrustedMinRank > request.Lock.Rank {
+				w.cancel(&supersededError{rank: tally.TrustedMinRank})
+			}
+		}
+	})
+}
+
+// isRefusalTolerated reports whether the locked owners may still certify the record that the owner of shards refuses.
+func (w *write) isRefusalTolerated(shards committee.ShardSet) bool {
+	w.refusingShards = w.refusingShards.Union(shards)
+	return time.Now().Before(w.lockDeadline) && w.refusingShards.Count() < w.committee.Params.GetDecodeThreshold()
+}

@@ -1,0 +1,24 @@
+# Bug 355: racing writes got 503 without a fault
+
+- **Found by** the model tester `history`'s checker, `history-promises`, after the fix of bug 201: 13 to 24 of about 55,000 requests per run, which also made `health` `degraded`.
+  `TestConcurrentDeletionsUploadsAndExtensionsAllFinish` failed now and then for the same reason: its repeated extension met the same deletion, which an upload had made restart.
+- **Cause:** a reservation arrived between a write's lookup and its commit. Some nodes had merged the record, and the others refused it.
+- **Fix:**
+  - A write that a concurrent one can refuse takes a commit lock on a quorum before it signs (docs/internals/protocol.md). It then gets its certificate, or has sent nothing.
+  - A deletion that has seen its own record continues on it after a deletion of all references. It used to fail with the text "the caller has no record of the blob".
+  - A record that changes neither visibility nor expiry does not make a later refusal indeterminate.
+  - A superseded write that needs a new reservation gets 428 `reservation_overtaken` instead of 503. The Go client repeats it, and reports a later refusal as `ErrIndeterminate`.
+- **Test:** `TestRacingWritesOfOneReferenceGetDefiniteAnswers`, `TestExtensionThatADeletionOvertakesIsCertified`, `TestDeletionThatADeletionOfAllReferencesOvertakesGets204`,
+  `TestRefusalAfterAnOvertakenRecordIsIndeterminate`. `TestNewGenerationKeepsTheExpiryOfALockedCommit` covers the lock's safety. The flaky test is strict again.
+- **Cost:** one more round trip to the nodes for those writes, except a first upload of up to 1 MiB. A deletion waits up to 1 s for the lock of a gateway that has failed. Nodes of 253fbd9 ignore locks.
+- **Rejected:** a lock in each gateway misses races between gateways. Delaying the merge of a reservation fails, since index sync delivers it too. Priority for a write that has signed starves deletions.
+
+## The remainder has no definite answer
+
+`TestSlowExtensionThatADeletionOvertakesGetsADefiniteAnswer` is its expected failure. Let an extension reach `f + 1` shards, and a read be served beyond the old expiry. Its other messages are delayed.
+
+1. The nodes cannot tell that from a crashed gateway, so D3 requires a deletion to finish within a bounded time.
+2. After the deletion, 404 is false, because the read has seen the extension.
+3. 200 needs a certificate (R8): `2f + 1` acknowledgements of pairs that the deletion has removed (D12). Writing the record again would undo the deletion (D7).
+
+Only an indeterminate answer is left. A longer lock moves the bound, and delays deletions by as much. A locking node that crashes or lies, or a new epoch, also costs the write its quorum of locks.
