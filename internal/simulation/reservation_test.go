@@ -74,6 +74,7 @@ func TestDeletionFinishesBesideSteadyUploads(t *testing.T) {
 				b := s.storeBlob(0)
 				s.delayRandomMessages(100, 20*time.Millisecond)
 				var isFinished atomic.Bool
+				defer isFinished.Store(true) // A violation ends the test early.
 				defer time.AfterFunc(test.maxDuration+time.Second, func() { isFinished.Store(true) }).Stop()
 				for index := range 8 {
 					reference := strings.TrimPrefix(strconv.Itoa(index/4*index), "0")
@@ -125,6 +126,7 @@ func TestRenewalFinishesWhileTheGenerationKeepsChanging(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		b := s.storeBlob(0)
 		var isFinished atomic.Bool
+		defer isFinished.Store(true) // A violation ends the test early.
 		s.tasks.Go(func() {
 			for !isFinished.Load() {
 				assert.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
