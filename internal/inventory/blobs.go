@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"context"
+	"sync"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
@@ -15,12 +16,18 @@ func VisitBlobs(
 	isCounted func(blob.Record) bool, visit func([]blob.Record) error,
 ) error {
 	var records []blob.Record
-	denials := findDenials(ctx, endpoint, current)
+	// The two listings run concurrently, so that a silent node costs one timeout.
+	ctx, cancel := context.WithCancel(ctx)
+	getDenials := sync.OnceValue(func() map[blob.ID]committee.ShardSet { return findDenials(ctx, endpoint, current) })
+	var search sync.WaitGroup
+	search.Go(func() { getDenials() })
+	defer search.Wait()
+	defer cancel()
 	err := VisitRecords(ctx, endpoint, current, func(record blob.Record) (err error) {
 		if len(records) > 0 && records[0].ID != record.ID {
 			err, records = visit(records), records[:0]
 		}
-		if isCounted(record) && denials[record.ID].Count() < current.Params.GetQuorum() {
+		if isCounted(record) && getDenials()[record.ID].Count() < current.Params.GetQuorum() {
 			records = append(records, record)
 		}
 		return err

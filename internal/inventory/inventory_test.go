@@ -20,6 +20,23 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
+// startNodes serves each of handlers as one of the first nodes, and returns an operator's endpoint.
+func startNodes(t *testing.T, handlers ...rpc.Handler) *rpc.Endpoint {
+	network := rpctest.NewNetwork(1)
+	for index, handler := range handlers {
+		id := string(committeetest.GetNodeID(index))
+		host := network.NewHost(identity.Peer{Role: identity.RoleNode, ID: id})
+		listener, err := host.Listen(id)
+		require.NoError(t, err)
+		node := rpc.NewEndpoint(rpc.Config{Network: host})
+		t.Cleanup(node.Close)
+		go func() { _ = node.Serve(listener, handler) }()
+	}
+	endpoint := rpc.NewEndpoint(rpc.Config{Network: network.NewHost(identity.RootOperator)})
+	t.Cleanup(endpoint.Close)
+	return endpoint
+}
+
 // listRecords lists a cluster whose first nodes each answer with one of pages. The others are down.
 func listRecords(
 	t *testing.T,
@@ -27,23 +44,11 @@ func listRecords(
 	pages ...wire.RecordPage,
 ) (records []blob.Record, err error) {
 	synctest.Test(t, func(t *testing.T) {
-		network := rpctest.NewNetwork(1)
-		for index, page := range pages {
-			id := string(committeetest.GetNodeID(index))
-			host := network.NewHost(identity.Peer{Role: identity.RoleNode, ID: id})
-			listener, err := host.Listen(id)
-			require.NoError(t, err)
-			node := rpc.NewEndpoint(rpc.Config{Network: host})
-			defer node.Close()
-			go func() {
-				_ = node.Serve(
-					listener,
-					func(_ context.Context, call *rpc.Call) error { return call.Send(codec.Marshal(page)) },
-				)
-			}()
+		var handlers []rpc.Handler
+		for _, page := range pages {
+			handlers = append(handlers, func(_ context.Context, call *rpc.Call) error { return call.Send(codec.Marshal(page)) })
 		}
-		endpoint := rpc.NewEndpoint(rpc.Config{Network: network.NewHost(identity.RootOperator)})
-		defer endpoint.Close()
+		endpoint := startNodes(t, handlers...)
 		err = VisitRecords(t.Context(), endpoint, cluster.Committee, func(record blob.Record) error {
 			records = append(records, record)
 			return nil
