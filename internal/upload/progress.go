@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -12,6 +13,7 @@ import (
 
 // A write fails once its nodes have made no progress for stallTimeout. Progress is a reply that brings the certificate
 // closer, or bytes that a node accepts. The time in which the write waits for the gateway's own memory does not count.
+// Once the refusing nodes rule out a quorum, neither the bytes nor the waits of their retries postpone the failure.
 
 const (
 	// stallTimeout fails a write in which no node has made progress.
@@ -39,9 +41,27 @@ func (w *write) recordSentBytes(o *owner) {
 	for _, call := range t.inFlight {
 		t.sendTime = wait.GetLaterTime(t.sendTime, call.progress.GetSendTime())
 	}
-	if o.restartCount <= maxRestartCount {
+	if o.restartCount <= maxRestartCount && (!o.isRefusing || !w.isQuorumRefused()) {
 		w.recordProgressAt(t.sendTime)
 	}
+}
+
+// recordRefusal follows a failed transfer in which the node has stored no group.
+func (o *owner) recordRefusal() {
+	if o.refusalTime.IsZero() {
+		o.refusalTime = time.Now()
+	}
+	o.isRefusing = time.Since(o.refusalTime) >= stallTimeout
+}
+
+// isQuorumRefused reports whether refusing nodes lack more than f shards.
+func (w *write) isQuorumRefused() bool {
+	return w.countShards(func(o *owner) committee.ShardSet {
+		if o.isRefusing {
+			return o.owned.Subtract(o.stored)
+		}
+		return committee.ShardSet{}
+	}) > w.committee.Params.GetMaxFaulty()
 }
 
 // resumeDeadline precedes the events that follow a wait. It postpones the deadline by that wait, if it was suspended.
@@ -57,6 +77,7 @@ func (w *write) isStalled(now time.Time) bool {
 		return false
 	}
 	for _, o := range w.owners {
+		w.recordQueueProgress(o)
 		if o.transfer != nil {
 			w.recordSentBytes(o)
 		}
@@ -70,13 +91,14 @@ func (w *write) suspendDeadline(now time.Time) {
 	if !w.isEncoding || w.certificate != nil {
 		return
 	}
-	busyCount := 0
+	busyCount, hasAcceptingNode := 0, false
 	for _, o := range w.owners {
+		hasAcceptingNode = hasAcceptingNode || o.transfer != nil && !o.isRefusing
 		if o.transfer != nil && len(o.transfer.inFlight) > 0 {
 			busyCount += o.transfer.shards.Count()
 		}
 	}
-	if busyCount > w.committee.Params.GetMaxFaulty() {
+	if busyCount > w.committee.Params.GetMaxFaulty() || !hasAcceptingNode && w.isQuorumRefused() {
 		return
 	}
 	w.suspensionTime = now

@@ -45,6 +45,7 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 	if err != nil {
 		return nil, err
 	}
+	defer u.spoolSpace.releaseCharge(content) // A certified write may keep the file for its stragglers.
 	defer content.release()
 	request.ID = blob.ComputeID(content.getStripeHashes())
 	if request.CheckID != nil {

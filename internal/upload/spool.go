@@ -34,7 +34,7 @@ type spool struct {
 	prefix  []byte
 	stripes []*spooledStripe
 	groups  []*spooledGroup
-	// chargedSize is charged to owner in space. It is 0 for content of one stripe.
+	// chargedSize is charged to owner in space until Put returns. It is 0 for content of one stripe.
 	space       *spoolSpace
 	owner       string
 	chargedSize int64
@@ -66,7 +66,7 @@ func prepareSpoolDirectory(fs vfs.FS, directory string) error {
 	return err
 }
 
-// spoolBody copies the body of request to a new spool, which the caller must release.
+// spoolBody copies the body of request to a new spool, which the caller must release, as well as its charge.
 func (u *Uploader) spoolBody(ctx context.Context, params blob.Params, request PutRequest) (*spool, error) {
 	path := u.config.FS.PathJoin(u.config.SpoolDirectory, spoolFilePrefix+rand.Text())
 	file, err := u.config.FS.Create(path, vfs.WriteCategoryUnspecified)
@@ -85,6 +85,7 @@ func (u *Uploader) spoolBody(ctx context.Context, params blob.Params, request Pu
 	}
 	if err != nil {
 		s.release()
+		s.space.releaseCharge(s)
 		return nil, err
 	}
 	return s, nil
@@ -195,6 +196,5 @@ func (s *spool) retain() { s.referenceCount.Add(1) }
 func (s *spool) release() {
 	if s.referenceCount.Add(-1) == 0 {
 		_ = s.file.Close() // The content is no longer needed.
-		s.space.releaseCharge(s)
 	}
 }

@@ -22,6 +22,7 @@ type spoolSpace struct {
 }
 
 // chargeSpool raises the charge of s to size bytes. With isReserved, it preallocates them if they fit the owner's share.
+// A refusal removes the charge of s, so that it cannot cause the refusal of the owner's last other upload.
 func (p *spoolSpace) chargeSpool(s *spool, size int64, isReserved bool) error {
 	addedSize := size - s.chargedSize
 	if addedSize <= 0 {
@@ -38,6 +39,7 @@ func (p *spoolSpace) chargeSpool(s *spool, size int64, isReserved bool) error {
 	// Without the reservation, uploads that do not fit together would each fail after taking a part of the space.
 	if addedSize > freeSize || !isWithinShare && ownerSize > size ||
 		isReserved && isWithinShare && errors.Is(s.file.Preallocate(0, size), syscall.ENOSPC) {
+		p.removeCharge(s)
 		return fmt.Errorf("%w: the spool has no room for %d bytes of owner %q", ErrOverloaded, size, s.owner)
 	}
 	p.sizes[s.owner], s.chargedSize = ownerSize, size
@@ -50,7 +52,13 @@ func (p *spoolSpace) releaseCharge(s *spool) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.removeCharge(s)
+}
+
+// removeCharge requires p.mutex.
+func (p *spoolSpace) removeCharge(s *spool) {
 	if p.sizes[s.owner] -= s.chargedSize; p.sizes[s.owner] == 0 {
 		delete(p.sizes, s.owner)
 	}
+	s.chargedSize = 0
 }

@@ -6,10 +6,13 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // boundedFS counts the space that its files have preallocated or written.
@@ -50,6 +53,36 @@ func (f *boundedFile) Close() error {
 	return f.File.Close()
 }
 
+func (h *harness) limitSpool(capacity int64) {
+	fs := &boundedFS{FS: h.fs}
+	fs.freeSize.Store(capacity)
+	h.uploader.config.FS, h.uploader.spoolSpace.fs = fs, fs
+}
+
+func TestRefusedUploadLosesItsSpoolChargeAtOnce(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		h.limitSpool(10 << 20)
+		space, first, second := h.uploader.spoolSpace, &spool{}, &spool{}
+		require.NoError(t, space.chargeSpool(first, 3<<20, false))
+		require.NoError(t, space.chargeSpool(second, 3<<20, false))
+		require.ErrorIs(t, space.chargeSpool(first, 6<<20, false), ErrOverloaded)
+		require.NoError(t, space.chargeSpool(second, 6<<20, false))
+		space.releaseCharge(first)
+		space.releaseCharge(second)
+		require.Empty(t, space.sizes)
+	})
+}
+
+func TestCertifiedUploadDoesNotCountAgainstTheSpoolShare(t *testing.T) {
+	runInBubble(t, func(_ *testing.T, h *harness) {
+		h.limitSpool(32 << 20)
+		h.interceptCalls(wire.MethodStore, delayBy(time.Hour), 0)
+		for index := range 2 {
+			h.requireCertified(h.putBlob(getRandomBytes()[index:][:12<<20], blob.NoTTL))
+		}
+	})
+}
+
 func TestStalledUploadsOfOneOwnerLeaveSpoolSpaceForOthers(t *testing.T) {
 	const capacity = 32 << 20
 	for name, test := range map[string]struct{ count, expectedSize, sentSize int }{
@@ -59,9 +92,7 @@ func TestStalledUploadsOfOneOwnerLeaveSpoolSpaceForOthers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInBubble(t, func(t *testing.T, h *harness) {
-				fs := &boundedFS{FS: h.fs}
-				fs.freeSize.Store(capacity)
-				h.uploader.config.FS, h.uploader.spoolSpace.fs = fs, fs
+				h.limitSpool(capacity)
 				stalled, writer := io.Pipe()
 				defer writer.CloseWithError(io.ErrUnexpectedEOF)
 				for range test.count {

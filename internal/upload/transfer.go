@@ -243,6 +243,7 @@ func (w *write) handleStoreReply(o *owner, reply wire.StoreReply, err error) {
 	}
 	if err == nil {
 		t.storedGroups, t.callTime = t.storedGroups+1, time.Now()
+		o.refusalTime, o.isRefusing = time.Time{}, false
 		if t.storedGroups > o.maxStoredGroups || o.restartCount <= maxRestartCount {
 			o.maxStoredGroups = max(o.maxStoredGroups, t.storedGroups)
 			w.recordProgress()
@@ -270,6 +271,9 @@ func (w *write) failTransfer(o *owner, err error) {
 	w.uploader.metrics.failedTransfers.Inc()
 	if w.lastError = err; o.transfer.storedGroups > 0 || !o.transfer.sendTime.IsZero() {
 		o.restartCount++
+	}
+	if o.transfer.storedGroups == 0 {
+		o.recordRefusal()
 	}
 	o.endTransfer()
 	o.storeBackoff.increaseDelay()

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/erasure"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -92,9 +93,10 @@ type Uploader struct {
 	cancel    context.CancelFunc
 	waitGroup sync.WaitGroup
 
-	mutex            sync.Mutex     // guards the fields below, and orders waitGroup.Go before Close
-	codec            *erasure.Codec // created on first use, because the parameters come with the committee
-	backgroundWrites list.List      // of *write, oldest first
+	mutex              sync.Mutex     // guards the fields below, and orders waitGroup.Go before Close
+	codec              *erasure.Codec // created on first use, because the parameters come with the committee
+	backgroundWrites   list.List      // of *write, oldest first
+	verificationQueues map[committee.NodeID]*verificationQueue
 }
 
 // New returns an Uploader, after it has removed the spool files of a process that crashed.
@@ -120,6 +122,8 @@ func New(config Config) (*Uploader, error) {
 		encodingBudget:  semaphore.NewWeighted(encodingMemory),
 		ctx:             ctx,
 		cancel:          cancel,
+
+		verificationQueues: map[committee.NodeID]*verificationQueue{},
 	}, nil
 }
 

@@ -23,17 +23,39 @@ func (w *write) startVerifications() {
 
 func (w *write) startVerification(o *owner) {
 	o.isVerifying = true
-	member, layout := o.member, w.content.layout
-	groupCount := max(1, verificationSize/max(1, layout.GetPairGroupSize(0)*o.unverified.Count()))
+	layout := w.content.layout
+	groupSize := max(1, layout.GetPairGroupSize(0)*o.unverified.Count())
+	groupCount := max(1, verificationSize/groupSize)
 	request := wire.VerifyRequest{
 		ID: w.record.ID, Shards: o.unverified,
 		FirstGroup: o.verifiedGroupCount, EndGroup: min(o.verifiedGroupCount+groupCount, layout.GetGroupCount()),
 	}
+	charge := int64(min(max((request.EndGroup-request.FirstGroup)*groupSize, minVerificationCharge), verificationBudget))
+	queue := w.uploader.getVerificationQueue(o.member.ID)
+	o.verificationQueue = queue
 	w.startTask(func() func() {
+		err := queue.budget.Acquire(w.ctx, charge)
+		return func() {
+			w.recordQueueProgress(o)
+			if o.verificationQueue = nil; err == nil { // Otherwise the write has ended.
+				w.startVerificationCall(o, request, queue, charge)
+			}
+		}
+	})
+}
+
+// startVerificationCall sends request, and then releases charge to queue.
+func (w *write) startVerificationCall(o *owner, request wire.VerifyRequest, queue *verificationQueue, charge int64) {
+	member, layout := o.member, w.content.layout
+	w.startTask(func() func() {
+		defer queue.budget.Release(charge)
 		reply, part, err := wire.Call[wire.VerifyReply](w.ctx, w.uploader.config.Client, member, wire.Request{
 			Method: wire.MethodVerifyPairs, Class: rpc.ClassControl, Header: request,
 		})
 		part.Release()
+		if err == nil {
+			queue.replyTime.Store(new(time.Now()))
+		}
 		return func() {
 			o.isVerifying = false
 			if err != nil || !request.Shards.Subtract(reply.Intact).IsEmpty() {

@@ -79,6 +79,8 @@ type owner struct {
 	unverified         committee.ShardSet
 	verifiedGroupCount int
 	isVerifying        bool
+	// verificationQueue is set while the next verification call waits in it.
+	verificationQueue *verificationQueue
 
 	transfer     *transfer
 	storeBackoff backoff
@@ -86,6 +88,10 @@ type owner struct {
 	// maxStoredGroups, the high-water mark over all transfers, are progress.
 	restartCount    int
 	maxStoredGroups int
+	// refusalTime is the first failure of a transfer since the node last stored a group, or zero. isRefusing means that
+	// another has failed at least stallTimeout after it.
+	refusalTime time.Time
+	isRefusing  bool
 
 	acknowledgement committee.Acknowledgement // of the current epoch
 	commitBackoff   backoff
