@@ -43,6 +43,10 @@ type ReadRequest struct {
 	Expected Range
 	// GetRanges returns the content of the response for a blob of the given size.
 	GetRanges func(size int64) []Range
+	// IsContinuation marks a later part of a response that a proxy has begun. It is streamed, with a stream's timeout.
+	IsContinuation bool
+	// IsAdmitted makes a continuation a running stream, which yields to other reads and is never refused for load.
+	IsAdmitted bool
 }
 
 // Trace says how a read was served. Its durations count from the read's arrival, and are 0 for a stage that it skipped.
@@ -88,7 +92,11 @@ type Reader struct {
 // NewReader returns a Reader, which the caller must close. The end of ctx fails the read.
 func (s *Fetcher) NewReader(ctx context.Context, request ReadRequest) *Reader {
 	shard := &s.shards[request.ID[len(request.ID)-1]]
-	return &Reader{fetcher: s, shard: shard, ctx: ctx, request: request, timeout: FirstByteTimeout}
+	r := &Reader{fetcher: s, shard: shard, ctx: ctx, request: request, timeout: FirstByteTimeout}
+	if request.IsContinuation {
+		r.timeout = StreamTimeout
+	}
+	return r
 }
 
 // Close releases what the read holds.
@@ -142,7 +150,8 @@ func (r *Reader) IsPrivate() bool { return r.result.IsPrivate }
 
 func (r *Reader) prepareResponse() error {
 	expected := r.request.Expected
-	if r.mayStream = expected.Length > MaxBufferedSize; r.mayStream && expected.Offset > 0 {
+	r.isStarted = r.request.IsAdmitted
+	if r.mayStream = r.isStreamLength(expected.Length); r.mayStream && expected.Offset > 0 {
 		expected.Length = 1 // A seek, which the player may abandon.
 	}
 	if err := r.obtainRecord(r.getStripes(expected)); err != nil {
@@ -153,13 +162,13 @@ func (r *Reader) prepareResponse() error {
 		r.runs, totalLength = append(r.runs, r.getStripes(part)), totalLength+part.Length
 	}
 	stripeCount, use := allStripes, admission.UseNewResponse
-	if r.isStreamed = totalLength > MaxBufferedSize; r.isStreamed {
+	if r.isStreamed = r.isStreamLength(totalLength); r.isStreamed {
 		if stripeCount, use = 1, admission.UseNewStream; !r.hasStreamRoom() {
 			return admission.ErrOverloaded
 		}
 	}
 	if memory := &r.fetcher.limiter.Memory; totalLength > 0 && !r.isCharged {
-		if r.isCharged = memory.HasRoom(use, 0); !r.isCharged {
+		if r.isCharged = r.request.IsAdmitted || memory.HasRoom(use, 0); !r.isCharged {
 			return admission.ErrOverloaded
 		}
 		memory.UsedBytes.Add(responseSize)
@@ -170,8 +179,12 @@ func (r *Reader) prepareResponse() error {
 	return r.waitForStripes()
 }
 
+func (r *Reader) isStreamLength(length int64) bool {
+	return length > MaxBufferedSize || length > 0 && r.request.IsContinuation
+}
+
 func (r *Reader) hasStreamRoom() bool {
-	return r.fetcher.limiter.HasStreamRoom(r.request.Client, r.request.Params.StripeSize)
+	return r.request.IsAdmitted || r.fetcher.limiter.HasStreamRoom(r.request.Client, r.request.Params.StripeSize)
 }
 
 // obtainRecord sets the record. Unless a valid result is cached, it asks for the start of expected with it, so that a
@@ -318,15 +331,15 @@ func (r *Reader) isOlder(f *fetch) bool { return !f.startTime.After(r.request.Ar
 // hasStripe reports whether a fetch of several stripes has delivered one of the read's.
 func (r *Reader) hasStripe() bool { return slices.ContainsFunc(r.handles, handle.hasArrivedStripe) }
 
-// getDeadline returns when the read fails. Only a response that has begun, which has been waiting since waitTime, and a
-// fill, which passes each stripe on, get more time from a stripe.
+// getDeadline returns when the read fails. Only a response that has begun, which has been waiting since waitTime, a
+// continuation, and a fill, which passes each stripe on, get more time from a stripe.
 func (r *Reader) getDeadline(waitTime time.Time) time.Time {
 	progressTime, timeout := r.request.ArrivalTime, r.timeout
 	if r.isOpen {
 		progressTime, timeout = waitTime, StreamTimeout
 	}
 	for _, held := range r.handles {
-		if held.fetch != nil && r.isOpen || r.isForPeer && held.hasArrivedStripe() {
+		if held.fetch != nil && (r.isOpen || r.request.IsContinuation) || r.isForPeer && held.hasArrivedStripe() {
 			fetchTime := r.fetcher.creationTime.Add(time.Duration(held.fetch.progressTime.Load()))
 			progressTime = wait.GetLaterTime(progressTime, fetchTime)
 		}

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 
+	"github.com/vanterra/gimbal/internal/admission"
 	"github.com/vanterra/gimbal/internal/fetch"
 )
 
@@ -10,11 +12,16 @@ import (
 // nginx has one timeout for the status line and the body, so a streamed response needs a request without this header.
 const failoverHeader = "X-Edge-Failover"
 
+// continuationHeader marks a slice that continues a response of the edge, which a refusal would abort.
+const continuationHeader = "X-Edge-Continuation"
+
+func isContinuation(r *http.Request) bool { return r.Header.Get(continuationHeader) != "" }
+
 func allowsFailover(r *http.Request) bool { return r.Header.Get(failoverHeader) != "" }
 
 // getErrorStatus replaces 503 with 502 if another gateway may do better. The edge must not repeat other refusals.
 func (g *Gateway) getErrorStatus(r *http.Request, status int) int {
-	if status == http.StatusServiceUnavailable && allowsFailover(r) && g.config.IsCutOff != nil && g.config.IsCutOff() {
+	if status == http.StatusServiceUnavailable && allowsFailover(r) && g.isCutOff() {
 		return http.StatusBadGateway
 	}
 	return status
@@ -26,9 +33,25 @@ func redirectStream(w *responseWriter, r *http.Request, reader *fetch.Reader) bo
 		return false
 	}
 	reader.KeepForRetry()
+	writeStreamRedirect(w)
+	return true
+}
+
+// redirectContinuation is redirectStream for a continuation that err would refuse, unless the edge should fail over.
+func (g *Gateway) redirectContinuation(w *responseWriter, r *http.Request, err error) bool {
+	isRefusal := errors.Is(err, admission.ErrOverloaded) || errors.Is(err, fetch.ErrTimeout)
+	if !isRefusal || !isContinuation(r) || !allowsFailover(r) || g.isCutOff() {
+		return false
+	}
+	writeStreamRedirect(w)
+	return true
+}
+
+func (g *Gateway) isCutOff() bool { return g.config.IsCutOff != nil && g.config.IsCutOff() }
+
+func writeStreamRedirect(w *responseWriter) {
 	// nginx would copy Cache-Control to the final response. Without it, no cache stores a 307.
 	w.Header().Set("X-Accel-Redirect", "@stream")
 	w.Header().Set("Content-Length", "0")
 	w.WriteHeader(http.StatusTemporaryRedirect)
-	return true
 }

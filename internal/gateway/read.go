@@ -57,6 +57,8 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	}
 	if hasBody {
 		request.Expected = predictRange(specs)
+		request.IsContinuation = isContinuation(r) && !allowsFailover(r)
+		request.IsAdmitted = request.IsContinuation && g.isTrustedProxy(parseAddress(r.RemoteAddr))
 	}
 
 	reader := g.fetcher.NewReader(r.Context(), request)
@@ -71,6 +73,8 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	switch {
 	case tokenError != nil && errors.Is(err, liveness.ErrNotFound):
 		return tokenError
+	case err != nil && g.redirectContinuation(w, r, err):
+		return nil
 	case err != nil:
 		return err
 	case status == http.StatusPreconditionFailed:
