@@ -58,8 +58,12 @@ func (b *backend) openObject(
 		reader: http.NoBody, offset: offset, end: offset + length,
 	}
 	var err error
-	if d.release, err = b.readSilence.runRequest(b.ctx, func(readContext context.Context) error {
+	d.release, err = b.readSilence.runRequest(b.ctx, func(readContext context.Context) error {
 		return d.openRemainder(readContext, b.getReadClient(ctx))
+	})
+	if err := b.readRetrier.retryIfOverloaded(err, func(delay time.Duration) error {
+		wait.Sleep(b.ctx, delay)
+		return d.openRemainder(b.ctx, d.cluster)
 	}); err != nil {
 		_ = d.Close() // err is the cause of any failure.
 		return nil, b.translateGatewayError(err)

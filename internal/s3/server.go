@@ -65,6 +65,7 @@ type backend struct {
 	observer *observer
 	// handlers limits the requests in their handler. activeRequestCount also includes those that send their response.
 	relays, handlers   *semaphore.Weighted
+	readRetrier        readRetrier
 	activeRequestCount atomic.Int64
 	isStopping         atomic.Bool
 	readSilence        *silenceDetector
