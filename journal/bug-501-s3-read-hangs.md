@@ -11,3 +11,4 @@
 - **Cost and limits:** Clients see refusals that a retry used to hide. Open: the check of an access key allows its probe 2 s, because its
   failure also refuses writes (`TestS3RefusesASignedReadPromptlyWhenItsKeyCheckGetsNoAnswer`, expected to fail). A silent gateway that has a
   working fallback delays a read by 5 s, and a silent PostgreSQL by 5 s per query.
+  Reopened by the fix of bug 354: in overload, up to 128 reads wait 30 s again (`TestS3AnswersAReadPromptlyInOverload`, expected to fail).

@@ -12,5 +12,7 @@ stripe. Such a read gets `overloaded`, so that its client retries at the same ga
 **Test.** `TestReadOverASlowLinkIsRefusedInTimeAndItsRetriesFinishIt`. Test and script fail without the fix and pass with it.
 
 **Cost.** A gateway that receives under about 100 Mbit/s from the nodes refuses the first attempt to read an uncached 10 MiB. A client that does not retry then fails.
+Concurrent reads share the 0.8 s, so faster links are affected too: at 600 Mbit/s, the model tester `viewer` saw 3 of 12 parallel reads of 9 MB succeed without a retry,
+against 6 or 7 at 253fbd9. The fix also caused bugs 352 and 354.
 
 **Rejected without a trial.** Sending the status before the content is complete, which would make responses of up to 10 MiB end short.

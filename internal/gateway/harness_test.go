@@ -381,7 +381,8 @@ type testClient struct {
 	writeDelay time.Duration
 	// pauseOffset, if set, is where the client accepts nothing for pauseDuration.
 	pauseOffset int
-	address     string // with a port; empty for the default one
+	address     string   // with a port; empty for the default one
+	headers     []string // of the request, as for newRequest
 
 	header        http.Header
 	status        int
@@ -408,7 +409,7 @@ func (c *testClient) readBlob(ctx context.Context, h *harness, path string) {
 			}
 		}
 	}()
-	request := newRequest(ctx, http.MethodGet, path, nil)
+	request := newRequest(ctx, http.MethodGet, path, nil, c.headers...)
 	request.RemoteAddr = cmp.Or(c.address, request.RemoteAddr)
 	h.gateway.ServeHTTP(c, request)
 }

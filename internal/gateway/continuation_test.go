@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"bytes"
+	"net/http"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/fetch"
+)
+
+func TestContinuationOverASlowLinkIsRedirectedAndThenStreamed(t *testing.T) {
+	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+		h.bytesPerSecond = 250_000
+		b, startTime := h.addBlob(25<<20), time.Now()
+		headers := []string{"Range", "bytes=16777216-33554431", continuationHeader, "1"}
+		client := &testClient{headers: append([]string{failoverHeader, "1"}, headers...)}
+		client.readBlob(t.Context(), h, b.path)
+		require.Equal(t, http.StatusTemporaryRedirect, client.status)
+		require.LessOrEqual(t, time.Since(startTime), fetch.FirstByteTimeout)
+		response := h.sendGet(b.path, headers...)
+		require.Equal(t, http.StatusPartialContent, response.Code)
+		require.True(t, bytes.Equal(b.content[16<<20:], response.Body.Bytes()))
+	})
+}
+
+func TestStreamOverloadAdmitsOnlyTheContinuationsOfATrustedProxy(t *testing.T) {
+	for proxy, expectedStatus := range map[string]int{
+		netip.MustParseAddrPort(noisyAddress).Addr().String(): http.StatusPartialContent,
+		"192.0.2.200": http.StatusServiceUnavailable,
+	} {
+		config := Config{TrustedProxies: []netip.Prefix{netip.MustParsePrefix(proxy + "/32")}}
+		runInBubble(t, config, func(t *testing.T, h *harness) {
+			b, isFinished := h.addBlob(16<<20+1000), make(chan struct{})
+			client := &testClient{
+				expected: b.content[16<<20:], address: noisyAddress,
+				headers: []string{"Range", "bytes=16777216-33554431", continuationHeader, "1"},
+			}
+			time.AfterFunc(8*time.Second, func() {
+				defer close(isFinished)
+				client.readBlob(t.Context(), h, b.path)
+			})
+			runViewerBeside(t, h, 1000, 12<<20)
+			<-isFinished
+			require.Equal(t, expectedStatus, client.status)
+			require.Equal(t, expectedStatus == http.StatusPartialContent, client.isComplete())
+		})
+	}
+}
