@@ -50,6 +50,25 @@ func (t *term) updateAdvice() {
 	t.notifyLocked()
 }
 
+// updateProvisionalAdvice keeps gateways reading in an outage that prevents the recovery. A restored state may be
+// arbitrarily old, so it gives none.
+func (t *term) updateProvisionalAdvice() {
+	if time.Since(t.provisionalAdviceTime) < progressAdviceInterval {
+		return
+	}
+	t.provisionalAdviceTime = time.Now()
+	var advice *membership.Advice
+	if current := t.getSnapshot(); current.committee != nil && !current.IsRestored {
+		advice = t.observeNodes(current).buildAdvice()
+		for partition, shards := range advice.IncompleteSlots {
+			advice.IncompleteSlots[partition] = shards.Subtract(current.History.FinishedSlots[partition])
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.provisionalAdvice = advice
+}
+
 // nextOwners maps a partition and a shard to the slot's next owner.
 type nextOwners = map[int]map[int]committee.NodeID
 

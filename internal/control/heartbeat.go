@@ -194,6 +194,9 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 		return reply, nil
 	}
 	isGateway := peer.Role == identity.RoleGateway
+	if isGateway && reply.IsRecovering {
+		reply.ProvisionalAdvice = t.provisionalAdvice
+	}
 	var acceptance *membership.Acceptance
 	if !isGateway {
 		acceptance = t.getAcceptanceLocked(node, poll)

@@ -67,6 +67,8 @@ type term struct {
 	lostNodes map[committee.NodeID]time.Time
 	sessions  map[identity.Peer]*session
 	advice    *membership.Advice
+	// provisionalAdvice replaces advice until the state is recovered. It may be nil.
+	provisionalAdvice *membership.Advice
 	// announcedSlots is the NextOwners of advice, by the node that they name.
 	announcedSlots map[committee.NodeID]nextOwners
 	// storeCounters holds the counters that nodes have reported in this term.
@@ -90,11 +92,12 @@ type term struct {
 	acceptedAt, advisedAt, publishedAt, reviewedAt time.Time
 	countersSavedAt, historySavedAt, replannedAt   time.Time
 	// isolatedAt is the latest time at which most witnesses were down, or the leader was stalled.
-	isolatedAt  time.Time
-	monitor     *rotation.Monitor
-	announcedAt time.Time
-	probeRound  probeRound
-	upgrade     upgrade
+	isolatedAt            time.Time
+	monitor               *rotation.Monitor
+	announcedAt           time.Time
+	provisionalAdviceTime time.Time
+	probeRound            probeRound
+	upgrade               upgrade
 }
 
 func newTerm(ctx context.Context, config Config) (*term, error) {
@@ -169,6 +172,7 @@ func (t *term) runStep() error {
 	}
 	t.mutex.Unlock()
 	if !t.getSnapshot().isRecovered {
+		t.updateProvisionalAdvice()
 		return errors.Join(t.finishRecovery(), t.acceptWithoutWitnesses())
 	}
 	defer t.updateAdvice()

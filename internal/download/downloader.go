@@ -148,3 +148,9 @@ func (d *Downloader) IsOutageConfirmed(id blob.ID) bool {
 	}
 	return downCount >= current.Params.GetDecodeThreshold()
 }
+
+// HasLeaderContact reports whether a leader would confirm an outage, once it has noticed one.
+func (d *Downloader) HasLeaderContact() bool {
+	_, isConfirmed := d.config.Agent.GetConfirmedAdvice(d.config.Agent.GetCommittee().Epoch)
+	return isConfirmed
+}

@@ -60,6 +60,7 @@ type Downloader interface {
 	GetQueueDelay() time.Duration
 	IsLinkLimited() bool
 	IsOutageConfirmed(id blob.ID) bool
+	HasLeaderContact() bool
 }
 
 // Config holds the dependencies and limits of a Fetcher.

@@ -35,6 +35,8 @@ const (
 	firstRenewalDelay = time.Second
 	// renewalRetryDelay separates the attempts to renew a result.
 	renewalRetryDelay = time.Second
+	// outageConfirmationTimeout exceeds the 12 s after which a leader calls a silent node down, plus a heartbeat.
+	outageConfirmationTimeout = 20 * time.Second
 	// responseSize is the heap and the stack of a response that has begun.
 	responseSize = 20 << 10
 )
@@ -68,7 +70,9 @@ type pacingState struct {
 }
 
 // isPaced reports whether the client has content to accept before it needs the stripes that are requested now.
-func (r *Reader) isPaced() bool { return r.isOpen || r.request.IsAdmitted || r.isForPeer && r.isStreamed }
+func (r *Reader) isPaced() bool {
+	return r.isOpen || r.request.IsAdmitted || r.isForPeer && r.isStreamed
+}
 
 // WriteRange writes the next of the ranges that Open has planned.
 func (r *Reader) WriteRange(w Writer, part Range) error {
@@ -186,16 +190,29 @@ func (r *Reader) renewResult() error {
 	return r.fetchRenewal()
 }
 
-// fetchRenewal repeats fetchResult until the nodes decide, for at most StreamTimeout.
+// fetchRenewal tries for StreamTimeout. A buffered response tries for longer if a leader may yet confirm an outage.
 func (r *Reader) fetchRenewal() error {
+	err := r.retryRenewal(StreamTimeout)
+	if isRenewalDecided(err) || r.isStreamed || !r.fetcher.config.Downloader.HasLeaderContact() {
+		return err
+	}
+	return r.retryRenewal(outageConfirmationTimeout - StreamTimeout)
+}
+
+func isRenewalDecided(err error) bool {
+	return err == nil || errors.Is(err, liveness.ErrNotFound) || errors.Is(err, errNotApplicable)
+}
+
+// retryRenewal repeats fetchResult until the nodes decide, for at most timeout.
+func (r *Reader) retryRenewal(timeout time.Duration) error {
 	readCtx := r.ctx
-	ctx, cancel := context.WithTimeout(readCtx, StreamTimeout)
+	ctx, cancel := context.WithTimeout(readCtx, timeout)
 	defer cancel()
 	r.ctx = ctx
 	defer func() { r.ctx = readCtx }()
 	for {
 		err := r.fetchResult(true)
-		if err == nil || errors.Is(err, liveness.ErrNotFound) || errors.Is(err, errNotApplicable) {
+		if isRenewalDecided(err) {
 			return err
 		}
 		if r.mayContinueUndecided() {

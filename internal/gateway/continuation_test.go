@@ -14,7 +14,7 @@ import (
 
 func TestContinuationOverASlowLinkIsRedirectedAndThenStreamed(t *testing.T) {
 	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
-		h.bytesPerSecond = 250_000
+		h.bytesPerSecond = 1_000_000
 		b, startTime := h.addBlob(25<<20), time.Now()
 		headers := []string{"Range", "bytes=16777216-33554431", continuationHeader, "1"}
 		client := &testClient{headers: append([]string{failoverHeader, "1"}, headers...)}

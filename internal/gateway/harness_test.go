@@ -57,6 +57,7 @@ type fakeCluster struct {
 	linkIdleTime      time.Time
 	lookupDelay       time.Duration // before an absent blob is reported
 	isOutageConfirmed bool
+	hasLeaderContact  bool
 	// beforeFetch, if set, may delay or fail a call.
 	beforeFetch  func(context.Context, download.Request) error
 	callCount    int
@@ -152,6 +153,8 @@ func (c *fakeCluster) IsLinkLimited() (isLimited bool) {
 }
 
 func (c *fakeCluster) IsOutageConfirmed(blob.ID) bool { return c.isOutageConfirmed }
+
+func (c *fakeCluster) HasLeaderContact() bool { return c.hasLeaderContact }
 
 func getExpiry(ttl time.Duration) int64 {
 	if ttl == blob.NoTTL {

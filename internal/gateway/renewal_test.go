@@ -39,3 +39,23 @@ func TestSlowBufferedResponseNeedsARenewalOrAConfirmedOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestBufferedResponseWaitsForTheLeaderToConfirmAnOutage(t *testing.T) {
+	for confirmationDelay, isComplete := range map[time.Duration]bool{15 * time.Second: true, 22 * time.Second: false} {
+		runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+			b, startTime := h.addBlob(fetch.MaxBufferedSize), time.Now()
+			client := &testClient{expected: b.content, writeDelay: 3 * time.Second}
+			h.hasLeaderContact = true
+			h.beforeFetch = func(context.Context, download.Request) error {
+				elapsed := time.Since(startTime)
+				if elapsed < time.Second {
+					return nil
+				}
+				h.isOutageConfirmed = elapsed >= 9*client.writeDelay+confirmationDelay
+				return download.ErrUnavailable
+			}
+			client.readBlob(t.Context(), h, b.path)
+			require.Equal(t, isComplete, client.isComplete())
+		})
+	}
+}

@@ -166,7 +166,7 @@ func (l *lookup) isCandidateServable(tally *wire.Tally) bool {
 // findSupportingShards returns the shards whose claim of a live reference counts without being fresh. If f+1 of them
 // have all missed a deletion, more than f shards have failed. That holds for owners, and for sources on which their slot
 // still depends. Any number of other sources may be cut off together with the gateway, so those count only if 2f+1
-// shards have voted, one of which would have the tombstone.
+// shards have voted with authority, one of which would have the tombstone. An unsynced owner may lack it.
 func (l *lookup) findSupportingShards(tally *wire.Tally, reported *statusSets) (supporting committee.ShardSet) {
 	current := tally.Committee
 	var voted committee.ShardSet
@@ -174,7 +174,7 @@ func (l *lookup) findSupportingShards(tally *wire.Tally, reported *statusSets) (
 		if ballot.Epoch > current.Epoch {
 			continue // The node may no longer be an owner.
 		}
-		if voted = voted.Union(ballot.Shards); ballot.GetVisibleRecord(l.audience) != nil {
+		if voted = voted.Union(ballot.Authoritative); ballot.GetVisibleRecord(l.audience) != nil {
 			supporting = supporting.Union(ballot.Shards)
 		}
 	}

@@ -66,6 +66,8 @@ type Agent struct {
 	isSuspended     atomic.Bool
 	isAddressSilent atomic.Bool
 
+	provisionalAdvice atomic.Pointer[receivedAdvice]
+
 	handleStoreReply atomic.Pointer[func(StoreReply)]
 
 	// semaphore guards the fields below. It is a channel because it is held across disk writes.
@@ -202,6 +204,9 @@ func (a *Agent) ApplyReply(reply HeartbeatReply) error {
 	if a.advice.Version != 0 && !reply.IsRecovering {
 		a.contactTime.Store(new(time.Now()))
 	}
+	if reply.ProvisionalAdvice != nil {
+		a.storeProvisionalAdvice(*reply.ProvisionalAdvice)
+	}
 	return err
 }
 
@@ -209,14 +214,6 @@ func (a *Agent) ApplyReply(reply HeartbeatReply) error {
 func (a *Agent) HasControllerContact() bool {
 	contactTime := a.contactTime.Load()
 	return contactTime != nil && time.Since(*contactTime) < heartbeatTimeout
-}
-
-// GetConfirmedAdvice returns the advice, if a controller has just confirmed it and that epoch is the current one.
-func (a *Agent) GetConfirmedAdvice(epoch uint64) (advice Advice, isConfirmed bool) {
-	if view := a.GetView(); view != nil && view.Advice.Epoch == epoch && a.HasControllerContact() {
-		return view.Advice, true
-	}
-	return Advice{}, false
 }
 
 // GetLeaseKey returns HeartbeatReply.LeaseKey, or nil until a controller has sent it.

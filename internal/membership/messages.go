@@ -137,6 +137,8 @@ type HeartbeatReply struct {
 	Store     *StoreReply `cbor:"12,keyasint,omitempty"`
 	// IsRecovering means that the leader has not recovered its state, and so does not confirm the agent's advice.
 	IsRecovering bool `cbor:"60,keyasint,omitempty"`
+	// ProvisionalAdvice has the Epoch, IncompleteSlots and DownNodes that such a leader knows. Only gateways get it.
+	ProvisionalAdvice *Advice `cbor:"61,keyasint,omitempty"`
 	// LeaseKey is the secret of package lease. Only gateways get it.
 	LeaseKey *[32]byte `cbor:"50,keyasint,omitempty"`
 }
