@@ -1,0 +1,26 @@
+# Bug 511: Viewers that seek through the edge delay other reads (partly fixed)
+
+- **Found by:** A model, with `gimbal-lab bench viewers --edge`.
+- **Symptom:** The p99 of other reads rose 9 to 74 times.
+- **Cause:** Every concurrent miss wrote its own copy of a 16 MiB slice. In one run of 30 s nginx wrote 16 GB, and its workers were
+  mostly blocked in the disk's write throttle (`rq_qos_wait`).
+- **Partial fix:** `proxy_cache_lock` with a timeout of 0 lets one request write the slice, and the others pass through. The same run wrote 1.5 GB.
+- **Test:** `TestEdgeWritesOneCacheFileForConcurrentMisses`.
+- **Still open:** A seek makes nginx read and discard its slice up to the position, 8 MiB on average, and workers still write the cache themselves.
+  That these cause the rest is inferred. `TestEdgeFetchesLittleBeforeThePositionOfASeek` is the expected failure.
+- **Tried:** `aio threads` with `aio_write` was worse in both of two runs. Smaller slices for seeks were not tried again: a gateway would
+  treat them as small reads, and refuse them in the middle of a download.
+
+`bench viewers --scale 0.25 --set settle=0s --edge ...` on 32 cores that other clusters shared, at load averages of 20 to 310. The ratios
+follow that load, so they need repeating on a quiet host. The target is 1.25.
+
+| Duration, seed | Before | After |
+|---|---|---|
+| 30 s, 9511 | 56; 17 reads timed out in a second run | 2.1, 2.5 |
+| 30 s, 9512 | | 1.6 |
+| 60 s, 9511 | 47 | 5.1, 1.5 |
+| 60 s, 9512 | | 14, 14 |
+| 60 s, 9513 | | 12, 16 |
+
+No read failed and no viewer was cut off in the runs after the fix. With a `tcp_rmem` of 1 MiB instead of 512 KiB, the ratios were 94, 2.1 and 2.2,
+and the first of those runs cut off two viewers.
