@@ -158,6 +158,16 @@ func (b *Backfiller) checkSlot(slot assignment.Slot) error {
 	return nil
 }
 
+// getPairError returns slotError, the result of checkSlot, unless the store is full and no longer needs pair.
+func (b *Backfiller) getPairError(pair *missingPair, slotError error) error {
+	if errors.Is(slotError, store.ErrFull) {
+		if _, err := b.findNeededRecord(pair); errors.Is(err, errUnneeded) {
+			return err
+		}
+	}
+	return slotError
+}
+
 // prepareAttempt returns an error if pair should not be transferred now. It renews the pair's record, unless nothing
 // has happened to the pair since the scan.
 func (b *Backfiller) prepareAttempt(pair *missingPair) error {

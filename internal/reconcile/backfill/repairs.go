@@ -100,7 +100,7 @@ func (b *Backfiller) runRepair(ctx context.Context, batch []queuedGroup) {
 	groups, slotError := make([]repair.Group, len(batch)), b.checkSlot(batch[0].pair.slot)
 	var needed []*repair.Group
 	for index, queued := range batch {
-		if groups[index].Err = slotError; slotError == nil {
+		if groups[index].Err = b.getPairError(queued.pair, slotError); slotError == nil {
 			groups[index] = b.prepareGroup(queued)
 		}
 		if groups[index].Err == nil {

@@ -102,7 +102,7 @@ func (b *Backfiller) runCall(from *source, slot assignment.Slot, call *copyCall)
 	slotError := b.checkSlot(slot)
 	for index := range call.items {
 		item := &call.items[index]
-		if item.err = slotError; item.err == nil && item.group == 0 {
+		if item.err = b.getPairError(item.pair, slotError); item.err == nil && item.group == 0 {
 			item.err = b.prepareAttempt(item.pair)
 		}
 		if item.err == nil {
