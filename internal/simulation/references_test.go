@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -429,6 +430,8 @@ func TestAbsentAnswersOfDifferentTimesDoNotAddUp(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		s.refuseMessages(func(m message) bool { return m.isTo("B") && m.isWrite() || m.method == wire.MethodListRecords })
 		b, status, isDeleted := s.storeBlob(0), 0, make(chan struct{})
+		releaseReads := sync.OnceFunc(func() { close(isDeleted) })
+		defer releaseReads() // A violation ends the test early.
 		s.getNode('D').lies.Store(lieAbsent)
 		s.setFilter(func(m message, _ <-chan struct{}) bool {
 			if m.from == s.reader.peer.ID {
@@ -445,7 +448,7 @@ func TestAbsentAnswersOfDifferentTimesDoNotAddUp(t *testing.T) {
 		// The lookup starts once the read has met a silent node.
 		s.advanceTime(300 * time.Millisecond)
 		statuses := []int{s.writer.sendOperation(b, newOperation(history.Put, bob)), s.writer.deleteBlob(b)}
-		close(isDeleted)
+		releaseReads()
 		s.tasks.Wait()
 		require.Equal(t, []int{http.StatusCreated, http.StatusNoContent}, statuses)
 		require.NotEqual(t, http.StatusNotFound, status)
