@@ -12,5 +12,5 @@ Model testers listed these, and a model ran them on real processes unless the ro
 | Planning outlasts the client's timeout | Refuted. A full reshuffle of 256 shards and 256 partitions started after 6 s on a loaded machine. |
 | `--read-memory=1` is accepted | Confirmed, and harmless: the gateway raises it to 64 MiB. |
 | An accusation is lost in a change of leader | Shown by `TestAccusationOutlastsAChangeOfLeader` only, since no unchanged node lies. Fixed: the agent repeats it each second until a leader takes it. |
-| An eviction fills a standby above 88% | Not run. By the code, an eviction keeps only to 92%, since its rebuild cannot wait for room. |
 | The index key `g` goes stale in a rollback to the first version | Not run. |
+| An announced replacement leaves three zones | Not run. Bug 111 covers it with `TestAnnouncedReplacementKeepsAnUnavailableZone`. |

@@ -60,7 +60,7 @@ func (c Cluster) planOnce(input committee.PlanInput, options Options) (Result, e
 	for _, id := range overfilled {
 		input.Unavailable[id] = true
 	}
-	plan, err := committee.Plan(input)
+	plan, err := c.planWithinSteadyLimit(input)
 	if !isRotation {
 		return Result{PlanResult: plan}, err
 	}

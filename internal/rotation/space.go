@@ -108,3 +108,44 @@ func countSlots(slots map[int]committee.ShardSet) (count int) {
 	}
 	return count
 }
+
+// planWithinSteadyLimit is committee.Plan, but a standby node that fills a vacancy keeps to SteadyUsageLimit, or to the
+// usage of the fullest owner. It exceeds that only if the other nodes cannot take the remaining slots at once and
+// within f shards.
+func (c Cluster) planWithinSteadyLimit(input committee.PlanInput) (*committee.PlanResult, error) {
+	plan, err := committee.Plan(input)
+	if err != nil {
+		return plan, err
+	}
+	excessCount := 0
+	for id, headroom := range input.Headroom {
+		if c.Committee.GetSlotCount(id) > 0 {
+			excessCount = max(excessCount, -headroom.Steady)
+		}
+	}
+	gainedCounts := map[committee.NodeID]int{}
+	for _, move := range plan.Moves {
+		// The stored bytes of a node include an unknown part of the moves that were announced to it.
+		isAnnounced := input.Announced != nil && slices.Contains(input.Announced.Joining, move.To)
+		if c.Committee.GetSlotCount(move.To) == 0 && !isAnnounced && !slices.Contains(input.Request.Activate, move.To) {
+			gainedCounts[move.To]++
+		}
+	}
+	input.Headroom = maps.Clone(input.Headroom)
+	isExceeded := false
+	for id, gainedCount := range gainedCounts {
+		if headroom, isLimited := input.Headroom[id]; isLimited {
+			headroom.Peak = min(headroom.Peak, max(headroom.Steady+excessCount, 0))
+			input.Headroom[id], isExceeded = headroom, isExceeded || gainedCount > headroom.Peak
+		}
+	}
+	if !isExceeded {
+		return plan, nil
+	}
+	limited, err := committee.Plan(input)
+	if err != nil || len(limited.KeptNodes) > len(plan.KeptNodes) || limited.Remainder != nil ||
+		limited.ExceedsLimits || limited.IsLimited {
+		return plan, nil //nolint:nilerr // The first plan is valid.
+	}
+	return limited, nil
+}
