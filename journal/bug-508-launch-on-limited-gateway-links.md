@@ -11,3 +11,5 @@
 | With the later start | 3.57 | 2.40 | 2.84 | 3.17 | 3.79 |
 
 It was better on two seeds and worse on two, still fails on three, and delays acceptances. It is not adopted.
+
+- **Expected failure.** TestLaunchOnLimitedGatewayLinksKeepsItsLatency.

@@ -16,7 +16,7 @@ import (
 const strictVariable = "GIMBAL_TEST_KNOWN_BUGS"
 
 const (
-	processTimeout = 2 * time.Minute
+	processTimeout = 4 * time.Minute
 	outputTimeout  = time.Second
 )
 

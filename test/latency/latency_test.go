@@ -1,0 +1,70 @@
+// Package latency has the expected failures of the latency promise. Each runs a scenario of gimbal-lab at a quarter of its size,
+// and needs the cores to itself, so they run only with GIMBAL_TEST_LATENCY=1.
+package latency
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/knownbug"
+)
+
+const maxRatio = 3
+
+// requireLatencyPromise runs a scenario, and requires each p99 ratio that it checks to be below maxRatio.
+func requireLatencyPromise(t *testing.T, bugNumber int, arguments ...string) {
+	if os.Getenv("GIMBAL_TEST_LATENCY") == "" {
+		t.Skip("GIMBAL_TEST_LATENCY is not set")
+	}
+	t.Parallel()
+	knownbug.ExpectFailure(t, bugNumber)
+	directory := t.TempDir()
+	output, err := exec.Command("go", "build", "-o", directory, "../../cmd/gimbal", "../../cmd/gimbal-lab").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	command := exec.CommandContext(t.Context(), filepath.Join(directory, "gimbal-lab"),
+		slices.Concat([]string{"--dir", directory, "bench", "--json", "--scale=0.25", "--set=settle=0s"}, arguments)...)
+	var errorOutput bytes.Buffer
+	command.Stderr = &errorOutput
+	output, err = command.Output()
+	require.NoError(t, err, "%s", &errorOutput)
+
+	var report struct {
+		Checks []struct {
+			Metric, Window string
+			Value          any
+		}
+	}
+	require.NoError(t, json.Unmarshal(output, &report))
+	ratioCount := 0
+	for _, check := range report.Checks {
+		if slices.Contains([]string{"background_ratio", "cold_ratio", "crowd_ratio"}, check.Metric) && check.Value != nil {
+			ratioCount++
+			ratio, isFinite := check.Value.(float64)
+			assert.True(t, isFinite && ratio < maxRatio, "%s is %v, expected less than %d",
+				strings.TrimSpace(check.Metric+" "+check.Window), check.Value, maxRatio)
+		}
+	}
+	require.Positive(t, ratioCount)
+}
+
+func TestLaunchOnLimitedGatewayLinksKeepsItsLatency(t *testing.T) {
+	requireLatencyPromise(t, 508, "gateways", "--duration=12s", "--seed=7304")
+}
+
+// The scenario fleet needs several machines. This has its mechanism: each of many gateways must find each slow node.
+func TestLaunchOnManyNodesAndGatewaysKeepsItsLatency(t *testing.T) {
+	requireLatencyPromise(t, 509, "launch-1000", "--duration=12s", "--seed=9521", "--set=cluster.gateways=12", "--set=cluster.cache_mb=20")
+}
+
+func TestNoisyClientsDoNotRaiseTheLatencyOfOthers(t *testing.T) {
+	requireLatencyPromise(t, 510, "noisy-clients", "--duration=39s", "--seed=2102")
+}
