@@ -11,3 +11,5 @@
 **Test.** `TestLastGatewayIsProtectedBeforeItFindsANewLeader` fails before and passes after.
 
 **Cost.** With a process down, these commands take up to 12 s after a change of leader, unless forced.
+
+**Failed attempt.** The first version shared this wait with `status`, but read the gateways' state anew instead of from the status being judged. `history-health-after-leader-change` then failed 3 of 15 trials. `TestOutageStaysUnconfirmedIfTheGatewayReconnectsWhileTheStatusIsBuilt` covers that.

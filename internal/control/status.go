@@ -54,7 +54,7 @@ func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
 func (t *term) isOutageUnconfirmed(status Status) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.isReconnectionAwaitedLocked() && status.Health.IsWorseThan(health.Degraded)
+	return t.isReconnectionAwaitedLocked(status.Gateways) && status.Health.IsWorseThan(health.Degraded)
 }
 
 // isStatusKnownLocked reports whether nodes and gateways have had the time to find this leader.

@@ -16,18 +16,20 @@ import (
 const firstProbeDuration = 2 * roundTimeout
 
 // isReconnectionAwaitedLocked reports whether a process that counts as down may still be looking for this leader,
-// after its election or its pause. It requires a committee.
-func (t *term) isReconnectionAwaitedLocked() bool {
+// after its election or its pause. gateways are those that the caller judges, which may have reconnected since.
+func (t *term) isReconnectionAwaitedLocked(gateways []health.Gateway) bool {
 	t.detectPauseLocked()
 	// A gateway may have a session and still count as down, if its first poll ended with the timeout of the failover.
 	isDown := func(gateway health.Gateway) bool { return gateway.IsDown }
 	return time.Since(t.resumedAt) < reconnectDuration || time.Since(t.startedAt) < downTimeout &&
-		(t.hasUnseenProcessLocked() || slices.ContainsFunc(t.describeGatewaysLocked(t.current), isDown))
+		(t.hasUnseenProcessLocked() || slices.ContainsFunc(gateways, isDown))
 }
 
 // waitForReconnection returns nil once a process that counts as down is known to be down.
 func (t *term) waitForReconnection(ctx context.Context) error {
-	isMet, err := t.pollUntil(ctx, reconnectDuration, func() bool { return !t.isReconnectionAwaitedLocked() })
+	isMet, err := t.pollUntil(ctx, reconnectDuration, func() bool {
+		return !t.isReconnectionAwaitedLocked(t.describeGatewaysLocked(t.current))
+	})
 	if err == nil && !isMet {
 		return errReconnecting
 	}
