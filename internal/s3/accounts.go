@@ -14,11 +14,14 @@ import (
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
 	// keyCheckInterval is how long a key is accepted before the catalog and a gateway are asked about it again.
 	keyCheckInterval = 5 * time.Second
+	// keyCheckRetryDelay is the time between the key checks of a write while the cluster is unavailable.
+	keyCheckRetryDelay = 250 * time.Millisecond
 	// readRetryBudget is below every Retry-After, so a read passes a gateway's refusal on, but replaces a failed connection.
 	readRetryBudget = 900 * time.Millisecond
 	// readStallTimeout is how long a read waits for a silent gateway before it tries the next.
@@ -71,21 +74,44 @@ type checkedKey struct {
 
 // GetUserAccount accepts a key only while a gateway accepts its token.
 func (a *accounts) GetUserAccount(accessKey string) (auth.Account, error) {
+	result := a.getCheckedKey(accessKey, 0)
+	return result.account, result.err
+}
+
+// getCheckedKey checks accessKey again unless its last check stays valid for minValidity.
+func (a *accounts) getCheckedKey(accessKey string, minValidity time.Duration) checkedKey {
 	result, isKnown := a.checkedKeys.Load(accessKey)
-	if !isKnown || time.Now().After(result.(checkedKey).expiresAt) {
+	if !isKnown || time.Until(result.(checkedKey).expiresAt) < minValidity {
 		accessKey := strings.Clone(accessKey)
 		result, _, _ = a.checks.Do(accessKey, func() (any, error) { return a.checkKey(accessKey), nil })
 	}
-	return result.(checkedKey).account, result.(checkedKey).err
+	return result.(checkedKey)
 }
 
-// checkAccount refuses an authenticated account whose key has stopped working since its request began.
-func (a *accounts) checkAccount(account auth.Account) error {
-	accessKey, isKnown := a.accessKeys.Load(account.Secret)
-	if !isKnown {
-		return errAccessDenied
+// waitForKeyCheck repeats getCheckedKey while the cluster is unavailable, for the retry budget of a write.
+func (a *accounts) waitForKeyCheck(accessKey string, minValidity time.Duration) error {
+	ctx, cancel := context.WithTimeout(a.ctx, client.DefaultRetryBudget)
+	defer cancel()
+	for {
+		err := a.getCheckedKey(accessKey, minValidity).err
+		if !errors.Is(err, errClusterUnavailable) || !wait.Sleep(ctx, keyCheckRetryDelay) {
+			return err
+		}
 	}
-	_, err := a.GetUserAccount(accessKey.(string))
+}
+
+// checkAccount refuses an authenticated account whose key has stopped working since its request began. With isWrite, it
+// waits for an unavailable cluster.
+func (a *accounts) checkAccount(account auth.Account, isWrite bool) (err error) {
+	accessKey, isKnown := a.accessKeys.Load(account.Secret)
+	switch {
+	case !isKnown:
+		return errAccessDenied
+	case isWrite:
+		err = a.waitForKeyCheck(accessKey.(string), 0)
+	default:
+		_, err = a.GetUserAccount(accessKey.(string))
+	}
 	if errors.Is(err, auth.ErrNoSuchUser) {
 		return errAccessDenied
 	}

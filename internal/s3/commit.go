@@ -71,7 +71,7 @@ func (b *backend) commitObject(
 	} else if err != nil {
 		return b.translateGatewayError(err)
 	}
-	if err := b.accounts.checkAccount(w.account); err != nil {
+	if err := b.accounts.checkAccount(w.account, true); err != nil {
 		return err
 	}
 	if err := w.confirmCaller(); err != nil {

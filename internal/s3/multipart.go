@@ -92,7 +92,7 @@ func (b *backend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s
 // putPart commits part, whose reference exists.
 func (b *backend) putPart(ctx context.Context, bucket *catalog.Bucket, upload *catalog.Upload, part catalog.Part) error {
 	w := b.getWriter(ctx)
-	if err := b.accounts.checkAccount(w.account); err != nil {
+	if err := b.accounts.checkAccount(w.account, true); err != nil {
 		return err
 	}
 	return b.Catalog.PutPart(b.ctx, bucket, upload, part, b.MaxObjectSize, w.confirmCaller)

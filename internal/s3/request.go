@@ -86,6 +86,9 @@ func (b *backend) routeRequest(r *request) error {
 	if err := cmp.Or(r.checkQuery(), r.checkWriteHeaders()); err != nil {
 		return b.refuseRequest(r, err)
 	}
+	if err := b.waitForWriteAuthentication(r); err != nil {
+		return b.refuseRequest(r, err)
+	}
 	r.requireFinalChunk()
 	err := r.Next()
 	if r.finishResponse != nil {
@@ -144,7 +147,7 @@ func (b *backend) getOwnedBucket(ctx context.Context, name string) (*catalog.Buc
 	} else if !isOwner(ctx, bucket) {
 		return nil, errAccessDenied
 	}
-	return bucket, b.accounts.checkAccount(getAccount(ctx))
+	return bucket, b.accounts.checkAccount(getAccount(ctx), !getRequest(ctx).isRead())
 }
 
 func (b *backend) getListableBucket(ctx context.Context, name string) (*catalog.Bucket, error) {

@@ -33,10 +33,7 @@ type faultyLink struct {
 	handler atomic.Pointer[http.HandlerFunc]
 }
 
-// startS3BehindLink returns a server that has the cluster's gateway behind a link, and a public bucket with content in
-// its object "key". With hasFallback, the gateway's own address is its fallback.
-func startS3BehindLink(t *testing.T, content []byte, hasFallback bool) (*faultyLink, *s3Server, s3Bucket) {
-	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+func startFaultyLink(t *testing.T, c *localCluster) *faultyLink {
 	link := &faultyLink{gateway: newGatewayProxy(t, c)}
 	link.setHandler(link.gateway.ServeHTTP)
 	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -47,7 +44,16 @@ func startS3BehindLink(t *testing.T, content []byte, hasFallback bool) (*faultyL
 	}
 	proxy.Start()
 	t.Cleanup(proxy.Close)
-	if link.url = proxy.URL; hasFallback {
+	link.url = proxy.URL
+	return link
+}
+
+// startS3BehindLink returns a server that has the cluster's gateway behind a link, and a public bucket with content in
+// its object "key". With hasFallback, the gateway's own address is its fallback.
+func startS3BehindLink(t *testing.T, content []byte, hasFallback bool) (*faultyLink, *s3Server, s3Bucket) {
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	link := startFaultyLink(t, c)
+	if hasFallback {
 		link.url += "," + c.Gateways[0].URL
 	}
 	server := startS3Server(t, link.url, catalogtest.NewSQLiteLocation(t))

@@ -1,0 +1,41 @@
+package s3
+
+import (
+	"errors"
+	"net/http"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+
+	"github.com/vanterra/gimbal/client"
+)
+
+// minKeyCheckValidity keeps the result of a key check from expiring before versitygw reads it.
+const minKeyCheckValidity = 500 * time.Millisecond
+
+var credentialPattern = regexp.MustCompile(`Credential=([^/]+)/`)
+
+// waitForWriteAuthentication delays a write while its access key cannot be checked. GetUserAccount cannot do so, because
+// versitygw does not pass it the request, and a read must fail fast. It authenticates nothing.
+func (b *backend) waitForWriteAuthentication(r *request) error {
+	if r.isRead() || r.Method() == http.MethodOptions {
+		return nil
+	}
+	accessKey, _, _ := strings.Cut(r.Query("X-Amz-Credential"), "/")
+	if match := credentialPattern.FindStringSubmatch(r.Get("Authorization")); match != nil {
+		accessKey = match[1]
+	}
+	if accessKey != "" {
+		if err := b.accounts.waitForKeyCheck(accessKey, minKeyCheckValidity); errors.Is(err, errClusterUnavailable) {
+			return err
+		}
+	} else if r.Method() == http.MethodPost && strings.HasPrefix(r.Get("Content-Type"), fiber.MIMEMultipartForm) {
+		// The access key of a form is in its unread body, so this only waits until a gateway answers.
+		if _, err := b.accounts.getClient("").DescribeToken(b.ctx); !errors.Is(err, client.ErrUnauthorized) {
+			return b.translateGatewayError(err)
+		}
+	}
+	return nil
+}

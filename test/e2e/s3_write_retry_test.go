@@ -1,0 +1,36 @@
+package e2e_test
+
+import (
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
+)
+
+func TestS3WriteRetriesItsKeyCheck(t *testing.T) {
+	t.Parallel()
+	s := s3Setup{localCluster: startCluster(t, t.TempDir(), smallClusterFlags...)}
+	link := startFaultyLink(t, s.localCluster)
+	s.server = startS3Server(t, link.url, catalogtest.NewSQLiteLocation(t))
+	s.alice = s.server.createKey(t, s.Token)
+	s.byKey = newGatewayClient(s.server.url, "")
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	startOutage := func() {
+		link.setHandler(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+		time.AfterFunc(3*time.Second, func() { link.setHandler(link.gateway.ServeHTTP) })
+	}
+	for _, writeObject := range []func(){
+		func() { require.NoError(t, b.putObject("key", []byte("content"))) },
+		func() { s.postForm(t, b, "form", "content", nil).requireStatus(t, http.StatusNoContent) },
+	} {
+		// A new process has checked no key.
+		s.server.process.stopWithSignal(t, syscall.SIGTERM)
+		s.server.startProcess(t)
+		startOutage()
+		writeObject()
+	}
+}
