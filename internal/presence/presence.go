@@ -23,6 +23,9 @@ const (
 	acknowledgementTimeout = 5 * time.Second
 )
 
+// MaxConfirmationCount is how often a handler may call ConfirmPeer for one request.
+const MaxConfirmationCount = len(statusLinePrefix) - 1
+
 var pollBackoff = wait.Backoff{MinDelay: 50 * time.Microsecond, MaxDelay: 4 * time.Millisecond}
 
 // ErrUnconfirmed means that the client may have abandoned its request.

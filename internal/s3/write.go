@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
+	"github.com/vanterra/gimbal/internal/presence"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
@@ -131,9 +133,10 @@ func (b *backend) prepareDeletion(
 	return references, b.confirmCaller(ctx)
 }
 
-// deleteObject confirms the caller again for an object that is not among the confirmedReferences of prepareDeletion.
+// deleteObject calls confirmCaller for an object that is not among the confirmedReferences of prepareDeletion.
 func (b *backend) deleteObject(
 	ctx context.Context, bucketName string, target types.ObjectIdentifier, confirmedReferences map[string]bool,
+	confirmCaller func() error,
 ) error {
 	bucket, err := b.getOwnedBucket(ctx, bucketName)
 	if err != nil {
@@ -147,7 +150,7 @@ func (b *backend) deleteObject(
 			return nil
 		}
 		if !confirmedReferences[current.Reference] {
-			if err := b.confirmCaller(ctx); err != nil {
+			if err := confirmCaller(); err != nil {
 				return err
 			}
 		}
@@ -165,29 +168,43 @@ func (b *backend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput)
 	}
 	references, err := b.prepareDeletion(ctx, *input.Bucket, target)
 	if err == nil {
-		err = b.deleteObject(ctx, *input.Bucket, target, references)
+		err = b.deleteObject(ctx, *input.Bucket, target, references, b.getWriter(ctx).confirmCaller)
 	}
 	return &s3.DeleteObjectOutput{}, err
 }
 
+// DeleteObjects has only presence.MaxConfirmationCount confirmations. So it defers the keys that have changed since
+// prepareDeletion to a further round, until it can confirm the caller for each one with its key locked.
 func (b *backend) DeleteObjects(
 	ctx context.Context, input *s3.DeleteObjectsInput,
 ) (result s3response.DeleteResult, _ error) {
-	references, err := b.prepareDeletion(ctx, *input.Bucket, input.Delete.Objects...)
-	if err != nil {
-		return result, err
-	}
-	for _, target := range input.Delete.Objects {
-		err := b.deleteObject(ctx, *input.Bucket, target, references)
-		switch {
-		case err == nil:
-			result.Deleted = append(result.Deleted, types.DeletedObject{Key: target.Key, VersionId: target.VersionId})
-			b.Logger.Info("deleted", "path", "/"+*input.Bucket+"/"+*target.Key, "owner", getAccount(ctx).Access)
-		case getErrorResponse(err).StatusCode() >= http.StatusInternalServerError:
-			return result, err
-		default:
-			result.Error = append(result.Error, s3err.ObjectDeleteError(target.Key, target.VersionId, err))
+	targets := input.Delete.Objects
+	for remainingCount := presence.MaxConfirmationCount; len(targets) > 0; {
+		var references map[string]bool
+		confirmCaller := b.getWriter(ctx).confirmCaller
+		if isFirst := remainingCount == presence.MaxConfirmationCount; isFirst || len(targets) > remainingCount {
+			var err error
+			if references, err = b.prepareDeletion(ctx, *input.Bucket, targets...); err != nil {
+				return result, err
+			}
+			confirmCaller = func() error { return catalog.ErrObjectChanged }
+			remainingCount--
 		}
+		var deferred []types.ObjectIdentifier
+		for _, target := range targets {
+			switch err := b.deleteObject(ctx, *input.Bucket, target, references, confirmCaller); {
+			case err == nil:
+				result.Deleted = append(result.Deleted, types.DeletedObject{Key: target.Key, VersionId: target.VersionId})
+				b.Logger.Info("deleted", "path", "/"+*input.Bucket+"/"+*target.Key, "owner", getAccount(ctx).Access)
+			case errors.Is(err, catalog.ErrObjectChanged) && remainingCount > 0:
+				deferred = append(deferred, target)
+			case getErrorResponse(err).StatusCode() >= http.StatusInternalServerError:
+				return result, err
+			default:
+				result.Error = append(result.Error, s3err.ObjectDeleteError(target.Key, target.VersionId, err))
+			}
+		}
+		targets = deferred
 	}
 	return result, nil
 }

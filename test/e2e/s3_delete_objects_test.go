@@ -1,0 +1,42 @@
+package e2e_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestS3DeletesManyObjectsThatAreReplacedMeanwhile(t *testing.T) {
+	t.Parallel()
+	s := startPostgresSetup(t)
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	var targets []types.ObjectIdentifier
+	for i := range 10 {
+		targets = append(targets, types.ObjectIdentifier{Key: new(fmt.Sprint(i))})
+		require.NoError(t, b.putObject(*targets[i].Key, []byte("first")))
+	}
+	// The deletion waits at its first key while the others are replaced.
+	lock := s.beginTransaction(t, "SELECT 1 FROM objects WHERE object_key = '0' FOR UPDATE")
+	var output *s3.DeleteObjectsOutput
+	result := make(chan error)
+	go func() {
+		var err error
+		output, err = b.DeleteObjects(b.ctx, &s3.DeleteObjectsInput{Bucket: b.name, Delete: &types.Delete{Objects: targets}})
+		result <- err
+	}()
+	waitUntil(t, func(c *assert.CollectT) { require.Positive(c, s.countWaitingSessions(c, "transactionid")) })
+	for _, target := range targets[1:] {
+		require.NoError(t, b.putObject(*target.Key, []byte("second")))
+	}
+	require.NoError(t, lock.Rollback())
+	require.NoError(t, <-result)
+	require.Empty(t, output.Errors)
+	require.Len(t, output.Deleted, len(targets))
+	for _, target := range targets {
+		require.Equal(t, "NoSuchKey", b.getContentID(t, *target.Key))
+	}
+}
