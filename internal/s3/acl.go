@@ -7,7 +7,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
@@ -34,36 +33,12 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 			return errNoSuchKey
 		}
 		getRequest(ctx).Set(blobIDHeader, current.BlobID.String())
-		switch isOutdated, err := isReferenceOutdated(b.ctx, b.getClient(ctx), current); {
-		case err != nil:
-			return b.translateGatewayError(err)
-		case isOutdated:
-			return b.replaceReference(ctx, bucket, current, isPublic, maxLostReferenceCount)
-		case current.IsPublic != isPublic:
-			return b.replaceReference(ctx, bucket, current, isPublic, 0)
+		skipCount, isOutdated, err := b.findLostReferences(b.ctx, b.getClient(ctx), current)
+		if err != nil || !isOutdated && current.IsPublic == isPublic {
+			return err
 		}
-		return nil
+		return b.replaceReference(ctx, bucket, current, isPublic, skipCount)
 	})
-}
-
-// maxLostReferenceCount is how many changes of an object's visibility after a backup can be undone after its restore.
-const maxLostReferenceCount = 64
-
-// isReferenceOutdated reports whether the cluster may have later references of object than a restored catalog knows.
-func isReferenceOutdated(ctx context.Context, cluster *client.Client, object *catalog.Object) (bool, error) {
-	for name, isExpected := range map[string]bool{
-		object.Reference: true, object.GetNumberedReference(object.ReferenceNumber + 1): false,
-	} {
-		switch _, err := cluster.GetCertificate(ctx, object.BlobID, client.WithReference(name)); {
-		case errors.Is(err, client.ErrBlocked):
-			return true, nil // The gateway certifies no reference of a blocked blob.
-		case err != nil && !errors.Is(err, client.ErrNotFound):
-			return false, err
-		case (err == nil) != isExpected:
-			return true, nil
-		}
-	}
-	return false, nil
 }
 
 // replaceReference gives current a new reference, and deletes the skipCount references that would have preceded it.

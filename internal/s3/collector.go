@@ -90,8 +90,9 @@ func (b *backend) queueLostReferences(ctx context.Context, cluster *client.Clien
 	if object == nil {
 		return err
 	}
-	if isOutdated, err := isReferenceOutdated(ctx, cluster, object); !isOutdated {
+	skipCount, isOutdated, err := b.findLostReferences(ctx, cluster, object)
+	if err != nil || !isOutdated {
 		return err
 	}
-	return b.Catalog.QueueLaterReferences(ctx, reference.Owner, object, maxLostReferenceCount)
+	return b.Catalog.QueueLaterReferences(ctx, reference.Owner, object, skipCount)
 }

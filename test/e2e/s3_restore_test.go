@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -14,14 +15,18 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
-// writeBackup returns a function that restarts the server on the backup.
+// writeBackup returns a function that restarts the server on a new copy of the backup.
 func (s *s3Server) writeBackup(t *testing.T) (restoreBackup func()) {
 	path := filepath.Join(t.TempDir(), "backup.db")
 	output, err := s.runCommand("backup", path)
 	require.NoError(t, err, output)
 	return func() {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		copyPath := filepath.Join(t.TempDir(), "catalog.db")
+		require.NoError(t, os.WriteFile(copyPath, content, 0o600))
 		s.process.stopWithSignal(t, syscall.SIGTERM)
-		s.catalogFlags[len(s.catalogFlags)-1] = path
+		s.catalogFlags[len(s.catalogFlags)-1] = copyPath
 		s.startProcess(t)
 	}
 }

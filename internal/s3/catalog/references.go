@@ -26,7 +26,7 @@ type Reference struct {
 func (r *Reference) getColumns() []any { return []any{&r.Name, &r.BlobID, &r.Owner} }
 
 // ReserveReference queues the deletion of the reference of object for after timeout. Committing object cancels that.
-// For a change of visibility, it fails if the object has been deleted or replaced.
+// For a change of visibility, it fails if the object has been deleted or replaced, or a later change has committed.
 func (c *Catalog) ReserveReference(ctx context.Context, bucket *Bucket, object *Object, timeout time.Duration) error {
 	insertRows := func(t *transaction) error {
 		if err := t.queueReference(Reference{object.Reference, object.BlobID, bucket.Owner}, timeout); err != nil {
@@ -35,7 +35,8 @@ func (c *Catalog) ReserveReference(ctx context.Context, bucket *Bucket, object *
 		return t.runStatement("INSERT INTO reservations VALUES ($1, $2, $3, $4, $5, FALSE)",
 			object.Reference, &object.BlobID, bucket.ID, object.Key, object.IsPublic)
 	}
-	if _, number := object.splitReference(); number == 0 {
+	_, number := object.splitReference()
+	if number == 0 {
 		return c.runTransaction(ctx, insertRows)
 	}
 	return c.changeKey(ctx, bucket, object.Key, func(t *transaction) error {
@@ -43,6 +44,8 @@ func (c *Catalog) ReserveReference(ctx context.Context, bucket *Bucket, object *
 			return err
 		} else if !object.hasSameOrigin(latest) {
 			return ErrObjectChanged
+		} else if _, latestNumber := latest.splitReference(); latestNumber > number {
+			return ErrObjectChanged // ReplaceReference has queued the deletion of this reference.
 		}
 		return insertRows(t)
 	})

@@ -21,6 +21,12 @@ func (c *Catalog) FinishRestore(ctx context.Context) error {
 	})
 }
 
+// IsRestored reports whether FinishRestore has ever run on the catalog.
+func (c *Catalog) IsRestored(ctx context.Context) (bool, error) {
+	found, err := queryRow[number](ctx, c, nil, "SELECT finished_at FROM restores LIMIT 1")
+	return found != nil, err
+}
+
 // recordDeletedObject marks the queued reference of object, if the catalog has ever been restored.
 func (t *transaction) recordDeletedObject(object *Object) error {
 	return t.runStatement("INSERT INTO deleted_objects SELECT $1, $2, $3 FROM restores LIMIT 1",
@@ -38,7 +44,7 @@ func (c *Catalog) FindDeletedObject(ctx context.Context, reference Reference) (*
 	return &Object{BlobID: reference.BlobID, Reference: reference.Name, Details: Details{ReferenceNumber: int(*found)}}, nil
 }
 
-// QueueLaterReferences makes the next referenceCount references of a deleted object due now.
+// QueueLaterReferences makes the references of a deleted object due now, up to referenceCount after its ReferenceNumber.
 func (c *Catalog) QueueLaterReferences(ctx context.Context, owner string, object *Object, referenceCount int) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
 		if err := t.acquireLock("/collector", false); err != nil {

@@ -29,6 +29,12 @@ func (o *Object) splitReference() (firstName string, number int) {
 	return o.Reference[:index], number
 }
 
+// HasUncommittedReference reports whether AllocateReference has given out a later number than that of o.Reference.
+func (o *Object) HasUncommittedReference() bool {
+	_, number := o.splitReference()
+	return o.ReferenceNumber > number
+}
+
 // hasSameOrigin reports whether other, which may be nil, differs from o only by changes of visibility.
 func (o *Object) hasSameOrigin(other *Object) bool {
 	return other != nil && o.GetNumberedReference(1) == other.GetNumberedReference(1)

@@ -1,0 +1,126 @@
+package e2e_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/knownbug"
+	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
+)
+
+const publicACL, privateACL = types.ObjectCannedACLPublicRead, types.ObjectCannedACLPrivate
+
+func TestS3WithdrawsAnObjectThatWasBeingPublishedDuringTheBackup(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	withdrawn, _ := s.createBucketWithObject(t, "withdrawn")
+	deleted, _ := s.createBucketWithObject(t, "deleted")
+	results := make(chan error)
+	var releases []func()
+	for _, b := range []s3Bucket{withdrawn, deleted} {
+		isHeld, release := s.proxy.holdNextWrite(t, "/extend")
+		go func() { results <- b.setACL("key", publicACL) }()
+		<-isHeld
+		releases = append(releases, release)
+	}
+	restoreBackup := s.server.writeBackup(t)
+	// The replaced references stay live, as they do within --deletion-delay.
+	s.proxy.setHandler(func(r *http.Request, forward func() int) {
+		if r.Method != http.MethodDelete {
+			forward()
+		}
+	})
+	for _, release := range releases {
+		release()
+		require.NoError(t, <-results)
+	}
+	restoreBackup()
+	s.proxy.setHandler(nil)
+	require.NoError(t, withdrawn.setACL("key", privateACL))
+	require.NoError(t, deleted.deleteObject("key"))
+	s.waitUntilPrivateByID(t, "withdrawn")
+	s.waitUntilPrivateByID(t, "deleted")
+	require.Equal(t, computeID([]byte("withdrawn")), withdrawn.getContentID(t, "key"))
+}
+
+func TestS3RepairsAnACLAfterSeveralRestoresOfOneBackup(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	withdrawn, _ := s.createBucketWithObject(t, "withdrawn")
+	deleted, _ := s.createBucketWithObject(t, "deleted")
+	restoreBackup := s.server.writeBackup(t)
+	for range 4 {
+		require.NoError(t, withdrawn.setACL("key", publicACL))
+		require.NoError(t, deleted.setACL("key", publicACL))
+		s.server.waitUntilCollected(t)
+		restoreBackup()
+	}
+	require.NoError(t, withdrawn.setACL("key", privateACL))
+	require.NoError(t, deleted.deleteObject("key"))
+	s.waitUntilPrivateByID(t, "withdrawn")
+	s.waitUntilPrivateByID(t, "deleted")
+	require.Equal(t, computeID([]byte("withdrawn")), withdrawn.getContentID(t, "key"))
+}
+
+// checkRepairAfterBlockedChanges withdraws a blocked object changeCount times after a backup, and then publishes it.
+func checkRepairAfterBlockedChanges(t *testing.T, isRestored bool, changeCount int) {
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	id := computeID([]byte("bucket"))
+	if isRestored {
+		s.server.writeBackup(t)()
+	}
+	restoreBackup := s.server.writeBackup(t)
+	s.runOperatorCommand(t, "block", id)
+	waitUntil(t, func(c *assert.CollectT) { require.Equal(c, "BlobBlocked", b.getContentID(c, "key")) })
+	for range changeCount {
+		require.NoError(t, b.setACL("key", privateACL))
+	}
+	s.runOperatorCommand(t, "unblock", id)
+	waitUntil(t, func(c *assert.CollectT) { require.Equal(c, id, b.getContentID(c, "key")) })
+	require.NoError(t, b.setACL("key", publicACL))
+	s.server.waitUntilCollected(t)
+	restoreBackup()
+	require.NoError(t, b.deleteObject("key"))
+	s.server.waitUntilCollected(t)
+	s.byID.sendRequest(t, http.MethodGet, "/v1/blobs/"+id, nil).requireStatus(t, http.StatusNotFound)
+}
+
+func TestS3RepairsAnACLThatChangedWhileItsBlobWasBlocked(t *testing.T) {
+	t.Parallel()
+	checkRepairAfterBlockedChanges(t, false, 3)
+}
+
+func TestS3RepairsAnACLThatChangedOnceInARestoredCatalogWhileItsBlobWasBlocked(t *testing.T) {
+	t.Parallel()
+	checkRepairAfterBlockedChanges(t, true, 1)
+}
+
+func TestS3RepairsAnACLThatChangedTwiceInARestoredCatalogWhileItsBlobWasBlocked(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 244)
+	checkRepairAfterBlockedChanges(t, true, 2)
+}
+
+func TestS3RefusesAnACLChangeThatALaterOneHasOvertaken(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	isHeld, release := s.proxy.holdNextWrite(t, "/references")
+	result := make(chan error)
+	go func() { result <- b.setACL("key", publicACL) }()
+	<-isHeld
+	// The deletion of the skipped reference stays queued.
+	s.proxy.setHandler(func(r *http.Request, forward func() int) {
+		if r.Method != http.MethodDelete {
+			forward()
+		}
+	})
+	require.NoError(t, b.setACL("key", publicACL))
+	release()
+	require.Equal(t, "OperationAborted", getErrorCode(<-result))
+}
