@@ -1,6 +1,7 @@
 package etcdstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,10 @@ const (
 	rejoinDelay = 3 * time.Second
 	// resetDelay is how long an election must be impossible before a member leaves its generation.
 	resetDelay = 10 * time.Second
+	// foundingTimeout is how long a majority without logs waits for a reachable member to convert its log, or to found a generation.
+	foundingTimeout = 10 * time.Second
+	// soleLogTimeout replaces foundingTimeout for a log whose state may be in no seed, because disks were lost.
+	soleLogTimeout = 30 * time.Second
 	// callerComparisonInterval exceeds the time for which a former leader still counts its callers.
 	callerComparisonInterval = 15 * time.Second
 )
@@ -54,7 +59,7 @@ func (s *Store) Run(ctx context.Context) error {
 		if err := errors.Join(os.RemoveAll(s.getSeedPath()), s.discardLog()); err != nil {
 			return err
 		}
-		s.seedPosition.Store(&logPosition{})
+		s.seed.Store(&seed{})
 	}
 	if backoff := s.getRejoinBackoff(); backoff > 0 {
 		s.config.Logger.Warn("this controller has crashed repeatedly, and delays joining a leader; restart it to join at once", "delay", backoff)
@@ -78,6 +83,9 @@ func (s *Store) Run(ctx context.Context) error {
 func (s *Store) selectGeneration(ctx context.Context) (string, error) {
 	members := s.surveyMembers(ctx)
 	_, s.isRejoining = members.findLeader()
+	// Every outcome but the last one restarts the wait.
+	waitStartTime := cmp.Or(s.foundingWaitStartTime, time.Now())
+	s.foundingWaitStartTime = time.Time{}
 	for _, other := range members.mismatched {
 		s.mismatchLog.Do(func() {
 			s.config.Logger.Warn("another controller has other --peer addresses, and the two cannot form a quorum",
@@ -106,12 +114,13 @@ func (s *Store) selectGeneration(ctx context.Context) (string, error) {
 	case generation != "" || !members.canBootstrap():
 		return generation, nil
 	}
-	if founder, found := members.findMember(func(status memberStatus) bool { return status.Generation != "" }); found {
+	if founder, found := members.findFounder(); found {
 		return founder.Generation, s.discardLog()
 	}
-	if members.statuses[0].member == s.self {
+	if time.Since(waitStartTime) >= members.getFoundingDelay(s.self) {
 		return newGeneration(members.findLatestSeed().SeedPosition), s.discardLog()
 	}
+	s.foundingWaitStartTime = waitStartTime
 	return "", nil
 }
 

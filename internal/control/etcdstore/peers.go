@@ -98,11 +98,35 @@ func (s survey) countEmptyMembers() (emptyCount int) {
 	return emptyCount
 }
 
-// canBootstrap reports whether a majority is empty, no reachable member has an older log, and
-// those with other addresses have no leader.
+// canBootstrap reports whether a majority is empty, and the members with other addresses have no leader.
 func (s survey) canBootstrap() bool {
 	hasOtherLeader := slices.ContainsFunc(s.mismatched, func(status memberStatus) bool { return status.HasLeader })
-	return s.hasReachableMajority() && s.countEmptyMembers() == len(s.statuses) && !hasOtherLeader
+	return s.countEmptyMembers() > s.memberCount/2 && !hasOtherLeader
+}
+
+// findFounder returns a member whose generation has had no election, according to all logs and seeds.
+func (s survey) findFounder() (memberStatus, bool) {
+	latestNumber := s.findLatestSeed().SeedPosition.GenerationNumber
+	return s.findMember(func(founder memberStatus) bool {
+		_, hasElection := s.findMember(func(status memberStatus) bool { return status.Generation == founder.Generation && !status.IsEmpty })
+		return founder.Generation != "" && !hasElection && (!founder.UsesSeeds || parseGenerationNumber(founder.Generation) > latestNumber)
+	})
+}
+
+// getFoundingDelay returns how long self waits before it founds a generation. Members with a log get time to convert it,
+// and then the empty members take turns in the configured order. No wait is unbounded, because a member with a hung
+// disk or without outgoing connections answers surveys and does neither.
+func (s survey) getFoundingDelay(self Member) time.Duration {
+	empty := slices.DeleteFunc(slices.Clone(s.statuses), func(status memberStatus) bool { return !status.IsEmpty })
+	delay := foundingTimeout * time.Duration(slices.IndexFunc(empty, func(status memberStatus) bool { return status.member == self }))
+	if len(empty) == len(s.statuses) {
+		return delay
+	}
+	seedHolders := slices.DeleteFunc(empty, func(status memberStatus) bool { return status.SeedPosition == logPosition{} })
+	if len(seedHolders) > s.memberCount/2 {
+		return delay + foundingTimeout
+	}
+	return delay + soleLogTimeout
 }
 
 // isElectionImpossible reports whether members without a leader must not wait for others: all are reachable, or a
@@ -116,7 +140,7 @@ func (s *Store) getStatus() (status memberStatus) {
 	status = memberStatus{Version: s.config.Version, Format: committee.LatestFormat, Membership: s.getMembership()}
 	status.CallerCount, status.UsesSeeds = s.countCallers(), true
 	// The position is read last, since a log is discarded only once its seed is stored.
-	defer func() { status.SeedPosition = *s.seedPosition.Load() }()
+	defer func() { status.SeedPosition = s.seed.Load().Position }()
 	running := s.running.Load()
 	if running == nil {
 		status.IsEmpty = s.readGeneration() == ""
@@ -187,7 +211,7 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if r.URL.Path == seedPath {
-		_ = json.NewEncoder(w).Encode(s.readSeed()) // A failed write makes the caller retry.
+		_ = json.NewEncoder(w).Encode(s.seed.Load()) // A failed write makes the caller retry.
 		return
 	}
 	if r.URL.Path == transferPath {

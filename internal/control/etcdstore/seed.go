@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -77,6 +78,10 @@ func (s *Store) convertLogToSeed(ctx context.Context, generation string) error {
 		return err
 	}
 	position, err := commitAllEntries(directory)
+	// A crash can tear the last record, which the member has then not acknowledged.
+	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), datadir.ToWALDir(directory)) {
+		position, err = commitAllEntries(directory)
+	}
 	extracted := seed{Position: position}
 	// A log in term 1 has seen no election, and so no write.
 	if err == nil && position.Term > 1 {
@@ -91,7 +96,7 @@ func (s *Store) convertLogToSeed(ctx context.Context, generation string) error {
 		if err := cmp.Or(err, durable.WriteFile(vfs.Default, s.getSeedPath(), content)); err != nil {
 			return err
 		}
-		s.seedPosition.Store(&extracted.Position)
+		s.seed.Store(&extracted)
 	}
 	return s.discardLog()
 }
@@ -117,7 +122,8 @@ func commitAllEntries(directory string) (position logPosition, _ error) {
 		last := entries[len(entries)-1]
 		position = logPosition{Term: last.GetTerm(), Index: last.GetIndex()}
 	}
-	state.Commit = new(position.Index)
+	// The record of the state follows those of the entries, so a crash can leave it in an earlier term.
+	state.Commit, state.Term = new(position.Index), new(max(state.GetTerm(), position.Term))
 	return position, errors.Join(log.Save(state, nil), log.Close())
 }
 

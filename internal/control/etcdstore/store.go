@@ -60,14 +60,17 @@ type Store struct {
 	self   Member
 	client *http.Client
 	// running is nil while the member is stopped.
-	running      atomic.Pointer[runningMember]
-	seedPosition atomic.Pointer[logPosition]
+	running atomic.Pointer[runningMember]
+	// seed is the content of the seed file. It is in memory so that a member with a hung disk can serve it.
+	seed         atomic.Pointer[seed]
 	mismatchLog  rate.Sometimes
 	countCallers func() int
 	// rejoinTime is the earliest time at which the member may depose a leader in order to rejoin.
 	rejoinTime time.Time
 	// isRejoining means that the latest selected generation had a leader.
 	isRejoining bool
+	// foundingWaitStartTime is when the member began to wait for another one to found a generation, or zero.
+	foundingWaitStartTime time.Time
 }
 
 type runningMember struct {
@@ -102,7 +105,7 @@ func New(config Config) (*Store, error) {
 		config: config, self: self, client: &http.Client{Transport: transport},
 		mismatchLog: rate.Sometimes{Interval: time.Minute}, countCallers: func() int { return 0 },
 	}
-	s.seedPosition.Store(new(s.readSeed().Position))
+	s.seed.Store(new(s.readSeed()))
 	return s, nil
 }
 

@@ -1,0 +1,99 @@
+package etcdstore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+)
+
+// appendTornRecord writes the first 600 bytes of a record of 4,096 bytes to the log of a stopped member.
+func (m *testMember) appendTornRecord() {
+	paths, err := filepath.Glob(filepath.Join(datadir.ToWALDir(m.store.getLogDirectory()), "*.wal"))
+	require.NoError(m.t, err)
+	require.Len(m.t, paths, 1)
+	file, err := os.OpenFile(paths[0], os.O_RDWR, 0)
+	require.NoError(m.t, err)
+	defer file.Close()
+	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
+	for err == nil {
+		err = decoder.Decode(&walpb.Record{})
+	}
+	require.ErrorIs(m.t, err, io.EOF)
+	_, err = file.WriteAt(append(binary.LittleEndian.AppendUint64(nil, 4096), bytes.Repeat([]byte{0xff}, 600)...), decoder.LastOffset())
+	require.NoError(m.t, err)
+}
+
+func TestMembersStartWithATornLastRecord(t *testing.T) {
+	members := startMembers(t, 3)
+	writeValue(t, members, "value")
+	waitForValue(t, members, "value")
+	for _, member := range members {
+		member.stop()
+		member.appendTornRecord()
+	}
+	for _, member := range members {
+		member.start()
+	}
+	waitForValue(t, members, "value")
+}
+
+// serveConstantStatus replaces a stopped member by one that answers surveys with status and makes no progress,
+// as with a hung disk or without outgoing connections.
+func (m *testMember) serveConstantStatus(status memberStatus) {
+	listener, err := net.Listen("tcp", m.store.self.APIAddress)
+	require.NoError(m.t, err)
+	status.UsesSeeds = true
+	server := &http.Server{
+		TLSConfig: m.config.Identity.GetServerTLSConfig(),
+		Handler:   http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(status) }),
+	}
+	go func() { _ = server.ServeTLS(listener, "", "") }()
+	m.stop = func() { server.Close() }
+}
+
+func TestMajorityElectsALeaderBesideAStalledMember(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct{ isRunning, isEmpty bool }{
+		"running with a log":      {isRunning: true},
+		"stopped with a log":      {},
+		"stopped without a log":   {isEmpty: true},
+		"unaware of any election": {isRunning: true, isEmpty: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			members := startMembers(t, 3)
+			writeValue(t, members, "value")
+			waitForValue(t, members, "value")
+			generation := members[0].store.readGeneration()
+			for _, member := range members {
+				member.stop()
+			}
+			status := memberStatus{IsEmpty: testCase.isEmpty}
+			if testCase.isRunning {
+				status.Generation, status.HasLeader = generation, !testCase.isEmpty
+			}
+			// The first member has precedence as the founder.
+			members[0].serveConstantStatus(status)
+			for _, member := range members[1:] {
+				member.start()
+			}
+			require.Equal(t, "value", writeValue(t, members[1:], "new"))
+			require.Greater(t, parseGenerationNumber(members[1].store.readGeneration()), parseGenerationNumber(generation))
+
+			members[0].stop()
+			members[0].start()
+			waitForValue(t, members, "new")
+		})
+	}
+}
