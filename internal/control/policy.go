@@ -93,8 +93,10 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 	}
 	slices.SortFunc(listing.Blocked, blob.CompareIDs)
 	slices.SortFunc(listing.Tokens, func(a, b membership.Token) int { return strings.Compare(a.Name, b.Name) })
-	err = t.waitForDelivery(ctx, &listing)
-	return listing, err
+	if err := t.waitForDelivery(ctx, &listing); err != nil {
+		return listing, err
+	}
+	return listing, t.checkRestrictionStored(change, listing.Version)
 }
 
 func (t *term) editPolicy(next *snapshot, change PolicyChange) error {

@@ -56,6 +56,18 @@ func (t *term) restrictPolicy(next *snapshot, change PolicyChange) error {
 	return checkPolicySize(next.policy)
 }
 
+// checkRestrictionStored returns an error if a leader has accepted change before its recovery, and no more than
+// f shards store policyVersion. The quorum of a leader that has lost its disk could then miss it.
+func (t *term) checkRestrictionStored(change PolicyChange, policyVersion uint64) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	hasVersion := func(s *session) bool { return s.policyVersion >= policyVersion }
+	if t.current.isRecovered || len(change.Block)+len(change.RevokeTokens) == 0 || t.countVotesLocked(t.witnesses, hasVersion).exceedsOneThird() {
+		return nil
+	}
+	return fmt.Errorf("%w: it has accepted the change, but a third of the nodes must store it to outlast the controller's disk", ErrUnavailable)
+}
+
 // applyRestrictions adds next.Restrictions to a policy that precedes them.
 func (t *term) applyRestrictions(next *snapshot) {
 	pending := next.Restrictions

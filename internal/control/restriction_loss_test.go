@@ -1,0 +1,64 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/control/controltest"
+	"github.com/vanterra/gimbal/internal/knownbug"
+)
+
+func TestRestrictionsOfAnUnrecoveredLeaderSurviveTheLossOfItsDisk(t *testing.T) {
+	runClusterTest(t, 4, 0, enrollOneGateway, func(t *testing.T, c *testCluster) {
+		c.stopNodes(getNodeIDs(0, 2))
+		c.restartController(c.store)
+		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{1}}, RevokeTokens: []string{"initial"}})
+
+		c.gateway.stop()
+		c.restartController(&controltest.MemoryStore{})
+		c.startNodes(getNodeIDs(0, 2))
+		c.waitForHandover()
+		listing := requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{2}}})
+		require.Equal(t, []blob.ID{{1}, {2}}, listing.Blocked)
+		require.Empty(t, listing.Tokens)
+	})
+}
+
+func TestRestrictionFailsUntilEnoughWitnessesStoreIt(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		writeErrors := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Writes)}
+		process := c.processes["n3"]
+		process.restart(errorfs.Wrap(process.fs, writeErrors))
+		c.stopNodes(getNodeIDs(0, 2))
+		c.restartController(c.store)
+		writeErrors.On()
+		change := PolicyChange{Block: []blob.ID{{1}}}
+		_, err := retryCall(c, (*Controller).ChangePolicy, change)
+		require.ErrorContains(t, err, "a third of the nodes must store it")
+		writeErrors.Off()
+		requireCall(c, (*Controller).ChangePolicy, change)
+	})
+}
+
+// Only the nodes that are down hold the policy that blocks blob 1.
+func TestRestrictionsOfARolledBackLeaderSurviveTheLossOfItsDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, 245)
+	runClusterTest(t, 4, 0, enrollOneGateway, func(t *testing.T, c *testCluster) {
+		oldDisk := c.store.Clone()
+		c.gateway.stop()
+		c.stopNodes(getNodeIDs(2, 4))
+		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{1}}})
+		c.stopNodes(getNodeIDs(0, 2))
+		c.restartController(oldDisk)
+		c.startNodes(getNodeIDs(2, 4))
+		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{2}}})
+
+		c.restartController(&controltest.MemoryStore{})
+		c.startNodes(getNodeIDs(0, 2))
+		c.waitForHandover()
+		require.Equal(t, []blob.ID{{1}, {2}}, requireCall(c, (*Controller).ChangePolicy, PolicyChange{}).Blocked)
+	})
+}
