@@ -5,4 +5,4 @@
 - **Fix:** every error after a new record is signed is 503. The Go client returns `ErrIndeterminate` for a refusal that follows an attempt with an unknown outcome.
 - **Test:** `TestAddReferenceThatADeletionOvertakesGets503AfterItsEffect`, `TestRefusalAfterAnUnknownOutcomeIsIndeterminate`.
 - **Checker:** the history model no longer allows an effect of a write that got 404 or 409 (`TestRefusedWriteHasNoEffectEvenInARace`).
-- **Cost and limits:** a write that a deletion overtakes could get 503 without a fault: see bug 355.
+- **Cost and limits:** a write that a deletion overtakes could get 503 without a fault: see bug 348.

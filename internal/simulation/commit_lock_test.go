@@ -106,7 +106,7 @@ func TestDeletionThatADeletionOfAllReferencesOvertakesGets204(t *testing.T) {
 
 // The commit reaches A and B, and C and D only after its lock has expired.
 func TestSlowExtensionThatADeletionOvertakesGetsADefiniteAnswer(t *testing.T) {
-	knownbug.ExpectFailure(t, 355)
+	knownbug.ExpectFailure(t, 348)
 	runScript(t, func(t *testing.T, s script) {
 		b, status := s.storeBlob(time.Minute), 0
 		s.refuseMessages(func(m message) bool {

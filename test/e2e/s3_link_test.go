@@ -78,7 +78,7 @@ func TestS3DetectsCorruptionOnTheLinkToTheGateway(t *testing.T) {
 
 func TestS3DetectsACorruptedRangeOnTheLinkToTheGateway(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 152)
+	knownbug.ExpectFailure(t, 146)
 	link, _, b := startS3BehindLink(t, []byte("content"), false)
 	link.corruptNextRead()
 	b.requireFailureOrContent(t, new("bytes=0-3"), []byte("cont"))

@@ -1,4 +1,4 @@
-# Bug 451: abandoned writes and intended resets made `health` `degraded`
+# Bug 444: abandoned writes and intended resets made `health` `degraded`
 
 - **Found by** a model's reading of the fixes of bug 101 and of responses that outlived a deletion.
 - **Cause:** a write whose client had closed its socket counted as 503. A reset after a deletion, expiry, block or revocation counted in `stream_errors_total`. Both feed `health` and the alerts.

@@ -1,4 +1,4 @@
-# Bug 456: a restarted source counted as partial in a handover of two epochs
+# Bug 446: a restarted source counted as partial in a handover of two epochs
 
 **Found by** a model, as a lead. The model that fixed it reproduced it on real processes.
 

@@ -1,4 +1,4 @@
-# Bug 372: a controller without outgoing connections prevented an election
+# Bug 362: a controller without outgoing connections prevented an election
 
 **Found by** the model tester `election`, with `election-one-way-partition-prevents-election`. A regression of the fix of bug 308.
 
@@ -6,6 +6,6 @@
 
 **Cause.** That controller reached no majority, so it kept its log, and the others waited without a timeout for it to convert the log.
 
-**Fix and cost.** Those of [bug 371](bug-371-hung-disk-prevents-election.md).
+**Fix and cost.** Those of [bug 361](bug-361-hung-disk-prevents-election.md).
 
 **Test.** `TestMajorityElectsALeaderBesideAStalledMember` fails without the fix and passes with it, as does the script.

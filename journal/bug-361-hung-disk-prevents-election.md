@@ -1,4 +1,4 @@
-# Bug 371: one controller with a hung disk prevented an election
+# Bug 361: one controller with a hung disk prevented an election
 
 **Found by** the model tester `election`, with `election-hung-disk-prevents-election`. A regression of the fix of bug 308.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Beside a stalled member, an election takes 10 to 30 s longer than with that member stopped; 253fbd9 took a few seconds in all. Each controller keeps its seed in memory.
 
-**Rejected.** A member could report its own hung disk, but that misses bug 372.
+**Rejected.** A member could report its own hung disk, but that misses bug 362.

@@ -1,4 +1,4 @@
-# Bug 150: A write to a version that does not exist changed the object
+# Bug 144: A write to a version that does not exist changed the object
 
 - **Found by:** A model, which reproduced a lead.
 - **Symptom:** `PUT ?versionId=abc` replaced the object, as an upload or a copy. `put-object-acl --version-id abc` published it.

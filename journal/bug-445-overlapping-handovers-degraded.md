@@ -1,4 +1,4 @@
-# Bug 455: overlapping handovers made `health` degraded
+# Bug 445: overlapping handovers made `health` degraded
 
 **Found by** a model, as a lead. The model that fixed it reproduced it on real processes.
 

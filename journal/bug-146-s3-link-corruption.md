@@ -1,4 +1,4 @@
-# Bug 152: S3 reads trusted the link to the gateway (partly open)
+# Bug 146: S3 reads trusted the link to the gateway (partly open)
 
 - **Found by:** A model, which reproduced a lead with a proxy that inverts one bit.
 - **Symptom:** GetObject returned the corrupted bytes with status 200, and UploadPartCopy recorded their ETag and checksum.

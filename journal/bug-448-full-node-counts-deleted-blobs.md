@@ -1,4 +1,4 @@
-# Bug 460: a full node counted deleted blobs as missing pairs
+# Bug 448: a full node counted deleted blobs as missing pairs
 
 - **Found by** the model tester `storage`, as a lead after a restart. It needs no restart: fill a node's disk, upload eight blobs and delete them.
   The node still had `missing_pairs` 8 and was `catching_up` a minute later.

@@ -1,4 +1,4 @@
-# Bug 153: An abandoned abort or bucket change could commit late
+# Bug 147: An abandoned abort or bucket change could commit late
 
 - **Found by:** A model, which reproduced a lead by holding SQLite's write lock.
 - **Symptom:** AbortMultipartUpload, CreateBucket, DeleteBucket and a change of CORS committed after their client had closed its connection,

@@ -1,4 +1,4 @@
-# Bug 160: `revoke admin` succeeded for a misspelled name
+# Bug 148: `revoke admin` succeeded for a misspelled name
 
 **Found by** a model, as a lead. The model that fixed it reproduced it on real processes.
 

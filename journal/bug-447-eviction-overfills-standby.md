@@ -1,4 +1,4 @@
-# Bug 457: an eviction filled a standby above 88%
+# Bug 447: an eviction filled a standby above 88%
 
 **Found by** the model tester `rotation`, as a lead. The model that fixed it reproduced it on real processes.
 

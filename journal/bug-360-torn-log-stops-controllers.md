@@ -1,4 +1,4 @@
-# Bug 370: a torn log record made controllers exit at every start
+# Bug 360: a torn log record made controllers exit at every start
 
 **Found by** the model tester `election`, with `election-torn-log-stops-controllers`. A regression of the fix of bug 308.
 

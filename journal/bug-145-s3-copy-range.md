@@ -1,4 +1,4 @@
-# Bug 151: CopyObject ignored its range
+# Bug 145: CopyObject ignored its range
 
 - **Found by:** A model, which reproduced a lead.
 - **Symptom:** With `x-amz-copy-source-range`, CopyObject stored the whole source. Without a source, the request replaced the object with

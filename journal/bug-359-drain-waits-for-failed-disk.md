@@ -1,4 +1,4 @@
-# Bug 361: `drain --wait` hung on a node with a failed disk
+# Bug 359: `drain --wait` hung on a node with a failed disk
 
 **Found by** the model tester `rotation`, as a lead. The model that fixed it reproduced it on real processes.
 

@@ -1,4 +1,4 @@
-# Bug 360: a long `list` failed in a rolling restart
+# Bug 349: a long `list` failed in a rolling restart
 
 **Found by** a model, as a lead. The model that fixed it reproduced it on real processes.
 
