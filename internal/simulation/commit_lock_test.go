@@ -67,6 +67,26 @@ func TestExtensionThatADeletionOvertakesIsCertified(t *testing.T) {
 	}
 }
 
+// A, B and C grant the lock first, but A has missed the upload. D gets the deletion's reservation before the lock.
+func TestExtensionLocksAQuorumThatHoldsThePairs(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		isPairForA := func(m message) bool { return m.isTransfer() || m.method == wire.MethodStore && m.isTo("A") }
+		s.refuseMessages(isPairForA)
+		b, status := s.storeBlob(time.Minute), 0
+		s.setFilter(func(m message, _ <-chan struct{}) bool {
+			if m.from == s.writer.peer.ID && m.isTo("D") {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return !isPairForA(m)
+		})
+		s.tasks.Go(func() { status = s.writer.extendBlob(b, time.Hour) })
+		s.advanceTime(30 * time.Millisecond)
+		require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+		s.tasks.Wait()
+		require.Equal(t, http.StatusNotFound, status)
+	})
+}
+
 // The publication reserves its generation before any node has the extension, whose lock it must wait for.
 func TestNewGenerationKeepsTheExpiryOfALockedCommit(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {

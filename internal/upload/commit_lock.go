@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -34,13 +35,28 @@ func (w *write) startLocking() {
 		deadline := time.Now().Add(wire.CommitLockTimeout)
 		ctx, cancel := context.WithDeadline(w.ctx, deadline)
 		defer cancel()
-		tally, _ := w.uploader.config.Client.Lookup(ctx, request, (*wire.Tally).HasQuorum)
+		tally, _ := w.uploader.config.Client.Lookup(ctx, request, newLockCondition(request.Lock.Rank))
 		return func() {
 			if w.lockDeadline = deadline; tally.TrustedMinRank > request.Lock.Rank {
 				w.cancel(&supersededError{rank: tally.TrustedMinRank})
 			}
 		}
 	})
+}
+
+// newLockCondition returns the condition that ends the lookup for a lock of rank. A shard without its pair cannot
+// acknowledge the commit, so it waits up to spareReplyTimeout for a quorum of shards that hold theirs.
+func newLockCondition(rank blob.Rank) func(*wire.Tally) bool {
+	var quorumTime time.Time
+	return func(tally *wire.Tally) bool {
+		if !tally.HasQuorum() {
+			return false
+		}
+		quorumTime = cmp.Or(quorumTime, time.Now())
+		params := tally.Committee.Params
+		return tally.TrustedMinRank > rank || tally.Live.Union(tally.Absent).Intersect(tally.Held).Count() >= params.GetQuorum() ||
+			tally.Answered.Count() == params.ShardCount || time.Since(quorumTime) >= spareReplyTimeout
+	}
 }
 
 // isRefusalTolerated reports whether the locked owners may still certify the record that the owner of shards refuses.
