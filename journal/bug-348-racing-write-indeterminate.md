@@ -13,6 +13,18 @@
 - **Cost:** one more round trip to the nodes for those writes, except a first upload of up to 1 MiB. A deletion waits up to 1 s for the lock of a gateway that has failed. Nodes of 253fbd9 ignore locks.
 - **Rejected:** a lock in each gateway misses races between gateways. Delaying the merge of a reservation fails, since index sync delivers it too. Priority for a write that has signed starves deletions.
 
+## Three defects of the lock
+
+`TestConcurrentDeletionsUploadsAndExtensionsAllFinish` still failed 52 of 361 runs. Logging each grant, vote and commit showed why.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The locked quorum had a shard without its pair, which cannot acknowledge. | The gateway waits about 250 ms for a quorum that holds the pairs. That left 2 failures in 382 runs. | `TestExtensionLocksAQuorumThatHoldsThePairs` |
+| An index sync brought the tombstone to a locked node. | The sync waits for the lock, as a commit does. | `TestIndexSyncDoesNotOvertakeALockedCommit` |
+| A lock was granted after its commit or release, and blocked later commits until their own locks were useless. | A node remembers finished locks for 1 s. | `TestLockThatArrivesAfterItsCommitDelaysNoDeletion` |
+
+With all three, it passed 753 of 753 runs. The cost is that a failed gateway's lock can delay a page of an index sync by 1 s.
+
 ## The remainder has no definite answer
 
 `TestSlowExtensionThatADeletionOvertakesGetsADefiniteAnswer` is its expected failure. Let an extension reach `f + 1` shards, and a read be served beyond the old expiry. Its other messages are delayed.

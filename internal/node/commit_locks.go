@@ -14,6 +14,9 @@ import (
 type commitLocks struct {
 	mutex sync.Mutex
 	locks map[blob.ID][]*commitLock
+	// finishedIDs has the locks that were committed or given up within wire.CommitLockTimeout. A request for one of them
+	// can arrive later, and nothing would release it.
+	finishedIDs map[uint64]bool
 }
 
 type commitLock struct {
@@ -24,11 +27,14 @@ type commitLock struct {
 	released chan struct{}
 }
 
-// addLock makes later reservations wait. The caller then grants or releases the lock.
+// addLock makes later reservations wait. The caller then grants or releases the lock. It returns nil for a finished lock.
 func (c *commitLocks) addLock(request *wire.LookupRequest) *commitLock {
 	lock := &commitLock{CommitLock: *request.Lock, reference: request.Reference, released: make(chan struct{})}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.finishedIDs[lock.ID] {
+		return nil
+	}
 	if c.locks == nil {
 		c.locks = map[blob.ID][]*commitLock{}
 	}
@@ -62,11 +68,27 @@ func (c *commitLocks) releaseLocks(id blob.ID, matches func(*commitLock) bool) {
 	}
 }
 
+// markFinished makes addLock ignore lockID. It precedes the release of that lock.
+func (c *commitLocks) markFinished(lockID uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.finishedIDs == nil {
+		c.finishedIDs = map[uint64]bool{}
+	}
+	c.finishedIDs[lockID] = true
+	time.AfterFunc(wire.CommitLockTimeout, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.finishedIDs, lockID)
+	})
+}
+
 // consumeLock releases the lock of request, whose record must be visible, and reports whether it was granted for it.
 func (c *commitLocks) consumeLock(request *wire.CommitRequest) (isGranted bool) {
 	if request.LockID == 0 {
 		return false
 	}
+	c.markFinished(request.LockID)
 	c.releaseLocks(request.Record.ID, func(lock *commitLock) bool {
 		isGranted = isGranted || lock.CommitLock == wire.CommitLock{ID: request.LockID, Rank: request.Record.GetRank()} &&
 			lock.reference == request.Record.Reference && lock.epoch != 0 && lock.epoch == request.Epoch
@@ -87,10 +109,24 @@ func (c *commitLocks) waitForLocks(id blob.ID, higher blob.Record) {
 	}
 }
 
+// waitBeforeSync is waitForLocks for the records of an index sync. A reservation among them refuses no locked commit.
+// It examines no further record after wire.CommitLockTimeout.
+func (c *commitLocks) waitBeforeSync(records []blob.Record) {
+	deadline := time.Now().Add(wire.CommitLockTimeout)
+	for _, record := range records {
+		if !record.IsReservation && time.Now().Before(deadline) {
+			c.waitForLocks(record.ID, record)
+		}
+	}
+}
+
 // acquireCommitLock grants the lock of request if this node is authoritative, and knows of no higher rank.
 func (s *service) acquireCommitLock(request *wire.LookupRequest) error {
 	// The bound is read after the lock is added, and a reservation waits after it is merged, so one of them sees the other.
 	lock := s.commitLocks.addLock(request)
+	if lock == nil {
+		return nil
+	}
 	epoch, isAuthoritative := s.reconciler.HasFullAuthority(s.params.GetPartition(request.ID))
 	state, err := s.store.GetReference(request.ID, request.Reference)
 	if err == nil && isAuthoritative && (state.Bound == nil || state.Bound.GetBound(request.ID, request.Reference) <= lock.Rank) {

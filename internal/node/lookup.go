@@ -60,6 +60,7 @@ func (s *service) buildVote(request *wire.LookupRequest) (*wire.Vote, error) {
 // prepareCommit marks the pairs pending, makes the reservation durable and acquires the lock, if request asks for that.
 func (s *service) prepareCommit(request *wire.LookupRequest) error {
 	if request.ReleasedLockID != 0 {
+		s.commitLocks.markFinished(request.ReleasedLockID)
 		s.commitLocks.releaseLocks(request.ID, func(lock *commitLock) bool { return lock.ID == request.ReleasedLockID })
 	}
 	var rank blob.Rank

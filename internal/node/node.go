@@ -174,6 +174,7 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 			Logger: config.Logger, Registerer: registerer,
 		},
 		Codec: s.codec, IsUploading: s.uploads.isUploading, PendingTimeout: config.PendingTimeout,
+		WaitForCommits: s.commitLocks.waitBeforeSync,
 	})
 
 	var waitGroup sync.WaitGroup

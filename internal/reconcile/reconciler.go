@@ -33,6 +33,8 @@ type Config struct {
 	Codec *erasure.Codec
 	// IsUploading reports whether a gateway is still sending a pair of the blob to this node.
 	IsUploading func(blob.ID) bool
+	// WaitForCommits is that of antientropy.Config.
+	WaitForCommits func([]blob.Record)
 	// PendingTimeout defaults to DefaultPendingTimeout.
 	PendingTimeout time.Duration
 }
@@ -60,6 +62,7 @@ func New(config Config) *Reconciler {
 		Collector:       r.Collector,
 		OnRecordsMerged: r.Backfiller.AddRecords,
 		OnIndexCaughtUp: r.Backfiller.AdvanceScan,
+		WaitForCommits:  config.WaitForCommits,
 	})
 	r.Releaser = release.New(
 		release.Config{Node: node, Collector: r.Collector, Syncer: r.Syncer, Backfiller: r.Backfiller},

@@ -87,6 +87,46 @@ func TestExtensionLocksAQuorumThatHoldsThePairs(t *testing.T) {
 	})
 }
 
+// D misses the extension, and C gets it after the deletion has finished. Meanwhile, C may poll a peer's index.
+func TestIndexSyncDoesNotOvertakeALockedCommit(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		for range 20 {
+			s.clearFilter()
+			b, status := s.storeBlob(time.Minute), 0
+			s.advanceTime(50 * time.Millisecond)
+			s.setFilter(func(m message, _ <-chan struct{}) bool {
+				if m.from == s.writer.peer.ID && m.method == wire.MethodCommit && m.isTo("C") {
+					time.Sleep(wire.CommitLockTimeout * 4 / 5)
+				}
+				return m.from != s.writer.peer.ID || !m.isTo("D")
+			})
+			s.tasks.Go(func() { status = s.writer.extendBlob(b, time.Hour) })
+			s.advanceTime(50 * time.Millisecond)
+			require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+			s.tasks.Wait()
+			require.Equal(t, http.StatusOK, status)
+		}
+	})
+}
+
+// D gets the request for the lock after the commit. The deletion needs the vote of D.
+func TestLockThatArrivesAfterItsCommitDelaysNoDeletion(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(time.Minute)
+		s.setFilter(func(m message, _ <-chan struct{}) bool {
+			if m.from == s.writer.peer.ID && m.method == wire.MethodLookup && m.isTo("D") {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return m.from != s.reader.peer.ID || !m.isTo("A")
+		})
+		require.Equal(t, http.StatusOK, s.writer.extendBlob(b, time.Hour))
+		s.advanceTime(200 * time.Millisecond)
+		startTime := time.Now()
+		require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+		require.Less(t, time.Since(startTime), wire.CommitLockTimeout/2)
+	})
+}
+
 // The publication reserves its generation before any node has the extension, whose lock it must wait for.
 func TestNewGenerationKeepsTheExpiryOfALockedCommit(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {

@@ -28,7 +28,7 @@ type LookupRequest struct {
 // CommitLockTimeout is the longest time for which a node keeps a CommitLock.
 const CommitLockTimeout = time.Second
 
-// CommitLock announces a commit of Rank. A node that knows of no higher rank delays higher commits, and its votes on
+// CommitLock announces a commit of Rank. A node that knows of no higher rank delays higher records, and its votes on
 // higher reservations, until that commit has arrived. It then acknowledges the commit in spite of those reservations.
 type CommitLock struct {
 	// ID is random and not 0.

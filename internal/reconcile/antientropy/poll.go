@@ -203,6 +203,7 @@ func (s *Syncer) mergePage(
 		if len(accepted) < len(mergeable) {
 			s.reportRefutedRecords(ctx, poll, partition, mergeable, accepted)
 		}
+		s.WaitForCommits(accepted)
 		lock := s.GetPartitionReadLock(partition)
 		lock.Lock()
 		previousCount := s.Store.GetRecordCount(partition)

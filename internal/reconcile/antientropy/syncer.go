@@ -37,6 +37,8 @@ type Config struct {
 	OnRecordsMerged func(partition int, records []blob.Record)
 	// OnIndexCaughtUp is called when an index that is not fresh has received all the records of a peer.
 	OnIndexCaughtUp func(partition int)
+	// WaitForCommits delays the records of a peer until the announced commits that they would supersede have arrived.
+	WaitForCommits func([]blob.Record)
 }
 
 // Syncer runs the rounds and polls of all partitions.
