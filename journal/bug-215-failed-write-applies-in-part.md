@@ -14,6 +14,16 @@
 - **Test:** `TestPrivateUploadDoesNotReviveAnAbandonedPublicRecord`, `TestListingOmitsAnAbandonedBlob`, `TestRecordOfAFailedWriteOnOneNodeCausesNoConflict`,
   `TestUploadKeepsTheReferencesOfABlobThatFewShardsDeny`. The simulation now accepts an upload's tombstone, unless it supersedes a live certificate.
 - **Cost:** one index lookup per node for an upload of up to 1 MiB. After the tombstone, a DELETE of a reference that never existed gets 204.
-- **Open** (`TestAbandonedBlobStaysAbsentAfterAllNodesRestart` is its expected failure): the first rule is in memory, and excludes slots with a source. After a restart or handover of more than `f` shards, the blob gets 503 until
-  the repairs have failed. An upload in those seconds, or before the record has spread, lets the failed write take effect as a whole.
-  A durable mark would have to show that the shard had no other owner since, which a restarted node cannot tell. That was not attempted.
+
+## Restarts and handovers
+
+The first rule was kept in memory, and excluded slots with a source. After a restart or handover of more than `f` shards, the symptoms returned for some seconds.
+
+- **Wrong guess:** that a durable mark must show that the shard has had no other owner. Any such owner stays a source until it has handed its pair over,
+  so the existing durable mark suffices in a slot without sources.
+- **Fix:** for a slot with sources, the owner lists their marked blobs while it syncs its index, and asks each source for those pairs. An acknowledgement through a source voids that evidence.
+- **Rejected:** asking the sources during a lookup would delay reads in every handover. Waiting for their list before an acceptance would let a dead source delay writes.
+- **Test:** `TestAbandonedBlobStaysAbsentAfterAllNodesRestart`, `TestAbandonedBlobStaysAbsentWhenItsOwnersChange`, and for safety `TestReturningOwnersDoNotDenyAnUploadThatTheirSourcesCertified`.
+- **Cost:** a new method between nodes, with one call per source and epoch, and one per marked pair. Sources of 253fbd9 lack it, so their slots rely on failed repairs as before. The disk format is unchanged.
+- **What remains is a documented limit.** With fewer than `2f + 1` denials, the blob looks like a saved one whose holders are silent or lie, so neither 404 nor the tombstone is safe.
+  An upload at that time, or before the record has spread, lets the failed write take effect as a whole.

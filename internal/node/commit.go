@@ -47,7 +47,7 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 	if !uncopied.IsEmpty() && reply.Bound == nil && !s.uploads.isUploading(record.ID) {
 		held := s.commitAtSources(ctx, request, uncopied)
 		if reply.Missing = reply.Missing.Subtract(held); !held.IsEmpty() {
-			if err := s.store.ClearUnacknowledged(record.ID); err != nil {
+			if err := s.reconciler.Syncer.ForgetMissedWrite(record.ID); err != nil {
 				return err
 			}
 		}

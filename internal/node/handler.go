@@ -38,7 +38,8 @@ var methods = map[uint8]method{
 	wire.MethodKeepUpload:  newMethod((*service).handleKeepUpload, identity.RoleGateway),
 	wire.MethodVerifyPairs: newMethod((*service).handleVerifyPairs, identity.RoleGateway),
 
-	wire.MethodCommitAtSource: newMethod((*service).handleCommitAtSource, identity.RoleNode),
+	wire.MethodCommitAtSource:     newMethod((*service).handleCommitAtSource, identity.RoleNode),
+	wire.MethodListUnacknowledged: newMethod((*service).handleListUnacknowledged, identity.RoleNode),
 
 	wire.MethodReadCopy:        newMethod((*service).handleReadCopy, identity.RoleGateway),
 	wire.MethodStoreCopy:       newMethod((*service).handleStoreCopy, identity.RoleGateway),

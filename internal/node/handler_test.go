@@ -98,6 +98,7 @@ func newHandlerFixture(t require.TestingT) *handlerFixture {
 	addRequest(wire.MethodReadCopy, wire.CopyRequest{ReadRequest: wire.ReadRequest{ID: id, StripeCount: 1}, MaxSize: 1 << 20}, nil)
 	addRequest(wire.MethodListRevocations, wire.RevocationsRequest{Cursors: map[int]uint64{0: 1}}, nil)
 	addRequest(wire.MethodListDenials, wire.DenialsRequest{}, nil)
+	addRequest(wire.MethodListUnacknowledged, wire.UnacknowledgedRequest{Epoch: epoch}, nil)
 	addRequest(wire.MethodKeepUpload, wire.KeepUploadRequest{}, nil)
 	addRequest(wire.MethodListHoldings, wire.HoldingsRequest{}, nil)
 	addRequest(wire.MethodVerifyPairs, wire.VerifyRequest{ID: id, Shards: committee.NewFullSet(4), EndGroup: 1}, nil)
@@ -150,6 +151,7 @@ func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
 		wire.MethodListHoldings: {admin}, wire.MethodListDenials: {admin}, wire.MethodVerifyPairs: {gateway}, wire.MethodKeepUpload: {gateway},
 		wire.MethodReadCopy: {gateway}, wire.MethodStoreCopy: {gateway}, wire.MethodListRevocations: {gateway},
 		wire.MethodGetProgress: {node}, wire.MethodConfirm: {node}, wire.MethodCommitAtSource: {node}, wire.MethodCheckRecords: {node},
+		wire.MethodListUnacknowledged: {node},
 	}
 	synctest.Test(t, func(t *testing.T) {
 		f := startNode(t)

@@ -6,6 +6,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -41,17 +43,40 @@ func (s *service) handleListHoldings(_ context.Context, call *rpc.Call, request 
 }
 
 func (s *service) handleListDenials(_ context.Context, call *rpc.Call, request *wire.DenialsRequest) error {
+	getAuthoritative := func(partition int) committee.ShardSet {
+		_, authoritative := s.reconciler.GetAuthority(partition)
+		return authoritative
+	}
+	return s.sendMissingShards(call, s.reconciler.ListDeniedBlobs(), request.After, getAuthoritative, s.reconciler.IsDenied)
+}
+
+func (s *service) handleListUnacknowledged(ctx context.Context, call *rpc.Call, request *wire.UnacknowledgedRequest) error {
+	s.waitForCallerEpoch(ctx, request.Epoch)
+	current := s.reconciler.GetRoles()
+	getHandedOver := func(partition int) committee.ShardSet {
+		return current.Partitions[partition].SourceShards.Intersect(current.View.Committee.GetOwnedShards(committee.NodeID(call.Peer.ID), partition))
+	}
+	isMarked := func(entry store.Entry) bool { return entry.IsUnacknowledged }
+	return s.sendMissingShards(call, s.reconciler.ListDeniedBlobs(), request.After, getHandedOver, isMarked)
+}
+
+// sendMissingShards sends the page of the sorted ids that starts behind after, which may be nil. It has the blobs that isListed
+// accepts, each with those shards of getShards that lack their pair.
+func (s *service) sendMissingShards(
+	call *rpc.Call, ids []blob.ID, after *blob.ID, getShards func(partition int) committee.ShardSet, isListed func(store.Entry) bool,
+) error {
 	page := wire.HoldingsPage{Stamp: s.getStamp()}
-	for _, id := range s.reconciler.ListDeniedBlobs() {
-		if request.After != nil && bytes.Compare(id[:], request.After[:]) <= 0 {
+	for _, id := range ids {
+		shards := getShards(s.params.GetPartition(id))
+		if shards.IsEmpty() || after != nil && bytes.Compare(id[:], after[:]) <= 0 {
 			continue
 		}
 		entry, err := s.store.GetEntry(id)
 		if err != nil {
 			return err
 		}
-		if _, authoritative := s.reconciler.GetAuthority(s.params.GetPartition(id)); s.reconciler.IsDenied(entry) {
-			page.Holdings = append(page.Holdings, wire.Holding{ID: id, Shards: authoritative.Subtract(entry.GetShards())})
+		if isListed(entry) {
+			page.Holdings = append(page.Holdings, wire.Holding{ID: id, Shards: shards.Subtract(entry.GetShards())})
 		}
 		if len(page.Holdings) == wire.MaxPageRecords {
 			page.Next = &id

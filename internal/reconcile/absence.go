@@ -16,7 +16,7 @@ func (r *Reconciler) IsDenied(entry store.Entry) bool {
 
 // ListDeniedBlobs returns, in ascending order, the blobs for which IsDenied may be true.
 func (r *Reconciler) ListDeniedBlobs() []blob.ID {
-	ids := append(r.Syncer.ListMissedWrites(), r.Backfiller.ListAbandonedBlobs()...)
+	ids := append(r.Store.ListUnacknowledgedBlobs(), r.Backfiller.ListAbandonedBlobs()...)
 	slices.SortFunc(ids, func(a, b blob.ID) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(ids)
 }

@@ -80,6 +80,7 @@ func (r *Reconciler) Run(ctx context.Context) {
 	}
 	loops.Go(func() { r.RunLoop(ctx, nil, r.verifyFormerSlots) })
 	loops.Go(func() { r.RunLoop(ctx, nil, r.Syncer.PruneMissedWrites) })
+	loops.Go(func() { r.Syncer.RunMissedWriteHandover(ctx) })
 	r.RunLoop(ctx, nil, r.updateUplinkPacing)
 	loops.Wait()
 }

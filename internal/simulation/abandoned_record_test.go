@@ -10,7 +10,6 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/inventory"
-	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -99,7 +98,6 @@ func TestUploadKeepsTheReferencesOfABlobThatFewShardsDeny(t *testing.T) {
 
 func TestAbandonedBlobStaysAbsentAfterAllNodesRestart(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 215)
 	runWorld(t, newScriptConfig(blob.MinStripeSize), func(w *world) {
 		s := newScript(w)
 		failed, neverStored := s.abandonUpload(3000), s.newBlob(3000)
@@ -112,5 +110,58 @@ func TestAbandonedBlobStaysAbsentAfterAllNodesRestart(t *testing.T) {
 				require.Equal(s.t, http.StatusNotFound, s.reader.readBlob(failed))
 			}
 		}
+	})
+}
+
+// Each change ends once the cluster answers 404 for a blob that was never stored.
+func TestAbandonedBlobStaysAbsentWhenItsOwnersChange(t *testing.T) {
+	restartNodes := func(s script, names string) {
+		for _, name := range names {
+			s.getNode(name).stop()
+			s.getNode(name).start()
+		}
+	}
+	for name, changeOwners := range map[string]func(script){
+		"restart":  func(s script) { restartNodes(s, "ABCD") },
+		"handover": func(s script) { s.moveSlots("ABC", "EFG") },
+		"restart after a handover": func(s script) {
+			s.moveSlots("ABC", "EFG")
+			s.advanceTime(2 * time.Minute)
+			restartNodes(s, "DEFG")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				failed, neverStored := s.abandonUpload(3000), s.newBlob(3000)
+				changeOwners(s)
+				for deadline := time.Now().Add(time.Minute); s.reader.readBlob(neverStored) != http.StatusNotFound; {
+					require.True(t, time.Now().Before(deadline))
+					s.advanceTime(100 * time.Millisecond)
+				}
+				require.Equal(t, http.StatusNotFound, s.reader.readBlob(failed))
+				s.requireSuccess(failed, newPrivateOperation(history.Put, bob))
+				s.requireFinalAudience(failed, bob)
+			})
+		})
+	}
+}
+
+// A, B and C learn of the upload as sources, without a pair. They then own their slots again, and cannot copy the pairs.
+func TestReturningOwnersDoNotDenyAnUploadThatTheirSourcesCertified(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		earlier, b := s.storeBlob(0), s.newBlob(3000)
+		s.refuseMessages(message.isRelease)
+		s.moveSlots("ABC", "EFG")
+		s.advanceTime(10 * time.Second)
+		s.requireSuccess(b, newOperation(history.Put, alice))
+		s.advanceTime(time.Minute)
+		s.refuseMessages(func(m message) bool {
+			request, isPairRequest := decodeIf[wire.PairRequest](m.method == wire.MethodGetPair, m.header)
+			return m.isRelease() || m.isTransfer() && (!isPairRequest || request.Parts != 0)
+		})
+		s.moveSlots("EFG", "ABC")
+		require.Equal(t, http.StatusOK, s.readRepeatedly(b, 20*time.Second))
+		s.requireSuccess(b, newPrivateOperation(history.Put, bob), newOperation(history.Certify, alice))
+		s.finishScript(earlier, b)
 	})
 }

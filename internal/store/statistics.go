@@ -42,6 +42,7 @@ type partitionState struct {
 // countRecords adds (sign 1) or removes (sign -1) the records of entry in the statistics.
 // The caller holds s.mutex.
 func (s *Store) countRecords(entry Entry, sign int) {
+	s.countUnacknowledged(entry, sign)
 	state := &s.partitions[s.config.Params.GetPartition(entry.ID)]
 	if entry.Record != nil {
 		if state.bucketDigests == nil {

@@ -97,6 +97,8 @@ type Store struct {
 	mutex      sync.Mutex // guards pairCount and the statistics in partitions
 	partitions []partitionState
 	pairCount  int64
+	// unacknowledgedIDs is the result of ListUnacknowledgedBlobs, and is also guarded by mutex.
+	unacknowledgedIDs map[blob.ID]struct{}
 
 	locations  []locationTable // by partition
 	visibility *visibilityCounters

@@ -1,10 +1,37 @@
 package store
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/committee"
 )
+
+// MaxListedBlobCount bounds the result of ListUnacknowledgedBlobs, which is kept in memory.
+const MaxListedBlobCount = 65536
+
+// ListUnacknowledgedBlobs returns the blobs with Entry.IsUnacknowledged that are not deleted, in no order.
+func (s *Store) ListUnacknowledgedBlobs() []blob.ID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.unacknowledgedIDs))
+}
+
+// countUnacknowledged is the part of countRecords that maintains s.unacknowledgedIDs.
+func (s *Store) countUnacknowledged(entry Entry, sign int) {
+	switch {
+	case !entry.IsUnacknowledged:
+	case sign < 0:
+		delete(s.unacknowledgedIDs, entry.ID)
+	case entry.Record != nil && !entry.Record.IsTombstone() && len(s.unacknowledgedIDs) < MaxListedBlobCount:
+		if s.unacknowledgedIDs == nil {
+			s.unacknowledgedIDs = map[blob.ID]struct{}{}
+		}
+		s.unacknowledgedIDs[entry.ID] = struct{}{}
+	}
+}
 
 // MarkUnacknowledged notes that those of shards without a pair in observed have acknowledged no live record of its blob.
 // It does nothing if the blob has no record, or has gained a pair since observed was read. The change is durable after

@@ -20,6 +20,7 @@ func TestUnacknowledgedShardsOutlastAHandoverButNotAnUpload(t *testing.T) {
 			marked, err := f.GetUnacknowledgedShards(b.id)
 			require.NoError(t, err)
 			require.Equal(t, expected, marked)
+			require.Len(t, f.ListUnacknowledgedBlobs(), min(expected.Count(), 1))
 		}
 		_, err := f.MergeRecords(newTestRecord(b.id, 0, blob.NoExpiry))
 		require.NoError(t, err)

@@ -49,3 +49,14 @@ type DenialsRequest struct {
 	// After is the Next of the previous page.
 	After *blob.ID `cbor:"1,keyasint,omitempty"`
 }
+
+// MethodListUnacknowledged tells an owner for which blobs a source of its slots got a record without a pair. The reply is a
+// HoldingsPage, in which Holding.Shards is the caller's shards that have that source and whose pair it lacks.
+const MethodListUnacknowledged uint8 = 83
+
+// UnacknowledgedRequest asks for a page of those blobs of all partitions, in ID order.
+type UnacknowledgedRequest struct {
+	Epoch uint64 `cbor:"1,keyasint"`
+	// After is the Next of the previous page.
+	After *blob.ID `cbor:"2,keyasint,omitempty"`
+}

@@ -39,9 +39,14 @@ func (s *Syncer) MergeRecords(partition int, records []blob.Record) error {
 	}
 	authoritative := s.GetAuthoritativeShards(current, partition)
 	own, unacknowledged := &current.Partitions[partition], s.findUnacknowledgedBlobs(current, policy, partition, newer)
-	changed, err := s.Store.MergeRecords(newer...)
 	for _, entry := range unacknowledged {
 		s.addMissedWrite(current, entry.ID, authoritative)
+	}
+	changed, err := s.Store.MergeRecords(newer...)
+	for index := range changed {
+		err = cmp.Or(err, s.markInheritedShards(current, changed[index].ID))
+	}
+	for _, entry := range unacknowledged {
 		err = cmp.Or(err, s.Store.MarkUnacknowledged(entry, own.GetAcceptedOrFormer().Union(own.GetDesired())))
 	}
 	s.Collector.AddRecords(policy, changed)
