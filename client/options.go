@@ -17,6 +17,7 @@ type options struct {
 	reference    string
 	visibility   Visibility
 	deduplicates bool
+	hasChecksums bool
 	onProgress   func(transferredBytes, totalBytes int64)
 }
 
@@ -38,6 +39,11 @@ func WithVisibility(visibility Visibility) Option {
 // WithDeduplication makes an upload hash its content first, and send none of it if the caller can already read
 // that blob. It costs a new blob one more request.
 func WithDeduplication() Option { return func(o *options) { o.deduplicates = true } }
+
+// WithChecksums makes a download verify the gateway's checksum of each 256 KiB before it returns a byte of them, and
+// request them again if they were corrupted in transit. It bypasses the cache of the nginx edge, and Info.ContentType is
+// not the blob's. A gateway of an earlier release is read without checksums.
+func WithChecksums() Option { return func(o *options) { o.hasChecksums = true } }
 
 // WithProgress reports the progress of a transfer. totalBytes is -1 while unknown. transferredBytes
 // decreases when an upload is retried. onProgress may run on any goroutine and must not block.

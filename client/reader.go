@@ -9,6 +9,7 @@ import (
 	"net/http"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/frame"
 )
 
 // ToEnd is the length of a range that ends with its blob.
@@ -24,8 +25,8 @@ type RangeReader struct {
 	request request
 	body    io.ReadCloser // nil between attempts
 	// offset is the next byte to read. end follows the last one, and is ToEnd while it is unknown.
-	offset, end int64
-	isClosed    bool
+	offset, end            int64
+	hasChecksums, isClosed bool
 }
 
 // OpenRange starts to read length bytes from offset, or fewer if the blob ends sooner. It returns once a gateway
@@ -38,9 +39,10 @@ func (c *Client) OpenRange(ctx context.Context, id ID, offset, length int64, lis
 	if offset < 0 || offset > blob.MaxSize || length < 1 && length != ToEnd {
 		return nil, fmt.Errorf("offset is %d and length is %d, expected at least 0, and at least 1 or ToEnd", offset, length)
 	}
+	settings := applyOptions(list)
 	r := &RangeReader{
 		Info: Info{ID: id, Size: -1}, ctx: ctx, client: c, offset: offset, end: ToEnd,
-		request: newReadRequest(http.MethodGet, id, applyOptions(list)),
+		request: newReadRequest(http.MethodGet, id, settings), hasChecksums: settings.hasChecksums,
 	}
 	if length != ToEnd {
 		r.end = offset + min(length, blob.MaxSize)
@@ -91,22 +93,35 @@ func (r *RangeReader) closeBody() {
 	}
 }
 
-// openBody makes one request for the rest of the range.
-func (r *RangeReader) openBody(baseURL string) error {
-	if r.end != ToEnd && r.end != r.Info.Size {
-		r.request.byteRange = fmt.Sprintf("bytes=%d-%d", r.offset, r.end-1)
-	} else if r.offset > 0 {
-		r.request.byteRange = fmt.Sprintf("bytes=%d-", r.offset)
+// openBody makes one attempt to request the rest of the range.
+func (r *RangeReader) openBody(baseURL string) (err error) {
+	defer func() {
+		if err != nil {
+			r.closeBody()
+		}
+	}()
+	if r.hasChecksums {
+		if err := r.openFrames(baseURL); !errors.Is(err, errNoFrames) {
+			return err
+		}
+	}
+	if remainder := r.formatRemainder(); remainder != "0-" {
+		r.request.byteRange = "bytes=" + remainder
 	}
 	response, err := r.client.openRead(r.ctx, baseURL, &r.request) //nolint:bodyclose // Close closes it.
 	if err != nil {
 		return err
 	}
 	r.body = response.Body
-	if err = r.seekToOffset(response); err != nil {
-		r.closeBody()
+	return r.seekToOffset(response)
+}
+
+// formatRemainder returns the rest of the range in the syntax of a Range header, without the unit.
+func (r *RangeReader) formatRemainder() string {
+	if r.end == ToEnd || r.end == r.Info.Size {
+		return fmt.Sprintf("%d-", r.offset)
 	}
-	return err
+	return fmt.Sprintf("%d-%d", r.offset, r.end-1)
 }
 
 // seekToOffset checks the headers of response, and discards what a proxy that ignores Range repeats.
@@ -115,14 +130,27 @@ func (r *RangeReader) seekToOffset(response *http.Response) error {
 	if err != nil {
 		return err
 	}
-	if start > r.offset || size > blob.MaxSize {
-		return fmt.Errorf("response starts at byte %d of %d, expected byte %d of at most %d",
-			start, size, r.offset, int64(blob.MaxSize))
+	if start > r.offset {
+		return fmt.Errorf("response starts at byte %d, expected byte %d", start, r.offset)
+	}
+	if err := r.setInfo(size, response.Header); err != nil {
+		return err
+	}
+	if _, err = io.CopyN(io.Discard, response.Body, r.offset-start); errors.Is(err, io.EOF) {
+		return ErrRangeNotSatisfiable
+	}
+	return err
+}
+
+// setInfo describes the blob by a response's header, and limits the range to size, which may be -1.
+func (r *RangeReader) setInfo(size int64, header http.Header) (err error) {
+	if size > blob.MaxSize {
+		return fmt.Errorf("response has the size %d, expected at most %d", size, int64(blob.MaxSize))
 	}
 	if size >= 0 && r.Info.Size >= 0 && size != r.Info.Size {
 		return fmt.Errorf("%w: response has the size %d, an earlier one %d", ErrMismatch, size, r.Info.Size)
 	}
-	if r.Info, err = parseInfo(r.Info.ID, max(size, r.Info.Size), response.Header); err != nil {
+	if r.Info, err = parseInfo(r.Info.ID, max(size, r.Info.Size), header); err != nil {
 		return err
 	}
 	if size >= 0 && (r.end == ToEnd || r.end > size) {
@@ -131,10 +159,7 @@ func (r *RangeReader) seekToOffset(response *http.Response) error {
 		}
 		r.end = size
 	}
-	if _, err = io.CopyN(io.Discard, response.Body, r.offset-start); errors.Is(err, io.EOF) {
-		return ErrRangeNotSatisfiable
-	}
-	return err
+	return nil
 }
 
 // readBody returns bytes or an error, never both. After an error of the body, the next call opens another.
@@ -156,6 +181,8 @@ func (r *RangeReader) readBody(buffer []byte) (int, error) {
 	case count > 0 || r.offset == r.end:
 	case err == io.EOF:
 		return 0, networkError{fmt.Errorf("response ended at byte %d, expected %d", r.offset, r.end)}
+	case errors.Is(err, frame.ErrChecksum) || errors.Is(err, io.ErrUnexpectedEOF):
+		return 0, networkError{err}
 	default:
 		return 0, err
 	}

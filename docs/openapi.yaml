@@ -139,6 +139,25 @@ paths:
       summary: Read a blob under a file name
       parameters: *readParameters
       responses: *readResponses
+  /v1/blobs/{id}/frames/{range}:
+    parameters:
+      - *id
+      - {name: range, in: path, required: true, description: One byte range without its unit., schema: {type: string}, example: 0-1023}
+    get:
+      operationId: getFrames
+      summary: Read a range with a checksum after each 256 KiB
+      responses:
+        "200":
+          description: The frames that http-api.md describes.
+          headers:
+            X-Blob-Size: {required: true, schema: {type: integer, format: int64}}
+          content: *blobContent
+        "400": *error
+        "401": *error
+        "404": *error
+        "416": *error
+        "451": *error
+        "503": *refusal
   /v1/blobs/{id}/extend:
     parameters: [*id]
     post:

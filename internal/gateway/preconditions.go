@@ -11,6 +11,9 @@ import (
 // evaluatePreconditions applies a read's conditional and Range headers (RFC 9110 section 13.2.2). status is 0, or
 // replaces the response if the blob exists. Blobs have no modification date, so the conditions on one are ignored.
 func evaluatePreconditions(r *http.Request, entityTag string) (status int, specs []fetch.Range) {
+	if isFrameRequest(r) {
+		return parseFrameRange(r)
+	}
 	specs, isValid := parseRange(r.Header.Get("Range"))
 	switch {
 	case r.Header["If-Match"] != nil && !matchEntityTag(r.Header["If-Match"], entityTag, false):

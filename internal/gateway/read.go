@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cache"
 	"github.com/vanterra/gimbal/internal/fetch"
+	"github.com/vanterra/gimbal/internal/frame"
 	"github.com/vanterra/gimbal/internal/httpserver"
 	"github.com/vanterra/gimbal/internal/liveness"
 )
@@ -100,10 +101,6 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	if disposition != "" {
 		w.Header()["Content-Disposition"] = []string{disposition}
 	}
-	delimiters := writeContentHeaders(w, record, ranges, isPartial)
-	if !hasBody {
-		return nil
-	}
 	body := bodyWriter{responseWriter: w, gateway: g, id: id}
 	if token.Owner != "" {
 		// A blob can lose its last public reference during the response.
@@ -113,6 +110,17 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 			}
 			return err
 		}
+	}
+	if isFrameRequest(r) {
+		selected := frame.Range{ID: id, BlobSize: record.Size, Offset: ranges[0].Offset, Length: ranges[0].Length}
+		if writeFrameHeaders(w, selected); !hasBody {
+			return nil
+		}
+		return reader.WriteRange(frameWriter{body, frame.NewEncoder(w, selected)}, ranges[0])
+	}
+	delimiters := writeContentHeaders(w, record, ranges, isPartial)
+	if !hasBody {
+		return nil
 	}
 	return writeBody(body, reader, ranges, delimiters)
 }

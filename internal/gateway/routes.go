@@ -25,7 +25,7 @@ type operation struct {
 var commonHeaders = http.Header{
 	"Access-Control-Allow-Origin": {"*"},
 	"Access-Control-Expose-Headers": {"Accept-Ranges, Content-Disposition, Content-Range, ETag, Retry-After, " +
-		"X-Cache, X-Expires-At, X-Request-Id, " + reservationHeader},
+		"X-Blob-Size, X-Cache, X-Expires-At, X-Request-Id, " + reservationHeader},
 	"Content-Security-Policy":      {"sandbox"},
 	"Cross-Origin-Resource-Policy": {"cross-origin"},
 	"X-Content-Type-Options":       {"nosniff"},
@@ -52,6 +52,8 @@ func (g *Gateway) getRoutes() map[string]map[string]operation {
 		"/v1/format":                 {http.MethodGet: {"format", g.handleFormat}},
 		"/healthz":                   {http.MethodGet: {"health", handleHealth}},
 		"/readyz":                    {http.MethodGet: {"health", g.handleReadiness}},
+
+		"/v1/blobs/{id}/frames/{range}": {http.MethodGet: read},
 	}
 }
 

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -63,13 +62,6 @@ func (b *backend) digestRange(
 		partOffset += part.Size
 	}
 	digest, err := b.readDigest(ctx, object, offset, length, algorithm)
-	// A range cannot be verified against the blob ID, so a second read must confirm it.
-	if err == nil && length < object.Size {
-		var second catalog.Digest
-		if second, err = b.readDigest(ctx, object, offset, length, ""); err == nil && second.ETag != digest.ETag {
-			err = fmt.Errorf("two reads of %d bytes at offset %d of %s differ", length, offset, object.BlobID)
-		}
-	}
 	return digest, b.translateGatewayError(err)
 }
 
@@ -81,7 +73,9 @@ func (b *backend) readDigest(
 		reader = b.openVerifiedObject(ctx, object)
 	} else if length == 0 {
 		reader = http.NoBody
-	} else if reader, err = b.getClient(ctx).OpenRange(b.ctx, object.BlobID, offset, length, getReadOption(object)); err != nil {
+	} else if reader, err = b.getClient(ctx).OpenRange(
+		b.ctx, object.BlobID, offset, length, getReadOption(object), client.WithChecksums(),
+	); err != nil {
 		return catalog.Digest{}, err
 	}
 	defer reader.Close()

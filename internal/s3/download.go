@@ -42,7 +42,7 @@ type download struct {
 	isResumed   bool
 	// release ends the context of the first request.
 	release func()
-	// hasher is nil for a range, which only the gateway can verify.
+	// hasher is nil for a range, which has only the gateway's checksums.
 	hasher hash.Hash
 }
 
@@ -79,7 +79,7 @@ func (d *download) openRemainder(ctx context.Context, cluster *client.Client) er
 	if d.end == d.object.Size {
 		length = client.ToEnd
 	}
-	reader, err := cluster.OpenRange(ctx, d.object.BlobID, d.offset, length, getReadOption(d.object))
+	reader, err := cluster.OpenRange(ctx, d.object.BlobID, d.offset, length, getReadOption(d.object), client.WithChecksums())
 	if err == nil {
 		d.reader = reader
 	}

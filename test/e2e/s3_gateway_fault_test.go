@@ -1,13 +1,10 @@
 package e2e_test
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -108,8 +105,7 @@ func TestS3ResumesADownloadAfterARefusal(t *testing.T) {
 		}
 		switch readCount.Add(1) {
 		case 1:
-			w.Header().Set("Content-Length", strconv.Itoa(len(content)))
-			_, _ = io.Copy(w, bytes.NewReader(content[:len(content)/2]))
+			link.relayEditedBody(w, r, func(body []byte) []byte { return body[:len(body)/2] })
 		case 2, 3:
 			writeUnavailable(w)
 		default:

@@ -7,43 +7,58 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
-// corruptNextRead inverts one bit of the next content that the link relays.
-func (l *faultyLink) corruptNextRead() (isCorrupted *atomic.Bool) {
-	isCorrupted = new(atomic.Bool)
-	l.setHandler(func(w http.ResponseWriter, r *http.Request) {
-		response := httptest.NewRecorder()
-		l.gateway.ServeHTTP(response, r)
-		if r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, "/v1/blobs/") &&
-			response.Code < http.StatusMultipleChoices && !isCorrupted.Swap(true) {
-			response.Body.Bytes()[0] ^= 1
-		}
-		maps.Copy(w.Header(), response.Header())
-		w.WriteHeader(response.Code)
-		_, _ = response.Body.WriteTo(w)
-	})
-	return isCorrupted
+// relayEditedBody relays the gateway's response to r, with the body that editBody returns if that is a blob's content.
+func (l *faultyLink) relayEditedBody(w http.ResponseWriter, r *http.Request, editBody func([]byte) []byte) {
+	response := httptest.NewRecorder()
+	l.gateway.ServeHTTP(response, r)
+	body := response.Body.Bytes()
+	if r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, "/v1/blobs/") && response.Code < http.StatusMultipleChoices {
+		body = editBody(body)
+	}
+	maps.Copy(w.Header(), response.Header())
+	w.WriteHeader(response.Code)
+	_, _ = w.Write(body)
 }
 
-// requireFailureOrContent reads byteRange, or all of the object if that is nil.
-func (b s3Bucket) requireFailureOrContent(t *testing.T, byteRange *string, expected []byte) {
+// newCorruptingHandler returns a handler that inverts one bit of the next content that it relays.
+func (l *faultyLink) newCorruptingHandler(t *testing.T) http.HandlerFunc {
+	var isCorrupted atomic.Bool
+	t.Cleanup(func() { require.True(t, isCorrupted.Load()) })
+	return func(w http.ResponseWriter, r *http.Request) {
+		l.relayEditedBody(w, r, func(body []byte) []byte {
+			if !isCorrupted.Swap(true) {
+				body[len(body)/3] ^= 1
+			}
+			return body
+		})
+	}
+}
+
+// readRange reads byteRange of the object "key", or all of it if that is nil.
+func (b s3Bucket) readRange(byteRange *string) ([]byte, error) {
 	output, err := b.GetObject(b.ctx, &s3.GetObjectInput{Bucket: b.name, Key: new("key"), Range: byteRange})
 	if err != nil {
-		return
+		return nil, err
 	}
 	defer output.Body.Close()
-	if content, err := io.ReadAll(output.Body); err == nil {
-		require.Equal(t, computeID(expected), computeID(content))
-	}
+	return io.ReadAll(output.Body)
+}
+
+func (b s3Bucket) requireRange(t *testing.T, byteRange *string, expected []byte) {
+	content, err := b.readRange(byteRange)
+	require.NoError(t, err)
+	require.Equal(t, computeID(expected), computeID(content))
 }
 
 func TestS3DetectsCorruptionOnTheLinkToTheGateway(t *testing.T) {
@@ -53,24 +68,19 @@ func TestS3DetectsCorruptionOnTheLinkToTheGateway(t *testing.T) {
 		t.Run(fmt.Sprintf("download of %d bytes", size), func(t *testing.T) {
 			content := testBlob{size: size}.getContent()
 			require.NoError(t, b.putObject("key", content))
-			isCorrupted := link.corruptNextRead()
-			b.requireFailureOrContent(t, nil, content)
-			require.True(t, isCorrupted.Load())
-			require.Equal(t, computeID(content), b.getContentID(t, "key"))
+			link.setHandler(link.newCorruptingHandler(t))
+			b.requireRange(t, nil, content)
 		})
 	}
 	t.Run("copied range", func(t *testing.T) {
 		require.NoError(t, b.putObject("key", []byte("content")))
 		upload, err := b.CreateMultipartUpload(b.ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: new("copy")})
 		require.NoError(t, err)
-		input := &s3.UploadPartCopyInput{
+		link.setHandler(link.newCorruptingHandler(t))
+		part, err := b.UploadPartCopy(b.ctx, &s3.UploadPartCopyInput{
 			Bucket: b.name, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
 			CopySource: new("bucket/key"), CopySourceRange: new("bytes=0-3"),
-		}
-		link.corruptNextRead()
-		_, err = b.UploadPartCopy(b.ctx, input)
-		require.Equal(t, "ServiceUnavailable", getErrorCode(err))
-		part, err := b.UploadPartCopy(b.ctx, input)
+		})
 		require.NoError(t, err)
 		require.Equal(t, fmt.Sprintf(`"%x"`, md5.Sum([]byte("cont"))), *part.CopyPartResult.ETag)
 	})
@@ -78,8 +88,44 @@ func TestS3DetectsCorruptionOnTheLinkToTheGateway(t *testing.T) {
 
 func TestS3DetectsACorruptedRangeOnTheLinkToTheGateway(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 146)
 	link, _, b := startS3BehindLink(t, []byte("content"), false)
-	link.corruptNextRead()
-	b.requireFailureOrContent(t, new("bytes=0-3"), []byte("cont"))
+	link.setHandler(link.newCorruptingHandler(t))
+	b.requireRange(t, new("bytes=0-3"), []byte("cont"))
+}
+
+func TestS3DetectsACorruptedRangeBehindTheEdge(t *testing.T) {
+	t.Parallel()
+	e := startEdge(t, http.HandlerFunc(refuseRequest))
+	content := testBlob{size: 12 << 20}.getContent()
+	link, server, _ := startS3BehindLink(t, content, false)
+	edgeURL, err := url.Parse(e.url)
+	require.NoError(t, err)
+	link.setHandler(httputil.NewSingleHostReverseProxy(edgeURL).ServeHTTP)
+	// The gateway streams the second range.
+	for _, end := range []int{1 << 20, 11 << 20} {
+		e.setHandler(link.newCorruptingHandler(t))
+		var response httpResponse
+		waitUntil(t, func(c *assert.CollectT) {
+			response = newGatewayClient(server.url, "").
+				sendRequest(c, http.MethodGet, "/bucket/key", nil, "Range", fmt.Sprintf("bytes=5-%d", end-1))
+			require.NotEqual(c, http.StatusServiceUnavailable, response.status)
+		})
+		require.Equal(t, computeID(content[5:end]), computeID(response.requireStatus(t, http.StatusPartialContent).body))
+	}
+}
+
+func TestS3ReadsFromAGatewayWithoutFrames(t *testing.T) {
+	t.Parallel()
+	link, _, b := startS3BehindLink(t, []byte("content"), false)
+	gateway := link.gateway
+	link.gateway = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.URL.Path = strings.Replace(r.URL.Path, "/frames/", "/unknown/", 1)
+		gateway.ServeHTTP(w, r)
+	})
+	link.setHandler(link.gateway.ServeHTTP)
+	b.requireRange(t, nil, []byte("content"))
+	b.requireRange(t, new("bytes=1-3"), []byte("ont"))
+	link.setHandler(link.newCorruptingHandler(t))
+	_, err := b.readRange(new("bytes=0-"))
+	require.Error(t, err)
 }

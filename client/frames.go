@@ -1,0 +1,36 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/vanterra/gimbal/internal/frame"
+)
+
+// errNoFrames is the 404 of a gateway of an earlier release, which lacks the route for frames.
+var errNoFrames = errors.New("the gateway does not serve frames")
+
+// openFrames is openBody for WithChecksums.
+func (r *RangeReader) openFrames(baseURL string) error {
+	frameRequest := r.request
+	frameRequest.path, frameRequest.byteRange = r.request.path+"/frames/"+r.formatRemainder(), ""
+	response, err := r.client.openRead(r.ctx, baseURL, &frameRequest) //nolint:bodyclose // Close closes it.
+	if refusal, _ := errors.AsType[*StatusError](err); refusal != nil &&
+		refusal.StatusCode == http.StatusNotFound && refusal.Code != "not_found" {
+		return errNoFrames
+	} else if err != nil {
+		return err
+	}
+	r.body = response.Body
+	size, err := strconv.ParseUint(response.Header.Get(frame.BlobSizeHeader), 10, 63)
+	if err != nil {
+		return networkError{fmt.Errorf("response has an invalid %s: %w", frame.BlobSizeHeader, err)}
+	}
+	if err := r.setInfo(int64(size), response.Header); err != nil {
+		return err
+	}
+	r.body = frame.NewDecoder(r.body, frame.Range{ID: r.Info.ID, BlobSize: r.Info.Size, Offset: r.offset, Length: r.end - r.offset})
+	return nil
+}
