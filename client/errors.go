@@ -65,6 +65,9 @@ type StatusError struct {
 	Message string `json:"message"`
 	// RetryAfter is zero if the response has no valid Retry-After header.
 	RetryAfter time.Duration `json:"-"`
+	// ReferenceState is "live", "ended" or "absent" in a 404 or 451 of GetCertificate, unless the gateway is of an
+	// earlier release.
+	ReferenceState string `json:"-"`
 
 	reservation string
 }
@@ -86,6 +89,7 @@ func (e *StatusError) Unwrap() error {
 func newStatusError(response *http.Response) *StatusError {
 	result := &StatusError{StatusCode: response.StatusCode, RetryAfter: parseRetryAfter(response.Header.Get("Retry-After"))}
 	result.reservation = response.Header.Get(reservationHeader)
+	result.ReferenceState = response.Header.Get("X-Reference-State")
 	// The status code is the error; a proxy's body need not be JSON.
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
 	_ = json.Unmarshal(body, result)

@@ -216,6 +216,7 @@ paths:
     get:
       operationId: getCertificate
       summary: Certify a reference again
+      description: A 200, 404 or 451 has the header X-Reference-State, which is live, ended or absent.
       security: *token
       parameters: [*reference]
       responses: *certificateResponses

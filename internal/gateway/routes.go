@@ -25,7 +25,7 @@ type operation struct {
 var commonHeaders = http.Header{
 	"Access-Control-Allow-Origin": {"*"},
 	"Access-Control-Expose-Headers": {"Accept-Ranges, Content-Disposition, Content-Range, ETag, Retry-After, " +
-		"X-Blob-Size, X-Cache, X-Expires-At, X-Request-Id, " + reservationHeader},
+		"X-Blob-Size, X-Cache, X-Expires-At, X-Request-Id, " + referenceStateHeader + ", " + reservationHeader},
 	"Content-Security-Policy":      {"sandbox"},
 	"Cross-Origin-Resource-Policy": {"cross-origin"},
 	"X-Content-Type-Options":       {"nosniff"},

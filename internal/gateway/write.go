@@ -13,6 +13,8 @@ import (
 	"github.com/vanterra/gimbal/internal/upload"
 )
 
+const referenceStateHeader = "X-Reference-State"
+
 var errVisibilityConflict = &apiError{http.StatusConflict, "visibility_conflict",
 	"the reference is live with the other visibility; publish it, or delete it first"}
 
@@ -188,12 +190,28 @@ func (g *Gateway) handlePublish(w *responseWriter, r *http.Request) error {
 	return g.finishWrite(w, r, query, http.StatusOK, certificate, err)
 }
 
+// handleCertificate reports the state of the reference also if it refuses the certificate. A restored S3 catalog finds
+// its lost references by that.
 func (g *Gateway) handleCertificate(w *responseWriter, r *http.Request) error {
 	query, err := g.parseBlobWrite(r, parameterReference)
-	if err != nil {
+	isBlocked := errors.Is(err, errBlocked)
+	if err != nil && !isBlocked {
 		return err
 	}
 	certificate, err := g.config.Uploader.Certify(r.Context(), query.Target)
+	switch {
+	case err == nil:
+		w.Header().Set(referenceStateHeader, "live")
+	case errors.Is(err, upload.ErrReferenceEnded):
+		w.Header().Set(referenceStateHeader, "ended")
+	case errors.Is(err, upload.ErrNotFound):
+		w.Header().Set(referenceStateHeader, "absent")
+	default:
+		return err
+	}
+	if isBlocked {
+		return errBlocked
+	}
 	return g.finishWrite(w, r, query, http.StatusOK, certificate, err)
 }
 

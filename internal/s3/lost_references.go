@@ -12,10 +12,9 @@ import (
 )
 
 const (
-	// maxLostReferenceCount is how many changes of an object's visibility after a backup can be undone after its restore.
-	maxLostReferenceCount = 64
-	// referenceSearchWindow also covers one change of a blocked blob, which skips maxLostReferenceCount numbers.
-	referenceSearchWindow      = 2*maxLostReferenceCount + 1
+	// referenceSearchWindow is how many consecutive absent references end a search. A change that fails before it has
+	// added its reference leaves one.
+	referenceSearchWindow      = 129
 	referenceSearchConcurrency = 8
 )
 
@@ -35,36 +34,31 @@ func (b *backend) findLostReferences(
 	if isOutdated {
 		skipCount, err = findLastReferenceOffset(ctx, cluster, object)
 	}
-	switch {
-	case !errors.Is(err, client.ErrBlocked):
-		return skipCount, isOutdated, b.translateGatewayError(err)
-	case isRestored:
-		return maxLostReferenceCount, true, nil // The gateway certifies no reference of a blocked blob.
-	}
-	return 0, true, nil
+	return skipCount, isOutdated, b.translateGatewayError(err)
 }
 
-// isReferenceOutdated reports whether the reference of object is deleted, or the next one is live.
+// isReferenceOutdated reports whether the reference of object has ended, or the next one has been used.
 func isReferenceOutdated(ctx context.Context, cluster *client.Client, object *catalog.Object) (bool, error) {
-	if isLive, err := isReferenceLive(ctx, cluster, object, object.Reference); !isLive {
+	if isLive, _, err := getReferenceState(ctx, cluster, object, object.Reference); !isLive {
 		return err == nil, err
 	}
-	return isReferenceLive(ctx, cluster, object, object.GetNumberedReference(object.ReferenceNumber+1))
+	_, isUsed, err := getReferenceState(ctx, cluster, object, object.GetNumberedReference(object.ReferenceNumber+1))
+	return isUsed, err
 }
 
-// findLastReferenceOffset returns by how much the number of the last live reference exceeds object.ReferenceNumber, or 0.
+// findLastReferenceOffset returns by how much the number of the last used reference exceeds object.ReferenceNumber, or 0.
 func findLastReferenceOffset(ctx context.Context, cluster *client.Client, object *catalog.Object) (int, error) {
 	lastOffset := 0
 	for searchedCount := 0; searchedCount < lastOffset+referenceSearchWindow; {
-		liveOffsets := make([]int, lastOffset+referenceSearchWindow-searchedCount)
+		usedOffsets := make([]int, lastOffset+referenceSearchWindow-searchedCount)
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(referenceSearchConcurrency)
-		for i := range liveOffsets {
+		for i := range usedOffsets {
 			offset := searchedCount + 1 + i
 			group.Go(func() error {
-				isLive, err := isReferenceLive(ctx, cluster, object, object.GetNumberedReference(object.ReferenceNumber+offset))
-				if isLive {
-					liveOffsets[i] = offset
+				_, isUsed, err := getReferenceState(ctx, cluster, object, object.GetNumberedReference(object.ReferenceNumber+offset))
+				if isUsed {
+					usedOffsets[i] = offset
 				}
 				return err
 			})
@@ -72,15 +66,20 @@ func findLastReferenceOffset(ctx context.Context, cluster *client.Client, object
 		if err := group.Wait(); err != nil {
 			return 0, err
 		}
-		searchedCount, lastOffset = searchedCount+len(liveOffsets), max(lastOffset, slices.Max(liveOffsets))
+		searchedCount, lastOffset = searchedCount+len(usedOffsets), max(lastOffset, slices.Max(usedOffsets))
 	}
 	return lastOffset, nil
 }
 
-func isReferenceLive(ctx context.Context, cluster *client.Client, object *catalog.Object, name string) (bool, error) {
+// getReferenceState works for a blocked blob too. A used reference is live, deleted or expired.
+func getReferenceState(
+	ctx context.Context, cluster *client.Client, object *catalog.Object, name string,
+) (isLive, isUsed bool, _ error) {
 	_, err := cluster.GetCertificate(ctx, object.BlobID, client.WithReference(name))
-	if errors.Is(err, client.ErrNotFound) {
-		return false, nil
+	if refusal, _ := errors.AsType[*client.StatusError](err); refusal != nil && refusal.ReferenceState != "" {
+		return refusal.ReferenceState == "live", refusal.ReferenceState != "absent", nil
+	} else if errors.Is(err, client.ErrNotFound) {
+		return false, false, nil
 	}
-	return err == nil, err
+	return err == nil, err == nil, err
 }

@@ -139,7 +139,9 @@ func newRecommit(target Target, edit func(*plan)) operation {
 				tally.Live.Count() >= tally.Committee.Params.GetDecodeThreshold())
 		},
 		makePlan: func(tally *wire.Tally) (plan, error) {
-			if tally.IsAbsent() {
+			if tally.IsAbsent() && tally.HasOwnRecord() {
+				return plan{}, ErrReferenceEnded
+			} else if tally.IsAbsent() {
 				return plan{}, ErrNotFound
 			}
 			result := plan{record: *tally.LiveRecord, kind: tally.LiveRecord.GetRank().GetKind()}

@@ -51,6 +51,8 @@ var (
 	ErrBody = errors.New("incomplete body")
 	// ErrNotFound means that a quorum of shards called the reference absent, deleted or expired.
 	ErrNotFound = errors.New("blob not found")
+	// ErrReferenceEnded is the ErrNotFound of a reference that has a tombstone or an expired record of its own.
+	ErrReferenceEnded = fmt.Errorf("%w: the reference is deleted or expired", ErrNotFound)
 	// ErrVisibility means that the reference is live and has the other visibility.
 	ErrVisibility = errors.New("the reference has another visibility")
 	// ErrOverloaded means that the upload was refused before anything was sent to a node.

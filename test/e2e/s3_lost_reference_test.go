@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -102,8 +101,32 @@ func TestS3RepairsAnACLThatChangedOnceInARestoredCatalogWhileItsBlobWasBlocked(t
 
 func TestS3RepairsAnACLThatChangedTwiceInARestoredCatalogWhileItsBlobWasBlocked(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 244)
 	checkRepairAfterBlockedChanges(t, true, 2)
+}
+
+func TestS3RepairsManyACLChangesWhileTheBlobIsBlocked(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	withdrawn, _ := s.createBucketWithObject(t, "withdrawn")
+	deleted, _ := s.createBucketWithObject(t, "deleted")
+	restoreBackup := s.server.writeBackup(t)
+	for _, b := range []s3Bucket{withdrawn, deleted} {
+		for i := range 131 {
+			require.NoError(t, b.setACL("key", []types.ObjectCannedACL{publicACL, privateACL}[i%2]))
+		}
+		s.runOperatorCommand(t, "block", computeID([]byte(*b.name)))
+		waitUntil(t, func(c *assert.CollectT) { require.Equal(c, "BlobBlocked", b.getContentID(c, "key")) })
+	}
+	s.server.waitUntilCollected(t)
+	restoreBackup()
+	require.NoError(t, withdrawn.setACL("key", privateACL))
+	require.NoError(t, deleted.deleteObject("key"))
+	s.server.waitUntilCollected(t)
+	for _, name := range []string{"withdrawn", "deleted"} {
+		s.runOperatorCommand(t, "unblock", computeID([]byte(name)))
+		s.waitUntilPrivateByID(t, name)
+	}
+	require.Equal(t, computeID([]byte("withdrawn")), withdrawn.getContentID(t, "key"))
 }
 
 func TestS3RefusesAnACLChangeThatALaterOneHasOvertaken(t *testing.T) {
