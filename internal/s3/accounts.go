@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/versity/versitygw/auth"
@@ -58,8 +59,11 @@ type accounts struct {
 	ctx     context.Context
 	catalog *catalog.Catalog
 	gateway client.Config
-	silence *silenceDetector
-	checks  singleflight.Group
+	// silence ends a key check, and readSilence a read's wait for it.
+	silence, readSilence *silenceDetector
+	// formTime is when the authentication of the latest POST form began.
+	formTime atomic.Pointer[time.Time]
+	checks   singleflight.Group
 	// checkedKeys maps access keys of the catalog to a checkedKey, and clients a clientKey to a *client.Client.
 	checkedKeys, clients sync.Map
 	// accessKeys maps the secret key of each accepted account to its access key.
@@ -72,20 +76,51 @@ type checkedKey struct {
 	expiresAt time.Time
 }
 
-// GetUserAccount accepts a key only while a gateway accepts its token.
+// GetUserAccount accepts a key only while a gateway accepts its token. It stops waiting for silent gateways as soon as a
+// read does, while the check continues for the writes that share it.
 func (a *accounts) GetUserAccount(accessKey string) (auth.Account, error) {
-	result := a.getCheckedKey(accessKey, 0)
+	result, isValid := a.findCheckedKey(accessKey, 0)
+	if isValid {
+		return result.account, result.err
+	}
+	silence := a.readSilence
+	if formTime := a.formTime.Load(); formTime != nil && time.Since(*formTime) < keyCheckProbeTimeout {
+		silence = a.silence // The caller may be that form, which a browser does not repeat.
+	}
+	release, err := silence.runRequest(a.ctx, func(ctx context.Context) error {
+		select {
+		case check := <-a.startKeyCheck(accessKey):
+			result = check.Val.(checkedKey)
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	if release(); err != nil {
+		return auth.Account{}, errClusterUnavailable
+	}
 	return result.account, result.err
+}
+
+// findCheckedKey returns the last check of accessKey, and whether it stays valid for minValidity.
+func (a *accounts) findCheckedKey(accessKey string, minValidity time.Duration) (_ checkedKey, isValid bool) {
+	cached, _ := a.checkedKeys.Load(accessKey)
+	result, isKnown := cached.(checkedKey)
+	return result, isKnown && time.Until(result.expiresAt) >= minValidity
+}
+
+// startKeyCheck joins the running check of accessKey, if there is one. The result's Val is a checkedKey.
+func (a *accounts) startKeyCheck(accessKey string) <-chan singleflight.Result {
+	accessKey = strings.Clone(accessKey)
+	return a.checks.DoChan(accessKey, func() (any, error) { return a.checkKey(accessKey), nil })
 }
 
 // getCheckedKey checks accessKey again unless its last check stays valid for minValidity.
 func (a *accounts) getCheckedKey(accessKey string, minValidity time.Duration) checkedKey {
-	result, isKnown := a.checkedKeys.Load(accessKey)
-	if !isKnown || time.Until(result.(checkedKey).expiresAt) < minValidity {
-		accessKey := strings.Clone(accessKey)
-		result, _, _ = a.checks.Do(accessKey, func() (any, error) { return a.checkKey(accessKey), nil })
+	if result, isValid := a.findCheckedKey(accessKey, minValidity); isValid {
+		return result
 	}
-	return result.(checkedKey)
+	return (<-a.startKeyCheck(accessKey)).Val.(checkedKey)
 }
 
 // waitForKeyCheck repeats getCheckedKey while the cluster is unavailable, for the retry budget of a write.

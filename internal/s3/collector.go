@@ -39,7 +39,7 @@ func (b *backend) runCollector() {
 func (b *backend) collectReferences() (hasBacklog bool, err error) {
 	keys, err := b.Catalog.ListKeysWithDueReferences(b.ctx)
 	for _, key := range keys {
-		if _, keyErr := b.accounts.GetUserAccount(key.AccessKey); keyErr == nil {
+		if b.accounts.getCheckedKey(key.AccessKey, 0).err == nil {
 			deletedCount, batchErr := b.collectBatch(key)
 			hasBacklog, err = hasBacklog || deletedCount == collectionBatchSize, errors.Join(err, batchErr)
 		}

@@ -90,12 +90,13 @@ func Serve(ctx context.Context, config Config) error {
 	config.Gateway.HTTPClient = &http.Client{Transport: gatewayTransport{client.NewTransport()}}
 	defer config.Gateway.HTTPClient.CloseIdleConnections()
 	taskContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
+	readSilence := newSilenceDetector(config.Gateway, readProbeTimeout)
 	b := &backend{
 		Config: config, ctx: taskContext, relays: semaphore.NewWeighted(maxRelayCount),
-		handlers: semaphore.NewWeighted(maxRequestCount), readSilence: newSilenceDetector(config.Gateway, readProbeTimeout),
+		handlers: semaphore.NewWeighted(maxRequestCount), readSilence: readSilence,
 		accounts: &accounts{
 			ctx: taskContext, catalog: config.Catalog, gateway: config.Gateway,
-			silence: newSilenceDetector(config.Gateway, keyCheckProbeTimeout),
+			silence: newSilenceDetector(config.Gateway, keyCheckProbeTimeout), readSilence: readSilence,
 		},
 	}
 	defer b.tasks.Wait()

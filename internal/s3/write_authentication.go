@@ -36,6 +36,7 @@ func (b *backend) waitForWriteAuthentication(r *request) error {
 		if _, err := b.accounts.getClient("").DescribeToken(b.ctx); !errors.Is(err, client.ErrUnauthorized) {
 			return b.translateGatewayError(err)
 		}
+		b.accounts.formTime.Store(new(time.Now()))
 	}
 	return nil
 }

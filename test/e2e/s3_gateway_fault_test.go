@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -174,7 +173,6 @@ func TestS3WaitsForASlowGatewayThatIsNotSilent(t *testing.T) {
 
 func TestS3RefusesASignedReadPromptlyWhenItsKeyCheckGetsNoAnswer(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 501)
 	link, server, b := startS3BehindLink(t, []byte("content"), false)
 	link.setHandler(ignoreRequest)
 	// A new process has checked no key.

@@ -23,14 +23,25 @@ func TestS3WriteRetriesItsKeyCheck(t *testing.T) {
 		link.setHandler(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 		time.AfterFunc(3*time.Second, func() { link.setHandler(link.gateway.ServeHTTP) })
 	}
+	// A read would be refused at this delay.
+	delayKeyChecks := func() {
+		link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/healthz" || r.URL.Path == "/v1/token" {
+				time.Sleep(time.Second)
+			}
+			link.gateway.ServeHTTP(w, r)
+		})
+	}
 	for _, writeObject := range []func(){
 		func() { require.NoError(t, b.putObject("key", []byte("content"))) },
 		func() { s.postForm(t, b, "form", "content", nil).requireStatus(t, http.StatusNoContent) },
 	} {
-		// A new process has checked no key.
-		s.server.process.stopWithSignal(t, syscall.SIGTERM)
-		s.server.startProcess(t)
-		startOutage()
-		writeObject()
+		for _, startFault := range []func(){startOutage, delayKeyChecks} {
+			// A new process has checked no key.
+			s.server.process.stopWithSignal(t, syscall.SIGTERM)
+			s.server.startProcess(t)
+			startFault()
+			writeObject()
+		}
 	}
 }
