@@ -2,7 +2,9 @@ package s3
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +23,7 @@ var errCallerUnconfirmed = newError(http.StatusServiceUnavailable, "ServiceUnava
 
 // clientConnection has the methods of presence.Conn that a request uses.
 type clientConnection interface {
+	io.Writer
 	ConfirmPeer(context.Context) error
 	WaitForAcknowledgement(context.Context) error
 }
@@ -37,13 +40,32 @@ func (b *backend) confirmCaller(ctx context.Context) error {
 	return nil
 }
 
-// startKeepAlive sends further bytes of the status line while the cluster stores an upload, until stop is called.
-func startKeepAlive(ctx context.Context, connection clientConnection) (stop func()) {
+// acceptsInterimResponses reports whether the peer has asked for one. nginx, which takes one for the final response,
+// removes Expect.
+func (r *request) acceptsInterimResponses() bool {
+	return r.Request().Header.IsHTTP11() && strings.EqualFold(r.Get("Expect"), "100-continue")
+}
+
+func (r *request) startKeepAlive(ctx context.Context) (stop func()) {
+	return startKeepAlive(ctx, r.getConnection(), r.acceptsInterimResponses())
+}
+
+// startKeepAlive sends further bytes of the status line while the cluster stores an upload or reads the source of a copy,
+// until stop is called. With acceptsInterimResponses, it completes them to such a response when they run out, and starts
+// another status line.
+func startKeepAlive(ctx context.Context, connection clientConnection, acceptsInterimResponses bool) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var sender sync.WaitGroup
 	sender.Go(func() {
-		for i := 0; i < maxUploadKeepAliveCount && wait.Sleep(ctx, uploadKeepAliveInterval); i++ {
-			_ = connection.ConfirmPeer(ctx) // The commit confirms the client again.
+		// The commit confirms the client again, and so reports a failed connection.
+		for probeCount := 0; wait.Sleep(ctx, uploadKeepAliveInterval); {
+			if probeCount < maxUploadKeepAliveCount {
+				_ = connection.ConfirmPeer(ctx)
+				probeCount++
+			} else if acceptsInterimResponses {
+				_, _ = io.WriteString(connection, "HTTP/1.1 100 Continue\r\n\r\n")
+				probeCount = 0
+			}
 		}
 	})
 	return func() {

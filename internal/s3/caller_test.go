@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,17 +15,47 @@ import (
 type recordingConnection struct {
 	clientConnection
 	probeTimes []time.Time
+	// output has a dot for each probe, and the data of each Write.
+	output string
 }
 
 func (c *recordingConnection) ConfirmPeer(context.Context) error {
 	c.probeTimes = append(c.probeTimes, time.Now())
+	c.output += "."
 	return nil
+}
+
+func (c *recordingConnection) Write(data []byte) (int, error) {
+	c.output += string(data)
+	return len(data), nil
+}
+
+func TestSlowUploadWithExpectSendsBytesEveryMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := &recordingConnection{}
+		stop := startKeepAlive(t.Context(), connection, true)
+		time.Sleep(time.Hour + time.Second)
+		stop()
+		require.Equal(t, strings.Repeat("....HTTP/1.1 100 Continue\r\n\r\n", 14)+"..", connection.output)
+	})
+}
+
+func TestCompletionSendsAByteEveryTenSecondsWhileItReadsItsParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, startTime := &recordingConnection{}, time.Now()
+		(&completion{}).waitForBlobID(t.Context(), connection)
+		require.Equal(t, 35*time.Second, time.Since(startTime))
+		require.Len(t, connection.probeTimes, 4)
+		for i, probeTime := range connection.probeTimes {
+			require.Equal(t, time.Duration(i)*10*time.Second, probeTime.Sub(startTime))
+		}
+	})
 }
 
 func TestSlowUploadSendsABytePerMinuteAndLeavesTwoConfirmations(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection, previousTime := &recordingConnection{}, time.Now()
-		stop := startKeepAlive(t.Context(), connection)
+		stop := startKeepAlive(t.Context(), connection, false)
 		time.Sleep(time.Hour)
 		stop()
 		require.Len(t, connection.probeTimes, 4)
@@ -39,7 +70,7 @@ func TestUploadOfTenMinutesSendsABytePerMinute(t *testing.T) {
 	knownbug.ExpectFailure(t, 351)
 	synctest.Test(t, func(t *testing.T) {
 		connection := &recordingConnection{}
-		stop := startKeepAlive(t.Context(), connection)
+		stop := startKeepAlive(t.Context(), connection, false)
 		time.Sleep(10 * time.Minute)
 		stop()
 		require.Less(t, time.Since(connection.probeTimes[len(connection.probeTimes)-1]), time.Minute)

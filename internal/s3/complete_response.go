@@ -73,13 +73,24 @@ func (b *backend) waitForCompletion(
 	return c.getResult(), nil
 }
 
+// waitForBlobID follows a silence of keepAliveInterval. It sends a byte of the status line at that interval, until c has
+// its blob ID or is done, or the header has been delayed for maxHeaderDelay.
+func (c *completion) waitForBlobID(ctx context.Context, connection clientConnection) {
+	for timeout := time.After(maxHeaderDelay - keepAliveInterval); !wait.IsClosed(c.hasBlobID) && !wait.IsClosed(c.isDone); {
+		_ = connection.ConfirmPeer(ctx) // The commit confirms the client again.
+		select {
+		case <-c.hasBlobID:
+		case <-c.isDone:
+		case <-time.After(keepAliveInterval):
+		case <-timeout:
+			return
+		}
+	}
+}
+
 // streamCompletion answers as S3 does when a completion is slow: with 200, spaces, and then the result or the error.
 func (b *backend) streamCompletion(r *request, c *completion) {
-	select {
-	case <-c.hasBlobID:
-	case <-c.isDone:
-	case <-time.After(maxHeaderDelay - keepAliveInterval):
-	}
+	c.waitForBlobID(b.ctx, r.getConnection())
 	if wait.IsClosed(c.hasBlobID) {
 		r.Set(blobIDHeader, c.blobID.String())
 	} else if wait.IsClosed(c.isDone) && c.err == nil {

@@ -33,6 +33,7 @@ func (b *backend) referenceSource(
 	} else if owner := aws.ToString(expectedOwner); owner != "" && owner != bucket.Owner {
 		return nil, errAccessDenied
 	}
+	defer getRequest(ctx).startKeepAlive(b.ctx)()
 	err = b.visitReadableObject(ctx, bucketName, key, &versionID, func(object *catalog.Object) error {
 		source = object
 		if err := versity.EvaluateCopySourcePreconditions(object.ETag, object.ModifiedAt, expected); err != nil {

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -24,6 +25,8 @@ const (
 	metadataPrefix  = "x-amz-meta-"
 	maxMetadataSize = 2048
 )
+
+var errHandlerPanicked = errors.New("the handler panicked")
 
 // request is the state of one request. Its strings, and those that versitygw passes, alias reused buffers.
 type request struct {
@@ -64,7 +67,14 @@ func (b *backend) handleRequest(ctx fiber.Ctx) error {
 	// All owners share this origin. The sandbox gives each document an origin of its own, and no scripts.
 	ctx.Set("Content-Security-Policy", "sandbox")
 	ctx.Set("X-Content-Type-Options", "nosniff")
+	hasReturned := false
+	defer func() {
+		if !hasReturned { // versitygw recovers the panic and answers 500, but does not call the observer.
+			b.observer.Log(ctx, errHandlerPanicked, nil, s3log.LogMeta{Action: metrics.ActionUndetected})
+		}
+	}()
 	err := b.routeRequest(r)
+	hasReturned = true
 	if ctx.Response().StatusCode() == http.StatusServiceUnavailable {
 		ctx.Set("Retry-After", "1")
 	}

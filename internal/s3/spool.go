@@ -116,7 +116,7 @@ func (b *backend) storeBody(
 	} else if err := verifyContentMD5(digest, content.formMD5); err != nil {
 		return digest, id, err
 	}
-	defer startKeepAlive(b.ctx, getRequest(ctx).getConnection())()
+	defer getRequest(ctx).startKeepAlive(b.ctx)()
 	var certificate *client.Certificate
 	if file == nil {
 		certificate, err = b.getClient(ctx).PutBytes(b.ctx, memory.Bytes(), options...)

@@ -1,0 +1,29 @@
+package s3
+
+import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/gofiber/fiber/v3/middleware/recover"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+	"github.com/versity/versitygw/metrics"
+	"golang.org/x/sync/semaphore"
+)
+
+func TestRecoveredPanicIsCountedAsAnInternalError(t *testing.T) {
+	b := &backend{Config: Config{Logger: slog.New(slog.DiscardHandler)}, handlers: semaphore.NewWeighted(1)}
+	b.observer = b.newObserver()
+	app := fiber.New()
+	app.Use(recover.New(), b.handleRequest, func(fiber.Ctx) error { panic("injected") })
+	for path, expectedStatus := range map[string]int{"/_healthz": http.StatusOK, "/bucket": http.StatusInternalServerError} {
+		response, err := app.Test(httptest.NewRequest(http.MethodGet, path, nil), fiber.TestConfig{})
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expectedStatus, response.StatusCode)
+	}
+	require.EqualValues(t, 1, testutil.ToFloat64(b.observer.requests.WithLabelValues(metrics.ActionUndetected, "InternalError")))
+}
