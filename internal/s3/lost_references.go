@@ -13,8 +13,10 @@ import (
 
 const (
 	// referenceSearchWindow is how many consecutive absent references end a search. A change that fails before it has
-	// added its reference leaves one.
-	referenceSearchWindow      = 129
+	// added its reference leaves one, until the collector deletes it after the next successful change.
+	referenceSearchWindow = 129
+	// restoredSearchWindow replaces it for the objects of a restored catalog that show no change, since each deletion searches.
+	restoredSearchWindow       = 16
 	referenceSearchConcurrency = 8
 )
 
@@ -27,30 +29,28 @@ func (b *backend) findLostReferences(
 	if err != nil {
 		return 0, false, err
 	}
+	isLive, _, err := getReferenceState(ctx, cluster, object, object.Reference)
+	if err != nil {
+		return 0, false, b.translateGatewayError(err)
+	}
 	// A change that was unfinished in the backup may have been acknowledged since.
-	if isOutdated = isRestored && object.HasUncommittedReference(); !isOutdated {
-		isOutdated, err = isReferenceOutdated(ctx, cluster, object)
-	}
+	isOutdated = !isLive || isRestored && object.HasUncommittedReference()
+	firstWindow := 1
 	if isOutdated {
-		skipCount, err = findLastReferenceOffset(ctx, cluster, object)
+		firstWindow = referenceSearchWindow
+	} else if isRestored {
+		firstWindow = restoredSearchWindow
 	}
-	return skipCount, isOutdated, b.translateGatewayError(err)
-}
-
-// isReferenceOutdated reports whether the reference of object has ended, or the next one has been used.
-func isReferenceOutdated(ctx context.Context, cluster *client.Client, object *catalog.Object) (bool, error) {
-	if isLive, _, err := getReferenceState(ctx, cluster, object, object.Reference); !isLive {
-		return err == nil, err
-	}
-	_, isUsed, err := getReferenceState(ctx, cluster, object, object.GetNumberedReference(object.ReferenceNumber+1))
-	return isUsed, err
+	skipCount, err = findLastReferenceOffset(ctx, cluster, object, firstWindow)
+	return skipCount, isOutdated || skipCount > 0, b.translateGatewayError(err)
 }
 
 // findLastReferenceOffset returns by how much the number of the last used reference exceeds object.ReferenceNumber, or 0.
-func findLastReferenceOffset(ctx context.Context, cluster *client.Client, object *catalog.Object) (int, error) {
+// It looks beyond firstWindow numbers only if one of them is used.
+func findLastReferenceOffset(ctx context.Context, cluster *client.Client, object *catalog.Object, firstWindow int) (int, error) {
 	lastOffset := 0
-	for searchedCount := 0; searchedCount < lastOffset+referenceSearchWindow; {
-		usedOffsets := make([]int, lastOffset+referenceSearchWindow-searchedCount)
+	for searchedCount, endCount := 0, firstWindow; searchedCount < endCount; {
+		usedOffsets := make([]int, endCount-searchedCount)
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(referenceSearchConcurrency)
 		for i := range usedOffsets {
@@ -66,7 +66,9 @@ func findLastReferenceOffset(ctx context.Context, cluster *client.Client, object
 		if err := group.Wait(); err != nil {
 			return 0, err
 		}
-		searchedCount, lastOffset = searchedCount+len(usedOffsets), max(lastOffset, slices.Max(usedOffsets))
+		if searchedCount, lastOffset = endCount, max(lastOffset, slices.Max(usedOffsets)); lastOffset > 0 {
+			endCount = lastOffset + referenceSearchWindow
+		}
 	}
 	return lastOffset, nil
 }

@@ -129,6 +129,50 @@ func TestS3RepairsManyACLChangesWhileTheBlobIsBlocked(t *testing.T) {
 	require.Equal(t, computeID([]byte("withdrawn")), withdrawn.getContentID(t, "key"))
 }
 
+func TestS3RepairsAPublicationThatFollowedAFailedOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	link := startFaultyLink(t, c)
+	s := s3Setup{localCluster: c, byID: newGatewayClient(c.Gateways[0].URL, "")}
+	s.server = startS3Server(t, link.url, catalogtest.NewSQLiteLocation(t), "--deletion-delay=1h")
+	s.alice = s.server.createKey(t, c.Token)
+	withdrawn, _ := s.createBucketWithObject(t, "withdrawn")
+	deleted, _ := s.createBucketWithObject(t, "deleted")
+	restoreBackup := s.server.writeBackup(t)
+	refuseMethod := func(method string) {
+		link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == method || r.Method == http.MethodDelete {
+				w.WriteHeader(http.StatusInternalServerError)
+				return
+			}
+			link.gateway.ServeHTTP(w, r)
+		})
+	}
+	publishAfterFailures := func(b s3Bucket, failureCount int) {
+		refuseMethod(http.MethodPost)
+		for range failureCount {
+			require.Equal(t, "ServiceUnavailable", getErrorCode(b.setACL("key", publicACL)))
+		}
+		refuseMethod(http.MethodDelete)
+		require.NoError(t, b.setACL("key", publicACL))
+	}
+	// The collector deletes the references of these failures, but not the replaced one.
+	publishAfterFailures(withdrawn, 20)
+	link.setHandler(link.gateway.ServeHTTP)
+	waitUntil(t, func(c *assert.CollectT) {
+		metrics := newGatewayClient(s.server.metricsURL, "").sendRequest(c, http.MethodGet, "/metrics", nil).body
+		require.Contains(c, string(metrics), "\ngimbal_s3_unused_references 1\n")
+	})
+	publishAfterFailures(deleted, 3)
+	s.server.serveFlags = append(s.server.serveFlags, "--deletion-delay=1s")
+	restoreBackup()
+	link.setHandler(link.gateway.ServeHTTP)
+	require.NoError(t, withdrawn.setACL("key", privateACL))
+	require.NoError(t, deleted.deleteObject("key"))
+	s.waitUntilPrivateByID(t, "withdrawn")
+	s.waitUntilPrivateByID(t, "deleted")
+}
+
 func TestS3RefusesAnACLChangeThatALaterOneHasOvertaken(t *testing.T) {
 	t.Parallel()
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))

@@ -50,6 +50,6 @@ func (c *Catalog) QueueLaterReferences(ctx context.Context, owner string, object
 		if err := t.acquireLock("/collector", false); err != nil {
 			return err
 		}
-		return t.queueNumberedReferences(owner, object, object.ReferenceNumber+1+referenceCount, 0, publicDeletionPriority)
+		return t.queueNumberedReferences(owner, object, object.ReferenceNumber+1+referenceCount, publicDeletionPriority)
 	})
 }

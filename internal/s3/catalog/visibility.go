@@ -98,8 +98,8 @@ func (c *Catalog) AllocateReference(
 	return name, err
 }
 
-// ReplaceReference is PutObject that gives current only the reference and the visibility of next. It also queues the
-// deletion of the references whose numbers lie between theirs.
+// ReplaceReference is PutObject that gives current only the reference and the visibility of next. It also makes the
+// references between theirs due now, so that their tombstones lead a restored catalog to next.
 func (c *Catalog) ReplaceReference(
 	ctx context.Context, bucket *Bucket, current, next *Object, confirmCaller func() error,
 ) error {
@@ -109,7 +109,7 @@ func (c *Catalog) ReplaceReference(
 			return err
 		}
 		_, nextNumber := next.splitReference()
-		if err := t.queueNumberedReferences(bucket.Owner, current, nextNumber, c.DeletionDelay, withdrawalPriority); err != nil {
+		if err := t.queueNumberedReferences(bucket.Owner, current, nextNumber, withdrawalPriority); err != nil {
 			return err
 		}
 		if !current.IsPublic {
@@ -119,13 +119,13 @@ func (c *Catalog) ReplaceReference(
 	})
 }
 
-// queueNumberedReferences queues the deletion of the references of object that follow its own and precede endNumber.
-func (t *transaction) queueNumberedReferences(owner string, object *Object, endNumber int, delay time.Duration, priority int) error {
+// queueNumberedReferences makes the references of object due now that follow its own and precede endNumber.
+func (t *transaction) queueNumberedReferences(owner string, object *Object, endNumber int, priority int) error {
 	_, currentNumber := object.splitReference()
 	for number := currentNumber + 1; number < endNumber; number++ {
 		name := object.GetNumberedReference(number)
 		if err := t.runStatement("INSERT INTO unused_references VALUES ($1, $2, $3, $4, FALSE) ON CONFLICT DO NOTHING",
-			name, &object.BlobID, owner, time.Now().Add(delay)); err != nil {
+			name, &object.BlobID, owner, time.Now()); err != nil {
 			return err
 		}
 		if err := t.prioritizeDeletion(name, priority); err != nil {
