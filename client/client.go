@@ -49,6 +49,9 @@ type Config struct {
 	// new bytes gets a new budget, and the time in which an upload sends bytes does not count.
 	// Zero means DefaultRetryBudget; a negative value disables retries.
 	RetryBudget time.Duration
+	// RetriesInitialDial applies RetryBudget to failed connections before the first response too. Otherwise they suggest
+	// a wrong URL, and end an operation after about 1 s.
+	RetriesInitialDial bool
 	// StallTimeout ends an attempt that transfers nothing for this long. Zero means DefaultStallTimeout.
 	// After its last byte, an upload waits up to 8 s per MiB longer while the gateway answers GET /healthz,
 	// for which HTTPClient must allow a second connection.

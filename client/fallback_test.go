@@ -42,3 +42,22 @@ func TestExpiredTLSCertificateSelectsTheFallback(t *testing.T) {
 		require.NotContains(t, err.Error(), "retry budget")
 	}
 }
+
+func TestFailedDownloadFromTheFormerGatewayKeepsTheFallback(t *testing.T) {
+	first, fallback, content := startFakeGateway(t), startFakeGateway(t), newContent(5000)
+	id := first.addBlob(content)
+	fallback.addBlob(content)
+	c := first.newClient(t, func(config *client.Config) { config.FallbackURLs = []string{fallback.url} })
+	first.addFaults(first.interruptAfter(0, false), refuseRequest)
+	reader, err := c.OpenRange(t.Context(), id, 0, client.ToEnd)
+	require.NoError(t, err)
+	defer reader.Close()
+	_, err = c.Stat(t.Context(), id)
+	require.NoError(t, err)
+	require.Len(t, first.takeRequestLines(), 2)
+
+	actual, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Equal(t, content, actual)
+	require.Empty(t, first.takeRequestLines())
+}

@@ -100,6 +100,7 @@ func (r *RangeReader) openBody(baseURL string) (err error) {
 			r.closeBody()
 		}
 	}()
+	r.request.downloadURL = baseURL
 	if r.hasChecksums {
 		if err := r.openFrames(baseURL); !errors.Is(err, errNoFrames) {
 			return err

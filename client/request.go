@@ -25,6 +25,8 @@ type request struct {
 	byteRange  string
 	body       *uploadBody
 	group      *uploadGroup
+	// downloadURL is the base URL of the latest request of a RangeReader, whose body outlives its attempt.
+	downloadURL string
 	// reservations and isIndeterminate are the state of sendWrite.
 	reservations    []string
 	isIndeterminate bool

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -51,7 +52,8 @@ func (c *Client) retryAttempts(ctx context.Context, r *request, attempt func(bas
 			delay = max(delay, refusal.RetryAfter)
 		}
 		// An overloaded gateway keeps its fetches for the retry. Any other may be cut off from the nodes.
-		if !isRefusal || refusal.Code != "overloaded" {
+		// A download may fail on a gateway that the client has already left.
+		if (!isRefusal || refusal.Code != "overloaded") && cmp.Or(r.downloadURL, baseURL) == baseURL {
 			c.urlIndex.CompareAndSwap(urlIndex, urlIndex+1)
 		}
 		if c.config.RetryBudget > 0 && isTimeout(err) && r.group.waitForOtherUpload(ctx) {
@@ -74,7 +76,7 @@ func (c *Client) isRetryable(err error, attemptCount int) bool {
 		return errors.Is(err, ErrUnavailable)
 	}
 	operation, isOperation := errors.AsType[*net.OpError](err)
-	isInitialDial := isOperation && operation.Op == "dial" && !c.hasConnected.Load()
+	isInitialDial := isOperation && operation.Op == "dial" && !c.hasConnected.Load() && !c.config.RetriesInitialDial
 	return !isInitialDial || attemptCount < initialDialAttemptCount*len(c.baseURLs)
 }
 

@@ -203,7 +203,7 @@ func (a *accounts) getCachedClient(key clientKey) *client.Client {
 	cached, isCached := a.clients.Load(key)
 	if !isCached {
 		config := a.gateway
-		if config.Token = key.token; key.isRead {
+		if config.Token, config.RetriesInitialDial = key.token, !key.isRead; key.isRead {
 			config.RetryBudget, config.StallTimeout = readRetryBudget, readStallTimeout
 		}
 		created, _ := client.New(config) // Serve has checked the URLs, and CreateKey the token.
