@@ -11,5 +11,4 @@
   a 404.
 - **Test:** `TestS3ChangesTheACLOfAnObjectWhoseACLChangedAfterTheBackup` and `TestS3DeletesAnObjectThatWasPublishedAfterTheBackup`.
 - **Cost and limits:** Two certificate requests and one transaction more per ACL change, and two such requests per deletion in a restored
-  catalog. A repair leaves 64 permanent records. The check misses a change that followed a failed one, if the restore came within
-  `--deletion-delay` of it. Bug 244 replaced the fixed skip with a search.
+  catalog. A repair leaves 64 permanent records. Bugs 244 and 247 replaced the fixed skip with a search.

@@ -8,7 +8,12 @@
   Instead, a read that has waited 0.2 s probes `/healthz` of all gateways, and is refused if none answers in 0.7 s.
 - **Test:** `TestS3PassesTheRefusalOfAReadOnWithoutRetries` and `TestS3RefusesAReadPromptlyWhenItsOnlyGatewayIsSilent`.
   `TestS3ResumesADownloadAfterARefusal` and `TestS3WaitsForASlowGatewayThatIsNotSilent` guard the waits that remain.
-- **Cost and limits:** Clients see refusals that a retry used to hide. Open: the check of an access key allows its probe 2 s, because its
-  failure also refuses writes (`TestS3RefusesASignedReadPromptlyWhenItsKeyCheckGetsNoAnswer`, expected to fail). A silent gateway that has a
-  working fallback delays a read by 5 s, and a silent PostgreSQL by 5 s per query.
-  Reopened by the fix of bug 354: in overload, up to 128 reads wait 30 s again (`TestS3AnswersAReadPromptlyInOverload`, expected to fail).
+- **Second fix:** A signed read waited 2.2 s for the key check that it shares with writes. It now stops waiting after 0.9 s, and the check
+  continues (`TestS3RefusesASignedReadPromptlyWhenItsKeyCheckGetsNoAnswer`; `TestS3WriteRetriesItsKeyCheck` guards bug 357). versitygw does not
+  tell a read's check from that of a POST form, so the wait is still 2.2 s within 2 s of a form.
+- **Cost and limits:** Clients see refusals that a retry used to hide. A silent gateway that has a working fallback delays a read by 5 s, and a
+  silent PostgreSQL by 5 s per query.
+- **Open:** Since the fix of bug 354, up to 128 reads wait 30 s in overload (`TestS3AnswersAReadPromptlyInOverload`, expected to fail). The two
+  exclude each other. At 80 Mbit/s, the CLI's ten ranges need 8.4 s, and in the first second gimbal-s3 sees only the refusals of any overload.
+  Passing them on failed 4 of 4 downloads. A longer hint does not help: botocore 1.43 has no code for `Retry-After`, and reads
+  `x-amz-retry-after` only with its new retry behaviour enabled. An early 200 would move the wait into the body, and turn a refusal into a truncation.

@@ -11,8 +11,7 @@ A model checked each on `gimbal-s3` and a cluster, except where the table says o
 | PUT with only `partNumber` or only `uploadId`; DELETE with an empty `uploadId` or `versionId` | Each is refused, and the object is unchanged. |
 | Hanging reads fill the request limit | Not run. The wait of 30 s that it needs was bug 501. |
 | A deleted key finishes a deletion; a restore revives keys; a killed publication; a blocked object cannot be withdrawn | These were bugs 228, 224, 226 and 227. |
-| Recovered panics are not counted | Not run: no request is known that panics since bug 122. By the code, it is true. |
-| A completion's status line can wait 45 s | Not run. By the code, it waits that long for `X-Gimbal-Blob-Id`, which is below the clients' timeout of 60 s. |
+| Recovered panics are not counted; a completion's status line can wait 45 s | These were bugs 449 and 364. |
 
 The set-up of `TestS3SurvivesACrashAtEveryWrite` repeated its uploads after any error, because an expired reservation could be answered with
 500. That is now a 503, and the set-up repeats only after a 503.
