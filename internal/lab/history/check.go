@@ -14,8 +14,8 @@ const (
 	expiryTolerance = 100 * time.Millisecond
 	// maxWait is the 10 s after which a stream without progress is reset, plus 1 s of tolerance.
 	maxWait = 11 * time.Second
-	// maxRefusalDelay is the promised 1 s, plus the stalls that are too short for the client to measure.
-	maxRefusalDelay = 1100 * time.Millisecond
+	// maxRefusalDelay is the promised limit. A gateway refuses after 0.8 s, which leaves 0.2 s for stalls that are too short to measure.
+	maxRefusalDelay = time.Second
 )
 
 // Rule names a condition that must hold for each operation.

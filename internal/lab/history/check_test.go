@@ -77,7 +77,7 @@ func TestCheckReportsExactlyTheViolatedRule(t *testing.T) {
 		"overload after 1.2 s":          {operations{newOperation(Get, 5, 503, setOverloaded, setDelay(1.2, 0))}, SlowRefusal},
 		"overload after a stall":        {operations{newOperation(Get, 5, 503, setOverloaded, setDelay(4, 3))}, ""},
 		"refusal after 3 s":             {operations{newOperation(Get, 5, 503, setDelay(3, 0))}, SlowRefusal},
-		"refusal after 1.2 s":           {operations{newOperation(Get, 5, 503, setDelay(1.2, 0))}, SlowRefusal},
+		"refusal after 1.05 s":          {operations{newOperation(Get, 5, 503, setDelay(1.05, 0))}, SlowRefusal},
 		"no byte for 12 s":              {operations{put, newOperation(Get, 5, 200, setDelay(12, 0))}, Hang},
 		"no byte during a stall":        {operations{put, newOperation(Get, 5, 200, setDelay(12, 4))}, ""},
 		"no Retry-After":                {operations{newOperation(Put, 5, 503, func(o *Operation) { o.RetryAfter = "" })}, MissingRetryAfter},
