@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -60,6 +61,8 @@ type scheduler struct {
 	pendingKinds              []faultKind
 	rotationTime, faultTime   time.Time
 	rotationCount, faultCount uint64
+	// dishonestNodeIDs has the nodes that have lied or had corrupt files.
+	dishonestNodeIDs []string
 	// phase is nil between phases.
 	phase      *phase
 	phaseError error
@@ -124,6 +127,16 @@ func (s *scheduler) endQuarantines(ctx context.Context) error {
 	return err
 }
 
+// checkQuarantines returns an error if the status has a quarantined node that is not in dishonestNodeIDs.
+func (s *scheduler) checkQuarantines() error {
+	for _, node := range s.status.Nodes {
+		if node.QuarantineReason != "" && !slices.Contains(s.dishonestNodeIDs, string(node.ID)) {
+			return fmt.Errorf("node %s is quarantined, but has never lied or had corrupt files: %s", node.ID, node.QuarantineReason)
+		}
+	}
+	return nil
+}
+
 // findQuarantinedNode returns the index in the status of one that no longer lies, or -1.
 func (s *scheduler) findQuarantinedNode() int {
 	return slices.IndexFunc(s.status.Nodes, func(node control.NodeStatus) bool {
@@ -164,6 +177,9 @@ func (s *scheduler) runStep(ctx context.Context) (isObserved bool, err error) {
 	if err := s.observeCluster(ctx); err != nil {
 		s.Logger.Info("no status", "error", err)
 		return false, ctx.Err()
+	}
+	if err := s.checkQuarantines(); err != nil {
+		return false, err
 	}
 	for _, f := range s.faults {
 		s.updateShards(f)
@@ -291,6 +307,9 @@ func (s *scheduler) injectFault(f *fault, duration time.Duration) error {
 	s.Logger.Info("injecting", "fault", f.name, "process", f.process.Peer.ID)
 	s.faults, s.faultTime = append(s.faults, f), time.Now()
 	f.startTime, f.healTime = s.faultTime, s.faultTime.Add(duration)
+	if strings.HasPrefix(f.name, "lie_") || f.name == "corrupt" {
+		s.dishonestNodeIDs = append(s.dishonestNodeIDs, f.process.Peer.ID)
+	}
 	if err := f.inject(s, f.process); err != nil {
 		return fmt.Errorf("inject %s into %s: %w", f.name, f.process.Peer.ID, err)
 	}
