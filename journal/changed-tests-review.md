@@ -1,0 +1,48 @@
+# Review of the changed tests
+
+A model that wrote none of the changes read every test, harness and checker rule that was modified between `253fbd9` and `1f469c9`. No test file
+was deleted, and no test of `253fbd9` became an expected failure. The reviewer wrote the four restorations, which nobody else has reviewed.
+
+## Changes since 253fbd9
+
+| Change | Verdict |
+|---|---|
+| S3 harness: `readRetryTransport` repeated every GET after any 503, for 3 minutes | **Weakened; restored.** At `253fbd9`, gimbal-s3 itself retried the cluster for 30 s (bug 501), so only that much follows from the fix. The transport also hid `SlowDown` and catalog failures. It now repeats only "The cluster is unavailable." with `Retry-After`, for 30 s. The crash test has its own `waitForContentID` again. |
+| S3 crash test: more crash points; the set-up repeats only a 503 | Stricter (bugs 101, 226) |
+| S3: a download that loses its blob may end with a reset | Intended (bug 230). It still needs an error and a correct prefix. |
+| S3 history check | Unchanged. It has its own client, without retries. |
+| Edge: `EXPIRED` instead of `REVALIDATED` | Intended (bug 232) |
+| Fault check: every 503 of a read within 1.1 s | Stricter, but above the promise. **Now 1 s**, without the measured stalls. |
+| Fault check: expiry within 100 ms; no effect of a write that got 404 or 409 | Stricter (bug 201). Two cases of `model_test.go` now require any violation; one of them named `false_409`. |
+| Fault check: the phase `abandoned_writes` | Added. A seed can now select other phases. |
+| Simulation: refusals within 1 s for every size | Stricter (bug 504) |
+| Simulation: I2 accepts a pair at a source | Looser, intended (bug 117). The source must hold the pair and the record durably. |
+| Simulation: an upload may send a tombstone | Looser, intended (bug 215). It must supersede no live certificate. |
+| Simulation: an overtaken `add_reference` gets 503, not 404 | Intended (bug 201). The lack of a definite answer is the open bug 348. |
+| `TestCommitBelowAReservationIsRefused` waits for the commit lock to expire | Intended (bug 348); same assertions |
+| Mutations: two added, one adapted | Stricter |
+| Four nodes with four shards do not reshuffle | Intended (bug 111). It now requires the fault tolerance. |
+| A wiped majority of controllers keeps the remaining value | Stricter (bug 308) |
+| The control harness checks callers; fake nodes expire idle uploads; PostgreSQL has `fsync=on`; the browser upload loses a response | Stricter |
+| All else: signatures, fixtures and added cases | As strict |
+
+## Exemptions that 253fbd9 already had
+
+| Exemption | Verdict |
+|---|---|
+| Effects of refused writes | Removed with bug 201 |
+| The fault check ended any quarantine | **Restored.** It fails unless the node has lied or had corrupt files. |
+| Simulation: a gateway whose clock was ever wrong could serve expired, deleted and private blobs under the history rules | **Restored.** That now lasts only while its clock is behind, and the 60 s rule on expiry always applies. Its certificates' expiry stays exempt. |
+| Simulation: a deleted blob is served while no node that acknowledged the deletion is reachable | Kept: over `f` shards, a documented limit. The code is wider, since the holders of any later record count, even an uncertified one. |
+| Simulation: 503 for an orphaned record | Kept for the open bug 215 |
+| Simulation: 503 during a deletion or for format 1 witnesses; the harness deletes lost format 1 blobs | Kept: documented limits. About 450 seeds used no exemption of these three rows, but the failures behind them are too rare for that to justify a removal. |
+| Simulation: loss reports with format 1, a wrong clock or empty mounts; an extra epoch after a wrong clock | Kept. **8 of about 450 seeds report a lost blob**, and would fail without it. Six of them started in format 2; they were not traced. |
+| Simulation: convergence waits until a missing file is noticed | Kept: that shard has failed |
+| Fault check: no rule requires an extension or deletion to succeed; a failed deletion excuses a 404 | Kept. The first is a gap that only the simulation and one phase cover. The second is right. |
+| Property tests use seed 1; the planner's 10 slots; `TestRandomRollbacks` | Kept. Six packages passed once with a random seed. The last has [its own review](controller-recovery.md#independent-review). |
+| `TestUndecidedLookupSeesAConcurrentWrite` silences two of four owners | Kept. **With failing owners the read gets 503**, which is allowed beyond `f`. |
+| Deferral: 100 and 400 ms instead of 40 and 300 | Kept. **The old bounds fail 40 of 40 runs**, also at `253fbd9`. They are no promise, and the test has a control without deferral. |
+| `fleet` lost two targets; clients of slow gateways are left out; published runs are short; `fleet`, `gateways`, `launch` and `noisy-clients` do not check refusal times | **Not restored, not run.** They need a quiet machine or many. Bugs 508 to 510 are open. |
+| The collapse of the stream window | The limit of 1% late downloads is unchanged. The fix is still unproven. |
+| Untraced failures of `f_owners_pause_in_handover` and rotation seed 8252 | No check was eased. Not rerun. |
+| The S3 history check has one instance on SQLite; the upgrade check has no faults | Still gaps |
