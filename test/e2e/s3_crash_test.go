@@ -171,18 +171,28 @@ func (crash s3Crash) runOperation(t *testing.T, c *localCluster, catalogLocation
 	}
 	if err != nil {
 		server.waitUntilCollected(t)
-		require.Contains(t, []string{previous.getID(), expectedID}, b.getContentID(t, "key"))
+		require.Contains(t, []string{previous.getID(), expectedID}, b.waitForContentID(t, "key"))
 		waitUntil(t, func(c *assert.CollectT) { require.NoError(c, sendOperation()) })
 	}
 	server.waitUntilCollected(t)
 	finishCleanup()
 	<-isDelivered
-	require.Equal(t, expectedID, b.getContentID(t, "key"))
-	require.Equal(t, next.getID(), b.getContentID(t, "source"))
+	require.Equal(t, expectedID, b.waitForContentID(t, "key"))
+	require.Equal(t, next.getID(), b.waitForContentID(t, "source"))
 	if crash.name == "delete" {
 		return []string{next.getID() + " private"}
 	}
 	return []string{next.getID() + " private", expectedID + " " + visibility}
+}
+
+// waitForContentID is getContentID that repeats a read after a 503, which says nothing of the object. Any other answer is final.
+func (b s3Bucket) waitForContentID(t *testing.T, key string) (result string) {
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if result = b.getContentID(t, key); !isRefusal(result) {
+			break
+		}
+	}
+	return result
 }
 
 func TestS3WriteThatOutlastsItsReservationFails(t *testing.T) {

@@ -125,16 +125,29 @@ func (c *localCluster) listReferences(t *testing.T, collect require.TestingT) (r
 	return references
 }
 
-// readRetryTransport repeats a GET after a 503, which says nothing of the object. Any other answer is final.
+// readRetryTimeout is how long a starved cluster may refuse one read.
+const readRetryTimeout = 30 * time.Second
+
+// readRetryTransport repeats a GET for readRetryTimeout while gimbal-s3 reports an unavailable cluster, with Retry-After.
+// Any other answer is final, including any other 503.
 type readRetryTransport struct{ http.RoundTripper }
 
 func (t readRetryTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	for ; ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(readRetryTimeout); ; time.Sleep(time.Second) {
 		response, err := t.RoundTripper.RoundTrip(request)
-		if err != nil || request.Method != http.MethodGet || response.StatusCode != http.StatusServiceUnavailable {
+		if err != nil || request.Method != http.MethodGet || response.StatusCode != http.StatusServiceUnavailable ||
+			response.Header.Get("Retry-After") == "" || time.Now().After(deadline) {
 			return response, err
 		}
+		body, err := io.ReadAll(response.Body)
 		response.Body.Close()
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Contains(body, []byte("The cluster is unavailable.")) {
+			response.Body = io.NopCloser(bytes.NewReader(body))
+			return response, nil
+		}
 	}
 }
 
