@@ -116,7 +116,7 @@ func (g *gatewayHost) sendOperation(b *blobHistory, operation history.Operation)
 func (g *gatewayHost) sendOperationWith(
 	b *blobHistory, operation history.Operation, send func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder),
 ) int {
-	w, o, startTime, wasSkewed := g.world, &operation, time.Now(), g.wasSkewed.Load()
+	w, o, startTime, wasBehind := g.world, &operation, time.Now(), g.isClockBehind()
 	o.BlobID, o.BlobSize, o.Gateway = b.id.String(), int64(len(b.content)), slices.Index(w.gateways, g)
 	newRequest := func() *http.Request {
 		request, err := o.NewRequest(context.Background(), "", tokens[o.Owner], b.content)
@@ -150,7 +150,7 @@ func (g *gatewayHost) sendOperationWith(
 		g.checkWrite(b, o, startTime)
 	}
 	for _, violation := range history.NewModel(b.writes).CheckOperation(o) {
-		if !g.isExcused(b, violation, wasSkewed || g.wasSkewed.Load()) {
+		if !g.isExcused(b, violation, wasBehind || g.isClockBehind()) {
 			w.reportViolation("%s on %s: %s, against %s", violation.Rule, g.peer.ID, describeOperation(b, o), describeOperation(b, violation.Cause))
 		}
 	}
@@ -198,14 +198,20 @@ func describeOperation(b *blobHistory, o *history.Operation) string {
 	return fmt.Sprintf("%s: %d", text, o.Status)
 }
 
-// isExcused reports whether a limit in docs/promises.md allows the violation.
-func (g *gatewayHost) isExcused(b *blobHistory, violation history.Violation, wasSkewed bool) bool {
+// isClockBehind reports whether skewClock has set the gateway's clock back, and not yet corrected it.
+func (g *gatewayHost) isClockBehind() bool {
+	return g.wasSkewed.Load() && g.clock.offset.Load() < 0
+}
+
+// isExcused reports whether a limit in docs/promises.md allows the violation. wasBehind is isClockBehind at the start
+// or the end of the request.
+func (g *gatewayHost) isExcused(b *blobHistory, violation history.Violation, wasBehind bool) bool {
 	switch o := violation.Operation; violation.Rule {
 	case history.InvalidCertificate:
-		return wasSkewed && o.Certificate.Error == "" && o.Certificate.BlobID == o.BlobID && o.Certificate.Size == o.BlobSize
+		return g.wasSkewed.Load() && o.Certificate.Error == "" && o.Certificate.BlobID == o.BlobID && o.Certificate.Size == o.BlobSize
 	case history.ServedAfterDelete, history.ServedAfterExpiry, history.ServedPrivate, history.CacheablePrivate:
 		// checkRead covers these cases too. A gateway that crashes is cut off from every node while it answers.
-		return wasSkewed || o.Error != "" && !g.isRunning() || time.Now().Before(b.exemptUntil)
+		return wasBehind || o.Error != "" && !g.isRunning() || time.Now().Before(b.exemptUntil)
 	}
 	return false
 }
@@ -228,7 +234,7 @@ func (g *gatewayHost) checkRead(b *blobHistory, o *history.Operation, startTime 
 	}
 	switch {
 	case o.HasSucceeded():
-		if reason := b.getRemovalReason(o.Owner, startTime, !g.wasSkewed.Load(), g.isCutFrom); reason != "" {
+		if reason := b.getRemovalReason(o.Owner, startTime, true, g.isCutFrom); reason != "" {
 			w.reportViolation("%s answered %s although %s", g.peer.ID, describeOperation(b, o), reason)
 		}
 		if o.CacheControl != "private, no-store" && b.getRemovalReason("", startTime, false, g.isCutFrom) != "" {
