@@ -36,7 +36,7 @@ was deleted, and no test of `253fbd9` became an expected failure. The reviewer w
 | Simulation: a deleted blob is served while no node that acknowledged the deletion is reachable | Kept: over `f` shards, a documented limit. The code is wider, since the holders of any later record count, even an uncertified one. |
 | Simulation: 503 for an orphaned record | Kept for the open bug 215 |
 | Simulation: 503 during a deletion or for format 1 witnesses; the harness deletes lost format 1 blobs | Kept: documented limits. About 450 seeds used no exemption of these three rows, but the failures behind them are too rare for that to justify a removal. |
-| Simulation: loss reports with format 1, a wrong clock or empty mounts; an extra epoch after a wrong clock | Kept. **8 of about 450 seeds report a lost blob**, and would fail without it. Six of them started in format 2; they were not traced. |
+| Simulation: loss reports with format 1, a wrong clock or empty mounts; an extra epoch after a wrong clock | Kept. **8 of about 450 seeds report a lost blob**, and would fail without it. Two started in format 1. Seeds 13, 46, 62, 90 and 911 fail without the exemption for empty mounts on all nodes, which exceed `f`. |
 | Simulation: convergence waits until a missing file is noticed | Kept: that shard has failed |
 | Fault check: no rule requires an extension or deletion to succeed; a failed deletion excuses a 404 | Kept. The first is a gap that only the simulation and one phase cover. The second is right. |
 | Property tests use seed 1; the planner's 10 slots; `TestRandomRollbacks` | Kept. Six packages passed once with a random seed. The last has [its own review](controller-recovery.md#independent-review). |
@@ -46,3 +46,11 @@ was deleted, and no test of `253fbd9` became an expected failure. The reviewer w
 | The collapse of the stream window | The limit of 1% late downloads is unchanged. The fix is still unproven. |
 | Untraced failures of `f_owners_pause_in_handover` and rotation seed 8252 | No check was eased. Not rerun. |
 | The S3 history check has one instance on SQLite; the upgrade check has no faults | Still gaps |
+
+## Runs after the restorations
+
+| Check | Result |
+|---|---|
+| Fault check, 5 runs on a busy host, with overload, outages and liars | No violation; the slowest refusal took 848 ms |
+| Simulation | The directed tests and seeds 1 to 900 pass |
+| S3 tests | Pass. Seven tests of `253fbd9`, among them `TestS3Interface`, also passed once without any retry. |
