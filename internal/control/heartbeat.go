@@ -204,8 +204,7 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 	// A gateway can use a stale committee to read from the minority of nodes that is up. It would forward a
 	// restored one to nodes on empty directories, whose real stores would then count as old.
 	sendsState := current.isRecovered || isGateway && t.isStalledLocked() && !current.IsRestored
-	// Restrictions must outlast the controller's disk. A node without a policy gets none, since it could then confirm an outdated one.
-	sendsRestrictions := current.Restrictions.UnixMilli != 0 && !isGateway && t.witnesses[node] > 0 && s.isIntact() && poll.PolicyVersion > 0
+	sendsRestrictions := !isGateway && t.storesRestrictionsLocked(node, poll)
 	if (sendsState || sendsRestrictions) && poll.PolicyVersion < current.policy.Version {
 		if t.startPolicyTransferLocked(peer, s) {
 			reply.Documents.Policy = current.documents.Policy

@@ -59,7 +59,8 @@ func (t *term) needsCheckpointLocked(node committee.NodeID, poll membership.Hear
 	isOwner := !partitions.IsEmpty() && !current.committee.GetOwnedPartitions(node).Intersect(partitions).IsEmpty()
 	if !current.isRecovered {
 		// A stale checkpoint would make an empty node pass for an intact witness.
-		return isOwner && !isEmpty && poll.Epoch == current.getEpoch() && current.allowsAcceptances()
+		return !isEmpty && poll.Epoch == current.getEpoch() &&
+			(isOwner && current.allowsAcceptances() || t.storesRestrictionsLocked(node, poll))
 	}
 	// Every node gets one checkpoint, so that it counts as intact as soon as it becomes a witness.
 	return isOwner || isEmpty || t.witnesses[node] > 0

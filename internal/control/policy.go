@@ -82,7 +82,8 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 	if err != nil {
 		return PolicyListing{}, err
 	}
-	policy := t.getSnapshot().policy
+	changed := t.getSnapshot()
+	policy := changed.policy
 	listing := PolicyListing{
 		Version: policy.Version,
 		Blocked: slices.AppendSeq([]blob.ID{}, maps.Keys(policy.Blocklist)),
@@ -96,7 +97,7 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 	if err := t.waitForDelivery(ctx, &listing); err != nil {
 		return listing, err
 	}
-	return listing, t.checkRestrictionStored(change, listing.Version)
+	return listing, t.checkRestrictionStored(change, changed)
 }
 
 func (t *term) editPolicy(next *snapshot, change PolicyChange) error {
@@ -159,7 +160,7 @@ func (t *term) getUnixMilli() uint64 { return uint64(max(0, t.config.Now().UnixM
 // replacePolicy signs policy with a new version.
 func (t *term) replacePolicy(next *snapshot, policy membership.Policy) {
 	// The clock keeps a rolled-back controller from reusing a version that only an absent gateway holds.
-	policy.Version = max(next.policy.Version+1, t.getUnixMilli())
+	policy.Version = max(next.policy.Version+1, t.getUnixMilli(), next.Restrictions.UnixMilli)
 	next.setPolicy(policy, t.config.ClusterKey)
 }
 

@@ -108,8 +108,8 @@ func (t *term) mergeSnapshot(next, other *snapshot, checkpointEpoch uint64) erro
 	}
 	if other.policy.Version > next.policy.Version {
 		next.policy, next.documents.Policy = other.policy, other.documents.Policy
-		t.applyRestrictions(next)
 	}
+	t.mergeRestrictions(next, other.Restrictions)
 	forgetRevokedCounters(other.StoreCounters, checkpointEpoch, next.committee)
 	next.mergeCheckpoint(other, checkpointEpoch == next.getEpoch())
 	return nil

@@ -3,22 +3,49 @@ package control
 import (
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
 // A leader that cannot recover does not know whether an absent node holds a newer policy. It still blocks blobs and
 // revokes tokens, in a policy whose version only increments its predecessor's. Ordinary versions are Unix milliseconds,
-// so a newer policy replaces that one, and the leader applies its restrictions again.
+// so a newer policy replaces that one. The restrictions are therefore in the checkpoint too, which the witnesses store:
+// every later leader merges them, and applies each to the policies that precede it.
 
-// restrictions are the blocks and token revocations that a leader has accepted before its recovery.
+// restrictions are the blocks and token revocations that leaders have accepted before their recovery, each with its
+// time in Unix milliseconds. A policy of at least that version includes it, or has undone it.
 type restrictions struct {
-	// UnixMilli is the time of the latest one. A policy with a higher version was made after it.
-	UnixMilli     uint64           `cbor:"1,keyasint"`
-	BlockedIDs    map[blob.ID]bool `cbor:"2,keyasint,omitempty"`
-	RevokedTokens map[string]bool  `cbor:"3,keyasint,omitempty"`
+	// UnixMilli is the time of the latest one.
+	UnixMilli     uint64             `cbor:"1,keyasint"`
+	BlockedIDs    map[blob.ID]uint64 `cbor:"4,keyasint,omitempty"`
+	RevokedTokens map[string]uint64  `cbor:"5,keyasint,omitempty"`
+}
+
+func (r *restrictions) addBlock(id blob.ID, unixMilli uint64) {
+	allocateMap(&r.BlockedIDs)
+	r.BlockedIDs[id], r.UnixMilli = max(r.BlockedIDs[id], unixMilli), max(r.UnixMilli, unixMilli)
+}
+
+func (r *restrictions) addRevocation(tokenName string, unixMilli uint64) {
+	allocateMap(&r.RevokedTokens)
+	r.RevokedTokens[tokenName], r.UnixMilli = max(r.RevokedTokens[tokenName], unixMilli), max(r.UnixMilli, unixMilli)
+}
+
+// getChangeAfter returns the restrictions that are later than policyVersion.
+func (r *restrictions) getChangeAfter(policyVersion uint64) (change PolicyChange) {
+	for id, unixMilli := range r.BlockedIDs {
+		if unixMilli > policyVersion {
+			change.Block = append(change.Block, id)
+		}
+	}
+	for name, unixMilli := range r.RevokedTokens {
+		if unixMilli > policyVersion {
+			change.RevokeTokens = append(change.RevokeTokens, name)
+		}
+	}
+	return change
 }
 
 func (c PolicyChange) isRestriction() bool { return len(c.Unblock) == 0 && c.AddToken == nil }
@@ -42,41 +69,49 @@ func (t *term) restrictPolicy(next *snapshot, change PolicyChange) error {
 		// The version of an unknown successor may then be an increment too.
 		return fmt.Errorf("%w: it has not heard from two thirds of the nodes, and its clock is behind the policy's", ErrUnavailable)
 	}
-	pending := &next.Restrictions
-	pending.UnixMilli = now
-	allocateMap(&pending.BlockedIDs)
-	allocateMap(&pending.RevokedTokens)
 	for _, id := range change.Block {
-		pending.BlockedIDs[id] = true
+		next.Restrictions.addBlock(id, now)
 	}
 	for _, name := range change.RevokeTokens {
-		pending.RevokedTokens[name] = true
+		next.Restrictions.addRevocation(name, now)
 	}
 	t.applyRestrictions(next)
 	return checkPolicySize(next.policy)
 }
 
 // checkRestrictionStored returns an error if a leader has accepted change before its recovery, and no more than
-// f shards store policyVersion. The quorum of a leader that has lost its disk could then miss it.
-func (t *term) checkRestrictionStored(change PolicyChange, policyVersion uint64) error {
+// f shards store changed, the snapshot that includes it. The quorum of a leader that has lost its disk could then miss it.
+func (t *term) checkRestrictionStored(change PolicyChange, changed *snapshot) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	hasVersion := func(s *session) bool { return s.policyVersion >= policyVersion }
-	if t.current.isRecovered || len(change.Block)+len(change.RevokeTokens) == 0 || t.countVotesLocked(t.witnesses, hasVersion).exceedsOneThird() {
+	hasChange := func(s *session) bool {
+		return s.policyVersion >= changed.policy.Version && s.storedSequence >= changed.sequence
+	}
+	if t.current.isRecovered || len(change.Block)+len(change.RevokeTokens) == 0 || t.countVotesLocked(t.witnesses, hasChange).exceedsOneThird() {
 		return nil
 	}
 	return fmt.Errorf("%w: it has accepted the change, but a third of the nodes must store it to outlast the controller's disk", ErrUnavailable)
 }
 
-// applyRestrictions adds next.Restrictions to a policy that precedes them.
+// mergeRestrictions adds other to next.Restrictions, and applies the result.
+func (t *term) mergeRestrictions(next *snapshot, other restrictions) {
+	for id, unixMilli := range other.BlockedIDs {
+		next.Restrictions.addBlock(id, unixMilli)
+	}
+	for name, unixMilli := range other.RevokedTokens {
+		next.Restrictions.addRevocation(name, unixMilli)
+	}
+	if t.applyRestrictions(next); next.isRecovered {
+		t.finishRestrictions(next)
+	}
+}
+
+// applyRestrictions adds to the policy those of next.Restrictions that it precedes.
 func (t *term) applyRestrictions(next *snapshot) {
-	pending := next.Restrictions
-	if next.policy.Version >= pending.UnixMilli {
+	if next.documents.Policy == nil || next.policy.Version >= next.Restrictions.UnixMilli {
 		return
 	}
-	policy := copyWithEdits(next.policy, PolicyChange{
-		Block: slices.Collect(maps.Keys(pending.BlockedIDs)), RevokeTokens: slices.Collect(maps.Keys(pending.RevokedTokens)),
-	})
+	policy := copyWithEdits(next.policy, next.Restrictions.getChangeAfter(next.policy.Version))
 	if !areRulesEqual(policy, next.policy) {
 		policy.Version++
 		next.setPolicy(policy, t.config.ClusterKey)
@@ -85,10 +120,16 @@ func (t *term) applyRestrictions(next *snapshot) {
 
 // finishRestrictions gives the restricted policy of a leader that has recovered an ordinary version.
 func (t *term) finishRestrictions(next *snapshot) {
-	if next.Restrictions.UnixMilli != 0 {
-		next.Restrictions = restrictions{}
+	if next.policy.Version < next.Restrictions.UnixMilli {
 		t.replacePolicy(next, next.policy)
 	}
+	next.Restrictions = restrictions{}
+}
+
+// storesRestrictionsLocked reports whether node gets the policy and the checkpoint of a leader that has not recovered.
+// A node that lacks either gets neither, since it could then confirm an outdated one.
+func (t *term) storesRestrictionsLocked(node committee.NodeID, poll membership.Heartbeat) bool {
+	return t.current.Restrictions.UnixMilli != 0 && t.witnesses[node] > 0 && poll.CheckpointHash != blob.Hash{} && poll.PolicyVersion > 0
 }
 
 func areRulesEqual(a, b membership.Policy) bool {

@@ -2,13 +2,13 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/control/controltest"
-	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 func TestRestrictionsOfAnUnrecoveredLeaderSurviveTheLossOfItsDisk(t *testing.T) {
@@ -45,7 +45,6 @@ func TestRestrictionFailsUntilEnoughWitnessesStoreIt(t *testing.T) {
 
 // Only the nodes that are down hold the policy that blocks blob 1.
 func TestRestrictionsOfARolledBackLeaderSurviveTheLossOfItsDisk(t *testing.T) {
-	knownbug.ExpectFailure(t, 245)
 	runClusterTest(t, 4, 0, enrollOneGateway, func(t *testing.T, c *testCluster) {
 		oldDisk := c.store.Clone()
 		c.gateway.stop()
@@ -54,11 +53,57 @@ func TestRestrictionsOfARolledBackLeaderSurviveTheLossOfItsDisk(t *testing.T) {
 		c.stopNodes(getNodeIDs(0, 2))
 		c.restartController(oldDisk)
 		c.startNodes(getNodeIDs(2, 4))
-		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{2}}})
+		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{2}}, RevokeTokens: []string{"initial"}})
 
 		c.restartController(&controltest.MemoryStore{})
 		c.startNodes(getNodeIDs(0, 2))
 		c.waitForHandover()
+		listing := requireCall(c, (*Controller).ChangePolicy, PolicyChange{})
+		require.Equal(t, []blob.ID{{1}, {2}}, listing.Blocked)
+		require.Empty(t, listing.Tokens)
+	})
+}
+
+// Both leaders increment the same policy version.
+func TestRestrictionsOnDisjointWitnessesAreMerged(t *testing.T) {
+	runClusterTest(t, 4, 0, enrollOneGateway, func(t *testing.T, c *testCluster) {
+		c.gateway.stop()
+		c.stopNodes(getNodeIDs(0, 2))
+		c.restartController(c.store)
+		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{1}}})
+		c.stopNodes(getNodeIDs(2, 4))
+		c.restartController(&controltest.MemoryStore{})
+		c.startNodes(getNodeIDs(0, 2))
+		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{2}}})
+
+		c.startNodes(getNodeIDs(2, 4))
+		c.waitForHandover()
 		require.Equal(t, []blob.ID{{1}, {2}}, requireCall(c, (*Controller).ChangePolicy, PolicyChange{}).Blocked)
+	})
+}
+
+// The controller's old disk and n3 keep the restrictions after they have been undone.
+func TestUndoneRestrictionsAreNotAppliedAgain(t *testing.T) {
+	runClusterTest(t, 4, 0, enrollOneGateway, func(t *testing.T, c *testCluster) {
+		c.stopNodes(getNodeIDs(0, 2))
+		c.restartController(c.store)
+		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{1}}, RevokeTokens: []string{"initial"}})
+		oldDisk := c.store.Clone()
+		c.stopNodes(getNodeIDs(3, 4))
+		c.config.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+		c.restartController(c.store)
+		c.startNodes(getNodeIDs(0, 2))
+		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Unblock: []blob.ID{{1}}, AddToken: &NewToken{Name: "initial", Hash: blob.Hash{1}}})
+
+		c.stopNodes(getNodeIDs(0, 2))
+		c.config.Now = time.Now
+		c.restartController(oldDisk)
+		c.startNodes(getNodeIDs(3, 4))
+		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{2}}})
+		c.startNodes(getNodeIDs(0, 2))
+		c.waitForHandover()
+		listing := requireCall(c, (*Controller).ChangePolicy, PolicyChange{})
+		require.Equal(t, []blob.ID{{2}}, listing.Blocked)
+		require.Len(t, listing.Tokens, 1)
 	})
 }
