@@ -8,61 +8,70 @@ import (
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
-// epochStart is what this leader knew of the slots when it started an epoch, and no report can show later. It is
-// immutable. The zero value knows nothing, which makes the health verdict cautious.
+// epochStart is what a leader knew of the slots when it started an epoch, and no report can show later. The zero
+// value knows nothing, which makes the health verdict cautious.
 type epochStart struct {
-	epoch uint64
-	// intactSlots had all their data. A node whose incarnation has changed since may have lost pairs.
-	intactSlots  health.SlotSet
-	incarnations map[committee.NodeID]uint64
-	// moveEpochs has the epoch in which a slot with sources got its owner.
-	moveEpochs map[slotIndex]uint64
+	Epoch uint64 `cbor:"1,keyasint"`
+	// IntactSlots had all their data. A node whose incarnation has changed since may have lost pairs.
+	IntactSlots  health.SlotSet              `cbor:"2,keyasint,omitempty"`
+	Incarnations map[committee.NodeID]uint64 `cbor:"3,keyasint,omitempty"`
+	// MovedSlots has the slots with sources, by the epoch in which they got their owner.
+	MovedSlots map[uint64]health.SlotSet `cbor:"4,keyasint,omitempty"`
 }
-
-type slotIndex struct{ partition, shard int }
 
 // recordEpochStart observes the committee of s for the last time before next replaces it.
 func (t *term) recordEpochStart(s *snapshot, next *committee.Committee) {
-	observed := t.observeNodes(s)
+	observed, previous := t.observeNodes(s), s.getEpochStart()
 	start := epochStart{
-		epoch: next.Epoch, intactSlots: health.SlotSet{}, incarnations: map[committee.NodeID]uint64{}, moveEpochs: map[slotIndex]uint64{},
+		Epoch: next.Epoch, IntactSlots: health.SlotSet{}, Incarnations: map[committee.NodeID]uint64{}, MovedSlots: map[uint64]health.SlotSet{},
 	}
 	for index, partition := range health.Evaluate(t.buildHealthInput(observed)).Partitions {
-		start.intactSlots[index] = partition.Intact
+		start.IntactSlots[index] = partition.Intact
 	}
 	for id, node := range observed.nodes {
-		start.incarnations[id] = node.incarnation
+		start.Incarnations[id] = node.incarnation
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	previous := t.getEpochStartLocked(s.getEpoch())
 	for partition := range next.Params.PartitionCount {
 		for shard := range next.Params.ShardCount {
-			index, slot := slotIndex{partition, shard}, next.GetSlot(partition, shard)
+			slot := next.GetSlot(partition, shard)
 			if slot.Owner != s.committee.GetSlot(partition, shard).Owner {
-				start.moveEpochs[index] = next.Epoch
-			} else if epoch, isKnown := previous.moveEpochs[index]; isKnown && len(slot.Sources) > 0 {
-				start.moveEpochs[index] = epoch
+				start.addMove(next.Epoch, partition, shard)
+			} else if epoch, isKnown := previous.findMoveEpoch(partition, shard); isKnown && len(slot.Sources) > 0 {
+				start.addMove(epoch, partition, shard)
 			}
 		}
 	}
-	t.epochStarts = [2]epochStart{start, previous}
+	s.EpochStart = start
 }
 
-func (t *term) getEpochStartLocked(epoch uint64) epochStart {
-	for _, start := range t.epochStarts {
-		if start.epoch == epoch {
-			return start
+// getEpochStart returns the record of the current epoch, or the zero value.
+func (s *snapshot) getEpochStart() epochStart {
+	if s.EpochStart.Epoch != s.getEpoch() {
+		return epochStart{}
+	}
+	return s.EpochStart
+}
+
+func (e epochStart) addMove(epoch uint64, partition, shard int) {
+	slots := e.MovedSlots[epoch]
+	allocateMap(&slots)
+	e.MovedSlots[epoch], slots[partition] = slots, slots[partition].With(shard)
+}
+
+func (e epochStart) findMoveEpoch(partition, shard int) (epoch uint64, isKnown bool) {
+	for epoch, slots := range e.MovedSlots {
+		if slots[partition].Has(shard) {
+			return epoch, true
 		}
 	}
-	return epochStart{}
+	return 0, false
 }
 
 // selectIntactSlots returns health.Input.IntactSlots for observed.
 func (e epochStart) selectIntactSlots(observed observation) health.SlotSet {
 	intact := health.SlotSet{}
-	hasRestarted := func(id committee.NodeID) bool { return observed.nodes[id].incarnation != e.incarnations[id] }
-	for partition, shards := range e.intactSlots {
+	hasRestarted := func(id committee.NodeID) bool { return observed.nodes[id].incarnation != e.Incarnations[id] }
+	for partition, shards := range e.IntactSlots {
 		for shard := range shards.All() {
 			if slot := observed.committee.GetSlot(partition, shard); !hasRestarted(slot.Owner) && !slices.ContainsFunc(slot.Sources, hasRestarted) {
 				intact[partition] = intact[partition].With(shard)
@@ -81,7 +90,7 @@ func (e epochStart) selectPartialSlots(current *committee.Committee, source comm
 	partial := health.SlotSet{}
 	for partition, shards := range report.PartialSlots {
 		for shard := range shards.All() {
-			moveEpoch, isKnown := e.moveEpochs[slotIndex{partition, shard}]
+			moveEpoch, isKnown := e.findMoveEpoch(partition, shard)
 			if !isKnown || report.FirstGapEpochs[partition] < moveEpoch || !slices.Contains(current.GetSlot(partition, shard).Sources, source) {
 				partial[partition] = partial[partition].With(shard)
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/health"
 	"github.com/vanterra/gimbal/internal/membership"
 )
@@ -27,6 +28,9 @@ func TestSlotThatMovesAgainDuringItsHandoverIsHealthy(t *testing.T) {
 		c.processes["n0"].setProgress(progressReleased)
 		time.Sleep(time.Second)
 		require.Equal(t, health.Healthy, c.getStatus().Health)
+		c.restartController(c.store)
+		time.Sleep(downTimeout)
+		require.Equal(t, health.Healthy, c.getStatus().Health, "under a new leader")
 
 		c.processes["n8"].restart(c.processes["n8"].fs)
 		time.Sleep(time.Second)
@@ -70,6 +74,9 @@ func TestRestartedSourceNeedsNoPairsFromAfterItsSlotsMoved(t *testing.T) {
 			source.restart(source.fs)
 			time.Sleep(time.Second)
 			require.Equal(t, expected, c.getStatus().Health)
+			c.restartController(&controltest.MemoryStore{})
+			time.Sleep(downTimeout)
+			require.Equal(t, expected, c.getStatus().Health, "under a new leader")
 		})
 	}
 }

@@ -23,7 +23,7 @@ func (t *term) buildHealthInput(observed observation) health.Input {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	input.EpochAge, input.Gateways = time.Since(t.epochSeenAt), t.describeGatewaysLocked(observed.snapshot)
-	start := t.getEpochStartLocked(observed.committee.Epoch)
+	start := observed.getEpochStart()
 	input.IntactSlots = start.selectIntactSlots(observed)
 	for id, node := range observed.nodes {
 		report := node.report

@@ -61,6 +61,7 @@ type state struct {
 	History        history                            `cbor:"62,keyasint,omitzero"`
 	Restrictions   restrictions                       `cbor:"63,keyasint,omitzero"`
 	AddressChanges map[committee.NodeID]addressChange `cbor:"64,keyasint,omitempty"`
+	EpochStart     epochStart                         `cbor:"67,keyasint,omitzero"`
 }
 
 // pendingChanges are applied by an early epoch.

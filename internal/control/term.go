@@ -76,8 +76,6 @@ type term struct {
 	policyTransfers policyTransfers
 	// tickedAt is the latest time at which this process was seen running, and resumedAt the end of its latest pause.
 	tickedAt, resumedAt time.Time
-	// epochStarts has the records of the latest two epochs that this leader planned, since the latest may not be published.
-	epochStarts [2]epochStart
 	// survey is the latest request of surveyOwners.
 	survey probeRound
 	// watchedAt is the time of the latest call to GetLiveStatus.
