@@ -5,7 +5,17 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/knownbug"
 )
+
+// evictFirstNode stops n0, and returns the status once it has lost its slots.
+func (c *testCluster) evictFirstNode() Status {
+	c.processes["n0"].stop()
+	time.Sleep(time.Minute)
+	c.waitForStatus(func(s Status) bool { return countDownOwners(s) == 0 })
+	return c.getStatus()
+}
 
 func TestEvictionFillsAStandbyAboveTheSteadyLimitOnlyIfItMust(t *testing.T) {
 	// Each of the 8 owners has 64 slots. 88% of the standby node's disk are 57 slots, and 92% are 59.
@@ -17,10 +27,7 @@ func TestEvictionFillsAStandbyAboveTheSteadyLimitOnlyIfItMust(t *testing.T) {
 			c.setDiskSizes(test.ownerDiskSize, getNodeIDs(0, 7))
 			c.setDiskSizes(test.lastOwnerDiskSize, getNodeIDs(7, 8))
 			c.setDiskSizes(65, getNodeIDs(8, 9))
-			c.processes["n0"].stop()
-			time.Sleep(time.Minute)
-			c.waitForStatus(func(s Status) bool { return countDownOwners(s) == 0 })
-			require.Equal(t, test.expectedCount, findNode(c.getStatus(), "n8").SlotCount)
+			require.Equal(t, test.expectedCount, findNode(c.evictFirstNode(), "n8").SlotCount)
 		})
 	}
 }
@@ -30,9 +37,57 @@ func TestSteadyLimitGivesNoNodeMoreThanTheFaultLimit(t *testing.T) {
 		// Three owners may hold 3 * 21 * 8 of the 512 slots, which leaves 8: 92% of the standby node's disk, but over 88%.
 		c.setDiskSizes(1000, getNodeIDs(0, 4))
 		c.setDiskSizes(9, getNodeIDs(4, 5))
-		c.processes["n0"].stop()
-		time.Sleep(time.Minute)
-		status := c.waitForStatus(func(s Status) bool { return countDownOwners(s) == 0 })
+		status := c.evictFirstNode()
 		require.Empty(t, c.getCommittee(status.Epoch).GetTolerance().Warnings)
+	})
+}
+
+func TestActivationKeepsToTheSteadyLimit(t *testing.T) {
+	runClusterTest(t, 8, 1, setSchedule, func(t *testing.T, c *testCluster) {
+		// The share of n8 is 57 slots. 88% of its disk are 52 slots, and 92% are 55.
+		c.setDiskSizes(200, getNodeIDs(0, 8))
+		c.setDiskSizes(60, getNodeIDs(8, 9))
+		require.Equal(t, 52, c.applyChange(Change{Activate: getNodeIDs(8, 9)}).GetSlotCount("n8"))
+	})
+}
+
+func TestFullOwnerThatStaysDoesNotRaiseTheSteadyLimit(t *testing.T) {
+	runClusterTest(t, 8, 1, setSchedule, func(t *testing.T, c *testCluster) {
+		c.setDiskSizes(200, getNodeIDs(0, 7))
+		c.setDiskSizes(65, getNodeIDs(7, 9))
+		require.Equal(t, 57, findNode(c.evictFirstNode(), "n8").SlotCount)
+	})
+}
+
+func TestEvictionPrefersAStandbyThatKeepsToTheSteadyLimit(t *testing.T) {
+	runClusterTest(t, 8, 2, setSchedule, func(t *testing.T, c *testCluster) {
+		c.setDiskSizes(200, getNodeIDs(0, 1))
+		c.setDiskSizes(70, getNodeIDs(1, 7))
+		c.setDiskSizes(76, getNodeIDs(7, 8))
+		c.setDiskSizes(65, getNodeIDs(8, 9))
+		c.setDiskSizes(200, getNodeIDs(9, 10))
+		require.LessOrEqual(t, findNode(c.evictFirstNode(), "n8").SlotCount, 57)
+	})
+}
+
+// The other owners have room for 5 of the 64 slots, and 88% of the standby node's disk are 57.
+func TestEvictionWithoutOtherRoomKeepsToTheSteadyLimit(t *testing.T) {
+	knownbug.ExpectFailure(t, 447)
+	runClusterTest(t, 8, 1, setSchedule, func(t *testing.T, c *testCluster) {
+		c.setDiskSizes(200, getNodeIDs(0, 1))
+		c.setDiskSizes(70, getNodeIDs(1, 7))
+		c.setDiskSizes(76, getNodeIDs(7, 8))
+		c.setDiskSizes(65, getNodeIDs(8, 9))
+		require.LessOrEqual(t, findNode(c.evictFirstNode(), "n8").SlotCount, 57)
+	})
+}
+
+func TestEvictedNodeOfUnknownSizeDoesNotRaiseTheSteadyLimit(t *testing.T) {
+	runClusterTest(t, 8, 1, setSchedule, func(t *testing.T, c *testCluster) {
+		c.setDiskSizes(200, getNodeIDs(0, 8))
+		c.setDiskSizes(65, getNodeIDs(8, 9))
+		c.processes["n0"].stop()
+		c.restartController(c.store)
+		require.Equal(t, 57, findNode(c.evictFirstNode(), "n8").SlotCount)
 	})
 }

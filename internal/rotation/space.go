@@ -21,6 +21,9 @@ const (
 	announcedUsageLimit = 0.94
 )
 
+// maxPlanCount bounds the search for standby nodes that keep to SteadyUsageLimit, which delays the epoch.
+const maxPlanCount = 16
+
 // DiskUse is the space of one node, in bytes.
 type DiskUse struct {
 	// UsedBytes includes what the node has yet to copy.
@@ -109,43 +112,66 @@ func countSlots(slots map[int]committee.ShardSet) (count int) {
 	return count
 }
 
-// planWithinSteadyLimit is committee.Plan, but a standby node that fills a vacancy keeps to SteadyUsageLimit, or to the
-// usage of the fullest owner. It exceeds that only if the other nodes cannot take the remaining slots at once and
-// within f shards.
+// planWithinSteadyLimit is committee.Plan, but a standby node keeps to SteadyUsageLimit, unless a node that it replaces
+// is fuller. It exceeds that only if no other node can take the remaining slots at once and within f shards.
 func (c Cluster) planWithinSteadyLimit(input committee.PlanInput) (*committee.PlanResult, error) {
 	plan, err := committee.Plan(input)
 	if err != nil {
 		return plan, err
 	}
-	excessCount := 0
-	for id, headroom := range input.Headroom {
-		if c.Committee.GetSlotCount(id) > 0 {
-			excessCount = max(excessCount, -headroom.Steady)
+	isAcceptable := func(other *committee.PlanResult) bool {
+		return other == plan || len(other.KeptNodes) <= len(plan.KeptNodes) && !other.ExceedsLimits &&
+			(other.Remainder == nil || plan.Remainder != nil) && (!other.IsLimited || plan.IsLimited)
+	}
+	input.Headroom, input.Unavailable = maps.Clone(input.Headroom), maps.Clone(input.Unavailable)
+	// Each round limits further standby nodes, or excludes the limited ones so that others join instead.
+	var limitedNodes []committee.NodeID
+	for candidate, planCount := plan, 0; err == nil && planCount < maxPlanCount; candidate, err = committee.Plan(input) {
+		planCount++
+		if exceeded := c.limitStandbyHeadroom(input, candidate); len(exceeded) > 0 {
+			limitedNodes = append(limitedNodes, exceeded...)
+			continue
+		}
+		if isAcceptable(candidate) {
+			return candidate, nil
+		}
+		limitedNodes = slices.DeleteFunc(limitedNodes, func(id committee.NodeID) bool { return slices.Contains(input.Request.Activate, id) })
+		if len(limitedNodes) == 0 {
+			break
+		}
+		for _, id := range limitedNodes {
+			input.Unavailable[id] = true
+		}
+		limitedNodes = nil
+	}
+	return plan, nil
+}
+
+// limitStandbyHeadroom lowers the entry in input.Headroom of each standby node that plan fills above its limit, and
+// returns those nodes.
+func (c Cluster) limitStandbyHeadroom(input committee.PlanInput, plan *committee.PlanResult) (exceeded []committee.NodeID) {
+	request, excessCount := input.Request, 0
+	for _, id := range slices.Concat(plan.Leaving, request.Evict, request.Leave, request.Drain) {
+		// A node that this leader has not heard from has no known capacity.
+		if c.Committee.GetSlotCount(id) > 0 && c.GetDiskUse(id, 0).CapacityBytes > 0 {
+			excessCount = max(excessCount, -input.Headroom[id].Steady)
 		}
 	}
 	gainedCounts := map[committee.NodeID]int{}
 	for _, move := range plan.Moves {
 		// The stored bytes of a node include an unknown part of the moves that were announced to it.
 		isAnnounced := input.Announced != nil && slices.Contains(input.Announced.Joining, move.To)
-		if c.Committee.GetSlotCount(move.To) == 0 && !isAnnounced && !slices.Contains(input.Request.Activate, move.To) {
+		isDrainCancelled := slices.Contains(request.Activate, move.To) && len(c.Nodes[move.To].HeldSlots) > 0
+		if c.Committee.GetSlotCount(move.To) == 0 && !isAnnounced && !isDrainCancelled {
 			gainedCounts[move.To]++
 		}
 	}
-	input.Headroom = maps.Clone(input.Headroom)
-	isExceeded := false
 	for id, gainedCount := range gainedCounts {
-		if headroom, isLimited := input.Headroom[id]; isLimited {
-			headroom.Peak = min(headroom.Peak, max(headroom.Steady+excessCount, 0))
-			input.Headroom[id], isExceeded = headroom, isExceeded || gainedCount > headroom.Peak
+		headroom := input.Headroom[id]
+		if limit := max(headroom.Steady+excessCount, 0); limit < min(gainedCount, headroom.Peak) {
+			headroom.Peak = limit
+			input.Headroom[id], exceeded = headroom, append(exceeded, id)
 		}
 	}
-	if !isExceeded {
-		return plan, nil
-	}
-	limited, err := committee.Plan(input)
-	if err != nil || len(limited.KeptNodes) > len(plan.KeptNodes) || limited.Remainder != nil ||
-		limited.ExceedsLimits || limited.IsLimited {
-		return plan, nil //nolint:nilerr // The first plan is valid.
-	}
-	return limited, nil
+	return exceeded
 }
