@@ -2,6 +2,7 @@ package etcdstore
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/binary"
 	"encoding/json"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -52,7 +54,7 @@ func TestMembersStartWithATornLastRecord(t *testing.T) {
 // serveConstantStatus replaces a stopped member by one that answers surveys with status and makes no progress,
 // as with a hung disk or without outgoing connections.
 func (m *testMember) serveConstantStatus(status memberStatus) {
-	listener, err := net.Listen("tcp", m.store.self.APIAddress)
+	listener, err := net.Listen("tcp", m.getAPIAddress())
 	require.NoError(m.t, err)
 	status.UsesSeeds = true
 	server := &http.Server{
@@ -96,4 +98,59 @@ func TestMajorityElectsALeaderBesideAStalledMember(t *testing.T) {
 			waitForValue(t, members, "new")
 		})
 	}
+}
+
+// Two paused members delay each survey, so that the founder acts on answers from before the election.
+func TestFounderStaysInAGenerationThatElectsDuringItsSurvey(t *testing.T) {
+	members := createMembers(t, 5)
+	founder := members[0]
+	for _, paused := range founder.config.Members[3:] {
+		listener, err := net.Listen("tcp", paused.APIAddress)
+		require.NoError(t, err)
+		defer listener.Close()
+	}
+	for _, member := range members[1:3] {
+		member.serveConstantStatus(memberStatus{IsEmpty: true})
+	}
+	founder.start()
+	require.Eventually(t, func() bool { return founder.store.running.Load() != nil }, testTimeout, 20*time.Millisecond)
+	time.Sleep(rejoinDelay)
+	for _, member := range members[1:3] {
+		member.stop()
+		member.wrapHandler = func(store http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if !founder.store.getStatus().IsEmpty {
+					store.ServeHTTP(w, r)
+				} else {
+					_ = json.NewEncoder(w).Encode(memberStatus{IsEmpty: true, UsesSeeds: true})
+				}
+			})
+		}
+		member.start()
+	}
+	var founded *runningMember
+	require.Eventually(t, func() bool {
+		founded = founder.store.running.Load()
+		return founded != nil && founded.Leader() != 0
+	}, testTimeout, 20*time.Millisecond)
+	require.Never(t, func() bool { return founder.store.running.Load() != founded }, 2*surveyTimeout, 20*time.Millisecond)
+}
+
+func TestSurveyReachesAPeerWhoseHandshakeExceedsItsTimeout(t *testing.T) {
+	members := createMembers(t, 2)
+	tlsConfig := members[1].config.Identity.GetServerTLSConfig()
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(memberStatus{}) }),
+		TLSConfig: &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			time.Sleep(surveyTimeout * 3 / 2)
+			return tlsConfig, nil
+		}},
+	}
+	listener, err := net.Listen("tcp", members[1].getAPIAddress())
+	require.NoError(t, err)
+	defer server.Close()
+	go func() { _ = server.ServeTLS(listener, "", "") }()
+	store, err := New(members[0].config)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return store.surveyMembers(t.Context()).hasReachableMajority() }, testTimeout, checkInterval)
 }

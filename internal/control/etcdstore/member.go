@@ -175,15 +175,17 @@ func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServ
 			electionPossibleAt = time.Now()
 			continue
 		}
+		// An election may take place during the survey, whose answers then precede it.
+		wasEmpty := s.getStatus().IsEmpty
 		members := s.surveyMembers(ctx)
 		leader, hasLeader := members.findLeader()
 		generation := s.running.Load().generation
 		// A member that has just founded a generation gives the others resetDelay to join it.
-		lacksVoters := members.hasReachableMajority() && !members.hasRunningMajority(generation) && !s.getStatus().IsEmpty
+		lacksVoters := members.hasReachableMajority() && !members.hasRunningMajority(generation) && !wasEmpty
 		switch {
 		case hasLeader && leader.Generation != generation:
 			return
-		case hasLeader || !lacksVoters && !members.isElectionImpossible():
+		case hasLeader || server.Leader() != 0 || !lacksVoters && !members.isElectionImpossible():
 			electionPossibleAt = time.Now()
 		case lacksVoters || time.Since(electionPossibleAt) > resetDelay:
 			s.config.Logger.Warn("the controllers cannot elect a leader; starting a new etcd cluster from their latest state")

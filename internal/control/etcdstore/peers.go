@@ -24,6 +24,8 @@ const (
 
 	surveyTimeout   = time.Second
 	transferTimeout = 3 * time.Second
+	// idleConnectionTimeout exceeds the interval of surveys.
+	idleConnectionTimeout = 5 * time.Second
 	// maxReplySize admits a seed, whose value is in base64.
 	maxReplySize = 16 << 20
 )
@@ -189,6 +191,8 @@ func (s *Store) callPeer(ctx context.Context, peer Member, path string, timeout 
 	if err != nil {
 		return err
 	}
+	// The empty key is not sent. It lets net/http repeat the call if the peer has closed a reused connection.
+	request.Header["Idempotency-Key"] = nil
 	response, err := s.client.Do(request)
 	if err != nil {
 		return err

@@ -95,8 +95,9 @@ func New(config Config) (*Store, error) {
 	config.ListenAddress = cmp.Or(config.ListenAddress, self.PeerAddress)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	transport := &http.Transport{
-		TLSClientConfig:   config.Identity.GetClientTLSConfig(identity.Peer{Role: identity.RoleController}),
-		DisableKeepAlives: true,
+		TLSClientConfig: config.Identity.GetClientTLSConfig(identity.Peer{Role: identity.RoleController}),
+		// A handshake may outlast surveyTimeout on a busy host, so the next survey must be able to use its connection.
+		IdleConnTimeout: idleConnectionTimeout,
 		// net/http continues a dial after its request is cancelled.
 		DialContext:         (&net.Dialer{Timeout: transferTimeout}).DialContext,
 		TLSHandshakeTimeout: transferTimeout,

@@ -30,9 +30,19 @@ type testMember struct {
 	store       *Store
 	stop        func()
 	callerCount atomic.Int32
+	// wrapHandler, unless nil, returns the handler that answers the other members.
+	wrapHandler func(http.Handler) http.Handler
 }
 
 func startMembers(t *testing.T, count int) []*testMember {
+	members := createMembers(t, count)
+	for _, member := range members {
+		member.start()
+	}
+	return members
+}
+
+func createMembers(t *testing.T, count int) []*testMember {
 	t.Parallel()
 	authority, err := identity.NewAuthority()
 	require.NoError(t, err)
@@ -46,11 +56,10 @@ func startMembers(t *testing.T, count int) []*testMember {
 		self, err := authority.Issue(identity.Peer{Role: identity.RoleController, ID: address.ID})
 		require.NoError(t, err)
 		member := &testMember{
-			t: t, authority: authority,
+			t: t, authority: authority, stop: func() {},
 			config: Config{Identity: self, IdentityDirectory: t.TempDir(), DataDirectory: t.TempDir(), Members: addresses},
 		}
 		require.NoError(t, self.Save(member.config.IdentityDirectory))
-		member.start()
 		t.Cleanup(func() { member.stop() })
 		members = append(members, member)
 	}
@@ -64,6 +73,9 @@ func (m *testMember) start() {
 	listener, err := net.Listen("tcp", store.self.APIAddress)
 	require.NoError(m.t, err)
 	server := &http.Server{Handler: store, TLSConfig: m.config.Identity.GetServerTLSConfig()}
+	if m.wrapHandler != nil {
+		server.Handler = m.wrapHandler(store)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { assert.ErrorIs(m.t, server.ServeTLS(listener, "", ""), http.ErrServerClosed) })
@@ -73,6 +85,11 @@ func (m *testMember) start() {
 		server.Close()
 		group.Wait()
 	}
+}
+
+func (m *testMember) getAPIAddress() string {
+	isSelf := func(member Member) bool { return member.ID == m.config.Identity.Peer.ID }
+	return m.config.Members[slices.IndexFunc(m.config.Members, isSelf)].APIAddress
 }
 
 func (m *testMember) wipeDisk() {
