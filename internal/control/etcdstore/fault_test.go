@@ -56,7 +56,6 @@ func TestMembersStartWithATornLastRecord(t *testing.T) {
 func (m *testMember) serveConstantStatus(status memberStatus) {
 	listener, err := net.Listen("tcp", m.getAPIAddress())
 	require.NoError(m.t, err)
-	status.UsesSeeds = true
 	server := &http.Server{
 		TLSConfig: m.config.Identity.GetServerTLSConfig(),
 		Handler:   http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(status) }),
@@ -81,7 +80,7 @@ func TestMajorityElectsALeaderBesideAStalledMember(t *testing.T) {
 			for _, member := range members {
 				member.stop()
 			}
-			status := memberStatus{IsEmpty: testCase.isEmpty}
+			status := memberStatus{IsEmpty: testCase.isEmpty, UsesSeeds: true}
 			if testCase.isRunning {
 				status.Generation, status.HasLeader = generation, !testCase.isEmpty
 			}
@@ -110,7 +109,7 @@ func TestFounderStaysInAGenerationThatElectsDuringItsSurvey(t *testing.T) {
 		defer listener.Close()
 	}
 	for _, member := range members[1:3] {
-		member.serveConstantStatus(memberStatus{IsEmpty: true})
+		member.serveConstantStatus(memberStatus{IsEmpty: true, UsesSeeds: true})
 	}
 	founder.start()
 	require.Eventually(t, func() bool { return founder.store.running.Load() != nil }, testTimeout, 20*time.Millisecond)

@@ -2,8 +2,6 @@ package etcdstore
 
 import (
 	"fmt"
-	"net"
-	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -55,14 +53,18 @@ func TestMemberResumesItsLogBesideAnEarlierRelease(t *testing.T) {
 	for _, member := range members {
 		member.stop()
 	}
-	listener, err := net.Listen("tcp", members[1].store.self.APIAddress)
-	require.NoError(t, err)
-	server := &http.Server{
-		TLSConfig: members[1].config.Identity.GetServerTLSConfig(),
-		Handler:   http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"generation": %q}`, generation) }),
-	}
-	defer server.Close()
-	go func() { _ = server.ServeTLS(listener, "", "") }()
+	members[1].serveConstantStatus(memberStatus{Generation: generation})
 	members[0].start()
 	require.Eventually(t, func() bool { return members[0].store.getStatus().Generation == generation }, testTimeout, 20*time.Millisecond)
+}
+
+func TestMemberJoinsTheOlderGenerationOfAnEarlierRelease(t *testing.T) {
+	members := startMembers(t, 3)
+	writeValue(t, members, "value")
+	waitForValue(t, members, "value")
+	for _, member := range members[1:] {
+		member.stop()
+	}
+	members[1].serveConstantStatus(memberStatus{Generation: "older"})
+	require.Eventually(t, func() bool { return members[0].store.getStatus().Generation == "older" }, testTimeout, 20*time.Millisecond)
 }

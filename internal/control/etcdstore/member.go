@@ -111,8 +111,14 @@ func (s *Store) selectGeneration(ctx context.Context) (string, error) {
 		return "", nil
 	case generation != "" && len(s.config.Members) > 1 && !members.hasResumingMember(generation):
 		return "", s.convertLogToSeed(ctx, generation)
-	case generation != "" || !members.canBootstrap():
+	case generation != "":
 		return generation, nil
+	case !members.canBootstrap():
+		// Without a seed the disk was lost, and an absent member may hold entries that this one has acknowledged.
+		if resuming, found := members.findMemberAwaitingVotes(); found && s.seed.Load().Value != nil {
+			return resuming.Generation, s.discardLog()
+		}
+		return "", nil
 	}
 	if founder, found := members.findFounder(); found {
 		return founder.Generation, s.discardLog()

@@ -83,6 +83,15 @@ func (s survey) hasResumingMember(generation string) bool {
 	})
 }
 
+// findMemberAwaitingVotes returns a member of an earlier release that runs without a leader, if the other members are
+// no majority. While a member is absent it never leaves its generation, so they must join that.
+func (s survey) findMemberAwaitingVotes() (memberStatus, bool) {
+	upgraded := slices.DeleteFunc(slices.Clone(s.statuses), func(status memberStatus) bool { return !status.UsesSeeds })
+	return s.findMember(func(status memberStatus) bool {
+		return len(upgraded) <= s.memberCount/2 && !status.UsesSeeds && !status.IsEmpty && !status.HasLeader && status.Generation != ""
+	})
+}
+
 func (s survey) hasReachableMajority() bool { return len(s.statuses) > s.memberCount/2 }
 
 // hasRunningMajority reports whether a majority is reachable and runs in generation.
