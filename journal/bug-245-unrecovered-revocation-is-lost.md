@@ -12,4 +12,12 @@
 
 **Cost.** The commands fail if too few of the nodes that are up can write.
 
-**Open remainder.** If the controller had already lost a policy that only the absent nodes hold, and loses its disk again before they return, that policy has the higher version and replaces the restricted one. `TestRestrictionsOfARolledBackLeaderSurviveTheLossOfItsDisk` is its expected failure. A fix would store the restrictions in the witnesses' checkpoints and merge them, without reviving one that a later `unblock` undid. It was not attempted.
+**The remainder.** If the controller had already lost a policy that only the absent nodes held, and lost its disk again, that policy had the higher version and replaced the restricted one. Two leaders with disjoint witnesses could also sign different policies of one version, of which one was lost.
+
+**Its fix.** Each restriction has its own time, and the witnesses store them in the checkpoint. Every leader merges those of all checkpoints, and applies each to a policy of a lower version. A recovered leader's policy gets at least the latest time as its version, also with a slow clock, so a later `unblock` or `token create` stays. The commands wait for `f + 1` shards to store both documents.
+
+**Its tests.** `TestRestrictionsOfARolledBackLeaderSurviveTheLossOfItsDisk`, `TestRestrictionsOnDisjointWitnessesAreMerged` and `TestUndoneRestrictionsAreNotAppliedAgain` fail without it and pass with it.
+
+**Its cost and limits.** The checkpoint has two optional fields, which a leader of 253fbd9 ignores. Like policy versions, the order of a restriction and an unknown policy rests on the controllers' clocks.
+
+**Rejected without a trial.** Keeping the list in the policy: a leader collects only policies of a higher version than its own.

@@ -10,6 +10,8 @@
 
 **Test.** `TestRestartedSourceNeedsNoPairsFromAfterItsSlotsMoved` fails without the comparison and passes with it.
 
-**Cost and limits.** The report has an optional field, and the scan no longer ends at the first missing pair. The verdict stays cautious under a leader that did not start the move, and for a source that restarts after releasing some of its pairs.
+**Cost and limits.** The report has an optional field, and the scan no longer ends at the first missing pair. A source that restarts after releasing some of its pairs counts as partial. It releases only once the owner has tried every pair, so that lasts only if the owner failed to copy one.
+
+**Under a new leader.** The epochs of the moves are now in the checkpoint, with the record of bug 445. The test also restarts the controller on an empty disk, and fails without that.
 
 **Rejected without a trial.** Trusting a restarted source of an intact slot: it may have lost segments while it was stopped.

@@ -10,4 +10,8 @@
 
 **Test.** `TestEvictionFillsAStandbyAboveTheSteadyLimitOnlyIfItMust` fails before and passes after. `TestSteadyLimitGivesNoNodeMoreThanTheFaultLimit` guards the exception. Two real runs then gave the node 155 slots instead of 162, and ended at 88.2% and 88.9%: the limit rests on the mean size of a slot.
 
-**Cost and limits.** A second plan in that case. The exception is deliberate: a rebuild matters more than 4% of a disk. `activate` still fills a node to 92%.
+**A second fix.** `activate` still filled a standby to 92%, any full or unreported owner raised the limit, and no other standby was tried. Now the limit covers `activate`, only a replaced node of known size raises it, and a standby that does not fit is excluded so that another joins. `TestActivationKeepsToTheSteadyLimit`, `TestFullOwnerThatStaysDoesNotRaiseTheSteadyLimit`, `TestEvictedNodeOfUnknownSizeDoesNotRaiseTheSteadyLimit` and `TestEvictionPrefersAStandbyThatKeepsToTheSteadyLimit` fail before and pass after.
+
+**Cost.** Up to 16 further plans in those cases.
+
+**Open remainder.** If no other node can take the remaining slots within `f` shards, the standby is filled up to 92%. No plan then keeps all promises: keeping to 88% would leave the failed node's slots without a rebuild, or exceed `f`. `TestEvictionWithoutOtherRoomKeepsToTheSteadyLimit` is its expected failure. The limit also rests on the mean size of a slot, as nodes report no size by slot.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
@@ -100,11 +101,8 @@ func (t *term) checkGenesisLocked() error {
 		return nil
 	}
 	var nodes []string
-	for _, member := range t.getMembers(current) {
-		s := t.getNodeSessionLocked(member.ID)
-		if s != nil && s.report.Disk.IsRecovering() && s.loss == lossUndeclared && !t.isLostLocked(member.ID) {
-			nodes = append(nodes, string(member.ID))
-		}
+	for _, node := range t.getUndeclaredEmptyNodesLocked() {
+		nodes = append(nodes, string(node))
 	}
 	switch {
 	case len(nodes) == 0:
@@ -115,6 +113,17 @@ func (t *term) checkGenesisLocked() error {
 	}
 	return fmt.Errorf("%w: the cluster has run before, but no running process has its state; mount the disks, or run "+
 		"'gimbal restore', or start anew with 'gimbal nodes declare-lost %s'", ErrUnavailable, strings.Join(nodes, " "))
+}
+
+// getUndeclaredEmptyNodesLocked returns the members with an empty or old store that are not declared lost.
+func (t *term) getUndeclaredEmptyNodesLocked() (nodes []committee.NodeID) {
+	for _, member := range t.getMembers(t.current) {
+		s := t.getNodeSessionLocked(member.ID)
+		if s != nil && s.report.Disk.IsRecovering() && s.loss == lossUndeclared && !t.isLostLocked(member.ID) {
+			nodes = append(nodes, member.ID)
+		}
+	}
+	return nodes
 }
 
 // hasDeclaredStoreLoss reports whether the operator has declared the store of a running node lost in this term.

@@ -112,6 +112,10 @@ func (t *term) queueChange(next *snapshot, change Change) error {
 	}
 	next.Changes.IsDue = true
 	plan, err := t.planEpoch(next, nil)
+	if err != nil && len(change.DeclareLost) > 0 && t.hasReceiverAwaitingEpoch(next, plan.cluster) {
+		// The slots move in a later epoch, as pendingChanges.IsDeferred describes.
+		plan, err = t.planUnchangedEpoch(next), nil
+	}
 	if err == nil {
 		plan.Draft.WriterKeys = t.getWriterKeys(next)
 		// Signing validates the draft. The cluster key must sign only one committee for an epoch.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rotation"
 )
 
 var errLossRefused = errors.New("a declaration of lost nodes was refused after quorums had counted it")
@@ -27,6 +28,7 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 		return change, nil, err
 	}
 	var recovering []*session
+	declared := change.DeclareLost
 	if recovering, change.DeclareLost, err = t.splitDeclaredLosses(change.DeclareLost); err == nil {
 		err = t.validateChange(change)
 	}
@@ -35,6 +37,11 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if awaited := t.getAwaitedNodesLocked(declared); len(awaited) > 0 {
+		// A declaration that outlived its failed command could later combine with another, and discard the real disks.
+		return change, nil, fmt.Errorf("%w: nothing was declared lost, because recovery also awaits %v: "+
+			"start them on their disks, or add them to the command", ErrUnavailable, awaited)
+	}
 	for _, node := range change.DeclareLost {
 		t.lostNodes[node] = time.Now().Add(attemptTimeout)
 	}
@@ -44,6 +51,29 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 		}
 	}
 	return change, recovering, nil
+}
+
+// getAwaitedNodesLocked returns the nodes that would prevent recovery even if those in declared were lost.
+func (t *term) getAwaitedNodesLocked(declared []committee.NodeID) []committee.NodeID {
+	isDeclared := func(node committee.NodeID) bool { return slices.Contains(declared, node) }
+	votes := t.countVotesLocked(t.witnesses, (*session).isIntact)
+	for node, weight := range t.witnesses {
+		if s := t.getNodeSessionLocked(node); isDeclared(node) && !t.isLostLocked(node) && (s == nil || s.isDown() && !s.isIntact()) {
+			votes.count += weight
+		}
+	}
+	if t.current.isRecovered || t.current.committee != nil && votes.isQuorum() {
+		return nil
+	}
+	var awaited []committee.NodeID
+	if !votes.isQuorum() {
+		awaited = t.getUncollectedNodesLocked()
+	}
+	if t.checkGenesisLocked() != nil {
+		awaited = append(awaited, t.getUndeclaredEmptyNodesLocked()...)
+	}
+	slices.Sort(awaited)
+	return slices.DeleteFunc(slices.Compact(awaited), isDeclared)
 }
 
 // forgetCommittedLossesLocked leaves a committed declaration to the state, where it ends with the node's removal.
@@ -96,6 +126,16 @@ func (t *term) validateChange(change Change) error {
 		return newInvalidError("%v", err)
 	}
 	return nil
+}
+
+// hasReceiverAwaitingEpoch reports whether a member could gain slots but for the committee, which it may get only
+// after a declaration has completed the recovery.
+func (t *term) hasReceiverAwaitingEpoch(s *snapshot, cluster rotation.Cluster) bool {
+	return slices.ContainsFunc(t.getMembers(s), func(member committee.Member) bool {
+		_, cause := cluster.GetCondition(member.ID)
+		return (cause == rotation.CauseStoreClosed || cause == rotation.CauseLagging) &&
+			!member.Lost && member.Weight > 0 && !cluster.Details[member.ID].IsDrained
+	})
 }
 
 // waitForLossDelivery returns once the nodes of sessions know that they may sync from whatever indexes remain.
