@@ -39,14 +39,16 @@ func failFirstRequest(fail, serve http.Handler) http.HandlerFunc {
 
 func TestEdgeRepeatsAReadThatAPausedGatewayHolds(t *testing.T) {
 	t.Parallel()
-	forEachReadRoute(t, func(t *testing.T, method string, headers ...string) {
-		e := startEdge(t, http.HandlerFunc(refuseRequest))
-		holdRequest := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
-		e.setHandler(failFirstRequest(holdRequest, serveCacheable([]byte("content"))))
-		e.sendRequest(t, method, anyBlobPath, nil, headers...).requireStatus(t, http.StatusOK)
-		_, upstreamIndexes := e.takeRequests()
-		require.Len(t, upstreamIndexes, 2)
-	})
+	forEachReadRoute(t, checkFailoverFromPausedGateway)
+}
+
+func checkFailoverFromPausedGateway(t *testing.T, method string, headers ...string) {
+	e := startEdge(t, http.HandlerFunc(refuseRequest))
+	holdRequest := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	e.setHandler(failFirstRequest(holdRequest, serveCacheable([]byte("content"))))
+	e.sendRequest(t, method, anyBlobPath, nil, headers...).requireStatus(t, http.StatusOK)
+	_, upstreamIndexes := e.takeRequests()
+	require.Len(t, upstreamIndexes, 2)
 }
 
 // pausingWriter pauses once, after the first write of the body, for longer than the edge waits for a status line.
@@ -98,4 +100,37 @@ func TestEdgeAvoidsAGatewayThatIsCutOff(t *testing.T) {
 		require.NotEmpty(t, refusal.header.Get("Retry-After"))
 		newGatewayClient(c.Gateways[0].URL, "").sendRequest(t, method, anyBlobPath, nil, headers...).requireStatus(t, http.StatusServiceUnavailable)
 	})
+}
+
+func TestEdgeRepeatsAPreflightThatAPausedGatewayHolds(t *testing.T) {
+	t.Parallel()
+	checkFailoverFromPausedGateway(t, http.MethodOptions)
+}
+
+func TestEdgeRepeatsAStreamWhoseGatewayHasClosedItsListener(t *testing.T) {
+	t.Parallel()
+	content := testBlob{size: 17 << 20}.getContent()
+	for name, test := range map[string]struct{ authorization, redirectedRange string }{
+		"first slice": {"", "bytes=0-16777215"}, "later slice": {"", "bytes=16777216-33554431"}, "token": {"Bearer token", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := startEdge(t, http.HandlerFunc(refuseRequest))
+			e.setHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Header.Get("X-Edge-Failover") == "" || r.Header.Get("Range") != test.redirectedRange {
+					serveCacheable(content)(w, r)
+					return
+				}
+				for _, upstream := range e.upstreams {
+					if upstream.Config == r.Context().Value(http.ServerContextKey) {
+						assert.NoError(t, upstream.Listener.Close())
+					}
+				}
+				w.Header().Set("Connection", "close")
+				w.Header().Set("X-Accel-Redirect", "@stream")
+				w.WriteHeader(http.StatusTemporaryRedirect)
+			}))
+			response := e.sendGet(t, anyBlobPath, "Authorization", test.authorization).requireStatus(t, http.StatusOK)
+			require.True(t, bytes.Equal(content, response.body))
+		})
+	}
 }
