@@ -24,7 +24,7 @@ var (
 	// ErrUnavailable means that the cluster refused the request for now.
 	ErrUnavailable = errors.New("cluster unavailable")
 	// ErrIndeterminate means that a write was refused after an earlier attempt of it had failed with an unknown outcome.
-	// The error also matches the refusal, unless that is a 404 or 409.
+	// The error also matches the refusal, unless that is a 404 or 409. It is also the error of a write that a later one has superseded.
 	ErrIndeterminate = errors.New("an attempt of the write may have taken effect")
 	// ErrRangeNotSatisfiable means that a range starts at or after the end of its blob.
 	ErrRangeNotSatisfiable = errors.New("range starts after the last byte of the blob")

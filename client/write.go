@@ -37,6 +37,8 @@ func (r *request) classifyWriteError(err error) error {
 	operation, isOperation := errors.AsType[*net.OpError](err)
 	switch {
 	case err == nil, isOperation && operation.Op == "dial", isTLSConfigurationError(err), isRefusal && refusal.Code == "overloaded":
+	case isRefusal && refusal.Code == "superseded": // A retry would undo the later write.
+		return fmt.Errorf("%w: the %s", ErrIndeterminate, err.Error())
 	case !isRefusal || refusal.StatusCode >= http.StatusInternalServerError:
 		r.isIndeterminate = true
 	case errors.Is(err, ErrUnavailable):

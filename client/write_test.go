@@ -53,3 +53,13 @@ func TestRefusalAfterAnOvertakenRecordIsIndeterminate(t *testing.T) {
 	_, err := g.newClient(t).Extend(t.Context(), client.ID{}, time.Hour)
 	require.ErrorIs(t, err, client.ErrIndeterminate)
 }
+
+func TestSupersededWriteIsNotRetried(t *testing.T) {
+	g := startFakeGateway(t)
+	g.addFaults(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_, _ = w.Write([]byte(`{"code":"superseded"}`))
+	})
+	_, err := g.newClient(t).PutBytes(t.Context(), []byte("content"))
+	require.ErrorIs(t, err, client.ErrIndeterminate)
+}

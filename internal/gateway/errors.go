@@ -76,6 +76,8 @@ func classifyError(r *http.Request, err error) *apiError {
 		return errOverloaded
 	case r.Context().Err() != nil, presence.IsPeerClosed(err):
 		return errClientClosed
+	case errors.Is(err, upload.ErrSuperseded):
+		return &apiError{http.StatusServiceUnavailable, "superseded", err.Error()}
 	case errors.Is(err, upload.ErrUnavailable):
 		return newUnavailableError(err.Error())
 	default:

@@ -248,10 +248,14 @@ func TestCommitBelowAReservationIsRefused(t *testing.T) {
 				s.advanceTime(wire.CommitLockTimeout + 200*time.Millisecond)
 				s.tasks.Go(func() { secondStatus = s.writer.sendOperation(b, race.second) })
 				s.tasks.Wait()
-				require.Equal(t, race.first.GetSuccessStatus(), firstStatus)
+				expected := race.first.GetSuccessStatus()
+				if race.second.Kind.IsDeletion() {
+					expected = http.StatusServiceUnavailable // The upload was visible, so a second record would undo the deletion.
+				}
+				require.Equal(t, expected, firstStatus)
 				require.NotEqual(t, http.StatusServiceUnavailable, secondStatus)
 				// The first request planned at most the rank of the private upload, and the second reserved a higher one.
-				require.Greater(t, len(b.certificates), 1)
+				require.Equal(t, expected != http.StatusServiceUnavailable, len(b.certificates) > 1)
 				for _, certificate := range b.certificates[1:] {
 					require.Greater(t, certificate.Record.GetRank(), b.certificates[0].Record.GetRank())
 				}

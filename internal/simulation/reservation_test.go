@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
 )
 
@@ -143,4 +144,26 @@ func TestRenewalFinishesWhileTheGenerationKeepsChanging(t *testing.T) {
 		require.Equal(t, http.StatusCreated, status)
 		require.Less(t, duration, time.Second)
 	})
+}
+
+// requireLateDeletionIsDropped delivers a deletion as a proxy does that has missed its client's close: after that client has
+// repeated it at another gateway and stored the blob again.
+func (s script) requireLateDeletionIsDropped(header http.Header) {
+	b := s.storeBlob(0)
+	require.Equal(s.t, http.StatusNoContent, s.reader.deleteBlob(b))
+	require.Equal(s.t, http.StatusCreated, s.reader.putBlob(b, 0))
+	status, _ := s.writer.sendRequest(http.MethodDelete, "/v1/blobs/"+b.id.String(), nil, header)
+	require.NotEqual(s.t, http.StatusNoContent, status)
+	require.Equal(s.t, http.StatusOK, s.writer.readBlob(b))
+}
+
+func TestLateDeletionWithTheReservationHeaderIsDropped(t *testing.T) {
+	runScript(t, func(_ *testing.T, s script) {
+		s.requireLateDeletionIsDropped(http.Header{"X-Reservation": {"none, 2"}})
+	})
+}
+
+func TestLateDeletionWithoutTheReservationHeaderIsDropped(t *testing.T) {
+	knownbug.ExpectFailure(t, 101)
+	runScript(t, func(_ *testing.T, s script) { s.requireLateDeletionIsDropped(nil) })
 }

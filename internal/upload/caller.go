@@ -3,6 +3,7 @@ package upload
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 )
@@ -68,10 +69,12 @@ func (w *write) signForCaller() {
 			return
 		}
 	}
-	w.signed = new(w.uploader.signRecord(w.plan, w.committee))
-	if w.highest == nil || w.highest.GetRank().GetKind() != w.kind || w.highest.ExpiresAt != w.signed.ExpiresAt {
-		*w.hasNewRecord = true
+	if !w.basisDeadline.IsZero() && time.Now().After(w.basisDeadline) {
+		w.cancel(&supersededError{}) // The next lookup decides whether the record has expired.
+		return
 	}
+	w.signed = new(w.uploader.signRecord(w.plan, w.committee))
+	w.effects.addRecord(w.plan, w.signed)
 	if w.onSigned != nil {
 		w.onSigned(*w.signed)
 	}

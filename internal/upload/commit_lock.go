@@ -12,12 +12,13 @@ import (
 )
 
 // A write that is superseded after it has sent its record may have had an effect. If the reference then has a state
-// that refuses the write, it has no definite answer. So such a write locks a quorum before it signs: see wire.CommitLock.
+// that refuses the write, or that the write would change a second time, it has no definite answer. So such a write locks a
+// quorum before it signs: see wire.CommitLock.
 
 // attachCommitLock gives p a lock if o needs one, and makes nextLookup release it.
 func (o operation) attachCommitLock(p *plan, nextLookup *wire.LookupRequest) {
 	isUnchanged := p.highest != nil && p.highest.GetRank().GetKind() == p.kind && (p.ttl == nil || p.highest.ExpiresAt == blob.NoExpiry)
-	if isRefusable := o.needsLiveRecord || o.hasKind; isRefusable && !o.isReadOnly && !isUnchanged {
+	if isRefusable := o.needsLiveRecord || o.hasKind; !o.isReadOnly && (p.changesState || isRefusable && !isUnchanged) {
 		p.lock = &wire.CommitLock{ID: max(rand.Uint64(), 1), Rank: p.record.GetRank()}
 		nextLookup.ReleasedLockID = p.lock.ID
 	}
@@ -54,7 +55,8 @@ func newLockCondition(rank blob.Rank) func(*wire.Tally) bool {
 		}
 		quorumTime = cmp.Or(quorumTime, time.Now())
 		params := tally.Committee.Params
-		return tally.TrustedMinRank > rank || tally.Live.Union(tally.Absent).Intersect(tally.Held).Count() >= params.GetQuorum() ||
+		return tally.TrustedMinRank > rank || rank.GetKind() == blob.KindTombstone ||
+			tally.Live.Union(tally.Absent).Intersect(tally.Held).Count() >= params.GetQuorum() ||
 			tally.Answered.Count() == params.ShardCount || time.Since(quorumTime) >= spareReplyTimeout
 	}
 }

@@ -18,14 +18,14 @@ var errNeedsLookup = errors.New("the reference may have a record")
 // nodes reserve its generation and vote in their replies to the transfer. The record is signed once a quorum knows of no
 // record and no higher reservation, as it would be after a lookup. Otherwise the error is errNeedsLookup, and
 // request releases the lock.
-func (u *Uploader) tryFirstWrite(ctx context.Context, o operation, request *wire.LookupRequest, hasNewRecord *bool) (*committee.Certificate, error) {
+func (u *Uploader) tryFirstWrite(ctx context.Context, o operation, request *wire.LookupRequest, sent *effects) (*committee.Certificate, error) {
 	current := u.config.Agent.GetView().Committee
 	tally := wire.NewTally(current, wire.LookupRequest{ID: o.ID, Reference: o.getReference(current)})
 	p, err := o.makePlan(tally)
 	if err != nil || tally.GetReference().IsLegacy() || p.chooseGeneration(o.ID, tally, 0) != nil || o.bindPlan(&p) != nil {
 		return nil, errNeedsLookup
 	}
-	p.hasNewRecord, p.firstVotes = hasNewRecord, tally
+	p.effects, p.firstVotes = sent, tally
 	o.attachCommitLock(&p, request)
 	if p.needsReservation(nil) {
 		p.firstReservation = u.signReservation(p, 0)

@@ -86,18 +86,18 @@ func (u *Uploader) runOperation(ctx context.Context, o operation) (*committee.Ce
 	if _, err := u.getParams(); err != nil {
 		return nil, err
 	}
-	hasNewRecord := false
-	certificate, err := u.runAttempts(ctx, o, &hasNewRecord)
-	if hasNewRecord && !o.isReadOnly {
+	var sent effects
+	certificate, err := u.runAttempts(ctx, o, &sent)
+	if sent.hasNewRecord && !o.isReadOnly {
 		err = markIndeterminate(err)
 	}
 	return certificate, err
 }
 
-func (u *Uploader) runAttempts(ctx context.Context, o operation, hasNewRecord *bool) (*committee.Certificate, error) {
+func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) (*committee.Certificate, error) {
 	request := wire.LookupRequest{ID: o.ID, Audience: o.audience, IsPending: o.needsContent, NeedsLiveRecord: o.needsLiveRecord}
 	if o.isLikelyFirst {
-		if certificate, err := u.tryFirstWrite(ctx, o, &request, hasNewRecord); !errors.Is(err, errNeedsLookup) {
+		if certificate, err := u.tryFirstWrite(ctx, o, &request, sent); !errors.Is(err, errNeedsLookup) {
 			return certificate, err
 		}
 	}
@@ -124,11 +124,15 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, hasNewRecord *b
 		if err != nil {
 			return nil, err
 		}
-		p.hasNewRecord, newest = hasNewRecord, tally.Record
+		p.effects, newest = sent, tally.Record
 		p.clockLag, p.ignoresRetiredBounds = u.getClockLag(tally), attempt >= maxRetiredBoundLookupCount
 		if err := p.chooseGeneration(o.ID, tally, minRank); err != nil {
 			return nil, err
 		}
+		if !o.isReadOnly && sent.isRepeatedBy(p, tally) {
+			return nil, ErrSuperseded
+		}
+		p.setBasisDeadline(tally, lookupTime)
 		if p.needsReservation(request.Reservation) {
 			request.Reservation = nil
 			delay := max(retryBackoff.MinDelay, raceDelayFactor*time.Since(lookupTime))

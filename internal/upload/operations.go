@@ -98,7 +98,9 @@ func (u *Uploader) AddReference(ctx context.Context, target Target, terms Terms)
 			if readError != nil {
 				return plan{}, ErrNotFound
 			}
-			return terms.planReference(tally, readable.Record)
+			result, err := terms.planReference(tally, readable.Record)
+			result.basisExpiresAt = readable.Record.ExpiresAt
+			return result, err
 		},
 	})
 }
@@ -144,7 +146,7 @@ func newRecommit(target Target, edit func(*plan)) operation {
 			} else if tally.IsAbsent() {
 				return plan{}, ErrNotFound
 			}
-			result := plan{record: *tally.LiveRecord, kind: tally.LiveRecord.GetRank().GetKind()}
+			result := plan{record: *tally.LiveRecord, kind: tally.LiveRecord.GetRank().GetKind(), basisExpiresAt: tally.LiveRecord.ExpiresAt}
 			edit(&result)
 			return result, nil
 		},

@@ -233,3 +233,12 @@ func TestSmallUploadSignsNothingUntilAQuorumKnowsNoRecord(t *testing.T) {
 		require.Equal(t, private, h.requireCertified(h.putReference("a", Terms{})))
 	})
 }
+
+func TestCancelledUploadIsNoOverload(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err := h.uploader.Put(ctx, PutRequest{Body: strings.NewReader("content")})
+		require.ErrorIs(t, err, context.Canceled)
+	})
+}

@@ -10,6 +10,9 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
+// maxPlanAge keeps plan.basisDeadline within the range of the monotonic clock.
+const maxPlanAge = 24 * time.Hour
+
 // plan is one record to commit, and the content to store first.
 type plan struct {
 	// record is unsigned, and gets a generation of kind. If ttl is set, its expiry is raised to that long after the commit.
@@ -26,8 +29,14 @@ type plan struct {
 	onSigned      func(blob.Record)
 	checkAccess   func() error
 	confirmCaller func(context.Context) error
-	// hasNewRecord is set when a record is signed that differs from highest in kind or expiry. All plans of an operation share it.
-	hasNewRecord *bool
+	// effects is shared by all plans of an operation.
+	effects *effects
+	// changesState means that the record creates, deletes or publishes a reference.
+	changesState bool
+	// basisExpiresAt, unless 0, is the expiry of the live record that the plan requires. basisDeadline is that instant by
+	// the monotonic clock, or zero. The record is not signed after it.
+	basisExpiresAt int64
+	basisDeadline  time.Time
 	// ignoresRetiredBounds is set after maxRetiredBoundLookupCount lookups.
 	ignoresRetiredBounds bool
 	// held is the shards whose pairs the first phase verifies instead of sending them.
@@ -67,7 +76,20 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 	} else if !reference.IsLegacy() {
 		p.record.Epoch = tally.Committee.Epoch
 	}
+	isLive := p.highest != nil && p.highest.IsLive(tally.GetNodeTime())
+	if p.kind == blob.KindTombstone {
+		p.changesState = isLive || reference == blob.AllReferences && p.current == nil
+	} else {
+		p.changesState = !isLive || p.highest.GetRank().GetKind() != p.kind
+	}
 	return nil
+}
+
+// setBasisDeadline sets p.basisDeadline from the clocks of a lookup that started at lookupTime.
+func (p *plan) setBasisDeadline(tally *wire.Tally, lookupTime time.Time) {
+	if p.basisExpiresAt != 0 && p.basisExpiresAt != blob.NoExpiry {
+		p.basisDeadline = lookupTime.Add(min(time.UnixMilli(p.basisExpiresAt).Sub(tally.GetNodeTime()), maxPlanAge))
+	}
 }
 
 // mayChangeRecord reports whether the record to commit may differ from current in its generation or expiry.

@@ -37,7 +37,7 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 	admissionContext, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
 	if !u.uploadSlots.acquire(admissionContext, request.Reference.Owner, 1) {
-		return nil, ErrOverloaded
+		return nil, cmp.Or(ctx.Err(), ErrOverloaded)
 	}
 	defer u.uploadSlots.release(request.Reference.Owner, 1)
 

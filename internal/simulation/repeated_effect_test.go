@@ -1,0 +1,120 @@
+package simulation
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/knownbug"
+	"github.com/vanterra/gimbal/internal/lab/history"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// refuseCommitsOfWriter keeps the commits of s.writer from a quorum. Their records spread from A and B.
+func (s script) refuseCommitsOfWriter() {
+	s.refuseMessages(func(m message) bool {
+		return m.from == s.writer.peer.ID && m.method == wire.MethodCommit && m.isTo("CD")
+	})
+}
+
+func TestDelayedDeletionDoesNotRemoveAnUploadThatFollowedItsEffect(t *testing.T) {
+	for _, kind := range []history.Kind{history.Delete, history.DeleteAll} {
+		t.Run(string(kind), func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				b := s.storeBlob(0)
+				s.refuseCommitsOfWriter()
+				s.tasks.Go(func() { s.writer.sendOperation(b, newOperation(kind, admin)) })
+				s.advanceTime(7 * time.Second)
+				require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+				require.Equal(t, http.StatusCreated, s.reader.putBlob(b, 0))
+				s.clearFilter()
+				s.tasks.Wait()
+				require.Equal(t, http.StatusOK, s.readRepeatedly(b, staleReadLimit))
+			})
+		})
+	}
+}
+
+func TestDelayedUploadDoesNotUndoADeletionThatFollowedItsEffect(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.newBlob(3000)
+		s.refuseCommitsOfWriter()
+		s.tasks.Go(func() { s.writer.putBlob(b, 0) })
+		s.advanceTime(2 * wire.CommitLockTimeout)
+		require.Equal(t, http.StatusOK, s.reader.readBlob(b))
+		require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+		s.clearFilter()
+		s.tasks.Wait()
+		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, staleReadLimit))
+	})
+}
+
+// A, B and C grant the upload's lock, and C then crashes. The record reaches D between the deletion's reservation and its commit.
+func TestUploadThatLosesALockedNodeDoesNotUndoADeletion(t *testing.T) {
+	knownbug.ExpectFailure(t, 152)
+	runScript(t, func(t *testing.T, s script) {
+		b := s.newBlob(3000)
+		s.setFilter(func(m message, _ <-chan struct{}) bool {
+			if m.from == s.writer.peer.ID && m.isTo("D") {
+				time.Sleep(200 * time.Millisecond)
+			} else if m.from == s.reader.peer.ID && m.method == wire.MethodCommit {
+				time.Sleep(500 * time.Millisecond)
+			}
+			return m.method != wire.MethodCommit || !m.isTo("C")
+		})
+		s.tasks.Go(func() { s.writer.putBlob(b, 0) })
+		s.advanceTime(50 * time.Millisecond)
+		s.getNode('C').stop()
+		require.Equal(t, http.StatusOK, s.reader.readBlob(b))
+		require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+		s.tasks.Wait()
+		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, 2*staleReadLimit))
+	})
+}
+
+// The private upload reserves its generation while the public record is on its way.
+func TestUploadThatSentAPublicRecordIsNotCertifiedAsPrivate(t *testing.T) {
+	for commitDelay, expected := range map[time.Duration][]int{
+		wire.CommitLockTimeout / 4: {http.StatusCreated, http.StatusConflict},
+		wire.CommitLockTimeout * 3: {http.StatusServiceUnavailable, http.StatusCreated},
+	} {
+		t.Run(commitDelay.String(), func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				b, statuses := s.newBlob(3000), make([]int, 2)
+				s.setFilter(func(m message, _ <-chan struct{}) bool {
+					if m.from == s.writer.peer.ID && m.method == wire.MethodCommit {
+						time.Sleep(commitDelay)
+					}
+					return true
+				})
+				s.tasks.Go(func() { statuses[0] = s.writer.putBlob(b, 0) })
+				s.advanceTime(50 * time.Millisecond)
+				statuses[1] = s.reader.sendOperation(b, newPrivateOperation(history.Put, admin))
+				s.tasks.Wait()
+				require.Equal(t, expected, statuses)
+			})
+		})
+	}
+}
+
+// The reference expires between the first lookup and the signature.
+func TestDelayedWriteDoesNotReviveAnExpiredReference(t *testing.T) {
+	for _, kind := range []history.Kind{history.Extend, history.AddReference} {
+		t.Run(string(kind), func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				b := s.storeBlob(2 * time.Second)
+				s.advanceTime(1700 * time.Millisecond)
+				s.setFilter(func(m message, _ <-chan struct{}) bool {
+					if request, _ := decodeIf[wire.LookupRequest](m.method == wire.MethodLookup, m.header); request.Lock != nil {
+						time.Sleep(800 * time.Millisecond)
+					}
+					return true
+				})
+				require.Equal(t, http.StatusNotFound, s.writer.sendOperation(b, newOperation(kind, admin)))
+				require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+			})
+		})
+	}
+}
