@@ -335,5 +335,5 @@ components:
           enum:
             [malformed, unauthorized, forbidden, not_found, unknown_route, method_not_allowed, timeout,
              visibility_conflict, format_not_activated, precondition_failed, too_large,
-             range_not_satisfiable, reservation_required, reservation_overtaken, blocked, overloaded, unavailable]
+             range_not_satisfiable, reservation_required, reservation_overtaken, blocked, overloaded, superseded, unavailable]
         message: {type: string}

@@ -26,7 +26,12 @@ func TestDelayedDeletionDoesNotRemoveAnUploadThatFollowedItsEffect(t *testing.T)
 				b := s.storeBlob(0)
 				s.refuseCommitsOfWriter()
 				s.tasks.Go(func() { s.writer.sendOperation(b, newOperation(kind, admin)) })
-				s.advanceTime(7 * time.Second)
+				s.advanceTime(2 * wire.CommitLockTimeout)
+				for _, name := range "CD" { // A node syncs its index when it starts.
+					s.getNode(name).stop()
+					s.getNode(name).start()
+				}
+				s.advanceTime(5 * time.Second)
 				require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
 				require.Equal(t, http.StatusCreated, s.reader.putBlob(b, 0))
 				s.clearFilter()
@@ -117,4 +122,18 @@ func TestDelayedWriteDoesNotReviveAnExpiredReference(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCommitThatArrivesAfterTheExpiryDoesNotReviveAReference(t *testing.T) {
+	knownbug.ExpectFailure(t, 450)
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(2 * time.Second)
+		s.refuseMessages(func(m message) bool { return m.method == wire.MethodCommit })
+		s.tasks.Go(func() { s.writer.extendBlob(b, time.Hour) })
+		s.advanceTime(3 * time.Second)
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+		s.clearFilter()
+		s.tasks.Wait()
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+	})
 }

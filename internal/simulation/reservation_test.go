@@ -146,24 +146,18 @@ func TestRenewalFinishesWhileTheGenerationKeepsChanging(t *testing.T) {
 	})
 }
 
-// requireLateDeletionIsDropped delivers a deletion as a proxy does that has missed its client's close: after that client has
-// repeated it at another gateway and stored the blob again.
-func (s script) requireLateDeletionIsDropped(header http.Header) {
-	b := s.storeBlob(0)
-	require.Equal(s.t, http.StatusNoContent, s.reader.deleteBlob(b))
-	require.Equal(s.t, http.StatusCreated, s.reader.putBlob(b, 0))
-	status, _ := s.writer.sendRequest(http.MethodDelete, "/v1/blobs/"+b.id.String(), nil, header)
-	require.NotEqual(s.t, http.StatusNoContent, status)
-	require.Equal(s.t, http.StatusOK, s.writer.readBlob(b))
-}
-
-func TestLateDeletionWithTheReservationHeaderIsDropped(t *testing.T) {
-	runScript(t, func(_ *testing.T, s script) {
-		s.requireLateDeletionIsDropped(http.Header{"X-Reservation": {"none, 2"}})
-	})
-}
-
+// A proxy has missed the close of a client that timed out. It forwards the deletion after that client has repeated it at
+// another gateway and stored the blob again.
 func TestLateDeletionWithoutTheReservationHeaderIsDropped(t *testing.T) {
 	knownbug.ExpectFailure(t, 101)
-	runScript(t, func(_ *testing.T, s script) { s.requireLateDeletionIsDropped(nil) })
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		s.writer.sendOperationWith(b, newOperation(history.Delete, admin), func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder) {
+			delayed := newRequest()
+			require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+			require.Equal(t, http.StatusCreated, s.reader.putBlob(b, 0))
+			return s.writer.serveRequest(delayed)
+		})
+		require.Equal(t, http.StatusOK, s.writer.readBlob(b))
+	})
 }

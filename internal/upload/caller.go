@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // A request can start or resume after its caller has timed out and sent later requests. Its record must then rank below
@@ -55,12 +56,13 @@ func (t Target) bindPlan(p *plan) error {
 
 // signForCaller signs the record once the caller's checks have passed.
 func (w *write) signForCaller() {
-	if w.confirmCaller != nil {
-		w.startConfirmation()
+	if w.lock != nil && (w.lockDeadline.IsZero() || w.isLocking) {
+		w.startLocking()
 		return
 	}
-	if w.lock != nil && w.lockDeadline.IsZero() {
-		w.startLocking()
+	// A connection allows few confirmations, so none is spent on an attempt that fails to get its lock.
+	if w.confirmCaller != nil {
+		w.startConfirmation()
 		return
 	}
 	if w.checkAccess != nil {
@@ -97,6 +99,9 @@ func (w *write) startConfirmation() {
 			}
 			w.confirmCaller = nil
 			w.recordProgress()
+			if w.lock != nil && time.Until(w.lockDeadline) < wire.CommitLockTimeout/2 {
+				w.startLocking()
+			}
 		}
 	})
 }

@@ -68,3 +68,29 @@ func TestCancelledWriteWaitsForItsConfirmation(t *testing.T) {
 		require.True(t, isFinished.Load())
 	})
 }
+
+// Higher records reach the nodes after the reservation, so the first attempt fails to get its lock.
+func TestContendedDeletionConfirmsItsClientOnce(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		record := h.requireCertified(h.putReference("a", Terms{}))
+		time.Sleep(time.Second)
+		h.editState(func() {
+			for _, node := range h.nodes {
+				node.beforeCall = func(ctx context.Context, _ uint8) error { return delayBy(100 * time.Millisecond)(ctx) }
+			}
+		})
+		time.AfterFunc(250*time.Millisecond, func() {
+			h.editState(func() {
+				for _, node := range h.nodes {
+					node.records[getRecordKey(record.ID, record.Reference)] = record.WithRank(3).Sign(h.WriterKey)
+				}
+			})
+		})
+		confirmationCount := 0
+		tombstone := h.requireCertified(h.uploader.Delete(t.Context(), Target{
+			ID: record.ID, Reference: record.Reference, ConfirmCaller: func(context.Context) error { confirmationCount++; return nil },
+		}))
+		require.Equal(t, blob.Rank(5), tombstone.GetRank())
+		require.Equal(t, 1, confirmationCount)
+	})
+}

@@ -18,7 +18,7 @@ import (
 // attachCommitLock gives p a lock if o needs one, and makes nextLookup release it.
 func (o operation) attachCommitLock(p *plan, nextLookup *wire.LookupRequest) {
 	isUnchanged := p.highest != nil && p.highest.GetRank().GetKind() == p.kind && (p.ttl == nil || p.highest.ExpiresAt == blob.NoExpiry)
-	if isRefusable := o.needsLiveRecord || o.hasKind; !o.isReadOnly && (p.changesState || isRefusable && !isUnchanged) {
+	if isRefusable := o.needsLiveRecord || o.hasKind; !o.isReadOnly && (p.current == nil || p.changesState || isRefusable && !isUnchanged) {
 		p.lock = &wire.CommitLock{ID: max(rand.Uint64(), 1), Rank: p.record.GetRank()}
 		nextLookup.ReleasedLockID = p.lock.ID
 	}
@@ -38,7 +38,7 @@ func (w *write) startLocking() {
 		defer cancel()
 		tally, _ := w.uploader.config.Client.Lookup(ctx, request, newLockCondition(request.Lock.Rank))
 		return func() {
-			if w.lockDeadline = deadline; tally.TrustedMinRank > request.Lock.Rank {
+			if w.isLocking, w.lockDeadline = false, deadline; tally.TrustedMinRank > request.Lock.Rank {
 				w.cancel(&supersededError{rank: tally.TrustedMinRank})
 			}
 		}
