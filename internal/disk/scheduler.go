@@ -42,14 +42,16 @@ const (
 )
 
 // Priority orders the background requests that wait.
-type Priority bool
+type Priority int
 
 // Requests of one priority run in the order of arrival.
 const (
+	// Low is for a repair that replaces a slow copy, and takes many reads for each that it saves.
+	Low Priority = iota - 1
 	// Normal is for handover, compaction, scrub and the return of space.
-	Normal Priority = false
-	// Urgent is for repair.
-	Urgent Priority = true
+	Normal
+	// Urgent is for any other repair.
+	Urgent
 )
 
 // Scheduler shares one disk. Foreground requests never wait in it. While there are any, background
@@ -222,7 +224,7 @@ func (s *Scheduler) addWaiter(added *waiter) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := len(s.waiters)
-	for added.priority == Urgent && index > 0 && s.waiters[index-1].priority == Normal {
+	for index > 0 && s.waiters[index-1].priority < added.priority {
 		index--
 	}
 	s.waiters = slices.Insert(s.waiters, index, added)

@@ -22,13 +22,13 @@ func isMissing(err error) bool {
 // setReadClass makes the reads of the classes below clients' yield the disk.
 func setReadClass(ctx context.Context, reader *store.PairReader, class rpc.Class) {
 	if class > rpc.ClassStream {
-		reader.SetBackground(ctx, getDiskPriority(class))
+		reader.SetBackground(ctx, getDiskPriority(class, disk.Low))
 	}
 }
 
-func getDiskPriority(class rpc.Class) disk.Priority {
+func getDiskPriority(class rpc.Class, handoverPriority disk.Priority) disk.Priority {
 	if class == rpc.ClassHandover {
-		return disk.Normal
+		return handoverPriority
 	}
 	return disk.Urgent
 }
@@ -146,7 +146,7 @@ func (s *service) handleGetGroups(ctx context.Context, call *rpc.Call, request *
 	for index, item := range request.Items {
 		keys[index] = store.GroupKey{ID: item.ID, Group: item.Group}
 	}
-	content, err := s.store.ReadGroups(ctx, getDiskPriority(call.Class), request.Shard, keys, wire.MaxGroupsSize)
+	content, err := s.store.ReadGroups(ctx, getDiskPriority(call.Class, disk.Normal), request.Shard, keys, wire.MaxGroupsSize)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 )
 
@@ -40,5 +42,24 @@ func TestReadsSucceedDuringAHandoverOnSlowDisks(t *testing.T) {
 		}
 		require.Greater(t, readCount, 10)
 		s.finishScript(blobs...)
+	})
+}
+
+// Every node is a source of the others, and its queue makes it look slow to each of them.
+func TestReshuffleOnSlowDisksIsNotReplacedByRepairs(t *testing.T) {
+	t.Parallel()
+	config := worldConfig{params: blob.Params{ShardCount: 28, PartitionCount: 1, StripeSize: blob.MinStripeSize}, nodeCount: 7}
+	runWorld(t, config, func(w *world) {
+		const blobCount, readLatency = 100, 200 * time.Millisecond
+		s := newScript(w)
+		blobs := s.storeBlobs(blobCount)
+		for _, n := range s.nodes {
+			n.disk.delaySegmentReads(readLatency)
+		}
+		_, err := s.controller.Rotate(s.t.Context(), control.RotateRequest{RequestID: 1, Mode: committee.ModeReshuffle, Fraction: 1})
+		require.NoError(s.t, err)
+		// A node reads the pairs of at most four slots.
+		s.waitUntil(3*4*blobCount*readLatency, s.checkSettled)
+		s.finishScript(blobs[0])
 	})
 }

@@ -64,7 +64,7 @@ type missingPair struct {
 	epoch  uint64
 	// sources are the nodes that have not failed this attempt. With none left, it is a repair.
 	sources []committee.NodeID
-	// hasSlowSource means that the last source has the pair, but was too slow.
+	// hasSlowSource means that the last source may have the pair, but was slow or silent.
 	hasSlowSource bool
 	isUncertified bool
 	repair        *repair.Pair
@@ -99,12 +99,14 @@ type pairQueue struct {
 	repairs     []queuedGroup
 	repairCount int
 	risk        riskEstimate
+	// slowBatchLength is the most pairs that one repair takes from a slow source.
+	slowBatchLength int
 }
 
 func newPairQueue() *pairQueue {
 	return &pairQueue{
 		pairs: map[pairKey]*missingPair{}, slots: map[assignment.Slot]slotCounts{}, untriedCounts: map[int]int{},
-		sources: map[committee.NodeID]*source{},
+		sources: map[committee.NodeID]*source{}, slowBatchLength: 1,
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/reconcile/repair"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -91,12 +93,19 @@ func (q *pairQueue) finishGroup(group queuedGroup, err error) (isAttemptOver boo
 	return pair.openGroupCount == 0
 }
 
+// getRepairClass returns rpc.ClassHandover if the repair of pair only replaces a slow copy.
+func (b *Backfiller) getRepairClass(pair *missingPair) rpc.Class {
+	current := b.GetRoles()
+	isRunning := func(node committee.NodeID) bool { return node != b.Self && !current.View.Advice.IsDown(node) }
+	if pair.hasSlowSource && slices.ContainsFunc(current.GetHolders(pair.slot), isRunning) {
+		return rpc.ClassHandover
+	}
+	return rpc.ClassRepair
+}
+
 // runRepair rebuilds batch, and stores the pairs whose last group it has.
 func (b *Backfiller) runRepair(ctx context.Context, batch []queuedGroup) {
-	class := rpc.ClassRepair
-	if batch[0].pair.hasSlowSource {
-		class = rpc.ClassHandover
-	}
+	class, hasSlowSource, startedAt := b.getRepairClass(batch[0].pair), batch[0].pair.hasSlowSource, time.Now()
 	groups, slotError := make([]repair.Group, len(batch)), b.checkSlot(batch[0].pair.slot)
 	var needed []*repair.Group
 	for index, queued := range batch {
@@ -111,7 +120,9 @@ func (b *Backfiller) runRepair(ctx context.Context, batch []queuedGroup) {
 
 	var ended []*missingPair
 	b.mutex.Lock()
-	b.queue.repairCount--
+	if b.queue.repairCount--; hasSlowSource && len(needed) > 0 {
+		b.queue.adaptSlowBatchLength(time.Since(startedAt))
+	}
 	for index, queued := range batch {
 		if b.queue.finishGroup(queued, groups[index].Err) {
 			ended = append(ended, queued.pair)

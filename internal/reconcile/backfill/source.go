@@ -41,6 +41,8 @@ const (
 	// An only source sets the usual rate itself. It is slow if over maxSilentShare of a window passes without a byte,
 	// since a link delivers steadily, and a slow disk or process does not.
 	maxSilentShare = 0.5
+	// busyTimeoutRatio extends the timeout of a silent source while no further repair can start.
+	busyTimeoutRatio = 10
 )
 
 // The causes with which a call is cancelled.
@@ -235,7 +237,7 @@ func (q *pairQueue) takeSlowPairs(maxSize int) (pairs []*missingPair) {
 		if last == nil {
 			continue
 		}
-		for size := 0; size < maxSize && len(pairs) < wire.MaxGroupItems && len(last.pairs) > 0; last.pairs = last.pairs[1:] {
+		for size := 0; size < maxSize && len(pairs) < q.slowBatchLength && len(last.pairs) > 0; last.pairs = last.pairs[1:] {
 			pair := last.pairs[0]
 			pair.hasSlowSource = true
 			pairs, size = append(pairs, pair), size+repair.GetGroupSize(pair.layout, 0)
@@ -248,18 +250,36 @@ func (q *pairQueue) takeSlowPairs(maxSize int) (pairs []*missingPair) {
 	return nil
 }
 
+// adaptSlowBatchLength takes the duration of a repair of a slow source's pairs. If the other holders are slow too, few
+// pairs are taken from the source, which reads once for each where a repair reads 2f + 1 times.
+func (q *pairQueue) adaptSlowBatchLength(duration time.Duration) {
+	if q.slowBatchLength = min(2*q.slowBatchLength, wire.MaxGroupItems); duration > rateWindow {
+		q.slowBatchLength = 1
+	}
+}
+
 // cancelSlowCalls ends the calls of each silent source, and the last ones of each slow source, so that they do not
 // set the duration of the whole handover. A retry continues, because the slow source may be the only way to obtain it.
+// So does a call whose pairs would only wait for other repairs.
 func (q *pairQueue) cancelSlowCalls(now time.Time) {
+	idleCount := repair.MaxConcurrency - q.repairCount - len(q.repairs)
 	for _, from := range q.sources {
-		isSilent := now.Sub(from.progressAt) > assignment.GetTransferTimeout(from.getLargestCallSize())
-		isLast := from.isSlow() && from.findUnrequestedStream() == nil
+		timeout := assignment.GetTransferTimeout(from.getLargestCallSize())
+		if idleCount <= 0 {
+			timeout *= busyTimeoutRatio
+		}
+		isSilent := now.Sub(from.progressAt) > timeout
+		isLast, isCancelled := idleCount > 0 && from.isSlow() && from.findUnrequestedStream() == nil, false
 		for call := range from.calls {
 			if isSilent {
 				call.cancel(errSourceSilent)
 			} else if isLast && !call.hasRetry {
 				call.cancel(errSourceSlow)
 			}
+			isCancelled = isCancelled || call.ctx.Err() != nil
+		}
+		if isCancelled {
+			idleCount--
 		}
 	}
 }

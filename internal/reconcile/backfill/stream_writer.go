@@ -92,7 +92,7 @@ func (w *streamWriter) removeFailedPairs(items []*copyItem) {
 	for _, item := range items {
 		item.hasFailed = true
 		if errors.Is(item.err, errSourceFailed) || errors.Is(item.err, assignment.ErrInvalidData) {
-			item.pair.hasSlowSource = errors.Is(item.err, errSourceSlow)
+			item.pair.hasSlowSource = errors.Is(item.err, errSourceSlow) || errors.Is(item.err, errSourceSilent)
 			passed = append(passed, item.pair)
 		} else {
 			item.pair.err, ended = item.err, append(ended, item.pair)
