@@ -160,6 +160,14 @@ func (c *Committee) GetSlotCount(node NodeID) int {
 	return 0
 }
 
+// GetLatestDepartureEpoch returns an epoch by whose start node had lost every slot that it does not own in c.
+func (c *Committee) GetLatestDepartureEpoch(node NodeID) uint64 {
+	if member, found := c.GetMember(node); found && c.GetSlotCount(node) == 0 {
+		return member.SinceEpoch
+	}
+	return c.Epoch
+}
+
 // VerifyRecord checks the signature of record against the writer keys, retired ones included.
 func (c *Committee) VerifyRecord(record blob.Record) error {
 	key, found := c.writerKeys[record.WriterKey]

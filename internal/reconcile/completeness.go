@@ -105,9 +105,10 @@ func (r *Reconciler) verifyFormerSlots(ctx context.Context, current *assignment.
 			continue
 		}
 		policy, complete, firstGapEpoch := r.Collector.GetRetention(current), shards, current.GetEpoch()
+		departureEpoch := current.View.Committee.GetLatestDepartureEpoch(r.Self)
 		visitEntry := func(entry store.Entry) bool {
-			// A generation that began in this epoch was written to the new owner.
-			if policy.IsRetained(entry.Record) && !entry.IsUnacknowledged && entry.Record.Epoch < current.GetEpoch() &&
+			// A generation that began in departureEpoch or later was written to the new owner.
+			if policy.IsRetained(entry.Record) && !entry.IsUnacknowledged && entry.Record.Epoch < departureEpoch &&
 				!shards.Subtract(entry.GetShards()).IsEmpty() {
 				complete, firstGapEpoch = complete.Intersect(entry.GetShards()), min(firstGapEpoch, entry.Record.Epoch)
 			}

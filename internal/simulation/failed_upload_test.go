@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -176,5 +177,48 @@ func TestLostBlobIsReportedAfterAFailedRepairThatMetStaleShards(t *testing.T) {
 		s.applyChange(control.Change{DeclareLost: getNodeIDs("ACDEFG"), IsForced: true})
 		s.advanceTime(time.Minute)
 		require.Equal(t, 1, s.readStatus().LostBlobCount)
+	})
+}
+
+// requireLossReported gives up EFG, which alone hold three of the four shards of b, and requires a report of that loss.
+func (s script) requireLossReported(b *blobHistory) {
+	s.mutex.Lock()
+	b.certificates, s.failedShards[0] = nil, committee.NewFullSet(s.params.ShardCount) // beyond the fault model
+	s.mutex.Unlock()
+	for _, name := range "EFG" {
+		s.getNode(name).stop()
+	}
+	s.applyChange(control.Change{DeclareLost: getNodeIDs("EFG"), Activate: getNodeIDs("ABC"), IsForced: true})
+	s.advanceTime(time.Minute)
+	require.Equal(s.t, 1, s.readStatus().LostBlobCount)
+	require.Equal(s.t, http.StatusServiceUnavailable, s.reader.readBlob(b))
+}
+
+// The sources ABC learn the record of an upload to their successors, without a pair.
+func TestLostBlobThatWasUploadedDuringAHandoverIsReported(t *testing.T) {
+	runScript(t, func(_ *testing.T, s script) {
+		s.refuseMessages(message.isRelease)
+		s.moveSlots("ABC", "EFG")
+		b := s.storeBlob(0)
+		s.advanceEpoch()
+		s.advanceTime(time.Minute)
+		s.requireLossReported(b)
+	})
+}
+
+// The first attempt leaves its record on D, so the certified record names an epoch in which ABC were the owners.
+func TestLostBlobWhoseUploadBeganBeforeAHandoverIsReported(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 149)
+	runWorld(t, newScriptConfig(blob.MinStripeSize), func(w *world) {
+		s := newScript(w)
+		b := s.failUpload()
+		s.requireAbandoned(b)
+		s.refuseMessages(message.isRelease)
+		s.moveSlots("ABC", "EFG")
+		s.advanceTime(time.Minute)
+		require.Equal(s.t, http.StatusCreated, s.writer.putBlob(b, 0))
+		s.advanceTime(time.Minute)
+		s.requireLossReported(b)
 	})
 }

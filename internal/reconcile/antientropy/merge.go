@@ -38,39 +38,52 @@ func (s *Syncer) MergeRecords(partition int, records []blob.Record) error {
 		return fmt.Errorf("%w: %w", assignment.ErrInvalidData, err)
 	}
 	authoritative := s.GetAuthoritativeShards(current, partition)
-	own, unacknowledged := &current.Partitions[partition], s.findUnacknowledgedBlobs(current, policy, partition, newer)
-	for _, entry := range unacknowledged {
-		s.addMissedWrite(current, entry.ID, authoritative)
+	unacknowledged := s.findUnacknowledgedBlobs(current, policy, partition, newer)
+	for _, missed := range unacknowledged {
+		s.addMissedWrite(current, missed.entry.ID, authoritative)
 	}
 	changed, err := s.Store.MergeRecords(newer...)
 	for index := range changed {
 		err = cmp.Or(err, s.markInheritedShards(current, changed[index].ID))
 	}
-	for _, entry := range unacknowledged {
-		err = cmp.Or(err, s.Store.MarkUnacknowledged(entry, own.GetAcceptedOrFormer().Union(own.GetDesired())))
+	for _, missed := range unacknowledged {
+		err = cmp.Or(err, s.Store.MarkUnacknowledged(missed.entry, missed.shards))
 	}
 	s.Collector.AddRecords(policy, changed)
 	s.OnRecordsMerged(partition, changed)
 	return err
 }
 
+// unacknowledgedBlob is the entry of a blob before a merge, and the shards on which this node would have seen its write.
+type unacknowledgedBlob struct {
+	entry  store.Entry
+	shards committee.ShardSet
+}
+
 // findUnacknowledgedBlobs returns the blobs to which records give their first reference while this node lacks a pair;
 // see repair.Repairer.IsUncertified. An index without the synced marker is still learning of certified blobs.
 func (s *Syncer) findUnacknowledgedBlobs(
 	current *assignment.Roles, policy gc.Retention, partition int, records []blob.Record,
-) (entries []store.Entry) {
+) (blobs []unacknowledgedBlob) {
 	if !s.Store.IsSynced(partition) || current.View.Committee.GetFormat() < committee.ReferenceFormat {
 		return nil
 	}
+	own, departureEpoch := &current.Partitions[partition], current.View.Committee.GetLatestDepartureEpoch(s.Self)
 	for _, record := range records {
 		if !policy.IsRetained(&record) {
 			continue
 		}
 		entry, err := s.Store.GetEntry(record.ID)
-		lacksPair := len(entry.Pairs) == 0 || !current.Partitions[partition].Owned.Subtract(entry.GetShards()).IsEmpty()
-		if err == nil && lacksPair && !policy.IsRetained(entry.Record) {
-			entries = append(entries, entry)
+		lacksPair := len(entry.Pairs) == 0 || !own.Owned.Subtract(entry.GetShards()).IsEmpty()
+		if err != nil || !lacksPair || policy.IsRetained(entry.Record) {
+			continue
 		}
+		// Another node was the owner of a former shard from departureEpoch on.
+		shards := own.GetDesired()
+		if record.Epoch < departureEpoch {
+			shards = shards.Union(own.GetAcceptedOrFormer())
+		}
+		blobs = append(blobs, unacknowledgedBlob{entry, shards})
 	}
-	return entries
+	return blobs
 }

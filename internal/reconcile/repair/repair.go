@@ -65,7 +65,7 @@ func (r *Repairer) fetchMetadata(ctx context.Context, pair *Pair, class rpc.Clas
 			return &gatherCall[wire.PairReply]{
 				request: wire.Request{Method: wire.MethodGetPair, Class: class, Header: request},
 				accept: func(reply wire.PairReply, payload []byte) (err error) {
-					if pair.countEvidence(helper, reply); reply.IsMissing {
+					if r.countEvidence(pair, helper, reply); reply.IsMissing {
 						return errMissing
 					}
 					pair.metadata, err = ParseMetadata(pair.Record, payload)
@@ -219,7 +219,7 @@ func (r *Repairer) fetchPrimaries(ctx context.Context, repair *groupRepair, clas
 				request: wire.Request{Method: wire.MethodGetPair, Class: class, Header: request},
 				accept: func(reply wire.PairReply, payload []byte) error {
 					if repair.Index == 0 {
-						pair.countEvidence(helper, reply)
+						r.countEvidence(pair, helper, reply)
 					}
 					if _, isDuplicate := primaries[sliverIndex]; reply.IsMissing || isDuplicate {
 						return errMissing

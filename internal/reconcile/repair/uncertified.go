@@ -11,10 +11,13 @@ import (
 // blob looks lost, but nobody holds a certificate. A certificate has 2f + 1 shards, so f + 1 shards that got the record
 // without a pair and never obtained one prove that. The blob is then abandoned: it is absent, and no loss is reported.
 
-// countEvidence notes what a holder's reply for group 0 says of the blob's certificate.
-func (p *Pair) countEvidence(helper holder, reply wire.PairReply) {
-	if reply.IsUnacknowledged {
-		p.unacknowledgedShards = p.unacknowledgedShards.With(helper.shard)
+// countEvidence notes what a holder's reply for group 0 says of the blob's certificate. A source knows nothing of
+// a write that began after its slot had moved.
+func (r *Repairer) countEvidence(pair *Pair, helper holder, reply wire.PairReply) {
+	c := r.GetRoles().View.Committee
+	isOwner := c.GetSlot(pair.Slot.Partition, helper.shard).Owner == helper.member.ID
+	if reply.IsUnacknowledged && (isOwner || pair.Record.Epoch < c.GetLatestDepartureEpoch(helper.member.ID)) {
+		pair.unacknowledgedShards = pair.unacknowledgedShards.With(helper.shard)
 	}
 }
 
