@@ -66,7 +66,9 @@ func (s *service) handleCommitAtSource(ctx context.Context, call *rpc.Call, requ
 		return err
 	}
 	if s.reconciler.Collector.GetRetention(current).IsRetained(state.Record) {
-		reply.Held = shards.Intersect(state.Entry.GetShards())
+		if reply.Held, err = s.reconciler.Releaser.RetainPairs(request.Record.ID, shards); err != nil {
+			return err
+		}
 	}
 	return sendReply(call, reply)
 }

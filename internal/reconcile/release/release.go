@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/reconcile/antientropy"
 	"github.com/vanterra/gimbal/internal/reconcile/assignment"
@@ -43,12 +44,15 @@ type Releaser struct {
 	// releasedShards is, by partition, the former slots all of whose pairs were deleted in releasedEpoch.
 	releasedShards map[int]committee.ShardSet
 	releasedEpoch  uint64
+	// retentionCounts is, by slot, the number of pairs that RetainPairs has returned.
+	retentionCounts map[assignment.Slot]uint64
 }
 
 // New returns a Releaser that deletes nothing until Run.
 func New(config Config) *Releaser {
 	return &Releaser{
 		Config: config, isReleasingTo: map[committee.NodeID]bool{}, nextRequestAt: map[committee.NodeID]time.Time{},
+		retentionCounts: map[assignment.Slot]uint64{},
 	}
 }
 
@@ -80,6 +84,29 @@ func (r *Releaser) markReleased(epoch uint64, slot assignment.Slot) {
 	if r.releasedEpoch == epoch {
 		r.releasedShards[slot.Partition] = r.releasedShards[slot.Partition].With(slot.Shard)
 	}
+}
+
+// RetainPairs returns those of shards that have a pair of blob id. None of them is released on a confirmation that
+// preceded the blob's present records, so the owner may acknowledge those (invariant I2).
+func (r *Releaser) RetainPairs(id blob.ID, shards committee.ShardSet) (committee.ShardSet, error) {
+	partition := r.Params.GetPartition(id)
+	lock := r.GetPartitionReadLock(partition)
+	lock.Lock()
+	defer lock.Unlock()
+	entry, err := r.Store.GetEntry(id)
+	held := shards.Intersect(entry.GetShards())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for shard := range held.All() {
+		r.retentionCounts[assignment.Slot{Partition: partition, Shard: shard}]++
+	}
+	return held, err
+}
+
+func (r *Releaser) getRetentionCount(slot assignment.Slot) uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.retentionCounts[slot]
 }
 
 // getUnreleasedShards returns the shards of other owners for which the node must keep pairs or the index until the

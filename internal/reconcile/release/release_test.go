@@ -140,3 +140,44 @@ func TestPairWithANewRecordNeedsAnotherConfirmation(t *testing.T) {
 		})
 	}
 }
+
+// The owner commits a record at this source while the source waits for the second confirmation of another blob.
+func TestPairThatTheOwnerHasAcknowledgedOutlastsAnEarlierConfirmation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := assignmenttest.OpenStore(t, testParams)
+		ids := assignmenttest.StorePairs(t, source, testParams, 0, 2)
+		addReference := func(id blob.ID, owner string) {
+			record := blob.Record{ID: id, ExpiresAt: blob.NoExpiry, Reference: blob.Reference{Owner: owner}}
+			copy(record.Signature[:], owner)
+			_, err := source.MergeRecords(record)
+			require.NoError(t, err)
+		}
+		addReference(ids[0], "alice")
+		const replyDelay = time.Second
+		r := newTestReleaser(t, source, func() bool {
+			time.Sleep(replyDelay)
+			return false
+		})
+		releaseError := make(chan error)
+		releaseSlot := func() {
+			releaseError <- r.releaseToOwner(t.Context(), r.GetRoles(), "n4", []assignment.Slot{{Shard: 0}})
+		}
+		go releaseSlot()
+		time.Sleep(releaseGrace)
+		addReference(ids[1], "alice")
+		time.Sleep(replyDelay * 3 / 2)
+
+		addReference(ids[0], "bob")
+		held, err := r.RetainPairs(ids[0], committee.NewShardSet(0, 1))
+		require.NoError(t, err)
+		require.Equal(t, committee.NewShardSet(0), held)
+		require.NoError(t, <-releaseError)
+		entry, err := source.GetEntry(ids[0])
+		require.NoError(t, err)
+		require.Equal(t, held, entry.GetShards())
+
+		go releaseSlot()
+		require.NoError(t, <-releaseError)
+		require.Zero(t, source.GetUsage().PairCount)
+	})
+}

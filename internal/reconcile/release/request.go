@@ -171,7 +171,7 @@ func (r *Releaser) requestConfirmation(
 
 // releasePage deletes the pairs of a page that was confirmed in epoch.
 func (r *Releaser) releasePage(ctx context.Context, epoch uint64, page confirmedPage) (err error) {
-	current := r.GetRoles()
+	current, retentionCount := r.GetRoles(), r.getRetentionCount(page.slot)
 	if current.Partitions[page.slot.Partition].GetDesired().Has(page.slot.Shard) {
 		return nil
 	}
@@ -179,7 +179,7 @@ func (r *Releaser) releasePage(ctx context.Context, epoch uint64, page confirmed
 		return err
 	}
 	for batch := range slices.Chunk(page.pairs, deletionBatchSize) {
-		if err := r.deletePairs(current.GetEpoch(), page.slot, batch); err != nil {
+		if err := r.deletePairs(current.GetEpoch(), retentionCount, page.slot, batch); err != nil {
 			r.LogStoreFailure("cannot delete a pair", "partition", page.slot.Partition, "shard", page.slot.Shard, "error", err)
 			return err
 		}
@@ -220,14 +220,15 @@ func getDigestPrefix(entry store.Entry) [8]byte {
 	return [8]byte(digest[:8])
 }
 
-// deletePairs deletes pairs that were confirmed in epoch, unless the epoch or the pair has changed
+// deletePairs deletes pairs that were confirmed in epoch, unless the epoch, the slot's retentionCount or the pair has changed
 // since, or the blob has gained its first reference or is about to (invariant I7).
-func (r *Releaser) deletePairs(epoch uint64, slot assignment.Slot, candidates []confirmedPair) error {
+func (r *Releaser) deletePairs(epoch, retentionCount uint64, slot assignment.Slot, candidates []confirmedPair) error {
 	lock := r.GetPartitionLock(slot.Partition)
 	lock.Lock()
 	defer lock.Unlock()
 	current := r.GetRoles()
-	if current.GetEpoch() != epoch || current.Partitions[slot.Partition].GetDesired().Has(slot.Shard) {
+	if current.GetEpoch() != epoch || current.Partitions[slot.Partition].GetDesired().Has(slot.Shard) ||
+		r.getRetentionCount(slot) != retentionCount {
 		return nil
 	}
 	defer r.Backfiller.ForgetSlot(slot)
