@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -69,6 +70,33 @@ func TestRecordOfARetiredKeyDoesNotSpreadFromOneNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+// requireTombstoneRefuted gives A a tombstone of a retired key while the nodes in silent are down.
+func (s script) requireTombstoneRefuted(silent string) {
+	b := s.storeBlob(0)
+	s.retireWriterKey()
+	s.advanceTime(time.Second)
+	certified := s.getRecords('A', b)
+	tombstone := certified[0]
+	tombstone.Generation = 2
+	for _, name := range silent {
+		s.getNode(name).stop()
+	}
+	s.plantRecord('A', tombstone)
+	s.advanceTime(time.Minute)
+	require.Equal(s.t, certified, s.getRecords('B', b))
+	s.finishScript(b)
+}
+
+func TestRecordOfARetiredKeyDoesNotSpreadInAnOutage(t *testing.T) {
+	runScript(t, func(_ *testing.T, s script) { s.requireTombstoneRefuted("CD") })
+}
+
+func TestRecordOfARetiredKeyDoesNotSpreadWhileAQuorumNeedsItsHolder(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 246)
+	runWorld(t, newScriptConfig(blob.MinStripeSize), func(w *world) { newScript(w).requireTombstoneRefuted("D") })
 }
 
 func TestHolderReplacesARefutedRecord(t *testing.T) {

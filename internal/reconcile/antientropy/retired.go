@@ -30,6 +30,8 @@ const (
 type recordCheck struct {
 	params           blob.Params
 	holding, lacking []committee.ShardSet
+	// answered is the shards whose accepted owner or voter has replied or is declared lost, and those without a voter.
+	answered committee.ShardSet
 	// replaced is each CheckReply.Replaced that is not empty, unverified.
 	replaced [][]blob.Record
 }
@@ -40,7 +42,7 @@ func (c *recordCheck) addReply(peer *roundPeer, reply wire.CheckReply) {
 	if reply.IsAccepted {
 		authoritative = authoritative.Union(peer.owned)
 	}
-	if len(reply.Replaced) > 0 {
+	if c.answered = c.answered.Union(authoritative); len(reply.Replaced) > 0 {
 		c.replaced = append(c.replaced, reply.Replaced)
 	}
 	for index, isLacking := range reply.IsLacking {
@@ -107,6 +109,12 @@ func (s *Syncer) dropRefutedRecords(
 		if err != nil {
 			return nil, err
 		}
+		// An undecided record may be certified, so no round may count its holder without it. But a round needs 2f + 1
+		// answers too, and loses nothing by waiting for them.
+		if !check.isDecided() && check.answered.Count() < s.Params.GetQuorum() {
+			return nil, fmt.Errorf("%d shards of partition %d answered for a record of a retired writer key, expected %d",
+				check.answered.Count(), partition, s.Params.GetQuorum())
+		}
 		for index, record := range page {
 			if check.isRefuted(index) {
 				isRefuted[record] = true
@@ -135,6 +143,7 @@ func (s *Syncer) runRecordCheck(
 		lacking: make([]committee.ShardSet, len(request.Records)),
 	}
 	holders := newRoundPeers(c, request.Partition, s.Self)
+	check.answered = holders.declaredLost.Union(holders.withoutVoter)
 	callContext, cancel := context.WithTimeout(ctx, assignment.ControlCallTimeout)
 	defer cancel()
 	var (
