@@ -101,7 +101,7 @@ func (s *Store) GetEntries(ids []blob.ID) ([]Entry, error) {
 }
 
 // updateBatch is updateRecords for each of ids, in order, until an error. update gets the index of the ID.
-// While IsIndexFull, it changes only blobs that have pairs, so that deletions can still free space.
+// While IsIndexFull, it changes only blobs that have or need pairs, so that deletions still take effect.
 func (s *Store) updateBatch(ids []blob.ID, update func(int, *recordSet) (bool, error)) error {
 	entries := make([]Entry, min(len(ids), maxRunLength))
 	for offset, run := range s.splitRuns(ids) {
@@ -111,7 +111,7 @@ func (s *Store) updateBatch(ids []blob.ID, update func(int, *recordSet) (bool, e
 		}
 		if err := s.visitRun(run, entries, func(index int, records *recordSet) error {
 			previous := records.entry
-			if spaceError != nil && len(previous.Pairs) == 0 {
+			if spaceError != nil && !previous.hasOrNeedsPairs() {
 				return spaceError
 			}
 			isChanged, err := update(offset+index, records)
@@ -126,6 +126,10 @@ func (s *Store) updateBatch(ids []blob.ID, update func(int, *recordSet) (bool, e
 		}
 	}
 	return nil
+}
+
+func (e Entry) hasOrNeedsPairs() bool {
+	return len(e.Pairs) > 0 || e.Record != nil && !e.Record.IsTombstone()
 }
 
 // visitRun calls visit with the records of each ID of run, under their partition's updateMutex. entries is scratch
@@ -170,11 +174,11 @@ func (s *Store) SelectNewRecords(records []blob.Record) ([]blob.Record, error) {
 	return selected, nil
 }
 
-// SelectRecordsWithPairs returns those of records whose blob has a pair.
+// SelectRecordsWithPairs returns those of records whose blob has or needs a pair.
 func (s *Store) SelectRecordsWithPairs(records []blob.Record) (selected []blob.Record, _ error) {
 	entries, err := s.GetEntries(getRecordIDs(records))
 	for index, entry := range entries {
-		if len(entry.Pairs) > 0 {
+		if entry.hasOrNeedsPairs() {
 			selected = append(selected, records[index])
 		}
 	}

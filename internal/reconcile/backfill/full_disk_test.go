@@ -21,6 +21,12 @@ func (fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestFullNodeStopsCountingDeletedBlobsAsMissing(t *testing.T) {
+	t.Run("queued", func(t *testing.T) { requireRecount(t, 0, 2*maxRetryDelay) })
+	t.Run("beyond the queue", func(t *testing.T) { requireRecount(t, maxFailedPairs, fullDiskScanInterval+maxRetryDelay) })
+}
+
+// requireRecount requires that a full node whose queue has failedCount other pairs notices a deletion within delay.
+func requireRecount(t *testing.T, failedCount int, delay time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		index, err := store.Open(store.Config{FS: fullFS{vfs.NewMem()}, Directory: "/store", Params: testParams})
 		require.NoError(t, err)
@@ -30,14 +36,14 @@ func TestFullNodeStopsCountingDeletedBlobsAsMissing(t *testing.T) {
 		)
 		require.NoError(t, err)
 		b := newTestBackfiller(t, index)
-		b.Repairer = &repair.Repairer{}
+		b.Repairer, b.queue.failedCount = &repair.Repairer{}, failedCount
 		countMissingPairs := func() int {
-			time.Sleep(2 * maxRetryDelay)
+			time.Sleep(delay)
+			b.scanPartitions(t.Context(), b.GetRoles())
 			b.dispatchWork(t.Context(), b.GetRoles())
 			b.workers.Wait()
 			return getReport(b).MissingPairs
 		}
-		b.scanPartitions(t.Context(), b.GetRoles())
 		require.Equal(t, 2, countMissingPairs())
 
 		_, err = index.MergeRecords(blob.Record{ID: blob.ID{1}, Generation: 1})

@@ -18,6 +18,8 @@ const (
 	scanRetryDelay = 2 * time.Second
 	// fullScanInterval bounds the effect of a missing pair for which no hint was given.
 	fullScanInterval = 6 * time.Hour
+	// fullDiskScanInterval separates the scans that only count the forgotten pairs of a full disk again.
+	fullDiskScanInterval = 5 * time.Minute
 	// clockCheckInterval bounds the time until the scans notice that a clock has gone back.
 	clockCheckInterval = 20 * time.Second
 	// A page of a scan ends after maxPageBlobs blobs that lack pairs, or after maxPagePairs pairs.
@@ -174,7 +176,7 @@ func (b *Backfiller) startDueScan(current *assignment.Roles, partition int) time
 	} else if delay > 0 && (!hasNewShard || state.hasFailed) {
 		return delay
 	}
-	if state.forgottenCount > 0 && !hasNewShard && !b.Store.GetUsage().Writable {
+	if state.forgottenCount > 0 && !hasNewShard && !b.Store.GetUsage().Writable && time.Since(state.scanAt) < fullDiskScanInterval {
 		return maxRetryDelay // The forgotten pairs would only fail again.
 	}
 	if len(state.untrackedLostCounts) > 0 && !hasNewShard && b.queue.untriedCounts[partition] > 0 {
