@@ -73,7 +73,8 @@ func (s *service) isUnacknowledged(id blob.ID, shard int) bool {
 	if err != nil || current.View.Committee.GetFormat() < committee.ReferenceFormat {
 		return false
 	}
-	if !s.reconciler.Collector.GetRetention(current).IsRetained(entry.Record) {
+	// After a controller's clock has jumped back, a blob that was rightly collected is retained again.
+	if policy := s.reconciler.Collector.GetRetention(current); !policy.IsRetained(entry.Record) || policy.IsLocallyExpired(entry.Record) {
 		return s.store.IsSynced(partition) && current.Partitions[partition].GetAcceptedOrFormer().Has(shard)
 	}
 	shards, err := s.store.GetUnacknowledgedShards(id)

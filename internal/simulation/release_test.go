@@ -97,6 +97,27 @@ func TestOwnerRepairsWhatItCollectedUnderTwoWrongClocks(t *testing.T) {
 	})
 }
 
+func TestCollectedBlobIsNotLostAfterClocksJumpBack(t *testing.T) {
+	for name, controllerOffset := range map[string]time.Duration{"node": 0, "node and controller": -time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				b := s.storeBlob(10 * time.Second)
+				s.advanceTime(time.Minute)
+				s.advanceEpoch()
+				s.advanceTime(time.Minute)
+				require.False(t, s.holdsPair('B', b))
+				s.forbidsLossReports.Store(true)
+				s.getNode('B').clock.offset.Store(int64(-time.Hour))
+				s.controllerClock.offset.Store(int64(controllerOffset))
+				s.advanceEpoch()
+				s.advanceTime(2 * time.Minute)
+				require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+				require.NoError(t, s.checkSettled())
+			})
+		})
+	}
+}
+
 // E is accepted but has copied nothing when an epoch starts with every node on an empty mount.
 func TestSourceOnAnEmptyMountStaysASource(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
