@@ -3,6 +3,7 @@ package simulation
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // delaySegmentReads makes d serve one read of a segment at a time, each in latency.
@@ -56,6 +58,14 @@ func TestReshuffleOnSlowDisksIsNotReplacedByRepairs(t *testing.T) {
 		for _, n := range s.nodes {
 			n.disk.delaySegmentReads(readLatency)
 		}
+		var repairCallCount atomic.Int64
+		s.refuseMessages(func(m message) bool {
+			pairCount := int64(blobCount * s.params.ShardCount)
+			if m.isTransfer() && m.method != wire.MethodGetGroups && repairCallCount.Add(1) > 10*pairCount {
+				s.reportViolation("the copy of %d pairs has caused %d repair calls", pairCount, repairCallCount.Load())
+			}
+			return false
+		})
 		_, err := s.controller.Rotate(s.t.Context(), control.RotateRequest{RequestID: 1, Mode: committee.ModeReshuffle, Fraction: 1})
 		require.NoError(s.t, err)
 		// A node reads the pairs of at most four slots.

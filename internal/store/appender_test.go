@@ -203,7 +203,7 @@ func TestOnlyClientsBypassTheDiskScheduler(t *testing.T) {
 		)
 		advanceTime(0)
 		requestCount.Store(0)
-		tasks.Go(func() { assert.NoError(t, f.CommitPairs([]*PairWriter{repaired})[0]) })
+		tasks.Go(func() { assert.NoError(t, f.CommitPairs([]*PairWriter{repaired}, nil)[0]) })
 		tasks.Go(func() { assert.NoError(t, blobs[0].appendPair(f.Store, 1, 0)) })
 		tasks.Go(func() {
 			_, err := f.ReadGroups(t.Context(), disk.Normal, 0, []GroupKey{{ID: blobs[0].id}}, 1<<20)

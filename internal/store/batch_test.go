@@ -24,7 +24,7 @@ func TestCommitPairsReportsEachWriter(t *testing.T) {
 			blobs, writers = append(blobs, b), append(writers, writer)
 		}
 		writers[1].Abort()
-		results := f.CommitPairs(writers)
+		results := f.CommitPairs(writers, nil)
 		require.ErrorContains(t, results[0], "1 groups missing")
 		require.ErrorIs(t, results[1], ErrWriterClosed)
 		f.crashStore()

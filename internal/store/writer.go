@@ -165,18 +165,19 @@ func (w *PairWriter) IsComplete() bool { return w.missingCount.Load() == 0 }
 // Commit makes a complete pair visible and durable, and closes the writer. If the pair exists,
 // the store keeps one copy with the higher generation and renews UpdatedAt.
 func (w *PairWriter) Commit() error {
-	return w.store.commitPairs([]*PairWriter{w}, w.store.scheduler.RunForeground)[0]
+	return w.store.commitPairs([]*PairWriter{w}, nil, w.store.scheduler.RunForeground)[0]
 }
 
 // CommitPairs is Commit for the writers of a repair, as background work with one fsync per segment and one
 // of the index. It returns the result of each.
-func (s *Store) CommitPairs(writers []*PairWriter) []error {
-	return s.commitPairs(writers, func(request func() error) error {
+// Unless lock is nil, each pair becomes visible under it. It is not held during a sync.
+func (s *Store) CommitPairs(writers []*PairWriter, lock sync.Locker) []error {
+	return s.commitPairs(writers, lock, func(request func() error) error {
 		return s.scheduler.RunBackground(context.Background(), disk.Urgent, 0, request)
 	})
 }
 
-func (s *Store) commitPairs(writers []*PairWriter, runRequest func(func() error) error) []error {
+func (s *Store) commitPairs(writers []*PairWriter, lock sync.Locker, runRequest func(func() error) error) []error {
 	results, syncResults := make([]error, len(writers)), map[*segment]error{}
 	for index, w := range writers {
 		if missingCount := w.missingCount.Load(); missingCount > 0 {
@@ -195,7 +196,7 @@ func (s *Store) commitPairs(writers []*PairWriter, runRequest func(func() error)
 			continue
 		}
 		if results[index] = syncResults[w.segment]; results[index] == nil {
-			results[index] = s.addPair(w.id, w.pair, w.maxUpdateTime)
+			results[index] = w.indexPair(lock)
 		}
 		s.finishPair(w.segment, w.pair.location.offset, w.pair, results[index] == nil)
 	}
@@ -206,6 +207,14 @@ func (s *Store) commitPairs(writers []*PairWriter, runRequest func(func() error)
 		}
 	}
 	return results
+}
+
+func (w *PairWriter) indexPair(lock sync.Locker) error {
+	if lock != nil {
+		lock.Lock()
+		defer lock.Unlock()
+	}
+	return w.store.addPair(w.id, w.pair, w.maxUpdateTime)
 }
 
 // newSyncRequest returns a function that makes the earlier writes to target durable. Requests that wait for

@@ -148,7 +148,7 @@ func (f *filler) storeBlobs(numbers []int) error {
 		if _, err := target.MergeRecords(records[target]...); err != nil {
 			return err
 		}
-		if err := errors.Join(target.CommitPairs(written)...); err != nil {
+		if err := errors.Join(target.CommitPairs(written, nil)...); err != nil {
 			return err
 		}
 	}

@@ -174,12 +174,9 @@ func (b *Backfiller) commitRepairs(pairs []*missingPair) {
 	if len(complete) == 0 {
 		return
 	}
-	lock := b.GetPartitionReadLock(complete[0].slot.Partition)
-	lock.Lock()
 	for index, err := range b.Repairer.CommitPairs(repairs) {
 		complete[index].err = err
 	}
-	lock.Unlock()
 	policy := b.Collector.GetRetention(b.GetRoles())
 	for _, pair := range complete {
 		if entry, err := b.Store.GetEntry(pair.id); err == nil {

@@ -88,14 +88,13 @@ func (r *Repairer) writeGroup(group *Group, pairGroup []byte, method string) (er
 	return err
 }
 
-// CommitPairs stores pairs, all of whose groups are rebuilt, and returns the result of each. The caller holds their
-// partition's read lock.
+// CommitPairs stores pairs of one partition, all of whose groups are rebuilt, and returns the result of each.
 func (r *Repairer) CommitPairs(pairs []*Pair) []error {
 	writers := make([]*store.PairWriter, len(pairs))
 	for index, pair := range pairs {
 		writers[index] = pair.writer
 	}
-	return r.Store.CommitPairs(writers)
+	return r.Store.CommitPairs(writers, r.GetPartitionReadLock(pairs[0].Slot.Partition))
 }
 
 // Abort discards the groups that were written.

@@ -55,6 +55,6 @@ func StorePairs(t testing.TB, target *store.Store, params blob.Params, shard, pa
 		require.NoError(t, writers[index].WriteGroup(0, pairGroups[0][params.GetSliverIndex(metadata.GetID(), shard)]))
 		ids = append(ids, metadata.GetID())
 	}
-	require.NoError(t, errors.Join(target.CommitPairs(writers)...))
+	require.NoError(t, errors.Join(target.CommitPairs(writers, nil)...))
 	return ids
 }
