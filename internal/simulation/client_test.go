@@ -150,7 +150,7 @@ func (g *gatewayHost) sendOperationWith(
 		g.checkWrite(b, o, startTime)
 	}
 	for _, violation := range history.NewModel(b.writes).CheckOperation(o) {
-		if !g.isExcused(b, violation, wasBehind || g.isClockBehind()) {
+		if !g.isExcused(b, violation, startTime, wasBehind || g.isClockBehind()) {
 			w.reportViolation("%s on %s: %s, against %s", violation.Rule, g.peer.ID, describeOperation(b, o), describeOperation(b, violation.Cause))
 		}
 	}
@@ -205,10 +205,11 @@ func (g *gatewayHost) isClockBehind() bool {
 
 // isExcused reports whether a limit in docs/promises.md allows the violation. wasBehind is isClockBehind at the start
 // or the end of the request.
-func (g *gatewayHost) isExcused(b *blobHistory, violation history.Violation, wasBehind bool) bool {
+func (g *gatewayHost) isExcused(b *blobHistory, violation history.Violation, startTime time.Time, wasBehind bool) bool {
 	switch o := violation.Operation; violation.Rule {
 	case history.InvalidCertificate:
-		return g.wasSkewed.Load() && o.Certificate.Error == "" && o.Certificate.BlobID == o.BlobID && o.Certificate.Size == o.BlobSize
+		return g.wasSkewed.Load() && g.clock.wasSkewedSince(startTime) && o.Certificate.Error == "" &&
+			o.Certificate.BlobID == o.BlobID && o.Certificate.Size == o.BlobSize
 	case history.ServedAfterDelete, history.ServedAfterExpiry, history.ServedPrivate, history.CacheablePrivate:
 		// checkRead covers these cases too. A gateway that crashes is cut off from every node while it answers.
 		return wasBehind || o.Error != "" && !g.isRunning() || time.Now().Before(b.exemptUntil)
@@ -216,10 +217,22 @@ func (g *gatewayHost) isExcused(b *blobHistory, violation history.Violation, was
 	return false
 }
 
-// isCutFrom reports whether n is paused, or partitioned from the gateway.
-func (g *gatewayHost) isCutFrom(n *nodeHost) bool {
+// canReachNode reports whether n runs, and is neither paused nor partitioned from the gateway.
+func (g *gatewayHost) canReachNode(n *nodeHost) bool {
 	_, isCut := g.world.cutLinks.Load([2]string{g.peer.ID, n.peer.ID})
-	return isCut || n.resumed.Load() != nil
+	p := n.process.Load()
+	return p != nil && !p.isDead.Load() && time.Since(p.startTime) > reconnectTime && !isCut && n.resumed.Load() == nil
+}
+
+// canReachQuorum reports whether the gateway can reach the owners of 2f + 1 shards of b. The caller holds w.mutex.
+func (g *gatewayHost) canReachQuorum(b *blobHistory) bool {
+	w, shardCount := g.world, 0
+	for _, n := range w.nodes {
+		if g.canReachNode(n) {
+			shardCount += w.latest.GetOwnedShards(n.id, w.params.GetPartition(b.id)).Count()
+		}
+	}
+	return shardCount >= w.params.GetQuorum()
 }
 
 // checkRead applies the rules that need more than the clients' history. The caller holds w.mutex.
@@ -234,10 +247,10 @@ func (g *gatewayHost) checkRead(b *blobHistory, o *history.Operation, startTime 
 	}
 	switch {
 	case o.HasSucceeded():
-		if reason := b.getRemovalReason(o.Owner, startTime, true, g.isCutFrom); reason != "" {
+		if reason := b.getRemovalReason(o.Owner, startTime, true, g); reason != "" {
 			w.reportViolation("%s answered %s although %s", g.peer.ID, describeOperation(b, o), reason)
 		}
-		if o.CacheControl != "private, no-store" && b.getRemovalReason("", startTime, false, g.isCutFrom) != "" {
+		if o.CacheControl != "private, no-store" && b.getRemovalReason("", startTime, false, g) != "" {
 			w.reportViolation("%s answered %s with Cache-Control %q", g.peer.ID, describeOperation(b, o), o.CacheControl)
 		}
 	case isSaved && o.Status == http.StatusNotFound:
@@ -283,7 +296,7 @@ func (g *gatewayHost) addCertificate(b *blobHistory, o *history.Operation, start
 	isFallback := r.IsLegacy() && o.Reference == "" && (o.Format != 2 || !o.Kind.IsCreation())
 	isWrongVisibility := (o.Kind.IsCreation() || o.Kind == history.Publish) && record.IsVisibleTo("") == o.IsPrivate &&
 		!o.OmitsVisibility
-	isShort := o.TTL > 0 && record.ExpiresAt < startTime.Add(o.TTL).UnixMilli() && !g.wasSkewed.Load()
+	isShort := o.TTL > 0 && record.ExpiresAt < startTime.Add(o.TTL).UnixMilli() && !g.clock.wasSkewedSince(startTime)
 	if r != (blob.Reference{Owner: o.Owner, Name: o.Reference}) && !isFallback || isWrongVisibility || isShort {
 		w.reportViolation("%s answered %s with a certificate of %+v", g.peer.ID, describeOperation(b, o), record)
 	}

@@ -233,7 +233,8 @@ func (c *chaos) failEveryMount() {
 		return
 	}
 	c.logf("every node restarts on an empty disk")
-	c.forbidsLossReports.Store(false)
+	c.forbidsLossReports.Store(false) // No node can know that the real disks will return.
+	defer c.forbidsLossReports.Store(true)
 	var realDisks []*disk
 	for _, n := range c.nodes {
 		n.stop()
@@ -306,7 +307,6 @@ func (c *chaos) skewClock() {
 	name, target := controllerID, &c.controllerClock
 	switch n, g := c.pickNode(), pickElement(c.random, c.gateways...); c.random.IntN(4) {
 	case 0:
-		c.wasControllerBehind = c.wasControllerBehind || offset < 0
 	case 1:
 		g.wasSkewed.Store(true)
 		name, target = g.peer.ID, &g.clock
@@ -317,11 +317,8 @@ func (c *chaos) skewClock() {
 		name, target = n.peer.ID, &n.clock
 	}
 	c.logf("the clock of %s is off by %s", name, offset)
-	if !c.isExpiryUnused {
-		c.forbidsLossReports.Store(false)
-	}
 	target.offset.Store(int64(offset))
-	c.undoLater(func() { target.offset.Store(0) })
+	c.undoLater(target.correctOffset)
 }
 
 // failController restarts the controller with its state intact, lost or old, or lets a second

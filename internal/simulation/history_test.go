@@ -143,6 +143,10 @@ func (h *blobHistory) isRunning(matches func(history.Kind) bool) bool {
 	return slices.ContainsFunc(h.writes, func(o *history.Operation) bool { return matches(o.Kind) && o.End.Equal(endOfTime) })
 }
 
+func (h *blobHistory) hasFailedFormat1Write() bool {
+	return slices.ContainsFunc(h.writes, func(o *history.Operation) bool { return o.Format != 2 && o.IsUnknown() })
+}
+
 // isFromUpload reports whether an upload may have sent tombstone. checkTombstones requires that it ends no saved reference.
 func (h *blobHistory) isFromUpload(tombstone blob.Record) bool {
 	return tombstone.Reference == blob.AllReferences && slices.Contains(h.uploadReservations, tombstone.GetRank())
@@ -209,7 +213,7 @@ func (h *blobHistory) isSavedFor(owner string, startTime time.Time) bool {
 }
 
 // getRemovalReason returns why a read of owner that began at startTime must not succeed, or "".
-func (h *blobHistory) getRemovalReason(owner string, startTime time.Time, checksExpiry bool, isCutOff func(*nodeHost) bool) string {
+func (h *blobHistory) getRemovalReason(owner string, startTime time.Time, checksExpiry bool, g *gatewayHost) string {
 	reason := "no reference that the caller may see was ever committed"
 	for _, sent := range h.sent {
 		isReplaced := slices.ContainsFunc(h.certificates, func(c timedCertificate) bool {
@@ -219,7 +223,7 @@ func (h *blobHistory) getRemovalReason(owner string, startTime time.Time, checks
 		case !sent.IsVisibleTo(owner):
 		case checksExpiry && sent.IsExpired(startTime.Add(-staleReadLimit)):
 			reason = "it has expired"
-		case !h.isReplacementUnreachable(sent.Record, isCutOff) && isReplaced:
+		case !h.isReplacementUnreachable(sent.Record, g) && isReplaced:
 			reason = "it was deleted"
 		default:
 			return ""
@@ -228,20 +232,16 @@ func (h *blobHistory) getRemovalReason(owner string, startTime time.Time, checks
 	return reason
 }
 
-// isReplacementUnreachable reports whether the limit in docs/promises.md applies: every node that
-// acknowledged the deletion of record is down or cut off, which is more than f shards, or was during a read that may be cached.
-func (h *blobHistory) isReplacementUnreachable(record blob.Record, isCutOff func(*nodeHost) bool) bool {
-	isReachable := func(n *nodeHost) bool {
-		p := n.process.Load()
-		return p != nil && !p.isDead.Load() && time.Since(p.startTime) > reconnectTime && !isCutOff(n)
-	}
+// isReplacementUnreachable reports whether the limit in docs/promises.md applies: g reaches neither a quorum
+// nor any node that acknowledged the deletion of record, or that was so during a read that may be cached.
+func (h *blobHistory) isReplacementUnreachable(record blob.Record, g *gatewayHost) bool {
 	var holders []*nodeHost
 	for _, sent := range h.sent {
 		if outranks(sent.Record, record) {
 			holders = append(holders, sent.holders...)
 		}
 	}
-	if len(holders) > 0 && !slices.ContainsFunc(holders, isReachable) {
+	if len(holders) > 0 && !slices.ContainsFunc(holders, g.canReachNode) && !g.canReachQuorum(h) {
 		h.exemptUntil = time.Now().Add(staleReadLimit)
 	}
 	return time.Now().Before(h.exemptUntil)

@@ -81,8 +81,6 @@ type chaos struct {
 	needsScrub         bool
 	// areAllNodesBehind is set from the end of failEveryMount until the cluster converges.
 	areAllNodesBehind bool
-	// wasControllerBehind is set once its clock has been behind.
-	wasControllerBehind bool
 }
 
 type undoAction struct {
@@ -93,7 +91,7 @@ type undoAction struct {
 func runChaos(w *world) {
 	c := &chaos{world: w, targets: w.nodes, oldControllerState: w.stateStore.Clone()}
 	defer c.runUndoActions(true)
-	w.forbidsLossReports.Store(!w.startsInFormat1)
+	w.forbidsLossReports.Store(true)
 	// With few references, writes conflict more often.
 	c.clients = history.Clients{
 		Owners: []string{admin, alice, bob}[:1+w.random.IntN(3)], ReferenceNames: []string{"", "x"}[:1+w.random.IntN(2)],
@@ -248,11 +246,6 @@ func (c *chaos) healCluster() {
 				_ = durable.SyncDirectory(n.disk.getFS(), storeDirectory+"/segments") // It may not exist.
 			}
 		}
-		if time.Now().After(flushTime) && c.wasControllerBehind {
-			// An epoch with an earlier start time needs the blobs again that the previous one let nodes collect.
-			c.wasControllerBehind = false
-			c.rotateEpoch()
-		}
 		c.deleteLostFormat1References()
 		return c.checkConverged()
 	})
@@ -274,8 +267,7 @@ func (c *chaos) deleteLostFormat1References() {
 			held = held.Union(content.entries[b.id].shards)
 		}
 		c.mutex.Lock()
-		isLost := held.Count() < c.params.GetDecodeThreshold() && !b.isSaved(time.Now()) &&
-			slices.ContainsFunc(b.writes, func(o *history.Operation) bool { return o.Format != 2 && o.IsUnknown() })
+		isLost := held.Count() < c.params.GetDecodeThreshold() && !b.isSaved(time.Now()) && b.hasFailedFormat1Write()
 		c.mutex.Unlock()
 		if isLost {
 			c.logf("operator: %s is lost", b.name)

@@ -75,8 +75,7 @@ type world struct {
 	cutLinks sync.Map
 	// isActivationHeld makes every heartbeat report format 1.
 	isActivationHeld atomic.Bool
-	// forbidsLossReports means that no node may report a blob as lost, even briefly. Format 1, a wrong clock and empty
-	// mounts on all nodes each allow that.
+	// forbidsLossReports means that no node may report a blob as lost, even briefly. See checkLossReport.
 	forbidsLossReports atomic.Bool
 
 	mutex      sync.Mutex // guards the fields below
@@ -203,9 +202,22 @@ func (t traceWriter) Write(line []byte) (int, error) {
 	_, text, _ := strings.Cut(strings.TrimSpace(string(line)), "msg=")
 	t.world.logf("  [%s] %s", t.id, text)
 	if strings.Contains(text, "cannot be rebuilt") && t.world.forbidsLossReports.Load() {
-		t.world.reportViolation("%s reports a loss within the fault model: %s", t.id, text)
+		t.world.checkLossReport(t.id, text)
 	}
 	return len(line), nil
+}
+
+// checkLossReport allows only the reports that format 1 causes, in which nodes keep no evidence against a certificate.
+func (w *world) checkLossReport(node, text string) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	isAllowed := w.latest.GetFormat() == 1
+	for id, b := range w.blobs {
+		isAllowed = isAllowed || strings.Contains(text, id.String()) && b.hasFailedFormat1Write()
+	}
+	if !w.startsInFormat1 || !isAllowed {
+		w.reportViolation("%s reports a loss within the fault model: %s", node, text)
+	}
 }
 
 // newLogger returns a logger that writes to the trace.
@@ -250,7 +262,23 @@ func (w *world) getLatestCommittee() *committee.Committee {
 }
 
 // clock is a wall clock with an adjustable offset.
-type clock struct{ offset atomic.Int64 }
+type clock struct {
+	offset      atomic.Int64
+	correctedAt atomic.Pointer[time.Time]
+}
+
+func (c *clock) correctOffset() {
+	c.correctedAt.Store(new(time.Now()))
+	c.offset.Store(0)
+}
+
+func (c *clock) wasSkewedSince(startTime time.Time) bool {
+	if c.offset.Load() != 0 {
+		return true
+	}
+	correctedAt := c.correctedAt.Load()
+	return correctedAt != nil && !correctedAt.Before(startTime)
+}
 
 func (c *clock) getTime() time.Time { return time.Now().Add(time.Duration(c.offset.Load())) }
 
