@@ -61,7 +61,7 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 	if epoch != request.Epoch || shards.IsEmpty() || reply.Bound != nil {
 		return sendReply(call, reply)
 	}
-	if err := s.store.Sync(); err != nil {
+	if err := s.store.SyncForAcknowledgement(); err != nil {
 		return err
 	}
 	reply.Acknowledgement = new(committee.SignAcknowledgement(s.config.SigningKey, record, epoch, shards))

@@ -79,7 +79,7 @@ func (s *service) prepareCommit(request *wire.LookupRequest) error {
 		if _, err := s.mergeRecord(*reservation); err != nil {
 			return err
 		}
-		if err := s.store.Sync(); err != nil {
+		if err := s.store.SyncForAcknowledgement(); err != nil {
 			return err
 		}
 		s.commitLocks.waitForLocks(request.ID, *reservation)

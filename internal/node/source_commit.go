@@ -62,7 +62,7 @@ func (s *service) handleCommitAtSource(ctx context.Context, call *rpc.Call, requ
 	if err != nil {
 		return err
 	}
-	if err := s.store.Sync(); err != nil {
+	if err := s.store.SyncForAcknowledgement(); err != nil {
 		return err
 	}
 	if s.reconciler.Collector.GetRetention(current).IsRetained(state.Record) {

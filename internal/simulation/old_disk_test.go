@@ -145,3 +145,18 @@ func TestLossOfEveryIndexDeletesNoPair(t *testing.T) {
 		s.finishScript(b)
 	})
 }
+
+func TestSnapshotThatLacksOnlyTheLastAcknowledgementIsOld(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.advanceTime(11 * time.Second)
+		snapshots := map[rune]*vfs.MemFS{}
+		for _, name := range "ABCD" {
+			snapshots[name] = s.getNode(name).disk.cloneSynced()
+		}
+		b := s.storeBlob(0)
+		realDisks := s.swapDisks(snapshots)
+		require.Equal(t, http.StatusServiceUnavailable, s.readRepeatedly(b, 20*time.Second))
+		s.swapDisks(realDisks)
+		s.finishScript(b)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,7 @@ import (
 
 const (
 	countersKey = 'i'
-	// counterStepInterval is the longest time for which a snapshot of a changing store passes for current.
+	// counterStepInterval is the longest time for which a snapshot passes for current, if it lacks no acknowledged change.
 	counterStepInterval = 5 * time.Second
 	// maxCopyDelay is how long acknowledgements continue while the copy is being written.
 	maxCopyDelay = time.Second
@@ -183,37 +184,42 @@ func (s *Store) CompareControllerCounter(copied Counter) {
 	s.counters.isConfirmed = s.counters.isConfirmed || shared == copied
 }
 
-// syncWithCounters syncs the index. Every acknowledgement waits for it, so none precedes the first step.
-func (s *Store) syncWithCounters() error {
+// syncWithCounters syncs the index. Every acknowledgement waits for it, so none precedes the first step. Unless
+// sequence is 0, it also waits for a step that follows the index change with that number.
+func (s *Store) syncWithCounters(sequence uint64) error {
+	if err := s.getFailure(); err != nil {
+		return err
+	}
 	if err := s.syncDirectories(); err != nil {
 		return err
 	}
-	if s.counters.isStepRequired() {
-		if err := s.advanceCounters(false); err != nil {
+	if sequence > 0 || s.counters.isStepRequired() {
+		if err := s.advanceCounters(sequence); err != nil {
 			return err
 		}
 	}
 	return s.index.syncChanges()
 }
 
-func (s *Store) stepCounters(context.Context) error { return s.advanceCounters(true) }
+func (s *Store) stepCounters(context.Context) error { return s.advanceCounters(math.MaxUint64) }
 
 // stepBeforeClose makes every snapshot old that misses a change of this run.
 func (s *Store) stepBeforeClose() {
 	if s.getFailure() == nil {
-		_ = s.advanceCounters(true) // the store closes on a failing disk too
+		_ = s.advanceCounters(math.MaxUint64) // the store closes on a failing disk too
 	}
 }
 
-// advanceCounters takes the step that isStepRequired asks for, and with isPeriodic one that follows a change.
+// advanceCounters takes the step that isStepRequired asks for, or one that follows the index changes up to sequence.
 // It writes the store and then the copy, and only then offers the value to the controllers.
-func (s *Store) advanceCounters(isPeriodic bool) error {
+func (s *Store) advanceCounters(sequence uint64) error {
 	state := &s.counters
 	state.semaphore <- struct{}{}
 	defer func() { <-state.semaphore }()
 	state.mutex.Lock()
 	isFirst := state.isFirstStepDue.Load()
-	if !isPeriodic && !state.isStepRequired() {
+	isCovered := sequence == 0 || sequence <= state.stepSequence && !state.isCopyDue
+	if isCovered && !state.isStepRequired() {
 		state.mutex.Unlock()
 		return nil
 	}

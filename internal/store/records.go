@@ -105,12 +105,11 @@ func (s *Store) DeleteRecord(record blob.Record) error {
 }
 
 // Sync makes every change that was visible before the call durable. Concurrent calls share one fsync.
-func (s *Store) Sync() error {
-	if err := s.getFailure(); err != nil {
-		return err
-	}
-	return s.syncWithCounters()
-}
+func (s *Store) Sync() error { return s.syncWithCounters(0) }
+
+// SyncForAcknowledgement is Sync for changes on which another process will rely. It also makes every snapshot that
+// lacks them Old (invariant I9).
+func (s *Store) SyncForAcknowledgement() error { return s.syncWithCounters(s.index.getSequence()) }
 
 // IsSynced reports whether partition has the synced marker.
 func (s *Store) IsSynced(partition int) bool {

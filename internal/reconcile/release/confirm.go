@@ -71,5 +71,5 @@ func (r *Releaser) confirmItems(
 		return reply, differing, nil
 	}
 	reply.IsReleasable = isReleasable
-	return reply, nil, r.Store.Sync()
+	return reply, nil, r.Store.SyncForAcknowledgement()
 }

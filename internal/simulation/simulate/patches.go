@@ -39,7 +39,7 @@ var mutations = map[string][]patch{
 		{"internal/node/commit.go", "record, epoch, shards)", "record, request.Epoch, shards)"},
 	},
 	"segment-fsync": {{"internal/store/segment.go", "err := target.file.SyncData()", "var err error"}},
-	"commit-fsync":  {{"internal/node/commit.go", "s.store.Sync()", "error(nil)"}},
+	"commit-fsync":  {{"internal/node/commit.go", "s.store.SyncForAcknowledgement()", "error(nil)"}},
 	"early-release": {{"internal/reconcile/release/request.go", "if !offered.isRefused[entry.ID] {", "if true {"}},
 	"release-recheck": {{
 		"internal/reconcile/release/request.go",
