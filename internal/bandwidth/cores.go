@@ -94,6 +94,9 @@ type coreThrottle struct {
 // getCoreExcess returns by which share of the target coreDelay exceeds it. floor is that of ClassHandover.
 func getCoreExcess(coreDelay time.Duration, floor float64) float64 {
 	target := float64(targetCoreDelay) * floor / defaultFloors[ClassHandover]
+	if target >= float64(maxCoreDelay) {
+		return -1 // A delay of maxCoreDelay would otherwise hold the limit at its present value.
+	}
 	return min(float64(min(coreDelay, maxCoreDelay))/target-1, maxRelativeExcess)
 }
 
