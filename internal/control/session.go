@@ -177,7 +177,8 @@ func (o observation) isReleased(source committee.NodeID, partition, shard int) b
 		return false
 	}
 	if node.hasCurrentReport && !node.report.HeldSlots[partition].Has(shard) {
-		return true
+		// The pairs of a source that runs on another disk may return (invariant I10).
+		return !node.report.DamagedSlots[partition].Has(shard) || o.nodes[slot.Owner].isSlotComplete(partition, shard)
 	}
 	// A quarantined source's report may claim to hold the slot forever, and these faults prevent a release.
 	_, isQuarantined := o.QuarantinedNodes[source]

@@ -134,3 +134,22 @@ func TestSourceOnAnEmptyMountStaysASource(t *testing.T) {
 		s.finishScript(b)
 	})
 }
+
+// A is no longer the voter, so its empty store has no partition to sync and counts as current at once.
+func TestSourceWithoutAVoteOnAnEmptyMountStaysASource(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		blobs := s.storeBlobs(1)
+		s.refuseMessages(message.isTransfer)
+		s.moveSlots("ABC", "EFG")
+		s.advanceTime(2 * time.Second)
+		s.advanceEpoch()
+		s.advanceTime(2 * time.Second)
+		realDisks := s.swapDisks(newEmptyDisks("ABCDEFG"))
+		s.advanceTime(5 * time.Second)
+		s.advanceEpoch()
+		require.Equal(t, 1, getRoleShards(s.getLatestCommittee(), "A", 0).Count())
+		s.swapDisks(realDisks)
+		s.requireReadable(blobs...)
+		s.finishScript(blobs...)
+	})
+}
