@@ -6,4 +6,12 @@
 - **Fix:** a full node reads the record at each retry, and drops a pair that it no longer needs.
 - **Test:** `TestFullNodeStopsCountingDeletedBlobsAsMissing`.
 - **Cost:** one index read per queued pair and retry, about every 20 s, while the disk is full.
-- **Not covered,** by the code: pairs beyond the queue's 65,536 are recounted only once the disk has room, and a full index buffer admits no tombstone of a blob without pairs.
+
+## Two more cases
+
+Both were found in the code, and shown only by their tests.
+
+| Cause | Fix | Test | Cost |
+|---|---|---|---|
+| Pairs beyond the queue's 65,536 were counted again only once the disk had room. | A full node scans for them every 5 minutes. | The same test, "beyond the queue" | That scan; the count lags by as much. |
+| A full index buffer admitted no tombstone of a blob without pairs. | It admits changes of every blob that needs a pair. | `TestFullIndexStopsCountingDeletedBlobsAsMissing` | The buffer can grow by one entry per such blob. |
