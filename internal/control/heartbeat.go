@@ -122,8 +122,7 @@ func (t *term) recordHeartbeat(peer identity.Peer, credential *identity.Credenti
 	if s == nil || s.incarnation != heartbeat.Incarnation {
 		replacement := &session{incarnation: heartbeat.Incarnation, createdAt: time.Now(), accusations: map[committee.NodeID]receivedAccusation{}}
 		if s != nil {
-			// The refusal expires, in case it was the delayed heartbeat that arrived second.
-			if heartbeat.Incarnation == s.previousIncarnation && time.Since(s.createdAt) < downTimeout/2 {
+			if heartbeat.Incarnation == s.previousIncarnation && !s.admitPreviousIncarnation() {
 				return nil, fmt.Errorf("%w: %s has restarted since this heartbeat", ErrUnavailable, peer)
 			}
 			replacement.previousIncarnation = s.incarnation

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/health"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
@@ -101,6 +102,22 @@ func TestStaleReportsAreVoid(t *testing.T) {
 		require.Equal(t, NodeCatchingUp, findNode(c.getStatus(), "n8").State)
 		slot, _, _ := findMovedSlot(t, c.applyChange(Change{}))
 		require.NotEqual(t, slot.Owner, slot.Voter)
+	})
+}
+
+func TestDelayedHeartbeatsOfAKilledProcessLeaveItsSuccessorHealthy(t *testing.T) {
+	runClusterTest(t, 8, 0, nil, func(t *testing.T, c *testCluster) {
+		node := c.processes["n0"]
+		delayed := membership.Heartbeat{Format: committee.LatestFormat, Incarnation: node.agent.GetIncarnation()}
+		node.restart(node.fs)
+		time.Sleep(downTimeout)
+		for second := range 20 {
+			if second == 0 || second == 3 {
+				_, _ = c.controller.Load().ServeHeartbeat(t.Context(), node.peer, delayed)
+			}
+			require.Equal(t, health.Healthy, c.getStatus().Health)
+			time.Sleep(time.Second)
+		}
 	})
 }
 

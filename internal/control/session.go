@@ -26,6 +26,9 @@ type session struct {
 	isAddressSilent bool
 	// previousIncarnation identifies heartbeats that were delayed across a restart.
 	previousIncarnation uint64
+	// previousCallCount is the number of its heartbeats in this session, of which the first arrived at previousCalledAt.
+	previousCallCount int
+	previousCalledAt  time.Time
 	// alternationCount is how often in a row previousIncarnation has returned. A delayed heartbeat causes that once.
 	alternationCount int
 	seenAt           time.Time
@@ -79,6 +82,15 @@ func (s *session) recordReport(report membership.NodeReport) {
 		awaited[partition] = shards.Subtract(report.BehindSlots[partition])
 	}
 	s.report, s.awaitedSlots = report, awaited
+}
+
+// admitPreviousIncarnation counts a heartbeat of previousIncarnation, and reports whether that process must be running,
+// as when it was a delayed heartbeat that created s. The last poll and report of a killed one may arrive at any time.
+func (s *session) admitPreviousIncarnation() bool {
+	if s.previousCallCount++; s.previousCallCount == 1 {
+		s.previousCalledAt = time.Now()
+	}
+	return s.previousCallCount > 2 && time.Since(s.previousCalledAt) >= membership.PollDuration && time.Since(s.createdAt) >= downTimeout/2
 }
 
 func (s *session) isDown() bool {

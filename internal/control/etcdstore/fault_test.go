@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -152,4 +153,33 @@ func TestSurveyReachesAPeerWhoseHandshakeExceedsItsTimeout(t *testing.T) {
 	store, err := New(members[0].config)
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return store.surveyMembers(t.Context()).hasReachableMajority() }, testTimeout, checkInterval)
+}
+
+func TestWipedMajorityAwaitsAMemberWhoseSurveyTimesOut(t *testing.T) {
+	members := createMembers(t, 3)
+	var stall sync.RWMutex
+	members[0].wrapHandler = func(store http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			stall.RLock()
+			defer stall.RUnlock()
+			store.ServeHTTP(w, r)
+		})
+	}
+	for _, member := range members {
+		member.start()
+	}
+	writeValue(t, members, "kept")
+	waitForValue(t, members, "kept")
+	for _, member := range members[1:] {
+		member.stop()
+		member.wipeDisk()
+	}
+	stall.Lock()
+	time.AfterFunc(2*surveyTimeout, stall.Unlock)
+	for _, member := range members[1:] {
+		member.start()
+	}
+	require.Eventually(t, func() bool { return members[1].store.running.Load() != nil }, testTimeout, 20*time.Millisecond)
+	require.Equal(t, "kept", string(members[0].store.seed.Load().Value), "the new generation precedes the seed")
+	require.Equal(t, "kept", writeValue(t, members, "new"))
 }

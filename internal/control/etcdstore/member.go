@@ -123,7 +123,7 @@ func (s *Store) selectGeneration(ctx context.Context) (string, error) {
 	if founder, found := members.findFounder(); found {
 		return founder.Generation, s.discardLog()
 	}
-	if time.Since(waitStartTime) >= members.getFoundingDelay(s.self) {
+	if time.Since(waitStartTime) >= members.getFoundingDelay(s.self) && !members.mayMissOnlyState() {
 		return newGeneration(members.findLatestSeed().SeedPosition), s.discardLog()
 	}
 	s.foundingWaitStartTime = waitStartTime

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
@@ -57,6 +58,8 @@ type survey struct {
 	memberCount int
 	// mismatched holds the reachable members that are configured with other Raft addresses. They are not in statuses.
 	mismatched []memberStatus
+	// hasSlowMember means that a call has timed out to a member that has been silent for less than monitorTimeout.
+	hasSlowMember bool
 }
 
 func (s survey) findMember(matches func(memberStatus) bool) (memberStatus, bool) {
@@ -140,6 +143,11 @@ func (s survey) getFoundingDelay(self Member) time.Duration {
 	return delay + soleLogTimeout
 }
 
+// mayMissOnlyState reports whether no reachable member has a seed, and another may only be slow to answer.
+func (s survey) mayMissOnlyState() bool {
+	return s.hasSlowMember && s.findLatestSeed().SeedPosition == logPosition{}
+}
+
 // isElectionImpossible reports whether members without a leader must not wait for others: all are reachable, or a
 // majority is, but too few of those have a log.
 func (s survey) isElectionImpossible() bool {
@@ -169,20 +177,26 @@ func (s *Store) IsInQuorum() bool { return s.getStatus().HasLeader }
 func (s *Store) surveyMembers(ctx context.Context) survey {
 	statuses := make([]memberStatus, len(s.config.Members))
 	var group sync.WaitGroup
+	var hasSlowMember atomic.Bool
 	for index, member := range s.config.Members {
 		group.Go(func() {
 			var status memberStatus
 			if member == s.self {
 				status = s.getStatus()
-			} else if s.callPeer(ctx, member, surveyPath, surveyTimeout, &status) != nil {
+			} else if err := s.callPeer(ctx, member, surveyPath, surveyTimeout, &status); err != nil {
+				silentSince, _ := s.silenceStartTimes.LoadOrStore(member, time.Now())
+				if errors.Is(err, context.DeadlineExceeded) && time.Since(silentSince.(time.Time)) < monitorTimeout {
+					hasSlowMember.Store(true)
+				}
 				return
 			}
+			s.silenceStartTimes.Delete(member)
 			status.member = member
 			statuses[index] = status
 		})
 	}
 	group.Wait()
-	result := survey{memberCount: len(s.config.Members)}
+	result := survey{memberCount: len(s.config.Members), hasSlowMember: hasSlowMember.Load()}
 	for _, status := range statuses {
 		if status.Membership != "" && status.Membership != s.getMembership() {
 			result.mismatched = append(result.mismatched, status)

@@ -157,7 +157,7 @@ func (s *Store) extractValue(ctx context.Context, directory, generation string) 
 // fetchLatestSeed returns the value with which generation starts, or nil if there is none.
 func (s *Store) fetchLatestSeed(ctx context.Context, generation string) ([]byte, error) {
 	members := s.surveyMembers(ctx)
-	if !members.hasRunningMajority(generation) {
+	if !members.hasRunningMajority(generation) || members.mayMissOnlyState() {
 		return nil, errors.New("too few controllers answer to find the latest state")
 	}
 	holder := members.findLatestSeed()

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -65,6 +66,8 @@ type Store struct {
 	seed         atomic.Pointer[seed]
 	mismatchLog  rate.Sometimes
 	countCallers func() int
+	// silenceStartTimes maps a Member to the time.Time of the first of its consecutive failed surveys.
+	silenceStartTimes sync.Map
 	// rejoinTime is the earliest time at which the member may depose a leader in order to rejoin.
 	rejoinTime time.Time
 	// isRejoining means that the latest selected generation had a leader.

@@ -216,6 +216,8 @@ func TestRestartBesideAWipedMemberKeepsTheValue(t *testing.T) {
 func TestMemberSurvivesAWipeWhileItRuns(t *testing.T) {
 	members := startMembers(t, 1)
 	writeValue(t, members, "lost")
+	// The member serves before it has created its last files, which would make the removal fail.
+	require.Eventually(t, func() bool { return members[0].store.readGeneration() != "" }, testTimeout, 20*time.Millisecond)
 	members[0].wipeDisk()
 	waitForValue(t, members, "")
 	writeValue(t, members, "new")
