@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"strconv"
 
+	"lukechampine.com/blake3"
+
 	"github.com/vanterra/gimbal/internal/frame"
 )
 
@@ -27,6 +29,10 @@ func (r *RangeReader) openFrames(baseURL string) error {
 	size, err := strconv.ParseUint(response.Header.Get(frame.BlobSizeHeader), 10, 63)
 	if err != nil {
 		return networkError{fmt.Errorf("response has an invalid %s: %w", frame.BlobSizeHeader, err)}
+	}
+	// An empty range has no frame whose checksum would cover the size.
+	if size == 0 && r.Info.ID != blake3.Sum256(nil) {
+		return networkError{fmt.Errorf("%s is 0, but the ID is not that of the empty blob", frame.BlobSizeHeader)}
 	}
 	if err := r.setInfo(int64(size), response.Header); err != nil {
 		return err

@@ -67,3 +67,15 @@ func TestRangeReaderRejectsAResponseForOtherBytes(t *testing.T) {
 		require.ErrorContains(t, err, expectedMessage)
 	}
 }
+
+func TestRangeReaderWithChecksumsAcceptsSizeZeroOnlyForTheEmptyBlob(t *testing.T) {
+	g := startFakeGateway(t)
+	c := g.newClient(t, disableRetries)
+	serveSizeZero := func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("X-Blob-Size", "0000") }
+	g.addFaults(serveSizeZero, serveSizeZero)
+	_, err := c.OpenRange(t.Context(), g.addBlob(newContent(1000)), 0, 600, client.WithChecksums())
+	require.ErrorContains(t, err, "X-Blob-Size is 0")
+	content, err := c.Get(t.Context(), g.addBlob(nil), client.WithChecksums())
+	require.NoError(t, err)
+	require.Empty(t, content)
+}

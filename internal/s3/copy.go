@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -63,6 +64,9 @@ func (b *backend) digestRange(
 		partOffset += part.Size
 	}
 	digest, err := b.readDigest(ctx, object, offset, length, algorithm)
+	if err == nil && digest.Size != length {
+		err = fmt.Errorf("read %d bytes at offset %d of %s, expected %d", digest.Size, offset, object.BlobID, length)
+	}
 	return digest, b.translateGatewayError(err)
 }
 
