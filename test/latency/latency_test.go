@@ -68,3 +68,7 @@ func TestLaunchOnManyNodesAndGatewaysKeepsItsLatency(t *testing.T) {
 func TestNoisyClientsDoNotRaiseTheLatencyOfOthers(t *testing.T) {
 	requireLatencyPromise(t, 510, "noisy-clients", "--duration=39s", "--seed=2102")
 }
+
+func TestLaunchThatExceedsTheCachesKeepsItsLatency(t *testing.T) {
+	requireLatencyPromise(t, 513, "launch", "--duration=20s", "--seed=13", "--set=corpus.median_kb=3000")
+}
