@@ -91,3 +91,23 @@ func TestEdgeIgnoresARangeOfAnEmptyBlob(t *testing.T) {
 		require.Equal(t, []string{"bytes"}, response.header.Values("Accept-Ranges"))
 	}
 }
+
+func TestEdgeServesSlicesThatItCannotWriteToItsCache(t *testing.T) {
+	t.Parallel()
+	content := testBlob{size: 17 << 20}.getContent()
+	e := startEdge(t, serveCacheable(content))
+	for _, directoryName := range "0123456789abcdef" { // A file at the path of each directory fails writes, as a full disk does.
+		require.NoError(t, os.WriteFile(filepath.Join(e.directory, "cache", string(directoryName)), nil, 0o600))
+	}
+	require.True(t, bytes.Equal(content, e.sendGet(t, anyBlobPath).requireStatus(t, http.StatusOK).body))
+	require.True(t, bytes.Equal(content[:3<<20], e.sendGet(t, anyBlobPath, "Range", "bytes=0-3145727").body))
+}
+
+func TestEdgeDoesNotRepeatAGatewayFailureWithoutItsCache(t *testing.T) {
+	t.Parallel()
+	e := startEdge(t, http.HandlerFunc(refuseRequest))
+	e.setHandler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	response := e.sendGet(t, anyBlobPath).requireStatus(t, http.StatusServiceUnavailable)
+	require.Equal(t, "application/json", response.header.Get("Content-Type"))
+	e.requireRequests(t, "GET bytes=0-16777215", "GET bytes=0-16777215")
+}

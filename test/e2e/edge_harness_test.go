@@ -70,6 +70,7 @@ func startEdge(t *testing.T, handler http.Handler) *edge {
 	site = regexp.MustCompile(`server 127\.0\.0\.1:8080 (.*;)`).ReplaceAll(site, []byte(servers.String()))
 	e.http2Address = porttest.ReserveAddress(t, "127.0.0.1")
 	replacer := strings.NewReplacer("listen 80;", "listen "+address+"; listen "+e.http2Address+" http2;",
+		"127.0.0.1:8078", porttest.ReserveAddress(t, "127.0.0.1"),
 		"127.0.0.1:8079", porttest.ReserveAddress(t, "127.0.0.1"), "/var/cache/nginx/gimbal", "cache", "/var/log/nginx/", "")
 	configuration := `daemon off; master_process off; pid nginx.pid; events {} http { access_log off;
 		client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;

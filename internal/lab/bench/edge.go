@@ -52,7 +52,7 @@ func adaptEdge(configuration string, gatewayAddresses []string, cacheMB float64)
 		fmt.Fprintf(&servers, "server %s${1};\n", address)
 	}
 	for pattern, replacement := range map[string]string{
-		`(?m)^\s*server [^\s{]+([^;{]*);`:            servers.String(),
+		`(?m)^\s*server [^\s{]+:8080([^;{]*);`:       servers.String(),
 		`(?m)^\s*listen \d+( [^;]*)?;`:               fmt.Sprintf("listen %d reuseport backlog=4096;", edgePort),
 		`(?m)^proxy_cache_path \S+(.*) max_size=\w+`: fmt.Sprintf("proxy_cache_path cache${1} max_size=%.0f", max(cacheMB, 1)*1e6),
 	} {
