@@ -6,8 +6,8 @@
   mostly blocked in the disk's write throttle (`rq_qos_wait`).
 - **Partial fix:** `proxy_cache_lock` with a timeout of 0 lets one request write the slice, and the others pass through. The same run wrote 1.5 GB.
 - **Test:** `TestEdgeWritesOneCacheFileForConcurrentMisses`.
-- **Still open:** A seek makes nginx read and discard its slice up to the position, 8 MiB on average, and workers still write the cache themselves.
-  That these cause the rest is inferred. `TestEdgeFetchesLittleBeforeThePositionOfASeek` is the expected failure.
+- **Second partial fix:** A seek made nginx read and discard its slice up to the position, 8 MiB on average. [Bug 514](bug-514-edge-seek-hangs.md) ended that.
+- **Still open:** The ratio is above the target, and the cause of the rest is not known. `TestViewersBehindTheEdgeDoNotRaiseTheLatencyOfOthers` is the expected failure.
 - **Tried:** `aio threads` with `aio_write` was worse in both of two runs. Smaller slices for seeks were not tried again: a gateway would
   treat them as small reads, and refuse them in the middle of a download.
 
@@ -24,3 +24,13 @@ follow that load, so they need repeating on a quiet host. The target is 1.25.
 
 No read failed and no viewer was cut off in the runs after the fix. With a `tcp_rmem` of 1 MiB instead of 512 KiB, the ratios were 94, 2.1 and 2.2,
 and the first of those runs cut off two viewers.
+
+The same command for 30 s, alternately with and without the fix of bug 514. The load average at the end of each run is in parentheses.
+
+| Seed | Without | With | No edge |
+|---|---|---|---|
+| 9511 | 41 (45) | 7.7 (57) | |
+| 9512 | 31 (142), 31 (72) | 37 (226), 2.0 (46) | 2.9 (77) |
+| 9513 | 15 (76) | 3.9 (91) | 2.2 (81) |
+
+The run at a load average of 226 refused 63% of the streams and cut off one. That the host's load caused this is inferred: no other run refused or cut off any.
