@@ -34,3 +34,4 @@ The same command for 30 s, alternately with and without the fix of bug 514. The 
 | 9513 | 15 (76) | 3.9 (91) | 2.2 (81) |
 
 The run at a load average of 226 refused 63% of the streams and cut off one. That the host's load caused this is inferred: no other run refused or cut off any.
+One run of the expected failure, beside the edge's other tests, gave 19.
