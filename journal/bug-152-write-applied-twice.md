@@ -11,12 +11,14 @@
   Nodes of 253fbd9 ignore locks, so during an upgrade a race alone can cause it.
 - **Rejected:** answering the deletion with 204 without a second tombstone is wrong if the newer record is an extension, which a record does not show.
 
-## Open
+## A second effect or a 503
 
-`TestUploadThatLosesALockedNodeDoesNotUndoADeletion` is the expected failure. The write still starts again if its first refusal comes within 1 s of its lock, from a reservation whose record that node lacks.
-That needs a locked node that fails, or a new epoch, during the commit, and a client that reads and writes in that second.
+The first fix let a write start again if its first refusal came within 1 s of its lock, from a mere reservation. That kept D3 in the simulation, but the write still
+took effect twice if a locked node failed during the commit. `TestUploadThatLosesALockedNodeDoesNotUndoADeletion` fails with that exception, and passes without it.
 
-The attempt without this exception (`effects.concurrentRank`) broke D3: seed 74 of `TestRandomFaults` failed 7 of 20 runs, with a 503 for a deletion that raced with an upload beside one liar.
-The gateway gets the same replies in both cases. A record that names its predecessor could tell them apart, but needs a new format.
+The gateway gets the same replies whether the other write overtook its record or followed it. A record that names its predecessor could tell them apart, but needs a new format.
+A lost upload is worse than a 503, so the exception is gone, and [bug 348](bug-348-racing-write-indeterminate.md) is wider. Seed 74 of `TestRandomFaults`, where a deletion races with an upload beside a liar,
+now gets that 503 in 11 of 20 runs. With the exception it got it too, once in 1,500 runs of the seeds 1 to 300. The simulation logs it as the expected failure of bug 348, only for the code `superseded`
+beside an overlapping write, and still checks every other rule. Its seeds and workload are unchanged.
 
 A client's repetition after a timeout, 503 `unavailable` or 428 `reservation_overtaken` is a new write, as docs/promises.md says.

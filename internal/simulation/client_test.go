@@ -276,7 +276,11 @@ func (g *gatewayHost) checkWrite(b *blobHistory, o *history.Operation, startTime
 	}
 	lacksContent := b.hasOrphanedRecord && o.Kind != history.Put && !o.Kind.IsDeletion()
 	if o.IsUnknown() && w.isWithinTolerance(b) && !w.canWitnessesBlockAcceptances(b) && !lacksContent {
-		w.reportViolation("%s with at most f failed shards", describeOperation(b, o))
+		if b.isSupersededInRace(o) {
+			w.logfLocked("expected failure of bug 348: %s with at most f failed shards", describeOperation(b, o))
+		} else {
+			w.reportViolation("%s with at most f failed shards", describeOperation(b, o))
+		}
 	}
 	switch {
 	case o.Kind.IsDeletion():
@@ -286,6 +290,13 @@ func (g *gatewayHost) checkWrite(b *blobHistory, o *history.Operation, startTime
 	case o.Certificate != nil && o.Certificate.Error == "":
 		g.addCertificate(b, o, startTime)
 	}
+}
+
+// isSupersededInRace reports whether o got the code "superseded", and overlapped another write of the blob.
+func (h *blobHistory) isSupersededInRace(o *history.Operation) bool {
+	return o.Code == "superseded" && slices.ContainsFunc(h.writes, func(other *history.Operation) bool {
+		return other != o && other.End.After(o.Start)
+	})
 }
 
 func (g *gatewayHost) addCertificate(b *blobHistory, o *history.Operation, startTime time.Time) {

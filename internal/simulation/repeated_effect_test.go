@@ -58,7 +58,6 @@ func TestDelayedUploadDoesNotUndoADeletionThatFollowedItsEffect(t *testing.T) {
 
 // A, B and C grant the upload's lock, and C then crashes. The record reaches D between the deletion's reservation and its commit.
 func TestUploadThatLosesALockedNodeDoesNotUndoADeletion(t *testing.T) {
-	knownbug.ExpectFailure(t, 152)
 	runScript(t, func(t *testing.T, s script) {
 		b := s.newBlob(3000)
 		s.setFilter(func(m message, _ <-chan struct{}) bool {

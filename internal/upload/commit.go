@@ -71,7 +71,7 @@ func (w *write) handleCommitReply(o *owner, reply wire.CommitReply) {
 		}
 		rank := wire.GetBound(w.committee, bound, w.signed.ID, w.signed.Reference)
 		if rank > w.signed.GetRank() && w.committee.VerifyRecord(*bound) == nil {
-			if w.recordRefusal(rank, bound); w.isRefusalTolerated(o.owned) {
+			if w.isRefusalTolerated(o.owned) {
 				return
 			}
 			if reply.Newer != nil && !w.committee.IsWriterKeyActive(reply.Newer.WriterKey) {

@@ -2,7 +2,6 @@ package upload
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -18,9 +17,6 @@ type effects struct {
 	hasNewRecord bool
 	// stateChange is the first with plan.changesState, or nil.
 	stateChange *blob.Record
-	// concurrentRank is that of a write which was still uncommitted when it caused the first refusal of a locked commit,
-	// or 0. The operation is ordered after it, so that the failure of a locked node does not fail the operation.
-	concurrentRank blob.Rank
 }
 
 func (e *effects) addRecord(p plan, signed *blob.Record) {
@@ -32,23 +28,12 @@ func (e *effects) addRecord(p plan, signed *blob.Record) {
 	}
 }
 
-// recordRefusal precedes isRefusalTolerated. bound is the record or reservation of rank that caused the refusal.
-func (w *write) recordRefusal(rank blob.Rank, bound *blob.Record) {
-	isUncommitted := bound.IsReservation || bound.ID != w.signed.ID // A legacy reservation has another ID.
-	if isUncommitted && w.certificate == nil && w.refusingShards.IsEmpty() && time.Now().Before(w.lockDeadline) && w.ctx.Err() == nil {
-		w.effects.concurrentRank = rank
-	}
-}
-
 // isRepeatedBy reports whether p, which was made from tally, could apply the operation a second time.
 func (e *effects) isRepeatedBy(p plan, tally *wire.Tally) bool {
 	if e.stateChange == nil || e.stateChange.Reference != p.record.Reference {
 		return false
 	}
 	sentRank := e.stateChange.GetRank()
-	if p.kind == sentRank.GetKind() && p.record.GetRank() <= e.concurrentRank.RaiseToKind(p.kind) {
-		return false
-	}
 	if p.record.Reference == blob.AllReferences {
 		return p.current == nil // The votes do not show the records of the single references.
 	}
