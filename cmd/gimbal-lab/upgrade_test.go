@@ -11,6 +11,9 @@ import (
 // format1Commit is the last release that knows only format 1.
 const format1Commit = "40aec3d"
 
+// format2Commit is a release whose new clusters have format 2.
+const format2Commit = "253fbd9"
+
 // buildRelease returns the path of the gimbal binary of commit.
 func buildRelease(t *testing.T, commit string) string {
 	if exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run() != nil {
@@ -27,11 +30,17 @@ func buildRelease(t *testing.T, commit string) string {
 func TestRollingUpgradeFailsNoRead(t *testing.T) {
 	oldExecutable := buildRelease(t, format1Commit)
 	for _, order := range []string{"controller,node", "gateway,node"} {
-		t.Run(order, func(t *testing.T) {
-			output := runLab(t, t.TempDir(), "check", "--upgrade-from", oldExecutable, "--upgrade-order", order,
-				"--duration=6s", "--upload-period=50ms", "--skip-deletion-wait")
-			t.Log(output)
-			require.Contains(t, output, "violations: 0\n")
-		})
+		t.Run(order, func(t *testing.T) { requireRollingUpgrade(t, oldExecutable, order) })
 	}
+}
+
+func TestRollingUpgradeWithinFormat2FailsNoRead(t *testing.T) {
+	requireRollingUpgrade(t, buildRelease(t, format2Commit), "gateway,node")
+}
+
+func requireRollingUpgrade(t *testing.T, oldExecutable, order string) {
+	output := runLab(t, t.TempDir(), "check", "--upgrade-from", oldExecutable, "--upgrade-order", order,
+		"--duration=6s", "--upload-period=50ms", "--skip-deletion-wait")
+	t.Log(output)
+	require.Contains(t, output, "violations: 0\n")
 }

@@ -168,6 +168,7 @@ func (u *upgrade) upgradeCluster(ctx context.Context) error {
 	slices.SortStableFunc(processes, func(a, b cluster.ProcessInfo) int { return getRank(a) - getRank(b) })
 
 	wait.Sleep(ctx, u.Duration/3)
+	startedInFormat1 := u.workload.getFormat() == 1
 	lastIndex := len(processes) - 1
 	passes := []string{u.Executable}
 	if u.HasRollback {
@@ -178,7 +179,9 @@ func (u *upgrade) upgradeCluster(ctx context.Context) error {
 			return err
 		}
 	}
-	u.workload.markFormat1()
+	if startedInFormat1 {
+		u.workload.markFormat1()
+	}
 	if err := u.restartProcesses(ctx, processes[lastIndex:], u.Executable); err != nil {
 		return err
 	}
