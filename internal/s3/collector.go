@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
@@ -17,34 +18,56 @@ const (
 	collectionInterval  = time.Second
 	collectionBatchSize = 256
 	deletionConcurrency = 16
+	// batchConcurrency limits the running batches. An owner has at most one.
+	batchConcurrency = 4
 	// maxClaimDuration bounds one batch. What it has not deleted is then due again, for any instance.
 	maxClaimDuration = time.Minute
 )
 
 // runCollector deletes unused references and expired uploads, and records deleted keys, until the backend stops.
 func (b *backend) runCollector() {
-	for delay := time.Duration(0); wait.Sleep(b.ctx, delay); {
-		hasBacklog, err := b.collectReferences()
-		err = errors.Join(err, b.Catalog.DeleteExpiredUploads(b.ctx, collectionBatchSize), b.accounts.recordDeletedKeys())
-		if err != nil && b.ctx.Err() == nil {
-			b.Logger.Warn("deleting unused references failed, and will be retried", "error", err)
+	var activeOwners sync.Map
+	batches := semaphore.NewWeighted(batchConcurrency)
+	for delay := time.Duration(0); wait.Sleep(b.ctx, delay); delay = collectionInterval {
+		keys, err := b.Catalog.ListKeysWithDueReferences(b.ctx)
+		keysByOwner := map[string][]catalog.Key{}
+		for _, key := range keys {
+			keysByOwner[key.Owner] = append(keysByOwner[key.Owner], key)
 		}
-		if delay = collectionInterval; hasBacklog {
-			delay = 0
+		for owner, keys := range keysByOwner {
+			if _, isActive := activeOwners.LoadOrStore(owner, true); !isActive {
+				b.tasks.Go(func() {
+					defer activeOwners.Delete(owner)
+					b.logCollectionError(b.collectReferences(keys, batches))
+				})
+			}
 		}
+		b.logCollectionError(
+			errors.Join(err, b.Catalog.DeleteExpiredUploads(b.ctx, collectionBatchSize), b.accounts.recordDeletedKeys()))
 	}
 }
 
-// collectReferences deletes one batch for each working key, so that no owner's backlog delays another's deletions.
-func (b *backend) collectReferences() (hasBacklog bool, err error) {
-	keys, err := b.Catalog.ListKeysWithDueReferences(b.ctx)
+func (b *backend) logCollectionError(err error) {
+	if err != nil && b.ctx.Err() == nil {
+		b.Logger.Warn("deleting unused references failed, and will be retried", "error", err)
+	}
+}
+
+// collectReferences deletes the due references of the owner of keys, with the first working key. It acquires batches, which
+// is FIFO, once per batch, so that no owner waits for another's whole backlog.
+func (b *backend) collectReferences(keys []catalog.Key, batches *semaphore.Weighted) error {
 	for _, key := range keys {
-		if b.accounts.getCheckedKey(key.AccessKey, 0).err == nil {
-			deletedCount, batchErr := b.collectBatch(key)
-			hasBacklog, err = hasBacklog || deletedCount == collectionBatchSize, errors.Join(err, batchErr)
+		for b.accounts.getCheckedKey(key.AccessKey, 0).err == nil {
+			if err := batches.Acquire(b.ctx, 1); err != nil {
+				return err
+			}
+			deletedCount, err := b.collectBatch(key)
+			if batches.Release(1); err != nil || deletedCount < collectionBatchSize {
+				return err
+			}
 		}
 	}
-	return hasBacklog, err
+	return nil
 }
 
 func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
@@ -67,10 +90,7 @@ func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
 			if err := b.queueLostReferences(ctx, cluster, reference); err != nil {
 				return err
 			}
-			err := cluster.Delete(ctx, reference.BlobID, client.WithReference(reference.Name))
-			// Only the gateway's own code proves absence: a proxy may answer 404 for other reasons.
-			if refusal, _ := errors.AsType[*client.StatusError](err); err != nil &&
-				(refusal == nil || refusal.Code != "not_found") {
+			if err := deleteReference(ctx, cluster, reference.BlobID, reference.Name); err != nil {
 				return err
 			}
 			mutex.Lock()
@@ -81,6 +101,16 @@ func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
 	}
 	err = group.Wait()
 	return len(deleted), errors.Join(err, b.Catalog.ForgetReferences(b.ctx, deleted))
+}
+
+// deleteReference also succeeds for an absent reference, which gets a tombstone.
+func deleteReference(ctx context.Context, cluster *client.Client, id client.ID, name string) error {
+	err := cluster.Delete(ctx, id, client.WithReference(name))
+	// Only the gateway's own code proves absence: a proxy may answer 404 for other reasons.
+	if refusal, _ := errors.AsType[*client.StatusError](err); refusal != nil && refusal.Code == "not_found" {
+		return nil
+	}
+	return err
 }
 
 // queueLostReferences queues the references that the deleted object of reference may have gained after the backup of a
