@@ -50,6 +50,9 @@ func (b *backend) replaceReference(
 	if next.Reference, err = b.Catalog.AllocateReference(b.ctx, bucket, current, skipCount); err != nil {
 		return err
 	}
+	if err := writeMarkers(b.ctx, b.getClient(ctx), current, &next); err != nil {
+		return b.translateGatewayError(err)
+	}
 	if _, err := b.getClient(ctx).AddReference(b.ctx, next.BlobID, b.getReferenceOptions(&next)...); err != nil {
 		return b.translateGatewayError(err)
 	}

@@ -16,7 +16,7 @@ const (
 	// added its reference leaves one, until the collector deletes it after the next successful change.
 	referenceSearchWindow = 129
 	// restoredSearchWindow replaces it for the objects of a restored catalog that show no change, since each deletion searches.
-	restoredSearchWindow       = 16
+	restoredSearchWindow       = catalog.MarkerInterval
 	referenceSearchConcurrency = 8
 )
 
@@ -71,6 +71,20 @@ func findLastReferenceOffset(ctx context.Context, cluster *client.Client, object
 		}
 	}
 	return lastOffset, nil
+}
+
+// writeMarkers gives a tombstone to each absent marker between the references of current and next.
+func writeMarkers(ctx context.Context, cluster *client.Client, current, next *catalog.Object) error {
+	for _, name := range current.ListMarkersBefore(next) {
+		_, isUsed, err := getReferenceState(ctx, cluster, current, name)
+		if err == nil && !isUsed {
+			err = deleteReference(ctx, cluster, current.BlobID, name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // getReferenceState works for a blocked blob too. A used reference is live, deleted or expired.

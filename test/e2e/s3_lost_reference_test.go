@@ -2,12 +2,16 @@ package e2e_test
 
 import (
 	"net/http"
+	"path"
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -129,6 +133,28 @@ func TestS3RepairsManyACLChangesWhileTheBlobIsBlocked(t *testing.T) {
 	require.Equal(t, computeID([]byte("withdrawn")), withdrawn.getContentID(t, "key"))
 }
 
+// publishAfterFailures publishes the object "key" after failureCount attempts that add no reference. It leaves a handler
+// that refuses the deletion of every reference but a marker.
+func (l *faultyLink) publishAfterFailures(t *testing.T, b s3Bucket, failureCount int) {
+	refuseMethod := func(method string) {
+		l.setHandler(func(w http.ResponseWriter, r *http.Request) {
+			number, err := strconv.Atoi(path.Base(r.URL.Query().Get("reference")))
+			isMarker := err == nil && number%catalog.MarkerInterval == 0
+			if r.Method == method || r.Method == http.MethodDelete && !isMarker {
+				w.WriteHeader(http.StatusInternalServerError)
+				return
+			}
+			l.gateway.ServeHTTP(w, r)
+		})
+	}
+	refuseMethod(http.MethodPost)
+	for range failureCount {
+		require.Equal(t, "ServiceUnavailable", getErrorCode(b.setACL("key", publicACL)))
+	}
+	refuseMethod("")
+	require.NoError(t, b.setACL("key", publicACL))
+}
+
 func TestS3RepairsAPublicationThatFollowedAFailedOne(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, t.TempDir(), smallClusterFlags...)
@@ -139,31 +165,14 @@ func TestS3RepairsAPublicationThatFollowedAFailedOne(t *testing.T) {
 	withdrawn, _ := s.createBucketWithObject(t, "withdrawn")
 	deleted, _ := s.createBucketWithObject(t, "deleted")
 	restoreBackup := s.server.writeBackup(t)
-	refuseMethod := func(method string) {
-		link.setHandler(func(w http.ResponseWriter, r *http.Request) {
-			if r.Method == method || r.Method == http.MethodDelete {
-				w.WriteHeader(http.StatusInternalServerError)
-				return
-			}
-			link.gateway.ServeHTTP(w, r)
-		})
-	}
-	publishAfterFailures := func(b s3Bucket, failureCount int) {
-		refuseMethod(http.MethodPost)
-		for range failureCount {
-			require.Equal(t, "ServiceUnavailable", getErrorCode(b.setACL("key", publicACL)))
-		}
-		refuseMethod(http.MethodDelete)
-		require.NoError(t, b.setACL("key", publicACL))
-	}
 	// The collector deletes the references of these failures, but not the replaced one.
-	publishAfterFailures(withdrawn, 20)
+	link.publishAfterFailures(t, withdrawn, 20)
 	link.setHandler(link.gateway.ServeHTTP)
 	waitUntil(t, func(c *assert.CollectT) {
 		metrics := newGatewayClient(s.server.metricsURL, "").sendRequest(c, http.MethodGet, "/metrics", nil).body
 		require.Contains(c, string(metrics), "\ngimbal_s3_unused_references 1\n")
 	})
-	publishAfterFailures(deleted, 3)
+	link.publishAfterFailures(t, deleted, 3)
 	s.server.serveFlags = append(s.server.serveFlags, "--deletion-delay=1s")
 	restoreBackup()
 	link.setHandler(link.gateway.ServeHTTP)
@@ -190,4 +199,47 @@ func TestS3RefusesAnACLChangeThatALaterOneHasOvertaken(t *testing.T) {
 	require.NoError(t, b.setACL("key", publicACL))
 	release()
 	require.Equal(t, "OperationAborted", getErrorCode(<-result))
+}
+
+func TestS3RepairsAPublicationThatFollowedManyFailuresWithoutTheCollector(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	link := startFaultyLink(t, c)
+	s := s3Setup{localCluster: c, byID: newGatewayClient(c.Gateways[0].URL, "")}
+	s.server = startS3Server(t, link.url, catalogtest.NewSQLiteLocation(t), "--deletion-delay=0s")
+	s.alice = s.server.createKey(t, c.Token)
+	withdrawn, _ := s.createBucketWithObject(t, "withdrawn")
+	deleted, _ := s.createBucketWithObject(t, "deleted")
+	restoreBackup := s.server.writeBackup(t)
+	link.publishAfterFailures(t, withdrawn, 16)
+	link.publishAfterFailures(t, deleted, 150)
+	restoreBackup()
+	link.setHandler(link.gateway.ServeHTTP)
+	require.NoError(t, withdrawn.setACL("key", privateACL))
+	require.NoError(t, deleted.deleteObject("key"))
+	s.waitUntilPrivateByID(t, "withdrawn")
+	s.waitUntilPrivateByID(t, "deleted")
+}
+
+func TestS3RestoreKeepsTheListedReferenceOfASelfCopy(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	s.alice = s.server.createKey(t, s.Token)
+	b, _ := s.createBucketWithObject(t, "bucket")
+	restoreBackup := s.server.writeBackup(t)
+	s.sendSigned(t, http.MethodPut, "/bucket/key", "", "X-Amz-Copy-Source", "bucket/key",
+		"X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Acl", "public-read").requireStatus(t, http.StatusOK)
+	s.server.waitUntilCollected(t)
+	restoreBackup()
+	require.NoError(t, b.setACL("key", privateACL))
+	s.server.waitUntilCollected(t)
+	s.requireAnonymousStatuses(t, "/bucket/key", []byte("bucket"), http.StatusForbidden, http.StatusOK)
+	var public []listedReference
+	waitUntil(t, func(c *assert.CollectT) {
+		public = slices.DeleteFunc(s.listReferences(t, c), func(r listedReference) bool { return r.Visibility != "public" })
+		require.Len(c, public, 1)
+	})
+	requireSuccess(t, "", "delete", public[0].BlobID, "--reference", public[0].Name, "--dir", s.directory)
+	s.waitUntilPrivateByID(t, "bucket")
+	require.Equal(t, computeID([]byte("bucket")), b.getContentID(t, "key"))
 }

@@ -19,6 +19,20 @@ var ErrObjectChanged = s3err.APIError{
 // A change of visibility replaces the reference s3/NAME with s3/NAME/1, s3/NAME/2 and so on, so that a restored
 // catalog can derive the references that it lacks. No number is given out twice.
 
+// MarkerInterval is the distance between the numbers of markers, which are never given out. A change gives each marker that
+// it passes a tombstone, so that fewer than MarkerInterval consecutive numbers before its own are absent from the cluster.
+const MarkerInterval = 16
+
+// ListMarkersBefore returns the names of the markers between the references of o and next.
+func (o *Object) ListMarkersBefore(next *Object) (names []string) {
+	_, number := o.splitReference()
+	_, nextNumber := next.splitReference()
+	for number += MarkerInterval - number%MarkerInterval; number < nextNumber; number += MarkerInterval {
+		names = append(names, o.GetNumberedReference(number))
+	}
+	return names
+}
+
 // splitReference returns the name of the object's first reference, and the number of its current one.
 func (o *Object) splitReference() (firstName string, number int) {
 	if strings.Count(o.Reference, "/") < 2 {
@@ -90,7 +104,9 @@ func (c *Catalog) AllocateReference(
 	ctx context.Context, bucket *Bucket, current *Object, skipCount int,
 ) (name string, err error) {
 	err = c.changeObject(ctx, bucket, current, func(t *transaction, latest *Object) error {
-		latest.ReferenceNumber += skipCount + 1
+		if latest.ReferenceNumber += skipCount + 1; latest.ReferenceNumber%MarkerInterval == 0 {
+			latest.ReferenceNumber++
+		}
 		name = latest.GetNumberedReference(latest.ReferenceNumber)
 		return t.runStatement("UPDATE objects SET details = $1 WHERE bucket_id = $2 AND object_key = $3",
 			jsonColumn{&latest.Details}, bucket.ID, latest.Key)
@@ -99,7 +115,7 @@ func (c *Catalog) AllocateReference(
 }
 
 // ReplaceReference is PutObject that gives current only the reference and the visibility of next. It also makes the
-// references between theirs due now, so that their tombstones lead a restored catalog to next.
+// references between theirs due now.
 func (c *Catalog) ReplaceReference(
 	ctx context.Context, bucket *Bucket, current, next *Object, confirmCaller func() error,
 ) error {
