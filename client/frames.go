@@ -21,7 +21,11 @@ func (r *RangeReader) openFrames(baseURL string) error {
 	response, err := r.client.openRead(r.ctx, baseURL, &frameRequest) //nolint:bodyclose // Close closes it.
 	if refusal, _ := errors.AsType[*StatusError](err); refusal != nil &&
 		refusal.StatusCode == http.StatusNotFound && refusal.Code != "not_found" {
-		return errNoFrames
+		if refusal.Code == "unknown_route" {
+			return errNoFrames
+		}
+		// A proxy's 404, or one with a damaged body, proves the absence of neither the blob nor the route.
+		return networkError{fmt.Errorf("response has status 404 and the code %q, expected not_found or unknown_route", refusal.Code)}
 	} else if err != nil {
 		return err
 	}

@@ -26,6 +26,18 @@ was deleted, and no test of `253fbd9` became an expected failure. The reviewer w
 | The control harness checks callers; fake nodes expire idle uploads; PostgreSQL has `fsync=on`; the browser upload loses a response | Stricter |
 | All else: signatures, fixtures and added cases | As strict |
 
+## Later changes of the S3 tests
+
+Another model, which wrote none of these changes, read them.
+
+| Change | Verdict |
+|---|---|
+| `5af710a`: a corrupted download or range must return the content, where an error used to pass; bug 146 is no expected failure | Stricter. Each handler still asserts that it corrupted a response. |
+| `5af710a`: the checksums now catch those corruptions first, and a corrupted copied range succeeds at once | **Coverage lost; restored** in `TestS3ReadsFromAGatewayWithoutFrames`. No test reached the ID check of a large download. With a gateway without frames, a corrupted copied range got 200, because the second read had been removed. That read is back, and doubles what such a copy reads. |
+| `5af710a`: the resumed download truncates the gateway's own body; the specification test fills in `{range}` | As strict |
+| `60d83c2`: the prompt refusal of a signed read is no expected failure; writes also run with delayed key checks | Stricter. The limit of 2 s and the outage are unchanged. |
+| `498b277`: `startKeepAlive` gets `false` in two tests; three tests are new | As strict. The assertions are unchanged. |
+
 ## Exemptions that 253fbd9 already had
 
 | Exemption | Verdict |

@@ -37,7 +37,8 @@ func (b *backend) referenceSource(
 	defer getRequest(ctx).startKeepAlive(b.ctx)()
 	err = b.visitReadableObject(ctx, bucketName, key, &versionID, func(object *catalog.Object) error {
 		source = object
-		if err := versity.EvaluateCopySourcePreconditions(object.ETag, object.ModifiedAt, expected); err != nil {
+		conditions := getRequest(ctx).resolveETagLists(expected, "X-Amz-Copy-Source-", object.ETag)
+		if err := versity.EvaluateCopySourcePreconditions(object.ETag, object.ModifiedAt, conditions); err != nil {
 			return err
 		}
 		if err := inspect(object); err != nil {
@@ -66,6 +67,13 @@ func (b *backend) digestRange(
 	digest, err := b.readDigest(ctx, object, offset, length, algorithm)
 	if err == nil && digest.Size != length {
 		err = fmt.Errorf("read %d bytes at offset %d of %s, expected %d", digest.Size, offset, object.BlobID, length)
+	}
+	// A gateway of an earlier release sends no checksums, so a second read must confirm a range.
+	if err == nil && length < object.Size {
+		var second catalog.Digest
+		if second, err = b.readDigest(ctx, object, offset, length, ""); err == nil && second.ETag != digest.ETag {
+			err = fmt.Errorf("two reads of %d bytes at offset %d of %s differ", length, offset, object.BlobID)
+		}
 	}
 	return digest, b.translateGatewayError(err)
 }

@@ -29,7 +29,7 @@ var (
 // operation of the method, such as PutObject or DeleteBucket.
 func (r *request) checkQuery() error {
 	parameters := bucketParameters
-	if _, key, _ := strings.Cut(strings.TrimPrefix(r.Path(), "/"), "/"); key != "" {
+	if _, key, _ := strings.Cut(strings.TrimPrefix(r.getOriginalPath(), "/"), "/"); key != "" {
 		parameters = objectParameters
 	}
 	implemented, isWrite := parameters[r.Method()]

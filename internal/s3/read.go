@@ -120,10 +120,11 @@ func describeObject(
 		}
 	}
 	getRequest(ctx).Set(blobIDHeader, object.BlobID.String())
-	if err := versity.EvaluatePreconditions(object.ETag, object.ModifiedAt, versity.PreConditions{
+	conditions := getRequest(ctx).resolveETagLists(versity.PreConditions{
 		IfMatch: input.IfMatch, IfNoneMatch: input.IfNoneMatch,
 		IfModSince: input.IfModifiedSince, IfUnmodeSince: input.IfUnmodifiedSince,
-	}); err != nil {
+	}, "", object.ETag)
+	if err := versity.EvaluatePreconditions(object.ETag, object.ModifiedAt, conditions); err != nil {
 		return output, selection{}, err
 	}
 	s, err := selectRange(ctx, object, input)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,13 @@ func getRequest(ctx context.Context) *request { return ctx.Value(requestKey{}).(
 
 func (r *request) isRead() bool { return r.Method() == http.MethodGet || r.Method() == http.MethodHead }
 
+// getOriginalPath returns the decoded path by which versitygw routes. Until versitygw runs, Path lacks the dot segments.
+func (r *request) getOriginalPath() string {
+	path := string(r.Request().URI().PathOriginal())
+	decoded, _ := url.PathUnescape(path) // versitygw refuses an invalid escape.
+	return cmp.Or(decoded, path)
+}
+
 // Close is called by fasthttp, as for every value of its context, once the response has been sent or has failed.
 func (r *request) Close() error {
 	r.activeCount.Add(-1)
@@ -86,7 +94,7 @@ func (b *backend) handleRequest(ctx fiber.Ctx) error {
 
 // routeRequest replaces the health check and the request limit of versitygw, which would precede handleRequest.
 func (b *backend) routeRequest(r *request) error {
-	if r.isRead() && strings.TrimSuffix(r.Path(), "/") == "/_healthz" {
+	if r.isRead() && strings.TrimSuffix(r.getOriginalPath(), "/") == "/_healthz" {
 		return r.SendStatus(http.StatusOK)
 	}
 	if !b.handlers.TryAcquire(1) {

@@ -33,7 +33,7 @@ func (c preconditions) checkObject(current *catalog.Object) error {
 		return errNoSuchKey
 	case c.ifMatch != "" && !isMatch(c.ifMatch):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
-	case isMatch(c.ifNoneMatch):
+	case isMatch(strings.TrimPrefix(c.ifNoneMatch, "W/")):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
 	}
 	return nil

@@ -128,4 +128,37 @@ func TestS3ReadsFromAGatewayWithoutFrames(t *testing.T) {
 	link.setHandler(link.newCorruptingHandler(t))
 	_, err := b.readRange(new("bytes=0-"))
 	require.Error(t, err)
+
+	upload, err := b.CreateMultipartUpload(b.ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: new("copy")})
+	require.NoError(t, err)
+	link.setHandler(link.newCorruptingHandler(t))
+	_, err = b.UploadPartCopy(b.ctx, &s3.UploadPartCopyInput{
+		Bucket: b.name, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
+		CopySource: new("bucket/key"), CopySourceRange: new("bytes=0-3"),
+	})
+	assert.Equal(t, "ServiceUnavailable", getErrorCode(err))
+	for _, size := range []int{100, 3 << 20} {
+		require.NoError(t, b.putObject("key", testBlob{size: size}.getContent()))
+		link.setHandler(link.newCorruptingHandler(t))
+		_, err = b.readRange(nil)
+		require.Error(t, err, "size %d", size)
+	}
+}
+
+func TestS3KeepsChecksumsAfterA404OfAProxy(t *testing.T) {
+	t.Parallel()
+	link, _, b := startS3BehindLink(t, []byte("content"), false)
+	var hasRefused atomic.Bool
+	corruptContent := link.newCorruptingHandler(t)
+	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		// The client repeats an anonymous request with its token after a 404.
+		if strings.Contains(r.URL.Path, "/frames/") && !hasRefused.Load() {
+			hasRefused.Store(r.Header.Get("Authorization") != "")
+			http.NotFound(w, r)
+			return
+		}
+		corruptContent(w, r)
+	})
+	b.requireRange(t, new("bytes=0-3"), []byte("cont"))
+	require.True(t, hasRefused.Load())
 }

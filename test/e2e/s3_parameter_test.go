@@ -60,3 +60,45 @@ func TestS3CountsASlowCompletionByItsOutcome(t *testing.T) {
 	require.Contains(t, metrics, `gimbal_s3_requests_total{code="PreconditionFailed",operation="s3_CompleteMultipartUpload"} 1`)
 	require.NotContains(t, metrics, `code="OK",operation="s3_CompleteMultipartUpload"`)
 }
+
+func TestS3EvaluatesETagListsAndWeakETags(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	_, requireUnchanged := s.createBucketWithObject(t, "bucket")
+	etag := s.sendSigned(t, http.MethodHead, "/bucket/key", "").requireStatus(t, http.StatusOK).header.Get("ETag")
+	for _, c := range []struct {
+		name, value            string
+		readStatus, copyStatus int
+	}{
+		{"If-Match", `"other", ` + etag, 200, 200},
+		{"If-Match", `"other", "a,*,b"`, 412, 412},
+		{"If-Match", "W/" + etag, 412, 412},
+		{"If-None-Match", etag + `,"other"`, 304, 412},
+		{"If-None-Match", "W/" + etag, 304, 412},
+		{"If-None-Match", `"other", W/` + etag, 304, 412},
+		{"If-None-Match", `W/"other", "a,*,b"`, 200, 200},
+	} {
+		for _, method := range []string{http.MethodGet, http.MethodHead} {
+			assert.Equal(t, c.readStatus, s.sendSigned(t, method, "/bucket/key", "", c.name, c.value).status, "%s %v", method, c)
+		}
+		assert.Equal(t, c.copyStatus, s.sendSigned(t, http.MethodPut, "/bucket/copy", "",
+			"X-Amz-Copy-Source", "bucket/key", "X-Amz-Copy-Source-"+c.name, c.value).status, "copy %v", c)
+	}
+	s.sendSigned(t, http.MethodPut, "/bucket/key", "next", "If-None-Match", "W/"+etag).requireStatus(t, http.StatusPreconditionFailed)
+	requireUnchanged()
+}
+
+func TestS3AcceptsKeysWithDotSegments(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	for _, key := range []string{".", "..", "../a", "a/..", "../_healthz"} {
+		completion, err := b.uploadParts(key, []byte(key))
+		require.NoError(t, err, key)
+		_, err = b.CompleteMultipartUpload(b.ctx, completion)
+		require.NoError(t, err, key)
+		require.NoError(t, b.setACL(key, publicACL), key)
+		s.sendSigned(t, http.MethodDelete, "/bucket/"+key+"?cors", "").requireStatus(t, http.StatusNotImplemented)
+		require.Equal(t, computeID([]byte(key)), b.getContentID(t, key), key)
+	}
+}
