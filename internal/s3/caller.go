@@ -41,9 +41,10 @@ func (b *backend) confirmCaller(ctx context.Context) error {
 }
 
 // acceptsInterimResponses reports whether the peer has asked for one. nginx, which takes one for the final response,
-// removes Expect.
+// removes Expect. java.net.http.HttpClient takes a second one for the final response, and has no read timeout to reset.
 func (r *request) acceptsInterimResponses() bool {
-	return r.Request().Header.IsHTTP11() && strings.EqualFold(r.Get("Expect"), "100-continue")
+	return r.Request().Header.IsHTTP11() && strings.EqualFold(r.Get("Expect"), "100-continue") &&
+		!strings.HasPrefix(r.Get("User-Agent"), "Java-http-client/")
 }
 
 func (r *request) startKeepAlive(ctx context.Context) (stop func()) {

@@ -27,3 +27,27 @@ func TestRecoveredPanicIsCountedAsAnInternalError(t *testing.T) {
 	}
 	require.EqualValues(t, 1, testutil.ToFloat64(b.observer.requests.WithLabelValues(metrics.ActionUndetected, "InternalError")))
 }
+
+func TestInterimResponsesNeedExpectAndAClientOtherThanJava(t *testing.T) {
+	app := fiber.New()
+	var isAccepted bool
+	app.Use(func(ctx fiber.Ctx) error {
+		isAccepted = (&request{Ctx: ctx}).acceptsInterimResponses()
+		return nil
+	})
+	for _, c := range []struct {
+		userAgent, expect string
+		isAccepted        bool
+	}{
+		{"aws-cli/2.9.19", "100-continue", true},
+		{"aws-cli/2.9.19", "", false},
+		{"Java-http-client/17.0.15", "100-Continue", false},
+	} {
+		upload := httptest.NewRequest(http.MethodPut, "/bucket/key", nil)
+		upload.Header = http.Header{"User-Agent": {c.userAgent}, "Expect": {c.expect}}
+		response, err := app.Test(upload, fiber.TestConfig{})
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, c.isAccepted, isAccepted, c)
+	}
+}
