@@ -3,6 +3,7 @@ package durable
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"syscall"
@@ -26,6 +27,32 @@ func WriteFile(fs vfs.FS, path string, data []byte) error {
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return err
 	}
+	return SyncDirectory(fs, fs.PathDir(path))
+}
+
+// ErrSizeMismatch means that OverwriteFile changed nothing, because data and the file differ in size.
+var ErrSizeMismatch = errors.New("cannot overwrite a file of another size")
+
+// OverwriteFile durably overwrites the existing file at path in place, which needs no free block unless the file
+// system is copy-on-write. It is atomic under power loss only if data fits in one 512-byte sector. The file must
+// already have the size of data, because size and content do not reach the disk together.
+func OverwriteFile(fs vfs.FS, path string, data []byte) error {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return err
+	}
+	if info.Size() != int64(len(data)) {
+		return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrSizeMismatch, path, info.Size(), len(data))
+	}
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(append([]byte(nil), data...), 0)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	// An earlier WriteFile may have ended between its rename and this sync.
 	return SyncDirectory(fs, fs.PathDir(path))
 }
 

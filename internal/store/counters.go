@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -211,11 +212,23 @@ func (s *Store) stepBeforeClose() {
 }
 
 // advanceCounters takes the step that isStepRequired asks for, or one that follows the index changes up to sequence.
-// It writes the store and then the copy, and only then offers the value to the controllers.
 func (s *Store) advanceCounters(sequence uint64) error {
 	state := &s.counters
 	state.semaphore <- struct{}{}
 	defer func() { <-state.semaphore }()
+	// A step whose copy is due does not cover later changes: a snapshot without them may already have its value.
+	if state.isCopyDue {
+		if err := s.runCounterStep(sequence); err != nil {
+			return err
+		}
+	}
+	return s.runCounterStep(sequence)
+}
+
+// runCounterStep completes a failed step or takes a new one, unless sequence is covered. It writes the store and then
+// the copy, and only then offers the value to the controllers. The caller holds the semaphore.
+func (s *Store) runCounterStep(sequence uint64) error {
+	state := &s.counters
 	state.mutex.Lock()
 	isFirst := state.isFirstStepDue.Load()
 	isCovered := sequence == 0 || sequence <= state.stepSequence && !state.isCopyDue
@@ -264,10 +277,34 @@ func (s *Store) writeCounterCopy(next counters) error {
 	next.Recency = Current
 	s.counters.copyStartedAt.Store(new(time.Now()))
 	defer s.counters.copyStartedAt.Store(nil)
-	if err := durable.WriteFile(s.config.CounterFS, s.config.CounterPath, codec.Marshal(next)); err != nil {
+	content := encodeFixedSizeCounters(next)
+	err := durable.WriteFile(s.config.CounterFS, s.config.CounterPath, content)
+	if durable.IsOutOfSpace(err) { // Deletions must be acknowledged on a full disk.
+		overwriteErr := durable.OverwriteFile(s.config.CounterFS, s.config.CounterPath, content)
+		if errors.Is(overwriteErr, durable.ErrSizeMismatch) { // Earlier releases wrote the shortest encoding.
+			overwriteErr = durable.OverwriteFile(s.config.CounterFS, s.config.CounterPath, codec.Marshal(next))
+		}
+		if overwriteErr == nil {
+			return nil
+		}
+		err = errors.Join(err, overwriteErr)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: write %s: %w", ErrFull, s.config.CounterPath, err)
 	}
 	return nil
+}
+
+// encodeFixedSizeCounters returns the CBOR of value without Recency. Unlike codec.Marshal, it uses 8 bytes for every integer.
+func encodeFixedSizeCounters(value counters) []byte {
+	const mapHeader, arrayHeader, uint64Header = 0xa2, 0x82, 0x1b // The map and the arrays have length 2.
+	content := []byte{mapHeader}
+	for index, counter := range []Counter{value.Local, value.Shared} {
+		content = append(content, byte(index+1), arrayHeader)
+		content = binary.BigEndian.AppendUint64(append(content, uint64Header), counter.Number)
+		content = binary.BigEndian.AppendUint64(append(content, uint64Header), counter.Tag)
+	}
+	return content
 }
 
 func getNextCounter(previous Counter) Counter {
