@@ -47,6 +47,8 @@ type ReadRequest struct {
 	IsContinuation bool
 	// IsAdmitted makes a continuation a running stream, which yields to other reads and is never refused for load.
 	IsAdmitted bool
+	// IsSeek makes a response of any length a stream, if the blob is above MaxBufferedSize.
+	IsSeek bool
 }
 
 // Trace says how a read was served. Its durations count from the read's arrival, and are 0 for a stage that it skipped.
@@ -180,7 +182,8 @@ func (r *Reader) prepareResponse() error {
 }
 
 func (r *Reader) isStreamLength(length int64) bool {
-	return length > MaxBufferedSize || length > 0 && r.request.IsContinuation
+	isStreamedSeek := r.request.IsSeek && (r.record == nil || r.record.Size > MaxBufferedSize)
+	return length > MaxBufferedSize || length > 0 && (r.request.IsContinuation || isStreamedSeek)
 }
 
 func (r *Reader) hasStreamRoom() bool {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"net/netip"
 	"testing"
@@ -47,6 +48,18 @@ func TestStreamOverloadAdmitsOnlyTheContinuationsOfATrustedProxy(t *testing.T) {
 			<-isFinished
 			require.Equal(t, expectedStatus, client.status)
 			require.Equal(t, expectedStatus == http.StatusPartialContent, client.isComplete())
+		})
+	}
+}
+
+func TestSeekOverASlowLinkIsStreamedOnlyInALargeBlob(t *testing.T) {
+	for size, expectedStatus := range map[int]int{15 << 20: http.StatusPartialContent, 10 << 20: http.StatusServiceUnavailable} {
+		runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+			h.bytesPerSecond = 1_000_000
+			b, offset := h.addBlob(size), size-9<<20
+			response := h.sendGet(b.path, "Range", fmt.Sprintf("bytes=%d-", offset), "X-Edge-Seek", "1")
+			require.Equal(t, expectedStatus, response.Code)
+			require.Equal(t, expectedStatus == http.StatusPartialContent, bytes.Equal(b.content[offset:], response.Body.Bytes()))
 		})
 	}
 }

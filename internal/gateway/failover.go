@@ -15,6 +15,9 @@ const failoverHeader = "X-Edge-Failover"
 // continuationHeader marks a slice that continues a response of the edge, which a refusal would abort.
 const continuationHeader = "X-Edge-Continuation"
 
+// seekHeader marks a range that the edge requests instead of a large slice, which would have been streamed.
+const seekHeader = "X-Edge-Seek"
+
 func isContinuation(r *http.Request) bool { return r.Header.Get(continuationHeader) != "" }
 
 func allowsFailover(r *http.Request) bool { return r.Header.Get(failoverHeader) != "" }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -110,4 +111,41 @@ func TestEdgeDoesNotRepeatAGatewayFailureWithoutItsCache(t *testing.T) {
 	response := e.sendGet(t, anyBlobPath).requireStatus(t, http.StatusServiceUnavailable)
 	require.Equal(t, "application/json", response.header.Get("Content-Type"))
 	e.requireRequests(t, "GET bytes=0-16777215", "GET bytes=0-16777215")
+}
+
+func TestEdgeSendsAcceptRangesOnce(t *testing.T) {
+	t.Parallel()
+	entityTag := `"` + computeID(nil) + `"`
+	for _, size := range []int{0, 1000} {
+		e := startEdge(t, serveCacheable(make([]byte, size)))
+		for _, headers := range [][]string{
+			nil, {"Range", "bytes=1-2"}, {"Range", "bytes=1-"}, {"Range", "items=1-2"}, {"If-None-Match", entityTag},
+			{"Range", "bytes=1-2", "If-Range", entityTag}, {"Range", "bytes=1-2", "If-Range", `"other"`},
+		} {
+			require.Equal(t, []string{"bytes"}, e.sendGet(t, anyBlobPath, headers...).header.Values("Accept-Ranges"), "size %d, %q", size, headers)
+		}
+	}
+}
+
+func TestEdgeSendsNoWrongByteOfACacheFileThatIsTruncatedDuringTheResponse(t *testing.T) {
+	t.Parallel()
+	content := testBlob{size: 6_000_000}.getContent()
+	e := startEdge(t, serveCacheable(content))
+	for fileSize := 500_000; fileSize < len(content); fileSize += 250_000 {
+		var paths []string
+		waitUntil(t, func(c *assert.CollectT) {
+			require.Equal(c, "HIT", e.sendGet(c, anyBlobPath).header.Get("X-Edge-Cache"))
+			paths, _ = filepath.Glob(e.directory + "/cache/*/*/*")
+			require.Len(c, paths, 1)
+		})
+		response, err := e.client.Get(e.url + anyBlobPath)
+		require.NoError(t, err)
+		time.Sleep(100 * time.Millisecond) // nginx fills the socket buffers.
+		require.NoError(t, os.Truncate(paths[0], int64(fileSize)))
+		body, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		require.True(t, bytes.HasPrefix(content, body), "file size %d: the body is not a prefix of the blob", fileSize)
+		require.Equal(t, len(body) == len(content), err == nil)
+		require.NoError(t, os.Remove(paths[0]))
+	}
 }

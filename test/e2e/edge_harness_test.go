@@ -73,6 +73,7 @@ func startEdge(t *testing.T, handler http.Handler) *edge {
 		"127.0.0.1:8078", porttest.ReserveAddress(t, "127.0.0.1"),
 		"127.0.0.1:8079", porttest.ReserveAddress(t, "127.0.0.1"), "/var/cache/nginx/gimbal", "cache", "/var/log/nginx/", "")
 	configuration := `daemon off; master_process off; pid nginx.pid; events {} http { access_log off;
+		error_log stderr; error_log warnings.log warn; sendfile on;
 		client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
 		` + replacer.Replace(string(site)) + "}"
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o600))

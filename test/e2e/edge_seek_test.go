@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -43,4 +45,58 @@ func TestEdgeUsesAndFillsItsCacheForASeekIntoACachedSlice(t *testing.T) {
 	waitUntil(t, func(c *assert.CollectT) {
 		require.Equal(c, "HIT", e.sendGet(c, anyBlobPath, "Range", "bytes=17000000-").header.Get("X-Edge-Cache"))
 	})
+}
+
+func TestEdgeMarksOnlyASeekForStreaming(t *testing.T) {
+	t.Parallel()
+	const header = "X-Edge-Seek"
+	e := startEdge(t, http.HandlerFunc(refuseRequest))
+	e.setHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(header) != "" && r.Header.Get("X-Edge-Failover") != "" {
+			w.Header().Set("X-Accel-Redirect", "@stream")
+			w.WriteHeader(http.StatusTemporaryRedirect)
+			return
+		}
+		w.Header().Set(header, r.Header.Get(header))
+	}))
+	require.Equal(t, "1", e.sendGet(t, anyBlobPath, "Range", "bytes=200000-").header.Get(header))
+	require.Equal(t, "1", e.sendGet(t, anyBlobPath, "Range", "bytes=200000-", "If-Range", `"`+computeID(nil)+`"`).header.Get(header))
+	require.Empty(t, e.sendGet(t, anyBlobPath, "Range", "bytes=-1000", header, "client").header.Get(header))
+	require.Empty(t, e.sendGet(t, anyBlobPath, "Range", "bytes=200000-", "Authorization", "Bearer token").header.Get(header))
+}
+
+func TestEdgeLogsNoUninitializedVariableForASeek(t *testing.T) {
+	t.Parallel()
+	e := startEdge(t, serveCacheable(make([]byte, 300_000)))
+	e.sendGet(t, anyBlobPath, "Range", "bytes=200000-").requireStatus(t, http.StatusPartialContent)
+	warnings, err := os.ReadFile(filepath.Join(e.directory, "warnings.log"))
+	require.NoError(t, err)
+	require.NotContains(t, string(warnings), "uninitialized")
+}
+
+func TestEdgePassesOnTheRefusalOfAShortRangeAfterACachedFirstSlice(t *testing.T) {
+	t.Parallel()
+	e := startEdge(t, serveCacheable(make([]byte, 3<<20)))
+	waitUntil(t, func(c *assert.CollectT) {
+		require.Equal(c, "HIT", e.sendGet(c, anyBlobPath, "Range", "bytes=0-1023").header.Get("X-Edge-Cache"))
+	})
+	e.setHandler(http.HandlerFunc(refuseRequest))
+	for _, headers := range [][]string{{"Range", "bytes=-1000"}, {"Range", "bytes=1048576-1049575", "If-Range", `"` + computeID(nil) + `"`}} {
+		e.sendGet(t, anyBlobPath, headers...).requireStatus(t, http.StatusServiceUnavailable)
+	}
+}
+
+func TestEdgeServesARangeWhoseEndOverflowsInt64(t *testing.T) {
+	t.Parallel()
+	c, blob := startCluster(t, t.TempDir(), smallClusterFlags...), testBlob{size: 1000}
+	e := startEdge(t, newGatewayProxy(t, c))
+	newGatewayClient(e.url, c.Token).putBlob(t, blob)
+	for _, end := range []string{"9223372036854775807", "9223372036854775808", "18446744073709551615", "92233720368547758070"} {
+		var response httpResponse
+		waitUntil(t, func(c *assert.CollectT) {
+			response = e.sendGet(c, "/v1/blobs/"+blob.getID(), "Range", "bytes=5-"+end)
+			require.NotEqual(c, http.StatusServiceUnavailable, response.status)
+		})
+		require.Equal(t, blob.getContent()[5:], response.requireStatus(t, http.StatusPartialContent).body)
+	}
 }

@@ -47,7 +47,7 @@ func TestEdgeInFrontOfARealGateway(t *testing.T) {
 	require.True(t, bytes.Equal(content[15_000_000:30_000_001], e.sendGet(t, path, "Range", "bytes=15000000-30000000").body))
 	e.requireRequests(t)
 	require.Equal(t, content[len(content)-5:], e.sendGet(t, path, "Range", "bytes=-5").body)
-	e.requireRequests(t, "GET bytes=33554432-34603007")
+	e.requireRequests(t, "GET bytes=-5")
 	require.Equal(t, "HIT", e.sendGet(t, path, "If-None-Match", `"`+large.getID()+`"`).requireStatus(t, http.StatusNotModified).header.Get("X-Edge-Cache"))
 	require.True(t, bytes.Equal(content, e.sendGet(t, path, "Range", "bytes=5000000-5000001", "If-Range", `"other"`).body))
 	for _, size := range []int{700_000, large.size} {
