@@ -84,7 +84,8 @@ func (c *revokeTokenCommand) Run(ctx context.Context, g *globals) error {
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(listing.Tokens, func(token membership.Token) bool { return token.Name == c.Name }) {
+	isListed := slices.ContainsFunc(listing.Tokens, func(token membership.Token) bool { return token.Name == c.Name })
+	if !isListed && !slices.Contains(listing.PendingRevocations, c.Name) {
 		return fmt.Errorf("no token is named %q", c.Name)
 	}
 	_, err = c.changePolicy(ctx, g, control.PolicyChange{RevokeTokens: []string{c.Name}})

@@ -70,6 +70,9 @@ type PolicyListing struct {
 	// LacksWitnesses means that fewer than 2f + 1 shards store Version, so a gateway that starts while no
 	// controller answers may take an older policy for the current one.
 	LacksWitnesses bool `json:"lacks_witnesses"`
+	// PendingRevocations names the tokens that were revoked before the leader's recovery, which has yet to end.
+	// Too few nodes may store such a revocation, so a client may have to repeat it.
+	PendingRevocations []string `json:"pending_revocations,omitempty"`
 }
 
 // ChangePolicy stores change, waits briefly for the witnesses and gateways to confirm it, and
@@ -89,6 +92,7 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 		Blocked: slices.AppendSeq([]blob.ID{}, maps.Keys(policy.Blocklist)),
 		Tokens:  []membership.Token{},
 	}
+	listing.PendingRevocations = slices.Sorted(maps.Keys(changed.Restrictions.RevokedTokens))
 	for _, token := range policy.Tokens {
 		listing.Tokens = append(listing.Tokens, token.ApplyDefaults())
 	}

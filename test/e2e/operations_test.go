@@ -120,3 +120,20 @@ func TestStatusPageAndAlertsMatchTheMetrics(t *testing.T) {
 		require.Contains(t, string(runbooks), "## "+match[1]+"\n")
 	}
 }
+
+// The first command may have failed after the leader accepted it, because too few nodes stored the revocation.
+func TestTokenRevocationCanBeRepeatedBeforeRecovery(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	c.runOperatorCommand(t, "token", "create", "uploader")
+	waitUntilSettled(t, c.directory)
+	for _, process := range []processInfo{c.Nodes[0], c.Nodes[1], c.Controllers[0]} {
+		killProcess(t, process)
+	}
+	startProcess(t, c.Controllers[0].Command...)
+	getStatus(t, c.directory)
+	c.runOperatorCommand(t, "token", "revoke", "uploader")
+	c.runOperatorCommand(t, "token", "revoke", "uploader")
+	require.NotContains(t, c.runOperatorCommand(t, "token", "list"), "uploader")
+	requireFailure(t, "no token is named", "token", "revoke", "unknown", "--dir", c.directory)
+}
