@@ -14,3 +14,4 @@ Model testers listed these, and a model ran them on real processes unless the ro
 | An accusation is lost in a change of leader | Shown by `TestAccusationOutlastsAChangeOfLeader` only, since no unchanged node lies. Fixed: the agent repeats it each second until a leader takes it. |
 | The index key `g` goes stale in a rollback to the first version | Not run. |
 | An announced replacement leaves three zones | Not run. Bug 111 covers it with `TestAnnouncedReplacementKeepsAnUnavailableZone`. |
+| Blocks at an unrecovered leader raise its revision above a newer checkpoint's | Refuted in a test, not on real processes: `commitState` increments the revision only after recovery. In `TestRestrictionsOfARolledBackLeaderKeepANewerCheckpoint`, a drain, a maintenance and a paused schedule that only absent nodes hold survive 20 blocks. |

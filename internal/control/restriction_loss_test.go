@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/controltest"
 )
 
@@ -105,5 +106,36 @@ func TestUndoneRestrictionsAreNotAppliedAgain(t *testing.T) {
 		listing := requireCall(c, (*Controller).ChangePolicy, PolicyChange{})
 		require.Equal(t, []blob.ID{{2}}, listing.Blocked)
 		require.Len(t, listing.Tokens, 1)
+	})
+}
+
+// Only the nodes that are down hold the checkpoint with the drain, the maintenance and the pause.
+func TestRestrictionsOfARolledBackLeaderKeepANewerCheckpoint(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		oldDisk := c.store.Clone()
+		c.stopNodes(getNodeIDs(2, 4))
+		leader, err := c.controller.Load().getTerm()
+		require.NoError(t, err)
+		require.NoError(t, leader.commitState(func(next *snapshot) error {
+			next.DrainedNodes["n0"], next.MaintenanceEndTimes["n1"], next.Schedule.IsPaused = false, time.Now().Add(time.Hour), true
+			return nil
+		}))
+		time.Sleep(time.Second)
+		c.stopNodes(getNodeIDs(0, 2))
+		c.restartController(oldDisk)
+		c.startNodes(getNodeIDs(2, 4))
+		for index := range byte(20) {
+			requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{index}}})
+		}
+
+		c.startNodes(getNodeIDs(0, 2))
+		c.waitForHandover()
+		leader, err = c.controller.Load().getTerm()
+		require.NoError(t, err)
+		recovered := leader.getSnapshot()
+		require.Contains(t, recovered.DrainedNodes, committee.NodeID("n0"))
+		require.Contains(t, recovered.MaintenanceEndTimes, committee.NodeID("n1"))
+		require.True(t, recovered.Schedule.IsPaused)
+		require.Len(t, recovered.policy.Blocklist, 20)
 	})
 }
