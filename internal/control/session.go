@@ -184,6 +184,20 @@ func (o observation) isAccepted(node committee.NodeID, partition int) bool {
 
 // isReleased reports whether the next committee may drop source from the slot.
 func (o observation) isReleased(source committee.NodeID, partition, shard int) bool {
+	return o.isTransferFinished(source, partition, shard) && !o.isRemovalBlocked(source, partition, shard)
+}
+
+// isRemovalBlocked reports whether source is being removed while its absent disk may hold a pair that the slot's owner
+// cannot rebuild. Any other former source offers its pairs when that disk returns, but a removed one is revoked.
+func (o observation) isRemovalBlocked(source committee.NodeID, partition, shard int) bool {
+	slot, node := o.committee.GetSlot(partition, shard), o.nodes[source]
+	member, _ := o.findMember(source)
+	isDiskAbsent := node.report.DamagedSlots[partition].Has(shard) || node.isDown && !node.hasCurrentReport
+	return o.DrainedNodes[source] && isDiskAbsent && !member.Lost && o.nodes[slot.Owner].hasLostBlob(partition, shard)
+}
+
+// isTransferFinished reports whether the slot's owner has everything that source can currently provide.
+func (o observation) isTransferFinished(source committee.NodeID, partition, shard int) bool {
 	slot, node := o.committee.GetSlot(partition, shard), o.nodes[source]
 	if slot.Owner == source || slot.Voter != slot.Owner && !o.isAccepted(slot.Owner, partition) {
 		return false

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -98,12 +99,31 @@ func (t *term) buildStatus() Status {
 		status.Nodes = append(status.Nodes, node)
 	}
 	t.addWarnings(&status)
+	if retainedSources := observed.findRetainedSources(); len(retainedSources) > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("a removal waits for disks that may hold lost blobs: start the nodes on "+
+			"their real disks, or stop them and run 'gimbal nodes declare-lost %s'", strings.Join(retainedSources, " ")))
+	}
 	for _, key := range current.WriterKeys {
 		id := formatKeyID(blob.GetWriterKeyID(key.PublicKey))
 		status.WriterKeys = append(status.WriterKeys, WriterKeyStatus{ID: id, IsRetired: key.Retired, Gateway: key.Gateway})
 	}
 	t.addRotationStatus(&status, observed, cluster)
 	return status
+}
+
+// findRetainedSources returns the sorted IDs of the sources that satisfy isRemovalBlocked for any slot.
+func (o observation) findRetainedSources() (ids []string) {
+	for partition := range o.committee.Params.PartitionCount {
+		for shard := range o.committee.Params.ShardCount {
+			for _, source := range o.committee.GetSlot(partition, shard).Sources {
+				if o.isRemovalBlocked(source, partition, shard) {
+					ids = append(ids, string(source))
+				}
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // countSlots fills in the slot counts. It returns the incomplete slots by owner, and the nodes

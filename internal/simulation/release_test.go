@@ -3,9 +3,11 @@ package simulation
 import (
 	"context"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -151,5 +153,59 @@ func TestSourceWithoutAVoteOnAnEmptyMountStaysASource(t *testing.T) {
 		s.swapDisks(realDisks)
 		s.requireReadable(blobs...)
 		s.finishScript(blobs...)
+	})
+}
+
+// removeSourcesOnEmptyMounts stores a blob and removes A, B and C, which restart on empty disks before E, F and G
+// have copied their slots. It returns once the blob is reported as lost and a further epoch has started.
+func (s script) removeSourcesOnEmptyMounts() (b *blobHistory, realDisks map[rune]*vfs.MemFS) {
+	b = s.storeBlobs(1)[0]
+	s.refuseMessages(message.isTransfer)
+	s.moveSlots("ABC", "EFG")
+	s.advanceTime(2 * time.Second)
+	s.applyChange(control.Change{Remove: getNodeIDs("ABC")})
+	s.advanceTime(2 * time.Second)
+	realDisks = s.swapDisks(newEmptyDisks("ABC"))
+	s.clearFilter()
+	s.advanceTime(time.Minute)
+	require.Equal(s.t, 1, s.readStatus().LostBlobCount)
+	s.advanceEpoch()
+	s.advanceTime(5 * time.Second)
+	require.Len(s.t, s.getLatestCommittee().Members, 7)
+	return b, realDisks
+}
+
+func TestRemovedSourceOnAnEmptyMountStaysWhileABlobIsLost(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b, realDisks := s.removeSourcesOnEmptyMounts()
+		require.Contains(t, strings.Join(s.readStatus().Warnings, "\n"), "'gimbal nodes declare-lost A B C'")
+
+		// The operator stops the nodes to repair their mounts, so their reports become outdated.
+		for _, name := range "ABC" {
+			s.getNode(name).stop()
+		}
+		for range 2 {
+			s.advanceEpoch()
+			s.advanceTime(2 * time.Second)
+		}
+		require.Len(t, s.getLatestCommittee().Members, 7)
+
+		s.swapDisks(realDisks)
+		s.requireReadable(b)
+		s.advanceTime(2 * time.Minute)
+		require.Len(t, s.getLatestCommittee().Members, 4)
+		s.requireReadable(b)
+	})
+}
+
+func TestDeclaredLossEndsTheRemovalOfASourceOnAnEmptyDisk(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.removeSourcesOnEmptyMounts()
+		for _, name := range "ABC" {
+			s.getNode(name).stop()
+		}
+		s.applyChange(control.Change{DeclareLost: getNodeIDs("ABC")})
+		s.advanceTime(10 * time.Second)
+		require.Len(t, s.getLatestCommittee().Members, 4)
 	})
 }
