@@ -90,24 +90,30 @@ func (c *Client) uploadContent(ctx context.Context, content *io.SectionReader, l
 	defer hashing.Wait()
 	defer cancel()
 
+	upload := request{
+		method: http.MethodPut, path: "/v1/blobs", query: query, needsToken: true,
+		body:  &uploadBody{content: content, onSent: func(sentBytes int64) { settings.onProgress(sentBytes, content.Size()) }},
+		group: settings.group,
+	}
 	if settings.deduplicates && c.checkReferenceFormat(ctx) == nil {
 		id, err := computeID()
 		if err != nil {
 			return nil, err
 		}
-		// The upload follows any failure, since it also restores a blob that has lost slivers.
 		r := newBlobRequest(http.MethodPost, id, "/references", query)
 		r.isOptional = true
-		if certificate, err := c.certifyBlob(ctx, id, r, settings); err == nil {
+		certificate, err := c.certifyBlob(ctx, id, r, settings)
+		if err == nil {
 			settings.onProgress(content.Size(), content.Size())
 			return certificate, nil
 		}
+		if errors.Is(err, ErrIndeterminate) {
+			return nil, err // The upload could undo the write that followed the POST.
+		}
+		// The upload follows any other failure, since it also restores a blob that has lost slivers.
+		_ = upload.classifyWriteError(err) // It sets isIndeterminate if the POST may have taken effect.
 	}
-	certificate, err := c.requestCertificate(ctx, request{
-		method: http.MethodPut, path: "/v1/blobs", query: query, needsToken: true,
-		body:  &uploadBody{content: content, onSent: func(sentBytes int64) { settings.onProgress(sentBytes, content.Size()) }},
-		group: settings.group,
-	}, settings)
+	certificate, err := c.requestCertificate(ctx, upload, settings)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -56,10 +57,31 @@ func TestRefusalAfterAnOvertakenRecordIsIndeterminate(t *testing.T) {
 
 func TestSupersededWriteIsNotRetried(t *testing.T) {
 	g := startFakeGateway(t)
-	g.addFaults(func(w http.ResponseWriter, _ *http.Request) {
-		w.WriteHeader(http.StatusServiceUnavailable)
-		_, _ = w.Write([]byte(`{"code":"superseded"}`))
-	})
+	g.addFaults(reportSuperseded)
 	_, err := g.newClient(t).PutBytes(t.Context(), []byte("content"))
 	require.ErrorIs(t, err, client.ErrIndeterminate)
+}
+
+func TestSupersededDeduplicationIsNotFollowedByAnUpload(t *testing.T) {
+	g := startFakeGateway(t)
+	g.addFaults(reportFormat2, reportSuperseded)
+	_, err := g.newClient(t).PutBytes(t.Context(), []byte("content"), client.WithDeduplication())
+	require.ErrorIs(t, err, client.ErrIndeterminate)
+	require.NotContains(t, g.takeRequestLines(), "PUT /v1/blobs")
+}
+
+func TestRefusalAfterADeduplicationWithUnknownOutcomeIsIndeterminate(t *testing.T) {
+	for status, isIndeterminate := range map[int]bool{http.StatusServiceUnavailable: true, http.StatusNotFound: false} {
+		g := startFakeGateway(t)
+		g.addFaults(reportFormat2, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) },
+			func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusConflict) })
+		_, err := g.newClient(t).PutBytes(t.Context(), []byte("content"), client.WithDeduplication())
+		require.Error(t, err)
+		require.Equal(t, isIndeterminate, errors.Is(err, client.ErrIndeterminate), "POST status %d: %v", status, err)
+	}
+}
+
+func reportSuperseded(w http.ResponseWriter, _ *http.Request) {
+	w.WriteHeader(http.StatusServiceUnavailable)
+	_, _ = w.Write([]byte(`{"code":"superseded"}`))
 }
