@@ -136,3 +136,83 @@ func TestCommitThatArrivesAfterTheExpiryDoesNotReviveAReference(t *testing.T) {
 		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
 	})
 }
+
+func TestDelayedRenewalDoesNotUndoADeletionThatFollowedItsEffect(t *testing.T) {
+	for commitDelay, expectedStatus := range map[time.Duration]int{
+		wire.CommitLockTimeout / 4: http.StatusCreated,
+		wire.CommitLockTimeout * 3: http.StatusServiceUnavailable,
+	} {
+		t.Run(commitDelay.String(), func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				b, status := s.storeBlob(time.Minute), 0
+				s.advanceTime(time.Second)
+				s.setFilter(func(m message, _ <-chan struct{}) bool {
+					if m.from == s.writer.peer.ID && m.method == wire.MethodCommit && m.isTo("CD") {
+						time.Sleep(commitDelay)
+					}
+					return true
+				})
+				renewal := history.Operation{Kind: history.Put, Owner: admin, TTL: time.Hour, OmitsVisibility: true}
+				s.tasks.Go(func() { status = s.writer.sendOperation(b, renewal) })
+				s.advanceTime(100 * time.Millisecond)
+				require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+				s.tasks.Wait()
+				require.Equal(t, expectedStatus, status)
+				require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, staleReadLimit))
+			})
+		})
+	}
+}
+
+func TestDelayedWriteDoesNotExtendARecreatedReference(t *testing.T) {
+	for _, kind := range []history.Kind{history.Put, history.Extend} {
+		t.Run(string(kind), func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				b := s.storeBlob(time.Minute)
+				if kind == history.Put {
+					require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+				}
+				s.advanceTime(time.Second)
+				s.refuseCommitsOfWriter()
+				s.tasks.Go(func() { s.writer.sendOperation(b, history.Operation{Kind: kind, Owner: admin, TTL: time.Hour}) })
+				s.advanceTime(2 * wire.CommitLockTimeout)
+				require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+				require.Equal(t, http.StatusCreated, s.reader.putBlob(b, 10*time.Second))
+				s.clearFilter()
+				s.tasks.Wait()
+				s.advanceTime(11 * time.Second)
+				require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+			})
+		})
+	}
+}
+
+// requireDelayedAdditionRevivesNothing deletes a blob's only reference while the messages of another owner's addition
+// that match isDelayed are blocked.
+func requireDelayedAdditionRevivesNothing(t *testing.T, isDelayed func(message) bool) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		s.advanceTime(time.Second)
+		s.refuseMessages(func(m message) bool { return m.from == s.writer.peer.ID && isDelayed(m) })
+		s.tasks.Go(func() { s.writer.sendOperation(b, newOperation(history.AddReference, bob)) })
+		s.advanceTime(200 * time.Millisecond)
+		require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+		s.advanceTime(2 * wire.CommitLockTimeout)
+		s.clearFilter()
+		s.tasks.Wait()
+		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, staleReadLimit))
+	})
+}
+
+func TestAdditionDelayedBeforeItsSignatureDoesNotReviveADeletedBlob(t *testing.T) {
+	requireDelayedAdditionRevivesNothing(t, func(m message) bool {
+		request, _ := decodeIf[wire.LookupRequest](m.method == wire.MethodLookup, m.header)
+		return request.Lock != nil
+	})
+}
+
+func TestAdditionDelayedAfterItsSignatureDoesNotReviveADeletedBlob(t *testing.T) {
+	knownbug.ExpectFailure(t, 458)
+	requireDelayedAdditionRevivesNothing(t, func(m message) bool { return m.method == wire.MethodCommit })
+}

@@ -18,7 +18,7 @@ import (
 // attachCommitLock gives p a lock if o needs one, and makes nextLookup release it.
 func (o operation) attachCommitLock(p *plan, nextLookup *wire.LookupRequest) {
 	isUnchanged := p.highest != nil && p.highest.GetRank().GetKind() == p.kind && (p.ttl == nil || p.highest.ExpiresAt == blob.NoExpiry)
-	if isRefusable := o.needsLiveRecord || o.hasKind; !o.isReadOnly && (p.current == nil || p.changesState || isRefusable && !isUnchanged) {
+	if !o.isReadOnly && (p.current == nil || p.changesState || !isUnchanged) {
 		p.lock = &wire.CommitLock{ID: max(rand.Uint64(), 1), Rank: p.record.GetRank()}
 		nextLookup.ReleasedLockID = p.lock.ID
 	}

@@ -15,15 +15,14 @@ var ErrSuperseded = fmt.Errorf("%w: the request may have taken effect before a l
 type effects struct {
 	// hasNewRecord means that one differed from the reference's highest record in kind or expiry.
 	hasNewRecord bool
-	// stateChange is the first with plan.changesState, or nil.
+	// stateChange is the latest that carries the operation's creation, deletion, publication or new expiry, or nil.
 	stateChange *blob.Record
 }
 
 func (e *effects) addRecord(p plan, signed *blob.Record) {
-	if p.highest == nil || p.highest.GetRank().GetKind() != p.kind || p.highest.ExpiresAt != signed.ExpiresAt || p.changesState {
-		e.hasNewRecord = true
-	}
-	if p.changesState && e.stateChange == nil {
+	isNew := p.highest == nil || p.highest.GetRank().GetKind() != p.kind || p.highest.ExpiresAt != signed.ExpiresAt || p.changesState
+	e.hasNewRecord = e.hasNewRecord || isNew
+	if p.changesState || e.hasNewRecord && p.kind != blob.KindTombstone {
 		e.stateChange = signed
 	}
 }
@@ -37,5 +36,6 @@ func (e *effects) isRepeatedBy(p plan, tally *wire.Tally) bool {
 	if p.record.Reference == blob.AllReferences {
 		return p.current == nil // The votes do not show the records of the single references.
 	}
-	return tally.Record != nil && tally.Record.GetRank() > sentRank && tally.Record.GetRank().GetKind() != sentRank.GetKind()
+	// A higher live record of the same kind may have replaced a tombstone.
+	return tally.Record != nil && tally.Record.GetRank() > sentRank && (!tally.Record.IsTombstone() || !e.stateChange.IsTombstone())
 }

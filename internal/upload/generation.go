@@ -23,6 +23,9 @@ const (
 	// new ones, but the key's thief can forge one in every reply. Ignoring a true one is safe: its holders refuse the
 	// commit.
 	maxRetiredBoundLookupCount = 4
+	// maxReadabilityAge is the age of a lookup from which the addition of a reference repeats it instead of signing. That
+	// happens only once, so that an addition finishes on a slow network.
+	maxReadabilityAge = time.Second
 )
 
 // errNoOwnRecord ends an operation that should be repeated on the legacy reference.
@@ -35,8 +38,6 @@ type operation struct {
 	needsContent bool
 	// needsLiveRecord means that the operation fails unless the caller can use a live record of the blob.
 	needsLiveRecord bool
-	// hasKind means that the operation fails if the reference is live with another visibility.
-	hasKind bool
 	// isLikelyFirst means that the operation has content which is cheap to send in vain; see tryFirstWrite.
 	isLikelyFirst bool
 	// isReadOnly means that the records of the operation change neither the visibility nor the expiry.
@@ -106,6 +107,8 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 		minRank blob.Rank
 		yield   yieldState
 		queue   = queueEntry{queues: &u.referenceQueues, onWait: o.onWait}
+
+		hasMissedBasisDeadline bool
 	)
 	defer queue.leaveQueue()
 	for attempt := 0; attempt < maxLookupCount; attempt++ {
@@ -133,6 +136,9 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 			return nil, ErrSuperseded
 		}
 		p.setBasisDeadline(tally, lookupTime)
+		if o.audience != nil && p.changesState && !hasMissedBasisDeadline {
+			p.limitBasisDeadline(lookupTime.Add(maxReadabilityAge)) // The lock does not cover the reference that was readable.
+		}
 		if p.needsReservation(request.Reservation) {
 			request.Reservation = nil
 			delay := max(retryBackoff.MinDelay, raceDelayFactor*time.Since(lookupTime))
@@ -176,6 +182,7 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 			return certificate, err
 		}
 		request.Reservation, minRank = nil, superseded.rank
+		hasMissedBasisDeadline = hasMissedBasisDeadline || superseded.rank == 0
 		if superseded.record != nil {
 			newest = superseded.record
 		}

@@ -92,6 +92,13 @@ func (p *plan) setBasisDeadline(tally *wire.Tally, lookupTime time.Time) {
 	}
 }
 
+// limitBasisDeadline makes p.basisDeadline no later than deadline.
+func (p *plan) limitBasisDeadline(deadline time.Time) {
+	if p.basisDeadline.IsZero() || deadline.Before(p.basisDeadline) {
+		p.basisDeadline = deadline
+	}
+}
+
 // mayChangeRecord reports whether the record to commit may differ from current in its generation or expiry.
 func (p *plan) mayChangeRecord() bool {
 	return p.current == nil || p.ttl != nil && p.current.ExpiresAt != blob.NoExpiry

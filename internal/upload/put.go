@@ -110,7 +110,7 @@ func (u *Uploader) storeContent(
 		quorumTime                          time.Time
 	)
 	put := operation{
-		Target: request.Target, needsContent: true, hasKind: request.Kind != nil, onWait: releaseFollowers,
+		Target: request.Target, needsContent: true, onWait: releaseFollowers,
 		isLikelyFirst: releaseFollowers != nil && content.layout.Size <= maxFirstWriteSize,
 		// The first quorum to vote need not be the one that holds the pairs.
 		isDecided: func(tally *wire.Tally) bool {
