@@ -17,13 +17,18 @@ type effects struct {
 	hasNewRecord bool
 	// stateChange is the latest that carries the operation's creation, deletion, publication or new expiry, or nil.
 	stateChange *blob.Record
+	// extendedRecord is the live record whose expiry stateChange raises, or nil.
+	extendedRecord *blob.Record
 }
 
 func (e *effects) addRecord(p plan, signed *blob.Record) {
 	isNew := p.highest == nil || p.highest.GetRank().GetKind() != p.kind || p.highest.ExpiresAt != signed.ExpiresAt || p.changesState
 	e.hasNewRecord = e.hasNewRecord || isNew
 	if p.changesState || e.hasNewRecord && p.kind != blob.KindTombstone {
-		e.stateChange = signed
+		e.stateChange, e.extendedRecord = signed, nil
+		if !p.changesState {
+			e.extendedRecord = p.highest
+		}
 	}
 }
 
@@ -36,6 +41,16 @@ func (e *effects) isRepeatedBy(p plan, tally *wire.Tally) bool {
 	if p.record.Reference == blob.AllReferences {
 		return p.current == nil // The votes do not show the records of the single references.
 	}
+	if tally.Record == nil || tally.Record.GetRank() <= sentRank || e.isPublicationOfExtendedRecord(tally.Record) {
+		return false
+	}
 	// A higher live record of the same kind may have replaced a tombstone.
-	return tally.Record != nil && tally.Record.GetRank() > sentRank && (!tally.Record.IsTombstone() || !e.stateChange.IsTombstone())
+	return !tally.Record.IsTombstone() || !e.stateChange.IsTombstone()
+}
+
+// isPublicationOfExtendedRecord reports whether higher has the next public rank, and exactly the expiry from before or
+// after the extension. A reference that was deleted and created again has an expiry of its own.
+func (e *effects) isPublicationOfExtendedRecord(higher *blob.Record) bool {
+	return e.extendedRecord != nil && higher.GetRank() == e.stateChange.GetRank().RaiseToKind(blob.KindPublic) &&
+		(higher.ExpiresAt == e.extendedRecord.ExpiresAt || higher.ExpiresAt == e.stateChange.ExpiresAt)
 }
