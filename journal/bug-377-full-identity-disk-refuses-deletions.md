@@ -7,7 +7,7 @@
   decodes it as CBOR. A copy written by 253fbd9 is overwritten in its own encoding if the size stays equal. No acknowledgement skips the copy, so bugs 133 and 150 stay fixed.
 - **Test.** TestCountersAdvanceOnAFullIdentityDisk, TestShortestEncodedCopyKeepsItsSizeOnAFullIdentityDisk. The script gets 204 and frees every segment byte on tmpfs and ext4.
 - **Cost.** On a full disk only, safety under power loss assumes that the write of one sector is atomic.
-- **Not covered.** The node still refuses until a block is free if the overwrite itself needs one, as it may on a copy-on-write file system (not tested). So does a node whose disk has been full
-  since before its upgrade, once the old encoding changes size, such as at step 24, 256 or 65,536.
+- **Open.** The node still refuses until a block is free if the overwrite itself needs one, as it may on a copy-on-write file system (not tested). So does a node whose disk has been full
+  since before its upgrade, once the old encoding changes size, such as at step 24, 256 or 65,536. TestShortestEncodedCopyThatMustGrowAdvancesOnAFullIdentityDisk is the expected failure.
 - **Rejected.** Two checksummed slots: 253fbd9 cannot decode them, and would ignore them in a second file. A reserve file: the program that fills the disk can take its block at any step.
   Exempting deletions from the step: a snapshot would restore deleted blobs and pass for current.

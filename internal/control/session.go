@@ -187,13 +187,13 @@ func (o observation) isReleased(source committee.NodeID, partition, shard int) b
 	return o.isTransferFinished(source, partition, shard) && !o.isRemovalBlocked(source, partition, shard)
 }
 
-// isRemovalBlocked reports whether source is being removed while its absent disk may hold a pair that the slot's owner
-// cannot rebuild. Any other former source offers its pairs when that disk returns, but a removed one is revoked.
+// isRemovalBlocked reports whether source is being removed while the slot's owner cannot rebuild a pair. The source may
+// run on an empty mount, which it no longer reports after a second start. Any other former source offers its pairs when
+// its disk returns, but a removed one is revoked.
 func (o observation) isRemovalBlocked(source committee.NodeID, partition, shard int) bool {
-	slot, node := o.committee.GetSlot(partition, shard), o.nodes[source]
+	owner := o.committee.GetSlot(partition, shard).Owner
 	member, _ := o.findMember(source)
-	isDiskAbsent := node.report.DamagedSlots[partition].Has(shard) || node.isDown && !node.hasCurrentReport
-	return o.DrainedNodes[source] && isDiskAbsent && !member.Lost && o.nodes[slot.Owner].hasLostBlob(partition, shard)
+	return o.DrainedNodes[source] && !member.Lost && o.nodes[owner].hasLostBlob(partition, shard)
 }
 
 // isTransferFinished reports whether the slot's owner has everything that source can currently provide.

@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -207,5 +208,41 @@ func TestDeclaredLossEndsTheRemovalOfASourceOnAnEmptyDisk(t *testing.T) {
 		s.applyChange(control.Change{DeclareLost: getNodeIDs("ABC")})
 		s.advanceTime(10 * time.Second)
 		require.Len(t, s.getLatestCommittee().Members, 4)
+	})
+}
+
+func TestRemovedSourceThatRestartsOnItsEmptyMountStays(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b, realDisks := s.removeSourcesOnEmptyMounts()
+		for _, name := range "ABC" {
+			s.getNode(name).stop()
+			s.getNode(name).start()
+		}
+		s.advanceTime(time.Minute)
+		s.advanceEpoch()
+		s.advanceTime(5 * time.Second)
+		require.Len(t, s.getLatestCommittee().Members, 7)
+		s.swapDisks(realDisks)
+		s.requireReadable(b)
+	})
+}
+
+func TestSourceThatIsRemovedAfterItsReleaseOnAnEmptyMountRestoresItsBlob(t *testing.T) {
+	knownbug.ExpectFailure(t, 158)
+	runScript(t, func(_ *testing.T, s script) {
+		b := s.storeBlobs(1)[0]
+		s.refuseMessages(message.isTransfer)
+		s.moveSlots("ABC", "EFG")
+		s.advanceTime(2 * time.Second)
+		realDisks := s.swapDisks(newEmptyDisks("ABC"))
+		s.clearFilter()
+		s.advanceTime(time.Minute)
+		s.advanceEpoch()
+		s.advanceTime(5 * time.Second)
+		s.advanceEpoch()
+		s.applyChange(control.Change{Remove: getNodeIDs("ABC")})
+		s.advanceTime(time.Minute)
+		s.swapDisks(realDisks)
+		s.requireReadable(b)
 	})
 }

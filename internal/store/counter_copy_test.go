@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/durable"
+	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 // commitRecord stores a new record and calls SyncForAcknowledgement.
@@ -89,5 +90,17 @@ func TestAcknowledgementAfterAFailedCopyAdvancesTheCounters(t *testing.T) {
 		m.isIdentityFailing.Store(false)
 		require.NoError(t, m.commitRecord())
 		m.requireOldSnapshotAfterPowerLoss(snapshot)
+	})
+}
+
+func TestShortestEncodedCopyThatMustGrowAdvancesOnAFullIdentityDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, 377)
+	runWithMachine(t, func(t *testing.T, m *machine) {
+		m.stopStore()
+		require.NoError(t, durable.WriteFile(m.identityDisk, m.config.CounterPath, codec.Marshal(m.counters.current)))
+		m.restartWithFullIdentityDisk()
+		for range 30 {
+			require.NoError(t, m.commitRecord())
+		}
 	})
 }
