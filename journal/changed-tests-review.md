@@ -66,3 +66,17 @@ Another model, which wrote none of these changes, read them.
 | Fault check, 5 runs on a busy host, with overload, outages and liars | No violation; the slowest refusal took 848 ms |
 | Simulation | The directed tests and seeds 1 to 900 pass |
 | S3 tests | Pass. Seven tests of `253fbd9`, among them `TestS3Interface`, also passed once without any retry. |
+
+## Changes from e36f0eb to 5dcca50
+
+The model tester `seek` read these, and did not run them.
+
+| Change | Verdict |
+|---|---|
+| Edge: the seek test requires the exact upstream range | Stricter |
+| Simulation: clock skew, unreachable deletions and loss reports | Stricter |
+| `TestCommitBelowAReservationIsRefused` expects 503 for the overtaken upload | Intended (bugs 152 and 348) |
+| `TestMemberSurvivesAWipeWhileItRuns` waits for the generation file | It ends a race in the test, but excludes a wipe during the start |
+
+The independent checker `history-promises` still reports four rules. D10 is the open bug 437, and D3 the open bug 348. R15 does not know the new code `superseded`.
+R4 forbids resetting a response of up to 10 MiB; in the six cases that were traced, an expiry, a deletion (bug 213) or the gateway's restart had ended it.

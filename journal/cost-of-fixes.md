@@ -1,0 +1,16 @@
+# What the bug fixes cost together
+
+`gimbal-lab bench launch --duration 24s --set settle=0s` for the seeds 8601 to 8603. The two commits alternated on a quiet machine with 32 cores.
+Every required check held, and no read failed.
+
+| Measure | 253fbd9 | 8f3ab53 |
+|---|---|---|
+| Cold ratio | 1.58, 1.39, 1.36 | 1.46, 1.36, 1.37 |
+| The same in the first 20 s | 1.76, 1.40, 1.43 | 1.49, 1.42, 1.40 |
+| Upload of the corpus of 4.3 GB, s | 32, 23, 23 | 25, 27, 25 |
+| CPU time of the whole run, s | 1,643, 1,368, 1,430 | 1,482, 1,522, 1,478 |
+
+Reads are unchanged. The median upload takes 9% longer, which is within the release's range.
+
+The lab's disks were in memory, so this misses the fsyncs of bug 150's fix. With 400 ms added to each fsync, the model tester `mount` saw the median
+DELETE take 2.5 s instead of 0.8 s, in one run on a loaded host. Each bug's own file has its other costs.
