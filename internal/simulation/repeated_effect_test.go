@@ -216,3 +216,19 @@ func TestAdditionDelayedAfterItsSignatureDoesNotReviveADeletedBlob(t *testing.T)
 	knownbug.ExpectFailure(t, 458)
 	requireDelayedAdditionRevivesNothing(t, func(m message) bool { return m.method == wire.MethodCommit })
 }
+
+func TestDelayedRenewalIsNotRepeatedAboveAPublicationThatHasItsExpiry(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b, status := s.newBlob(3000), 0
+		s.requireSuccess(b, history.Operation{Kind: history.Put, Owner: alice, TTL: time.Minute, IsPrivate: true})
+		s.advanceTime(time.Second)
+		s.refuseCommitsOfWriter()
+		renewal := history.Operation{Kind: history.Put, Owner: alice, TTL: time.Hour, OmitsVisibility: true}
+		s.tasks.Go(func() { status = s.writer.sendOperation(b, renewal) })
+		s.advanceTime(2 * wire.CommitLockTimeout)
+		require.Equal(t, http.StatusOK, s.reader.sendOperation(b, newOperation(history.Publish, alice)))
+		s.clearFilter()
+		s.tasks.Wait()
+		require.Equal(t, http.StatusServiceUnavailable, status)
+	})
+}

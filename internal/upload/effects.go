@@ -48,9 +48,9 @@ func (e *effects) isRepeatedBy(p plan, tally *wire.Tally) bool {
 	return !tally.Record.IsTombstone() || !e.stateChange.IsTombstone()
 }
 
-// isPublicationOfExtendedRecord reports whether higher has the next public rank, and exactly the expiry from before or
-// after the extension. A reference that was deleted and created again has an expiry of its own.
+// isPublicationOfExtendedRecord reports whether higher has the next public rank, and exactly the expiry from before
+// the extension. A reference that was deleted and created again has an expiry of its own.
 func (e *effects) isPublicationOfExtendedRecord(higher *blob.Record) bool {
 	return e.extendedRecord != nil && higher.GetRank() == e.stateChange.GetRank().RaiseToKind(blob.KindPublic) &&
-		(higher.ExpiresAt == e.extendedRecord.ExpiresAt || higher.ExpiresAt == e.stateChange.ExpiresAt)
+		higher.ExpiresAt == e.extendedRecord.ExpiresAt && higher.ExpiresAt != e.stateChange.ExpiresAt
 }
