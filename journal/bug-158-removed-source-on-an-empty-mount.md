@@ -8,4 +8,5 @@
 - **Cost.** Such a removal also waits if the blob was lost for another reason.
 - **Failed attempt.** Keeping every such source, as `draining`, broke `TestLostBlobKeepsItsOwnersCatchingUpButBlocksNoHandover`: the drain of a node with a replaced disk never ended. A source that is only drained is not revoked, and offers its pairs when its disk returns.
 - **A first version** kept only a source that reported damage or was down. One that restarted on the same empty disk forgot the damage, and was revoked. `TestRemovedSourceThatRestartsOnItsEmptyMountStays` fails with that version.
+- **A second version** released the source while the owner restarted and so reported no loss, as the model tester `renewal` found. The owner must now report its slot complete. `TestRemovedSourceStaysWhileTheOwnerOfItsLostBlobRestarts` fails with that version.
 - **Open.** A source that an epoch dropped before `nodes remove` is still revoked, since nothing records its former slots. `TestSourceThatIsRemovedAfterItsReleaseOnAnEmptyMountRestoresItsBlob` is the expected failure. Enrolling it again under its name restores the blobs.

@@ -187,13 +187,14 @@ func (o observation) isReleased(source committee.NodeID, partition, shard int) b
 	return o.isTransferFinished(source, partition, shard) && !o.isRemovalBlocked(source, partition, shard)
 }
 
-// isRemovalBlocked reports whether source is being removed while the slot's owner cannot rebuild a pair. The source may
+// isRemovalBlocked reports whether source is being removed while the slot's owner may lack a pair. The source may
 // run on an empty mount, which it no longer reports after a second start. Any other former source offers its pairs when
 // its disk returns, but a removed one is revoked.
 func (o observation) isRemovalBlocked(source committee.NodeID, partition, shard int) bool {
-	owner := o.committee.GetSlot(partition, shard).Owner
+	owner := o.nodes[o.committee.GetSlot(partition, shard).Owner]
+	hasEveryPair := owner.isSlotComplete(partition, shard) && !owner.hasLostBlob(partition, shard)
 	member, _ := o.findMember(source)
-	return o.DrainedNodes[source] && !member.Lost && o.nodes[owner].hasLostBlob(partition, shard)
+	return o.DrainedNodes[source] && !member.Lost && !hasEveryPair
 }
 
 // isTransferFinished reports whether the slot's owner has everything that source can currently provide.

@@ -111,12 +111,13 @@ func (t *term) buildStatus() Status {
 	return status
 }
 
-// findRetainedSources returns the sorted IDs of the sources that satisfy isRemovalBlocked for any slot.
+// findRetainedSources returns the sorted IDs of the sources that satisfy isRemovalBlocked for a slot with a lost blob.
 func (o observation) findRetainedSources() (ids []string) {
 	for partition := range o.committee.Params.PartitionCount {
 		for shard := range o.committee.Params.ShardCount {
-			for _, source := range o.committee.GetSlot(partition, shard).Sources {
-				if o.isRemovalBlocked(source, partition, shard) {
+			slot := o.committee.GetSlot(partition, shard)
+			for _, source := range slot.Sources {
+				if o.nodes[slot.Owner].hasLostBlob(partition, shard) && o.isRemovalBlocked(source, partition, shard) {
 					ids = append(ids, string(source))
 				}
 			}

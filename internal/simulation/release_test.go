@@ -227,6 +227,21 @@ func TestRemovedSourceThatRestartsOnItsEmptyMountStays(t *testing.T) {
 	})
 }
 
+func TestRemovedSourceStaysWhileTheOwnerOfItsLostBlobRestarts(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b, realDisks := s.removeSourcesOnEmptyMounts()
+		for _, name := range "ABCEFG" {
+			s.getNode(name).stop()
+			s.advanceTime(10 * time.Second)
+			s.getNode(name).start()
+			s.advanceTime(30 * time.Second)
+		}
+		require.Len(t, s.getLatestCommittee().Members, 7)
+		s.swapDisks(realDisks)
+		s.requireReadable(b)
+	})
+}
+
 func TestSourceThatIsRemovedAfterItsReleaseOnAnEmptyMountRestoresItsBlob(t *testing.T) {
 	knownbug.ExpectFailure(t, 158)
 	runScript(t, func(_ *testing.T, s script) {
