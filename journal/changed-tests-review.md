@@ -78,5 +78,8 @@ The model tester `seek` read these, and did not run them.
 | `TestCommitBelowAReservationIsRefused` expects 503 for the overtaken upload | Intended (bugs 152 and 348) |
 | `TestMemberSurvivesAWipeWhileItRuns` waits for the generation file | It ends a race in the test, but excludes a wipe during the start |
 
+The model tester `renewal` checked `isSupersededInRace`, the simulation's expected failure of bug 348. It saw it hide nothing else, but found it too wide.
+It now requires a conflicting write of the same reference. It still does not require a delay or an active fault; directed tests cover races without one.
+
 The independent checker `history-promises` still reports four rules. D10 is the open bug 437, and D3 the open bug 348. R15 does not know the new code `superseded`.
-R4 forbids resetting a response of up to 10 MiB; in the six cases that were traced, an expiry, a deletion (bug 213) or the gateway's restart had ended it.
+R4 forbids resetting a response of up to 10 MiB; in the 14 cases that were traced, an expiry, a deletion (bug 213) or the gateway's restart had ended it.

@@ -292,10 +292,14 @@ func (g *gatewayHost) checkWrite(b *blobHistory, o *history.Operation, startTime
 	}
 }
 
-// isSupersededInRace reports whether o got the code "superseded", and overlapped another write of the blob.
+// isSupersededInRace reports whether o got the code "superseded", and overlapped a conflicting write of its reference.
 func (h *blobHistory) isSupersededInRace(o *history.Operation) bool {
-	return o.Code == "superseded" && slices.ContainsFunc(h.writes, func(other *history.Operation) bool {
-		return other != o && other.End.After(o.Start)
+	hasLegacyRecord := slices.ContainsFunc(h.sent, func(sent *sentRecord) bool { return sent.Reference.IsLegacy() && !sent.IsTombstone() })
+	return o.Code == "superseded" && o.Kind != history.Certify && slices.ContainsFunc(h.writes, func(other *history.Operation) bool {
+		isSameReference := o.Kind == history.DeleteAll || other.Kind == history.DeleteAll ||
+			o.Reference == other.Reference && (o.Owner == other.Owner || o.Reference == "" && hasLegacyRecord)
+		isConflict := other.Kind != history.Certify && (o.Kind != history.Delete || other.Kind != history.Delete)
+		return other != o && other.End.After(o.Start) && isSameReference && isConflict
 	})
 }
 
