@@ -83,3 +83,5 @@ It now requires a conflicting write of the same reference. It still does not req
 
 The independent checker `history-promises` still reports four rules. D10 is the open bug 437, and D3 the open bug 348. R15 does not know the new code `superseded`.
 R4 forbids resetting a response of up to 10 MiB; in the 14 cases that were traced, an expiry, a deletion (bug 213) or the gateway's restart had ended it.
+
+The model tester `suffix` read the changes from 5dcca50 to cb6e8d0. It called `isSupersededInRace` a deliberate weakening of the check of D3, and asked for the same narrowing. All other changes were as strict, or followed from a fix.
