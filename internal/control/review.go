@@ -112,14 +112,14 @@ func (o observation) isFollowUpDue() bool {
 		return false
 	}
 	// isNeeded has an entry for each node that a slot names.
-	isAllTransferred, isNeeded := true, map[committee.NodeID]bool{}
+	isAllReleased, isNeeded := true, map[committee.NodeID]bool{}
 	for partition := range o.committee.Params.PartitionCount {
 		for shard := range o.committee.Params.ShardCount {
 			slot := o.committee.GetSlot(partition, shard)
 			isNeeded[slot.Owner] = true
 			for _, holder := range slot.GetHolders()[1:] {
-				isAllTransferred = isAllTransferred && o.isTransferFinished(holder, partition, shard)
-				isNeeded[holder] = isNeeded[holder] || !o.isReleased(holder, partition, shard)
+				isReleased := o.isReleased(holder, partition, shard)
+				isAllReleased, isNeeded[holder] = isAllReleased && isReleased, isNeeded[holder] || !isReleased
 			}
 		}
 	}
@@ -128,5 +128,5 @@ func (o observation) isFollowUpDue() bool {
 			return true
 		}
 	}
-	return o.Remainder != nil && isAllTransferred
+	return o.Remainder != nil && isAllReleased
 }

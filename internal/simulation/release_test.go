@@ -261,3 +261,32 @@ func TestSourceThatIsRemovedAfterItsReleaseOnAnEmptyMountRestoresItsBlob(t *test
 		s.requireReadable(b)
 	})
 }
+
+func TestBlockedRemovalStartsNoEmptyEpochs(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b, realDisks := s.removeSourcesOnEmptyMounts()
+		_, err := s.controller.Rotate(context.Background(), control.RotateRequest{Mode: committee.ModeReshuffle, Fraction: 0.5})
+		require.NoError(t, err)
+		epoch := s.getLatestCommittee().Epoch
+		s.advanceTime(15 * time.Second)
+		require.LessOrEqual(t, s.getLatestCommittee().Epoch, epoch+2)
+		s.swapDisks(realDisks)
+		s.requireReadable(b)
+	})
+}
+
+func TestReleasedSourceIsRemovedWhileItsSuccessorIsDown(t *testing.T) {
+	knownbug.ExpectFailure(t, 463)
+	runScript(t, func(t *testing.T, s script) {
+		s.storeBlobs(1)
+		s.moveSlots("A", "E")
+		s.waitForState('A', control.NodeStandby)
+		s.getNode('E').stop()
+		s.advanceTime(10 * time.Second)
+		s.applyChange(control.Change{Remove: getNodeIDs("A")})
+		s.advanceTime(2 * time.Second)
+		s.advanceEpoch()
+		_, isMember := s.getLatestCommittee().GetMember("A")
+		require.False(t, isMember, "A is still a member")
+	})
+}
