@@ -76,18 +76,29 @@ type checkedKey struct {
 	expiresAt time.Time
 }
 
-// GetUserAccount accepts a key only while a gateway accepts its token. It stops waiting for silent gateways as soon as a
-// read does, while the check continues for the writes that share it.
+// GetUserAccount accepts a key only while a gateway accepts its token.
 func (a *accounts) GetUserAccount(accessKey string) (auth.Account, error) {
-	result, isValid := a.findCheckedKey(accessKey, 0)
+	if a.hasRecentForm() { // The caller may be that form, which a browser does not repeat.
+		if err := a.waitForKeyCheck(accessKey, minKeyCheckValidity); err != nil {
+			return auth.Account{}, err
+		}
+	}
+	return a.getAccountForRead(accessKey, 0)
+}
+
+func (a *accounts) hasRecentForm() bool {
+	formTime := a.formTime.Load()
+	return formTime != nil && time.Since(*formTime) < keyCheckProbeTimeout
+}
+
+// getAccountForRead stops waiting for silent gateways as soon as a read does, while the check continues for the writes
+// that share it.
+func (a *accounts) getAccountForRead(accessKey string, minValidity time.Duration) (auth.Account, error) {
+	result, isValid := a.findCheckedKey(accessKey, minValidity)
 	if isValid {
 		return result.account, result.err
 	}
-	silence := a.readSilence
-	if formTime := a.formTime.Load(); formTime != nil && time.Since(*formTime) < keyCheckProbeTimeout {
-		silence = a.silence // The caller may be that form, which a browser does not repeat.
-	}
-	release, err := silence.runRequest(a.ctx, func(ctx context.Context) error {
+	release, err := a.readSilence.runRequest(a.ctx, func(ctx context.Context) error {
 		select {
 		case check := <-a.startKeyCheck(accessKey):
 			result = check.Val.(checkedKey)
@@ -145,7 +156,7 @@ func (a *accounts) checkAccount(account auth.Account, isWrite bool) (err error) 
 	case isWrite:
 		err = a.waitForKeyCheck(accessKey.(string), 0)
 	default:
-		_, err = a.GetUserAccount(accessKey.(string))
+		_, err = a.getAccountForRead(accessKey.(string), 0)
 	}
 	if errors.Is(err, auth.ErrNoSuchUser) {
 		return errAccessDenied

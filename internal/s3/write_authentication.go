@@ -20,12 +20,19 @@ var credentialPattern = regexp.MustCompile(`Credential=([^/]+)/`)
 // waitForWriteAuthentication delays a write while its access key cannot be checked. GetUserAccount cannot do so, because
 // versitygw does not pass it the request, and a read must fail fast. It authenticates nothing.
 func (b *backend) waitForWriteAuthentication(r *request) error {
-	if r.isRead() || r.Method() == http.MethodOptions {
+	if r.isRead() && !b.accounts.hasRecentForm() || r.Method() == http.MethodOptions {
 		return nil
 	}
 	accessKey, _, _ := strings.Cut(r.Query("X-Amz-Credential"), "/")
 	if match := credentialPattern.FindStringSubmatch(r.Get("Authorization")); match != nil {
 		accessKey = match[1]
+	}
+	if accessKey != "" && r.isRead() {
+		// GetUserAccount would take this read for the form, and wait unless the check is valid for minKeyCheckValidity.
+		if _, err := b.accounts.getAccountForRead(accessKey, 2*minKeyCheckValidity); errors.Is(err, errClusterUnavailable) {
+			return err
+		}
+		return nil
 	}
 	if accessKey != "" {
 		if err := b.accounts.waitForKeyCheck(accessKey, minKeyCheckValidity); errors.Is(err, errClusterUnavailable) {

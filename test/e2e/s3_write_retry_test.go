@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"net/http"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -44,4 +45,28 @@ func TestS3WriteRetriesItsKeyCheck(t *testing.T) {
 			writeObject()
 		}
 	}
+}
+
+func TestS3FormOutlastsAGatewayThatPausesInItsKeyCheck(t *testing.T) {
+	t.Parallel()
+	s := s3Setup{localCluster: startCluster(t, t.TempDir(), smallClusterFlags...)}
+	link := startFaultyLink(t, s.localCluster)
+	s.server = startS3Server(t, link.url, catalogtest.NewSQLiteLocation(t))
+	s.alice = s.server.createKey(t, s.Token)
+	s.byKey = newGatewayClient(s.server.url, "")
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	// A new process has checked no key.
+	s.server.process.stopWithSignal(t, syscall.SIGTERM)
+	s.server.startProcess(t)
+	var resumeTime atomic.Pointer[time.Time]
+	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "" {
+			resumeTime.CompareAndSwap(nil, new(time.Now().Add(4*time.Second)))
+		}
+		if deadline := resumeTime.Load(); deadline != nil {
+			time.Sleep(time.Until(*deadline))
+		}
+		link.gateway.ServeHTTP(w, r)
+	})
+	s.postForm(t, b, "form", "content", nil).requireStatus(t, http.StatusNoContent)
 }
