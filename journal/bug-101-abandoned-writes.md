@@ -5,7 +5,16 @@
 - **Fix:** between the reservation and the signature, the gateway requires a TCP acknowledgement of the status line's first bytes, or a request that names the reservation in `X-Reservation`.
 - **Test:** `TestDeletionOfAnUnconfirmedCallerCommitsNothing`, `TestDelayedDeletionDoesNotRemoveALaterUpload`, `TestWriteIsRepeatedWithItsReservation`.
 - **Fault check:** the phase `abandoned_writes` has clients that time out and continue at another gateway. With seed 7101, it finds 224 violations with the gateways of 253fbd9, and none with the fix.
-- **Cost and limits:** one more round trip to the client, not measured. The Go client sends an upload after a deletion twice. A client without the header is not covered if its close does not reach a proxy, or its HTTP/2 cancellation is lost.
+- **Cost and limits:** one more round trip to the client, not measured. The Go client sends an upload after a deletion twice. A client without the header is not covered if its close does not reach a proxy, or it abandons an HTTP/2 stream without a reset.
+
+## HTTP/2
+
+- **Cause:** the gateway checked only whether a reset had already arrived. One that was delayed, or lost with its connection, let the write run.
+- **Fix:** the gateway sends a PING at the same point, and requires its acknowledgement. Frames arrive in order, so an earlier reset has canceled the request by then.
+  net/http gives a handler no way to send one. It therefore serves HTTP/2 on a wrapper of the TLS connection, which inserts the PING at a frame boundary outside a header block.
+- **Test:** `TestHTTP2ConfirmationDetectsADelayedReset`, `TestHTTP2ConfirmationsDoNotCorruptConcurrentResponses`, `TestPingSplitsNoFrameOrHeaderBlock`, `TestPingTimesOutOnlyAfterTheProgressEnds`, `TestSlowConfirmationIsNoStall`.
+- **Cost:** one round trip per HTTP/2 write, behind the connection's queued data; the write gets 503 if that takes over 25 s. net/http no longer sees the cipher suite, so it accepts
+  HTTP/2 on the TLS 1.2 suites that HTTP/1 already accepts.
 
 ## The remainder cannot be fixed in the gateway
 
@@ -17,5 +26,5 @@
 Every process of Gimbal gets the same bytes at the same times, and the proxy acknowledges whatever it is sent. D7 forbids the deletion in run 1, and D10 requires it in run 2.
 Only the client can tell them apart. Requiring its header would break the programs that follow the released docs.
 
-HTTP/2 is the same if the client's library keeps the connection and sends no reset. If the reset is only delayed or the connection is cut, a PING before the signature would show it,
-as the status line does for HTTP/1. net/http gives a handler no way to send one, and serves HTTP/2 on the TLS connection itself, so that needs another way of serving it. That was not attempted.
+HTTP/2 is the same if the client's library keeps the connection and sends no reset.
+A PING or a TCP acknowledgement ends at the proxy. Only a final response passes it, and a client that follows the released docs sends nothing in reply to one.

@@ -25,10 +25,7 @@ func setCallerChecks(target *upload.Target, r *http.Request) {
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		return // A request for a certificate changes no reference.
 	}
-	target.ConfirmCaller = func(context.Context) error { return r.Context().Err() }
-	if connection := httpserver.GetConn(r.Context()); connection != nil && r.ProtoMajor == 1 {
-		target.ConfirmCaller = connection.ConfirmPeer
-	}
+	target.ConfirmCaller = func(ctx context.Context) error { return httpserver.ConfirmRequest(ctx, r) }
 	if values := r.Header.Values(reservationHeader); len(values) > 0 {
 		target.NamedReservationCount = strings.Count(strings.Join(values, ","), ",") // The first element is "none".
 		target.IsReservationNamed = func(reservation upload.Reservation) bool {

@@ -3,9 +3,9 @@ package httpserver
 import (
 	"context"
 	"net"
+	"net/http"
 	"sync/atomic"
 
-	"github.com/vanterra/gimbal/internal/presence"
 	"github.com/vanterra/gimbal/internal/tcp"
 )
 
@@ -23,8 +23,8 @@ type Conn struct {
 	*tcp.Conn
 	set       *connectionSet
 	isRefused bool
-	// presence is set once net/http serves the connection with HTTP/1.
-	presence *presence.Conn
+	// confirmPeer is set once net/http serves the connection.
+	confirmPeer func(context.Context) error
 	// idleTime is when the last request ended or else the connection began, as a time of set.
 	idleTime  atomic.Int64
 	hasServed atomic.Bool
@@ -77,8 +77,17 @@ func (c *Conn) Write(data []byte) (int, error) {
 // WaitUntilDrained blocks while the client has much left to accept, at most until the write deadline.
 func (c *Conn) WaitUntilDrained() error { return c.WaitUntilSent(drainedSize) }
 
-// ConfirmPeer is presence.Conn.ConfirmPeer, for an HTTP/1 request other than GET and HEAD.
-func (c *Conn) ConfirmPeer(ctx context.Context) error { return c.presence.ConfirmPeer(ctx) }
+// ConfirmRequest returns nil only if the client of r, which is neither GET nor HEAD, was waiting for the response at some
+// time during the call; see package presence. If r did not come through a Server, it only checks r's context.
+func ConfirmRequest(ctx context.Context, r *http.Request) error {
+	if c := GetConn(r.Context()); c != nil {
+		// In HTTP/1, a client that closes only its sending side cancels r's context too.
+		if err := c.confirmPeer(ctx); err != nil || r.ProtoMajor == 1 {
+			return err
+		}
+	}
+	return r.Context().Err()
+}
 
 // Close is idempotent. The socket of HTTP/2 stays open in the background until its responses are delivered.
 func (c *Conn) Close() error {

@@ -49,16 +49,15 @@ type Config struct {
 
 // Server serves HTTP on one listener.
 type Server struct {
-	config      Config
-	listener    *tcp.Listener
-	connections *connectionSet
-	handshakes  *handshakeQueue
-	tlsConfig   *tls.Config // nil without HTTPS
-	general     *http.Server
-	streams     chan net.Conn // to general
-	isDraining  atomic.Bool
-	ctx         context.Context
-	cancel      context.CancelFunc
+	config       Config
+	listener     *tcp.Listener
+	connections  *connectionSet
+	handshakes   *handshakeQueue
+	tlsConfig    *tls.Config // nil without HTTPS
+	http1, http2 protocolServer
+	isDraining   atomic.Bool
+	ctx          context.Context
+	cancel       context.CancelFunc
 }
 
 // Listen returns a server that is bound to address. The caller must close it.
@@ -68,7 +67,7 @@ func Listen(address string, config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		config: config, listener: listener, streams: make(chan net.Conn),
+		config: config, listener: listener,
 		handshakes:  newHandshakeQueue(runtime.GOMAXPROCS(0)),
 		connections: newConnectionSet(config.MaxConnections, config.Registerer),
 	}
@@ -76,12 +75,26 @@ func Listen(address string, config Config) (*Server, error) {
 	if config.GetCertificate != nil {
 		s.tlsConfig = s.newTLSConfig()
 	}
-	s.general = NewGeneralServer(http.HandlerFunc(s.handleRequest))
-	s.general.ErrorLog = slog.NewLogLogger(config.Logger.Handler(), slog.LevelInfo)
-	s.general.ConnContext = func(ctx context.Context, stream net.Conn) context.Context {
+	s.http1, s.http2 = s.newProtocolServer(), s.newProtocolServer()
+	// net/http does not see the TLS connection below a presence.HTTP2Conn.
+	s.http2.Protocols = new(http.Protocols)
+	s.http2.Protocols.SetUnencryptedHTTP2(true)
+	return s, nil
+}
+
+// protocolServer is net/http's server for the connections of one HTTP version, which it receives from streams.
+type protocolServer struct {
+	*http.Server
+	streams chan net.Conn
+}
+
+func (s *Server) newProtocolServer() protocolServer {
+	general := NewGeneralServer(http.HandlerFunc(s.handleRequest))
+	general.ErrorLog = slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelInfo)
+	general.ConnContext = func(ctx context.Context, stream net.Conn) context.Context {
 		return context.WithValue(ctx, connKey{}, findConn(stream))
 	}
-	s.general.ConnState = func(stream net.Conn, state http.ConnState) {
+	general.ConnState = func(stream net.Conn, state http.ConnState) {
 		switch c := findConn(stream); state {
 		case http.StateActive:
 			c.beginRequest()
@@ -89,7 +102,7 @@ func Listen(address string, config Config) (*Server, error) {
 			c.endRequest()
 		}
 	}
-	return s, nil
+	return protocolServer{general, make(chan net.Conn)}
 }
 
 // NewGeneralServer returns net/http's server with the timeouts and limits of a Server, for any listener.
@@ -114,7 +127,9 @@ func (s *Server) GetAddress() net.Addr { return s.listener.Addr() }
 
 // Serve accepts connections until Shutdown or Close.
 func (s *Server) Serve() {
-	go func() { _ = s.general.Serve(streamListener{s}) }() // It fails only after Close.
+	for _, general := range []protocolServer{s.http1, s.http2} {
+		go func() { _ = general.Serve(streamListener{s, general.streams}) }() // It fails only after Close.
+	}
 	for {
 		socket, err := s.listener.AcceptConn()
 		if errors.Is(err, net.ErrClosed) {
@@ -141,21 +156,24 @@ func (s *Server) serveConnection(c *Conn) {
 		}
 		if stream = secure; secure.ConnectionState().NegotiatedProtocol == http2Protocol {
 			c.enableHTTP2()
-			s.passToGeneralServer(secure)
+			pinged := presence.NewHTTP2Conn(secure, c.GetUnacknowledgedSize)
+			c.confirmPeer = pinged.ConfirmPeer
+			s.passToGeneralServer(s.http2, pinged)
 			return
 		}
 	}
 	if unread := s.serveReads(c, stream); unread != nil {
-		c.presence = presence.NewConn(stream)
-		s.passToGeneralServer(&resumedConn{c.presence, unread})
+		probed := presence.NewConn(stream)
+		c.confirmPeer = probed.ConfirmPeer
+		s.passToGeneralServer(s.http1, &resumedConn{probed, unread})
 	} else {
 		stream.Close()
 	}
 }
 
-func (s *Server) passToGeneralServer(stream net.Conn) {
+func (s *Server) passToGeneralServer(general protocolServer, stream net.Conn) {
 	select {
-	case s.streams <- stream:
+	case general.streams <- stream:
 	case <-s.ctx.Done():
 		stream.Close()
 	}
@@ -185,7 +203,8 @@ func (s *Server) handleRequest(w http.ResponseWriter, r *http.Request) {
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.listener.Close()
 	s.isDraining.Store(true)
-	s.general.SetKeepAlivesEnabled(false)
+	s.http1.SetKeepAlivesEnabled(false)
+	s.http2.SetKeepAlivesEnabled(false)
 	for s.connections.drainConnections() > 0 {
 		if !wait.Sleep(ctx, evictionInterval) {
 			return ctx.Err()
@@ -202,11 +221,14 @@ func (s *Server) Close() {
 }
 
 // streamListener gives net/http the connections that it must serve.
-type streamListener struct{ server *Server }
+type streamListener struct {
+	server  *Server
+	streams <-chan net.Conn
+}
 
 func (l streamListener) Accept() (net.Conn, error) {
 	select {
-	case stream := <-l.server.streams:
+	case stream := <-l.streams:
 		return stream, nil
 	case <-l.server.ctx.Done():
 		return nil, net.ErrClosed

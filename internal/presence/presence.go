@@ -1,6 +1,6 @@
-// Package presence proves that an HTTP/1 client is still waiting for its response.
+// Package presence proves that a client is still waiting for its response. HTTP/2 has PING frames for that.
 //
-// The end of the input does not show that: a client may close only its sending side, and its close may be lost. So the
+// In HTTP/1, the end of the input does not show that: a client may close only its sending side, and its close may be lost. So the
 // server sends the first bytes of the status line early. The client's host acknowledges them if the socket is open, and
 // resets the connection if it is closed. An interim response would do the same, but nginx takes it for the final one.
 package presence

@@ -94,3 +94,11 @@ func TestContendedDeletionConfirmsItsClientOnce(t *testing.T) {
 		require.Equal(t, 1, confirmationCount)
 	})
 }
+
+// A PING can be queued behind the data of the client's other requests.
+func TestSlowConfirmationIsNoStall(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		record := h.requireCertified(h.putReference("a", Terms{}))
+		h.requireCertified(h.uploader.Delete(t.Context(), Target{ID: record.ID, Reference: record.Reference, ConfirmCaller: delayBy(2 * stallTimeout)}))
+	})
+}

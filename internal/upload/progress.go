@@ -71,8 +71,11 @@ func (w *write) resumeDeadline() {
 	}
 }
 
-// isStalled reports whether the deadline has passed.
+// isStalled reports whether the deadline has passed. A confirmation of the caller has its own timeout.
 func (w *write) isStalled(now time.Time) bool {
+	if w.isConfirming && w.confirmCaller != nil {
+		w.recordProgressAt(now)
+	}
 	if now.Before(w.deadline) {
 		return false
 	}
