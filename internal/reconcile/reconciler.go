@@ -81,6 +81,7 @@ func (r *Reconciler) Run(ctx context.Context) {
 	loops.Go(func() { r.RunLoop(ctx, nil, r.verifyFormerSlots) })
 	loops.Go(func() { r.RunLoop(ctx, nil, r.Syncer.PruneMissedWrites) })
 	loops.Go(func() { r.Syncer.RunMissedWriteHandover(ctx) })
+	loops.Go(func() { r.Syncer.RunMarkVerification(ctx) })
 	r.RunLoop(ctx, nil, r.updateUplinkPacing)
 	loops.Wait()
 }

@@ -206,12 +206,9 @@ func TestLostBlobThatWasUploadedDuringAHandoverIsReported(t *testing.T) {
 	})
 }
 
-// The first attempt leaves its record on D, so the certified record names an epoch in which ABC were the owners.
+// ABC have marked the abandoned first attempt for all shards. The second attempt starts another generation on EFG.
 func TestLostBlobWhoseUploadBeganBeforeAHandoverIsReported(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, 149)
-	runWorld(t, newScriptConfig(blob.MinStripeSize), func(w *world) {
-		s := newScript(w)
+	runScript(t, func(_ *testing.T, s script) {
 		b := s.failUpload()
 		s.requireAbandoned(b)
 		s.refuseMessages(message.isRelease)
@@ -221,4 +218,109 @@ func TestLostBlobWhoseUploadBeganBeforeAHandoverIsReported(t *testing.T) {
 		s.advanceTime(time.Minute)
 		s.requireLossReported(b)
 	})
+}
+
+// certifyFailedUploadInHandover moves the slots of ABC, which have marked a failed upload, and certifies its record
+// unchanged. G misses the lookups, so too few shards call the blob abandoned for its deletion.
+func (s script) certifyFailedUploadInHandover() *blobHistory {
+	b := s.failUpload()
+	s.requireAbandoned(b)
+	s.refuseMessages(func(m message) bool { return m.isRelease() || m.method == wire.MethodLookup && m.isTo("G") })
+	s.moveSlots("ABC", "EFG")
+	s.advanceTime(time.Minute)
+	require.Equal(s.t, http.StatusCreated, s.writer.putBlob(b, 0))
+	return b
+}
+
+func TestLostBlobWhoseRecordWasCertifiedUnchangedIsReported(t *testing.T) {
+	runScript(t, func(_ *testing.T, s script) {
+		b := s.certifyFailedUploadInHandover()
+		s.advanceTime(time.Minute)
+		s.requireLossReported(b)
+	})
+}
+
+// The loss precedes the next query of the sources.
+func TestBlobThatIsLostJustAfterAnUnchangedCertificationIsReported(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 149)
+	runWorld(t, newScriptConfig(blob.MinStripeSize), func(w *world) {
+		s := newScript(w)
+		s.requireLossReported(s.certifyFailedUploadInHandover())
+	})
+}
+
+// The gateway chooses the generation while ABC are the owners, and sends the pairs to EFG.
+func TestLostBlobWhoseTransferSpannedAMoveIsReported(t *testing.T) {
+	runScriptWithStripeSize(t, 256<<10, func(_ *testing.T, s script) {
+		s.storeBlob(time.Second)
+		s.refuseMessages(func(m message) bool { return m.isRelease() || m.isWrite() && m.isTo("ABC") })
+		b, status := s.newBlob(1<<20+1), make(chan int, 1)
+		go func() { status <- s.writer.putBlob(b, 0) }()
+		s.advanceTime(time.Second)
+		s.moveSlots("ABC", "EFG")
+		require.Equal(s.t, http.StatusCreated, <-status)
+		s.advanceTime(time.Minute)
+		s.requireLossReported(b)
+	})
+}
+
+// ABC still have their synced indexes, but learn the record only once they own the slots again.
+func TestLostBlobThatReturningOwnersLearnLateIsReported(t *testing.T) {
+	runScript(t, func(_ *testing.T, s script) {
+		s.storeBlob(time.Second)
+		s.refuseMessages(func(m message) bool {
+			return m.isRelease() ||
+				m.method == wire.MethodGetDigests && m.isFrom("ABC") && s.getLatestCommittee().GetSlotCount("A") == 0
+		})
+		s.moveSlots("ABC", "EFG")
+		b := s.storeBlob(0)
+		s.advanceTime(time.Minute)
+		s.requireLossReported(b)
+	})
+}
+
+// A keeps some of its 16 slots, and learns the record one epoch after the upload.
+func TestLostBlobThatAPartialSourceLearnsLateIsReported(t *testing.T) {
+	t.Parallel()
+	config := newScriptConfig(blob.MinStripeSize)
+	config.params.ShardCount, config.nodeCount, config.standbyCount = 16, 1, 6
+	runWorld(t, config, func(w *world) {
+		s := newScript(w)
+		s.storeBlob(time.Second)
+		isRefused := func(m message) bool {
+			return m.isRelease() || m.isWrite() && m.isTo("A") || m.isTransfer() && m.isTo("EFG")
+		}
+		s.refuseMessages(func(m message) bool { return isRefused(m) || m.method == wire.MethodGetDigests && m.isFrom("A") })
+		s.applyChange(control.Change{Activate: getNodeIDs("EFG"), IsForced: true})
+		require.Equal(s.t, 4, s.getLatestCommittee().GetSlotCount("A"))
+		b := s.storeBlob(0)
+		s.advanceEpoch()
+		s.advanceTime(time.Second)
+		s.refuseMessages(isRefused)
+		s.advanceTime(time.Minute)
+		s.requireLossReported(b)
+	})
+}
+
+// The sources ABC give no evidence on the failed upload, and f of the shards that could then lose their disk or move.
+func TestUploadThatFailsDuringAHandoverIsNotReportedAsLost(t *testing.T) {
+	for name, injectFault := range map[string]func(script){
+		"wiped owner": func(s script) { s.wipeNode('E') },
+		"second move": func(s script) {
+			s.applyChange(control.Change{Drain: getNodeIDs("EFG"), Activate: getNodeIDs("ABC"), IsForced: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(_ *testing.T, s script) {
+				s.storeBlob(time.Second)
+				s.moveSlots("ABC", "EFG")
+				failed := s.failUpload()
+				require.False(s.t, s.holdsPair('F', failed))
+				s.getNode('D').start()
+				injectFault(s)
+				s.requireAbandoned(failed)
+			})
+		})
+	}
 }

@@ -175,10 +175,15 @@ func (s *Store) SelectNewRecords(records []blob.Record) ([]blob.Record, error) {
 }
 
 // SelectRecordsWithPairs returns those of records whose blob has or needs a pair.
-func (s *Store) SelectRecordsWithPairs(records []blob.Record) (selected []blob.Record, _ error) {
+func (s *Store) SelectRecordsWithPairs(records []blob.Record) ([]blob.Record, error) {
+	return s.selectRecords(records, Entry.hasOrNeedsPairs)
+}
+
+// selectRecords returns those of records whose blob's entry satisfies isSelected.
+func (s *Store) selectRecords(records []blob.Record, isSelected func(Entry) bool) (selected []blob.Record, _ error) {
 	entries, err := s.GetEntries(getRecordIDs(records))
 	for index, entry := range entries {
-		if entry.hasOrNeedsPairs() {
+		if isSelected(entry) {
 			selected = append(selected, records[index])
 		}
 	}

@@ -57,6 +57,23 @@ func (s *Store) ClearUnacknowledged(id blob.ID) error {
 	})
 }
 
+// SelectUnacknowledgedRecords returns those of records whose blob has Entry.IsUnacknowledged.
+func (s *Store) SelectUnacknowledgedRecords(records []blob.Record) ([]blob.Record, error) {
+	return s.selectRecords(records, func(entry Entry) bool { return entry.IsUnacknowledged })
+}
+
+// RestrictUnacknowledged undoes MarkUnacknowledged for blob id, except for shards.
+func (s *Store) RestrictUnacknowledged(id blob.ID, shards committee.ShardSet) (isChanged bool, err error) {
+	err = s.updateRecords(id, func(records *recordSet) (bool, error) {
+		marked, err := records.getUnacknowledgedShards()
+		remaining := marked.Intersect(shards)
+		records.entry.IsUnacknowledged, isChanged = !remaining.IsEmpty(), remaining != marked
+		records.changes = rowChanges{unacknowledgedRow: codec.Marshal(remaining)}
+		return isChanged, err
+	})
+	return isChanged, err
+}
+
 // GetUnacknowledgedShards returns the shards that are marked for blob id.
 func (s *Store) GetUnacknowledgedShards(id blob.ID) (shards committee.ShardSet, err error) {
 	err = s.readRecords(id, func(records *recordSet) error {

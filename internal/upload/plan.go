@@ -73,8 +73,6 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 	}
 	if tally.HasOwnRecord() && highest.Generation == p.record.Generation {
 		p.current, p.record.Epoch = highest, highest.Epoch
-	} else if !reference.IsLegacy() {
-		p.record.Epoch = tally.Committee.Epoch
 	}
 	isLive := p.highest != nil && p.highest.IsLive(tally.GetNodeTime())
 	if p.kind == blob.KindTombstone {
@@ -132,6 +130,9 @@ func (u *Uploader) signRecord(p plan, c *committee.Committee) blob.Record {
 	}
 	if current := p.current; current != nil && current.ExpiresAt == record.ExpiresAt && c.IsWriterKeyActive(current.WriterKey) {
 		return *current
+	}
+	if p.current == nil && !record.Reference.IsLegacy() {
+		record.Epoch = c.Epoch // The owners may have changed during the transfer.
 	}
 	return record.Sign(u.config.WriterKey)
 }

@@ -37,6 +37,9 @@ func (s *Syncer) MergeRecords(partition int, records []blob.Record) error {
 	if err := current.View.Committee.VerifyRecords(newer); err != nil {
 		return fmt.Errorf("%w: %w", assignment.ErrInvalidData, err)
 	}
+	if err := s.restrictMarks(&current.Partitions[partition], policy, newer); err != nil {
+		return err
+	}
 	authoritative := s.GetAuthoritativeShards(current, partition)
 	unacknowledged := s.findUnacknowledgedBlobs(current, policy, partition, newer)
 	for _, missed := range unacknowledged {
@@ -68,22 +71,38 @@ func (s *Syncer) findUnacknowledgedBlobs(
 	if !s.Store.IsSynced(partition) || current.View.Committee.GetFormat() < committee.ReferenceFormat {
 		return nil
 	}
-	own, departureEpoch := &current.Partitions[partition], current.View.Committee.GetLatestDepartureEpoch(s.Self)
+	own := &current.Partitions[partition]
 	for _, record := range records {
 		if !policy.IsRetained(&record) {
 			continue
 		}
 		entry, err := s.Store.GetEntry(record.ID)
 		lacksPair := len(entry.Pairs) == 0 || !own.Owned.Subtract(entry.GetShards()).IsEmpty()
-		if err != nil || !lacksPair || policy.IsRetained(entry.Record) {
-			continue
+		if err == nil && lacksPair && !policy.IsRetained(entry.Record) {
+			blobs = append(blobs, unacknowledgedBlob{entry, own.GetWitnessShards(record.Epoch)})
 		}
-		// Another node was the owner of a former shard from departureEpoch on.
-		shards := own.GetDesired()
-		if record.Epoch < departureEpoch {
-			shards = shards.Union(own.GetAcceptedOrFormer())
-		}
-		blobs = append(blobs, unacknowledgedBlob{entry, shards})
 	}
 	return blobs
+}
+
+// restrictMarks precedes the merge of records. It unmarks the shards for which another node may have acknowledged them.
+func (s *Syncer) restrictMarks(own *assignment.PartitionRoles, policy gc.Retention, records []blob.Record) error {
+	records, err := s.Store.SelectUnacknowledgedRecords(records)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		if !policy.IsRetained(&record) {
+			continue
+		}
+		shards := own.GetWitnessShards(record.Epoch)
+		isChanged, err := s.Store.RestrictUnacknowledged(record.ID, shards)
+		if err != nil {
+			return err
+		}
+		if isChanged {
+			s.missedWrites.restrictShards(record.ID, shards)
+		}
+	}
+	return nil
 }

@@ -81,6 +81,15 @@ func (m *missedWrites) getShards(current *assignment.Roles, id blob.ID) committe
 	return m.evidence[id].shards
 }
 
+// restrictShards removes all but shards from the evidence on blob id.
+func (m *missedWrites) restrictShards(id blob.ID, shards committee.ShardSet) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if evidence := m.evidence[id]; evidence != nil { // The copy voids the result of a search in progress.
+		m.evidence[id] = &sourceEvidence{shards: evidence.shards.Intersect(shards), watchTime: evidence.watchTime}
+	}
+}
+
 // ForgetMissedWrite precedes an acknowledgement of pairs of blob id that only a source holds.
 func (s *Syncer) ForgetMissedWrite(id blob.ID) error {
 	s.missedWrites.mutex.Lock()

@@ -37,6 +37,8 @@ type PartitionRoles struct {
 	Announced committee.ShardSet
 	// VoterShards and SourceShards are shards of other owners for which it is the voter or a source.
 	VoterShards, SourceShards committee.ShardSet
+	// departureEpoch is an epoch from which on the node has acknowledged nothing for the shards that it does not own.
+	departureEpoch uint64
 }
 
 // computeRoles reuses what previous, which may be nil, has derived from the same committee.
@@ -48,6 +50,7 @@ func computeRoles(view *membership.View, self committee.NodeID, previous *Roles)
 	} else {
 		result.Partitions, result.installedAt = getCommitteeRoles(view.Committee, self), time.Now()
 		if previous != nil {
+			result.lowerDepartureEpochs(previous)
 			result.WorkStartAt = time.Now().Add(drawStartDelay(view.Committee, time.Since(previous.installedAt)))
 		}
 	}
@@ -64,6 +67,18 @@ func computeRoles(view *membership.View, self committee.NodeID, previous *Roles)
 		}
 	}
 	return result
+}
+
+// lowerDepartureEpochs replaces the bounds that the committee gives with those that previous implies, if they are lower.
+func (r *Roles) lowerDepartureEpochs(previous *Roles) {
+	for partition := range r.Partitions {
+		own, earlier := &r.Partitions[partition], &previous.Partitions[partition]
+		epoch := earlier.departureEpoch
+		if !earlier.Owned.Subtract(own.Owned).IsEmpty() || !own.SourceShards.Subtract(earlier.SourceShards).IsEmpty() {
+			epoch = previous.GetEpoch() + 1
+		}
+		own.departureEpoch = min(own.departureEpoch, epoch)
+	}
 }
 
 // drawStartDelay returns how long a node postpones the work of c. That stays short beside the previous epoch, so
@@ -83,10 +98,10 @@ func getCommitteeRoles(c *committee.Committee, self committee.NodeID) []Partitio
 	owned := c.SelectSlots(func(slot committee.Slot) bool { return slot.Owner == self })
 	voted := c.SelectSlots(func(slot committee.Slot) bool { return slot.Voter == self })
 	sourced := c.SelectSlots(func(slot committee.Slot) bool { return slices.Contains(slot.Sources, self) })
-	partitions := make([]PartitionRoles, c.Params.PartitionCount)
+	partitions, departureEpoch := make([]PartitionRoles, c.Params.PartitionCount), c.GetLatestDepartureEpoch(self)
 	for partition, shards := range owned {
 		partitions[partition] = PartitionRoles{
-			Owned: shards, OwnerVoterShards: voted[partition].Intersect(shards),
+			Owned: shards, OwnerVoterShards: voted[partition].Intersect(shards), departureEpoch: departureEpoch,
 			VoterShards: voted[partition].Subtract(shards), SourceShards: sourced[partition].Subtract(shards),
 		}
 	}
@@ -102,6 +117,15 @@ func (p *PartitionRoles) GetDesired() committee.ShardSet { return p.Owned.Union(
 // GetAcceptedOrFormer returns the shards for which the node may have acknowledged commits.
 func (p *PartitionRoles) GetAcceptedOrFormer() committee.ShardSet {
 	return p.Accepted.Union(p.VoterShards).Union(p.SourceShards)
+}
+
+// GetWitnessShards returns the shards for which the node would have received the write of a record that it does not
+// know, and whose generation began in recordEpoch. The index of an unaccepted owner may lack certified records.
+func (p *PartitionRoles) GetWitnessShards(recordEpoch uint64) committee.ShardSet {
+	if recordEpoch < p.departureEpoch {
+		return p.GetAcceptedOrFormer()
+	}
+	return p.Accepted
 }
 
 // NeedsAcceptance reports whether the node owns a shard for which it is not yet accepted.
