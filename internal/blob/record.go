@@ -99,6 +99,11 @@ func (r Record) Obsoletes(other Record) bool {
 	return isRelated && !isSameKey && !r.IsReservation && r.GetRank() >= other.GetRank()
 }
 
+// Includes reports whether an index that holds r would ignore other, a record of the same blob.
+func (r Record) Includes(other Record) bool {
+	return r.Obsoletes(other) || r.Reference == other.Reference && r.IsReservation == other.IsReservation && !other.Supersedes(r)
+}
+
 // Sign returns the record with WriterKey and Signature set for key.
 func (r Record) Sign(key ed25519.PrivateKey) Record {
 	r.WriterKey = GetWriterKeyID(key.Public().(ed25519.PublicKey))

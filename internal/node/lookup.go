@@ -116,10 +116,12 @@ func (s *service) hasUsableRecord(request *wire.LookupRequest) (bool, error) {
 // disk, so it calls nothing live.
 func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	isSynced := s.store.IsSynced(s.params.GetPartition(request.ID))
+	undecided := s.store.GetUndecidedRecords(request.ID)
 	state, err := s.store.GetReference(request.ID, request.Reference)
 	if err != nil {
 		return err
 	}
+	s.applyUndecidedRecords(undecided, request, &state, vote)
 	vote.Record, vote.Held = state.Record, state.Entry.GetShards()
 	vote.IsLive = isSynced && state.Record != nil && state.Record.IsLive(s.config.Now())
 	vote.Bound, vote.IsAbandoned = omitIfEqual(state.Bound, state.Record), s.reconciler.IsDenied(state.Entry)
@@ -128,6 +130,9 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	}
 	vote.VisibilityVersion = s.store.GetVisibilityVersion(request.ID, *request.Audience)
 	entry, visible, err := s.store.FindVisibleRecord(request.ID, *request.Audience, s.config.Now())
+	if s.isVisibilityUndecided(undecided, visible, *request.Audience) {
+		return fmt.Errorf("blob %s has an undecided record of a retired writer key", request.ID)
+	}
 	vote.Visible, vote.Digest = omitIfEqual(visible, state.Record), wire.RecordDigest(entry.GetDigest())
 	vote.IsAbandoned = vote.IsAbandoned && entry.GetShards() == vote.Held
 	return err

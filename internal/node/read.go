@@ -69,7 +69,8 @@ func (s *service) getReadStatus(request *wire.ReadRequest) (wire.ReadStatus, sto
 	epoch, isAuthoritative := s.reconciler.HasFullAuthority(partition)
 	status := wire.ReadStatus{Stamp: wire.Stamp{Epoch: epoch}, IsFresh: s.reconciler.IsFresh(partition)}
 	isSynced := status.IsFresh || s.store.IsSynced(partition)
-	if isSynced && !request.WithRecord {
+	undecided := s.store.GetUndecidedRecords(request.ID)
+	if isSynced && !request.WithRecord && len(undecided) == 0 {
 		if entry, liveUntil, isFound := s.store.FindPublicPairs(request.ID, s.config.Now()); isFound {
 			if request.WithState {
 				status.State, status.LiveUntil = wire.StatePublic, liveUntil
@@ -87,6 +88,8 @@ func (s *service) getReadStatus(request *wire.ReadRequest) (wire.ReadStatus, sto
 		if request.WithRecord || visible == nil {
 			status.Record = entry.Record
 		}
+	case s.isVisibilityUndecided(undecided, visible, request.Audience):
+		status.State = wire.StateUnknown
 	case visible != nil && isSynced:
 		if status.State, status.LiveUntil = wire.StatePublic, visible.ExpiresAt; visible.IsPrivate() {
 			status.State = wire.StatePrivate

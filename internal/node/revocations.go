@@ -78,7 +78,7 @@ func (s *service) handleListRevocations(_ context.Context, call *rpc.Call, reque
 		if request.ListID != reply.ListID {
 			cursor = 0
 		}
-		if revocationCount >= maxReplyRevocationCount || !s.reconciler.IsFresh(partition) {
+		if revocationCount >= maxReplyRevocationCount || !s.reconciler.IsFresh(partition) || s.hasUndecidedRevocation(partition) {
 			continue
 		}
 		// The index may have been dropped while the list was loaded from it.

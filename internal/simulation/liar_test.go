@@ -32,8 +32,9 @@ const (
 	lieReplay                           // presents superseded records and leases as current, and hides revocations
 	lieCombinationCount
 	// Only directed tests use the following.
-	lieEndlessTrie // slowly invents branches of its index
-	lieRisingBound // signs ever higher reservations with the writer key of g0
+	lieEndlessTrie    // slowly invents branches of its index
+	lieRisingBound    // signs ever higher reservations with the writer key of g0
+	lieLackingRecords // denies every record of a retired key
 )
 
 // chargeContinuousFaults counts the node's current shards as failed if it lies or its clock is
@@ -130,6 +131,9 @@ func (n *nodeHost) inventReply(c *committee.Committee, lies uint32, call *rpc.Ca
 		request, _ := decodeIf[wire.CommitRequest](true, call.Header)
 		bound := n.world.forgeReservation(request.Record.ID, request.Record.Reference)
 		return wire.CommitReply{Stamp: stamp, Bound: bound}, nil
+	case isLie(lieLackingRecords, wire.MethodCheckRecords):
+		request, _ := decodeIf[wire.CheckRequest](true, call.Header)
+		return wire.CheckReply{Stamp: stamp, IsSynced: true, IsLacking: slices.Repeat([]bool{true}, len(request.Records))}, nil
 	case isLie(lieAbsent, wire.MethodGetPair):
 		return wire.PairReply{Stamp: stamp, IsMissing: true}, nil
 	case isLie(lieAbsent, wire.MethodGetGroups):

@@ -10,7 +10,6 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
-	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -94,9 +93,7 @@ func TestRecordOfARetiredKeyDoesNotSpreadInAnOutage(t *testing.T) {
 }
 
 func TestRecordOfARetiredKeyDoesNotSpreadWhileAQuorumNeedsItsHolder(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, 246)
-	runWorld(t, newScriptConfig(blob.MinStripeSize), func(w *world) { newScript(w).requireTombstoneRefuted("D") })
+	runScript(t, func(_ *testing.T, s script) { s.requireTombstoneRefuted("D") })
 }
 
 func TestHolderReplacesARefutedRecord(t *testing.T) {

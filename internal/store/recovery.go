@@ -179,7 +179,7 @@ func (s *Store) loadIndex() error {
 			return err
 		}
 		_, err := s.loadCounters()
-		return cmp.Or(err, s.loadErasedBytes())
+		return cmp.Or(err, s.loadErasedBytes(), s.loadUndecidedRecords())
 	}
 	if err := s.loadMissingSegments(); err != nil {
 		return err
@@ -188,7 +188,7 @@ func (s *Store) loadIndex() error {
 		return err
 	}
 	isOld, err := s.loadCounters()
-	if err := cmp.Or(err, s.loadErasedBytes()); err != nil {
+	if err := cmp.Or(err, s.loadErasedBytes(), s.loadUndecidedRecords()); err != nil {
 		return err
 	}
 	if err := s.verifyMarkedSegments(); err != nil {

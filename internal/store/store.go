@@ -74,6 +74,7 @@ type Store struct {
 	format    formatState
 	counters  counterState
 	missing   missingSegments
+	undecided undecidedState
 	index     *index
 	segments  *segmentSet
 	disk      diskState

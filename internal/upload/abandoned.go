@@ -25,6 +25,7 @@ var (
 // has reserved the tombstone's rank, so no lower record has or can get a certificate.
 func (u *Uploader) deleteAbandonedRecords(ctx context.Context, target Target) error {
 	deletion := newDeletion(Target{ID: target.ID, Reference: blob.AllReferences, CheckAccess: target.CheckAccess}, blob.Record{})
+	deletion.isIndependentOf = nil
 	var quorumTime time.Time
 	isAbandoned := func(tally *wire.Tally) bool { return tally.Abandoned.Count() >= tally.Committee.Params.GetQuorum() }
 	deletion.isDecided = func(tally *wire.Tally) bool {

@@ -49,6 +49,8 @@ type operation struct {
 	// isDecided ends a lookup, and makePlan turns its votes into a plan.
 	isDecided func(*wire.Tally) bool
 	makePlan  func(*wire.Tally) (plan, error)
+	// isIndependentOf, if set, reports whether makePlan is valid whether or not the undecided records are certified.
+	isIndependentOf func(undecided []blob.Record, tally *wire.Tally) bool
 }
 
 // requireOwnRecord returns an operation that fails with errNoOwnRecord where Target says that the legacy reference
@@ -58,7 +60,7 @@ func (o operation) requireOwnRecord() operation {
 	o.makePlan = func(tally *wire.Tally) (plan, error) {
 		reference := tally.GetReference()
 		if reference.Name == "" && !reference.IsLegacy() && !hadOwnRecord {
-			if !tally.IsLive() && !tally.HasOwnRecord() {
+			if !tally.IsLive() && len(tally.ListUndecidedRecords()) == 0 && !tally.HasOwnRecord() {
 				return plan{}, errNoOwnRecord
 			}
 			hadOwnRecord = true // A deletion of all references may remove it before a restart.
@@ -116,7 +118,9 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 		if reference := o.getReference(u.config.Agent.GetView().Committee); reference != request.Reference {
 			request.Reference, request.Reservation, newest, minRank = reference, nil, nil, 0
 		}
-		tally, err := u.lookUpReference(ctx, request, newest, o.isDecided)
+		tally, err := u.lookUpReference(ctx, request, newest, func(tally *wire.Tally) bool {
+			return o.isDecided(tally) || time.Since(lookupTime) >= undecidedVoteTimeout && o.canReplaceUndecidedRecords(tally)
+		})
 		if err != nil {
 			return nil, err
 		}

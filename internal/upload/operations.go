@@ -113,7 +113,7 @@ func (u *Uploader) Extend(ctx context.Context, target Target, ttl time.Duration)
 // Certify returns a certificate of a live reference from the current committee.
 func (u *Uploader) Certify(ctx context.Context, target Target) (*committee.Certificate, error) {
 	recommit := newRecommit(target, func(*plan) {})
-	recommit.isReadOnly = true
+	recommit.isReadOnly, recommit.isIndependentOf = true, nil
 	return u.recommitRecord(ctx, recommit)
 }
 
@@ -134,7 +134,7 @@ func (u *Uploader) recommitRecord(ctx context.Context, recommit operation) (*com
 // newRecommit returns the operation that commits a live reference again, with the changes that edit makes.
 func newRecommit(target Target, edit func(*plan)) operation {
 	return operation{
-		Target: target, needsContent: true, needsLiveRecord: true,
+		Target: target, needsContent: true, needsLiveRecord: true, isIndependentOf: isLiveInEitherCase,
 		// One tombstone rules out a commit unless a quorum lacks it. ErrNotFound needs a quorum too (invariant I5).
 		isDecided: func(tally *wire.Tally) bool {
 			return tally.IsAbsent() || tally.IsLive() || (tally.HasQuorum() && !tally.Record.IsTombstone() &&
@@ -194,12 +194,12 @@ func (u *Uploader) revokeLegacyLeases(ctx context.Context, target Target, p plan
 // newDeletion returns the operation that commits a tombstone. It describes the content like the reference's record or,
 // without one, like fallback.
 func newDeletion(target Target, fallback blob.Record) operation {
-	return operation{Target: target, isDecided: (*wire.Tally).HasQuorum, makePlan: func(tally *wire.Tally) (plan, error) {
+	deletion := operation{Target: target, isDecided: (*wire.Tally).HasQuorum, makePlan: func(tally *wire.Tally) (plan, error) {
 		result := plan{record: fallback, kind: blob.KindTombstone}
 		switch {
 		case tally.HasOwnRecord():
 			result.record = *tally.Record
-		case tally.Record != nil:
+		case tally.Record != nil || len(tally.ListUndecidedRecords()) > 0:
 			result.record.MetadataHash = unknownMetadataHash
 		case tally.Committee.GetFormat() < committee.ReferenceFormat:
 			// The previous release would take the tombstone for a deleted blob.
@@ -208,4 +208,6 @@ func newDeletion(target Target, fallback blob.Record) operation {
 		result.record.ExpiresAt = blob.NoExpiry
 		return result, nil
 	}}
+	deletion.isIndependentOf = func([]blob.Record, *wire.Tally) bool { return true }
+	return deletion
 }

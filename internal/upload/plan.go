@@ -60,7 +60,11 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 	if tally.Committee.GetFormat() < committee.ReferenceFormat && (!reference.IsLegacy() || p.kind == blob.KindPrivate) {
 		return fmt.Errorf("%w: epoch %d has format 1", ErrUnavailable, tally.Committee.Epoch)
 	}
-	if minRank = max(minRank, tally.TrustedMinRank); !p.ignoresRetiredBounds {
+	undecidedRank, err := p.replaceUndecidedRecords(tally)
+	if err != nil {
+		return err
+	}
+	if minRank = max(minRank, undecidedRank, tally.TrustedMinRank); !p.ignoresRetiredBounds {
 		minRank = max(minRank, tally.MinRank)
 	}
 	if highest != nil && !tally.HasOwnRecord() {

@@ -111,7 +111,8 @@ func (u *Uploader) storeContent(
 	)
 	put := operation{
 		Target: request.Target, needsContent: true, onWait: releaseFollowers,
-		isLikelyFirst: releaseFollowers != nil && content.layout.Size <= maxFirstWriteSize,
+		isLikelyFirst:   releaseFollowers != nil && content.layout.Size <= maxFirstWriteSize,
+		isIndependentOf: func(_ []blob.Record, tally *wire.Tally) bool { return !request.hasConflict(tally) },
 		// The first quorum to vote need not be the one that holds the pairs.
 		isDecided: func(tally *wire.Tally) bool {
 			if !request.isDecided(tally) {

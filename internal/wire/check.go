@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/vanterra/gimbal/internal/blob"
+import (
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+)
 
 // MethodCheckRecords exists from format 2 on.
 const MethodCheckRecords uint8 = 40
@@ -26,4 +29,7 @@ type CheckReply struct {
 	// Replaced is the records of the index that the lacking ones would replace, if HasReplaced is set.
 	Replaced    []blob.Record `cbor:"4,keyasint,omitempty"`
 	HasReplaced bool          `cbor:"5,keyasint,omitempty"`
+	// LackingShards limits IsLacking, by index of the record, to some shards. An earlier owner of any other may have
+	// acknowledged that record.
+	LackingShards map[int]committee.ShardSet `cbor:"6,keyasint,omitempty"`
 }

@@ -26,6 +26,8 @@ type DigestsReply struct {
 	Accepted committee.ShardSet `cbor:"2,keyasint"`
 	// IsEqual means that the payload is omitted, because it has the request's DigestsHash.
 	IsEqual bool `cbor:"3,keyasint,omitempty"`
+	// Undecided is the records of retired writer keys that the node has neither merged nor refuted.
+	Undecided []blob.Record `cbor:"20,keyasint,omitempty"`
 }
 
 // ListRequest asks for records that the sender lacks. From format 2 it has only Queries.

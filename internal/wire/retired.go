@@ -35,6 +35,7 @@ func (t *Tally) submitVote(owned committee.ShardSet, vote Vote, requestedAt int)
 		t.addVote(owned, vote, requestedAt)
 	} else {
 		t.deferred[owned] = deferredVote{vote, requestedAt}
+		t.addClock(owned, vote.Clock)
 	}
 	// A vote that starts to count can raise Record, which may support those that were already examined.
 	for previousCount := 0; len(t.deferred) != previousCount; {
@@ -51,19 +52,38 @@ func (t *Tally) submitVote(owned committee.ShardSet, vote Vote, requestedAt int)
 // isSupported reports whether record, which may be nil, can be no forgery that outranks what honest nodes hold.
 func (t *Tally) isSupported(record *blob.Record) bool {
 	if record == nil || !t.Committee.IsWriterKeyRetired(record.WriterKey) ||
-		t.Record != nil && includes(*t.Record, *record) {
+		t.Record != nil && t.Record.Includes(*record) {
 		return true
 	}
 	shardCount := 0
 	for shards, waiting := range t.deferred {
-		if includes(*waiting.vote.Record, *record) {
+		if !waiting.vote.IsUndecided && waiting.vote.Record.Includes(*record) {
 			shardCount += shards.Count()
 		}
 	}
 	return shardCount >= t.Committee.Params.GetDecodeThreshold()
 }
 
-// includes reports whether an index that holds held would ignore record.
-func includes(held, record blob.Record) bool {
-	return held.Obsoletes(record) || held.Reference == record.Reference && !record.Supersedes(held)
+// ListUndecidedRecords returns the verified records of the votes that submitVote has not counted, if those votes are
+// necessary and sufficient for a quorum.
+func (t *Tally) ListUndecidedRecords() (records []blob.Record) {
+	if t.HasQuorum() {
+		return nil
+	}
+	voted := t.Absent.Union(t.Live)
+	for shards, waiting := range t.deferred {
+		record := waiting.vote.Record
+		if waiting.vote.Epoch == t.Committee.Epoch && t.isRecordOfReference(record) && !IsRankForged(t.Committee, *record) {
+			voted, records = voted.Union(waiting.vote.Authoritative.Intersect(shards)), append(records, *record)
+		}
+	}
+	if voted.Count() < t.Committee.Params.GetQuorum() {
+		return nil
+	}
+	return records
+}
+
+// IsRankForged reports whether a retired key has signed record with a rank that no write reaches.
+func IsRankForged(c *committee.Committee, record blob.Record) bool {
+	return record.GetRank() > maxRetiredRank && c.IsWriterKeyRetired(record.WriterKey)
 }

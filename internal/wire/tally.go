@@ -114,10 +114,14 @@ func (t *Tally) IsAuthentic(record *blob.Record) bool {
 	return isValid
 }
 
+func (t *Tally) isRecordOfReference(record *blob.Record) bool {
+	isRelated := record.Reference == t.request.Reference || record.Reference == blob.AllReferences
+	return record.ID == t.request.ID && isRelated && !record.IsReservation && t.IsAuthentic(record)
+}
+
 // AddRecord counts a record that claims to be the reference's, and reports whether it is.
 func (t *Tally) AddRecord(record *blob.Record) bool {
-	isRelated := record.Reference == t.request.Reference || record.Reference == blob.AllReferences
-	if record.ID != t.request.ID || !isRelated || record.IsReservation || !t.IsAuthentic(record) {
+	if !t.isRecordOfReference(record) {
 		return false
 	}
 	// A tombstone of blob.AllReferences replaces the reference's own at the same rank, as it does in an index.
@@ -150,12 +154,7 @@ func (t *Tally) addVote(owned committee.ShardSet, vote Vote, requestedAt int) {
 			}
 		}
 	}
-	if t.clocks == nil {
-		t.clocks = map[int]int64{}
-	}
-	for shard := range owned.All() {
-		t.clocks[shard] = vote.Clock
-	}
+	t.addClock(owned, vote.Clock)
 	vote.IsLive = vote.IsLive && vote.Record != nil && !vote.Record.IsTombstone()
 	vote.Authoritative = vote.Authoritative.Intersect(owned)
 	if vote.Epoch != t.Committee.Epoch {
@@ -171,6 +170,15 @@ func (t *Tally) addVote(owned committee.ShardSet, vote Vote, requestedAt int) {
 	}
 	t.Held = t.Held.Union(vote.Held.Intersect(owned))
 	t.updateBallot(owned, vote, requestedAt)
+}
+
+func (t *Tally) addClock(owned committee.ShardSet, clock int64) {
+	if t.clocks == nil {
+		t.clocks = map[int]int64{}
+	}
+	for shard := range owned.All() {
+		t.clocks[shard] = clock
+	}
 }
 
 func (t *Tally) updateBallot(owned committee.ShardSet, vote Vote, requestedAt int) {

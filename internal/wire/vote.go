@@ -58,6 +58,9 @@ type Vote struct {
 	Digest RecordDigest `cbor:"9,keyasint,omitzero"`
 	// IsAbandoned means that IsLive and Visible apply only to Held. The other shards call the blob absent.
 	IsAbandoned bool `cbor:"10,keyasint,omitempty"`
+	// IsUndecided means that Record has a retired writer key and is not in the index, although an earlier owner of the
+	// node's shards may have acknowledged it.
+	IsUndecided bool `cbor:"31,keyasint,omitempty"`
 	// VisibilityVersion was read before Visible. Unlike Digest, it changes only when the node gains a record that the
 	// audience may see. It is comparable only with the same node's, and 0 if the node does not report it.
 	VisibilityVersion uint64 `cbor:"30,keyasint,omitempty"`

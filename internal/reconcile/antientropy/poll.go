@@ -43,6 +43,9 @@ func (s *Syncer) pollPeer(ctx context.Context, poll indexPoll, partitions commit
 	if err != nil {
 		return err
 	}
+	if err := s.mergePage(ctx, poll, &pull{}, partitions, reply.Undecided); err != nil {
+		return err
+	}
 	for {
 		// Another poll may be merging the same records, so its partitions are compared when it has ended.
 		changed, busy := s.pulls.getBusyPartitions()

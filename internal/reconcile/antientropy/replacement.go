@@ -18,8 +18,11 @@ const maxQueuedReplacementCount = 256
 // repeats a report that fails.
 func (s *Syncer) reportRefutedRecords(ctx context.Context, poll indexPoll, partition int, offered, accepted []blob.Record) {
 	refuted := slices.DeleteFunc(slices.Clone(offered), func(record blob.Record) bool {
-		return slices.Contains(accepted, record)
+		return slices.Contains(accepted, record) || s.Store.IsUndecided(record)
 	})
+	if len(refuted) == 0 {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, assignment.ControlCallTimeout)
 	defer cancel()
 	_, _ = s.requestRecordCheck(ctx, poll.committee, poll.member.ID,

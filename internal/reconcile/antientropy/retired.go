@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/reconcile/assignment"
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -32,6 +33,8 @@ type recordCheck struct {
 	holding, lacking []committee.ShardSet
 	// answered is the shards whose accepted owner or voter has replied or is declared lost, and those without a voter.
 	answered committee.ShardSet
+	// lost is those of answered that are declared lost, or have an index without the synced marker.
+	lost committee.ShardSet
 	// replaced is each CheckReply.Replaced that is not empty, unverified.
 	replaced [][]blob.Record
 }
@@ -45,17 +48,30 @@ func (c *recordCheck) addReply(peer *roundPeer, reply wire.CheckReply) {
 	if c.answered = c.answered.Union(authoritative); len(reply.Replaced) > 0 {
 		c.replaced = append(c.replaced, reply.Replaced)
 	}
+	if !reply.IsSynced {
+		c.lost = c.lost.Union(authoritative)
+	}
 	for index, isLacking := range reply.IsLacking {
 		if !isLacking {
 			c.holding[index] = c.holding[index].Union(peer.owned).Union(peer.voted)
 		} else if reply.IsSynced {
-			c.lacking[index] = c.lacking[index].Union(authoritative)
+			lacking := authoritative
+			if limit, isLimited := reply.LackingShards[index]; isLimited {
+				lacking = lacking.Intersect(limit)
+			}
+			c.lacking[index] = c.lacking[index].Union(lacking)
 		}
 	}
 }
 
 func (c *recordCheck) isRefuted(index int) bool {
 	return c.lacking[index].Count() >= c.params.GetQuorum()
+}
+
+// isAccepted reports whether a record that is not refuted must be merged. Its holders may be all that a loss has left. If
+// it is forged, more than f shards have lied or lost data.
+func (c *recordCheck) isAccepted(index int) bool {
+	return c.holding[index].Union(c.lost).Count() >= c.params.GetDecodeThreshold()
 }
 
 // isDecided reports whether each record is refuted, or held by an honest shard.
@@ -69,7 +85,7 @@ func (c *recordCheck) isDecided() bool {
 }
 
 // DropRefutedRecords returns a peer's records of partition without the new ones that a retired writer key
-// signed and that 2f + 1 shards lack. It calls other nodes, so the caller must hold no lock.
+// signed and that are refuted or undecided. It stores the latter. It calls other nodes, so the caller must hold no lock.
 func (s *Syncer) DropRefutedRecords(
 	ctx context.Context,
 	partition int,
@@ -78,6 +94,9 @@ func (s *Syncer) DropRefutedRecords(
 	c := s.GetRoles().View.Committee
 	if c.GetFormat() < committee.ReferenceFormat {
 		return records, nil
+	}
+	if len(s.Store.ListUndecidedRecords()) > 0 {
+		records = slices.DeleteFunc(slices.Clone(records), s.Store.IsUndecided) // runRechecks decides those.
 	}
 	return s.dropRefutedRecords(ctx, c, partition, records, s.Store.IsNewRecord)
 }
@@ -103,29 +122,38 @@ func (s *Syncer) dropRefutedRecords(
 	if len(checked) == 0 {
 		return records, nil
 	}
-	isRefuted := map[blob.Record]bool{}
+	isRefuted, isUndecided := map[blob.Record]bool{}, map[blob.Record]bool{}
 	for page := range slices.Chunk(checked, wire.MaxPageRecords) {
 		check, err := s.runRecordCheck(ctx, c, wire.CheckRequest{Partition: partition, Records: page})
 		if err != nil {
 			return nil, err
 		}
-		// An undecided record may be certified, so no round may count its holder without it. But a round needs 2f + 1
-		// answers too, and loses nothing by waiting for them.
+		// A round needs 2f + 1 answers too, and loses nothing by waiting for them.
 		if !check.isDecided() && check.answered.Count() < s.Params.GetQuorum() {
 			return nil, fmt.Errorf("%d shards of partition %d answered for a record of a retired writer key, expected %d",
 				check.answered.Count(), partition, s.Params.GetQuorum())
 		}
+		var undecided []store.UndecidedRecord
 		for index, record := range page {
-			if check.isRefuted(index) {
+			if check.isRefuted(index) || wire.IsRankForged(c, record) && !check.isAccepted(index) {
 				isRefuted[record] = true
 				s.refutationLog.Do(func() {
 					s.Logger.Warn("ignoring an uncertified record of a retired writer key",
 						"blob", record.ID, "writer_key", fmt.Sprintf("%08x", record.WriterKey))
 				})
+			} else if !check.isAccepted(index) {
+				isUndecided[record] = true
+				undecided = append(undecided, store.UndecidedRecord{Record: record, Lacking: check.lacking[index]})
 			}
 		}
+		if err := s.storeUndecidedRecords(c, undecided); err != nil {
+			return nil, err
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(records), func(record blob.Record) bool { return isRefuted[record] }), nil
+	if err := s.Store.RemoveUndecidedRecords(func(record blob.Record) bool { return isRefuted[record] }); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(records), func(record blob.Record) bool { return isRefuted[record] || isUndecided[record] }), nil
 }
 
 // runRecordCheck asks the owners and voters in c until every record is decided, or each has answered or timed out.
@@ -143,7 +171,7 @@ func (s *Syncer) runRecordCheck(
 		lacking: make([]committee.ShardSet, len(request.Records)),
 	}
 	holders := newRoundPeers(c, request.Partition, s.Self)
-	check.answered = holders.declaredLost.Union(holders.withoutVoter)
+	check.answered, check.lost = holders.declaredLost.Union(holders.withoutVoter), holders.declaredLost
 	callContext, cancel := context.WithTimeout(ctx, assignment.ControlCallTimeout)
 	defer cancel()
 	var (
@@ -208,9 +236,18 @@ func (s *Syncer) CheckRecords(request wire.CheckRequest) (reply wire.CheckReply,
 	view := s.Agent.GetView()
 	reply.Epoch, reply.IsAccepted = view.Committee.Epoch, view.AcceptedPartitions.Has(request.Partition)
 	reply.IsSynced, reply.IsLacking = s.Store.IsSynced(request.Partition), make([]bool, len(request.Records))
+	reply.LackingShards = map[int]committee.ShardSet{}
 	for index, record := range request.Records {
 		if s.Params.GetPartition(record.ID) != request.Partition {
 			return reply, fmt.Errorf("record %s is not in partition %d", record.ID, request.Partition)
+		}
+		for _, undecided := range s.Store.GetUndecidedRecords(record.ID) {
+			if undecided.Record.Includes(record) {
+				if limit, isLimited := reply.LackingShards[index]; isLimited {
+					undecided.Lacking = undecided.Lacking.Intersect(limit)
+				}
+				reply.LackingShards[index] = undecided.Lacking
+			}
 		}
 		if reply.IsLacking[index], err = s.Store.IsNewRecord(record); err != nil {
 			return reply, err

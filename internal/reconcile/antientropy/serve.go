@@ -23,6 +23,7 @@ func (s *Syncer) GetDigests(request wire.PartitionsRequest) (reply wire.DigestsR
 		if s.Store.IsSynced(partition) {
 			reply.Synced = reply.Synced.With(partition)
 		}
+		reply.Undecided = append(reply.Undecided, s.listUndecidedRecords(partition)...)
 		digest, err := s.getDigest(view.Committee, partition)
 		if lock.Unlock(); err != nil {
 			return reply, nil, err

@@ -104,6 +104,7 @@ func (s *Syncer) Run(ctx context.Context) {
 	defer s.polls.Wait()
 	defer func() { cancelEpoch() }()
 	s.polls.Go(func() { s.runReplacements(ctx) })
+	s.polls.Go(func() { s.runRechecks(ctx) })
 	s.loadTries()
 	s.RunLoop(ctx, s.wakeSignal, func(ctx context.Context, current *assignment.Roles) time.Duration {
 		if current.GetEpoch() != epoch {

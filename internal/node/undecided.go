@@ -1,0 +1,48 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/lease"
+	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// isVisibilityUndecided reports whether merging one of undecided could change whether audience may read its blob.
+// visible is the record of the index that allows the read, or nil.
+func (s *service) isVisibilityUndecided(undecided []store.UndecidedRecord, visible *blob.Record, audience string) bool {
+	return slices.ContainsFunc(undecided, func(other store.UndecidedRecord) bool {
+		if other.Record.IsLive(s.config.Now()) && other.Record.IsVisibleTo(audience) {
+			return visible == nil
+		}
+		return visible != nil && other.Record.Includes(*visible)
+	})
+}
+
+// applyUndecidedRecords makes undecided bound the rank of the reference in request. One that an earlier owner of the vote's
+// shards may have acknowledged also replaces state.Record.
+func (s *service) applyUndecidedRecords(
+	undecided []store.UndecidedRecord, request *wire.LookupRequest, state *store.ReferenceState, vote *wire.Vote,
+) {
+	for _, other := range undecided {
+		record := &other.Record
+		bound := wire.GetBound(s.config.Agent.GetView().Committee, record, request.ID, request.Reference)
+		if bound > 0 && (state.Bound == nil || bound > state.Bound.GetBound(request.ID, request.Reference)) {
+			state.Bound = record
+		}
+		isRelated := record.Reference == request.Reference || record.Reference == blob.AllReferences
+		if isRelated && !record.IsReservation && !vote.Authoritative.Subtract(other.Lacking).IsEmpty() &&
+			(state.Record == nil || !state.Record.Includes(*record)) {
+			state.Record, vote.IsUndecided = record, true
+		}
+	}
+}
+
+// hasUndecidedRevocation reports whether an undecided record may be missing from the lease.List of partition.
+func (s *service) hasUndecidedRevocation(partition int) bool {
+	return slices.ContainsFunc(s.store.ListUndecidedRecords(), func(undecided store.UndecidedRecord) bool {
+		record := undecided.Record
+		return s.params.GetPartition(record.ID) == partition && lease.IsRevoking(record) && record.Epoch+lease.WindowEpochs >= s.getStamp().Epoch
+	})
+}

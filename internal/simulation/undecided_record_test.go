@@ -1,0 +1,119 @@
+package simulation
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/lab/history"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// replaceVoter makes the node to the owner and the voter of the slot of from, and restarts it.
+func (s script) replaceVoter(from, to rune) {
+	s.moveSlots(string(from), string(to))
+	s.advanceTime(30 * time.Second)
+	s.advanceEpoch()
+	for shard := range s.params.ShardCount {
+		slot := s.getLatestCommittee().GetSlot(0, shard)
+		require.Equal(s.t, slot.Owner, slot.Voter)
+	}
+	s.getNode(to).stop()
+	s.getNode(to).start()
+}
+
+func TestForgedTombstoneDeletesNothingAfterTheSilentNodeIsReplaced(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b, other := s.storeBlob(0), s.storeBlob(0)
+		s.retireWriterKey()
+		s.advanceTime(time.Second)
+		certified := s.getRecords('A', b)
+		s.getNode('C').stop()
+		forgedReference := s.getRecords('A', other)[0]
+		forgedReference.Reference.Owner = alice
+		s.plantRecord('A', certified[0].WithRank(2), forgedReference)
+		s.replaceVoter('C', 'E')
+		s.replaceVoter('A', 'F')
+		require.Equal(t, http.StatusServiceUnavailable, s.readRepeatedly(b, time.Minute), "the tombstone may be certified")
+		for _, name := range "BDEF" {
+			require.Equal(t, certified, s.getRecords(name, b), "node %c", name)
+			require.True(t, s.holdsPair(name, b), "node %c", name)
+		}
+		require.Equal(t, http.StatusOK, s.reader.readBlob(other))
+		require.Equal(t, http.StatusServiceUnavailable, s.reader.sendOperation(other, newOperation(history.Certify, alice)))
+		require.Equal(t, http.StatusCreated, s.reader.putBlob(b, 0))
+		require.Equal(t, http.StatusOK, s.reader.readBlob(b))
+	})
+}
+
+// A, B and C certify the records. B then denies them, and C is down.
+func TestCertifiedRecordsThatAreUndecidedGetNoWrongAnswer(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		deleted := s.storeBlob(0)
+		s.advanceTime(time.Second)
+		s.getNode('D').stop()
+		saved := s.storeBlob(0)
+		require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(deleted))
+		s.retireWriterKey()
+		s.getNode('C').stop()
+		s.getNode('B').lies.Store(lieAbsent | lieLackingRecords)
+		s.getNode('D').start()
+		s.waitForState('D', control.NodeActive)
+		s.replaceVoter('C', 'E')
+		// F can learn of the records only from the nodes that have not merged them.
+		s.refuseMessages(func(m message) bool { return m.isFrom("AF") && m.isTo("AF") })
+		s.replaceVoter('A', 'F')
+		s.getNode('A').stop()
+		s.advanceTime(time.Minute)
+		for _, name := range "DEF" {
+			s.getNode(name).stop()
+		}
+		for _, name := range "DEF" {
+			s.getNode(name).start()
+		}
+		require.NotEqual(t, http.StatusNotFound, s.readRepeatedly(saved, 30*time.Second))
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(s.newBlob(100)))
+		s.getNode('B').lies.Store(lieReplay | lieLackingRecords)
+		require.NotEqual(t, http.StatusOK, s.readRepeatedly(deleted, 30*time.Second))
+	})
+}
+
+// A commit reaches only A before its key is retired, and C never returns.
+func TestRetryReplacesAnUndecidedRecord(t *testing.T) {
+	for kind, expected := range map[history.Kind][2]int{
+		history.Put:       {http.StatusCreated, http.StatusOK},
+		history.Extend:    {http.StatusOK, http.StatusOK},
+		history.Publish:   {http.StatusOK, http.StatusOK},
+		history.Delete:    {http.StatusNoContent, http.StatusNotFound},
+		history.DeleteAll: {http.StatusNoContent, http.StatusNotFound},
+	} {
+		for name, isReplaced := range map[string]bool{"down": false, "replaced": true} {
+			t.Run(string(kind)+"/"+name, func(t *testing.T) {
+				runScript(t, func(t *testing.T, s script) {
+					b, operation := s.newBlob(3000), newOperation(kind, admin)
+					if kind != history.Put {
+						s.requireSuccess(b, history.Operation{Kind: history.Put, Owner: admin, TTL: time.Hour, IsPrivate: kind == history.Publish})
+					}
+					s.advanceTime(time.Second)
+					s.getNode('C').stop()
+					s.refuseMessages(func(m message) bool {
+						return m.method == wire.MethodCommit && !m.isTo("A") || m.method == wire.MethodListRecords
+					})
+					require.Equal(t, http.StatusServiceUnavailable, s.writer.sendOperation(b, operation))
+					s.retireWriterKey()
+					s.advanceTime(time.Second)
+					s.clearFilter()
+					if isReplaced {
+						s.replaceVoter('C', 'E')
+						s.replaceVoter('A', 'F')
+					}
+					s.advanceTime(time.Minute)
+					require.Equal(t, expected, [2]int{s.reader.sendWithReservations(b, operation, 0), s.reader.readBlob(b)})
+				})
+			})
+		}
+	}
+}
