@@ -25,6 +25,8 @@ type request struct {
 	byteRange  string
 	body       *uploadBody
 	group      *uploadGroup
+	// probedUploadID names the upload that a request for /healthz asks about.
+	probedUploadID string
 	// downloadURL is the base URL of the latest request of a RangeReader, whose body outlives its attempt.
 	downloadURL string
 	// reservations and isIndeterminate are the state of sendWrite.
@@ -92,10 +94,14 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 	if r.byteRange != "" {
 		httpRequest.Header.Set("Range", r.byteRange)
 	}
+	if r.probedUploadID != "" {
+		httpRequest.Header.Set(uploadIDHeader, r.probedUploadID)
+	}
 	if r.body != nil && r.body.content.Size() > 0 {
 		progress := c.startUploadProgress(ctx, baseURL, r.body, watchdog)
 		defer progress.stopMonitoring()
 		httpRequest = httpRequest.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: progress.setConnection}))
+		httpRequest.Header.Set(uploadIDHeader, progress.uploadID)
 		attachBody(httpRequest, r.body.content, progress.recordSentBytes)
 	}
 	response, err := c.config.HTTPClient.Do(httpRequest)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -22,6 +23,8 @@ const (
 	checksPerTimeout = 8
 	// maxHeaderSize bounds the bytes that precede a body on its connection.
 	maxHeaderSize = 64 << 10
+	// uploadIDHeader lets the edge find the gateway of an upload for a probe.
+	uploadIDHeader = "X-Upload-Id"
 )
 
 // uploadProgress resets the watchdog of one attempt of an upload while its body is read, while the peer acknowledges
@@ -34,6 +37,9 @@ type uploadProgress struct {
 	startTime time.Time
 	cancel    context.CancelFunc
 	monitors  sync.WaitGroup
+	uploadID  string
+	// isGatewaySilent is set from the edge's report of a silent gateway until one confirms the upload. Only probeGateway uses it.
+	isGatewaySilent bool
 
 	mutex        sync.Mutex
 	isSent       bool
@@ -44,7 +50,7 @@ type uploadProgress struct {
 }
 
 func (c *Client) startUploadProgress(ctx context.Context, baseURL string, body *uploadBody, watchdog *time.Timer) *uploadProgress {
-	p := &uploadProgress{client: c, baseURL: baseURL, body: body, watchdog: watchdog, startTime: time.Now()}
+	p := &uploadProgress{client: c, baseURL: baseURL, body: body, watchdog: watchdog, startTime: time.Now(), uploadID: rand.Text()}
 	ctx, p.cancel = context.WithCancel(ctx)
 	for _, check := range []func(){p.checkAcknowledgements, func() { p.probeGateway(ctx) }} {
 		p.monitors.Go(func() {
@@ -104,11 +110,17 @@ func (p *uploadProgress) probeGateway(ctx context.Context) {
 	if !isSent || idleTime < timeout/checksPerTimeout || idleTime > time.Duration(p.body.content.Size()/minStoreRate)*time.Second {
 		return
 	}
-	response, err := p.client.openAttempt(ctx, p.baseURL, &request{method: http.MethodGet, path: "/healthz"})
+	probe := request{method: http.MethodGet, path: "/healthz", needsToken: true, probedUploadID: p.uploadID}
+	response, err := p.client.openAttempt(ctx, p.baseURL, &probe)
 	if err == nil {
 		_ = response.Body.Close()
 	}
 	refusal, isRefusal := errors.AsType[*StatusError](err)
+	// Some connections to a dead host fail without a timeout, which the edge cannot tell from a gateway that is shutting down.
+	p.isGatewaySilent = err != nil && (p.isGatewaySilent || isRefusal && refusal.Code == "gateway_silent")
+	if p.isGatewaySilent {
+		return
+	}
 	isAnswered := err == nil || isRefusal && (refusal.StatusCode < http.StatusInternalServerError || refusal.Code == "overloaded")
 	// A gateway that is shutting down refuses connections, but finishes its uploads. One that has exited resets them.
 	if isAnswered || errors.Is(err, syscall.ECONNREFUSED) {

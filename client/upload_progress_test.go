@@ -30,6 +30,16 @@ func TestUploadWaitsForItsResponseOnlyWhileTheGatewayRuns(t *testing.T) {
 	failDial := func(err error) roundTripperFunc {
 		return func(*http.Request) (*http.Response, error) { return nil, &net.OpError{Op: "dial", Err: err} }
 	}
+	// The first probe finds a silent gateway.
+	answerAfterSilence := func(answerProbe roundTripperFunc) roundTripperFunc {
+		var isProbed atomic.Bool
+		return func(request *http.Request) (*http.Response, error) {
+			if !isProbed.Swap(true) {
+				return refuseWithCode("gateway_silent")(request)
+			}
+			return answerProbe(request)
+		}
+	}
 	for name, test := range map[string]struct {
 		answerProbe roundTripperFunc
 		storeTime   time.Duration
@@ -37,6 +47,9 @@ func TestUploadWaitsForItsResponseOnlyWhileTheGatewayRuns(t *testing.T) {
 		"paused":           {waitForCancellation, 0},
 		"unreachable":      {failDial(syscall.EHOSTUNREACH), 0},
 		"behind a proxy":   {refuseWithCode("unavailable"), 0},
+		"dead host":        {answerAfterSilence(respondWith(http.StatusNotFound, "")), 0},
+		"resumed":          {answerAfterSilence(respondWith(http.StatusOK, "")), maxStoreTime},
+		"another gateway":  {respondWith(http.StatusNotFound, ""), maxStoreTime},
 		"running":          {respondWith(http.StatusOK, ""), maxStoreTime},
 		"overloaded":       {refuseWithCode("overloaded"), maxStoreTime},
 		"stopping to exit": {failDial(syscall.ECONNREFUSED), maxStoreTime},

@@ -278,12 +278,20 @@ paths:
     get:
       operationId: getLiveness
       summary: Check that the process runs
+      parameters:
+        - name: X-Upload-Id
+          in: header
+          description: Also check that the gateway is processing the PUT with this header. Send the token with it.
+          schema: {type: string}
       responses:
         "200": &healthy
           description: The check passed.
           content:
             application/json:
               schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}
+        "401": *error
+        "404": *error
+        "503": *refusal
   /readyz:
     get:
       operationId: getReadiness
@@ -333,7 +341,7 @@ components:
         code:
           type: string
           enum:
-            [malformed, unauthorized, forbidden, not_found, unknown_route, method_not_allowed, timeout,
+            [malformed, unauthorized, forbidden, not_found, unknown_route, unknown_upload, method_not_allowed, timeout,
              visibility_conflict, format_not_activated, precondition_failed, too_large,
              range_not_satisfiable, reservation_required, reservation_overtaken, blocked, overloaded, superseded, unavailable]
         message: {type: string}

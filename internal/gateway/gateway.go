@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,6 +68,8 @@ type Gateway struct {
 	fetcher    *fetch.Fetcher
 	isDraining atomic.Bool
 	refusalLog rate.Sometimes
+	// uploadIDs maps the uploadIDHeader of each upload in progress to its request.
+	uploadIDs sync.Map
 }
 
 // New returns a Gateway, which the caller must close.

@@ -19,5 +19,5 @@ func (g *Gateway) handleReadiness(w *responseWriter, r *http.Request) error {
 	if err := g.CheckReadiness(); err != nil {
 		return newUnavailableError(err.Error())
 	}
-	return handleHealth(w, r)
+	return g.handleHealth(w, r)
 }

@@ -34,7 +34,7 @@ var commonHeaders = http.Header{
 // getRoutes maps path patterns and methods to operations. GET implies HEAD, and every path has OPTIONS.
 func (g *Gateway) getRoutes() map[string]map[string]operation {
 	read := operation{"read", g.handleRead}
-	put := operation{"put", g.requireRight(canWrite, g.handlePut)}
+	put := operation{"put", g.requireRight(canWrite, g.trackUpload(g.handlePut))}
 	return map[string]map[string]operation{
 		"/v1/blobs": {http.MethodPut: put},
 		"/v1/blobs/{id}": {
@@ -50,7 +50,7 @@ func (g *Gateway) getRoutes() map[string]map[string]operation {
 		"/v1/committee":              {http.MethodGet: {"committee", g.handleCommittee}},
 		"/v1/token":                  {http.MethodGet: {"token", g.requireRight(canWrite, g.handleToken)}},
 		"/v1/format":                 {http.MethodGet: {"format", g.handleFormat}},
-		"/healthz":                   {http.MethodGet: {"health", handleHealth}},
+		"/healthz":                   {http.MethodGet: {"health", g.handleHealth}},
 		"/readyz":                    {http.MethodGet: {"health", g.handleReadiness}},
 
 		"/v1/blobs/{id}/frames/{range}": {http.MethodGet: read},
@@ -136,7 +136,10 @@ func parseBlobID(r *http.Request) (blob.ID, error) {
 	return id, nil
 }
 
-func handleHealth(w *responseWriter, _ *http.Request) error {
+func (g *Gateway) handleHealth(w *responseWriter, r *http.Request) error {
+	if err := g.checkProbedUpload(r); err != nil {
+		return err
+	}
 	w.writeJSON(http.StatusOK, map[string]string{"status": "ok"})
 	return nil
 }
