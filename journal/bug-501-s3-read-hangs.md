@@ -13,7 +13,11 @@
   tell a read's check from that of a POST form, so the wait is still 2.2 s within 2 s of a form.
 - **Cost and limits:** Clients see refusals that a retry used to hide. A silent gateway that has a working fallback delays a read by 5 s, and a
   silent PostgreSQL by 5 s per query.
-- **Open:** Since the fix of bug 354, up to 128 reads wait 30 s in overload (`TestS3AnswersAReadPromptlyInOverload`, expected to fail). The two
+- **Third fix:** In overload, a read of a plain or presigned URL is refused at once again (`TestS3DoesNotRetryAReadOfAURLInOverload`). At 80 Mbit/s from the
+  nodes, ten anonymous ranges of 8 MiB got 206 after up to 11 s before, and get 503 within 0.8 s now, as at a gateway.
+- **Tried and dropped:** Waiting only on an SDK's last attempt, which `Amz-Sdk-Request` names. aws-cli and rclone succeeded at 80 Mbit/s. At 25 Mbit/s,
+  2 of 2 downloads of 96 MiB failed that had taken 55 and 70 s, and rclone had not finished after 2 minutes what had taken 34 s.
+- **Open:** Since the fix of bug 354, up to 128 reads of S3 tools and SDKs wait 30 s in overload (`TestS3AnswersAReadPromptlyInOverload`, expected to fail). The two
   exclude each other. At 80 Mbit/s, the CLI's ten ranges need 8.4 s, and in the first second gimbal-s3 sees only the refusals of any overload.
   Passing them on failed 4 of 4 downloads. A longer hint does not help: botocore 1.43 has no code for `Retry-After`, and reads
   `x-amz-retry-after` only with its new retry behaviour enabled. An early 200 would move the wait into the body, and turn a refusal into a truncation.

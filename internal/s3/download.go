@@ -61,7 +61,7 @@ func (b *backend) openObject(
 	d.release, err = b.readSilence.runRequest(b.ctx, func(readContext context.Context) error {
 		return d.openRemainder(readContext, b.getReadClient(ctx))
 	})
-	if err := b.readRetrier.retryIfOverloaded(err, func(delay time.Duration) error {
+	if err := b.readRetrier.retryIfOverloaded(err, getRequest(ctx).isFromS3Client(), func(delay time.Duration) error {
 		wait.Sleep(b.ctx, delay)
 		return d.openRemainder(b.ctx, d.cluster)
 	}); err != nil {

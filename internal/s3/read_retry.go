@@ -23,8 +23,13 @@ type readRetrier struct {
 	overloadTime  atomic.Pointer[time.Time]
 }
 
+// isFromS3Client reports whether r comes from an S3 tool or SDK, and not from a plain or presigned URL.
+func (r *request) isFromS3Client() bool {
+	return r.Get("Authorization") != "" || r.Get("Amz-Sdk-Request") != ""
+}
+
 // retryIfOverloaded returns err, or the result of retry, which gets the Retry-After of err.
-func (r *readRetrier) retryIfOverloaded(err error, retry func(delay time.Duration) error) error {
+func (r *readRetrier) retryIfOverloaded(err error, isFromS3Client bool, retry func(delay time.Duration) error) error {
 	refusal, isRefusal := errors.AsType[*client.StatusError](err)
 	if !isRefusal || !errors.Is(refusal, client.ErrUnavailable) {
 		return err
@@ -32,7 +37,7 @@ func (r *readRetrier) retryIfOverloaded(err error, retry func(delay time.Duratio
 	if refusal.Code == "overloaded" {
 		r.overloadTime.Store(new(time.Now()))
 	}
-	if overloadTime := r.overloadTime.Load(); overloadTime == nil || time.Since(*overloadTime) > overloadWindow {
+	if overloadTime := r.overloadTime.Load(); !isFromS3Client || overloadTime == nil || time.Since(*overloadTime) > overloadWindow {
 		return err
 	}
 	defer r.retryingCount.Add(-1)
