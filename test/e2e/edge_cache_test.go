@@ -115,7 +115,7 @@ func TestEdgeDoesNotRepeatAGatewayFailureWithoutItsCache(t *testing.T) {
 
 func TestEdgeSendsAcceptRangesOnce(t *testing.T) {
 	t.Parallel()
-	entityTag := `"` + computeID(nil) + `"`
+	entityTag := `"` + anyBlobID + `"`
 	for _, size := range []int{0, 1000} {
 		e := startEdge(t, serveCacheable(make([]byte, size)))
 		for _, headers := range [][]string{

@@ -22,7 +22,7 @@ func serveCacheable(content []byte) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "public, max-age=31536000, s-maxage=120")
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		w.Header().Set("Etag", `"`+computeID(nil)+`"`)
+		w.Header().Set("Etag", `"`+anyBlobID+`"`)
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
 	}
 }
@@ -198,12 +198,11 @@ func TestEdgeRefusesALargeBodyInARead(t *testing.T) {
 
 func TestEdgeSendsAWholeBlobInLargeSlices(t *testing.T) {
 	t.Parallel()
-	content, id := make([]byte, 3<<20), computeID(nil)
+	content, id := make([]byte, 3<<20), anyBlobID
 	e := startEdge(t, serveCacheable(content))
 	for index, headers := range [][]string{
 		{"Range", "bytes=0-1", "If-Range", `"other"`},
 		{"Range", "bytes=0-1", "If-Range", `"` + strings.ToUpper(id) + `"`},
-		{"Range", "bytes=0-1 ,3-4"},
 	} {
 		require.Len(t, e.sendGet(t, fmt.Sprint("/v1/blobs/", strings.ToUpper(id), "?download=", index), headers...).body, len(content))
 		e.requireRequests(t, "GET bytes=0-16777215")

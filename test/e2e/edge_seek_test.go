@@ -21,7 +21,7 @@ func TestEdgeFetchesNothingBeforeThePositionOfASeek(t *testing.T) {
 	for _, byteRange := range []string{
 		fmt.Sprintf("bytes=%d-", offset), fmt.Sprintf("bytes=%d-%d", offset, len(content)-1), fmt.Sprintf("bytes=-%d", len(content)-offset),
 	} {
-		for _, headers := range [][]string{{"Range", byteRange}, {"Range", byteRange, "If-Range", `"` + computeID(nil) + `"`}} {
+		for _, headers := range [][]string{{"Range", byteRange}, {"Range", byteRange, "If-Range", `"` + anyBlobID + `"`}} {
 			response := e.sendGet(t, anyBlobPath, headers...).requireStatus(t, http.StatusPartialContent)
 			require.True(t, bytes.Equal(content[offset:], response.body), "%q", headers)
 			require.Equal(t, []string{"public, max-age=31536000, s-maxage=120"}, response.header.Values("Cache-Control"))
@@ -60,7 +60,7 @@ func TestEdgeMarksOnlyASeekForStreaming(t *testing.T) {
 		w.Header().Set(header, r.Header.Get(header))
 	}))
 	require.Equal(t, "1", e.sendGet(t, anyBlobPath, "Range", "bytes=200000-").header.Get(header))
-	require.Equal(t, "1", e.sendGet(t, anyBlobPath, "Range", "bytes=200000-", "If-Range", `"`+computeID(nil)+`"`).header.Get(header))
+	require.Equal(t, "1", e.sendGet(t, anyBlobPath, "Range", "bytes=200000-", "If-Range", `"`+anyBlobID+`"`).header.Get(header))
 	require.Empty(t, e.sendGet(t, anyBlobPath, "Range", "bytes=-1000", header, "client").header.Get(header))
 	require.Empty(t, e.sendGet(t, anyBlobPath, "Range", "bytes=200000-", "Authorization", "Bearer token").header.Get(header))
 }
@@ -81,7 +81,7 @@ func TestEdgePassesOnTheRefusalOfAShortRangeAfterACachedFirstSlice(t *testing.T)
 		require.Equal(c, "HIT", e.sendGet(c, anyBlobPath, "Range", "bytes=0-1023").header.Get("X-Edge-Cache"))
 	})
 	e.setHandler(http.HandlerFunc(refuseRequest))
-	for _, headers := range [][]string{{"Range", "bytes=-1000"}, {"Range", "bytes=1048576-1049575", "If-Range", `"` + computeID(nil) + `"`}} {
+	for _, headers := range [][]string{{"Range", "bytes=-1000"}, {"Range", "bytes=1048576-1049575", "If-Range", `"` + anyBlobID + `"`}} {
 		e.sendGet(t, anyBlobPath, headers...).requireStatus(t, http.StatusServiceUnavailable)
 	}
 }
@@ -98,5 +98,25 @@ func TestEdgeServesARangeWhoseEndOverflowsInt64(t *testing.T) {
 			require.NotEqual(c, http.StatusServiceUnavailable, response.status)
 		})
 		require.Equal(t, blob.getContent()[5:], response.requireStatus(t, http.StatusPartialContent).body)
+	}
+}
+
+func TestEdgeParsesARangeAsAGatewayDoes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	e, gateway := startEdge(t, newGatewayProxy(t, c)), newGatewayClient(c.Gateways[0].URL, c.Token)
+	for _, blob := range []testBlob{{size: 0}, {size: 1000}} {
+		gateway.putBlob(t, blob)
+		for _, ranges := range []string{"-5,", ",0-5", "5-,", "0-5,7-9", "0-5,,7-9", "0-5,9-7", "\t0-5", "0 -5", "5-2", "abc", "", "0-5"} {
+			summarizeRead := func(server gatewayClient) string {
+				var response httpResponse
+				waitUntil(t, func(c *assert.CollectT) {
+					response = server.sendRequest(c, http.MethodGet, "/v1/blobs/"+blob.getID(), nil, "Range", "bytes="+ranges)
+					require.NotEqual(c, http.StatusServiceUnavailable, response.status)
+				})
+				return fmt.Sprint(response.status, " ", response.header.Get("Content-Range"))
+			}
+			assert.Equal(t, summarizeRead(gateway), summarizeRead(e.gatewayClient), "size %d, ranges %q", blob.size, ranges)
+		}
 	}
 }

@@ -19,7 +19,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var anyBlobPath = "/v1/blobs/" + computeID(nil)
+var (
+	anyBlobID   = computeID([]byte("any"))
+	anyBlobPath = "/v1/blobs/" + anyBlobID
+)
 
 func TestEdgeInFrontOfARealGateway(t *testing.T) {
 	t.Parallel()
@@ -59,7 +62,7 @@ func TestEdgeInFrontOfARealGateway(t *testing.T) {
 	require.Equal(t, fmt.Sprint(large.size), e.sendRequest(t, http.MethodHead, path, nil).header.Get("Content-Length"))
 	writer.sendRequest(t, http.MethodGet, path+"/certificate", nil).parseWriteReply(t, http.StatusOK)
 	e.requireRequests(t, "HEAD", "GET")
-	for _, name := range []string{"a%2Fb.mp4", "..%2F" + computeID(nil), "a%20b%3F"} {
+	for _, name := range []string{"a%2Fb.mp4", "..%2F" + anyBlobID, "a%20b%3F"} {
 		for _, method := range []string{http.MethodGet, http.MethodHead} {
 			response = e.sendRequest(t, method, path+"/"+name, nil).requireStatus(t, http.StatusOK)
 			require.Equal(t, fmt.Sprint(large.size), response.header.Get("Content-Length"))
