@@ -5,4 +5,5 @@
 - **Cause.** The leader took a retained source for released, and the planner did not, so each plan deferred its moves and the next was due at once.
 - **Fix.** Both use `isReleased`.
 - **Test.** `TestBlockedRemovalStartsNoEmptyEpochs`.
-- **Cost.** The rest of a split rotation starts no epoch of its own until the removal is unblocked.
+- **A second fix.** The rest of a split rotation, and so `rotate --wait`, still waited for the removal. A blocked removal now keeps the node as a member but not as a source, so no rotation waits for it. `TestSplitRotationFinishesWhileARemovalIsBlocked` fails without that and passes with it.
+- **Cost.** After the real disks return, reads wait until their owners have copied the offered pairs.

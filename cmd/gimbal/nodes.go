@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -154,23 +155,47 @@ func waitUntilDrained(ctx context.Context, client *control.Client, nodes []commi
 	return status, err
 }
 
-// finishRemoval starts the epoch that unregisters the drained nodes, unless status shows that it has begun.
+// finishRemoval starts the epoch that unregisters the drained nodes, unless status shows that it has begun. If a node
+// is still needed, it waits for a later epoch, and fails if that depends on the operator.
 func finishRemoval(ctx context.Context, client *control.Client, status control.Status, nodes []committee.NodeID) error {
 	isRemoved := func(node control.NodeStatus) bool { return slices.Contains(nodes, node.ID) }
 	if !slices.ContainsFunc(status.Nodes, isRemoved) {
 		return nil
 	}
-	result, err := client.ApplyChange(ctx, control.Change{})
+	if _, err := client.ApplyChange(ctx, control.Change{}); err != nil {
+		return err
+	}
+	printedAt := time.Now()
+	status, err := client.WaitForStatus(ctx, func(status control.Status) bool {
+		pending, err := findPendingRemovals(status, nodes)
+		if len(pending) > 0 && time.Since(printedAt) >= progressInterval {
+			printedAt = time.Now()
+			fmt.Fprintf(os.Stderr, "epoch %d: waiting for the owners of the former slots of %s\n", status.Epoch, health.FormatNames("node", pending))
+		}
+		return err != nil || len(pending) == 0
+	})
 	if err != nil {
 		return err
 	}
-	if status, err = client.GetStatus(ctx); err != nil {
+	if _, err := findPendingRemovals(status, nodes); err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(status.Nodes, isRemoved); index >= 0 {
-		return fmt.Errorf("node %s is still needed in epoch %d; the first epoch that no longer needs it will unregister it",
-			status.Nodes[index].ID, result.Epoch)
-	}
-	fmt.Printf("epoch %d: unregistered\n", result.Epoch)
+	fmt.Printf("epoch %d: unregistered\n", status.Epoch)
 	return nil
+}
+
+// findPendingRemovals returns those of nodes that status still lists, or an error if a removal cannot end by itself.
+func findPendingRemovals(status control.Status, nodes []committee.NodeID) (pending []committee.NodeID, _ error) {
+	for _, node := range status.Nodes {
+		switch {
+		case !slices.Contains(nodes, node.ID):
+		case !node.IsBeingRemoved():
+			return nil, fmt.Errorf("the removal of node %s was cancelled", node.ID)
+		case node.IsRemovalBlocked:
+			return nil, fmt.Errorf("node %s is still needed in epoch %d: %s", node.ID, status.Epoch, strings.Join(status.Warnings, "; "))
+		default:
+			pending = append(pending, node.ID)
+		}
+	}
+	return pending, nil
 }

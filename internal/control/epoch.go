@@ -64,6 +64,7 @@ func (t *term) startEpoch(epoch uint64) error {
 		if next.committee != nil {
 			next.PreviousWitnesses = t.getWitnesses(next)
 			t.recordEpochStart(next, signed)
+			next.History.updateConfirmations(t.observeNodes(next))
 		}
 		next.setCommittee(signed)
 		t.probeRound.requestedAt = time.Time{}

@@ -125,7 +125,7 @@ func (t *term) recordHeartbeat(peer identity.Peer, credential *identity.Credenti
 			if heartbeat.Incarnation == s.previousIncarnation && !s.admitPreviousIncarnation() {
 				return nil, fmt.Errorf("%w: %s has restarted since this heartbeat", ErrUnavailable, peer)
 			}
-			replacement.previousIncarnation = s.incarnation
+			replacement.previousIncarnation, replacement.gaps = s.incarnation, s.gaps
 			if heartbeat.Incarnation == s.previousIncarnation {
 				replacement.alternationCount = s.alternationCount + 1
 			}

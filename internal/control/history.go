@@ -2,6 +2,7 @@ package control
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
@@ -24,6 +25,11 @@ type history struct {
 	FinishedSlots health.SlotSet `cbor:"2,keyasint,omitempty"`
 	// GatewayEnrollments holds, by gateway, the epoch of a revocation after which it has enrolled again.
 	GatewayEnrollments map[string]uint64 `cbor:"3,keyasint,omitempty"`
+	// ConfirmedSlots are the slots with a source whose current owner has held every pair. Unlike FinishedSlots, they
+	// exclude a slot with a lost blob.
+	ConfirmedSlots health.SlotSet `cbor:"4,keyasint,omitempty"`
+	// UnconfirmedSlots are the slots that no longer name a former owner, although no later owner has held every pair.
+	UnconfirmedSlots formerSlots `cbor:"5,keyasint,omitempty"`
 }
 
 // advanceCommittee adapts h, which describes previous, to next. previous may be nil.
@@ -38,11 +44,34 @@ func (h *history) advanceCommittee(previous, next *committee.Committee) {
 		}
 	}
 	h.FinishedSlots = finished
+	if previous != nil && previous.Params == next.Params {
+		h.advanceConfirmations(previous, next)
+	}
 	for _, key := range next.WriterKeys {
 		if !key.Retired {
 			h.recordGatewayEnrollment(next, key.Gateway)
 		}
 	}
+}
+
+// advanceConfirmations keeps the confirmations of the owners that stay, and records the unconfirmed holders that next drops.
+func (h *history) advanceConfirmations(previous, next *committee.Committee) {
+	confirmed := health.SlotSet{}
+	for partition := range previous.Params.PartitionCount {
+		for shard := range previous.Params.ShardCount {
+			before, after := previous.GetSlot(partition, shard), next.GetSlot(partition, shard)
+			isConfirmed := h.ConfirmedSlots[partition].Has(shard)
+			if isConfirmed && after.Owner == before.Owner && len(after.Sources) > 0 {
+				confirmed[partition] = confirmed[partition].With(shard)
+			}
+			for _, source := range before.Sources {
+				if !isConfirmed && !slices.Contains(after.Sources, source) {
+					h.UnconfirmedSlots.addSlot(source, partition, shard)
+				}
+			}
+		}
+	}
+	h.ConfirmedSlots = confirmed
 }
 
 func isMoved(slot committee.Slot) bool { return slot.Voter != slot.Owner || len(slot.Sources) > 0 }
@@ -63,8 +92,12 @@ func (h *history) recordGatewayEnrollment(current *committee.Committee, gateway 
 func (t *term) saveHistory(observed observation) error {
 	saved := observed.History
 	updated := history{
-		FailureDurations: t.getFailureDurations(observed), FinishedSlots: t.getFinishedSlots(observed),
-		GatewayEnrollments: maps.Clone(saved.GatewayEnrollments),
+		FailureDurations: t.getFailureDurations(observed), GatewayEnrollments: maps.Clone(saved.GatewayEnrollments),
+		FinishedSlots: saved.FinishedSlots, ConfirmedSlots: saved.ConfirmedSlots, UnconfirmedSlots: saved.UnconfirmedSlots,
+	}
+	if finished, isHandoverOver := observed.getFinishedSlots(); isHandoverOver || time.Since(t.historySavedAt) > progressSaveInterval {
+		updated.FinishedSlots = finished
+		updated.updateConfirmations(observed)
 	}
 	t.mutex.Lock()
 	for peer := range t.sessions {
@@ -75,7 +108,8 @@ func (t *term) saveHistory(observed observation) error {
 	}
 	t.mutex.Unlock()
 	if maps.Equal(updated.FailureDurations, saved.FailureDurations) && maps.Equal(updated.FinishedSlots, saved.FinishedSlots) &&
-		maps.Equal(updated.GatewayEnrollments, saved.GatewayEnrollments) {
+		maps.Equal(updated.GatewayEnrollments, saved.GatewayEnrollments) && maps.Equal(updated.ConfirmedSlots, saved.ConfirmedSlots) &&
+		maps.EqualFunc(updated.UnconfirmedSlots, saved.UnconfirmedSlots, maps.Equal) {
 		return nil
 	}
 	t.historySavedAt = time.Now()
@@ -104,22 +138,23 @@ func (t *term) getFailureDurations(observed observation) map[committee.NodeID]ti
 	return saved
 }
 
-// getFinishedSlots returns the saved slots while the handover continues and a commit is recent.
-func (t *term) getFinishedSlots(observed observation) health.SlotSet {
-	saved, finished, isHandoverOver := observed.History.FinishedSlots, health.SlotSet{}, true
-	for partition := range observed.committee.Params.PartitionCount {
-		for shard := range observed.committee.Params.ShardCount {
-			switch slot := observed.committee.GetSlot(partition, shard); {
+func (h *history) updateConfirmations(observed observation) {
+	h.ConfirmedSlots, h.UnconfirmedSlots = observed.getConfirmedSlots(), observed.getUnconfirmedSlots()
+}
+
+// getFinishedSlots returns the current value for history.FinishedSlots, and whether that has every moved slot.
+func (o observation) getFinishedSlots() (finished health.SlotSet, isHandoverOver bool) {
+	finished, isHandoverOver = health.SlotSet{}, true
+	for partition := range o.committee.Params.PartitionCount {
+		for shard := range o.committee.Params.ShardCount {
+			switch slot := o.committee.GetSlot(partition, shard); {
 			case !isMoved(slot) || slot.Voter == "" && len(slot.Sources) == 0:
-			case saved[partition].Has(shard) || !observed.nodes[slot.Owner].isSlotAwaited(partition, shard):
+			case o.History.FinishedSlots[partition].Has(shard) || !o.nodes[slot.Owner].isSlotAwaited(partition, shard):
 				finished[partition] = finished[partition].With(shard)
 			default:
 				isHandoverOver = false
 			}
 		}
 	}
-	if isHandoverOver || time.Since(t.historySavedAt) > progressSaveInterval {
-		return finished
-	}
-	return saved
+	return finished, isHandoverOver
 }

@@ -55,12 +55,13 @@ func (t *term) planEpoch(s *snapshot, request *pendingRotation) (plan epochPlan,
 		}
 	}()
 	observed := t.observeNodes(s)
+	blockedRemovals := observed.findBlockedRemovals()
 	input := committee.PlanInput{
 		Previous: s.committee, Epoch: max(s.reservedEpoch, s.getEpoch()+1), Vacancy: s.Vacancy,
 		IsAccepted: observed.isAccepted, IsReleased: observed.isReleased,
 		// The planner copies an omitted member from the previous committee, which would undo a pending edit.
 		Members: slices.DeleteFunc(t.getMembers(s), func(member committee.Member) bool {
-			return s.DrainedNodes[member.ID] && !s.Changes.Members[member.ID].Lost
+			return s.DrainedNodes[member.ID] && !s.Changes.Members[member.ID].Lost && blockedRemovals[member.ID] == nil
 		}),
 	}
 	switch {

@@ -131,6 +131,8 @@ func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 		s.Acceptances, s.Restrictions, s.IsRestored = own.Acceptances, own.Restrictions, own.IsRestored
 		if !isSameEpoch {
 			s.PreviousWitnesses, s.History.FinishedSlots = own.PreviousWitnesses, own.History.FinishedSlots
+			s.History.ConfirmedSlots, s.History.UnconfirmedSlots = own.History.ConfirmedSlots, own.History.UnconfirmedSlots
+			other.History.UnconfirmedSlots.visitSlots(s.History.UnconfirmedSlots.addSlot)
 		}
 	}
 	s.revision, s.Formats, s.Admins = max(s.revision, other.revision), mergedFormats, admins

@@ -104,9 +104,11 @@ func (t *term) planRepair(observed observation) (evicted []committee.NodeID, isD
 // isFollowUpDue reports whether an epoch now would continue a split request, unregister a node, or end the drain of one
 // that cannot release its slots.
 func (o observation) isFollowUpDue() bool {
+	blockedRemovals := o.findBlockedRemovals()
+	isRemovable := func(node committee.NodeID) bool { return o.DrainedNodes[node] && blockedRemovals[node] == nil }
 	awaitsEpoch := func(node committee.NodeID) bool {
 		observed := o.nodes[node]
-		return o.DrainedNodes[node] || observed != nil && !observed.isDown && (!observed.hasCurrentReport || len(observed.report.HeldSlots) > 0)
+		return isRemovable(node) || observed != nil && !observed.isDown && (!observed.hasCurrentReport || len(observed.report.HeldSlots) > 0)
 	}
 	if o.Remainder == nil && !slices.ContainsFunc(slices.Collect(maps.Keys(o.DrainedNodes)), awaitsEpoch) {
 		return false
@@ -123,8 +125,8 @@ func (o observation) isFollowUpDue() bool {
 			}
 		}
 	}
-	for node, isRemoved := range o.DrainedNodes {
-		if isStillNeeded, isNamed := isNeeded[node]; !isStillNeeded && (isRemoved || isNamed && awaitsEpoch(node)) {
+	for node := range o.DrainedNodes {
+		if isStillNeeded, isNamed := isNeeded[node]; !isStillNeeded && (isRemovable(node) || isNamed && awaitsEpoch(node)) {
 			return true
 		}
 	}

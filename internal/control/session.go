@@ -60,7 +60,9 @@ type session struct {
 	// awaitedSlots are the slots that every report of this epoch has listed as incomplete.
 	// Unlike IncompleteSlots, they do not return when the node misses a write.
 	awaitedSlots map[int]committee.ShardSet
-	traffic      *membership.Traffic
+	// gaps also covers the reports of earlier incarnations.
+	gaps    slotGaps
+	traffic *membership.Traffic
 	// slowNodes and fillAddress are set only for gateways.
 	slowNodes   []committee.NodeID
 	fillAddress netip.AddrPort
@@ -81,7 +83,7 @@ func (s *session) recordReport(report membership.NodeReport) {
 		}
 		awaited[partition] = shards.Subtract(report.BehindSlots[partition])
 	}
-	s.report, s.awaitedSlots = report, awaited
+	s.report, s.awaitedSlots, s.gaps = report, awaited, s.gaps.addReport(report)
 }
 
 // admitPreviousIncarnation counts a heartbeat of previousIncarnation, and reports whether that process must be running,
@@ -123,6 +125,7 @@ type nodeObservation struct {
 	hasCurrentReport bool
 	report           membership.NodeReport
 	awaitedSlots     map[int]committee.ShardSet
+	gaps             slotGaps
 }
 
 // observation is a consistent copy of a snapshot and of its members' sessions.
@@ -154,6 +157,9 @@ func (t *term) observeNodes(s *snapshot) observation {
 				report:           session.report,
 				awaitedSlots:     session.awaitedSlots,
 			}
+			if !node.isDuplicated {
+				node.gaps = session.gaps
+			}
 		}
 		result.nodes[member.ID] = node
 	}
@@ -182,23 +188,9 @@ func (o observation) isAccepted(node committee.NodeID, partition int) bool {
 	return o.Acceptances[node].Has(partition)
 }
 
-// isReleased reports whether the next committee may drop source from the slot.
+// isReleased reports whether the next committee may drop source from the slot, because its owner has everything that
+// source can currently provide.
 func (o observation) isReleased(source committee.NodeID, partition, shard int) bool {
-	return o.isTransferFinished(source, partition, shard) && !o.isRemovalBlocked(source, partition, shard)
-}
-
-// isRemovalBlocked reports whether source is being removed while the slot's owner may lack a pair. The source may
-// run on an empty mount, which it no longer reports after a second start. Any other former source offers its pairs when
-// its disk returns, but a removed one is revoked.
-func (o observation) isRemovalBlocked(source committee.NodeID, partition, shard int) bool {
-	owner := o.nodes[o.committee.GetSlot(partition, shard).Owner]
-	hasEveryPair := owner.isSlotComplete(partition, shard) && !owner.hasLostBlob(partition, shard)
-	member, _ := o.findMember(source)
-	return o.DrainedNodes[source] && !member.Lost && !hasEveryPair
-}
-
-// isTransferFinished reports whether the slot's owner has everything that source can currently provide.
-func (o observation) isTransferFinished(source committee.NodeID, partition, shard int) bool {
 	slot, node := o.committee.GetSlot(partition, shard), o.nodes[source]
 	if slot.Owner == source || slot.Voter != slot.Owner && !o.isAccepted(slot.Owner, partition) {
 		return false

@@ -91,15 +91,17 @@ func (t *term) buildStatus() Status {
 	status.HandoverComplete = status.IncompleteSlotCount == 0 && observed.isRecovered
 	status.IsOverdue = status.AwaitedSlotCount > 0 && (observed.IsOverdue || t.config.Now().After(current.Deadline))
 	isSlow, versions, pairCounts := t.findSlowNodes(), t.getNodeVersions(), observed.getSlotPairCounts()
+	retainedSources := observed.findRetainedSources()
 	for _, member := range current.Members {
 		node := observed.describeNode(member, incompleteCounts[member.ID], isNamed[member.ID], isSlow[member.ID])
 		node.Version, node.Flags = versions[member.ID], append(node.Flags, status.NodeFlags[member.ID]...)
 		node.MissingPairs += observed.nodes[member.ID].estimateUncountedPairs(pairCounts)
+		node.IsRemovalBlocked = slices.Contains(retainedSources, string(member.ID))
 		slices.Sort(node.Flags)
 		status.Nodes = append(status.Nodes, node)
 	}
 	t.addWarnings(&status)
-	if retainedSources := observed.findRetainedSources(); len(retainedSources) > 0 {
+	if len(retainedSources) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("a removal waits for disks that may hold lost blobs: start the nodes on "+
 			"their real disks, or stop them and run 'gimbal nodes declare-lost %s'", strings.Join(retainedSources, " ")))
 	}
@@ -109,22 +111,6 @@ func (t *term) buildStatus() Status {
 	}
 	t.addRotationStatus(&status, observed, cluster)
 	return status
-}
-
-// findRetainedSources returns the sorted IDs of the sources that satisfy isRemovalBlocked for a slot with a lost blob.
-func (o observation) findRetainedSources() (ids []string) {
-	for partition := range o.committee.Params.PartitionCount {
-		for shard := range o.committee.Params.ShardCount {
-			slot := o.committee.GetSlot(partition, shard)
-			for _, source := range slot.Sources {
-				if o.nodes[slot.Owner].hasLostBlob(partition, shard) && o.isRemovalBlocked(source, partition, shard) {
-					ids = append(ids, string(source))
-				}
-			}
-		}
-	}
-	slices.Sort(ids)
-	return slices.Compact(ids)
 }
 
 // countSlots fills in the slot counts. It returns the incomplete slots by owner, and the nodes

@@ -96,7 +96,12 @@ type NodeStatus struct {
 	// IneligibleReason is the problem that keeps the node from gaining slots, if it has one.
 	IneligibleReason   string     `json:"ineligible_reason,omitempty"`
 	MaintenanceEndTime *time.Time `json:"maintenance_end_time,omitempty"`
+	// IsRemovalBlocked means that the node stays registered because its real disk may hold a blob that cannot be rebuilt.
+	IsRemovalBlocked bool `json:"is_removal_blocked,omitempty"`
 }
+
+// IsBeingRemoved reports whether an epoch will unregister the node once it is no longer needed.
+func (n NodeStatus) IsBeingRemoved() bool { return slices.Contains(n.Flags, flagRemoved) }
 
 // CanCatchUp reports whether the node can store the pairs that it lacks.
 func (n NodeStatus) CanCatchUp() bool {

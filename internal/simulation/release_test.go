@@ -13,7 +13,6 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
-	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -243,7 +242,6 @@ func TestRemovedSourceStaysWhileTheOwnerOfItsLostBlobRestarts(t *testing.T) {
 }
 
 func TestSourceThatIsRemovedAfterItsReleaseOnAnEmptyMountRestoresItsBlob(t *testing.T) {
-	knownbug.ExpectFailure(t, 158)
 	runScript(t, func(_ *testing.T, s script) {
 		b := s.storeBlobs(1)[0]
 		s.refuseMessages(message.isTransfer)
@@ -276,7 +274,6 @@ func TestBlockedRemovalStartsNoEmptyEpochs(t *testing.T) {
 }
 
 func TestReleasedSourceIsRemovedWhileItsSuccessorIsDown(t *testing.T) {
-	knownbug.ExpectFailure(t, 463)
 	runScript(t, func(t *testing.T, s script) {
 		s.storeBlobs(1)
 		s.moveSlots("A", "E")
@@ -288,5 +285,49 @@ func TestReleasedSourceIsRemovedWhileItsSuccessorIsDown(t *testing.T) {
 		s.advanceEpoch()
 		_, isMember := s.getLatestCommittee().GetMember("A")
 		require.False(t, isMember, "A is still a member")
+	})
+}
+
+func TestSplitRotationFinishesWhileARemovalIsBlocked(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b, realDisks := s.removeSourcesOnEmptyMounts()
+		result, err := s.controller.Rotate(t.Context(), control.RotateRequest{Mode: committee.ModeReshuffle, Fraction: 0.5})
+		require.NoError(t, err)
+		s.advanceTime(2 * time.Minute)
+		require.True(t, s.readStatus().IsRotationFinished(result.Epoch))
+		require.Len(t, s.getLatestCommittee().Members, 7)
+		s.swapDisks(realDisks)
+		s.requireReadable(b)
+	})
+}
+
+func (s script) restartController() {
+	s.stopController()
+	s.startController()
+	s.advanceTime(20 * time.Second)
+}
+
+func TestBlockedRemovalSurvivesAControllerRestart(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b, realDisks := s.removeSourcesOnEmptyMounts()
+		s.restartController()
+		s.advanceEpoch()
+		s.advanceTime(5 * time.Second)
+		require.Len(t, s.getLatestCommittee().Members, 7)
+		require.True(t, s.readStatus().Nodes[0].IsRemovalBlocked)
+		s.swapDisks(realDisks)
+		s.requireReadable(b)
+	})
+}
+
+func TestNewLeaderRemovesAReleasedSourceWhileItsSuccessorIsDown(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.storeBlobs(1)
+		s.moveSlots("A", "E")
+		s.waitForState('A', control.NodeStandby)
+		s.getNode('E').stop()
+		s.restartController()
+		s.applyChange(control.Change{Remove: getNodeIDs("A")})
+		require.Len(t, s.getLatestCommittee().Members, 6)
 	})
 }
