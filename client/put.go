@@ -101,7 +101,7 @@ func (c *Client) uploadContent(ctx context.Context, content *io.SectionReader, l
 			return nil, err
 		}
 		r := newBlobRequest(http.MethodPost, id, "/references", query)
-		r.isOptional = true
+		r.isOptional, r.onOvertaken = true, func() { upload.isIndeterminate = true }
 		certificate, err := c.certifyBlob(ctx, id, r, settings)
 		if err == nil {
 			settings.onProgress(content.Size(), content.Size())

@@ -32,6 +32,8 @@ type request struct {
 	// reservations and isIndeterminate are the state of sendWrite.
 	reservations    []string
 	isIndeterminate bool
+	// onOvertaken, if set, follows each response with the code reservation_overtaken.
+	onOvertaken func()
 }
 
 // uploadBody is the content of an upload, across its attempts.

@@ -24,7 +24,11 @@ func (r *request) sendWrite(send func() error) error {
 		if !isRefusal || refusal.reservation == "" {
 			return r.classifyWriteError(err)
 		}
-		r.isIndeterminate = r.isIndeterminate || refusal.Code == "reservation_overtaken"
+		if refusal.Code == "reservation_overtaken" {
+			if r.isIndeterminate = true; r.onOvertaken != nil {
+				r.onOvertaken()
+			}
+		}
 		r.reservations = append(r.reservations, refusal.reservation)
 	}
 	return fmt.Errorf("%w: other writes of the reference overtook %d reservations", ErrUnavailable, maxReservationCount)

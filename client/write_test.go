@@ -81,6 +81,20 @@ func TestRefusalAfterADeduplicationWithUnknownOutcomeIsIndeterminate(t *testing.
 	}
 }
 
+func TestRefusalAfterAnOvertakenDeduplicationIsIndeterminate(t *testing.T) {
+	g := startFakeGateway(t)
+	g.addFaults(reportFormat2, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("X-Reservation", "3")
+		w.WriteHeader(http.StatusPreconditionRequired)
+		_, _ = w.Write([]byte(`{"code":"reservation_overtaken"}`))
+	}, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_, _ = w.Write([]byte(`{"code":"overloaded"}`))
+	}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusConflict) })
+	_, err := g.newClient(t).PutBytes(t.Context(), []byte("content"), client.WithDeduplication())
+	require.ErrorIs(t, err, client.ErrIndeterminate)
+}
+
 func reportSuperseded(w http.ResponseWriter, _ *http.Request) {
 	w.WriteHeader(http.StatusServiceUnavailable)
 	_, _ = w.Write([]byte(`{"code":"superseded"}`))
