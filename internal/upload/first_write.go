@@ -56,7 +56,7 @@ func (w *write) checkFirstVotes(now time.Time) bool {
 		return true
 	}
 	if w.firstVotes.IsAbsent() {
-		if w.clockLag = w.uploader.getClockLag(w.firstVotes); w.lock != nil && w.lockDeadline.IsZero() {
+		if w.nodeClock = w.firstVotes.GetNodeClock(); w.lock != nil && w.lockDeadline.IsZero() {
 			w.lockDeadline = now.Add(wire.CommitLockTimeout)
 		}
 		return true

@@ -194,7 +194,7 @@ func getRecordKey(id blob.ID, reference blob.Reference) blob.ID {
 }
 
 func (n *fakeNode) buildVote(request wire.LookupRequest, stamp wire.Stamp, owned committee.ShardSet) *wire.Vote {
-	vote := &wire.Vote{Stamp: stamp, Authoritative: owned, Held: n.pairs[request.ID]}
+	vote := &wire.Vote{Stamp: stamp, Clock: time.Now().UnixMilli(), Authoritative: owned, Held: n.pairs[request.ID]}
 	if record, isKnown := n.records[getRecordKey(request.ID, request.Reference)]; isKnown {
 		vote.Record, vote.IsLive = &record, record.IsLive(time.Now())
 	}

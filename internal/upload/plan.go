@@ -19,8 +19,8 @@ type plan struct {
 	record blob.Record
 	kind   blob.Kind
 	ttl    *time.Duration
-	// clockLag is how far the gateway's clock is behind the nodes' clocks, which decide on expiry.
-	clockLag time.Duration
+	// nodeClock replaces the gateway's clock if that is behind, since the nodes decide on expiry.
+	nodeClock wire.ClockReading
 	// highest is the reference's highest record, or nil. current is the same if it has the plan's generation, or nil.
 	highest, current *blob.Record
 	// lock, if set, is acquired before the record is signed.
@@ -47,10 +47,6 @@ type plan struct {
 	// content and metadata are nil if the operation has no content.
 	content  *spool
 	metadata *blob.Metadata
-}
-
-func (u *Uploader) getClockLag(tally *wire.Tally) time.Duration {
-	return max(0, tally.GetNodeTime().Sub(u.config.Now()))
 }
 
 // chooseGeneration addresses the record to the tally's reference of blob id, and gives it the lowest rank of the
@@ -130,7 +126,8 @@ func (u *Uploader) signRecord(p plan, c *committee.Committee) blob.Record {
 	case *p.ttl == blob.NoTTL:
 		record.ExpiresAt = blob.NoExpiry
 	default:
-		record.ExpiresAt = max(record.ExpiresAt, u.config.Now().Add(p.clockLag).UnixMilli()+p.ttl.Milliseconds())
+		now := max(u.config.Now().UnixMilli(), p.nodeClock.GetTimeAt(time.Now()).UnixMilli())
+		record.ExpiresAt = max(record.ExpiresAt, now+p.ttl.Milliseconds())
 	}
 	if current := p.current; current != nil && current.ExpiresAt == record.ExpiresAt && c.IsWriterKeyActive(current.WriterKey) {
 		return *current

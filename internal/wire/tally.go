@@ -36,7 +36,7 @@ type Tally struct {
 
 	request LookupRequest
 	// clocks has Vote.Clock for each shard that has voted, with or without authority.
-	clocks map[int]int64
+	clocks map[int]ClockReading
 	// validity caches signature checks. It holds at most three records per vote of the lookup.
 	validity map[blob.Record]bool
 	// voteCount is the logical clock of Ballot.
@@ -65,7 +65,26 @@ func (t *Tally) CountVote(owned committee.ShardSet, vote Vote) { t.submitVote(ow
 // GetNodeTime requires the votes of f + 1 shards, and returns a time that is not before every honest clock among
 // them. With 2f + 1 votes, it is not after every honest clock either.
 func (t *Tally) GetNodeTime() time.Time {
-	return time.UnixMilli(slices.Sorted(maps.Values(t.clocks))[t.Committee.Params.GetDecodeThreshold()-1])
+	return t.selectClock(func(reading ClockReading) time.Time { return reading.nodeTime }).nodeTime
+}
+
+// GetNodeClock is GetNodeTime for a later instant. It advances each vote's clock by the vote's age.
+func (t *Tally) GetNodeClock() ClockReading {
+	now := time.Now()
+	return t.selectClock(func(reading ClockReading) time.Time { return reading.GetTimeAt(now) })
+}
+
+func (t *Tally) selectClock(getTime func(ClockReading) time.Time) ClockReading {
+	readings := slices.SortedFunc(maps.Values(t.clocks), func(a, b ClockReading) int { return getTime(a).Compare(getTime(b)) })
+	return readings[t.Committee.Params.GetDecodeThreshold()-1]
+}
+
+// ClockReading is a Vote.Clock, and its arrival by the monotonic clock.
+type ClockReading struct{ nodeTime, arrivalTime time.Time }
+
+// GetTimeAt returns the node's time at instant, which is a result of time.Now.
+func (r ClockReading) GetTimeAt(instant time.Time) time.Time {
+	return r.nodeTime.Add(instant.Sub(r.arrivalTime))
 }
 
 // HasQuorum reports whether 2f + 1 authoritative shards have voted. Record then equals or
@@ -174,10 +193,11 @@ func (t *Tally) addVote(owned committee.ShardSet, vote Vote, requestedAt int) {
 
 func (t *Tally) addClock(owned committee.ShardSet, clock int64) {
 	if t.clocks == nil {
-		t.clocks = map[int]int64{}
+		t.clocks = map[int]ClockReading{}
 	}
+	reading := ClockReading{time.UnixMilli(clock), time.Now()}
 	for shard := range owned.All() {
-		t.clocks[shard] = clock
+		t.clocks[shard] = reading
 	}
 }
 
