@@ -168,7 +168,7 @@ func (u *Uploader) Delete(ctx context.Context, target Target) (*committee.Certif
 			return nil, err
 		}
 		certificate, err = u.runOperation(ctx, newDeletion(target, deleted))
-		if deleted.MetadataHash != (blob.Hash{}) {
+		if deleted.MetadataHash != (blob.Hash{}) && deleted.MetadataHash != unknownMetadataHash {
 			err = markIndeterminate(err)
 		}
 	}
