@@ -211,6 +211,7 @@ type gatewayHost struct {
 	*host
 	writerKey     ed25519.PrivateKey
 	seedAddresses []string
+	uploader      atomic.Pointer[upload.Uploader]
 	wasSkewed     atomic.Bool // its clock has been wrong, so its expiry times may be too
 }
 
@@ -240,6 +241,7 @@ func (g *gatewayHost) start() {
 		Client:   client, Agent: p.agent, WriterKey: g.writerKey, FS: vfs.NewMem(), SpoolDirectory: "/spool", Now: g.clock.getTime, Logger: logger,
 	})
 	require.NoError(g.world.t, err)
+	g.uploader.Store(uploader)
 	monitor := discovery.NewMonitor(discovery.Config{
 		Endpoint: p.endpoint, Agent: p.agent, SeedAddresses: g.seedAddresses, Random: rand.New(rand.NewPCG(g.world.seed, 0)),
 	})

@@ -111,6 +111,7 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 		queue   = queueEntry{queues: &u.referenceQueues, onWait: o.onWait}
 
 		hasMissedBasisDeadline bool
+		lostReservationCount   = o.NamedReservationCount
 	)
 	defer queue.leaveQueue()
 	for attempt := 0; attempt < maxLookupCount; attempt++ {
@@ -132,7 +133,7 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 			return nil, err
 		}
 		p.effects, newest = sent, tally.Record
-		p.clockLag, p.ignoresRetiredBounds = u.getClockLag(tally), attempt >= maxRetiredBoundLookupCount
+		p.nodeClock, p.ignoresRetiredBounds = tally.GetNodeClock(), attempt >= maxRetiredBoundLookupCount
 		if err := p.chooseGeneration(o.ID, tally, minRank); err != nil {
 			return nil, err
 		}
@@ -157,7 +158,7 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 				wait.Sleep(ctx, min(retryBackoff.MinDelay+rand.N(delay), minReservationTimeout))
 				attempt--
 			default:
-				request.Reservation = u.signReservation(p, o.NamedReservationCount)
+				request.Reservation = u.signReservation(p, lostReservationCount)
 				yield.recordOwnReservation(p.record.GetRank())
 				if attempt > 2 && !hasPriority && !isNamed {
 					// Operations that no longer yield would otherwise keep overtaking each other's reservations.
@@ -184,6 +185,9 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 		superseded, isSuperseded := errors.AsType[*supersededError](err)
 		if !isSuperseded {
 			return certificate, err
+		}
+		if request.Reservation != nil && time.Since(lookupTime) >= minReservationTimeout {
+			lostReservationCount++ // The caller's next confirmation may be as slow.
 		}
 		request.Reservation, minRank = nil, superseded.rank
 		hasMissedBasisDeadline = hasMissedBasisDeadline || superseded.rank == 0
