@@ -39,8 +39,16 @@ func (p *spoolSpace) chargeSpool(s *spool, size int64, isReserved bool) error {
 	// Without the reservation, uploads that do not fit together would each fail after taking a part of the space.
 	if addedSize > freeSize || !isWithinShare && ownerSize > size ||
 		isReserved && isWithinShare && errors.Is(s.file.Preallocate(0, size), syscall.ENOSPC) {
+		var totalSize int64
+		for _, chargedSize := range p.sizes {
+			totalSize += chargedSize
+		}
 		p.removeCharge(s)
-		return fmt.Errorf("%w: the spool has no room for %d bytes of owner %q", ErrOverloaded, size, s.owner)
+		cause := ErrOverloaded
+		if size-totalSize > freeSize {
+			cause = ErrUnavailable // The end of the other uploads would not help, so the client should try another gateway.
+		}
+		return fmt.Errorf("%w: the spool has no room for %d bytes of owner %q", cause, size, s.owner)
 	}
 	p.sizes[s.owner], s.chargedSize = ownerSize, size
 	return nil

@@ -110,3 +110,13 @@ func TestStalledUploadsOfOneOwnerLeaveSpoolSpaceForOthers(t *testing.T) {
 		})
 	}
 }
+
+// A client changes its gateway after any refusal except ErrOverloaded.
+func TestUploadThatCannotFitTheSpoolIsNoOverload(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		h.limitSpool(1 << 20)
+		err := h.uploader.spoolSpace.chargeSpool(&spool{}, 2<<20, false)
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.NotErrorIs(t, err, ErrOverloaded)
+	})
+}
