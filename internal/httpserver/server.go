@@ -158,7 +158,7 @@ func (s *Server) serveConnection(c *Conn) {
 			c.enableHTTP2()
 			pinged := presence.NewHTTP2Conn(secure, c.GetUnacknowledgedSize)
 			c.confirmPeer = pinged.ConfirmPeer
-			s.passToGeneralServer(s.http2, pinged)
+			s.passToGeneralServer(s.http2, newInputLimitedConn(pinged))
 			return
 		}
 	}

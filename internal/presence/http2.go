@@ -2,13 +2,14 @@ package presence
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/http2frame"
 )
 
 const (
@@ -24,11 +25,11 @@ type HTTP2Conn struct {
 	net.Conn
 	getUnacknowledgedSize func() int
 	transferredSize       atomic.Int64
-	input                 frameScanner
+	input                 http2frame.Scanner
 
 	// writeMutex guards output, and is acquired before mutex.
 	writeMutex sync.Mutex
-	output     frameScanner
+	output     http2frame.Scanner
 
 	mutex                              sync.Mutex // guards the fields below
 	isPingRequested                    bool
@@ -41,7 +42,7 @@ type HTTP2Conn struct {
 func NewHTTP2Conn(stream net.Conn, getUnacknowledgedSize func() int) *HTTP2Conn {
 	return &HTTP2Conn{
 		Conn: stream, getUnacknowledgedSize: getUnacknowledgedSize,
-		input: newClientFrameScanner(), acknowledged: make(chan struct{}),
+		input: http2frame.NewClientScanner(), acknowledged: make(chan struct{}),
 	}
 }
 
@@ -52,8 +53,8 @@ func (c *HTTP2Conn) Read(data []byte) (int, error) {
 	count, err := c.Conn.Read(data)
 	c.transferredSize.Add(int64(count))
 	for offset := 0; offset < count; {
-		offset += c.input.scanFrame(data[offset:count])
-		if sequence, isAcknowledgement := c.input.getPingAcknowledgement(); isAcknowledgement {
+		offset += c.input.ScanFrame(data[offset:count])
+		if sequence, isAcknowledgement := c.input.GetPingAcknowledgement(); isAcknowledgement {
 			c.recordAcknowledgement(sequence)
 		}
 	}
@@ -76,7 +77,7 @@ func (c *HTTP2Conn) Write(data []byte) (int, error) {
 	defer c.transferredSize.Add(int64(len(data)))
 	boundary := 0
 	for offset := 0; offset < len(data); {
-		if offset += c.output.scanFrame(data[offset:]); c.output.allowsInsertion() {
+		if offset += c.output.ScanFrame(data[offset:]); c.output.AllowsInsertion() {
 			boundary = offset
 		}
 	}
@@ -100,14 +101,14 @@ func (c *HTTP2Conn) takeRequestedPing() []byte {
 	}
 	c.isPingRequested = false
 	c.sentSequence++
-	return binary.BigEndian.AppendUint64([]byte(pingHeader), c.sentSequence)
+	return http2frame.EncodePing(c.sentSequence)
 }
 
 // sendRequestedPing leaves the PING to Write if a frame or a header block is incomplete.
 func (c *HTTP2Conn) sendRequestedPing() {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if !c.output.allowsInsertion() {
+	if !c.output.AllowsInsertion() {
 		return
 	}
 	if ping := c.takeRequestedPing(); ping != nil {

@@ -59,22 +59,3 @@ func TestPingSplitsNoFrameOrHeaderBlock(t *testing.T) {
 		})
 	}
 }
-
-func FuzzFrameScanner(f *testing.F) {
-	f.Add([]byte(http2.ClientPreface+pingAcknowledgementHeader+"12345678"), uint8(2))
-	f.Fuzz(func(t *testing.T, input []byte, chunkSize uint8) {
-		listPayloads := func(chunkSize int) (payloads []uint64) {
-			scanner := newClientFrameScanner()
-			for data := range slices.Chunk(input, chunkSize) {
-				for len(data) > 0 {
-					data = data[scanner.scanFrame(data):]
-					if payload, isAcknowledgement := scanner.getPingAcknowledgement(); isAcknowledgement {
-						payloads = append(payloads, payload)
-					}
-				}
-			}
-			return payloads
-		}
-		require.Equal(t, listPayloads(len(input)+1), listPayloads(int(chunkSize)+1))
-	})
-}

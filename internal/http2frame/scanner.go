@@ -1,0 +1,95 @@
+// Package http2frame follows the frames of an HTTP/2 connection that net/http serves. It does no I/O.
+package http2frame
+
+import "encoding/binary"
+
+// The framing of RFC 9113.
+const (
+	clientPrefaceSize = 24
+	frameHeaderSize   = 9
+	pingPayloadSize   = 8
+
+	typeOffset, flagsOffset                        = 3, 4
+	typeHeaders, typePushPromise, typeContinuation = 1, 5, 9
+	typeData                                       = 0
+	flagEndHeaders                                 = 4
+
+	connectionWindowHeader    = "\x00\x00\x04\x08\x00\x00\x00\x00\x00"
+	pingHeader                = "\x00\x00\x08\x06\x00\x00\x00\x00\x00"
+	pingAcknowledgementHeader = "\x00\x00\x08\x06\x01\x00\x00\x00\x00"
+)
+
+// Scanner finds the frame boundaries in one direction of an HTTP/2 connection. It validates nothing.
+type Scanner struct {
+	// prefix is the start of the current frame, of which scannedSize bytes have been scanned.
+	prefix      [frameHeaderSize + pingPayloadSize]byte
+	scannedSize int
+	// remainingPrefaceSize is the number of bytes before the first frame.
+	remainingPrefaceSize int
+}
+
+// NewClientScanner returns a Scanner for the bytes of a client. The zero value is for those of a server.
+func NewClientScanner() Scanner {
+	return Scanner{remainingPrefaceSize: clientPrefaceSize}
+}
+
+// getFrameSize returns frameHeaderSize until the header is complete.
+func (s *Scanner) getFrameSize() int {
+	if s.scannedSize < frameHeaderSize {
+		return frameHeaderSize
+	}
+	return frameHeaderSize + int(binary.BigEndian.Uint32(s.prefix[:])>>8)
+}
+
+func (s *Scanner) isFrameComplete() bool { return s.scannedSize == s.getFrameSize() }
+
+// ScanFrame consumes at least one byte of data, which is not empty, and none beyond the end of a frame.
+func (s *Scanner) ScanFrame(data []byte) (count int) {
+	if count = min(len(data), s.remainingPrefaceSize); count > 0 {
+		s.remainingPrefaceSize -= count
+		return count
+	}
+	if s.isFrameComplete() {
+		s.scannedSize = 0
+	}
+	count = min(len(data), s.getFrameSize()-s.scannedSize)
+	copy(s.prefix[min(s.scannedSize, len(s.prefix)):], data[:count])
+	s.scannedSize += count
+	return count
+}
+
+// AllowsInsertion reports whether any frame may follow. That is false before the first frame, which must be SETTINGS.
+func (s *Scanner) AllowsInsertion() bool {
+	switch s.prefix[typeOffset] {
+	case typeHeaders, typePushPromise, typeContinuation:
+		return s.isFrameComplete() && s.prefix[flagsOffset]&flagEndHeaders != 0
+	}
+	return s.isFrameComplete()
+}
+
+// GetPingAcknowledgement returns the payload of the frame that has just ended, if that acknowledges a PING.
+func (s *Scanner) GetPingAcknowledgement() (payload uint64, isAcknowledgement bool) {
+	return binary.BigEndian.Uint64(s.prefix[frameHeaderSize:]),
+		s.isFrameComplete() && string(s.prefix[:frameHeaderSize]) == pingAcknowledgementHeader
+}
+
+// GetDataSize returns the flow-controlled size of the frame that has just ended, or 0.
+func (s *Scanner) GetDataSize() int {
+	if !s.isFrameComplete() || s.prefix[typeOffset] != typeData {
+		return 0
+	}
+	return s.scannedSize - frameHeaderSize
+}
+
+// GetConnectionWindowIncrement returns what the frame that has just ended adds to the connection's window, or 0.
+func (s *Scanner) GetConnectionWindowIncrement() uint32 {
+	if !s.isFrameComplete() || string(s.prefix[:frameHeaderSize]) != connectionWindowHeader {
+		return 0
+	}
+	return binary.BigEndian.Uint32(s.prefix[frameHeaderSize:])
+}
+
+// EncodePing returns a PING frame.
+func EncodePing(payload uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(pingHeader), payload)
+}

@@ -1,0 +1,49 @@
+package httpserver
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnreadHTTP2BodyIsNotBufferedOnTheHeap(t *testing.T) {
+	getHeapSize := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC() // It empties the pools.
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	content, sizes := make([]byte, 2*uploadWindowSize), make(chan int64, 2)
+	getCertificate, clientConfig := newCertificate(t)
+	server := startServer(t, Config{GetCertificate: getCertificate, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if time.Sleep(200 * time.Millisecond); r.URL.Path == "/refused" {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		sizes <- getHeapSize()
+		size, _ := io.Copy(io.Discard, r.Body)
+		sizes <- size
+	})})
+	c := &http.Client{Timeout: testTimeout, Transport: &http.Transport{TLSClientConfig: clientConfig, ForceAttemptHTTP2: true}}
+	defer c.CloseIdleConnections()
+	sendContent := func(method, path string) {
+		request, err := http.NewRequestWithContext(t.Context(), method, "https://"+server.GetAddress().String()+path, bytes.NewReader(content))
+		require.NoError(t, err)
+		response, err := c.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+	}
+	// Discarded bodies must not block the connection.
+	sendContent(http.MethodPut, "/refused")
+	sendContent(http.MethodPost, "/refused")
+	initialHeapSize := getHeapSize()
+	sendContent(http.MethodPut, "/")
+	require.Less(t, <-sizes-initialHeapSize, int64(uploadWindowSize/8))
+	require.Equal(t, int64(len(content)), <-sizes)
+}
