@@ -7,26 +7,24 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"text/tabwriter"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/clientcli"
 	"github.com/vanterra/gimbal/internal/s3"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/wait"
 )
 
 type keyCommand struct {
-	Create createKeyCommand `cmd:"" help:"Create an access key for the owner of a token, and print it as JSON."`
+	Create createKeyCommand `cmd:"" help:"Create an access key for the owner of a token with --allow-delete, and print it as JSON."`
 	List   listKeysCommand  `cmd:"" help:"List the access keys."`
 	Delete deleteKeyCommand `cmd:"" help:"Delete an access key. Its owner's buckets stay."`
 }
 
 type createKeyCommand struct {
 	gatewayFlags
-
-	Token     string `env:"GIMBAL_TOKEN" placeholder:"TOKEN" help:"Token with --allow-delete. Other users can see arguments: prefer the variable or --token-file."`
-	TokenFile string `env:"GIMBAL_TOKEN_FILE" placeholder:"FILE" help:"File that holds the token."`
+	clientcli.TokenFlags
 }
 
 func (c *createKeyCommand) Run(ctx context.Context, g *globals) error {
@@ -34,12 +32,8 @@ func (c *createKeyCommand) Run(ctx context.Context, g *globals) error {
 	if err != nil {
 		return err
 	}
-	if gateway.Token = c.Token; c.TokenFile != "" {
-		token, err := os.ReadFile(c.TokenFile)
-		if err != nil {
-			return err
-		}
-		gateway.Token = strings.TrimSpace(strings.TrimPrefix(string(token), "\ufeff"))
+	if gateway.Token, err = c.SelectToken(""); err != nil {
+		return err
 	}
 	if gateway.Token == "" {
 		return errors.New("the token is empty: set GIMBAL_TOKEN or --token-file")

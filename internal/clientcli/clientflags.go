@@ -16,13 +16,10 @@ import (
 
 // clientFlags select the gateway of a client command.
 type clientFlags struct {
-	Gateway     []string      `aliases:"url" placeholder:"URL" help:"Gateway to use; further ones are fallbacks. Default: those of the cluster running in --dir."`
-	Token       string        `placeholder:"TOKEN" help:"Bearer token. Other users can see arguments: prefer the variable or --token-file."`
-	TokenFile   string        `placeholder:"FILE" predictor:"file" help:"File that holds the bearer token."`
+	Gateway []string `aliases:"url" placeholder:"URL" help:"Gateway to use; further ones are fallbacks. Default: those of the cluster running in --dir."`
+	TokenFlags
 	ClusterKey  string        `placeholder:"FILE" predictor:"file" help:"Public key that certificates must be signed with. Default: that of the cluster in --dir, or else the one that they name."`
 	RetryBudget time.Duration `default:"30s" help:"How long to retry after a refusal or an interruption; 0s disables retries."`
-
-	hasTokenFlag bool
 }
 
 // referenceFlags select one of the references of the token's owner.
@@ -55,7 +52,7 @@ func (f clientFlags) newClient(g *Globals) (*client.Client, error) {
 		return nil, err
 	}
 	config.URL, config.FallbackURLs = urls[0], urls[1:]
-	if config.Token, err = f.selectToken(local.Token); err != nil {
+	if config.Token, err = f.SelectToken(local.Token); err != nil {
 		return nil, err
 	}
 	if local.Token != "" {

@@ -10,8 +10,16 @@ import (
 	"github.com/alecthomas/kong"
 )
 
+// TokenFlags select a bearer token.
+type TokenFlags struct {
+	Token     string `env:"GIMBAL_TOKEN" placeholder:"TOKEN" help:"Bearer token. Other users can see arguments: prefer the variable or --token-file."`
+	TokenFile string `env:"GIMBAL_TOKEN_FILE" placeholder:"FILE" predictor:"file" help:"File that holds the bearer token."`
+
+	hasTokenFlag bool
+}
+
 // AfterApply is a hook of kong. It lets either token flag override both environment variables.
-func (f *clientFlags) AfterApply(ctx *kong.Context) error {
+func (f *TokenFlags) AfterApply(ctx *kong.Context) error {
 	hasFlag := func(name string) bool {
 		return slices.ContainsFunc(ctx.Path, func(path *kong.Path) bool { return path.Flag != nil && path.Flag.Name == name })
 	}
@@ -26,8 +34,8 @@ func (f *clientFlags) AfterApply(ctx *kong.Context) error {
 	return nil
 }
 
-// selectToken returns localToken only if the user has given none. An empty flag or file means no token.
-func (f clientFlags) selectToken(localToken string) (string, error) {
+// SelectToken returns localToken only if the user has given none. An empty flag or file means no token.
+func (f TokenFlags) SelectToken(localToken string) (string, error) {
 	if f.TokenFile == "" {
 		if f.Token == "" && !f.hasTokenFlag {
 			return localToken, nil
@@ -35,7 +43,7 @@ func (f clientFlags) selectToken(localToken string) (string, error) {
 		return f.Token, nil
 	}
 	content, err := os.ReadFile(f.TokenFile)
-	token := strings.TrimSpace(string(content))
+	token := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
 	if err == nil && f.Token != "" && f.Token != token {
 		err = fmt.Errorf("GIMBAL_TOKEN differs from the token in GIMBAL_TOKEN_FILE (%s); unset one of them", f.TokenFile)
 	}
