@@ -196,27 +196,32 @@ func (a *accounts) checkKey(accessKey string) checkedKey {
 }
 
 type clientKey struct {
-	token  string
-	isRead bool
+	token string
+	// A zero duration selects the client's default.
+	retryBudget, stallTimeout time.Duration
 }
 
 // getClient returns the client that sends token, which is empty for anonymous reads.
 func (a *accounts) getClient(token string) *client.Client {
-	return a.getCachedClient(clientKey{token, false})
+	return a.getCachedClient(clientKey{token: token})
 }
 
 // getReadClient is getClient for requests that fail fast.
 func (a *accounts) getReadClient(token string) *client.Client {
-	return a.getCachedClient(clientKey{token, true})
+	return a.getCachedClient(clientKey{token, readRetryBudget, readStallTimeout})
+}
+
+// getCollectorClient is getClient for deletions, which the catalog's queue retries.
+func (a *accounts) getCollectorClient(token string) *client.Client {
+	return a.getCachedClient(clientKey{token: token, retryBudget: readRetryBudget})
 }
 
 func (a *accounts) getCachedClient(key clientKey) *client.Client {
 	cached, isCached := a.clients.Load(key)
 	if !isCached {
 		config := a.gateway
-		if config.Token, config.RetriesInitialDial = key.token, !key.isRead; key.isRead {
-			config.RetryBudget, config.StallTimeout = readRetryBudget, readStallTimeout
-		}
+		config.Token, config.RetriesInitialDial = key.token, key.retryBudget == 0
+		config.RetryBudget, config.StallTimeout = key.retryBudget, key.stallTimeout
 		created, _ := client.New(config) // Serve has checked the URLs, and CreateKey the token.
 		cached, _ = a.clients.LoadOrStore(key, created)
 	}

@@ -1,12 +1,12 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/vanterra/gimbal/client"
@@ -18,6 +18,9 @@ const (
 	collectionInterval  = time.Second
 	collectionBatchSize = 256
 	deletionConcurrency = 16
+	// slowDeletionThreshold is how long a deletion counts against deletionConcurrency. One in a failed partition takes longer.
+	slowDeletionThreshold = 500 * time.Millisecond
+	deletionRetryDelay    = 5 * time.Second
 	// batchConcurrency limits the running batches. An owner has at most one.
 	batchConcurrency = 4
 	// maxClaimDuration bounds one batch. What it has not deleted is then due again, for any instance.
@@ -79,28 +82,33 @@ func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
 		return 0, err
 	}
 	var (
-		cluster = b.accounts.getClient(key.Token)
-		group   errgroup.Group
-		mutex   sync.Mutex
-		deleted []catalog.Reference
+		cluster = b.accounts.getCollectorClient(key.Token)
+		group   sync.WaitGroup
+		workers = make(chan struct{}, deletionConcurrency)
+		results = make([]error, len(references))
 	)
-	group.SetLimit(deletionConcurrency)
-	for _, reference := range references {
-		group.Go(func() error {
-			if err := b.queueLostReferences(ctx, cluster, reference); err != nil {
-				return err
+	for index, reference := range references {
+		workers <- struct{}{}
+		group.Go(func() {
+			releaseWorker := sync.OnceFunc(func() { <-workers })
+			defer releaseWorker()
+			if results[index] = b.queueLostReferences(ctx, cluster, reference); results[index] == nil {
+				defer time.AfterFunc(slowDeletionThreshold, releaseWorker).Stop()
+				results[index] = deleteReference(ctx, cluster, reference.BlobID, reference.Name)
 			}
-			if err := deleteReference(ctx, cluster, reference.BlobID, reference.Name); err != nil {
-				return err
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			deleted = append(deleted, reference)
-			return nil
 		})
 	}
-	err = group.Wait()
-	return len(deleted), errors.Join(err, b.Catalog.ForgetReferences(b.ctx, deleted))
+	group.Wait()
+	var deleted, failed []catalog.Reference
+	for index, reference := range references {
+		if results[index] == nil {
+			deleted = append(deleted, reference)
+		} else {
+			failed = append(failed, reference)
+		}
+	}
+	return len(deleted), errors.Join(cmp.Or(results...), b.Catalog.ForgetReferences(b.ctx, deleted),
+		b.Catalog.DeferReferences(b.ctx, failed, min(deletionRetryDelay, claimDuration)))
 }
 
 // deleteReference also succeeds for an absent reference, which gets a tombstone.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -55,6 +56,8 @@ func (c *Catalog) ReserveReference(ctx context.Context, bucket *Bucket, object *
 const (
 	withdrawalPriority = iota
 	publicDeletionPriority
+	// retryPriorityOffset is added to the priority of a deletion that has failed.
+	retryPriorityOffset
 )
 
 // prioritizeDeletion makes ClaimReferences prefer a queued reference, which is or may be public.
@@ -102,12 +105,19 @@ func (c *Catalog) ListKeysWithDueReferences(ctx context.Context) ([]Key, error) 
 const isMarkedReferenceDue = `(SELECT owner = $2 AND due_at <= $3 FROM unused_references
 	WHERE reference = marked.reference AND blob_id = marked.blob_id)`
 
-// claimOrder selects up to $4 references of the owner $2 that are due at $3: unfinished public writes, public
-// deletions, and then any.
+func selectPublicDeletions(priority int, limit string) string {
+	return fmt.Sprintf(`SELECT reference, blob_id FROM public_deletions AS marked
+		WHERE owner = $2 AND priority = %d AND due_at <= $3 AND %s ORDER BY due_at LIMIT %s`, priority, isMarkedReferenceDue, limit)
+}
+
+// claimOrder selects up to $4 references of the owner $2 that are due at $3: unfinished public writes, withdrawals, public
+// deletions, and then any. Retries get half of the remaining limit, so that a failed partition cannot fill every batch.
 var claimOrder = []string{
 	"SELECT reference, blob_id FROM reservations AS marked WHERE is_public AND " + isMarkedReferenceDue + " LIMIT $4",
-	"SELECT reference, blob_id FROM public_deletions AS marked WHERE owner = $2 AND due_at <= $3 AND " +
-		isMarkedReferenceDue + " ORDER BY priority, due_at LIMIT $4",
+	selectPublicDeletions(withdrawalPriority, "$4"),
+	selectPublicDeletions(withdrawalPriority+retryPriorityOffset, "$4 / 2"),
+	selectPublicDeletions(publicDeletionPriority, "$4"),
+	selectPublicDeletions(publicDeletionPriority+retryPriorityOffset, "$4 / 2"),
 	"SELECT reference, blob_id FROM unused_references WHERE owner = $2 AND due_at <= $3 ORDER BY due_at LIMIT $4",
 }
 
@@ -150,11 +160,32 @@ func (c *Catalog) ClaimReferences(
 
 // ForgetReferences records that the cluster has deleted references.
 func (c *Catalog) ForgetReferences(ctx context.Context, references []Reference) error {
+	return c.changeClaims(ctx, references, func(t *transaction, r Reference) error {
+		return t.runStatement("DELETE FROM unused_references WHERE reference = $1 AND blob_id = $2", r.Name, &r.BlobID)
+	})
+}
+
+// DeferReferences records that the deletion of references has failed, and makes them due after retryDelay.
+func (c *Catalog) DeferReferences(ctx context.Context, references []Reference, retryDelay time.Duration) error {
+	dueAt := time.Now().Add(retryDelay)
+	return c.changeClaims(ctx, references, func(t *transaction, r Reference) error {
+		const condition = " WHERE reference = $2 AND blob_id = $3"
+		if err := t.runStatement("UPDATE unused_references SET due_at = $1"+condition, dueAt, r.Name, &r.BlobID); err != nil {
+			return err
+		}
+		return t.runStatement("UPDATE public_deletions SET due_at = $1, priority = priority % $4 + $4"+condition,
+			dueAt, r.Name, &r.BlobID, retryPriorityOffset)
+	})
+}
+
+func (c *Catalog) changeClaims(ctx context.Context, references []Reference, change func(*transaction, Reference) error) error {
+	if len(references) == 0 {
+		return nil
+	}
 	return c.runTransaction(ctx, func(t *transaction) error {
 		err := t.acquireLock("/collector", false)
 		for i := 0; i < len(references) && err == nil; i++ {
-			err = t.runStatement("DELETE FROM unused_references WHERE reference = $1 AND blob_id = $2",
-				references[i].Name, &references[i].BlobID)
+			err = change(t, references[i])
 		}
 		return err
 	})
