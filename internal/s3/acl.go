@@ -56,7 +56,8 @@ func (b *backend) replaceReference(
 	if _, err := b.getClient(ctx).AddReference(b.ctx, next.BlobID, b.getReferenceOptions(&next)...); err != nil {
 		return b.translateGatewayError(err)
 	}
-	err = b.commitObject(w, bucket, &next, func() error {
+	acceptObject := func(*catalog.Object) error { return nil } // ReserveReference checks a change of visibility.
+	err = b.commitObject(w, bucket, &next, acceptObject, func() error {
 		return b.Catalog.ReplaceReference(b.ctx, bucket, current, &next, w.confirmCaller)
 	})
 	if errors.Is(err, catalog.ErrReservationExpired) {

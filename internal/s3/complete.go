@@ -141,6 +141,12 @@ func selectParts(uploadID string, stored []catalog.Part, requested []types.Compl
 }
 
 func (b *backend) runCompletion(c *completion) error {
+	if err := b.checkCurrentObject(c.bucket, c.upload.Key, func(current *catalog.Object) error {
+		c.object.IsPublic = c.object.IsPublic && !c.undoesWithdrawal(current)
+		return nil
+	}); err != nil {
+		return err
+	}
 	storeBlob := b.joinParts
 	if isWholeBlob(c.parts) {
 		storeBlob = b.referenceParts
@@ -151,9 +157,22 @@ func (b *backend) runCompletion(c *completion) error {
 		return err
 	}
 	c.object.BlobID = c.blobID
-	return b.commitObject(writer{c.account, c.confirmCaller}, c.bucket, c.object, func() error {
-		return b.Catalog.CompleteUpload(b.ctx, c.bucket, c.upload, c.object, c.checkObject, c.confirmCaller)
+	return b.commitObject(writer{c.account, c.confirmCaller}, c.bucket, c.object, c.checkCommit, func() error {
+		return b.Catalog.CompleteUpload(b.ctx, c.bucket, c.upload, c.object, c.checkCommit, c.confirmCaller)
 	})
+}
+
+// undoesWithdrawal reports whether c would publish a copy of its own key, without an ACL, although current is private.
+func (c *completion) undoesWithdrawal(current *catalog.Object) bool {
+	return c.object.IsPublic && c.object.FollowsBucket && current != nil && !current.IsPublic &&
+		slices.ContainsFunc(c.parts, func(part catalog.Part) bool { return part.IsSelfCopy })
+}
+
+func (c *completion) checkCommit(current *catalog.Object) error {
+	if c.undoesWithdrawal(current) {
+		return catalog.ErrObjectChanged
+	}
+	return c.checkObject(current)
 }
 
 // finishCompletion turns any failure into a success if another request has completed the upload with the same parts.

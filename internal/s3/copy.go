@@ -148,7 +148,12 @@ func (b *backend) CopyObject(
 	if object.BlobID, object.Size = source.BlobID, source.Size; keepsHeaders {
 		object.Headers = source.Headers
 	}
-	if err := b.putObject(ctx, bucket, object, c.checkObject); err != nil {
+	if err := b.putObject(ctx, bucket, object, func(current *catalog.Object) error {
+		if isOwnSource && (current == nil || current.Reference != source.Reference) {
+			return catalog.ErrObjectChanged
+		}
+		return c.checkObject(current)
+	}); err != nil {
 		return output, err
 	}
 	output.CopyObjectResult = &s3response.CopyObjectResult{
@@ -183,7 +188,8 @@ func (b *backend) UploadPartCopy(
 		return output, err
 	}
 	part.BlobID, part.BlobSize = source.BlobID, source.Size
-	part.IsPrivateSelfCopy = !source.IsPublic && isSelfCopy(*input.CopySource, bucket, upload.Key)
+	part.IsSelfCopy = isSelfCopy(*input.CopySource, bucket, upload.Key)
+	part.IsPrivateSelfCopy = part.IsSelfCopy && !source.IsPublic
 	output.ETag, output.LastModified = &part.ETag, part.ModifiedAt
 	setChecksum(&output, part.Checksum)
 	return output, b.putPart(ctx, bucket, upload, part)

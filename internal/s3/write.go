@@ -44,11 +44,15 @@ func (b *backend) checkPreconditions(bucket *catalog.Bucket, key string, c preco
 	if c == (preconditions{}) {
 		return nil
 	}
+	return b.checkCurrentObject(bucket, key, c.checkObject)
+}
+
+func (b *backend) checkCurrentObject(bucket *catalog.Bucket, key string, check catalog.Precondition) error {
 	current, err := b.Catalog.FindObject(b.ctx, bucket, key)
 	if err != nil {
 		return err
 	}
-	return c.checkObject(current)
+	return check(current)
 }
 
 // prepareWrite returns the caller's bucket, and the object that the request describes, without its content.
@@ -71,7 +75,7 @@ func (b *backend) putObject(
 	ctx context.Context, bucket *catalog.Bucket, object *catalog.Object, check catalog.Precondition,
 ) error {
 	w := b.getWriter(ctx)
-	err := b.commitObject(w, bucket, object, func() error {
+	err := b.commitObject(w, bucket, object, check, func() error {
 		return b.Catalog.PutObject(b.ctx, bucket, object, check, w.confirmCaller)
 	})
 	if err == nil {

@@ -28,7 +28,8 @@ type Part struct {
 	BlobSize   int64     `json:"blob_size"`
 	Offset     int64     `json:"offset"`
 	ModifiedAt time.Time `json:"modified_at"`
-	// IsPrivateSelfCopy is set if the part was copied from a private object with the key of its upload.
+	// IsSelfCopy is set if the part was copied from the key of its upload, and IsPrivateSelfCopy if that object was private.
+	IsSelfCopy        bool `json:"is_self_copy,omitempty"`
 	IsPrivateSelfCopy bool `json:"is_private_self_copy,omitempty"`
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 )
 
-// ErrObjectChanged means that another request has changed an object during a change of its visibility.
+// ErrObjectChanged means that another request has changed an object during a change of its visibility, or a copy onto its own key.
 var ErrObjectChanged = s3err.APIError{
 	Code: "OperationAborted", Description: "The object changed during the request.", HTTPStatusCode: http.StatusConflict,
 }

@@ -1,0 +1,82 @@
+package e2e_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
+)
+
+func TestS3SelfCopyUndoesNoConcurrentChange(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	for name, changeObject := range map[string]func(b s3Bucket) error{
+		"upload":     func(b s3Bucket) error { return b.putObject("key", []byte("replacement")) },
+		"withdrawal": func(b s3Bucket) error { return b.setACL("key", privateACL) },
+		"deletion":   func(b s3Bucket) error { return b.deleteObject("key") },
+	} {
+		for _, step := range []string{"references", "extend"} {
+			bucketName := name + "-" + step
+			t.Run(bucketName, func(t *testing.T) {
+				b := createS3Bucket(t, s.server.url, s.alice, bucketName, "public-read")
+				require.NoError(t, b.putObject("key", []byte(bucketName)))
+				isHeld, release := s.proxy.holdNextWrite(t, "/"+step)
+				result := make(chan error, 1)
+				go func() {
+					_, err := b.CopyObject(b.ctx, &s3.CopyObjectInput{
+						Bucket: b.name, Key: new("key"), CopySource: new(bucketName + "/key"),
+						MetadataDirective: types.MetadataDirectiveReplace,
+					})
+					result <- err
+				}()
+				<-isHeld
+				require.NoError(t, changeObject(b))
+				expected := s.byKey.sendRequest(t, http.MethodGet, "/"+bucketName+"/key", nil)
+				// Another reference keeps the blob, as --deletion-delay does by default.
+				require.NoError(t, b.putObject("other", []byte(bucketName)))
+				release()
+				// The SDK repeats a copy whose reservation the withdrawal has cancelled.
+				if err := <-result; err != nil {
+					require.Equal(t, "OperationAborted", getErrorCode(err))
+				}
+				actual := s.byKey.sendRequest(t, http.MethodGet, "/"+bucketName+"/key", nil)
+				actual.requireStatus(t, expected.status)
+				if expected.status == http.StatusOK {
+					require.Equal(t, string(expected.body), string(actual.body))
+				}
+			})
+		}
+	}
+	t.Run("multipart", func(t *testing.T) {
+		b := createS3Bucket(t, s.server.url, s.alice, "multipart", "public-read")
+		require.NoError(t, b.putObject("key", []byte("multipart")))
+		upload, err := b.CreateMultipartUpload(b.ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: new("key")})
+		require.NoError(t, err)
+		part, err := b.UploadPartCopy(b.ctx, &s3.UploadPartCopyInput{
+			Bucket: b.name, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)), CopySource: new("multipart/key"),
+		})
+		require.NoError(t, err)
+		request := &s3.CompleteMultipartUploadInput{
+			Bucket: b.name, Key: upload.Key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{
+				Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.CopyPartResult.ETag}},
+			},
+		}
+		isHeld, release := s.proxy.holdNextWrite(t, "/references")
+		result := make(chan error, 1)
+		go func() {
+			_, err := b.CompleteMultipartUpload(b.ctx, request)
+			result <- err
+		}()
+		<-isHeld
+		require.NoError(t, b.setACL("key", privateACL))
+		release()
+		require.Equal(t, "OperationAborted", getErrorCode(<-result))
+		_, err = b.CompleteMultipartUpload(b.ctx, request)
+		require.NoError(t, err)
+		s.byKey.sendRequest(t, http.MethodGet, "/multipart/key", nil).requireStatus(t, http.StatusForbidden)
+	})
+}
