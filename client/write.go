@@ -16,9 +16,13 @@ const (
 func (r *request) isWrite() bool { return r.method != http.MethodGet && r.method != http.MethodHead }
 
 // sendWrite makes one attempt of the write r, whose requests send sends. A gateway starts a generation of a reference only
-// for a request that names its reservation, so an attempt that arrives late cannot overtake a later write.
+// for a request that names its reservation, so an attempt that arrives late cannot overtake a later write. The next
+// attempt keeps the reservations: a load balancer may send every second request to a gateway that fails.
 func (r *request) sendWrite(send func() error) error {
-	for r.reservations = []string{"none"}; len(r.reservations) <= maxReservationCount; {
+	if r.reservations == nil || len(r.reservations) > maxReservationCount {
+		r.reservations = []string{"none"}
+	}
+	for len(r.reservations) <= maxReservationCount {
 		err := send()
 		refusal, isRefusal := errors.AsType[*StatusError](err)
 		if !isRefusal || refusal.reservation == "" {

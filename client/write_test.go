@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,6 +23,21 @@ func TestWriteIsRepeatedWithItsReservation(t *testing.T) {
 		w.WriteHeader(http.StatusNoContent)
 	})
 	require.NoError(t, g.newClient(t).Delete(t.Context(), client.ID{}))
+}
+
+func TestWriteKeepsItsReservationWhenEverySecondRequestFails(t *testing.T) {
+	g := startFakeGateway(t)
+	requireReservation := func(w http.ResponseWriter, r *http.Request) {
+		if slices.Contains(r.Header.Values("X-Reservation"), "2") {
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+		w.Header().Set("X-Reservation", "2")
+		w.WriteHeader(http.StatusPreconditionRequired)
+	}
+	g.addFaults(requireReservation, refuseRequest, requireReservation, refuseRequest)
+	require.NoError(t, g.newClient(t).Delete(t.Context(), client.ID{}))
+	require.Len(t, g.takeRequestLines(), 3)
 }
 
 func TestRefusalAfterAnUnknownOutcomeIsIndeterminate(t *testing.T) {
