@@ -67,7 +67,7 @@ func (d *silenceDetector) runRequest(parent context.Context, send func(context.C
 	return func() { cancel(nil) }, err
 }
 
-// isSilent reports whether a probe of each gateway has timed out. An answer is reused for gatewayProbeDelay.
+// isSilent reports whether no gateway has answered a probe, and one has timed out. An answer is reused for gatewayProbeDelay.
 func (d *silenceDetector) isSilent() bool {
 	if d.hasAnswered.Load() {
 		return false
@@ -75,11 +75,13 @@ func (d *silenceDetector) isSilent() bool {
 	_, err, _ := d.probes.Do("", func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), d.timeout)
 		defer cancel()
+		var failureCount atomic.Int32
 		for _, baseURL := range d.baseURLs {
 			go func() {
-				// The client handles a gateway that fails promptly.
-				_ = d.sendProbe(ctx, baseURL)
-				cancel()
+				// The client handles gateways that all fail promptly.
+				if d.sendProbe(ctx, baseURL) == nil || int(failureCount.Add(1)) == len(d.baseURLs) {
+					cancel()
+				}
 			}()
 		}
 		if <-ctx.Done(); errors.Is(ctx.Err(), context.DeadlineExceeded) {
