@@ -15,6 +15,7 @@ var (
 	errIncompleteBody = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	errNoSuchKey      = s3err.GetAPIError(s3err.ErrNoSuchKey)
 	errBlobDeleted    = newError(http.StatusGone, "BlobDeleted", "The object's reference was deleted outside S3.")
+	errSlashKey       = newError(http.StatusBadRequest, "InvalidURI", "The key consists only of slashes.")
 	errRequestTimeout = newError(http.StatusBadRequest, "RequestTimeout", "The body stalled for %v.", clientTimeout)
 )
 

@@ -3,6 +3,7 @@ package s3
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"time"
@@ -16,6 +17,8 @@ const (
 	acceptRetryDelay = 100 * time.Millisecond
 	// writeRetryInterval is needed because Linux wakes a blocked writer only once a third of the send buffer is free.
 	writeRetryInterval = 5 * time.Second
+	// maxDrainSize exceeds the largest upload that S3 allows, which has 5 GiB before its encoding.
+	maxDrainSize = 6 << 30
 )
 
 func (b *backend) wrapListener(listener net.Listener) net.Listener {
@@ -95,6 +98,22 @@ func (c *timeoutConnection) Write(content []byte) (writtenBytes int, _ error) {
 
 // NetConn returns the wrapped connection.
 func (c *timeoutConnection) NetConn() net.Conn { return c.Conn }
+
+// drainConnection ends the output of a connection, and discards its input. A close with unread input is a reset, which
+// hides the response from a client that sends its whole body before it reads.
+func drainConnection(connection net.Conn) {
+	closeOutput(connection)
+	_, _ = copyContent(io.Discard, io.LimitReader(connection, maxDrainSize)) // The server closes the connection in any case.
+}
+
+func closeOutput(connection net.Conn) {
+	switch connection := connection.(type) {
+	case interface{ CloseWrite() error }:
+		_ = connection.CloseWrite() // The next read also fails.
+	case interface{ NetConn() net.Conn }:
+		closeOutput(connection.NetConn())
+	}
+}
 
 // resetConnection closes the socket of an accepted connection, and discards its unsent bytes.
 func resetConnection(connection net.Conn) {

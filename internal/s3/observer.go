@@ -42,11 +42,16 @@ func (b *backend) newObserver() *observer {
 
 // Log omits the query, which may hold a signature.
 func (o *observer) Log(ctx fiber.Ctx, err error, _ []byte, meta s3log.LogMeta) {
+	r, _ := ctx.Locals(requestKey{}).(*request)
+	if r != nil && errors.Is(err, s3err.GetAPIError(s3err.ErrBadRequest)) { // versitygw uses it only for such keys.
+		err = errSlashKey
+		r.finishResponse = func() { _ = r.sendError(errSlashKey) } // It only fills a buffer.
+	}
 	code, level := getErrorCode(err), slog.LevelInfo
 	if err != nil && getErrorResponse(err).StatusCode() >= http.StatusInternalServerError {
 		level = slog.LevelWarn
 	}
-	if r, _ := ctx.Locals(requestKey{}).(*request); r == nil || !r.isOutcomePending {
+	if r == nil || !r.isOutcomePending {
 		o.countRequest(meta.Action, err)
 	}
 	isRead := ctx.Method() == http.MethodGet || ctx.Method() == http.MethodHead || ctx.Method() == http.MethodOptions

@@ -41,6 +41,8 @@ type request struct {
 	// isOutcomePending is set if the handler returns before its outcome is known.
 	isOutcomePending bool
 	activeCount      *atomic.Int64
+	// afterResponse, if set, runs once the response has been sent.
+	afterResponse func()
 }
 
 type requestKey struct{}
@@ -59,6 +61,9 @@ func (r *request) getOriginalPath() string {
 // Close is called by fasthttp, as for every value of its context, once the response has been sent or has failed.
 func (r *request) Close() error {
 	r.activeCount.Add(-1)
+	if r.afterResponse != nil {
+		r.afterResponse()
+	}
 	return nil
 }
 
@@ -85,6 +90,13 @@ func (b *backend) handleRequest(ctx fiber.Ctx) error {
 	hasReturned = true
 	if ctx.Response().StatusCode() == http.StatusServiceUnavailable {
 		ctx.Set("Retry-After", "1")
+	}
+	if response, connection := ctx.Response(), ctx.RequestCtx().Conn(); !r.isRead() && response.StatusCode() >= http.StatusBadRequest {
+		r.afterResponse = func() {
+			if response.ConnectionClose() { // versitygw sets it after this handler, if over 256 KiB of the body are unread.
+				drainConnection(connection)
+			}
+		}
 	}
 	if b.isStopping.Load() {
 		ctx.Response().SetConnectionClose()
@@ -117,6 +129,10 @@ func (b *backend) routeRequest(r *request) error {
 
 func (b *backend) refuseRequest(r *request, err error) error {
 	b.observer.Log(r.Ctx, err, nil, s3log.LogMeta{Action: metrics.ActionUndetected})
+	return r.sendError(err)
+}
+
+func (r *request) sendError(err error) error {
 	response := getErrorResponse(err)
 	r.Set("Content-Type", fiber.MIMEApplicationXML)
 	return r.Status(response.StatusCode()).Send(response.XMLBody(utils.EnsureRequestIDs(r.Ctx)))

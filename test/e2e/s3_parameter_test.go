@@ -102,3 +102,13 @@ func TestS3AcceptsKeysWithDotSegments(t *testing.T) {
 		require.Equal(t, computeID([]byte(key)), b.getContentID(t, key), key)
 	}
 }
+
+func TestS3NamesTheErrorOfAKeyOfSlashes(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	for _, key := range []string{"/", "//"} {
+		assert.Equal(t, "InvalidURI", getErrorCode(b.putObject(key, []byte("content"))), key)
+		assert.Equal(t, "InvalidURI", getErrorCode(b.deleteObject(key)), key)
+	}
+}
