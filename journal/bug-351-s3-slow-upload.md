@@ -10,5 +10,18 @@
   failed after 261 s before, and succeeded after it, as did boto3 and curl. So did boto3 through nginx, which removes `Expect`, with timeouts of
   10 minutes. A copy that reads its source sends the same bytes; that was not run.
 - **Test:** `TestSlowUploadSendsABytePerMinuteAndLeavesTwoConfirmations` and `TestSlowUploadWithExpectSendsBytesEveryMinute`, which cover the timer alone.
-- **Cost and limits:** Open: without `Expect`, the bytes still end after 200 s (`TestUploadOfTenMinutesSendsABytePerMinute`, expected to fail).
-  Such a peer may be nginx, which takes an interim response for the final one, and clients take a PutObject's 200 for success.
+- **Third fix:** nginx 1.22 takes a `100 Continue` for the final response, but then passes every byte on to an HTTP/1 client, and each restarts its
+  timeout. So aws-cli and boto3, if they lack `Expect`, get one every 50 s with `X-Accel-Buffering: no`, and the final response closes the connection.
+  Through nginx with its default timeouts, aws-cli 1.45 failed after 61 s before. With the store delayed by 280 s it now succeeds, gets the 412 of a lost race,
+  and commits nothing if it is killed (`TestInterimResponsesContinueAndThenCloseTheConnection` covers the timer). aws-cli 2 was not run.
+- **Cost:** For these uploads, nginx sees the status 100 in place of the final one.
+- **Open:** For other clients without `Expect`, the bytes still end after 200 s, and do not restart nginx's timeout (`TestUploadOfTenMinutesSendsABytePerMinute`,
+  expected to fail). Clients take a PutObject's 200 for success, so the status must wait. Each way to send more bytes before it broke a client in a trial with a mock server:
+
+  | Bytes | Clients that fail, of Python, curl 7.88, Go, Java 17, Node.js 20 and nginx 1.22 |
+  |---|---|
+  | `100 Continue` | nginx with an HTTP/2 client, which a server behind it cannot recognise |
+  | `102 Processing` | Python, nginx |
+  | Spaces after the version | Java, Node.js |
+  | Zeros in the version | curl, Go, Java, Node.js |
+  | Empty lines | All but Node.js |

@@ -40,6 +40,19 @@ func TestSlowUploadWithExpectSendsBytesEveryMinute(t *testing.T) {
 	})
 }
 
+func TestInterimResponsesContinueAndThenCloseTheConnection(t *testing.T) {
+	for duration, responseCount := range map[time.Duration]int{49 * time.Second: 0, 59 * time.Second: 1, time.Hour + time.Second: 72} {
+		synctest.Test(t, func(t *testing.T) {
+			connection, isClosing := &recordingConnection{}, false
+			stop := startInterimResponses(t.Context(), connection, func() { isClosing = true })
+			time.Sleep(duration)
+			stop()
+			require.Equal(t, strings.Repeat("HTTP/1.1 100 Continue\r\nX-Accel-Buffering: no\r\n\r\n", responseCount), connection.output)
+			require.Equal(t, responseCount > 0, isClosing)
+		})
+	}
+}
+
 func TestCompletionSendsAByteEveryTenSecondsWhileItReadsItsParts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection, startTime := &recordingConnection{}, time.Now()
