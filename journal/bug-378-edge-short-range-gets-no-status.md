@@ -7,3 +7,4 @@
 - **Test:** `TestEdgePassesOnTheRefusalOfAShortRangeAfterACachedFirstSlice`. `TestEdgeInFrontOfARealGateway` now expects the suffix at the gateway.
 - **Cost:** These reads neither use nor fill the edge's cache.
 - **A further cost,** which the model tester `suffix` found: on node links of 10 Mbit/s, an uncached suffix or `If-Range` read of 9 MB now gets 503 at its first attempt, as at a gateway (bug 504). In slices it got 206.
+  Each refusal takes 0.8 s, and a client that follows `Retry-After` got the right bytes at its fourth or fifth attempt.

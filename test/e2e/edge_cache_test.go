@@ -149,3 +149,20 @@ func TestEdgeSendsNoWrongByteOfACacheFileThatIsTruncatedDuringTheResponse(t *tes
 		require.NoError(t, os.Remove(paths[0]))
 	}
 }
+
+func TestEdgeServesABlobWhoseCacheFileIsUnreadable(t *testing.T) {
+	t.Parallel()
+	content := testBlob{size: 300_000}.getContent()
+	e := startEdge(t, serveCacheable(content))
+	e.sendGet(t, anyBlobPath)
+	var paths []string
+	waitUntil(t, func(c *assert.CollectT) {
+		paths, _ = filepath.Glob(e.directory + "/cache/*/*/" + strings.Repeat("?", 32))
+		require.Len(c, paths, 1)
+	})
+	require.NoError(t, os.Remove(paths[0]))
+	require.NoError(t, os.Symlink(paths[0], paths[0])) // Opening it fails with ELOOP, also for root.
+	require.True(t, bytes.Equal(content, e.sendGet(t, anyBlobPath).requireStatus(t, http.StatusOK).body))
+	seek := e.sendGet(t, anyBlobPath, "Range", "bytes=200000-").requireStatus(t, http.StatusPartialContent)
+	require.True(t, bytes.Equal(content[200_000:], seek.body))
+}
