@@ -157,7 +157,8 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig, limits g
 		Downloader: downloader, Uploader: uploader, GetCommittee: agent.GetCommittee, Authorizer: agent, Blocklist: agent,
 		CheckReadiness: monitor.CheckReadiness, IsCutOff: monitor.IsCutOff, TrustedProxies: trustedProxies, AccessLogger: config.newAccessLogger(),
 		MaxBlobSize: int64(config.MaxBlobSize), CacheBytes: limits.cacheSize, MemoryBytes: limits.readMemorySize,
-		Now: clock.GetTime, GetCoreTime: admission.GetProcessCoreTime, Logger: p.logger, Registerer: p.registry,
+		Now: clock.GetTime, GetEarliestTime: clock.GetEarliestTime, GetCoreTime: admission.GetProcessCoreTime,
+		Logger: p.logger, Registerer: p.registry,
 	})
 	defer handler.Close()
 

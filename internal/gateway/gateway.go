@@ -53,6 +53,8 @@ type Config struct {
 	MemoryBytes int64
 	Now         func() time.Time     // the wall clock, for expiry; nil means time.Now
 	GetCoreTime func() time.Duration // as for admission.New
+	// GetEarliestTime is a lower bound of the time, where Now is an upper bound. nil means Now.
+	GetEarliestTime func() time.Time
 	// TrustedProxies may name the client in X-Forwarded-For, and the request in X-Request-Id.
 	TrustedProxies []netip.Prefix
 	Logger         *slog.Logger
@@ -78,6 +80,9 @@ func New(config Config) *Gateway {
 	config.MemoryBytes = max(cmp.Or(config.MemoryBytes, DefaultMemoryBytes), MinMemoryBytes)
 	if config.Now == nil {
 		config.Now = time.Now
+	}
+	if config.GetEarliestTime == nil {
+		config.GetEarliestTime = config.Now
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)

@@ -88,7 +88,7 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		return nil
 	}
 
-	setCacheHeaders(w.Header(), result, entityTag, g.config.Now())
+	g.setCacheHeaders(w.Header(), result, entityTag)
 	outcome, counter := "HIT", g.metrics.cacheHits
 	if reader.Trace.IsMiss || g.config.CacheBytes == 0 {
 		outcome, counter = "MISS", g.metrics.cacheMisses
@@ -165,10 +165,10 @@ func getDisposition(r *http.Request) (string, error) {
 	}
 }
 
-func setCacheHeaders(header http.Header, result liveness.Result, entityTag string, now time.Time) {
+func (g *Gateway) setCacheHeaders(header http.Header, result liveness.Result, entityTag string) {
 	seconds := int64(maxAge.Seconds())
 	if result.ExpiresAt != blob.NoExpiry {
-		seconds = min(seconds, max(result.ExpiresAt-now.UnixMilli(), 0)/1000)
+		seconds = min(seconds, max(result.ExpiresAt-g.config.Now().UnixMilli(), 0)/1000)
 		header["X-Expires-At"] = []string{time.UnixMilli(result.ExpiresAt).UTC().Format(time.RFC3339Nano)}
 	}
 	header["Etag"] = []string{entityTag}
@@ -182,6 +182,7 @@ func setCacheHeaders(header http.Header, result liveness.Result, entityTag strin
 	if result.ExpiresAt != blob.NoExpiry {
 		// nginx replays relative lifetimes, also after a 304, so it needs absolute ones. It serves a response
 		// until the end of the second in X-Accel-Expires, which overrides no-store.
+		now := g.config.GetEarliestTime()
 		header["Expires"] = []string{now.Add(time.Duration(seconds) * time.Second).UTC().Format(http.TimeFormat)}
 		lastSecond := min(now.Add(maxSharedAge).Unix(), result.ExpiresAt/1000-1)
 		header["X-Accel-Expires"] = []string{"@" + strconv.FormatInt(lastSecond, 10)}

@@ -157,6 +157,20 @@ func TestFreshnessIsBoundedByExpiry(t *testing.T) {
 	})
 }
 
+func TestAbsoluteLifetimesCountFromTheEarliestTime(t *testing.T) {
+	for expectedExpires, getLatestTime := range map[string]func() time.Time{
+		"Sun, 30 Jan 2000 00:00:00 GMT": func() time.Time { return time.Now().Add(24 * time.Hour) },
+		"Sat, 01 Jan 2000 00:00:00 GMT": func() time.Time { return time.UnixMilli(blob.NoExpiry - 1) },
+	} {
+		runInBubble(t, Config{Now: getLatestTime, GetEarliestTime: time.Now}, func(t *testing.T, h *harness) {
+			path := h.sendAuthorized(http.MethodPut, "/v1/blobs?ttl=30d", []byte("text")).Header().Get("Location")
+			header := h.sendGet(path).Header()
+			require.Equal(t, "@946684920", header.Get("X-Accel-Expires"))
+			require.Equal(t, expectedExpires, header.Get("Expires"))
+		})
+	}
+}
+
 func FuzzParseRange(f *testing.F) {
 	for _, header := range []string{"bytes=0-1", "bytes=-5, 7-", "bytes=9223372036854775807-", "bytes=-", "x"} {
 		f.Add(header, uint32(10))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,8 @@ type ExpiryClock struct {
 // clockSample is the nodes' time at arrivalTime, which has a monotonic reading.
 type clockSample struct{ nodeTime, arrivalTime time.Time }
 
+func (s *clockSample) getNodeTime() time.Time { return s.nodeTime.Add(time.Since(s.arrivalTime)) }
+
 // NewExpiryClock returns a clock whose caller must call Run.
 func NewExpiryClock(client *Client, getWallTime func() time.Time) *ExpiryClock {
 	return &ExpiryClock{client: client, getWallTime: getWallTime}
@@ -39,11 +42,22 @@ func NewExpiryClock(client *Client, getWallTime func() time.Time) *ExpiryClock {
 func (c *ExpiryClock) GetTime() time.Time {
 	maxTime := time.UnixMilli(blob.NoExpiry - 1)
 	if sample := c.sample.Load(); sample != nil {
-		if nodeTime := sample.nodeTime.Add(time.Since(sample.arrivalTime)); nodeTime.Before(maxTime) {
+		if nodeTime := sample.getNodeTime(); nodeTime.Before(maxTime) {
 			return wait.GetLaterTime(c.getWallTime(), nodeTime)
 		}
 	}
 	return maxTime
+}
+
+// GetEarliestTime returns the earlier of the wall clock and the nodes' time, or the Unix epoch before the first sample.
+// A lifetime that counts from it does not end late. It is safe for concurrent use.
+func (c *ExpiryClock) GetEarliestTime() time.Time {
+	sample := c.sample.Load()
+	if sample == nil {
+		return time.UnixMilli(0)
+	}
+	earliest := slices.MinFunc([]time.Time{c.getWallTime(), sample.getNodeTime()}, time.Time.Compare)
+	return wait.GetLaterTime(earliest, time.UnixMilli(0))
 }
 
 // Run samples the nodes' time until ctx ends, from the first committee on.

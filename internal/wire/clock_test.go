@@ -3,6 +3,7 @@ package wire
 import (
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +31,16 @@ func TestOneLiarCannotKeepAnExpiredRecordLive(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestEarliestTimeIsAheadOfNeitherClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, offset := range []time.Duration{-time.Hour, 0, time.Hour} {
+			clock := NewExpiryClock(nil, func() time.Time { return time.Now().Add(offset) })
+			require.Zero(t, clock.GetEarliestTime().UnixMilli())
+			clock.sample.Store(&clockSample{nodeTime: time.Now(), arrivalTime: time.Now()})
+			time.Sleep(time.Minute)
+			require.WithinDuration(t, time.Now().Add(min(offset, 0)), clock.GetEarliestTime(), 0)
+		}
+	})
 }
