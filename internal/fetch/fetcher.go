@@ -21,6 +21,7 @@ import (
 	"github.com/vanterra/gimbal/internal/download"
 	"github.com/vanterra/gimbal/internal/ewma"
 	"github.com/vanterra/gimbal/internal/liveness"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -143,7 +144,7 @@ func (s *Fetcher) hasChangedSince(id blob.ID, checkTime time.Time) bool {
 
 // isValid reports whether a read may use result, which it did not obtain itself.
 func (s *Fetcher) isValid(result *cache.Result) bool {
-	return time.Since(result.CheckTime) < MaxResultAge && !result.IsExpired(s.config.Now()) &&
+	return wait.GetAge(result.CheckTime) < MaxResultAge && !result.IsExpired(s.config.Now()) &&
 		!s.hasChangedSince(result.Record.ID, result.CheckTime)
 }
 

@@ -65,7 +65,7 @@ func (r *Reader) sendFill(call *rpc.Call, run stripeRun) error {
 	if checkTime.IsZero() {
 		checkTime = r.findFirstFetch().fetch.getStartTime()
 	}
-	recordPart := wire.FillPart{Record: r.record, Age: time.Since(checkTime), Wait: waitTime}
+	recordPart := wire.FillPart{Record: r.record, Age: wait.GetAge(checkTime), Wait: waitTime}
 	if err := call.Send(codec.Marshal(recordPart)); err != nil {
 		return err
 	}

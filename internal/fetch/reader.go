@@ -226,7 +226,7 @@ func (r *Reader) findResult() (result *cache.Result, isValid bool) {
 	for _, audience := range slices.Compact([]string{"", r.request.Audience}) {
 		if found := s.cache.GetResult(r.request.ID, audience); found != nil {
 			if result = found; s.isValid(result) {
-				if time.Since(result.CheckTime) >= RevalidationAge {
+				if wait.GetAge(result.CheckTime) >= RevalidationAge {
 					r.startRevalidation()
 				}
 				return result, true

@@ -180,7 +180,7 @@ func (r *Reader) releaseEmptyHandles() {
 
 // renewResult ends the response of a blob that has been deleted or has expired, even if all its stripes are in memory.
 func (r *Reader) renewResult() error {
-	if !r.isStreamed && time.Now().Before(r.renewalTime) || r.fetcher.isValid(&r.result) {
+	if !r.isStreamed && wait.GetAge(r.renewalTime) < 0 || r.fetcher.isValid(&r.result) {
 		return nil
 	}
 	if cached, isValid := r.findResult(); isValid {

@@ -22,6 +22,7 @@ import (
 	"github.com/vanterra/gimbal/internal/durable"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/reachability"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -213,7 +214,7 @@ func (a *Agent) ApplyReply(reply HeartbeatReply) error {
 // HasControllerContact reports whether a controller answered the latest poll, so that the advice is current.
 func (a *Agent) HasControllerContact() bool {
 	contactTime := a.contactTime.Load()
-	return contactTime != nil && time.Since(*contactTime) < heartbeatTimeout
+	return contactTime != nil && wait.GetAge(*contactTime) < heartbeatTimeout
 }
 
 // GetLeaseKey returns HeartbeatReply.LeaseKey, or nil until a controller has sent it.

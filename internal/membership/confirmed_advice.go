@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 type receivedAdvice struct {
@@ -18,7 +19,7 @@ func (a *Agent) GetConfirmedAdvice(epoch uint64) (advice Advice, isConfirmed boo
 		return view.Advice, true
 	}
 	if received := a.provisionalAdvice.Load(); received != nil && received.advice.Epoch == epoch &&
-		time.Since(received.arrivalTime) < heartbeatTimeout {
+		wait.GetAge(received.arrivalTime) < heartbeatTimeout {
 		return received.advice, true
 	}
 	return Advice{}, false

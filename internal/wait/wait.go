@@ -30,6 +30,13 @@ func GetLaterTime(first, second time.Time) time.Time {
 	return second
 }
 
+// GetAge is time.Since for a value that must not outlive a limit. The monotonic clock stops while the machine is
+// suspended, and the wall clock can step back, so it returns the greater of their results.
+func GetAge(startTime time.Time) time.Duration {
+	now := time.Now()
+	return max(now.Sub(startTime), now.Sub(startTime.Round(0)))
+}
+
 // IsClosed reports whether signal, on which nothing is ever sent, is closed.
 func IsClosed(signal <-chan struct{}) bool {
 	select {

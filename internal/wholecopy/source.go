@@ -130,7 +130,7 @@ func (s *Source) SelectAttempt(request fetch.Request, nodeTime time.Duration) fe
 		wait.SendSignal(s.needed)
 	}
 	table := &s.tables[request.Params.GetPartition(request.ID)]
-	if checkTime := table.GetCheckTime(); now.Sub(checkTime) > maxCheckAge || !checkTime.After(request.ChangeTime) {
+	if checkTime := table.GetCheckTime(); wait.GetAge(checkTime) > maxCheckAge || !checkTime.After(request.ChangeTime) {
 		return nil
 	}
 	return &attempt{source: s, holder: holder, key: key, table: table}

@@ -18,6 +18,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/wait"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -163,7 +164,7 @@ func (n *Node) AreStoredBlobsFresh(partition int) bool {
 }
 
 func isRecent(syncedAt *time.Time) bool {
-	return syncedAt != nil && time.Since(*syncedAt) < wire.FreshnessWindow
+	return syncedAt != nil && wait.GetAge(*syncedAt) < wire.FreshnessWindow
 }
 
 // LogStoreFailure logs at most once a second. A full or failing disk fails every retry in every partition.
