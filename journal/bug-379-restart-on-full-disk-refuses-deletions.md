@@ -1,7 +1,13 @@
-# Bug 379 (open): a node that restarts on a full disk acknowledges no deletion
+# Bug 379: a node that restarts on a full disk acknowledges no deletion
 
 - **Found by** the model tester `suffix`, with `suffix-full-disk-restart-refuses-deletions`. 253fbd9 has it too.
 - **Symptom.** Another program filled the disks of two of four nodes, and both restarted. Every DELETE got 503 and freed nothing, in 5 of 5 runs. Without the restart it got 204.
 - **Cause,** from the code and the logs. The index opens read-only, so the first step of the counters fails, and every acknowledgement waits for that step.
-- **Fix.** Not attempted. An acknowledgement must be durable, so the node needs a reserve that is large enough to open the index for writing.
-- **Expected failure.** `TestNodesThatRestartOnFullDisksServeDeletions`.
+- **Fix.** The store keeps reserve files, sized for the tables that Pebble writes when it opens. After `ENOSPC` or `EDQUOT` it removes one and repeats the write.
+  Index compactions pause on a full disk, since one would use up the reserve and then fail every sync.
+- **Test.** `TestNodesThatRestartOnFullDisksServeDeletions`, `TestStoreAcknowledgesAfterEveryRestartOnAFullDisk`. Two of four nodes were also killed, filled and restarted three times,
+  on tmpfs, ext4, XFS and btrfs. All 204 deletions got 204, and every segment byte was freed.
+- **Cost.** 1 MiB per node, and about 9 MiB after 100,000 index changes. Earlier releases ignore the directory.
+- **Tried.** A minimum of two files of 128 KiB failed at the third restart, because the other program took the unused rest of each.
+- **Open.** A node has no reserve if its disk has been full since before the upgrade, or if another program keeps taking what deletions free until the reserve is used up.
+  No finite reserve covers that. `TestStoreWithoutReserveFilesAcknowledgesAfterARestartOnAFullDisk` is the expected failure.

@@ -2,6 +2,7 @@
 package codec
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
@@ -48,6 +49,14 @@ func Unmarshal(data []byte, target any) (err error) {
 		return fmt.Errorf("decode %T: %w", target, err)
 	}
 	return nil
+}
+
+// UnmarshalPadded is Unmarshal for CBOR that zero bytes may follow.
+func UnmarshalPadded(data []byte, target any) error {
+	if padding, err := decoder.UnmarshalFirst(data, new(cbor.RawMessage)); err == nil && len(bytes.TrimLeft(padding, "\x00")) == 0 {
+		data = data[:len(data)-len(padding)]
+	}
+	return Unmarshal(data, target)
 }
 
 func mustCreate[T any](value T, err error) T {

@@ -30,25 +30,29 @@ func WriteFile(fs vfs.FS, path string, data []byte) error {
 	return SyncDirectory(fs, fs.PathDir(path))
 }
 
-// ErrSizeMismatch means that OverwriteFile changed nothing, because data and the file differ in size.
-var ErrSizeMismatch = errors.New("cannot overwrite a file of another size")
-
 // OverwriteFile durably overwrites the existing file at path in place, which needs no free block unless the file
-// system is copy-on-write. It is atomic under power loss only if data fits in one 512-byte sector. The file must
-// already have the size of data, because size and content do not reach the disk together.
+// system is copy-on-write. It is atomic under power loss only if data fits in one 512-byte sector. Size and content do
+// not reach the disk together, so a shorter file is first padded with zeros, and a power loss may leave it so.
 func OverwriteFile(fs vfs.FS, path string, data []byte) error {
 	info, err := fs.Stat(path)
 	if err != nil {
 		return err
 	}
-	if info.Size() != int64(len(data)) {
-		return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrSizeMismatch, path, info.Size(), len(data))
+	paddingSize := int64(len(data)) - info.Size()
+	if paddingSize < 0 {
+		return fmt.Errorf("cannot overwrite %s: it has %d bytes, expected at most %d", path, info.Size(), len(data))
 	}
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(append([]byte(nil), data...), 0)
+	if paddingSize > 0 {
+		_, err = file.WriteAt(make([]byte, paddingSize), info.Size())
+		err = errors.Join(err, file.Sync())
+	}
+	if err == nil {
+		_, err = file.WriteAt(append([]byte(nil), data...), 0)
+	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOverwriteFileIsDurableAndNeverCreatesOrResizes(t *testing.T) {
+func TestOverwriteFileIsDurableAndNeverCreatesOrShrinks(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	require.ErrorIs(t, OverwriteFile(fs, "/file", []byte("new")), os.ErrNotExist)
-	require.NoError(t, WriteFile(fs, "/file", []byte("old")))
+	require.NoError(t, WriteFile(fs, "/file", []byte("o")))
 	require.NoError(t, OverwriteFile(fs, "/file", []byte("new")))
-	require.ErrorIs(t, OverwriteFile(fs, "/file", []byte("longer")), ErrSizeMismatch)
+	require.ErrorContains(t, OverwriteFile(fs, "/file", []byte("x")), "expected at most 1")
 	content, err := ReadFile(fs.CrashClone(vfs.CrashCloneCfg{}), "/file")
 	require.NoError(t, err)
 	require.Equal(t, "new", string(content))

@@ -13,7 +13,6 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/durable"
-	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 // commitRecord stores a new record and calls SyncForAcknowledgement.
@@ -60,7 +59,7 @@ func TestCountersAdvanceOnAFullIdentityDisk(t *testing.T) {
 	})
 }
 
-func TestShortestEncodedCopyKeepsItsSizeOnAFullIdentityDisk(t *testing.T) {
+func TestShortestEncodedCopyIsOverwrittenOnAFullIdentityDisk(t *testing.T) {
 	runWithMachine(t, func(t *testing.T, m *machine) {
 		m.stopStore()
 		require.NoError(t, durable.WriteFile(m.identityDisk, m.config.CounterPath, codec.Marshal(m.counters.current)))
@@ -94,7 +93,6 @@ func TestAcknowledgementAfterAFailedCopyAdvancesTheCounters(t *testing.T) {
 }
 
 func TestShortestEncodedCopyThatMustGrowAdvancesOnAFullIdentityDisk(t *testing.T) {
-	knownbug.ExpectFailure(t, 377)
 	runWithMachine(t, func(t *testing.T, m *machine) {
 		m.stopStore()
 		require.NoError(t, durable.WriteFile(m.identityDisk, m.config.CounterPath, codec.Marshal(m.counters.current)))
@@ -102,5 +100,16 @@ func TestShortestEncodedCopyThatMustGrowAdvancesOnAFullIdentityDisk(t *testing.T
 		for range 30 {
 			require.NoError(t, m.commitRecord())
 		}
+	})
+}
+
+func TestCopyThatWasPaddedBeforeAPowerLossStillRevealsASnapshot(t *testing.T) {
+	runWithMachine(t, func(t *testing.T, m *machine) {
+		snapshot := cloneSynced(m.disk)
+		require.NoError(t, m.commitRecord())
+		padded := make([]byte, 41)
+		copy(padded, codec.Marshal(m.counters.current))
+		require.NoError(t, durable.WriteFile(m.identityDisk, m.config.CounterPath, padded))
+		m.requireOldSnapshotAfterPowerLoss(snapshot)
 	})
 }

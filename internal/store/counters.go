@@ -138,7 +138,7 @@ func (s *Store) readCounterCopy() (copied counters, _ error) {
 		return copied, nil
 	}
 	if err == nil {
-		err = codec.Unmarshal(content, &copied)
+		err = codec.UnmarshalPadded(content, &copied)
 	}
 	if err != nil {
 		return copied, fmt.Errorf("%w: cannot tell whether it is current without %s: %s",
@@ -278,17 +278,17 @@ func (s *Store) writeCounterCopy(next counters) error {
 	s.counters.copyStartedAt.Store(new(time.Now()))
 	defer s.counters.copyStartedAt.Store(nil)
 	content := encodeFixedSizeCounters(next)
-	err := durable.WriteFile(s.config.CounterFS, s.config.CounterPath, content)
-	if durable.IsOutOfSpace(err) { // Deletions must be acknowledged on a full disk.
-		overwriteErr := durable.OverwriteFile(s.config.CounterFS, s.config.CounterPath, content)
-		if errors.Is(overwriteErr, durable.ErrSizeMismatch) { // Earlier releases wrote the shortest encoding.
-			overwriteErr = durable.OverwriteFile(s.config.CounterFS, s.config.CounterPath, codec.Marshal(next))
+	err := s.retryWithReserve(func() error {
+		err := durable.WriteFile(s.config.CounterFS, s.config.CounterPath, content)
+		if !durable.IsOutOfSpace(err) {
+			return err
 		}
-		if overwriteErr == nil {
-			return nil
+		// Deletions must be acknowledged on a full disk.
+		if overwriteErr := durable.OverwriteFile(s.config.CounterFS, s.config.CounterPath, content); overwriteErr != nil {
+			return errors.Join(err, overwriteErr)
 		}
-		err = errors.Join(err, overwriteErr)
-	}
+		return nil
+	})
 	if err != nil {
 		return fmt.Errorf("%w: write %s: %w", ErrFull, s.config.CounterPath, err)
 	}

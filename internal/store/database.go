@@ -19,12 +19,37 @@ import (
 // database is a Pebble instance that survives write errors.
 type database struct {
 	*pebble.DB
-	fs       *retryFS
-	readOnly bool
+	fs        *retryFS
+	readOnly  bool
+	path      string
+	scheduler *compactionScheduler
 }
 
-// openDatabase opens the database at path, read-only if the disk refuses writes.
-func openDatabase(fs vfs.FS, path string, logger *slog.Logger, onCorruption func(error)) (*database, error) {
+const (
+	// maxCompactionSize estimates the most space that one compaction needs.
+	maxCompactionSize = 128 << 20
+	// maxPausedSublevelCount is below Pebble's default L0StopWritesThreshold of 12, at which commits would block.
+	maxPausedSublevelCount = 10
+)
+
+// updateCompactionPause pauses the compactions while the disk may lack space for one. It would use up the reserve
+// files, and then fail every sync.
+func (d *database) updateCompactionPause() {
+	if d.readOnly {
+		return
+	}
+	isPaused := false
+	if usage, err := d.fs.GetDiskUsage(d.path); err == nil && usage.AvailBytes < maxCompactionSize {
+		metrics := d.Metrics()
+		isPaused = int64(usage.AvailBytes) < metrics.Total().TablesSize && metrics.Levels[0].Sublevels < maxPausedSublevelCount
+	}
+	d.scheduler.setPaused(isPaused)
+}
+
+// openDatabase opens the database at path, read-only if the disk refuses writes. See retryFS for runAttempt.
+func openDatabase(
+	fs vfs.FS, path string, logger *slog.Logger, onCorruption func(error), runAttempt func(func() error) error,
+) (*database, error) {
 	var opened atomic.Bool
 	var writableFS *retryFS
 	writableFS = newRetryFS(fs, func(err error) {
@@ -33,19 +58,21 @@ func openDatabase(fs vfs.FS, path string, logger *slog.Logger, onCorruption func
 			writableFS.abandon()
 		}
 	})
+	writableFS.runAttempt = runAttempt
 	scheduler := newCompactionScheduler(writableFS.abandoned)
 	db, err := openPebble(path, newPebbleOptions(writableFS, scheduler, logger, onCorruption))
 	opened.Store(true)
 	if !wait.IsClosed(writableFS.abandoned) {
+		writable := &database{DB: db, fs: writableFS, path: path, scheduler: scheduler}
 		if err == nil {
 			if err = checkSequenceNumbers(db); err != nil {
 				writableFS.abandon()
 				return nil, errors.Join(err, db.Close())
 			}
 			writableFS.pacer.isEnabled.Store(true)
-			scheduler.startCompactions()
+			writable.updateCompactionPause()
 		}
-		return &database{DB: db, fs: writableFS}, err
+		return writable, err
 	}
 	if err == nil {
 		_ = db.Close() // its writes were discarded

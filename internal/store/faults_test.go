@@ -293,7 +293,7 @@ func TestUnreadableTableCausesNoBusyLoop(t *testing.T) {
 			}
 			return nil
 		})
-		db, err := openDatabase(f.getConfig().FS, "/data/index", slog.New(slog.DiscardHandler), func(error) {})
+		db, err := openDatabase(f.getConfig().FS, "/data/index", slog.New(slog.DiscardHandler), func(error) {}, runOnce)
 		require.NoError(t, err)
 		advanceTime(10 * time.Second)
 		require.NoError(t, db.Close())

@@ -27,6 +27,7 @@ func (s *Store) Run(ctx context.Context) error {
 		s.repeatTask(ctx, "erased bytes", erasedBytesSaveInterval, erasedBytesSaveInterval, s.saveErasedBytes)
 	})
 	tasks.Go(func() { s.repeatTask(ctx, "counters", 0, counterStepInterval, s.stepCounters) })
+	tasks.Go(func() { s.repeatTask(ctx, "reserve", maintenanceInterval, maintenanceInterval, s.refillReserveFiles) })
 	tasks.Go(func() { s.repeatTask(ctx, "probe", probeInterval, probeInterval, s.CheckDisk) })
 	tasks.Go(func() { s.repeatTask(ctx, "scrub", scrubStartDelay, scrubPause, s.scrubPairs) })
 	select {
@@ -77,6 +78,7 @@ func (s *Store) maintainDisk(context.Context) error {
 		s.fail(fmt.Errorf("%w: a read of the index failed", ErrReopen))
 		return nil
 	}
+	s.index.db.updateCompactionPause()
 	s.abortWriters(writerIdleTimeout)
 	s.segments.closeBackgroundFiles()
 	disk.TrimBuffers()

@@ -154,7 +154,7 @@ func (s *Store) loadState() (err error) {
 		}
 		s.config.Logger.Warn("a segment is inaccessible and counts as missing", "segment", number, "error", statError)
 	}
-	db, err := openDatabase(s.config.FS, s.getPath(indexDirectoryName), s.config.Logger, onCorruption)
+	db, err := openDatabase(s.config.FS, s.getPath(indexDirectoryName), s.config.Logger, onCorruption, s.retryWithReserve)
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,8 @@ type retryFS struct {
 	abandoned chan struct{}
 	abandon   func()
 	pacer     tablePacer
+	// runAttempt makes one attempt of an operation, and may free space for it.
+	runAttempt func(operation func() error) error
 
 	mutex        sync.Mutex
 	blockedCount int           // operations that are being retried
@@ -42,8 +44,11 @@ type retryFS struct {
 func newRetryFS(base vfs.FS, onError func(error)) *retryFS {
 	r := &retryFS{FS: base, onError: onError, abandoned: make(chan struct{}), failing: make(chan struct{})}
 	r.abandon = sync.OnceFunc(func() { close(r.abandoned) })
+	r.runAttempt = runOnce
 	return r
 }
+
+func runOnce(operation func() error) error { return operation() }
 
 // getFailingSignal returns a channel that is closed if writes fail now, or when they next do.
 func (r *retryFS) getFailingSignal() <-chan struct{} {
@@ -87,7 +92,7 @@ func (r *retryFS) retryOperation(operation func() error) bool {
 	if r.isFrozen() {
 		return false
 	}
-	err := operation()
+	err := r.runAttempt(operation)
 	if err == nil {
 		return true
 	}
@@ -96,7 +101,7 @@ func (r *retryFS) retryOperation(operation func() error) bool {
 	for err != nil {
 		select {
 		case <-time.After(writeRetryInterval):
-			err = operation()
+			err = r.runAttempt(operation)
 		case <-r.abandoned:
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
@@ -219,10 +224,10 @@ func (f *retryFile) retrySync(syncFile func() error) error {
 		return nil
 	}
 	f.fs.retryOperation(func() error {
-		err := f.writeChunks()
-		if err == nil {
-			err = syncFile()
+		if err := f.writeChunks(); err != nil {
+			return err
 		}
+		err := syncFile()
 		if err != nil {
 			f.writtenLength = f.syncedLength
 		}

@@ -149,6 +149,7 @@ func Open(config Config) (*Store, error) {
 		}
 		return nil, fmt.Errorf("store: open %s: %w", config.Directory, err)
 	}
+	_ = s.createReserveFiles(minReserveFileCount, runOnce) // Run repeats it.
 	if onPairLost != nil {
 		s.config.OnPairLost = onPairLost
 	}

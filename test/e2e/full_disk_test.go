@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 func TestNodesThatRestartOnFullDisksServeDeletions(t *testing.T) {
@@ -18,7 +16,6 @@ func TestNodesThatRestartOnFullDisksServeDeletions(t *testing.T) {
 		t.Skip("mounting a tmpfs needs root")
 	}
 	t.Parallel()
-	knownbug.ExpectFailure(t, 379)
 	c := startCluster(t, t.TempDir(), smallClusterFlags...)
 	gateway := c.getGateway(0)
 	stored := gateway.putBlobs(t, 1)[0]
