@@ -56,7 +56,9 @@ func (t *term) addRotationStatus(status *Status, observed observation, cluster r
 		}
 		// The health verdict names only the nodes that most gateways or peers cannot reach.
 		if verdict := observed.verdicts[node.ID]; !verdict.IsReachable() && !verdict.IsUnusable() {
-			node.Flags = append(node.Flags, health.FlagUnreachable)
+			if !slices.Contains(node.Flags, health.FlagUnreachable) { // The flags may be from an earlier observation.
+				node.Flags = append(node.Flags, health.FlagUnreachable)
+			}
 			status.Warnings = append(status.Warnings,
 				fmt.Sprintf("node %s: %s; it gains no slots", node.ID, verdict.GetCause()))
 		}

@@ -56,6 +56,9 @@ func (a *Agent) AreHeartbeatsSuspended() bool { return a.isSuspended.Load() }
 // SetAddressSilent sets IsAddressSilent in later heartbeats.
 func (a *Agent) SetAddressSilent(isSilent bool) { a.isAddressSilent.Store(isSilent) }
 
+// IsAddressSilent returns the latest argument of SetAddressSilent.
+func (a *Agent) IsAddressSilent() bool { return a.isAddressSilent.Load() }
+
 // SetProbeReport makes later heartbeats carry report.
 func (a *Agent) SetProbeReport(report reachability.Report) { a.probeReport.Store(&report) }
 
@@ -156,7 +159,7 @@ func (s *heartbeatSender) sendHeartbeat(ctx context.Context, heartbeat Heartbeat
 	s.semaphore <- struct{}{}
 	s.sequence++
 	heartbeat.Incarnation, heartbeat.Sequence = s.agent.incarnation, s.sequence
-	heartbeat.Probes, heartbeat.IsAddressSilent = s.agent.probeReport.Load(), s.agent.isAddressSilent.Load()
+	heartbeat.Probes, heartbeat.IsAddressSilent = s.agent.probeReport.Load(), s.agent.IsAddressSilent()
 	heartbeat.Format = committee.LatestFormat
 	if s.getReport != nil {
 		heartbeat.Report = new(s.getReport())

@@ -98,7 +98,8 @@ type Heartbeat struct {
 	// Probes is nil from a release that does not probe.
 	Probes *reachability.Report `cbor:"20,keyasint,omitempty"`
 
-	// IsAddressSilent means that a node's latest call to its own registered address got no answer.
+	// IsAddressSilent means that a node's latest call to its own registered address got no answer, and that it is
+	// not known to listen there.
 	IsAddressSilent bool `cbor:"60,keyasint,omitempty"`
 
 	// The fields below are only shown to operators, and only polls carry them.

@@ -50,12 +50,19 @@ func (n *Node) checkForDuplicate(ctx context.Context) {
 	defer cancel()
 	part, err := n.config.Endpoint.Call(ctx, wire.GetTarget(member), rpc.Request{Method: wire.MethodGetIncarnation, Class: rpc.ClassControl})
 	defer part.Release()
-	agent.SetAddressSilent(err != nil)
+	// A timeout at a confirmed address shows congestion, not a process at another address.
+	confirmedAddress := n.confirmedAddress.Load()
+	agent.SetAddressSilent(err != nil && (confirmedAddress == nil || *confirmedAddress != member.Address))
 	var reply wire.IncarnationReply
 	if err != nil || codec.Unmarshal(part.Header, &reply) != nil {
 		return
 	}
 	isDuplicate := reply.Incarnation != agent.GetIncarnation()
+	if isDuplicate {
+		n.confirmedAddress.Store(nil)
+	} else {
+		n.confirmedAddress.Store(&member.Address)
+	}
 	if wasDuplicate := agent.SuspendHeartbeats(isDuplicate); isDuplicate && !wasDuplicate {
 		n.config.Logger.Error("another process with this identity answers at the registered address; suspending heartbeats",
 			"address", member.Address)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 
@@ -25,5 +26,19 @@ func TestOnlyTheProcessAtTheRegisteredAddressSendsHeartbeats(t *testing.T) {
 		f.node.config.Agent.SuspendHeartbeats(true)
 		f.node.checkForDuplicate(t.Context())
 		require.False(t, f.node.config.Agent.SuspendHeartbeats(false))
+	})
+}
+
+func TestAddressIsSilentOnlyIfTheProcessHasNeverAnsweredAtIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startNode(t)
+		expiredContext, cancel := context.WithTimeout(t.Context(), 0)
+		defer cancel()
+		f.node.config.Endpoint.Close()
+		f.node.checkForDuplicate(expiredContext)
+		require.False(t, f.node.config.Agent.IsAddressSilent())
+
+		New(f.node.config).checkForDuplicate(expiredContext)
+		require.True(t, f.node.config.Agent.IsAddressSilent())
 	})
 }

@@ -63,6 +63,8 @@ type Node struct {
 	storeState storeState
 	// hasHandover means that the last report had incomplete or held slots.
 	hasHandover atomic.Bool
+	// confirmedAddress is the registered address whose latest answer came from this process, or nil.
+	confirmedAddress atomic.Pointer[string]
 }
 
 // service is an open store and everything derived from it. It is replaced as a whole when the
