@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -137,7 +138,12 @@ func (s *Store) runMember(ctx context.Context, generation string) error {
 	if err != nil {
 		return fmt.Errorf("start etcd in %s: %w", s.getLogDirectory(), err)
 	}
-	s.running.Store(&runningMember{member.Server, generation, isBootstrapped})
+	running := &runningMember{EtcdServer: member.Server, generation: generation, isBootstrapped: isBootstrapped}
+	running.progressedAt.Store(new(time.Now()))
+	s.running.Store(running)
+	var probe sync.WaitGroup
+	probeContext, cancelProbe := context.WithCancel(ctx)
+	probe.Go(func() { running.probeProgress(probeContext) })
 	if err = durable.WriteFile(vfs.Default, s.getMembershipPath(), []byte(s.getMembership())); err == nil {
 		err = durable.WriteFile(vfs.Default, s.getGenerationPath(), []byte(generation))
 	}
@@ -145,6 +151,8 @@ func (s *Store) runMember(ctx context.Context, generation string) error {
 		s.superviseMember(ctx, member.Server)
 	}
 	s.running.Store(nil)
+	cancelProbe()
+	probe.Wait()
 	// Close alone would wait seconds to hand leadership to a member that may be stopping too.
 	member.Server.HardStop()
 	member.Close()

@@ -165,13 +165,14 @@ func (s *Store) getStatus() (status memberStatus) {
 		status.IsEmpty = s.readGeneration() == ""
 		return status
 	}
-	status.Generation, status.IsLeader, status.HasLeader = running.generation, s.IsLeader(), running.Leader() != 0
+	status.Generation, status.HasLeader = running.generation, running.Leader() != 0 && !running.isStalled()
+	status.IsLeader = status.HasLeader && s.IsLeader()
 	// A bootstrapped log has term 1, and pre-vote keeps it there until an election.
 	status.IsEmpty = running.isBootstrapped && running.Term() <= 1
 	return status
 }
 
-// IsInQuorum reports whether this member runs and knows a leader.
+// IsInQuorum reports whether this member runs, knows a leader and is not stalled.
 func (s *Store) IsInQuorum() bool { return s.getStatus().HasLeader }
 
 func (s *Store) surveyMembers(ctx context.Context) survey {

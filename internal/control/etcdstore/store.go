@@ -82,6 +82,8 @@ type runningMember struct {
 	generation string
 	// isBootstrapped means that the member started with no log, in a generation without a leader.
 	isBootstrapped bool
+	// progressedAt is when the member last confirmed its leader, or knew of none. It is never nil.
+	progressedAt atomic.Pointer[time.Time]
 }
 
 // New returns a store whose member starts with Run.

@@ -1,0 +1,40 @@
+package etcdstore
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+func TestMemberWithBlockedWritesReportsNoLeader(t *testing.T) {
+	t.Parallel()
+	for name, isLeader := range map[string]bool{"leader": true, "follower": false} {
+		t.Run(name, func(t *testing.T) {
+			members := startMembers(t, 3)
+			writeValue(t, members, "value")
+			waitForValue(t, members, "value")
+			index := slices.IndexFunc(members, func(member *testMember) bool { return member.store.IsLeader() == isLeader })
+			stalled := members[max(index, 0)].store
+			server := stalled.running.Load()
+			// etcd holds this lock during the fsync of its database.
+			transaction := server.Backend().BatchTx()
+			transaction.LockOutsideApply()
+			unlock := sync.OnceFunc(transaction.Unlock)
+			defer unlock()
+			require.Eventually(t, func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				_, _ = server.Put(ctx, &etcdserverpb.PutRequest{Key: []byte("other")}) // It times out in the blocked apply loop.
+				status := stalled.getStatus()
+				return !status.HasLeader && !status.IsLeader && server.Leader() != 0
+			}, testTimeout, 20*time.Millisecond)
+			unlock()
+			require.Eventually(t, stalled.IsInQuorum, testTimeout, 20*time.Millisecond)
+		})
+	}
+}
