@@ -183,3 +183,15 @@ func TestWipedMajorityAwaitsAMemberWhoseSurveyTimesOut(t *testing.T) {
 	require.Equal(t, "kept", string(members[0].store.seed.Load().Value), "the new generation precedes the seed")
 	require.Equal(t, "kept", writeValue(t, members, "new"))
 }
+
+func TestMajorityElectsALeaderBesideAStoppedMemberAndOneWithoutRaftTraffic(t *testing.T) {
+	members := startMembers(t, 5)
+	writeValue(t, members, "value")
+	waitForValue(t, members, "value")
+	for _, member := range members[:3] {
+		member.stop()
+	}
+	members[1].serveConstantStatus(memberStatus{Generation: members[1].store.readGeneration(), UsesSeeds: true})
+	members[2].start()
+	waitForValue(t, members[2:], "value")
+}

@@ -149,10 +149,9 @@ func (s survey) mayMissOnlyState() bool {
 }
 
 // isElectionImpossible reports whether members without a leader must not wait for others: all are reachable, or a
-// majority is, but too few of those have a log.
+// majority is and includes one without a log. That one cannot vote, and another may answer surveys but no Raft messages.
 func (s survey) isElectionImpossible() bool {
-	minority := s.memberCount / 2
-	return len(s.statuses) > minority && len(s.statuses)-s.countEmptyMembers() <= minority || len(s.statuses) == s.memberCount
+	return s.hasReachableMajority() && s.countEmptyMembers() > 0 || len(s.statuses) == s.memberCount
 }
 
 func (s *Store) getStatus() (status memberStatus) {
