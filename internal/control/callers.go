@@ -2,9 +2,11 @@ package control
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
@@ -21,11 +23,48 @@ func (s *callerSet) recordCall(peer identity.Peer) {
 	s.callTimes[peer] = time.Now()
 }
 
-// CountCallers returns the number of nodes and gateways that have recently sent this controller a heartbeat.
+// ListCallers returns the nodes and gateways that have recently sent this controller a heartbeat.
 // A follower gets heartbeats only from processes that search for the leader.
-func (c *Controller) CountCallers() int {
+func (c *Controller) ListCallers() []identity.Peer {
 	c.callers.mutex.Lock()
 	defer c.callers.mutex.Unlock()
 	maps.DeleteFunc(c.callers.callTimes, func(_ identity.Peer, callTime time.Time) bool { return time.Since(callTime) > downTimeout })
-	return len(c.callers.callTimes)
+	return slices.Collect(maps.Keys(c.callers.callTimes))
+}
+
+// NeedsCallers reports whether this controller leads, and callers add a first gateway or the quorum of a partition to
+// its own. The result is false if both together lack a quorum of witnesses, without which no successor recovers.
+func (c *Controller) NeedsCallers(callers []identity.Peer) bool {
+	t := c.term.Load()
+	if t == nil || len(callers) == 0 {
+		return false
+	}
+	own := c.ListCallers()
+	combined := slices.Concat(own, callers)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	hasOwnQuorum, hasCombinedQuorum := t.buildQuorumCheckLocked(own), t.buildQuorumCheckLocked(combined)
+	isGateway := func(peer identity.Peer) bool { return peer.Role == identity.RoleGateway }
+	isNeeded := !hasOwnQuorum(t.witnesses) || !slices.ContainsFunc(own, isGateway) && slices.ContainsFunc(callers, isGateway)
+	if current := t.current.committee; current != nil {
+		for partition := range current.Params.PartitionCount {
+			owners := getOwnerVotes(current, partition)
+			isNeeded = isNeeded || !hasOwnQuorum(owners) && hasCombinedQuorum(owners)
+		}
+	}
+	return isNeeded && hasCombinedQuorum(t.witnesses)
+}
+
+// buildQuorumCheckLocked returns a function, which also requires t.mutex, that reports whether callers and the lost
+// nodes are a quorum.
+func (t *term) buildQuorumCheckLocked(callers []identity.Peer) func(voteWeights) bool {
+	isCaller := map[committee.NodeID]bool{}
+	for _, peer := range callers {
+		if peer.Role == identity.RoleNode {
+			isCaller[committee.NodeID(peer.ID)] = true
+		}
+	}
+	return func(voters voteWeights) bool {
+		return t.countNodeVotesLocked(voters, func(node committee.NodeID) bool { return isCaller[node] }).isQuorum()
+	}
 }

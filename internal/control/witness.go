@@ -52,10 +52,18 @@ func (v voteCount) isMajority() bool      { return 2*v.count > v.total }
 func (v voteCount) exceedsOneThird() bool { return 3*v.count > v.total }
 
 // countVotesLocked counts the witnesses that have answered. A node that was declared lost counts as an answer.
-func (t *term) countVotesLocked(witnesses voteWeights, hasAnswered func(*session) bool) (result voteCount) {
+func (t *term) countVotesLocked(witnesses voteWeights, hasAnswered func(*session) bool) voteCount {
+	return t.countNodeVotesLocked(witnesses, func(node committee.NodeID) bool {
+		s := t.getNodeSessionLocked(node)
+		return s != nil && hasAnswered(s)
+	})
+}
+
+// countNodeVotesLocked is countVotesLocked for a condition that needs no session.
+func (t *term) countNodeVotesLocked(witnesses voteWeights, hasAnswered func(committee.NodeID) bool) (result voteCount) {
 	for node, votes := range witnesses {
 		result.total += votes
-		if s := t.getNodeSessionLocked(node); s != nil && hasAnswered(s) || t.isLostLocked(node) {
+		if hasAnswered(node) || t.isLostLocked(node) {
 			result.count += votes
 		}
 	}

@@ -71,7 +71,7 @@ func (p *process) runController(ctx context.Context, directory string, config Co
 	if err != nil {
 		return err
 	}
-	store.SetCallerCounter(controller.CountCallers)
+	store.SetCallerSource(controller)
 	listener, err := net.Listen("tcp", config.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)

@@ -74,3 +74,29 @@ func TestLeaderYieldsToAFollowerWithMoreCallers(t *testing.T) {
 	follower.callerCount.Store(4)
 	require.Eventually(t, follower.store.IsLeader, testTimeout, 20*time.Millisecond)
 }
+
+func TestLeaderYieldsToAFollowerWithFewerCallersThatItNeeds(t *testing.T) {
+	members := startMembers(t, 3)
+	writeValue(t, members, "first")
+	waitForValue(t, members, "first")
+	follower := members[slices.IndexFunc(members, func(member *testMember) bool { return !member.store.IsLeader() })]
+	for _, member := range members {
+		if member.store.IsLeader() {
+			member.callerCount.Store(4)
+			member.needsCallers.Store(true)
+		}
+	}
+	follower.callerCount.Store(3)
+	require.Eventually(t, follower.store.IsLeader, testTimeout+callerComparisonInterval, 20*time.Millisecond)
+}
+
+func TestYieldsBackOffUntilNoCallerIsNeeded(t *testing.T) {
+	var backoff yieldBackoff
+	var yieldIndexes []int
+	for index := range 13 {
+		if backoff.recordComparison(index != 10) {
+			yieldIndexes = append(yieldIndexes, index)
+		}
+	}
+	require.Equal(t, []int{1, 4, 9, 12}, yieldIndexes)
+}

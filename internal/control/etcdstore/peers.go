@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,6 +49,8 @@ type memberStatus struct {
 	Membership string `json:"membership"`
 	// CallerCount is the number of nodes and gateways that have recently reached the member.
 	CallerCount int `json:"caller_count"`
+	// Callers lists those processes. Only a follower sends it.
+	Callers []identity.Peer `json:"callers,omitempty"`
 	// SeedPosition is that of the member's seed. An earlier release has no seeds, and does not send UsesSeeds.
 	SeedPosition logPosition `json:"seed_position,omitzero"`
 	UsesSeeds    bool        `json:"uses_seeds"`
@@ -156,7 +160,8 @@ func (s survey) isElectionImpossible() bool {
 
 func (s *Store) getStatus() (status memberStatus) {
 	status = memberStatus{Version: s.config.Version, Format: committee.LatestFormat, Membership: s.getMembership()}
-	status.CallerCount, status.UsesSeeds = s.countCallers(), true
+	callers := s.callers.ListCallers()
+	status.CallerCount, status.UsesSeeds = len(callers), true
 	// The position is read last, since a log is discarded only once its seed is stored.
 	defer func() { status.SeedPosition = s.seed.Load().Position }()
 	running := s.running.Load()
@@ -165,7 +170,9 @@ func (s *Store) getStatus() (status memberStatus) {
 		return status
 	}
 	status.Generation, status.HasLeader = running.generation, running.Leader() != 0 && !running.isStalled()
-	status.IsLeader = status.HasLeader && s.IsLeader()
+	if status.IsLeader = status.HasLeader && s.IsLeader(); status.HasLeader && !status.IsLeader {
+		status.Callers = callers
+	}
 	// A bootstrapped log has term 1, and pre-vote keeps it there until an election.
 	status.IsEmpty = running.isBootstrapped && running.Term() <= 1
 	return status
@@ -251,15 +258,6 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(s.getStatus())
 }
 
-// yieldToReachableMember hands leadership to a follower that more nodes and gateways reach, if there is one.
-func (s *Store) yieldToReachableMember(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	if s.transferLeadership(ctx, func(status memberStatus) bool { return status.CallerCount > s.countCallers() }) == nil {
-		s.config.Logger.Warn("transferred leadership to a controller that more nodes and gateways reach")
-	}
-}
-
 // transferLeadership hands leadership to an eligible running follower. That proves that a majority without
 // the stopped caller holds every entry, and the new leader assumes nothing about the caller's log.
 func (s *Store) transferLeadership(ctx context.Context, isEligible func(memberStatus) bool) error {
@@ -267,7 +265,10 @@ func (s *Store) transferLeadership(ctx context.Context, isEligible func(memberSt
 	if running == nil || !s.IsLeader() {
 		return errors.New("this member does not lead")
 	}
-	follower, _ := s.surveyMembers(ctx).findMember(func(status memberStatus) bool {
+	members := s.surveyMembers(ctx)
+	// In the configured order, repeated transfers would alternate between the first two members.
+	rand.Shuffle(len(members.statuses), reflect.Swapper(members.statuses))
+	follower, _ := members.findMember(func(status memberStatus) bool {
 		return status.Generation == running.generation && status.HasLeader && status.member != s.self && isEligible(status)
 	})
 	for _, member := range running.Cluster().Members() {

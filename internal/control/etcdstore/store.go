@@ -65,7 +65,8 @@ type Store struct {
 	// seed is the content of the seed file. It is in memory so that a member with a hung disk can serve it.
 	seed         atomic.Pointer[seed]
 	mismatchLog  rate.Sometimes
-	countCallers func() int
+	callers      CallerSource
+	yieldBackoff yieldBackoff
 	// silenceStartTimes maps a Member to the time.Time of the first of its consecutive failed surveys.
 	silenceStartTimes sync.Map
 	// rejoinTime is the earliest time at which the member may depose a leader in order to rejoin.
@@ -109,15 +110,11 @@ func New(config Config) (*Store, error) {
 	}
 	s := &Store{
 		config: config, self: self, client: &http.Client{Transport: transport},
-		mismatchLog: rate.Sometimes{Interval: time.Minute}, countCallers: func() int { return 0 },
+		mismatchLog: rate.Sometimes{Interval: time.Minute}, callers: emptyCallerSource{},
 	}
 	s.seed.Store(new(s.readSeed()))
 	return s, nil
 }
-
-// SetCallerCounter sets the source of the number of processes that reach this member. A leader yields to a
-// follower with a higher number. Call it before Run and ServeHTTP.
-func (s *Store) SetCallerCounter(countCallers func() int) { s.countCallers = countCallers }
 
 // IsLeader reports whether this member believes that it leads the Raft group.
 func (s *Store) IsLeader() bool {

@@ -24,12 +24,13 @@ import (
 const testTimeout = time.Minute
 
 type testMember struct {
-	t           *testing.T
-	authority   *identity.Authority
-	config      Config
-	store       *Store
-	stop        func()
-	callerCount atomic.Int32
+	t            *testing.T
+	authority    *identity.Authority
+	config       Config
+	store        *Store
+	stop         func()
+	callerCount  atomic.Int32
+	needsCallers atomic.Bool
 	// wrapHandler, unless nil, returns the handler that answers the other members.
 	wrapHandler func(http.Handler) http.Handler
 }
@@ -69,7 +70,7 @@ func createMembers(t *testing.T, count int) []*testMember {
 func (m *testMember) start() {
 	store, err := New(m.config)
 	require.NoError(m.t, err)
-	store.SetCallerCounter(func() int { return int(m.callerCount.Load()) })
+	store.SetCallerSource(m)
 	listener, err := net.Listen("tcp", store.self.APIAddress)
 	require.NoError(m.t, err)
 	server := &http.Server{Handler: store, TLSConfig: m.config.Identity.GetServerTLSConfig()}
@@ -85,6 +86,14 @@ func (m *testMember) start() {
 		server.Close()
 		group.Wait()
 	}
+}
+
+func (m *testMember) ListCallers() []identity.Peer {
+	return slices.Repeat([]identity.Peer{{Role: identity.RoleNode, ID: "n0"}}, int(m.callerCount.Load()))
+}
+
+func (m *testMember) NeedsCallers(callers []identity.Peer) bool {
+	return m.needsCallers.Load() && len(callers) > 0
 }
 
 func (m *testMember) getAPIAddress() string {
