@@ -68,3 +68,25 @@ func TestMemberJoinsTheOlderGenerationOfAnEarlierRelease(t *testing.T) {
 	members[1].serveConstantStatus(memberStatus{Generation: "older"})
 	require.Eventually(t, func() bool { return members[0].store.getStatus().Generation == "older" }, testTimeout, 20*time.Millisecond)
 }
+
+func TestMemberDoesNotResumeItsLogIfOneReleaseHasAMajority(t *testing.T) {
+	t.Parallel()
+	for name, usesSeeds := range map[string]bool{"earlier release": false, "this release": true} {
+		t.Run(name, func(t *testing.T) {
+			members := startMembers(t, 3)
+			writeValue(t, members, "value")
+			waitForValue(t, members, "value")
+			generation := members[0].store.readGeneration()
+			for _, member := range members {
+				member.stop()
+			}
+			members[1].serveConstantStatus(memberStatus{Generation: generation})
+			members[2].serveConstantStatus(memberStatus{Generation: generation, UsesSeeds: usesSeeds})
+			members[0].start()
+			store := members[0].store
+			isRunning := func() bool { return store.running.Load() != nil }
+			require.Eventually(t, func() bool { return isRunning() || store.seed.Load().Value != nil }, testTimeout, 20*time.Millisecond)
+			require.Never(t, isRunning, 4*checkInterval, 20*time.Millisecond)
+		})
+	}
+}

@@ -82,20 +82,32 @@ func (s survey) findLatestSeed() memberStatus {
 	return slices.MaxFunc(s.statuses, func(a, b memberStatus) int { return comparePositions(a.SeedPosition, b.SeedPosition) })
 }
 
-// hasResumingMember reports whether a member of an earlier release may have a log of generation. It resumes that log,
-// and would wait for votes that members with a seed never give.
+// needsMixedMajority reports whether neither the members with seeds nor those of an earlier release with a log are a majority.
+func (s survey) needsMixedMajority() bool {
+	upgradedCount, resumingCount := 0, 0
+	for _, status := range s.statuses {
+		if status.UsesSeeds {
+			upgradedCount++
+		} else if !status.IsEmpty {
+			resumingCount++
+		}
+	}
+	return max(upgradedCount, resumingCount) <= s.memberCount/2
+}
+
+// hasResumingMember reports whether a majority needs a member of an earlier release that may have a log of generation.
+// It resumes that log, and would wait for votes that members with a seed never give.
 func (s survey) hasResumingMember(generation string) bool {
-	return slices.ContainsFunc(s.statuses, func(status memberStatus) bool {
+	return s.needsMixedMajority() && slices.ContainsFunc(s.statuses, func(status memberStatus) bool {
 		return !status.UsesSeeds && !status.IsEmpty && (status.Generation == generation || status.Generation == "")
 	})
 }
 
-// findMemberAwaitingVotes returns a member of an earlier release that runs without a leader, if the other members are
-// no majority. While a member is absent it never leaves its generation, so they must join that.
+// findMemberAwaitingVotes returns a member of an earlier release that runs without a leader, if a majority needs both
+// releases. While a member is absent it never leaves its generation, so the others must join that.
 func (s survey) findMemberAwaitingVotes() (memberStatus, bool) {
-	upgraded := slices.DeleteFunc(slices.Clone(s.statuses), func(status memberStatus) bool { return !status.UsesSeeds })
 	return s.findMember(func(status memberStatus) bool {
-		return len(upgraded) <= s.memberCount/2 && !status.UsesSeeds && !status.IsEmpty && !status.HasLeader && status.Generation != ""
+		return s.needsMixedMajority() && !status.UsesSeeds && !status.IsEmpty && !status.HasLeader && status.Generation != ""
 	})
 }
 
