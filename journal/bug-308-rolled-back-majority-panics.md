@@ -14,4 +14,8 @@
 
 **A first version** never resumed a log. In random restarts of a cluster that mixed it with 253fbd9, 4 of 5 runs stalled: the earlier release resumed its log and waited for a vote while the third controller was paused. So a member still resumes beside such a peer, and the bug remains until all controllers are upgraded.
 
+**A second fix.** With one of the two rolled-back controllers on 253fbd9, both still crashed at every start. A member now resumes only if neither release has a reachable majority. After the crash all three are reachable, so on real processes the upgraded one ran after one restart, and all 22 blocks remained. `TestMemberDoesNotResumeItsLogIfOneReleaseHasAMajority` fails before and passes after. 88 random restarts and pauses of mixed clusters each ended with a leader within 15 s.
+
+**Open remainder.** If both rolled-back controllers run 253fbd9, they elect and crash without any code of this release. If one does, both crash once. While a member is absent, 253fbd9 leaves its generation only for another one that has a leader, which needs its vote. So the upgraded member either votes in the old generation or leaves a majority without a leader. It cannot tell a rollback from an ordinary restart, and claiming a leader falsely would make 253fbd9 discard a log that may be the only reachable copy of a commit. `TestRolledBackMajorityWithAnEarlierReleaseDoesNotCrash` is the expected failure. With only the paused controller on 253fbd9, the script passes.
+
 **Rejected.** Comparing commit indexes in the survey is too late, because Raft messages flow as soon as the paused member resumes. Discarding the log after a panic still crashes, and misses logs that diverge without one.

@@ -1,12 +1,17 @@
 package etcdstore
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 // A paused or cut-off member keeps its generation, and may hold entries that the majority has lost.
@@ -89,4 +94,48 @@ func TestMemberDoesNotResumeItsLogIfOneReleaseHasAMajority(t *testing.T) {
 			require.Never(t, isRunning, 4*checkInterval, 20*time.Millisecond)
 		})
 	}
+}
+
+// Each member reports no seeds, so the others resume their logs as they do beside an earlier release.
+func TestRolledBackMajorityWithAnEarlierReleaseDoesNotCrash(t *testing.T) {
+	knownbug.ExpectFailure(t, 308)
+	members := createMembers(t, 3)
+	for _, member := range members {
+		member.wrapHandler = func(store http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != surveyPath {
+					store.ServeHTTP(w, r)
+					return
+				}
+				status := store.(*Store).getStatus()
+				status.UsesSeeds = false
+				_ = json.NewEncoder(w).Encode(status)
+			})
+		}
+		member.start()
+	}
+	writeValue(t, members, "first")
+	waitForValue(t, members, "first")
+	majority, snapshots := members[1:], []string{t.TempDir(), t.TempDir()}
+	for index, member := range majority {
+		require.NoError(t, os.CopyFS(snapshots[index], os.DirFS(member.config.DataDirectory)))
+	}
+	for index := range 20 {
+		writeValue(t, members, fmt.Sprint("value ", index))
+	}
+	waitForValue(t, members, "value 19")
+	members[0].stop()
+	for index, member := range majority {
+		member.stop()
+		member.wipeDisk()
+		require.NoError(t, os.CopyFS(member.config.DataDirectory, os.DirFS(snapshots[index])))
+	}
+	for _, member := range majority {
+		member.start()
+	}
+	writeValue(t, majority, "last")
+	// A paused member continues with its log.
+	paused := members[0].store
+	go func() { _ = paused.runMember(t.Context(), paused.readGeneration()) }()
+	waitForValue(t, members, "last")
 }
