@@ -14,4 +14,8 @@
 
 **Cost.** Up to 16 further plans in those cases.
 
-**Open remainder.** If no other node can take the remaining slots within `f` shards, the standby is filled up to 92%. No plan then keeps all promises: keeping to 88% would leave the failed node's slots without a rebuild, or exceed `f`. `TestEvictionWithoutOtherRoomKeepsToTheSteadyLimit` is its expected failure. The limit also rests on the mean size of a slot, as nodes report no size by slot.
+**A third fix.** An operator's change that has no plan within 88% now needs `--force`. `TestDrainAboveTheSteadyLimitNeedsForce` fails before and passes after.
+
+**Open remainder.** If no other node can take the remaining slots of an evicted or lost node within `f` shards, the standby is filled up to 92%. `TestEvictionWithoutOtherRoomKeepsToTheSteadyLimit` is its expected failure. The limit also rests on the mean size of a slot, as nodes report no size by slot.
+
+**Failed attempt.** With 88% as a strict limit, that test's failed node kept all its slots and the cluster stayed `degraded`, and in `TestSteadyLimitGivesNoNodeMoreThanTheFaultLimit` a node got `f + 1` shards. Both reduce redundancy, which is worse than this bug.

@@ -91,3 +91,16 @@ func TestEvictedNodeOfUnknownSizeDoesNotRaiseTheSteadyLimit(t *testing.T) {
 		require.Equal(t, 57, findNode(c.evictFirstNode(), "n8").SlotCount)
 	})
 }
+
+func TestDrainAboveTheSteadyLimitNeedsForce(t *testing.T) {
+	runClusterTest(t, 4, 1, setSchedule, func(t *testing.T, c *testCluster) {
+		// The three other owners may hold 504 of the 512 slots, and 8 slots are 89% of the standby node's disk.
+		c.setDiskSizes(1000, getNodeIDs(0, 4))
+		c.setDiskSizes(9, getNodeIDs(4, 5))
+		change := Change{Drain: getNodeIDs(0, 1)}
+		_, err := retryCall(c, (*Controller).ApplyChange, change)
+		require.ErrorContains(t, err, "would fill standby node n4 above 88%")
+		change.IsForced = true
+		require.Equal(t, 8, c.applyChange(change).GetSlotCount("n4"))
+	})
+}

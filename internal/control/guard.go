@@ -77,7 +77,7 @@ func (t *term) guardChange(next *snapshot, change Change, plan epochPlan) error 
 	}
 	roomError := t.checkRoom(previous, change, plan)
 	err := errors.Join(
-		roomError, checkMaintenance(change, plan.cluster), checkRevokedAdmins(next, change),
+		roomError, checkStandbyRoom(change, plan), checkMaintenance(change, plan.cluster), checkRevokedAdmins(next, change),
 		checkRevokedNodes(next, change, plan.cluster), t.checkGateways(previous, next, plan.cluster),
 		plan.cluster.CheckInterruption(t.recordAddressChanges(previous, next, change)),
 	)
@@ -159,6 +159,15 @@ func (t *term) checkRoom(previous *snapshot, change Change, plan epochPlan) erro
 		)
 	}
 	return nil
+}
+
+// checkStandbyRoom is separate from checkRoom, so that overriding it keeps the peak limit.
+func checkStandbyRoom(change Change, plan epochPlan) error {
+	if len(plan.OverfilledStandby) == 0 || len(change.getMovingNodes()) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the change would fill standby %s above %.0f%%",
+		health.FormatNames("node", plan.OverfilledStandby), 100*rotation.SteadyUsageLimit)
 }
 
 // checkRevokedNodes counts all pending revocations, since each takes effect at once and without a handover.

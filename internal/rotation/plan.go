@@ -29,6 +29,8 @@ type Result struct {
 	RequestedSlotCount int
 	// Reasons say why a rotation moves fewer slots than requested, or in another mode.
 	Reasons []string
+	// OverfilledStandby are the standby nodes that an epoch other than a rotation fills above SteadyUsageLimit.
+	OverfilledStandby []committee.NodeID
 	// hasFailed means that no plan was found, so any remainder is that of an earlier request.
 	hasFailed bool
 }
@@ -60,9 +62,9 @@ func (c Cluster) planOnce(input committee.PlanInput, options Options) (Result, e
 	for _, id := range overfilled {
 		input.Unavailable[id] = true
 	}
-	plan, err := c.planWithinSteadyLimit(input)
+	plan, overfilledStandby, err := c.planWithinSteadyLimit(input)
 	if !isRotation {
-		return Result{PlanResult: plan}, err
+		return Result{PlanResult: plan, OverfilledStandby: overfilledStandby}, err
 	}
 	result := Result{
 		PlanResult:         plan,

@@ -113,11 +113,12 @@ func countSlots(slots map[int]committee.ShardSet) (count int) {
 }
 
 // planWithinSteadyLimit is committee.Plan, but a standby node keeps to SteadyUsageLimit, unless a node that it replaces
-// is fuller. It exceeds that only if no other node can take the remaining slots at once and within f shards.
-func (c Cluster) planWithinSteadyLimit(input committee.PlanInput) (*committee.PlanResult, error) {
+// is fuller. It exceeds that only if no other node can take the remaining slots at once and within f shards, and is
+// then in the sorted overfilled.
+func (c Cluster) planWithinSteadyLimit(input committee.PlanInput) (_ *committee.PlanResult, overfilled []committee.NodeID, _ error) {
 	plan, err := committee.Plan(input)
 	if err != nil {
-		return plan, err
+		return plan, nil, err
 	}
 	isAcceptable := func(other *committee.PlanResult) bool {
 		return other == plan || len(other.KeptNodes) <= len(plan.KeptNodes) && !other.ExceedsLimits &&
@@ -129,11 +130,14 @@ func (c Cluster) planWithinSteadyLimit(input committee.PlanInput) (*committee.Pl
 	for candidate, planCount := plan, 0; err == nil && planCount < maxPlanCount; candidate, err = committee.Plan(input) {
 		planCount++
 		if exceeded := c.limitStandbyHeadroom(input, candidate); len(exceeded) > 0 {
+			if candidate == plan {
+				overfilled = slices.Sorted(slices.Values(exceeded))
+			}
 			limitedNodes = append(limitedNodes, exceeded...)
 			continue
 		}
 		if isAcceptable(candidate) {
-			return candidate, nil
+			return candidate, nil, nil
 		}
 		limitedNodes = slices.DeleteFunc(limitedNodes, func(id committee.NodeID) bool { return slices.Contains(input.Request.Activate, id) })
 		if len(limitedNodes) == 0 {
@@ -144,7 +148,7 @@ func (c Cluster) planWithinSteadyLimit(input committee.PlanInput) (*committee.Pl
 		}
 		limitedNodes = nil
 	}
-	return plan, nil
+	return plan, overfilled, nil
 }
 
 // limitStandbyHeadroom lowers the entry in input.Headroom of each standby node that plan fills above its limit, and
