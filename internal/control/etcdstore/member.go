@@ -179,6 +179,11 @@ func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServ
 		if !s.IsLeader() {
 			callersComparedAt = time.Now()
 		} else if time.Since(callersComparedAt) > callerComparisonInterval {
+			if s.isClockWrong(ctx) {
+				s.config.Logger.Error("leaving the quorum, because the other controllers' certificates are not valid by this clock")
+				s.client.CloseIdleConnections() // A rejoin then needs a handshake.
+				return
+			}
 			s.yieldToReachableMember(ctx)
 			callersComparedAt = time.Now()
 		}

@@ -1,7 +1,9 @@
 package etcdstore
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -31,6 +33,8 @@ type testMember struct {
 	stop         func()
 	callerCount  atomic.Int32
 	needsCallers atomic.Bool
+	// apiCertificate, unless nil, replaces that of the identity in new handshakes at the API address.
+	apiCertificate atomic.Pointer[tls.Certificate]
 	// wrapHandler, unless nil, returns the handler that answers the other members.
 	wrapHandler func(http.Handler) http.Handler
 }
@@ -74,6 +78,11 @@ func (m *testMember) start() {
 	listener, err := net.Listen("tcp", store.self.APIAddress)
 	require.NoError(m.t, err)
 	server := &http.Server{Handler: store, TLSConfig: m.config.Identity.GetServerTLSConfig()}
+	getCertificate := server.TLSConfig.GetCertificate
+	server.TLSConfig.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		certificate, err := getCertificate(hello)
+		return cmp.Or(m.apiCertificate.Load(), certificate), err
+	}
 	if m.wrapHandler != nil {
 		server.Handler = m.wrapHandler(store)
 	}
