@@ -46,3 +46,12 @@ func TestS3ConfirmsItsClientsOverHTTPS(t *testing.T) {
 	require.Equal(t, computeID([]byte("second")), b.getContentID(t, "key"))
 	require.NoError(t, b.deleteObject("key"))
 }
+
+func TestS3RecreatesARemovedSpoolDirectory(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	require.NoError(t, os.Remove(filepath.Join(s.server.catalogFlags[1], "spool")))
+	b, blob := createS3Bucket(t, s.server.url, s.alice, "bucket", ""), testBlob{size: 600_000}
+	require.NoError(t, b.putObject("key", blob.getContent()))
+	require.Equal(t, blob.getID(), b.getContentID(t, "key"))
+}
