@@ -23,6 +23,8 @@ const (
 	keyCheckInterval = 5 * time.Second
 	// keyCheckRetryDelay is the time between the key checks of a write while the cluster is unavailable.
 	keyCheckRetryDelay = 250 * time.Millisecond
+	// keyPollInterval is how often a download of a private object looks at the last check of its key.
+	keyPollInterval = time.Second
 	// readRetryBudget is below every Retry-After, so a read passes a gateway's refusal on, but replaces a failed connection.
 	readRetryBudget = 900 * time.Millisecond
 	// readStallTimeout is how long a read waits for a silent gateway before it tries the next.
@@ -162,6 +164,17 @@ func (a *accounts) checkAccount(account auth.Account, isWrite bool) (err error) 
 		return errAccessDenied
 	}
 	return err
+}
+
+// waitForRevocation reports whether the key of an authenticated account has stopped working before the end of ctx.
+func (a *accounts) waitForRevocation(ctx context.Context, account auth.Account) bool {
+	accessKey, isKnown := a.accessKeys.Load(account.Secret)
+	for isKnown && wait.Sleep(ctx, keyPollInterval) {
+		if _, err := a.getAccountForRead(accessKey.(string), keyPollInterval); errors.Is(err, auth.ErrNoSuchUser) {
+			break
+		}
+	}
+	return ctx.Err() == nil
 }
 
 func (a *accounts) checkKey(accessKey string) checkedKey {

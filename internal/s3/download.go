@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/versity/versitygw/auth"
 	"lukechampine.com/blake3"
 
 	"github.com/vanterra/gimbal/client"
@@ -34,6 +35,7 @@ func getReadOption(object *catalog.Object) client.Option {
 type download struct {
 	backend    *backend
 	object     *catalog.Object
+	account    auth.Account
 	connection net.Conn
 	// cluster retries for longer than the client that starts the download, since a response cannot be refused midway.
 	cluster     *client.Client
@@ -55,7 +57,7 @@ func (b *backend) openObject(
 	}
 	d := &download{
 		backend: b, object: object, connection: getRequest(ctx).RequestCtx().Conn(), cluster: b.getClient(ctx),
-		reader: http.NoBody, offset: offset, end: offset + length,
+		account: getAccount(ctx), reader: http.NoBody, offset: offset, end: offset + length,
 	}
 	var err error
 	d.release, err = b.readSilence.runRequest(b.ctx, func(readContext context.Context) error {
@@ -113,6 +115,13 @@ func (d *download) WriteTo(destination io.Writer) (int64, error) {
 	ctx, cancel := context.WithCancel(d.backend.ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { d.watchForTakedown(ctx) })
+	if !d.object.IsPublic {
+		go func() { // The end of the response does not wait for a key check, which other requests share.
+			if d.backend.accounts.waitForRevocation(ctx, d.account) {
+				resetConnection(d.connection)
+			}
+		}()
+	}
 	defer watcher.Wait()
 	defer cancel()
 	if d.end-d.offset <= relayBufferSize || !d.backend.relays.TryAcquire(1) {

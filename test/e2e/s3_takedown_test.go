@@ -34,6 +34,19 @@ func TestS3WithdrawsABlockedObject(t *testing.T) {
 
 func TestS3ResetsASlowDownloadOfADeletedObject(t *testing.T) {
 	t.Parallel()
+	requireDownloadReset(t, func(_ s3Setup, b s3Bucket) { require.NoError(t, b.deleteObject("key")) })
+}
+
+func TestS3ResetsAPrivateDownloadOfADeletedAccessKey(t *testing.T) {
+	t.Parallel()
+	requireDownloadReset(t, func(s s3Setup, _ s3Bucket) {
+		output, err := s.server.runCommand("key", "delete", s.alice.AccessKey)
+		require.NoError(t, err, output)
+	})
+}
+
+// requireDownloadReset calls endAccess during a stalled download of a private object.
+func requireDownloadReset(t *testing.T, endAccess func(s3Setup, s3Bucket)) {
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
 	// The object exceeds what the sockets between S3 and the client can hold.
@@ -45,7 +58,7 @@ func TestS3ResetsASlowDownloadOfADeletedObject(t *testing.T) {
 		require.NoError(c, err)
 		require.Contains(c, statusLine, "200 OK")
 	})
-	require.NoError(t, b.deleteObject("key"))
+	endAccess(s, b)
 	socket, err := connection.SyscallConn()
 	require.NoError(t, err)
 	// A reset makes getpeername fail. The wait ends before the server's timeout of 60 s for a stalled client.
