@@ -39,9 +39,9 @@ func TestS3SelfCopyUndoesNoConcurrentChange(t *testing.T) {
 				// Another reference keeps the blob, as --deletion-delay does by default.
 				require.NoError(t, b.putObject("other", []byte(bucketName)))
 				release()
-				// The SDK repeats a copy whose reservation the withdrawal has cancelled.
+				// The SDK repeats a copy whose reservation a withdrawal or a deletion has ended.
 				if err := <-result; err != nil {
-					require.Equal(t, "OperationAborted", getErrorCode(err))
+					require.Contains(t, []string{"OperationAborted", "NoSuchKey"}, getErrorCode(err))
 				}
 				actual := s.byKey.sendRequest(t, http.MethodGet, "/"+bucketName+"/key", nil)
 				actual.requireStatus(t, expected.status)
