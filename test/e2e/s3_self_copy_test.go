@@ -39,9 +39,9 @@ func TestS3SelfCopyUndoesNoConcurrentChange(t *testing.T) {
 				// Another reference keeps the blob, as --deletion-delay does by default.
 				require.NoError(t, b.putObject("other", []byte(bucketName)))
 				release()
-				// The SDK repeats a copy whose reservation a withdrawal or a deletion has ended.
+				// The copy gets 503 if the collector has ended its reservation.
 				if err := <-result; err != nil {
-					require.Contains(t, []string{"OperationAborted", "NoSuchKey"}, getErrorCode(err))
+					require.Contains(t, []string{"OperationAborted", "ServiceUnavailable"}, getErrorCode(err))
 				}
 				actual := s.byKey.sendRequest(t, http.MethodGet, "/"+bucketName+"/key", nil)
 				actual.requireStatus(t, expected.status)
