@@ -16,7 +16,7 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// maxFillIdleTime bounds the stall of a stream whose peer answers only probes.
+// maxFillIdleTime bounds the stall of a fill whose peer answers only probes.
 const maxFillIdleTime = 3 * time.Second
 
 var errFillDeclined = errors.New("the peer declined the fill")
@@ -65,7 +65,7 @@ func (p *peer) Fetch(ctx context.Context, request Request, sink download.Sink) (
 		Method: wire.MethodFill, Class: request.Class, Priority: request.StartTime.UnixNano(),
 		Header: codec.Marshal(wire.FillRequest{
 			ID: request.ID, FirstStripe: request.FirstStripe, StripeCount: request.StripeCount,
-			MayShrink: request.MayShrink, Timeout: time.Until(request.Deadline),
+			MayShrink: request.MayShrink, Timeout: max(time.Until(request.Deadline), maxFillIdleTime),
 		}),
 	}, f)
 	defer call.Cancel()
@@ -85,8 +85,17 @@ func (p *peer) Fetch(ctx context.Context, request Request, sink download.Sink) (
 	return f.result, err
 }
 
-// receiveParts waits for a peer that still answers probes until a quarter of the time is left, or for
-// maxFillIdleTime. Such a peer is waiting for the nodes, so asking them again would only add to their backlog.
+// getIdleLimit leaves a quarter of the fill's time to a fetch from the nodes, unless that would not suffice.
+func (f *fill) getIdleLimit() time.Duration {
+	totalTime := f.request.Deadline.Sub(f.sendTime)
+	if f.request.GetNodeTime() > totalTime/4 {
+		return maxFillIdleTime
+	}
+	return min(totalTime*3/4, maxFillIdleTime)
+}
+
+// receiveParts waits up to getIdleLimit for a peer that still answers probes. Such a peer is waiting for the nodes, so
+// asking them again would only add to their backlog.
 func (f *fill) receiveParts(ctx context.Context) error {
 	timeout, progressTime := f.request.SilenceTimeout, f.sendTime
 	ticker := time.NewTicker(timeout)
@@ -97,14 +106,14 @@ func (f *fill) receiveParts(ctx context.Context) error {
 			return context.Cause(ctx)
 		case now := <-ticker.C:
 			idleTime, silence := now.Sub(progressTime), f.peer.getSilence(now)
-			isOverdue := idleTime+timeout > min(f.request.Deadline.Sub(f.sendTime)*3/4, maxFillIdleTime)
-			if len(f.parts) == 0 && (min(idleTime, silence) >= timeout || isOverdue) {
+			remainingTime := f.getIdleLimit() - idleTime
+			if len(f.parts) == 0 && (min(idleTime, silence) >= timeout || remainingTime <= 0) {
 				return fmt.Errorf("the peer sent nothing for %s", idleTime)
 			}
 			if silence == 0 {
 				f.peer.sendProbe()
-				ticker.Reset(timeout)
 			}
+			ticker.Reset(min(timeout, max(remainingTime, time.Millisecond)))
 		case part, isOpen := <-f.parts:
 			if !isOpen {
 				if f.err == nil && partIndex < 2+f.neededCount {

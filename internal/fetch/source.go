@@ -35,6 +35,8 @@ type Request struct {
 	NodeDelay time.Duration
 	// SilenceTimeout is how long an attempt may wait for a holder that does not answer.
 	SilenceTimeout time.Duration
+	// GetNodeTime returns the current mean duration of a fetch from the nodes. It is set for Attempt.Fetch.
+	GetNodeTime func() time.Duration
 }
 
 // Source is a kind of holder of decoded content, which can stand in for the slivers.
@@ -74,6 +76,7 @@ func (f *fetch) runAttempt(ctx context.Context, request Request) bool {
 		timeout = streamSilenceTimeout
 	}
 	request.SilenceTimeout = max(min(timeout, time.Until(request.Deadline)/2), minSilenceTimeout)
+	request.GetNodeTime = s.nodeTime.GetMean
 	result, err := f.attempt.Fetch(ctx, request, sink{fetch: f, isCopy: true})
 	if err != nil {
 		if ctx.Err() == nil {

@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/fetch"
 )
 
 func TestPeerThatAnswersOnlyProbesDelaysFewReads(t *testing.T) {
@@ -49,4 +52,31 @@ func TestPeerThatAnswersOnlyProbesStallsAStreamBriefly(t *testing.T) {
 		require.Positive(t, g.members[0].getMetric("failed_fills_total"))
 		require.Less(t, client.duration, 4*time.Second)
 	})
+}
+
+func TestFillBehindABacklogIsNotRepeatedAtTheNodes(t *testing.T) {
+	for name, latencies := range map[string]struct{ usual, backlog time.Duration }{
+		"within three quarters of the deadline": {150 * time.Millisecond, 550 * time.Millisecond},
+		"within the deadline":                   {250 * time.Millisecond, 750 * time.Millisecond},
+		"joined by a retry":                     {250 * time.Millisecond, 1200 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+				g.latency = latencies.usual
+				g.isLinkLimited.Store(false)
+				for range 30 {
+					g.members[0].requireRead(g.addRemoteBlob(1000))
+				}
+				g.isLinkLimited.Store(true)
+				g.editState(func() { g.latency, g.callCount = latencies.backlog, 0 })
+				b := g.addRemoteBlob(1000)
+				if latencies.backlog > fetch.FirstByteTimeout {
+					require.Equal(t, http.StatusServiceUnavailable, g.members[0].sendGet(b.path).Code)
+				}
+				g.members[0].requireRead(b)
+				require.Equal(t, 1, g.getCallCount())
+				require.EqualValues(t, 1, g.members[0].getMetric("fills_total"))
+			})
+		})
+	}
 }
