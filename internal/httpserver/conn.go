@@ -24,7 +24,8 @@ type Conn struct {
 	set       *connectionSet
 	isRefused bool
 	// confirmPeer is set once net/http serves the connection.
-	confirmPeer func(context.Context) error
+	confirmPeer  func(context.Context) error
+	limitedInput *inputLimitedConn // nil without HTTP/2
 	// idleTime is when the last request ended or else the connection began, as a time of set.
 	idleTime  atomic.Int64
 	hasServed atomic.Bool

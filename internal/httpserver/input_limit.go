@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"net"
+	"net/http"
 	"sync/atomic"
 
 	"github.com/vanterra/gimbal/internal/http2frame"
@@ -21,6 +22,8 @@ type inputLimitedConn struct {
 	bufferedSize  atomic.Int64
 	isClosed      atomic.Bool
 	changed       chan struct{}
+	// responseCount is the number of responses in progress to requests with a body. They suspend the limit.
+	responseCount atomic.Int32
 }
 
 func newInputLimitedConn(stream net.Conn) *inputLimitedConn {
@@ -30,7 +33,7 @@ func newInputLimitedConn(stream net.Conn) *inputLimitedConn {
 func (c *inputLimitedConn) NetConn() net.Conn { return c.Conn }
 
 func (c *inputLimitedConn) Read(data []byte) (int, error) {
-	for c.bufferedSize.Load() > maxBufferedBodySize && !c.isClosed.Load() {
+	for c.bufferedSize.Load() > maxBufferedBodySize && c.responseCount.Load() == 0 && !c.isClosed.Load() {
 		<-c.changed
 	}
 	count, err := c.Conn.Read(data)
@@ -59,4 +62,40 @@ func (c *inputLimitedConn) Close() error {
 	c.isClosed.Store(true)
 	wait.SendSignal(c.changed)
 	return c.Conn.Close()
+}
+
+// handleHTTP2Request suspends the input limit while it answers a request with a body. That response may need a
+// WINDOW_UPDATE that is behind the unread body, which net/http discards only after the response.
+func (s *Server) handleHTTP2Request(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength == 0 {
+		s.handleRequest(w, r)
+		return
+	}
+	writer := &limitSuspendingWriter{ResponseWriter: w, conn: GetConn(r.Context()).limitedInput}
+	defer func() {
+		if writer.hasWritten {
+			writer.conn.responseCount.Add(-1)
+		}
+	}()
+	if s.handleRequest(writer, r); writer.hasWritten {
+		_ = http.NewResponseController(w).Flush() // An error has closed the stream.
+	}
+}
+
+// limitSuspendingWriter adds 1 to conn.responseCount at its first Write.
+type limitSuspendingWriter struct {
+	http.ResponseWriter
+	conn       *inputLimitedConn
+	hasWritten bool
+}
+
+func (w *limitSuspendingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *limitSuspendingWriter) Write(data []byte) (int, error) {
+	if !w.hasWritten {
+		w.hasWritten = true
+		w.conn.responseCount.Add(1)
+		wait.SendSignal(w.conn.changed)
+	}
+	return w.ResponseWriter.Write(data)
 }

@@ -47,3 +47,26 @@ func TestUnreadHTTP2BodyIsNotBufferedOnTheHeap(t *testing.T) {
 	require.Less(t, <-sizes-initialHeapSize, int64(uploadWindowSize/8))
 	require.Equal(t, int64(len(content)), <-sizes)
 }
+
+func TestResponseToAnUnreadHTTP2BodyReceivesWindowUpdates(t *testing.T) {
+	content := make([]byte, 4*maxBufferedBodySize)
+	getCertificate, clientConfig := newCertificate(t)
+	server := startServer(t, Config{GetCertificate: getCertificate, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for GetConn(r.Context()).limitedInput.bufferedSize.Load() <= maxBufferedBodySize && r.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		_, _ = w.Write(content)
+	})})
+	c := &http.Client{Timeout: testTimeout, Transport: &http.Transport{
+		TLSClientConfig: clientConfig, ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10},
+	}}
+	defer c.CloseIdleConnections()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "https://"+server.GetAddress().String(), bytes.NewReader(content))
+	require.NoError(t, err)
+	response, err := c.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	size, err := io.Copy(io.Discard, response.Body)
+	require.NoError(t, err)
+	require.EqualValues(t, len(content), size)
+}

@@ -76,6 +76,7 @@ func Listen(address string, config Config) (*Server, error) {
 		s.tlsConfig = s.newTLSConfig()
 	}
 	s.http1, s.http2 = s.newProtocolServer(), s.newProtocolServer()
+	s.http2.Handler = http.HandlerFunc(s.handleHTTP2Request)
 	// net/http does not see the TLS connection below a presence.HTTP2Conn.
 	s.http2.Protocols = new(http.Protocols)
 	s.http2.Protocols.SetUnencryptedHTTP2(true)
@@ -158,7 +159,8 @@ func (s *Server) serveConnection(c *Conn) {
 			c.enableHTTP2()
 			pinged := presence.NewHTTP2Conn(secure, c.GetUnacknowledgedSize)
 			c.confirmPeer = pinged.ConfirmPeer
-			s.passToGeneralServer(s.http2, newInputLimitedConn(pinged))
+			c.limitedInput = newInputLimitedConn(pinged)
+			s.passToGeneralServer(s.http2, c.limitedInput)
 			return
 		}
 	}
