@@ -96,6 +96,10 @@ func (t *term) mergeSnapshot(next, other *snapshot, checkpointEpoch uint64) erro
 	}
 	if other.getEpoch() > next.getEpoch() {
 		t.config.Logger.Warn("the stored state was behind", "stored_epoch", next.getEpoch(), "epoch", other.getEpoch())
+		// The epoch has applied the stored changes, unless a later leader reserved another or this one has queued more.
+		if !next.isRecovered && next.reservedEpoch <= other.getEpoch() {
+			next.Changes = next.Changes.getDeferred()
+		}
 		next.isRecovered = false
 		next.PreviousWitnesses = nil
 		if next.reservedEpoch == other.getEpoch() {
@@ -129,6 +133,10 @@ func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 		own := s.state
 		s.state = other.state
 		s.Acceptances, s.Restrictions, s.IsRestored = own.Acceptances, own.Restrictions, own.IsRestored
+		if !isSameEpoch && other.reservedEpoch <= s.getEpoch() {
+			// Applying the changes of other again would undo later ones.
+			s.Changes = own.Changes
+		}
 		if !isSameEpoch {
 			s.PreviousWitnesses, s.History.FinishedSlots = own.PreviousWitnesses, own.History.FinishedSlots
 			s.History.ConfirmedSlots, s.History.UnconfirmedSlots = own.History.ConfirmedSlots, own.History.UnconfirmedSlots

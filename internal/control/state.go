@@ -71,7 +71,7 @@ type pendingChanges struct {
 	Members  map[committee.NodeID]committee.Member `cbor:"2,keyasint"`
 	Activate []committee.NodeID                    `cbor:"3,keyasint,omitempty"`
 	Evict    []committee.NodeID                    `cbor:"4,keyasint,omitempty"`
-	// WriterKeys, unless nil, replaces the committee's list.
+	// WriterKeys, unless nil, is the committee's whole list with keys added or retired.
 	WriterKeys []committee.WriterKey `cbor:"5,keyasint,omitempty"`
 	Revoke     []identity.Peer       `cbor:"6,keyasint,omitempty"`
 	// IgnoresRoom lets the epoch fill disks, as the operator has insisted.

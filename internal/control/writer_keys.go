@@ -12,12 +12,21 @@ import (
 // getWriterKeys returns the writer keys of the next committee.
 func (t *term) getWriterKeys(s *snapshot) []committee.WriterKey {
 	switch {
-	case s.Changes.WriterKeys != nil:
-		return s.Changes.WriterKeys
-	case s.committee != nil:
+	case s.committee == nil:
+		return t.config.Genesis.WriterKeys
+	case s.Changes.WriterKeys == nil:
 		return s.committee.WriterKeys
 	}
-	return t.config.Genesis.WriterKeys
+	// The pending list may precede the committee, so it must neither remove a key nor reactivate one.
+	keys := slices.Clone(s.committee.WriterKeys)
+	for _, pending := range s.Changes.WriterKeys {
+		if index := slices.IndexFunc(keys, func(key committee.WriterKey) bool { return key.PublicKey.Equal(pending.PublicKey) }); index < 0 {
+			keys = append(keys, pending)
+		} else if pending.Retired {
+			keys[index].Retired = true
+		}
+	}
+	return keys
 }
 
 func (s *snapshot) editWriterKeys(keys []committee.WriterKey, change Change) error {

@@ -1,0 +1,50 @@
+package control
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+func TestQueuedChangeOfAnOldCheckpointUndoesNoLaterChange(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		c.stopWitnessMajority()
+		_, err := retryCall(c, (*Controller).ApplyChange, Change{
+			Revoke: []identity.Peer{{Role: identity.RoleAdmin, ID: "alice"}}, Weights: map[committee.NodeID]int{"n3": 2},
+		})
+		require.ErrorContains(t, err, "queued")
+		leader := c.controller.Load().term.Load()
+		old := leader.getSnapshot()
+		for _, id := range getNodeIDs(0, 3) {
+			c.processes[id].start()
+		}
+		time.Sleep(time.Minute)
+		addedKey, _, err := ed25519.GenerateKey(nil)
+		require.NoError(t, err)
+		c.applyChange(Change{
+			AddWriterKeys: []committee.WriterKey{{PublicKey: addedKey}}, RetireWriterKeys: []uint32{blob.GetWriterKeyID(testPublicKey)},
+			Weights: map[committee.NodeID]int{"n3": 1},
+		})
+		// A node that is no witness has the latest committee without a recent checkpoint.
+		latest := leader.getSnapshot().clone()
+		latest.revision = 1
+
+		for _, pair := range [][2]*snapshot{{old, latest}, {latest, old}} {
+			merged := pair[0].clone()
+			merged.isRecovered = false
+			require.NoError(t, leader.mergeSnapshot(merged, pair[1].clone(), pair[1].getEpoch()))
+			require.Equal(t, latest.committee.WriterKeys, leader.getWriterKeys(merged))
+			require.Equal(t, latest.committee.Members, leader.getMembers(merged))
+			require.Empty(t, merged.Changes.Revoke)
+		}
+		recovered := old.clone()
+		require.NoError(t, leader.mergeSnapshot(recovered, latest.clone(), latest.getEpoch()))
+		require.Equal(t, latest.committee.WriterKeys, leader.getWriterKeys(recovered))
+	})
+}
