@@ -112,7 +112,7 @@ func (t *term) queueChange(next *snapshot, change Change) error {
 	}
 	next.Changes.IsDue = true
 	plan, err := t.planEpoch(next, nil)
-	if err != nil && len(change.DeclareLost) > 0 && t.hasReceiverAwaitingEpoch(next, plan.cluster) {
+	if err != nil && t.canApplyWithoutPlan(next, change, plan) {
 		// The slots move in a later epoch, as pendingChanges.IsDeferred describes.
 		plan, err = t.planUnchangedEpoch(next), nil
 	}
@@ -136,4 +136,13 @@ func (t *term) queueChange(next *snapshot, change Change) error {
 		}
 	}
 	return nil
+}
+
+// canApplyWithoutPlan reports whether change may take effect in an epoch that moves no slot, after failedPlan of next.
+func (t *term) canApplyWithoutPlan(next *snapshot, change Change, failedPlan epochPlan) bool {
+	if len(change.DeclareLost) > 0 {
+		return t.hasReceiverAwaitingEpoch(next, failedPlan.cluster)
+	}
+	_, previousError := t.planEpoch(t.getSnapshot(), nil)
+	return previousError != nil && len(change.getMovingNodes()) == 0
 }

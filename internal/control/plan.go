@@ -61,7 +61,7 @@ func (t *term) planEpoch(s *snapshot, request *pendingRotation) (plan epochPlan,
 		IsAccepted: observed.isAccepted, IsReleased: observed.isReleased,
 		// The planner copies an omitted member from the previous committee, which would undo a pending edit.
 		Members: slices.DeleteFunc(t.getMembers(s), func(member committee.Member) bool {
-			return s.DrainedNodes[member.ID] && !s.Changes.Members[member.ID].Lost && blockedRemovals[member.ID] == nil
+			return s.isRemovalDue(member.ID, blockedRemovals)
 		}),
 	}
 	switch {
@@ -120,7 +120,7 @@ func (s *snapshot) addNodeLists(request committee.Request) committee.Request {
 // planUnchangedEpoch returns the committee of s with only the members, voters and sources brought up to date.
 func (t *term) planUnchangedEpoch(s *snapshot) epochPlan {
 	observed, draft := t.observeNodes(s), s.committee.GetDraft()
-	draft.Members = t.getMembers(s)
+	isNamed, blockedRemovals := map[committee.NodeID]bool{}, observed.findBlockedRemovals()
 	for partition, slots := range draft.Slots {
 		for shard, slot := range slots {
 			if observed.isAccepted(slot.Owner, partition) {
@@ -129,8 +129,14 @@ func (t *term) planUnchangedEpoch(s *snapshot) epochPlan {
 			slots[shard].Sources = slices.DeleteFunc(slices.Clone(slot.Sources), func(source committee.NodeID) bool {
 				return observed.isReleased(source, partition, shard)
 			})
+			for _, holder := range slots[shard].GetHolders() {
+				isNamed[holder] = true
+			}
 		}
 	}
+	draft.Members = slices.DeleteFunc(t.getMembers(s), func(member committee.Member) bool {
+		return !isNamed[member.ID] && s.isRemovalDue(member.ID, blockedRemovals)
+	})
 	result := &committee.PlanResult{Draft: draft, Vacancy: s.Vacancy, Remainder: s.Remainder}
 	return epochPlan{Result: rotation.Result{PlanResult: result}, cluster: t.describeCluster(observed)}
 }

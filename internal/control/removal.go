@@ -115,6 +115,11 @@ func (o observation) findBlockedRemovals() formerSlots {
 	return blocked
 }
 
+// isRemovalDue reports whether the next committee omits node unless a slot names it.
+func (s *snapshot) isRemovalDue(node committee.NodeID, blockedRemovals formerSlots) bool {
+	return s.DrainedNodes[node] && !s.Changes.Members[node].Lost && blockedRemovals[node] == nil
+}
+
 // findRetainedSources returns the sorted IDs of the nodes whose removal is blocked by a slot with a lost blob.
 func (o observation) findRetainedSources() (ids []string) {
 	blocked := o.findBlockedRemovals()

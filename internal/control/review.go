@@ -105,7 +105,7 @@ func (t *term) planRepair(observed observation) (evicted []committee.NodeID, isD
 // that cannot release its slots.
 func (o observation) isFollowUpDue() bool {
 	blockedRemovals := o.findBlockedRemovals()
-	isRemovable := func(node committee.NodeID) bool { return o.DrainedNodes[node] && blockedRemovals[node] == nil }
+	isRemovable := func(node committee.NodeID) bool { return o.isRemovalDue(node, blockedRemovals) }
 	awaitsEpoch := func(node committee.NodeID) bool {
 		observed := o.nodes[node]
 		return isRemovable(node) || observed != nil && !observed.isDown && (!observed.hasCurrentReport || len(observed.report.HeldSlots) > 0)
