@@ -61,21 +61,37 @@ func (c *Controller) checkEnrollment(ctx context.Context, change Change) (epoch 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	lacksWitnesses := t.isStalledLocked() || !t.countVotesLocked(t.witnesses, (*session).isUp).isQuorum()
-	if lacksWitnesses && t.current.isEnrolled(change) {
+	if (lacksWitnesses || !t.canStoreReservationLocked()) && t.current.isEnrolled(change) {
 		return t.current.getEpoch(), nil
 	}
 	return 0, nil
 }
 
-// checkWitnessMajority returns an error if too few witnesses are up to start an epoch. An enrollment must not be queued
+// checkWitnessMajority returns an error if too few witnesses or owners are up to start an epoch. An enrollment must not be queued
 // then: it would yield no grant, and its revocation would void those that the witnesses need to return.
 func (t *term) checkWitnessMajority() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !t.countVotesLocked(t.witnesses, (*session).isUp).isMajority() {
+	if !t.canStoreReservationLocked() {
 		return fmt.Errorf("%w: too few nodes are up to start the epoch of this enrollment", ErrUnavailable)
 	}
 	return nil
+}
+
+// canStoreReservationLocked reports whether the nodes that are up suffice for isReplicatedLocked in the next epoch's reservation.
+func (t *term) canStoreReservationLocked() bool {
+	reserved := *t.current
+	if !reserved.hasReservation() {
+		reserved.reserveEpoch()
+	}
+	for partition := range reserved.getReservedPartitions().All() {
+		if !t.countVotesLocked(getOwnerVotes(reserved.committee, partition), (*session).isUp).exceedsOneThird() {
+			return false
+		}
+	}
+	canStoreCommittee := func(s *session) bool { return s.isUp() || s.epoch == reserved.getEpoch() }
+	return t.countVotesLocked(t.witnesses, (*session).isUp).isMajority() &&
+		(len(reserved.PreviousWitnesses) == 0 || t.countVotesLocked(reserved.PreviousWitnesses, canStoreCommittee).isMajority())
 }
 
 // isEnrolled reports whether the committee already lists the nodes and writer keys of change, and no pending change

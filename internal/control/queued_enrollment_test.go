@@ -41,3 +41,17 @@ func TestFailedReplacementDoesNotVoidALaterEnrollment(t *testing.T) {
 		require.NoError(t, credential.CheckRevocation(c.getCommittee(c.getStatus().Epoch).GetRevocationEpoch))
 	})
 }
+
+func TestReplacementIsNotQueuedWhileAnotherPartitionPreventsAnEpoch(t *testing.T) {
+	runDisjointClusterTest(t, func(t *testing.T, c *testCluster) {
+		c.setOwnersCutOff(c.replaceOwner(), 1, true, 1, 2, 3)
+		time.Sleep(2 * downTimeout)
+		enrollment := Change{AddNodes: c.config.Genesis.Members[11:], IsForced: true}
+		replacement := enrollment
+		replacement.Revoke = []identity.Peer{c.processes["n11"].peer}
+		_, err := retryCall(c, (*Controller).ApplyChange, replacement)
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.Empty(t, c.controller.Load().term.Load().getSnapshot().Changes.Revoke)
+		requireCall(c, (*Controller).ApplyChange, enrollment)
+	})
+}
