@@ -40,8 +40,9 @@ func (t *term) buildHealthInput(observed observation) health.Input {
 			PartialSlots: start.selectPartialSlots(observed.committee, id, report), DamagedSlots: report.DamagedSlots,
 			LostSlots: report.LostSlots, LostBlobCounts: report.LostBlobCounts,
 
-			IsReadOnly: report.Epoch > 0 && !report.Writable || report.Disk == membership.DiskFailed,
-			Disk:       report.Disk, DiskError: report.DiskError,
+			IsReadOnly:    report.Epoch > 0 && !report.Writable || report.Disk == membership.DiskFailed || report.HasUnknownKey,
+			HasUnknownKey: report.HasUnknownKey,
+			Disk:          report.Disk, DiskError: report.DiskError,
 		}
 	}
 	return input

@@ -38,6 +38,8 @@ type Node struct {
 	IsDuplicated bool
 	// IsReadOnly means that the node refuses new pairs. It still serves reads.
 	IsReadOnly bool
+	// HasUnknownKey is that of membership.NodeReport, and implies IsReadOnly.
+	HasUnknownKey bool
 	// DiskError is the node's own text on Disk.
 	Disk      membership.DiskState
 	DiskError string

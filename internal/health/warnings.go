@@ -220,7 +220,8 @@ func (v *Verdict) describeNodes(input Input) {
 			disk.cause += fmt.Sprintf(": %q", node.DiskError)
 		}
 		addProblem(hasDiskProblem, disk.flag, disk.cause)
-		addProblem(node.IsReadOnly, FlagReadOnly, "refusing writes")
+		addProblem(node.IsReadOnly && !node.HasUnknownKey, FlagReadOnly, "refusing writes")
+		addProblem(node.HasUnknownKey, FlagReadOnly, "signing with a key that is not enrolled; repeat 'gimbal enroll approve --replace'")
 		if addProblem(node.Epoch == 0, FlagStoreClosed, "the store is not open"); node.Epoch == 0 {
 			continue
 		}

@@ -64,6 +64,8 @@ type NodeReport struct {
 	FirstGapEpochs map[int]uint64 `cbor:"62,keyasint,omitempty"`
 	// DamagedSlots are the slots of which the node is a source and has lost pairs, whether it holds any or not.
 	DamagedSlots map[int]committee.ShardSet `cbor:"61,keyasint,omitempty"`
+	// HasUnknownKey means that the committee lists another signing key for the node, so its acknowledgements are invalid.
+	HasUnknownKey bool `cbor:"80,keyasint,omitempty"`
 }
 
 // Accusation names a node that served provably wrong data.

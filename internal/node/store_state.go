@@ -76,6 +76,10 @@ func (n *Node) GetReport() (report membership.NodeReport) {
 		return report
 	}
 	report, usage := current.reconciler.GetReport(), current.store.GetUsage()
+	if listed := n.config.Agent.GetView().Committee; listed.Epoch == report.Epoch {
+		member, isMember := listed.GetMember(n.config.ID)
+		report.HasUnknownKey = isMember && !member.SigningKey.Equal(n.config.SigningKey.Public())
+	}
 	n.hasHandover.Store(len(report.IncompleteSlots)+len(report.HeldSlots) > 0)
 	report.DiskReport = membership.DiskReport{
 		TotalBytes: usage.TotalBytes, LiveBytes: usage.LiveBytes, IsLossDeclared: current.reconciler.Syncer.IsLossDeclared(),

@@ -64,6 +64,8 @@ func (c Cluster) GetCondition(id committee.NodeID) (Condition, string) {
 		return Failed, "the disk has failed"
 	case verdict.JustifiesEviction():
 		return Failed, verdict.GetCause()
+	case node.HasUnknownKey:
+		return Impaired, "its key is not enrolled"
 	case node.Disk == membership.DiskFull || node.IsReadOnly:
 		return Impaired, causeDiskFull
 	case node.Epoch == 0 && c.IsNodeLagging(id):
