@@ -129,7 +129,7 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 		return nil
 	}
 	vote.VisibilityVersion = s.store.GetVisibilityVersion(request.ID, *request.Audience)
-	entry, visible, err := s.store.FindVisibleRecord(request.ID, *request.Audience, s.config.Now())
+	entry, visible, err := s.findVisibleRecord(undecided, request.ID, *request.Audience)
 	if s.isVisibilityUndecided(undecided, visible, *request.Audience) {
 		return fmt.Errorf("blob %s has an undecided record of a retired writer key", request.ID)
 	}

@@ -78,7 +78,7 @@ func (s *service) getReadStatus(request *wire.ReadRequest) (wire.ReadStatus, sto
 			return status, entry, nil
 		}
 	}
-	entry, visible, err := s.store.FindVisibleRecord(request.ID, request.Audience, s.config.Now())
+	entry, visible, err := s.findVisibleRecord(undecided, request.ID, request.Audience)
 	if s.reconciler.IsDenied(entry) {
 		// Only a vote can call the blob absent for some of the node's shards.
 		visible, isAuthoritative = nil, isAuthoritative && len(entry.Pairs) == 0

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -18,6 +19,28 @@ func (s *service) isVisibilityUndecided(undecided []store.UndecidedRecord, visib
 		}
 		return visible != nil && other.Record.Includes(*visible)
 	})
+}
+
+// findVisibleRecord is store.Store.FindVisibleRecord, but prefers the records that none of undecided would revoke.
+func (s *service) findVisibleRecord(undecided []store.UndecidedRecord, id blob.ID, audience string) (store.Entry, *blob.Record, error) {
+	now := s.config.Now()
+	entry, visible, err := s.store.FindVisibleRecord(id, audience, now)
+	if err != nil || visible == nil || !s.isVisibilityUndecided(undecided, visible, audience) {
+		return entry, visible, err
+	}
+	var public, private *blob.Record
+	_, err = s.store.ScanBlobRecords(entry, nil, func(record blob.Record) bool {
+		latest := &public
+		if record.IsPrivate() {
+			latest = &private
+		}
+		if record.IsLive(now) && record.IsVisibleTo(audience) && !s.isVisibilityUndecided(undecided, &record, audience) &&
+			(*latest == nil || record.ExpiresAt > (*latest).ExpiresAt) {
+			*latest = &record
+		}
+		return true
+	})
+	return entry, cmp.Or(public, private, visible), err
 }
 
 // applyUndecidedRecords makes undecided bound the rank of the reference in request. One that an earlier owner of the vote's

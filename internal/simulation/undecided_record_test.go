@@ -117,3 +117,19 @@ func TestRetryReplacesAnUndecidedRecord(t *testing.T) {
 		}
 	}
 }
+
+// The tombstone covers the reference that expires last, but not that of alice.
+func TestUndecidedTombstoneDoesNotHideAnotherOwnersReference(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		s.advanceTime(time.Second)
+		tombstone := s.getRecords('A', b)[0].WithRank(2)
+		require.Equal(t, http.StatusCreated, s.reader.sendOperation(b, history.Operation{Kind: history.Put, Owner: alice, TTL: time.Hour}))
+		s.retireWriterKey()
+		s.advanceTime(time.Second)
+		s.getNode('C').stop()
+		s.plantRecord('A', tombstone)
+		s.advanceTime(time.Minute)
+		require.Equal(t, http.StatusOK, s.readRepeatedly(b, 10*time.Second))
+	})
+}
