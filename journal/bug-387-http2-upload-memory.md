@@ -6,3 +6,4 @@
 - **Test:** `TestUnreadHTTP2BodyIsNotBufferedOnTheHeap`.
 - **Cost:** an upload that waits for the gateway also delays the other requests of its connection. An upload advances only while its client reads the connection. Throughput was not measured.
 - **Rejected:** a window of 256 KiB limits an upload to 2.6 MB/s over a round trip of 100 ms.
+- **Replaced** by the fix of [bug 393](bug-393-http2-read-waits-for-upload.md).

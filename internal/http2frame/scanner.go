@@ -73,14 +73,6 @@ func (s *Scanner) GetPingAcknowledgement() (payload uint64, isAcknowledgement bo
 		s.isFrameComplete() && string(s.prefix[:frameHeaderSize]) == pingAcknowledgementHeader
 }
 
-// GetDataSize returns the flow-controlled size of the frame that has just ended, or 0.
-func (s *Scanner) GetDataSize() int {
-	if !s.isFrameComplete() || s.prefix[typeOffset] != typeData {
-		return 0
-	}
-	return s.scannedSize - frameHeaderSize
-}
-
 // GetConnectionWindowIncrement returns what the frame that has just ended adds to the connection's window, or 0.
 func (s *Scanner) GetConnectionWindowIncrement() uint32 {
 	if !s.isFrameComplete() || string(s.prefix[:frameHeaderSize]) != connectionWindowHeader {

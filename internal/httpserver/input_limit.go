@@ -1,101 +1,100 @@
 package httpserver
 
 import (
+	"encoding/binary"
+	"io"
 	"net"
-	"net/http"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/vanterra/gimbal/internal/http2frame"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
-// maxBufferedBodySize, plus one frame, bounds the request bodies of one HTTP/2 connection on the heap.
-const maxBufferedBodySize = 192 << 10
+const (
+	// maxBufferedBodySize is the receive window of an HTTP/2 connection without a grant from the windowBudget.
+	maxBufferedBodySize = 192 << 10
+	windowBudgetSize    = 32 << 20
+	// grantInterval is the consumed body bytes after which a connection asks for a larger window.
+	grantInterval = 1 << 20
+	// These are fixed by RFC 9113.
+	initialWindowSize, incrementSize = 1<<16 - 1, 4
+)
 
-// inputLimitedConn is an HTTP/2 connection that is not read while its handlers are behind. net/http would buffer
-// uploadWindowSize bytes, which TCP's flow control now leaves with the client, as in HTTP/1.
-type inputLimitedConn struct {
-	net.Conn
-	input, output http2frame.Scanner
-	// hasSentWindow follows the first WINDOW_UPDATE, which opens the window. Each later one returns consumed bytes.
-	hasSentWindow bool
-	bufferedSize  atomic.Int64
-	isClosed      atomic.Bool
-	changed       chan struct{}
-	// responseCount is the number of responses in progress to requests with a body. They suspend the limit.
-	responseCount atomic.Int32
+// windowBudget limits the sum of the grants of open connections to windowBudgetSize.
+type windowBudget struct {
+	mutex       sync.Mutex
+	grantedSize int
 }
 
-func newInputLimitedConn(stream net.Conn) *inputLimitedConn {
-	return &inputLimitedConn{Conn: stream, input: http2frame.NewClientScanner(), changed: make(chan struct{}, 1)}
+// inputLimitedConn is an HTTP/2 connection that advertises less than net/http's window of uploadWindowSize, all of which
+// net/http would buffer on the heap. It rewrites the increments of the connection's WINDOW_UPDATE frames.
+type inputLimitedConn struct {
+	net.Conn
+	budget *windowBudget
+	output http2frame.Scanner
+	// hasSentWindow follows the first WINDOW_UPDATE, which opens the window. Each later one returns consumed bytes.
+	hasSentWindow bool
+	consumedSize  atomic.Int64 // by handlers, since the last call of growWindow
+
+	// budget.mutex guards these fields.
+	grantedSize int
+	isClosed    bool
 }
 
 func (c *inputLimitedConn) NetConn() net.Conn { return c.Conn }
 
-func (c *inputLimitedConn) Read(data []byte) (int, error) {
-	for c.bufferedSize.Load() > maxBufferedBodySize && c.responseCount.Load() == 0 && !c.isClosed.Load() {
-		<-c.changed
+// growWindow raises the grant to half of what other connections leave, and returns the increase.
+func (c *inputLimitedConn) growWindow() int {
+	c.budget.mutex.Lock()
+	defer c.budget.mutex.Unlock()
+	limit := min((windowBudgetSize-c.budget.grantedSize+c.grantedSize)/2, uploadWindowSize-maxBufferedBodySize)
+	if c.isClosed || limit <= c.grantedSize {
+		return 0
 	}
-	count, err := c.Conn.Read(data)
-	for offset := 0; offset < count; {
-		offset += c.input.ScanFrame(data[offset:count])
-		c.bufferedSize.Add(int64(c.input.GetDataSize()))
-	}
-	return count, err
+	increase := limit - c.grantedSize
+	c.grantedSize, c.budget.grantedSize = limit, c.budget.grantedSize+increase
+	return increase
 }
 
 func (c *inputLimitedConn) Write(data []byte) (int, error) {
 	for offset := 0; offset < len(data); {
 		offset += c.output.ScanFrame(data[offset:])
-		if increment := c.output.GetConnectionWindowIncrement(); increment > 0 {
-			if c.hasSentWindow {
-				c.bufferedSize.Add(-int64(increment))
-				wait.SendSignal(c.changed)
-			}
-			c.hasSentWindow = true
+		increment := int(c.output.GetConnectionWindowIncrement())
+		if increment == 0 || offset < incrementSize { // The first one is within the first write, so it is never split.
+			continue
 		}
+		switch {
+		case !c.hasSentWindow:
+			c.hasSentWindow, increment = true, maxBufferedBodySize-initialWindowSize
+		case c.consumedSize.Load() >= grantInterval:
+			c.consumedSize.Store(0)
+			increment += c.growWindow()
+		default:
+			continue
+		}
+		data = slices.Clone(data)
+		binary.BigEndian.PutUint32(data[offset-incrementSize:], uint32(increment))
 	}
 	return c.Conn.Write(data)
 }
 
 func (c *inputLimitedConn) Close() error {
-	c.isClosed.Store(true)
-	wait.SendSignal(c.changed)
+	c.budget.mutex.Lock()
+	c.budget.grantedSize -= c.grantedSize
+	c.grantedSize, c.isClosed = 0, true
+	c.budget.mutex.Unlock()
 	return c.Conn.Close()
 }
 
-// handleHTTP2Request suspends the input limit while it answers a request with a body. That response may need a
-// WINDOW_UPDATE that is behind the unread body, which net/http discards only after the response.
-func (s *Server) handleHTTP2Request(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength == 0 {
-		s.handleRequest(w, r)
-		return
-	}
-	writer := &limitSuspendingWriter{ResponseWriter: w, conn: GetConn(r.Context()).limitedInput}
-	defer func() {
-		if writer.hasWritten {
-			writer.conn.responseCount.Add(-1)
-		}
-	}()
-	if s.handleRequest(writer, r); writer.hasWritten {
-		_ = http.NewResponseController(w).Flush() // An error has closed the stream.
-	}
+// countedBody adds what a handler reads to conn.consumedSize. A discarded body thus obtains no grant.
+type countedBody struct {
+	io.ReadCloser
+	conn *inputLimitedConn
 }
 
-// limitSuspendingWriter adds 1 to conn.responseCount at its first Write.
-type limitSuspendingWriter struct {
-	http.ResponseWriter
-	conn       *inputLimitedConn
-	hasWritten bool
-}
-
-func (w *limitSuspendingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
-func (w *limitSuspendingWriter) Write(data []byte) (int, error) {
-	if !w.hasWritten {
-		w.hasWritten = true
-		w.conn.responseCount.Add(1)
-		wait.SendSignal(w.conn.changed)
-	}
-	return w.ResponseWriter.Write(data)
+func (b countedBody) Read(data []byte) (int, error) {
+	count, err := b.ReadCloser.Read(data)
+	b.conn.consumedSize.Add(int64(count))
+	return count, err
 }

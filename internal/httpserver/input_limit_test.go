@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bytes"
 	"io"
+	"net"
 	"net/http"
 	"runtime"
 	"testing"
@@ -51,10 +52,8 @@ func TestUnreadHTTP2BodyIsNotBufferedOnTheHeap(t *testing.T) {
 func TestResponseToAnUnreadHTTP2BodyReceivesWindowUpdates(t *testing.T) {
 	content := make([]byte, 4*maxBufferedBodySize)
 	getCertificate, clientConfig := newCertificate(t)
-	server := startServer(t, Config{GetCertificate: getCertificate, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		for GetConn(r.Context()).limitedInput.bufferedSize.Load() <= maxBufferedBodySize && r.Context().Err() == nil {
-			time.Sleep(time.Millisecond)
-		}
+	server := startServer(t, Config{GetCertificate: getCertificate, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(200 * time.Millisecond) // The body fills the window.
 		_, _ = w.Write(content)
 	})})
 	c := &http.Client{Timeout: testTimeout, Transport: &http.Transport{
@@ -69,4 +68,57 @@ func TestResponseToAnUnreadHTTP2BodyReceivesWindowUpdates(t *testing.T) {
 	size, err := io.Copy(io.Discard, response.Body)
 	require.NoError(t, err)
 	require.EqualValues(t, len(content), size)
+}
+
+func TestStalledHTTP2UploadDoesNotBlockReads(t *testing.T) {
+	stalled, resumed := make(chan struct{}), make(chan struct{})
+	getCertificate, clientConfig := newCertificate(t)
+	server := startServer(t, Config{GetCertificate: getCertificate, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			close(resumed)
+			return
+		}
+		time.Sleep(200 * time.Millisecond) // The body fills the window.
+		close(stalled)
+		select {
+		case <-resumed:
+		case <-time.After(testTimeout / 2):
+			w.WriteHeader(http.StatusRequestTimeout)
+		}
+	})})
+	c := &http.Client{Timeout: testTimeout, Transport: &http.Transport{TLSClientConfig: clientConfig, ForceAttemptHTTP2: true}}
+	defer c.CloseIdleConnections()
+	sendRequest := func(method string, size int) (status int) {
+		request, _ := http.NewRequestWithContext(t.Context(), method, "https://"+server.GetAddress().String(), bytes.NewReader(make([]byte, size)))
+		response, err := c.Do(request)
+		if err != nil {
+			return 0
+		}
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	readStatus := make(chan int, 1)
+	go func() {
+		<-stalled
+		readStatus <- sendRequest(http.MethodGet, 0)
+	}()
+	require.Equal(t, http.StatusOK, sendRequest(http.MethodPut, 4*maxBufferedBodySize))
+	require.Equal(t, http.StatusOK, <-readStatus)
+}
+
+func TestWindowGrantsStayWithinTheBudget(t *testing.T) {
+	var budget windowBudget
+	var connections []*inputLimitedConn
+	totalSize := 0
+	for range 100 {
+		stream, _ := net.Pipe()
+		c := &inputLimitedConn{Conn: stream, budget: &budget}
+		connections, totalSize = append(connections, c), totalSize+c.growWindow()+c.growWindow()
+	}
+	require.LessOrEqual(t, totalSize, windowBudgetSize)
+	for _, c := range connections {
+		require.NoError(t, c.Close())
+		require.Zero(t, c.growWindow())
+	}
+	require.Equal(t, uploadWindowSize-maxBufferedBodySize, (&inputLimitedConn{budget: &budget}).growWindow())
 }

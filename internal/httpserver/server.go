@@ -55,6 +55,7 @@ type Server struct {
 	handshakes   *handshakeQueue
 	tlsConfig    *tls.Config // nil without HTTPS
 	http1, http2 protocolServer
+	windows      windowBudget
 	isDraining   atomic.Bool
 	ctx          context.Context
 	cancel       context.CancelFunc
@@ -76,7 +77,6 @@ func Listen(address string, config Config) (*Server, error) {
 		s.tlsConfig = s.newTLSConfig()
 	}
 	s.http1, s.http2 = s.newProtocolServer(), s.newProtocolServer()
-	s.http2.Handler = http.HandlerFunc(s.handleHTTP2Request)
 	// net/http does not see the TLS connection below a presence.HTTP2Conn.
 	s.http2.Protocols = new(http.Protocols)
 	s.http2.Protocols.SetUnencryptedHTTP2(true)
@@ -159,7 +159,7 @@ func (s *Server) serveConnection(c *Conn) {
 			c.enableHTTP2()
 			pinged := presence.NewHTTP2Conn(secure, c.GetUnacknowledgedSize)
 			c.confirmPeer = pinged.ConfirmPeer
-			c.limitedInput = newInputLimitedConn(pinged)
+			c.limitedInput = &inputLimitedConn{Conn: pinged, budget: &s.windows}
 			s.passToGeneralServer(s.http2, c.limitedInput)
 			return
 		}
@@ -191,6 +191,8 @@ func (s *Server) handleRequest(w http.ResponseWriter, r *http.Request) {
 		}
 		if r.Method != http.MethodPut {
 			r.Body.Close() // Otherwise any client could keep uploadWindowSize bytes in memory.
+		} else {
+			r.Body = countedBody{r.Body, c.limitedInput}
 		}
 	}
 	if c.isRefused {

@@ -201,7 +201,10 @@ func TestShutdownWaitsForSlowTransfersButNotForIdleConnections(t *testing.T) {
 
 func TestHTTP2ServesBodiesAndOffersLargeUploadWindows(t *testing.T) {
 	getCertificate, clientConfig := newCertificate(t)
-	server := startServer(t, Config{GetCertificate: getCertificate})
+	server := startServer(t, Config{GetCertificate: getCertificate, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		serveTest(w, r)
+	})})
 	transport := &http.Transport{TLSClientConfig: clientConfig, ForceAttemptHTTP2: true}
 	defer transport.CloseIdleConnections()
 	for _, size := range []int64{0, 1, 5000, 16 << 10, 1 << 20, 20<<20 + 1} {
@@ -227,7 +230,20 @@ func TestHTTP2ServesBodiesAndOffersLargeUploadWindows(t *testing.T) {
 			require.Greater(t, streamWindow, uint32(15<<20))
 		} else if update, isUpdate := next.(*http2.WindowUpdateFrame); isUpdate {
 			connectionWindow = update.Increment
-			require.Greater(t, connectionWindow, uint32(15<<20))
+			require.EqualValues(t, maxBufferedBodySize, initialWindowSize+connectionWindow)
+		}
+	}
+	const putHeaders = "\x02\x03PUT\x87\x04\x07/size/0\x01\x01a" // HPACK of PUT https://a/size/0
+	require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte(putHeaders), EndHeaders: true}))
+	for sentSize, window := 0, maxBufferedBodySize; window <= 15<<20; {
+		for ; window >= maxReadFrameSize; sentSize, window = sentSize+maxReadFrameSize, window-maxReadFrameSize {
+			require.NoError(t, framer.WriteData(1, false, zeros[:maxReadFrameSize]))
+		}
+		require.Less(t, sentSize, 2*grantInterval)
+		next, err := framer.ReadFrame()
+		require.NoError(t, err)
+		if update, isUpdate := next.(*http2.WindowUpdateFrame); isUpdate && update.StreamID == 0 {
+			window += int(update.Increment)
 		}
 	}
 }
