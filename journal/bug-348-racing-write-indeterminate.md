@@ -33,4 +33,7 @@ With all three, it passed 753 of 753 runs. The cost is that a failed gateway's l
 2. After the deletion, 404 is false, because the read has seen the extension.
 3. 200 needs a certificate (R8): `2f + 1` acknowledgements of pairs that the deletion has removed (D12). Writing the record again would undo the deletion (D7).
 
+Ordering the extension before the deletion would make 200 a consistent status. But only `f + 1` shards ever held its record beside a pair, so the others would have to sign for storage
+that never happened, against B1 and invariant I2. A write that no read has seen is no easier: the gateway cannot know that, since reads leave no state.
+
 Only an indeterminate answer is left. A longer lock moves the bound, and delays deletions by as much. A locking node that crashes or lies, or a new epoch, also costs the write its quorum of locks.

@@ -6,6 +6,13 @@
 - **Fix:** an addition whose lookup is older than 1 s repeats it instead of signing. It does so once, since it could otherwise never finish on a slow network.
 - **Test:** `TestAdditionDelayedBeforeItsSignatureDoesNotReviveADeletedBlob`.
 - **Cost:** an addition that takes more than 1 s to reach its signature starts again once.
-- **Open** (`TestAdditionDelayedAfterItsSignatureDoesNotReviveADeletedBlob` is its expected failure): the deletion can finish within that second, during a second delay, or between the signature and the commit.
-  Nodes cannot refuse the late record, for the reason in [bug 450](bug-450-extension-revives-expired.md): they cannot tell it from an addition that was certified before the deletion.
-  A lock on the readable reference would close the first case; it was not tried.
+
+## A deletion after the last lookup
+
+- **Fix:** as in [bug 450](bug-450-extension-revives-expired.md), the lock and the commit name the readable record. A node on which the caller can no longer read the blob grants no lock and refuses an unlocked commit.
+  Under a lock, it delays the answer "absent".
+- **Test:** `TestAdditionDelayedAfterItsSignatureDoesNotReviveADeletedBlob`, `TestReadWaitsForALockedCommitWhoseBasisHasEnded`.
+  `TestNewReferenceOutlivesTheLastDeletion` required 201 for an addition that reached no node until after the deletion, which is this bug. Its addition now reaches one node in time; its assertions are unchanged.
+- **Cost:** that of bug 450.
+- **Open** (`TestAdditionThatReachesOneNodeInTimeDoesNotReviveADeletedBlob` is its expected failure): the commit reaches at most `f` shards within 1 s, and spreads after a 404.
+  The two runs of bug 450 apply, with the deletion in place of the expiry.

@@ -22,6 +22,9 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 		return sendReply(call, reply)
 	}
 	s.commitLocks.waitForLocks(record.ID, record)
+	if err := s.checkBasis(request); err != nil {
+		return err
+	}
 	state, err := s.mergeRecord(record)
 	if err != nil {
 		return err

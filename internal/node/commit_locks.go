@@ -22,6 +22,7 @@ type commitLocks struct {
 type commitLock struct {
 	wire.CommitLock
 	reference blob.Reference
+	basis     *blob.Record // may be nil
 	// epoch is that in which the lock was granted, or 0 before that.
 	epoch    uint64
 	released chan struct{}
@@ -29,7 +30,7 @@ type commitLock struct {
 
 // addLock makes later reservations wait. The caller then grants or releases the lock. It returns nil for a finished lock.
 func (c *commitLocks) addLock(request *wire.LookupRequest) *commitLock {
-	lock := &commitLock{CommitLock: *request.Lock, reference: request.Reference, released: make(chan struct{})}
+	lock := &commitLock{CommitLock: *request.Lock, reference: request.Reference, basis: request.Basis, released: make(chan struct{})}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.finishedIDs[lock.ID] {
@@ -97,12 +98,15 @@ func (c *commitLocks) consumeLock(request *wire.CommitRequest) (isGranted bool) 
 	return isGranted
 }
 
+func (c *commitLocks) listLocks(id blob.ID) []*commitLock {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.locks[id])
+}
+
 // waitForLocks waits for the current locks on blob id whose commits higher, a record or reservation, would supersede.
 func (c *commitLocks) waitForLocks(id blob.ID, higher blob.Record) {
-	c.mutex.Lock()
-	locks := slices.Clone(c.locks[id])
-	c.mutex.Unlock()
-	for _, lock := range locks {
+	for _, lock := range c.listLocks(id) {
 		if higher.GetBound(id, lock.reference) > lock.Rank {
 			<-lock.released
 		}
@@ -120,8 +124,9 @@ func (c *commitLocks) waitBeforeSync(records []blob.Record) {
 	}
 }
 
-// acquireCommitLock grants the lock of request if this node is authoritative, and knows of no higher rank.
-func (s *service) acquireCommitLock(request *wire.LookupRequest) error {
+// acquireCommitLock grants the lock of request if this node is authoritative, and knows of no higher rank and no end
+// of the basis.
+func (s *service) acquireCommitLock(request *wire.LookupRequest, vote *wire.Vote) error {
 	// The bound is read after the lock is added, and a reservation waits after it is merged, so one of them sees the other.
 	lock := s.commitLocks.addLock(request)
 	if lock == nil {
@@ -129,7 +134,11 @@ func (s *service) acquireCommitLock(request *wire.LookupRequest) error {
 	}
 	epoch, isAuthoritative := s.reconciler.HasFullAuthority(s.params.GetPartition(request.ID))
 	state, err := s.store.GetReference(request.ID, request.Reference)
-	if err == nil && isAuthoritative && (state.Bound == nil || state.Bound.GetBound(request.ID, request.Reference) <= lock.Rank) {
+	if err == nil {
+		vote.HasBasisEnded, err = s.hasBasisEnded(request.Basis, request.Reference)
+	}
+	if err == nil && isAuthoritative && !vote.HasBasisEnded &&
+		(state.Bound == nil || state.Bound.GetBound(request.ID, request.Reference) <= lock.Rank) {
 		s.commitLocks.grantLock(lock, epoch)
 	} else {
 		s.commitLocks.releaseLocks(request.ID, func(other *commitLock) bool { return other == lock })

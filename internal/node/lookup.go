@@ -42,11 +42,11 @@ func (s *service) buildVote(request *wire.LookupRequest) (*wire.Vote, error) {
 	vote := &wire.Vote{IsFresh: s.reconciler.IsFresh(partition), Clock: s.config.Now().UnixMilli()}
 	vote.Epoch, vote.Authoritative = s.reconciler.GetAuthority(partition)
 	if !vote.Authoritative.IsEmpty() {
-		if err := s.prepareCommit(request); err != nil {
+		if err := s.prepareCommit(request, vote); err != nil {
 			return nil, err
 		}
 	}
-	if err := s.readVote(request, vote); err != nil {
+	if err := s.readVoteAfterCommits(request, vote); err != nil {
 		return nil, err
 	}
 	// An owner drops its index only in a later epoch, so an unchanged epoch shows that it was there.
@@ -58,7 +58,7 @@ func (s *service) buildVote(request *wire.LookupRequest) (*wire.Vote, error) {
 }
 
 // prepareCommit marks the pairs pending, makes the reservation durable and acquires the lock, if request asks for that.
-func (s *service) prepareCommit(request *wire.LookupRequest) error {
+func (s *service) prepareCommit(request *wire.LookupRequest, vote *wire.Vote) error {
 	if request.ReleasedLockID != 0 {
 		s.commitLocks.markFinished(request.ReleasedLockID)
 		s.commitLocks.releaseLocks(request.ID, func(lock *commitLock) bool { return lock.ID == request.ReleasedLockID })
@@ -87,7 +87,7 @@ func (s *service) prepareCommit(request *wire.LookupRequest) error {
 	if request.Lock == nil {
 		return nil
 	}
-	return s.acquireCommitLock(request)
+	return s.acquireCommitLock(request, vote)
 }
 
 // markPendingCommit keeps the pairs for the commit that request announces, unless the write will be refused.

@@ -344,7 +344,8 @@ func TestDeletionKeepsThePairsOfAnotherReference(t *testing.T) {
 	})
 }
 
-// The commit of the new reference is held until the only other reference has been deleted.
+// The commit of the new reference is held until the only other reference has been deleted. That of an addition reaches
+// D in time, since all nodes would refuse it otherwise, and does not spread meanwhile.
 func TestNewReferenceOutlivesTheLastDeletion(t *testing.T) {
 	for _, kind := range []history.Kind{history.Put, history.AddReference} {
 		for _, moves := range [][]string{nil, {"AE"}, {"AE", "BF", "CG"}} {
@@ -353,6 +354,9 @@ func TestNewReferenceOutlivesTheLastDeletion(t *testing.T) {
 					b, status := s.storeBlob(0), 0
 					s.requireConverged(time.Minute)
 					s.setFilter(func(m message, replaced <-chan struct{}) bool {
+						if kind == history.AddReference && m.isTo("D") {
+							return m.method != wire.MethodListRecords
+						}
 						if m.from == s.reader.peer.ID && m.method == wire.MethodCommit {
 							<-replaced
 						}

@@ -124,7 +124,6 @@ func TestDelayedWriteDoesNotReviveAnExpiredReference(t *testing.T) {
 }
 
 func TestCommitThatArrivesAfterTheExpiryDoesNotReviveAReference(t *testing.T) {
-	knownbug.ExpectFailure(t, 450)
 	runScript(t, func(t *testing.T, s script) {
 		b := s.storeBlob(2 * time.Second)
 		s.refuseMessages(func(m message) bool { return m.method == wire.MethodCommit })
@@ -213,7 +212,6 @@ func TestAdditionDelayedBeforeItsSignatureDoesNotReviveADeletedBlob(t *testing.T
 }
 
 func TestAdditionDelayedAfterItsSignatureDoesNotReviveADeletedBlob(t *testing.T) {
-	knownbug.ExpectFailure(t, 458)
 	requireDelayedAdditionRevivesNothing(t, func(m message) bool { return m.method == wire.MethodCommit })
 }
 
@@ -231,4 +229,53 @@ func TestDelayedRenewalIsNotRepeatedAboveAPublicationThatHasItsExpiry(t *testing
 		s.tasks.Wait()
 		require.Equal(t, http.StatusServiceUnavailable, status)
 	})
+}
+
+// requireNoRevival lets the basis of a write of kind end 100 ms after its commit was sent. That commit reaches the nodes
+// in delayed only after delay, and a read in between must not get a 404 that a later read contradicts.
+func requireNoRevival(t *testing.T, kind history.Kind, delayed string, readDelay, delay time.Duration) {
+	runScript(t, func(t *testing.T, s script) {
+		b, owner := s.storeBlob(10*time.Second), bob
+		s.advanceTime(time.Second)
+		if kind == history.Extend {
+			owner = admin
+			s.advanceTime(8900 * time.Millisecond)
+		}
+		s.setFilter(func(m message, _ <-chan struct{}) bool {
+			if m.from == s.writer.peer.ID && m.method == wire.MethodCommit && m.isTo(delayed) {
+				time.Sleep(delay)
+			}
+			return m.method != wire.MethodListRecords
+		})
+		writeStatus := 0
+		s.tasks.Go(func() { writeStatus = s.writer.sendOperation(b, newOperation(kind, owner)) })
+		s.advanceTime(100 * time.Millisecond)
+		if kind == history.AddReference {
+			require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+		}
+		s.advanceTime(readDelay)
+		firstStatus := s.reader.readBlob(b)
+		s.clearFilter()
+		s.tasks.Wait()
+		require.Equal(t, firstStatus, s.readRepeatedly(b, 30*time.Second))
+		if delay < wire.CommitLockTimeout {
+			require.Less(t, writeStatus, http.StatusMultipleChoices)
+		}
+	})
+}
+
+func TestReadWaitsForALockedCommitWhoseBasisHasEnded(t *testing.T) {
+	for _, kind := range []history.Kind{history.Extend, history.AddReference} {
+		t.Run(string(kind), func(t *testing.T) { requireNoRevival(t, kind, "ABCD", 100*time.Millisecond, wire.CommitLockTimeout/2) })
+	}
+}
+
+func TestExtensionThatReachesOneNodeInTimeDoesNotReviveAReference(t *testing.T) {
+	knownbug.ExpectFailure(t, 450)
+	requireNoRevival(t, history.Extend, "BCD", 2*wire.CommitLockTimeout, 3*wire.CommitLockTimeout)
+}
+
+func TestAdditionThatReachesOneNodeInTimeDoesNotReviveADeletedBlob(t *testing.T) {
+	knownbug.ExpectFailure(t, 458)
+	requireNoRevival(t, history.AddReference, "BCD", 2*wire.CommitLockTimeout, 3*wire.CommitLockTimeout)
 }

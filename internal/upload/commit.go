@@ -31,6 +31,9 @@ func (w *write) startCommit(o *owner) {
 	o.isCommitting, o.needsCommit = true, false
 	c, member, record, storedBefore := w.committee, o.member, *w.signed, o.stored
 	request := wire.CommitRequest{Epoch: c.Epoch, Record: record}
+	if w.maxAcknowledgedCount == 0 { // A record that one node has merged spreads in any case.
+		request.Basis = w.getRevivableBasis()
+	}
 	if w.lock != nil {
 		request.LockID = w.lock.ID
 	}

@@ -24,14 +24,14 @@ func (o operation) attachCommitLock(p *plan, nextLookup *wire.LookupRequest) {
 	}
 }
 
-// startLocking asks the owners for w.lock, and ends the write if one knows of a higher rank. Without a quorum of
-// answers, the write continues unlocked.
+// startLocking asks the owners for w.lock, and ends the write if one knows of a higher rank, or f + 1 shards of the
+// end of its basis. Without a quorum of answers, the write continues unlocked.
 func (w *write) startLocking() {
 	if w.isLocking {
 		return
 	}
 	w.isLocking = true
-	request := wire.LookupRequest{ID: w.record.ID, Reference: w.record.Reference, Lock: w.lock}
+	request := wire.LookupRequest{ID: w.record.ID, Reference: w.record.Reference, Lock: w.lock, Basis: w.getRevivableBasis()}
 	w.startTask(func() func() {
 		deadline := time.Now().Add(wire.CommitLockTimeout)
 		ctx, cancel := context.WithDeadline(w.ctx, deadline)
@@ -40,6 +40,8 @@ func (w *write) startLocking() {
 		return func() {
 			if w.isLocking, w.lockDeadline = false, deadline; tally.TrustedMinRank > request.Lock.Rank {
 				w.cancel(&supersededError{rank: tally.TrustedMinRank})
+			} else if findShardsWithoutBasis(tally).Count() >= tally.Committee.Params.GetDecodeThreshold() {
+				w.cancel(&supersededError{})
 			}
 		}
 	})
@@ -54,11 +56,20 @@ func newLockCondition(rank blob.Rank) func(*wire.Tally) bool {
 			return false
 		}
 		quorumTime = cmp.Or(quorumTime, time.Now())
-		params := tally.Committee.Params
-		return tally.TrustedMinRank > rank || rank.GetKind() == blob.KindTombstone ||
-			tally.Live.Union(tally.Absent).Intersect(tally.Held).Count() >= params.GetQuorum() ||
+		params, withoutBasis := tally.Committee.Params, findShardsWithoutBasis(tally)
+		return tally.TrustedMinRank > rank || rank.GetKind() == blob.KindTombstone || withoutBasis.Count() >= params.GetDecodeThreshold() ||
+			tally.Live.Union(tally.Absent).Intersect(tally.Held).Subtract(withoutBasis).Count() >= params.GetQuorum() ||
 			tally.Answered.Count() == params.ShardCount || time.Since(quorumTime) >= spareReplyTimeout
 	}
+}
+
+func findShardsWithoutBasis(tally *wire.Tally) (shards committee.ShardSet) {
+	for _, ballot := range tally.Ballots {
+		if ballot.HasBasisEnded {
+			shards = shards.Union(ballot.Shards)
+		}
+	}
+	return shards
 }
 
 // isRefusalTolerated reports whether the locked owners may still certify the record that the owner of shards refuses.

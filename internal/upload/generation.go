@@ -190,6 +190,9 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 			lostReservationCount++ // The caller's next confirmation may be as slow.
 		}
 		request.Reservation, minRank = nil, superseded.rank
+		if hasMissedBasisDeadline && superseded.rank == 0 {
+			wait.Sleep(ctx, time.Duration(attempt)*retryBackoff.MinDelay) // The nodes disagree on the basis until their next index sync.
+		}
 		hasMissedBasisDeadline = hasMissedBasisDeadline || superseded.rank == 0
 		if superseded.record != nil {
 			newest = superseded.record

@@ -99,7 +99,7 @@ func (u *Uploader) AddReference(ctx context.Context, target Target, terms Terms)
 				return plan{}, ErrNotFound
 			}
 			result, err := terms.planReference(tally, readable.Record)
-			result.basisExpiresAt = readable.Record.ExpiresAt
+			result.basis = new(readable.Record)
 			return result, err
 		},
 	})
@@ -146,7 +146,7 @@ func newRecommit(target Target, edit func(*plan)) operation {
 			} else if tally.IsAbsent() {
 				return plan{}, ErrNotFound
 			}
-			result := plan{record: *tally.LiveRecord, kind: tally.LiveRecord.GetRank().GetKind(), basisExpiresAt: tally.LiveRecord.ExpiresAt}
+			result := plan{record: *tally.LiveRecord, kind: tally.LiveRecord.GetRank().GetKind(), basis: tally.LiveRecord}
 			edit(&result)
 			return result, nil
 		},

@@ -33,10 +33,10 @@ type plan struct {
 	effects *effects
 	// changesState means that the record creates, deletes or publishes a reference.
 	changesState bool
-	// basisExpiresAt, unless 0, is the expiry of the live record that the plan requires. basisDeadline is that instant by
+	// basis, unless nil, is the live record that the plan requires. basisDeadline is its expiry by
 	// the monotonic clock, or zero. The record is not signed after it.
-	basisExpiresAt int64
-	basisDeadline  time.Time
+	basis         *blob.Record
+	basisDeadline time.Time
 	// ignoresRetiredBounds is set after maxRetiredBoundLookupCount lookups.
 	ignoresRetiredBounds bool
 	// held is the shards whose pairs the first phase verifies instead of sending them.
@@ -85,9 +85,17 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 
 // setBasisDeadline sets p.basisDeadline from the clocks of a lookup that started at lookupTime.
 func (p *plan) setBasisDeadline(tally *wire.Tally, lookupTime time.Time) {
-	if p.basisExpiresAt != 0 && p.basisExpiresAt != blob.NoExpiry {
-		p.basisDeadline = lookupTime.Add(min(time.UnixMilli(p.basisExpiresAt).Sub(tally.GetNodeTime()), maxPlanAge))
+	if p.basis != nil && p.basis.ExpiresAt != blob.NoExpiry {
+		p.basisDeadline = lookupTime.Add(min(time.UnixMilli(p.basis.ExpiresAt).Sub(tally.GetNodeTime()), maxPlanAge))
 	}
+}
+
+// getRevivableBasis returns the basis if the record could outlive it, and otherwise nil.
+func (p *plan) getRevivableBasis() *blob.Record {
+	if p.ttl == nil {
+		return nil
+	}
+	return p.basis
 }
 
 // limitBasisDeadline makes p.basisDeadline no later than deadline.

@@ -23,6 +23,8 @@ type LookupRequest struct {
 	// Lock, if set, is acquired before the node reads its vote. ReleasedLockID names one whose commit will not follow.
 	Lock           *CommitLock `cbor:"7,keyasint,omitempty"`
 	ReleasedLockID uint64      `cbor:"8,keyasint,omitempty"`
+	// Basis, if set, is the live record that allows the commit of Lock. A node on which it has ended grants no lock.
+	Basis *blob.Record `cbor:"20,keyasint,omitempty"`
 }
 
 // CommitLockTimeout is the longest time for which a node keeps a CommitLock.
@@ -61,6 +63,8 @@ type Vote struct {
 	// IsUndecided means that Record has a retired writer key and is not in the index, although an earlier owner of the
 	// node's shards may have acknowledged it.
 	IsUndecided bool `cbor:"31,keyasint,omitempty"`
+	// HasBasisEnded means that LookupRequest.Basis has expired or is deleted.
+	HasBasisEnded bool `cbor:"32,keyasint,omitempty"`
 	// VisibilityVersion was read before Visible. Unlike Digest, it changes only when the node gains a record that the
 	// audience may see. It is comparable only with the same node's, and 0 if the node does not report it.
 	VisibilityVersion uint64 `cbor:"30,keyasint,omitempty"`
