@@ -84,16 +84,20 @@ func TestCertifiedRecordsThatAreUndecidedGetNoWrongAnswer(t *testing.T) {
 // A commit reaches only A before its key is retired, and C never returns.
 func TestRetryReplacesAnUndecidedRecord(t *testing.T) {
 	for kind, expected := range map[history.Kind][2]int{
-		history.Put:       {http.StatusCreated, http.StatusOK},
-		history.Extend:    {http.StatusOK, http.StatusOK},
-		history.Publish:   {http.StatusOK, http.StatusOK},
-		history.Delete:    {http.StatusNoContent, http.StatusNotFound},
-		history.DeleteAll: {http.StatusNoContent, http.StatusNotFound},
+		history.Put:          {http.StatusCreated, http.StatusOK},
+		history.AddReference: {http.StatusCreated, http.StatusOK},
+		history.Extend:       {http.StatusOK, http.StatusOK},
+		history.Publish:      {http.StatusOK, http.StatusOK},
+		history.Delete:       {http.StatusNoContent, http.StatusNotFound},
+		history.DeleteAll:    {http.StatusNoContent, http.StatusNotFound},
 	} {
 		for name, isReplaced := range map[string]bool{"down": false, "replaced": true} {
 			t.Run(string(kind)+"/"+name, func(t *testing.T) {
 				runScript(t, func(t *testing.T, s script) {
 					b, operation := s.newBlob(3000), newOperation(kind, admin)
+					if kind == history.AddReference {
+						operation.Reference = "second"
+					}
 					if kind != history.Put {
 						s.requireSuccess(b, history.Operation{Kind: history.Put, Owner: admin, TTL: time.Hour, IsPrivate: kind == history.Publish})
 					}

@@ -90,6 +90,7 @@ func (u *Uploader) AddReference(ctx context.Context, target Target, terms Terms)
 	)
 	return u.runOperation(ctx, operation{
 		Target: target, needsContent: true, needsLiveRecord: true, audience: &target.Reference.Owner,
+		isIndependentOf: func(_ []blob.Record, tally *wire.Tally) bool { return readError == nil && !terms.hasConflict(tally) },
 		isDecided: func(tally *wire.Tally) bool {
 			readable, readError = liveness.DecideVotes(tally, target.ID, target.Reference.Owner)
 			return terms.isDecided(tally) && !errors.Is(readError, wire.ErrUndecided)
