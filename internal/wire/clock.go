@@ -24,13 +24,8 @@ const (
 type ExpiryClock struct {
 	client      *Client
 	getWallTime func() time.Time
-	sample      atomic.Pointer[clockSample]
+	sample      atomic.Pointer[ClockReading]
 }
-
-// clockSample is the nodes' time at arrivalTime, which has a monotonic reading.
-type clockSample struct{ nodeTime, arrivalTime time.Time }
-
-func (s *clockSample) getNodeTime() time.Time { return s.nodeTime.Add(time.Since(s.arrivalTime)) }
 
 // NewExpiryClock returns a clock whose caller must call Run.
 func NewExpiryClock(client *Client, getWallTime func() time.Time) *ExpiryClock {
@@ -42,7 +37,7 @@ func NewExpiryClock(client *Client, getWallTime func() time.Time) *ExpiryClock {
 func (c *ExpiryClock) GetTime() time.Time {
 	maxTime := time.UnixMilli(blob.NoExpiry - 1)
 	if sample := c.sample.Load(); sample != nil {
-		if nodeTime := sample.getNodeTime(); nodeTime.Before(maxTime) {
+		if nodeTime := sample.GetTimeAt(time.Now()); nodeTime.Before(maxTime) {
 			return wait.GetLaterTime(c.getWallTime(), nodeTime)
 		}
 	}
@@ -56,7 +51,7 @@ func (c *ExpiryClock) GetEarliestTime() time.Time {
 	if sample == nil {
 		return time.UnixMilli(0)
 	}
-	earliest := slices.MinFunc([]time.Time{c.getWallTime(), sample.getNodeTime()}, time.Time.Compare)
+	earliest := slices.MinFunc([]time.Time{c.getWallTime(), sample.GetTimeAt(time.Now())}, time.Time.Compare)
 	return wait.GetLaterTime(earliest, time.UnixMilli(0))
 }
 
@@ -85,7 +80,7 @@ func (c *ExpiryClock) takeSample(ctx context.Context) error {
 	})
 	// Reads need only f + 1 shards. A liar among so few can put the sample ahead, but no further than having none.
 	if err == nil || c.sample.Load() == nil && len(tally.clocks) >= tally.Committee.Params.GetDecodeThreshold() {
-		c.sample.Store(&clockSample{nodeTime: tally.GetNodeTime(), arrivalTime: time.Now()})
+		c.sample.Store(&ClockReading{nodeTime: tally.GetNodeTime(), arrivalTime: time.Now()})
 	}
 	return err
 }
