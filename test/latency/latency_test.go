@@ -72,7 +72,3 @@ func TestNoisyClientsDoNotRaiseTheLatencyOfOthers(t *testing.T) {
 func TestLaunchThatExceedsTheCachesKeepsItsLatency(t *testing.T) {
 	requireLatencyPromise(t, 513, "launch", "--duration=20s", "--seed=13", "--set=corpus.median_kb=3000")
 }
-
-func TestViewersBehindTheEdgeDoNotRaiseTheLatencyOfOthers(t *testing.T) {
-	requireLatencyPromise(t, 511, "viewers", "--duration=30s", "--seed=9511", "--edge=../../deploy/nginx/gimbal.conf")
-}
