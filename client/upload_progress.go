@@ -21,6 +21,9 @@ const (
 	minStoreRate = 128 << 10
 	// checksPerTimeout is how often an upload looks for progress within one StallTimeout.
 	checksPerTimeout = 8
+	// recoveryAnswerCount is the number of consecutive probes without a silent gateway that shows its recovery. One is too few:
+	// some connections to a dead host fail without a timeout, which the edge cannot tell from a gateway that is shutting down.
+	recoveryAnswerCount = 3
 	// maxHeaderSize bounds the bytes that precede a body on its connection.
 	maxHeaderSize = 64 << 10
 	// uploadIDHeader lets the edge find the gateway of an upload for a probe.
@@ -38,8 +41,6 @@ type uploadProgress struct {
 	cancel    context.CancelFunc
 	monitors  sync.WaitGroup
 	uploadID  string
-	// isGatewaySilent is set from the edge's report of a silent gateway until one confirms the upload. Only probeGateway uses it.
-	isGatewaySilent bool
 
 	mutex        sync.Mutex
 	isSent       bool
@@ -47,18 +48,20 @@ type uploadProgress struct {
 	connection   net.Conn
 	// ackedBytes counts the whole life of connection. Beyond maxAckedBytes they belong to other HTTP/2 streams.
 	ackedBytes, maxAckedBytes int64
+	// missingAnswerCount counts down from recoveryAnswerCount after the edge's latest report of a silent gateway.
+	missingAnswerCount int
 }
 
 func (c *Client) startUploadProgress(ctx context.Context, baseURL string, body *uploadBody, watchdog *time.Timer) *uploadProgress {
 	p := &uploadProgress{client: c, baseURL: baseURL, body: body, watchdog: watchdog, startTime: time.Now(), uploadID: rand.Text()}
 	ctx, p.cancel = context.WithCancel(ctx)
-	for _, check := range []func(){p.checkAcknowledgements, func() { p.probeGateway(ctx) }} {
-		p.monitors.Go(func() {
-			for wait.Sleep(ctx, c.config.StallTimeout/checksPerTimeout) {
-				check()
-			}
-		})
-	}
+	p.monitors.Go(func() {
+		for wait.Sleep(ctx, c.config.StallTimeout/checksPerTimeout) {
+			p.checkAcknowledgements()
+			// Probes overlap, because a load balancer may send one to another gateway that is paused.
+			p.monitors.Go(func() { p.probeGateway(ctx) })
+		}
+	})
 	return p
 }
 
@@ -107,23 +110,32 @@ func (p *uploadProgress) probeGateway(ctx context.Context) {
 	p.mutex.Lock()
 	isSent, idleTime := p.isSent, time.Since(p.progressTime)
 	p.mutex.Unlock()
-	if !isSent || idleTime < timeout/checksPerTimeout || idleTime > time.Duration(p.body.content.Size()/minStoreRate)*time.Second {
+	if !isSent || idleTime < timeout/checksPerTimeout/2 || idleTime > time.Duration(p.body.content.Size()/minStoreRate)*time.Second {
 		return
 	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	probe := request{method: http.MethodGet, path: "/healthz", needsToken: true, probedUploadID: p.uploadID}
 	response, err := p.client.openAttempt(ctx, p.baseURL, &probe)
 	if err == nil {
 		_ = response.Body.Close()
 	}
 	refusal, isRefusal := errors.AsType[*StatusError](err)
-	// Some connections to a dead host fail without a timeout, which the edge cannot tell from a gateway that is shutting down.
-	p.isGatewaySilent = err != nil && (p.isGatewaySilent || isRefusal && refusal.Code == "gateway_silent")
-	if p.isGatewaySilent {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case err == nil:
+		p.missingAnswerCount = 0
+	case isRefusal && refusal.Code == "gateway_silent":
+		p.missingAnswerCount = recoveryAnswerCount
+	case isRefusal || errors.Is(err, syscall.ECONNREFUSED):
+		// Any other response, also a proxy's error, may concern another gateway. A gateway that is shutting down
+		// refuses connections, but finishes its uploads. One that has exited resets them.
+		p.missingAnswerCount = max(p.missingAnswerCount-1, 0)
+	default:
 		return
 	}
-	isAnswered := err == nil || isRefusal && (refusal.StatusCode < http.StatusInternalServerError || refusal.Code == "overloaded")
-	// A gateway that is shutting down refuses connections, but finishes its uploads. One that has exited resets them.
-	if isAnswered || errors.Is(err, syscall.ECONNREFUSED) {
+	if p.missingAnswerCount == 0 {
 		p.watchdog.Reset(timeout)
 	}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 func waitForCancellation(request *http.Request) (*http.Response, error) {
@@ -30,29 +33,37 @@ func TestUploadWaitsForItsResponseOnlyWhileTheGatewayRuns(t *testing.T) {
 	failDial := func(err error) roundTripperFunc {
 		return func(*http.Request) (*http.Response, error) { return nil, &net.OpError{Op: "dial", Err: err} }
 	}
-	// The first probe finds a silent gateway.
-	answerAfterSilence := func(answerProbe roundTripperFunc) roundTripperFunc {
-		var isProbed atomic.Bool
+	// The first of every period probes gets answerFirst.
+	answerInCycles := func(period int64, answerFirst, answerOthers roundTripperFunc) roundTripperFunc {
+		var probeCount atomic.Int64
 		return func(request *http.Request) (*http.Response, error) {
-			if !isProbed.Swap(true) {
-				return refuseWithCode("gateway_silent")(request)
+			if probeCount.Add(1)%period == 1 {
+				return answerFirst(request)
 			}
-			return answerProbe(request)
+			return answerOthers(request)
 		}
+	}
+	reportSilence, reportUnknown := refuseWithCode("gateway_silent"), respondWith(http.StatusNotFound, "")
+	reportProxyTimeout := func(request *http.Request) (*http.Response, error) {
+		wait.Sleep(request.Context(), 15*time.Second)
+		return refuseWithCode("unavailable")(request)
 	}
 	for name, test := range map[string]struct {
 		answerProbe roundTripperFunc
 		storeTime   time.Duration
 	}{
-		"paused":           {waitForCancellation, 0},
-		"unreachable":      {failDial(syscall.EHOSTUNREACH), 0},
-		"behind a proxy":   {refuseWithCode("unavailable"), 0},
-		"dead host":        {answerAfterSilence(respondWith(http.StatusNotFound, "")), 0},
-		"resumed":          {answerAfterSilence(respondWith(http.StatusOK, "")), maxStoreTime},
-		"another gateway":  {respondWith(http.StatusNotFound, ""), maxStoreTime},
-		"running":          {respondWith(http.StatusOK, ""), maxStoreTime},
-		"overloaded":       {refuseWithCode("overloaded"), maxStoreTime},
-		"stopping to exit": {failDial(syscall.ECONNREFUSED), maxStoreTime},
+		"paused":                     {waitForCancellation, 0},
+		"unreachable":                {failDial(syscall.EHOSTUNREACH), 0},
+		"paused behind the edge":     {reportSilence, 0},
+		"dead host":                  {answerInCycles(3, reportSilence, reportUnknown), 0},
+		"resumed":                    {answerInCycles(math.MaxInt64, reportSilence, respondWith(http.StatusOK, "")), maxStoreTime},
+		"draining, another resumed":  {answerInCycles(math.MaxInt64, reportSilence, reportUnknown), maxStoreTime},
+		"proxy times out on another": {reportProxyTimeout, maxStoreTime + 15*time.Second},
+		"proxy hangs on another":     {answerInCycles(3, waitForCancellation, respondWith(http.StatusOK, "")), maxStoreTime},
+		"another gateway":            {respondWith(http.StatusNotFound, ""), maxStoreTime},
+		"running":                    {respondWith(http.StatusOK, ""), maxStoreTime},
+		"overloaded":                 {refuseWithCode("overloaded"), maxStoreTime},
+		"stopping to exit":           {failDial(syscall.ECONNREFUSED), maxStoreTime},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			transport := roundTripperFunc(func(request *http.Request) (*http.Response, error) {
