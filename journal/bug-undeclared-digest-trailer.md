@@ -4,4 +4,4 @@
 - **Cause:** only declared trailers were refused, before the body.
 - **Fix:** the trailers are checked again after the body.
 - **Test:** `TestDigestInAnUndeclaredTrailerIsRefused`.
-- **Limit:** the HTTP/2 server of net/http discards undeclared trailers, so the gateway cannot see them.
+- **Limit:** the HTTP/2 server of net/http discards undeclared trailers, so the gateway cannot see them (bug 475).

@@ -102,6 +102,7 @@ func (g *Gateway) handlePut(w *responseWriter, r *http.Request) error {
 	if body.digests, err = parseBodyDigests(r); err != nil {
 		return err
 	}
+	registerDigestTrailers(r)
 	if r.Header.Get("Content-Range") != "" {
 		return newMalformedError("a PUT must carry the whole blob, without Content-Range")
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dunglas/httpsfv"
+	"golang.org/x/net/http/httpguts"
 )
 
 // digestAlgorithms are those of RFC 9530 that a Content-Digest may use.
@@ -24,14 +25,28 @@ type bodyDigest struct {
 	hash.Hash
 }
 
+// digestFields are the canonical names of the fields that state a digest.
+var digestFields = []string{"Content-Md5", "Content-Digest"}
+
 // checkTrailers refuses a digest in a trailer that r has declared or, after its body, sent.
 func checkTrailers(r *http.Request) error {
-	for _, name := range []string{"Content-Md5", "Content-Digest"} {
-		if _, isTrailer := r.Trailer[name]; isTrailer {
+	for _, name := range digestFields {
+		// A declared trailer is nil until it arrives. Its declaration stays in r.Header if a proxy has removed the chunking.
+		values, isPresent := r.Trailer[name]
+		if len(values) > 0 || isPresent && values == nil || httpguts.HeaderValuesContainsToken(r.Header["Trailer"], name) {
 			return newMalformedError("%s is a trailer, expected a header", name)
 		}
 	}
 	return nil
+}
+
+// registerDigestTrailers adds empty, non-nil entries to r.Trailer, of which the HTTP/2 server fills only the existing keys.
+func registerDigestTrailers(r *http.Request) {
+	if r.Trailer != nil {
+		for _, name := range digestFields {
+			r.Trailer[name] = []string{}
+		}
+	}
 }
 
 // parseBodyDigests returns the digests in Content-MD5 and Content-Digest. It refuses those that it could not check.

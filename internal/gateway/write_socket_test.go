@@ -5,10 +5,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/upload"
 )
 
@@ -35,13 +38,50 @@ func TestReservationHeaderNamesRankAndReference(t *testing.T) {
 }
 
 func TestDigestInAnUndeclaredTrailerIsRefused(t *testing.T) {
+	requireTrailerRefusal(t, "Transfer-Encoding: chunked\r\n\r\n5\r\nhello\r\n0\r\nContent-MD5: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+}
+
+// nginx discards trailers, and sends a short chunked body with Content-Length.
+func TestDeclaredDigestTrailerThatAProxyDiscardedIsRefused(t *testing.T) {
+	requireTrailerRefusal(t, "Trailer: X-Other, content-md5\r\nContent-Length: 5\r\n\r\nhello")
+}
+
+func requireTrailerRefusal(t *testing.T, requestSuffix string) {
 	connection, err := net.DialTCP("tcp", nil, newHarness(t, Config{}).startServer())
 	require.NoError(t, err)
 	defer connection.Close()
 	_, err = io.WriteString(connection, "PUT /v1/blobs HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer "+testToken+"\r\n"+
-		"Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nhello\r\n0\r\nContent-MD5: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+		"Connection: close\r\n"+requestSuffix)
 	require.NoError(t, err)
 	response, err := io.ReadAll(connection)
 	require.NoError(t, err)
 	require.Contains(t, string(response), "Content-Md5 is a trailer")
+}
+
+// putWithUndeclaredHTTP2Digest returns the status of an upload that declares trailers, and then adds a wrong digest to them.
+func putWithUndeclaredHTTP2Digest(t *testing.T, trailers http.Header) int {
+	server := httptest.NewUnstartedServer(newHarness(t, Config{}).gateway)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{
+		WroteHeaders: func() { trailers.Set("Content-MD5", "AAAAAAAAAAAAAAAAAAAAAA==") },
+	})
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, server.URL+"/v1/blobs", strings.NewReader("hello"))
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+testToken)
+	request.Trailer = trailers
+	response, err := server.Client().Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func TestUndeclaredHTTP2DigestAfterADeclaredTrailerIsRefused(t *testing.T) {
+	require.Equal(t, http.StatusBadRequest, putWithUndeclaredHTTP2Digest(t, http.Header{"X-Other": {"1"}}))
+}
+
+func TestUndeclaredHTTP2DigestAsTheOnlyTrailerIsRefused(t *testing.T) {
+	knownbug.ExpectFailure(t, 475)
+	require.Equal(t, http.StatusBadRequest, putWithUndeclaredHTTP2Digest(t, http.Header{}))
 }

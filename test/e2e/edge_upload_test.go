@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/gateway"
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/upload"
 )
@@ -133,4 +135,31 @@ func TestEdgeAsksEveryGatewayForAnUploadOnlyWithAToken(t *testing.T) {
 	require.Len(t, upstreamIndexes, len(e.upstreams))
 	e.sendGet(t, "/healthz", headers[:2]...).requireStatus(t, http.StatusUnauthorized)
 	e.requireRequests(t, "GET")
+}
+
+func TestEdgeRefusesADeclaredDigestTrailer(t *testing.T) {
+	t.Parallel()
+	e := startUploadEdge(t)
+	e.finishUploads()
+	requireDigestTrailerRefusal(t, e.url, mockToken, "Trailer: Content-MD5\r\n")
+}
+
+func TestEdgeRefusesAnUndeclaredDigestTrailer(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 475)
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	requireDigestTrailerRefusal(t, startEdge(t, newGatewayProxy(t, c)).url, c.Token, "")
+}
+
+// requireDigestTrailerRefusal sends a chunked upload in one write, so that nginx forwards it with Content-Length.
+func requireDigestTrailerRefusal(t *testing.T, edgeURL, token, headerLines string) {
+	connection, err := net.Dial("tcp", strings.TrimPrefix(edgeURL, "http://"))
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = io.WriteString(connection, "PUT /v1/blobs HTTP/1.1\r\nHost: edge\r\nAuthorization: Bearer "+token+"\r\n"+headerLines+
+		"Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nhello\r\n0\r\nContent-MD5: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+	require.NoError(t, err)
+	response, err := io.ReadAll(connection)
+	require.NoError(t, err)
+	require.Contains(t, string(response), "Content-Md5 is a trailer")
 }

@@ -1,0 +1,12 @@
+# Bug 475 (open): A digest in an undeclared trailer is ignored over HTTP/2 and through the edge
+
+- **Found by:** The model tester `probe`, with `probe-edge-drops-digest-trailer`. The HTTP/2 case was a known limit of an earlier fix.
+- **Symptom:** An upload with a wrong digest in a trailer, and no `Trailer` header, gets 201.
+- **Cause over HTTP/2:** In Go 1.26 (`h2_bundle.go`), `processHeaders` allocates a stream's trailer map only if the request declares a trailer, before any handler runs.
+  Without the map, `processTrailerHeaders` discards the fields and ends the body like a DATA frame. No option or hook of net/http exposes them.
+- **Cause at the edge:** nginx 1.22 discards the trailers of a request, so the gateway receives a valid upload without a digest.
+- **Partial fix:** If the request declares another trailer, the map exists, and net/http copies the keys that `Request.Trailer` has. The gateway now adds the digests' keys.
+  `TestUndeclaredHTTP2DigestAfterADeclaredTrailerIsRefused` shows it.
+- **Rejected, by reasoning:** Assigning `Request.Trailer` in the handler, as for HTTP/1, comes after the stream has copied the nil map. Refusing every HTTP/2 trailer frame,
+  or every chunked upload at the edge, would break valid clients. Recognising a digest below net/http takes a second HPACK decoder for all headers of every connection.
+- **Expected failures:** `TestUndeclaredHTTP2DigestAsTheOnlyTrailerIsRefused`, `TestEdgeRefusesAnUndeclaredDigestTrailer`.
