@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -101,20 +102,41 @@ func TestEdgeServesARangeWhoseEndOverflowsInt64(t *testing.T) {
 	}
 }
 
+// formatRangeResponse returns the status, the content headers and the body, with a constant for a random multipart boundary.
+func formatRangeResponse(response httpResponse) string {
+	contentType := response.header.Get("Content-Type")
+	text := fmt.Sprintf("%d %q %q %q", response.status, response.header.Get("Content-Range"), contentType, response.body)
+	if _, boundary, isMultipart := strings.Cut(contentType, "boundary="); isMultipart {
+		return strings.ReplaceAll(text, boundary, "BOUNDARY")
+	}
+	return text
+}
+
+func TestEdgePassesSeveralRangesToAGatewayInOneRequest(t *testing.T) {
+	t.Parallel()
+	const ranges = "bytes=0-1 ,3-4"
+	e := startEdge(t, serveCacheable(testBlob{size: 3 << 20}.getContent()))
+	response := e.sendGet(t, "/v1/blobs/"+strings.ToUpper(anyBlobID)+"?download=2", "Range", ranges)
+	e.requireRequests(t, "GET "+ranges)
+	expected := newGatewayClient(e.upstreams[0].URL, "").sendRequest(t, http.MethodGet, anyBlobPath, nil, "Range", ranges)
+	expected.requireStatus(t, http.StatusPartialContent)
+	require.Equal(t, formatRangeResponse(expected), formatRangeResponse(response))
+}
+
 func TestEdgeParsesARangeAsAGatewayDoes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, t.TempDir(), smallClusterFlags...)
 	e, gateway := startEdge(t, newGatewayProxy(t, c)), newGatewayClient(c.Gateways[0].URL, c.Token)
 	for _, blob := range []testBlob{{size: 0}, {size: 1000}} {
 		gateway.putBlob(t, blob)
-		for _, ranges := range []string{"-5,", ",0-5", "5-,", "0-5,7-9", "0-5,,7-9", "0-5,9-7", "\t0-5", "0 -5", "5-2", "abc", "", "0-5"} {
+		for _, ranges := range []string{"-5,", ",0-5", "5-,", "0-5,7-9", "0-1 ,3-4", "0-5,,7-9", "0-5,9-7", "\t0-5", "0 -5", "5-2", "abc", "", "0-5"} {
 			summarizeRead := func(server gatewayClient) string {
 				var response httpResponse
 				waitUntil(t, func(c *assert.CollectT) {
 					response = server.sendRequest(c, http.MethodGet, "/v1/blobs/"+blob.getID(), nil, "Range", "bytes="+ranges)
 					require.NotEqual(c, http.StatusServiceUnavailable, response.status)
 				})
-				return fmt.Sprint(response.status, " ", response.header.Get("Content-Range"))
+				return formatRangeResponse(response)
 			}
 			assert.Equal(t, summarizeRead(gateway), summarizeRead(e.gatewayClient), "size %d, ranges %q", blob.size, ranges)
 		}
