@@ -9,7 +9,8 @@
 **Fix.** `wait.GetAge` takes the greater of the ages by the monotonic and the wall clock. It applies to cached results, the age that a fill reports, a running response's renewal,
 the revocation polls of whole copies, a leader's confirmation and a node's freshness.
 
-**Test.** `TestResultExpiresByEitherClock` fails without the fix. It and the script cover only cached results; the other uses were found in the code.
+**Test.** `TestFreshnessExpiresDuringASuspend`, `TestLeaderContactExpiresDuringASuspend` and `TestResultExpiresByEitherClock` fail without the fix.
+The script covers only cached results; the other uses were found in the code.
 
 **Cost.** A forward step of a wall clock causes one revalidation per cached blob, or makes a node unfresh until its next index sync.
 

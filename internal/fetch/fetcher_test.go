@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"reflect"
 	"testing"
 	"time"
 
@@ -10,18 +9,8 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cache"
 	"github.com/vanterra/gimbal/internal/liveness"
+	"github.com/vanterra/gimbal/internal/wait/waittest"
 )
-
-// getPastTime returns a time with different ages by the two clocks. Package time cannot construct one, so it sets the
-// field that holds the monotonic reading.
-func getPastTime(t *testing.T, wallAge, monotonicAge time.Duration) time.Time {
-	now := time.Now()
-	past := now.Add(-wallAge)
-	*(*int64)(reflect.ValueOf(&past).Elem().FieldByName("ext").Addr().UnsafePointer()) += int64(wallAge - monotonicAge)
-	require.Equal(t, monotonicAge, now.Sub(past))
-	require.Equal(t, wallAge, now.Sub(past.Round(0)))
-	return past
-}
 
 func TestResultExpiresByEitherClock(t *testing.T) {
 	fetcher := New(Config{Now: time.Now})
@@ -35,7 +24,7 @@ func TestResultExpiresByEitherClock(t *testing.T) {
 		"wall clock stepped back": {-time.Hour, MaxResultAge, false},
 	} {
 		result := cache.Result{
-			Result: liveness.Result{ExpiresAt: blob.NoExpiry}, CheckTime: getPastTime(t, test.wallAge, test.monotonicAge),
+			Result: liveness.Result{ExpiresAt: blob.NoExpiry}, CheckTime: waittest.GetPastTime(t, test.wallAge, test.monotonicAge),
 		}
 		require.Equal(t, test.isValid, fetcher.isValid(&result), name)
 	}
