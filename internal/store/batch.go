@@ -191,10 +191,15 @@ func (s *Store) selectRecords(records []blob.Record, isSelected func(Entry) bool
 }
 
 // DeletePairs is DeletePair for the pairs of ids that isDeleted selects, given the index of the ID and Entry.Record.
-// isDeleted must not call the store.
+// That includes unreadable pairs. isDeleted must not call the store.
 func (s *Store) DeletePairs(ids []blob.ID, isDeleted func(int, *blob.Record, Pair) bool) error {
 	return s.updateBatch(ids, func(index int, records *recordSet) (bool, error) {
 		entry, pairs := &records.entry, records.entry.Pairs
+		for _, pair := range s.getUnreadablePairs(entry.ID) {
+			if isDeleted(index, entry.Record, pair) {
+				s.forgetUnreadablePair(identifiedPair{entry.ID, pair})
+			}
+		}
 		entry.Pairs = slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool {
 			return isDeleted(index, entry.Record, pair)
 		})

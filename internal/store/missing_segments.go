@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/codec"
 )
 
@@ -25,6 +26,9 @@ type missingSegments struct {
 	numbers             map[uint64]int64
 	unreadable          map[uint64]*unreadableSegment
 	unreadablePairCount int
+	// unreadablePairs has the listed pairs of those segments, and unreadableSlots counts them by partition and shard.
+	unreadablePairs map[blob.ID][]Pair
+	unreadableSlots map[int]map[int]int
 }
 
 func (s *Store) loadMissingSegments() error {

@@ -124,12 +124,12 @@ func (s *Store) MarkSynced(partition int) error {
 }
 
 // DropIndex atomically and durably removes the marker and the records of partition. It fails if
-// the partition still has pairs.
+// the partition still has pairs, even unreadable ones.
 func (s *Store) DropIndex(partition int) error {
 	state := &s.partitions[partition]
 	state.updateMutex.Lock()
+	shardCount := s.GetHeldShards(partition).Count()
 	s.mutex.Lock()
-	shardCount := len(state.pairCounts)
 	if shardCount == 0 {
 		s.index.dropPartition(partition)
 		state.recordCount, state.digest, state.bucketDigests, state.trie = 0, Digest{}, nil, merkle.Trie{}

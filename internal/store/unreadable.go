@@ -3,9 +3,11 @@ package store
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"syscall"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 const (
@@ -15,10 +17,10 @@ const (
 	maxRetryFailures = 8
 )
 
-// unreadableSegment lists the pairs of one segment that left the index because of an error that may be transient.
+// unreadableSegment counts the pairs of one segment that left the index because of an error that may be transient.
 // Their bytes are kept until they are readable again, replaced or unneeded: the segment is neither swept nor removed.
 type unreadableSegment struct {
-	pairs map[int64]identifiedPair // by offset
+	listedPairCount int
 	// hasUnlistedPairs keeps the segment until an Open has salvaged it.
 	hasUnlistedPairs bool
 }
@@ -35,7 +37,7 @@ func (s *Store) isUnreadableFile(err error) bool { return isFileError(err) && s.
 // addUnreadableSegment returns the existing or new state of a segment. The caller holds s.missing.mutex.
 func (s *Store) addUnreadableSegment(number uint64) *unreadableSegment {
 	if s.missing.unreadable[number] == nil {
-		s.missing.unreadable[number] = &unreadableSegment{pairs: map[int64]identifiedPair{}}
+		s.missing.unreadable[number] = &unreadableSegment{}
 		s.putMissingSegments()
 	}
 	return s.missing.unreadable[number]
@@ -47,11 +49,76 @@ func (s *Store) recordUnreadablePair(pair identifiedPair) {
 	s.missing.mutex.Lock()
 	defer s.missing.mutex.Unlock()
 	if state := s.addUnreadableSegment(pair.location.segment); s.missing.unreadablePairCount < maxUnreadablePairs {
-		state.pairs[pair.location.offset] = pair
-		s.missing.unreadablePairCount++
+		if s.missing.unreadablePairs == nil {
+			s.missing.unreadablePairs, s.missing.unreadableSlots = map[blob.ID][]Pair{}, map[int]map[int]int{}
+		}
+		s.missing.unreadablePairs[pair.id] = append(s.missing.unreadablePairs[pair.id], pair.Pair)
+		s.countUnreadablePair(pair, 1)
 	} else {
 		state.hasUnlistedPairs = true
 	}
+}
+
+// countUnreadablePair adds (sign 1) or removes (sign -1) a listed pair in the counts. The caller holds s.missing.mutex.
+func (s *Store) countUnreadablePair(pair identifiedPair, sign int) {
+	s.missing.unreadablePairCount += sign
+	s.missing.unreadable[pair.location.segment].listedPairCount += sign
+	partition := s.config.Params.GetPartition(pair.id)
+	if s.missing.unreadableSlots[partition] == nil {
+		s.missing.unreadableSlots[partition] = map[int]int{}
+	}
+	pairCounts := s.missing.unreadableSlots[partition]
+	if pairCounts[pair.Shard] += sign; pairCounts[pair.Shard] == 0 {
+		delete(pairCounts, pair.Shard)
+	}
+}
+
+// GetHeldShards returns the shards of partition that have an indexed pair or a listed unreadable one.
+func (s *Store) GetHeldShards(partition int) committee.ShardSet {
+	// A pair enters one of the two sets before it leaves the other, so both are read under one lock.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.missing.mutex.Lock()
+	defer s.missing.mutex.Unlock()
+	shards := s.partitions[partition].storedShards
+	for shard := range s.missing.unreadableSlots[partition] {
+		shards = shards.With(shard)
+	}
+	return shards
+}
+
+// IncludeUnreadablePairs returns entry with the listed unreadable pairs of the shards that it lacks. DeletePairs deletes
+// those too.
+func (s *Store) IncludeUnreadablePairs(entry Entry) Entry {
+	for _, pair := range s.getUnreadablePairs(entry.ID) {
+		if _, isIndexed := entry.GetPair(pair.Shard); !isIndexed {
+			entry = entry.withPair(pair)
+		}
+	}
+	return entry
+}
+
+func (s *Store) getUnreadablePairs(id blob.ID) []Pair {
+	s.missing.mutex.Lock()
+	defer s.missing.mutex.Unlock()
+	return slices.Clone(s.missing.unreadablePairs[id])
+}
+
+// HasUnlistedPairs reports whether an unreadable segment may have pairs of unknown blobs, which a later Open salvages.
+func (s *Store) HasUnlistedPairs() bool {
+	for _, statError := range s.segments.statErrors {
+		if isFileError(statError) {
+			return true
+		}
+	}
+	s.missing.mutex.Lock()
+	defer s.missing.mutex.Unlock()
+	for _, state := range s.missing.unreadable {
+		if state.hasUnlistedPairs {
+			return true
+		}
+	}
+	return false
 }
 
 // recordIncompleteSalvage makes the next Open salvage the segment again.
@@ -71,8 +138,10 @@ func (s *Store) hasUnreadablePairs(number uint64) bool {
 func (s *Store) listUnreadablePairs() (pairs []identifiedPair) {
 	s.missing.mutex.Lock()
 	defer s.missing.mutex.Unlock()
-	for _, state := range s.missing.unreadable {
-		pairs = slices.AppendSeq(pairs, maps.Values(state.pairs))
+	for id, listed := range s.missing.unreadablePairs {
+		for _, pair := range listed {
+			pairs = append(pairs, identifiedPair{id, pair})
+		}
 	}
 	return pairs
 }
@@ -93,14 +162,15 @@ func (s *Store) retryUnreadablePairs(ctx context.Context) error {
 				failureCount++
 			}
 		}
+		isNeeded := false
 		if err := s.updateEntry(pair.id, func(entry Entry) (Entry, bool) {
-			isNeeded := s.isPairNeeded(entry, pair.Pair)
-			if isIntact || !isNeeded {
-				s.forgetUnreadablePair(pair.location)
-			}
+			isNeeded = s.isPairNeeded(entry, pair.Pair) && slices.Contains(s.getUnreadablePairs(pair.id), pair.Pair)
 			return entry.withPair(pair.Pair), isIntact && isNeeded
 		}); err != nil {
 			return err
+		}
+		if isIntact || !isNeeded {
+			s.forgetUnreadablePair(pair)
 		}
 	}
 	for _, number := range s.takeResolvedSegments() {
@@ -109,23 +179,31 @@ func (s *Store) retryUnreadablePairs(ctx context.Context) error {
 	return nil
 }
 
-// isPairNeeded reports whether entry lacks pair, and has a live record or may still receive its first.
+// isPairNeeded reports whether entry lacks pair, and has a reference or may still receive its first. Expiry is left to
+// the caller of DeletePairs, since it takes a second clock (invariant I4).
 func (s *Store) isPairNeeded(entry Entry, pair Pair) bool {
 	if entry.GetShards().Has(pair.Shard) {
 		return false
 	}
-	now := s.config.Now()
 	if entry.Record == nil {
-		return s.hasLostIndex() || now.Sub(pair.UpdatedAt) < writerIdleTimeout
+		return s.hasLostIndex() || s.config.Now().Sub(pair.UpdatedAt) < writerIdleTimeout
 	}
-	return s.hasLostIndex() || entry.Record.IsLive(now)
+	return s.hasLostIndex() || !entry.Record.IsTombstone()
 }
 
-func (s *Store) forgetUnreadablePair(position location) {
+// forgetUnreadablePair removes at most one occurrence of pair, which a read may have dropped again since it was indexed.
+func (s *Store) forgetUnreadablePair(pair identifiedPair) {
 	s.missing.mutex.Lock()
 	defer s.missing.mutex.Unlock()
-	delete(s.missing.unreadable[position.segment].pairs, position.offset)
-	s.missing.unreadablePairCount--
+	listed := s.missing.unreadablePairs[pair.id]
+	index := slices.Index(listed, pair.Pair)
+	if index < 0 {
+		return
+	}
+	if s.missing.unreadablePairs[pair.id] = slices.Delete(listed, index, index+1); len(listed) == 1 {
+		delete(s.missing.unreadablePairs, pair.id)
+	}
+	s.countUnreadablePair(pair, -1)
 }
 
 // takeResolvedSegments removes and returns the segments that have no unreadable pair left.
@@ -133,7 +211,7 @@ func (s *Store) takeResolvedSegments() (numbers []uint64) {
 	s.missing.mutex.Lock()
 	defer s.missing.mutex.Unlock()
 	for number, state := range s.missing.unreadable {
-		if len(state.pairs) == 0 && !state.hasUnlistedPairs {
+		if state.listedPairCount == 0 && !state.hasUnlistedPairs {
 			delete(s.missing.unreadable, number)
 			numbers = append(numbers, number)
 		}

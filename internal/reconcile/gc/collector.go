@@ -244,7 +244,8 @@ func (c *Collector) examineEntry(ctx context.Context, entry store.Entry, withOth
 		}
 	}
 	c.scheduleBlob(entry.ID, due)
-	return !retention.IsRetained(entry.Record) && len(entry.Pairs) > 0 || retention.IsObsolete(entry.Record)
+	return !retention.IsRetained(entry.Record) && len(c.Store.IncludeUnreadablePairs(entry).Pairs) > 0 ||
+		retention.IsObsolete(entry.Record)
 }
 
 // dropObsoleteRecords deletes the obsolete records of a blob that has several, but not the one that keeps its pairs.

@@ -65,6 +65,7 @@ func (c *Collector) deleteBatch(partition int, ids []blob.ID) error {
 		totalPairCount  int
 	)
 	for _, entry := range entries {
+		entry = c.Store.IncludeUnreadablePairs(entry)
 		pairCount := c.countDeletablePairs(retention, entry)
 		if totalPairCount += pairCount; pairCount > 0 {
 			collectedIDs = append(collectedIDs, entry.ID)

@@ -70,3 +70,25 @@ func TestDeletionDoesNotWaitForAMassExpiry(t *testing.T) {
 		require.Zero(t, index.GetPairCount(0, 0))
 	})
 }
+
+func TestUnreadablePairExpiresOnlyByBothClocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem, _ := assignmenttest.NewUnreadableFS()
+		index, cluster := assignmenttest.OpenStoreOnFS(t, deletionParams, fileSystem), committeetest.New(t, deletionParams, 4)
+		node := assignmenttest.NewNode(t, cluster, "n0", index)
+		id := assignmenttest.StorePairs(t, index, deletionParams, 0, 1)[0]
+		_, err := index.MergeRecords(blob.Record{ID: id, ExpiresAt: time.Now().Add(time.Minute).UnixMilli()})
+		require.NoError(t, err)
+		assignmenttest.StartStore(t, index)
+		go New(node, time.Hour).Run(t.Context())
+		time.Sleep(2 * time.Minute)
+		require.Zero(t, index.GetUsage().PairCount, "the scrub has dropped the pair")
+		require.NotZero(t, index.GetUsage().StoredBytes)
+
+		node.SetSyncTime(0, new(time.Now()))
+		next := cluster.AdvanceEpoch(func(draft *committee.Draft) { draft.StartTime = time.Now() })
+		require.NoError(t, node.Agent.InstallCommittee(next.Bytes()))
+		time.Sleep(time.Minute)
+		require.Zero(t, index.GetUsage().StoredBytes)
+	})
+}

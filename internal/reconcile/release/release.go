@@ -112,7 +112,7 @@ func (r *Releaser) getRetentionCount(slot assignment.Slot) uint64 {
 // getUnreleasedShards returns the shards of other owners for which the node must keep pairs or the index until the
 // owner confirms. That includes a slot without pairs, since its owner may need the evidence against a failed upload.
 func (r *Releaser) getUnreleasedShards(current *assignment.Roles, partition int) committee.ShardSet {
-	own, shards := &current.Partitions[partition], r.Store.GetStoredShards(partition)
+	own, shards := &current.Partitions[partition], r.Store.GetHeldShards(partition)
 	if former := own.SourceShards.Union(own.VoterShards); !former.IsEmpty() && r.hasIndex(partition) {
 		shards = shards.Union(former.Subtract(r.getReleasedShards(current.GetEpoch(), partition)))
 	}

@@ -28,10 +28,11 @@ import (
 
 var testParams = blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: 16 << 10}
 
-// startMockOwner serves as a node that reports its slots in c as attempted. It confirms every pair, unless
-// isFailing reports true for the request.
+// startMockOwner serves as a node that reports its slots in c as attempted. It confirms every pair outside
+// refusedIDs, unless isFailing reports true for the request.
 func startMockOwner(
 	t *testing.T, network *rpctest.Network, c *committee.Committee, owner committee.NodeID, isFailing func() bool,
+	refusedIDs []blob.ID,
 ) {
 	host := network.NewHost(identity.Peer{Role: identity.RoleNode, ID: string(owner)})
 	listener, err := host.Listen(string(owner))
@@ -56,21 +57,21 @@ func startMockOwner(
 		if err := codec.Unmarshal(call.Header, &request); err != nil {
 			return err
 		}
-		return call.Send(
-			codec.Marshal(
-				wire.ConfirmReply{Stamp: stamp, IsReleasable: slices.Repeat([]bool{true}, len(request.Items))},
-			),
-		)
+		reply := wire.ConfirmReply{Stamp: stamp}
+		for _, item := range request.Items {
+			reply.IsReleasable = append(reply.IsReleasable, !slices.Contains(refusedIDs, item.ID))
+		}
+		return call.Send(codec.Marshal(reply))
 	}
 	go func() { _ = endpoint.Serve(listener, handleCall) }()
 }
 
 // newTestReleaser returns the Releaser of a node whose shards 0 and 1 have moved to the mock owner n4.
-func newTestReleaser(t *testing.T, source *store.Store, isFailing func() bool) *Releaser {
+func newTestReleaser(t *testing.T, source *store.Store, isFailing func() bool, refusedIDs ...blob.ID) *Releaser {
 	cluster := committeetest.New(t, testParams, 4, func(draft *committee.Draft) { draft.Slots[0][1].Owner = "n0" })
 	cluster.MoveOwner("n4", 0, 1)
 	node, network := assignmenttest.NewNode(t, cluster, "n0", source), rpctest.NewNetwork(1)
-	startMockOwner(t, network, cluster.Committee, "n4", isFailing)
+	startMockOwner(t, network, cluster.Committee, "n4", isFailing, refusedIDs)
 	endpoint := rpc.NewEndpoint(
 		rpc.Config{Network: network.NewHost(identity.Peer{Role: identity.RoleNode, ID: "n0"})},
 	)

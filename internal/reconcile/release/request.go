@@ -46,7 +46,8 @@ type confirmedPage struct {
 	slot        assignment.Slot
 	pairs       []confirmedPair
 	confirmedAt time.Time
-	isLast      bool
+	// isSlotConfirmed means that this is the last page, and that the owner has refused no item of any.
+	isSlotConfirmed bool
 }
 
 // releaseToOwner deletes the pairs of slots that owner confirms. It requests the next pages while earlier ones wait.
@@ -63,7 +64,7 @@ func (r *Releaser) releaseToOwner(
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		for page := range pages {
-			hasPairs := r.Store.GetStoredShards(page.slot.Partition).Has(page.slot.Shard)
+			hasPairs := r.Store.GetHeldShards(page.slot.Partition).Has(page.slot.Shard)
 			if hasPairs && !wait.SleepUntil(ctx, page.confirmedAt.Add(releaseGrace)) || r.isReleaseDeferred(owner) {
 				return fmt.Errorf("the release to node %s is deferred", owner)
 			}
@@ -116,10 +117,14 @@ func (r *Releaser) confirmSlot(
 	pages chan<- confirmedPage,
 ) error {
 	var after *blob.ID
+	policy, hasRefusal := r.Collector.GetRetention(current), false
 	for isLast := false; !isLast; {
 		var entries []store.Entry
 		err := r.Store.ScanEntriesAfter(slot.Partition, after, func(entry store.Entry) bool {
-			if _, isHeld := entry.GetPair(slot.Shard); isHeld {
+			entry = r.Store.IncludeUnreadablePairs(entry)
+			// An unlisted pair may be that of any blob.
+			if _, isHeld := entry.GetPair(slot.Shard); isHeld ||
+				policy.IsRetained(entry.Record) && !entry.IsUnacknowledged && r.Store.HasUnlistedPairs() {
 				entries = append(entries, entry)
 			}
 			return len(entries) < wire.MaxPageRecords
@@ -134,8 +139,9 @@ func (r *Releaser) confirmSlot(
 		if isLast = len(entries) < wire.MaxPageRecords; !isLast {
 			after = new(entries[len(entries)-1].ID)
 		}
+		hasRefusal = hasRefusal || len(pairs) < len(entries)
 		select {
-		case pages <- confirmedPage{slot, pairs, time.Now(), isLast}:
+		case pages <- confirmedPage{slot, pairs, time.Now(), isLast && !hasRefusal}:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -184,7 +190,7 @@ func (r *Releaser) releasePage(ctx context.Context, epoch uint64, page confirmed
 			return err
 		}
 	}
-	if page.isLast && !r.Store.GetStoredShards(page.slot.Partition).Has(page.slot.Shard) {
+	if page.isSlotConfirmed && !r.Store.GetHeldShards(page.slot.Partition).Has(page.slot.Shard) {
 		r.markReleased(epoch, page.slot)
 		r.dropIndex(page.slot.Partition)
 	}
@@ -203,6 +209,7 @@ func (r *Releaser) renewConfirmations(
 	}
 	var outdated []store.Entry
 	for index, entry := range entries {
+		entry = r.Store.IncludeUnreadablePairs(entry)
 		switch pair, isHeld := entry.GetPair(page.slot.Shard); {
 		case !isHeld || pair.UpdatedAt.UnixNano() != page.pairs[index].updatedAt:
 		case isNewEpoch || getDigestPrefix(entry) != page.pairs[index].digestPrefix:

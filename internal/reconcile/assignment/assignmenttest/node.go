@@ -23,7 +23,12 @@ import (
 
 // OpenStore returns an empty store in memory, which is closed at the end of the test.
 func OpenStore(t testing.TB, params blob.Params) *store.Store {
-	opened, err := store.Open(store.Config{FS: vfs.NewMem(), Directory: "/store", Params: params})
+	return OpenStoreOnFS(t, params, vfs.NewMem())
+}
+
+// OpenStoreOnFS is OpenStore for the new or existing store in fileSystem.
+func OpenStoreOnFS(t testing.TB, params blob.Params, fileSystem vfs.FS) *store.Store {
+	opened, err := store.Open(store.Config{FS: fileSystem, Directory: "/store", Params: params})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
 	return opened
