@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/health"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
@@ -23,4 +24,22 @@ func TestDrainOfANodeWithAFailedDiskEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestShardsOnUnreadableDisksAreNeitherReadableNorComplete(t *testing.T) {
+	runClusterTest(t, 6, 0, nil, func(_ *testing.T, c *testCluster) {
+		c.waitForStatus(func(status Status) bool {
+			return status.Health != health.ReadsUnavailable && status.IncompleteSlotCount == 0
+		})
+		for _, id := range getNodeIDs(0, 6) {
+			c.processes[id].editHeartbeat.Store(new(func(heartbeat *membership.Heartbeat) {
+				heartbeat.Report = &membership.NodeReport{
+					Epoch: 1, DiskReport: membership.DiskReport{Disk: membership.DiskFailed, IsDiskUnreadable: true},
+				}
+			}))
+		}
+		c.waitForStatus(func(status Status) bool {
+			return status.Health == health.ReadsUnavailable && status.IncompleteSlotCount == status.SlotCount
+		})
+	})
 }

@@ -171,7 +171,7 @@ func (t *term) observeNodes(s *snapshot) observation {
 // isSlotComplete reports whether the node, which owns the slot, is up and holds all its data that
 // can be rebuilt.
 func (n *nodeObservation) isSlotComplete(partition, shard int) bool {
-	return !n.isDown && n.hasCurrentReport && !n.report.IncompleteSlots[partition].Has(shard)
+	return !n.isDown && n.hasCurrentReport && !n.report.IsDiskUnreadable && !n.report.IncompleteSlots[partition].Has(shard)
 }
 
 // hasLostBlob reports whether the node, which owns the slot, lacks only pairs that cannot be rebuilt.

@@ -43,6 +43,8 @@ type Node struct {
 	// DiskError is the node's own text on Disk.
 	Disk      membership.DiskState
 	DiskError string
+	// IsDiskUnreadable is that of membership.DiskReport.
+	IsDiskUnreadable bool
 
 	// Epoch is the epoch that the fields below describe. It is 0 while the store is not open.
 	Epoch uint64
@@ -152,7 +154,9 @@ func (i Input) isLagging(epoch uint64) bool {
 }
 
 // isServing reports whether gateways can read from the node.
-func (n Node) isServing() bool { return !n.IsDown && !n.IsUnreachableFromGateways && n.Epoch > 0 }
+func (n Node) isServing() bool {
+	return !n.IsDown && !n.IsUnreachableFromGateways && n.Epoch > 0 && !n.IsDiskUnreadable
+}
 
 // isFaulty reports whether the node cannot be relied on for the data that it holds.
 func (n Node) isFaulty() bool {

@@ -36,6 +36,8 @@ type DiskReport struct {
 	StoreCounter committee.StoreCounter `cbor:"17,keyasint,omitzero"`
 	// IsLossDeclared acknowledges StoreReply.IsLossDeclared.
 	IsLossDeclared bool `cbor:"18,keyasint,omitempty"`
+	// IsDiskUnreadable means that the store is open on a DiskFailed that does not serve reads either.
+	IsDiskUnreadable bool `cbor:"90,keyasint,omitempty"`
 }
 
 // StoreReply answers a DiskReport.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -16,16 +17,20 @@ import (
 // maxScannedEntryCount bounds the work for one page of holdings.
 const maxScannedEntryCount = 16 * wire.MaxPageRecords
 
-func (s *service) handleListHoldings(_ context.Context, call *rpc.Call, request *wire.HoldingsRequest) error {
+func (s *service) handleListHoldings(ctx context.Context, call *rpc.Call, request *wire.HoldingsRequest) error {
 	if err := checkIndex("partition", request.Partition, s.params.PartitionCount); err != nil {
 		return err
+	}
+	usage, err := s.store.ProbeUsage(ctx)
+	if err := cmp.Or(usage.ReadFailure, err); err != nil {
+		return fmt.Errorf("the disk is unreadable: %w", err)
 	}
 	digest := s.store.GetDigest(request.Partition)
 	page := wire.HoldingsPage{Stamp: s.getStamp(), IsSynced: s.store.IsSynced(request.Partition), Digest: digest[:]}
 	page.IsStoreOld = s.store.GetRecency() == store.Old
 	now := time.UnixMilli(cmp.Or(request.Clock, s.config.Now().UnixMilli()))
 	listsAll, scannedCount := !page.IsSynced || request.Complete.IsEmpty(), 0
-	err := s.store.ScanEntriesAfter(request.Partition, request.After, func(entry store.Entry) bool {
+	err = s.store.ScanEntriesAfter(request.Partition, request.After, func(entry store.Entry) bool {
 		shards := entry.GetShards()
 		isLive := entry.Record != nil && entry.Record.IsLive(now) && !s.reconciler.Backfiller.IsAbandoned(entry)
 		if isLive && (listsAll || !request.Complete.Subtract(shards).IsEmpty()) {

@@ -86,8 +86,9 @@ func (n *Node) GetReport() (report membership.NodeReport) {
 		StoreFormat: current.store.GetFormat(), StoreCounter: current.store.GetSharedCounter(),
 	}
 	switch {
-	case usage.Failure != nil && !durable.IsOutOfSpace(usage.Failure):
+	case usage.HasFailedDisk():
 		describeDiskError(&report.DiskReport, usage.Failure)
+		report.IsDiskUnreadable = usage.ReadFailure != nil
 	case current.store.GetRecency() == store.Old:
 		report.Disk = membership.DiskOld
 	case current.reconciler.Syncer.HasLostIndex():

@@ -29,6 +29,7 @@ func (s *Store) Run(ctx context.Context) error {
 	tasks.Go(func() { s.repeatTask(ctx, "counters", 0, counterStepInterval, s.stepCounters) })
 	tasks.Go(func() { s.repeatTask(ctx, "reserve", maintenanceInterval, maintenanceInterval, s.refillReserveFiles) })
 	tasks.Go(func() { s.repeatTask(ctx, "probe", probeInterval, probeInterval, s.CheckDisk) })
+	tasks.Go(func() { s.repeatTask(ctx, "read probe", maintenanceInterval, maintenanceInterval, s.checkReads) })
 	tasks.Go(func() { s.repeatTask(ctx, "scrub", scrubStartDelay, scrubPause, s.scrubPairs) })
 	select {
 	case <-ctx.Done():
@@ -82,7 +83,13 @@ func (s *Store) maintainDisk(context.Context) error {
 	s.abortWriters(writerIdleTimeout)
 	s.segments.closeBackgroundFiles()
 	disk.TrimBuffers()
-	if (s.disk.writeError.Load() != nil || s.index.db.readOnly) && s.probeDisk() == nil {
+	writeError := s.disk.writeError.Load()
+	if writeError == nil && !s.index.db.readOnly {
+		return nil
+	}
+	if err := s.probeDisk(); err != nil && writeError != nil {
+		s.disk.writeError.Store(&err) // a full disk may have failed since
+	} else if err == nil {
 		s.config.Logger.Info("the disk accepts writes again")
 		s.disk.writeError.Store(nil)
 		if s.index.db.readOnly {

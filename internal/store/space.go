@@ -40,8 +40,13 @@ type Usage struct {
 	Writable    bool
 	// Failure is why writes fail or do not complete, or nil.
 	Failure error
-	isFull  bool
+	// ReadFailure is why a failed disk does not serve reads either, or nil.
+	ReadFailure error
+	isFull      bool
 }
+
+// HasFailedDisk reports whether writes fail for another reason than a lack of space.
+func (u Usage) HasFailedDisk() bool { return u.Failure != nil && !durable.IsOutOfSpace(u.Failure) }
 
 var errWriteTimeout = fmt.Errorf("a write has not completed within %s", writeTimeout)
 
@@ -49,6 +54,9 @@ var errWriteTimeout = fmt.Errorf("a write has not completed within %s", writeTim
 type diskState struct {
 	writeError     atomic.Pointer[error] // set by a failed write, cleared by a successful probe
 	probeStartedAt atomic.Pointer[time.Time]
+	probeEndedAt   atomic.Pointer[time.Time]
+	readError      atomic.Pointer[error] // the result of checkReads
+	readStartedAt  atomic.Pointer[time.Time]
 	probeMutex     sync.Mutex
 	checks         singleflight.Group
 	// unwrittenBytes is allocated, and not yet in the file system's figure.
@@ -106,6 +114,9 @@ func (s *Store) getDiskFailure() error {
 // GetUsage returns the current usage, without reading the index or waiting for a write.
 func (s *Store) GetUsage() Usage {
 	usage := Usage{Failure: s.getDiskFailure()}
+	if usage.HasFailedDisk() {
+		usage.ReadFailure = s.getReadFailure()
+	}
 	s.disk.mutex.Lock()
 	s.refreshFreeSpace()
 	usage.FreeBytes, usage.TotalBytes = max(0, s.disk.availableBytes-s.disk.reserveBytes), s.disk.totalBytes
@@ -191,8 +202,13 @@ func (s *Store) isBadSector(err error) bool {
 // CheckDisk writes to the disk, so that GetUsage reports a failure that began while it was idle. It returns
 // when ctx ends, even if the write has not.
 func (s *Store) CheckDisk(ctx context.Context) error {
+	return s.runSharedCheck(ctx, "write", s.checkDisk)
+}
+
+// runSharedCheck calls check, or joins the running call with the same key, and waits for it until ctx ends.
+func (s *Store) runSharedCheck(ctx context.Context, key string, check func() error) error {
 	select {
-	case result := <-s.disk.checks.DoChan("", func() (any, error) { return nil, s.checkDisk() }):
+	case result := <-s.disk.checks.DoChan(key, func() (any, error) { return nil, check() }):
 		return result.Err
 	case <-ctx.Done():
 		return ctx.Err()
@@ -208,6 +224,7 @@ func (s *Store) checkDisk() error {
 	if err := s.probeDisk(); err != nil {
 		return s.recordWriteError(nil, err)
 	}
+	s.disk.probeEndedAt.Store(new(time.Now()))
 	return nil
 }
 

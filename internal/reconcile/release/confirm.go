@@ -20,6 +20,11 @@ func (r *Releaser) ConfirmPairs(
 			return wire.ConfirmReply{}, fmt.Errorf("blob %s is not in partition %d", item.ID, request.Partition)
 		}
 	}
+	if usage, err := r.Store.ProbeUsage(ctx); err != nil {
+		return wire.ConfirmReply{}, err
+	} else if usage.HasFailedDisk() {
+		return wire.ConfirmReply{}, fmt.Errorf("the disk has failed: %w", usage.Failure)
+	}
 	reply, differing, err := r.confirmItems(source, request, nil, false)
 	if err == nil && len(differing) > 0 {
 		if differing, err = r.Syncer.DropRefutedRecords(ctx, request.Partition, differing); err == nil {
