@@ -143,6 +143,12 @@ func (t *term) canApplyWithoutPlan(next *snapshot, change Change, failedPlan epo
 	if len(change.DeclareLost) > 0 {
 		return t.hasReceiverAwaitingEpoch(next, failedPlan.cluster)
 	}
+	if moving := change.getMovingNodes(); len(moving) > 0 {
+		// A revocation must not wait for a node that can gain the slots.
+		return !slices.ContainsFunc(moving, func(node committee.NodeID) bool {
+			return !slices.Contains(change.Revoke, identity.Peer{Role: identity.RoleNode, ID: string(node)})
+		})
+	}
 	_, previousError := t.planEpoch(t.getSnapshot(), nil)
-	return previousError != nil && len(change.getMovingNodes()) == 0
+	return previousError != nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
@@ -22,5 +23,19 @@ func TestUnplannableRemovalNeitherRepeatsEpochsNorPreventsARevocation(t *testing
 		require.LessOrEqual(t, c.getStatus().Epoch, current.Epoch+2)
 		revoked := c.applyChange(Change{Revoke: []identity.Peer{{Role: identity.RoleAdmin, ID: "alice"}}})
 		require.Equal(t, revoked.Epoch, revoked.GetRevocationEpoch(identity.RoleAdmin.String(), "alice"))
+	})
+}
+
+func TestNodeIsRevokedWhileNoOtherCanGainSlots(t *testing.T) {
+	runClusterTest(t, 6, 2, nil, func(t *testing.T, c *testCluster) {
+		requireCall(c, (*Controller).SetMaintenance, Maintenance{Nodes: getNodeIDs(1, 8), Duration: time.Hour})
+		for _, node := range []committee.NodeID{"n0", "n7"} {
+			revoked := c.applyChange(Change{Revoke: []identity.Peer{c.processes[node].peer}, Remove: []committee.NodeID{node}, IsForced: true})
+			require.Equal(t, revoked.Epoch, revoked.GetRevocationEpoch(identity.RoleNode.String(), string(node)))
+			c.processes[node].stop()
+		}
+		requireCall(c, (*Controller).SetMaintenance, Maintenance{Nodes: getNodeIDs(1, 7)})
+		time.Sleep(time.Minute)
+		require.Zero(t, c.getCommittee(c.getStatus().Epoch).GetSlotCount("n0"))
 	})
 }
