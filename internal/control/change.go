@@ -69,7 +69,7 @@ func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResu
 		_, err = c.getObservedTerm(ctx)
 	}
 	if err == nil && change.isEnrollment() {
-		err = t.checkWitnessMajority()
+		err = t.checkWitnessMajority(ctx, change)
 	}
 	if err == nil {
 		// Only an acceptance needs the processes that may yet reconnect, since a refusal changes nothing.

@@ -61,7 +61,7 @@ func (c *Controller) checkEnrollment(ctx context.Context, change Change) (epoch 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	lacksWitnesses := t.isStalledLocked() || !t.countVotesLocked(t.witnesses, (*session).isUp).isQuorum()
-	if (lacksWitnesses || !t.canStoreReservationLocked()) && t.current.isEnrolled(change) {
+	if (lacksWitnesses || !t.canStoreReservationLocked((*session).isUp)) && t.current.isEnrolled(change) {
 		return t.current.getEpoch(), nil
 	}
 	return 0, nil
@@ -69,28 +69,39 @@ func (c *Controller) checkEnrollment(ctx context.Context, change Change) (epoch 
 
 // checkWitnessMajority returns an error if too few witnesses or owners are up to start an epoch. An enrollment must not be queued
 // then: it would yield no grant, and its revocation would void those that the witnesses need to return.
-func (t *term) checkWitnessMajority() error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if !t.canStoreReservationLocked() {
-		return fmt.Errorf("%w: too few nodes are up to start the epoch of this enrollment", ErrUnavailable)
+func (t *term) checkWitnessMajority(ctx context.Context, change Change) error {
+	// A silent node counts as up for downTimeout. The survey ends the polls, so a running node sends its next one at once.
+	requestedAt := t.startSurvey().requestedAt
+	var canStore bool
+	_, err := t.pollUntil(ctx, callTimeout, func() bool {
+		canStore = t.canStoreReservationLocked(func(s *session) bool { return s.isUp() && s.seenAt.After(requestedAt) })
+		return canStore || !t.canStoreReservationLocked((*session).isUp)
+	})
+	if err != nil || canStore {
+		return err
 	}
-	return nil
+	err = fmt.Errorf("%w: too few nodes are up to start the epoch of this enrollment", ErrUnavailable)
+	for _, peer := range change.Revoke {
+		if slices.Contains(t.getSnapshot().Changes.Revoke, peer) {
+			return fmt.Errorf("%w; the revocation of %s is already queued, so repeat the approval once they are", err, peer)
+		}
+	}
+	return err
 }
 
-// canStoreReservationLocked reports whether the nodes that are up suffice for isReplicatedLocked in the next epoch's reservation.
-func (t *term) canStoreReservationLocked() bool {
+// canStoreReservationLocked reports whether the nodes that satisfy isUp suffice for isReplicatedLocked in the next epoch's reservation.
+func (t *term) canStoreReservationLocked(isUp func(*session) bool) bool {
 	reserved := *t.current
 	if !reserved.hasReservation() {
 		reserved.reserveEpoch()
 	}
 	for partition := range reserved.getReservedPartitions().All() {
-		if !t.countVotesLocked(getOwnerVotes(reserved.committee, partition), (*session).isUp).exceedsOneThird() {
+		if !t.countVotesLocked(getOwnerVotes(reserved.committee, partition), isUp).exceedsOneThird() {
 			return false
 		}
 	}
-	canStoreCommittee := func(s *session) bool { return s.isUp() || s.epoch == reserved.getEpoch() }
-	return t.countVotesLocked(t.witnesses, (*session).isUp).isMajority() &&
+	canStoreCommittee := func(s *session) bool { return isUp(s) || s.epoch == reserved.getEpoch() }
+	return t.countVotesLocked(t.witnesses, isUp).isMajority() &&
 		(len(reserved.PreviousWitnesses) == 0 || t.countVotesLocked(reserved.PreviousWitnesses, canStoreCommittee).isMajority())
 }
 

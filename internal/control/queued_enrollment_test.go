@@ -2,6 +2,7 @@ package control
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -53,5 +54,25 @@ func TestReplacementIsNotQueuedWhileAnotherPartitionPreventsAnEpoch(t *testing.T
 		require.ErrorIs(t, err, ErrUnavailable)
 		require.Empty(t, c.controller.Load().term.Load().getSnapshot().Changes.Revoke)
 		requireCall(c, (*Controller).ApplyChange, enrollment)
+	})
+}
+
+func TestReplacementIsNotQueuedWhileSilentWitnessesCountAsUp(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		time.Sleep(downTimeout)
+		leader := c.controller.Load().term.Load()
+		for _, id := range getNodeIDs(0, 3) {
+			c.processes[id].stop()
+			synctest.Wait()
+			// A paused process does not close its connection.
+			leader.mutex.Lock()
+			leader.getNodeSessionLocked(id).isDisconnected = false
+			leader.mutex.Unlock()
+		}
+		_, err := retryCall(c, (*Controller).ApplyChange, Change{
+			AddNodes: c.config.Genesis.Members[3:], Revoke: []identity.Peer{c.processes["n3"].peer}, IsForced: true,
+		})
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.Empty(t, leader.getSnapshot().Changes.Revoke)
 	})
 }

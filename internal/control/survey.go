@@ -42,14 +42,7 @@ func (t *term) surveyOwners(ctx context.Context) error {
 	if err := t.waitForReconnection(ctx); err != nil {
 		return err
 	}
-	t.mutex.Lock()
-	// The IDs of one term are consecutive, so that a later survey also answers an earlier one.
-	if t.survey.id == 0 {
-		t.survey.id = rand.Uint64() >> 1
-	}
-	t.survey = probeRound{id: t.survey.id + 1, requestedAt: time.Now()}
-	survey := t.survey
-	t.mutex.Unlock()
+	survey := t.startSurvey()
 	isAwaited := func(s *session) bool {
 		return s.probes == nil || s.probes.Survey < survey.id || s.probes.Survey > t.survey.id || s.createdAt.After(survey.requestedAt)
 	}
@@ -62,6 +55,18 @@ func (t *term) surveyOwners(ctx context.Context) error {
 		return fmt.Errorf("%w: it is waiting for the probes of a node or gateway that has just connected", ErrUnavailable)
 	}
 	return err
+}
+
+// startSurvey makes the next advice request fresh probes.
+func (t *term) startSurvey() probeRound {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// The IDs of one term are consecutive, so that a later survey also answers an earlier one.
+	if t.survey.id == 0 {
+		t.survey.id = rand.Uint64() >> 1
+	}
+	t.survey = probeRound{id: t.survey.id + 1, requestedAt: time.Now()}
+	return t.survey
 }
 
 // hasServingSessionLocked reports whether a gateway or an owner is up and satisfies condition.
