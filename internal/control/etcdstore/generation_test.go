@@ -139,3 +139,23 @@ func TestRolledBackMajorityWithAnEarlierReleaseDoesNotCrash(t *testing.T) {
 	go func() { _ = paused.runMember(t.Context(), paused.readGeneration()) }()
 	waitForValue(t, members, "last")
 }
+
+// A member with a hung disk answers surveys, but never votes.
+func TestMemberJoinsAnEarlierReleaseIfAMajorityWithoutItElectsNoLeader(t *testing.T) {
+	t.Parallel()
+	for name, usesSeeds := range map[string]bool{"earlier release hangs": false, "this release hangs": true} {
+		t.Run(name, func(t *testing.T) {
+			members := startMembers(t, 3)
+			writeValue(t, members, "value")
+			waitForValue(t, members, "value")
+			generation := members[0].store.readGeneration()
+			for _, member := range members {
+				member.stop()
+			}
+			members[1].serveConstantStatus(memberStatus{Generation: generation})
+			members[2].serveConstantStatus(memberStatus{Generation: generation, UsesSeeds: usesSeeds, HasLeader: !usesSeeds})
+			members[0].start()
+			require.Eventually(t, func() bool { return members[0].store.getStatus().Generation == generation }, testTimeout, 20*time.Millisecond)
+		})
+	}
+}

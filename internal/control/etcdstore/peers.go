@@ -103,11 +103,11 @@ func (s survey) hasResumingMember(generation string) bool {
 	})
 }
 
-// findMemberAwaitingVotes returns a member of an earlier release that runs without a leader, if a majority needs both
-// releases. While a member is absent it never leaves its generation, so the others must join that.
+// findMemberAwaitingVotes returns a member of an earlier release that runs without a leader. While a member
+// is absent or hung it joins no new generation, so the others must join its own if a majority needs it.
 func (s survey) findMemberAwaitingVotes() (memberStatus, bool) {
 	return s.findMember(func(status memberStatus) bool {
-		return s.needsMixedMajority() && !status.UsesSeeds && !status.IsEmpty && !status.HasLeader && status.Generation != ""
+		return !status.UsesSeeds && !status.IsEmpty && !status.HasLeader && status.Generation != ""
 	})
 }
 

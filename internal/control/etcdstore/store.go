@@ -75,6 +75,8 @@ type Store struct {
 	isRejoining bool
 	// foundingWaitStartTime is when the member began to wait for another one to found a generation, or zero.
 	foundingWaitStartTime time.Time
+	// electionWaitStartTime is when the current wait for singleReleaseTimeout began, or zero.
+	electionWaitStartTime time.Time
 }
 
 type runningMember struct {
