@@ -63,7 +63,8 @@ func (t *term) describeGatewaysLocked(state *snapshot) []health.Gateway {
 			continue
 		}
 		gateway := health.Gateway{ID: peer.ID, IsDown: s.isDown(), Epoch: s.epoch, Version: s.version}
-		gateway.IsReadOnly = !hasActiveWriterKey(current.WriterKeys, peer.ID)
+		gateway.HasUnknownKey = s.writerKeyID != 0 && !current.IsWriterKeyActive(s.writerKeyID) && !current.IsWriterKeyRetired(s.writerKeyID)
+		gateway.IsReadOnly = gateway.HasUnknownKey || !hasActiveWriterKey(current.WriterKeys, peer.ID)
 		if s.traffic != nil && s.isUp() {
 			gateway.Reads = health.ResponseCounts(s.traffic.RecentReads)
 			gateway.Writes = health.ResponseCounts(s.traffic.RecentWrites)

@@ -172,7 +172,7 @@ func (t *term) recordPollLocked(s *session, poll membership.Heartbeat) error {
 	default:
 		s.storedSequence = 0
 	}
-	s.traffic, s.slowNodes, s.fillAddress = poll.Traffic, poll.SlowNodes, poll.FillAddress
+	s.traffic, s.slowNodes, s.fillAddress, s.writerKeyID = poll.Traffic, poll.SlowNodes, poll.FillAddress, poll.WriterKeyID
 	s.format, s.version = max(poll.Format, 1), poll.Version
 	if isAhead && poll.Collected != nil {
 		return newInvalidError("no document supports epoch %d and policy version %d", poll.Epoch, poll.PolicyVersion)

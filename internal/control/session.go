@@ -63,9 +63,10 @@ type session struct {
 	// gaps also covers the reports of earlier incarnations.
 	gaps    slotGaps
 	traffic *membership.Traffic
-	// slowNodes and fillAddress are set only for gateways.
+	// slowNodes, fillAddress and writerKeyID are set only for gateways.
 	slowNodes   []committee.NodeID
 	fillAddress netip.AddrPort
+	writerKeyID uint32
 
 	// probes is nil until the process reports any.
 	probes        *reachability.Report

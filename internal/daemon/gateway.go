@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -170,6 +171,7 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig, limits g
 		agent.SetFillAddress(listener.Addr().(*net.TCPAddr).AddrPort())
 		p.group.Go(func() error { return endpoint.Serve(listener, monitor.WrapHandler(handler.HandleFill)) })
 	}
+	agent.SetWriterKeyID(blob.GetWriterKeyID(p.identity.SigningKey.Public().(ed25519.PublicKey)))
 	p.group.Go(func() error { return agent.Run(serviceCtx, nil) })
 	p.group.Go(func() error {
 		probe.Run(ctx, probe.Config{Self: p.identity.Peer, Endpoint: endpoint, Agent: agent})

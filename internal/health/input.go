@@ -70,8 +70,10 @@ type Gateway struct {
 	IsDown  bool   `json:"is_down"`
 	Epoch   uint64 `json:"epoch"`
 	Version string `json:"version"`
-	// IsReadOnly means that all its writer keys are retired.
+	// IsReadOnly means that all its writer keys are retired, or HasUnknownKey.
 	IsReadOnly bool `json:"-"`
+	// HasUnknownKey means that the committee does not list the key with which it signs.
+	HasUnknownKey bool `json:"-"`
 	// UnreachableNodes are the nodes that this gateway fails to reach.
 	UnreachableNodes []committee.NodeID `json:"-"`
 	// Reads and Writes count the responses of the last few seconds.

@@ -24,6 +24,8 @@ const (
 	FlagUnsynced    = "unsynced"
 )
 
+const causeUnknownKey = "signing with a key that is not enrolled; repeat 'gimbal enroll approve --replace'"
+
 // Flags lists every flag in Verdict.NodeFlags.
 var Flags = []string{
 	FlagDiskEmpty, FlagDiskFailed, FlagDiskFull, FlagDiskOld,
@@ -124,6 +126,9 @@ func (v *Verdict) assessGateways(input Input) {
 			continue
 		}
 		upCount++
+		if gateway.HasUnknownKey {
+			addProblem(gateway, causeUnknownKey)
+		}
 		if input.isLagging(gateway.Epoch) {
 			addProblem(gateway, describeLag(input, gateway.Epoch))
 		}
@@ -221,7 +226,7 @@ func (v *Verdict) describeNodes(input Input) {
 		}
 		addProblem(hasDiskProblem, disk.flag, disk.cause)
 		addProblem(node.IsReadOnly && !node.HasUnknownKey, FlagReadOnly, "refusing writes")
-		addProblem(node.HasUnknownKey, FlagReadOnly, "signing with a key that is not enrolled; repeat 'gimbal enroll approve --replace'")
+		addProblem(node.HasUnknownKey, FlagReadOnly, causeUnknownKey)
 		if addProblem(node.Epoch == 0, FlagStoreClosed, "the store is not open"); node.Epoch == 0 {
 			continue
 		}

@@ -51,6 +51,7 @@ type Agent struct {
 	config       Config
 	incarnation  uint64
 	fillAddress  atomic.Pointer[netip.AddrPort]
+	writerKeyID  atomic.Uint32
 	view         atomic.Pointer[View]
 	policy       atomic.Pointer[signedPolicy]
 	changed      atomic.Pointer[chan struct{}]
@@ -163,6 +164,9 @@ func (a *Agent) GetIncarnation() uint64 {
 
 // SetFillAddress makes later polls announce where this gateway serves fills.
 func (a *Agent) SetFillAddress(address netip.AddrPort) { a.fillAddress.Store(&address) }
+
+// SetWriterKeyID makes later polls announce the key with which this gateway signs.
+func (a *Agent) SetWriterKeyID(id uint32) { a.writerKeyID.Store(id) }
 
 // InstallCommittee verifies, persists and then publishes a committee that a peer forwarded.
 // It ignores one that is not newer than the current committee.

@@ -120,7 +120,7 @@ func (s *heartbeatSender) buildPoll(previous HeartbeatReply) Heartbeat {
 		s.traffic = s.meter.measureRates()
 	}
 	poll := s.agent.describeDocuments(previous.Collect)
-	poll.Traffic, poll.Version = s.traffic, version.GetVersion()
+	poll.Traffic, poll.Version, poll.WriterKeyID = s.traffic, version.GetVersion(), s.agent.writerKeyID.Load()
 	if address := s.agent.fillAddress.Load(); address != nil {
 		poll.FillAddress = *address
 	}
