@@ -99,6 +99,7 @@ func (t *term) mergeSnapshot(next, other *snapshot, checkpointEpoch uint64) erro
 		// The epoch has applied the stored changes, unless a later leader reserved another or this one has queued more.
 		if !next.isRecovered && next.reservedEpoch <= other.getEpoch() {
 			next.Changes = next.Changes.getDeferred()
+			next.dropOutdatedRequests(next.reservedEpoch, other.committee)
 		}
 		next.isRecovered = false
 		next.PreviousWitnesses = nil
@@ -136,6 +137,7 @@ func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 		if !isSameEpoch && other.reservedEpoch <= s.getEpoch() {
 			// Applying the changes of other again would undo later ones.
 			s.Changes = own.Changes
+			s.dropOutdatedRequests(other.reservedEpoch, s.committee)
 		}
 		if !isSameEpoch {
 			s.PreviousWitnesses, s.History.FinishedSlots = own.PreviousWitnesses, own.History.FinishedSlots
@@ -149,6 +151,21 @@ func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 		s.reservedEpoch = other.reservedEpoch
 		if s.isRecovered {
 			s.reserveEpoch()
+		}
+	}
+}
+
+// dropOutdatedRequests removes the requests that epochs after reservedEpoch, that of s, may have completed or cancelled.
+// Intact witnesses hold a later state, which replaces s.
+func (s *state) dropOutdatedRequests(reservedEpoch uint64, latest *committee.Committee) {
+	if reservedEpoch >= latest.Epoch {
+		return
+	}
+	s.Rotation, s.Remainder = nil, nil
+	for node := range s.DrainedNodes {
+		// A removal becomes a drain, because its revocation cannot be undone and the name may have enrolled again.
+		if s.DrainedNodes[node] = false; latest.GetSlotCount(node) > 0 {
+			delete(s.DrainedNodes, node)
 		}
 	}
 }

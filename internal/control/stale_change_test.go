@@ -2,6 +2,7 @@ package control
 
 import (
 	"crypto/ed25519"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/health"
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
@@ -46,5 +48,40 @@ func TestQueuedChangeOfAnOldCheckpointUndoesNoLaterChange(t *testing.T) {
 		recovered := old.clone()
 		require.NoError(t, leader.mergeSnapshot(recovered, latest.clone(), latest.getEpoch()))
 		require.Equal(t, latest.committee.WriterKeys, leader.getWriterKeys(recovered))
+	})
+}
+
+func TestOldCheckpointRepeatsNoCancelledRemoval(t *testing.T) {
+	runClusterTest(t, 6, 0, nil, func(t *testing.T, c *testCluster) {
+		c.applyChange(Change{Drain: getNodeIDs(5, 6)})
+		c.waitForHandover()
+		c.setProgress(progressNone)
+		c.applyChange(Change{Remove: getNodeIDs(4, 5)})
+		leader := c.controller.Load().term.Load()
+		old := leader.getSnapshot()
+		require.Positive(t, c.applyChange(Change{Activate: getNodeIDs(4, 5)}).GetSlotCount("n4"))
+		latest := leader.getSnapshot().clone()
+		latest.revision = 1
+
+		for _, pair := range [][2]*snapshot{{old, latest}, {latest, old}} {
+			merged := pair[0].clone()
+			merged.isRecovered = false
+			require.NoError(t, leader.mergeSnapshot(merged, pair[1].clone(), pair[1].getEpoch()))
+			require.Equal(t, map[committee.NodeID]bool{"n5": false}, merged.DrainedNodes)
+		}
+	})
+}
+
+func TestGatewayWithAnUnlistedWriterKeyMakesWritesUnavailable(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		listedID := blob.GetWriterKeyID(testPublicKey)
+		c.gateway.agent.SetWriterKeyID(listedID)
+		time.Sleep(downTimeout)
+		require.Equal(t, health.Healthy, c.getStatus().Health)
+		c.gateway.agent.SetWriterKeyID(listedID + 1)
+		time.Sleep(downTimeout)
+		status := c.getStatus()
+		require.Equal(t, health.WritesUnavailable, status.Health)
+		require.Contains(t, strings.Join(status.Warnings, "\n"), "gateway g0: signing with a key that is not enrolled")
 	})
 }
