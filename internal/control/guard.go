@@ -113,8 +113,11 @@ func checkActivations(previous *snapshot, change Change, plan epochPlan) error {
 			return fmt.Errorf("%w: node %s cannot gain slots: %s", ErrUnavailable, node, cause)
 		case condition != rotation.Eligible:
 			return newInvalidError("node %s cannot gain slots: %s", node, cause)
-		case slices.Contains(plan.FullNodes, node) && plan.Remainder == nil && !slices.ContainsFunc(plan.Moves, isGain):
+		case plan.Remainder != nil || slices.ContainsFunc(plan.Moves, isGain):
+		case slices.Contains(plan.FullNodes, node):
 			return newInvalidError("node %s cannot gain slots: too little free space", node)
+		default:
+			return newInvalidError("node %s cannot gain slots: its weight and the limits of its host and zone give it less than one slot", node)
 		}
 	}
 	return nil
@@ -203,7 +206,7 @@ func checkRevokedAdmins(next *snapshot, change Change) error {
 func (t *term) checkGateways(previous, next *snapshot, cluster rotation.Cluster) error {
 	hasGateway := func(s *snapshot, mustWrite bool) bool {
 		return slices.ContainsFunc(cluster.Gateways, func(gateway health.Gateway) bool {
-			return !gateway.IsDown && (!mustWrite || hasActiveWriterKey(t.getWriterKeys(s), gateway.ID)) &&
+			return !gateway.IsDown && (!mustWrite || !gateway.HasUnknownKey && hasActiveWriterKey(t.getWriterKeys(s), gateway.ID)) &&
 				!slices.Contains(s.Changes.Revoke, identity.Peer{Role: identity.RoleGateway, ID: gateway.ID})
 		})
 	}

@@ -78,3 +78,12 @@ func TestCancelledRemovalKeepsTheWeight(t *testing.T) {
 		require.Equal(t, 25, member.Weight)
 	})
 }
+
+func TestActivationFailsIfTheShareIsBelowOneSlot(t *testing.T) {
+	setParams := func(config *Config) { config.Genesis.Params.ShardCount, config.Genesis.Params.PartitionCount = 4, 1 }
+	runClusterTest(t, 4, 1, setParams, func(t *testing.T, c *testCluster) {
+		_, err := retryCall(c, (*Controller).ApplyChange, Change{Activate: getNodeIDs(4, 5)})
+		require.ErrorIs(t, err, ErrInvalid)
+		require.ErrorContains(t, err, "node n4 cannot gain slots")
+	})
+}
