@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 
@@ -38,17 +39,8 @@ func TestSurveyAsksTheOwnersOfANewerEpoch(t *testing.T) {
 		outdated := cluster.Committee
 		current := cluster.AdvanceEpoch(
 			committeetest.MoveShards("n4", 0), committeetest.MoveShards("n5", 1), committeetest.MoveShards("n6", 2))
-		network, id := rpctest.NewNetwork(1), blob.ID{1}
-		for _, member := range current.Members {
-			host := network.NewHost(identity.Peer{Role: identity.RoleNode, ID: string(member.ID)})
-			listener, err := host.Listen(member.Address)
-			require.NoError(t, err)
-			node := rpc.NewEndpoint(rpc.Config{Network: host})
-			defer node.Close()
-			go func() { _ = node.Serve(listener, newOwnerHandler(current, member.ID, id)) }()
-		}
-		endpoint := rpc.NewEndpoint(rpc.Config{Network: network.NewHost(identity.RootOperator)})
-		defer endpoint.Close()
+		id := blob.ID{1}
+		endpoint := serveMembers(t, current, func(node committee.NodeID) rpc.Handler { return newOwnerHandler(current, node, id) })
 		survey := RiskSurvey{Endpoint: endpoint, Committee: outdated, ClusterKey: cluster.ClusterPublicKey, MinShardCount: 5}
 		shardCounts := map[blob.ID]ShardCounts{}
 		require.NoError(t, survey.VisitBlobs(t.Context(), func(id blob.ID, counts ShardCounts) error {
@@ -58,4 +50,35 @@ func TestSurveyAsksTheOwnersOfANewerEpoch(t *testing.T) {
 		require.Equal(t, map[blob.ID]ShardCounts{id: {Served: 4}}, shardCounts)
 		require.Empty(t, survey.FailedNodes)
 	})
+}
+
+func TestSurveyFailsIfAHolderRunsFormat1(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		current := committeetest.New(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: 1 << 10}, 4).Committee
+		endpoint := serveMembers(t, current, func(node committee.NodeID) rpc.Handler {
+			if node == "n0" {
+				return newOwnerHandler(current, node, blob.ID{1})
+			}
+			return func(_ context.Context, call *rpc.Call) error { return fmt.Errorf("unknown method %d", call.Method) }
+		})
+		survey := RiskSurvey{Endpoint: endpoint, Committee: current, MinShardCount: 3}
+		err := survey.VisitBlobs(t.Context(), func(id blob.ID, _ ShardCounts) error { return fmt.Errorf("blob %s is listed", id) })
+		require.ErrorContains(t, err, "upgrade node n1")
+	})
+}
+
+// serveMembers serves the result of newHandler for each member of current, and returns an operator's endpoint.
+func serveMembers(t *testing.T, current *committee.Committee, newHandler func(committee.NodeID) rpc.Handler) *rpc.Endpoint {
+	network := rpctest.NewNetwork(1)
+	for _, member := range current.Members {
+		host := network.NewHost(identity.Peer{Role: identity.RoleNode, ID: string(member.ID)})
+		listener, err := host.Listen(member.Address)
+		require.NoError(t, err)
+		node := rpc.NewEndpoint(rpc.Config{Network: host})
+		t.Cleanup(func() { node.Close() })
+		go func() { _ = node.Serve(listener, newHandler(member.ID)) }()
+	}
+	endpoint := rpc.NewEndpoint(rpc.Config{Network: network.NewHost(identity.RootOperator)})
+	t.Cleanup(func() { endpoint.Close() })
+	return endpoint
 }
