@@ -65,7 +65,8 @@ type enrollApproveCommand struct {
 	operatorFlags
 
 	Path          string `arg:"" name:"request" default:"-" help:"File with the request; - is standard input."`
-	ShouldReplace bool   `name:"replace" env:"-" help:"Accept new keys for a name that is already enrolled, and revoke its earlier certificates."`
+	ShouldReplace bool   `name:"replace" xor:"keys" env:"-" help:"Accept new keys for a name that is already enrolled, and revoke its earlier certificates."`
+	IsReadOnly    bool   `name:"read-only" xor:"keys" env:"-" help:"Let a node that lost its keys serve reads with new ones, without a revocation. It needs no epoch."`
 	IsForced      bool   `name:"force" env:"-" help:"Approve new keys or a new address even if reads or writes stop until the process runs with them."`
 }
 
@@ -123,14 +124,19 @@ func (c *enrollApproveCommand) registerProcess(ctx context.Context, client *cont
 		if isMember {
 			change.AddNodes[0].Weight = cmp.Or(request.Weight, known.Weight)
 		}
-		earlier, err = checkMember(current, change.AddNodes[0])
+		if earlier, err = checkMember(current, change.AddNodes[0]); c.IsReadOnly {
+			// An unchanged member is approved without an epoch.
+			change.AddNodes[0].SigningKey = known.SigningKey
+		}
 	}
 	switch {
 	case err != nil:
 		return 0, err
+	case c.IsReadOnly && (peer.Role != identity.RoleNode || !earlier.hasOtherKeys):
+		return 0, fmt.Errorf("--read-only needs a node that is a member with other keys, which %s is not", peer)
 	case c.ShouldReplace && earlier.exists:
 		change.Revoke = []identity.Peer{peer}
-	case earlier.hasOtherKeys:
+	case earlier.hasOtherKeys && !c.IsReadOnly:
 		return 0, fmt.Errorf("%s is already a member with other keys: choose another ID, or pass --replace to revoke them", peer)
 	case earlier.hasSameKey && !request.HasValidSignature():
 		return 0, fmt.Errorf("%s is already a member, and its key has not signed this request: "+
@@ -139,6 +145,9 @@ func (c *enrollApproveCommand) registerProcess(ctx context.Context, client *cont
 		return client.GetEnrollmentEpoch(ctx, peer)
 	}
 	result, err := client.ApplyChange(ctx, change)
+	if errors.Is(err, control.ErrUnavailable) && c.ShouldReplace && peer.Role == identity.RoleNode && earlier.hasOtherKeys {
+		err = fmt.Errorf("%w; if nodes cannot start because they lost their keys, approve them with --read-only first", err)
+	}
 	return result.Epoch, err
 }
 

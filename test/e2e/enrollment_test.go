@@ -2,6 +2,8 @@ package e2e_test
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -26,6 +28,38 @@ func TestMembersEnrollAgainWhileNoNodeCanConnect(t *testing.T) {
 	for _, host := range hosts[3:] {
 		host.startProcess(t)
 	}
+	gateway.waitUntilWritable(t)
+	gateway.checkBlobs(t, blobs)
+}
+
+func TestNodesEnrollAgainAfterAllLoseTheirIdentities(t *testing.T) {
+	t.Parallel()
+	directory, hosts, gateway := deployCluster(t)
+	blobs, nodes, gatewayHost := gateway.putBlobs(t, 3), hosts[3:7], hosts[7]
+	enrollAndStart := func(node *testHost, flags ...string) {
+		grant := requireSuccess(t, node.createRequest(t), append([]string{"enroll", "approve", "--dir", directory}, flags...)...)
+		requireSuccess(t, grant, "enroll", "accept", "--dir", node.directory)
+		node.startProcess(t)
+	}
+	require.Contains(t, runCommand(t, nodes[0].createRequest(t), "enroll", "approve", "--read-only", "--dir", directory).stderr, "other keys")
+	gatewayHost.process.stopWithSignal(t, syscall.SIGTERM)
+	for _, node := range nodes {
+		node.process.stopWithSignal(t, syscall.SIGTERM)
+		require.NoError(t, os.RemoveAll(filepath.Join(node.directory, "identity")))
+	}
+	for _, node := range nodes {
+		enrollAndStart(node, "--read-only")
+	}
+	for _, node := range nodes {
+		node.waitUntilReady(t)
+	}
+	for _, node := range nodes {
+		node.process.stopWithSignal(t, syscall.SIGTERM)
+		enrollAndStart(node, "--replace", "--force")
+		node.waitUntilReady(t)
+	}
+	gatewayHost.startProcess(t)
+	waitUntilSettled(t, directory)
 	gateway.waitUntilWritable(t)
 	gateway.checkBlobs(t, blobs)
 }
