@@ -122,6 +122,13 @@ func GetAllocatedSize(info fs.FileInfo) int64 {
 	return info.Size()
 }
 
+// IsOtherFile reports whether a and b describe different inodes. os.SameFile does not accept the results of a vfs.FS.
+func IsOtherFile(a, b fs.FileInfo) bool {
+	first, isFirstSystemFile := a.Sys().(*syscall.Stat_t)
+	second, isSecondSystemFile := b.Sys().(*syscall.Stat_t)
+	return isFirstSystemFile && isSecondSystemFile && (first.Dev != second.Dev || first.Ino != second.Ino)
+}
+
 // mapHugeBuffer returns nil if the kernel refuses. The memory is outside the Go heap, and is unmapped once
 // the Buffer is unreachable.
 func mapHugeBuffer() *Buffer {

@@ -15,6 +15,9 @@ var DefaultFS = vfs.Default
 // GetAllocatedSize returns the space that a file takes.
 func GetAllocatedSize(info fs.FileInfo) int64 { return info.Size() }
 
+// IsOtherFile reports false, since only Linux compares inodes.
+func IsOtherFile(_, _ fs.FileInfo) bool { return false }
+
 func punchHole(vfs.File, int64, int64) error { return errors.ErrUnsupported }
 
 func mapHugeBuffer() *Buffer { return nil }

@@ -234,13 +234,14 @@ func (x *index) flushBuffers() {
 	defer batch.Close()
 	sequence := x.fillBatch(batch)
 	if batch.Empty() {
+		x.db.replaceUnlinkedFiles(x.closing)
 		return
 	}
 	if err := batch.Commit(pebble.Sync); err != nil {
 		x.onCorruption(err) // retryFS hides every error of the disk
 		return
 	}
-	if x.db.fs.isFrozen() {
+	if !x.db.replaceUnlinkedFiles(x.closing) {
 		return
 	}
 	x.mutex.Lock()

@@ -30,6 +30,7 @@ func (s *Store) Run(ctx context.Context) error {
 	tasks.Go(func() { s.repeatTask(ctx, "reserve", maintenanceInterval, maintenanceInterval, s.refillReserveFiles) })
 	tasks.Go(func() { s.repeatTask(ctx, "probe", probeInterval, probeInterval, s.CheckDisk) })
 	tasks.Go(func() { s.repeatTask(ctx, "read probe", maintenanceInterval, maintenanceInterval, s.checkReads) })
+	tasks.Go(func() { s.repeatTask(ctx, "returned segments", probeInterval, probeInterval, s.detectReturnedSegments) })
 	tasks.Go(func() { s.repeatTask(ctx, "scrub", scrubStartDelay, scrubPause, s.scrubPairs) })
 	select {
 	case <-ctx.Done():
@@ -79,6 +80,11 @@ func (s *Store) maintainDisk(context.Context) error {
 		s.fail(fmt.Errorf("%w: a read of the index failed", ErrReopen))
 		return nil
 	}
+	if err := s.index.db.fs.getFailure(); errors.Is(err, ErrReopen) {
+		s.fail(err)
+		return nil
+	}
+	wait.SendSignal(s.index.changed) // The flush loop then looks for unlinked files.
 	s.index.db.updateCompactionPause()
 	s.abortWriters(writerIdleTimeout)
 	s.segments.closeBackgroundFiles()

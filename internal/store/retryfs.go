@@ -31,6 +31,7 @@ type retryFS struct {
 	abandoned chan struct{}
 	abandon   func()
 	pacer     tablePacer
+	files     trackedFiles
 	// runAttempt makes one attempt of an operation, and may free space for it.
 	runAttempt func(operation func() error) error
 
@@ -44,7 +45,7 @@ type retryFS struct {
 func newRetryFS(base vfs.FS, onError func(error)) *retryFS {
 	r := &retryFS{FS: base, onError: onError, abandoned: make(chan struct{}), failing: make(chan struct{})}
 	r.abandon = sync.OnceFunc(func() { close(r.abandoned) })
-	r.runAttempt = runOnce
+	r.runAttempt, r.files.infos = runOnce, map[string]fs.FileInfo{}
 	return r
 }
 
@@ -122,7 +123,15 @@ func (r *retryFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		defer r.retryOperation(syncDirectory)
 	}
 	var file vfs.File
-	if !r.retryOperation(func() (err error) { file, err = r.FS.Create(name, category); return err }) {
+	if !r.retryOperation(func() (err error) {
+		if file, err = r.FS.Create(name, category); err != nil {
+			return err
+		}
+		if err = r.files.addFile(name, file); err != nil {
+			_ = file.Close() // nothing was written
+		}
+		return err
+	}) {
 		return vfs.NewMem().Create("discarded", category)
 	}
 	return &retryFile{File: file, fs: r, isLog: path.Ext(name) == ".log", isTable: path.Ext(name) == ".sst"}, nil
@@ -151,6 +160,7 @@ func (r *retryFS) Rename(oldName, newName string) error {
 }
 
 func (r *retryFS) Remove(name string) error {
+	r.files.forgetFile(name)
 	r.retryOperation(func() error {
 		if err := r.FS.Remove(name); !errors.Is(err, fs.ErrNotExist) {
 			return err
