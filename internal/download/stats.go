@@ -43,6 +43,11 @@ type clusterStats struct {
 // initialStats assumes 100 Mbit/s until the first read has finished.
 var initialStats = clusterStats{secondsPerByte: 8 / 100e6, requestCost: limitedRequestCost, hedgeDelay: minHedgeDelay}
 
+// GetSilence returns the time since the last reply of any node to a fetch.
+func (d *Downloader) GetSilence() time.Duration {
+	return time.Since(d.creationTime) - time.Duration(d.arrivalNanoseconds.Load())
+}
+
 // IsLinkLimited reports whether the nodes' uplinks have lately been the bottleneck.
 func (d *Downloader) IsLinkLimited() bool { return d.stats.Load().linkRate > 0 }
 

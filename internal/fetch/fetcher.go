@@ -60,6 +60,7 @@ type Downloader interface {
 	Fetch(ctx context.Context, request download.Request, sink download.Sink) (liveness.Result, error)
 	GetQueueDelay() time.Duration
 	IsLinkLimited() bool
+	GetSilence() time.Duration
 	IsOutageConfirmed(id blob.ID) bool
 	HasLeaderContact() bool
 }

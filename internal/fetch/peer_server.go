@@ -17,6 +17,18 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
+// maxNodeSilence leaves most of FirstByteTimeout to the other gateway's own fetch.
+const maxNodeSilence = FirstByteTimeout * 3 / 8
+
+// cancelOnNodeSilence calls cancel once no node has replied for maxNodeSilence, unless ctx ends first. Behind a backlog
+// replies keep arriving, so only this gateway can distinguish that from being cut off.
+func (s *Fetcher) cancelOnNodeSilence(ctx context.Context, cancel context.CancelFunc) {
+	defer cancel()
+	for silence := time.Duration(0); silence < maxNodeSilence && wait.Sleep(ctx, maxNodeSilence-silence); {
+		silence = s.config.Downloader.GetSilence()
+	}
+}
+
 // ServeFill answers another gateway, for the public audience.
 func (s *Fetcher) ServeFill(ctx context.Context, call *rpc.Call, params blob.Params) error {
 	isRead := call.Class == rpc.ClassRead || call.Class == rpc.ClassStream
@@ -27,6 +39,8 @@ func (s *Fetcher) ServeFill(ctx context.Context, call *rpc.Call, params blob.Par
 	if err := codec.Unmarshal(call.Header, &request); err != nil || request == (wire.FillRequest{}) {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	r := s.NewReader(ctx, ReadRequest{ID: request.ID, Params: params, ArrivalTime: time.Now()})
 	defer r.Close()
 	switch {
@@ -41,6 +55,9 @@ func (s *Fetcher) ServeFill(ctx context.Context, call *rpc.Call, params blob.Par
 	r.isForPeer, r.isStarted, r.mayStream, r.isStreamed = true, true, request.MayShrink, call.Class == rpc.ClassStream
 	r.peerStartTime = time.Unix(0, call.Priority)
 	r.timeout = min(cmp.Or(request.Timeout, StreamTimeout), StreamTimeout)
+	if !r.isStreamed {
+		go s.cancelOnNodeSilence(ctx, cancel)
+	}
 	err := r.sendFill(call, stripeRun{request.FirstStripe, request.StripeCount})
 	if errors.Is(err, liveness.ErrNotFound) || errors.Is(err, errNotApplicable) {
 		return call.Send(codec.Marshal(wire.FillPart{IsDeclined: true}))

@@ -80,3 +80,17 @@ func TestFillBehindABacklogIsNotRepeatedAtTheNodes(t *testing.T) {
 		})
 	}
 }
+
+func TestCutOffPeerLeavesTimeForASlowFetchFromTheNodes(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		g.latency = 360 * time.Millisecond
+		g.members[1].link.isCut.Store(true)
+		for _, usesFills := range []bool{false, true} {
+			g.isLinkLimited.Store(usesFills)
+			for range 30 {
+				g.members[0].requireRead(g.addRemoteBlob(1000))
+			}
+		}
+		require.Positive(t, g.members[0].getMetric("failed_fills_total"))
+	})
+}

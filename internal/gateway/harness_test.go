@@ -240,6 +240,14 @@ func (l *gatewayLink) Fetch(ctx context.Context, request download.Request, sink 
 	return l.fakeCluster.Fetch(ctx, request, sink)
 }
 
+// GetSilence assumes that other fetches receive replies unless isCut.
+func (l *gatewayLink) GetSilence() time.Duration {
+	if l.isCut.Load() {
+		return time.Hour
+	}
+	return 0
+}
+
 // harness is a Gateway on a fakeCluster.
 type harness struct {
 	*fakeCluster
