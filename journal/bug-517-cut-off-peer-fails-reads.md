@@ -7,3 +7,4 @@
 - **Test:** `TestCutOffPeerLeavesTimeForASlowFetchFromTheNodes`.
 - **Cost and limits:** If the nodes send an owner nothing at all for 300 ms, its fills are repeated at the nodes. An owner that still receives replies, but from too few shards,
   can hold fills for 3 s until it detects that and refuses them. So can an owner of an older release.
+  One run of the launch in bug 509's journal had no failed read, no refusal and a background p99 of 649 ms.

@@ -84,14 +84,21 @@ func (w *responseWriter) extendWriteDeadline(now time.Time, byteCount int) {
 	getDuration := func(size int64) time.Duration { return time.Duration(size/minClientRate) * time.Second }
 	lead := min(max(getDuration(w.sentBytes)-now.Sub(w.statusTime), 0), maxClientLead)
 	deadline := now.Add(lead + getDuration(int64(max(byteCount, minTimedSize))) + clientTimeout)
-	if deadline.Sub(w.writeDeadline) > time.Second {
+	if deadline.Sub(w.writeDeadline) > time.Second && !w.isStreamClosed() {
 		w.writeDeadline = deadline
 		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline)
 	}
 }
 
 func (w *responseWriter) setReadDeadline(deadline time.Time) {
-	_ = http.NewResponseController(w.ResponseWriter).SetReadDeadline(deadline)
+	if !w.isStreamClosed() {
+		_ = http.NewResponseController(w.ResponseWriter).SetReadDeadline(deadline)
+	}
+}
+
+// isStreamClosed reports whether the HTTP/2 stream has ended. net/http would never stop the timer of a later deadline.
+func (w *responseWriter) isStreamClosed() bool {
+	return w.connection == nil && w.clientContext.Err() != nil
 }
 
 func (w *responseWriter) writeJSON(status int, value any) {

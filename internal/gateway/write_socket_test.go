@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"net/http/httptrace"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -84,4 +86,28 @@ func TestUndeclaredHTTP2DigestAfterADeclaredTrailerIsRefused(t *testing.T) {
 func TestUndeclaredHTTP2DigestAsTheOnlyTrailerIsRefused(t *testing.T) {
 	knownbug.ExpectFailure(t, 475)
 	require.Equal(t, http.StatusBadRequest, putWithUndeclaredHTTP2Digest(t, http.Header{}))
+}
+
+type deadlineRecorder struct {
+	http.ResponseWriter
+	deadlineCount int
+}
+
+func (r *deadlineRecorder) SetReadDeadline(deadline time.Time) error {
+	return r.SetWriteDeadline(deadline)
+}
+
+func (r *deadlineRecorder) SetWriteDeadline(time.Time) error {
+	r.deadlineCount++
+	return nil
+}
+
+func TestResetHTTP2StreamGetsNoDeadline(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	request := httptest.NewRequestWithContext(ctx, http.MethodPut, "/v1/blobs", strings.NewReader("hello"))
+	request.ProtoMajor = 2
+	recorder := &deadlineRecorder{ResponseWriter: httptest.NewRecorder()}
+	newHarness(t, Config{}).gateway.ServeHTTP(recorder, request)
+	require.Zero(t, recorder.deadlineCount)
 }

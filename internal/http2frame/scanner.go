@@ -81,6 +81,14 @@ func (s *Scanner) GetConnectionWindowIncrement() uint32 {
 	return binary.BigEndian.Uint32(s.prefix[frameHeaderSize:])
 }
 
+// GetDataSize returns what the frame that has just ended takes from the connection's window.
+func (s *Scanner) GetDataSize() int {
+	if !s.isFrameComplete() || s.prefix[typeOffset] != typeData {
+		return 0
+	}
+	return s.getFrameSize() - frameHeaderSize
+}
+
 // EncodePing returns a PING frame.
 func EncodePing(payload uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(pingHeader), payload)

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"context"
 	"encoding/binary"
 	"io"
 	"net"
@@ -31,8 +32,10 @@ type windowBudget struct {
 // net/http would buffer on the heap. It rewrites the increments of the connection's WINDOW_UPDATE frames.
 type inputLimitedConn struct {
 	net.Conn
-	budget *windowBudget
-	output http2frame.Scanner
+	budget        *windowBudget
+	input, output http2frame.Scanner
+	// unreturnedSize is the received DATA bytes that no increment has returned yet.
+	unreturnedSize atomic.Int64
 	// hasSentWindow follows the first WINDOW_UPDATE, which opens the window. Each later one returns consumed bytes.
 	hasSentWindow bool
 	consumedSize  atomic.Int64 // by handlers, since the last call of growWindow
@@ -57,26 +60,43 @@ func (c *inputLimitedConn) growWindow() int {
 	return increase
 }
 
+func (c *inputLimitedConn) Read(data []byte) (int, error) {
+	count, err := c.Conn.Read(data)
+	for offset := 0; offset < count; {
+		offset += c.input.ScanFrame(data[offset:count])
+		c.unreturnedSize.Add(int64(c.input.GetDataSize()))
+	}
+	return count, err
+}
+
 func (c *inputLimitedConn) Write(data []byte) (int, error) {
 	for offset := 0; offset < len(data); {
 		offset += c.output.ScanFrame(data[offset:])
 		increment := int(c.output.GetConnectionWindowIncrement())
 		if increment == 0 || offset < incrementSize { // The first one is within the first write, so it is never split.
-			continue
+			c.unreturnedSize.Add(-int64(increment))
+		} else if adjusted := c.adjustIncrement(increment); adjusted != increment {
+			data = slices.Clone(data)
+			binary.BigEndian.PutUint32(data[offset-incrementSize:], uint32(adjusted))
 		}
-		switch {
-		case !c.hasSentWindow:
-			c.hasSentWindow, increment = true, maxBufferedBodySize-initialWindowSize
-		case c.consumedSize.Load() >= grantInterval:
-			c.consumedSize.Store(0)
-			increment += c.growWindow()
-		default:
-			continue
-		}
-		data = slices.Clone(data)
-		binary.BigEndian.PutUint32(data[offset-incrementSize:], uint32(increment))
 	}
 	return c.Conn.Write(data)
+}
+
+// adjustIncrement returns the increment to send instead of net/http's.
+func (c *inputLimitedConn) adjustIncrement(increment int) int {
+	if !c.hasSentWindow {
+		c.hasSentWindow = true
+		return maxBufferedBodySize - initialWindowSize
+	}
+	// net/http returns bytes twice if a handler reads them while their stream is reset. An increment of 0 is invalid.
+	increment = max(min(increment, int(c.unreturnedSize.Load())), 1)
+	c.unreturnedSize.Add(-int64(increment))
+	if c.consumedSize.Load() >= grantInterval {
+		c.consumedSize.Store(0)
+		increment += c.growWindow()
+	}
+	return increment
 }
 
 func (c *inputLimitedConn) Close() error {
@@ -90,10 +110,14 @@ func (c *inputLimitedConn) Close() error {
 // countedBody adds what a handler reads to conn.consumedSize. A discarded body thus obtains no grant.
 type countedBody struct {
 	io.ReadCloser
-	conn *inputLimitedConn
+	conn          *inputLimitedConn
+	streamContext context.Context
 }
 
 func (b countedBody) Read(data []byte) (int, error) {
+	if err := b.streamContext.Err(); err != nil { // net/http has already returned the buffered bytes to the window.
+		return 0, err
+	}
 	count, err := b.ReadCloser.Read(data)
 	b.conn.consumedSize.Add(int64(count))
 	return count, err

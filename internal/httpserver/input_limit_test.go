@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -9,7 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+
+	"github.com/vanterra/gimbal/internal/http2frame"
 )
 
 func TestUnreadHTTP2BodyIsNotBufferedOnTheHeap(t *testing.T) {
@@ -121,4 +126,62 @@ func TestWindowGrantsStayWithinTheBudget(t *testing.T) {
 		require.Zero(t, c.growWindow())
 	}
 	require.Equal(t, uploadWindowSize-maxBufferedBodySize, (&inputLimitedConn{budget: &budget}).growWindow())
+}
+
+func TestBodyOfACanceledHTTP2UploadIsDiscarded(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	bodies := make(chan io.Reader, 1)
+	var readSize int
+	getCertificate, clientConfig := newCertificate(t)
+	server := startServer(t, Config{GetCertificate: getCertificate, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = r.Body.Read(make([]byte, 1)) // The rest of the first DATA frame stays buffered.
+		cancel()
+		<-r.Context().Done()
+		readSize, _ = r.Body.Read(make([]byte, 1))
+		bodies <- r.Body.(countedBody).ReadCloser
+	})})
+	c := &http.Client{Timeout: testTimeout, Transport: &http.Transport{TLSClientConfig: clientConfig, ForceAttemptHTTP2: true}}
+	defer c.CloseIdleConnections()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "https://"+server.GetAddress().String(), bytes.NewReader(make([]byte, 1<<20)))
+	require.NoError(t, err)
+	response, err := c.Do(request)
+	if err == nil {
+		defer response.Body.Close()
+	}
+	require.ErrorIs(t, err, context.Canceled)
+	body := <-bodies
+	assert.Zero(t, readSize, "bytes read after the reset")
+	require.Eventually(t, func() bool {
+		count, _ := body.Read(make([]byte, 1))
+		return count == 0
+	}, testTimeout, 50*time.Millisecond, "the body is still buffered")
+}
+
+// bufferConn reads from input and writes to output.
+type bufferConn struct {
+	net.Conn
+	input, output bytes.Buffer
+}
+
+func (c *bufferConn) Read(data []byte) (int, error)  { return c.input.Read(data) }
+func (c *bufferConn) Write(data []byte) (int, error) { return c.output.Write(data) }
+
+func TestWindowUpdatesReturnOnlyReceivedBytes(t *testing.T) {
+	const dataSize = 1000
+	var stream bufferConn
+	c := &inputLimitedConn{Conn: &stream, input: http2frame.NewClientScanner(), hasSentWindow: true}
+	stream.input.WriteString(http2.ClientPreface)
+	clientFramer, serverFramer := http2.NewFramer(&stream.input, &stream.output), http2.NewFramer(c, nil)
+	for _, increments := range [][]uint32{{dataSize, 1}, {dataSize - 1}, {dataSize}} {
+		require.NoError(t, clientFramer.WriteData(1, false, make([]byte, dataSize)))
+		_, err := io.ReadAll(c)
+		require.NoError(t, err)
+		for _, expected := range increments {
+			require.NoError(t, serverFramer.WriteWindowUpdate(0, dataSize))
+			frame, err := clientFramer.ReadFrame()
+			require.NoError(t, err)
+			require.Equal(t, expected, frame.(*http2.WindowUpdateFrame).Increment)
+		}
+	}
 }

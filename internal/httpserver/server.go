@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vanterra/gimbal/internal/http2frame"
 	"github.com/vanterra/gimbal/internal/presence"
 	"github.com/vanterra/gimbal/internal/tcp"
 	"github.com/vanterra/gimbal/internal/wait"
@@ -159,7 +160,7 @@ func (s *Server) serveConnection(c *Conn) {
 			c.enableHTTP2()
 			pinged := presence.NewHTTP2Conn(secure, c.GetUnacknowledgedSize)
 			c.confirmPeer = pinged.ConfirmPeer
-			c.limitedInput = &inputLimitedConn{Conn: pinged, budget: &s.windows}
+			c.limitedInput = &inputLimitedConn{Conn: pinged, budget: &s.windows, input: http2frame.NewClientScanner()}
 			s.passToGeneralServer(s.http2, c.limitedInput)
 			return
 		}
@@ -192,7 +193,8 @@ func (s *Server) handleRequest(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodPut {
 			r.Body.Close() // Otherwise any client could keep uploadWindowSize bytes in memory.
 		} else {
-			r.Body = countedBody{r.Body, c.limitedInput}
+			defer r.Body.Close() // A deadline that is set during a reset retains the stream until it expires.
+			r.Body = countedBody{r.Body, c.limitedInput, r.Context()}
 		}
 	}
 	if c.isRefused {
