@@ -22,8 +22,9 @@ type planner struct {
 	// slots are those of the next committee if no owner changed.
 	slots [][]Slot
 	// pinnedOwners has, by partition and shard, the moves that were decided before this plan.
-	pinnedOwners  []map[int]int
-	exceedsLimits bool
+	pinnedOwners     []map[int]int
+	exceedsLimits    bool
+	liftedLimitCount int
 	// isConservative disables the optional steps that can exceed a limit: retiring surplus nodes, and lifting the
 	// limits for a reshuffle.
 	isConservative bool
@@ -270,7 +271,7 @@ func (p *planner) buildResult(partitions []*partitionPlan, change membershipChan
 			Mode: change.mode, Leaving: p.getIDs(change.replaced), Joining: p.getIDs(change.replacements),
 			WeightChange: change.weightChange, ExceedsLimits: p.exceedsLimits,
 		},
-		KeptNodes: p.getIDs(change.kept),
+		KeptNodes: p.getIDs(change.kept), LiftedLimitCount: p.liftedLimitCount,
 		FullNodes: p.getIDs(p.findNodes(func(node *plannedNode) bool { return node.lacksHeadroom })),
 	}
 	isOwner := make([]bool, len(p.members))

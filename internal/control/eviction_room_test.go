@@ -104,3 +104,21 @@ func TestDrainAboveTheSteadyLimitNeedsForce(t *testing.T) {
 		require.Equal(t, 8, c.applyChange(change).GetSlotCount("n4"))
 	})
 }
+
+func TestDrainThatExceedsTheFaultLimitForLackOfRoomNeedsForce(t *testing.T) {
+	for _, drainedCount := range []int{1, 4} {
+		runClusterTest(t, 3+drainedCount, 1, setSchedule, func(t *testing.T, c *testCluster) {
+			// Three owners may hold 504 of the 512 slots, and the fourth has no room for the other 8.
+			small := getNodeIDs(3+drainedCount, 4+drainedCount)
+			c.setDiskSizes(1000, getNodeIDs(0, 3+drainedCount))
+			c.setDiskSizes(6, small)
+			c.applyChange(Change{Activate: small})
+			c.waitForHandover()
+			change := Change{Drain: getNodeIDs(0, drainedCount)}
+			_, err := retryCall(c, (*Controller).ApplyChange, change)
+			require.ErrorContains(t, err, "more than f shards", "drainedCount %d", drainedCount)
+			change.IsForced = true
+			c.applyChange(change)
+		})
+	}
+}

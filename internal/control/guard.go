@@ -79,7 +79,7 @@ func (t *term) guardChange(next *snapshot, change Change, plan epochPlan) error 
 	err := errors.Join(
 		roomError, checkStandbyRoom(change, plan), checkMaintenance(change, plan.cluster), checkRevokedAdmins(next, change),
 		checkRevokedNodes(next, change, plan.cluster), t.checkGateways(previous, next, plan.cluster),
-		plan.cluster.CheckInterruption(t.recordAddressChanges(previous, next, change)),
+		t.checkFaultLimits(next, change, plan), plan.cluster.CheckInterruption(t.recordAddressChanges(previous, next, change)),
 	)
 	if err != nil && !change.IsForced {
 		return newInvalidError("%v; --force overrides this check", err)
@@ -171,6 +171,19 @@ func checkStandbyRoom(change Change, plan epochPlan) error {
 	}
 	return fmt.Errorf("the change would fill standby %s above %.0f%%",
 		health.FormatNames("node", plan.OverfilledStandby), 100*rotation.SteadyUsageLimit)
+}
+
+// checkFaultLimits refuses a plan in which a failure domain exceeds f shards only because other disks lack room.
+func (t *term) checkFaultLimits(next *snapshot, change Change, plan epochPlan) error {
+	if plan.LiftedLimitCount == 0 || len(change.Drain)+len(change.Remove)+len(change.Weights) == 0 {
+		return nil
+	}
+	unlimited := *next
+	unlimited.Changes.IgnoresRoom = true
+	if other, err := t.planEpoch(&unlimited, nil); err == nil && other.LiftedLimitCount < plan.LiftedLimitCount {
+		return errors.New("a node, host or zone would hold more than f shards of a partition, because the others have too little free space")
+	}
+	return nil
 }
 
 // checkRevokedNodes counts all pending revocations, since each takes effect at once and without a handover.
