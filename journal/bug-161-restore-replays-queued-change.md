@@ -5,4 +5,4 @@
 - **Cause.** Recovery took the pending changes from the highest revision, even if later epochs had applied them, and the pending list of writer keys replaced the committee's.
 - **Fix.** A merge drops the pending changes of a state once it has a committee of at least that state's reserved epoch. Pending writer keys can only add or retire keys.
 - **Test.** `TestQueuedChangeOfAnOldCheckpointUndoesNoLaterChange` fails without the fix and passes with it. The script passes with it.
-- **Cost.** None. Drains and quarantines are in no committee, so they still come from the backup.
+- **Cost.** None. Quarantines are in no committee, so they still come from the backup. For drains, see bug 478.

@@ -140,6 +140,11 @@ func (s *Store) selectGeneration(ctx context.Context) (string, error) {
 // runMember returns when ctx ends, or when the member must rejoin or found a new generation.
 func (s *Store) runMember(ctx context.Context, generation string) error {
 	isBootstrapped := s.readGeneration() == "" && !s.isRejoining
+	if s.isRejoining {
+		if err := s.storeLeaderTerm(ctx, generation); err != nil {
+			return err
+		}
+	}
 	member, err := embed.StartEtcd(s.newEtcdConfig(generation))
 	if err != nil {
 		return fmt.Errorf("start etcd in %s: %w", s.getLogDirectory(), err)

@@ -1,6 +1,7 @@
 package etcdstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -11,9 +12,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"github.com/vanterra/gimbal/internal/durable"
+	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (
@@ -22,6 +25,8 @@ const (
 	stableDuration = 20 * time.Second
 	// maxFailedRejoinCount limits the backoff to 4^3 s, which exceeds stableDuration.
 	maxFailedRejoinCount = 4
+
+	leaderPollInterval = 50 * time.Millisecond
 )
 
 // checkResources returns the error with which etcd would fail to start. A rejoin deposes the leader,
@@ -43,6 +48,28 @@ func (s *Store) checkResources() error {
 		err = fmt.Errorf("allocate space for etcd in %s: %w", s.config.DataDirectory, err)
 	}
 	return errors.Join(err, file.Close(), os.Remove(file.Name()))
+}
+
+// storeLeaderTerm runs the empty member without its Raft port until it has heard the leader. The former leader may
+// still be dialling that port with heartbeats, whose commit index makes Raft panic unless their term is outdated.
+// The streams that the member opens itself carry only new messages.
+func (s *Store) storeLeaderTerm(ctx context.Context, generation string) error {
+	config := s.newEtcdConfig(generation)
+	config.ListenPeerUrls = nil
+	member, err := embed.StartEtcd(config)
+	if err != nil {
+		return fmt.Errorf("start etcd in %s: %w", s.getLogDirectory(), err)
+	}
+	defer member.Close()
+	defer member.Server.HardStop()
+	// After the timeout, the former leader's dials have failed.
+	waitContext, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	// etcd publishes its leader just before it stores the term, so one more interval follows.
+	for hasLeader := false; !hasLeader && waitContext.Err() == nil; wait.Sleep(waitContext, leaderPollInterval) {
+		hasLeader = member.Server.Leader() != 0
+	}
+	return ctx.Err()
 }
 
 func (s *Store) getRejoinCountPath() string {
