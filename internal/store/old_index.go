@@ -30,6 +30,18 @@ func (s *Store) dropErasedPairs() error {
 	return group.Wait()
 }
 
+// discardGarbageLists leaves the garbage that an old index implies to the salvage and a later sweep. The number of a removed
+// segment may have been reused, so those extents may hold newer pairs.
+func (set *segmentSet) discardGarbageLists() {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for _, target := range set.segments {
+		if len(set.takeGarbage(target)) > 0 || target.liveBytes == 0 {
+			target.needsSweep = true
+		}
+	}
+}
+
 func (s *Store) verifyFirstBlock(id blob.ID, pair Pair) error {
 	reader, err := s.OpenPair(Entry{ID: id, Pairs: []Pair{pair}}, pair.Shard)
 	if err != nil {

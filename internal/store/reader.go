@@ -291,6 +291,7 @@ func (s *Store) dropDamagedPair(id blob.ID, pair Pair, cause error) (isDropped b
 		return entry.withoutPair(pair.Shard), isDropped
 	})
 	if isDropped {
+		s.segments.markDamaged(pair.location.segment)
 		s.metrics.lostPairs.Inc()
 		s.config.Logger.Warn(
 			"dropped a damaged pair",

@@ -198,6 +198,7 @@ func (s *Store) loadIndex() error {
 		if err := s.dropErasedPairs(); err != nil {
 			return err
 		}
+		s.segments.discardGarbageLists()
 	}
 	return s.salvageReturnedSegments(isOld)
 }

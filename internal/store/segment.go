@@ -53,6 +53,7 @@ type segment struct {
 	referenceCount int                // readers and writers
 	writerCount    int
 	isAppending    bool          // a PairAppender owns it
+	isDamaged      bool          // see markDamaged
 	idleElement    *list.Element // in segmentSet.idleFiles while file is open without references
 	garbageState
 
@@ -310,11 +311,25 @@ func (set *segmentSet) syncSegment(target *segment, request uint64) error {
 			err = set.directorySync.completeRequest(target.entryRequest, false, syncDirectory)
 		}
 		if err == nil {
-			// Writes to a file that was removed succeed, and are lost with its descriptor.
-			_, err = set.fs.Stat(set.getPath(target.number))
+			err = set.checkFileLinked(target)
 		}
 		return err
 	})
+}
+
+// checkFileLinked fails unless the path of target names its open file. Writes to a file that was removed or replaced
+// succeed, and are lost with its descriptor.
+func (set *segmentSet) checkFileLinked(target *segment) error {
+	path := set.getPath(target.number)
+	linkedInfo, err := set.fs.Stat(path)
+	if err != nil {
+		return err
+	}
+	openInfo, err := target.file.Stat()
+	if err == nil && disk.IsOtherFile(openInfo, linkedInfo) {
+		return fmt.Errorf("another program has replaced %s: %w", path, fs.ErrNotExist)
+	}
+	return err
 }
 
 // removeSegment deletes a sealed segment, unless it is in use.
