@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -23,6 +24,9 @@ type database struct {
 	readOnly  bool
 	path      string
 	scheduler *compactionScheduler
+
+	isUpdatingPause atomic.Bool
+	pauseUpdates    sync.WaitGroup
 }
 
 const (
@@ -31,6 +35,17 @@ const (
 	// maxPausedSublevelCount is below Pebble's default L0StopWritesThreshold of 12, at which commits would block.
 	maxPausedSublevelCount = 10
 )
+
+// startPauseUpdate runs updateCompactionPause in the background, unless it still runs. That needs Pebble's manifest
+// lock, which a failing write holds until fs.abandon, so pauseUpdates must not be awaited earlier.
+func (d *database) startPauseUpdate() {
+	if d.isUpdatingPause.CompareAndSwap(false, true) {
+		d.pauseUpdates.Go(func() {
+			defer d.isUpdatingPause.Store(false)
+			d.updateCompactionPause()
+		})
+	}
+}
 
 // updateCompactionPause pauses the compactions while the disk may lack space for one. It would use up the reserve
 // files, and then fail every sync.

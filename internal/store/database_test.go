@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -185,5 +186,30 @@ func TestStoreIsDurableWhicheverOperationsOfItsCreationFail(t *testing.T) {
 				require.NoError(t, s.Close())
 			}
 		}
+	})
+}
+
+func TestStoreStopsWhileWritesToTheManifestFail(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.syncNewRecord(blob.ID{}))
+		f.setInjector(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, manifestFilePrefix) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		_, err := f.index.db.AsyncFlush()
+		require.NoError(t, err)
+		advanceTime(2 * maintenanceInterval)
+		require.ErrorIs(t, f.GetUsage().Failure, syscall.ENOSPC)
+
+		const faultDuration = time.Minute
+		defer time.AfterFunc(faultDuration, func() { f.setInjector(nil) }).Stop()
+		startTime := time.Now()
+		f.stopStore()
+		require.Less(t, time.Since(startTime), faultDuration)
+		f.setInjector(nil)
+		f.startStore()
+		require.Equal(t, 1, f.GetRecordCount(0))
 	})
 }

@@ -317,5 +317,6 @@ func (x *index) close() error {
 	x.db.fs.abandon()
 	close(x.closing)
 	<-x.closed
+	x.db.pauseUpdates.Wait()
 	return x.db.Close()
 }

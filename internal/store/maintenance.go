@@ -88,7 +88,7 @@ func (s *Store) maintainDisk(context.Context) error {
 		return nil
 	}
 	wait.SendSignal(s.index.changed) // The flush loop then looks for unlinked files.
-	s.index.db.updateCompactionPause()
+	s.index.db.startPauseUpdate()
 	s.abortWriters(writerIdleTimeout)
 	s.segments.closeBackgroundFiles()
 	disk.TrimBuffers()
