@@ -11,3 +11,7 @@
 - **Tried.** A minimum of two files of 128 KiB failed at the third restart, because the other program took the unused rest of each.
 - **Open.** A node has no reserve if its disk has been full since before the upgrade, or if another program keeps taking what deletions free until the reserve is used up.
   No finite reserve covers that. `TestStoreWithoutReserveFilesAcknowledgesAfterARestartOnAFullDisk` is the expected failure.
+- **Also open,** found by the model tester `window` with `window-uploads-drain-reserve`: the records of about 3,000 uploads use up a full node's reserve, and it restarts read-only.
+  A prototype refused such commits and skipped their records in the index sync once the reserve was in use. It kept 15 of 16 files, but the DELETE still failed for 40 s.
+  By the code, a restarted node votes only after a complete round (I1), which needs every record. No finite reserve holds those, so a fix needs votes from a partial index.
+  `TestStoreAcknowledgesAfterManyUploadsAndARestartOnAFullDisk` is the expected failure.

@@ -123,3 +123,21 @@ func TestStoreWithoutReserveFilesAcknowledgesAfterARestartOnAFullDisk(t *testing
 		require.NoError(t, m.commitRecord())
 	})
 }
+
+// A node that has restarted acknowledges nothing before it has merged every record (invariant I1).
+func TestStoreAcknowledgesAfterManyUploadsAndARestartOnAFullDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, 379)
+	runWithMachine(t, func(t *testing.T, m *machine) {
+		freeBytes := m.restartWithQuota()
+		advanceTime(2 * maintenanceInterval)
+		freeBytes.Store(0)
+		for index := range 10_000 {
+			_, err := m.MergeRecords(newTestRecord(blob.ID{1, 1, byte(index), byte(index >> 8)}, 0, blob.NoExpiry))
+			require.NoError(t, err)
+		}
+		advanceTime(maintenanceInterval)
+		m.stopStore()
+		m.startStore()
+		require.NoError(t, m.commitRecord())
+	})
+}
