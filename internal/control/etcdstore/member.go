@@ -187,6 +187,7 @@ func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServ
 			// The directory was emptied, and etcd would exit the process at its next snapshot.
 			return
 		}
+		s.transferStalledLeadership(ctx)
 		if !s.IsLeader() {
 			callersComparedAt = time.Now()
 		} else if time.Since(callersComparedAt) > callerComparisonInterval {

@@ -34,3 +34,16 @@ func (m *runningMember) confirmLeader(ctx context.Context) error {
 
 // isStalled reports whether the result of m.Leader may be outdated by more than stallTimeout.
 func (m *runningMember) isStalled() bool { return time.Since(*m.progressedAt.Load()) > stallTimeout }
+
+// transferStalledLeadership hands over if this member leads and is stalled. A hung commit of etcd's database
+// stops no Raft heartbeat, so the followers would never start an election.
+func (s *Store) transferStalledLeadership(ctx context.Context) {
+	if len(s.config.Members) == 1 || !s.IsLeader() || !s.running.Load().isStalled() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	if s.transferLeadership(ctx, func(memberStatus) bool { return true }) == nil {
+		s.config.Logger.Warn("transferred the leadership, because reads of the etcd database time out", "timeout", stallTimeout)
+	}
+}

@@ -38,3 +38,19 @@ func TestMemberWithBlockedWritesReportsNoLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderWithABlockedDatabaseTransfersItsLeadership(t *testing.T) {
+	members := startMembers(t, 3)
+	writeValue(t, members, "first")
+	waitForValue(t, members, "first")
+	index := max(0, slices.IndexFunc(members, func(member *testMember) bool { return member.store.IsLeader() }))
+	server := members[index].store.running.Load()
+	transaction := server.Backend().BatchTx()
+	transaction.LockOutsideApply()
+	defer transaction.Unlock()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := server.Put(ctx, &etcdserverpb.PutRequest{Key: []byte("other")})
+	require.Error(t, err)
+	writeValue(t, slices.Concat(members[:index], members[index+1:]), "last")
+}
