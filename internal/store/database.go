@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,8 @@ type database struct {
 	readOnly  bool
 	path      string
 	scheduler *compactionScheduler
+	// hasSublevelLimit means that commits block if level 0 has too many sublevels.
+	hasSublevelLimit bool
 
 	isUpdatingPause atomic.Bool
 	pauseUpdates    sync.WaitGroup
@@ -56,7 +59,8 @@ func (d *database) updateCompactionPause() {
 	isPaused := false
 	if usage, err := d.fs.GetDiskUsage(d.path); err == nil && usage.AvailBytes < maxCompactionSize {
 		metrics := d.Metrics()
-		isPaused = int64(usage.AvailBytes) < metrics.Total().TablesSize && metrics.Levels[0].Sublevels < maxPausedSublevelCount
+		isPaused = int64(usage.AvailBytes) < metrics.Total().TablesSize &&
+			(!d.hasSublevelLimit || metrics.Levels[0].Sublevels < maxPausedSublevelCount)
 	}
 	d.scheduler.setPaused(isPaused)
 }
@@ -75,10 +79,17 @@ func openDatabase(
 	})
 	writableFS.runAttempt = runAttempt
 	scheduler := newCompactionScheduler(writableFS.abandoned)
-	db, err := openPebble(path, newPebbleOptions(writableFS, scheduler, logger, onCorruption))
+	options := newPebbleOptions(writableFS, scheduler, logger, onCorruption)
+	// Each Open adds a sublevel, so on a full disk a limit would force a compaction that cannot finish.
+	usage, err := fs.GetDiskUsage(path)
+	hasSublevelLimit := err != nil || usage.AvailBytes >= maxCompactionSize
+	if !hasSublevelLimit {
+		options.L0StopWritesThreshold = math.MaxInt32
+	}
+	db, err := openPebble(path, options)
 	opened.Store(true)
 	if !wait.IsClosed(writableFS.abandoned) {
-		writable := &database{DB: db, fs: writableFS, path: path, scheduler: scheduler}
+		writable := &database{DB: db, fs: writableFS, path: path, scheduler: scheduler, hasSublevelLimit: hasSublevelLimit}
 		if err == nil {
 			if err = checkSequenceNumbers(db); err != nil {
 				writableFS.abandon()
@@ -92,7 +103,7 @@ func openDatabase(
 	if err == nil {
 		_ = db.Close() // its writes were discarded
 	}
-	options := newPebbleOptions(writableFS, scheduler, logger, onCorruption)
+	options = newPebbleOptions(writableFS, scheduler, logger, onCorruption)
 	options.ReadOnly = true
 	if db, err = openPebble(path, options); err != nil {
 		return nil, fmt.Errorf("%w: open read-only: %w", ErrFull, err)

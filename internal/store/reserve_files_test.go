@@ -141,3 +141,33 @@ func TestStoreAcknowledgesAfterManyUploadsAndARestartOnAFullDisk(t *testing.T) {
 		require.NoError(t, m.commitRecord())
 	})
 }
+
+// Each restart adds a sublevel to level 0.
+func TestRestartsOnAFullDiskStartNoCompaction(t *testing.T) {
+	runWithMachine(t, func(t *testing.T, m *machine) {
+		freeBytes := m.restartWithQuota()
+		mergeRecords := func(recordCount int, generation uint32) {
+			for index := range recordCount {
+				_, err := m.MergeRecords(newTestRecord(blob.ID{1, 1, byte(index), byte(index >> 8), byte(index >> 16)}, generation, 0))
+				require.NoError(t, err)
+			}
+			advanceTime(2 * maintenanceInterval)
+		}
+		mergeRecords(100_000, 0)
+		freeBytes.Store(0)
+		for range 2 * maxPausedSublevelCount {
+			m.stopStore()
+			m.startStore()
+			advanceTime(10 * time.Second)
+			require.NoError(t, m.commitRecord())
+		}
+
+		m.stopStore()
+		freeBytes.Store(1 << 30)
+		m.startStore()
+		mergeRecords(20_000, 2)
+		require.NoError(t, m.commitRecord())
+		advanceTime(time.Minute)
+		require.Less(t, int(m.index.db.Metrics().Levels[0].Sublevels), maxPausedSublevelCount)
+	})
+}
