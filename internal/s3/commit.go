@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -58,6 +59,10 @@ func (b *backend) commitObject(
 	defer func() {
 		if err != nil {
 			_ = b.Catalog.CancelReservation(b.ctx, object.Reference) // Without this, the deletion only comes later.
+		}
+		// A change of the key may have ended the reservation. A failed precondition is then the definite answer.
+		if errors.Is(err, catalog.ErrReservationExpired) {
+			err = cmp.Or(b.checkCurrentObject(bucket, object.Key, check), err)
 		}
 	}()
 	cluster, reference := b.accounts.getClient(w.account.SessionToken), client.WithReference(object.Reference)

@@ -143,7 +143,7 @@ func selectParts(uploadID string, stored []catalog.Part, requested []types.Compl
 func (b *backend) runCompletion(c *completion) error {
 	if err := b.checkCurrentObject(c.bucket, c.upload.Key, func(current *catalog.Object) error {
 		c.object.IsPublic = c.object.IsPublic && !c.undoesWithdrawal(current)
-		return nil
+		return c.checkCommit(current)
 	}); err != nil {
 		return err
 	}
@@ -165,11 +165,14 @@ func (b *backend) runCompletion(c *completion) error {
 // undoesWithdrawal reports whether c would publish a copy of its own key, without an ACL, although current is private.
 func (c *completion) undoesWithdrawal(current *catalog.Object) bool {
 	return c.object.IsPublic && c.object.FollowsBucket && current != nil && !current.IsPublic &&
-		slices.ContainsFunc(c.parts, func(part catalog.Part) bool { return part.IsSelfCopy })
+		slices.ContainsFunc(c.parts, func(part catalog.Part) bool { return part.SelfCopyOrigin != "" })
 }
 
 func (c *completion) checkCommit(current *catalog.Object) error {
-	if c.undoesWithdrawal(current) {
+	isOutdated := func(part catalog.Part) bool {
+		return part.SelfCopyOrigin != "" && (current == nil || current.GetOrigin() != part.SelfCopyOrigin)
+	}
+	if slices.ContainsFunc(c.parts, isOutdated) || c.undoesWithdrawal(current) {
 		return catalog.ErrObjectChanged
 	}
 	return c.checkObject(current)

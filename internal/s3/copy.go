@@ -188,8 +188,9 @@ func (b *backend) UploadPartCopy(
 		return output, err
 	}
 	part.BlobID, part.BlobSize = source.BlobID, source.Size
-	part.IsSelfCopy = isSelfCopy(*input.CopySource, bucket, upload.Key)
-	part.IsPrivateSelfCopy = part.IsSelfCopy && !source.IsPublic
+	if isSelfCopy(*input.CopySource, bucket, upload.Key) {
+		part.SelfCopyOrigin, part.IsPrivateSelfCopy = source.GetOrigin(), !source.IsPublic
+	}
 	output.ETag, output.LastModified = &part.ETag, part.ModifiedAt
 	setChecksum(&output, part.Checksum)
 	return output, b.putPart(ctx, bucket, upload, part)

@@ -19,6 +19,17 @@ func TestS3SelfCopyUndoesNoConcurrentChange(t *testing.T) {
 		"withdrawal": func(b s3Bucket) error { return b.setACL("key", privateACL) },
 		"deletion":   func(b s3Bucket) error { return b.deleteObject("key") },
 	} {
+		if name != "withdrawal" {
+			t.Run("multipart-"+name, func(t *testing.T) {
+				b, _ := s.createBucketWithObject(t, "multipart-"+name)
+				request := b.copyPartOntoOwnKey(t)
+				require.NoError(t, changeObject(b))
+				expected := b.getContentID(t, "key")
+				_, err := b.CompleteMultipartUpload(b.ctx, request)
+				require.Equal(t, "OperationAborted", getErrorCode(err))
+				require.Equal(t, expected, b.getContentID(t, "key"))
+			})
+		}
 		for _, step := range []string{"references", "extend"} {
 			bucketName := name + "-" + step
 			t.Run(bucketName, func(t *testing.T) {
@@ -39,10 +50,7 @@ func TestS3SelfCopyUndoesNoConcurrentChange(t *testing.T) {
 				// Another reference keeps the blob, as --deletion-delay does by default.
 				require.NoError(t, b.putObject("other", []byte(bucketName)))
 				release()
-				// The copy gets 503 if the collector has ended its reservation.
-				if err := <-result; err != nil {
-					require.Contains(t, []string{"OperationAborted", "ServiceUnavailable"}, getErrorCode(err))
-				}
+				require.Equal(t, "OperationAborted", getErrorCode(<-result))
 				actual := s.byKey.sendRequest(t, http.MethodGet, "/"+bucketName+"/key", nil)
 				actual.requireStatus(t, expected.status)
 				if expected.status == http.StatusOK {
@@ -54,17 +62,7 @@ func TestS3SelfCopyUndoesNoConcurrentChange(t *testing.T) {
 	t.Run("multipart", func(t *testing.T) {
 		b := createS3Bucket(t, s.server.url, s.alice, "multipart", "public-read")
 		require.NoError(t, b.putObject("key", []byte("multipart")))
-		upload, err := b.CreateMultipartUpload(b.ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: new("key")})
-		require.NoError(t, err)
-		part, err := b.UploadPartCopy(b.ctx, &s3.UploadPartCopyInput{
-			Bucket: b.name, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)), CopySource: new("multipart/key"),
-		})
-		require.NoError(t, err)
-		request := &s3.CompleteMultipartUploadInput{
-			Bucket: b.name, Key: upload.Key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{
-				Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.CopyPartResult.ETag}},
-			},
-		}
+		request := b.copyPartOntoOwnKey(t)
 		isHeld, release := s.proxy.holdNextWrite(t, "/references")
 		result := make(chan error, 1)
 		go func() {
@@ -75,8 +73,23 @@ func TestS3SelfCopyUndoesNoConcurrentChange(t *testing.T) {
 		require.NoError(t, b.setACL("key", privateACL))
 		release()
 		require.Equal(t, "OperationAborted", getErrorCode(<-result))
-		_, err = b.CompleteMultipartUpload(b.ctx, request)
+		_, err := b.CompleteMultipartUpload(b.ctx, request)
 		require.NoError(t, err)
 		s.byKey.sendRequest(t, http.MethodGet, "/multipart/key", nil).requireStatus(t, http.StatusForbidden)
 	})
+}
+
+// copyPartOntoOwnKey starts a multipart copy of "key" onto itself, and returns the request that completes it.
+func (b s3Bucket) copyPartOntoOwnKey(t *testing.T) *s3.CompleteMultipartUploadInput {
+	upload, err := b.CreateMultipartUpload(b.ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: new("key")})
+	require.NoError(t, err)
+	part, err := b.UploadPartCopy(b.ctx, &s3.UploadPartCopyInput{
+		Bucket: b.name, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)), CopySource: new(*b.name + "/key"),
+	})
+	require.NoError(t, err)
+	return &s3.CompleteMultipartUploadInput{
+		Bucket: b.name, Key: upload.Key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{
+			Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.CopyPartResult.ETag}},
+		},
+	}
 }

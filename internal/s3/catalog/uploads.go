@@ -28,8 +28,9 @@ type Part struct {
 	BlobSize   int64     `json:"blob_size"`
 	Offset     int64     `json:"offset"`
 	ModifiedAt time.Time `json:"modified_at"`
-	// IsSelfCopy is set if the part was copied from the key of its upload, and IsPrivateSelfCopy if that object was private.
-	IsSelfCopy        bool `json:"is_self_copy,omitempty"`
+	// SelfCopyOrigin is the GetOrigin of the object that the part was copied from, if that had the key of its upload.
+	SelfCopyOrigin string `json:"self_copy_origin,omitempty"`
+	// IsPrivateSelfCopy is set if that object was private.
 	IsPrivateSelfCopy bool `json:"is_private_self_copy,omitempty"`
 }
 

@@ -51,8 +51,11 @@ func (o *Object) HasUncommittedReference() bool {
 
 // hasSameOrigin reports whether other, which may be nil, differs from o only by changes of visibility.
 func (o *Object) hasSameOrigin(other *Object) bool {
-	return other != nil && o.GetNumberedReference(1) == other.GetNumberedReference(1)
+	return other != nil && o.GetOrigin() == other.GetOrigin()
 }
+
+// GetOrigin identifies the write that created o. A change of visibility keeps it.
+func (o *Object) GetOrigin() string { return o.GetNumberedReference(1) }
 
 // GetNumberedReference returns the name of the object's reference with number, which is at least 1.
 func (o *Object) GetNumberedReference(number int) string {
