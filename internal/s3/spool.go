@@ -33,7 +33,7 @@ func copyContent(destination io.Writer, source io.Reader) (int64, error) {
 // createSpoolFile returns a file without a name, so that a crash frees its space.
 func (b *backend) createSpoolFile() (*os.File, error) {
 	// The directory always looks empty, so a cleanup may have removed it. CreateTemp reports a failure.
-	_ = os.Mkdir(b.SpoolDirectory, 0o700)
+	_ = os.MkdirAll(b.SpoolDirectory, 0o700)
 	file, err := os.CreateTemp(b.SpoolDirectory, "")
 	if err != nil {
 		return nil, err
