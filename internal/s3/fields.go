@@ -18,7 +18,7 @@ import (
 )
 
 // getFields returns the parameters that the request's signature covers, by their names in lower case: the fields
-// of a POST form, or else the headers and the x-amz- parameters of a presigned URL.
+// of a POST form, or else the headers, and the x-amz- parameters and storedHeaders in the query of a presigned URL.
 func (r *request) getFields() map[string]string {
 	if form, isForm := utils.ContextKeyObjectPostResult.Get(r.Ctx).(middlewares.PostObjectResult); isForm {
 		fields := maps.Clone(form.Fields)
@@ -33,14 +33,15 @@ func (r *request) getFields() map[string]string {
 			name := strings.ToLower(string(key))
 			if previous, isRepeated := fields[name]; isRepeated && strings.HasPrefix(name, metadataPrefix) {
 				fields[name] = previous + "," + string(value)
-			} else if strings.HasPrefix(name, prefix) {
+			} else if strings.HasPrefix(name, prefix) || slices.Contains(storedHeaders, name) {
 				fields[name] = string(value)
 			}
 		}
 	}
 	addFields(r.Request().URI().QueryArgs().All(), "x-amz-")
+	queryEncoding := fields["content-encoding"]
 	addFields(r.Request().Header.All(), "")
-	fields["content-encoding"] = strings.Clone(utils.ParseContentEncoding(r.Ctx))
+	fields["content-encoding"] = cmp.Or(strings.Clone(utils.ParseContentEncoding(r.Ctx)), queryEncoding)
 	return fields
 }
 

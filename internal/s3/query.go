@@ -1,8 +1,12 @@
 package s3
 
 import (
+	"errors"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/versity/versitygw/s3err"
 )
 
 var (
@@ -47,9 +51,17 @@ func (r *request) checkQuery() error {
 			r.Method() == "PUT" && string(key) == "versionId" && !query.Has("acl"),
 			r.isRead() && len(value) == 0 && slices.Contains(unroutedSubresources, string(key)):
 			return newNotImplementedError("The query parameter %q is not implemented for this request.", key)
+		case r.Method() != "OPTIONS" && string(key) == "partNumber" && overflowsInt32(string(value)):
+			// versitygw converts the number to int32 before it checks the range.
+			return s3err.GetInvalidArgumentErr(s3err.InvalidArgPartNumber, string(value))
 		}
 	}
 	return nil
+}
+
+func overflowsInt32(number string) bool {
+	_, err := strconv.ParseInt(number, 10, 32)
+	return errors.Is(err, strconv.ErrRange)
 }
 
 // getVersionID returns the query parameter versionId, which versitygw does not pass to the operations on ACLs.
