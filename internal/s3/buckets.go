@@ -72,6 +72,8 @@ func (b *backend) ListBuckets(
 
 // GetBucketAcl is also how versitygw learns the owner of every request's bucket.
 func (b *backend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInput) ([]byte, error) { //nolint:revive
+	// versitygw makes this call after it parses a POST form, and before it limits the size of the form's file.
+	getRequest(ctx).allowFormWithoutFinalCRLF()
 	bucket, err := b.getBucket(ctx, *input.Bucket)
 	if err != nil {
 		return nil, err
