@@ -114,13 +114,9 @@ func (d *download) Close() error {
 func (d *download) WriteTo(destination io.Writer) (int64, error) {
 	ctx, cancel := context.WithCancel(d.backend.ctx)
 	var watcher sync.WaitGroup
-	watcher.Go(func() { d.watchForTakedown(ctx) })
-	if !d.object.IsPublic {
-		go func() { // The end of the response does not wait for a key check, which other requests share.
-			if d.backend.accounts.waitForRevocation(ctx, d.account) {
-				resetConnection(d.connection)
-			}
-		}()
+	watcher.Go(func() { d.watchForTakedown(ctx, d.cluster) })
+	if d.account.SessionToken != "" {
+		go d.watchForRevocation(ctx) // The end of the response does not wait for a key check, which other requests share.
 	}
 	defer watcher.Wait()
 	defer cancel()
@@ -131,11 +127,23 @@ func (d *download) WriteTo(destination io.Writer) (int64, error) {
 	return relayContent(destination, d)
 }
 
-// watchForTakedown resets the connection once the blob is unreadable. The gateway resets its own connection, but that
+// watchForRevocation treats a signed download as anonymous once its access key has stopped working.
+func (d *download) watchForRevocation(ctx context.Context) {
+	if !d.backend.accounts.waitForRevocation(ctx, d.account) {
+		return
+	}
+	if d.object.IsPublic {
+		d.watchForTakedown(ctx, d.backend.accounts.getClient(""))
+	} else {
+		resetConnection(d.connection)
+	}
+}
+
+// watchForTakedown resets the connection once cluster cannot read the blob. The gateway resets its own connection, but that
 // shows only after the buffers on the way have reached the client.
-func (d *download) watchForTakedown(ctx context.Context) {
+func (d *download) watchForTakedown(ctx context.Context, cluster *client.Client) {
 	for wait.Sleep(ctx, takedownCheckInterval) {
-		_, err := d.cluster.Stat(ctx, d.object.BlobID, getReadOption(d.object))
+		_, err := cluster.Stat(ctx, d.object.BlobID, getReadOption(d.object))
 		if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrBlocked) || errors.Is(err, client.ErrUnauthorized) {
 			resetConnection(d.connection)
 			return

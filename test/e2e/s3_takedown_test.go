@@ -34,21 +34,31 @@ func TestS3WithdrawsABlockedObject(t *testing.T) {
 
 func TestS3ResetsASlowDownloadOfADeletedObject(t *testing.T) {
 	t.Parallel()
-	requireDownloadReset(t, func(_ s3Setup, b s3Bucket) { require.NoError(t, b.deleteObject("key")) })
+	requireDownloadReset(t, "", func(_ s3Setup, b s3Bucket) { require.NoError(t, b.deleteObject("key")) })
 }
 
 func TestS3ResetsAPrivateDownloadOfADeletedAccessKey(t *testing.T) {
 	t.Parallel()
-	requireDownloadReset(t, func(s s3Setup, _ s3Bucket) {
+	requireDownloadReset(t, "", func(s s3Setup, _ s3Bucket) {
 		output, err := s.server.runCommand("key", "delete", s.alice.AccessKey)
 		require.NoError(t, err, output)
 	})
 }
 
-// requireDownloadReset calls endAccess during a stalled download of a private object.
-func requireDownloadReset(t *testing.T, endAccess func(s3Setup, s3Bucket)) {
+func TestS3ResetsAWithdrawnDownloadOfADeletedAccessKey(t *testing.T) {
+	t.Parallel()
+	requireDownloadReset(t, types.BucketCannedACLPublicRead, func(s s3Setup, b s3Bucket) {
+		require.NoError(t, b.setACL("key", privateACL))
+		s.server.waitUntilCollected(t) // Deleting the public reference needs the owner's only key.
+		output, err := s.server.runCommand("key", "delete", s.alice.AccessKey)
+		require.NoError(t, err, output)
+	})
+}
+
+// requireDownloadReset calls endAccess during a stalled, signed download from a bucket with acl.
+func requireDownloadReset(t *testing.T, acl types.BucketCannedACL, endAccess func(s3Setup, s3Bucket)) {
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
-	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", acl)
 	// The object exceeds what the sockets between S3 and the client can hold.
 	require.NoError(t, b.putObject("key", testBlob{size: 24 << 20}.getContent()))
 	var connection *net.TCPConn
