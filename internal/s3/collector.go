@@ -85,6 +85,7 @@ func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
 		cluster = b.accounts.getCollectorClient(key.Token)
 		group   sync.WaitGroup
 		workers = make(chan struct{}, deletionConcurrency)
+		scans   = semaphore.NewWeighted(deletionConcurrency)
 		results = make([]error, len(references))
 	)
 	for index, reference := range references {
@@ -92,8 +93,8 @@ func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
 		group.Go(func() {
 			releaseWorker := sync.OnceFunc(func() { <-workers })
 			defer releaseWorker()
-			if results[index] = b.queueLostReferences(ctx, cluster, reference); results[index] == nil {
-				defer time.AfterFunc(slowDeletionThreshold, releaseWorker).Stop()
+			defer time.AfterFunc(slowDeletionThreshold, releaseWorker).Stop()
+			if results[index] = b.queueLostReferences(ctx, cluster, reference, scans); results[index] == nil {
 				results[index] = deleteReference(ctx, cluster, reference.BlobID, reference.Name)
 			}
 		})
@@ -122,12 +123,22 @@ func deleteReference(ctx context.Context, cluster *client.Client, id client.ID, 
 }
 
 // queueLostReferences queues the references that the deleted object of reference may have gained after the backup of a
-// restored catalog.
-func (b *backend) queueLostReferences(ctx context.Context, cluster *client.Client, reference catalog.Reference) error {
+// restored catalog. scans limits the concurrent searches, so that some finish before the timeout of ctx.
+func (b *backend) queueLostReferences(
+	ctx context.Context, cluster *client.Client, reference catalog.Reference, scans *semaphore.Weighted,
+) error {
 	object, err := b.Catalog.FindDeletedObject(ctx, reference)
 	if object == nil {
 		return err
 	}
+	// A reference in a failed partition fails here, before it can occupy scans.
+	if _, _, err := getReferenceState(ctx, cluster, object, object.Reference); err != nil {
+		return err
+	}
+	if err := scans.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer scans.Release(1)
 	skipCount, isOutdated, err := b.findLostReferences(ctx, cluster, object)
 	if err != nil || !isOutdated {
 		return err
