@@ -51,13 +51,17 @@ func (c *Client) retryAttempts(ctx context.Context, r *request, attempt func(bas
 		if isRefusal {
 			delay = max(delay, refusal.RetryAfter)
 		}
+		isOverloaded := isRefusal && refusal.Code == "overloaded"
 		// An overloaded gateway keeps its fetches for the retry. Any other may be cut off from the nodes.
 		// A download may fail on a gateway that the client has already left.
-		if (!isRefusal || refusal.Code != "overloaded") && cmp.Or(r.downloadURL, baseURL) == baseURL {
+		if !isOverloaded && cmp.Or(r.downloadURL, baseURL) == baseURL {
 			c.urlIndex.CompareAndSwap(urlIndex, urlIndex+1)
 		}
 		if c.config.RetryBudget > 0 && isTimeout(err) && r.group.waitForOtherUpload(ctx) {
 			failureCount, backoffDelay = -1, 0
+			continue
+		}
+		if c.config.RetriesWritesImmediately && !isOverloaded && failureCount < r.getImmediateRetryCount() {
 			continue
 		}
 		remaining := time.Until(deadline)

@@ -11,9 +11,23 @@ const (
 	reservationHeader = "X-Reservation"
 	// maxReservationCount limits the requests of one attempt whose reservations other writes keep overtaking.
 	maxReservationCount = 16
+	// reservedRetryCount limits the immediate retries of a write that holds a reservation.
+	reservedRetryCount = 3
 )
 
 func (r *request) isWrite() bool { return r.method != http.MethodGet && r.method != http.MethodHead }
+
+// getImmediateRetryCount returns how many retries Config.RetriesWritesImmediately gives r.
+func (r *request) getImmediateRetryCount() int {
+	switch {
+	case !r.isWrite():
+		return 0
+	case len(r.reservations) > 1: // The first is "none".
+		return reservedRetryCount
+	default:
+		return 1
+	}
+}
 
 // sendWrite makes one attempt of the write r, whose requests send sends. A gateway starts a generation of a reference only
 // for a request that names its reservation, so an attempt that arrives late cannot overtake a later write. The next

@@ -23,7 +23,7 @@ const (
 	keyCheckInterval = 5 * time.Second
 	// keyCheckRetryDelay is the time between the key checks of a write while the cluster is unavailable.
 	keyCheckRetryDelay = 250 * time.Millisecond
-	// keyPollInterval is how often a download of a private object looks at the last check of its key.
+	// keyPollInterval is how often a signed download looks at the last check of its key.
 	keyPollInterval = time.Second
 	// readRetryBudget is below every Retry-After, so a read passes a gateway's refusal on, but replaces a failed connection.
 	readRetryBudget = 900 * time.Millisecond
@@ -212,6 +212,7 @@ type clientKey struct {
 	token string
 	// A zero duration selects the client's default.
 	retryBudget, stallTimeout time.Duration
+	retriesWritesImmediately  bool
 }
 
 // getClient returns the client that sends token, which is empty for anonymous reads.
@@ -221,12 +222,12 @@ func (a *accounts) getClient(token string) *client.Client {
 
 // getReadClient is getClient for requests that fail fast.
 func (a *accounts) getReadClient(token string) *client.Client {
-	return a.getCachedClient(clientKey{token, readRetryBudget, readStallTimeout})
+	return a.getCachedClient(clientKey{token: token, retryBudget: readRetryBudget, stallTimeout: readStallTimeout})
 }
 
 // getCollectorClient is getClient for deletions, which the catalog's queue retries.
 func (a *accounts) getCollectorClient(token string) *client.Client {
-	return a.getCachedClient(clientKey{token: token, retryBudget: readRetryBudget})
+	return a.getCachedClient(clientKey{token: token, retryBudget: readRetryBudget, retriesWritesImmediately: true})
 }
 
 func (a *accounts) getCachedClient(key clientKey) *client.Client {
@@ -235,6 +236,7 @@ func (a *accounts) getCachedClient(key clientKey) *client.Client {
 		config := a.gateway
 		config.Token, config.RetriesInitialDial = key.token, key.retryBudget == 0
 		config.RetryBudget, config.StallTimeout = key.retryBudget, key.stallTimeout
+		config.RetriesWritesImmediately = key.retriesWritesImmediately
 		created, _ := client.New(config) // Serve has checked the URLs, and CreateKey the token.
 		cached, _ = a.clients.LoadOrStore(key, created)
 	}

@@ -1,11 +1,13 @@
 package e2e_test
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,4 +66,58 @@ func TestS3WithdrawsAnObjectWhileOtherDeletionsOfItsOwnerFail(t *testing.T) {
 	s.waitUntilPrivateByID(t, "withdrawn")
 	s.proxy.setHandler(nil)
 	s.server.waitUntilCollected(t)
+}
+
+func TestS3WithdrawsAnObjectWhenEverySecondRequestReachesAReadOnlyGateway(t *testing.T) {
+	t.Parallel()
+	link, server, b := startS3BehindLink(t, []byte("content"), false)
+	var requestCount atomic.Int64
+	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if requestCount.Add(1)%2 == 0 && r.Method == http.MethodDelete {
+			writeUnavailable(w)
+		} else {
+			link.gateway.ServeHTTP(w, r)
+		}
+	})
+	require.NoError(t, b.setACL("key", privateACL))
+	s3Setup{byID: newGatewayClient(link.url, "")}.waitUntilPrivateByID(t, "content")
+	server.waitUntilCollected(t)
+}
+
+func TestS3StalledDeletionsOfARestoredCatalogDoNotBlockTheirBatch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	link := startFaultyLink(t, c)
+	server := startS3Server(t, link.url, catalogtest.NewSQLiteLocation(t), "--deletion-delay=0s")
+	output, err := server.runCommand("finish-restore")
+	require.NoError(t, err, output)
+	b := createS3Bucket(t, server.url, server.createKey(t, c.Token), "bucket", "public-read")
+	require.NoError(t, b.putObject("key", []byte("first")))
+	const stalledCount = 48
+	for index := range stalledCount {
+		require.NoError(t, b.putObject(strconv.Itoa(index), []byte("stalled")))
+	}
+	// The first batch is held until all stalled deletions are queued, so that the second contains them all.
+	var hasBatchStarted atomic.Bool
+	var attemptedReferences sync.Map
+	queueing, finishQueueing := context.WithCancel(t.Context())
+	defer finishQueueing()
+	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, computeID([]byte("stalled"))) {
+			attemptedReferences.Store(r.URL.Query().Get("reference"), true)
+			<-t.Context().Done()
+		} else if strings.Contains(r.URL.Path, computeID([]byte("first"))) {
+			hasBatchStarted.Store(true)
+			<-queueing.Done()
+		}
+		link.gateway.ServeHTTP(w, r)
+	})
+	require.NoError(t, b.deleteObject("key"))
+	require.Eventually(t, hasBatchStarted.Load, testTimeout, 50*time.Millisecond)
+	for index := range stalledCount {
+		require.NoError(t, b.deleteObject(strconv.Itoa(index)))
+	}
+	finishQueueing()
+	require.Eventually(t, func() bool { return len(maps.Collect(attemptedReferences.Range)) == stalledCount },
+		30*time.Second, 50*time.Millisecond, "stalled deletions block the later ones")
 }
