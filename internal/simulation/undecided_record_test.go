@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/lab/history"
+	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -81,7 +83,19 @@ func TestCertifiedRecordsThatAreUndecidedGetNoWrongAnswer(t *testing.T) {
 	})
 }
 
-// A commit reaches only A before its key is retired, and C never returns.
+// commitAtOneNodeAndRetireKey stops C, and delivers the commit of operation only to A.
+func (s script) commitAtOneNodeAndRetireKey(b *blobHistory, operation history.Operation) {
+	s.advanceTime(time.Second)
+	s.getNode('C').stop()
+	s.refuseMessages(func(m message) bool {
+		return m.method == wire.MethodCommit && !m.isTo("A") || m.method == wire.MethodListRecords
+	})
+	require.Equal(s.t, http.StatusServiceUnavailable, s.writer.sendOperation(b, operation))
+	s.retireWriterKey()
+	s.advanceTime(time.Second)
+	s.clearFilter()
+}
+
 func TestRetryReplacesAnUndecidedRecord(t *testing.T) {
 	for kind, expected := range map[history.Kind][2]int{
 		history.Put:          {http.StatusCreated, http.StatusOK},
@@ -101,15 +115,7 @@ func TestRetryReplacesAnUndecidedRecord(t *testing.T) {
 					if kind != history.Put {
 						s.requireSuccess(b, history.Operation{Kind: history.Put, Owner: admin, TTL: time.Hour, IsPrivate: kind == history.Publish})
 					}
-					s.advanceTime(time.Second)
-					s.getNode('C').stop()
-					s.refuseMessages(func(m message) bool {
-						return m.method == wire.MethodCommit && !m.isTo("A") || m.method == wire.MethodListRecords
-					})
-					require.Equal(t, http.StatusServiceUnavailable, s.writer.sendOperation(b, operation))
-					s.retireWriterKey()
-					s.advanceTime(time.Second)
-					s.clearFilter()
+					s.commitAtOneNodeAndRetireKey(b, operation)
 					if isReplaced {
 						s.replaceVoter('C', 'E')
 						s.replaceVoter('A', 'F')
@@ -136,4 +142,54 @@ func TestUndecidedTombstoneDoesNotHideAnotherOwnersReference(t *testing.T) {
 		s.advanceTime(time.Minute)
 		require.Equal(t, http.StatusOK, s.readRepeatedly(b, 10*time.Second))
 	})
+}
+
+func TestHandoverCopiesSeveralPagesOfUndecidedRecords(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		s.retireWriterKey()
+		s.advanceTime(time.Second)
+		// The tombstone of b has the highest ID, and so is on the second page.
+		tombstones := []blob.Record{s.getRecords('A', b)[0].WithRank(2)}
+		for index := range wire.MaxPageRecords + 10 {
+			tombstone := tombstones[0]
+			tombstone.ID = blob.ID{30: byte(index >> 8), 31: byte(index)}
+			tombstones = append(tombstones, tombstone)
+		}
+		s.getNode('C').stop()
+		s.plantRecord('A', tombstones...)
+		s.replaceVoter('C', 'E')
+		s.refuseMessages(func(m message) bool { return m.isFrom("AF") && m.isTo("AF") })
+		s.replaceVoter('A', 'F')
+		s.getNode('F').stop()
+		opened, err := store.Open(store.Config{FS: s.getNode('F').disk.memory, Directory: storeDirectory, Params: s.params})
+		require.NoError(t, err)
+		undecidedCount := len(opened.ListUndecidedRecords())
+		require.NoError(t, opened.Close())
+		require.Equal(t, len(tombstones), undecidedCount)
+		s.getNode('F').start()
+		s.clearFilter()
+		require.Equal(t, http.StatusServiceUnavailable, s.readRepeatedly(b, 10*time.Second))
+		require.Equal(t, http.StatusCreated, s.reader.putBlob(b, 0))
+	})
+}
+
+// An upload without a visibility keeps that of the live reference, so its result depends on the undecided record.
+func TestUndecidedVisibilityRequiresAnExplicitWrite(t *testing.T) {
+	privatePut := history.Operation{Kind: history.Put, Owner: admin, TTL: time.Hour, IsPrivate: true}
+	for _, operation := range []history.Operation{privatePut, newOperation(history.Publish, admin)} {
+		t.Run(string(operation.Kind), func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				b := s.newBlob(3000)
+				if operation.Kind == history.Publish {
+					s.requireSuccess(b, privatePut)
+				}
+				s.commitAtOneNodeAndRetireKey(b, operation)
+				s.advanceTime(time.Minute)
+				require.Equal(t, http.StatusServiceUnavailable, s.reader.putBlob(b, 0))
+				require.Contains(t, []int{http.StatusOK, http.StatusCreated}, s.reader.sendWithReservations(b, operation, 0))
+				require.Equal(t, http.StatusCreated, s.reader.putBlob(b, 0))
+			})
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,8 +45,8 @@ type index struct {
 	mutex           sync.RWMutex // guards the fields below
 	buffers         []partitionBuffer
 	bufferedCount   int
-	values          map[byte]bufferedValue // of the one-byte keys that have changed
-	sequence        uint64                 // of the last change
+	values          map[string]bufferedValue // by key, until they are durable
+	sequence        uint64                   // of the last change
 	durableSequence uint64
 	flushed         chan struct{} // closed and replaced when durableSequence advances
 }
@@ -71,7 +72,7 @@ func newIndex(db *database, params blob.Params, onCorruption func(error)) *index
 		db: db, params: params, onCorruption: onCorruption,
 		changed: make(chan struct{}, 1), syncRequested: make(chan struct{}, 1),
 		closing: make(chan struct{}), closed: make(chan struct{}), flushed: make(chan struct{}),
-		buffers: make([]partitionBuffer, params.PartitionCount), values: map[byte]bufferedValue{},
+		buffers: make([]partitionBuffer, params.PartitionCount), values: map[string]bufferedValue{},
 	}
 	go x.runFlushLoop()
 	return x
@@ -264,6 +265,7 @@ func (x *index) flushBuffers() {
 			buffer.entries, buffer.rows = nil, nil // a map never shrinks
 		}
 	}
+	maps.DeleteFunc(x.values, func(_ string, buffered bufferedValue) bool { return buffered.sequence <= sequence })
 	x.durableSequence = sequence
 	close(x.flushed)
 	x.flushed = make(chan struct{})

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/codec"
@@ -12,10 +15,10 @@ import (
 )
 
 const (
-	// MaxUndecidedRecordCount bounds the undecided records of a store.
-	MaxUndecidedRecordCount = 1024
+	// MaxUndecidedRecordCount bounds the undecided records of a store, since the thief of a key can sign any number.
+	MaxUndecidedRecordCount = 1 << 17
 
-	undecidedRecordsKey     = 'u'
+	undecidedRecordPrefix   = 'u'
 	undecidedRecordsVersion = 1
 )
 
@@ -28,24 +31,53 @@ type UndecidedRecord struct {
 }
 
 type undecidedState struct {
-	mutex   sync.Mutex // serialises the changes
-	records atomic.Pointer[[]UndecidedRecord]
+	mutex   sync.Mutex                        // serialises the changes
+	records atomic.Pointer[[]UndecidedRecord] // sorted by compareRecords
+}
+
+// compareRecords orders records by blob ID, and then by their encoding.
+func compareRecords(a, b blob.Record) int {
+	if order := bytes.Compare(a.ID[:], b.ID[:]); order != 0 || a == b {
+		return order
+	}
+	return bytes.Compare(a.Bytes(), b.Bytes())
+}
+
+func sortUndecidedRecords(records []UndecidedRecord) {
+	slices.SortFunc(records, func(a, b UndecidedRecord) int { return compareRecords(a.Record, b.Record) })
+}
+
+func getUndecidedKey(record blob.Record) []byte {
+	hash := blob.Sum(record.Bytes())
+	return append([]byte{undecidedRecordPrefix}, hash[:]...)
 }
 
 func (s *Store) loadUndecidedRecords() error {
-	value, err := readValue(s.index.db.DB, undecidedRecordsKey)
-	var records []UndecidedRecord
-	if len(value) > 0 {
-		if value[0] != undecidedRecordsVersion {
-			return fmt.Errorf("%w: its undecided records have version %d, expected %d", ErrIncompatible, value[0], undecidedRecordsVersion)
-		}
-		err = codec.Unmarshal(value[1:], &records)
+	iterator, err := s.index.db.NewIter(&pebble.IterOptions{
+		LowerBound: []byte{undecidedRecordPrefix}, UpperBound: []byte{undecidedRecordPrefix + 1},
+	})
+	if err != nil {
+		return err
 	}
+	defer iterator.Close()
+	var records []UndecidedRecord
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		encoded, hasVersion := bytes.CutPrefix(iterator.Value(), []byte{undecidedRecordsVersion})
+		if !hasVersion {
+			return fmt.Errorf("%w: undecided record %x does not have version %d", ErrIncompatible, iterator.Key(), undecidedRecordsVersion)
+		}
+		var undecided UndecidedRecord
+		if err := codec.Unmarshal(encoded, &undecided); err != nil {
+			return err
+		}
+		records = append(records, undecided)
+	}
+	sortUndecidedRecords(records)
 	s.undecided.records.Store(&records)
-	return err
+	return iterator.Error()
 }
 
-// ListUndecidedRecords returns all undecided records. Callers must not modify the result.
+// ListUndecidedRecords returns all undecided records, in order of blob ID. Callers must not modify the result.
 func (s *Store) ListUndecidedRecords() []UndecidedRecord {
 	if records := s.undecided.records.Load(); records != nil {
 		return *records
@@ -57,10 +89,10 @@ func (s *Store) ListUndecidedRecords() []UndecidedRecord {
 // time, so a caller that also reads the index does that second.
 func (s *Store) GetUndecidedRecords(id blob.ID) (records []UndecidedRecord) {
 	all := s.ListUndecidedRecords()
-	for index := range all {
-		if all[index].Record.ID != id {
-			continue
-		}
+	first, _ := slices.BinarySearchFunc(all, id, func(undecided UndecidedRecord, id blob.ID) int {
+		return bytes.Compare(undecided.Record.ID[:], id[:])
+	})
+	for index := first; index < len(all) && all[index].Record.ID == id; index++ {
 		if isNew, err := s.IsNewRecord(all[index].Record); isNew || err != nil {
 			records = append(records, all[index])
 		}
@@ -70,45 +102,77 @@ func (s *Store) GetUndecidedRecords(id blob.ID) (records []UndecidedRecord) {
 
 // IsUndecided reports whether ListUndecidedRecords has record.
 func (s *Store) IsUndecided(record blob.Record) bool {
-	return findUndecidedRecord(s.ListUndecidedRecords(), record) >= 0
+	_, isFound := findUndecidedRecord(s.ListUndecidedRecords(), record)
+	return isFound
 }
 
-func findUndecidedRecord(records []UndecidedRecord, record blob.Record) int {
-	return slices.IndexFunc(records, func(undecided UndecidedRecord) bool { return undecided.Record == record })
+// ListUndecidedRecordsAfter returns the part of ListUndecidedRecords that follows cursor, or all of it if cursor is nil.
+func (s *Store) ListUndecidedRecordsAfter(cursor *blob.Record) []UndecidedRecord {
+	records := s.ListUndecidedRecords()
+	if cursor == nil {
+		return records
+	}
+	index, isFound := findUndecidedRecord(records, *cursor)
+	if isFound {
+		index++
+	}
+	return records[index:]
+}
+
+func findUndecidedRecord(records []UndecidedRecord, record blob.Record) (index int, isFound bool) {
+	return slices.BinarySearchFunc(records, record, func(undecided UndecidedRecord, record blob.Record) int {
+		return compareRecords(undecided.Record, record)
+	})
 }
 
 // AddUndecidedRecords stores added, and extends Lacking for those that are known. The change is durable after Sync.
 func (s *Store) AddUndecidedRecords(added []UndecidedRecord) error {
-	return s.updateUndecidedRecords(func(records []UndecidedRecord) []UndecidedRecord {
-		for _, undecided := range added {
-			if index := findUndecidedRecord(records, undecided.Record); index >= 0 {
-				records[index].Lacking = records[index].Lacking.Union(undecided.Lacking)
-			} else {
-				records = append(records, undecided)
-			}
+	s.undecided.mutex.Lock()
+	defer s.undecided.mutex.Unlock()
+	records, changed := s.ListUndecidedRecords(), map[blob.Record]committee.ShardSet{}
+	for _, undecided := range added {
+		lacking := undecided.Lacking.Union(changed[undecided.Record])
+		if index, isFound := findUndecidedRecord(records, undecided.Record); !isFound {
+			changed[undecided.Record] = lacking
+		} else if lacking = lacking.Union(records[index].Lacking); lacking != records[index].Lacking {
+			changed[undecided.Record] = lacking
 		}
-		return records
-	})
+	}
+	if len(changed) == 0 {
+		return nil
+	}
+	updated := slices.Clone(records)
+	for record, lacking := range changed {
+		if index, isFound := findUndecidedRecord(records, record); isFound {
+			updated[index].Lacking = lacking
+		} else {
+			updated = append(updated, UndecidedRecord{record, lacking})
+		}
+	}
+	if len(updated) > MaxUndecidedRecordCount {
+		return fmt.Errorf("store: %d records are undecided, expected at most %d", len(updated), MaxUndecidedRecordCount)
+	}
+	for record, lacking := range changed {
+		s.index.putKey(getUndecidedKey(record), append([]byte{undecidedRecordsVersion}, codec.Marshal(UndecidedRecord{record, lacking})...))
+	}
+	sortUndecidedRecords(updated)
+	s.undecided.records.Store(&updated)
+	return nil
 }
 
 // RemoveUndecidedRecords removes the records that isRemoved selects. The change is durable after Sync.
-func (s *Store) RemoveUndecidedRecords(isRemoved func(blob.Record) bool) error {
-	return s.updateUndecidedRecords(func(records []UndecidedRecord) []UndecidedRecord {
-		return slices.DeleteFunc(records, func(undecided UndecidedRecord) bool { return isRemoved(undecided.Record) })
-	})
-}
-
-func (s *Store) updateUndecidedRecords(update func([]UndecidedRecord) []UndecidedRecord) error {
+func (s *Store) RemoveUndecidedRecords(isRemoved func(blob.Record) bool) {
 	s.undecided.mutex.Lock()
 	defer s.undecided.mutex.Unlock()
-	previous := s.ListUndecidedRecords()
-	records := update(slices.Clone(previous))
-	if len(records) > MaxUndecidedRecordCount {
-		return fmt.Errorf("store: %d records are undecided, expected at most %d", len(records), MaxUndecidedRecordCount)
+	records, removed := s.ListUndecidedRecords(), map[blob.Record]bool{}
+	for _, undecided := range records {
+		if isRemoved(undecided.Record) {
+			removed[undecided.Record] = true
+			s.index.putKey(getUndecidedKey(undecided.Record), nil)
+		}
 	}
-	if !slices.Equal(records, previous) {
-		s.index.putValue(undecidedRecordsKey, append([]byte{undecidedRecordsVersion}, codec.Marshal(records)...))
+	if len(removed) > 0 {
+		records = slices.DeleteFunc(slices.Clone(records), func(undecided UndecidedRecord) bool { return removed[undecided.Record] })
 		s.undecided.records.Store(&records)
 	}
-	return nil
 }

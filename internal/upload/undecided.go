@@ -36,7 +36,8 @@ func (p *plan) replaceUndecidedRecords(tally *wire.Tally) (minRank blob.Rank, _ 
 			continue
 		}
 		if kind := record.GetRank().GetKind(); kind != p.kind {
-			return 0, fmt.Errorf("%w: the reference may have a %s record of retired writer key %08x", ErrUnavailable, kind, record.WriterKey)
+			return 0, fmt.Errorf("%w: the reference may have a %s record of retired writer key %08x; make it %[2]s explicitly, or delete it",
+				ErrUnavailable, kind, record.WriterKey)
 		}
 		p.record.ExpiresAt = max(p.record.ExpiresAt, record.ExpiresAt)
 	}

@@ -13,6 +13,8 @@ type PartitionsRequest struct {
 	Partitions committee.ShardSet `cbor:"2,keyasint"`
 	// DigestsHash, for MethodGetDigests, is the hash of the payload with which the sender would reply.
 	DigestsHash *blob.Hash `cbor:"3,keyasint,omitempty"`
+	// UndecidedAfter, for MethodGetDigests, is the last record of the previous DigestsReply.Undecided.
+	UndecidedAfter *blob.Record `cbor:"20,keyasint,omitempty"`
 }
 
 // DigestsReply describes a node's indexes. The payload has a digest of each requested partition, in ascending
@@ -26,8 +28,9 @@ type DigestsReply struct {
 	Accepted committee.ShardSet `cbor:"2,keyasint"`
 	// IsEqual means that the payload is omitted, because it has the request's DigestsHash.
 	IsEqual bool `cbor:"3,keyasint,omitempty"`
-	// Undecided is the records of retired writer keys that the node has neither merged nor refuted.
-	Undecided []blob.Record `cbor:"20,keyasint,omitempty"`
+	// Undecided is one page of the records of retired writer keys that the node has neither merged nor refuted.
+	Undecided        []blob.Record `cbor:"20,keyasint,omitempty"`
+	HasMoreUndecided bool          `cbor:"21,keyasint,omitempty"`
 }
 
 // ListRequest asks for records that the sender lacks. From format 2 it has only Queries.

@@ -39,11 +39,8 @@ func (s *Syncer) getDigest(c *committee.Committee, partition int) ([]byte, error
 
 // pollPeer merges the peer's index of each of partitions, and counts it in the open rounds.
 func (s *Syncer) pollPeer(ctx context.Context, poll indexPoll, partitions committee.ShardSet) error {
-	reply, digests, err := s.requestDigests(ctx, poll, partitions)
+	reply, digests, err := s.pullUndecidedRecords(ctx, poll, partitions)
 	if err != nil {
-		return err
-	}
-	if err := s.mergePage(ctx, poll, &pull{}, partitions, reply.Undecided); err != nil {
 		return err
 	}
 	for {
@@ -91,7 +88,7 @@ func (s *Syncer) pollPeer(ctx context.Context, poll indexPoll, partitions commit
 // requestDigests returns the peer's digests of those of partitions that are not empty and that differ from the
 // local ones at the time of the request.
 func (s *Syncer) requestDigests(
-	ctx context.Context, poll indexPoll, partitions committee.ShardSet,
+	ctx context.Context, poll indexPoll, partitions committee.ShardSet, undecidedAfter *blob.Record,
 ) (reply wire.DigestsReply, differing map[int][]byte, err error) {
 	var own []byte
 	for partition := range partitions.All() {
@@ -108,9 +105,10 @@ func (s *Syncer) requestDigests(
 		Class:    rpc.ClassRepair,
 		Priority: assignment.ControlPriority,
 		Header: wire.PartitionsRequest{
-			Epoch:       poll.committee.Epoch,
-			Partitions:  partitions,
-			DigestsHash: new(blob.Sum(own)),
+			Epoch:          poll.committee.Epoch,
+			Partitions:     partitions,
+			DigestsHash:    new(blob.Sum(own)),
+			UndecidedAfter: undecidedAfter,
 		},
 	})
 	switch {

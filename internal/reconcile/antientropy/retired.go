@@ -150,9 +150,7 @@ func (s *Syncer) dropRefutedRecords(
 			return nil, err
 		}
 	}
-	if err := s.Store.RemoveUndecidedRecords(func(record blob.Record) bool { return isRefuted[record] }); err != nil {
-		return nil, err
-	}
+	s.Store.RemoveUndecidedRecords(func(record blob.Record) bool { return isRefuted[record] })
 	return slices.DeleteFunc(slices.Clone(records), func(record blob.Record) bool { return isRefuted[record] || isUndecided[record] }), nil
 }
 

@@ -23,7 +23,7 @@ func (s *Syncer) GetDigests(request wire.PartitionsRequest) (reply wire.DigestsR
 		if s.Store.IsSynced(partition) {
 			reply.Synced = reply.Synced.With(partition)
 		}
-		reply.Undecided = append(reply.Undecided, s.listUndecidedRecords(partition)...)
+		s.fillUndecidedPage(&reply, partition, request.UndecidedAfter)
 		digest, err := s.getDigest(view.Committee, partition)
 		if lock.Unlock(); err != nil {
 			return reply, nil, err

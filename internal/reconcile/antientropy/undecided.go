@@ -3,6 +3,7 @@ package antientropy
 import (
 	"context"
 	"fmt"
+	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/reconcile/assignment"
 	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // Merging an undecided record could delete a saved blob, and ignoring it could lose a certified write. A round that
@@ -19,8 +21,9 @@ import (
 // to every peer that counts that index, and gives no answer that depends on it.
 
 const (
-	recheckInterval      = 5 * time.Second
-	maxConcurrentRecheck = 16
+	recheckInterval       = 5 * time.Second
+	maxConcurrentRecheck  = 16
+	maxUndecidedPageCount = store.MaxUndecidedRecordCount / wire.MaxPageRecords
 )
 
 // storeUndecidedRecords verifies and stores records.
@@ -35,6 +38,7 @@ func (s *Syncer) storeUndecidedRecords(c *committee.Committee, records []store.U
 		return fmt.Errorf("%w: %w", assignment.ErrInvalidData, err)
 	}
 	if err := s.Store.AddUndecidedRecords(records); err != nil {
+		s.Logger.Warn("index sync cannot finish until silent nodes return", "error", err)
 		return err
 	}
 	for _, record := range added {
@@ -43,14 +47,45 @@ func (s *Syncer) storeUndecidedRecords(c *committee.Committee, records []store.U
 	return nil
 }
 
-// listUndecidedRecords returns the undecided records of partition.
-func (s *Syncer) listUndecidedRecords(partition int) (records []blob.Record) {
-	for _, undecided := range s.Store.ListUndecidedRecords() {
-		if s.Params.GetPartition(undecided.Record.ID) == partition {
-			records = append(records, undecided.Record)
-		}
+// listUndecidedRecords returns the undecided records of partition that follow cursor, which may be nil.
+func (s *Syncer) listUndecidedRecords(partition int, cursor *blob.Record) (records []blob.Record) {
+	all := s.Store.ListUndecidedRecordsAfter(cursor)
+	first := sort.Search(len(all), func(index int) bool { return s.Params.GetPartition(all[index].Record.ID) >= partition })
+	for index := first; index < len(all) && s.Params.GetPartition(all[index].Record.ID) == partition; index++ {
+		records = append(records, all[index].Record)
 	}
 	return records
+}
+
+// fillUndecidedPage adds the undecided records of partition that follow cursor to reply, until its page is full.
+func (s *Syncer) fillUndecidedPage(reply *wire.DigestsReply, partition int, cursor *blob.Record) {
+	records := s.listUndecidedRecords(partition, cursor)
+	count := min(len(records), wire.MaxPageRecords-len(reply.Undecided))
+	reply.Undecided = append(reply.Undecided, records[:count]...)
+	reply.HasMoreUndecided = reply.HasMoreUndecided || count < len(records)
+}
+
+// pullUndecidedRecords checks every undecided record that the peer has in partitions, and returns the last result of
+// requestDigests. Its digests cover the records that the peer has merged between two pages.
+func (s *Syncer) pullUndecidedRecords(
+	ctx context.Context, poll indexPoll, partitions committee.ShardSet,
+) (wire.DigestsReply, map[int][]byte, error) {
+	var cursor *blob.Record
+	synced, accepted := partitions, partitions
+	for range maxUndecidedPageCount {
+		reply, digests, err := s.requestDigests(ctx, poll, partitions, cursor)
+		if err == nil {
+			err = s.mergePage(ctx, poll, &pull{}, partitions, reply.Undecided)
+		}
+		// A round that the peer has finished since the first page may have added records before the cursor.
+		synced, accepted = synced.Intersect(reply.Synced), accepted.Intersect(reply.Accepted)
+		if err != nil || !reply.HasMoreUndecided || len(reply.Undecided) == 0 {
+			reply.Synced, reply.Accepted = synced, accepted
+			return reply, digests, err
+		}
+		cursor = &reply.Undecided[len(reply.Undecided)-1]
+	}
+	return wire.DigestsReply{}, nil, fmt.Errorf("the peer has over %d pages of undecided records", maxUndecidedPageCount)
 }
 
 func (s *Syncer) runRechecks(ctx context.Context) {
@@ -72,10 +107,8 @@ func (s *Syncer) runRechecks(ctx context.Context) {
 
 // recheckRecords merges or removes those undecided records of partition that can now be decided.
 func (s *Syncer) recheckRecords(ctx context.Context, partition int) error {
-	if err := s.removeUnneededRecords(partition); err != nil {
-		return err
-	}
-	records := s.listUndecidedRecords(partition)
+	s.removeUnneededRecords(partition)
+	records := s.listUndecidedRecords(partition, nil)
 	accepted, err := s.dropRefutedRecords(ctx, s.GetRoles().View.Committee, partition, records, nil)
 	if len(accepted) == 0 {
 		return err
@@ -88,11 +121,11 @@ func (s *Syncer) recheckRecords(ctx context.Context, partition int) error {
 }
 
 // removeUnneededRecords removes the undecided records that the index of partition would ignore, or all if it was dropped.
-func (s *Syncer) removeUnneededRecords(partition int) error {
+func (s *Syncer) removeUnneededRecords(partition int) {
 	lock := s.GetPartitionReadLock(partition)
 	lock.Lock()
 	defer lock.Unlock()
-	return s.Store.RemoveUndecidedRecords(func(record blob.Record) bool {
+	s.Store.RemoveUndecidedRecords(func(record blob.Record) bool {
 		if s.Params.GetPartition(record.ID) != partition {
 			return false
 		}

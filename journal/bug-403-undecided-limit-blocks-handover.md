@@ -1,0 +1,9 @@
+# Bug 403: over 1,024 undecided records blocked a handover
+
+- **Found by** the model tester `retire`, with `retire-undecided-limit-blocks-handover`. The fix of bug 246 caused it.
+- **Symptom.** 1,300 deletions reached one node, their gateway was revoked, and another node was evicted. Its successor stayed `catching_up`.
+- **Cause.** All undecided records had to fit one index value and one reply.
+- **Fix.** Each has its own index key, lookups are binary searches, and the digests reply is paged. No release wrote the earlier key.
+- **Tests.** `TestHandoverCopiesSeveralPagesOfUndecidedRecords`, `TestUndecidedRecordsAreBoundedDurableAndVersioned`.
+- **Cost.** The records stay in memory, and every poll and recheck transfers all of them.
+- **Remaining limit.** The thief of a key can sign any number of records, so a store keeps at most 131,072. Above that a round still waits for the silent nodes. The node logs a warning, and `status` names no cause.
