@@ -25,7 +25,7 @@ No process can tell them apart, so one promise must yield. Only 503 is no wrong 
 - **Test.** `TestRecordOfARetiredKeyDoesNotSpreadWhileAQuorumNeedsItsHolder`, `TestForgedTombstoneDeletesNothingAfterTheSilentNodeIsReplaced`, `TestCertifiedRecordsThatAreUndecidedGetNoWrongAnswer`,
   `TestRetryReplacesAnUndecidedRecord`, `TestUndecidedRecordsAreBoundedDurableAndVersioned`.
 - **Cost.** That blob gets 503 until D returns. If D is replaced first, that lasts until the reference is written again; such a write takes a few seconds. An undecided tombstone suspends reads from the partition's whole copies for up to 24 epochs.
-  A holder of over 131,072 undecided records counts in no round (bug 403). Nodes of 253fbd9 ignore the key and the new optional fields, and still merge such a record, so the fix needs all nodes and gateways upgraded.
+  A holder of over 131,072 undecided records counts in no round (bug 3004). Nodes of 253fbd9 ignore the key and the new optional fields, and still merge such a record, so the fix needs all nodes and gateways upgraded.
 - **Rejected.** Failing the round stops the eviction of D. Keeping the record only in memory lets D's successor deny a certified record after a restart.
 - **Regression.** The model tester `retire` found that a repeated `POST /references` kept getting 503. It now replaces the undecided record too, if the other votes show that the blob is readable.
 

@@ -30,7 +30,6 @@ func (s *Store) Run(ctx context.Context) error {
 	tasks.Go(func() { s.repeatTask(ctx, "reserve", maintenanceInterval, maintenanceInterval, s.refillReserveFiles) })
 	tasks.Go(func() { s.repeatTask(ctx, "probe", probeInterval, probeInterval, s.CheckDisk) })
 	tasks.Go(func() { s.repeatTask(ctx, "read probe", maintenanceInterval, maintenanceInterval, s.checkReads) })
-	tasks.Go(func() { s.repeatTask(ctx, "returned segments", probeInterval, probeInterval, s.detectReturnedSegments) })
 	tasks.Go(func() {
 		s.repeatTask(ctx, "damaged segments", maintenanceInterval, maintenanceInterval, s.verifyDamagedSegments)
 	})

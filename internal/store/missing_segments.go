@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -82,25 +81,6 @@ func (s *Store) mayHoldUnindexedPairs(target *segment) bool {
 	isUnexplained := target.needsSweep
 	s.segments.mutex.Unlock()
 	return wasMissing && s.getFileSize(target.number) > size || isUnexplained && s.hasLostIndex()
-}
-
-// detectReturnedSegments requires a reopen, which salvages them, once segments have returned and stopped growing.
-func (s *Store) detectReturnedSegments(context.Context) error {
-	s.missing.mutex.Lock()
-	indexedSizes := maps.Clone(s.missing.numbers)
-	s.missing.mutex.Unlock()
-	returnedSizes := map[uint64]int64{}
-	for number, indexedSize := range indexedSizes {
-		if size := s.getFileSize(number); size > indexedSize {
-			returnedSizes[number] = size
-		}
-	}
-	// The salvage needs a writable index.
-	if len(returnedSizes) > 0 && maps.Equal(returnedSizes, s.returnedSizes) && !s.isDiskFailing() {
-		s.fail(fmt.Errorf("%w: %d missing segments have returned", ErrReopen, len(returnedSizes)))
-	}
-	s.returnedSizes = returnedSizes
-	return nil
 }
 
 func (s *Store) hasLostIndex() bool {

@@ -5,12 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 func TestSyncThatFindsItsSegmentRemovedReportsTheEarlierPairs(t *testing.T) {
-	knownbug.ExpectFailure(t, 171)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		earlier := f.storeLiveBlobs(1)[0]
 		advanceTime(2 * scrubStartDelay)

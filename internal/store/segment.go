@@ -311,7 +311,9 @@ func (set *segmentSet) syncSegment(target *segment, request uint64) error {
 			err = set.directorySync.completeRequest(target.entryRequest, false, syncDirectory)
 		}
 		if err == nil {
-			err = set.checkFileLinked(target)
+			if err = set.checkFileLinked(target); err != nil {
+				set.markDamaged(target.number)
+			}
 		}
 		return err
 	})

@@ -6,12 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 func TestSegmentSurvivesAStallOfItsRestore(t *testing.T) {
-	knownbug.ExpectFailure(t, 170)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		blobs := f.storeLiveBlobs(3)
 		content, path := f.readFirstSegment(), f.segments.getPath(1)
