@@ -1,4 +1,4 @@
-# Bug 3004: over 1,024 undecided records blocked a handover
+# Bug 3004 (open): over 1,024 undecided records blocked a handover
 
 - **Found by** the model tester `retire`, with `retire-undecided-limit-blocks-handover`. The fix of bug 246 caused it.
 - **Symptom.** 1,300 deletions reached one node, their gateway was revoked, and another node was evicted. Its successor stayed `catching_up`.
@@ -7,5 +7,6 @@
 - **Tests.** `TestHandoverCopiesSeveralPagesOfUndecidedRecords`, `TestUndecidedRecordsAreBoundedDurableAndVersioned`.
 - **Cost.** The records stay in memory, and every poll and recheck transfers all of them.
 - **Remaining limit.** The thief of a key can sign any number of records, so a store keeps at most 131,072. Above that a round still waits for the silent nodes. The node logs a warning, and `status` names no cause.
+- **Expected failure.** `TestHandoverCopiesUndecidedRecordsAboveTheStoreLimit`.
 
 It first had the number 403, which belongs to another section.

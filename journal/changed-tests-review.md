@@ -85,3 +85,22 @@ The independent checker `history-promises` still reports four rules. D10 is the 
 R4 forbids resetting a response of up to 10 MiB; in the 14 cases that were traced, an expiry, a deletion (bug 213) or the gateway's restart had ended it.
 
 The model tester `suffix` read the changes from 5dcca50 to cb6e8d0. It called `isSupersededInRace` a deliberate weakening of the check of D3, and asked for the same narrowing. All other changes were as strict, or followed from a fix.
+
+## Changes from 9825d17 to d79f387
+
+The model testers `retire`, `probe`, `quorum`, `window`, `unlink` and `enroll` read these. No checker rule changed. Changes that are not listed were as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| `TestNewReferenceOutlivesTheLastDeletion`: an addition's commit reaches one node in time | Weaker, intended. The old case required bug 458. |
+| `TestOverwriteFileIsDurableAndNeverCreatesOrShrinks` allows growth | Weaker, intended (bug 377) |
+| `TestHTTP2ServesBodiesAndOffersLargeUploadWindows`: the large window is due within 2 MiB | Weaker, intended (bug 387) |
+| `TestResponseToAnUnreadHTTP2BodyReceivesWindowUpdates` sleeps instead of checking its precondition | Slightly weaker |
+| Two S3 overload tests cover only SDK requests | Narrower (bug 501). The new test of plain URLs checks the 503, but not its time. |
+| The test of bug 331 has doubled timeouts | Stricter overall, since it must now pass |
+| The edge's test of several ranges compared no bodies | **Weakened; restored** in 7572b6f |
+| The S3 self-copy test accepted 503 | **Weakened; restored** with bug 169 |
+| The expected failure of bug 308 | It imitates the earlier release, and runs none of its code. |
+
+Another model read the later changes, and the two cases of `TestUploadWaitsForItsResponseOnlyWhileTheGatewayRuns` that required bugs 395 and 396. Those are weaker, as intended:
+behind a proxy other than the edge, a paused gateway holds an upload of 16 MiB for about 148 s instead of 20 s. No case has an immediate `unavailable` any more.

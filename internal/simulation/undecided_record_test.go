@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -145,15 +146,24 @@ func TestUndecidedTombstoneDoesNotHideAnotherOwnersReference(t *testing.T) {
 }
 
 func TestHandoverCopiesSeveralPagesOfUndecidedRecords(t *testing.T) {
+	requireHandoverOfUndecidedRecords(t, wire.MaxPageRecords+10)
+}
+
+func TestHandoverCopiesUndecidedRecordsAboveTheStoreLimit(t *testing.T) {
+	knownbug.ExpectFailure(t, 3004)
+	requireHandoverOfUndecidedRecords(t, store.MaxUndecidedRecordCount)
+}
+
+func requireHandoverOfUndecidedRecords(t *testing.T, otherRecordCount int) {
 	runScript(t, func(t *testing.T, s script) {
 		b := s.storeBlob(0)
 		s.retireWriterKey()
 		s.advanceTime(time.Second)
 		// The tombstone of b has the highest ID, and so is on the second page.
 		tombstones := []blob.Record{s.getRecords('A', b)[0].WithRank(2)}
-		for index := range wire.MaxPageRecords + 10 {
+		for index := range otherRecordCount {
 			tombstone := tombstones[0]
-			tombstone.ID = blob.ID{30: byte(index >> 8), 31: byte(index)}
+			tombstone.ID = blob.ID{29: byte(index >> 16), 30: byte(index >> 8), 31: byte(index)}
 			tombstones = append(tombstones, tombstone)
 		}
 		s.getNode('C').stop()
