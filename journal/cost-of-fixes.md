@@ -14,3 +14,9 @@ Reads are unchanged. The median upload takes 9% longer, which is within the rele
 
 The lab's disks were in memory, so this misses the fsyncs of bug 150's fix. With 400 ms added to each fsync, the model tester `mount` saw the median
 DELETE take 2.5 s instead of 0.8 s, in one run on a loaded host. Each bug's own file has its other costs.
+
+## At bcf6e7b
+
+The same command for the seeds 8901 to 8903, on another machine, not alternating. Every required check held, and no read failed. The cold ratios were
+1.55, 1.36 and 1.76, and 1.76, 1.36 and 1.89 in the first 20 s. The corpus took 62 to 68 s to upload. A whole run took 161 to 166 s and 2,201 to 2,346 s of CPU time.
+253fbd9 took 152 to 153 s and 1,965 to 1,998 s on a more contended host. The cause of the difference was not examined.
