@@ -58,6 +58,8 @@ func TestUploadWaitsForItsResponseOnlyWhileTheGatewayRuns(t *testing.T) {
 		"dead host":                  {answerInCycles(3, reportSilence, reportUnknown), 0},
 		"resumed":                    {answerInCycles(math.MaxInt64, reportSilence, respondWith(http.StatusOK, "")), maxStoreTime},
 		"draining, another resumed":  {answerInCycles(math.MaxInt64, reportSilence, reportUnknown), maxStoreTime},
+		"proxy refuses at once":      {refuseWithCode("unavailable"), maxStoreTime},
+		"dead host, proxy refuses":   {answerInCycles(3, reportSilence, refuseWithCode("unavailable")), 0},
 		"proxy times out on another": {reportProxyTimeout, maxStoreTime + 15*time.Second},
 		"proxy hangs on another":     {answerInCycles(3, waitForCancellation, respondWith(http.StatusOK, "")), maxStoreTime},
 		"another gateway":            {respondWith(http.StatusNotFound, ""), maxStoreTime},

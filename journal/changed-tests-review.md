@@ -103,4 +103,5 @@ The model testers `retire`, `probe`, `quorum`, `window`, `unlink` and `enroll` r
 | The expected failure of bug 308 | It imitates the earlier release, and runs none of its code. |
 
 Another model read the later changes, and the two cases of `TestUploadWaitsForItsResponseOnlyWhileTheGatewayRuns` that required bugs 395 and 396. Those are weaker, as intended:
-behind a proxy other than the edge, a paused gateway holds an upload of 16 MiB for about 148 s instead of 20 s. No case has an immediate `unavailable` any more.
+behind a proxy other than the edge, a paused gateway holds an upload of 16 MiB for about 148 s instead of 20 s. An immediate `unavailable` had lost its case, and has two again, with the same tolerance:
+the upload ends after 148 s, or after 20 s if `gateway_silent` recurs. The former 20 s alone would abort an upload on a draining gateway, for which the edge of 253fbd9 gives that answer.
