@@ -8,6 +8,4 @@
   requires the large window within 2 MiB of an upload instead of at once.
 - **Cost:** a connection's first MiB takes about six round trips. A window cannot be withdrawn, so a connection keeps its grant until it closes. Beside about eight such connections, a further one
   gets about 2 to 3 MB/s over a round trip of 100 ms. Throughput was not measured.
-
-The model tester `window` measured this fix's cost, with a round trip of 100 ms from a loopback proxy. Beside 12 idle connections that had each uploaded 2 MiB, an upload
-of 40 MiB took 21.5 s. It took 1.5 s without them, and 0.5 s at 253fbd9. A connection returns its share of the window budget only when it closes.
+- **Replaced** by the fix of [bug 518](bug-518-idle-http2-connections-keep-windows.md), which is that cost. It also left [bug 3008](bug-3008-http2-window-not-enforced.md).

@@ -1,7 +1,10 @@
 // Package http2frame follows the frames of an HTTP/2 connection that net/http serves. It does no I/O.
 package http2frame
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // The framing of RFC 9113.
 const (
@@ -9,12 +12,13 @@ const (
 	frameHeaderSize   = 9
 	pingPayloadSize   = 8
 
-	typeOffset, flagsOffset                        = 3, 4
+	typeOffset, flagsOffset, streamIDOffset        = 3, 4, 5
 	typeHeaders, typePushPromise, typeContinuation = 1, 5, 9
-	typeData                                       = 0
-	flagEndHeaders                                 = 4
+	typeData, typeReset, typeWindowUpdate          = 0, 3, 8
+	flagEndStream, flagEndHeaders                  = 1, 4
+	reservedBit                                    = 1 << 31
+	settingSize, settingInitialWindowSize          = 6, 4
 
-	connectionWindowHeader    = "\x00\x00\x04\x08\x00\x00\x00\x00\x00"
 	pingHeader                = "\x00\x00\x08\x06\x00\x00\x00\x00\x00"
 	pingAcknowledgementHeader = "\x00\x00\x08\x06\x01\x00\x00\x00\x00"
 )
@@ -73,17 +77,37 @@ func (s *Scanner) GetPingAcknowledgement() (payload uint64, isAcknowledgement bo
 		s.isFrameComplete() && string(s.prefix[:frameHeaderSize]) == pingAcknowledgementHeader
 }
 
-// GetConnectionWindowIncrement returns what the frame that has just ended adds to the connection's window, or 0.
-func (s *Scanner) GetConnectionWindowIncrement() uint32 {
-	if !s.isFrameComplete() || string(s.prefix[:frameHeaderSize]) != connectionWindowHeader {
-		return 0
-	}
-	return binary.BigEndian.Uint32(s.prefix[frameHeaderSize:])
+func (s *Scanner) hasEndedFrame(frameType byte) bool {
+	return s.isFrameComplete() && s.prefix[typeOffset] == frameType
 }
 
-// GetDataSize returns what the frame that has just ended takes from the connection's window.
+// GetStreamID returns the stream of the frame that has just ended, or 0 for the connection.
+func (s *Scanner) GetStreamID() uint32 {
+	return binary.BigEndian.Uint32(s.prefix[streamIDOffset:]) &^ reservedBit
+}
+
+// IsHeaders reports whether a HEADERS frame has just ended.
+func (s *Scanner) IsHeaders() bool { return s.hasEndedFrame(typeHeaders) }
+
+// IsReset reports whether a RST_STREAM frame has just ended.
+func (s *Scanner) IsReset() bool { return s.hasEndedFrame(typeReset) }
+
+// IsEndOfStream reports whether a frame with the END_STREAM flag has just ended.
+func (s *Scanner) IsEndOfStream() bool {
+	return (s.IsHeaders() || s.hasEndedFrame(typeData)) && s.prefix[flagsOffset]&flagEndStream != 0
+}
+
+// GetWindowIncrement returns what the frame that has just ended adds to the window of GetStreamID, or 0.
+func (s *Scanner) GetWindowIncrement() int {
+	if !s.hasEndedFrame(typeWindowUpdate) {
+		return 0
+	}
+	return int(binary.BigEndian.Uint32(s.prefix[frameHeaderSize:]))
+}
+
+// GetDataSize returns what the frame that has just ended takes from the windows of its stream and the connection.
 func (s *Scanner) GetDataSize() int {
-	if !s.isFrameComplete() || s.prefix[typeOffset] != typeData {
+	if !s.hasEndedFrame(typeData) {
 		return 0
 	}
 	return s.getFrameSize() - frameHeaderSize
@@ -92,4 +116,18 @@ func (s *Scanner) GetDataSize() int {
 // EncodePing returns a PING frame.
 func EncodePing(payload uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(pingHeader), payload)
+}
+
+// ReplaceInitialWindowSize returns a copy of data, which starts with a complete SETTINGS frame, in which that frame's
+// SETTINGS_INITIAL_WINDOW_SIZE is size.
+func ReplaceInitialWindowSize(data []byte, size uint32) []byte {
+	var scanner Scanner
+	scanner.ScanFrame(data)
+	data = slices.Clone(data)
+	for setting := range slices.Chunk(data[frameHeaderSize:scanner.getFrameSize()], settingSize) {
+		if binary.BigEndian.Uint16(setting) == settingInitialWindowSize {
+			binary.BigEndian.PutUint32(setting[2:], size)
+		}
+	}
+	return data
 }

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -13,101 +14,159 @@ import (
 )
 
 const (
-	// maxBufferedBodySize is the receive window of an HTTP/2 connection without a grant from the windowBudget.
-	maxBufferedBodySize = 192 << 10
-	windowBudgetSize    = 32 << 20
-	// grantInterval is the consumed body bytes after which a connection asks for a larger window.
-	grantInterval = 1 << 20
+	// maxOpenBodyCount exceeds the streams that a client opens before it knows net/http's limit. After a GOAWAY, net/http
+	// ignores new streams instead of resetting them.
+	maxOpenBodyCount = 1024
 	// These are fixed by RFC 9113.
 	initialWindowSize, incrementSize = 1<<16 - 1, 4
 )
 
-// windowBudget limits the sum of the grants of open connections to windowBudgetSize.
-type windowBudget struct {
-	mutex       sync.Mutex
-	grantedSize int
-}
+var errInputLimit = errors.New("the HTTP/2 client has exceeded a flow-control window or the stream limit")
 
-// inputLimitedConn is an HTTP/2 connection that advertises less than net/http's window of uploadWindowSize, all of which
-// net/http would buffer on the heap. It rewrites the increments of the connection's WINDOW_UPDATE frames.
+// inputLimitedConn is an HTTP/2 connection that advertises and enforces less than net/http's windows of uploadWindowSize,
+// all of which net/http would buffer on the heap. It rewrites the initial window size and the WINDOW_UPDATE frames.
+//
+// The connection's window is maxBufferedBodySize until a handler reads a body. It cannot be withdrawn, so from then on
+// the streams' windows bound the memory.
 type inputLimitedConn struct {
 	net.Conn
-	budget        *windowBudget
-	input, output http2frame.Scanner
-	// unreturnedSize is the received DATA bytes that no increment has returned yet.
-	unreturnedSize atomic.Int64
-	// hasSentWindow follows the first WINDOW_UPDATE, which opens the window. Each later one returns consumed bytes.
-	hasSentWindow bool
-	consumedSize  atomic.Int64 // by handlers, since the last call of growWindow
+	budget            *windowBudget
+	input, output     http2frame.Scanner
+	hasAcceptedUpload atomic.Bool
 
-	// budget.mutex guards these fields.
-	grantedSize int
-	isClosed    bool
+	mutex sync.Mutex // guards the fields below
+	// windowSize is 0 before the first WINDOW_UPDATE, which opens the window. Each later one returns consumed bytes.
+	windowSize int
+	// unreturnedSize is the received DATA bytes that no increment has returned yet.
+	unreturnedSize int
+	// streams has those on which the client may send DATA.
+	streams      map[uint32]*streamWindow
+	lastStreamID uint32
+	// retainedGrantSize is the part of the ended streams' grants that may still be buffered.
+	retainedGrantSize int
+	hasSentSettings   bool
+	isClosed          bool
+}
+
+func newInputLimitedConn(stream net.Conn, budget *windowBudget) *inputLimitedConn {
+	return &inputLimitedConn{Conn: stream, budget: budget, input: http2frame.NewClientScanner(), streams: map[uint32]*streamWindow{}}
 }
 
 func (c *inputLimitedConn) NetConn() net.Conn { return c.Conn }
 
-// growWindow raises the grant to half of what other connections leave, and returns the increase.
-func (c *inputLimitedConn) growWindow() int {
-	c.budget.mutex.Lock()
-	defer c.budget.mutex.Unlock()
-	limit := min((windowBudgetSize-c.budget.grantedSize+c.grantedSize)/2, uploadWindowSize-maxBufferedBodySize)
-	if c.isClosed || limit <= c.grantedSize {
-		return 0
-	}
-	increase := limit - c.grantedSize
-	c.grantedSize, c.budget.grantedSize = limit, c.budget.grantedSize+increase
-	return increase
-}
-
 func (c *inputLimitedConn) Read(data []byte) (int, error) {
 	count, err := c.Conn.Read(data)
-	for offset := 0; offset < count; {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for offset := 0; offset < count && !c.isClosed; {
 		offset += c.input.ScanFrame(data[offset:count])
-		c.unreturnedSize.Add(int64(c.input.GetDataSize()))
+		if err := c.countInputFrame(); err != nil {
+			return 0, err
+		}
 	}
 	return count, err
 }
 
+func (c *inputLimitedConn) countInputFrame() error {
+	streamID, size := c.input.GetStreamID(), c.input.GetDataSize()
+	if c.input.IsHeaders() && streamID > c.lastStreamID {
+		c.streams[streamID], c.lastStreamID = &streamWindow{}, streamID
+	}
+	if c.unreturnedSize += size; c.unreturnedSize > max(c.windowSize, maxBufferedBodySize) || len(c.streams) > maxOpenBodyCount {
+		return errInputLimit
+	}
+	if stream := c.streams[streamID]; stream != nil && !stream.admitData(size) {
+		return errInputLimit
+	}
+	if c.input.IsEndOfStream() || c.input.IsReset() {
+		c.endStream(streamID)
+	}
+	return nil
+}
+
+func (c *inputLimitedConn) endStream(streamID uint32) {
+	if stream := c.streams[streamID]; stream != nil {
+		delete(c.streams, streamID)
+		c.retainedGrantSize += stream.grantedSize
+		c.releaseUnusedGrants()
+	}
+}
+
+func (c *inputLimitedConn) releaseUnusedGrants() {
+	if unusedSize := c.retainedGrantSize - max(c.unreturnedSize-maxBufferedBodySize, 0); unusedSize > 0 {
+		c.retainedGrantSize -= unusedSize
+		c.budget.releaseGrant(unusedSize)
+	}
+}
+
 func (c *inputLimitedConn) Write(data []byte) (int, error) {
+	return c.Conn.Write(c.rewriteOutput(data))
+}
+
+// rewriteOutput returns the bytes to send instead of data, which it does not modify.
+func (c *inputLimitedConn) rewriteOutput(data []byte) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.hasSentSettings {
+		c.hasSentSettings, data = true, http2frame.ReplaceInitialWindowSize(data, maxBufferedBodySize)
+	}
 	for offset := 0; offset < len(data); {
 		offset += c.output.ScanFrame(data[offset:])
-		increment := int(c.output.GetConnectionWindowIncrement())
-		if increment == 0 || offset < incrementSize { // The first one is within the first write, so it is never split.
-			c.unreturnedSize.Add(-int64(increment))
-		} else if adjusted := c.adjustIncrement(increment); adjusted != increment {
+		streamID, increment := c.output.GetStreamID(), c.output.GetWindowIncrement()
+		if c.output.IsReset() {
+			c.endStream(streamID)
+		}
+		if increment == 0 {
+			continue
+		}
+		// The first increment is within the first write, so it is never split.
+		adjusted, isSplit := increment, offset < incrementSize
+		switch stream := c.streams[streamID]; {
+		case streamID == 0 && isSplit:
+			c.unreturnedSize -= increment
+		case streamID == 0:
+			adjusted = c.adjustIncrement(increment)
+		case stream == nil:
+		case isSplit || !c.hasAcceptedUpload.Load(): // net/http also returns padding, which no handler has read.
+			stream.unreturnedSize -= increment
+		default:
+			adjusted = stream.adjustIncrement(increment, c.budget)
+		}
+		if c.releaseUnusedGrants(); adjusted != increment {
 			data = slices.Clone(data)
 			binary.BigEndian.PutUint32(data[offset-incrementSize:], uint32(adjusted))
 		}
 	}
-	return c.Conn.Write(data)
+	return data
 }
 
-// adjustIncrement returns the increment to send instead of net/http's.
+// adjustIncrement returns the increment of the connection's window to send instead of net/http's.
 func (c *inputLimitedConn) adjustIncrement(increment int) int {
-	if !c.hasSentWindow {
-		c.hasSentWindow = true
+	if c.windowSize == 0 {
+		c.windowSize = maxBufferedBodySize
 		return maxBufferedBodySize - initialWindowSize
 	}
 	// net/http returns bytes twice if a handler reads them while their stream is reset. An increment of 0 is invalid.
-	increment = max(min(increment, int(c.unreturnedSize.Load())), 1)
-	c.unreturnedSize.Add(-int64(increment))
-	if c.consumedSize.Load() >= grantInterval {
-		c.consumedSize.Store(0)
-		increment += c.growWindow()
+	increment = max(min(increment, c.unreturnedSize), 1)
+	c.unreturnedSize -= increment
+	if c.hasAcceptedUpload.Load() {
+		increment, c.windowSize = increment+uploadWindowSize-c.windowSize, uploadWindowSize
 	}
 	return increment
 }
 
 func (c *inputLimitedConn) Close() error {
-	c.budget.mutex.Lock()
-	c.budget.grantedSize -= c.grantedSize
-	c.grantedSize, c.isClosed = 0, true
-	c.budget.mutex.Unlock()
+	c.mutex.Lock()
+	c.isClosed, c.unreturnedSize = true, 0
+	for streamID := range c.streams {
+		c.endStream(streamID)
+	}
+	c.releaseUnusedGrants()
+	c.mutex.Unlock()
 	return c.Conn.Close()
 }
 
-// countedBody adds what a handler reads to conn.consumedSize. A discarded body thus obtains no grant.
+// countedBody sets conn.hasAcceptedUpload when a handler reads it. A discarded body thus enlarges no window.
 type countedBody struct {
 	io.ReadCloser
 	conn          *inputLimitedConn
@@ -118,7 +177,6 @@ func (b countedBody) Read(data []byte) (int, error) {
 	if err := b.streamContext.Err(); err != nil { // net/http has already returned the buffered bytes to the window.
 		return 0, err
 	}
-	count, err := b.ReadCloser.Read(data)
-	b.conn.consumedSize.Add(int64(count))
-	return count, err
+	b.conn.hasAcceptedUpload.Store(true)
+	return b.ReadCloser.Read(data)
 }

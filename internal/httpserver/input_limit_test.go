@@ -13,8 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
-
-	"github.com/vanterra/gimbal/internal/http2frame"
 )
 
 func TestUnreadHTTP2BodyIsNotBufferedOnTheHeap(t *testing.T) {
@@ -111,23 +109,6 @@ func TestStalledHTTP2UploadDoesNotBlockReads(t *testing.T) {
 	require.Equal(t, http.StatusOK, <-readStatus)
 }
 
-func TestWindowGrantsStayWithinTheBudget(t *testing.T) {
-	var budget windowBudget
-	var connections []*inputLimitedConn
-	totalSize := 0
-	for range 100 {
-		stream, _ := net.Pipe()
-		c := &inputLimitedConn{Conn: stream, budget: &budget}
-		connections, totalSize = append(connections, c), totalSize+c.growWindow()+c.growWindow()
-	}
-	require.LessOrEqual(t, totalSize, windowBudgetSize)
-	for _, c := range connections {
-		require.NoError(t, c.Close())
-		require.Zero(t, c.growWindow())
-	}
-	require.Equal(t, uploadWindowSize-maxBufferedBodySize, (&inputLimitedConn{budget: &budget}).growWindow())
-}
-
 func TestBodyOfACanceledHTTP2UploadIsDiscarded(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -170,7 +151,8 @@ func (c *bufferConn) Write(data []byte) (int, error) { return c.output.Write(dat
 func TestWindowUpdatesReturnOnlyReceivedBytes(t *testing.T) {
 	const dataSize = 1000
 	var stream bufferConn
-	c := &inputLimitedConn{Conn: &stream, input: http2frame.NewClientScanner(), hasSentWindow: true}
+	c := newInputLimitedConn(&stream, nil)
+	c.hasSentSettings, c.windowSize = true, maxBufferedBodySize
 	stream.input.WriteString(http2.ClientPreface)
 	clientFramer, serverFramer := http2.NewFramer(&stream.input, &stream.output), http2.NewFramer(c, nil)
 	for _, increments := range [][]uint32{{dataSize, 1}, {dataSize - 1}, {dataSize}} {

@@ -15,7 +15,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vanterra/gimbal/internal/http2frame"
 	"github.com/vanterra/gimbal/internal/presence"
 	"github.com/vanterra/gimbal/internal/tcp"
 	"github.com/vanterra/gimbal/internal/wait"
@@ -160,7 +159,7 @@ func (s *Server) serveConnection(c *Conn) {
 			c.enableHTTP2()
 			pinged := presence.NewHTTP2Conn(secure, c.GetUnacknowledgedSize)
 			c.confirmPeer = pinged.ConfirmPeer
-			c.limitedInput = &inputLimitedConn{Conn: pinged, budget: &s.windows, input: http2frame.NewClientScanner()}
+			c.limitedInput = newInputLimitedConn(pinged, &s.windows)
 			s.passToGeneralServer(s.http2, c.limitedInput)
 			return
 		}

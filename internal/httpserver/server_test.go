@@ -227,19 +227,18 @@ func TestHTTP2ServesBodiesAndOffersLargeUploadWindows(t *testing.T) {
 		require.NoError(t, err)
 		if settings, isSettings := next.(*http2.SettingsFrame); isSettings && !settings.IsAck() {
 			streamWindow, _ = settings.Value(http2.SettingInitialWindowSize)
-			require.Greater(t, streamWindow, uint32(15<<20))
+			require.EqualValues(t, maxBufferedBodySize, streamWindow)
 		} else if update, isUpdate := next.(*http2.WindowUpdateFrame); isUpdate {
 			connectionWindow = update.Increment
 			require.EqualValues(t, maxBufferedBodySize, initialWindowSize+connectionWindow)
 		}
 	}
-	const putHeaders = "\x02\x03PUT\x87\x04\x07/size/0\x01\x01a" // HPACK of PUT https://a/size/0
 	require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte(putHeaders), EndHeaders: true}))
 	for sentSize, window := 0, maxBufferedBodySize; window <= 15<<20; {
 		for ; window >= maxReadFrameSize; sentSize, window = sentSize+maxReadFrameSize, window-maxReadFrameSize {
 			require.NoError(t, framer.WriteData(1, false, zeros[:maxReadFrameSize]))
 		}
-		require.Less(t, sentSize, 2*grantInterval)
+		require.Less(t, sentSize, 2<<20)
 		next, err := framer.ReadFrame()
 		require.NoError(t, err)
 		if update, isUpdate := next.(*http2.WindowUpdateFrame); isUpdate && update.StreamID == 0 {
