@@ -106,7 +106,7 @@ func (c *enrollApproveCommand) registerProcess(ctx context.Context, client *cont
 	if err != nil {
 		return 0, err
 	}
-	change, peer := control.Change{IsForced: c.IsForced}, request.GetPeer()
+	change, peer := control.Change{IsReadOnly: c.IsReadOnly, IsForced: c.IsForced}, request.GetPeer()
 	// The committee does not list admins, so any such name may have a certificate.
 	earlier := earlierEnrollment{exists: true}
 	switch peer.Role {

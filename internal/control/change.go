@@ -14,9 +14,12 @@ import (
 // Change edits the members and the writer keys. It applies whole or not at all, and applying
 // it twice does no harm.
 type Change struct {
-	// AddNodes registers standby nodes. For a known node it replaces the address, zone, weight and key.
-	AddNodes []committee.Member       `json:"add_nodes,omitempty"`
-	Weights  map[committee.NodeID]int `json:"weights,omitempty"`
+	// AddNodes registers standby nodes. For a known node it replaces the address, zone, weight and key, and ends a removal.
+	AddNodes []committee.Member `json:"add_nodes,omitempty"`
+	// IsReadOnly only checks that the committee lists AddNodes, for a grant. It changes nothing and needs no epoch.
+	IsReadOnly bool `json:"read_only,omitempty"`
+
+	Weights map[committee.NodeID]int `json:"weights,omitempty"`
 	// Activate gives nodes their share of slots, and ends their drain, quarantine or loss.
 	Activate []committee.NodeID `json:"activate,omitempty"`
 	// Drain moves all slots off nodes and keeps them out of rotations.
@@ -52,6 +55,9 @@ type ChangeResult struct {
 func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResult, error) {
 	if change.AddAdmin != "" {
 		return c.addAdmin(ctx, change)
+	}
+	if change.IsReadOnly {
+		return c.approveReadOnly(ctx, change)
 	}
 	var result ChangeResult
 	t, err := c.getConfirmedTerm(ctx)

@@ -45,8 +45,9 @@ func (c *Controller) addAdmin(ctx context.Context, change Change) (ChangeResult,
 	return ChangeResult{Epoch: t.getSnapshot().getEpoch()}, err
 }
 
-// checkEnrollment refuses a caller that may not approve requests. If no epoch can start and change would change nothing,
-// it returns the stored epoch, and otherwise 0: the witnesses that an epoch lacks may be waiting for this enrollment.
+// checkEnrollment refuses a caller that may not approve requests. If no epoch can start and change would not alter the
+// committee, it applies change and returns the stored epoch, and otherwise 0: the witnesses that an epoch lacks may be
+// waiting for this enrollment.
 func (c *Controller) checkEnrollment(ctx context.Context, change Change) (epoch uint64, _ error) {
 	if err := checkAuthority(ctx); err != nil {
 		return 0, err
@@ -55,16 +56,52 @@ func (c *Controller) checkEnrollment(ctx context.Context, change Change) (epoch 
 		return 0, nil
 	}
 	t, err := c.waitForTerm(ctx, true)
+	if err != nil || t.canStartEpoch() || !t.getSnapshot().isEnrolled(change) {
+		return 0, err
+	}
+	err = t.commitState(func(next *snapshot) error {
+		if next.isEnrolled(change) {
+			next.cancelRemovals(change.AddNodes)
+			epoch = next.getEpoch()
+		}
+		return nil
+	})
 	if err != nil {
 		return 0, err
 	}
+	return epoch, nil
+}
+
+func (t *term) canStartEpoch() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	lacksWitnesses := t.isStalledLocked() || !t.countVotesLocked(t.witnesses, (*session).isUp).isQuorum()
-	if (lacksWitnesses || !t.canStoreReservationLocked((*session).isUp)) && t.current.isEnrolled(change) {
-		return t.current.getEpoch(), nil
+	return !t.isStalledLocked() && t.countVotesLocked(t.witnesses, (*session).isUp).isQuorum() &&
+		t.canStoreReservationLocked((*session).isUp)
+}
+
+// approveReadOnly answers a change with IsReadOnly with the stored epoch, so that every later revocation voids the grant.
+func (c *Controller) approveReadOnly(ctx context.Context, change Change) (ChangeResult, error) {
+	if err := checkAuthority(ctx); err != nil {
+		return ChangeResult{}, err
 	}
-	return 0, nil
+	if !reflect.DeepEqual(change, Change{AddNodes: change.AddNodes, IsReadOnly: true, IsForced: change.IsForced}) {
+		return ChangeResult{}, newInvalidError("read_only applies only to add_nodes")
+	}
+	t, err := c.waitForTerm(ctx, true)
+	if err != nil {
+		return ChangeResult{}, err
+	}
+	current := t.getSnapshot()
+	for _, added := range change.AddNodes {
+		if !current.isListedUnchanged(added) {
+			return ChangeResult{}, newInvalidError("--read-only cannot register node %s, or change its address, zone, host or weight", added.ID)
+		}
+		if current.isRevocationQueued(added.ID) && !change.IsForced {
+			return ChangeResult{}, newInvalidError("a revocation of node %s is queued, and will void the grant when its epoch starts; "+
+				"if that epoch needs the node, add --force, start the node, and approve it again afterwards", added.ID)
+		}
+	}
+	return ChangeResult{Epoch: current.getEpoch()}, nil
 }
 
 // checkWitnessMajority returns an error if too few witnesses or owners are up to start an epoch. An enrollment must not be queued
@@ -105,17 +142,26 @@ func (t *term) canStoreReservationLocked(isUp func(*session) bool) bool {
 		(len(reserved.PreviousWitnesses) == 0 || t.countVotesLocked(reserved.PreviousWitnesses, canStoreCommittee).isMajority())
 }
 
+// isListedUnchanged reports whether the committee lists added with the same key and settings.
+func (s *snapshot) isListedUnchanged(added committee.Member) bool {
+	listed, isListed := s.committee.GetMember(added.ID)
+	added.Lost, added.SinceEpoch = listed.Lost, listed.SinceEpoch
+	return isListed && reflect.DeepEqual(added, listed)
+}
+
+func (s *snapshot) isRevocationQueued(node committee.NodeID) bool {
+	return slices.Contains(s.Changes.Revoke, identity.Peer{Role: identity.RoleNode, ID: string(node)})
+}
+
 // isEnrolled reports whether the committee already lists the nodes and writer keys of change, and no pending change
-// would alter that.
+// other than a removal would alter that.
 func (s *snapshot) isEnrolled(change Change) bool {
 	for _, added := range change.AddNodes {
 		listed, _ := s.committee.GetMember(added.ID)
 		pending, _ := s.findMember(added.ID)
-		added.Lost, added.SinceEpoch = listed.Lost, listed.SinceEpoch
 		// A queued weight or loss does not concern the grant.
 		pending.Lost, pending.Weight = listed.Lost, listed.Weight
-		if !reflect.DeepEqual(added, listed) || !reflect.DeepEqual(pending, listed) || s.DrainedNodes[added.ID] ||
-			slices.Contains(s.Changes.Revoke, identity.Peer{Role: identity.RoleNode, ID: string(added.ID)}) {
+		if !s.isListedUnchanged(added) || !reflect.DeepEqual(pending, listed) || s.isRevocationQueued(added.ID) {
 			return false
 		}
 	}

@@ -16,11 +16,8 @@ func (s *snapshot) editMembers(change Change) error {
 		known, _ := s.findMember(member.ID)
 		member.Lost, member.SinceEpoch = known.Lost, known.SinceEpoch
 		s.Changes.Members[member.ID] = member
-		// A node that enrolls again must not be unregistered by its earlier removal.
-		if s.DrainedNodes[member.ID] {
-			delete(s.DrainedNodes, member.ID)
-		}
 	}
+	s.cancelRemovals(change.AddNodes)
 	edits := []struct {
 		nodes []committee.NodeID
 		apply func(*committee.Member)
@@ -48,6 +45,15 @@ func (s *snapshot) editMembers(change Change) error {
 		}
 	}
 	return nil
+}
+
+// cancelRemovals keeps nodes that enroll again from being unregistered by an earlier removal.
+func (s *snapshot) cancelRemovals(enrolled []committee.Member) {
+	for _, member := range enrolled {
+		if s.DrainedNodes[member.ID] {
+			delete(s.DrainedNodes, member.ID)
+		}
+	}
 }
 
 // findReweightedNodes returns the nodes to which weights give a share, and that only their weight of 0 keeps from serving.
