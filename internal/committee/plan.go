@@ -22,9 +22,8 @@ type planner struct {
 	// slots are those of the next committee if no owner changed.
 	slots [][]Slot
 	// pinnedOwners has, by partition and shard, the moves that were decided before this plan.
-	pinnedOwners     []map[int]int
-	exceedsLimits    bool
-	liftedLimitCount int
+	pinnedOwners  []map[int]int
+	exceedsLimits bool
 	// isConservative disables the optional steps that can exceed a limit: retiring surplus nodes, and lifting the
 	// limits for a reshuffle.
 	isConservative bool
@@ -117,7 +116,8 @@ func (p *planner) planSlots() (*PlanResult, error) {
 	isComplete, movedCount := true, 0
 	for index := range partitions {
 		partitions[index] = p.newPartitionPlan(index, target)
-		isComplete = partitions[index].moveToTarget() && isComplete
+		partitions[index].isComplete = partitions[index].moveToTarget()
+		isComplete = isComplete && partitions[index].isComplete
 		movedCount += partitions[index].moved.Count()
 	}
 	deferredCount := p.reshuffleSlots(partitions, p.getSwapCount(change.mode, movedCount, isComplete))
@@ -271,7 +271,7 @@ func (p *planner) buildResult(partitions []*partitionPlan, change membershipChan
 			Mode: change.mode, Leaving: p.getIDs(change.replaced), Joining: p.getIDs(change.replacements),
 			WeightChange: change.weightChange, ExceedsLimits: p.exceedsLimits,
 		},
-		KeptNodes: p.getIDs(change.kept), LiftedLimitCount: p.liftedLimitCount,
+		KeptNodes: p.getIDs(change.kept), Outcome: p.predictOutcome(partitions),
 		FullNodes: p.getIDs(p.findNodes(func(node *plannedNode) bool { return node.lacksHeadroom })),
 	}
 	isOwner := make([]bool, len(p.members))

@@ -28,7 +28,6 @@ func (p *planner) divideSlots(shares []*share, slotCount float64, fixedTotals []
 			}
 		}
 		if p.lowerExactTotals(slices.Clone(shares), slotCount) {
-			p.liftedLimitCount = levelCount - limitedLevelCount
 			for _, row := range shares {
 				node := &p.nodes[row.node]
 				node.lacksHeadroom = node.lacksHeadroom || row.exactTotal >= p.getCapacity(row)

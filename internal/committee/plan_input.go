@@ -135,8 +135,8 @@ type PlanResult struct {
 	KeptNodes []NodeID
 	// FullNodes would have gained more slots if they had the headroom.
 	FullNodes []NodeID
-	// LiftedLimitCount is how many of the limits of f shards per zone, host and node the shares cannot keep, Remainder included.
-	LiftedLimitCount int
+	// Outcome describes the owners once Remainder is applied too.
+	Outcome Outcome
 	// IsLimited means that the plan as requested would have given a failure domain more than f shards of a partition.
 	IsLimited bool
 }

@@ -21,6 +21,8 @@ type partitionPlan struct {
 	// hasPendingRelease is true if an available node holds a shard for another available node.
 	hasPendingRelease bool
 	ignoresLimits     bool
+	// isComplete is the result of moveToTarget.
+	isComplete bool
 }
 
 func (p *planner) newPartitionPlan(index int, target *allocation) *partitionPlan {

@@ -79,7 +79,7 @@ func (t *term) guardChange(next *snapshot, change Change, plan epochPlan) error 
 	err := errors.Join(
 		roomError, checkStandbyRoom(change, plan), checkMaintenance(change, plan.cluster), checkRevokedAdmins(next, change),
 		checkRevokedNodes(next, change, plan.cluster), t.checkGateways(previous, next, plan.cluster),
-		t.checkFaultLimits(next, change, plan), plan.cluster.CheckInterruption(t.recordAddressChanges(previous, next, change)),
+		t.checkFaultLimits(previous, change, plan), plan.cluster.CheckInterruption(t.recordAddressChanges(previous, next, change)),
 	)
 	if err != nil && !change.IsForced {
 		return newInvalidError("%v; --force overrides this check", err)
@@ -105,7 +105,6 @@ func checkActivations(previous *snapshot, change Change, plan epochPlan) error {
 		if _, isListed := previous.committee.GetMember(node); !isListed || previous.committee.GetSlotCount(node) > 0 {
 			continue
 		}
-		isGain := func(move committee.Move) bool { return move.To == node }
 		switch condition, cause := plan.cluster.GetCondition(node); {
 		case cause == rotation.CauseDown || cause == rotation.CauseStoreClosed || cause == rotation.CauseLagging ||
 			!plan.cluster.Details[node].Reachability.IsReachable():
@@ -113,7 +112,7 @@ func checkActivations(previous *snapshot, change Change, plan epochPlan) error {
 			return fmt.Errorf("%w: node %s cannot gain slots: %s", ErrUnavailable, node, cause)
 		case condition != rotation.Eligible:
 			return newInvalidError("node %s cannot gain slots: %s", node, cause)
-		case plan.Remainder != nil || slices.ContainsFunc(plan.Moves, isGain):
+		case plan.Outcome.Owners[node]:
 		case slices.Contains(plan.FullNodes, node):
 			return newInvalidError("node %s cannot gain slots: too little free space", node)
 		default:
@@ -173,17 +172,22 @@ func checkStandbyRoom(change Change, plan epochPlan) error {
 		health.FormatNames("node", plan.OverfilledStandby), 100*rotation.SteadyUsageLimit)
 }
 
-// checkFaultLimits refuses a plan in which a failure domain exceeds f shards only because other disks lack room.
-func (t *term) checkFaultLimits(next *snapshot, change Change, plan epochPlan) error {
-	if plan.LiftedLimitCount == 0 || len(change.Drain)+len(change.Remove)+len(change.Weights) == 0 {
+// checkFaultLimits refuses a drain, removal or weight that takes a failure domain beyond f shards, or further beyond.
+func (t *term) checkFaultLimits(previous *snapshot, change Change, plan epochPlan) error {
+	hasNewShare := func(added committee.Member) bool {
+		known, isMember := previous.findMember(added.ID)
+		return isMember && (known.Weight != added.Weight || known.Zone != added.Zone || known.Host != added.Host)
+	}
+	if len(change.Drain)+len(change.Remove)+len(change.Weights) == 0 && !slices.ContainsFunc(change.AddNodes, hasNewShare) ||
+		!plan.Outcome.WorsensExcess(committee.Outcome{}) {
 		return nil
 	}
-	unlimited := *next
-	unlimited.Changes.IgnoresRoom = true
-	if other, err := t.planEpoch(&unlimited, nil); err == nil && other.LiftedLimitCount < plan.LiftedLimitCount {
-		return errors.New("a node, host or zone would hold more than f shards of a partition, because the others have too little free space")
+	// The remainder of an earlier request may be the cause.
+	if unchanged, err := t.planEpoch(previous, nil); err == nil && !plan.Outcome.WorsensExcess(unchanged.Outcome) {
+		return nil
 	}
-	return nil
+	return errors.New("a node, host or zone would hold more than f shards of a partition, because others are in maintenance, " +
+		"are not eligible or have too little free space")
 }
 
 // checkRevokedNodes counts all pending revocations, since each takes effect at once and without a handover.
