@@ -10,7 +10,7 @@ import (
 
 // The basis of an extension or an addition is the live record that allowed it. A node that may have called the blob
 // absent since the basis ended must not merge the gateway's commit, which would revive it. So it accepts that commit only
-// while the basis is live or under a lock, and does not answer "absent" while it has such a lock.
+// while the basis is live or under a lock, and does not answer "absent" while the commit is in doubt.
 
 // hasBasisEnded reports whether basis, which may be nil or missing from the index, no longer allows a write of reference.
 func (s *service) hasBasisEnded(basis *blob.Record, reference blob.Reference) (bool, error) {
@@ -34,9 +34,7 @@ func (s *service) hasBasisEnded(basis *blob.Record, reference blob.Reference) (b
 
 // checkBasis fails if request has a new record, an ended basis and no lock.
 func (s *service) checkBasis(request *wire.CommitRequest) error {
-	if request.Basis == nil || slices.ContainsFunc(s.commitLocks.listLocks(request.Record.ID), func(lock *commitLock) bool {
-		return lock.ID == request.LockID
-	}) {
+	if request.Basis == nil || s.commitLocks.isGranted(request.Record.ID, request.LockID) {
 		return nil
 	}
 	if hasEnded, err := s.hasBasisEnded(request.Basis, request.Record.Reference); !hasEnded || err != nil {
@@ -48,26 +46,43 @@ func (s *service) checkBasis(request *wire.CommitRequest) error {
 	return fmt.Errorf("the reference that allowed this write of blob %s has expired or is deleted", request.Record.ID)
 }
 
-// findRevivingLocks returns the locks on blob id whose basis has ended, and whose commit audience could read. The caller
-// has listed earlier before it read the index.
-func (s *service) findRevivingLocks(id blob.ID, audience string, earlier []*commitLock) []*commitLock {
-	return slices.DeleteFunc(append(s.commitLocks.listLocks(id), earlier...), func(lock *commitLock) bool {
-		hasEnded, err := s.hasBasisEnded(lock.basis, lock.reference)
-		return !hasEnded && err == nil || lock.Rank.GetKind() == blob.KindPrivate && lock.reference.Owner != audience
+// listInDoubtCommits returns the commits of blob id whose records the index lacks.
+func (s *service) listInDoubtCommits(id blob.ID) []*inDoubtCommit {
+	return slices.DeleteFunc(s.inDoubt.listCommits(id), func(commit *inDoubtCommit) bool { return !s.isInDoubt(commit) })
+}
+
+// findRevivingCommits returns the commits in doubt of blob id whose basis has ended, and whose record audience could read.
+// The caller has listed earlier before it read the index.
+func (s *service) findRevivingCommits(id blob.ID, audience string, earlier []*inDoubtCommit) []*inDoubtCommit {
+	return slices.DeleteFunc(append(s.listInDoubtCommits(id), earlier...), func(commit *inDoubtCommit) bool {
+		hasEnded, err := s.hasBasisEnded(commit.basis, commit.reference)
+		return !hasEnded && err == nil || commit.Rank.GetKind() == blob.KindPrivate && commit.reference.Owner != audience
 	})
 }
 
-// readVoteAfterCommits is readVote. For a read, it first waits for the commits that could revive the blob.
+// readVoteAfterCommits is readVote. If the vote could cause a 404, it first resolves the commits that could contradict it.
 func (s *service) readVoteAfterCommits(request *wire.LookupRequest, vote *wire.Vote) error {
-	locks, initial := s.commitLocks.listLocks(request.ID), *vote
-	if err := s.readVote(request, vote); err != nil || request.Audience == nil || vote.GetVisibleRecord(*request.Audience) != nil {
+	commits, initial := s.listInDoubtCommits(request.ID), *vote
+	switch err := s.readVote(request, vote); {
+	case err != nil:
 		return err
-	}
-	if locks = s.findRevivingLocks(request.ID, *request.Audience, locks); len(locks) == 0 {
+	case request.Audience != nil && vote.GetVisibleRecord(*request.Audience) == nil:
+		commits = s.findRevivingCommits(request.ID, *request.Audience, commits)
+	case request.Audience == nil && request.NeedsLiveRecord && !vote.IsLive:
+		commits = slices.DeleteFunc(s.findRevivingCommits(request.ID, request.Reference.Owner, commits), func(commit *inDoubtCommit) bool {
+			return commit.reference != request.Reference
+		})
+	default:
 		return nil
 	}
-	for _, lock := range locks {
-		<-lock.released
+	if len(commits) == 0 {
+		return nil
+	}
+	for _, commit := range commits {
+		<-commit.released
+		if err := s.resolveCommit(commit); err != nil {
+			return err
+		}
 	}
 	*vote = initial
 	return s.readVote(request, vote)

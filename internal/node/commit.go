@@ -22,6 +22,10 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 		return sendReply(call, reply)
 	}
 	s.commitLocks.waitForLocks(record.ID, record)
+	if request.Basis != nil {
+		s.inDoubt.addMergeCount(record.GetPosition(), 1)
+		defer s.inDoubt.addMergeCount(record.GetPosition(), -1)
+	}
 	if err := s.checkBasis(request); err != nil {
 		return err
 	}
@@ -29,6 +33,7 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 	if err != nil {
 		return err
 	}
+	s.inDoubt.removeCommit(record.ID, request.LockID)
 	if record.IsReservation || state.Record == nil || record.Supersedes(*state.Record) && !state.Record.Obsoletes(record) {
 		return fmt.Errorf("the record of blob %s is a reservation, or expired days ago, at %d ms; check the gateway's clock",
 			record.ID, record.ExpiresAt)

@@ -98,6 +98,12 @@ func (c *commitLocks) consumeLock(request *wire.CommitRequest) (isGranted bool) 
 	return isGranted
 }
 
+func (c *commitLocks) isGranted(id blob.ID, lockID uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(c.locks[id], func(lock *commitLock) bool { return lock.ID == lockID && lock.epoch != 0 })
+}
+
 func (c *commitLocks) listLocks(id blob.ID) []*commitLock {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -136,6 +142,11 @@ func (s *service) acquireCommitLock(request *wire.LookupRequest, vote *wire.Vote
 	state, err := s.store.GetReference(request.ID, request.Reference)
 	if err == nil {
 		vote.HasBasisEnded, err = s.hasBasisEnded(request.Basis, request.Reference)
+	}
+	if err == nil && request.Basis != nil && !vote.HasBasisEnded {
+		s.inDoubt.addCommit(request.ID, &inDoubtCommit{
+			commitLock: lock, minExpiresAt: request.MinExpiresAt, committee: s.config.Agent.GetView().Committee,
+		})
 	}
 	if err == nil && isAuthoritative && !vote.HasBasisEnded &&
 		(state.Bound == nil || state.Bound.GetBound(request.ID, request.Reference) <= lock.Rank) {

@@ -62,6 +62,9 @@ func (s *service) prepareCommit(request *wire.LookupRequest, vote *wire.Vote) er
 	if request.ReleasedLockID != 0 {
 		s.commitLocks.markFinished(request.ReleasedLockID)
 		s.commitLocks.releaseLocks(request.ID, func(lock *commitLock) bool { return lock.ID == request.ReleasedLockID })
+		if request.IsUnsigned {
+			s.inDoubt.removeCommit(request.ID, request.ReleasedLockID)
+		}
 	}
 	var rank blob.Rank
 	reservation := request.Reservation

@@ -78,6 +78,7 @@ type service struct {
 	uploads    *uploadTable
 
 	commitLocks commitLocks
+	inDoubt     inDoubtCommits
 
 	copies              *copystore.Store
 	copyRemovals        chan blob.ID

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -271,11 +270,9 @@ func TestReadWaitsForALockedCommitWhoseBasisHasEnded(t *testing.T) {
 }
 
 func TestExtensionThatReachesOneNodeInTimeDoesNotReviveAReference(t *testing.T) {
-	knownbug.ExpectFailure(t, 450)
 	requireNoRevival(t, history.Extend, "BCD", 2*wire.CommitLockTimeout, 3*wire.CommitLockTimeout)
 }
 
 func TestAdditionThatReachesOneNodeInTimeDoesNotReviveADeletedBlob(t *testing.T) {
-	knownbug.ExpectFailure(t, 458)
 	requireNoRevival(t, history.AddReference, "BCD", 2*wire.CommitLockTimeout, 3*wire.CommitLockTimeout)
 }

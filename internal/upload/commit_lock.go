@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -24,27 +25,46 @@ func (o operation) attachCommitLock(p *plan, nextLookup *wire.LookupRequest) {
 	}
 }
 
-// startLocking asks the owners for w.lock, and ends the write if one knows of a higher rank, or f + 1 shards of the
-// end of its basis. Without a quorum of answers, the write continues unlocked.
+// startLocking asks the owners for w.lock, and ends the write if one knows of a higher rank. A write with a basis also
+// ends unless that is live on a quorum, which then has the commit in doubt. Any other continues without a quorum.
 func (w *write) startLocking() {
 	if w.isLocking {
 		return
 	}
 	w.isLocking = true
-	request := wire.LookupRequest{ID: w.record.ID, Reference: w.record.Reference, Lock: w.lock, Basis: w.getRevivableBasis()}
+	request, timeout := wire.LookupRequest{ID: w.record.ID, Reference: w.record.Reference, Lock: w.lock}, wire.CommitLockTimeout
+	if request.Basis = w.getRevivableBasis(); request.Basis != nil {
+		request.MinExpiresAt, timeout = w.uploader.computeExpiry(w.plan), lookupTimeout
+	}
 	w.startTask(func() func() {
 		deadline := time.Now().Add(wire.CommitLockTimeout)
-		ctx, cancel := context.WithDeadline(w.ctx, deadline)
+		ctx, cancel := context.WithTimeout(w.ctx, timeout)
 		defer cancel()
-		tally, _ := w.uploader.config.Client.Lookup(ctx, request, newLockCondition(request.Lock.Rank))
+		tally, err := w.uploader.config.Client.Lookup(ctx, request, newLockCondition(request.Lock.Rank))
 		return func() {
-			if w.isLocking, w.lockDeadline = false, deadline; tally.TrustedMinRank > request.Lock.Rank {
+			w.isLocking, w.lockDeadline = false, deadline
+			switch {
+			case tally.TrustedMinRank > request.Lock.Rank:
 				w.cancel(&supersededError{rank: tally.TrustedMinRank})
-			} else if findShardsWithoutBasis(tally).Count() >= tally.Committee.Params.GetDecodeThreshold() {
+			case request.Basis == nil:
+			case !tally.HasQuorum():
+				w.cancel(fmt.Errorf("%w: %w", ErrUnavailable, err))
+			case findShardsWithBasis(tally).Count() < tally.Committee.Params.GetQuorum():
 				w.cancel(&supersededError{})
 			}
 		}
 	})
+}
+
+// releaseUnusedLock tells the owners that a failed write with a basis has signed nothing, so that it is not in doubt.
+func (w *write) releaseUnusedLock() {
+	if w.signed != nil || w.getRevivableBasis() == nil || !w.isLocking && w.lockDeadline.IsZero() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(w.uploader.ctx, lookupTimeout)
+	defer cancel()
+	request := wire.LookupRequest{ID: w.record.ID, Reference: w.record.Reference, ReleasedLockID: w.lock.ID, IsUnsigned: true}
+	_, _ = w.uploader.config.Client.Lookup(ctx, request, (*wire.Tally).HasQuorum) // After an error, the owners resolve the doubt.
 }
 
 // newLockCondition returns the condition that ends the lookup for a lock of rank. A shard without its pair cannot
@@ -56,17 +76,24 @@ func newLockCondition(rank blob.Rank) func(*wire.Tally) bool {
 			return false
 		}
 		quorumTime = cmp.Or(quorumTime, time.Now())
-		params, withoutBasis := tally.Committee.Params, findShardsWithoutBasis(tally)
-		return tally.TrustedMinRank > rank || rank.GetKind() == blob.KindTombstone || withoutBasis.Count() >= params.GetDecodeThreshold() ||
-			tally.Live.Union(tally.Absent).Intersect(tally.Held).Subtract(withoutBasis).Count() >= params.GetQuorum() ||
-			tally.Answered.Count() == params.ShardCount || time.Since(quorumTime) >= spareReplyTimeout
+		params, withBasis := tally.Committee.Params, findShardsWithBasis(tally)
+		timeout := spareReplyTimeout
+		if withBasis.Count() < params.GetQuorum() {
+			timeout = wire.CommitLockTimeout
+		}
+		return tally.TrustedMinRank > rank || rank.GetKind() == blob.KindTombstone ||
+			tally.Live.Union(tally.Absent).Subtract(withBasis).Count() >= params.GetDecodeThreshold() ||
+			withBasis.Intersect(tally.Held).Count() >= params.GetQuorum() ||
+			tally.Answered.Count() == params.ShardCount || time.Since(quorumTime) >= timeout
 	}
 }
 
-func findShardsWithoutBasis(tally *wire.Tally) (shards committee.ShardSet) {
+// findShardsWithBasis returns the authoritative shards that do not call the basis ended.
+func findShardsWithBasis(tally *wire.Tally) committee.ShardSet {
+	shards := tally.Live.Union(tally.Absent)
 	for _, ballot := range tally.Ballots {
 		if ballot.HasBasisEnded {
-			shards = shards.Union(ballot.Shards)
+			shards = shards.Subtract(ballot.Shards)
 		}
 	}
 	return shards

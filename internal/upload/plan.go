@@ -125,18 +125,23 @@ func (u *Uploader) signReservation(p plan, earlierCount int) *blob.Record {
 	return new(reservation.Sign(u.config.WriterKey))
 }
 
+// computeExpiry returns the expiry that the record of p gets if it is signed now.
+func (u *Uploader) computeExpiry(p plan) int64 {
+	switch {
+	case p.ttl == nil:
+		return p.record.ExpiresAt
+	case *p.ttl == blob.NoTTL:
+		return blob.NoExpiry
+	}
+	now := max(u.config.Now().UnixMilli(), p.nodeClock.GetTimeAt(time.Now()).UnixMilli())
+	return max(p.record.ExpiresAt, now+p.ttl.Milliseconds())
+}
+
 // signRecord returns the record to commit. It reuses an equivalent current record, so that the
 // nodes' indexes do not change.
 func (u *Uploader) signRecord(p plan, c *committee.Committee) blob.Record {
 	record := p.record
-	switch {
-	case p.ttl == nil:
-	case *p.ttl == blob.NoTTL:
-		record.ExpiresAt = blob.NoExpiry
-	default:
-		now := max(u.config.Now().UnixMilli(), p.nodeClock.GetTimeAt(time.Now()).UnixMilli())
-		record.ExpiresAt = max(record.ExpiresAt, now+p.ttl.Milliseconds())
-	}
+	record.ExpiresAt = u.computeExpiry(p)
 	if current := p.current; current != nil && current.ExpiresAt == record.ExpiresAt && c.IsWriterKeyActive(current.WriterKey) {
 		return *current
 	}

@@ -155,6 +155,7 @@ func (w *write) run(certificates chan<- *committee.Certificate) {
 	if w.certificate == nil {
 		w.confirmation.Wait()
 		close(certificates)
+		w.releaseUnusedLock()
 		return
 	}
 	certificates <- w.certificate

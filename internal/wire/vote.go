@@ -25,6 +25,10 @@ type LookupRequest struct {
 	ReleasedLockID uint64      `cbor:"8,keyasint,omitempty"`
 	// Basis, if set, is the live record that allows the commit of Lock. A node on which it has ended grants no lock.
 	Basis *blob.Record `cbor:"20,keyasint,omitempty"`
+	// MinExpiresAt accompanies Basis, and is at most the expiry of the record to commit.
+	MinExpiresAt int64 `cbor:"21,keyasint,omitempty"`
+	// IsUnsigned means that no record was signed under ReleasedLockID.
+	IsUnsigned bool `cbor:"22,keyasint,omitempty"`
 }
 
 // CommitLockTimeout is the longest time for which a node keeps a CommitLock.

@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/knownbug"
+	"github.com/vanterra/gimbal/internal/lab/history"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// leaveCommitInDoubt fails a write of kind, of which only the nodes in holders get the record, and then ends its basis.
+// A is cut off until the filter is replaced.
+func (s script) leaveCommitInDoubt(kind history.Kind, holders string) (b *blobHistory, owner string) {
+	b, owner = s.storeBlob(30*time.Second), bob
+	if kind == history.Extend {
+		owner = admin
+	}
+	s.advanceTime(time.Second)
+	records := make(chan blob.Record, 1)
+	s.refuseMessages(func(m message) bool {
+		request, isCommit := decodeIf[wire.CommitRequest](m.method == wire.MethodCommit, m.header)
+		if isCommit {
+			select {
+			case records <- request.Record:
+			default:
+			}
+		}
+		return isCommit
+	})
+	require.Equal(s.t, http.StatusServiceUnavailable, s.writer.sendOperation(b, newOperation(kind, owner)))
+	s.refuseMessages(func(m message) bool { return m.isTo("A") || m.isFrom("A") })
+	record := <-records
+	for _, holder := range holders {
+		s.plantRecord(holder, record)
+	}
+	if kind == history.Extend {
+		s.advanceTime(20 * time.Second)
+	} else {
+		require.Equal(s.t, http.StatusNoContent, s.reader.deleteBlob(b))
+	}
+	return b, owner
+}
+
+func runForWritesWithABasis(t *testing.T, run func(*testing.T, script, history.Kind)) {
+	for _, kind := range []history.Kind{history.Extend, history.AddReference} {
+		t.Run(string(kind), func(t *testing.T) { runScript(t, func(t *testing.T, s script) { run(t, s, kind) }) })
+	}
+}
+
+func TestCommitOnASilentNodePrevents404(t *testing.T) {
+	runForWritesWithABasis(t, func(t *testing.T, s script, kind history.Kind) {
+		b, owner := s.leaveCommitInDoubt(kind, "A")
+		require.Equal(t, http.StatusServiceUnavailable, s.reader.readBlob(b))
+		require.Equal(t, http.StatusServiceUnavailable, s.reader.sendOperation(b, newOperation(history.Certify, owner)))
+		s.clearFilter()
+		require.Equal(t, http.StatusOK, s.readRepeatedly(b, 30*time.Second))
+	})
+}
+
+func TestCommitInDoubtDelays404OnlyUntilItIsResolved(t *testing.T) {
+	for name, resolveCommit := range map[string]func(s script, b *blobHistory){
+		"all owners answer": func(s script, _ *blobHistory) { s.clearFilter() },
+		"timeout":           func(s script, _ *blobHistory) { s.advanceTime(10 * time.Minute) },
+		"deletion":          func(s script, b *blobHistory) { s.requireSuccess(b, newOperation(history.DeleteAll, admin)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForWritesWithABasis(t, func(t *testing.T, s script, kind history.Kind) {
+				b, _ := s.leaveCommitInDoubt(kind, "")
+				require.Equal(t, http.StatusServiceUnavailable, s.reader.readBlob(b))
+				resolveCommit(s, b)
+				require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, 10*time.Second))
+			})
+		})
+	}
+}
+
+func TestExtensionThatSignsNothingIsNotInDoubt(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(10 * time.Second)
+		s.advanceTime(9700 * time.Millisecond)
+		s.setFilter(func(m message, _ <-chan struct{}) bool {
+			if request, _ := decodeIf[wire.LookupRequest](m.method == wire.MethodLookup, m.header); request.Lock != nil && m.isTo("D") {
+				time.Sleep(600 * time.Millisecond)
+			}
+			return !m.isTo("A")
+		})
+		require.Equal(t, http.StatusNotFound, s.writer.extendBlob(b, time.Hour))
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+	})
+}
+
+func requireNoRevivalAfterRestarts(t *testing.T, kind history.Kind) {
+	runScript(t, func(t *testing.T, s script) {
+		b, _ := s.leaveCommitInDoubt(kind, "A")
+		for _, name := range "BCD" {
+			s.getNode(name).stop()
+			s.getNode(name).start()
+		}
+		firstStatus := s.readRepeatedly(b, 5*time.Second)
+		s.clearFilter()
+		require.NotEqual(t, []int{http.StatusNotFound, http.StatusOK}, []int{firstStatus, s.readRepeatedly(b, 30*time.Second)})
+	})
+}
+
+func TestExtensionOnASilentNodeRevivesNothingAfterTheOthersRestart(t *testing.T) {
+	knownbug.ExpectFailure(t, 450)
+	requireNoRevivalAfterRestarts(t, history.Extend)
+}
+
+func TestAdditionOnASilentNodeRevivesNothingAfterTheOthersRestart(t *testing.T) {
+	knownbug.ExpectFailure(t, 458)
+	requireNoRevivalAfterRestarts(t, history.AddReference)
+}
