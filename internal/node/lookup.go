@@ -7,8 +7,12 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wire"
 )
+
+// maxFilteredRecordCount is far beyond the references that a blob.AbsenceFilter can distinguish.
+const maxFilteredRecordCount = 1024
 
 func (s *service) handleLookup(_ context.Context, call *rpc.Call, request *wire.LookupRequest) error {
 	if err := request.Reference.Validate(); err != nil {
@@ -128,6 +132,11 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	vote.Record, vote.Held = state.Record, state.Entry.GetShards()
 	vote.IsLive = isSynced && state.Record != nil && state.Record.IsLive(s.config.Now())
 	vote.Bound, vote.IsAbandoned = omitIfEqual(state.Bound, state.Record), s.reconciler.IsDenied(state.Entry)
+	if request.Reference == blob.AllReferences && request.Reservation != nil {
+		if vote.AbsenceFilter, err = s.buildAbsenceFilter(state.Entry, undecided); err != nil {
+			return err
+		}
+	}
 	if request.Audience == nil || !isSynced {
 		return nil
 	}
@@ -139,6 +148,26 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	vote.Visible, vote.Digest = omitIfEqual(visible, state.Record), wire.RecordDigest(entry.GetDigest())
 	vote.IsAbandoned = vote.IsAbandoned && entry.GetShards() == vote.Held
 	return err
+}
+
+// buildAbsenceFilter returns the zero filter if the blob of entry has over maxFilteredRecordCount records.
+func (s *service) buildAbsenceFilter(entry store.Entry, undecided []store.UndecidedRecord) (blob.AbsenceFilter, error) {
+	filter, recordCount := blob.NewAbsenceFilter(), 0
+	for _, other := range undecided {
+		filter = filter.WithRecord(other.Record)
+	}
+	isComplete, err := s.store.ScanBlobRecords(entry, nil, func(record blob.Record) bool {
+		filter, recordCount = filter.WithRecord(record), recordCount+1
+		return recordCount <= maxFilteredRecordCount
+	})
+	if !isComplete {
+		return blob.AbsenceFilter{}, err
+	}
+	state, err := s.store.GetReference(entry.ID, blob.AllReferences) // It may have replaced records during the scan.
+	if state.Record != nil {
+		filter = filter.WithRecord(*state.Record)
+	}
+	return filter, err
 }
 
 func omitIfEqual(record, sent *blob.Record) *blob.Record {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -12,13 +13,46 @@ import (
 )
 
 func TestDeletionOfAnUnknownReferenceGets404AfterDeleteAll(t *testing.T) {
-	knownbug.ExpectFailure(t, 437)
 	runScript(t, func(t *testing.T, s script) {
 		b := s.storeBlob(0)
 		require.Equal(t, http.StatusNoContent, s.writer.sendOperation(b, newOperation(history.DeleteAll, admin)))
 		require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(b))
 		require.Equal(t, http.StatusNotFound, s.writer.sendOperation(b, newOperation(history.Delete, alice)))
 	})
+}
+
+// requireExactDeletions deletes all references twice, each time after referenceCount additions, of which D misses all.
+func requireExactDeletions(t *testing.T, referenceCount int) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.newBlob(3000)
+		newNamedOperation := func(kind history.Kind, index int) history.Operation {
+			operation := newOperation(kind, alice)
+			operation.Reference = fmt.Sprint("name", index)
+			return operation
+		}
+		for round := range 2 {
+			s.refuseMessages(func(m message) bool { return m.isTo("D") || m.isFrom("D") })
+			for index := range referenceCount {
+				s.requireSuccess(b, newNamedOperation(history.Put, round*referenceCount+index))
+			}
+			s.refuseMessages(func(m message) bool { return m.isTo("A") || m.isFrom("D") })
+			s.requireSuccess(b, newOperation(history.DeleteAll, admin), newOperation(history.DeleteAll, admin))
+		}
+		for range 2 {
+			for index := range 2 * referenceCount {
+				require.Equal(t, http.StatusNoContent, s.writer.sendOperation(b, newNamedOperation(history.Delete, index)))
+				require.Equal(t, http.StatusNotFound, s.writer.sendOperation(b, newNamedOperation(history.Delete, -1-index)))
+			}
+			s.requireSuccess(b, newOperation(history.DeleteAll, admin))
+		}
+	})
+}
+
+func TestDeleteAllRemembersWhichReferencesExisted(t *testing.T) { requireExactDeletions(t, 5) }
+
+func TestDeleteAllRemembersWhichOfManyReferencesExisted(t *testing.T) {
+	knownbug.ExpectFailure(t, 437)
+	requireExactDeletions(t, 50)
 }
 
 func TestDeletionAfterDeleteAllReportsNoEarlierEffect(t *testing.T) {

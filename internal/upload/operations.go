@@ -198,9 +198,12 @@ func newDeletion(target Target, fallback blob.Record) operation {
 	deletion := operation{Target: target, isDecided: (*wire.Tally).HasQuorum, makePlan: func(tally *wire.Tally) (plan, error) {
 		result := plan{record: fallback, kind: blob.KindTombstone}
 		switch {
+		case tally.GetReference() == blob.AllReferences && tally.Committee.GetFormat() >= committee.ReferenceFormat:
+			result.record.MetadataHash = blob.Hash(mergeAbsenceFilters(tally))
 		case tally.HasOwnRecord():
 			result.record = *tally.Record
-		case tally.Record != nil || len(tally.ListUndecidedRecords()) > 0:
+		case tally.Record != nil && !blob.AbsenceFilter(tally.Record.MetadataHash).IsAbsent(tally.GetReference()),
+			len(tally.ListUndecidedRecords()) > 0:
 			result.record.MetadataHash = unknownMetadataHash
 		case tally.Committee.GetFormat() < committee.ReferenceFormat:
 			// The previous release would take the tombstone for a deleted blob.
@@ -211,4 +214,17 @@ func newDeletion(target Target, fallback blob.Record) operation {
 	}}
 	deletion.isIndependentOf = func([]blob.Record, *wire.Tally) bool { return true }
 	return deletion
+}
+
+// mergeAbsenceFilters returns the filter for a tombstone of all references. Its quorum has reserved that rank, and so
+// includes an honest holder of every lower record that has or can get a certificate.
+func mergeAbsenceFilters(tally *wire.Tally) blob.AbsenceFilter {
+	if !tally.HasQuorum() {
+		return blob.AbsenceFilter{} // Votes with undecided records have no ballot.
+	}
+	filter := blob.NewAbsenceFilter()
+	for _, ballot := range tally.Ballots {
+		filter = filter.Merge(ballot.AbsenceFilter)
+	}
+	return filter
 }
