@@ -45,7 +45,8 @@ func (s *Scanner) getFrameSize() int {
 	return frameHeaderSize + int(binary.BigEndian.Uint32(s.prefix[:])>>8)
 }
 
-func (s *Scanner) isFrameComplete() bool { return s.scannedSize == s.getFrameSize() }
+// IsFrameComplete reports whether a frame has just ended.
+func (s *Scanner) IsFrameComplete() bool { return s.scannedSize == s.getFrameSize() }
 
 // ScanFrame consumes at least one byte of data, which is not empty, and none beyond the end of a frame.
 func (s *Scanner) ScanFrame(data []byte) (count int) {
@@ -53,7 +54,7 @@ func (s *Scanner) ScanFrame(data []byte) (count int) {
 		s.remainingPrefaceSize -= count
 		return count
 	}
-	if s.isFrameComplete() {
+	if s.IsFrameComplete() {
 		s.scannedSize = 0
 	}
 	count = min(len(data), s.getFrameSize()-s.scannedSize)
@@ -66,22 +67,22 @@ func (s *Scanner) ScanFrame(data []byte) (count int) {
 func (s *Scanner) AllowsInsertion() bool {
 	switch s.prefix[typeOffset] {
 	case typeHeaders, typePushPromise, typeContinuation:
-		return s.isFrameComplete() && s.prefix[flagsOffset]&flagEndHeaders != 0
+		return s.IsFrameComplete() && s.prefix[flagsOffset]&flagEndHeaders != 0
 	}
-	return s.isFrameComplete()
+	return s.IsFrameComplete()
 }
 
 // GetPingAcknowledgement returns the payload of the frame that has just ended, if that acknowledges a PING.
 func (s *Scanner) GetPingAcknowledgement() (payload uint64, isAcknowledgement bool) {
 	return binary.BigEndian.Uint64(s.prefix[frameHeaderSize:]),
-		s.isFrameComplete() && string(s.prefix[:frameHeaderSize]) == pingAcknowledgementHeader
+		s.IsFrameComplete() && string(s.prefix[:frameHeaderSize]) == pingAcknowledgementHeader
 }
 
 func (s *Scanner) hasEndedFrame(frameType byte) bool {
-	return s.isFrameComplete() && s.prefix[typeOffset] == frameType
+	return s.IsFrameComplete() && s.prefix[typeOffset] == frameType
 }
 
-// GetStreamID returns the stream of the frame that has just ended, or 0 for the connection.
+// GetStreamID returns the stream of the current frame, or 0 for the connection, once its header is complete.
 func (s *Scanner) GetStreamID() uint32 {
 	return binary.BigEndian.Uint32(s.prefix[streamIDOffset:]) &^ reservedBit
 }

@@ -33,6 +33,8 @@ type inputLimitedConn struct {
 	budget            *windowBudget
 	input, output     http2frame.Scanner
 	hasAcceptedUpload atomic.Bool
+	// continuation is inserted after the current input frame. unread precedes the next bytes of Conn.
+	continuation, unread []byte
 
 	mutex sync.Mutex // guards the fields below
 	// windowSize is 0 before the first WINDOW_UPDATE, which opens the window. Each later one returns consumed bytes.
@@ -54,14 +56,27 @@ func newInputLimitedConn(stream net.Conn, budget *windowBudget) *inputLimitedCon
 
 func (c *inputLimitedConn) NetConn() net.Conn { return c.Conn }
 
-func (c *inputLimitedConn) Read(data []byte) (int, error) {
-	count, err := c.Conn.Read(data)
+func (c *inputLimitedConn) Read(data []byte) (count int, err error) {
+	if len(c.unread) > 0 {
+		count = copy(data, c.unread)
+		c.unread = c.unread[count:]
+	} else {
+		count, err = c.Conn.Read(data)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for offset := 0; offset < count && !c.isClosed; {
 		offset += c.input.ScanFrame(data[offset:count])
+		// net/http would close the connection for the trailer of a stream that it has reset.
+		if streamID := c.input.GetStreamID(); c.continuation == nil && streamID <= c.lastStreamID && c.streams[streamID] == nil {
+			c.continuation = c.input.InvalidateHeaders(data[:offset])
+		}
 		if err := c.countInputFrame(); err != nil {
 			return 0, err
+		}
+		if c.continuation != nil && c.input.IsFrameComplete() {
+			c.continuation, c.unread = nil, slices.Concat(c.continuation, data[offset:count], c.unread)
+			return offset, nil // An error recurs in the next read of Conn.
 		}
 	}
 	return count, err

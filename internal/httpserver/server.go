@@ -29,6 +29,7 @@ const (
 	// writeTimeout limits a write for which the handler has set no deadline.
 	writeTimeout     = time.Minute
 	acceptRetryDelay = 100 * time.Millisecond
+	trailerDelay     = 100 * time.Millisecond
 	// uploadWindowSize lets an HTTP/2 upload reach 160 MB/s over a round trip of 100 ms.
 	uploadWindowSize = 16 << 20
 	maxReadFrameSize = 64 << 10
@@ -189,6 +190,7 @@ func (s *Server) handleRequest(w http.ResponseWriter, r *http.Request) {
 		if s.isDraining.Load() {
 			w.Header().Set("Connection", "close") // Otherwise net/http sends GOAWAY only once no stream is open.
 		}
+		defer waitForTrailer(r)
 		if r.Method != http.MethodPut {
 			r.Body.Close() // Otherwise any client could keep uploadWindowSize bytes in memory.
 		} else {
@@ -201,6 +203,17 @@ func (s *Server) handleRequest(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")
 	}
 	handler.ServeHTTP(w, r)
+}
+
+// waitForTrailer delays the reset of a stream whose declared trailer is unread. inputLimitedConn handles a trailer after
+// the reset, but cannot see a reset that net/http has not flushed yet.
+func waitForTrailer(r *http.Request) {
+	for _, values := range r.Trailer {
+		if values == nil {
+			wait.Sleep(r.Context(), trailerDelay)
+			return
+		}
+	}
 }
 
 // Shutdown stops accepting, and waits until every client has its responses or ctx ends. A connection ends after its
