@@ -28,3 +28,6 @@ Only the client can tell them apart. Requiring its header would break the progra
 
 HTTP/2 is the same if the client's library keeps the connection and sends no reset.
 A PING or a TCP acknowledgement ends at the proxy. Only a final response passes it, and a client that follows the released docs sends nothing in reply to one.
+
+Another model checked this argument, and found no gap. A timestamp from the edge would not help, since a paused edge stamps the request late. `Expect: 100-continue` ends at nginx.
+A redirect to a URL that names the reservation would reach the client, but the documented `curl` commands follow none.

@@ -37,3 +37,5 @@ Ordering the extension before the deletion would make 200 a consistent status. B
 that never happened, against B1 and invariant I2. A write that no read has seen is no easier: the gateway cannot know that, since reads leave no state.
 
 Only an indeterminate answer is left. A longer lock moves the bound, and delays deletions by as much. A locking node that crashes or lies, or a new epoch, also costs the write its quorum of locks.
+
+Another model checked this argument, and found no gap. Nodes could keep the pairs and acknowledge a commit that is in doubt (bug 450) after its deletion. That delays the removal (D12), and also only moves the bound.

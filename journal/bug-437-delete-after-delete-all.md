@@ -2,9 +2,17 @@
 
 - **Found by** the model tester `history`'s checker, `history-promises`, after the fix of bug 418. D10 asks for 204 if the reference existed, and otherwise 404.
 - **Cause:** the tombstone of all references replaces every other record of the blob, so nothing tells the two cases apart.
-- **Open.** `TestDeletionOfAnUnknownReferenceGets404AfterDeleteAll` is its expected failure.
-- **Why:** an exact answer needs the set of references that existed, which is unbounded. The retention rule in docs/promises.md says that this deletion leaves one record, of fixed size. Both cannot hold:
-  for `k` names, each of the `2^k` subsets may have existed, and D10 requires other answers for each. A record of `b` bits distinguishes at most `2^b`, and `k` has no limit.
-  - A filter in the tombstone's 32 free bytes has false positives, and is full after some dozens of references.
-  - Keeping a tombstone per reference breaks that rule, and retains owners' names after a takedown. Nodes of 253fbd9 drop such records, so it also needs a new format.
-- **Choice:** 204 is true of the outcome, since the reference is absent and its failed writes are cancelled. A 404 would deny a reference that existed, and fail a repeated deletion.
+- **Fix:** that tombstone's unused metadata hash holds a Bloom filter of 248 bits. Each vote on its reservation has the filter of the node's records, including an earlier such tombstone, and the gateway
+  merges them. One honest voter has every certified record, so no reference that existed gets 404. The filter is inverted: a tombstone or a vote of 253fbd9 is zero, and rules out nothing.
+- **Tests:** `TestDeletionOfAnUnknownReferenceGets404AfterDeleteAll`, `TestDeleteAllRemembersWhichReferencesExisted`.
+- **Cost:** each owner reads up to 1,024 records. Whoever has an index can test whether a guessed reference existed. A gateway of 253fbd9 that repeats the deletion copies
+  the earlier filter, so a reference that was added in between gets 404, as in that release.
+- **A wrong guess:** the filter had been rejected because it is not exact. But the alternative was wrong for every unknown reference.
+
+## Open: blobs with dozens of references
+
+`TestDeleteAllRemembersWhichOfManyReferencesExisted` is its expected failure. By calculation, an unknown reference gets 204 with a probability of 4e-9 after 3 references, 3e-5 after 10, 2% after 30 and 72% after 100.
+A lying voter can fill the filter.
+
+No record of fixed size is exact: each of the `2^k` subsets of `k` names needs other answers, and `k` has no limit. A tombstone per reference would break the retention rule, keep owners' names
+after a takedown, and need a new format.

@@ -12,14 +12,24 @@
 - **Cost:** such an extension gets 503 after 10 s. A failed gateway's lock can turn a 404 into 503 for up to 1 s. The fields are optional, and nodes of 253fbd9 ignore them.
 - **Rejected:** leaving a partly merged record to the index sync, which took over 10 s in 1 of 10 runs. The gateway drops the condition after the first acknowledgement instead.
 
-## Open: a commit that reaches at most `f` shards in time
+## A commit that reaches at most `f` shards in time
 
-`TestExtensionThatReachesOneNodeInTimeDoesNotReviveAReference` is its expected failure. With four shards, compare two runs after the expiry.
+- **Cause:** the other nodes forgot the lock after 1 s, and answered "absent". An index sync then spread the record.
+- **Fix:** the gateway signs only after `2f + 1` shards got the lock while the basis was live, so every quorum for a 404 includes an honest one. Such a node remembers the commit as in doubt.
+  Before it answers "absent", it asks all owners, as in the termination protocol of two-phase commit. It merges the record if one has it, and abstains while one is silent or may still accept it.
+  This signs nothing, so it also covers read-only gateways, and the 404 of an extension or a certificate request.
+- **Tests:** `TestExtensionThatReachesOneNodeInTimeDoesNotReviveAReference`, `TestCommitOnASilentNodePrevents404`, `TestCommitInDoubtDelays404OnlyUntilItIsResolved`, `TestExtensionThatSignsNothingIsNotInDoubt`.
+  `TestLeaseOfAFailedExtensionEndsWithTheReference` needs a record that stays on one node, so it now blocks this request as it blocks the index sync.
+- **Cost:** an exception to D3. If a write fails between its lock and its commit, and an owner is silent or runs 253fbd9, that blob gets 503 instead of 404 for up to 10 minutes.
 
-1. Only A got the commit. B, C and D answer a read with "absent", so it gets 404, as D3 requires while A is slow. Then C stops.
-2. A, B and C got it, and it was certified. Then C stops, and B's disk is rolled back unnoticed.
+Without a write by the reader, that cost cannot be avoided. With four shards, let A be silent, and B, C and D have only the lock. They cannot tell whether A has the record. If they answer 404
+and A returns with it, they must ignore it. But once C stops, A, B and D look the same as after a certificate from A, B and C and a rollback of B, where D2 forbids that.
 
-A, B and D have the same indexes in both. D9 forbids serving the blob in run 1, and D2 forbids 404 in run 2. A 503 in run 1 breaks D3, since only C has failed.
-B and D could remember their answers, but they would give the same ones in run 2, to a read that did not get 404.
+**Rejected, by reasoning:** the reader commits a tombstone before its 404. A read-only gateway cannot. If that commit fails partway, the extension can be served and then vanish. And with
+wrong clocks on the nodes, a read would delete a saved blob, which the controller's clock prevents today.
 
-So the 404 itself would have to be written to a quorum before it is sent. That is not impossible, but makes reads of absent blobs into signed, durable writes, which a read-only gateway cannot make. It was not attempted.
+## Open: the doubt is forgotten while the record is hidden
+
+`TestExtensionOnASilentNodeRevivesNothingAfterTheOthersRestart` is its expected failure. Every holder of the record stays silent for 10 minutes, or until `2f + 1` shards have restarted or moved,
+and then returns. A holder that lies has the same effect at once. A durable doubt without a timeout would leave the liar, and refuse the 404 for as long as a dead node is not declared lost.
+A complete fix needs an abort record that a quorum of nodes signs, which is a new format.

@@ -14,5 +14,10 @@
 - **Test:** `TestAdditionDelayedAfterItsSignatureDoesNotReviveADeletedBlob`, `TestReadWaitsForALockedCommitWhoseBasisHasEnded`.
   `TestNewReferenceOutlivesTheLastDeletion` required 201 for an addition that reached no node until after the deletion, which is this bug. Its addition now reaches one node in time; its assertions are unchanged.
 - **Cost:** that of bug 450.
-- **Open** (`TestAdditionThatReachesOneNodeInTimeDoesNotReviveADeletedBlob` is its expected failure): the commit reaches at most `f` shards within 1 s, and spreads after a 404.
-  The two runs of bug 450 apply, with the deletion in place of the expiry.
+
+## A commit that reaches at most `f` shards in time
+
+The fix, its cost and the remainder are those of bug 450, with the deletion in place of the expiry.
+
+- **Tests:** `TestAdditionThatReachesOneNodeInTimeDoesNotReviveADeletedBlob`, `TestCommitOnASilentNodePrevents404`.
+- **Open:** `TestAdditionOnASilentNodeRevivesNothingAfterTheOthersRestart` is its expected failure.

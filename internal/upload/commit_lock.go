@@ -43,13 +43,13 @@ func (w *write) startLocking() {
 		tally, err := w.uploader.config.Client.Lookup(ctx, request, newLockCondition(request.Lock.Rank))
 		return func() {
 			w.isLocking, w.lockDeadline = false, deadline
-			switch {
+			switch withBasis, _ := tally.SplitByBasis(); {
 			case tally.TrustedMinRank > request.Lock.Rank:
 				w.cancel(&supersededError{rank: tally.TrustedMinRank})
 			case request.Basis == nil:
-			case !tally.HasQuorum():
+			case err != nil:
 				w.cancel(fmt.Errorf("%w: %w", ErrUnavailable, err))
-			case findShardsWithBasis(tally).Count() < tally.Committee.Params.GetQuorum():
+			case withBasis.Count() < tally.Committee.Params.GetQuorum():
 				w.cancel(&supersededError{})
 			}
 		}
@@ -72,31 +72,21 @@ func (w *write) releaseUnusedLock() {
 func newLockCondition(rank blob.Rank) func(*wire.Tally) bool {
 	var quorumTime time.Time
 	return func(tally *wire.Tally) bool {
-		if !tally.HasQuorum() {
+		params := tally.Committee.Params
+		withBasis, withoutBasis := tally.SplitByBasis()
+		if withBasis.Union(withoutBasis).Count() < params.GetQuorum() {
 			return false
 		}
 		quorumTime = cmp.Or(quorumTime, time.Now())
-		params, withBasis := tally.Committee.Params, findShardsWithBasis(tally)
 		timeout := spareReplyTimeout
 		if withBasis.Count() < params.GetQuorum() {
 			timeout = wire.CommitLockTimeout
 		}
 		return tally.TrustedMinRank > rank || rank.GetKind() == blob.KindTombstone ||
-			tally.Live.Union(tally.Absent).Subtract(withBasis).Count() >= params.GetDecodeThreshold() ||
+			withoutBasis.Count() >= params.GetDecodeThreshold() ||
 			withBasis.Intersect(tally.Held).Count() >= params.GetQuorum() ||
 			tally.Answered.Count() == params.ShardCount || time.Since(quorumTime) >= timeout
 	}
-}
-
-// findShardsWithBasis returns the authoritative shards that do not call the basis ended.
-func findShardsWithBasis(tally *wire.Tally) committee.ShardSet {
-	shards := tally.Live.Union(tally.Absent)
-	for _, ballot := range tally.Ballots {
-		if ballot.HasBasisEnded {
-			shards = shards.Subtract(ballot.Shards)
-		}
-	}
-	return shards
 }
 
 // isRefusalTolerated reports whether the locked owners may still certify the record that the owner of shards refuses.

@@ -93,6 +93,26 @@ func (t *Tally) HasQuorum() bool {
 	return t.Absent.Union(t.Live).Count() >= t.Committee.Params.GetQuorum()
 }
 
+// SplitByBasis returns the authoritative shards by their Vote.HasBasisEnded, including those whose votes are deferred.
+func (t *Tally) SplitByBasis() (withBasis, withoutBasis committee.ShardSet) {
+	addShards := func(shards committee.ShardSet, vote *Vote) {
+		if shards = shards.Intersect(vote.Authoritative); vote.HasBasisEnded {
+			withoutBasis = withoutBasis.Union(shards)
+		} else {
+			withBasis = withBasis.Union(shards)
+		}
+	}
+	for _, ballot := range t.Ballots {
+		addShards(ballot.Shards, &ballot.Vote)
+	}
+	for shards, waiting := range t.deferred {
+		if waiting.vote.Epoch == t.Committee.Epoch {
+			addShards(shards, &waiting.vote)
+		}
+	}
+	return withBasis, withoutBasis
+}
+
 // IsAbsent reports whether the votes prove that the reference is not live.
 func (t *Tally) IsAbsent() bool {
 	return t.Absent.Count() >= t.Committee.Params.GetQuorum()
