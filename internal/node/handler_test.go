@@ -103,6 +103,7 @@ func newHandlerFixture(t require.TestingT) *handlerFixture {
 	addRequest(wire.MethodListHoldings, wire.HoldingsRequest{}, nil)
 	addRequest(wire.MethodVerifyPairs, wire.VerifyRequest{ID: id, Shards: committee.NewFullSet(4), EndGroup: 1}, nil)
 	addRequest(wire.MethodCommitAtSource, wire.CommitRequest{Epoch: epoch, Record: f.record}, nil)
+	addRequest(wire.MethodGetCommitOutcome, wire.CommitOutcomeRequest{Basis: f.record}, nil)
 	addRequest(wire.MethodConfirm, wire.ConfirmRequest{Shard: 1, Items: []wire.ConfirmItem{{ID: id, Record: &f.record}}}, nil)
 	return f
 }
@@ -151,6 +152,7 @@ func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
 		wire.MethodListHoldings: {admin}, wire.MethodListDenials: {admin}, wire.MethodVerifyPairs: {gateway}, wire.MethodKeepUpload: {gateway},
 		wire.MethodReadCopy: {gateway}, wire.MethodStoreCopy: {gateway}, wire.MethodListRevocations: {gateway},
 		wire.MethodGetProgress: {node}, wire.MethodConfirm: {node}, wire.MethodCommitAtSource: {node}, wire.MethodCheckRecords: {node},
+		wire.MethodGetCommitOutcome:   {node},
 		wire.MethodListUnacknowledged: {node},
 	}
 	synctest.Test(t, func(t *testing.T) {
