@@ -4,7 +4,7 @@
 - **Cause:** the tombstone of all references replaces every other record of the blob, so nothing tells the two cases apart.
 - **Fix:** that tombstone's unused metadata hash holds a Bloom filter of 248 bits. Each vote on its reservation has the filter of the node's records, including an earlier such tombstone, and the gateway
   merges them. One honest voter has every certified record, so no reference that existed gets 404. The filter is inverted: a tombstone or a vote of 253fbd9 is zero, and rules out nothing.
-- **Tests:** `TestDeletionOfAnUnknownReferenceGets404AfterDeleteAll`, `TestDeleteAllRemembersWhichReferencesExisted`.
+- **Tests:** `TestDeletionOfAnUnknownReferenceGets404AfterDeleteAll`, `TestDeleteAllRemembersWhichReferencesExisted`. `history-promises` then passed its one run, of 46,481 requests.
 - **Cost:** each owner reads up to 1,024 records. Whoever has an index can test whether a guessed reference existed. A gateway of 253fbd9 that repeats the deletion copies
   the earlier filter, so a reference that was added in between gets 404, as in that release.
 - **A wrong guess:** the filter had been rejected because it is not exact. But the alternative was wrong for every unknown reference.
