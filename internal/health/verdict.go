@@ -103,6 +103,10 @@ func (i Input) evaluatePartition(index int) Partition {
 	for shard := range params.ShardCount {
 		i.addSlot(&partition, index, shard)
 	}
+	if partition.Failed.Count() <= params.GetMaxFaulty() {
+		// A lost blob is missing from 2f + 1 shards, so these reports are false or the first of many.
+		partition.LostBlobCount = 0
+	}
 	switch {
 	case partition.Readable.Count() <= params.GetMaxFaulty():
 		partition.State = ReadsUnavailable

@@ -141,6 +141,14 @@ func TestLostBlobsAreCountedOnce(t *testing.T) {
 		verdict.Warnings[0])
 }
 
+func TestLossReportsCountOnlyOnceMoreThanFShardsHaveFailed(t *testing.T) {
+	input := newInput(t)
+	input.editNodes(3, func(n *Node, slots SlotSet) { n.LostSlots, n.LostBlobCounts = slots, map[int]int{0: 5, 1: 2} })
+	require.Equal(t, Degraded, Evaluate(input).Health)
+	require.Zero(t, Evaluate(input).LostBlobCount)
+	require.Equal(t, 7, Evaluate(input.WithStoppedNodes("n3")).LostBlobCount)
+}
+
 func TestHandoverIsAFailureOnlyWithAFaultyHolder(t *testing.T) {
 	input := newInput(t, committeetest.MoveShards("n10", 0, 1), committeetest.MoveShards("n11", 2, 3))
 	input.EpochAge = time.Second
