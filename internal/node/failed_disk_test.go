@@ -103,3 +103,26 @@ func TestHungDiskIsReportedAsUnreadable(t *testing.T) {
 		require.False(t, f.node.GetReport().IsDiskUnreadable)
 	})
 }
+
+func TestDiskWithHungWritesListsHoldingsOnlyIfItReads(t *testing.T) {
+	for _, readError := range []error{nil, syscall.EIO} {
+		synctest.Test(t, func(t *testing.T) {
+			f, setInjector := startIdleNode(t)
+			startTime := time.Now()
+			setInjector(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpCreate {
+					time.Sleep(time.Until(startTime.Add(8 * time.Second)))
+				}
+				return newInjector(readError, nil)(op)
+			})
+			time.Sleep(1500 * time.Millisecond)
+			_, err := f.sendRequest(identity.RoleAdmin, rpc.Request{
+				Method: wire.MethodListHoldings, Class: rpc.ClassRepair, Header: codec.Marshal(wire.HoldingsRequest{}),
+			})
+			duration := time.Since(startTime)
+			time.Sleep(8 * time.Second)
+			require.Equal(t, readError != nil, err != nil, "error %v", err)
+			require.Less(t, duration, 5*time.Second, "the call of at-risk has timed out")
+		})
+	}
+}

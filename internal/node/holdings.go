@@ -21,8 +21,7 @@ func (s *service) handleListHoldings(ctx context.Context, call *rpc.Call, reques
 	if err := checkIndex("partition", request.Partition, s.params.PartitionCount); err != nil {
 		return err
 	}
-	usage, err := s.store.ProbeUsage(ctx)
-	if err := cmp.Or(usage.ReadFailure, err); err != nil {
+	if err := s.store.ProbeReads(ctx); err != nil {
 		return fmt.Errorf("the disk is unreadable: %w", err)
 	}
 	digest := s.store.GetDigest(request.Partition)
@@ -30,7 +29,7 @@ func (s *service) handleListHoldings(ctx context.Context, call *rpc.Call, reques
 	page.IsStoreOld = s.store.GetRecency() == store.Old
 	now := time.UnixMilli(cmp.Or(request.Clock, s.config.Now().UnixMilli()))
 	listsAll, scannedCount := !page.IsSynced || request.Complete.IsEmpty(), 0
-	err = s.store.ScanEntriesAfter(request.Partition, request.After, func(entry store.Entry) bool {
+	err := s.store.ScanEntriesAfter(request.Partition, request.After, func(entry store.Entry) bool {
 		shards := entry.GetShards()
 		isLive := entry.Record != nil && entry.Record.IsLive(now) && !s.reconciler.Backfiller.IsAbandoned(entry)
 		if isLive && (listsAll || !request.Complete.Subtract(shards).IsEmpty()) {

@@ -16,6 +16,8 @@ const (
 	readTimeout       = 5 * time.Second
 	// maxProbeAge is for how long ProbeUsage reuses a probe.
 	maxProbeAge = time.Second
+	// writeProbeTimeout is how long ProbeReads waits for a write.
+	writeProbeTimeout = time.Second
 )
 
 var errReadTimeout = fmt.Errorf("a read has not completed within %s", readTimeout)
@@ -30,12 +32,27 @@ func (s *Store) ProbeUsage(ctx context.Context) (Usage, error) {
 	return s.GetUsage(), ctx.Err()
 }
 
+// ProbeReads returns an error if a recent probe finds the disk unreadable, or ctx ends. Unlike ProbeUsage, it does not
+// wait for a hung write: a frozen file system still serves reads.
+func (s *Store) ProbeReads(ctx context.Context) error {
+	writeContext, cancel := context.WithTimeout(ctx, writeProbeTimeout)
+	defer cancel()
+	if usage, err := s.ProbeUsage(writeContext); err == nil {
+		return usage.ReadFailure
+	}
+	return s.runReadProbe(ctx)
+}
+
 // checkReads updates Usage.ReadFailure. It returns when ctx ends, even if the read has not.
 func (s *Store) checkReads(ctx context.Context) error {
 	if !s.GetUsage().HasFailedDisk() {
 		s.disk.readError.Store(nil)
 		return nil
 	}
+	return s.runReadProbe(ctx)
+}
+
+func (s *Store) runReadProbe(ctx context.Context) error {
 	return s.runSharedCheck(ctx, "read", func() error {
 		s.disk.readStartedAt.Store(new(time.Now()))
 		defer s.disk.readStartedAt.Store(nil)
