@@ -55,6 +55,17 @@ func (c *Controller) NeedsCallers(callers []identity.Peer) bool {
 	return isNeeded && hasCombinedQuorum(t.witnesses)
 }
 
+// HasWitnessQuorum reports whether this controller leads, and callers and the lost nodes are a quorum of witnesses.
+func (c *Controller) HasWitnessQuorum(callers []identity.Peer) bool {
+	t := c.term.Load()
+	if t == nil {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.buildQuorumCheckLocked(callers)(t.witnesses)
+}
+
 // buildQuorumCheckLocked returns a function, which also requires t.mutex, that reports whether callers and the lost
 // nodes are a quorum.
 func (t *term) buildQuorumCheckLocked(callers []identity.Peer) func(voteWeights) bool {

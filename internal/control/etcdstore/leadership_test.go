@@ -100,3 +100,16 @@ func TestYieldsBackOffUntilNoCallerIsNeeded(t *testing.T) {
 	}
 	require.Equal(t, []int{1, 4, 9, 12}, yieldIndexes)
 }
+
+func TestWitnessQuorumOutranksTheCallerCount(t *testing.T) {
+	members := startMembers(t, 3)
+	writeValue(t, members, "first")
+	waitForValue(t, members, "first")
+	index := slices.IndexFunc(members, func(member *testMember) bool { return member.store.IsLeader() })
+	withQuorum, withoutQuorum := members[index], members[(index+1)%len(members)]
+	withQuorum.reachesWitness.Store(true)
+	withoutQuorum.callerCount.Store(4)
+	require.False(t, withQuorum.store.isBetterConnected(withoutQuorum.store.getStatus()))
+	require.Eventually(t, withoutQuorum.store.IsLeader, testTimeout+callerComparisonInterval, 20*time.Millisecond, "it may reach all")
+	require.Eventually(t, withQuorum.store.IsLeader, testTimeout, 20*time.Millisecond)
+}

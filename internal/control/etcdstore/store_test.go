@@ -26,13 +26,14 @@ import (
 const testTimeout = time.Minute
 
 type testMember struct {
-	t            *testing.T
-	authority    *identity.Authority
-	config       Config
-	store        *Store
-	stop         func()
-	callerCount  atomic.Int32
-	needsCallers atomic.Bool
+	t              *testing.T
+	authority      *identity.Authority
+	config         Config
+	store          *Store
+	stop           func()
+	callerCount    atomic.Int32
+	needsCallers   atomic.Bool
+	reachesWitness atomic.Bool
 	// apiCertificate, unless nil, replaces that of the identity in new handshakes at the API address.
 	apiCertificate atomic.Pointer[tls.Certificate]
 	// wrapHandler, unless nil, returns the handler that answers the other members.
@@ -97,7 +98,17 @@ func (m *testMember) start() {
 	}
 }
 
+// testWitness is a quorum by itself.
+var testWitness = identity.Peer{Role: identity.RoleNode, ID: "witness"}
+
+func (m *testMember) HasWitnessQuorum(callers []identity.Peer) bool {
+	return slices.Contains(callers, testWitness)
+}
+
 func (m *testMember) ListCallers() []identity.Peer {
+	if m.reachesWitness.Load() {
+		return []identity.Peer{testWitness}
+	}
 	return slices.Repeat([]identity.Peer{{Role: identity.RoleNode, ID: "n0"}}, int(m.callerCount.Load()))
 }
 

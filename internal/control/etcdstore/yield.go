@@ -15,12 +15,15 @@ type CallerSource interface {
 	ListCallers() []identity.Peer
 	// NeedsCallers reports whether the member leads, and sees an outage because some of callers cannot reach it.
 	NeedsCallers(callers []identity.Peer) bool
+	// HasWitnessQuorum reports whether the member leads, and callers suffice for a leader to recover and start epochs.
+	HasWitnessQuorum(callers []identity.Peer) bool
 }
 
 type emptyCallerSource struct{}
 
-func (emptyCallerSource) ListCallers() []identity.Peer      { return nil }
-func (emptyCallerSource) NeedsCallers([]identity.Peer) bool { return false }
+func (emptyCallerSource) ListCallers() []identity.Peer          { return nil }
+func (emptyCallerSource) NeedsCallers([]identity.Peer) bool     { return false }
+func (emptyCallerSource) HasWitnessQuorum([]identity.Peer) bool { return false }
 
 // SetCallerSource lets a leader yield to a follower that the processes reach better. Call it before Run and ServeHTTP.
 func (s *Store) SetCallerSource(callers CallerSource) { s.callers = callers }
@@ -41,13 +44,28 @@ func (b *yieldBackoff) recordComparison(needsCallers bool) bool {
 	return true
 }
 
-// yieldToReachableMember hands leadership to a follower that has more callers, or callers that this member needs.
+func (s *Store) hasMoreCallers(follower memberStatus) bool {
+	return follower.CallerCount > len(s.callers.ListCallers())
+}
+
+// isBetterConnected compares follower with this member by a quorum of witnesses, and then by the number of callers.
+func (s *Store) isBetterConnected(follower memberStatus) bool {
+	if hasQuorum := s.callers.HasWitnessQuorum(follower.Callers); hasQuorum != s.callers.HasWitnessQuorum(s.callers.ListCallers()) {
+		return hasQuorum
+	}
+	return s.hasMoreCallers(follower)
+}
+
+// yieldToReachableMember hands leadership to a follower that is better connected. With a backoff, it also tries one that
+// has more callers or needed ones, because the callers of this member may reach that one too.
 func (s *Store) yieldToReachableMember(ctx context.Context) {
-	hasNeededCallers := func(status memberStatus) bool { return s.callers.NeedsCallers(status.Callers) }
+	hasNeededCallers := func(status memberStatus) bool {
+		return s.hasMoreCallers(status) || s.callers.NeedsCallers(status.Callers)
+	}
 	_, needsCallers := s.surveyMembers(ctx).findMember(hasNeededCallers)
 	isYieldDue := s.yieldBackoff.recordComparison(needsCallers)
 	isEligible := func(status memberStatus) bool {
-		return status.CallerCount > len(s.callers.ListCallers()) || isYieldDue && hasNeededCallers(status)
+		return s.isBetterConnected(status) || isYieldDue && hasNeededCallers(status)
 	}
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
