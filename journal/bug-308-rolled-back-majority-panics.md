@@ -19,3 +19,12 @@
 **Open remainder.** If both rolled-back controllers run 253fbd9, they elect and crash without any code of this release. If one does, both crash once. While a member is absent, 253fbd9 leaves its generation only for another one that has a leader, which needs its vote. So the upgraded member either votes in the old generation or leaves a majority without a leader. It cannot tell a rollback from an ordinary restart, and claiming a leader falsely would make 253fbd9 discard a log that may be the only reachable copy of a commit. `TestRolledBackMajorityWithAnEarlierReleaseDoesNotCrash` is the expected failure. With only the paused controller on 253fbd9, the script passes.
 
 **Rejected.** Comparing commit indexes in the survey is too late, because Raft messages flow as soon as the paused member resumes. Discarding the log after a panic still crashes, and misses logs that diverge without one.
+
+**Failed attempt at the remainder.** A prototype let the upgraded member vote in the old generation, read the state linearizably, and store it as a seed. It then claimed to lead a new generation, so that 253fbd9 discarded its log and joined. On real processes, with one rolled-back controller of each release:
+
+| The third controller resumes | Runs | Result |
+|---|---|---|
+| 15 s after the election | 2 | No crash, and all 20 blocks remained. Without the prototype, both crashed. |
+| 1 s after it | 2 | The 253fbd9 member crashed in both runs, and the upgraded one in one. |
+
+The interval cannot be closed: the seed needs the election, and 253fbd9 consults its peers only after 3 s without a leader. The upgraded member was also outside a quorum for 10 s, which every ordinary restart of a mixed majority would pay. If 253fbd9 won the second election, it would ignore the seed, the only copy of queued changes; in four ordinary restarts it did not win. The prototype would trade a crash that loses nothing for that risk, so it was dropped.

@@ -19,3 +19,13 @@
 **Open remainder.** If no other node can take the remaining slots of an evicted or lost node within `f` shards, the standby is filled up to 92%. `TestEvictionWithoutOtherRoomKeepsToTheSteadyLimit` is its expected failure. The limit also rests on the mean size of a slot, as nodes report no size by slot.
 
 **Failed attempt.** With 88% as a strict limit, that test's failed node kept all its slots and the cluster stayed `degraded`, and in `TestSteadyLimitGivesNoNodeMoreThanTheFaultLimit` a node got `f + 1` shards. Both reduce redundancy, which is worse than this bug.
+
+**Why no plan fixes the remainder.** In the expected failure, 64 slots must move. The seven other owners have room for 5 within 92%, and the standby for 57 within 88%, which makes 62. So every plan does one of three things:
+
+| Choice | Effect |
+|---|---|
+| The standby exceeds 88% (the present one) | Every slot is rebuilt, and no disk exceeds 92%. |
+| An owner exceeds 92% | It uses the space that compaction and uploads need. |
+| At least 2 slots stay on the failed node | Their shards stay failed until an operator adds space. |
+
+A later epoch cannot help either: a failed node releases no space. Exact sizes by slot would remove the error of the mean, but not that of the uploads between the plan and the end of the handover. They need a new index counter and a larger heartbeat, and were not tried.

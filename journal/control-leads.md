@@ -15,3 +15,5 @@ Model testers listed these, and a model ran them on real processes unless the ro
 | The index key `g` goes stale in a rollback to the first version | Not run. |
 | An announced replacement leaves three zones | Not run. Bug 111 covers it with `TestAnnouncedReplacementKeepsAnUnavailableZone`. |
 | Blocks at an unrecovered leader raise its revision above a newer checkpoint's | Refuted in a test, not on real processes: `commitState` increments the revision only after recovery. In `TestRestrictionsOfARolledBackLeaderKeepANewerCheckpoint`, a drain, a maintenance and a paused schedule that only absent nodes hold survive 20 blocks. |
+| The leadership alternates between partly cut-off controllers | Confirmed, as the cost of bug 465 states. In two partitions that left no controller both a quorum and a gateway, the terms of the best one grew from 45 to 75 s, and the others led for 15 s. A controller that reached every process kept the leadership. The case without a backoff was [bug 3010](bug-3010-leader-without-quorum-preferred.md). |
+| A leader of 253fbd9 ignores the guard of bug 158 | Confirmed: it unregistered three blocked sources within 20 s, and all 8 blobs got 503. Within 15 s of enrolling those nodes again on their real disks, all were readable. That release decides alone while it leads. Storing a removal so that it reads a drain would miss the removals that it accepts itself, and would silently cancel the others, since it drops unknown fields. So upgrade all controllers before a removal. |
