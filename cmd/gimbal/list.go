@@ -36,7 +36,8 @@ func (c *listCommand) Run(ctx context.Context, g *globals) error {
 	if err != nil {
 		return err
 	}
-	current, err := control.NewClient(self, c.ControllerAddresses).GetCommittee(ctx)
+	client := control.NewClient(self, c.ControllerAddresses)
+	current, err := client.GetCommittee(ctx)
 	if err != nil {
 		return err
 	}
@@ -47,7 +48,7 @@ func (c *listCommand) Run(ctx context.Context, g *globals) error {
 	isCounted := func(record blob.Record) bool {
 		return record.IsLive(getTime()) && (c.Owner == "" || record.Reference.Owner == c.Owner)
 	}
-	err = inventory.VisitBlobs(ctx, endpoint, current, isCounted, func(records []blob.Record) error {
+	err = inventory.VisitBlobs(ctx, endpoint, current, client.GetCommittee, isCounted, func(records []blob.Record) error {
 		switch c.By {
 		case "owner":
 			usages.AddBlob(records)

@@ -12,7 +12,7 @@ import (
 // VisitBlobs is VisitRecords with one call per blob, for its records that isCounted accepts. It skips a blob that has
 // none, or that 2f + 1 shards call absent. visit must not retain the slice.
 func VisitBlobs(
-	ctx context.Context, endpoint *rpc.Endpoint, current *committee.Committee,
+	ctx context.Context, endpoint *rpc.Endpoint, current *committee.Committee, getLatest CommitteeSource,
 	isCounted func(blob.Record) bool, visit func([]blob.Record) error,
 ) error {
 	var records []blob.Record
@@ -23,7 +23,7 @@ func VisitBlobs(
 	search.Go(func() { getDenials() })
 	defer search.Wait()
 	defer cancel()
-	err := VisitRecords(ctx, endpoint, current, func(record blob.Record) (err error) {
+	err := VisitRecords(ctx, endpoint, current, getLatest, func(record blob.Record) (err error) {
 		if len(records) > 0 && records[0].ID != record.ID {
 			err, records = visit(records), records[:0]
 		}

@@ -34,7 +34,7 @@ func TestPausedNodeCostsTheBlobListingOneTimeout(t *testing.T) {
 		endpoint, startTime := startNodes(t, answerCall, answerCall, answerCall, ignoreCall), time.Now()
 		var listed []blob.Record
 		isCounted := func(blob.Record) bool { return true }
-		require.NoError(t, VisitBlobs(t.Context(), endpoint, cluster.Committee, isCounted, func(records []blob.Record) error {
+		require.NoError(t, VisitBlobs(t.Context(), endpoint, cluster.Committee, nil, isCounted, func(records []blob.Record) error {
 			listed = append(listed, records...)
 			return nil
 		}))

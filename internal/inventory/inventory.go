@@ -28,12 +28,34 @@ const (
 	maxOpenPartitions = 8
 )
 
+// CommitteeSource returns the cluster's latest committee.
+type CommitteeSource func(context.Context) (*committee.Committee, error)
+
+var errIncomplete = errors.New("the listing is incomplete")
+
 // VisitRecords calls visit for the newest record of every reference, tombstones and expired ones included,
 // in ID order. It holds up to maxOpenPartitions partitions in memory, and fails at a partition in which fewer
-// than 2f + 1 shards of current answer from a synced index. The result is not a snapshot.
+// than 2f + 1 shards of current answer from a synced index, unless getLatest returns a newer committee with which to
+// continue. getLatest may be nil. The result is not a snapshot.
 func VisitRecords(
-	ctx context.Context, endpoint *rpc.Endpoint, current *committee.Committee, visit func(blob.Record) error,
-) error {
+	ctx context.Context, endpoint *rpc.Endpoint, current *committee.Committee, getLatest CommitteeSource, visit func(blob.Record) error,
+) (err error) {
+	for partition := 0; ; {
+		if partition, err = visitPartitions(ctx, endpoint, current, partition, visit); !errors.Is(err, errIncomplete) || getLatest == nil {
+			return err
+		}
+		latest, fetchError := getLatest(ctx)
+		if fetchError != nil || latest.Epoch <= current.Epoch {
+			return errors.Join(err, fetchError)
+		}
+		current = latest
+	}
+}
+
+// visitPartitions is VisitRecords for one committee, from firstPartition on.
+func visitPartitions(
+	ctx context.Context, endpoint *rpc.Endpoint, current *committee.Committee, firstPartition int, visit func(blob.Record) error,
+) (failedPartition int, _ error) {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -41,7 +63,7 @@ func VisitRecords(
 	// A node that has failed once is skipped, so that it costs one timeout and not one per partition.
 	failedNodes := &sync.Map{}
 	var open []*mergedIndex
-	for next := 0; next < current.Params.PartitionCount || len(open) > 0; open = slices.Delete(open, 0, 1) {
+	for next := firstPartition; next < current.Params.PartitionCount || len(open) > 0; open = slices.Delete(open, 0, 1) {
 		for ; next < current.Params.PartitionCount && len(open) < min(maxOpenPartitions, runtime.GOMAXPROCS(0)); next++ {
 			index := &mergedIndex{
 				endpoint:    endpoint,
@@ -54,13 +76,13 @@ func VisitRecords(
 			readers.Go(func() { index.result <- index.mergeQuorum(ctx) })
 		}
 		if err := <-open[0].result; err != nil {
-			return err
+			return open[0].partition, err
 		}
 		if err := visitCurrentRecords(open[0].index.Records, visit); err != nil {
-			return err
+			return open[0].partition, err
 		}
 	}
-	return nil
+	return 0, nil
 }
 
 // visitCurrentRecords skips those of the sorted records that a tombstone of all references has replaced.
@@ -147,8 +169,7 @@ func (m *mergedIndex) mergeOwners(ctx context.Context) error {
 	if count >= quorum {
 		return nil
 	}
-	err := fmt.Errorf("the listing is incomplete: %d shards of partition %d answered, expected at least %d",
-		count, m.partition, quorum)
+	err := fmt.Errorf("%w: %d shards of partition %d answered, expected at least %d", errIncomplete, count, m.partition, quorum)
 	for _, cause := range m.failedNodes.Range {
 		err = errors.Join(err, cause.(error))
 	}

@@ -49,7 +49,7 @@ func listRecords(
 			handlers = append(handlers, func(_ context.Context, call *rpc.Call) error { return call.Send(codec.Marshal(page)) })
 		}
 		endpoint := startNodes(t, handlers...)
-		err = VisitRecords(t.Context(), endpoint, cluster.Committee, func(record blob.Record) error {
+		err = VisitRecords(t.Context(), endpoint, cluster.Committee, nil, func(record blob.Record) error {
 			records = append(records, record)
 			return nil
 		})

@@ -57,7 +57,7 @@ func runRollingRestartTest(
 func TestListingOutlastsARollingRestart(t *testing.T) {
 	runRollingRestartTest(t, func(t *testing.T, endpoint *rpc.Endpoint, cluster *committeetest.Cluster, stoppedIndex *atomic.Int64) {
 		recordCount := 0
-		require.NoError(t, VisitRecords(t.Context(), endpoint, cluster.Committee, func(blob.Record) error {
+		require.NoError(t, VisitRecords(t.Context(), endpoint, cluster.Committee, nil, func(blob.Record) error {
 			synctest.Wait()
 			recordCount++
 			stoppedIndex.Store(int64(recordCount / 64))

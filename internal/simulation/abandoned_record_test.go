@@ -52,7 +52,7 @@ func TestListingOmitsAnAbandonedBlob(t *testing.T) {
 		defer endpoint.Close()
 		var listed []blob.ID
 		isLive := func(record blob.Record) bool { return record.IsLive(time.Now()) }
-		require.NoError(t, inventory.VisitBlobs(t.Context(), endpoint, s.getLatestCommittee(), isLive, func(records []blob.Record) error {
+		require.NoError(t, inventory.VisitBlobs(t.Context(), endpoint, s.getLatestCommittee(), nil, isLive, func(records []blob.Record) error {
 			listed = append(listed, records[0].ID)
 			return nil
 		}))
