@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -13,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
+	"github.com/vanterra/gimbal/internal/httpserver"
 	"github.com/vanterra/gimbal/internal/upload"
 )
 
@@ -62,20 +64,28 @@ func requireTrailerRefusal(t *testing.T, requestSuffix string) {
 
 // putWithUndeclaredHTTP2Digest returns the status of an upload that declares trailers, and then adds a wrong digest to them.
 func putWithUndeclaredHTTP2Digest(t *testing.T, trailers http.Header) int {
-	server := httptest.NewUnstartedServer(newHarness(t, Config{}).gateway)
-	server.EnableHTTP2 = true
-	server.StartTLS()
+	credentials := httptest.NewUnstartedServer(nil) // It provides a certificate, and a client that trusts it.
+	credentials.EnableHTTP2 = true
+	credentials.StartTLS()
+	defer credentials.Close()
+	server, err := httpserver.Listen("127.0.0.1:0", httpserver.Config{
+		Handler: newHarness(t, Config{}).gateway, MaxConnections: 100, Logger: slog.New(slog.DiscardHandler),
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &credentials.TLS.Certificates[0], nil },
+	})
+	require.NoError(t, err)
+	go server.Serve()
 	defer server.Close()
 	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{
 		WroteHeaders: func() { trailers.Set("Content-MD5", "AAAAAAAAAAAAAAAAAAAAAA==") },
 	})
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, server.URL+"/v1/blobs", strings.NewReader("hello"))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "https://"+server.GetAddress().String()+"/v1/blobs", strings.NewReader("hello"))
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+testToken)
 	request.Trailer = trailers
-	response, err := server.Client().Do(request)
+	response, err := credentials.Client().Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
+	require.Equal(t, 2, response.ProtoMajor)
 	return response.StatusCode
 }
 
@@ -84,7 +94,6 @@ func TestUndeclaredHTTP2DigestAfterADeclaredTrailerIsRefused(t *testing.T) {
 }
 
 func TestUndeclaredHTTP2DigestAsTheOnlyTrailerIsRefused(t *testing.T) {
-	knownbug.ExpectFailure(t, 475)
 	require.Equal(t, http.StatusBadRequest, putWithUndeclaredHTTP2Digest(t, http.Header{}))
 }
 

@@ -1,4 +1,4 @@
-// Package http2frame follows the frames of an HTTP/2 connection that net/http serves. It does no I/O.
+// Package http2frame follows and amends the frames of an HTTP/2 connection that net/http serves.
 package http2frame
 
 import (
@@ -42,11 +42,13 @@ func (s *Scanner) getFrameSize() int {
 	if s.scannedSize < frameHeaderSize {
 		return frameHeaderSize
 	}
-	return frameHeaderSize + int(binary.BigEndian.Uint32(s.prefix[:])>>8)
+	return frameHeaderSize + getPayloadSize(s.prefix[:])
 }
 
 // IsFrameComplete reports whether a frame has just ended.
 func (s *Scanner) IsFrameComplete() bool { return s.scannedSize == s.getFrameSize() }
+
+func getPayloadSize(header []byte) int { return int(binary.BigEndian.Uint32(header) >> 8) }
 
 // ScanFrame consumes at least one byte of data, which is not empty, and none beyond the end of a frame.
 func (s *Scanner) ScanFrame(data []byte) (count int) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vanterra/gimbal/internal/http2frame"
 	"github.com/vanterra/gimbal/internal/presence"
 	"github.com/vanterra/gimbal/internal/tcp"
 	"github.com/vanterra/gimbal/internal/wait"
@@ -161,7 +163,7 @@ func (s *Server) serveConnection(c *Conn) {
 			pinged := presence.NewHTTP2Conn(secure, c.GetUnacknowledgedSize)
 			c.confirmPeer = pinged.ConfirmPeer
 			c.limitedInput = newInputLimitedConn(pinged, &s.windows)
-			s.passToGeneralServer(s.http2, c.limitedInput)
+			s.passToGeneralServer(s.http2, &filteredConn{c.limitedInput, http2frame.DeclareTrailers(c.limitedInput, maxReadFrameSize)})
 			return
 		}
 	}
@@ -256,6 +258,16 @@ func (l streamListener) Accept() (net.Conn, error) {
 func (l streamListener) Addr() net.Addr { return l.server.GetAddress() }
 
 func (streamListener) Close() error { return nil }
+
+// filteredConn is a connection that is read through input.
+type filteredConn struct {
+	net.Conn
+	input io.Reader
+}
+
+func (c *filteredConn) Read(data []byte) (int, error) { return c.input.Read(data) }
+
+func (c *filteredConn) NetConn() net.Conn { return c.Conn }
 
 // resumedConn is a plain or a TLS connection whose first input has already been read.
 type resumedConn struct {
