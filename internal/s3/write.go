@@ -101,9 +101,7 @@ func (b *backend) PutObject(
 			return output, err
 		}
 		content.formMD5 = fields["content-md5"]
-		if content.size = int64(r.Request().Header.ContentLength()); content.size < 0 {
-			content.size = b.MaxObjectSize
-		}
+		content.size = getFormFileSizeLimit(int64(r.Request().Header.ContentLength()), b.MaxObjectSize)
 	}
 	digest, id, err := b.storeBody(ctx, content, b.assignReference(object)...)
 	if err != nil {

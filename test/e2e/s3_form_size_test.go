@@ -57,3 +57,20 @@ func TestS3AcceptsAFormWithoutAFinalCRLFWithinSizeLimits(t *testing.T) {
 		require.Equal(t, blob.getID(), b.getContentID(t, "key"))
 	}
 }
+
+func TestS3AppliesMaxObjectSizeToTheFileOfAForm(t *testing.T) {
+	t.Parallel()
+	const maxObjectSize = 1 << 20
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t), "--max-object-size=1MiB")
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	var blob testBlob
+	for _, blob = range []testBlob{{size: maxObjectSize - 100}, {size: maxObjectSize}} {
+		s.postFormWithoutFinalCRLF(t, b, blob.getContent(), 0, 4*maxObjectSize).requireStatus(t, http.StatusNoContent)
+		require.Equal(t, blob.getID(), b.getContentID(t, "key"))
+	}
+	for _, size := range []int{maxObjectSize + 1, 3 * maxObjectSize / 2, 3 * maxObjectSize} {
+		response := s.postFormWithoutFinalCRLF(t, b, make([]byte, size), 0, 4*maxObjectSize)
+		require.Contains(t, string(response.body), "EntityTooLarge", "size %d", size)
+		require.Equal(t, blob.getID(), b.getContentID(t, "key"))
+	}
+}
