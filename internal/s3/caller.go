@@ -47,33 +47,14 @@ func (r *request) acceptsInterimResponses() bool {
 		!strings.HasPrefix(r.Get("User-Agent"), "Java-http-client/")
 }
 
-// isBotocore reports whether userAgent names that library, or aws-cli, whose version 2 has its own copy.
-func isBotocore(userAgent string) bool {
-	return strings.Contains(strings.ToLower(userAgent), "botocore") || strings.HasPrefix(userAgent, "aws-cli/")
-}
-
 func (r *request) startKeepAlive(ctx context.Context) (stop func()) {
-	// botocore lacks Expect only in a copy and behind a proxy. It skips every 100 Continue, and never uses HTTP/2.
-	if r.acceptsInterimResponses() || !isBotocore(r.Get("User-Agent")) {
+	if r.acceptsInterimResponses() || !usesPythonHTTPClient(r.Get("User-Agent")) {
 		return startKeepAlive(ctx, r.getConnection(), r.acceptsInterimResponses())
 	}
-	return startInterimResponses(ctx, r.getConnection(), r.Response().SetConnectionClose)
-}
-
-// startInterimResponses is startKeepAlive for a client that may be behind nginx, whose timeout no part of a header restarts.
-// nginx takes the first interim response for the final one, and passes all later bytes on unchanged until the connection
-// closes. So stop calls setConnectionClose if one has been sent.
-func startInterimResponses(ctx context.Context, connection io.Writer, setConnectionClose func()) (stop func()) {
-	isSent := false
-	stopTimer := startKeepAliveTimer(ctx, func(context.Context) {
-		isSent = true
-		_, _ = io.WriteString(connection, "HTTP/1.1 100 Continue\r\nX-Accel-Buffering: no\r\n\r\n")
+	return startInterimResponses(ctx, r.getConnection(), func() {
+		r.Response().SetConnectionClose()
+		r.paddedConnection = r.getConnection()
 	})
-	return func() {
-		if stopTimer(); isSent {
-			setConnectionClose()
-		}
-	}
 }
 
 // startKeepAlive sends further bytes of the status line while the cluster stores an upload or reads the source of a copy,

@@ -47,7 +47,9 @@ func TestInterimResponsesContinueAndThenCloseTheConnection(t *testing.T) {
 			stop := startInterimResponses(t.Context(), connection, func() { isClosing = true })
 			time.Sleep(duration)
 			stop()
-			require.Equal(t, strings.Repeat("HTTP/1.1 100 Continue\r\nX-Accel-Buffering: no\r\n\r\n", responseCount), connection.output)
+			const header = "HTTP/1.1 100 Continue\r\nX-Accel-Buffering: no\r\n"
+			require.Equal(t, strings.Repeat(header+"\r\n", min(responseCount, 1))+
+				strings.Repeat(header+"X-Padding: "+strings.Repeat("0", 8131)+"\r\n\r\n", responseCount), connection.output)
 			require.Equal(t, responseCount > 0, isClosing)
 		})
 	}
@@ -88,4 +90,14 @@ func TestUploadOfTenMinutesSendsABytePerMinute(t *testing.T) {
 		stop()
 		require.Less(t, time.Since(connection.probeTimes[len(connection.probeTimes)-1]), time.Minute)
 	})
+}
+
+func TestOnlyUsersOfPythonHTTPClientGetUnrequestedInterimResponses(t *testing.T) {
+	for userAgent, expected := range map[string]bool{
+		"Boto3/1.26.27 Python/3.11.2 Botocore/1.29.27": true, "aws-cli/2.9.19 Python/3.11.2": true,
+		"python-requests/2.28.1": true, "Python-urllib/3.11": true, "python-urllib3/1.26.12": true,
+		"python-httpx/0.27.0": false, "node": false, "curl/7.88.1": false, "Go-http-client/2.0": false, "": false,
+	} {
+		require.Equal(t, expected, usesPythonHTTPClient(userAgent), userAgent)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -43,6 +44,8 @@ type request struct {
 	activeCount      *atomic.Int64
 	// afterResponse, if set, runs once the response has been sent.
 	afterResponse func()
+	// paddedConnection is set if the response needs writeFinalPadding.
+	paddedConnection io.Writer
 }
 
 type requestKey struct{}
@@ -60,6 +63,9 @@ func (r *request) getOriginalPath() string {
 
 // Close is called by fasthttp, as for every value of its context, once the response has been sent or has failed.
 func (r *request) Close() error {
+	if r.paddedConnection != nil {
+		writeFinalPadding(r.paddedConnection)
+	}
 	r.activeCount.Add(-1)
 	if r.afterResponse != nil {
 		r.afterResponse()

@@ -40,11 +40,21 @@ type upstreamRequest struct {
 	summary       string // method and Range
 }
 
-func startEdge(t *testing.T, handler http.Handler) *edge {
+// startNginx runs nginx in directory, with site in its http context.
+func startNginx(t *testing.T, directory, site string) {
 	nginxPath, err := exec.LookPath("nginx")
 	if err != nil {
 		t.Skip("nginx is not on PATH")
 	}
+	configuration := `daemon off; master_process off; pid nginx.pid; events {} http { access_log off;
+		error_log stderr; error_log warnings.log warn; sendfile on;
+		client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
+		` + site + "}"
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o600))
+	startProcess(t, nginxPath, "-p", directory, "-c", "nginx.conf", "-e", "stderr")
+}
+
+func startEdge(t *testing.T, handler http.Handler) *edge {
 	e := &edge{handler: handler}
 	var servers strings.Builder
 	for index := range 16 {
@@ -72,13 +82,8 @@ func startEdge(t *testing.T, handler http.Handler) *edge {
 	replacer := strings.NewReplacer("listen 80;", "listen "+address+"; listen "+e.http2Address+" http2;",
 		"127.0.0.1:8078", porttest.ReserveAddress(t, "127.0.0.1"),
 		"127.0.0.1:8079", porttest.ReserveAddress(t, "127.0.0.1"), "/var/cache/nginx/gimbal", "cache", "/var/log/nginx/", "")
-	configuration := `daemon off; master_process off; pid nginx.pid; events {} http { access_log off;
-		error_log stderr; error_log warnings.log warn; sendfile on;
-		client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
-		` + replacer.Replace(string(site)) + "}"
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o600))
 	e.directory = directory
-	startProcess(t, nginxPath, "-p", directory, "-c", "nginx.conf", "-e", "stderr")
+	startNginx(t, directory, replacer.Replace(string(site)))
 	e.gatewayClient = newGatewayClient("http://"+address, "")
 	waitUntil(t, func(c *assert.CollectT) { e.sendRequest(c, http.MethodGet, "/healthz", nil) })
 	e.takeRequests()
