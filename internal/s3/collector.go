@@ -45,8 +45,8 @@ func (b *backend) runCollector() {
 				})
 			}
 		}
-		b.logCollectionError(
-			errors.Join(err, b.Catalog.DeleteExpiredUploads(b.ctx, collectionBatchSize), b.accounts.recordDeletedKeys()))
+		b.logCollectionError(errors.Join(err, b.Catalog.DeleteExpiredUploads(b.ctx, collectionBatchSize),
+			b.accounts.recordDeletedKeys(), b.forgetRetainedTokens()))
 	}
 }
 
@@ -60,7 +60,7 @@ func (b *backend) logCollectionError(err error) {
 // is FIFO, once per batch, so that no owner waits for another's whole backlog.
 func (b *backend) collectReferences(keys []catalog.Key, batches *semaphore.Weighted) error {
 	for _, key := range keys {
-		for b.accounts.getCheckedKey(key.AccessKey, 0).err == nil {
+		for b.accounts.canDeleteReferences(key) {
 			if err := batches.Acquire(b.ctx, 1); err != nil {
 				return err
 			}

@@ -53,6 +53,10 @@ func (b *backend) getReferenceOptions(object *catalog.Object) []client.Option {
 func (b *backend) commitObject(
 	w writer, bucket *catalog.Bucket, object *catalog.Object, check catalog.Precondition, writeRow func() error,
 ) (err error) {
+	// The reference of step 1 expires unaided, but after step 3 its deletion needs a token of the owner.
+	if err := b.accounts.checkAccount(w.account, true); err != nil {
+		return err
+	}
 	if err := b.Catalog.ReserveReference(b.ctx, bucket, object, b.CommitTimeout); err != nil {
 		return err
 	}

@@ -95,10 +95,13 @@ func (t *transaction) expirePublicReservations(bucket *Bucket, current *Object) 
 const isPublicReservation = `blob_id = $2 AND NOT is_claimed AND reference IN (
 	SELECT reference FROM reservations WHERE bucket_id = $3 AND object_key = $4 AND is_public)`
 
-// ListKeysWithDueReferences returns the keys of the owners who have a reference whose deletion is due.
+// ListKeysWithDueReferences returns the keys of the owners who have a reference whose deletion is due. Their
+// retained tokens come last, as keys with an empty AccessKey.
 func (c *Catalog) ListKeysWithDueReferences(ctx context.Context) ([]Key, error) {
-	return queryRows[Key](ctx, c, selectKeys+` WHERE (
-		SELECT min(due_at) FROM unused_references WHERE unused_references.owner = access_keys.owner) <= $1`, time.Now())
+	return queryRows[Key](ctx, c, `SELECT * FROM (`+selectKeys+`
+		UNION ALL SELECT $2, $2, owner, token, deleted_at FROM retained_tokens) AS candidates
+		WHERE (SELECT min(due_at) FROM unused_references WHERE unused_references.owner = candidates.owner) <= $1
+		ORDER BY access_key DESC`, time.Now(), "")
 }
 
 // isMarkedReferenceDue is a subquery, because a join may be planned as a scan of the owner's whole backlog.
