@@ -172,10 +172,16 @@ func (b *backend) UploadPartCopy(
 		return output, err
 	}
 	part := catalog.Part{Number: *input.PartNumber, ModifiedAt: time.Now().UTC()}
+	isOwnSource := isSelfCopy(*input.CopySource, bucket, upload.Key)
 	source, err := b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 	}, b.getPartOptions(upload), func(source *catalog.Object) error {
+		// Unless the client names the source's ETag, it may have derived its ranges from the size of the replaced object.
+		hasETag := strings.Trim(aws.ToString(input.CopySourceIfMatch), `"*`) != ""
+		if origin := upload.Object.InitialOrigin; isOwnSource && !hasETag && origin != nil && *origin != source.GetOrigin() {
+			return catalog.ErrObjectChanged
+		}
 		offset, length, err := versity.ParseCopySourceRange(source.Size, *input.CopySourceRange)
 		if part.Offset = offset; err == nil {
 			// The parser makes an open-ended range one byte too long.
@@ -188,7 +194,7 @@ func (b *backend) UploadPartCopy(
 		return output, err
 	}
 	part.BlobID, part.BlobSize = source.BlobID, source.Size
-	if isSelfCopy(*input.CopySource, bucket, upload.Key) {
+	if isOwnSource {
 		part.SelfCopyOrigin, part.IsPrivateSelfCopy = source.GetOrigin(), !source.IsPublic
 	}
 	output.ETag, output.LastModified = &part.ETag, part.ModifiedAt

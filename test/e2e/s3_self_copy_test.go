@@ -93,3 +93,26 @@ func (b s3Bucket) copyPartOntoOwnKey(t *testing.T) *s3.CompleteMultipartUploadIn
 		},
 	}
 }
+
+func TestS3SelfCopyRefusesAPartOfAnObjectWrittenSinceItsUploadBegan(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	for _, key := range []string{"key", "absent"} {
+		upload, err := b.CreateMultipartUpload(b.ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: &key})
+		require.NoError(t, err)
+		require.NoError(t, b.putObject(key, []byte("a longer replacement")))
+		request := &s3.UploadPartCopyInput{
+			Bucket: b.name, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
+			CopySource: new("bucket/" + key), CopySourceRange: new("bytes=0-5"),
+		}
+		_, err = b.UploadPartCopy(b.ctx, request)
+		require.Equal(t, "OperationAborted", getErrorCode(err), key)
+
+		current, err := b.HeadObject(b.ctx, &s3.HeadObjectInput{Bucket: b.name, Key: &key})
+		require.NoError(t, err)
+		request.CopySourceIfMatch = current.ETag
+		_, err = b.UploadPartCopy(b.ctx, request)
+		require.NoError(t, err, key)
+	}
+}

@@ -24,6 +24,9 @@ type Object struct {
 	IsPublic  bool
 	// FollowsBucket is set if the write named no ACL. Only a multipart upload stores it.
 	FollowsBucket bool `json:",omitempty"`
+	// InitialOrigin is the GetOrigin of the key's object when the write began, or empty if it had none. Only a multipart upload
+	// stores it, and one from an earlier release has nil.
+	InitialOrigin *string `json:",omitempty"`
 	Details
 }
 

@@ -45,9 +45,16 @@ func (p *Part) getColumns() []any { return []any{jsonColumn{p}} }
 // GetPartReference returns the name of the reference to each blob of the upload's parts.
 func (u *Upload) GetPartReference() string { return "s3-part/" + u.ID }
 
-// CreateUpload adds upload.
+// CreateUpload sets the InitialOrigin of upload, and adds it.
 func (c *Catalog) CreateUpload(ctx context.Context, bucket *Bucket, upload *Upload) error {
 	return c.changeKey(ctx, bucket, upload.Key, func(t *transaction) error {
+		current, err := findObject(t.ctx, t, bucket, upload.Key)
+		if err != nil {
+			return err
+		}
+		if upload.Object.InitialOrigin = new(""); current != nil {
+			upload.Object.InitialOrigin = new(current.GetOrigin())
+		}
 		return t.runStatement(`INSERT INTO uploads (id, object_key, created_at, expires_at, is_complete, details,
 			bucket_id) VALUES ($1, $2, $3, $4, $5, $6, $7)`, append(upload.getColumns(), bucket.ID)...)
 	})
