@@ -52,8 +52,8 @@ type Config struct {
 	// RetriesInitialDial applies RetryBudget to failed connections before the first response too. Otherwise they suggest
 	// a wrong URL, and end an operation after about 1 s.
 	RetriesInitialDial bool
-	// RetriesWritesImmediately retries a failed write once, and up to three times if it holds a reservation, regardless of
-	// RetryBudget and Retry-After, unless the gateway is overloaded. A load balancer can then select another gateway.
+	// RetriesWritesImmediately retries a failed write or certificate request once, and up to three times if it holds a reservation,
+	// regardless of RetryBudget and Retry-After, unless the gateway is overloaded. A load balancer can then select another gateway.
 	RetriesWritesImmediately bool
 	// StallTimeout ends an attempt that transfers nothing for this long. Zero means DefaultStallTimeout.
 	// After its last byte, an upload waits up to 8 s per MiB longer while the gateway answers GET /healthz,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 )
 
 const (
@@ -20,7 +21,7 @@ func (r *request) isWrite() bool { return r.method != http.MethodGet && r.method
 // getImmediateRetryCount returns how many retries Config.RetriesWritesImmediately gives r.
 func (r *request) getImmediateRetryCount() int {
 	switch {
-	case !r.isWrite():
+	case !r.isWrite() && !strings.HasSuffix(r.path, "/certificate"): // A read-only gateway refuses that too.
 		return 0
 	case len(r.reservations) > 1: // The first is "none".
 		return reservedRetryCount

@@ -230,6 +230,11 @@ func (a *accounts) getCollectorClient(token string) *client.Client {
 	return a.getCachedClient(clientKey{token: token, retryBudget: readRetryBudget, retriesWritesImmediately: true})
 }
 
+// getSearchClient is getCollectorClient for a search of many requests, which the queue would repeat from its start.
+func (a *accounts) getSearchClient(token string) *client.Client {
+	return a.getCachedClient(clientKey{token: token, retriesWritesImmediately: true})
+}
+
 func (a *accounts) getCachedClient(key clientKey) *client.Client {
 	cached, isCached := a.clients.Load(key)
 	if !isCached {

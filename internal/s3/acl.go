@@ -33,7 +33,11 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 			return errNoSuchKey
 		}
 		getRequest(ctx).Set(blobIDHeader, current.BlobID.String())
-		skipCount, isOutdated, err := b.findLostReferences(b.ctx, b.getClient(ctx), current)
+		isLive, _, err := getReferenceState(b.ctx, b.getClient(ctx), current, current.Reference)
+		if err != nil {
+			return b.translateGatewayError(err)
+		}
+		skipCount, isOutdated, err := b.findLostReferences(b.ctx, b.getClient(ctx), current, isLive)
 		if err != nil || !isOutdated && current.IsPublic == isPublic {
 			return err
 		}

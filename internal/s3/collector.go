@@ -82,7 +82,6 @@ func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
 		return 0, err
 	}
 	var (
-		cluster = b.accounts.getCollectorClient(key.Token)
 		group   sync.WaitGroup
 		workers = make(chan struct{}, deletionConcurrency)
 		scans   = semaphore.NewWeighted(deletionConcurrency)
@@ -94,9 +93,7 @@ func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
 			releaseWorker := sync.OnceFunc(func() { <-workers })
 			defer releaseWorker()
 			defer time.AfterFunc(slowDeletionThreshold, releaseWorker).Stop()
-			if results[index] = b.queueLostReferences(ctx, cluster, reference, scans); results[index] == nil {
-				results[index] = deleteReference(ctx, cluster, reference.BlobID, reference.Name)
-			}
+			results[index] = b.collectReference(ctx, key.Token, reference, scans)
 		})
 	}
 	group.Wait()
@@ -122,26 +119,38 @@ func deleteReference(ctx context.Context, cluster *client.Client, id client.ID, 
 	return err
 }
 
-// queueLostReferences queues the references that the deleted object of reference may have gained after the backup of a
-// restored catalog. scans limits the concurrent searches, so that some finish before the timeout of ctx.
-func (b *backend) queueLostReferences(
-	ctx context.Context, cluster *client.Client, reference catalog.Reference, scans *semaphore.Weighted,
-) error {
+func (b *backend) collectReference(ctx context.Context, token string, reference catalog.Reference, scans *semaphore.Weighted) error {
 	object, err := b.Catalog.FindDeletedObject(ctx, reference)
-	if object == nil {
+	if object != nil {
+		err = b.queueLostReferences(ctx, token, reference.Owner, object, scans)
+	}
+	if err != nil {
 		return err
 	}
+	err = deleteReference(ctx, b.accounts.getCollectorClient(token), reference.BlobID, reference.Name)
+	if err != nil && object != nil { // Beside a silent gateway, a batch is too short for both the search and the deletion.
+		err = errors.Join(err, b.Catalog.ForgetDeletedObject(b.ctx, reference))
+	}
+	return err
+}
+
+// queueLostReferences queues the references that a deleted object may have gained after the backup of a
+// restored catalog. scans limits the concurrent searches, so that some finish before the timeout of ctx.
+func (b *backend) queueLostReferences(
+	ctx context.Context, token, owner string, object *catalog.Object, scans *semaphore.Weighted,
+) error {
 	// A reference in a failed partition fails here, before it can occupy scans.
-	if _, _, err := getReferenceState(ctx, cluster, object, object.Reference); err != nil {
+	isLive, _, err := getReferenceState(ctx, b.accounts.getCollectorClient(token), object, object.Reference)
+	if err != nil {
 		return err
 	}
 	if err := scans.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer scans.Release(1)
-	skipCount, isOutdated, err := b.findLostReferences(ctx, cluster, object)
+	skipCount, isOutdated, err := b.findLostReferences(ctx, b.accounts.getSearchClient(token), object, isLive)
 	if err != nil || !isOutdated {
 		return err
 	}
-	return b.Catalog.QueueLaterReferences(ctx, reference.Owner, object, skipCount)
+	return b.Catalog.QueueLaterReferences(ctx, owner, object, skipCount)
 }

@@ -21,17 +21,13 @@ const (
 )
 
 // findLostReferences reports whether the cluster may have later references of object than a restored catalog knows.
-// Their numbers exceed object.ReferenceNumber by at most skipCount.
+// Their numbers exceed object.ReferenceNumber by at most skipCount. isLive is the state of object.Reference.
 func (b *backend) findLostReferences(
-	ctx context.Context, cluster *client.Client, object *catalog.Object,
+	ctx context.Context, cluster *client.Client, object *catalog.Object, isLive bool,
 ) (skipCount int, isOutdated bool, err error) {
 	isRestored, err := b.Catalog.IsRestored(ctx)
 	if err != nil {
 		return 0, false, err
-	}
-	isLive, _, err := getReferenceState(ctx, cluster, object, object.Reference)
-	if err != nil {
-		return 0, false, b.translateGatewayError(err)
 	}
 	// A change that was unfinished in the backup may have been acknowledged since.
 	isOutdated = !isLive || isRestored && object.HasUncommittedReference()

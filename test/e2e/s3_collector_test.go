@@ -121,3 +121,27 @@ func TestS3StalledDeletionsOfARestoredCatalogDoNotBlockTheirBatch(t *testing.T) 
 	require.Eventually(t, func() bool { return len(maps.Collect(attemptedReferences.Range)) == stalledCount },
 		30*time.Second, 50*time.Millisecond, "stalled deletions block the later ones")
 }
+
+func TestS3RestoredCatalogDeletesAnObjectBesideAReadOnlyGateway(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	link := startFaultyLink(t, c)
+	server := startS3Server(t, link.url, catalogtest.NewSQLiteLocation(t), "--deletion-delay=0s")
+	output, err := server.runCommand("finish-restore")
+	require.NoError(t, err, output)
+	b := createS3Bucket(t, server.url, server.createKey(t, c.Token), "bucket", "public-read")
+	require.NoError(t, b.putObject("key", []byte("content")))
+	var certificateCount, deletionCount atomic.Int64
+	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		// The first batch fails after its search, which the second cannot repeat.
+		if strings.HasSuffix(r.URL.Path, "/certificate") && (certificateCount.Add(1)%2 == 1 || deletionCount.Load() > 0) ||
+			r.Method == http.MethodDelete && deletionCount.Add(1) <= 2 {
+			writeUnavailable(w)
+		} else {
+			link.gateway.ServeHTTP(w, r)
+		}
+	})
+	require.NoError(t, b.deleteObject("key"))
+	s3Setup{byID: newGatewayClient(link.url, "")}.waitUntilPrivateByID(t, "content")
+	server.waitUntilCollected(t)
+}

@@ -44,6 +44,11 @@ func (c *Catalog) FindDeletedObject(ctx context.Context, reference Reference) (*
 	return &Object{BlobID: reference.BlobID, Reference: reference.Name, Details: Details{ReferenceNumber: int(*found)}}, nil
 }
 
+// ForgetDeletedObject records that the later references of the object of FindDeletedObject are queued.
+func (c *Catalog) ForgetDeletedObject(ctx context.Context, reference Reference) error {
+	return c.runStatement(ctx, "DELETE FROM deleted_objects WHERE reference = $1 AND blob_id = $2", reference.Name, &reference.BlobID)
+}
+
 // QueueLaterReferences makes the references of a deleted object due now, up to referenceCount after its ReferenceNumber.
 func (c *Catalog) QueueLaterReferences(ctx context.Context, owner string, object *Object, referenceCount int) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
