@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -42,6 +43,7 @@ type Catalog struct {
 	// reader and writer are separate, so that writes which wait for a lock delay no read. SQLite has one writing connection.
 	reader, writer *sql.DB
 	isPostgres     bool
+	isClosed       atomic.Bool
 	// statements maps a query to its *sql.Stmt on reader.
 	statements sync.Map
 	// DeletionDelay is the time from the removal of an object or part to the deletion of its reference.
@@ -227,4 +229,7 @@ func (c *Catalog) copyDatabase(ctx context.Context, path string) error {
 }
 
 // Close closes the connections.
-func (c *Catalog) Close() error { return errors.Join(c.reader.Close(), c.writer.Close()) }
+func (c *Catalog) Close() error {
+	c.isClosed.Store(true)
+	return errors.Join(c.reader.Close(), c.writer.Close())
+}

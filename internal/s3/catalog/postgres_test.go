@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/url"
@@ -101,4 +102,59 @@ func TestReadSucceedsAfterIdleConnectionsAreDropped(t *testing.T) {
 	forgetConnections()
 	_, err = f.GetBucket(t.Context(), f.bucket.Name)
 	require.NoError(t, err)
+}
+
+func TestTimedOutCommitIsInvisibleUntilItIsReplicated(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
+	object := f.reserveObject(t, "key", time.Hour)
+	setStandby := func(name string) {
+		for _, statement := range []string{"ALTER SYSTEM SET synchronous_standby_names = '" + name + "'", "SELECT pg_reload_conf()"} {
+			_, err := f.reader.Exec(statement)
+			require.NoError(t, err)
+		}
+	}
+	setStandby("unreachable")
+	// The setting is in force once a commit waits.
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := f.writer.ExecContext(ctx, "SELECT pg_logical_emit_message(TRUE, 'test', '')")
+		return err != nil
+	}, time.Minute, 50*time.Millisecond)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- f.PutObject(ctx, f.bucket, object, allowChange, confirmCaller) }()
+	require.Eventually(t, func() bool {
+		session, _ := queryRow[number](t.Context(), f, nil, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = 'commit'")
+		return session != nil
+	}, time.Minute, 50*time.Millisecond)
+	cancel()
+	requireCode(t, "ServiceUnavailable", <-result)
+	isVisible := func() bool {
+		found, _ := f.FindObject(t.Context(), f.bucket, "key")
+		return found != nil
+	}
+	require.Never(t, isVisible, 5*time.Second, 50*time.Millisecond)
+	setStandby("")
+	require.Eventually(t, func() bool { return isVisible() && f.writer.Stats().InUse == 0 }, time.Minute, 50*time.Millisecond)
+}
+
+func TestCommitOnALostConnectionReleasesItsPoolEntry(t *testing.T) {
+	t.Parallel()
+	location, err := url.Parse(catalogtest.StartPostgres(t, "fsync=on"))
+	require.NoError(t, err)
+	var forgetConnections func()
+	location.Host, forgetConnections = startFirewall(t, location.Host)
+	f := openFixture(t, location.String())
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	requireCode(t, "ServiceUnavailable", f.runTransaction(ctx, func(*transaction) error {
+		forgetConnections()
+		time.AfterFunc(time.Second, cancel)
+		return nil
+	}))
+	require.Eventually(t, func() bool { return f.writer.Stats().InUse == 0 }, time.Minute, 50*time.Millisecond)
 }

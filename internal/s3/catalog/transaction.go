@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -63,7 +64,7 @@ func (t *transaction) acquireLock(name string, isShared bool) error {
 }
 
 // requireReplication makes the commit wait for the synchronous replicas, which PostgreSQL does only if the transaction
-// has written to the log. A commit whose wait was cancelled is visible, although no replica may have it.
+// has written to the log. A commit whose wait a restart has ended is visible, although no replica may have it.
 func (t *transaction) requireReplication() error {
 	if !t.catalog.isPostgres {
 		return nil
@@ -97,15 +98,23 @@ func (c *Catalog) attemptTransaction(ctx context.Context, change func(*transacti
 	if c.isPostgres {
 		options.Isolation = sql.LevelReadCommitted
 	}
-	inner, err := c.writer.BeginTx(ctx, &options)
+	// ctx, which ends with runTransaction, cancels the transaction only until its commit begins.
+	innerContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stopCancellation := context.AfterFunc(ctx, cancel)
+	inner, err := c.writer.BeginTx(innerContext, &options)
 	if err != nil {
-		return fmt.Errorf("begin a transaction of the catalog: %w", err)
+		return fmt.Errorf("begin a transaction of the catalog: %w", cmp.Or(ctx.Err(), err))
 	}
-	defer inner.Rollback() //nolint:errcheck // It does nothing after Commit.
 	if err := change(&transaction{ctx, c, inner}); err != nil {
+		_ = inner.Rollback() // A failure discards the connection.
 		return err
 	}
-	return inner.Commit()
+	if !c.isPostgres {
+		return inner.Commit()
+	} else if !stopCancellation() {
+		return ctx.Err()
+	}
+	return c.waitForCommit(ctx, inner, cancel)
 }
 
 func (c *Catalog) runStatement(ctx context.Context, statement string, arguments ...any) error {
