@@ -14,7 +14,7 @@ import (
 const (
 	// uploadKeepAliveInterval is below the 60 s for which clients and proxies wait for the next byte of a response.
 	uploadKeepAliveInterval = 50 * time.Second
-	// maxUploadKeepAliveCount leaves two calls of ConfirmPeer for the commit.
+	// maxUploadKeepAliveCount leaves two calls of ConfirmPeer for the commit. A public write that needs a third gets 503.
 	maxUploadKeepAliveCount = 4
 )
 

@@ -49,7 +49,7 @@ func (b *backend) getReferenceOptions(object *catalog.Object) []client.Option {
 }
 
 // commitObject runs steps 2 and 3, and calls writeRow for step 4. It publishes nothing unless check accepts the key's
-// object after step 2, from when on a withdrawal finds the reservation.
+// object and the caller is confirmed after step 2, from when on a withdrawal finds the reservation.
 func (b *backend) commitObject(
 	w writer, bucket *catalog.Bucket, object *catalog.Object, check catalog.Precondition, writeRow func() error,
 ) (err error) {
@@ -72,6 +72,9 @@ func (b *backend) commitObject(
 	cluster, reference := b.accounts.getClient(w.account.SessionToken), client.WithReference(object.Reference)
 	if object.IsPublic {
 		if err := b.checkCurrentObject(bucket, object.Key, check); err != nil {
+			return err
+		}
+		if err := w.confirmCaller(); err != nil {
 			return err
 		}
 		_, err = cluster.Publish(b.ctx, object.BlobID, reference)

@@ -79,6 +79,16 @@ func TestS3AbandonedWriteDoesNotUndoALaterOne(t *testing.T) {
 			})
 		s.byKey.sendRequest(t, http.MethodGet, "/publication/key", nil).requireStatus(t, http.StatusForbidden)
 	})
+	t.Run("publication before its reservation", func(t *testing.T) {
+		s.createBucketWithObject(t, "unreserved")
+		abandonRequest(t, s.signRequest(t, http.MethodPut, "/unreserved/key?acl", "", "X-Amz-Acl", "public-read"), "/references", func() {
+			s.proxy.setHandler(func(r *http.Request, forward func() int) {
+				assert.NotContains(t, r.URL.Path, "/publish")
+				forward()
+			})
+		})
+		s.proxy.setHandler(nil)
+	})
 	t.Run("withdrawal", func(t *testing.T) {
 		b, _ := s.createBucketWithObject(t, "withdrawal")
 		publishObject := func() { require.NoError(t, b.setACL("key", types.ObjectCannedACLPublicRead)) }
