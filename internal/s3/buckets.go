@@ -97,8 +97,9 @@ func (b *backend) GetBucketPolicy(ctx context.Context, name string) ([]byte, err
 	} else if isOwner(ctx, bucket) {
 		return nil, s3err.GetBucketErr(s3err.ErrNoSuchBucketPolicy, name)
 	}
+	// versitygw would match the wildcard of BUCKET/* literally against a key that starts with an asterisk.
 	return fmt.Appendf(nil, `{"Version":"2012-10-17","Statement":[{"Effect":"Allow","Principal":"*",
-		"Action":["s3:GetObject","s3:ListBucket"],"Resource":["arn:aws:s3:::%s","arn:aws:s3:::%[1]s/*"]}]}`, name), nil
+		"Action":["s3:GetObject","s3:ListBucket"],"Resource":["arn:aws:s3:::%s*"]}]}`, name), nil
 }
 
 // GetBucketCors is called for any request with an Origin. versitygw shows the result only to the owner.

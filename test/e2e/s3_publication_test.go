@@ -105,3 +105,16 @@ func TestS3CrashOfTheCollectorDelaysNoWithdrawalByAMinute(t *testing.T) {
 	s.server.startProcess(t)
 	s.waitUntilPrivateByID(t, "content")
 }
+
+func TestS3PublicKeyMayStartWithAnAsterisk(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	for _, key := range []string{"*", "*NEW*cover.png", "***/clip.mp4"} {
+		require.NoError(t, b.putObject(key, []byte(key)))
+		s.byKey.sendRequest(t, http.MethodGet, "/bucket/"+key, nil).requireStatus(t, http.StatusForbidden)
+		require.NoError(t, b.setACL(key, "public-read"))
+		require.Equal(t, key, string(s.byKey.sendRequest(t, http.MethodGet, "/bucket/"+key, nil).requireStatus(t, http.StatusOK).body))
+	}
+	s.byKey.sendRequest(t, http.MethodGet, "/bucket", nil).requireStatus(t, http.StatusForbidden)
+}
