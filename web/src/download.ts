@@ -58,7 +58,7 @@ export class Download {
     const { signal, stallTimeoutMs } = this.settings;
     // A repeated request is last in the browser's queue, so it waits twice as long.
     for (let responseTimeoutMs = stallTimeoutMs; ; responseTimeoutMs *= 2) {
-      const watchdog = new Watchdog(stallTimeoutMs, responseTimeoutMs, this.probe);
+      const watchdog = new Watchdog(this.url, stallTimeoutMs, responseTimeoutMs, this.probe);
       try {
         return await this.#sendRequest(watchdog);
       } catch (error) {

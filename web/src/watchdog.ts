@@ -1,17 +1,18 @@
 import type { QueueProbe } from "./probe.js";
 import { startTimer } from "./timer.js";
 
-/** The watchdogs of the page's requests that have no response yet, in the order in which they were sent. */
-const unansweredWatchdogs = new Set<Watchdog>();
-let requestCount = 0;
+/** The watchdogs of the page's unfinished requests, in the order in which they were sent. */
+const activeWatchdogs = new Set<Watchdog>();
+const connectionsPerHost = 6;
 
 /**
- * Aborts one request that makes no progress. A browser opens six connections per host and queues further
- * requests, so until its response begins, the progress of any earlier request counts as its own.
+ * Aborts one request that makes no progress. A browser queues a request behind `connectionsPerHost` earlier ones
+ * to its origin, so until its response begins, their progress counts as its own.
  */
 export class Watchdog {
   readonly #controller = new AbortController();
-  readonly #requestIndex = requestCount++;
+  readonly #origin: string;
+  #isUnanswered = true;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #probeTimer: ReturnType<typeof setTimeout> | undefined;
   /** The latency of the last probe that the gateway has answered. */
@@ -21,11 +22,13 @@ export class Watchdog {
 
   /** `responseTimeoutMs` applies until the response begins, and `timeoutMs` to each read of its body. */
   constructor(
+    url: string,
     private readonly timeoutMs: number,
     private readonly responseTimeoutMs: number,
     private readonly probe: QueueProbe,
   ) {
-    unansweredWatchdogs.add(this);
+    this.#origin = url.split("/", 3).join("/");
+    activeWatchdogs.add(this);
   }
 
   /** Runs the timer until `operation`, which is the request or one read of its body, has settled. */
@@ -33,20 +36,21 @@ export class Watchdog {
     this.#restartTimer();
     try {
       const result = await operation;
-      for (const watchdog of unansweredWatchdogs) {
-        if (watchdog.#requestIndex > this.#requestIndex) {
+      const watchdogs = [...activeWatchdogs].filter((watchdog) => watchdog.#origin === this.#origin);
+      for (const watchdog of watchdogs.slice(Math.max(watchdogs.indexOf(this) + 1, connectionsPerHost))) {
+        if (watchdog.#isUnanswered) {
           watchdog.#restartTimer();
         }
       }
       return result;
     } finally {
-      unansweredWatchdogs.delete(this);
+      this.#isUnanswered = false;
       this.#clearTimers();
     }
   }
 
   abortRequest(timeoutMs = this.timeoutMs): void {
-    unansweredWatchdogs.delete(this);
+    activeWatchdogs.delete(this);
     this.#controller.abort(new Error(`no progress for ${timeoutMs} ms`));
   }
 
@@ -58,7 +62,7 @@ export class Watchdog {
 
   #restartTimer(): void {
     this.#clearTimers();
-    const isUnanswered = unansweredWatchdogs.has(this);
+    const isUnanswered = this.#isUnanswered;
     const timeoutMs = isUnanswered ? this.responseTimeoutMs : this.timeoutMs;
     if (isUnanswered) {
       this.#latencyMs = undefined;

@@ -201,6 +201,39 @@ test.each([1, 6])("%i lost requests to a running gateway time out", async (count
   expect(results.map((result) => result.code)).toEqual(absentIds.map(() => "network"));
 });
 
+test.each([
+  { downloadCount: 1, isSameHost: true },
+  { downloadCount: 6, isSameHost: false },
+])("a lost request times out beside downloads that cannot queue it, %o", async ({ downloadCount, isSameHost }) => {
+  const lostId = "f".repeat(64);
+  let startedCount = 0;
+  let finishedCount = 0;
+  let hasTimedOut = false;
+  const startSlowProxy = () =>
+    startProxy(async ({ headers, response }) => {
+      if (response.req.method === "GET" && !response.req.url?.includes(lostId)) {
+        response.writeHead(200, { ...headers, "content-length": "300" });
+        startedCount++;
+        for (let byteCount = 0; byteCount < 300 && !hasTimedOut; byteCount++) {
+          response.write("x");
+          await delay(100);
+        }
+        finishedCount++;
+        response.destroy();
+      }
+    });
+  const proxy = await startSlowProxy();
+  const options = { stallTimeoutMs: 3000, retryBudgetMs: 0 };
+  const downloads = Array.from({ length: downloadCount }, (_, index) =>
+    downloadBlob(proxy.url, `${index}`.repeat(64), options),
+  );
+  await vi.waitUntil(() => startedCount >= downloadCount, 20_000);
+  const result = await downloadBlob((isSameHost ? proxy : await startSlowProxy()).url, lostId, options);
+  expect([result.code, finishedCount]).toEqual(["network", 0]);
+  hasTimedOut = true;
+  await Promise.all(downloads);
+});
+
 test("a lost request to a distant gateway times out", async () => {
   const proxy = await startProxy((exchange) => {
     if (exchange.status !== 404) {
