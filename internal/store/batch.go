@@ -197,6 +197,7 @@ func (s *Store) DeletePairs(ids []blob.ID, isDeleted func(int, *blob.Record, Pai
 		entry, pairs := &records.entry, records.entry.Pairs
 		for _, pair := range s.getUnreadablePairs(entry.ID) {
 			if isDeleted(index, entry.Record, pair) {
+				s.forgetLostPair(pair)
 				s.forgetUnreadablePair(identifiedPair{entry.ID, pair})
 			}
 		}

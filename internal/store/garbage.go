@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -102,7 +103,8 @@ func (s *Store) removeEmptySegments(ctx context.Context) error {
 	empty := slices.DeleteFunc(
 		s.segments.sealEmptySegments(),
 		func(e garbageBatch) bool {
-			return s.mayHoldUnindexedPairs(e.target) || s.hasUnreadablePairs(e.target.number)
+			return s.mayHoldUnindexedPairs(e.target) || s.hasUnreadablePairs(e.target.number) ||
+				s.hasLostPairs(e.target.number) && s.getFileSize(e.target.number) >= 0
 		},
 	)
 	if len(empty) == 0 {
@@ -113,10 +115,27 @@ func (s *Store) removeEmptySegments(ctx context.Context) error {
 	for _, removed := range empty {
 		if syncError == nil ||
 			errors.Is(syncError, ErrFull) && removed.relocationSequence <= s.index.getDurableSequence() {
-			err = cmp.Or(s.runBackground(ctx, 0, func() error { return s.segments.removeSegment(removed.target) }), err)
+			err = cmp.Or(s.runBackground(ctx, 0, func() error { return s.segments.removeSegment(removed.target, s.removeSegmentFile) }), err)
 		}
 	}
 	return err
+}
+
+// removeSegmentFile leaves the path of a segment with lost pairs alone, since a copy may have just begun there.
+func (s *Store) removeSegmentFile(number uint64) error {
+	if !s.hasLostPairs(number) {
+		if err := s.config.FS.Remove(s.segments.getPath(number)); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	s.recordMissingSegment(number, -1)
+	return nil
+}
+
+// mayBeKeptEmpty reports whether a segment without pairs may have lost or unreadable ones, which prevent its removal.
+func (s *Store) mayBeKeptEmpty(number uint64) bool {
+	_, wasMissing := s.getIndexedSize(number)
+	return wasMissing || s.hasUnreadablePairs(number)
 }
 
 // takeDueGarbage returns the garbage to erase now. Unless isUrgent, it leaves the segments in which deletions
@@ -158,7 +177,7 @@ func (set *segmentSet) returnGarbage(done garbageBatch, info fs.FileInfo) {
 
 // eraseGarbage punches holes where deleted pairs were, once their deletion is durable.
 func (s *Store) eraseGarbage(ctx context.Context) (err error) {
-	due := s.segments.takeDueGarbage(s.GetUsage().isFull, s.hasUnreadablePairs)
+	due := s.segments.takeDueGarbage(s.GetUsage().isFull, s.mayBeKeptEmpty)
 	if len(due)+len(s.unverifiedPaths) == 0 {
 		return nil
 	}
@@ -204,6 +223,10 @@ func (s *Store) eraseExtents(ctx context.Context, next *garbageBatch, pause time
 		return nil, err
 	}
 	defer file.Close()
+	eraseRange := disk.EraseRange
+	if s.hasLostPairs(next.target.number) {
+		eraseRange = disk.EraseExactRange // another program may be writing those
+	}
 	for index, garbage := range next.extents {
 		if index%erasureBurst == 0 && !s.GetUsage().isFull {
 			wait.Sleep(ctx, time.Duration(min(erasureBurst, len(next.extents)-index))*pause)
@@ -213,7 +236,7 @@ func (s *Store) eraseExtents(ctx context.Context, next *garbageBatch, pause time
 			if err := s.runBackground(ctx, 0, func() error {
 				next.target.writeMutex.Lock()
 				defer next.target.writeMutex.Unlock()
-				return disk.EraseRange(file, start, end)
+				return eraseRange(file, start, end)
 			}); err != nil {
 				return nil, fmt.Errorf("erase bytes %d to %d of %s: %w", start, end, path, err)
 			}
@@ -252,7 +275,8 @@ func (s *Store) sweepSegments(ctx context.Context) error {
 	var roundBytes int64
 	set.mutex.Lock()
 	for number, candidate := range set.segments {
-		isDue := candidate.needsSweep && candidate.liveBytes > 0 && candidate.writerCount == 0 && !s.hasUnreadablePairs(number)
+		isDue := candidate.needsSweep && (candidate.liveBytes > 0 || s.mayBeKeptEmpty(number)) && candidate.writerCount == 0 &&
+			!s.hasUnreadablePairs(number)
 		if isDue && roundBytes < sweepRoundBytes && set.garbageCount < maxGarbageExtents/2 {
 			set.deactivateSegment(candidate)
 			candidate.needsSweep, candidate.isErasing = false, true
@@ -263,10 +287,18 @@ func (s *Store) sweepSegments(ctx context.Context) error {
 	set.mutex.Unlock()
 	err := s.scanPairs(partitions, func(_ blob.ID, pair Pair) bool {
 		if live, isSwept := swept[pair.location.segment]; isSwept {
-			swept[pair.location.segment] = append(live, extent{pair.location.offset, s.getPairLength(pair)})
+			swept[pair.location.segment] = append(live, s.getPairExtent(pair))
 		}
 		return ctx.Err() == nil
 	})
+	// A pair is listed as lost before it leaves its entry, so the list is read second.
+	for number := range swept {
+		lostPairs, listError := s.listSegmentLostPairs(number, math.MaxInt)
+		for _, pair := range lostPairs {
+			swept[number] = append(swept[number], s.getPairExtent(pair.Pair))
+		}
+		err = cmp.Or(err, listError)
+	}
 	err = cmp.Or(err, ctx.Err())
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
@@ -281,7 +313,7 @@ func (s *Store) sweepSegments(ctx context.Context) error {
 		}
 		start := int64(0)
 		for _, next := range mergeExtents(live) {
-			if next.offset > start { // not limited by maxGarbageExtents, or the sweep might never end
+			if start < next.offset && next.offset <= target.size { // not limited by maxGarbageExtents, or the sweep might never end
 				target.garbage = append(target.garbage, extent{start, next.offset - start})
 				set.garbageCount++
 			}

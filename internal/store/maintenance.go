@@ -60,7 +60,8 @@ func (s *Store) repeatTask(
 
 func (s *Store) collectGarbage(ctx context.Context) error {
 	return errors.Join(
-		s.retryUnreadablePairs(ctx), s.removeEmptySegments(ctx), s.sweepSegments(ctx), s.compactSegments(ctx), s.eraseGarbage(ctx),
+		s.retryUnreadablePairs(ctx), s.pruneLostPairs(ctx),
+		s.removeEmptySegments(ctx), s.sweepSegments(ctx), s.compactSegments(ctx), s.eraseGarbage(ctx),
 	)
 }
 

@@ -51,17 +51,21 @@ func (s *Store) loadMissingSegments() error {
 	return err
 }
 
-// recordMissingSegment must precede the change that drops pair because its segment is missing or ends before it does.
-func (s *Store) recordMissingSegment(pair Pair) {
-	// The file may have returned since the read that failed.
-	number := pair.location.segment
-	size := min(s.getFileSize(number), pair.location.offset+s.getPairLength(pair)-1)
+// recordMissingSegment makes a segment count as returned once its file exceeds size, which is -1 if it is missing.
+func (s *Store) recordMissingSegment(number uint64, size int64) {
 	s.missing.mutex.Lock()
 	defer s.missing.mutex.Unlock()
 	if knownSize, isKnown := s.missing.numbers[number]; !isKnown || size < knownSize {
 		s.missing.numbers[number] = size
 		s.putMissingSegments()
 	}
+}
+
+func (s *Store) getIndexedSize(number uint64) (size int64, wasMissing bool) {
+	s.missing.mutex.Lock()
+	defer s.missing.mutex.Unlock()
+	size, wasMissing = s.missing.numbers[number]
+	return size, wasMissing
 }
 
 func (s *Store) getFileSize(number uint64) int64 {
@@ -74,9 +78,7 @@ func (s *Store) getFileSize(number uint64) int64 {
 // mayHoldUnindexedPairs reports whether target must be left as it is: because it has returned, or because
 // the index that describes it still may.
 func (s *Store) mayHoldUnindexedPairs(target *segment) bool {
-	s.missing.mutex.Lock()
-	size, wasMissing := s.missing.numbers[target.number]
-	s.missing.mutex.Unlock()
+	size, wasMissing := s.getIndexedSize(target.number)
 	s.segments.mutex.Lock()
 	isUnexplained := target.needsSweep
 	s.segments.mutex.Unlock()
@@ -122,6 +124,7 @@ func (s *Store) salvageReturnedSegments(isOld bool) error {
 		// The segment stays listed, because it may still be incomplete.
 		if _, wasMissing := s.missing.numbers[candidate.number]; wasMissing {
 			s.missing.numbers[candidate.number] = candidate.size
+			candidate.needsSweep = true // a copy may have garbage that was erased in the original
 		}
 	}
 	s.putMissingSegments()

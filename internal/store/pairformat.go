@@ -70,6 +70,10 @@ func (s *Store) getPairLength(pair Pair) int64 {
 	return secondaries.getEndOffset()
 }
 
+func (s *Store) getPairExtent(pair Pair) extent {
+	return extent{pair.location.offset, s.getPairLength(pair)}
+}
+
 // checksumSeed binds checksums to a blob and a shard. Together with a block's offset in its pair,
 // it exposes misdirected writes and stale index entries, and lets compaction copy blocks unchanged.
 type checksumSeed uint32

@@ -284,8 +284,12 @@ func (s *Store) dropDamagedPair(id blob.ID, pair Pair, cause error) (isDropped b
 		current, found := entry.GetPair(pair.Shard)
 		isDropped = found && current.location == pair.location
 		if isDropped && (errors.Is(cause, fs.ErrNotExist) || errors.Is(cause, io.EOF)) {
-			s.recordMissingSegment(current)
+			s.segments.preserveExtent(current.location)
+			if s.recordLostPair(identifiedPair{id, current}); s.hasBytesInFile(current) {
+				s.recordUnreadablePair(identifiedPair{id, current})
+			}
 		} else if isDropped && isFileError(cause) {
+			s.segments.preserveExtent(current.location)
 			s.recordUnreadablePair(identifiedPair{id, current})
 		}
 		return entry.withoutPair(pair.Shard), isDropped

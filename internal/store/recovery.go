@@ -179,7 +179,7 @@ func (s *Store) loadIndex() error {
 			return err
 		}
 		_, err := s.loadCounters()
-		return cmp.Or(err, s.loadErasedBytes(), s.loadUndecidedRecords())
+		return cmp.Or(err, s.loadErasedBytes(), s.loadUndecidedRecords(), s.loadPartialPairs())
 	}
 	if err := s.loadMissingSegments(); err != nil {
 		return err
@@ -200,7 +200,10 @@ func (s *Store) loadIndex() error {
 		}
 		s.segments.discardGarbageLists()
 	}
-	return s.salvageReturnedSegments(isOld)
+	if err := s.salvageReturnedSegments(isOld); err != nil {
+		return err
+	}
+	return s.loadPartialPairs()
 }
 
 // initializeIndex fills an empty index from the segments, if there are any. The format key comes last,
@@ -239,7 +242,7 @@ func (s *Store) loadPartition(partition int) error {
 		intact := entry
 		for _, pair := range entry.Pairs {
 			if !s.segments.claimExtent(partition, pair.location, s.getPairLength(pair)) {
-				s.recordMissingSegment(pair)
+				s.recordLostPair(identifiedPair{entry.ID, pair})
 				intact = intact.withoutPair(pair.Shard)
 				lostCount++
 			}

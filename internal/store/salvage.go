@@ -60,6 +60,7 @@ func (s *Store) salvageSegment(number uint64, size int64, pairCount *atomic.Int6
 	defer s.segments.releaseSegment(source)
 	// A pair that starts within searchStep has its whole first block in the window.
 	window := make([]byte, searchStep+metadataBlockSize+checksumSize)
+	var partialPairs []identifiedPair // within which the file ends
 	for offset := int64(0); offset < size; {
 		count, err := source.file.ReadAt(window, offset)
 		if s.isUnreadableFile(err) {
@@ -76,17 +77,22 @@ func (s *Store) salvageSegment(number uint64, size int64, pairCount *atomic.Int6
 		// After an aborted copy, the next pair starts within the length of this one.
 		offset = found.location.offset + 1
 		end := found.location.offset + s.getPairLength(found.Pair)
+		found.Generation, found.UpdatedAt = unknownGeneration, time.Unix(0, s.config.Now().UnixNano())
 		if end > size {
+			partialPairs = append(partialPairs, found)
 			continue
 		}
 		if err := s.salvagePair(found); err == nil {
-			offset = end
+			offset, partialPairs = end, nil
 			pairCount.Add(1)
 		} else if !isPairMissing(err) {
 			return err
 		} else if isFileError(err) {
 			s.recordIncompleteSalvage(number)
 		}
+	}
+	for _, pair := range partialPairs {
+		s.recordLostPair(pair)
 	}
 	return nil
 }
@@ -110,7 +116,6 @@ func (s *Store) salvagePair(found identifiedPair) error {
 	if err := s.verifyPair(found.id, found.Pair); err != nil {
 		return err
 	}
-	found.Generation, found.UpdatedAt = unknownGeneration, time.Unix(0, s.config.Now().UnixNano())
 	return s.updateEntry(found.id, func(entry Entry) (Entry, bool) {
 		_, isIndexed := entry.GetPair(found.Shard)
 		return entry.withPair(found.Pair), !isIndexed

@@ -2,7 +2,6 @@ package store
 
 import (
 	"container/list"
-	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -334,8 +333,8 @@ func (set *segmentSet) checkFileLinked(target *segment) error {
 	return err
 }
 
-// removeSegment deletes a sealed segment, unless it is in use.
-func (set *segmentSet) removeSegment(target *segment) error {
+// removeSegment deletes a sealed segment with removeFile, unless it is in use.
+func (set *segmentSet) removeSegment(target *segment, removeFile func(number uint64) error) error {
 	set.mutex.Lock()
 	if target.referenceCount > 0 || target.liveBytes > 0 {
 		set.mutex.Unlock()
@@ -346,11 +345,11 @@ func (set *segmentSet) removeSegment(target *segment) error {
 	set.mutex.Unlock()
 	var err error
 	if !target.isNew { // otherwise a file of that name is not this segment
-		err = set.fs.Remove(set.getPath(target.number))
+		err = removeFile(target.number)
 	}
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		set.segments[target.number] = target // for the next attempt
 		return err
 	}

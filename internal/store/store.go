@@ -91,6 +91,7 @@ type Store struct {
 	// Only one of Run's tasks uses each of these.
 	erasedBytes     map[uint64]int64 // the value of erasedBytesKey
 	unverifiedPaths map[string]bool
+	lostPairCursor  location
 
 	failure context.Context // its cause is the error that ended the use of the store
 	fail    context.CancelCauseFunc

@@ -43,9 +43,8 @@ func (s *Store) addUnreadableSegment(number uint64) *unreadableSegment {
 	return s.missing.unreadable[number]
 }
 
-// recordUnreadablePair must precede the change that drops pair, under the same updateMutex.
+// recordUnreadablePair must precede any change that drops pair, under the same updateMutex.
 func (s *Store) recordUnreadablePair(pair identifiedPair) {
-	s.segments.preserveExtent(pair.location)
 	s.missing.mutex.Lock()
 	defer s.missing.mutex.Unlock()
 	if state := s.addUnreadableSegment(pair.location.segment); s.missing.unreadablePairCount < maxUnreadablePairs {
@@ -156,7 +155,7 @@ func (s *Store) retryUnreadablePairs(ctx context.Context) error {
 			return err
 		}
 		isIntact := false
-		if failureCount < maxRetryFailures && s.isPairNeeded(entry, pair.Pair) {
+		if failureCount < maxRetryFailures && s.isPairNeeded(entry, pair.Pair) && s.isWithinSegment(pair.Pair) {
 			s.segments.closeCachedFile(pair.location.segment)
 			if isIntact = s.verifyPair(pair.id, pair.Pair) == nil; !isIntact {
 				failureCount++
@@ -165,6 +164,7 @@ func (s *Store) retryUnreadablePairs(ctx context.Context) error {
 		isNeeded := false
 		if err := s.updateEntry(pair.id, func(entry Entry) (Entry, bool) {
 			isNeeded = s.isPairNeeded(entry, pair.Pair) && slices.Contains(s.getUnreadablePairs(pair.id), pair.Pair)
+			s.pruneLostPair(entry, pair.Pair)
 			return entry.withPair(pair.Pair), isIntact && isNeeded
 		}); err != nil {
 			return err
@@ -177,6 +177,15 @@ func (s *Store) retryUnreadablePairs(ctx context.Context) error {
 		s.segments.scheduleSweep(number)
 	}
 	return nil
+}
+
+// isWithinSegment reports whether pair ends within its file, and within the part of it that the store has opened.
+func (s *Store) isWithinSegment(pair Pair) bool {
+	fileSize := s.getFileSize(pair.location.segment)
+	s.segments.mutex.Lock()
+	defer s.segments.mutex.Unlock()
+	target := s.segments.segments[pair.location.segment]
+	return target != nil && s.getPairExtent(pair).getEnd() <= min(fileSize, target.size)
 }
 
 // isPairNeeded reports whether entry lacks pair, and has a reference or may still receive its first. Expiry is left to
