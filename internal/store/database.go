@@ -24,6 +24,7 @@ type database struct {
 	fs        *retryFS
 	readOnly  bool
 	path      string
+	logger    *slog.Logger
 	scheduler *compactionScheduler
 	// hasSublevelLimit means that commits block if level 0 has too many sublevels.
 	hasSublevelLimit bool
@@ -68,7 +69,7 @@ func (d *database) updateCompactionPause() {
 // openDatabase opens the database at path, read-only if the disk refuses writes. See retryFS for runAttempt.
 func openDatabase(
 	fs vfs.FS, path string, logger *slog.Logger, onCorruption func(error), runAttempt func(func() error) error,
-) (*database, error) {
+) (_ *database, err error) {
 	var opened atomic.Bool
 	var writableFS *retryFS
 	writableFS = newRetryFS(fs, func(err error) {
@@ -78,6 +79,14 @@ func openDatabase(
 		}
 	})
 	writableFS.runAttempt = runAttempt
+	defer func() {
+		if err != nil {
+			writableFS.retained.closeFiles()
+		}
+	}()
+	if err := writableFS.retained.addDirectory(fs, path); err != nil {
+		return nil, err
+	}
 	scheduler := newCompactionScheduler(writableFS.abandoned)
 	options := newPebbleOptions(writableFS, scheduler, logger, onCorruption)
 	// Each Open adds a sublevel, so on a full disk a limit would force a compaction that cannot finish.
@@ -89,7 +98,9 @@ func openDatabase(
 	db, err := openPebble(path, options)
 	opened.Store(true)
 	if !wait.IsClosed(writableFS.abandoned) {
-		writable := &database{DB: db, fs: writableFS, path: path, scheduler: scheduler, hasSublevelLimit: hasSublevelLimit}
+		writable := &database{
+			DB: db, fs: writableFS, path: path, logger: logger, scheduler: scheduler, hasSublevelLimit: hasSublevelLimit,
+		}
 		if err == nil {
 			if err = checkSequenceNumbers(db); err != nil {
 				writableFS.abandon()

@@ -320,5 +320,6 @@ func (x *index) close() error {
 	close(x.closing)
 	<-x.closed
 	x.db.pauseUpdates.Wait()
-	return x.db.Close()
+	defer x.db.fs.retained.closeFiles()
+	return errors.Join(x.db.Close(), x.db.restoreRemovedFiles())
 }

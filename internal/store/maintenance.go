@@ -33,6 +33,9 @@ func (s *Store) Run(ctx context.Context) error {
 	tasks.Go(func() {
 		s.repeatTask(ctx, "damaged segments", maintenanceInterval, maintenanceInterval, s.verifyDamagedSegments)
 	})
+	tasks.Go(func() {
+		s.repeatTask(ctx, "index files", maintenanceInterval, maintenanceInterval, s.restoreIndexFiles)
+	})
 	tasks.Go(func() { s.repeatTask(ctx, "scrub", scrubStartDelay, scrubPause, s.scrubPairs) })
 	select {
 	case <-ctx.Done():
