@@ -81,6 +81,7 @@ type garbageBatch struct {
 	target             *segment
 	extents            []extent
 	relocationSequence uint64
+	claimedEnd         int64
 }
 
 // sealEmptySegments returns the segments without pairs and writers.
@@ -121,15 +122,15 @@ func (s *Store) removeEmptySegments(ctx context.Context) error {
 	return err
 }
 
-// removeSegmentFile leaves the path of a segment with lost pairs alone, since a copy may have just begun there.
+// removeSegmentFile records a file that is missing, since it may return. It never unlinks the path of a segment with lost
+// pairs, where a copy may have just begun.
 func (s *Store) removeSegmentFile(number uint64) error {
-	if !s.hasLostPairs(number) {
-		if err := s.config.FS.Remove(s.segments.getPath(number)); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	path := s.segments.getPath(number)
+	if _, err := s.config.FS.Stat(path); errors.Is(err, fs.ErrNotExist) || s.hasLostPairs(number) {
+		s.recordMissingSegment(number, -1)
+		return nil
 	}
-	s.recordMissingSegment(number, -1)
-	return nil
+	return s.config.FS.Remove(path)
 }
 
 // mayBeKeptEmpty reports whether a segment without pairs may have lost or unreadable ones, which prevent its removal.
@@ -152,7 +153,7 @@ func (set *segmentSet) takeDueGarbage(isUrgent bool, isKept func(number uint64) 
 			(candidate.liveBytes+int64(candidate.writerCount) > 0 || isKept(candidate.number)) {
 			candidate.isErasing = true
 			candidate.referenceCount++
-			due = append(due, garbageBatch{candidate, set.takeGarbage(candidate), candidate.relocationSequence})
+			due = append(due, garbageBatch{candidate, set.takeGarbage(candidate), candidate.relocationSequence, candidate.claimedEnd})
 		}
 	}
 	return due
@@ -210,12 +211,17 @@ func (s *Store) eraseGarbage(ctx context.Context) (err error) {
 	return err
 }
 
-// eraseExtents durably erases the extents of next and clears them, or else leaves them all. pause is per extent.
+// eraseExtents durably erases the extents of next and clears them, or else leaves them all. If the file is missing or
+// short, it leaves the bytes that a copy may still bring. pause is per extent.
 func (s *Store) eraseExtents(ctx context.Context, next *garbageBatch, pause time.Duration) (_ fs.FileInfo, err error) {
 	path := s.segments.getPath(next.target.number)
+	info, err := s.config.FS.Stat(path)
+	present, absent := next.extents, []extent(nil)
+	if err == nil && info.Size() < next.claimedEnd {
+		present, absent = splitExtents(next.extents, info.Size())
+	}
 	// OpenReadWrite would create a missing file.
-	if _, err := s.config.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		next.extents = nil
+	if errors.Is(err, fs.ErrNotExist) || len(present) == 0 {
 		return nil, nil
 	}
 	file, err := s.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
@@ -227,9 +233,9 @@ func (s *Store) eraseExtents(ctx context.Context, next *garbageBatch, pause time
 	if s.hasLostPairs(next.target.number) {
 		eraseRange = disk.EraseExactRange // another program may be writing those
 	}
-	for index, garbage := range next.extents {
+	for index, garbage := range present {
 		if index%erasureBurst == 0 && !s.GetUsage().isFull {
-			wait.Sleep(ctx, time.Duration(min(erasureBurst, len(next.extents)-index))*pause)
+			wait.Sleep(ctx, time.Duration(min(erasureBurst, len(present)-index))*pause)
 		}
 		for start := garbage.offset; start < garbage.getEnd(); {
 			end := min(garbage.getEnd(), disk.AlignDown(start+maxEraseSize))
@@ -247,8 +253,22 @@ func (s *Store) eraseExtents(ctx context.Context, next *garbageBatch, pause time
 	if err := s.runBackground(ctx, 0, file.Sync); err != nil {
 		return nil, err
 	}
-	next.extents = nil
+	next.extents = absent
 	return file.Stat()
+}
+
+// splitExtents returns the parts of extents before offset, and the other parts.
+func splitExtents(extents []extent, offset int64) (before, after []extent) {
+	for _, whole := range extents {
+		middle := min(max(whole.offset, offset), whole.getEnd())
+		if middle > whole.offset {
+			before = append(before, extent{whole.offset, middle - whole.offset})
+		}
+		if middle < whole.getEnd() {
+			after = append(after, extent{middle, whole.getEnd() - middle})
+		}
+	}
+	return before, after
 }
 
 // mergeExtents sorts extents and joins those that touch.

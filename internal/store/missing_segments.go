@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -83,6 +84,26 @@ func (s *Store) mayHoldUnindexedPairs(target *segment) bool {
 	isUnexplained := target.needsSweep
 	s.segments.mutex.Unlock()
 	return wasMissing && s.getFileSize(target.number) > size || isUnexplained && s.hasLostIndex()
+}
+
+// detectReturnedSegments requires a reopen, which salvages them, once segments have returned and stopped growing. If their
+// copy has only stalled, the list of lost pairs protects the rest.
+func (s *Store) detectReturnedSegments(context.Context) error {
+	s.missing.mutex.Lock()
+	indexedSizes := maps.Clone(s.missing.numbers)
+	s.missing.mutex.Unlock()
+	returnedSizes := map[uint64]int64{}
+	for number, indexedSize := range indexedSizes {
+		if size := s.getFileSize(number); size > max(indexedSize, 0) {
+			returnedSizes[number] = size
+		}
+	}
+	// The salvage needs a writable index.
+	if len(returnedSizes) > 0 && maps.Equal(returnedSizes, s.returnedSizes) && !s.isDiskFailing() {
+		s.fail(fmt.Errorf("%w: %d missing segments have returned", ErrReopen, len(returnedSizes)))
+	}
+	s.returnedSizes = returnedSizes
+	return nil
 }
 
 func (s *Store) hasLostIndex() bool {

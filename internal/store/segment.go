@@ -47,6 +47,7 @@ type segment struct {
 	group          segmentGroup
 	size           int64              // allocated bytes
 	liveBytes      int64              // bytes that the index refers to
+	claimedEnd     int64              // the highest end of an extent that the index refers to or did
 	holeBytes      int64              // bytes that the file system has taken back
 	partitions     committee.ShardSet // of the pairs that the index refers to or did
 	referenceCount int                // readers and writers
@@ -265,6 +266,7 @@ func (set *segmentSet) claimExtent(partition int, position location, length int6
 		return false
 	}
 	target.partitions = target.partitions.With(partition)
+	target.claimedEnd = max(target.claimedEnd, position.offset+length)
 	target.liveBytes += length
 	set.liveBytes += length
 	return true

@@ -92,6 +92,7 @@ type Store struct {
 	erasedBytes     map[uint64]int64 // the value of erasedBytesKey
 	unverifiedPaths map[string]bool
 	lostPairCursor  location
+	returnedSizes   map[uint64]int64 // by segment, at the last detectReturnedSegments
 
 	failure context.Context // its cause is the error that ended the use of the store
 	fail    context.CancelCauseFunc
