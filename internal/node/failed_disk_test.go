@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -123,6 +124,36 @@ func TestDiskWithHungWritesListsHoldingsOnlyIfItReads(t *testing.T) {
 			time.Sleep(8 * time.Second)
 			require.Equal(t, readError != nil, err != nil, "error %v", err)
 			require.Less(t, duration, 5*time.Second, "the call of at-risk has timed out")
+		})
+	}
+}
+
+func TestOwnerWithAHungDiskConfirmsNoPairAndIsUnreadable(t *testing.T) {
+	for name, earlierError := range map[string]error{"working": nil, "full": syscall.ENOSPC} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, setInjector := startIdleNode(t)
+				setInjector(newInjector(nil, earlierError))
+				time.Sleep(15 * time.Second)
+				resumed := make(chan struct{})
+				defer close(resumed)
+				setInjector(func(op errorfs.Op) error {
+					if op.Kind == errorfs.OpFileReadAt || op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+						<-resumed
+					}
+					return nil
+				})
+				time.Sleep(2 * time.Second) // A probe is valid for 1 s.
+				for range 10 {
+					ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+					request := wire.ConfirmRequest{Items: []wire.ConfirmItem{{ID: f.record.ID, Record: &f.record}}}
+					_, err := f.node.service.Load().reconciler.Releaser.ConfirmPairs(ctx, "n1", request)
+					<-ctx.Done()
+					cancel()
+					require.Error(t, err)
+				}
+				require.True(t, f.node.GetReport().IsDiskUnreadable)
+			})
 		})
 	}
 }

@@ -25,7 +25,7 @@ var errReadTimeout = fmt.Errorf("a read has not completed within %s", readTimeou
 // ProbeUsage is GetUsage after a recent probe of the disk. An answer from the index needs it to vouch for a pair,
 // because the index may be cached. It fails only when ctx ends.
 func (s *Store) ProbeUsage(ctx context.Context) (Usage, error) {
-	if endedAt := s.disk.probeEndedAt.Load(); s.getDiskFailure() == nil && (endedAt == nil || time.Since(*endedAt) > maxProbeAge) {
+	if endedAt := s.disk.probeEndedAt.Load(); !s.GetUsage().HasFailedDisk() && (endedAt == nil || time.Since(*endedAt) > maxProbeAge) {
 		_ = s.CheckDisk(ctx) // the usage has the error
 	}
 	_ = s.checkReads(ctx) // likewise

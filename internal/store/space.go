@@ -57,7 +57,7 @@ type diskState struct {
 	probeEndedAt   atomic.Pointer[time.Time]
 	readError      atomic.Pointer[error] // the result of checkReads
 	readStartedAt  atomic.Pointer[time.Time]
-	probeMutex     sync.Mutex
+	probeSemaphore chan struct{} // serialises the probes
 	checks         singleflight.Group
 	// unwrittenBytes is allocated, and not yet in the file system's figure.
 	unwrittenBytes atomic.Int64
@@ -218,20 +218,25 @@ func (s *Store) runSharedCheck(ctx context.Context, key string, check func() err
 func (s *Store) checkDisk() error {
 	s.disk.probeStartedAt.Store(new(time.Now()))
 	defer s.disk.probeStartedAt.Store(nil)
-	if s.disk.writeError.Load() != nil { // maintainDisk probes it
+	// maintainDisk probes a failed disk. A full one is also probed here, because it may hang.
+	knownError := s.disk.writeError.Load()
+	if knownError != nil && !durable.IsOutOfSpace(*knownError) {
 		return nil
 	}
-	if err := s.probeDisk(); err != nil {
-		return s.recordWriteError(nil, err)
+	err := s.probeDisk()
+	if knownError != nil && durable.IsOutOfSpace(err) {
+		err = nil
+	} else if err != nil {
+		err = s.recordWriteError(nil, err)
 	}
 	s.disk.probeEndedAt.Store(new(time.Now()))
-	return nil
+	return err
 }
 
 // probeDisk writes, syncs, reads and removes a small file. The read bypasses the page cache.
 func (s *Store) probeDisk() error {
-	s.disk.probeMutex.Lock()
-	defer s.disk.probeMutex.Unlock()
+	s.disk.probeSemaphore <- struct{}{}
+	defer func() { <-s.disk.probeSemaphore }()
 	path := s.getPath(probeFileName)
 	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -91,6 +91,7 @@ type Store struct {
 	// Only one of Run's tasks uses each of these.
 	erasedBytes     map[uint64]int64 // the value of erasedBytesKey
 	unverifiedPaths map[string]bool
+	scrub           scrubState
 	lostPairCursor  location
 	returnedSizes   map[uint64]int64 // by segment, at the last detectReturnedSegments
 
@@ -145,6 +146,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{config: config, metrics: newMetrics(config.Registerer), unverifiedPaths: map[string]bool{}}
 	s.counters.semaphore, s.visibility = make(chan struct{}, 1), newVisibilityCounters()
+	s.disk.probeSemaphore, s.scrub.rate = make(chan struct{}, 1), minScrubRate
 	if err := s.openDirectory(); err != nil {
 		if durable.IsOutOfSpace(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
 			err = fmt.Errorf("%w: %w", ErrFull, err)
