@@ -1,8 +1,10 @@
-# Bug 255 (open): a returned segment keeps deleted content
+# Bug 255: a returned segment keeps deleted content
 
 - **Found by** the model tester `segment`, with `segment-returned-file-keeps-deleted-content`.
 - **Symptom.** A segment that had been missing was put back under a running node, and kept the pairs of blobs that were deleted later.
 - **Cause.** Such a file is protected until it is salvaged, which only a start did.
 - **Tried and undone.** In 90a0916, the store reopened once the returned files had kept their sizes for 10 s. That erased a file whose copy had stalled (bug 170), which is worse.
-- **Left to try.** The same, while protecting a file that ends before the last pair that the index dropped from it.
-- **Expected failure.** TestSegmentThatReturnsToARunningStoreIsSalvagedAndErased.
+- **Fix.** The same reopen, now that the index lists the pairs that a file still lacks ([bug 173](bug-173-restart-during-restore.md)). A stall costs one more reopen, and no data. A salvaged segment is always swept.
+- **Tests.** `TestSegmentThatReturnsToARunningStoreIsSalvagedAndErased`, `TestSegmentSurvivesAStallOfItsRestore`. On the programs, the deleted content was gone 48 s after the return,
+  and a copy that stalled for 40 s under running nodes restored all 10 blobs without a restart.
+- **Cost.** The node does not serve while it reopens and reads the returned files. It makes one `stat` every 10 s for each segment that was ever missing.

@@ -3,4 +3,8 @@
 - **Found by** the model tester `unlink`, with `unlink-deletion-while-segment-is-missing`.
 - **Symptom.** A segment was moved away for 30 s between two scrub passes, and one of its three blobs was deleted. The returned file kept 3.6 MB of that plaintext, also after a restart.
 - **Cause.** `eraseExtents` discards the extents of a missing file. `saveErasedBytes` then records them as erased, so no start sweeps the segment.
-- **Open.** `TestPairDeletedWhileItsSegmentIsMissingIsErasedAfterItsReturn` is its expected failure. No fix has been tried; the store could keep the extents while the segment has live pairs.
+- **Fix.** The store keeps the extents that a missing or short file lacks, and tries again every few seconds. A segment that loses its last pair meanwhile is listed as missing, so its return is noticed (bug 255).
+- **Tests.** `TestPairDeletedWhileItsSegmentIsMissingIsErasedAfterItsReturn`, `TestPairDeletedDuringACopyOfItsSegmentIsErasedAfterIt`, `TestSegmentThatIsEmptiedWhileMissingIsRemovedAfterItsReturn`.
+  On the programs, the content was gone 3 s after the return.
+- **Cost.** One `stat` every few seconds for such a file.
+- **Limit.** If a file is overwritten with an older copy, and the node never sees it missing or short, content that was erased in between returns unnoticed.
