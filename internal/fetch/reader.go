@@ -127,10 +127,11 @@ func (r *Reader) KeepForRetry() {
 // otherwise with the first. Its errors include liveness.ErrNotFound, admission.ErrOverloaded and ErrTimeout.
 func (r *Reader) Open() (liveness.Result, error) {
 	err := r.prepareResponse()
-	for errors.Is(err, errNotApplicable) {
-		r.releaseHandles()
-		r.record, r.result, r.runs, r.isStarted, r.isStreamed = nil, cache.Result{}, nil, false, false
-		err = r.prepareResponse()
+	if errors.Is(err, errNotApplicable) {
+		err = r.repeatPreparation()
+	}
+	if r.request.IsContinuation {
+		err = r.retryUnavailable(err, r.request.ArrivalTime, r.repeatPreparation)
 	}
 	if errors.Is(err, admission.ErrOverloaded) {
 		wait.SleepUntil(r.ctx, r.request.ArrivalTime.Add(admission.OverloadTimeout)) // It paces blind retries.
@@ -149,6 +150,17 @@ func (r *Reader) IsStreamed() bool { return r.isStreamed }
 
 // IsPrivate reports whether only the read's audience may receive the current stripe.
 func (r *Reader) IsPrivate() bool { return r.result.IsPrivate }
+
+// repeatPreparation discards the state of prepareResponse, and repeats it until its outcome applies to the read.
+func (r *Reader) repeatPreparation() error {
+	for {
+		r.releaseHandles()
+		r.record, r.result, r.runs, r.isStarted, r.isStreamed = nil, cache.Result{}, nil, false, false
+		if err := r.prepareResponse(); !errors.Is(err, errNotApplicable) {
+			return err
+		}
+	}
+}
 
 func (r *Reader) prepareResponse() error {
 	expected := r.request.Expected

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/cache"
+	"github.com/vanterra/gimbal/internal/download"
 	"github.com/vanterra/gimbal/internal/liveness"
 	"github.com/vanterra/gimbal/internal/wait"
 )
@@ -33,8 +34,8 @@ const (
 	stallTimeout    = time.Second
 	// firstRenewalDelay lets a buffered response that races a deletion complete, unless its client is slow.
 	firstRenewalDelay = time.Second
-	// renewalRetryDelay separates the attempts to renew a result.
-	renewalRetryDelay = time.Second
+	// retryDelay separates a response's attempts to renew a result or to fetch a stripe.
+	retryDelay = time.Second
 	// outageConfirmationTimeout exceeds the 12 s after which a leader calls a silent node down, plus a heartbeat.
 	outageConfirmationTimeout = 20 * time.Second
 	// responseSize is the heap and the stack of a response that has begun.
@@ -135,27 +136,62 @@ func (s *Fetcher) reservePin(size int) (isReserved bool) {
 // waitForNextStripe returns the first stripe of the first handle, which keeps the reference.
 func (r *Reader) waitForNextStripe() (*cache.Entry, error) {
 	r.releaseEmptyHandles() // A fetch that shrinks may leave one.
-	for {
-		err := r.renewResult()
-		if err == nil {
-			err = r.requestStripes(r.getReadAheadCount())
-		}
-		if err == nil {
-			err = r.waitForFetch(r.handles[0], nil)
-		}
-		if err == nil {
-			break
-		}
-		if !errors.Is(err, errNotApplicable) {
-			return nil, err
-		}
-		r.releaseHandles()
+	waitTime := time.Now()
+	err := r.fetchNextStripe(r.getReadAheadCount())
+	if err = r.retryUnavailable(err, waitTime, func() error { return r.fetchNextStripe(1) }); err != nil {
+		return nil, err
 	}
 	stripe, size := r.handles[0].getFirstStripe(), r.record.Size
 	if stripe == nil || r.handles[0].first == r.getLayout(size).GetStripeCount()-1 && stripe.Proof.BlobSize != size {
 		return nil, errForgedSize
 	}
 	return stripe, nil
+}
+
+// fetchNextStripe requests up to readAheadCount stripes, and waits for the first.
+func (r *Reader) fetchNextStripe(readAheadCount int) error {
+	for {
+		err := r.renewResult()
+		if err == nil {
+			err = r.requestStripes(readAheadCount)
+		}
+		if err == nil {
+			err = r.waitForFetch(r.handles[0], nil)
+		}
+		if !errors.Is(err, errNotApplicable) {
+			return err
+		}
+		r.releaseHandles()
+	}
+}
+
+// retryUnavailable calls retry while err is download.ErrUnavailable, until the deadline of a wait since waitTime.
+func (r *Reader) retryUnavailable(err error, waitTime time.Time, retry func() error) error {
+	if !errors.Is(err, download.ErrUnavailable) {
+		return err
+	}
+	restoreContext := r.setContextDeadline(r.getDeadline(waitTime))
+	defer restoreContext()
+	for errors.Is(err, download.ErrUnavailable) {
+		if r.releaseHandles(); !wait.Sleep(r.ctx, retryDelay) {
+			break
+		}
+		if retryError := retry(); retryError == nil || r.ctx.Err() == nil {
+			err = retryError
+		}
+	}
+	return err
+}
+
+// setContextDeadline ends every wait of the read at deadline, until restoreContext is called.
+func (r *Reader) setContextDeadline(deadline time.Time) (restoreContext func()) {
+	readCtx := r.ctx
+	ctx, cancel := context.WithDeadline(readCtx, deadline)
+	r.ctx = ctx
+	return func() {
+		cancel()
+		r.ctx = readCtx
+	}
 }
 
 func (r *Reader) consumeStripe() {
@@ -205,11 +241,8 @@ func isRenewalDecided(err error) bool {
 
 // retryRenewal repeats fetchResult until the nodes decide, for at most timeout.
 func (r *Reader) retryRenewal(timeout time.Duration) error {
-	readCtx := r.ctx
-	ctx, cancel := context.WithTimeout(readCtx, timeout)
-	defer cancel()
-	r.ctx = ctx
-	defer func() { r.ctx = readCtx }()
+	restoreContext := r.setContextDeadline(time.Now().Add(timeout))
+	defer restoreContext()
 	for {
 		err := r.fetchResult(true)
 		if isRenewalDecided(err) {
@@ -219,7 +252,7 @@ func (r *Reader) retryRenewal(timeout time.Duration) error {
 			r.renewalTime = time.Now().Add(RevalidationAge)
 			return nil
 		}
-		if !wait.Sleep(ctx, renewalRetryDelay) {
+		if !wait.Sleep(r.ctx, retryDelay) {
 			return err
 		}
 	}

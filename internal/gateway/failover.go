@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/vanterra/gimbal/internal/admission"
+	"github.com/vanterra/gimbal/internal/download"
 	"github.com/vanterra/gimbal/internal/fetch"
 )
 
@@ -42,7 +43,7 @@ func redirectStream(w *responseWriter, r *http.Request, reader *fetch.Reader) bo
 
 // redirectContinuation is redirectStream for a continuation that err would refuse, unless the edge should fail over.
 func (g *Gateway) redirectContinuation(w *responseWriter, r *http.Request, err error) bool {
-	isRefusal := errors.Is(err, admission.ErrOverloaded) || errors.Is(err, fetch.ErrTimeout)
+	isRefusal := errors.Is(err, admission.ErrOverloaded) || errors.Is(err, fetch.ErrTimeout) || errors.Is(err, download.ErrUnavailable)
 	if !isRefusal || !isContinuation(r) || !allowsFailover(r) || g.isCutOff() {
 		return false
 	}
