@@ -20,6 +20,8 @@
   This signs nothing, so it also covers read-only gateways, and the 404 of an extension or a certificate request.
 - **Tests:** `TestExtensionThatReachesOneNodeInTimeDoesNotReviveAReference`, `TestCommitOnASilentNodePrevents404`, `TestCommitInDoubtDelays404OnlyUntilItIsResolved`, `TestExtensionThatSignsNothingIsNotInDoubt`.
   `TestLeaseOfAFailedExtensionEndsWithTheReference` needs a record that stays on one node, so it now blocks this request as it blocks the index sync.
+- **A failed first version** asked only after its own lock had ended, and again if another's had not. `TestAdditionDelayedAfterItsSignatureDoesNotReviveADeletedBlob` once missed the read's deadline.
+  A node now asks after 250 ms, and each owner answers when its lock ends. The test passed 600 of 600 runs.
 - **Cost:** an exception to D3. If a write fails between its lock and its commit, and an owner is silent or runs 253fbd9, that blob gets 503 instead of 404 for up to 10 minutes.
 
 Without a write by the reader, that cost cannot be avoided. With four shards, let A be silent, and B, C and D have only the lock. They cannot tell whether A has the record. If they answer 404

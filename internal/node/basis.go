@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -79,7 +80,10 @@ func (s *service) readVoteAfterCommits(request *wire.LookupRequest, vote *wire.V
 		return nil
 	}
 	for _, commit := range commits {
-		<-commit.released
+		select {
+		case <-commit.released:
+		case <-time.After(resolutionDelay):
+		}
 		if err := s.resolveCommit(commit); err != nil {
 			return err
 		}

@@ -23,9 +23,11 @@ import (
 
 const (
 	// inDoubtTimeout bounds the time for which a silent owner prevents a 404. It equals the default eviction timeout.
-	inDoubtTimeout    = 10 * time.Minute
-	maxInDoubtCount   = 1 << 16
-	resolutionTimeout = 2 * time.Second
+	inDoubtTimeout  = 10 * time.Minute
+	maxInDoubtCount = 1 << 16
+	// resolutionDelay lets a locked commit arrive before the owners are asked for it.
+	resolutionDelay   = wire.CommitLockTimeout / 4
+	resolutionTimeout = wire.CommitLockTimeout + time.Second
 )
 
 // inDoubtCommits holds the commits in doubt, in memory.
@@ -183,7 +185,8 @@ func (s *service) handleGetCommitOutcome(_ context.Context, call *rpc.Call, requ
 	return sendReply(call, reply)
 }
 
-// readCommitOutcome reads the basis, the locks, the running merges and the index, in the order in which a commit uses them.
+// readCommitOutcome checks the basis, waits for the locks, and reads the running merges and the index. A commit uses them
+// in the same order.
 func (s *service) readCommitOutcome(request *wire.CommitOutcomeRequest) (wire.CommitOutcomeReply, error) {
 	id, reply := request.Basis.ID, wire.CommitOutcomeReply{Stamp: s.getStamp()}
 	isOwner := !s.config.Agent.GetView().Committee.GetOwnedShards(s.config.ID, s.params.GetPartition(id)).IsEmpty()
@@ -191,9 +194,12 @@ func (s *service) readCommitOutcome(request *wire.CommitOutcomeRequest) (wire.Co
 	if err != nil {
 		return reply, err
 	}
-	isOfCommit := func(lock *commitLock) bool { return lock.basis != nil && lock.reference == request.Reference }
-	reply.IsFinal = (hasEnded || !isOwner) && !slices.ContainsFunc(s.commitLocks.listLocks(id), isOfCommit) &&
-		s.inDoubt.addMergeCount(blob.Position{ID: id, Key: request.Reference.GetKey()}, 0) == 0
+	for _, lock := range s.commitLocks.listLocks(id) {
+		if lock.basis != nil && lock.reference == request.Reference {
+			<-lock.released
+		}
+	}
+	reply.IsFinal = (hasEnded || !isOwner) && s.inDoubt.addMergeCount(blob.Position{ID: id, Key: request.Reference.GetKey()}, 0) == 0
 	state, err := s.store.GetReference(id, request.Reference)
 	reply.Record = state.Record
 	return reply, err
