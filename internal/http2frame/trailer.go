@@ -6,6 +6,8 @@ const (
 	flagPadded = 8
 	// trailerDeclaration is the field "trailer: x" as an HPACK literal that leaves the dynamic table unchanged (RFC 7541, section 6.2.2).
 	trailerDeclaration = "\x00\x07trailer\x01x"
+	// PlaceholderTrailer is the key that trailerDeclaration adds to http.Request.Trailer.
+	PlaceholderTrailer = "X"
 )
 
 // trailerDeclarer returns the parts of the current frame in the order of its fields.

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
@@ -45,4 +48,28 @@ func TestTrailerAfterARefusalKeepsTheHTTP2Connection(t *testing.T) {
 		block.WriteString(putHeaders)
 	}
 	require.Equal(t, "1234", string(readUntil(http2.FrameData).(*http2.DataFrame).Data()))
+}
+
+func TestResponseWaitsOnlyForATrailerThatTheClientDeclared(t *testing.T) {
+	trailers := make(chan http.Header, 1)
+	getCertificate, clientConfig := newCertificate(t)
+	server := startServer(t, Config{GetCertificate: getCertificate, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		trailers <- r.Trailer.Clone()
+	})})
+	c := &http.Client{Timeout: testTimeout, Transport: &http.Transport{TLSClientConfig: clientConfig, ForceAttemptHTTP2: true}}
+	defer c.CloseIdleConnections()
+	for expectedDelay, declared := range map[time.Duration]http.Header{0: nil, trailerDelay: {"Checksum": {"1234"}}} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "https://"+server.GetAddress().String(), strings.NewReader("content"))
+		require.NoError(t, err)
+		request.Trailer = declared
+		response, err := c.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		received := &http.Request{Trailer: <-trailers}
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			waitForTrailer(received)
+			require.Equal(t, expectedDelay, time.Since(startTime))
+		})
+	}
 }

@@ -210,8 +210,8 @@ func (s *Server) handleRequest(w http.ResponseWriter, r *http.Request) {
 // waitForTrailer delays the reset of a stream whose declared trailer is unread. inputLimitedConn handles a trailer after
 // the reset, but cannot see a reset that net/http has not flushed yet.
 func waitForTrailer(r *http.Request) {
-	for _, values := range r.Trailer {
-		if values == nil {
+	for name, values := range r.Trailer {
+		if values == nil && name != http2frame.PlaceholderTrailer {
 			wait.Sleep(r.Context(), trailerDelay)
 			return
 		}
