@@ -33,18 +33,20 @@ func (s *service) hasBasisEnded(basis *blob.Record, reference blob.Reference) (b
 	return visible == nil, err
 }
 
-// checkBasis fails if request has a new record, an ended basis and no lock.
+// checkBasis fails if request has a new record and no lock, and its basis may have ended.
 func (s *service) checkBasis(request *wire.CommitRequest) error {
 	if request.Basis == nil || s.commitLocks.isGranted(request.Record.ID, request.LockID) {
 		return nil
 	}
-	if hasEnded, err := s.hasBasisEnded(request.Basis, request.Record.Reference); !hasEnded || err != nil {
+	// An index without authority may lack the deletion of the basis.
+	_, authoritative := s.reconciler.GetAuthority(s.params.GetPartition(request.Record.ID))
+	if hasEnded, err := s.hasBasisEnded(request.Basis, request.Record.Reference); !hasEnded && !authoritative.IsEmpty() || err != nil {
 		return err
 	}
 	if isNew, err := s.store.IsNewRecord(request.Record); !isNew || err != nil {
 		return err
 	}
-	return fmt.Errorf("the reference that allowed this write of blob %s has expired or is deleted", request.Record.ID)
+	return fmt.Errorf("the reference that allowed this write of blob %s has expired or is deleted, or the index is not synced", request.Record.ID)
 }
 
 // listInDoubtCommits returns the commits of blob id whose records the index lacks.

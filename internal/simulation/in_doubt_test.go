@@ -94,6 +94,25 @@ func TestExtensionThatSignsNothingIsNotInDoubt(t *testing.T) {
 	})
 }
 
+func TestUnsyncedOwnerRefusesAnAdditionToADeletedBlob(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b, status := s.storeBlob(0), 0
+		s.advanceTime(time.Second)
+		s.refuseMessages(func(m message) bool { return m.from == s.writer.peer.ID && m.method == wire.MethodCommit })
+		s.tasks.Go(func() { status = s.writer.sendOperation(b, newOperation(history.AddReference, bob)) })
+		s.advanceTime(2 * wire.CommitLockTimeout)
+		require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+		s.refuseMessages(func(m message) bool { return m.isFrom("E") && m.method == wire.MethodListRecords || m.isRelease() })
+		s.moveSlots("D", "E")
+		s.advanceTime(2 * time.Second)
+		s.clearFilter()
+		s.tasks.Wait()
+		require.Equal(t, http.StatusServiceUnavailable, status)
+		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, 30*time.Second))
+	})
+}
+
 func requireNoRevivalAfterRestarts(t *testing.T, kind history.Kind) {
 	runScript(t, func(t *testing.T, s script) {
 		b, _ := s.leaveCommitInDoubt(kind, "A")
