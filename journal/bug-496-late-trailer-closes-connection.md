@@ -7,4 +7,5 @@
   So a response also waits 100 ms if a declared trailer is unread. With both, it lost none in 500, against 70.
 - **Test:** `TestTrailerAfterARefusalKeepsTheHTTP2Connection`. Together with the fix of bug 475, which declares a trailer in every upload, the delay at first applied to all of them.
   `TestResponseWaitsOnlyForATrailerThatTheClientDeclared` shows that.
-- **Cost and limits:** that delay. A trailer still closes the connection if it arrives between the reset and its flush, or after the reset in several frames.
+- **Cost:** that delay.
+- **Open** (`TestSplitTrailerAfterARefusalKeepsTheHTTP2Connection` is its expected failure): a trailer still closes the connection if it arrives between the reset and its flush, or after the reset in several frames.

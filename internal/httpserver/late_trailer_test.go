@@ -12,9 +12,20 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 func TestTrailerAfterARefusalKeepsTheHTTP2Connection(t *testing.T) {
+	requireLateTrailerIsIgnored(t, false)
+}
+
+func TestSplitTrailerAfterARefusalKeepsTheHTTP2Connection(t *testing.T) {
+	knownbug.ExpectFailure(t, 496)
+	requireLateTrailerIsIgnored(t, true)
+}
+
+func requireLateTrailerIsIgnored(t *testing.T, hasContinuation bool) {
 	getCertificate, clientConfig := newCertificate(t)
 	server := startServer(t, Config{GetCertificate: getCertificate, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(w, r.Header.Get("Checksum"))
@@ -43,7 +54,12 @@ func TestTrailerAfterARefusalKeepsTheHTTP2Connection(t *testing.T) {
 	encoder := hpack.NewEncoder(&block)
 	for _, streamID := range []uint32{1, 3} {
 		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: "checksum", Value: "1234"}))
-		require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: true}))
+		require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{
+			StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: !hasContinuation, EndStream: true,
+		}))
+		if hasContinuation {
+			require.NoError(t, framer.WriteContinuation(streamID, true, nil))
+		}
 		block.Reset()
 		block.WriteString(putHeaders)
 	}
