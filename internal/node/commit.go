@@ -60,6 +60,9 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 			}
 		}
 	}
+	if !reply.Missing.IsEmpty() && reply.Bound == nil && !s.uploads.isUploading(record.ID) {
+		reply.RepairProgress = s.reconciler.Backfiller.PrioritizePairs(record.ID, reply.Missing)
+	}
 
 	// The fence: the epoch is checked after the record became visible. If it is still the
 	// request's, every index sync of a later epoch will find the record here.

@@ -62,6 +62,10 @@ func (w *write) startCommit(o *owner) {
 			if !reply.Missing.IsEmpty() && o.storeBackoff.delay == 0 {
 				o.storeBackoff.increaseDelay()
 			}
+			if reply.RepairProgress > o.repairProgress {
+				o.repairProgress = reply.RepairProgress
+				w.recordProgress()
+			}
 			w.handleCommitReply(o, reply)
 		}
 	})

@@ -98,6 +98,8 @@ type owner struct {
 	isCommitting    bool
 	// needsCommit means that the node has not been asked since the last change of its pairs.
 	needsCommit bool
+	// repairProgress is the highest wire.CommitReply.RepairProgress.
+	repairProgress uint64
 }
 
 type backoff struct {

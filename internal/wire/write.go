@@ -71,4 +71,6 @@ type CommitReply struct {
 	Newer *blob.Record `cbor:"3,keyasint,omitempty"`
 	// Bound is set if another record or a reservation requires a higher rank. Nothing is acknowledged then.
 	Bound *blob.Record `cbor:"4,keyasint,omitempty"`
+	// RepairProgress is set while the node repairs a pair of Missing, and rises as that repair approaches its end.
+	RepairProgress uint64 `cbor:"5,keyasint,omitempty"`
 }

@@ -58,6 +58,9 @@ type missingPair struct {
 	retryAt         time.Time
 	// failedEpoch is the epoch in which the last failed attempt began.
 	failedEpoch uint64
+	// awaitSequence orders the pairs for which commits wait; see PrioritizePairs.
+	awaitSequence int
+	lastCommitAt  time.Time
 
 	// The fields below belong to the current attempt. The worker of group 0 sets record and epoch.
 	record *blob.Record
@@ -101,6 +104,8 @@ type pairQueue struct {
 	risk        riskEstimate
 	// slowBatchLength is the most pairs that one repair takes from a slow source.
 	slowBatchLength int
+	// awaitSequence is the highest of any pair.
+	awaitSequence int
 }
 
 func newPairQueue() *pairQueue {

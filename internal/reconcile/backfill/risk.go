@@ -44,6 +44,8 @@ func (e *riskEstimate) getRisk(group queuedGroup) int {
 		return math.MaxInt // Started pairs go first, which bounds the number of open writers.
 	case pair.state >= stateLost:
 		return -1
+	case pair.isAwaited():
+		return math.MaxInt - pair.awaitSequence
 	case pair.isMissedWrite:
 		return e.absentCounts[pair.slot.Partition] + pair.layout.GetMaxFaulty()
 	default:

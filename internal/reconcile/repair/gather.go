@@ -188,6 +188,7 @@ func (g *gatherer[Reply]) finishAttempt(attempt *gatherAttempt[Reply]) bool {
 	g.repairer.Metrics.ReceivedBytes.WithLabelValues(g.method).Add(float64(len(attempt.payload)))
 	err := attempt.accept(attempt.reply, attempt.payload)
 	if err == nil {
+		g.repairer.acceptedBytes.Add(uint64(len(attempt.payload)))
 		g.possibleShards = g.possibleShards.With(attempt.helper.shard)
 	} else if errors.Is(err, assignment.ErrInvalidData) {
 		g.repairer.QuarantinePeer(attempt.helper.member.ID, err)

@@ -4,6 +4,7 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
@@ -21,11 +22,17 @@ var ErrLost = errors.New("fewer than f + 1 slivers exist")
 // Repairer is safe for concurrent use.
 type Repairer struct {
 	*assignment.Node
-	codec *erasure.Codec
+	codec         *erasure.Codec
+	acceptedBytes atomic.Uint64
 }
 
 // New returns a Repairer that decodes with codec.
-func New(node *assignment.Node, codec *erasure.Codec) *Repairer { return &Repairer{node, codec} }
+func New(node *assignment.Node, codec *erasure.Codec) *Repairer {
+	return &Repairer{Node: node, codec: codec}
+}
+
+// GetAcceptedBytes returns the total size of the replies that repairs have used.
+func (r *Repairer) GetAcceptedBytes() uint64 { return r.acceptedBytes.Load() }
 
 // Pair is one attempt to rebuild a pair. Its group 0 must be rebuilt before any other. It ends with CommitPairs or
 // Abort.
