@@ -149,6 +149,10 @@ func checkUnboundDirectory(self *identity.Identity, dataDirectory string) error 
 
 // checkStoredSlots refuses a store whose pairs, by the committee stored with it, are those of another node.
 func checkStoredSlots(self identity.Peer, dataDirectory string, stored *committee.Committee) error {
+	// A node without slots may have copied those of any other in a notice period, which no stored document shows.
+	if self.Role == identity.RoleNode && stored.GetSlotCount(committee.NodeID(self.ID)) == 0 {
+		return nil
+	}
 	// A store that cannot be read shows no owner, and has no slots here.
 	slots, _ := store.ReadStoredSlots(vfs.Default, filepath.Join(dataDirectory, storeDirectory), stored.Params)
 	heldCounts, slotCount := map[committee.NodeID]int{}, 0

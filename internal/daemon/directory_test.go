@@ -34,4 +34,8 @@ func TestUnboundDirectoryWithoutAnAcceptanceBelongsToTheOwnerOfItsSlots(t *testi
 	}
 	require.NoError(t, checkAsOwner(1))
 	require.ErrorIs(t, checkAsOwner(2), store.ErrIncompatible)
+
+	// A standby node has the same pairs once it has copied that slot in a notice period.
+	standby := identity.Credential{Peer: identity.Peer{Role: identity.RoleNode, ID: "standby"}}
+	require.NoError(t, checkUnboundDirectory(&identity.Identity{Credential: standby, ClusterKey: cluster.ClusterPublicKey}, directory))
 }
