@@ -25,10 +25,12 @@ func (s *service) handleStore(_ context.Context, call *rpc.Call, request *wire.S
 		if err := s.openUpload(key, request, call.Payload[:request.MetadataSize]); errors.Is(err, errAbandoned) {
 			return sendReply(call, wire.StoreReply{Stamp: s.getStamp(), IsAbandoned: true})
 		} else if err != nil {
+			// The uploads of a crashed gateway may hold the space or the table entry that the caller's retry needs.
+			s.uploads.removeDisconnectedUploads()
 			return err
 		}
 	}
-	open, err := s.uploads.getUpload(key)
+	open, err := s.uploads.getUpload(key, call)
 	if err != nil {
 		return err
 	}
@@ -50,7 +52,7 @@ func (s *service) handleStore(_ context.Context, call *rpc.Call, request *wire.S
 
 // handleKeepUpload ignores an upload that is not open, since it may have been completed meanwhile.
 func (s *service) handleKeepUpload(_ context.Context, call *rpc.Call, request *wire.KeepUploadRequest) error {
-	if open, err := s.uploads.getUpload(uploadKey{call.Peer.ID, request.UploadID}); err == nil {
+	if open, err := s.uploads.getUpload(uploadKey{call.Peer.ID, request.UploadID}, call); err == nil {
 		for _, writer := range open.writers {
 			writer.ResetIdleTime()
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/store"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -44,6 +45,7 @@ type upload struct {
 	unsyncedSize int
 	activeAt     time.Time
 	idleTimer    *time.Timer
+	lastCall     *rpc.Call
 }
 
 func (u *upload) abort() {
@@ -84,14 +86,14 @@ func (t *uploadTable) addUpload(key uploadKey, opened *upload) error {
 	return nil
 }
 
-func (t *uploadTable) getUpload(key uploadKey) (*upload, error) {
+func (t *uploadTable) getUpload(key uploadKey, call *rpc.Call) (*upload, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	found := t.uploads[key]
 	if found == nil {
 		return nil, fmt.Errorf("upload %d is not open", key.uploadID)
 	}
-	found.activeAt = time.Now()
+	found.activeAt, found.lastCall = time.Now(), call
 	found.idleTimer.Reset(wire.UploadIdleTimeout)
 	return found, nil
 }
@@ -120,6 +122,21 @@ func (t *uploadTable) removeUpload(key uploadKey) {
 	if found != nil {
 		found.idleTimer.Stop()
 		found.abort()
+	}
+}
+
+// removeDisconnectedUploads removes the uploads whose latest request came over a connection that has closed since.
+func (t *uploadTable) removeDisconnectedUploads() {
+	var keys []uploadKey
+	t.mutex.Lock()
+	for key, open := range t.uploads {
+		if open.lastCall != nil && open.lastCall.IsConnectionClosed() {
+			keys = append(keys, key)
+		}
+	}
+	t.mutex.Unlock()
+	for _, key := range keys {
+		t.removeUpload(key)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
 	"github.com/vanterra/gimbal/internal/erasure"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/rpc"
@@ -71,5 +72,35 @@ func TestKeepaliveKeepsAnIdleUploadOpen(t *testing.T) {
 			f.sendGatewayRequests(t, rpc.Request{Method: wire.MethodKeepUpload, Header: codec.Marshal(wire.KeepUploadRequest{})})
 		}
 		f.sendGatewayRequests(t, requests[1])
+	})
+}
+
+type fixedSpaceFS struct {
+	vfs.FS
+	freeBytes uint64
+}
+
+func (f fixedSpaceFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.freeBytes, TotalBytes: f.freeBytes}, nil
+}
+
+func TestOnlyADisconnectedUploadYieldsItsSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, first := startNodeOnFS(t, fixedSpaceFS{vfs.NewMem(), 40 << 20}), buildStoreRequests(t, 2)[0] // about 27 MiB of pairs
+		other := rpc.NewEndpoint(rpc.Config{Network: f.network.NewHost(identity.Peer{Role: identity.RoleGateway, ID: "other"})})
+		defer other.Close()
+		receiver := &replyReceiver{done: make(chan error, 1)}
+		other.Start(wire.GetTarget(committeetest.NewMember("n0")), first, receiver)
+		require.NoError(t, <-receiver.done)
+		sendTwice := func() (err error) {
+			for range 2 {
+				time.Sleep(2 * time.Second)
+				_, err = f.sendRequest(identity.RoleGateway, first)
+			}
+			return err
+		}
+		require.ErrorContains(t, sendTwice(), "bytes needed")
+		other.Close()
+		require.NoError(t, sendTwice())
 	})
 }

@@ -40,6 +40,13 @@ type Call struct {
 	isCancelled bool
 }
 
+// IsConnectionClosed reports whether the connection of the call has ended. It remains valid after the handler has returned.
+func (c *Call) IsConnectionClosed() bool {
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	return c.server.err != nil
+}
+
 // Send sends one reply part, with payload concatenated. Its arguments may be reused once it returns.
 // It blocks only for backpressure, and fails if the call was cancelled or the connection lost.
 func (c *Call) Send(header []byte, payload ...[]byte) error {
