@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
 	"github.com/pressly/goose/v3"
 	"github.com/pressly/goose/v3/lock"
@@ -33,6 +35,8 @@ import (
 const (
 	postgresPoolSize = 10
 	pingTimeout      = time.Second
+	// hostConnectTimeout applies to each host of a URL with several, so that a silent one leaves a part of readTimeout.
+	hostConnectTimeout = 2 * time.Second
 )
 
 //go:embed migrations
@@ -77,6 +81,11 @@ func (c *Catalog) openPostgres(location string) error {
 	config, err := pgx.ParseConfig("postgres://" + rest)
 	if err != nil {
 		return err
+	}
+	if config.ConnectTimeout == 0 && slices.ContainsFunc(config.Fallbacks, func(other *pgconn.FallbackConfig) bool {
+		return other.Host != config.Host || other.Port != config.Port
+	}) {
+		config.ConnectTimeout = hostConnectTimeout
 	}
 	options := []stdlib.OptionOpenDB{stdlib.OptionAfterConnect(configureSession), stdlib.OptionShouldPing(isUnresponsive)}
 	c.reader, c.writer = stdlib.OpenDB(*config, options...), stdlib.OpenDB(*config, options...)

@@ -143,6 +143,11 @@ func (t *transaction) deleteObject(bucket *Bucket, key string, next *Object, che
 	if err := check(current); err != nil {
 		return err
 	}
+	if next == nil || !next.IsPublic {
+		if err := t.limitPublicReservations(bucket, key); err != nil {
+			return err
+		}
+	}
 	if err := t.supersedeReservations(bucket, key); err != nil || current == nil {
 		return err
 	}

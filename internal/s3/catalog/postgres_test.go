@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -157,4 +158,19 @@ func TestCommitOnALostConnectionReleasesItsPoolEntry(t *testing.T) {
 		return nil
 	}))
 	require.Eventually(t, func() bool { return f.writer.Stats().InUse == 0 }, time.Minute, 50*time.Millisecond)
+}
+
+func TestSilentFirstHostIsSkipped(t *testing.T) {
+	t.Parallel()
+	location := catalogtest.StartPostgres(t, "fsync=on")
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c, err := Open(ctx, strings.Replace(location, "@", "@"+silent.Addr().String()+",", 1))
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.ListKeys(t.Context())
+	require.NoError(t, err)
 }

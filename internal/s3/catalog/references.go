@@ -91,8 +91,19 @@ func (t *transaction) expirePublicReservations(bucket *Bucket, current *Object) 
 		time.Now().Add(t.catalog.DeletionDelay), &current.BlobID, bucket.ID, current.Key)
 }
 
+// minCommitTime is how long limitPublicReservations leaves a concurrent write, whatever DeletionDelay is.
+const minCommitTime = 5 * time.Second
+
+// limitPublicReservations is expirePublicReservations for the writes of any blob to key, except those of a backup.
+func (t *transaction) limitPublicReservations(bucket *Bucket, key string) error {
+	return t.runStatement(`UPDATE unused_references SET due_at = $1 WHERE due_at > $1 AND due_at < $2 AND `+isPublicReservationOfKey,
+		time.Now().Add(max(t.catalog.DeletionDelay, minCommitTime)), neverDue, bucket.ID, key)
+}
+
 // isPublicReservation selects the unused references of the unfinished public writes of blob $2 to key $4 of bucket $3.
-const isPublicReservation = `blob_id = $2 AND NOT is_claimed AND reference IN (
+const isPublicReservation = "blob_id = $2 AND " + isPublicReservationOfKey
+
+const isPublicReservationOfKey = `NOT is_claimed AND reference IN (
 	SELECT reference FROM reservations WHERE bucket_id = $3 AND object_key = $4 AND is_public)`
 
 // ListKeysWithDueReferences returns the keys of the owners who have a reference whose deletion is due. Their
@@ -196,7 +207,7 @@ func (c *Catalog) changeClaims(ctx context.Context, references []Reference, chan
 
 // CountUnusedReferences returns the number of references that are reserved or await deletion.
 func (c *Catalog) CountUnusedReferences(ctx context.Context) (int64, error) {
-	rowCount, err := queryRow[number](ctx, c, nil, "SELECT count(*) FROM unused_references")
+	rowCount, err := queryRow[number](ctx, c, nil, "SELECT count(*) FROM unused_references WHERE due_at < $1", neverDue)
 	if err != nil {
 		return 0, err
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"crypto/rand"
 	"errors"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -60,5 +62,51 @@ func TestFinishRestoreKeepsOnlyUnfinishedWrites(t *testing.T) {
 		deleted := f.queueDeletionAndWrite(t)
 		require.NoError(t, f.FinishRestore(t.Context()))
 		require.Equal(t, []string{deleted}, f.claimNames(t))
+	})
+}
+
+// reservePublicWrite returns the reference of an unfinished public write of blobID to key.
+func (f fixture) reservePublicWrite(t *testing.T, key string, blobID blob.ID, timeout time.Duration) string {
+	object := &Object{Summary: Summary{Key: key}, Reference: rand.Text(), BlobID: blobID, IsPublic: true}
+	require.NoError(t, f.ReserveReference(t.Context(), f.bucket, object, timeout))
+	return object.Reference
+}
+
+func TestDeletionAndPrivateWriteExpireThePublicWritesOfAnAbsentKey(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		f.reservePublicWrite(t, "unrelated", blob.ID{1}, time.Hour)
+		expected := []string{
+			f.reservePublicWrite(t, "deleted", blob.ID{1}, time.Hour),
+			f.reservePublicWrite(t, "private", blob.ID{1}, time.Hour),
+			f.reservePublicWrite(t, "private", blob.ID{2}, time.Hour),
+		}
+		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "deleted", allowChange))
+		require.NoError(t, f.PutObject(t.Context(), f.bucket, f.reserveObject(t, "private", time.Hour), allowChange, confirmCaller))
+		time.Sleep(5 * time.Second)
+		require.ElementsMatch(t, expected, f.claimNames(t))
+	})
+}
+
+func TestWithdrawalAfterARestoreEndsAnUnfinishedPublicWriteOfItsBlob(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		object := f.reserveObject(t, "key", time.Hour)
+		require.NoError(t, f.PutObject(t.Context(), f.bucket, object, allowChange, confirmCaller))
+		killed := f.reservePublicWrite(t, "key", object.BlobID, 0)
+		f.reservePublicWrite(t, "key", blob.ID{2}, 0) // It may have been acknowledged after the backup.
+		require.NoError(t, f.FinishRestore(t.Context()))
+		require.Empty(t, f.claimNames(t))
+		referenceCount, err := f.CountUnusedReferences(t.Context())
+		require.NoError(t, err)
+		require.Zero(t, referenceCount)
+
+		_, err = f.BeginVisibilityChange(t.Context(), f.bucket, "key", false)
+		require.NoError(t, err)
+		require.Equal(t, []string{killed}, f.claimNames(t))
+		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "key", allowChange))
+		referenceCount, err = f.CountUnusedReferences(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 2, referenceCount)
 	})
 }

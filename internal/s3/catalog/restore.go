@@ -2,16 +2,22 @@ package catalog
 
 import (
 	"context"
+	"math"
 	"time"
 )
+
+// neverDue is the due_at of a public reservation of a backup. Only a withdrawal or deletion of its key and blob makes it due.
+const neverDue int64 = math.MaxInt64
 
 // FinishRestore cancels the deletion of all reserved references. In a backup, they belong to writes that may have been
 // acknowledged since. It also marks the catalog and all keys as restored.
 func (c *Catalog) FinishRestore(ctx context.Context) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
-		if err := t.runStatement(
-			"DELETE FROM unused_references WHERE NOT is_claimed AND reference IN (SELECT reference FROM reservations)",
-		); err != nil {
+		const condition = " WHERE NOT is_claimed AND reference IN (SELECT reference FROM reservations WHERE is_public = $1)"
+		if err := t.runStatement("DELETE FROM unused_references"+condition, false); err != nil {
+			return err
+		}
+		if err := t.runStatement("UPDATE unused_references SET due_at = $2"+condition, true, neverDue); err != nil {
 			return err
 		}
 		if err := t.runStatement("INSERT INTO restores VALUES ($1)", time.Now()); err != nil {

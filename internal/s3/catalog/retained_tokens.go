@@ -24,9 +24,9 @@ func (t *transaction) retainToken(accessKey string) error {
 
 // ListRetainedTokens returns the tokens whose latest key was deleted at least minAge ago.
 func (c *Catalog) ListRetainedTokens(ctx context.Context, minAge time.Duration) ([]RetainedToken, error) {
-	return queryRows[RetainedToken](ctx, c, `SELECT token, owner, deleted_at, (
-		SELECT min(due_at) FROM unused_references WHERE unused_references.owner = retained_tokens.owner) IS NOT NULL
-		FROM retained_tokens WHERE deleted_at <= $1`, time.Now().Add(-minAge))
+	return queryRows[RetainedToken](ctx, c, `SELECT token, owner, deleted_at, coalesce((
+		SELECT min(due_at) FROM unused_references WHERE unused_references.owner = retained_tokens.owner) < $2, FALSE)
+		FROM retained_tokens WHERE deleted_at <= $1`, time.Now().Add(-minAge), neverDue)
 }
 
 // ForgetRetainedToken removes token, unless another of its keys has been deleted since it was listed.
