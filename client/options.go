@@ -18,6 +18,7 @@ type options struct {
 	visibility   Visibility
 	deduplicates bool
 	hasChecksums bool
+	isStreamed   bool
 	onProgress   func(transferredBytes, totalBytes int64)
 }
 
@@ -44,6 +45,10 @@ func WithDeduplication() Option { return func(o *options) { o.deduplicates = tru
 // request them again if they were corrupted in transit. It bypasses the cache of the nginx edge, and Info.ContentType is
 // not the blob's. A gateway of an earlier release is read without checksums.
 func WithChecksums() Option { return func(o *options) { o.hasChecksums = true } }
+
+// WithStreaming makes a download of up to 10 MiB begin like a larger one, once the gateway has its first 256 KiB. A slow
+// link to the nodes then refuses fewer concurrent reads, but the remainder yields to other reads.
+func WithStreaming() Option { return func(o *options) { o.isStreamed = true } }
 
 // WithProgress reports the progress of a transfer. totalBytes is -1 while unknown. transferredBytes
 // decreases when an upload is retried. onProgress may run on any goroutine and must not block.

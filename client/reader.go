@@ -205,7 +205,7 @@ func getBodyPosition(response *http.Response) (start, totalSize int64, err error
 }
 
 func newReadRequest(method string, id ID, settings options) request {
-	return request{method: method, path: getBlobPath(id), needsToken: settings.visibility == Private}
+	return request{method: method, path: getBlobPath(id), needsToken: settings.visibility == Private, isStreamed: settings.isStreamed}
 }
 
 // openRead sends a read without the token, which lets an edge answer from its cache. After a 404 it adds the

@@ -22,6 +22,7 @@ type request struct {
 	needsToken   bool
 	// isOptional marks a request that is not retried.
 	isOptional bool
+	isStreamed bool
 	byteRange  string
 	body       *uploadBody
 	group      *uploadGroup
@@ -95,6 +96,9 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 	}
 	if r.byteRange != "" {
 		httpRequest.Header.Set("Range", r.byteRange)
+	}
+	if r.isStreamed {
+		httpRequest.Header.Set("X-Stream", "1")
 	}
 	if r.probedUploadID != "" {
 		httpRequest.Header.Set(uploadIDHeader, r.probedUploadID)

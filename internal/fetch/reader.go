@@ -49,6 +49,8 @@ type ReadRequest struct {
 	IsAdmitted bool
 	// IsSeek makes a response of any length a stream, if the blob is above MaxBufferedSize.
 	IsSeek bool
+	// PrefersStream makes a response above one stripe a stream, whose first fetch has only that stripe.
+	PrefersStream bool
 }
 
 // Trace says how a read was served. Its durations count from the read's arrival, and are 0 for a stage that it skipped.
@@ -165,8 +167,8 @@ func (r *Reader) repeatPreparation() error {
 func (r *Reader) prepareResponse() error {
 	expected := r.request.Expected
 	r.isStarted = r.request.IsAdmitted
-	if r.mayStream = r.isStreamLength(expected.Length); r.mayStream && expected.Offset > 0 {
-		expected.Length = 1 // A seek, which the player may abandon.
+	if r.mayStream = r.isStreamLength(expected.Length); r.mayStream && (expected.Offset > 0 || r.request.PrefersStream) {
+		expected.Length = 1 // A player may abandon a seek, and further stripes would delay the first ones of concurrent streams.
 	}
 	if err := r.obtainRecord(r.getStripes(expected)); err != nil {
 		return err
@@ -194,6 +196,9 @@ func (r *Reader) prepareResponse() error {
 }
 
 func (r *Reader) isStreamLength(length int64) bool {
+	if r.request.PrefersStream && length > int64(r.request.Params.StripeSize) {
+		return true
+	}
 	isStreamedSeek := r.request.IsSeek && (r.record == nil || r.record.Size > MaxBufferedSize)
 	return length > MaxBufferedSize || length > 0 && (r.request.IsContinuation || isStreamedSeek)
 }

@@ -63,3 +63,15 @@ func TestSeekOverASlowLinkIsStreamedOnlyInALargeBlob(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestedStreamOfAnySizeSucceedsOverASlowLink(t *testing.T) {
+	for _, size := range []int{1000, 3 << 20, 10 << 20, 15 << 20} {
+		runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+			h.bytesPerSecond = 1_000_000
+			b := h.addBlob(size)
+			response := h.sendGet(b.path, "X-Stream", "1")
+			require.Equal(t, http.StatusOK, response.Code)
+			require.True(t, bytes.Equal(b.content, response.Body.Bytes()))
+		})
+	}
+}

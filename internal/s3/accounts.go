@@ -235,6 +235,10 @@ func (a *accounts) getSearchClient(token string) *client.Client {
 	return a.getCachedClient(clientKey{token: token, retriesWritesImmediately: true})
 }
 
+func (a *accounts) getPersistentClient(token string) *client.Client {
+	return a.getCachedClient(clientKey{token: token, retryBudget: persistentRetryBudget, retriesWritesImmediately: true})
+}
+
 func (a *accounts) getCachedClient(key clientKey) *client.Client {
 	cached, isCached := a.clients.Load(key)
 	if !isCached {

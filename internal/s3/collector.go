@@ -25,6 +25,8 @@ const (
 	batchConcurrency = 4
 	// maxClaimDuration bounds one batch. What it has not deleted is then due again, for any instance.
 	maxClaimDuration = time.Minute
+	// persistentRetryBudget covers the stall timeouts of 15 attempts on silent gateways.
+	persistentRetryBudget = 5 * time.Minute
 )
 
 // runCollector deletes unused references and expired uploads, and records deleted keys, until the backend stops.
@@ -82,6 +84,7 @@ func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
 		return 0, err
 	}
 	var (
+		cluster = b.accounts.getCollectorClient(key.Token)
 		group   sync.WaitGroup
 		workers = make(chan struct{}, deletionConcurrency)
 		scans   = semaphore.NewWeighted(deletionConcurrency)
@@ -93,7 +96,7 @@ func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
 			releaseWorker := sync.OnceFunc(func() { <-workers })
 			defer releaseWorker()
 			defer time.AfterFunc(slowDeletionThreshold, releaseWorker).Stop()
-			results[index] = b.collectReference(ctx, key.Token, reference, scans)
+			results[index] = b.collectReference(ctx, cluster, b.accounts.getSearchClient(key.Token), reference, scans)
 		})
 	}
 	group.Wait()
@@ -104,6 +107,9 @@ func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
 		} else {
 			failed = append(failed, reference)
 		}
+	}
+	if len(failed) > 0 {
+		b.startPersistentDeletion(key.Token, failed[0])
 	}
 	return len(deleted), errors.Join(cmp.Or(results...), b.Catalog.ForgetReferences(b.ctx, deleted),
 		b.Catalog.DeferReferences(b.ctx, failed, min(deletionRetryDelay, claimDuration)))
@@ -119,15 +125,36 @@ func deleteReference(ctx context.Context, cluster *client.Client, id client.ID, 
 	return err
 }
 
-func (b *backend) collectReference(ctx context.Context, token string, reference catalog.Reference, scans *semaphore.Weighted) error {
+// startPersistentDeletion retries one failed deletion per owner beside the batches. Their few attempts may all reach the
+// faulty gateways of a load balancer, each time.
+func (b *backend) startPersistentDeletion(token string, reference catalog.Reference) {
+	if _, isActive := b.retryingOwners.LoadOrStore(reference.Owner, true); isActive {
+		return
+	}
+	b.tasks.Go(func() {
+		defer b.retryingOwners.Delete(reference.Owner)
+		ctx, cancel := context.WithTimeout(b.ctx, persistentRetryBudget)
+		defer cancel()
+		cluster := b.accounts.getPersistentClient(token)
+		err := b.collectReference(ctx, cluster, cluster, reference, semaphore.NewWeighted(1))
+		if err == nil {
+			err = b.Catalog.ForgetReferences(b.ctx, []catalog.Reference{reference})
+		}
+		b.logCollectionError(err)
+	})
+}
+
+func (b *backend) collectReference(
+	ctx context.Context, cluster, searchClient *client.Client, reference catalog.Reference, scans *semaphore.Weighted,
+) error {
 	object, err := b.Catalog.FindDeletedObject(ctx, reference)
 	if object != nil {
-		err = b.queueLostReferences(ctx, token, reference.Owner, object, scans)
+		err = b.queueLostReferences(ctx, cluster, searchClient, reference.Owner, object, scans)
 	}
 	if err != nil {
 		return err
 	}
-	err = deleteReference(ctx, b.accounts.getCollectorClient(token), reference.BlobID, reference.Name)
+	err = deleteReference(ctx, cluster, reference.BlobID, reference.Name)
 	if err != nil && object != nil { // Beside a silent gateway, a batch is too short for both the search and the deletion.
 		err = errors.Join(err, b.Catalog.ForgetDeletedObject(b.ctx, reference))
 	}
@@ -137,10 +164,10 @@ func (b *backend) collectReference(ctx context.Context, token string, reference 
 // queueLostReferences queues the references that a deleted object may have gained after the backup of a
 // restored catalog. scans limits the concurrent searches, so that some finish before the timeout of ctx.
 func (b *backend) queueLostReferences(
-	ctx context.Context, token, owner string, object *catalog.Object, scans *semaphore.Weighted,
+	ctx context.Context, cluster, searchClient *client.Client, owner string, object *catalog.Object, scans *semaphore.Weighted,
 ) error {
 	// A reference in a failed partition fails here, before it can occupy scans.
-	isLive, _, err := getReferenceState(ctx, b.accounts.getCollectorClient(token), object, object.Reference)
+	isLive, _, err := getReferenceState(ctx, cluster, object, object.Reference)
 	if err != nil {
 		return err
 	}
@@ -148,7 +175,7 @@ func (b *backend) queueLostReferences(
 		return err
 	}
 	defer scans.Release(1)
-	skipCount, isOutdated, err := b.findLostReferences(ctx, b.accounts.getSearchClient(token), object, isLive)
+	skipCount, isOutdated, err := b.findLostReferences(ctx, searchClient, object, isLive)
 	if err != nil || !isOutdated {
 		return err
 	}

@@ -39,6 +39,7 @@ type download struct {
 	connection net.Conn
 	// cluster retries for longer than the client that starts the download, since a response cannot be refused midway.
 	cluster     *client.Client
+	options     []client.Option
 	reader      io.ReadCloser
 	offset, end int64
 	isResumed   bool
@@ -46,6 +47,11 @@ type download struct {
 	release func()
 	// hasher is nil for a range, which has only the gateway's checksums.
 	hasher hash.Hash
+}
+
+// isFromS3Client reports whether r comes from an S3 tool or SDK, and not from a plain or presigned URL.
+func (r *request) isFromS3Client() bool {
+	return r.Get("Authorization") != "" || r.Get("Amz-Sdk-Request") != ""
 }
 
 // openObject starts to read length bytes of object from offset.
@@ -58,15 +64,17 @@ func (b *backend) openObject(
 	d := &download{
 		backend: b, object: object, connection: getRequest(ctx).RequestCtx().Conn(), cluster: b.getClient(ctx),
 		account: getAccount(ctx), reader: http.NoBody, offset: offset, end: offset + length,
+		options: []client.Option{getReadOption(object), client.WithChecksums()},
+	}
+	// An S3 tool sends many reads at once, and makes too few attempts to wait until a slow link has delivered them all.
+	if getRequest(ctx).isFromS3Client() {
+		d.options = append(d.options, client.WithStreaming())
 	}
 	var err error
 	d.release, err = b.readSilence.runRequest(b.ctx, func(readContext context.Context) error {
 		return d.openRemainder(readContext, b.getReadClient(ctx))
 	})
-	if err := b.readRetrier.retryIfOverloaded(err, getRequest(ctx).isFromS3Client(), func(delay time.Duration) error {
-		wait.Sleep(b.ctx, delay)
-		return d.openRemainder(b.ctx, d.cluster)
-	}); err != nil {
+	if err != nil {
 		_ = d.Close() // err is the cause of any failure.
 		return nil, b.translateGatewayError(err)
 	}
@@ -81,7 +89,7 @@ func (d *download) openRemainder(ctx context.Context, cluster *client.Client) er
 	if d.end == d.object.Size {
 		length = client.ToEnd
 	}
-	reader, err := cluster.OpenRange(ctx, d.object.BlobID, d.offset, length, getReadOption(d.object), client.WithChecksums())
+	reader, err := cluster.OpenRange(ctx, d.object.BlobID, d.offset, length, d.options...)
 	if err == nil {
 		d.reader = reader
 	}

@@ -65,10 +65,11 @@ type backend struct {
 	observer *observer
 	// handlers limits the requests in their handler. activeRequestCount also includes those that send their response.
 	relays, handlers   *semaphore.Weighted
-	readRetrier        readRetrier
 	activeRequestCount atomic.Int64
 	isStopping         atomic.Bool
 	readSilence        *silenceDetector
+	// retryingOwners has the owners for whom startPersistentDeletion is running.
+	retryingOwners sync.Map
 	// completions maps a completionKey to the *completion in progress.
 	completions sync.Map
 	tasks       sync.WaitGroup

@@ -145,3 +145,22 @@ func TestS3RestoredCatalogDeletesAnObjectBesideAReadOnlyGateway(t *testing.T) {
 	s3Setup{byID: newGatewayClient(link.url, "")}.waitUntilPrivateByID(t, "content")
 	server.waitUntilCollected(t)
 }
+
+func TestS3WithdrawsAnObjectWhenTwoOfThreeGatewaysAreReadOnly(t *testing.T) {
+	t.Parallel()
+	link, server, b := startS3BehindLink(t, []byte("content"), false)
+	var requestCount atomic.Int64
+	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/token" { // Each key check reaches the working gateway.
+			requestCount.Store(0)
+		}
+		if r.Method == http.MethodDelete && requestCount.Add(1)%3 != 0 {
+			writeUnavailable(w)
+		} else {
+			link.gateway.ServeHTTP(w, r)
+		}
+	})
+	require.NoError(t, b.setACL("key", privateACL))
+	s3Setup{byID: newGatewayClient(link.url, "")}.waitUntilPrivateByID(t, "content")
+	server.waitUntilCollected(t)
+}

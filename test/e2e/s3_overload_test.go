@@ -6,17 +6,14 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 var sdkHeaders = []string{"Amz-Sdk-Request", "attempt=1"}
 
 // readAfterRefusals reads an object anonymously, with headers, from a gateway that first refuses with each of codes.
-func readAfterRefusals(t *testing.T, headers []string, codes ...string) (response httpResponse, duration time.Duration) {
+func readAfterRefusals(t *testing.T, headers []string, codes ...string) httpResponse {
 	link, server, _ := startS3BehindLink(t, []byte("content"), false)
 	var readCount atomic.Int32
 	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
@@ -29,26 +26,32 @@ func readAfterRefusals(t *testing.T, headers []string, codes ...string) (respons
 		}
 		link.gateway.ServeHTTP(w, r)
 	})
-	startTime := time.Now()
-	response = newGatewayClient(server.url, "").sendRequest(t, http.MethodGet, "/bucket/key", nil, headers...)
-	return response, time.Since(startTime)
+	return newGatewayClient(server.url, "").sendRequest(t, http.MethodGet, "/bucket/key", nil, headers...)
 }
 
-func TestS3RetriesAReadThatIsRefusedForLoad(t *testing.T) {
+func TestS3RequestsAStreamOnlyForAnSDK(t *testing.T) {
 	t.Parallel()
-	response, _ := readAfterRefusals(t, sdkHeaders, "overloaded", "unavailable", "overloaded")
-	require.Equal(t, "content", string(response.requireStatus(t, http.StatusOK).body))
+	blob := testBlob{size: 3 << 20}
+	link, server, b := startS3BehindLink(t, blob.getContent(), false)
+	link.setHandler(func(w http.ResponseWriter, r *http.Request) { // This gateway's link is too slow for a buffered response.
+		if strings.Contains(r.URL.Path, "/frames/") && r.Header.Get("X-Stream") == "" {
+			writeUnavailable(w)
+		} else {
+			link.gateway.ServeHTTP(w, r)
+		}
+	})
+	require.Equal(t, blob.getID(), b.getContentID(t, "key"))
+	newGatewayClient(server.url, "").sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusServiceUnavailable)
 }
 
 func TestS3DoesNotRetryAReadOfAURLInOverload(t *testing.T) {
 	t.Parallel()
-	response, _ := readAfterRefusals(t, nil, "overloaded")
+	response := readAfterRefusals(t, nil, "overloaded")
 	require.NotEmpty(t, response.requireStatus(t, http.StatusServiceUnavailable).header.Get("Retry-After"))
 }
 
 func TestS3AnswersAReadPromptlyInOverload(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 501)
-	_, duration := readAfterRefusals(t, sdkHeaders, "overloaded", "overloaded")
-	require.Less(t, duration, time.Second)
+	response := readAfterRefusals(t, sdkHeaders, "overloaded") // A retry would succeed.
+	require.NotEmpty(t, response.requireStatus(t, http.StatusServiceUnavailable).header.Get("Retry-After"))
 }
