@@ -41,23 +41,23 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 		if err != nil || !isOutdated && current.IsPublic == isPublic {
 			return err
 		}
-		return b.replaceReference(ctx, bucket, current, isPublic, skipCount)
+		return b.replaceReference(b.getWriter(ctx), bucket, current, isPublic, skipCount)
 	})
 }
 
 // replaceReference gives current a new reference, and deletes the skipCount references that would have preceded it.
 func (b *backend) replaceReference(
-	ctx context.Context, bucket *catalog.Bucket, current *catalog.Object, isPublic bool, skipCount int,
+	w writer, bucket *catalog.Bucket, current *catalog.Object, isPublic bool, skipCount int,
 ) (err error) {
-	next, w := *current, b.getWriter(ctx)
+	next, cluster := *current, b.accounts.getClient(w.account.SessionToken)
 	next.IsPublic = isPublic
 	if next.Reference, err = b.Catalog.AllocateReference(b.ctx, bucket, current, skipCount); err != nil {
 		return err
 	}
-	if err := writeMarkers(b.ctx, b.getClient(ctx), current, &next); err != nil {
+	if err := writeMarkers(b.ctx, cluster, current, &next); err != nil {
 		return b.translateGatewayError(err)
 	}
-	if _, err := b.getClient(ctx).AddReference(b.ctx, next.BlobID, b.getReferenceOptions(&next)...); err != nil {
+	if _, err := cluster.AddReference(b.ctx, next.BlobID, b.getReferenceOptions(&next)...); err != nil {
 		return b.translateGatewayError(err)
 	}
 	acceptObject := func(*catalog.Object) error { return nil } // ReserveReference checks a change of visibility.

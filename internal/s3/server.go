@@ -129,6 +129,7 @@ func Serve(ctx context.Context, config Config) error {
 	case <-isListening:
 	}
 	b.tasks.Go(b.runCollector)
+	b.tasks.Go(b.runRestoreCheck)
 	select {
 	case err := <-served:
 		return err

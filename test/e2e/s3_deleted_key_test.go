@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
@@ -89,4 +90,15 @@ func TestS3DeletedKeyPublishesNoUpload(t *testing.T) {
 	s.server.deleteKey(t, s.alice, b)
 	close(isKeyDeleted)
 	require.Equal(t, "AccessDenied", getErrorCode(<-result))
+}
+
+func TestS3FinishesWithdrawalsAfterTheLastTokenIsRevoked(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 261)
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := s.queuePublicDeletions(t)
+	s.runOperatorCommand(t, "token", "revoke", "alice")
+	waitUntilKeyIsRefused(t, b)
+	s.proxy.setHandler(nil)
+	s.waitUntilPrivateByID(t, "withdrawn")
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
@@ -107,4 +108,34 @@ func TestS3DeletesAnObjectThatWasPublishedAfterTheBackup(t *testing.T) {
 	s.requireAnonymousStatuses(t, "/bucket/key", []byte("bucket"), http.StatusForbidden, http.StatusNotFound)
 	s.requireAnonymousStatuses(t, "/bucket/replaced", []byte("replaced"), http.StatusForbidden, http.StatusNotFound)
 	s.requireAnonymousStatuses(t, "/bucket/kept", []byte("kept"), http.StatusOK, http.StatusOK)
+}
+
+func TestS3RestoredObjectDoesNotDependOnTheReferenceOfAnother(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	drafts := createS3Bucket(t, s.server.url, s.alice, "drafts", "")
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "public-read")
+	sharedNames := []string{"private", "public"}
+	for _, name := range sharedNames {
+		require.NoError(t, drafts.putObject(name, []byte(name)))
+		require.NoError(t, b.putObject(name, []byte(name)))
+	}
+	require.NoError(t, drafts.setACL("public", "public-read"))
+	require.NoError(t, b.putObject("lost", []byte("lost")))
+	restoreBackup := s.server.writeBackup(t)
+	for _, name := range append(sharedNames, "lost") {
+		require.NoError(t, b.deleteObject(name))
+	}
+	s.server.waitUntilCollected(t)
+	restoreBackup()
+	assert.Eventually(t, func() bool { return strings.Contains(s.server.process.getOutput(), "checked all restored objects") },
+		testTimeout, 50*time.Millisecond)
+	for _, name := range sharedNames {
+		require.NoError(t, drafts.deleteObject(name))
+		s.server.waitUntilCollected(t)
+		require.Equal(t, computeID([]byte(name)), b.getContentID(t, name))
+	}
+	require.Equal(t, "BlobDeleted", b.getContentID(t, "lost"))
+	s.requireAnonymousStatuses(t, "/bucket/private", []byte("private"), http.StatusForbidden, http.StatusNotFound)
+	s.requireAnonymousStatuses(t, "/bucket/public", []byte("public"), http.StatusOK, http.StatusOK)
 }

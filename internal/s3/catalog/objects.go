@@ -89,9 +89,10 @@ func (c *Catalog) FindBucketAndObject(ctx context.Context, bucketName, key strin
 	return &found.bucket, &found.object, nil
 }
 
+const selectObjects = "SELECT object_key, size, etag, modified_at, blob_id, reference, is_public, details FROM objects"
+
 func findObject(ctx context.Context, source querier, bucket *Bucket, key string) (*Object, error) {
-	return queryRow[Object](ctx, source, nil, `SELECT object_key, size, etag, modified_at, blob_id, reference,
-		is_public, details FROM objects WHERE bucket_id = $1 AND object_key = $2`, bucket.ID, key)
+	return queryRow[Object](ctx, source, nil, selectObjects+" WHERE bucket_id = $1 AND object_key = $2", bucket.ID, key)
 }
 
 // PutObject adds or replaces object, whose reference must come from ReserveReference. If another request has changed

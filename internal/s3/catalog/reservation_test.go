@@ -110,3 +110,28 @@ func TestWithdrawalAfterARestoreEndsAnUnfinishedPublicWriteOfItsBlob(t *testing.
 		require.EqualValues(t, 2, referenceCount)
 	})
 }
+
+func TestEachRestoredObjectIsListedUntilItIsChecked(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		for _, key := range []string{"c", "a", "b"} {
+			require.NoError(t, f.PutObject(t.Context(), f.bucket, f.reserveObject(t, key, time.Hour), allowChange, confirmCaller))
+		}
+		require.NoError(t, f.FinishRestore(t.Context()))
+		for _, expectedKeys := range []string{"ab", "c", ""} {
+			buckets, err := f.ListRestoredBuckets(t.Context())
+			require.NoError(t, err)
+			require.Len(t, buckets, 1)
+			objects, err := f.ListUncheckedObjects(t.Context(), &buckets[0], 2)
+			require.NoError(t, err)
+			keys := ""
+			for _, object := range objects {
+				keys += object.Key
+			}
+			require.Equal(t, expectedKeys, keys)
+			require.NoError(t, f.RecordCheckedObjects(t.Context(), f.bucket, objects))
+		}
+		buckets, err := f.ListRestoredBuckets(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, buckets)
+	})
+}

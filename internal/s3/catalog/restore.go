@@ -10,7 +10,7 @@ import (
 const neverDue int64 = math.MaxInt64
 
 // FinishRestore cancels the deletion of all reserved references. In a backup, they belong to writes that may have been
-// acknowledged since. It also marks the catalog and all keys as restored.
+// acknowledged since. It also marks the catalog and all keys and buckets as restored.
 func (c *Catalog) FinishRestore(ctx context.Context) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
 		const condition = " WHERE NOT is_claimed AND reference IN (SELECT reference FROM reservations WHERE is_public = $1)"
@@ -21,6 +21,10 @@ func (c *Catalog) FinishRestore(ctx context.Context) error {
 			return err
 		}
 		if err := t.runStatement("INSERT INTO restores VALUES ($1)", time.Now()); err != nil {
+			return err
+		}
+		if err := t.runStatement(`INSERT INTO restored_buckets SELECT id, $1 FROM buckets WHERE TRUE
+			ON CONFLICT (bucket_id) DO UPDATE SET checked_key = excluded.checked_key`, ""); err != nil {
 			return err
 		}
 		return t.runStatement("INSERT INTO restored_keys SELECT access_key FROM access_keys WHERE TRUE ON CONFLICT DO NOTHING")

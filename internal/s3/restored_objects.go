@@ -1,0 +1,109 @@
+package s3
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+	"github.com/vanterra/gimbal/internal/wait"
+)
+
+const (
+	restoreCheckInterval    = 10 * time.Second
+	restoreCheckBatchSize   = 256
+	restoreCheckConcurrency = 8
+)
+
+// runRestoreCheck repairs the objects of a restored catalog whose references have been deleted since its backup, until the
+// backend stops. While another reference keeps its blob, such an object looks intact.
+func (b *backend) runRestoreCheck() {
+	for delay := time.Duration(0); wait.Sleep(b.ctx, delay); delay = restoreCheckInterval {
+		buckets, err := b.Catalog.ListRestoredBuckets(b.ctx)
+		for _, bucket := range buckets {
+			err = errors.Join(err, b.checkRestoredBucket(&bucket))
+		}
+		if err != nil && b.ctx.Err() == nil {
+			b.Logger.Warn("checking restored objects failed, and will be retried", "error", err)
+		} else if err == nil && len(buckets) > 0 {
+			b.Logger.Info("checked all restored objects")
+		}
+	}
+}
+
+func (b *backend) checkRestoredBucket(bucket *catalog.Bucket) error {
+	for {
+		objects, err := b.Catalog.ListUncheckedObjects(b.ctx, bucket, restoreCheckBatchSize)
+		if err != nil {
+			return err
+		} else if len(objects) == 0 {
+			return b.Catalog.RecordCheckedObjects(b.ctx, bucket, nil)
+		}
+		w, err := b.getBackgroundWriter(bucket.Owner)
+		if err != nil {
+			return err
+		}
+		group, ctx := errgroup.WithContext(b.ctx)
+		group.SetLimit(restoreCheckConcurrency)
+		for i := 0; i < len(objects) && ctx.Err() == nil; i++ {
+			group.Go(func() error { return b.repairRestoredObject(w, bucket, &objects[i]) })
+		}
+		if err := errors.Join(group.Wait(), b.ctx.Err()); err != nil {
+			return err
+		}
+		if err := b.Catalog.RecordCheckedObjects(b.ctx, bucket, objects); err != nil {
+			return err
+		}
+	}
+}
+
+// getBackgroundWriter returns a writer without a caller, which acts with a working key of owner.
+func (b *backend) getBackgroundWriter(owner string) (writer, error) {
+	keys, err := b.Catalog.ListKeys(b.ctx)
+	if err != nil {
+		return writer{}, err
+	}
+	for _, key := range keys {
+		if key.Owner != owner {
+			continue
+		}
+		if checked := b.accounts.getCheckedKey(key.AccessKey, 0); checked.err == nil {
+			return writer{checked.account, func() error { return nil }}, nil
+		}
+	}
+	return writer{}, fmt.Errorf("no gateway has accepted an access key of owner %q", owner)
+}
+
+// repairRestoredObject gives object a new reference if it has no live one and its owner can read its blob. It makes the
+// object private unless that blob is still public.
+func (b *backend) repairRestoredObject(w writer, bucket *catalog.Bucket, object *catalog.Object) error {
+	cluster := b.accounts.getSearchClient(w.account.SessionToken)
+	if isLive, _, err := getReferenceState(b.ctx, cluster, object, object.Reference); isLive || err != nil {
+		return err
+	}
+	if _, err := cluster.Stat(b.ctx, object.BlobID); errors.Is(err, client.ErrNotFound) {
+		return nil
+	}
+	skipCount, _, err := b.findLostReferences(b.ctx, cluster, object, false)
+	if err != nil {
+		return err
+	}
+	if number := object.ReferenceNumber + skipCount; number > 0 { // Its ACL may have changed since the backup.
+		if isLive, _, err := getReferenceState(b.ctx, cluster, object, object.GetNumberedReference(number)); isLive || err != nil {
+			return err
+		}
+	}
+	_, err = b.accounts.getClient("").Stat(b.ctx, object.BlobID)
+	if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrBlocked) {
+		return err
+	}
+	isPublic := object.IsPublic && err == nil
+	if err = b.replaceReference(w, bucket, object, isPublic, skipCount); errors.Is(err, errBlobDeleted) {
+		return nil
+	}
+	b.Logger.Info("restored reference", "path", "/"+bucket.Name+"/"+object.Key, "is_public", isPublic, "error", err)
+	return err
+}
