@@ -14,6 +14,8 @@
   timeout. So aws-cli and boto3, if they lack `Expect`, get one every 50 s with `X-Accel-Buffering: no`, and the final response closes the connection.
   Through nginx with its default timeouts, aws-cli 1.45 failed after 61 s before. With the store delayed by 280 s it now succeeds, gets the 412 of a lost race,
   and commits nothing if it is killed (`TestInterimResponsesContinueAndThenCloseTheConnection` covers the timer). aws-cli 2 was not run.
+- **Fourth fix:** requests, urllib and urllib3 also use Python's `http.client`, and now get the same interim responses. With a timeout of 60 s and a
+  store of 280 s, each failed before, and succeeds now: directly, and through one and two nginx proxies (bug 3009).
 - **Cost:** For these uploads, nginx sees the status 100 in place of the final one.
 - **Open:** For other clients without `Expect`, the bytes still end after 200 s, and do not restart nginx's timeout (`TestUploadOfTenMinutesSendsABytePerMinute`,
   expected to fail). Clients take a PutObject's 200 for success, so the status must wait. Each way to send more bytes before it broke a client in a trial with a mock server:
@@ -25,3 +27,8 @@
   | Spaces after the version | Java, Node.js |
   | Zeros in the version | curl, Go, Java, Node.js |
   | Empty lines | All but Node.js |
+
+- **Why a refusal is no fix:** Two clients sent the same kind of request, with timeouts of 60 and 600 s, for a store of 280 s. The first timed out
+  after 261 s and committed nothing; the second got 200 after 283 s. No request states its timeout, so a refusal in time for the first would fail the
+  second, which works today. Behind nginx it would have to come within 60 s. There a client with a longer timeout already gets nginx's 504, and
+  nothing is committed.

@@ -14,3 +14,5 @@ Other refusals, as in an outage, are still passed on at once.
 **Cost.** In overload, those reads are refused late again (`TestS3AnswersAReadPromptlyInOverload`, expected to fail under bug 501).
 
 **Rejected without a trial.** Requesting the first stripe alone. Nodes serve reads in order of admission, so it would wait behind the other ranges and be refused too.
+
+**Replaced.** That guess was wrong if the gateway streams the other ranges. The final fix of bug 501 does so, and removes the retries and their test.

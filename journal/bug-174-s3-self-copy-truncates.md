@@ -1,0 +1,9 @@
+# Bug 174: A multipart copy onto its own key truncated a newer object
+
+- **Found by:** The model tester `replay`, with `replay-s3-self-copy-truncates-new-object`.
+- **Symptom:** An upload was acknowledged between CreateMultipartUpload and the first part. aws-cli 2.9 exited 0, and the key had 20 MB of its 25 MB.
+- **Cause:** All parts named the new write, with ranges from the old size.
+- **Fix:** An upload records its key's object when it begins. A part of a later one gets 409, unless the client names its ETag.
+- **Test:** `TestS3SelfCopyRefusesAPartOfAnObjectWrittenSinceItsUploadBegan`.
+- **Cost and limits:** One more query per multipart upload, and the optional field `InitialOrigin` in its row. A write between the client's HeadObject
+  and its CreateMultipartUpload is not detected: those requests equal a deliberate truncation.

@@ -1,0 +1,11 @@
+# Bug 178: A restored object depended on another object's reference
+
+- **Found by:** The model tester `catalog`, with `catalog-restored-object-has-no-reference`.
+- **Symptom:** An object that was deleted after the backup answered 200 after the restore, and 410 once its copy was deleted.
+- **Cause:** A read by key accepts any readable reference to the blob.
+- **Fix:** After a restore, each instance checks the objects in the background. A readable one without a live reference gets a new one, which is
+  private unless the blob is still public.
+- **Test:** `TestS3RestoredObjectDoesNotDependOnTheReferenceOfAnother`, `TestEachRestoredObjectIsListedUntilItIsChecked`.
+- **Cost and limits:** The new table `restored_buckets`, and one certificate request per object, or about 130 for one whose reference has ended. Until
+  the check reaches an object, deleting its copy still loses it. A failed partition delays the rest of a bucket. No large catalog was run.
+- **Rejected by reasoning:** Checking the reference in GetObject, which would make reads need a writable gateway, and hide bytes that can be saved.

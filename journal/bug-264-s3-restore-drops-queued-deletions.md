@@ -1,0 +1,10 @@
+# Bug 264: The manual misstated which deletions a restore undoes
+
+- **Found by:** The model tester `catalog`, with `catalog-restore-drops-queued-withdrawal`.
+- **Symptom:** Objects that were deleted or withdrawn within 15 s before a restore stayed public by ID.
+- **Cause:** Until it is due, a deletion exists only in the catalog. The manual compared `--deletion-delay` with the backup's age instead of the
+  deletion's.
+- **Fix:** Only the manual is corrected, so the script still fails. The restored objects are consistent, and repeating the request removes them.
+- **Test:** None.
+- **Cost and limits:** Recording each deletion in the cluster at once was rejected by reasoning: it would keep a restore from undoing a mistaken one,
+  which is the purpose of a long delay.
