@@ -9,3 +9,5 @@
 - **Cost and limits:** The new table `restored_buckets`, and one certificate request per object, or about 130 for one whose reference has ended. Until
   the check reaches an object, deleting its copy still loses it. A failed partition delays the rest of a bucket. No large catalog was run.
 - **Rejected by reasoning:** Checking the reference in GetObject, which would make reads need a writable gateway, and hide bytes that can be saved.
+- **A mistake in the first version:** A repair made a concurrent `put-object-acl` fail with 409, which `TestS3RestoreKeepsTheListedReferenceOfASelfCopy` showed.
+  That request now starts again once if its object had no live reference. A concurrent copy onto the same key can still get 409.

@@ -26,23 +26,31 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 		return newNotImplementedError("Only the canned ACLs private and public-read are implemented.")
 	}
 	return b.visitReadableObject(ctx, bucket.Name, *input.Key, getRequest(ctx).getVersionID(), func(*catalog.Object) error {
-		current, err := b.Catalog.BeginVisibilityChange(b.ctx, bucket, *input.Key, isPublic)
-		if err != nil {
-			return err
-		} else if current == nil {
-			return errNoSuchKey
+		isLive, err := b.changeVisibility(ctx, bucket, *input.Key, isPublic)
+		if !isLive && errors.Is(err, catalog.ErrObjectChanged) { // repairRestoredObject replaces such a reference too.
+			_, err = b.changeVisibility(ctx, bucket, *input.Key, isPublic)
 		}
-		getRequest(ctx).Set(blobIDHeader, current.BlobID.String())
-		isLive, _, err := getReferenceState(b.ctx, b.getClient(ctx), current, current.Reference)
-		if err != nil {
-			return b.translateGatewayError(err)
-		}
-		skipCount, isOutdated, err := b.findLostReferences(b.ctx, b.getClient(ctx), current, isLive)
-		if err != nil || !isOutdated && current.IsPublic == isPublic {
-			return err
-		}
-		return b.replaceReference(b.getWriter(ctx), bucket, current, isPublic, skipCount)
+		return err
 	})
+}
+
+// changeVisibility also reports whether it found the object's previous reference live.
+func (b *backend) changeVisibility(ctx context.Context, bucket *catalog.Bucket, key string, isPublic bool) (isLive bool, _ error) {
+	current, err := b.Catalog.BeginVisibilityChange(b.ctx, bucket, key, isPublic)
+	if err != nil {
+		return false, err
+	} else if current == nil {
+		return false, errNoSuchKey
+	}
+	getRequest(ctx).Set(blobIDHeader, current.BlobID.String())
+	if isLive, _, err = getReferenceState(b.ctx, b.getClient(ctx), current, current.Reference); err != nil {
+		return false, b.translateGatewayError(err)
+	}
+	skipCount, isOutdated, err := b.findLostReferences(b.ctx, b.getClient(ctx), current, isLive)
+	if err != nil || !isOutdated && current.IsPublic == isPublic {
+		return isLive, err
+	}
+	return isLive, b.replaceReference(b.getWriter(ctx), bucket, current, isPublic, skipCount)
 }
 
 // replaceReference gives current a new reference, and deletes the skipCount references that would have preceded it.
