@@ -71,7 +71,11 @@ func joinPath(directory, name string) string {
 
 // putListedFile stores the file at path. If listedInfo is not nil, the opened file must be the one that it describes.
 func (c *Client) putListedFile(ctx context.Context, path string, listedInfo fs.FileInfo, list []Option) (*Certificate, error) {
-	file, err := openFile(ctx, path, os.O_RDONLY)
+	flags := os.O_RDONLY
+	if listedInfo != nil {
+		flags |= nonblockingFlag // Opening a FIFO that has replaced the file would wait for a writer.
+	}
+	file, err := openFile(ctx, path, flags)
 	if err != nil {
 		return nil, err
 	}
