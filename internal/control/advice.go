@@ -51,14 +51,17 @@ func (t *term) updateAdvice() {
 }
 
 // updateProvisionalAdvice keeps gateways reading in an outage that prevents the recovery. A restored state may be
-// arbitrarily old, so it gives none.
+// arbitrarily old, so it gives none until witnesses confirm it.
 func (t *term) updateProvisionalAdvice() {
 	if time.Since(t.provisionalAdviceTime) < progressAdviceInterval {
 		return
 	}
 	t.provisionalAdviceTime = time.Now()
 	var advice *membership.Advice
-	if current := t.getSnapshot(); current.committee != nil && !current.IsRestored {
+	t.mutex.Lock()
+	current, isWithheld := t.current, t.isCommitteeWithheldLocked()
+	t.mutex.Unlock()
+	if current.committee != nil && !isWithheld {
 		advice = t.observeNodes(current).buildAdvice()
 		for partition, shards := range advice.IncompleteSlots {
 			advice.IncompleteSlots[partition] = shards.Subtract(current.History.FinishedSlots[partition])

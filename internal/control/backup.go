@@ -67,7 +67,9 @@ func (c *Controller) RestoreBackup(ctx context.Context, backup membership.Docume
 			return err
 		}
 		next.IsRestored = next.IsRestored || isAhead
-		result.IsPending = next.IsRestored
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		result.IsPending = next.IsRestored || next.IsCollected && t.checkGenesisLocked() != nil
 		return nil
 	})
 	return result, err
@@ -91,13 +93,43 @@ func (s *snapshot) skipLostEpochs(unixSeconds int64) {
 	s.MinEpoch, s.Changes.IsDue = uint64(max(0, unixSeconds)), true
 }
 
+// isCommitteeConfirmedLocked reports whether the intact witnesses intersect every quorum that has stored a later epoch.
+func (t *term) isCommitteeConfirmedLocked() bool {
+	return t.countVotesLocked(t.witnesses, (*session).isIntact).exceedsOneThird()
+}
+
+func (t *term) isCommitteeConfirmed() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.isCommitteeConfirmedLocked()
+}
+
+// mayPrecedeUnmountedStateLocked reports whether the real disks of nodes on empty directories may hold a later committee.
+func (t *term) mayPrecedeUnmountedStateLocked() bool {
+	switch current := t.current; {
+	case current.isRecovered:
+		return false
+	case current.committee == nil:
+		return true
+	case current.IsRestored:
+		return !t.countVotesLocked(t.witnesses, (*session).isIntact).isQuorum()
+	}
+	isRecovering := func(s *session) bool { return s.report.Disk.IsRecovering() }
+	return t.current.IsCollected && !t.isCommitteeConfirmedLocked() && t.countVotesLocked(t.witnesses, isRecovering).exceedsOneThird()
+}
+
+// isCommitteeWithheldLocked reports whether gateways must not get the committee. They would forward it to nodes on
+// empty directories, whose real stores would then count as old.
+func (t *term) isCommitteeWithheldLocked() bool {
+	return t.mayPrecedeUnmountedStateLocked() && !t.isCommitteeConfirmedLocked()
+}
+
 // checkGenesisLocked returns an error while nodes that have run before are on empty directories, and the committee is
-// unknown or only restored. The next epoch would reuse epoch numbers, or outrank the committee on disks that are
-// merely unmounted, so it needs the operator's declaration.
+// unknown, only restored, or collected from too few. The next epoch would reuse epoch numbers, or outrank the committee
+// on disks that are merely unmounted, so it needs the operator's declaration.
 func (t *term) checkGenesisLocked() error {
 	current := t.current
-	if current.isRecovered ||
-		current.committee != nil && (!current.IsRestored || t.countVotesLocked(t.witnesses, (*session).isIntact).isQuorum()) {
+	if !t.mayPrecedeUnmountedStateLocked() {
 		return nil
 	}
 	var nodes []string
@@ -110,6 +142,10 @@ func (t *term) checkGenesisLocked() error {
 	case current.IsRestored:
 		return fmt.Errorf("%w: the restored state is not in use, because unmounted disks may hold a later one; mount them, or "+
 			"give up their data with 'gimbal nodes declare-lost %s'", ErrUnavailable, strings.Join(nodes, " "))
+	case current.IsCollected:
+		return fmt.Errorf("%w: the running processes have the state of epoch %d, but unmounted disks may hold a later one; mount them, "+
+			"or run 'gimbal restore' if a backup exists, and give up their data with 'gimbal nodes declare-lost %s'",
+			ErrUnavailable, current.getEpoch(), strings.Join(nodes, " "))
 	}
 	return fmt.Errorf("%w: the cluster has run before, but no running process has its state; mount the disks, or run "+
 		"'gimbal restore', or start anew with 'gimbal nodes declare-lost %s'", ErrUnavailable, strings.Join(nodes, " "))

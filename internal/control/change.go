@@ -106,9 +106,13 @@ func (t *term) queueChange(next *snapshot, change Change) error {
 	if !next.isRecovered {
 		return errNotLeader
 	}
-	if err := next.queueRevocations(change.Revoke, t.getWriterKeys(next)); err != nil {
+	if err := next.queueRevocations(change.Revoke, t.getWriterKeys(next), change.IsForced); err != nil {
 		return err
 	}
+	change.Remove = slices.DeleteFunc(slices.Clone(change.Remove), func(node committee.NodeID) bool {
+		_, isMember := next.findMember(node)
+		return !isMember && next.isRevocationQueued(node)
+	})
 	change.Activate = slices.Concat(change.Activate, next.findReweightedNodes(change.Weights))
 	if err := next.editMembers(change); err != nil {
 		return err

@@ -105,9 +105,12 @@ func checkActivations(previous *snapshot, change Change, plan epochPlan) error {
 		if _, isListed := previous.committee.GetMember(node); !isListed || previous.committee.GetSlotCount(node) > 0 {
 			continue
 		}
+		// A node looks for its key in its own committee.
+		reported := plan.cluster.Nodes[node]
+		mayAwaitItsKey := reported.HasUnknownKey && reported.Epoch < previous.getEpoch()
 		switch condition, cause := plan.cluster.GetCondition(node); {
 		case cause == rotation.CauseDown || cause == rotation.CauseStoreClosed || cause == rotation.CauseLagging ||
-			!plan.cluster.Details[node].Reachability.IsReachable():
+			mayAwaitItsKey || !plan.cluster.Details[node].Reachability.IsReachable():
 			// The client repeats the call, which gives a node that has just been started the time to report and be probed.
 			return fmt.Errorf("%w: node %s cannot gain slots: %s", ErrUnavailable, node, cause)
 		case condition != rotation.Eligible:

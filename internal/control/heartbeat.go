@@ -200,9 +200,8 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 	if !isGateway {
 		acceptance = t.getAcceptanceLocked(node, poll)
 	}
-	// A gateway can use a stale committee to read from the minority of nodes that is up. It would forward a
-	// restored one to nodes on empty directories, whose real stores would then count as old.
-	sendsState := current.isRecovered || isGateway && t.isStalledLocked() && !current.IsRestored
+	// A gateway can use a stale committee to read from the minority of nodes that is up.
+	sendsState := current.isRecovered || isGateway && t.isStalledLocked() && !t.isCommitteeWithheldLocked()
 	sendsRestrictions := !isGateway && t.storesRestrictionsLocked(node, poll)
 	if (sendsState || sendsRestrictions) && poll.PolicyVersion < current.policy.Version {
 		if t.startPolicyTransferLocked(peer, s) {

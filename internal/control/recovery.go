@@ -29,10 +29,10 @@ func (t *term) finishRecovery() error {
 		if next.committee == nil {
 			next.GenesisID = rand.Uint64() | 1
 		}
-		if next.IsRestored || next.committee == nil && t.hasDeclaredStoreLoss() {
+		if next.IsRestored || (next.committee == nil || next.IsCollected && !t.isCommitteeConfirmed()) && t.hasDeclaredStoreLoss() {
 			next.skipLostEpochs(t.config.Now().Unix())
 		}
-		next.IsRestored = false
+		next.IsRestored, next.IsCollected = false, false
 		if next.hasReservation() {
 			// The previous leader may have signed the reserved number.
 			next.reserveEpoch()
@@ -86,7 +86,10 @@ func (t *term) mergeDocuments(documents membership.Documents) error {
 	if err != nil {
 		return newInvalidError("%v", err)
 	}
-	return t.commitState(func(next *snapshot) error { return t.mergeSnapshot(next, other, checkpointEpoch) })
+	return t.commitState(func(next *snapshot) error {
+		next.IsCollected = next.IsCollected || next.committee == nil && other.committee != nil
+		return t.mergeSnapshot(next, other, checkpointEpoch)
+	})
 }
 
 // mergeSnapshot merges other, whose checkpoint is of checkpointEpoch, into next.
@@ -133,7 +136,7 @@ func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 	if other.revision > s.revision && !s.isRecovered {
 		own := s.state
 		s.state = other.state
-		s.Acceptances, s.Restrictions, s.IsRestored = own.Acceptances, own.Restrictions, own.IsRestored
+		s.Acceptances, s.Restrictions, s.IsRestored, s.IsCollected = own.Acceptances, own.Restrictions, own.IsRestored, own.IsCollected
 		if !isSameEpoch && other.reservedEpoch <= s.getEpoch() {
 			// Applying the changes of other again would undo later ones.
 			s.Changes = own.Changes

@@ -38,7 +38,7 @@ func (s *snapshot) checkCredential(credential *identity.Credential) error {
 }
 
 // queueRevocations adds peers to the pending changes. keys are the writer keys, which name the gateways.
-func (s *snapshot) queueRevocations(peers []identity.Peer, keys []committee.WriterKey) error {
+func (s *snapshot) queueRevocations(peers []identity.Peer, keys []committee.WriterKey, isForced bool) error {
 	for _, peer := range peers {
 		_, isMember := s.findMember(committee.NodeID(peer.ID))
 		hasWriterKey := slices.ContainsFunc(keys, func(key committee.WriterKey) bool { return key.Gateway == peer.ID })
@@ -48,7 +48,13 @@ func (s *snapshot) queueRevocations(peers []identity.Peer, keys []committee.Writ
 		case peer.HoldsAuthority():
 			return newInvalidError("%s holds the cluster's private keys, and cannot be revoked", peer)
 		case peer.Role == identity.RoleNode && !isMember, peer.Role == identity.RoleGateway && !hasWriterKey:
-			return newInvalidError("no %s is named %q", peer.Role, peer.ID)
+			// Only a cluster that has skipped lost epochs can have issued a certificate to a name that it lacks.
+			if s.MinEpoch == 0 {
+				return newInvalidError("no %s is named %q", peer.Role, peer.ID)
+			}
+			if !isForced {
+				return newInvalidError("no %s is named %q; if it enrolled in an epoch that was lost, add --force", peer.Role, peer.ID)
+			}
 		}
 		if !slices.Contains(s.Changes.Revoke, peer) {
 			s.Changes.Revoke = append(s.Changes.Revoke, peer)

@@ -52,6 +52,8 @@ type state struct {
 	Admins map[string]bool `cbor:"66,keyasint,omitempty"`
 	// IsRestored means that a backup has supplied a committee since the latest recovery.
 	IsRestored bool `cbor:"65,keyasint,omitempty"`
+	// IsCollected means that a node or gateway has supplied a leader's first committee since the latest recovery.
+	IsCollected bool `cbor:"68,keyasint,omitempty"`
 
 	Schedule            rotation.Schedule              `cbor:"20,keyasint,omitzero"`
 	MaintenanceEndTimes map[committee.NodeID]time.Time `cbor:"21,keyasint,omitempty"`
