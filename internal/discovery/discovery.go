@@ -163,7 +163,8 @@ func (m *Monitor) runRound(ctx context.Context) time.Duration {
 	isReached := result.reachedCount >= current.Params.GetDecodeThreshold()
 	// A gateway that has reached nobody since its start has no cache to serve, even if the whole cluster is down.
 	isUnconfirmed := !m.hasReachedShards && !agent.HasControllerContact()
-	m.recordReachability(isReached, isUnconfirmed || isReachedByPeer || agent.HasControllerContact() && areShardsUp(agent.GetView()))
+	isRejected := result.rejectedCount >= current.Params.GetDecodeThreshold()
+	m.recordReachability(isReached, isUnconfirmed || isRejected || isReachedByPeer || agent.HasControllerContact() && areShardsUp(agent.GetView()))
 	if !result.hasQuorum {
 		return retryInterval
 	}
@@ -173,6 +174,8 @@ func (m *Monitor) runRound(ctx context.Context) time.Duration {
 // queryResult is what the owners of witnessPartition answered.
 type queryResult struct {
 	reachedCount int
+	// rejectedCount is the number of shards whose owners run, but reject this gateway's connections.
+	rejectedCount int
 	// hasQuorum means that 2f + 1 shards are in the queried epoch, and have a policy but no newer one.
 	hasQuorum bool
 }
@@ -185,8 +188,11 @@ func (m *Monitor) queryWitnesses(ctx context.Context, current *committee.Committ
 		}
 	}
 	voteCount := 0
-	m.exchangeDocuments(ctx, targets, func(target rpc.Target, reply wire.CommitteeExchange) bool {
-		shardCount := current.GetOwnedShards(committee.NodeID(target.ID), witnessPartition).Count()
+	countShards := func(target rpc.Target) int {
+		return current.GetOwnedShards(committee.NodeID(target.ID), witnessPartition).Count()
+	}
+	rejectingTargets := m.exchangeDocuments(ctx, targets, func(target rpc.Target, reply wire.CommitteeExchange) bool {
+		shardCount := countShards(target)
 		result.reachedCount += shardCount
 		version, _ := m.config.Agent.GetSignedPolicy()
 		// A node without a policy may have lost the newest one.
@@ -197,6 +203,9 @@ func (m *Monitor) queryWitnesses(ctx context.Context, current *committee.Committ
 		result.hasQuorum = voteCount >= current.Params.GetQuorum()
 		return result.hasQuorum || m.config.Agent.GetCommittee() != current
 	})
+	for _, target := range rejectingTargets {
+		result.rejectedCount += countShards(target)
+	}
 	return result
 }
 
@@ -227,9 +236,10 @@ func (m *Monitor) sampleTargets(targets []rpc.Target) []rpc.Target {
 
 // exchangeDocuments asks all targets at once. It installs the newer documents of each reply and then passes it
 // to isDone, one reply at a time, until that returns true, every call has ended or exchangeTimeout has passed.
+// It returns the targets that had rejected the connection by then.
 func (m *Monitor) exchangeDocuments(
 	ctx context.Context, targets []rpc.Target, isDone func(rpc.Target, wire.CommitteeExchange) bool,
-) {
+) (rejectingTargets []rpc.Target) {
 	agent := m.config.Agent
 	version, _ := agent.GetSignedPolicy()
 	header := wire.CommitteeExchange{PolicyVersion: &version}
@@ -257,6 +267,9 @@ func (m *Monitor) exchangeDocuments(
 	for range targets {
 		var reply wire.CommitteeExchange
 		received := <-answers
+		if errors.Is(received.err, rpc.ErrRejected) {
+			rejectingTargets = append(rejectingTargets, received.target)
+		}
 		if received.err != nil || codec.Unmarshal(received.part.Header, &reply) != nil {
 			continue
 		}
@@ -268,9 +281,10 @@ func (m *Monitor) exchangeDocuments(
 			_ = agent.InstallCommittee(received.part.Payload)
 		}
 		if isDone(received.target, reply) {
-			return
+			break
 		}
 	}
+	return rejectingTargets
 }
 
 // areShardsUp reports whether the advice of view lists f + 1 shards of witnessPartition as up.

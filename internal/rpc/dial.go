@@ -119,10 +119,14 @@ func (e *Endpoint) getClient(key routeKey) (*clientConnection, error) {
 func (e *Endpoint) runClient(client *clientConnection, key routeKey, previousErr error) {
 	target := key.target
 	conn, cause := e.dialTarget(client, target, previousErr)
-	if cause == nil {
+	isAuthenticated := cause == nil
+	if isAuthenticated {
 		cause = client.run(conn)
 	}
 	err := fmt.Errorf("%w: %s %s at %s: %s", ErrUnavailable, target.Role, target.ID, target.Address, cause.Error())
+	if isAuthenticated && !client.hasAnswered {
+		err = fmt.Errorf("%w: %w", err, ErrRejected)
+	}
 	if !isOrderlyClose(cause) && previousErr == nil {
 		e.logger.Debug("connection failed", "peer", target.ID, "address", target.Address, "error", cause)
 	}

@@ -22,6 +22,9 @@ var (
 	// ErrUnavailable means that the target could not be dialed or that the connection failed.
 	// The handler may or may not have run.
 	ErrUnavailable = errors.New("rpc: peer is unavailable")
+	// ErrRejected accompanies ErrUnavailable if the target proved its identity, but the connection ended before its first
+	// reply. That is how a process refuses a revoked caller.
+	ErrRejected = errors.New("no reply followed the handshake")
 	// ErrOverloaded means that a limit on calls or buffered bytes was reached, at either end.
 	ErrOverloaded = errors.New("rpc: too many calls or buffered bytes")
 	// ErrTooLarge means that a message exceeds MaxMessageSize.

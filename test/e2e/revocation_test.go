@@ -119,3 +119,21 @@ func TestRevokedOperatorStaysRefusedAfterTheControllersLoseTheirDisks(t *testing
 	})
 	require.NotContains(t, c.runOperatorCommand(t, "token", "list"), "late")
 }
+
+func TestRevokedGatewayWithoutAControllerIsNotReady(t *testing.T) {
+	t.Parallel()
+	operatorDirectory, hosts, gateway := deployCluster(t)
+	second, revoked := addUncachedGateway(t, operatorDirectory, gateway.token)
+	second.waitUntilReady(t)
+	require.NoError(t, second.process.command.Process.Signal(syscall.SIGSTOP))
+	requireSuccess(t, "", "revoke", "gateway", second.id, "--dir", operatorDirectory)
+	for _, node := range hosts[3:7] {
+		waitUntil(t, func(c *assert.CollectT) { assert.False(c, isAdmitted(c, second.directory, node.ip+testPort)) })
+	}
+	for _, controller := range hosts[:3] {
+		controller.process.stopWithSignal(t, syscall.SIGKILL)
+	}
+	require.NoError(t, second.process.command.Process.Signal(syscall.SIGCONT))
+	waitForStatusCode(t, revoked, http.MethodGet, "/readyz", http.StatusServiceUnavailable)
+	gateway.sendRequest(t, http.MethodGet, "/readyz", nil).requireStatus(t, http.StatusOK)
+}
