@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,8 @@ const (
 	// resolutionDelay lets a locked commit arrive before the owners are asked for it.
 	resolutionDelay   = wire.CommitLockTimeout / 4
 	resolutionTimeout = wire.CommitLockTimeout + time.Second
+	// minFailureDuration limits the rate of failed resolutions, since a gateway repeats a failed vote within milliseconds.
+	minFailureDuration = 400 * time.Millisecond
 )
 
 // inDoubtCommits holds the commits in doubt, in memory.
@@ -47,6 +50,8 @@ type inDoubtCommit struct {
 	// committee is that in which the lock arrived.
 	committee *committee.Committee
 	timer     *time.Timer
+	// failedOwner is an owner that has prevented the latest resolution.
+	failedOwner atomic.Pointer[committee.NodeID]
 }
 
 // isIncludedIn reports whether record, which applies to the commit's reference, is that of the commit or replaces it.
@@ -116,7 +121,9 @@ func (s *service) resolveCommit(commit *inDoubtCommit) error {
 	_, err, _ := s.inDoubt.resolutions.Do(fmt.Sprint(commit.ID), func() (any, error) {
 		id := commit.basis.ID
 		if slices.Contains(s.inDoubt.listCommits(id), commit) && s.isInDoubt(commit) {
+			startTime := time.Now()
 			if err := s.mergeCommitOutcomes(commit); err != nil && s.isInDoubt(commit) {
+				time.Sleep(minFailureDuration - time.Since(startTime))
 				return nil, fmt.Errorf("a write of blob %s is in doubt: %w", id, err)
 			}
 		}
@@ -133,6 +140,14 @@ func (s *service) mergeCommitOutcomes(commit *inDoubtCommit) error {
 	current, partition := s.config.Agent.GetView().Committee, s.params.GetPartition(commit.basis.ID)
 	owners := wire.GetOwners(current, partition)
 	maps.Copy(owners, wire.GetOwners(commit.committee, partition))
+	// Every vote on every owner resolves, so the others are asked again only once that owner has answered.
+	if failed := commit.failedOwner.Load(); failed != nil && !owners[*failed].IsEmpty() {
+		if member, isMember := current.GetMember(*failed); isMember && !member.Lost {
+			if err := s.mergeCommitOutcome(ctx, commit, member); err != nil {
+				return err
+			}
+		}
+	}
 	var calls errgroup.Group
 	for owner := range owners {
 		if member, isMember := current.GetMember(owner); isMember && !member.Lost {
@@ -140,6 +155,8 @@ func (s *service) mergeCommitOutcomes(commit *inDoubtCommit) error {
 				err := s.mergeCommitOutcome(ctx, commit, member)
 				if !s.isInDoubt(commit) {
 					cancel()
+				} else if err != nil {
+					commit.failedOwner.Store(&owner)
 				}
 				return err
 			})
