@@ -10,3 +10,16 @@
 - **Expected failure.** `TestHandoverCopiesUndecidedRecordsAboveTheStoreLimit`.
 
 It first had the number 403, which belongs to another section.
+
+## Why the limit stays
+
+While the node is silent, each of these records may be certified or forged (bug 246). So the successor has four choices.
+
+| Choice | Result |
+|---|---|
+| Merge the excess | A forged tombstone deletes a saved blob. |
+| Drop the excess | A certified write is denied. |
+| Store them all | One lying node with a stolen key fills the memory or the disks of all its peers. In one trial without the limit, the test had not ended after 75 s, on an overloaded machine. |
+| Store a summary, and abstain from everything that it covers | That node makes the partition answer 503, which is worse than a handover that waits. |
+
+Waiting loses nothing and gives no wrong answer.

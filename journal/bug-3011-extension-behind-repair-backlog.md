@@ -7,6 +7,6 @@
 - **Test.** `TestExtensionsSucceedBehindABacklogOfRepairs`.
 - **Tried.** Counting rebuilt groups: 18 of 40 writes still got 503, all after 187 s. Probably the 20 concurrent repairs on that link ended in bursts over 10 s apart.
 - **Cost.** A new optional field of the commit's reply. Such a write now lasts as long as the repair, and a lying node can prolong one that has no quorum.
-- **Limit.** The script still fails, through its client's timeout of 60 s. Without that, all 40 writes succeeded, the last after 395 s, on an overloaded machine. With four at a time, 11 of 12 ended within 60 s, and none did before.
+- **Limit.** The script still fails, through its client's timeout of 60 s. Without that, all 40 writes succeeded, the last after 395 s, on an overloaded machine. With four at a time, 11 of 12 succeeded within 60 s, and none did before.
   Fewer than `2f + 1` shards hold these blobs, so each of the 20 missing pairs needs a full decode: 1.7 GB, or 270 s of that link. One decode for all shards of a node would save three quarters of it.
   A pair that is queued at a source of a handover is not advanced.

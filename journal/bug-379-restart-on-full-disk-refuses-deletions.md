@@ -15,3 +15,11 @@
   A prototype refused such commits and skipped their records in the index sync once the reserve was in use. It kept 15 of 16 files, but the DELETE still failed for 40 s.
   By the code, a restarted node votes only after a complete round (I1), which needs every record. No finite reserve holds those, so a fix needs votes from a partial index.
   `TestStoreAcknowledgesAfterManyUploadsAndARestartOnAFullDisk` is the expected failure.
+- **Why it stays open.** No further fix was built; this is reasoning.
+
+  | Option | Obstacle |
+  |---|---|
+  | Acknowledge without a write | After a crash, the node has no tombstone and an old snapshot passes for current, so a 204 could be undone (D11). |
+  | Pay with the deleted pairs' blocks | A small pair frees no whole block, and the other program can take what is freed. |
+  | Store tombstones in the names of empty files | Directories and inodes need blocks too, and on a copy-on-write file system so does every change. |
+  | Vote from a partial index | This would cover the drained reserve. But the vote could miss a later generation, so it changes I1 and the protocol. It is the one option left, and is untried. |
