@@ -12,4 +12,4 @@
 
 **Cost.** `--replace` with unchanged keys now revokes the earlier certificate too.
 
-**Limit.** Without the flag, new keys are still accepted for an admin's name, since no list of admins exists, and for a gateway whose keys are all retired and whose name was once revoked.
+**Limit.** Without the flag, new keys are still accepted for a gateway whose keys are all retired and whose name was once revoked. For admins, see [bug 269](bug-269-admin-keys-need-no-replace.md).

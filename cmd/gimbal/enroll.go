@@ -88,7 +88,11 @@ func (c *enrollApproveCommand) Run(ctx context.Context, g *globals) error {
 	if _, err := authority.SignKeys(credential, *request.Keys); err != nil {
 		return err
 	}
-	if credential.EnrollmentEpoch, err = c.registerProcess(ctx, control.NewClient(self, c.ControllerAddresses), request); err != nil {
+	client := control.NewClient(self, c.ControllerAddresses)
+	if credential.EnrollmentEpoch, err = c.registerProcess(ctx, client, request); err == nil && credential.Peer.Role == identity.RoleAdmin {
+		_, err = client.ApplyChange(ctx, control.Change{AddAdmin: credential.Peer.ID, AdminKey: request.Keys.TLSKey})
+	}
+	if err != nil {
 		return err
 	}
 	grant, err := cluster.NewGrant(authority, credential, request.ProcessSpec, c.ControllerAddresses)
@@ -111,7 +115,10 @@ func (c *enrollApproveCommand) registerProcess(ctx context.Context, client *cont
 	earlier := earlierEnrollment{exists: true}
 	switch peer.Role {
 	case identity.RoleAdmin:
-		_, err = client.ApplyChange(ctx, control.Change{AddAdmin: peer.ID})
+		if c.ShouldReplace {
+			// The revocation needs a recorded name.
+			_, err = client.ApplyChange(ctx, control.Change{AddAdmin: peer.ID})
+		}
 	case identity.RoleGateway:
 		added := committee.WriterKey{PublicKey: request.Keys.SigningKey, Gateway: peer.ID}
 		if earlier, err = checkWriterKey(current, added); !earlier.isReadOnly {

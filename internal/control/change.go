@@ -34,8 +34,10 @@ type Change struct {
 	// RetireWriterKeys lists key IDs that may sign no new commit record.
 	RetireWriterKeys []uint32 `json:"retire_writer_keys,omitempty"`
 
-	// AddAdmin records the name of an admin. It needs no epoch, so the other fields must be empty.
+	// AddAdmin records the name of an admin. It needs no epoch, so all other fields but AdminKey must be empty.
 	AddAdmin string `json:"add_admin,omitempty"`
+	// AdminKey, unless empty, is that admin's TLS key. It replaces a recorded one only after a revocation.
+	AdminKey []byte `json:"admin_key,omitempty"`
 
 	// Revoke voids all certificates that these processes hold. It retires the writer keys of a gateway,
 	// except those in AddWriterKeys.

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/identity"
 )
@@ -30,7 +31,7 @@ func (c *Controller) addAdmin(ctx context.Context, change Change) (ChangeResult,
 	if err := (identity.Peer{Role: identity.RoleAdmin, ID: change.AddAdmin}).Validate(); err != nil {
 		return ChangeResult{}, newInvalidError("%v", err)
 	}
-	if !reflect.DeepEqual(change, Change{AddAdmin: change.AddAdmin}) {
+	if !reflect.DeepEqual(change, Change{AddAdmin: change.AddAdmin, AdminKey: change.AdminKey}) {
 		return ChangeResult{}, newInvalidError("add_admin cannot be combined with another change")
 	}
 	t, err := c.waitForTerm(ctx, true)
@@ -40,9 +41,22 @@ func (c *Controller) addAdmin(ctx context.Context, change Change) (ChangeResult,
 	err = t.commitState(func(next *snapshot) error {
 		allocateMap(&next.Admins)
 		next.Admins[change.AddAdmin] = true
-		return nil
+		if len(change.AdminKey) == 0 {
+			return nil
+		}
+		return next.recordAdminKey(change.AddAdmin, blob.Sum(change.AdminKey))
 	})
 	return ChangeResult{Epoch: t.getSnapshot().getEpoch()}, err
+}
+
+func (s *snapshot) recordAdminKey(name string, hash blob.Hash) error {
+	recorded, isRecorded := s.AdminKeys[name]
+	if isRecorded && recorded.Hash != hash && s.committee.GetRevocationEpoch(identity.RoleAdmin.String(), name) <= recorded.EnrollmentEpoch {
+		return newInvalidError("admin %s is already enrolled with other keys: choose another ID, or pass --replace to revoke them", name)
+	}
+	allocateMap(&s.AdminKeys)
+	s.AdminKeys[name] = adminKey{Hash: hash, EnrollmentEpoch: s.getEpoch()}
+	return nil
 }
 
 // checkEnrollment refuses a caller that may not approve requests. If no epoch can start and change would not alter the

@@ -50,6 +50,8 @@ type state struct {
 	MinEpoch uint64 `cbor:"61,keyasint,omitempty"`
 	// Admins holds the names of the enrolled admins, except those that an earlier release or a lost state enrolled.
 	Admins map[string]bool `cbor:"66,keyasint,omitempty"`
+	// AdminKeys holds the latest approved key of each of those, if it is known.
+	AdminKeys map[string]adminKey `cbor:"69,keyasint,omitempty"`
 	// IsRestored means that a backup has supplied a committee since the latest recovery.
 	IsRestored bool `cbor:"65,keyasint,omitempty"`
 	// IsCollected means that a node or gateway has supplied a leader's first committee since the latest recovery.
@@ -106,6 +108,11 @@ type startedRotation struct {
 	RequestID   uint64 `cbor:"1,keyasint"`
 	Epoch       uint64 `cbor:"2,keyasint"`
 	IsCancelled bool   `cbor:"3,keyasint,omitempty"`
+}
+
+type adminKey struct {
+	Hash            blob.Hash `cbor:"1,keyasint"`
+	EnrollmentEpoch uint64    `cbor:"2,keyasint"`
 }
 
 type quarantine struct {

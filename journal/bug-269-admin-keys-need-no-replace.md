@@ -1,0 +1,9 @@
+# Bug 269: an admin's new keys needed no `--replace`
+
+- **Found by** the model tester `restore`, with `restore-admin-keys-need-no-replace`.
+- **Symptom.** The approval succeeded, and the old keys kept their access.
+- **Cause.** The controllers recorded only the names of admins.
+- **Fix.** They record the hash of each approved TLS key with its epoch, and refuse another until a later epoch has revoked the name.
+- **Test.** `TestNewKeysOfAnAdminNeedReplaceUnlessItIsRevoked` fails without the fix and passes with it. The script passes.
+- **Cost.** One more optional field in the checkpoint, which a leader of 253fbd9 drops.
+- **Limit.** An admin that enrolled under an earlier release, or after a restored backup, has no record until its next approval.
