@@ -1,4 +1,4 @@
-# Bug 4501: `activate` called a node's new key not enrolled
+# Bug 4002: `activate` called a node's new key not enrolled
 
 - **Found by** the model tester `restore`, with `restore-activate-refuses-new-key`.
 - **Symptom.** The command failed directly after the start of a node with new keys and its earlier data directory.
