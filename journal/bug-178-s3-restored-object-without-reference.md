@@ -11,3 +11,6 @@
 - **Rejected by reasoning:** Checking the reference in GetObject, which would make reads need a writable gateway, and hide bytes that can be saved.
 - **A mistake in the first version:** A repair made a concurrent `put-object-acl` fail with 409, which `TestS3RestoreKeepsTheListedReferenceOfASelfCopy` showed.
   That request now starts again once if its object had no live reference. A concurrent copy onto the same key can still get 409.
+- **A gap in the fix:** The model tester `replica` restarted an instance during the check (`replica-interrupted-repair-loses-object`). The uncommitted
+  reference of a repair was taken for an ACL change, and then expired. Now only a number that the catalog has not allocated counts
+  (`TestS3RepeatsAnInterruptedRepairOfARestoredObject`). So an object whose ACL change was in progress during the backup is repaired too, which undoes such a publication.

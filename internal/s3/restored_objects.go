@@ -91,10 +91,8 @@ func (b *backend) repairRestoredObject(w writer, bucket *catalog.Bucket, object 
 	if err != nil {
 		return err
 	}
-	if number := object.ReferenceNumber + skipCount; number > 0 { // Its ACL may have changed since the backup.
-		if isLive, _, err := getReferenceState(b.ctx, cluster, object, object.GetNumberedReference(number)); isLive || err != nil {
-			return err
-		}
+	if isKept, err := b.hasLiveLostReference(cluster, bucket, object, skipCount); isKept || err != nil {
+		return err
 	}
 	_, err = b.accounts.getClient("").Stat(b.ctx, object.BlobID)
 	if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrBlocked) {
@@ -106,4 +104,21 @@ func (b *backend) repairRestoredObject(w writer, bucket *catalog.Bucket, object 
 	}
 	b.Logger.Info("restored reference", "path", "/"+bucket.Name+"/"+object.Key, "is_public", isPublic, "error", err)
 	return err
+}
+
+// hasLiveLostReference reports whether a change of the ACL since the backup has given object a live reference. One that
+// this catalog has allocated does not count: it may belong to a repair that never commits.
+func (b *backend) hasLiveLostReference(
+	cluster *client.Client, bucket *catalog.Bucket, object *catalog.Object, skipCount int,
+) (bool, error) {
+	if skipCount == 0 {
+		return false, nil
+	}
+	if latest, err := b.Catalog.FindObject(b.ctx, bucket, object.Key); err != nil {
+		return false, err
+	} else if latest == nil || latest.ReferenceNumber != object.ReferenceNumber {
+		return false, catalog.ErrObjectChanged
+	}
+	isLive, _, err := getReferenceState(b.ctx, cluster, object, object.GetNumberedReference(object.ReferenceNumber+skipCount))
+	return isLive, err
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -138,4 +139,30 @@ func TestS3RestoredObjectDoesNotDependOnTheReferenceOfAnother(t *testing.T) {
 	require.Equal(t, "BlobDeleted", b.getContentID(t, "lost"))
 	s.requireAnonymousStatuses(t, "/bucket/private", []byte("private"), http.StatusForbidden, http.StatusNotFound)
 	s.requireAnonymousStatuses(t, "/bucket/public", []byte("public"), http.StatusOK, http.StatusOK)
+}
+
+func TestS3RepeatsAnInterruptedRepairOfARestoredObject(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	require.NoError(t, b.copyObject("copy", b, "key"))
+	restoreBackup := s.server.writeBackup(t)
+	require.NoError(t, b.deleteObject("key"))
+	s.server.waitUntilCollected(t)
+	isHeld, _ := s.proxy.holdNextWrite(t, "/extend")
+	restoreBackup()
+	<-isHeld
+	s.server.process.stopWithSignal(t, syscall.SIGKILL)
+	s.server.startProcess(t)
+	waitUntil(t, func(c *assert.CollectT) {
+		require.Contains(c, s.server.process.getOutput(), "checked all restored objects")
+	})
+	require.Contains(t, s.server.process.getOutput(), "restored reference")
+	require.NoError(t, b.deleteObject("copy"))
+	waitUntil(t, func(c *assert.CollectT) {
+		permanent := slices.DeleteFunc(s.listReferences(t, c), func(r listedReference) bool { return r.ExpiresAt != nil })
+		require.Len(c, permanent, 1)
+		require.Regexp(c, `^s3/\w+/\d+$`, permanent[0].Name)
+	})
+	require.Equal(t, computeID([]byte("bucket")), b.getContentID(t, "key"))
 }
