@@ -13,4 +13,7 @@
   That request now starts again once if its object had no live reference. A concurrent copy onto the same key can still get 409.
 - **A gap in the fix:** The model tester `replica` restarted an instance during the check (`replica-interrupted-repair-loses-object`). The uncommitted
   reference of a repair was taken for an ACL change, and then expired. Now only a number that the catalog has not allocated counts
-  (`TestS3RepeatsAnInterruptedRepairOfARestoredObject`). So an object whose ACL change was in progress during the backup is repaired too, which undoes such a publication.
+  (`TestS3RepeatsAnInterruptedRepairOfARestoredObject`). So an object whose ACL change was in progress during the backup is repaired too.
+- **Two more finds of that tester:** A repair counted as a withdrawal, and deleted a public reservation that the fix of bug 266 keeps
+  (`replica-repair-withdraws-acknowledged-write`). It now ends none (`TestRepairEndsNoPublicWriteOfABackup`). An owner without a working key keeps the check
+  from finishing (`replica-restore-check-never-finishes`). That remains; the log now names each checked bucket.

@@ -58,7 +58,7 @@ func (b *backend) replaceReference(
 	w writer, bucket *catalog.Bucket, current *catalog.Object, isPublic bool, skipCount int,
 ) (err error) {
 	next, cluster := *current, b.accounts.getClient(w.account.SessionToken)
-	next.IsPublic = isPublic
+	next.IsPublic, next.IsRepair = isPublic, w.isRepair
 	if next.Reference, err = b.Catalog.AllocateReference(b.ctx, bucket, current, skipCount); err != nil {
 		return err
 	}

@@ -29,10 +29,11 @@ import (
 type writer struct {
 	account       auth.Account
 	confirmCaller func() error
+	isRepair      bool
 }
 
 func (b *backend) getWriter(ctx context.Context) writer {
-	return writer{getAccount(ctx), func() error { return b.confirmCaller(ctx) }}
+	return writer{account: getAccount(ctx), confirmCaller: func() error { return b.confirmCaller(ctx) }}
 }
 
 // assignReference gives object a new reference, and returns the options of step 1.

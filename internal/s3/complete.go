@@ -157,7 +157,7 @@ func (b *backend) runCompletion(c *completion) error {
 		return err
 	}
 	c.object.BlobID = c.blobID
-	return b.commitObject(writer{c.account, c.confirmCaller}, c.bucket, c.object, c.checkCommit, func() error {
+	return b.commitObject(writer{account: c.account, confirmCaller: c.confirmCaller}, c.bucket, c.object, c.checkCommit, func() error {
 		return b.Catalog.CompleteUpload(b.ctx, c.bucket, c.upload, c.object, c.checkCommit, c.confirmCaller)
 	})
 }

@@ -40,6 +40,7 @@ func (b *backend) checkRestoredBucket(bucket *catalog.Bucket) error {
 		if err != nil {
 			return err
 		} else if len(objects) == 0 {
+			b.Logger.Info("checked a restored bucket", "bucket", bucket.Name)
 			return b.Catalog.RecordCheckedObjects(b.ctx, bucket, nil)
 		}
 		w, err := b.getBackgroundWriter(bucket.Owner)
@@ -71,7 +72,7 @@ func (b *backend) getBackgroundWriter(owner string) (writer, error) {
 			continue
 		}
 		if checked := b.accounts.getCheckedKey(key.AccessKey, 0); checked.err == nil {
-			return writer{checked.account, func() error { return nil }}, nil
+			return writer{account: checked.account, confirmCaller: func() error { return nil }, isRepair: true}, nil
 		}
 	}
 	return writer{}, fmt.Errorf("no gateway has accepted an access key of owner %q", owner)

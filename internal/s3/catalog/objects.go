@@ -27,6 +27,8 @@ type Object struct {
 	// InitialOrigin is the GetOrigin of the key's object when the write began, or empty if it had none. Only a multipart upload
 	// stores it, and one from an earlier release has nil.
 	InitialOrigin *string `json:",omitempty"`
+	// IsRepair marks a new reference that no client has requested, which therefore ends no reservation of its key.
+	IsRepair bool `json:"-"`
 	Details
 }
 
@@ -144,7 +146,7 @@ func (t *transaction) deleteObject(bucket *Bucket, key string, next *Object, che
 	if err := check(current); err != nil {
 		return err
 	}
-	if next == nil || !next.IsPublic {
+	if next == nil || !next.IsRepair && !next.IsPublic {
 		if err := t.limitPublicReservations(bucket, key); err != nil {
 			return err
 		}
@@ -161,7 +163,7 @@ func (t *transaction) deleteObject(bucket *Bucket, key string, next *Object, che
 			return err
 		}
 	}
-	if next == nil || !next.IsPublic || next.BlobID != current.BlobID {
+	if next == nil || !next.IsRepair && (!next.IsPublic || next.BlobID != current.BlobID) {
 		if err := t.expirePublicReservations(bucket, current); err != nil {
 			return err
 		}

@@ -11,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/stdlib"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -107,7 +109,19 @@ func TestReadSucceedsAfterIdleConnectionsAreDropped(t *testing.T) {
 
 func TestTimedOutCommitIsInvisibleUntilItIsReplicated(t *testing.T) {
 	t.Parallel()
+	requireInvisibleCommit(t, func(_ net.Conn, cancel func()) { cancel() })
+}
+
+func TestCommitOfAClosedConnectionIsInvisibleUntilItIsReplicated(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 175)
+	requireInvisibleCommit(t, func(socket net.Conn, _ func()) { socket.Close() })
+}
+
+// requireInvisibleCommit calls interruptCommit with the socket and the cancellation of a commit that waits for a replica.
+func requireInvisibleCommit(t *testing.T, interruptCommit func(socket net.Conn, cancel func())) {
 	f := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
+	f.writer.SetMaxOpenConns(1)
 	object := f.reserveObject(t, "key", time.Hour)
 	setStandby := func(name string) {
 		for _, statement := range []string{"ALTER SYSTEM SET synchronous_standby_names = '" + name + "'", "SELECT pg_reload_conf()"} {
@@ -126,13 +140,21 @@ func TestTimedOutCommitIsInvisibleUntilItIsReplicated(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	var socket net.Conn
+	connection, err := f.writer.Conn(ctx)
+	require.NoError(t, err)
+	require.NoError(t, connection.Raw(func(driverConnection any) error {
+		socket = driverConnection.(*stdlib.Conn).Conn().PgConn().Conn()
+		return nil
+	}))
+	require.NoError(t, connection.Close())
 	result := make(chan error, 1)
 	go func() { result <- f.PutObject(ctx, f.bucket, object, allowChange, confirmCaller) }()
 	require.Eventually(t, func() bool {
 		session, _ := queryRow[number](t.Context(), f, nil, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = 'commit'")
 		return session != nil
 	}, time.Minute, 50*time.Millisecond)
-	cancel()
+	interruptCommit(socket, cancel)
 	requireCode(t, "ServiceUnavailable", <-result)
 	isVisible := func() bool {
 		found, _ := f.FindObject(t.Context(), f.bucket, "key")

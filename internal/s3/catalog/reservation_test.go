@@ -135,3 +135,18 @@ func TestEachRestoredObjectIsListedUntilItIsChecked(t *testing.T) {
 		require.Empty(t, buckets)
 	})
 }
+
+func TestRepairEndsNoPublicWriteOfABackup(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		object := &Object{Summary: Summary{Key: "key"}, Reference: "s3/name", BlobID: blob.ID{1}}
+		require.NoError(t, f.ReserveReference(t.Context(), f.bucket, object, time.Hour))
+		require.NoError(t, f.PutObject(t.Context(), f.bucket, object, allowChange, confirmCaller))
+		f.reservePublicWrite(t, "key", object.BlobID, time.Hour)
+		require.NoError(t, f.FinishRestore(t.Context()))
+		next := *object
+		next.Reference, next.IsRepair = object.GetNumberedReference(1), true
+		require.NoError(t, f.ReserveReference(t.Context(), f.bucket, &next, time.Hour))
+		require.NoError(t, f.ReplaceReference(t.Context(), f.bucket, object, &next, confirmCaller))
+		require.Equal(t, []string{object.Reference}, f.claimNames(t))
+	})
+}

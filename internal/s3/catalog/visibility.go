@@ -123,7 +123,7 @@ func (c *Catalog) ReplaceReference(
 	ctx context.Context, bucket *Bucket, current, next *Object, confirmCaller func() error,
 ) error {
 	return c.changeObject(ctx, bucket, current, func(t *transaction, object *Object) error {
-		object.Reference, object.IsPublic = next.Reference, next.IsPublic
+		object.Reference, object.IsPublic, object.IsRepair = next.Reference, next.IsPublic, next.IsRepair
 		if err := t.putObject(bucket, object, func(*Object) error { return nil }, confirmCaller); err != nil {
 			return err
 		}
