@@ -25,7 +25,7 @@ func allowsFailover(r *http.Request) bool { return r.Header.Get(failoverHeader) 
 
 // getErrorStatus replaces 503 with 502 if another gateway may do better. The edge must not repeat other refusals.
 func (g *Gateway) getErrorStatus(r *http.Request, status int) int {
-	if status == http.StatusServiceUnavailable && allowsFailover(r) && g.isCutOff() {
+	if status == http.StatusServiceUnavailable && (allowsFailover(r) || isContinuation(r)) && g.isCutOff() {
 		return http.StatusBadGateway
 	}
 	return status

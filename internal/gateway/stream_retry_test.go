@@ -57,3 +57,18 @@ func TestContinuationInAnOutageIsRedirected(t *testing.T) {
 		require.Equal(t, http.StatusTemporaryRedirect, client.status)
 	})
 }
+
+func TestContinuationOnAGatewayThatIsCutOffGets502(t *testing.T) {
+	var isCutOff atomic.Bool
+	runInBubble(t, Config{IsCutOff: isCutOff.Load}, func(t *testing.T, h *harness) {
+		b := h.addBlob(20 << 20)
+		h.link.isCut.Store(true)
+		time.AfterFunc(4*time.Second, func() { isCutOff.Store(true) })
+		for _, expectedDuration := range []time.Duration{fetch.StreamTimeout, fetch.FirstByteTimeout} {
+			client := &testClient{headers: []string{"Range", "bytes=16777216-", continuationHeader, "1"}}
+			client.readBlob(t.Context(), h, b.path)
+			require.Equal(t, http.StatusBadGateway, client.status)
+			require.Equal(t, expectedDuration, client.duration)
+		}
+	})
+}

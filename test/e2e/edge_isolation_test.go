@@ -1,0 +1,31 @@
+package e2e_test
+
+import (
+	"bytes"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEdgeRepeatsASliceWhoseGatewayIsCutOffAfterItsRedirect(t *testing.T) {
+	t.Parallel()
+	content := testBlob{size: 17 << 20}.getContent()
+	e := startEdge(t, http.HandlerFunc(refuseRequest))
+	var cutOffServer atomic.Value
+	e.setHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch server := r.Context().Value(http.ServerContextKey); {
+		case r.Header.Get("X-Edge-Continuation") != "" && cutOffServer.CompareAndSwap(nil, server):
+			w.Header().Set("X-Accel-Redirect", "@stream")
+			w.WriteHeader(http.StatusTemporaryRedirect)
+		case cutOffServer.Load() == server:
+			time.Sleep(800 * time.Millisecond)
+			w.WriteHeader(http.StatusBadGateway)
+		default:
+			serveCacheable(content)(w, r)
+		}
+	}))
+	require.True(t, bytes.Equal(content, e.sendGet(t, anyBlobPath).requireStatus(t, http.StatusOK).body))
+}
