@@ -36,6 +36,10 @@ type inputLimitedConn struct {
 	// continuation is inserted after the current input frame. unread precedes the next bytes of Conn.
 	continuation, unread []byte
 
+	// writeMutex guards output and dueResets, and is acquired before mutex.
+	writeMutex sync.Mutex
+	dueResets  []byte
+
 	mutex sync.Mutex // guards the fields below
 	// windowSize is 0 before the first WINDOW_UPDATE, which opens the window. Each later one returns consumed bytes.
 	windowSize int
@@ -44,6 +48,8 @@ type inputLimitedConn struct {
 	// streams has those on which the client may send DATA.
 	streams      map[uint32]*streamWindow
 	lastStreamID uint32
+	// delayedResets has the streams whose reset is withheld. The value is false once the client has ended the stream.
+	delayedResets map[uint32]bool
 	// retainedGrantSize is the part of the ended streams' grants that may still be buffered.
 	retainedGrantSize int
 	hasSentSettings   bool
@@ -51,7 +57,10 @@ type inputLimitedConn struct {
 }
 
 func newInputLimitedConn(stream net.Conn, budget *windowBudget) *inputLimitedConn {
-	return &inputLimitedConn{Conn: stream, budget: budget, input: http2frame.NewClientScanner(), streams: map[uint32]*streamWindow{}}
+	return &inputLimitedConn{
+		Conn: stream, budget: budget, input: http2frame.NewClientScanner(),
+		streams: map[uint32]*streamWindow{}, delayedResets: map[uint32]bool{},
+	}
 }
 
 func (c *inputLimitedConn) NetConn() net.Conn { return c.Conn }
@@ -94,6 +103,9 @@ func (c *inputLimitedConn) countInputFrame() error {
 		return errInputLimit
 	}
 	if c.input.IsEndOfStream() || c.input.IsReset() {
+		if c.delayedResets[streamID] {
+			c.delayedResets[streamID] = false
+		}
 		c.endStream(streamID)
 	}
 	return nil
@@ -115,6 +127,9 @@ func (c *inputLimitedConn) releaseUnusedGrants() {
 }
 
 func (c *inputLimitedConn) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	defer c.flushDueResets()
 	return c.Conn.Write(c.rewriteOutput(data))
 }
 
@@ -129,6 +144,10 @@ func (c *inputLimitedConn) rewriteOutput(data []byte) []byte {
 		offset += c.output.ScanFrame(data[offset:])
 		streamID, increment := c.output.GetStreamID(), c.output.GetWindowIncrement()
 		if c.output.IsReset() {
+			frameOffset := offset - http2frame.ResetFrameSize
+			if replacement := c.delayReset(streamID, frameOffset < 0); replacement > 0 {
+				data = slices.Concat(data[:frameOffset], http2frame.EncodeWindowUpdate(streamID, replacement), data[offset:])
+			}
 			c.endStream(streamID)
 		}
 		if increment == 0 {
