@@ -7,6 +7,8 @@
 - **Tests:** `TestDeletionOfAnUnknownReferenceGets404AfterDeleteAll`, `TestDeleteAllRemembersWhichReferencesExisted`. `history-promises` then passed its one run, of 46,481 requests.
 - **Cost:** each owner reads up to 1,024 records. Whoever has an index can test whether a guessed reference existed. A gateway of 253fbd9 that repeats the deletion copies
   the earlier filter, so a reference that was added in between gets 404, as in that release.
+- **A gap in that fix,** found by the model tester `doubt` with `doubt-repeated-delete-all-drops-filter`: a repetition reserves nothing, so it planned a zero filter, and signed that if the first key was retired.
+  It now copies the current tombstone's (`TestDeleteAllKeepsItsFilterWhenRepeatedWithAnotherKey`).
 - **A wrong guess:** the filter had been rejected because it is not exact. But the alternative was wrong for every unknown reference.
 
 ## Open: blobs with dozens of references

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,5 +72,23 @@ func TestDeletionAfterDeleteAllReportsNoEarlierEffect(t *testing.T) {
 				names += ", " + response.Header().Get("X-Reservation")
 			}
 		})
+	})
+}
+
+// The signatures decide which of the two tombstones remains, so the test uses several blobs.
+func TestDeleteAllKeepsItsFilterWhenRepeatedWithAnotherKey(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		blobs := make([]*blobHistory, 12)
+		for index := range blobs {
+			blobs[index] = s.storeBlob(0)
+			s.requireSuccess(blobs[index], newOperation(history.DeleteAll, admin))
+		}
+		s.retireWriterKey()
+		s.advanceTime(5 * time.Second)
+		for _, b := range blobs {
+			require.Equal(t, http.StatusNoContent, s.reader.sendOperation(b, newOperation(history.DeleteAll, admin)))
+			require.Equal(t, http.StatusNotFound, s.reader.sendOperation(b, newOperation(history.Delete, alice)))
+			require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+		}
 	})
 }

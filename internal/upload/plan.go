@@ -73,6 +73,9 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 	}
 	if tally.HasOwnRecord() && highest.Generation == p.record.Generation {
 		p.current, p.record.Epoch = highest, highest.Epoch
+		if reference == blob.AllReferences {
+			p.record.MetadataHash = highest.MetadataHash // Votes have no blob.AbsenceFilter without a reservation.
+		}
 	}
 	isLive := p.highest != nil && p.highest.IsLive(tally.GetNodeTime())
 	if p.kind == blob.KindTombstone {
