@@ -26,4 +26,12 @@ The first rule was kept in memory, and excluded slots with a source. After a res
 - **Test:** `TestAbandonedBlobStaysAbsentAfterAllNodesRestart`, `TestAbandonedBlobStaysAbsentWhenItsOwnersChange`, and for safety `TestReturningOwnersDoNotDenyAnUploadThatTheirSourcesCertified`.
 - **Cost:** a new method between nodes, with one call per source and epoch, and one per marked pair. Sources of 253fbd9 lack it, so their slots rely on failed repairs as before. The disk format is unchanged.
 - **What remains is a documented limit.** With fewer than `2f + 1` denials, the blob looks like a saved one whose holders are silent or lie, so neither 404 nor the tombstone is safe.
-  An upload at that time, or before the record has spread, lets the failed write take effect as a whole.
+
+## A private upload with fewer than `2f + 1` denials
+
+- **Found by** the model tester `doubt`, with `doubt-collected-addition-exposes-private-upload`. During a reshuffle, or with 20 of 64 shards down, a private upload revived another owner's failed public addition.
+- **Cause:** without a quorum for the tombstone, the upload stored its pairs anyway.
+- **Fix:** a private upload waits for that quorum, for up to 5 s, while `f + 1` shards deny a public record and at most `f` hold a pair. It then gets 503. One denial starts this check, since the first quorum may have few.
+- **Tests:** `TestPrivateUploadBesideASilentShardDoesNotReviveAPublicRecord`, `TestAbandonedUploadCanBeRepeatedBesideASilentShard`. The script passed 2 of 2 reshuffles. With the shards down, the upload gets 503.
+- **Cost:** that 503 is an exception to D3. It lasts until the shards return, or the failed reference or all references are deleted.
+- **What remains:** any other upload, or one that meets at most `f` denials, lets the failed write take effect as a whole.

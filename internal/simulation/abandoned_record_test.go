@@ -44,6 +44,36 @@ func TestPrivateUploadDoesNotReviveAnAbandonedPublicRecord(t *testing.T) {
 	}
 }
 
+// D has kept its pair and C is silent, so only f + 1 shards call the blob abandoned.
+func TestPrivateUploadBesideASilentShardDoesNotReviveAPublicRecord(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.abandonUpload(3000)
+		s.refuseMessages(func(m message) bool { return m.isTo("C") })
+		require.Equal(t, http.StatusServiceUnavailable, s.writer.sendOperation(b, newPrivateOperation(history.Put, bob)))
+		s.refuseMessages(func(message) bool { return false })
+		s.requireSuccess(b, newPrivateOperation(history.Put, bob))
+		s.requireFinalAudience(b, bob)
+	})
+}
+
+func TestAbandonedUploadCanBeRepeatedBesideASilentShard(t *testing.T) {
+	for name, operation := range map[string]history.Operation{
+		"public": newOperation(history.Put, alice), "private": newPrivateOperation(history.Put, alice),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(_ *testing.T, s script) {
+				b := s.newBlob(3000)
+				s.failOperationOnlyOnD(b, operation)
+				s.advanceTime(3 * pendingTimeout)
+				s.getNode('D').start()
+				s.advanceTime(30 * time.Second)
+				s.refuseMessages(func(m message) bool { return m.isTo("C") })
+				s.requireSuccess(b, operation)
+			})
+		})
+	}
+}
+
 func TestListingOmitsAnAbandonedBlob(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		saved := s.storeBlob(0)

@@ -23,18 +23,26 @@ var (
 
 // deleteAbandonedRecords commits a tombstone of all references of the blob, if it is abandoned. The quorum that says so
 // has reserved the tombstone's rank, so no lower record has or can get a certificate.
-func (u *Uploader) deleteAbandonedRecords(ctx context.Context, target Target) error {
-	deletion := newDeletion(Target{ID: target.ID, Reference: blob.AllReferences, CheckAccess: target.CheckAccess}, blob.Record{})
+// Without that quorum, a private upload whose pairs would revive a public record gets ErrUnavailable.
+func (u *Uploader) deleteAbandonedRecords(ctx context.Context, request PutRequest) error {
+	deletion := newDeletion(Target{ID: request.ID, Reference: blob.AllReferences, CheckAccess: request.CheckAccess}, blob.Record{})
 	deletion.isIndependentOf = nil
+	if request.isPrivate() {
+		deletion.audience = new("")
+	}
 	var quorumTime time.Time
 	isAbandoned := func(tally *wire.Tally) bool { return tally.Abandoned.Count() >= tally.Committee.Params.GetQuorum() }
 	deletion.isDecided = func(tally *wire.Tally) bool {
-		if !tally.HasQuorum() {
+		if !tally.HasQuorum() || !isAbandoned(tally) && hasRevivablePublicRecord(tally) {
 			return false
 		}
 		quorumTime = cmp.Or(quorumTime, time.Now())
+		contradicting := tally.Answered.Subtract(tally.Abandoned)
+		if request.isPrivate() && tally.Answered.Count() < tally.Committee.Params.ShardCount {
+			contradicting = tally.Held // Later votes may still satisfy hasRevivablePublicRecord.
+		}
 		return isAbandoned(tally) || time.Since(quorumTime) >= abandonmentTimeout ||
-			tally.Answered.Subtract(tally.Abandoned).Count() >= tally.Committee.Params.GetDecodeThreshold()
+			contradicting.Count() >= tally.Committee.Params.GetDecodeThreshold()
 	}
 	planDeletion := deletion.makePlan
 	deletion.makePlan = func(tally *wire.Tally) (plan, error) {
@@ -49,4 +57,10 @@ func (u *Uploader) deleteAbandonedRecords(ctx context.Context, target Target) er
 		return err
 	}
 	return nil
+}
+
+// hasRevivablePublicRecord reports whether an honest shard denies a public record, and too few pairs are held for a read.
+func hasRevivablePublicRecord(tally *wire.Tally) bool {
+	threshold := tally.Committee.Params.GetDecodeThreshold()
+	return tally.AbandonedVisible.Count() >= threshold && tally.Held.Count() < threshold
 }

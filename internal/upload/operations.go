@@ -46,6 +46,8 @@ type Terms struct {
 	Kind *blob.Kind
 }
 
+func (t Terms) isPrivate() bool { return t.Kind != nil && *t.Kind == blob.KindPrivate }
+
 // hasConflict reports whether the reference's highest record is live, and of another kind than t asks for.
 func (t Terms) hasConflict(tally *wire.Tally) bool {
 	current := tally.Record

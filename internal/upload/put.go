@@ -123,7 +123,9 @@ func (u *Uploader) storeContent(
 				time.Since(quorumTime) >= spareReplyTimeout
 		},
 		makePlan: func(tally *wire.Tally) (plan, error) {
-			if !isAbandonmentHandled && tally.Abandoned.Count() >= params.GetDecodeThreshold() {
+			// The first quorum to vote may have few of the denials.
+			mayBecomePublic := request.isPrivate() && !tally.Abandoned.IsEmpty() && tally.Held.Count() < params.GetDecodeThreshold()
+			if !isAbandonmentHandled && (mayBecomePublic || tally.Abandoned.Count() >= params.GetDecodeThreshold()) {
 				return plan{}, errAbandoned
 			}
 			result, err := request.planReference(tally, description)
@@ -138,7 +140,7 @@ func (u *Uploader) storeContent(
 	}
 	certificate, err := u.runOperation(ctx, put)
 	if errors.Is(err, errAbandoned) && !errors.Is(err, ErrUnavailable) {
-		if err = u.deleteAbandonedRecords(ctx, request.Target); err == nil {
+		if err = u.deleteAbandonedRecords(ctx, request); err == nil {
 			isAbandonmentHandled, put.isLikelyFirst = true, false
 			certificate, err = u.runOperation(ctx, put)
 		}

@@ -25,6 +25,8 @@ type Tally struct {
 	Absent committee.ShardSet
 	// Abandoned is those of Absent that did so in spite of a live record of the blob, of which they have acknowledged none.
 	Abandoned committee.ShardSet
+	// AbandonedVisible is those of Abandoned with a live record that the lookup's audience could read.
+	AbandonedVisible committee.ShardSet
 	// Live is the authoritative shards that hold a live record.
 	Live committee.ShardSet
 	// Held is the shards whose owner stores the pair.
@@ -176,8 +178,9 @@ func (t *Tally) AddRecord(record *blob.Record) bool {
 
 // addVote counts the vote of the owner of the shards in owned, which was requested when voteCount was requestedAt.
 func (t *Tally) addVote(owned committee.ShardSet, vote Vote, requestedAt int) {
-	isAbandoned := vote.IsAbandoned
+	isAbandoned, isVisible := vote.IsAbandoned, false
 	if isAbandoned {
+		isVisible = t.request.Audience != nil && vote.GetVisibleRecord(*t.request.Audience) != nil
 		vote.IsAbandoned = false
 		t.addVote(owned.Intersect(vote.Held), vote, requestedAt)
 		vote.IsLive, vote.Visible, owned = false, nil, owned.Subtract(vote.Held)
@@ -206,6 +209,9 @@ func (t *Tally) addVote(owned committee.ShardSet, vote Vote, requestedAt int) {
 	}
 	if isAbandoned {
 		t.Abandoned = t.Abandoned.Union(vote.Authoritative)
+	}
+	if isVisible {
+		t.AbandonedVisible = t.AbandonedVisible.Union(vote.Authoritative)
 	}
 	t.Held = t.Held.Union(vote.Held.Intersect(owned))
 	t.updateBallot(owned, vote, requestedAt)
