@@ -13,4 +13,6 @@
 - **Test:** `TestEdgeAbortsTheResponseAtATruncatedCacheFile`, `TestEdgeDiscardsTruncatedCacheFilesAtBoot`.
 - **Cost and limits:** A loopback connection and a copy per slice, and two more of `worker_connections` per client. A slow client holds
   about 0.8 MiB of kernel memory instead of 0.2, and an upload gets at most 512 KiB per round trip. `nginx -s quit` ends a
-  download at its next slice; a reload does not. Responses that need the damaged slice fail for up to two minutes. Altered bytes are not detected.
+  download at its next slice; a reload does not. Responses that need the damaged slice fail for up to two minutes.
+- **Open:** Altered bytes are not detected, which the model tester `residual` found missing from the known issues. nginx has no checksum of a cached body.
+  By reasoning, caching slices as gzip would not suffice: its CRC follows the bytes that have then been sent. `TestEdgeSendsNoAlteredByteOfACacheFile` is the expected failure.
