@@ -101,6 +101,14 @@ func TestDeduplicationSendsOnlyContentThatIsMissing(t *testing.T) {
 	}
 }
 
+func TestDeduplicationRequestsVerification(t *testing.T) {
+	g, content := startFakeGateway(t), []byte("content")
+	g.addFaults(reportFormat2, g.certifyReference(content, "", blob.KindPublic))
+	_, err := g.newClient(t).PutBytes(t.Context(), content, client.WithDeduplication())
+	require.NoError(t, err)
+	require.Equal(t, []string{"", "true"}, g.takeHeaders("X-Verify-Slivers"))
+}
+
 func TestReadSendsTheTokenOnlyForABlobThatMayBePrivate(t *testing.T) {
 	g, content := startFakeGateway(t), newContent(5000)
 	c, id, bearer := g.newClient(t), g.addBlob(content), "Bearer "+testToken

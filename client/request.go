@@ -22,10 +22,12 @@ type request struct {
 	needsToken   bool
 	// isOptional marks a request that is not retried.
 	isOptional bool
-	isStreamed bool
-	byteRange  string
-	body       *uploadBody
-	group      *uploadGroup
+	// verifiesPairs asks the nodes to read their pairs before they acknowledge a reference.
+	verifiesPairs bool
+	isStreamed    bool
+	byteRange     string
+	body          *uploadBody
+	group         *uploadGroup
 	// probedUploadID names the upload that a request for /healthz asks about.
 	probedUploadID string
 	// downloadURL is the base URL of the latest request of a RangeReader, whose body outlives its attempt.
@@ -93,6 +95,9 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 	}
 	if r.reservations != nil {
 		httpRequest.Header[reservationHeader] = r.reservations
+	}
+	if r.verifiesPairs {
+		httpRequest.Header.Set("X-Verify-Slivers", "true")
 	}
 	if r.byteRange != "" {
 		httpRequest.Header.Set("Range", r.byteRange)

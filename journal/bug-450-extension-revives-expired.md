@@ -35,3 +35,6 @@ wrong clocks on the nodes, a read would delete a saved blob, which the controlle
 `TestExtensionOnASilentNodeRevivesNothingAfterTheOthersRestart` is its expected failure. Every holder of the record stays silent for 10 minutes, or until `2f + 1` shards have restarted or moved,
 and then returns. A holder that lies has the same effect at once. A durable doubt without a timeout would leave the liar, and refuse the 404 for as long as a dead node is not declared lost.
 A complete fix needs an abort record that a quorum of nodes signs, which is a new format.
+
+Two more gaps were found by reading, and not reproduced. `acquireCommitLock` records the doubt after it has checked the basis, so a node that stalls between the two can answer "absent".
+And a node with 65,536 commits in doubt grants further locks without recording them.

@@ -154,6 +154,7 @@ func (g *Gateway) handleAddReference(w *responseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	query.VerifiesPairs = r.Header.Get("X-Verify-Slivers") == "true"
 	certificate, err := g.config.Uploader.AddReference(r.Context(), query.Target, query.Terms)
 	return g.finishWrite(w, r, query, http.StatusCreated, certificate, err)
 }

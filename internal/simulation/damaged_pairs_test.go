@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/lab/history"
 )
 
 // The blob is too large for a write without a lookup, and no read has noticed the damage.
@@ -27,6 +29,35 @@ func TestUploadReplacesDamagedPairs(t *testing.T) {
 		require.Equal(t, http.StatusCreated, s.writer.putBlob(b, 0))
 		require.Equal(t, http.StatusOK, s.reader.readBlob(b))
 	})
+}
+
+func TestVerifiedAdditionCertifiesOnlyAReadableBlob(t *testing.T) {
+	for damagedNodes, expected := range map[string]int{"": http.StatusCreated, "AB": http.StatusCreated, "ABC": http.StatusServiceUnavailable} {
+		t.Run("damaged="+damagedNodes, func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				b := s.newBlob(1<<20 + 1)
+				require.Equal(t, http.StatusCreated, s.writer.putBlob(b, 0))
+				s.advanceTime(time.Second)
+				s.mutex.Lock()
+				s.failedShards[0] = committee.NewFullSet(s.params.ShardCount) // beyond the fault model
+				s.mutex.Unlock()
+				for _, name := range damagedNodes {
+					s.getNode(name).disk.overwriteSegments(t)
+				}
+				status := s.writer.sendOperationWith(b, newOperation(history.AddReference, alice),
+					func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder) {
+						request := newRequest()
+						request.Header.Set("X-Verify-Slivers", "true")
+						return s.writer.serveRequest(request)
+					})
+				require.Equal(t, expected, status)
+				if status != http.StatusCreated {
+					s.requireSuccess(b, newOperation(history.Put, alice))
+				}
+				require.Equal(t, http.StatusOK, s.reader.readBlob(b))
+			})
+		})
+	}
 }
 
 func (d *disk) overwriteSegments(t *testing.T) {

@@ -174,7 +174,7 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 		} else if err != nil {
 			return nil, err
 		}
-		if p.content != nil {
+		if p.content != nil || p.verifiesPairs {
 			queue.leaveQueue() // A deletion must not wait for a transfer.
 		}
 		if err := u.revokeLegacyLeases(ctx, o.Target, p, tally.Committee); err != nil {

@@ -44,6 +44,8 @@ type Terms struct {
 	TTL time.Duration
 	// Kind is blob.KindPublic or blob.KindPrivate. With nil, a live reference keeps its kind and any other is public.
 	Kind *blob.Kind
+	// VerifiesPairs makes the nodes drop their damaged pairs before they acknowledge AddReference.
+	VerifiesPairs bool
 }
 
 func (t Terms) isPrivate() bool { return t.Kind != nil && *t.Kind == blob.KindPrivate }
@@ -102,7 +104,7 @@ func (u *Uploader) AddReference(ctx context.Context, target Target, terms Terms)
 				return plan{}, ErrNotFound
 			}
 			result, err := terms.planReference(tally, readable.Record)
-			result.basis = new(readable.Record)
+			result.basis, result.verifiesPairs = new(readable.Record), terms.VerifiesPairs
 			return result, err
 		},
 	})

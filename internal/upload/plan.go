@@ -41,6 +41,8 @@ type plan struct {
 	ignoresRetiredBounds bool
 	// held is the shards whose pairs the first phase verifies instead of sending them.
 	held committee.ShardSet
+	// verifiesPairs makes every owner verify its pairs before it gets the commit of a plan without content.
+	verifiesPairs bool
 	// firstVotes is set if no lookup has preceded the plan; see tryFirstWrite. firstReservation may be nil.
 	firstVotes       *wire.Tally
 	firstReservation *blob.Record

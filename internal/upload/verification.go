@@ -3,6 +3,7 @@ package upload
 import (
 	"time"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -21,9 +22,23 @@ func (w *write) startVerifications() {
 	}
 }
 
+// markVerifiedOwners lets a write without content commit on the owners whose verification has ended, with any result. They
+// have dropped their damaged pairs, and the commit waits for a repair or a source as it does for any missing pair.
+func (w *write) markVerifiedOwners() {
+	for _, o := range w.owners {
+		if w.signed == nil && !o.isVerifying {
+			o.stored = o.owned
+		}
+	}
+}
+
+func (w *write) getLayout() blob.Layout {
+	return blob.Layout{Params: w.committee.Params, Size: w.record.Size}
+}
+
 func (w *write) startVerification(o *owner) {
 	o.isVerifying = true
-	layout := w.content.layout
+	layout := w.getLayout()
 	groupSize := max(1, layout.GetPairGroupSize(0)*o.unverified.Count())
 	groupCount := max(1, verificationSize/groupSize)
 	request := wire.VerifyRequest{
@@ -46,7 +61,7 @@ func (w *write) startVerification(o *owner) {
 
 // startVerificationCall sends request, and then releases charge to queue.
 func (w *write) startVerificationCall(o *owner, request wire.VerifyRequest, queue *verificationQueue, charge int64) {
-	member, layout := o.member, w.content.layout
+	member, layout := o.member, w.getLayout()
 	w.startTask(func() func() {
 		defer queue.budget.Release(charge)
 		reply, part, err := wire.Call[wire.VerifyReply](w.ctx, w.uploader.config.Client, member, wire.Request{

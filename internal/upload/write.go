@@ -227,6 +227,9 @@ func (w *write) advanceState() {
 		w.startEncoding()
 		w.startKeepalives(now)
 		w.suspendDeadline(now)
+	} else if w.verifiesPairs {
+		w.startVerifications()
+		w.markVerifiedOwners()
 	}
 	if w.signed == nil && w.countShards(getStoredShards) >= w.committee.Params.GetQuorum() && w.checkFirstVotes(now) {
 		w.signForCaller()
@@ -244,13 +247,16 @@ func (w *write) adoptCommittee(c *committee.Committee) {
 	for node, owned := range ownedShards {
 		if w.owners[node] == nil {
 			w.owners[node] = &owner{needsCommit: true, unverified: w.held.Intersect(owned)}
+			if w.verifiesPairs {
+				w.owners[node].unverified = owned
+			}
 		}
 	}
 	w.held = committee.ShardSet{} // It describes the owners of one epoch.
 	for node, o := range w.owners {
 		o.owned = ownedShards[node]
 		o.acknowledgement, o.commitBackoff = committee.Acknowledgement{}, backoff{}
-		if w.content == nil && w.signed == nil {
+		if w.content == nil && w.signed == nil && !w.verifiesPairs {
 			o.stored = o.owned
 		}
 		if !o.owned.IsEmpty() {
