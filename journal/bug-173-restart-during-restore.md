@@ -11,6 +11,4 @@
 - **Cost.** 88 bytes of index per lost pair, and up to 1,024 lookups every 2 s while there are any. A truncated file stays until its lost pairs are repaired. If the node gives up the partition first, it keeps their keys and
   the erased file, since it cannot tell whether the blobs are live. Earlier releases ignore the key.
 - **Rejected without a trial.** Waiting for a stable size or modification time fails for a longer stall (bug 170). An expected size per file misses a preallocated copy, and keeps a truncated file for ever.
-- **Not covered,** by the code. The index must know what is missing. A copy that has its full size before the node has missed the file looks like bit rot, and the rest is erased.
-  If the index is lost too, or an earlier release dropped the pairs, a file without one complete first block is still removed. A file that a synced index has never heard of is garbage.
-  Copying under another name and renaming avoids the first two.
+- **Remainder.** The index must know what is missing: see [bug 182](bug-182-restore-without-listed-pairs.md).

@@ -10,3 +10,5 @@
 - **Limit.** The script still fails, through its client's timeout of 60 s. Without that, all 40 writes succeeded, the last after 395 s, on an overloaded machine. With four at a time, 11 of 12 succeeded within 60 s, and none did before.
   Fewer than `2f + 1` shards hold these blobs, so each of the 20 missing pairs needs a full decode: 1.7 GB, or 270 s of that link. One decode for all shards of a node would save three quarters of it.
   A pair that is queued at a source of a handover is not advanced.
+- **Neither limit breaks a promise.** A write that makes progress has no deadline, and docs/promises.md says that this one waits for the repair. A pair with a source belongs to a new owner, which acknowledges through a running source
+  that holds the blob. Without one, it is an unready new owner, for which that page already allowed the 503.

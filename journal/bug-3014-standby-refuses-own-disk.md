@@ -5,4 +5,4 @@
 - **Cause.** It had copied those slots early. No stored document shows the announcement.
 - **Fix.** The comparison of slots is skipped for a node that owns none in the stored committee.
 - **Test.** The last case of `TestUnboundDirectoryWithoutAnAcceptanceBelongsToTheOwnerOfItsSlots`.
-- **Cost.** A standby that is started on another node's directory of format 1 without an acceptance binds it, as in 253fbd9. Both directories have the same slots and committee.
+- **Cost.** A standby that is started on another node's directory of format 1 without an acceptance binds it, as in 253fbd9. That is [bug 4006](bug-4006-standby-binds-foreign-disk.md).

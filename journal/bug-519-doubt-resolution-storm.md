@@ -8,3 +8,4 @@
 - **Measured** once each, on an overloaded machine. With the first change alone, the median went from 22 to 98 ms. With both, it went from 5 to 6 ms.
 - **Cost.** A vote that joins a failed resolution waits for up to 400 ms.
 - **Limit.** Such a read still repeats its lookup until its deadline. The nodes' CPU time per read is 17 ms, against 2.5 ms for a plain 404, so the script's limit of five times still fails.
+  That breaks no promise. None limits CPU time, and the other reads were no longer slowed. Every undecided lookup, as with over `f` failed shards, polls the owners with the same backoff until the read's deadline of 0.8 s.

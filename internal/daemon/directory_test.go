@@ -10,12 +10,14 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/reconcile/assignment/assignmenttest"
 	"github.com/vanterra/gimbal/internal/store"
 )
 
-func TestUnboundDirectoryWithoutAnAcceptanceBelongsToTheOwnerOfItsSlots(t *testing.T) {
+// createUnboundDirectory returns a data directory without an acceptance that has pairs of shard 1.
+func createUnboundDirectory(t *testing.T) (*committeetest.Cluster, string) {
 	params := blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.MinStripeSize}
 	cluster, directory := committeetest.New(t, params, 4), t.TempDir()
 	agent, err := membership.NewAgent(membership.Config{
@@ -27,7 +29,11 @@ func TestUnboundDirectoryWithoutAnAcceptanceBelongsToTheOwnerOfItsSlots(t *testi
 	require.NoError(t, err)
 	assignmenttest.StorePairs(t, opened, params, 1, 3)
 	require.NoError(t, opened.Close())
+	return cluster, directory
+}
 
+func TestUnboundDirectoryWithoutAnAcceptanceBelongsToTheOwnerOfItsSlots(t *testing.T) {
+	cluster, directory := createUnboundDirectory(t)
 	checkAsOwner := func(shard int) error {
 		peer := identity.Peer{Role: identity.RoleNode, ID: string(cluster.Committee.GetSlot(0, shard).Owner)}
 		return checkUnboundDirectory(&identity.Identity{Credential: identity.Credential{Peer: peer}, ClusterKey: cluster.ClusterPublicKey}, directory)
@@ -38,4 +44,18 @@ func TestUnboundDirectoryWithoutAnAcceptanceBelongsToTheOwnerOfItsSlots(t *testi
 	// A standby node has the same pairs once it has copied that slot in a notice period.
 	standby := identity.Credential{Peer: identity.Peer{Role: identity.RoleNode, ID: "standby"}}
 	require.NoError(t, checkUnboundDirectory(&identity.Identity{Credential: standby, ClusterKey: cluster.ClusterPublicKey}, directory))
+}
+
+func TestStandbyDoesNotBindTheUnboundDirectoryOfAnotherNode(t *testing.T) {
+	knownbug.ExpectFailure(t, 4006)
+	cluster, dataDirectory := createUnboundDirectory(t)
+	claimAsNode := func(id string) error {
+		directory, credential := t.TempDir(), identity.Credential{Peer: identity.Peer{Role: identity.RoleNode, ID: id}}
+		require.NoError(t, vfs.Default.MkdirAll(filepath.Join(directory, IdentityDirectory), 0o700))
+		locks, err := claimDirectories(&identity.Identity{Credential: credential, ClusterKey: cluster.ClusterPublicKey}, directory, dataDirectory)
+		locks.release()
+		return err
+	}
+	t.Log("result of the standby's start:", claimAsNode("standby"))
+	require.NoError(t, claimAsNode(string(cluster.Committee.GetSlot(0, 1).Owner)))
 }

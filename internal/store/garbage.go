@@ -130,7 +130,11 @@ func (s *Store) removeSegmentFile(number uint64) error {
 		s.recordMissingSegment(number, -1)
 		return nil
 	}
-	return s.config.FS.Remove(path)
+	err := s.config.FS.Remove(path)
+	if _, wasMissing := s.getIndexedSize(number); wasMissing && err == nil {
+		s.recordMissingSegment(number, -1) // It may return again.
+	}
+	return err
 }
 
 // mayBeKeptEmpty reports whether a segment without pairs may have lost or unreadable ones, which prevent its removal.

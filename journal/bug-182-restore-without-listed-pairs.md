@@ -1,0 +1,12 @@
+# Bug 182: a node erases a returning file whose pairs it has not listed as lost (open)
+
+- **Found by** the model that fixed bug 173, in the code. Another showed it in a test of the store, not on the programs.
+- **Symptom.** The store removes a file that is being copied back, or has been, in four cases:
+  1. It has its full size before the node has missed it, and a read reaches the part that has not arrived.
+  2. An earlier release missed it, and the node starts during a preallocated copy.
+  3. The index is rebuilt while the file lacks one complete first block.
+  4. It returns after a rebuilt index has synced.
+- **Cause.** Only the list of lost pairs protects an extent. Case 1 looks like bit rot, and the others look like the garbage of deletions or aborted writes, which must leave the files within minutes.
+- **Options, not tried.** For case 1, a block with a stored checksum of zero could make its pair a lost one. The erased pairs of an old index look the same, and a release would then wait for them.
+  For case 4, every start could salvage the files without an indexed pair, which delays the erasure of deleted content after a crash.
+- **Test.** `TestRestoreSurvivesWithoutListedLostPairs`, an expected failure in all four cases.
