@@ -160,3 +160,24 @@ func TestRestoreSurvivesWithoutListedLostPairs(t *testing.T) {
 		})
 	}
 }
+
+func TestReturnedDuplicateIsRemovedFromAFullDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, 3020)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		stored := f.storeLiveBlobs(1)[0]
+		content := f.restartWithoutFirstSegment()
+		require.NoError(t, stored.storePair(f.Store, 0, 0))
+		f.writeFirstSegmentAt(content, 0)
+		path := f.segments.getPath(1)
+		f.setInjector(func(op errorfs.Op) error {
+			if _, err := f.disk.Stat(path); err == nil && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		defer f.failSegmentOperations(nil)
+		require.Error(t, stored.storePair(f.Store, 1, 0))
+		f.runWithReopens(time.Minute)
+		require.EqualValues(t, -1, f.getFileSize(1))
+	})
+}

@@ -1,0 +1,7 @@
+# Bug 3020: returned files that fill the disk are not read (open)
+
+- **Found by** the model tester `extent`, with `extent-returned-files-keep-disk-full`.
+- **Symptom.** Repaired segments were copied back until the disk was full. The node did not reopen its store in 150 s, and stayed read-only. No data was lost.
+- **Cause.** The reopen waits for a writable index, which the salvage needs, and only the salvage shows that the files are duplicates.
+- **Rejected without a trial.** A reopen on the full disk would skip the salvage, and so repeat every 20 s.
+- **Test.** `TestReturnedDuplicateIsRemovedFromAFullDisk`, an expected failure.
