@@ -6,4 +6,5 @@
 - **Fix.** A node that cannot open an upload removes those whose latest request came over a connection that has closed. The gateway's own retry then succeeds: the script got 201 after 4 s.
 - **Test.** `TestOnlyADisconnectedUploadYieldsItsSpace`.
 - **Cost.** A transfer that is between two connections at that moment starts again.
-- **Limit.** By the code, a transfer that a running gateway gives up still holds its space for the minute, since no call aborts it.
+- **A running gateway** also left open each transfer that it gave up, as after a cancellation. It now aborts those of over one group with the new method 84, which costs one call per node.
+  An earlier release refuses that method, and keeps its idle timeout. Tests: `TestCancelledWriteLeavesNoUploadOpen`, `TestAbortedUploadReleasesItsSpaceAndTableEntry`.

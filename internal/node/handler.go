@@ -36,6 +36,7 @@ var methods = map[uint8]method{
 	wire.MethodConfirm:      newMethod((*service).handleConfirm, identity.RoleNode),
 
 	wire.MethodKeepUpload:  newMethod((*service).handleKeepUpload, identity.RoleGateway),
+	wire.MethodAbortUpload: newMethod((*service).handleAbortUpload, identity.RoleGateway),
 	wire.MethodVerifyPairs: newMethod((*service).handleVerifyPairs, identity.RoleGateway),
 
 	wire.MethodCommitAtSource:     newMethod((*service).handleCommitAtSource, identity.RoleNode),

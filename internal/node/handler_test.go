@@ -100,6 +100,7 @@ func newHandlerFixture(t require.TestingT) *handlerFixture {
 	addRequest(wire.MethodListDenials, wire.DenialsRequest{}, nil)
 	addRequest(wire.MethodListUnacknowledged, wire.UnacknowledgedRequest{Epoch: epoch}, nil)
 	addRequest(wire.MethodKeepUpload, wire.KeepUploadRequest{}, nil)
+	addRequest(wire.MethodAbortUpload, wire.KeepUploadRequest{}, nil)
 	addRequest(wire.MethodListHoldings, wire.HoldingsRequest{}, nil)
 	addRequest(wire.MethodVerifyPairs, wire.VerifyRequest{ID: id, Shards: committee.NewFullSet(4), EndGroup: 1}, nil)
 	addRequest(wire.MethodCommitAtSource, wire.CommitRequest{Epoch: epoch, Record: f.record}, nil)
@@ -150,7 +151,8 @@ func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
 		wire.MethodLookup: {gateway, admin}, wire.MethodListRecords: {node, admin}, wire.MethodGetPair: {node, gateway},
 		wire.MethodGetDigests: {node}, wire.MethodGetGroups: {node}, wire.MethodGetSymbols: {node},
 		wire.MethodListHoldings: {admin}, wire.MethodListDenials: {admin}, wire.MethodVerifyPairs: {gateway}, wire.MethodKeepUpload: {gateway},
-		wire.MethodReadCopy: {gateway}, wire.MethodStoreCopy: {gateway}, wire.MethodListRevocations: {gateway},
+		wire.MethodAbortUpload: {gateway},
+		wire.MethodReadCopy:    {gateway}, wire.MethodStoreCopy: {gateway}, wire.MethodListRevocations: {gateway},
 		wire.MethodGetProgress: {node}, wire.MethodConfirm: {node}, wire.MethodCommitAtSource: {node}, wire.MethodCheckRecords: {node},
 		wire.MethodGetCommitOutcome:   {node},
 		wire.MethodListUnacknowledged: {node},

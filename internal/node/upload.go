@@ -16,7 +16,7 @@ import (
 var errAbandoned = errors.New("the blob has a live record, but no pair")
 
 // handleStore writes one group of an upload, and makes the pairs durable after the last.
-func (s *service) handleStore(_ context.Context, call *rpc.Call, request *wire.StoreRequest) error {
+func (s *service) handleStore(ctx context.Context, call *rpc.Call, request *wire.StoreRequest) error {
 	if err := checkIndex("metadata size", request.MetadataSize, len(call.Payload)+1); err != nil {
 		return err
 	}
@@ -35,6 +35,9 @@ func (s *service) handleStore(_ context.Context, call *rpc.Call, request *wire.S
 		return err
 	}
 	isComplete, err := s.writeGroup(open, request, call.Payload[request.MetadataSize:])
+	if err == nil && !isComplete && request.MetadataSize > 0 {
+		err = ctx.Err() // The abort that follows a cancellation may have preceded openUpload.
+	}
 	if err != nil || isComplete {
 		s.uploads.removeUpload(key)
 	}
@@ -56,6 +59,14 @@ func (s *service) handleKeepUpload(_ context.Context, call *rpc.Call, request *w
 		for _, writer := range open.writers {
 			writer.ResetIdleTime()
 		}
+	}
+	return sendReply(call, s.getStamp())
+}
+
+func (s *service) handleAbortUpload(_ context.Context, call *rpc.Call, request *wire.KeepUploadRequest) error {
+	key := uploadKey{call.Peer.ID, request.UploadID}
+	if open, err := s.uploads.getUpload(key, call); err == nil && !open.isCommitting.Load() {
+		s.uploads.removeUpload(key)
 	}
 	return sendReply(call, s.getStamp())
 }

@@ -104,3 +104,12 @@ func TestOnlyADisconnectedUploadYieldsItsSpace(t *testing.T) {
 		require.NoError(t, sendTwice())
 	})
 }
+
+func TestAbortedUploadReleasesItsSpaceAndTableEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, requests := startNodeOnFS(t, fixedSpaceFS{vfs.NewMem(), 40 << 20}), buildStoreRequests(t, 2) // about 27 MiB of pairs
+		f.sendGatewayRequests(t, requests[0], rpc.Request{Method: wire.MethodAbortUpload, Header: codec.Marshal(wire.KeepUploadRequest{})})
+		time.Sleep(2 * time.Second)
+		f.sendGatewayRequests(t, requests...)
+	})
+}

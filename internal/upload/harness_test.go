@@ -176,6 +176,11 @@ func (n *fakeNode) handleCall(c *committee.Committee, call *rpc.Call) (any, erro
 		err := codec.Unmarshal(call.Header, &request)
 		n.findUpload(request.UploadID)
 		return stamp, err
+	case wire.MethodAbortUpload:
+		var request wire.KeepUploadRequest
+		err := codec.Unmarshal(call.Header, &request)
+		delete(n.uploads, request.UploadID)
+		return stamp, err
 	case wire.MethodStore:
 		return n.handleStore(call, stamp, owned)
 	case wire.MethodCommit:

@@ -37,7 +37,7 @@ func (w *write) demoteStragglers() {
 			charge := getCharge(w.content.layout, group, t.shards.Count())
 			if !w.uploader.backlog.addCall(node, charge) {
 				w.uploader.metrics.abandonedTransfers.Inc()
-				o.endTransfer()
+				w.endTransfer(o)
 				o.storeBackoff = backoff{delay: retryBackoff.MaxDelay, retryTime: time.Now().Add(retryBackoff.MaxDelay)}
 				break
 			}

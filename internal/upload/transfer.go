@@ -31,6 +31,7 @@ type transfer struct {
 	opened       chan struct{}
 	nextGroup    int
 	storedGroups int
+	isComplete   bool
 	inFlight     map[int]*storeCall // by group
 	// callTime is when a call was last started or answered, and sendTime when bytes were last known to be sent.
 	callTime, sendTime time.Time
@@ -54,9 +55,23 @@ func (t *transfer) holdsEncodingMemory() bool {
 
 func (t *transfer) hasRoom() bool { return len(t.inFlight) < transferWindow }
 
-func (o *owner) endTransfer() {
-	o.transfer.cancel()
+// endTransfer cancels the calls of o's transfer, and aborts its upload if the node may still have that open.
+func (w *write) endTransfer(o *owner) {
+	t, u, member := o.transfer, w.uploader, o.member
+	t.cancel()
 	o.transfer = nil
+	if t.isComplete || t.nextGroup == 0 || w.content.layout.GetGroupCount() == 1 {
+		return
+	}
+	u.startGoroutine(func() {
+		ctx, cancel := context.WithTimeout(u.ctx, stallTimeout)
+		defer cancel()
+		// In the class of the groups, it does not overtake group 0. After an error, the node's idle timeout applies.
+		_, part, _ := wire.Call[wire.Stamp](ctx, u.config.Client, member, wire.Request{
+			Method: wire.MethodAbortUpload, Class: rpc.ClassWrite, Header: wire.KeepUploadRequest{UploadID: t.uploadID},
+		})
+		part.Release()
+	})
 }
 
 // startTransfers creates a transfer for each owner that lacks pairs. After the certificate, failed
@@ -255,13 +270,13 @@ func (w *write) handleStoreReply(o *owner, reply wire.StoreReply, err error) {
 	switch {
 	case err != nil && w.ctx.Err() != nil:
 		w.uploader.metrics.abandonedTransfers.Inc()
-		o.endTransfer()
+		w.endTransfer(o)
 	case err != nil:
 		w.failTransfer(o, err)
 	case reply.IsComplete:
-		o.stored, o.needsCommit = o.stored.Union(t.shards), true
+		o.stored, o.needsCommit, t.isComplete = o.stored.Union(t.shards), true, true
 		w.countFirstVote(o, reply.Vote)
-		o.endTransfer()
+		w.endTransfer(o)
 		// The delay applies only if the node then reports the pairs missing.
 		o.storeBackoff.increaseDelay()
 	}
@@ -275,6 +290,6 @@ func (w *write) failTransfer(o *owner, err error) {
 	if o.transfer.storedGroups == 0 {
 		o.recordRefusal()
 	}
-	o.endTransfer()
+	w.endTransfer(o)
 	o.storeBackoff.increaseDelay()
 }

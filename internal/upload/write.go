@@ -200,11 +200,16 @@ func (w *write) startTask(task func() (event func())) {
 	go func() { w.events <- task() }()
 }
 
-// stopTasks cancels the tasks and runs their events, which release their buffers.
+// stopTasks cancels the tasks and runs their events, which release their buffers. It then ends the remaining transfers.
 func (w *write) stopTasks() {
 	w.cancel(nil)
 	for ; w.taskCount > 0; w.taskCount-- {
 		(<-w.events)()
+	}
+	for _, o := range w.owners {
+		if o.transfer != nil {
+			w.endTransfer(o)
+		}
 	}
 }
 
@@ -262,7 +267,7 @@ func (w *write) adoptCommittee(c *committee.Committee) {
 		if !o.owned.IsEmpty() {
 			o.member, _ = c.GetMember(node)
 		} else if o.transfer != nil {
-			o.endTransfer()
+			w.endTransfer(o)
 		}
 	}
 }

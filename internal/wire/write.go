@@ -10,7 +10,7 @@ import (
 //
 // The request for group 0 carries the metadata and opens the upload. Once it has been answered,
 // the other groups may follow in any order and concurrently, with the same UploadID and Shards.
-// A node abandons an upload after an error, or after UploadIdleTimeout without a request.
+// A node abandons an upload after an error, on MethodAbortUpload, or after UploadIdleTimeout without a request.
 type StoreRequest struct {
 	// UploadID is chosen at random for each attempt.
 	UploadID uint64 `cbor:"1,keyasint"`
@@ -43,7 +43,10 @@ type StoreReply struct {
 // MethodKeepUpload restarts the UploadIdleTimeout of an open upload. The reply is a Stamp.
 const MethodKeepUpload uint8 = 82
 
-// KeepUploadRequest names the upload of MethodKeepUpload.
+// MethodAbortUpload discards an open upload, unless it has all its groups. The reply is a Stamp.
+const MethodAbortUpload uint8 = 84
+
+// KeepUploadRequest names the upload of MethodKeepUpload or MethodAbortUpload.
 type KeepUploadRequest struct {
 	UploadID uint64 `cbor:"1,keyasint"`
 }
