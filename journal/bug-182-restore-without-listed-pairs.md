@@ -7,6 +7,7 @@
   3. The index is rebuilt while the file lacks one complete first block.
   4. It returns after a rebuilt index has synced.
 - **Cause.** Only the list of lost pairs protects an extent. Case 1 looks like bit rot, and the others look like the garbage of deletions or aborted writes, which must leave the files within minutes.
-- **Options, not tried.** For case 1, a block with a stored checksum of zero could make its pair a lost one. The erased pairs of an old index look the same, and a release would then wait for them.
-  For case 4, every start could salvage the files without an indexed pair, which delays the erasure of deleted content after a crash.
+- **Tried.** Salvaging every file without an indexed pair at a start fixes case 4, but fails `TestStoreMatchesTheModelUnderCrashesAndWriteErrors`.
+  Treating a damaged run whose last stored checksum is zero as a short file fixes case 1, and passes the store's tests. It was not adopted, and needs a test on the programs: by the code, any zeroed block
+  would then cause a reopen, and so would the erased pairs of an old index, for which a release would also wait.
 - **Test.** `TestRestoreSurvivesWithoutListedLostPairs`, an expected failure in all four cases.
