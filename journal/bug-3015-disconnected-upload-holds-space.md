@@ -8,3 +8,5 @@
 - **Cost.** A transfer that is between two connections at that moment starts again.
 - **A running gateway** also left open each transfer that it gave up, as after a cancellation. It now aborts those of over one group with the new method 84, which costs one call per node.
   An earlier release refuses that method, and keeps its idle timeout. Tests: `TestCancelledWriteLeavesNoUploadOpen`, `TestAbortedUploadReleasesItsSpaceAndTableEntry`.
+- **The limit of 1,024 open uploads** also counted those transfers, by the code. No refusal was reproduced before the abort existed: the next upload succeeded after 1,400 and after 1,600 cancellations over HTTP/2.
+  After the latter, two slow nodes had 3.5 and 3.3 GB of segments, or about 1,000 and 950 pairs, which is just below the limit. That run was not repeated with the abort.
