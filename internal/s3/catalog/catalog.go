@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -47,7 +48,10 @@ type Catalog struct {
 	// reader and writer are separate, so that writes which wait for a lock delay no read. SQLite has one writing connection.
 	reader, writer *sql.DB
 	isPostgres     bool
-	isClosed       atomic.Bool
+	// sessionLockID is the key of a shared advisory lock that identifies the PostgreSQL sessions of writer.
+	sessionLockID int32
+	// confirmedStartTime is the server's start, in Unix microseconds, at the last success of waitForRecoveredCommits.
+	confirmedStartTime atomic.Int64
 	// statements maps a query to its *sql.Stmt on reader.
 	statements sync.Map
 	// DeletionDelay is the time from the removal of an object or part to the deletion of its reference.
@@ -87,11 +91,28 @@ func (c *Catalog) openPostgres(location string) error {
 	}) {
 		config.ConnectTimeout = hostConnectTimeout
 	}
-	options := []stdlib.OptionOpenDB{stdlib.OptionAfterConnect(configureSession), stdlib.OptionShouldPing(isUnresponsive)}
-	c.reader, c.writer = stdlib.OpenDB(*config, options...), stdlib.OpenDB(*config, options...)
-	setPoolSize(c.reader, postgresPoolSize)
-	setPoolSize(c.writer, postgresPoolSize)
+	c.sessionLockID = rand.Int32()
+	c.reader = openPostgresPool(config, c.waitForRecoveredCommits)
+	c.writer = openPostgresPool(config, c.limitWaitingSessions, stdlib.OptionBeforeConnect(suppressCancelRequests))
 	return nil
+}
+
+// openPostgresPool returns a pool that uses a new connection only if checkSession accepts it.
+func openPostgresPool(
+	config *pgx.ConnConfig, checkSession func(context.Context, *pgx.Conn) error, options ...stdlib.OptionOpenDB,
+) *sql.DB {
+	prepareSession := func(ctx context.Context, connection *pgx.Conn) error {
+		if err := configureSession(ctx, connection); err != nil {
+			return err
+		}
+		if err := checkSession(ctx, connection); err != nil {
+			return errors.Join(err, connection.Close(ctx))
+		}
+		return nil
+	}
+	pool := stdlib.OpenDB(*config, append(options, stdlib.OptionAfterConnect(prepareSession), stdlib.OptionShouldPing(isUnresponsive))...)
+	setPoolSize(pool, postgresPoolSize)
+	return pool
 }
 
 // isUnresponsive pings an idle connection with a timeout, which the ping of pgx lacks. A timeout closes the connection,
@@ -239,6 +260,5 @@ func (c *Catalog) copyDatabase(ctx context.Context, path string) error {
 
 // Close closes the connections.
 func (c *Catalog) Close() error {
-	c.isClosed.Store(true)
 	return errors.Join(c.reader.Close(), c.writer.Close())
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -114,22 +113,90 @@ func TestTimedOutCommitIsInvisibleUntilItIsReplicated(t *testing.T) {
 
 func TestCommitOfAClosedConnectionIsInvisibleUntilItIsReplicated(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 175)
 	requireInvisibleCommit(t, func(socket net.Conn, _ func()) { socket.Close() })
 }
 
-// requireInvisibleCommit calls interruptCommit with the socket and the cancellation of a commit that waits for a replica.
-func requireInvisibleCommit(t *testing.T, interruptCommit func(socket net.Conn, cancel func())) {
+func TestTimedOutCommitOfAnAssumedRoleIsInvisibleUntilItIsReplicated(t *testing.T) {
+	t.Parallel()
+	location := catalogtest.StartPostgres(t, "fsync=on")
+	admin := openFixture(t, location)
+	object := admin.reserveObject(t, "key", time.Hour)
+	_, err := admin.writer.Exec("CREATE ROLE assumed; GRANT ALL ON ALL TABLES IN SCHEMA public TO assumed")
+	require.NoError(t, err)
+	c, err := Open(t.Context(), location+"&role=assumed")
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.GetBucket(t.Context(), admin.bucket.Name)
+	require.NoError(t, err)
+	admin.disconnectStandby(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- c.PutObject(ctx, admin.bucket, object, allowChange, confirmCaller) }()
+	require.Eventually(t, func() bool { return admin.countWaitingCommits(t) > 0 }, time.Minute, 50*time.Millisecond)
+	cancel()
+	requireCode(t, "ServiceUnavailable", <-result)
+	time.Sleep(5 * time.Second)
+	found, err := c.FindObject(t.Context(), admin.bucket, "key")
+	require.NoError(t, err)
+	require.Nil(t, found)
+}
+
+func TestTimedOutCommitsHoldABoundedNumberOfSessions(t *testing.T) {
+	t.Parallel()
 	f := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
-	f.writer.SetMaxOpenConns(1)
-	object := f.reserveObject(t, "key", time.Hour)
-	setStandby := func(name string) {
-		for _, statement := range []string{"ALTER SYSTEM SET synchronous_standby_names = '" + name + "'", "SELECT pg_reload_conf()"} {
-			_, err := f.reader.Exec(statement)
-			require.NoError(t, err)
-		}
+	f.disconnectStandby(t)
+	var writes sync.WaitGroup
+	for range postgresPoolSize {
+		writes.Go(func() {
+			for range 5 {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				assert.Error(t, f.WaitForReplicas(ctx))
+				cancel()
+			}
+		})
 	}
-	setStandby("unreachable")
+	writes.Wait()
+	require.Less(t, f.countWaitingCommits(t), 2*postgresPoolSize)
+	f.setStandby(t, "")
+	require.Eventually(t, func() bool { return f.WaitForReplicas(t.Context()) == nil }, time.Minute, 50*time.Millisecond)
+}
+
+// A catalog that opens cannot tell whether the server's recovery has made unreplicated commits visible.
+func TestFirstReadFromAServerWaitsForItsReplica(t *testing.T) {
+	t.Parallel()
+	location := catalogtest.StartPostgres(t, "fsync=on")
+	f := openFixture(t, location)
+	c, err := Open(t.Context(), location)
+	require.NoError(t, err)
+	defer c.Close()
+	f.disconnectStandby(t)
+	_, err = c.GetBucket(t.Context(), f.bucket.Name)
+	requireCode(t, "ServiceUnavailable", err)
+	f.reader.SetMaxIdleConns(0)
+	_, err = f.GetBucket(t.Context(), f.bucket.Name)
+	require.NoError(t, err, "a new connection to a confirmed server")
+	f.setStandby(t, "")
+	_, err = c.GetBucket(t.Context(), f.bucket.Name)
+	require.NoError(t, err)
+}
+
+func (f fixture) countWaitingCommits(t *testing.T) int {
+	sessions, err := queryRows[number](t.Context(), f, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = 'commit'")
+	assert.NoError(t, err)
+	return len(sessions)
+}
+
+func (f fixture) setStandby(t *testing.T, name string) {
+	for _, statement := range []string{"ALTER SYSTEM SET synchronous_standby_names = '" + name + "'", "SELECT pg_reload_conf()"} {
+		_, err := f.reader.Exec(statement)
+		require.NoError(t, err)
+	}
+}
+
+// disconnectStandby returns once commits wait for a synchronous replica that does not exist.
+func (f fixture) disconnectStandby(t *testing.T) {
+	f.setStandby(t, "unreachable")
 	// The setting is in force once a commit waits.
 	require.Eventually(t, func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
@@ -137,6 +204,14 @@ func requireInvisibleCommit(t *testing.T, interruptCommit func(socket net.Conn, 
 		_, err := f.writer.ExecContext(ctx, "SELECT pg_logical_emit_message(TRUE, 'test', '')")
 		return err != nil
 	}, time.Minute, 50*time.Millisecond)
+}
+
+// requireInvisibleCommit calls interruptCommit with the socket and the cancellation of a commit that waits for a replica.
+func requireInvisibleCommit(t *testing.T, interruptCommit func(socket net.Conn, cancel func())) {
+	f := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
+	f.writer.SetMaxOpenConns(1)
+	object := f.reserveObject(t, "key", time.Hour)
+	f.disconnectStandby(t)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -161,7 +236,7 @@ func requireInvisibleCommit(t *testing.T, interruptCommit func(socket net.Conn, 
 		return found != nil
 	}
 	require.Never(t, isVisible, 5*time.Second, 50*time.Millisecond)
-	setStandby("")
+	f.setStandby(t, "")
 	require.Eventually(t, func() bool { return isVisible() && f.writer.Stats().InUse == 0 }, time.Minute, 50*time.Millisecond)
 }
 

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -11,7 +10,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-const lockNotAvailableCode = "55P03"
+const (
+	lockNotAvailableCode = "55P03"
+	emitLogMessage       = "SELECT pg_logical_emit_message(TRUE, 'gimbal', ''::text)"
+)
 
 type transaction struct {
 	ctx     context.Context
@@ -64,12 +66,12 @@ func (t *transaction) acquireLock(name string, isShared bool) error {
 }
 
 // requireReplication makes the commit wait for the synchronous replicas, which PostgreSQL does only if the transaction
-// has written to the log. A commit whose wait a restart has ended is visible, although no replica may have it.
+// has written to the log. A commit whose wait was cancelled is visible, although no replica may have it.
 func (t *transaction) requireReplication() error {
 	if !t.catalog.isPostgres {
 		return nil
 	}
-	return t.runStatement("SELECT pg_logical_emit_message(TRUE, 'gimbal', ''::text) WHERE txid_current_if_assigned() IS NULL")
+	return t.runStatement(emitLogMessage + " WHERE txid_current_if_assigned() IS NULL")
 }
 
 // WaitForReplicas returns once the synchronous replicas have every visible commit. A write that finds its change
@@ -98,23 +100,15 @@ func (c *Catalog) attemptTransaction(ctx context.Context, change func(*transacti
 	if c.isPostgres {
 		options.Isolation = sql.LevelReadCommitted
 	}
-	// ctx, which ends with runTransaction, cancels the transaction only until its commit begins.
-	innerContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	stopCancellation := context.AfterFunc(ctx, cancel)
-	inner, err := c.writer.BeginTx(innerContext, &options)
+	inner, err := c.writer.BeginTx(ctx, &options)
 	if err != nil {
-		return fmt.Errorf("begin a transaction of the catalog: %w", cmp.Or(ctx.Err(), err))
+		return fmt.Errorf("begin a transaction of the catalog: %w", err)
 	}
+	defer inner.Rollback() //nolint:errcheck // It does nothing after Commit.
 	if err := change(&transaction{ctx, c, inner}); err != nil {
-		_ = inner.Rollback() // A failure discards the connection.
 		return err
 	}
-	if !c.isPostgres {
-		return inner.Commit()
-	} else if !stopCancellation() {
-		return ctx.Err()
-	}
-	return c.waitForCommit(ctx, inner, cancel)
+	return inner.Commit()
 }
 
 func (c *Catalog) runStatement(ctx context.Context, statement string, arguments ...any) error {
