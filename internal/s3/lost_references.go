@@ -88,6 +88,11 @@ func getReferenceState(
 	ctx context.Context, cluster *client.Client, object *catalog.Object, name string,
 ) (isLive, isUsed bool, _ error) {
 	_, err := cluster.GetCertificate(ctx, object.BlobID, client.WithReference(name))
+	return parseReferenceState(err)
+}
+
+// parseReferenceState takes the error of GetCertificate.
+func parseReferenceState(err error) (isLive, isUsed bool, _ error) {
 	if refusal, _ := errors.AsType[*client.StatusError](err); refusal != nil && refusal.ReferenceState != "" {
 		return refusal.ReferenceState == "live", refusal.ReferenceState != "absent", nil
 	} else if errors.Is(err, client.ErrNotFound) {

@@ -92,7 +92,7 @@ func (b *backend) repairRestoredObject(w writer, bucket *catalog.Bucket, object 
 	if err != nil {
 		return err
 	}
-	if isKept, err := b.hasLiveLostReference(cluster, bucket, object, skipCount); isKept || err != nil {
+	if isKept, err := b.hasPermanentSuccessor(cluster, object, skipCount); isKept || err != nil {
 		return err
 	}
 	_, err = b.accounts.getClient("").Stat(b.ctx, object.BlobID)
@@ -107,19 +107,29 @@ func (b *backend) repairRestoredObject(w writer, bucket *catalog.Bucket, object 
 	return err
 }
 
-// hasLiveLostReference reports whether a change of the ACL since the backup has given object a live reference. One that
-// this catalog has allocated does not count: it may belong to a repair that never commits.
-func (b *backend) hasLiveLostReference(
-	cluster *client.Client, bucket *catalog.Bucket, object *catalog.Object, skipCount int,
-) (bool, error) {
-	if skipCount == 0 {
-		return false, nil
+// hasPermanentSuccessor reports whether any later reference of object keeps its blob without a time limit. Such a reference
+// may belong to an acknowledged change of the ACL, so a repair must not delete it.
+func (b *backend) hasPermanentSuccessor(cluster *client.Client, object *catalog.Object, skipCount int) (bool, error) {
+	for _, name := range object.ListLaterReferences(skipCount) {
+		if isPermanent, err := b.isPermanentReference(cluster, object, name); isPermanent || err != nil {
+			return isPermanent, err
+		}
 	}
-	if latest, err := b.Catalog.FindObject(b.ctx, bucket, object.Key); err != nil {
+	return false, nil
+}
+
+// isPermanentReference reports whether the reference called name is live, and has neither an expiry nor a queued deletion.
+// The order of the queries matters: a write queues the deletion before it removes the expiry, and the collector deletes
+// the reference before it removes the row.
+func (b *backend) isPermanentReference(cluster *client.Client, object *catalog.Object, name string) (bool, error) {
+	certificate, err := cluster.GetCertificate(b.ctx, object.BlobID, client.WithReference(name))
+	// A blocked blob has no certificate.
+	if isLive, _, err := parseReferenceState(err); !isLive || certificate != nil && certificate.ExpiresAt != nil {
 		return false, err
-	} else if latest == nil || latest.ReferenceNumber != object.ReferenceNumber {
-		return false, catalog.ErrObjectChanged
 	}
-	isLive, _, err := getReferenceState(b.ctx, cluster, object, object.GetNumberedReference(object.ReferenceNumber+skipCount))
+	if isQueued, err := b.Catalog.IsDeletionQueued(b.ctx, name); isQueued || err != nil {
+		return false, err
+	}
+	isLive, _, err := getReferenceState(b.ctx, cluster, object, name)
 	return isLive, err
 }

@@ -166,3 +166,34 @@ func TestS3RepeatsAnInterruptedRepairOfARestoredObject(t *testing.T) {
 	})
 	require.Equal(t, computeID([]byte("bucket")), b.getContentID(t, "key"))
 }
+
+func TestS3RestoreCheckKeepsAnAcknowledgedACLChange(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	startPublication := func(b s3Bucket) (finishPublication func() error) {
+		isHeld, release := s.proxy.holdNextWrite(t, "/extend")
+		result := make(chan error, 1)
+		go func() { result <- b.setACL("key", types.ObjectCannedACLPublicRead) }()
+		<-isHeld
+		return func() error { release(); return <-result }
+	}
+	overlapping, _ := s.createBucketWithObject(t, "overlapping")
+	repeated, _ := s.createBucketWithObject(t, "repeated")
+	finishOverlapping := startPublication(overlapping)
+	restoreBackup := s.server.writeBackup(t)
+	require.NoError(t, finishOverlapping())
+	finishFirst, finishSecond := startPublication(repeated), startPublication(repeated)
+	require.NoError(t, finishFirst())
+	require.Equal(t, "OperationAborted", getErrorCode(finishSecond()))
+	s.server.waitUntilCollected(t)
+	restoreBackup()
+	waitUntil(t, func(c *assert.CollectT) {
+		require.Contains(c, s.server.process.getOutput(), "checked all restored objects")
+	})
+	s.server.waitUntilCollected(t)
+	for _, name := range []string{"overlapping", "repeated"} {
+		t.Run(name, func(t *testing.T) {
+			s.requireAnonymousStatuses(t, "/"+name+"/key", []byte(name), http.StatusForbidden, http.StatusOK)
+		})
+	}
+}

@@ -205,6 +205,12 @@ func (c *Catalog) changeClaims(ctx context.Context, references []Reference, chan
 	})
 }
 
+// IsDeletionQueued reports whether the reference called name is reserved or awaits deletion. That includes neverDue.
+func (c *Catalog) IsDeletionQueued(ctx context.Context, name string) (bool, error) {
+	dueAt, err := queryRow[number](ctx, c, nil, "SELECT due_at FROM unused_references WHERE reference = $1", name)
+	return dueAt != nil, err
+}
+
 // CountUnusedReferences returns the number of references that are reserved or await deletion.
 func (c *Catalog) CountUnusedReferences(ctx context.Context) (int64, error) {
 	rowCount, err := queryRow[number](ctx, c, nil, "SELECT count(*) FROM unused_references WHERE due_at < $1", neverDue)

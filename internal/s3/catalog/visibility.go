@@ -33,6 +33,15 @@ func (o *Object) ListMarkersBefore(next *Object) (names []string) {
 	return names
 }
 
+// ListLaterReferences returns the names that follow o.Reference, up to skipCount numbers after o.ReferenceNumber, the last one first.
+func (o *Object) ListLaterReferences(skipCount int) (names []string) {
+	_, currentNumber := o.splitReference()
+	for number := o.ReferenceNumber + skipCount; number > currentNumber; number-- {
+		names = append(names, o.GetNumberedReference(number))
+	}
+	return names
+}
+
 // splitReference returns the name of the object's first reference, and the number of its current one.
 func (o *Object) splitReference() (firstName string, number int) {
 	if strings.Count(o.Reference, "/") < 2 {
