@@ -1,4 +1,4 @@
-# Bug 120: An abandoned S3 write undid a later one
+# Bug 120: An abandoned S3 write undid a later one (partly open)
 
 - **Found by:** The model tester `s3`, with `s3-cancelled-put-overwrites`.
 - **Symptom:** A cancelled PutObject of 60 MiB replaced a later object, and revived a deleted one.
@@ -13,3 +13,9 @@
   writes, for up to 5 s. A completion for which nobody waits is discarded, so its retry joins the parts again. A proxy that keeps its
   connection open hides the client's close. Aborts and bucket changes have no reservation, so a pause between their confirmation and their
   commit is not covered.
+- **Open:** Behind such a proxy, the write confirms only the proxy. The model tester `residual` lost acknowledged objects behind HAProxy without
+  `option abortonclose` (`residual-s3-cancelled-put-behind-haproxy`), and behind nginx when the client's close was lost
+  (`residual-s3-abandoned-write-behind-nginx`). `TestS3WriteAbandonedBehindAProxyDoesNotUndoALaterOne` is expected to fail.
+- **Not tried, for lack of time:** Ordering the writes of a key by their arrival would cover the first case, but not a request that waits in the socket
+  of a paused instance. Ordering them by `X-Amz-Date` has a resolution of 1 s, and would refuse presigned URLs and clients with skewed clocks. Both need
+  tombstones for deleted keys.

@@ -7,4 +7,4 @@
 - **Test:** The case `publication before its reservation` of `TestS3AbandonedWriteDoesNotUndoALaterOne`.
 - **Cost and limits:** One more TCP round trip per public write. One that has spent four confirmations on keep-alive bytes (bug 351), and also races
   another write of its key, gets 503. An instance that pauses between the confirmation and the publication can still publish until the collector has
-  deleted its reservation.
+  deleted its reservation. That has the cause of the open part of bug 226.

@@ -57,10 +57,14 @@ func TestS3ResetsAWithdrawnDownloadOfADeletedAccessKey(t *testing.T) {
 
 // requireDownloadReset calls endAccess during a stalled, signed download from a bucket with acl.
 func requireDownloadReset(t *testing.T, acl types.BucketCannedACL, endAccess func(s3Setup, s3Bucket)) {
+	// The object exceeds what the sockets between S3 and the client can hold.
+	requireDownloadOfSizeReset(t, acl, 24<<20, endAccess)
+}
+
+func requireDownloadOfSizeReset(t *testing.T, acl types.BucketCannedACL, size int, endAccess func(s3Setup, s3Bucket)) {
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", acl)
-	// The object exceeds what the sockets between S3 and the client can hold.
-	require.NoError(t, b.putObject("key", testBlob{size: 24 << 20}.getContent()))
+	require.NoError(t, b.putObject("key", testBlob{size: size}.getContent()))
 	var connection *net.TCPConn
 	waitUntil(t, func(c *assert.CollectT) {
 		connection = s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodGet, "/bucket/key", "")))

@@ -1,0 +1,105 @@
+package e2e_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/knownbug"
+	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
+)
+
+func TestS3WriteAbandonedBehindAProxyDoesNotUndoALaterOne(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 120)
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	upstreamURL, err := url.Parse(s.server.url)
+	require.NoError(t, err)
+	// Like HAProxy without abortonclose, this proxy keeps its upstream connection after the client's close.
+	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		httputil.NewSingleHostReverseProxy(upstreamURL).ServeHTTP(httptest.NewRecorder(), r.WithContext(t.Context()))
+	}))
+	t.Cleanup(proxy.Close)
+	isHeld, release := s.proxy.holdNextWrite(t, "")
+	request := encodeRequest(t, s.signRequest(t, http.MethodPut, "/bucket/key", "abandoned"))
+	connection := (&s3Server{url: proxy.URL}).sendBytes(t, request)
+	<-isHeld
+	require.NoError(t, connection.Close())
+	require.NoError(t, b.putObject("key", []byte("later")))
+	release()
+	proxy.Close() // Waits for the abandoned request.
+	require.Equal(t, computeID([]byte("later")), b.getContentID(t, "key"))
+}
+
+func TestS3KilledPublicationLeavesAPrivateObjectPrivateByID(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 226)
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	s.createBucketWithObject(t, "bucket")
+	isHeld, _ := s.proxy.holdNextWrite(t, "/extend")
+	s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodPut, "/bucket/key?acl", "", "X-Amz-Acl", "public-read")))
+	<-isHeld
+	s.server.process.stopWithSignal(t, syscall.SIGKILL)
+	s.server.startProcess(t)
+	s.byKey.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusForbidden)
+	s.waitUntilPrivateByID(t, "bucket")
+}
+
+func TestS3RestoreKeepsAQueuedWithdrawal(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 264)
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "public-read")
+	for _, name := range []string{"withdrawn", "deleted"} {
+		require.NoError(t, b.putObject(name, []byte(name)))
+	}
+	restoreBackup := s.server.writeBackup(t)
+	s.server.process.stopWithSignal(t, syscall.SIGTERM)
+	s.server.serveFlags = append(s.server.serveFlags, "--deletion-delay=15s")
+	s.server.startProcess(t)
+	require.NoError(t, b.setACL("withdrawn", privateACL))
+	require.NoError(t, b.deleteObject("deleted"))
+	restoreBackup()
+	s.waitUntilPrivateByID(t, "withdrawn")
+	s.waitUntilPrivateByID(t, "deleted")
+	require.Equal(t, "BlobDeleted", b.getContentID(t, "deleted"))
+}
+
+func TestS3RestoredObjectOutlivesACopyThatIsDeletedBeforeItsCheck(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 178)
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	require.NoError(t, b.copyObject("copy", b, "key"))
+	restoreBackup := s.server.writeBackup(t)
+	require.NoError(t, b.deleteObject("key"))
+	s.server.waitUntilCollected(t)
+	s.proxy.setHandler(func(r *http.Request, forward func() int) {
+		if !strings.HasSuffix(r.URL.Path, "/references") {
+			forward()
+		}
+	})
+	restoreBackup()
+	expected := b.getContentID(t, "key")
+	require.NoError(t, b.deleteObject("copy"))
+	s.server.waitUntilCollected(t)
+	s.proxy.setHandler(nil)
+	waitUntil(t, func(c *assert.CollectT) {
+		require.Contains(c, s.server.process.getOutput(), "checked all restored objects")
+	})
+	require.Equal(t, expected, b.getContentID(t, "key"))
+}
+
+func TestS3ResetsADeletedObjectsDownloadThatIsInTheSendBuffer(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 230)
+	requireDownloadOfSizeReset(t, "", 512<<10, func(_ s3Setup, b s3Bucket) { require.NoError(t, b.deleteObject("key")) })
+}
