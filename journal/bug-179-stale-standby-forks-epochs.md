@@ -6,4 +6,4 @@
 - **Fix.** A leader records in `IsCollected` that a node or gateway supplied its first committee. It then waits too, while at most a third of the witnesses are intact and over a third are on empty or old disks. The declaration skips the lost epochs' numbers.
 - **Tests.** `TestStateOfAStandbyAloneNeedsALossDeclaration` and `TestBackupAppliesBesideASurvivingStandby` fail without the fix and pass with it. The three scripts pass.
 - **Cost.** In that state, no change works before `declare-lost` or the disks' return. The checkpoint has one more optional field, which 253fbd9 ignores.
-- **Rejected.** Waiting without that record would also stop a leader whose own disk is intact. A record in memory would end with a restart, after which the collected committee looks like the leader's own.
+- **Rejected.** Waiting without that record would also stop a leader whose own disk is intact. A record in memory would end with a restart, after which the collected committee looks like the leader's own. Bug 183 later showed that such a leader must wait too.

@@ -309,6 +309,14 @@ func TestDrainReducesASurplusFirst(t *testing.T) {
 	c.requireBalance(15)
 }
 
+func TestRemovalReducesASurplusFirst(t *testing.T) {
+	c := newDefaultCluster(t, 16, 0, 0)
+	c.input.Vacancy.Weight, c.input.Members = -1, c.input.Members[1:]
+	require.Zero(t, c.planEpoch(committee.Request{Drain: getNodeIDs(0, 1)}).Vacancy)
+	c.planAll(reshuffleTenth, c.requireTolerance)
+	require.Len(t, c.getServingNodes(), 15)
+}
+
 func TestSurplusDoesNotRetireTheLastReceiver(t *testing.T) {
 	c := newDefaultCluster(t, 3, 0, 0)
 	c.input.Vacancy.Weight, c.input.Unavailable["n1"], c.input.Unavailable["n2"] = -1, true, true

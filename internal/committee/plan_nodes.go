@@ -1,6 +1,7 @@
 package committee
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -39,8 +40,7 @@ func (p *planner) selectNodes() (membershipChange, error) {
 	p.removeNodes(&change)
 	change.baseWeight = p.sumWeights(func(node *plannedNode) bool { return node.wasServing && !node.isDrained })
 	// A drained node reduces a surplus first, so that no other node retires in addition.
-	drainedWeight := p.sumWeights(func(node *plannedNode) bool { return node.wasServing && node.isDrained })
-	vacantWeight := min(p.input.Vacancy.Weight+drainedWeight, max(p.input.Vacancy.Weight, 0))
+	vacantWeight := min(p.input.Vacancy.Weight+p.sumDrainedWeights(), max(p.input.Vacancy.Weight, 0))
 	for _, index := range p.getIndexes(request.Activate) {
 		// An activated node fills a vacancy first.
 		if weight := p.members[index].Weight; p.addJoiningNode(&change, index) && !p.nodes[index].wasServing {
@@ -63,6 +63,16 @@ func (p *planner) selectNodes() (membershipChange, error) {
 		change.mode = ModeReshuffle
 	}
 	return change, nil
+}
+
+// sumDrainedWeights returns the weight that drains take out of service. A node that is being removed has the weight 0,
+// so that of the previous committee counts.
+func (p *planner) sumDrainedWeights() (weight int) {
+	for _, index := range p.findNodes(func(node *plannedNode) bool { return node.wasServing && node.isDrained }) {
+		previous, _ := p.input.Previous.GetMember(p.members[index].ID)
+		weight += cmp.Or(p.members[index].Weight, previous.Weight)
+	}
+	return weight
 }
 
 // addJoiningNode makes a node serve, and reports whether it could and was not yet listed.

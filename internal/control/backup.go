@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 )
+
+// maxSkippedRangeCount bounds state.SkippedEpochs.
+const maxSkippedRangeCount = 64
 
 // backupRequest is the request of backupEndpoint.
 type backupRequest struct {
@@ -69,7 +73,7 @@ func (c *Controller) RestoreBackup(ctx context.Context, backup membership.Docume
 		next.IsRestored = next.IsRestored || isAhead
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		result.IsPending = next.IsRestored || next.IsCollected && t.checkGenesisLocked() != nil
+		result.IsPending = next.IsRestored || t.checkGenesisLocked() != nil
 		return nil
 	})
 	return result, err
@@ -78,30 +82,34 @@ func (c *Controller) RestoreBackup(ctx context.Context, backup membership.Docume
 // isFork reports whether current is neither an ancestor nor a descendant of restored. isServing means that
 // the nodes use the committee of current.
 func isFork(current, restored *snapshot, isServing bool) bool {
+	containsRestored := func(r epochRange) bool { return r.Start <= restored.getEpoch() && restored.getEpoch() < r.End }
 	switch {
 	case current.GenesisID != 0 && current.GenesisID != restored.GenesisID:
 		return true
 	case current.getEpoch() == restored.getEpoch():
 		return !bytes.Equal(current.documents.Committee, restored.documents.Committee)
 	}
-	return isServing && restored.getEpoch() > current.getEpoch()
+	return isServing && restored.getEpoch() > current.getEpoch() || slices.ContainsFunc(current.SkippedEpochs, containsRestored)
 }
 
 // skipLostEpochs starts an epoch whose number exceeds that of every epoch that was lost with the disks. Certificates
 // still carry those numbers, and a revocation voids only lower ones. Epochs average less than one per second.
 func (s *snapshot) skipLostEpochs(unixSeconds int64) {
 	s.MinEpoch, s.Changes.IsDue = uint64(max(0, unixSeconds)), true
+	s.SkippedEpochs = append(s.SkippedEpochs, epochRange{Start: s.getEpoch() + 1, End: s.MinEpoch})
+	s.SkippedEpochs = s.SkippedEpochs[max(0, len(s.SkippedEpochs)-maxSkippedRangeCount):]
 }
 
-// isCommitteeConfirmedLocked reports whether the intact witnesses intersect every quorum that has stored a later epoch.
+// isCommitteeConfirmedLocked reports whether the intact witnesses intersect every majority, which suffices to start an epoch.
 func (t *term) isCommitteeConfirmedLocked() bool {
-	return t.countVotesLocked(t.witnesses, (*session).isIntact).exceedsOneThird()
+	intact := t.countSessionVotesLocked(t.witnesses, (*session).isIntact)
+	return 2*intact.count >= intact.total
 }
 
-func (t *term) isCommitteeConfirmed() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.isCommitteeConfirmedLocked()
+// needsEveryMemberLocked reports whether the committee is neither the leader's own nor confirmed. Its witnesses may
+// have been replaced long ago, so a quorum of lost ones does not complete the recovery.
+func (t *term) needsEveryMemberLocked() bool {
+	return (t.current.IsRestored || t.current.IsCollected) && !t.isCommitteeConfirmedLocked()
 }
 
 // mayPrecedeUnmountedStateLocked reports whether the real disks of nodes on empty directories may hold a later committee.
@@ -112,20 +120,37 @@ func (t *term) mayPrecedeUnmountedStateLocked() bool {
 	case current.committee == nil:
 		return true
 	case current.IsRestored:
-		return !t.countVotesLocked(t.witnesses, (*session).isIntact).isQuorum()
+		return !t.isCommitteeConfirmedLocked() || !t.countVotesLocked(t.witnesses, (*session).isIntact).isQuorum()
 	}
+	// The leader's own store may be outdated too.
 	isRecovering := func(s *session) bool { return s.report.Disk.IsRecovering() }
-	return t.current.IsCollected && !t.isCommitteeConfirmedLocked() && t.countVotesLocked(t.witnesses, isRecovering).exceedsOneThird()
+	return !t.isCommitteeConfirmedLocked() && t.countVotesLocked(t.witnesses, isRecovering).exceedsOneThird()
 }
 
 // isCommitteeWithheldLocked reports whether gateways must not get the committee. They would forward it to nodes on
 // empty directories, whose real stores would then count as old.
 func (t *term) isCommitteeWithheldLocked() bool {
-	return t.mayPrecedeUnmountedStateLocked() && !t.isCommitteeConfirmedLocked()
+	return t.mayPrecedeUnmountedStateLocked() && !t.countSessionVotesLocked(t.witnesses, (*session).isIntact).exceedsOneThird() &&
+		!t.hasReadablePartitionLocked()
+}
+
+// hasReadablePartitionLocked reports whether the owners of f + 1 shards of any partition use the committee on intact disks.
+func (t *term) hasReadablePartitionLocked() bool {
+	current := t.current.committee
+	if current == nil {
+		return false
+	}
+	usesCommittee := func(s *session) bool { return s.report.Epoch == current.Epoch && !s.report.Disk.IsRecovering() }
+	for partition := range current.Params.PartitionCount {
+		if t.countSessionVotesLocked(getOwnerVotes(current, partition), usesCommittee).exceedsOneThird() {
+			return true
+		}
+	}
+	return false
 }
 
 // checkGenesisLocked returns an error while nodes that have run before are on empty directories, and the committee is
-// unknown, only restored, or collected from too few. The next epoch would reuse epoch numbers, or outrank the committee
+// unknown, only restored, or confirmed by too few. The next epoch would reuse epoch numbers, or outrank the committee
 // on disks that are merely unmounted, so it needs the operator's declaration.
 func (t *term) checkGenesisLocked() error {
 	current := t.current
@@ -142,7 +167,7 @@ func (t *term) checkGenesisLocked() error {
 	case current.IsRestored:
 		return fmt.Errorf("%w: the restored state is not in use, because unmounted disks may hold a later one; mount them, or "+
 			"give up their data with 'gimbal nodes declare-lost %s'", ErrUnavailable, strings.Join(nodes, " "))
-	case current.IsCollected:
+	case current.committee != nil:
 		return fmt.Errorf("%w: the running processes have the state of epoch %d, but unmounted disks may hold a later one; mount them, "+
 			"or run 'gimbal restore' if a backup exists, and give up their data with 'gimbal nodes declare-lost %s'",
 			ErrUnavailable, current.getEpoch(), strings.Join(nodes, " "))
@@ -162,10 +187,20 @@ func (t *term) getUndeclaredEmptyNodesLocked() (nodes []committee.NodeID) {
 	return nodes
 }
 
-// hasDeclaredStoreLoss reports whether the operator has declared the store of a running node lost in this term.
-func (t *term) hasDeclaredStoreLoss() bool {
+// mayHaveLostEpochs reports whether the disks that the operator has declared lost may have held the only later committee.
+func (t *term) mayHaveLostEpochs() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.current.committee != nil {
+		if t.isCommitteeConfirmedLocked() {
+			return false
+		}
+		for node := range t.witnesses {
+			if t.isLostLocked(node) {
+				return true
+			}
+		}
+	}
 	for _, s := range t.sessions {
 		if s.loss != lossUndeclared {
 			return true

@@ -62,14 +62,15 @@ func (t *term) getAwaitedNodesLocked(declared []committee.NodeID) []committee.No
 			votes.count += weight
 		}
 	}
-	if t.current.isRecovered || t.current.committee != nil && votes.isQuorum() {
+	hasCommittee, isConfirmed := t.current.committee != nil, t.isCommitteeConfirmedLocked()
+	if t.current.isRecovered || hasCommittee && isConfirmed && votes.isQuorum() {
 		return nil
 	}
 	var awaited []committee.NodeID
-	if !votes.isQuorum() {
+	if !votes.isQuorum() || t.needsEveryMemberLocked() {
 		awaited = t.getUncollectedNodesLocked()
 	}
-	if t.checkGenesisLocked() != nil {
+	if t.checkGenesisLocked() != nil || hasCommittee && !isConfirmed {
 		awaited = append(awaited, t.getUndeclaredEmptyNodesLocked()...)
 	}
 	slices.Sort(awaited)

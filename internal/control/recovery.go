@@ -29,7 +29,7 @@ func (t *term) finishRecovery() error {
 		if next.committee == nil {
 			next.GenesisID = rand.Uint64() | 1
 		}
-		if next.IsRestored || (next.committee == nil || next.IsCollected && !t.isCommitteeConfirmed()) && t.hasDeclaredStoreLoss() {
+		if next.IsRestored || t.mayHaveLostEpochs() {
 			next.skipLostEpochs(t.config.Now().Unix())
 		}
 		next.IsRestored, next.IsCollected = false, false
@@ -58,7 +58,7 @@ func (t *term) hasCollectedEnough() bool {
 	if len(t.getUncollectedNodesLocked()) == 0 {
 		return true
 	}
-	if !t.countVotesLocked(t.witnesses, (*session).isIntact).isQuorum() {
+	if t.needsEveryMemberLocked() || !t.countVotesLocked(t.witnesses, (*session).isIntact).isQuorum() {
 		t.quorumCollectedAt = time.Time{}
 		return false
 	}

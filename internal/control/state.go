@@ -48,6 +48,8 @@ type state struct {
 	GenesisID uint64 `cbor:"60,keyasint,omitempty"`
 	// MinEpoch is the lowest number that the next reservation may take.
 	MinEpoch uint64 `cbor:"61,keyasint,omitempty"`
+	// SkippedEpochs holds the latest ranges of numbers that skipLostEpochs has left out.
+	SkippedEpochs []epochRange `cbor:"70,keyasint,omitempty"`
 	// Admins holds the names of the enrolled admins, except those that an earlier release or a lost state enrolled.
 	Admins map[string]bool `cbor:"66,keyasint,omitempty"`
 	// AdminKeys holds the latest approved key of each of those, if it is known.
@@ -108,6 +110,12 @@ type startedRotation struct {
 	RequestID   uint64 `cbor:"1,keyasint"`
 	Epoch       uint64 `cbor:"2,keyasint"`
 	IsCancelled bool   `cbor:"3,keyasint,omitempty"`
+}
+
+// epochRange holds the epochs from Start up to End, which is excluded.
+type epochRange struct {
+	Start uint64 `cbor:"1,keyasint"`
+	End   uint64 `cbor:"2,keyasint"`
 }
 
 type adminKey struct {

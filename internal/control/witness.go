@@ -59,6 +59,17 @@ func (t *term) countVotesLocked(witnesses voteWeights, hasAnswered func(*session
 	})
 }
 
+// countSessionVotesLocked is countVotesLocked for evidence, which a declaration of loss does not give.
+func (t *term) countSessionVotesLocked(voters voteWeights, condition func(*session) bool) (result voteCount) {
+	for node, votes := range voters {
+		result.total += votes
+		if s := t.getNodeSessionLocked(node); s != nil && condition(s) {
+			result.count += votes
+		}
+	}
+	return result
+}
+
 // countNodeVotesLocked is countVotesLocked for a condition that needs no session.
 func (t *term) countNodeVotesLocked(witnesses voteWeights, hasAnswered func(committee.NodeID) bool) (result voteCount) {
 	for node, votes := range witnesses {

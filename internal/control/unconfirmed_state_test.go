@@ -1,0 +1,129 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/knownbug"
+)
+
+// forgetLostEpoch exempts the next epoch from descending from lost.
+func (c *testCluster) forgetLostEpoch(lost *committee.Committee) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.committees, lost.Epoch)
+	clear(c.acceptances)
+}
+
+func TestOutdatedControllerWaitsForWitnessesOnEmptyDisks(t *testing.T) {
+	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
+		oldDisk := c.store.Clone()
+		lost := c.applyChange(newGatewayEnrollment("first"))
+		c.restartOnEmptyDisks(getNodeIDs(0, 7))
+		c.restartController(oldDisk)
+		_, err := retryCall(c, (*Controller).PreviewRotation, RotateRequest{})
+		require.ErrorContains(t, err, "unmounted disks")
+		c.forgetLostEpoch(lost)
+		require.Greater(t, c.applyChange(Change{DeclareLost: getNodeIDs(0, 7)}).Epoch, lost.Epoch)
+	})
+}
+
+func TestLostWitnessesDoNotConfirmACommittee(t *testing.T) {
+	for _, runningCount := range []int{0, 2} {
+		runClusterTest(t, 4, 4, nil, func(t *testing.T, c *testCluster) {
+			c.stopNodes(getNodeIDs(4, 8))
+			lost := c.applyChange(newGatewayEnrollment("first"))
+			c.restartOnEmptyDisks(getNodeIDs(0, runningCount))
+			c.startNodes(getNodeIDs(4, 8))
+			time.Sleep(15 * time.Second)
+			c.forgetLostEpoch(lost)
+			require.Greater(t, c.applyChange(Change{DeclareLost: getNodeIDs(0, 4), IsForced: true}).Epoch, lost.Epoch)
+		})
+	}
+}
+
+func TestDeclaringOnlyTheWitnessesLostDoesNotApplyABackup(t *testing.T) {
+	for _, running := range [][]committee.NodeID{getNodeIDs(4, 8), getNodeIDs(4, 6)} {
+		runClusterTest(t, 4, 4, nil, func(t *testing.T, c *testCluster) {
+			backup := c.getBackup()
+			c.restartOnEmptyDisks(running)
+			requireCall(c, (*Controller).RestoreBackup, backup)
+			_, err := retryCall(c, (*Controller).ApplyChange, Change{DeclareLost: getNodeIDs(0, 4), IsForced: true})
+			require.ErrorContains(t, err, "[n4 n5 n6 n7]")
+			require.False(t, c.controller.Load().term.Load().getSnapshot().isRecovered)
+		})
+	}
+}
+
+func TestBackupOfASkippedEpochIsRefused(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		older := c.getBackup()
+		lost := c.applyChange(newGatewayEnrollment("first"))
+		newer := c.getBackup()
+		c.restartOnEmptyDisks(getNodeIDs(0, 4))
+		requireCall(c, (*Controller).RestoreBackup, older)
+		c.forgetLostEpoch(lost)
+		c.applyChange(Change{DeclareLost: getNodeIDs(0, 4)})
+		later := c.getBackup()
+		c.applyChange(newGatewayEnrollment("second"))
+		c.restartController(c.store)
+		_, err := retryCall(c, (*Controller).RestoreBackup, newer)
+		require.ErrorIs(t, err, ErrInvalid)
+		requireCall(c, (*Controller).RestoreBackup, older)
+		requireCall(c, (*Controller).RestoreBackup, later)
+	})
+}
+
+func setEightSmallPartitions(config *Config) {
+	config.Genesis.Params.ShardCount, config.Genesis.Params.PartitionCount = 4, 8
+}
+
+// emptyThreeWitnesses restarts every node and the controller, the latter and three witnesses without their data.
+func (c *testCluster) emptyThreeWitnesses() {
+	var witnesses []committee.NodeID
+	for shard := range 3 {
+		witnesses = append(witnesses, c.gateway.agent.GetCommittee().GetSlot(0, shard).Owner)
+	}
+	c.restartOnEmptyDisks(witnesses)
+	for id, process := range c.processes {
+		if !slices.Contains(witnesses, id) {
+			process.start()
+		}
+	}
+}
+
+func TestGatewayGetsTheCommitteeOfIntactPartitionsWithoutWitnesses(t *testing.T) {
+	runClusterTest(t, 12, 0, setEightSmallPartitions, func(t *testing.T, c *testCluster) {
+		c.emptyThreeWitnesses()
+		c.gateway.restart(vfs.NewMem())
+		time.Sleep(time.Minute)
+		require.NotNil(t, c.gateway.agent.GetView())
+	})
+}
+
+func TestWitnessesThatMissedAMajoritysEpochDoNotConfirmTheirs(t *testing.T) {
+	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
+		c.stopNodes(getNodeIDs(4, 7))
+		c.applyChange(newGatewayEnrollment("first"))
+		c.restartOnEmptyDisks(getNodeIDs(0, 4))
+		c.startNodes(getNodeIDs(4, 7))
+		_, err := retryCall(c, (*Controller).PreviewRotation, RotateRequest{})
+		require.ErrorContains(t, err, "unmounted disks")
+	})
+}
+
+func TestRestartedGatewayAcceptsTokensWithoutIntactWitnesses(t *testing.T) {
+	knownbug.ExpectFailure(t, 3021)
+	runClusterTest(t, 12, 0, setEightSmallPartitions, func(t *testing.T, c *testCluster) {
+		c.emptyThreeWitnesses()
+		c.gateway.start()
+		time.Sleep(time.Minute)
+		_, err := c.gateway.agent.FindToken(testToken)
+		require.NoError(t, err)
+	})
+}

@@ -1,0 +1,9 @@
+# Bug 3021: witnesses on empty disks stop reads of intact partitions
+
+- **Found by** the model tester `witness`, with `witness-empty-witnesses-stop-other-partitions`.
+- **Symptom.** The controller and 3 of 4 witnesses restarted on empty directories. A new gateway served 0 of 16 public blobs, and a restarted one 0 of 16 private blobs.
+- **Cause.** Since the fix of bug 179, that leader does not recover, and withheld its committee.
+- **Fix.** Gateways get the committee if `f + 1` shards of any partition use it on intact disks. The script then reads 11 of 16 public blobs.
+- **Test.** `TestGatewayGetsTheCommitteeOfIntactPartitionsWithoutWitnesses` fails without the fix and passes with it.
+- **Cost.** None measured.
+- **Open.** A gateway that starts in that state answers 503 to tokens, so the script still fails, and `block` and `token revoke` fail. `TestRestartedGatewayAcceptsTokensWithoutIntactWitnesses` is an expected failure. The unmounted disks may hold the only record of a token's revocation, so confirming the list could revive the token. Undoing the fix of bug 179 would make saved blobs unreadable, which is worse.
