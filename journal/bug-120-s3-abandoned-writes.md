@@ -19,3 +19,5 @@
 - **Not tried, for lack of time:** Ordering the writes of a key by their arrival would cover the first case, but not a request that waits in the socket
   of a paused instance. Ordering them by `X-Amz-Date` has a resolution of 1 s, and would refuse presigned URLs and clients with skewed clocks. Both need
   tombstones for deleted keys.
+  Another untried option needs no clock: a later unconditional write or deletion already marks the reservation. The marked write could be acknowledged without
+  effect, as if it had been replaced at once. That is linearizable only if both are unconditional.
