@@ -105,3 +105,17 @@ The model testers `retire`, `probe`, `quorum`, `window`, `unlink` and `enroll` r
 Another model read the later changes, and the two cases of `TestUploadWaitsForItsResponseOnlyWhileTheGatewayRuns` that required bugs 395 and 396. Those are weaker, as intended:
 behind a proxy other than the edge, a paused gateway holds an upload of 16 MiB for about 148 s instead of 20 s. An immediate `unavailable` had lost its case, and has two again, with the same tolerance:
 the upload ends after 148 s, or after 20 s if `gateway_silent` recurs. The former 20 s alone would abort an upload on a draining gateway, for which the edge of 253fbd9 gives that answer.
+
+## Changes from 9e31316 to 0173c7d
+
+A model that wrote none of these reviewed them. No checker or simulation rule changed. Changes that are not listed were as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| `TestS3RequestsAStreamOnlyForAnSDK` replaces the test of retries, and had no anonymous SDK request | **Weakened; restored.** A mutation that ignores `Amz-Sdk-Request` passed, and now fails. |
+| `TestWindowGrantsStayWithinTheBudget` tolerates a leak of about 2 MiB instead of 384 KiB | **Weakened; restored** in `TestEndedUploadsReleaseTheWindowBudget`. A mutation that leaks 16 KiB per stream passed, and now fails. |
+| `TestLeaseOfAFailedExtensionEndsWithTheReference` blocks one more method | As strict. A mutation that leases the lookup's latest expiry fails 5 of 5 runs. |
+| `TestHTTP2ServesBodiesAndOffersLargeUploadWindows`: the stream's window starts at 192 KiB | Intended (bug 518). Other tests require 15 MiB after 2 MiB. |
+| `TestS3AnswersAReadPromptlyInOverload` requires the first refusal instead of a duration | It detects any retry, and must now pass. It would miss a delay without a retry. |
+
+The added Go tests had no failure on 2 shared cores: 15 runs each, 13 in `etcdstore`, and at least 3 in `test/e2e`. Those outside `test/e2e` also passed once without root. The added browser test was only read.

@@ -123,6 +123,8 @@ func TestEndedUploadsReleaseTheWindowBudget(t *testing.T) {
 				if name == "early response" {
 					time.Sleep(time.Minute)
 				}
+				synctest.Wait()
+				require.Zero(t, budget.grantedSize)
 				requireWindowAfter2MiB(t, &budget, 15<<20)
 			})
 		})

@@ -41,7 +41,10 @@ func TestS3RequestsAStreamOnlyForAnSDK(t *testing.T) {
 		}
 	})
 	require.Equal(t, blob.getID(), b.getContentID(t, "key"))
-	newGatewayClient(server.url, "").sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusServiceUnavailable)
+	anonymous := newGatewayClient(server.url, "")
+	response := anonymous.sendRequest(t, http.MethodGet, "/bucket/key", nil, sdkHeaders...)
+	require.Equal(t, blob.getID(), computeID(response.requireStatus(t, http.StatusOK).body))
+	anonymous.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusServiceUnavailable)
 }
 
 func TestS3DoesNotRetryAReadOfAURLInOverload(t *testing.T) {
