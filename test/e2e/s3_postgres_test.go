@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"database/sql"
 	"net/http"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -43,6 +45,23 @@ func (s postgresSetup) beginTransaction(t *testing.T, statement string) *sql.Tx 
 	return transaction
 }
 
+func (s postgresSetup) setStandby(t *testing.T, name string) {
+	for _, statement := range []string{"ALTER SYSTEM SET synchronous_standby_names = '" + name + "'", "SELECT pg_reload_conf()"} {
+		_, err := s.database.Exec(statement)
+		require.NoError(t, err)
+	}
+}
+
+// disconnectStandby returns once commits wait for a synchronous replica that does not exist.
+func (s postgresSetup) disconnectStandby(t *testing.T) {
+	s.setStandby(t, "unreachable")
+	// The setting is in force once a commit waits.
+	waitUntil(t, func(c *assert.CollectT) {
+		go s.database.Exec("SELECT pg_logical_emit_message(TRUE, 'test', '')") //nolint:errcheck // Only its wait matters.
+		require.Positive(c, s.countWaitingSessions(c, "SyncRep"))
+	})
+}
+
 // A commit whose wait for the replica was cancelled is visible, so the state that a repeated write finds proves nothing.
 func TestS3RepeatedWriteWaitsForTheSynchronousReplica(t *testing.T) {
 	t.Parallel()
@@ -50,18 +69,7 @@ func TestS3RepeatedWriteWaitsForTheSynchronousReplica(t *testing.T) {
 	target, body := uploadSinglePart(t, createS3Bucket(t, s.server.url, s.alice, "bucket", ""), "content")
 	s.sendSigned(t, http.MethodPost, target, body).requireStatus(t, http.StatusOK)
 	s.server.waitUntilCollected(t)
-	setStandby := func(name string) {
-		for _, statement := range []string{"ALTER SYSTEM SET synchronous_standby_names = '" + name + "'", "SELECT pg_reload_conf()"} {
-			_, err := s.database.Exec(statement)
-			require.NoError(t, err)
-		}
-	}
-	setStandby("unreachable")
-	// The setting is in force once a commit waits.
-	waitUntil(t, func(c *assert.CollectT) {
-		go s.database.Exec("SELECT pg_logical_emit_message(TRUE, 'test', '')") //nolint:errcheck // Only its wait matters.
-		require.Positive(c, s.countWaitingSessions(c, "SyncRep"))
-	})
+	s.disconnectStandby(t)
 	requests := []*http.Request{
 		s.signRequest(t, http.MethodPost, target, body),
 		s.signRequest(t, http.MethodDelete, "/bucket/absent", ""),
@@ -78,11 +86,30 @@ func TestS3RepeatedWriteWaitsForTheSynchronousReplica(t *testing.T) {
 		}()
 	}
 	require.Never(t, func() bool { return len(statuses) > 0 }, 3*time.Second, 10*time.Millisecond)
-	setStandby("")
+	s.setStandby(t, "")
 	waitUntil(t, func(c *assert.CollectT) { require.Len(c, statuses, len(requests)) })
 	for range requests {
 		require.Less(t, <-statuses, http.StatusMultipleChoices)
 	}
+}
+
+func TestS3KeyListLeavesNoSessionWhileTheReplicaIsDown(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 3023)
+	s := startPostgresSetup(t)
+	s.disconnectStandby(t)
+	s.server.catalogFlags = []string{"--catalog", s.location + "&application_name=command"}
+	var commands sync.WaitGroup
+	for range 20 {
+		commands.Go(func() { _, _ = s.server.runCommand("key", "list") }) // It may fail while the replica is down.
+	}
+	commands.Wait()
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		var sessionCount int
+		require.NoError(c,
+			s.database.QueryRow("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'command'").Scan(&sessionCount))
+		require.Zero(c, sessionCount)
+	}, 15*time.Second, 100*time.Millisecond)
 }
 
 func TestS3PausedInstanceBlocksAKeyOnlyOnce(t *testing.T) {
