@@ -9,7 +9,7 @@
   | 2. 253fbd9 missed the files. This release missed one more, which also returns. | 14, 12 |
   | 3. 253fbd9 missed the files, and they were short at the upgrade. | 12, 12 |
 
-  Case 1 also lost 10 of 10 blobs without preallocation, where the six oldest blobs had been deleted.
+  Case 1 also lost 10 and 3 of 10 blobs without preallocation, where the six oldest blobs had been deleted.
   No blob was lost at 9e31316, which has no such reopen, or when this release had noticed each loss as a missing or short file.
 - **Cause.** After a reopen, `salvageReturnedSegments` counts the whole file as indexed, and only lost pairs protect the part that has not arrived. None is listed in these cases:
   1. `dropDamagedPair` lists an unreadable pair only in memory, yet `putMissingSegments` gives its segment a value in the key `n`, which permits the reopen.
