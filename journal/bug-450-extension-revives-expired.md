@@ -30,11 +30,18 @@ and A returns with it, they must ignore it. But once C stops, A, B and D look th
 **Rejected, by reasoning:** the reader commits a tombstone before its 404. A read-only gateway cannot. If that commit fails partway, the extension can be served and then vanish. And with
 wrong clocks on the nodes, a read would delete a saved blob, which the controller's clock prevents today.
 
+## A lock without a recorded doubt
+
+- **Found by** a model fixer, by reading. Shown by tests of one node, not on real processes.
+- **Causes:** `acquireCommitLock` recorded the doubt after it had checked the basis, so a node that stalled between the two answered "absent" and still voted for the lock.
+  And a node with 65,536 commits in doubt granted further locks without recording them.
+- **Fix:** it checks the basis again after recording. At the limit, it removes commits whose records have arrived from a sample of 16 blobs, and refuses the lock if there is none.
+- **Rejected:** recording first, and removing the doubt if the basis has ended. A repeated request for the lock could remove a doubt on which an earlier vote relies.
+- **Tests:** `TestNodeThatStallsInALockGrantsNoneAfterAnsweringAbsent`, `TestNodeAtTheInDoubtLimitGrantsOnlyARecordedLock`.
+- **Cost:** a second check of the index per lock. Extensions and additions get 503 while the owners of more than `f` shards are at the limit.
+
 ## Open: the doubt is forgotten while the record is hidden
 
 `TestExtensionOnASilentNodeRevivesNothingAfterTheOthersRestart` is its expected failure. Every holder of the record stays silent for 10 minutes, or until `2f + 1` shards have restarted or moved,
 and then returns. A holder that lies has the same effect at once. A durable doubt without a timeout would leave the liar, and refuse the 404 for as long as a dead node is not declared lost.
 A complete fix needs an abort record that a quorum of nodes signs, which is a new format.
-
-Two more gaps were found by reading, and not reproduced. `acquireCommitLock` records the doubt after it has checked the basis, so a node that stalls between the two can answer "absent".
-And a node with 65,536 commits in doubt grants further locks without recording them.

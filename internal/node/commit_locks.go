@@ -144,9 +144,12 @@ func (s *service) acquireCommitLock(request *wire.LookupRequest, vote *wire.Vote
 		vote.HasBasisEnded, err = s.hasBasisEnded(request.Basis, request.Reference)
 	}
 	if err == nil && request.Basis != nil && !vote.HasBasisEnded {
-		s.inDoubt.addCommit(request.ID, &inDoubtCommit{
+		err = s.recordDoubt(request.ID, &inDoubtCommit{
 			commitLock: lock, minExpiresAt: request.MinExpiresAt, committee: s.config.Agent.GetView().Committee,
 		})
+		if err == nil { // The node may have answered "absent" between the first check and recordDoubt.
+			vote.HasBasisEnded, err = s.hasBasisEnded(request.Basis, request.Reference)
+		}
 	}
 	if err == nil && isAuthoritative && !vote.HasBasisEnded &&
 		(state.Bound == nil || state.Bound.GetBound(request.ID, request.Reference) <= lock.Rank) {

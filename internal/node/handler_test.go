@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,6 +35,13 @@ type handlerFixture struct {
 	record  blob.Record
 	// requests has a valid request for each method, in an order in which they succeed.
 	requests []rpc.Request
+	// clockStall is the duration for which the node's next reader of the clock stalls after reading it.
+	clockStall atomic.Int64
+}
+
+func (f *handlerFixture) readClock() time.Time {
+	defer time.Sleep(time.Duration(f.clockStall.Swap(0)))
+	return time.Now()
 }
 
 // startNode must run in a synctest bubble.
@@ -51,7 +59,7 @@ func startNodeOnFS(t *testing.T, fs vfs.FS) *handlerFixture {
 	require.NoError(t, err)
 	endpoint := rpc.NewEndpoint(rpc.Config{Network: host})
 	f.node = New(Config{
-		ID: "n0", SigningKey: committeetest.GetSigningKey("n0"), FS: fs, Directory: "/store", Now: time.Now, Endpoint: endpoint, Agent: agent,
+		ID: "n0", SigningKey: committeetest.GetSigningKey("n0"), FS: fs, Directory: "/store", Now: f.readClock, Endpoint: endpoint, Agent: agent,
 	})
 	var tasks sync.WaitGroup
 	tasks.Go(func() { _ = endpoint.Serve(listener, f.node.Handle) })

@@ -26,6 +26,8 @@ const (
 	// inDoubtTimeout bounds the time for which a silent owner prevents a 404. It equals the default eviction timeout.
 	inDoubtTimeout  = 10 * time.Minute
 	maxInDoubtCount = 1 << 16
+	// pruneSampleSize is how many blobs a node at maxInDoubtCount examines for each new commit.
+	pruneSampleSize = 16
 	// resolutionDelay lets a locked commit arrive before the owners are asked for it.
 	resolutionDelay   = wire.CommitLockTimeout / 4
 	resolutionTimeout = wire.CommitLockTimeout + time.Second
@@ -59,11 +61,12 @@ func (c *inDoubtCommit) isIncludedIn(record *blob.Record) bool {
 	return record.GetRank() > c.Rank || record.GetRank() == c.Rank && record.ExpiresAt >= c.minExpiresAt
 }
 
-func (d *inDoubtCommits) addCommit(id blob.ID, commit *inDoubtCommit) {
+// addCommit returns false if commit is new and would exceed maxInDoubtCount.
+func (d *inDoubtCommits) addCommit(id blob.ID, commit *inDoubtCommit) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.count >= maxInDoubtCount || d.findIndexLocked(id, commit.ID) >= 0 {
-		return
+	if isKnown := d.findIndexLocked(id, commit.ID) >= 0; isKnown || d.count >= maxInDoubtCount {
+		return isKnown
 	}
 	if d.commits == nil {
 		d.commits = map[blob.ID][]*inDoubtCommit{}
@@ -71,6 +74,20 @@ func (d *inDoubtCommits) addCommit(id blob.ID, commit *inDoubtCommit) {
 	commit.timer = time.AfterFunc(inDoubtTimeout, func() { d.removeCommit(id, commit.ID) })
 	d.commits[id] = append(d.commits[id], commit)
 	d.count++
+	return true
+}
+
+// sampleCommits returns the oldest commits of up to pruneSampleSize arbitrary blobs.
+func (d *inDoubtCommits) sampleCommits() map[blob.ID]*inDoubtCommit {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	sample := map[blob.ID]*inDoubtCommit{}
+	for id, commits := range d.commits {
+		if sample[id] = commits[0]; len(sample) == pruneSampleSize {
+			break
+		}
+	}
+	return sample
 }
 
 func (d *inDoubtCommits) findIndexLocked(id blob.ID, lockID uint64) int {
@@ -108,6 +125,22 @@ func (d *inDoubtCommits) addMergeCount(position blob.Position, delta int) int {
 		delete(d.mergeCounts, position)
 	}
 	return d.mergeCounts[position]
+}
+
+// recordDoubt adds commit. At maxInDoubtCount it first removes commits whose records have arrived by another path.
+func (s *service) recordDoubt(id blob.ID, commit *inDoubtCommit) error {
+	if s.inDoubt.addCommit(id, commit) {
+		return nil
+	}
+	for otherID, other := range s.inDoubt.sampleCommits() {
+		if !s.isInDoubt(other) {
+			s.inDoubt.removeCommit(otherID, other.ID)
+		}
+	}
+	if s.inDoubt.addCommit(id, commit) {
+		return nil
+	}
+	return fmt.Errorf("cannot lock blob %s: this node has %d commits in doubt", id, maxInDoubtCount)
 }
 
 // isInDoubt reports whether the record of commit could still change the index.
