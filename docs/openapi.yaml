@@ -14,7 +14,8 @@ paths:
       description: Adds or renews one reference of the token's owner, and never shortens its life.
       security: &token [{bearerToken: []}]
       parameters: &putParameters
-        - name: ttl
+        - &ttl
+          name: ttl
           in: query
           description: The minimum life from the commit on, at least 1s. Without it the blob never expires.
           schema: {$ref: "#/components/schemas/TTL"}
@@ -23,7 +24,8 @@ paths:
           in: query
           description: The name of the caller's reference, at most 1,024 bytes of UTF-8. The default is empty.
           schema: {type: string}
-        - name: visibility
+        - &visibility
+          name: visibility
           in: query
           description: Without it, a live reference keeps its visibility and a new one is public.
           schema: {$ref: "#/components/schemas/Visibility"}
@@ -31,6 +33,11 @@ paths:
           name: X-Reservation
           in: header
           description: The word none, and then the X-Reservation of each 428 that this write has received.
+          schema: {type: string}
+        - &uploadID
+          name: X-Upload-Id
+          in: header
+          description: A random name under which /healthz reports this request while it runs.
           schema: {type: string}
       requestBody: &putBody
         content:
@@ -67,6 +74,12 @@ paths:
         - {name: If-Range, in: header, schema: {type: string}}
         - {name: If-None-Match, in: header, schema: {type: string}}
         - {name: If-Match, in: header, schema: {type: string}}
+        - &stream
+          name: X-Stream
+          in: header
+          description: With any nonempty value, a response above 256 KiB is streamed, and is reset if the cluster fails meanwhile.
+          schema: {type: string}
+          example: "1"
       responses: &readResponses
         "200":
           description: The whole blob. If the cluster fails during a response above 10 MiB, the connection is reset.
@@ -146,6 +159,7 @@ paths:
     get:
       operationId: getFrames
       summary: Read a range with a checksum after each 256 KiB
+      parameters: [*stream]
       responses:
         "200":
           description: The frames that http-api.md describes.
@@ -207,7 +221,16 @@ paths:
       operationId: addReference
       summary: Add or renew a reference to a blob that the caller can read, without its content
       security: *token
-      parameters: *putParameters
+      parameters:
+        - *ttl
+        - *reference
+        - *visibility
+        - *reservation
+        - *uploadID
+        - name: X-Verify-Slivers
+          in: header
+          description: With true, the nodes first read their slivers, and a blob that is damaged beyond repair gets 503.
+          schema: {type: boolean}
       responses:
         <<: *putResponses
         "404": *error
