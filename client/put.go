@@ -102,7 +102,7 @@ func (c *Client) uploadContent(ctx context.Context, content *io.SectionReader, l
 		}
 		r := newBlobRequest(http.MethodPost, id, "/references", query)
 		r.isOptional, r.onOvertaken = true, func() { upload.isIndeterminate = true }
-		r.verifiesPairs = true
+		r.verifiedContent = content
 		certificate, err := c.certifyBlob(ctx, id, r, settings)
 		if err == nil {
 			settings.onProgress(content.Size(), content.Size())

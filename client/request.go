@@ -22,12 +22,12 @@ type request struct {
 	needsToken   bool
 	// isOptional marks a request that is not retried.
 	isOptional bool
-	// verifiesPairs asks the nodes to read their pairs before they acknowledge a reference.
-	verifiesPairs bool
-	isStreamed    bool
-	byteRange     string
-	body          *uploadBody
-	group         *uploadGroup
+	// verifiedContent, if set, asks the nodes to read their pairs of it before they acknowledge a reference.
+	verifiedContent *io.SectionReader
+	isStreamed      bool
+	byteRange       string
+	body            *uploadBody
+	group           *uploadGroup
 	// probedUploadID names the upload that a request for /healthz asks about.
 	probedUploadID string
 	// downloadURL is the base URL of the latest request of a RangeReader, whose body outlives its attempt.
@@ -96,7 +96,11 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 	if r.reservations != nil {
 		httpRequest.Header[reservationHeader] = r.reservations
 	}
-	if r.verifiesPairs {
+	if r.verifiedContent != nil { // The gateway is silent meanwhile, as after the last byte of an upload.
+		progress := c.startUploadProgress(ctx, baseURL, &uploadBody{content: r.verifiedContent, onSent: func(int64) {}}, watchdog)
+		defer progress.stopMonitoring()
+		progress.recordSentBytes(r.verifiedContent.Size())
+		httpRequest.Header.Set(uploadIDHeader, progress.uploadID)
 		httpRequest.Header.Set("X-Verify-Slivers", "true")
 	}
 	if r.byteRange != "" {

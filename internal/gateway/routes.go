@@ -35,6 +35,7 @@ var commonHeaders = http.Header{
 func (g *Gateway) getRoutes() map[string]map[string]operation {
 	read := operation{"read", g.handleRead}
 	put := operation{"put", g.requireRight(canWrite, g.trackUpload(g.handlePut))}
+	addReference := operation{"add_reference", g.requireRight(canWrite, g.trackUpload(g.handleAddReference))}
 	return map[string]map[string]operation{
 		"/v1/blobs": {http.MethodPut: put},
 		"/v1/blobs/{id}": {
@@ -46,7 +47,7 @@ func (g *Gateway) getRoutes() map[string]map[string]operation {
 		"/v1/blobs/{id}/extend":      {http.MethodPost: {"extend", g.requireRight(canWrite, g.handleExtend)}},
 		"/v1/blobs/{id}/certificate": {http.MethodGet: {"certificate", g.requireRight(canWrite, g.handleCertificate)}},
 		"/v1/blobs/{id}/publish":     {http.MethodGet: read, http.MethodPost: {"publish", g.requireRight(canWrite, g.handlePublish)}},
-		"/v1/blobs/{id}/references":  {http.MethodGet: read, http.MethodPost: {"add_reference", g.requireRight(canWrite, g.handleAddReference)}},
+		"/v1/blobs/{id}/references":  {http.MethodGet: read, http.MethodPost: addReference},
 		"/v1/committee":              {http.MethodGet: {"committee", g.handleCommittee}},
 		"/v1/token":                  {http.MethodGet: {"token", g.requireRight(canWrite, g.handleToken)}},
 		"/v1/format":                 {http.MethodGet: {"format", g.handleFormat}},
