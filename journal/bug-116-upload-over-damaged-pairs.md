@@ -7,7 +7,6 @@
 - **Test:** `TestUploadReplacesDamagedPairs`.
 - **Cost:** a repeated upload reads the blob's pairs from the disks. Not measured.
 - **Failed attempt:** sending a missing pair at once encoded the blob again for each of 50 concurrent uploads with one straggler. It now waits 200 ms.
-- **Not covered:** `extend`, `certificate` and a plain `POST /references` have no content to restore the pairs from, and still rely on the index.
 
 ## Deduplication
 
@@ -17,4 +16,19 @@
 - **Tests:** `TestVerifiedAdditionCertifiesOnlyAReadableBlob`, `TestDeduplicationRequestsVerification`.
 - **Rejected:** verifying for every addition would make each S3 copy and ACL change read the whole blob. Earlier gateways would refuse a query parameter.
 - **Cost:** the nodes read the pairs, twice if that takes over 1 s. Not measured. A damaged blob is uploaded only after the addition has stalled for 10 s.
-- **Not covered:** a gateway or node of an earlier release, a node whose verification call fails, and a source during a handover still rely on the index.
+
+## Deduplication during a handover
+
+- **Found by** the model tester `denial`, with `denial-put-certifies-damaged-blob-in-handover`.
+- **Cause:** a new owner without its pair acknowledged through its source, which answered from its index.
+- **Fix:** the gateway has the sources verify too. An owner that lacks a pair gets the commit only after that.
+- **Tests:** `TestVerifiedAdditionDuringAHandoverCertifiesOnlyAReadableBlob`, and for availability `TestVerifiedAdditionDoesNotWaitForTheSourcesOfCopiedPairs`.
+- **Cost:** the sources read their pairs. A silent one delays all shards of an owner that still needs it. If that prevents a quorum, the client uploads.
+
+## Open: writes without verification
+
+`extend`, `certificate`, `publish` and a plain `POST /references` rely on the index, so they can certify a blob whose damage on more than `f` shards nothing has noticed.
+So does a deduplicated `put` on a process of an earlier release, or on a node whose verification call fails. `TestWriteWithoutVerificationCertifiesOnlyAReadableBlob` is the expected failure.
+
+Verifying always was rejected by reasoning. These requests have no content to restore the pairs from, so it would save no data that the cluster holds.
+And they would take as long as reading the blob, which released clients abandon after 20 s (bug 4008), so an intact blob could expire because its extension times out.

@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // The blob is too large for a write without a lookup, and no read has noticed the damage.
@@ -32,18 +34,46 @@ func TestUploadReplacesDamagedPairs(t *testing.T) {
 }
 
 func TestVerifiedAdditionCertifiesOnlyAReadableBlob(t *testing.T) {
-	for damagedNodes, expected := range map[string]int{"": http.StatusCreated, "AB": http.StatusCreated, "ABC": http.StatusServiceUnavailable} {
+	checkVerifiedAdditions(t, map[string]int{"": http.StatusCreated, "AB": http.StatusCreated, "ABC": http.StatusServiceUnavailable}, func(script) {})
+}
+
+// The new owners cannot copy the pairs, and the sources verify theirs last.
+func TestVerifiedAdditionDuringAHandoverCertifiesOnlyAReadableBlob(t *testing.T) {
+	checkVerifiedAdditions(t, map[string]int{"": http.StatusCreated, "A": http.StatusCreated, "ABC": http.StatusServiceUnavailable}, func(s script) {
+		s.setFilter(func(m message, _ <-chan struct{}) bool {
+			if m.method == wire.MethodVerifyPairs && m.isTo("ABC") {
+				time.Sleep(300 * time.Millisecond)
+			}
+			return !m.isTransfer() && !m.isRelease()
+		})
+		s.moveSlots("ABC", "EFG")
+		s.advanceTime(10 * time.Second)
+	})
+}
+
+func TestVerifiedAdditionDoesNotWaitForTheSourcesOfCopiedPairs(t *testing.T) {
+	checkVerifiedAdditions(t, map[string]int{"": http.StatusCreated}, func(s script) {
+		s.setFilter(func(m message, cancelled <-chan struct{}) bool {
+			if m.method == wire.MethodVerifyPairs && m.isTo("ABC") {
+				select {
+				case <-cancelled:
+				case <-time.After(time.Minute):
+				}
+			}
+			return !m.isRelease()
+		})
+		s.moveSlots("ABC", "EFG")
+		s.advanceTime(time.Minute)
+	})
+}
+
+// checkVerifiedAdditions damages the nodes of each key of expectedStatuses, calls prepareCluster, and adds a reference.
+func checkVerifiedAdditions(t *testing.T, expectedStatuses map[string]int, prepareCluster func(script)) {
+	for damagedNodes, expected := range expectedStatuses {
 		t.Run("damaged="+damagedNodes, func(t *testing.T) {
 			runScript(t, func(t *testing.T, s script) {
-				b := s.newBlob(1<<20 + 1)
-				require.Equal(t, http.StatusCreated, s.writer.putBlob(b, 0))
-				s.advanceTime(time.Second)
-				s.mutex.Lock()
-				s.failedShards[0] = committee.NewFullSet(s.params.ShardCount) // beyond the fault model
-				s.mutex.Unlock()
-				for _, name := range damagedNodes {
-					s.getNode(name).disk.overwriteSegments(t)
-				}
+				b := s.storeDamagedBlob(damagedNodes)
+				prepareCluster(s)
 				status := s.writer.sendOperationWith(b, newOperation(history.AddReference, alice),
 					func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder) {
 						request := newRequest()
@@ -58,6 +88,33 @@ func TestVerifiedAdditionCertifiesOnlyAReadableBlob(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWriteWithoutVerificationCertifiesOnlyAReadableBlob(t *testing.T) {
+	knownbug.ExpectFailure(t, 116)
+	for _, kind := range []history.Kind{history.AddReference, history.Extend, history.Certify, history.Publish} {
+		t.Run(string(kind), func(t *testing.T) {
+			runScript(t, func(t *testing.T, s script) {
+				b := s.storeDamagedBlob("ABC")
+				if status := s.writer.sendOperation(b, newOperation(kind, admin)); status != http.StatusServiceUnavailable {
+					require.Equal(t, http.StatusOK, s.readRepeatedly(b, 30*time.Second), "the write got status %d", status)
+				}
+			})
+		})
+	}
+}
+
+func (s script) storeDamagedBlob(damagedNodes string) *blobHistory {
+	b := s.newBlob(1<<20 + 1)
+	require.Equal(s.t, http.StatusCreated, s.writer.putBlob(b, 0))
+	s.advanceTime(time.Second)
+	s.mutex.Lock()
+	s.failedShards[0] = committee.NewFullSet(s.params.ShardCount) // beyond the fault model
+	s.mutex.Unlock()
+	for _, name := range damagedNodes {
+		s.getNode(name).disk.overwriteSegments(s.t)
+	}
+	return b
 }
 
 func (d *disk) overwriteSegments(t *testing.T) {

@@ -18,7 +18,7 @@ func (w *write) startCommits(now time.Time) {
 		if o.transfer != nil || o.isVerifying {
 			pending = pending.Intersect(o.stored)
 		}
-		if o.isCommitting || pending.IsEmpty() {
+		if o.isCommitting || pending.IsEmpty() || w.isAwaitingSource(o) {
 			continue
 		}
 		if o.needsCommit || (w.certificate == nil && w.isDue(o.commitBackoff, now)) {

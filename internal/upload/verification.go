@@ -16,7 +16,7 @@ const verificationSize = 16 << 20
 // not show that a pair is intact. Pairs that fail the check, or whose node fails the call, are sent.
 func (w *write) startVerifications() {
 	for _, o := range w.owners {
-		if o.unverified = o.unverified.Intersect(o.owned); !o.isVerifying && !o.unverified.IsEmpty() {
+		if o.unverified = o.unverified.Intersect(o.owned.Union(o.sourceShards)); !o.isVerifying && !o.unverified.IsEmpty() {
 			w.startVerification(o)
 		}
 	}
@@ -26,10 +26,43 @@ func (w *write) startVerifications() {
 // have dropped their damaged pairs, and the commit waits for a repair or a source as it does for any missing pair.
 func (w *write) markVerifiedOwners() {
 	for _, o := range w.owners {
-		if w.signed == nil && !o.isVerifying {
+		if w.signed == nil && !o.isVerifying && !w.isAwaitingSource(o) {
 			o.stored = o.owned
 		}
 	}
+}
+
+// adoptSources makes the sources verify their pairs too, because an owner can acknowledge a pair that only its source holds.
+func (w *write) adoptSources(ownedShards map[committee.NodeID]committee.ShardSet) {
+	c, sourceShards := w.committee, map[committee.NodeID]committee.ShardSet{}
+	for shard := range c.Params.ShardCount {
+		for _, source := range c.GetSlot(c.Params.GetPartition(w.record.ID), shard).Sources {
+			sourceShards[source] = sourceShards[source].With(shard)
+		}
+	}
+	for source, shards := range sourceShards {
+		if member, isMember := c.GetMember(source); isMember && w.owners[source] == nil {
+			w.owners[source] = &owner{member: member, needsCommit: true, unverified: shards.Union(ownedShards[source])}
+		}
+	}
+	for node, o := range w.owners {
+		o.sourceShards = sourceShards[node]
+	}
+}
+
+// isAwaitingSource reports whether o lacks a pair that a source is verifying, and that no other source has verified.
+func (w *write) isAwaitingSource(o *owner) bool {
+	missing := o.owned.Subtract(o.stored)
+	if !w.verifiesPairs || missing.IsEmpty() {
+		return false
+	}
+	var verifying committee.ShardSet
+	for _, source := range w.owners {
+		if missing = missing.Subtract(source.verified); source.isVerifying {
+			verifying = verifying.Union(source.sourceShards)
+		}
+	}
+	return !missing.Intersect(verifying).IsEmpty()
 }
 
 func (w *write) getLayout() blob.Layout {
@@ -83,6 +116,7 @@ func (w *write) startVerificationCall(o *owner, request wire.VerifyRequest, queu
 			w.recordProgress()
 			o.unverified, o.verifiedGroupCount = o.unverified.Intersect(reply.Intact), request.EndGroup
 			if o.verifiedGroupCount == layout.GetGroupCount() {
+				o.verified = o.unverified
 				o.stored, o.unverified, o.needsCommit = o.stored.Union(o.unverified), committee.ShardSet{}, true
 			}
 		}

@@ -75,8 +75,11 @@ type owner struct {
 	owned  committee.ShardSet
 	stored committee.ShardSet
 
+	// sourceShards is the shards for which the node is a source. It is set only with plan.verifiesPairs.
+	sourceShards committee.ShardSet
 	// unverified is the pairs that count as stored once the node has verified all their groups.
 	unverified         committee.ShardSet
+	verified           committee.ShardSet
 	verifiedGroupCount int
 	isVerifying        bool
 	// verificationQueue is set while the next verification call waits in it.
@@ -249,6 +252,9 @@ func (w *write) advanceState() {
 func (w *write) adoptCommittee(c *committee.Committee) {
 	w.committee = c
 	ownedShards := wire.GetOwners(c, c.Params.GetPartition(w.record.ID))
+	if w.verifiesPairs {
+		w.adoptSources(ownedShards)
+	}
 	for node, owned := range ownedShards {
 		if w.owners[node] == nil {
 			w.owners[node] = &owner{needsCommit: true, unverified: w.held.Intersect(owned)}
