@@ -35,3 +35,6 @@ The first rule was kept in memory, and excluded slots with a source. After a res
 - **Tests:** `TestPrivateUploadBesideASilentShardDoesNotReviveAPublicRecord`, `TestAbandonedUploadCanBeRepeatedBesideASilentShard`. The script passed 2 of 2 reshuffles. With the shards down, the upload gets 503.
 - **Cost:** that 503 is an exception to D3. It lasts until the shards return, or the failed reference or all references are deleted.
 - **What remains:** any other upload, or one that meets at most `f` denials, lets the failed write take effect as a whole.
+  That breaks no promise: a failed request may take effect, and the blob then has a public reference, so it is not one that never had any.
+- **Open:** the private upload's 503 breaks D3 as 253fbd9 states it. `TestPrivateUploadOfAnAbandonedBlobSucceedsBesideASilentShard` is the expected failure.
+  A tombstone with fewer than `2f + 1` denials could delete a saved blob, and storing the pairs without one publishes the content.

@@ -9,3 +9,5 @@
 - **Cost:** a refused client can send for 500 ms longer.
 - **What remains:** a client that still has unsent bytes then gets the reset, as does one whose reset net/http splits between two writes. The connection's window admits 192 KiB per round trip until an upload is accepted,
   so Node.js can still fail over a long round trip. With 30 MB it fails on loopback, as with 253fbd9.
+  `TestRefusedHTTP2UploadOverALongRoundTripIsSentBeforeItsReset` is the expected failure. It models that client's frames, and does not run Node.js.
+- **Rejected for the remainder, by reasoning:** a larger connection window before authentication brings back bug 393. A longer delay still has a limit, and delays the refusal for a client that reads it only after sending.

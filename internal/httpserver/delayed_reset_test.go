@@ -9,10 +9,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+
+	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 // Like Java's client, this one ignores RST_STREAM until it has sent its body.
 func TestRefusedHTTP2UploadCanSendItsBody(t *testing.T) {
+	sendRefusedUpload(t, 8*maxBufferedBodySize, 0)
+}
+
+// sendRefusedUpload requires windows for bodySize bytes, and reports whether it read a reset while it waited for one.
+func sendRefusedUpload(t *testing.T, bodySize int, roundTripTime time.Duration) (isReset bool) {
 	getCertificate, clientConfig := newCertificate(t)
 	server := startServer(t, Config{GetCertificate: getCertificate, Handler: http.NotFoundHandler()})
 	clientConfig.NextProtos = []string{http2Protocol}
@@ -23,16 +30,23 @@ func TestRefusedHTTP2UploadCanSendItsBody(t *testing.T) {
 	require.NoError(t, framer.WriteSettings())
 	require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte(putHeaders), EndHeaders: true}))
 	windowSizes := []int{initialWindowSize, maxBufferedBodySize} // By stream ID.
-	for sentSize := 0; sentSize < 8*maxBufferedBodySize; sentSize += len(payload) {
+	delayedSize := 0                                             // sentSize at the latest delay.
+	for sentSize := 0; sentSize < bodySize; sentSize += len(payload) {
+		if isBlocked := min(windowSizes[0], windowSizes[1]) < sentSize+len(payload); isBlocked && sentSize >= delayedSize+maxBufferedBodySize {
+			delayedSize = sentSize
+			time.Sleep(roundTripTime)
+		}
 		for min(windowSizes[0], windowSizes[1]) < sentSize+len(payload) {
 			frame, err := framer.ReadFrame()
 			require.NoError(t, err, "sentSize=%d", sentSize)
+			isReset = isReset || frame.Header().Type == http2.FrameRSTStream
 			if update, isUpdate := frame.(*http2.WindowUpdateFrame); isUpdate {
 				windowSizes[update.StreamID] += int(update.Increment)
 			}
 		}
 		require.NoError(t, framer.WriteData(1, false, payload))
 	}
+	return isReset
 }
 
 func TestResetAfterAResponseIsDelayed(t *testing.T) {
@@ -88,3 +102,9 @@ func TestResetAfterAResponseIsDelayed(t *testing.T) {
 }
 
 func (c *bufferConn) SetWriteDeadline(time.Time) error { return nil }
+
+// Node.js never frees the bytes that are unsent at a reset, so its session fails after a few such refusals.
+func TestRefusedHTTP2UploadOverALongRoundTripIsSentBeforeItsReset(t *testing.T) {
+	knownbug.ExpectFailure(t, 3017)
+	require.False(t, sendRefusedUpload(t, 3<<20, 100*time.Millisecond), "the stream was reset with unsent bytes")
+}

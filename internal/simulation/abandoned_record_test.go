@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/inventory"
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -193,5 +194,16 @@ func TestReturningOwnersDoNotDenyAnUploadThatTheirSourcesCertified(t *testing.T)
 		require.Equal(t, http.StatusOK, s.readRepeatedly(b, 20*time.Second))
 		s.requireSuccess(b, newPrivateOperation(history.Put, bob), newOperation(history.Certify, alice))
 		s.finishScript(earlier, b)
+	})
+}
+
+func TestPrivateUploadOfAnAbandonedBlobSucceedsBesideASilentShard(t *testing.T) {
+	knownbug.ExpectFailure(t, 215)
+	runScript(t, func(t *testing.T, s script) {
+		b := s.abandonUpload(3000)
+		s.refuseMessages(func(m message) bool { return m.isTo("C") })
+		require.Equal(t, http.StatusCreated, s.writer.sendOperation(b, newPrivateOperation(history.Put, bob)))
+		s.clearFilter()
+		s.requireFinalAudience(b, bob)
 	})
 }
