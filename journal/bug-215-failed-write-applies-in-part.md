@@ -38,3 +38,10 @@ The first rule was kept in memory, and excluded slots with a source. After a res
   That breaks no promise: a failed request may take effect, and the blob then has a public reference, so it is not one that never had any.
 - **Open:** the private upload's 503 breaks D3 as 253fbd9 states it. `TestPrivateUploadOfAnAbandonedBlobSucceedsBesideASilentShard` is the expected failure.
   A tombstone with fewer than `2f + 1` denials could delete a saved blob, and storing the pairs without one publishes the content.
+
+## Open: a small private upload counts its own pairs
+
+- **Found by** the model tester `denial`, with `denial-small-private-upload-revives-public-write`. 20 shards lacked the record, and 40 denied it 150 ms late. A private upload of 200 KB got 201 instead of the documented 503, and the blob became public.
+- **Cause, by reading:** `tryFirstWrite` sends pairs before any lookup. Shards without the record store them, so `hasRevivablePublicRecord` counts `f + 1` pairs.
+- **Not tried, for lack of time:** a private upload could skip `tryFirstWrite`, at the cost of its lookups.
+- **Test:** `TestSmallPrivateUploadWithLateDenialsDoesNotReviveAPublicRecord` is the expected failure.

@@ -207,3 +207,27 @@ func TestPrivateUploadOfAnAbandonedBlobSucceedsBesideASilentShard(t *testing.T) 
 		s.requireFinalAudience(b, bob)
 	})
 }
+
+// D has kept its pair. C lacks the record, and stores its pair before A and B deny the blob.
+func TestSmallPrivateUploadWithLateDenialsDoesNotReviveAPublicRecord(t *testing.T) {
+	knownbug.ExpectFailure(t, 215)
+	runScript(t, func(t *testing.T, s script) {
+		b := s.newBlob(3000)
+		s.failOperationOnlyOnD(b, newOperation(history.Put, alice))
+		s.advanceTime(3 * pendingTimeout)
+		s.setFilter(func(m message, _ <-chan struct{}) bool {
+			if m.method == wire.MethodStore && m.isTo("AB") {
+				time.Sleep(150 * time.Millisecond)
+			}
+			isBlocked := m.isFrom("C") && m.isTo("ABD") || m.isTo("C") && m.isFrom("ABD")
+			return !isBlocked
+		})
+		s.getNode('D').start()
+		s.advanceTime(30 * time.Second)
+		require.NotEqual(t, http.StatusOK, s.reader.readBlob(b))
+		s.writer.sendOperation(b, newPrivateOperation(history.Put, bob))
+		s.clearFilter()
+		s.advanceTime(time.Minute)
+		require.NotEqual(t, http.StatusOK, s.reader.readBlob(b), "a read without a token got the content")
+	})
+}
