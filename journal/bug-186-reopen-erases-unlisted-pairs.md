@@ -1,4 +1,4 @@
-# Bug 186: the reopen erases a stalled restore of pairs that are not listed as lost (open)
+# Bug 186: the reopen erases a stalled restore of pairs that are not listed as lost
 
 - **Found by** the model tester `abort`, with `abort-reopen-erases-unlisted-pairs`. The fix of bug 255 caused it, and that of [bug 180](bug-180-reopen-erases-restore-after-upgrade.md) left these cases.
 - **Symptom.** Segments were copied back under five running nodes of seven. Each copy was preallocated, and stalled for 40 s after 15%. No node was restarted during the copy.
@@ -16,6 +16,6 @@
   2. An untracked segment causes no reopen, but the reopen for any other segment salvages it.
   3. The salvage of a short file makes it tracked, although the pairs beyond its end stay unknown.
 - **Workaround.** Stop the node during the copy. Case 1 then lost no blob.
-- **Tried.** Without `detectReturnedSegments` the test passes, but that undoes the fix of bug 255.
+- **Fix.** The reopen is removed, since it has now lost data three times (bugs 170, 180). That undoes the fixes of bugs 255, 270 and 271, which lose none.
 - **Options, not tried.** Also list an unreadable pair as lost. Postpone the reopen while the file of an untracked segment exceeds its indexed size, and keep such a segment untracked after a salvage. The last two widen bug 272.
-- **Test.** `TestReopenKeepsAStalledRestoreOfUnlistedPairs`, an expected failure in all three cases. Its case 1 uses `EIO`.
+- **Test.** `TestReopenKeepsAStalledRestoreOfUnlistedPairs`, whose three cases failed before. Its case 1 uses `EIO`.

@@ -8,3 +8,6 @@
 - **Tests.** `TestSegmentThatReturnsToARunningStoreIsSalvagedAndErased`, `TestSegmentSurvivesAStallOfItsRestore`. On the programs, the deleted content was gone 48 s after the return,
   and a copy that stalled for 40 s under running nodes restored all 10 blobs without a restart.
 - **Cost.** The node does not serve while it reopens and reads the returned files. It makes one `stat` every 10 s for each segment that was ever missing.
+- **Undone again, and open.** That reopen lost data too (bugs 180, [186](bug-186-reopen-erases-unlisted-pairs.md)): the list of lost pairs is not always complete. A returned file is indexed only at a start.
+  The first test above is the expected failure, with those of bugs 270 to 272 and `TestSegmentThatIsEmptiedWhileMissingIsRemovedAfterItsReturn`.
+  An untried design needs no list: index a returned file's complete pairs without ever treating the rest as garbage until the next start.

@@ -6,3 +6,4 @@
 - **Fix.** The removal resets that size. The script passes.
 - **Test.** `TestRepairedSegmentIsRemovedAfterEachReturn`.
 - **Cost.** One reopen per return.
+- **Undone.** The reopen was removed (bug 186), so the content stays until a restart. This is now a case of bug 255, and its test is an expected failure of that bug.

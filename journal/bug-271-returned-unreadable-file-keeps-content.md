@@ -6,3 +6,4 @@
 - **Fix.** A returned segment that the salvage could not open causes a reopen once it can be opened. The script passes.
 - **Test.** `TestReturnedSegmentIsReadOnceItCanBeOpened`.
 - **Cost.** One more reopen.
+- **Undone.** The reopen was removed (bug 186), so the content stays until a restart. This is now a case of bug 255, and its test is an expected failure of that bug.

@@ -5,3 +5,4 @@
 - **Cause.** The store does not reopen for such a file.
 - **Tried.** The reopen, which lost data (bug 180). Without a list of lost pairs, a part that has not arrived looks like erased garbage.
 - **Test.** `TestDeletionReachesAReturnedSegmentThatAnEarlierReleaseMissed`, an expected failure.
+- **Merged** into bug 255, since the reopen was removed for all files (bug 186).

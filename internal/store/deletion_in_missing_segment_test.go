@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 func TestPairDeletedWhileItsSegmentIsMissingIsErasedAfterItsReturn(t *testing.T) {
@@ -45,6 +47,7 @@ func TestPairDeletedDuringACopyOfItsSegmentIsErasedAfterIt(t *testing.T) {
 }
 
 func TestSegmentThatIsEmptiedWhileMissingIsRemovedAfterItsReturn(t *testing.T) {
+	knownbug.ExpectFailure(t, 255)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		deleted, path := f.storeLiveBlobs(1)[0], f.segments.getPath(1)
 		require.NoError(t, f.disk.Rename(path, "/moved"))

@@ -36,7 +36,6 @@ func (s *Store) Run(ctx context.Context) error {
 	tasks.Go(func() {
 		s.repeatTask(ctx, "index files", maintenanceInterval, maintenanceInterval, s.restoreIndexFiles)
 	})
-	tasks.Go(func() { s.repeatTask(ctx, "returned segments", probeInterval, probeInterval, s.detectReturnedSegments) })
 	tasks.Go(func() { s.repeatTask(ctx, "scrub", scrubStartDelay, scrubPause, s.scrubPairs) })
 	select {
 	case <-ctx.Done():

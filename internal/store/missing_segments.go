@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,7 +15,7 @@ const (
 	// missingSegmentsKey holds the numbers of the segments that were missing, short or unreadable while the index
 	// referred to them.
 	missingSegmentsKey = 'm'
-	// indexedSizesKey holds missingSegments.numbers with -1 for an unreadable segment, and without the untracked ones.
+	// indexedSizesKey holds the positive sizes in missingSegments.numbers, except those of unreadable segments.
 	indexedSizesKey = 'n'
 )
 
@@ -27,10 +26,6 @@ type missingSegments struct {
 	numbers             map[uint64]int64
 	unreadable          map[uint64]*unreadableSegment
 	unreadablePairCount int
-	// untracked has the segments that an earlier release has missed, until they are salvaged. Their lost pairs are not listed.
-	untracked map[uint64]bool
-	// unopened has the segments that the salvage could not open.
-	unopened []uint64
 	// unreadablePairs has the listed pairs of those segments, and unreadableSlots counts them by partition and shard.
 	unreadablePairs map[blob.ID][]Pair
 	unreadableSlots map[int]map[int]int
@@ -49,9 +44,8 @@ func (s *Store) loadMissingSegments() error {
 	if value, err = readValue(s.index.db.DB, indexedSizesKey); value != nil {
 		_ = codec.Unmarshal(value, &sizes) // without it, more is salvaged
 	}
-	s.missing.untracked = map[uint64]bool{}
 	for _, number := range numbers {
-		s.missing.numbers[number], s.missing.untracked[number] = cmp.Or(sizes[number], -1), sizes[number] == 0
+		s.missing.numbers[number] = cmp.Or(sizes[number], -1)
 		s.segments.nextNumber = max(s.segments.nextNumber, number+1)
 	}
 	return err
@@ -91,33 +85,6 @@ func (s *Store) mayHoldUnindexedPairs(target *segment) bool {
 	return wasMissing && s.getFileSize(target.number) > size || isUnexplained && s.hasLostIndex()
 }
 
-// detectReturnedSegments requires a reopen, which salvages them, once segments have returned and stopped growing. If their
-// copy has only stalled, the list of lost pairs protects the rest. Nothing would protect an untracked segment.
-func (s *Store) detectReturnedSegments(context.Context) error {
-	s.missing.mutex.Lock()
-	indexedSizes, untracked := maps.Clone(s.missing.numbers), maps.Clone(s.missing.untracked)
-	unopened := slices.Clone(s.missing.unopened)
-	s.missing.mutex.Unlock()
-	for _, number := range unopened {
-		if opened, err := s.segments.acquireSegment(number); err == nil {
-			s.segments.releaseSegment(opened)
-			indexedSizes[number] = -1
-		}
-	}
-	returnedSizes := map[uint64]int64{}
-	for number, indexedSize := range indexedSizes {
-		if size := s.getFileSize(number); size > max(indexedSize, 0) && !untracked[number] {
-			returnedSizes[number] = size
-		}
-	}
-	// The salvage needs a writable index.
-	if len(returnedSizes) > 0 && maps.Equal(returnedSizes, s.returnedSizes) && !s.isDiskFailing() {
-		s.fail(fmt.Errorf("%w: %d missing segments have returned", ErrReopen, len(returnedSizes)))
-	}
-	s.returnedSizes = returnedSizes
-	return nil
-}
-
 func (s *Store) hasLostIndex() bool {
 	recency := s.GetRecency()
 	return recency == Empty || recency == Old
@@ -132,8 +99,6 @@ func (s *Store) putMissingSegments() {
 	for _, number := range numbers {
 		if size := s.missing.numbers[number]; size > 0 && s.missing.unreadable[number] == nil {
 			sizes[number] = size
-		} else if !s.missing.untracked[number] {
-			sizes[number] = -1
 		}
 	}
 	s.index.putValue(indexedSizesKey, codec.Marshal(sizes))
@@ -160,9 +125,6 @@ func (s *Store) salvageReturnedSegments(isOld bool) error {
 		// The segment stays listed, because it may still be incomplete.
 		if _, wasMissing := s.missing.numbers[candidate.number]; wasMissing {
 			s.missing.numbers[candidate.number] = candidate.size
-			if s.missing.unreadable[candidate.number] == nil {
-				delete(s.missing.untracked, candidate.number)
-			}
 			candidate.needsSweep = true // a copy may have garbage that was erased in the original
 		}
 	}

@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 func TestSegmentThatReturnsToARunningStoreIsSalvagedAndErased(t *testing.T) {
+	knownbug.ExpectFailure(t, 255)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		blobs, path := f.storeLiveBlobs(1), f.segments.getPath(1)
 		require.NoError(t, f.disk.Rename(path, "/moved"))

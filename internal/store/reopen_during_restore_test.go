@@ -9,11 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/durable"
-	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 func TestReopenKeepsAStalledRestoreOfUnlistedPairs(t *testing.T) {
-	knownbug.ExpectFailure(t, 186)
 	// Each case ends with a running store that lacks segment 1, and lists no lost pair for it.
 	for name, loseSegment := range map[string]func(f *fixture, blobs []testBlob){
 		"unreadable before it went missing": func(f *fixture, blobs []testBlob) {

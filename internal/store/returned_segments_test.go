@@ -71,6 +71,7 @@ func TestSegmentIsSalvagedDespiteAnIndexedSizeFromBeforeARollback(t *testing.T) 
 }
 
 func TestRepairedSegmentIsRemovedAfterEachReturn(t *testing.T) {
+	knownbug.ExpectFailure(t, 255)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		stored := f.storeLiveBlobs(1)[0]
 		content := f.restartWithoutFirstSegment()
@@ -84,6 +85,7 @@ func TestRepairedSegmentIsRemovedAfterEachReturn(t *testing.T) {
 }
 
 func TestReturnedSegmentIsReadOnceItCanBeOpened(t *testing.T) {
+	knownbug.ExpectFailure(t, 255)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		blobs := f.storeLiveBlobs(4)
 		f.writeFirstSegmentAt(f.restartWithoutFirstSegment(), 0)
@@ -96,7 +98,7 @@ func TestReturnedSegmentIsReadOnceItCanBeOpened(t *testing.T) {
 }
 
 func TestDeletionReachesAReturnedSegmentThatAnEarlierReleaseMissed(t *testing.T) {
-	knownbug.ExpectFailure(t, 272)
+	knownbug.ExpectFailure(t, 255)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		stored := f.storeLiveBlobs(1)[0]
 		content := f.restartWithoutFirstSegment()

@@ -53,9 +53,6 @@ func (s *Store) salvageSegment(number uint64, size int64, pairCount *atomic.Int6
 	}
 	if s.isUnreadableFile(err) {
 		s.recordIncompleteSalvage(number)
-		s.missing.mutex.Lock()
-		defer s.missing.mutex.Unlock()
-		s.missing.unopened = append(s.missing.unopened, number)
 		return nil
 	} else if err != nil {
 		return err

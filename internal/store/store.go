@@ -93,7 +93,6 @@ type Store struct {
 	unverifiedPaths map[string]bool
 	scrub           scrubState
 	lostPairCursor  location
-	returnedSizes   map[uint64]int64 // by segment, at the last detectReturnedSegments
 
 	failure context.Context // its cause is the error that ended the use of the store
 	fail    context.CancelCauseFunc
