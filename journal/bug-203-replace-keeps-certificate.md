@@ -12,4 +12,10 @@
 
 **Cost.** `--replace` with unchanged keys now revokes the earlier certificate too.
 
-**Limit.** Without the flag, new keys are still accepted for a gateway whose keys are all retired and whose name was once revoked. For admins, see [bug 269](bug-269-admin-keys-need-no-replace.md).
+**Limit.** For admins, see [bug 269](bug-269-admin-keys-need-no-replace.md).
+
+## Remainder
+
+The model tester `residual` showed with `residual-gateway-keys-need-no-replace` that a read-only gateway whose name was once revoked got new keys without the flag, and the old ones kept their access.
+The committee does not order a key's enrollment and a revocation. The leader's history does, so in that case the command now checks whether the status lists the gateway.
+That costs one call. The test is `TestNewKeysOfAOnceReplacedReadOnlyGatewayLeaveNoOldCertificateValid`.

@@ -7,3 +7,8 @@
 - **Test.** `TestNewKeysOfAnAdminNeedReplaceUnlessItIsRevoked` fails without the fix and passes with it. The script passes.
 - **Cost.** One more optional field in the checkpoint, which a leader of 253fbd9 drops.
 - **Limit.** An admin that enrolled under an earlier release, or after a restored backup, has no record until its next approval.
+
+## Remainder
+
+Open, from a lead of the model tester `residual`. An unrecorded admin cannot be distinguished from a new one. Revoking every name at its first approval would need an epoch,
+which an admin's enrollment must not, and would void the certificate of unchanged keys. The expected failure is `TestNewKeysOfAnUnrecordedAdminLeaveNoOldCertificateValid`.

@@ -9,11 +9,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/vanterra/gimbal/internal/cluster"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/daemon"
+	"github.com/vanterra/gimbal/internal/health"
 	"github.com/vanterra/gimbal/internal/identity"
 )
 
@@ -124,6 +126,10 @@ func (c *enrollApproveCommand) registerProcess(ctx context.Context, client *cont
 		if earlier, err = checkWriterKey(current, added); !earlier.isReadOnly {
 			change.AddWriterKeys = []committee.WriterKey{added}
 		}
+		if err == nil && earlier.exists && !earlier.hasSameKey && !earlier.hasOtherKeys && !c.ShouldReplace {
+			// The committee does not show whether a retired key enrolled after the revocation of its name.
+			earlier.hasOtherKeys, err = isGatewayEnrolled(ctx, client, peer.ID)
+		}
 	case identity.RoleNode:
 		known, isMember := current.GetMember(committee.NodeID(peer.ID))
 		request.Zone, request.Host = cmp.Or(request.Zone, known.Zone), cmp.Or(request.Host, known.Host)
@@ -195,6 +201,12 @@ func checkWriterKey(current *committee.Committee, added committee.WriterKey) (ea
 		}
 	}
 	return earlier, nil
+}
+
+// isGatewayEnrolled reports whether the status lists the gateway id, as it does until a revocation, even if it is down.
+func isGatewayEnrolled(ctx context.Context, client *control.Client, id string) (bool, error) {
+	status, err := client.GetStatus(ctx)
+	return slices.ContainsFunc(status.Gateways, func(gateway health.Gateway) bool { return gateway.ID == id }), err
 }
 
 type enrollAcceptCommand struct {
