@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -92,6 +93,10 @@ func (b *backend) planCompletion(c *completion, input *s3.CompleteMultipartUploa
 	}
 	if c.parts, err = selectParts(c.uploadID, stored, input.MultipartUpload.Parts); err != nil {
 		return err
+	}
+	if isUnconditionalTruncation(c.parts) && !containsETag(c.ifMatch) {
+		return newError(http.StatusConflict, "OperationAborted", "The parts omit the end of the object that they replace, "+
+			"which may have changed. To truncate it, name its ETag in If-Match or x-amz-copy-source-if-match.")
 	}
 	object := new(c.upload.Object)
 	for _, part := range c.parts {
@@ -194,14 +199,27 @@ func (b *backend) finishCompletion(c *completion, err error) {
 
 // isWholeBlob reports whether parts are exactly the content of one blob, as a single part or a multipart copy is.
 func isWholeBlob(parts []catalog.Part) bool {
-	offset := int64(0)
+	size, isPrefix := getPrefixSize(parts)
+	return isPrefix && size == parts[0].BlobSize
+}
+
+// isUnconditionalTruncation reports whether parts copy a proper prefix of their own key's object without naming its ETag.
+// Their client may have derived the ranges from the size of an earlier object.
+func isUnconditionalTruncation(parts []catalog.Part) bool {
+	size, isPrefix := getPrefixSize(parts)
+	return isPrefix && size < parts[0].BlobSize &&
+		!slices.ContainsFunc(parts, func(part catalog.Part) bool { return !part.IsUnconditionalSelfCopy })
+}
+
+// getPrefixSize returns the total size of parts, if they are consecutive ranges of one blob from offset 0.
+func getPrefixSize(parts []catalog.Part) (size int64, isPrefix bool) {
 	for _, part := range parts {
-		if part.BlobID != parts[0].BlobID || part.Offset != offset {
-			return false
+		if part.BlobID != parts[0].BlobID || part.Offset != size {
+			return 0, false
 		}
-		offset += part.Size
+		size += part.Size
 	}
-	return offset == parts[0].BlobSize
+	return size, len(parts) > 0
 }
 
 func (b *backend) referenceParts(c *completion, options []client.Option) error {

@@ -163,6 +163,8 @@ func (b *backend) CopyObject(
 	return output, nil
 }
 
+func containsETag(condition string) bool { return strings.Trim(condition, `"*`) != "" }
+
 // UploadPartCopy records a range of the source's blob, and stores no bytes.
 func (b *backend) UploadPartCopy(
 	ctx context.Context, input *s3.UploadPartCopyInput,
@@ -173,12 +175,12 @@ func (b *backend) UploadPartCopy(
 	}
 	part := catalog.Part{Number: *input.PartNumber, ModifiedAt: time.Now().UTC()}
 	isOwnSource := isSelfCopy(*input.CopySource, bucket, upload.Key)
+	hasETag := containsETag(aws.ToString(input.CopySourceIfMatch))
 	source, err := b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 	}, b.getPartOptions(upload), func(source *catalog.Object) error {
 		// Unless the client names the source's ETag, it may have derived its ranges from the size of the replaced object.
-		hasETag := strings.Trim(aws.ToString(input.CopySourceIfMatch), `"*`) != ""
 		if origin := upload.Object.InitialOrigin; isOwnSource && !hasETag && origin != nil && *origin != source.GetOrigin() {
 			return catalog.ErrObjectChanged
 		}
@@ -196,6 +198,7 @@ func (b *backend) UploadPartCopy(
 	part.BlobID, part.BlobSize = source.BlobID, source.Size
 	if isOwnSource {
 		part.SelfCopyOrigin, part.IsPrivateSelfCopy = source.GetOrigin(), !source.IsPublic
+		part.IsUnconditionalSelfCopy = !hasETag
 	}
 	output.ETag, output.LastModified = &part.ETag, part.ModifiedAt
 	setChecksum(&output, part.Checksum)

@@ -32,6 +32,8 @@ type Part struct {
 	SelfCopyOrigin string `json:"self_copy_origin,omitempty"`
 	// IsPrivateSelfCopy is set if that object was private.
 	IsPrivateSelfCopy bool `json:"is_private_self_copy,omitempty"`
+	// IsUnconditionalSelfCopy is set if the request did not name the ETag of that object.
+	IsUnconditionalSelfCopy bool `json:"is_unconditional_self_copy,omitempty"`
 }
 
 const selectUploads = "SELECT id, object_key, created_at, expires_at, is_complete, details FROM uploads"
