@@ -6,3 +6,9 @@
 - **Fix:** The table `public_deletions` puts withdrawals first, then the deletions of public objects. Unfinished public writes precede both.
 - **Test:** `TestWithdrawalsAndPublicDeletionsPrecedeThePrivateBacklog`.
 - **Cost and limits:** One more row per public deletion. Deletions of public objects still wait for each other.
+
+## Remainder
+
+Open. The model tester `residual` measured 30 and 51 s behind 21,710 and 10,840 public deletions on a loaded machine, with `residual-s3-public-deletion-backlog`.
+One request deletes 1,000 keys, but each reference needs its own request to a gateway. A queue per bucket would help only other buckets, and was not tried.
+The expected failure is `TestS3PublicDeletionDoesNotWaitForThoseOfAnotherBucket`.

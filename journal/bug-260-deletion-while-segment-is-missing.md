@@ -8,3 +8,9 @@
   On the programs, the content was gone 3 s after the return.
 - **Cost.** One `stat` every few seconds for such a file.
 - **Limit.** If a file is overwritten with an older copy, and the node never sees it missing or short, content that was erased in between returns unnoticed.
+
+## Remainder
+
+Open. The model tester `residual` reproduced that limit on a stopped node, with `residual-restored-segment-keeps-deleted-content`. `loadErasedBytes` compares only the size of the garbage,
+which the copy does not change. Saving each file's change time beside it might detect the copy; that was not tried.
+The expected failure is `TestDeletedContentLeavesASegmentOverwrittenWithAnOlderCopy`.

@@ -11,3 +11,8 @@
 - **Cost and limits:** a write can wait 8 s for a client that has gone. A client that needs over 8 s to repeat its request, as for a large body, still loses to steady deletions of
   that reference. The wait must be bounded, and a late request cannot tell those deletions from its own client's. Gateways of 253fbd9 do not wait at all.
 - **Rejected:** acknowledging an overtaken deletion. A concurrent `certificate` lifts the old reference above the tombstone, so it would survive the 204.
+
+## Remainder
+
+Open, from a lead of the model tester `residual`, and reproduced only in the simulation. Beside a loop of deletions, an upload with 12 s between its requests got 428 for all 16; with 6 s it succeeded.
+The expected failure is `TestSlowUploadFinishesBesideSteadyDeletions/12s`.

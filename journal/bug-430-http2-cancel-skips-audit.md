@@ -7,3 +7,8 @@
 - **Test:** `TestWriteWithAnUnknownOutcomeIsLogged`, `TestCancelledWriteReportsTheRecordThatItSent`.
 - **Rejected:** ignoring the cancellation, which would extend bug 101 to HTTP/2.
 - **Limit:** a gateway that is killed between the commit and the response logs nothing.
+
+## Remainder
+
+Open, from a lead of the model tester `residual`. After a SIGKILL beside 64 writers, 22 of 235 stored references had no line. A fix must write a line before the record is sent,
+so a blocked log would block writes; that was not tried. The expected failure is `TestKilledGatewayHasLoggedEveryEffectiveWrite`.
