@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 // newMixedCluster returns 24 serving and 6 standby nodes of the weights 100, 200 and 400.
@@ -313,6 +314,15 @@ func TestRemovalReducesASurplusFirst(t *testing.T) {
 	c := newDefaultCluster(t, 16, 0, 0)
 	c.input.Vacancy.Weight, c.input.Members = -1, c.input.Members[1:]
 	require.Zero(t, c.planEpoch(committee.Request{Drain: getNodeIDs(0, 1)}).Vacancy)
+	c.planAll(reshuffleTenth, c.requireTolerance)
+	require.Len(t, c.getServingNodes(), 15)
+}
+
+func TestZeroWeightReducesASurplusFirst(t *testing.T) {
+	knownbug.ExpectFailure(t, 4010)
+	c := newDefaultCluster(t, 16, 0, 0)
+	c.input.Vacancy.Weight, c.input.Members[0].Weight = -1, 0
+	c.planAll(committee.Request{}, c.requireTolerance)
 	c.planAll(reshuffleTenth, c.requireTolerance)
 	require.Len(t, c.getServingNodes(), 15)
 }

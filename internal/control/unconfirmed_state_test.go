@@ -127,3 +127,16 @@ func TestRestartedGatewayAcceptsTokensWithoutIntactWitnesses(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestNewLeaderRestrictsThePolicyBesideWitnessesOnEmptyDisks(t *testing.T) {
+	knownbug.ExpectFailure(t, 276)
+	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
+		intactStore := c.store
+		c.restartOnEmptyDisks(getNodeIDs(0, 4))
+		c.restartController(intactStore)
+		c.startNodes(getNodeIDs(4, 7))
+		c.gateway.start()
+		time.Sleep(15 * time.Second)
+		require.Empty(t, requireCall(c, (*Controller).ChangePolicy, PolicyChange{RevokeTokens: []string{"initial"}}).Tokens)
+	})
+}
