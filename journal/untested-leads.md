@@ -1,0 +1,19 @@
+# Leads that nobody has reproduced or refuted
+
+Model testers named these after reading the code, or saw them once.
+
+| Area | Lead |
+|---|---|
+| S3 | After a restore, withdrawing an object whose publication overlapped the backup may delete its only reference (bug 178). |
+| S3 | `verifyRestoredKey` and `getReferenceState` may take a proxy's 404 for proof of absence. |
+| S3 | An unfenced old primary may serve stale reads. A replica that lags over 5 s, or PgBouncer, may defeat the fix of bug 175. |
+| S3 | A blocked empty object answered 200. DeleteObjects sends no keep-alive. A reload that sets `fsync=off` goes unnoticed (bug 134). |
+| Control | A gateway on an empty directory stores the committee of outdated owners, and may forward it. |
+| Control | A rollback to 253fbd9 forgets the admins' keys. A revoked node that was no member answered `/readyz` with 200. |
+| Node | One that restarts during a rebuild may count as healthy until its scan finds a gap. |
+| Node | The scrub's cursor may use up a full disk's reserve. An active node with only early copies may refuse its own disk (bug 3014). |
+| Read | Bug 211 with a lying node. The waits of 5 and 15 s that bugs 501 and 502 name. The fix of bug 517 has had no conclusive independent test. |
+| Read | Eight isolated 503s with at most `f` failed shards, on an overloaded host. Three followed the retirement of a writer key. |
+| Read | The verification of a repeated `put` has foreground priority, and may slow cold reads. |
+| Edge | Over HTTP/2, 3 of about 6,500 requests of Chromium failed, and none with `keepalive_requests 1000000`. |
+| Gateway | A third of the cancelled HTTP/2 uploads were counted as 400 instead of 499. |
