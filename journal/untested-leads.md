@@ -12,7 +12,7 @@ Model testers named these after reading the code, or saw them once.
 | Control | A rollback to 253fbd9 forgets the admins' keys. A revoked node that was no member answered `/readyz` with 200. |
 | Node | One that restarts during a rebuild may count as healthy until its scan finds a gap. |
 | Node | The scrub's cursor may use up a full disk's reserve. An active node with only early copies may refuse its own disk (bug 3014). |
-| Read | Bug 211 with a lying node. The waits of 5 and 15 s that bugs 501 and 502 name. The fix of bug 517 has had no conclusive independent test. |
+| Read | Bug 211 with a lying node. The fix of bug 517 has had no conclusive independent test. |
 | Read | Eight isolated 503s with at most `f` failed shards, on an overloaded host. Three followed the retirement of a writer key. |
 | Read | The verification of a repeated `put` has foreground priority, and may slow cold reads. |
 | Edge | Over HTTP/2, 3 of about 6,500 requests of Chromium failed, and none with `keepalive_requests 1000000`. |
