@@ -39,9 +39,20 @@ The first rule was kept in memory, and excluded slots with a source. After a res
 - **Open:** the private upload's 503 breaks D3 as 253fbd9 states it. `TestPrivateUploadOfAnAbandonedBlobSucceedsBesideASilentShard` is the expected failure.
   A tombstone with fewer than `2f + 1` denials could delete a saved blob, and storing the pairs without one publishes the content.
 
-## Open: a small private upload counts its own pairs
+## A small private upload counted its own pairs
 
 - **Found by** the model tester `denial`, with `denial-small-private-upload-revives-public-write`. 20 shards lacked the record, and 40 denied it 150 ms late. A private upload of 200 KB got 201 instead of the documented 503, and the blob became public.
-- **Cause, by reading:** `tryFirstWrite` sends pairs before any lookup. Shards without the record store them, so `hasRevivablePublicRecord` counts `f + 1` pairs.
-- **Not tried, for lack of time:** a private upload could skip `tryFirstWrite`, at the cost of its lookups.
-- **Test:** `TestSmallPrivateUploadWithLateDenialsDoesNotReviveAPublicRecord` is the expected failure.
+- **Cause:** `tryFirstWrite` sent pairs before any lookup. Shards without the record stored them, so `hasRevivablePublicRecord` counted `f + 1` pairs.
+- **Fix:** a private upload first gets the votes of a quorum, which includes one of any `f + 1` denials. It sends pairs with its reservation only if there is none.
+- **Rejected:** subtracting the upload's own pairs from the count. They suffice for a repair, which revives the record even if the upload gets 503.
+- **Test:** `TestSmallPrivateUploadWithLateDenialsDoesNotReviveAPublicRecord`.
+- **Cost:** one more round trip to the nodes for a private upload of up to 1 MiB. Skipping `tryFirstWrite` would cost three.
+
+## Why the 503 remains
+
+Take four shards. A and B deny the blob, D has a pair and the public record, and C is silent.
+
+1. The write failed. A private upload must keep the record from becoming readable, so it must delete it before it stores pairs.
+2. A, C and D certified the write. A lies, B missed it, and C is slow. Deleting the record gives 404 for a saved blob although only one shard lies, against D2.
+
+The gateway gets the same votes in both runs. Storing the pairs without a deletion is wrong in run 1, so only waiting for C is safe.

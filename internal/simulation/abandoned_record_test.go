@@ -210,13 +210,19 @@ func TestPrivateUploadOfAnAbandonedBlobSucceedsBesideASilentShard(t *testing.T) 
 
 // D has kept its pair. C lacks the record, and stores its pair before A and B deny the blob.
 func TestSmallPrivateUploadWithLateDenialsDoesNotReviveAPublicRecord(t *testing.T) {
-	knownbug.ExpectFailure(t, 215)
+	for name, method := range map[string]uint8{"transfer": wire.MethodStore, "lookup": wire.MethodLookup} {
+		t.Run(name, func(t *testing.T) { checkLateDenials(t, method) })
+	}
+}
+
+// checkLateDenials delays the writer's calls of MethodStore and of delayedMethod to A and B.
+func checkLateDenials(t *testing.T, delayedMethod uint8) {
 	runScript(t, func(t *testing.T, s script) {
 		b := s.newBlob(3000)
 		s.failOperationOnlyOnD(b, newOperation(history.Put, alice))
 		s.advanceTime(3 * pendingTimeout)
 		s.setFilter(func(m message, _ <-chan struct{}) bool {
-			if m.method == wire.MethodStore && m.isTo("AB") {
+			if (m.method == wire.MethodStore || m.method == delayedMethod) && m.from == s.writer.peer.ID && m.isTo("AB") {
 				time.Sleep(150 * time.Millisecond)
 			}
 			isBlocked := m.isFrom("C") && m.isTo("ABD") || m.isTo("C") && m.isFrom("ABD")

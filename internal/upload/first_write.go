@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -25,6 +26,11 @@ func (u *Uploader) tryFirstWrite(ctx context.Context, o operation, request *wire
 	if err != nil || tally.GetReference().IsLegacy() || p.chooseGeneration(o.ID, tally, 0) != nil || o.bindPlan(&p) != nil {
 		return nil, errNeedsLookup
 	}
+	if p.kind == blob.KindPrivate {
+		if err := u.checkNoDenials(ctx, wire.LookupRequest{ID: o.ID, Reference: tally.GetReference()}); err != nil {
+			return nil, err
+		}
+	}
 	p.effects, p.firstVotes = sent, tally
 	o.attachCommitLock(&p, request)
 	if p.needsReservation(nil) {
@@ -35,6 +41,18 @@ func (u *Uploader) tryFirstWrite(ctx context.Context, o operation, request *wire
 		return nil, errNeedsLookup
 	}
 	return certificate, err
+}
+
+// checkNoDenials returns errNeedsLookup unless a quorum votes without calling the blob abandoned. It precedes the transfer
+// of a private upload, because a shard that lacks a failed write's public record accepts pairs that could revive it.
+func (u *Uploader) checkNoDenials(ctx context.Context, request wire.LookupRequest) error {
+	tally, err := u.lookUpReference(ctx, request, nil, func(tally *wire.Tally) bool {
+		return tally.HasQuorum() || len(tally.ListUndecidedRecords()) > 0
+	})
+	if err == nil && (!tally.HasQuorum() || !tally.Abandoned.IsEmpty()) {
+		return errNeedsLookup
+	}
+	return err
 }
 
 // countFirstVote counts the vote, which may be nil, with which o has completed a transfer.
