@@ -6,9 +6,12 @@
   request arrived; it was empty after a revocation.
 - **Test:** `TestWriteWithAnUnknownOutcomeIsLogged`, `TestCancelledWriteReportsTheRecordThatItSent`.
 - **Rejected:** ignoring the cancellation, which would extend bug 101 to HTTP/2.
-- **Limit:** a gateway that is killed between the commit and the response logs nothing.
 
-## Remainder
+## A killed gateway
 
-Open, from a lead of the model tester `residual`. After a SIGKILL beside 64 writers, 22 of 235 stored references had no line. A fix must write a line before the record is sent,
-so a blocked log would block writes; that was not tried. The expected failure is `TestKilledGatewayHasLoggedEveryEffectiveWrite`.
+- **Found** from a lead of the model tester `residual`. After a SIGKILL beside 64 writers, 22 of 235 stored references had no line.
+- **Cause:** the only line followed the commit.
+- **Fix:** the gateway logs `write_intent` after it signs a record and before it sends it. The message differs from `audit`, so programs that count those lines see no change.
+- **Test:** `TestKilledGatewayHasLoggedEveryEffectiveWrite`.
+- **Cost:** one more line per write. When the log's reader stalls, the writes of the next 250 ms wait that long before their commits.
+- **Rejected:** refusing writes while nothing reads the log. Its lines are then queued in memory or dropped, as documented for every line, so a kill loses them.

@@ -44,7 +44,7 @@ func (g *Gateway) finishWrite(
 	w *responseWriter, r *http.Request, query writeQuery, status int, certificate *committee.Certificate, err error,
 ) error {
 	switch {
-	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+	case isCertificateRequest(r):
 	case err == nil:
 		g.recordWrite(w, r, query, certificate.Record, "certified")
 	case *query.signed != blob.Record{} && !errors.Is(err, upload.ErrNotFound):
@@ -80,15 +80,28 @@ func (g *Gateway) finishWrite(
 // recordWrite invalidates the cache for a record that has or may have taken effect, and adds it to the audit log.
 func (g *Gateway) recordWrite(w *responseWriter, r *http.Request, query writeQuery, record blob.Record, outcome string) {
 	g.fetcher.Invalidate(record.ID)
-	g.config.Logger.Info("audit", "method", r.Method, "route", r.Pattern, "owner", query.owner, "blob_id", record.ID,
+	g.logRecord("audit", w, r, query.owner, record, outcome)
+}
+
+// logRecord adds a line about record to the log, unless r only requests a certificate.
+func (g *Gateway) logRecord(message string, w *responseWriter, r *http.Request, owner string, record blob.Record, outcome string) {
+	if isCertificateRequest(r) {
+		return
+	}
+	g.config.Logger.Info(message, "method", r.Method, "route", r.Pattern, "owner", owner, "blob_id", record.ID,
 		"reference", record.Reference.Name, "state", record.GetRank().GetKind().String(), "size", record.Size,
-		"expires_at", record.GetExpiryTime(), "outcome", outcome, "request_id", w.Header().Get("X-Request-Id"))
+		"expires_at", record.GetExpiryTime(), "outcome", outcome, "request_id", w.requestID)
+}
+
+// isCertificateRequest reports whether r, which has reached a write handler, changes no reference.
+func isCertificateRequest(r *http.Request) bool {
+	return r.Method == http.MethodGet || r.Method == http.MethodHead
 }
 
 // handlePut makes every check that it can before the first read of the body, which is when
 // net/http sends "100 Continue".
 func (g *Gateway) handlePut(w *responseWriter, r *http.Request) error {
-	query, err := g.parseWriteQuery(r, parameterTTL, parameterReference, parameterVisibility)
+	query, err := g.parseWriteQuery(w, r, parameterTTL, parameterReference, parameterVisibility)
 	if err != nil {
 		return err
 	}
@@ -138,15 +151,15 @@ func (g *Gateway) handlePut(w *responseWriter, r *http.Request) error {
 }
 
 // parseBlobWrite is parseWriteQuery for a request whose path names a blob that must not be blocked.
-func (g *Gateway) parseBlobWrite(r *http.Request, allowed ...string) (query writeQuery, err error) {
-	if query, err = g.parseWriteQuery(r, allowed...); err == nil {
+func (g *Gateway) parseBlobWrite(w *responseWriter, r *http.Request, allowed ...string) (query writeQuery, err error) {
+	if query, err = g.parseWriteQuery(w, r, allowed...); err == nil {
 		query.ID, err = g.parseUnblockedID(r)
 	}
 	return query, err
 }
 
 func (g *Gateway) handleAddReference(w *responseWriter, r *http.Request) error {
-	query, err := g.parseBlobWrite(r, parameterTTL, parameterReference, parameterVisibility)
+	query, err := g.parseBlobWrite(w, r, parameterTTL, parameterReference, parameterVisibility)
 	// An owner withdraws a blocked blob by replacing its public reference with a private one, which it may then extend.
 	if errors.Is(err, errBlocked) && query.Kind != nil && *query.Kind == blob.KindPrivate {
 		err = nil
@@ -160,7 +173,7 @@ func (g *Gateway) handleAddReference(w *responseWriter, r *http.Request) error {
 }
 
 func (g *Gateway) handleExtend(w *responseWriter, r *http.Request) error {
-	query, err := g.parseBlobWrite(r, parameterTTL, parameterReference)
+	query, err := g.parseBlobWrite(w, r, parameterTTL, parameterReference)
 	if errors.Is(err, errBlocked) {
 		err = g.checkReferenceIsPrivate(r, query)
 	}
@@ -184,7 +197,7 @@ func (g *Gateway) checkReferenceIsPrivate(r *http.Request, query writeQuery) err
 }
 
 func (g *Gateway) handlePublish(w *responseWriter, r *http.Request) error {
-	query, err := g.parseBlobWrite(r, parameterReference)
+	query, err := g.parseBlobWrite(w, r, parameterReference)
 	if err != nil {
 		return err
 	}
@@ -195,7 +208,7 @@ func (g *Gateway) handlePublish(w *responseWriter, r *http.Request) error {
 // handleCertificate reports the state of the reference also if it refuses the certificate. A restored S3 catalog finds
 // its lost references by that.
 func (g *Gateway) handleCertificate(w *responseWriter, r *http.Request) error {
-	query, err := g.parseBlobWrite(r, parameterReference)
+	query, err := g.parseBlobWrite(w, r, parameterReference)
 	isBlocked := errors.Is(err, errBlocked)
 	if err != nil && !isBlocked {
 		return err
@@ -218,7 +231,7 @@ func (g *Gateway) handleCertificate(w *responseWriter, r *http.Request) error {
 }
 
 func (g *Gateway) handleDelete(w *responseWriter, r *http.Request) error {
-	query, err := g.parseWriteQuery(r, parameterReference, parameterAll)
+	query, err := g.parseWriteQuery(w, r, parameterReference, parameterAll)
 	if err != nil {
 		return err
 	}

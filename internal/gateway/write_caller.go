@@ -22,8 +22,8 @@ var errReservationOvertaken = &apiError{http.StatusPreconditionRequired, "reserv
 
 // setCallerChecks keeps a write from taking effect after the later requests of a client that has abandoned r.
 func setCallerChecks(target *upload.Target, r *http.Request) {
-	if r.Method == http.MethodGet || r.Method == http.MethodHead {
-		return // A request for a certificate changes no reference.
+	if isCertificateRequest(r) {
+		return
 	}
 	target.ConfirmCaller = func(ctx context.Context) error { return httpserver.ConfirmRequest(ctx, r) }
 	if values := r.Header.Values(reservationHeader); len(values) > 0 {

@@ -34,7 +34,7 @@ type writeQuery struct {
 
 // parseWriteQuery accepts each of allowed once, and no other parameter: a ttl or visibility that is dropped by mistake
 // would store a blob forever, or publish it. It leaves Target.ID to the caller.
-func (g *Gateway) parseWriteQuery(r *http.Request, allowed ...string) (query writeQuery, err error) {
+func (g *Gateway) parseWriteQuery(w *responseWriter, r *http.Request, allowed ...string) (query writeQuery, err error) {
 	sender, err := g.findToken(r)
 	if err != nil {
 		return query, err
@@ -78,7 +78,10 @@ func (g *Gateway) parseWriteQuery(r *http.Request, allowed ...string) (query wri
 		hasRight = canDelete
 	}
 	query.owner, query.signed = sender.Owner, new(blob.Record)
-	query.OnSigned = func(record blob.Record) { *query.signed = record }
+	query.OnSigned = func(record blob.Record) {
+		*query.signed = record
+		g.logRecord("write_intent", w, r, sender.Owner, record, "pending") // The process may be killed before recordWrite.
+	}
 	setCallerChecks(&query.Target, r)
 	// The token may be revoked while a body arrives.
 	query.CheckAccess = func() error { return g.checkRight(r, hasRight) }

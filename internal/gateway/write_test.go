@@ -244,7 +244,7 @@ func FuzzParseWriteQuery(f *testing.F) {
 	g := &Gateway{config: Config{Authorizer: staticToken(testToken), GetCommittee: func() *committee.Committee { return nil }}}
 	f.Fuzz(func(t *testing.T, text string) {
 		request := &http.Request{URL: &url.URL{RawQuery: text}, Header: http.Header{"Authorization": {"Bearer " + testToken}}}
-		query, err := g.parseWriteQuery(request, parameterTTL, parameterReference, parameterVisibility, parameterAll)
+		query, err := g.parseWriteQuery(&responseWriter{}, request, parameterTTL, parameterReference, parameterVisibility, parameterAll)
 		if values := request.URL.Query(); err == nil {
 			require.Equal(t, values.Has("ttl"), query.hasTTL)
 			require.True(t, query.TTL >= blob.MinTTL || query.TTL == blob.NoTTL && (!query.hasTTL || values.Get("ttl") == "none"))

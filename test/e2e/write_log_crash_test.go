@@ -12,13 +12,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 func TestKilledGatewayHasLoggedEveryEffectiveWrite(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 430)
 	const writerCount, maxUploadCount = 64, 10_000
 	c := startCluster(t, t.TempDir(), smallClusterFlags...)
 	var uploadCount atomic.Int64
