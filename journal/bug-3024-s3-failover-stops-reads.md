@@ -1,8 +1,11 @@
-# Bug 3024: A failover of PostgreSQL stops S3 reads (open)
+# Bug 3024: A failover of PostgreSQL stops S3 reads
 
 - **Found by:** The model tester `standby`, with `standby-failover-stops-reads`.
 - **Symptom:** Both servers had `synchronous_standby_names`. The primary failed, and the replica was promoted. GetObject then got 503, although neither that
   server nor the instance had restarted. 9e31316 answered 200.
 - **Cause:** A regression from the fix of bug 175. `waitForRecoveredCommits` treats the other server's start time as a restart, and waits for a replica,
   which is the failed primary.
-- **Test:** `TestReadSucceedsOnAPromotedReplicaWithoutItsOwnReplica`, an expected failure. No fix was tried.
+- **Fix:** A server needs no confirmation if `pg_last_wal_receive_lsn()` has reached `pg_last_wal_replay_lsn()`: its last recovery replayed only what a
+  primary had sent. A restart or crash resets the former.
+- **Test:** `TestReadSucceedsOnAPromotedReplicaWithoutItsOwnReplica`, which also crashes the promoted server.
+- **Limits:** By reading, a replica that restarts after its primary's failure still waits, because it looks like a former primary that was started as a standby.

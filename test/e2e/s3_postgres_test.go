@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -95,13 +94,15 @@ func TestS3RepeatedWriteWaitsForTheSynchronousReplica(t *testing.T) {
 
 func TestS3KeyListLeavesNoSessionWhileTheReplicaIsDown(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 3023)
 	s := startPostgresSetup(t)
 	s.disconnectStandby(t)
 	s.server.catalogFlags = []string{"--catalog", s.location + "&application_name=command"}
 	var commands sync.WaitGroup
 	for range 20 {
-		commands.Go(func() { _, _ = s.server.runCommand("key", "list") }) // It may fail while the replica is down.
+		commands.Go(func() {
+			output, err := s.server.runCommand("key", "list")
+			assert.NoError(t, err, output)
+		})
 	}
 	commands.Wait()
 	require.EventuallyWithT(t, func(c *assert.CollectT) {

@@ -18,7 +18,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -36,6 +35,7 @@ import (
 const (
 	postgresPoolSize = 10
 	pingTimeout      = time.Second
+	lockTimeout      = 5 * time.Second
 	// hostConnectTimeout applies to each host of a URL with several, so that a silent one leaves a part of readTimeout.
 	hostConnectTimeout = 2 * time.Second
 )
@@ -48,10 +48,8 @@ type Catalog struct {
 	// reader and writer are separate, so that writes which wait for a lock delay no read. SQLite has one writing connection.
 	reader, writer *sql.DB
 	isPostgres     bool
-	// sessionLockID is the key of a shared advisory lock that identifies the PostgreSQL sessions of writer.
+	// sessionLockID is the first key of the advisory locks that count the PostgreSQL transactions of writer.
 	sessionLockID int32
-	// confirmedStartTime is the server's start, in Unix microseconds, at the last success of waitForRecoveredCommits.
-	confirmedStartTime atomic.Int64
 	// statements maps a query to its *sql.Stmt on reader.
 	statements sync.Map
 	// DeletionDelay is the time from the removal of an object or part to the deletion of its reference.
@@ -92,7 +90,7 @@ func (c *Catalog) openPostgres(location string) error {
 		config.ConnectTimeout = hostConnectTimeout
 	}
 	c.sessionLockID = rand.Int32()
-	c.reader = openPostgresPool(config, c.waitForRecoveredCommits)
+	c.reader = openPostgresPool(config, waitForRecoveredCommits)
 	c.writer = openPostgresPool(config, c.limitWaitingSessions, stdlib.OptionBeforeConnect(suppressCancelRequests))
 	return nil
 }
@@ -136,8 +134,10 @@ func configureSession(ctx context.Context, connection *pgx.Conn) error {
 		return errors.Join(errors.New("PostgreSQL has fsync=off, expected on: a power loss would lose acknowledged objects"),
 			connection.Close(ctx))
 	}
-	_, err := connection.Exec(ctx, `SET idle_in_transaction_session_timeout = '10s'; SET lock_timeout = '5s';
-		SELECT set_config('synchronous_commit', 'on', FALSE) WHERE current_setting('synchronous_commit') <> 'remote_apply'`)
+	_, err := connection.Exec(ctx, fmt.Sprintf(`SET idle_in_transaction_session_timeout = '10s'; SET lock_timeout = %d;
+		SET default_transaction_isolation = 'read committed';
+		SELECT set_config('synchronous_commit', 'on', FALSE) WHERE current_setting('synchronous_commit') <> 'remote_apply'`,
+		lockTimeout.Milliseconds()))
 	return err
 }
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"database/sql"
 	"io"
 	"net"
 	"net/url"
@@ -162,34 +163,17 @@ func TestTimedOutCommitsHoldABoundedNumberOfSessions(t *testing.T) {
 	require.Eventually(t, func() bool { return f.WaitForReplicas(t.Context()) == nil }, time.Minute, 50*time.Millisecond)
 }
 
-// A catalog that opens cannot tell whether the server's recovery has made unreplicated commits visible.
-func TestFirstReadFromAServerWaitsForItsReplica(t *testing.T) {
-	t.Parallel()
-	location := catalogtest.StartPostgres(t, "fsync=on")
-	f := openFixture(t, location)
-	c, err := Open(t.Context(), location)
-	require.NoError(t, err)
-	defer c.Close()
-	f.disconnectStandby(t)
-	_, err = c.GetBucket(t.Context(), f.bucket.Name)
-	requireCode(t, "ServiceUnavailable", err)
-	f.reader.SetMaxIdleConns(0)
-	_, err = f.GetBucket(t.Context(), f.bucket.Name)
-	require.NoError(t, err, "a new connection to a confirmed server")
-	f.setStandby(t, "")
-	_, err = c.GetBucket(t.Context(), f.bucket.Name)
-	require.NoError(t, err)
-}
-
 func (f fixture) countWaitingCommits(t *testing.T) int {
 	sessions, err := queryRows[number](t.Context(), f, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = 'commit'")
 	assert.NoError(t, err)
 	return len(sessions)
 }
 
-func (f fixture) setStandby(t *testing.T, name string) {
+func (f fixture) setStandby(t *testing.T, name string) { setStandbyNames(t, f.reader, name) }
+
+func setStandbyNames(t *testing.T, pool *sql.DB, name string) {
 	for _, statement := range []string{"ALTER SYSTEM SET synchronous_standby_names = '" + name + "'", "SELECT pg_reload_conf()"} {
-		_, err := f.reader.Exec(statement)
+		_, err := pool.Exec(statement)
 		require.NoError(t, err)
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// PostgreSQL hides a commit until its synchronous replicas have it, unless a cancel request or a restart ends that wait.
+// PostgreSQL hides a commit until its synchronous replicas have it, unless a cancel request or a recovery ends that wait.
 // A reader could then see an object that a failover loses. The connection hooks in this file cover both cases.
 
 // suppressCancelRequests makes the connection of config fail to dial once it is established, which pgx does only to
@@ -33,35 +33,62 @@ func suppressCancelRequests(_ context.Context, config *pgx.ConnConfig) error {
 	return nil
 }
 
+// Each writing transaction holds the first free one of its instance's advisory locks, called slots, until it ends in the
+// server. selectFreeSlot acquires it, or returns no row if the first $2 slots of the instance $1 are held.
+const selectFreeSlot = "SELECT slot FROM generate_series(1, $2::int) AS slot WHERE pg_try_advisory_xact_lock($1::int, slot) LIMIT 1"
+
 // limitWaitingSessions refuses connection while postgresPoolSize sessions of c have unfinished transactions. A commit that
-// waits for a replica outlives its connection, so the pool's size alone does not bound them. pg_locks needs no privilege.
+// waits for a replica outlives its connection, so the pool's size alone does not bound them.
 func (c *Catalog) limitWaitingSessions(ctx context.Context, connection *pgx.Conn) error {
-	var sessionCount int
-	err := connection.QueryRow(ctx, `SELECT count(*) FROM pg_locks WHERE locktype = 'transactionid' AND granted AND pid IN (
-		SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = $1::int::oid AND objsubid = 2)`,
-		c.sessionLockID).Scan(&sessionCount)
-	if err != nil {
-		return err
-	} else if sessionCount >= postgresPoolSize {
-		return fmt.Errorf("%d transactions of this instance are unfinished: check the synchronous replicas", sessionCount)
+	err := connection.QueryRow(ctx, selectFreeSlot, c.sessionLockID, postgresPoolSize).Scan(nil)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return fmt.Errorf("%d transactions of this instance are unfinished: check the synchronous replicas", postgresPoolSize)
 	}
-	_, err = connection.Exec(ctx, "SELECT pg_advisory_lock_shared($1::int, 0)", c.sessionLockID)
 	return err
 }
 
-// waitForRecoveredCommits returns nil once the synchronous replicas have all commits from before the server's start.
-func (c *Catalog) waitForRecoveredCommits(ctx context.Context, connection *pgx.Conn) error {
+// acquireSlot makes limitWaitingSessions count t. It also shortens lock_timeout to the time that t has left, since
+// nothing else ends the lock wait of an abandoned statement.
+func (t *transaction) acquireSlot() error {
+	if !t.catalog.isPostgres {
+		return nil
+	}
+	deadline, _ := t.ctx.Deadline() // runTransaction sets one.
+	timeout := max(min(time.Until(deadline), lockTimeout), time.Millisecond)
+	return t.runStatement("SELECT ("+selectFreeSlot+"), set_config('lock_timeout', $3::bigint::text, TRUE)",
+		t.catalog.sessionLockID, 2*postgresPoolSize, timeout.Milliseconds())
+}
+
+// formatBarrierWrite returns a statement that writes the row of replication_barriers whose id the query selectID returns.
+func formatBarrierWrite(selectID string) string {
+	return "INSERT INTO replication_barriers " + selectID + " ON CONFLICT (id) DO UPDATE SET id = excluded.id"
+}
+
+// selectUnconfirmedRecovery returns the ID of the server's last recovery, unless the replicas have confirmed its commits.
+// A backend's crash keeps the start time, but changes the end of the replay. A standby needs no confirmation, nor does a
+// promoted one that has received from its primary all that it has replayed.
+const selectUnconfirmedRecovery = `SELECT recovery_id
+	FROM concat(extract(epoch FROM pg_postmaster_start_time()), ' ', pg_last_wal_replay_lsn()) AS recovery_id
+	WHERE NOT pg_is_in_recovery() AND (pg_last_wal_receive_lsn() >= pg_last_wal_replay_lsn()) IS NOT TRUE
+	EXCEPT SELECT recovery_id FROM confirmed_recovery`
+
+// waitForRecoveredCommits returns nil once the synchronous replicas have all commits from before the server's last
+// start or crash recovery.
+func waitForRecoveredCommits(ctx context.Context, connection *pgx.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	var startTime time.Time
-	var isStandby bool
-	err := connection.QueryRow(ctx, "SELECT pg_postmaster_start_time(), pg_is_in_recovery()").Scan(&startTime, &isStandby)
-	if err != nil || isStandby || startTime.UnixMicro() == c.confirmedStartTime.Load() {
+	var recoveryID string
+	if err := connection.QueryRow(ctx, selectUnconfirmedRecovery).Scan(&recoveryID); errors.Is(err, pgx.ErrNoRows) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	if _, err := connection.Exec(ctx, emitLogMessage); err != nil {
+	// All callers write the same row, so that only one session waits for the replicas, and the others end at lock_timeout.
+	if _, err := connection.Exec(ctx, formatBarrierWrite("SELECT -1")); err != nil {
 		return fmt.Errorf("wait for the synchronous replicas before the first read: %w", err)
 	}
-	c.confirmedStartTime.Store(startTime.UnixMicro())
-	return nil
+	// This is a second transaction, because a cancel request makes the first one visible.
+	_, err := connection.Exec(ctx, `INSERT INTO confirmed_recovery VALUES (0, $1)
+		ON CONFLICT (id) DO UPDATE SET recovery_id = excluded.recovery_id`, recoveryID)
+	return err
 }

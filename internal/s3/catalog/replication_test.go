@@ -10,13 +10,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
 func TestUnreplicatedCommitIsInvisibleAfterABackendCrash(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 185)
 	f := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
 	object := f.reserveObject(t, "key", time.Hour)
 	f.disconnectStandby(t)
@@ -37,7 +35,6 @@ func TestUnreplicatedCommitIsInvisibleAfterABackendCrash(t *testing.T) {
 
 func TestTimedOutLockWaitsHoldABoundedNumberOfSessions(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 3022)
 	f := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
 	tableLock, err := f.reader.BeginTx(t.Context(), nil)
 	require.NoError(t, err)
@@ -67,7 +64,6 @@ func TestReadNeedsPrivilegesOnlyOnTheCatalogTables(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.ExpectFailure(t, 4009)
 			admin := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
 			_, err := admin.writer.Exec(`CREATE ROLE restricted; GRANT ALL ON ALL TABLES IN SCHEMA public TO restricted;
 				DO $$ BEGIN EXECUTE format('REVOKE ALL ON %s FROM PUBLIC', (` + selectTarget + `)); END $$`)
@@ -77,6 +73,7 @@ func TestReadNeedsPrivilegesOnlyOnTheCatalogTables(t *testing.T) {
 			defer c.Close()
 			_, err = c.GetBucket(t.Context(), admin.bucket.Name)
 			require.NoError(t, err)
+			require.NoError(t, c.DeleteObject(t.Context(), admin.bucket, "absent", allowChange))
 		})
 	}
 }

@@ -10,10 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-const (
-	lockNotAvailableCode = "55P03"
-	emitLogMessage       = "SELECT pg_logical_emit_message(TRUE, 'gimbal', ''::text)"
-)
+const lockNotAvailableCode = "55P03"
 
 type transaction struct {
 	ctx     context.Context
@@ -71,7 +68,7 @@ func (t *transaction) requireReplication() error {
 	if !t.catalog.isPostgres {
 		return nil
 	}
-	return t.runStatement(emitLogMessage + " WHERE txid_current_if_assigned() IS NULL")
+	return t.runStatement(formatBarrierWrite("SELECT pg_backend_pid() % 65536 WHERE txid_current_if_assigned() IS NULL"))
 }
 
 // WaitForReplicas returns once the synchronous replicas have every visible commit. A write that finds its change
@@ -105,7 +102,11 @@ func (c *Catalog) attemptTransaction(ctx context.Context, change func(*transacti
 		return fmt.Errorf("begin a transaction of the catalog: %w", err)
 	}
 	defer inner.Rollback() //nolint:errcheck // It does nothing after Commit.
-	if err := change(&transaction{ctx, c, inner}); err != nil {
+	t := &transaction{ctx, c, inner}
+	if err := t.acquireSlot(); err != nil {
+		return err
+	}
+	if err := change(t); err != nil {
 		return err
 	}
 	return inner.Commit()
