@@ -12,7 +12,6 @@ import (
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
-	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 // newMixedCluster returns 24 serving and 6 standby nodes of the weights 100, 200 and 400.
@@ -319,7 +318,6 @@ func TestRemovalReducesASurplusFirst(t *testing.T) {
 }
 
 func TestZeroWeightReducesASurplusFirst(t *testing.T) {
-	knownbug.ExpectFailure(t, 4010)
 	c := newDefaultCluster(t, 16, 0, 0)
 	c.input.Vacancy.Weight, c.input.Members[0].Weight = -1, 0
 	c.planAll(committee.Request{}, c.requireTolerance)

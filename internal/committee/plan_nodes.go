@@ -65,12 +65,14 @@ func (p *planner) selectNodes() (membershipChange, error) {
 	return change, nil
 }
 
-// sumDrainedWeights returns the weight that drains take out of service. A node that is being removed has the weight 0,
-// so that of the previous committee counts.
+// sumDrainedWeights returns the weight that drains and the weight 0 take out of service. For a node with the weight 0,
+// which includes one that is being removed, that of the previous committee counts.
 func (p *planner) sumDrainedWeights() (weight int) {
-	for _, index := range p.findNodes(func(node *plannedNode) bool { return node.wasServing && node.isDrained }) {
-		previous, _ := p.input.Previous.GetMember(p.members[index].ID)
-		weight += cmp.Or(p.members[index].Weight, previous.Weight)
+	for _, index := range p.findNodes(func(node *plannedNode) bool { return node.wasServing }) {
+		if member := p.members[index]; p.nodes[index].isDrained || member.Weight == 0 {
+			previous, _ := p.input.Previous.GetMember(member.ID)
+			weight += cmp.Or(member.Weight, previous.Weight)
+		}
 	}
 	return weight
 }
