@@ -78,7 +78,10 @@ type PolicyListing struct {
 // ChangePolicy stores change, waits briefly for the witnesses and gateways to confirm it, and
 // returns the resulting policy. An empty change only lists it.
 func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (PolicyListing, error) {
-	t, err := c.waitForTerm(ctx, change.isRestriction())
+	t, err := c.waitForUsableTerm(ctx, func(t *term) bool { return change.isRestriction() && t.allowsRestrictionsLocked() })
+	if err == nil {
+		err = t.checkPolicyCaller(ctx)
+	}
 	if err == nil {
 		err = t.commitState(func(next *snapshot) error { return t.editPolicy(next, change) })
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"fmt"
 	"maps"
 
@@ -49,6 +50,22 @@ func (r *restrictions) getChangeAfter(policyVersion uint64) (change PolicyChange
 }
 
 func (c PolicyChange) isRestriction() bool { return len(c.Unblock) == 0 && c.AddToken == nil }
+
+// allowsRestrictionsLocked reports whether a call may proceed to restrictPolicy. A restriction signs no committee, so
+// beside f + 1 intact shards it need not wait for unmounted disks.
+func (t *term) allowsRestrictionsLocked() bool {
+	return t.checkGenesisLocked() == nil || t.countSessionVotesLocked(t.witnesses, (*session).isIntact).exceedsOneThird()
+}
+
+// checkPolicyCaller refuses a revocable caller in ctx while unmounted disks may hold the only record of its revocation.
+func (t *term) checkPolicyCaller(ctx context.Context) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := t.checkGenesisLocked(); err != nil && checkAuthority(ctx) != nil {
+		return fmt.Errorf("%w; until then, only the directory from gimbal init can block blobs and revoke tokens", err)
+	}
+	return nil
+}
 
 // restrictPolicy is editPolicy before recovery, for a change that isRestriction.
 func (t *term) restrictPolicy(next *snapshot, change PolicyChange) error {

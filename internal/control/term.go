@@ -350,13 +350,17 @@ func (c *Controller) getReadyTerm(ctx context.Context) (*term, error) {
 
 // waitForTerm returns the term once it has a committee, and has recovered or, with allowsUnrecovered, has long failed to.
 func (c *Controller) waitForTerm(ctx context.Context, allowsUnrecovered bool) (*term, error) {
+	return c.waitForUsableTerm(ctx, func(t *term) bool { return allowsUnrecovered && t.checkGenesisLocked() == nil })
+}
+
+// waitForUsableTerm is waitForTerm for a call that allowsUnrecovered decides with the term's mutex held.
+func (c *Controller) waitForUsableTerm(ctx context.Context, allowsUnrecovered func(*term) bool) (*term, error) {
 	t, err := c.getConfirmedTerm(ctx)
 	if err != nil {
 		return nil, err
 	}
 	err = t.requireCondition(ctx, "it has not heard from two thirds of the nodes", func() bool {
-		return t.current.committee != nil && (t.current.isRecovered ||
-			allowsUnrecovered && time.Since(t.startedAt) > recoveryGracePeriod && t.checkGenesisLocked() == nil)
+		return t.current.committee != nil && (t.current.isRecovered || time.Since(t.startedAt) > recoveryGracePeriod && allowsUnrecovered(t))
 	})
 	if err != nil {
 		t.mutex.Lock()

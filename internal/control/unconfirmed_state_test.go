@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -8,7 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/controltest"
+	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
@@ -83,12 +87,16 @@ func setEightSmallPartitions(config *Config) {
 	config.Genesis.Params.ShardCount, config.Genesis.Params.PartitionCount = 4, 8
 }
 
-// emptyThreeWitnesses restarts every node and the controller, the latter and three witnesses without their data.
-func (c *testCluster) emptyThreeWitnesses() {
-	var witnesses []committee.NodeID
+func (c *testCluster) getThreeWitnesses() (witnesses []committee.NodeID) {
 	for shard := range 3 {
 		witnesses = append(witnesses, c.gateway.agent.GetCommittee().GetSlot(0, shard).Owner)
 	}
+	return witnesses
+}
+
+// emptyThreeWitnesses restarts every node and the controller, the latter and three witnesses without their data.
+func (c *testCluster) emptyThreeWitnesses() {
+	witnesses := c.getThreeWitnesses()
 	c.restartOnEmptyDisks(witnesses)
 	for id, process := range c.processes {
 		if !slices.Contains(witnesses, id) {
@@ -129,7 +137,6 @@ func TestRestartedGatewayAcceptsTokensWithoutIntactWitnesses(t *testing.T) {
 }
 
 func TestNewLeaderRestrictsThePolicyBesideWitnessesOnEmptyDisks(t *testing.T) {
-	knownbug.ExpectFailure(t, 276)
 	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
 		intactStore := c.store
 		c.restartOnEmptyDisks(getNodeIDs(0, 4))
@@ -138,5 +145,78 @@ func TestNewLeaderRestrictsThePolicyBesideWitnessesOnEmptyDisks(t *testing.T) {
 		c.gateway.start()
 		time.Sleep(15 * time.Second)
 		require.Empty(t, requireCall(c, (*Controller).ChangePolicy, PolicyChange{RevokeTokens: []string{"initial"}}).Tokens)
+	})
+}
+
+// Only the unmounted disks hold the revocation of the admin and the block of blob 1.
+func TestRestrictionsBesideEmptyDisksRefuseAdminsAndSurviveTheMount(t *testing.T) {
+	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
+		admin := identity.Peer{Role: identity.RoleAdmin, ID: "alice"}
+		c.gateway.stop()
+		c.stopNodes(getNodeIDs(4, 7))
+		c.applyChange(Change{Revoke: []identity.Peer{admin}, IsForced: true})
+		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{1}}})
+		unmountedDisks := map[committee.NodeID]vfs.FS{}
+		for _, id := range getNodeIDs(0, 4) {
+			unmountedDisks[id] = c.processes[id].fs
+		}
+		c.restartOnEmptyDisks(getNodeIDs(0, 4))
+		c.startNodes(getNodeIDs(4, 7))
+		c.gateway.start()
+		time.Sleep(15 * time.Second)
+
+		adminContext := context.WithValue(t.Context(), callerKey{}, identity.Credential{Peer: admin})
+		_, err := c.controller.Load().ChangePolicy(adminContext, PolicyChange{Block: []blob.ID{{3}}})
+		require.ErrorContains(t, err, "only the directory from gimbal init")
+		_, err = retryCall(c, (*Controller).ChangePolicy, PolicyChange{Unblock: []blob.ID{{1}}})
+		require.ErrorContains(t, err, "unmounted disks")
+		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{2}}, RevokeTokens: []string{"initial"}})
+		require.True(t, c.gateway.agent.IsBlocked(blob.ID{2}))
+		require.False(t, c.controller.Load().term.Load().getSnapshot().isRecovered)
+
+		c.gateway.stop()
+		c.stopNodes(getNodeIDs(0, 4))
+		c.restartController(&controltest.MemoryStore{})
+		for id, disk := range unmountedDisks {
+			c.processes[id].editHeartbeat.Store(nil)
+			c.processes[id].restart(disk)
+		}
+		c.waitForHandover()
+		listing := requireCall(c, (*Controller).ChangePolicy, PolicyChange{})
+		require.Equal(t, []blob.ID{{1}, {2}}, listing.Blocked)
+		require.Empty(t, listing.Tokens)
+		_, err = c.controller.Load().ChangePolicy(adminContext, PolicyChange{})
+		require.ErrorIs(t, err, identity.ErrRevoked)
+	})
+}
+
+func TestRestrictionsBesideEmptyDisksSurviveTheLossDeclaration(t *testing.T) {
+	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
+		c.restartOnEmptyDisks(getNodeIDs(0, 4))
+		c.startNodes(getNodeIDs(4, 7))
+		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Block: []blob.ID{{1}}, RevokeTokens: []string{"initial"}})
+		c.applyChange(Change{DeclareLost: getNodeIDs(0, 4)})
+		listing := requireCall(c, (*Controller).ChangePolicy, PolicyChange{})
+		require.Equal(t, []blob.ID{{1}}, listing.Blocked)
+		require.Empty(t, listing.Tokens)
+	})
+}
+
+// The running processes hold the same documents as in TestRestartedGatewayAcceptsTokensWithoutIntactWitnesses.
+func TestRestartedGatewayRefusesATokenThatOnlyUnmountedDisksRevoke(t *testing.T) {
+	runClusterTest(t, 12, 0, setEightSmallPartitions, func(t *testing.T, c *testCluster) {
+		witnesses := c.getThreeWitnesses()
+		c.gateway.stop()
+		for id, process := range c.processes {
+			if !slices.Contains(witnesses, id) {
+				process.stop()
+			}
+		}
+		require.False(t, requireCall(c, (*Controller).ChangePolicy, PolicyChange{RevokeTokens: []string{"initial"}}).LacksWitnesses)
+		c.emptyThreeWitnesses()
+		c.gateway.start()
+		time.Sleep(time.Minute)
+		_, err := c.gateway.agent.FindToken(testToken)
+		require.Error(t, err)
 	})
 }
