@@ -48,7 +48,7 @@ func (b *backend) runCollector() {
 			}
 		}
 		b.logCollectionError(errors.Join(err, b.Catalog.DeleteExpiredUploads(b.ctx, collectionBatchSize),
-			b.accounts.recordDeletedKeys(), b.forgetRetainedTokens()))
+			b.Catalog.DeleteExpiredOverwrites(b.ctx), b.accounts.recordDeletedKeys(), b.forgetRetainedTokens()))
 	}
 }
 

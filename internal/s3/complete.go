@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -48,6 +49,8 @@ type completion struct {
 	err               error
 	// probes asks one waiting request to confirm its client. The request sends the result to the channel that it receives.
 	probes chan chan<- error
+	// sequence is the highest WriteOrder.Sequence of the requests that have waited for the completion.
+	sequence atomic.Int64
 }
 
 func (b *backend) CompleteMultipartUpload(
@@ -66,6 +69,10 @@ func (b *backend) CompleteMultipartUpload(
 		account:       getAccount(ctx), cluster: b.getClient(ctx), bucket: bucket, upload: upload,
 		hasBlobID: make(chan struct{}), isDone: make(chan struct{}), probes: make(chan chan<- error),
 	}
+	order, err := b.getWriteOrder(ctx, bucket, upload.Key, false)
+	if err != nil {
+		return output, "", err
+	}
 	if err := b.planCompletion(c, input); err != nil {
 		b.finishCompletion(c, err)
 	} else if running, isRunning := b.completions.LoadOrStore(c.completionKey, c); isRunning {
@@ -78,8 +85,20 @@ func (b *backend) CompleteMultipartUpload(
 			b.Logger.Info("completion", "path", "/"+c.bucket.Name+"/"+c.upload.Key, "blob_id", c.blobID, "error", c.err)
 		})
 	}
+	c.raiseSequence(order.Sequence) // The commit follows a probe, which a request answers only after this.
 	output, err = b.waitForCompletion(ctx, c)
 	return output, "", err
+}
+
+// raiseSequence keeps an overwrite from making c obsolete if it precedes a request that has joined c.
+func (c *completion) raiseSequence(sequence int64) {
+	for current := c.sequence.Load(); current < sequence; current = c.sequence.Load() {
+		c.sequence.CompareAndSwap(current, sequence)
+	}
+}
+
+func (c *completion) hasSelfCopy() bool {
+	return slices.ContainsFunc(c.parts, func(part catalog.Part) bool { return part.SelfCopyOrigin != "" })
 }
 
 // planCompletion checks the request against the stored parts, and sets the parts and the object of c.
@@ -163,14 +182,14 @@ func (b *backend) runCompletion(c *completion) error {
 	}
 	c.object.BlobID = c.blobID
 	return b.commitObject(writer{account: c.account, confirmCaller: c.confirmCaller}, c.bucket, c.object, c.checkCommit, func() error {
+		c.object.Order = catalog.WriteOrder{Sequence: c.sequence.Load(), IsOverwrite: c.isEmpty() && !c.hasSelfCopy()}
 		return b.Catalog.CompleteUpload(b.ctx, c.bucket, c.upload, c.object, c.checkCommit, c.confirmCaller)
 	})
 }
 
 // undoesWithdrawal reports whether c would publish a copy of its own key, without an ACL, although current is private.
 func (c *completion) undoesWithdrawal(current *catalog.Object) bool {
-	return c.object.IsPublic && c.object.FollowsBucket && current != nil && !current.IsPublic &&
-		slices.ContainsFunc(c.parts, func(part catalog.Part) bool { return part.SelfCopyOrigin != "" })
+	return c.object.IsPublic && c.object.FollowsBucket && current != nil && !current.IsPublic && c.hasSelfCopy()
 }
 
 func (c *completion) checkCommit(current *catalog.Object) error {

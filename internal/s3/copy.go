@@ -126,6 +126,9 @@ func (b *backend) CopyObject(
 	if isOwnSource && keepsHeaders && algorithm == "" {
 		return output, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
+	if isOwnSource {
+		object.Order.IsOverwrite = false
+	}
 	source, err := b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,

@@ -33,6 +33,7 @@ var errHandlerPanicked = errors.New("the handler panicked")
 // request is the state of one request. Its strings, and those that versitygw passes, alias reused buffers.
 type request struct {
 	fiber.Ctx
+	arrivalTime time.Time
 	// bucket is the latest that the request has looked up. versitygw asks for it several times.
 	bucket *catalog.Bucket
 	// object is the one in the path of a read, if it came with bucket and has not been used.
@@ -75,7 +76,7 @@ func (r *request) Close() error {
 
 // handleRequest runs around versitygw's handlers, for every request.
 func (b *backend) handleRequest(ctx fiber.Ctx) error {
-	r := &request{Ctx: ctx, activeCount: &b.activeRequestCount}
+	r := &request{Ctx: ctx, arrivalTime: time.Now(), activeCount: &b.activeRequestCount}
 	r.activeCount.Add(1)
 	ctx.Locals(requestKey{}, r)
 	// fasthttp keeps the end of a response in its buffer while a pipelined request waits, unless the handler has set a

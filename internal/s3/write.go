@@ -24,6 +24,8 @@ func newPreconditions(ifMatch, ifNoneMatch *string) preconditions {
 	return preconditions{strings.Clone(aws.ToString(ifMatch)), strings.Clone(aws.ToString(ifNoneMatch))}
 }
 
+func (c preconditions) isEmpty() bool { return c == preconditions{} }
+
 func (c preconditions) checkObject(current *catalog.Object) error {
 	isMatch := func(etag string) bool {
 		return current != nil && (etag == "*" || versity.AreEtagsSame(etag, current.ETag))
@@ -41,7 +43,7 @@ func (c preconditions) checkObject(current *catalog.Object) error {
 
 // checkPreconditions refuses a write before it stores anything. The commit checks again.
 func (b *backend) checkPreconditions(bucket *catalog.Bucket, key string, c preconditions) error {
-	if c == (preconditions{}) {
+	if c.isEmpty() {
 		return nil
 	}
 	return b.checkCurrentObject(bucket, key, c.checkObject)
@@ -55,6 +57,10 @@ func (b *backend) checkCurrentObject(bucket *catalog.Bucket, key string, check c
 	return check(current)
 }
 
+func (b *backend) getWriteOrder(ctx context.Context, bucket *catalog.Bucket, key string, isOverwrite bool) (catalog.WriteOrder, error) {
+	return b.Catalog.GetWriteOrder(b.ctx, bucket, key, getRequest(ctx).arrivalTime, isOverwrite)
+}
+
 // prepareWrite returns the caller's bucket, and the object that the request describes, without its content.
 func (b *backend) prepareWrite(
 	ctx context.Context, bucketName, key string, c preconditions,
@@ -65,6 +71,9 @@ func (b *backend) prepareWrite(
 	}
 	object, err := parseObject(ctx, bucket, key)
 	if err != nil {
+		return nil, nil, err
+	}
+	if object.Order, err = b.getWriteOrder(ctx, bucket, key, c.isEmpty()); err != nil {
 		return nil, nil, err
 	}
 	return bucket, object, b.checkPreconditions(bucket, key, c)
@@ -116,29 +125,40 @@ func (b *backend) PutObject(
 	return output, nil
 }
 
-// prepareDeletion returns the references that the keys of targets had before the caller was confirmed.
+// preparedKey is the state of a deletion's key before its caller was confirmed.
+type preparedKey struct {
+	// reference is empty if the key had no object.
+	reference string
+	order     catalog.WriteOrder
+}
+
+// prepareDeletion returns the state of each key of targets, and confirms the caller.
 func (b *backend) prepareDeletion(
 	ctx context.Context, bucketName string, targets ...types.ObjectIdentifier,
-) (map[string]bool, error) {
+) (map[string]preparedKey, error) {
 	bucket, err := b.getBucket(ctx, bucketName)
 	if err != nil || !isOwner(ctx, bucket) {
 		return nil, err // deleteObject refuses each target of another owner.
 	}
-	references := map[string]bool{}
+	keys := map[string]preparedKey{}
 	for _, target := range targets {
+		var key preparedKey
+		if key.order, err = b.getWriteOrder(ctx, bucket, *target.Key, true); err != nil {
+			return nil, err
+		}
 		if current, err := b.Catalog.FindObject(b.ctx, bucket, *target.Key); err != nil {
 			return nil, err
 		} else if current != nil {
-			references[current.Reference] = true
+			key.reference = current.Reference
 		}
+		keys[*target.Key] = key
 	}
-	return references, b.confirmCaller(ctx)
+	return keys, b.confirmCaller(ctx)
 }
 
-// deleteObject calls confirmCaller for an object that is not among the confirmedReferences of prepareDeletion.
+// deleteObject calls confirmCaller for an object other than the one that prepareDeletion has found.
 func (b *backend) deleteObject(
-	ctx context.Context, bucketName string, target types.ObjectIdentifier, confirmedReferences map[string]bool,
-	confirmCaller func() error,
+	ctx context.Context, bucketName string, target types.ObjectIdentifier, key preparedKey, confirmCaller func() error,
 ) error {
 	bucket, err := b.getOwnedBucket(ctx, bucketName)
 	if err != nil {
@@ -147,19 +167,20 @@ func (b *backend) deleteObject(
 	if err := checkVersionID(*target.Key, target.VersionId); err != nil {
 		return err
 	}
-	return b.Catalog.DeleteObject(b.ctx, bucket, *target.Key, func(current *catalog.Object) error {
+	conditions := versity.ObjectDeletePreconditions{
+		IfMatch: target.ETag, IfMatchLastModTime: target.LastModifiedTime, IfMatchSize: target.Size,
+	}
+	key.order.IsOverwrite = conditions == versity.ObjectDeletePreconditions{}
+	return b.Catalog.DeleteObject(b.ctx, bucket, *target.Key, key.order, func(current *catalog.Object) error {
 		if current == nil {
 			return nil
 		}
-		if !confirmedReferences[current.Reference] {
+		if current.Reference != key.reference {
 			if err := confirmCaller(); err != nil {
 				return err
 			}
 		}
-		return versity.EvaluateObjectDeletePreconditions(current.ETag, current.ModifiedAt, current.Size,
-			versity.ObjectDeletePreconditions{
-				IfMatch: target.ETag, IfMatchLastModTime: target.LastModifiedTime, IfMatchSize: target.Size,
-			})
+		return versity.EvaluateObjectDeletePreconditions(current.ETag, current.ModifiedAt, current.Size, conditions)
 	})
 }
 
@@ -168,9 +189,9 @@ func (b *backend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput)
 		Key: input.Key, VersionId: input.VersionId,
 		ETag: input.IfMatch, LastModifiedTime: input.IfMatchLastModifiedTime, Size: input.IfMatchSize,
 	}
-	references, err := b.prepareDeletion(ctx, *input.Bucket, target)
+	keys, err := b.prepareDeletion(ctx, *input.Bucket, target)
 	if err == nil {
-		err = b.deleteObject(ctx, *input.Bucket, target, references, b.getWriter(ctx).confirmCaller)
+		err = b.deleteObject(ctx, *input.Bucket, target, keys[*target.Key], b.getWriter(ctx).confirmCaller)
 	}
 	return &s3.DeleteObjectOutput{}, err
 }
@@ -181,12 +202,12 @@ func (b *backend) DeleteObjects(
 	ctx context.Context, input *s3.DeleteObjectsInput,
 ) (result s3response.DeleteResult, _ error) {
 	targets := input.Delete.Objects
+	var keys map[string]preparedKey
 	for remainingCount := presence.MaxConfirmationCount; len(targets) > 0; {
-		var references map[string]bool
 		confirmCaller := b.getWriter(ctx).confirmCaller
 		if isFirst := remainingCount == presence.MaxConfirmationCount; isFirst || len(targets) > remainingCount {
 			var err error
-			if references, err = b.prepareDeletion(ctx, *input.Bucket, targets...); err != nil {
+			if keys, err = b.prepareDeletion(ctx, *input.Bucket, targets...); err != nil {
 				return result, err
 			}
 			confirmCaller = func() error { return catalog.ErrObjectChanged }
@@ -194,7 +215,7 @@ func (b *backend) DeleteObjects(
 		}
 		var deferred []types.ObjectIdentifier
 		for _, target := range targets {
-			switch err := b.deleteObject(ctx, *input.Bucket, target, references, confirmCaller); {
+			switch err := b.deleteObject(ctx, *input.Bucket, target, keys[*target.Key], confirmCaller); {
 			case err == nil:
 				result.Deleted = append(result.Deleted, types.DeletedObject{Key: target.Key, VersionId: target.VersionId})
 				b.Logger.Info("deleted", "path", "/"+*input.Bucket+"/"+*target.Key, "owner", getAccount(ctx).Access)

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -12,6 +13,16 @@ import (
 
 func TestS3DeletesManyObjectsThatAreReplacedMeanwhile(t *testing.T) {
 	t.Parallel()
+	requireKeysAfterReplacementDuringDeletion(t, new("*"), "NoSuchKey")
+}
+
+func TestS3DeletionOfManyObjectsKeepsLaterOverwrites(t *testing.T) {
+	t.Parallel()
+	requireKeysAfterReplacementDuringDeletion(t, nil, computeID([]byte("second")))
+}
+
+// requireKeysAfterReplacementDuringDeletion replaces objects with ifMatch during a DeleteObjects request that names them.
+func requireKeysAfterReplacementDuringDeletion(t *testing.T, ifMatch *string, expectedContentID string) {
 	s := startPostgresSetup(t)
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
 	var targets []types.ObjectIdentifier
@@ -30,13 +41,15 @@ func TestS3DeletesManyObjectsThatAreReplacedMeanwhile(t *testing.T) {
 	}()
 	waitUntil(t, func(c *assert.CollectT) { require.Positive(c, s.countWaitingSessions(c, "transactionid")) })
 	for _, target := range targets[1:] {
-		require.NoError(t, b.putObject(*target.Key, []byte("second")))
+		_, err := b.PutObject(b.ctx, &s3.PutObjectInput{Bucket: b.name, Key: target.Key, Body: strings.NewReader("second"), IfMatch: ifMatch})
+		require.NoError(t, err)
 	}
 	require.NoError(t, lock.Rollback())
 	require.NoError(t, <-result)
 	require.Empty(t, output.Errors)
 	require.Len(t, output.Deleted, len(targets))
-	for _, target := range targets {
-		require.Equal(t, "NoSuchKey", b.getContentID(t, *target.Key))
+	require.Equal(t, "NoSuchKey", b.getContentID(t, "0"))
+	for _, target := range targets[1:] {
+		require.Equal(t, expectedContentID, b.getContentID(t, *target.Key))
 	}
 }

@@ -2,9 +2,6 @@ package e2e_test
 
 import (
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,26 +13,14 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
-func TestS3WriteAbandonedBehindAProxyDoesNotUndoALaterOne(t *testing.T) {
+func TestS3WriteAbandonedBehindAProxyDoesNotUndoALaterConditionalOne(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, 120)
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
 	b, _ := s.createBucketWithObject(t, "bucket")
-	upstreamURL, err := url.Parse(s.server.url)
-	require.NoError(t, err)
-	// Like HAProxy without abortonclose, this proxy keeps its upstream connection after the client's close.
-	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		httputil.NewSingleHostReverseProxy(upstreamURL).ServeHTTP(httptest.NewRecorder(), r.WithContext(t.Context()))
-	}))
-	t.Cleanup(proxy.Close)
-	isHeld, release := s.proxy.holdNextWrite(t, "")
-	request := encodeRequest(t, s.signRequest(t, http.MethodPut, "/bucket/key", "abandoned"))
-	connection := (&s3Server{url: proxy.URL}).sendBytes(t, request)
-	<-isHeld
-	require.NoError(t, connection.Close())
-	require.NoError(t, b.putObject("key", []byte("later")))
-	release()
-	proxy.Close() // Waits for the abandoned request.
+	finishAbandoned := s.abandonBehindProxy(t, s.signRequest(t, http.MethodPut, "/bucket/key", "abandoned"))
+	s.sendSigned(t, http.MethodPut, "/bucket/key", "later", "If-Match", "*").requireStatus(t, http.StatusOK)
+	finishAbandoned()
 	require.Equal(t, computeID([]byte("later")), b.getContentID(t, "key"))
 }
 

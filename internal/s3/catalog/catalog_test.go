@@ -82,7 +82,7 @@ func TestReplacingAnObjectQueuesOnlyItsOldReference(t *testing.T) {
 		require.Equal(t, []string{first.Reference}, f.claimNames(t))
 
 		f.DeletionDelay = time.Hour
-		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "key", allowChange))
+		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "key", WriteOrder{}, allowChange))
 		require.Empty(t, f.claimNames(t))
 		require.NoError(t, f.ForgetReferences(t.Context(), []Reference{{Name: first.Reference, BlobID: first.BlobID}}))
 		referenceCount, err := f.CountUnusedReferences(t.Context())
@@ -148,7 +148,7 @@ func TestDeletedBucketNeverKeepsAnObject(t *testing.T) {
 		}, confirmCaller))
 		requireCode(t, "BucketNotEmpty", <-deleted)
 
-		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "key", allowChange))
+		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "key", WriteOrder{}, allowChange))
 		require.NoError(t, f.DeleteBucket(t.Context(), f.bucket, confirmCaller))
 		successor, err := f.CreateBucket(t.Context(), f.bucket.Name, "other", true, confirmCaller)
 		require.NoError(t, err)
@@ -212,7 +212,7 @@ func TestDatabaseFailureIsNotAbsence(t *testing.T) {
 		require.NoError(t, f.Close())
 		_, err := f.FindObject(t.Context(), f.bucket, "key")
 		requireCode(t, "ServiceUnavailable", err)
-		requireCode(t, "ServiceUnavailable", f.DeleteObject(t.Context(), f.bucket, "key", allowChange))
+		requireCode(t, "ServiceUnavailable", f.DeleteObject(t.Context(), f.bucket, "key", WriteOrder{}, allowChange))
 	})
 }
 

@@ -29,6 +29,8 @@ type Object struct {
 	InitialOrigin *string `json:",omitempty"`
 	// IsRepair marks a new reference that no client has requested, which therefore ends no reservation of its key.
 	IsRepair bool `json:"-"`
+	// Order is that of the write that commits the object. It is not stored with it.
+	Order WriteOrder `json:"-"`
 	Details
 }
 
@@ -98,7 +100,7 @@ func findObject(ctx context.Context, source querier, bucket *Bucket, key string)
 }
 
 // PutObject adds or replaces object, whose reference must come from ReserveReference. If another request has changed
-// the key since then, it first calls confirmCaller, with the key locked.
+// the key since then, it first calls confirmCaller, with the key locked. An obsolete write only makes its reference due.
 func (c *Catalog) PutObject(
 	ctx context.Context, bucket *Bucket, object *Object, check Precondition, confirmCaller func() error,
 ) error {
@@ -108,6 +110,11 @@ func (c *Catalog) PutObject(
 }
 
 func (t *transaction) putObject(bucket *Bucket, object *Object, check Precondition, confirmCaller func() error) error {
+	if isObsolete, err := t.orderWrite(bucket, object.Key, object.Order); err != nil {
+		return err
+	} else if isObsolete {
+		return t.skipPut(bucket, object, check)
+	}
 	superseded, err := queryRow[number](t.ctx, t, nil,
 		"SELECT bucket_id FROM reservations WHERE reference = $1 AND is_superseded", object.Reference)
 	if superseded != nil {
@@ -128,8 +135,13 @@ func (t *transaction) putObject(bucket *Bucket, object *Object, check Preconditi
 }
 
 // DeleteObject removes the object of key, if there is one, and queues the deletion of its reference.
-func (c *Catalog) DeleteObject(ctx context.Context, bucket *Bucket, key string, check Precondition) error {
+func (c *Catalog) DeleteObject(ctx context.Context, bucket *Bucket, key string, order WriteOrder, check Precondition) error {
 	return c.changeKey(ctx, bucket, key, func(t *transaction) error {
+		if isObsolete, err := t.orderWrite(bucket, key, order); err != nil {
+			return err
+		} else if isObsolete {
+			return t.skipDeletion(bucket, key, order, check)
+		}
 		if err := t.deleteObject(bucket, key, nil, check); err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ func TestWritesThatWaitForALockDelayNoRead(t *testing.T) {
 		defer close(isReadDone)
 		for range 30 {
 			writes.Go(func() {
-				_ = f.DeleteObject(t.Context(), f.bucket, "key", func(*Object) error { <-isReadDone; return nil })
+				_ = f.DeleteObject(t.Context(), f.bucket, "key", WriteOrder{}, func(*Object) error { <-isReadDone; return nil })
 			})
 		}
 		require.Eventually(t, func() bool { return f.writer.Stats().WaitCount > 0 }, time.Minute, time.Millisecond)

@@ -17,7 +17,7 @@ func TestWithdrawalsAndPublicDeletionsPrecedeThePrivateBacklog(t *testing.T) {
 		}
 		private, public, withdrawn := putObject("private", false), putObject("public", true), putObject("withdrawn", true)
 		for _, key := range []string{"private", "public"} {
-			require.NoError(t, f.DeleteObject(t.Context(), f.bucket, key, allowChange))
+			require.NoError(t, f.DeleteObject(t.Context(), f.bucket, key, WriteOrder{}, allowChange))
 			time.Sleep(2 * time.Millisecond) // Due times are in milliseconds.
 		}
 		require.NoError(t, f.ReplaceReference(t.Context(), f.bucket, withdrawn, f.reserveObject(t, "withdrawn", time.Hour), confirmCaller))

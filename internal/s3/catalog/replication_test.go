@@ -45,7 +45,7 @@ func TestTimedOutLockWaitsHoldABoundedNumberOfSessions(t *testing.T) {
 		writes.Go(func() {
 			for range 6 {
 				ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-				assert.Error(t, f.DeleteObject(ctx, f.bucket, "key", allowChange))
+				assert.Error(t, f.DeleteObject(ctx, f.bucket, "key", WriteOrder{}, allowChange))
 				cancel()
 			}
 		})
@@ -73,7 +73,7 @@ func TestReadNeedsPrivilegesOnlyOnTheCatalogTables(t *testing.T) {
 			defer c.Close()
 			_, err = c.GetBucket(t.Context(), admin.bucket.Name)
 			require.NoError(t, err)
-			require.NoError(t, c.DeleteObject(t.Context(), admin.bucket, "absent", allowChange))
+			require.NoError(t, c.DeleteObject(t.Context(), admin.bucket, "absent", WriteOrder{}, allowChange))
 		})
 	}
 }

@@ -25,7 +25,7 @@ func TestWriteConfirmsItsCallerAgainOnlyAfterAnotherChangeOfItsKey(t *testing.T)
 		require.NoError(t, putObject("visibility"))
 		for key, changeKey := range map[string]func(string) error{
 			"put":    putObject,
-			"delete": func(key string) error { return f.DeleteObject(t.Context(), f.bucket, key, allowChange) },
+			"delete": func(key string) error { return f.DeleteObject(t.Context(), f.bucket, key, WriteOrder{}, allowChange) },
 			"visibility": func(key string) error {
 				_, err := f.BeginVisibilityChange(t.Context(), f.bucket, key, false)
 				return err
@@ -44,7 +44,7 @@ func TestWriteConfirmsItsCallerAgainOnlyAfterAnotherChangeOfItsKey(t *testing.T)
 func (f fixture) queueDeletionAndWrite(t *testing.T) string {
 	deleted := f.reserveObject(t, "deleted", time.Hour)
 	require.NoError(t, f.PutObject(t.Context(), f.bucket, deleted, allowChange, confirmCaller))
-	require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "deleted", allowChange))
+	require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "deleted", WriteOrder{}, allowChange))
 	f.reserveObject(t, "unfinished", 0)
 	return deleted.Reference
 }
@@ -81,7 +81,7 @@ func TestDeletionAndPrivateWriteExpireThePublicWritesOfAnAbsentKey(t *testing.T)
 			f.reservePublicWrite(t, "private", blob.ID{1}, time.Hour),
 			f.reservePublicWrite(t, "private", blob.ID{2}, time.Hour),
 		}
-		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "deleted", allowChange))
+		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "deleted", WriteOrder{}, allowChange))
 		require.NoError(t, f.PutObject(t.Context(), f.bucket, f.reserveObject(t, "private", time.Hour), allowChange, confirmCaller))
 		time.Sleep(5 * time.Second)
 		require.ElementsMatch(t, expected, f.claimNames(t))
@@ -104,7 +104,7 @@ func TestWithdrawalAfterARestoreEndsAnUnfinishedPublicWriteOfItsBlob(t *testing.
 		_, err = f.BeginVisibilityChange(t.Context(), f.bucket, "key", false)
 		require.NoError(t, err)
 		require.Equal(t, []string{killed}, f.claimNames(t))
-		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "key", allowChange))
+		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "key", WriteOrder{}, allowChange))
 		referenceCount, err = f.CountUnusedReferences(t.Context())
 		require.NoError(t, err)
 		require.EqualValues(t, 2, referenceCount)

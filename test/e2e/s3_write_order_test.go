@@ -1,0 +1,114 @@
+package e2e_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
+)
+
+// abandonBehindProxy closes the connection of request while it waits for the cluster. Like HAProxy without abortonclose,
+// the proxy in between keeps its upstream connection. finishRequest returns the status that the proxy receives.
+func (s s3Setup) abandonBehindProxy(t *testing.T, request *http.Request) (finishRequest func() int) {
+	upstreamURL, err := url.Parse(s.server.url)
+	require.NoError(t, err)
+	response := httptest.NewRecorder()
+	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		httputil.NewSingleHostReverseProxy(upstreamURL).ServeHTTP(response, r.WithContext(t.Context()))
+	}))
+	t.Cleanup(proxy.Close)
+	s.server.waitUntilCollected(t)
+	isHeld, release := s.proxy.holdNextWrite(t, "")
+	connection := (&s3Server{url: proxy.URL}).sendBytes(t, encodeRequest(t, request))
+	<-isHeld
+	require.NoError(t, connection.Close())
+	return func() int {
+		release()
+		proxy.Close() // Waits for the abandoned request.
+		return response.Code
+	}
+}
+
+func TestS3WriteAbandonedBehindAProxyDoesNotUndoALaterOne(t *testing.T) {
+	t.Parallel()
+	catalogtest.RunOnEachDatabase(t, func(t *testing.T, newLocation catalogtest.NewLocation) {
+		s := startS3Setup(t, newLocation(t))
+		b, _ := s.createBucketWithObject(t, "bucket")
+		require.NoError(t, b.putObject("source", []byte("source")))
+		completionTarget, completionBody := uploadSinglePart(t, b, "abandoned")
+		for _, request := range []*http.Request{
+			s.signRequest(t, http.MethodPost, completionTarget, completionBody),
+			s.signRequest(t, http.MethodPut, "/bucket/key", "abandoned", "X-Amz-Acl", "public-read"),
+			s.signRequest(t, http.MethodPut, "/bucket/key", "", "X-Amz-Copy-Source", "bucket/source"),
+		} {
+			later := []byte("later than " + request.Method + request.URL.String() + strconv.FormatInt(request.ContentLength, 10))
+			finishAbandoned := s.abandonBehindProxy(t, request)
+			require.NoError(t, b.putObject("key", later))
+			require.Equal(t, http.StatusOK, finishAbandoned())
+			s.server.waitUntilCollected(t)
+			require.Equal(t, computeID(later), b.getContentID(t, "key"))
+		}
+		s.waitUntilPrivateByID(t, "abandoned")
+
+		for condition, expectedStatus := range map[string]int{"": http.StatusOK, "*": http.StatusConflict} {
+			finishAbandoned := s.abandonBehindProxy(t, s.signRequest(t, http.MethodPut, "/bucket/absent", "abandoned", "If-None-Match", condition))
+			require.NoError(t, b.deleteObject("absent"))
+			require.Equal(t, expectedStatus, finishAbandoned())
+			require.Equal(t, "NoSuchKey", b.getContentID(t, "absent"))
+		}
+	})
+}
+
+func TestS3LaterWriteReplacesAnEarlierOneThatCommitsDuringIt(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	finishEarlier := s.abandonBehindProxy(t, s.signRequest(t, http.MethodPut, "/bucket/key", "earlier"))
+	isHeld, release := s.proxy.holdNextWrite(t, "")
+	connection := s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodPut, "/bucket/key", "later")))
+	<-isHeld
+	require.Equal(t, http.StatusOK, finishEarlier())
+	require.Equal(t, computeID([]byte("earlier")), b.getContentID(t, "key"))
+	release()
+	receiveResponse(t, connection).requireStatus(t, http.StatusOK)
+	require.Equal(t, computeID([]byte("later")), b.getContentID(t, "key"))
+}
+
+func TestS3RepeatedCompletionReplacesAWriteThatPrecedesTheRepetition(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	target, body := uploadSinglePart(t, b, "completed")
+	finishFirst := s.abandonBehindProxy(t, s.signRequest(t, http.MethodPost, target, body))
+	require.NoError(t, b.putObject("key", []byte("between")))
+	// Do returns at the header that a request sends after it has waited 10 s for the running completion.
+	response, err := s.byKey.client.Do(s.signRequest(t, http.MethodPost, target, body))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, finishFirst())
+	require.Equal(t, computeID([]byte("completed")), b.getContentID(t, "key"))
+}
+
+func TestS3ConcurrentOverwritesSucceedAndLeaveOneReference(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	var writers errgroup.Group
+	var contentIDs []string
+	for index := range 8 {
+		content := []byte(strconv.Itoa(index))
+		contentIDs = append(contentIDs, computeID(content))
+		writers.Go(func() error { return b.putObject("key", content) })
+	}
+	require.NoError(t, writers.Wait())
+	s.server.waitUntilCollected(t)
+	require.Contains(t, contentIDs, b.getContentID(t, "key"))
+	require.Len(t, s.listReferences(t, t), 1)
+}
