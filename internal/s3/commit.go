@@ -17,7 +17,7 @@ import (
 // committed object without one:
 //
 //  1. The cluster gets a new private reference that expires after CommitTimeout.
-//  2. The catalog queues the deletion of that reference for the same time.
+//  2. The catalog queues the deletion of that reference for the same time, or for the end of its lease if it is public.
 //  3. The cluster publishes the reference of a public object, and removes the expiry. Both fail, however late they
 //     arrive, once the reference is deleted.
 //  4. The catalog adds the object and cancels the deletion in one transaction, unless the collector has claimed it.
@@ -57,6 +57,10 @@ func (b *backend) commitObject(
 	// The reference of step 1 expires unaided, but after step 3 its deletion needs a token of the owner.
 	if err := b.accounts.checkAccount(w.account, true); err != nil {
 		return err
+	}
+	if object.IsPublic {
+		b.publications.Store(object.Reference, time.Now())
+		defer b.publications.Delete(object.Reference)
 	}
 	if err := b.Catalog.ReserveReference(b.ctx, bucket, object, b.CommitTimeout); err != nil {
 		return err

@@ -72,7 +72,9 @@ type backend struct {
 	retryingOwners sync.Map
 	// completions maps a completionKey to the *completion in progress.
 	completions sync.Map
-	tasks       sync.WaitGroup
+	// publications maps the reference of each public write in commitObject to the time.Time at which that began.
+	publications sync.Map
+	tasks        sync.WaitGroup
 }
 
 // gatewayTransport closes its idle connections when a request fails, since a firewall may have forgotten all of them.
@@ -129,6 +131,7 @@ func Serve(ctx context.Context, config Config) error {
 	case <-isListening:
 	}
 	b.tasks.Go(b.runCollector)
+	b.tasks.Go(b.runPublicationLeases)
 	b.tasks.Go(b.runRestoreCheck)
 	select {
 	case err := <-served:

@@ -24,18 +24,12 @@ func TestS3WriteAbandonedBehindAProxyDoesNotUndoALaterConditionalOne(t *testing.
 	require.Equal(t, computeID([]byte("later")), b.getContentID(t, "key"))
 }
 
-func TestS3KilledPublicationLeavesAPrivateObjectPrivateByID(t *testing.T) {
+func TestS3KilledPublicationLeavesAPrivateObjectPrivateByIDAtOnce(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, 226)
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
-	s.createBucketWithObject(t, "bucket")
-	isHeld, _ := s.proxy.holdNextWrite(t, "/extend")
-	s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodPut, "/bucket/key?acl", "", "X-Amz-Acl", "public-read")))
-	<-isHeld
-	s.server.process.stopWithSignal(t, syscall.SIGKILL)
-	s.server.startProcess(t)
-	s.byKey.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusForbidden)
-	s.waitUntilPrivateByID(t, "bucket")
+	s.killDuringPublication(t)
+	s.byID.sendRequest(t, http.MethodGet, "/v1/blobs/"+computeID([]byte("bucket")), nil).requireStatus(t, http.StatusNotFound)
 }
 
 func TestS3RestoreKeepsAQueuedWithdrawal(t *testing.T) {

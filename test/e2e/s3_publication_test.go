@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -20,6 +21,47 @@ func (s s3Setup) waitUntilPrivateByID(t *testing.T, content string) {
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		s.byID.sendRequest(c, http.MethodGet, "/v1/blobs/"+computeID([]byte(content)), nil).requireStatus(c, http.StatusNotFound)
 	}, 45*time.Second, 50*time.Millisecond)
+}
+
+// killDuringPublication kills the server after it has published the reference of the private object /bucket/key.
+func (s s3Setup) killDuringPublication(t *testing.T) {
+	s.createBucketWithObject(t, "bucket")
+	isHeld, _ := s.proxy.holdNextWrite(t, "/extend")
+	s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodPut, "/bucket/key?acl", "", "X-Amz-Acl", "public-read")))
+	<-isHeld
+	s.server.process.stopWithSignal(t, syscall.SIGKILL)
+}
+
+func TestS3KilledPublicationLeavesAPrivateObjectPrivateByID(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	s.killDuringPublication(t)
+	s.server.startProcess(t)
+	s.byKey.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusForbidden)
+	s.waitUntilPrivateByID(t, "bucket")
+}
+
+func TestS3PublicationOutlastsItsFirstLease(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	isHeld, release := s.proxy.holdNextWrite(t, "/extend")
+	// The handler also holds the attempts that follow a timeout.
+	isReleased, result := make(chan struct{}), make(chan error, 1)
+	go func() { result <- b.setACL("key", types.ObjectCannedACLPublicRead) }()
+	<-isHeld
+	s.proxy.setHandler(func(r *http.Request, forward func() int) {
+		if strings.HasSuffix(r.URL.Path, "/extend") {
+			<-isReleased
+		}
+		forward()
+	})
+	time.Sleep(catalog.PublicationLeaseDuration + 3*time.Second)
+	close(isReleased)
+	release()
+	require.NoError(t, <-result)
+	s.server.waitUntilCollected(t)
+	s.byKey.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusOK)
 }
 
 func TestS3DelayedPublicationLeavesNoUnknownReference(t *testing.T) {

@@ -27,11 +27,16 @@ type Reference struct {
 func (r *Reference) getColumns() []any { return []any{&r.Name, &r.BlobID, &r.Owner} }
 
 // ReserveReference queues the deletion of the reference of object for after timeout. Committing object cancels that.
-// For a change of visibility, it fails if the object has been deleted or replaced, or a later change has committed.
+// A public object also gets a lease. For a change of visibility, it fails if the object has been deleted or replaced, or a later change has committed.
 func (c *Catalog) ReserveReference(ctx context.Context, bucket *Bucket, object *Object, timeout time.Duration) error {
 	insertRows := func(t *transaction) error {
 		if err := t.queueReference(Reference{object.Reference, object.BlobID, bucket.Owner}, timeout); err != nil {
 			return err
+		}
+		if object.IsPublic {
+			if err := t.createPublicationLease(object); err != nil {
+				return err
+			}
 		}
 		return t.runStatement("INSERT INTO reservations VALUES ($1, $2, $3, $4, $5, FALSE)",
 			object.Reference, &object.BlobID, bucket.ID, object.Key, object.IsPublic)
