@@ -1,4 +1,4 @@
-# Bug 178: A restored object depended on another object's reference (partly open)
+# Bug 178: A restored object depended on another object's reference
 
 - **Found by:** The model tester `catalog`, with `catalog-restored-object-has-no-reference`.
 - **Symptom:** An object that was deleted after the backup answered 200 after the restore, and 410 once its copy was deleted.
@@ -6,9 +6,9 @@
 - **Fix:** After a restore, each instance checks the objects in the background. A readable one without a live reference gets a new one, which is
   private unless the blob is still public.
 - **Test:** `TestS3RestoredObjectDoesNotDependOnTheReferenceOfAnother`, `TestEachRestoredObjectIsListedUntilItIsChecked`.
-- **Cost and limits:** The new table `restored_buckets`, and one certificate request per object, or about 130 for one whose reference has ended. Until
-  the check reaches an object, deleting its copy still loses it. A failed partition delays the rest of a bucket. No large catalog was run.
-- **Rejected by reasoning:** Checking the reference in GetObject, which would make reads need a writable gateway, and hide bytes that can be saved.
+- **Cost and limits:** The new table `restored_buckets`, and one certificate request per object, or about 130 for one whose reference has ended.
+  A failed partition delays the rest of a bucket. No large catalog was run.
+- **Rejected by reasoning:** Pausing the collector during the check. It would delay withdrawals without a bound, and not cover deletions through a gateway.
 - **A mistake in the first version:** A repair made a concurrent `put-object-acl` fail with 409, which `TestS3RestoreKeepsTheListedReferenceOfASelfCopy` showed.
   That request now starts again once if its object had no live reference. A concurrent copy onto the same key can still get 409.
 - **A gap in the fix:** The model tester `replica` restarted an instance during the check (`replica-interrupted-repair-loses-object`). The uncommitted
@@ -21,7 +21,12 @@
   acknowledged one (`replica-repair-reverts-acl-change`, `TestS3RestoreCheckKeepsAnAcknowledgedACLChange`). Like the gap above, this came from inferring a
   reference's state from its number. The check now reads every later reference, and leaves the object alone if one is live with neither an expiry nor a
   queued deletion. So a repair deletes only references that would have ended anyway. Undoing the check was rejected, since the old bug loses data.
-- **Open:** A copy that is deleted before the check reaches the object still loses it
-  (`TestS3RestoredObjectOutlivesACopyThatIsDeletedBeforeItsCheck`, expected to fail). By reading, so can a withdrawal in that interval, if the object's
-  publication was in progress during the backup. Pausing the collector during the check was not tried: it would delay withdrawals without a bound, and
-  would not cover deletions through a gateway.
+- **The interval before the check:** An object answered 200, and was lost when its copy was deleted before the check reached it. A withdrawal in that
+  interval lost an object whose publication was in progress during the backup. A read, copy or ACL change now repairs an unchecked object first, and gets 503
+  if that fails or takes 5 s. So an object that has answered 200 has its own reference. One whose copy goes first answers `BlobDeleted`, as the manual says.
+  The tests are `TestS3RestoredObjectOutlivesACopyThatIsDeletedBeforeItsCheck` and
+  `TestS3WithdrawalBeforeTheRestoreCheckKeepsAnObjectThatWasPublishedDuringTheBackup`; both lose the object without the fix.
+- **A replaced test:** The former refused every new reference, so it passed only if the object answered `BlobDeleted` although its bytes could be saved. It
+  now blocks the check at earlier keys, requires the content before and after the deletion of the copy, and requires 503 of an object that cannot be repaired.
+- **Its cost and limits:** Until the check passes an object, each such request takes two more queries and a certificate request. An anonymous read of an
+  owner without a working key is not checked, since nothing can add a reference for that owner.

@@ -58,7 +58,7 @@ func (b *backend) visitReadableObject(
 	ctx context.Context, bucketName, key string, versionID *string, visit func(*catalog.Object) error,
 ) error {
 	for previousReference := ""; ; {
-		object, err := b.getReadableObject(ctx, bucketName, key, versionID)
+		object, err := b.getRepairedObject(ctx, bucketName, key, versionID)
 		if err != nil {
 			return err
 		} else if object.Reference == previousReference {

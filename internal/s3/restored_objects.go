@@ -1,11 +1,14 @@
 package s3
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/versity/versitygw/auth"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
@@ -23,6 +26,9 @@ const (
 func (b *backend) runRestoreCheck() {
 	for delay := time.Duration(0); wait.Sleep(b.ctx, delay); delay = restoreCheckInterval {
 		buckets, err := b.Catalog.ListRestoredBuckets(b.ctx)
+		if err == nil {
+			b.isRestoreChecked.Store(len(buckets) == 0)
+		}
 		for _, bucket := range buckets {
 			err = errors.Join(err, b.checkRestoredBucket(&bucket))
 		}
@@ -50,7 +56,7 @@ func (b *backend) checkRestoredBucket(bucket *catalog.Bucket) error {
 		group, ctx := errgroup.WithContext(b.ctx)
 		group.SetLimit(restoreCheckConcurrency)
 		for i := 0; i < len(objects) && ctx.Err() == nil; i++ {
-			group.Go(func() error { return b.repairRestoredObject(w, bucket, &objects[i]) })
+			group.Go(func() error { return (<-b.startRepair(w, bucket, objects[i])).Err })
 		}
 		if err := errors.Join(group.Wait(), b.ctx.Err()); err != nil {
 			return err
@@ -61,21 +67,72 @@ func (b *backend) checkRestoredBucket(bucket *catalog.Bucket) error {
 	}
 }
 
+// getRepairedObject is getReadableObject that first repairs an object which runRestoreCheck has not reached. So no request
+// succeeds only because of another object's reference.
+func (b *backend) getRepairedObject(ctx context.Context, bucketName, key string, versionID *string) (*catalog.Object, error) {
+	object, err := b.getReadableObject(ctx, bucketName, key, versionID)
+	if err != nil || b.isRestoreChecked.Load() {
+		return object, err
+	}
+	bucket, err := b.getBucket(ctx, bucketName)
+	if err != nil {
+		return nil, err
+	}
+	if isUnchecked, err := b.Catalog.IsObjectUnchecked(b.ctx, bucket, key); !isUnchecked {
+		return object, err
+	}
+	w, err := b.getBackgroundWriter(bucket.Owner)
+	if errors.Is(err, errNoWorkingKey) { // No repair is possible, which must not stop anonymous reads.
+		return object, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var isLive bool
+	release, err := b.readSilence.runRequest(b.ctx, func(ctx context.Context) (err error) {
+		isLive, _, err = getReferenceState(ctx, b.accounts.getReadClient(w.account.SessionToken), object, object.Reference)
+		return err
+	})
+	if release(); isLive || err != nil {
+		return object, b.translateGatewayError(err)
+	}
+	var repair singleflight.Result
+	select {
+	case repair = <-b.startRepair(w, bucket, *object):
+	case <-time.After(readStallTimeout):
+		return nil, errClusterUnavailable
+	}
+	latest, err := b.getReadableObject(ctx, bucketName, key, versionID)
+	if err == nil && repair.Err != nil && latest.Reference == object.Reference {
+		return nil, b.translateGatewayError(repair.Err)
+	}
+	return latest, err
+}
+
+// startRepair joins the running repairRestoredObject of object, if there is one.
+func (b *backend) startRepair(w writer, bucket *catalog.Bucket, object catalog.Object) <-chan singleflight.Result {
+	return b.repairs.DoChan(object.Reference, func() (any, error) { return nil, b.repairRestoredObject(w, bucket, &object) })
+}
+
+var errNoWorkingKey = errors.New("no gateway has accepted an access key")
+
 // getBackgroundWriter returns a writer without a caller, which acts with a working key of owner.
 func (b *backend) getBackgroundWriter(owner string) (writer, error) {
 	keys, err := b.Catalog.ListKeys(b.ctx)
 	if err != nil {
 		return writer{}, err
 	}
+	err = fmt.Errorf("%w of owner %q", errNoWorkingKey, owner)
 	for _, key := range keys {
 		if key.Owner != owner {
 			continue
 		}
 		if checked := b.accounts.getCheckedKey(key.AccessKey, 0); checked.err == nil {
 			return writer{account: checked.account, confirmCaller: func() error { return nil }, isRepair: true}, nil
+		} else if !errors.Is(checked.err, auth.ErrNoSuchUser) {
+			err = checked.err
 		}
 	}
-	return writer{}, fmt.Errorf("no gateway has accepted an access key of owner %q", owner)
+	return writer{}, err
 }
 
 // repairRestoredObject gives object a new reference if it has no live one and its owner can read its blob. It makes the

@@ -19,6 +19,7 @@ import (
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
@@ -70,6 +71,9 @@ type backend struct {
 	readSilence        *silenceDetector
 	// retryingOwners has the owners for whom startPersistentDeletion is running.
 	retryingOwners sync.Map
+	// isRestoreChecked is set while runRestoreCheck finds no unchecked bucket. repairs is keyed by an object's reference.
+	isRestoreChecked atomic.Bool
+	repairs          singleflight.Group
 	// completions maps a completionKey to the *completion in progress.
 	completions sync.Map
 	// publications maps the reference of each public write in commitObject to the time.Time at which that began.

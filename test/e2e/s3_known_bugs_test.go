@@ -2,11 +2,9 @@ package e2e_test
 
 import (
 	"net/http"
-	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/knownbug"
@@ -50,31 +48,6 @@ func TestS3RestoreKeepsAQueuedWithdrawal(t *testing.T) {
 	s.waitUntilPrivateByID(t, "withdrawn")
 	s.waitUntilPrivateByID(t, "deleted")
 	require.Equal(t, "BlobDeleted", b.getContentID(t, "deleted"))
-}
-
-func TestS3RestoredObjectOutlivesACopyThatIsDeletedBeforeItsCheck(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, 178)
-	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
-	b, _ := s.createBucketWithObject(t, "bucket")
-	require.NoError(t, b.copyObject("copy", b, "key"))
-	restoreBackup := s.server.writeBackup(t)
-	require.NoError(t, b.deleteObject("key"))
-	s.server.waitUntilCollected(t)
-	s.proxy.setHandler(func(r *http.Request, forward func() int) {
-		if !strings.HasSuffix(r.URL.Path, "/references") {
-			forward()
-		}
-	})
-	restoreBackup()
-	expected := b.getContentID(t, "key")
-	require.NoError(t, b.deleteObject("copy"))
-	s.server.waitUntilCollected(t)
-	s.proxy.setHandler(nil)
-	waitUntil(t, func(c *assert.CollectT) {
-		require.Contains(c, s.server.process.getOutput(), "checked all restored objects")
-	})
-	require.Equal(t, expected, b.getContentID(t, "key"))
 }
 
 func TestS3ResetsADeletedObjectsDownloadThatIsInTheSendBuffer(t *testing.T) {

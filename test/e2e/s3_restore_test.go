@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -196,4 +197,73 @@ func TestS3RestoreCheckKeepsAnAcknowledgedACLChange(t *testing.T) {
 			s.requireAnonymousStatuses(t, "/"+name+"/key", []byte(name), http.StatusForbidden, http.StatusOK)
 		})
 	}
+}
+
+// createBucketThatBlocksTheRestoreCheck returns the bucket of createBucketWithObject, and the function that refuses the
+// repair of the objects before "key". It must be called between the backup and the restore.
+func (s s3Setup) createBucketThatBlocksTheRestoreCheck(t *testing.T) (b s3Bucket, blockCheck func(writeDelay time.Duration)) {
+	const blockerCount = 16
+	b, _ = s.createBucketWithObject(t, "bucket")
+	for index := range blockerCount + 1 {
+		require.NoError(t, b.putObject(fmt.Sprint("blocker-", index), []byte("blocker")))
+	}
+	return b, func(writeDelay time.Duration) {
+		for index := range blockerCount {
+			require.NoError(t, b.deleteObject(fmt.Sprint("blocker-", index)))
+		}
+		s.server.waitUntilCollected(t)
+		s.proxy.setHandler(func(r *http.Request, forward func() int) {
+			if strings.Contains(r.URL.Path, computeID([]byte("blocker"))) {
+				return
+			} else if strings.HasSuffix(r.URL.Path, "/references") {
+				time.Sleep(writeDelay)
+			}
+			forward()
+		})
+	}
+}
+
+func TestS3RestoredObjectOutlivesACopyThatIsDeletedBeforeItsCheck(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, blockCheck := s.createBucketThatBlocksTheRestoreCheck(t)
+	require.NoError(t, b.copyObject("copy", b, "key"))
+	restoreBackup := s.server.writeBackup(t)
+	require.NoError(t, b.deleteObject("key"))
+	blockCheck(0)
+	restoreBackup()
+	connection := s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodGet, "/bucket/blocker-0", "")))
+	assert.Equal(t, http.StatusServiceUnavailable, receiveResponse(t, connection).status, "an object whose repair fails")
+	expected := computeID([]byte("bucket"))
+	require.Equal(t, expected, b.getContentID(t, "key"))
+	require.NoError(t, b.deleteObject("copy"))
+	s.server.waitUntilCollected(t)
+	require.NotContains(t, s.server.process.getOutput(), "checked a restored bucket")
+	s.proxy.setHandler(nil)
+	waitUntil(t, func(c *assert.CollectT) {
+		require.Contains(c, s.server.process.getOutput(), "checked all restored objects")
+	})
+	require.Equal(t, expected, b.getContentID(t, "key"))
+}
+
+func TestS3WithdrawalBeforeTheRestoreCheckKeepsAnObjectThatWasPublishedDuringTheBackup(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, blockCheck := s.createBucketThatBlocksTheRestoreCheck(t)
+	isHeld, release := s.proxy.holdNextWrite(t, "/extend")
+	result := make(chan error, 1)
+	go func() { result <- b.setACL("key", types.ObjectCannedACLPublicRead) }()
+	<-isHeld
+	restoreBackup := s.server.writeBackup(t)
+	release()
+	require.NoError(t, <-result)
+	blockCheck(3 * time.Second) // The collector runs every second.
+	restoreBackup()
+	err := b.setACL("key", privateACL)
+	for attempt := 0; attempt < 10 && getErrorCode(err) == "ServiceUnavailable"; attempt++ {
+		err = b.setACL("key", privateACL)
+	}
+	require.NoError(t, err)
+	s.waitUntilPrivateByID(t, "bucket")
+	require.Equal(t, computeID([]byte("bucket")), b.getContentID(t, "key"))
 }

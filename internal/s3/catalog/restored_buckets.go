@@ -13,6 +13,13 @@ func (c *Catalog) ListUncheckedObjects(ctx context.Context, bucket *Bucket, limi
 		SELECT checked_key FROM restored_buckets WHERE bucket_id = $1) ORDER BY object_key LIMIT $2`, bucket.ID, limit)
 }
 
+// IsObjectUnchecked reports whether key is in the range of ListUncheckedObjects.
+func (c *Catalog) IsObjectUnchecked(ctx context.Context, bucket *Bucket, key string) (bool, error) {
+	found, err := queryRow[number](ctx, c, nil,
+		"SELECT bucket_id FROM restored_buckets WHERE bucket_id = $1 AND checked_key < $2", bucket.ID, key)
+	return found != nil, err
+}
+
 // RecordCheckedObjects takes a result of ListUncheckedObjects. An empty one ends the check of bucket.
 func (c *Catalog) RecordCheckedObjects(ctx context.Context, bucket *Bucket, objects []Object) error {
 	if len(objects) == 0 {
