@@ -1,11 +1,15 @@
-# Bug 264: A restore undoes queued deletions and withdrawals (open)
+# Bug 264: A restore undoes queued deletions and withdrawals (partly open)
 
 - **Found by:** The model tester `catalog`, with `catalog-restore-drops-queued-withdrawal`.
 - **Symptom:** Objects that were deleted or withdrawn within 15 s before a restore stayed public by ID.
 - **Cause:** Until it is due, a deletion exists only in the catalog. The manual compared `--deletion-delay` with the backup's age instead of the
   deletion's.
-- **Fix:** None. Only the manual is corrected, so the script still fails. The restored objects are consistent, and repeating the request removes them.
-- **Test:** `TestS3RestoreKeepsAQueuedWithdrawal`, expected to fail.
-- **Cost and limits:** Recording each deletion in the cluster at once was rejected by reasoning: it would keep a restore from undoing a mistaken one,
-  which is the purpose of a long delay.
-  It would also make each deletion need a writable cluster. It was not tried.
+- **Fix, for withdrawals:** A withdrawal leaves a later private reference in the cluster. The restore check makes an object private if its last permanent
+  reference is private and an earlier one is still public.
+- **Test:** `TestS3RestoreKeepsAQueuedWithdrawal`.
+- **Cost and limits:** The check takes two certificate requests per unchanged object instead of one. The object is public until the check reaches it, and then by ID for
+  `--deletion-delay`. A withdrawal that was killed just before its commit is applied too. By reading, the check misses a blocked object, which has no certificate, and
+  keeps the reference of a publication that was in progress during the backup (bug 266).
+- **Open, for deletions and replacements:** `TestS3RestoreKeepsAQueuedDeletion` is expected to fail. Two promises of 253fbd9 conflict: a deleted object stops being
+  readable after `--deletion-delay`, and a restore recovers it if that delay exceeds the backup's age. Nothing distinguishes a mistaken deletion from an intended
+  one, so a record in the cluster that the restore applies would destroy the data that the second promise saves. It was therefore not built.

@@ -139,8 +139,10 @@ func (b *backend) getBackgroundWriter(owner string) (writer, error) {
 // object private unless that blob is still public.
 func (b *backend) repairRestoredObject(w writer, bucket *catalog.Bucket, object *catalog.Object) error {
 	cluster := b.accounts.getSearchClient(w.account.SessionToken)
-	if isLive, _, err := getReferenceState(b.ctx, cluster, object, object.Reference); isLive || err != nil {
+	if isLive, _, err := getReferenceState(b.ctx, cluster, object, object.Reference); err != nil {
 		return err
+	} else if isLive {
+		return b.checkLiveObject(w, bucket, object)
 	}
 	if _, err := cluster.Stat(b.ctx, object.BlobID); errors.Is(err, client.ErrNotFound) {
 		return nil
@@ -149,7 +151,7 @@ func (b *backend) repairRestoredObject(w writer, bucket *catalog.Bucket, object 
 	if err != nil {
 		return err
 	}
-	if isKept, err := b.hasPermanentSuccessor(cluster, object, skipCount); isKept || err != nil {
+	if isKept, err := b.keepPermanentSuccessor(w, bucket, object, skipCount); isKept || err != nil {
 		return err
 	}
 	_, err = b.accounts.getClient("").Stat(b.ctx, object.BlobID)
@@ -164,15 +166,52 @@ func (b *backend) repairRestoredObject(w writer, bucket *catalog.Bucket, object 
 	return err
 }
 
-// hasPermanentSuccessor reports whether any later reference of object keeps its blob without a time limit. Such a reference
-// may belong to an acknowledged change of the ACL, so a repair must not delete it.
-func (b *backend) hasPermanentSuccessor(cluster *client.Client, object *catalog.Object, skipCount int) (bool, error) {
-	for _, name := range object.ListLaterReferences(skipCount) {
-		if isPermanent, err := b.isPermanentReference(cluster, object, name); isPermanent || err != nil {
-			return isPermanent, err
+// checkLiveObject calls keepPermanentSuccessor for an object whose own reference is live. A change that has committed has
+// used the next number or made its deletion due, so an unchanged object takes one request.
+func (b *backend) checkLiveObject(w writer, bucket *catalog.Bucket, object *catalog.Object) error {
+	firstWindow := 1
+	if object.HasUncommittedReference() {
+		firstWindow = referenceSearchWindow
+	}
+	skipCount, err := findLastReferenceOffset(b.ctx, b.accounts.getSearchClient(w.account.SessionToken), object, firstWindow)
+	if err == nil {
+		_, err = b.keepPermanentSuccessor(w, bucket, object, skipCount)
+	}
+	return err
+}
+
+// keepPermanentSuccessor reports whether any later reference of object keeps its blob without a time limit. The last one
+// may belong to an acknowledged change of the ACL, so its visibility must remain. If it is private and an earlier one is
+// still public, the restore has lost the queued deletion of a withdrawal, which is then repeated.
+func (b *backend) keepPermanentSuccessor(w writer, bucket *catalog.Bucket, object *catalog.Object, skipCount int) (bool, error) {
+	cluster, names := b.accounts.getSearchClient(w.account.SessionToken), object.ListLaterReferences(skipCount)
+	for index, name := range names {
+		if isPermanent, err := b.isPermanentReference(cluster, object, name); err != nil {
+			return false, err
+		} else if !isPermanent {
+			continue
 		}
+		publicName, err := b.findPublicReference(cluster, object, append(names[index:], object.Reference))
+		if publicName != "" && publicName != name {
+			err = b.replaceReference(w, bucket, object, false, skipCount)
+			b.Logger.Info("repeated withdrawal", "path", "/"+bucket.Name+"/"+object.Key, "error", err)
+		}
+		return true, err
 	}
 	return false, nil
+}
+
+// findPublicReference returns the first of names that is a live public reference of an unblocked blob, or "".
+func (b *backend) findPublicReference(cluster *client.Client, object *catalog.Object, names []string) (string, error) {
+	for _, name := range names {
+		certificate, err := cluster.GetCertificate(b.ctx, object.BlobID, client.WithReference(name))
+		if _, _, err := parseReferenceState(err); err != nil {
+			return "", err
+		} else if certificate != nil && certificate.Visibility == client.Public {
+			return name, nil
+		}
+	}
+	return "", nil
 }
 
 // isPermanentReference reports whether the reference called name is live, and has neither an expiry nor a queued deletion.

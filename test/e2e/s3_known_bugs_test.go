@@ -2,7 +2,6 @@ package e2e_test
 
 import (
 	"net/http"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,22 +29,16 @@ func TestS3KilledPublicationLeavesAPrivateObjectPrivateByIDAtOnce(t *testing.T) 
 	s.byID.sendRequest(t, http.MethodGet, "/v1/blobs/"+computeID([]byte("bucket")), nil).requireStatus(t, http.StatusNotFound)
 }
 
-func TestS3RestoreKeepsAQueuedWithdrawal(t *testing.T) {
+func TestS3RestoreKeepsAQueuedDeletion(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, 264)
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "public-read")
-	for _, name := range []string{"withdrawn", "deleted"} {
-		require.NoError(t, b.putObject(name, []byte(name)))
-	}
+	require.NoError(t, b.putObject("deleted", []byte("deleted")))
 	restoreBackup := s.server.writeBackup(t)
-	s.server.process.stopWithSignal(t, syscall.SIGTERM)
-	s.server.serveFlags = append(s.server.serveFlags, "--deletion-delay=15s")
-	s.server.startProcess(t)
-	require.NoError(t, b.setACL("withdrawn", privateACL))
+	s.server.restartWithDeletionDelay(t)
 	require.NoError(t, b.deleteObject("deleted"))
 	restoreBackup()
-	s.waitUntilPrivateByID(t, "withdrawn")
 	s.waitUntilPrivateByID(t, "deleted")
 	require.Equal(t, "BlobDeleted", b.getContentID(t, "deleted"))
 }

@@ -267,3 +267,46 @@ func TestS3WithdrawalBeforeTheRestoreCheckKeepsAnObjectThatWasPublishedDuringThe
 	s.waitUntilPrivateByID(t, "bucket")
 	require.Equal(t, computeID([]byte("bucket")), b.getContentID(t, "key"))
 }
+
+func (s *s3Server) restartWithDeletionDelay(t *testing.T) {
+	s.process.stopWithSignal(t, syscall.SIGTERM)
+	s.serveFlags = append(s.serveFlags, "--deletion-delay=15s")
+	s.startProcess(t)
+}
+
+func TestS3RestoreKeepsAQueuedWithdrawal(t *testing.T) {
+	t.Parallel()
+	const public, private = types.ObjectCannedACLPublicRead, types.ObjectCannedACLPrivate
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	// Each history has the ACL in the backup, and then those whose deletions are queued at the restore.
+	histories := map[string][]types.ObjectCannedACL{
+		"withdrawn": {public, private}, "republished": {public, private, public}, "unchanged": {public},
+		"briefly-public": {private, public, private}, "published-earlier": {private, private},
+	}
+	for key, history := range histories {
+		require.NoError(t, b.putObject(key, []byte(key)))
+		require.NoError(t, b.setACL(key, history[0]))
+	}
+	restoreBackup := s.server.writeBackup(t)
+	require.NoError(t, b.setACL("published-earlier", public))
+	s.server.waitUntilCollected(t)
+	s.server.restartWithDeletionDelay(t)
+	for key, history := range histories {
+		for _, acl := range history[1:] {
+			require.NoError(t, b.setACL(key, acl))
+		}
+	}
+	restoreBackup()
+	for _, key := range []string{"withdrawn", "briefly-public", "published-earlier"} {
+		s.waitUntilPrivateByID(t, key)
+		s.requireAnonymousStatuses(t, "/bucket/"+key, []byte(key), http.StatusForbidden, http.StatusNotFound)
+	}
+	s.server.waitUntilCollected(t)
+	for _, key := range []string{"republished", "unchanged"} {
+		s.requireAnonymousStatuses(t, "/bucket/"+key, []byte(key), http.StatusOK, http.StatusOK)
+	}
+	for key := range histories {
+		require.Equal(t, computeID([]byte(key)), b.getContentID(t, key))
+	}
+}
