@@ -14,6 +14,9 @@
 
 **Rejected for the cluster without records.** Refusing every name there helps only where admins exist and have no record, after an upgrade or a restore. It would refuse their correct names too, so the released `revoke admin alice` would leave alice her access. Where the records are complete and empty, no admin exists who could keep it.
 
+**A second fix.** A leader also records each admin that calls it, as bug 269 describes. `TestRevokingAMisspelledAdminFailsInAClusterWithoutRecords` fails before and passes after. The correct name of such an admin no longer needs `--force`, but after its call that of an admin who has made none does.
+
 ## Remainder
 
-The cluster without records stays open, from a lead of the model tester `residual`. The expected failure is `TestRevokingAMisspelledAdminFailsInAClusterWithoutRecords`.
+Open, from a lead of the model tester `residual`: no admin has called or been approved since the upgrade, a restore or the term of a 253fbd9 leader. The model tester `operator` showed the last with `operator-rollback-forgets-admin-keys`.
+The controllers then hold nothing that distinguishes a correct name from a misspelled one. The expected failure is `TestRevokingAMisspelledAdminFailsBeforeAnyAdminsCall`.

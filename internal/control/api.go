@@ -81,6 +81,9 @@ func (c *Controller) NewHandler() http.Handler {
 			writeError(w, err)
 			return
 		}
+		if caller.Peer.Role == identity.RoleAdmin && !caller.Peer.HoldsAuthority() {
+			c.observeAdminCall(caller, r.TLS.VerifiedChains[0][0])
+		}
 		mux.ServeHTTP(w, r.WithContext(ctx))
 	})
 }

@@ -108,6 +108,7 @@ func (t *term) queueChange(next *snapshot, change Change) error {
 	if !next.isRecovered {
 		return errNotLeader
 	}
+	t.recordAdminCallers(next)
 	if err := next.queueRevocations(change.Revoke, t.getWriterKeys(next), change.IsForced); err != nil {
 		return err
 	}

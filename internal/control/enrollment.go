@@ -39,6 +39,7 @@ func (c *Controller) addAdmin(ctx context.Context, change Change) (ChangeResult,
 		return ChangeResult{}, err
 	}
 	err = t.commitState(func(next *snapshot) error {
+		t.recordAdminCallers(next)
 		allocateMap(&next.Admins)
 		next.Admins[change.AddAdmin] = true
 		if len(change.AdminKey) == 0 {
@@ -50,8 +51,7 @@ func (c *Controller) addAdmin(ctx context.Context, change Change) (ChangeResult,
 }
 
 func (s *snapshot) recordAdminKey(name string, hash blob.Hash) error {
-	recorded, isRecorded := s.AdminKeys[name]
-	if isRecorded && recorded.Hash != hash && s.committee.GetRevocationEpoch(identity.RoleAdmin.String(), name) <= recorded.EnrollmentEpoch {
+	if s.hasValidAdminKey(name) && s.AdminKeys[name].Hash != hash {
 		return newInvalidError("admin %s is already enrolled with other keys: choose another ID, or pass --replace to revoke them", name)
 	}
 	allocateMap(&s.AdminKeys)

@@ -216,7 +216,7 @@ func checkRevokedAdmins(next *snapshot, change Change) error {
 	for _, peer := range change.Revoke {
 		if peer.Role == identity.RoleAdmin && len(next.Admins) > 0 && !next.Admins[peer.ID] {
 			return fmt.Errorf("no admin named %q is recorded, only %q; one that enrolled under an earlier release, or after "+
-				"a restored backup was made, has no record", peer.ID, slices.Sorted(maps.Keys(next.Admins)))
+				"a restored backup was made, has no record until its next command", peer.ID, slices.Sorted(maps.Keys(next.Admins)))
 		}
 	}
 	return nil

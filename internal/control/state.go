@@ -50,9 +50,9 @@ type state struct {
 	MinEpoch uint64 `cbor:"61,keyasint,omitempty"`
 	// SkippedEpochs holds the latest ranges of numbers that skipLostEpochs has left out.
 	SkippedEpochs []epochRange `cbor:"70,keyasint,omitempty"`
-	// Admins holds the names of the enrolled admins, except those that an earlier release or a lost state enrolled.
+	// Admins holds the names of the admins that were approved or have called a leader. A leader of an earlier release drops it.
 	Admins map[string]bool `cbor:"66,keyasint,omitempty"`
-	// AdminKeys holds the latest approved key of each of those, if it is known.
+	// AdminKeys holds the latest approved key, or else a caller's key, of each of those, if it is known.
 	AdminKeys map[string]adminKey `cbor:"69,keyasint,omitempty"`
 	// IsRestored means that a backup has supplied a committee since the latest recovery.
 	IsRestored bool `cbor:"65,keyasint,omitempty"`

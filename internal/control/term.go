@@ -74,6 +74,8 @@ type term struct {
 	// storeCounters holds the counters that nodes have reported in this term.
 	storeCounters   map[committee.NodeID]committee.StoreCounter
 	policyTransfers policyTransfers
+	// adminCallers holds, by name, the key of each admin's latest call in this term.
+	adminCallers map[string]adminKey
 	// tickedAt is the latest time at which this process was seen running, and resumedAt the end of its latest pause.
 	tickedAt, resumedAt time.Time
 	// survey is the latest request of surveyOwners.
@@ -179,7 +181,7 @@ func (t *term) runStep() error {
 	if !t.countWitnesses() {
 		return t.acceptWithoutWitnesses()
 	}
-	return errors.Join(t.grantAcceptances(), t.reviewMembers(), t.advanceFormat(), t.advanceEpoch(), t.saveStoreCounters())
+	return errors.Join(t.grantAcceptances(), t.reviewMembers(), t.advanceFormat(), t.advanceEpoch(), t.saveStoreCounters(), t.saveAdminCallers())
 }
 
 func (t *term) requestStep() {

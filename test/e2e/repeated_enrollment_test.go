@@ -41,10 +41,10 @@ func TestNewKeysOfAOnceReplacedReadOnlyGatewayLeaveNoOldCertificateValid(t *test
 	waitUntil(t, func(c *assert.CollectT) { assert.False(c, isAdmitted(c, readOnly.directory, hosts[3].ip+testPort)) })
 }
 
-// enrollUnrecordedAdmin signs a grant without a call to the controllers, as 253fbd9 records no admin.
-func enrollUnrecordedAdmin(t *testing.T, c *localCluster, name string) (directory string) {
+// enrollUnrecordedAdmin signs a grant for alice without a call to the controllers, as 253fbd9 records no admin.
+func enrollUnrecordedAdmin(t *testing.T, c *localCluster) (directory string) {
 	directory = t.TempDir()
-	request, err := cluster.ReadRequest(strings.NewReader(requireSuccess(t, "", "enroll", "request", "admin", name, "--dir", directory)))
+	request, err := cluster.ReadRequest(strings.NewReader(requireSuccess(t, "", "enroll", "request", "admin", "alice", "--dir", directory)))
 	require.NoError(t, err)
 	authority, err := identity.LoadAuthority(filepath.Join(c.directory, daemon.IdentityDirectory))
 	require.NoError(t, err)
@@ -55,15 +55,11 @@ func enrollUnrecordedAdmin(t *testing.T, c *localCluster, name string) (director
 	require.NoError(t, err)
 	require.NoError(t, os.Link(filepath.Join(c.directory, "config.yaml"), filepath.Join(directory, "config.yaml")))
 	requireSuccess(t, string(encodedGrant), "enroll", "accept", "--dir", directory)
-	requireSuccess(t, "", "token", "list", "--dir", directory)
 	return directory
 }
 
-func TestNewKeysOfAnUnrecordedAdminLeaveNoOldCertificateValid(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, 269)
-	c := startCluster(t, t.TempDir(), smallClusterFlags...)
-	adminDirectory := enrollUnrecordedAdmin(t, c, "alice")
+// requireNoOldCertificateValid approves new keys for alice without --replace. adminDirectory holds her old ones.
+func requireNoOldCertificateValid(t *testing.T, c *localCluster, adminDirectory string) {
 	request := requireSuccess(t, "", "enroll", "request", "admin", "alice", "--dir", t.TempDir())
 	if result := runCommand(t, request, "enroll", "approve", "--dir", c.directory); result.err != nil {
 		require.Contains(t, result.stderr, "--replace")
@@ -72,10 +68,41 @@ func TestNewKeysOfAnUnrecordedAdminLeaveNoOldCertificateValid(t *testing.T) {
 	}
 }
 
+func TestNewKeysOfAnUnrecordedAdminLeaveNoOldCertificateValid(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	adminDirectory := enrollUnrecordedAdmin(t, c)
+	requireSuccess(t, "", "token", "list", "--dir", adminDirectory)
+	requireNoOldCertificateValid(t, c, adminDirectory)
+
+	// The key in her certificate must match the same key in a request.
+	request := requireSuccess(t, "", "enroll", "request", "admin", "alice", "--dir", adminDirectory)
+	requireSuccess(t, request, "enroll", "approve", "--dir", c.directory)
+	enrollAdmin(t, c.directory, "alice", "--replace")
+	requireFailure(t, "revoked", "token", "list", "--dir", adminDirectory)
+}
+
 func TestRevokingAMisspelledAdminFailsInAClusterWithoutRecords(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	adminDirectory := enrollUnrecordedAdmin(t, c)
+	requireSuccess(t, "", "token", "list", "--dir", adminDirectory)
+	requireFailure(t, `no admin named "alcie"`, "revoke", "admin", "alcie", "--dir", c.directory)
+	c.runOperatorCommand(t, "revoke", "admin", "alice")
+	requireFailure(t, "revoked", "token", "list", "--dir", adminDirectory)
+}
+
+func TestNewKeysOfAnAdminWithoutCallsLeaveNoOldCertificateValid(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 269)
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	requireNoOldCertificateValid(t, c, enrollUnrecordedAdmin(t, c))
+}
+
+func TestRevokingAMisspelledAdminFailsBeforeAnyAdminsCall(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, 148)
 	c := startCluster(t, t.TempDir(), smallClusterFlags...)
-	enrollUnrecordedAdmin(t, c, "alice")
+	enrollUnrecordedAdmin(t, c)
 	requireFailure(t, `no admin named "alcie"`, "revoke", "admin", "alcie", "--dir", c.directory)
 }
