@@ -16,3 +16,19 @@
 
 Open, from a lead of the model tester `residual`, and reproduced only in the simulation. Beside a loop of deletions, an upload with 12 s between its requests got 428 for all 16; with 6 s it succeeded.
 The expected failure is `TestSlowUploadFinishesBesideSteadyDeletions/12s`.
+
+**Tried:** longer timeouts, in the simulation. Each moves the bound, and delays deletions by as much.
+
+| Longest timeout | Upload with 12, 20 and 40 s between its requests | Slowest deletion |
+|---|---|---|
+| 8 s | 428, 428, 428 | 8.1 s |
+| 16 s | 201, 428, 428 | 16.1 s |
+| 32 s | 201, 201, 428 | 32.1 s |
+
+Clients abandon a silent request after 20 s, and a deletion can also wait 4 s in the queue and 3 s for earlier reservations. So with 16 s, a client that has gone could already fail a takedown.
+
+**No timeout suffices.** Let a deletion arrive between the two requests. If it waits for the second, a crashed client blocks it forever, against D3. If it finishes first, the second request
+may be one that the client abandoned before it sent that deletion, so committing above the tombstone breaks D7. Below it, no node acknowledges. Only another 428 is left.
+
+**Not built:** where the delay is the body, a gateway could keep the first request's content and commit when the second's headers arrive. That needs both requests on one gateway, which the edge does not ensure,
+and spool space for clients that have gone.

@@ -44,4 +44,9 @@ wrong clocks on the nodes, a read would delete a saved blob, which the controlle
 
 `TestExtensionOnASilentNodeRevivesNothingAfterTheOthersRestart` is its expected failure. Every holder of the record stays silent for 10 minutes, or until `2f + 1` shards have restarted or moved,
 and then returns. A holder that lies has the same effect at once. A durable doubt without a timeout would leave the liar, and refuse the 404 for as long as a dead node is not declared lost.
-A complete fix needs an abort record that a quorum of nodes signs, which is a new format.
+A complete fix needs an abort record that a quorum of nodes signs, which is a new format. It was not built.
+
+- A node cannot simply refuse a record that arrives after its basis has ended. A node that missed a certified extension gets it in the same way, and records carry no certificate.
+- The abort must be durable, follow each handover, and make the index sync drop the record. Nodes of 253fbd9 would go on spreading it, so it needs an activation like that of format 2.
+- A mistake in it discards a certified extension, and so loses a blob. The bug only revives a write that its owner requested.
+- The 503 beside a silent node would remain, by the argument above.
