@@ -6,7 +6,8 @@
 - **Fix.** Each has its own index key, lookups are binary searches, and the digests reply is paged. No release wrote the earlier key.
 - **Tests.** `TestHandoverCopiesSeveralPagesOfUndecidedRecords`, `TestUndecidedRecordsAreBoundedDurableAndVersioned`.
 - **Cost.** The records stay in memory, and every poll and recheck transfers all of them.
-- **Remaining limit.** The thief of a key can sign any number of records, so a store keeps at most 131,072. Above that a round still waits for the silent nodes. The node logs a warning, and `status` names no cause.
+- **Remaining limit.** The thief of a key can sign any number of records, so a store keeps at most 131,072. Above that a round still waits for the silent nodes. `status` names each node that lacks room for another page of them
+  (`TestStatusNamesANodeAtTheUndecidedLimit`).
 - **Expected failure.** `TestHandoverCopiesUndecidedRecordsAboveTheStoreLimit`.
 
 It first had the number 403, which belongs to another section.

@@ -43,6 +43,8 @@ func (t *term) buildHealthInput(observed observation) health.Input {
 			IsReadOnly:    report.Epoch > 0 && !report.Writable || report.Disk == membership.DiskFailed || report.HasUnknownKey,
 			HasUnknownKey: report.HasUnknownKey,
 			Disk:          report.Disk, DiskError: report.DiskError, IsDiskUnreadable: report.IsDiskUnreadable,
+
+			IsAtUndecidedLimit: report.IsAtUndecidedLimit,
 		}
 	}
 	return input

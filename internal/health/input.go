@@ -40,6 +40,8 @@ type Node struct {
 	IsReadOnly bool
 	// HasUnknownKey is that of membership.NodeReport, and implies IsReadOnly.
 	HasUnknownKey bool
+	// IsAtUndecidedLimit is that of membership.NodeReport.
+	IsAtUndecidedLimit bool
 	// DiskError is the node's own text on Disk.
 	Disk      membership.DiskState
 	DiskError string

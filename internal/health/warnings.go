@@ -227,6 +227,8 @@ func (v *Verdict) describeNodes(input Input) {
 		addProblem(hasDiskProblem, disk.flag, disk.cause)
 		addProblem(node.IsReadOnly && !node.HasUnknownKey, FlagReadOnly, "refusing writes")
 		addProblem(node.HasUnknownKey, FlagReadOnly, causeUnknownKey)
+		addProblem(node.IsAtUndecidedLimit, "",
+			"at the limit of undecided records of a retired writer key; handovers may wait until the silent nodes return")
 		if addProblem(node.Epoch == 0, FlagStoreClosed, "the store is not open"); node.Epoch == 0 {
 			continue
 		}

@@ -66,6 +66,8 @@ type NodeReport struct {
 	DamagedSlots map[int]committee.ShardSet `cbor:"61,keyasint,omitempty"`
 	// HasUnknownKey means that the committee lists another signing key for the node, so its acknowledgements are invalid.
 	HasUnknownKey bool `cbor:"80,keyasint,omitempty"`
+	// IsAtUndecidedLimit means that the store lacks room for a page of undecided records, so an index sync may wait.
+	IsAtUndecidedLimit bool `cbor:"90,keyasint,omitempty"`
 }
 
 // Accusation names a node that served provably wrong data.

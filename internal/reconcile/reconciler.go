@@ -113,6 +113,7 @@ func (r *Reconciler) GetReport() membership.NodeReport {
 		FreeBytes:        usage.FreeBytes,
 		Writable:         usage.Writable,
 	}
+	report.IsAtUndecidedLimit = r.Syncer.IsAtUndecidedLimit()
 	votingCount := 0
 	for partition := range current.Partitions {
 		voting := r.GetAuthoritativeShards(current, partition)

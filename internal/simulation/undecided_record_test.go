@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -152,6 +153,28 @@ func TestHandoverCopiesSeveralPagesOfUndecidedRecords(t *testing.T) {
 func TestHandoverCopiesUndecidedRecordsAboveTheStoreLimit(t *testing.T) {
 	knownbug.ExpectFailure(t, 3004)
 	requireHandoverOfUndecidedRecords(t, store.MaxUndecidedRecordCount)
+}
+
+func TestStatusNamesANodeAtTheUndecidedLimit(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		const warning = "node A: at the limit of undecided records"
+		certified, n := s.getRecords('A', s.storeBlob(0))[0], s.getNode('A')
+		require.NotContains(t, strings.Join(s.readStatus().Warnings, "\n"), warning)
+		n.stop()
+		opened, err := store.Open(store.Config{FS: n.disk.memory, Directory: storeDirectory, Params: s.params})
+		require.NoError(t, err)
+		records := make([]store.UndecidedRecord, store.MaxUndecidedRecordCount)
+		for index := range records {
+			records[index].Record = certified
+			records[index].Record.ID = blob.ID{29: byte(index >> 16), 30: byte(index >> 8), 31: byte(index)}
+		}
+		require.NoError(t, opened.AddUndecidedRecords(records))
+		require.NoError(t, opened.Close())
+		s.refuseMessages(func(m message) bool { return m.method == wire.MethodGetDigests })
+		n.start()
+		s.advanceTime(3 * time.Second) // before the first recheck
+		require.Contains(t, strings.Join(s.readStatus().Warnings, "\n"), warning)
+	})
 }
 
 func requireHandoverOfUndecidedRecords(t *testing.T, otherRecordCount int) {

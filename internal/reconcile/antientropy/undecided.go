@@ -47,6 +47,11 @@ func (s *Syncer) storeUndecidedRecords(c *committee.Committee, records []store.U
 	return nil
 }
 
+// IsAtUndecidedLimit reports whether storeUndecidedRecords would fail for a full page of new records.
+func (s *Syncer) IsAtUndecidedLimit() bool {
+	return len(s.Store.ListUndecidedRecords())+wire.MaxPageRecords > store.MaxUndecidedRecordCount
+}
+
 // listUndecidedRecords returns the undecided records of partition that follow cursor, which may be nil.
 func (s *Syncer) listUndecidedRecords(partition int, cursor *blob.Record) (records []blob.Record) {
 	all := s.Store.ListUndecidedRecordsAfter(cursor)
