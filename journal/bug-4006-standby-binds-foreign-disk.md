@@ -5,3 +5,6 @@
 - **Cause.** The directory has the same documents and slots as that of a standby which copied those slots in a notice period.
 - **Tried.** Refusing both caused bug 3014. Not tried: running without a binding, since the standby would still change the directory.
 - **Test.** `TestStandbyDoesNotBindTheUnboundDirectoryOfAnotherNode`, an expected failure.
+- **Why it stays open,** by reasoning. The standby sees the same files in both cases, and so does the owner afterwards. If the owner accepted its disk after the standby had run on it, it would also accept the standby's own disk,
+  whose index lacks writes that the owner has acknowledged. The refusal loses nothing.
+- Since [bug 3025](bug-3025-active-node-refuses-own-disk.md), it also applies to a node whose partitions are all synced and empty in the other node's directory.

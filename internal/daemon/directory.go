@@ -149,12 +149,12 @@ func checkUnboundDirectory(self *identity.Identity, dataDirectory string) error 
 
 // checkStoredSlots refuses a store whose pairs, by the committee stored with it, are those of another node.
 func checkStoredSlots(self identity.Peer, dataDirectory string, stored *committee.Committee) error {
-	// A node without slots may have copied those of any other in a notice period, which no stored document shows.
-	if self.Role == identity.RoleNode && stored.GetSlotCount(committee.NodeID(self.ID)) == 0 {
-		return nil
-	}
 	// A store that cannot be read shows no owner, and has no slots here.
 	slots, _ := store.ReadStoredSlots(vfs.Default, filepath.Join(dataDirectory, storeDirectory), stored.Params)
+	// A node without pairs of its own may have copied those of any other in a notice period, which no stored document shows.
+	if self.Role == identity.RoleNode && arePartitionsEmpty(stored.GetOwnedPartitions(committee.NodeID(self.ID)), slots) {
+		return nil
+	}
 	heldCounts, slotCount := map[committee.NodeID]int{}, 0
 	for partition, shards := range slots {
 		for shard := range shards.Intersect(committee.NewFullSet(stored.Params.ShardCount)).All() {
@@ -181,6 +181,16 @@ func checkStoredSlots(self identity.Peer, dataDirectory string, stored *committe
 	}
 	return fmt.Errorf("%w: %s has the slots of node %s in epoch %d, expected those of %s: mount the right disk, or use an empty one",
 		store.ErrIncompatible, dataDirectory, holder, stored.Epoch, self)
+}
+
+// arePartitionsEmpty reports whether slots, from store.ReadStoredSlots, shows each of partitions as synced and without pairs.
+func arePartitionsEmpty(partitions committee.ShardSet, slots map[int]committee.ShardSet) bool {
+	for partition := range partitions.All() {
+		if shards, isListed := slots[partition]; !isListed || !shards.IsEmpty() {
+			return false
+		}
+	}
+	return true
 }
 
 // isOtherCluster reports whether key verifies neither the committee nor the checkpoint. One alone may be damaged.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
 	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/knownbug"
@@ -44,6 +45,25 @@ func TestUnboundDirectoryWithoutAnAcceptanceBelongsToTheOwnerOfItsSlots(t *testi
 	// A standby node has the same pairs once it has copied that slot in a notice period.
 	standby := identity.Credential{Peer: identity.Peer{Role: identity.RoleNode, ID: "standby"}}
 	require.NoError(t, checkUnboundDirectory(&identity.Identity{Credential: standby, ClusterKey: cluster.ClusterPublicKey}, directory))
+}
+
+func TestOwnerOfEmptyPartitionsAcceptsItsEarlyCopies(t *testing.T) {
+	params := blob.Params{ShardCount: 4, PartitionCount: 2, StripeSize: blob.MinStripeSize}
+	directory, self := t.TempDir(), committeetest.GetNodeID(4)
+	config := store.Config{FS: vfs.Default, Directory: filepath.Join(directory, storeDirectory), Params: params}
+	opened, err := store.Open(config)
+	require.NoError(t, err)
+	emptyPartition := 1 - params.GetPartition(assignmenttest.StorePairs(t, opened, params, 1, 1)[0])
+	require.NoError(t, opened.Close())
+	cluster := committeetest.New(t, params, 5, func(draft *committee.Draft) { draft.Slots[emptyPartition][0].Owner = self })
+	peer := identity.Peer{Role: identity.RoleNode, ID: string(self)}
+	require.ErrorIs(t, checkStoredSlots(peer, directory, cluster.Committee), store.ErrIncompatible, "without the node's partition")
+
+	opened, err = store.Open(config)
+	require.NoError(t, err)
+	require.NoError(t, opened.MarkSynced(emptyPartition))
+	require.NoError(t, opened.Close())
+	require.NoError(t, checkStoredSlots(peer, directory, cluster.Committee))
 }
 
 func TestStandbyDoesNotBindTheUnboundDirectoryOfAnotherNode(t *testing.T) {

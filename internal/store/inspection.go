@@ -10,7 +10,8 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 )
 
-// ReadStoredSlots returns, by partition, the shards of which the closed store in directory has pairs. It writes nothing.
+// ReadStoredSlots returns, by partition, the shards of which the closed store in directory has pairs. A partition
+// without pairs is in the result only if it has the synced marker. It writes nothing.
 func ReadStoredSlots(fileSystem vfs.FS, directory string, params blob.Params) (_ map[int]committee.ShardSet, err error) {
 	db, err := openReadOnlyDatabase(fileSystem, fileSystem.PathJoin(directory, indexDirectoryName))
 	if err != nil {
@@ -23,6 +24,14 @@ func ReadStoredSlots(fileSystem vfs.FS, directory string, params blob.Params) (_
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	slots := map[int]committee.ShardSet{}
+	for partition := range params.PartitionCount {
+		if _, closer, err := db.Get([]byte{markerPrefix, byte(partition)}); err == nil {
+			slots[partition] = committee.ShardSet{}
+			_ = closer.Close()
+		} else if !errors.Is(err, pebble.ErrNotFound) {
+			return nil, err
+		}
+	}
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		var id blob.ID
 		copy(id[:], iterator.Key()[1:])
