@@ -10,4 +10,16 @@
 - **Tried.** Salvaging every file without an indexed pair at a start fixes case 4, but fails `TestStoreMatchesTheModelUnderCrashesAndWriteErrors`.
   Treating a damaged run whose last stored checksum is zero as a short file fixes case 1, and passes the store's tests. It was not adopted, and needs a test on the programs: by the code, any zeroed block
   would then cause a reopen, and so would the erased pairs of an old index, for which a release would also wait.
-- **Test.** `TestRestoreSurvivesWithoutListedLostPairs`, an expected failure in all four cases.
+- **Test.** `TestRestoreSurvivesWithoutListedLostPairs`, an expected failure in cases 2 and 3.
+
+## Fix of cases 1 and 4
+
+- **Case 1.** The store no longer reopens for a returned file, which removes the objection above. A pair with a stored checksum of 0 is listed as lost and as unreadable: its bytes stay, and it is retried.
+  Its segment does not count as returned, which would stop the erasure of the other pairs. The searches at a start for pairs that the store erased itself are exempt.
+- **Case 4.** After a shutdown, a file that the store did not leave is salvaged ([bug 260](bug-260-deletion-while-segment-is-missing.md)). After a crash, so is every file without an indexed pair, but only in a store
+  that has once started empty or old (key `h`). Any other store lists all its missing segments. Removals are now synced: without that, four simulation tests found removed files indexed again after a power loss.
+- **Tests.** `TestRestoreOfAnUnlistedSegmentSurvives`, `TestPreallocatedCopyOverIndexedPairsSurvives`, `TestSegmentThatReturnsAfterAnIndexLossAndACrashIsSalvaged`, `TestZeroedPairDoesNotDelayErasure`.
+  On the programs, with 7 nodes and one run of each case, 16 of 16 blobs were unreadable before, and none after.
+- **Cost.** A zeroed pair is read again every 2 s until it is repaired, and a release waits for its confirmation. After a crash, a store with `h` indexes the pairs of a just emptied file again, until they are collected.
+- **Open.** Cases 2 and 3: a start sees an unfinished copy of pairs that no index lists. Its zeros look like an erased extent or an aborted write. Keeping such a file would keep deleted content in every segment that ends in one.
+  By the code, a file is not protected either if it overwrites a new segment that has taken its number since the index was lost.

@@ -11,3 +11,13 @@
 - **Undone again, and open.** That reopen lost data too (bugs 180, [186](bug-186-reopen-erases-unlisted-pairs.md)): the list of lost pairs is not always complete. A returned file is indexed only at a start.
   The first test above is the expected failure, with those of bugs 270 to 272 and `TestSegmentThatIsEmptiedWhileMissingIsRemovedAfterItsReturn`.
   An untried design needs no list: index a returned file's complete pairs without ever treating the rest as garbage until the next start.
+
+## Why it stays open
+
+This is reasoning; nothing further was built. A running store cannot tell a finished copy from a stalled one, so it may erase only the extent of a pair that it has verified and knows to be dead.
+
+| Option | Obstacle |
+|---|---|
+| Reopen, sweep or remove the file | Each treats unexplained bytes as garbage, which lost data in bugs 170, 180 and 186. |
+| Erase the extents of lost pairs when their blobs are deleted | A lost pair is forgotten once it is repaired, so the usual returned file has none listed. |
+| Index the complete pairs while running | The one option left. The store must then separate verified garbage from swept garbage, track duplicates of repaired pairs, and add pairs under the partition locks of release and collection. A mistake in any of these erases live data, whereas a restart ends this bug. |

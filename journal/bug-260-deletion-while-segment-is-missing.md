@@ -11,6 +11,11 @@
 
 ## Remainder
 
-Open. The model tester `residual` reproduced that limit on a stopped node, with `residual-restored-segment-keeps-deleted-content`. `loadErasedBytes` compares only the size of the garbage,
-which the copy does not change. Saving each file's change time beside it might detect the copy; that was not tried.
-The expected failure is `TestDeletedContentLeavesASegmentOverwrittenWithAnOlderCopy`.
+The model tester `residual` reproduced that limit on a stopped node, with `residual-restored-segment-keeps-deleted-content`. `loadErasedBytes` compares only the size of the garbage, which the copy does not change.
+
+- **Fix for a node that was shut down.** `Close` saves the modification time of each segment with unindexed bytes (key `c`). The next start salvages those that differ, and the collector deletes the pairs without a live record.
+- **Rejected.** Erasing the gaps of such a file again. A gap may hold a pair that was damaged or released, of which the operator has just restored the last copy.
+- **Tests.** `TestOlderCopyOfASegmentIsSalvagedAfterAShutdown`, `TestUnmodifiedSegmentIsNotSalvagedAfterAShutdown`. On the programs, the content was gone 35 s after the start. Before, it was still there after 100 s.
+- **Cost.** One `stat` for each such segment at a shutdown. A start reads them all after a copy that drops the times, and those that an earlier release has changed during a rollback.
+- **Open** if the node runs during the copy, was killed before it, or stopped on a disk that refused writes. The store's own writes change the times too, so a crash would make it read every recently changed segment and index deleted pairs again.
+  The expected failure is `TestDeletedContentLeavesASegmentOverwrittenWithAnOlderCopy`.

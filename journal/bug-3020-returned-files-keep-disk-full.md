@@ -5,3 +5,5 @@
 - **Cause.** The reopen waits for a writable index, which the salvage needs, and only the salvage shows that the files are duplicates.
 - **Rejected without a trial.** A reopen on the full disk would skip the salvage, and so repeat every 20 s.
 - **Test.** `TestReturnedDuplicateIsRemovedFromAFullDisk`, an expected failure.
+- **Why it stays open.** The store no longer reopens for returned files ([bug 255](bug-255-returned-segment-keeps-deleted-content.md)), so a running node reads none, whether its disk is full or not.
+  Removing one unread could remove the last copy of a pair. A fix needs that of bug 255 first.

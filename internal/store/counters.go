@@ -111,6 +111,7 @@ func (s *Store) loadCounters() (isOld bool, err error) {
 		s.config.Logger.Warn("the store is empty or older than the one that this node last ran with; "+
 			"it will not vote until it has synced every partition", "step", stored.Local.Number, "expected_step", copied.Local.Number)
 		s.index.clearMarkers()
+		s.index.putValue(lostIndexKey, []byte{1})
 		stored = copied
 	}
 	state.current, state.reported, state.isConfirmed = stored, Counter{}, false

@@ -113,11 +113,16 @@ func (s *Store) removeEmptySegments(ctx context.Context) error {
 	}
 	syncError := s.Sync()
 	var err error
+	isRemovalAttempted := false
 	for _, removed := range empty {
 		if syncError == nil ||
 			errors.Is(syncError, ErrFull) && removed.relocationSequence <= s.index.getDurableSequence() {
 			err = cmp.Or(s.runBackground(ctx, 0, func() error { return s.segments.removeSegment(removed.target, s.removeSegmentFile) }), err)
+			isRemovalAttempted = true
 		}
+	}
+	if isRemovalAttempted { // A file that reappeared after a power loss could count as returned.
+		err = cmp.Or(err, s.runBackground(ctx, 0, func() error { return durable.SyncDirectory(s.config.FS, s.segments.directory) }))
 	}
 	return err
 }

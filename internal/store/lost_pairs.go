@@ -8,7 +8,7 @@ import (
 	"math"
 )
 
-// A lost pair is one whose segment was missing or ended before it did. The index lists it for as long as it is needed,
+// A lost pair is one whose segment was missing, ended before it did, or had zeros in its place. The index lists it for as long as it is needed,
 // because a copy of the file may arrive at any speed. Until then its extent is not erased, and the file is not removed.
 const (
 	lostPairPrefix  = 'l'
@@ -41,6 +41,14 @@ func (s *Store) recordLostPair(pair identifiedPair) {
 	number := pair.location.segment
 	s.recordMissingSegment(number, min(s.getFileSize(number), s.getPairExtent(pair.Pair).getEnd()-1))
 	s.index.putKey(getLostPairKey(pair.location), encodeLostPair(pair))
+}
+
+// recordZeroedPair is recordLostPair for a file that has its full size. The pair is retried as an unreadable one, and the
+// segment does not count as returned, so that the erasure of its other pairs continues.
+func (s *Store) recordZeroedPair(pair identifiedPair) {
+	s.recordMissingSegment(pair.location.segment, s.segments.sealAndGetSize(pair.location.segment))
+	s.index.putKey(getLostPairKey(pair.location), encodeLostPair(pair))
+	s.recordUnreadablePair(pair)
 }
 
 // listLostPairs returns the first maxCount lost pairs with locations in [start, end), in that order.

@@ -98,6 +98,16 @@ func (seed checksumSeed) appendBlocks(stored []byte, run blockRun, data []byte) 
 	return stored
 }
 
+// hasZeroChecksum reports whether any block of the stored form of r is followed by a checksum of 0.
+func (r blockRun) hasZeroChecksum(stored []byte) bool {
+	for block := range r.count {
+		if binary.LittleEndian.Uint32(stored[block*(r.blockSize+checksumSize)+r.getBlockSize(block):]) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // isIntact reports whether every block of the stored form of run matches its checksum.
 func (seed checksumSeed) isIntact(run blockRun, stored []byte) bool {
 	offset := run.offset

@@ -28,6 +28,9 @@ type PairReader struct {
 	isDirect bool
 }
 
+// errZeroChecksum marks damage that may be the unwritten part of a preallocated copy of the segment.
+var errZeroChecksum = errors.New("a stored checksum is 0")
+
 // isPairMissing reports whether err means that the store does not have a pair, or no longer has it.
 func isPairMissing(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) }
 
@@ -202,6 +205,9 @@ func (r *PairReader) readBlocks(runs ...blockRun) ([]byte, error) {
 	for _, run := range runs {
 		if damage == nil && !seed.isIntact(run, stored[run.offset-start:]) {
 			damage = fmt.Errorf("checksum mismatch after offset %d", run.offset)
+			if run.hasZeroChecksum(stored[run.offset-start:]) {
+				damage = fmt.Errorf("%w: %w", damage, errZeroChecksum)
+			}
 		}
 	}
 	if damage != nil {
@@ -283,12 +289,17 @@ func (s *Store) dropDamagedPair(id blob.ID, pair Pair, cause error) (isDropped b
 	err = s.updateEntry(id, func(entry Entry) (Entry, bool) {
 		current, found := entry.GetPair(pair.Shard)
 		isDropped = found && current.location == pair.location
-		if isDropped && (errors.Is(cause, fs.ErrNotExist) || errors.Is(cause, io.EOF)) {
+		switch {
+		case !isDropped:
+		case errors.Is(cause, fs.ErrNotExist) || errors.Is(cause, io.EOF):
 			s.segments.preserveExtent(current.location)
 			if s.recordLostPair(identifiedPair{id, current}); s.hasBytesInFile(current) {
 				s.recordUnreadablePair(identifiedPair{id, current})
 			}
-		} else if isDropped && isFileError(cause) {
+		case errors.Is(cause, errZeroChecksum) && !s.isDroppingErasedPairs:
+			s.segments.preserveExtent(current.location)
+			s.recordZeroedPair(identifiedPair{id, current})
+		case isFileError(cause):
 			s.segments.preserveExtent(current.location)
 			s.recordUnreadablePair(identifiedPair{id, current})
 		}

@@ -188,17 +188,16 @@ func (s *Store) loadIndex() error {
 		return err
 	}
 	isOld, err := s.loadCounters()
-	if err := cmp.Or(err, s.loadErasedBytes(), s.loadUndecidedRecords()); err != nil {
+	if err := cmp.Or(err, s.loadErasedBytes(), s.loadUndecidedRecords(), s.recordModifiedSegments()); err != nil {
 		return err
 	}
-	if err := s.verifyMarkedSegments(); err != nil {
-		return err
-	}
-	if isOld {
-		if err := s.dropErasedPairs(); err != nil {
-			return err
-		}
+	s.isDroppingErasedPairs = true
+	if err = s.verifyMarkedSegments(); err == nil && isOld {
+		err = s.dropErasedPairs()
 		s.segments.discardGarbageLists()
+	}
+	if s.isDroppingErasedPairs = false; err != nil {
+		return err
 	}
 	if err := s.salvageReturnedSegments(isOld); err != nil {
 		return err

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -114,20 +115,41 @@ func TestDeletionReachesAReturnedSegmentThatAnEarlierReleaseMissed(t *testing.T)
 	})
 }
 
-func TestRestoreSurvivesWithoutListedLostPairs(t *testing.T) {
-	knownbug.ExpectFailure(t, 182)
-	rebuildIndex := func(f *fixture, stored testBlob) {
-		f.markIndexCorrupt()
-		f.startStore()
-		require.NoError(f.t, f.syncNewRecord(stored.id))
-	}
-	// Each case starts with a stopped store whose segment is missing, and ends with a running one.
-	for name, beginCopy := range map[string]func(f *fixture, stored testBlob, content []byte){
+func (f *fixture) rebuildIndex(stored testBlob) {
+	f.markIndexCorrupt()
+	f.startStore()
+	require.NoError(f.t, f.syncNewRecord(stored.id))
+}
+
+// restoreCases maps a name to a function that starts with a stopped store whose segment is missing, begins to copy content
+// back, and ends with a running store.
+type restoreCases map[string]func(f *fixture, stored testBlob, content []byte)
+
+func TestRestoreOfAnUnlistedSegmentSurvives(t *testing.T) {
+	runRestoreCases(t, restoreCases{
 		"preallocated before the loss is noticed": func(f *fixture, stored testBlob, content []byte) {
 			f.writeFirstSegmentAt(make([]byte, len(content)), 0)
 			f.startStore()
 			require.Error(f.t, stored.readPair(f.t, f.Store, 0))
 		},
+		"after a rebuilt index has synced": func(f *fixture, stored testBlob, content []byte) {
+			f.rebuildIndex(stored)
+			f.stopStore()
+			f.writeFirstSegmentAt(content, 0)
+			f.startStore()
+		},
+		"under a running store with a rebuilt index": func(f *fixture, stored testBlob, content []byte) {
+			f.rebuildIndex(stored)
+			f.writeFirstSegmentAt(content, 0)
+			f.stopStore()
+			f.startStore()
+		},
+	})
+}
+
+func TestRestoreSurvivesWithoutListedLostPairs(t *testing.T) {
+	knownbug.ExpectFailure(t, 182)
+	runRestoreCases(t, restoreCases{
 		"preallocated after an earlier release noticed the loss": func(f *fixture, _ testBlob, content []byte) {
 			f.startStore()
 			f.stopAsEarlierRelease(map[uint64]int64{})
@@ -136,15 +158,13 @@ func TestRestoreSurvivesWithoutListedLostPairs(t *testing.T) {
 		},
 		"within the first block while the index is rebuilt": func(f *fixture, stored testBlob, content []byte) {
 			f.writeFirstSegmentAt(content[:8], 0)
-			rebuildIndex(f, stored)
+			f.rebuildIndex(stored)
 		},
-		"after a rebuilt index has synced": func(f *fixture, stored testBlob, content []byte) {
-			rebuildIndex(f, stored)
-			f.stopStore()
-			f.writeFirstSegmentAt(content, 0)
-			f.startStore()
-		},
-	} {
+	})
+}
+
+func runRestoreCases(t *testing.T, cases restoreCases) {
+	for name, beginCopy := range cases {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				blobs, content := f.storeLiveBlobs(1), f.readFirstSegment()
@@ -161,6 +181,62 @@ func TestRestoreSurvivesWithoutListedLostPairs(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSegmentThatReturnsAfterAnIndexLossAndACrashIsSalvaged(t *testing.T) {
+	runWithMachine(t, func(t *testing.T, m *machine) {
+		blobs, content := m.storeLiveBlobs(2), m.readFirstSegment()
+		require.NoError(t, m.commitRecord())
+		m.stopStore()
+		require.NoError(t, m.disk.RemoveAll(m.config.Directory))
+		m.startStore()
+		require.NoError(t, m.FinishRecovery())
+		m.crashStore()
+		m.writeFirstSegmentAt(content, 0)
+		m.startStore()
+		advanceTime(time.Minute)
+		m.requireReadableBlobs(blobs)
+	})
+}
+
+func TestPreallocatedCopyOverIndexedPairsSurvives(t *testing.T) {
+	for _, copiedPermille := range []int{0, 1, 375, 500, 990} {
+		for restartCount := range 3 {
+			t.Run(fmt.Sprintf("permille=%d/restarts=%d", copiedPermille, restartCount), func(t *testing.T) {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					blobs, content := f.storeLiveBlobs(4), f.readFirstSegment()
+					copiedSize := len(content) * copiedPermille / 1000
+					f.writeFirstSegmentAt(make([]byte, len(content)-copiedSize), copiedSize)
+					advanceTime(time.Minute)
+					require.Less(t, int(f.GetUsage().PairCount), len(blobs), "the scrub has not reached the zeros")
+					for range restartCount {
+						f.stopStore()
+						f.startStore()
+						advanceTime(time.Minute)
+					}
+					f.writeFirstSegmentAt(content[copiedSize:], copiedSize)
+					require.Zero(t, f.runWithReopens(time.Minute))
+					f.requireReadableBlobs(blobs)
+					require.Zero(t, f.countLostPairs())
+				})
+			})
+		}
+	}
+}
+
+func TestZeroedPairDoesNotDelayErasure(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		blobs, size := f.storeLiveBlobs(3), len(f.readFirstSegment())
+		f.writeFirstSegmentAt(make([]byte, checksumSize), size-checksumSize)
+		require.ErrorIs(t, blobs[2].readPair(t, f.Store, 0), ErrCorrupt)
+		for _, deleted := range []testBlob{blobs[0], blobs[2]} {
+			require.True(t, deleted.hasContent(t, f.Store))
+			require.NoError(t, f.DeletePair(deleted.id, 0))
+			advanceTime(time.Minute)
+			require.False(t, deleted.hasContent(t, f.Store))
+		}
+		f.requireReadableBlobs(blobs[1:2])
+	})
 }
 
 func TestReturnedDuplicateIsRemovedFromAFullDisk(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,6 +43,8 @@ func (e extent) getEnd() int64 { return e.offset + e.length }
 // segment is a file of pairs. Its extents are allocated once and never reused.
 type segment struct {
 	number uint64
+	// modificationTime is that of the file at Open, in Unix seconds.
+	modificationTime int64
 
 	// Guarded by segmentSet.mutex.
 	group          segmentGroup
@@ -157,7 +160,9 @@ func openSegmentSet(fileSystem vfs.FS, directory string, maxIdleFiles int) (*seg
 			continue
 		}
 		allocatedSize := min(disk.GetAllocatedSize(info), info.Size())
-		set.segments[number] = &segment{number: number, size: info.Size(), holeBytes: info.Size() - allocatedSize}
+		set.segments[number] = &segment{
+			number: number, modificationTime: info.ModTime().Unix(), size: info.Size(), holeBytes: info.Size() - allocatedSize,
+		}
 		set.totalBytes += allocatedSize
 	}
 	return set, nil
@@ -246,6 +251,21 @@ func (set *segmentSet) sealSegment(target *segment) {
 	if target != nil {
 		set.deactivateSegment(target)
 	}
+}
+
+// sealAndGetSize seals a segment, and returns the size that the store's writes will not exceed, or -1 if it is unknown.
+func (set *segmentSet) sealAndGetSize(number uint64) int64 {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	target := set.segments[number]
+	if target == nil {
+		return -1
+	}
+	set.deactivateSegment(target)
+	if target.isAppending {
+		return math.MaxInt64
+	}
+	return target.size
 }
 
 func (set *segmentSet) deactivateSegment(target *segment) {

@@ -85,6 +85,9 @@ type Store struct {
 	// hasUnsyncedDirectory means that a power loss could still remove the whole store.
 	hasUnsyncedDirectory atomic.Bool
 
+	// isDroppingErasedPairs is set while Open looks for the indexed pairs that the store itself has zeroed.
+	isDroppingErasedPairs bool
+
 	scheduler disk.Scheduler
 	// appenderCount is the PairAppenders that have a segment open.
 	appenderCount atomic.Int64
@@ -167,6 +170,7 @@ func (s *Store) Close() (err error) {
 		s.fail(ErrClosed)
 		s.abortWriters(0)
 		s.segments.closeFiles()
+		s.saveModificationTimes()
 		err = errors.Join(s.index.close(), s.unlockDirectory())
 	})
 	return err
