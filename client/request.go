@@ -97,9 +97,9 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 		httpRequest.Header[reservationHeader] = r.reservations
 	}
 	if r.verifiedContent != nil { // The gateway is silent meanwhile, as after the last byte of an upload.
-		progress := c.startUploadProgress(ctx, baseURL, &uploadBody{content: r.verifiedContent, onSent: func(int64) {}}, watchdog)
+		progress := c.startUploadProgress(ctx, baseURL, &uploadBody{content: r.verifiedContent}, watchdog)
 		defer progress.stopMonitoring()
-		progress.recordSentBytes(r.verifiedContent.Size())
+		progress.recordVerification()
 		httpRequest.Header.Set(uploadIDHeader, progress.uploadID)
 		httpRequest.Header.Set("X-Verify-Slivers", "true")
 	}

@@ -50,6 +50,8 @@ type uploadProgress struct {
 	ackedBytes, maxAckedBytes int64
 	// missingAnswerCount counts down from recoveryAnswerCount after the edge's latest report of a silent gateway.
 	missingAnswerCount int
+	// isArrivalUnknown is set for a request without a body, until a probe has found it at a gateway.
+	isArrivalUnknown bool
 }
 
 func (c *Client) startUploadProgress(ctx context.Context, baseURL string, body *uploadBody, watchdog *time.Timer) *uploadProgress {
@@ -89,6 +91,14 @@ func (p *uploadProgress) recordSentBytes(sentBytes int64) {
 	p.body.onSent(sentBytes)
 }
 
+// recordVerification starts the probes for a request that has no body, and thus no bytes that show its arrival.
+func (p *uploadProgress) recordVerification() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isSent, p.isArrivalUnknown = true, true
+	p.recordProgressLocked()
+}
+
 func (p *uploadProgress) recordProgressLocked() {
 	p.progressTime = time.Now()
 	p.watchdog.Reset(p.client.config.StallTimeout)
@@ -125,7 +135,7 @@ func (p *uploadProgress) probeGateway(ctx context.Context) {
 	defer p.mutex.Unlock()
 	switch {
 	case err == nil:
-		p.missingAnswerCount = 0
+		p.missingAnswerCount, p.isArrivalUnknown = 0, false
 	case isRefusal && refusal.Code == "gateway_silent":
 		p.missingAnswerCount = recoveryAnswerCount
 	case isRefusal || errors.Is(err, syscall.ECONNREFUSED):
@@ -135,7 +145,7 @@ func (p *uploadProgress) probeGateway(ctx context.Context) {
 	default:
 		return
 	}
-	if p.missingAnswerCount == 0 {
+	if p.missingAnswerCount == 0 && !p.isArrivalUnknown {
 		p.watchdog.Reset(timeout)
 	}
 }

@@ -14,7 +14,8 @@ func TestDeduplicationWaitsForVerificationOnlyWhileTheGatewayRuns(t *testing.T) 
 	for name, test := range map[string]struct {
 		answerProbe      roundTripperFunc
 		verificationTime time.Duration
-	}{"running": {respondWith(http.StatusOK, ""), 128 * time.Second}, "paused": {waitForCancellation, 0}} {
+	}{"running": {respondWith(http.StatusOK, ""), 128 * time.Second}, "paused": {waitForCancellation, 0},
+		"never reached": {respondWith(http.StatusNotFound, `{"code":"unknown_upload"}`), 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			var additionID, probedID atomic.Value
 			transport := roundTripperFunc(func(request *http.Request) (*http.Response, error) {
