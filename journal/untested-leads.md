@@ -16,4 +16,3 @@ Model testers named these after reading the code, or saw them once.
 | Read | Eight isolated 503s with at most `f` failed shards, on an overloaded host. Three followed the retirement of a writer key. |
 | Read | The verification of a repeated `put` has foreground priority, and may slow cold reads. |
 | Edge | Over HTTP/2, 3 of about 6,500 requests of Chromium failed, and none with `keepalive_requests 1000000`. |
-| Gateway | A third of the cancelled HTTP/2 uploads were counted as 400 instead of 499. |

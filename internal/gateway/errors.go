@@ -70,7 +70,7 @@ func classifyError(r *http.Request, err error) *apiError {
 		return errNotFound
 	case errors.Is(err, upload.ErrBody) && errors.Is(err, os.ErrDeadlineExceeded):
 		return errBodyTimeout
-	case errors.Is(err, upload.ErrBody):
+	case errors.Is(err, upload.ErrBody) && (r.ProtoMajor == 1 || r.Context().Err() == nil):
 		return newMalformedError("%v", err)
 	case errors.Is(err, upload.ErrOverloaded), errors.Is(err, admission.ErrOverloaded):
 		return errOverloaded

@@ -43,6 +43,17 @@ func TestAbandonedWriteIsNoFailureOfTheGateway(t *testing.T) {
 	}, 5*time.Second, time.Millisecond)
 }
 
+func TestOnlyACanceledHTTP2BodyIsClassifiedAsClientClosed(t *testing.T) {
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	getStatus := func(ctx context.Context, protocolVersion int) int {
+		return classifyError((&http.Request{ProtoMajor: protocolVersion}).WithContext(ctx), upload.ErrBody).status
+	}
+	require.Equal(t, statusClientClosed, getStatus(canceled, 2))
+	require.Equal(t, http.StatusBadRequest, getStatus(t.Context(), 2))
+	require.Equal(t, http.StatusBadRequest, getStatus(canceled, 1), "a client that has closed only its sending side reads this status")
+}
+
 func TestIntendedResetIsNoStreamError(t *testing.T) {
 	runInBubble(t, Config{}, func(t *testing.T, h *harness) {
 		deleted, blocked := h.addBlob(4<<20), h.addBlob(4<<20)
