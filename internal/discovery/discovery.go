@@ -99,6 +99,9 @@ func (m *Monitor) IsCutOff() bool {
 	return m.CheckReadiness() != nil || !m.reachesShards.Load() && !m.config.Agent.HasControllerContact()
 }
 
+// ReachesShards reports whether f + 1 shards answered the latest round.
+func (m *Monitor) ReachesShards() bool { return m.reachesShards.Load() }
+
 // WrapHandler returns a handler that answers the monitors of other gateways, and passes every other call to next.
 // It refuses those while the gateway does not reach the shards, so that other gateways do not wait for its fills.
 func (m *Monitor) WrapHandler(next rpc.Handler) rpc.Handler {

@@ -19,16 +19,30 @@ const continuationHeader = "X-Edge-Continuation"
 // seekHeader marks a range that the edge requests instead of a large slice, which would have been streamed.
 const seekHeader = "X-Edge-Seek"
 
+// retryHeader marks a slice that the edge repeats after a failure of its redirected request.
+const retryHeader = "X-Edge-Retry"
+
 func isContinuation(r *http.Request) bool { return r.Header.Get(continuationHeader) != "" }
 
 func allowsFailover(r *http.Request) bool { return r.Header.Get(failoverHeader) != "" }
 
+func isRedirectedContinuation(r *http.Request) bool { return isContinuation(r) && !allowsFailover(r) }
+
 // getErrorStatus replaces 503 with 502 if another gateway may do better. The edge must not repeat other refusals.
 func (g *Gateway) getErrorStatus(r *http.Request, status int) int {
-	if status == http.StatusServiceUnavailable && (allowsFailover(r) || isContinuation(r)) && g.isCutOff() {
+	if status != http.StatusServiceUnavailable {
+		return status
+	}
+	// A redirected continuation has already waited for the end of a short outage, and 503 would abort its response.
+	if (allowsFailover(r) || isContinuation(r)) && g.isCutOff() || isRedirectedContinuation(r) && g.missesShards() {
 		return http.StatusBadGateway
 	}
 	return status
+}
+
+// mayWaitAsContinuation reports whether r has the timeout of a running stream, instead of leaving the edge time for another gateway.
+func (g *Gateway) mayWaitAsContinuation(r *http.Request) bool {
+	return isRedirectedContinuation(r) && !g.isCutOff() && (r.Header.Get(retryHeader) == "" || !g.missesShards())
 }
 
 // redirectStream asks the edge to repeat the request with its timeout for streams, and reports whether it did.
@@ -52,6 +66,10 @@ func (g *Gateway) redirectContinuation(w *responseWriter, r *http.Request, err e
 }
 
 func (g *Gateway) isCutOff() bool { return g.config.IsCutOff != nil && g.config.IsCutOff() }
+
+func (g *Gateway) missesShards() bool {
+	return g.config.ReachesShards != nil && !g.config.ReachesShards()
+}
 
 func writeStreamRedirect(w *responseWriter) {
 	// nginx would copy Cache-Control to the final response. Without it, no cache stores a 307.

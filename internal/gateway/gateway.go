@@ -39,11 +39,13 @@ type Config struct {
 	// CheckReadiness, unless nil, returns a further reason to fail /readyz.
 	CheckReadiness func() error
 	// IsCutOff, unless nil, reports whether a refusal may be due to this gateway's own connections.
-	IsCutOff   func() bool
-	Authorizer Authorizer
-	Blocklist  Blocklist         // may be nil
-	Copies     fetch.Source      // of whole copies; may be nil
-	Fill       *fetch.PeerConfig // may be nil; unused without a cache
+	IsCutOff func() bool
+	// ReachesShards, unless nil, reports whether f + 1 shards answer this gateway. It can be false long before IsCutOff is true.
+	ReachesShards func() bool
+	Authorizer    Authorizer
+	Blocklist     Blocklist         // may be nil
+	Copies        fetch.Source      // of whole copies; may be nil
+	Fill          *fetch.PeerConfig // may be nil; unused without a cache
 	// MaxBlobSize is the largest accepted upload in bytes, at most blob.MaxSize. 0 means DefaultMaxBlobSize.
 	MaxBlobSize int64
 	// CacheBytes is the capacity of the cache. 0 disables it.

@@ -60,7 +60,7 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		request.Expected = predictRange(specs)
 		request.PrefersStream = r.Header.Get("X-Stream") != ""
 		request.IsSeek = r.Header.Get(seekHeader) != ""
-		request.IsContinuation = isContinuation(r) && !allowsFailover(r) && !g.isCutOff()
+		request.IsContinuation = g.mayWaitAsContinuation(r)
 		request.IsAdmitted = request.IsContinuation && g.isTrustedProxy(parseAddress(r.RemoteAddr))
 	}
 

@@ -29,3 +29,22 @@ func TestEdgeRepeatsASliceWhoseGatewayIsCutOffAfterItsRedirect(t *testing.T) {
 	}))
 	require.True(t, bytes.Equal(content, e.sendGet(t, anyBlobPath).requireStatus(t, http.StatusOK).body))
 }
+
+func TestEdgeMarksOnlyTheRetryOfARedirectedSlice(t *testing.T) {
+	t.Parallel()
+	e := startEdge(t, http.HandlerFunc(refuseRequest))
+	e.setHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Header.Get("X-Edge-Retry") != "":
+			serveCacheable([]byte("content"))(w, r)
+		case r.Header.Get("X-Edge-Failover") != "":
+			w.Header().Set("X-Accel-Redirect", "@stream")
+			w.WriteHeader(http.StatusTemporaryRedirect)
+		default:
+			w.WriteHeader(http.StatusBadGateway)
+		}
+	}))
+	e.sendGet(t, anyBlobPath, "X-Edge-Retry", "client").requireStatus(t, http.StatusOK)
+	summaries, _ := e.takeRequests()
+	require.Len(t, summaries, 3)
+}
