@@ -34,7 +34,9 @@
   On real processes, with three of four shards overwritten, all four requests got 503.
   `requireDelayedAdditionRevivesNothing` now times its deletion from the first blocked message, since the addition reaches its lock two round trips later.
 - **Cost:** the nodes read the blob's pairs. With 16 nodes on one busy machine, the median of 7 certificate requests was 16 ms for 200 KB, 61 ms for 10 MiB and 912 ms for 200 MiB.
-  An extension without verification took 17 to 29 ms. An S3 upload of a public object pays this for its `publish`.
+  An extension without verification took 17 to 29 ms.
+- **A defect of the first version,** found by reading: the S3 front end queries references with certificate requests, before each deletion and in reads after a restore. Each would have waited for the disks.
+  It now sends `X-Verify-Slivers: false` with those, and with its `publish`, which follows an upload or a verified addition (`TestOnlyAdditionsWaitForAVerification`, `TestCertificateRequestCanSkipTheVerification`).
 
 ## Open: writes that skip the verification
 

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -135,6 +136,26 @@ func TestSlowVerificationFailsNoWriteOfAnIntactBlob(t *testing.T) {
 		s.requireSuccess(expiring, newOperation(history.Certify, admin))
 		require.Equal(t, http.StatusOK, s.writer.extendBlob(expiring, time.Hour))
 		s.requireSuccess(permanent, newOperation(history.Certify, admin), newOperation(history.AddReference, alice))
+	})
+}
+
+func TestCertificateRequestCanSkipTheVerification(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		var hasVerified atomic.Bool
+		s.refuseMessages(func(m message) bool {
+			hasVerified.CompareAndSwap(false, m.method == wire.MethodVerifyPairs)
+			return false
+		})
+		require.Equal(t, http.StatusOK, s.writer.sendOperationWith(b, newOperation(history.Certify, admin),
+			func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder) {
+				request := newRequest()
+				request.Header.Set("X-Verify-Slivers", "false")
+				return s.writer.serveRequest(request)
+			}))
+		require.False(t, hasVerified.Load())
+		s.requireSuccess(b, newOperation(history.Certify, admin))
+		require.True(t, hasVerified.Load())
 	})
 }
 

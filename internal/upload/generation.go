@@ -113,7 +113,7 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 		hasMissedBasisDeadline bool
 		lostReservationCount   = o.NamedReservationCount
 		// The request that obtained a reservation has verified the pairs, and other writes are yielding to this one.
-		hasVerifiedPairs = o.NamedReservationCount > 0
+		skipsPreverification = o.SkipsPreverification || o.NamedReservationCount > 0
 	)
 	defer queue.leaveQueue()
 	for attempt := 0; attempt < maxLookupCount; attempt++ {
@@ -143,8 +143,8 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 			return nil, ErrSuperseded
 		}
 		p.setBasisDeadline(tally, lookupTime)
-		if !hasVerifiedPairs {
-			if hasVerifiedPairs = true; p.allowsPreverification() {
+		if !skipsPreverification {
+			if skipsPreverification = true; p.allowsPreverification() {
 				u.preverifyPairs(ctx, p)
 				attempt--
 				continue
