@@ -5,4 +5,5 @@
 - **Cause:** Only `synchronous_commit` was checked.
 - **Fix:** Each new connection refuses a server with `fsync=off`.
 - **Test:** `TestServerWithoutFsyncIsRefused`.
-- **Cost and limits:** A change of the setting is noticed only by later connections.
+- **A gap in the fix:** The model tester `protocol` changed the setting by a reload, which open connections did not notice (`protocol-s3-fsync-off-after-reload`).
+  The first statement of each writing transaction now checks it too. The test is `TestWriteIsRefusedAfterAReloadDisablesFsync`.

@@ -124,6 +124,8 @@ func isUnresponsive(ctx context.Context, idle stdlib.ShouldPingParams) bool {
 	return idle.Conn.Ping(ctx) != nil
 }
 
+var errFsyncDisabled = errors.New("PostgreSQL has fsync=off, expected on: a power loss would lose acknowledged objects")
+
 // configureSession frees the locks of an instance that is paused or cut off, and makes commits durable on the primary
 // and its synchronous replicas. The collector deletes content after a commit, so a crash must not undo one.
 func configureSession(ctx context.Context, connection *pgx.Conn) error {
@@ -131,8 +133,7 @@ func configureSession(ctx context.Context, connection *pgx.Conn) error {
 	if err := connection.QueryRow(ctx, "SELECT current_setting('fsync') = 'on'").Scan(&isDurable); err != nil {
 		return err
 	} else if !isDurable {
-		return errors.Join(errors.New("PostgreSQL has fsync=off, expected on: a power loss would lose acknowledged objects"),
-			connection.Close(ctx))
+		return errors.Join(errFsyncDisabled, connection.Close(ctx))
 	}
 	_, err := connection.Exec(ctx, fmt.Sprintf(`SET idle_in_transaction_session_timeout = '10s'; SET lock_timeout = %d;
 		SET default_transaction_isolation = 'read committed';

@@ -25,6 +25,27 @@ func TestServerWithoutFsyncIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "fsync=off")
 }
 
+func TestWriteIsRefusedAfterAReloadDisablesFsync(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
+	connection, err := f.reader.Conn(t.Context())
+	require.NoError(t, err)
+	defer connection.Close()
+	for _, value := range []string{"off", "on"} {
+		for _, statement := range []string{"ALTER SYSTEM SET fsync = " + value, "SELECT pg_reload_conf()"} {
+			_, err := connection.ExecContext(t.Context(), statement)
+			require.NoError(t, err)
+		}
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			if err := f.WaitForReplicas(t.Context()); value == "off" {
+				require.ErrorContains(c, err, "fsync=off")
+			} else {
+				require.NoError(c, err)
+			}
+		}, 30*time.Second, 50*time.Millisecond)
+	}
+}
+
 func TestWritesThatWaitForALockDelayNoRead(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f fixture) {

@@ -48,14 +48,15 @@ func (c *Catalog) limitWaitingSessions(ctx context.Context, connection *pgx.Conn
 }
 
 // acquireSlot makes limitWaitingSessions count t. It also shortens lock_timeout to the time that t has left, since
-// nothing else ends the lock wait of an abandoned statement.
+// nothing else ends the lock wait of an abandoned statement. It fails if a reload has disabled fsync since configureSession.
 func (t *transaction) acquireSlot() error {
 	if !t.catalog.isPostgres {
 		return nil
 	}
 	deadline, _ := t.ctx.Deadline() // runTransaction sets one.
 	timeout := max(min(time.Until(deadline), lockTimeout), time.Millisecond)
-	return t.runStatement("SELECT ("+selectFreeSlot+"), set_config('lock_timeout', $3::bigint::text, TRUE)",
+	return t.requireChange(errFsyncDisabled,
+		"SELECT ("+selectFreeSlot+"), set_config('lock_timeout', $3::bigint::text, TRUE) WHERE current_setting('fsync') = 'on'",
 		t.catalog.sessionLockID, 2*postgresPoolSize, timeout.Milliseconds())
 }
 
