@@ -9,3 +9,6 @@
 - **Test:** `TestS3RestoreRevivesNoDeletedKey`.
 - **Cost and limits:** One small permanent blob per deleted key. `key delete` takes about a second, or 10 s and warns if no instance runs.
   Deletions by 253fbd9 have no record.
+- **A gap in the fix:** One 404 of a proxy counted as the absence of the record, and revived the key (the model tester `protocol`, with
+  `protocol-s3-proxy-404-revives-key`). Likewise, a proxy's 401 or 403 dropped the queued record. Both now need the gateway's own error code, as does the search for a restored object's
+  references. The test is `TestS3RestoreRevivesNoDeletedKeyAfterTheRefusalsOfAProxy`.

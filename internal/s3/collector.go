@@ -118,8 +118,7 @@ func (b *backend) collectBatch(key catalog.Key) (deletedCount int, err error) {
 // deleteReference also succeeds for an absent reference, which gets a tombstone.
 func deleteReference(ctx context.Context, cluster *client.Client, id client.ID, name string) error {
 	err := cluster.Delete(ctx, id, client.WithReference(name))
-	// Only the gateway's own code proves absence: a proxy may answer 404 for other reasons.
-	if refusal, _ := errors.AsType[*client.StatusError](err); refusal != nil && refusal.Code == "not_found" {
+	if hasGatewayCode(err, "not_found") {
 		return nil
 	}
 	return err

@@ -21,7 +21,7 @@ func (a *accounts) recordDeletedKeys() error {
 	for _, key := range keys {
 		content, reference := getDeletionRecord(key.AccessKey)
 		_, keyErr := a.getReadClient(key.Token).PutBytes(a.ctx, content, reference, client.WithVisibility(client.Private))
-		if keyErr == nil || errors.Is(keyErr, client.ErrUnauthorized) {
+		if keyErr == nil || hasGatewayCode(keyErr, "unauthorized", "forbidden") {
 			keyErr = a.catalog.ForgetDeletedKey(a.ctx, key.AccessKey)
 		}
 		err = errors.Join(err, keyErr)
@@ -39,7 +39,7 @@ func (a *accounts) verifyRestoredKey(key *catalog.Key) error {
 	if err == nil {
 		_, err = a.getReadClient(key.Token).GetCertificate(a.ctx, id, reference)
 	}
-	if errors.Is(err, client.ErrNotFound) {
+	if hasGatewayCode(err, "not_found") {
 		return a.catalog.ConfirmKey(a.ctx, key.AccessKey)
 	} else if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -25,6 +26,12 @@ func newError(status int, code, format string, arguments ...any) s3err.APIError 
 
 func newNotImplementedError(format string, arguments ...any) error {
 	return newError(http.StatusNotImplemented, "NotImplemented", format, arguments...)
+}
+
+// hasGatewayCode reports whether err is a gateway's refusal with one of codes. A status alone may come from a proxy.
+func hasGatewayCode(err error, codes ...string) bool {
+	refusal, _ := errors.AsType[*client.StatusError](err)
+	return refusal != nil && slices.Contains(codes, refusal.Code)
 }
 
 // translateGatewayError returns the S3 error for an error of the cluster's client, or nil for nil.

@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -95,8 +96,10 @@ func getReferenceState(
 func parseReferenceState(err error) (isLive, isUsed bool, _ error) {
 	if refusal, _ := errors.AsType[*client.StatusError](err); refusal != nil && refusal.ReferenceState != "" {
 		return refusal.ReferenceState == "live", refusal.ReferenceState != "absent", nil
-	} else if errors.Is(err, client.ErrNotFound) {
+	} else if hasGatewayCode(err, "not_found") {
 		return false, false, nil
+	} else if errors.Is(err, client.ErrNotFound) { // Wrapping err would report a deleted blob.
+		return false, false, fmt.Errorf("get the state of a reference: 404 without a gateway's error code: %s", err.Error())
 	}
 	return err == nil, err == nil, err
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -308,5 +309,40 @@ func TestS3RestoreKeepsAQueuedWithdrawal(t *testing.T) {
 	}
 	for key := range histories {
 		require.Equal(t, computeID([]byte(key)), b.getContentID(t, key))
+	}
+}
+
+func TestS3RestoreRevivesNoDeletedKeyAfterTheRefusalsOfAProxy(t *testing.T) {
+	t.Parallel()
+	for name, refusal := range map[string]struct {
+		method string
+		status int
+	}{"record": {http.MethodPut, http.StatusForbidden}, "lookup": {http.MethodGet, http.StatusNotFound}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, t.TempDir(), smallClusterFlags...)
+			link := startFaultyLink(t, c)
+			server := startS3Server(t, link.url, catalogtest.NewSQLiteLocation(t))
+			key := server.createKey(t, c.Token)
+			restoreBackup := server.writeBackup(t)
+			var isRefused, isRecorded atomic.Bool
+			link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+				isAboutRecord := strings.Contains(r.URL.RawQuery, "s3-deleted-key")
+				if isAboutRecord && r.Method == refusal.method && !isRefused.Swap(true) {
+					http.Error(w, "no route", refusal.status)
+					return
+				}
+				link.gateway.ServeHTTP(w, r)
+				if isAboutRecord && r.Method == http.MethodPut {
+					isRecorded.Store(true)
+				}
+			})
+			output, err := server.runCommand("key", "delete", key.AccessKey)
+			require.NoError(t, err, output)
+			waitUntil(t, func(c *assert.CollectT) { require.True(c, isRecorded.Load(), "the cluster has the record") })
+			restoreBackup()
+			require.Equal(t, "InvalidAccessKeyId", newS3Bucket(t, server.url, key, "bucket").getContentID(t, "key"))
+			require.True(t, isRefused.Load())
+		})
 	}
 }
