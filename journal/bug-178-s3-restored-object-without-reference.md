@@ -30,3 +30,4 @@
   now blocks the check at earlier keys, requires the content before and after the deletion of the copy, and requires 503 of an object that cannot be repaired.
 - **Its cost and limits:** Until the check passes an object, each such request takes two more queries and a certificate request. An anonymous read of an
   owner without a working key is not checked, since nothing can add a reference for that owner.
+- **A later find:** The model tester `protocol` reproduced the withdrawal's loss independently (`protocol-s3-withdrawal-after-restore-loses-object`). Its script passes with this fix.

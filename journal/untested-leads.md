@@ -4,10 +4,8 @@ Model testers named these after reading the code, or saw them once.
 
 | Area | Lead |
 |---|---|
-| S3 | After a restore, withdrawing an object whose publication overlapped the backup may delete its only reference (bug 178). |
-| S3 | `verifyRestoredKey` and `getReferenceState` may take a proxy's 404 for proof of absence. |
 | S3 | An unfenced old primary may serve stale reads. A replica that lags over 5 s, or PgBouncer, may defeat the fix of bug 175. |
-| S3 | A blocked empty object answered 200. DeleteObjects sends no keep-alive. A reload that sets `fsync=off` goes unnoticed (bug 134). |
+| S3 | A blocked empty object answered 200. DeleteObjects sends no keep-alive. |
 | Control | A gateway on an empty directory stores the committee of outdated owners, and may forward it. |
 | Control | A rollback to 253fbd9 forgets the admins' keys. A revoked node that was no member answered `/readyz` with 200. |
 | Node | One that restarts during a rebuild may count as healthy until its scan finds a gap. |
