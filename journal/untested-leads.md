@@ -13,4 +13,4 @@ Model testers named these after reading the code, or saw them once.
 | Read | Bug 211 with a lying node. The fix of bug 517 has had no conclusive independent test. |
 | Read | Eight isolated 503s with at most `f` failed shards, on an overloaded host. Three followed the retirement of a writer key. |
 | Read | The verification of a repeated `put` has foreground priority, and may slow cold reads. |
-| Edge | Over HTTP/2, 3 of about 6,500 requests of Chromium failed, and none with `keepalive_requests 1000000`. |
+| Edge | nginx also closes an HTTP/2 connection after `keepalive_time` (1 hour), which may fail the queued requests of Chromium (bug 3029). |
