@@ -1,10 +1,10 @@
-# Bug 230: A download by key continued for minutes after the deletion (partly open)
+# Bug 230: A download by key continued for minutes after the deletion
 
 - **Found by:** The model tester `s3`, with `s3-download-outlasts-deletion`.
 - **Symptom:** A download at 40 KiB/s was still running after 180 s.
 - **Cause:** The gateway's reset reached gimbal-s3 only after it had relayed its receive buffer.
 - **Fix:** A running download asks a gateway every 5 s, and resets the client's connection once the blob is absent, blocked or forbidden.
-- **Test:** `TestS3ResetsASlowDownloadOfADeletedObject`.
-- **Cost and limits:** One HEAD request per 5 s of a download. Once the last byte is in the send buffer, the download finishes.
-- **Open:** `TestS3ResetsADeletedObjectsDownloadThatIsInTheSendBuffer` is expected to fail. Continuing the check until the client has acknowledged the
-  last byte was not tried.
+- **Second fix:** The check ended once the last byte was in the send buffer, which holds up to 4 MiB. It now continues until the kernel has sent that byte.
+- **Test:** `TestS3ResetsASlowDownloadOfADeletedObject`, `TestS3ResetsADeletedObjectsDownloadThatIsInTheSendBuffer`.
+- **Cost and limits:** One HEAD request per 5 s of a download, and a few system calls at its end, not timed. The wait needs Linux. It ends after one to two
+  minutes without progress, when the connection counts as idle, so a client that pauses for that long can still fetch the send buffer.

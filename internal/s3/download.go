@@ -36,6 +36,7 @@ type download struct {
 	backend    *backend
 	object     *catalog.Object
 	account    auth.Account
+	request    *request
 	connection net.Conn
 	// cluster retries for longer than the client that starts the download, since a response cannot be refused midway.
 	cluster     *client.Client
@@ -63,7 +64,7 @@ func (b *backend) openObject(
 	}
 	d := &download{
 		backend: b, object: object, connection: getRequest(ctx).RequestCtx().Conn(), cluster: b.getClient(ctx),
-		account: getAccount(ctx), reader: http.NoBody, offset: offset, end: offset + length,
+		request: getRequest(ctx), account: getAccount(ctx), reader: http.NoBody, offset: offset, end: offset + length,
 		options: []client.Option{getReadOption(object), client.WithChecksums()},
 	}
 	// An S3 tool sends many reads at once, and makes too few attempts to wait until a slow link has delivered them all.
@@ -118,16 +119,22 @@ func (d *download) Close() error {
 	return d.reader.Close()
 }
 
-// WriteTo replaces fasthttp's copy, which makes a system call for every 4 KiB.
-func (d *download) WriteTo(destination io.Writer) (int64, error) {
+// WriteTo replaces fasthttp's copy, which makes a system call for every 4 KiB. The download can be reset until the kernel has
+// sent its last byte.
+func (d *download) WriteTo(destination io.Writer) (_ int64, err error) {
 	ctx, cancel := context.WithCancel(d.backend.ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { d.watchForTakedown(ctx, d.cluster) })
 	if d.account.SessionToken != "" {
 		go d.watchForRevocation(ctx) // The end of the response does not wait for a key check, which other requests share.
 	}
-	defer watcher.Wait()
-	defer cancel()
+	d.request.afterResponse = func() {
+		if err == nil {
+			waitUntilSent(d.connection)
+		}
+		cancel()
+		watcher.Wait()
+	}
 	if d.end-d.offset <= relayBufferSize || !d.backend.relays.TryAcquire(1) {
 		return copyContent(destination, d)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/presence"
+	"github.com/vanterra/gimbal/internal/tcp"
 )
 
 const (
@@ -115,12 +116,24 @@ func closeOutput(connection net.Conn) {
 	}
 }
 
+// getSocket returns the socket of an accepted connection.
+func getSocket(connection net.Conn) net.Conn {
+	if wrapper, isWrapper := connection.(interface{ NetConn() net.Conn }); isWrapper {
+		return getSocket(wrapper.NetConn())
+	}
+	return connection
+}
+
+// waitUntilSent returns once the kernel has sent all output of an accepted connection, or that has failed or stalled.
+func waitUntilSent(connection net.Conn) {
+	if socket, isTCP := getSocket(connection).(*net.TCPConn); isTCP {
+		tcp.WaitUntilDrained(socket, clientTimeout)
+	}
+}
+
 // resetConnection closes the socket of an accepted connection, and discards its unsent bytes.
 func resetConnection(connection net.Conn) {
-	if wrapper, isWrapper := connection.(interface{ NetConn() net.Conn }); isWrapper {
-		resetConnection(wrapper.NetConn())
-		return
-	}
+	connection = getSocket(connection)
 	// After an error, the short body still shows the failure.
 	if socket, isTCP := connection.(*net.TCPConn); isTCP {
 		_ = socket.SetLinger(0)

@@ -42,9 +42,3 @@ func TestS3RestoreKeepsAQueuedDeletion(t *testing.T) {
 	s.waitUntilPrivateByID(t, "deleted")
 	require.Equal(t, "BlobDeleted", b.getContentID(t, "deleted"))
 }
-
-func TestS3ResetsADeletedObjectsDownloadThatIsInTheSendBuffer(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, 230)
-	requireDownloadOfSizeReset(t, "", 512<<10, func(_ s3Setup, b s3Bucket) { require.NoError(t, b.deleteObject("key")) })
-}

@@ -37,6 +37,11 @@ func TestS3ResetsASlowDownloadOfADeletedObject(t *testing.T) {
 	requireDownloadReset(t, "", func(_ s3Setup, b s3Bucket) { require.NoError(t, b.deleteObject("key")) })
 }
 
+func TestS3ResetsADeletedObjectsDownloadThatIsInTheSendBuffer(t *testing.T) {
+	t.Parallel()
+	requireDownloadOfSizeReset(t, "", 512<<10, func(_ s3Setup, b s3Bucket) { require.NoError(t, b.deleteObject("key")) })
+}
+
 func TestS3ResetsAPrivateDownloadOfADeletedAccessKey(t *testing.T) {
 	t.Parallel()
 	requireDownloadReset(t, "", func(s s3Setup, _ s3Bucket) {
