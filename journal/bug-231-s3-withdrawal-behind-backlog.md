@@ -10,5 +10,9 @@
 ## Remainder
 
 Open. The model tester `residual` measured 30 and 51 s behind 21,710 and 10,840 public deletions on a loaded machine, with `residual-s3-public-deletion-backlog`.
-One request deletes 1,000 keys, but each reference needs its own request to a gateway. A queue per bucket would help only other buckets, and was not tried.
-The expected failure is `TestS3PublicDeletionDoesNotWaitForThoseOfAnotherBucket`.
+One request deletes 1,000 keys, but each reference needs its own request to a gateway.
+
+- **Second fix:** A quarter of each batch now takes the latest due public deletions, so one that follows a backlog waits only for the running batch
+  (`TestLatestPublicDeletionDoesNotWaitForTheBacklog`). The oldest get three quarters of the rate.
+- **Open:** The backlog itself still outlasts the delay (`TestS3PublicDeletionsDoNotWaitForEachOther`, expected to fail). The cluster's write rate bounds it.
+  Refusing deletions beyond that rate was not built: their objects would stay public by key too.

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
-func TestS3PublicDeletionDoesNotWaitForThoseOfAnotherBucket(t *testing.T) {
+func TestS3PublicDeletionsDoNotWaitForEachOther(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, 231)
 	// writeLatency makes objectCount deletions take as long as many thousands do on loopback.
@@ -42,4 +43,7 @@ func TestS3PublicDeletionDoesNotWaitForThoseOfAnotherBucket(t *testing.T) {
 	require.NoError(t, site.deleteObject("key"))
 	time.Sleep(maxDelay)
 	s.byID.sendRequest(t, http.MethodGet, "/v1/blobs/"+computeID([]byte("cover")), nil).requireStatus(t, http.StatusNotFound)
+	for _, object := range slices.Backward(objects) {
+		s.byID.sendRequest(t, http.MethodGet, "/v1/blobs/"+computeID([]byte(*object.Key)), nil).requireStatus(t, http.StatusNotFound)
+	}
 }

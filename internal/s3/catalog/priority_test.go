@@ -30,3 +30,20 @@ func TestWithdrawalsAndPublicDeletionsPrecedeThePrivateBacklog(t *testing.T) {
 		}
 	})
 }
+
+func TestLatestPublicDeletionDoesNotWaitForTheBacklog(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		var references []Reference
+		for range 8 {
+			object := f.reserveObject(t, "key", time.Hour)
+			object.IsPublic = true
+			require.NoError(t, f.PutObject(t.Context(), f.bucket, object, allowChange, confirmCaller))
+			require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "key", WriteOrder{}, allowChange))
+			references = append(references, Reference{object.Reference, object.BlobID, "owner"})
+			time.Sleep(2 * time.Millisecond) // Due times are in milliseconds.
+		}
+		claimed, err := f.ClaimReferences(t.Context(), "owner", 4, time.Hour)
+		require.NoError(t, err)
+		require.ElementsMatch(t, []Reference{references[7], references[0], references[1], references[2]}, claimed)
+	})
+}

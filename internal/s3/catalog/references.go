@@ -124,19 +124,22 @@ func (c *Catalog) ListKeysWithDueReferences(ctx context.Context) ([]Key, error) 
 const isMarkedReferenceDue = `(SELECT owner = $2 AND due_at <= $3 FROM unused_references
 	WHERE reference = marked.reference AND blob_id = marked.blob_id)`
 
-func selectPublicDeletions(priority int, limit string) string {
+func selectPublicDeletions(priority int, direction, limit string) string {
 	return fmt.Sprintf(`SELECT reference, blob_id FROM public_deletions AS marked
-		WHERE owner = $2 AND priority = %d AND due_at <= $3 AND %s ORDER BY due_at LIMIT %s`, priority, isMarkedReferenceDue, limit)
+		WHERE owner = $2 AND priority = %d AND due_at <= $3 AND %s ORDER BY due_at %s LIMIT %s`,
+		priority, isMarkedReferenceDue, direction, limit)
 }
 
 // claimOrder selects up to $4 references of the owner $2 that are due at $3: unfinished public writes, withdrawals, public
 // deletions, and then any. Retries get half of the remaining limit, so that a failed partition cannot fill every batch.
+// The latest public deletions get a quarter, so that one which follows a backlog does not wait for all of it.
 var claimOrder = []string{
 	"SELECT reference, blob_id FROM reservations AS marked WHERE is_public AND " + isMarkedReferenceDue + " LIMIT $4",
-	selectPublicDeletions(withdrawalPriority, "$4"),
-	selectPublicDeletions(withdrawalPriority+retryPriorityOffset, "$4 / 2"),
-	selectPublicDeletions(publicDeletionPriority, "$4"),
-	selectPublicDeletions(publicDeletionPriority+retryPriorityOffset, "$4 / 2"),
+	selectPublicDeletions(withdrawalPriority, "ASC", "$4"),
+	selectPublicDeletions(withdrawalPriority+retryPriorityOffset, "ASC", "$4 / 2"),
+	selectPublicDeletions(publicDeletionPriority, "DESC", "$4 / 4"),
+	selectPublicDeletions(publicDeletionPriority, "ASC", "$4"),
+	selectPublicDeletions(publicDeletionPriority+retryPriorityOffset, "ASC", "$4 / 2"),
 	"SELECT reference, blob_id FROM unused_references WHERE owner = $2 AND due_at <= $3 ORDER BY due_at LIMIT $4",
 }
 
