@@ -1,14 +1,18 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
+	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
+
+const allUsersURI = "http://acs.amazonaws.com/groups/global/AllUsers"
 
 // PutObjectAcl makes an object public or private, by key and by ID. A public reference cannot become private, so
 // either change replaces the reference.
@@ -19,11 +23,11 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 	}
 	fields := getRequest(ctx).getFields()
 	isPublic, err := parseVisibility(fields)
-	switch {
-	case err != nil:
+	if err == nil && fields["x-amz-acl"] == "" {
+		isPublic, err = parseACLDocument(getRequest(ctx).BodyRaw(), bucket.Owner)
+	}
+	if err != nil {
 		return err
-	case fields["x-amz-acl"] == "":
-		return newNotImplementedError("Only the canned ACLs private and public-read are implemented.")
 	}
 	return b.visitReadableObject(ctx, bucket.Name, *input.Key, getRequest(ctx).getVersionID(), func(*catalog.Object) error {
 		isLive, err := b.changeVisibility(ctx, bucket, *input.Key, isPublic)
@@ -32,6 +36,26 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 		}
 		return err
 	})
+}
+
+// parseACLDocument accepts the two documents that GetObjectAcl returns. s3cmd sends one after a copy, and ignores NotImplemented.
+func parseACLDocument(content []byte, owner string) (isPublic bool, _ error) {
+	type grant struct {
+		ID         string `xml:"Grantee>ID"`
+		URI        string `xml:"Grantee>URI"`
+		Permission string
+	}
+	var document struct {
+		XMLName xml.Name `xml:"AccessControlPolicy"`
+		OwnerID string   `xml:"Owner>ID"`
+		Grants  []grant  `xml:"AccessControlList>Grant"`
+	}
+	err := xml.Unmarshal(content, &document)
+	otherGrants := slices.DeleteFunc(slices.Clone(document.Grants), func(g grant) bool { return g == grant{URI: allUsersURI, Permission: "READ"} })
+	if err != nil || cmp.Or(document.OwnerID, owner) != owner || !slices.Equal(otherGrants, []grant{{ID: owner, Permission: "FULL_CONTROL"}}) {
+		return false, newNotImplementedError("Only the ACLs private and public-read are implemented.")
+	}
+	return len(otherGrants) < len(document.Grants), nil
 }
 
 // changeVisibility also reports whether it found the object's previous reference live.
@@ -111,7 +135,7 @@ func (b *backend) GetObjectAcl( //nolint:revive
 		Grants: []grant{{grantee{Schema: schema, Type: "CanonicalUser", ID: bucket.Owner}, "FULL_CONTROL"}},
 	}
 	if object.IsPublic {
-		allUsers := grantee{Schema: schema, Type: "Group", URI: "http://acs.amazonaws.com/groups/global/AllUsers"}
+		allUsers := grantee{Schema: schema, Type: "Group", URI: allUsersURI}
 		document.Grants = append(document.Grants, grant{allUsers, "READ"})
 	}
 	encoded, err := xml.Marshal(document)

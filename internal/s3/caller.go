@@ -58,8 +58,8 @@ func (r *request) startKeepAlive(ctx context.Context) (stop func()) {
 }
 
 // startKeepAlive sends further bytes of the status line while the cluster stores an upload or reads the source of a copy,
-// until stop is called. With acceptsInterimResponses, it completes them to such a response when they run out, and starts
-// another status line.
+// or the catalog deletes many objects, until stop is called. With acceptsInterimResponses, it completes them to such a response
+// when they run out, and starts another status line.
 func startKeepAlive(ctx context.Context, connection clientConnection, acceptsInterimResponses bool) (stop func()) {
 	probeCount := 0
 	return startKeepAliveTimer(ctx, func(ctx context.Context) {

@@ -60,7 +60,7 @@ func (b *backend) openObject(
 	ctx context.Context, object *catalog.Object, offset, length int64,
 ) (io.ReadCloser, error) {
 	if length == 0 {
-		return http.NoBody, nil
+		return http.NoBody, b.checkBlobReadable(ctx, object)
 	}
 	d := &download{
 		backend: b, object: object, connection: getRequest(ctx).RequestCtx().Conn(), cluster: b.getClient(ctx),

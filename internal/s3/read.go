@@ -153,17 +153,23 @@ func (b *backend) GetObject(ctx context.Context, input *s3.GetObjectInput) (outp
 			output.Body, err = b.openObject(ctx, object, s.offset, s.length)
 		} else if getErrorResponse(err).StatusCode() == http.StatusNotModified {
 			// A cache must not keep its copy of a blocked or deleted blob.
-			release, err := b.readSilence.runRequest(b.ctx, func(readContext context.Context) error {
-				_, err := b.getReadClient(ctx).Stat(readContext, object.BlobID, getReadOption(object))
+			if err := b.checkBlobReadable(ctx, object); err != nil {
 				return err
-			})
-			if release(); err != nil {
-				return b.translateGatewayError(err)
 			}
 		}
 		return err
 	})
 	return output, err
+}
+
+// checkBlobReadable fails if the blob of object is blocked or deleted.
+func (b *backend) checkBlobReadable(ctx context.Context, object *catalog.Object) error {
+	release, err := b.readSilence.runRequest(b.ctx, func(readContext context.Context) error {
+		_, err := b.getReadClient(ctx).Stat(readContext, object.BlobID, getReadOption(object))
+		return err
+	})
+	release()
+	return b.translateGatewayError(err)
 }
 
 // HeadObject reads only the catalog.

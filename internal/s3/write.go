@@ -12,6 +12,7 @@ import (
 	versity "github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/presence"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
@@ -140,20 +141,47 @@ func (b *backend) prepareDeletion(
 	if err != nil || !isOwner(ctx, bucket) {
 		return nil, err // deleteObject refuses each target of another owner.
 	}
+	prepared := make([]preparedKey, len(targets))
+	if err := visitTargets(targets, func(index int, target types.ObjectIdentifier) (err error) {
+		if prepared[index].order, err = b.getWriteOrder(ctx, bucket, *target.Key, true); err != nil {
+			return err
+		}
+		current, err := b.Catalog.FindObject(b.ctx, bucket, *target.Key)
+		if current != nil {
+			prepared[index].reference = current.Reference
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
 	keys := map[string]preparedKey{}
-	for _, target := range targets {
-		var key preparedKey
-		if key.order, err = b.getWriteOrder(ctx, bucket, *target.Key, true); err != nil {
-			return nil, err
-		}
-		if current, err := b.Catalog.FindObject(b.ctx, bucket, *target.Key); err != nil {
-			return nil, err
-		} else if current != nil {
-			key.reference = current.Reference
-		}
-		keys[*target.Key] = key
+	for index, target := range targets {
+		keys[*target.Key] = prepared[index]
 	}
 	return keys, b.confirmCaller(ctx)
+}
+
+const (
+	// minTargetChunkSize exceeds presence.MaxConfirmationCount, so that no two targets confirm their caller concurrently.
+	minTargetChunkSize = 50
+	// maxTargetChunkCount leaves other requests most of the catalog's connections.
+	maxTargetChunkCount = 4
+)
+
+// visitTargets calls visit for each target until one call fails. It visits chunks of them concurrently, since each target
+// takes about 15 round trips to the catalog.
+func visitTargets(targets []types.ObjectIdentifier, visit func(index int, target types.ObjectIdentifier) error) error {
+	group, ctx := errgroup.WithContext(context.Background())
+	chunkSize := max(minTargetChunkSize, (len(targets)+maxTargetChunkCount-1)/maxTargetChunkCount)
+	for start := 0; start < len(targets); start += chunkSize {
+		group.Go(func() (err error) {
+			for index := start; index < min(start+chunkSize, len(targets)) && err == nil && ctx.Err() == nil; index++ {
+				err = visit(index, targets[index])
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // deleteObject calls confirmCaller for an object other than the one that prepareDeletion has found.
@@ -204,25 +232,37 @@ func (b *backend) DeleteObjects(
 	targets := input.Delete.Objects
 	var keys map[string]preparedKey
 	for remainingCount := presence.MaxConfirmationCount; len(targets) > 0; {
-		confirmCaller := b.getWriter(ctx).confirmCaller
+		confirmCaller, stopKeepAlive := b.getWriter(ctx).confirmCaller, func() {}
 		if isFirst := remainingCount == presence.MaxConfirmationCount; isFirst || len(targets) > remainingCount {
 			var err error
 			if keys, err = b.prepareDeletion(ctx, *input.Bucket, targets...); err != nil {
 				return result, err
 			}
 			confirmCaller = func() error { return catalog.ErrObjectChanged }
-			remainingCount--
+			if remainingCount--; isFirst {
+				stopKeepAlive = getRequest(ctx).startKeepAlive(b.ctx)
+			}
+		}
+		failures := make([]error, len(targets))
+		err := visitTargets(targets, func(index int, target types.ObjectIdentifier) error {
+			err := b.deleteObject(ctx, *input.Bucket, target, keys[*target.Key], confirmCaller)
+			if failures[index] = err; err == nil {
+				b.Logger.Info("deleted", "path", "/"+*input.Bucket+"/"+*target.Key, "owner", getAccount(ctx).Access)
+			} else if getErrorResponse(err).StatusCode() >= http.StatusInternalServerError {
+				return err
+			}
+			return nil
+		})
+		if stopKeepAlive(); err != nil {
+			return result, err
 		}
 		var deferred []types.ObjectIdentifier
-		for _, target := range targets {
-			switch err := b.deleteObject(ctx, *input.Bucket, target, keys[*target.Key], confirmCaller); {
+		for index, target := range targets {
+			switch err := failures[index]; {
 			case err == nil:
 				result.Deleted = append(result.Deleted, types.DeletedObject{Key: target.Key, VersionId: target.VersionId})
-				b.Logger.Info("deleted", "path", "/"+*input.Bucket+"/"+*target.Key, "owner", getAccount(ctx).Access)
 			case errors.Is(err, catalog.ErrObjectChanged) && remainingCount > 0:
 				deferred = append(deferred, target)
-			case getErrorResponse(err).StatusCode() >= http.StatusInternalServerError:
-				return result, err
 			default:
 				result.Error = append(result.Error, s3err.ObjectDeleteError(target.Key, target.VersionId, err))
 			}

@@ -53,3 +53,33 @@ func requireKeysAfterReplacementDuringDeletion(t *testing.T, ifMatch *string, ex
 		require.Equal(t, expectedContentID, b.getContentID(t, *target.Key))
 	}
 }
+
+func TestS3DeletesTheKeysOfALargeRequestConcurrently(t *testing.T) {
+	t.Parallel()
+	s := startPostgresSetup(t)
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	var targets []types.ObjectIdentifier
+	for i := range 201 {
+		targets = append(targets, types.ObjectIdentifier{Key: new(fmt.Sprint(i))})
+	}
+	targets[100].ETag = new("other")
+	for _, key := range []string{"0", "100", "200"} {
+		require.NoError(t, b.putObject(key, []byte("content")))
+	}
+	lock := s.beginTransaction(t, "SELECT 1 FROM objects WHERE object_key = '0' FOR UPDATE")
+	defer lock.Rollback() //nolint:errcheck // It is needed only after a failure.
+	var output *s3.DeleteObjectsOutput
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		output, err = b.DeleteObjects(b.ctx, &s3.DeleteObjectsInput{Bucket: b.name, Delete: &types.Delete{Objects: targets}})
+		result <- err
+	}()
+	waitUntil(t, func(c *assert.CollectT) { require.Equal(c, "NoSuchKey", b.getContentID(c, "200")) })
+	require.NoError(t, lock.Rollback())
+	require.NoError(t, <-result)
+	require.Len(t, output.Deleted, len(targets)-1)
+	require.Len(t, output.Errors, 1)
+	require.Equal(t, "100", *output.Errors[0].Key)
+	require.Equal(t, "NoSuchKey", b.getContentID(t, "0"))
+}

@@ -88,3 +88,15 @@ func requireDownloadOfSizeReset(t *testing.T, acl types.BucketCannedACL, size in
 		}))
 	}, 55*time.Second, 50*time.Millisecond)
 }
+
+func TestS3TakedownAppliesToAnEmptyObject(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	require.NoError(t, b.putObject("key", nil))
+	require.Equal(t, computeID(nil), b.getContentID(t, "key"))
+	s.runOperatorCommand(t, "delete", "--all", computeID(nil))
+	waitUntil(t, func(c *assert.CollectT) { require.Equal(c, "BlobDeleted", b.getContentID(c, "key")) })
+	s.runOperatorCommand(t, "block", computeID(nil))
+	waitUntil(t, func(c *assert.CollectT) { require.Equal(c, "BlobBlocked", b.getContentID(c, "key")) })
+}
