@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
@@ -176,14 +177,28 @@ func (t *term) checkGenesisLocked() error {
 		"'gimbal restore', or start anew with 'gimbal nodes declare-lost %s'", ErrUnavailable, strings.Join(nodes, " "))
 }
 
-// getUndeclaredEmptyNodesLocked returns the members with an empty or old store that are not declared lost.
-func (t *term) getUndeclaredEmptyNodesLocked() (nodes []committee.NodeID) {
+// getUndeclaredEmptyNodesLocked returns the members and unlisted nodes with an empty or old store that are not declared lost.
+func (t *term) getUndeclaredEmptyNodesLocked() []committee.NodeID {
+	var nodes []committee.NodeID
 	for _, member := range t.getMembers(t.current) {
-		s := t.getNodeSessionLocked(member.ID)
-		if s != nil && s.report.Disk.IsRecovering() && s.loss == lossUndeclared && !t.isLostLocked(member.ID) {
-			nodes = append(nodes, member.ID)
+		nodes = append(nodes, member.ID)
+	}
+	return slices.DeleteFunc(append(nodes, t.getUnlistedNodesLocked()...), func(node committee.NodeID) bool {
+		s := t.getNodeSessionLocked(node)
+		return s == nil || !s.report.Disk.IsRecovering() || s.loss != lossUndeclared || t.isLostLocked(node)
+	})
+}
+
+// getUnlistedNodesLocked returns the sorted nodes that have a session and a valid certificate, but are not members.
+// They enrolled in an epoch that the current state lacks.
+func (t *term) getUnlistedNodesLocked() (nodes []committee.NodeID) {
+	for peer, s := range t.sessions {
+		node := committee.NodeID(peer.ID)
+		if peer.Role == identity.RoleNode && !t.isMemberLocked(node) && t.current.checkCredential(s.credential) == nil {
+			nodes = append(nodes, node)
 		}
 	}
+	slices.Sort(nodes)
 	return nodes
 }
 

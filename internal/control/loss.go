@@ -29,7 +29,8 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 	}
 	var recovering []*session
 	declared := change.DeclareLost
-	if recovering, change.DeclareLost, err = t.splitDeclaredLosses(change.DeclareLost); err == nil {
+	unlisted, members := t.splitUnlistedNodes(declared)
+	if recovering, change.DeclareLost, err = t.splitDeclaredLosses(members); err == nil {
 		err = t.validateChange(change)
 	}
 	if err != nil {
@@ -50,7 +51,26 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 			s.loss = lossDeclared
 		}
 	}
+	for _, s := range unlisted {
+		s.loss = lossUnlisted
+	}
 	return change, recovering, nil
+}
+
+// splitUnlistedNodes separates the sessions of unlisted nodes that have reported an empty or old store from the other nodes.
+func (t *term) splitUnlistedNodes(nodes []committee.NodeID) (unlisted []*session, others []committee.NodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	unlistedNodes := t.getUnlistedNodesLocked()
+	for _, node := range nodes {
+		s := t.getNodeSessionLocked(node)
+		if slices.Contains(unlistedNodes, node) && (s.report.Disk.IsRecovering() || s.loss != lossUndeclared) {
+			unlisted = append(unlisted, s)
+		} else {
+			others = append(others, node)
+		}
+	}
+	return unlisted, others
 }
 
 // getAwaitedNodesLocked returns the nodes that would prevent recovery even if those in declared were lost.

@@ -21,6 +21,8 @@ const (
 	lossDeclared
 	// lossRecovered means that the node has recovered since. Another loss needs another declaration.
 	lossRecovered
+	// lossUnlisted is a declaration for a node that is not a member. The node is not informed, since it has no slot to sync.
+	lossUnlisted
 )
 
 // getStoreCounterLocked returns the latest counter that the controllers have seen from node.

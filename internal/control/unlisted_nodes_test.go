@@ -1,0 +1,50 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+// enrollTwoNodes adds n4 and n5 to a cluster of four nodes, and returns the committee that lists them.
+func (c *testCluster) enrollTwoNodes() *committee.Committee {
+	added := committeetest.NewMembers(6)[4:]
+	enrolled := c.applyChange(Change{AddNodes: added})
+	for _, member := range added {
+		c.processes[member.ID] = c.newProcess(identity.Peer{Role: identity.RoleNode, ID: string(member.ID)})
+	}
+	time.Sleep(time.Second)
+	return enrolled
+}
+
+func TestDeclarationMustNameEmptyNodesThatEnrolledAfterTheBackup(t *testing.T) {
+	for _, hasBackup := range []bool{true, false} {
+		runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+			backup := c.getBackup()
+			lost := c.enrollTwoNodes()
+			c.restartOnEmptyDisks(getNodeIDs(0, 6))
+			time.Sleep(15 * time.Second)
+			if hasBackup {
+				requireCall(c, (*Controller).RestoreBackup, backup)
+			}
+			// A node that has stopped since its report is still awaited, and can be declared lost.
+			c.stopNodes(getNodeIDs(5, 6))
+			_, err := retryCall(c, (*Controller).PreviewRotation, RotateRequest{})
+			require.ErrorContains(t, err, "declare-lost n0 n1 n2 n3 n4 n5'")
+			c.forgetLostEpoch(lost)
+			_, err = retryCall(c, (*Controller).ApplyChange, Change{DeclareLost: getNodeIDs(0, 4), IsForced: true})
+			require.ErrorContains(t, err, "recovery also awaits [n4 n5]")
+			_, err = retryCall(c, (*Controller).ApplyChange, Change{DeclareLost: getNodeIDs(0, 7)})
+			require.ErrorContains(t, err, `node "n6" is not a member`)
+			require.False(t, c.controller.Load().term.Load().getSnapshot().isRecovered)
+
+			require.Greater(t, c.applyChange(Change{DeclareLost: getNodeIDs(0, 6)}).Epoch, lost.Epoch)
+			require.False(t, c.processes["n4"].storeReply.Load().IsLossDeclared)
+		})
+	}
+}

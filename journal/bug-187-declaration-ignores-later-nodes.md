@@ -1,0 +1,10 @@
+# Bug 187: `declare-lost` outranked the unmounted disks of nodes that enrolled after the backup
+
+- **Found by** the model tester `operator`, with `operator-declaration-ignores-later-nodes`.
+- **Symptom.** Five later nodes ran on empty mounts. After `restore`, a declaration of the backup's members succeeded. Once the five had their intact disks, 12 of 12 saved blobs got 404.
+- **Cause.** The fixes of bugs 140 and 184 awaited only the members of the restored committee, or without a backup those of `gimbal init`.
+- **Fix.** The leader also awaits each node that has a session and an unrevoked certificate, reports an empty or old store, and is not a member. `status` and the refusal name it,
+  and `declare-lost` accepts the name. That declaration is kept in the session, and is not sent to the node, which has no slot to sync.
+- **Test.** `TestDeclarationMustNameEmptyNodesThatEnrolledAfterTheBackup`, with and without a backup, fails without the fix and passes with it. The script passes.
+- **Cost.** Such a declaration must name those nodes too. No format changes.
+- **Limit.** A later node that has not connected to the leader is in no surviving document, so nothing can await it. The manual says to start such nodes first.
