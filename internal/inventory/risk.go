@@ -47,6 +47,10 @@ func (s *RiskSurvey) isSkipped(node committee.NodeID) bool {
 	return s.FailedNodes[node] != nil && time.Now().Before(s.skippedUntil[node])
 }
 
+func (s *RiskSurvey) recordFailure(node committee.NodeID, err error) {
+	s.FailedNodes[node], s.skippedUntil[node] = err, time.Now().Add(failedNodeRetryDelay)
+}
+
 // ShardCounts counts the shards of a blob that an owner or a source holds.
 type ShardCounts struct {
 	// Served shards are on nodes that serve reads. Old ones are only on old stores, which refuse reads until they sync.
@@ -55,12 +59,17 @@ type ShardCounts struct {
 
 // partitionRisk is the result for one partition.
 type partitionRisk struct {
-	shardCounts                     map[blob.ID]ShardCounts
+	shardCounts map[blob.ID]ShardCounts
+	// unconfirmedListers has the holders that list a blob, if they hold at most f slots and so may all be faulty.
+	unconfirmedListers              map[blob.ID][]committee.NodeID
 	hasSyncedIndex, areIndexesEqual bool
 }
 
 // holderListing is what one owner or source has of a partition.
 type holderListing struct {
+	node committee.NodeID
+	// slotShards is the shards of which node is an owner or a source.
+	slotShards committee.ShardSet
 	// assumed is the shards that it holds of every blob that is not in listed.
 	assumed              committee.ShardSet
 	listed               map[blob.ID]committee.ShardSet
@@ -119,19 +128,21 @@ func (s *RiskSurvey) checkHolderFormats() error {
 // surveyPartition returns the blobs at risk, or errEpochChanged.
 func (s *RiskSurvey) surveyPartition(ctx context.Context, partition int) (partitionRisk, error) {
 	first, err := s.findCandidates(ctx, partition)
-	if err != nil || len(first.shardCounts) == 0 || first.areIndexesEqual && !s.hasSources(partition) {
+	needsRecords := !first.areIndexesEqual || len(first.unconfirmedListers) > 0
+	if err != nil || len(first.shardCounts) == 0 || !needsRecords && !s.hasSources(partition) {
 		return first, err
 	}
 	var isLive map[blob.ID]bool
-	if !first.areIndexesEqual {
-		isLive = s.mergeIndexes(ctx, partition)
+	if needsRecords {
+		isLive = s.mergeIndexes(ctx, partition, first.unconfirmedListers)
 	}
 	// The second count excludes the blobs whose commit or handover was in flight during the first.
 	second, err := s.findCandidates(ctx, partition)
 	maps.DeleteFunc(second.shardCounts, func(id blob.ID, _ ShardCounts) bool {
 		_, isCandidate := first.shardCounts[id]
 		hasLiveRecord, hasRecord := isLive[id]
-		return !isCandidate || hasRecord && !hasLiveRecord
+		isUnconfirmed := first.unconfirmedListers[id] != nil && second.unconfirmedListers[id] != nil
+		return !isCandidate || !hasLiveRecord && (hasRecord || isUnconfirmed)
 	})
 	second.hasSyncedIndex = second.hasSyncedIndex && first.hasSyncedIndex
 	return second, err
@@ -147,8 +158,9 @@ func (s *RiskSurvey) hasSources(partition int) bool {
 }
 
 // mergeIndexes returns, for each blob with a record, whether it is live. A holder that is behind lists deleted blobs
-// too. Without a quorum, the indexes in reach must do.
-func (s *RiskSurvey) mergeIndexes(ctx context.Context, partition int) map[blob.ID]bool {
+// too. Without a quorum, the indexes in reach must do. If the owners have no record of a blob in listers, it also reads
+// the indexes of that blob's listers, which may be sources. A lister that cannot send a valid index counts as failed.
+func (s *RiskSurvey) mergeIndexes(ctx context.Context, partition int, listers map[blob.ID][]committee.NodeID) map[blob.ID]bool {
 	merged := &mergedIndex{endpoint: s.Endpoint, committee: s.Committee, partition: partition, failedNodes: &sync.Map{}}
 	for node, err := range s.FailedNodes {
 		if s.isSkipped(node) {
@@ -156,8 +168,29 @@ func (s *RiskSurvey) mergeIndexes(ctx context.Context, partition int) map[blob.I
 		}
 	}
 	_ = merged.mergeOwners(ctx)
+	isLive, isRequested := s.evaluateRecords(merged.index.Records), map[committee.NodeID]bool{}
+	for id, nodes := range listers {
+		for _, node := range nodes {
+			if _, hasRecord := isLive[id]; hasRecord || isRequested[node] {
+				continue
+			}
+			isRequested[node] = true
+			member, _ := s.Committee.GetMember(node)
+			if _, err := merged.mergeNode(ctx, member); err != nil {
+				s.recordFailure(node, err)
+			}
+		}
+	}
+	if len(isRequested) == 0 {
+		return isLive
+	}
+	return s.evaluateRecords(merged.index.Records)
+}
+
+// evaluateRecords returns, for each blob in the sorted records, whether it is live.
+func (s *RiskSurvey) evaluateRecords(records []blob.Record) map[blob.ID]bool {
 	isLive, now := map[blob.ID]bool{}, s.getTime()
-	_ = visitCurrentRecords(merged.index.Records, func(record blob.Record) error {
+	_ = visitCurrentRecords(records, func(record blob.Record) error {
 		if !record.IsReservation {
 			isLive[record.ID] = isLive[record.ID] || record.IsLive(now)
 		}
@@ -174,7 +207,7 @@ func (s *RiskSurvey) findCandidates(ctx context.Context, partition int) (partiti
 			holders[node] = holders[node].With(shard)
 		}
 	}
-	listings, err := s.listHolders(ctx, partition, holders)
+	listings, err := s.listHolders(ctx, partition, holders, false)
 	var assumed committee.ShardSet
 	for _, listing := range listings {
 		if !listing.isStoreOld {
@@ -183,10 +216,7 @@ func (s *RiskSurvey) findCandidates(ctx context.Context, partition int) (partiti
 	}
 	if err == nil && (assumed.Count() < s.MinShardCount || !haveEqualIndexes(listings)) {
 		// Even a blob that no holder lacks is at risk, or a holder may lack a blob's record too, so all must be listed.
-		for node := range holders {
-			holders[node] = committee.ShardSet{}
-		}
-		listings, err = s.listHolders(ctx, partition, holders)
+		listings, err = s.listHolders(ctx, partition, holders, true)
 	}
 	if err != nil {
 		return partitionRisk{}, err
@@ -201,7 +231,23 @@ func (s *RiskSurvey) findCandidates(ctx context.Context, partition int) (partiti
 		}
 	}
 	maps.DeleteFunc(risk.shardCounts, func(_ blob.ID, counts ShardCounts) bool { return counts.Served >= s.MinShardCount })
+	risk.unconfirmedListers = map[blob.ID][]committee.NodeID{}
+	for id := range risk.shardCounts {
+		if nodes, slotShards := findListers(listings, id); slotShards.Count() <= s.Committee.Params.GetMaxFaulty() {
+			risk.unconfirmedListers[id] = nodes
+		}
+	}
 	return risk, nil
+}
+
+// findListers returns the holders that list blob id, and the shards of their slots.
+func findListers(listings []holderListing, id blob.ID) (nodes []committee.NodeID, slotShards committee.ShardSet) {
+	for _, listing := range listings {
+		if _, isListed := listing.listed[id]; isListed {
+			nodes, slotShards = append(nodes, listing.node), slotShards.Union(listing.slotShards)
+		}
+	}
+	return nodes, slotShards
 }
 
 // haveEqualIndexes reports whether all holders that are synced or list a blob are known to have the same records.
@@ -231,10 +277,10 @@ func countShards(listings []holderListing, id blob.ID) ShardCounts {
 	return ShardCounts{Served: served.Count(), Old: old.Subtract(served).Count()}
 }
 
-// listHolders asks each holder for the blobs that lack one of its shards, or for all if it is given none.
+// listHolders asks each holder for the blobs that lack one of its shards, or for all if listsAll is set.
 // If one has a newer committee, it adopts that and returns errEpochChanged.
 func (s *RiskSurvey) listHolders(
-	ctx context.Context, partition int, holders map[committee.NodeID]committee.ShardSet,
+	ctx context.Context, partition int, holders map[committee.NodeID]committee.ShardSet, listsAll bool,
 ) (listings []holderListing, _ error) {
 	maps.DeleteFunc(holders, func(node committee.NodeID, _ committee.ShardSet) bool { return s.isSkipped(node) })
 	// All holders get one time, or a blob that expires meanwhile would seem to lack shards.
@@ -243,11 +289,15 @@ func (s *RiskSurvey) listHolders(
 	var waitGroup sync.WaitGroup
 	for node, shards := range holders {
 		waitGroup.Go(func() {
-			listing, err := s.listHolder(ctx, node, wire.HoldingsRequest{Partition: partition, Complete: shards, Clock: clock})
+			request := wire.HoldingsRequest{Partition: partition, Clock: clock}
+			if !listsAll {
+				request.Complete = shards
+			}
+			listing, err := s.listHolder(ctx, node, shards, request)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
-				s.FailedNodes[node], s.skippedUntil[node] = err, time.Now().Add(failedNodeRetryDelay)
+				s.recordFailure(node, err)
 			} else {
 				listings = append(listings, listing)
 			}
@@ -294,10 +344,12 @@ func (s *RiskSurvey) fetchCommittee(ctx context.Context, member committee.Member
 }
 
 func (s *RiskSurvey) listHolder(
-	ctx context.Context, node committee.NodeID, request wire.HoldingsRequest,
+	ctx context.Context, node committee.NodeID, slotShards committee.ShardSet, request wire.HoldingsRequest,
 ) (holderListing, error) {
 	member, _ := s.Committee.GetMember(node)
-	listing := holderListing{assumed: request.Complete, listed: map[blob.ID]committee.ShardSet{}, isSynced: true}
+	listing := holderListing{
+		node: node, slotShards: slotShards, assumed: request.Complete, listed: map[blob.ID]committee.ShardSet{}, isSynced: true,
+	}
 	for range maxPageCount {
 		callContext, cancel := context.WithTimeout(ctx, pageTimeout)
 		part, err := s.Endpoint.Call(callContext, wire.GetTarget(member), rpc.Request{
@@ -323,7 +375,7 @@ func (s *RiskSurvey) listHolder(
 			listing.assumed, listing.isSynced = committee.ShardSet{}, false
 		}
 		for _, holding := range page.Holdings {
-			listing.listed[holding.ID] = holding.Shards
+			listing.listed[holding.ID] = holding.Shards.Intersect(slotShards)
 		}
 		if request.After = page.Next; page.Next == nil {
 			return listing, nil

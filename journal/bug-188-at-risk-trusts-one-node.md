@@ -1,0 +1,11 @@
+# Bug 188: one lying node decided what `at-risk` printed
+
+- **Found by** the model tester `chronicle`, with `chronicle-at-risk-trusts-one-node`. The lying node was a mock, built from `gimbal-lab node`.
+- **Symptom.** The command printed a blob that never existed. With 3 of 10 shards up it omitted 4 of 4 unreadable blobs, for which one node claimed every shard.
+- **Cause.** The survey took each holding's shards as sent, and kept a candidate that had no verified record.
+- **Fix.** A holding counts only for the slots of its sender. A blob that the holders of at most `f` shards list needs a verified live record. If the owners have none, the survey
+  reads the listers' own indexes, so that a blob that only a source knows still appears. A lister that then sends no valid index counts as empty, with the usual warning.
+- **Test.** `TestSurveyIgnoresShardsOutsideAHoldersSlots` and `TestSurveyOmitsABlobThatOneHolderListsWithoutARecord` fail without the fix and pass with it.
+  `TestSurveyListsABlobWhoseRecordOnlyASourceHas` guards against omissions. The script passes.
+- **Cost.** A partition with such a blob costs one merge of its indexes and a second count.
+- **Limit.** No pair is read, so a node can still misstate its own shards, and claim a synced index.
