@@ -46,6 +46,9 @@ type Change struct {
 	// IsForced accepts a change that would stop reads or writes, fill a disk, or end a node's maintenance, and the
 	// revocation of an unknown admin.
 	IsForced bool `json:"force,omitempty"`
+
+	// namesUnlistedNode means that DeclareLost named a node that can gain slots only after the recovery, by enrolling again.
+	namesUnlistedNode bool
 }
 
 // ChangeResult names the first epoch known to include a Change.
@@ -154,7 +157,7 @@ func (t *term) queueChange(next *snapshot, change Change) error {
 // canApplyWithoutPlan reports whether change may take effect in an epoch that moves no slot, after failedPlan of next.
 func (t *term) canApplyWithoutPlan(next *snapshot, change Change, failedPlan epochPlan) bool {
 	if len(change.DeclareLost) > 0 {
-		return t.hasReceiverAwaitingEpoch(next, failedPlan.cluster)
+		return change.namesUnlistedNode || t.hasReceiverAwaitingEpoch(next, failedPlan.cluster)
 	}
 	if moving := change.getMovingNodes(); len(moving) > 0 {
 		// A revocation must not wait for a node that can gain the slots.

@@ -30,6 +30,7 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 	var recovering []*session
 	declared := change.DeclareLost
 	unlisted, members := t.splitUnlistedNodes(declared)
+	change.namesUnlistedNode = len(unlisted) > 0
 	if recovering, change.DeclareLost, err = t.splitDeclaredLosses(members); err == nil {
 		err = t.validateChange(change)
 	}
@@ -144,7 +145,8 @@ func (t *term) validateChange(change Change) error {
 		return slices.Contains(change.DeclareLost, member.ID)
 	})}
 	if _, err := remaining.planFirstEpoch(1); err != nil {
-		return newInvalidError("%v", err)
+		return newInvalidError("%v; without a backup, only the members from 'gimbal init' can start anew: start one of them, "+
+			"run 'gimbal restore', or create another cluster with 'gimbal init'", err)
 	}
 	return nil
 }

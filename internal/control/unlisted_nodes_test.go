@@ -48,3 +48,28 @@ func TestDeclarationMustNameEmptyNodesThatEnrolledAfterTheBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreSucceedsAfterEveryMemberOfTheBackupWasReplaced(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		backup := c.getBackup()
+		lost := c.enrollTwoNodes()
+		c.restartOnEmptyDisks(getNodeIDs(4, 6))
+		time.Sleep(15 * time.Second)
+		declaration := Change{DeclareLost: getNodeIDs(0, 6), IsForced: true}
+		_, err := retryCall(c, (*Controller).ApplyChange, declaration)
+		require.ErrorContains(t, err, "run 'gimbal restore', or create another cluster")
+
+		requireCall(c, (*Controller).RestoreBackup, backup)
+		c.forgetLostEpoch(lost)
+		require.Greater(t, c.applyChange(declaration).Epoch, lost.Epoch)
+		// No running node is a member yet, so the next leader must recover from its own store.
+		c.restartController(c.store)
+		c.applyChange(Change{AddNodes: committeetest.NewMembers(6)[4:]})
+		for _, node := range getNodeIDs(4, 6) {
+			c.processes[node].editHeartbeat.Store(nil)
+		}
+		time.Sleep(time.Second)
+		activated := c.applyChange(Change{Activate: getNodeIDs(4, 6)})
+		require.Equal(t, testParams.ShardCount*testParams.PartitionCount, activated.GetSlotCount("n4")+activated.GetSlotCount("n5"))
+	})
+}
