@@ -22,13 +22,16 @@
   Behind HAProxy 2.6 with its defaults, 59 of 72 cancelled uploads of 1 KB to 30 MiB undid the next request before, and 4 after. Those four were cancelled
   without any delay after their last byte, on an overloaded machine. 400 concurrent writes and deletions of one key all succeeded.
 - **Test:** `test/e2e/s3_write_order_test.go`, `internal/s3/catalog/write_order_test.go`, `TestS3DeletionOfManyObjectsKeepsLaterOverwrites`.
-- **Cost:** Two queries and one row per write, not timed. The deletion of an absent key now writes to the catalog. Of two concurrent writes, the one that
+- **Follow-up:** The model tester `lease` found three defects in that fix. An overwrite during a request's key check, or while DeleteObjects read its keys, raised
+  that request's sequence: the highest sequence at its arrival now limits that (`TestOverwriteBetweenArrivalAndGetWriteOrderMakesAWriteObsolete`). The deletion
+  of a key of 3,000 bytes got 503 on PostgreSQL (`TestDeletionOfAnOverlongKeySucceeds`). The log did not mark a skipped write. See also bug 3030.
+- **Cost:** Three queries and one row per write, not timed. The deletion of an absent key now writes to the catalog. Of two concurrent writes, the one that
   arrived last remains, not the one that finished last. A conditional write can get 409 `ConditionalRequestConflict`. 253fbd9 ignores the table, so its writes are not ordered.
 - **Open:** Behind such a proxy, an abandoned request can still undo a later one in these cases:
   - The later one is conditional, a copy onto its own key or a change of ACL (`TestS3WriteAbandonedBehindAProxyDoesNotUndoALaterConditionalOne`, expected to
     fail). It has seen the key without the earlier write, which therefore must follow it or fail. Failing would also hit every live write in that position, and a
     slow upload would never succeed beside frequent conditional writes.
   - The abandoned one is a change of ACL or a part. Those have no sequence.
-  - The abandoned one arrives second, because it waited in the proxy or in the socket of a paused instance, or by the instances' clocks. It then also wins
+  - The abandoned one arrives second, because it waited in the proxy or in the socket of a paused instance, or for its first query of the catalog, or by the instances' clocks. It then also wins
     if it commits first. Only `X-Amz-Date` has the client's order, with a resolution of 1 s, and not in presigned URLs.
 - **Rejected:** Skipping every write whose key has changed since its arrival would skip the later write whenever the abandoned one commits first.

@@ -82,7 +82,8 @@ func (b *backend) CompleteMultipartUpload(
 			defer b.completions.Delete(c.completionKey)
 			b.finishCompletion(c, b.runCompletion(c))
 			// The line of a slow request is logged before its outcome is known.
-			b.Logger.Info("completion", "path", "/"+c.bucket.Name+"/"+c.upload.Key, "blob_id", c.blobID, "error", c.err)
+			b.Logger.Info("completion", "path", "/"+c.bucket.Name+"/"+c.upload.Key, "blob_id", c.blobID, "error", c.err,
+				"is_skipped", c.object.IsSkipped)
 		})
 	}
 	c.raiseSequence(order.Sequence) // The commit follows a probe, which a request answers only after this.

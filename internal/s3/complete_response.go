@@ -70,6 +70,7 @@ func (b *backend) waitForCompletion(
 		return output, c.err
 	}
 	r.Set(blobIDHeader, c.object.BlobID.String())
+	r.isSkipped = c.object.IsSkipped
 	return c.getResult(), nil
 }
 

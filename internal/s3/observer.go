@@ -68,6 +68,9 @@ func (o *observer) Log(ctx fiber.Ctx, err error, _ []byte, meta s3log.LogMeta) {
 		"client", ctx.IP(), "blob_id", string(ctx.Response().Header.Peek(blobIDHeader)), "request_id", requestID,
 		"total_ms", time.Since(ctx.RequestCtx().Time()).Milliseconds(),
 	}
+	if r != nil && r.isSkipped {
+		attributes = append(attributes, "is_skipped", true)
+	}
 	if level == slog.LevelWarn {
 		attributes = append(attributes, "error", err)
 	}

@@ -33,7 +33,10 @@ var errHandlerPanicked = errors.New("the handler panicked")
 // request is the state of one request. Its strings, and those that versitygw passes, alias reused buffers.
 type request struct {
 	fiber.Ctx
-	arrivalTime time.Time
+	// arrival is set unless the request is a read or a preflight.
+	arrival catalog.Arrival
+	// isSkipped is set if the request succeeds without effect, because its write is obsolete.
+	isSkipped bool
 	// bucket is the latest that the request has looked up. versitygw asks for it several times.
 	bucket *catalog.Bucket
 	// object is the one in the path of a read, if it came with bucket and has not been used.
@@ -76,7 +79,7 @@ func (r *request) Close() error {
 
 // handleRequest runs around versitygw's handlers, for every request.
 func (b *backend) handleRequest(ctx fiber.Ctx) error {
-	r := &request{Ctx: ctx, arrivalTime: time.Now(), activeCount: &b.activeRequestCount}
+	r := &request{Ctx: ctx, activeCount: &b.activeRequestCount}
 	r.activeCount.Add(1)
 	ctx.Locals(requestKey{}, r)
 	// fasthttp keeps the end of a response in its buffer while a pipelined request waits, unless the handler has set a
@@ -122,6 +125,9 @@ func (b *backend) routeRequest(r *request) error {
 	defer b.handlers.Release(1)
 	if err := cmp.Or(r.checkQuery(), r.checkWriteHeaders()); err != nil {
 		return b.refuseRequest(r, err)
+	}
+	if !r.isRead() && r.Method() != http.MethodOptions {
+		r.arrival = b.Catalog.RecordArrival(b.ctx)
 	}
 	if err := b.waitForWriteAuthentication(r); err != nil {
 		return b.refuseRequest(r, err)

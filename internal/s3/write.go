@@ -59,7 +59,7 @@ func (b *backend) checkCurrentObject(bucket *catalog.Bucket, key string, check c
 }
 
 func (b *backend) getWriteOrder(ctx context.Context, bucket *catalog.Bucket, key string, isOverwrite bool) (catalog.WriteOrder, error) {
-	return b.Catalog.GetWriteOrder(b.ctx, bucket, key, getRequest(ctx).arrivalTime, isOverwrite)
+	return b.Catalog.GetWriteOrder(b.ctx, bucket, key, getRequest(ctx).arrival, isOverwrite)
 }
 
 // prepareWrite returns the caller's bucket, and the object that the request describes, without its content.
@@ -90,6 +90,7 @@ func (b *backend) putObject(
 	})
 	if err == nil {
 		getRequest(ctx).Set(blobIDHeader, object.BlobID.String())
+		getRequest(ctx).isSkipped = object.IsSkipped
 	}
 	return err
 }
@@ -187,20 +188,21 @@ func visitTargets(targets []types.ObjectIdentifier, visit func(index int, target
 // deleteObject calls confirmCaller for an object other than the one that prepareDeletion has found.
 func (b *backend) deleteObject(
 	ctx context.Context, bucketName string, target types.ObjectIdentifier, key preparedKey, confirmCaller func() error,
-) error {
+) (isSkipped bool, _ error) {
 	bucket, err := b.getOwnedBucket(ctx, bucketName)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if err := checkVersionID(*target.Key, target.VersionId); err != nil {
-		return err
+		return false, err
 	}
 	conditions := versity.ObjectDeletePreconditions{
 		IfMatch: target.ETag, IfMatchLastModTime: target.LastModifiedTime, IfMatchSize: target.Size,
 	}
 	key.order.IsOverwrite = conditions == versity.ObjectDeletePreconditions{}
-	return b.Catalog.DeleteObject(b.ctx, bucket, *target.Key, key.order, func(current *catalog.Object) error {
-		if current == nil {
+	isChecked := false // An obsolete deletion succeeds only without the check.
+	err = b.Catalog.DeleteObject(b.ctx, bucket, *target.Key, key.order, func(current *catalog.Object) error {
+		if isChecked = true; current == nil {
 			return nil
 		}
 		if current.Reference != key.reference {
@@ -210,6 +212,7 @@ func (b *backend) deleteObject(
 		}
 		return versity.EvaluateObjectDeletePreconditions(current.ETag, current.ModifiedAt, current.Size, conditions)
 	})
+	return err == nil && !isChecked, err
 }
 
 func (b *backend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
@@ -219,7 +222,7 @@ func (b *backend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput)
 	}
 	keys, err := b.prepareDeletion(ctx, *input.Bucket, target)
 	if err == nil {
-		err = b.deleteObject(ctx, *input.Bucket, target, keys[*target.Key], b.getWriter(ctx).confirmCaller)
+		getRequest(ctx).isSkipped, err = b.deleteObject(ctx, *input.Bucket, target, keys[*target.Key], b.getWriter(ctx).confirmCaller)
 	}
 	return &s3.DeleteObjectOutput{}, err
 }
@@ -245,9 +248,9 @@ func (b *backend) DeleteObjects(
 		}
 		failures := make([]error, len(targets))
 		err := visitTargets(targets, func(index int, target types.ObjectIdentifier) error {
-			err := b.deleteObject(ctx, *input.Bucket, target, keys[*target.Key], confirmCaller)
+			isSkipped, err := b.deleteObject(ctx, *input.Bucket, target, keys[*target.Key], confirmCaller)
 			if failures[index] = err; err == nil {
-				b.Logger.Info("deleted", "path", "/"+*input.Bucket+"/"+*target.Key, "owner", getAccount(ctx).Access)
+				b.Logger.Info("deleted", "path", "/"+*input.Bucket+"/"+*target.Key, "owner", getAccount(ctx).Access, "is_skipped", isSkipped)
 			} else if getErrorResponse(err).StatusCode() >= http.StatusInternalServerError {
 				return err
 			}

@@ -6,11 +6,13 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -56,6 +58,7 @@ func TestS3WriteAbandonedBehindAProxyDoesNotUndoALaterOne(t *testing.T) {
 			require.Equal(t, computeID(later), b.getContentID(t, "key"))
 		}
 		s.waitUntilPrivateByID(t, "abandoned")
+		require.Regexp(t, "operation=s3_PutObject .*blob_id="+computeID([]byte("abandoned"))+" .*is_skipped=true", s.server.process.getOutput())
 
 		for condition, expectedStatus := range map[string]int{"": http.StatusOK, "*": http.StatusConflict} {
 			finishAbandoned := s.abandonBehindProxy(t, s.signRequest(t, http.MethodPut, "/bucket/absent", "abandoned", "If-None-Match", condition))
@@ -111,4 +114,21 @@ func TestS3ConcurrentOverwritesSucceedAndLeaveOneReference(t *testing.T) {
 	s.server.waitUntilCollected(t)
 	require.Contains(t, contentIDs, b.getContentID(t, "key"))
 	require.Len(t, s.listReferences(t, t), 1)
+}
+
+// rclone deletes the key if it finds another object after its upload.
+func TestS3UploadReplacesAWriteThatEndsBeforeItsBody(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 3030)
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	// The body exceeds the sockets' buffers, so sendBytes returns only after the server has begun to read it.
+	content := strings.Repeat("s", 64<<20)
+	request := encodeRequest(t, s.signRequest(t, http.MethodPut, "/bucket/key", content))
+	connection := s.server.sendBytes(t, request[:len(request)-1])
+	require.NoError(t, b.putObject("key", []byte("other")))
+	_, err := connection.Write(request[len(request)-1:])
+	require.NoError(t, err)
+	receiveResponse(t, connection).requireStatus(t, http.StatusOK)
+	require.Equal(t, computeID([]byte(content)), b.getContentID(t, "key"))
 }

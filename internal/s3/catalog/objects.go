@@ -31,6 +31,8 @@ type Object struct {
 	IsRepair bool `json:"-"`
 	// Order is that of the write that commits the object. It is not stored with it.
 	Order WriteOrder `json:"-"`
+	// IsSkipped is set by a commit that has no effect, because the write is obsolete.
+	IsSkipped bool `json:"-"`
 	Details
 }
 

@@ -13,7 +13,8 @@ import (
 
 // ErrObjectChanged means that another request has changed an object during a change of its visibility, or a copy onto its own key.
 var ErrObjectChanged = s3err.APIError{
-	Code: "OperationAborted", Description: "The object changed during the request.", HTTPStatusCode: http.StatusConflict,
+	Code: "OperationAborted", Description: "The object changed during the request, or the request's reservation expired.",
+	HTTPStatusCode: http.StatusConflict,
 }
 
 // A change of visibility replaces the reference s3/NAME with s3/NAME/1, s3/NAME/2 and so on, so that a restored

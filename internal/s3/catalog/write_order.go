@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"math"
 	"net/http"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // immediately before that one.
 //
 // That is linearizable with any clocks, because a Sequence exceeds those of all overwrites that committed before
-// GetWriteOrder. The clocks only decide which of two concurrent writes remains.
+// RecordArrival. The clocks only decide which of two concurrent writes remains.
 
 const (
 	// overwriteRetention is how long an overwrite makes earlier writes obsolete.
@@ -36,12 +37,27 @@ type WriteOrder struct {
 	IsOverwrite bool
 }
 
-// GetWriteOrder returns the order of a write of key whose request arrived at arrivalTime.
-func (c *Catalog) GetWriteOrder(
-	ctx context.Context, bucket *Bucket, key string, arrivalTime time.Time, isOverwrite bool,
-) (WriteOrder, error) {
+// Arrival describes the start of a request.
+type Arrival struct {
+	time time.Time
+	// maxSequence is at least the Sequence of each overwrite of any key that had committed by then.
+	maxSequence int64
+}
+
+// RecordArrival returns the Arrival of a request that begins now. Later overwrites do not raise its Sequence, however long it
+// takes to reach GetWriteOrder. If the query fails, they do.
+func (c *Catalog) RecordArrival(ctx context.Context) Arrival {
+	arrival := Arrival{time.Now(), math.MaxInt64}
+	if sequence, err := queryRow[number](ctx, c, nil, "SELECT coalesce(max(sequence), 0) FROM overwrites"); err == nil {
+		arrival.maxSequence = int64(*sequence)
+	}
+	return arrival
+}
+
+// GetWriteOrder returns the order of a write of key whose request has arrival.
+func (c *Catalog) GetWriteOrder(ctx context.Context, bucket *Bucket, key string, arrival Arrival, isOverwrite bool) (WriteOrder, error) {
 	latest, err := getOverwriteSequence(ctx, c, bucket, key)
-	return WriteOrder{max(arrivalTime.UnixNano(), latest+1), isOverwrite}, err
+	return WriteOrder{max(arrival.time.UnixNano(), min(latest, arrival.maxSequence)+1), isOverwrite}, err
 }
 
 // getOverwriteSequence returns the Sequence of the latest overwrite of key, or 0.
@@ -56,7 +72,7 @@ func getOverwriteSequence(ctx context.Context, source querier, bucket *Bucket, k
 
 // orderWrite reports whether a write is obsolete, and otherwise records it if it is an overwrite.
 func (t *transaction) orderWrite(bucket *Bucket, key string, order WriteOrder) (isObsolete bool, _ error) {
-	if order.Sequence == 0 {
+	if order.Sequence == 0 || len(key) > MaxKeySize { // Such a key has no object, and may exceed the limit of an index.
 		return false, nil
 	}
 	if latest, err := getOverwriteSequence(t.ctx, t, bucket, key); err != nil {
@@ -73,6 +89,7 @@ func (t *transaction) orderWrite(bucket *Bucket, key string, order WriteOrder) (
 // skipPut ends the obsolete write of object, and makes its reference due. One that is no overwrite fails.
 func (t *transaction) skipPut(bucket *Bucket, object *Object, check Precondition) error {
 	if object.Order.IsOverwrite {
+		object.IsSkipped = true
 		return t.runStatement("UPDATE unused_references SET is_claimed = TRUE, due_at = $1 WHERE reference = $2", time.Now(), object.Reference)
 	}
 	current, err := findObject(t.ctx, t, bucket, object.Key)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"crypto/rand"
 	"errors"
 	"testing"
 	"time"
@@ -11,7 +12,9 @@ import (
 func (f fixture) beginWrite(t *testing.T, arrivalTime time.Time, isOverwrite bool) *Object {
 	object := f.reserveObject(t, "key", time.Hour)
 	var err error
-	object.Order, err = f.GetWriteOrder(t.Context(), f.bucket, "key", arrivalTime, isOverwrite)
+	arrival := f.RecordArrival(t.Context())
+	arrival.time = arrivalTime
+	object.Order, err = f.GetWriteOrder(t.Context(), f.bucket, "key", arrival, isOverwrite)
 	require.NoError(t, err)
 	return object
 }
@@ -65,5 +68,25 @@ func TestOverwriteExpires(t *testing.T) {
 		sequence, err := getOverwriteSequence(t.Context(), f.Catalog, f.bucket, "key")
 		require.NoError(t, err)
 		require.Zero(t, sequence)
+	})
+}
+
+func TestOverwriteBetweenArrivalAndGetWriteOrderMakesAWriteObsolete(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		arrival, earlier := f.RecordArrival(t.Context()), f.reserveObject(t, "key", time.Hour)
+		later := f.beginWrite(t, time.Now().Add(time.Second), true)
+		f.requireCommit(t, later, later)
+		var err error
+		earlier.Order, err = f.GetWriteOrder(t.Context(), f.bucket, "key", arrival, true)
+		require.NoError(t, err)
+		f.requireCommit(t, earlier, later)
+	})
+}
+
+func TestDeletionOfAnOverlongKeySucceeds(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		key := make([]byte, 3*MaxKeySize)
+		rand.Read(key)
+		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, string(key), WriteOrder{1, true}, allowChange))
 	})
 }

@@ -1,0 +1,9 @@
+# Bug 3030: rclone deletes a key that was overwritten during its upload (open)
+
+- **Found by:** The model tester `lease`, with `lease-s3-rclone-deletes-later-write`.
+- **Symptom:** Another client overwrote a key during an upload of 6 s. rclone then found that object, reported a corrupt transfer, and deleted the key. It
+  was absent for 5.7 s, until rclone's second attempt had finished.
+- **Cause:** Since the second fix of bug 120, the write that arrived last remains. rclone did the same before, but only after a write between its commit and its check.
+- **Test:** `TestS3UploadReplacesAWriteThatEndsBeforeItsBody`, expected to fail.
+- **Not built:** Ordering an upload by its last byte would bring back bug 120 whenever the end of a cancelled body is still in a socket's buffer. Answering 503
+  would fail ordinary concurrent writers. Bug 120 loses objects without any error or retry, so its fix stays.
