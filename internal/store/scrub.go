@@ -105,7 +105,7 @@ func (s *Store) scrubPartition(ctx context.Context, partition int) error {
 	for groups := range s.batchGroups(pairs, scrubBatchBytes) {
 		startTime := time.Now()
 		state.progress.Segment, state.progress.Offset = groups[0].location.segment, groups[0].location.offset
-		if startTime.Sub(state.savedAt) >= scrubSaveInterval {
+		if startTime.Sub(state.savedAt) >= scrubSaveInterval && s.hasIndexSpace() {
 			s.index.putValue(scrubProgressKey, codec.Marshal(state.progress))
 			state.savedAt = startTime
 		}

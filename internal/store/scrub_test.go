@@ -59,3 +59,25 @@ func TestScrubReturnsToEachPairAfterOnePass(t *testing.T) {
 		})
 	}
 }
+
+func TestScrubSavesItsCursorOnlyWhileTheIndexHasSpace(t *testing.T) {
+	// The reserve is 1 MiB, so both disks refuse new pairs.
+	for availableBytes, expectsSave := range map[int64]bool{512 << 10: true, 64 << 10: false} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.storeBlobs(4, scrubBatchBytes*5/4)
+			rate := float64(f.GetUsage().LiveBytes) / time.Hour.Seconds()
+			f.stopStore()
+			f.availableBytes.Store(availableBytes)
+			opened, err := Open(f.getConfig())
+			require.NoError(t, err)
+			defer func() { require.NoError(t, opened.Close()) }()
+			require.False(t, opened.GetUsage().Writable)
+			opened.scrub.rate = rate
+			require.NoError(t, opened.scrubPairs(t.Context()))
+			require.NoError(t, opened.index.syncChanges())
+			value, err := readValue(opened.index.db.DB, scrubProgressKey)
+			require.NoError(t, err)
+			require.Equal(t, expectsSave, value != nil, "with %d bytes available", availableBytes)
+		})
+	}
+}

@@ -139,6 +139,18 @@ func (s *Store) getReserveBytes() int64 {
 	return s.disk.reserveBytes
 }
 
+// hasIndexSpace reports whether writes succeed and the quarter of the reserve that only the index uses is free. Otherwise
+// an optional index write would consume the space that deletions need.
+func (s *Store) hasIndexSpace() bool {
+	if s.isDiskFailing() {
+		return false
+	}
+	s.disk.mutex.Lock()
+	defer s.disk.mutex.Unlock()
+	s.refreshFreeSpace()
+	return s.disk.availableBytes >= s.disk.reserveBytes/4
+}
+
 // reserveSpace takes length bytes from the free space. With useReserve it may take three quarters
 // of the reserve.
 func (s *Store) reserveSpace(length int64, useReserve bool) error {
