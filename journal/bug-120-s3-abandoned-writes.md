@@ -25,6 +25,8 @@
 - **Follow-up:** The model tester `lease` found three defects in that fix. An overwrite during a request's key check, or while DeleteObjects read its keys, raised
   that request's sequence: the highest sequence at its arrival now limits that (`TestOverwriteBetweenArrivalAndGetWriteOrderMakesAWriteObsolete`). The deletion
   of a key of 3,000 bytes got 503 on PostgreSQL (`TestDeletionOfAnOverlongKeySucceeds`). The log did not mark a skipped write. See also bug 3030.
+  It also found a skipped copy that reported a source written after the overwrite. A copy of a recent source now gets 503 if it is obsolete when it reads that
+  source (`TestS3CopyIsNotSkippedForAWriteThatPrecedesItsSource`).
 - **Cost:** Three queries and one row per write, not timed. The deletion of an absent key now writes to the catalog. Of two concurrent writes, the one that
   arrived last remains, not the one that finished last. A conditional write can get 409 `ConditionalRequestConflict`. 253fbd9 ignores the table, so its writes are not ordered.
 - **Open:** Behind such a proxy, an abandoned request can still undo a later one in these cases:

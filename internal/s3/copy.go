@@ -111,6 +111,21 @@ func isSelfCopy(copySource string, bucket *catalog.Bucket, key string) bool {
 	return sourceBucketName == bucket.Name && sourceKey == key
 }
 
+// maxCommitDelay exceeds the time from an object's ModifiedAt to its commit.
+const maxCommitDelay = time.Minute
+
+// checkCopyOrder refuses an obsolete copy whose source may have committed during the request. It cannot count as replaced by
+// an overwrite that precedes its source.
+func (b *backend) checkCopyOrder(ctx context.Context, bucket *catalog.Bucket, object, source *catalog.Object) error {
+	if !object.Order.IsOverwrite || getRequest(ctx).RequestCtx().Time().Sub(source.ModifiedAt) > maxCommitDelay {
+		return nil
+	}
+	if isObsolete, err := b.Catalog.IsObsolete(b.ctx, bucket, object.Key, object.Order); !isObsolete {
+		return err
+	}
+	return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "A later request wrote the key before the copy read its source.")
+}
+
 // CopyObject adds a reference to the source's blob. The copy keeps the source's ETag and parts.
 func (b *backend) CopyObject(
 	ctx context.Context, input s3response.CopyObjectInput,
@@ -133,6 +148,9 @@ func (b *backend) CopyObject(
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 	}, b.assignReference(object), func(source *catalog.Object) error {
+		if err := b.checkCopyOrder(ctx, bucket, object, source); err != nil {
+			return err
+		}
 		// Tools change the headers of an object by copying it onto its own key, which must not publish it.
 		if isOwnSource && !source.IsPublic && object.FollowsBucket {
 			object.IsPublic = false

@@ -69,6 +69,18 @@ func TestS3WriteAbandonedBehindAProxyDoesNotUndoALaterOne(t *testing.T) {
 	})
 }
 
+func TestS3CopyIsNotSkippedForAWriteThatPrecedesItsSource(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	finishCopy := s.abandonBehindProxy(t, s.signRequest(t, http.MethodPut, "/bucket/copy", "", "X-Amz-Copy-Source", "bucket/key"))
+	require.NoError(t, b.putObject("copy", []byte("later")))
+	require.NoError(t, b.putObject("key", []byte("second source")))
+	s.server.waitUntilCollected(t)
+	require.Equal(t, http.StatusServiceUnavailable, finishCopy())
+	require.Equal(t, computeID([]byte("later")), b.getContentID(t, "copy"))
+}
+
 func TestS3LaterWriteReplacesAnEarlierOneThatCommitsDuringIt(t *testing.T) {
 	t.Parallel()
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))

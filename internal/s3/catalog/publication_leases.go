@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"time"
 )
 
@@ -18,12 +20,15 @@ func (c *Catalog) RenewPublicationLeases(ctx context.Context, names []string) er
 	if len(names) == 0 {
 		return nil
 	}
-	return c.runTransaction(ctx, func(t *transaction) (err error) {
-		for i := 0; i < len(names) && err == nil; i++ {
-			err = t.runStatement("UPDATE publication_leases SET expires_at = $1 WHERE reference = $2",
-				time.Now().Add(PublicationLeaseDuration), names[i])
-		}
-		return err
+	// One statement holds the locks of the rows, for which their commits wait, for only one round trip.
+	var arguments []any
+	var placeholders []string
+	for index, name := range names {
+		arguments, placeholders = append(arguments, name), append(placeholders, fmt.Sprintf("$%d", index+2))
+	}
+	return c.runTransaction(ctx, func(t *transaction) error {
+		return t.runStatement("UPDATE publication_leases SET expires_at = $1 WHERE reference IN ("+strings.Join(placeholders, ", ")+")",
+			append([]any{time.Now().Add(PublicationLeaseDuration)}, arguments...)...)
 	})
 }
 

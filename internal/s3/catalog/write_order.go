@@ -60,6 +60,12 @@ func (c *Catalog) GetWriteOrder(ctx context.Context, bucket *Bucket, key string,
 	return WriteOrder{max(arrival.time.UnixNano(), min(latest, arrival.maxSequence)+1), isOverwrite}, err
 }
 
+// IsObsolete reports whether an overwrite of key with a higher Sequence than order has committed.
+func (c *Catalog) IsObsolete(ctx context.Context, bucket *Bucket, key string, order WriteOrder) (bool, error) {
+	latest, err := getOverwriteSequence(ctx, c, bucket, key)
+	return latest > order.Sequence, err
+}
+
 // getOverwriteSequence returns the Sequence of the latest overwrite of key, or 0.
 func getOverwriteSequence(ctx context.Context, source querier, bucket *Bucket, key string) (int64, error) {
 	sequence, err := queryRow[number](ctx, source, nil,
