@@ -199,6 +199,7 @@ func (s *Store) DeletePairs(ids []blob.ID, isDeleted func(int, *blob.Record, Pai
 			if isDeleted(index, entry.Record, pair) {
 				s.forgetLostPair(pair)
 				s.forgetUnreadablePair(identifiedPair{entry.ID, pair})
+				s.segments.scheduleSweep(pair.location.segment)
 			}
 		}
 		entry.Pairs = slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool {

@@ -305,7 +305,7 @@ func (s *Store) sweepSegments(ctx context.Context) error {
 	set.mutex.Lock()
 	for number, candidate := range set.segments {
 		isDue := candidate.needsSweep && (candidate.liveBytes > 0 || s.mayBeKeptEmpty(number)) && candidate.writerCount == 0 &&
-			!s.hasUnreadablePairs(number)
+			!s.hasUnlistedSegmentPairs(number)
 		if isDue && roundBytes < sweepRoundBytes && set.garbageCount < maxGarbageExtents/2 {
 			set.deactivateSegment(candidate)
 			candidate.needsSweep, candidate.isErasing = false, true
@@ -320,7 +320,14 @@ func (s *Store) sweepSegments(ctx context.Context) error {
 		}
 		return ctx.Err() == nil
 	})
-	// A pair is listed as lost before it leaves its entry, so the list is read second.
+	// A pair is listed as lost or unreadable before it leaves its entry, so the lists are read second.
+	if len(swept) > 0 {
+		for _, pair := range s.listUnreadablePairs() {
+			if live, isSwept := swept[pair.location.segment]; isSwept {
+				swept[pair.location.segment] = append(live, s.getPairExtent(pair.Pair))
+			}
+		}
+	}
 	for number := range swept {
 		lostPairs, listError := s.listSegmentLostPairs(number, math.MaxInt)
 		for _, pair := range lostPairs {
@@ -336,7 +343,7 @@ func (s *Store) sweepSegments(ctx context.Context) error {
 		if target == nil {
 			continue
 		}
-		if target.isErasing = false; err != nil || s.hasUnreadablePairs(number) {
+		if target.isErasing = false; err != nil || s.hasUnlistedSegmentPairs(number) {
 			target.needsSweep = true
 			continue
 		}

@@ -54,8 +54,11 @@ func (s *Store) recordModifiedSegments() error {
 	for number, loaded := range s.segments.segments {
 		isModified := lostIndexValue != nil && loaded.liveBytes == 0
 		if savedTime, isSaved := modificationTimes[number]; hasModificationTimes {
-			// A store with a read-only index erases deleted pairs, and cannot update the value.
-			isModified = !isSaved || savedTime != loaded.modificationTime && !s.index.db.readOnly
+			isModified = !isSaved || savedTime != loaded.modificationTime
+			if s.index.db.readOnly {
+				// This store cannot salvage or update the value, but must erase deleted pairs. It sweeps no segment.
+				isModified = !isSaved && loaded.liveBytes == 0
+			}
 		}
 		if isModified && loaded.size > loaded.liveBytes {
 			s.missing.numbers[number], hasModifiedSegment = -1, true

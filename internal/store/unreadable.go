@@ -18,10 +18,10 @@ const (
 )
 
 // unreadableSegment counts the pairs of one segment that left the index because of an error that may be transient.
-// Their bytes are kept until they are readable again, replaced or unneeded: the segment is neither swept nor removed.
+// Their bytes are kept until they are readable again, replaced or unneeded: a sweep skips them, and the segment is not removed.
 type unreadableSegment struct {
 	listedPairCount int
-	// hasUnlistedPairs keeps the segment until an Open has salvaged it.
+	// hasUnlistedPairs keeps the segment, unswept, until an Open has salvaged it.
 	hasUnlistedPairs bool
 }
 
@@ -133,6 +133,14 @@ func (s *Store) hasUnreadablePairs(number uint64) bool {
 	return s.missing.unreadable[number] != nil
 }
 
+// hasUnlistedSegmentPairs is HasUnlistedPairs for one loaded segment.
+func (s *Store) hasUnlistedSegmentPairs(number uint64) bool {
+	s.missing.mutex.Lock()
+	defer s.missing.mutex.Unlock()
+	state := s.missing.unreadable[number]
+	return state != nil && state.hasUnlistedPairs
+}
+
 // listUnreadablePairs returns the pairs in an order that varies, so that none is always retried last.
 func (s *Store) listUnreadablePairs() (pairs []identifiedPair) {
 	s.missing.mutex.Lock()
@@ -171,6 +179,9 @@ func (s *Store) retryUnreadablePairs(ctx context.Context) error {
 		}
 		if isIntact || !isNeeded {
 			s.forgetUnreadablePair(pair)
+		}
+		if !isNeeded {
+			s.segments.scheduleSweep(pair.location.segment)
 		}
 	}
 	for _, number := range s.takeResolvedSegments() {

@@ -1,0 +1,15 @@
+# Bug 3033 (open): the bytes of a damaged pair can take the space for its repair
+
+- **Found by** the model tester `inode`, with `inode-zeroed-pair-blocks-own-repair` and `inode-killed-upload-blocks-own-repair`.
+- **Symptom.** A node had less free space above its reserve than one pair of 25 MB. It stayed `catching_up` with `missing_data` for 330 s, and the blob was on 3 of 4 shards. There are two triggers:
+  a pair that ends in zeros, and a kill during an upload to a new segment of a store that has once started empty or old.
+- **Cause.** The fix of bug 182 keeps both, because they look like an unfinished copy of a data file. Their bytes stay until the replacement is stored, which needs their space. Before that fix they were erased at once.
+- **Why it stays open.** This is reasoning; nothing was built. Undoing that fix would bring back a loss of data.
+
+| Option | Obstacle |
+|---|---|
+| Erase the pair when its repair is refused | The store cannot tell whether other shards can rebuild it, and the copy may be the last one. It needs a confirmation from the peers, which is untried. |
+| Let the replacement use the reserve | Zeros may be a hole, whose erasure returns nothing. Repairs could then use up the space that compaction needs. |
+| Exempt the segments that the store created | It covers only the second trigger. Numbers restart after an index loss, so each creation needs a durable index write. Untried. |
+
+- **Test.** `TestZeroedPairLeavesSpaceForItsRepair`, an expected failure, covers the first trigger.
