@@ -39,6 +39,10 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if checkAuthority(ctx) != nil && (t.checkGenesisLocked() != nil || t.needsEveryMemberLocked()) {
+		return change, nil, fmt.Errorf("%w: the missing disks may hold the revocation of an admin, so "+
+			"only the directory from gimbal init can declare nodes lost", ErrUnavailable)
+	}
 	if awaited := t.getAwaitedNodesLocked(declared); len(awaited) > 0 {
 		// A declaration that outlived its failed command could later combine with another, and discard the real disks.
 		return change, nil, fmt.Errorf("%w: nothing was declared lost, because recovery also awaits %v: "+

@@ -220,3 +220,31 @@ func TestRestartedGatewayRefusesATokenThatOnlyUnmountedDisksRevoke(t *testing.T)
 		require.Error(t, err)
 	})
 }
+
+// Only the disks of n0 to n3, which are unmounted or down, hold the revocation of the admin.
+func TestAdminCannotDeclareTheDisksWithItsRevocationLost(t *testing.T) {
+	for _, runningCount := range []int{4, 0} {
+		runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
+			admin := identity.Peer{Role: identity.RoleAdmin, ID: "alice"}
+			c.gateway.stop()
+			c.stopNodes(getNodeIDs(4, 7))
+			lost := c.applyChange(Change{Revoke: []identity.Peer{admin}, IsForced: true})
+			c.restartOnEmptyDisks(getNodeIDs(0, runningCount))
+			c.startNodes(getNodeIDs(4, 7))
+			time.Sleep(15 * time.Second)
+			c.forgetLostEpoch(lost)
+
+			declaration := Change{DeclareLost: getNodeIDs(0, 4), IsForced: true}
+			adminContext := context.WithValue(t.Context(), callerKey{}, identity.Credential{Peer: admin})
+			_, err := c.controller.Load().ApplyChange(adminContext, declaration)
+			require.ErrorContains(t, err, "only the directory from gimbal init")
+			time.Sleep(15 * time.Second)
+			require.False(t, c.controller.Load().term.Load().getSnapshot().isRecovered)
+
+			rootContext := context.WithValue(t.Context(), callerKey{}, identity.Credential{Peer: identity.RootOperator})
+			result, err := c.controller.Load().ApplyChange(rootContext, declaration)
+			require.NoError(t, err)
+			require.Greater(t, result.Epoch, lost.Epoch)
+		})
+	}
+}
