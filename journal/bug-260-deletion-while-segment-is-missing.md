@@ -15,7 +15,8 @@ The model tester `residual` reproduced that limit on a stopped node, with `resid
 
 - **Fix for a node that was shut down.** `Close` saves the modification time of each segment with unindexed bytes (key `c`). The next start salvages those that differ, and the collector deletes the pairs without a live record.
 - **Rejected.** Erasing the gaps of such a file again. A gap may hold a pair that was damaged or released, of which the operator has just restored the last copy.
-- **Tests.** `TestOlderCopyOfASegmentIsSalvagedAfterAShutdown`, `TestUnmodifiedSegmentIsNotSalvagedAfterAShutdown`. On the programs, the content was gone 35 s after the start. Before, it was still there after 100 s.
+- **Tests.** `TestOlderCopyOfASegmentIsSalvagedAfterAShutdown`, `TestUnmodifiedSegmentIsNotSalvagedAfterAShutdown`, and with the node's collector `TestNodeErasesDeletedContentInAnOlderCopyOfASegment`. On the programs, the content was gone 35 s after the start. Before, it was still there after 100 s.
 - **Cost.** One `stat` for each such segment at a shutdown. A start reads them all after a copy that drops the times, and those that an earlier release has changed during a rollback.
+  Such a segment stays in `m`, since its copy may be unfinished. So each start after a crash reads it again if its latest erasure was not saved, as the model tester `inode` saw in 3 of 3 restarts.
 - **Open** if the node runs during the copy, was killed before it, or stopped on a disk that refused writes. The store's own writes change the times too, so a crash would make it read every recently changed segment and index deleted pairs again.
   The expected failure is `TestDeletedContentLeavesASegmentOverwrittenWithAnOlderCopy`.

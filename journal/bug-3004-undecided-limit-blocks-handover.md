@@ -6,7 +6,7 @@
 - **Fix.** Each has its own index key, lookups are binary searches, and the digests reply is paged. No release wrote the earlier key.
 - **Tests.** `TestHandoverCopiesSeveralPagesOfUndecidedRecords`, `TestUndecidedRecordsAreBoundedDurableAndVersioned`.
 - **Cost.** The records stay in memory, and every poll and recheck transfers all of them.
-- **Remaining limit.** The thief of a key can sign any number of records, so a store keeps at most 131,072. Above that a round still waits for the silent nodes. `status` names each node that lacks room for another page of them
+- **Remaining limit.** The thief of a key can sign any number of records, so a store keeps at most 131,072. Above that a round still waits for the silent nodes. `status` names each node that lacks room for another page of them, usually the successor and not the node that offers them
   (`TestStatusNamesANodeAtTheUndecidedLimit`).
 - **Expected failure.** `TestHandoverCopiesUndecidedRecordsAboveTheStoreLimit`.
 

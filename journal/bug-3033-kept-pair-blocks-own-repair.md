@@ -10,6 +10,6 @@
 |---|---|
 | Erase the pair when its repair is refused | The store cannot tell whether other shards can rebuild it, and the copy may be the last one. It needs a confirmation from the peers, which is untried. |
 | Let the replacement use the reserve | Zeros may be a hole, whose erasure returns nothing. Repairs could then use up the space that compaction needs. |
-| Exempt the segments that the store created | It covers only the second trigger. Numbers restart after an index loss, so each creation needs a durable index write. Untried. |
 
+- **Second trigger.** [Bug 3036](bug-3036-killed-upload-blocks-own-repair.md) fixes it for uploads and repairs. By the code, it remains for a kill during a handover's copy, while the store is empty or old, or before the index has synced the write's start.
 - **Test.** `TestZeroedPairLeavesSpaceForItsRepair`, an expected failure, covers the first trigger.

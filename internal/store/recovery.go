@@ -202,6 +202,9 @@ func (s *Store) loadIndex() error {
 	if err := s.salvageReturnedSegments(isOld); err != nil {
 		return err
 	}
+	if err := s.discardUnfinishedPairs(); err != nil {
+		return err
+	}
 	return s.loadPartialPairs()
 }
 

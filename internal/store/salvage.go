@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/durable"
 )
 
 const (
@@ -32,6 +33,10 @@ func (s *Store) salvageSegments(segments []*segment) error {
 		return fmt.Errorf("%w: %d segments must be indexed", ErrFull, len(segments))
 	}
 	s.config.Logger.Warn("reading segments that the index does not describe", "segment_count", len(segments))
+	if err := durable.SyncDirectory(s.config.FS, s.segments.directory); err != nil {
+		// The cause is not wrapped, because openDirectory attributes EIO to the index.
+		return fmt.Errorf("%w: %s", ErrFull, err.Error())
+	}
 	var pairCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(loadConcurrency)
@@ -48,6 +53,10 @@ func (s *Store) salvageSegments(segments []*segment) error {
 // salvageSegment indexes the intact pairs of one segment. Aborted writes leave gaps between them.
 func (s *Store) salvageSegment(number uint64, size int64, pairCount *atomic.Int64) error {
 	source, err := s.segments.acquireSegment(number)
+	if err == nil {
+		defer s.segments.releaseSegment(source)
+		err = s.segments.syncSegmentFile(number) // A killed process or a copy leaves unsynced pairs.
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // The file has disappeared since the listing, so repair restores its pairs.
 	}
@@ -57,7 +66,6 @@ func (s *Store) salvageSegment(number uint64, size int64, pairCount *atomic.Int6
 	} else if err != nil {
 		return err
 	}
-	defer s.segments.releaseSegment(source)
 	// A pair that starts within searchStep has its whole first block in the window.
 	window := make([]byte, searchStep+metadataBlockSize+checksumSize)
 	var partialPairs []identifiedPair // within which the file ends

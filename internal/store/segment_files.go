@@ -28,6 +28,16 @@ func (set *segmentSet) acquireSegment(number uint64) (*segment, error) {
 	return target, nil
 }
 
+// syncSegmentFile makes the writes of an earlier process or another program to a segment durable.
+func (set *segmentSet) syncSegmentFile(number uint64) error {
+	target, err := set.acquireSegment(number)
+	if err != nil {
+		return err
+	}
+	defer set.releaseSegment(target)
+	return target.file.SyncData()
+}
+
 // acquireBackgroundFile is acquireSegment that also returns a descriptor which bypasses the page cache.
 func (set *segmentSet) acquireBackgroundFile(number uint64) (*segment, vfs.File, error) {
 	target, err := set.acquireSegment(number)

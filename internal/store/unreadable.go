@@ -165,7 +165,10 @@ func (s *Store) retryUnreadablePairs(ctx context.Context) error {
 		isIntact := false
 		if failureCount < maxRetryFailures && s.isPairNeeded(entry, pair.Pair) && s.isWithinSegment(pair.Pair) {
 			s.segments.closeCachedFile(pair.location.segment)
-			if isIntact = s.verifyPair(pair.id, pair.Pair) == nil; !isIntact {
+			// Another program may have written a lost pair, without syncing it.
+			isIntact = s.verifyPair(pair.id, pair.Pair) == nil &&
+				(!s.hasLostPairs(pair.location.segment) || s.segments.syncSegmentFile(pair.location.segment) == nil)
+			if !isIntact {
 				failureCount++
 			}
 		}
