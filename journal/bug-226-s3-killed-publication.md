@@ -13,9 +13,7 @@
   instance makes it due once it has expired. An instance renews before it expires, so a slow catalog does not end its own writes.
 - **Test:** `TestS3KilledPublicationLeavesAPrivateObjectPrivateByID`, `TestS3PublicationOutlastsItsFirstLease`, `TestOnlyAnUnrenewedPublicationLeaseExpires`.
 - **Cost:** One more row per public write, not timed. A public write fails if its instance is paused or cut off from the catalog for 15 s while another runs.
-  `put-object-acl` then gets 409, which clients do not retry: it cannot tell this from a withdrawal, which a retry would undo.
-  The model tester `lease` saw up to 4% of 512 concurrent public writes get 503 beside a second instance, because the renewal took a round trip per lease.
-  It is now one statement, but still waits for a connection among the writes: 12 of 2,588 failed so in one run.
+  The lease caused bugs 3034 and 4013.
 - **Open:** The object is public by ID for about 15 s, as after a withdrawal, and for as long as no instance runs
   (`TestS3KilledPublicationLeavesAPrivateObjectPrivateByIDAtOnce`, expected to fail). The catalog and the cluster share no transaction. Publishing after the commit was
   not built: until the publication, and after a kill, the key would name a public object that no anonymous reader can fetch, in place of the one that it replaced.

@@ -6,6 +6,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
@@ -93,13 +94,20 @@ func (b *backend) replaceReference(
 		return b.translateGatewayError(err)
 	}
 	acceptObject := func(*catalog.Object) error { return nil } // ReserveReference checks a change of visibility.
+	startTime := time.Now()
 	err = b.commitObject(w, bucket, &next, acceptObject, func() error {
 		return b.Catalog.ReplaceReference(b.ctx, bucket, current, &next, w.confirmCaller)
 	})
-	if errors.Is(err, catalog.ErrReservationExpired) {
-		return catalog.ErrObjectChanged
+	if !errors.Is(err, catalog.ErrReservationExpired) {
+		return err
 	}
-	return err
+	// Clients retry err, but not ErrObjectChanged. Only the expiry of the lease may be retried.
+	if isPublic && time.Since(startTime) >= catalog.PublicationLeaseDuration {
+		if isRetryable, _ := b.Catalog.IsPublicationRetryable(b.ctx, bucket, current, &next); isRetryable {
+			return err
+		}
+	}
+	return catalog.ErrObjectChanged
 }
 
 // GetObjectAcl writes the response itself, because versitygw's is not the document that clients expect.

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/s3/catalog"
@@ -13,6 +14,7 @@ const minLeaseRenewalAge = catalog.PublicationLeaseDuration / 5
 // runPublicationLeases renews the leases of this instance's public writes, and expires those of killed or paused instances,
 // until the backend stops. It never expires its own, however long the catalog takes.
 func (b *backend) runPublicationLeases() {
+	var isExpiring atomic.Bool
 	for wait.Sleep(b.ctx, collectionInterval) {
 		now := time.Now()
 		var names []string
@@ -21,10 +23,13 @@ func (b *backend) runPublicationLeases() {
 				names = append(names, name.(string))
 			}
 		}
-		err := b.Catalog.RenewPublicationLeases(b.ctx, names)
-		if err == nil {
-			err = b.Catalog.ExpirePublicationLeases(b.ctx, now)
+		if err := b.Catalog.RenewPublicationLeases(b.ctx, names); err != nil {
+			b.logCollectionError(err)
+		} else if isExpiring.CompareAndSwap(false, true) {
+			b.tasks.Go(func() { // This waits for a writing connection, which must not delay the next renewal.
+				defer isExpiring.Store(false)
+				b.logCollectionError(b.Catalog.ExpirePublicationLeases(b.ctx, now))
+			})
 		}
-		b.logCollectionError(err)
 	}
 }

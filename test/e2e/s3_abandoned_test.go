@@ -71,6 +71,26 @@ func TestS3AbandonedWriteDoesNotUndoALaterOne(t *testing.T) {
 		})
 		require.Equal(t, "NoSuchKey", b.getContentID(t, "key"))
 	})
+	// A conditional write makes no earlier one obsolete, so only the confirmation of the client protects it.
+	t.Run("put before a conditional put", func(t *testing.T) {
+		b := createS3Bucket(t, s.server.url, s.alice, "conditional", "")
+		abandonRequest(t, s.signRequest(t, http.MethodPut, "/conditional/key", "abandoned"), "", func() {
+			s.server.waitForLogLine(t, "msg=request", func() {
+				s.sendSigned(t, http.MethodPut, "/conditional/key", "later", "If-None-Match", "*").requireStatus(t, http.StatusOK)
+			})
+		})
+		require.Equal(t, computeID([]byte("later")), b.getContentID(t, "key"))
+	})
+	t.Run("completion before a conditional put", func(t *testing.T) {
+		b := createS3Bucket(t, s.server.url, s.alice, "conditional-completion", "")
+		target, body := uploadSinglePart(t, b, "abandoned")
+		abandonRequest(t, s.signRequest(t, http.MethodPost, target, body), "", func() {
+			s.server.waitForLogLine(t, "msg=request", func() {
+				s.sendSigned(t, http.MethodPut, "/conditional-completion/key", "later", "If-None-Match", "*").requireStatus(t, http.StatusOK)
+			})
+		})
+		require.Equal(t, computeID([]byte("later")), b.getContentID(t, "key"))
+	})
 	t.Run("publication", func(t *testing.T) {
 		b, _ := s.createBucketWithObject(t, "publication")
 		abandonRequest(t, s.signRequest(t, http.MethodPut, "/publication/key?acl", "", "X-Amz-Acl", "public-read"), "/extend",

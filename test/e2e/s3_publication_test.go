@@ -1,8 +1,10 @@
 package e2e_test
 
 import (
+	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -62,6 +64,48 @@ func TestS3PublicationOutlastsItsFirstLease(t *testing.T) {
 	require.NoError(t, <-result)
 	s.server.waitUntilCollected(t)
 	s.byKey.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusOK)
+}
+
+func TestS3PublicationWithAnExpiredLeaseIsRetryableUnlessItsObjectChanged(t *testing.T) {
+	t.Parallel()
+	s := startPostgresSetup(t)
+	other := startS3Server(t, s.Gateways[0].URL, s.location)
+	expectedStatuses := map[string]int{
+		"unchanged": http.StatusServiceUnavailable, "withdrawn": http.StatusConflict, "replaced": http.StatusConflict,
+	}
+	for name := range expectedStatuses {
+		s.createBucketWithObject(t, name)
+	}
+	var heldCount atomic.Int32
+	isReleased := make(chan struct{})
+	release := sync.OnceFunc(func() { close(isReleased) })
+	defer release()
+	s.proxy.setHandler(func(r *http.Request, forward func() int) {
+		if strings.HasSuffix(r.URL.Path, "/extend") {
+			heldCount.Add(1)
+			<-isReleased
+		}
+		forward()
+	})
+	connections := map[string]net.Conn{}
+	for name := range expectedStatuses {
+		request := s.signRequest(t, http.MethodPut, "/"+name+"/key?acl", "", "X-Amz-Acl", "public-read")
+		connections[name] = s.server.sendBytes(t, encodeRequest(t, request))
+	}
+	waitUntil(t, func(c *assert.CollectT) { require.GreaterOrEqual(c, int(heldCount.Load()), len(expectedStatuses)) })
+	require.NoError(t, s.server.process.command.Process.Signal(syscall.SIGSTOP))
+	defer s.server.process.command.Process.Signal(syscall.SIGCONT) //nolint:errcheck // This only follows a failure.
+	other.waitUntilCollected(t)
+	require.NoError(t, newS3Bucket(t, other.url, s.alice, "withdrawn").setACL("key", types.ObjectCannedACLPrivate))
+	require.NoError(t, newS3Bucket(t, other.url, s.alice, "replaced").putObject("key", []byte("next")))
+	release()
+	require.NoError(t, s.server.process.command.Process.Signal(syscall.SIGCONT))
+	for name, expectedStatus := range expectedStatuses {
+		receiveResponse(t, connections[name]).requireStatus(t, expectedStatus)
+		s.byKey.sendRequest(t, http.MethodGet, "/"+name+"/key", nil).requireStatus(t, http.StatusForbidden)
+	}
+	require.NoError(t, newS3Bucket(t, s.server.url, s.alice, "unchanged").setACL("key", types.ObjectCannedACLPublicRead))
+	s.byKey.sendRequest(t, http.MethodGet, "/unchanged/key", nil).requireStatus(t, http.StatusOK)
 }
 
 func TestS3DelayedPublicationLeavesNoUnknownReference(t *testing.T) {

@@ -45,6 +45,8 @@ type Details struct {
 	Parts []Digest `json:"parts,omitempty"`
 	// ReferenceNumber is the last number that AllocateReference has given out for the object, or 0.
 	ReferenceNumber int `json:"reference_number,omitempty"`
+	// WithdrawnNumber is the ReferenceNumber at the last withdrawal that found an uncommitted reference, or 0.
+	WithdrawnNumber int `json:"withdrawn_number,omitempty"`
 }
 
 // Checksum is an x-amz-checksum value with the names that S3 uses. The zero value means none.

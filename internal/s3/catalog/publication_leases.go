@@ -2,8 +2,6 @@ package catalog
 
 import (
 	"context"
-	"fmt"
-	"strings"
 	"time"
 )
 
@@ -16,24 +14,41 @@ func (t *transaction) createPublicationLease(object *Object) error {
 }
 
 // RenewPublicationLeases extends the leases of the references called names. It ignores those that have none.
+//
+// On PostgreSQL it must not queue behind the writes that it protects, so it uses reader. It occupies that connection no longer
+// than a read: it skips the locked rows, which are being deleted, and does not wait for a flush or a replica. A crash that
+// loses a renewal can only fail a write.
 func (c *Catalog) RenewPublicationLeases(ctx context.Context, names []string) error {
 	if len(names) == 0 {
 		return nil
 	}
-	// One statement holds the locks of the rows, for which their commits wait, for only one round trip.
-	var arguments []any
-	var placeholders []string
-	for index, name := range names {
-		arguments, placeholders = append(arguments, name), append(placeholders, fmt.Sprintf("$%d", index+2))
+	if !c.isPostgres {
+		return c.runTransaction(ctx, func(t *transaction) (err error) {
+			for i := 0; i < len(names) && err == nil; i++ {
+				err = t.runStatement("UPDATE publication_leases SET expires_at = $1 WHERE reference = $2",
+					time.Now().Add(PublicationLeaseDuration), names[i])
+			}
+			return err
+		})
 	}
-	return c.runTransaction(ctx, func(t *transaction) error {
-		return t.runStatement("UPDATE publication_leases SET expires_at = $1 WHERE reference IN ("+strings.Join(placeholders, ", ")+")",
-			append([]any{time.Now().Add(PublicationLeaseDuration)}, arguments...)...)
-	})
+	references := make([][]byte, len(names))
+	for index, name := range names {
+		references[index] = []byte(name)
+	}
+	_, err := queryRows[number](ctx, c, `WITH renewed AS (UPDATE publication_leases SET expires_at = $1 WHERE reference IN (
+			SELECT reference FROM publication_leases WHERE reference = ANY($2) FOR NO KEY UPDATE SKIP LOCKED))
+		SELECT length(set_config('synchronous_commit', 'off', TRUE))`, time.Now().Add(PublicationLeaseDuration), references)
+	return err
 }
 
-// ExpirePublicationLeases makes the reservations due whose lease had expired at now, except those of a backup.
+// ExpirePublicationLeases makes the reservations due whose lease had expired at now, except those of a backup. It leaves the
+// locked ones to the next call, because other transactions lock several rows in another order.
 func (c *Catalog) ExpirePublicationLeases(ctx context.Context, now time.Time) error {
-	return c.runStatement(ctx, `UPDATE unused_references SET due_at = $1 WHERE NOT is_claimed AND due_at > $1 AND due_at < $2
-		AND reference IN (SELECT reference FROM publication_leases WHERE expires_at <= $1)`, now, neverDue)
+	lockingClause := ""
+	if c.isPostgres {
+		lockingClause = " FOR NO KEY UPDATE SKIP LOCKED"
+	}
+	return c.runStatement(ctx, `UPDATE unused_references SET due_at = $1 WHERE (reference, blob_id) IN (
+		SELECT reference, blob_id FROM unused_references WHERE NOT is_claimed AND due_at > $1 AND due_at < $2
+		AND reference IN (SELECT reference FROM publication_leases WHERE expires_at <= $1)`+lockingClause+")", now, neverDue)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -74,6 +75,16 @@ func TestReadNeedsPrivilegesOnlyOnTheCatalogTables(t *testing.T) {
 			_, err = c.GetBucket(t.Context(), admin.bucket.Name)
 			require.NoError(t, err)
 			require.NoError(t, c.DeleteObject(t.Context(), admin.bucket, "absent", WriteOrder{}, allowChange))
+
+			order, err := c.GetWriteOrder(t.Context(), admin.bucket, "absent", c.RecordArrival(t.Context()), true)
+			require.NoError(t, err)
+			require.NoError(t, c.DeleteObject(t.Context(), admin.bucket, "absent", order, allowChange))
+			require.Equal(t, order.Sequence, c.RecordArrival(t.Context()).maxSequence)
+			require.NoError(t, c.DeleteExpiredOverwrites(t.Context()))
+
+			reference := fixture{c, admin.location, admin.bucket}.reservePublicWrite(t, "key", blob.ID{1}, time.Hour)
+			require.NoError(t, c.RenewPublicationLeases(t.Context(), []string{reference}))
+			require.NoError(t, c.ExpirePublicationLeases(t.Context(), time.Now()))
 		})
 	}
 }

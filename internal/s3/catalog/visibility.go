@@ -88,6 +88,9 @@ func (c *Catalog) BeginVisibilityChange(
 				time.Now(), &current.BlobID, bucket.ID, key); err != nil {
 				return err
 			}
+			if err := t.recordWithdrawal(bucket, current); err != nil {
+				return err
+			}
 		}
 		if err := t.supersedeReservations(bucket, key); err != nil {
 			return err
@@ -95,6 +98,28 @@ func (c *Catalog) BeginVisibilityChange(
 		return t.requireReplication()
 	})
 	return current, err
+}
+
+// recordWithdrawal marks the uncommitted references of object as withdrawn. Their reservations may already be deleted.
+func (t *transaction) recordWithdrawal(bucket *Bucket, object *Object) error {
+	if !object.HasUncommittedReference() {
+		return nil
+	}
+	object.WithdrawnNumber = object.ReferenceNumber
+	return t.saveDetails(bucket, object)
+}
+
+func (t *transaction) saveDetails(bucket *Bucket, object *Object) error {
+	return t.runStatement("UPDATE objects SET details = $1 WHERE bucket_id = $2 AND object_key = $3",
+		jsonColumn{&object.Details}, bucket.ID, object.Key)
+}
+
+// IsPublicationRetryable reports whether the key still has the reference of current, and no withdrawal has followed the
+// allocation of the reference of next. Otherwise a retry of that failed publication would undo another request.
+func (c *Catalog) IsPublicationRetryable(ctx context.Context, bucket *Bucket, current, next *Object) (bool, error) {
+	latest, err := c.FindObject(ctx, bucket, current.Key)
+	_, number := next.splitReference()
+	return latest != nil && latest.Reference == current.Reference && latest.WithdrawnNumber < number, err
 }
 
 // changeObject passes the latest row of current to change, unless that has another reference.
@@ -121,8 +146,7 @@ func (c *Catalog) AllocateReference(
 			latest.ReferenceNumber++
 		}
 		name = latest.GetNumberedReference(latest.ReferenceNumber)
-		return t.runStatement("UPDATE objects SET details = $1 WHERE bucket_id = $2 AND object_key = $3",
-			jsonColumn{&latest.Details}, bucket.ID, latest.Key)
+		return t.saveDetails(bucket, latest)
 	})
 	return name, err
 }
