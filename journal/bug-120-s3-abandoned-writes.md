@@ -8,7 +8,7 @@
   content. A completion asks the requests that wait for it, after the status line through the acknowledgement of a space. Deletions, aborts
   and bucket changes are confirmed too.
 - **Test:** `TestS3AbandonedWriteDoesNotUndoALaterOne`, `TestWriteConfirmsItsCallerAgainOnlyAfterAnotherChangeOfItsKey`,
-  `TestS3ConfirmsItsClientsOverHTTPS`.
+  `TestS3ConfirmsItsClientsOverHTTPS`. Since the second fix, a write needs the confirmation only before a conditional one, which two subtests cover.
 - **Cost and limits:** One round trip to the client per write, not timed. A second confirmation holds the key's lock, on SQLite that of all
   writes, for up to 5 s. A completion for which nobody waits is discarded, so its retry joins the parts again.
   Aborts and bucket changes have no reservation, so a pause between their confirmation and their

@@ -3,7 +3,7 @@
 - **Found by:** The model tester `protocol`, with `protocol-s3cmd-mv-publishes-private-object`.
 - **Symptom:** `s3cmd mv` of a private object in a public bucket exited 0, and the result was public by key and by ID.
 - **Cause:** s3cmd copies without an ACL, and then sends the source's ACL document. Every document got 501, which s3cmd ignores.
-- **Fix:** PutObjectAcl accepts the two documents that GetObjectAcl returns.
+- **Fix:** PutObjectAcl accepts the document that GetObjectAcl returns for a private object. Accepting that of a public one caused bug 284.
 - **Test:** `TestS3AppliesTheACLDocumentOfAnotherObject`.
 - **Limits:** The copy follows its bucket until s3cmd's second request withdraws it, so it is readable by ID for `--deletion-delay`. The script, which reads
   at once, still shows that. Keeping every copy of a private object private would break publishing by a copy into a public bucket.

@@ -5,5 +5,5 @@
 - **Cause:** Each key took about 15 round trips, one after another, and nothing was sent meanwhile.
 - **Fix:** Up to four chunks of the keys are deleted concurrently, and the client gets the same bytes every 50 s as that of an upload.
 - **Test:** `TestS3DeletesTheKeysOfALargeRequestConcurrently`. The script passes with 6 and with 20 ms.
-- **Cost and limits:** A request uses up to four of the ten writing connections. The limits of bug 351 apply to those bytes. Each byte of the status line
+- **Cost and limits:** A request uses up to four of the ten writing connections (see bug 3038). The limits of bug 351 apply to those bytes. Each byte of the status line
   uses up one confirmation, so a slow request whose keys keep changing can get 503.

@@ -25,7 +25,7 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 	fields := getRequest(ctx).getFields()
 	isPublic, err := parseVisibility(fields)
 	if err == nil && fields["x-amz-acl"] == "" {
-		isPublic, err = parseACLDocument(getRequest(ctx).BodyRaw(), bucket.Owner)
+		err = checkPrivateACLDocument(getRequest(ctx).BodyRaw(), bucket.Owner)
 	}
 	if err != nil {
 		return err
@@ -39,8 +39,9 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 	})
 }
 
-// parseACLDocument accepts the two documents that GetObjectAcl returns. s3cmd sends one after a copy, and ignores NotImplemented.
-func parseACLDocument(content []byte, owner string) (isPublic bool, _ error) {
+// checkPrivateACLDocument accepts only the document that GetObjectAcl returns for a private object. s3cmd sends that of the
+// source after a copy, and ignores NotImplemented. That of a public source would publish a copy that was requested as private.
+func checkPrivateACLDocument(content []byte, owner string) error {
 	type grant struct {
 		ID         string `xml:"Grantee>ID"`
 		URI        string `xml:"Grantee>URI"`
@@ -52,11 +53,10 @@ func parseACLDocument(content []byte, owner string) (isPublic bool, _ error) {
 		Grants  []grant  `xml:"AccessControlList>Grant"`
 	}
 	err := xml.Unmarshal(content, &document)
-	otherGrants := slices.DeleteFunc(slices.Clone(document.Grants), func(g grant) bool { return g == grant{URI: allUsersURI, Permission: "READ"} })
-	if err != nil || cmp.Or(document.OwnerID, owner) != owner || !slices.Equal(otherGrants, []grant{{ID: owner, Permission: "FULL_CONTROL"}}) {
-		return false, newNotImplementedError("Only the ACLs private and public-read are implemented.")
+	if err != nil || cmp.Or(document.OwnerID, owner) != owner || !slices.Equal(document.Grants, []grant{{ID: owner, Permission: "FULL_CONTROL"}}) {
+		return newNotImplementedError("Only the canned ACLs private and public-read, and the document of private, are implemented.")
 	}
-	return len(otherGrants) < len(document.Grants), nil
+	return nil
 }
 
 // changeVisibility also reports whether it found the object's previous reference live.

@@ -6,15 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func FuzzParseACLDocument(f *testing.F) {
+func FuzzCheckPrivateACLDocument(f *testing.F) {
 	f.Add([]byte(`<AccessControlPolicy><AccessControlList>
 		<Grant><Grantee><ID>owner</ID></Grantee><Permission>FULL_CONTROL</Permission></Grant>
-		<Grant><Grantee><URI>` + allUsersURI + `</URI></Grantee><Permission>READ</Permission></Grant>
 		</AccessControlList></AccessControlPolicy>`))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if isPublic, err := parseACLDocument(content, "owner"); isPublic {
-			require.NoError(t, err)
-			require.Contains(t, string(content), "URI")
+		if checkPrivateACLDocument(content, "owner") == nil {
+			require.Error(t, checkPrivateACLDocument(content, "other"))
 		}
 	})
 }

@@ -36,7 +36,6 @@ type download struct {
 	backend    *backend
 	object     *catalog.Object
 	account    auth.Account
-	request    *request
 	connection net.Conn
 	// cluster retries for longer than the client that starts the download, since a response cannot be refused midway.
 	cluster     *client.Client
@@ -64,7 +63,7 @@ func (b *backend) openObject(
 	}
 	d := &download{
 		backend: b, object: object, connection: getRequest(ctx).RequestCtx().Conn(), cluster: b.getClient(ctx),
-		request: getRequest(ctx), account: getAccount(ctx), reader: http.NoBody, offset: offset, end: offset + length,
+		account: getAccount(ctx), reader: http.NoBody, offset: offset, end: offset + length,
 		options: []client.Option{getReadOption(object), client.WithChecksums()},
 	}
 	// An S3 tool sends many reads at once, and makes too few attempts to wait until a slow link has delivered them all.
@@ -119,8 +118,8 @@ func (d *download) Close() error {
 	return d.reader.Close()
 }
 
-// WriteTo replaces fasthttp's copy, which makes a system call for every 4 KiB. The download can be reset until the kernel has
-// sent its last byte.
+// WriteTo replaces fasthttp's copy, which makes a system call for every 4 KiB. It returns once the kernel has sent all but
+// the 4 KiB that fasthttp buffers. Afterwards the connection counts as idle, and a shutdown closes it without a reset.
 func (d *download) WriteTo(destination io.Writer) (_ int64, err error) {
 	ctx, cancel := context.WithCancel(d.backend.ctx)
 	var watcher sync.WaitGroup
@@ -128,13 +127,13 @@ func (d *download) WriteTo(destination io.Writer) (_ int64, err error) {
 	if d.account.SessionToken != "" {
 		go d.watchForRevocation(ctx) // The end of the response does not wait for a key check, which other requests share.
 	}
-	d.request.afterResponse = func() {
+	defer func() {
 		if err == nil {
 			waitUntilSent(d.connection)
 		}
 		cancel()
 		watcher.Wait()
-	}
+	}()
 	if d.end-d.offset <= relayBufferSize || !d.backend.relays.TryAcquire(1) {
 		return copyContent(destination, d)
 	}

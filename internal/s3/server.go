@@ -70,6 +70,8 @@ type backend struct {
 	activeRequestCount atomic.Int64
 	isStopping         atomic.Bool
 	readSilence        *silenceDetector
+	// chunkWorkers limits the goroutines of visitTargets beyond the first of each request.
+	chunkWorkers *semaphore.Weighted
 	// retryingOwners has the owners for whom startPersistentDeletion is running.
 	retryingOwners sync.Map
 	// isRestoreChecked is set while runRestoreCheck finds no unchecked bucket. repairs is keyed by an object's reference.
@@ -107,6 +109,7 @@ func Serve(ctx context.Context, config Config) error {
 	b := &backend{
 		Config: config, ctx: taskContext, relays: semaphore.NewWeighted(maxRelayCount),
 		handlers: semaphore.NewWeighted(maxRequestCount), readSilence: readSilence,
+		chunkWorkers: semaphore.NewWeighted(maxChunkWorkerCount),
 		accounts: &accounts{
 			ctx: taskContext, catalog: config.Catalog, gateway: config.Gateway,
 			silence: newSilenceDetector(config.Gateway, keyCheckProbeTimeout), readSilence: readSilence,

@@ -143,7 +143,7 @@ func (b *backend) prepareDeletion(
 		return nil, err // deleteObject refuses each target of another owner.
 	}
 	prepared := make([]preparedKey, len(targets))
-	if err := visitTargets(targets, func(index int, target types.ObjectIdentifier) (err error) {
+	if err := b.visitTargets(targets, func(index int, target types.ObjectIdentifier) (err error) {
 		if prepared[index].order, err = b.getWriteOrder(ctx, bucket, *target.Key, true); err != nil {
 			return err
 		}
@@ -167,13 +167,20 @@ const (
 	minTargetChunkSize = 50
 	// maxTargetChunkCount leaves other requests most of the catalog's connections.
 	maxTargetChunkCount = 4
+	// maxChunkWorkerCount limits the additional goroutines of all requests. Each one lengthens the queue for those connections.
+	maxChunkWorkerCount = 6
 )
 
-// visitTargets calls visit for each target until one call fails. It visits chunks of them concurrently, since each target
-// takes about 15 round trips to the catalog.
-func visitTargets(targets []types.ObjectIdentifier, visit func(index int, target types.ObjectIdentifier) error) error {
+// visitTargets calls visit for each target until one call fails. It visits chunks of them concurrently while chunkWorkers
+// allows, since each target takes about 15 round trips to the catalog.
+func (b *backend) visitTargets(targets []types.ObjectIdentifier, visit func(index int, target types.ObjectIdentifier) error) error {
+	workerCount := 0
+	for workerCount < min(maxTargetChunkCount, len(targets)/minTargetChunkSize)-1 && b.chunkWorkers.TryAcquire(1) {
+		workerCount++
+	}
+	defer b.chunkWorkers.Release(int64(workerCount))
 	group, ctx := errgroup.WithContext(context.Background())
-	chunkSize := max(minTargetChunkSize, (len(targets)+maxTargetChunkCount-1)/maxTargetChunkCount)
+	chunkSize := (len(targets) + workerCount) / (workerCount + 1)
 	for start := 0; start < len(targets); start += chunkSize {
 		group.Go(func() (err error) {
 			for index := start; index < min(start+chunkSize, len(targets)) && err == nil && ctx.Err() == nil; index++ {
@@ -247,7 +254,7 @@ func (b *backend) DeleteObjects(
 			}
 		}
 		failures := make([]error, len(targets))
-		err := visitTargets(targets, func(index int, target types.ObjectIdentifier) error {
+		err := b.visitTargets(targets, func(index int, target types.ObjectIdentifier) error {
 			isSkipped, err := b.deleteObject(ctx, *input.Bucket, target, keys[*target.Key], confirmCaller)
 			if failures[index] = err; err == nil {
 				b.Logger.Info("deleted", "path", "/"+*input.Bucket+"/"+*target.Key, "owner", getAccount(ctx).Access, "is_skipped", isSkipped)

@@ -10,7 +10,8 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
-// s3cmd copies the ACL document of a source to its copy, and ignores NotImplemented.
+// s3cmd copies the ACL document of a source to its copy, and ignores NotImplemented. It does so even if the copy names the
+// ACL private, so the document of a public object must not publish it.
 func TestS3AppliesTheACLDocumentOfAnotherObject(t *testing.T) {
 	t.Parallel()
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
@@ -24,13 +25,12 @@ func TestS3AppliesTheACLDocumentOfAnotherObject(t *testing.T) {
 	s.sendSigned(t, http.MethodPut, "/bucket/key?acl", private).requireStatus(t, http.StatusOK)
 	s.waitUntilPrivateByID(t, "content")
 	for _, unsupported := range []string{
-		"", public[:len(public)/2], "<AccessControlPolicy/>", strings.Replace(public, "READ", "WRITE", 1),
+		public, strings.Replace(private, "alice", "bob", 1), strings.ReplaceAll(private, "alice", "bob"),
+		"", private[:len(private)/2], "<AccessControlPolicy/>", strings.Replace(public, "READ", "WRITE", 1),
 		strings.Replace(public, "AllUsers", "AuthenticatedUsers", 1), strings.Replace(public, "alice", "bob", 1),
 		strings.ReplaceAll(public, "alice", "bob"),
 	} {
 		s.sendSigned(t, http.MethodPut, "/bucket/key?acl", unsupported).requireStatus(t, http.StatusNotImplemented)
 	}
 	s.byKey.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusForbidden)
-	s.sendSigned(t, http.MethodPut, "/bucket/key?acl", public).requireStatus(t, http.StatusOK)
-	s.byKey.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusOK)
 }

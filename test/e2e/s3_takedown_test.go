@@ -42,6 +42,15 @@ func TestS3ResetsADeletedObjectsDownloadThatIsInTheSendBuffer(t *testing.T) {
 	requireDownloadOfSizeReset(t, "", 512<<10, func(_ s3Setup, b s3Bucket) { require.NoError(t, b.deleteObject("key")) })
 }
 
+func TestS3ResetsADownloadThatIsInTheSendBufferAfterSIGTERM(t *testing.T) {
+	t.Parallel()
+	requireDownloadOfSizeReset(t, "", 512<<10, func(s s3Setup, _ s3Bucket) {
+		time.Sleep(time.Second) // The server writes the rest of the object to its socket.
+		require.NoError(t, s.server.process.command.Process.Signal(syscall.SIGTERM))
+		s.runOperatorCommand(t, "block", testBlob{size: 512 << 10}.getID())
+	})
+}
+
 func TestS3ResetsAPrivateDownloadOfADeletedAccessKey(t *testing.T) {
 	t.Parallel()
 	requireDownloadReset(t, "", func(s s3Setup, _ s3Bucket) {
