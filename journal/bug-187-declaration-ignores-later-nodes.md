@@ -7,4 +7,6 @@
   and `declare-lost` accepts the name. That declaration is kept in the session, and is not sent to the node, which has no slot to sync.
 - **Test.** `TestDeclarationMustNameEmptyNodesThatEnrolledAfterTheBackup`, with and without a backup, fails without the fix and passes with it. The script passes.
 - **Cost.** Such a declaration must name those nodes too. No format changes.
+- **Second fix.** The model tester `term` showed, with `term-new-leader-skips-later-nodes`, that a restarted leader accepted the declaration before the later nodes had reconnected.
+  In this state it now leads for `downTimeout` before it judges one. The test is `TestNewLeaderWaitsForLaterNodesBeforeADeclaration`.
 - **Limit.** A later node that has not connected to the leader is in no surviving document, so nothing can await it. The manual says to start such nodes first.

@@ -19,7 +19,8 @@ var errLossRefused = errors.New("a declaration of lost nodes was refused after q
 func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*session, error) {
 	isAwaited := func(node committee.NodeID) bool { return t.isMemberLocked(node) && t.getNodeSessionLocked(node) == nil }
 	isKnown, err := t.pollUntil(ctx, callTimeout, func() bool {
-		return time.Since(t.startedAt) > downTimeout || !slices.ContainsFunc(change.DeclareLost, isAwaited)
+		// An unlisted node is known only from its session, so it too needs the time to find this leader.
+		return time.Since(t.startedAt) > downTimeout || !t.mayLackLaterEpochsLocked() && !slices.ContainsFunc(change.DeclareLost, isAwaited)
 	})
 	if err == nil && !isKnown {
 		err = fmt.Errorf("%w: it has not led long enough to know which nodes are down", ErrUnavailable)
@@ -31,19 +32,22 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 	declared := change.DeclareLost
 	unlisted, members := t.splitUnlistedNodes(declared)
 	change.namesUnlistedNode = len(unlisted) > 0
-	if recovering, change.DeclareLost, err = t.splitDeclaredLosses(members); err == nil {
-		err = t.validateChange(change)
-	}
-	if err != nil {
+	if recovering, change.DeclareLost, err = t.splitDeclaredLosses(members); err != nil {
 		return change, nil, err
 	}
+	err = t.validateChange(change)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if checkAuthority(ctx) != nil && (t.checkGenesisLocked() != nil || t.needsEveryMemberLocked()) {
+	awaited := t.getAwaitedNodesLocked(declared)
+	// Naming the awaited unlisted nodes can make change valid, so their refusal takes precedence.
+	if err != nil && !slices.ContainsFunc(awaited, func(node committee.NodeID) bool { return !t.isMemberLocked(node) }) {
+		return change, nil, err
+	}
+	if checkAuthority(ctx) != nil && t.mayLackLaterEpochsLocked() {
 		return change, nil, fmt.Errorf("%w: the missing disks may hold the revocation of an admin, so "+
 			"only the directory from gimbal init can declare nodes lost", ErrUnavailable)
 	}
-	if awaited := t.getAwaitedNodesLocked(declared); len(awaited) > 0 {
+	if len(awaited) > 0 {
 		// A declaration that outlived its failed command could later combine with another, and discard the real disks.
 		return change, nil, fmt.Errorf("%w: nothing was declared lost, because recovery also awaits %v: "+
 			"start them on their disks, or add them to the command", ErrUnavailable, awaited)
@@ -60,6 +64,11 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 		s.loss = lossUnlisted
 	}
 	return change, recovering, nil
+}
+
+// mayLackLaterEpochsLocked reports whether recovery awaits disks that may hold later enrollments or revocations.
+func (t *term) mayLackLaterEpochsLocked() bool {
+	return t.checkGenesisLocked() != nil || t.needsEveryMemberLocked()
 }
 
 // splitUnlistedNodes separates the sessions of unlisted nodes that have reported an empty or old store from the other nodes.

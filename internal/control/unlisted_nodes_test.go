@@ -73,3 +73,33 @@ func TestRestoreSucceedsAfterEveryMemberOfTheBackupWasReplaced(t *testing.T) {
 		require.Equal(t, testParams.ShardCount*testParams.PartitionCount, activated.GetSlotCount("n4")+activated.GetSlotCount("n5"))
 	})
 }
+
+func TestNewLeaderWaitsForLaterNodesBeforeADeclaration(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		backup := c.getBackup()
+		c.forgetLostEpoch(c.enrollTwoNodes())
+		c.restartOnEmptyDisks(getNodeIDs(0, 6))
+		requireCall(c, (*Controller).RestoreBackup, backup)
+		c.stopNodes(getNodeIDs(4, 6))
+		c.restartController(c.store)
+		errs := make(chan error, 1)
+		go func() {
+			_, err := retryCall(c, (*Controller).ApplyChange, Change{DeclareLost: getNodeIDs(0, 4)})
+			errs <- err
+		}()
+		time.Sleep(downTimeout / 2)
+		c.startNodes(getNodeIDs(4, 6))
+		require.ErrorContains(t, <-errs, "recovery also awaits [n4 n5]")
+	})
+}
+
+func TestDeclarationOfEveryMemberListsTheLaterNodes(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		backup := c.getBackup()
+		c.enrollTwoNodes()
+		c.restartOnEmptyDisks(getNodeIDs(4, 6))
+		requireCall(c, (*Controller).RestoreBackup, backup)
+		_, err := retryCall(c, (*Controller).ApplyChange, Change{DeclareLost: getNodeIDs(0, 4), IsForced: true})
+		require.ErrorContains(t, err, "recovery also awaits [n4 n5]")
+	})
+}
