@@ -229,7 +229,7 @@ paths:
         - *uploadID
         - name: X-Verify-Slivers
           in: header
-          description: With true, the nodes first read all their slivers, however long that takes, and a blob that is damaged beyond repair gets 503. With false, they read none; extend, publish and certificate accept that too.
+          description: With true, the nodes first read their slivers, and a blob that is damaged beyond repair gets 503.
           schema: {type: boolean}
       responses:
         <<: *putResponses

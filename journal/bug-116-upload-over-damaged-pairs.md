@@ -25,25 +25,14 @@
 - **Tests:** `TestVerifiedAdditionDuringAHandoverCertifiesOnlyAReadableBlob`, and for availability `TestVerifiedAdditionDoesNotWaitForTheSourcesOfCopiedPairs`.
 - **Cost:** the sources read their pairs. A silent one delays all shards of an owner that still needs it. If that prevents a quorum, the client uploads.
 
-## Other writes without content
+## Open: writes without verification
 
-- **Cause:** `extend`, `certificate`, `publish` and a plain `POST /references` relied on the index.
-- **Fix:** after the lookup that authorizes the write, the owners and sources verify their pairs, until `2f + 1` shards have finished or 2 s have passed. The write then starts again.
-  A node has dropped each damaged pair by then, so it acknowledges only after a repair. No reservation or lock is held meanwhile, and a request that names a reservation skips the step.
-- **Tests:** `TestWriteWithoutVerificationCertifiesOnlyAReadableBlob`, and for availability `TestWriteWithoutContentRepairsDamagedPairs` and `TestSlowVerificationFailsNoWriteOfAnIntactBlob`.
-  On real processes, with three of four shards overwritten, all four requests got 503.
-  `requireDelayedAdditionRevivesNothing` now times its deletion from the first blocked message, since the addition reaches its lock two round trips later.
-- **Cost:** the nodes read the blob's pairs. With 16 nodes on one busy machine, the median of 7 certificate requests was 16 ms for 200 KB, 61 ms for 10 MiB and 912 ms for 200 MiB.
-  An extension without verification took 17 to 29 ms.
-- **A defect of the first version,** found by reading: the S3 front end queries references with certificate requests, before each deletion and in reads after a restore. Each would have waited for the disks.
-  It now sends `X-Verify-Slivers: false` with those, and with its `publish`, which follows an upload or a verified addition (`TestOnlyAdditionsWaitForAVerification`, `TestCertificateRequestCanSkipTheVerification`).
+`extend`, `certificate`, `publish` and a plain `POST /references` rely on the index, so they can certify a blob whose damage on more than `f` shards nothing has noticed.
+So does a deduplicated `put` on a process of an earlier release, or on a node whose verification call fails. `TestWriteWithoutVerificationCertifiesOnlyAReadableBlob` is the expected failure.
 
-## Open: writes that skip the verification
+Verifying always was rejected by reasoning. These requests have no content to restore the pairs from, so it would save no data that the cluster holds.
+And they would take as long as reading the blob, which released clients abandon after 20 s (bug 4008), so an intact blob could expire because its extension times out.
 
-`TestWriteThatSkipsTheVerificationCertifiesOnlyAReadableBlob` is the expected failure. In each case the damage is beyond the fault model, the request has no content to restore it from, and verifying would risk intact blobs.
-
-| Case | Why it is not verified |
-|---|---|
-| An extension or addition whose basis has an expiry, or any write in the last minute of its basis | At 200 MiB it would take 50 times as long, so a job that renews many blobs could miss their expiry. A refusal would also let the intact pairs expire, which a returning disk may need. |
-| The verification takes over 2 s | Reading has no upper bound in time, and released clients abandon a silent request after 20 s (bug 4008). An intact blob would get no certificate, against D3. |
-| A node runs an earlier release, or its call fails | It cannot be told from a node with intact pairs. Refusing would stop these writes during every upgrade. |
+**Tried and undone (6e793a5, b0d6667):** a verification of up to 2 s before each such write, unless the blob could expire meanwhile. On real processes with three of four shards
+overwritten, all four requests got 503. The median certificate request took 16 ms for 200 KB and 912 ms for 200 MiB. In plain use it caused bugs 285 and 3039, which are worse than
+a false certificate after damage beyond the fault model. It also left out every expiring blob and every slow disk.

@@ -13,10 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/upload"
 )
 
-const (
-	referenceStateHeader = "X-Reference-State"
-	verificationHeader   = "X-Verify-Slivers"
-)
+const referenceStateHeader = "X-Reference-State"
 
 var errVisibilityConflict = &apiError{http.StatusConflict, "visibility_conflict",
 	"the reference is live with the other visibility; publish it, or delete it first"}
@@ -170,7 +167,7 @@ func (g *Gateway) handleAddReference(w *responseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	query.VerifiesPairs = r.Header.Get(verificationHeader) == "true"
+	query.VerifiesPairs = r.Header.Get("X-Verify-Slivers") == "true"
 	certificate, err := g.config.Uploader.AddReference(r.Context(), query.Target, query.Terms)
 	return g.finishWrite(w, r, query, http.StatusCreated, certificate, err)
 }
@@ -192,7 +189,6 @@ func (g *Gateway) handleExtend(w *responseWriter, r *http.Request) error {
 
 // checkReferenceIsPrivate returns errBlocked unless query names a live private reference.
 func (g *Gateway) checkReferenceIsPrivate(r *http.Request, query writeQuery) error {
-	query.SkipsPreverification = true
 	certificate, err := g.config.Uploader.Certify(r.Context(), query.Target)
 	if errors.Is(err, upload.ErrNotFound) || err == nil && certificate.Record.GetRank().GetKind() != blob.KindPrivate {
 		return errBlocked

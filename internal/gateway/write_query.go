@@ -82,7 +82,6 @@ func (g *Gateway) parseWriteQuery(w *responseWriter, r *http.Request, allowed ..
 		*query.signed = record
 		g.logRecord("write_intent", w, r, sender.Owner, record, "pending") // The process may be killed before recordWrite.
 	}
-	query.SkipsPreverification = r.Header.Get(verificationHeader) == "false"
 	setCallerChecks(&query.Target, r)
 	// The token may be revoked while a body arrives.
 	query.CheckAccess = func() error { return g.checkRight(r, hasRight) }

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,11 +87,6 @@ type backend struct {
 type gatewayTransport struct{ *http.Transport }
 
 func (t gatewayTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	// Certificate requests only query a reference's state, and a publication follows an upload or a verified addition.
-	if operation := path.Base(request.URL.Path); operation == "certificate" || operation == "publish" {
-		request = request.Clone(request.Context())
-		request.Header.Set("X-Verify-Slivers", "false")
-	}
 	response, err := t.Transport.RoundTrip(request)
 	if err != nil {
 		t.CloseIdleConnections()

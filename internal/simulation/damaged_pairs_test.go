@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,6 +91,7 @@ func checkVerifiedAdditions(t *testing.T, expectedStatuses map[string]int, prepa
 }
 
 func TestWriteWithoutVerificationCertifiesOnlyAReadableBlob(t *testing.T) {
+	knownbug.ExpectFailure(t, 116)
 	for _, kind := range []history.Kind{history.AddReference, history.Extend, history.Certify, history.Publish} {
 		t.Run(string(kind), func(t *testing.T) {
 			runScript(t, func(t *testing.T, s script) {
@@ -104,86 +104,9 @@ func TestWriteWithoutVerificationCertifiesOnlyAReadableBlob(t *testing.T) {
 	}
 }
 
-func TestWriteWithoutContentRepairsDamagedPairs(t *testing.T) {
-	for _, kind := range []history.Kind{history.AddReference, history.Extend, history.Certify, history.Publish} {
-		t.Run(string(kind), func(t *testing.T) {
-			runScript(t, func(t *testing.T, s script) {
-				b := s.storeDamagedBlob("AB")
-				s.requireSuccess(b, newOperation(kind, admin))
-				require.Equal(t, http.StatusOK, s.reader.readBlob(b))
-			})
-		})
-	}
-}
-
-// delayVerifications holds each verification call for a minute.
-func (s script) delayVerifications() {
-	s.setFilter(func(m message, cancelled <-chan struct{}) bool {
-		if m.method == wire.MethodVerifyPairs {
-			select {
-			case <-cancelled:
-			case <-time.After(time.Minute):
-			}
-		}
-		return true
-	})
-}
-
-func TestSlowVerificationFailsNoWriteOfAnIntactBlob(t *testing.T) {
-	runScript(t, func(t *testing.T, s script) {
-		permanent, expiring := s.storeBlob(0), s.storeBlob(1500*time.Millisecond)
-		s.delayVerifications()
-		s.requireSuccess(expiring, newOperation(history.Certify, admin))
-		require.Equal(t, http.StatusOK, s.writer.extendBlob(expiring, time.Hour))
-		s.requireSuccess(permanent, newOperation(history.Certify, admin), newOperation(history.AddReference, alice))
-	})
-}
-
-func TestCertificateRequestCanSkipTheVerification(t *testing.T) {
-	runScript(t, func(t *testing.T, s script) {
-		b := s.storeBlob(0)
-		var hasVerified atomic.Bool
-		s.refuseMessages(func(m message) bool {
-			hasVerified.CompareAndSwap(false, m.method == wire.MethodVerifyPairs)
-			return false
-		})
-		require.Equal(t, http.StatusOK, s.writer.sendOperationWith(b, newOperation(history.Certify, admin),
-			func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder) {
-				request := newRequest()
-				request.Header.Set("X-Verify-Slivers", "false")
-				return s.writer.serveRequest(request)
-			}))
-		require.False(t, hasVerified.Load())
-		s.requireSuccess(b, newOperation(history.Certify, admin))
-		require.True(t, hasVerified.Load())
-	})
-}
-
-func TestWriteThatSkipsTheVerificationCertifiesOnlyAReadableBlob(t *testing.T) {
-	knownbug.ExpectFailure(t, 116)
-	for name, test := range map[string]struct {
-		ttl            time.Duration
-		prepareCluster func(script)
-	}{"expiring reference": {time.Hour, func(script) {}}, "slow verification": {0, script.delayVerifications}} {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, func(t *testing.T, s script) {
-				b := s.storeDamagedBlobWithTTL("ABC", test.ttl)
-				test.prepareCluster(s)
-				if status := s.writer.extendBlob(b, 2*time.Hour); status != http.StatusServiceUnavailable {
-					require.Equal(t, http.StatusOK, s.readRepeatedly(b, 30*time.Second), "the extension got status %d", status)
-				}
-			})
-		})
-	}
-}
-
 func (s script) storeDamagedBlob(damagedNodes string) *blobHistory {
-	return s.storeDamagedBlobWithTTL(damagedNodes, 0)
-}
-
-func (s script) storeDamagedBlobWithTTL(damagedNodes string, ttl time.Duration) *blobHistory {
 	b := s.newBlob(1<<20 + 1)
-	require.Equal(s.t, http.StatusCreated, s.writer.putBlob(b, ttl))
+	require.Equal(s.t, http.StatusCreated, s.writer.putBlob(b, 0))
 	s.advanceTime(time.Second)
 	s.mutex.Lock()
 	s.failedShards[0] = committee.NewFullSet(s.params.ShardCount) // beyond the fault model

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"net/http"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -192,17 +191,9 @@ func requireDelayedAdditionRevivesNothing(t *testing.T, isDelayed func(message) 
 	runScript(t, func(t *testing.T, s script) {
 		b := s.storeBlob(0)
 		s.advanceTime(time.Second)
-		var hasBlockedMessage atomic.Bool
-		s.refuseMessages(func(m message) bool {
-			isBlocked := m.from == s.writer.peer.ID && isDelayed(m)
-			hasBlockedMessage.CompareAndSwap(false, isBlocked)
-			return isBlocked
-		})
+		s.refuseMessages(func(m message) bool { return m.from == s.writer.peer.ID && isDelayed(m) })
 		s.tasks.Go(func() { s.writer.sendOperation(b, newOperation(history.AddReference, bob)) })
-		for deadline := time.Now().Add(time.Second); !hasBlockedMessage.Load(); time.Sleep(time.Millisecond) {
-			require.True(t, time.Now().Before(deadline))
-		}
-		s.advanceTime(190 * time.Millisecond)
+		s.advanceTime(200 * time.Millisecond)
 		require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
 		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
 		s.advanceTime(2 * wire.CommitLockTimeout)

@@ -112,8 +112,6 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 
 		hasMissedBasisDeadline bool
 		lostReservationCount   = o.NamedReservationCount
-		// The request that obtained a reservation has verified the pairs, and other writes are yielding to this one.
-		skipsPreverification = o.SkipsPreverification || o.NamedReservationCount > 0
 	)
 	defer queue.leaveQueue()
 	for attempt := 0; attempt < maxLookupCount; attempt++ {
@@ -143,13 +141,6 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 			return nil, ErrSuperseded
 		}
 		p.setBasisDeadline(tally, lookupTime)
-		if !skipsPreverification {
-			if skipsPreverification = true; p.allowsPreverification() {
-				u.preverifyPairs(ctx, p)
-				attempt--
-				continue
-			}
-		}
 		if o.audience != nil && p.changesState && !hasMissedBasisDeadline {
 			p.limitBasisDeadline(lookupTime.Add(maxReadabilityAge)) // The lock does not cover the reference that was readable.
 		}

@@ -33,8 +33,6 @@ type Target struct {
 	IsReservationNamed func(Reservation) bool
 	// NamedReservationCount is how many reservations the request names.
 	NamedReservationCount int
-	// SkipsPreverification makes a write without content rely on the nodes' indexes; see preverifyPairs.
-	SkipsPreverification bool
 	// OnSigned, if set, gets each record before it is sent, and never after the operation has returned. The record may
 	// take effect even if the operation fails.
 	OnSigned func(blob.Record)

@@ -43,8 +43,6 @@ type plan struct {
 	held committee.ShardSet
 	// verifiesPairs makes every owner verify its pairs before it gets the commit of a plan without content.
 	verifiesPairs bool
-	// isVerificationOnly ends such a plan with errVerified instead of signing its record.
-	isVerificationOnly bool
 	// firstVotes is set if no lookup has preceded the plan; see tryFirstWrite. firstReservation may be nil.
 	firstVotes       *wire.Tally
 	firstReservation *blob.Record

@@ -1,8 +1,6 @@
 package upload
 
 import (
-	"context"
-	"errors"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -11,33 +9,8 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-const (
-	// verificationSize is how many bytes of pairs one call verifies, unless one group has more.
-	verificationSize = 16 << 20
-	// preverificationTimeout bounds the delay of a write whose client has not asked for a verification.
-	preverificationTimeout = 2 * time.Second
-	// minPreverificationLifetime is the remaining lifetime of the basis below which a write skips that delay.
-	minPreverificationLifetime = time.Minute
-)
-
-var errVerified = errors.New("a quorum of shards has finished its verification")
-
-// allowsPreverification reports whether p has no content or verification of its own, and whether delaying or refusing it
-// cannot let the blob expire.
-func (p *plan) allowsPreverification() bool {
-	if p.basis == nil || p.verifiesPairs {
-		return false
-	}
-	return p.basis.ExpiresAt == blob.NoExpiry || p.ttl == nil && time.Until(p.basisDeadline) >= minPreverificationLifetime
-}
-
-// preverifyPairs has a quorum of shards drop their damaged pairs of p's blob, so that they acknowledge no commit before a
-// repair. After preverificationTimeout or an error, the commit relies on the indexes.
-func (u *Uploader) preverifyPairs(ctx context.Context, p plan) {
-	ctx, cancel := context.WithTimeout(ctx, preverificationTimeout)
-	defer cancel()
-	_, _ = u.executePlan(ctx, plan{record: p.record, verifiesPairs: true, isVerificationOnly: true})
-}
+// verificationSize is how many bytes of pairs one call verifies, unless one group has more.
+const verificationSize = 16 << 20
 
 // startVerifications has the owners check the pairs that the write does not intend to send. An index entry alone does
 // not show that a pair is intact. Pairs that fail the check, or whose node fails the call, are sent.

@@ -240,10 +240,6 @@ func (w *write) advanceState() {
 		w.markVerifiedOwners()
 	}
 	if w.signed == nil && w.countShards(getStoredShards) >= w.committee.Params.GetQuorum() && w.checkFirstVotes(now) {
-		if w.isVerificationOnly {
-			w.cancel(errVerified)
-			return
-		}
 		w.signForCaller()
 	}
 	if w.signed != nil {
