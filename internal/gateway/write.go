@@ -189,6 +189,7 @@ func (g *Gateway) handleExtend(w *responseWriter, r *http.Request) error {
 
 // checkReferenceIsPrivate returns errBlocked unless query names a live private reference.
 func (g *Gateway) checkReferenceIsPrivate(r *http.Request, query writeQuery) error {
+	query.OnSigned = nil // A certificate is no write of the log.
 	certificate, err := g.config.Uploader.Certify(r.Context(), query.Target)
 	if errors.Is(err, upload.ErrNotFound) || err == nil && certificate.Record.GetRank().GetKind() != blob.KindPrivate {
 		return errBlocked
