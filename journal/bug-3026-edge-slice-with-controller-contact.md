@@ -6,4 +6,4 @@
 - **Fix:** A redirected slice that fails while the gateway does not reach `f + 1` shards gets 502. The edge marks its retry with `X-Edge-Retry`, which that gateway refuses within 1 s.
 - **Rejected, by reasoning:** The 502 alone. The hash usually selects the same gateway again, which would wait another 10 s. Refusing every slice at once there would abort downloads in a short outage of all nodes (bug 3012).
 - **Tests:** `TestContinuationOnAGatewayThatReachesOnlyAControllerGets502`, `TestEdgeMarksOnlyTheRetryOfARedirectedSlice`. The script passes.
-- **Cost:** In a longer outage of all nodes, such a slice is requested up to twice more before its download is aborted. The wait of 11 s remains (bug 520).
+- **Cost:** In a longer outage of all nodes, such a slice is requested up to three more times before its download is aborted. The wait of 11 s remains (bug 520).

@@ -48,3 +48,23 @@ func TestEdgeMarksOnlyTheRetryOfARedirectedSlice(t *testing.T) {
 	summaries, _ := e.takeRequests()
 	require.Len(t, summaries, 3)
 }
+
+func TestEdgeSkipsNoGatewayForTheFailedRetriesOfSlices(t *testing.T) {
+	t.Parallel()
+	e := startEdge(t, http.HandlerFunc(refuseRequest))
+	var firstAttemptCount atomic.Int32
+	e.setHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("X-Edge-Failover") == "" {
+			w.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		firstAttemptCount.Add(1)
+		w.Header().Set("X-Accel-Redirect", "@stream")
+		w.WriteHeader(http.StatusTemporaryRedirect)
+	}))
+	const requestCount = 200 // enough for three failures of each upstream
+	for range requestCount {
+		e.sendGet(t, anyBlobPath).requireStatus(t, http.StatusServiceUnavailable)
+	}
+	require.EqualValues(t, requestCount, firstAttemptCount.Load())
+}
