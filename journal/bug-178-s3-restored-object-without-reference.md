@@ -1,4 +1,4 @@
-# Bug 178: A restored object depended on another object's reference
+# Bug 178: A restored object depended on another object's reference (partly open)
 
 - **Found by:** The model tester `catalog`, with `catalog-restored-object-has-no-reference`.
 - **Symptom:** An object that was deleted after the backup answered 200 after the restore, and 410 once its copy was deleted.
@@ -23,7 +23,7 @@
   queued deletion. So a repair deletes only references that would have ended anyway. Undoing the check was rejected, since the old bug loses data.
 - **The interval before the check:** An object answered 200, and was lost when its copy was deleted before the check reached it. A withdrawal in that
   interval lost an object whose publication was in progress during the backup. A read, copy or ACL change now repairs an unchecked object first, and gets 503
-  if that fails or takes 5 s. So an object that has answered 200 has its own reference. One whose copy goes first answers `BlobDeleted`, as the manual says.
+  if that fails or takes 5 s. So an object whose GetObject has answered 200 has its own reference, unless the cluster refused writes (bug 3044). One whose copy goes first answers `BlobDeleted`, as the manual says.
   The tests are `TestS3RestoredObjectOutlivesACopyThatIsDeletedBeforeItsCheck` and
   `TestS3WithdrawalBeforeTheRestoreCheckKeepsAnObjectThatWasPublishedDuringTheBackup`; both lose the object without the fix.
 - **A replaced test:** The former refused every new reference, so it passed only if the object answered `BlobDeleted` although its bytes could be saved. It
@@ -31,3 +31,9 @@
 - **Its cost and limits:** Until the check passes an object, each such request takes two more queries and a certificate request. An anonymous read of an
   owner without a working key is not checked, since nothing can add a reference for that owner.
 - **A later find:** The model tester `protocol` reproduced the withdrawal's loss independently (`protocol-s3-withdrawal-after-restore-loses-object`). Its script passes with this fix.
+- **A proxy's 404:** The check trusted the 404 of a HEAD, which has no error code, and skipped the repair (the model tester `barrier`, with
+  `barrier-s3-proxy-404-skips-repair`). A GET of one byte now confirms it, and the addition of the reference needs the gateway's code too
+  (`TestS3RestoreCheckTrustsNo404OfAProxy`). That costs one more request per deleted object.
+- **Open:** Listings and HeadObject repair nothing, so `rclone move` deleted the copy that kept an unchecked destination (`barrier-s3-rclone-move-loses-restored-object`).
+  `TestS3RestoredObjectThatWasOnlyListedOutlivesItsCopy` is expected to fail, and the manual again says to delete nothing during the check. Repairing the unchecked objects
+  of a blob before the collector deletes one of its references was not built: `objects` has no index by blob, so each batch would scan it, and withdrawals would wait for that.

@@ -13,3 +13,5 @@
 - **Open, for deletions and replacements:** `TestS3RestoreKeepsAQueuedDeletion` is expected to fail. Two promises of 253fbd9 conflict: a deleted object stops being
   readable after `--deletion-delay`, and a restore recovers it if that delay exceeds the backup's age. Nothing distinguishes a mistaken deletion from an intended
   one, so a record in the cluster that the restore applies would destroy the data that the second promise saves. It was therefore not built.
+- **Open, for an earlier release:** A withdrawal by 253fbd9 leaves no numbered reference, so the check does not repeat it (the model tester `barrier`, with
+  `barrier-s3-restore-drops-old-withdrawal`). It has no test of its own. The fix also caused bugs 286 and 3043.

@@ -1,4 +1,4 @@
-# Bug 3024: A failover of PostgreSQL stops S3 reads
+# Bug 3024: A failover of PostgreSQL stops S3 reads (partly open)
 
 - **Found by:** The model tester `standby`, with `standby-failover-stops-reads`.
 - **Symptom:** Both servers had `synchronous_standby_names`. The primary failed, and the replica was promoted. GetObject then got 503, although neither that
@@ -9,3 +9,6 @@
   primary had sent. A restart or crash resets the former.
 - **Test:** `TestReadSucceedsOnAPromotedReplicaWithoutItsOwnReplica`, which also crashes the promoted server.
 - **Limits:** By reading, a replica that restarts after its primary's failure still waits, because it looks like a former primary that was started as a standby.
+- **Open:** So does one that is promoted after a restart and before new WAL has arrived, since `pg_last_wal_receive_lsn()` stays at the start of its segment (the model
+  tester `barrier`, with `barrier-s3-failover-after-replica-restart-stops-reads`). `TestReadSucceedsOnAReplicaThatIsPromotedSoonAfterItsRestart` is expected to fail.
+  No fix was built: accepting a lower position would also accept a former primary's unreplicated commits.

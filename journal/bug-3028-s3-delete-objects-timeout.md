@@ -7,3 +7,5 @@
 - **Test:** `TestS3DeletesTheKeysOfALargeRequestConcurrently`. The script passes with 6 and with 20 ms.
 - **Cost and limits:** A request uses up to four of the ten writing connections (see bug 3038). The limits of bug 351 apply to those bytes. Each byte of the status line
   uses up one confirmation, so a slow request whose keys keep changing can get 503.
+- **Follow-up:** Behind nginx, boto3 got 504, because the 50 s began only after the keys had been read (the model tester `buffer`, with
+  `buffer-s3-delete-objects-504-behind-nginx`). They now include that time (`TestFirstInterimResponseCountsTheTimeSinceStartTime`). Nothing is sent while the keys are read.

@@ -101,13 +101,8 @@ func (a *accounts) getAccountForRead(accessKey string, minValidity time.Duration
 		return result.account, result.err
 	}
 	release, err := a.readSilence.runRequest(a.ctx, func(ctx context.Context) error {
-		select {
-		case check := <-a.startKeyCheck(accessKey):
-			result = check.Val.(checkedKey)
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		result = a.getCheckedKey(ctx, accessKey, minValidity)
+		return nil
 	})
 	if release(); err != nil {
 		return auth.Account{}, errClusterUnavailable
@@ -129,11 +124,16 @@ func (a *accounts) startKeyCheck(accessKey string) <-chan singleflight.Result {
 }
 
 // getCheckedKey checks accessKey again unless its last check stays valid for minValidity.
-func (a *accounts) getCheckedKey(accessKey string, minValidity time.Duration) checkedKey {
+func (a *accounts) getCheckedKey(ctx context.Context, accessKey string, minValidity time.Duration) checkedKey {
 	if result, isValid := a.findCheckedKey(accessKey, minValidity); isValid {
 		return result
 	}
-	return (<-a.startKeyCheck(accessKey)).Val.(checkedKey)
+	select {
+	case check := <-a.startKeyCheck(accessKey):
+		return check.Val.(checkedKey)
+	case <-ctx.Done():
+		return checkedKey{err: errClusterUnavailable}
+	}
 }
 
 // waitForKeyCheck repeats getCheckedKey while the cluster is unavailable, for the retry budget of a write.
@@ -141,7 +141,7 @@ func (a *accounts) waitForKeyCheck(accessKey string, minValidity time.Duration) 
 	ctx, cancel := context.WithTimeout(a.ctx, client.DefaultRetryBudget)
 	defer cancel()
 	for {
-		err := a.getCheckedKey(accessKey, minValidity).err
+		err := a.getCheckedKey(a.ctx, accessKey, minValidity).err
 		if !errors.Is(err, errClusterUnavailable) || !wait.Sleep(ctx, keyCheckRetryDelay) {
 			return err
 		}

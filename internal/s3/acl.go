@@ -10,6 +10,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
@@ -31,8 +32,8 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 		return err
 	}
 	return b.visitReadableObject(ctx, bucket.Name, *input.Key, getRequest(ctx).getVersionID(), func(*catalog.Object) error {
-		isLive, err := b.changeVisibility(ctx, bucket, *input.Key, isPublic)
-		if !isLive && errors.Is(err, catalog.ErrObjectChanged) { // repairRestoredObject replaces such a reference too.
+		isRepeatable, err := b.changeVisibility(ctx, bucket, *input.Key, isPublic)
+		if isRepeatable && errors.Is(err, catalog.ErrObjectChanged) {
 			_, err = b.changeVisibility(ctx, bucket, *input.Key, isPublic)
 		}
 		return err
@@ -59,8 +60,9 @@ func checkPrivateACLDocument(content []byte, owner string) error {
 	return nil
 }
 
-// changeVisibility also reports whether it found the object's previous reference live.
-func (b *backend) changeVisibility(ctx context.Context, bucket *catalog.Bucket, key string, isPublic bool) (isLive bool, _ error) {
+// changeVisibility also reports whether to repeat it after a conflict, which repairRestoredObject may have caused. That
+// replaces dead references, and withdraws outdated objects. A publication must not undo a withdrawal.
+func (b *backend) changeVisibility(ctx context.Context, bucket *catalog.Bucket, key string, isPublic bool) (isRepeatable bool, _ error) {
 	current, err := b.Catalog.BeginVisibilityChange(b.ctx, bucket, key, isPublic)
 	if err != nil {
 		return false, err
@@ -68,14 +70,15 @@ func (b *backend) changeVisibility(ctx context.Context, bucket *catalog.Bucket, 
 		return false, errNoSuchKey
 	}
 	getRequest(ctx).Set(blobIDHeader, current.BlobID.String())
-	if isLive, _, err = getReferenceState(b.ctx, b.getClient(ctx), current, current.Reference); err != nil {
+	isLive, _, err := getReferenceState(b.ctx, b.getClient(ctx), current, current.Reference)
+	if err != nil {
 		return false, b.translateGatewayError(err)
 	}
 	skipCount, isOutdated, err := b.findLostReferences(b.ctx, b.getClient(ctx), current, isLive)
 	if err != nil || !isOutdated && current.IsPublic == isPublic {
-		return isLive, err
+		return false, err
 	}
-	return isLive, b.replaceReference(b.getWriter(ctx), bucket, current, isPublic, skipCount)
+	return !isLive || isOutdated && !isPublic, b.replaceReference(b.getWriter(ctx), bucket, current, isPublic, skipCount)
 }
 
 // replaceReference gives current a new reference, and deletes the skipCount references that would have preceded it.
@@ -91,6 +94,9 @@ func (b *backend) replaceReference(
 		return b.translateGatewayError(err)
 	}
 	if _, err := cluster.AddReference(b.ctx, next.BlobID, b.getReferenceOptions(&next)...); err != nil {
+		if errors.Is(err, client.ErrNotFound) && !hasGatewayCode(err, "not_found") { // A proxy's 404 does not prove a deletion.
+			return errClusterUnavailable
+		}
 		return b.translateGatewayError(err)
 	}
 	acceptObject := func(*catalog.Object) error { return nil } // ReserveReference checks a change of visibility.

@@ -47,11 +47,12 @@ func (r *request) acceptsInterimResponses() bool {
 		!strings.HasPrefix(r.Get("User-Agent"), "Java-http-client/")
 }
 
-func (r *request) startKeepAlive(ctx context.Context) (stop func()) {
+// startKeepAlive takes the time since when a proxy has waited for the response.
+func (r *request) startKeepAlive(ctx context.Context, startTime time.Time) (stop func()) {
 	if r.acceptsInterimResponses() || !usesPythonHTTPClient(r.Get("User-Agent")) {
 		return startKeepAlive(ctx, r.getConnection(), r.acceptsInterimResponses())
 	}
-	return startInterimResponses(ctx, r.getConnection(), func() {
+	return startInterimResponses(ctx, r.getConnection(), startTime, func() {
 		r.Response().SetConnectionClose()
 		r.paddedConnection = r.getConnection()
 	})
@@ -62,7 +63,7 @@ func (r *request) startKeepAlive(ctx context.Context) (stop func()) {
 // when they run out, and starts another status line.
 func startKeepAlive(ctx context.Context, connection clientConnection, acceptsInterimResponses bool) (stop func()) {
 	probeCount := 0
-	return startKeepAliveTimer(ctx, func(ctx context.Context) {
+	return startKeepAliveTimer(ctx, time.Now(), func(ctx context.Context) {
 		if probeCount < maxUploadKeepAliveCount {
 			_ = connection.ConfirmPeer(ctx)
 			probeCount++
@@ -73,13 +74,13 @@ func startKeepAlive(ctx context.Context, connection clientConnection, acceptsInt
 	})
 }
 
-// startKeepAliveTimer calls sendBytes at each uploadKeepAliveInterval, and never after stop has returned. sendBytes needs to
-// report no failure, since the commit confirms the client again.
-func startKeepAliveTimer(ctx context.Context, sendBytes func(context.Context)) (stop func()) {
+// startKeepAliveTimer calls sendBytes at each uploadKeepAliveInterval after startTime, and never after stop has returned.
+// sendBytes needs to report no failure, since the commit confirms the client again.
+func startKeepAliveTimer(ctx context.Context, startTime time.Time, sendBytes func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var sender sync.WaitGroup
 	sender.Go(func() {
-		for wait.Sleep(ctx, uploadKeepAliveInterval) {
+		for delay := uploadKeepAliveInterval - time.Since(startTime); wait.Sleep(ctx, delay); delay = uploadKeepAliveInterval {
 			sendBytes(ctx)
 		}
 	})

@@ -44,13 +44,25 @@ func TestInterimResponsesContinueAndThenCloseTheConnection(t *testing.T) {
 	for duration, responseCount := range map[time.Duration]int{49 * time.Second: 0, 59 * time.Second: 1, time.Hour + time.Second: 72} {
 		synctest.Test(t, func(t *testing.T) {
 			connection, isClosing := &recordingConnection{}, false
-			stop := startInterimResponses(t.Context(), connection, func() { isClosing = true })
+			stop := startInterimResponses(t.Context(), connection, time.Now(), func() { isClosing = true })
 			time.Sleep(duration)
 			stop()
 			const header = "HTTP/1.1 100 Continue\r\nX-Accel-Buffering: no\r\n"
 			require.Equal(t, strings.Repeat(header+"\r\n", min(responseCount, 1))+
 				strings.Repeat(header+"X-Padding: "+strings.Repeat("0", 8131)+"\r\n\r\n", responseCount), connection.output)
 			require.Equal(t, responseCount > 0, isClosing)
+		})
+	}
+}
+
+func TestFirstInterimResponseCountsTheTimeSinceStartTime(t *testing.T) {
+	for _, elapsed := range []time.Duration{20 * time.Second, 55 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			connection := &recordingConnection{}
+			stop := startInterimResponses(t.Context(), connection, time.Now().Add(-elapsed), func() {})
+			time.Sleep(59*time.Second - elapsed)
+			stop()
+			require.Equal(t, interimHeader+"\r\n"+paddedInterimResponse, connection.output)
 		})
 	}
 }

@@ -34,7 +34,7 @@ func (b *backend) referenceSource(
 	} else if owner := aws.ToString(expectedOwner); owner != "" && owner != bucket.Owner {
 		return nil, errAccessDenied
 	}
-	defer getRequest(ctx).startKeepAlive(b.ctx)()
+	defer getRequest(ctx).startKeepAlive(b.ctx, time.Now())()
 	err = b.visitReadableObject(ctx, bucketName, key, &versionID, func(object *catalog.Object) error {
 		source = object
 		conditions := getRequest(ctx).resolveETagLists(expected, "X-Amz-Copy-Source-", object.ETag)

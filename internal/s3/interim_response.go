@@ -5,6 +5,7 @@ import (
 	"io"
 	"regexp"
 	"strings"
+	"time"
 )
 
 // nginx takes the first interim response for the final one, and all later bytes for its body. It removes
@@ -26,9 +27,9 @@ func usesPythonHTTPClient(userAgent string) bool { return pythonClientPattern.Ma
 
 // startInterimResponses is startKeepAlive for a client that may be behind nginx, whose timeout no part of a header restarts.
 // If one has been sent, stop calls onSent. The final response must then close the connection, after writeFinalPadding.
-func startInterimResponses(ctx context.Context, connection io.Writer, onSent func()) (stop func()) {
+func startInterimResponses(ctx context.Context, connection io.Writer, startTime time.Time, onSent func()) (stop func()) {
 	isSent := false
-	stopTimer := startKeepAliveTimer(ctx, func(context.Context) {
+	stopTimer := startKeepAliveTimer(ctx, startTime, func(context.Context) {
 		if !isSent { // The first one must fit into nginx's buffer for a header.
 			_, _ = io.WriteString(connection, interimHeader+"\r\n")
 		}

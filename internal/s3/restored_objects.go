@@ -49,7 +49,7 @@ func (b *backend) checkRestoredBucket(bucket *catalog.Bucket) error {
 			b.Logger.Info("checked a restored bucket", "bucket", bucket.Name)
 			return b.Catalog.RecordCheckedObjects(b.ctx, bucket, nil)
 		}
-		w, err := b.getBackgroundWriter(bucket.Owner)
+		w, err := b.getBackgroundWriter(b.ctx, bucket.Owner)
 		if err != nil {
 			return err
 		}
@@ -67,8 +67,8 @@ func (b *backend) checkRestoredBucket(bucket *catalog.Bucket) error {
 	}
 }
 
-// getRepairedObject is getReadableObject that first repairs an object which runRestoreCheck has not reached. So no request
-// succeeds only because of another object's reference.
+// getRepairedObject is getReadableObject that first repairs an object which runRestoreCheck has not reached. A request
+// fails if the object is known to lack its reference, and the repair fails.
 func (b *backend) getRepairedObject(ctx context.Context, bucketName, key string, versionID *string) (*catalog.Object, error) {
 	object, err := b.getReadableObject(ctx, bucketName, key, versionID)
 	if err != nil || b.isRestoreChecked.Load() {
@@ -81,18 +81,21 @@ func (b *backend) getRepairedObject(ctx context.Context, bucketName, key string,
 	if isUnchecked, err := b.Catalog.IsObjectUnchecked(b.ctx, bucket, key); !isUnchecked {
 		return object, err
 	}
-	w, err := b.getBackgroundWriter(bucket.Owner)
-	if errors.Is(err, errNoWorkingKey) { // No repair is possible, which must not stop anonymous reads.
-		return object, nil
-	} else if err != nil {
-		return nil, err
-	}
+	var w writer
 	var isLive bool
 	release, err := b.readSilence.runRequest(b.ctx, func(ctx context.Context) (err error) {
-		isLive, _, err = getReferenceState(ctx, b.accounts.getReadClient(w.account.SessionToken), object, object.Reference)
+		ctx, cancel := context.WithTimeout(ctx, readStallTimeout)
+		defer cancel()
+		if w, err = b.getBackgroundWriter(ctx, bucket.Owner); err == nil {
+			isLive, _, err = getReferenceState(ctx, b.accounts.getReadClient(w.account.SessionToken), object, object.Reference)
+		}
 		return err
 	})
-	if release(); isLive || err != nil {
+	release()
+	// The state of a reference needs a working key and a cluster that accepts writes. A read must need neither.
+	if err != nil && getRequest(ctx).isRead() && !errors.Is(err, errGatewaysSilent) || errors.Is(err, errNoWorkingKey) {
+		return object, nil
+	} else if isLive || err != nil {
 		return object, b.translateGatewayError(err)
 	}
 	var repair singleflight.Result
@@ -116,8 +119,8 @@ func (b *backend) startRepair(w writer, bucket *catalog.Bucket, object catalog.O
 var errNoWorkingKey = errors.New("no gateway has accepted an access key")
 
 // getBackgroundWriter returns a writer without a caller, which acts with a working key of owner.
-func (b *backend) getBackgroundWriter(owner string) (writer, error) {
-	keys, err := b.Catalog.ListKeys(b.ctx)
+func (b *backend) getBackgroundWriter(ctx context.Context, owner string) (writer, error) {
+	keys, err := b.Catalog.ListKeys(ctx)
 	if err != nil {
 		return writer{}, err
 	}
@@ -126,7 +129,7 @@ func (b *backend) getBackgroundWriter(owner string) (writer, error) {
 		if key.Owner != owner {
 			continue
 		}
-		if checked := b.accounts.getCheckedKey(key.AccessKey, 0); checked.err == nil {
+		if checked := b.accounts.getCheckedKey(ctx, key.AccessKey, 0); checked.err == nil {
 			return writer{account: checked.account, confirmCaller: func() error { return nil }, isRepair: true}, nil
 		} else if !errors.Is(checked.err, auth.ErrNoSuchUser) {
 			err = checked.err
@@ -144,7 +147,7 @@ func (b *backend) repairRestoredObject(w writer, bucket *catalog.Bucket, object 
 	} else if isLive {
 		return b.checkLiveObject(w, bucket, object)
 	}
-	if _, err := cluster.Stat(b.ctx, object.BlobID); errors.Is(err, client.ErrNotFound) {
+	if err := b.statBlob(cluster, object); hasGatewayCode(err, "not_found") {
 		return nil
 	}
 	skipCount, _, err := b.findLostReferences(b.ctx, cluster, object, false)
@@ -154,8 +157,8 @@ func (b *backend) repairRestoredObject(w writer, bucket *catalog.Bucket, object 
 	if isKept, err := b.keepPermanentSuccessor(w, bucket, object, skipCount); isKept || err != nil {
 		return err
 	}
-	_, err = b.accounts.getClient("").Stat(b.ctx, object.BlobID)
-	if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrBlocked) {
+	err = b.statBlob(b.accounts.getClient(""), object)
+	if err != nil && !hasGatewayCode(err, "not_found") && !errors.Is(err, client.ErrBlocked) {
 		return err
 	}
 	isPublic := object.IsPublic && err == nil
@@ -164,6 +167,19 @@ func (b *backend) repairRestoredObject(w writer, bucket *catalog.Bucket, object 
 	}
 	b.Logger.Info("restored reference", "path", "/"+bucket.Name+"/"+object.Key, "is_public", isPublic, "error", err)
 	return err
+}
+
+// statBlob returns nil if cluster can read the blob of object. A GET repeats a 404, since the response to a HEAD has no
+// error code that distinguishes a gateway from a proxy.
+func (b *backend) statBlob(cluster *client.Client, object *catalog.Object) error {
+	if _, err := cluster.Stat(b.ctx, object.BlobID); !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	reader, err := cluster.OpenRange(b.ctx, object.BlobID, 0, 1, client.WithChecksums())
+	if err != nil {
+		return err
+	}
+	return reader.Close()
 }
 
 // checkLiveObject calls keepPermanentSuccessor for an object whose own reference is live. A change that has committed has

@@ -10,7 +10,7 @@ import (
 // canDeleteReferences reports whether a gateway accepts key, which is a retained token if its AccessKey is empty.
 func (a *accounts) canDeleteReferences(key catalog.Key) bool {
 	if key.AccessKey != "" {
-		return a.getCheckedKey(key.AccessKey, 0).err == nil
+		return a.getCheckedKey(a.ctx, key.AccessKey, 0).err == nil
 	}
 	_, err := a.getReadClient(key.Token).DescribeToken(a.ctx)
 	return err == nil

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
@@ -118,7 +119,7 @@ func (b *backend) storeBody(
 	} else if err := verifyContentMD5(digest, content.formMD5); err != nil {
 		return digest, id, err
 	}
-	defer getRequest(ctx).startKeepAlive(b.ctx)()
+	defer getRequest(ctx).startKeepAlive(b.ctx, time.Now())()
 	var certificate *client.Certificate
 	if file == nil {
 		certificate, err = b.getClient(ctx).PutBytes(b.ctx, memory.Bytes(), options...)

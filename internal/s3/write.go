@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -239,7 +240,7 @@ func (b *backend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput)
 func (b *backend) DeleteObjects(
 	ctx context.Context, input *s3.DeleteObjectsInput,
 ) (result s3response.DeleteResult, _ error) {
-	targets := input.Delete.Objects
+	targets, startTime := input.Delete.Objects, time.Now()
 	var keys map[string]preparedKey
 	for remainingCount := presence.MaxConfirmationCount; len(targets) > 0; {
 		confirmCaller, stopKeepAlive := b.getWriter(ctx).confirmCaller, func() {}
@@ -250,7 +251,7 @@ func (b *backend) DeleteObjects(
 			}
 			confirmCaller = func() error { return catalog.ErrObjectChanged }
 			if remainingCount--; isFirst {
-				stopKeepAlive = getRequest(ctx).startKeepAlive(b.ctx)
+				stopKeepAlive = getRequest(ctx).startKeepAlive(b.ctx, startTime)
 			}
 		}
 		failures := make([]error, len(targets))

@@ -2,6 +2,8 @@ package e2e_test
 
 import (
 	"net/http"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +43,45 @@ func TestS3RestoreKeepsAQueuedDeletion(t *testing.T) {
 	restoreBackup()
 	s.waitUntilPrivateByID(t, "deleted")
 	require.Equal(t, "BlobDeleted", b.getContentID(t, "deleted"))
+}
+
+// rclone move deletes its source if a listing or HeadObject shows the destination.
+func TestS3RestoredObjectThatWasOnlyListedOutlivesItsCopy(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 178)
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, blockCheck := s.createBucketThatBlocksTheRestoreCheck(t)
+	require.NoError(t, b.copyObject("copy", b, "key"))
+	restoreBackup := s.server.writeBackup(t)
+	require.NoError(t, b.deleteObject("key"))
+	blockCheck(0)
+	restoreBackup()
+	require.Contains(t, string(s.sendSigned(t, http.MethodGet, "/bucket", "").requireStatus(t, http.StatusOK).body), "<Key>key</Key>")
+	require.NoError(t, b.deleteObject("copy"))
+	s.server.waitUntilCollected(t)
+	s.proxy.setHandler(nil)
+	s.server.waitUntilRestoreChecked(t)
+	require.Equal(t, computeID([]byte("bucket")), b.getContentID(t, "key"))
+}
+
+func TestS3RestoreKeepsAPublicationThatFollowedAKilledWithdrawal(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 286)
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "public-read")
+	require.NoError(t, b.putObject("key", []byte("content")))
+	victim := s.server.process
+	s.proxy.setHandler(func(r *http.Request, forward func() int) {
+		if forward() < http.StatusMultipleChoices && strings.HasSuffix(r.URL.Path, "/extend") {
+			s.proxy.setHandler(nil)
+			victim.stopWithSignal(t, syscall.SIGKILL)
+		}
+	})
+	s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodPut, "/bucket/key?acl", "", "X-Amz-Acl", "private")))
+	<-victim.exited
+	s.server.startProcess(t)
+	require.NoError(t, b.setACL("key", publicACL))
+	s.server.writeBackup(t)()
+	s.server.waitUntilRestoreChecked(t)
+	s.byKey.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusOK)
 }

@@ -270,8 +270,12 @@ func TestS3WithdrawalBeforeTheRestoreCheckKeepsAnObjectThatWasPublishedDuringThe
 }
 
 func (s *s3Server) restartWithDeletionDelay(t *testing.T) {
+	s.restartWithFlag(t, "--deletion-delay=15s")
+}
+
+func (s *s3Server) restartWithFlag(t *testing.T, flag string) {
 	s.process.stopWithSignal(t, syscall.SIGTERM)
-	s.serveFlags = append(s.serveFlags, "--deletion-delay=15s")
+	s.serveFlags = append(s.serveFlags, flag)
 	s.startProcess(t)
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"database/sql"
 	"fmt"
 	"net"
 	"net/url"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/port/porttest"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
@@ -105,6 +107,35 @@ func TestReadSucceedsOnAPromotedReplicaWithoutItsOwnReplica(t *testing.T) {
 		_, err := promoted.GetBucket(t.Context(), f.bucket.Name)
 		return err != nil && strings.Contains(err.Error(), "wait for the synchronous replicas")
 	}, time.Minute, 50*time.Millisecond)
+}
+
+func TestReadSucceedsOnAReplicaThatIsPromotedSoonAfterItsRestart(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 3024)
+	f := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
+	location, err := url.Parse(f.location)
+	require.NoError(t, err)
+	location.Host = f.startReplica(t, "synchronous_standby_names=peer")
+	replica, err := sql.Open("pgx", location.String())
+	require.NoError(t, err)
+	defer replica.Close()
+	replica.SetMaxIdleConns(0)
+	bucket, err := f.CreateBucket(t.Context(), "replicated", "owner", false, confirmCaller)
+	require.NoError(t, err)
+	waitForRow := func(query string) {
+		require.Eventually(t, func() bool { return replica.QueryRow(query).Scan(new(any)) == nil }, time.Minute, 50*time.Millisecond)
+	}
+	waitForRow("SELECT 1 FROM buckets WHERE name = 'replicated'")
+	files := fixture{Catalog: &Catalog{reader: replica}}.getServerFiles(t)
+	files.runProgram(t, "pg_ctl", "restart", "-m", "fast", "-l", files.dataDirectory+"/log")
+	waitForRow("SELECT 1 FROM pg_stat_wal_receiver WHERE status = 'streaming'")
+	_, err = replica.Exec("SELECT pg_promote()")
+	require.NoError(t, err)
+	c, err := Open(t.Context(), location.String())
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.GetBucket(t.Context(), bucket.Name)
+	require.NoError(t, err)
 }
 
 func TestFirstReadFromARestartedServerWaitsForItsReplica(t *testing.T) {

@@ -84,12 +84,19 @@ func waitForRecoveredCommits(ctx context.Context, connection *pgx.Conn) error {
 	} else if err != nil {
 		return err
 	}
+	// A read needs these two rows also while default_transaction_read_only is on.
+	if _, err := connection.Exec(ctx, "SET default_transaction_read_only = off"); err != nil {
+		return err
+	}
 	// All callers write the same row, so that only one session waits for the replicas, and the others end at lock_timeout.
 	if _, err := connection.Exec(ctx, formatBarrierWrite("SELECT -1")); err != nil {
 		return fmt.Errorf("wait for the synchronous replicas before the first read: %w", err)
 	}
 	// This is a second transaction, because a cancel request makes the first one visible.
-	_, err := connection.Exec(ctx, `INSERT INTO confirmed_recovery VALUES (0, $1)
-		ON CONFLICT (id) DO UPDATE SET recovery_id = excluded.recovery_id`, recoveryID)
+	if _, err := connection.Exec(ctx, `INSERT INTO confirmed_recovery VALUES (0, $1)
+		ON CONFLICT (id) DO UPDATE SET recovery_id = excluded.recovery_id`, recoveryID); err != nil {
+		return err
+	}
+	_, err := connection.Exec(ctx, "RESET default_transaction_read_only")
 	return err
 }

@@ -88,3 +88,17 @@ func TestReadNeedsPrivilegesOnlyOnTheCatalogTables(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstReadAfterARecoverySucceedsInAReadOnlyDatabase(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
+	_, err := f.writer.Exec("DELETE FROM confirmed_recovery")
+	require.NoError(t, err)
+	c, err := Open(t.Context(), f.location+"&default_transaction_read_only=on")
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.GetBucket(t.Context(), f.bucket.Name)
+	require.NoError(t, err)
+	_, err = c.reader.Exec("DELETE FROM confirmed_recovery")
+	require.ErrorContains(t, err, "read-only")
+}
