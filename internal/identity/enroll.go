@@ -88,11 +88,12 @@ func (i *Identity) ReplaceCertificate(directory string, encoded []byte) error {
 	if credential != i.Credential {
 		return fmt.Errorf("the renewed certificate names %v, expected %v", credential, i.Credential)
 	}
-	leaf, now := certificate.Leaf, time.Now()
-	isShortened := leaf.NotAfter.Before(i.GetCertificate().NotAfter) && leaf.NotAfter.Sub(now) < CertificateLifetime/2
+	leaf, current, now := certificate.Leaf, i.GetCertificate(), time.Now()
+	// The local clock may be as far behind as the signer's, so it cannot show that an earlier expiry is harmless.
+	isShortened := leaf.NotAfter.Before(current.NotAfter) && !now.Before(current.NotBefore)
 	if now.Before(leaf.NotBefore) || isShortened {
-		return fmt.Errorf("the renewed certificate is valid from %s to %s, and it is %s: check the signer's clock",
-			leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+		return fmt.Errorf("the renewed certificate is valid from %s to %s, the current one to %s, and it is %s: check the signer's clock",
+			leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339), current.NotAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
 	if err := writePEM(directory, CertificateFile, "CERTIFICATE", encoded); err != nil {
 		return err

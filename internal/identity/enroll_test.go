@@ -61,3 +61,20 @@ func TestControllerWithAWrongClockLocksNobodyOut(t *testing.T) {
 	_, err = restarted.GetCertificate().Verify(x509.VerifyOptions{Roots: node.GetServerTLSConfig().ClientCAs})
 	require.NoError(t, err)
 }
+
+// The signer and the holder share the wrong clock, as for a controller's own certificate or a node on its machine.
+func TestRenewalRefusesAnEarlierExpiryWhileTheLocalClockIsBehind(t *testing.T) {
+	authority, directory := newAuthority(t), t.TempDir()
+	node := issueIdentity(t, authority, nodePeer)
+	require.NoError(t, node.Save(directory))
+	original, wrongTime := node.GetCertificate().Raw, time.Now().Add(-400*24*time.Hour)
+	expired := signAt(t, authority, node, wrongTime)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(wrongTime))
+		require.ErrorContains(t, node.ReplaceCertificate(directory, expired), "clock")
+	})
+	restarted, err := identity.Load(directory)
+	require.NoError(t, err)
+	require.Equal(t, original, restarted.GetCertificate().Raw)
+	require.Equal(t, original, node.GetCertificate().Raw)
+}
