@@ -1,4 +1,4 @@
-# Bug 187: `declare-lost` outranked the unmounted disks of nodes that enrolled after the backup
+# Bug 187: `declare-lost` outranked the unmounted disks of nodes that enrolled after the backup (partly open)
 
 - **Found by** the model tester `operator`, with `operator-declaration-ignores-later-nodes`.
 - **Symptom.** Five later nodes ran on empty mounts. After `restore`, a declaration of the backup's members succeeded. Once the five had their intact disks, 12 of 12 saved blobs got 404.
@@ -9,4 +9,7 @@
 - **Cost.** Such a declaration must name those nodes too. No format changes.
 - **Second fix.** The model tester `term` showed, with `term-new-leader-skips-later-nodes`, that a restarted leader accepted the declaration before the later nodes had reconnected.
   In this state it now leads for `downTimeout` before it judges one. The test is `TestNewLeaderWaitsForLaterNodesBeforeADeclaration`.
-- **Limit.** A later node that has not connected to the leader is in no surviving document, so nothing can await it. The manual says to start such nodes first.
+- **Still open.** A later node that is down during the declaration is not awaited. On real processes, five such nodes returned on intact disks, 12 of 12 saved blobs got 404, and `health` was `healthy` (one run).
+  Only `f` shards had lost data, so this breaks promise 2. `TestDeclarationKeepsTheSlotsOfLaterNodesThatAreDown` is the expected failure.
+- **Why no fix.** The node is in no surviving document, so the leader's input equals that of a cluster in which no node enrolled later, where the declaration must succeed.
+  Preferring the node's committee once it returns would discard the blobs saved since the declaration. Neither was built. The manual says to start such nodes first.

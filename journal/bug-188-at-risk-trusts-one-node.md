@@ -1,4 +1,4 @@
-# Bug 188: one lying node decided what `at-risk` printed
+# Bug 188: one lying node decided what `at-risk` printed (partly open)
 
 - **Found by** the model tester `chronicle`, with `chronicle-at-risk-trusts-one-node`. The lying node was a mock, built from `gimbal-lab node`.
 - **Symptom.** The command printed a blob that never existed. With 3 of 10 shards up it omitted 4 of 4 unreadable blobs, for which one node claimed every shard.
@@ -8,4 +8,7 @@
 - **Test.** `TestSurveyIgnoresShardsOutsideAHoldersSlots` and `TestSurveyOmitsABlobThatOneHolderListsWithoutARecord` fail without the fix and pass with it.
   `TestSurveyListsABlobWhoseRecordOnlyASourceHas` guards against omissions. The script passes.
 - **Cost.** A partition with such a blob costs one merge of its indexes and a second count.
-- **Limit.** No pair is read, so a node can still misstate its own shards, and claim a synced index.
+- **Still open.** No pair is read, so a node can claim its own shards of a blob that it lacks or will not serve, and can claim a synced index. The command then omits a blob that is at risk, or counts too many shards.
+  `TestSurveyListsABlobWhoseShardAHolderOnlyClaims`, with a mock node, is the expected failure.
+- **Why no fix.** Only reading every pair would test the claim, which takes as long as a scrub of the cluster, and the node could still refuse the next reader.
+  Subtracting `f` from each count would list blobs that are not at risk. Neither was built. The error is at most the lying nodes' shards, so a `--below` that is higher by `f` includes the blob.

@@ -6,4 +6,9 @@
 - **Fix.** A declaration needs the cluster's private keys while the leader waits for unmounted disks, or has a restored or collected committee that under half of the witnesses confirm.
 - **Test.** `TestAdminCannotDeclareTheDisksWithItsRevocationLost` fails without the fix and passes with it. The script passes.
 - **Cost.** No enrolled admin can declare nodes lost in those states. `gimbal enroll recover` replaces a lost operator's directory.
-- **Limit.** By the code, a leader whose own store was rolled back to before the revocation still accepts that admin if the witnesses are down rather than empty. Refusing there would refuse every admin after any restart during an outage.
+- **Second fix.** With 4 of 7 witnesses down rather than empty, the revoked admin's `block` succeeded after the loss of the controller's store. After its rollback, so did `declare-lost`,
+  and then `token create` with every node up (real processes, one run each). A leader cannot tell its rolled-back store from a current one. So any leader that has not recovered now refuses an admin's
+  policy changes and declarations until half of the witnesses are intact, which intersects every majority that can start an epoch.
+  `TestOutdatedLeaderRefusesAnAdminThatOnlyStoppedWitnessesRevoke` covers both stores.
+- **Its cost.** After a change of leader with over half of the witnesses down, a valid admin is refused too. The directory from `gimbal init` is not.
+- **Limit.** While no running process knows of the revocation, that admin can still read the state, which holds no secret. A declaration from the directory of `gimbal init` gives up the revocation with those disks.

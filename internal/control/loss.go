@@ -43,7 +43,7 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 	if err != nil && !slices.ContainsFunc(awaited, func(node committee.NodeID) bool { return !t.isMemberLocked(node) }) {
 		return change, nil, err
 	}
-	if checkAuthority(ctx) != nil && t.mayLackLaterEpochsLocked() {
+	if checkAuthority(ctx) != nil && t.mayLackRevocationsLocked() {
 		return change, nil, fmt.Errorf("%w: the missing disks may hold the revocation of an admin, so "+
 			"only the directory from gimbal init can declare nodes lost", ErrUnavailable)
 	}
@@ -71,14 +71,21 @@ func (t *term) mayLackLaterEpochsLocked() bool {
 	return t.checkGenesisLocked() != nil || t.needsEveryMemberLocked()
 }
 
-// splitUnlistedNodes separates the sessions of unlisted nodes that have reported an empty or old store from the other nodes.
+// mayLackRevocationsLocked reports whether only disks that are unmounted or down may hold the revocation of a caller.
+// The leader's own store is no evidence, since it may have been rolled back.
+func (t *term) mayLackRevocationsLocked() bool {
+	return t.checkGenesisLocked() != nil || !t.current.isRecovered && !t.isCommitteeConfirmedLocked()
+}
+
+// splitUnlistedNodes separates the sessions of unlisted nodes that hold no later state from the other nodes.
+// After an interrupted declaration such a node has a committee again, and no longer reports an empty store.
 func (t *term) splitUnlistedNodes(nodes []committee.NodeID) (unlisted []*session, others []committee.NodeID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	unlistedNodes := t.getUnlistedNodesLocked()
 	for _, node := range nodes {
 		s := t.getNodeSessionLocked(node)
-		if slices.Contains(unlistedNodes, node) && (s.report.Disk.IsRecovering() || s.loss != lossUndeclared) {
+		if slices.Contains(unlistedNodes, node) && (s.isCollected || s.report.Disk.IsRecovering() || s.loss != lossUndeclared) {
 			unlisted = append(unlisted, s)
 		} else {
 			others = append(others, node)

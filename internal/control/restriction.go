@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -57,14 +58,15 @@ func (t *term) allowsRestrictionsLocked() bool {
 	return t.checkGenesisLocked() == nil || t.countSessionVotesLocked(t.witnesses, (*session).isIntact).exceedsOneThird()
 }
 
-// checkPolicyCaller refuses a revocable caller in ctx while unmounted disks may hold the only record of its revocation.
+// checkPolicyCaller refuses a revocable caller in ctx while missing disks may hold the only record of its revocation.
 func (t *term) checkPolicyCaller(ctx context.Context) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if err := t.checkGenesisLocked(); err != nil && checkAuthority(ctx) != nil {
-		return fmt.Errorf("%w; until then, only the directory from gimbal init can block blobs and revoke tokens", err)
+	if checkAuthority(ctx) == nil || !t.mayLackRevocationsLocked() {
+		return nil
 	}
-	return nil
+	err := cmp.Or(t.checkGenesisLocked(), fmt.Errorf("%w: it needs half of the witnesses to verify that an admin is not revoked", ErrUnavailable))
+	return fmt.Errorf("%w; until then, only the directory from gimbal init can block blobs and revoke tokens", err)
 }
 
 // restrictPolicy is editPolicy before recovery, for a change that isRestriction.

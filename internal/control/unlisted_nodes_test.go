@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 // enrollTwoNodes adds n4 and n5 to a cluster of four nodes, and returns the committee that lists them.
@@ -101,5 +102,56 @@ func TestDeclarationOfEveryMemberListsTheLaterNodes(t *testing.T) {
 		requireCall(c, (*Controller).RestoreBackup, backup)
 		_, err := retryCall(c, (*Controller).ApplyChange, Change{DeclareLost: getNodeIDs(0, 4), IsForced: true})
 		require.ErrorContains(t, err, "recovery also awaits [n4 n5]")
+	})
+}
+
+func TestInterruptedDeclarationOfLaterNodesCanBeRepeated(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		backup := c.getBackup()
+		lost := c.enrollTwoNodes()
+		c.restartOnEmptyDisks(getNodeIDs(4, 6))
+		time.Sleep(15 * time.Second)
+		requireCall(c, (*Controller).RestoreBackup, backup)
+		c.forgetLostEpoch(lost)
+		// This is the first step of ApplyChange. The leader recovers on it, and never commits the declaration.
+		declaration := Change{DeclareLost: getNodeIDs(0, 6), IsForced: true}
+		leader := c.controller.Load().term.Load()
+		_, _, err := leader.declareLosses(t.Context(), declaration)
+		require.NoError(t, err)
+		time.Sleep(3 * time.Second)
+		require.Greater(t, leader.getSnapshot().getEpoch(), lost.Epoch)
+		for _, node := range getNodeIDs(4, 6) {
+			c.processes[node].editHeartbeat.Store(nil)
+		}
+		for range 2 {
+			c.restartController(c.store)
+			time.Sleep(15 * time.Second)
+			c.applyChange(declaration)
+		}
+		c.applyChange(Change{AddNodes: committeetest.NewMembers(6)[4:]})
+	})
+}
+
+// n4 and n5 own every slot and keep their disks, but are down during the declaration.
+func TestDeclarationKeepsTheSlotsOfLaterNodesThatAreDown(t *testing.T) {
+	knownbug.ExpectFailure(t, 187)
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		backup := c.getBackup()
+		c.enrollTwoNodes()
+		latest := c.applyChange(Change{Activate: getNodeIDs(4, 6), Drain: getNodeIDs(0, 4), IsForced: true})
+		require.Positive(t, latest.GetSlotCount("n4"))
+		c.waitForHandover()
+		c.restartOnEmptyDisks(getNodeIDs(0, 4))
+		time.Sleep(15 * time.Second)
+		requireCall(c, (*Controller).RestoreBackup, backup)
+		c.mutex.Lock()
+		clear(c.committees)
+		clear(c.acceptances)
+		c.mutex.Unlock()
+		// Refusing the declaration keeps the promise too.
+		_, _ = retryCall(c, (*Controller).ApplyChange, Change{DeclareLost: getNodeIDs(0, 4)})
+		c.startNodes(getNodeIDs(4, 6))
+		time.Sleep(time.Minute)
+		require.Equal(t, latest.GetSlotCount("n4"), c.controller.Load().term.Load().getSnapshot().committee.GetSlotCount("n4"))
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -88,5 +89,19 @@ func TestSurveyListsABlobWhoseRecordOnlyASourceHas(t *testing.T) {
 			"n0": newHolderHandler(0, records), "n4": newHolderHandler(0, nil),
 		})
 		require.Equal(t, map[blob.ID]int{{1}: 1}, shardCounts)
+	})
+}
+
+// n0 lists its shard, but fails every other call, so only n1 and n2 serve the blob.
+func TestSurveyListsABlobWhoseShardAHolderOnlyClaims(t *testing.T) {
+	knownbug.ExpectFailure(t, 188)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := committeetest.New(t, fourShardParams, 4)
+		records := []blob.Record{cluster.SignRecord(blob.Record{ID: blob.ID{1}, ExpiresAt: blob.NoExpiry})}
+		holdings := []wire.Holding{{ID: blob.ID{1}, Shards: committee.NewShardSet(0)}}
+		shardCounts, _ := runSurvey(t, cluster.Committee, map[committee.NodeID]rpc.Handler{
+			"n0": newFixedHoldingsHandler(holdings, records, failCall), "n1": newHolderHandler(1, records), "n2": newHolderHandler(2, records),
+		})
+		require.Equal(t, map[blob.ID]int{{1}: 2}, shardCounts)
 	})
 }

@@ -1,0 +1,67 @@
+package control
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/control/controltest"
+	"github.com/vanterra/gimbal/internal/identity"
+)
+
+var testAdmin = identity.Peer{Role: identity.RoleAdmin, ID: "alice"}
+
+func (c *testCluster) newCallerContext(caller identity.Peer) context.Context {
+	return context.WithValue(c.t.Context(), callerKey{}, identity.Credential{Peer: caller})
+}
+
+// revokeAdminOnMajority revokes testAdmin while only n0 to n3 of seven nodes run. It then runs only n4 to n6,
+// with a controller on store.
+func (c *testCluster) revokeAdminOnMajority(store *controltest.MemoryStore) {
+	c.gateway.stop()
+	c.stopNodes(getNodeIDs(4, 7))
+	c.forgetLostEpoch(c.applyChange(Change{Revoke: []identity.Peer{testAdmin}, IsForced: true}))
+	c.stopNodes(getNodeIDs(0, 4))
+	c.restartController(store)
+	c.startNodes(getNodeIDs(4, 7))
+	time.Sleep(15 * time.Second)
+}
+
+func TestOutdatedLeaderRefusesAnAdminThatOnlyStoppedWitnessesRevoke(t *testing.T) {
+	for _, isStoreLost := range []bool{true, false} {
+		runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
+			outdatedStore := c.store.Clone()
+			if isStoreLost {
+				outdatedStore = &controltest.MemoryStore{}
+			}
+			c.revokeAdminOnMajority(outdatedStore)
+			controller, adminContext := c.controller.Load(), c.newCallerContext(testAdmin)
+			_, err := controller.ChangePolicy(adminContext, PolicyChange{RevokeTokens: []string{"initial"}})
+			require.ErrorContains(t, err, "only the directory from gimbal init")
+			_, err = controller.ApplyChange(adminContext, Change{DeclareLost: getNodeIDs(0, 4), IsForced: true})
+			require.ErrorContains(t, err, "only the directory from gimbal init")
+
+			listing, err := controller.ChangePolicy(c.newCallerContext(identity.RootOperator), PolicyChange{Block: []blob.ID{{1}}})
+			require.NoError(t, err)
+			require.Equal(t, []blob.ID{{1}}, listing.Blocked)
+			require.Len(t, listing.Tokens, 1)
+		})
+	}
+}
+
+func TestNewLeaderAcceptsAnAdminWithHalfOfTheWitnesses(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		c.stopNodes(getNodeIDs(0, 2))
+		c.restartController(c.store)
+		time.Sleep(15 * time.Second)
+		controller, adminContext := c.controller.Load(), c.newCallerContext(testAdmin)
+		listing, err := controller.ChangePolicy(adminContext, PolicyChange{Block: []blob.ID{{1}}})
+		require.NoError(t, err)
+		require.Equal(t, []blob.ID{{1}}, listing.Blocked)
+		_, err = controller.ApplyChange(adminContext, Change{DeclareLost: getNodeIDs(0, 2), IsForced: true})
+		require.NoError(t, err)
+	})
+}
