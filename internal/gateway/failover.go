@@ -28,16 +28,22 @@ func allowsFailover(r *http.Request) bool { return r.Header.Get(failoverHeader) 
 
 func isRedirectedContinuation(r *http.Request) bool { return isContinuation(r) && !allowsFailover(r) }
 
-// getErrorStatus replaces 503 with 502 if another gateway may do better. The edge must not repeat other refusals.
+// getErrorStatus replaces 503 with 502 or 403 if another gateway may do better. The edge must not repeat other refusals.
 func (g *Gateway) getErrorStatus(r *http.Request, status int) int {
 	if status != http.StatusServiceUnavailable {
 		return status
 	}
-	// A redirected continuation has already waited for the end of a short outage, and 503 would abort its response.
-	if (allowsFailover(r) || isContinuation(r)) && g.isCutOff() || isRedirectedContinuation(r) && g.missesShards() {
+	switch {
+	case (allowsFailover(r) || isContinuation(r)) && g.isCutOff():
 		return http.StatusBadGateway
+	case !isRedirectedContinuation(r) || !g.missesShards():
+		return status
+	case r.Header.Get(retryHeader) != "":
+		// Every gateway may miss those shards. nginx tries another after a 403 too, but counts no failure.
+		return http.StatusForbidden
 	}
-	return status
+	// A redirected continuation has already waited for the end of a short outage, and 503 would abort its response.
+	return http.StatusBadGateway
 }
 
 // mayWaitAsContinuation reports whether r has the timeout of a running stream, instead of leaving the edge time for another gateway.

@@ -77,10 +77,11 @@ func TestContinuationOnAGatewayThatReachesOnlyAControllerGets502(t *testing.T) {
 	runInBubble(t, Config{ReachesShards: func() bool { return false }}, func(t *testing.T, h *harness) {
 		b := h.addBlob(20 << 20)
 		h.link.isCut.Store(true)
+		expectedStatuses := map[string]int{"": http.StatusBadGateway, "1": http.StatusForbidden}
 		for retryValue, expectedDuration := range map[string]time.Duration{"": fetch.StreamTimeout, "1": fetch.FirstByteTimeout} {
 			client := &testClient{headers: []string{"Range", "bytes=16777216-", continuationHeader, "1", retryHeader, retryValue}}
 			client.readBlob(t.Context(), h, b.path)
-			require.Equal(t, http.StatusBadGateway, client.status)
+			require.Equal(t, expectedStatuses[retryValue], client.status)
 			require.Equal(t, expectedDuration, client.duration)
 		}
 	})

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -54,6 +55,10 @@ func TestEdgeSkipsNoGatewayForTheFailedRetriesOfSlices(t *testing.T) {
 	e := startEdge(t, http.HandlerFunc(refuseRequest))
 	var firstAttemptCount atomic.Int32
 	e.setHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("X-Edge-Retry") != "" {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
 		if r.Header.Get("X-Edge-Failover") == "" {
 			w.WriteHeader(http.StatusBadGateway)
 			return
@@ -67,4 +72,32 @@ func TestEdgeSkipsNoGatewayForTheFailedRetriesOfSlices(t *testing.T) {
 		e.sendGet(t, anyBlobPath).requireStatus(t, http.StatusServiceUnavailable)
 	}
 	require.EqualValues(t, requestCount, firstAttemptCount.Load())
+}
+
+// Only the upstream of the first attempts, which selects by hash, skips the gateways that have failed them.
+func TestEdgeRetriesASliceThroughTheUpstreamOfItsFirstAttempt(t *testing.T) {
+	t.Parallel()
+	e := startEdge(t, http.HandlerFunc(refuseRequest))
+	var firstServer atomic.Value
+	var refusalCount atomic.Int32
+	e.setHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch server := r.Context().Value(http.ServerContextKey); {
+		case r.Header.Get("X-Edge-Failover") != "":
+			firstServer.Store(server)
+			w.Header().Set("X-Accel-Redirect", "@stream")
+			w.WriteHeader(http.StatusTemporaryRedirect)
+		case r.Header.Get("X-Edge-Retry") == "":
+			w.WriteHeader(http.StatusBadGateway)
+		case firstServer.Load() == server:
+			refusalCount.Add(1)
+			w.WriteHeader(http.StatusForbidden)
+		default:
+			serveCacheable([]byte("content"))(w, r)
+		}
+	}))
+	const requestCount = 8
+	for index := range requestCount {
+		e.sendGet(t, fmt.Sprintf("/v1/blobs/%064x", index)).requireStatus(t, http.StatusOK)
+	}
+	require.EqualValues(t, requestCount, refusalCount.Load())
 }
