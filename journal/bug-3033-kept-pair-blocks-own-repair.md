@@ -12,4 +12,7 @@
 | Let the replacement use the reserve | Zeros may be a hole, whose erasure returns nothing. Repairs could then use up the space that compaction needs. |
 
 - **Second trigger.** [Bug 3036](bug-3036-killed-upload-blocks-own-repair.md) fixes it for uploads and repairs. By the code, it remains for a kill during a handover's copy, while the store is empty or old, or before the index has synced the write's start.
+- **Third trigger.** The model tester `extentmap` showed, with `extentmap-second-upgrade-keeps-aborted-upload`, that a node which was rolled back to 253fbd9 and is stopped during a write keeps that pair after its second upgrade.
+  253fbd9 keeps key `c` and writes no key `w`, so its new segment looks like an unfinished copy. Ignoring an outdated `c` would also ignore real copies; it was not built.
+  The expected failure is `TestPartialWriteOfAnEarlierReleaseIsRemovedAtTheSecondUpgrade`.
 - **Test.** `TestZeroedPairLeavesSpaceForItsRepair`, an expected failure, covers the first trigger.

@@ -61,6 +61,7 @@ func (s *Store) salvageSegment(number uint64, size int64, pairCount *atomic.Int6
 		return nil // The file has disappeared since the listing, so repair restores its pairs.
 	}
 	if s.isUnreadableFile(err) {
+		s.config.Logger.Warn("cannot open or sync a segment; it is kept unread until the next start", "segment", number, "error", err)
 		s.recordIncompleteSalvage(number)
 		return nil
 	} else if err != nil {

@@ -1,11 +1,16 @@
 package store
 
 import (
+	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/durable"
+	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 func TestSalvagedPairsSurviveAPowerLoss(t *testing.T) {
@@ -39,5 +44,26 @@ func TestRestoredZeroedPairSurvivesAPowerLoss(t *testing.T) {
 		f.crashStore()
 		f.startStore()
 		f.requireReadableBlobs(blobs)
+	})
+}
+
+func TestDeletedContentLeavesASegmentWhoseSyncFailedDuringItsSalvage(t *testing.T) {
+	knownbug.ExpectFailure(t, 288)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		blobs := f.storeLiveBlobs(2)
+		content := f.restartWithoutFirstSegment()
+		f.stopStore()
+		f.writeFirstSegmentAt(content, 0)
+		f.setInjector(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, getSegmentName(1)) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		f.startStore()
+		f.setInjector(nil)
+		require.NoError(t, f.DeletePair(blobs[0].id, 0))
+		advanceTime(5 * time.Minute)
+		require.False(t, blobs[0].hasContent(t, f.Store))
 	})
 }

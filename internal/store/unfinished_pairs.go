@@ -52,6 +52,7 @@ func (s *Store) discardUnfinishedPairs() error {
 		if !s.hasLostIndex() && len(lostPairs) > 0 && lostPairs[0].Generation == unknownGeneration &&
 			lostPairs[0].id == unfinished.id && lostPairs[0].Shard == unfinished.Shard && lostPairs[0].location == unfinished.location {
 			s.forgetLostPair(unfinished.Pair)
+			continue // The key stays until removeSegmentFile, since an Open before that would salvage the pair again.
 		}
 		s.forgetUnfinishedPair(unfinished.location)
 	}

@@ -7,6 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 // replaceWithEmptyStore leaves a current store that has lostIndexKey.
@@ -14,6 +17,18 @@ func (m *machine) replaceWithEmptyStore() {
 	m.restartWith(vfs.NewCrashableMem())
 	require.Equal(m.t, Empty, m.GetRecency())
 	m.finishSync()
+}
+
+// writePartialPair leaves the first group of a larger pair durable in a new segment.
+func (m *machine) writePartialPair() {
+	uploaded := newTestBlob(m.t, testParams, 0, 9<<20)
+	require.NoError(m.t, m.syncNewRecord(uploaded.id))
+	writer, err := m.CreatePair(uploaded.metadata, 0, 0)
+	require.NoError(m.t, err)
+	require.NoError(m.t, writer.WriteGroup(0, uploaded.getPairGroup(0, 0)))
+	require.NoError(m.t, writer.SyncGroups())
+	require.False(m.t, writer.IsComplete())
+	advanceTime(time.Millisecond)
 }
 
 func TestOwnPartialWriteIsRemovedAfterACrash(t *testing.T) {
@@ -24,14 +39,7 @@ func TestOwnPartialWriteIsRemovedAfterACrash(t *testing.T) {
 				for range restartCount {
 					m.restartWith(m.disk)
 				}
-				uploaded := newTestBlob(t, testParams, 0, 9<<20)
-				require.NoError(t, m.syncNewRecord(uploaded.id))
-				writer, err := m.CreatePair(uploaded.metadata, 0, 0)
-				require.NoError(t, err)
-				require.NoError(t, writer.WriteGroup(0, uploaded.getPairGroup(0, 0)))
-				require.NoError(t, writer.SyncGroups())
-				require.False(t, writer.IsComplete())
-				advanceTime(time.Millisecond)
+				m.writePartialPair()
 				m.restartWith(m.losePower())
 				advanceTime(time.Minute)
 				require.Zero(t, m.getSegmentFileBytes())
@@ -54,5 +62,31 @@ func TestPartialCopyIsKeptAfterAnIndexLossAndACrash(t *testing.T) {
 		m.writeFirstSegmentAt(content[len(content)/2:], len(content)/2)
 		m.restartWith(m.disk)
 		m.requireReadableBlobs(blobs)
+	})
+}
+
+func TestOwnPartialWriteIsRemovedAfterACrashAndAnImmediateRestart(t *testing.T) {
+	runWithMachine(t, func(t *testing.T, m *machine) {
+		m.replaceWithEmptyStore()
+		m.writePartialPair()
+		m.restartWith(m.losePower())
+		m.restartWith(m.disk)
+		advanceTime(time.Minute)
+		require.Zero(t, m.getSegmentFileBytes())
+		value, err := m.index.listValues(getUnfinishedPairKey(0), getUnfinishedPairKey(100), 1)
+		require.NoError(t, err)
+		require.Empty(t, value)
+	})
+}
+
+func TestPartialWriteOfAnEarlierReleaseIsRemovedAtTheSecondUpgrade(t *testing.T) {
+	knownbug.ExpectFailure(t, 3033)
+	runWithMachine(t, func(t *testing.T, m *machine) {
+		// An earlier release keeps the value from the shutdown before the rollback, which lacks its segments.
+		m.index.putValue(modificationTimesKey, codec.Marshal(map[uint64]int64{}))
+		m.writePartialPair()
+		m.restartWith(m.losePower())
+		advanceTime(5 * time.Minute)
+		require.Zero(t, m.getSegmentFileBytes())
 	})
 }
