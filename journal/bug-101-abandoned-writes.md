@@ -1,4 +1,4 @@
-# An abandoned write ran after later requests
+# Bug 101: an abandoned write ran after later requests (partly open)
 
 - **Found by** the model testers history, write and client. A DELETE that had timed out on a paused gateway removed 5 of 5 blobs that were stored later.
 - **Cause:** a write chose its generation however late it ran.

@@ -1,4 +1,4 @@
-# Bug 3017: the early refusal of an HTTP/2 upload broke three clients
+# Bug 3017: the early refusal of an HTTP/2 upload broke three clients (partly open)
 
 - **Found by** the model tester `flow`, with `flow-http2-refusal-blocks-clients`. After a 401 for 3 MB, Java 17 hung, curl 7.88 lost the JSON body in 17 of 40 runs, and a session of Node.js 20 failed after 3 refusals.
 - **Cause:** net/http resets a stream whose response ends before its request. That is valid, but these clients mishandle it while they have unsent bytes. The windows of 16 MiB had hidden that,

@@ -1,4 +1,4 @@
-# Bug 348: racing writes got 503 without a fault
+# Bug 348: racing writes got 503 without a fault (partly open)
 
 - **Found by** the model tester `history`'s checker, `history-promises`, after the fix of bug 201: 13 to 24 of about 55,000 requests per run, which also made `health` `degraded`.
   `TestConcurrentDeletionsUploadsAndExtensionsAllFinish` failed now and then for the same reason: its repeated extension met the same deletion, which an upload had made restart.
