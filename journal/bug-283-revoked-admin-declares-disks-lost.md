@@ -11,4 +11,6 @@
   policy changes and declarations until half of the witnesses are intact, which intersects every majority that can start an epoch.
   `TestOutdatedLeaderRefusesAnAdminThatOnlyStoppedWitnessesRevoke` covers both stores.
 - **Its cost.** After a change of leader with over half of the witnesses down, a valid admin is refused too. The directory from `gimbal init` is not.
+- **Third fix.** The model tester `authority` showed, with `authority-revoked-admin-restores-backup`, that such an admin could still restore a backup, which made the epoch jump. `restore` now has the same check and cost.
+  The test is `TestAdminCannotRestoreBeforeHalfOfTheWitnessesAnswer`.
 - **Limit.** While no running process knows of the revocation, that admin can still read the state, which holds no secret. A declaration from the directory of `gimbal init` gives up the revocation with those disks.

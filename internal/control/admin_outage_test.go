@@ -65,3 +65,39 @@ func TestNewLeaderAcceptsAnAdminWithHalfOfTheWitnesses(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// The call arrives before the leader has merged the revocation, and waits for the nodes that it names.
+func TestDeclarationOfARevokedAdminDoesNotReachNodesOnEmptyDisks(t *testing.T) {
+	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
+		c.applyChange(Change{Revoke: []identity.Peer{testAdmin}, IsForced: true})
+		c.restartOnEmptyDisks(getNodeIDs(0, 1))
+		c.stopNodes(getNodeIDs(0, 1))
+		c.restartController(&controltest.MemoryStore{})
+		errs := make(chan error, 1)
+		go func() {
+			_, err := c.controller.Load().ApplyChange(c.newCallerContext(testAdmin), Change{DeclareLost: getNodeIDs(0, 1)})
+			errs <- err
+		}()
+		time.Sleep(100 * time.Millisecond)
+		c.startNodes(getNodeIDs(1, 7))
+		time.Sleep(time.Second)
+		c.startNodes(getNodeIDs(0, 1))
+		require.ErrorIs(t, <-errs, identity.ErrRevoked)
+		time.Sleep(15 * time.Second)
+		require.False(t, c.processes["n0"].storeReply.Load().IsLossDeclared)
+	})
+}
+
+func TestAdminCannotRestoreBeforeHalfOfTheWitnessesAnswer(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		backup := c.getBackup()
+		c.restartOnEmptyDisks(nil)
+		_, err := c.controller.Load().RestoreBackup(c.newCallerContext(testAdmin), backup)
+		require.ErrorContains(t, err, "only the directory from gimbal init")
+		require.Nil(t, c.controller.Load().term.Load().getSnapshot().committee)
+		c.startNodes(getNodeIDs(0, 4))
+		c.waitForHandover()
+		_, err = c.controller.Load().RestoreBackup(c.newCallerContext(testAdmin), backup)
+		require.NoError(t, err)
+	})
+}

@@ -43,9 +43,8 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 	if err != nil && !slices.ContainsFunc(awaited, func(node committee.NodeID) bool { return !t.isMemberLocked(node) }) {
 		return change, nil, err
 	}
-	if checkAuthority(ctx) != nil && t.mayLackRevocationsLocked() {
-		return change, nil, fmt.Errorf("%w: the missing disks may hold the revocation of an admin, so "+
-			"only the directory from gimbal init can declare nodes lost", ErrUnavailable)
+	if err := t.checkRevocableCallerLocked(ctx, "declare nodes lost"); err != nil {
+		return change, nil, err
 	}
 	if len(awaited) > 0 {
 		// A declaration that outlived its failed command could later combine with another, and discard the real disks.
@@ -75,6 +74,16 @@ func (t *term) mayLackLaterEpochsLocked() bool {
 // The leader's own store is no evidence, since it may have been rolled back.
 func (t *term) mayLackRevocationsLocked() bool {
 	return t.checkGenesisLocked() != nil || !t.current.isRecovered && !t.isCommitteeConfirmedLocked()
+}
+
+// checkRevocableCallerLocked refuses action to the caller in ctx if it is or may be revoked. The witnesses
+// that have confirmed the committee since the call's arrival may also have brought that revocation.
+func (t *term) checkRevocableCallerLocked(ctx context.Context, action string) error {
+	if err := t.current.checkCredential(getCredential(ctx)); err != nil || checkAuthority(ctx) == nil || !t.mayLackRevocationsLocked() {
+		return err
+	}
+	return fmt.Errorf("%w: the missing disks may hold the revocation of an admin, so only the directory from gimbal init can %s",
+		ErrUnavailable, action)
 }
 
 // splitUnlistedNodes separates the sessions of unlisted nodes that hold no later state from the other nodes.

@@ -63,7 +63,7 @@ func (t *term) checkPolicyCaller(ctx context.Context) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if checkAuthority(ctx) == nil || !t.mayLackRevocationsLocked() {
-		return nil
+		return t.current.checkCredential(getCredential(ctx))
 	}
 	err := cmp.Or(t.checkGenesisLocked(), fmt.Errorf("%w: it needs half of the witnesses to verify that an admin is not revoked", ErrUnavailable))
 	return fmt.Errorf("%w; until then, only the directory from gimbal init can block blobs and revoke tokens", err)

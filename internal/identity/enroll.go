@@ -90,7 +90,7 @@ func (i *Identity) ReplaceCertificate(directory string, encoded []byte) error {
 	}
 	leaf, current, now := certificate.Leaf, i.GetCertificate(), time.Now()
 	// The local clock may be as far behind as the signer's, so it cannot show that an earlier expiry is harmless.
-	isShortened := leaf.NotAfter.Before(current.NotAfter) && !now.Before(current.NotBefore)
+	isShortened := leaf.NotAfter.Before(current.NotAfter)
 	if now.Before(leaf.NotBefore) || isShortened {
 		return fmt.Errorf("the renewed certificate is valid from %s to %s, the current one to %s, and it is %s: check the signer's clock",
 			leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339), current.NotAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
