@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/knownbug"
 )
 
 var testAdmin = identity.Peer{Role: identity.RoleAdmin, ID: "alice"}
@@ -99,5 +100,23 @@ func TestAdminCannotRestoreBeforeHalfOfTheWitnessesAnswer(t *testing.T) {
 		c.waitForHandover()
 		_, err = c.controller.Load().RestoreBackup(c.newCallerContext(testAdmin), backup)
 		require.NoError(t, err)
+	})
+}
+
+func TestRolledBackLeaderRefusesARevokedAdminBesideWitnessesThatWereDeclaredLost(t *testing.T) {
+	knownbug.ExpectFailure(t, 283)
+	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
+		outdatedStore := c.store.Clone()
+		c.gateway.stop()
+		c.stopNodes(getNodeIDs(0, 4))
+		time.Sleep(15 * time.Second)
+		c.applyChange(Change{DeclareLost: getNodeIDs(0, 4), IsForced: true})
+		c.applyChange(Change{Revoke: []identity.Peer{testAdmin}, IsForced: true})
+		c.stopNodes(getNodeIDs(4, 7))
+		c.restartController(outdatedStore)
+		c.startNodes(getNodeIDs(0, 4))
+		time.Sleep(15 * time.Second)
+		_, err := c.controller.Load().ChangePolicy(c.newCallerContext(testAdmin), PolicyChange{RevokeTokens: []string{"initial"}})
+		require.Error(t, err)
 	})
 }
