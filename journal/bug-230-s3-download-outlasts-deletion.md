@@ -1,4 +1,4 @@
-# Bug 230: A download by key continued for minutes after the deletion
+# Bug 230: A download by key continued for minutes after the deletion (partly open)
 
 - **Found by:** The model tester `s3`, with `s3-download-outlasts-deletion`.
 - **Symptom:** A download at 40 KiB/s was still running after 180 s.
@@ -7,7 +7,7 @@
 - **Second fix:** The check ended once the last byte was in the send buffer, which holds up to 4 MiB. It now continues until the kernel has sent that byte.
 - **Third fix:** That wait ran after fasthttp had marked the connection as idle, so SIGTERM closed it, and the kernel sent the rest (the model tester `buffer`, with
   `buffer-s3-shutdown-keeps-deleted-download`). The wait is now part of the response, so a shutdown waits for it. It omits the last 4 KiB, which fasthttp buffers.
-  The kernel still sends the rest after SIGKILL.
+  The kernel still sends the rest after SIGKILL: `TestS3ResetsADownloadThatIsInTheSendBufferAfterSIGKILL` is expected to fail.
 - **Test:** `TestS3ResetsASlowDownloadOfADeletedObject`, `TestS3ResetsADeletedObjectsDownloadThatIsInTheSendBuffer`,
   `TestS3ResetsADownloadThatIsInTheSendBufferAfterSIGTERM`.
 - **Cost and limits:** One HEAD request per 5 s of a download, and a few system calls at its end, not timed. The wait needs Linux. It ends after one to two

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -47,6 +48,16 @@ func TestS3ResetsADownloadThatIsInTheSendBufferAfterSIGTERM(t *testing.T) {
 	requireDownloadOfSizeReset(t, "", 512<<10, func(s s3Setup, _ s3Bucket) {
 		time.Sleep(time.Second) // The server writes the rest of the object to its socket.
 		require.NoError(t, s.server.process.command.Process.Signal(syscall.SIGTERM))
+		s.runOperatorCommand(t, "block", testBlob{size: 512 << 10}.getID())
+	})
+}
+
+func TestS3ResetsADownloadThatIsInTheSendBufferAfterSIGKILL(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 230)
+	requireDownloadOfSizeReset(t, "", 512<<10, func(s s3Setup, _ s3Bucket) {
+		time.Sleep(time.Second) // The server writes the rest of the object to its socket.
+		require.NoError(t, s.server.process.command.Process.Kill())
 		s.runOperatorCommand(t, "block", testBlob{size: 512 << 10}.getID())
 	})
 }
