@@ -101,3 +101,23 @@ func TestEdgeRetriesASliceThroughTheUpstreamOfItsFirstAttempt(t *testing.T) {
 	}
 	require.EqualValues(t, requestCount, refusalCount.Load())
 }
+
+func TestEdgeRetriesASliceBeyondFiveIsolatedGateways(t *testing.T) {
+	t.Parallel()
+	e := startEdge(t, http.HandlerFunc(refuseRequest))
+	var retryCount atomic.Int32
+	e.setHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Header.Get("X-Edge-Failover") != "":
+			w.Header().Set("X-Accel-Redirect", "@stream")
+			w.WriteHeader(http.StatusTemporaryRedirect)
+		case r.Header.Get("X-Edge-Retry") == "":
+			w.WriteHeader(http.StatusBadGateway)
+		case retryCount.Add(1) <= 5:
+			w.WriteHeader(http.StatusForbidden)
+		default:
+			serveCacheable([]byte("content"))(w, r)
+		}
+	}))
+	e.sendGet(t, anyBlobPath).requireStatus(t, http.StatusOK)
+}
