@@ -120,3 +120,14 @@ func TestRolledBackLeaderRefusesARevokedAdminBesideWitnessesThatWereDeclaredLost
 		require.Error(t, err)
 	})
 }
+
+func TestInvalidDeclarationKeepsTheTermInAnOutage(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		c.stopNodes(getNodeIDs(0, 4))
+		time.Sleep(15 * time.Second)
+		leader := c.controller.Load().term.Load()
+		_, err := retryCall(c, (*Controller).ApplyChange, Change{DeclareLost: getNodeIDs(0, 4), IsForced: true})
+		require.ErrorIs(t, err, ErrInvalid)
+		require.NoError(t, context.Cause(leader.ctx))
+	})
+}

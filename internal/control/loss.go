@@ -41,6 +41,8 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 	awaited := t.getAwaitedNodesLocked(declared)
 	// Naming the awaited unlisted nodes can make change valid, so their refusal takes precedence.
 	if err != nil && !slices.ContainsFunc(awaited, func(node committee.NodeID) bool { return !t.isMemberLocked(node) }) {
+		// The caller ends the term for the nodes that remain, which quorums count since an earlier attempt.
+		change.DeclareLost = slices.DeleteFunc(change.DeclareLost, func(node committee.NodeID) bool { return time.Now().After(t.lostNodes[node]) })
 		return change, nil, err
 	}
 	if err := t.checkRevocableCallerLocked(ctx, "declare nodes lost"); err != nil {
