@@ -119,3 +119,22 @@ A model that wrote none of these reviewed them. No checker or simulation rule ch
 | `TestS3AnswersAReadPromptlyInOverload` requires the first refusal instead of a duration | It detects any retry, and must now pass. It would miss a delay without a retry. |
 
 The added Go tests had no failure on 2 shared cores: 15 runs each, 13 in `etcdstore`, and at least 3 in `test/e2e`. Those outside `test/e2e` also passed once without root. The added browser test was only read.
+
+## Changes since c227f37
+
+The model tester of each fix reviewed its test changes. No rule of the fault check or the simulation changed. Changes that are not listed were as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| `TestS3DeletesManyObjectsThatAreReplacedMeanwhile` replaces with `If-Match` | Narrower, intended. Its plain writes required bug 120, and another test now requires the opposite for them. |
+| `TestS3AbandonedWriteDoesNotUndoALaterOne/put` passes without the client's confirmation, since writes are ordered | **Coverage lost; restored** by two cases that fail without it |
+| `TestS3KilledPublicationLeavesAPrivateObjectPrivateByID` | It must now pass, but allows 45 s for the documented 15 s. |
+| The expected failure of bug 231 also covers the backlog | Only a test of the catalog gates the fixed part. |
+| `TestFirstReadFromAServerWaitsForItsReplica` is replaced | Its assertion for a new process required bug 3023, and is reversed. Otherwise stricter. |
+| `TestS3RestoredObjectOutlivesACopyThatIsDeletedBeforeItsCheck` deletes no copy while the repair is refused | **Coverage lost; restored** as the expected failure of bug 178 |
+| The expected failure of bug 260 crashes the store | **Coverage lost** for a shutdown; **restored** in `TestNodeErasesDeletedContentInAnOlderCopyOfASegment` |
+| `TestS3AppliesTheACLDocumentOfAnotherObject` expects 501 for a public document | Intended (bug 284). Neither it nor the fuzz test shows that extra grants in a private document are refused. |
+| The new expected failures of bugs 148 and 269 run no command of the admin | Intended. They do not show that its certificate ever worked. |
+
+The tester `reconnect` found that the scripts `history-failed-write-*` and `core-private-upload-revives-public-record` seem to leave no failed record any more, so they may pass without their trigger.
+Its own script for bug 215 reached that state: 12 of 12 blobs became public at c227f37, and none after the fix.
