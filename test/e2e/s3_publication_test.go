@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -203,4 +204,66 @@ func TestS3PublicKeyMayStartWithAnAsterisk(t *testing.T) {
 		require.Equal(t, key, string(s.byKey.sendRequest(t, http.MethodGet, "/bucket/"+key, nil).requireStatus(t, http.StatusOK).body))
 	}
 	s.byKey.sendRequest(t, http.MethodGet, "/bucket", nil).requireStatus(t, http.StatusForbidden)
+}
+
+func TestS3StalledPublicationDoesNotUndoALaterRequest(t *testing.T) {
+	t.Parallel()
+	for name, makePrivate := range map[string]func(s3Bucket) error{
+		"withdrawn": func(b s3Bucket) error { return b.setACL("key", privateACL) },
+		"replaced": func(b s3Bucket) error {
+			_, err := b.PutObject(b.ctx, &s3.PutObjectInput{Bucket: b.name, Key: new("key"), Body: strings.NewReader("next"), ACL: privateACL})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			link, server, b := startS3BehindLink(t, []byte("content"), false)
+			server.restartWithFlag(t, "--deletion-delay=0s")
+			var requestCount atomic.Int32
+			isHeld, isReleased, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+			release := sync.OnceFunc(func() { close(isReleased) })
+			defer release()
+			link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+				if isContentCertificateRequest(r) && requestCount.Add(1) == 1 {
+					close(isHeld)
+					<-isReleased
+				}
+				link.gateway.ServeHTTP(w, r)
+			})
+			go func() { result <- b.setACL("key", types.ObjectCannedACLPublicRead) }()
+			<-isHeld
+			require.NoError(t, makePrivate(b))
+			server.waitUntilCollected(t)
+			release()
+			require.Equal(t, "OperationAborted", getErrorCode(<-result))
+			newAnonymousS3Client(server).sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusForbidden)
+		})
+	}
+}
+
+func TestS3PublicationWithAnIndeterminateAttemptIsNotRetryableAfterAWithdrawal(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	var attemptCount atomic.Int32
+	isHeld, isReleased, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	release := sync.OnceFunc(func() { close(isReleased) })
+	defer release()
+	s.proxy.setHandler(func(r *http.Request, forward func() int) {
+		if strings.HasSuffix(r.URL.Path, "/publish") {
+			if attemptCount.Add(1) == 1 {
+				close(isHeld)
+				return // The first attempt gets 502.
+			}
+			<-isReleased
+		}
+		forward()
+	})
+	go func() { result <- b.setACL("key", types.ObjectCannedACLPublicRead) }()
+	<-isHeld
+	require.NoError(t, b.setACL("key", privateACL))
+	s.server.waitUntilCollected(t)
+	release()
+	require.Equal(t, "OperationAborted", getErrorCode(<-result))
+	s.byKey.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusForbidden)
 }

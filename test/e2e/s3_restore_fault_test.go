@@ -64,7 +64,7 @@ func TestS3ReadsARestoredObjectWithoutCertificates(t *testing.T) {
 	link, server, b := startS3BehindLink(t, []byte("content"), false)
 	restoreBackup := server.writeBackup(t)
 	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, computeID([]byte("content"))+"/certificate") {
+		if isContentCertificateRequest(r) {
 			http.Error(w, "no write quorum", http.StatusServiceUnavailable)
 			return
 		}
@@ -116,4 +116,28 @@ func TestS3WithdrawalSucceedsWhileTheRestoreCheckRepeatsIt(t *testing.T) {
 	releaseRequest()
 	require.NoError(t, <-result)
 	s.byKey.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusForbidden)
+}
+
+func isContentCertificateRequest(r *http.Request) bool {
+	return strings.HasSuffix(r.URL.Path, computeID([]byte("content"))+"/certificate")
+}
+
+func (l *faultyLink) ignoreContentCertificateRequests() {
+	l.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if isContentCertificateRequest(r) {
+			ignoreRequest(w, r)
+			return
+		}
+		l.gateway.ServeHTTP(w, r)
+	})
+}
+
+func TestS3WithdrawalOfAnUncheckedObjectWaitsForTheFallbackGateway(t *testing.T) {
+	t.Parallel()
+	link, server, b := startS3BehindLink(t, []byte("content"), true)
+	restoreBackup := server.writeBackup(t)
+	link.ignoreContentCertificateRequests()
+	restoreBackup()
+	require.NoError(t, b.setACL("key", privateACL))
+	newAnonymousS3Client(server).sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusForbidden)
 }
