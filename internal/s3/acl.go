@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/versity/versitygw/s3err"
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
@@ -31,7 +32,12 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 	if err != nil {
 		return err
 	}
+	isVisited := false
 	return b.visitReadableObject(ctx, bucket.Name, *input.Key, getRequest(ctx).getVersionID(), func(*catalog.Object) error {
+		if isVisited && isPublic { // Another request has changed the object since the first visit.
+			return catalog.ErrObjectChanged
+		}
+		isVisited = true
 		isRepeatable, err := b.changeVisibility(ctx, bucket, *input.Key, isPublic)
 		if isRepeatable && errors.Is(err, catalog.ErrObjectChanged) {
 			_, err = b.changeVisibility(ctx, bucket, *input.Key, isPublic)
@@ -61,7 +67,8 @@ func checkPrivateACLDocument(content []byte, owner string) error {
 }
 
 // changeVisibility also reports whether to repeat it after a conflict, which repairRestoredObject may have caused. That
-// replaces dead references, and withdraws outdated objects. A publication must not undo a withdrawal.
+// replaces dead references, and withdraws outdated objects. A publication is never repeated, since it could undo a
+// withdrawal or publish a replacement.
 func (b *backend) changeVisibility(ctx context.Context, bucket *catalog.Bucket, key string, isPublic bool) (isRepeatable bool, _ error) {
 	current, err := b.Catalog.BeginVisibilityChange(b.ctx, bucket, key, isPublic)
 	if err != nil {
@@ -78,7 +85,7 @@ func (b *backend) changeVisibility(ctx context.Context, bucket *catalog.Bucket, 
 	if err != nil || !isOutdated && current.IsPublic == isPublic {
 		return false, err
 	}
-	return !isLive || isOutdated && !isPublic, b.replaceReference(b.getWriter(ctx), bucket, current, isPublic, skipCount)
+	return isOutdated && !isPublic, b.replaceReference(b.getWriter(ctx), bucket, current, isPublic, skipCount)
 }
 
 // replaceReference gives current a new reference, and deletes the skipCount references that would have preceded it.
@@ -90,6 +97,14 @@ func (b *backend) replaceReference(
 	if next.Reference, err = b.Catalog.AllocateReference(b.ctx, bucket, current, skipCount); err != nil {
 		return err
 	}
+	defer func() {
+		// Clients retry these errors, which precede the commit.
+		if isPublic && (errors.Is(err, errClusterUnavailable) || errors.Is(err, s3err.GetAPIError(s3err.ErrSlowDown))) {
+			if isRetryable, readErr := b.Catalog.IsPublicationRetryable(b.ctx, bucket, current, &next); readErr == nil && !isRetryable {
+				err = catalog.ErrObjectChanged
+			}
+		}
+	}()
 	if err := writeMarkers(b.ctx, cluster, current, &next); err != nil {
 		return b.translateGatewayError(err)
 	}

@@ -83,9 +83,13 @@ func (b *backend) getRepairedObject(ctx context.Context, bucketName, key string,
 	}
 	var w writer
 	var isLive bool
+	isRead := getRequest(ctx).isRead()
 	release, err := b.readSilence.runRequest(b.ctx, func(ctx context.Context) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, readStallTimeout)
-		defer cancel()
+		if isRead { // This timeout expires before a failover, for which a write must wait.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, readStallTimeout)
+			defer cancel()
+		}
 		if w, err = b.getBackgroundWriter(ctx, bucket.Owner); err == nil {
 			isLive, _, err = getReferenceState(ctx, b.accounts.getReadClient(w.account.SessionToken), object, object.Reference)
 		}
@@ -93,7 +97,7 @@ func (b *backend) getRepairedObject(ctx context.Context, bucketName, key string,
 	})
 	release()
 	// The state of a reference needs a working key and a cluster that accepts writes. A read must need neither.
-	if err != nil && getRequest(ctx).isRead() && !errors.Is(err, errGatewaysSilent) || errors.Is(err, errNoWorkingKey) {
+	if err != nil && isRead && !errors.Is(err, errGatewaysSilent) || errors.Is(err, errNoWorkingKey) {
 		return object, nil
 	} else if isLive || err != nil {
 		return object, b.translateGatewayError(err)
