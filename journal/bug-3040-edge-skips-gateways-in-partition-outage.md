@@ -7,3 +7,4 @@
 - **Rejected, by reasoning:** Answering 502 only while a controller reports the shards as up. It needs 12 s to notice, and the slices fail after 10 s.
 - **Test:** `TestEdgeSkipsNoGatewayForTheFailedRetriesOfSlices`.
 - **Cost:** The gateways' logs and metrics show those refusals as 403.
+- **Later:** That routing caused bug 3048, whose fix replaced it with a status that nginx does not count. Without a controller, the symptom remains as bug 3053.

@@ -134,6 +134,7 @@ The model tester of each fix reviewed its test changes. No rule of the fault che
 | `TestS3RestoredObjectOutlivesACopyThatIsDeletedBeforeItsCheck` deletes no copy while the repair is refused | **Coverage lost; restored** as the expected failure of bug 178 |
 | The expected failure of bug 260 crashes the store | **Coverage lost** for a shutdown; **restored** in `TestNodeErasesDeletedContentInAnOlderCopyOfASegment` |
 | `TestS3AppliesTheACLDocumentOfAnotherObject` expects 501 for a public document | Intended (bug 284). Neither it nor the fuzz test shows that extra grants in a private document are refused. |
+| The mock of `TestEdgeSkipsNoGatewayForTheFailedRetriesOfSlices` refuses retries with 403 instead of 502 | **Weaker.** Without a controller, gateways still answer 502. That is the open bug 3053, which has its own expected failure. |
 | The new expected failures of bugs 148 and 269 run no command of the admin | Intended. They do not show that its certificate ever worked. |
 
 The tester `reconnect` found that the scripts `history-failed-write-*` and `core-private-upload-revives-public-record` seem to leave no failed record any more, so they may pass without their trigger.
