@@ -7,3 +7,5 @@
 - **Test:** `TestS3AppliesTheACLDocumentOfAnotherObject`.
 - **Limits:** The copy follows its bucket until s3cmd's second request withdraws it, so it is readable by ID for `--deletion-delay`. The script, which reads
   at once, still shows that. Keeping every copy of a private object private would break publishing by a copy into a public bucket.
+- **`--acl-private`:** With that flag s3cmd sends neither `x-amz-acl` nor a document, so the copy follows its bucket (the model tester `renew`, with
+  `renew-s3cmd-acl-private-publishes-copy`). The server cannot see the flag, and applies the documented rule for a request without an ACL. The manual now says so.

@@ -85,3 +85,55 @@ func TestS3RestoreKeepsAPublicationThatFollowedAKilledWithdrawal(t *testing.T) {
 	s.server.waitUntilRestoreChecked(t)
 	s.byKey.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusOK)
 }
+
+func TestS3RestoreCheckDoesNotPublishABlobThatIsOnlyCachedAsPublic(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 289)
+	c := startCluster(t, t.TempDir(), append([]string{"--gateways=2"}, smallClusterFlags...)...)
+	server := startS3Server(t, c.Gateways[0].URL, catalogtest.NewSQLiteLocation(t), "--deletion-delay=0s")
+	key := server.createKey(t, c.Token)
+	b := createS3Bucket(t, server.url, key, "bucket", "public-read")
+	require.NoError(t, b.putObject("key", []byte("content")))
+	restoreBackup := server.writeBackup(t)
+	require.NoError(t, createS3Bucket(t, server.url, key, "drafts", "").copyObject("key", b, "key"))
+	viewer := newGatewayClient(c.Gateways[1].URL, "")
+	viewer.sendRequest(t, http.MethodGet, "/v1/blobs/"+computeID([]byte("content")), nil).requireStatus(t, http.StatusOK)
+	require.NoError(t, b.deleteObject("key"))
+	server.waitUntilCollected(t)
+	server.gatewayFlags = []string{"--gateway", c.Gateways[1].URL}
+	restoreBackup()
+	server.waitUntilRestoreChecked(t)
+	newAnonymousS3Client(server).sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusForbidden)
+}
+
+func TestS3ReadRepairsARestoredObjectThroughTheFallbackGateway(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 4015)
+	link, server, b := startS3BehindLink(t, []byte("content"), true)
+	server.restartWithFlag(t, "--deletion-delay=0s")
+	require.NoError(t, b.copyObject("copy", b, "key"))
+	restoreBackup := server.writeBackup(t)
+	require.NoError(t, b.deleteObject("key"))
+	server.waitUntilCollected(t)
+	link.ignoreContentCertificateRequests()
+	restoreBackup()
+	require.Equal(t, computeID([]byte("content")), b.getContentID(t, "key"))
+	require.Contains(t, server.process.getOutput(), "restored reference")
+}
+
+func TestS3SignedReadOfARestoredCatalogNeedsNoCertificate(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 3044)
+	link, server, b := startS3BehindLink(t, []byte("content"), false)
+	restoreBackup := server.writeBackup(t)
+	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/certificate") {
+			writeUnavailable(w)
+			return
+		}
+		link.gateway.ServeHTTP(w, r)
+	})
+	restoreBackup()
+	newAnonymousS3Client(server).sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusOK)
+	require.Equal(t, computeID([]byte("content")), b.getContentID(t, "key"))
+}
