@@ -112,7 +112,6 @@ func (s *Store) loadCounters() (isOld bool, err error) {
 			"it will not vote until it has synced every partition", "step", stored.Local.Number, "expected_step", copied.Local.Number)
 		s.index.clearMarkers()
 		s.index.putValue(lostIndexKey, []byte{1})
-		s.hasLostIndexKey = true
 		stored = copied
 	}
 	state.current, state.reported, state.isConfirmed = stored, Counter{}, false

@@ -137,7 +137,6 @@ func (s *Store) removeSegmentFile(number uint64) error {
 	}
 	err := s.config.FS.Remove(path)
 	if _, wasMissing := s.getIndexedSize(number); wasMissing && err == nil {
-		s.forgetUnfinishedPair(location{segment: number})
 		s.recordMissingSegment(number, -1) // It may return again.
 	}
 	return err

@@ -15,7 +15,7 @@ const (
 	// missingSegmentsKey holds the numbers of the segments that were missing, short or unreadable while the index
 	// referred to them.
 	missingSegmentsKey = 'm'
-	// indexedSizesKey holds the positive sizes in missingSegments.numbers, except those of segments with needsSalvage.
+	// indexedSizesKey holds the positive sizes in missingSegments.numbers, except those of unreadable segments.
 	indexedSizesKey = 'n'
 )
 
@@ -97,7 +97,7 @@ func (s *Store) putMissingSegments() {
 	numbers = numbers[max(0, len(numbers)-codec.MaxElementCount):]
 	sizes := map[uint64]int64{}
 	for _, number := range numbers {
-		if size, state := s.missing.numbers[number], s.missing.unreadable[number]; size > 0 && (state == nil || !state.needsSalvage) {
+		if size := s.missing.numbers[number]; size > 0 && s.missing.unreadable[number] == nil {
 			sizes[number] = size
 		}
 	}

@@ -45,7 +45,6 @@ func (s *Store) recordModifiedSegments() error {
 	if err != nil {
 		return err
 	}
-	s.hasLostIndexKey = s.hasLostIndexKey || lostIndexValue != nil
 	value, err := readValue(s.index.db.DB, modificationTimesKey)
 	if err != nil {
 		return err

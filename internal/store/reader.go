@@ -302,7 +302,6 @@ func (s *Store) dropDamagedPair(id blob.ID, pair Pair, cause error) (isDropped b
 		case isFileError(cause):
 			s.segments.preserveExtent(current.location)
 			s.recordUnreadablePair(identifiedPair{id, current})
-			s.requireSalvage(current.location.segment)
 		}
 		return entry.withoutPair(pair.Shard), isDropped
 	})

@@ -202,9 +202,6 @@ func (s *Store) loadIndex() error {
 	if err := s.salvageReturnedSegments(isOld); err != nil {
 		return err
 	}
-	if err := s.discardUnfinishedPairs(); err != nil {
-		return err
-	}
 	return s.loadPartialPairs()
 }
 

@@ -87,8 +87,6 @@ type Store struct {
 
 	// isDroppingErasedPairs is set while Open looks for the indexed pairs that the store itself has zeroed.
 	isDroppingErasedPairs bool
-	// hasLostIndexKey reports whether the index has lostIndexKey. It is constant after Open.
-	hasLostIndexKey bool
 
 	scheduler disk.Scheduler
 	// appenderCount is the PairAppenders that have a segment open.

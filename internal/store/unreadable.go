@@ -23,8 +23,6 @@ type unreadableSegment struct {
 	listedPairCount int
 	// hasUnlistedPairs keeps the segment, unswept, until an Open has salvaged it.
 	hasUnlistedPairs bool
-	// needsSalvage means that the index does not list all its unreadable pairs as lost, so that the next Open must search for them.
-	needsSalvage bool
 }
 
 // isFileError reports whether err is from the operating system, and means neither a missing file nor a lack of resources.
@@ -57,7 +55,6 @@ func (s *Store) recordUnreadablePair(pair identifiedPair) {
 		s.countUnreadablePair(pair, 1)
 	} else {
 		state.hasUnlistedPairs = true
-		s.requireSalvageLocked(pair.location.segment)
 	}
 }
 
@@ -128,21 +125,6 @@ func (s *Store) recordIncompleteSalvage(number uint64) {
 	s.missing.mutex.Lock()
 	defer s.missing.mutex.Unlock()
 	s.addUnreadableSegment(number).hasUnlistedPairs = true
-	s.requireSalvageLocked(number)
-}
-
-// requireSalvage makes the next Open count a segment as returned, unless its unreadable pairs are resolved before.
-func (s *Store) requireSalvage(number uint64) {
-	s.missing.mutex.Lock()
-	defer s.missing.mutex.Unlock()
-	s.requireSalvageLocked(number)
-}
-
-func (s *Store) requireSalvageLocked(number uint64) {
-	if state := s.addUnreadableSegment(number); !state.needsSalvage {
-		state.needsSalvage = true
-		s.putMissingSegments()
-	}
 }
 
 func (s *Store) hasUnreadablePairs(number uint64) bool {

@@ -70,7 +70,6 @@ func (s *Store) CreatePair(metadata *blob.Metadata, shard int, generation uint32
 	if w.segment, w.pair.location, err = s.segments.allocateExtent(group, length); err != nil {
 		return nil, s.recordWriteError(nil, err)
 	}
-	s.recordUnfinishedPair(identifiedPair{w.id, w.pair})
 	w.addUnwrittenBytes(length)
 	w.missingCount.Store(int64(len(w.groups)))
 	w.ResetIdleTime()
@@ -236,7 +235,6 @@ func (s *Store) finishPair(target *segment, offset int64, pair Pair, isIndexed b
 	if !isIndexed {
 		unused = extent{offset, s.getPairLength(pair)}
 	}
-	s.forgetUnfinishedPair(location{target.number, offset})
 	s.segments.finishWrite(target, unused)
 }
 
