@@ -23,3 +23,14 @@
 - **Cost.** A zeroed pair is read again every 2 s until it is repaired, and a release waits for its confirmation. After a crash, a store with `h` indexes the pairs of a just emptied file again, until they are collected.
 - **Open.** Cases 2 and 3: a start sees an unfinished copy of pairs that no index lists. Its zeros look like an erased extent or an aborted write. Keeping such a file would keep deleted content in every segment that ends in one.
   By the code, a file is not protected either if it overwrites a new segment that has taken its number since the index was lost.
+
+## Two more open cases
+
+The model tester `erase` showed both on the programs, on one node, and also at c227f37. They were found too late for a tested fix, so none was tried.
+
+- **Case 5** (`erase-stale-size-removes-returned-segment`, with `ERASE_TRUNCATE=1`). A truncated segment has its size in key `n`. After a rollback, 253fbd9 misses the file and leaves `n` unchanged. The file is put back, and the node is upgraded
+  with a read-only index. It skips the salvage, trusts the stale size, and removes the file. Untried: counting such a segment as returned if it has no indexed pair.
+  The expected failure is `TestReadOnlyIndexKeepsAReturnedTruncatedSegmentAfterARollback`.
+- **Case 6** (`erase-unverified-mark-erases-zeroed-pair`), a remainder of case 1. A pair reads as zeros while the index is read-only, so its key `l` is not durable. A deletion marks its segment `.unverified`, and the next start takes
+  every zeroed pair there for one that it erased itself, and erases the rest of it. Untried: exempting only pairs whose first block is zeros.
+  The expected failure is `TestZeroedPairSurvivesADeletionInItsSegmentWithAReadOnlyIndex`.

@@ -34,13 +34,17 @@ func (f *fixture) writeFirstSegmentAt(data []byte, offset int) {
 
 // stopAsEarlierRelease leaves the index of a release that writes neither lost pairs nor indexedSizesKey.
 func (f *fixture) stopAsEarlierRelease(staleSizes map[uint64]int64) {
+	f.writeEarlierReleaseIndex(staleSizes)
+	f.stopStore()
+}
+
+func (f *fixture) writeEarlierReleaseIndex(staleSizes map[uint64]int64) {
 	pairs, err := f.listSegmentLostPairs(1, lostPairPageSize)
 	require.NoError(f.t, err)
 	for _, pair := range pairs {
 		f.index.putKey(getLostPairKey(pair.location), nil)
 	}
 	f.index.putValue(indexedSizesKey, codec.Marshal(staleSizes))
-	f.stopStore()
 }
 
 func TestStalledRestoreSurvivesIfAnEarlierReleaseMissedTheSegment(t *testing.T) {
