@@ -6,7 +6,7 @@ Model testers named these after reading the code, or saw them once.
 |---|---|
 | S3 | An unfenced old primary may serve stale reads. A replica that lags over 5 s, PgBouncer in transaction mode, or two failovers with `ANY 2` may defeat the fix of bug 175. |
 | S3 | A download that fails midway does not wait for its send buffer (bug 230). DeleteObjects of 1,000 keys got 504 behind HAProxy in one run, before the last fix of bug 3028. |
-| S3 | After a restore, anonymous reads of an owner without a working key are not checked (bug 178). A publication that races with the check may get 409 (bug 3043). |
+| S3 | After a restore, anonymous reads of an owner without a working key are not checked (bug 178). |
 | S3 | Reads that fill their pool may starve the renewal of leases (bug 3034). A token that is revoked during `statBlob` may make the restore check skip an object. DeleteObjects sends no keep-alive in its later rounds. |
 | Control | `isIntact` counts nodes on old disks towards half of the witnesses. Below a quorum, `revoke` may return before the witnesses store it. A block that only old disks hold may be lost with them. |
 | Control | A weight of 0 in a deferred epoch may leave the surplus unchanged. A renewal tries no second controller after refusing a certificate. |
