@@ -139,3 +139,5 @@ The model tester of each fix reviewed its test changes. No rule of the fault che
 
 The tester `reconnect` found that the scripts `history-failed-write-*` and `core-private-upload-revives-public-record` seem to leave no failed record any more, so they may pass without their trigger.
 Its own script for bug 215 reached that state: 12 of 12 blobs became public at c227f37, and none after the fix.
+
+The undo of the fixes of bugs 287, 3036 and 3049 turned three of their own tests into expected failures. Nobody else reviewed that.
