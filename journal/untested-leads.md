@@ -12,6 +12,7 @@ Model testers named these after reading the code, or saw them once.
 | Control | A weight of 0 in a deferred epoch may leave the surplus unchanged. A renewal tries no second controller after refusing a certificate. |
 | Node | One that restarts during a rebuild may count as healthy until its scan finds a gap. Three trials with 4,000 blobs did not show it. |
 | Node | The retry of an unreadable pair syncs neither the directory nor a replaced file whose pairs had only read errors (bug 189). |
+| Node | An independent history check found a deleted blob in one segment, 23 s after that node had returned on a copy made 6 s after the deletion. The run ended before the minutes that an erasure may take. |
 | Write | Bug 215 with denials that are over 1 s late, or during a handover. A false denial beside a silent node may add 1 s to each small private upload. |
 | Read | Bug 211 with a lying node. The fix of bug 517 has had no conclusive independent test. |
 | Read | One run served expired blobs while two nodes' clocks were behind. A reshuffle had probably given them over `f` shards, but the run recorded no committees. |
