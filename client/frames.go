@@ -8,7 +8,7 @@ import (
 
 	"lukechampine.com/blake3"
 
-	"github.com/vanterra/gimbal/internal/frame"
+	"github.com/vanterra/gimbal/internal/blob/frame"
 )
 
 // errNoFrames is the 404 of a gateway of an earlier release, which lacks the route for frames.

@@ -9,7 +9,7 @@ import (
 	"net/http"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/frame"
+	"github.com/vanterra/gimbal/internal/blob/frame"
 )
 
 // ToEnd is the length of a range that ends with its blob.

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/base/wait"
 )
 
 // initialDialAttemptCount limits the attempts per gateway of a client that has never connected.

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/base/wait"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
-	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/base/knownbug"
+	"github.com/vanterra/gimbal/internal/base/wait"
 )
 
 func TestDeduplicationWaitsForVerificationOnlyWhileTheGatewayRuns(t *testing.T) {

@@ -19,7 +19,7 @@ for platform; do
   name=gimbal-$VERSION-${platform/\//-}
   mkdir "$staging_directory/$name"
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
-    go build -trimpath -ldflags "-s -X github.com/vanterra/gimbal/internal/version.release=$VERSION" -o "$staging_directory/$name/" \
+    go build -trimpath -ldflags "-s -X github.com/vanterra/gimbal/internal/base/version.release=$VERSION" -o "$staging_directory/$name/" \
     ./cmd/gimbal ./cmd/gimbal-client ./cmd/gimbal-s3
   cp -R README.md CHANGELOG.md CONTRIBUTING.md LICENSE deploy docs examples journal "$staging_directory/$name/"
   tar -czf "dist/$name.tar.gz" --owner=0 --group=0 -C "$staging_directory" "$name"

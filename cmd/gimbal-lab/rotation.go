@@ -8,7 +8,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/config"
+	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/lab/network"
 	"github.com/vanterra/gimbal/internal/lab/unattended"
 )

@@ -19,11 +19,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/vanterra/gimbal/internal/base/logwriter"
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/config"
-	"github.com/vanterra/gimbal/internal/https"
-	"github.com/vanterra/gimbal/internal/logwriter"
+	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/s3"
+	"github.com/vanterra/gimbal/internal/transport/https"
 )
 
 type serveCommand struct {

@@ -12,11 +12,11 @@ import (
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/cluster/inventory"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
-	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/inventory"
-	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/transport/identity"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
 type atRiskCommand struct {

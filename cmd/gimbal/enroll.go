@@ -14,9 +14,9 @@ import (
 	"github.com/vanterra/gimbal/internal/cluster"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/health"
 	"github.com/vanterra/gimbal/internal/daemon"
-	"github.com/vanterra/gimbal/internal/health"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 type enrollCommand struct {

@@ -5,7 +5,7 @@ import (
 	"strconv"
 
 	"github.com/vanterra/gimbal/internal/cluster"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 type enrollControllersCommand struct {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
-	"github.com/vanterra/gimbal/internal/rotation"
+	"github.com/vanterra/gimbal/internal/control/rotation"
 )
 
 type rotateCommand struct {

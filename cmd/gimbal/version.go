@@ -6,7 +6,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/vanterra/gimbal/internal/version"
+	"github.com/vanterra/gimbal/internal/base/version"
 )
 
 type versionCommand struct{}

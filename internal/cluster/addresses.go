@@ -8,8 +8,8 @@ import (
 	"runtime"
 	"strconv"
 
-	"github.com/vanterra/gimbal/internal/config"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/daemon/config"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // Internal ports lie below the kernel's ephemeral range, so that an outgoing connection

@@ -16,11 +16,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/config"
+	"github.com/vanterra/gimbal/internal/base/port"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/daemon"
-	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/port"
+	"github.com/vanterra/gimbal/internal/daemon/config"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // Cluster runs the processes of a cluster directory as children.

@@ -12,9 +12,9 @@ import (
 	"path/filepath"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/config"
 	"github.com/vanterra/gimbal/internal/daemon"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/daemon/config"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 const (

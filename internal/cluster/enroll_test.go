@@ -10,7 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/cluster"
 	"github.com/vanterra/gimbal/internal/daemon"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 func encodeJSON(t testing.TB, value any) *bytes.Reader {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/config"
+	"github.com/vanterra/gimbal/internal/daemon/config"
 )
 
 // DefaultLocalSize is the size of a local cluster that is created without flags.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // ManifestFile is the name of the file that describes a running local cluster.

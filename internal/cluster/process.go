@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // stopTimeout is how long a process may take to exit after SIGTERM.

@@ -14,9 +14,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/vanterra/gimbal/internal/config"
-	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/port"
+	"github.com/vanterra/gimbal/internal/base/port"
+	"github.com/vanterra/gimbal/internal/daemon/config"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 const (

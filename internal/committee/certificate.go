@@ -9,8 +9,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/codec"
 )
 
 // MaxCertificateSize limits an encoded certificate. One with 256 owners has about 25 KB.

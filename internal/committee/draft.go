@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/codec"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/codec"
 )
 
 const (

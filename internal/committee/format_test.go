@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/base/codec"
 )
 
 func TestOnlyFormat1BodiesDecodeInAFormat1Program(t *testing.T) {

@@ -3,7 +3,7 @@ package committee
 import (
 	"fmt"
 
-	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/base/codec"
 )
 
 // Move gives one slot a new owner.

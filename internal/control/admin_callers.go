@@ -4,7 +4,7 @@ import (
 	"crypto/x509"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // The state lacks the admins that an earlier release or a lost state enrolled, so a leader learns them from their calls.

@@ -10,11 +10,11 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/control/rotation"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/rotation"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // maxMessageSize limits every request and reply of the control API.

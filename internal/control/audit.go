@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // NewAuditHandler is NewHandler, with a line of JSON in output for each call that an operator makes to the leader. It

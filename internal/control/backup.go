@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // maxSkippedRangeCount bounds state.SkippedEpochs.

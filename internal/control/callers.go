@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // callerSet holds the time of each process's latest heartbeat to this controller, whether it led or not.

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // Change edits the members and the writer keys. It applies whole or not at all, and applying

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 func TestNewLeaderAcceptsADeclarationWhileTheRemainingNodesAreInMaintenance(t *testing.T) {

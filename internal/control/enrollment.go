@@ -9,7 +9,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 var errNoAuthority = errors.New("only the directory from gimbal init can add nodes, writer keys and admins")

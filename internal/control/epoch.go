@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/rotation"
+	"github.com/vanterra/gimbal/internal/control/rotation"
 )
 
 // advanceEpoch starts an epoch in two steps, with a quorum of witnesses between them: it

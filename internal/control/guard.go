@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/health"
-	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/rotation"
+	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/control/rotation"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // StopVerdict answers CheckStop.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/health"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 func (c *testCluster) setDiskSizes(slotCount int64, nodes []committee.NodeID) {

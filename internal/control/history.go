@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/health"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/rotation"
+	"github.com/vanterra/gimbal/internal/control/rotation"
 )
 
 var errLossRefused = errors.New("a declaration of lost nodes was refused after quorums had counted it")

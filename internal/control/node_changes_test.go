@@ -8,7 +8,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/reachability"
+	"github.com/vanterra/gimbal/internal/membership/reachability"
 )
 
 // setHeartbeatEdit applies edit to every later heartbeat, and waits until the leader has received one.

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/rotation"
+	"github.com/vanterra/gimbal/internal/control/rotation"
 )
 
 func (g Genesis) planFirstEpoch(epoch uint64) (*committee.PlanResult, error) {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/reachability"
+	"github.com/vanterra/gimbal/internal/membership/reachability"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // roundTimeout is how long a rotation waits for the probes of the standby nodes.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // stopWitnessMajority stops three of four nodes, and returns the enrollment that repeats that of n0.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // callerKey is the context key of the identity.Credential behind a call of the control API.

@@ -7,10 +7,10 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/health"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/control/health"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/reachability"
+	"github.com/vanterra/gimbal/internal/membership/reachability"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // downTimeout is how long a silent process counts as up. One whose connection closes is down at once.

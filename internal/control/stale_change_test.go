@@ -10,8 +10,8 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/health"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 func TestQueuedChangeOfAnOldCheckpointUndoesNoLaterChange(t *testing.T) {

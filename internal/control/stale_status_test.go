@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/health"
-	"github.com/vanterra/gimbal/internal/reachability"
+	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/membership/reachability"
 )
 
 func TestOutageStaysUnconfirmedIfTheGatewayReconnectsWhileTheStatusIsBuilt(t *testing.T) {

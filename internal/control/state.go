@@ -6,12 +6,12 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/codec"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/control/rotation"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/rotation"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // state is what a controller must remember besides the committee and the policy.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/health"
+	"github.com/vanterra/gimbal/internal/control/health"
 )
 
 // NodeState sums up a node for operators.

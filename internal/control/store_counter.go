@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // counterSaveInterval spaces the commits of the nodes' store counters. A leader change forgets the

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/health"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // firstProbeDuration is how long after a process's start its periodic probes, and those of it, may take to fail.

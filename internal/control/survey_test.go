@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/reachability"
+	"github.com/vanterra/gimbal/internal/membership/reachability"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 func TestStopCheckWaitsForTheProbesOfARestartedGateway(t *testing.T) {

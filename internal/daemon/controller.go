@@ -11,12 +11,12 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/version"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/control/etcdstore"
 	"github.com/vanterra/gimbal/internal/control/statuspage"
-	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/version"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // auditFile lies outside the data directory, which a controller may discard.

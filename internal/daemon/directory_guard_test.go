@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/disk"
-	"github.com/vanterra/gimbal/internal/durable"
+	"github.com/vanterra/gimbal/internal/base/durable"
+	"github.com/vanterra/gimbal/internal/node/disk"
 )
 
 func TestGuardAcceptsAWipedDirectoryAndRefusesAReplacedOne(t *testing.T) {

@@ -3,7 +3,7 @@ package daemon
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vanterra/gimbal/internal/https"
+	"github.com/vanterra/gimbal/internal/transport/https"
 )
 
 // newCertificateLoader loads a gateway's public certificate, and exports its expiry.

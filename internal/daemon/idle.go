@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/rpc"
-	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
 // journal/idle-node.md has the measurements behind these values.

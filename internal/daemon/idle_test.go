@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
 func TestOnlyAnIdleNodeReleasesItsGarbage(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/config"
+	"github.com/vanterra/gimbal/internal/daemon/config"
 )
 
 func TestDefaultLimitsFitTheMemoryAndTheDescriptors(t *testing.T) {

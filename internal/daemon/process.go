@@ -16,11 +16,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vanterra/gimbal/internal/config"
+	"github.com/vanterra/gimbal/internal/base/logwriter"
 	"github.com/vanterra/gimbal/internal/control"
-	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/logwriter"
+	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // Entries of a process's directory.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/control"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/gateway"
-	"github.com/vanterra/gimbal/internal/httpserver"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 )
 
 const (

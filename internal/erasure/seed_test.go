@@ -1,3 +1,3 @@
 package erasure
 
-import _ "github.com/vanterra/gimbal/internal/propertytest" // Seeds the property tests.
+import _ "github.com/vanterra/gimbal/internal/base/propertytest" // Seeds the property tests.

@@ -8,10 +8,10 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/vanterra/gimbal/internal/admission"
-	"github.com/vanterra/gimbal/internal/liveness"
-	"github.com/vanterra/gimbal/internal/presence"
-	"github.com/vanterra/gimbal/internal/upload"
+	"github.com/vanterra/gimbal/internal/gateway/admission"
+	"github.com/vanterra/gimbal/internal/gateway/liveness"
+	"github.com/vanterra/gimbal/internal/gateway/upload"
+	"github.com/vanterra/gimbal/internal/transport/presence"
 )
 
 const (

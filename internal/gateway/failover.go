@@ -4,9 +4,9 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/vanterra/gimbal/internal/admission"
-	"github.com/vanterra/gimbal/internal/download"
-	"github.com/vanterra/gimbal/internal/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/admission"
+	"github.com/vanterra/gimbal/internal/gateway/download"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
 )
 
 // failoverHeader marks a request that the nginx edge repeats on another gateway after a 502, or after 1.5 s of silence.

@@ -13,12 +13,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/admission"
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/download"
-	"github.com/vanterra/gimbal/internal/fetch"
-	"github.com/vanterra/gimbal/internal/httpserver"
-	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/gateway/admission"
+	"github.com/vanterra/gimbal/internal/gateway/download"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
 const noisyAddress = "203.0.113.7:1"

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/download"
-	"github.com/vanterra/gimbal/internal/fetch"
-	"github.com/vanterra/gimbal/internal/upload"
+	"github.com/vanterra/gimbal/internal/gateway/download"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/upload"
 )
 
 func TestConcurrentReadsShareEachStripe(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
 )
 
 func TestPeerThatAnswersOnlyProbesDelaysFewReads(t *testing.T) {

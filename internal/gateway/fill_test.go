@@ -12,18 +12,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/codec"
-	"github.com/vanterra/gimbal/internal/download"
 	"github.com/vanterra/gimbal/internal/erasure"
-	"github.com/vanterra/gimbal/internal/fetch"
-	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/liveness"
+	"github.com/vanterra/gimbal/internal/gateway/download"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/liveness"
+	"github.com/vanterra/gimbal/internal/gateway/upload"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/rpc"
-	"github.com/vanterra/gimbal/internal/rpc/rpctest"
-	"github.com/vanterra/gimbal/internal/upload"
-	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/transport/identity"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/transport/rpc/rpctest"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 

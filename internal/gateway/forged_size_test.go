@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
 )
 
 // A lying node with a stolen, retired writer key can supply such a record to a fetch that verifies no stripe.

@@ -4,9 +4,9 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/vanterra/gimbal/internal/cache"
-	"github.com/vanterra/gimbal/internal/fetch"
-	"github.com/vanterra/gimbal/internal/frame"
+	"github.com/vanterra/gimbal/internal/blob/frame"
+	"github.com/vanterra/gimbal/internal/gateway/cache"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
 )
 
 // isFrameRequest reports whether r asks for the encoding of package frame. Its range is in the path, so that no proxy

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/vanterra/gimbal/internal/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
 )
 
 // evaluatePreconditions applies a read's conditional and Range headers (RFC 9110 section 13.2.2). status is 0, or

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
 )
 
 // maxRangeCount bounds the stripes that one multipart response holds. A Range header with more

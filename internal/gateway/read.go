@@ -12,11 +12,11 @@ import (
 	"unicode/utf8"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/cache"
-	"github.com/vanterra/gimbal/internal/fetch"
-	"github.com/vanterra/gimbal/internal/frame"
-	"github.com/vanterra/gimbal/internal/httpserver"
-	"github.com/vanterra/gimbal/internal/liveness"
+	"github.com/vanterra/gimbal/internal/blob/frame"
+	"github.com/vanterra/gimbal/internal/gateway/cache"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
+	"github.com/vanterra/gimbal/internal/gateway/liveness"
 )
 
 const (

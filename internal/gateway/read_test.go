@@ -16,7 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
 )
 
 func TestReadSendsHeadersAndContentAtEverySizeBoundary(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/download"
-	"github.com/vanterra/gimbal/internal/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/download"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
 )
 
 func TestSlowBufferedResponseNeedsARenewalOrAConfirmedOutage(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/fetch"
-	"github.com/vanterra/gimbal/internal/httpserver"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 )
 
 const (

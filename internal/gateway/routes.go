@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/httpserver"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 )
 
 // handlerFunc serves a request, or returns the error to answer with.

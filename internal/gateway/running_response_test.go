@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/upload"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/upload"
 )
 
 func TestDeletionEndsRunningResponsesOfEverySize(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/vanterra/gimbal/internal/httpserver"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 )
 
 // stalledConnection stops reading after remainingSize bytes, as a suspended client does.

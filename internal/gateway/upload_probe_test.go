@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/upload"
+	"github.com/vanterra/gimbal/internal/gateway/upload"
 )
 
 type observedUploader struct {

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"github.com/vanterra/gimbal/internal/httpserver"
-	"github.com/vanterra/gimbal/internal/upload"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
+	"github.com/vanterra/gimbal/internal/gateway/upload"
 )
 
 const reservationHeader = "X-Reservation"

@@ -18,8 +18,8 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/gateway/upload"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/upload"
 )
 
 func TestHTTP2PutThatEndsBeforeItsContentLengthIsRefused(t *testing.T) {

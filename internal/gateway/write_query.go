@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/upload"
+	"github.com/vanterra/gimbal/internal/gateway/upload"
 )
 
 // The query parameters of writes.

@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/httpserver"
-	"github.com/vanterra/gimbal/internal/upload"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
+	"github.com/vanterra/gimbal/internal/gateway/upload"
 )
 
 func TestHTTP10PutWithoutContentLengthIsRefused(t *testing.T) {

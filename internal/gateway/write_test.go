@@ -19,9 +19,9 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/download"
-	"github.com/vanterra/gimbal/internal/fetch"
-	"github.com/vanterra/gimbal/internal/httpserver"
+	"github.com/vanterra/gimbal/internal/gateway/download"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 

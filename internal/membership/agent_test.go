@@ -7,12 +7,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/base/durable"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
-	"github.com/vanterra/gimbal/internal/durable"
-	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 var testParams = blob.Params{ShardCount: 4, PartitionCount: 2, StripeSize: 256 << 10}

@@ -3,8 +3,8 @@ package membership
 import (
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 type receivedAdvice struct {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/vanterra/gimbal/internal/wait/waittest"
+	"github.com/vanterra/gimbal/internal/base/wait/waittest"
 )
 
 func TestLeaderContactExpiresDuringASuspend(t *testing.T) {

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/version"
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/reachability"
-	"github.com/vanterra/gimbal/internal/version"
-	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/membership/reachability"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 const (

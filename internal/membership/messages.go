@@ -7,7 +7,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/reachability"
+	"github.com/vanterra/gimbal/internal/membership/reachability"
 )
 
 // PollDuration is how long a controller holds a heartbeat for which it has no update.

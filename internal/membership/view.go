@@ -2,7 +2,7 @@ package membership
 
 import (
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/reachability"
+	"github.com/vanterra/gimbal/internal/membership/reachability"
 )
 
 // View is an immutable snapshot of what a process knows of the cluster.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (

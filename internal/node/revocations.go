@@ -6,10 +6,10 @@ import (
 	"sync"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/lease"
-	"github.com/vanterra/gimbal/internal/rpc"
-	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/node/store"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
+	"github.com/vanterra/gimbal/internal/wire/lease"
 )
 
 // maxReplyRevocationCount ends a reply after the page that reaches it.

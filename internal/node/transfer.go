@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vanterra/gimbal/internal/base/bufferpool"
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/bufferpool"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/disk"
-	"github.com/vanterra/gimbal/internal/rpc"
-	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/node/disk"
+	"github.com/vanterra/gimbal/internal/node/store"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/lease"
-	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/node/store"
 	"github.com/vanterra/gimbal/internal/wire"
+	"github.com/vanterra/gimbal/internal/wire/lease"
 )
 
 // isVisibilityUndecided reports whether merging one of undecided could change whether audience may read its blob.

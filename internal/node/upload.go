@@ -8,8 +8,8 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/rpc"
-	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/node/store"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 

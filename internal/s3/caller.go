@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/base/wait"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 type recordingConnection struct {

@@ -15,8 +15,8 @@ import (
 	"lukechampine.com/blake3"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // takedownCheckInterval is how often a running download asks a gateway whether its blob is still readable.

@@ -8,8 +8,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/presence"
-	"github.com/vanterra/gimbal/internal/tcp"
+	"github.com/vanterra/gimbal/internal/transport/presence"
+	"github.com/vanterra/gimbal/internal/transport/tcp"
 )
 
 const (

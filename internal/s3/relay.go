@@ -3,8 +3,8 @@ package s3
 import (
 	"io"
 
-	"github.com/vanterra/gimbal/internal/bufferpool"
-	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/base/bufferpool"
+	"github.com/vanterra/gimbal/internal/base/wait"
 )
 
 // journal/s3.md has the measurements behind these values.

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/client"
-	"github.com/vanterra/gimbal/internal/port/porttest"
+	"github.com/vanterra/gimbal/internal/base/port/porttest"
 )
 
 func TestDeadGatewayDoesNotHideTheSilenceOfAnother(t *testing.T) {

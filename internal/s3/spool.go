@@ -14,7 +14,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/vanterra/gimbal/client"
-	"github.com/vanterra/gimbal/internal/bufferpool"
+	"github.com/vanterra/gimbal/internal/base/bufferpool"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 

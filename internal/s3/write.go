@@ -15,8 +15,8 @@ import (
 	"github.com/versity/versitygw/s3response"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vanterra/gimbal/internal/presence"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
+	"github.com/vanterra/gimbal/internal/transport/presence"
 )
 
 // preconditions are the If-Match and If-None-Match of a write. An absent one is empty.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/lab/history"
-	"github.com/vanterra/gimbal/internal/lease"
 	"github.com/vanterra/gimbal/internal/wire"
+	"github.com/vanterra/gimbal/internal/wire/lease"
 )
 
 func runCopyScript(t *testing.T, test func(*testing.T, script)) {

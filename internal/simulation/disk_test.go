@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/durable"
+	"github.com/vanterra/gimbal/internal/base/durable"
 )
 
 // disk is a file system that loses unsynced writes in a crash. It serves one run of one process.

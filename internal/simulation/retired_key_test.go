@@ -11,7 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/lab/history"
-	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/node/store"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/control"
-	"github.com/vanterra/gimbal/internal/health"
+	"github.com/vanterra/gimbal/internal/control/health"
 )
 
 func TestNodesWithOtherKeysThanTheCommitteeMakeWritesUnavailable(t *testing.T) {

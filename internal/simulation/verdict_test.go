@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/health"
+	"github.com/vanterra/gimbal/internal/control/health"
 )
 
 // verdictDelay is how long the health verdict may lag behind a change.

@@ -22,7 +22,7 @@ import (
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/rpc/rpctest"
+	"github.com/vanterra/gimbal/internal/transport/rpc/rpctest"
 )
 
 const (

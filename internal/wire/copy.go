@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/lease"
+	"github.com/vanterra/gimbal/internal/wire/lease"
 )
 
 // The methods of whole copies, which exist from format 2 on.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/base/codec"
 )
 
 func FuzzCopyMessages(f *testing.F) {

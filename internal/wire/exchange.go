@@ -1,9 +1,9 @@
 package wire
 
 import (
-	"github.com/vanterra/gimbal/internal/codec"
+	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
 // ServeExchange answers a call of MethodExchangeCommittee with reply, completed from the documents of agent.

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/rpc"
-	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
 // maxUnreadyDelay separates a read's requests to an owner without authority, which it may gain at any moment.

@@ -2,8 +2,8 @@ package wire
 
 import (
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/blob/merkle"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/merkle"
 )
 
 // PartitionsRequest is the request of MethodGetDigests and MethodGetProgress.

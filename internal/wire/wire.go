@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/transport/identity"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
 // Method numbers of wire format version 1.

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 // The first committee gives partition 0 to n0, n2, n4 and n6. A blob ID's first bit is its partition.

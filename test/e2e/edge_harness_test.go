@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/port/porttest"
+	"github.com/vanterra/gimbal/internal/base/port/porttest"
 )
 
 // edge is real nginx with deploy/nginx/gimbal.conf. Its upstream servers record requests and

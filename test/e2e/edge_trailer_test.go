@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 func TestEdgeAnswersAnHTTP2UploadWithATrailer(t *testing.T) {

@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/gateway"
-	"github.com/vanterra/gimbal/internal/knownbug"
+	"github.com/vanterra/gimbal/internal/gateway/upload"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/upload"
 )
 
 const mockToken = "secret"

@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/cluster"
 	"github.com/vanterra/gimbal/internal/daemon"
-	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/knownbug"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 func TestNewKeysOfAOnceReplacedReadOnlyGatewayLeaveNoOldCertificateValid(t *testing.T) {

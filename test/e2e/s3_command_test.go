@@ -10,7 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/port/porttest"
+	"github.com/vanterra/gimbal/internal/base/port/porttest"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 

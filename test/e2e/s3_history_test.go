@@ -29,7 +29,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/port"
+	"github.com/vanterra/gimbal/internal/base/port"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // isClockWrong reports whether the certificates of a majority are outside their validity by this member's clock.

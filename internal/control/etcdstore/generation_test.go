@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/knownbug"
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 // A paused or cut-off member keeps its generation, and may hold entries that the majority has lost.

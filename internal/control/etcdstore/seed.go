@@ -22,7 +22,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 
-	"github.com/vanterra/gimbal/internal/durable"
+	"github.com/vanterra/gimbal/internal/base/durable"
 )
 
 // extractionTimeout bounds the start of the private etcd server that reads a stored log.

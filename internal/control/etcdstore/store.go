@@ -20,7 +20,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"golang.org/x/time/rate"
 
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // compactionInterval is the number of revisions between two compactions of etcd's history.

@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/identity"
-	"github.com/vanterra/gimbal/internal/port/porttest"
+	"github.com/vanterra/gimbal/internal/base/port/porttest"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 const testTimeout = time.Minute

@@ -3,7 +3,7 @@ package etcdstore
 import (
 	"context"
 
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // maxYieldBackoffExponent limits the comparisons between two yields of one member to 1 + 2^5.

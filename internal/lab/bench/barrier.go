@@ -12,7 +12,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/base/wait"
 )
 
 const (

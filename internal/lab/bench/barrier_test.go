@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vanterra/gimbal/internal/port/porttest"
+	"github.com/vanterra/gimbal/internal/base/port/porttest"
 )
 
 func TestStartBarrierSendsOneTimeToAllHosts(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/lab/disk"
 	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/measure"
@@ -21,7 +22,6 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
 	"github.com/vanterra/gimbal/internal/lab/workload"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (

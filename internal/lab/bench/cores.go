@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/lab/scenario"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // listCores returns the cores that the cluster may use: the last cluster.Cores of this process's, or all of them.

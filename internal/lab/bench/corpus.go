@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/control"
-	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/monitor"
 	"github.com/vanterra/gimbal/internal/lab/workload"
-	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 const (

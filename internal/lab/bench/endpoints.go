@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/lab/load"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // restartLead is how long before a run of a distributed lab its gateways restart, all at once.

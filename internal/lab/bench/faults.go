@@ -14,13 +14,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/lab/faultnode"
 	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/network"
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (

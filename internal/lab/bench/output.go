@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/lab/monitor"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const pageTimeout = 5 * time.Second

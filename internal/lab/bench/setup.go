@@ -12,10 +12,10 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster"
-	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/lab/network"
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 const clusterDirectoryName = "cluster"

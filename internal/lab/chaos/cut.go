@@ -4,9 +4,9 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/lab/network"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // firstFillPort is where the first gateway serves its cache to the others.

@@ -12,10 +12,10 @@ import (
 	"syscall"
 
 	"github.com/vanterra/gimbal/internal/cluster"
-	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/lab/faultnode"
 	"github.com/vanterra/gimbal/internal/lab/network"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 const slowUplinkMbit = 0.5

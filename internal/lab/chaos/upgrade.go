@@ -18,11 +18,11 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // upgradesPerRotation is how many processes are upgraded between two rotations.

@@ -17,10 +17,10 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/disk"
 	"github.com/vanterra/gimbal/internal/erasure"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/store"
+	"github.com/vanterra/gimbal/internal/node/disk"
+	"github.com/vanterra/gimbal/internal/node/store"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/measure"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // measureReads reads random live blobs, readRate per second, until isFinished. It returns their p99 in milliseconds.

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/vanterra/gimbal/internal/wait"
+	"github.com/vanterra/gimbal/internal/base/wait"
 )
 
 const (

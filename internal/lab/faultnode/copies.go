@@ -4,11 +4,11 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/codec"
-	"github.com/vanterra/gimbal/internal/lease"
-	"github.com/vanterra/gimbal/internal/rpc"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
+	"github.com/vanterra/gimbal/internal/wire/lease"
 )
 
 // maxRememberedPartSize keeps the memory of a CopyReplayer small.

@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 	"github.com/vanterra/gimbal/internal/lab/workload"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (

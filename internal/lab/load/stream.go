@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/workload"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 const (

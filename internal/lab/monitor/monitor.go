@@ -9,9 +9,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/network"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // Target is a process to observe.

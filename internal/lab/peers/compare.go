@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/lab/bench"
 	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/measure"
@@ -25,7 +26,6 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
 	"github.com/vanterra/gimbal/internal/lab/workload"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // The kinds of work that are compared.

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/program"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // seaweedHeartbeatWait exceeds the volume servers' 5 s heartbeat, from which the master learns of their volumes.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/monitor"
-	"github.com/vanterra/gimbal/internal/wait"
 )
 
 // Runner starts programs that keep all their files, home and temporary ones too, in Directory.

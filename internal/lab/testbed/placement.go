@@ -10,8 +10,8 @@ import (
 	"strings"
 
 	"github.com/vanterra/gimbal/internal/cluster"
-	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/lab/network"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // A process listens on its role's first port plus its index among those on the same machine.

@@ -7,8 +7,8 @@ import (
 	"syscall"
 
 	"github.com/vanterra/gimbal/internal/cluster"
-	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/lab/monitor"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // FindProcess returns the process with this ID, if it runs on this machine.

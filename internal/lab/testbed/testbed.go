@@ -17,9 +17,9 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster"
-	"github.com/vanterra/gimbal/internal/identity"
 	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/network"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // Config describes a testbed.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/cluster"
 	"github.com/vanterra/gimbal/internal/daemon"
-	"github.com/vanterra/gimbal/internal/identity"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // disk is a tmpfs of a fixed size, mounted as a node's data directory.

@@ -29,7 +29,7 @@ import (
 	"github.com/pressly/goose/v3/lock"
 	_ "modernc.org/sqlite" // Registers the driver "sqlite".
 
-	"github.com/vanterra/gimbal/internal/durable"
+	"github.com/vanterra/gimbal/internal/base/durable"
 )
 
 const (

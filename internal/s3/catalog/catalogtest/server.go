@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/port/porttest"
+	"github.com/vanterra/gimbal/internal/base/port/porttest"
 )
 
 // StartPostgres returns the URL of a server that only t uses, for tests of its settings and locks. setting is NAME=VALUE.

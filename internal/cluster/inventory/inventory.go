@@ -1,0 +1,268 @@
+// Package inventory lists a cluster's commit records by merging the nodes' indexes.
+package inventory
+
+import (
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/blob/merkle"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/node/store"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	pageTimeout = 5 * time.Second
+	// maxPageCount ends the listing of a node that repeats itself. Real partitions are far smaller.
+	maxPageCount = 1 << 16
+	// maxOpenPartitions bounds the partitions that are read ahead. Each has one thread check its signatures.
+	maxOpenPartitions = 8
+)
+
+// CommitteeSource returns the cluster's latest committee.
+type CommitteeSource func(context.Context) (*committee.Committee, error)
+
+var errIncomplete = errors.New("the listing is incomplete")
+
+// VisitRecords calls visit for the newest record of every reference, tombstones and expired ones included,
+// in ID order. It holds up to maxOpenPartitions partitions in memory, and fails at a partition in which fewer
+// than 2f + 1 shards of current answer from a synced index, unless getLatest returns a newer committee with which to
+// continue. getLatest may be nil. The result is not a snapshot.
+func VisitRecords(
+	ctx context.Context, endpoint *rpc.Endpoint, current *committee.Committee, getLatest CommitteeSource, visit func(blob.Record) error,
+) (err error) {
+	for partition := 0; ; {
+		if partition, err = visitPartitions(ctx, endpoint, current, partition, visit); !errors.Is(err, errIncomplete) || getLatest == nil {
+			return err
+		}
+		latest, fetchError := getLatest(ctx)
+		if fetchError != nil || latest.Epoch <= current.Epoch {
+			return errors.Join(err, fetchError)
+		}
+		current = latest
+	}
+}
+
+// visitPartitions is VisitRecords for one committee, from firstPartition on.
+func visitPartitions(
+	ctx context.Context, endpoint *rpc.Endpoint, current *committee.Committee, firstPartition int, visit func(blob.Record) error,
+) (failedPartition int, _ error) {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// A node that has failed once is skipped, so that it costs one timeout and not one per partition.
+	failedNodes := &sync.Map{}
+	var open []*mergedIndex
+	for next := firstPartition; next < current.Params.PartitionCount || len(open) > 0; open = slices.Delete(open, 0, 1) {
+		for ; next < current.Params.PartitionCount && len(open) < min(maxOpenPartitions, runtime.GOMAXPROCS(0)); next++ {
+			index := &mergedIndex{
+				endpoint:    endpoint,
+				committee:   current,
+				partition:   next,
+				failedNodes: failedNodes,
+				result:      make(chan error, 1),
+			}
+			open = append(open, index)
+			readers.Go(func() { index.result <- index.mergeQuorum(ctx) })
+		}
+		if err := <-open[0].result; err != nil {
+			return open[0].partition, err
+		}
+		if err := visitCurrentRecords(open[0].index.Records, visit); err != nil {
+			return open[0].partition, err
+		}
+	}
+	return 0, nil
+}
+
+// visitCurrentRecords skips those of the sorted records that a tombstone of all references has replaced.
+func visitCurrentRecords(records []blob.Record, visit func(blob.Record) error) error {
+	deletions := map[blob.ID]*blob.Record{}
+	for index := range records {
+		if record := &records[index]; record.Reference == blob.AllReferences && !record.IsReservation {
+			deletions[record.ID] = record
+		}
+	}
+	for _, record := range records {
+		if deletion := deletions[record.ID]; deletion != nil && deletion.Obsoletes(record) {
+			continue
+		}
+		if err := visit(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergedIndex is the union of the indexes of one partition.
+type mergedIndex struct {
+	endpoint    *rpc.Endpoint
+	committee   *committee.Committee
+	partition   int
+	failedNodes *sync.Map // from committee.NodeID to error
+	result      chan error
+
+	mutex        sync.Mutex
+	index        merkle.MemoryIndex
+	syncedShards committee.ShardSet
+	// bucketDigests is those of index, in format 1.
+	bucketDigests [store.BucketCount * store.DigestSize]byte
+}
+
+// mergeQuorum is mergeOwners, but asks the nodes that have failed again before it gives up. They may have restarted.
+func (m *mergedIndex) mergeQuorum(ctx context.Context) error {
+	if m.mergeOwners(ctx) == nil {
+		return nil
+	}
+	sharedFailures := m.failedNodes
+	m.failedNodes = &sync.Map{}
+	if err := m.mergeOwners(ctx); err != nil {
+		return err
+	}
+	for node := range wire.GetOwners(m.committee, m.partition) {
+		if _, hasFailed := m.failedNodes.Load(node); !hasFailed {
+			sharedFailures.Delete(node)
+		}
+	}
+	return nil
+}
+
+// mergeOwners reads one owner's index whole, and then only the records in which the others differ. It skips the owners
+// that an earlier call has merged.
+func (m *mergedIndex) mergeOwners(ctx context.Context) error {
+	var waitGroup sync.WaitGroup
+	mergedShards := m.syncedShards
+	hasIndex := !mergedShards.IsEmpty()
+	for node, shards := range wire.GetOwners(m.committee, m.partition) {
+		if _, hasFailed := m.failedNodes.Load(node); hasFailed || shards.Subtract(mergedShards).IsEmpty() {
+			continue
+		}
+		waitGroup.Go(func() {
+			member, _ := m.committee.GetMember(node)
+			isSynced, err := m.mergeNode(ctx, member)
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			if err != nil {
+				m.failedNodes.Store(node, fmt.Errorf("node %s: %w", node, err))
+			} else if isSynced {
+				m.syncedShards = m.syncedShards.Union(shards)
+			}
+		})
+		if !hasIndex {
+			waitGroup.Wait()
+			_, hasFailed := m.failedNodes.Load(node)
+			hasIndex = !hasFailed
+		}
+	}
+	waitGroup.Wait()
+	count, quorum := m.syncedShards.Count(), m.committee.Params.GetQuorum()
+	if count >= quorum {
+		return nil
+	}
+	err := fmt.Errorf("%w: %d shards of partition %d answered, expected at least %d", errIncomplete, count, m.partition, quorum)
+	for _, cause := range m.failedNodes.Range {
+		err = errors.Join(err, cause.(error))
+	}
+	return err
+}
+
+func (m *mergedIndex) mergeNode(ctx context.Context, member committee.Member) (isSynced bool, _ error) {
+	if m.committee.GetFormat() < committee.ReferenceFormat {
+		return m.mergeBuckets(ctx, member)
+	}
+	comparison := merkle.NewComparison(&m.index, m.partition)
+	var page wire.RecordPage
+	for isSynced = true; ; isSynced = isSynced && page.Unsynced.IsEmpty() {
+		m.mutex.Lock()
+		queries, err := comparison.GetQueries()
+		if m.mutex.Unlock(); len(queries) == 0 {
+			return isSynced, err
+		}
+		if page, err = m.mergePage(ctx, member, wire.ListRequest{Queries: queries}, nil); err != nil {
+			return false, err
+		}
+		m.mutex.Lock()
+		err = comparison.AddReply(merkle.Reply{AnswerCount: page.AnswerCount, Branches: page.Branches})
+		if m.mutex.Unlock(); err != nil {
+			return false, err
+		}
+	}
+}
+
+// mergeBuckets is mergeNode in format 1.
+func (m *mergedIndex) mergeBuckets(ctx context.Context, member committee.Member) (isSynced bool, _ error) {
+	m.mutex.Lock()
+	digests := m.bucketDigests
+	m.mutex.Unlock()
+	request := wire.ListRequest{Partition: m.partition}
+	isSynced = true
+	for range maxPageCount {
+		page, err := m.mergePage(ctx, member, request, digests[:])
+		if isSynced = isSynced && page.IsSynced; err != nil || page.IsLast {
+			return isSynced, err
+		}
+		if len(page.Records) == 0 {
+			break
+		}
+		request.SetCursor(page.Records[len(page.Records)-1])
+	}
+	return false, errors.New("its listing does not end")
+}
+
+// mergePage sends request, and merges the records of the reply.
+func (m *mergedIndex) mergePage(
+	ctx context.Context, member committee.Member, request wire.ListRequest, payload []byte,
+) (page wire.RecordPage, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	part, err := m.endpoint.Call(ctx, wire.GetTarget(member), rpc.Request{
+		Method:  wire.MethodListRecords,
+		Class:   rpc.ClassRepair,
+		Header:  codec.Marshal(request),
+		Payload: [][]byte{payload},
+	})
+	if err != nil {
+		return page, err
+	}
+	defer part.Release()
+	if err := codec.Unmarshal(part.Header, &page); err != nil {
+		return page, err
+	}
+	return page, m.mergeRecords(page.Records)
+}
+
+func (m *mergedIndex) mergeRecords(records []blob.Record) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var newer []blob.Record
+	for _, record := range records {
+		if m.committee.Params.GetPartition(record.ID) != m.partition {
+			return fmt.Errorf("blob %s is not in partition %d", record.ID, m.partition)
+		}
+		if known := m.index.GetRecord(record.GetPosition()); known == nil || record.Supersedes(*known) {
+			newer = append(newer, record)
+		}
+	}
+	if err := m.committee.VerifyRecords(newer); err != nil {
+		return err
+	}
+	for _, record := range newer {
+		if replaced, isKept := m.index.MergeRecord(record); isKept {
+			// An absent record has a zero signature, which leaves the digest unchanged.
+			digest := m.bucketDigests[store.GetBucket(record.ID)*store.DigestSize:][:store.DigestSize]
+			subtle.XORBytes(digest, digest, replaced.Signature[:])
+			subtle.XORBytes(digest, digest, record.Signature[:])
+		}
+	}
+	return nil
+}

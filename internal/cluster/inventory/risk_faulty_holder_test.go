@@ -1,0 +1,107 @@
+package inventory
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/knownbug"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+var fourShardParams = blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: 1 << 10}
+
+func failCall(context.Context, *rpc.Call) error { return errors.New("stopped") }
+
+// newFixedHoldingsHandler sends holdings with the digest that newHolderHandler has for records, and passes other calls to next.
+func newFixedHoldingsHandler(holdings []wire.Holding, records []blob.Record, next rpc.Handler) rpc.Handler {
+	return func(ctx context.Context, call *rpc.Call) error {
+		if call.Method != wire.MethodListHoldings {
+			return next(ctx, call)
+		}
+		return call.Send(codec.Marshal(wire.HoldingsPage{IsSynced: true, Digest: codec.Marshal(records), Holdings: holdings}))
+	}
+}
+
+// runSurvey returns the served shard counts below 3, and the failed nodes. A member that is not in handlers fails each call.
+func runSurvey(t *testing.T, current *committee.Committee, handlers map[committee.NodeID]rpc.Handler) (map[blob.ID]int, []committee.NodeID) {
+	endpoint := serveMembers(t, current, func(node committee.NodeID) rpc.Handler {
+		if handler := handlers[node]; handler != nil {
+			return handler
+		}
+		return failCall
+	})
+	survey, shardCounts := RiskSurvey{Endpoint: endpoint, Committee: current, MinShardCount: 3}, map[blob.ID]int{}
+	require.NoError(t, survey.VisitBlobs(t.Context(), func(id blob.ID, counts ShardCounts) error {
+		shardCounts[id] = counts.Served
+		return nil
+	}))
+	return shardCounts, slices.Sorted(maps.Keys(survey.FailedNodes))
+}
+
+func TestSurveyIgnoresShardsOutsideAHoldersSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := committeetest.New(t, fourShardParams, 4)
+		records := []blob.Record{cluster.SignRecord(blob.Record{ID: blob.ID{1}, ExpiresAt: blob.NoExpiry})}
+		holdings := []wire.Holding{{ID: blob.ID{1}, Shards: committee.NewFullSet(4)}}
+		shardCounts, _ := runSurvey(t, cluster.Committee, map[committee.NodeID]rpc.Handler{
+			"n0": newFixedHoldingsHandler(holdings, records, newHolderHandler(0, records)), "n1": newHolderHandler(1, records),
+		})
+		require.Equal(t, map[blob.ID]int{{1}: 2}, shardCounts)
+	})
+}
+
+func TestSurveyOmitsABlobThatOneHolderListsWithoutARecord(t *testing.T) {
+	for _, sendsIndex := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := committeetest.New(t, fourShardParams, 4)
+			records := []blob.Record{cluster.SignRecord(blob.Record{ID: blob.ID{1}, ExpiresAt: blob.NoExpiry})}
+			holdings := []wire.Holding{{ID: blob.ID{1}, Shards: committee.NewShardSet(0)}, {ID: blob.ID{0xff}}}
+			indexHandler, expectedCount, expectedFailures := newHolderHandler(0, records), 2, []committee.NodeID{"n2", "n3"}
+			if !sendsIndex {
+				indexHandler, expectedCount, expectedFailures = failCall, 1, []committee.NodeID{"n0", "n2", "n3"}
+			}
+			shardCounts, failedNodes := runSurvey(t, cluster.Committee, map[committee.NodeID]rpc.Handler{
+				"n0": newFixedHoldingsHandler(holdings, records, indexHandler), "n1": newHolderHandler(1, records),
+			})
+			require.Equal(t, map[blob.ID]int{{1}: expectedCount}, shardCounts)
+			require.Equal(t, expectedFailures, failedNodes)
+		})
+	}
+}
+
+func TestSurveyListsABlobWhoseRecordOnlyASourceHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := committeetest.New(t, fourShardParams, 4)
+		current := cluster.AdvanceEpoch(committeetest.MoveShards("n4", 0))
+		records := []blob.Record{cluster.SignRecord(blob.Record{ID: blob.ID{1}, ExpiresAt: blob.NoExpiry})}
+		shardCounts, _ := runSurvey(t, current, map[committee.NodeID]rpc.Handler{
+			"n0": newHolderHandler(0, records), "n4": newHolderHandler(0, nil),
+		})
+		require.Equal(t, map[blob.ID]int{{1}: 1}, shardCounts)
+	})
+}
+
+// n0 lists its shard, but fails every other call, so only n1 and n2 serve the blob.
+func TestSurveyListsABlobWhoseShardAHolderOnlyClaims(t *testing.T) {
+	knownbug.ExpectFailure(t, 188)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := committeetest.New(t, fourShardParams, 4)
+		records := []blob.Record{cluster.SignRecord(blob.Record{ID: blob.ID{1}, ExpiresAt: blob.NoExpiry})}
+		holdings := []wire.Holding{{ID: blob.ID{1}, Shards: committee.NewShardSet(0)}}
+		shardCounts, _ := runSurvey(t, cluster.Committee, map[committee.NodeID]rpc.Handler{
+			"n0": newFixedHoldingsHandler(holdings, records, failCall), "n1": newHolderHandler(1, records), "n2": newHolderHandler(2, records),
+		})
+		require.Equal(t, map[blob.ID]int{{1}: 2}, shardCounts)
+	})
+}

@@ -1,0 +1,32 @@
+package admission
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/ewma"
+)
+
+// utilizationHorizon is about the duration of a fetch, during which its CPU time accrues.
+const utilizationHorizon = 50 * time.Millisecond
+
+// GetProcessCoreTime returns the CPU time of this process, divided by the number of cores that it may use.
+func GetProcessCoreTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
+}
+
+// coreMeter measures the recent utilization of the gateway's cores. It gets samples only while tickets wait.
+type coreMeter struct {
+	coreTime    time.Duration
+	sampleTime  time.Time
+	utilization float64
+}
+
+func (m *coreMeter) addSample(now time.Time, coreTime time.Duration) {
+	elapsed := float64(now.Sub(m.sampleTime))
+	m.utilization = ewma.UpdateMean(m.utilization, float64(coreTime-m.coreTime)/elapsed, min(elapsed/float64(utilizationHorizon), 1))
+	m.coreTime, m.sampleTime = coreTime, now
+}

@@ -1,0 +1,164 @@
+package download
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/ewma"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	copyMissWeight = 1.0 / 32
+	// The rate of copies is in nanoseconds per byte. It decays, so that copies are tried again on a path that was slow.
+	minCopyRate          = 0.01
+	copyRateWeight       = 1.0 / 8
+	copyRateTimeConstant = 14400 * time.Millisecond
+)
+
+var errTooManyParts = errors.New("the reply has more parts than were requested")
+
+// CopyHolder is the node that should have a blob's whole copy, chosen for one read.
+type CopyHolder struct {
+	peer *peer
+	// expectedSize is the likely size of the read. Above maxSize the slivers are expected to be faster.
+	expectedSize, maxSize int
+}
+
+// SelectCopyHolder reports whether one request for the whole copy is expected to end at most one request cost later
+// than a fetch of slivers, which takes sliverTime. That holds while cores are the limit, and not while links are.
+func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration) (CopyHolder, bool) {
+	p, typical := d.getPlacement(request.ID), d.stats.Load()
+	// Without the size, the holder may decline. That costs a round trip, which is too much on a long path.
+	if request.Record == nil && typical.latencySeconds > unlimitedRequestCost/2 {
+		return CopyHolder{}, false
+	}
+	params := p.committee.Params
+	shard := wire.GetCopyShard(params, request.ID)
+	index := slices.IndexFunc(p.holders, func(h holder) bool { return h.shard == shard && h.owned.Has(shard) })
+	if index < 0 || p.holders[index].isDown || p.holders[index].isQuarantined {
+		return CopyHolder{}, false
+	}
+	owner, now := p.holders[index].peer, time.Now()
+	e := owner.node.getCopyEstimate(now, request.Class, typical, d.copyRate.addSample(now, 0, 0, copyRateTimeConstant))
+	missShare := d.copyMisses.addSample(now, 0, 0, missTimeConstant)
+	transferSeconds := (1-missShare)*sliverTime.Seconds() + typical.requestCost - e.delay
+	holder := CopyHolder{
+		peer:         owner,
+		expectedSize: (2*min(d.stripeCounts.getMedian(), request.StripeCount) - 1) * params.StripeSize / 2,
+		maxSize:      int(min(transferSeconds/e.secondsPerByte, math.MaxInt32)),
+	}
+	return holder, holder.maxSize >= holder.expectedSize
+}
+
+// getCopyEstimate is getEstimate for a whole copy. Unless links are limited, a sliver's time is mostly waiting for a
+// core, which does not grow with its size. Then only earlier copies, whose mean is meanRate, measure the path.
+func (n *node) getCopyEstimate(now time.Time, class rpc.Class, typical *clusterStats, meanRate float64) estimate {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	secondsPerByte := n.getSecondsPerByte(typical.secondsPerByte)
+	if typical.linkRate == 0 && n.report.BytesPerSecond == 0 {
+		rate := max(meanRate, n.copyRate.GetValue(now, copyRateTimeConstant), minCopyRate)
+		secondsPerByte = min(secondsPerByte, rate/1e9)
+	}
+	return n.computeEstimate(now, class, typical, secondsPerByte)
+}
+
+// addCopySample records the time between the first part of a reply and its last, or its cancellation.
+func (d *Downloader) addCopySample(n *node, duration time.Duration, size int) {
+	now, rate := time.Now(), float64(duration)/float64(size)
+	d.copyRate.addSample(now, rate, copyRateWeight, copyRateTimeConstant)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.copyRate.SetValue(now, rate)
+}
+
+// CountCopyResult reports whether the reply of a CopyHolder served its read.
+func (d *Downloader) CountCopyResult(isHit bool) {
+	sample := 1.0
+	if isHit {
+		sample = 0
+	}
+	d.copyMisses.addSample(time.Now(), sample, copyMissWeight, missTimeConstant)
+}
+
+// decayingMean is a moving average that also decays with time, so that copies are tried again.
+type decayingMean struct {
+	mutex sync.Mutex
+	mean  ewma.DecayingValue
+}
+
+// addSample returns the new average.
+func (m *decayingMean) addSample(now time.Time, sample, weight float64, timeConstant time.Duration) float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.mean.AddSample(now, timeConstant, sample, weight)
+}
+
+// copyCall collects the reply to a wire.CopyRequest, so that its caller wakes only once.
+type copyCall struct {
+	meter meter
+	parts []rpc.Part
+	err   error
+	done  chan struct{}
+	// startTime is that of the first part, and size and duration are those of the later ones.
+	startTime time.Time
+	size      int
+	duration  time.Duration
+}
+
+// OnPart implements rpc.Receiver.
+func (c *copyCall) OnPart(part rpc.Part) {
+	if len(c.parts) == cap(c.parts) {
+		part.Release()
+		c.err = errTooManyParts
+		return
+	}
+	now := time.Now()
+	if c.meter.countPart(now, part); len(c.parts) == 0 {
+		c.startTime = now
+	} else {
+		c.size += len(part.Payload)
+	}
+	c.parts = append(c.parts, part)
+}
+
+// OnDone implements rpc.Receiver.
+func (c *copyCall) OnDone(err error) {
+	now := time.Now()
+	c.duration = now.Sub(c.startTime)
+	c.meter.finishRequest(now, err != nil)
+	c.err = errors.Join(c.err, err)
+	close(c.done)
+}
+
+// ReadCopy returns the unverified parts of the holder's reply, which the caller must release, also after an error.
+func (d *Downloader) ReadCopy(ctx context.Context, holder CopyHolder, request Request) ([]rpc.Part, error) {
+	c := &copyCall{parts: make([]rpc.Part, 0, 1+request.StripeCount), done: make(chan struct{})}
+	c.meter.startRequest(holder.peer.node, time.Now(), request.Class, holder.expectedSize)
+	call := d.config.Client.Endpoint.Start(wire.GetTarget(holder.peer.member), rpc.Request{
+		Method: wire.MethodReadCopy, Class: request.Class, Priority: request.StartTime.UnixNano(),
+		Header: codec.Marshal(wire.CopyRequest{MaxSize: uint32(holder.maxSize), ReadRequest: wire.ReadRequest{
+			ID: request.ID, FirstStripe: request.FirstStripe, StripeCount: request.StripeCount,
+			Audience: request.Audience,
+		}}),
+	}, c)
+	select {
+	case <-c.done:
+	case <-ctx.Done():
+		call.Cancel()
+		<-c.done
+	}
+	if c.err != nil && len(c.parts) == 0 {
+		holder.peer.node.markStalled()
+	} else if c.err != nil || c.size > 0 {
+		d.addCopySample(holder.peer.node, c.duration, max(c.size, holder.expectedSize))
+	}
+	return c.parts, c.err
+}

@@ -1,0 +1,152 @@
+// Package fetch supplies the verified content of a response.
+//
+// A Reader takes each stripe from memory, from a fetch that is under way, or from a new fetch (reader.go, table.go),
+// and requests further ones at the pace of its client (stream.go). A fetch waits for admission and then asks the nodes,
+// or a Source that is hedged against them (fetch.go, source.go). Other gateways are such a source (peer*.go).
+package fetch
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vanterra/gimbal/internal/base/ewma"
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/admission"
+	"github.com/vanterra/gimbal/internal/gateway/cache"
+	"github.com/vanterra/gimbal/internal/gateway/download"
+	"github.com/vanterra/gimbal/internal/gateway/liveness"
+)
+
+const (
+	// FirstByteTimeout is a read's deadline, counted from its arrival. The rest of the
+	// promised second is for a busy gateway to accept the connection and send the refusal.
+	FirstByteTimeout = 800 * time.Millisecond
+	// StreamTimeout replaces FirstByteTimeout after the status line.
+	StreamTimeout = 10 * time.Second
+	// minFetchTime is the part of a read's deadline that admission leaves to its fetch.
+	minFetchTime = 280 * time.Millisecond
+	// maxStreamWait is the longest that a stream waits for the window of streams.
+	maxStreamWait = time.Second
+	// MaxResultAge is how long a liveness result stays valid. With the nodes' freshness window of 30 s, a deleted blob is
+	// served for less than 60 s.
+	MaxResultAge = 25 * time.Second
+	// RevalidationAge is when a hit renews its result in the background, so that hot reads never wait for that.
+	RevalidationAge = 15 * time.Second
+	// LingerDuration is how long the fetches of a read that gave up are kept for a retry to join. Clients wait up
+	// to 8 s between two attempts.
+	LingerDuration = 10 * time.Second
+
+	// MaxBufferedSize is the largest response that is complete and verified before its status line.
+	MaxBufferedSize = 10 << 20
+	// MaxFetchSize is the most content in one fetch.
+	MaxFetchSize = 4 << 20
+
+	// changeBucketCount keeps the share of blobs that look changed below 1% at 25 writes/s.
+	changeBucketCount = 1 << 16
+)
+
+// ErrTimeout means that a read was admitted and then made no progress until its deadline.
+var ErrTimeout = errors.New("the read made no progress until its deadline")
+
+// Downloader reads from the nodes. *download.Downloader implements it.
+type Downloader interface {
+	Fetch(ctx context.Context, request download.Request, sink download.Sink) (liveness.Result, error)
+	GetQueueDelay() time.Duration
+	IsLinkLimited() bool
+	GetSilence() time.Duration
+	IsOutageConfirmed(id blob.ID) bool
+	HasLeaderContact() bool
+}
+
+// Config holds the dependencies and limits of a Fetcher.
+type Config struct {
+	Downloader Downloader
+	// Sources are tried in order. The first that offers an attempt is hedged against the Downloader.
+	Sources []Source
+	// CacheBytes is the capacity of the cache, and MemoryBytes limits the content that reads hold outside it.
+	CacheBytes, MemoryBytes int64
+	Now                     func() time.Time     // the wall clock, for expiry
+	GetCoreTime             func() time.Duration // as for admission.New
+	Registerer              prometheus.Registerer
+}
+
+// Fetcher holds what the reads of one gateway share. It is safe for concurrent use.
+type Fetcher struct {
+	config  Config
+	metrics *metrics
+	cache   *cache.Cache
+	limiter *admission.Limiter
+	shards  [tableShardCount]tableShard
+
+	creationTime time.Time
+	// changeTimes has, by a hash of the blob ID, 1 + the time from creationTime to the last call of Invalidate, or 0.
+	changeTimes [changeBucketCount]atomic.Int64
+	// pinnedBytes is the size of the stripes whose writes may block.
+	pinnedBytes atomic.Int64
+	deletions   liveness.Deletions
+	// nodeTime is the mean duration of recent fetches from the nodes, and usualNodeTime its value without a backlog.
+	nodeTime, usualNodeTime ewma.AtomicDuration
+
+	ctx       context.Context
+	cancel    context.CancelFunc
+	waitGroup sync.WaitGroup
+}
+
+// New returns a Fetcher, which the caller must close.
+func New(config Config) *Fetcher {
+	s := &Fetcher{config: config, limiter: admission.New(config.MemoryBytes, config.GetCoreTime), creationTime: time.Now()}
+	s.cache = cache.New(config.CacheBytes, &s.limiter.Memory.UsedBytes)
+	s.metrics = newMetrics(config.Registerer, s)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.nodeTime.Store(int64(minSilenceTimeout))
+	s.usualNodeTime.Store(int64(minSilenceTimeout))
+	for index := range s.shards {
+		s.shards[index].fetches = map[blob.ID][]*fetch{}
+	}
+	return s
+}
+
+// Close fails the reads in progress and waits for their fetches.
+func (s *Fetcher) Close() {
+	for index := range s.shards {
+		s.shards[index].mutex.Lock() // createFetch checks s.ctx and adds to s.waitGroup under this mutex.
+		s.cancel()
+		s.shards[index].mutex.Unlock()
+	}
+	s.waitGroup.Wait()
+}
+
+// Invalidate makes later reads of id ignore every liveness result from before now. A gateway calls it after each of
+// its own writes.
+func (s *Fetcher) Invalidate(id blob.ID) {
+	s.getChangeTime(id).Store(1 + int64(time.Since(s.creationTime)))
+}
+
+// AddTombstone makes later checks ignore the records that a certified tombstone replaces, which some nodes may still
+// call live. It must precede Invalidate, so that every valid result comes from such a check.
+func (s *Fetcher) AddTombstone(tombstone blob.Record) { s.deletions.AddTombstone(tombstone) }
+
+func (s *Fetcher) getChangeTime(id blob.ID) *atomic.Int64 {
+	return &s.changeTimes[binary.BigEndian.Uint32(id[8:])%changeBucketCount]
+}
+
+// hasChangedSince reports whether Invalidate may have been called for id at or after checkTime.
+func (s *Fetcher) hasChangedSince(id blob.ID, checkTime time.Time) bool {
+	changeTime := s.getChangeTime(id).Load()
+	return changeTime != 0 && changeTime > int64(checkTime.Sub(s.creationTime))
+}
+
+// isValid reports whether a read may use result, which it did not obtain itself.
+func (s *Fetcher) isValid(result *cache.Result) bool {
+	return wait.GetAge(result.CheckTime) < MaxResultAge && !result.IsExpired(s.config.Now()) &&
+		!s.hasChangedSince(result.Record.ID, result.CheckTime)
+}
+
+func (s *Fetcher) isMemoryLow() bool { return !s.limiter.Memory.HasRoom(admission.UseOptional, 0) }

@@ -1,0 +1,122 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/admission"
+	"github.com/vanterra/gimbal/internal/gateway/liveness"
+	"github.com/vanterra/gimbal/internal/transport/identity"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// maxNodeSilence leaves most of FirstByteTimeout to the other gateway's own fetch.
+const maxNodeSilence = FirstByteTimeout * 3 / 8
+
+// cancelOnNodeSilence calls cancel once no node has replied for maxNodeSilence, unless ctx ends first. Behind a backlog
+// replies keep arriving, so only this gateway can distinguish that from being cut off.
+func (s *Fetcher) cancelOnNodeSilence(ctx context.Context, cancel context.CancelFunc) {
+	defer cancel()
+	for silence := time.Duration(0); silence < maxNodeSilence && wait.Sleep(ctx, maxNodeSilence-silence); {
+		silence = s.config.Downloader.GetSilence()
+	}
+}
+
+// ServeFill answers another gateway, for the public audience.
+func (s *Fetcher) ServeFill(ctx context.Context, call *rpc.Call, params blob.Params) error {
+	isRead := call.Class == rpc.ClassRead || call.Class == rpc.ClassStream
+	if call.Peer.Role != identity.RoleGateway || call.Method != wire.MethodFill || !isRead {
+		return fmt.Errorf("%s may not call method %d in class %s", call.Peer, call.Method, call.Class)
+	}
+	var request wire.FillRequest
+	if err := codec.Unmarshal(call.Header, &request); err != nil || request == (wire.FillRequest{}) {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := s.NewReader(ctx, ReadRequest{ID: request.ID, Params: params, ArrivalTime: time.Now()})
+	defer r.Close()
+	switch {
+	case request.FirstStripe < 0 || request.FirstStripe > blob.MaxSize/params.StripeSize ||
+		request.StripeCount < 1 || request.StripeCount > r.getMaxFetchCount():
+		return fmt.Errorf("invalid range of %d stripes from stripe %d, expected 1 to %d stripes",
+			request.StripeCount, request.FirstStripe, r.getMaxFetchCount())
+	case !s.limiter.Memory.HasRoom(admission.UseNewStream, 0):
+		return admission.ErrOverloaded
+	}
+	// The other gateway has admitted the read, and sets its deadline.
+	r.isForPeer, r.isStarted, r.mayStream, r.isStreamed = true, true, request.MayShrink, call.Class == rpc.ClassStream
+	r.peerStartTime = time.Unix(0, call.Priority)
+	r.timeout = min(cmp.Or(request.Timeout, StreamTimeout), StreamTimeout)
+	if !r.isStreamed {
+		go s.cancelOnNodeSilence(ctx, cancel)
+	}
+	err := r.sendFill(call, stripeRun{request.FirstStripe, request.StripeCount})
+	if errors.Is(err, liveness.ErrNotFound) || errors.Is(err, errNotApplicable) {
+		return call.Send(codec.Marshal(wire.FillPart{IsDeclined: true}))
+	}
+	return err
+}
+
+func (r *Reader) sendFill(call *rpc.Call, run stripeRun) error {
+	if err := call.Send(nil); err != nil {
+		return err
+	}
+	var waitTime time.Duration
+	measureWait := func(waitForNodes func() error) error {
+		startTime := time.Now()
+		defer func() { waitTime += time.Since(startTime) }()
+		return waitForNodes()
+	}
+	if err := measureWait(func() error { return r.obtainRecord(run) }); err != nil {
+		return err
+	}
+	checkTime := r.result.CheckTime
+	if checkTime.IsZero() {
+		checkTime = r.findFirstFetch().fetch.getStartTime()
+	}
+	recordPart := wire.FillPart{Record: r.record, Age: wait.GetAge(checkTime), Wait: waitTime}
+	if err := call.Send(codec.Marshal(recordPart)); err != nil {
+		return err
+	}
+	run.count = r.getLayout(r.record.Size).ClampStripeCount(run.first, run.count)
+	if r.mayStream && r.record.Size > MaxBufferedSize {
+		run.count = min(run.count, 1)
+	}
+	r.runs = []stripeRun{run}
+	if err := r.requestStripes(allStripes); err != nil {
+		return err
+	}
+	var sentProof *blob.RangeProof
+	for _, h := range r.handles {
+		for index := h.first; index < min(h.getEnd(), run.getEnd()); index++ {
+			stripe := h.stripe
+			for stripe == nil {
+				var added <-chan struct{}
+				if stripe, added = h.fetch.getStripe(index); stripe == nil {
+					if err := measureWait(func() error { return r.waitForFetch(h, added) }); err != nil || !wait.IsClosed(added) {
+						return cmp.Or(err, errForgedSize) // Without err, the fetch had a record with a smaller size.
+					}
+				}
+			}
+			header := wire.FillPart{Wait: waitTime}
+			if stripe.Proof != sentProof {
+				header.Proof, sentProof = stripe.Proof, stripe.Proof
+			}
+			if err := call.Send(codec.Marshal(header), stripe.Data); err != nil {
+				return err
+			}
+		}
+	}
+	if err := r.waitForStripes(); err != nil || r.result.ExpiresAt >= r.record.ExpiresAt {
+		return err
+	}
+	return errNotApplicable // The record that was sent allows more than the result.
+}

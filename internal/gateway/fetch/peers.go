@@ -1,0 +1,227 @@
+package fetch
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"hash/fnv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/ewma"
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/transport/identity"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	// peerStripeCount consecutive stripes have the same cache owner, so a large blob spreads over the gateways.
+	peerStripeCount = 64
+	// A peer is asked while it adds at most minOverheadLimit to a fetch, or Request.NodeDelay if that is more.
+	minOverheadLimit = 2 * time.Millisecond
+	// maxOverheadSample is the sample of a failure. It bounds the probes that a recovered peer needs.
+	maxOverheadSample = 200 * time.Millisecond
+	// A sample has at least minSampleWeight in a peer's overhead, and replaces a mean that is maxSampleAge old.
+	minSampleWeight = 1.0 / 8
+	maxSampleAge    = 500 * time.Millisecond
+	// probeIntervalPerPeer times the gateway count separates the empty fills that measure a peer which is being skipped.
+	probeIntervalPerPeer = 8 * time.Millisecond
+)
+
+// PeerConfig lets gateways fill their caches from each other, so that the nodes send a popular stripe once instead of
+// once per gateway.
+type PeerConfig struct {
+	Endpoint *rpc.Endpoint
+	// SelfID is this gateway's key in membership.Advice.FillAddresses.
+	SelfID string
+	// GetView returns a view whenever the gateway has a committee.
+	GetView func() *membership.View
+	// IsLinkLimited reports whether the nodes' uplinks are the bottleneck. Otherwise a fill would only add a hop.
+	IsLinkLimited func() bool
+}
+
+// Peers is the Source of the other gateways. Rendezvous hashing gives each stripe one cache owner among them, so a
+// gateway that joins or leaves moves only its own share. Gateways that disagree on the members fetch some twice.
+type Peers struct {
+	config PeerConfig
+	now    func() time.Time
+	table  atomic.Pointer[peerTable]
+}
+
+type peerTable struct {
+	view        *membership.View
+	peers       []*peer
+	connectOnce sync.Once
+}
+
+// peer is another gateway, or this one.
+type peer struct {
+	*Peers
+	target rpc.Target
+	seed   uint64
+	// overhead is what a fill takes beyond the peer's own wait for the nodes.
+	overhead ewma.AtomicDuration
+	// silenceTime is when the first request since the last acknowledgement was sent, or nil.
+	silenceTime atomic.Pointer[time.Time]
+	sampleTime  atomic.Pointer[time.Time]
+	// stall is nil unless a fill has failed after the peer acknowledged it. Probes do not show such a fault.
+	stall atomic.Pointer[peerStall]
+}
+
+// peerStall is the backoff from a peer that answers, but does not deliver.
+type peerStall struct {
+	lostTime   time.Duration // that the last failed fill took
+	retryDelay time.Duration
+	retryTime  time.Time
+}
+
+var stallBackoff = wait.Backoff{MinDelay: time.Second, MaxDelay: 30 * time.Second}
+
+// recordStall follows a failed fill that took lostTime.
+func (p *peer) recordStall(lostTime time.Duration) {
+	delay := cmp.Or(p.stall.Load(), &peerStall{retryDelay: stallBackoff.MinDelay}).retryDelay
+	p.stall.Store(&peerStall{lostTime, delay, time.Now().Add(delay)})
+}
+
+// claimFill allows one fill per retry delay of a stall. A stall does not count while fetches from the nodes, which take
+// nodeTime, are about as slow.
+func (p *peer) claimFill(now time.Time, nodeTime time.Duration) bool {
+	stall := p.stall.Load()
+	if stall == nil || stall.lostTime <= timeoutNodeTimes*nodeTime {
+		return true
+	}
+	delay := stallBackoff.GetNextDelay(stall.retryDelay)
+	return !now.Before(stall.retryTime) && p.stall.CompareAndSwap(stall, &peerStall{stall.lostTime, delay, now.Add(delay)})
+}
+
+// NewPeers returns the Source. now is the wall clock, for expiry.
+func NewPeers(config PeerConfig, now func() time.Time) *Peers {
+	p := &Peers{config: config, now: now}
+	p.table.Store(&peerTable{})
+	return p
+}
+
+// SelectAttempt implements Source.
+func (p *Peers) SelectAttempt(request Request, nodeTime time.Duration) Attempt {
+	table := p.getTable()
+	table.connectOnce.Do(func() { // A launch then needs no handshakes.
+		for _, other := range table.peers {
+			if other.target.ID != p.config.SelfID {
+				p.config.Endpoint.KeepConnected(other.target, rpc.ClassRead)
+			}
+		}
+	})
+	// A peer may still hold a result that this gateway's own write has replaced.
+	if !p.config.IsLinkLimited() || time.Since(request.ChangeTime) < MaxResultAge {
+		return nil
+	}
+	owner := table.findOwner(request.ID, request.FirstStripe)
+	if owner == nil || owner.target.ID == p.config.SelfID {
+		return nil
+	}
+	limit, now := max(request.NodeDelay, minOverheadLimit), time.Now()
+	switch silence := owner.getSilence(now); {
+	case silence > timeoutNodeTimes*max(limit, nodeTime):
+	case owner.overhead.GetMean() <= limit:
+		if owner.claimFill(now, nodeTime) {
+			return owner
+		}
+	case silence == 0 && now.Sub(*owner.sampleTime.Load()) > probeIntervalPerPeer*time.Duration(len(table.peers)):
+		owner.sendProbe()
+	}
+	return nil
+}
+
+// addSample gives sample more weight the older the previous one is.
+func (p *peer) addSample(sample time.Duration) {
+	age := time.Since(*p.sampleTime.Swap(new(time.Now())))
+	weight := min(max(age.Seconds()/maxSampleAge.Seconds(), minSampleWeight), 1)
+	p.overhead.Store(ewma.UpdateMean(p.overhead.Load(), int64(min(sample, maxOverheadSample)), weight))
+}
+
+// getSilence returns for how long an acknowledgement has been awaited.
+func (p *peer) getSilence(now time.Time) time.Duration {
+	return now.Sub(*cmp.Or(p.silenceTime.Load(), &now))
+}
+
+func (p *peer) sendProbe() {
+	now := time.Now()
+	p.silenceTime.CompareAndSwap(nil, &now)
+	p.config.Endpoint.Start(p.target, rpc.Request{
+		Method: wire.MethodFill, Class: rpc.ClassRead, Priority: now.UnixNano(), Header: codec.Marshal(wire.FillRequest{}),
+	}, probe{p, now})
+}
+
+// probe receives the reply to an empty fill.
+type probe struct {
+	peer     *peer
+	sendTime time.Time
+}
+
+// OnPart implements rpc.Receiver.
+func (probe) OnPart(part rpc.Part) { part.Release() }
+
+// OnDone implements rpc.Receiver. A gateway of format 1 answers an empty fill with an error.
+func (p probe) OnDone(err error) {
+	sample := 2 * time.Since(p.sendTime) // A fill with content takes about twice as long.
+	if _, isRemote := errors.AsType[*rpc.RemoteError](err); err != nil && !isRemote {
+		sample = maxOverheadSample
+	}
+	p.peer.addSample(sample)
+	p.peer.silenceTime.Store(nil)
+}
+
+// FindOwner returns the ID of the gateway that caches a stripe for the others, or "" if no gateway offers fills.
+func (p *Peers) FindOwner(id blob.ID, stripe int) string {
+	if owner := p.getTable().findOwner(id, stripe); owner != nil {
+		return owner.target.ID
+	}
+	return ""
+}
+
+func (t *peerTable) findOwner(id blob.ID, stripe int) (owner *peer) {
+	key := mixBits(binary.BigEndian.Uint64(id[16:]) + uint64(stripe/peerStripeCount))
+	var bestScore uint64
+	for _, candidate := range t.peers {
+		if score := mixBits(key ^ candidate.seed); score >= bestScore {
+			owner, bestScore = candidate, score
+		}
+	}
+	return owner
+}
+
+func (p *Peers) getTable() *peerTable {
+	view, current := p.config.GetView(), p.table.Load()
+	if view == current.view {
+		return current
+	}
+	known := make(map[rpc.Target]*peer, len(current.peers))
+	for _, kept := range current.peers {
+		known[kept.target] = kept
+	}
+	next := &peerTable{view: view}
+	for id, address := range view.Advice.FillAddresses {
+		target := rpc.Target{Role: identity.RoleGateway, ID: id, Address: address}
+		if known[target] == nil {
+			hash := fnv.New64a()
+			hash.Write([]byte(id))
+			known[target] = &peer{Peers: p, target: target, seed: mixBits(hash.Sum64())}
+			known[target].sampleTime.Store(&time.Time{})
+		}
+		next.peers = append(next.peers, known[target])
+	}
+	p.table.CompareAndSwap(current, next)
+	return next
+}
+
+// mixBits is the finalizer of SplitMix64. Unlike hash/maphash, it gives every process the same result.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}

@@ -1,0 +1,112 @@
+package fetch
+
+import (
+	"context"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/ewma"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/cache"
+	"github.com/vanterra/gimbal/internal/gateway/download"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+)
+
+const (
+	// nodesName is the source name of the slivers.
+	nodesName = "nodes"
+	// An attempt fails when its holder has been silent for timeoutNodeTimes mean fetches from the nodes.
+	timeoutNodeTimes  = 3
+	minSilenceTimeout = 10 * time.Millisecond
+	// streamSilenceTimeout applies to a stream, which waits behind all reads.
+	streamSilenceTimeout = 2 * time.Second
+	// These weights keep the usual time of a fetch near the low end of its recent means, and out of reach of a burst.
+	usualRiseWeight, usualFallWeight = 1.0 / 4096, 1.0 / 64
+)
+
+// Request is what a fetch asks of a Source.
+type Request struct {
+	download.Request
+	Params blob.Params
+	// MayShrink means that only the first stripe is needed if the blob is above MaxBufferedSize.
+	MayShrink bool
+	// ChangeTime is when this gateway may last have written the blob, or zero. A result must be from a later check.
+	ChangeTime time.Time
+	// NodeDelay is how much longer than usual the fetches from the nodes take at present.
+	NodeDelay time.Duration
+	// SilenceTimeout is how long an attempt may wait for a holder that does not answer.
+	SilenceTimeout time.Duration
+	// GetNodeTime returns the current mean duration of a fetch from the nodes. It is set for Attempt.Fetch.
+	GetNodeTime func() time.Duration
+}
+
+// Source is a kind of holder of decoded content, which can stand in for the slivers.
+type Source interface {
+	// SelectAttempt returns nil unless some holder is expected to be worth asking, when a fetch from the nodes takes
+	// nodeTime. It must not block. The attempt may never run.
+	SelectAttempt(request Request, nodeTime time.Duration) Attempt
+}
+
+// Attempt asks one holder.
+type Attempt interface {
+	// Fetch is download.Downloader.Fetch for the stripes that sink.OnRecord asks for. It verifies what it passes on.
+	// After any error the nodes are asked, since only their votes can establish that a blob is absent (invariant I5).
+	Fetch(ctx context.Context, request Request, sink download.Sink) (cache.Result, error)
+	// GetName returns the kind of holder, for the access log.
+	GetName() string
+}
+
+func (s *Fetcher) selectAttempt(request Request) Attempt {
+	if changeTime := s.getChangeTime(request.ID).Load(); changeTime != 0 {
+		request.ChangeTime = s.creationTime.Add(time.Duration(changeTime))
+	}
+	request.NodeDelay = s.nodeTime.GetMean() - s.usualNodeTime.GetMean()*4/3 // The third is the mean's noise.
+	for _, source := range s.config.Sources {
+		if attempt := source.SelectAttempt(request, s.nodeTime.GetMean()); attempt != nil {
+			return attempt
+		}
+	}
+	return nil
+}
+
+// runAttempt reports whether the attempt has completed the fetch. Its timeout leaves the nodes half of the time.
+func (f *fetch) runAttempt(ctx context.Context, request Request) bool {
+	s := f.fetcher
+	timeout := timeoutNodeTimes * s.nodeTime.GetMean()
+	if request.Class == rpc.ClassStream {
+		timeout = streamSilenceTimeout
+	}
+	request.SilenceTimeout = max(min(timeout, time.Until(request.Deadline)/2), minSilenceTimeout)
+	request.GetNodeTime = s.nodeTime.GetMean
+	result, err := f.attempt.Fetch(ctx, request, sink{fetch: f, isCopy: true})
+	if err != nil {
+		if ctx.Err() == nil {
+			s.metrics.failedFills.Inc()
+		}
+		return false
+	}
+	if s.deletions.HasBlob(request.ID) { // The holder's result may ignore a deletion that ended during the fetch.
+		return false
+	}
+	s.metrics.fills.Inc()
+	f.completeRequest(request, result, f.attempt.GetName(), nil)
+	return true
+}
+
+func (f *fetch) fetchFromNodes(ctx context.Context, request Request) {
+	s, startTime := f.fetcher, time.Now()
+	s.metrics.fetches.Inc()
+	result, err := s.config.Downloader.Fetch(ctx, request.Request, sink{fetch: f})
+	if err == nil && request.Class == rpc.ClassRead && request.StripeCount > 0 {
+		s.addNodeTime(min(time.Since(startTime), FirstByteTimeout))
+	}
+	f.completeRequest(request, cache.Result{Result: result, CheckTime: startTime}, nodesName, err)
+}
+
+func (s *Fetcher) addNodeTime(sample time.Duration) {
+	s.nodeTime.AddSample(sample)
+	usual, recent, weight := s.usualNodeTime.Load(), s.nodeTime.Load(), usualRiseWeight
+	if recent < usual {
+		weight = usualFallWeight
+	}
+	s.usualNodeTime.Store(ewma.UpdateMean(usual, recent, weight))
+}

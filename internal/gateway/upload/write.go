@@ -1,0 +1,309 @@
+package upload
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	// A certified write keeps sending for minBackgroundTime plus the time that it took, at most
+	// maxBackgroundTime. Repair completes what is missing then.
+	minBackgroundTime = 10 * time.Second
+	maxBackgroundTime = time.Minute
+	// spareReplyTimeout is how long a write waits for replies beyond a quorum's, if they could save it work.
+	spareReplyTimeout = 200 * time.Millisecond
+	// eventBatchSize is how many events can wait for one pass over the owners.
+	eventBatchSize = 64
+)
+
+var retryBackoff = wait.Backoff{MinDelay: 20 * time.Millisecond, MaxDelay: time.Second}
+
+// write executes one plan. One goroutine owns all its state. Calls and encoding run in goroutines
+// of their own, which hand their results back as events.
+type write struct {
+	plan
+	uploader *Uploader
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+
+	events    chan func()
+	taskCount int
+
+	committee    *committee.Committee
+	owners       map[committee.NodeID]*owner // former owners remain, with no owned shards
+	isConfirming bool
+	// confirmation counts the running call of confirmCaller, which uses the connection of the response.
+	confirmation sync.WaitGroup
+	// lockDeadline is zero until the lock is acquired.
+	isLocking      bool
+	lockDeadline   time.Time
+	refusingShards committee.ShardSet
+	// signed is set once a quorum has stored its pairs, which starts the second phase.
+	signed      *blob.Record
+	certificate *committee.Certificate
+	// isCertified tells the tasks that further acknowledgements need no verification.
+	isCertified atomic.Bool
+
+	isEncoding bool
+	// groupStartTimes has, for each group that has been encoded, when the backlog admitted it.
+	groupStartTimes     []time.Time
+	maxQuorumGroupCount int
+
+	// otherVotes is the shards whose vote contradicts a first write, and voteDeadline ends the wait for the rest.
+	otherVotes   committee.ShardSet
+	voteDeadline time.Time
+
+	deadline             time.Time
+	suspensionTime       time.Time // since when the deadline is suspended, or zero
+	keepaliveTime        time.Time
+	wakeTime             time.Time // the next retry or the deadline
+	maxAcknowledgedCount int       // the most shards that have acknowledged in one epoch
+	lastError            error
+}
+
+// owner is the progress of a write on one node.
+type owner struct {
+	member committee.Member
+	owned  committee.ShardSet
+	stored committee.ShardSet
+
+	// sourceShards is the shards for which the node is a source. It is set only with plan.verifiesPairs.
+	sourceShards committee.ShardSet
+	// unverified is the pairs that count as stored once the node has verified all their groups.
+	unverified         committee.ShardSet
+	verified           committee.ShardSet
+	verifiedGroupCount int
+	isVerifying        bool
+	// verificationQueue is set while the next verification call waits in it.
+	verificationQueue *verificationQueue
+
+	transfer     *transfer
+	storeBackoff backoff
+	// restartCount is how often the node has lost bytes that were sent. Beyond maxRestartCount, only groups above
+	// maxStoredGroups, the high-water mark over all transfers, are progress.
+	restartCount    int
+	maxStoredGroups int
+	// refusalTime is the first failure of a transfer since the node last stored a group, or zero. isRefusing means that
+	// another has failed at least stallTimeout after it.
+	refusalTime time.Time
+	isRefusing  bool
+
+	acknowledgement committee.Acknowledgement // of the current epoch
+	commitBackoff   backoff
+	isCommitting    bool
+	// needsCommit means that the node has not been asked since the last change of its pairs.
+	needsCommit bool
+	// repairProgress is the highest wire.CommitReply.RepairProgress.
+	repairProgress uint64
+}
+
+type backoff struct {
+	delay     time.Duration
+	retryTime time.Time
+}
+
+func (b *backoff) increaseDelay() {
+	b.delay = retryBackoff.GetNextDelay(b.delay)
+	b.retryTime = time.Now().Add(b.delay)
+}
+
+// supersededError ends a write for which a node holds or has reserved a later generation.
+type supersededError struct {
+	// rank is 0 if plan.basis may have ended instead.
+	rank blob.Rank
+	// record is what the node calls the newest of the reference, unverified, or nil.
+	record *blob.Record
+}
+
+func (e *supersededError) Error() string {
+	return fmt.Sprintf("the reference has reached rank %d", e.rank)
+}
+
+// executePlan returns the certificate of p. The write continues in the background after that.
+func (u *Uploader) executePlan(ctx context.Context, p plan) (*committee.Certificate, error) {
+	w := &write{
+		plan: p, uploader: u, events: make(chan func(), eventBatchSize),
+		owners: map[committee.NodeID]*owner{},
+	}
+	w.ctx, w.cancel = context.WithCancelCause(u.ctx)
+	certificates := make(chan *committee.Certificate)
+	if !u.startGoroutine(func() { w.run(certificates) }) {
+		return nil, fmt.Errorf("%w: the gateway is shutting down", ErrUnavailable)
+	}
+	stop := context.AfterFunc(ctx, func() { w.cancel(context.Cause(ctx)) })
+	defer stop()
+	if certificate, isCertified := <-certificates; isCertified {
+		return certificate, nil
+	}
+	return nil, context.Cause(w.ctx)
+}
+
+// run sends the certificate to certificates, or closes it after a failure.
+func (w *write) run(certificates chan<- *committee.Certificate) {
+	if w.content != nil {
+		w.content.retain()
+		defer w.content.release()
+	}
+	defer w.stopTasks()
+
+	startTime := time.Now()
+	w.recordProgress()
+	w.handleEvents(func() bool { return w.certificate != nil })
+	if w.certificate == nil {
+		w.confirmation.Wait()
+		close(certificates)
+		w.releaseUnusedLock()
+		return
+	}
+	certificates <- w.certificate
+
+	defer w.uploader.addBackgroundWrite(w)()
+	w.deadline = time.Now().Add(min(minBackgroundTime+time.Since(startTime), maxBackgroundTime))
+	w.handleEvents(func() bool { return w.taskCount == 0 })
+}
+
+// handleEvents advances the write until isDone or its context ends.
+func (w *write) handleEvents(isDone func() bool) {
+	timer := time.NewTimer(stallTimeout)
+	defer timer.Stop()
+	for w.ctx.Err() == nil {
+		changed := w.uploader.config.Agent.GetChangeSignal()
+		w.advanceState()
+		// After a stall, wakeTime has passed. Rearming with it crashes the race detector in virtual time.
+		if isDone() || w.ctx.Err() != nil {
+			return
+		}
+		timer.Reset(time.Until(w.wakeTime))
+		select {
+		case event := <-w.events:
+			w.resumeDeadline()
+			w.taskCount--
+			event()
+			for ; len(w.events) > 0 && w.ctx.Err() == nil; w.taskCount-- {
+				(<-w.events)()
+			}
+		case <-timer.C:
+		case <-changed:
+		case <-w.ctx.Done():
+		}
+	}
+}
+
+// startTask runs task in a new goroutine, and then the event that it returns in the write's.
+func (w *write) startTask(task func() (event func())) {
+	w.taskCount++
+	go func() { w.events <- task() }()
+}
+
+// stopTasks cancels the tasks and runs their events, which release their buffers. It then ends the remaining transfers.
+func (w *write) stopTasks() {
+	w.cancel(nil)
+	for ; w.taskCount > 0; w.taskCount-- {
+		(<-w.events)()
+	}
+	for _, o := range w.owners {
+		if o.transfer != nil {
+			w.endTransfer(o)
+		}
+	}
+}
+
+// advanceState starts everything that the current state allows.
+func (w *write) advanceState() {
+	if current := w.uploader.config.Agent.GetView().Committee; current != w.committee {
+		w.adoptCommittee(current)
+	}
+	w.resumeDeadline()
+	now := time.Now()
+	if w.isStalled(now) {
+		w.cancel(w.describeStall())
+		return
+	}
+	w.wakeTime = w.deadline
+	if w.content != nil {
+		w.startVerifications()
+		w.startTransfers(now)
+		w.demoteStragglers()
+		w.startEncoding()
+		w.startKeepalives(now)
+		w.suspendDeadline(now)
+	} else if w.verifiesPairs {
+		w.startVerifications()
+		w.markVerifiedOwners()
+	}
+	if w.signed == nil && w.countShards(getStoredShards) >= w.committee.Params.GetQuorum() && w.checkFirstVotes(now) {
+		w.signForCaller()
+	}
+	if w.signed != nil {
+		w.startCommits(now)
+	}
+}
+
+// adoptCommittee moves the write to a new epoch. Stored pairs and transfers remain valid, and
+// acknowledgements do not.
+func (w *write) adoptCommittee(c *committee.Committee) {
+	w.committee = c
+	ownedShards := wire.GetOwners(c, c.Params.GetPartition(w.record.ID))
+	if w.verifiesPairs {
+		w.adoptSources(ownedShards)
+	}
+	for node, owned := range ownedShards {
+		if w.owners[node] == nil {
+			w.owners[node] = &owner{needsCommit: true, unverified: w.held.Intersect(owned)}
+			if w.verifiesPairs {
+				w.owners[node].unverified = owned
+			}
+		}
+	}
+	w.held = committee.ShardSet{} // It describes the owners of one epoch.
+	for node, o := range w.owners {
+		o.owned = ownedShards[node]
+		o.acknowledgement, o.commitBackoff = committee.Acknowledgement{}, backoff{}
+		if w.content == nil && w.signed == nil && !w.verifiesPairs {
+			o.stored = o.owned
+		}
+		if !o.owned.IsEmpty() {
+			o.member, _ = c.GetMember(node)
+		} else if o.transfer != nil {
+			w.endTransfer(o)
+		}
+	}
+}
+
+// isDue reports whether b allows an attempt, and otherwise schedules a wake-up for it.
+func (w *write) isDue(b backoff, now time.Time) bool {
+	if b.retryTime.After(now) && b.retryTime.Before(w.wakeTime) {
+		w.wakeTime = b.retryTime
+	}
+	return !b.retryTime.After(now)
+}
+
+// countShards sums the owned shards that getShards returns for each owner.
+func (w *write) countShards(getShards func(*owner) committee.ShardSet) int {
+	count := 0
+	for _, o := range w.owners {
+		count += getShards(o).Intersect(o.owned).Count()
+	}
+	return count
+}
+
+func getStoredShards(o *owner) committee.ShardSet       { return o.stored }
+func getAcknowledgedShards(o *owner) committee.ShardSet { return o.acknowledgement.Shards }
+
+func (w *write) describeStall() error {
+	err := fmt.Errorf("%w: no progress for %v in epoch %d: %d shards stored and %d acknowledged, quorum is %d",
+		ErrUnavailable, stallTimeout, w.committee.Epoch,
+		w.countShards(getStoredShards), w.countShards(getAcknowledgedShards), w.committee.Params.GetQuorum())
+	if w.lastError != nil {
+		err = fmt.Errorf("%w; last error: %w", err, w.lastError)
+	}
+	return err
+}

@@ -1,3 +1,0 @@
-package merkle
-
-import _ "github.com/vanterra/gimbal/internal/propertytest" // Seeds the property tests.

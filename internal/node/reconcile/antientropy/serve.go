@@ -1,0 +1,74 @@
+package antientropy
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/blob/merkle"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+var errIndexDropped = errors.New("the peer has dropped an index")
+
+// GetDigests describes the indexes as they are after the fence of the reply's epoch.
+func (s *Syncer) GetDigests(request wire.PartitionsRequest) (reply wire.DigestsReply, digests []byte, err error) {
+	view := s.Agent.GetView()
+	reply.Epoch, reply.Accepted = view.Committee.Epoch, view.AcceptedPartitions.Intersect(request.Partitions)
+	for partition := range request.Partitions.All() {
+		// The lock keeps the index from being dropped between the marker and the digest.
+		lock := s.GetPartitionReadLock(partition)
+		lock.Lock()
+		if s.Store.IsSynced(partition) {
+			reply.Synced = reply.Synced.With(partition)
+		}
+		s.fillUndecidedPage(&reply, partition, request.UndecidedAfter)
+		digest, err := s.getDigest(view.Committee, partition)
+		if lock.Unlock(); err != nil {
+			return reply, nil, err
+		}
+		digests = append(digests, digest...)
+	}
+	if request.DigestsHash != nil && *request.DigestsHash == blob.Sum(digests) {
+		reply.IsEqual, digests = true, nil
+	}
+	return reply, digests, nil
+}
+
+// ListRecords answers request, whose payload is bucketDigests.
+func (s *Syncer) ListRecords(request wire.ListRequest, bucketDigests []byte) (page wire.RecordPage, err error) {
+	c := s.Agent.GetView().Committee
+	page.Epoch = c.Epoch
+	if len(request.Queries) == 0 && hasTries(c) {
+		return page, fmt.Errorf("the request has no queries, which format %d requires", c.GetFormat())
+	} else if len(request.Queries) == 0 {
+		return s.listBuckets(page.Stamp, request, bucketDigests)
+	}
+	var partitions committee.ShardSet
+	for _, query := range request.Queries {
+		if query.Partition < 0 || query.Partition >= s.Params.PartitionCount ||
+			len(request.Queries) > merkle.MaxQueryCount {
+			return page, fmt.Errorf(
+				"the request has %d queries and partition %d, expected at most %d and a value in [0, %d)",
+				len(request.Queries),
+				query.Partition,
+				merkle.MaxQueryCount,
+				s.Params.PartitionCount,
+			)
+		}
+		partitions = partitions.With(query.Partition)
+	}
+	// The locks keep the indexes from being dropped between the markers and the records. They are taken in order.
+	for partition := range partitions.All() {
+		lock := s.GetPartitionReadLock(partition)
+		lock.Lock()
+		defer lock.Unlock()
+		if !s.Store.IsSynced(partition) {
+			page.Unsynced = page.Unsynced.With(partition)
+		}
+	}
+	reply, err := merkle.AnswerQueries(s.Store, request.Queries)
+	page.AnswerCount, page.Records, page.Branches = reply.AnswerCount, reply.Records, reply.Branches
+	return page, err
+}

@@ -1,0 +1,188 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	maxRepairBatchSize = 1 << 20
+	batchSearchLength  = 256
+)
+
+// queuedGroup is one group of a pair that is rebuilt from the other shards.
+type queuedGroup struct {
+	pair  *missingPair
+	index int
+}
+
+func (g queuedGroup) getSize() int { return repair.GetGroupSize(g.pair.layout, g.index) }
+
+// startRepairs returns group 0 of each of pairs. The other groups are queued when it has been rebuilt.
+func startRepairs(pairs []*missingPair) []queuedGroup {
+	groups := make([]queuedGroup, len(pairs))
+	for index, pair := range pairs {
+		pair.openGroupCount, groups[index].pair = 1, pair
+	}
+	return groups
+}
+
+func (q *pairQueue) pushRepairs(groups []queuedGroup, isUrgent bool) {
+	if isUrgent {
+		q.repairs = slices.Insert(q.repairs, 0, groups...)
+	} else {
+		q.repairs = append(q.repairs, groups...)
+	}
+}
+
+// takeBatch removes and returns groups of the first group's slot from queue, until they have maxSize bytes.
+func takeBatch(queue *[]queuedGroup, maxSize int) (batch []queuedGroup) {
+	slot, size := (*queue)[0].pair.slot, 0
+	var skipped []queuedGroup
+	for _, group := range (*queue)[:min(len(*queue), batchSearchLength)] {
+		if size >= maxSize || len(batch) == wire.MaxGroupItems {
+			break
+		}
+		if group.pair.slot == slot {
+			batch, size = append(batch, group), size+group.getSize()
+		} else {
+			skipped = append(skipped, group)
+		}
+	}
+	*queue = (*queue)[len(batch):]
+	copy(*queue, skipped)
+	return batch
+}
+
+// takeRepairBatch removes and returns groups of one slot to rebuild, or nil. They are groups without a source,
+// closest to loss first, or else those of a source that is too slow.
+func (q *pairQueue) takeRepairBatch() (batch []queuedGroup) {
+	if q.repairCount >= repair.MaxConcurrency {
+		return nil
+	}
+	if len(q.repairs) > 0 {
+		batch = q.risk.takeRiskiestBatch(&q.repairs, maxRepairBatchSize)
+	} else if batch = startRepairs(q.takeSlowPairs(maxRepairBatchSize)); len(batch) == 0 {
+		return nil
+	}
+	q.repairCount++
+	return batch
+}
+
+// finishGroup records the outcome of group, and reports whether it ended the attempt.
+func (q *pairQueue) finishGroup(group queuedGroup, err error) (isAttemptOver bool) {
+	pair := group.pair
+	if pair.openGroupCount--; pair.err == nil {
+		pair.err = err
+	}
+	if groupCount := pair.layout.GetGroupCount(); group.index == 0 && groupCount > 1 && err == nil {
+		remaining := make([]queuedGroup, groupCount-1)
+		for index := range remaining {
+			remaining[index] = queuedGroup{pair, index + 1}
+		}
+		q.pushRepairs(remaining, true)
+		pair.openGroupCount += len(remaining)
+	}
+	return pair.openGroupCount == 0
+}
+
+// getRepairClass returns rpc.ClassHandover if the repair of pair only replaces a slow copy.
+func (b *Backfiller) getRepairClass(pair *missingPair) rpc.Class {
+	current := b.GetRoles()
+	isRunning := func(node committee.NodeID) bool { return node != b.Self && !current.View.Advice.IsDown(node) }
+	if pair.hasSlowSource && slices.ContainsFunc(current.GetHolders(pair.slot), isRunning) {
+		return rpc.ClassHandover
+	}
+	return rpc.ClassRepair
+}
+
+// runRepair rebuilds batch, and stores the pairs whose last group it has.
+func (b *Backfiller) runRepair(ctx context.Context, batch []queuedGroup) {
+	class, hasSlowSource, startedAt := b.getRepairClass(batch[0].pair), batch[0].pair.hasSlowSource, time.Now()
+	groups, slotError := make([]repair.Group, len(batch)), b.checkSlot(batch[0].pair.slot)
+	var needed []*repair.Group
+	for index, queued := range batch {
+		if groups[index].Err = b.getPairError(queued.pair, slotError); slotError == nil {
+			groups[index] = b.prepareGroup(queued)
+		}
+		if groups[index].Err == nil {
+			needed = append(needed, &groups[index])
+		}
+	}
+	b.Repairer.RebuildGroups(ctx, needed, class)
+
+	var ended []*missingPair
+	b.mutex.Lock()
+	if b.queue.repairCount--; hasSlowSource && len(needed) > 0 {
+		b.queue.adaptSlowBatchLength(time.Since(startedAt))
+	}
+	for index, queued := range batch {
+		if b.queue.finishGroup(queued, groups[index].Err) {
+			ended = append(ended, queued.pair)
+		}
+	}
+	b.wakeLoops()
+	b.mutex.Unlock()
+	b.commitRepairs(ended)
+	b.finishAttempts(ended)
+}
+
+// prepareGroup returns the work for queued, with an error if it should not be rebuilt now.
+func (b *Backfiller) prepareGroup(queued queuedGroup) (group repair.Group) {
+	pair := queued.pair
+	b.mutex.Lock()
+	group.Err, pair.isRecordCurrent = pair.err, false
+	b.mutex.Unlock()
+	switch {
+	case group.Err != nil:
+	case queued.index > 0:
+		_, group.Err = b.findNeededRecord(pair)
+	default:
+		if group.Err = b.prepareAttempt(pair); group.Err == nil {
+			pair.repair = &repair.Pair{Slot: pair.slot, Layout: pair.layout, Record: pair.record}
+		}
+	}
+	group.Pair, group.Index = pair.repair, queued.index
+	return group
+}
+
+// commitRepairs stores those of pairs that have no error, and discards the others. They are of one slot and have no
+// open group, so no other goroutine uses their attempts.
+func (b *Backfiller) commitRepairs(pairs []*missingPair) {
+	var complete []*missingPair
+	var repairs []*repair.Pair
+	for _, pair := range pairs {
+		if pair.err == nil {
+			complete, repairs = append(complete, pair), append(repairs, pair.repair)
+		} else if pair.repair != nil {
+			pair.repair.Abort()
+			// After a controller's clock has jumped back, a blob that was rightly collected is retained again.
+			if errors.Is(pair.err, repair.ErrLost) &&
+				b.Collector.GetRetention(b.GetRoles()).IsLocallyExpired(pair.record) {
+				pair.err = errUnneeded
+			}
+			pair.isUncertified = b.Repairer.IsUncertified(pair.repair, pair.err)
+		}
+	}
+	if len(complete) == 0 {
+		return
+	}
+	for index, err := range b.Repairer.CommitPairs(repairs) {
+		complete[index].err = err
+	}
+	policy := b.Collector.GetRetention(b.GetRoles())
+	for _, pair := range complete {
+		if entry, err := b.Store.GetEntry(pair.id); err == nil {
+			b.checkStoredEntry(policy, entry)
+		} else {
+			b.Collector.CheckBlob(pair.id)
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package backfill
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
+)
+
+func TestRepairsClosestToLossGoFirst(t *testing.T) {
+	params := blob.Params{ShardCount: 10, PartitionCount: 4, StripeSize: 16 << 10}
+	// Partition 1 has three shards in handover, partition 2 one on a dead node, and partition 3 two on wiped nodes.
+	c := committeetest.New(t, params, 14).AdvanceEpoch(func(draft *committee.Draft) {
+		for shard := range 3 {
+			slot := &draft.Slots[1][shard]
+			slot.Owner, slot.Sources = committeetest.GetNodeID(10+shard), []committee.NodeID{slot.Owner}
+		}
+		draft.Slots[2][5] = committee.Slot{Owner: "n13", Voter: "n13"}
+	})
+	queue := newPairQueue()
+	queue.risk.setView(&membership.View{Committee: c, Advice: membership.Advice{
+		Epoch: c.Epoch, DownNodes: map[committee.NodeID]bool{"n13": true},
+		IncompleteSlots: map[int]committee.ShardSet{1: committee.NewFullSet(3), 3: committee.NewFullSet(2)},
+	}})
+	require.Equal(t, []int{0, 0, 1, 2}, queue.risk.absentCounts)
+
+	pairs := []*missingPair{
+		{slot: assignment.Slot{Partition: 3, Shard: 0}, state: stateLost},
+		{slot: assignment.Slot{Partition: 0, Shard: 0}},
+		{slot: assignment.Slot{Partition: 1, Shard: 0}},
+		{slot: assignment.Slot{Partition: 2, Shard: 0}},
+		{slot: assignment.Slot{Partition: 3, Shard: 1}},
+		{slot: assignment.Slot{Partition: 0, Shard: 1}, isMissedWrite: true},
+	}
+	for index, pair := range pairs {
+		pair.id, pair.layout = blob.ID{byte(index)}, blob.Layout{Params: params, Size: 1000}
+		queue.pushPairs([]*missingPair{pair}, nil, false)
+	}
+	var order []byte
+	for range pairs {
+		for _, group := range queue.takeRepairBatch() {
+			order = append(order, group.pair.id[0])
+		}
+		queue.repairCount--
+	}
+	require.Equal(t, []byte{5, 4, 3, 1, 2, 0}, order)
+}

@@ -1,0 +1,285 @@
+package backfill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
+	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	// A source's window is the bytes that may be requested from it. It grows from minWindow while calls take under
+	// targetCallLatency, and so limits no rate. A large one from the start would make every source read a whole
+	// epoch's data in its first second.
+	minWindow         = 64 << 10
+	targetCallLatency = 250 * time.Millisecond
+	// Beyond windowPerStream it grows only while calls take less than maxQueueDelay longer than the fastest. Calls that
+	// queue for a disk hold buffers at both ends, and add no throughput.
+	maxQueueDelay = 25 * time.Millisecond
+	// maxTotalWindow bounds the windows of all sources together.
+	maxTotalWindow = 32 << 20
+	// A source has one stream for each windowPerStream of its window, up to maxStreamCount.
+	windowPerStream = (callsPerStream - 1) * maxCallSize
+	maxStreamCount  = 8
+	// callsPerStream includes the call whose groups are being appended.
+	callsPerStream = 4
+	// maxCallSize is also the limit of a source of format 1.
+	maxCallSize = wire.MaxGroupsSize / 2
+
+	// A source loses its pairs to symbol repair if its bytes arrive slowRateRatio times slower than is usual, during a
+	// rateWindow with calls in flight, or if it reports an uplink that is slowLinkRatio times slower.
+	rateWindow    = 2 * time.Second
+	slowRateRatio = 8
+	slowLinkRatio = 3
+	// An only source sets the usual rate itself. It is slow if over maxSilentShare of a window passes without a byte,
+	// since a link delivers steadily, and a slow disk or process does not.
+	maxSilentShare = 0.5
+	// busyTimeoutRatio extends the timeout of a silent source while no further repair can start.
+	busyTimeoutRatio = 10
+)
+
+// The causes with which a call is cancelled.
+var (
+	errSourceSlow   = errors.New("the source is slow")
+	errSourceSilent = errors.New("the source is silent")
+)
+
+// source is the work for one node that holds missing pairs.
+type source struct {
+	node                 committee.NodeID
+	waiting, running     []*stream
+	window, inFlightSize int
+	calls                map[*copyCall]bool // in flight
+	minLatency           time.Duration      // of the calls that delivered
+	// progressAt is when the source last delivered, or its first call began.
+	progressAt time.Time
+	// receivedBytes counts the frames of all calls since the last tick. The current window has received windowBytes
+	// in windowTime, of which silentTime is the ticks without any.
+	receivedBytes            atomic.Int64
+	windowBytes              int64
+	windowTime, silentTime   time.Duration
+	hasSlowRate, hasSlowLink bool
+}
+
+// stream is pairs of one slot that are copied in order. A running stream that has requested all of them takes over
+// the next waiting one, so that small slots share a file and its syncs.
+type stream struct {
+	// pairs have not been requested. open, unless nil, has been requested up to nextGroup.
+	pairs     []*missingPair
+	open      *transfer
+	nextGroup int
+}
+
+func newSource(node committee.NodeID) *source {
+	return &source{node: node, window: minWindow, minLatency: targetCallLatency, calls: map[*copyCall]bool{}}
+}
+
+func (s *source) pushStream(added *stream, isUrgent bool) {
+	if isUrgent {
+		s.waiting = slices.Insert(s.waiting, 0, added)
+	} else {
+		s.waiting = append(s.waiting, added)
+	}
+}
+
+func (s *source) getStreamLimit() int { return min(max(s.window/windowPerStream, 1), maxStreamCount) }
+
+func (s *source) canContinueStream() bool {
+	return len(s.waiting) > 0 && len(s.running) <= s.getStreamLimit()
+}
+
+// takeStreams returns the waiting streams of from that may start.
+func (q *pairQueue) takeStreams(from *source) []*stream {
+	count := min(len(from.waiting), max(from.getStreamLimit()-len(from.running), 0))
+	started := slices.Clone(from.waiting[:count])
+	from.waiting, from.running = slices.Delete(from.waiting, 0, count), append(from.running, started...)
+	if len(from.running) == 0 {
+		delete(q.sources, from.node)
+	}
+	return started
+}
+
+// takeCall returns the next call of a running stream, or nil at its end. The call's context derives from ctx.
+func (q *pairQueue) takeCall(ctx context.Context, from *source, running *stream, now time.Time) *copyCall {
+	maxSize := min(maxCallSize, from.window/((callsPerStream-1)*from.getStreamLimit()))
+	call := &copyCall{startedAt: now, done: make(chan struct{})}
+	for call.size < maxSize && len(call.items) < wire.MaxGroupItems {
+		if running.open == nil || running.open.hasFailed {
+			if len(running.pairs)+len(call.items) == 0 && from.canContinueStream() {
+				running.pairs, from.waiting = from.waiting[0].pairs, from.waiting[1:]
+			}
+			if running.open = nil; len(running.pairs) == 0 {
+				break
+			}
+			running.open, running.nextGroup, running.pairs = &transfer{pair: running.pairs[0]}, 0, running.pairs[1:]
+		}
+		item := copyItem{transfer: running.open, group: running.nextGroup}
+		call.items, call.size = append(call.items, item), call.size+item.getSize()
+		call.hasRetry = call.hasRetry || item.pair.state != stateUntried
+		if running.nextGroup++; item.isLast() {
+			running.open = nil
+		}
+	}
+	if len(call.items) == 0 {
+		return nil
+	}
+	if len(from.calls) == 0 {
+		from.progressAt = now
+	}
+	from.calls[call], from.inFlightSize = true, from.inFlightSize+call.size
+	call.ctx, call.cancel = context.WithCancelCause(ctx)
+	return call
+}
+
+// finishCall records that call has a reply or has failed.
+func (s *source) finishCall(call *copyCall, now time.Time) {
+	call.cancel(nil)
+	delete(s.calls, call)
+	if len(call.reply.Payload) > 0 {
+		s.progressAt = now
+	}
+}
+
+// releaseCall returns the window of a finished call, whose reply of deliveredSize bytes has been appended.
+func (q *pairQueue) releaseCall(from *source, call *copyCall, deliveredSize int, now time.Time) {
+	if from.inFlightSize -= call.size; deliveredSize == 0 {
+		return
+	}
+	latency, latencyLimit := now.Sub(call.startedAt), targetCallLatency
+	if from.minLatency = min(from.minLatency, latency); from.window > windowPerStream {
+		latencyLimit = from.minLatency + maxQueueDelay
+	}
+	if latency < latencyLimit {
+		from.window += deliveredSize
+	} else {
+		from.window -= deliveredSize / 2
+	}
+	from.window = max(min(from.window, maxTotalWindow/len(q.sources)), minWindow)
+}
+
+// setLinkRates records the uplink rates of a source and of this node. 0 is unknown. The source is also
+// compared with the others, because this node's own uplink may be slow too.
+func (q *pairQueue) setLinkRates(from *source, sourceRate, ownRate int) {
+	if sourceRate > 0 {
+		q.usualLinkRate.addSample(sourceRate)
+	}
+	from.hasSlowLink = sourceRate > 0 && sourceRate < max(ownRate, int(q.usualLinkRate))/slowLinkRatio
+}
+
+// runningMedian approaches the median of its samples by an eighth for each, so that no single peer can move it far.
+type runningMedian int
+
+func (m *runningMedian) addSample(sample int) {
+	if *m == 0 {
+		*m = runningMedian(sample)
+	}
+	*m += runningMedian(cmp.Compare(sample, int(*m))) * (*m/8 + 1)
+}
+
+// measureRates adds elapsed to the window of each source with a call in flight, and judges those whose window is over.
+func (q *pairQueue) measureRates(elapsed time.Duration) {
+	for _, from := range q.sources {
+		if len(from.calls) == 0 {
+			continue
+		}
+		size := from.receivedBytes.Swap(0)
+		if from.windowBytes += size; size == 0 {
+			from.silentTime += elapsed
+		}
+		if from.windowTime += elapsed; from.windowTime < rateWindow {
+			continue
+		}
+		rate := int(float64(from.windowBytes) / from.windowTime.Seconds())
+		from.hasSlowRate = rate <= int(q.usualRate)/slowRateRatio ||
+			len(q.sources) == 1 && from.silentTime.Seconds() > maxSilentShare*from.windowTime.Seconds()
+		if from.windowBytes, from.windowTime, from.silentTime = 0, 0, 0; rate > 0 {
+			q.usualRate.addSample(rate)
+		}
+	}
+}
+
+func (s *source) getLargestCallSize() (size int) {
+	for call := range s.calls {
+		size = max(size, call.size)
+	}
+	return size
+}
+
+func (s *source) isSlow() bool { return s.hasSlowRate || s.hasSlowLink }
+
+// findUnrequestedStream returns the last stream that has unrequested pairs, or nil.
+func (s *source) findUnrequestedStream() *stream {
+	for _, streams := range [][]*stream{s.waiting, s.running} {
+		for _, candidate := range slices.Backward(streams) {
+			if len(candidate.pairs) > 0 {
+				return candidate
+			}
+		}
+	}
+	return nil
+}
+
+// takeSlowPairs removes and returns unrequested pairs of one slot from a slow source, until their first groups have
+// maxSize bytes.
+func (q *pairQueue) takeSlowPairs(maxSize int) (pairs []*missingPair) {
+	for _, from := range q.sources {
+		if !from.isSlow() {
+			continue
+		}
+		last := from.findUnrequestedStream()
+		if last == nil {
+			continue
+		}
+		for size := 0; size < maxSize && len(pairs) < q.slowBatchLength && len(last.pairs) > 0; last.pairs = last.pairs[1:] {
+			pair := last.pairs[0]
+			pair.hasSlowSource = true
+			pairs, size = append(pairs, pair), size+repair.GetGroupSize(pair.layout, 0)
+		}
+		if len(last.pairs) == 0 {
+			from.waiting = slices.DeleteFunc(from.waiting, func(other *stream) bool { return other == last })
+		}
+		return pairs
+	}
+	return nil
+}
+
+// adaptSlowBatchLength takes the duration of a repair of a slow source's pairs. If the other holders are slow too, few
+// pairs are taken from the source, which reads once for each where a repair reads 2f + 1 times.
+func (q *pairQueue) adaptSlowBatchLength(duration time.Duration) {
+	if q.slowBatchLength = min(2*q.slowBatchLength, wire.MaxGroupItems); duration > rateWindow {
+		q.slowBatchLength = 1
+	}
+}
+
+// cancelSlowCalls ends the calls of each silent source, and the last ones of each slow source, so that they do not
+// set the duration of the whole handover. A retry continues, because the slow source may be the only way to obtain it.
+// So does a call whose pairs would only wait for other repairs.
+func (q *pairQueue) cancelSlowCalls(now time.Time) {
+	idleCount := repair.MaxConcurrency - q.repairCount - len(q.repairs)
+	for _, from := range q.sources {
+		timeout := assignment.GetTransferTimeout(from.getLargestCallSize())
+		if idleCount <= 0 {
+			timeout *= busyTimeoutRatio
+		}
+		isSilent := now.Sub(from.progressAt) > timeout
+		isLast, isCancelled := idleCount > 0 && from.isSlow() && from.findUnrequestedStream() == nil, false
+		for call := range from.calls {
+			if isSilent {
+				call.cancel(errSourceSilent)
+			} else if isLast && !call.hasRetry {
+				call.cancel(errSourceSlow)
+			}
+			isCancelled = isCancelled || call.ctx.Err() != nil
+		}
+		if isCancelled {
+			idleCount--
+		}
+	}
+}

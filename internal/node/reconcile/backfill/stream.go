@@ -1,0 +1,193 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
+	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
+	"github.com/vanterra/gimbal/internal/node/store"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// copyPriority puts copies behind symbols. A repair waits for its slowest helper, which must not
+// send a whole copy first.
+const copyPriority = 1
+
+// errSourceFailed marks a failure that another source or symbol repair may overcome.
+var errSourceFailed = errors.New("source failed")
+
+// transfer is the copy of one pair from one source. Only the stream's goroutine uses incoming and hasFailed.
+type transfer struct {
+	pair *missingPair
+	// incoming is set by the verification of group 0.
+	incoming store.IncomingPair
+	// hasFailed means that the pair has left the stream.
+	hasFailed bool
+}
+
+// copyItem is one group of a call, and its unverified outcome.
+type copyItem struct {
+	*transfer
+	group int
+	data  []byte
+	err   error
+}
+
+func (i *copyItem) getSize() int { return repair.GetGroupSize(i.pair.layout, i.group) }
+
+func (i *copyItem) isLast() bool { return i.group == i.pair.layout.GetGroupCount()-1 }
+
+// copyCall is one request to a source. Its items and reply belong to its goroutine until done is closed.
+type copyCall struct {
+	items     []copyItem
+	size      int
+	hasRetry  bool
+	startedAt time.Time
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	reply     rpc.Part
+	done      chan struct{}
+}
+
+// runStream keeps up to callsPerStream calls open, and writes their replies in order.
+func (b *Backfiller) runStream(ctx context.Context, from *source, running *stream) {
+	writer := &streamWriter{Backfiller: b, sourceNode: from.node, appender: b.Store.NewPairAppender()}
+	var open []*copyCall
+	for {
+		b.mutex.Lock()
+		waitingCount := len(from.waiting)
+		for ctx.Err() == nil && (len(open) == 0 || len(open) < callsPerStream && from.inFlightSize < from.window) {
+			call := b.queue.takeCall(ctx, from, running, time.Now())
+			if call == nil {
+				break
+			}
+			open = append(open, call)
+			b.workers.Go(func() { b.runCall(from, call.items[0].pair.slot, call) })
+		}
+		if len(from.waiting) < waitingCount {
+			b.resumeScans()
+		}
+		b.mutex.Unlock()
+		if len(open) == 0 {
+			break
+		}
+		size := writer.writeCall(ctx, open[0])
+		b.mutex.Lock()
+		b.queue.releaseCall(from, open[0], size, time.Now())
+		if len(from.waiting) > 0 && len(from.running) < from.getStreamLimit() {
+			wait.SendSignal(b.dispatchSignal)
+		}
+		b.mutex.Unlock()
+		open = slices.Delete(open, 0, 1)
+	}
+	writer.commitPairs(ctx)
+	writer.appender.Close()
+
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	from.running = slices.DeleteFunc(from.running, func(other *stream) bool { return other == running })
+	b.wakeLoops()
+}
+
+// runCall sets the outcome of each item of call.
+func (b *Backfiller) runCall(from *source, slot assignment.Slot, call *copyCall) {
+	defer close(call.done)
+	var requested []*copyItem
+	slotError := b.checkSlot(slot)
+	for index := range call.items {
+		item := &call.items[index]
+		if item.err = b.getPairError(item.pair, slotError); item.err == nil && item.group == 0 {
+			item.err = b.prepareAttempt(item.pair)
+		}
+		if item.err == nil {
+			requested = append(requested, item)
+		}
+	}
+	missing, err := b.requestGroups(from, slot, call, requested)
+	b.mutex.Lock()
+	from.finishCall(call, time.Now())
+	if len(call.reply.Payload) > 0 {
+		b.queue.setLinkRates(from, call.reply.Report.BytesPerSecond, b.Client.Endpoint.GetUplinkRate())
+	}
+	b.mutex.Unlock()
+
+	payload := call.reply.Payload
+	for index, item := range requested {
+		switch {
+		case err != nil:
+			item.err = err
+		case missing&(1<<index) != 0:
+			item.err = fmt.Errorf("%w: node %s lacks the pair", errSourceFailed, from.node)
+		default:
+			size := item.getSize()
+			item.data, payload = payload[:size], payload[size:]
+		}
+	}
+}
+
+// requestGroups sets call.reply. It returns the mask of the items that the source lacks, and checks that the payload
+// has the size of the others.
+func (b *Backfiller) requestGroups(
+	from *source, slot assignment.Slot, call *copyCall, items []*copyItem,
+) (missing uint64, _ error) {
+	member, isMember := b.GetRoles().View.Committee.GetMember(from.node)
+	if !isMember || len(items) == 0 {
+		return 0, fmt.Errorf("%w: node %s has left the cluster", errSourceFailed, from.node)
+	}
+	request := wire.GroupsRequest{Shard: slot.Shard, Items: make([]wire.GroupItem, len(items))}
+	for index, item := range items {
+		request.Items[index] = wire.GroupItem{ID: item.pair.id, Group: item.group}
+	}
+	reply, part, err := wire.Call[wire.GroupsReply](call.ctx, b.Client, member, wire.Request{
+		Method: wire.MethodGetGroups, Class: rpc.ClassHandover, Priority: copyPriority, Header: request,
+		ReceivedBytes: &from.receivedBytes,
+	})
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", errSourceFailed, errors.Join(err, context.Cause(call.ctx)))
+	}
+	call.reply = part
+	b.Metrics.ReceivedBytes.WithLabelValues(assignment.MethodSource).Add(float64(len(part.Payload)))
+	expectedSize := 0
+	for index, item := range items {
+		if reply.Missing&(1<<index) == 0 {
+			expectedSize += item.getSize()
+		}
+	}
+	if len(part.Payload) != expectedSize {
+		return 0, fmt.Errorf("%w: %d groups have %d bytes, expected %d",
+			assignment.ErrInvalidData, len(items), len(part.Payload), expectedSize)
+	}
+	return reply.Missing, nil
+}
+
+// verifyGroup checks what the source sent for the item. The earlier groups of its pair must have passed.
+func (i *copyItem) verifyGroup() (verified store.VerifiedGroup, err error) {
+	data := i.data
+	if i.group == 0 {
+		encoded, record := data[:i.pair.layout.GetMetadataSize()], i.pair.record
+		if data = data[len(encoded):]; !i.isLast() {
+			encoded = slices.Clone(encoded) // Later calls need it.
+		}
+		metadata, err := repair.ParseMetadata(record, encoded)
+		if err != nil {
+			return verified, err
+		}
+		// A pair that was written after the expiry would count as a new upload, and be collected late.
+		i.incoming = store.IncomingPair{
+			Metadata:      metadata,
+			Shard:         i.pair.slot.Shard,
+			Generation:    record.Generation,
+			MaxUpdateTime: record.ExpiresAt,
+		}
+	}
+	if verified, err = i.incoming.VerifyGroup(i.group, data); err != nil {
+		return verified, fmt.Errorf("%w: %w", assignment.ErrInvalidData, err)
+	}
+	return verified, nil
+}

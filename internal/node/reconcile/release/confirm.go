@@ -1,0 +1,80 @@
+package release
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// ConfirmPairs tells source which of its pairs of a slot this node no longer needs (invariant I3).
+// Records that only source had are merged first, so that their pairs are handed over too.
+func (r *Releaser) ConfirmPairs(
+	ctx context.Context, source committee.NodeID, request wire.ConfirmRequest,
+) (wire.ConfirmReply, error) {
+	for _, item := range request.Items {
+		if r.Params.GetPartition(item.ID) != request.Partition {
+			return wire.ConfirmReply{}, fmt.Errorf("blob %s is not in partition %d", item.ID, request.Partition)
+		}
+	}
+	if usage, err := r.Store.ProbeUsage(ctx); err != nil {
+		return wire.ConfirmReply{}, err
+	} else if usage.HasFailedDisk() {
+		return wire.ConfirmReply{}, fmt.Errorf("the disk has failed: %w", usage.Failure)
+	}
+	reply, differing, err := r.confirmItems(source, request, nil, false)
+	if err == nil && len(differing) > 0 {
+		if differing, err = r.Syncer.DropRefutedRecords(ctx, request.Partition, differing); err == nil {
+			reply, _, err = r.confirmItems(source, request, differing, true)
+		}
+	}
+	return reply, err
+}
+
+// confirmItems merges records and answers request. Unless isFinal is set, it stops short of that if the request has
+// records that differ from those of the local entries, and returns them.
+func (r *Releaser) confirmItems(
+	source committee.NodeID, request wire.ConfirmRequest, records []blob.Record, isFinal bool,
+) (reply wire.ConfirmReply, differing []blob.Record, _ error) {
+	lock := r.GetPartitionReadLock(request.Partition)
+	lock.Lock()
+	defer lock.Unlock()
+	current := r.GetRoles()
+	reply.Epoch = current.GetEpoch()
+	if !r.GetAuthoritativeShards(current, request.Partition).Has(request.Shard) {
+		return reply, nil, nil
+	}
+	if err := r.Syncer.MergeRecords(request.Partition, records); err != nil {
+		return reply, nil, err
+	}
+	policy, isFresh := r.Collector.GetRetention(current), r.IsFresh(request.Partition)
+	isReleasable, ids := make([]bool, len(request.Items)), make([]blob.ID, len(request.Items))
+	for index, item := range request.Items {
+		ids[index] = item.ID
+	}
+	entries, err := r.Store.GetEntries(ids)
+	if err != nil {
+		return reply, nil, err
+	}
+	for index, entry := range entries {
+		item := request.Items[index]
+		if !isFinal && item.Record != nil && (entry.Record == nil || *entry.Record != *item.Record) {
+			differing = append(differing, *item.Record)
+		}
+		// Without a fresh index, a record that looks expired may have been extended.
+		isReleasable[index] = entry.GetShards().Has(request.Shard) || isFresh && !policy.IsRetained(entry.Record)
+		if !isReleasable[index] {
+			r.Backfiller.AddSource(assignment.Slot{Partition: request.Partition, Shard: request.Shard}, source)
+			// The scan has skipped the pair if both clocks were past its expiry then.
+			r.Backfiller.CheckBlob(item.ID)
+		}
+	}
+	if len(differing) > 0 {
+		return reply, differing, nil
+	}
+	reply.IsReleasable = isReleasable
+	return reply, nil, r.Store.SyncForAcknowledgement()
+}

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vanterra/gimbal/internal/node/disk"
+)
+
+const manifestFilePrefix = "MANIFEST-"
+
+var errManifestUnlinked = fmt.Errorf("%w: another program has removed or replaced the manifest of the index", ErrReopen)
+
+// trackedFiles has the logs and the latest manifest that Pebble has created and not removed. Writes to a file that
+// another program has unlinked succeed, and are lost with its descriptor.
+type trackedFiles struct {
+	mutex sync.Mutex
+	infos map[string]fs.FileInfo // by path
+}
+
+func isManifest(name string) bool { return strings.HasPrefix(path.Base(name), manifestFilePrefix) }
+
+func (t *trackedFiles) addFile(name string, file vfs.File) error {
+	if path.Ext(name) != ".log" && !isManifest(name) {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.infos, func(other string, _ fs.FileInfo) bool { return isManifest(name) && isManifest(other) })
+	t.infos[name] = info
+	return nil
+}
+
+func (t *trackedFiles) forgetFile(name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.infos, name)
+}
+
+func (t *trackedFiles) getInfos() map[string]fs.FileInfo {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.infos)
+}
+
+// listUnlinkedFiles returns the tracked paths that name no file or another file.
+func (t *trackedFiles) listUnlinkedFiles(fileSystem vfs.FS) (names []string) {
+	for name, created := range t.getInfos() {
+		current, err := fileSystem.Stat(name)
+		isUnlinked := errors.Is(err, fs.ErrNotExist) || err == nil && disk.IsOtherFile(created, current)
+		if isUnlinked && t.getInfos()[name] != nil { // Pebble may have removed it meanwhile
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// replaceUnlinkedFiles reports whether every committed batch is in linked files. If a log is unlinked, it first flushes
+// the memtables, and stops waiting for that only if the disk fails after closing is closed. An unlinked manifest ends
+// all writes, since a flush would remove logs that the manifest on disk still needs.
+func (d *database) replaceUnlinkedFiles(closing <-chan struct{}) (isDurable bool) {
+	names := d.fs.files.listUnlinkedFiles(d.fs)
+	if slices.ContainsFunc(names, isManifest) {
+		d.fs.abandon()
+		d.fs.retryOperation(func() error { return errManifestUnlinked })
+	}
+	if len(names) == 0 || d.fs.isFrozen() {
+		return !d.fs.isFrozen()
+	}
+	flushed, err := d.AsyncFlush()
+	if err != nil {
+		return false
+	}
+	select {
+	case <-flushed:
+	case <-closing:
+		select {
+		case <-flushed:
+		case <-d.fs.getFailingSignal():
+			return false
+		}
+	}
+	for _, name := range names {
+		d.fs.files.forgetFile(name)
+	}
+	return !d.fs.isFrozen()
+}

@@ -1,3 +1,0 @@
-package reachability_test
-
-import _ "github.com/vanterra/gimbal/internal/propertytest" // Seeds the property tests.

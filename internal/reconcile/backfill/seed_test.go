@@ -1,3 +1,0 @@
-package backfill
-
-import _ "github.com/vanterra/gimbal/internal/propertytest" // Seeds the property tests.
