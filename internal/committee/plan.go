@@ -97,7 +97,7 @@ func planCandidate(input PlanInput, isConservative bool) (candidate candidatePla
 }
 
 // planSlots first decides which nodes serve, then how many shards of each partition each of them owns, and
-// last which slots move in this epoch. See journal/planner.md.
+// last which slots move in this epoch. See journal/design/planner.md.
 func (p *planner) planSlots() (*PlanResult, error) {
 	change, err := p.selectNodes()
 	if err != nil {

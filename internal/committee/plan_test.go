@@ -36,7 +36,7 @@ func TestPlanKeepsBalanceAndMovesFewSlots(t *testing.T) {
 				movedSlotCount, _ := c.planAll(request, c.requireTolerance)
 				allowedDeviation := 0.03*expectedMoveCount + 2
 				if nodeCount == 100 && size.zoneCount == 5 && request.Drain != nil {
-					// The greedy balance moves 172 slots instead of 162 here (journal/planner.md).
+					// The greedy balance moves 172 slots instead of 162 here (journal/design/planner.md).
 					allowedDeviation = 10
 				}
 				require.InDelta(t, expectedMoveCount, movedSlotCount, allowedDeviation, "%+v", request)

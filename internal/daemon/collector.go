@@ -9,7 +9,7 @@ import (
 )
 
 // A gateway's heap is mostly stripes, which hold no pointers and which GOGC would count. A collection takes time in
-// proportion to the other, scanned, memory. journal/http-server.md compares this rule with fixed settings.
+// proportion to the other, scanned, memory. journal/design/http-server.md compares this rule with fixed settings.
 const (
 	garbagePerScannedByte = 4
 	minGarbageSize        = 64 << 20

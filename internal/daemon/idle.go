@@ -13,7 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
-// journal/idle-node.md has the measurements behind these values.
+// journal/design/idle-node.md has the measurements behind these values.
 const (
 	// The time between two checks is one to two times minIdleCheckInterval, so that nodes do not collect together.
 	minIdleCheckInterval = 4 * time.Second

@@ -9,7 +9,7 @@ import (
 )
 
 // gatewayNiceness gives a gateway's threads nine times the default weight. The kernel shares busy cores by thread, so
-// many nodes on its machine would otherwise starve the few threads that all reads pass. See journal/busy-cores.md.
+// many nodes on its machine would otherwise starve the few threads that all reads pass. See journal/benchmarks/busy-cores.md.
 const gatewayNiceness = -10
 
 // raisePriority sets gatewayNiceness on all threads, from which later ones inherit it. It keeps a niceness other than 0,

@@ -4,7 +4,7 @@ import "github.com/klauspost/cpuid/v2"
 
 // The library reaches GFNI with more than 10 inputs only by starting goroutines, allocates per matrix, and handles the
 // last length % 64 bytes of each vector without vector instructions. This kernel has none of those costs; see
-// journal/shard-layout.md.
+// journal/design/shard-layout.md.
 var hasKernel = cpuid.CPU.Supports(cpuid.GFNI, cpuid.AVX512F, cpuid.AVX512BW, cpuid.BMI2)
 
 const (

@@ -7,7 +7,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/wait"
 )
 
-// journal/s3.md has the measurements behind these values.
+// journal/design/s3.md has the measurements behind these values.
 const (
 	relayBufferSize = 1 << 20
 	// maxRelayCount bounds the memory of relays, which have two buffers each. Further downloads use one small buffer.

@@ -3,7 +3,7 @@
 //
 // Go initialises packages in the order of their import paths, each once its imports are initialised, and this
 // path sorts before go.etcd.io. Only speed depends on the order; a test in test/e2e checks it.
-// journal/clients.md has the measurements.
+// journal/design/clients.md has the measurements.
 package faststart
 
 import (

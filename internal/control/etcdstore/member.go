@@ -52,7 +52,7 @@ func init() {
 // Otherwise it must not vote with that log either, since an absent member may hold committed entries
 // that the winner lacks. A majority without a leader therefore founds a new generation, which starts
 // from the latest state in their logs and refuses the members of the old one. etcd's membership never changes within a generation:
-// members that are configured with other addresses found a new one. See journal/controller-recovery.md.
+// members that are configured with other addresses found a new one. See journal/design/controller-recovery.md.
 func (s *Store) Run(ctx context.Context) error {
 	if stored, err := os.ReadFile(s.getMembershipPath()); err == nil && string(stored) != s.getMembership() {
 		s.config.Logger.Warn(

@@ -1,6 +1,6 @@
 // Package rotation holds the controller's decisions about moving slots: which nodes may gain them, how many fit on
 // each disk, when a move is undone or a node evicted, and when and how far the schedule rotates. It does no I/O and
-// reads no clock. See journal/rotation.md.
+// reads no clock. See journal/design/rotation.md.
 package rotation
 
 import (

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 )
 
-// journal/cache.md has the measurements behind these values.
+// journal/design/cache.md has the measurements behind these values.
 const (
 	// A use loses half of its weight while halfLifeCapacities times the capacity is inserted. An entry that returns
 	// after its eviction counts returnAgingFactor times, so a launch ages the cache quickly, and a scan hardly at all.

@@ -53,7 +53,7 @@ type model struct {
 }
 
 // TestModel requires slow nodes to cost no read and few spare slivers. With -v and other flags, it measures
-// a policy: see journal/read-policy.md.
+// a policy: see journal/design/read-policy.md.
 func TestModel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		params := blob.GetDefaultParams()

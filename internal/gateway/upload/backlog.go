@@ -28,7 +28,7 @@ const (
 
 // backlog accounts for the pair groups in flight to nodes that are behind the quorum, and pauses all writes while those
 // nodes catch up. A node that is silent, or needs more than maxSlowdown, is left to repair instead
-// (journal/upload.md).
+// (journal/design/upload.md).
 type backlog struct {
 	budget fairBudget[committee.NodeID]
 	// gate is held by the write that spends the credit. The others queue behind it, and all continue together.

@@ -15,7 +15,7 @@ import (
 const maxIdleTime = 30 * time.Second
 
 // readTransport sends requests without a body over HTTP/1.1, on the caller's goroutine. http.Transport adds two
-// goroutines per connection, and in a retry storm would take more cores than the gateways (journal/admission.md).
+// goroutines per connection, and in a retry storm would take more cores than the gateways (journal/design/admission.md).
 type readTransport struct {
 	dial func(ctx context.Context, protocol, address string) (net.Conn, error)
 

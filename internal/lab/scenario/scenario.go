@@ -45,7 +45,7 @@ type Cluster struct {
 	MinBurstBytes int     `yaml:"min_burst_bytes"`
 	MTU           int     `yaml:"mtu"`
 	// RouterHop keeps gateways from taking the nodes' downlink queues for their own, which matters on very slow
-	// links. It is off because it adds a forwarding step to every packet of a gateway. See journal/scale.md.
+	// links. It is off because it adds a forwarding step to every packet of a gateway. See journal/benchmarks/scale.md.
 	RouterHop bool    `yaml:"router_hop"`
 	Gateways  int     `yaml:"gateways"`
 	CacheMB   float64 `yaml:"cache_mb"`

@@ -2,7 +2,7 @@
 //
 // In a healthy cluster each node and its three partners probe each other, and gateways take turns to probe every
 // node. A failed probe makes its node a suspect, which every gateway and every witness (an owner of partition 0)
-// then probes. So the cost per node does not grow with the cluster. See journal/rotation.md.
+// then probes. So the cost per node does not grow with the cluster. See journal/design/rotation.md.
 package reachability
 
 import (

@@ -19,7 +19,7 @@ const (
 
 // DefaultFS is the operating system's file system, except that a read from the page cache bypasses the Go scheduler.
 // An ordinary system call wakes the runtime's monitor thread, which costs a lightly loaded node several times as much
-// as the read; see journal/read-cpu.md.
+// as the read; see journal/design/read-cpu.md.
 var DefaultFS vfs.FS = linuxFS{vfs.Default}
 
 type linuxFS struct{ vfs.FS }

@@ -13,7 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/wait"
 )
 
-// journal/disk-scheduler.md has the measurements behind these values.
+// journal/design/disk-scheduler.md has the measurements behind these values.
 const (
 	// MaxRequestSize and minRequestSize bound GetRequestSize.
 	MaxRequestSize = 4 << 20

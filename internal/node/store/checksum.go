@@ -12,7 +12,7 @@ const (
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // updateChecksum is crc32.Update for CRC-32C. The standard library reads three distant streams, which halves its rate
-// on bytes that a disk has just delivered; see journal/handover-streams.md.
+// on bytes that a disk has just delivered; see journal/design/handover-streams.md.
 func updateChecksum(checksum uint32, data []byte) uint32 {
 	if hasFoldKernel && len(data) >= minFoldedSize {
 		size := len(data) &^ (foldSize - 1)

@@ -8,7 +8,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/ewma"
 )
 
-// journal/index-sync.md has the measurements behind these values.
+// journal/design/index-sync.md has the measurements behind these values.
 const (
 	// A table is written at minTableRate bytes/s, or at maxWriteAmplification times the rate of the WAL if that is more.
 	minTableRate          = 4 << 20

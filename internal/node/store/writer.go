@@ -18,7 +18,7 @@ import (
 )
 
 // maxGroupedSlotCount is the most slots of a node whose uploads go to segments by slot. With more, they
-// share segments, and so their fsyncs (journal/space-reclamation.md).
+// share segments, and so their fsyncs (journal/design/space-reclamation.md).
 const maxGroupedSlotCount = 64
 
 // writerIdleTimeout is the time without a WriteGroup after which Run aborts a writer.

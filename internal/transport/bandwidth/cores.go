@@ -9,7 +9,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/ewma"
 )
 
-// journal/busy-cores.md has the measurements behind these values.
+// journal/benchmarks/busy-cores.md has the measurements behind these values.
 const (
 	// The core delay is a moving average that also decays with time, so rare reads hardly slow a handover.
 	coreDelayWeight       = 1.0 / 8

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// journal/bandwidth.md has the measurements behind these values.
+// journal/design/bandwidth.md has the measurements behind these values.
 const (
 	// creditTime is the link time of one grant.
 	creditTime = 3 * time.Millisecond

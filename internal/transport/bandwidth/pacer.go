@@ -2,7 +2,7 @@ package bandwidth
 
 import "time"
 
-// journal/handover.md has the measurements behind these values.
+// journal/design/handover.md has the measurements behind these values.
 const (
 	// pacingShare scales the inferred rate. That rate is about a tenth too high behind a token bucket,
 	// because its samples include bursts.
@@ -12,7 +12,7 @@ const (
 	// maxBurstTime is the most link time, beyond the kernel's backlog, for which earlier writes count.
 	// It also bounds what an inferred rate that is too low can cost.
 	maxBurstTime = 5 * time.Millisecond
-	// pacedCoreDelay is about what a read waits on average for a paced write; see journal/full-node-rotation.md.
+	// pacedCoreDelay is about what a read waits on average for a paced write; see journal/design/full-node-rotation.md.
 	pacedCoreDelay = time.Millisecond
 	// readWindow is how long after a read the pacing continues.
 	readWindow = time.Second

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// journal/bandwidth.md has the measurements behind these values.
+// journal/design/bandwidth.md has the measurements behind these values.
 const (
 	// quantumTime is the link time of one write.
 	quantumTime = 2 * time.Millisecond

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// BBR paces with a high-resolution timer per packet, which is expensive in a virtual machine; see journal/read-cpu.md.
+// BBR paces with a high-resolution timer per packet, which is expensive in a virtual machine; see journal/design/read-cpu.md.
 // Where BBR is the default, a connection therefore starts with Reno, which every kernel has and allows, and changes to
 // BBR unless its path is short. The opposite order would not work: Linux keeps pacing a socket that has once used BBR.
 const (

@@ -21,7 +21,7 @@ const (
 )
 
 // poller runs the readers of many connections as coroutines, on as few threads as keep up with their input. The Go
-// runtime would wake a thread for each connection that has input; see journal/read-cpu.md.
+// runtime would wake a thread for each connection that has input; see journal/design/read-cpu.md.
 type poller struct {
 	descriptor  int // of an epoll instance
 	workerCount atomic.Int32

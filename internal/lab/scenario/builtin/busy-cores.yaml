@@ -2,7 +2,7 @@ name: busy-cores
 description: A launch on 150 nodes with few spare cores, whose rotation is announced 20 s ahead.
 base: launch
 duration: 140s
-# Unconfined, the test run of 40aec3d takes about 80% of these cores. See journal/lab-method.md.
+# Unconfined, the test run of 40aec3d takes about 80% of these cores. See journal/benchmarks/lab-method.md.
 cluster: {nodes: 150, standby: 15, cores: 20}
 crowd: {start: 20s}
 events:

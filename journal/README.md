@@ -1,0 +1,73 @@
+# Journal
+
+Why Gimbal is built as it is: each entry has the problem, the options tried with their numbers, and the choice. Entries describe the
+code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [known issues](../docs/known-issues.md).
+
+## Design
+
+- [Admission and coalescing](design/admission.md)
+- [Sharing links between reads and handover](design/bandwidth.md)
+- [The gateway's cache](design/cache.md)
+- [Checking the promises on real processes](design/check.md)
+- [Clients: verification at the speed of curl](design/clients.md)
+- [Recovering a controller that cannot trust its disk](design/controller-recovery.md)
+- [Sharing a disk between reads and a handover](design/disk-scheduler.md)
+- [The edge: exact expiry, and a fetch that follows the viewer](design/edge.md)
+- [Fairness when a gateway's cores and memory are the limit](design/fairness.md)
+- [When a fill pays](design/fills.md)
+- [Flows, and the limit on a dominant client's cores](design/flows.md)
+- [Fitting a full node's handover into the hour](design/full-node-rotation.md)
+- [Generations after a failed deletion](design/generations.md)
+- [Streaming a handover, and filling the links](design/handover-streams.md)
+- [Making a rotation invisible to reads](design/handover.md)
+- [One health verdict](design/health.md)
+- [The gateway's HTTP server](design/http-server.md)
+- [What an idle node costs](design/idle-node.md)
+- [Syncing indexes and collecting without reading them whole](design/index-sync.md)
+- [The lab's links and load generator](design/lab.md)
+- [Process directories, enrollment and the local cluster](design/local-cluster.md)
+- [Format activation, the policy and discovery](design/membership.md)
+- [The planner](design/planner.md)
+- [Rare failures, and the limits that remain](design/rare-failures.md)
+- [CPU time of a cold read](design/read-cpu.md)
+- [One deadline, fair admission and paced streams](design/read-path.md)
+- [The read policy](design/read-policy.md)
+- [The reconciler](design/reconciler.md)
+- [TLS records outside crypto/tls](design/record-layer.md)
+- [References](design/references.md)
+- [Revoking certificates](design/revocation.md)
+- [Unattended rotation](design/rotation.md)
+- [The S3 front end](design/s3.md)
+- [The default shard count](design/shard-count.md)
+- [Shard layout and the coding kernel](design/shard-layout.md)
+- [The seeded simulation](design/simulation.md)
+- [Returning the space of released and deleted pairs](design/space-reclamation.md)
+- [Recognising the wrong disk](design/store-identity.md)
+- [The node's store](design/store.md)
+- [Sending an upload](design/upload.md)
+- [Whole copies](design/whole-copies.md)
+
+## Benchmarks
+
+- [The baseline](benchmarks/baseline.md)
+- [A launch on busy cores](benchmarks/busy-cores.md)
+- [What the bug fixes cost together](benchmarks/cost-of-fixes.md)
+- [Benchmarks of the first version](benchmarks/first-benchmarks.md)
+- [A lab with finite gateways, slow clients and a real disk](benchmarks/lab-method.md)
+- [The first second of a launch](benchmarks/launch.md)
+- [1,000 nodes and 80,000 reads a second](benchmarks/scale.md)
+- [Benchmarks after the read path's redesign](benchmarks/second-benchmarks.md)
+- [Benchmarks before deferral held requests back](benchmarks/third-benchmarks.md)
+
+## Reviews
+
+- [Review of the changed tests](reviews/changed-tests-review.md)
+- [Commit hashes in this journal](reviews/commit-hashes.md)
+- [Leads in the control plane that got no bug number](reviews/control-leads.md)
+- [Leads in the storage nodes, and the checkers' exemptions](reviews/core-leads.md)
+- [What the code assumes of its libraries](reviews/library-assumptions.md)
+- [Two suspected faults of a node](reviews/node-leads.md)
+- [Checking references, health and upgrades](reviews/reference-check.md)
+- [S3 leads that were not bugs](reviews/s3-leads.md)
+- [Three suspected faults of the store](reviews/store-leads.md)
+- [Leads that nobody has reproduced or refuted](reviews/untested-leads.md)
