@@ -13,20 +13,20 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/control/rotation"
 )
 
 type rotateCommand struct {
 	operatorFlags
 
-	Mode       committee.Mode `default:"replace" enum:"replace,reshuffle" help:"replace: hand over to standby nodes, or reshuffle if there are none. reshuffle: move slots among the serving nodes."`
-	Fraction   float64        `default:"0.1" help:"Share of the slots to move, above 0 and at most 1 (default: ${default})."`
-	Notice     time.Duration  `default:"0s" help:"Announce the next owners this long before the epoch starts, so that they copy early."`
-	ShouldWait bool           `name:"wait" help:"Return when the handover is complete."`
-	IsDryRun   bool           `name:"dry-run" help:"Print what would move, and the disk use of each affected node. Change nothing."`
-	IsJSON     bool           `name:"json" help:"Print the result of --dry-run as JSON."`
+	Mode       planner.Mode  `default:"replace" enum:"replace,reshuffle" help:"replace: hand over to standby nodes, or reshuffle if there are none. reshuffle: move slots among the serving nodes."`
+	Fraction   float64       `default:"0.1" help:"Share of the slots to move, above 0 and at most 1 (default: ${default})."`
+	Notice     time.Duration `default:"0s" help:"Announce the next owners this long before the epoch starts, so that they copy early."`
+	ShouldWait bool          `name:"wait" help:"Return when the handover is complete."`
+	IsDryRun   bool          `name:"dry-run" help:"Print what would move, and the disk use of each affected node. Change nothing."`
+	IsJSON     bool          `name:"json" help:"Print the result of --dry-run as JSON."`
 }
 
 func (c *rotateCommand) Validate() error {
@@ -36,7 +36,7 @@ func (c *rotateCommand) Validate() error {
 	case c.IsDryRun && c.ShouldWait:
 		return errors.New("--wait cannot be combined with --dry-run")
 	}
-	return committee.Request{Mode: committee.ModeReplace, Fraction: c.Fraction}.Validate()
+	return planner.Request{Mode: planner.ModeReplace, Fraction: c.Fraction}.Validate()
 }
 
 func (c *rotateCommand) Run(ctx context.Context, g *globals) error {

@@ -10,21 +10,6 @@ import (
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
 )
 
-func TestCertificateVerifiesWithOnlyTheClusterKey(t *testing.T) {
-	for _, params := range []blob.Params{smallParams, {ShardCount: 4, PartitionCount: 1, StripeSize: 1024}, blob.GetDefaultParams()} {
-		c := newPlannedCluster(t, params, newMembers(100, 0), 100)
-		c.keys.Committee = c.current
-		for _, firstByte := range []byte{0, 77, 130, 255} {
-			record := c.keys.SignRecord(blob.Record{ID: blob.ID{firstByte}, Size: 5, ExpiresAt: blob.NoExpiry})
-			certificate := c.keys.Certify(record)
-			require.Less(t, len(certificate.Bytes()), 7000)
-			verified, err := committee.ParseCertificate(certificate.Bytes(), c.keys.ClusterPublicKey)
-			require.NoError(t, err)
-			require.Equal(t, record, verified.Record)
-		}
-	}
-}
-
 func TestAlteredCertificateIsRejected(t *testing.T) {
 	cluster := committeetest.New(t, smallParams, 4)
 	requireEveryByteChecked(t, cluster.Certify(cluster.SignRecord(blob.Record{})).Bytes(), func(data []byte) error {

@@ -1,6 +1,5 @@
-// Package committee defines the signed assignment of slots to nodes for one epoch, the
-// acknowledgements and certificates that refer to it, and the planner of the next assignment.
-// It does no I/O.
+// Package committee defines the signed assignment of slots to nodes for one epoch, and the
+// acknowledgements and certificates that refer to it. It does no I/O.
 package committee
 
 import (

@@ -41,7 +41,7 @@ func TestShardSetMatchesSortedSlice(t *testing.T) {
 
 func TestSignedCommitteeKeepsEverySlot(t *testing.T) {
 	cluster := committeetest.New(t, smallParams, 6)
-	node := rapid.SampledFrom(getNodeIDs(0, 6))
+	node := rapid.Map(rapid.IntRange(0, 5), committeetest.GetNodeID)
 	rapid.Check(t, func(t *rapid.T) {
 		draft := cluster.Committee.GetDraft()
 		slotCounts := map[committee.NodeID]int{}
@@ -130,28 +130,6 @@ func FuzzParse(f *testing.F) {
 			require.Equal(t, smallParams, parsed.Params)
 		}
 	})
-}
-
-// BenchmarkCommittee uses 1,000 nodes whose slots are fully shuffled, in mid-handover.
-func BenchmarkCommittee(b *testing.B) {
-	c := newDefaultCluster(b, 1000, 100, 5)
-	c.planEpoch(committee.Request{Mode: committee.ModeReshuffle, Fraction: 1})
-	c.planEpoch(replaceTenth)
-	owner := c.current.GetSlot(9, 9).Owner
-	for name, run := range map[string]func(){
-		"GetSlot":        func() { c.current.GetSlot(9, 9) },
-		"GetOwnedShards": func() { c.current.GetOwnedShards(owner, 9) },
-		"Parse":          func() { _, _ = committee.Parse(c.current.Bytes(), c.keys.ClusterPublicKey) },
-		"Plan":           func() { _, _ = committee.Plan(c.input) },
-	} {
-		b.Run(name, func(b *testing.B) {
-			b.ReportAllocs()
-			for b.Loop() {
-				run()
-			}
-			b.ReportMetric(float64(len(c.current.Bytes())), "encoded-bytes")
-		})
-	}
 }
 
 func FuzzUnmarshalShardSet(f *testing.F) {

@@ -2,16 +2,16 @@ package committee
 
 // The levels of failure domains.
 const (
-	hostLevel = iota
-	zoneLevel
-	levelCount
+	HostLevel = iota
+	ZoneLevel
+	LevelCount
 )
 
-// domains holds the index of a member's failure domain at each level. No index occurs at two levels.
-type domains [levelCount]int
+// Domains holds the index of a member's failure domain at each level. No index occurs at two levels.
+type Domains [LevelCount]int
 
-// indexDomains returns the domains of each member, and the number of domains.
-func indexDomains(members []Member) (memberDomains []domains, domainCount int) {
+// IndexDomains returns the domains of each member, and the number of domains.
+func IndexDomains(members []Member) (memberDomains []Domains, domainCount int) {
 	indexes := map[[3]string]int{}
 	getIndex := func(key [3]string) int {
 		if _, found := indexes[key]; !found {
@@ -29,7 +29,7 @@ func indexDomains(members []Member) (memberDomains []domains, domainCount int) {
 		if member.Zone == "" {
 			zone = [3]string{"unzoned", host[1], host[2]}
 		}
-		memberDomains = append(memberDomains, domains{hostLevel: getIndex(host), zoneLevel: getIndex(zone)})
+		memberDomains = append(memberDomains, Domains{HostLevel: getIndex(host), ZoneLevel: getIndex(zone)})
 	}
 	return memberDomains, len(indexes)
 }

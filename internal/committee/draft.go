@@ -55,7 +55,8 @@ func (m Member) Validate() error {
 	return nil
 }
 
-func indexMembers(members []Member) (map[NodeID]uint16, error) {
+// IndexMembers validates members, and returns the index of each by its ID.
+func IndexMembers(members []Member) (map[NodeID]uint16, error) {
 	if len(members) > MaxMemberCount {
 		return nil, fmt.Errorf("committee has %d members, limit is %d", len(members), MaxMemberCount)
 	}
@@ -96,7 +97,7 @@ func (d Draft) encodeSlots() (distinct []encodedSlot, runs []byte, err error) {
 	if len(d.Slots) != d.Params.PartitionCount || slices.ContainsFunc(d.Slots, hasWrongLength) {
 		return nil, nil, fmt.Errorf("draft needs %d partitions of %d slots", d.Params.PartitionCount, d.Params.ShardCount)
 	}
-	memberIndexes, err := indexMembers(d.Members)
+	memberIndexes, err := IndexMembers(d.Members)
 	if err != nil {
 		return nil, nil, err
 	}

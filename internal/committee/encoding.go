@@ -219,7 +219,7 @@ func buildCommittee(epoch uint64, params blob.Params, content body) (*Committee,
 		return nil, fmt.Errorf("committee has format %d and confirmed format %d; this program supports 1 to %d",
 			content.Format, content.ConfirmedFormat, LatestFormat)
 	}
-	memberIndexes, err := indexMembers(content.Members)
+	memberIndexes, err := IndexMembers(content.Members)
 	if err != nil {
 		return nil, err
 	}

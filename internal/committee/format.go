@@ -4,6 +4,8 @@ package committee
 const (
 	// ReferenceFormat is the first format with owned, named and private references.
 	ReferenceFormat = 2
+	// AccessFormat is the first format whose policy may hold more than tokens and blocked IDs, such as admins and edges.
+	AccessFormat = 3
 	// LatestFormat is the highest format that this program supports.
 	LatestFormat = 2
 )

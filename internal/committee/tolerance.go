@@ -27,11 +27,11 @@ func (c *Committee) GetTolerance() Tolerance { return c.getTolerance() }
 func (c *Committee) computeTolerance() Tolerance {
 	var tolerance Tolerance
 	var node, hostMember, zoneMember int
-	memberDomains, _ := indexDomains(c.Members)
+	memberDomains, _ := IndexDomains(c.Members)
 	getDomain := func(level int) func(int) int { return func(member int) int { return memberDomains[member][level] } }
 	tolerance.MaxNodeShards, tolerance.NodeFailures, node = c.measureDomains(func(member int) int { return member })
-	tolerance.MaxHostShards, tolerance.HostFailures, hostMember = c.measureDomains(getDomain(hostLevel))
-	tolerance.MaxZoneShards, tolerance.ZoneFailures, zoneMember = c.measureDomains(getDomain(zoneLevel))
+	tolerance.MaxHostShards, tolerance.HostFailures, hostMember = c.measureDomains(getDomain(HostLevel))
+	tolerance.MaxZoneShards, tolerance.ZoneFailures, zoneMember = c.measureDomains(getDomain(ZoneLevel))
 	const format = "%s %q holds %d shards of one partition, but only %d may fail; surviving its loss takes at least four %[1]ss"
 	if tolerance.NodeFailures == 0 {
 		tolerance.Warnings = append(tolerance.Warnings, fmt.Sprintf(format, "node", c.Members[node].ID, tolerance.MaxNodeShards, c.Params.GetMaxFaulty()))

@@ -16,8 +16,8 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/controltest"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
@@ -110,7 +110,7 @@ func BenchmarkLargeCluster(b *testing.B) {
 		b.ReportMetric(100*float64(getProcessCPUTime(b)-startTime)/float64(b.Elapsed()), "%core")
 		b.ReportMetric(float64(sentBytes.Load()-startBytes)/b.Elapsed().Seconds()/(nodeCount+gatewayCount), "B/s/agent")
 	})
-	for _, mode := range []committee.Mode{committee.ModeReplace, committee.ModeReshuffle} {
+	for _, mode := range []planner.Mode{planner.ModeReplace, planner.ModeReshuffle} {
 		b.Run(string(mode), func(b *testing.B) {
 			startBytes := sentBytes.Load()
 			for b.Loop() {

@@ -8,13 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/planner"
 )
 
 func TestActivationSurvivesAnEpochThatCannotBePlanned(t *testing.T) {
 	runClusterTest(t, 4, 1, nil, func(t *testing.T, c *testCluster) {
 		require.NoError(t, c.controller.Load().term.Load().commitState(func(next *snapshot) error {
 			// The planner refuses this remainder, which lasts for one epoch.
-			next.Remainder, next.Changes.IsDue = &committee.Request{Mode: committee.ModeReplace, Fraction: -1}, true
+			next.Remainder, next.Changes.IsDue = &planner.Request{Mode: planner.ModeReplace, Fraction: -1}, true
 			return next.editMembers(Change{Activate: getNodeIDs(4, 5)})
 		}))
 		c.waitForStatus(func(s Status) bool { return s.Epoch > 1 })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/control/rotation"
 )
 
@@ -77,7 +78,7 @@ func (t *term) startEpoch(epoch uint64) error {
 }
 
 // prepareEpoch plans the reserved epoch with its times, and records in next the rotation that it performs.
-func (t *term) prepareEpoch(next *snapshot, now time.Time) (*committee.PlanResult, error) {
+func (t *term) prepareEpoch(next *snapshot, now time.Time) (*planner.PlanResult, error) {
 	interval := t.config.EpochDuration
 	if next.committee == nil {
 		plan, err := t.config.Genesis.planFirstEpoch(next.reservedEpoch)
@@ -158,7 +159,7 @@ func (t *term) signDraft(s *snapshot, draft committee.Draft) (*committee.Committ
 }
 
 // getRemainder returns the remainder of plan, or nil if waiting for releases cannot help it.
-func getRemainder(plan *committee.PlanResult) *committee.Request {
+func getRemainder(plan *planner.PlanResult) *planner.Request {
 	isMoving := func(slot committee.Slot) bool { return len(slot.GetHolders()) > 1 }
 	hasMovingSlot := func(slots []committee.Slot) bool { return slices.ContainsFunc(slots, isMoving) }
 	if slices.ContainsFunc(plan.Draft.Slots, hasMovingSlot) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/planner"
 )
 
 func TestDrainThatExceedsTheFaultLimitBesideAFullDiskNeedsForce(t *testing.T) {
@@ -64,7 +65,7 @@ func TestActivationWithoutEffectFailsDuringASplitRotation(t *testing.T) {
 	}
 	runClusterTest(t, 6, 2, setWeights, func(t *testing.T, c *testCluster) {
 		c.setProgress(progressNone)
-		c.rotateEpoch(RotateRequest{Mode: committee.ModeReshuffle, Fraction: 1})
+		c.rotateEpoch(RotateRequest{Mode: planner.ModeReshuffle, Fraction: 1})
 		require.True(t, c.getStatus().HasRemainder)
 		_, err := retryCall(c, (*Controller).ApplyChange, Change{Activate: getNodeIDs(7, 8)})
 		require.ErrorContains(t, err, "less than one slot")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/control/rotation"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
@@ -182,7 +183,7 @@ func (t *term) checkFaultLimits(previous *snapshot, change Change, plan epochPla
 		return isMember && (known.Weight != added.Weight || known.Zone != added.Zone || known.Host != added.Host)
 	}
 	if len(change.Drain)+len(change.Remove)+len(change.Weights) == 0 && !slices.ContainsFunc(change.AddNodes, hasNewShare) ||
-		!plan.Outcome.WorsensExcess(committee.Outcome{}) {
+		!plan.Outcome.WorsensExcess(planner.Outcome{}) {
 		return nil
 	}
 	// The remainder of an earlier request may be the cause.

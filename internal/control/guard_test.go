@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
@@ -27,7 +28,7 @@ func TestRotationMovesOnlyWhatFits(t *testing.T) {
 		c.setDiskSizes(36, getNodeIDs(8, 9))
 		preview := requireCall(c, (*Controller).PreviewRotation, RotateRequest{})
 		require.EqualValues(t, 1, c.getStatus().Epoch)
-		require.Equal(t, committee.ModeReshuffle, preview.Mode)
+		require.Equal(t, planner.ModeReshuffle, preview.Mode)
 		require.Equal(t, 16, preview.MovedSlotCount)
 		require.Len(t, preview.Nodes, 8)
 		for _, node := range preview.Nodes {

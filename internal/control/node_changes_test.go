@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/membership/reachability"
 )
@@ -48,7 +49,7 @@ func TestChangeSurvivesARotationThatCannotBePlanned(t *testing.T) {
 		leader := c.controller.Load().term.Load()
 		next := leader.getSnapshot().clone()
 		require.NoError(t, next.editMembers(Change{Weights: map[committee.NodeID]int{"n0": 0}}))
-		plan := leader.planReservedEpoch(next, &pendingRotation{Mode: committee.ModeReplace, Fraction: -1})
+		plan := leader.planReservedEpoch(next, &pendingRotation{Mode: planner.ModeReplace, Fraction: -1})
 		require.Zero(t, plan.Draft.Members[0].Weight)
 		require.NotEmpty(t, plan.Moves)
 		require.Zero(t, leader.planUnchangedEpoch(next).Draft.Members[0].Weight)

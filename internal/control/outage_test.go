@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
@@ -105,7 +106,7 @@ func TestAddressChangesBeyondTheFaultLimitNeedForce(t *testing.T) {
 
 func TestOwnerAndSourceThatAreDownDoNotReopenAHandover(t *testing.T) {
 	runClusterTest(t, 8, 0, nil, func(t *testing.T, c *testCluster) {
-		slot, _, _ := findMovedSlot(t, c.rotateEpoch(RotateRequest{Mode: committee.ModeReshuffle, Fraction: 0.2}))
+		slot, _, _ := findMovedSlot(t, c.rotateEpoch(RotateRequest{Mode: planner.ModeReshuffle, Fraction: 0.2}))
 		c.waitForHandover()
 		time.Sleep(time.Second)
 		c.stopNodes([]committee.NodeID{slot.Owner, slot.Sources[0]})

@@ -7,12 +7,13 @@ import (
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/control/rotation"
 )
 
-func (g Genesis) planFirstEpoch(epoch uint64) (*committee.PlanResult, error) {
-	return committee.Plan(committee.PlanInput{
-		Epoch: epoch, Params: g.Params, Members: g.Members, Request: committee.Request{Activate: g.getServingNodes()},
+func (g Genesis) planFirstEpoch(epoch uint64) (*planner.PlanResult, error) {
+	return planner.Plan(planner.PlanInput{
+		Epoch: epoch, Params: g.Params, Members: g.Members, Request: planner.Request{Activate: g.getServingNodes()},
 	})
 }
 
@@ -56,7 +57,7 @@ func (t *term) planEpoch(s *snapshot, request *pendingRotation) (plan epochPlan,
 	}()
 	observed := t.observeNodes(s)
 	blockedRemovals := observed.findBlockedRemovals()
-	input := committee.PlanInput{
+	input := planner.PlanInput{
 		Previous: s.committee, Epoch: max(s.reservedEpoch, s.getEpoch()+1), Vacancy: s.Vacancy,
 		IsAccepted: observed.isAccepted, IsReleased: observed.isReleased,
 		// The planner copies an omitted member from the previous committee, which would undo a pending edit.
@@ -67,7 +68,7 @@ func (t *term) planEpoch(s *snapshot, request *pendingRotation) (plan epochPlan,
 	switch {
 	case request != nil:
 		input.Request, input.Announced = request.getRequest(), request.Announced
-	case s.Remainder != nil && s.Remainder.Mode != committee.ModeRebalance:
+	case s.Remainder != nil && s.Remainder.Mode != planner.ModeRebalance:
 		input.Request = *s.Remainder
 	case s.Rotation != nil:
 		input.Announced = s.Rotation.Announced
@@ -95,8 +96,8 @@ func (t *term) planEpoch(s *snapshot, request *pendingRotation) (plan epochPlan,
 
 // addNodeLists returns request with the nodes that start or stop serving for other reasons:
 // a pending change, the operator's drain, or the remainder of an earlier request.
-func (s *snapshot) addNodeLists(request committee.Request) committee.Request {
-	var remainder committee.Request
+func (s *snapshot) addNodeLists(request planner.Request) planner.Request {
+	var remainder planner.Request
 	if s.Remainder != nil {
 		remainder = *s.Remainder
 	}
@@ -137,6 +138,6 @@ func (t *term) planUnchangedEpoch(s *snapshot) epochPlan {
 	draft.Members = slices.DeleteFunc(t.getMembers(s), func(member committee.Member) bool {
 		return !isNamed[member.ID] && s.isRemovalDue(member.ID, blockedRemovals)
 	})
-	result := &committee.PlanResult{Draft: draft, Vacancy: s.Vacancy, Remainder: s.Remainder}
+	result := &planner.PlanResult{Draft: draft, Vacancy: s.Vacancy, Remainder: s.Remainder}
 	return epochPlan{Result: rotation.Result{PlanResult: result}, cluster: t.describeCluster(observed)}
 }

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/control/rotation"
 )
 
@@ -26,7 +26,7 @@ type RotateRequest struct {
 	// RequestID makes the request idempotent. If it is 0, Rotate chooses one.
 	RequestID uint64 `json:"request_id,omitempty"`
 	// Mode defaults to replace, which reshuffles when no standby node is available.
-	Mode committee.Mode `json:"mode,omitempty"`
+	Mode planner.Mode `json:"mode,omitempty"`
 	// Fraction is in (0, 1]. Zero means DefaultFraction.
 	Fraction float64 `json:"fraction,omitempty"`
 	// Notice is how long the next owners may pre-copy before the epoch starts.
@@ -41,8 +41,8 @@ type RotateResult struct {
 	Summary *rotation.Summary `json:"summary,omitempty"`
 }
 
-func (r *pendingRotation) getRequest() committee.Request {
-	return committee.Request{Mode: r.Mode, Fraction: r.Fraction}
+func (r *pendingRotation) getRequest() planner.Request {
+	return planner.Request{Mode: r.Mode, Fraction: r.Fraction}
 }
 
 // isScheduled is false for nil.
@@ -70,7 +70,7 @@ func (c *Controller) PreviewRotation(ctx context.Context, request RotateRequest)
 func (c *Controller) admitRotation(ctx context.Context, request RotateRequest) (*term, *pendingRotation, error) {
 	requested := &pendingRotation{
 		RequestIDs: []uint64{request.RequestID},
-		Mode:       cmp.Or(request.Mode, committee.ModeReplace),
+		Mode:       cmp.Or(request.Mode, planner.ModeReplace),
 		Fraction:   cmp.Or(request.Fraction, DefaultFraction),
 		Notice:     request.Notice,
 		StartTime:  c.config.Now().Add(request.Notice),

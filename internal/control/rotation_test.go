@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
@@ -132,7 +133,7 @@ func TestKilledAndSilentNodesAreDown(t *testing.T) {
 		require.Equal(t, NodeDown, findNode(c.getStatus(), "n1").State)
 		require.True(t, c.gateway.agent.GetView().Advice.IsDown("n1"))
 
-		epoch := c.rotateEpoch(RotateRequest{Mode: committee.ModeReshuffle}).Epoch
+		epoch := c.rotateEpoch(RotateRequest{Mode: planner.ModeReshuffle}).Epoch
 		require.False(t, c.waitForStatus(func(s Status) bool { return s.IsRotationFinished(epoch) }).HandoverComplete)
 	})
 }

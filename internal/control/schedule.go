@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/planner"
 )
 
 // announcementRetryDelay separates the attempts to announce a scheduled rotation.
@@ -98,7 +99,7 @@ func (t *term) advanceSchedule(current *snapshot) error {
 		next.Schedule = next.Schedule.Update(now, next.committee.StartTime, interval)
 		if next.Rotation == nil && next.Schedule.IsNoticeDue(now, interval) {
 			next.Rotation = &pendingRotation{
-				Mode: committee.ModeReplace, Fraction: DefaultFraction,
+				Mode: planner.ModeReplace, Fraction: DefaultFraction,
 				Notice: max(next.Schedule.NextTime.Sub(now), 0), StartTime: next.Schedule.NextTime,
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
 	"github.com/vanterra/gimbal/internal/control/controltest"
+	"github.com/vanterra/gimbal/internal/control/planner"
 )
 
 const testInterval = 6 * time.Minute
@@ -81,7 +82,7 @@ func TestOverrunMakesTheNextRotationSmaller(t *testing.T) {
 			c.processes[id].setProgress(progressCopied)
 		}
 		first := c.waitForRotation()
-		require.Equal(t, committee.ModeReplace, first.LastRotation.Mode)
+		require.Equal(t, planner.ModeReplace, first.LastRotation.Mode)
 		second := c.waitForRotation()
 		require.True(t, second.IsOverdue)
 		require.Zero(t, second.LastRotation.MovedSlotCount)
@@ -129,7 +130,7 @@ func TestAnnouncedMovesSurviveOtherEvents(t *testing.T) {
 				c.processes[stopped].stop()
 			}
 			status := c.waitForRotation()
-			require.Equal(t, committee.ModeReplace, status.LastRotation.Mode)
+			require.Equal(t, planner.ModeReplace, status.LastRotation.Mode)
 			require.InDelta(t, 0.1, float64(status.LastRotation.MovedSlotCount)/float64(status.SlotCount), 0.03)
 			for partition, owners := range announced {
 				for shard, owner := range owners {

@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
@@ -90,7 +91,7 @@ func TestOwnerThatIsDownDoesNotReopenAHandover(t *testing.T) {
 	for rotationCount := range 2 {
 		runClusterTest(t, 5, 0, nil, func(t *testing.T, c *testCluster) {
 			for range rotationCount {
-				c.rotateEpoch(RotateRequest{Mode: committee.ModeReshuffle, Fraction: 0.2})
+				c.rotateEpoch(RotateRequest{Mode: planner.ModeReshuffle, Fraction: 0.2})
 				c.waitForHandover()
 			}
 			c.processes["n0"].stop()

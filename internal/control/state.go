@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/control/rotation"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
@@ -28,7 +29,7 @@ type state struct {
 	Changes  pendingChanges   `cbor:"3,keyasint"`
 	Rotation *pendingRotation `cbor:"4,keyasint,omitempty"`
 	// Remainder is the part of a request that the planner deferred to a later epoch.
-	Remainder *committee.Request `cbor:"5,keyasint,omitempty"`
+	Remainder *planner.Request `cbor:"5,keyasint,omitempty"`
 	// StartedRotations lets a client repeat a recent request without rotating twice.
 	StartedRotations []startedRotation `cbor:"6,keyasint,omitempty"`
 
@@ -61,7 +62,7 @@ type state struct {
 
 	Schedule            rotation.Schedule              `cbor:"20,keyasint,omitzero"`
 	MaintenanceEndTimes map[committee.NodeID]time.Time `cbor:"21,keyasint,omitempty"`
-	Vacancy             committee.Vacancy              `cbor:"22,keyasint,omitzero"`
+	Vacancy             planner.Vacancy                `cbor:"22,keyasint,omitzero"`
 	LastRotation        *rotation.Summary              `cbor:"23,keyasint,omitempty"`
 
 	History        history                            `cbor:"62,keyasint,omitzero"`
@@ -96,14 +97,14 @@ func (p pendingChanges) getDeferred() pendingChanges {
 
 type pendingRotation struct {
 	// RequestIDs names the requests that this rotation answers. A scheduled one has none.
-	RequestIDs []uint64       `cbor:"1,keyasint,omitempty"`
-	Mode       committee.Mode `cbor:"2,keyasint"`
-	Fraction   float64        `cbor:"3,keyasint"`
-	Notice     time.Duration  `cbor:"4,keyasint"`
-	StartTime  time.Time      `cbor:"5,keyasint"`
+	RequestIDs []uint64      `cbor:"1,keyasint,omitempty"`
+	Mode       planner.Mode  `cbor:"2,keyasint"`
+	Fraction   float64       `cbor:"3,keyasint"`
+	Notice     time.Duration `cbor:"4,keyasint"`
+	StartTime  time.Time     `cbor:"5,keyasint"`
 	// Announced, unless nil, is the plan that the next owners are copying. Reasons explain its size.
-	Announced *committee.Announcement `cbor:"6,keyasint,omitempty"`
-	Reasons   []string                `cbor:"7,keyasint,omitempty"`
+	Announced *planner.Announcement `cbor:"6,keyasint,omitempty"`
+	Reasons   []string              `cbor:"7,keyasint,omitempty"`
 }
 
 type startedRotation struct {

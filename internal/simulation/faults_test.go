@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/control/controltest"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func (c *chaos) pickHost() *host {
 
 func (c *chaos) rotateEpoch() {
 	request := control.RotateRequest{
-		RequestID: c.random.Uint64() | 1, Mode: pickElement(c.random, committee.ModeReplace, committee.ModeReshuffle),
+		RequestID: c.random.Uint64() | 1, Mode: pickElement(c.random, planner.ModeReplace, planner.ModeReshuffle),
 		Fraction: pickElement(c.random, 0.1, 0.3, 0.5, 1), Notice: pickElement(c.random, 0, 0, 2*time.Second),
 	}
 	c.callController(fmt.Sprintf("%s %.1f after %s", request.Mode, request.Fraction, request.Notice), func(ctx context.Context, controller *control.Controller) error {

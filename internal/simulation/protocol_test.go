@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -26,7 +26,7 @@ func TestSourceIsNotGivenASecondShard(t *testing.T) {
 		s.moveSlots("A", "E")
 		s.applyChange(control.Change{Drain: getNodeIDs("B"), Activate: getNodeIDs("A")})
 		for range 3 {
-			_, err := s.controller.Rotate(context.Background(), control.RotateRequest{Mode: committee.ModeReshuffle, Fraction: 1})
+			_, err := s.controller.Rotate(context.Background(), control.RotateRequest{Mode: planner.ModeReshuffle, Fraction: 1})
 			require.NoError(t, err)
 			s.advanceTime(5 * time.Second)
 		}

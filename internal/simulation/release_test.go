@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -30,7 +31,7 @@ func TestAnnouncedSourceStaysASourceUntilItsPairsAreConfirmed(t *testing.T) {
 		swapSlots := func(requestID uint64, notice time.Duration) {
 			s.callController("reshuffle", func(ctx context.Context, controller *control.Controller) error {
 				_, err := controller.Rotate(ctx, control.RotateRequest{
-					RequestID: requestID, Mode: committee.ModeReshuffle, Fraction: 1, Notice: notice,
+					RequestID: requestID, Mode: planner.ModeReshuffle, Fraction: 1, Notice: notice,
 				})
 				return err
 			})
@@ -263,7 +264,7 @@ func TestSourceThatIsRemovedAfterItsReleaseOnAnEmptyMountRestoresItsBlob(t *test
 func TestBlockedRemovalStartsNoEmptyEpochs(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		b, realDisks := s.removeSourcesOnEmptyMounts()
-		_, err := s.controller.Rotate(context.Background(), control.RotateRequest{Mode: committee.ModeReshuffle, Fraction: 0.5})
+		_, err := s.controller.Rotate(context.Background(), control.RotateRequest{Mode: planner.ModeReshuffle, Fraction: 0.5})
 		require.NoError(t, err)
 		epoch := s.getLatestCommittee().Epoch
 		s.advanceTime(15 * time.Second)
@@ -291,7 +292,7 @@ func TestReleasedSourceIsRemovedWhileItsSuccessorIsDown(t *testing.T) {
 func TestSplitRotationFinishesWhileARemovalIsBlocked(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		b, realDisks := s.removeSourcesOnEmptyMounts()
-		result, err := s.controller.Rotate(t.Context(), control.RotateRequest{Mode: committee.ModeReshuffle, Fraction: 0.5})
+		result, err := s.controller.Rotate(t.Context(), control.RotateRequest{Mode: planner.ModeReshuffle, Fraction: 0.5})
 		require.NoError(t, err)
 		s.advanceTime(2 * time.Minute)
 		require.True(t, s.readStatus().IsRotationFinished(result.Epoch))

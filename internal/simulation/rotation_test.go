@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -84,7 +85,7 @@ func TestFaultyStandbyGainsNoSlots(t *testing.T) {
 				fault.inject(s, s.getNode('J'))
 				for range 6 {
 					summary := s.rotateEpoch().Summary
-					require.Equal(t, committee.ModeReshuffle, summary.Mode)
+					require.Equal(t, planner.ModeReshuffle, summary.Mode)
 					require.Contains(t, fmt.Sprint(summary.Reasons), "nodes I, J")
 					s.advanceTime(10 * time.Second)
 					s.requireService(b)
@@ -95,7 +96,7 @@ func TestFaultyStandbyGainsNoSlots(t *testing.T) {
 				require.ErrorContains(t, err, "node I cannot gain slots")
 				s.finishScript(b)
 				s.advanceTime(15 * time.Second)
-				require.Equal(t, committee.ModeReplace, s.rotateEpoch().Summary.Mode)
+				require.Equal(t, planner.ModeReplace, s.rotateEpoch().Summary.Mode)
 			})
 		})
 	}
@@ -175,7 +176,7 @@ func TestIsolatedGatewayChangesNothing(t *testing.T) {
 		}
 		s.advanceTime(3 * evictionTimeout)
 		require.EqualValues(t, 1, s.getStatus().Epoch)
-		require.Equal(t, committee.ModeReplace, s.rotateEpoch().Summary.Mode)
+		require.Equal(t, planner.ModeReplace, s.rotateEpoch().Summary.Mode)
 		s.finishScript()
 	})
 }
@@ -229,7 +230,7 @@ func TestScheduledReplacementsUseTheirPreCopies(t *testing.T) {
 			s.advanceTime(20 * time.Second)
 			status := s.getStatus()
 			require.True(t, status.HandoverComplete, "nothing was left to copy")
-			require.Equal(t, committee.ModeReplace, status.LastRotation.Mode)
+			require.Equal(t, planner.ModeReplace, status.LastRotation.Mode)
 			require.InDelta(t, 0.1, float64(status.LastRotation.MovedSlotCount)/float64(status.SlotCount), 0.07)
 		}
 		s.finishScript(blobs...)

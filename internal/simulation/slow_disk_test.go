@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -66,7 +66,7 @@ func TestReshuffleOnSlowDisksIsNotReplacedByRepairs(t *testing.T) {
 			}
 			return false
 		})
-		_, err := s.controller.Rotate(s.t.Context(), control.RotateRequest{RequestID: 1, Mode: committee.ModeReshuffle, Fraction: 1})
+		_, err := s.controller.Rotate(s.t.Context(), control.RotateRequest{RequestID: 1, Mode: planner.ModeReshuffle, Fraction: 1})
 		require.NoError(s.t, err)
 		// A node reads the pairs of at most four slots.
 		s.waitUntil(3*4*blobCount*readLatency, s.checkSettled)

@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
 	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/control/rotation"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/membership/reachability"
@@ -67,7 +68,7 @@ type model struct {
 	slotBytes float64
 	// isGatewayIsolated cuts the last gateway off from all nodes.
 	isGatewayIsolated bool
-	vacancy           committee.Vacancy
+	vacancy           planner.Vacancy
 }
 
 // newModel returns servingCount nodes and a tenth as many standby ones, of three sizes, three to a host, in five zones.
@@ -85,8 +86,8 @@ func newModel(t require.TestingT, params blob.Params, servingCount int, usage fl
 		}
 	}
 	m.slotBytes = usage * bytesPerWeight * float64(servingWeight) / float64(params.ShardCount*params.PartitionCount)
-	plan, err := committee.Plan(committee.PlanInput{
-		Epoch: 1, Params: params, Members: m.members, Request: committee.Request{Activate: serving},
+	plan, err := planner.Plan(planner.PlanInput{
+		Epoch: 1, Params: params, Members: m.members, Request: planner.Request{Activate: serving},
 	})
 	require.NoError(t, err)
 	m.current = m.keys.Sign(plan.Draft)
@@ -216,12 +217,12 @@ func (m *model) advanceHandover(isCopied func(*modelNode) bool) {
 }
 
 func (m *model) planEpoch(
-	request committee.Request, announced *committee.Announcement, options rotation.Options,
+	request planner.Request, announced *planner.Announcement, options rotation.Options,
 ) rotation.Result {
 	isComplete := func(partition, shard int) bool {
 		return !m.nodes[m.current.GetSlot(partition, shard).Owner].awaited[partition].Has(shard)
 	}
-	result, err := m.observeCluster().Plan(committee.PlanInput{
+	result, err := m.observeCluster().Plan(planner.PlanInput{
 		Previous: m.current, Epoch: m.current.Epoch + 1, Members: m.members, Request: request, Announced: announced,
 		Vacancy: m.vacancy,
 		IsAccepted: func(id committee.NodeID, partition int) bool {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/control/planner"
 )
 
 // Options says why an epoch is planned.
@@ -24,7 +25,7 @@ type Options struct {
 
 // Result is a planned epoch.
 type Result struct {
-	*committee.PlanResult
+	*planner.PlanResult
 	// RequestedSlotCount is the fraction of a rotation in slots, and 0 for any other epoch.
 	RequestedSlotCount int
 	// Reasons say why a rotation moves fewer slots than requested, or in another mode.
@@ -35,9 +36,9 @@ type Result struct {
 	hasFailed bool
 }
 
-// Plan is committee.Plan within what c allows. It sets the fields of input that describe the nodes' state.
+// Plan is planner.Plan within what c allows. It sets the fields of input that describe the nodes' state.
 // With an error, the result has no PlanResult, but still explains a rotation.
-func (c Cluster) Plan(input committee.PlanInput, options Options) (Result, error) {
+func (c Cluster) Plan(input planner.PlanInput, options Options) (Result, error) {
 	result, err := c.planOnce(input, options)
 	if err == nil && input.Announced != nil && result.RequestedSlotCount > 0 && len(result.Moves) == 0 {
 		// No announced move is still valid, so a new plan discards no copy.
@@ -47,9 +48,9 @@ func (c Cluster) Plan(input committee.PlanInput, options Options) (Result, error
 	return result, err
 }
 
-func (c Cluster) planOnce(input committee.PlanInput, options Options) (Result, error) {
+func (c Cluster) planOnce(input planner.PlanInput, options Options) (Result, error) {
 	request := input.Request
-	isRotation := request.Mode != committee.ModeRebalance
+	isRotation := request.Mode != planner.ModeRebalance
 	c.restrictNodes(&input, options, isRotation)
 	var reasons []string
 	if options.IsScheduled && isRotation {
@@ -93,7 +94,7 @@ func (r Result) IsShort() bool {
 	return 4*len(r.Moves) < 3*r.RequestedSlotCount && (r.Remainder == nil || r.hasFailed)
 }
 
-func (c Cluster) restrictNodes(input *committee.PlanInput, options Options, isRotation bool) {
+func (c Cluster) restrictNodes(input *planner.PlanInput, options Options, isRotation bool) {
 	input.Unavailable, input.Frozen = map[committee.NodeID]bool{}, map[committee.NodeID]bool{}
 	stuck := map[committee.NodeID]bool{}
 	maps.Copy(stuck, options.StuckNodes)
@@ -129,7 +130,7 @@ func (c Cluster) restrictNodes(input *committee.PlanInput, options Options, isRo
 
 // admitFullOwners replaces the unavailability of each owner whose only problem is a full disk with a headroom of 0.
 // An unavailable node would keep all its slots, whatever its share.
-func (c Cluster) admitFullOwners(input *committee.PlanInput) {
+func (c Cluster) admitFullOwners(input *planner.PlanInput) {
 	for _, member := range input.Members {
 		id, details := member.ID, c.Details[member.ID]
 		isReversed := func(move committee.Move) bool { return move.From == id }
@@ -138,15 +139,15 @@ func (c Cluster) admitFullOwners(input *committee.PlanInput) {
 			continue
 		}
 		if input.Headroom == nil {
-			input.Headroom = map[committee.NodeID]committee.Headroom{}
+			input.Headroom = map[committee.NodeID]planner.Headroom{}
 		}
-		input.Unavailable[id], input.Headroom[id] = false, committee.Headroom{}
+		input.Unavailable[id], input.Headroom[id] = false, planner.Headroom{}
 	}
 }
 
 // limitScheduledRotation lowers the fraction by the unfinished handover, and to the spare shards, so that writes
 // continue even if every new owner fails. It returns the reasons.
-func (c Cluster) limitScheduledRotation(input *committee.PlanInput) (reasons []string) {
+func (c Cluster) limitScheduledRotation(input *planner.PlanInput) (reasons []string) {
 	fraction := input.Request.Fraction
 	spareCount := health.Evaluate(c.Input).SpareShardCount
 	spareFraction := float64(spareCount) / float64(c.Committee.Params.ShardCount)
@@ -169,18 +170,18 @@ func (c Cluster) limitScheduledRotation(input *committee.PlanInput) (reasons []s
 	}
 	input.Request.Fraction = min(fraction-float64(unfinishedCount)/float64(c.getSlotCount()), spareFraction)
 	if input.Request.Fraction <= 0 {
-		input.Request.Mode, input.Request.Fraction = committee.ModeRebalance, 0
+		input.Request.Mode, input.Request.Fraction = planner.ModeRebalance, 0
 	}
 	return reasons
 }
 
 // describeExcludedNodes names the nodes that could not take part in a rotation, by cause.
-func (c Cluster) describeExcludedNodes(result Result, requestedMode committee.Mode) (reasons []string) {
+func (c Cluster) describeExcludedNodes(result Result, requestedMode planner.Mode) (reasons []string) {
 	names := map[string][]committee.NodeID{}
 	for _, member := range c.Committee.Members {
 		isStandby := c.Committee.GetSlotCount(member.ID) == 0 && !slices.Contains(result.Joining, member.ID)
-		isRelevant := isStandby && requestedMode == committee.ModeReplace ||
-			!isStandby && result.IsShort() && result.Mode == committee.ModeReshuffle
+		isRelevant := isStandby && requestedMode == planner.ModeReplace ||
+			!isStandby && result.IsShort() && result.Mode == planner.ModeReshuffle
 		condition, cause := c.GetCondition(member.ID)
 		switch details := c.Details[member.ID]; {
 		case !isRelevant || details.IsDrained || member.Lost || member.Weight == 0:

@@ -1,13 +1,16 @@
 package rotation
 
-import "github.com/vanterra/gimbal/internal/committee"
+import (
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/planner"
+)
 
 // Summary describes a rotation to operators.
 type Summary struct {
-	Epoch              uint64         `json:"epoch" cbor:"1,keyasint"`
-	Mode               committee.Mode `json:"mode" cbor:"2,keyasint"`
-	MovedSlotCount     int            `json:"moved_slot_count" cbor:"3,keyasint"`
-	RequestedSlotCount int            `json:"requested_slot_count" cbor:"4,keyasint"`
+	Epoch              uint64       `json:"epoch" cbor:"1,keyasint"`
+	Mode               planner.Mode `json:"mode" cbor:"2,keyasint"`
+	MovedSlotCount     int          `json:"moved_slot_count" cbor:"3,keyasint"`
+	RequestedSlotCount int          `json:"requested_slot_count" cbor:"4,keyasint"`
 	// IsShort means that it moves clearly fewer slots than requested, and HasRemainder that later epochs move more.
 	IsShort      bool `json:"is_short" cbor:"5,keyasint"`
 	HasRemainder bool `json:"has_remainder" cbor:"6,keyasint"`

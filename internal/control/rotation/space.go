@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/planner"
 )
 
 // The limits are shares of a node's capacity: its stored and its free bytes. That leaves out the store's reserve,
@@ -63,12 +64,12 @@ func (c Cluster) GetDiskUse(id committee.NodeID, slotBytes float64) DiskUse {
 }
 
 // getHeadroom returns the slots that fit on each node, or nil while the cluster is empty.
-func (c Cluster) getHeadroom() map[committee.NodeID]committee.Headroom {
+func (c Cluster) getHeadroom() map[committee.NodeID]planner.Headroom {
 	slotBytes := c.EstimateSlotBytes()
 	if slotBytes == 0 {
 		return nil
 	}
-	headrooms := make(map[committee.NodeID]committee.Headroom, len(c.Nodes))
+	headrooms := make(map[committee.NodeID]planner.Headroom, len(c.Nodes))
 	for id := range c.Nodes {
 		use := c.GetDiskUse(id, slotBytes)
 		getFittingCount := func(limit float64) int {
@@ -76,7 +77,7 @@ func (c Cluster) getHeadroom() map[committee.NodeID]committee.Headroom {
 			maxCount := 2 * float64(c.getSlotCount())
 			return int(min(max(count, -maxCount), maxCount))
 		}
-		headrooms[id] = committee.Headroom{
+		headrooms[id] = planner.Headroom{
 			Peak:   max(getFittingCount(PeakUsageLimit), 0),
 			Steady: getFittingCount(SteadyUsageLimit),
 		}
@@ -86,7 +87,7 @@ func (c Cluster) getHeadroom() map[committee.NodeID]committee.Headroom {
 
 // FindOverfilledReceivers returns the nodes on whose disks the announced moves no longer fit. Their stored bytes
 // cannot show that, because they include an unknown part of those moves.
-func (c Cluster) FindOverfilledReceivers(announced *committee.Announcement) (nodes []committee.NodeID) {
+func (c Cluster) FindOverfilledReceivers(announced *planner.Announcement) (nodes []committee.NodeID) {
 	gainedCounts := map[committee.NodeID]int{}
 	for _, move := range announced.Moves {
 		isCurrent := c.Committee.GetSlot(move.Partition, move.Shard).Owner == move.From
@@ -112,22 +113,22 @@ func countSlots(slots map[int]committee.ShardSet) (count int) {
 	return count
 }
 
-// planWithinSteadyLimit is committee.Plan, but a standby node keeps to SteadyUsageLimit, unless a node that it replaces
+// planWithinSteadyLimit is planner.Plan, but a standby node keeps to SteadyUsageLimit, unless a node that it replaces
 // is fuller. It exceeds that only if no other node can take the remaining slots at once and within f shards, and is
 // then in the sorted overfilled.
-func (c Cluster) planWithinSteadyLimit(input committee.PlanInput) (_ *committee.PlanResult, overfilled []committee.NodeID, _ error) {
-	plan, err := committee.Plan(input)
+func (c Cluster) planWithinSteadyLimit(input planner.PlanInput) (_ *planner.PlanResult, overfilled []committee.NodeID, _ error) {
+	plan, err := planner.Plan(input)
 	if err != nil {
 		return plan, nil, err
 	}
-	isAcceptable := func(other *committee.PlanResult) bool {
+	isAcceptable := func(other *planner.PlanResult) bool {
 		return other == plan || len(other.KeptNodes) <= len(plan.KeptNodes) && !other.ExceedsLimits &&
 			(other.Remainder == nil || plan.Remainder != nil) && (!other.IsLimited || plan.IsLimited)
 	}
 	input.Headroom, input.Unavailable = maps.Clone(input.Headroom), maps.Clone(input.Unavailable)
 	// Each round limits further standby nodes, or excludes the limited ones so that others join instead.
 	var limitedNodes []committee.NodeID
-	for candidate, planCount := plan, 0; err == nil && planCount < maxPlanCount; candidate, err = committee.Plan(input) {
+	for candidate, planCount := plan, 0; err == nil && planCount < maxPlanCount; candidate, err = planner.Plan(input) {
 		planCount++
 		if exceeded := c.limitStandbyHeadroom(input, candidate); len(exceeded) > 0 {
 			if candidate == plan {
@@ -153,7 +154,7 @@ func (c Cluster) planWithinSteadyLimit(input committee.PlanInput) (_ *committee.
 
 // limitStandbyHeadroom lowers the entry in input.Headroom of each standby node that plan fills above its limit, and
 // returns those nodes.
-func (c Cluster) limitStandbyHeadroom(input committee.PlanInput, plan *committee.PlanResult) (exceeded []committee.NodeID) {
+func (c Cluster) limitStandbyHeadroom(input planner.PlanInput, plan *planner.PlanResult) (exceeded []committee.NodeID) {
 	request, excessCount := input.Request, 0
 	for _, id := range slices.Concat(plan.Leaving, request.Evict, request.Leave, request.Drain) {
 		// A node that this leader has not heard from has no known capacity.

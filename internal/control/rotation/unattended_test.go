@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/control/rotation"
 )
 
@@ -29,7 +30,7 @@ const (
 	fraction        = 0.1
 )
 
-var replaceTenth = committee.Request{Mode: committee.ModeReplace, Fraction: fraction}
+var replaceTenth = planner.Request{Mode: planner.ModeReplace, Fraction: fraction}
 
 // unattendedRun drives a model as a controller does, injects faults, and checks every epoch against the model's truth.
 type unattendedRun struct {
@@ -40,8 +41,8 @@ type unattendedRun struct {
 
 	monitor   *rotation.Monitor
 	schedule  rotation.Schedule
-	announced *committee.Announcement
-	remainder committee.Request
+	announced *planner.Announcement
+	remainder planner.Request
 
 	faultEndTime time.Time
 	// touchedNodes have had a fault, or moved in another epoch, since the announcement.
@@ -161,7 +162,7 @@ func (r *unattendedRun) runStep() {
 		node := r.nodes[id]
 		require.True(r.t, (node.fault.isEvictable() || node.fault == faultLying) && !node.isInMaintenance, "evicted %s", node)
 	}
-	request := committee.Request{Evict: evicted, Join: r.remainder.Join, Leave: r.remainder.Leave}
+	request := planner.Request{Evict: evicted, Join: r.remainder.Join, Leave: r.remainder.Leave}
 	isEnrollment, hasRemainder := r.random.IntN(40) == 0, len(r.remainder.Leave) > 0 && cluster.IsHandoverOver()
 	switch r.schedule = r.schedule.Update(r.now, r.now, interval); {
 	case !r.now.Before(r.schedule.NextTime):
@@ -198,7 +199,7 @@ func (r *unattendedRun) applyPlan(result rotation.Result, evicted []committee.No
 	r.startEpoch(result)
 	r.monitor.RecordEvictions(evicted)
 	r.evictionCount += len(evicted)
-	if r.remainder = (committee.Request{}); result.Remainder != nil {
+	if r.remainder = (planner.Request{}); result.Remainder != nil {
 		r.remainder = *result.Remainder
 	}
 	for id, isReceiver := range receivers {

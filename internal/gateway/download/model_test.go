@@ -20,6 +20,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/transport/rpc/rpctest"
@@ -80,7 +81,7 @@ func TestModel(t *testing.T) {
 }
 
 func newModel(t *testing.T, params blob.Params, nodeCount int) *model {
-	plan, err := committee.Plan(committee.PlanInput{Epoch: 1, Params: params, Members: committeetest.NewMembers(nodeCount)})
+	plan, err := planner.Plan(planner.PlanInput{Epoch: 1, Params: params, Members: committeetest.NewMembers(nodeCount)})
 	require.NoError(t, err)
 	m := &model{
 		Cluster: committeetest.New(t, params, nodeCount, func(draft *committee.Draft) { draft.Slots = plan.Draft.Slots }),

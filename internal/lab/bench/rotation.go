@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 )
@@ -49,7 +49,7 @@ func (p *player) rotateEpoch(ctx context.Context, event scenario.Event) (measure
 		handover.LineRateTime = time.Duration(receivedBytes / cluster.GetLinkRate() * float64(time.Second))
 	}
 	rotation, err := admin.Rotate(ctx, control.RotateRequest{
-		Mode: committee.Mode(event.Action), Fraction: event.Share, Notice: event.Notice,
+		Mode: planner.Mode(event.Action), Fraction: event.Share, Notice: event.Notice,
 	})
 	if err != nil {
 		return handover, err

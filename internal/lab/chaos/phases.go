@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/lab/faultnode"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
@@ -265,7 +266,7 @@ func (s *scheduler) replaceNodes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	s.rotationCount++
-	request := control.RotateRequest{RequestID: s.rotationCount, Mode: committee.ModeReplace, Fraction: 0.1}
+	request := control.RotateRequest{RequestID: s.rotationCount, Mode: planner.ModeReplace, Fraction: 0.1}
 	_, err := s.lab.Cluster.Admin.Rotate(ctx, request)
 	return errors.Join(err, s.observeCluster(ctx))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
 	"github.com/vanterra/gimbal/internal/transport/identity"
@@ -327,7 +328,7 @@ func (s *scheduler) startEpoch(ctx context.Context) {
 		_, err = s.lab.Cluster.Admin.ApplyChange(ctx, control.Change{Activate: []committee.NodeID{s.status.Nodes[index].ID}})
 	} else {
 		// After a timeout the same RequestID is used again, so that at most one rotation is outstanding.
-		mode := []committee.Mode{committee.ModeReplace, committee.ModeReshuffle}[s.rotationCount%2]
+		mode := []planner.Mode{planner.ModeReplace, planner.ModeReshuffle}[s.rotationCount%2]
 		if _, err = s.lab.Cluster.Admin.Rotate(ctx, control.RotateRequest{RequestID: s.rotationCount + 1, Mode: mode, Fraction: 0.1}); err == nil {
 			s.rotationCount++
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/membership/reachability"
 )
 
@@ -21,8 +22,8 @@ func newCommittee(t require.TestingT, servingCount, standbyCount int) *committee
 	for _, member := range members[:servingCount] {
 		serving = append(serving, member.ID)
 	}
-	plan, err := committee.Plan(committee.PlanInput{
-		Epoch: 1, Params: params, Members: members, Request: committee.Request{Activate: serving},
+	plan, err := planner.Plan(planner.PlanInput{
+		Epoch: 1, Params: params, Members: members, Request: planner.Request{Activate: serving},
 	})
 	require.NoError(t, err)
 	return committeetest.New(t, params, 1).Sign(plan.Draft)

@@ -1,8 +1,10 @@
-package committee
+package planner
 
 import (
 	"math"
 	"slices"
+
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 // mostPercent of its share makes a node count as fully serving.
@@ -48,7 +50,7 @@ func (p *planner) fillVacancies(change *membershipChange) {
 	candidates := p.findNodes(func(node *plannedNode) bool { return node.isAvailable && !node.isServing })
 	tolerance := p.getWeightTolerance()
 	for vacantWeight := change.getServingWeight() - p.sumWeights(isServing); ; {
-		replaced := Member{Weight: max(vacantWeight, 1)}
+		replaced := committee.Member{Weight: max(vacantWeight, 1)}
 		if len(change.joining) < len(change.leaving) {
 			replaced = p.members[change.leaving[len(change.joining)]]
 			replaced.Weight = min(replaced.Weight, max(vacantWeight, 1))
@@ -91,7 +93,7 @@ func (p *planner) measureVacancy(servingWeight int, isOwner []bool) Vacancy {
 
 // getWeightTolerance returns the vacant weight that is not worth a node: less than half of the smallest.
 func (p *planner) getWeightTolerance() int {
-	minWeight := MaxWeight
+	minWeight := committee.MaxWeight
 	for _, member := range p.members {
 		if member.Weight > 0 {
 			minWeight = min(minWeight, member.Weight)

@@ -1,4 +1,5 @@
-package committee
+// Package planner computes the assignment of slots to nodes for the next epoch. It does no I/O.
+package planner
 
 import (
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 // planner holds the state of one call to Plan. Nodes are indexes in members.
@@ -15,12 +17,12 @@ type planner struct {
 	input         PlanInput
 	params        blob.Params
 	random        *rand.Rand
-	members       []Member
-	memberIndexes map[NodeID]uint16
+	members       []committee.Member
+	memberIndexes map[committee.NodeID]uint16
 	nodes         []plannedNode
 	domainCount   int
 	// slots are those of the next committee if no owner changed.
-	slots [][]Slot
+	slots [][]committee.Slot
 	// pinnedOwners has, by partition and shard, the moves that were decided before this plan.
 	pinnedOwners  []map[int]int
 	exceedsLimits bool
@@ -30,7 +32,7 @@ type planner struct {
 }
 
 type plannedNode struct {
-	domains domains
+	domains committee.Domains
 	// ownedCounts is the number of shards owned in each partition, after the pinned moves.
 	ownedCounts   []int16
 	slotCount     int
@@ -189,16 +191,16 @@ func newPlanner(input PlanInput) (*planner, error) {
 		p.params = previous.Params
 	}
 	var err error
-	p.memberIndexes, err = indexMembers(p.members)
+	p.memberIndexes, err = committee.IndexMembers(p.members)
 	if err = errors.Join(err, input.Request.Validate(), p.params.Validate()); err != nil {
 		return nil, err
 	}
-	p.slots, p.pinnedOwners = NewSlots(p.params), make([]map[int]int, p.params.PartitionCount)
+	p.slots, p.pinnedOwners = committee.NewSlots(p.params), make([]map[int]int, p.params.PartitionCount)
 	if input.Previous != nil {
 		p.carrySlots()
 	}
-	var memberDomains []domains
-	memberDomains, p.domainCount = indexDomains(p.members)
+	var memberDomains []committee.Domains
+	memberDomains, p.domainCount = committee.IndexDomains(p.members)
 	p.nodes = make([]plannedNode, len(p.members))
 	for index, member := range p.members {
 		headroom, isLimited := input.Headroom[member.ID]
@@ -227,7 +229,7 @@ func (p *planner) carrySlots() {
 			if p.input.IsAccepted != nil && p.input.IsAccepted(slot.Owner, partition) {
 				slot.Voter = slot.Owner
 			}
-			slot.Sources = slices.DeleteFunc(slices.Clone(slot.Sources), func(source NodeID) bool {
+			slot.Sources = slices.DeleteFunc(slices.Clone(slot.Sources), func(source committee.NodeID) bool {
 				return p.isLost(source) || p.input.IsReleased != nil && p.input.IsReleased(source, partition, shard)
 			})
 			slots[shard] = slot
@@ -266,7 +268,7 @@ func (p *planner) countSlots() {
 
 func (p *planner) buildResult(partitions []*partitionPlan, change membershipChange) *PlanResult {
 	result := &PlanResult{
-		Draft: Draft{Epoch: p.input.Epoch, Params: p.params, Members: p.members, Slots: p.slots},
+		Draft: committee.Draft{Epoch: p.input.Epoch, Params: p.params, Members: p.members, Slots: p.slots},
 		Announcement: Announcement{
 			Mode: change.mode, Leaving: p.getIDs(change.replaced), Joining: p.getIDs(change.replacements),
 			WeightChange: change.weightChange, ExceedsLimits: p.exceedsLimits,
@@ -279,7 +281,7 @@ func (p *planner) buildResult(partitions []*partitionPlan, change membershipChan
 		for shard, owner := range partition.owners {
 			slot, id := p.slots[partition.index][shard], p.members[owner].ID
 			if slot.Owner != id {
-				result.Moves = append(result.Moves, Move{Partition: partition.index, Shard: shard, From: slot.Owner, To: id})
+				result.Moves = append(result.Moves, committee.Move{Partition: partition.index, Shard: shard, From: slot.Owner, To: id})
 			}
 			slot = slot.WithOwner(id)
 			slot.Sources = slices.DeleteFunc(slot.Sources, p.isLost)
@@ -298,15 +300,15 @@ func (p *planner) buildResult(partitions []*partitionPlan, change membershipChan
 	return result
 }
 
-func (p *planner) isLost(node NodeID) bool {
+func (p *planner) isLost(node committee.NodeID) bool {
 	index, found := p.memberIndexes[node]
 	return found && p.members[index].Lost
 }
 
 func (p *planner) getTotalSlotCount() int { return p.params.ShardCount * p.params.PartitionCount }
 
-func (p *planner) getIDs(nodes []int) []NodeID {
-	var ids []NodeID
+func (p *planner) getIDs(nodes []int) []committee.NodeID {
+	var ids []committee.NodeID
 	for _, node := range nodes {
 		ids = append(ids, p.members[node].ID)
 	}

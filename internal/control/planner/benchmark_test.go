@@ -1,20 +1,21 @@
-package committee_test
+package planner_test
 
 import (
 	"math/rand/v2"
 	"testing"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/planner"
 )
 
 // BenchmarkPeers reports the peers per node and the committee size after long sequences of plans.
 // Run it with -benchtime 1x.
 func BenchmarkPeers(b *testing.B) {
-	churn := func(c *plannedCluster, random *rand.Rand, rotation committee.Request) {
+	churn := func(c *plannedCluster, random *rand.Rand, rotation planner.Request) {
 		for range 300 {
 			nodes := c.getServingNodes()
 			drained := []committee.NodeID{nodes[random.IntN(len(nodes))]}
-			for _, request := range []committee.Request{{Drain: drained}, rotation, {Activate: drained}} {
+			for _, request := range []planner.Request{{Drain: drained}, rotation, {Activate: drained}} {
 				c.planAll(request, func() {})
 			}
 		}
@@ -30,17 +31,17 @@ func BenchmarkPeers(b *testing.B) {
 		{"ReplaceWithChurn", 1000, 100, func(c *plannedCluster, random *rand.Rand) { churn(c, random, replaceTenth) }},
 		{"ReshuffleWithChurn", 1000, 0, func(c *plannedCluster, random *rand.Rand) { churn(c, random, reshuffleTenth) }},
 		{"GrowAtOnce", 100, 900, func(c *plannedCluster, _ *rand.Rand) {
-			c.repeatPlan(committee.Request{Activate: getNodeIDs(100, 1000)}, 1)
+			c.repeatPlan(planner.Request{Activate: getNodeIDs(100, 1000)}, 1)
 		}},
 		{"GrowByTens", 100, 900, func(c *plannedCluster, _ *rand.Rand) {
 			for first := 100; first < 1000; first += 10 {
-				c.repeatPlan(committee.Request{Activate: getNodeIDs(first, first+10)}, 1)
+				c.repeatPlan(planner.Request{Activate: getNodeIDs(first, first+10)}, 1)
 			}
 		}},
 		{"ShrinkAtOnce", 1400, 0, func(c *plannedCluster, random *rand.Rand) {
 			nodes := c.getServingNodes()
 			random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-			c.repeatPlan(committee.Request{Drain: nodes[:400]}, 1)
+			c.repeatPlan(planner.Request{Drain: nodes[:400]}, 1)
 		}},
 	} {
 		b.Run(scenario.name, func(b *testing.B) {
@@ -59,8 +60,30 @@ func BenchmarkPeers(b *testing.B) {
 	}
 }
 
-func (c *plannedCluster) repeatPlan(request committee.Request, count int) {
+func (c *plannedCluster) repeatPlan(request planner.Request, count int) {
 	for range count {
 		c.planAll(request, func() {})
+	}
+}
+
+// BenchmarkCommittee uses 1,000 nodes whose slots are fully shuffled, in mid-handover.
+func BenchmarkCommittee(b *testing.B) {
+	c := newDefaultCluster(b, 1000, 100, 5)
+	c.planEpoch(planner.Request{Mode: planner.ModeReshuffle, Fraction: 1})
+	c.planEpoch(replaceTenth)
+	owner := c.current.GetSlot(9, 9).Owner
+	for name, run := range map[string]func(){
+		"GetSlot":        func() { c.current.GetSlot(9, 9) },
+		"GetOwnedShards": func() { c.current.GetOwnedShards(owner, 9) },
+		"Parse":          func() { _, _ = committee.Parse(c.current.Bytes(), c.keys.ClusterPublicKey) },
+		"Plan":           func() { _, _ = planner.Plan(c.input) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				run()
+			}
+			b.ReportMetric(float64(len(c.current.Bytes())), "encoded-bytes")
+		})
 	}
 }

@@ -1,4 +1,4 @@
-package committee_test
+package planner_test
 
 import (
 	"fmt"
@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/control/planner"
 )
 
 // newMixedCluster returns 24 serving and 6 standby nodes of the weights 100, 200 and 400.
@@ -33,20 +34,20 @@ func (c *plannedCluster) getServingWeight() (weight int) {
 
 // setHeadroom gives every node a disk that capacity slots fill to its limits.
 func (c *plannedCluster) setHeadroom(capacity int) {
-	c.input.Headroom = map[committee.NodeID]committee.Headroom{}
+	c.input.Headroom = map[committee.NodeID]planner.Headroom{}
 	for _, member := range c.current.Members {
 		headroom := capacity - c.current.GetSlotCount(member.ID)
-		c.input.Headroom[member.ID] = committee.Headroom{Peak: headroom, Steady: headroom}
+		c.input.Headroom[member.ID] = planner.Headroom{Peak: headroom, Steady: headroom}
 	}
 }
 
 // announcePlan returns the plan for request without applying it.
-func (c *plannedCluster) announcePlan(request committee.Request) *committee.Announcement {
+func (c *plannedCluster) announcePlan(request planner.Request) *planner.Announcement {
 	input := c.input
 	input.Previous, input.Epoch, input.Request = c.current, input.Epoch+1, request
-	result, err := committee.Plan(input)
+	result, err := planner.Plan(input)
 	require.NoError(c.t, err)
-	var stored committee.Announcement
+	var stored planner.Announcement
 	require.NoError(c.t, codec.Unmarshal(codec.Marshal(result.Announcement), &stored))
 	require.Equal(c.t, result.Announcement, stored)
 	return &stored
@@ -57,7 +58,7 @@ func TestReplacementsMatchByWeight(t *testing.T) {
 	weight, replaced := c.getServingWeight(), map[committee.NodeID]bool{}
 	for range 16 {
 		result := c.planEpoch(replaceTenth)
-		require.Equal(t, committee.ModeReplace, result.Mode)
+		require.Equal(t, planner.ModeReplace, result.Mode)
 		require.InDelta(t, 0.1*defaultSlotCount, len(result.Moves), 0.04*defaultSlotCount)
 		require.Equal(t, weight, c.getServingWeight())
 		for _, move := range result.Moves {
@@ -79,7 +80,7 @@ func TestMovesFitTheHeadroom(t *testing.T) {
 	const share = defaultSlotCount / 16
 	c := newDefaultCluster(t, 16, 2, 0)
 	c.setHeadroom(share + 20)
-	c.input.Headroom["n16"] = committee.Headroom{Peak: share, Steady: share - 1}
+	c.input.Headroom["n16"] = planner.Headroom{Peak: share, Steady: share - 1}
 	result := c.planEpoch(replaceTenth)
 	require.Equal(t, getNodeIDs(17, 18), result.Joining)
 	require.Contains(t, result.FullNodes, committee.NodeID("n16"))
@@ -96,7 +97,7 @@ func TestMovesFitTheHeadroom(t *testing.T) {
 
 	c.setHeadroom(share + 100)
 	drained := c.getServingNodes()[:2]
-	result = c.planEpoch(committee.Request{Drain: drained})
+	result = c.planEpoch(planner.Request{Drain: drained})
 	require.Equal(t, drained[1:], result.KeptNodes, "the others have headroom for the slots of one node")
 	require.Zero(t, c.current.GetSlotCount(drained[0]))
 	require.Equal(t, share, c.current.GetSlotCount(drained[1]))
@@ -109,13 +110,13 @@ func TestSmallerStandbyNeedsHeadroomOnTheOthers(t *testing.T) {
 	}
 	c := newPlannedCluster(t, blob.GetDefaultParams(), members, 8)
 	c.setHeadroom(defaultSlotCount/8 + 100)
-	require.Equal(t, committee.ModeReshuffle, c.announcePlan(replaceTenth).Mode)
+	require.Equal(t, planner.ModeReshuffle, c.announcePlan(replaceTenth).Mode)
 	c.setHeadroom(defaultSlotCount/8 + 300)
-	require.Equal(t, committee.ModeReplace, c.announcePlan(replaceTenth).Mode)
+	require.Equal(t, planner.ModeReplace, c.announcePlan(replaceTenth).Mode)
 }
 
 func TestAnnouncedPlanChangesOnlyWhereItMust(t *testing.T) {
-	for _, request := range []committee.Request{replaceTenth, reshuffleTenth} {
+	for _, request := range []planner.Request{replaceTenth, reshuffleTenth} {
 		for _, c := range []*plannedCluster{newMixedCluster(t), newDefaultCluster(t, 100, 10, 5)} {
 			announced, weight := c.announcePlan(request), c.getServingWeight()
 			c.input.Announced = announced
@@ -144,15 +145,15 @@ func TestVacancyIsFilledByWeight(t *testing.T) {
 	for _, id := range append(getNodeIDs(24, 30), "n2") {
 		c.input.Unavailable[id] = true
 	}
-	require.Equal(t, 400, c.planEpoch(committee.Request{Evict: getNodeIDs(2, 3)}).Vacancy.Weight)
+	require.Equal(t, 400, c.planEpoch(planner.Request{Evict: getNodeIDs(2, 3)}).Vacancy.Weight)
 	c.releaseSources()
 	c.input.Unavailable["n25"] = false
-	require.Equal(t, committee.Vacancy{Weight: 200, NodeCount: 1}, c.planEpoch(committee.Request{}).Vacancy)
+	require.Equal(t, planner.Vacancy{Weight: 200, NodeCount: 1}, c.planEpoch(planner.Request{}).Vacancy)
 	clear(c.input.Unavailable)
-	require.Zero(t, c.planEpoch(committee.Request{}).Vacancy)
+	require.Zero(t, c.planEpoch(planner.Request{}).Vacancy)
 	require.Equal(t, weight, c.getServingWeight())
 
-	require.Zero(t, c.planEpoch(committee.Request{Drain: getNodeIDs(0, 1)}).Vacancy, "a drain leaves no vacancy")
+	require.Zero(t, c.planEpoch(planner.Request{Drain: getNodeIDs(0, 1)}).Vacancy, "a drain leaves no vacancy")
 	c.releaseSources()
 }
 
@@ -173,10 +174,10 @@ func TestNodesOfOneHostShareAFailureDomain(t *testing.T) {
 			require.Equal(t, 1, c.current.GetTolerance().HostFailures)
 		}
 		requireHostMayFail()
-		for _, request := range slices.Repeat([]committee.Request{replaceTenth, reshuffleTenth}, 3) {
+		for _, request := range slices.Repeat([]planner.Request{replaceTenth, reshuffleTenth}, 3) {
 			c.planAll(request, requireHostMayFail)
 		}
-		c.planAll(committee.Request{Evict: c.getServingNodes()[:1]}, requireHostMayFail)
+		c.planAll(planner.Request{Evict: c.getServingNodes()[:1]}, requireHostMayFail)
 	}
 }
 
@@ -214,13 +215,13 @@ func TestAnyInputsGiveAValidPlan(t *testing.T) {
 		for range 8 {
 			input := &c.input
 			input.Unavailable, input.Frozen = map[committee.NodeID]bool{}, map[committee.NodeID]bool{}
-			input.Headroom, input.Reversals = map[committee.NodeID]committee.Headroom{}, nil
+			input.Headroom, input.Reversals = map[committee.NodeID]planner.Headroom{}, nil
 			for _, id := range drawNodes("unavailable") {
 				input.Unavailable[id], input.Frozen[id] = true, rapid.Bool().Draw(t, "isFrozen")
 			}
 			for _, id := range drawNodes("limited") {
 				headroom := rapid.IntRange(-2, 8).Draw(t, "headroom")
-				input.Headroom[id] = committee.Headroom{Peak: max(headroom, 0), Steady: headroom}
+				input.Headroom[id] = planner.Headroom{Peak: max(headroom, 0), Steady: headroom}
 			}
 			edited := &members[anyIndex.Draw(t, "edited")]
 			edited.Weight = rapid.IntRange(0, 4).Draw(t, "weight")
@@ -237,8 +238,8 @@ func TestAnyInputsGiveAValidPlan(t *testing.T) {
 					}
 				}
 			}
-			modes := []committee.Mode{committee.ModeRebalance, committee.ModeReplace, committee.ModeReshuffle}
-			input.Request = committee.Request{
+			modes := []planner.Mode{planner.ModeRebalance, planner.ModeReplace, planner.ModeReshuffle}
+			input.Request = planner.Request{
 				Mode:     rapid.SampledFrom(modes).Draw(t, "mode"),
 				Fraction: rapid.Float64Range(0.01, 1).Draw(t, "fraction"),
 				Activate: drawNodes("activate"), Drain: drawNodes("drain"), Evict: drawNodes("evict"),
@@ -247,7 +248,7 @@ func TestAnyInputsGiveAValidPlan(t *testing.T) {
 			input.ShouldFillFraction = rapid.Bool().Draw(t, "fills")
 			input.IsFractionStrict = rapid.Bool().Draw(t, "strict")
 			input.Previous, input.Epoch = c.current, input.Epoch+1
-			result, err := committee.Plan(*input)
+			result, err := planner.Plan(*input)
 			if err != nil {
 				require.ErrorContains(t, err, "available node")
 				continue
@@ -271,9 +272,9 @@ func TestEvictionPrefersImbalanceToExceedingALimit(t *testing.T) {
 	members := newMembers(9, 0)
 	members[0].Zone, members[2].Zone, members[8].Zone = "a", "a", "a"
 	c := newPlannedCluster(t, params, members, 7)
-	c.planEpoch(committee.Request{Drain: getNodeIDs(0, 1), Activate: getNodeIDs(7, 8)})
+	c.planEpoch(planner.Request{Drain: getNodeIDs(0, 1), Activate: getNodeIDs(7, 8)})
 	c.input.IsReleased, c.input.Unavailable["n0"], c.input.Unavailable["n1"] = nil, true, true
-	c.planEpoch(committee.Request{Evict: getNodeIDs(1, 2)})
+	c.planEpoch(planner.Request{Evict: getNodeIDs(1, 2)})
 	require.Zero(t, c.current.GetSlotCount("n1"))
 	c.requireTolerance()
 }
@@ -283,7 +284,7 @@ func TestDrainLiftsALimitInALaterEpoch(t *testing.T) {
 	params := blob.Params{ShardCount: 7, PartitionCount: 3, StripeSize: blob.MinStripeSize}
 	c := newPlannedCluster(t, params, newMembers(5, 0), 5)
 	c.input.Unavailable["n1"], c.input.Unavailable["n4"] = true, true
-	_, epochCount := c.planAll(committee.Request{Drain: getNodeIDs(3, 4)}, func() {})
+	_, epochCount := c.planAll(planner.Request{Drain: getNodeIDs(3, 4)}, func() {})
 	require.Greater(t, epochCount, 1)
 	require.Zero(t, c.current.GetSlotCount("n3"))
 	require.Zero(t, c.input.Vacancy, "a drain leaves no vacancy")
@@ -292,11 +293,11 @@ func TestDrainLiftsALimitInALaterEpoch(t *testing.T) {
 func TestDrainedStandbyFillsNoVacancyInALaterEpoch(t *testing.T) {
 	members := newMembers(5, 0)
 	c := newPlannedCluster(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.MinStripeSize}, members, 5)
-	c.planEpoch(committee.Request{Activate: getNodeIDs(0, 1)})
+	c.planEpoch(planner.Request{Activate: getNodeIDs(0, 1)})
 	require.Zero(t, c.current.GetSlotCount("n0"))
 	members[4].Weight = 3
 	drained := []committee.NodeID{"n4", "n0"}
-	_, epochCount := c.planAll(committee.Request{Mode: committee.ModeReplace, Fraction: 1, Drain: drained}, func() {})
+	_, epochCount := c.planAll(planner.Request{Mode: planner.ModeReplace, Fraction: 1, Drain: drained}, func() {})
 	require.Greater(t, epochCount, 1)
 	require.Equal(t, getNodeIDs(1, 4), c.getServingNodes())
 }
@@ -304,7 +305,7 @@ func TestDrainedStandbyFillsNoVacancyInALaterEpoch(t *testing.T) {
 func TestDrainReducesASurplusFirst(t *testing.T) {
 	c := newDefaultCluster(t, 16, 0, 0)
 	c.input.Vacancy.Weight = -1
-	require.Zero(t, c.planEpoch(committee.Request{Drain: getNodeIDs(0, 1)}).Vacancy)
+	require.Zero(t, c.planEpoch(planner.Request{Drain: getNodeIDs(0, 1)}).Vacancy)
 	c.planAll(reshuffleTenth, c.requireTolerance)
 	c.requireBalance(15)
 }
@@ -312,7 +313,7 @@ func TestDrainReducesASurplusFirst(t *testing.T) {
 func TestRemovalReducesASurplusFirst(t *testing.T) {
 	c := newDefaultCluster(t, 16, 0, 0)
 	c.input.Vacancy.Weight, c.input.Members = -1, c.input.Members[1:]
-	require.Zero(t, c.planEpoch(committee.Request{Drain: getNodeIDs(0, 1)}).Vacancy)
+	require.Zero(t, c.planEpoch(planner.Request{Drain: getNodeIDs(0, 1)}).Vacancy)
 	c.planAll(reshuffleTenth, c.requireTolerance)
 	require.Len(t, c.getServingNodes(), 15)
 }
@@ -320,7 +321,7 @@ func TestRemovalReducesASurplusFirst(t *testing.T) {
 func TestZeroWeightReducesASurplusFirst(t *testing.T) {
 	c := newDefaultCluster(t, 16, 0, 0)
 	c.input.Vacancy.Weight, c.input.Members[0].Weight = -1, 0
-	c.planAll(committee.Request{}, c.requireTolerance)
+	c.planAll(planner.Request{}, c.requireTolerance)
 	c.planAll(reshuffleTenth, c.requireTolerance)
 	require.Len(t, c.getServingNodes(), 15)
 }
@@ -336,10 +337,10 @@ func TestSurplusDoesNotRetireTheLastReceiver(t *testing.T) {
 func TestReshuffleIsNotDeferredToAFewPartitions(t *testing.T) {
 	members := newMembers(4, 1)
 	c := newPlannedCluster(t, blob.Params{ShardCount: 31, PartitionCount: 40, StripeSize: blob.MinStripeSize}, members, 4)
-	c.planAll(committee.Request{Mode: committee.ModeReshuffle, Fraction: 0.15625}, func() {})
+	c.planAll(planner.Request{Mode: planner.ModeReshuffle, Fraction: 0.15625}, func() {})
 	c.input.Unavailable["n1"], members[2].Weight = true, 4
-	c.planAll(committee.Request{}, func() {})
+	c.planAll(planner.Request{}, func() {})
 	members[3].Weight = 3
-	_, epochCount := c.planAll(committee.Request{Mode: committee.ModeReshuffle, Fraction: 1}, func() {})
+	_, epochCount := c.planAll(planner.Request{Mode: planner.ModeReshuffle, Fraction: 1}, func() {})
 	require.Less(t, epochCount, c.current.Params.ShardCount)
 }

@@ -1,9 +1,11 @@
-package committee
+package planner
 
 import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 // membershipChange lists the nodes that stop and start serving. Where both lists have an index,
@@ -15,7 +17,7 @@ type membershipChange struct {
 	replaced, replacements []int
 	// kept were taken out of leaving for lack of headroom.
 	kept              []int
-	deferredEvictions []NodeID
+	deferredEvictions []committee.NodeID
 	// baseWeight is the weight that should serve, before the replacements change it by weightChange.
 	baseWeight, weightChange int
 	// retiredSlotCount is the slots of the surplus nodes in leaving. They count against a rotation's fraction.
@@ -154,7 +156,7 @@ func (p *planner) findNodes(matches func(*plannedNode) bool) []int {
 }
 
 // getIndexes skips former members, which the remainder of an earlier plan may name.
-func (p *planner) getIndexes(nodes []NodeID) []int {
+func (p *planner) getIndexes(nodes []committee.NodeID) []int {
 	var indexes []int
 	for _, node := range nodes {
 		if index, found := p.memberIndexes[node]; found {
@@ -164,7 +166,7 @@ func (p *planner) getIndexes(nodes []NodeID) []int {
 	return indexes
 }
 
-func (p *planner) wasMember(node NodeID) bool {
+func (p *planner) wasMember(node committee.NodeID) bool {
 	if p.input.Previous == nil {
 		return false
 	}

@@ -1,7 +1,9 @@
-package committee
+package planner
 
 import (
 	"slices"
+
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 const noOwner = -1
@@ -15,9 +17,9 @@ type partitionPlan struct {
 	shards                 []int
 	owners, previousOwners []int
 	ownedCounts            map[int]int
-	moved                  ShardSet
+	moved                  committee.ShardSet
 	// nodeShards and domainShards are the shards held as owner, voter or source before the plan, or pinned.
-	nodeShards, domainShards map[int]ShardSet
+	nodeShards, domainShards map[int]committee.ShardSet
 	// hasPendingRelease is true if an available node holds a shard for another available node.
 	hasPendingRelease bool
 	ignoresLimits     bool
@@ -29,12 +31,12 @@ func (p *planner) newPartitionPlan(index int, target *allocation) *partitionPlan
 	plan := &partitionPlan{
 		planner: p, index: index, target: target, shards: p.random.Perm(p.params.ShardCount),
 		owners:      slices.Repeat([]int{noOwner}, p.params.ShardCount),
-		ownedCounts: map[int]int{}, nodeShards: map[int]ShardSet{},
+		ownedCounts: map[int]int{}, nodeShards: map[int]committee.ShardSet{},
 	}
 	if p.input.Previous == nil {
 		plan.assignInitial()
 	}
-	isUp := func(node NodeID) bool { return !p.input.Unavailable[node] && !p.isLost(node) }
+	isUp := func(node committee.NodeID) bool { return !p.input.Unavailable[node] && !p.isLost(node) }
 	for shard, slot := range p.slots[index] {
 		plan.owners[shard] = int(p.memberIndexes[slot.Owner])
 		for _, holder := range slot.GetHolders() {
@@ -114,7 +116,7 @@ func (p *partitionPlan) divertSlots() bool {
 func (p *partitionPlan) takeSlot(receiver int, crossesZones bool) bool {
 	shard, found := findBest(p.shards, func(shard int) (score, bool) {
 		donor := p.owners[shard]
-		isInZone := p.nodes[donor].domains[zoneLevel] == p.nodes[receiver].domains[zoneLevel]
+		isInZone := p.nodes[donor].domains[committee.ZoneLevel] == p.nodes[receiver].domains[committee.ZoneLevel]
 		if p.getSurplus(donor) <= 0 || !crossesZones && !isInZone || !p.canHold(receiver, shard) {
 			return score{}, false
 		}
@@ -175,12 +177,12 @@ func (p *partitionPlan) findFullDomain(node, shard int, isLimited func(domain in
 	return false
 }
 
-func (p *partitionPlan) isFull(held ShardSet, shard int) bool {
+func (p *partitionPlan) isFull(held committee.ShardSet, shard int) bool {
 	return !held.Has(shard) && held.Count() >= p.params.GetMaxFaulty()
 }
 
 // addMovedShards returns held with the shards that this plan has given to a matching owner.
-func (p *partitionPlan) addMovedShards(held ShardSet, matches func(owner int) bool) ShardSet {
+func (p *partitionPlan) addMovedShards(held committee.ShardSet, matches func(owner int) bool) committee.ShardSet {
 	for shard := range p.moved.All() {
 		if matches(p.owners[shard]) {
 			held = held.With(shard)

@@ -1,4 +1,4 @@
-package committee_test
+package planner_test
 
 import (
 	"testing"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/planner"
 )
 
 var spreadParams = blob.Params{ShardCount: 64, PartitionCount: 8, StripeSize: 256 << 10}
@@ -23,7 +24,7 @@ func newZonedCluster(t *testing.T, zones string, servingCount int) *plannedClust
 func TestReplacementKeepsFourZones(t *testing.T) {
 	c := newZonedCluster(t, "dcbaaaaaaab", 10)
 	for range 12 {
-		movedCount, _ := c.planAll(committee.Request{Mode: committee.ModeReplace, Fraction: 0.1}, c.requireTolerance)
+		movedCount, _ := c.planAll(planner.Request{Mode: planner.ModeReplace, Fraction: 0.1}, c.requireTolerance)
 		require.Positive(t, movedCount)
 	}
 }
@@ -32,21 +33,21 @@ func TestSurplusWeightRetiresNoNodeThatTheLimitNeeds(t *testing.T) {
 	members := newMembers(7, 0)
 	members[6].Weight *= 4
 	c := newPlannedCluster(t, spreadParams, members, 6)
-	c.planAll(committee.Request{Evict: getNodeIDs(0, 1)}, c.requireTolerance)
+	c.planAll(planner.Request{Evict: getNodeIDs(0, 1)}, c.requireTolerance)
 	c.input.Unavailable["n0"] = true
 	for range 5 {
 		servingCount := len(c.getServingNodes())
-		c.planAll(committee.Request{Mode: committee.ModeReplace, Fraction: 0.1}, c.requireTolerance)
+		c.planAll(planner.Request{Mode: planner.ModeReplace, Fraction: 0.1}, c.requireTolerance)
 		require.GreaterOrEqual(t, len(c.getServingNodes()), max(servingCount-1, 4))
 	}
 }
 
 func TestAnnouncedReplacementKeepsAnUnavailableZone(t *testing.T) {
 	c := newZonedCluster(t, "dcbaaaaaaad", 10)
-	request := committee.Request{Mode: committee.ModeReplace, Fraction: 0.1}
+	request := planner.Request{Mode: planner.ModeReplace, Fraction: 0.1}
 	input := c.input
 	input.Previous, input.Epoch, input.Request = c.current, 2, request
-	announced, err := committee.Plan(input)
+	announced, err := planner.Plan(input)
 	require.NoError(t, err)
 	require.Equal(t, getNodeIDs(0, 1), announced.Leaving)
 	c.input.Announced, c.input.Unavailable = &announced.Announcement, map[committee.NodeID]bool{"n0": true, "n10": true}
@@ -54,7 +55,7 @@ func TestAnnouncedReplacementKeepsAnUnavailableZone(t *testing.T) {
 }
 
 func TestStandbyNodeRestoresTheFourthZone(t *testing.T) {
-	for _, request := range []committee.Request{{Evict: getNodeIDs(0, 1)}, {Drain: getNodeIDs(0, 1)}} {
+	for _, request := range []planner.Request{{Evict: getNodeIDs(0, 1)}, {Drain: getNodeIDs(0, 1)}} {
 		c := newZonedCluster(t, "dcbaaad", 5)
 		c.input.Members[6].Weight *= 2
 		c.planAll(request, c.requireTolerance)

@@ -1,6 +1,10 @@
-package committee
+package planner
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/vanterra/gimbal/internal/committee"
+)
 
 // pinMoves applies the moves that were decided before this plan: the reversals, and those of an announcement that
 // are still valid. The rest of the plan starts from their result, and changes it only to restore the balance.
@@ -56,7 +60,7 @@ func (p *planner) pinAnnouncedMoves(change *membershipChange) {
 }
 
 // resolveMove returns the nodes of move, unless its slot has changed owner or is pinned already.
-func (p *planner) resolveMove(move Move) (from, to int, isCurrent bool) {
+func (p *planner) resolveMove(move committee.Move) (from, to int, isCurrent bool) {
 	receiver, isMember := p.memberIndexes[move.To]
 	_, isPinned := p.pinnedOwners[move.Partition][move.Shard]
 	isCurrent = isMember && !isPinned && p.slots[move.Partition][move.Shard].Owner == move.From
@@ -64,7 +68,7 @@ func (p *planner) resolveMove(move Move) (from, to int, isCurrent bool) {
 }
 
 // isWithinLimits reports whether the domains of receiver hold at most f shards of the partition after move.
-func (p *planner) isWithinLimits(move Move, receiver int) bool {
+func (p *planner) isWithinLimits(move committee.Move, receiver int) bool {
 	held := p.getDomainShards(move.Partition)
 	return !slices.ContainsFunc(p.nodes[receiver].domains[:], func(domain int) bool {
 		return !held[domain].Has(move.Shard) && held[domain].Count() >= p.params.GetMaxFaulty()
@@ -72,8 +76,8 @@ func (p *planner) isWithinLimits(move Move, receiver int) bool {
 }
 
 // getDomainShards returns the shards of partition that each domain holds as owner, voter or source, or has pinned.
-func (p *planner) getDomainShards(partition int) map[int]ShardSet {
-	held := make(map[int]ShardSet, p.params.ShardCount)
+func (p *planner) getDomainShards(partition int) map[int]committee.ShardSet {
+	held := make(map[int]committee.ShardSet, p.params.ShardCount)
 	addShard := func(node, shard int) {
 		for _, domain := range p.nodes[node].domains {
 			held[domain] = held[domain].With(shard)
@@ -90,7 +94,7 @@ func (p *planner) getDomainShards(partition int) map[int]ShardSet {
 	return held
 }
 
-func (p *planner) pinMove(move Move, from, to int) {
+func (p *planner) pinMove(move committee.Move, from, to int) {
 	if p.pinnedOwners[move.Partition] == nil {
 		p.pinnedOwners[move.Partition] = map[int]int{}
 	}

@@ -1,10 +1,14 @@
-package committee
+package planner
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/vanterra/gimbal/internal/committee"
+)
 
 const (
 	// nodeLevel follows the levels of domains wherever a node counts as a failure domain of its own.
-	nodeLevel = levelCount
+	nodeLevel = committee.LevelCount
 	// minDomainCount is the fewest domains that hold 3f + 1 shards with at most f each.
 	minDomainCount = 4
 )
@@ -22,14 +26,14 @@ func (p *planner) getDomain(node, level int) int {
 
 // findExcess returns the levels at which a domain of the finished plan has more than f shards of a partition: as their
 // owner, and as any holder after it has gained one.
-func (p *planner) findExcess(moves []Move) (owned, gained levelSet) {
-	movesByPartition := make([][]Move, len(p.slots))
+func (p *planner) findExcess(moves []committee.Move) (owned, gained levelSet) {
+	movesByPartition := make([][]committee.Move, len(p.slots))
 	for _, move := range moves {
 		movesByPartition[move.Partition] = append(movesByPartition[move.Partition], move)
 	}
-	held, ownedCounts := map[int]ShardSet{}, map[int]int{}
+	held, ownedCounts := map[int]committee.ShardSet{}, map[int]int{}
 	for level := range nodeLevel + 1 {
-		getDomain := func(id NodeID) int { return p.getDomain(int(p.memberIndexes[id]), level) }
+		getDomain := func(id committee.NodeID) int { return p.getDomain(int(p.memberIndexes[id]), level) }
 		for partition, slots := range p.slots {
 			clear(held)
 			clear(ownedCounts)
@@ -80,7 +84,7 @@ func (p *planner) keepsSpread(leaving, joining int) bool {
 
 // findSpreadingStandby returns an available standby node in a new domain, if the leaving nodes take a level below
 // minDomainCount domains and the standby nodes can restore it. It prefers a weight near that of replaced.
-func (p *planner) findSpreadingStandby(replaced Member) (int, bool) {
+func (p *planner) findSpreadingStandby(replaced committee.Member) (int, bool) {
 	restorable := p.findSpreadLevels(func(node int) bool { return p.nodes[node].wasServing }) &
 		p.findSpreadLevels(func(node int) bool { return p.nodes[node].isServing || p.nodes[node].canJoin() }) &^
 		p.getServingSpread(noOwner, noOwner)

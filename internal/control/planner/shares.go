@@ -1,10 +1,12 @@
-package committee
+package planner
 
 import (
 	"cmp"
 	"errors"
 	"math"
 	"slices"
+
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 // allocation is the number of shards that each node should own in each partition. It does not say
@@ -24,7 +26,7 @@ type allocation struct {
 // share is the row of one node in an allocation.
 type share struct {
 	node    int
-	domains domains
+	domains committee.Domains
 	// counts and ownedCounts are the planned and the present number of shards by partition.
 	counts, ownedCounts []int16
 	total               int
@@ -95,7 +97,7 @@ func (p *planner) newAllocation() (*allocation, error) {
 // fillInitial assigns consecutive partitions to one node after another, zone by zone and host by host.
 func (a *allocation) fillInitial() {
 	slices.SortStableFunc(a.shares, func(x, y *share) int {
-		return cmp.Or(x.domains[zoneLevel]-y.domains[zoneLevel], x.domains[hostLevel]-y.domains[hostLevel])
+		return cmp.Or(x.domains[committee.ZoneLevel]-y.domains[committee.ZoneLevel], x.domains[committee.HostLevel]-y.domains[committee.HostLevel])
 	})
 	position, end := 0, 0.0
 	for _, row := range a.shares {
@@ -123,7 +125,7 @@ func (a *allocation) addShards(row *share, partition int, count int16) {
 
 // getDomainHeadroom returns the number of shards of partition that the fullest domain of row may still take.
 func (a *allocation) getDomainHeadroom(row *share, partition int) int16 {
-	return min(a.domainHeadroom[row.domains[hostLevel]][partition], a.domainHeadroom[row.domains[zoneLevel]][partition])
+	return min(a.domainHeadroom[row.domains[committee.HostLevel]][partition], a.domainHeadroom[row.domains[committee.ZoneLevel]][partition])
 }
 
 func (s *share) addToDomains(totals []float64, slotCount float64) {

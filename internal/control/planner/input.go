@@ -1,9 +1,10 @@
-package committee
+package planner
 
 import (
 	"fmt"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 // Mode selects the rotation that a plan performs in addition to its membership changes.
@@ -26,15 +27,15 @@ type Request struct {
 	// Fraction is the share of the slots to move, in (0, 1]. A replacement rounds it to whole nodes.
 	Fraction float64 `json:"fraction,omitempty" cbor:"2,keyasint,omitempty"`
 	// Activate lists standby nodes that start to own slots. For the first committee, empty means all.
-	Activate []NodeID `json:"activate,omitempty" cbor:"3,keyasint,omitempty"`
+	Activate []committee.NodeID `json:"activate,omitempty" cbor:"3,keyasint,omitempty"`
 	// Drain lists nodes that give up their slots.
-	Drain []NodeID `json:"drain,omitempty" cbor:"4,keyasint,omitempty"`
+	Drain []committee.NodeID `json:"drain,omitempty" cbor:"4,keyasint,omitempty"`
 	// Evict lists failed nodes that give up their slots, to standby nodes if there are any. One plan
 	// evicts at most a third of the serving nodes.
-	Evict []NodeID `json:"evict,omitempty" cbor:"5,keyasint,omitempty"`
+	Evict []committee.NodeID `json:"evict,omitempty" cbor:"5,keyasint,omitempty"`
 	// Join and Leave continue an earlier plan. Unlike Activate and Drain, they keep the weight that should serve.
-	Join  []NodeID `json:"join,omitempty" cbor:"6,keyasint,omitempty"`
-	Leave []NodeID `json:"leave,omitempty" cbor:"7,keyasint,omitempty"`
+	Join  []committee.NodeID `json:"join,omitempty" cbor:"6,keyasint,omitempty"`
+	Leave []committee.NodeID `json:"leave,omitempty" cbor:"7,keyasint,omitempty"`
 }
 
 // Validate checks Mode and Fraction.
@@ -70,11 +71,11 @@ type Vacancy struct {
 
 // Announcement is a planned rotation, whose receivers may have copied their slots already.
 type Announcement struct {
-	Mode  Mode  `cbor:"1,keyasint"`
-	Moves Moves `cbor:"2,keyasint"`
+	Mode  Mode            `cbor:"1,keyasint"`
+	Moves committee.Moves `cbor:"2,keyasint"`
 	// Leaving are the nodes that the rotation replaces with Joining.
-	Leaving []NodeID `cbor:"3,keyasint,omitempty"`
-	Joining []NodeID `cbor:"4,keyasint,omitempty"`
+	Leaving []committee.NodeID `cbor:"3,keyasint,omitempty"`
+	Joining []committee.NodeID `cbor:"4,keyasint,omitempty"`
 	// WeightChange is the weight of Joining less that of Leaving.
 	WeightChange int `cbor:"8,keyasint,omitempty"`
 	// DeferredCount is the number of slots that a reshuffle left for a later epoch.
@@ -88,30 +89,30 @@ type Announcement struct {
 // PlanInput is everything that a plan depends on.
 type PlanInput struct {
 	// Previous is nil for the first committee.
-	Previous *Committee
+	Previous *committee.Committee
 	Epoch    uint64
 	// Params is used only for the first committee.
 	Params blob.Params
 	// Members lists the registered nodes. A member of Previous that is omitted is drained, and stays
 	// in the committee while a slot names it.
-	Members []Member
+	Members []committee.Member
 	Request Request
 	// IsAccepted reports whether the index sync of node was accepted in Previous.Epoch. Nil means no.
-	IsAccepted func(node NodeID, partition int) bool
+	IsAccepted func(node committee.NodeID, partition int) bool
 	// IsReleased reports whether the source node holds nothing of the slot any more. Nil means no.
-	IsReleased func(node NodeID, partition, shard int) bool
+	IsReleased func(node committee.NodeID, partition, shard int) bool
 
 	// Unavailable nodes receive no slot, except in the first committee. A replacement takes them first.
-	Unavailable map[NodeID]bool
+	Unavailable map[committee.NodeID]bool
 	// Frozen nodes are unavailable, and lose slots only if Request or Reversals name them.
-	Frozen map[NodeID]bool
+	Frozen map[committee.NodeID]bool
 	// Headroom has no entry for a node whose disk is unlimited.
-	Headroom map[NodeID]Headroom
+	Headroom map[committee.NodeID]Headroom
 	// Vacancy is that of the previous plan.
 	Vacancy Vacancy
 
 	// Reversals return the slots of moves that cannot finish to their sources.
-	Reversals []Move
+	Reversals []committee.Move
 	// Announced, if Request has a mode, is applied instead of that mode as far as it is still valid. Otherwise the
 	// plan only prefers other standby nodes to those that it names.
 	Announced *Announcement
@@ -124,7 +125,7 @@ type PlanInput struct {
 
 // PlanResult is the next committee, without its times and writer keys.
 type PlanResult struct {
-	Draft Draft
+	Draft committee.Draft
 	// Announcement describes the plan. Its Mode is the mode that was applied.
 	Announcement
 	// Remainder is the part of the request that would have exceeded a limit. If it is not nil, plan it
@@ -132,9 +133,9 @@ type PlanResult struct {
 	Remainder *Request
 	Vacancy   Vacancy
 	// KeptNodes should give up their slots, but the other nodes have no headroom for them.
-	KeptNodes []NodeID
+	KeptNodes []committee.NodeID
 	// FullNodes would have gained more slots if they had the headroom.
-	FullNodes []NodeID
+	FullNodes []committee.NodeID
 	// Outcome describes the owners once Remainder is applied too.
 	Outcome Outcome
 	// IsLimited means that the plan as requested would have given a failure domain more than f shards of a partition.

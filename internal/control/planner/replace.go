@@ -1,8 +1,10 @@
-package committee
+package planner
 
 import (
 	"math"
 	"slices"
+
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 const (
@@ -13,7 +15,7 @@ const (
 )
 
 // getWeightRatio returns the larger weight divided by the smaller.
-func getWeightRatio(a, b Member) int {
+func getWeightRatio(a, b committee.Member) int {
 	return ratioScale * max(a.Weight, b.Weight) / max(min(a.Weight, b.Weight), 1)
 }
 

@@ -1,4 +1,4 @@
-package committee_test
+package planner_test
 
 import (
 	"fmt"
@@ -9,13 +9,14 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/control/planner"
 )
 
 // plannedCluster applies plans one after another, as a controller does.
 type plannedCluster struct {
 	t       require.TestingT
 	keys    *committeetest.Cluster
-	input   committee.PlanInput
+	input   planner.PlanInput
 	current *committee.Committee
 }
 
@@ -41,26 +42,26 @@ func getNodeIDs(first, end int) []committee.NodeID {
 // newPlannedCluster plans the first committee. Every later plan finds the handover complete, unless
 // the test changes the callbacks in input.
 func newPlannedCluster(t require.TestingT, params blob.Params, members []committee.Member, servingCount int) *plannedCluster {
-	c := &plannedCluster{t: t, keys: committeetest.New(t, params, 1), input: committee.PlanInput{
+	c := &plannedCluster{t: t, keys: committeetest.New(t, params, 1), input: planner.PlanInput{
 		Params: params, Members: members, Unavailable: map[committee.NodeID]bool{},
 		IsAccepted: func(committee.NodeID, int) bool { return true },
 		IsReleased: func(committee.NodeID, int, int) bool { return true },
 	}}
-	c.planEpoch(committee.Request{Activate: getNodeIDs(0, servingCount)})
+	c.planEpoch(planner.Request{Activate: getNodeIDs(0, servingCount)})
 	return c
 }
 
-func (c *plannedCluster) planEpoch(request committee.Request) *committee.PlanResult {
+func (c *plannedCluster) planEpoch(request planner.Request) *planner.PlanResult {
 	c.input.Previous, c.input.Request = c.current, request
 	c.input.Epoch++
-	result, err := committee.Plan(c.input)
+	result, err := planner.Plan(c.input)
 	require.NoError(c.t, err)
 	c.current, c.input.Vacancy = c.keys.Sign(result.Draft), result.Vacancy
 	return result
 }
 
 // planAll plans request and its remainders, calls check after each epoch, and returns the totals.
-func (c *plannedCluster) planAll(request committee.Request, check func()) (movedSlotCount, epochCount int) {
+func (c *plannedCluster) planAll(request planner.Request, check func()) (movedSlotCount, epochCount int) {
 	for next := &request; next != nil; epochCount++ {
 		require.Less(c.t, epochCount, 100, "request %+v does not converge", request)
 		result := c.planEpoch(*next)
@@ -73,7 +74,7 @@ func (c *plannedCluster) planAll(request committee.Request, check func()) (moved
 
 // releaseSources plans an epoch without a request, which must move nothing.
 func (c *plannedCluster) releaseSources() {
-	require.Zero(c.t, len(c.planEpoch(committee.Request{}).Moves))
+	require.Zero(c.t, len(c.planEpoch(planner.Request{}).Moves))
 }
 
 func (c *plannedCluster) requireTolerance() {

@@ -1,9 +1,11 @@
-package committee
+package planner
 
 import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 // divideSlots sets exactTotal in proportion to weight, as far as each node has headroom, and reports whether all slots
@@ -11,7 +13,7 @@ import (
 // fixedTotals has the slots in each domain that belong to nodes outside shares.
 func (p *planner) divideSlots(shares []*share, slotCount float64, fixedTotals []float64) bool {
 	limit := float64(p.params.GetMaxFaulty() * p.params.PartitionCount)
-	for limitedLevelCount := levelCount; limitedLevelCount >= -1; limitedLevelCount-- {
+	for limitedLevelCount := committee.LevelCount; limitedLevelCount >= -1; limitedLevelCount-- {
 		for _, row := range shares {
 			row.exactTotal = p.getCapacity(row)
 			if limitedLevelCount >= 0 {

@@ -1,9 +1,11 @@
-package committee
+package planner
+
+import "github.com/vanterra/gimbal/internal/committee"
 
 // Outcome describes who owns the slots once a plan and its remainder are applied.
 type Outcome struct {
 	// Owners has the nodes that then own a slot.
-	Owners map[NodeID]bool
+	Owners map[committee.NodeID]bool
 	// maxShardCounts is, by level, the most shards of one partition that one domain then owns.
 	maxShardCounts [nodeLevel + 1]int
 	// worsenedLevels are those at which that count exceeds both f and its present value, although the remaining members
@@ -23,7 +25,7 @@ func (o Outcome) WorsensExcess(baseline Outcome) bool {
 }
 
 func (p *planner) predictOutcome(partitions []*partitionPlan) Outcome {
-	outcome := Outcome{Owners: map[NodeID]bool{}}
+	outcome := Outcome{Owners: map[committee.NodeID]bool{}}
 	var presentCounts [nodeLevel + 1]int
 	domainCounts := make([]int, p.domainCount+len(p.nodes))
 	raiseCounts := func(maxCounts *[nodeLevel + 1]int, owners []int) {

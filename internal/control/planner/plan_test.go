@@ -1,4 +1,4 @@
-package committee_test
+package planner_test
 
 import (
 	"fmt"
@@ -12,13 +12,14 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/control/planner"
 )
 
 const defaultSlotCount = blob.DefaultShardCount * blob.DefaultPartitionCount
 
 var (
-	replaceTenth   = committee.Request{Mode: committee.ModeReplace, Fraction: 0.1}
-	reshuffleTenth = committee.Request{Mode: committee.ModeReshuffle, Fraction: 0.1}
+	replaceTenth   = planner.Request{Mode: planner.ModeReplace, Fraction: 0.1}
+	reshuffleTenth = planner.Request{Mode: planner.ModeReshuffle, Fraction: 0.1}
 )
 
 func newDefaultCluster(t require.TestingT, servingCount, standbyCount, zoneCount int) *plannedCluster {
@@ -32,7 +33,7 @@ func TestPlanKeepsBalanceAndMovesFewSlots(t *testing.T) {
 			nodeCount, replacedCount := size.nodeCount, max(1, int(math.Round(0.1*float64(size.nodeCount))))
 			c := newDefaultCluster(t, nodeCount, replacedCount, size.zoneCount)
 			c.requireBalance(nodeCount)
-			apply := func(request committee.Request, servingCount int, expectedMoveCount float64) {
+			apply := func(request planner.Request, servingCount int, expectedMoveCount float64) {
 				movedSlotCount, _ := c.planAll(request, c.requireTolerance)
 				allowedDeviation := 0.03*expectedMoveCount + 2
 				if nodeCount == 100 && size.zoneCount == 5 && request.Drain != nil {
@@ -46,15 +47,15 @@ func TestPlanKeepsBalanceAndMovesFewSlots(t *testing.T) {
 			apply(replaceTenth, nodeCount, float64(defaultSlotCount*replacedCount)/float64(nodeCount))
 			apply(reshuffleTenth, nodeCount, 0.1*defaultSlotCount)
 			standby := slices.DeleteFunc(getNodeIDs(0, nodeCount), func(id committee.NodeID) bool { return c.current.GetSlotCount(id) > 0 })
-			apply(committee.Request{Activate: standby[:1]}, nodeCount+1, defaultSlotCount/float64(nodeCount+1))
-			apply(committee.Request{Drain: c.getServingNodes()[2:3]}, nodeCount, defaultSlotCount/float64(nodeCount+1))
+			apply(planner.Request{Activate: standby[:1]}, nodeCount+1, defaultSlotCount/float64(nodeCount+1))
+			apply(planner.Request{Drain: c.getServingNodes()[2:3]}, nodeCount, defaultSlotCount/float64(nodeCount+1))
 		})
 	}
 }
 
 func TestPlanIsDeterministic(t *testing.T) {
 	first, second := newDefaultCluster(t, 30, 3, 5), newDefaultCluster(t, 30, 3, 5)
-	for _, request := range []committee.Request{replaceTenth, reshuffleTenth, {Drain: getNodeIDs(5, 9)}} {
+	for _, request := range []planner.Request{replaceTenth, reshuffleTenth, {Drain: getNodeIDs(5, 9)}} {
 		first.planEpoch(request)
 		second.planEpoch(request)
 		require.Equal(t, first.current.Bytes(), second.current.Bytes())
@@ -63,9 +64,9 @@ func TestPlanIsDeterministic(t *testing.T) {
 
 func TestFiveOfSixteenNodesMayFailAfterEveryHandover(t *testing.T) {
 	c := newDefaultCluster(t, 16, 2, 0)
-	for _, request := range []committee.Request{
-		replaceTenth, reshuffleTenth, {Mode: committee.ModeReshuffle, Fraction: 1},
-		{Mode: committee.ModeReplace, Fraction: 1}, {Evict: getNodeIDs(8, 10)},
+	for _, request := range []planner.Request{
+		replaceTenth, reshuffleTenth, {Mode: planner.ModeReshuffle, Fraction: 1},
+		{Mode: planner.ModeReplace, Fraction: 1}, {Evict: getNodeIDs(8, 10)},
 	} {
 		c.planAll(request, func() { c.requireBalance(16) })
 		c.releaseSources()
@@ -77,7 +78,7 @@ func TestReplaceRotatesLongestServingNodes(t *testing.T) {
 	c := newDefaultCluster(t, 20, 2, 0)
 	replaced := map[committee.NodeID]bool{}
 	for range 10 {
-		require.Equal(t, committee.ModeReplace, c.planEpoch(replaceTenth).Mode)
+		require.Equal(t, planner.ModeReplace, c.planEpoch(replaceTenth).Mode)
 		transfers, _ := c.countTransfers()
 		for source := range transfers {
 			replaced[source] = true
@@ -91,15 +92,15 @@ func TestReplaceWithoutStandbyReshuffles(t *testing.T) {
 	c.input.IsReleased = nil
 	c.planEpoch(replaceTenth)
 	result := c.planEpoch(replaceTenth)
-	require.Equal(t, committee.ModeReshuffle, result.Mode, "draining nodes are not standby")
+	require.Equal(t, planner.ModeReshuffle, result.Mode, "draining nodes are not standby")
 	require.InDelta(t, 0.1*defaultSlotCount, len(result.Moves), 2)
 }
 
 func TestEveryFractionMovesSlots(t *testing.T) {
 	c := newDefaultCluster(t, 16, 1, 0)
-	require.Equal(t, 2, len(c.planEpoch(committee.Request{Mode: committee.ModeReshuffle, Fraction: 1e-9}).Moves))
-	require.Equal(t, defaultSlotCount/16, len(c.planEpoch(committee.Request{Mode: committee.ModeReplace, Fraction: 1e-9}).Moves))
-	require.Equal(t, defaultSlotCount, len(c.planEpoch(committee.Request{Mode: committee.ModeReshuffle, Fraction: 1}).Moves))
+	require.Equal(t, 2, len(c.planEpoch(planner.Request{Mode: planner.ModeReshuffle, Fraction: 1e-9}).Moves))
+	require.Equal(t, defaultSlotCount/16, len(c.planEpoch(planner.Request{Mode: planner.ModeReplace, Fraction: 1e-9}).Moves))
+	require.Equal(t, defaultSlotCount, len(c.planEpoch(planner.Request{Mode: planner.ModeReshuffle, Fraction: 1}).Moves))
 }
 
 func TestRotationsSpreadOverNodesAndPartitions(t *testing.T) {
@@ -130,7 +131,7 @@ func TestPeersStayFew(t *testing.T) {
 	c := newDefaultCluster(t, 1000, 100, 5)
 	for range 10 {
 		c.planEpoch(replaceTenth)
-		c.planEpoch(committee.Request{Drain: c.getServingNodes()[500:501]})
+		c.planEpoch(planner.Request{Drain: c.getServingNodes()[500:501]})
 		c.planEpoch(reshuffleTenth)
 	}
 	mean, maximum := c.countPeers()
@@ -140,7 +141,7 @@ func TestPeersStayFew(t *testing.T) {
 
 func TestLargeRotationIsSplitOverEpochs(t *testing.T) {
 	c := newDefaultCluster(t, 4, 0, 0)
-	movedSlotCount, epochCount := c.planAll(committee.Request{Mode: committee.ModeReshuffle, Fraction: 1}, c.requireTolerance)
+	movedSlotCount, epochCount := c.planAll(planner.Request{Mode: planner.ModeReshuffle, Fraction: 1}, c.requireTolerance)
 	require.InDelta(t, defaultSlotCount, movedSlotCount, 2)
 	require.Greater(t, epochCount, 2)
 
@@ -150,7 +151,7 @@ func TestLargeRotationIsSplitOverEpochs(t *testing.T) {
 		members[index].Zone = "zone1"
 	}
 	c = newPlannedCluster(t, blob.GetDefaultParams(), members, 16)
-	c.planAll(committee.Request{Mode: committee.ModeReplace, Fraction: 0.25}, c.requireTolerance)
+	c.planAll(planner.Request{Mode: planner.ModeReplace, Fraction: 0.25}, c.requireTolerance)
 	require.Len(t, c.getServingNodes(), 16)
 }
 
@@ -158,7 +159,7 @@ func TestUnreleasedSourcesCountAgainstTheLimit(t *testing.T) {
 	c := newDefaultCluster(t, 8, 0, 0)
 	c.input.IsAccepted, c.input.IsReleased = nil, nil
 	for range 8 {
-		c.planEpoch(committee.Request{Mode: committee.ModeReshuffle, Fraction: 0.5})
+		c.planEpoch(planner.Request{Mode: planner.ModeReshuffle, Fraction: 0.5})
 		c.requireTolerance()
 	}
 	require.Equal(t, 21, c.current.GetTolerance().MaxNodeShards, "the test must reach the limit")
@@ -184,11 +185,11 @@ func TestVotersAndSourcesFollowReports(t *testing.T) {
 	c.input.IsAccepted = func(node committee.NodeID, _ int) bool { return node != "n4" }
 	c.input.IsReleased = nil
 
-	c.planEpoch(committee.Request{Drain: getNodeIDs(0, 1), Activate: getNodeIDs(4, 5)})
+	c.planEpoch(planner.Request{Drain: getNodeIDs(0, 1), Activate: getNodeIDs(4, 5)})
 	require.Equal(t, committee.Slot{Owner: "n4", Voter: "n0", Sources: []committee.NodeID{"n0"}}, c.current.GetSlot(0, 0))
 
 	c.input.Members = c.input.Members[1:]
-	c.planEpoch(committee.Request{Drain: getNodeIDs(4, 5), Activate: getNodeIDs(5, 6)})
+	c.planEpoch(planner.Request{Drain: getNodeIDs(4, 5), Activate: getNodeIDs(5, 6)})
 	require.Equal(t, committee.Slot{Owner: "n5", Voter: "n0", Sources: []committee.NodeID{"n4", "n0"}}, c.current.GetSlot(0, 0))
 
 	c.input.IsReleased = func(node committee.NodeID, _, _ int) bool { return node == "n0" }
@@ -198,13 +199,13 @@ func TestVotersAndSourcesFollowReports(t *testing.T) {
 	require.False(t, found, "an omitted member leaves once no slot names it")
 
 	c.input.Members[3].Lost, c.input.Members[4].Lost = true, true
-	c.planEpoch(committee.Request{})
+	c.planEpoch(planner.Request{})
 	require.Equal(t, committee.Slot{Owner: "n6", Voter: "n5"}, c.current.GetSlot(0, 0))
 }
 
 func TestEvictionIsLimitedToAThird(t *testing.T) {
 	c := newDefaultCluster(t, 16, 2, 0)
-	result := c.planEpoch(committee.Request{Evict: getNodeIDs(0, 8)})
+	result := c.planEpoch(planner.Request{Evict: getNodeIDs(0, 8)})
 	require.Equal(t, getNodeIDs(5, 18), c.getServingNodes())
 	require.Equal(t, getNodeIDs(5, 8), result.Remainder.Evict)
 	require.Equal(t, defaultSlotCount/16, c.current.GetSlotCount("n5"))
@@ -213,10 +214,10 @@ func TestEvictionIsLimitedToAThird(t *testing.T) {
 func TestWeightsAreLimitedByTolerance(t *testing.T) {
 	c := newDefaultCluster(t, 10, 0, 0)
 	c.input.Members[0].Weight = 3
-	c.planAll(committee.Request{}, c.requireTolerance)
+	c.planAll(planner.Request{}, c.requireTolerance)
 	require.Equal(t, defaultSlotCount/4, c.current.GetSlotCount("n0"))
 	c.input.Members[0].Weight = 100
-	c.planAll(committee.Request{}, c.requireTolerance)
+	c.planAll(planner.Request{}, c.requireTolerance)
 	require.Equal(t, 21*blob.DefaultPartitionCount, c.current.GetSlotCount("n0"))
 }
 
@@ -232,15 +233,15 @@ func TestTooFewZonesAreReported(t *testing.T) {
 
 func TestPlanRejectsInvalidRequests(t *testing.T) {
 	c := newDefaultCluster(t, 4, 0, 0)
-	for expected, request := range map[string]committee.Request{
-		"fraction is 0":     {Mode: committee.ModeReplace},
-		"fraction is 1.5":   {Mode: committee.ModeReshuffle, Fraction: 1.5},
-		"fraction is NaN":   {Mode: committee.ModeReshuffle, Fraction: math.NaN()},
+	for expected, request := range map[string]planner.Request{
+		"fraction is 0":     {Mode: planner.ModeReplace},
+		"fraction is 1.5":   {Mode: planner.ModeReshuffle, Fraction: 1.5},
+		"fraction is NaN":   {Mode: planner.ModeReshuffle, Fraction: math.NaN()},
 		`mode is "other"`:   {Mode: "other"},
 		"is not a member":   {Drain: getNodeIDs(9, 10)},
 		"no available node": {Drain: getNodeIDs(0, 4)},
 	} {
-		_, err := committee.Plan(committee.PlanInput{Previous: c.current, Epoch: 2, Members: c.input.Members, Request: request})
+		_, err := planner.Plan(planner.PlanInput{Previous: c.current, Epoch: 2, Members: c.input.Members, Request: request})
 		require.ErrorContains(t, err, expected)
 	}
 }
@@ -265,8 +266,8 @@ func TestRandomRequestsConverge(t *testing.T) {
 				c.input.Unavailable[node] = true
 			}
 			members[rapid.IntRange(0, len(members)-1).Draw(t, "weighted")].Weight = rapid.IntRange(1, 4).Draw(t, "weight")
-			request := committee.Request{
-				Mode:     rapid.SampledFrom([]committee.Mode{committee.ModeRebalance, committee.ModeReplace, committee.ModeReshuffle}).Draw(t, "mode"),
+			request := planner.Request{
+				Mode:     rapid.SampledFrom([]planner.Mode{planner.ModeRebalance, planner.ModeReplace, planner.ModeReshuffle}).Draw(t, "mode"),
 				Fraction: rapid.Float64Range(0.01, 1).Draw(t, "fraction"), Activate: drawNodes("activate"), Drain: drawNodes("drain"),
 			}
 			c.planAll(request, func() {
@@ -288,10 +289,10 @@ func TestRandomRequestsConverge(t *testing.T) {
 func TestEvictionDoesNotWaitForTheDeadNode(t *testing.T) {
 	params := blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.MinStripeSize}
 	c := newPlannedCluster(t, params, newMembers(5, 0), 4)
-	c.planEpoch(committee.Request{Drain: getNodeIDs(0, 1), Activate: getNodeIDs(4, 5)})
+	c.planEpoch(planner.Request{Drain: getNodeIDs(0, 1), Activate: getNodeIDs(4, 5)})
 	c.input.Unavailable["n1"], c.input.Unavailable["n4"] = true, true
 	c.input.IsAccepted, c.input.IsReleased = nil, nil
 	// The only possible receiver, n0, already holds f shards as the source of n4.
-	c.planAll(committee.Request{Evict: getNodeIDs(1, 2), Activate: getNodeIDs(0, 1)}, func() {})
+	c.planAll(planner.Request{Evict: getNodeIDs(1, 2), Activate: getNodeIDs(0, 1)}, func() {})
 	require.Zero(t, c.current.GetSlotCount("n1"))
 }
