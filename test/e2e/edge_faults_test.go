@@ -127,9 +127,9 @@ func TestEdgeDiscardsTruncatedCacheFilesAtBoot(t *testing.T) {
 
 	rules, err := os.ReadFile("../../deploy/nginx/tmpfiles.conf")
 	require.NoError(t, err)
-	require.Contains(t, string(rules), " /var/cache/nginx/gimbal/")
+	require.Contains(t, string(rules), " /dev/shm/gimbal-edge/")
 	command := exec.Command(tmpfilesPath, "--remove", "--boot", "-")
-	command.Stdin = strings.NewReader(strings.ReplaceAll(string(rules), "/var/cache/nginx/gimbal", cacheDirectory))
+	command.Stdin = strings.NewReader(strings.ReplaceAll(string(rules), "/dev/shm/gimbal-edge", cacheDirectory))
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.True(t, bytes.Equal(content, e.sendGet(t, anyBlobPath, "Range", "bytes=0-3145727").body))

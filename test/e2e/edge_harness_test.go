@@ -81,7 +81,7 @@ func startEdge(t *testing.T, handler http.Handler) *edge {
 	e.http2Address = porttest.ReserveAddress(t, "127.0.0.1")
 	replacer := strings.NewReplacer("listen 80;", "listen "+address+"; listen "+e.http2Address+" http2;",
 		"127.0.0.1:8078", porttest.ReserveAddress(t, "127.0.0.1"),
-		"127.0.0.1:8079", porttest.ReserveAddress(t, "127.0.0.1"), "/var/cache/nginx/gimbal", "cache", "/var/log/nginx/", "")
+		"127.0.0.1:8079", porttest.ReserveAddress(t, "127.0.0.1"), "/dev/shm/gimbal-edge", "cache", "/var/log/nginx/", "")
 	e.directory = directory
 	startNginx(t, directory, replacer.Replace(string(site)))
 	e.gatewayClient = newGatewayClient("http://"+address, "")
