@@ -50,16 +50,19 @@ func (f gatewayFlags) getClientConfig() (config client.Config, err error) {
 	return config, err
 }
 
-// openCatalog creates a missing SQLite file only if mayCreate is set.
+// openCatalog creates a missing catalog only if mayCreate is set.
 func (g *globals) openCatalog(ctx context.Context, mayCreate bool) (*catalog.Catalog, error) {
 	location := cmp.Or(g.Catalog, filepath.Join(g.Directory, "catalog.db"))
-	if mayCreate && g.Catalog == "" {
+	switch err := catalog.CheckExists(ctx, location); {
+	case err == nil:
+	case !errors.Is(err, catalog.ErrNoCatalog):
+		return nil, fmt.Errorf("open the catalog: %w", err)
+	case !mayCreate:
+		return nil, fmt.Errorf("%w: check --dir and --catalog, or create one with \"gimbal-s3 key create\"", err)
+	case g.Catalog == "":
 		if err := os.MkdirAll(g.Directory, 0o700); err != nil {
 			return nil, err
 		}
-	}
-	if _, err := os.Stat(location); err != nil && !mayCreate && !catalog.IsURL(location) {
-		return nil, fmt.Errorf("find the catalog (see --dir and --catalog): %w", err)
 	}
 	return catalog.Open(ctx, location)
 }

@@ -81,13 +81,13 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 		}
 		server.TLS = &tls.Config{GetCertificate: loader.GetCertificate}
 	}
-	if err := os.MkdirAll(server.SpoolDirectory, 0o700); err != nil {
-		return err
-	}
-	if server.Catalog, err = g.openCatalog(ctx, true); err != nil {
+	if server.Catalog, err = g.openCatalog(ctx, false); err != nil {
 		return err
 	}
 	defer server.Catalog.Close()
+	if err := os.MkdirAll(server.SpoolDirectory, 0o700); err != nil {
+		return err
+	}
 	server.Catalog.DeletionDelay = c.DeletionDelay
 
 	listener, err := net.Listen("tcp", cmp.Or(c.MetricsListen, config.GetDefaultMetricsAddress(c.Listen)))

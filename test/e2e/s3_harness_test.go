@@ -31,6 +31,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/port/porttest"
+	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
 const minPartSize = 5 << 20
@@ -56,6 +57,11 @@ type s3Server struct {
 func startS3Server(t *testing.T, gatewayURL, catalogLocation string, flags ...string) *s3Server {
 	path, err := buildS3Executable()
 	require.NoError(t, err)
+	if errors.Is(catalog.CheckExists(t.Context(), catalogLocation), catalog.ErrNoCatalog) {
+		created, err := catalog.Open(t.Context(), catalogLocation)
+		require.NoError(t, err)
+		require.NoError(t, created.Close())
+	}
 	address, metricsAddress := porttest.ReserveAddress(t, "127.0.0.1"), porttest.ReserveAddress(t, "127.0.0.1")
 	s := &s3Server{
 		executablePath: path, url: "http://" + address, metricsURL: "http://" + metricsAddress,

@@ -15,7 +15,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -23,7 +22,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
 	"github.com/pressly/goose/v3"
 	"github.com/pressly/goose/v3/lock"
@@ -76,18 +74,9 @@ func Open(ctx context.Context, location string) (*Catalog, error) {
 }
 
 func (c *Catalog) openPostgres(location string) error {
-	scheme, rest, _ := strings.Cut(location, "://")
-	if !strings.EqualFold(scheme, "postgres") && !strings.EqualFold(scheme, "postgresql") {
-		return fmt.Errorf("its URL has the scheme %q, expected postgres:// or the path of a file", scheme)
-	}
-	config, err := pgx.ParseConfig("postgres://" + rest)
+	config, err := parsePostgresURL(location)
 	if err != nil {
 		return err
-	}
-	if config.ConnectTimeout == 0 && slices.ContainsFunc(config.Fallbacks, func(other *pgconn.FallbackConfig) bool {
-		return other.Host != config.Host || other.Port != config.Port
-	}) {
-		config.ConnectTimeout = hostConnectTimeout
 	}
 	c.sessionLockID = rand.Int32()
 	c.reader = openPostgresPool(config, waitForRecoveredCommits)
