@@ -37,6 +37,7 @@ func (b *backend) listObjects(
 	if showsOwner {
 		owner = &types.Owner{ID: &bucket.Owner, DisplayName: &bucket.Owner}
 	}
+	query.IsPublicOnly = !isOwner(ctx, bucket)
 	page, err := b.Catalog.ListObjects(b.ctx, bucket, query)
 	result.objects = make([]s3response.Object, len(page.Rows))
 	for i := range page.Rows {

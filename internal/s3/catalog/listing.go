@@ -23,6 +23,8 @@ type Query struct {
 	// After is the last entry of the previous page.
 	After Position
 	Limit int
+	// IsPublicOnly omits private objects, also from the common prefixes and the Next of the page.
+	IsPublicOnly bool
 }
 
 // Page holds up to Query.Limit rows and common prefixes together.
@@ -116,9 +118,13 @@ func listPage[T interface{ getPosition() Position }](
 
 // ListObjects returns a page of the objects in bucket, in byte order.
 func (c *Catalog) ListObjects(ctx context.Context, bucket *Bucket, query Query) (Page[Summary], error) {
+	condition := ""
+	if query.IsPublicOnly {
+		condition = " AND is_public"
+	}
 	return listPage(query, func(start Position, rowCount int) ([]Summary, error) {
 		return queryRows[Summary](ctx, c, `SELECT object_key, size, etag, modified_at FROM objects
-			WHERE bucket_id = $1 AND object_key >= $2 AND object_key < $3 ORDER BY object_key LIMIT $4`,
+			WHERE bucket_id = $1 AND object_key >= $2 AND object_key < $3`+condition+` ORDER BY object_key LIMIT $4`,
 			bucket.ID, start.Key, getPrefixEnd(query.Prefix), rowCount)
 	})
 }

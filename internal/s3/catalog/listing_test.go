@@ -65,7 +65,7 @@ func TestListingsMatchANaiveModel(t *testing.T) {
 		}
 		slices.Sort(keys)
 		for range 200 {
-			query := Query{drawText(random, 1), drawText(random, 2), Position{Key: drawText(random, 3)}, 1 + random.IntN(9)}
+			query := Query{drawText(random, 1), drawText(random, 2), Position{Key: drawText(random, 3)}, 1 + random.IntN(9), false}
 			require.Equal(t, listNaively(slices.Compact(slices.Clone(keys)), query), listAllPages(t, query,
 				func(query Query) (Page[Summary], error) { return f.ListObjects(t.Context(), f.bucket, query) }), "%+v", query)
 			require.Equal(t, listNaively(keys, query), listAllPages(t, query,
