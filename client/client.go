@@ -71,8 +71,6 @@ type Client struct {
 	urlIndex atomic.Uint32
 	// hasConnected is set by the first response. Until then a refused connection suggests a wrong URL.
 	hasConnected atomic.Bool
-	// hasReferenceFormat is set once the cluster has reported format 2, which it never leaves.
-	hasReferenceFormat atomic.Bool
 }
 
 // New validates config and returns a client. It sends no request.

@@ -65,8 +65,7 @@ type StatusError struct {
 	Message string `json:"message"`
 	// RetryAfter is zero if the response has no valid Retry-After header.
 	RetryAfter time.Duration `json:"-"`
-	// ReferenceState is "live", "ended" or "absent" in a 404 or 451 of GetCertificate, unless the gateway is of an
-	// earlier release.
+	// ReferenceState is "live", "ended" or "absent" in a 404 or 451 of GetCertificate.
 	ReferenceState string `json:"-"`
 
 	reservation string

@@ -11,9 +11,6 @@ import (
 	"github.com/vanterra/gimbal/internal/blob/frame"
 )
 
-// errNoFrames is the 404 of a gateway of an earlier release, which lacks the route for frames.
-var errNoFrames = errors.New("the gateway does not serve frames")
-
 // openFrames is openBody for WithChecksums.
 func (r *RangeReader) openFrames(baseURL string) error {
 	frameRequest := r.request
@@ -21,11 +18,8 @@ func (r *RangeReader) openFrames(baseURL string) error {
 	response, err := r.client.openRead(r.ctx, baseURL, &frameRequest) //nolint:bodyclose // Close closes it.
 	if refusal, _ := errors.AsType[*StatusError](err); refusal != nil &&
 		refusal.StatusCode == http.StatusNotFound && refusal.Code != "not_found" {
-		if refusal.Code == "unknown_route" {
-			return errNoFrames
-		}
-		// A proxy's 404, or one with a damaged body, proves the absence of neither the blob nor the route.
-		return networkError{fmt.Errorf("response has status 404 and the code %q, expected not_found or unknown_route", refusal.Code)}
+		// A proxy's 404, or one with a damaged body, does not prove the absence of the blob.
+		return networkError{fmt.Errorf("response has status 404 and the code %q, expected not_found", refusal.Code)}
 	} else if err != nil {
 		return err
 	}

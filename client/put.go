@@ -77,7 +77,7 @@ func (c *Client) uploadContent(ctx context.Context, content *io.SectionReader, l
 		_, isNetwork := errors.AsType[networkError](err)
 		settings.group.finishUpload(isNetwork || errors.Is(err, ErrUnavailable))
 	}()
-	query, err := c.buildUploadQuery(ctx, settings)
+	query, err := buildUploadQuery(settings)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (c *Client) uploadContent(ctx context.Context, content *io.SectionReader, l
 		body:  &uploadBody{content: content, onSent: func(sentBytes int64) { settings.onProgress(sentBytes, content.Size()) }},
 		group: settings.group,
 	}
-	if settings.deduplicates && c.checkReferenceFormat(ctx) == nil {
+	if settings.deduplicates {
 		id, err := computeID()
 		if err != nil {
 			return nil, err

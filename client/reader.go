@@ -102,9 +102,7 @@ func (r *RangeReader) openBody(baseURL string) (err error) {
 	}()
 	r.request.downloadURL = baseURL
 	if r.hasChecksums {
-		if err := r.openFrames(baseURL); !errors.Is(err, errNoFrames) {
-			return err
-		}
+		return r.openFrames(baseURL)
 	}
 	if remainder := r.formatRemainder(); remainder != "0-" {
 		r.request.byteRange = "bytes=" + remainder

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/committee"
 )
 
 // Visibility says who may read a blob under a reference.
@@ -38,30 +37,11 @@ func (c *Client) GetFormat(ctx context.Context) (int, error) {
 	return answer.Format, nil
 }
 
-// checkReferenceFormat must succeed before a request names a reference or a visibility: an older gateway
-// would ignore them, and so publish a private blob or delete another reference.
-func (c *Client) checkReferenceFormat(ctx context.Context) error {
-	if c.hasReferenceFormat.Load() {
-		return nil
-	}
-	format, err := c.GetFormat(ctx)
-	if err == nil && format < int(committee.ReferenceFormat) {
-		return ErrFormatNotActivated
-	}
-	if err == nil {
-		c.hasReferenceFormat.Store(true)
-	}
-	return err
-}
-
 // AddReference adds or renews a reference to a blob that the caller can already read, without sending its
 // content. It takes the options of an upload, and returns ErrNotFound for any other blob.
 func (c *Client) AddReference(ctx context.Context, id ID, list ...Option) (*Certificate, error) {
 	settings := applyOptions(list)
-	query, err := c.buildUploadQuery(ctx, settings)
-	if err == nil {
-		err = c.checkReferenceFormat(ctx)
-	}
+	query, err := buildUploadQuery(settings)
 	if err != nil {
 		return nil, err
 	}
@@ -72,10 +52,7 @@ func (c *Client) AddReference(ctx context.Context, id ID, list ...Option) (*Cert
 func (c *Client) Publish(ctx context.Context, id ID, list ...Option) (*Certificate, error) {
 	settings := applyOptions(list)
 	settings.visibility = Public
-	query, err := c.buildReferenceQuery(ctx, settings)
-	if err == nil {
-		err = c.checkReferenceFormat(ctx)
-	}
+	query, err := buildReferenceQuery(settings)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +63,7 @@ func (c *Client) Publish(ctx context.Context, id ID, list ...Option) (*Certifica
 // WithReference.
 func (c *Client) GetCertificate(ctx context.Context, id ID, list ...Option) (*Certificate, error) {
 	settings := applyOptions(list)
-	query, err := c.buildReferenceQuery(ctx, settings)
+	query, err := buildReferenceQuery(settings)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +74,7 @@ func (c *Client) GetCertificate(ctx context.Context, id ID, list ...Option) (*Ce
 // shortens its life. It takes WithReference.
 func (c *Client) Extend(ctx context.Context, id ID, ttl time.Duration, list ...Option) (*Certificate, error) {
 	settings := applyOptions(list)
-	query, err := c.buildReferenceQuery(ctx, settings)
+	query, err := buildReferenceQuery(settings)
 	if err == nil {
 		err = setTTL(query, ttl)
 	}
@@ -110,7 +87,7 @@ func (c *Client) Extend(ctx context.Context, id ID, ttl time.Duration, list ...O
 // Delete deletes the caller's reference, and returns ErrNotFound if it never existed. Gateways stop serving a
 // blob within 60 seconds of the end of its last reference. It takes WithReference.
 func (c *Client) Delete(ctx context.Context, id ID, list ...Option) error {
-	query, err := c.buildReferenceQuery(ctx, applyOptions(list))
+	query, err := buildReferenceQuery(applyOptions(list))
 	if err != nil {
 		return err
 	}
@@ -143,7 +120,7 @@ func newBlobRequest(method string, id ID, suffix string, query url.Values) reque
 }
 
 // buildReferenceQuery returns the parameter that selects the reference of settings.
-func (c *Client) buildReferenceQuery(ctx context.Context, settings options) (url.Values, error) {
+func buildReferenceQuery(settings options) (url.Values, error) {
 	if settings.reference == "" {
 		return url.Values{}, nil
 	}
@@ -151,12 +128,12 @@ func (c *Client) buildReferenceQuery(ctx context.Context, settings options) (url
 	if err := (blob.Reference{Owner: "caller", Name: settings.reference}).Validate(); err != nil {
 		return nil, err
 	}
-	return url.Values{"reference": {settings.reference}}, c.checkReferenceFormat(ctx)
+	return url.Values{"reference": {settings.reference}}, nil
 }
 
 // buildUploadQuery returns the parameters that describe a new reference.
-func (c *Client) buildUploadQuery(ctx context.Context, settings options) (url.Values, error) {
-	query, err := c.buildReferenceQuery(ctx, settings)
+func buildUploadQuery(settings options) (url.Values, error) {
+	query, err := buildReferenceQuery(settings)
 	if err == nil && settings.ttl != NoExpiry {
 		err = setTTL(query, settings.ttl)
 	}
@@ -166,12 +143,8 @@ func (c *Client) buildUploadQuery(ctx context.Context, settings options) (url.Va
 	if settings.visibility != Public && settings.visibility != Private {
 		return nil, fmt.Errorf("visibility is %q, expected %q or %q", settings.visibility, Public, Private)
 	}
-	err = c.checkReferenceFormat(ctx)
-	if errors.Is(err, ErrFormatNotActivated) && settings.visibility == Public {
-		return query, nil // Every blob of format 1 is public.
-	}
 	query.Set("visibility", string(settings.visibility))
-	return query, err
+	return query, nil
 }
 
 func setTTL(query url.Values, ttl time.Duration) error {

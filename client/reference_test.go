@@ -12,8 +12,6 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
-var reportFormat2 = serveBytes([]byte(`{"format":2}`))
-
 func (g *fakeGateway) certifyReference(content []byte, name string, kind blob.Kind) http.HandlerFunc {
 	record := blob.Record{
 		ID: g.addBlob(content), Size: int64(len(content)), Reference: blob.Reference{Owner: "alice", Name: name},
@@ -21,7 +19,7 @@ func (g *fakeGateway) certifyReference(content []byte, name string, kind blob.Ki
 	return func(w http.ResponseWriter, _ *http.Request) { g.writeCertificate(w, record.WithRank(blob.Rank(kind))) }
 }
 
-func TestReferenceIsNeverSentToAClusterOfFormat1(t *testing.T) {
+func TestRefusalOfAClusterInFormat1IsErrFormatNotActivated(t *testing.T) {
 	g, content := startFakeGateway(t), []byte("content")
 	c, ctx, id, named := g.newClient(t), t.Context(), g.addBlob(content), client.WithReference("a")
 	for _, call := range []func() (*client.Certificate, error){
@@ -35,29 +33,25 @@ func TestReferenceIsNeverSentToAClusterOfFormat1(t *testing.T) {
 		func() (*client.Certificate, error) { return c.Publish(ctx, id) },
 		func() (*client.Certificate, error) { return nil, c.Delete(ctx, id, named) },
 	} {
-		for _, faults := range [][]http.HandlerFunc{nil, {serveBytes([]byte(`{"format":1}`))}} {
-			g.addFaults(faults...)
-			_, err := call()
-			require.ErrorIs(t, err, client.ErrFormatNotActivated)
-			require.Equal(t, []string{"GET /v1/format"}, g.takeRequestLines())
-		}
+		g.addFaults(func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, `{"code":"format_not_activated"}`, http.StatusConflict)
+		})
+		_, err := call()
+		require.ErrorIs(t, err, client.ErrFormatNotActivated)
+		require.Len(t, g.takeRequestLines(), 1)
 	}
-	certificate, err := c.PutBytes(ctx, content, client.WithVisibility(client.Public))
-	require.NoError(t, err)
-	require.Equal(t, client.Public, certificate.Visibility)
-	require.Equal(t, []string{"GET /v1/format", "PUT /v1/blobs"}, g.takeRequestLines())
 }
 
 func TestCertificateMustNameTheRequestedReferenceAndVisibility(t *testing.T) {
 	g, content, name := startFakeGateway(t), []byte("content"), "a/b &é"
 	c, id := g.newClient(t), g.addBlob(content)
 	options := []client.Option{client.WithReference(name), client.WithVisibility(client.Private)}
-	g.addFaults(reportFormat2, g.certifyReference(content, name, blob.KindPrivate))
+	g.addFaults(g.certifyReference(content, name, blob.KindPrivate))
 	certificate, err := c.PutBytes(t.Context(), content, options...)
 	require.NoError(t, err)
 	require.Equal(t, []any{"alice", name, client.Private},
 		[]any{certificate.Owner, certificate.Reference, certificate.Visibility})
-	require.Equal(t, []string{"GET /v1/format", "PUT /v1/blobs?reference=a%2Fb+%26%C3%A9&visibility=private"},
+	require.Equal(t, []string{"PUT /v1/blobs?reference=a%2Fb+%26%C3%A9&visibility=private"},
 		g.takeRequestLines())
 
 	for _, wrong := range []http.HandlerFunc{
@@ -73,7 +67,6 @@ func TestCertificateMustNameTheRequestedReferenceAndVisibility(t *testing.T) {
 	g.addFaults(g.certifyReference(content, name, blob.KindPrivate))
 	_, err = c.Publish(t.Context(), id, client.WithReference(name))
 	require.ErrorIs(t, err, client.ErrInvalidCertificate)
-	require.NotContains(t, g.takeRequestLines(), "GET /v1/format", "an activated format is remembered")
 }
 
 func TestInvalidReferenceOptionsSendNothing(t *testing.T) {
@@ -91,9 +84,9 @@ func TestInvalidReferenceOptionsSendNothing(t *testing.T) {
 func TestDeduplicationSendsOnlyContentThatIsMissing(t *testing.T) {
 	g, content := startFakeGateway(t), []byte("content")
 	c, probeLine := g.newClient(t), "POST "+"/v1/blobs/"+g.addBlob(content).String()+"/references"
-	g.addFaults(reportFormat2, g.certifyReference(content, "", blob.KindPublic), http.NotFound, g.storeBlob, refuseRequest)
+	g.addFaults(g.certifyReference(content, "", blob.KindPublic), http.NotFound, g.storeBlob, refuseRequest)
 	for _, expectedLines := range [][]string{
-		{"GET /v1/format", probeLine}, {probeLine, "PUT /v1/blobs"}, {probeLine, "PUT /v1/blobs"},
+		{probeLine}, {probeLine, "PUT /v1/blobs"}, {probeLine, "PUT /v1/blobs"},
 	} {
 		_, err := c.PutBytes(t.Context(), content, client.WithDeduplication())
 		require.NoError(t, err)
@@ -103,10 +96,10 @@ func TestDeduplicationSendsOnlyContentThatIsMissing(t *testing.T) {
 
 func TestDeduplicationRequestsVerification(t *testing.T) {
 	g, content := startFakeGateway(t), []byte("content")
-	g.addFaults(reportFormat2, g.certifyReference(content, "", blob.KindPublic))
+	g.addFaults(g.certifyReference(content, "", blob.KindPublic))
 	_, err := g.newClient(t).PutBytes(t.Context(), content, client.WithDeduplication())
 	require.NoError(t, err)
-	require.Equal(t, []string{"", "true"}, g.takeHeaders("X-Verify-Slivers"))
+	require.Equal(t, []string{"true"}, g.takeHeaders("X-Verify-Slivers"))
 }
 
 func TestReadSendsTheTokenOnlyForABlobThatMayBePrivate(t *testing.T) {

@@ -80,7 +80,7 @@ func TestSupersededWriteIsNotRetried(t *testing.T) {
 
 func TestSupersededDeduplicationIsNotFollowedByAnUpload(t *testing.T) {
 	g := startFakeGateway(t)
-	g.addFaults(reportFormat2, reportSuperseded)
+	g.addFaults(reportSuperseded)
 	_, err := g.newClient(t).PutBytes(t.Context(), []byte("content"), client.WithDeduplication())
 	require.ErrorIs(t, err, client.ErrIndeterminate)
 	require.NotContains(t, g.takeRequestLines(), "PUT /v1/blobs")
@@ -89,7 +89,7 @@ func TestSupersededDeduplicationIsNotFollowedByAnUpload(t *testing.T) {
 func TestRefusalAfterADeduplicationWithUnknownOutcomeIsIndeterminate(t *testing.T) {
 	for status, isIndeterminate := range map[int]bool{http.StatusServiceUnavailable: true, http.StatusNotFound: false} {
 		g := startFakeGateway(t)
-		g.addFaults(reportFormat2, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) },
+		g.addFaults(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) },
 			func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusConflict) })
 		_, err := g.newClient(t).PutBytes(t.Context(), []byte("content"), client.WithDeduplication())
 		require.Error(t, err)
@@ -99,7 +99,7 @@ func TestRefusalAfterADeduplicationWithUnknownOutcomeIsIndeterminate(t *testing.
 
 func TestRefusalAfterAnOvertakenDeduplicationIsIndeterminate(t *testing.T) {
 	g := startFakeGateway(t)
-	g.addFaults(reportFormat2, func(w http.ResponseWriter, _ *http.Request) {
+	g.addFaults(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("X-Reservation", "3")
 		w.WriteHeader(http.StatusPreconditionRequired)
 		_, _ = w.Write([]byte(`{"code":"reservation_overtaken"}`))

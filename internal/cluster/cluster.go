@@ -137,6 +137,9 @@ func (c *Cluster) newProcess(peer identity.Peer, spec ProcessSpec, options Start
 		}
 	case identity.RoleNode:
 		info.Command = append(info.Command, "--threads", strconv.Itoa(nodeThreadCount))
+		if daemon.HasUnboundStore(info.DataDirectory) { // A local cluster has no disks to swap.
+			info.Command = append(info.Command, "--adopt-data-dir")
+		}
 	case identity.RoleGateway:
 		info.URL = getURL(spec.Address)
 		info.Command = append(info.Command, "--listen", cmp.Or(spec.Listen, spec.Address))

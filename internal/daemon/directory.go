@@ -1,16 +1,13 @@
 package daemon
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -78,9 +75,9 @@ func (l *directoryLocks) addLock(directory string) error {
 }
 
 // claimDirectories locks the identity and the data directory of self, and binds the latter to self. It
-// refuses, without changing it, a data directory that is missing or belongs to another process.
-// The caller releases locks, also after an error.
-func claimDirectories(self *identity.Identity, directory, dataDirectory string) (locks directoryLocks, _ error) {
+// refuses, without changing it, a data directory that is missing or belongs to another process. isAdopted is
+// NodeConfig.IsDataDirectoryAdopted. The caller releases locks, also after an error.
+func claimDirectories(self *identity.Identity, directory, dataDirectory string, isAdopted bool) (locks directoryLocks, _ error) {
 	identityDirectory := filepath.Join(directory, IdentityDirectory)
 	hasRun := fileExists(filepath.Join(directory, lockFile)) ||
 		fileExists(filepath.Join(identityDirectory, counterFile))
@@ -101,7 +98,7 @@ func claimDirectories(self *identity.Identity, directory, dataDirectory string) 
 	}
 	isBound, err := store.CheckOwner(vfs.Default, dataDirectory, getOwnerName(self))
 	if err == nil && !isBound {
-		err = checkUnboundDirectory(self, dataDirectory)
+		err = checkUnboundDirectory(self, dataDirectory, isAdopted)
 	}
 	if err == nil {
 		err = locks.addLock(dataDirectory)
@@ -118,8 +115,9 @@ func getOwnerName(self *identity.Identity) string {
 	return fmt.Sprintf("%s-%s-of-cluster-%x", self.Peer.Role, self.Peer.ID, []byte(self.ClusterKey[:8]))
 }
 
-// checkUnboundDirectory finds the owner of a data directory that format 1 wrote, from its signed documents.
-func checkUnboundDirectory(self *identity.Identity, dataDirectory string) error {
+// checkUnboundDirectory refuses a data directory without an owner file if its signed documents name another owner, or if it
+// has a store and neither they nor isAdopted say whose it is.
+func checkUnboundDirectory(self *identity.Identity, dataDirectory string, isAdopted bool) error {
 	documents, err := membership.ReadDocuments(vfs.Default, filepath.Join(dataDirectory, membershipDirectory))
 	if err != nil {
 		return err
@@ -140,57 +138,17 @@ func checkUnboundDirectory(self *identity.Identity, dataDirectory string) error 
 	if isOtherCluster(documents, self.ClusterKey) {
 		return fmt.Errorf("%w: %s belongs to another cluster", store.ErrIncompatible, dataDirectory)
 	}
-	// A node that has gained no slot since it got this disk has no acceptance.
-	if stored, err := committee.Parse(documents.Committee, self.ClusterKey); err == nil && acceptanceError != nil {
-		return checkStoredSlots(self.Peer, dataDirectory, stored)
+	if acceptanceError != nil && !isAdopted && HasUnboundStore(dataDirectory) {
+		return fmt.Errorf("%w: %s has a store of format 1, which names no owner: if it belongs to %s, start once with --adopt-data-dir",
+			store.ErrIncompatible, dataDirectory, self.Peer)
 	}
 	return nil
 }
 
-// checkStoredSlots refuses a store whose pairs, by the committee stored with it, are those of another node.
-func checkStoredSlots(self identity.Peer, dataDirectory string, stored *committee.Committee) error {
-	// A store that cannot be read shows no owner, and has no slots here.
-	slots, _ := store.ReadStoredSlots(vfs.Default, filepath.Join(dataDirectory, storeDirectory), stored.Params)
-	// A node without pairs of its own may have copied those of any other in a notice period, which no stored document shows.
-	if self.Role == identity.RoleNode && arePartitionsEmpty(stored.GetOwnedPartitions(committee.NodeID(self.ID)), slots) {
-		return nil
-	}
-	heldCounts, slotCount := map[committee.NodeID]int{}, 0
-	for partition, shards := range slots {
-		for shard := range shards.Intersect(committee.NewFullSet(stored.Params.ShardCount)).All() {
-			slot := stored.GetSlot(partition, shard)
-			slotCount++
-			for _, holder := range slices.Compact(append([]committee.NodeID{slot.Owner}, slot.Sources...)) {
-				heldCounts[holder]++
-			}
-		}
-	}
-	ownCount := 0
-	if self.Role == identity.RoleNode {
-		ownCount = heldCounts[committee.NodeID(self.ID)]
-	}
-	if ownCount >= slotCount {
-		return nil
-	}
-	holder := slices.MaxFunc(slices.Sorted(maps.Keys(heldCounts)), func(a, b committee.NodeID) int {
-		return cmp.Compare(heldCounts[a], heldCounts[b])
-	})
-	// A node's own store may also have pairs of slots that it has lost.
-	if ownCount > 0 && heldCounts[holder] < slotCount {
-		return nil
-	}
-	return fmt.Errorf("%w: %s has the slots of node %s in epoch %d, expected those of %s: mount the right disk, or use an empty one",
-		store.ErrIncompatible, dataDirectory, holder, stored.Epoch, self)
-}
-
-// arePartitionsEmpty reports whether slots, from store.ReadStoredSlots, shows each of partitions as synced and without pairs.
-func arePartitionsEmpty(partitions committee.ShardSet, slots map[int]committee.ShardSet) bool {
-	for partition := range partitions.All() {
-		if shards, isListed := slots[partition]; !isListed || !shards.IsEmpty() {
-			return false
-		}
-	}
-	return true
+// HasUnboundStore reports whether dataDirectory has a store that was last opened by 40aec3d, which wrote no owner file.
+func HasUnboundStore(dataDirectory string) bool {
+	lock, err := os.Stat(filepath.Join(dataDirectory, storeDirectory, "lock"))
+	return err == nil && !lock.IsDir() && !store.HasOwner(vfs.Default, filepath.Join(dataDirectory, storeDirectory))
 }
 
 // isOtherCluster reports whether key verifies neither the committee nor the checkpoint. One alone may be damaged.

@@ -20,6 +20,8 @@ type NodeConfig struct {
 	Config
 
 	Listen string `default:":7410" placeholder:"HOST:PORT" help:"Address for gateways and other nodes (default: ${default})."`
+
+	IsDataDirectoryAdopted bool `name:"adopt-data-dir" help:"Declare that a data directory of format 1, which names no owner, is this node's. Needed for one start."`
 }
 
 // NodeHooks replace parts of a node, for fault injection. Each may be nil.
@@ -31,6 +33,7 @@ type NodeHooks struct {
 
 // RunNode runs the node in directory until ctx ends.
 func RunNode(ctx context.Context, directory string, config NodeConfig, hooks NodeHooks) error {
+	config.isDataDirectoryAdopted = config.IsDataDirectoryAdopted
 	return runProcess(ctx, directory, identity.RoleNode, config.Config, func(ctx context.Context, p *process) error {
 		return p.runNode(ctx, config, hooks)
 	})

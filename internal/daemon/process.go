@@ -41,6 +41,8 @@ type Config struct {
 	ThreadCount         uint16   `name:"threads" placeholder:"N" help:"Maximum number of cores to use (default: all)."`
 	LogLevel            string   `default:"info" enum:"debug,info,warn,error" help:"Lowest level to log: debug, info, warn or error."`
 	LogFormat           string   `default:"text" enum:"text,json" help:"Format of the log on standard error: text or json."`
+
+	isDataDirectoryAdopted bool // set only by a node
 }
 
 func (c Config) checkAddresses() error { return config.CheckControllerAddresses(c.ControllerAddresses) }
@@ -71,7 +73,7 @@ func runProcess(ctx context.Context, directory string, role identity.Role, confi
 	if config.DataDirectory == "" {
 		config.DataDirectory = filepath.Join(directory, DataDirectory)
 	}
-	locks, err := claimDirectories(self, directory, config.DataDirectory)
+	locks, err := claimDirectories(self, directory, config.DataDirectory, config.isDataDirectoryAdopted)
 	defer locks.release()
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ func (g *Gateway) areReferencesEnabled() bool {
 	return g.config.GetCommittee().GetConfirmedFormat() >= committee.ReferenceFormat
 }
 
-// handleFormat answers 404 in format 1, as a gateway without this route does.
+// handleFormat reports the confirmed format, or answers 404 in format 1.
 func (g *Gateway) handleFormat(w *responseWriter, _ *http.Request) error {
 	switch c := g.config.GetCommittee(); {
 	case c == nil:

@@ -37,7 +37,6 @@ var mediaTypes = []string{
 	"font/otf",
 	"application/zip",
 	"application/gzip",
-	// The first release knows no later index.
 	"application/wasm",
 	"application/json",
 	"application/geo+json",

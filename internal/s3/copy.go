@@ -68,13 +68,6 @@ func (b *backend) digestRange(
 	if err == nil && digest.Size != length {
 		err = fmt.Errorf("read %d bytes at offset %d of %s, expected %d", digest.Size, offset, object.BlobID, length)
 	}
-	// A gateway of an earlier release sends no checksums, so a second read must confirm a range.
-	if err == nil && length < object.Size {
-		var second catalog.Digest
-		if second, err = b.readDigest(ctx, object, offset, length, ""); err == nil && second.ETag != digest.ETag {
-			err = fmt.Errorf("two reads of %d bytes at offset %d of %s differ", length, offset, object.BlobID)
-		}
-	}
 	return digest, b.translateGatewayError(err)
 }
 

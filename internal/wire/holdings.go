@@ -27,7 +27,7 @@ type HoldingsPage struct {
 	Next *blob.ID `cbor:"2,keyasint,omitempty"`
 	// IsSynced means that the index has the synced marker. Otherwise the request's Complete was ignored.
 	IsSynced bool `cbor:"3,keyasint,omitempty"`
-	// Digest is that of the partition's records before the page was read. An earlier release sends none.
+	// Digest is that of the partition's records before the page was read.
 	Digest []byte `cbor:"4,keyasint,omitempty"`
 	// IsStoreOld means that the node refuses reads, because its store is an earlier state that has not synced.
 	IsStoreOld bool `cbor:"5,keyasint,omitempty"`

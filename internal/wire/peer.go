@@ -33,38 +33,15 @@ type DigestsReply struct {
 	HasMoreUndecided bool          `cbor:"21,keyasint,omitempty"`
 }
 
-// ListRequest asks for records that the sender lacks. From format 2 it has only Queries.
-//
-// In format 1 it asks for a page of Partition, in order of bucket and then position. The payload is then
-// empty, or the sender's bucket digests: buckets with an equal digest are skipped.
+// ListRequest asks for records that the sender lacks. Keys 1 to 3 are retired.
 type ListRequest struct {
-	Partition int `cbor:"1,keyasint"`
-	// After and AfterKey are the position of the last record of the previous page.
-	After    *blob.ID       `cbor:"2,keyasint,omitempty"`
-	AfterKey blob.RecordKey `cbor:"3,keyasint,omitzero"`
-	Queries  []merkle.Query `cbor:"4,keyasint,omitempty"`
+	Queries []merkle.Query `cbor:"4,keyasint,omitempty"`
 }
 
-// GetCursor returns the position after which the page starts, or nil for the first page.
-func (r *ListRequest) GetCursor() *blob.Position {
-	if r.After == nil {
-		return nil
-	}
-	return &blob.Position{ID: *r.After, Key: r.AfterKey}
-}
-
-// SetCursor makes the page start after record.
-func (r *ListRequest) SetCursor(record blob.Record) {
-	r.After, r.AfterKey = &record.ID, record.GetKey()
-}
-
-// RecordPage answers a ListRequest.
+// RecordPage answers a ListRequest. Keys 2 and 3 are retired.
 type RecordPage struct {
 	Stamp
 	Records []blob.Record `cbor:"1,keyasint,omitempty"`
-	// IsLast and IsSynced answer a request of format 1.
-	IsLast   bool `cbor:"2,keyasint,omitempty"`
-	IsSynced bool `cbor:"3,keyasint,omitempty"`
 	// AnswerCount and Branches are those of the merkle.Reply. Unsynced is the queried partitions without the marker.
 	AnswerCount int                `cbor:"4,keyasint,omitempty"`
 	Branches    []merkle.Branch    `cbor:"5,keyasint,omitempty"`

@@ -18,7 +18,7 @@ type ReadRequest struct {
 	// WithState asks for ReadStatus.State. The node then sends no slivers if all its references are deleted or
 	// expired, unless IsAllowed says that the gateway has already found the blob live.
 	WithState, IsAllowed bool
-	// Audience is the owner whose private references count. A node of format 1 refuses a request that has one.
+	// Audience is the owner whose private references count.
 	Audience string
 }
 
@@ -33,7 +33,7 @@ type State uint8
 
 // The states.
 const (
-	// StateUnreported is that of a node of format 1, or of a request without WithState.
+	// StateUnreported is that of a request without WithState.
 	StateUnreported State = iota
 	// StateUnknown means that the node has no live reference that the audience may see, but no authority to say so.
 	StateUnknown

@@ -34,7 +34,7 @@ const (
 const (
 	// MaxReadStripes is the most stripes in one ReadRequest: the width of a stripe mask.
 	MaxReadStripes = 64
-	// MaxPageRecords is the most records in one RecordPage of format 1, and the most items in one ConfirmRequest.
+	// MaxPageRecords is the most items in one page of a listing, or in one request for several blobs.
 	MaxPageRecords = 1024
 	// MaxGroupItems is the most items in one GroupsRequest or SymbolsRequest.
 	MaxGroupItems = 64

@@ -28,3 +28,5 @@
 | 1 s after it | 2 | The 253fbd9 member crashed in both runs, and the upgraded one in one. |
 
 The interval cannot be closed: the seed needs the election, and 253fbd9 consults its peers only after 3 s without a leader. The upgraded member was also outside a quorum for 10 s, which every ordinary restart of a mixed majority would pay. If 253fbd9 won the second election, it would ignore the seed, the only copy of queued changes; in four ordinary restarts it did not win. The prototype would trade a crash that loses nothing for that risk, so it was dropped.
+
+**End.** Controllers older than 81d8f49 no longer run beside current ones. No member of several resumes its log, and one that reports no seeds is logged and counts toward no majority (`TestMemberOlderThan81d8f49IsNoPartOfAMajority`). The expected failure and the four tests of mixed majorities went with that code.

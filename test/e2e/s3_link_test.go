@@ -114,37 +114,6 @@ func TestS3DetectsACorruptedRangeBehindTheEdge(t *testing.T) {
 	}
 }
 
-func TestS3ReadsFromAGatewayWithoutFrames(t *testing.T) {
-	t.Parallel()
-	link, _, b := startS3BehindLink(t, []byte("content"), false)
-	gateway := link.gateway
-	link.gateway = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.URL.Path = strings.Replace(r.URL.Path, "/frames/", "/unknown/", 1)
-		gateway.ServeHTTP(w, r)
-	})
-	link.setHandler(link.gateway.ServeHTTP)
-	b.requireRange(t, nil, []byte("content"))
-	b.requireRange(t, new("bytes=1-3"), []byte("ont"))
-	link.setHandler(link.newCorruptingHandler(t))
-	_, err := b.readRange(new("bytes=0-"))
-	require.Error(t, err)
-
-	upload, err := b.CreateMultipartUpload(b.ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: new("copy")})
-	require.NoError(t, err)
-	link.setHandler(link.newCorruptingHandler(t))
-	_, err = b.UploadPartCopy(b.ctx, &s3.UploadPartCopyInput{
-		Bucket: b.name, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
-		CopySource: new("bucket/key"), CopySourceRange: new("bytes=0-3"),
-	})
-	assert.Equal(t, "ServiceUnavailable", getErrorCode(err))
-	for _, size := range []int{100, 3 << 20} {
-		require.NoError(t, b.putObject("key", testBlob{size: size}.getContent()))
-		link.setHandler(link.newCorruptingHandler(t))
-		_, err = b.readRange(nil)
-		require.Error(t, err, "size %d", size)
-	}
-}
-
 func TestS3KeepsChecksumsAfterA404OfAProxy(t *testing.T) {
 	t.Parallel()
 	link, _, b := startS3BehindLink(t, []byte("content"), false)

@@ -36,19 +36,18 @@ func (m *MemoryIndex) GetRecord(position blob.Position) *blob.Record {
 	return nil
 }
 
-// MergeRecord keeps record, unless its position has one that it does not supersede. replaced is zero if it had none.
-func (m *MemoryIndex) MergeRecord(record blob.Record) (replaced blob.Record, isKept bool) {
+// MergeRecord keeps record, unless its position has one that it does not supersede.
+func (m *MemoryIndex) MergeRecord(record blob.Record) {
 	position := record.GetPosition()
 	switch index, isFound := m.findPosition(position); {
 	case !isFound:
 		m.Records = slices.Insert(m.Records, index, record)
 	case record.Supersedes(m.Records[index]):
-		replaced, m.Records[index] = m.Records[index], record
+		m.Records[index] = record
 	default:
-		return replaced, false
+		return
 	}
 	m.trie.InvalidatePosition(position)
-	return replaced, true
 }
 
 // GetNode implements Index.

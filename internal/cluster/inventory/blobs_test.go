@@ -24,7 +24,7 @@ func TestPausedNodeCostsTheBlobListingOneTimeout(t *testing.T) {
 		if call.Method == wire.MethodListDenials {
 			return call.Send(codec.Marshal(wire.HoldingsPage{Holdings: []wire.Holding{{ID: denied.ID, Shards: committee.NewFullSet(4)}}}))
 		}
-		return call.Send(codec.Marshal(wire.RecordPage{Records: []blob.Record{live, denied}, IsLast: true, IsSynced: true, AnswerCount: 1}))
+		return call.Send(codec.Marshal(wire.RecordPage{Records: []blob.Record{live, denied}, AnswerCount: 1}))
 	}
 	ignoreCall := func(ctx context.Context, _ *rpc.Call) error {
 		<-ctx.Done()

@@ -19,7 +19,7 @@ import (
 func TestListingContinuesWithTheOwnersOfANewerEpoch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		params := blob.Params{ShardCount: 4, PartitionCount: 256, StripeSize: 1 << 10}
-		cluster := committeetest.New(t, params, 4, func(draft *committee.Draft) { draft.Format, draft.ConfirmedFormat = 1, 1 })
+		cluster := committeetest.New(t, params, 4)
 		first := cluster.Committee
 		second := cluster.AdvanceEpoch(committeetest.MoveShards("n4", 0), committeetest.MoveShards("n5", 1))
 		var expected []blob.Record
@@ -33,9 +33,11 @@ func TestListingContinuesWithTheOwnersOfANewerEpoch(t *testing.T) {
 				if err := codec.Unmarshal(call.Header, &request); err != nil {
 					return err
 				}
-				page := wire.RecordPage{IsLast: true, IsSynced: !current.Load().GetOwnedShards(node, request.Partition).IsEmpty()}
-				if page.IsSynced {
-					page.Records = expected[request.Partition:][:1]
+				partition, page := request.Queries[0].Partition, wire.RecordPage{AnswerCount: 1}
+				if current.Load().GetOwnedShards(node, partition).IsEmpty() {
+					page.Unsynced = committee.NewShardSet(partition)
+				} else {
+					page.Records = expected[partition:][:1]
 				}
 				return call.Send(codec.Marshal(page))
 			}

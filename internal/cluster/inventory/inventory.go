@@ -3,7 +3,6 @@ package inventory
 
 import (
 	"context"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"runtime"
@@ -15,7 +14,6 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/blob/merkle"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/node/store"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -115,8 +113,6 @@ type mergedIndex struct {
 	mutex        sync.Mutex
 	index        merkle.MemoryIndex
 	syncedShards committee.ShardSet
-	// bucketDigests is those of index, in format 1.
-	bucketDigests [store.BucketCount * store.DigestSize]byte
 }
 
 // mergeQuorum is mergeOwners, but asks the nodes that have failed again before it gives up. They may have restarted.
@@ -177,9 +173,6 @@ func (m *mergedIndex) mergeOwners(ctx context.Context) error {
 }
 
 func (m *mergedIndex) mergeNode(ctx context.Context, member committee.Member) (isSynced bool, _ error) {
-	if m.committee.GetFormat() < committee.ReferenceFormat {
-		return m.mergeBuckets(ctx, member)
-	}
 	comparison := merkle.NewComparison(&m.index, m.partition)
 	var page wire.RecordPage
 	for isSynced = true; ; isSynced = isSynced && page.Unsynced.IsEmpty() {
@@ -188,7 +181,7 @@ func (m *mergedIndex) mergeNode(ctx context.Context, member committee.Member) (i
 		if m.mutex.Unlock(); len(queries) == 0 {
 			return isSynced, err
 		}
-		if page, err = m.mergePage(ctx, member, wire.ListRequest{Queries: queries}, nil); err != nil {
+		if page, err = m.mergePage(ctx, member, wire.ListRequest{Queries: queries}); err != nil {
 			return false, err
 		}
 		m.mutex.Lock()
@@ -199,37 +192,14 @@ func (m *mergedIndex) mergeNode(ctx context.Context, member committee.Member) (i
 	}
 }
 
-// mergeBuckets is mergeNode in format 1.
-func (m *mergedIndex) mergeBuckets(ctx context.Context, member committee.Member) (isSynced bool, _ error) {
-	m.mutex.Lock()
-	digests := m.bucketDigests
-	m.mutex.Unlock()
-	request := wire.ListRequest{Partition: m.partition}
-	isSynced = true
-	for range maxPageCount {
-		page, err := m.mergePage(ctx, member, request, digests[:])
-		if isSynced = isSynced && page.IsSynced; err != nil || page.IsLast {
-			return isSynced, err
-		}
-		if len(page.Records) == 0 {
-			break
-		}
-		request.SetCursor(page.Records[len(page.Records)-1])
-	}
-	return false, errors.New("its listing does not end")
-}
-
 // mergePage sends request, and merges the records of the reply.
-func (m *mergedIndex) mergePage(
-	ctx context.Context, member committee.Member, request wire.ListRequest, payload []byte,
-) (page wire.RecordPage, _ error) {
+func (m *mergedIndex) mergePage(ctx context.Context, member committee.Member, request wire.ListRequest) (page wire.RecordPage, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	part, err := m.endpoint.Call(ctx, wire.GetTarget(member), rpc.Request{
-		Method:  wire.MethodListRecords,
-		Class:   rpc.ClassRepair,
-		Header:  codec.Marshal(request),
-		Payload: [][]byte{payload},
+		Method: wire.MethodListRecords,
+		Class:  rpc.ClassRepair,
+		Header: codec.Marshal(request),
 	})
 	if err != nil {
 		return page, err
@@ -257,12 +227,7 @@ func (m *mergedIndex) mergeRecords(records []blob.Record) error {
 		return err
 	}
 	for _, record := range newer {
-		if replaced, isKept := m.index.MergeRecord(record); isKept {
-			// An absent record has a zero signature, which leaves the digest unchanged.
-			digest := m.bucketDigests[store.GetBucket(record.ID)*store.DigestSize:][:store.DigestSize]
-			subtle.XORBytes(digest, digest, replaced.Signature[:])
-			subtle.XORBytes(digest, digest, record.Signature[:])
-		}
+		m.index.MergeRecord(record)
 	}
 	return nil
 }

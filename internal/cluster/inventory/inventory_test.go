@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -58,22 +57,13 @@ func listRecords(
 }
 
 func TestListingMergesAQuorumOfSyncedIndexes(t *testing.T) {
-	for format := 1; format <= committee.LatestFormat; format++ {
-		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { checkListing(t, format) })
-	}
-}
-
-// checkListing uses pages that have the fields of every format.
-func checkListing(t *testing.T, format int) {
 	params := blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: 1 << 10}
-	cluster := committeetest.New(t, params, 4, func(draft *committee.Draft) {
-		draft.Format, draft.ConfirmedFormat = format, format
-	})
+	cluster := committeetest.New(t, params, 4)
 	newRecord := func(firstByte byte, generation uint32) blob.Record {
 		return cluster.SignRecord(blob.Record{ID: blob.ID{firstByte}, Generation: generation, ExpiresAt: blob.NoExpiry})
 	}
 	newPage := func(records ...blob.Record) wire.RecordPage {
-		return wire.RecordPage{Records: records, IsLast: true, IsSynced: true, AnswerCount: 1}
+		return wire.RecordPage{Records: records, AnswerCount: 1}
 	}
 	deleted, tombstone, other := newRecord(1, 0), newRecord(1, 1), newRecord(2, 0)
 	forged := other
@@ -84,11 +74,11 @@ func checkListing(t *testing.T, format int) {
 	require.Equal(t, []blob.Record{tombstone, other}, records)
 
 	for name, thirdPage := range map[string]wire.RecordPage{
-		"not synced": {IsLast: true, AnswerCount: 1, Unsynced: committee.NewShardSet(0)},
+		"not synced": {AnswerCount: 1, Unsynced: committee.NewShardSet(0)},
 		"forged":     newPage(forged),
 		"endless": {
-			IsSynced: true, AnswerCount: 1,
-			Branches: []merkle.Branch{{Children: slices.Repeat([]blob.Hash{{1}}, merkle.ChildCount)}},
+			AnswerCount: 1,
+			Branches:    []merkle.Branch{{Children: slices.Repeat([]blob.Hash{{1}}, merkle.ChildCount)}},
 		},
 	} {
 		_, err := listRecords(t, cluster, newPage(other), newPage(other), thirdPage)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
@@ -26,7 +25,7 @@ func runRollingRestartTest(
 ) {
 	synctest.Test(t, func(t *testing.T) {
 		params := blob.Params{ShardCount: 4, PartitionCount: 256, StripeSize: 1 << 10}
-		cluster := committeetest.New(t, params, 4, func(draft *committee.Draft) { draft.Format, draft.ConfirmedFormat = 1, 1 })
+		cluster := committeetest.New(t, params, 4)
 		network, stoppedIndex := rpctest.NewNetwork(1), &atomic.Int64{}
 		for index, member := range cluster.Committee.Members {
 			host := network.NewHost(identity.Peer{Role: identity.RoleNode, ID: string(member.ID)})
@@ -43,8 +42,8 @@ func runRollingRestartTest(
 					case call.Method != wire.MethodListRecords || codec.Unmarshal(call.Header, &request) != nil:
 						return newOwnerHandler(cluster.Committee, member.ID, blob.ID{1})(ctx, call)
 					}
-					record := cluster.SignRecord(blob.Record{ID: blob.ID{byte(request.Partition)}, ExpiresAt: blob.NoExpiry})
-					return call.Send(codec.Marshal(wire.RecordPage{Records: []blob.Record{record}, IsLast: true, IsSynced: true}))
+					record := cluster.SignRecord(blob.Record{ID: blob.ID{byte(request.Queries[0].Partition)}, ExpiresAt: blob.NoExpiry})
+					return call.Send(codec.Marshal(wire.RecordPage{Records: []blob.Record{record}, AnswerCount: 1}))
 				})
 			}()
 		}

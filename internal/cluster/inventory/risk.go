@@ -99,9 +99,6 @@ func (s *RiskSurvey) VisitBlobs(ctx context.Context, visit func(blob.ID, ShardCo
 		if err != nil {
 			return fmt.Errorf("the listing is incomplete: %w during each of %d surveys of partition %d", err, maxSurveyAttemptCount, partition)
 		}
-		if err := s.checkHolderFormats(); err != nil {
-			return err
-		}
 		if !risk.hasSyncedIndex {
 			s.UnlistedPartitionCount++
 		}
@@ -109,17 +106,6 @@ func (s *RiskSurvey) VisitBlobs(ctx context.Context, visit func(blob.ID, ShardCo
 			if err := visit(id, risk.shardCounts[id]); err != nil {
 				return err
 			}
-		}
-	}
-	return nil
-}
-
-// checkHolderFormats returns an error if a failed node runs a program of format 1, which serves its pairs but cannot list them.
-func (s *RiskSurvey) checkHolderFormats() error {
-	for _, node := range slices.Sorted(maps.Keys(s.FailedNodes)) {
-		remote, isRemote := errors.AsType[*rpc.RemoteError](s.FailedNodes[node])
-		if isRemote && remote.Message == fmt.Sprintf("unknown method %d", wire.MethodListHoldings) {
-			return fmt.Errorf("the listing is incomplete: upgrade node %s, whose release cannot list its shards", node)
 		}
 	}
 	return nil

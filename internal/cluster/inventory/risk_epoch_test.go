@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 
@@ -49,21 +48,6 @@ func TestSurveyAsksTheOwnersOfANewerEpoch(t *testing.T) {
 		}))
 		require.Equal(t, map[blob.ID]ShardCounts{id: {Served: 4}}, shardCounts)
 		require.Empty(t, survey.FailedNodes)
-	})
-}
-
-func TestSurveyFailsIfAHolderRunsFormat1(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		current := committeetest.New(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: 1 << 10}, 4).Committee
-		endpoint := serveMembers(t, current, func(node committee.NodeID) rpc.Handler {
-			if node == "n0" {
-				return newOwnerHandler(current, node, blob.ID{1})
-			}
-			return func(_ context.Context, call *rpc.Call) error { return fmt.Errorf("unknown method %d", call.Method) }
-		})
-		survey := RiskSurvey{Endpoint: endpoint, Committee: current, MinShardCount: 3}
-		err := survey.VisitBlobs(t.Context(), func(id blob.ID, _ ShardCounts) error { return fmt.Errorf("blob %s is listed", id) })
-		require.ErrorContains(t, err, "upgrade node n1")
 	})
 }
 

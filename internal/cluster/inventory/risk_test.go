@@ -21,7 +21,7 @@ import (
 func newHolderHandler(shard int, records []blob.Record) rpc.Handler {
 	return func(_ context.Context, call *rpc.Call) error {
 		if call.Method == wire.MethodListRecords {
-			return call.Send(codec.Marshal(wire.RecordPage{Records: records, IsLast: true, IsSynced: true, AnswerCount: 1}))
+			return call.Send(codec.Marshal(wire.RecordPage{Records: records, AnswerCount: 1}))
 		}
 		var request wire.HoldingsRequest
 		if err := codec.Unmarshal(call.Header, &request); err != nil {

@@ -55,6 +55,7 @@ func TestMembersStartWithATornLastRecord(t *testing.T) {
 // serveConstantStatus replaces a stopped member by one that answers surveys with status and makes no progress,
 // as with a hung disk or without outgoing connections.
 func (m *testMember) serveConstantStatus(status memberStatus) {
+	status.Membership = m.getMembership()
 	listener, err := net.Listen("tcp", m.getAPIAddress())
 	require.NoError(m.t, err)
 	server := &http.Server{
@@ -64,6 +65,8 @@ func (m *testMember) serveConstantStatus(status memberStatus) {
 	go func() { _ = server.ServeTLS(listener, "", "") }()
 	m.stop = func() { server.Close() }
 }
+
+func (m *testMember) getMembership() string { return (&Store{config: m.config}).getInitialCluster() }
 
 func TestMajorityElectsALeaderBesideAStalledMember(t *testing.T) {
 	t.Parallel()
@@ -122,7 +125,7 @@ func TestFounderStaysInAGenerationThatElectsDuringItsSurvey(t *testing.T) {
 				if !founder.store.getStatus().IsEmpty {
 					store.ServeHTTP(w, r)
 				} else {
-					_ = json.NewEncoder(w).Encode(memberStatus{IsEmpty: true, UsesSeeds: true})
+					_ = json.NewEncoder(w).Encode(memberStatus{IsEmpty: true, UsesSeeds: true, Membership: member.getMembership()})
 				}
 			})
 		}
@@ -140,7 +143,9 @@ func TestSurveyReachesAPeerWhoseHandshakeExceedsItsTimeout(t *testing.T) {
 	members := createMembers(t, 2)
 	tlsConfig := members[1].config.Identity.GetServerTLSConfig()
 	server := &http.Server{
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(memberStatus{}) }),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(memberStatus{UsesSeeds: true, Membership: members[1].getMembership()})
+		}),
 		TLSConfig: &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 			time.Sleep(surveyTimeout * 3 / 2)
 			return tlsConfig, nil

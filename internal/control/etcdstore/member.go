@@ -29,9 +29,6 @@ const (
 	rejoinDelay = 3 * time.Second
 	// resetDelay is how long an election must be impossible before a member leaves its generation.
 	resetDelay = 10 * time.Second
-	// singleReleaseTimeout is how long a reachable majority of one release may lack a leader before one of its members
-	// counts as hung. It must end before resetDelay does on a member of an earlier release.
-	singleReleaseTimeout = 4 * time.Second
 	// foundingTimeout is how long a majority without logs waits for a reachable member to convert its log, or to found a generation.
 	foundingTimeout = 10 * time.Second
 	// soleLogTimeout replaces foundingTimeout for a log whose state may be in no seed, because disks were lost.
@@ -87,15 +84,9 @@ func (s *Store) Run(ctx context.Context) error {
 func (s *Store) selectGeneration(ctx context.Context) (string, error) {
 	members := s.surveyMembers(ctx)
 	_, s.isRejoining = members.findLeader()
-	// Each wait restarts unless its own outcome repeats.
-	waitStartTime, electionWaitStartTime := cmp.Or(s.foundingWaitStartTime, time.Now()), cmp.Or(s.electionWaitStartTime, time.Now())
-	s.foundingWaitStartTime, s.electionWaitStartTime = time.Time{}, time.Time{}
-	for _, other := range members.mismatched {
-		s.mismatchLog.Do(func() {
-			s.config.Logger.Warn("another controller has other --peer addresses, and the two cannot form a quorum",
-				"controller", other.member.ID, "its_addresses", other.Membership, "own_addresses", s.getMembership())
-		})
-	}
+	// The wait restarts unless its outcome repeats.
+	waitStartTime := cmp.Or(s.foundingWaitStartTime, time.Now())
+	s.foundingWaitStartTime = time.Time{}
 	if leader, found := members.findLeader(); found {
 		if time.Now().Before(s.rejoinTime) {
 			return "", nil
@@ -113,18 +104,11 @@ func (s *Store) selectGeneration(ctx context.Context) (string, error) {
 	switch generation := s.readGeneration(); {
 	case !members.hasReachableMajority():
 		return "", nil
-	case generation != "" && len(s.config.Members) > 1 && !members.hasResumingMember(generation):
+	case generation != "" && len(s.config.Members) > 1:
 		return "", s.convertLogToSeed(ctx, generation)
 	case generation != "":
 		return generation, nil
 	case !members.canBootstrap():
-		// Without a seed the disk was lost, and an absent member may hold entries that this one has acknowledged.
-		if resuming, found := members.findMemberAwaitingVotes(); found && s.seed.Load().Value != nil {
-			if members.needsMixedMajority() || time.Since(electionWaitStartTime) > singleReleaseTimeout {
-				return resuming.Generation, s.discardLog()
-			}
-			s.electionWaitStartTime = electionWaitStartTime
-		}
 		return "", nil
 	}
 	if founder, found := members.findFounder(); found {

@@ -43,24 +43,25 @@ type memberStatus struct {
 	// IsEmpty is set if the member has no log, or knows of no election in its generation.
 	IsEmpty bool   `json:"is_empty"`
 	Version string `json:"version"`
-	// Format is the highest format that the program supports. Zero means 1.
+	// Format is the highest format that the program supports.
 	Format int `json:"format"`
-	// Membership is the result of getMembership. A program of format 1 sends none.
+	// Membership is the result of getMembership.
 	Membership string `json:"membership"`
 	// CallerCount is the number of nodes and gateways that have recently reached the member.
 	CallerCount int `json:"caller_count"`
 	// Callers lists those processes. Only a follower sends it.
 	Callers []identity.Peer `json:"callers,omitempty"`
-	// SeedPosition is that of the member's seed. An earlier release has no seeds, and does not send UsesSeeds.
+	// SeedPosition is that of the member's seed.
 	SeedPosition logPosition `json:"seed_position,omitzero"`
-	UsesSeeds    bool        `json:"uses_seeds"`
+	// UsesSeeds is false only for a program older than 81d8f49, which would resume its log. It is no part of a quorum.
+	UsesSeeds bool `json:"uses_seeds"`
 }
 
 // survey holds the status of the reachable members, this one included, in the configured order.
 type survey struct {
 	statuses    []memberStatus
 	memberCount int
-	// mismatched holds the reachable members that are configured with other Raft addresses. They are not in statuses.
+	// mismatched holds the reachable members that have other Raft addresses or an unsupported version. They are not in statuses.
 	mismatched []memberStatus
 	// hasSlowMember means that a call has timed out to a member that has been silent for less than monitorTimeout.
 	hasSlowMember bool
@@ -82,35 +83,6 @@ func (s survey) findLatestSeed() memberStatus {
 	return slices.MaxFunc(s.statuses, func(a, b memberStatus) int { return comparePositions(a.SeedPosition, b.SeedPosition) })
 }
 
-// needsMixedMajority reports whether neither the members with seeds nor those of an earlier release with a log are a majority.
-func (s survey) needsMixedMajority() bool {
-	upgradedCount, resumingCount := 0, 0
-	for _, status := range s.statuses {
-		if status.UsesSeeds {
-			upgradedCount++
-		} else if !status.IsEmpty {
-			resumingCount++
-		}
-	}
-	return max(upgradedCount, resumingCount) <= s.memberCount/2
-}
-
-// hasResumingMember reports whether a majority needs a member of an earlier release that may have a log of generation.
-// It resumes that log, and would wait for votes that members with a seed never give.
-func (s survey) hasResumingMember(generation string) bool {
-	return s.needsMixedMajority() && slices.ContainsFunc(s.statuses, func(status memberStatus) bool {
-		return !status.UsesSeeds && !status.IsEmpty && (status.Generation == generation || status.Generation == "")
-	})
-}
-
-// findMemberAwaitingVotes returns a member of an earlier release that runs without a leader. While a member
-// is absent or hung it joins no new generation, so the others must join its own if a majority needs it.
-func (s survey) findMemberAwaitingVotes() (memberStatus, bool) {
-	return s.findMember(func(status memberStatus) bool {
-		return !status.UsesSeeds && !status.IsEmpty && !status.HasLeader && status.Generation != ""
-	})
-}
-
 func (s survey) hasReachableMajority() bool { return len(s.statuses) > s.memberCount/2 }
 
 // hasRunningMajority reports whether a majority is reachable and runs in generation.
@@ -128,7 +100,7 @@ func (s survey) countEmptyMembers() (emptyCount int) {
 	return emptyCount
 }
 
-// canBootstrap reports whether a majority is empty, and the members with other addresses have no leader.
+// canBootstrap reports whether a majority is empty, and the mismatched members have no leader.
 func (s survey) canBootstrap() bool {
 	hasOtherLeader := slices.ContainsFunc(s.mismatched, func(status memberStatus) bool { return status.HasLeader })
 	return s.countEmptyMembers() > s.memberCount/2 && !hasOtherLeader
@@ -139,7 +111,7 @@ func (s survey) findFounder() (memberStatus, bool) {
 	latestNumber := s.findLatestSeed().SeedPosition.GenerationNumber
 	return s.findMember(func(founder memberStatus) bool {
 		_, hasElection := s.findMember(func(status memberStatus) bool { return status.Generation == founder.Generation && !status.IsEmpty })
-		return founder.Generation != "" && !hasElection && (!founder.UsesSeeds || parseGenerationNumber(founder.Generation) > latestNumber)
+		return founder.Generation != "" && !hasElection && parseGenerationNumber(founder.Generation) > latestNumber
 	})
 }
 
@@ -217,9 +189,21 @@ func (s *Store) surveyMembers(ctx context.Context) survey {
 	group.Wait()
 	result := survey{memberCount: len(s.config.Members), hasSlowMember: hasSlowMember.Load()}
 	for _, status := range statuses {
-		if status.Membership != "" && status.Membership != s.getMembership() {
+		switch {
+		case status.member.ID == "":
+		case !status.UsesSeeds:
+			s.unsupportedLog.Do(func() {
+				s.config.Logger.Error("another controller is older than 81d8f49, and cannot form a quorum with this one: replace it",
+					"controller", status.member.ID, "its_version", status.Version)
+			})
 			result.mismatched = append(result.mismatched, status)
-		} else if status.member.ID != "" {
+		case status.Membership != s.getMembership():
+			s.mismatchLog.Do(func() {
+				s.config.Logger.Warn("another controller has other --peer addresses, and the two cannot form a quorum",
+					"controller", status.member.ID, "its_addresses", status.Membership, "own_addresses", s.getMembership())
+			})
+			result.mismatched = append(result.mismatched, status)
+		default:
 			result.statuses = append(result.statuses, status)
 		}
 	}

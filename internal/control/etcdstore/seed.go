@@ -52,7 +52,7 @@ func newGeneration(latest logPosition) string {
 	return fmt.Sprintf("%d-%s", max(latest.GenerationNumber+1, uint64(max(0, time.Now().Unix()))), rand.Text())
 }
 
-// parseGenerationNumber returns 0 for a generation of an earlier release, which has no number.
+// parseGenerationNumber returns 0 for a generation without a number, which a stored log of 6a2f228 or 40aec3d has.
 func parseGenerationNumber(generation string) uint64 {
 	prefix, _, _ := strings.Cut(generation, "-")
 	number, _ := strconv.ParseUint(prefix, 10, 64)

@@ -63,10 +63,11 @@ type Store struct {
 	// running is nil while the member is stopped.
 	running atomic.Pointer[runningMember]
 	// seed is the content of the seed file. It is in memory so that a member with a hung disk can serve it.
-	seed         atomic.Pointer[seed]
-	mismatchLog  rate.Sometimes
-	callers      CallerSource
-	yieldBackoff yieldBackoff
+	seed           atomic.Pointer[seed]
+	mismatchLog    rate.Sometimes
+	unsupportedLog rate.Sometimes
+	callers        CallerSource
+	yieldBackoff   yieldBackoff
 	// silenceStartTimes maps a Member to the time.Time of the first of its consecutive failed surveys.
 	silenceStartTimes sync.Map
 	// rejoinTime is the earliest time at which the member may depose a leader in order to rejoin.
@@ -75,8 +76,6 @@ type Store struct {
 	isRejoining bool
 	// foundingWaitStartTime is when the member began to wait for another one to found a generation, or zero.
 	foundingWaitStartTime time.Time
-	// electionWaitStartTime is when the current wait for singleReleaseTimeout began, or zero.
-	electionWaitStartTime time.Time
 }
 
 type runningMember struct {
@@ -112,7 +111,8 @@ func New(config Config) (*Store, error) {
 	}
 	s := &Store{
 		config: config, self: self, client: &http.Client{Transport: transport},
-		mismatchLog: rate.Sometimes{Interval: time.Minute}, callers: emptyCallerSource{},
+		mismatchLog: rate.Sometimes{Interval: time.Minute}, unsupportedLog: rate.Sometimes{Interval: time.Minute},
+		callers: emptyCallerSource{},
 	}
 	s.seed.Store(new(s.readSeed()))
 	return s, nil

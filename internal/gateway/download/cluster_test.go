@@ -259,7 +259,6 @@ func (n *mockNode) handleRead(ctx context.Context, call *rpc.Call, b behavior) e
 	status := wire.ReadStatus{Stamp: wire.Stamp{Epoch: b.committee.Epoch}, IsFresh: !b.isStale}
 	isLive := b.record != nil && b.record.IsLive(time.Now())
 	switch {
-	case b.committee.GetFormat() < committee.ReferenceFormat:
 	case isLive:
 		status.State, status.LiveUntil = wire.StatePublic, b.record.ExpiresAt
 	case b.isUnsynced:
@@ -268,7 +267,7 @@ func (n *mockNode) handleRead(ctx context.Context, call *rpc.Call, b behavior) e
 		status.State = wire.StateNone
 	}
 	isForged := b.record != nil && b.record.Signature == [64]byte{}
-	if request.WithRecord && (isLive || isForged) || !isLive && status.State == wire.StateUnreported {
+	if request.WithRecord && (isLive || isForged) {
 		status.Record = b.record
 	}
 	for _, mask := range request.Masks {

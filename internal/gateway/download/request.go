@@ -124,7 +124,7 @@ func (f *fetch) sendRequest(chosen assignment, withContent bool) {
 		WithRecord: r.withRecord, WithProof: r.withProof,
 	}
 	r.committee = f.placement.committee
-	f.check.PrepareRequest(r.committee, &header)
+	f.check.PrepareRequest(&header)
 	r.call = f.downloader.config.Client.Endpoint.Start(wire.GetTarget(target.member), rpc.Request{
 		Method: wire.MethodRead, Class: class, Priority: f.StartTime.UnixNano(), Header: codec.Marshal(header),
 	}, r)
@@ -178,9 +178,7 @@ func (f *fetch) handleStatus(r *request, status *wire.ReadStatus, part rpc.Part)
 	if !status.IsFresh || status.State == wire.StateUnknown || status.State == wire.StateNone {
 		f.markAsked(r.peer.node) // Asking again would add nothing.
 	}
-	return f.check.AddStatus(r.committee, liveness.Status{
-		ReadStatus: status, Sender: r.peer.member.ID, Shards: r.peer.held, WithRecord: r.withRecord,
-	}, f.downloader.config.Now())
+	return f.check.AddStatus(r.committee, liveness.Status{ReadStatus: status, Sender: r.peer.member.ID, Shards: r.peer.held})
 }
 
 func (f *fetch) handleSliver(r *request, header wire.SliverHeader, part rpc.Part) error {

@@ -30,8 +30,7 @@ func (f *fetch) sendStatusRequests() bool {
 	missingCount := f.check.CountMissingShards(f.layout.Params, awaited)
 	needsStatus := !isAllowed && missingCount > 0
 	if !needsRecord && !needsProof && !needsStatus {
-		// Enough claims can still fail to decide: those of format 1 on a record that has expired by this clock.
-		return isAllowed || !awaited.IsEmpty() || missingCount > 0
+		return isAllowed || !awaited.IsEmpty()
 	}
 	sentCount := 0
 	for _, candidate := range f.downloader.newSelector(f.placement, f.now, rpc.ClassControl, nil).rankHolders() {

@@ -2,7 +2,6 @@ package liveness
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
@@ -13,8 +12,6 @@ type claim struct {
 	shards    committee.ShardSet
 	liveUntil int64
 	isPrivate bool
-	// isUndated marks the claim of a node of format 1, which has no liveUntil.
-	isUndated bool
 }
 
 // claimSet has one claim per distinct statement, so normally one.
@@ -23,7 +20,7 @@ type claimSet []claim
 func (s *claimSet) addClaim(added claim) {
 	for index := range *s {
 		known := &(*s)[index]
-		if known.liveUntil == added.liveUntil && known.isPrivate == added.isPrivate && known.isUndated == added.isUndated {
+		if known.liveUntil == added.liveUntil && known.isPrivate == added.isPrivate {
 			known.shards = known.shards.Union(added.shards)
 			return
 		}
@@ -36,15 +33,9 @@ func (s *claimSet) addClaim(added claim) {
 func (s claimSet) findSupport(record *blob.Record) (shards committee.ShardSet, weakest claim) {
 	weakest.liveUntil = blob.NoExpiry
 	for _, known := range s {
-		if record != nil && known.isUndated {
-			known.liveUntil = record.ExpiresAt
-		}
 		if record == nil || known.liveUntil >= record.ExpiresAt && (!known.isPrivate || record.IsPrivate()) {
 			shards = shards.Union(known.shards)
-			weakest = claim{
-				liveUntil: min(weakest.liveUntil, known.liveUntil),
-				isPrivate: weakest.isPrivate || known.isPrivate, isUndated: weakest.isUndated || known.isUndated,
-			}
+			weakest = claim{liveUntil: min(weakest.liveUntil, known.liveUntil), isPrivate: weakest.isPrivate || known.isPrivate}
 		}
 	}
 	return shards, weakest
@@ -53,7 +44,7 @@ func (s claimSet) findSupport(record *blob.Record) (shards committee.ShardSet, w
 // findUnexpired returns the shards whose claim shows that their clock is before expiresAt.
 func (s claimSet) findUnexpired(expiresAt int64) (shards committee.ShardSet) {
 	for _, known := range s {
-		if !known.isUndated && known.liveUntil <= expiresAt {
+		if known.liveUntil <= expiresAt {
 			shards = shards.Union(known.shards)
 		}
 	}
@@ -61,13 +52,10 @@ func (s claimSet) findUnexpired(expiresAt int64) (shards committee.ShardSet) {
 }
 
 // decide allows serving the blob under record if f+1 shards support that. One of them is honest, and has every
-// tombstone older than wire.FreshnessWindow. Its clock decides on expiry, unless its claim is undated.
-func (s claimSet) decide(params blob.Params, record *blob.Record, now time.Time) (Result, bool) {
+// tombstone older than wire.FreshnessWindow. Its clock decides on expiry.
+func (s claimSet) decide(params blob.Params, record *blob.Record) (Result, bool) {
 	shards, weakest := s.findSupport(record)
 	if shards.Count() < params.GetDecodeThreshold() {
-		return Result{}, false
-	}
-	if weakest.isUndated && record.IsExpired(now) {
 		return Result{}, false
 	}
 	return Result{Record: *record, ExpiresAt: weakest.liveUntil, IsPrivate: weakest.isPrivate}, true

@@ -60,8 +60,7 @@ type Check struct {
 	mostAbsent  committee.ShardSet
 	// denying is the owners' shards that answered wire.StateNone, in any epoch and with any digest.
 	denying committee.ShardSet
-	// isDisputed means that only votes can say more: a node of format 1 has no live record, or the claims, which name
-	// no reference, may rest on one in deletions.
+	// isDisputed means that only votes can say more: the claims, which name no reference, may rest on one in deletions.
 	isDisputed bool
 	// hasUnreadyOwner means that an owner has answered wire.StateUnknown. Only a lookup asks it again.
 	hasUnreadyOwner bool
@@ -82,11 +81,8 @@ func NewCheck(id blob.ID, audience string, known *blob.Record, deletions *Deleti
 }
 
 // PrepareRequest sets the fields of request that the check needs.
-func (c *Check) PrepareRequest(current *committee.Committee, request *wire.ReadRequest) {
-	request.WithState, request.IsAllowed = true, c.isAllowed
-	if current.GetFormat() >= committee.ReferenceFormat {
-		request.Audience = c.audience
-	}
+func (c *Check) PrepareRequest(request *wire.ReadRequest) {
+	request.WithState, request.IsAllowed, request.Audience = true, c.isAllowed, c.audience
 }
 
 // GetRecord returns a verified record of the blob, or nil. Its size and metadata hash never change afterwards. It
@@ -130,32 +126,23 @@ type Status struct {
 	Sender committee.NodeID
 	// Shards are those that the sender owns or is a source of.
 	Shards committee.ShardSet
-	// WithRecord says that the sender was asked for the record.
-	WithRecord bool
 }
 
-// AddStatus counts the status for a request that was prepared under current, with now as the gateway's clock. It returns
-// an error if the record is forged.
-func (c *Check) AddStatus(current *committee.Committee, status Status, now time.Time) error {
-	if record := status.Record; record != nil && status.State != wire.StateUnreported && !record.IsVisibleTo(c.audience) {
+// AddStatus counts the status for a request that was prepared under current. It returns an error if the record is forged.
+func (c *Check) AddStatus(current *committee.Committee, status Status) error {
+	if record := status.Record; record != nil && !record.IsVisibleTo(c.audience) {
 		return fmt.Errorf("record of blob %s has generation %d, which the audience cannot read", record.ID, record.Generation)
 	}
 	if isTrusted, err := c.addRecord(current, status); !isTrusted {
 		return err
 	}
 	stated := claim{shards: status.Shards, liveUntil: status.LiveUntil, isPrivate: status.State == wire.StatePrivate}
-	isLive := status.State.IsLive()
 	switch {
 	case status.State == wire.StateNone:
 		c.addAbsence(current, status)
 	case status.State == wire.StateUnknown && !c.getOwnedShards(current, status.Sender).IsEmpty():
 		c.hasUnreadyOwner = true
-	case status.State == wire.StateUnreported && current.GetFormat() < committee.ReferenceFormat:
-		// Such a node sends a record that is not live unasked, so it knows no earlier expiry than now.
-		isLive = status.Record == nil && !status.WithRecord || status.Record != nil && status.Record.IsLive(now)
-		stated.isUndated, c.isDisputed = true, c.isDisputed || !isLive
-	}
-	if isLive {
+	case status.State.IsLive():
 		c.allClaims.addClaim(stated)
 		if c.live = c.live.Union(status.Shards); status.IsFresh {
 			c.claims.addClaim(stated)
@@ -163,7 +150,7 @@ func (c *Check) AddStatus(current *committee.Committee, status Status, now time.
 	}
 	c.publishStatuses()
 	if c.record != nil && !c.isAllowed {
-		if result, isSupported := c.claims.decide(current.Params, c.record, now); c.deletions == nil {
+		if result, isSupported := c.claims.decide(current.Params, c.record); c.deletions == nil {
 			c.result, c.isAllowed = result, isSupported
 		} else if isSupported {
 			c.isDisputed = true
@@ -217,7 +204,6 @@ func (c *Check) getOwnedShards(current *committee.Committee, node committee.Node
 func (c *Check) addAbsence(current *committee.Committee, status Status) {
 	owned := c.getOwnedShards(current, status.Sender)
 	c.denying = c.denying.Union(owned)
-	// The request had no audience if the committee had format 1, but then an answer from its epoch needs none.
 	if status.Epoch != current.Epoch || c.absentEpoch != 0 && c.absentEpoch != current.Epoch {
 		return
 	}

@@ -2,7 +2,6 @@ package liveness
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,7 +20,7 @@ func runCheck(t *testing.T, cluster *committeetest.Cluster, audience string, sta
 		status.Epoch += cluster.Committee.Epoch
 		require.NoError(t, check.AddStatus(cluster.Committee, Status{
 			ReadStatus: &status, Sender: committeetest.GetNodeID(shard), Shards: committee.NewShardSet(shard),
-		}, time.UnixMilli(0)))
+		}))
 	}
 	return check
 }
@@ -41,7 +40,7 @@ func TestReadNeedsFreshShardsThatSupportTheRecord(t *testing.T) {
 		"one shard":           {[]wire.ReadStatus{first}, nil},
 		"no record":           {[]wire.ReadStatus{newStatus(wire.StatePublic, 100, nil), newStatus(wire.StatePublic, 100, nil)}, nil},
 		"stale shard":         {[]wire.ReadStatus{first, {State: wire.StatePublic, LiveUntil: 100}}, nil},
-		"shard of format 1":   {[]wire.ReadStatus{first, {IsFresh: true}}, nil},
+		"unreported state":    {[]wire.ReadStatus{first, {IsFresh: true}}, nil},
 		"narrower visibility": {[]wire.ReadStatus{first, newStatus(wire.StatePrivate, 100, nil)}, nil},
 		"another reference":   {[]wire.ReadStatus{first, newStatus(wire.StatePublic, 200, nil)}, &Result{*public, 100, false}},
 		"false early expiry": {
@@ -60,7 +59,7 @@ func TestReadNeedsFreshShardsThatSupportTheRecord(t *testing.T) {
 	}
 	check := NewCheck(blob.ID{}, "b", private, nil)
 	require.Nil(t, check.GetRecord())
-	require.Error(t, check.AddStatus(cluster.Committee, Status{ReadStatus: new(newStatus(wire.StatePublic, 100, private))}, time.Time{}))
+	require.Error(t, check.AddStatus(cluster.Committee, Status{ReadStatus: new(newStatus(wire.StatePublic, 100, private))}))
 }
 
 func TestStatusesProveAbsenceOnlyWithOneEpochAndDigest(t *testing.T) {

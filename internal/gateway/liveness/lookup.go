@@ -39,7 +39,7 @@ func decideVotes(tally *wire.Tally, id blob.ID, audience string, deletions *Dele
 		}
 	}
 	for _, record := range listVisibleRecords(tally, id, audience, deletions) {
-		result, isAllowed := claims.decide(tally.Committee.Params, record, time.Time{})
+		result, isAllowed := claims.decide(tally.Committee.Params, record)
 		if isAllowed && tally.IsAuthentic(record) && isDescriptionSupported(tally, record, audience) {
 			return result, nil
 		}

@@ -210,7 +210,7 @@ func newDeletion(target Target, fallback blob.Record) operation {
 			len(tally.ListUndecidedRecords()) > 0:
 			result.record.MetadataHash = unknownMetadataHash
 		case tally.Committee.GetFormat() < committee.ReferenceFormat:
-			// The previous release would take the tombstone for a deleted blob.
+			// In format 1, a tombstone means that the blob existed.
 			return plan{}, ErrNotFound
 		}
 		result.record.ExpiresAt = blob.NoExpiry

@@ -136,7 +136,9 @@ func (l *Liar) rewriteHeader(fault Fault, call *rpc.Call, header []byte) []byte 
 	case wire.MethodListRecords:
 		return editHeader(header, func(page *wire.RecordPage) {
 			records := page.Records
-			page.Records, page.IsSynced = nil, page.IsSynced || hidesRecords
+			if page.Records = nil; hidesRecords {
+				page.Unsynced = committee.ShardSet{}
+			}
 			for _, record := range records {
 				if rewritten := l.rewriteRecord(fault, &record); rewritten != nil {
 					page.Records = append(page.Records, *rewritten)

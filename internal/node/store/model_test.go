@@ -197,12 +197,11 @@ func (m *modelTest) readState() modelState {
 	state := modelState{records: map[blob.ID]blob.Record{}, generations: map[pairKey]uint32{}}
 	for partition := range testParams.PartitionCount {
 		var digest Digest
-		bucketDigests, recordCount, pairCounts := make([]Digest, BucketCount), 0, [2]int{}
+		recordCount, pairCounts := 0, [2]int{}
 		require.NoError(m.t, m.ScanEntries(partition, func(entry Entry) bool {
 			if entry.Record != nil {
 				state.records[entry.ID] = *entry.Record
 				digest.toggleRecord(entry.Record)
-				bucketDigests[GetBucket(entry.ID)].toggleRecord(entry.Record)
 				recordCount++
 			}
 			m.checkLocations(entry)
@@ -215,7 +214,6 @@ func (m *modelTest) readState() modelState {
 		}))
 		state.synced[partition] = m.IsSynced(partition)
 		require.Equal(m.t, digest, m.GetDigest(partition))
-		require.True(m.t, slices.Equal(bucketDigests, m.GetBucketDigests(partition)))
 		require.Equal(m.t, recordCount, m.GetRecordCount(partition))
 		require.Equal(m.t, pairCounts, [2]int{m.GetPairCount(partition, 0), m.GetPairCount(partition, 1)})
 	}

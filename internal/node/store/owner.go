@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +36,12 @@ func CheckOwner(fileSystem vfs.FS, directory, owner string) (isBound bool, err e
 		}
 	}
 	return isBound, nil
+}
+
+// HasOwner reports whether directory can be listed and is bound to any owner.
+func HasOwner(fileSystem vfs.FS, directory string) bool {
+	names, _ := fileSystem.List(directory)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, ownerPrefix) })
 }
 
 // BindDirectory durably binds directory, which CheckOwner has accepted, to owner.

@@ -132,7 +132,7 @@ func (s *Store) DropIndex(partition int) error {
 	s.mutex.Lock()
 	if shardCount == 0 {
 		s.index.dropPartition(partition)
-		state.recordCount, state.digest, state.bucketDigests, state.trie = 0, Digest{}, nil, merkle.Trie{}
+		state.recordCount, state.digest, state.trie = 0, Digest{}, merkle.Trie{}
 	}
 	s.mutex.Unlock()
 	state.updateMutex.Unlock()

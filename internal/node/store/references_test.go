@@ -62,21 +62,15 @@ func drawRecord(random *rand.Rand, id blob.ID, step int) blob.Record {
 }
 
 func (m recordModel) requireMatch(t *testing.T, s *Store, id blob.ID) {
-	var stored []blob.Record
-	require.NoError(t, s.ScanRecords(0, GetBucket(id), nil, func(record blob.Record) bool {
-		stored = append(stored, record)
-		return true
-	}))
-	require.Equal(t, m.listRecords(), stored)
+	stored, err := s.ListRecords(0, "", nil, len(m)+1)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(m.listRecords(), stored), "stored %v, expected %v", stored, m.listRecords())
 	var digest Digest
 	for index, record := range stored {
 		digest.toggleRecord(&record)
-		remainingCount := 0
-		require.NoError(t, s.ScanRecords(0, GetBucket(id), new(record.GetPosition()), func(blob.Record) bool {
-			remainingCount++
-			return true
-		}))
-		require.Equal(t, len(stored)-index-1, remainingCount)
+		remaining, err := s.ListRecords(0, "", new(record.GetPosition()), len(m))
+		require.NoError(t, err)
+		require.Len(t, remaining, len(stored)-index-1)
 	}
 	require.Equal(t, digest, s.GetDigest(0))
 	require.Equal(t, len(m), s.GetRecordCount(0))

@@ -179,37 +179,6 @@ func (s *Store) ScanEntryRange(partition int, first, last blob.ID, visit func(En
 	return errors.Join(err, s.getFailure())
 }
 
-// ScanRecords is like ScanEntries for the records of one bucket whose position is greater than after,
-// which may be nil.
-func (s *Store) ScanRecords(partition, bucket int, after *blob.Position, visit func(blob.Record) bool) error {
-	if bucket < 0 || bucket >= BucketCount {
-		return fmt.Errorf("store: bucket %d is outside [0, %d)", bucket, BucketCount)
-	}
-	partitionRange := getPartitionRange(s.config.Params, partition)
-	for firstByte := int(partitionRange.first[0]); firstByte <= int(partitionRange.last[0]); firstByte++ {
-		bounds := getPrefixRange(firstByte<<8|bucket, firstByte<<8|bucket)
-		if !partitionRange.containsID(bounds.first) || after != nil && blob.CompareIDs(after.ID, bounds.last) > 0 {
-			continue
-		}
-		if after != nil && bounds.containsID(after.ID) {
-			bounds.first = after.ID
-		}
-		var blobError error
-		completed, err := s.index.scanRange(bounds, func(entry Entry) (isAccepted bool) {
-			var afterKey *blob.RecordKey
-			if after != nil && after.ID == entry.ID {
-				afterKey = &after.Key
-			}
-			isAccepted, blobError = s.ScanBlobRecords(entry, afterKey, visit)
-			return isAccepted
-		})
-		if !completed {
-			return errors.Join(err, blobError)
-		}
-	}
-	return s.getFailure()
-}
-
 // scanPairs visits every pair of partitions until visit returns false.
 func (s *Store) scanPairs(partitions committee.ShardSet, visit func(blob.ID, Pair) bool) error {
 	for partition := range partitions.All() {

@@ -9,18 +9,12 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 )
 
-// BucketCount is the number of buckets, each with its own digest, in a partition.
-const BucketCount = 256
-
 // DigestSize is the length of a Digest in bytes.
 const DigestSize = 16
 
 // Digest summarises a set of records: the XOR of the first DigestSize bytes of their signatures. It can be
-// forged, so only the index sync of format 1 compares those of buckets and partitions.
+// forged, so from format 2 on the index sync compares tries.
 type Digest [DigestSize]byte
-
-// GetBucket returns the bucket of id within its partition.
-func GetBucket(id blob.ID) int { return int(id[1]) }
 
 func (d *Digest) toggleRecord(record *blob.Record) { d.toggleBytes(record.Signature[:]) }
 
@@ -32,11 +26,10 @@ type partitionState struct {
 	trie        merkle.Trie
 
 	// Guarded by Store.mutex.
-	recordCount   int
-	pairCounts    map[int]int        // by shard; no zero values
-	storedShards  committee.ShardSet // the keys of pairCounts
-	digest        Digest
-	bucketDigests []Digest // nil until the first record
+	recordCount  int
+	pairCounts   map[int]int        // by shard; no zero values
+	storedShards committee.ShardSet // the keys of pairCounts
+	digest       Digest
 }
 
 // countRecords adds (sign 1) or removes (sign -1) the records of entry in the statistics.
@@ -45,13 +38,9 @@ func (s *Store) countRecords(entry Entry, sign int) {
 	s.countUnacknowledged(entry, sign)
 	state := &s.partitions[s.config.Params.GetPartition(entry.ID)]
 	if entry.Record != nil {
-		if state.bucketDigests == nil {
-			state.bucketDigests = make([]Digest, BucketCount)
-		}
 		digest := entry.GetDigest()
 		state.recordCount += sign * entry.GetRecordCount()
 		state.digest.toggleBytes(digest[:])
-		state.bucketDigests[GetBucket(entry.ID)].toggleBytes(digest[:])
 	}
 }
 
@@ -74,15 +63,6 @@ func (s *Store) GetDigest(partition int) Digest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.partitions[partition].digest
-}
-
-// GetBucketDigests returns the BucketCount digests of partition.
-func (s *Store) GetBucketDigests(partition int) []Digest {
-	digests := make([]Digest, BucketCount)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	copy(digests, s.partitions[partition].bucketDigests)
-	return digests
 }
 
 // GetRecordCount returns the number of records in partition, tombstones included.

@@ -82,7 +82,6 @@ func TestScansSpanPagesAndTheWriteBuffer(t *testing.T) {
 		var expected []blob.Record
 		for i := range 12000 {
 			id := blob.ID(blob.Sum(fmt.Append(nil, i)))
-			id[1] %= 2 // fills two buckets with several pages each
 			record := newTestRecord(id, 0, 1)
 			_, err := f.MergeRecords(record)
 			require.NoError(t, err)
@@ -97,10 +96,6 @@ func TestScansSpanPagesAndTheWriteBuffer(t *testing.T) {
 		var actual []blob.Record
 		require.NoError(t, f.ScanEntries(1, func(e Entry) bool { actual = append(actual, *e.Record); return true }))
 		require.Equal(t, expected, actual)
-
-		expected, actual = slices.DeleteFunc(expected, func(r blob.Record) bool { return GetBucket(r.ID) != 1 }), nil
-		require.NoError(t, f.ScanRecords(1, 1, &blob.Position{ID: expected[9].ID}, func(r blob.Record) bool { actual = append(actual, r); return true }))
-		require.Equal(t, expected[10:], actual)
 	})
 }
 

@@ -25,11 +25,10 @@ type indexPoll struct {
 	member    committee.Member
 }
 
-func hasTries(c *committee.Committee) bool { return c.GetFormat() >= committee.ReferenceFormat }
-
 // getDigest returns the digest of partition that the nodes of c compare. That of an empty index is all zeros.
 func (s *Syncer) getDigest(c *committee.Committee, partition int) ([]byte, error) {
-	if !hasTries(c) {
+	// 81d8f49 sends the XOR digest in format 1.
+	if c.GetFormat() < committee.ReferenceFormat {
 		digest := s.Store.GetDigest(partition)
 		return digest[:], nil
 	}
@@ -134,9 +133,6 @@ func (s *Syncer) requestDigests(
 
 // pullRecords merges the peer's records of the pull's partitions. The peer had the marker for those in synced.
 func (s *Syncer) pullRecords(ctx context.Context, poll indexPoll, pull *pull, synced committee.ShardSet) (err error) {
-	if !hasTries(poll.committee) {
-		return s.pullBuckets(ctx, poll, pull, synced)
-	}
 	// Pages are verified beside each other and beside the next request. All pulls together use about half of the
 	// threads.
 	merges, ctx := errgroup.WithContext(ctx)
@@ -148,7 +144,7 @@ func (s *Syncer) pullRecords(ctx context.Context, poll indexPoll, pull *pull, sy
 		if len(queries) == 0 {
 			return err
 		}
-		page, err := s.requestPage(ctx, poll, pull, wire.ListRequest{Queries: queries}, nil)
+		page, err := s.requestPage(ctx, poll, pull, wire.ListRequest{Queries: queries})
 		if err != nil {
 			return err
 		}
@@ -164,15 +160,13 @@ func (s *Syncer) pullRecords(ctx context.Context, poll indexPoll, pull *pull, sy
 	}
 }
 
-func (s *Syncer) requestPage(
-	ctx context.Context, poll indexPoll, pull *pull, request wire.ListRequest, payload []byte,
-) (wire.RecordPage, error) {
+func (s *Syncer) requestPage(ctx context.Context, poll indexPoll, pull *pull, request wire.ListRequest) (wire.RecordPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, assignment.PageTimeout)
 	defer cancel()
 	s.pulls.setWaiting(pull, true)
 	defer s.pulls.setWaiting(pull, false)
 	page, part, err := wire.Call[wire.RecordPage](ctx, s.Client, poll.member, wire.Request{
-		Method: wire.MethodListRecords, Class: rpc.ClassRepair, Header: request, Payload: [][]byte{payload},
+		Method: wire.MethodListRecords, Class: rpc.ClassRepair, Header: request,
 	})
 	s.Metrics.ReceivedBytes.WithLabelValues(assignment.MethodIndex).Add(float64(len(part.Header)))
 	if part.Release(); err == nil && page.Epoch != poll.committee.Epoch {
