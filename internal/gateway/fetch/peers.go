@@ -2,15 +2,14 @@ package fetch
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
-	"hash/fnv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/base/ewma"
+	"github.com/vanterra/gimbal/internal/base/route"
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/membership"
@@ -20,8 +19,8 @@ import (
 )
 
 const (
-	// peerStripeCount consecutive stripes have the same cache owner, so a large blob spreads over the gateways.
-	peerStripeCount = 64
+	// ChunkStripeCount consecutive stripes have the same cache owner.
+	ChunkStripeCount = route.ChunkSize / blob.DefaultStripeSize
 	// A peer is asked while it adds at most minOverheadLimit to a fetch, or Request.NodeDelay if that is more.
 	minOverheadLimit = 2 * time.Millisecond
 	// maxOverheadSample is the sample of a failure. It bounds the probes that a recovered peer needs.
@@ -63,7 +62,7 @@ type peerTable struct {
 type peer struct {
 	*Peers
 	target rpc.Target
-	seed   uint64
+	seed   route.Seed
 	// overhead is what a fill takes beyond the peer's own wait for the nodes.
 	overhead ewma.AtomicDuration
 	// silenceTime is when the first request since the last acknowledgement was sent, or nil.
@@ -185,10 +184,10 @@ func (p *Peers) FindOwner(id blob.ID, stripe int) string {
 }
 
 func (t *peerTable) findOwner(id blob.ID, stripe int) (owner *peer) {
-	key := mixBits(binary.BigEndian.Uint64(id[16:]) + uint64(stripe/peerStripeCount))
+	key := route.NewKey(id, stripe/ChunkStripeCount)
 	var bestScore uint64
 	for _, candidate := range t.peers {
-		if score := mixBits(key ^ candidate.seed); score >= bestScore {
+		if score := key.GetScore(candidate.seed); score >= bestScore {
 			owner, bestScore = candidate, score
 		}
 	}
@@ -208,20 +207,11 @@ func (p *Peers) getTable() *peerTable {
 	for id, address := range view.Advice.FillAddresses {
 		target := rpc.Target{Role: identity.RoleGateway, ID: id, Address: address}
 		if known[target] == nil {
-			hash := fnv.New64a()
-			hash.Write([]byte(id))
-			known[target] = &peer{Peers: p, target: target, seed: mixBits(hash.Sum64())}
+			known[target] = &peer{Peers: p, target: target, seed: route.NewSeed(id)}
 			known[target].sampleTime.Store(&time.Time{})
 		}
 		next.peers = append(next.peers, known[target])
 	}
 	p.table.CompareAndSwap(current, next)
 	return next
-}
-
-// mixBits is the finalizer of SplitMix64. Unlike hash/maphash, it gives every process the same result.
-func mixBits(value uint64) uint64 {
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
 }

@@ -93,7 +93,7 @@ func (r *Reader) acquireHandle(run stripeRun, isStarted bool) (held handle, err 
 	if held = r.findStripe(run); held.count > 0 { // Its fetch has finished since the first lookup.
 		return held, nil
 	}
-	run.count = min(run.count, peerStripeCount-run.first%peerStripeCount) // A fetch has one cache owner.
+	run.count = min(run.count, ChunkStripeCount-run.first%ChunkStripeCount) // A fetch has one cache owner.
 	for count := 1; count < run.count; count++ {
 		next := r.findStripe(run.skipStripes(count))
 		if next.release(); next.count > 0 || r.findFetch(run.skipStripes(count)) != nil {
