@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/vanterra/gimbal/internal/base/logwriter"
+	"github.com/vanterra/gimbal/internal/base/memorysize"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/s3"
@@ -30,6 +32,7 @@ type serveCommand struct {
 	gatewayFlags
 
 	Listen          string           `default:"127.0.0.1:8180" placeholder:"HOST:PORT" help:"Address of the S3 API (default: ${default})."`
+	Domains         []string         `name:"domain" env:"GIMBAL_S3_DOMAIN" placeholder:"NAME" help:"Host name of the S3 API, below which BUCKET.NAME addresses a bucket; repeatable (default: only path style)."`
 	MetricsListen   string           `placeholder:"HOST:PORT" help:"Address for metrics, profiles and /readyz (default: 127.0.0.1 and the --listen port plus 1000)."`
 	CertificateFile string           `name:"tls-cert" and:"tls" placeholder:"FILE" help:"PEM certificate chain for HTTPS. It is reloaded when it changes."`
 	KeyFile         string           `name:"tls-key" and:"tls" placeholder:"FILE" help:"PEM key of --tls-cert."`
@@ -51,7 +54,20 @@ func (c *serveCommand) Validate() error {
 	case c.DeletionDelay < 0:
 		return fmt.Errorf("--deletion-delay is %v, expected 0 or more", c.DeletionDelay)
 	}
+	for _, domain := range c.Domains {
+		if err := s3.CheckDomain(domain); err != nil {
+			return fmt.Errorf("--domain is %q: %w", domain, err)
+		}
+	}
 	return nil
+}
+
+// limitHeap sets the runtime's soft limit, unless GOMEMLIMIT has set a lower one, and returns it. The remaining third of
+// the memory is for peaks, sockets and the program.
+func limitHeap() int64 {
+	size := min(debug.SetMemoryLimit(-1), memorysize.GetAvailable()/3*2)
+	debug.SetMemoryLimit(size)
+	return size
 }
 
 func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
@@ -64,7 +80,7 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	var isReady atomic.Bool
 	server := s3.Config{
 		Listen: c.Listen, SpoolDirectory: filepath.Join(g.Directory, "spool"), MaxObjectSize: int64(c.MaxObjectSize),
-		UploadExpiry: c.UploadExpiry, CommitTimeout: c.CommitTimeout,
+		Domains: c.Domains, HeapSize: limitHeap(), UploadExpiry: c.UploadExpiry, CommitTimeout: c.CommitTimeout,
 		Logger: logger, LogsReads: c.AccessLog, Registerer: prometheus.DefaultRegisterer,
 		OnListen: func(address net.Addr) {
 			isReady.Store(true)

@@ -5,9 +5,7 @@ import (
 	"math"
 	"syscall"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-	"github.com/pbnjay/memory"
-
+	"github.com/vanterra/gimbal/internal/base/memorysize"
 	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/gateway"
 )
@@ -27,13 +25,9 @@ type resources struct {
 }
 
 func readResources() (resources, error) {
-	memorySize := memory.TotalMemory()
-	if limit, err := memlimit.FromCgroup(); err == nil { // Any error means that there is no limit to be found.
-		memorySize = min(memorySize, limit)
-	}
 	var descriptorLimit syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptorLimit)
-	return resources{int64(memorySize), int(min(descriptorLimit.Cur, math.MaxInt32))}, err
+	return resources{memorysize.GetAvailable(), int(min(descriptorLimit.Cur, math.MaxInt32))}, err
 }
 
 // gatewayLimits are a gateway's settings with their defaults filled in.

@@ -17,13 +17,11 @@ import (
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
+	"github.com/vanterra/gimbal/internal/transport/webheader"
 )
 
 const (
-	maxAge = 365 * 24 * time.Hour
-	// maxSharedAge is how long an edge cache may serve a blob without asking again, and so the
-	// delay that it adds to a deletion or a block.
-	maxSharedAge    = 2 * time.Minute
+	maxAge          = 365 * 24 * time.Hour
 	maxFileNameSize = 255
 )
 
@@ -175,17 +173,16 @@ func (g *Gateway) setCacheHeaders(header http.Header, result liveness.Result, en
 	header["Etag"] = []string{entityTag}
 	header["Accept-Ranges"] = []string{"bytes"}
 	if result.IsPrivate {
-		header["Cache-Control"] = []string{"private, no-store"}
+		header["Cache-Control"] = []string{webheader.PrivateCacheControl}
 		return
 	}
-	header["Cache-Control"] = []string{"public, max-age=" + strconv.FormatInt(seconds, 10) +
-		", s-maxage=" + strconv.FormatInt(min(seconds, int64(maxSharedAge.Seconds())), 10) + ", immutable"}
+	header["Cache-Control"] = []string{"public, " + webheader.FormatLifetimes(seconds, seconds) + ", immutable"}
 	if result.ExpiresAt != blob.NoExpiry {
 		// nginx replays relative lifetimes, also after a 304, so it needs absolute ones. It serves a response
 		// until the end of the second in X-Accel-Expires, which overrides no-store.
 		now := g.config.GetEarliestTime()
 		header["Expires"] = []string{now.Add(time.Duration(seconds) * time.Second).UTC().Format(http.TimeFormat)}
-		lastSecond := min(now.Add(maxSharedAge).Unix(), result.ExpiresAt/1000-1)
+		lastSecond := min(now.Add(webheader.MaxSharedAge).Unix(), result.ExpiresAt/1000-1)
 		header["X-Accel-Expires"] = []string{"@" + strconv.FormatInt(lastSecond, 10)}
 	}
 }

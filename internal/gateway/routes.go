@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/httpserver"
+	"github.com/vanterra/gimbal/internal/transport/webheader"
 )
 
 // handlerFunc serves a request, or returns the error to answer with.
@@ -22,14 +23,13 @@ type operation struct {
 }
 
 // commonHeaders are on every response. Tokens are not cookies, so every origin may be allowed.
-var commonHeaders = http.Header{
-	"Access-Control-Allow-Origin": {"*"},
-	"Access-Control-Expose-Headers": {"Accept-Ranges, Content-Disposition, Content-Range, ETag, Retry-After, " +
-		"X-Blob-Size, X-Cache, X-Expires-At, X-Request-Id, " + referenceStateHeader + ", " + reservationHeader},
-	"Content-Security-Policy":      {"sandbox"},
-	"Cross-Origin-Resource-Policy": {"cross-origin"},
-	"X-Content-Type-Options":       {"nosniff"},
-}
+var commonHeaders = func() http.Header {
+	header := webheader.NewIsolationHeaders()
+	header.Set("Access-Control-Allow-Origin", "*")
+	header.Set("Access-Control-Expose-Headers", webheader.ExposedNames+
+		", X-Blob-Size, X-Cache, X-Expires-At, X-Request-Id, "+referenceStateHeader+", "+reservationHeader)
+	return header
+}()
 
 // getRoutes maps path patterns and methods to operations. GET implies HEAD, and every path has OPTIONS.
 func (g *Gateway) getRoutes() map[string]map[string]operation {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/xml"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/versity/versitygw/metrics"
@@ -98,7 +97,7 @@ func (b *backend) streamCompletion(r *request, c *completion) {
 		r.Set(blobIDHeader, c.object.BlobID.String())
 	}
 	requestID, hostID := utils.EnsureRequestIDs(r.Ctx)
-	location := strings.Clone(utils.GenerateObjectLocation(r.Ctx, "", c.bucket.Name, c.upload.Key))
+	location := string(r.removeBucketFromLocation([]byte(utils.GenerateObjectLocation(r.Ctx, "", c.bucket.Name, c.upload.Key))))
 	r.Set("X-Accel-Buffering", "no")
 	connection := r.getConnection()
 	stream, w := io.Pipe()

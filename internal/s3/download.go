@@ -60,6 +60,8 @@ func (b *backend) openObject(
 ) (io.ReadCloser, error) {
 	if length == 0 {
 		return http.NoBody, b.checkBlobReadable(ctx, object)
+	} else if err := getRequest(ctx).reserveDownloadMemory(length); err != nil {
+		return nil, err
 	}
 	d := &download{
 		backend: b, object: object, connection: getRequest(ctx).RequestCtx().Conn(), cluster: b.getClient(ctx),

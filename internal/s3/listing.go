@@ -39,21 +39,27 @@ func (b *backend) listObjects(
 	}
 	query.IsPublicOnly = !isOwner(ctx, bucket)
 	page, err := b.Catalog.ListObjects(b.ctx, bucket, query)
+	if err != nil {
+		return result, err
+	}
+	keysSize := 0
 	result.objects = make([]s3response.Object, len(page.Rows))
 	for i := range page.Rows {
 		row := &page.Rows[i]
+		keysSize += len(row.Key)
 		result.objects[i] = s3response.Object{
 			Key: &row.Key, Size: &row.Size, ETag: &row.ETag, LastModified: &row.ModifiedAt, Owner: owner,
 			StorageClass: types.ObjectStorageClassStandard,
 		}
 	}
 	for _, prefix := range page.Prefixes {
+		keysSize += len(prefix)
 		result.prefixes = append(result.prefixes, types.CommonPrefix{Prefix: &prefix})
 	}
 	if page.IsTruncated {
 		result.lastKey = &page.Next.Key
 	}
-	return result, err
+	return result, getRequest(ctx).reserveListingMemory(len(page.Rows)+len(page.Prefixes), keysSize)
 }
 
 func (b *backend) ListObjects(ctx context.Context, input *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {

@@ -119,6 +119,7 @@ func describeObject(
 			output.Metadata[metadataName] = string(value)
 		}
 	}
+	getRequest(ctx).servedObject = object
 	getRequest(ctx).Set(blobIDHeader, object.BlobID.String())
 	conditions := getRequest(ctx).resolveETagLists(versity.PreConditions{
 		IfMatch: input.IfMatch, IfNoneMatch: input.IfNoneMatch,
@@ -172,9 +173,18 @@ func (b *backend) checkBlobReadable(ctx context.Context, object *catalog.Object)
 	return b.translateGatewayError(err)
 }
 
-// HeadObject reads only the catalog.
-func (b *backend) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
-	object, err := b.getReadableObject(ctx, *input.Bucket, *input.Key, input.VersionId)
+// HeadObject reads only the catalog if it has an Authorization header. Any other may come from a cache, which extends the
+// life of its copy after a 200 (RFC 9111, section 4.3.5).
+func (b *backend) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (_ *s3.HeadObjectOutput, err error) {
+	var object *catalog.Object
+	if getRequest(ctx).Get("Authorization") != "" {
+		object, err = b.getReadableObject(ctx, *input.Bucket, *input.Key, input.VersionId)
+	} else {
+		err = b.visitReadableObject(ctx, *input.Bucket, *input.Key, input.VersionId, func(current *catalog.Object) error {
+			object = current
+			return b.checkBlobReadable(ctx, object)
+		})
+	}
 	if err != nil {
 		return nil, err
 	}

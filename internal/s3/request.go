@@ -41,6 +41,14 @@ type request struct {
 	bucket *catalog.Bucket
 	// object is the one in the path of a read, if it came with bucket and has not been used.
 	object *catalog.Object
+	// servedObject is the one that a GetObject or HeadObject describes.
+	servedObject *catalog.Object
+	host         host
+	// hostOwners maps the owner of each bucket whose name starts host.unknownName to that name. checkHost fills it.
+	hostOwners map[string]string
+	// reservedSize is the response's share of memory.
+	memory       *responseMemory
+	reservedSize int64
 	// finishResponse, if set, replaces the response that versitygw has built.
 	finishResponse func()
 	// isOutcomePending is set if the handler returns before its outcome is known.
@@ -70,6 +78,7 @@ func (r *request) Close() error {
 	if r.paddedConnection != nil {
 		writeFinalPadding(r.paddedConnection)
 	}
+	r.memory.usedSize.Add(-r.reservedSize)
 	r.activeCount.Add(-1)
 	if r.afterResponse != nil {
 		r.afterResponse()
@@ -79,7 +88,7 @@ func (r *request) Close() error {
 
 // handleRequest runs around versitygw's handlers, for every request.
 func (b *backend) handleRequest(ctx fiber.Ctx) error {
-	r := &request{Ctx: ctx, activeCount: &b.activeRequestCount}
+	r := &request{Ctx: ctx, activeCount: &b.activeRequestCount, memory: &b.responseMemory}
 	r.activeCount.Add(1)
 	ctx.Locals(requestKey{}, r)
 	// fasthttp keeps the end of a response in its buffer while a pipelined request waits, unless the handler has set a
@@ -87,9 +96,7 @@ func (b *backend) handleRequest(ctx fiber.Ctx) error {
 	if err := ctx.RequestCtx().SetWriteDeadline(time.Time{}); err != nil {
 		return err
 	}
-	// All owners share this origin. The sandbox gives each document an origin of its own, and no scripts.
-	ctx.Set("Content-Security-Policy", "sandbox")
-	ctx.Set("X-Content-Type-Options", "nosniff")
+	r.setDefaultHeaders()
 	hasReturned := false
 	defer func() {
 		if !hasReturned { // versitygw recovers the panic and answers 500, but does not call the observer.
@@ -98,9 +105,7 @@ func (b *backend) handleRequest(ctx fiber.Ctx) error {
 	}()
 	err := b.routeRequest(r)
 	hasReturned = true
-	if ctx.Response().StatusCode() == http.StatusServiceUnavailable {
-		ctx.Set("Retry-After", "1")
-	}
+	b.finishHeaders(r)
 	if response, connection := ctx.Response(), ctx.RequestCtx().Conn(); !r.isRead() && response.StatusCode() >= http.StatusBadRequest {
 		r.afterResponse = func() {
 			if response.ConnectionClose() { // versitygw sets it after this handler, if over 256 KiB of the body are unread.
@@ -116,6 +121,10 @@ func (b *backend) handleRequest(ctx fiber.Ctx) error {
 
 // routeRequest replaces the health check and the request limit of versitygw, which would precede handleRequest.
 func (b *backend) routeRequest(r *request) error {
+	if err := r.routeByHost(b.Domains); err != nil {
+		b.observer.Log(r.Ctx, err, nil, s3log.LogMeta{Action: metrics.ActionUndetected})
+		return r.sendError(err)
+	}
 	if r.isRead() && strings.TrimSuffix(r.getOriginalPath(), "/") == "/_healthz" {
 		return r.SendStatus(http.StatusOK)
 	}
@@ -142,6 +151,7 @@ func (b *backend) routeRequest(r *request) error {
 
 func (b *backend) refuseRequest(r *request, err error) error {
 	b.observer.Log(r.Ctx, err, nil, s3log.LogMeta{Action: metrics.ActionUndetected})
+	b.allowOriginOfRefusal(r, getErrorResponse(err).StatusCode())
 	return r.sendError(err)
 }
 

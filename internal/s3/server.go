@@ -27,8 +27,6 @@ import (
 
 const (
 	region               = "us-east-1"
-	maxConnectionCount   = 16384
-	maxRequestCount      = 2048
 	shutdownPollInterval = 100 * time.Millisecond
 )
 
@@ -38,6 +36,10 @@ type Config struct {
 	// Gateway is the configuration of the cluster's clients, without a token.
 	Gateway client.Config
 	Listen  string
+	// Domains are the server's host names. A host below one names a bucket.
+	Domains []string
+	// HeapSize is the runtime's soft memory limit, from which the limits on connections and requests follow.
+	HeapSize int64
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
 	// SpoolDirectory holds unlinked files with the content of requests in progress.
@@ -67,6 +69,7 @@ type backend struct {
 	// handlers limits the requests in their handler. activeRequestCount also includes those that send their response.
 	relays, handlers   *semaphore.Weighted
 	activeRequestCount atomic.Int64
+	responseMemory     responseMemory
 	isStopping         atomic.Bool
 	readSilence        *silenceDetector
 	// chunkWorkers limits the goroutines of visitTargets beyond the first of each request.
@@ -100,9 +103,10 @@ func Serve(ctx context.Context, config Config) error {
 	defer config.Gateway.HTTPClient.CloseIdleConnections()
 	taskContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	readSilence := newSilenceDetector(config.Gateway, readProbeTimeout)
+	limits := divideMemory(config.HeapSize)
 	b := &backend{
-		Config: config, ctx: taskContext, relays: semaphore.NewWeighted(maxRelayCount),
-		handlers: semaphore.NewWeighted(maxRequestCount), readSilence: readSilence,
+		Config: config, ctx: taskContext, relays: semaphore.NewWeighted(limits.relayCount), responseMemory: responseMemory{limit: limits.responseSize},
+		handlers: semaphore.NewWeighted(limits.handlerCount), readSilence: readSilence,
 		chunkWorkers: semaphore.NewWeighted(maxChunkWorkerCount),
 		accounts: &accounts{
 			ctx: taskContext, catalog: config.Catalog, gateway: config.Gateway,
@@ -121,7 +125,7 @@ func Serve(ctx context.Context, config Config) error {
 	b.observer = b.newObserver()
 	server, err := s3api.New(b, root, region, b.accounts, b.observer, nil, nil, nil,
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithDisableACL(), s3api.WithAllowAnyRegion(),
-		s3api.WithConcurrencyLimiter(maxConnectionCount, maxConnectionCount),
+		s3api.WithConcurrencyLimiter(int(limits.connectionCount), maxConnectionCount),
 		s3api.WithMiddleware("/", b.handleRequest), s3api.WithWrapListener(b.wrapListener),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) {
 			close(isListening)

@@ -1,7 +1,9 @@
 import { execFile, spawn } from "node:child_process";
 import { createHash, randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
@@ -22,13 +24,15 @@ beforeAll(async () => {
 });
 afterAll(() => Promise.all([browser?.close(), cluster?.stop()]));
 
-async function sendSignedPut(path: string, body: string, ...headers: string[]) {
+async function sendSignedPut(path: string, body: string | Buffer, ...headers: string[]) {
   const { url, access_key, secret_key } = cluster.s3;
   const checksum = createHash("md5").update(body).digest("base64");
   headers.push("x-amz-content-sha256: UNSIGNED-PAYLOAD", `content-md5: ${checksum}`);
   const signature = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", `${access_key}:${secret_key}`];
-  const request = ["-X", "PUT", "--data-raw", body, ...headers.flatMap((header) => ["-H", header]), url + path];
-  await runProgram("curl", ["-sS", "--fail", ...signature, ...request]);
+  const request = ["-X", "PUT", "--data-binary", "@-", ...headers.flatMap((header) => ["-H", header]), url + path];
+  const curl = runProgram("curl", ["-sS", "--fail", ...signature, ...request]);
+  curl.child.stdin?.end(body);
+  await curl;
 }
 
 test("the example page resumes an upload after a cut, a reload and a lost completion, and the object can be published", async () => {
@@ -106,4 +110,41 @@ test.each([
     "null",
     "loaded",
   ]);
+});
+
+test.each(["webm", "ogg"])("a %s object plays when its URL is opened, also after a revalidation", async (format) => {
+  const directory = await mkdtemp(join(tmpdir(), "gimbal-media-"));
+  onTestFinished(() => rm(directory, { recursive: true }));
+  const path = join(directory, `clip.${format}`);
+  await runProgram("ffmpeg", ["-f", "lavfi", "-i", format === "webm" ? "testsrc" : "sine", "-t", "1", path]);
+  await sendSignedPut("/media", "", "x-amz-acl: public-read");
+  const type = format === "webm" ? "video/webm" : "audio/ogg";
+  await sendSignedPut(`/media/${format}`, await readFile(path), `content-type: ${type}`);
+  const page = await browser.newPage();
+  for (let visitCount = 0; visitCount < 2; visitCount++) {
+    await page.goto(`${cluster.s3.url}/media/${format}`);
+    const getDuration = () => page.evaluate(() => document.querySelector("video")?.duration);
+    await expect.poll(getDuration, { timeout: 60_000 }).toBeGreaterThan(0);
+  }
+});
+
+test("a script of another origin reads a cached object, a range and a refusal", async () => {
+  const page = await browser.newPage();
+  const server = createServer((_, response) => response.end("<p>application</p>")).listen(0, "127.0.0.1");
+  onTestFinished(() => void server.close());
+  await once(server, "listening");
+  const origin = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  await sendSignedPut("/assets", "", "x-amz-acl: public-read");
+  const rule = `<AllowedOrigin>${origin}</AllowedOrigin><AllowedMethod>GET</AllowedMethod>`;
+  await sendSignedPut("/assets?cors=", `<CORSConfiguration><CORSRule>${rule}</CORSRule></CORSConfiguration>`);
+  await sendSignedPut("/assets/key", "content", "cache-control: max-age=600");
+  await page.goto(origin);
+  const results = await page.evaluate(async (url) => {
+    // Like an image element, this caches a response without CORS headers.
+    await fetch(url, { mode: "no-cors" });
+    const whole = await (await fetch(url)).text();
+    const range = await fetch(url, { headers: { Range: "bytes=1-2" } });
+    return [whole, range.headers.get("Content-Range"), (await fetch(`${url}?session`)).status];
+  }, `${cluster.s3.url}/assets/key`);
+  expect(results).toEqual(["content", "bytes 1-2/7", 501]);
 });
