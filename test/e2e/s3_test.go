@@ -319,7 +319,7 @@ func (s s3Setup) checkKeys(t *testing.T) {
 }
 
 func TestS3SurvivesSIGHUP(t *testing.T) {
-	s := startS3Setup(t, "")
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
 	require.NoError(t, s.server.process.command.Process.Signal(syscall.SIGHUP))
 	bucket := createS3Bucket(t, s.server.url, s.alice, "hangup", types.BucketCannedACLPrivate)
 	require.NoError(t, bucket.putObject("key", []byte("after SIGHUP")))
