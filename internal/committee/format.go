@@ -7,7 +7,7 @@ const (
 	// AccessFormat is the first format whose policy may hold more than tokens and blocked IDs, such as admins and edges.
 	AccessFormat = 3
 	// LatestFormat is the highest format that this program supports.
-	LatestFormat = 2
+	LatestFormat = 3
 )
 
 // GetFormat returns the format that a process activates by adopting c. From then on it refuses

@@ -50,9 +50,9 @@ func (t *term) advanceFormat() error {
 	t.upgrade = upgrade{checkedAt: time.Now()}
 	target := t.getNextFormats(current)
 	switch {
-	case current.committee.Format == committee.LatestFormat:
+	case current.committee.ConfirmedFormat < current.committee.Format:
 		if t.hasActivatedQuorums(current.committee) {
-			target.Confirmed = committee.LatestFormat
+			target.Confirmed = current.committee.Format
 		}
 	case t.isLatestFormatSupported(current.committee):
 		t.upgrade.dueFormat = committee.LatestFormat

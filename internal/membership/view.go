@@ -16,7 +16,9 @@ type View struct {
 
 // GetDueFormat returns the format with which a node must mark its store. A mark prevents a downgrade,
 // so it is due only once every process has been upgraded.
-func (v *View) GetDueFormat() int { return max(v.Committee.GetFormat(), v.Advice.DueFormat) }
+func (v *View) GetDueFormat() int {
+	return min(max(v.Committee.GetFormat(), v.Advice.DueFormat), committee.LatestFormat)
+}
 
 // Advice is unsigned and may be stale or empty, so safety never depends on it.
 type Advice struct {

@@ -167,10 +167,8 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 	if n.storeState.setOpenError(err); err != nil {
 		return err
 	}
-	if isFormatDue(config.Agent.GetView()) {
-		// No entry of the new format may precede the mark. If the disk refuses it, it refuses those too.
-		_ = s.store.MarkFormat()
-	}
+	// No entry of a format may precede its mark. If the disk refuses the mark, it refuses those too.
+	_ = s.store.MarkFormat(config.Agent.GetView().GetDueFormat())
 	s.reconciler = reconcile.New(reconcile.Config{
 		Config: assignment.Config{
 			Self: config.ID, Store: s.store, Agent: config.Agent, Client: client, Now: config.Now,

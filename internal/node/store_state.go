@@ -117,21 +117,16 @@ func describeDiskError(report *membership.DiskReport, err error) {
 	report.DiskError = strings.ToValidUTF8(text[:min(len(text), membership.MaxDiskErrorLength)], "")
 }
 
-// isFormatDue reports whether the store must be marked with the latest format. Until then, the node
-// can be rolled back to the previous release.
-func isFormatDue(view *membership.View) bool {
-	return view.GetDueFormat() >= store.LatestFormat
-}
-
-// runFormatMarking marks the store once that is due, and retries while the disk refuses.
+// runFormatMarking marks the store with each format once that is due, and retries while the disk refuses.
+// Until the mark, the node can be rolled back to a release without that format.
 func (s *service) runFormatMarking(ctx context.Context) {
-	for {
+	for s.store.GetFormat() < store.LatestFormat {
 		changed := s.config.Agent.GetChangeSignal()
 		var retry <-chan time.Time
-		if isFormatDue(s.config.Agent.GetView()) {
-			if s.store.MarkFormat() == nil {
+		if dueFormat := s.config.Agent.GetView().GetDueFormat(); dueFormat > s.store.GetFormat() {
+			if s.store.MarkFormat(dueFormat) == nil {
 				s.config.Agent.ReportNow()
-				return
+				continue
 			}
 			retry = time.After(reopenDelay)
 		}

@@ -102,7 +102,7 @@ func (g *gatewayHost) getConfirmedFormat() int {
 	if json.Unmarshal(response.Body.Bytes(), &answer) != nil {
 		return 1
 	}
-	return max(answer.Format, 1)
+	return min(max(answer.Format, 1), committee.ReferenceFormat) // Later formats have the same rules for references.
 }
 
 // sendOperation sends a request for b, checks the answer against the promises, and returns its status.

@@ -16,7 +16,7 @@ import (
 
 // isAdmitted reports whether the node at address starts its protocol with the identity in directory.
 func isAdmitted(t require.TestingT, directory, address string) bool {
-	return isAdmittedWithProtocols(t, directory, address, "gimbal/2")
+	return isAdmittedWithProtocols(t, directory, address, "gimbal/3")
 }
 
 func isAdmittedWithProtocols(t require.TestingT, directory, address string, protocols ...string) bool {
@@ -49,6 +49,7 @@ func TestRevokedGatewayLosesItsOpenConnections(t *testing.T) {
 	require.True(t, isAdmitted(t, second.directory, hosts[3].ip+testPort))
 
 	require.False(t, isAdmittedWithProtocols(t, second.directory, hosts[3].ip+testPort), "a format 1 peer")
+	require.False(t, isAdmittedWithProtocols(t, second.directory, hosts[3].ip+testPort, "gimbal/2"), "a format 2 peer")
 	revoked.sendRequest(t, http.MethodGet, "/readyz", nil).requireStatus(t, http.StatusOK)
 
 	requireFailure(t, `no gateway is named "web-3"`, "revoke", "gateway", "web-3", "--dir", operatorDirectory)

@@ -14,16 +14,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/vanterra/gimbal/internal/base/durable"
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 // The format of a store is in the path of its lock, which every release takes before it changes
-// anything: the file "lock" in format 1, and the file "format-N" in the directory "lock" since.
+// anything: the file "lock" in format 1, and the file "format-N" in the directory "lock" since. The highest N counts.
 const (
-	// LatestFormat is the format that MarkFormat sets.
-	LatestFormat = 2
+	// LatestFormat is the highest format that MarkFormat sets.
+	LatestFormat = committee.LatestFormat
 
 	lockName           = "lock"
-	formatLockName     = "format-2"
 	pebbleFormatMarker = "format-version"
 	// indexFormat has WAL sync chunks, which tell a corrupt WAL from a torn one, and footer checksums.
 	indexFormat = pebble.FormatTableFormatV6
@@ -37,19 +37,19 @@ type formatState struct {
 	version atomic.Int32
 	mutex   sync.Mutex // guards locks and serialises MarkFormat
 	locks   []io.Closer
-	// hasFormatLock means that locks includes the lock of LatestFormat.
-	hasFormatLock bool
+	// lockFormat is the highest format whose lock is in locks.
+	lockFormat int
 }
 
 // GetFormat returns the format that the store is durably marked with.
 func (s *Store) GetFormat() int { return int(s.format.version.Load()) }
 
-// MarkFormat durably raises the store to LatestFormat, after which older releases refuse it. It
+// MarkFormat durably raises the store to version, after which releases without that format refuse it. It
 // rewrites no entry or pair. After a crash, the store opens in either format.
-func (s *Store) MarkFormat() error {
+func (s *Store) MarkFormat(version int) error {
 	s.format.mutex.Lock()
 	defer s.format.mutex.Unlock()
-	if err := s.getFailure(); err != nil || s.GetFormat() == LatestFormat {
+	if err := s.getFailure(); err != nil || s.GetFormat() >= version {
 		return err
 	}
 	path := s.getPath(lockName)
@@ -61,19 +61,19 @@ func (s *Store) MarkFormat() error {
 	if err := durable.CreateDirectory(s.config.FS, path); err != nil {
 		return err
 	}
-	if !s.format.hasFormatLock {
-		if err := s.lockFormatFile(); err != nil {
+	if s.format.lockFormat < version {
+		if err := s.lockFormatFile(version); err != nil {
 			return err
 		}
 	}
 	if err := durable.SyncDirectory(s.config.FS, path); err != nil {
 		return err
 	}
-	s.index.putValue(formatPrefix, []byte(s.getFormatValue(LatestFormat)))
+	s.index.putValue(formatPrefix, []byte(s.getFormatValue(version)))
 	if err := s.index.syncChanges(); err != nil {
 		return err
 	}
-	s.format.version.Store(LatestFormat)
+	s.format.version.Store(int32(version))
 	return nil
 }
 
@@ -84,7 +84,7 @@ func (s *Store) checkFormatFiles() error {
 		if err != nil {
 			return err
 		}
-		unknown := slices.DeleteFunc(names, func(name string) bool { return name == formatLockName })
+		unknown := slices.DeleteFunc(names, func(name string) bool { return parseLockName(name) != 0 })
 		if len(unknown) > 0 {
 			return fmt.Errorf(
 				"%w: it is marked %q, but this release reads formats up to %d",
@@ -116,16 +116,39 @@ func (s *Store) hasLockDirectory() bool {
 
 // lockDirectory takes the lock of the store's format.
 func (s *Store) lockDirectory() error {
-	if s.hasLockDirectory() {
-		return s.lockFormatFile()
+	if !s.hasLockDirectory() {
+		s.format.lockFormat = 1
+		return s.lockFile(s.getPath(lockName))
 	}
-	return s.lockFile(s.getPath(lockName))
+	names, err := s.config.FS.List(s.getPath(lockName))
+	if err != nil {
+		return err
+	}
+	version := committee.ReferenceFormat // An interrupted marking leaves the directory empty.
+	for _, name := range names {
+		version = max(version, parseLockName(name))
+	}
+	return s.lockFormatFile(version)
 }
 
-func (s *Store) lockFormatFile() error {
-	err := s.lockFile(s.config.FS.PathJoin(s.getPath(lockName), formatLockName))
-	s.format.hasFormatLock = err == nil
+func (s *Store) lockFormatFile(version int) error {
+	err := s.lockFile(s.config.FS.PathJoin(s.getPath(lockName), formatLockName(version)))
+	if err == nil {
+		s.format.lockFormat = version
+	}
 	return err
+}
+
+func formatLockName(version int) string { return "format-" + strconv.Itoa(version) }
+
+// parseLockName returns the format of a file in the lock directory, or 0 if this release does not know it.
+func parseLockName(name string) int {
+	for version := committee.ReferenceFormat; version <= LatestFormat; version++ {
+		if name == formatLockName(version) {
+			return version
+		}
+	}
+	return 0
 }
 
 func (s *Store) lockFile(path string) error {

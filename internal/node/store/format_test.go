@@ -52,7 +52,7 @@ func (f *fixture) recordCrashImages(action func()) (images []*vfs.MemFS) {
 func TestStoreOfAnotherReleaseOrOwnerIsRefusedUnchanged(t *testing.T) {
 	for name, edit := range map[string]func(*fixture, *Config){
 		"later lock": func(f *fixture, _ *Config) {
-			require.NoError(f.t, f.disk.Rename("/data/lock/"+formatLockName, "/data/lock/format-3"))
+			require.NoError(f.t, f.disk.Rename("/data/lock/"+formatLockName(LatestFormat), "/data/lock/"+formatLockName(LatestFormat+1)))
 		},
 		"later Pebble format": func(f *fixture, _ *Config) {
 			marker, _, err := atomicfs.LocateMarker(f.disk, "/data/index", pebbleFormatMarker)
@@ -72,7 +72,7 @@ func TestStoreOfAnotherReleaseOrOwnerIsRefusedUnchanged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				f.fillIndex()
-				require.NoError(t, f.MarkFormat())
+				require.NoError(t, f.MarkFormat(LatestFormat))
 				f.stopStore()
 				config := f.getConfig()
 				edit(f, &config)
@@ -86,27 +86,45 @@ func TestStoreOfAnotherReleaseOrOwnerIsRefusedUnchanged(t *testing.T) {
 }
 
 func TestMarkingSurvivesAPowerLossAtEveryWrite(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		b := f.fillIndex()
-		require.Equal(t, 1, f.GetFormat())
-		images := f.recordCrashImages(func() { require.NoError(t, f.MarkFormat()) })
-		require.Greater(t, len(images), 8)
-		for index, image := range images {
-			f.stopStore()
-			f.disk = image
-			f.startStore()
-			if index == len(images)-1 {
-				require.Equal(t, LatestFormat, f.GetFormat())
+	for _, step := range []struct{ from, to int }{{1, 2}, {1, 3}, {2, 3}} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			b := f.fillIndex()
+			require.NoError(t, f.MarkFormat(step.from))
+			require.Equal(t, step.from, f.GetFormat())
+			images := f.recordCrashImages(func() { require.NoError(t, f.MarkFormat(step.to)) })
+			require.Greater(t, len(images), 6)
+			for index, image := range images {
+				f.stopStore()
+				f.disk = image
+				f.startStore()
+				require.Contains(t, []int{step.from, step.to}, f.GetFormat())
+				if index == len(images)-1 {
+					require.Equal(t, step.to, f.GetFormat())
+				}
+				require.True(t, f.GetFormat() == 1 || f.hasLockDirectory())
+				require.NoError(t, f.MarkFormat(step.to))
+				f.crashStore()
+				f.startStore()
+				require.Equal(t, step.to, f.GetFormat())
+				require.True(t, f.IsSynced(0))
+				require.Equal(t, 3000, f.GetRecordCount(0))
+				require.NoError(t, b.readPair(t, f.Store, 0))
 			}
-			require.True(t, f.GetFormat() == 1 || f.hasLockDirectory())
-			require.NoError(t, f.MarkFormat())
-			f.crashStore()
-			f.startStore()
-			require.Equal(t, LatestFormat, f.GetFormat())
-			require.True(t, f.IsSynced(0))
-			require.Equal(t, 3000, f.GetRecordCount(0))
-			require.NoError(t, b.readPair(t, f.Store, 0))
-		}
+		})
+	}
+}
+
+// A release of format 2 refuses a store whose lock directory has any name but "format-2".
+func TestLockDirectoryNamesOnlyTheMarkedFormats(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.MarkFormat(2))
+		f.stopStore()
+		f.startStore()
+		require.Equal(t, []string{"/data/lock/format-2"}, f.listFiles("/data/lock", ""))
+		require.NoError(t, f.MarkFormat(3))
+		require.NoError(t, f.MarkFormat(2))
+		require.Equal(t, 3, f.GetFormat())
+		require.Contains(t, f.listFiles("/data/lock", ""), "/data/lock/format-3")
 	})
 }
 
@@ -117,7 +135,7 @@ func TestFormat1CanLockOnlyAnUnmarkedStore(t *testing.T) {
 		s, err := Open(config)
 		require.NoError(t, err)
 		if isMarked {
-			require.NoError(t, s.MarkFormat())
+			require.NoError(t, s.MarkFormat(LatestFormat))
 		}
 		_, err = Open(config)
 		require.ErrorContains(t, err, "another process")

@@ -171,9 +171,7 @@ func (s *Store) loadIndex() error {
 		return err
 	}
 	// MarkFormat completes a marking that was interrupted, or whose index was lost.
-	if s.format.version.Store(1); version == LatestFormat && s.format.hasFormatLock {
-		s.format.version.Store(LatestFormat)
-	}
+	s.format.version.Store(int32(max(min(version, s.format.lockFormat), 1)))
 	if version == 0 {
 		if err := s.initializeIndex(); err != nil {
 			return err

@@ -4,16 +4,18 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"maps"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/transport/identity"
 	"github.com/vanterra/gimbal/internal/transport/tcp"
 )
 
-// format2Protocol is the ALPN name by which a program states that it supports format 2. One of
-// format 1 negotiates no protocol.
-const format2Protocol = "gimbal/2"
+// protocolFormats holds the ALPN names by which a program states the formats that it supports. A connection has the
+// highest one of both ends.
+var protocolFormats = map[string]int{"gimbal/3": 3, "gimbal/2": 2}
 
 type tlsNetwork struct{ identity *identity.Identity }
 
@@ -45,7 +47,9 @@ func tuneTLSConfig(config *tls.Config) *tls.Config {
 	// Small first records only help a reader that can use part of a message.
 	config.DynamicRecordSizingDisabled = true
 	config.SessionTicketsDisabled = true
-	config.NextProtos = []string{format2Protocol}
+	config.NextProtos = slices.SortedFunc(maps.Keys(protocolFormats), func(a, b string) int {
+		return protocolFormats[b] - protocolFormats[a]
+	})
 	return config
 }
 
@@ -88,10 +92,7 @@ func (c *tlsConn) Authenticate(ctx context.Context) (_ identity.Peer, err error)
 		if c.peer, err = identity.GetCredential(c.conn.ConnectionState()); err != nil {
 			return identity.Peer{}, err
 		}
-		c.peerFormat, c.isAuthenticated = 1, true
-		if c.conn.ConnectionState().NegotiatedProtocol == format2Protocol {
-			c.peerFormat = 2
-		}
+		c.peerFormat, c.isAuthenticated = max(protocolFormats[c.conn.ConnectionState().NegotiatedProtocol], 1), true
 	}
 	return c.peer.Peer, c.checkPeer()
 }
