@@ -38,14 +38,14 @@ func TestFormatIsActivatedOnlyAfterEveryProcessIsUpgraded(t *testing.T) {
 		for _, process := range []*testProcess{c.gateway, standby, owner} {
 			process.isFormat1.Store(true)
 			time.Sleep(2 * membership.PollDuration)
-			controllerFormat.Store(2)
+			controllerFormat.Store(3)
 			c.requireFormatsAfterAMinute(formats{1, 1})
 			require.Equal(t, 1, c.processes["n1"].agent.GetView().GetDueFormat(), "a marked store prevents a downgrade")
 			controllerFormat.Store(1)
 			process.isFormat1.Store(process == owner)
 		}
 		owner.stop()
-		controllerFormat.Store(2)
+		controllerFormat.Store(3)
 		c.requireFormatsAfterAMinute(formats{1, 1})
 
 		c.gateway.stop()
@@ -54,7 +54,7 @@ func TestFormatIsActivatedOnlyAfterEveryProcessIsUpgraded(t *testing.T) {
 		owner.start()
 		c.requireFormatsAfterAMinute(formats{1, 1})
 		owner.isMarkHeld.Store(false)
-		c.requireFormatsAfterAMinute(formats{2, 2})
+		c.requireFormatsAfterAMinute(formats{3, 3})
 
 		epoch := c.gateway.agent.GetCommittee().Epoch
 		c.gateway.isFormat1.Store(true)
@@ -67,14 +67,14 @@ func TestFormatIsActivatedOnlyAfterEveryProcessIsUpgraded(t *testing.T) {
 
 func TestFormatIsConfirmedOnlyByAQuorumOfEveryPartition(t *testing.T) {
 	runFormat1Test(t, func(t *testing.T, c *testCluster, controllerFormat *atomic.Int64) {
-		controllerFormat.Store(2)
+		controllerFormat.Store(3)
 		for c.processes["n0"].agent.GetCommittee().GetFormat() < 2 {
 			time.Sleep(time.Millisecond)
 		}
 		leader := c.controller.Load().term.Load()
 		activating := leader.getSnapshot().committee
-		require.Equal(t, formats{2, 1}, getFormats(activating))
-		c.requireFormatsAfterAMinute(formats{2, 2})
+		require.Equal(t, formats{3, 1}, getFormats(activating))
+		c.requireFormatsAfterAMinute(formats{3, 3})
 		require.False(t, leader.hasActivatedQuorums(activating), "reports count only for their own epoch")
 	})
 }
@@ -83,13 +83,13 @@ func TestRestoredControllerNeverLowersTheFormat(t *testing.T) {
 	runFormat1Test(t, func(t *testing.T, c *testCluster, controllerFormat *atomic.Int64) {
 		backup, err := c.controller.Load().GetBackup(t.Context())
 		require.NoError(t, err)
-		controllerFormat.Store(2)
-		c.requireFormatsAfterAMinute(formats{2, 2})
+		controllerFormat.Store(3)
+		c.requireFormatsAfterAMinute(formats{3, 3})
 		controllerFormat.Store(1)
 		c.restartController(&controltest.MemoryStore{})
 		_, err = c.controller.Load().RestoreBackup(t.Context(), backup)
 		require.NoError(t, err)
-		require.Equal(t, formats{2, 2}, getFormats(c.rotateEpoch(RotateRequest{})))
+		require.Equal(t, formats{3, 3}, getFormats(c.rotateEpoch(RotateRequest{})))
 	})
 }
 
@@ -97,18 +97,41 @@ func TestAbandonedActivationIsRepeatedByTheNextLeader(t *testing.T) {
 	runFormat1Test(t, func(t *testing.T, c *testCluster, controllerFormat *atomic.Int64) {
 		epoch := c.getStatus().Epoch
 		c.latency.Store(int64(10 * time.Millisecond))
-		controllerFormat.Store(2)
+		controllerFormat.Store(3)
 		// The leader stops when it has signed the committee, which few nodes or none then hold.
 		for leader := c.controller.Load().term.Load(); leader.getSnapshot().committee.GetFormat() < 2; {
 			time.Sleep(10*time.Microsecond + max(0, downTimeout-time.Since(leader.startedAt)))
 		}
 		controllerFormat.Store(1)
 		c.restartController(&controltest.MemoryStore{})
-		c.requireFormatsAfterAMinute(formats{2, 2})
+		c.requireFormatsAfterAMinute(formats{3, 3})
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		for _, signed := range c.committees {
-			require.Equal(t, signed.Epoch > epoch, signed.Format == 2, "epoch %d", signed.Epoch)
+			require.Equal(t, signed.Epoch > epoch, signed.Format == 3, "epoch %d", signed.Epoch)
 		}
+	})
+}
+
+func TestFormat3WaitsForEveryProcessOfFormat2(t *testing.T) {
+	var controllerFormat atomic.Int64
+	controllerFormat.Store(2)
+	runClusterTest(t, 4, 1, func(config *Config) {
+		config.Genesis.Format = 2
+		config.GetControllerFormat = func(context.Context) int { return int(controllerFormat.Load()) }
+	}, func(t *testing.T, c *testCluster) {
+		c.requireFormatsAfterAMinute(formats{2, 2})
+		reportFormat2 := func(heartbeat *membership.Heartbeat) { heartbeat.Format = 2 }
+		for _, process := range []*testProcess{c.gateway, c.processes["n4"], c.processes["n0"]} {
+			process.editHeartbeat.Store(&reportFormat2)
+			time.Sleep(2 * membership.PollDuration)
+			controllerFormat.Store(3)
+			c.requireFormatsAfterAMinute(formats{2, 2})
+			require.Equal(t, 2, c.processes["n1"].agent.GetView().GetDueFormat(), "a marked store prevents a downgrade")
+			controllerFormat.Store(2)
+			process.editHeartbeat.Store(nil)
+		}
+		controllerFormat.Store(3)
+		c.requireFormatsAfterAMinute(formats{3, 3})
 	})
 }

@@ -58,11 +58,11 @@ func TestSilentOldGatewayDelaysTheFormatForTheEvictionTimeout(t *testing.T) {
 		c.gateway.isFormat1.Store(true)
 		time.Sleep(2 * membership.PollDuration)
 		c.gateway.stop()
-		controllerFormat.Store(2)
+		controllerFormat.Store(3)
 		c.requireFormatsAfterAMinute(formats{1, 1})
 		require.Equal(t, 1, c.processes["n1"].agent.GetView().GetDueFormat())
 		time.Sleep(DefaultEvictionTimeout)
-		c.requireFormatsAfterAMinute(formats{2, 2})
+		c.requireFormatsAfterAMinute(formats{3, 3})
 	})
 }
 

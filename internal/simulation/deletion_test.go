@@ -263,7 +263,7 @@ func TestRacingWritesFinishBehindASlowNode(t *testing.T) {
 	runWorld(t, config, func(w *world) {
 		s := newScript(w)
 		blobs := []*blobHistory{s.storeBlob(0), s.storeBlob(0), s.storeBlob(0)}
-		s.activateFormat2()
+		s.activateLatestFormat()
 		s.getNode('C').pause()
 		s.network.SetUplinkRate("D", 1200)
 		for _, b := range blobs {
@@ -287,7 +287,7 @@ func TestDeletionThatGets404CancelsAFailedUploadOfFormat1(t *testing.T) {
 		s.failOperationOnlyOnD(b, newOperation(history.Put, alice))
 		s.refuseMessages(func(m message) bool { return m.isTo("D") })
 		s.getNode('D').start()
-		s.activateFormat2()
+		s.activateLatestFormat()
 		require.Equal(t, http.StatusNotFound, s.writer.sendOperation(b, newOperation(history.Delete, alice)))
 		s.finishScript()
 		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, 2*staleReadLimit))

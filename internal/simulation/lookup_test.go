@@ -124,7 +124,7 @@ func TestDeletingAFormat1ReferenceEndsItsLease(t *testing.T) {
 	runWorld(t, config, func(w *world) {
 		s := newScript(w)
 		b := s.storeBlob(0)
-		s.activateFormat2()
+		s.activateLatestFormat()
 		s.advanceTime(10 * time.Second)
 		s.requireCopyRead("", b)
 		s.getNode(rune(s.getCopyHolder(b)[0])).lies.Store(lieReplay)

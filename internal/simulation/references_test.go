@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -83,7 +84,7 @@ func runCachingScript(t *testing.T, test func(*testing.T, script)) {
 	}
 }
 
-// runFormat1Script is runScript for a cluster that stays in format 1 until activateFormat2.
+// runFormat1Script is runScript for a cluster that stays in format 1 until activateLatestFormat.
 func runFormat1Script(t *testing.T, test func(*testing.T, script)) {
 	t.Parallel()
 	config := newScriptConfig(blob.MinStripeSize)
@@ -91,10 +92,10 @@ func runFormat1Script(t *testing.T, test func(*testing.T, script)) {
 	runWorld(t, config, func(w *world) { test(w.t, newScript(w)) })
 }
 
-func (s script) activateFormat2() {
+func (s script) activateLatestFormat() {
 	s.isActivationHeld.Store(false)
 	s.waitUntil(settlingDuration, func() error {
-		if format := min(s.writer.getConfirmedFormat(), s.reader.getConfirmedFormat()); format != 2 {
+		if format := min(s.writer.getConfirmedFormat(), s.reader.getConfirmedFormat()); format != committee.ReferenceFormat {
 			return fmt.Errorf("a gateway reports format %d, expected 2", format)
 		}
 		return nil
@@ -291,7 +292,7 @@ func TestReplayedRecordRevivesNoDeletedReference(t *testing.T) {
 func TestRepeatedDeletionSparesTheFormat1Reference(t *testing.T) {
 	runFormat1Script(t, func(t *testing.T, s script) {
 		b := s.storeBlob(time.Hour)
-		s.activateFormat2()
+		s.activateLatestFormat()
 		s.requireSuccess(b, newOperation(history.Put, alice), newOperation(history.Delete, alice))
 		s.writer.sendOperation(b, newOperation(history.Delete, alice))
 		require.Equal(t, http.StatusNotFound, s.writer.sendOperation(b, newOperation(history.Extend, alice)))
@@ -318,7 +319,7 @@ func TestDeletingAllReferencesOutranksEveryFormat1Generation(t *testing.T) {
 				// D activates too, but its record must not spread yet.
 				s.refuseMessages(func(m message) bool { return m.isTo("D") && m.method != wire.MethodExchangeCommittee })
 				s.getNode('D').start()
-				s.activateFormat2()
+				s.activateLatestFormat()
 				for _, b := range []*blobHistory{stored, failed} {
 					s.requireSuccess(b, newOperation(history.DeleteAll, admin), newPrivateOperation(history.Put, alice))
 				}
@@ -332,7 +333,7 @@ func TestDeletingAllReferencesOutranksEveryFormat1Generation(t *testing.T) {
 func TestDeletionKeepsThePairsOfAnotherReference(t *testing.T) {
 	runFormat1Script(t, func(t *testing.T, s script) {
 		b := s.storeBlob(0)
-		s.activateFormat2()
+		s.activateLatestFormat()
 		s.requireSuccess(b, newOperation(history.Put, alice), newOperation(history.Delete, admin))
 		s.requireSuccess(b, newOperation(history.AddReference, bob), newOperation(history.Delete, alice))
 		s.refuseMessages(message.isTransfer) // Repair must not hide a collection.

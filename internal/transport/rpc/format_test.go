@@ -48,7 +48,9 @@ func TestActivationRefusesFormat1PeersOnOpenConnections(t *testing.T) {
 	require.NoError(t, err)
 	_, err = io.ReadFull(old, make([]byte, 1))
 	require.NoError(t, err)
-	upgraded, err := acceptPeer(format2Protocol)
+	previous, err := acceptPeer("gimbal/2")
+	require.NoError(t, err)
+	upgraded, err := acceptPeer("gimbal/2", "gimbal/3")
 	require.NoError(t, err)
 
 	activeFormat.Store(2)
@@ -58,6 +60,12 @@ func TestActivationRefusesFormat1PeersOnOpenConnections(t *testing.T) {
 	require.ErrorContains(t, err, "format 2 is active")
 	_, err = acceptPeer()
 	require.ErrorContains(t, err, "format 2 is active")
+	_, err = io.ReadFull(previous, make([]byte, 1))
+	require.NoError(t, err)
+
+	activeFormat.Store(3)
+	_, err = previous.Read(make([]byte, 1))
+	require.ErrorContains(t, err, "format 3 is active")
 	_, err = io.ReadFull(upgraded, make([]byte, 2))
 	require.NoError(t, err)
 }
