@@ -127,7 +127,7 @@ func TestLowerFormatIsNeverAdopted(t *testing.T) {
 	agent := newAgent(t, cluster, vfs.NewMem())
 	require.NoError(t, agent.InstallCommittee(cluster.Committee.Bytes()))
 	lower := cluster.AdvanceEpoch(func(draft *committee.Draft) { draft.Format, draft.ConfirmedFormat = 1, 1 }).Bytes()
-	require.ErrorContains(t, agent.InstallCommittee(lower), "format 2 is active")
-	require.ErrorContains(t, applyDocuments(agent, membership.Documents{Committee: lower}), "format 2 is active")
+	require.ErrorContains(t, agent.InstallCommittee(lower), "format 3 is active")
+	require.ErrorContains(t, applyDocuments(agent, membership.Documents{Committee: lower}), "format 3 is active")
 	require.EqualValues(t, 1, agent.GetCommittee().Epoch)
 }
