@@ -26,7 +26,7 @@ func requireLatencyPromise(t *testing.T, bugNumber int, arguments ...string) {
 		t.Skip("GIMBAL_TEST_LATENCY is not set")
 	}
 	t.Parallel()
-	knownbug.ExpectFailure(t, bugNumber)
+	knownbug.AllowFailure(t, bugNumber)
 	directory := t.TempDir()
 	output, err := exec.Command("go", "build", "-o", directory, "../../cmd/gimbal", "../../cmd/gimbal-lab").CombinedOutput()
 	require.NoError(t, err, "%s", output)

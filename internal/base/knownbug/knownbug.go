@@ -2,6 +2,7 @@
 package knownbug
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"os/exec"
@@ -18,16 +19,40 @@ const strictVariable = "GIMBAL_TEST_KNOWN_BUGS"
 const (
 	processTimeout = 4 * time.Minute
 	outputTimeout  = time.Second
+	// maxRunCount is the number of consecutive passes that show a bug to be fixed. A test that reproduces its bug in
+	// half of its runs thus fails the suite once in a million.
+	maxRunCount = 20
 )
 
 // ExpectFailure marks t as a test of a promise that the open bug bugNumber breaks. It must be the test's first statement, after any t.Parallel.
 //
-// It runs the test in a child process, and skips t with the child's result, so that no failure, panic or hang fails the suite.
-// With GIMBAL_TEST_KNOWN_BUGS=1, which the child has, it returns at once.
+// It runs the test in a child process until it fails, and then skips t, so that no failure, panic or hang fails the suite. If
+// the test passes maxRunCount times, t fails. With GIMBAL_TEST_KNOWN_BUGS=1, which the child has, it returns at once.
 func ExpectFailure(t *testing.T, bugNumber int) {
 	t.Helper()
 	if os.Getenv(strictVariable) != "" {
 		return
+	}
+	for range maxRunCount {
+		skipUnlessChildPasses(t, bugNumber)
+	}
+	t.Fatalf("bug %d did not occur in %d runs: if it is fixed, remove ExpectFailure and the bug's row in docs/known-issues.md",
+		bugNumber, maxRunCount)
+}
+
+// AllowFailure is ExpectFailure for a latency target, which other hardware may meet. It runs the test once, and skips t with either result.
+func AllowFailure(t *testing.T, bugNumber int) {
+	t.Helper()
+	if os.Getenv(strictVariable) == "" {
+		t.Skipf("bug %d did not occur in this run:\n%s", bugNumber, skipUnlessChildPasses(t, bugNumber))
+	}
+}
+
+// skipUnlessChildPasses runs t in a child process, and returns its output if it passes without skipping a test.
+func skipUnlessChildPasses(t *testing.T, bugNumber int) []byte {
+	t.Helper()
+	if testing.Short() {
+		t.Skipf("expected failure of bug %d, which -short does not run", bugNumber)
 	}
 	patterns := strings.Split(t.Name(), "/")
 	for index, name := range patterns {
@@ -45,8 +70,11 @@ func ExpectFailure(t *testing.T, bugNumber int) {
 	}
 	// A panic or timeout skips the child's cleanup, which leaves its own child processes running.
 	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
-	if err == nil {
-		t.Skipf("bug %d did not occur in this run:\n%s", bugNumber, output)
+	if err != nil {
+		t.Skipf("expected failure of bug %d (%v):\n%s", bugNumber, err, output)
 	}
-	t.Skipf("expected failure of bug %d (%v):\n%s", bugNumber, err, output)
+	if bytes.Contains(output, []byte("--- SKIP: ")) {
+		t.Skipf("the test of bug %d was skipped:\n%s", bugNumber, output)
+	}
+	return output
 }
