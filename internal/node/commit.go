@@ -22,11 +22,11 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 		return sendReply(call, reply)
 	}
 	s.commitLocks.waitForLocks(record.ID, record)
-	if request.Basis != nil {
+	if request.Precondition != nil {
 		s.inDoubt.addMergeCount(record.GetPosition(), 1)
 		defer s.inDoubt.addMergeCount(record.GetPosition(), -1)
 	}
-	if err := s.checkBasis(request); err != nil {
+	if err := s.checkPrecondition(request); err != nil {
 		return err
 	}
 	state, err := s.mergeRecord(record)

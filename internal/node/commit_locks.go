@@ -21,8 +21,8 @@ type commitLocks struct {
 
 type commitLock struct {
 	wire.CommitLock
-	reference blob.Reference
-	basis     *blob.Record // may be nil
+	reference    blob.Reference
+	precondition *blob.Record // may be nil
 	// epoch is that in which the lock was granted, or 0 before that.
 	epoch    uint64
 	released chan struct{}
@@ -30,7 +30,7 @@ type commitLock struct {
 
 // addLock makes later reservations wait. The caller then grants or releases the lock. It returns nil for a finished lock.
 func (c *commitLocks) addLock(request *wire.LookupRequest) *commitLock {
-	lock := &commitLock{CommitLock: *request.Lock, reference: request.Reference, basis: request.Basis, released: make(chan struct{})}
+	lock := &commitLock{CommitLock: *request.Lock, reference: request.Reference, precondition: request.Precondition, released: make(chan struct{})}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.finishedIDs[lock.ID] {
@@ -131,7 +131,7 @@ func (c *commitLocks) waitBeforeSync(records []blob.Record) {
 }
 
 // acquireCommitLock grants the lock of request if this node is authoritative, and knows of no higher rank and no end
-// of the basis.
+// of the precondition.
 func (s *service) acquireCommitLock(request *wire.LookupRequest, vote *wire.Vote) error {
 	// The bound is read after the lock is added, and a reservation waits after it is merged, so one of them sees the other.
 	lock := s.commitLocks.addLock(request)
@@ -141,17 +141,17 @@ func (s *service) acquireCommitLock(request *wire.LookupRequest, vote *wire.Vote
 	epoch, isAuthoritative := s.reconciler.HasFullAuthority(s.params.GetPartition(request.ID))
 	state, err := s.store.GetReference(request.ID, request.Reference)
 	if err == nil {
-		vote.HasBasisEnded, err = s.hasBasisEnded(request.Basis, request.Reference)
+		vote.HasPreconditionEnded, err = s.hasPreconditionEnded(request.Precondition, request.Reference)
 	}
-	if err == nil && request.Basis != nil && !vote.HasBasisEnded {
+	if err == nil && request.Precondition != nil && !vote.HasPreconditionEnded {
 		err = s.recordDoubt(request.ID, &inDoubtCommit{
 			commitLock: lock, minExpiresAt: request.MinExpiresAt, committee: s.config.Agent.GetView().Committee,
 		})
 		if err == nil { // The node may have answered "absent" between the first check and recordDoubt.
-			vote.HasBasisEnded, err = s.hasBasisEnded(request.Basis, request.Reference)
+			vote.HasPreconditionEnded, err = s.hasPreconditionEnded(request.Precondition, request.Reference)
 		}
 	}
-	if err == nil && isAuthoritative && !vote.HasBasisEnded &&
+	if err == nil && isAuthoritative && !vote.HasPreconditionEnded &&
 		(state.Bound == nil || state.Bound.GetBound(request.ID, request.Reference) <= lock.Rank) {
 		s.commitLocks.grantLock(lock, epoch)
 	} else {

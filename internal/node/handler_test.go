@@ -112,7 +112,7 @@ func newHandlerFixture(t require.TestingT) *handlerFixture {
 	addRequest(wire.MethodListHoldings, wire.HoldingsRequest{}, nil)
 	addRequest(wire.MethodVerifyPairs, wire.VerifyRequest{ID: id, Shards: committee.NewFullSet(4), EndGroup: 1}, nil)
 	addRequest(wire.MethodCommitAtSource, wire.CommitRequest{Epoch: epoch, Record: f.record}, nil)
-	addRequest(wire.MethodGetCommitOutcome, wire.CommitOutcomeRequest{Basis: f.record}, nil)
+	addRequest(wire.MethodGetCommitOutcome, wire.CommitOutcomeRequest{Precondition: f.record}, nil)
 	addRequest(wire.MethodConfirm, wire.ConfirmRequest{Shard: 1, Items: []wire.ConfirmItem{{ID: id, Record: &f.record}}}, nil)
 	return f
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// A commit with a basis is in doubt on a node that got its lock and not its record. Another node may have merged it, and
+// A commit with a precondition is in doubt on a node that got its lock and not its record. Another node may have merged it, and
 // would spread it after a 404. So before the node answers "absent", it resolves the doubt by asking every owner.
 
 const (
@@ -42,7 +42,7 @@ type inDoubtCommits struct {
 	mutex   sync.Mutex // guards the fields below
 	commits map[blob.ID][]*inDoubtCommit
 	count   int
-	// mergeCounts has the running handlers of commits with a basis.
+	// mergeCounts has the running handlers of commits with a precondition.
 	mergeCounts map[blob.Position]int
 }
 
@@ -145,14 +145,14 @@ func (s *service) recordDoubt(id blob.ID, commit *inDoubtCommit) error {
 
 // isInDoubt reports whether the record of commit could still change the index.
 func (s *service) isInDoubt(commit *inDoubtCommit) bool {
-	state, err := s.store.GetReference(commit.basis.ID, commit.reference)
+	state, err := s.store.GetReference(commit.precondition.ID, commit.reference)
 	return err != nil || state.Record == nil || !commit.isIncludedIn(state.Record)
 }
 
 // resolveCommit returns nil once the index has the record of commit, or no owner has it or will accept it.
 func (s *service) resolveCommit(commit *inDoubtCommit) error {
 	_, err, _ := s.inDoubt.resolutions.Do(fmt.Sprint(commit.ID), func() (any, error) {
-		id := commit.basis.ID
+		id := commit.precondition.ID
 		if slices.Contains(s.inDoubt.listCommits(id), commit) && s.isInDoubt(commit) {
 			startTime := time.Now()
 			if err := s.mergeCommitOutcomes(commit); err != nil && s.isInDoubt(commit) {
@@ -170,7 +170,7 @@ func (s *service) resolveCommit(commit *inDoubtCommit) error {
 func (s *service) mergeCommitOutcomes(commit *inDoubtCommit) error {
 	ctx, cancel := context.WithTimeout(context.Background(), resolutionTimeout)
 	defer cancel()
-	current, partition := s.config.Agent.GetView().Committee, s.params.GetPartition(commit.basis.ID)
+	current, partition := s.config.Agent.GetView().Committee, s.params.GetPartition(commit.precondition.ID)
 	owners := wire.GetOwners(current, partition)
 	maps.Copy(owners, wire.GetOwners(commit.committee, partition))
 	// Every vote on every owner resolves, so the others are asked again only once that owner has answered.
@@ -199,10 +199,10 @@ func (s *service) mergeCommitOutcomes(commit *inDoubtCommit) error {
 }
 
 func (s *service) mergeCommitOutcome(ctx context.Context, commit *inDoubtCommit, member committee.Member) error {
-	reply, err := s.fetchCommitOutcome(ctx, member, &wire.CommitOutcomeRequest{Basis: *commit.basis, Reference: commit.reference})
+	reply, err := s.fetchCommitOutcome(ctx, member, &wire.CommitOutcomeRequest{Precondition: *commit.precondition, Reference: commit.reference})
 	switch record := reply.Record; {
 	case err != nil:
-	case record != nil && record.ID == commit.basis.ID && commit.isIncludedIn(record):
+	case record != nil && record.ID == commit.precondition.ID && commit.isIncludedIn(record):
 		s.commitLocks.waitForLocks(record.ID, *record)
 		_, err = s.mergeRecord(*record)
 	case !reply.IsFinal:
@@ -235,17 +235,17 @@ func (s *service) handleGetCommitOutcome(_ context.Context, call *rpc.Call, requ
 	return sendReply(call, reply)
 }
 
-// readCommitOutcome checks the basis, waits for the locks, and reads the running merges and the index. A commit uses them
+// readCommitOutcome checks the precondition, waits for the locks, and reads the running merges and the index. A commit uses them
 // in the same order.
 func (s *service) readCommitOutcome(request *wire.CommitOutcomeRequest) (wire.CommitOutcomeReply, error) {
-	id, reply := request.Basis.ID, wire.CommitOutcomeReply{Stamp: s.getStamp()}
+	id, reply := request.Precondition.ID, wire.CommitOutcomeReply{Stamp: s.getStamp()}
 	isOwner := !s.config.Agent.GetView().Committee.GetOwnedShards(s.config.ID, s.params.GetPartition(id)).IsEmpty()
-	hasEnded, err := s.hasBasisEnded(&request.Basis, request.Reference)
+	hasEnded, err := s.hasPreconditionEnded(&request.Precondition, request.Reference)
 	if err != nil {
 		return reply, err
 	}
 	for _, lock := range s.commitLocks.listLocks(id) {
-		if lock.basis != nil && lock.reference == request.Reference {
+		if lock.precondition != nil && lock.reference == request.Reference {
 			<-lock.released
 		}
 	}

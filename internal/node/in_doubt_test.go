@@ -21,7 +21,7 @@ func (f *handlerFixture) storeExpiringBlob(t *testing.T) *wire.LookupRequest {
 	f.requests[1].Header = codec.Marshal(wire.CommitRequest{Epoch: f.Committee.Epoch, Record: f.record})
 	f.storeBlob(t)
 	return &wire.LookupRequest{
-		ID: f.record.ID, Basis: &f.record, MinExpiresAt: blob.NoExpiry, Lock: &wire.CommitLock{ID: 1 << 32, Rank: f.record.GetRank()},
+		ID: f.record.ID, Precondition: &f.record, MinExpiresAt: blob.NoExpiry, Lock: &wire.CommitLock{ID: 1 << 32, Rank: f.record.GetRank()},
 	}
 }
 
@@ -42,7 +42,7 @@ func TestNodeThatStallsInALockGrantsNoneAfterAnsweringAbsent(t *testing.T) {
 		require.False(t, readVote.Authoritative.IsEmpty())
 		require.Nil(t, readVote.GetVisibleRecord(""))
 		require.NoError(t, lockError)
-		require.True(t, lockVote.HasBasisEnded)
+		require.True(t, lockVote.HasPreconditionEnded)
 	})
 }
 
@@ -55,7 +55,7 @@ func TestNodeAtTheInDoubtLimitGrantsOnlyARecordedLock(t *testing.T) {
 				for index := range uint64(maxInDoubtCount) {
 					var id blob.ID
 					binary.BigEndian.PutUint64(id[:], index)
-					lock := &commitLock{CommitLock: wire.CommitLock{ID: index, Rank: request.Lock.Rank}, basis: request.Basis}
+					lock := &commitLock{CommitLock: wire.CommitLock{ID: index, Rank: request.Lock.Rank}, precondition: request.Precondition}
 					commit := &inDoubtCommit{commitLock: lock, minExpiresAt: blob.NoExpiry}
 					if hasRecords {
 						commit.minExpiresAt = f.record.ExpiresAt

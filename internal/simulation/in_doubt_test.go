@@ -13,7 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// leaveCommitInDoubt fails a write of kind, of which only the nodes in holders get the record, and then ends its basis.
+// leaveCommitInDoubt fails a write of kind, of which only the nodes in holders get the record, and then ends its precondition.
 // A is cut off until the filter is replaced.
 func (s script) leaveCommitInDoubt(kind history.Kind, holders string) (b *blobHistory, owner string) {
 	b, owner = s.storeBlob(30*time.Second), bob
@@ -46,14 +46,14 @@ func (s script) leaveCommitInDoubt(kind history.Kind, holders string) (b *blobHi
 	return b, owner
 }
 
-func runForWritesWithABasis(t *testing.T, run func(*testing.T, script, history.Kind)) {
+func runForWritesWithAPrecondition(t *testing.T, run func(*testing.T, script, history.Kind)) {
 	for _, kind := range []history.Kind{history.Extend, history.AddReference} {
 		t.Run(string(kind), func(t *testing.T) { runScript(t, func(t *testing.T, s script) { run(t, s, kind) }) })
 	}
 }
 
 func TestCommitOnASilentNodePrevents404(t *testing.T) {
-	runForWritesWithABasis(t, func(t *testing.T, s script, kind history.Kind) {
+	runForWritesWithAPrecondition(t, func(t *testing.T, s script, kind history.Kind) {
 		b, owner := s.leaveCommitInDoubt(kind, "A")
 		require.Equal(t, http.StatusServiceUnavailable, s.reader.readBlob(b))
 		require.Equal(t, http.StatusServiceUnavailable, s.reader.sendOperation(b, newOperation(history.Certify, owner)))
@@ -69,7 +69,7 @@ func TestCommitInDoubtDelays404OnlyUntilItIsResolved(t *testing.T) {
 		"deletion":          func(s script, b *blobHistory) { s.requireSuccess(b, newOperation(history.DeleteAll, admin)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runForWritesWithABasis(t, func(t *testing.T, s script, kind history.Kind) {
+			runForWritesWithAPrecondition(t, func(t *testing.T, s script, kind history.Kind) {
 				b, _ := s.leaveCommitInDoubt(kind, "")
 				require.Equal(t, http.StatusServiceUnavailable, s.reader.readBlob(b))
 				resolveCommit(s, b)

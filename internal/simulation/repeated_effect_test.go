@@ -230,7 +230,7 @@ func TestDelayedRenewalIsNotRepeatedAboveAPublicationThatHasItsExpiry(t *testing
 	})
 }
 
-// requireNoRevival lets the basis of a write of kind end 100 ms after its commit was sent. That commit reaches the nodes
+// requireNoRevival lets the precondition of a write of kind end 100 ms after its commit was sent. That commit reaches the nodes
 // in delayed only after delay, and a read in between must not get a 404 that a later read contradicts.
 func requireNoRevival(t *testing.T, kind history.Kind, delayed string, readDelay, delay time.Duration) {
 	runScript(t, func(t *testing.T, s script) {
@@ -263,7 +263,7 @@ func requireNoRevival(t *testing.T, kind history.Kind, delayed string, readDelay
 	})
 }
 
-func TestReadWaitsForALockedCommitWhoseBasisHasEnded(t *testing.T) {
+func TestReadWaitsForALockedCommitWhosePreconditionHasEnded(t *testing.T) {
 	for _, kind := range []history.Kind{history.Extend, history.AddReference} {
 		t.Run(string(kind), func(t *testing.T) { requireNoRevival(t, kind, "ABCD", 100*time.Millisecond, wire.CommitLockTimeout/2) })
 	}

@@ -5,10 +5,10 @@ import "github.com/vanterra/gimbal/internal/blob"
 // MethodGetCommitOutcome takes a CommitOutcomeRequest.
 const MethodGetCommitOutcome uint8 = 46
 
-// CommitOutcomeRequest asks a node whether it has merged a commit of Reference that Basis allowed.
+// CommitOutcomeRequest asks a node whether it has merged a commit of Reference that Precondition allowed.
 type CommitOutcomeRequest struct {
-	Basis     blob.Record    `cbor:"1,keyasint"`
-	Reference blob.Reference `cbor:"2,keyasint,omitempty"`
+	Precondition blob.Record    `cbor:"1,keyasint"`
+	Reference    blob.Reference `cbor:"2,keyasint,omitempty"`
 }
 
 // CommitOutcomeReply has the node's record of the reference, or nil.

@@ -95,13 +95,13 @@ func (t *Tally) HasQuorum() bool {
 	return t.Absent.Union(t.Live).Count() >= t.Committee.Params.GetQuorum()
 }
 
-// SplitByBasis returns the authoritative shards by their Vote.HasBasisEnded, including those whose votes are deferred.
-func (t *Tally) SplitByBasis() (withBasis, withoutBasis committee.ShardSet) {
+// SplitByPrecondition returns the authoritative shards by their Vote.HasPreconditionEnded, including those whose votes are deferred.
+func (t *Tally) SplitByPrecondition() (withPrecondition, withoutPrecondition committee.ShardSet) {
 	addShards := func(shards committee.ShardSet, vote *Vote) {
-		if shards = shards.Intersect(vote.Authoritative); vote.HasBasisEnded {
-			withoutBasis = withoutBasis.Union(shards)
+		if shards = shards.Intersect(vote.Authoritative); vote.HasPreconditionEnded {
+			withoutPrecondition = withoutPrecondition.Union(shards)
 		} else {
-			withBasis = withBasis.Union(shards)
+			withPrecondition = withPrecondition.Union(shards)
 		}
 	}
 	for _, ballot := range t.Ballots {
@@ -112,7 +112,7 @@ func (t *Tally) SplitByBasis() (withBasis, withoutBasis committee.ShardSet) {
 			addShards(shards, &waiting.vote)
 		}
 	}
-	return withBasis, withoutBasis
+	return withPrecondition, withoutPrecondition
 }
 
 // IsAbsent reports whether the votes prove that the reference is not live.

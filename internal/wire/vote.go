@@ -23,9 +23,9 @@ type LookupRequest struct {
 	// Lock, if set, is acquired before the node reads its vote. ReleasedLockID names one whose commit will not follow.
 	Lock           *CommitLock `cbor:"7,keyasint,omitempty"`
 	ReleasedLockID uint64      `cbor:"8,keyasint,omitempty"`
-	// Basis, if set, is the live record that allows the commit of Lock. A node on which it has ended grants no lock.
-	Basis *blob.Record `cbor:"20,keyasint,omitempty"`
-	// MinExpiresAt accompanies Basis, and is at most the expiry of the record to commit.
+	// Precondition, if set, is the live record that allows the commit of Lock. A node on which it has ended grants no lock.
+	Precondition *blob.Record `cbor:"20,keyasint,omitempty"`
+	// MinExpiresAt accompanies Precondition, and is at most the expiry of the record to commit.
 	MinExpiresAt int64 `cbor:"21,keyasint,omitempty"`
 	// IsUnsigned means that no record was signed under ReleasedLockID.
 	IsUnsigned bool `cbor:"22,keyasint,omitempty"`
@@ -67,8 +67,8 @@ type Vote struct {
 	// IsUndecided means that Record has a retired writer key and is not in the index, although an earlier owner of the
 	// node's shards may have acknowledged it.
 	IsUndecided bool `cbor:"31,keyasint,omitempty"`
-	// HasBasisEnded means that LookupRequest.Basis has expired or is deleted.
-	HasBasisEnded bool `cbor:"32,keyasint,omitempty"`
+	// HasPreconditionEnded means that LookupRequest.Precondition has expired or is deleted.
+	HasPreconditionEnded bool `cbor:"32,keyasint,omitempty"`
 	// AbsenceFilter covers every record of the blob. It is zero unless the request reserves a rank of blob.AllReferences.
 	AbsenceFilter blob.AbsenceFilter `cbor:"33,keyasint,omitzero"`
 	// VisibilityVersion was read before Visible. Unlike Digest, it changes only when the node gains a record that the

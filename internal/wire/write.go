@@ -57,8 +57,8 @@ type CommitRequest struct {
 	Record blob.Record `cbor:"2,keyasint"`
 	// LockID is the ID of the CommitLock that announced Record, or 0.
 	LockID uint64 `cbor:"3,keyasint,omitempty"`
-	// Basis is LookupRequest.Basis.
-	Basis *blob.Record `cbor:"20,keyasint,omitempty"`
+	// Precondition is LookupRequest.Precondition.
+	Precondition *blob.Record `cbor:"20,keyasint,omitempty"`
 }
 
 // CommitReply answers a CommitRequest. If it has no Acknowledgement and no other cause, the node

@@ -71,7 +71,7 @@ func (w *write) signForCaller() {
 			return
 		}
 	}
-	if !w.basisDeadline.IsZero() && time.Now().After(w.basisDeadline) {
+	if !w.preconditionDeadline.IsZero() && time.Now().After(w.preconditionDeadline) {
 		w.cancel(&supersededError{}) // The next lookup decides whether the record has expired.
 		return
 	}

@@ -32,7 +32,7 @@ func (w *write) startCommit(o *owner) {
 	c, member, record, storedBefore := w.committee, o.member, *w.signed, o.stored
 	request := wire.CommitRequest{Epoch: c.Epoch, Record: record}
 	if w.maxAcknowledgedCount == 0 { // A record that one node has merged spreads in any case.
-		request.Basis = w.getRevivableBasis()
+		request.Precondition = w.getRevivablePrecondition()
 	}
 	if w.lock != nil {
 		request.LockID = w.lock.ID

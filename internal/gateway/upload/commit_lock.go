@@ -25,7 +25,7 @@ func (o operation) attachCommitLock(p *plan, nextLookup *wire.LookupRequest) {
 	}
 }
 
-// startLocking asks the owners for w.lock, and ends the write if one knows of a higher rank. A write with a basis also
+// startLocking asks the owners for w.lock, and ends the write if one knows of a higher rank. A write with a precondition also
 // ends unless that is live on a quorum, which then has the commit in doubt. Any other continues without a quorum.
 func (w *write) startLocking() {
 	if w.isLocking {
@@ -33,7 +33,7 @@ func (w *write) startLocking() {
 	}
 	w.isLocking = true
 	request, timeout := wire.LookupRequest{ID: w.record.ID, Reference: w.record.Reference, Lock: w.lock}, wire.CommitLockTimeout
-	if request.Basis = w.getRevivableBasis(); request.Basis != nil {
+	if request.Precondition = w.getRevivablePrecondition(); request.Precondition != nil {
 		request.MinExpiresAt, timeout = w.uploader.computeExpiry(w.plan), lookupTimeout
 	}
 	w.startTask(func() func() {
@@ -43,22 +43,22 @@ func (w *write) startLocking() {
 		tally, err := w.uploader.config.Client.Lookup(ctx, request, newLockCondition(request.Lock.Rank))
 		return func() {
 			w.isLocking, w.lockDeadline = false, deadline
-			switch withBasis, _ := tally.SplitByBasis(); {
+			switch withPrecondition, _ := tally.SplitByPrecondition(); {
 			case tally.TrustedMinRank > request.Lock.Rank:
 				w.cancel(&supersededError{rank: tally.TrustedMinRank})
-			case request.Basis == nil:
+			case request.Precondition == nil:
 			case err != nil:
 				w.cancel(fmt.Errorf("%w: %w", ErrUnavailable, err))
-			case withBasis.Count() < tally.Committee.Params.GetQuorum():
+			case withPrecondition.Count() < tally.Committee.Params.GetQuorum():
 				w.cancel(&supersededError{})
 			}
 		}
 	})
 }
 
-// releaseUnusedLock tells the owners that a failed write with a basis has signed nothing, so that it is not in doubt.
+// releaseUnusedLock tells the owners that a failed write with a precondition has signed nothing, so that it is not in doubt.
 func (w *write) releaseUnusedLock() {
-	if w.signed != nil || w.getRevivableBasis() == nil || !w.isLocking && w.lockDeadline.IsZero() {
+	if w.signed != nil || w.getRevivablePrecondition() == nil || !w.isLocking && w.lockDeadline.IsZero() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(w.uploader.ctx, lookupTimeout)
@@ -73,18 +73,18 @@ func newLockCondition(rank blob.Rank) func(*wire.Tally) bool {
 	var quorumTime time.Time
 	return func(tally *wire.Tally) bool {
 		params := tally.Committee.Params
-		withBasis, withoutBasis := tally.SplitByBasis()
-		if withBasis.Union(withoutBasis).Count() < params.GetQuorum() {
+		withPrecondition, withoutPrecondition := tally.SplitByPrecondition()
+		if withPrecondition.Union(withoutPrecondition).Count() < params.GetQuorum() {
 			return false
 		}
 		quorumTime = cmp.Or(quorumTime, time.Now())
 		timeout := spareReplyTimeout
-		if withBasis.Count() < params.GetQuorum() {
+		if withPrecondition.Count() < params.GetQuorum() {
 			timeout = wire.CommitLockTimeout
 		}
 		return tally.TrustedMinRank > rank || rank.GetKind() == blob.KindTombstone ||
-			withoutBasis.Count() >= params.GetDecodeThreshold() ||
-			withBasis.Intersect(tally.Held).Count() >= params.GetQuorum() ||
+			withoutPrecondition.Count() >= params.GetDecodeThreshold() ||
+			withPrecondition.Intersect(tally.Held).Count() >= params.GetQuorum() ||
 			tally.Answered.Count() == params.ShardCount || time.Since(quorumTime) >= timeout
 	}
 }

@@ -110,8 +110,8 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 		yield   yieldState
 		queue   = queueEntry{queues: &u.referenceQueues, onWait: o.onWait}
 
-		hasMissedBasisDeadline bool
-		lostReservationCount   = o.NamedReservationCount
+		hasMissedPreconditionDeadline bool
+		lostReservationCount          = o.NamedReservationCount
 	)
 	defer queue.leaveQueue()
 	for attempt := 0; attempt < maxLookupCount; attempt++ {
@@ -140,9 +140,9 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 		if !o.isReadOnly && sent.isRepeatedBy(p, tally) {
 			return nil, ErrSuperseded
 		}
-		p.setBasisDeadline(tally, lookupTime)
-		if o.audience != nil && p.changesState && !hasMissedBasisDeadline {
-			p.limitBasisDeadline(lookupTime.Add(maxReadabilityAge)) // The lock does not cover the reference that was readable.
+		p.setPreconditionDeadline(tally, lookupTime)
+		if o.audience != nil && p.changesState && !hasMissedPreconditionDeadline {
+			p.limitPreconditionDeadline(lookupTime.Add(maxReadabilityAge)) // The lock does not cover the reference that was readable.
 		}
 		if p.needsReservation(request.Reservation) {
 			request.Reservation = nil
@@ -190,10 +190,10 @@ func (u *Uploader) runAttempts(ctx context.Context, o operation, sent *effects) 
 			lostReservationCount++ // The caller's next confirmation may be as slow.
 		}
 		request.Reservation, minRank = nil, superseded.rank
-		if hasMissedBasisDeadline && superseded.rank == 0 {
-			wait.Sleep(ctx, time.Duration(attempt)*retryBackoff.MinDelay) // The nodes disagree on the basis until their next index sync.
+		if hasMissedPreconditionDeadline && superseded.rank == 0 {
+			wait.Sleep(ctx, time.Duration(attempt)*retryBackoff.MinDelay) // The nodes disagree on the precondition until their next index sync.
 		}
-		hasMissedBasisDeadline = hasMissedBasisDeadline || superseded.rank == 0
+		hasMissedPreconditionDeadline = hasMissedPreconditionDeadline || superseded.rank == 0
 		if superseded.record != nil {
 			newest = superseded.record
 		}

@@ -104,7 +104,7 @@ func (u *Uploader) AddReference(ctx context.Context, target Target, terms Terms)
 				return plan{}, ErrNotFound
 			}
 			result, err := terms.planReference(tally, readable.Record)
-			result.basis, result.verifiesPairs = new(readable.Record), terms.VerifiesPairs
+			result.precondition, result.verifiesPairs = new(readable.Record), terms.VerifiesPairs
 			return result, err
 		},
 	})
@@ -151,7 +151,7 @@ func newRecommit(target Target, edit func(*plan)) operation {
 			} else if tally.IsAbsent() {
 				return plan{}, ErrNotFound
 			}
-			result := plan{record: *tally.LiveRecord, kind: tally.LiveRecord.GetRank().GetKind(), basis: tally.LiveRecord}
+			result := plan{record: *tally.LiveRecord, kind: tally.LiveRecord.GetRank().GetKind(), precondition: tally.LiveRecord}
 			edit(&result)
 			return result, nil
 		},

@@ -10,7 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// maxPlanAge keeps plan.basisDeadline within the range of the monotonic clock.
+// maxPlanAge keeps plan.preconditionDeadline within the range of the monotonic clock.
 const maxPlanAge = 24 * time.Hour
 
 // plan is one record to commit, and the content to store first.
@@ -33,10 +33,10 @@ type plan struct {
 	effects *effects
 	// changesState means that the record creates, deletes or publishes a reference.
 	changesState bool
-	// basis, unless nil, is the live record that the plan requires. basisDeadline is its expiry by
+	// precondition, unless nil, is the live record that the plan requires. preconditionDeadline is its expiry by
 	// the monotonic clock, or zero. The record is not signed after it.
-	basis         *blob.Record
-	basisDeadline time.Time
+	precondition         *blob.Record
+	preconditionDeadline time.Time
 	// ignoresRetiredBounds is set after maxRetiredBoundLookupCount lookups.
 	ignoresRetiredBounds bool
 	// held is the shards whose pairs the first phase verifies instead of sending them.
@@ -88,25 +88,25 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 	return nil
 }
 
-// setBasisDeadline sets p.basisDeadline from the clocks of a lookup that started at lookupTime.
-func (p *plan) setBasisDeadline(tally *wire.Tally, lookupTime time.Time) {
-	if p.basis != nil && p.basis.ExpiresAt != blob.NoExpiry {
-		p.basisDeadline = lookupTime.Add(min(time.UnixMilli(p.basis.ExpiresAt).Sub(tally.GetNodeTime()), maxPlanAge))
+// setPreconditionDeadline sets p.preconditionDeadline from the clocks of a lookup that started at lookupTime.
+func (p *plan) setPreconditionDeadline(tally *wire.Tally, lookupTime time.Time) {
+	if p.precondition != nil && p.precondition.ExpiresAt != blob.NoExpiry {
+		p.preconditionDeadline = lookupTime.Add(min(time.UnixMilli(p.precondition.ExpiresAt).Sub(tally.GetNodeTime()), maxPlanAge))
 	}
 }
 
-// getRevivableBasis returns the basis if the record could outlive it, and otherwise nil.
-func (p *plan) getRevivableBasis() *blob.Record {
+// getRevivablePrecondition returns the precondition if the record could outlive it, and otherwise nil.
+func (p *plan) getRevivablePrecondition() *blob.Record {
 	if p.ttl == nil {
 		return nil
 	}
-	return p.basis
+	return p.precondition
 }
 
-// limitBasisDeadline makes p.basisDeadline no later than deadline.
-func (p *plan) limitBasisDeadline(deadline time.Time) {
-	if p.basisDeadline.IsZero() || deadline.Before(p.basisDeadline) {
-		p.basisDeadline = deadline
+// limitPreconditionDeadline makes p.preconditionDeadline no later than deadline.
+func (p *plan) limitPreconditionDeadline(deadline time.Time) {
+	if p.preconditionDeadline.IsZero() || deadline.Before(p.preconditionDeadline) {
+		p.preconditionDeadline = deadline
 	}
 }
 

@@ -117,7 +117,7 @@ func (b *backoff) increaseDelay() {
 
 // supersededError ends a write for which a node holds or has reserved a later generation.
 type supersededError struct {
-	// rank is 0 if plan.basis may have ended instead.
+	// rank is 0 if plan.precondition may have ended instead.
 	rank blob.Rank
 	// record is what the node calls the newest of the reference, unverified, or nil.
 	record *blob.Record

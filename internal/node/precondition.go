@@ -9,38 +9,38 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// The basis of an extension or an addition is the live record that allowed it. A node that may have called the blob
-// absent since the basis ended must not merge the gateway's commit, which would revive it. So it accepts that commit only
-// while the basis is live or under a lock, and does not answer "absent" while the commit is in doubt.
+// The precondition of an extension or an addition is the live record that allowed it. A node that may have called the blob
+// absent since the precondition ended must not merge the gateway's commit, which would revive it. So it accepts that commit only
+// while the precondition is live or under a lock, and does not answer "absent" while the commit is in doubt.
 
-// hasBasisEnded reports whether basis, which may be nil or missing from the index, no longer allows a write of reference.
-func (s *service) hasBasisEnded(basis *blob.Record, reference blob.Reference) (bool, error) {
-	if basis == nil {
+// hasPreconditionEnded reports whether precondition, which may be nil or missing from the index, no longer allows a write of reference.
+func (s *service) hasPreconditionEnded(precondition *blob.Record, reference blob.Reference) (bool, error) {
+	if precondition == nil {
 		return false, nil
 	}
 	now := s.config.Now()
-	state, err := s.store.GetReference(basis.ID, basis.Reference)
+	state, err := s.store.GetReference(precondition.ID, precondition.Reference)
 	if err != nil {
 		return false, err
 	}
-	if basis.Reference == reference { // The ranks order the write and the deletions of its own reference.
-		return basis.IsExpired(now) && (state.Record == nil || !state.Record.IsLive(now)), nil
+	if precondition.Reference == reference { // The ranks order the write and the deletions of its own reference.
+		return precondition.IsExpired(now) && (state.Record == nil || !state.Record.IsLive(now)), nil
 	}
-	if basis.IsLive(now) && (state.Record == nil || !state.Record.Includes(*basis)) {
+	if precondition.IsLive(now) && (state.Record == nil || !state.Record.Includes(*precondition)) {
 		return false, nil
 	}
-	_, visible, err := s.store.FindVisibleRecord(basis.ID, reference.Owner, now)
+	_, visible, err := s.store.FindVisibleRecord(precondition.ID, reference.Owner, now)
 	return visible == nil, err
 }
 
-// checkBasis fails if request has a new record and no lock, and its basis may have ended.
-func (s *service) checkBasis(request *wire.CommitRequest) error {
-	if request.Basis == nil || s.commitLocks.isGranted(request.Record.ID, request.LockID) {
+// checkPrecondition fails if request has a new record and no lock, and its precondition may have ended.
+func (s *service) checkPrecondition(request *wire.CommitRequest) error {
+	if request.Precondition == nil || s.commitLocks.isGranted(request.Record.ID, request.LockID) {
 		return nil
 	}
-	// An index without authority may lack the deletion of the basis.
+	// An index without authority may lack the deletion of the precondition.
 	_, authoritative := s.reconciler.GetAuthority(s.params.GetPartition(request.Record.ID))
-	if hasEnded, err := s.hasBasisEnded(request.Basis, request.Record.Reference); !hasEnded && !authoritative.IsEmpty() || err != nil {
+	if hasEnded, err := s.hasPreconditionEnded(request.Precondition, request.Record.Reference); !hasEnded && !authoritative.IsEmpty() || err != nil {
 		return err
 	}
 	if isNew, err := s.store.IsNewRecord(request.Record); !isNew || err != nil {
@@ -54,11 +54,11 @@ func (s *service) listInDoubtCommits(id blob.ID) []*inDoubtCommit {
 	return slices.DeleteFunc(s.inDoubt.listCommits(id), func(commit *inDoubtCommit) bool { return !s.isInDoubt(commit) })
 }
 
-// findRevivingCommits returns the commits in doubt of blob id whose basis has ended, and whose record audience could read.
+// findRevivingCommits returns the commits in doubt of blob id whose precondition has ended, and whose record audience could read.
 // The caller has listed earlier before it read the index.
 func (s *service) findRevivingCommits(id blob.ID, audience string, earlier []*inDoubtCommit) []*inDoubtCommit {
 	return slices.DeleteFunc(append(s.listInDoubtCommits(id), earlier...), func(commit *inDoubtCommit) bool {
-		hasEnded, err := s.hasBasisEnded(commit.basis, commit.reference)
+		hasEnded, err := s.hasPreconditionEnded(commit.precondition, commit.reference)
 		return !hasEnded && err == nil || commit.Rank.GetKind() == blob.KindPrivate && commit.reference.Owner != audience
 	})
 }
