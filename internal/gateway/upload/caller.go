@@ -55,52 +55,52 @@ func (t Target) bindPlan(p *plan) error {
 }
 
 // signForCaller signs the record once the caller's checks have passed.
-func (w *write) signForCaller() {
-	if w.lock != nil && (w.lockDeadline.IsZero() || w.isLocking) {
-		w.startLocking()
+func (s *commitStep) signForCaller() {
+	if s.lock != nil && (s.lockDeadline.IsZero() || s.isLocking) {
+		s.startLocking()
 		return
 	}
 	// A connection allows few confirmations, so none is spent on an attempt that fails to get its lock.
-	if w.confirmCaller != nil {
-		w.startConfirmation()
+	if s.confirmCaller != nil {
+		s.startConfirmation()
 		return
 	}
-	if w.checkAccess != nil {
-		if err := w.checkAccess(); err != nil {
-			w.cancel(err)
+	if s.checkAccess != nil {
+		if err := s.checkAccess(); err != nil {
+			s.cancel(err)
 			return
 		}
 	}
-	if !w.preconditionDeadline.IsZero() && time.Now().After(w.preconditionDeadline) {
-		w.cancel(&supersededError{}) // The next lookup decides whether the record has expired.
+	if !s.preconditionDeadline.IsZero() && time.Now().After(s.preconditionDeadline) {
+		s.cancel(&supersededError{}) // The next lookup decides whether the record has expired.
 		return
 	}
-	w.signed = new(w.uploader.signRecord(w.plan, w.committee))
-	w.effects.addRecord(w.plan, w.signed)
-	if w.onSigned != nil {
-		w.onSigned(*w.signed)
+	s.signed = new(s.uploader.signRecord(s.plan, s.committee))
+	s.effects.addRecord(s.plan, s.signed)
+	if s.onSigned != nil {
+		s.onSigned(*s.signed)
 	}
 }
 
-func (w *write) startConfirmation() {
-	if w.isConfirming {
+func (s *commitStep) startConfirmation() {
+	if s.isConfirming {
 		return
 	}
-	w.isConfirming = true
-	confirmCaller := w.confirmCaller
-	w.confirmation.Add(1)
-	w.startTask(func() func() {
-		defer w.confirmation.Done()
-		err := confirmCaller(w.ctx)
+	s.isConfirming = true
+	confirmCaller := s.confirmCaller
+	s.confirmation.Add(1)
+	s.startTask(func() func() {
+		defer s.confirmation.Done()
+		err := confirmCaller(s.ctx)
 		return func() {
 			if err != nil {
-				w.cancel(fmt.Errorf("%w: %w", ErrUnavailable, err))
+				s.cancel(fmt.Errorf("%w: %w", ErrUnavailable, err))
 				return
 			}
-			w.confirmCaller = nil
-			w.recordProgress()
-			if w.lock != nil && time.Until(w.lockDeadline) < wire.CommitLockTimeout/2 {
-				w.startLocking()
+			s.confirmCaller = nil
+			s.recordProgress()
+			if s.lock != nil && time.Until(s.lockDeadline) < wire.CommitLockTimeout/2 {
+				s.startLocking()
 			}
 		}
 	})

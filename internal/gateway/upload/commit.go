@@ -1,6 +1,8 @@
 package upload
 
 import (
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -9,49 +11,92 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
+// commitStep is the second step of a write: once a quorum has its pairs, it locks the reference, confirms the caller,
+// signs the record and collects the acknowledgements.
+type commitStep struct {
+	*write
+	// otherVotes is the shards whose vote contradicts a first write, and voteDeadline ends the wait for the rest.
+	otherVotes   committee.ShardSet
+	voteDeadline time.Time
+
+	isLocking bool
+	// lockDeadline is zero until the lock is acquired.
+	lockDeadline   time.Time
+	refusingShards committee.ShardSet
+
+	isConfirming bool
+	// confirmation counts the running call of confirmCaller, which uses the connection of the response.
+	confirmation sync.WaitGroup
+
+	maxAcknowledgedCount int // the most shards that have acknowledged in one epoch
+	// isCertified tells the tasks that further acknowledgements need no verification.
+	isCertified atomic.Bool
+}
+
+// commitState is the progress of the commitStep on one node.
+type commitState struct {
+	acknowledgement committee.Acknowledgement // of the current epoch
+	commitBackoff   backoff
+	isCommitting    bool
+	// needsCommit means that the node has not been asked since the last change of its pairs.
+	needsCommit bool
+	// repairProgress is the highest wire.CommitReply.RepairProgress.
+	repairProgress uint64
+}
+
+// advanceState signs the record and starts the commits, as far as the current state allows.
+func (s *commitStep) advanceState(now time.Time) {
+	if s.signed == nil && s.countShards(getStoredShards) >= s.committee.Params.GetQuorum() && s.checkFirstVotes(now) {
+		s.signForCaller()
+	}
+	if s.signed != nil {
+		s.startCommits(now)
+	}
+}
+
 // startCommits sends the record to the owners that have not acknowledged all their shards. That
 // includes those whose transfer failed, because the record triggers their repair. After the
 // certificate, a refusal is not retried.
-func (w *write) startCommits(now time.Time) {
-	for _, o := range w.owners {
+func (s *commitStep) startCommits(now time.Time) {
+	for _, o := range s.owners {
 		pending := o.owned.Subtract(o.acknowledgement.Shards)
 		if o.transfer != nil || o.isVerifying {
 			pending = pending.Intersect(o.stored)
 		}
-		if o.isCommitting || pending.IsEmpty() || w.isAwaitingSource(o) {
+		if o.isCommitting || pending.IsEmpty() || s.transfers.isAwaitingSource(o) {
 			continue
 		}
-		if o.needsCommit || (w.certificate == nil && w.isDue(o.commitBackoff, now)) {
-			w.startCommit(o)
+		if o.needsCommit || (s.certificate == nil && s.isDue(o.commitBackoff, now)) {
+			s.startCommit(o)
 		}
 	}
 }
 
-func (w *write) startCommit(o *owner) {
+func (s *commitStep) startCommit(o *owner) {
 	o.isCommitting, o.needsCommit = true, false
-	c, member, record, storedBefore := w.committee, o.member, *w.signed, o.stored
+	c, member, record, storedBefore := s.committee, o.member, *s.signed, o.stored
 	request := wire.CommitRequest{Epoch: c.Epoch, Record: record}
-	if w.maxAcknowledgedCount == 0 { // A record that one node has merged spreads in any case.
-		request.Precondition = w.getRevivablePrecondition()
+	if s.maxAcknowledgedCount == 0 { // A record that one node has merged spreads in any case.
+		request.Precondition = s.getRevivablePrecondition()
 	}
-	if w.lock != nil {
-		request.LockID = w.lock.ID
+	if s.lock != nil {
+		request.LockID = s.lock.ID
 	}
-	w.startTask(func() func() {
-		reply, part, err := wire.Call[wire.CommitReply](w.ctx, w.uploader.config.Client, member, wire.Request{
+	s.startTask(func() func() {
+		reply, part, err := wire.Call[wire.CommitReply](s.ctx, s.uploader.config.Client, member, wire.Request{
 			Method: wire.MethodCommit, Class: rpc.ClassControl, Header: request,
 		})
 		part.Release()
-		if err == nil && reply.Acknowledgement != nil && !w.isCertified.Load() {
+		if err == nil && reply.Acknowledgement != nil && !s.isCertified.Load() {
 			err = c.VerifyAcknowledgement(member.ID, record, *reply.Acknowledgement)
 		}
 		return func() {
 			o.isCommitting = false
-			if c == w.committee {
+			if c == s.committee {
 				o.commitBackoff.increaseDelay() // It has no effect once every shard is acknowledged.
 			}
 			if err != nil {
-				w.lastError = err
+				s.lastError = err
 				return
 			}
 			// A transfer that ended during the call may have stored what the reply calls missing.
@@ -64,51 +109,51 @@ func (w *write) startCommit(o *owner) {
 			}
 			if reply.RepairProgress > o.repairProgress {
 				o.repairProgress = reply.RepairProgress
-				w.recordProgress()
+				s.recordProgress()
 			}
-			w.handleCommitReply(o, reply)
+			s.handleCommitReply(o, reply)
 		}
 	})
 }
 
-func (w *write) handleCommitReply(o *owner, reply wire.CommitReply) {
+func (s *commitStep) handleCommitReply(o *owner, reply wire.CommitReply) {
 	for _, bound := range []*blob.Record{reply.Newer, reply.Bound} {
-		if bound == nil || w.ignoresRetiredBounds && w.committee.IsWriterKeyRetired(bound.WriterKey) {
+		if bound == nil || s.ignoresRetiredBounds && s.committee.IsWriterKeyRetired(bound.WriterKey) {
 			continue
 		}
-		rank := wire.GetBound(w.committee, bound, w.signed.ID, w.signed.Reference)
-		if rank > w.signed.GetRank() && w.committee.VerifyRecord(*bound) == nil {
-			if w.isRefusalTolerated(o.owned) {
+		rank := wire.GetBound(s.committee, bound, s.signed.ID, s.signed.Reference)
+		if rank > s.signed.GetRank() && s.committee.VerifyRecord(*bound) == nil {
+			if s.isRefusalTolerated(o.owned) {
 				return
 			}
-			if reply.Newer != nil && !w.committee.IsWriterKeyActive(reply.Newer.WriterKey) {
+			if reply.Newer != nil && !s.committee.IsWriterKeyActive(reply.Newer.WriterKey) {
 				reply.Newer = nil // It may be forged, so only the next lookup can support it.
 			}
-			w.cancel(&supersededError{rank: rank, record: reply.Newer})
+			s.cancel(&supersededError{rank: rank, record: reply.Newer})
 			return
 		}
 	}
-	if reply.Acknowledgement == nil || reply.Acknowledgement.Epoch != w.committee.Epoch {
+	if reply.Acknowledgement == nil || reply.Acknowledgement.Epoch != s.committee.Epoch {
 		return
 	}
-	if o.acknowledgement = *reply.Acknowledgement; w.certificate != nil {
+	if o.acknowledgement = *reply.Acknowledgement; s.certificate != nil {
 		return
 	}
-	count := w.countShards(getAcknowledgedShards)
-	if count > w.maxAcknowledgedCount {
-		w.maxAcknowledgedCount = count
-		w.recordProgress()
+	count := s.countShards(getAcknowledgedShards)
+	if count > s.maxAcknowledgedCount {
+		s.maxAcknowledgedCount = count
+		s.recordProgress()
 	}
-	if count < w.committee.Params.GetQuorum() {
+	if count < s.committee.Params.GetQuorum() {
 		return
 	}
 	acknowledgements := map[committee.NodeID]committee.Acknowledgement{}
-	for node, o := range w.owners {
+	for node, o := range s.owners {
 		acknowledgements[node] = o.acknowledgement
 	}
 	var err error
-	if w.certificate, err = w.committee.BuildCertificate(*w.signed, acknowledgements); err != nil {
-		w.cancel(err)
+	if s.certificate, err = s.committee.BuildCertificate(*s.signed, acknowledgements); err != nil {
+		s.cancel(err)
 	}
-	w.isCertified.Store(w.certificate != nil)
+	s.isCertified.Store(s.certificate != nil)
 }

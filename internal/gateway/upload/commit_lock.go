@@ -25,46 +25,46 @@ func (o operation) attachCommitLock(p *plan, nextLookup *wire.LookupRequest) {
 	}
 }
 
-// startLocking asks the owners for w.lock, and ends the write if one knows of a higher rank. A write with a precondition also
+// startLocking asks the owners for s.lock, and ends the write if one knows of a higher rank. A write with a precondition also
 // ends unless that is live on a quorum, which then has the commit in doubt. Any other continues without a quorum.
-func (w *write) startLocking() {
-	if w.isLocking {
+func (s *commitStep) startLocking() {
+	if s.isLocking {
 		return
 	}
-	w.isLocking = true
-	request, timeout := wire.LookupRequest{ID: w.record.ID, Reference: w.record.Reference, Lock: w.lock}, wire.CommitLockTimeout
-	if request.Precondition = w.getRevivablePrecondition(); request.Precondition != nil {
-		request.MinExpiresAt, timeout = w.uploader.computeExpiry(w.plan), lookupTimeout
+	s.isLocking = true
+	request, timeout := wire.LookupRequest{ID: s.record.ID, Reference: s.record.Reference, Lock: s.lock}, wire.CommitLockTimeout
+	if request.Precondition = s.getRevivablePrecondition(); request.Precondition != nil {
+		request.MinExpiresAt, timeout = s.uploader.computeExpiry(s.plan), lookupTimeout
 	}
-	w.startTask(func() func() {
+	s.startTask(func() func() {
 		deadline := time.Now().Add(wire.CommitLockTimeout)
-		ctx, cancel := context.WithTimeout(w.ctx, timeout)
+		ctx, cancel := context.WithTimeout(s.ctx, timeout)
 		defer cancel()
-		tally, err := w.uploader.config.Client.Lookup(ctx, request, newLockCondition(request.Lock.Rank))
+		tally, err := s.uploader.config.Client.Lookup(ctx, request, newLockCondition(request.Lock.Rank))
 		return func() {
-			w.isLocking, w.lockDeadline = false, deadline
+			s.isLocking, s.lockDeadline = false, deadline
 			switch withPrecondition, _ := tally.SplitByPrecondition(); {
 			case tally.TrustedMinRank > request.Lock.Rank:
-				w.cancel(&supersededError{rank: tally.TrustedMinRank})
+				s.cancel(&supersededError{rank: tally.TrustedMinRank})
 			case request.Precondition == nil:
 			case err != nil:
-				w.cancel(fmt.Errorf("%w: %w", ErrUnavailable, err))
+				s.cancel(fmt.Errorf("%w: %w", ErrUnavailable, err))
 			case withPrecondition.Count() < tally.Committee.Params.GetQuorum():
-				w.cancel(&supersededError{})
+				s.cancel(&supersededError{})
 			}
 		}
 	})
 }
 
 // releaseUnusedLock tells the owners that a failed write with a precondition has signed nothing, so that it is not in doubt.
-func (w *write) releaseUnusedLock() {
-	if w.signed != nil || w.getRevivablePrecondition() == nil || !w.isLocking && w.lockDeadline.IsZero() {
+func (s *commitStep) releaseUnusedLock() {
+	if s.signed != nil || s.getRevivablePrecondition() == nil || !s.isLocking && s.lockDeadline.IsZero() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(w.uploader.ctx, lookupTimeout)
+	ctx, cancel := context.WithTimeout(s.uploader.ctx, lookupTimeout)
 	defer cancel()
-	request := wire.LookupRequest{ID: w.record.ID, Reference: w.record.Reference, ReleasedLockID: w.lock.ID, IsUnsigned: true}
-	_, _ = w.uploader.config.Client.Lookup(ctx, request, (*wire.Tally).HasQuorum) // After an error, the owners resolve the doubt.
+	request := wire.LookupRequest{ID: s.record.ID, Reference: s.record.Reference, ReleasedLockID: s.lock.ID, IsUnsigned: true}
+	_, _ = s.uploader.config.Client.Lookup(ctx, request, (*wire.Tally).HasQuorum) // After an error, the owners resolve the doubt.
 }
 
 // newLockCondition returns the condition that ends the lookup for a lock of rank. A shard without its pair cannot
@@ -90,7 +90,7 @@ func newLockCondition(rank blob.Rank) func(*wire.Tally) bool {
 }
 
 // isRefusalTolerated reports whether the locked owners may still certify the record that the owner of shards refuses.
-func (w *write) isRefusalTolerated(shards committee.ShardSet) bool {
-	w.refusingShards = w.refusingShards.Union(shards)
-	return time.Now().Before(w.lockDeadline) && w.refusingShards.Count() < w.committee.Params.GetDecodeThreshold()
+func (s *commitStep) isRefusalTolerated(shards committee.ShardSet) bool {
+	s.refusingShards = s.refusingShards.Union(shards)
+	return time.Now().Before(s.lockDeadline) && s.refusingShards.Count() < s.committee.Params.GetDecodeThreshold()
 }

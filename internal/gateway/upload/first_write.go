@@ -18,25 +18,25 @@ var errNeedsLookup = errors.New("the reference may have a record")
 // tryFirstWrite saves the lookups of a new reference. It makes the plan for a reference without records, and has the
 // nodes reserve its generation and vote in their replies to the transfer. The record is signed once a quorum knows of no
 // record and no higher reservation, as it would be after a lookup. Otherwise the error is errNeedsLookup, and
-// request releases the lock.
-func (u *Uploader) tryFirstWrite(ctx context.Context, o operation, request *wire.LookupRequest, sent *effects) (*committee.Certificate, error) {
-	current := u.config.Agent.GetView().Committee
-	tally := wire.NewTally(current, wire.LookupRequest{ID: o.ID, Reference: o.getReference(current)})
-	p, err := o.makePlan(tally)
-	if err != nil || tally.GetReference().IsLegacy() || p.chooseGeneration(o.ID, tally, 0) != nil || o.bindPlan(&p) != nil {
+// the next lookup releases the lock.
+func (r *operationRun) tryFirstWrite(ctx context.Context) (*committee.Certificate, error) {
+	current := r.uploader.config.Agent.GetView().Committee
+	tally := wire.NewTally(current, wire.LookupRequest{ID: r.ID, Reference: r.getReference(current)})
+	p, err := r.makePlan(tally)
+	if err != nil || tally.GetReference().IsLegacy() || p.chooseGeneration(r.ID, tally, 0) != nil || r.bindPlan(&p) != nil {
 		return nil, errNeedsLookup
 	}
 	if p.kind == blob.KindPrivate {
-		if err := u.checkNoDenials(ctx, wire.LookupRequest{ID: o.ID, Reference: tally.GetReference()}); err != nil {
+		if err := r.uploader.checkNoDenials(ctx, wire.LookupRequest{ID: r.ID, Reference: tally.GetReference()}); err != nil {
 			return nil, err
 		}
 	}
-	p.effects, p.firstVotes = sent, tally
-	o.attachCommitLock(&p, request)
+	p.effects, p.firstVotes = &r.sent, tally
+	r.attachCommitLock(&p, &r.request)
 	if p.needsReservation(nil) {
-		p.firstReservation = u.signReservation(p, 0)
+		p.firstReservation = r.uploader.signReservation(p, 0)
 	}
-	certificate, err := u.executePlan(ctx, p)
+	certificate, err := r.uploader.executePlan(ctx, p)
 	if _, isSuperseded := errors.AsType[*supersededError](err); isSuperseded {
 		return nil, errNeedsLookup
 	}
@@ -56,35 +56,35 @@ func (u *Uploader) checkNoDenials(ctx context.Context, request wire.LookupReques
 }
 
 // countFirstVote counts the vote, which may be nil, with which o has completed a transfer.
-func (w *write) countFirstVote(o *owner, vote *wire.Vote) {
-	if w.firstVotes == nil || w.signed != nil || w.firstVotes.Committee != w.committee {
+func (s *commitStep) countFirstVote(o *owner, vote *wire.Vote) {
+	if s.firstVotes == nil || s.signed != nil || s.firstVotes.Committee != s.committee {
 		return
 	}
 	if vote != nil && vote.Record == nil &&
-		(vote.Bound == nil || vote.Bound.GetBound(w.record.ID, w.record.Reference) <= w.record.GetRank()) {
-		w.firstVotes.CountVote(o.owned, *vote)
+		(vote.Bound == nil || vote.Bound.GetBound(s.record.ID, s.record.Reference) <= s.record.GetRank()) {
+		s.firstVotes.CountVote(o.owned, *vote)
 	}
-	w.otherVotes = w.otherVotes.Union(o.owned).Subtract(w.firstVotes.Absent)
+	s.otherVotes = s.otherVotes.Union(o.owned).Subtract(s.firstVotes.Absent)
 }
 
 // checkFirstVotes reports whether the votes allow signing the record, after a quorum has stored its pairs. It ends the
 // write if they will not.
-func (w *write) checkFirstVotes(now time.Time) bool {
-	if w.firstVotes == nil {
+func (s *commitStep) checkFirstVotes(now time.Time) bool {
+	if s.firstVotes == nil {
 		return true
 	}
-	if w.firstVotes.IsAbsent() {
-		if w.nodeClock = w.firstVotes.GetNodeClock(); w.lock != nil && w.lockDeadline.IsZero() {
-			w.lockDeadline = now.Add(wire.CommitLockTimeout)
+	if s.firstVotes.IsAbsent() {
+		if s.nodeClock = s.firstVotes.GetNodeClock(); s.lock != nil && s.lockDeadline.IsZero() {
+			s.lockDeadline = now.Add(wire.CommitLockTimeout)
 		}
 		return true
 	}
-	if w.voteDeadline.IsZero() {
-		w.voteDeadline = now.Add(spareReplyTimeout)
+	if s.voteDeadline.IsZero() {
+		s.voteDeadline = now.Add(spareReplyTimeout)
 	}
-	if w.otherVotes.Count() >= w.committee.Params.GetDecodeThreshold() || w.firstVotes.Committee != w.committee ||
-		w.isDue(backoff{retryTime: w.voteDeadline}, now) {
-		w.cancel(errNeedsLookup)
+	if s.otherVotes.Count() >= s.committee.Params.GetDecodeThreshold() || s.firstVotes.Committee != s.committee ||
+		s.isDue(backoff{retryTime: s.voteDeadline}, now) {
+		s.cancel(errNeedsLookup)
 	}
 	return false
 }

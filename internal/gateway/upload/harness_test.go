@@ -22,6 +22,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
+	"github.com/vanterra/gimbal/internal/gateway/upload/spool"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
@@ -90,13 +91,23 @@ func runWithParams(t *testing.T, params blob.Params, nodeCount int, test func(t 
 		test(t, h)
 
 		time.Sleep(maxBackgroundTime + time.Second)
-		require.True(t, h.uploader.encodingBudget.TryAcquire(encodingMemory))
+		require.True(t, h.uploader.encodingBudget.TryAcquire(spool.EncodingMemory))
 		require.Zero(t, testutil.ToFloat64(h.uploader.metrics.backgroundWrites))
 		require.True(t, h.uploader.backlog.budget.tryAcquire("", stragglerMemory))
 		names, err := h.fs.List("/spool")
 		require.NoError(t, err)
 		require.Empty(t, names)
 	})
+}
+
+// setSpoolFS replaces the file system of the uploads that follow.
+func (h *harness) setSpoolFS(fs vfs.FS) {
+	var err error
+	h.uploader.spooler, err = spool.New(spool.Config{
+		FS: fs, Directory: "/spool", EncodingBudget: h.uploader.encodingBudget,
+		ReceivedBytes: h.uploader.metrics.receivedBytes, Logger: h.uploader.config.Logger,
+	})
+	require.NoError(h.t, err)
 }
 
 func (h *harness) startNode(network *rpctest.Network, id committee.NodeID) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/gateway/upload/spool"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -47,7 +48,7 @@ type plan struct {
 	firstVotes       *wire.Tally
 	firstReservation *blob.Record
 	// content and metadata are nil if the operation has no content.
-	content  *spool
+	content  *spool.Content
 	metadata *blob.Metadata
 }
 

@@ -36,13 +36,13 @@ func (w *write) recordProgressAt(progressTime time.Time) {
 }
 
 // recordSentBytes counts what the connection of o's transfer has sent as progress.
-func (w *write) recordSentBytes(o *owner) {
+func (s *transferStep) recordSentBytes(o *owner) {
 	t := o.transfer
 	for _, call := range t.inFlight {
 		t.sendTime = wait.GetLaterTime(t.sendTime, call.progress.GetSendTime())
 	}
-	if o.restartCount <= maxRestartCount && (!o.isRefusing || !w.isQuorumRefused()) {
-		w.recordProgressAt(t.sendTime)
+	if o.restartCount <= maxRestartCount && (!o.isRefusing || !s.isQuorumRefused()) {
+		s.recordProgressAt(t.sendTime)
 	}
 }
 
@@ -55,13 +55,13 @@ func (o *owner) recordRefusal() {
 }
 
 // isQuorumRefused reports whether refusing nodes lack more than f shards.
-func (w *write) isQuorumRefused() bool {
-	return w.countShards(func(o *owner) committee.ShardSet {
+func (s *transferStep) isQuorumRefused() bool {
+	return s.countShards(func(o *owner) committee.ShardSet {
 		if o.isRefusing {
 			return o.owned.Subtract(o.stored)
 		}
 		return committee.ShardSet{}
-	}) > w.committee.Params.GetMaxFaulty()
+	}) > s.committee.Params.GetMaxFaulty()
 }
 
 // resumeDeadline precedes the events that follow a wait. It postpones the deadline by that wait, if it was suspended.
@@ -73,16 +73,16 @@ func (w *write) resumeDeadline() {
 
 // isStalled reports whether the deadline has passed. A confirmation of the caller has its own timeout.
 func (w *write) isStalled(now time.Time) bool {
-	if w.isConfirming && w.confirmCaller != nil {
+	if w.commits.isConfirming && w.confirmCaller != nil {
 		w.recordProgressAt(now)
 	}
 	if now.Before(w.deadline) {
 		return false
 	}
 	for _, o := range w.owners {
-		w.recordQueueProgress(o)
+		w.transfers.recordQueueProgress(o)
 		if o.transfer != nil {
-			w.recordSentBytes(o)
+			w.transfers.recordSentBytes(o)
 		}
 	}
 	return !now.Before(w.deadline)
@@ -90,52 +90,52 @@ func (w *write) isStalled(now time.Time) bool {
 
 // suspendDeadline applies if the write waits for an encoding, and a quorum of shards has no call to answer. It then ends
 // the stalled transfers, or writes could wait for each other's memory forever.
-func (w *write) suspendDeadline(now time.Time) {
-	if !w.isEncoding || w.certificate != nil {
+func (s *transferStep) suspendDeadline(now time.Time) {
+	if !s.isEncoding || s.certificate != nil {
 		return
 	}
 	busyCount, hasAcceptingNode := 0, false
-	for _, o := range w.owners {
+	for _, o := range s.owners {
 		hasAcceptingNode = hasAcceptingNode || o.transfer != nil && !o.isRefusing
 		if o.transfer != nil && len(o.transfer.inFlight) > 0 {
 			busyCount += o.transfer.shards.Count()
 		}
 	}
-	if busyCount > w.committee.Params.GetMaxFaulty() || !hasAcceptingNode && w.isQuorumRefused() {
+	if busyCount > s.committee.Params.GetMaxFaulty() || !hasAcceptingNode && s.isQuorumRefused() {
 		return
 	}
-	w.suspensionTime = now
-	if stepTime := now.Add(suspensionStep); w.wakeTime.Equal(w.deadline) || w.wakeTime.After(stepTime) {
-		w.wakeTime = stepTime
+	s.suspensionTime = now
+	if stepTime := now.Add(suspensionStep); s.wakeTime.Equal(s.deadline) || s.wakeTime.After(stepTime) {
+		s.wakeTime = stepTime
 	}
-	for _, o := range w.owners {
+	for _, o := range s.owners {
 		if t := o.transfer; t != nil && t.holdsEncodingMemory() && now.Sub(t.callTime) >= stallTimeout {
-			if w.recordSentBytes(o); now.Sub(t.sendTime) >= stallTimeout {
-				w.failTransfer(o, fmt.Errorf("node %s made no progress for %v", o.member.ID, stallTimeout))
+			if s.recordSentBytes(o); now.Sub(t.sendTime) >= stallTimeout {
+				s.failTransfer(o, fmt.Errorf("node %s made no progress for %v", o.member.ID, stallTimeout))
 			}
 		}
 	}
 }
 
 // startKeepalives keeps the nodes from discarding the open transfers.
-func (w *write) startKeepalives(now time.Time) {
-	if w.keepaliveTime.IsZero() {
-		w.keepaliveTime = now.Add(keepaliveInterval)
+func (s *transferStep) startKeepalives(now time.Time) {
+	if s.keepaliveTime.IsZero() {
+		s.keepaliveTime = now.Add(keepaliveInterval)
 	}
-	if now.Before(w.keepaliveTime) { // The write wakes up at least once per stallTimeout.
+	if now.Before(s.keepaliveTime) { // The write wakes up at least once per stallTimeout.
 		return
 	}
-	w.keepaliveTime = now.Add(keepaliveInterval)
-	for _, o := range w.owners {
+	s.keepaliveTime = now.Add(keepaliveInterval)
+	for _, o := range s.owners {
 		t, member := o.transfer, o.member
 		if t == nil || t.storedGroups == 0 {
 			continue
 		}
-		w.startTask(func() func() {
+		s.startTask(func() func() {
 			ctx, cancel := context.WithTimeout(t.ctx, keepaliveInterval)
 			defer cancel()
 			// The next group's call reports a transfer that the node has lost.
-			_, part, _ := wire.Call[wire.Stamp](ctx, w.uploader.config.Client, member, wire.Request{
+			_, part, _ := wire.Call[wire.Stamp](ctx, s.uploader.config.Client, member, wire.Request{
 				Method: wire.MethodKeepUpload, Class: rpc.ClassControl, Header: wire.KeepUploadRequest{UploadID: t.uploadID},
 			})
 			part.Release()

@@ -11,15 +11,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/upload/spool"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // occupyEncodingMemory stands for other uploads that queue for the whole budget, and keep it for duration.
 func (h *harness) occupyEncodingMemory(duration time.Duration) {
 	go func() {
-		if h.uploader.encodingBudget.Acquire(h.t.Context(), encodingMemory) == nil {
+		if h.uploader.encodingBudget.Acquire(h.t.Context(), spool.EncodingMemory) == nil {
 			time.Sleep(duration)
-			h.uploader.encodingBudget.Release(encodingMemory)
+			h.uploader.encodingBudget.Release(spool.EncodingMemory)
 		}
 	}()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/gateway/upload/spool"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -41,13 +42,13 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 	}
 	defer u.uploadSlots.release(request.Reference.Owner, 1)
 
-	content, err := u.spoolBody(ctx, params, request)
+	content, err := u.spooler.ReadBody(ctx, params, request.Reference.Owner, request.Body, request.ExpectedSize)
 	if err != nil {
 		return nil, err
 	}
-	defer u.spoolSpace.releaseCharge(content) // A certified write may keep the file for its stragglers.
-	defer content.release()
-	request.ID = blob.ComputeID(content.getStripeHashes())
+	defer content.ReleaseCharge() // A certified write may keep the file for its stragglers.
+	defer content.Release()
+	request.ID = blob.ComputeID(content.GetStripeHashes())
 	if request.CheckID != nil {
 		if err := request.CheckID(request.ID); err != nil {
 			return nil, err
@@ -67,7 +68,7 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 		defer releaseFollowers()
 	}
 	if first.metadata == nil {
-		if first.metadata, err = u.buildMetadata(ctx, content); err != nil {
+		if first.metadata, err = u.spooler.BuildMetadata(ctx, content); err != nil {
 			return nil, err
 		}
 	}
@@ -93,12 +94,12 @@ func (f *firstUpload) waitForMetadata(ctx context.Context) *blob.Metadata {
 // storeContent is the part of Put that talks to the nodes. releaseFollowers is nil for a follower. It is called before a
 // wait for other writes, since those may be yielding to the reservation of a follower.
 func (u *Uploader) storeContent(
-	ctx context.Context, request PutRequest, content *spool, metadata *blob.Metadata, releaseFollowers func(),
+	ctx context.Context, request PutRequest, content *spool.Content, metadata *blob.Metadata, releaseFollowers func(),
 ) (*committee.Certificate, error) {
-	params := content.layout.Params
-	description := blob.Record{Size: content.layout.Size, MetadataHash: metadata.GetHash()}
+	params := content.Layout.Params
+	description := blob.Record{Size: content.Layout.Size, MetadataHash: metadata.GetHash()}
 	if request.DetectMediaType != nil {
-		description.MediaType = request.DetectMediaType(content.prefix)
+		description.MediaType = request.DetectMediaType(content.Prefix)
 	}
 	// The votes in Held have marked their pairs pending.
 	isStored := func(tally *wire.Tally) bool {
@@ -111,7 +112,7 @@ func (u *Uploader) storeContent(
 	)
 	put := operation{
 		Target: request.Target, needsContent: true, onWait: releaseFollowers,
-		isLikelyFirst:   releaseFollowers != nil && content.layout.Size <= maxFirstWriteSize,
+		isLikelyFirst:   releaseFollowers != nil && content.Layout.Size <= maxFirstWriteSize,
 		isIndependentOf: func(_ []blob.Record, tally *wire.Tally) bool { return !request.hasConflict(tally) },
 		// The first quorum to vote need not be the one that holds the pairs.
 		isDecided: func(tally *wire.Tally) bool {
@@ -145,8 +146,8 @@ func (u *Uploader) storeContent(
 			certificate, err = u.runOperation(ctx, put)
 		}
 	}
-	if err == nil && isTransferred && u.config.OnStored != nil && content.layout.GetGroupCount() == 1 {
-		readContent := func(buffer []byte) error { return content.readGroup(0, buffer) }
+	if err == nil && isTransferred && u.config.OnStored != nil && content.Layout.GetGroupCount() == 1 {
+		readContent := func(buffer []byte) error { return content.ReadGroup(0, buffer) }
 		u.config.OnStored(certificate.Record, certificate.Epoch, readContent)
 	}
 	return certificate, err

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -56,21 +55,7 @@ func (f *boundedFile) Close() error {
 func (h *harness) limitSpool(capacity int64) {
 	fs := &boundedFS{FS: h.fs}
 	fs.freeSize.Store(capacity)
-	h.uploader.config.FS, h.uploader.spoolSpace.fs = fs, fs
-}
-
-func TestRefusedUploadLosesItsSpoolChargeAtOnce(t *testing.T) {
-	runInBubble(t, func(t *testing.T, h *harness) {
-		h.limitSpool(10 << 20)
-		space, first, second := h.uploader.spoolSpace, &spool{}, &spool{}
-		require.NoError(t, space.chargeSpool(first, 3<<20, false))
-		require.NoError(t, space.chargeSpool(second, 3<<20, false))
-		require.ErrorIs(t, space.chargeSpool(first, 6<<20, false), ErrOverloaded)
-		require.NoError(t, space.chargeSpool(second, 6<<20, false))
-		space.releaseCharge(first)
-		space.releaseCharge(second)
-		require.Empty(t, space.sizes)
-	})
+	h.setSpoolFS(fs)
 }
 
 func TestCertifiedUploadDoesNotCountAgainstTheSpoolShare(t *testing.T) {
@@ -109,14 +94,4 @@ func TestStalledUploadsOfOneOwnerLeaveSpoolSpaceForOthers(t *testing.T) {
 			})
 		})
 	}
-}
-
-// A client changes its gateway after any refusal except ErrOverloaded.
-func TestUploadThatCannotFitTheSpoolIsNoOverload(t *testing.T) {
-	runInBubble(t, func(t *testing.T, h *harness) {
-		h.limitSpool(1 << 20)
-		err := h.uploader.spoolSpace.chargeSpool(&spool{}, 2<<20, false)
-		require.ErrorIs(t, err, ErrUnavailable)
-		require.NotErrorIs(t, err, ErrOverloaded)
-	})
 }

@@ -1,18 +1,22 @@
 package upload
 
-import "time"
+import (
+	"time"
+
+	"github.com/vanterra/gimbal/internal/gateway/upload/spool"
+)
 
 // countQuorumGroups returns how many groups a quorum has stored. The first time for each, it earns pause credit.
-func (w *write) countQuorumGroups() int {
+func (s *transferStep) countQuorumGroups() int {
 	hasQuorum := func(group int) bool {
-		return w.countShardsWhere(func(t *transfer) bool { return t.storedGroups > group }) >= w.committee.Params.GetQuorum()
+		return s.countShardsWhere(func(t *transfer) bool { return t.storedGroups > group }) >= s.committee.Params.GetQuorum()
 	}
-	count := w.maxQuorumGroupCount
-	for ; count < len(w.groupStartTimes) && hasQuorum(count); count++ {
-		w.uploader.backlog.addCredit(w.groupStartTimes[count])
+	count := s.maxQuorumGroupCount
+	for ; count < len(s.groupStartTimes) && hasQuorum(count); count++ {
+		s.uploader.backlog.addCredit(s.groupStartTimes[count])
 	}
 	// A failed transfer or a new epoch can undo a quorum.
-	for w.maxQuorumGroupCount = count; count > 0 && !hasQuorum(count-1); {
+	for s.maxQuorumGroupCount = count; count > 0 && !hasQuorum(count-1); {
 		count--
 	}
 	return count
@@ -20,12 +24,12 @@ func (w *write) countQuorumGroups() int {
 
 // demoteStragglers moves groups that a quorum has already stored from the encoding budget to the backlog, so that no
 // upload waits for a slow node's memory. It abandons a transfer that does not fit.
-func (w *write) demoteStragglers() {
-	quorumGroupCount := w.countQuorumGroups()
+func (s *transferStep) demoteStragglers() {
+	quorumGroupCount := s.countQuorumGroups()
 	if quorumGroupCount == 0 {
 		return
 	}
-	for node, o := range w.owners {
+	for node, o := range s.owners {
 		t := o.transfer
 		if t == nil {
 			continue
@@ -34,15 +38,15 @@ func (w *write) demoteStragglers() {
 			if call.isDemoted || group >= quorumGroupCount {
 				continue
 			}
-			charge := getCharge(w.content.layout, group, t.shards.Count())
-			if !w.uploader.backlog.addCall(node, charge) {
-				w.uploader.metrics.abandonedTransfers.Inc()
-				w.endTransfer(o)
+			charge := spool.GetCharge(s.content.Layout, group, t.shards.Count())
+			if !s.uploader.backlog.addCall(node, charge) {
+				s.uploader.metrics.abandonedTransfers.Inc()
+				s.endTransfer(o)
 				o.storeBackoff = backoff{delay: retryBackoff.MaxDelay, retryTime: time.Now().Add(retryBackoff.MaxDelay)}
 				break
 			}
 			call.isDemoted = true
-			w.uploader.encodingBudget.Release(charge)
+			s.uploader.encodingBudget.Release(charge)
 		}
 	}
 }

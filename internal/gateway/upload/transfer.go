@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/gateway/upload/spool"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -20,6 +21,55 @@ const transferWindow = 4
 
 // maxStoreHeaderSize exceeds every encoded wire.StoreRequest.
 const maxStoreHeaderSize = 16 << 10
+
+// transferStep is the first step of a write: it gets the pairs stored or verified, and so raises owner.stored.
+type transferStep struct {
+	*write
+	isEncoding bool
+	// groupStartTimes has, for each group that has been encoded, when the backlog admitted it.
+	groupStartTimes     []time.Time
+	maxQuorumGroupCount int
+	keepaliveTime       time.Time
+}
+
+// transferState is the progress of the transferStep on one node.
+type transferState struct {
+	// sourceShards is the shards for which the node is a source. It is set only with plan.verifiesPairs.
+	sourceShards committee.ShardSet
+	// unverified is the pairs that count as stored once the node has verified all their groups.
+	unverified         committee.ShardSet
+	verified           committee.ShardSet
+	verifiedGroupCount int
+	isVerifying        bool
+	// verificationQueue is set while the next verification call waits in it.
+	verificationQueue *verificationQueue
+
+	transfer     *transfer
+	storeBackoff backoff
+	// restartCount is how often the node has lost bytes that were sent. Beyond maxRestartCount, only groups above
+	// maxStoredGroups, the high-water mark over all transfers, are progress.
+	restartCount    int
+	maxStoredGroups int
+	// refusalTime is the first failure of a transfer since the node last stored a group, or zero. isRefusing means that
+	// another has failed at least stallTimeout after it.
+	refusalTime time.Time
+	isRefusing  bool
+}
+
+// advanceState starts the calls and the encoding that the current state allows.
+func (s *transferStep) advanceState(now time.Time) {
+	if s.content != nil {
+		s.startVerifications()
+		s.startTransfers(now)
+		s.demoteStragglers()
+		s.startEncoding()
+		s.startKeepalives(now)
+		s.suspendDeadline(now)
+	} else if s.verifiesPairs {
+		s.startVerifications()
+		s.markVerifiedOwners()
+	}
+}
 
 // transfer is one attempt to store some shards' pairs on one node.
 type transfer struct {
@@ -56,11 +106,11 @@ func (t *transfer) holdsEncodingMemory() bool {
 func (t *transfer) hasRoom() bool { return len(t.inFlight) < transferWindow }
 
 // endTransfer cancels the calls of o's transfer, and aborts its upload if the node may still have that open.
-func (w *write) endTransfer(o *owner) {
-	t, u, member := o.transfer, w.uploader, o.member
+func (s *transferStep) endTransfer(o *owner) {
+	t, u, member := o.transfer, s.uploader, o.member
 	t.cancel()
 	o.transfer = nil
-	if t.isComplete || t.nextGroup == 0 || w.content.layout.GetGroupCount() == 1 {
+	if t.isComplete || t.nextGroup == 0 || s.content.Layout.GetGroupCount() == 1 {
 		return
 	}
 	u.startGoroutine(func() {
@@ -76,24 +126,24 @@ func (w *write) endTransfer(o *owner) {
 
 // startTransfers creates a transfer for each owner that lacks pairs. After the certificate, failed
 // transfers are left to repair.
-func (w *write) startTransfers(now time.Time) {
-	if w.certificate != nil {
+func (s *transferStep) startTransfers(now time.Time) {
+	if s.certificate != nil {
 		return
 	}
-	isQuorumExpected := w.countShardsWhere(func(*transfer) bool { return true }) >= w.committee.Params.GetQuorum()
-	for _, o := range w.owners {
+	isQuorumExpected := s.countShardsWhere(func(*transfer) bool { return true }) >= s.committee.Params.GetQuorum()
+	for _, o := range s.owners {
 		missing, retry := o.owned.Subtract(o.stored).Subtract(o.unverified), o.storeBackoff
 		if isQuorumExpected && retry.delay > 0 {
 			// A retry costs another encoding, and the node may be down or still receiving another upload of the blob.
 			retry.retryTime = retry.retryTime.Add(retryBackoff.MaxDelay - retry.delay)
 		}
-		if o.transfer != nil || missing.IsEmpty() || !w.isDue(retry, now) {
+		if o.transfer != nil || missing.IsEmpty() || !s.isDue(retry, now) {
 			continue
 		}
 		o.transfer = &transfer{
-			uploadID: rand.Uint64(), shards: limitShards(w.content.layout, missing), opened: make(chan struct{}), inFlight: map[int]*storeCall{},
+			uploadID: rand.Uint64(), shards: limitShards(s.content.Layout, missing), opened: make(chan struct{}), inFlight: map[int]*storeCall{},
 		}
-		o.transfer.ctx, o.transfer.cancel = context.WithCancel(w.ctx)
+		o.transfer.ctx, o.transfer.cancel = context.WithCancel(s.ctx)
 	}
 }
 
@@ -109,8 +159,8 @@ func limitShards(layout blob.Layout, shards committee.ShardSet) committee.ShardS
 }
 
 // countShardsWhere counts the shards that are stored, or in a transfer that satisfies isCounted.
-func (w *write) countShardsWhere(isCounted func(*transfer) bool) int {
-	return w.countShards(func(o *owner) committee.ShardSet {
+func (s *transferStep) countShardsWhere(isCounted func(*transfer) bool) int {
+	return s.countShards(func(o *owner) committee.ShardSet {
 		if o.transfer != nil && isCounted(o.transfer) {
 			return o.stored.Union(o.transfer.shards)
 		}
@@ -121,18 +171,18 @@ func (w *write) countShardsWhere(isCounted func(*transfer) bool) int {
 // chooseGroup returns the highest group that is worth encoding now. The transfers that need a
 // group next normally wait for each other. Those with a full window are left behind when another
 // is idle and a quorum does not need them; their groups are encoded again later.
-func (w *write) chooseGroup() (group int, isChosen bool) {
+func (s *transferStep) chooseGroup() (group int, isChosen bool) {
 	type cohort struct{ hasFull, hasIdle bool }
 	cohorts := map[int]cohort{}
-	for _, o := range w.owners {
-		if t := o.transfer; t != nil && t.nextGroup < w.content.layout.GetGroupCount() {
+	for _, o := range s.owners {
+		if t := o.transfer; t != nil && t.nextGroup < s.content.Layout.GetGroupCount() {
 			c := cohorts[t.nextGroup]
 			cohorts[t.nextGroup] = cohort{hasFull: c.hasFull || !t.hasRoom(), hasIdle: c.hasIdle || len(t.inFlight) == 0}
 		}
 	}
 	for _, group := range slices.Backward(slices.Sorted(maps.Keys(cohorts))) {
 		canProceed := func(t *transfer) bool { return t.nextGroup > group || (t.nextGroup == group && t.hasRoom()) }
-		if c := cohorts[group]; !c.hasFull || (c.hasIdle && w.countShardsWhere(canProceed) >= w.committee.Params.GetQuorum()) {
+		if c := cohorts[group]; !c.hasFull || (c.hasIdle && s.countShardsWhere(canProceed) >= s.committee.Params.GetQuorum()) {
 			return group, true
 		}
 	}
@@ -140,83 +190,83 @@ func (w *write) chooseGroup() (group int, isChosen bool) {
 }
 
 // startEncoding encodes one group at a time, and sends it to every transfer that can take it.
-func (w *write) startEncoding() {
-	if w.isEncoding {
+func (s *transferStep) startEncoding() {
+	if s.isEncoding {
 		return
 	}
-	group, isChosen := w.chooseGroup()
+	group, isChosen := s.chooseGroup()
 	if !isChosen {
 		return
 	}
-	w.isEncoding = true
-	isFirstEncoding := group == len(w.groupStartTimes)
-	w.startTask(func() func() {
+	s.isEncoding = true
+	isFirstEncoding := group == len(s.groupStartTimes)
+	s.startTask(func() func() {
 		if isFirstEncoding {
-			w.uploader.metrics.pauseSeconds.Add(w.uploader.backlog.waitForNodes(w.ctx).Seconds())
+			s.uploader.metrics.pauseSeconds.Add(s.uploader.backlog.waitForNodes(s.ctx).Seconds())
 		}
 		startTime := time.Now()
-		pairGroups, err := w.uploader.encodeGroup(w.ctx, w.content, group)
+		pairGroups, err := s.uploader.spooler.EncodeGroup(s.ctx, s.content, group)
 		return func() {
-			w.isEncoding = false
+			s.isEncoding = false
 			if err != nil {
-				w.cancel(err)
+				s.cancel(err)
 				return
 			}
-			w.uploader.metrics.encodedGroups.Inc()
+			s.uploader.metrics.encodedGroups.Inc()
 			if isFirstEncoding {
-				w.groupStartTimes = append(w.groupStartTimes, startTime)
+				s.groupStartTimes = append(s.groupStartTimes, startTime)
 			}
-			for _, o := range w.owners {
+			for _, o := range s.owners {
 				if t := o.transfer; t != nil && t.nextGroup == group && t.hasRoom() {
-					w.startStore(o, pairGroups)
+					s.startStore(o, pairGroups)
 				}
 			}
-			w.uploader.releasePairGroups(w.content.layout, group, pairGroups)
+			s.uploader.spooler.ReleasePairGroups(s.content.Layout, group, pairGroups)
 		}
 	})
 }
 
 // startStore sends the next group of o's transfer. It takes its buffers out of pairGroups.
-func (w *write) startStore(o *owner, pairGroups [][]byte) {
-	t, member, layout, group := o.transfer, o.member, w.content.layout, o.transfer.nextGroup
+func (s *transferStep) startStore(o *owner, pairGroups [][]byte) {
+	t, member, layout, group := o.transfer, o.member, s.content.Layout, o.transfer.nextGroup
 	for shard := range t.shards.All() {
-		if pairGroups[layout.GetSliverIndex(w.record.ID, shard)] == nil {
+		if pairGroups[layout.GetSliverIndex(s.record.ID, shard)] == nil {
 			return // The shard has moved, and its other owner took the buffer: wait for the next encoding.
 		}
 	}
 	header := wire.StoreRequest{
-		UploadID: t.uploadID, Reference: w.record.Reference, Generation: w.record.Generation, Shards: t.shards, Group: group,
-		WithVote: w.firstVotes != nil, Reservation: w.firstReservation, UnlessAbandoned: w.firstVotes != nil && w.signed == nil,
+		UploadID: t.uploadID, Reference: s.record.Reference, Generation: s.record.Generation, Shards: t.shards, Group: group,
+		WithVote: s.firstVotes != nil, Reservation: s.firstReservation, UnlessAbandoned: s.firstVotes != nil && s.signed == nil,
 	}
-	if w.firstVotes != nil && w.signed == nil {
-		header.Lock = w.lock
+	if s.firstVotes != nil && s.signed == nil {
+		header.Lock = s.lock
 	}
 	var payload, buffers [][]byte
 	if group == 0 {
-		payload, header.MetadataSize = [][]byte{w.metadata.Bytes()}, len(w.metadata.Bytes())
+		payload, header.MetadataSize = [][]byte{s.metadata.Bytes()}, len(s.metadata.Bytes())
 	}
 	for shard := range t.shards.All() {
-		index := layout.GetSliverIndex(w.record.ID, shard)
+		index := layout.GetSliverIndex(s.record.ID, shard)
 		buffers, pairGroups[index] = append(buffers, pairGroups[index]), nil
 	}
 	call := &storeCall{}
 	t.inFlight[group], t.callTime = call, time.Now()
 	t.nextGroup++
-	w.startTask(func() func() {
-		reply, err := w.callStore(t, member, header, append(payload, buffers...), &call.progress)
+	s.startTask(func() func() {
+		reply, err := s.callStore(t, member, header, append(payload, buffers...), &call.progress)
 		return func() {
 			if o.transfer == t && err != nil {
-				w.recordSentBytes(o)
+				s.recordSentBytes(o)
 			}
-			w.releaseBuffers(member.ID, t, group, buffers, err == nil)
+			s.releaseBuffers(member.ID, t, group, buffers, err == nil)
 			if o.transfer == t {
-				w.handleStoreReply(o, reply, err)
+				s.handleStoreReply(o, reply, err)
 			}
 		}
 	})
 }
 
-func (w *write) callStore(
+func (s *transferStep) callStore(
 	t *transfer, member committee.Member, header wire.StoreRequest, payload [][]byte, progress *rpc.SendProgress,
 ) (wire.StoreReply, error) {
 	if header.Group > 0 {
@@ -226,7 +276,7 @@ func (w *write) callStore(
 			return wire.StoreReply{}, t.ctx.Err()
 		}
 	}
-	reply, part, err := wire.Call[wire.StoreReply](t.ctx, w.uploader.config.Client, member, wire.Request{
+	reply, part, err := wire.Call[wire.StoreReply](t.ctx, s.uploader.config.Client, member, wire.Request{
 		Method: wire.MethodStore, Class: rpc.ClassWrite, Header: header, Payload: payload, SendProgress: progress,
 	})
 	part.Release()
@@ -236,24 +286,24 @@ func (w *write) callStore(
 	return reply, err
 }
 
-func (w *write) releaseBuffers(node committee.NodeID, t *transfer, group int, buffers [][]byte, isStored bool) {
-	charge := getCharge(w.content.layout, group, len(buffers))
+func (s *transferStep) releaseBuffers(node committee.NodeID, t *transfer, group int, buffers [][]byte, isStored bool) {
+	charge := spool.GetCharge(s.content.Layout, group, len(buffers))
 	if t.inFlight[group].isDemoted {
-		w.uploader.backlog.removeCall(node, charge, isStored)
+		s.uploader.backlog.removeCall(node, charge, isStored)
 	} else {
-		w.uploader.encodingBudget.Release(charge)
+		s.uploader.encodingBudget.Release(charge)
 	}
 	delete(t.inFlight, group)
 	for _, buffer := range buffers {
-		recycleBuffer(w.content.layout, group, buffer)
+		spool.RecycleBuffer(s.content.Layout, group, buffer)
 	}
 }
 
-func (w *write) handleStoreReply(o *owner, reply wire.StoreReply, err error) {
+func (s *transferStep) handleStoreReply(o *owner, reply wire.StoreReply, err error) {
 	t := o.transfer
 	if err == nil && reply.IsAbandoned {
-		if err = errAbandoned; w.firstVotes != nil && w.signed == nil {
-			w.cancel(errNeedsLookup)
+		if err = errAbandoned; s.firstVotes != nil && s.signed == nil {
+			s.cancel(errNeedsLookup)
 		}
 	}
 	if err == nil {
@@ -261,35 +311,35 @@ func (w *write) handleStoreReply(o *owner, reply wire.StoreReply, err error) {
 		o.refusalTime, o.isRefusing = time.Time{}, false
 		if t.storedGroups > o.maxStoredGroups || o.restartCount <= maxRestartCount {
 			o.maxStoredGroups = max(o.maxStoredGroups, t.storedGroups)
-			w.recordProgress()
+			s.recordProgress()
 		}
-		if !reply.IsComplete && t.storedGroups == w.content.layout.GetGroupCount() {
+		if !reply.IsComplete && t.storedGroups == s.content.Layout.GetGroupCount() {
 			err = fmt.Errorf("node %s accepted all %d groups without completing the upload", o.member.ID, t.storedGroups)
 		}
 	}
 	switch {
-	case err != nil && w.ctx.Err() != nil:
-		w.uploader.metrics.abandonedTransfers.Inc()
-		w.endTransfer(o)
+	case err != nil && s.ctx.Err() != nil:
+		s.uploader.metrics.abandonedTransfers.Inc()
+		s.endTransfer(o)
 	case err != nil:
-		w.failTransfer(o, err)
+		s.failTransfer(o, err)
 	case reply.IsComplete:
 		o.stored, o.needsCommit, t.isComplete = o.stored.Union(t.shards), true, true
-		w.countFirstVote(o, reply.Vote)
-		w.endTransfer(o)
+		s.commits.countFirstVote(o, reply.Vote)
+		s.endTransfer(o)
 		// The delay applies only if the node then reports the pairs missing.
 		o.storeBackoff.increaseDelay()
 	}
 }
 
-func (w *write) failTransfer(o *owner, err error) {
-	w.uploader.metrics.failedTransfers.Inc()
-	if w.lastError = err; o.transfer.storedGroups > 0 || !o.transfer.sendTime.IsZero() {
+func (s *transferStep) failTransfer(o *owner, err error) {
+	s.uploader.metrics.failedTransfers.Inc()
+	if s.lastError = err; o.transfer.storedGroups > 0 || !o.transfer.sendTime.IsZero() {
 		o.restartCount++
 	}
 	if o.transfer.storedGroups == 0 {
 		o.recordRefusal()
 	}
-	w.endTransfer(o)
+	s.endTransfer(o)
 	o.storeBackoff.increaseDelay()
 }

@@ -2,9 +2,9 @@
 // commits a signed record, and returns the certificate. Extension, certification and deletion are
 // commits without the first phase.
 //
-// Put (put.go) spools the body (spool.go), hashes its slivers (metadata.go), and looks the blob up to
-// choose a record (generation.go, plan.go). One event loop (write.go) then sends the pairs (transfer.go) and
-// collects the acknowledgements (commit.go). Nodes behind the quorum can pause it (straggler.go, backlog.go).
+// Put (put.go) spools and hashes the body (package spool). Each operation (references.go) then runs attempts (attempt.go),
+// which look the reference up and choose a record (plan.go). One event loop (write.go) executes that plan in two steps:
+// transferStep sends the pairs, and commitStep signs the record and collects the acknowledgements.
 package upload
 
 import (
@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"time"
 
@@ -24,7 +23,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/erasure"
+	"github.com/vanterra/gimbal/internal/gateway/upload/spool"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -37,10 +36,6 @@ const (
 	admissionTimeout = 800 * time.Millisecond
 	// maxBackgroundCount limits the certified writes that are still sending to their last shards.
 	maxBackgroundCount = 1024
-	// maxWorkerCount limits the stripes that are being hashed and spooled concurrently.
-	maxWorkerCount = 8
-	// encodingMemory limits the encoded groups of all uploads that a quorum has not stored yet.
-	encodingMemory = 96 << 20
 	// stragglerMemory limits the pair groups in flight to nodes that are behind the quorum.
 	stragglerMemory = 64 << 20
 )
@@ -48,7 +43,7 @@ const (
 // Errors of the Uploader's methods.
 var (
 	// ErrBody wraps an error from reading the content.
-	ErrBody = errors.New("incomplete body")
+	ErrBody = spool.ErrBody
 	// ErrNotFound means that a quorum of shards called the reference absent, deleted or expired.
 	ErrNotFound = errors.New("blob not found")
 	// ErrReferenceEnded is the ErrNotFound of a reference that has a tombstone or an expired record of its own.
@@ -56,9 +51,9 @@ var (
 	// ErrVisibility means that the reference is live and has the other visibility.
 	ErrVisibility = errors.New("the reference has another visibility")
 	// ErrOverloaded means that the upload was refused before anything was sent to a node.
-	ErrOverloaded = errors.New("too many uploads in progress")
+	ErrOverloaded = spool.ErrOverloaded
 	// ErrUnavailable means that there is no certificate. The operation may still take effect.
-	ErrUnavailable = errors.New("write unavailable")
+	ErrUnavailable = spool.ErrUnavailable
 )
 
 // Config holds the dependencies of an Uploader.
@@ -83,8 +78,7 @@ type Uploader struct {
 	metrics *metrics
 
 	uploadSlots    fairBudget[string] // by owner
-	spoolSpace     *spoolSpace
-	workerSlots    *semaphore.Weighted
+	spooler        *spool.Spooler
 	encodingBudget *semaphore.Weighted
 	backlog        *backlog
 	// firstUploads maps a blob ID to its *firstUpload.
@@ -95,9 +89,8 @@ type Uploader struct {
 	cancel    context.CancelFunc
 	waitGroup sync.WaitGroup
 
-	mutex              sync.Mutex     // guards the fields below, and orders waitGroup.Go before Close
-	codec              *erasure.Codec // created on first use, because the parameters come with the committee
-	backgroundWrites   list.List      // of *write, oldest first
+	mutex              sync.Mutex // guards the fields below, and orders waitGroup.Go before Close
+	backgroundWrites   list.List  // of *write, oldest first
 	verificationQueues map[committee.NodeID]*verificationQueue
 }
 
@@ -109,19 +102,23 @@ func New(config Config) (*Uploader, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	if err := prepareSpoolDirectory(config.FS, config.SpoolDirectory); err != nil {
-		return nil, fmt.Errorf("prepare spool directory %s: %w", config.SpoolDirectory, err)
+	metrics, encodingBudget := newMetrics(config.Registerer), semaphore.NewWeighted(spool.EncodingMemory)
+	spooler, err := spool.New(spool.Config{
+		FS: config.FS, Directory: config.SpoolDirectory, EncodingBudget: encodingBudget,
+		ReceivedBytes: metrics.receivedBytes, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Uploader{
 		config:          config,
-		metrics:         newMetrics(config.Registerer),
+		metrics:         metrics,
 		uploadSlots:     fairBudget[string]{capacity: maxUploadCount},
-		spoolSpace:      &spoolSpace{fs: config.FS, directory: config.SpoolDirectory, sizes: map[string]int64{}},
+		spooler:         spooler,
 		backlog:         newBacklog(),
 		referenceQueues: referenceQueues{queues: map[blob.Position]*referenceQueue{}},
-		workerSlots:     semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxWorkerCount))),
-		encodingBudget:  semaphore.NewWeighted(encodingMemory),
+		encodingBudget:  encodingBudget,
 		ctx:             ctx,
 		cancel:          cancel,
 
@@ -178,13 +175,4 @@ func (u *Uploader) getParams() (blob.Params, error) {
 			ErrUnavailable, keyID, view.Committee.Epoch)
 	}
 	return view.Committee.Params, nil
-}
-
-func (u *Uploader) getCodec(params blob.Params) (codec *erasure.Codec, err error) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if u.codec == nil {
-		u.codec, err = erasure.NewCodec(params)
-	}
-	return u.codec, err
 }

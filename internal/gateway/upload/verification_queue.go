@@ -36,8 +36,8 @@ func (u *Uploader) getVerificationQueue(node committee.NodeID) *verificationQueu
 }
 
 // recordQueueProgress counts the replies to the calls ahead of o's queued verification as progress.
-func (w *write) recordQueueProgress(o *owner) {
+func (s *transferStep) recordQueueProgress(o *owner) {
 	if o.verificationQueue != nil {
-		w.recordProgressAt(*o.verificationQueue.replyTime.Load())
+		s.recordProgressAt(*o.verificationQueue.replyTime.Load())
 	}
 }

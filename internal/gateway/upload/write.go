@@ -3,8 +3,6 @@ package upload
 import (
 	"context"
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/wait"
@@ -37,36 +35,19 @@ type write struct {
 	events    chan func()
 	taskCount int
 
-	committee    *committee.Committee
-	owners       map[committee.NodeID]*owner // former owners remain, with no owned shards
-	isConfirming bool
-	// confirmation counts the running call of confirmCaller, which uses the connection of the response.
-	confirmation sync.WaitGroup
-	// lockDeadline is zero until the lock is acquired.
-	isLocking      bool
-	lockDeadline   time.Time
-	refusingShards committee.ShardSet
+	committee *committee.Committee
+	owners    map[committee.NodeID]*owner // former owners remain, with no owned shards
 	// signed is set once a quorum has stored its pairs, which starts the second phase.
 	signed      *blob.Record
 	certificate *committee.Certificate
-	// isCertified tells the tasks that further acknowledgements need no verification.
-	isCertified atomic.Bool
 
-	isEncoding bool
-	// groupStartTimes has, for each group that has been encoded, when the backlog admitted it.
-	groupStartTimes     []time.Time
-	maxQuorumGroupCount int
+	transfers transferStep
+	commits   commitStep
 
-	// otherVotes is the shards whose vote contradicts a first write, and voteDeadline ends the wait for the rest.
-	otherVotes   committee.ShardSet
-	voteDeadline time.Time
-
-	deadline             time.Time
-	suspensionTime       time.Time // since when the deadline is suspended, or zero
-	keepaliveTime        time.Time
-	wakeTime             time.Time // the next retry or the deadline
-	maxAcknowledgedCount int       // the most shards that have acknowledged in one epoch
-	lastError            error
+	deadline       time.Time
+	suspensionTime time.Time // since when the deadline is suspended, or zero
+	wakeTime       time.Time // the next retry or the deadline
+	lastError      error
 }
 
 // owner is the progress of a write on one node.
@@ -75,34 +56,12 @@ type owner struct {
 	owned  committee.ShardSet
 	stored committee.ShardSet
 
-	// sourceShards is the shards for which the node is a source. It is set only with plan.verifiesPairs.
-	sourceShards committee.ShardSet
-	// unverified is the pairs that count as stored once the node has verified all their groups.
-	unverified         committee.ShardSet
-	verified           committee.ShardSet
-	verifiedGroupCount int
-	isVerifying        bool
-	// verificationQueue is set while the next verification call waits in it.
-	verificationQueue *verificationQueue
+	transferState
+	commitState
+}
 
-	transfer     *transfer
-	storeBackoff backoff
-	// restartCount is how often the node has lost bytes that were sent. Beyond maxRestartCount, only groups above
-	// maxStoredGroups, the high-water mark over all transfers, are progress.
-	restartCount    int
-	maxStoredGroups int
-	// refusalTime is the first failure of a transfer since the node last stored a group, or zero. isRefusing means that
-	// another has failed at least stallTimeout after it.
-	refusalTime time.Time
-	isRefusing  bool
-
-	acknowledgement committee.Acknowledgement // of the current epoch
-	commitBackoff   backoff
-	isCommitting    bool
-	// needsCommit means that the node has not been asked since the last change of its pairs.
-	needsCommit bool
-	// repairProgress is the highest wire.CommitReply.RepairProgress.
-	repairProgress uint64
+func newOwner(unverified committee.ShardSet) *owner {
+	return &owner{transferState: transferState{unverified: unverified}, commitState: commitState{needsCommit: true}}
 }
 
 type backoff struct {
@@ -133,6 +92,7 @@ func (u *Uploader) executePlan(ctx context.Context, p plan) (*committee.Certific
 		plan: p, uploader: u, events: make(chan func(), eventBatchSize),
 		owners: map[committee.NodeID]*owner{},
 	}
+	w.transfers.write, w.commits.write = w, w
 	w.ctx, w.cancel = context.WithCancelCause(u.ctx)
 	certificates := make(chan *committee.Certificate)
 	if !u.startGoroutine(func() { w.run(certificates) }) {
@@ -149,8 +109,8 @@ func (u *Uploader) executePlan(ctx context.Context, p plan) (*committee.Certific
 // run sends the certificate to certificates, or closes it after a failure.
 func (w *write) run(certificates chan<- *committee.Certificate) {
 	if w.content != nil {
-		w.content.retain()
-		defer w.content.release()
+		w.content.Retain()
+		defer w.content.Release()
 	}
 	defer w.stopTasks()
 
@@ -158,9 +118,9 @@ func (w *write) run(certificates chan<- *committee.Certificate) {
 	w.recordProgress()
 	w.handleEvents(func() bool { return w.certificate != nil })
 	if w.certificate == nil {
-		w.confirmation.Wait()
+		w.commits.confirmation.Wait()
 		close(certificates)
-		w.releaseUnusedLock()
+		w.commits.releaseUnusedLock()
 		return
 	}
 	certificates <- w.certificate
@@ -211,7 +171,7 @@ func (w *write) stopTasks() {
 	}
 	for _, o := range w.owners {
 		if o.transfer != nil {
-			w.endTransfer(o)
+			w.transfers.endTransfer(o)
 		}
 	}
 }
@@ -228,23 +188,8 @@ func (w *write) advanceState() {
 		return
 	}
 	w.wakeTime = w.deadline
-	if w.content != nil {
-		w.startVerifications()
-		w.startTransfers(now)
-		w.demoteStragglers()
-		w.startEncoding()
-		w.startKeepalives(now)
-		w.suspendDeadline(now)
-	} else if w.verifiesPairs {
-		w.startVerifications()
-		w.markVerifiedOwners()
-	}
-	if w.signed == nil && w.countShards(getStoredShards) >= w.committee.Params.GetQuorum() && w.checkFirstVotes(now) {
-		w.signForCaller()
-	}
-	if w.signed != nil {
-		w.startCommits(now)
-	}
+	w.transfers.advanceState(now)
+	w.commits.advanceState(now)
 }
 
 // adoptCommittee moves the write to a new epoch. Stored pairs and transfers remain valid, and
@@ -253,11 +198,11 @@ func (w *write) adoptCommittee(c *committee.Committee) {
 	w.committee = c
 	ownedShards := wire.GetOwners(c, c.Params.GetPartition(w.record.ID))
 	if w.verifiesPairs {
-		w.adoptSources(ownedShards)
+		w.transfers.adoptSources(ownedShards)
 	}
 	for node, owned := range ownedShards {
 		if w.owners[node] == nil {
-			w.owners[node] = &owner{needsCommit: true, unverified: w.held.Intersect(owned)}
+			w.owners[node] = newOwner(w.held.Intersect(owned))
 			if w.verifiesPairs {
 				w.owners[node].unverified = owned
 			}
@@ -273,7 +218,7 @@ func (w *write) adoptCommittee(c *committee.Committee) {
 		if !o.owned.IsEmpty() {
 			o.member, _ = c.GetMember(node)
 		} else if o.transfer != nil {
-			w.endTransfer(o)
+			w.transfers.endTransfer(o)
 		}
 	}
 }

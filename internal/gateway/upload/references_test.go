@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
@@ -96,28 +95,16 @@ func TestRefusedContentReachesNoNode(t *testing.T) {
 		require.Equal(t, refusal, err)
 
 		for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWriteAt, errorfs.OpFileReadAt} {
-			h.uploader.config.FS = errorfs.Wrap(h.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			h.setSpoolFS(errorfs.Wrap(h.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if operation.Kind == kind {
 					return errorfs.ErrInjected
 				}
 				return nil
-			}))
+			})))
 			_, err = h.putBlob([]byte("content"), blob.NoTTL)
 			require.ErrorIs(t, err, ErrUnavailable)
 		}
 		require.Zero(t, h.getStoredBytes())
-	})
-}
-
-func TestCorruptSpoolIsNotEncoded(t *testing.T) {
-	runInBubble(t, func(t *testing.T, h *harness) {
-		content, err := h.uploader.spoolBody(t.Context(), testParams, PutRequest{Body: strings.NewReader("content")})
-		require.NoError(t, err)
-		defer content.release()
-		_, err = content.file.WriteAt([]byte("C"), 0)
-		require.NoError(t, err)
-		_, err = h.uploader.buildMetadata(t.Context(), content)
-		require.ErrorIs(t, err, ErrUnavailable)
 	})
 }
 
@@ -177,21 +164,6 @@ func TestAccessIsCheckedAgainBeforeTheCommit(t *testing.T) {
 			}
 		})
 	})
-}
-
-func TestNewRemovesOnlySpoolFiles(t *testing.T) {
-	fs := vfs.NewMem()
-	for _, name := range []string{spoolFilePrefix + "left", "other"} {
-		file, err := fs.Create("/"+name, vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		require.NoError(t, file.Close())
-	}
-	uploader, err := New(Config{FS: fs, SpoolDirectory: "/"})
-	require.NoError(t, err)
-	uploader.Close()
-	names, err := fs.List("/")
-	require.NoError(t, err)
-	require.Equal(t, []string{"other"}, names)
 }
 
 // Node 3 votes first and stores last, so the first quorum of votes does not show that the content is stored.

@@ -1,4 +1,4 @@
-package upload
+package spool
 
 import (
 	"errors"
@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// spoolSpace shares the spool's file system among owners. The uploads of one owner may take no more than they leave
+// space shares the spool's file system among owners. The uploads of one owner may take no more than they leave
 // free. An owner's only upload may take more, but only for bytes that have arrived.
-type spoolSpace struct {
+type space struct {
 	fs        vfs.FS
 	directory string
 
@@ -21,10 +21,10 @@ type spoolSpace struct {
 	sizes map[string]int64 // by owner
 }
 
-// chargeSpool raises the charge of s to size bytes. With isReserved, it preallocates them if they fit the owner's share.
-// A refusal removes the charge of s, so that it cannot cause the refusal of the owner's last other upload.
-func (p *spoolSpace) chargeSpool(s *spool, size int64, isReserved bool) error {
-	addedSize := size - s.chargedSize
+// raiseCharge raises the charge of c to size bytes. With isReserved, it preallocates them if they fit the owner's share.
+// A refusal removes the charge of c, so that it cannot cause the refusal of the owner's last other upload.
+func (p *space) raiseCharge(c *Content, size int64, isReserved bool) error {
+	addedSize := size - c.chargedSize
 	if addedSize <= 0 {
 		return nil
 	}
@@ -34,39 +34,39 @@ func (p *spoolSpace) chargeSpool(s *spool, size int64, isReserved bool) error {
 	if usage, err := p.fs.GetDiskUsage(p.directory); err == nil { // A failing file system also fails the writes.
 		freeSize = int64(min(usage.AvailBytes, math.MaxInt64))
 	}
-	ownerSize := p.sizes[s.owner] + addedSize
+	ownerSize := p.sizes[c.owner] + addedSize
 	isWithinShare := ownerSize <= freeSize-addedSize
 	// Without the reservation, uploads that do not fit together would each fail after taking a part of the space.
 	if addedSize > freeSize || !isWithinShare && ownerSize > size ||
-		isReserved && isWithinShare && errors.Is(s.file.Preallocate(0, size), syscall.ENOSPC) {
+		isReserved && isWithinShare && errors.Is(c.file.Preallocate(0, size), syscall.ENOSPC) {
 		var totalSize int64
 		for _, chargedSize := range p.sizes {
 			totalSize += chargedSize
 		}
-		p.removeCharge(s)
+		p.removeCharge(c)
 		cause := ErrOverloaded
 		if size-totalSize > freeSize {
 			cause = ErrUnavailable // The end of the other uploads would not help, so the client should try another gateway.
 		}
-		return fmt.Errorf("%w: the spool has no room for %d bytes of owner %q", cause, size, s.owner)
+		return fmt.Errorf("%w: the spool has no room for %d bytes of owner %q", cause, size, c.owner)
 	}
-	p.sizes[s.owner], s.chargedSize = ownerSize, size
+	p.sizes[c.owner], c.chargedSize = ownerSize, size
 	return nil
 }
 
-func (p *spoolSpace) releaseCharge(s *spool) {
-	if s.chargedSize == 0 {
+func (p *space) releaseCharge(c *Content) {
+	if c.chargedSize == 0 {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.removeCharge(s)
+	p.removeCharge(c)
 }
 
 // removeCharge requires p.mutex.
-func (p *spoolSpace) removeCharge(s *spool) {
-	if p.sizes[s.owner] -= s.chargedSize; p.sizes[s.owner] == 0 {
-		delete(p.sizes, s.owner)
+func (p *space) removeCharge(c *Content) {
+	if p.sizes[c.owner] -= c.chargedSize; p.sizes[c.owner] == 0 {
+		delete(p.sizes, c.owner)
 	}
-	s.chargedSize = 0
+	c.chargedSize = 0
 }

@@ -1,0 +1,72 @@
+package spool
+
+import (
+	"context"
+
+	"github.com/vanterra/gimbal/internal/base/bufferpool"
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+// EncodeGroup returns the pair groups of one group, by sliver index. They are charged to the
+// encoding budget until ReleasePairGroups. With 256 shards, one group takes 90 MiB of it.
+func (s *Spooler) EncodeGroup(ctx context.Context, c *Content, group int) ([][]byte, error) {
+	codec, err := s.getCodec(c.Layout.Params)
+	if err != nil {
+		return nil, err
+	}
+	contentSize := c.Layout.GetGroupLength(group)
+	if err := s.config.EncodingBudget.Acquire(ctx, int64(contentSize)+GetCharge(c.Layout, group, c.Layout.ShardCount)); err != nil {
+		return nil, err
+	}
+	defer s.config.EncodingBudget.Release(int64(contentSize))
+	content := allocateBuffer(c.Layout, group, contentSize)
+	defer RecycleBuffer(c.Layout, group, content)
+	pairGroups := make([][]byte, c.Layout.ShardCount)
+	for index := range pairGroups {
+		pairGroups[index] = allocateBuffer(c.Layout, group, c.Layout.GetPairGroupSize(group))
+	}
+	if err = c.ReadGroup(group, content); err != nil {
+		err = s.reportFileError(err)
+	} else {
+		err = codec.EncodeGroupInto(c.Layout, group, content, pairGroups)
+	}
+	if err != nil {
+		s.ReleasePairGroups(c.Layout, group, pairGroups)
+		return nil, err
+	}
+	return pairGroups, nil
+}
+
+// allocateBuffer uses the pool only for full groups. The others have arbitrary sizes, and the pool
+// would Retain up to a whole budget in each size class.
+func allocateBuffer(layout blob.Layout, group, size int) []byte {
+	if layout.GetGroupLength(group) < layout.GetGroupSize() {
+		return make([]byte, size)
+	}
+	return bufferpool.Get(size)
+}
+
+// RecycleBuffer takes back one pair group from EncodeGroup. The caller releases its charge.
+func RecycleBuffer(layout blob.Layout, group int, buffer []byte) {
+	if layout.GetGroupLength(group) == layout.GetGroupSize() {
+		bufferpool.Put(buffer)
+	}
+}
+
+// GetCharge returns what count pair groups cost in a budget. It is capped so that one group always
+// fits the encoding budget, also when tiny stripes are mostly padding.
+func GetCharge(layout blob.Layout, group, count int) int64 {
+	return int64(count) * int64(min(layout.GetPairGroupSize(group), (EncodingMemory-layout.GetGroupSize())/layout.ShardCount))
+}
+
+// ReleasePairGroups recycles the pair groups that are not nil.
+func (s *Spooler) ReleasePairGroups(layout blob.Layout, group int, pairGroups [][]byte) {
+	count := 0
+	for _, pairGroup := range pairGroups {
+		if pairGroup != nil {
+			RecycleBuffer(layout, group, pairGroup)
+			count++
+		}
+	}
+	s.config.EncodingBudget.Release(GetCharge(layout, group, count))
+}

@@ -1,0 +1,89 @@
+// Package spool keeps the bodies of uploads in temporary files, and encodes them within a memory budget.
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/erasure"
+)
+
+const (
+	// EncodingMemory limits the encoded groups of all uploads that a quorum has not stored yet.
+	EncodingMemory = 96 << 20
+	// maxWorkerCount limits the stripes that are being hashed and written concurrently.
+	maxWorkerCount = 8
+)
+
+// Errors of the Spooler's methods.
+var (
+	// ErrBody wraps an error from reading the body.
+	ErrBody = errors.New("incomplete body")
+	// ErrOverloaded means that there is room once other uploads have ended.
+	ErrOverloaded = errors.New("too many uploads in progress")
+	// ErrUnavailable means that the file system is too small or failing.
+	ErrUnavailable = errors.New("write unavailable")
+)
+
+// Config holds the dependencies of a Spooler.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	// EncodingBudget has the capacity EncodingMemory.
+	EncodingBudget *semaphore.Weighted
+	ReceivedBytes  prometheus.Counter
+	Logger         *slog.Logger
+}
+
+// Spooler creates and encodes Content. It is safe for concurrent use.
+type Spooler struct {
+	config      Config
+	space       *space
+	workerSlots *semaphore.Weighted
+
+	mutex sync.Mutex
+	codec *erasure.Codec // created on first use, because the parameters come with the committee
+}
+
+// New creates the directory, and removes the files of a process that crashed.
+func New(config Config) (*Spooler, error) {
+	if err := prepareDirectory(config.FS, config.Directory); err != nil {
+		return nil, fmt.Errorf("prepare spool directory %s: %w", config.Directory, err)
+	}
+	return &Spooler{
+		config:      config,
+		space:       &space{fs: config.FS, directory: config.Directory, sizes: map[string]int64{}},
+		workerSlots: semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxWorkerCount))),
+	}, nil
+}
+
+func prepareDirectory(fs vfs.FS, directory string) error {
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	names, err := fs.List(directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, filePrefix) {
+			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
+		}
+	}
+	return err
+}
+
+func (s *Spooler) getCodec(params blob.Params) (codec *erasure.Codec, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.codec == nil {
+		s.codec, err = erasure.NewCodec(params)
+	}
+	return s.codec, err
+}
