@@ -30,7 +30,10 @@ func (s *service) handleGetDigests(ctx context.Context, call *rpc.Call, request 
 }
 
 func (s *service) handleListRecords(_ context.Context, call *rpc.Call, request *wire.ListRequest) error {
-	page, err := s.reconciler.Syncer.ListRecords(*request)
+	if err := checkIndex("partition", request.Partition, s.params.PartitionCount); err != nil {
+		return err
+	}
+	page, err := s.reconciler.Syncer.ListRecords(*request, call.Payload)
 	if err != nil {
 		return err
 	}

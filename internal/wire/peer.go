@@ -33,15 +33,23 @@ type DigestsReply struct {
 	HasMoreUndecided bool          `cbor:"21,keyasint,omitempty"`
 }
 
-// ListRequest asks for records that the sender lacks. Keys 1 to 3 are retired.
+// ListRequest asks for records that the sender lacks.
 type ListRequest struct {
 	Queries []merkle.Query `cbor:"4,keyasint,omitempty"`
+	// In format 1, 81d8f49 instead asks for the page of Partition that follows the position of After and AfterKey, in order
+	// of bucket and then position. The payload is empty, or its bucket digests.
+	Partition int            `cbor:"1,keyasint,omitempty"`
+	After     *blob.ID       `cbor:"2,keyasint,omitempty"`
+	AfterKey  blob.RecordKey `cbor:"3,keyasint,omitzero"`
 }
 
-// RecordPage answers a ListRequest. Keys 2 and 3 are retired.
+// RecordPage answers a ListRequest.
 type RecordPage struct {
 	Stamp
 	Records []blob.Record `cbor:"1,keyasint,omitempty"`
+	// IsLast and IsSynced answer a request without Queries.
+	IsLast   bool `cbor:"2,keyasint,omitempty"`
+	IsSynced bool `cbor:"3,keyasint,omitempty"`
 	// AnswerCount and Branches are those of the merkle.Reply. Unsynced is the queried partitions without the marker.
 	AnswerCount int                `cbor:"4,keyasint,omitempty"`
 	Branches    []merkle.Branch    `cbor:"5,keyasint,omitempty"`

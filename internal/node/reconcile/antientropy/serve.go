@@ -36,11 +36,15 @@ func (s *Syncer) GetDigests(request wire.PartitionsRequest) (reply wire.DigestsR
 	return reply, digests, nil
 }
 
-// ListRecords answers the queries of request.
-func (s *Syncer) ListRecords(request wire.ListRequest) (page wire.RecordPage, err error) {
-	page.Epoch = s.Agent.GetView().Committee.Epoch
-	if len(request.Queries) == 0 {
-		return page, errors.New("the request has no queries, as those of 81d8f49 in format 1: upgrade the caller")
+// ListRecords answers request, whose payload is bucketDigests.
+func (s *Syncer) ListRecords(request wire.ListRequest, bucketDigests []byte) (page wire.RecordPage, err error) {
+	c := s.Agent.GetView().Committee
+	if page.Epoch = c.Epoch; len(request.Queries) == 0 {
+		if c.GetFormat() >= committee.ReferenceFormat {
+			return page, fmt.Errorf("the request has no queries, which format %d requires", c.GetFormat())
+		}
+		err = s.listBuckets(request, bucketDigests, &page)
+		return page, err
 	}
 	var partitions committee.ShardSet
 	for _, query := range request.Queries {
