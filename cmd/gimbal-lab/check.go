@@ -40,6 +40,7 @@ type checkCommand struct {
 
 	UpgradeFrom  string   `xor:"mode" type:"existingfile" placeholder:"PATH" help:"Instead of injecting faults, start a cluster of this older gimbal binary and upgrade one process at a time. Needs no root."`
 	UpgradeOrder []string `enum:"controller,node,gateway" placeholder:"ROLE" help:"With --upgrade-from: upgrade these roles first, in this order, and the others in a random one."`
+	CreatedBy    string   `type:"existingfile" placeholder:"PATH" help:"With --upgrade-from: create the cluster with this binary of format 1, and keep it in that format until the upgrade ends."`
 	Rollback     bool     `help:"With --upgrade-from: first upgrade every process but one, and return them to the older binary."`
 }
 
@@ -71,7 +72,7 @@ func (c *checkCommand) Run(ctx context.Context, g *globals, logger *slog.Logger)
 func (c *checkCommand) runCheck(ctx context.Context, options chaos.Options) (*chaos.Result, error) {
 	if c.UpgradeFrom != "" {
 		return chaos.RunUpgrade(ctx, options, chaos.UpgradeOptions{
-			OldExecutable: c.UpgradeFrom, FirstRoles: c.UpgradeOrder, HasRollback: c.Rollback,
+			OldExecutable: c.UpgradeFrom, Format1Executable: c.CreatedBy, FirstRoles: c.UpgradeOrder, HasRollback: c.Rollback,
 		})
 	}
 	if len(c.Gateway) == 0 {

@@ -37,6 +37,7 @@ func TestMain(m *testing.M) {
 		if output, err := exec.Command("go", "build", "-o", binaryDirectory, ".", "../gimbal").CombinedOutput(); err != nil {
 			panic(string(output))
 		}
+		extractReleases()
 		_ = os.Setenv(variable, binaryDirectory)
 	}
 	defer os.RemoveAll(binaryDirectory)

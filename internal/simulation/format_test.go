@@ -173,6 +173,8 @@ func TestClusterStartsFromEveryFixture(t *testing.T) {
 		runWorld(t, config, func(w *world) {
 			require.EqualValues(w.t, 2, w.getLatestCommittee().Epoch)
 			w.requireConverged(time.Minute)
+			time.Sleep(time.Minute)
+			require.Equal(w.t, committee.LatestFormat, w.getLatestCommittee().GetConfirmedFormat(), fixturePath)
 			for _, entry := range manifest {
 				expected := map[bool]int{true: http.StatusOK, false: http.StatusNotFound}[entry.IsReadable]
 				b := w.addBlob(entry.getContent())

@@ -21,6 +21,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
 )
@@ -28,12 +29,18 @@ import (
 // upgradesPerRotation is how many processes are upgraded between two rotations.
 const upgradesPerRotation = 4
 
+// loadedGatewayCount is how many gateways get requests.
+const loadedGatewayCount = 2
+
 // blockedID is on the blocklist from before the upgrade.
 var blockedID = blob.ID{1}
 
 // UpgradeOptions configure RunUpgrade.
 type UpgradeOptions struct {
 	OldExecutable string
+	// Format1Executable, if set, creates the cluster. OldExecutable replaces it except on a spare gateway, which is then
+	// stopped and upgraded last. So the cluster is in format 1 throughout the upgrade from OldExecutable.
+	Format1Executable string
 	// FirstRoles are upgraded first, in this order, and the other processes in a random one.
 	FirstRoles []string
 	// HasRollback first upgrades every process but the last, and returns them to the old program.
@@ -48,10 +55,13 @@ type upgrade struct {
 	clusterDirectory string
 	manifest         cluster.Manifest
 	remote           Remote
-	revokedToken     string
-	workload         *workload
-	children         []*os.Process
-	exits            sync.WaitGroup
+	spareGateways    []cluster.ProcessInfo
+	// commandExecutable runs the operator's commands during the upgrade.
+	commandExecutable string
+	revokedToken      string
+	workload          *workload
+	children          []*os.Process
+	exits             sync.WaitGroup
 }
 
 // RunUpgrade starts a cluster of the old program, and upgrades it under load. A violation is an error, and
@@ -117,8 +127,13 @@ func (u *upgrade) runCommand(ctx context.Context, executable string, arguments .
 }
 
 func (u *upgrade) startOldCluster(ctx context.Context) error {
-	_, err := u.startChild("up", u.OldExecutable, "up", "--dir", u.clusterDirectory, "--listen=127.0.0.1:0", "--epoch=0",
-		"--nodes=8", "--standby=1", "--gateways=2", "--controllers=3", "--shards=16", "--partitions=4", "--cache-bytes=4MiB")
+	creator, gatewayCount := u.OldExecutable, loadedGatewayCount
+	if u.Format1Executable != "" {
+		creator, gatewayCount = u.Format1Executable, loadedGatewayCount+1
+	}
+	_, err := u.startChild("up", creator, "up", "--dir", u.clusterDirectory, "--listen=127.0.0.1:0", "--epoch=0",
+		"--nodes=8", "--standby=1", "--controllers=3", "--shards=16", "--partitions=4", "--cache-bytes=4MiB",
+		fmt.Sprint("--gateways=", gatewayCount))
 	if err != nil {
 		return err
 	}
@@ -129,13 +144,14 @@ func (u *upgrade) startOldCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	u.manifest.Gateways, u.spareGateways = u.manifest.Gateways[:loadedGatewayCount], u.manifest.Gateways[loadedGatewayCount:]
 	for _, gateway := range u.manifest.Gateways {
 		u.remote.GatewayURLs = append(u.remote.GatewayURLs, gateway.URL)
 	}
 	u.remote.ClusterKey, err = client.LoadClusterKey(filepath.Join(u.clusterDirectory, "identity", "cluster.pub"))
 	runOld := func(arguments ...string) (output string) {
 		if err == nil {
-			output, err = u.runCommand(ctx, u.OldExecutable, arguments...)
+			output, err = u.runCommand(ctx, creator, arguments...)
 		}
 		return output
 	}
@@ -168,7 +184,17 @@ func (u *upgrade) upgradeCluster(ctx context.Context) error {
 	slices.SortStableFunc(processes, func(a, b cluster.ProcessInfo) int { return getRank(a) - getRank(b) })
 
 	wait.Sleep(ctx, u.Duration/3)
-	startedInFormat1 := u.workload.getFormat() == 1
+	if u.Format1Executable != "" {
+		u.commandExecutable = u.OldExecutable
+		if err := u.restartProcesses(ctx, processes, u.OldExecutable); err != nil {
+			return err
+		}
+		if err := stopProcess(ctx, &u.spareGateways[0]); err != nil {
+			return err
+		}
+		processes = append(processes, u.spareGateways...)
+	}
+	u.commandExecutable = u.Executable
 	lastIndex := len(processes) - 1
 	passes := []string{u.Executable}
 	if u.HasRollback {
@@ -179,24 +205,37 @@ func (u *upgrade) upgradeCluster(ctx context.Context) error {
 			return err
 		}
 	}
-	if startedInFormat1 {
+	if u.Format1Executable != "" {
+		if err := u.checkFormat(ctx, 1); err != nil {
+			return err
+		}
 		u.workload.markFormat1()
 	}
 	if err := u.restartProcesses(ctx, processes[lastIndex:], u.Executable); err != nil {
 		return err
 	}
-	err := waitForSuccess(ctx, func() error {
-		if u.workload.getFormat() != 2 {
-			return errors.New("format 2 is not active although every process is upgraded")
-		}
-		return nil
-	})
-	if err != nil {
-		return err
+	if err := waitForSuccess(ctx, func() error { return u.checkFormat(ctx, committee.LatestFormat) }); err != nil {
+		return fmt.Errorf("every process is upgraded, but %w", err)
 	}
-	u.Logger.Info("format 2 is active")
+	u.Logger.Info("the latest format is active", "format", committee.LatestFormat)
 	wait.Sleep(ctx, u.Duration/3)
 	return errors.Join(u.rotateCluster(ctx, 0), u.checkPolicy(ctx))
+}
+
+// checkFormat returns nil if every gateway reports the format expected.
+func (u *upgrade) checkFormat(ctx context.Context, expected int) error {
+	for _, url := range u.remote.GatewayURLs {
+		gateway, err := client.New(client.Config{URL: url})
+		if err != nil {
+			return err
+		}
+		if format, err := gateway.GetFormat(ctx); err != nil {
+			return err
+		} else if format != expected {
+			return fmt.Errorf("%s reports format %d, expected %d", url, format, expected)
+		}
+	}
+	return nil
 }
 
 // restartProcesses restarts one process at a time with executable, and rotates in between.
@@ -219,7 +258,7 @@ func (u *upgrade) restartProcesses(ctx context.Context, processes []cluster.Proc
 func (u *upgrade) rotateCluster(ctx context.Context, rotationIndex int) error {
 	mode := []string{"replace", "reshuffle"}[rotationIndex%2]
 	u.Logger.Info("rotating", "mode", mode)
-	_, err := u.runCommand(ctx, u.Executable, "rotate", "--mode", mode, "--fraction=0.2", "--wait")
+	_, err := u.runCommand(ctx, u.commandExecutable, "rotate", "--mode", mode, "--fraction=0.2", "--wait")
 	return err
 }
 
@@ -230,15 +269,7 @@ func (u *upgrade) restartProcess(ctx context.Context, process *cluster.ProcessIn
 		u.workload.gateways[index].service.Lock()
 		defer u.workload.gateways[index].service.Unlock()
 	}
-	if err := syscall.Kill(process.PID, syscall.SIGTERM); err != nil {
-		return err
-	}
-	err := waitForSuccess(ctx, func() error {
-		if syscall.Kill(process.PID, 0) == nil {
-			return errors.New("the old process does not exit")
-		}
-		return nil
-	})
+	err := stopProcess(ctx, process)
 	if err != nil {
 		return err
 	}
@@ -256,9 +287,26 @@ func (u *upgrade) restartProcess(ctx context.Context, process *cluster.ProcessIn
 	return waitForSuccess(ctx, func() error { return u.checkHandover(ctx) })
 }
 
+// stopProcess returns once process has exited, and sets its PID to 0. It accepts a process that it has stopped before.
+func stopProcess(ctx context.Context, process *cluster.ProcessInfo) error {
+	pid := process.PID
+	if process.PID = 0; pid == 0 {
+		return nil
+	}
+	if err := syscall.Kill(pid, syscall.SIGTERM); err != nil {
+		return err
+	}
+	return waitForSuccess(ctx, func() error {
+		if syscall.Kill(pid, 0) == nil {
+			return errors.New("the old process does not exit")
+		}
+		return nil
+	})
+}
+
 // checkHandover returns nil if every owner is up and holds all its data.
 func (u *upgrade) checkHandover(ctx context.Context) error {
-	output, err := u.runCommand(ctx, u.Executable, "status", "--json")
+	output, err := u.runCommand(ctx, u.commandExecutable, "status", "--json")
 	var status control.Status
 	if err == nil {
 		err = json.Unmarshal([]byte(output), &status)
