@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -27,6 +28,10 @@ const testTimeout = 2 * time.Minute
 var binaryDirectory string
 
 func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		fmt.Println("-short skips this package, whose tests run real processes")
+		return
+	}
 	// Building may download modules, so it precedes the isolation, which executes this function again.
 	const variable = "GIMBAL_LAB_TEST_BINARIES"
 	if binaryDirectory = os.Getenv(variable); binaryDirectory == "" {

@@ -168,6 +168,7 @@ func TestClusterStartsFromEveryFixture(t *testing.T) {
 		require.NoError(t, err)
 		var manifest []fixtureBlob
 		config := newFixtureConfig()
+		config.isShort = true
 		config.usesCopies = false // Every read must decode slivers.
 		config.prepare = func(w *world) { manifest = w.loadFixture(archive) }
 		runWorld(t, config, func(w *world) {

@@ -65,7 +65,7 @@ func drawConfig(seed uint64) worldConfig {
 		// With fewer nodes than shards, a node owns several shards of a partition.
 		nodeCount: pickElement(random, 4, 5, min(shardCount, 7)), standbyCount: random.IntN(3),
 		cacheBytes: pickElement[int64](random, 0, 0, 1<<20), evictsNodes: random.IntN(2) == 0, isExpiryUnused: random.IntN(4) == 0,
-		usesFills: random.IntN(3) > 0, startsInFormat1: random.IntN(4) == 0, usesCopies: seed%2 == 1,
+		usesFills: random.IntN(3) > 0, startsInFormat1: random.IntN(4) == 0, usesCopies: seed%2 == 1, isShort: seed <= 10,
 	}
 }
 

@@ -45,6 +45,8 @@ type worldConfig struct {
 	isExpiryUnused bool
 	// startsInFormat1 creates a cluster that activates format 2 only once isActivationHeld is cleared.
 	startsInFormat1 bool
+	// isShort marks the few worlds that -short runs.
+	isShort bool
 	// prepare, if set, runs before any process starts.
 	prepare func(*world)
 }
@@ -99,6 +101,9 @@ func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public(
 
 // runWorld starts a cluster, waits for its first epoch and calls test.
 func runWorld(t *testing.T, config worldConfig, test func(*world)) {
+	if testing.Short() && !config.isShort {
+		t.Skip("-short simulates only the fixtures and the first random seeds")
+	}
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{
 			worldConfig: config, t: t, random: rand.New(rand.NewPCG(config.seed, 1)), startTime: time.Now(),

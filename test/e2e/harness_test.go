@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
@@ -27,6 +28,10 @@ const testTimeout = 3 * time.Minute
 var executablePath string
 
 func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		fmt.Println("-short skips this package, whose tests run real processes")
+		return
+	}
 	directory, err := os.MkdirTemp("", "gimbal-e2e")
 	if err != nil {
 		panic(err)

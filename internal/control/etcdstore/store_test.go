@@ -49,6 +49,9 @@ func startMembers(t *testing.T, count int) []*testMember {
 }
 
 func createMembers(t *testing.T, count int) []*testMember {
+	if testing.Short() && count > 1 {
+		t.Skip("-short skips elections, which run in real time")
+	}
 	t.Parallel()
 	authority, err := identity.NewAuthority()
 	require.NoError(t, err)

@@ -17,6 +17,9 @@ func RunMain(m *testing.M) {
 
 // RequireNamespaces skips the test if the process may not create network namespaces.
 func RequireNamespaces(t testing.TB) {
+	if testing.Short() {
+		t.Skip("-short creates no network namespace")
+	}
 	if isolationError != nil {
 		t.Skipf("network namespaces are unavailable: %v", isolationError)
 	}

@@ -15,6 +15,9 @@ import (
 
 // StartPostgres returns the URL of a server that only t uses, for tests of its settings and locks. setting is NAME=VALUE.
 func StartPostgres(t *testing.T, setting string) string {
+	if testing.Short() {
+		t.Skip("-short starts no PostgreSQL server")
+	}
 	if _, err := exec.LookPath("pg_virtualenv"); err != nil {
 		t.Skip("pg_virtualenv is not on PATH")
 	}
