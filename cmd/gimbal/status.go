@@ -45,7 +45,7 @@ func (f operatorFlags) getStatus(ctx context.Context, g *globals) (control.Statu
 
 func printStatus(output io.Writer, status control.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "health\t%s\n", cmp.Or(status.Health, "unknown: the leader runs an older version"))
+	fmt.Fprintf(table, "health\t%s\n", status.Health)
 	fmt.Fprintf(table, "may still fail\t%s, or any %s\n",
 		english.Plural(status.SpareShardCount, "shard", ""), english.Plural(status.ToleratedNodeFailures, "node", ""))
 	fmt.Fprintf(table, "epoch\t%d, started %s\n", status.Epoch, formatRelativeTime(status.StartTime))

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -79,10 +78,8 @@ func sumOverNodes(getValue func(NodeStatus) float64) func(Status) float64 {
 
 func getMaxDiskUsage(status Status) (ratio float64) {
 	for _, node := range status.Nodes {
-		// Other files may fill the disk too. A format 1 node reports no total.
-		totalBytes := cmp.Or(float64(node.TotalBytes), float64(node.StoredBytes)+float64(node.FreeBytes))
-		if totalBytes > 0 {
-			ratio = max(ratio, 1-float64(node.FreeBytes)/totalBytes)
+		if node.TotalBytes > 0 { // Other files may fill the disk too.
+			ratio = max(ratio, 1-float64(node.FreeBytes)/float64(node.TotalBytes))
 		}
 	}
 	return ratio

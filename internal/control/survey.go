@@ -46,7 +46,7 @@ func (t *term) surveyOwners(ctx context.Context) error {
 	isAwaited := func(s *session) bool {
 		return s.probes == nil || s.probes.Survey < survey.id || s.probes.Survey > t.survey.id || s.createdAt.After(survey.requestedAt)
 	}
-	// An earlier release answers no survey, so its periodic probes must do.
+	// For a process that does not answer the survey, its periodic probes must do.
 	isRecent := func(s *session) bool { return time.Since(s.createdAt) < firstProbeDuration }
 	isMet, err := t.pollUntil(ctx, callTimeout, func() bool {
 		return !t.hasServingSessionLocked(isAwaited) || time.Since(survey.requestedAt) > roundTimeout && !t.hasServingSessionLocked(isRecent)

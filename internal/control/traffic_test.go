@@ -40,7 +40,7 @@ func TestLiveStatusShowsTrafficAndSlowNodes(t *testing.T) {
 }
 
 func TestDiskUsageCountsOtherFilesOnTheDisk(t *testing.T) {
-	nodes := []NodeStatus{{}, {StoredBytes: 25, FreeBytes: 75}}
+	nodes := []NodeStatus{{}, {StoredBytes: 25, FreeBytes: 75, TotalBytes: 100}}
 	require.InDelta(t, 0.25, getMaxDiskUsage(Status{Nodes: nodes}), 1e-9)
 	nodes = append(nodes, NodeStatus{StoredBytes: 1, FreeBytes: 10, TotalBytes: 100})
 	require.InDelta(t, 0.9, getMaxDiskUsage(Status{Nodes: nodes}), 1e-9)

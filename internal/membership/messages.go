@@ -105,7 +105,7 @@ type Heartbeat struct {
 	// IsAddressSilent means that a node's latest call to its own registered address got no answer, and that it is
 	// not known to listen there.
 	IsAddressSilent bool `cbor:"60,keyasint,omitempty"`
-	// WriterKeyID names the key with which a gateway signs. Only polls carry it, and an earlier release sends 0.
+	// WriterKeyID names the key with which a gateway signs. Only polls carry it.
 	WriterKeyID uint32 `cbor:"80,keyasint,omitempty"`
 
 	// The fields below are only shown to operators, and only polls carry them.

@@ -38,8 +38,7 @@ const (
 	MaxPageRecords = 1024
 	// MaxGroupItems is the most items in one GroupsRequest or SymbolsRequest.
 	MaxGroupItems = 64
-	// MaxGroupsSize limits the payload that answers a GroupsRequest, without its last item. A node of
-	// format 1 may enforce half of it.
+	// MaxGroupsSize limits the payload that answers a GroupsRequest, without its last item.
 	MaxGroupsSize = 2 << 20
 	// UploadIdleTimeout is how long a node keeps an incomplete upload without a request for it.
 	UploadIdleTimeout = time.Minute

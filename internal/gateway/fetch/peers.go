@@ -165,7 +165,7 @@ type probe struct {
 // OnPart implements rpc.Receiver.
 func (probe) OnPart(part rpc.Part) { part.Release() }
 
-// OnDone implements rpc.Receiver. A gateway of format 1 answers an empty fill with an error.
+// OnDone implements rpc.Receiver. An error from the peer is a round trip too.
 func (p probe) OnDone(err error) {
 	sample := 2 * time.Since(p.sendTime) // A fill with content takes about twice as long.
 	if _, isRemote := errors.AsType[*rpc.RemoteError](err); err != nil && !isRemote {

@@ -87,7 +87,7 @@ function renderHandover(status) {
 }
 
 function renderSummary(status) {
-  const [health, healthDetail] = HEALTH_TEXTS[status.health] ?? ["Unknown", "The leader runs an older version."];
+  const [health, healthDetail] = HEALTH_TEXTS[status.health] ?? ["Unknown", "Reload this page."];
   const reads = Object.fromEntries(["failed", "total"].map((field) =>
     [field, sumValues(status.gateways, (gateway) => gateway.recent_reads[field])]));
   const texts = {

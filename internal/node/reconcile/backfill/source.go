@@ -30,8 +30,7 @@ const (
 	maxStreamCount  = 8
 	// callsPerStream includes the call whose groups are being appended.
 	callsPerStream = 4
-	// maxCallSize is also the limit of a source of format 1.
-	maxCallSize = wire.MaxGroupsSize / 2
+	maxCallSize    = wire.MaxGroupsSize / 2
 
 	// A source loses its pairs to symbol repair if its bytes arrive slowRateRatio times slower than is usual, during a
 	// rateWindow with calls in flight, or if it reports an uplink that is slowLinkRatio times slower.
