@@ -59,7 +59,7 @@ func (p *process) runNode(ctx context.Context, config NodeConfig, hooks NodeHook
 	}
 	network := rpc.NewTLSNetwork(p.identity)
 	endpoint := rpc.NewEndpoint(rpc.Config{
-		Network: network, Logger: p.logger, Registerer: p.registry, ReadIdleTime: readIdleTime,
+		Network: network, Logger: p.logger, Registerer: p.registry, ReadIdleTime: newIdleTimeReader(),
 	})
 	defer endpoint.Close()
 	listener, err := network.Listen(config.Listen)

@@ -1,0 +1,38 @@
+package daemon
+
+import (
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/cpuquota"
+)
+
+// idleSample holds cumulative times. busyTime is the CPU time of the process's cgroup, divided by its quota.
+type idleSample struct {
+	readAt                 time.Time
+	coreIdleTime, busyTime time.Duration
+}
+
+// idleMeter adds up the idle time of the cores or of the CPU quota, whichever is lower in each interval.
+type idleMeter struct {
+	previous idleSample
+	idleTime time.Duration
+}
+
+func (m *idleMeter) addSample(next idleSample) time.Duration {
+	quotaIdleTime := next.readAt.Sub(m.previous.readAt) - (next.busyTime - m.previous.busyTime)
+	m.idleTime += max(min(next.coreIdleTime-m.previous.coreIdleTime, quotaIdleTime), 0)
+	m.previous = next
+	return m.idleTime
+}
+
+// newIdleTimeReader returns a bandwidth.CoreMeter.ReadIdleTime. It is not safe for concurrent use.
+func newIdleTimeReader() func() time.Duration {
+	quota := cpuquota.GetOwn()
+	if quota.CoreCount == 0 {
+		return readIdleTime
+	}
+	var meter idleMeter
+	return func() time.Duration {
+		return meter.addSample(idleSample{time.Now(), readIdleTime(), time.Duration(float64(quota.ReadUsage()) / quota.CoreCount)})
+	}
+}
