@@ -79,8 +79,8 @@ type testProcess struct {
 	isCutOff atomic.Bool
 	// diskSlotCount, unless 0, is the size of its disk, in slots of testSlotBytes.
 	diskSlotCount atomic.Int64
-	// isFormat1 makes its heartbeats those of a format 1 program.
-	isFormat1 atomic.Bool
+	// isFormat2 makes its heartbeats those of 81d8f49.
+	isFormat2 atomic.Bool
 	// isMarkHeld keeps its store in format 1.
 	isMarkHeld atomic.Bool
 	// editHeartbeat, unless nil, modifies each heartbeat before the controller receives it.
@@ -233,8 +233,8 @@ func (p *testProcess) buildReport(view *membership.View) membership.NodeReport {
 func (p *testProcess) ExchangeHeartbeat(ctx context.Context, heartbeat membership.Heartbeat) (reply membership.HeartbeatReply, err error) {
 	p.cluster.delayMessage()
 	defer p.cluster.delayMessage()
-	if p.isFormat1.Load() {
-		heartbeat.Format = 0
+	if p.isFormat2.Load() {
+		heartbeat.Format = 2
 	}
 	if edit := p.editHeartbeat.Load(); edit != nil {
 		(*edit)(&heartbeat)

@@ -128,7 +128,10 @@ func (t *term) hasActivatedQuorums(current *committee.Committee) bool {
 
 // checkFormat refuses a process that does not support the active format. It then counts as down, and gains no slot.
 func (s *snapshot) checkFormat(peer identity.Peer, supportedFormat int) error {
-	if activeFormat := s.committee.GetFormat(); max(supportedFormat, 1) < activeFormat {
+	if err := identity.CheckReleaseFormat(supportedFormat); err != nil {
+		return newInvalidError("%s: %v", peer, err)
+	}
+	if activeFormat := s.committee.GetFormat(); supportedFormat < activeFormat {
 		return newInvalidError("%s does not support format %d, which is active: upgrade it", peer, activeFormat)
 	}
 	return nil

@@ -36,20 +36,20 @@ func TestFormatIsActivatedOnlyAfterEveryProcessIsUpgraded(t *testing.T) {
 		require.ErrorContains(t, err, "need format 2")
 		owner, standby := c.processes["n0"], c.processes["n4"]
 		for _, process := range []*testProcess{c.gateway, standby, owner} {
-			process.isFormat1.Store(true)
+			process.isFormat2.Store(true)
 			time.Sleep(2 * membership.PollDuration)
 			controllerFormat.Store(3)
 			c.requireFormatsAfterAMinute(formats{1, 1})
 			require.Equal(t, 1, c.processes["n1"].agent.GetView().GetDueFormat(), "a marked store prevents a downgrade")
 			controllerFormat.Store(1)
-			process.isFormat1.Store(process == owner)
+			process.isFormat2.Store(process == owner)
 		}
 		owner.stop()
 		controllerFormat.Store(3)
 		c.requireFormatsAfterAMinute(formats{1, 1})
 
 		c.gateway.stop()
-		owner.isFormat1.Store(false)
+		owner.isFormat2.Store(false)
 		owner.isMarkHeld.Store(true)
 		owner.start()
 		c.requireFormatsAfterAMinute(formats{1, 1})
@@ -57,11 +57,19 @@ func TestFormatIsActivatedOnlyAfterEveryProcessIsUpgraded(t *testing.T) {
 		c.requireFormatsAfterAMinute(formats{3, 3})
 
 		epoch := c.gateway.agent.GetCommittee().Epoch
-		c.gateway.isFormat1.Store(true)
+		c.gateway.isFormat2.Store(true)
 		c.gateway.start()
-		standby.isFormat1.Store(true)
+		standby.isFormat2.Store(true)
 		c.waitForStatus(func(status Status) bool { return findNode(status, "n4").State == NodeDown })
 		require.Equal(t, epoch, c.gateway.agent.GetCommittee().Epoch)
+	})
+}
+
+func TestProcessOfFormat1IsRefusedEvenInFormat1(t *testing.T) {
+	runFormat1Test(t, func(t *testing.T, c *testCluster, _ *atomic.Int64) {
+		c.processes["n4"].editHeartbeat.Store(new(func(heartbeat *membership.Heartbeat) { heartbeat.Format = 0 }))
+		c.waitForStatus(func(status Status) bool { return findNode(status, "n4").State == NodeDown })
+		require.Equal(t, 1, c.getStatus().Format)
 	})
 }
 

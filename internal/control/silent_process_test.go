@@ -55,7 +55,7 @@ func TestReadOnlyGatewayThatIsDownStaysInTheStatus(t *testing.T) {
 
 func TestSilentOldGatewayDelaysTheFormatForTheEvictionTimeout(t *testing.T) {
 	runFormat1Test(t, func(t *testing.T, c *testCluster, controllerFormat *atomic.Int64) {
-		c.gateway.isFormat1.Store(true)
+		c.gateway.isFormat2.Store(true)
 		time.Sleep(2 * membership.PollDuration)
 		c.gateway.stop()
 		controllerFormat.Store(3)

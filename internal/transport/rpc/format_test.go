@@ -13,7 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
-func TestActivationRefusesFormat1PeersOnOpenConnections(t *testing.T) {
+func TestActivationRefusesOlderPeersOnOpenConnections(t *testing.T) {
 	authority, err := identity.NewAuthority()
 	require.NoError(t, err)
 	node, err := authority.Issue(identity.Peer{Role: identity.RoleNode, ID: "n0"})
@@ -44,27 +44,23 @@ func TestActivationRefusesFormat1PeersOnOpenConnections(t *testing.T) {
 	}
 
 	activeFormat.Store(1)
-	old, err := acceptPeer()
-	require.NoError(t, err)
-	_, err = io.ReadFull(old, make([]byte, 1))
-	require.NoError(t, err)
+	_, err = acceptPeer()
+	require.ErrorContains(t, err, "runs only beside 81d8f49 or later")
 	previous, err := acceptPeer("gimbal/2")
 	require.NoError(t, err)
 	upgraded, err := acceptPeer("gimbal/2", "gimbal/3")
 	require.NoError(t, err)
 
 	activeFormat.Store(2)
-	_, err = old.Read(make([]byte, 1))
-	require.ErrorContains(t, err, "format 2 is active")
-	_, err = old.Write([]byte{1})
-	require.ErrorContains(t, err, "format 2 is active")
-	_, err = acceptPeer()
-	require.ErrorContains(t, err, "format 2 is active")
 	_, err = io.ReadFull(previous, make([]byte, 1))
 	require.NoError(t, err)
 
 	activeFormat.Store(3)
 	_, err = previous.Read(make([]byte, 1))
+	require.ErrorContains(t, err, "format 3 is active")
+	_, err = previous.Write([]byte{1})
+	require.ErrorContains(t, err, "format 3 is active")
+	_, err = acceptPeer("gimbal/2")
 	require.ErrorContains(t, err, "format 3 is active")
 	_, err = io.ReadFull(upgraded, make([]byte, 2))
 	require.NoError(t, err)
