@@ -72,6 +72,6 @@ func (c *atRiskCommand) Run(ctx context.Context, g *globals) error {
 
 // newNodeEndpoint returns an endpoint for the data plane, which the caller closes.
 func newNodeEndpoint(self *identity.Identity, current *committee.Committee) *rpc.Endpoint {
-	self.SetRevocationSource(current.GetRevocationEpoch)
+	self.SetPeerCheck(func(node identity.Credential) error { return node.CheckRevocation(current.GetRevocationEpoch) })
 	return rpc.NewEndpoint(rpc.Config{Network: rpc.NewTLSNetwork(self)})
 }

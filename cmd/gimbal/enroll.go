@@ -91,8 +91,10 @@ func (c *enrollApproveCommand) Run(ctx context.Context, g *globals) error {
 		return err
 	}
 	client := control.NewClient(self, c.ControllerAddresses)
-	if credential.EnrollmentEpoch, err = c.registerProcess(ctx, client, request); err == nil && credential.Peer.Role == identity.RoleAdmin {
-		_, err = client.ApplyChange(ctx, control.Change{AddAdmin: credential.Peer.ID, AdminKey: request.Keys.TLSKey})
+	if credential.Peer.Role == identity.RoleAdmin && !c.IsReadOnly {
+		credential.EnrollmentEpoch, err = registerAdmin(ctx, client, credential.Peer, request.Keys.TLSKey, c.ShouldReplace)
+	} else {
+		credential.EnrollmentEpoch, err = c.registerProcess(ctx, client, request)
 	}
 	if err != nil {
 		return err
@@ -113,14 +115,8 @@ func (c *enrollApproveCommand) registerProcess(ctx context.Context, client *cont
 		return 0, err
 	}
 	change, peer := control.Change{IsReadOnly: c.IsReadOnly, IsForced: c.IsForced}, request.GetPeer()
-	// The committee does not list admins, so any such name may have a certificate.
-	earlier := earlierEnrollment{exists: true}
+	var earlier earlierEnrollment
 	switch peer.Role {
-	case identity.RoleAdmin:
-		if c.ShouldReplace {
-			// The revocation needs a recorded name.
-			_, err = client.ApplyChange(ctx, control.Change{AddAdmin: peer.ID})
-		}
 	case identity.RoleGateway:
 		added := committee.WriterKey{PublicKey: request.Keys.SigningKey, Gateway: peer.ID}
 		if earlier, err = checkWriterKey(current, added); !earlier.isReadOnly {
@@ -154,7 +150,7 @@ func (c *enrollApproveCommand) registerProcess(ctx context.Context, client *cont
 	case earlier.hasSameKey && !request.HasValidSignature():
 		return 0, fmt.Errorf("%s is already a member, and its key has not signed this request: "+
 			"make the request with this version of gimbal, or pass --replace to revoke its certificates", peer)
-	case peer.Role == identity.RoleAdmin || earlier.isReadOnly:
+	case earlier.isReadOnly:
 		return client.GetEnrollmentEpoch(ctx, peer)
 	}
 	result, err := client.ApplyChange(ctx, change)

@@ -28,7 +28,7 @@ type nodesCommand struct {
 type changeFlags struct {
 	operatorFlags
 
-	IsForced bool `name:"force" env:"-" help:"Proceed even if that stops reads or writes, fills a disk, or revokes an unknown admin."`
+	IsForced bool `name:"force" env:"-" help:"Proceed even if that stops reads or writes, fills a disk, or revokes an unlisted admin."`
 }
 
 // nodeChangeFlags are embedded in the commands that change nodes through an early epoch.

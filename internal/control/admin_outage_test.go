@@ -7,17 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
-
-var testAdmin = identity.Peer{Role: identity.RoleAdmin, ID: "alice"}
-
-func (c *testCluster) newCallerContext(caller identity.Peer) context.Context {
-	return context.WithValue(c.t.Context(), callerKey{}, identity.Credential{Peer: caller})
-}
 
 // revokeAdminOnMajority revokes testAdmin while only n0 to n3 of seven nodes run. It then runs only n4 to n6,
 // with a controller on store.
@@ -34,6 +27,7 @@ func (c *testCluster) revokeAdminOnMajority(store *controltest.MemoryStore) {
 func TestOutdatedLeaderRefusesAnAdminThatOnlyStoppedWitnessesRevoke(t *testing.T) {
 	for _, isStoreLost := range []bool{true, false} {
 		runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
+			c.enrollAdmin(testAdmin.ID)
 			outdatedStore := c.store.Clone()
 			if isStoreLost {
 				outdatedStore = &controltest.MemoryStore{}
@@ -53,16 +47,24 @@ func TestOutdatedLeaderRefusesAnAdminThatOnlyStoppedWitnessesRevoke(t *testing.T
 	}
 }
 
-func TestNewLeaderAcceptsAnAdminWithHalfOfTheWitnesses(t *testing.T) {
+func TestNewLeaderAcceptsAnAdminOnlyWithAQuorumOfWitnesses(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		c.enrollAdmin(testAdmin.ID)
 		c.stopNodes(getNodeIDs(0, 2))
 		c.restartController(c.store)
 		time.Sleep(15 * time.Second)
 		controller, adminContext := c.controller.Load(), c.newCallerContext(testAdmin)
+		_, err := controller.ChangePolicy(adminContext, PolicyChange{Block: []blob.ID{{1}}})
+		require.ErrorContains(t, err, "only the directory from gimbal init")
+		_, err = controller.GetStatus(adminContext)
+		require.NoError(t, err)
+
+		c.startNodes(getNodeIDs(1, 2))
+		time.Sleep(time.Second)
 		listing, err := controller.ChangePolicy(adminContext, PolicyChange{Block: []blob.ID{{1}}})
 		require.NoError(t, err)
 		require.Equal(t, []blob.ID{{1}}, listing.Blocked)
-		_, err = controller.ApplyChange(adminContext, Change{DeclareLost: getNodeIDs(0, 2), IsForced: true})
+		_, err = controller.ApplyChange(adminContext, Change{DeclareLost: getNodeIDs(0, 1), IsForced: true})
 		require.NoError(t, err)
 	})
 }
@@ -70,6 +72,7 @@ func TestNewLeaderAcceptsAnAdminWithHalfOfTheWitnesses(t *testing.T) {
 // The call arrives before the leader has merged the revocation, and waits for the nodes that it names.
 func TestDeclarationOfARevokedAdminDoesNotReachNodesOnEmptyDisks(t *testing.T) {
 	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
+		c.enrollAdmin(testAdmin.ID)
 		c.applyChange(Change{Revoke: []identity.Peer{testAdmin}, IsForced: true})
 		c.restartOnEmptyDisks(getNodeIDs(0, 1))
 		c.stopNodes(getNodeIDs(0, 1))
@@ -89,8 +92,9 @@ func TestDeclarationOfARevokedAdminDoesNotReachNodesOnEmptyDisks(t *testing.T) {
 	})
 }
 
-func TestAdminCannotRestoreBeforeHalfOfTheWitnessesAnswer(t *testing.T) {
+func TestAdminCannotRestoreBeforeTheWitnessesAnswer(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		c.enrollAdmin(testAdmin.ID)
 		backup := c.getBackup()
 		c.restartOnEmptyDisks(nil)
 		_, err := c.controller.Load().RestoreBackup(c.newCallerContext(testAdmin), backup)
@@ -104,8 +108,8 @@ func TestAdminCannotRestoreBeforeHalfOfTheWitnessesAnswer(t *testing.T) {
 }
 
 func TestRolledBackLeaderRefusesARevokedAdminBesideWitnessesThatWereDeclaredLost(t *testing.T) {
-	knownbug.ExpectFailure(t, 283)
 	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
+		c.enrollAdmin(testAdmin.ID)
 		outdatedStore := c.store.Clone()
 		c.gateway.stop()
 		c.stopNodes(getNodeIDs(0, 4))
@@ -117,7 +121,7 @@ func TestRolledBackLeaderRefusesARevokedAdminBesideWitnessesThatWereDeclaredLost
 		c.startNodes(getNodeIDs(0, 4))
 		time.Sleep(15 * time.Second)
 		_, err := c.controller.Load().ChangePolicy(c.newCallerContext(testAdmin), PolicyChange{RevokeTokens: []string{"initial"}})
-		require.Error(t, err)
+		require.ErrorContains(t, err, "only the directory from gimbal init")
 	})
 }
 

@@ -81,9 +81,6 @@ func (c *Controller) NewHandler() http.Handler {
 			writeError(w, err)
 			return
 		}
-		if caller.Peer.Role == identity.RoleAdmin && !caller.Peer.HoldsAuthority() {
-			c.observeAdminCall(caller, r.TLS.VerifiedChains[0][0])
-		}
 		mux.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
@@ -135,7 +132,7 @@ func writeError(w http.ResponseWriter, err error) {
 	switch {
 	case errors.Is(err, ErrInvalid):
 		status = http.StatusBadRequest
-	case errors.Is(err, identity.ErrRevoked), errors.Is(err, errNoAuthority):
+	case errors.Is(err, identity.ErrRevoked), errors.Is(err, membership.ErrUnlistedAdmin), errors.Is(err, errNoAuthority):
 		status = http.StatusForbidden
 	case errors.Is(err, errNotLeader):
 		status = http.StatusMisdirectedRequest

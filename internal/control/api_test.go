@@ -81,7 +81,7 @@ func TestClientsFindTheLeader(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	admin := f.newClient(identity.RoleAdmin, "operator")
+	admin := f.newClient(identity.RoleAdmin, identity.RootOperator.ID)
 	result, err := admin.Rotate(ctx, RotateRequest{})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, result.Epoch)
@@ -117,7 +117,7 @@ func TestEndpointsCheckRoleAndSize(t *testing.T) {
 			require.Equal(t, http.StatusForbidden, getStatusCode(f.newClient(role, "n0"), path, []byte("{}")), path)
 		}
 	}
-	admin := f.newClient(identity.RoleAdmin, "operator")
+	admin := f.newClient(identity.RoleAdmin, identity.RootOperator.ID)
 	require.Equal(t, http.StatusForbidden, getStatusCode(admin, heartbeatEndpoint.path, nil))
 	require.Equal(t, http.StatusBadRequest, getStatusCode(admin, rotateEndpoint.path, []byte("{")))
 	oversized := append(bytes.Repeat([]byte(" "), maxMessageSize), "{}"...)

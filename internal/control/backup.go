@@ -58,10 +58,7 @@ func (c *Controller) RestoreBackup(ctx context.Context, backup membership.Docume
 	if _, err := t.waitUntil(ctx, callTimeout, func() bool { return t.current.isRecovered || t.isStalledLocked() }); err != nil {
 		return result, err
 	}
-	t.mutex.Lock()
-	err = t.checkRevocableCallerLocked(ctx, "restore a backup")
-	t.mutex.Unlock()
-	if err != nil {
+	if err := t.getSnapshot().checkRevocableCaller(ctx, "restore a backup"); err != nil {
 		return result, err
 	}
 	err = t.commitState(func(next *snapshot) error {

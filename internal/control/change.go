@@ -34,9 +34,9 @@ type Change struct {
 	// RetireWriterKeys lists key IDs that may sign no new commit record.
 	RetireWriterKeys []uint32 `json:"retire_writer_keys,omitempty"`
 
-	// AddAdmin records the name of an admin. It needs no epoch, so all other fields but AdminKey must be empty.
+	// AddAdmin names an admin to put on the list. It needs no epoch, so all other fields but AdminKey must be empty.
 	AddAdmin string `json:"add_admin,omitempty"`
-	// AdminKey, unless empty, is that admin's TLS key. It replaces a recorded one only after a revocation.
+	// AdminKey is that admin's TLS key. It replaces a listed one only after a revocation. Without it, nothing changes.
 	AdminKey []byte `json:"admin_key,omitempty"`
 
 	// Revoke voids all certificates that these processes hold. It retires the writer keys of a gateway,
@@ -44,7 +44,7 @@ type Change struct {
 	Revoke []identity.Peer `json:"revoke,omitempty"`
 
 	// IsForced accepts a change that would stop reads or writes, fill a disk, or end a node's maintenance, and the
-	// revocation of an unknown admin.
+	// revocation of an unlisted admin.
 	IsForced bool `json:"force,omitempty"`
 
 	// namesUnlistedNode means that DeclareLost named a node that can gain slots only after the recovery, by enrolling again.
@@ -54,6 +54,8 @@ type Change struct {
 // ChangeResult names the first epoch known to include a Change.
 type ChangeResult struct {
 	Epoch uint64 `json:"epoch"`
+	// LacksWitnesses means that fewer than 2f + 1 shards store the entry of Change.AddAdmin.
+	LacksWitnesses bool `json:"lacks_witnesses,omitempty"`
 }
 
 // ApplyChange starts an early epoch that includes change, and returns once it has started.
@@ -111,7 +113,6 @@ func (t *term) queueChange(next *snapshot, change Change) error {
 	if !next.isRecovered {
 		return errNotLeader
 	}
-	t.recordAdminCallers(next)
 	if err := next.queueRevocations(change.Revoke, t.getWriterKeys(next), change.IsForced); err != nil {
 		return err
 	}

@@ -159,11 +159,7 @@ func (c *Client) GetStoredCommittee(ctx context.Context) (*committee.Committee, 
 // GetEnrollmentEpoch returns the epoch for a grant of peer that changes no committee. It fails while a queued
 // revocation would void that grant.
 func (c *Client) GetEnrollmentEpoch(ctx context.Context, peer identity.Peer) (uint64, error) {
-	documents, err := backupEndpoint.callWithRetries(ctx, c, backupRequest{AllowsUnrecovered: true})
-	if err != nil {
-		return 0, err
-	}
-	stored, _, err := parseSnapshot(documents, c.clusterKey)
+	stored, err := c.getStoredSnapshot(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -171,6 +167,16 @@ func (c *Client) GetEnrollmentEpoch(ctx context.Context, peer identity.Peer) (ui
 		return 0, fmt.Errorf("%w: a revocation of %s is queued until enough nodes are up, and would void the grant", ErrUnavailable, peer)
 	}
 	return stored.getEpoch(), nil
+}
+
+// getStoredSnapshot returns the leader's state, which may be outdated while it hears too few nodes.
+func (c *Client) getStoredSnapshot(ctx context.Context) (*snapshot, error) {
+	documents, err := backupEndpoint.callWithRetries(ctx, c, backupRequest{AllowsUnrecovered: true})
+	if err != nil {
+		return nil, err
+	}
+	stored, _, err := parseSnapshot(documents, c.clusterKey)
+	return stored, err
 }
 
 func (c *Client) requestCommittee(ctx context.Context, request backupRequest) (*committee.Committee, error) {

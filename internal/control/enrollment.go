@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
@@ -20,42 +19,6 @@ func checkAuthority(ctx context.Context) error {
 	if caller := getCredential(ctx); caller != nil && !caller.Peer.HoldsAuthority() {
 		return errNoAuthority
 	}
-	return nil
-}
-
-// addAdmin applies a change with AddAdmin. Like the rest of that enrollment, it works while no epoch can start.
-func (c *Controller) addAdmin(ctx context.Context, change Change) (ChangeResult, error) {
-	if err := checkAuthority(ctx); err != nil {
-		return ChangeResult{}, err
-	}
-	if err := (identity.Peer{Role: identity.RoleAdmin, ID: change.AddAdmin}).Validate(); err != nil {
-		return ChangeResult{}, newInvalidError("%v", err)
-	}
-	if !reflect.DeepEqual(change, Change{AddAdmin: change.AddAdmin, AdminKey: change.AdminKey}) {
-		return ChangeResult{}, newInvalidError("add_admin cannot be combined with another change")
-	}
-	t, err := c.waitForTerm(ctx, true)
-	if err != nil {
-		return ChangeResult{}, err
-	}
-	err = t.commitState(func(next *snapshot) error {
-		t.recordAdminCallers(next)
-		allocateMap(&next.Admins)
-		next.Admins[change.AddAdmin] = true
-		if len(change.AdminKey) == 0 {
-			return nil
-		}
-		return next.recordAdminKey(change.AddAdmin, blob.Sum(change.AdminKey))
-	})
-	return ChangeResult{Epoch: t.getSnapshot().getEpoch()}, err
-}
-
-func (s *snapshot) recordAdminKey(name string, hash blob.Hash) error {
-	if s.hasValidAdminKey(name) && s.AdminKeys[name].Hash != hash {
-		return newInvalidError("admin %s is already enrolled with other keys: choose another ID, or pass --replace to revoke them", name)
-	}
-	allocateMap(&s.AdminKeys)
-	s.AdminKeys[name] = adminKey{Hash: hash, EnrollmentEpoch: s.getEpoch()}
 	return nil
 }
 

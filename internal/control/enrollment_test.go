@@ -21,7 +21,7 @@ func newGatewayEnrollment(keyName committee.NodeID) Change {
 
 func TestEnrolledAdminCannotAddMembersOrWriterKeys(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
-		ctx := context.WithValue(t.Context(), callerKey{}, identity.Credential{Peer: identity.Peer{Role: identity.RoleAdmin, ID: "second"}})
+		ctx := c.newCallerContext(c.enrollAdmin("second").Peer)
 		for _, change := range []Change{newGatewayEnrollment("first"), {AddNodes: committeetest.NewMembers(5)[4:]}} {
 			_, err := c.controller.Load().ApplyChange(ctx, change)
 			require.ErrorContains(t, err, "only the directory from gimbal init")

@@ -78,7 +78,7 @@ func (t *term) guardChange(next *snapshot, change Change, plan epochPlan) error 
 	}
 	roomError := t.checkRoom(previous, change, plan)
 	err := errors.Join(
-		roomError, checkStandbyRoom(change, plan), checkMaintenance(change, plan.cluster), checkRevokedAdmins(next, change),
+		roomError, checkStandbyRoom(change, plan), checkMaintenance(change, plan.cluster),
 		checkRevokedNodes(next, change, plan.cluster), t.checkGateways(previous, next, plan.cluster),
 		t.checkFaultLimits(previous, change, plan), plan.cluster.CheckInterruption(t.recordAddressChanges(previous, next, change)),
 	)
@@ -210,17 +210,6 @@ func checkRevokedNodes(next *snapshot, change Change, cluster rotation.Cluster) 
 		return cluster.CheckInterruption(revoked)
 	}
 	return cluster.CheckRemoval(revoked)
-}
-
-// checkRevokedAdmins refuses a name that is probably misspelled. Without any recorded name, it cannot tell.
-func checkRevokedAdmins(next *snapshot, change Change) error {
-	for _, peer := range change.Revoke {
-		if peer.Role == identity.RoleAdmin && len(next.Admins) > 0 && !next.Admins[peer.ID] {
-			return fmt.Errorf("no admin named %q is recorded, only %q; one that enrolled under an earlier release, or after "+
-				"a restored backup was made, has no record until its next command", peer.ID, slices.Sorted(maps.Keys(next.Admins)))
-		}
-	}
-	return nil
 }
 
 // checkGateways refuses to revoke the last gateway that is up, or to retire the last writer key of those.

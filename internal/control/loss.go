@@ -45,7 +45,7 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 		change.DeclareLost = slices.DeleteFunc(change.DeclareLost, func(node committee.NodeID) bool { return time.Now().After(t.lostNodes[node]) })
 		return change, nil, err
 	}
-	if err := t.checkRevocableCallerLocked(ctx, "declare nodes lost"); err != nil {
+	if err := t.current.checkRevocableCaller(ctx, "declare nodes lost"); err != nil {
 		return change, nil, err
 	}
 	if len(awaited) > 0 {
@@ -70,22 +70,6 @@ func (t *term) declareLosses(ctx context.Context, change Change) (Change, []*ses
 // mayLackLaterEpochsLocked reports whether recovery awaits disks that may hold later enrollments or revocations.
 func (t *term) mayLackLaterEpochsLocked() bool {
 	return t.checkGenesisLocked() != nil || t.needsEveryMemberLocked()
-}
-
-// mayLackRevocationsLocked reports whether only disks that are unmounted or down may hold the revocation of a caller.
-// The leader's own store is no evidence, since it may have been rolled back.
-func (t *term) mayLackRevocationsLocked() bool {
-	return t.checkGenesisLocked() != nil || !t.current.isRecovered && !t.isCommitteeConfirmedLocked()
-}
-
-// checkRevocableCallerLocked refuses action to the caller in ctx if it is or may be revoked. The witnesses
-// that have confirmed the committee since the call's arrival may also have brought that revocation.
-func (t *term) checkRevocableCallerLocked(ctx context.Context, action string) error {
-	if err := t.current.checkCredential(getCredential(ctx)); err != nil || checkAuthority(ctx) == nil || !t.mayLackRevocationsLocked() {
-		return err
-	}
-	return fmt.Errorf("%w: the missing disks may hold the revocation of an admin, so only the directory from gimbal init can %s",
-		ErrUnavailable, action)
 }
 
 // splitUnlistedNodes separates the sessions of unlisted nodes that hold no later state from the other nodes.

@@ -80,7 +80,7 @@ type PolicyListing struct {
 func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (PolicyListing, error) {
 	t, err := c.waitForUsableTerm(ctx, func(t *term) bool { return change.isRestriction() && t.allowsRestrictionsLocked() })
 	if err == nil {
-		err = t.checkPolicyCaller(ctx)
+		err = t.getSnapshot().checkRevocableCaller(ctx, "block blobs and revoke tokens")
 	}
 	if err == nil {
 		err = t.commitState(func(next *snapshot) error { return t.editPolicy(next, change) })

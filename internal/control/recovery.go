@@ -1,7 +1,6 @@
 package control
 
 import (
-	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -119,6 +118,7 @@ func (t *term) mergeSnapshot(next, other *snapshot, checkpointEpoch uint64) erro
 	}
 	t.mergeRestrictions(next, other.Restrictions)
 	forgetRevokedCounters(other.StoreCounters, checkpointEpoch, next.committee)
+	next.mergeAdmins(other.Admins)
 	next.mergeCheckpoint(other, checkpointEpoch == next.getEpoch())
 	return nil
 }
@@ -126,8 +126,7 @@ func (t *term) mergeSnapshot(next, other *snapshot, checkpointEpoch uint64) erro
 // mergeCheckpoint takes the union of the acceptances and the highest reservation. During
 // recovery, the operator's pending requests come from the highest revision.
 func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
-	mergedFormats, admins := s.Formats.merge(other.Formats), maps.Collect(maps.All(s.Admins))
-	maps.Copy(admins, other.Admins)
+	mergedFormats, admins := s.Formats.merge(other.Formats), s.Admins
 	if isSameEpoch {
 		for node, partitions := range other.Acceptances {
 			s.addAcceptance(node, partitions)

@@ -1,8 +1,6 @@
 package control
 
 import (
-	"cmp"
-	"context"
 	"fmt"
 	"maps"
 
@@ -56,17 +54,6 @@ func (c PolicyChange) isRestriction() bool { return len(c.Unblock) == 0 && c.Add
 // beside f + 1 intact shards it need not wait for unmounted disks.
 func (t *term) allowsRestrictionsLocked() bool {
 	return t.checkGenesisLocked() == nil || t.countSessionVotesLocked(t.witnesses, (*session).isIntact).exceedsOneThird()
-}
-
-// checkPolicyCaller refuses a revocable caller in ctx while missing disks may hold the only record of its revocation.
-func (t *term) checkPolicyCaller(ctx context.Context) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if checkAuthority(ctx) == nil || !t.mayLackRevocationsLocked() {
-		return t.current.checkCredential(getCredential(ctx))
-	}
-	err := cmp.Or(t.checkGenesisLocked(), fmt.Errorf("%w: it needs half of the witnesses to verify that an admin is not revoked", ErrUnavailable))
-	return fmt.Errorf("%w; until then, only the directory from gimbal init can block blobs and revoke tokens", err)
 }
 
 // restrictPolicy is editPolicy before recovery, for a change that isRestriction.

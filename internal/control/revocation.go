@@ -2,9 +2,12 @@ package control
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
@@ -29,12 +32,16 @@ func getCredential(ctx context.Context) *identity.Credential {
 	return nil
 }
 
-// checkCredential returns an error if the committee of s revokes credential, which may be nil.
+// checkCredential returns an error if s gives no access to credential, which may be nil.
 func (s *snapshot) checkCredential(credential *identity.Credential) error {
 	if credential == nil {
 		return nil
 	}
-	return credential.CheckRevocation(s.committee.GetRevocationEpoch)
+	err := membership.CheckCredential(*credential, s.committee, s.Admins)
+	if errors.Is(err, membership.ErrUnlistedAdmin) && !s.isRecovered {
+		return fmt.Errorf("%w: its list of admins lacks %s, but it has not heard from two thirds of the nodes", ErrUnavailable, credential.Peer)
+	}
+	return err
 }
 
 // queueRevocations adds peers to the pending changes. keys are the writer keys, which name the gateways.
@@ -47,6 +54,10 @@ func (s *snapshot) queueRevocations(peers []identity.Peer, keys []committee.Writ
 			return newInvalidError("%v", err)
 		case peer.HoldsAuthority():
 			return newInvalidError("%s holds the cluster's private keys, and cannot be revoked", peer)
+		case peer.Role == identity.RoleAdmin:
+			if err := s.revokeAdmin(peer.ID, isForced); err != nil {
+				return err
+			}
 		case peer.Role == identity.RoleNode && !isMember, peer.Role == identity.RoleGateway && !hasWriterKey:
 			// Only a cluster that has skipped lost epochs can have issued a certificate to a name that it lacks.
 			if s.MinEpoch == 0 {

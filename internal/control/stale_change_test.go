@@ -16,6 +16,7 @@ import (
 
 func TestQueuedChangeOfAnOldCheckpointUndoesNoLaterChange(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		c.enrollAdmin("alice")
 		c.stopWitnessMajority()
 		_, err := retryCall(c, (*Controller).ApplyChange, Change{
 			Revoke: []identity.Peer{{Role: identity.RoleAdmin, ID: "alice"}}, Weights: map[committee.NodeID]int{"n3": 2},

@@ -51,10 +51,10 @@ type state struct {
 	MinEpoch uint64 `cbor:"61,keyasint,omitempty"`
 	// SkippedEpochs holds the latest ranges of numbers that skipLostEpochs has left out.
 	SkippedEpochs []epochRange `cbor:"70,keyasint,omitempty"`
-	// Admins holds the names of the admins that were approved or have called a leader. A leader of an earlier release drops it.
-	Admins map[string]bool `cbor:"66,keyasint,omitempty"`
-	// AdminKeys holds the latest approved key, or else a caller's key, of each of those, if it is known.
-	AdminKeys map[string]adminKey `cbor:"69,keyasint,omitempty"`
+	// Admins is the list that the controllers enforce. The policy has a copy.
+	Admins membership.AdminList `cbor:"69,keyasint,omitempty"`
+	// Format2AdminNames holds the keys of Admins for a leader of format 2, which checks revocations against them.
+	Format2AdminNames map[string]bool `cbor:"66,keyasint,omitempty"`
 	// IsRestored means that a backup has supplied a committee since the latest recovery.
 	IsRestored bool `cbor:"65,keyasint,omitempty"`
 	// IsCollected means that a node or gateway has supplied a leader's first committee since the latest recovery.
@@ -119,11 +119,6 @@ type epochRange struct {
 	End   uint64 `cbor:"2,keyasint"`
 }
 
-type adminKey struct {
-	Hash            blob.Hash `cbor:"1,keyasint"`
-	EnrollmentEpoch uint64    `cbor:"2,keyasint"`
-}
-
 type quarantine struct {
 	Reason    string    `cbor:"1,keyasint"`
 	StartTime time.Time `cbor:"2,keyasint"`
@@ -175,6 +170,7 @@ func parseSnapshot(documents membership.Documents, key ed25519.PublicKey) (*snap
 		s.checkpointHash = blob.Sum(documents.Checkpoint)
 	}
 	s.allocateMaps()
+	s.mergeAdmins(s.policy.Admins)
 	return s, checkpoint.Epoch, nil
 }
 

@@ -44,6 +44,7 @@ func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
 			ErrUnavailable, len(awaited), awaited[:min(len(awaited), maxAwaitedNameCount)])
 	}
 	status := t.buildStatus()
+	status.Warnings = append(status.Warnings, t.getSnapshot().describeUnlistedCaller(ctx)...)
 	if t.isOutageUnconfirmed(status) {
 		return Status{}, errReconnecting
 	}

@@ -74,8 +74,6 @@ type term struct {
 	// storeCounters holds the counters that nodes have reported in this term.
 	storeCounters   map[committee.NodeID]committee.StoreCounter
 	policyTransfers policyTransfers
-	// adminCallers holds, by name, the key of each admin's latest call in this term.
-	adminCallers map[string]adminKey
 	// tickedAt is the latest time at which this process was seen running, and resumedAt the end of its latest pause.
 	tickedAt, resumedAt time.Time
 	// survey is the latest request of surveyOwners.
@@ -181,7 +179,7 @@ func (t *term) runStep() error {
 	if !t.countWitnesses() {
 		return t.acceptWithoutWitnesses()
 	}
-	return errors.Join(t.grantAcceptances(), t.reviewMembers(), t.advanceFormat(), t.advanceEpoch(), t.saveStoreCounters(), t.saveAdminCallers())
+	return errors.Join(t.grantAcceptances(), t.reviewMembers(), t.advanceFormat(), t.advanceEpoch(), t.saveStoreCounters())
 }
 
 func (t *term) requestStep() {
@@ -205,6 +203,7 @@ func (t *term) commitState(edit func(next *snapshot) error) error {
 	if err := edit(next); err != nil {
 		return err
 	}
+	t.publishAdmins(next)
 	next.signCheckpoint(t.config.ClusterKey)
 	isUnchanged := next.checkpointHash == previous.checkpointHash && bytes.Equal(next.documents.Policy, previous.documents.Policy)
 	if isUnchanged && next.isRecovered == previous.isRecovered {

@@ -151,7 +151,7 @@ func TestNewLeaderRestrictsThePolicyBesideWitnessesOnEmptyDisks(t *testing.T) {
 // Only the unmounted disks hold the revocation of the admin and the block of blob 1.
 func TestRestrictionsBesideEmptyDisksRefuseAdminsAndSurviveTheMount(t *testing.T) {
 	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
-		admin := identity.Peer{Role: identity.RoleAdmin, ID: "alice"}
+		admin := c.enrollAdmin("alice").Peer
 		c.gateway.stop()
 		c.stopNodes(getNodeIDs(4, 7))
 		c.applyChange(Change{Revoke: []identity.Peer{admin}, IsForced: true})
@@ -165,7 +165,7 @@ func TestRestrictionsBesideEmptyDisksRefuseAdminsAndSurviveTheMount(t *testing.T
 		c.gateway.start()
 		time.Sleep(15 * time.Second)
 
-		adminContext := context.WithValue(t.Context(), callerKey{}, identity.Credential{Peer: admin})
+		adminContext := c.newCallerContext(admin)
 		_, err := c.controller.Load().ChangePolicy(adminContext, PolicyChange{Block: []blob.ID{{3}}})
 		require.ErrorContains(t, err, "only the directory from gimbal init")
 		_, err = retryCall(c, (*Controller).ChangePolicy, PolicyChange{Unblock: []blob.ID{{1}}})
@@ -225,7 +225,7 @@ func TestRestartedGatewayRefusesATokenThatOnlyUnmountedDisksRevoke(t *testing.T)
 func TestAdminCannotDeclareTheDisksWithItsRevocationLost(t *testing.T) {
 	for _, runningCount := range []int{4, 0} {
 		runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
-			admin := identity.Peer{Role: identity.RoleAdmin, ID: "alice"}
+			admin := c.enrollAdmin("alice").Peer
 			c.gateway.stop()
 			c.stopNodes(getNodeIDs(4, 7))
 			lost := c.applyChange(Change{Revoke: []identity.Peer{admin}, IsForced: true})
@@ -235,7 +235,7 @@ func TestAdminCannotDeclareTheDisksWithItsRevocationLost(t *testing.T) {
 			c.forgetLostEpoch(lost)
 
 			declaration := Change{DeclareLost: getNodeIDs(0, 4), IsForced: true}
-			adminContext := context.WithValue(t.Context(), callerKey{}, identity.Credential{Peer: admin})
+			adminContext := c.newCallerContext(admin)
 			_, err := c.controller.Load().ApplyChange(adminContext, declaration)
 			require.ErrorContains(t, err, "only the directory from gimbal init")
 			time.Sleep(15 * time.Second)

@@ -21,7 +21,7 @@ func TestUnplannableRemovalNeitherRepeatsEpochsNorPreventsARevocation(t *testing
 		c.setProgress(progressReleased)
 		time.Sleep(30 * time.Second)
 		require.LessOrEqual(t, c.getStatus().Epoch, current.Epoch+2)
-		revoked := c.applyChange(Change{Revoke: []identity.Peer{{Role: identity.RoleAdmin, ID: "alice"}}})
+		revoked := c.applyChange(Change{Revoke: []identity.Peer{c.enrollAdmin("alice").Peer}})
 		require.Equal(t, revoked.Epoch, revoked.GetRevocationEpoch(identity.RoleAdmin.String(), "alice"))
 	})
 }

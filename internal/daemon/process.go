@@ -134,9 +134,7 @@ func (p *process) newAgent(disk vfs.FS) (*membership.Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.identity.SetRevocationSource(func(role, id string) uint64 {
-		return agent.GetCommittee().GetRevocationEpoch(role, id)
-	})
+	p.identity.SetPeerCheck(agent.CheckCredential)
 	p.identity.SetFormatSource(func() int { return agent.GetCommittee().GetFormat() })
 	return agent, nil
 }

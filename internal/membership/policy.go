@@ -18,7 +18,7 @@ var (
 	ErrNoPolicy = errors.New("the current policy is unknown")
 )
 
-// Policy is what gateways enforce: the blocklist and the access tokens.
+// Policy is what processes enforce besides the committee: the blocklist, the access tokens and the admins.
 type Policy struct {
 	Version   uint64           `cbor:"1,keyasint"`
 	Blocklist map[blob.ID]bool `cbor:"2,keyasint,omitempty"`
@@ -26,6 +26,8 @@ type Policy struct {
 	Tokens map[blob.Hash]Token `cbor:"3,keyasint,omitempty"`
 	// Controllers is zero until the controllers have moved.
 	Controllers ControllerSet `cbor:"10,keyasint,omitzero"`
+	// Admins is a copy of the list in the checkpoint. A leader of format 2 drops it, and its successor restores it.
+	Admins AdminList `cbor:"30,keyasint,omitempty"`
 }
 
 // ControllerSet names the controllers that have replaced all those with a lower Version.

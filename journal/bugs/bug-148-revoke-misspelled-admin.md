@@ -20,3 +20,7 @@
 
 Open, from a lead of the model tester `residual`: no admin has called or been approved since the upgrade, a restore or the term of a 253fbd9 leader. The model tester `operator` showed the last with `operator-rollback-forgets-admin-keys`.
 The controllers then hold nothing that distinguishes a correct name from a misspelled one. The expected failure is `TestRevokingAMisspelledAdminFailsBeforeAnyAdminsCall`.
+
+## End
+
+Fixed by the [list of admins](../design/admins.md): a name that it lacks has no access, so revoking one always fails without `--force`. The test is `TestUnlistedAdminHasNoAccessUntilItsKeyIsApproved`.

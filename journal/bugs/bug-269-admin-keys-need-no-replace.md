@@ -20,3 +20,7 @@ It cannot be distinguished from a new one. Revoking every name at its first appr
 which an admin's enrollment must not, and would void the certificate of unchanged keys. The expected failure is `TestNewKeysOfAnAdminWithoutCallsLeaveNoOldCertificateValid`.
 
 Not tried: a second record in the directory from `gimbal init`. It would outlast a restore and a 253fbd9 leader, but would not cover the admins that 253fbd9 enrolled.
+
+## End
+
+Fixed by the [list of admins](../design/admins.md), which admits one key per name. The test is `TestNewKeysOfAnUnlistedAdminLeaveNoOldCertificateValid`.

@@ -1,4 +1,4 @@
-# Bug 283: a revoked admin declared the disks with its revocation lost (partly open)
+# Bug 283: a revoked admin declared the disks with its revocation lost
 
 - **Found by** the model tester `term`, with `term-revoked-admin-declares-disks-lost`.
 - **Symptom.** In the state of bug 275, the revoked admin's `declare-lost` succeeded. The new epoch outranked the revocation, and the admin created a token.
@@ -17,3 +17,4 @@
 - **Still open.** Nodes that were declared lost count towards a majority. If half of an old committee's witnesses return after that, beside a rolled-back controller and no process with a later epoch, they confirm it.
   The admin then revoked a token (`authority`, with `authority-revoked-admin-trusts-lost-witnesses`). Every running process holds exactly what it held before the declaration, so only refusing all admins always would help.
   The expected failure is `TestRolledBackLeaderRefusesARevokedAdminBesideWitnessesThatWereDeclaredLost`.
+- **End.** A leader now takes no change from an admin before it has recovered, and that test passes. What remains is a rollback of the whole cluster; see [the design](../design/admins.md).

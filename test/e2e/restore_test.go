@@ -48,7 +48,7 @@ func TestRestoreAfterTotalLossKeepsThePolicyAndLaterRevocations(t *testing.T) {
 	requireSuccess(t, "", "block", blockedID, "--dir", directory)
 	requireSuccess(t, "", "backup", backupPath, "--dir", directory)
 	for range 6 {
-		requireSuccess(t, "", "revoke", "admin", "unused", "--dir", directory)
+		requireSuccess(t, "", "revoke", "admin", "unused", "--force", "--dir", directory)
 	}
 	adminDirectory := enrollAdmin(t, directory, "second")
 
@@ -58,7 +58,8 @@ func TestRestoreAfterTotalLossKeepsThePolicyAndLaterRevocations(t *testing.T) {
 	declareAllDisksLost(t, directory)
 	gateway.waitUntilWritable(t)
 	waitForStatusCode(t, gateway, http.MethodGet, "/v1/blobs/"+blockedID, http.StatusUnavailableForLegalReasons)
-	requireSuccess(t, "", "revoke", "admin", "second", "--dir", directory)
+	requireFailure(t, "not on the list of admins", "token", "list", "--dir", adminDirectory)
+	requireSuccess(t, "", "revoke", "admin", "second", "--force", "--dir", directory)
 	requireFailure(t, "revoked", "token", "list", "--dir", adminDirectory)
 }
 

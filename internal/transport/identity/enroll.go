@@ -86,7 +86,8 @@ func (i *Identity) ReplaceCertificate(directory string, encoded []byte) error {
 		return err
 	}
 	if credential != i.Credential {
-		return fmt.Errorf("the renewed certificate names %v, expected %v", credential, i.Credential)
+		return fmt.Errorf("the renewed certificate names %s of epoch %d, expected %s of epoch %d",
+			credential.Peer, credential.EnrollmentEpoch, i.Peer, i.EnrollmentEpoch)
 	}
 	leaf, current, now := certificate.Leaf, i.GetCertificate(), time.Now()
 	// The local clock may be as far behind as the signer's, so it cannot show that an earlier expiry is harmless.

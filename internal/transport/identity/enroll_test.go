@@ -21,7 +21,7 @@ func TestRenewedCertificateServesNewHandshakes(t *testing.T) {
 
 	renamed, err := authority.Sign(identity.Credential{Peer: gatewayPeer}, node.GetCertificate().PublicKey)
 	require.NoError(t, err)
-	require.ErrorContains(t, node.ReplaceCertificate(directory, renamed.Certificate), "expected {node/n0 0}")
+	require.ErrorContains(t, node.ReplaceCertificate(directory, renamed.Certificate), "expected node/n0 of epoch 0")
 	foreign, err := newAuthority(t).Sign(node.Credential, node.GetCertificate().PublicKey)
 	require.NoError(t, err)
 	require.ErrorContains(t, node.ReplaceCertificate(directory, foreign.Certificate), "not from this cluster's authority")

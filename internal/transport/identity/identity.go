@@ -22,7 +22,7 @@ type Identity struct {
 	authorityCertificate *x509.Certificate
 	roots                *x509.CertPool
 	certificate          atomic.Pointer[tls.Certificate]
-	revocations          atomic.Pointer[RevocationSource]
+	peerCheck            atomic.Pointer[func(Credential) error]
 	getActiveFormat      atomic.Pointer[func() int]
 }
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+
+	"github.com/vanterra/gimbal/internal/blob"
 )
 
 // ErrRevoked means that a certificate was revoked after its enrollment.
@@ -17,6 +19,8 @@ type Credential struct {
 	// EnrollmentEpoch is the epoch in which the operator approved the holder, or 0 for a founding process.
 	// A revocation applies to earlier enrollments only, so a name can be used again. No clock is involved.
 	EnrollmentEpoch uint64
+	// KeyHash is the hash of the certified key, in the encoding of PublicKeys.TLSKey. Signing ignores it.
+	KeyHash blob.Hash
 }
 
 // RevocationSource returns the epoch in which the process id of role was last revoked, or 0.
@@ -30,13 +34,13 @@ func (c Credential) CheckRevocation(source RevocationSource) error {
 	return nil
 }
 
-// SetRevocationSource makes CheckPeer consult source, which must be safe for concurrent use.
-func (i *Identity) SetRevocationSource(source RevocationSource) { i.revocations.Store(&source) }
+// SetPeerCheck makes CheckPeer call check, which must be safe for concurrent use and take no lock.
+func (i *Identity) SetPeerCheck(check func(Credential) error) { i.peerCheck.Store(&check) }
 
-// CheckPeer returns an error that wraps ErrRevoked if peer is revoked. It takes no lock.
+// CheckPeer returns an error if peer has no access, such as one that wraps ErrRevoked.
 func (i *Identity) CheckPeer(peer Credential) error {
-	if source := i.revocations.Load(); source != nil {
-		return peer.CheckRevocation(*source)
+	if check := i.peerCheck.Load(); check != nil {
+		return (*check)(peer)
 	}
 	return nil
 }
@@ -63,5 +67,5 @@ func parseCredential(certificate *x509.Certificate) (Credential, error) {
 		return Credential{}, fmt.Errorf("certificate %q names no enrollment epoch", subject)
 	}
 	peer := Peer{Role: role, ID: subject.CommonName}
-	return Credential{Peer: peer, EnrollmentEpoch: epoch}, peer.Validate()
+	return Credential{Peer: peer, EnrollmentEpoch: epoch, KeyHash: blob.Sum(certificate.RawSubjectPublicKeyInfo)}, peer.Validate()
 }
