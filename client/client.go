@@ -67,6 +67,13 @@ type Config struct {
 type Client struct {
 	config   Config
 	baseURLs []string
+	// owner is set by ForOwner.
+	owner string
+	*connectionState
+}
+
+// connectionState is shared by the clients that ForOwner returns.
+type connectionState struct {
 	// urlIndex selects the gateway in use, modulo len(baseURLs).
 	urlIndex atomic.Uint32
 	// hasConnected is set by the first response. Until then a refused connection suggests a wrong URL.
@@ -75,7 +82,7 @@ type Client struct {
 
 // New validates config and returns a client. It sends no request.
 func New(config Config) (*Client, error) {
-	c := &Client{config: config}
+	c := &Client{config: config, connectionState: new(connectionState)}
 	for _, text := range append([]string{config.URL}, config.FallbackURLs...) {
 		parsed, err := url.Parse(text)
 		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.ContainsAny(text, "?#") {

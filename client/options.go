@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"math"
 	"time"
 )
@@ -20,6 +21,8 @@ type options struct {
 	hasChecksums bool
 	isStreamed   bool
 	onProgress   func(transferredBytes, totalBytes int64)
+
+	checkReservation func(context.Context) error
 }
 
 // WithTTL makes a new reference expire after ttl, which must be at least one second. Without it, or
@@ -54,6 +57,13 @@ func WithStreaming() Option { return func(o *options) { o.isStreamed = true } }
 // decreases when an upload is retried. onProgress may run on any goroutine and must not block.
 func WithProgress(onProgress func(transferredBytes, totalBytes int64)) Option {
 	return func(o *options) { o.onProgress = onProgress }
+}
+
+// WithReservationCheck makes a write call check after each 428, before it repeats the request with that reservation. An
+// error of check ends the call. A deletion that begins after check has returned outranks the repeated request, so a
+// caller that records its deletions first can keep a stalled write from reviving a deleted reference.
+func WithReservationCheck(check func(context.Context) error) Option {
+	return func(o *options) { o.checkReservation = check }
 }
 
 func applyOptions(list []Option) options {

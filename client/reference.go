@@ -87,20 +87,22 @@ func (c *Client) Extend(ctx context.Context, id ID, ttl time.Duration, list ...O
 // Delete deletes the caller's reference, and returns ErrNotFound if it never existed. Gateways stop serving a
 // blob within 60 seconds of the end of its last reference. It takes WithReference.
 func (c *Client) Delete(ctx context.Context, id ID, list ...Option) error {
-	query, err := buildReferenceQuery(applyOptions(list))
+	settings := applyOptions(list)
+	query, err := buildReferenceQuery(settings)
 	if err != nil {
 		return err
 	}
-	return c.sendDeletion(ctx, id, query)
+	return c.sendDeletion(ctx, id, query, settings)
 }
 
 // DeleteAll deletes the references of every owner. The token needs the right to delete all.
 func (c *Client) DeleteAll(ctx context.Context, id ID) error {
-	return c.sendDeletion(ctx, id, url.Values{"all": {"true"}})
+	return c.sendDeletion(ctx, id, url.Values{"all": {"true"}}, options{})
 }
 
-func (c *Client) sendDeletion(ctx context.Context, id ID, query url.Values) error {
+func (c *Client) sendDeletion(ctx context.Context, id ID, query url.Values, settings options) error {
 	r := newBlobRequest(http.MethodDelete, id, "", query)
+	r.checkReservation = settings.checkReservation
 	if err := c.sendWithRetries(ctx, r, checkDeletionStatus); err != nil {
 		return fmt.Errorf("delete %s: %w", id, err)
 	}

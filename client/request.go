@@ -37,6 +37,8 @@ type request struct {
 	isIndeterminate bool
 	// onOvertaken, if set, follows each response with the code reservation_overtaken.
 	onOvertaken func()
+	// checkReservation, if set, is that of WithReservationCheck.
+	checkReservation func(context.Context) error
 }
 
 // uploadBody is the content of an upload, across its attempts.
@@ -67,7 +69,7 @@ func (c *Client) sendWithRetries(ctx context.Context, r request, handle func(*ht
 	}
 	return c.retryAttempts(ctx, &r, func(baseURL string) error {
 		if r.isWrite() {
-			return r.sendWrite(func() error { return send(baseURL) })
+			return r.sendWrite(ctx, func() error { return send(baseURL) })
 		}
 		return send(baseURL)
 	})
@@ -92,6 +94,9 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 	httpRequest.URL.RawQuery = r.query.Encode()
 	if r.needsToken && c.config.Token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
+		if c.owner != "" {
+			httpRequest.Header.Set("X-Owner", c.owner)
+		}
 	}
 	if r.reservations != nil {
 		httpRequest.Header[reservationHeader] = r.reservations

@@ -13,6 +13,11 @@ type TokenInfo struct {
 	Owner        string `json:"owner"`
 	CanDelete    bool   `json:"can_delete"`
 	CanDeleteAll bool   `json:"can_delete_all"`
+	// The other fields are set only for a service token of S3. Fingerprint identifies it, and ServiceTokenNames has the
+	// name of each unrevoked service token by its fingerprint.
+	IsS3Service       bool              `json:"is_s3_service"`
+	Fingerprint       string            `json:"fingerprint"`
+	ServiceTokenNames map[string]string `json:"service_token_names"`
 }
 
 // DescribeToken asks a gateway about the client's token. It returns ErrUnauthorized if that is unknown or revoked.

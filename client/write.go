@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -33,7 +34,7 @@ func (r *request) getImmediateRetryCount() int {
 // sendWrite makes one attempt of the write r, whose requests send sends. A gateway starts a generation of a reference only
 // for a request that names its reservation, so an attempt that arrives late cannot overtake a later write. The next
 // attempt keeps the reservations: a load balancer may send every second request to a gateway that fails.
-func (r *request) sendWrite(send func() error) error {
+func (r *request) sendWrite(ctx context.Context, send func() error) error {
 	if r.reservations == nil || len(r.reservations) > maxReservationCount {
 		r.reservations = []string{"none"}
 	}
@@ -46,6 +47,11 @@ func (r *request) sendWrite(send func() error) error {
 		if refusal.Code == "reservation_overtaken" {
 			if r.isIndeterminate = true; r.onOvertaken != nil {
 				r.onOvertaken()
+			}
+		}
+		if r.checkReservation != nil {
+			if err := r.checkReservation(ctx); err != nil {
+				return err
 			}
 		}
 		r.reservations = append(r.reservations, refusal.reservation)

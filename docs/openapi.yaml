@@ -277,8 +277,51 @@ paths:
               schema:
                 type: object
                 required: [owner, can_delete, can_delete_all]
-                properties: {owner: {type: string}, can_delete: {type: boolean}, can_delete_all: {type: boolean}}
+                properties:
+                  owner: {type: string}
+                  can_delete: {type: boolean}
+                  can_delete_all: {type: boolean}
+                  is_s3_service: {type: boolean}
+                  fingerprint: {type: string, description: Identifies a service token.}
+                  service_token_names:
+                    type: object
+                    description: For a service token, the name of each unrevoked one by its fingerprint.
+                    additionalProperties: {type: string}
         "401": *error
+        "503": *refusal
+  /v1/references:
+    get:
+      operationId: listReferences
+      summary: List every owner's references of S3, with a service token
+      security: *token
+      parameters:
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+      responses:
+        "200":
+          description: One page, in the order of the blob IDs. It may be empty without being the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [references]
+                properties:
+                  next_cursor: {type: string, description: Absent from the last page.}
+                  references:
+                    type: array
+                    items:
+                      type: object
+                      required: [blob_id, size, owner, reference, visibility, expires_at, is_live]
+                      properties:
+                        blob_id: {$ref: "#/components/schemas/BlobID"}
+                        size: {type: integer, format: int64}
+                        owner: {type: string}
+                        reference: {type: string}
+                        visibility: {$ref: "#/components/schemas/Visibility"}
+                        expires_at: {type: string, format: date-time, nullable: true}
+                        is_live: {type: boolean, description: False if only some of the nodes have its deletion.}
+        "400": *error
+        "401": *error
+        "403": *error
         "503": *refusal
   /v1/format:
     get:
@@ -324,7 +367,10 @@ paths:
         "503": *refusal
 components:
   securitySchemes:
-    bearerToken: {type: http, scheme: bearer}
+    bearerToken:
+      type: http
+      scheme: bearer
+      description: A service token of S3 acts for the owner in the request header X-Owner.
   responses:
     Error:
       description: The code names the cause.

@@ -23,6 +23,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/logwriter"
 	"github.com/vanterra/gimbal/internal/base/memorysize"
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/clientcli"
 	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/s3"
 	"github.com/vanterra/gimbal/internal/transport/https"
@@ -30,6 +31,7 @@ import (
 
 type serveCommand struct {
 	gatewayFlags
+	clientcli.TokenFlags
 
 	Listen          string           `default:"127.0.0.1:8180" placeholder:"HOST:PORT" help:"Address of the S3 API (default: ${default})."`
 	Domains         []string         `name:"domain" env:"GIMBAL_S3_DOMAIN" placeholder:"NAME" help:"Host name of the S3 API, below which BUCKET.NAME addresses a bucket; repeatable (default: only path style)."`
@@ -88,6 +90,9 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 		},
 	}
 	if server.Gateway, err = c.getClientConfig(); err != nil {
+		return err
+	}
+	if server.Gateway.Token, err = c.SelectToken(""); err != nil {
 		return err
 	}
 	if c.CertificateFile != "" || c.KeyFile != "" {

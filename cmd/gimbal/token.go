@@ -28,6 +28,7 @@ type createTokenCommand struct {
 	Owner        string `env:"-" help:"Owner of the references that the token creates (default: its name)."`
 	CanDelete    bool   `name:"allow-delete" help:"Let the token delete its owner's references."`
 	CanDeleteAll bool   `name:"allow-delete-all" env:"-" help:"Let the token delete every owner's references."`
+	IsS3Service  bool   `name:"s3-service" env:"-" help:"Create the token of gimbal-s3 serve. It reads as any owner, and writes and deletes only the references of S3."`
 }
 
 type listTokensCommand struct{ operatorFlags }
@@ -39,10 +40,14 @@ type revokeTokenCommand struct {
 }
 
 func (c *createTokenCommand) Run(ctx context.Context, g *globals) error {
-	if c.Owner != "" && c.Owner != c.Name || c.CanDeleteAll {
+	if c.Owner != "" && c.Owner != c.Name || c.CanDeleteAll || c.IsS3Service {
 		status, err := c.getStatus(ctx, g)
 		if err != nil {
 			return err
+		}
+		// A leader of an earlier release would create an ordinary token.
+		if c.IsS3Service && status.Format < committee.AccessFormat {
+			return errors.New("--s3-service needs format 3: finish the upgrade")
 		}
 		// A leader of the first version reports no format, and would ignore both fields.
 		if status.Format < committee.ReferenceFormat {
@@ -56,6 +61,7 @@ func (c *createTokenCommand) Run(ctx context.Context, g *globals) error {
 		Hash:         membership.HashToken(secret),
 		CanDelete:    c.CanDelete,
 		CanDeleteAll: c.CanDeleteAll,
+		IsS3Service:  c.IsS3Service,
 	}
 	if _, err := c.changePolicy(ctx, g, control.PolicyChange{AddToken: token}); err != nil {
 		return err
@@ -72,6 +78,9 @@ func (c *listTokensCommand) Run(ctx context.Context, g *globals) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tOWNER\tCAN DELETE\tCAN DELETE ALL\tCREATED")
 	for _, token := range listing.Tokens {
+		if token.IsS3Service {
+			token.Owner = "(s3-service)"
+		}
 		fmt.Fprintf(table, "%s\t%s\t%t\t%t\t%s\n",
 			token.Name, token.Owner, token.CanDelete, token.CanDeleteAll, token.CreatedAt.Format(time.RFC3339))
 	}

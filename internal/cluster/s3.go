@@ -75,6 +75,11 @@ func (c *Cluster) StartS3(ctx context.Context, executable, listen, gatewayListen
 		// A revoked first token must not keep the cluster, or the keys of other tokens, from working.
 		c.logger.Warn("cluster.json gets no S3 key", "error", err)
 	}
+	tokenPath := filepath.Join(c.Directory, s3TokenFile)
+	if err := c.provideS3Token(ctx, tokenPath, gatewayURLs); err != nil {
+		return fmt.Errorf("create the service token of %s: %w", s3Executable, err)
+	}
+	flags = append(flags, "--token-file", tokenPath)
 	c.s3 = &Process{name: s3Executable, LogPath: filepath.Join(directory, "log"), logger: c.logger, info: ProcessInfo{
 		ID: "s3", URL: getURL(address), DataDirectory: directory, MetricsURL: getURL(metricsAddress) + "/metrics",
 		Command: append([]string{executable, "serve", "--listen", address, "--metrics-listen", metricsAddress}, flags...),

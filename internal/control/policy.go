@@ -44,6 +44,8 @@ type NewToken struct {
 	Owner        string `json:"owner,omitempty"`
 	CanDelete    bool   `json:"can_delete"`
 	CanDeleteAll bool   `json:"can_delete_all,omitempty"`
+	// IsS3Service excludes Owner and the other rights.
+	IsS3Service bool `json:"is_s3_service,omitempty"`
 }
 
 func (n NewToken) validate(current *committee.Committee) error {
@@ -56,6 +58,10 @@ func (n NewToken) validate(current *committee.Committee) error {
 	case (owner != n.Name || n.CanDeleteAll) && current.GetFormat() < committee.ReferenceFormat:
 		// A format 1 controller would drop both fields at its next change of the policy.
 		return newInvalidError("a separate owner and the right to delete all references need format 2: finish the upgrade")
+	case n.IsS3Service && (n.Owner != "" || n.CanDelete || n.CanDeleteAll):
+		return newInvalidError("a service token has no owner and no other right")
+	case n.IsS3Service && current.GetFormat() < committee.AccessFormat:
+		return newInvalidError("a service token needs format 3: finish the upgrade")
 	}
 	return nil
 }
@@ -126,7 +132,7 @@ func (t *term) editPolicy(next *snapshot, change PolicyChange) error {
 		}
 		policy.Tokens[added.Hash] = membership.Token{
 			Name: added.Name, Owner: cmp.Or(added.Owner, added.Name), CreatedAt: t.config.Now(),
-			CanDelete: added.CanDelete || added.CanDeleteAll, CanDeleteAll: added.CanDeleteAll,
+			CanDelete: added.CanDelete || added.CanDeleteAll, CanDeleteAll: added.CanDeleteAll, IsS3Service: added.IsS3Service,
 		}
 	}
 	if err := checkPolicySize(policy); err != nil {

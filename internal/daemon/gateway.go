@@ -17,6 +17,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/logwriter"
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/cluster/inventory"
 	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/gateway"
 	"github.com/vanterra/gimbal/internal/gateway/admission"
@@ -157,6 +158,7 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig, limits g
 		Copies:     copies,
 		Downloader: downloader, Uploader: uploader, GetCommittee: agent.GetCommittee, Authorizer: agent, Blocklist: agent,
 		CheckReadiness: monitor.CheckReadiness, IsCutOff: monitor.IsCutOff, ReachesShards: monitor.ReachesShards,
+		ListServiceTokens: agent.ListServiceTokens, ListReferences: inventory.NewReferenceLister(endpoint).ListPartition,
 		TrustedProxies: trustedProxies, AccessLogger: config.newAccessLogger(),
 		MaxBlobSize: int64(config.MaxBlobSize), CacheBytes: limits.cacheSize, MemoryBytes: limits.readMemorySize,
 		Now: clock.GetTime, GetEarliestTime: clock.GetEarliestTime, GetCoreTime: admission.GetProcessCoreTime,

@@ -29,11 +29,11 @@ type Blocklist interface {
 type right func(membership.Token) bool
 
 func canWrite(membership.Token) bool           { return true }
-func canDelete(token membership.Token) bool    { return token.CanDelete }
+func canDelete(token membership.Token) bool    { return token.CanDelete || token.IsS3Service }
 func canDeleteAll(token membership.Token) bool { return token.CanDeleteAll }
 
-// findToken returns the bearer token of r, or the zero token if r has none. Its errors are 401 for an unknown token,
-// and 503 while the policy is unknown.
+// findToken returns the bearer token of r, or the zero token if r has none. Its Owner is the one for whom r acts.
+// Its errors are 401 for an unknown token, 400 or 403 for a bad ownerHeader, and 503 while the policy is unknown.
 func (g *Gateway) findToken(r *http.Request) (membership.Token, error) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	secret = strings.TrimLeft(secret, " ")
@@ -47,7 +47,7 @@ func (g *Gateway) findToken(r *http.Request) (membership.Token, error) {
 	case err != nil:
 		return membership.Token{}, errNoPolicy
 	}
-	return token, nil
+	return selectOwner(token, r)
 }
 
 // checkRight returns an error unless the token of r has the right under the current policy.

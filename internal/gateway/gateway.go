@@ -17,6 +17,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
@@ -46,6 +47,9 @@ type Config struct {
 	Blocklist     Blocklist         // may be nil
 	Copies        fetch.Source      // of whole copies; may be nil
 	Fill          *fetch.PeerConfig // may be nil; unused without a cache
+	// ListServiceTokens and ListReferences serve the service token of S3. They may be nil if there is none.
+	ListServiceTokens func() map[blob.Hash]membership.Token
+	ListReferences    ReferenceLister
 	// MaxBlobSize is the largest accepted upload in bytes, at most blob.MaxSize. 0 means DefaultMaxBlobSize.
 	MaxBlobSize int64
 	// CacheBytes is the capacity of the cache. 0 disables it.
@@ -74,6 +78,8 @@ type Gateway struct {
 	refusalLog rate.Sometimes
 	// uploadIDs maps the uploadIDHeader of each upload in progress to its request.
 	uploadIDs sync.Map
+	// isListing admits one page of references at a time, since each holds a partition's index in memory.
+	isListing atomic.Bool
 }
 
 // New returns a Gateway, which the caller must close.

@@ -48,6 +48,7 @@ func (g *Gateway) getRoutes() map[string]map[string]operation {
 		"/v1/blobs/{id}/certificate": {http.MethodGet: {"certificate", g.requireRight(canWrite, g.handleCertificate)}},
 		"/v1/blobs/{id}/publish":     {http.MethodGet: read, http.MethodPost: {"publish", g.requireRight(canWrite, g.handlePublish)}},
 		"/v1/blobs/{id}/references":  {http.MethodGet: read, http.MethodPost: addReference},
+		"/v1/references":             {http.MethodGet: {"list_references", g.requireRight(isS3Service, g.handleListReferences)}},
 		"/v1/committee":              {http.MethodGet: {"committee", g.handleCommittee}},
 		"/v1/token":                  {http.MethodGet: {"token", g.requireRight(canWrite, g.handleToken)}},
 		"/v1/format":                 {http.MethodGet: {"format", g.handleFormat}},

@@ -8,8 +8,10 @@ func (g *Gateway) handleToken(w *responseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	w.writeJSON(http.StatusOK, map[string]any{
-		"owner": sender.Owner, "can_delete": sender.CanDelete, "can_delete_all": sender.CanDeleteAll,
-	})
+	description := map[string]any{"owner": sender.Owner, "can_delete": sender.CanDelete, "can_delete_all": sender.CanDeleteAll}
+	if sender.IsS3Service {
+		g.describeServiceToken(sender, description)
+	}
+	w.writeJSON(http.StatusOK, description)
 	return nil
 }

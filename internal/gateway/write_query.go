@@ -65,6 +65,9 @@ func (g *Gateway) parseWriteQuery(w *responseWriter, r *http.Request, allowed ..
 		return query, newMalformedError("visibility is %q, expected public or private", visibility)
 	}
 	query.Reference = blob.Reference{Owner: sender.Owner, Name: values.Get(parameterReference)}
+	if err := checkServiceReference(sender, query.Reference); err != nil {
+		return query, err
+	}
 	if err := query.Reference.Validate(); err != nil {
 		return query, newMalformedError("%v", err)
 	}

@@ -45,6 +45,8 @@ type Token struct {
 	CanDelete    bool      `json:"can_delete"`
 	CanDeleteAll bool      `json:"can_delete_all"`
 	CreatedAt    time.Time `json:"created_at"`
+	// IsS3Service lets the token read as any owner, and list, write and delete every owner's references of S3.
+	IsS3Service bool `json:"is_s3_service,omitempty"`
 }
 
 // ApplyDefaults returns t with the owner and the rights that a token of format 1 implies.

@@ -27,7 +27,7 @@ var methods = map[uint8]method{
 	wire.MethodStore:        newMethod((*service).handleStore, identity.RoleGateway),
 	wire.MethodCommit:       newMethod((*service).handleCommit, identity.RoleGateway),
 	wire.MethodGetDigests:   newMethod((*service).handleGetDigests, identity.RoleNode),
-	wire.MethodListRecords:  newMethod((*service).handleListRecords, identity.RoleNode, identity.RoleAdmin),
+	wire.MethodListRecords:  newMethod((*service).handleListRecords, identity.RoleNode, identity.RoleAdmin, identity.RoleGateway),
 	wire.MethodGetPair:      newMethod((*service).handleGetPair, identity.RoleNode, identity.RoleGateway),
 	wire.MethodGetGroups:    newMethod((*service).handleGetGroups, identity.RoleNode),
 	wire.MethodGetSymbols:   newMethod((*service).handleGetSymbols, identity.RoleNode),

@@ -83,14 +83,20 @@ func visitPartitions(
 	return 0, nil
 }
 
-// visitCurrentRecords skips those of the sorted records that a tombstone of all references has replaced.
-func visitCurrentRecords(records []blob.Record, visit func(blob.Record) error) error {
+// findBlobDeletions returns the tombstones of all references among records.
+func findBlobDeletions(records []blob.Record) map[blob.ID]*blob.Record {
 	deletions := map[blob.ID]*blob.Record{}
 	for index := range records {
 		if record := &records[index]; record.Reference == blob.AllReferences && !record.IsReservation {
 			deletions[record.ID] = record
 		}
 	}
+	return deletions
+}
+
+// visitCurrentRecords skips those of the sorted records that a tombstone of all references has replaced.
+func visitCurrentRecords(records []blob.Record, visit func(blob.Record) error) error {
+	deletions := findBlobDeletions(records)
 	for _, record := range records {
 		if deletion := deletions[record.ID]; deletion != nil && deletion.Obsoletes(record) {
 			continue
@@ -109,6 +115,8 @@ type mergedIndex struct {
 	partition   int
 	failedNodes *sync.Map // from committee.NodeID to error
 	result      chan error
+	// onPage, unless nil, gets the records of each reply while mutex is held. Only those that reach index are verified.
+	onPage func([]blob.Record)
 
 	mutex        sync.Mutex
 	index        merkle.MemoryIndex
@@ -225,6 +233,9 @@ func (m *mergedIndex) mergeRecords(records []blob.Record) error {
 	}
 	if err := m.committee.VerifyRecords(newer); err != nil {
 		return err
+	}
+	if m.onPage != nil {
+		m.onPage(records)
 	}
 	for _, record := range newer {
 		m.index.MergeRecord(record)

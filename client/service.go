@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+const (
+	// listingTimeout replaces a shorter StallTimeout, since a gateway reads a whole partition before it answers.
+	listingTimeout     = 5 * time.Minute
+	maxListingPageSize = 4 << 30
+)
+
+// ForOwner returns a client that acts for owner, which needs a service token of S3. It shares the connections of c, and
+// is cheap enough to create for each request.
+func (c *Client) ForOwner(owner string) *Client {
+	view := *c
+	view.owner = owner
+	return &view
+}
+
+// ListedReference is one result of ListReferences.
+type ListedReference struct {
+	ID         ID         `json:"blob_id"`
+	Size       int64      `json:"size"`
+	Owner      string     `json:"owner"`
+	Reference  string     `json:"reference"`
+	Visibility Visibility `json:"visibility"`
+	// ExpiresAt is nil if the reference never expires.
+	ExpiresAt *time.Time `json:"expires_at"`
+	// IsLive is false if some nodes have a deletion of the reference, and others do not yet.
+	IsLive bool `json:"is_live"`
+}
+
+// ListReferences calls visit with each page of every owner's references of S3, in ID order. It needs a service token. It
+// omits no reference whose write was acknowledged before the call, unless that has ended. It is not a snapshot.
+func (c *Client) ListReferences(ctx context.Context, visit func([]ListedReference) error) error {
+	lister := *c
+	lister.config.StallTimeout = max(c.config.StallTimeout, listingTimeout)
+	for query := (url.Values{}); ; {
+		var page referencePage
+		r := request{method: http.MethodGet, path: "/v1/references", query: query, needsToken: true}
+		err := lister.sendWithRetries(ctx, r, func(response *http.Response) error {
+			page = referencePage{}
+			return json.NewDecoder(io.LimitReader(response.Body, maxListingPageSize)).Decode(&page)
+		})
+		if err == nil && page.References == nil {
+			err = errors.New("the answer lacks the field references, expected one of a gateway")
+		}
+		if err != nil {
+			return fmt.Errorf("list the references: %w", err)
+		}
+		if err := visit(page.References); err != nil || page.NextCursor == "" {
+			return err
+		}
+		query.Set("cursor", page.NextCursor)
+	}
+}
+
+type referencePage struct {
+	References []ListedReference `json:"references"`
+	NextCursor string            `json:"next_cursor"`
+}

@@ -1,0 +1,66 @@
+package inventory
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+)
+
+// failureMemory is how long a ReferenceLister skips a failed node, so that it does not cost a timeout in each partition.
+const failureMemory = time.Minute
+
+// ReferenceLister lists the references of one partition at a time. Its calls must not overlap.
+type ReferenceLister struct {
+	endpoint *rpc.Endpoint
+	// failedNodes is that of mergedIndex, and is replaced at resetTime.
+	failedNodes *sync.Map
+	resetTime   time.Time
+}
+
+// NewReferenceLister returns a lister that calls the nodes through endpoint.
+func NewReferenceLister(endpoint *rpc.Endpoint) *ReferenceLister {
+	return &ReferenceLister{endpoint: endpoint}
+}
+
+// ListPartition calls visit, in ID order, for each reference of partition that some node holds undeleted, expired ones
+// included. isDeleted means that another node has its deletion, which may have failed and may yet be lost; record is then
+// unverified, except for its reference. It fails unless 2f + 1 shards of current answer from a synced index.
+func (l *ReferenceLister) ListPartition(
+	ctx context.Context, current *committee.Committee, partition int, visit func(record blob.Record, isDeleted bool),
+) error {
+	if time.Now().After(l.resetTime) {
+		l.failedNodes, l.resetTime = &sync.Map{}, time.Now().Add(failureMemory)
+	}
+	merged := &mergedIndex{endpoint: l.endpoint, committee: current, partition: partition, failedNodes: l.failedNodes}
+	// replaced has the undeleted records that lose against a tombstone of their own reference.
+	replaced := map[blob.Position]blob.Record{}
+	merged.onPage = func(records []blob.Record) {
+		for _, record := range records {
+			switch known := merged.index.GetRecord(record.GetPosition()); {
+			case known == nil || known.IsTombstone() == record.IsTombstone():
+			case known.IsTombstone():
+				replaced[record.GetPosition()] = record
+			default:
+				replaced[record.GetPosition()] = *known
+			}
+		}
+	}
+	if err := merged.mergeQuorum(ctx); err != nil {
+		l.resetTime = time.Time{} // The end of ctx counts as a failure of every node.
+		return err
+	}
+	deletions := findBlobDeletions(merged.index.Records)
+	for _, record := range merged.index.Records {
+		if !record.IsTombstone() {
+			deletion := deletions[record.ID]
+			visit(record, deletion != nil && deletion.Obsoletes(record))
+		} else if older, isHeld := replaced[record.GetPosition()]; isHeld {
+			visit(older, true)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+// A page ends with the partition in which it reaches one of these limits.
+const (
+	listingPageReferenceCount = 20_000
+	listingPageDuration       = 5 * time.Second
+)
+
+// ReferenceLister calls visit, in ID order, for each reference of partition that some node holds undeleted. isDeleted
+// means that another node has its deletion. It fails unless 2f + 1 shards of current answer.
+type ReferenceLister func(ctx context.Context, current *committee.Committee, partition int, visit func(record blob.Record, isDeleted bool)) error
+
+type listedReference struct {
+	BlobID     blob.ID    `json:"blob_id"`
+	Size       int64      `json:"size"`
+	Owner      string     `json:"owner"`
+	Reference  string     `json:"reference"`
+	Visibility string     `json:"visibility"`
+	ExpiresAt  *time.Time `json:"expires_at"`
+	IsLive     bool       `json:"is_live"`
+}
+
+type referencePage struct {
+	References []listedReference `json:"references"`
+	NextCursor string            `json:"next_cursor,omitempty"`
+}
+
+// handleListReferences lists the unexpired references of S3 in whole partitions. The cursor is the next partition.
+func (g *Gateway) handleListReferences(w *responseWriter, r *http.Request) error {
+	current := g.config.GetCommittee()
+	if current == nil {
+		return errNoCommittee
+	}
+	cursor := cmp.Or(r.URL.Query().Get("cursor"), "0")
+	partition, err := strconv.Atoi(cursor)
+	if err != nil || partition < 0 || partition >= current.Params.PartitionCount {
+		return newMalformedError("cursor is %.40q, expected the next_cursor of a page", cursor)
+	}
+	if g.isListing.Swap(true) {
+		return errOverloaded
+	}
+	defer g.isListing.Store(false)
+	page := referencePage{References: []listedReference{}}
+	addReference := func(record blob.Record, isDeleted bool) {
+		if record.Reference.IsS3() && !record.IsExpired(g.config.Now()) {
+			page.References = append(page.References, listedReference{
+				BlobID: record.ID, Size: record.Size, Owner: record.Reference.Owner, Reference: record.Reference.Name,
+				Visibility: record.GetRank().GetKind().String(), ExpiresAt: record.GetExpiryTime(), IsLive: !isDeleted,
+			})
+		}
+	}
+	for page.NextCursor == "" && partition < current.Params.PartitionCount {
+		if err := g.config.ListReferences(r.Context(), g.config.GetCommittee(), partition, addReference); err != nil {
+			return newUnavailableError(err.Error())
+		}
+		isFull := len(page.References) >= listingPageReferenceCount || time.Since(w.startTime) >= listingPageDuration
+		if partition++; isFull && partition < current.Params.PartitionCount {
+			page.NextCursor = strconv.Itoa(partition)
+		}
+	}
+	w.writeJSON(http.StatusOK, page)
+	return nil
+}
