@@ -410,7 +410,7 @@ components:
         code:
           type: string
           enum:
-            [malformed, unauthorized, forbidden, not_found, unknown_route, unknown_upload, method_not_allowed, timeout,
+            [malformed, unauthorized, forbidden, not_found, unknown_route, unknown_upload, gateway_silent, method_not_allowed, timeout,
              visibility_conflict, format_not_activated, precondition_failed, too_large,
              range_not_satisfiable, reservation_required, reservation_overtaken, blocked, overloaded, superseded, unavailable]
         message: {type: string}

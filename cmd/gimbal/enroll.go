@@ -29,9 +29,9 @@ type enrollCommand struct {
 }
 
 type enrollRequestCommand struct {
-	Role      string `arg:"" enum:"node,gateway,admin" help:"node, gateway, or admin for another operator."`
+	Role      string `arg:"" enum:"node,gateway,edge,admin" help:"node, gateway, edge, or admin for another operator."`
 	ID        string `arg:"" help:"Name of the process: lower-case letters, digits and hyphens."`
-	Address   string `placeholder:"HOST:PORT" help:"Address at which others reach the node, or on which the gateway listens."`
+	Address   string `placeholder:"HOST:PORT" help:"Address at which others reach the node, or on which the gateway or edge listens."`
 	Listen    string `env:"-" placeholder:"HOST:PORT" help:"Address to bind, if it differs from --address."`
 	Zone      string `help:"Failure domain of the node, such as a rack or a data centre."`
 	Host      string `env:"-" help:"Name of the machine, if it runs several nodes."`
@@ -107,9 +107,12 @@ func (c *enrollApproveCommand) Run(ctx context.Context, g *globals) error {
 	return json.NewEncoder(os.Stdout).Encode(grant)
 }
 
-// registerProcess adds a node as a standby member, or a gateway's writer key, to the committee.
+// registerProcess adds a node as a standby member, or a gateway's writer key, to the committee, or lists an edge.
 // It returns the epoch of the enrollment.
 func (c *enrollApproveCommand) registerProcess(ctx context.Context, client *control.Client, request cluster.Request) (uint64, error) {
+	if request.GetPeer().Role == identity.RoleEdge && !c.IsReadOnly {
+		return registerEdge(ctx, client, request, c.ShouldReplace)
+	}
 	current, err := client.GetStoredCommittee(ctx)
 	if err != nil {
 		return 0, err

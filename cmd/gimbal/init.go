@@ -16,7 +16,7 @@ import (
 const peerPortOffset = 100
 
 type initCommand struct {
-	Requests       []string `arg:"" name:"request" optional:"" help:"Files from 'gimbal enroll request', for nodes and gateways that keep their own keys."`
+	Requests       []string `arg:"" name:"request" optional:"" help:"Files from 'gimbal enroll request', for nodes, gateways and edges that keep their own keys."`
 	Controllers    []string `name:"controller" env:"-" placeholder:"HOST:PORT" help:"Address of each of 1, 3 or 5 controllers. Raft uses the port plus 100."`
 	Nodes          []string `name:"node" env:"-" placeholder:"HOST:PORT[/ZONE]" help:"Address and zone of each node whose keys are generated here."`
 	StandbyNodes   []string `name:"standby-node" env:"-" placeholder:"HOST:PORT[/ZONE]" help:"Like --node, for standby nodes."`
@@ -74,8 +74,10 @@ func (c *initCommand) buildSpec() (spec cluster.Spec, err error) {
 			spec.Nodes = append(spec.Nodes, request.ProcessSpec)
 		case role == identity.RoleGateway:
 			spec.Gateways = append(spec.Gateways, request.ProcessSpec)
+		case role == identity.RoleEdge:
+			spec.Edges = append(spec.Edges, request.ProcessSpec)
 		default:
-			return spec, fmt.Errorf("%s has the role %s, expected node or gateway", path, role)
+			return spec, fmt.Errorf("%s has the role %s, expected node, gateway or edge", path, role)
 		}
 	}
 	return spec, nil

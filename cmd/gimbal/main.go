@@ -21,7 +21,8 @@ type commandLine struct {
 	Controller controllerCommand `cmd:"" group:"Running a cluster" help:"Run a controller."`
 	Node       nodeCommand       `cmd:"" group:"Running a cluster" help:"Run a storage node."`
 	Gateway    gatewayCommand    `cmd:"" group:"Running a cluster" help:"Run a gateway."`
-	Enroll     enrollCommand     `cmd:"" group:"Running a cluster" help:"Add a node, gateway or operator whose keys stay on its machine."`
+	Edge       edgeCommand       `cmd:"" group:"Running a cluster" help:"Run an edge, which caches reads in front of the gateways."`
+	Enroll     enrollCommand     `cmd:"" group:"Running a cluster" help:"Add a node, gateway, edge or operator whose keys stay on its machine."`
 
 	Status    statusCommand    `cmd:"" group:"Operating a cluster" help:"Show the health, the processes, and handover and repair progress."`
 	Rotate    rotateCommand    `cmd:"" group:"Operating a cluster" help:"Start the next epoch."`
@@ -31,7 +32,7 @@ type commandLine struct {
 	Unblock   unblockCommand   `cmd:"" group:"Operating a cluster" help:"Let gateways serve blocked blobs again."`
 	Token     tokenCommand     `cmd:"" group:"Operating a cluster" help:"Create, list or revoke access tokens."`
 	Admin     adminCommand     `cmd:"" group:"Operating a cluster" help:"List the operators."`
-	Revoke    revokeCommand    `cmd:"" group:"Operating a cluster" help:"End the access of a node, a gateway or an operator at once."`
+	Revoke    revokeCommand    `cmd:"" group:"Operating a cluster" help:"End the access of a node, a gateway, an edge or an operator at once."`
 	WriterKey writerKeyCommand `cmd:"" group:"Operating a cluster" help:"List or retire the keys that sign commit records."`
 	List      listCommand      `cmd:"" group:"Operating a cluster" help:"List the stored blobs."`
 	AtRisk    atRiskCommand    `cmd:"" group:"Operating a cluster" help:"List the blobs that are unreadable or close to it."`

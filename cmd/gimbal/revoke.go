@@ -11,7 +11,7 @@ import (
 type revokeCommand struct {
 	changeFlags
 
-	Role       string `arg:"" enum:"node,gateway,admin" help:"node, gateway, or admin for another operator."`
+	Role       string `arg:"" enum:"node,gateway,edge,admin" help:"node, gateway, edge, or admin for another operator."`
 	ID         string `arg:"" help:"Name under which it enrolled."`
 	ShouldWait bool   `name:"wait" help:"Return when the data of a revoked node is rebuilt."`
 }

@@ -67,6 +67,10 @@ func printStatus(output io.Writer, status control.Status) error {
 		fmt.Fprintf(table, "gateway\t%s\t%s\t%s\n",
 			gateway.ID, selectText(gateway.IsDown, "down", "up"), formatVersion(gateway.Version))
 	}
+	for _, edge := range status.Edges {
+		fmt.Fprintf(table, "edge\t%s\t%s\t%s\n",
+			edge.ID, selectText(edge.IsDown, "down", selectText(edge.IsReady, "up", "not ready")), formatVersion(edge.Version))
+	}
 	fmt.Fprintln(table,
 		"\nNODE\tSTATE\tZONE\tWEIGHT\tSLOTS\tINCOMPLETE\tMISSING PAIRS\tLOST BLOBS\tDISK USED\tFREE\tVERSION\tFLAGS")
 	for _, node := range status.Nodes {

@@ -96,6 +96,9 @@ func printInstructions(local *cluster.Cluster) {
 	for _, gateway := range manifest.Gateways {
 		fmt.Printf("  gateway      %s\n", gateway.URL)
 	}
+	for _, edge := range manifest.Edges {
+		fmt.Printf("  edge         %s\n", edge.URL)
+	}
 	if manifest.S3 != nil {
 		fmt.Printf("  S3           %s, with the key in %s\n", manifest.S3.URL, cluster.ManifestFile)
 	}

@@ -1,5 +1,5 @@
 # Alerts for one Gimbal cluster. docs/runbooks.md has a section for each.
-# Scrape every controller and gateway. Only the leading controller exports the cluster's state,
+# Scrape every controller, gateway and edge. Only the leading controller exports the cluster's state,
 # so max() keeps an alert continuous when the leader changes. GimbalNoLeader covers the time without one.
 groups:
   - name: gimbal-data
@@ -120,6 +120,13 @@ groups:
         annotations:
           summary: "Gateways down: {{ $value }}."
           runbook: docs/runbooks.md#gimbalgatewaydown
+      - alert: GimbalEdgeNotServing
+        expr: max(gimbal_controller_edges{state="down"}) > 0 or count(gimbal_edge_ready == 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Edges that are down or reach no gateway: {{ $value }}."
+          runbook: docs/runbooks.md#gimbaledgenotserving
       - alert: GimbalRequestsRefused
         expr: >
           sum by (code) (rate(gimbal_gateway_refusals_total[5m]))

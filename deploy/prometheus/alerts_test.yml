@@ -73,6 +73,18 @@ tests:
           - {labels: '{alertname="GimbalUnavailable",severity="critical"}', value: 1}
           - {labels: '{alertname="GimbalGatewayDown",severity="warning"}', value: 1}
 
+  - name: an edge that reaches no gateway alerts
+    interval: 1m
+    input_series:
+      - {series: 'gimbal_controller_health{state="healthy"}', values: 1x10}
+      - {series: 'gimbal_controller_edges{state="down"}', values: 0x10}
+      - {series: gimbal_edge_ready, values: 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="GimbalEdgeNotServing"}', value: 1}
+
   - name: missing data, a full disk and disconnected clients alert with no node down
     interval: 1m
     input_series:

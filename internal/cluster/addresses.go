@@ -58,24 +58,28 @@ func probeAddress(address string) error {
 	return listener.Close()
 }
 
-// assignGatewayAddresses gives the gateways consecutive ports from that of listen. If it is 0, they get free ports,
+// assignGatewayAddresses gives the gateways and then the edges consecutive ports from that of listen. If it is 0, they get free ports,
 // which stay reserved until Close.
 func (c *Cluster) assignGatewayAddresses(listen string) error {
 	host, firstPort, err := config.SplitAddress(listen)
 	if err != nil {
 		return err
 	}
-	for i := range c.Spec.Gateways {
-		address := net.JoinHostPort(host, strconv.Itoa(firstPort+i))
+	nextPort := firstPort
+	for role, process := range c.Spec.All() {
+		if role != identity.RoleGateway && role != identity.RoleEdge {
+			continue
+		}
+		address := net.JoinHostPort(host, strconv.Itoa(nextPort))
 		if firstPort != 0 {
 			err = probeAddress(address)
 		} else {
 			address, err = c.reserveAddress(host)
 		}
 		if err != nil {
-			return fmt.Errorf("gateway %d cannot listen (choose another --listen address; port 0 picks a free port): %w", i, err)
+			return fmt.Errorf("%s %s cannot listen (choose another --listen address; port 0 picks a free port): %w", role, process.ID, err)
 		}
-		c.Spec.Gateways[i].Address, c.Spec.Gateways[i].Listen = address, address
+		process.Address, process.Listen, nextPort = address, address, nextPort+1
 	}
 	return nil
 }

@@ -48,7 +48,7 @@ type StartOptions struct {
 	// EpochDuration and CacheBytes override the configuration if they are not nil.
 	EpochDuration *time.Duration
 	CacheBytes    *int64
-	// GatewayListen overrides the first gateway's address; the others use the following ports.
+	// GatewayListen overrides the first gateway's address; the others and the edges use the following ports.
 	// Port 0 picks free ports.
 	GatewayListen string
 	// Include selects the processes that run on this machine. Nil selects all.
@@ -140,7 +140,7 @@ func (c *Cluster) newProcess(peer identity.Peer, spec ProcessSpec, options Start
 		if daemon.HasUnboundStore(info.DataDirectory) { // A local cluster has no disks to swap.
 			info.Command = append(info.Command, "--adopt-data-dir")
 		}
-	case identity.RoleGateway:
+	case identity.RoleGateway, identity.RoleEdge:
 		info.URL = getURL(spec.Address)
 		info.Command = append(info.Command, "--listen", cmp.Or(spec.Listen, spec.Address))
 		if options.CacheBytes != nil {
@@ -190,7 +190,7 @@ func (c *Cluster) GetManifest() Manifest {
 		return infos
 	}
 	manifest := Manifest{
-		Token: c.Token, Gateways: getInfos(identity.RoleGateway),
+		Token: c.Token, Gateways: getInfos(identity.RoleGateway), Edges: getInfos(identity.RoleEdge),
 		Controllers: getInfos(identity.RoleController), Nodes: getInfos(identity.RoleNode),
 	}
 	if c.s3 != nil {
@@ -211,14 +211,14 @@ func (c *Cluster) removeManifest() error {
 	return nil
 }
 
-// Close removes the manifest, stops the processes and releases the directory. Gateways stop first, so that
+// Close removes the manifest, stops the processes and releases the directory. Edges and gateways stop first, so that
 // their running requests can finish, and controllers next, so that they do not react to the nodes' exit.
 func (c *Cluster) Close() error {
 	err := c.removeManifest()
 	if c.s3 != nil {
 		c.s3.Stop()
 	}
-	for _, role := range []identity.Role{identity.RoleGateway, identity.RoleController, identity.RoleNode} {
+	for _, role := range []identity.Role{identity.RoleEdge, identity.RoleGateway, identity.RoleController, identity.RoleNode} {
 		var waitGroup sync.WaitGroup
 		for _, process := range c.GetProcesses(role) {
 			waitGroup.Go(process.Stop)

@@ -68,7 +68,7 @@ func Create(directory string, spec Spec) error {
 func checkUnused(directory string) error {
 	names := []string{specFile}
 	if _, err := os.Stat(filepath.Join(directory, incompleteFile)); err != nil {
-		names = append(names, daemon.IdentityDirectory, config.FileName, TokenFile, ManifestFile, "controllers", "nodes", "gateways")
+		names = append(names, daemon.IdentityDirectory, config.FileName, TokenFile, ManifestFile, "controllers", "nodes", "gateways", "edges")
 	}
 	for _, name := range names {
 		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
@@ -143,6 +143,11 @@ func addToGenesis(genesis *control.Genesis, role identity.Role, process ProcessS
 	switch role {
 	case identity.RoleGateway:
 		genesis.WriterKeys = append(genesis.WriterKeys, committee.WriterKey{PublicKey: process.Keys.SigningKey, Gateway: process.ID})
+	case identity.RoleEdge:
+		if genesis.Edges == nil {
+			genesis.Edges = map[string]membership.Edge{}
+		}
+		genesis.Edges[process.ID] = membership.Edge{KeyHash: blob.Sum(process.Keys.SigningKey)}
 	case identity.RoleNode:
 		member := process.GetMember()
 		genesis.Members = append(genesis.Members, member)

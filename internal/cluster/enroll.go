@@ -87,8 +87,8 @@ func (r Request) GetPeer() identity.Peer {
 func (r Request) validate() error {
 	peer := r.GetPeer()
 	switch {
-	case peer.Role != identity.RoleNode && peer.Role != identity.RoleGateway && peer.Role != identity.RoleAdmin:
-		return fmt.Errorf("role is %q, expected node, gateway or admin", r.Role)
+	case peer.Role == 0 || peer.Role == identity.RoleController:
+		return fmt.Errorf("role is %q, expected node, gateway, edge or admin", r.Role)
 	case peer.HoldsAuthority():
 		return fmt.Errorf("the name %s is reserved for the directory from gimbal init", peer)
 	case r.Keys == nil:

@@ -59,11 +59,11 @@ func TestGrantCompletesOnlyItsOwnRequest(t *testing.T) {
 
 func TestInvalidRequestsAreRejected(t *testing.T) {
 	for expectedCause, edit := range map[string]func(*cluster.Request){
-		"expected node, gateway or admin": func(r *cluster.Request) { r.Role = "controller" },
-		"invalid node ID":                 func(r *cluster.Request) { r.ID = "../n7" },
-		"cannot be dialed":                func(r *cluster.Request) { r.Address = "0.0.0.0:7410" },
-		"no keys":                         func(r *cluster.Request) { r.Keys = nil },
-		"at most 65536 bytes":             func(r *cluster.Request) { r.Keys.TLSKey = make([]byte, 1<<16) },
+		"expected node, gateway, edge or admin": func(r *cluster.Request) { r.Role = "controller" },
+		"invalid node ID":                       func(r *cluster.Request) { r.ID = "../n7" },
+		"cannot be dialed":                      func(r *cluster.Request) { r.Address = "0.0.0.0:7410" },
+		"no keys":                               func(r *cluster.Request) { r.Keys = nil },
+		"at most 65536 bytes":                   func(r *cluster.Request) { r.Keys.TLSKey = make([]byte, 1<<16) },
 	} {
 		request := newNodeRequest(t, t.TempDir())
 		edit(&request)

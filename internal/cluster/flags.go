@@ -21,13 +21,14 @@ type UpFlags struct {
 	NodeCount       *int `name:"nodes" placeholder:"16" help:"Number of nodes that hold slots at first."`
 	StandbyCount    *int `name:"standby" placeholder:"2" help:"Number of standby nodes, in addition to --nodes."`
 	GatewayCount    *int `name:"gateways" placeholder:"1" help:"Number of gateways."`
+	EdgeCount       *int `name:"edges" placeholder:"0" help:"Number of edges."`
 	ControllerCount *int `name:"controllers" placeholder:"1" help:"Number of controllers: 1, 3 or 5."`
 	ShardCount      *int `name:"shards" placeholder:"64" help:"Number of shards: 3f+1, from 4 to 256."`
 	PartitionCount  *int `name:"partitions" placeholder:"256" help:"Number of partitions, from 1 to 256."`
 
-	Listen        string            `default:"127.0.0.1:8080" help:"Address of the first gateway; the others use the following ports. Port 0 picks free ports."`
+	Listen        string            `default:"127.0.0.1:8080" help:"Address of the first gateway; the other gateways and the edges use the following ports. Port 0 picks free ports."`
 	EpochDuration *time.Duration    `name:"epoch" placeholder:"1h" help:"Time between scheduled rotations; 0 disables them."`
-	CacheBytes    *config.ByteCount `placeholder:"1GiB" help:"Cache size of each gateway; 0 disables the cache."`
+	CacheBytes    *config.ByteCount `placeholder:"1GiB" help:"Cache size of each gateway and edge; 0 disables the cache."`
 }
 
 // Resolve returns the size and parameters of the cluster in directory, or of a new one if there is none.
@@ -55,6 +56,7 @@ func (u *UpFlags) Resolve(directory string) (size Size, params blob.Params, isNe
 		{"nodes", u.NodeCount, &size.NodeCount},
 		{"standby", u.StandbyCount, &size.StandbyCount},
 		{"gateways", u.GatewayCount, &size.GatewayCount},
+		{"edges", u.EdgeCount, &size.EdgeCount},
 		{"controllers", u.ControllerCount, &size.ControllerCount},
 		{"shards", u.ShardCount, &params.ShardCount},
 		{"partitions", u.PartitionCount, &params.PartitionCount},

@@ -15,6 +15,7 @@ const ManifestFile = "cluster.json"
 type Manifest struct {
 	Token       string        `json:"token"`
 	Gateways    []ProcessInfo `json:"gateways"`
+	Edges       []ProcessInfo `json:"edges"`
 	Controllers []ProcessInfo `json:"controllers"`
 	Nodes       []ProcessInfo `json:"nodes"`
 	S3          *S3Info       `json:"s3,omitempty"`
@@ -23,7 +24,7 @@ type Manifest struct {
 // ProcessInfo describes one process of a running local cluster.
 type ProcessInfo struct {
 	ID  string `json:"id"`
-	URL string `json:"url,omitempty"` // gateways and S3 only
+	URL string `json:"url,omitempty"` // gateways, edges and S3 only
 	PID int    `json:"pid"`
 	// Command runs the process in the foreground, from any working directory and with no environment.
 	Command       []string `json:"command"`

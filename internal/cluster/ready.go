@@ -72,10 +72,23 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	return c.waitUntil(ctx, func() error {
 		err := c.checkNodeStates(ctx)
 		if err != nil && time.Now().After(settleDeadline) && len(c.Spec.Gateways) > 0 {
-			return c.checkQuorums(ctx, client)
+			err = c.checkQuorums(ctx, client)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return c.checkEdges(ctx, client)
 	})
+}
+
+// checkEdges returns nil if every local edge reads through a gateway, and has confirmed its policy.
+func (c *Cluster) checkEdges(ctx context.Context, client *http.Client) error {
+	for _, edge := range c.GetProcesses(identity.RoleEdge) {
+		if err := expectStatus(ctx, client, edge.GetInfo().URL+"/v1/blobs/"+blob.ID{}.String(), "invalid", http.StatusUnauthorized); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // WaitForProcesses returns once each running process on this machine answers /readyz.

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
@@ -30,6 +31,7 @@ type Spec struct {
 	Controllers []ProcessSpec `json:"controllers"`
 	Nodes       []ProcessSpec `json:"nodes"`
 	Gateways    []ProcessSpec `json:"gateways"`
+	Edges       []ProcessSpec `json:"edges,omitempty"`
 }
 
 // ProcessSpec describes one process. All addresses have the form HOST:PORT.
@@ -47,16 +49,16 @@ type ProcessSpec struct {
 	Host      string `json:"host,omitempty"`
 	Weight    int    `json:"weight,omitempty"`
 	IsStandby bool   `json:"standby,omitempty"`
-	// Keys is set if a node or gateway has generated its own keys. Create then writes only its GrantFile.
+	// Keys is set if a node, gateway or edge has generated its own keys. Create then writes only its GrantFile.
 	Keys *identity.PublicKeys `json:"keys,omitempty"`
 }
 
 // Size counts the processes of a cluster. StandbyCount is in addition to NodeCount.
 type Size struct {
-	NodeCount, StandbyCount, GatewayCount, ControllerCount int
+	NodeCount, StandbyCount, GatewayCount, EdgeCount, ControllerCount int
 }
 
-// NewSpec returns a Spec with the IDs c0, n0, g0 and so on, and no addresses. Standby nodes come last.
+// NewSpec returns a Spec with the IDs c0, n0, g0, e0 and so on, and no addresses. Standby nodes come last.
 func NewSpec(size Size, params blob.Params) (Spec, error) {
 	if err := size.validate(); err != nil {
 		return Spec{}, err
@@ -73,6 +75,7 @@ func NewSpec(size Size, params blob.Params) (Spec, error) {
 		Controllers: newProcesses("c", size.ControllerCount),
 		Nodes:       newProcesses("n", size.NodeCount+size.StandbyCount),
 		Gateways:    newProcesses("g", size.GatewayCount),
+		Edges:       newProcesses("e", size.EdgeCount),
 	}
 	for i := size.NodeCount; i < len(spec.Nodes); i++ {
 		spec.Nodes[i].IsStandby = true
@@ -90,6 +93,8 @@ func (s Size) validate() error {
 		return fmt.Errorf("standby count is %d, expected 0 to %d", s.StandbyCount, maxNodeCount)
 	case s.GatewayCount < 0 || s.GatewayCount > maxGatewayCount:
 		return fmt.Errorf("gateway count is %d, expected 0 to %d", s.GatewayCount, maxGatewayCount)
+	case s.EdgeCount < 0 || s.EdgeCount > control.MaxEdgeCount:
+		return fmt.Errorf("edge count is %d, expected 0 to %d", s.EdgeCount, control.MaxEdgeCount)
 	}
 	return nil
 }
@@ -110,7 +115,7 @@ func ReadSpec(directory string) (Spec, error) {
 
 // GetSize counts the processes.
 func (s Spec) GetSize() Size {
-	size := Size{GatewayCount: len(s.Gateways), ControllerCount: len(s.Controllers)}
+	size := Size{GatewayCount: len(s.Gateways), EdgeCount: len(s.Edges), ControllerCount: len(s.Controllers)}
 	for _, node := range s.Nodes {
 		if node.IsStandby {
 			size.StandbyCount++
@@ -138,11 +143,11 @@ func (s Spec) getPeerAddresses() []string {
 	return addresses
 }
 
-// All yields the controllers, then the nodes, then the gateways. The pointers alias s.
+// All yields the controllers, the nodes, the gateways and then the edges. The pointers alias s.
 func (s Spec) All() iter.Seq2[identity.Role, *ProcessSpec] {
-	roles := []identity.Role{identity.RoleController, identity.RoleNode, identity.RoleGateway}
+	roles := []identity.Role{identity.RoleController, identity.RoleNode, identity.RoleGateway, identity.RoleEdge}
 	return func(yield func(identity.Role, *ProcessSpec) bool) {
-		for roleIndex, processes := range [][]ProcessSpec{s.Controllers, s.Nodes, s.Gateways} {
+		for roleIndex, processes := range [][]ProcessSpec{s.Controllers, s.Nodes, s.Gateways, s.Edges} {
 			for i := range processes {
 				if !yield(roles[roleIndex], &processes[i]) {
 					return
@@ -173,10 +178,10 @@ func (s Spec) validateProcesses() error {
 			return fmt.Errorf("process ID %q is used twice", process.ID)
 		}
 		usedIDs[process.ID] = true
-		if role == identity.RoleGateway {
-			// No other process dials a gateway, so its address is optional and may be a wildcard.
+		if role == identity.RoleGateway || role == identity.RoleEdge {
+			// No other process dials this address, so it is optional and may be a wildcard.
 			if _, _, err := config.SplitAddress(process.Address); err != nil && process.Address != "" {
-				return fmt.Errorf("gateway %s: %w", process.ID, err)
+				return fmt.Errorf("%s %s: %w", role, process.ID, err)
 			}
 			continue
 		}

@@ -58,6 +58,8 @@ var (
 func (c *Controller) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	heartbeatEndpoint.register(mux, c.ServeHeartbeat)
+	edgeReportEndpoint.register(mux, c.serveEdgeReport)
+	enrollEdgeEndpoint.register(mux, ignorePeer(c.EnrollEdge))
 	statusEndpoint.register(mux, ignoreRequest(c.GetStatus))
 	liveStatusEndpoint.register(mux, ignoreRequest(c.GetLiveStatus))
 	rotateEndpoint.register(mux, ignorePeer(c.submitRotation))

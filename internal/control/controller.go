@@ -60,6 +60,7 @@ type Genesis struct {
 	WriterKeys []committee.WriterKey
 	// Tokens is keyed by membership.HashToken.
 	Tokens map[blob.Hash]membership.Token
+	Edges  map[string]membership.Edge `cbor:",omitempty"`
 	// Format is the format of the first committee. Zero means 1.
 	Format int
 	// ControllerSetVersion rises whenever the controllers move or their number changes. It is never ignored.

@@ -20,6 +20,7 @@ var (
 	flagsDescription       = newDescription("flagged_nodes", "Nodes by flag.", "flag")
 	healthDescription      = newDescription("health", "1 for the cluster's health state, 0 for the others.", "state")
 	gatewaysDescription    = newDescription("gateways", "Enrolled gateways by state.", "state")
+	edgesDescription       = newDescription("edges", "Enrolled edges by state.", "state")
 	controllersDescription = newDescription("controllers", "Controllers by state.", "state")
 
 	nodeStates = []NodeState{NodeActive, NodeCatchingUp, NodeDraining, NodeStandby, NodeDown}
@@ -115,6 +116,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	for state, isDown := range map[string]bool{"up": false, "down": true} {
 		send(gatewaysDescription, countMatches(status.Gateways, func(g health.Gateway) bool { return g.IsDown == isDown }), state)
+		send(edgesDescription, countMatches(status.Edges, func(e EdgeStatus) bool { return e.IsDown == isDown }), state)
 	}
 	for _, state := range health.ControllerStates {
 		hasState := func(controller health.Controller) bool { return controller.State == state }

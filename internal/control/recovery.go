@@ -37,7 +37,7 @@ func (t *term) finishRecovery() error {
 			next.reserveEpoch()
 		}
 		if next.documents.Policy == nil {
-			next.setPolicy(membership.Policy{Version: 1, Tokens: t.config.Genesis.Tokens}, t.config.ClusterKey)
+			next.setPolicy(membership.Policy{Version: 1, Tokens: t.config.Genesis.Tokens, Edges: t.config.Genesis.Edges}, t.config.ClusterKey)
 		}
 		t.finishRestrictions(next)
 		t.recordControllerSet(next)

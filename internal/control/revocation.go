@@ -48,6 +48,7 @@ func (s *snapshot) checkCredential(credential *identity.Credential) error {
 func (s *snapshot) queueRevocations(peers []identity.Peer, keys []committee.WriterKey, isForced bool) error {
 	for _, peer := range peers {
 		_, isMember := s.findMember(committee.NodeID(peer.ID))
+		_, isEdge := s.policy.Edges[peer.ID]
 		hasWriterKey := slices.ContainsFunc(keys, func(key committee.WriterKey) bool { return key.Gateway == peer.ID })
 		switch err := peer.Validate(); {
 		case err != nil:
@@ -58,7 +59,8 @@ func (s *snapshot) queueRevocations(peers []identity.Peer, keys []committee.Writ
 			if err := s.revokeAdmin(peer.ID, isForced); err != nil {
 				return err
 			}
-		case peer.Role == identity.RoleNode && !isMember, peer.Role == identity.RoleGateway && !hasWriterKey:
+		case peer.Role == identity.RoleNode && !isMember, peer.Role == identity.RoleGateway && !hasWriterKey,
+			peer.Role == identity.RoleEdge && !isEdge:
 			// Only a cluster that has skipped lost epochs can have issued a certificate to a name that it lacks.
 			if s.MinEpoch == 0 {
 				return newInvalidError("no %s is named %q", peer.Role, peer.ID)

@@ -111,6 +111,7 @@ func (t *term) buildStatus() Status {
 		status.WriterKeys = append(status.WriterKeys, WriterKeyStatus{ID: id, IsRetired: key.Retired, Gateway: key.Gateway})
 	}
 	t.addRotationStatus(&status, observed, cluster)
+	t.addEdgeStatus(&status)
 	return status
 }
 

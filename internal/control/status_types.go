@@ -65,6 +65,7 @@ type Status struct {
 
 	Nodes       []NodeStatus        `json:"nodes"`
 	Gateways    []health.Gateway    `json:"gateways"`
+	Edges       []EdgeStatus        `json:"edges"`
 	Controllers []health.Controller `json:"controllers"`
 	WriterKeys  []WriterKeyStatus   `json:"writer_keys"`
 }

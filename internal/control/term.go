@@ -66,6 +66,7 @@ type term struct {
 	// lostNodes holds the time until which a declaration of loss counts without being committed.
 	lostNodes map[committee.NodeID]time.Time
 	sessions  map[identity.Peer]*session
+	edges     map[string]*edgeSession
 	advice    *membership.Advice
 	// provisionalAdvice replaces advice until the state is recovered. It may be nil.
 	provisionalAdvice *membership.Advice

@@ -30,13 +30,13 @@ func readResources() (resources, error) {
 	return resources{memorysize.GetAvailable(), int(min(descriptorLimit.Cur, math.MaxInt32))}, err
 }
 
-// gatewayLimits are a gateway's settings with their defaults filled in.
+// gatewayLimits are the settings of a gateway or an edge with their defaults filled in.
 type gatewayLimits struct {
 	cacheSize, readMemorySize int64
 	connectionCount           int
 }
 
-func (c GatewayConfig) getLimits(available resources) (gatewayLimits, error) {
+func (c ServingConfig) getLimits(available resources) (gatewayLimits, error) {
 	maxConnectionCount := available.descriptorCount - min(available.descriptorCount/2, maxReservedDescriptors)
 	limits := gatewayLimits{
 		cacheSize:       getSize(c.CacheBytes, min(available.memorySize/8, maxDefaultCacheSize)),

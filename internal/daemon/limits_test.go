@@ -15,7 +15,7 @@ func TestDefaultLimitsFitTheMemoryAndTheDescriptors(t *testing.T) {
 		{32 << 30, 20000}:    {1 << 30, 512 << 20, 11808},
 		{32 << 30, 1024}:     {1 << 30, 512 << 20, 512},
 	} {
-		limits, err := GatewayConfig{}.getLimits(available)
+		limits, err := ServingConfig{}.getLimits(available)
 		require.NoError(t, err)
 		require.Equal(t, expected, limits)
 	}
@@ -23,11 +23,11 @@ func TestDefaultLimitsFitTheMemoryAndTheDescriptors(t *testing.T) {
 
 func TestConfiguredLimitsAreKeptOrRefused(t *testing.T) {
 	container := resources{512 << 20, 4096}
-	limits, err := GatewayConfig{CacheBytes: new(config.ByteCount), MaxConnections: 2000}.getLimits(container)
+	limits, err := ServingConfig{CacheBytes: new(config.ByteCount), MaxConnections: 2000}.getLimits(container)
 	require.NoError(t, err)
 	require.Equal(t, gatewayLimits{0, 64 << 20, 2000}, limits)
-	_, err = GatewayConfig{CacheBytes: new(config.ByteCount(1 << 30))}.getLimits(container)
+	_, err = ServingConfig{CacheBytes: new(config.ByteCount(1 << 30))}.getLimits(container)
 	require.ErrorContains(t, err, "--cache-bytes is 1073741824, but the machine or container has 536870912 bytes")
-	_, err = GatewayConfig{MaxConnections: 4000}.getLimits(container)
+	_, err = ServingConfig{MaxConnections: 4000}.getLimits(container)
 	require.ErrorContains(t, err, "4096 open files allows at most 2048")
 }

@@ -1,4 +1,4 @@
-// Package daemon wires one controller, node or gateway to the real disk, network and clock.
+// Package daemon wires one controller, node, gateway or edge to the real disk, network and clock.
 package daemon
 
 import (

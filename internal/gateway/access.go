@@ -9,7 +9,7 @@ import (
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
-var errNoPolicy = newUnavailableError("the gateway has not received the current tokens and blocklist")
+var errNoPolicy = newUnavailableError("the current tokens and blocklist have not been received")
 
 // Authorizer maps bearer tokens to rights. Its methods are called concurrently and must not block.
 type Authorizer interface {
@@ -65,9 +65,12 @@ func (g *Gateway) checkRight(r *http.Request, hasRight right) error {
 	return nil
 }
 
-// requireRight wraps next so that it runs only if checkRight passes.
+// requireRight wraps next so that it runs only if checkRight passes. An edge leaves both to a gateway.
 func (g *Gateway) requireRight(hasRight right, next handlerFunc) handlerFunc {
 	return func(w *responseWriter, r *http.Request) error {
+		if g.config.Upstream != nil && r.Header.Get("Authorization") != "" {
+			return g.trackUpload(g.forwardRequest)(w, r)
+		}
 		if err := g.checkRight(r, hasRight); err != nil {
 			return err
 		}

@@ -16,10 +16,13 @@ const (
 	requestIDRunes   = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ-_."
 )
 
-// identifyRequest returns the address of the client and the ID of the request. Only a trusted proxy may name either.
+// identifyRequest returns the address of the client and the ID of the request. Only an edge or a trusted proxy may
+// name either.
 func (g *Gateway) identifyRequest(r *http.Request) (address netip.Addr, requestID string) {
 	address = parseAddress(r.RemoteAddr)
-	if g.isTrustedProxy(address) {
+	if session := getForwardSession(r); session != nil {
+		address, requestID = session.head.Client, session.head.RequestID
+	} else if g.isTrustedProxy(address) {
 		requestID = r.Header.Get("X-Request-Id")
 		// Each proxy appends its own peer, so everything before the last untrusted address is the client's claim.
 		for _, text := range slices.Backward(strings.Split(strings.Join(r.Header["X-Forwarded-For"], ","), ",")) {

@@ -9,6 +9,8 @@ import (
 	"strconv"
 
 	"github.com/vanterra/gimbal/internal/gateway/admission"
+	"github.com/vanterra/gimbal/internal/gateway/edge"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
 	"github.com/vanterra/gimbal/internal/gateway/upload"
 	"github.com/vanterra/gimbal/internal/transport/presence"
@@ -68,6 +70,8 @@ func classifyError(r *http.Request, err error) *apiError {
 	switch {
 	case errors.Is(err, liveness.ErrNotFound), errors.Is(err, upload.ErrNotFound):
 		return errNotFound
+	case errors.Is(err, fetch.ErrBlocked):
+		return errBlocked
 	case errors.Is(err, upload.ErrBody) && errors.Is(err, os.ErrDeadlineExceeded):
 		return errBodyTimeout
 	case errors.Is(err, upload.ErrBody) && (r.ProtoMajor == 1 || r.Context().Err() == nil):
@@ -78,12 +82,19 @@ func classifyError(r *http.Request, err error) *apiError {
 		return errClientClosed
 	case errors.Is(err, upload.ErrSuperseded):
 		return &apiError{http.StatusServiceUnavailable, "superseded", err.Error()}
+	case errors.Is(err, edge.ErrNoGateway):
+		return newUnavailableError(edge.ErrNoGateway.Error())
 	case errors.Is(err, upload.ErrUnavailable):
 		return newUnavailableError(err.Error())
 	default:
 		// Reads are public, so they do not get the cause, which may name nodes.
 		return errNoProgress
 	}
+}
+
+func (g *Gateway) recordRefusal(response *apiError, logAttributes ...any) {
+	g.metrics.refusals.WithLabelValues(response.Code).Inc()
+	g.refusalLog.Do(func() { g.config.Logger.Warn("request refused", logAttributes...) })
 }
 
 func (g *Gateway) writeError(w *responseWriter, r *http.Request, err error) {
@@ -93,11 +104,7 @@ func (g *Gateway) writeError(w *responseWriter, r *http.Request, err error) {
 		w.Header().Set("WWW-Authenticate", `Bearer realm="gimbal"`)
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(maxRetryAfterSeconds)))
-		g.metrics.refusals.WithLabelValues(response.Code).Inc()
-		g.refusalLog.Do(func() {
-			g.config.Logger.Warn("request refused", "method", r.Method, "path", r.URL.Path, "error", err,
-				"request_id", w.requestID)
-		})
+		g.recordRefusal(response, "method", r.Method, "path", r.URL.Path, "error", err, "request_id", w.requestID)
 	}
 	w.writeJSON(g.getErrorStatus(r, response.status), response)
 }

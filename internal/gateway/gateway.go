@@ -1,4 +1,4 @@
-// Package gateway serves the HTTP API: reads of verified bytes, writes, certificates and health.
+// Package gateway serves the HTTP API, in a gateway or an edge: reads of verified bytes, writes, certificates and health.
 package gateway
 
 import (
@@ -16,9 +16,11 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/gateway/edge"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // Defaults and limits of Config.
@@ -33,8 +35,13 @@ const clientTimeout = time.Minute
 
 // Config holds the dependencies and limits of a Gateway.
 type Config struct {
+	// A gateway has a Downloader and an Uploader. An edge has an Upstream instead, which also sets Blocklist,
+	// CheckReadiness, Now and GetEarliestTime.
 	Downloader fetch.Downloader
 	Uploader   Uploader
+	Upstream   *edge.Upstream
+	// Agent holds the documents that a gateway passes on to edges. Only HandleEdgeCall needs it.
+	Agent *membership.Agent
 	// GetCommittee returns the current committee, or nil until there is one.
 	GetCommittee func() *committee.Committee
 	// CheckReadiness, unless nil, returns a further reason to fail /readyz.
@@ -46,7 +53,7 @@ type Config struct {
 	Authorizer    Authorizer
 	Blocklist     Blocklist         // may be nil
 	Copies        fetch.Source      // of whole copies; may be nil
-	Fill          *fetch.PeerConfig // may be nil; unused without a cache
+	Fill          *fetch.PeerConfig // may be nil; there are no fills without a cache
 	// ListServiceTokens and ListReferences serve the service token of S3. They may be nil if there is none.
 	ListServiceTokens func() map[blob.Hash]membership.Token
 	ListReferences    ReferenceLister
@@ -73,11 +80,13 @@ type Gateway struct {
 	config     Config
 	metrics    *metrics
 	mux        *http.ServeMux
+	origin     fetch.Origin
 	fetcher    *fetch.Fetcher
 	isDraining atomic.Bool
 	refusalLog rate.Sometimes
 	// uploadIDs maps the uploadIDHeader of each upload in progress to its request.
 	uploadIDs sync.Map
+	forwarded forwardedRequests
 	// isListing admits one page of references at a time, since each holds a partition's index in memory.
 	isListing atomic.Bool
 }
@@ -95,7 +104,12 @@ func New(config Config) *Gateway {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	g := &Gateway{config: config, metrics: newMetrics(config.Registerer), refusalLog: rate.Sometimes{Interval: time.Second}}
+	origin := fetch.NewNodeOrigin(config.Downloader)
+	if u := config.Upstream; u != nil {
+		origin, config.Blocklist, config.CheckReadiness, config.Now, config.GetEarliestTime = u, u, u.CheckReadiness, u.GetTime, u.GetEarliestTime
+	}
+	g := &Gateway{config: config, origin: origin, metrics: newMetrics(config.Registerer), refusalLog: rate.Sometimes{Interval: time.Second}}
+	g.forwarded.sessions = map[sessionKey]*forwardSession{}
 	var sources []fetch.Source
 	if config.Fill != nil && config.CacheBytes > 0 {
 		sources = append(sources, fetch.NewPeers(*config.Fill, config.Now))
@@ -104,7 +118,7 @@ func New(config Config) *Gateway {
 		sources = append(sources, config.Copies)
 	}
 	g.fetcher = fetch.New(fetch.Config{
-		Downloader: config.Downloader, Sources: sources, CacheBytes: config.CacheBytes, MemoryBytes: config.MemoryBytes,
+		Origin: origin, Sources: sources, CacheBytes: config.CacheBytes, MemoryBytes: config.MemoryBytes,
 		Now: config.Now, GetCoreTime: config.GetCoreTime, Registerer: config.Registerer,
 	})
 	g.mux = g.newMux()
@@ -121,6 +135,9 @@ func (g *Gateway) RefuseRequest(w http.ResponseWriter, r *http.Request) {
 
 // HandleFill is the rpc.Handler that serves other gateways.
 func (g *Gateway) HandleFill(ctx context.Context, call *rpc.Call) error {
+	if call.Method == wire.MethodFindUpload {
+		return g.serveFindUpload(call)
+	}
 	c := g.config.GetCommittee()
 	if c == nil {
 		return errNoCommittee

@@ -270,7 +270,9 @@ func newHarness(t testing.TB, config Config) *harness {
 }
 
 func (c *fakeCluster) startGateway(t testing.TB, config Config) *harness {
-	config.Uploader, config.Blocklist = c, c
+	if config.Uploader, config.Blocklist = c, c; config.Agent != nil {
+		config.Blocklist = config.Agent
+	}
 	link := &gatewayLink{fakeCluster: c}
 	config.Downloader = link
 	if config.Authorizer == nil {

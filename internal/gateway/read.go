@@ -27,6 +27,9 @@ const (
 
 // handleRead serves GET and HEAD of a blob.
 func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
+	if getForwardSession(r) != nil {
+		return errMethodNotAllowed // The response would be held in memory.
+	}
 	id, err := g.parseUnblockedID(r)
 	if err != nil {
 		return err
@@ -46,7 +49,7 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	hasBody := r.Method == http.MethodGet && status == 0
 	request := fetch.ReadRequest{
 		ID: id, Params: c.Params, Audience: token.Owner, Client: httpserver.GetClientKey(w.clientAddress),
-		ArrivalTime: w.startTime,
+		ArrivalTime: w.startTime, Authorization: r.Header.Get("Authorization"),
 		GetRanges: func(size int64) (ranges []fetch.Range) {
 			if hasBody {
 				ranges, _ = resolveRanges(specs, size)
@@ -88,12 +91,8 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	}
 
 	g.setCacheHeaders(w.Header(), result, entityTag)
-	outcome, counter := "HIT", g.metrics.cacheHits
-	if reader.Trace.IsMiss || g.config.CacheBytes == 0 {
-		outcome, counter = "MISS", g.metrics.cacheMisses
-	}
-	w.Header()["X-Cache"] = []string{outcome}
-	counter.Inc()
+	w.Header()["X-Cache"] = []string{g.countCacheOutcome(reader.Trace)}
+	w.Header()["Server-Timing"] = []string{g.formatServerTiming(time.Since(w.startTime), reader.Trace)}
 	if status == http.StatusNotModified {
 		w.WriteHeader(http.StatusNotModified)
 		return nil
@@ -123,6 +122,34 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		return nil
 	}
 	return writeBody(body, reader, ranges, delimiters)
+}
+
+// countCacheOutcome returns the value of X-Cache.
+func (g *Gateway) countCacheOutcome(trace fetch.Trace) string {
+	if trace.IsMiss || g.config.CacheBytes == 0 {
+		g.metrics.cacheMisses.Inc()
+		return "MISS"
+	}
+	g.metrics.cacheHits.Inc()
+	return "HIT"
+}
+
+// formatServerTiming divides the time until the status line among the tiers. The link to a tier counts for that tier.
+func (g *Gateway) formatServerTiming(total time.Duration, trace fetch.Trace) string {
+	names, durations := []string{"gateway", "nodes"}, []time.Duration{total - trace.Fetch, trace.Fetch}
+	if g.config.Upstream != nil {
+		names, durations = []string{"edge", "gateway", "nodes"}, []time.Duration{total - trace.Fetch, trace.Fetch - trace.NodeWait, trace.NodeWait}
+	}
+	text := make([]byte, 0, 64)
+	for index, duration := range durations {
+		if index > 0 && duration <= 0 {
+			continue
+		} else if index > 0 {
+			text = append(text, ", "...)
+		}
+		text = strconv.AppendFloat(append(append(text, names[index]...), ";dur="...), float64(duration.Microseconds())/1000, 'f', -1, 64)
+	}
+	return string(text)
 }
 
 // bodyWriter ends the response of a blob that is blocked meanwhile, or that needs a token that is revoked meanwhile.
@@ -176,7 +203,8 @@ func (g *Gateway) setCacheHeaders(header http.Header, result liveness.Result, en
 		header["Cache-Control"] = []string{webheader.PrivateCacheControl}
 		return
 	}
-	header["Cache-Control"] = []string{"public, " + webheader.FormatLifetimes(seconds, seconds) + ", immutable"}
+	// By default, Varnish serves a stale response for 10 s more.
+	header["Cache-Control"] = []string{"public, " + webheader.FormatLifetimes(seconds, seconds) + ", stale-while-revalidate=0, immutable"}
 	if result.ExpiresAt != blob.NoExpiry {
 		// nginx replays relative lifetimes, also after a 304, so it needs absolute ones. It serves a response
 		// until the end of the second in X-Accel-Expires, which overrides no-store.

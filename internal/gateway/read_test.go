@@ -29,7 +29,7 @@ func TestReadSendsHeadersAndContentAtEverySizeBoundary(t *testing.T) {
 			require.Zero(t, response.Body.Len())
 			for name, expected := range map[string]string{
 				"Content-Length": strconv.Itoa(size), "Accept-Ranges": "bytes", "ETag": `"` + b.id.String() + `"`,
-				"Cache-Control": "public, max-age=31536000, s-maxage=120, immutable", "X-Cache": "MISS",
+				"Cache-Control": "public, max-age=31536000, s-maxage=120, stale-while-revalidate=0, immutable", "X-Cache": "MISS",
 				"Content-Type": "application/octet-stream", "X-Content-Type-Options": "nosniff", "X-Expires-At": "",
 			} {
 				require.Equal(t, expected, response.Header().Get(name), name)
@@ -147,7 +147,7 @@ func TestFreshnessIsBoundedByExpiry(t *testing.T) {
 		path := h.sendAuthorized(http.MethodPut, "/v1/blobs?ttl=10s", []byte("text")).Header().Get("Location")
 		time.Sleep(2500 * time.Millisecond)
 		header := h.sendGet(path).Header()
-		require.Equal(t, "public, max-age=7, s-maxage=7, immutable", header.Get("Cache-Control"))
+		require.Equal(t, "public, max-age=7, s-maxage=7, stale-while-revalidate=0, immutable", header.Get("Cache-Control"))
 		require.Equal(t, "2000-01-01T00:00:10Z", header.Get("X-Expires-At"))
 		require.Equal(t, "Sat, 01 Jan 2000 00:00:09 GMT", header.Get("Expires"))
 		require.Equal(t, "@946684809", header.Get("X-Accel-Expires"))

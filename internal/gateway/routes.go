@@ -27,7 +27,8 @@ var commonHeaders = func() http.Header {
 	header := webheader.NewIsolationHeaders()
 	header.Set("Access-Control-Allow-Origin", "*")
 	header.Set("Access-Control-Expose-Headers", webheader.ExposedNames+
-		", X-Blob-Size, X-Cache, X-Expires-At, X-Request-Id, "+referenceStateHeader+", "+reservationHeader)
+		", Server-Timing, X-Blob-Size, X-Cache, X-Expires-At, X-Request-Id, "+referenceStateHeader+", "+reservationHeader)
+	header.Set("Timing-Allow-Origin", "*")
 	return header
 }()
 
@@ -136,14 +137,6 @@ func parseBlobID(r *http.Request) (blob.ID, error) {
 		return id, newMalformedError("%v", err)
 	}
 	return id, nil
-}
-
-func (g *Gateway) handleHealth(w *responseWriter, r *http.Request) error {
-	if err := g.checkProbedUpload(r); err != nil {
-		return err
-	}
-	w.writeJSON(http.StatusOK, map[string]string{"status": "ok"})
-	return nil
 }
 
 // committeeResponse carries the signed committee. The other fields repeat parts of it, unsigned.

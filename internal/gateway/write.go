@@ -79,7 +79,7 @@ func (g *Gateway) finishWrite(
 
 // recordWrite invalidates the cache for a record that has or may have taken effect, and adds it to the audit log.
 func (g *Gateway) recordWrite(w *responseWriter, r *http.Request, query writeQuery, record blob.Record, outcome string) {
-	g.fetcher.Invalidate(record.ID)
+	g.invalidateBlob(r, record.ID)
 	g.logRecord("audit", w, r, query.owner, record, outcome)
 }
 
@@ -241,7 +241,7 @@ func (g *Gateway) handleDelete(w *responseWriter, r *http.Request) error {
 	}
 	certificate, err := g.config.Uploader.Delete(r.Context(), query.Target)
 	if err != nil {
-		g.fetcher.Invalidate(query.ID) // A deletion that failed may still take effect.
+		g.invalidateBlob(r, query.ID) // A deletion that failed may still take effect.
 	} else {
 		g.fetcher.AddTombstone(certificate.Record)
 	}

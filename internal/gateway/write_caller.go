@@ -26,6 +26,9 @@ func setCallerChecks(target *upload.Target, r *http.Request) {
 		return
 	}
 	target.ConfirmCaller = func(ctx context.Context) error { return httpserver.ConfirmRequest(ctx, r) }
+	if session := getForwardSession(r); session != nil {
+		target.ConfirmCaller = session.confirmCaller
+	}
 	if values := r.Header.Values(reservationHeader); len(values) > 0 {
 		target.NamedReservationCount = strings.Count(strings.Join(values, ","), ",") // The first element is "none".
 		target.IsReservationNamed = func(reservation upload.Reservation) bool {

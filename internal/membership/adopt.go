@@ -97,6 +97,7 @@ func (a *Agent) adoptPolicy(signed []byte, persist persistFunc) error {
 		return err
 	}
 	a.policy.Store(&signedPolicy{next, signed})
+	close(*a.policyChanged.Swap(new(make(chan struct{}))))
 	if err := persist(policyFile, signed); err != nil {
 		return err
 	}

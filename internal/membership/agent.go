@@ -46,19 +46,25 @@ type Config struct {
 	Logger   *slog.Logger
 }
 
+// toleratesDiskErrors is true for the roles whose files fence nothing, and only let them start while the controllers are down.
+func (c Config) toleratesDiskErrors() bool {
+	return c.Self.Role == identity.RoleGateway || c.Self.Role == identity.RoleEdge
+}
+
 // Agent persists and publishes the documents that controllers sign. It is safe for concurrent use.
 type Agent struct {
-	config       Config
-	incarnation  uint64
-	fillAddress  atomic.Pointer[netip.AddrPort]
-	writerKeyID  atomic.Uint32
-	view         atomic.Pointer[View]
-	policy       atomic.Pointer[signedPolicy]
-	changed      atomic.Pointer[chan struct{}]
-	reportDue    chan struct{}
-	accusations  chan Accusation
-	probeReport  atomic.Pointer[reachability.Report]
-	getSlowNodes atomic.Pointer[func() []committee.NodeID]
+	config        Config
+	incarnation   uint64
+	fillAddress   atomic.Pointer[netip.AddrPort]
+	writerKeyID   atomic.Uint32
+	view          atomic.Pointer[View]
+	policy        atomic.Pointer[signedPolicy]
+	changed       atomic.Pointer[chan struct{}]
+	policyChanged atomic.Pointer[chan struct{}]
+	reportDue     chan struct{}
+	accusations   chan Accusation
+	probeReport   atomic.Pointer[reachability.Report]
+	getSlowNodes  atomic.Pointer[func() []committee.NodeID]
 	// isPolicyConfirmed and isPolicySearched are set by ConfirmPolicy and EndPolicySearch.
 	isPolicyConfirmed, isPolicySearched atomic.Bool
 	// contactTime is when a controller that has recovered its state last answered a poll, or nil.
@@ -87,7 +93,7 @@ type Agent struct {
 func NewAgent(config Config) (*Agent, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	err := durable.CreateDirectory(config.FS, config.Directory)
-	if err != nil && config.Self.Role != identity.RoleGateway {
+	if err != nil && !config.toleratesDiskErrors() {
 		return nil, fmt.Errorf("create the membership directory: %w", err)
 	}
 	a := &Agent{
@@ -99,6 +105,7 @@ func NewAgent(config Config) (*Agent, error) {
 	}
 	a.policy.Store(&signedPolicy{})
 	a.changed.Store(new(make(chan struct{})))
+	a.policyChanged.Store(new(make(chan struct{})))
 
 	stored, err := ReadDocuments(config.FS, config.Directory)
 	if err != nil {
@@ -141,6 +148,9 @@ func (a *Agent) GetView() *View {
 func (a *Agent) GetChangeSignal() <-chan struct{} {
 	return *a.changed.Load()
 }
+
+// GetPolicyChangeSignal returns a channel that is closed at the next change of the policy.
+func (a *Agent) GetPolicyChangeSignal() <-chan struct{} { return *a.policyChanged.Load() }
 
 // WaitForEpoch returns once the view has the committee of epoch or a later one, or ctx ends.
 func (a *Agent) WaitForEpoch(ctx context.Context, epoch uint64) {
@@ -254,8 +264,7 @@ func (a *Agent) writeFile(name string, content []byte) error {
 	if errors.Is(err, fs.ErrNotExist) && durable.CreateDirectory(a.config.FS, a.config.Directory) == nil {
 		err = a.writeWithReserve(name, content)
 	}
-	if err != nil && a.config.Self.Role == identity.RoleGateway {
-		// A gateway's files fence nothing: they only let it start while the controllers are down.
+	if err != nil && a.config.toleratesDiskErrors() {
 		a.config.Logger.Warn("cannot persist a membership file; using it from memory", "file", name, "error", err)
 	} else if err != nil {
 		return fmt.Errorf("persist the %s: %w", name, err)

@@ -24,6 +24,8 @@ type Policy struct {
 	Blocklist map[blob.ID]bool `cbor:"2,keyasint,omitempty"`
 	// Tokens are keyed by HashToken. The secrets are stored nowhere.
 	Tokens map[blob.Hash]Token `cbor:"3,keyasint,omitempty"`
+	// Edges holds the enrolled edges by ID, from format 3 on.
+	Edges map[string]Edge `cbor:"35,keyasint,omitempty"`
 	// Controllers is zero until the controllers have moved.
 	Controllers ControllerSet `cbor:"10,keyasint,omitzero"`
 	// Admins is a copy of the list in the checkpoint. A leader of format 2 drops it, and its successor restores it.

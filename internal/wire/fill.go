@@ -6,6 +6,9 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
+// MethodFindUpload succeeds if the gateway is processing the upload whose X-Upload-Id is the header. The reply has no part.
+const MethodFindUpload uint8 = 89
+
 // FillRequest asks another gateway for decoded stripes. The reply is an empty part at once, then a FillPart
 // with the record, then one for each stripe that exists, in order, with the content as its payload. The
 // parts are void unless the call succeeds. The zero request is a probe, whose reply has no part.

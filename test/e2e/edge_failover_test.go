@@ -78,7 +78,7 @@ func TestEdgeWaitsForAStreamThatPauses(t *testing.T) {
 			response = e.sendGet(t, "/v1/blobs/"+large.getID(), headers...)
 		}
 		require.True(t, bytes.Equal(large.getContent(), response.requireStatus(t, http.StatusOK).body))
-		require.Equal(t, []string{"public, max-age=31536000, s-maxage=120, immutable"}, response.header.Values("Cache-Control"))
+		require.Equal(t, []string{"public, max-age=31536000, s-maxage=120, stale-while-revalidate=0, immutable"}, response.header.Values("Cache-Control"))
 	}
 }
 

@@ -166,6 +166,7 @@ func killProcess(t *testing.T, process processInfo) {
 type localCluster struct {
 	Token       string        `json:"token"`
 	Gateways    []processInfo `json:"gateways"`
+	Edges       []processInfo `json:"edges"`
 	Controllers []processInfo `json:"controllers"`
 	Nodes       []processInfo `json:"nodes"`
 

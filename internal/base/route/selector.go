@@ -13,6 +13,8 @@ const (
 	// A gateway is slow if its latency exceeds latencyMargin plus latencyFactor times that of its substitute.
 	latencyMargin, latencyFactor = 5 * time.Millisecond, 3
 	latencyWeight                = 1.0 / 8
+	// A slow gateway returns with returnLatencyShare of that limit, so one or two slow samples suspend it again.
+	returnLatencyShare = 0.9
 	// Each request earns hedgeShare of a hedge, and at most maxHedgeCount are saved.
 	hedgeShare, maxHedgeCount = 0.05, 10
 )
@@ -108,9 +110,9 @@ func (s *Selector) SelectGateway(key Key, gateways, excluded []*Gateway) (index 
 	}
 	if substitute.index >= 0 && substitute.state == StateHealthy {
 		owner, other := gateways[best.index], gateways[substitute.index]
-		if other.logLatency != 0 && owner.getLatency() > latencyMargin+latencyFactor*other.getLatency() {
+		if limit := latencyMargin + latencyFactor*other.getLatency(); other.logLatency != 0 && owner.getLatency() > limit {
 			owner.suspend(now)
-			owner.logLatency, best = other.logLatency, substitute // It returns without the samples that suspended it.
+			owner.logLatency, best = math.Log(float64(limit)*returnLatencyShare), substitute
 		}
 	}
 	return best.index, best.state
@@ -174,6 +176,16 @@ func (s *Selector) SuspendGateway(gateway *Gateway) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	gateway.suspend(time.Now())
+}
+
+// SuspendGatewayFor is SuspendGateway for at least duration.
+func (s *Selector) SuspendGatewayFor(gateway *Gateway, duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	if gateway.suspend(now); gateway.returnTime.Sub(now) < duration {
+		gateway.returnTime = now.Add(duration)
+	}
 }
 
 // SetBaseState sets the lowest state of gateway until the next call.

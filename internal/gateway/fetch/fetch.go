@@ -62,6 +62,7 @@ type fetch struct {
 	result      cache.Result
 	resultEntry *cache.Entry
 	sourceName  string
+	nodeWait    time.Duration // the goroutine of the fetch sets it before its end
 }
 
 // createFetch starts a fetch that has no subscription yet. The caller holds the shard's mutex.
@@ -75,6 +76,11 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 		ID: r.request.ID, Audience: r.request.Audience, FirstStripe: run.first, StripeCount: run.count,
 		Class: rpc.ClassRead, Deadline: r.getDeadline(now), Deletions: &s.deletions,
 	}}
+	f.request.IsRouted, f.request.ChangeTime, f.request.NodeWait = r.isForEdge, r.minCheckTime, &f.nodeWait
+	f.request.Authorization, f.request.Client, f.request.IsStarted = r.request.Authorization, f.client, isStarted
+	if changeTime := s.getChangeTime(r.request.ID).Load(); changeTime != 0 {
+		f.request.ChangeTime = wait.GetLaterTime(r.minCheckTime, s.creationTime.Add(time.Duration(changeTime)))
+	}
 	if run.count > 0 {
 		f.request.Record, f.request.MayShrink = r.record, r.mayStream && r.record == nil
 	}
@@ -83,7 +89,7 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 		IsStarted: isStarted, IsStream: run.count > 0 && r.isPaced(), Deadline: f.request.Deadline.Add(-minFetchTime),
 	}
 	switch {
-	case f.ticket.IsStream && s.config.Downloader.IsLinkLimited():
+	case f.ticket.IsStream && s.config.Origin.IsLinkLimited():
 		f.request.Class, f.ticket.Deadline = rpc.ClassStream, now // No window would shorten its wait behind other reads.
 	case f.ticket.IsStream:
 		f.request.Class, f.ticket.Deadline = rpc.ClassStream, now.Add(maxStreamWait)
@@ -96,7 +102,7 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 	if err := s.limiter.Enqueue(&f.ticket); err != nil {
 		return nil, err
 	}
-	if run.count > 0 && !r.isForPeer && !s.deletions.HasBlob(r.request.ID) {
+	if run.count > 0 && (!r.isForPeer || r.isForEdge) && !s.deletions.HasBlob(r.request.ID) {
 		f.attempt = s.selectAttempt(f.request)
 	}
 	f.hasRecord, f.done, f.stripes = make(chan struct{}), make(chan struct{}), make([]*cache.Entry, run.count)
@@ -136,9 +142,9 @@ func (f *fetch) runRequest() {
 	switch {
 	case f.attempt != nil && f.runAttempt(ctx, request):
 	case f.isInline:
-		go f.fetchFromNodes(ctx, request)
+		go f.fetchFromOrigin(ctx, request)
 	default:
-		f.fetchFromNodes(ctx, request)
+		f.fetchFromOrigin(ctx, request)
 	}
 }
 
@@ -150,7 +156,7 @@ func (f *fetch) completeRequest(request Request, result cache.Result, sourceName
 	case err == nil && request.Record == nil: // A record that the request supplied may have been extended since.
 		f.resultEntry = s.cache.AddResult(f.request.Audience, result)
 	}
-	s.limiter.Finish(&f.ticket, err == nil, s.config.Downloader.GetQueueDelay())
+	s.limiter.Finish(&f.ticket, err == nil, s.config.Origin.GetQueueDelay())
 	f.finish(result, sourceName, err)
 }
 

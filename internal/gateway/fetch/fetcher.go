@@ -1,8 +1,9 @@
 // Package fetch supplies the verified content of a response.
 //
 // A Reader takes each stripe from memory, from a fetch that is under way, or from a new fetch (reader.go, table.go),
-// and requests further ones at the pace of its client (stream.go). A fetch waits for admission and then asks the nodes,
-// or a Source that is hedged against them (fetch.go, source.go). Other gateways are such a source (peer*.go).
+// and requests further ones at the pace of its client (stream.go). A fetch waits for admission and then asks the Origin,
+// or a Source that is hedged against it (fetch.go, source.go). Other gateways are such a source (peer*.go). A gateway is
+// in turn the Origin of the edges (edge_server.go).
 package fetch
 
 import (
@@ -20,7 +21,6 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/admission"
 	"github.com/vanterra/gimbal/internal/gateway/cache"
-	"github.com/vanterra/gimbal/internal/gateway/download"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
 )
 
@@ -55,20 +55,10 @@ const (
 // ErrTimeout means that a read was admitted and then made no progress until its deadline.
 var ErrTimeout = errors.New("the read made no progress until its deadline")
 
-// Downloader reads from the nodes. *download.Downloader implements it.
-type Downloader interface {
-	Fetch(ctx context.Context, request download.Request, sink download.Sink) (liveness.Result, error)
-	GetQueueDelay() time.Duration
-	IsLinkLimited() bool
-	GetSilence() time.Duration
-	IsOutageConfirmed(id blob.ID) bool
-	HasLeaderContact() bool
-}
-
 // Config holds the dependencies and limits of a Fetcher.
 type Config struct {
-	Downloader Downloader
-	// Sources are tried in order. The first that offers an attempt is hedged against the Downloader.
+	Origin Origin
+	// Sources are tried in order. The first that offers an attempt is hedged against the Origin.
 	Sources []Source
 	// CacheBytes is the capacity of the cache, and MemoryBytes limits the content that reads hold outside it.
 	CacheBytes, MemoryBytes int64

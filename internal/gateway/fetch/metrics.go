@@ -28,7 +28,7 @@ func newMetrics(registerer prometheus.Registerer, s *Fetcher) *metrics {
 	addGauge("active_clients", "Client addresses with a fetch or a slow response.",
 		func() int64 { return int64(s.limiter.GetState().ClientCount) })
 	return &metrics{
-		fetches:          newCounter("fetches", "Fetches sent to the nodes."),
+		fetches:          newCounter("fetches", "Fetches sent to the nodes or, by an edge, to the gateways."),
 		fills:            newCounter("fills", "Fetches that another gateway or a whole copy served."),
 		failedFills:      newCounter("failed_fills", "Fills that failed or fell behind, so that the nodes were asked too."),
 		joins:            newCounter("joins", "Times that a read joined another read's fetch."),

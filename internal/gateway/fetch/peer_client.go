@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/base/bufferpool"
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/cache"
@@ -25,16 +24,14 @@ var errFillDeclined = errors.New("the peer declined the fill")
 type fill struct {
 	peer     *peer
 	request  Request
-	sink     download.Sink
 	sendTime time.Time
 	parts    chan rpc.Part // closed after err is set
 	err      error
 
 	// These fields belong to the goroutine of Fetch.
 	result         cache.Result
-	neededCount    int
-	verifier       *blob.StripeVerifier // from the last proof in the reply
-	peerWait       time.Duration        // for the nodes
+	decoder        FillDecoder
+	peerWait       time.Duration // for the nodes
 	isAcknowledged bool
 }
 
@@ -58,7 +55,8 @@ func (p *peer) GetName() string { return "peer" }
 
 // Fetch implements Attempt.
 func (p *peer) Fetch(ctx context.Context, request Request, sink download.Sink) (cache.Result, error) {
-	f := &fill{peer: p, request: request, sink: sink, sendTime: time.Now()}
+	f := &fill{peer: p, request: request, sendTime: time.Now()}
+	f.decoder = FillDecoder{Request: request.Request, Params: request.Params, Sink: sink}
 	f.parts = make(chan rpc.Part, 2+request.StripeCount)
 	p.silenceTime.CompareAndSwap(nil, &f.sendTime)
 	call := p.config.Endpoint.Start(p.target, rpc.Request{
@@ -72,7 +70,7 @@ func (p *peer) Fetch(ctx context.Context, request Request, sink download.Sink) (
 	err := f.receiveParts(ctx)
 	if err == nil {
 		// The time per stripe counts, so that a large fill says no more about the peer than a small one.
-		p.addSample(max(time.Since(f.sendTime)-f.peerWait, 0) / time.Duration(max(f.neededCount, 1)))
+		p.addSample(max(time.Since(f.sendTime)-f.peerWait, 0) / time.Duration(max(f.decoder.NeededCount, 1)))
 		p.stall.Store(nil)
 	} else if ctx.Err() == nil && !errors.Is(err, errFillDeclined) {
 		if p.addSample(maxOverheadSample); f.isAcknowledged {
@@ -116,7 +114,7 @@ func (f *fill) receiveParts(ctx context.Context) error {
 			ticker.Reset(min(timeout, max(remainingTime, time.Millisecond)))
 		case part, isOpen := <-f.parts:
 			if !isOpen {
-				if f.err == nil && partIndex < 2+f.neededCount {
+				if f.err == nil && partIndex < 2+f.decoder.NeededCount {
 					return fmt.Errorf("the reply ended after %d parts", partIndex)
 				}
 				return f.err
@@ -146,7 +144,7 @@ func (f *fill) acceptPart(partIndex int, part rpc.Part) error {
 	case partIndex == 1:
 		return f.acceptRecord(header.Record, header.Age)
 	default:
-		return f.acceptStripe(partIndex-2, header.Proof, part.Payload)
+		return f.decoder.AcceptStripe(header.Proof, part.Payload)
 	}
 }
 
@@ -159,35 +157,8 @@ func (f *fill) acceptRecord(record *blob.Record, age time.Duration) error {
 		age < 0 || age >= MaxResultAge {
 		return fmt.Errorf("%w: the record of blob %s, checked %s ago, allows no read", errFillDeclined, record.ID, age)
 	}
-	if known := f.request.Record; known == nil || *known != *record {
-		if err := f.peer.config.GetView().Committee.VerifyRecord(*record); err != nil {
-			return err
-		}
-	}
 	f.result = cache.Result{
 		Result: liveness.Result{Record: *record, ExpiresAt: record.ExpiresAt}, CheckTime: f.sendTime.Add(-age),
 	}
-	f.neededCount = f.sink.OnRecord(*record)
-	return nil
-}
-
-func (f *fill) acceptStripe(offset int, proof *blob.RangeProof, content []byte) (err error) {
-	layout := blob.Layout{Params: f.request.Params, Size: f.result.Record.Size}
-	switch {
-	case offset >= layout.ClampStripeCount(f.request.FirstStripe, f.request.StripeCount):
-		return fmt.Errorf("the reply has more than %d stripes", offset)
-	case proof != nil:
-		f.verifier, err = blob.VerifyProof(f.request.ID, layout, proof.FirstStripe, proof.StripeCount, proof.Hashes)
-		if err != nil {
-			return err
-		}
-	case f.verifier == nil:
-		return errors.New("the first stripe of the reply has no proof")
-	}
-	index := f.request.FirstStripe + offset
-	if err := f.verifier.Verify(index, content); err != nil {
-		return err
-	}
-	f.sink.OnStripe(index, append(bufferpool.Get(len(content))[:0], content...), f.verifier.GetProof())
-	return nil
+	return f.decoder.AcceptRecord(record, f.peer.config.GetView().Committee)
 }

@@ -25,7 +25,7 @@ const maxNodeSilence = FirstByteTimeout * 3 / 8
 func (s *Fetcher) cancelOnNodeSilence(ctx context.Context, cancel context.CancelFunc) {
 	defer cancel()
 	for silence := time.Duration(0); silence < maxNodeSilence && wait.Sleep(ctx, maxNodeSilence-silence); {
-		silence = s.config.Downloader.GetSilence()
+		silence = s.config.Origin.GetSilence()
 	}
 }
 
@@ -43,12 +43,11 @@ func (s *Fetcher) ServeFill(ctx context.Context, call *rpc.Call, params blob.Par
 	defer cancel()
 	r := s.NewReader(ctx, ReadRequest{ID: request.ID, Params: params, ArrivalTime: time.Now()})
 	defer r.Close()
-	switch {
-	case request.FirstStripe < 0 || request.FirstStripe > blob.MaxSize/params.StripeSize ||
-		request.StripeCount < 1 || request.StripeCount > r.getMaxFetchCount():
-		return fmt.Errorf("invalid range of %d stripes from stripe %d, expected 1 to %d stripes",
-			request.StripeCount, request.FirstStripe, r.getMaxFetchCount())
-	case !s.limiter.Memory.HasRoom(admission.UseNewStream, 0):
+	run := stripeRun{request.FirstStripe, request.StripeCount}
+	if err := r.checkFillRun(run, 1); err != nil {
+		return err
+	}
+	if !s.limiter.Memory.HasRoom(admission.UseNewStream, 0) {
 		return admission.ErrOverloaded
 	}
 	// The other gateway has admitted the read, and sets its deadline.
@@ -58,27 +57,30 @@ func (s *Fetcher) ServeFill(ctx context.Context, call *rpc.Call, params blob.Par
 	if !r.isStreamed {
 		go s.cancelOnNodeSilence(ctx, cancel)
 	}
-	err := r.sendFill(call, stripeRun{request.FirstStripe, request.StripeCount})
+	err := r.sendFill(call, run)
 	if errors.Is(err, liveness.ErrNotFound) || errors.Is(err, errNotApplicable) {
 		return call.Send(codec.Marshal(wire.FillPart{IsDeclined: true}))
 	}
 	return err
 }
 
+func (r *Reader) checkFillRun(run stripeRun, minCount int) error {
+	if run.first < 0 || run.first > blob.MaxSize/r.request.Params.StripeSize || run.count < minCount || run.count > r.getMaxFetchCount() {
+		return fmt.Errorf("invalid range of %d stripes from stripe %d, expected %d to %d stripes",
+			run.count, run.first, minCount, r.getMaxFetchCount())
+	}
+	return nil
+}
+
 func (r *Reader) sendFill(call *rpc.Call, run stripeRun) error {
 	if err := call.Send(nil); err != nil {
 		return err
 	}
-	var waitTime time.Duration
-	measureWait := func(waitForNodes func() error) error {
-		startTime := time.Now()
-		defer func() { waitTime += time.Since(startTime) }()
-		return waitForNodes()
-	}
-	if err := measureWait(func() error { return r.obtainRecord(run) }); err != nil {
+	startTime := time.Now()
+	if err := r.obtainRecord(run); err != nil {
 		return err
 	}
-	checkTime := r.result.CheckTime
+	waitTime, checkTime := time.Since(startTime), r.result.CheckTime
 	if checkTime.IsZero() {
 		checkTime = r.findFirstFetch().fetch.getStartTime()
 	}
@@ -86,24 +88,42 @@ func (r *Reader) sendFill(call *rpc.Call, run stripeRun) error {
 	if err := call.Send(codec.Marshal(recordPart)); err != nil {
 		return err
 	}
+	if err := r.requestFillStripes(run); err != nil {
+		return err
+	}
+	if err := r.sendStripes(call, waitTime); err != nil {
+		return err
+	}
+	if err := r.waitForStripes(); err != nil || r.result.ExpiresAt >= r.record.ExpiresAt {
+		return err
+	}
+	return errNotApplicable // The record that was sent allows more than the result.
+}
+
+// requestFillStripes follows obtainRecord. It requests the stripes of run that exist, or only the first of a stream.
+func (r *Reader) requestFillStripes(run stripeRun) error {
 	run.count = r.getLayout(r.record.Size).ClampStripeCount(run.first, run.count)
 	if r.mayStream && r.record.Size > MaxBufferedSize {
 		run.count = min(run.count, 1)
 	}
 	r.runs = []stripeRun{run}
-	if err := r.requestStripes(allStripes); err != nil {
-		return err
-	}
+	return r.requestStripes(allStripes)
+}
+
+// sendStripes sends each stripe of requestFillStripes when it arrives. waitTime is the wait for the nodes so far.
+func (r *Reader) sendStripes(call *rpc.Call, waitTime time.Duration) error {
 	var sentProof *blob.RangeProof
 	for _, h := range r.handles {
-		for index := h.first; index < min(h.getEnd(), run.getEnd()); index++ {
+		for index := h.first; index < min(h.getEnd(), r.runs[0].getEnd()); index++ {
 			stripe := h.stripe
 			for stripe == nil {
 				var added <-chan struct{}
 				if stripe, added = h.fetch.getStripe(index); stripe == nil {
-					if err := measureWait(func() error { return r.waitForFetch(h, added) }); err != nil || !wait.IsClosed(added) {
+					startTime := time.Now()
+					if err := r.waitForFetch(h, added); err != nil || !wait.IsClosed(added) {
 						return cmp.Or(err, errForgedSize) // Without err, the fetch had a record with a smaller size.
 					}
+					waitTime += time.Since(startTime)
 				}
 			}
 			header := wire.FillPart{Wait: waitTime}
@@ -113,10 +133,8 @@ func (r *Reader) sendFill(call *rpc.Call, run stripeRun) error {
 			if err := call.Send(codec.Marshal(header), stripe.Data); err != nil {
 				return err
 			}
+			r.Trace.FilledBytes += int64(len(stripe.Data))
 		}
 	}
-	if err := r.waitForStripes(); err != nil || r.result.ExpiresAt >= r.record.ExpiresAt {
-		return err
-	}
-	return errNotApplicable // The record that was sent allows more than the result.
+	return nil
 }

@@ -116,7 +116,7 @@ func (p *Peers) SelectAttempt(request Request, nodeTime time.Duration) Attempt {
 		}
 	})
 	// A peer may still hold a result that this gateway's own write has replaced.
-	if !p.config.IsLinkLimited() || time.Since(request.ChangeTime) < MaxResultAge {
+	if request.IsRouted || !p.config.IsLinkLimited() || time.Since(request.ChangeTime) < MaxResultAge {
 		return nil
 	}
 	owner := table.findOwner(request.ID, request.FirstStripe)

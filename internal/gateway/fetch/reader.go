@@ -36,9 +36,11 @@ type ReadRequest struct {
 	ID     blob.ID
 	Params blob.Params
 	// Audience is the owner of the reader's token, or empty for the public.
-	Audience    string
-	Client      netip.Addr
-	ArrivalTime time.Time
+	Audience string
+	// Authorization is the header that proves Audience to a gateway, for the read of an edge.
+	Authorization string
+	Client        netip.Addr
+	ArrivalTime   time.Time
 	// Expected is empty, or the content of the response if the blob is large enough. It is requested with the record.
 	Expected Range
 	// GetRanges returns the content of the response for a blob of the given size.
@@ -59,6 +61,10 @@ type Trace struct {
 	IsMiss            bool
 	Admission, Record time.Duration
 	SourceName        string
+	// Fetch is the longest wait for an admitted fetch before the response, and NodeWait the longest Request.NodeWait.
+	Fetch, NodeWait time.Duration
+	// FilledBytes is the content that was sent to another gateway or an edge.
+	FilledBytes int64
 }
 
 // Reader supplies the content of one response: Open, WriteRange for each range, and Close.
@@ -79,7 +85,11 @@ type Reader struct {
 	// peerStartTime is zero, or the rank at the nodes that another gateway has given to its fill.
 	peerStartTime time.Time
 
-	isForPeer  bool // the read is another gateway's
+	// minCheckTime is zero, or the earliest start of a check whose result an edge accepts.
+	minCheckTime time.Time
+
+	isForPeer  bool // the read is another gateway's or an edge's
+	isForEdge  bool
 	mayStream  bool // it is a stream if the blob is above MaxBufferedSize
 	isStreamed bool
 	isStarted  bool // it has been admitted
@@ -242,7 +252,7 @@ func (r *Reader) findResult() (result *cache.Result, isValid bool) {
 	s := r.fetcher
 	for _, audience := range slices.Compact([]string{"", r.request.Audience}) {
 		if found := s.cache.GetResult(r.request.ID, audience); found != nil {
-			if result = found; s.isValid(result) {
+			if result = found; s.isValid(result) && !result.CheckTime.Before(r.minCheckTime) {
 				if wait.GetAge(result.CheckTime) >= RevalidationAge {
 					r.startRevalidation()
 				}
@@ -375,6 +385,9 @@ func (r *Reader) waitForFetch(held handle, event <-chan struct{}) error {
 	}
 	for waitTime := time.Now(); !wait.IsClosed(event) && !wait.IsClosed(f.done); {
 		remaining := time.Until(r.getDeadline(waitTime))
+		if r.isForEdge {
+			remaining += LingerDuration // The edge cancels its call, unless it keeps the fetch for a retry.
+		}
 		if remaining <= 0 {
 			startTime := f.getStartTime()
 			if startTime.IsZero() || startTime.Sub(r.request.ArrivalTime) > admission.TargetDelay || !r.isOpen && r.hasStripe() {
@@ -389,6 +402,10 @@ func (r *Reader) waitForFetch(held handle, event <-chan struct{}) error {
 			return r.ctx.Err()
 		case <-time.After(remaining):
 		}
+	}
+	if !r.isOpen && wait.IsClosed(f.done) {
+		r.Trace.Fetch = max(r.Trace.Fetch, f.creationTime.Add(f.duration).Sub(wait.GetLaterTime(f.startTime, r.request.ArrivalTime)))
+		r.Trace.NodeWait = min(max(r.Trace.NodeWait, f.nodeWait), r.Trace.Fetch)
 	}
 	switch {
 	case !wait.IsClosed(f.done) || f.err == nil && (r.isOpen || r.Trace.SourceName != ""):

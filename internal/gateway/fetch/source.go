@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/ewma"
@@ -12,8 +13,6 @@ import (
 )
 
 const (
-	// nodesName is the source name of the slivers.
-	nodesName = "nodes"
 	// An attempt fails when its holder has been silent for timeoutNodeTimes mean fetches from the nodes.
 	timeoutNodeTimes  = 3
 	minSilenceTimeout = 10 * time.Millisecond
@@ -29,6 +28,14 @@ type Request struct {
 	Params blob.Params
 	// MayShrink means that only the first stripe is needed if the blob is above MaxBufferedSize.
 	MayShrink bool
+	// IsRouted means that an edge has chosen this gateway, so no other is asked.
+	IsRouted bool
+	// Authorization, Client and IsStarted let another tier authorize and admit the fetch. Client shares its capacity.
+	Authorization string
+	Client        netip.Addr
+	IsStarted     bool
+	// NodeWait, unless nil, is where an Origin behind other tiers stores their wait for the nodes.
+	NodeWait *time.Duration
 	// ChangeTime is when this gateway may last have written the blob, or zero. A result must be from a later check.
 	ChangeTime time.Time
 	// NodeDelay is how much longer than usual the fetches from the nodes take at present.
@@ -56,9 +63,6 @@ type Attempt interface {
 }
 
 func (s *Fetcher) selectAttempt(request Request) Attempt {
-	if changeTime := s.getChangeTime(request.ID).Load(); changeTime != 0 {
-		request.ChangeTime = s.creationTime.Add(time.Duration(changeTime))
-	}
 	request.NodeDelay = s.nodeTime.GetMean() - s.usualNodeTime.GetMean()*4/3 // The third is the mean's noise.
 	for _, source := range s.config.Sources {
 		if attempt := source.SelectAttempt(request, s.nodeTime.GetMean()); attempt != nil {
@@ -92,14 +96,14 @@ func (f *fetch) runAttempt(ctx context.Context, request Request) bool {
 	return true
 }
 
-func (f *fetch) fetchFromNodes(ctx context.Context, request Request) {
+func (f *fetch) fetchFromOrigin(ctx context.Context, request Request) {
 	s, startTime := f.fetcher, time.Now()
 	s.metrics.fetches.Inc()
-	result, err := s.config.Downloader.Fetch(ctx, request.Request, sink{fetch: f})
+	result, err := s.config.Origin.Fetch(ctx, request, sink{fetch: f})
 	if err == nil && request.Class == rpc.ClassRead && request.StripeCount > 0 {
 		s.addNodeTime(min(time.Since(startTime), FirstByteTimeout))
 	}
-	f.completeRequest(request, cache.Result{Result: result, CheckTime: startTime}, nodesName, err)
+	f.completeRequest(request, result, s.config.Origin.GetName(), err)
 }
 
 func (s *Fetcher) addNodeTime(sample time.Duration) {

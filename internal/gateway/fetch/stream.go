@@ -229,7 +229,7 @@ func (r *Reader) renewResult() error {
 // fetchRenewal tries for StreamTimeout. A buffered response tries for longer if a leader may yet confirm an outage.
 func (r *Reader) fetchRenewal() error {
 	err := r.retryRenewal(StreamTimeout)
-	if isRenewalDecided(err) || r.isStreamed || !r.fetcher.config.Downloader.HasLeaderContact() {
+	if isRenewalDecided(err) || r.isStreamed || !r.fetcher.config.Origin.HasLeaderContact() {
 		return err
 	}
 	return r.retryRenewal(outageConfirmationTimeout - StreamTimeout)
@@ -263,7 +263,7 @@ func (r *Reader) retryRenewal(timeout time.Duration) error {
 func (r *Reader) mayContinueUndecided() bool {
 	s := r.fetcher
 	return !r.isStreamed && !r.result.IsExpired(s.config.Now()) && !s.deletions.HasBlob(r.request.ID) &&
-		s.config.Downloader.IsOutageConfirmed(r.request.ID)
+		s.config.Origin.IsOutageConfirmed(r.request.ID)
 }
 
 // getReadAheadCount counts the next stripe, and those that the client will accept within ReadAheadTime.

@@ -23,6 +23,9 @@ type Conn struct {
 	*tcp.Conn
 	set       *connectionSet
 	isRefused bool
+	// clientAddress is from a PROXY header, or nil. unread is the input that was read together with that.
+	clientAddress *net.TCPAddr
+	unread        []byte
 	// confirmPeer is set once net/http serves the connection.
 	confirmPeer  func(context.Context) error
 	limitedInput *inputLimitedConn // nil without HTTP/2
@@ -63,6 +66,13 @@ func (c *Conn) Read(data []byte) (int, error) {
 	c.releaseHandshakeSlot()
 	if state := c.http2.Load(); state != nil && state.isLingering.Load() {
 		return 0, net.ErrClosed
+	}
+	if len(c.unread) > 0 {
+		count := copy(data, c.unread)
+		if c.unread = c.unread[count:]; len(c.unread) == 0 {
+			c.unread = nil
+		}
+		return count, nil
 	}
 	return c.Conn.Read(data)
 }

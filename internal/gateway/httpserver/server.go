@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -25,7 +26,7 @@ import (
 const (
 	// headerTimeout limits the TLS handshake, and then the header of a request.
 	headerTimeout = 10 * time.Second
-	// idleTimeout exceeds the edge's keep-alive timeout, so that the edge closes a connection first.
+	// idleTimeout exceeds a proxy's usual keep-alive timeout, so that the proxy closes a connection first.
 	idleTimeout    = 2 * time.Minute
 	maxHeaderBytes = 32 << 10
 	// writeTimeout limits a write for which the handler has set no deadline.
@@ -44,6 +45,8 @@ type Config struct {
 	// RefusalHandler answers the requests of the connections that arrive when nearly MaxConnections are open.
 	RefusalHandler http.Handler
 	MaxConnections int
+	// TrustedProxies may start a connection with a header of the PROXY protocol.
+	TrustedProxies []netip.Prefix
 	// GetCertificate, unless nil, enables HTTPS with HTTP/2.
 	GetCertificate func(*tls.ClientHelloInfo) (*tls.Certificate, error)
 	Logger         *slog.Logger
@@ -151,6 +154,11 @@ func (s *Server) Serve() {
 func (s *Server) serveConnection(c *Conn) {
 	c.SetMaxUnsentSize(maxUnsentSize)
 	c.ReserveSendBuffer(2 * maxUnsentSize) // So that a response can pass on a whole stripe, beside the data in flight.
+	if err := s.acceptProxyHeader(c); err != nil {
+		s.config.Logger.Debug("invalid PROXY header", "proxy", c.RemoteAddr(), "error", err)
+		c.Close()
+		return
+	}
 	stream := net.Conn(c)
 	if s.tlsConfig != nil {
 		secure, isEstablished := s.performHandshake(c)

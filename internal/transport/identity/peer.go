@@ -17,9 +17,10 @@ const (
 	RoleNode
 	RoleGateway
 	RoleAdmin
+	RoleEdge
 )
 
-var roleNames = []string{RoleController: "controller", RoleNode: "node", RoleGateway: "gateway", RoleAdmin: "admin"}
+var roleNames = []string{RoleController: "controller", RoleNode: "node", RoleGateway: "gateway", RoleAdmin: "admin", RoleEdge: "edge"}
 
 // String returns the name of the role as it appears in certificates.
 func (r Role) String() string {
@@ -33,7 +34,7 @@ func (r Role) String() string {
 func ParseRole(name string) (Role, error) {
 	index := slices.Index(roleNames, name)
 	if index < 1 {
-		return 0, fmt.Errorf("unknown role %q: expected controller, node, gateway or admin", name)
+		return 0, fmt.Errorf("unknown role %q: expected controller, node, gateway, edge or admin", name)
 	}
 	return Role(index), nil
 }

@@ -33,7 +33,7 @@ const nodeTable = new ProcessTable("nodes", "nodes", {
     ["Disk free", formatReported("free_bytes", formatBytes), "number"],
   ],
 });
-const serviceTable = new ProcessTable("services", "controllers and gateways", {
+const serviceTable = new ProcessTable("services", "controllers, gateways and edges", {
   states: ["down", "outside_quorum", "leader", "follower", "up"],
   pageSize: 10,
   columns: [
@@ -120,6 +120,7 @@ function renderStatus(status) {
   const services = [
     ...(status.controllers ?? []).map((controller) => ({ ...controller, role: "controller" })),
     ...status.gateways.map((gateway) => ({ ...gateway, role: "gateway", state: gateway.is_down ? "down" : "up" })),
+    ...(status.edges ?? []).map((edge) => ({ ...edge, role: "edge", state: edge.is_down ? "down" : "up" })),
   ];
   serviceTable.setProcesses(services.map((item) => ({ ...item, key: `${item.role} ${item.id}`, flags: [] })));
 }

@@ -1,0 +1,143 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/logwriter"
+	"github.com/vanterra/gimbal/internal/daemon/config"
+	"github.com/vanterra/gimbal/internal/gateway"
+	"github.com/vanterra/gimbal/internal/gateway/admission"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+// ServingConfig holds the settings of the HTTP API that gateways and edges share.
+type ServingConfig struct {
+	Listen          string            `default:"127.0.0.1:8080" placeholder:"HOST:PORT" help:"Address of the HTTP API (default: ${default})."`
+	CacheBytes      *config.ByteCount `placeholder:"BYTES" help:"Memory for cached stripes; 0 disables the cache (default: 1GiB, or an eighth of the memory if that is less)."`
+	ReadMemory      *config.ByteCount `placeholder:"BYTES" help:"Memory for reads in progress, apart from the cache; at least 64MiB (default: 512MiB, or an eighth of the memory if that is less)."`
+	MaxConnections  uint32            `placeholder:"N" help:"Most client connections (default: one per MiB of memory, within the limit of open files)."`
+	CertificateFile string            `name:"tls-cert" and:"tls" placeholder:"FILE" help:"PEM certificate chain; enables HTTPS. Reloaded when the file changes."`
+	KeyFile         string            `name:"tls-key" and:"tls" placeholder:"FILE" help:"PEM private key of --tls-cert."`
+	TrustedProxies  []string          `name:"trusted-proxy" placeholder:"CIDR" help:"Addresses or networks of the proxies whose X-Forwarded-For, X-Request-Id and PROXY protocol headers are believed. In overload, clients share the cluster by address."`
+	AccessLog       bool              `help:"Write one line of JSON per request to standard output, with its ID and a read's time by stage."`
+	DrainDelay      time.Duration     `default:"0s" help:"How long to keep serving after SIGTERM while /readyz fails, so that a load balancer notices."`
+	ShutdownTimeout *time.Duration    `placeholder:"DURATION" help:"How long running requests may take after the drain delay (default: as long as they make progress)."`
+}
+
+func (c ServingConfig) getTrustedProxies() ([]netip.Prefix, error) {
+	prefixes, err := config.ParsePrefixes(c.TrustedProxies)
+	if err != nil {
+		return nil, fmt.Errorf("--trusted-proxy: %w", err)
+	}
+	return prefixes, nil
+}
+
+// newAccessLogger returns nil unless there is an access log.
+func (c ServingConfig) newAccessLogger() *slog.Logger {
+	if !c.AccessLog {
+		return nil
+	}
+	return slog.New(slog.NewJSONHandler(logwriter.New(os.Stdout), nil))
+}
+
+// prepareRuntime checks c, and configures the garbage collector for the limits that it returns.
+func (c ServingConfig) prepareRuntime(ctx context.Context) (limits gatewayLimits, _ error) {
+	switch {
+	case c.DrainDelay < 0:
+		return limits, fmt.Errorf("--drain-delay is %s, expected at least 0s", c.DrainDelay)
+	case c.ShutdownTimeout != nil && *c.ShutdownTimeout < 0:
+		return limits, fmt.Errorf("--shutdown-timeout is %s, expected at least 0s", c.ShutdownTimeout)
+	}
+	if _, _, err := net.SplitHostPort(c.Listen); err != nil {
+		return limits, fmt.Errorf("--listen: %w", err)
+	}
+	available, err := readResources()
+	if err != nil {
+		return limits, err
+	}
+	if limits, err = c.getLimits(available); err == nil {
+		configureCollector(ctx, available, limits)
+	}
+	return limits, err
+}
+
+// newHandlerConfig raises the CPU priority of the process, and returns the part of gateway.Config that both roles share.
+func (p *process) newHandlerConfig(config ServingConfig, limits gatewayLimits, agent *membership.Agent) (gateway.Config, error) {
+	if err := raisePriority(); err != nil {
+		p.logger.Debug("the process keeps the default CPU priority", "error", err)
+	}
+	trustedProxies, err := config.getTrustedProxies()
+	return gateway.Config{
+		GetCommittee: agent.GetCommittee, Authorizer: agent, TrustedProxies: trustedProxies,
+		CacheBytes: limits.cacheSize, MemoryBytes: limits.readMemorySize, GetCoreTime: admission.GetProcessCoreTime,
+		Logger: p.logger, AccessLogger: config.newAccessLogger(), Registerer: p.registry,
+	}, err
+}
+
+// serveAPI serves handler until ctx has ended and the running requests have finished, and metrics until serviceCtx ends.
+func (p *process) serveAPI(ctx, serviceCtx context.Context, handler *gateway.Gateway, config ServingConfig, limits gatewayLimits) error {
+	server, err := p.startPublicServer(handler, config, limits)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	isReady := func() bool { return handler.CheckReadiness() == nil }
+	if _, err := p.startMetrics(serviceCtx, config.Listen, isReady); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	handler.Drain()
+	time.Sleep(config.DrainDelay)
+	shutdownCtx := serviceCtx
+	if config.ShutdownTimeout != nil {
+		var cancel context.CancelFunc
+		shutdownCtx, cancel = context.WithTimeout(serviceCtx, *config.ShutdownTimeout)
+		defer cancel()
+	}
+	err = server.Shutdown(shutdownCtx)
+	if handler.FinishForwardedRequests(shutdownCtx); err != nil {
+		p.logger.Warn("resetting the requests that outlasted --shutdown-timeout")
+	}
+	return nil
+}
+
+// startPublicServer serves the API until the caller closes the result.
+func (p *process) startPublicServer(
+	handler *gateway.Gateway, config ServingConfig, limits gatewayLimits,
+) (*httpserver.Server, error) {
+	trustedProxies, err := config.getTrustedProxies()
+	if err != nil {
+		return nil, err
+	}
+	serverConfig := httpserver.Config{
+		TrustedProxies: trustedProxies,
+		Handler:        handler, RefusalHandler: http.HandlerFunc(handler.RefuseRequest),
+		MaxConnections: limits.connectionCount, Logger: p.logger, Registerer: p.registry,
+	}
+	if config.CertificateFile != "" || config.KeyFile != "" {
+		loader, err := p.newCertificateLoader(config.CertificateFile, config.KeyFile)
+		if err != nil {
+			return nil, err
+		}
+		serverConfig.GetCertificate = loader.GetCertificate
+	}
+	server, err := httpserver.Listen(config.Listen, serverConfig)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	p.logger.Info("limits", "cache_bytes", limits.cacheSize, "read_memory", limits.readMemorySize,
+		"max_connections", limits.connectionCount)
+	p.group.Go(func() error {
+		server.Serve()
+		return nil
+	})
+	return server, nil
+}

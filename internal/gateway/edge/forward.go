@@ -1,0 +1,242 @@
+package edge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/bufferpool"
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/route"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/transport/presence"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	// uploadWindowSize lets an upload reach 100 MB/s over a round trip of 80 ms. All uploads share sharedUploadWindowSize.
+	uploadWindowSize, sharedUploadWindowSize = 8 << 20, 48 << 20
+	// minChunkCost bounds the number of chunks in a window.
+	minChunkCost = 32 << 10
+	// maxForwardPartCount exceeds the request for the body, the confirmations, the status 100 and the response.
+	maxForwardPartCount = 64
+	// acceptanceTimeout is how long a request waits for a gateway that has no substitute.
+	acceptanceTimeout = 5 * time.Second
+	// deletionRetention exceeds the time until every gateway knows of a deletion.
+	deletionRetention = 2 * wire.FreshnessWindow
+)
+
+// ErrNoGateway means that a forwarded request has no response. It may have taken effect.
+var ErrNoGateway = errors.New("no gateway answered")
+
+var errUnaccepted = errors.New("the gateway has not accepted the request")
+
+// ForwardedRequest is a client's request. Its functions run on the goroutine of ForwardRequest.
+type ForwardedRequest struct {
+	Head wire.ForwardRequest
+	// BlobID is the blob in the path, or nil.
+	BlobID *blob.ID
+	// ReadBody is Read for the body. With io.EOF it returns the field lines of the trailer.
+	ReadBody func(buffer []byte) (count int, trailer []byte, err error)
+	// ConfirmCaller is that of upload.Target.
+	ConfirmCaller func(context.Context) error
+	// SendContinue sends the status 100.
+	SendContinue func()
+}
+
+// deletion names the gateway that has deleted a reference of a blob. Only that one is sure to know at once.
+type deletion struct{ gateway *member }
+
+// findDeletionGateway returns the gateway of a recent deletion of id, unless that is unreachable, or nil.
+func (u *Upstream) findDeletionGateway(id blob.ID) *member {
+	if found, isFound := u.deletions.Load(id); isFound && found.(*deletion).gateway.getState() != route.StateUnreachable {
+		return found.(*deletion).gateway
+	}
+	return nil
+}
+
+func (u *Upstream) recordDeletion(id blob.ID, m *member) {
+	added := &deletion{m}
+	u.deletions.Store(id, added)
+	time.AfterFunc(deletionRetention, func() { u.deletions.CompareAndDelete(id, added) })
+}
+
+// forwarding is one request at the gateway that has accepted it.
+type forwarding struct {
+	*call
+	request ForwardedRequest
+	parts   <-chan event
+	// inputResults gets the end of each call of MethodEdgeInput.
+	inputResults chan *input
+	openInputs   map[*input]*rpc.PendingCall
+
+	isSendingBody bool
+	chunkIndex    int
+	windowBytes   int64
+}
+
+// input is the rpc.Receiver of one wire.ForwardInput.
+type input struct {
+	results chan<- *input
+	buffer  []byte // from bufferpool, or nil
+	// sharedBytes is its part of Upstream.uploadWindow.
+	cost, sharedBytes int64
+	err               error
+}
+
+func (*input) OnPart(part rpc.Part) { part.Release() }
+
+func (i *input) OnDone(err error) {
+	i.err = err
+	i.results <- i
+}
+
+// ForwardRequest returns a gateway's final response and its body, or an error from request.ReadBody unchanged.
+// It tries another gateway only until one accepts the request. An earlier
+// one that does so later gets neither the body nor a confirmation, as if a client had abandoned the request there.
+func (u *Upstream) ForwardRequest(ctx context.Context, request ForwardedRequest) (wire.ForwardPart, []byte, error) {
+	key, selected := route.Key(rand.Uint64()), (*member)(nil)
+	if request.BlobID != nil {
+		key, selected = route.NewKey(*request.BlobID, 0), u.findDeletionGateway(*request.BlobID)
+	}
+	if selected == nil || selected.getState() != route.StateHealthy {
+		selected, _ = u.selectGateway(key, nil)
+	}
+	var tried []*route.Gateway
+	for err := errNoGateways; ; selected, _ = u.selectGateway(key, tried) {
+		if selected == nil || ctx.Err() != nil {
+			return wire.ForwardPart{}, nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", ErrNoGateway, err))
+		}
+		tried, request.Head.SessionID = append(tried, selected.route), rand.Uint64()
+		parts := make(chan event, maxForwardPartCount+1)
+		f := &forwarding{request: request, parts: parts, openInputs: map[*input]*rpc.PendingCall{}}
+		f.inputResults = make(chan *input, uploadWindowSize/minChunkCost+maxForwardPartCount+1)
+		f.call = selected.startCall(rpc.Request{
+			Method: wire.MethodEdgeForward, Class: rpc.ClassControl, Header: codec.Marshal(request.Head),
+		}, parts, maxForwardPartCount)
+		response, body, forwardError := f.exchangeParts(ctx, key, tried)
+		if f.close(); errors.Is(forwardError, errUnaccepted) {
+			err = forwardError
+			continue
+		}
+		if request.BlobID != nil && request.Head.Method == http.MethodDelete && response.ChangedID != nil {
+			u.recordDeletion(*request.BlobID, selected)
+		}
+		return response, body, forwardError
+	}
+}
+
+// exchangeParts serves the gateway's requests until its final response.
+func (f *forwarding) exchangeParts(ctx context.Context, key route.Key, tried []*route.Gateway) (wire.ForwardPart, []byte, error) {
+	ticker := time.NewTicker(f.getAnswerTimeout())
+	defer ticker.Stop()
+	for {
+		if len(f.parts) == 0 && len(f.inputResults) == 0 && ctx.Err() == nil && f.isSendingBody {
+			if isSent, err := f.sendChunk(); err != nil {
+				return wire.ForwardPart{}, nil, err
+			} else if isSent {
+				continue
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return wire.ForwardPart{}, nil, ctx.Err()
+		case <-ticker.C:
+			if f.isAcknowledged.Load() {
+				ticker.Stop() // The connection fails once the gateway has been silent for 10 s.
+			} else if f.checkSilence() {
+				if _, state := f.upstream.selectGateway(key, tried); state != route.StateUnreachable || time.Since(f.sendTime) > acceptanceTimeout {
+					return wire.ForwardPart{}, nil, errUnaccepted
+				}
+			}
+		case ended := <-f.inputResults:
+			if f.endInput(ended); ended.err != nil {
+				return wire.ForwardPart{}, nil, fmt.Errorf("%w: %w", ErrNoGateway, ended.err)
+			}
+		case received := <-f.parts:
+			if received.isDone && !f.isAcknowledged.Load() {
+				return wire.ForwardPart{}, nil, fmt.Errorf("%w: %w", errUnaccepted, cmp.Or(received.err, errIncompleteReply))
+			} else if received.isDone {
+				return wire.ForwardPart{}, nil, fmt.Errorf("%w: %w", ErrNoGateway, cmp.Or(received.err, errIncompleteReply))
+			}
+			var part wire.ForwardPart
+			if err := codec.Unmarshal(received.part.Header, &part); err != nil || part.Status >= http.StatusOK {
+				return part, received.part.Payload, err
+			}
+			f.servePart(ctx, part)
+		}
+	}
+}
+
+func (f *forwarding) servePart(ctx context.Context, part wire.ForwardPart) {
+	switch {
+	case part.NeedsBody:
+		f.isSendingBody = f.chunkIndex == 0
+	case part.ConfirmationID != 0:
+		err := f.request.ConfirmCaller(ctx)
+		f.sendInput(rpc.ClassControl, &input{}, wire.ForwardInput{
+			ConfirmationID: part.ConfirmationID, IsConfirmed: err == nil, HasClientClosed: presence.IsPeerClosed(err),
+		})
+	case part.Status == http.StatusContinue:
+		f.request.SendContinue()
+	}
+}
+
+// sendChunk sends what one read of the body returns, unless a window is full.
+func (f *forwarding) sendChunk() (isSent bool, err error) {
+	window, next := f.upstream.uploadWindow, &input{}
+	if f.windowBytes > 0 {
+		if f.windowBytes >= uploadWindowSize || !window.TryAcquire(wire.MaxForwardChunkSize) {
+			return false, nil
+		}
+		next.sharedBytes = wire.MaxForwardChunkSize
+	}
+	buffer := bufferpool.Get(wire.MaxForwardChunkSize)
+	count, trailer, err := f.request.ReadBody(buffer)
+	if next.buffer, next.cost = buffer[:count], int64(max(count, minChunkCost)); count < len(buffer)/2 {
+		next.buffer = bufferpool.Get(count)
+		copy(next.buffer, buffer)
+		bufferpool.Put(buffer)
+	}
+	if next.sharedBytes > 0 {
+		window.Release(next.sharedBytes - next.cost)
+		next.sharedBytes = next.cost
+	}
+	if f.windowBytes += next.cost; err != nil && err != io.EOF { //nolint:errorlint // A wrapped one is a truncation.
+		f.endInput(next)
+		return false, err
+	}
+	f.isSendingBody = err == nil
+	f.sendInput(rpc.ClassWrite, next, wire.ForwardInput{ChunkIndex: f.chunkIndex, IsLast: err != nil, Trailer: trailer})
+	f.chunkIndex++
+	return true, nil
+}
+
+func (f *forwarding) sendInput(class rpc.Class, sent *input, header wire.ForwardInput) {
+	sent.results, header.SessionID = f.inputResults, f.request.Head.SessionID
+	f.openInputs[sent] = f.upstream.config.Endpoint.Start(f.target, rpc.Request{
+		Method: wire.MethodEdgeInput, Class: class, Priority: time.Now().UnixNano(),
+		Header: codec.Marshal(header), Payload: [][]byte{sent.buffer},
+	}, sent)
+}
+
+func (f *forwarding) endInput(ended *input) {
+	delete(f.openInputs, ended)
+	f.windowBytes -= ended.cost
+	f.upstream.uploadWindow.Release(ended.sharedBytes)
+	bufferpool.Put(ended.buffer)
+}
+
+func (f *forwarding) close() {
+	f.pending.Cancel()
+	for open, pending := range f.openInputs {
+		pending.Cancel()
+		f.endInput(open)
+	}
+}

@@ -1,0 +1,366 @@
+package edge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/route"
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/gateway/admission"
+	"github.com/vanterra/gimbal/internal/gateway/cache"
+	"github.com/vanterra/gimbal/internal/gateway/download"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/liveness"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	// maxCheckAge is the oldest result that a fetch without stripes accepts. An older one would soon need the next.
+	maxCheckAge = fetch.RevalidationAge / 3
+	// An attempt is slow after slowFactor times the usual latency of its substitute, for which unknownLatency stands
+	// at first. A stream waits behind all reads, so it is slow only after streamHedgeDelay more.
+	slowFactor       = 4
+	unknownLatency   = 40 * time.Millisecond
+	streamHedgeDelay = time.Second
+	// A gateway that has lost the hedge of a stream is suspended for streamSuspension.
+	streamSuspension = 10 * streamHedgeDelay
+	// readHeaderCount counts the parts of a reply that are no stripe: a stall, the record, the decision and a failure.
+	readHeaderCount = 4
+)
+
+var errIncompleteReply = errors.New("the reply is incomplete")
+
+// hedgeCause is the fault of an attempt for which a further gateway is asked.
+type hedgeCause string
+
+// The first three show that the gateway gets nothing from the nodes, so their hedges add no load and need no budget.
+const (
+	causeUnreachable hedgeCause = "unreachable"
+	causeStalled     hedgeCause = "stalled"
+	causeUnavailable hedgeCause = "unavailable"
+	causeRefused     hedgeCause = "refused"
+	causeSlow        hedgeCause = "slow"
+)
+
+// read is one fetch. It asks the owner, and further gateways only for a hedgeCause.
+type read struct {
+	*Upstream
+	request fetch.Request
+	sink    download.Sink
+	key     route.Key
+	events  chan event
+
+	attempts  []*attempt
+	tried     []*route.Gateway
+	openCount int
+	// size and endStripe are known once hasRecord is set. nextStripe is the first that no attempt has delivered.
+	hasRecord             bool
+	size                  int64
+	nextStripe, endStripe int
+	hasUnavailable        bool
+	err                   error // of the last attempt that a gateway has answered
+}
+
+// attempt is a read's request to one gateway.
+type attempt struct {
+	*call
+	decoder      fetch.FillDecoder
+	result       *cache.Result // nil until the decision
+	nodeWait     time.Duration
+	progressTime time.Time
+	fault        hedgeCause // "" until it has one
+	isOpen       bool
+}
+
+// Fetch implements fetch.Origin.
+func (u *Upstream) Fetch(ctx context.Context, request fetch.Request, sink download.Sink) (cache.Result, error) {
+	r := &read{
+		Upstream: u, request: request, sink: sink, key: route.NewKey(request.ID, request.FirstStripe/fetch.ChunkStripeCount),
+		nextStripe: request.FirstStripe, endStripe: request.FirstStripe + request.StripeCount,
+		events: make(chan event, maxAttemptCount*(request.StripeCount+readHeaderCount+1)),
+	}
+	owner := u.findDeletionGateway(request.ID)
+	if owner == nil {
+		if owner, _ = u.selectGateway(r.key, nil); owner == nil {
+			return cache.Result{}, fmt.Errorf("%w: %w", download.ErrUnavailable, errNoGateways)
+		}
+	}
+	r.startAttempt(owner)
+	defer r.closeAttempts()
+	timer := time.NewTimer(owner.getAnswerTimeout())
+	defer timer.Stop()
+	for r.openCount > 0 {
+		select {
+		case <-ctx.Done():
+			return cache.Result{}, ctx.Err()
+		case now := <-timer.C:
+			if now.Sub(wait.GetLaterTime(request.Deadline, r.getLatestAttempt().progressTime)) > fetch.LingerDuration {
+				return cache.Result{}, fmt.Errorf("%w: no gateway has made progress for %s", download.ErrUnavailable, fetch.LingerDuration)
+			}
+			r.checkProgress(now)
+			timer.Reset(r.getLatestAttempt().getAnswerTimeout())
+		case received := <-r.events:
+			if winner, err := r.acceptEvent(received); err != nil {
+				return cache.Result{}, err
+			} else if winner != nil {
+				r.recordOutcome(winner)
+				return *winner.result, nil
+			}
+		}
+	}
+	return cache.Result{}, r.err
+}
+
+// getLatestAttempt returns the last attempt that is open.
+func (r *read) getLatestAttempt() (latest *attempt) {
+	for _, a := range r.attempts {
+		if a.isOpen {
+			latest = a
+		}
+	}
+	return latest
+}
+
+// startAttempt asks m for the stripes that are still missing.
+func (r *read) startAttempt(m *member) {
+	remaining := r.request.Request
+	remaining.FirstStripe, remaining.StripeCount = min(r.nextStripe, r.endStripe), max(r.endStripe-r.nextStripe, 0)
+	header := wire.EdgeReadRequest{
+		FillRequest: wire.FillRequest{
+			ID: remaining.ID, FirstStripe: remaining.FirstStripe, StripeCount: remaining.StripeCount,
+			MayShrink: r.request.MayShrink && !r.hasRecord, Timeout: time.Until(remaining.Deadline) - m.roundTrip.GetMean(),
+		},
+		Client: r.request.Client, IsStarted: r.request.IsStarted,
+	}
+	if header.Audience = remaining.Audience; header.Audience != "" {
+		header.Authorization = []byte(r.request.Authorization)
+	}
+	if changeAge := max(time.Since(r.request.ChangeTime), 1); remaining.StripeCount == 0 {
+		header.MaxAge = min(changeAge, maxCheckAge)
+	} else if changeAge < fetch.MaxResultAge {
+		header.MaxAge = changeAge
+	}
+	a := &attempt{isOpen: true, progressTime: time.Now()}
+	a.decoder = fetch.FillDecoder{Request: remaining, Params: r.request.Params, Sink: r.sink}
+	r.selector.BeginRequest(m.route)
+	a.call = m.startCall(rpc.Request{
+		Method: wire.MethodEdgeRead, Class: remaining.Class, Priority: remaining.StartTime.UnixNano(), Header: codec.Marshal(header),
+	}, r.events, remaining.StripeCount+readHeaderCount)
+	r.attempts, r.tried, r.openCount = append(r.attempts, a), append(r.tried, m.route), r.openCount+1
+}
+
+func (r *read) closeAttempt(a *attempt) {
+	if a.isOpen {
+		a.isOpen, r.openCount = false, r.openCount-1
+		a.pending.Cancel()
+		r.selector.EndRequest(a.route)
+	}
+}
+
+func (r *read) closeAttempts() {
+	for _, a := range r.attempts {
+		r.closeAttempt(a)
+	}
+}
+
+// checkProgress hedges the latest attempt if it is silent, stalled or slow.
+func (r *read) checkProgress(now time.Time) {
+	if len(r.events) > 0 {
+		return
+	}
+	switch a := r.getLatestAttempt(); {
+	case a.checkSilence():
+		r.hedgeAttempt(a, causeUnreachable)
+	case a.fault == causeStalled:
+		r.hedgeAttempt(a, causeStalled)
+	case r.openCount == 1 && r.isSlow(a, now):
+		if a.fault != causeSlow {
+			a.fault = causeSlow
+			r.addLatency(a) // Its end may come too late to protect other reads.
+		}
+		if !r.mayWaitForNodes(a) || a.getState() != route.StateHealthy {
+			r.hedgeAttempt(a, causeSlow)
+		}
+	}
+}
+
+// mayWaitForNodes reports whether a is likely to wait for the nodes' links, on which a hedge would delay it further.
+func (r *read) mayWaitForNodes(a *attempt) bool {
+	return a.decoder.Record != nil && a.result == nil && r.request.Class == rpc.ClassRead &&
+		(r.IsLinkLimited() || r.endStripe-r.request.FirstStripe > 1)
+}
+
+// isSlow compares a with its substitute, so a backlog at the nodes, which delays all gateways, causes no hedges.
+func (r *read) isSlow(a *attempt, now time.Time) bool {
+	substitute, _ := r.selectGateway(r.key, r.tried)
+	if substitute == nil {
+		return false
+	}
+	roundTrip := substitute.roundTrip.GetMean()
+	stripeTime := max(cmp.Or(r.selector.GetLatency(substitute.route), roundTrip+unknownLatency)-roundTrip, 0)
+	if r.hasRecord { // Until then, the blob may be much smaller than the request.
+		stripeTime *= time.Duration(max(r.endStripe-a.decoder.Request.FirstStripe, 1))
+	}
+	delay := substitute.getAnswerTimeout() + 2*r.GetQueueDelay() + slowFactor*stripeTime
+	if r.request.Class == rpc.ClassStream {
+		delay += streamHedgeDelay
+	}
+	return now.Sub(a.sendTime) > delay
+}
+
+// hedgeAttempt asks a further gateway for the fault of a, if that one is likely to do better. a may still complete.
+func (r *read) hedgeAttempt(a *attempt, cause hedgeCause) {
+	a.fault = cause
+	substitute, state := r.selectGateway(r.key, r.tried)
+	var isAllowed bool
+	switch {
+	case substitute == nil:
+	case cause == causeUnreachable:
+		isAllowed = state != route.StateUnreachable || !a.isOpen
+	case cause == causeStalled:
+		isAllowed = state == route.StateHealthy
+	case cause == causeUnavailable:
+		isAllowed, r.hasUnavailable = state != route.StateUnreachable && (!r.hasUnavailable || a.getState() > state), true
+	default:
+		isAllowed = state == route.StateHealthy && (a.getState() != route.StateHealthy || r.selector.ClaimHedge())
+	}
+	if isAllowed {
+		r.metrics.hedges.WithLabelValues(string(cause)).Inc()
+		r.startAttempt(substitute)
+	}
+}
+
+// acceptEvent returns the attempt that has completed the read, or the error that ends it, or neither.
+func (r *read) acceptEvent(received event) (winner *attempt, finalError error) {
+	defer received.part.Release()
+	var a *attempt
+	for _, candidate := range r.attempts {
+		if candidate.call == received.call {
+			a = candidate
+		}
+	}
+	if !a.isOpen {
+		return nil, nil
+	}
+	cause, err := causeUnreachable, cmp.Or(received.err, errIncompleteReply)
+	if !received.isDone {
+		if cause, err = r.acceptPart(a, received.part); err == nil {
+			if a.result != nil && r.nextStripe >= r.endStripe {
+				return a, nil
+			}
+			return nil, nil
+		}
+	}
+	if errors.Is(err, liveness.ErrNotFound) || errors.Is(err, fetch.ErrBlocked) {
+		return nil, err
+	}
+	if r.err == nil || cause != causeUnreachable {
+		// A running response waits out ErrUnavailable, so a refusal has it too.
+		r.err = fmt.Errorf("%w: gateway %s: %w", download.ErrUnavailable, a.target.ID, err)
+	}
+	isLatest := a == r.getLatestAttempt()
+	if r.closeAttempt(a); isLatest {
+		r.hedgeAttempt(a, cause)
+	}
+	return nil, nil
+}
+
+// acceptPart returns an error and its cause if the attempt has failed.
+func (r *read) acceptPart(a *attempt, part rpc.Part) (cause hedgeCause, err error) {
+	var header wire.EdgeReadPart
+	if err = codec.Unmarshal(part.Header, &header); err == nil && header.Failure != 0 {
+		return r.acceptFailure(a, header.Failure)
+	}
+	a.progressTime = time.Now()
+	switch {
+	case err != nil:
+	case header.IsStalled:
+		r.selector.SuspendGateway(a.route)
+		if a.fault = causeStalled; a == r.getLatestAttempt() {
+			r.hedgeAttempt(a, causeStalled)
+		}
+	case header.Record != nil:
+		err = r.acceptRecord(a, header)
+	case a.decoder.Record == nil:
+		err = errors.New("the reply has no record")
+	case header.Decision != nil:
+		decision := header.Decision
+		if a.fault == causeStalled {
+			a.fault = ""
+		}
+		a.nodeWait, a.result = header.Wait, &cache.Result{
+			Result:    liveness.Result{Record: *a.decoder.Record, ExpiresAt: decision.ExpiresAt, IsPrivate: decision.IsPrivate},
+			CheckTime: a.sendTime.Add(-max(decision.Age, 0)),
+		}
+	default:
+		if err = a.decoder.AcceptStripe(header.Proof, part.Payload); err == nil {
+			r.nextStripe = max(r.nextStripe, a.decoder.Request.FirstStripe+a.decoder.ReceivedCount)
+		}
+	}
+	if err != nil {
+		r.config.Logger.Warn("a gateway sent an invalid reply", "gateway", a.target.ID, "blob_id", r.request.ID, "error", err)
+		r.selector.SuspendGateway(a.route)
+	}
+	return causeUnavailable, err
+}
+
+func (r *read) acceptRecord(a *attempt, header wire.EdgeReadPart) error {
+	if r.hasRecord && header.Record.Size != r.size {
+		return fmt.Errorf("the record has %d bytes, but an earlier one had %d", header.Record.Size, r.size)
+	}
+	if err := a.decoder.AcceptRecord(header.Record, r.config.Agent.GetCommittee()); err != nil {
+		return err
+	}
+	r.hasRecord, r.size, r.endStripe = true, header.Record.Size, r.request.FirstStripe+a.decoder.NeededCount
+	return nil
+}
+
+func (r *read) acceptFailure(a *attempt, failure wire.ReadFailure) (hedgeCause, error) {
+	switch failure {
+	case wire.FailureNotFound:
+		return "", liveness.ErrNotFound
+	case wire.FailureBlocked:
+		return "", fetch.ErrBlocked
+	case wire.FailureOverloaded:
+		return causeRefused, admission.ErrOverloaded
+	case wire.FailureOutage:
+		r.outageTimes[r.request.Params.GetPartition(r.request.ID)].Store(new(time.Now()))
+		return causeRefused, errors.New("too few shards are up")
+	}
+	if r.request.Record == nil && a.decoder.Record != nil { // It has reached the nodes, and may have read from them.
+		return causeRefused, errors.New("too few shards delivered")
+	}
+	return causeUnavailable, errors.New("too few shards answered")
+}
+
+// recordOutcome suspends the gateways that failed where winner did not. A slow read only gives a sample, since any
+// gateway loses a short hedge now and then.
+func (r *read) recordOutcome(winner *attempt) {
+	*r.request.NodeWait = winner.nodeWait
+	for _, a := range r.attempts {
+		switch {
+		case a == winner:
+			r.addLatency(a)
+		case a.fault == causeUnavailable || a.fault == causeRefused:
+			r.selector.SuspendGateway(a.route)
+		case a.fault == causeSlow && r.request.Class == rpc.ClassStream:
+			r.selector.SuspendGatewayFor(a.route, streamSuspension)
+		}
+	}
+}
+
+// addLatency records the time of a so far, as if it had one stripe.
+func (r *read) addLatency(a *attempt) {
+	stripeCount := r.endStripe - r.request.FirstStripe
+	if !r.hasRecord {
+		stripeCount = min(stripeCount, 1)
+	}
+	if roundTrip := a.roundTrip.GetMean(); r.request.Class == rpc.ClassRead && stripeCount > 0 {
+		r.selector.AddLatency(a.route, roundTrip+(time.Since(a.sendTime)-roundTrip)/time.Duration(stripeCount))
+	}
+}

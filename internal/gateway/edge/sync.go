@@ -1,0 +1,143 @@
+package edge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/route"
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+const (
+	// policyLeaseDuration leaves 3 s of the 10 s that a block may take to the gateways.
+	policyLeaseDuration = 7 * time.Second
+	// Each poller asks another random gateway every syncHoldTime, so one that is cut off or paused delays no block.
+	syncPollerCount = 2
+	syncHoldTime    = time.Second
+	// syncTimeout allows for the transfer of a large committee.
+	syncTimeout      = 30 * time.Second
+	firstSyncTimeout = 2 * time.Second
+	syncRetryDelay   = 20 * time.Millisecond
+)
+
+// policyLease is the latest reply to a sync.
+type policyLease struct {
+	// startTime is no later than the moment that the reply describes, and arrivalTime no earlier.
+	startTime, arrivalTime time.Time
+	// latestTime and earliestTime bound the nodes' time at that moment.
+	latestTime, earliestTime time.Time
+}
+
+var maxExpiryTime = time.UnixMilli(blob.NoExpiry - 1)
+
+// HasPolicy implements gateway.Blocklist. It is false until a gateway has confirmed the policy, also after a restart.
+func (u *Upstream) HasPolicy() bool {
+	lease := u.lease.Load()
+	return lease != nil && wait.GetAge(lease.startTime) < policyLeaseDuration && u.config.Agent.HasPolicy()
+}
+
+// IsBlocked implements gateway.Blocklist.
+func (u *Upstream) IsBlocked(id blob.ID) bool { return u.config.Agent.IsBlocked(id) }
+
+// GetTime is wire.ExpiryClock.GetTime, from the clock of a gateway.
+func (u *Upstream) GetTime() time.Time {
+	lease := u.lease.Load()
+	if lease == nil || !lease.latestTime.Before(maxExpiryTime.Add(-24*time.Hour)) {
+		return maxExpiryTime
+	}
+	return wait.GetLaterTime(time.Now(), lease.latestTime.Add(time.Since(lease.startTime)))
+}
+
+// GetEarliestTime is wire.ExpiryClock.GetEarliestTime, from the clock of a gateway.
+func (u *Upstream) GetEarliestTime() time.Time {
+	lease := u.lease.Load()
+	if lease == nil {
+		return time.UnixMilli(0)
+	}
+	return lease.earliestTime.Add(time.Since(lease.arrivalTime))
+}
+
+func (u *Upstream) pollDocuments(ctx context.Context) {
+	for retryDelay := time.Duration(0); wait.Sleep(ctx, retryDelay); {
+		m, _ := u.selectGateway(route.Key(rand.Uint64()), nil)
+		if m == nil {
+			retryDelay = syncRetryDelay
+		} else if err := u.syncDocuments(ctx, m); err != nil {
+			retryDelay = min(2*retryDelay+syncRetryDelay, syncHoldTime/4)
+		} else {
+			retryDelay = 0
+		}
+	}
+}
+
+// syncDocuments renews the lease from m. It gives up when m is silent, so that another gateway is asked.
+func (u *Upstream) syncDocuments(ctx context.Context, m *member) error {
+	agent := u.config.Agent
+	var request wire.EdgeSyncRequest
+	if request.PolicyVersion, _ = agent.GetSignedPolicy(); u.HasPolicy() {
+		request.MaxHoldTime = syncHoldTime
+		if _, err := agent.FindToken(""); errors.Is(err, membership.ErrNoPolicy) {
+			request.MaxHoldTime /= 10 // A confirmation does not end the hold.
+		}
+	}
+	if current := agent.GetCommittee(); current != nil {
+		request.Epoch = current.Epoch
+	}
+	events := make(chan event, 2)
+	c := m.startCall(rpc.Request{Method: wire.MethodEdgeSync, Class: rpc.ClassControl, Header: codec.Marshal(request)}, events, 1)
+	defer c.pending.Cancel()
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	for delay := request.MaxHoldTime + m.getAnswerTimeout(); ; delay = max(m.getAnswerTimeout(), syncHoldTime/4) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(delay):
+			// A starved gateway is not silent, but must not hold up the lease either.
+			isSilent, isLate := c.checkSilence(), time.Since(c.sendTime) > 2*syncHoldTime && u.HasPolicy()
+			if other, state := u.selectGateway(0, []*route.Gateway{m.route}); other != nil && (isSilent || isLate && state == route.StateHealthy) {
+				return errors.New("the gateway has not answered")
+			}
+		case received := <-events:
+			if received.isDone {
+				return cmp.Or(received.err, errIncompleteReply)
+			}
+			return u.acceptSyncReply(received.part, c.sendTime)
+		}
+	}
+}
+
+func (u *Upstream) acceptSyncReply(part rpc.Part, sendTime time.Time) error {
+	agent := u.config.Agent
+	var reply wire.EdgeSyncReply
+	err := codec.Unmarshal(part.Header, &reply)
+	if err == nil && reply.Policy != nil {
+		err = agent.InstallPolicy(reply.Policy)
+	}
+	if err == nil && len(part.Payload) > 0 {
+		err = agent.InstallCommittee(part.Payload)
+	}
+	if err != nil {
+		return err
+	}
+	if agent.EndPolicySearch(); reply.IsPolicyConfirmed {
+		agent.ConfirmPolicy()
+	}
+	now := time.Now()
+	lease := &policyLease{
+		startTime: sendTime.Add(min(reply.HoldTime, now.Sub(sendTime))), arrivalTime: now,
+		latestTime: time.UnixMilli(min(reply.LatestUnixMilli, blob.NoExpiry-2) + 1), earliestTime: time.UnixMilli(reply.EarliestUnixMilli),
+	}
+	if previous := u.lease.Load(); previous == nil || lease.startTime.After(previous.startTime) {
+		u.lease.CompareAndSwap(previous, lease)
+	}
+	return nil
+}

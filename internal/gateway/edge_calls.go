@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
+	"github.com/vanterra/gimbal/internal/transport/identity"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// HandleEdgeCall is the rpc.Handler that serves edges. An edge has no right of its own: it gets what a client with the
+// same token would get.
+func (g *Gateway) HandleEdgeCall(ctx context.Context, call *rpc.Call) error {
+	if call.Peer.Role != identity.RoleEdge {
+		return fmt.Errorf("%s may not call method %d", call.Peer, call.Method)
+	}
+	if call.Method == wire.MethodEdgeInput {
+		return g.forwarded.acceptInput(ctx, call)
+	}
+	if call.Method == wire.MethodEdgeForward {
+		if !g.forwarded.beginRequest() {
+			return errDraining // Without an acknowledgement, the edge asks another gateway.
+		}
+		defer g.forwarded.endRequest()
+	}
+	nodes := g.origin
+	if err := call.Send(codec.Marshal(wire.GatewayStatus{
+		IsImpaired: g.CheckReadiness() != nil || g.missesShards(), QueueDelay: nodes.GetQueueDelay(),
+		IsLinkLimited: nodes.IsLinkLimited(), HasLeaderContact: g.config.GetCommittee() != nil && nodes.HasLeaderContact(),
+	})); err != nil {
+		return err
+	}
+	switch call.Method {
+	case wire.MethodEdgeProbe:
+		return nil
+	case wire.MethodEdgeSync:
+		return g.serveEdgeSync(ctx, call)
+	case wire.MethodEdgeRead:
+		return g.serveEdgeRead(ctx, call)
+	case wire.MethodEdgeForward:
+		return g.serveForwardedRequest(ctx, call)
+	}
+	return fmt.Errorf("%s may not call method %d", call.Peer, call.Method)
+}
+
+// serveEdgeRead counts the call like a read over HTTP.
+func (g *Gateway) serveEdgeRead(ctx context.Context, call *rpc.Call) error {
+	var request wire.EdgeReadRequest
+	if err := codec.Unmarshal(call.Header, &request); err != nil {
+		return err
+	}
+	if call.Class != rpc.ClassRead && call.Class != rpc.ClassStream {
+		return fmt.Errorf("a read has the class %s, expected read or stream", call.Class)
+	}
+	outcome := &responseWriter{startTime: time.Now(), status: http.StatusOK}
+	defer g.metrics.observeResponse("read", outcome)
+	var trace fetch.Trace
+	credentials := http.Header{"Authorization": {string(request.Authorization)}, ownerHeader: {request.Audience}}
+	r := (&http.Request{Header: credentials}).WithContext(ctx)
+	err := g.checkEdgeRead(r, request)
+	c := g.config.GetCommittee()
+	if err == nil {
+		request.Client = httpserver.GetClientKey(request.Client)
+		trace, err = g.fetcher.ServeEdgeRead(ctx, call, request, c.Params)
+	}
+	if outcome.statusTime, outcome.sentBytes = time.Now(), trace.FilledBytes; err == nil {
+		g.countCacheOutcome(trace)
+		return nil
+	}
+	response, failure := classifyError(r, err), wire.FailureUnavailable
+	switch outcome.status = response.status; {
+	case errors.Is(response, errNotFound):
+		failure = wire.FailureNotFound
+	case errors.Is(response, errBlocked):
+		failure = wire.FailureBlocked
+	case errors.Is(response, errOverloaded):
+		failure = wire.FailureOverloaded
+	case c != nil && g.origin.IsOutageConfirmed(request.ID):
+		failure = wire.FailureOutage
+	}
+	if response.status == http.StatusServiceUnavailable {
+		g.recordRefusal(response, "edge", call.Peer.ID, "blob_id", request.ID, "error", err)
+	}
+	return call.Send(codec.Marshal(wire.EdgeReadPart{Failure: failure}))
+}
+
+// checkEdgeRead returns nil if the blob is not blocked, and the token in r may read as the audience of request.
+func (g *Gateway) checkEdgeRead(r *http.Request, request wire.EdgeReadRequest) error {
+	if g.config.GetCommittee() == nil {
+		return errNoCommittee
+	}
+	if err := g.checkBlocklist(request.ID); err != nil || request.Audience == "" {
+		return err
+	}
+	token, err := g.findToken(r)
+	if err == nil && token.Owner != request.Audience {
+		return errForbidden
+	}
+	return err
+}

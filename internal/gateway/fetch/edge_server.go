@@ -1,0 +1,104 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/admission"
+	"github.com/vanterra/gimbal/internal/gateway/cache"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// stallDelay is how long no node may answer before an edge is told that another gateway may do better.
+const stallDelay = 100 * time.Millisecond
+
+// ErrBlocked is the error of an Origin whose blocklist is ahead of the caller's.
+var ErrBlocked = errors.New("the blob is blocked")
+
+// ServeEdgeRead sends the parts that answer request, whose audience the caller has authenticated. No stripe precedes
+// the decision, so an edge gets only what that audience may read. The errors are those of Reader.Open.
+func (s *Fetcher) ServeEdgeRead(
+	ctx context.Context, call *rpc.Call, request wire.EdgeReadRequest, params blob.Params,
+) (trace Trace, err error) {
+	arrivalTime := time.Now()
+	r := s.NewReader(ctx, ReadRequest{
+		ID: request.ID, Params: params, Audience: request.Audience, Client: request.Client, ArrivalTime: arrivalTime,
+	})
+	defer r.Close()
+	r.isForPeer, r.isForEdge, r.mayStream, r.isStreamed = true, true, request.MayShrink, call.Class == rpc.ClassStream
+	r.timeout = min(max(request.Timeout, minFetchTime), StreamTimeout)
+	if request.MaxAge > 0 {
+		r.minCheckTime = arrivalTime.Add(-request.MaxAge)
+	}
+	run, isStarted := stripeRun{request.FirstStripe, request.StripeCount}, request.IsStarted || r.isStreamed
+	if err := r.checkFillRun(run, 0); err != nil {
+		return trace, err
+	}
+	if !isStarted && !s.limiter.Memory.HasRoom(admission.UseNewResponse, 0) {
+		return trace, admission.ErrOverloaded
+	}
+	if err := r.prepareEdgeRead(call, run, isStarted); err != nil {
+		return r.Trace, err
+	}
+	decision := wire.EdgeReadPart{Decision: &wire.ReadDecision{
+		ExpiresAt: r.result.ExpiresAt, IsPrivate: r.result.IsPrivate,
+		Age: max(wait.GetAge(r.result.CheckTime)-time.Since(arrivalTime), 0),
+	}}
+	decision.Wait = r.Trace.Fetch
+	if err := call.Send(codec.Marshal(decision)); err != nil {
+		return r.Trace, err
+	}
+	err = r.sendStripes(call, 0)
+	return r.Trace, err
+}
+
+// prepareEdgeRead sends the record as soon as it is known, and returns with the result and every stripe of run.
+func (r *Reader) prepareEdgeRead(call *rpc.Call, run stripeRun, isStarted bool) (err error) {
+	defer r.fetcher.watchForStall(call)()
+	var sentRecord *blob.Record
+	for err = errNotApplicable; errors.Is(err, errNotApplicable); {
+		r.releaseHandles()
+		r.record, r.result, r.isStarted = nil, cache.Result{}, isStarted
+		if err = r.obtainRecord(run); err != nil {
+			continue
+		}
+		if sentRecord == nil {
+			sentRecord = r.record
+			if err := call.Send(codec.Marshal(wire.FillPart{Record: sentRecord})); err != nil {
+				return err
+			}
+		}
+		if err = r.requestFillStripes(run); err == nil {
+			err = r.waitForStripes()
+		}
+	}
+	if err == nil && (r.result.Record.Size != sentRecord.Size || r.record.Size != sentRecord.Size) {
+		return fmt.Errorf("%w: the records have %d and %d bytes", errForgedSize, sentRecord.Size, r.result.Record.Size)
+	}
+	return err
+}
+
+// watchForStall sends one notice if no node answers for stallDelay before stop is called.
+func (s *Fetcher) watchForStall(call *rpc.Call) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	timer := time.AfterFunc(stallDelay, func() {
+		for ctx.Err() == nil {
+			silence := s.config.Origin.GetSilence()
+			if silence >= stallDelay {
+				_ = call.Send(codec.Marshal(wire.EdgeReadPart{IsStalled: true})) // The handler's next part fails too.
+				return
+			}
+			wait.Sleep(ctx, stallDelay-silence)
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}

@@ -1,0 +1,65 @@
+package fetch
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/vanterra/gimbal/internal/base/bufferpool"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/gateway/download"
+)
+
+// FillDecoder verifies the record and the stripes that another process sends for Request, and passes them to Sink.
+type FillDecoder struct {
+	Request download.Request
+	Params  blob.Params
+	Sink    download.Sink
+	// Record and NeededCount, which is the result of Sink.OnRecord, are set by AcceptRecord.
+	Record      *blob.Record
+	NeededCount int
+	// ReceivedCount counts the stripes that AcceptStripe has passed on.
+	ReceivedCount int
+
+	verifier *blob.StripeVerifier // from the last proof in the reply
+}
+
+// AcceptRecord checks the signature of record under current. It does not show that the blob is live.
+func (d *FillDecoder) AcceptRecord(record *blob.Record, current *committee.Committee) error {
+	if d.Record != nil || record.ID != d.Request.ID {
+		return fmt.Errorf("the reply has a record of blob %s, expected a single one of blob %s", record.ID, d.Request.ID)
+	}
+	if known := d.Request.Record; known == nil || *known != *record {
+		if err := current.VerifyRecord(*record); err != nil {
+			return err
+		}
+	}
+	d.Record, d.NeededCount = record, d.Sink.OnRecord(*record)
+	return nil
+}
+
+// AcceptStripe takes the next stripe, and copies content. A nil proof means that of the previous stripe.
+func (d *FillDecoder) AcceptStripe(proof *blob.RangeProof, content []byte) (err error) {
+	if d.Record == nil {
+		return errors.New("the reply has a stripe before its record")
+	}
+	layout := blob.Layout{Params: d.Params, Size: d.Record.Size}
+	switch {
+	case d.ReceivedCount >= layout.ClampStripeCount(d.Request.FirstStripe, d.Request.StripeCount):
+		return fmt.Errorf("the reply has more than %d stripes", d.ReceivedCount)
+	case proof != nil:
+		d.verifier, err = blob.VerifyProof(d.Request.ID, layout, proof.FirstStripe, proof.StripeCount, proof.Hashes)
+		if err != nil {
+			return err
+		}
+	case d.verifier == nil:
+		return errors.New("the first stripe of the reply has no proof")
+	}
+	index := d.Request.FirstStripe + d.ReceivedCount
+	if err := d.verifier.Verify(index, content); err != nil {
+		return err
+	}
+	d.Sink.OnStripe(index, append(bufferpool.Get(len(content))[:0], content...), d.verifier.GetProof())
+	d.ReceivedCount++
+	return nil
+}

@@ -1,0 +1,30 @@
+package membership
+
+import (
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+// Edge is the latest enrollment of an edge. A revocation in a later epoch voids it.
+type Edge struct {
+	// KeyHash is the hash of its signing key.
+	KeyHash         blob.Hash `cbor:"1,keyasint"`
+	EnrollmentEpoch uint64    `cbor:"2,keyasint,omitempty"`
+}
+
+// EdgeReport is what an edge tells the leading controller instead of heartbeats. It is only shown to operators.
+type EdgeReport struct {
+	Version string `cbor:"1,keyasint,omitempty"`
+	IsReady bool   `cbor:"2,keyasint,omitempty"`
+	// DirectoryHash lets the controller wait PollDuration for another directory.
+	DirectoryHash blob.Hash `cbor:"3,keyasint"`
+}
+
+// EdgeDirectory answers an EdgeReport.
+type EdgeDirectory struct {
+	// GatewayAddresses is Advice.FillAddresses.
+	GatewayAddresses map[string]string `cbor:"1,keyasint,omitempty"`
+}
+
+// GetHash identifies the content of d.
+func (d EdgeDirectory) GetHash() blob.Hash { return blob.Sum(codec.Marshal(d)) }

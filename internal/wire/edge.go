@@ -1,0 +1,144 @@
+package wire
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+// The methods that an edge calls on a gateway. Each reply starts with a part whose header is a GatewayStatus.
+// Text from a client travels as bytes, because CBOR text must be valid UTF-8.
+const (
+	// MethodEdgeProbe has no request and no further part.
+	MethodEdgeProbe uint8 = iota + 35
+	MethodEdgeSync
+	MethodEdgeRead
+	MethodEdgeForward
+	MethodEdgeInput
+)
+
+// GatewayStatus acknowledges a call of an edge.
+type GatewayStatus struct {
+	// IsImpaired asks the edge to prefer other gateways: this one is draining, is not ready, or misses the shards.
+	IsImpaired bool `cbor:"1,keyasint,omitempty"`
+	// QueueDelay, IsLinkLimited and HasLeaderContact are those of the gateway's downloader.
+	QueueDelay       time.Duration `cbor:"2,keyasint,omitempty"`
+	IsLinkLimited    bool          `cbor:"3,keyasint,omitempty"`
+	HasLeaderContact bool          `cbor:"4,keyasint,omitempty"`
+}
+
+// EdgeSyncRequest names the documents that an edge holds. The reply is one EdgeSyncReply, whose payload is the signed
+// committee if that is newer.
+type EdgeSyncRequest struct {
+	Epoch         uint64 `cbor:"1,keyasint,omitempty"`
+	PolicyVersion uint64 `cbor:"2,keyasint,omitempty"`
+	// MaxHoldTime is how long the gateway may wait for a newer document.
+	MaxHoldTime time.Duration `cbor:"3,keyasint,omitempty"`
+}
+
+// EdgeSyncReply describes the gateway at least HoldTime after the request arrived.
+type EdgeSyncReply struct {
+	HoldTime time.Duration `cbor:"1,keyasint,omitempty"`
+	// Policy is the signed policy, if it is newer.
+	Policy []byte `cbor:"2,keyasint,omitempty"`
+	// IsPolicyConfirmed means that the gateway accepts tokens.
+	IsPolicyConfirmed bool `cbor:"3,keyasint,omitempty"`
+	// LatestUnixMilli and EarliestUnixMilli are the readings of the gateway's ExpiryClock.
+	LatestUnixMilli   int64 `cbor:"4,keyasint"`
+	EarliestUnixMilli int64 `cbor:"5,keyasint"`
+}
+
+// EdgeReadRequest asks a gateway whether a blob is live, and for up to StripeCount decoded stripes, which may be 0. The
+// reply has EdgeReadParts: the record, the decision, and then each stripe that exists, in order. A failure ends it at
+// any point.
+type EdgeReadRequest struct {
+	FillRequest
+	// Authorization is the reader's header of that name, which must allow reading as Audience. The public has neither.
+	Authorization []byte     `cbor:"10,keyasint,omitempty"`
+	Audience      string     `cbor:"11,keyasint,omitempty"`
+	Client        netip.Addr `cbor:"12,keyasint,omitzero"`
+	// IsStarted continues a read that has been admitted.
+	IsStarted bool `cbor:"13,keyasint,omitempty"`
+	// MaxAge, unless 0, limits how long before the request the liveness check may have begun.
+	MaxAge time.Duration `cbor:"14,keyasint,omitempty"`
+}
+
+// EdgeReadPart is the header of a part of the reply to an EdgeReadRequest. One with a payload is a stripe.
+type EdgeReadPart struct {
+	FillPart
+	Decision *ReadDecision `cbor:"10,keyasint,omitempty"`
+	Failure  ReadFailure   `cbor:"11,keyasint,omitempty"`
+	// IsStalled says that no node answers the gateway at present. The reply continues.
+	IsStalled bool `cbor:"12,keyasint,omitempty"`
+}
+
+// ReadDecision allows the audience of an EdgeReadRequest to read the blob.
+type ReadDecision struct {
+	// ExpiresAt and IsPrivate are those of the liveness result.
+	ExpiresAt int64 `cbor:"1,keyasint"`
+	IsPrivate bool  `cbor:"2,keyasint,omitempty"`
+	// Age is how long before the arrival of the request the check began.
+	Age time.Duration `cbor:"3,keyasint,omitempty"`
+}
+
+// ReadFailure says why a gateway has not served an EdgeReadRequest.
+type ReadFailure uint8
+
+// The failures. The zero value is none.
+const (
+	FailureNotFound ReadFailure = iota + 1
+	FailureBlocked
+	FailureOverloaded
+	FailureUnavailable
+	// FailureOutage is FailureUnavailable while a controller confirms that too few shards of the blob are up.
+	FailureOutage
+)
+
+// ForwardRequest is the head of an HTTP request that a gateway serves for an edge. The reply has ForwardParts.
+type ForwardRequest struct {
+	// SessionID names the request in each ForwardInput.
+	SessionID uint64 `cbor:"1,keyasint"`
+	Method    string `cbor:"2,keyasint"`
+	URI       []byte `cbor:"3,keyasint"`
+	// Header and DeclaredTrailer are field lines of HTTP/1.1.
+	Header          []byte     `cbor:"4,keyasint,omitempty"`
+	DeclaredTrailer []byte     `cbor:"5,keyasint,omitempty"`
+	ProtoMajor      int        `cbor:"6,keyasint"`
+	ProtoMinor      int        `cbor:"7,keyasint"`
+	ContentLength   int64      `cbor:"8,keyasint,omitempty"`
+	Client          netip.Addr `cbor:"9,keyasint,omitzero"`
+	RequestID       string     `cbor:"10,keyasint"`
+}
+
+// ForwardPart is the header of a part of the reply to a ForwardRequest. It has one purpose.
+type ForwardPart struct {
+	// NeedsBody asks for the body, in ForwardInputs.
+	NeedsBody bool `cbor:"1,keyasint,omitempty"`
+	// ConfirmationID, unless 0, asks for a ForwardInput that says whether the client still waits.
+	ConfirmationID int `cbor:"2,keyasint,omitempty"`
+	// Status, unless 0, is that of a response with the field lines in Header, whose body is the payload.
+	Status int    `cbor:"3,keyasint,omitempty"`
+	Header []byte `cbor:"4,keyasint,omitempty"`
+	// ChangedID names the blob that a final response has or may have changed.
+	ChangedID *blob.ID `cbor:"5,keyasint,omitempty"`
+}
+
+// MaxForwardChunkSize limits the payload of a ForwardInput.
+const MaxForwardChunkSize = 256 << 10
+
+// ForwardInput answers a ForwardPart, with a confirmation or else with a chunk of the body as its payload. The call of
+// a chunk ends once the gateway has consumed it.
+type ForwardInput struct {
+	SessionID uint64 `cbor:"1,keyasint"`
+	// ChunkIndex orders the chunks. The one with IsLast has the field lines of the Trailer.
+	ChunkIndex int    `cbor:"2,keyasint,omitempty"`
+	IsLast     bool   `cbor:"3,keyasint,omitempty"`
+	Trailer    []byte `cbor:"4,keyasint,omitempty"`
+
+	ConfirmationID int `cbor:"5,keyasint,omitempty"`
+	// IsConfirmed means that the client was waiting at some time after the edge received ConfirmationID.
+	// HasClientClosed says why it was not.
+	IsConfirmed     bool `cbor:"6,keyasint,omitempty"`
+	HasClientClosed bool `cbor:"7,keyasint,omitempty"`
+}
