@@ -34,7 +34,7 @@ type enrollRequestCommand struct {
 	Address   string `placeholder:"HOST:PORT" help:"Address at which others reach the node, or on which the gateway or edge listens."`
 	Listen    string `env:"-" placeholder:"HOST:PORT" help:"Address to bind, if it differs from --address."`
 	Zone      string `help:"Failure domain of the node, such as a rack or a data centre."`
-	Host      string `env:"-" help:"Name of the machine, if it runs several nodes."`
+	Host      string `env:"-" help:"Name of the machine (default: the host in --address)."`
 	Weight    *int   `help:"The node's relative share of the data (default: 100)."`
 	IsStandby bool   `name:"standby" env:"-" help:"Make the node a standby in 'gimbal init'. An approved node always starts as one."`
 }

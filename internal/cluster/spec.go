@@ -59,6 +59,7 @@ type Size struct {
 }
 
 // NewSpec returns a Spec with the IDs c0, n0, g0, e0 and so on, and no addresses. Standby nodes come last.
+// Each node stands for a machine, and so is its own host.
 func NewSpec(size Size, params blob.Params) (Spec, error) {
 	if err := size.validate(); err != nil {
 		return Spec{}, err
@@ -77,8 +78,8 @@ func NewSpec(size Size, params blob.Params) (Spec, error) {
 		Gateways:    newProcesses("g", size.GatewayCount),
 		Edges:       newProcesses("e", size.EdgeCount),
 	}
-	for i := size.NodeCount; i < len(spec.Nodes); i++ {
-		spec.Nodes[i].IsStandby = true
+	for i := range spec.Nodes {
+		spec.Nodes[i].Host, spec.Nodes[i].IsStandby = spec.Nodes[i].ID, i >= size.NodeCount
 	}
 	return spec, params.Validate()
 }

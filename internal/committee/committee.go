@@ -32,7 +32,7 @@ type Member struct {
 	Lost bool `cbor:"6,keyasint,omitempty"`
 	// SinceEpoch is the epoch in which the node last started or stopped owning slots. Plan sets it.
 	SinceEpoch uint64 `cbor:"7,keyasint,omitempty"`
-	// Host names the machine. A member with an empty Host shares its machine with no other.
+	// Host names the machine. If it is empty, GetHost takes the name from Address.
 	Host string `cbor:"8,keyasint,omitempty"`
 }
 

@@ -36,8 +36,9 @@ func (c *Committee) computeTolerance() Tolerance {
 	if tolerance.NodeFailures == 0 {
 		tolerance.Warnings = append(tolerance.Warnings, fmt.Sprintf(format, "node", c.Members[node].ID, tolerance.MaxNodeShards, c.Params.GetMaxFaulty()))
 	}
-	if host := c.Members[hostMember].Host; tolerance.HostFailures == 0 && host != "" {
-		warning := fmt.Sprintf(format, "host", host, tolerance.MaxHostShards, c.Params.GetMaxFaulty())
+	// The warning about a node covers a host with no other.
+	if tolerance.HostFailures == 0 && tolerance.MaxHostShards > tolerance.MaxNodeShards {
+		warning := fmt.Sprintf(format, "host", c.Members[hostMember].GetHost(), tolerance.MaxHostShards, c.Params.GetMaxFaulty())
 		tolerance.Warnings = append(tolerance.Warnings, warning)
 	}
 	if zone := c.Members[zoneMember].Zone; tolerance.ZoneFailures == 0 && zone != "" {

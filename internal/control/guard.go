@@ -180,7 +180,7 @@ func checkStandbyRoom(change Change, plan epochPlan) error {
 func (t *term) checkFaultLimits(previous *snapshot, change Change, plan epochPlan) error {
 	hasNewShare := func(added committee.Member) bool {
 		known, isMember := previous.findMember(added.ID)
-		return isMember && (known.Weight != added.Weight || known.Zone != added.Zone || known.Host != added.Host)
+		return isMember && (known.Weight != added.Weight || known.Zone != added.Zone || known.GetHost() != added.GetHost())
 	}
 	if len(change.Drain)+len(change.Remove)+len(change.Weights) == 0 && !slices.ContainsFunc(change.AddNodes, hasNewShare) ||
 		!plan.Outcome.WorsensExcess(planner.Outcome{}) {
