@@ -129,7 +129,7 @@ func (t *term) queueChange(next *snapshot, change Change) error {
 	}
 	next.Changes.IsDue = true
 	plan, err := t.planEpoch(next, nil)
-	if err != nil && t.canApplyWithoutPlan(next, change, plan) {
+	if err != nil && t.canApplyWithoutPlan(next, change) {
 		// The slots move in a later epoch, as pendingChanges.IsDeferred describes.
 		plan, err = t.planUnchangedEpoch(next), nil
 	}
@@ -155,10 +155,11 @@ func (t *term) queueChange(next *snapshot, change Change) error {
 	return nil
 }
 
-// canApplyWithoutPlan reports whether change may take effect in an epoch that moves no slot, after failedPlan of next.
-func (t *term) canApplyWithoutPlan(next *snapshot, change Change, failedPlan epochPlan) bool {
+// canApplyWithoutPlan reports whether change may take effect in an epoch that moves no slot, if next has no plan.
+func (t *term) canApplyWithoutPlan(next *snapshot, change Change) bool {
 	if len(change.DeclareLost) > 0 {
-		return change.namesUnlistedNode || t.hasReceiverAwaitingEpoch(next, failedPlan.cluster)
+		// The commands that let a remaining node gain slots may need the recovery that only the declaration completes.
+		return change.namesUnlistedNode || slices.ContainsFunc(t.getMembers(next), func(member committee.Member) bool { return !member.Lost })
 	}
 	if moving := change.getMovingNodes(); len(moving) > 0 {
 		// A revocation must not wait for a node that can gain the slots.

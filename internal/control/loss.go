@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/control/rotation"
 )
 
 var errLossRefused = errors.New("a declaration of lost nodes was refused after quorums had counted it")
@@ -164,16 +163,6 @@ func (t *term) validateChange(change Change) error {
 			"run 'gimbal restore', or create another cluster with 'gimbal init'", err)
 	}
 	return nil
-}
-
-// hasReceiverAwaitingEpoch reports whether a member could gain slots but for the committee, which it may get only
-// after a declaration has completed the recovery.
-func (t *term) hasReceiverAwaitingEpoch(s *snapshot, cluster rotation.Cluster) bool {
-	return slices.ContainsFunc(t.getMembers(s), func(member committee.Member) bool {
-		_, cause := cluster.GetCondition(member.ID)
-		return (cause == rotation.CauseStoreClosed || cause == rotation.CauseLagging) &&
-			!member.Lost && member.Weight > 0 && !cluster.Details[member.ID].IsDrained
-	})
 }
 
 // waitForLossDelivery returns once the nodes of sessions know that they may sync from whatever indexes remain.
