@@ -59,10 +59,23 @@ func (c *rotateCommand) Run(ctx context.Context, g *globals) error {
 	if err != nil {
 		return err
 	}
-	if result.Summary != nil && len(result.Summary.Reasons) > 0 {
-		fmt.Fprintln(os.Stderr, "gimbal: warning:", describeRotation(*result.Summary))
+	printRotationWarning(result.Summary)
+	if err := reportEpoch(ctx, client, result.Epoch, c.ShouldWait); err != nil || !c.ShouldWait {
+		return err
 	}
-	return reportEpoch(ctx, client, result.Epoch, c.ShouldWait)
+	// A later epoch of this rotation may have fallen short too.
+	status, err := client.GetStatus(ctx)
+	if last := status.LastRotation; last != nil && last.Epoch > result.Epoch {
+		printRotationWarning(last)
+	}
+	return err
+}
+
+// printRotationWarning says how a rotation differs from its request, if it does. summary may be nil.
+func printRotationWarning(summary *rotation.Summary) {
+	if summary != nil && (summary.IsShort || len(summary.Reasons) > 0) {
+		fmt.Fprintln(os.Stderr, "gimbal: warning:", describeRotation(*summary))
+	}
 }
 
 func describeRotation(summary rotation.Summary) string {
@@ -72,6 +85,9 @@ func describeRotation(summary rotation.Summary) string {
 	}
 	if summary.HasRemainder {
 		text += ", and more in later epochs"
+	}
+	if summary.IsShort && len(summary.Reasons) == 0 && summary.Mode == planner.ModeReplace {
+		text += "; no other standby node fits"
 	}
 	return strings.Join(append([]string{text}, summary.Reasons...), "; ")
 }

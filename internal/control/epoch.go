@@ -106,6 +106,9 @@ func (t *term) prepareEpoch(next *snapshot, now time.Time) (*planner.PlanResult,
 	if due != nil {
 		next.Schedule = next.Schedule.RecordRotation(now, interval, due.isScheduled())
 		next.finishRotation(plan)
+	} else if len(plan.Reasons) > 0 && plan.DeferredFraction == 0 && next.hasDeferredReplacement() {
+		// The nodes that the last rotation awaited could not take part after all.
+		next.LastRotation = new(plan.Summarize())
 	}
 	next.forgetEndedMaintenance(now)
 	plan.Draft.StartTime, plan.Draft.Deadline = now, next.Schedule.GetDeadline(now, interval, handover)

@@ -23,11 +23,12 @@ func (t *term) describeCluster(observed observation) rotation.Cluster {
 		Input:   t.buildHealthInput(observed),
 		Details: make(map[committee.NodeID]rotation.NodeDetails, len(observed.nodes)),
 	}
-	now := t.config.Now()
+	now, isNeeded := t.config.Now(), observed.findFormerHolders()
 	for id, node := range observed.nodes {
 		_, isDrained := observed.DrainedNodes[id]
 		cluster.Details[id] = rotation.NodeDetails{
 			Reachability:         observed.verdicts[id],
+			IsNeeded:             isNeeded[id],
 			IsDrained:            isDrained,
 			IsInMaintenance:      observed.isInMaintenance(id, now),
 			IsAddressUnconfirmed: observed.isAddressUnconfirmed(id, now),
@@ -65,6 +66,10 @@ func (t *term) planEpoch(s *snapshot, request *pendingRotation) (plan epochPlan,
 			return s.isRemovalDue(member.ID, blockedRemovals)
 		}),
 	}
+	if request.isScheduled() && s.hasDeferredReplacement() {
+		// The schedule yields to the operator's rotation.
+		request = nil
+	}
 	switch {
 	case request != nil:
 		input.Request, input.Announced = request.getRequest(), request.Announced
@@ -92,6 +97,10 @@ func (t *term) planEpoch(s *snapshot, request *pendingRotation) (plan epochPlan,
 		}
 	}
 	return plan, nil
+}
+
+func (s *state) hasDeferredReplacement() bool {
+	return s.Remainder != nil && s.Remainder.Mode == planner.ModeReplace
 }
 
 // addNodeLists returns request with the nodes that start or stop serving for other reasons:

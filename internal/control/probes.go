@@ -89,10 +89,9 @@ func (t *term) areStandbyNodesProbed(current *snapshot) bool {
 			continue
 		}
 		hasStandby = true
-		if slices.ContainsFunc(
-			append(reachability.GetPartners(current.committee, member.ID), member.ID),
-			isNodeAwaited,
-		) {
+		// A node that has just started is eligible only once it has opened its store.
+		if s.report.Epoch != current.getEpoch() ||
+			slices.ContainsFunc(append(reachability.GetPartners(current.committee, member.ID), member.ID), isNodeAwaited) {
 			return false
 		}
 	}

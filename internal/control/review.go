@@ -113,22 +113,25 @@ func (o observation) isFollowUpDue() bool {
 	if o.Remainder == nil && !slices.ContainsFunc(slices.Collect(maps.Keys(o.DrainedNodes)), awaitsEpoch) {
 		return false
 	}
-	// isNeeded has an entry for each node that a slot names.
-	isAllReleased, isNeeded := true, map[committee.NodeID]bool{}
-	for partition := range o.committee.Params.PartitionCount {
-		for shard := range o.committee.Params.ShardCount {
-			slot := o.committee.GetSlot(partition, shard)
-			isNeeded[slot.Owner] = true
-			for _, holder := range slot.GetHolders()[1:] {
-				isReleased := o.isReleased(holder, partition, shard)
-				isAllReleased, isNeeded[holder] = isAllReleased && isReleased, isNeeded[holder] || !isReleased
-			}
-		}
-	}
+	isNeeded := o.findFormerHolders()
 	for node := range o.DrainedNodes {
-		if isStillNeeded, isNamed := isNeeded[node]; !isStillNeeded && (isRemovable(node) || isNamed && awaitsEpoch(node)) {
+		isStillNeeded, isNamed := isNeeded[node]
+		if !isStillNeeded && o.committee.GetSlotCount(node) == 0 && (isRemovable(node) || isNamed && awaitsEpoch(node)) {
 			return true
 		}
 	}
-	return o.Remainder != nil && isAllReleased
+	return o.Remainder != nil && !slices.Contains(slices.Collect(maps.Values(isNeeded)), true)
+}
+
+// findFormerHolders has an entry for each voter or source of another node's slot, which is true until it has released them all.
+func (o observation) findFormerHolders() map[committee.NodeID]bool {
+	isNeeded := map[committee.NodeID]bool{}
+	for partition, shards := range o.committee.SelectSlots(isMoved) {
+		for shard := range shards.All() {
+			for _, holder := range o.committee.GetSlot(partition, shard).GetHolders()[1:] {
+				isNeeded[holder] = isNeeded[holder] || !o.isReleased(holder, partition, shard)
+			}
+		}
+	}
+	return isNeeded
 }

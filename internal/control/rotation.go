@@ -25,7 +25,7 @@ var errRotationStarting = fmt.Errorf("%w: another rotation is starting", ErrUnav
 type RotateRequest struct {
 	// RequestID makes the request idempotent. If it is 0, Rotate chooses one.
 	RequestID uint64 `json:"request_id,omitempty"`
-	// Mode defaults to replace, which reshuffles when no standby node is available.
+	// Mode defaults to replace, which reshuffles when no standby node is available or draining.
 	Mode planner.Mode `json:"mode,omitempty"`
 	// Fraction is in (0, 1]. Zero means DefaultFraction.
 	Fraction float64 `json:"fraction,omitempty"`

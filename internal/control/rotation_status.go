@@ -50,7 +50,7 @@ func (t *term) addRotationStatus(status *Status, observed observation, cluster r
 
 	for index := range status.Nodes {
 		node := &status.Nodes[index]
-		if _, node.IneligibleReason = cluster.GetCondition(node.ID); observed.isInMaintenance(node.ID, now) {
+		if node.IneligibleReason = cluster.GetIneligibleReason(node.ID); observed.isInMaintenance(node.ID, now) {
 			node.Flags = append(node.Flags, flagMaintenance)
 			node.MaintenanceEndTime = new(observed.MaintenanceEndTimes[node.ID])
 		}

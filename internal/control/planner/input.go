@@ -15,7 +15,7 @@ const (
 	// ModeRebalance only applies the weights and the node lists of the request.
 	ModeRebalance Mode = ""
 	// ModeReplace hands the slots of the longest-serving nodes to standby nodes of a similar weight, as far as
-	// there are such nodes. With none it is ModeReshuffle.
+	// there are such nodes. With none, and none to await, it is ModeReshuffle.
 	ModeReplace Mode = "replace"
 	// ModeReshuffle exchanges slots among the serving nodes.
 	ModeReshuffle Mode = "reshuffle"
@@ -84,6 +84,10 @@ type Announcement struct {
 	ExceedsLimits bool `cbor:"6,keyasint,omitempty"`
 	// SlotBytes is the caller's estimate of a slot's size, from before any copy for this plan. Plan ignores it.
 	SlotBytes float64 `cbor:"7,keyasint,omitempty"`
+	// DeferredFraction is the part of a replacement that awaits draining nodes, and UnmetFraction the part for which no
+	// node is expected. Both are 0 without PlanInput.ShouldAwaitStandby.
+	DeferredFraction float64 `cbor:"9,keyasint,omitempty"`
+	UnmetFraction    float64 `cbor:"10,keyasint,omitempty"`
 }
 
 // PlanInput is everything that a plan depends on.
@@ -121,6 +125,8 @@ type PlanInput struct {
 	// IsFractionStrict rounds Request.Fraction down. It also makes a replacement wait for draining nodes to become
 	// standby nodes, instead of reshuffling.
 	IsFractionStrict bool
+	// ShouldAwaitStandby leaves to the remainder the part of a replacement that draining nodes can take over later.
+	ShouldAwaitStandby bool
 }
 
 // PlanResult is the next committee, without its times and writer keys.

@@ -22,6 +22,8 @@ type membershipChange struct {
 	baseWeight, weightChange int
 	// retiredSlotCount is the slots of the surplus nodes in leaving. They count against a rotation's fraction.
 	retiredSlotCount int
+	// deferredFraction and unmetFraction are those of Announcement.
+	deferredFraction, unmetFraction float64
 }
 
 func (c *membershipChange) getServingWeight() int { return c.baseWeight + c.weightChange }
@@ -61,8 +63,10 @@ func (p *planner) selectNodes() (membershipChange, error) {
 		p.retireSurplusNodes(&change)
 	}
 	p.fillVacancies(&change)
-	if request.Mode == ModeReplace && !p.isAnnounced() && !p.replaceNodes(&change) && !p.isAwaitingStandby() {
-		change.mode = ModeReshuffle
+	if p.isAnnounced() {
+		change.deferredFraction, change.unmetFraction = p.input.Announced.DeferredFraction, p.input.Announced.UnmetFraction
+	} else if request.Mode == ModeReplace && !p.replaceNodes(&change) && !p.isAwaitingStandby() {
+		change.mode, change.unmetFraction = ModeReshuffle, 0
 	}
 	return change, nil
 }

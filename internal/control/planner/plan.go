@@ -125,7 +125,7 @@ func (p *planner) planSlots() (*PlanResult, error) {
 	deferredCount := p.reshuffleSlots(partitions, p.getSwapCount(change.mode, movedCount, isComplete))
 
 	result := p.buildResult(partitions, change)
-	if !isComplete || deferredCount > 0 || len(change.deferredEvictions) > 0 {
+	if !isComplete || deferredCount > 0 || change.deferredFraction > 0 || len(change.deferredEvictions) > 0 {
 		result.Remainder = &Request{
 			Join: p.getIDs(change.joining), Leave: p.getIDs(change.leaving), Evict: change.deferredEvictions,
 			// In Leave alone, a drained node would neither lift a limit nor lower the weight that should serve.
@@ -135,6 +135,8 @@ func (p *planner) planSlots() (*PlanResult, error) {
 	if result.DeferredCount = deferredCount; deferredCount > 0 {
 		result.Remainder.Mode = ModeReshuffle
 		result.Remainder.Fraction = float64(deferredCount) / float64(p.getTotalSlotCount())
+	} else if change.deferredFraction > 0 {
+		result.Remainder.Mode, result.Remainder.Fraction = ModeReplace, min(change.deferredFraction, 1)
 	}
 	return result, nil
 }
@@ -272,6 +274,7 @@ func (p *planner) buildResult(partitions []*partitionPlan, change membershipChan
 		Announcement: Announcement{
 			Mode: change.mode, Leaving: p.getIDs(change.replaced), Joining: p.getIDs(change.replacements),
 			WeightChange: change.weightChange, ExceedsLimits: p.exceedsLimits,
+			DeferredFraction: change.deferredFraction, UnmetFraction: change.unmetFraction,
 		},
 		KeptNodes: p.getIDs(change.kept), Outcome: p.predictOutcome(partitions),
 		FullNodes: p.getIDs(p.findNodes(func(node *plannedNode) bool { return node.lacksHeadroom })),

@@ -71,6 +71,13 @@ func (p *planner) replaceNodes(change *membershipChange) bool {
 			movedCounts[partition] += int(ownedCount)
 		}
 	}
+	if missingWeight := r.budget - r.cost; p.input.ShouldAwaitStandby && (2*missingWeight >= r.meanWeight || r.cost == 0) {
+		deferredWeight := min(missingWeight, float64(p.sumWeights(isDraining)))
+		change.deferredFraction = p.input.Request.Fraction * deferredWeight / r.budget
+		if unmetWeight := missingWeight - deferredWeight; 2*unmetWeight >= r.meanWeight {
+			change.unmetFraction = p.input.Request.Fraction * unmetWeight / r.budget
+		}
+	}
 	change.leaving = slices.Concat(change.replaced, change.leaving)
 	change.joining = slices.Concat(change.replacements, change.joining)
 	return len(change.replaced) > 0
@@ -78,8 +85,12 @@ func (p *planner) replaceNodes(change *membershipChange) bool {
 
 // isAwaitingStandby reports whether a replacement should wait for nodes that are still handing over their slots.
 func (p *planner) isAwaitingStandby() bool {
-	isDraining := func(node *plannedNode) bool { return node.isAvailable && !node.wasServing && node.isHolder }
-	return p.input.IsFractionStrict && len(p.findNodes(isDraining)) > 0
+	return (p.input.IsFractionStrict || p.input.ShouldAwaitStandby) && len(p.findNodes(isDraining)) > 0
+}
+
+// isDraining reports whether node becomes a standby node once it has released its former slots.
+func isDraining(node *plannedNode) bool {
+	return node.isAvailable && !node.wasServing && !node.isServing && node.isHolder
 }
 
 func (p *planner) newReplacement(serving []int) *replacement {
@@ -126,7 +137,7 @@ func (r *replacement) findStandby(replaced int) (int, bool) {
 // isEquivalent reports whether findStandby, which failed for second, would also fail for first.
 func (r *replacement) isEquivalent(first, second int) bool {
 	a, b := r.members[first], r.members[second]
-	return a.Weight == b.Weight && a.Zone == b.Zone && a.Host == b.Host &&
+	return a.Weight == b.Weight && a.Zone == b.Zone && a.GetHost() == b.GetHost() &&
 		min(r.nodes[first].headroom.Steady, 0) >= min(r.nodes[second].headroom.Steady, 0)
 }
 

@@ -23,6 +23,8 @@ type NodeDetails struct {
 	// StoredBytes includes garbage, and LiveBytes does not. FreeBytes is available to new pairs.
 	StoredBytes, LiveBytes, FreeBytes int64
 	IsDrained, IsInMaintenance        bool
+	// IsNeeded means that a slot of another owner needs the node as its voter or source.
+	IsNeeded bool
 	// IsAddressUnconfirmed means that the node's address has changed while it runs, and that probes may not yet have failed.
 	IsAddressUnconfirmed bool
 }
@@ -78,6 +80,15 @@ func (c Cluster) GetCondition(id committee.NodeID) (Condition, string) {
 		return Ineligible, verdict.GetCause()
 	}
 	return Eligible, ""
+}
+
+// GetIneligibleReason returns the problem that keeps a rotation from giving slots to a member, or "".
+func (c Cluster) GetIneligibleReason(id committee.NodeID) string {
+	_, cause := c.GetCondition(id)
+	if cause == "" && c.Details[id].IsNeeded && c.Committee.GetSlotCount(id) == 0 {
+		return "still draining"
+	}
+	return cause
 }
 
 // CanGainSlots reports whether a member is eligible, and the operator has not excluded it.

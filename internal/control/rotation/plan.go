@@ -28,7 +28,7 @@ type Result struct {
 	*planner.PlanResult
 	// RequestedSlotCount is the fraction of a rotation in slots, and 0 for any other epoch.
 	RequestedSlotCount int
-	// Reasons say why a rotation moves fewer slots than requested, or in another mode.
+	// Reasons say why a rotation moves fewer slots than requested, or later, or in another mode.
 	Reasons []string
 	// OverfilledStandby are the standby nodes that an epoch other than a rotation fills above SteadyUsageLimit.
 	OverfilledStandby []committee.NodeID
@@ -52,6 +52,7 @@ func (c Cluster) planOnce(input planner.PlanInput, options Options) (Result, err
 	request := input.Request
 	isRotation := request.Mode != planner.ModeRebalance
 	c.restrictNodes(&input, options, isRotation)
+	input.ShouldAwaitStandby = !options.IsScheduled
 	var reasons []string
 	if options.IsScheduled && isRotation {
 		reasons = c.limitScheduledRotation(&input)
@@ -76,7 +77,7 @@ func (c Cluster) planOnce(input planner.PlanInput, options Options) (Result, err
 		return result, err
 	}
 	plan.SlotBytes, plan.FullNodes = c.EstimateSlotBytes(), append(plan.FullNodes, overfilled...)
-	if result.IsShort() || plan.Mode != request.Mode {
+	if result.IsShort() || plan.Mode != request.Mode || plan.DeferredFraction > 0 {
 		result.Reasons = slices.Concat(reasons, c.describeExcludedNodes(result, request.Mode))
 	}
 	if result.IsShort() && input.Announced != nil && len(plan.Moves) < len(input.Announced.Moves) {
@@ -89,9 +90,9 @@ func (c Cluster) planOnce(input planner.PlanInput, options Options) (Result, err
 	return result, nil
 }
 
-// IsShort reports whether a rotation moves clearly fewer slots than requested, and leaves none for a later epoch.
+// IsShort reports whether a rotation, with its later epochs, moves clearly fewer slots than requested.
 func (r Result) IsShort() bool {
-	return 4*len(r.Moves) < 3*r.RequestedSlotCount && (r.Remainder == nil || r.hasFailed)
+	return r.UnmetFraction > 0 || 4*len(r.Moves) < 3*r.RequestedSlotCount && (r.Remainder == nil || r.hasFailed)
 }
 
 func (c Cluster) restrictNodes(input *planner.PlanInput, options Options, isRotation bool) {
@@ -182,17 +183,15 @@ func (c Cluster) describeExcludedNodes(result Result, requestedMode planner.Mode
 		isStandby := c.Committee.GetSlotCount(member.ID) == 0 && !slices.Contains(result.Joining, member.ID)
 		isRelevant := isStandby && requestedMode == planner.ModeReplace ||
 			!isStandby && result.IsShort() && result.Mode == planner.ModeReshuffle
-		condition, cause := c.GetCondition(member.ID)
+		cause := c.GetIneligibleReason(member.ID)
 		switch details := c.Details[member.ID]; {
 		case !isRelevant || details.IsDrained || member.Lost || member.Weight == 0:
 			continue
 		case details.IsInMaintenance:
 			cause = "in maintenance"
-		case condition != Eligible:
+		case cause != "":
 		case slices.Contains(result.FullNodes, member.ID):
 			cause = "too little free space"
-		case isStandby && len(c.Nodes[member.ID].HeldSlots) > 0:
-			cause = "still draining"
 		default:
 			continue
 		}
