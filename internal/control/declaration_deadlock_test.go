@@ -6,7 +6,7 @@ import (
 )
 
 func TestNewLeaderAcceptsADeclarationWhileTheRemainingNodesAreInMaintenance(t *testing.T) {
-	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
+	runClusterTest(t, 7, 0, nil, func(_ *testing.T, c *testCluster) {
 		lostNodes, remainingNodes := getNodeIDs(0, 4), getNodeIDs(4, 7)
 		requireCall(c, (*Controller).SetMaintenance, Maintenance{Nodes: remainingNodes, Duration: time.Hour})
 		c.stopNodes(lostNodes)
