@@ -12,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/vanterra/gimbal/internal/clientcli"
+	"github.com/vanterra/gimbal/internal/lab/peers"
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 )
 
@@ -48,9 +49,11 @@ func main() {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		clientcli.KeepArgumentBytes(),
 		kong.Vars{
-			"scenarios": strings.Join(scenario.ListBuiltins(), ", "),
-			"systems":   "gimbal,minio,seaweedfs,seaweedfs-replicated,nginx",
-			"work":      "steady,slow-rebuild,cold-cpu,cached-cpu,small-cpu,small-cpu-30",
+			"scenarios":  strings.Join(scenario.ListBuiltins(), ", "),
+			"systems":    "gimbal,minio,seaweedfs,seaweedfs-replicated,nginx",
+			"work":       "steady,slow-rebuild,cold-cpu,cached-cpu,small-cpu,small-cpu-30",
+			"transfers":  strings.Join(peers.ListTransferWork(), ","),
+			"interfaces": "http,private,put,s3",
 		},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(&commands.globals, slog.New(slog.NewTextHandler(os.Stderr, nil))))

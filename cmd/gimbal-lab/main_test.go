@@ -39,7 +39,7 @@ func TestMain(m *testing.M) {
 		if binaryDirectory, err = os.MkdirTemp("", "gimbal-lab-test"); err != nil {
 			panic(err)
 		}
-		if output, err := exec.Command("go", "build", "-o", binaryDirectory, ".", "../gimbal").CombinedOutput(); err != nil {
+		if output, err := exec.Command("go", "build", "-o", binaryDirectory, ".", "../gimbal", "../gimbal-s3").CombinedOutput(); err != nil {
 			panic(string(output))
 		}
 		extractReleases()
@@ -131,7 +131,8 @@ type decodedReport struct {
 	Metrics    map[string]any
 	Events     []struct{ Description string }
 	Runs       []struct {
-		Usage []struct {
+		Latency []struct{ Requests string }
+		Usage   []struct {
 			Role         string
 			ProcessCount int `json:"process_count"`
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"time"
@@ -13,7 +14,9 @@ import (
 
 type peersCommand struct {
 	Systems           []string      `default:"${systems}" enum:"${systems}" help:"Systems to measure: ${enum}."`
-	Work              []string      `default:"${work}" enum:"${work}" help:"Work to measure: ${enum}."`
+	Work              []string      `default:"${work}" enum:"${work},${transfers}" help:"Work to measure: ${enum}."`
+	Interfaces        []string      `default:"${interfaces}" enum:"${interfaces}" help:"Interfaces of the upload and read work: ${enum}."`
+	Scale             float64       `default:"1" help:"Multiply the bytes of the upload and read work."`
 	Seed              uint64        `default:"1" help:"Seed of the corpus and the requests."`
 	Duration          time.Duration `help:"Length of a latency run (default: 30s). A CPU run takes a third of it."`
 	Set               []string      `sep:"none" placeholder:"KEY=VALUE" help:"Override a setting of the peers scenarios, such as corpus.size_mb=500."`
@@ -22,6 +25,9 @@ type peersCommand struct {
 }
 
 func (c *peersCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) error {
+	if !(c.Scale > 0 && c.Scale <= 100) {
+		return fmt.Errorf("--scale is %g, expected above 0 and at most 100", c.Scale)
+	}
 	s, err := scenario.Load("peers", scenario.Options{Duration: c.Duration, Overrides: c.Set})
 	if err != nil {
 		return err
@@ -30,11 +36,15 @@ func (c *peersCommand) Run(ctx context.Context, g *globals, logger *slog.Logger)
 	if err != nil {
 		return err
 	}
-	if err := network.Isolate(); err != nil {
+	if c.Scale != 1 {
+		s.Deviations = append(s.Deviations, fmt.Sprintf("transfers scaled by %g", c.Scale))
+	}
+	if err := network.IsolateWithMounts(); err != nil {
 		return err
 	}
 	comparison, err := peers.Compare(ctx, peers.Options{
 		Scenario: s, SmallScenario: small, Systems: c.Systems, Work: c.Work, CongestionControl: c.CongestionControl,
+		Interfaces: c.Interfaces, Scale: c.Scale,
 		Seed: c.Seed, Directory: g.Directory, Executable: g.Executable, Logger: logger,
 	})
 	if err != nil {

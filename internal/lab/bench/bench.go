@@ -117,10 +117,13 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *measure
 	plans := b.listPlans()
 	if b.share.Index, b.share.Count = options.Placement.GetGeneratorPosition(); b.share.Index >= 0 {
 		b.workload = workload.New(s, options.Seed)
-		if err := b.buildSchedules(plans); err != nil {
+		if err := b.storeCorpus(ctx); err != nil {
 			return nil, err
 		}
-		if err := b.storeCorpus(ctx); err != nil {
+		if err := b.calibrateBackground(ctx); err != nil {
+			return nil, err
+		}
+		if err := b.buildSchedules(plans); err != nil {
 			return nil, err
 		}
 	}
@@ -152,7 +155,10 @@ func validateOptions(s *scenario.Scenario, options Options) error {
 	for setting, isSet := range map[string]bool{
 		"the edge": options.EdgeFile != "", "read_back": s.ReadBack, "background.addresses": s.Background.Addresses > 0,
 		"cluster.gateway_link_mbit": s.Cluster.GatewayLinkMbit > 0, "cluster.tls": s.Cluster.TLS,
-		"cluster.page_cache_share": s.Cluster.PageCacheShare > 0,
+		"cluster.page_cache_share": s.Cluster.PageCacheShare > 0, "aging": s.Aging.Rotations > 0,
+		"background.core_load": s.Background.CoreLoad > 0,
+		"cluster.round_trips":  s.Cluster.RoundTrips != scenario.RoundTrips{},
+		"the loss of nodes":    s.HasAction(scenario.LoseNodes) || s.HasAction(scenario.LoseZone),
 	} {
 		if isSet {
 			return fmt.Errorf("%s needs a lab on one machine", setting)
@@ -169,13 +175,14 @@ func validateOptions(s *scenario.Scenario, options Options) error {
 // listPlans returns the runs in order. With caches, a control run without them comes first.
 func (b *bench) listPlans() (plans []*runPlan) {
 	s := b.scenario
+	isAged := s.Aging.Rotations > 0
 	if !b.SkipControl {
-		if s.Cluster.CacheMB > 0 && s.HasTestRun() {
+		if s.Cluster.CacheMB > 0 && s.HasTestRun() && !isAged {
 			plans = append(plans, &runPlan{
 				name: "without caches", result: &b.result.WithoutCaches, retries: s.Retries, isUncached: true,
 			})
 		}
-		plans = append(plans, &runPlan{name: "control", result: &b.result.Control, retries: s.Retries})
+		plans = append(plans, &runPlan{name: "control", result: &b.result.Control, retries: s.Retries, isTest: isAged})
 		if s.Retries.Compare {
 			once := s.Retries
 			once.Layers, once.Attempts = 1, 1
@@ -185,7 +192,7 @@ func (b *bench) listPlans() (plans []*runPlan) {
 		}
 	}
 	if s.HasTestRun() {
-		plans = append(plans, &runPlan{name: "test", result: &b.result.Test, retries: s.Retries, isTest: true})
+		plans = append(plans, &runPlan{name: "test", result: &b.result.Test, retries: s.Retries, isTest: true, isAged: isAged})
 	}
 	plans[len(plans)-1].isLast = true
 	return plans
@@ -199,6 +206,9 @@ func (b *bench) buildSchedules(plans []*runPlan) (err error) {
 	}
 	b.workload.Capacity = cmp.Or(b.result.Disk.RandomRead, b.workload.Capacity)
 	for _, plan := range plans {
+		if plan.isAged {
+			b.workload.ResetCache()
+		}
 		if plan.requests, err = b.workload.BuildSchedule(plan.isTest, b.share); err != nil {
 			return err
 		}
@@ -213,7 +223,12 @@ func (b *bench) buildSchedules(plans []*runPlan) (err error) {
 func (b *bench) performRuns(ctx context.Context, plans []*runPlan) (err error) {
 	s := b.scenario
 	for index, plan := range plans {
-		if index == 0 || plans[index-1].isUncached {
+		if plan.isAged {
+			if err := b.ageCorpus(ctx); err != nil {
+				return err
+			}
+		}
+		if index == 0 || plans[index-1].isUncached || plan.isAged {
 			if err := b.prepareEndpoints(ctx, plan.isUncached); err != nil {
 				return err
 			}

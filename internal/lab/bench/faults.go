@@ -59,10 +59,7 @@ func (p *player) playFault(ctx context.Context, event scenario.Event, interval r
 	defer p.addFaultCounts(nodeIDs, -1)
 	p.recordEvent("%s on %s", event.Action, describeNodes(nodeIDs))
 	if p.isLeader() && (event.Action == scenario.SlowLink || event.Action == scenario.SlowUplink) {
-		lostRate := float64(len(nodeIDs)) * p.scenario.Cluster.GetLinkRate() * (1 - 1/event.Amount)
-		for at := interval.start; at < min(interval.end, p.scenario.Duration); at += time.Second {
-			p.recorder.Record(p.recorder.StartTime.Add(at), func(second *measure.Interval) { second.Counters[measure.LostCapacityBytes] += lostRate })
-		}
+		p.recordLostLinks(interval, float64(len(nodeIDs))*(1-1/event.Amount))
 	}
 	ctx, endFault := context.WithCancel(ctx)
 	var injections errgroup.Group
@@ -74,6 +71,15 @@ func (p *player) playFault(ctx context.Context, event scenario.Event, interval r
 	p.sleepUntil(ctx, interval.end)
 	endFault()
 	return injections.Wait()
+}
+
+// recordLostLinks takes the rate of linkCount uplinks from the capacity.
+func (p *player) recordLostLinks(interval round, linkCount float64) {
+	for at := interval.start; at < min(interval.end, p.scenario.Duration); at += time.Second {
+		p.recorder.Record(p.recorder.StartTime.Add(at), func(second *measure.Interval) {
+			second.Counters[measure.LostCapacityBytes] += linkCount * p.scenario.Cluster.GetLinkRate()
+		})
+	}
 }
 
 func describeNodes(nodeIDs []string) string {
@@ -114,6 +120,8 @@ func (p *player) injectFault(ctx context.Context, event scenario.Event, node tes
 		return holdFault(node.Host.SetFilter(filter), func() error { return node.Host.SetFilter(network.Filter{}) })
 	case scenario.SlowDisk:
 		return holdFault(node.Signal(faultnode.SlowDiskSignal), func() error { return node.Signal(faultnode.NormalDiskSignal) })
+	case scenario.Pause:
+		return holdFault(node.Signal(syscall.SIGSTOP), func() error { return node.Signal(syscall.SIGCONT) })
 	case scenario.Stutter:
 		return pausePeriodically(ctx, node, stutterPeriod, event.Amount)
 	default:
@@ -175,6 +183,9 @@ func (p *player) playFreeze(ctx context.Context, event scenario.Event) {
 // selectNodes returns the event's share of the nodes, shortly before the time at. Standby nodes
 // are candidates only if the scenario makes them members.
 func (p *player) selectNodes(ctx context.Context, event scenario.Event, at time.Duration, random *rand.Rand) ([]string, error) {
+	if event.OnGateway {
+		return []string{p.testbed.Cluster.Spec.Gateways[p.scenario.GetImpairedGateway()].ID}, nil
+	}
 	if event.Action == scenario.CutOff {
 		return p.selectMachines(event.Share, random), nil
 	}

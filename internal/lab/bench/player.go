@@ -37,6 +37,8 @@ func (p *player) startEvents(ctx context.Context, faults, measurements *errgroup
 			}
 		case scenario.LoseDisks:
 			measurements.Go(func() error { return p.playDiskLoss(ctx, event) })
+		case scenario.LoseNodes, scenario.LoseZone:
+			measurements.Go(func() error { return p.playNodeLoss(ctx, event) })
 		case scenario.Freeze:
 			faults.Go(func() error { p.playFreeze(ctx, event); return nil })
 		case scenario.SlowGateway:

@@ -39,6 +39,10 @@ func (p *player) rotateEpoch(ctx context.Context, event scenario.Event) (measure
 	if err != nil {
 		return handover, err
 	}
+	standbyIDs := listNodeIDs(before, control.NodeStandby)
+	isNewOwner := func(node control.NodeStatus) bool {
+		return node.SlotCount > 0 && slices.Contains(standbyIDs, string(node.ID))
+	}
 	handover.MovedBytes = event.Share * float64(sumStoredBytes(before))
 	if cluster.LinkMbit > 0 {
 		// A replacement receives all that a node stores; in a reshuffle every node receives a share.
@@ -62,6 +66,8 @@ func (p *player) rotateEpoch(ctx context.Context, event scenario.Event) (measure
 		if status.Epoch < handover.Epoch || status.HasRemainder {
 			return false
 		}
+		handover.ReceiverCount = max(handover.ReceiverCount, countNodes(status, isReceiving))
+		handover.NewOwnerCount = countNodes(status, isNewOwner)
 		// HandoverComplete would also wait for every write that a slow node has just missed.
 		isComplete := status.AwaitedSlotCount == 0
 		if isComplete {
@@ -79,4 +85,47 @@ func (p *player) isHealthyAndCatchingUp(node control.NodeStatus) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return node.State == control.NodeCatchingUp && p.faultCounts[string(node.ID)] == 0
+}
+
+// isReceiving excludes a node that seems to await its slots only because it has not reported in this epoch.
+func isReceiving(node control.NodeStatus) bool {
+	return node.CopiedBytes > 0 && node.AwaitedSlotCount > 0
+}
+
+func countNodes(status control.Status, matches func(control.NodeStatus) bool) (count int) {
+	for _, node := range status.Nodes {
+		if matches(node) {
+			count++
+		}
+	}
+	return count
+}
+
+// ageCorpus performs the rotations of scenario.Aging with the links uncapped.
+func (b *bench) ageCorpus(ctx context.Context) error {
+	if err := b.testbed.SetRates(0, 0); err != nil {
+		return err
+	}
+	for index := range b.scenario.Aging.Rotations {
+		b.Logger.Info("aging the corpus", "rotation", index+1)
+		if err := b.replaceNodes(ctx, b.scenario.Aging.Share); err != nil {
+			return fmt.Errorf("aging rotation %d: %w", index+1, err)
+		}
+	}
+	return nil
+}
+
+// replaceNodes returns once the replaced nodes can be the next rotation's standby nodes.
+func (b *bench) replaceNodes(ctx context.Context, share float64) error {
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	admin := b.testbed.Cluster.Admin
+	rotation, err := admin.Rotate(ctx, control.RotateRequest{Mode: planner.Mode(scenario.Replace), Fraction: share})
+	if err != nil {
+		return err
+	}
+	_, err = admin.WaitForStatus(ctx, func(status control.Status) bool {
+		return status.IsRotationFinished(rotation.Epoch) && len(listNodeIDs(status, control.NodeDraining)) == 0
+	})
+	return err
 }

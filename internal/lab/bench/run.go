@@ -27,6 +27,8 @@ type runPlan struct {
 	retries  scenario.Retries
 	// isTest adds the crowd and the events. The last run is the one that is profiled.
 	isTest, isLast, isUncached bool
+	// isAged makes the rotations of scenario.Aging precede the run.
+	isAged bool
 }
 
 func (b *bench) performRun(ctx context.Context, plan *runPlan) (*measure.Run, error) {
@@ -57,6 +59,11 @@ func (b *bench) performRun(ctx context.Context, plan *runPlan) (*measure.Run, er
 			return disk.LimitCache(faultContext, directory, share, rand.New(rand.NewPCG(b.Seed, 0)))
 		})
 	}
+	var countersBefore monitor.Snapshot
+	measurements.Go(func() (err error) {
+		countersBefore, err = monitor.TakeSnapshot(ctx, b.testbed.Network, b.testbed.ListTargets())
+		return err
+	})
 	if plan.isTest {
 		events.startEvents(faultContext, faults, &measurements)
 	}
@@ -83,6 +90,11 @@ func (b *bench) performRun(ctx context.Context, plan *runPlan) (*measure.Run, er
 		run.FailureCauses, b.uploaded = generator.FailureCauses, append(b.uploaded, generator.Uploaded...)
 	}
 	measurementErr := measurements.Wait()
+	if measurementErr == nil && len(s.Events) > 0 && plan.isLast {
+		var countersAfter monitor.Snapshot
+		countersAfter, measurementErr = monitor.TakeSnapshot(ctx, b.testbed.Network, b.testbed.ListTargets())
+		run.Transfers = countersAfter.GetTransfersSince(countersBefore)
+	}
 	endFaults()
 	if err := faults.Wait(); err != nil {
 		return nil, err

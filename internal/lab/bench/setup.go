@@ -32,6 +32,7 @@ func GetTestbedConfig(s *scenario.Scenario, directory string, placement testbed.
 			StripeSize:     cmp.Or(s.Cluster.StripeBytes, defaults.StripeSize),
 		},
 		Network:       network.Config{Subnet: network.DefaultSubnet, MTU: s.Cluster.MTU, MinBurstBytes: s.Cluster.MinBurstBytes},
+		ZoneCount:     s.Cluster.Zones,
 		HasRouterHop:  s.Cluster.RouterHop,
 		Placement:     placement,
 		EpochDuration: new(time.Duration(0)), // No scheduled rotations.
@@ -40,6 +41,7 @@ func GetTestbedConfig(s *scenario.Scenario, directory string, placement testbed.
 	if s.Cluster.GatewayLinkMbit > 0 {
 		config.Network.GatewayCount = s.Cluster.Gateways
 	}
+	config.DelayedPaths = listDelayedPaths(s.Cluster.RoundTrips, config.Network)
 	return config
 }
 
@@ -70,6 +72,7 @@ func (b *bench) startTestbed(ctx context.Context) (*testbed.Testbed, error) {
 	if b.cores, err = listCores(b.scenario.Cluster); err != nil {
 		return nil, err
 	}
+	b.result.CoreCount = len(b.cores)
 	config.Executable, config.Logger, config.CacheBytes = b.Executable, b.Logger, new(int64(0))
 	config.EditCommand = func(peer identity.Peer, command []string) []string {
 		command = slices.Concat(command, b.Flags[peer.Role.String()])

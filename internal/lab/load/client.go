@@ -54,7 +54,11 @@ type Config struct {
 	URLs []string
 	// Token authorizes uploads.
 	Token string
-	Pool  *workload.Pool
+	// IsPrivate makes the uploads private, and sends Token with the reads too.
+	IsPrivate bool
+	// SignRequest, if set, authorizes each request instead.
+	SignRequest func(*http.Request) error
+	Pool        *workload.Pool
 	// Sources are the local addresses that workload.Request.Address selects. Without any, the kernel chooses.
 	Sources []netip.Addr
 	// TLS is required for https URLs.
@@ -70,13 +74,14 @@ type Client struct {
 	// retry storm would queue at its mutex.
 	readTransports  []*readTransport
 	uploadTransport *http.Transport
+	router          *router
 	// dial opens the connections of reads.
 	dial func(ctx context.Context, d dialer, protocol, address string) (net.Conn, error)
 }
 
 // NewClient returns a client that has no connections yet.
 func NewClient(config Config) *Client {
-	c := &Client{config: config, uploadTransport: &http.Transport{
+	c := &Client{config: config, router: newRouter(len(config.URLs)), uploadTransport: &http.Transport{
 		DialContext: dialer{}.dial, TLSClientConfig: config.TLS,
 		MaxIdleConnsPerHost: 64, IdleConnTimeout: maxIdleTime, WriteBufferSize: 16 << 10,
 	}}
@@ -124,6 +129,16 @@ func (c *Client) getURL(route int, item *workload.Blob) string {
 	return c.getBaseURL(route) + "/" + item.ID.String()
 }
 
+func (c *Client) authorizeRequest(request *http.Request) error {
+	if c.config.SignRequest != nil {
+		return c.config.SignRequest(request)
+	}
+	if c.config.Token != "" && (c.config.IsPrivate || request.Method == http.MethodPut) {
+		request.Header.Set("Authorization", "Bearer "+c.config.Token)
+	}
+	return nil
+}
+
 // outcome is the result of one HTTP request.
 type outcome struct {
 	err                       error
@@ -150,6 +165,9 @@ func (c *Client) sendRead(
 	if request.Kind == measure.Range || request.Length < request.Blob.Size {
 		httpRequest.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", request.Offset, request.Offset+request.Length-1))
 		expectedStatus = http.StatusPartialContent
+	}
+	if err := c.authorizeRequest(httpRequest); err != nil {
+		return outcome{err: err}
 	}
 	response, err := transport.RoundTrip(httpRequest)
 	if err != nil {
@@ -239,6 +257,8 @@ func (c *Client) uploadBlob(ctx context.Context, route int, item *workload.Blob)
 	target := c.getURL(route, item)
 	if item.IsAbsent {
 		target += "?ttl=1s"
+	} else if c.config.IsPrivate {
+		target += "?visibility=private"
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPut, target,
 		c.config.Pool.NewReader(item.Number, item.Size))
@@ -246,8 +266,8 @@ func (c *Client) uploadBlob(ctx context.Context, route int, item *workload.Blob)
 		return err
 	}
 	request.ContentLength = item.Size
-	if c.config.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.config.Token)
+	if err := c.authorizeRequest(request); err != nil {
+		return err
 	}
 	response, err := c.uploadTransport.RoundTrip(request)
 	if err != nil {
@@ -259,6 +279,19 @@ func (c *Client) uploadBlob(ctx context.Context, route int, item *workload.Blob)
 	}
 	return nil
 }
+
+// UploadOnce stores a blob at the first endpoint, without a retry.
+func (c *Client) UploadOnce(ctx context.Context, item *workload.Blob) error {
+	return c.uploadBlob(ctx, 0, item)
+}
+
+// ReadOnce reads and checks a whole blob at the first endpoint, without a retry.
+func (c *Client) ReadOnce(ctx context.Context, item *workload.Blob) error {
+	return c.readBlob(ctx, 0, &workload.Request{Blob: item, Length: item.Size}).err
+}
+
+// IsWrongAnswer reports whether err is a response with wrong bytes, a wrong length or 404 for a saved blob.
+func IsWrongAnswer(err error) bool { return errors.Is(err, errWrongAnswer) }
 
 // UploadAll stores blobs in parallel, and stops at the first that fails repeatedly.
 // It uploads only the blobs whose index belongs to share.

@@ -124,7 +124,7 @@ func (g *Generator) performRequest(ctx context.Context, request *workload.Reques
 		}
 		interval.GetHistogram(measure.Group{
 			Kind: request.Kind, Size: measure.GetSizeClass(request.Length), IsCold: request.IsCold,
-			IsImpaired: request.IsImpaired,
+			IsImpaired: request.IsImpaired, IsCacheHit: result.isCacheHit,
 		}).Add(latency)
 		if result.isCacheHit && !isApart(request) {
 			interval.Counters[measure.CacheHits]++
@@ -250,13 +250,19 @@ func (g *Generator) sendAttempt(ctx context.Context, read *operation) outcome {
 	if read.Blob == nil {
 		return outcome{err: g.Client.performHandshake(ctx, read.Request)}
 	}
-	return g.Client.readBlob(ctx, g.selectRoute(read), read.Request)
+	send := func(route int) outcome { return g.Client.readBlob(ctx, route, read.Request) }
+	if g.Retries.Routing == scenario.RouteToOwner {
+		return g.Client.router.sendRead(read.Request, send)
+	}
+	return send(g.selectRoute(read))
 }
 
 func (g *Generator) selectRoute(read *operation) int {
 	switch g.Retries.Routing {
 	case scenario.RouteByAttempt:
 		return rand.Int()
+	case scenario.RouteToOwner:
+		return g.Client.router.selectGateway(read.Request)
 	case scenario.RouteByBlob:
 		return read.Blob.Number + int(read.failovers.Load())
 	}

@@ -26,6 +26,8 @@ type Result struct {
 	// HostIndexes lists the hosts whose measurements are included, out of HostCount.
 	HostIndexes []int
 	HostCount   int
+	// CoreCount is the cores that the cluster may use, over all hosts.
+	CoreCount int
 	// ReadyTime is from starting the first process until the cluster served; LoadTime is the corpus upload.
 	ReadyTime, LoadTime      time.Duration
 	CorpusBytes, StoredBytes int64
@@ -51,6 +53,7 @@ type Run struct {
 	Usage     map[string]Usage
 	Handovers []Handover
 	Repair    *Repair
+	Transfers Transfers
 	Events    []Event
 	// FailureCauses counts failed requests by their last error.
 	FailureCauses map[string]int64
@@ -79,12 +82,20 @@ type Handover struct {
 	LineRateTime time.Duration
 	// MovedBytes is the rotation's share of the stored bytes.
 	MovedBytes float64
+	// ReceiverCount is the most nodes that awaited slots at once, and NewOwnerCount the nodes that had owned none.
+	ReceiverCount, NewOwnerCount int
 }
 
-// Repair is the recovery from lost disks.
+// Transfers are the totals of handover and repair, from the warm-up until the last one ended or the settling time did.
+type Transfers struct {
+	// MovedBytes passed the nodes' uplinks, and RestoredBytes are what the receivers verified and wrote.
+	MovedBytes, RestoredBytes float64
+}
+
+// Repair is the recovery from lost disks or nodes.
 type Repair struct {
 	Start, End time.Duration
-	// ReceivedBytes passed the failed nodes' downlinks between Start and End.
+	// ReceivedBytes passed the failed nodes' downlinks between Start and End. Both are 0 for lost nodes.
 	ReceivedBytes, RestoredBytes int64
 }
 
@@ -127,6 +138,7 @@ func (r *Result) Merge(other *Result) error {
 	r.ReadyTime, r.LoadTime = max(r.ReadyTime, other.ReadyTime), max(r.LoadTime, other.LoadTime)
 	r.StoredBytes, r.RepairTime = max(r.StoredBytes, other.StoredBytes), max(r.RepairTime, other.RepairTime)
 	r.CorpusBytes = max(r.CorpusBytes, other.CorpusBytes)
+	r.CoreCount += other.CoreCount
 	r.ReadBackCount += other.ReadBackCount
 	r.LostCount += other.LostCount
 	return errors.Join(r.WithoutCaches.merge(other.WithoutCaches), r.Control.merge(other.Control),
@@ -149,6 +161,8 @@ func (r *Run) merge(other *Run) error {
 	for cause, count := range other.FailureCauses {
 		r.FailureCauses[cause] += count
 	}
+	r.Transfers.MovedBytes += other.Transfers.MovedBytes
+	r.Transfers.RestoredBytes += other.Transfers.RestoredBytes
 	maps.Copy(r.HostTotals, other.HostTotals)
 	r.Handovers = append(r.Handovers, other.Handovers...)
 	r.Events = append(r.Events, other.Events...)

@@ -51,6 +51,8 @@ type Group struct {
 	IsCold bool
 	// IsImpaired marks the clients of a gateway that the scenario throttles or slows.
 	IsImpaired bool
+	// IsCacheHit is what the response's X-Cache header says.
+	IsCacheHit bool
 }
 
 // Counter names a sum that is kept for each second.
@@ -82,6 +84,9 @@ const (
 	NotFoundAnswers Counter = "not_found_answers"
 )
 
+// ServerCPUSeconds is the CPU time of all processes but the lab.
+const ServerCPUSeconds Counter = "all_servers_cpu_seconds"
+
 // GetCPUCounter returns the counter of the CPU seconds of a role.
 func GetCPUCounter(role string) Counter { return Counter(role + "_cpu_seconds") }
 
@@ -103,6 +108,43 @@ const (
 
 // DeviceReadBytes is what the nodes read from the disk, and not from the page cache.
 const DeviceReadBytes Counter = "device_read_bytes"
+
+// Counters that the processes report.
+const (
+	// CopyReads are the fetches that a whole copy served, Fills those that a copy or another gateway did, and NodeFetches
+	// those that asked for slivers.
+	CopyReads   Counter = "copy_reads"
+	Fills       Counter = "fills"
+	NodeFetches Counter = "node_fetches"
+	// RestoredBytes are the missing pairs that nodes verified and wrote.
+	RestoredBytes Counter = "restored_bytes"
+)
+
+// TrafficClasses are the values of the class label in the nodes' metrics, in order of priority.
+var TrafficClasses = []string{"control", "read", "stream", "write", "repair", "handover"}
+
+// SplitUplinkBytes divides the bytes counted at the shapers among the traffic classes, in proportion to what the nodes
+// report, so that each class bears its share of the headers. It returns nil if the nodes report nothing.
+func (i *Interval) SplitUplinkBytes() map[string]float64 {
+	reportedBytes := 0.0
+	for _, class := range TrafficClasses {
+		reportedBytes += i.Counters[GetClassCounter(class)]
+	}
+	if reportedBytes == 0 {
+		return nil
+	}
+	classBytes := make(map[string]float64, len(TrafficClasses))
+	for _, class := range TrafficClasses {
+		classBytes[class] = i.Counters[UplinkBytes] * i.Counters[GetClassCounter(class)] / reportedBytes
+	}
+	return classBytes
+}
+
+// GetMovedBytes returns the uplink bytes of handover and repair.
+func (i *Interval) GetMovedBytes() float64 {
+	classBytes := i.SplitUplinkBytes()
+	return classBytes["handover"] + classBytes["repair"]
+}
 
 // GetClassCounter returns the counter of the bytes that nodes report having sent in a traffic class.
 func GetClassCounter(class string) Counter { return Counter("class_" + class + "_bytes") }

@@ -77,6 +77,9 @@ func (m *Monitor) Run(ctx context.Context) (map[string]measure.Usage, error) {
 			interval.Counters[measure.DeviceReadBytes] += deviceReadBytes
 			for role, seconds := range cpuSeconds {
 				interval.Counters[measure.GetCPUCounter(role)] += seconds
+				if role != measure.LabRole {
+					interval.Counters[measure.ServerCPUSeconds] += seconds
+				}
 			}
 		})
 	}
@@ -150,4 +153,14 @@ func WaitUntilIdle(ctx context.Context, links *network.Network, timeout time.Dur
 		previousBytes = totalBytes
 	}
 	return context.Cause(ctx)
+}
+
+// ReadCPUSeconds returns the CPU time of the targets since they started.
+func ReadCPUSeconds(targets []Target) (seconds float64) {
+	for _, target := range targets {
+		sampler := processSampler{target: target}
+		sampler.takeSample(false)
+		seconds += sampler.cpuSeconds
+	}
+	return seconds
 }

@@ -3,7 +3,10 @@ package monitor
 import (
 	"bytes"
 	"context"
+	"maps"
 	"net/http"
+	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,11 +20,37 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/measure"
 )
 
-const (
-	sentBytesMetric = "gimbal_rpc_sent_bytes_total"
-	// scrapeSpacing limits the scrapes of all nodes together to 100 a second.
-	scrapeSpacing = 10 * time.Millisecond
-)
+// scrapeSpacing limits the scrapes of all processes together to 100 a second.
+const scrapeSpacing = 10 * time.Millisecond
+
+type counters = map[measure.Counter]float64
+
+// counterSelector returns the counter to which a series with these labels adds, or "".
+type counterSelector func(labels map[string]string) measure.Counter
+
+// counterMetrics lists the metrics that are scraped, by role and name.
+var counterMetrics = map[string]map[string]counterSelector{
+	"node": {
+		"gimbal_rpc_sent_bytes_total": func(labels map[string]string) measure.Counter {
+			return measure.GetClassCounter(labels["class"])
+		},
+		"gimbal_reconcile_restored_bytes_total": selectAllSeries(measure.RestoredBytes),
+	},
+	"gateway": {
+		"gimbal_copy_reads_total": func(labels map[string]string) measure.Counter {
+			if labels["outcome"] == "hit" {
+				return measure.CopyReads
+			}
+			return ""
+		},
+		"gimbal_gateway_fills_total":   selectAllSeries(measure.Fills),
+		"gimbal_gateway_fetches_total": selectAllSeries(measure.NodeFetches),
+	},
+}
+
+func selectAllSeries(counter measure.Counter) counterSelector {
+	return func(map[string]string) measure.Counter { return counter }
+}
 
 func (t Target) newTransport() *http.Transport {
 	transport := &http.Transport{DisableCompression: true}
@@ -51,11 +80,11 @@ func (t Target) FetchGauge(ctx context.Context, name string) (value float64) {
 	return value
 }
 
-// startScrapers reads each node's traffic by class, at evenly staggered times.
+// startScrapers reads each process's counterMetrics, at evenly staggered times.
 func (m *Monitor) startScrapers(ctx context.Context, scrapers *sync.WaitGroup) {
 	period := max(time.Second, time.Duration(len(m.Targets))*scrapeSpacing)
 	for index, target := range m.Targets {
-		if target.Role == "node" && target.MetricsURL != "" {
+		if counterMetrics[target.Role] != nil && target.MetricsURL != "" {
 			offset := period * time.Duration(index) / time.Duration(len(m.Targets))
 			scrapers.Go(func() { m.runScraper(ctx, target, m.Recorder.StartTime.Add(offset-period), period) })
 		}
@@ -68,12 +97,12 @@ func (m *Monitor) runScraper(ctx context.Context, target Target, nextTime time.T
 	defer cancel()
 	transport := target.newTransport()
 	defer transport.CloseIdleConnections()
-	var previous map[string]float64
+	var previous counters
 	for previousTime := nextTime; wait.SleepUntil(ctx, nextTime); nextTime = nextTime.Add(period) {
-		if page, err := target.fetchPage(ctx, transport, "/metrics?name[]="+sentBytesMetric); err == nil {
-			current, now := parseSentBytes(page), time.Now()
+		if current, err := target.fetchCounters(ctx, transport); err == nil {
+			now := time.Now()
 			if previous != nil {
-				m.recordClassBytes(previous, current, previousTime, now)
+				m.recordIncrease(previous, current, previousTime, now)
 			}
 			previous, previousTime = current, now
 		}
@@ -86,15 +115,15 @@ func (m *Monitor) runScraper(ctx context.Context, target Target, nextTime time.T
 	}
 }
 
-// recordClassBytes spreads the increase of the counters evenly over the time between two scrapes.
-func (m *Monitor) recordClassBytes(previous, current map[string]float64, start, end time.Time) {
+// recordIncrease spreads the increase of the counters evenly over the time between two scrapes.
+func (m *Monitor) recordIncrease(previous, current counters, start, end time.Time) {
 	const step = 250 * time.Millisecond
 	for at := start; at.Before(end); at = at.Add(step) {
 		fraction := float64(min(step, end.Sub(at))) / float64(end.Sub(start))
 		m.Recorder.Record(at, func(interval *measure.Interval) {
-			for class, total := range current {
+			for counter, total := range current {
 				// A restart resets the counters.
-				interval.Counters[measure.GetClassCounter(class)] += fraction * max(total-previous[class], 0)
+				interval.Counters[counter] += fraction * max(total-previous[counter], 0)
 			}
 		})
 	}
@@ -106,15 +135,26 @@ func parseMetrics(page []byte) map[string]*dto.MetricFamily {
 	return families
 }
 
-// parseSentBytes returns the values of sentBytesMetric by class; it is empty if the page has none.
-func parseSentBytes(page []byte) map[string]float64 {
-	sentBytes := map[string]float64{}
-	for _, metric := range parseMetrics(page)[sentBytesMetric].GetMetric() {
-		for _, label := range metric.GetLabel() {
-			if label.GetName() == "class" {
-				sentBytes[label.GetValue()] += metric.GetCounter().GetValue()
+// fetchCounters returns the target's counterMetrics.
+func (t Target) fetchCounters(ctx context.Context, transport *http.Transport) (counters, error) {
+	query := url.Values{"name[]": slices.Collect(maps.Keys(counterMetrics[t.Role]))}
+	page, err := t.fetchPage(ctx, transport, "/metrics?"+query.Encode())
+	return parseCounters(t.Role, page), err
+}
+
+// parseCounters returns the counterMetrics of role; it is empty if the page has none.
+func parseCounters(role string, page []byte) counters {
+	values, families := counters{}, parseMetrics(page)
+	for name, getCounter := range counterMetrics[role] {
+		for _, metric := range families[name].GetMetric() {
+			labels := map[string]string{}
+			for _, label := range metric.GetLabel() {
+				labels[label.GetName()] = label.GetValue()
+			}
+			if counter := getCounter(labels); counter != "" {
+				values[counter] += metric.GetCounter().GetValue()
 			}
 		}
 	}
-	return sentBytes
+	return values
 }

@@ -49,11 +49,12 @@ type Config struct {
 
 // Network is a router and its hosts. Its links start uncapped.
 type Network struct {
-	Config    Config
-	namespace netns.NsHandle
-	router    *netlink.Handle
-	lock      net.Listener
-	Hosts     []*Host
+	Config     Config
+	namespace  netns.NsHandle
+	router     *netlink.Handle
+	lock       net.Listener
+	delayLines []*delayLine
+	Hosts      []*Host
 	// GatewayHosts are further hosts, which the methods that act on all hosts leave out.
 	GatewayHosts []*Host
 }
@@ -149,6 +150,9 @@ func (h *Host) GetNamespacePath() string { return getNamespacePath(h.namespace) 
 
 // Close releases the namespaces. Each disappears, with its link, once its processes have exited.
 func (n *Network) Close() {
+	for _, line := range n.delayLines {
+		line.close()
+	}
 	for _, host := range slices.Concat(n.Hosts, n.GatewayHosts) {
 		if host.handle != nil {
 			host.handle.Close()

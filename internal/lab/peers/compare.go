@@ -46,8 +46,8 @@ const (
 )
 
 // requiredPrograms lists what each system needs on PATH.
-var requiredPrograms = map[string][]string{
-	"minio": {"minio", "mc"}, "seaweedfs": {"weed"}, replicatedSeaweedFS: {"weed"}, "nginx": {"nginx"},
+var requiredPrograms = map[string]string{
+	"minio": "minio", "seaweedfs": "weed", replicatedSeaweedFS: "weed", "nginx": "nginx",
 }
 
 // Options select what to compare.
@@ -56,6 +56,9 @@ type Options struct {
 	Scenario *scenario.Scenario
 	// SmallScenario replaces Scenario for SmallCPU and SmallLight.
 	SmallScenario *scenario.Scenario
+	// Interfaces select the rows of the transfer work, and Scale multiplies its bytes.
+	Interfaces []string
+	Scale      float64
 	// CongestionControl of TCP is the host's default if it is empty.
 	CongestionControl string
 	Systems, Work     []string
@@ -72,23 +75,19 @@ type trial struct {
 	work     []string
 	system   system
 	endpoint endpoint
-	workload *workload.Workload
-	client   *load.Client
+	// systemDirectory has all files of the system. Its parent is temporary too.
+	systemDirectory string
+	workload        *workload.Workload
+	client          *load.Client
 	// peakRate is the reads per second of the latest closed loop.
 	peakRate float64
 }
 
-// Compare measures every selected system on the selected work that applies to it. Call network.Isolate first.
+// Compare measures every selected system on the selected work that applies to it. Call
+// network.IsolateWithMounts first.
 func Compare(ctx context.Context, options Options) (*Comparison, error) {
 	if nodeCount := options.Scenario.Cluster.Nodes; nodeCount <= wipedNodeIndex {
 		return nil, fmt.Errorf("cluster.nodes is %d, expected more than %d", nodeCount, wipedNodeIndex)
-	}
-	for _, name := range options.Systems {
-		for _, required := range requiredPrograms[name] {
-			if _, err := exec.LookPath(required); err != nil {
-				return nil, fmt.Errorf("%s is not installed: %w", name, err)
-			}
-		}
 	}
 	congestionControl, err := network.SelectCongestionControl(options.CongestionControl)
 	if err != nil {
@@ -108,23 +107,58 @@ func Compare(ctx context.Context, options Options) (*Comparison, error) {
 	comparison := &Comparison{
 		Seed: options.Seed, CongestionControl: congestionControl, Deviations: options.Scenario.Deviations,
 	}
+	trials = selectTrials(trials, options)
+	if err := checkPrograms(trials, listTransfers(options)); err != nil {
+		return nil, err
+	}
+	for _, t := range trials {
+		t.workload = workload.New(t.Scenario, t.Seed)
+		err := t.runWithSystem(ctx, func() error {
+			rows, err := t.measureReads(ctx)
+			comparison.Rows = append(comparison.Rows, rows...)
+			return err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", t.name, err)
+		}
+	}
+	if comparison.Transfers, err = measureTransfers(ctx, options); err != nil {
+		return nil, err
+	}
+	comparison.evaluateTargets()
+	return comparison, nil
+}
+
+// selectTrials returns the trials of the selected systems, with only the selected work.
+func selectTrials(trials []trial, options Options) (selected []trial) {
 	for _, t := range trials {
 		if t.Options = options; t.work[0] == SmallCPU {
 			t.Scenario = options.SmallScenario
 		}
 		t.work = slices.DeleteFunc(slices.Clone(t.work), func(work string) bool { return !slices.Contains(options.Work, work) })
-		if len(t.work) == 0 || !slices.Contains(options.Systems, t.name) {
-			continue
+		if len(t.work) > 0 && slices.Contains(options.Systems, t.name) {
+			selected = append(selected, t)
 		}
-		t.workload = workload.New(t.Scenario, t.Seed)
-		rows, err := t.run(ctx)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", t.name, err)
-		}
-		comparison.Rows = append(comparison.Rows, rows...)
 	}
-	comparison.evaluateTargets()
-	return comparison, nil
+	return selected
+}
+
+// checkPrograms fails before the first trial if a later one would lack a program.
+func checkPrograms(trials []trial, transfers []*transfer) error {
+	for _, t := range transfers {
+		if err := t.checkClientPrograms(); err != nil {
+			return fmt.Errorf("%s through %s: %w", t.transferWork.name, t.interfaceName, err)
+		}
+		trials = append(slices.Clip(trials), t.trial)
+	}
+	for _, t := range trials {
+		if required := requiredPrograms[t.name]; required != "" {
+			if _, err := exec.LookPath(required); err != nil {
+				return fmt.Errorf("%s is not installed: %w", t.name, err)
+			}
+		}
+	}
+	return nil
 }
 
 func (t *trial) newSystem(directory string) system {
@@ -133,7 +167,7 @@ func (t *trial) newSystem(directory string) system {
 	shared := servers{runner: program.Runner{Directory: directory}, config: config.Network}
 	switch t.name {
 	case "minio":
-		return &minio{shared}
+		return &minio{servers: shared}
 	case "seaweedfs":
 		return &seaweedFS{servers: shared}
 	case replicatedSeaweedFS:
@@ -148,22 +182,27 @@ func (t *trial) newSystem(directory string) system {
 	return &gimbal{config: config}
 }
 
-func (t *trial) run(ctx context.Context) (rows []Row, err error) {
+// runWithSystem calls action while the system runs in a new directory.
+func (t *trial) runWithSystem(ctx context.Context, action func() error) (err error) {
 	scratch, err := testbed.CreateScratch(t.Directory)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, scratch.Remove()) }()
-	directory := filepath.Join(scratch.Path, t.name)
-	if err := os.Mkdir(directory, 0o700); err != nil {
-		return nil, err
+	t.systemDirectory = filepath.Join(scratch.Path, t.name)
+	if err := os.Mkdir(t.systemDirectory, 0o700); err != nil {
+		return err
 	}
-	t.Logger.Info("starting a system and storing the corpus", "system", t.name)
-	t.system = t.newSystem(directory)
+	t.Logger.Info("starting a system", "system", t.name, "work", t.work)
+	t.system = t.newSystem(t.systemDirectory)
 	defer t.system.close()
 	if t.endpoint, err = t.system.start(ctx); err != nil {
-		return nil, err
+		return err
 	}
+	return action()
+}
+
+func (t *trial) measureReads(ctx context.Context) (rows []Row, err error) {
 	t.client = load.NewClient(load.Config{
 		URLs: []string{t.endpoint.url}, Token: t.endpoint.token, Pool: t.workload.Pool,
 	})

@@ -12,8 +12,9 @@ import (
 
 // gimbal runs with its defaults, apart from the size of the cache.
 type gimbal struct {
-	config  testbed.Config
-	testbed *testbed.Testbed
+	config    testbed.Config
+	testbed   *testbed.Testbed
+	format2S3 *program.Program
 }
 
 func (g *gimbal) start(ctx context.Context) (_ endpoint, err error) {
@@ -26,6 +27,9 @@ func (g *gimbal) start(ctx context.Context) (_ endpoint, err error) {
 }
 
 func (g *gimbal) close() {
+	if g.format2S3 != nil {
+		g.format2S3.Kill()
+	}
 	if g.testbed != nil {
 		_ = g.testbed.Kill() // Its errors concern files that the caller removes next.
 	}
@@ -36,6 +40,12 @@ func (g *gimbal) listTargets() []monitor.Target {
 	targets := g.testbed.ListTargets()
 	for index := range targets {
 		targets[index].MetricsURL = ""
+	}
+	if s3 := g.testbed.Cluster.GetManifest().S3; s3 != nil {
+		targets = append(targets, monitor.Target{ID: s3.ID, Role: "s3", GetProcessID: func() int { return s3.PID }})
+	}
+	if g.format2S3 != nil {
+		targets = append(targets, g.format2S3.ListTargets("s3")...)
 	}
 	return targets
 }

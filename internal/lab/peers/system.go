@@ -36,6 +36,8 @@ type storageSystem interface {
 // endpoint is how to reach a started system.
 type endpoint struct {
 	url, token string
+	// s3 is set if the system serves S3 from its start.
+	s3 s3Endpoint
 	// network has one host per node. Its first entryCount hosts stay uncapped.
 	network    *network.Network
 	entryCount int

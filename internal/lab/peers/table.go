@@ -3,7 +3,6 @@ package peers
 import (
 	"fmt"
 	"io"
-	"math"
 	"strings"
 
 	"github.com/vanterra/gimbal/internal/lab/measure"
@@ -12,11 +11,12 @@ import (
 
 // Comparison is the outcome of Compare.
 type Comparison struct {
-	Seed              uint64   `json:"seed"`
-	CongestionControl string   `json:"congestion_control"`
-	Deviations        []string `json:"deviations"`
-	Rows              []Row    `json:"rows"`
-	Targets           []Target `json:"targets"`
+	Seed              uint64        `json:"seed"`
+	CongestionControl string        `json:"congestion_control"`
+	Deviations        []string      `json:"deviations"`
+	Rows              []Row         `json:"rows"`
+	Transfers         []TransferRow `json:"transfers"`
+	Targets           []Target      `json:"targets"`
 }
 
 // Row is one system on one kind of work.
@@ -35,11 +35,12 @@ type Row struct {
 	IsRebuildingAtEnd      bool             `json:"is_rebuilding_at_end"`
 }
 
-// Target is an upper limit for one of Gimbal's values.
+// Target is a limit for one of Gimbal's values.
 type Target struct {
 	Description string         `json:"description"`
 	Value       report.Value   `json:"value"`
 	Limit       report.Value   `json:"limit"`
+	IsMinimum   bool           `json:"is_minimum,omitempty"`
 	Verdict     report.Verdict `json:"verdict"`
 }
 
@@ -69,11 +70,10 @@ func (c *Comparison) findRow(system, work string) Row {
 			return row
 		}
 	}
-	missing := report.Value(math.NaN())
-	return Row{P99: missing, ErrorPercent: missing, CPUSecondsPerGB: missing, CPUMillisecondsPerRead: missing}
+	return Row{P99: notMeasured, ErrorPercent: notMeasured, CPUSecondsPerGB: notMeasured, CPUMillisecondsPerRead: notMeasured}
 }
 
-func (c *Comparison) evaluateTargets() {
+func (c *Comparison) addReadTargets() {
 	steady, degraded := c.findRow("gimbal", Steady), c.findRow("gimbal", SlowRebuild)
 	minioP99 := c.findRow("minio", Steady).P99
 	addTarget := func(description string, value, limit report.Value) {
@@ -92,7 +92,17 @@ func (c *Comparison) evaluateTargets() {
 			c.findRow("gimbal", work).CPUMillisecondsPerRead,
 			c.findRow(replicatedSeaweedFS, work).CPUMillisecondsPerRead/2)
 	}
+}
+
+func (c *Comparison) evaluateTargets() {
+	if len(c.Rows) > 0 {
+		c.addReadTargets()
+	}
+	c.addTransferTargets()
 	for index, target := range c.Targets {
+		if target.IsMinimum {
+			target.Value, target.Limit = target.Limit, target.Value
+		}
 		switch {
 		case target.Value <= target.Limit:
 			c.Targets[index].Verdict = report.Pass
@@ -109,8 +119,10 @@ func (c *Comparison) WriteText(output io.Writer) error {
 	table := report.NewTable(output)
 	title := fmt.Sprintf("Peer comparison, seed %d, congestion control %s", c.Seed, c.CongestionControl)
 	table.AddRow(strings.Join(append([]string{title}, c.Deviations...), "; "))
-	table.AddHeader("Work", "System", "Reads/s", "p50 ms", "p99 ms", "Errors %", "Node bytes per byte",
-		"CPU s/GB", "CPU ms/read", "Lag p99 ms", "Notes")
+	if len(c.Rows) > 0 {
+		table.AddHeader("Work", "System", "Reads/s", "p50 ms", "p99 ms", "Errors %", "Node bytes per byte",
+			"CPU s/GB", "CPU ms/read", "Lag p99 ms", "Notes")
+	}
 	for _, work := range []string{Steady, SlowRebuild, ColdCPU, CachedCPU, SmallCPU, SmallLight} {
 		for _, row := range c.Rows {
 			if row.Work == work {
@@ -120,6 +132,7 @@ func (c *Comparison) WriteText(output io.Writer) error {
 			}
 		}
 	}
+	c.addTransferRows(table)
 	table.AddHeader("Target", "Gimbal", "Limit", "Verdict")
 	for _, target := range c.Targets {
 		table.AddRow(target.Description, target.Value, target.Limit, target.Verdict)

@@ -9,9 +9,6 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/scenario"
 )
 
-// trafficClasses are the values of the class label in the nodes' metrics, in order of priority.
-var trafficClasses = []string{"control", "read", "stream", "write", "repair", "handover"}
-
 // isRead selects the reads that must succeed: neither streams, noise nor the clients of an impaired gateway.
 func isRead(group measure.Group) bool { return group.Kind <= measure.Crowd && !group.IsImpaired }
 
@@ -23,6 +20,9 @@ func isCrowd(group measure.Group) bool  { return isSmall(group) && group.Kind ==
 func isCold(group measure.Group) bool   { return isBackground(group) && group.IsCold }
 
 func isBackground(group measure.Group) bool { return isSmall(group) && group.Kind != measure.Crowd }
+
+func isHit(group measure.Group) bool  { return isSmall(group) && group.IsCacheHit }
+func isMiss(group measure.Group) bool { return isSmall(group) && !group.IsCacheHit }
 
 func getQuantile(interval *measure.Interval, matches func(measure.Group) bool, quantile float64) Value {
 	return Value(interval.SelectLatency(matches).GetQuantile(quantile))
@@ -104,11 +104,14 @@ func computeWindowMetrics(result *measure.Result, start, end int) map[string]Val
 	if !refusalMax.isMeasured() {
 		refusalMax = 0
 	}
-	return map[string]Value{
+	metrics := map[string]Value{
 		"control_background_p99_ms": getP99(control, isBackground),
 		"control_cold_p99_ms":       getP99(control, isCold),
 		"background_p99_ms":         getP99(total, isBackground),
 		"cold_p99_ms":               getP99(total, isCold),
+		"slowest_read_ms":           getQuantile(total, isSmall, 1),
+		"hit_p50_ms":                getQuantile(total, isHit, 0.5),
+		"miss_p50_ms":               getQuantile(total, isMiss, 0.5),
 		"crowd_p99_ms":              getP99(test, isCrowd),
 		"background_ratio":          divide(getP99(test, isBackground), getReference(isBackground, 0.99)),
 		"background_p99_9_ratio": divide(getQuantile(test, isBackground, 0.999),
@@ -142,6 +145,10 @@ func computeWindowMetrics(result *measure.Result, start, end int) map[string]Val
 		"retry_amplification": divide(getTrafficRatio(test, measure.DeliveredBytes),
 			getTrafficRatio(sumSeconds(result.WithoutRetries, isInWindow), measure.DeliveredBytes)),
 	}
+	coreSeconds := float64(result.CoreCount * (end - start))
+	addCostMetrics(metrics, "", total, coreSeconds)
+	addCostMetrics(metrics, "control_", control, coreSeconds)
+	return metrics
 }
 
 // addRunMetrics adds the metrics that only exist for the whole run.
@@ -172,6 +179,7 @@ func addRunMetrics(metrics map[string]Value, result *measure.Result) {
 	}
 	addHandoverMetrics(metrics, result.Scenario, run)
 	addDiskMetrics(metrics, result, run)
+	addTransferMetrics(metrics, result, run)
 }
 
 // addDiskMetrics compares the handovers with the time that the disk needs to read and write their bytes sequentially.
@@ -230,22 +238,12 @@ func addHandoverMetrics(metrics map[string]Value, s *scenario.Scenario, run *mea
 // unclassified is the class of all uplink bytes when the nodes report no classes.
 const unclassified = "unclassified"
 
-// splitUplinkBytes divides the bytes counted at the shapers among the traffic classes, in
-// proportion to what the nodes report, so that each class bears its share of the headers.
+// splitUplinkBytes is Interval.SplitUplinkBytes with the class unclassified.
 func splitUplinkBytes(interval *measure.Interval) map[string]float64 {
-	reportedBytes := 0.0
-	for _, class := range trafficClasses {
-		reportedBytes += interval.Counters[measure.GetClassCounter(class)]
+	if classBytes := interval.SplitUplinkBytes(); classBytes != nil {
+		return classBytes
 	}
-	uplinkBytes := interval.Counters[measure.UplinkBytes]
-	if reportedBytes == 0 {
-		return map[string]float64{unclassified: uplinkBytes}
-	}
-	classBytes := make(map[string]float64, len(trafficClasses))
-	for _, class := range trafficClasses {
-		classBytes[class] = uplinkBytes * interval.Counters[measure.GetClassCounter(class)] / reportedBytes
-	}
-	return classBytes
+	return map[string]float64{unclassified: interval.Counters[measure.UplinkBytes]}
 }
 
 // computeRecoverySeconds returns the time from the crowd's end until every later second is normal:

@@ -132,7 +132,7 @@ func (p *plot) drawBandwidth(result *measure.Result) {
 		p.drawGridLine(getY(mbit), Value(mbit).String())
 	}
 	stackedMbit, legendRow := make([]float64, len(seconds)), 0
-	for _, class := range append(slices.Clone(trafficClasses), unclassified) {
+	for _, class := range append(slices.Clone(measure.TrafficClasses), unclassified) {
 		var lower, upper []string
 		for second := range seconds {
 			x := p.getX(float64(second) + 0.5)

@@ -83,6 +83,7 @@ type Handover struct {
 	Seconds         Value  `json:"seconds"`
 	HealthySeconds  Value  `json:"healthy_receivers_seconds"`
 	LineRateSeconds Value  `json:"line_rate_seconds"`
+	ReceiverCount   int    `json:"receiver_count"`
 }
 
 // Event is something that the lab did to the cluster.
@@ -123,19 +124,25 @@ func New(result *measure.Result) *Report {
 	} else if result.RepairTime == measure.Infinite {
 		r.VoidCause = "the first run began before the repair of the corpus had ended"
 	}
-	r.Void = r.VoidCause != ""
 	for _, window := range listWindows(s, run) {
 		start, end := int(window.Start/time.Second), int((min(window.End, s.Duration)+time.Second-1)/time.Second)
 		r.Windows = append(r.Windows, Window{window.Name, start, end, computeWindowMetrics(result, start, end)})
 	}
 	for _, check := range append([]scenario.Check{correctnessCheck}, s.Checks...) {
-		r.Checks = append(r.Checks, r.evaluateCheck(check))
+		evaluated := r.evaluateCheck(check)
+		if r.Checks = append(r.Checks, evaluated); check.Precondition && evaluated.Verdict == Fail && r.VoidCause == "" {
+			r.VoidCause = fmt.Sprintf("%s is %s, expected %s", check.Metric, evaluated.Value, evaluated.Bound)
+		}
 	}
+	r.Void = r.VoidCause != ""
 	for _, named := range listRuns(result) {
 		r.Runs = append(r.Runs, summarizeRun(named))
 	}
 	for _, h := range run.Handovers {
-		r.Handovers = append(r.Handovers, Handover{h.Epoch, getSeconds(h.Start), getElapsed(h.Start, h.End), getElapsed(h.Start, h.HealthyEnd), getSeconds(h.LineRateTime)})
+		r.Handovers = append(r.Handovers, Handover{
+			h.Epoch, getSeconds(h.Start), getElapsed(h.Start, h.End), getElapsed(h.Start, h.HealthyEnd),
+			getSeconds(h.LineRateTime), h.ReceiverCount,
+		})
 	}
 	for _, event := range run.Events {
 		r.Events = append(r.Events, Event{getSeconds(event.At), event.Description})

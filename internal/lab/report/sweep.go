@@ -96,8 +96,8 @@ func (s *Sweep) WriteText(output io.Writer) error {
 		table.AddRow(append(cells, r.VoidCause)...)
 	}
 	table.AddHeader("Check", "Metric", "Window", "Bound", "Median", "Worst", "Seed", "Failed")
-	for _, check := range s.Checks {
-		table.AddRow(describeLevel(check.Must), check.Metric, check.Window, check.Bound, check.Median, check.Worst,
+	for index, check := range s.Checks {
+		table.AddRow(describeLevel(first.Checks[index].check), check.Metric, check.Window, check.Bound, check.Median, check.Worst,
 			check.WorstSeed, len(check.FailedSeeds))
 	}
 	if len(s.VoidSeeds) > 0 {

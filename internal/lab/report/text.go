@@ -7,12 +7,23 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/vanterra/gimbal/internal/lab/measure"
+	"github.com/vanterra/gimbal/internal/lab/scenario"
 )
 
 // windowColumns are the metrics that the text shows for each window; JSON has all of them.
 var windowColumns = []string{
 	"background_p99_ms", "background_ratio", "cold_ratio", "crowd_ratio", "error_percent",
 	"goodput_percent", "node_bytes_per_byte", "served_noise_percent",
+}
+
+// summaryColumns are the metrics without which a verdict can mislead. The text repeats them before the verdicts.
+var summaryColumns = []string{
+	"uncached_background_p99_ms", "control_background_p99_ms", "background_p99_ms", "error_percent",
+	"control_cpu_ms_per_read", "cpu_ms_per_read", "server_cores", "steal_percent", "control_copy_read_percent",
+	"copy_read_percent", "stored_mb", "moved_mb", "handover_seconds", "repair_seconds", "idle_links_used_percent",
+	"idle_cores_used_percent",
 }
 
 // Table aligns rows of cells in columns.
@@ -48,9 +59,10 @@ func (r *Report) WriteText(output io.Writer) error {
 	r.addResources(table)
 	r.addHosts(table)
 	r.addMetrics(table)
+	r.addValues(table, summaryColumns)
 	table.AddHeader("Check", "Metric", "Window", "Value", "Bound", "Verdict")
 	for _, check := range r.Checks {
-		table.AddRow(describeLevel(check.Must), check.Metric, check.Window, check.Value, check.Bound, check.Verdict)
+		table.AddRow(describeLevel(check.check), check.Metric, check.Window, check.Value, check.Bound, check.Verdict)
 	}
 	if r.Void {
 		table.AddRow("\nVOID: " + r.VoidCause)
@@ -58,8 +70,11 @@ func (r *Report) WriteText(output io.Writer) error {
 	return table.Flush()
 }
 
-func describeLevel(isRequired bool) string {
-	if isRequired {
+func describeLevel(check scenario.Check) string {
+	switch {
+	case check.Precondition:
+		return "precondition"
+	case check.Must:
 		return "must hold"
 	}
 	return "target"
@@ -73,10 +88,11 @@ func (r *Report) addEvents(table Table) {
 		table.AddRow(fmt.Sprintf("%.1f", float64(event.At)), event.Description)
 	}
 	if len(r.Handovers) > 0 {
-		table.AddHeader("Epoch", "Start s", "Handover s", "Healthy receivers s", "Line rate s")
+		table.AddHeader("Epoch", "Start s", "Handover s", "Healthy receivers s", "Line rate s", "Receivers")
 	}
 	for _, handover := range r.Handovers {
-		table.AddRow(handover.Epoch, fmt.Sprintf("%.1f", float64(handover.Start)), handover.Seconds, handover.HealthySeconds, handover.LineRateSeconds)
+		table.AddRow(handover.Epoch, fmt.Sprintf("%.1f", float64(handover.Start)), handover.Seconds, handover.HealthySeconds, handover.LineRateSeconds,
+			handover.ReceiverCount)
 	}
 }
 
@@ -95,7 +111,7 @@ func (r *Report) addLatency(table Table) {
 }
 
 func (r *Report) addResources(table Table) {
-	classes := trafficClasses
+	classes := measure.TrafficClasses
 	if _, found := r.Runs[0].UplinkMbit[unclassified]; found {
 		classes = []string{unclassified}
 	}
@@ -115,10 +131,11 @@ func (r *Report) addResources(table Table) {
 	}
 }
 
-func (r *Report) addMetrics(table Table) {
+// addValues lists the measured metrics among names.
+func (r *Report) addValues(table Table, names []string) {
 	table.AddRow()
 	var cells []any
-	for _, name := range slices.Sorted(maps.Keys(r.Metrics)) {
+	for _, name := range names {
 		if r.Metrics[name].isMeasured() {
 			cells = append(cells, name, r.Metrics[name])
 		}
@@ -126,6 +143,10 @@ func (r *Report) addMetrics(table Table) {
 	for row := range slices.Chunk(cells, 6) {
 		table.AddRow(row...)
 	}
+}
+
+func (r *Report) addMetrics(table Table) {
+	r.addValues(table, slices.Sorted(maps.Keys(r.Metrics)))
 	if len(r.Windows) > 0 {
 		table.AddHeader("Window", "Seconds", strings.Join(windowColumns, "\t"))
 	}

@@ -18,10 +18,11 @@ import (
 const (
 	maxFileBytes = 1 << 20
 	// rootName is the built-in scenario that all others extend.
-	rootName = "steady"
+	rootName        = "steady"
+	corpusDirectory = "builtin/corpora"
 )
 
-//go:embed builtin/*.yaml
+//go:embed builtin
 var builtinFiles embed.FS
 
 // Options adapt a scenario. The zero value changes nothing.
@@ -38,11 +39,14 @@ type Options struct {
 }
 
 // ListBuiltins returns the names of the embedded scenarios.
-func ListBuiltins() []string {
-	entries, _ := builtinFiles.ReadDir("builtin") // An embedded directory is always readable.
-	names := make([]string, len(entries))
-	for index, entry := range entries {
-		names[index] = strings.TrimSuffix(entry.Name(), ".yaml")
+func ListBuiltins() []string { return listFiles("builtin") }
+
+func listFiles(directory string) (names []string) {
+	entries, _ := builtinFiles.ReadDir(directory) // An embedded directory is always readable.
+	for _, entry := range entries {
+		if name, isYAML := strings.CutSuffix(entry.Name(), ".yaml"); isYAML {
+			names = append(names, name)
+		}
 	}
 	return names
 }
@@ -122,6 +126,19 @@ func (s *Scenario) decodeWithBase(data []byte) error {
 
 // decode overwrites the fields that data names.
 func (s *Scenario) decode(data []byte) error {
+	var header struct{ Corpus struct{ Preset string } }
+	if err := yaml.Unmarshal(data, &header); err != nil {
+		return err
+	}
+	if name := header.Corpus.Preset; name != "" {
+		preset, err := builtinFiles.ReadFile(corpusDirectory + "/" + name + ".yaml")
+		if err != nil {
+			return checkChoice("corpus.preset", name, listFiles(corpusDirectory)...)
+		}
+		if err := s.decode(preset); err != nil {
+			return err
+		}
+	}
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
 	return decoder.Decode(s)
@@ -150,7 +167,7 @@ func (s *Scenario) applyScale(scale float64) {
 	scaleCount := func(count, minimum int) int {
 		return max(int(math.Round(float64(count)*scale)), min(count, minimum))
 	}
-	s.Cluster.Nodes = scaleCount(s.Cluster.Nodes, 4)
+	s.Cluster.Nodes = scaleCount(s.Cluster.Nodes, max(s.Cluster.Zones, 4))
 	s.Cluster.Standby = scaleCount(s.Cluster.Standby, 1)
 	s.Cluster.Cores = scaleCount(s.Cluster.Cores, 1)
 	if s.Cluster.ScaleGateways {
@@ -170,8 +187,10 @@ func (s *Scenario) applyScale(scale float64) {
 	}
 	s.Cluster.EdgeCacheMB *= scale
 	s.Corpus.SizeMB *= scale
-	s.Corpus.ClipMinMB = max(s.Corpus.ClipMinMB*min(scale, 1), s.Corpus.MinKB/1000)
-	s.Corpus.ClipMaxMB = max(s.Corpus.ClipMaxMB*min(scale, 1), s.Corpus.MinKB/1000)
+	if !s.Corpus.FixedClips {
+		s.Corpus.ClipMinMB = max(s.Corpus.ClipMinMB*min(scale, 1), s.Corpus.MinKB/1000)
+		s.Corpus.ClipMaxMB = max(s.Corpus.ClipMaxMB*min(scale, 1), s.Corpus.MinKB/1000)
+	}
 	s.Background.RequestsPerSecond *= scale
 	s.Crowd.RequestsPerSecond *= scale
 	s.Deviations = append(s.Deviations, fmt.Sprintf("scaled by %g", scale))

@@ -23,6 +23,7 @@ type Scenario struct {
 	ReadBack   bool       `yaml:"read_back"`
 	Cluster    Cluster    `yaml:"cluster"`
 	Corpus     Corpus     `yaml:"corpus"`
+	Aging      Aging      `yaml:"aging"`
 	Background Background `yaml:"background"`
 	Crowd      Crowd      `yaml:"crowd"`
 	Streams    Streams    `yaml:"streams"`
@@ -40,6 +41,10 @@ type Scenario struct {
 type Cluster struct {
 	Nodes   int `yaml:"nodes"`
 	Standby int `yaml:"standby"`
+	// Zones is the number of failure domains, to which the nodes are assigned round-robin; 0 assigns none.
+	Zones int `yaml:"zones"`
+	// RoundTrips delay packets, in the corpus upload too.
+	RoundTrips RoundTrips `yaml:"round_trips"`
 	// LinkMbit caps each node in each direction; 0 is uncapped.
 	LinkMbit      float64 `yaml:"link_mbit"`
 	MinBurstBytes int     `yaml:"min_burst_bytes"`
@@ -71,8 +76,27 @@ type Cluster struct {
 	StripeBytes int `yaml:"stripe_bytes"`
 }
 
+// RoundTrips are added to the paths between two kinds of process; 0 adds nothing.
+type RoundTrips struct {
+	NodeToNode time.Duration `yaml:"node_to_node"`
+	// GatewayToNode also applies to the controller, unless the gateways have links.
+	GatewayToNode time.Duration `yaml:"gateway_to_node"`
+	// EdgeToGateway needs gateway links.
+	EdgeToGateway time.Duration `yaml:"edge_to_gateway"`
+}
+
+// Aging is rotations without load, between the control run and the test run. Both runs then have the crowd, and start
+// with empty caches, so that they differ only in the age of the corpus.
+type Aging struct {
+	Rotations int `yaml:"rotations"`
+	// Share is the fraction of the nodes that each rotation replaces.
+	Share float64 `yaml:"share"`
+}
+
 // Corpus is the blobs stored before the runs: log-normal sizes, plus log-uniform clips.
 type Corpus struct {
+	// Preset names a distribution in builtin/corpora, which applies before the other keys of the same file.
+	Preset   string  `yaml:"preset"`
 	SizeMB   float64 `yaml:"size_mb"`
 	MedianKB float64 `yaml:"median_kb"`
 	Sigma    float64 `yaml:"sigma"`
@@ -82,6 +106,8 @@ type Corpus struct {
 	ClipShare float64 `yaml:"clip_share"`
 	ClipMinMB float64 `yaml:"clip_min_mb"`
 	ClipMaxMB float64 `yaml:"clip_max_mb"`
+	// FixedClips keeps Options.Scale from shrinking the clips.
+	FixedClips bool `yaml:"fixed_clips"`
 }
 
 // Demand is a request rate: RequestsPerSecond if that is set, otherwise the rate whose bytes are
@@ -96,6 +122,9 @@ type Demand struct {
 // Background is the traffic of both the control run and the test run.
 type Background struct {
 	Demand `yaml:",inline"`
+	// CoreLoad, if above 0, is the fraction of Cluster.Cores that the background must keep busy. The demand is then only
+	// the first rate of a calibration.
+	CoreLoad float64 `yaml:"core_load"`
 	// Zipf is the popularity exponent of whole-blob reads; 0 is uniform.
 	Zipf        float64 `yaml:"zipf"`
 	RangeShare  float64 `yaml:"range_share"`
@@ -179,6 +208,7 @@ const (
 	RouteByRequest Routing = "request" // random, and the same for all attempts of a request
 	RouteByAttempt Routing = "attempt" // random for every attempt
 	RouteByBlob    Routing = "blob"    // fixed for each blob
+	RouteToOwner   Routing = "owner"   // the owner in package route, unless it is slow, overloaded or has just failed
 )
 
 // Action is what an event does.
@@ -196,6 +226,10 @@ const (
 	Kill       Action = "kill"        // kill the processes, and restart them at Until if that is set
 	Freeze     Action = "freeze"      // stop every process of the cluster
 	LoseDisks  Action = "lose_disks"  // restart nodes with empty disks, until f shards have failed
+	Pause      Action = "pause"       // stop the processes
+	// LoseNodes kills Share of the members, and LoseZone all nodes of one zone. Both then declare them lost.
+	LoseNodes Action = "lose_nodes"
+	LoseZone  Action = "lose_zone"
 	// CutOff silently drops all packets of the nodes on Share of the node hosts; on one host, of Share of the nodes.
 	CutOff Action = "cut_off"
 	// SlowGateway divides the last gateway's link rate by Amount.
@@ -224,6 +258,8 @@ type Event struct {
 	Share   float64  `yaml:"share,omitempty"`
 	Amount  float64  `yaml:"amount,omitempty"`
 	Include Selector `yaml:"include,omitempty"`
+	// OnGateway applies a kill, pause, stutter, packet loss or cut-off to the last gateway, instead of to nodes.
+	OnGateway bool `yaml:"on_gateway,omitempty"`
 	// Notice announces a rotation at At, and starts it this much later.
 	Notice time.Duration `yaml:"notice,omitempty"`
 	// HandoverLoad repeats a reshuffle at the period at which its traffic is this fraction of the
@@ -252,6 +288,8 @@ type Check struct {
 	Min    *float64 `yaml:"min,omitempty"`
 	// Must distinguishes a requirement from a target.
 	Must bool `yaml:"must,omitempty"`
+	// Precondition makes the report void if the check fails: the run then did not create what the scenario is about.
+	Precondition bool `yaml:"precondition,omitempty"`
 	// Scaled multiplies Max by Options.Scale.
 	Scaled bool `yaml:"scaled,omitempty"`
 }
@@ -267,7 +305,7 @@ func (d Demand) IsSet() bool { return d.Load > 0 || d.RequestsPerSecond > 0 }
 
 // HasTestRun reports whether the test run differs from the control run.
 func (s *Scenario) HasTestRun() bool {
-	return s.Crowd.IsSet() || s.Streams.IsSet() || len(s.Noise) > 0 || len(s.Events) > 0
+	return s.Crowd.IsSet() || s.Streams.IsSet() || len(s.Noise) > 0 || len(s.Events) > 0 || s.Aging.Rotations > 0
 }
 
 // IsSet reports whether there are any clients.
@@ -283,12 +321,22 @@ func (s *Scenario) HasNoise(kind NoiseKind) bool {
 	return slices.ContainsFunc(s.Noise, func(noise Noise) bool { return noise.Kind == kind })
 }
 
-// GetImpairedGateway returns the index of the gateway that is throttled or slowed, or -1.
+// GetImpairedGateway returns the index of the gateway that is throttled or has a fault, or -1.
 func (s *Scenario) GetImpairedGateway() int {
-	if s.Cluster.GatewayThrottle > 0 || s.HasAction(SlowGateway) {
+	isOnGateway := func(event Event) bool { return event.OnGateway || event.Action == SlowGateway }
+	if s.Cluster.GatewayThrottle > 0 || slices.ContainsFunc(s.Events, isOnGateway) {
 		return s.Cluster.Gateways - 1
 	}
 	return -1
+}
+
+// GetExcludedGateway returns the index of the gateway whose clients are reported apart, or -1. Only clients that are
+// bound to an impaired gateway are: an edge or a routing client must avoid it.
+func (s *Scenario) GetExcludedGateway() int {
+	if s.Retries.Routing != RouteByRequest || s.Cluster.EdgeCacheMB > 0 {
+		return -1
+	}
+	return s.GetImpairedGateway()
 }
 
 // GetEnd resolves an end time of which 0 means the end of the run.

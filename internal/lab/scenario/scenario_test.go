@@ -54,6 +54,10 @@ func TestInvalidInputNamesItsCause(t *testing.T) {
 		"retries.routing=nearest":                   `retries.routing is "nearest"`,
 		"events=[{action: explode, share: 1}]":      `events[0].action is "explode"`,
 		"events=[{action: kill, share: 1, at: 1h}]": "start of events[0] is 1h",
+		"corpus.preset=large":                       `corpus.preset is "large", expected one of ["vanterra"]`,
+		"events=[{action: lose_zone}]":              "cluster.zones for events[0] is 0",
+		"aging={rotations: 2, share: 0.1}":          "events must be empty",
+		"background.core_load=0.5":                  "needs cluster.cores",
 		"checks=[{metric: error_percent}]":          "has 0 bounds",
 	} {
 		_, err := Load("launch", Options{Overrides: []string{override}})
@@ -88,4 +92,19 @@ func TestTenthOfTheFleetKeepsEachGatewaysLoad(t *testing.T) {
 		float64(s.Cluster.Nodes), float64(s.Cluster.Gateways), s.Cluster.CacheMB,
 		float64(s.Crowd.FreshBlobs), s.Corpus.SizeMB, s.Background.RequestsPerSecond,
 	})
+}
+
+func TestCorpusPresetYieldsToOtherKeysAndKeepsItsClips(t *testing.T) {
+	s, err := Load("launch", Options{Overrides: []string{"corpus={max_kb: 900, preset: vanterra}"}, Scale: 0.1})
+	require.NoError(t, err)
+	require.Equal(t, []float64{400, 900, 0.95, 8}, []float64{s.Corpus.SizeMB, s.Corpus.MaxKB, s.Corpus.ClipShare, s.Corpus.ClipMinMB})
+}
+
+func TestOnlyClientsBoundToAnImpairedGatewayAreExcluded(t *testing.T) {
+	for name, expected := range map[string]int{"gateways": 7, "gateways-routed": -1, "gateways-edge": -1} {
+		s, err := Load(name, Options{})
+		require.NoError(t, err)
+		require.Equal(t, 7, s.GetImpairedGateway())
+		require.Equal(t, expected, s.GetExcludedGateway(), name)
+	}
 }

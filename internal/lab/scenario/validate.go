@@ -36,6 +36,9 @@ func (s *Scenario) validate() error {
 		checkRange("background.range_max_kb", s.Background.RangeMaxKB, 0.001, 4e6),
 		checkRange("background.upload_share", s.Background.UploadShare, 0, 1-s.Background.RangeShare),
 		checkRange("background.addresses", s.Background.Addresses, 0, 60_000),
+		checkRange("background.core_load", s.Background.CoreLoad, 0, 0.95),
+		checkRange("aging.rotations", s.Aging.Rotations, 0, 10_000),
+		s.validateRoundTrips(),
 		s.validateStreams(),
 		s.validateDemand("crowd", s.Crowd.Demand),
 		checkRange("crowd.fresh_blobs", s.Crowd.FreshBlobs, 0, 100_000),
@@ -45,7 +48,7 @@ func (s *Scenario) validate() error {
 		checkRange("retries.layers", s.Retries.Layers, 1, 4),
 		checkRange("retries.attempts", s.Retries.Attempts, 1, 5),
 		checkRange("retries.timeout", s.Retries.Timeout, time.Millisecond, 10*time.Minute),
-		checkChoice("retries.routing", s.Retries.Routing, RouteByRequest, RouteByAttempt, RouteByBlob),
+		checkChoice("retries.routing", s.Retries.Routing, RouteByRequest, RouteByAttempt, RouteByBlob, RouteToOwner),
 	}
 	if s.Duration%time.Second != 0 {
 		errs = append(errs, fmt.Errorf("duration is %s, expected whole seconds", s.Duration))
@@ -56,9 +59,17 @@ func (s *Scenario) validate() error {
 	if s.Background.RangeShare > 0 && s.Corpus.ClipShare == 0 {
 		errs = append(errs, errors.New("background.range_share needs clips, but corpus.clip_share is 0"))
 	}
-	if s.GetImpairedGateway() >= 0 &&
-		(s.Cluster.Gateways < 2 || s.Retries.Routing != RouteByRequest || s.Cluster.EdgeCacheMB > 0) {
-		errs = append(errs, errors.New("an impaired gateway needs another one, routing by request and no edge"))
+	if s.Background.CoreLoad > 0 && (s.Cluster.Cores == 0 || s.Cluster.CacheMB > 0) {
+		errs = append(errs, errors.New("background.core_load needs cluster.cores, and a cluster.cache_mb of 0"))
+	}
+	if s.Aging.Rotations > 0 {
+		errs = append(errs, checkRange("aging.share", s.Aging.Share, 0.0001, 1))
+		if len(s.Events) > 0 {
+			errs = append(errs, errors.New("aging.rotations compares two runs of the same load, so events must be empty"))
+		}
+	}
+	if s.GetImpairedGateway() >= 0 && s.Cluster.Gateways < 2 {
+		errs = append(errs, fmt.Errorf("cluster.gateways is %d, expected at least 2 if one is impaired", s.Cluster.Gateways))
 	}
 	for index, noise := range s.Noise {
 		errs = append(errs, s.validateNoise(fmt.Sprintf("noise[%d]", index), noise))
@@ -80,7 +91,7 @@ func (s *Scenario) validate() error {
 
 func (c Cluster) validate() error {
 	return errors.Join(checkRange("cluster.nodes", c.Nodes, 1, 3000), checkRange("cluster.standby", c.Standby, 0, 1000),
-		checkRange("cluster.link_mbit", c.LinkMbit, 0, 100_000),
+		checkRange("cluster.zones", c.Zones, 0, 3000), checkRange("cluster.link_mbit", c.LinkMbit, 0, 100_000),
 		checkRange("cluster.min_burst_bytes", c.MinBurstBytes, 0, 1<<24), checkRange("cluster.mtu", c.MTU, 576, 65535),
 		checkRange("cluster.gateways", c.Gateways, 1, 500),
 		checkRange("cluster.gateway_link_mbit", c.GatewayLinkMbit, 0, 100_000),
@@ -88,6 +99,16 @@ func (c Cluster) validate() error {
 		checkRange("cluster.page_cache_share", c.PageCacheShare, 0, 1), checkRange("cluster.cores", c.Cores, 0, 1024),
 		checkRange("cluster.gateway_cores", c.GatewayCores, 0, 1024), checkRange("cluster.cache_mb", c.CacheMB, 0, 1e6),
 		checkRange("cluster.edge_cache_mb", c.EdgeCacheMB, 0, 1e6))
+}
+
+func (s *Scenario) validateRoundTrips() error {
+	roundTrips := s.Cluster.RoundTrips
+	if roundTrips.EdgeToGateway > 0 && s.Cluster.GatewayLinkMbit == 0 {
+		return errors.New("cluster.round_trips.edge_to_gateway needs cluster.gateway_link_mbit")
+	}
+	return errors.Join(checkRange("cluster.round_trips.node_to_node", roundTrips.NodeToNode, 0, time.Second),
+		checkRange("cluster.round_trips.gateway_to_node", roundTrips.GatewayToNode, 0, time.Second),
+		checkRange("cluster.round_trips.edge_to_gateway", roundTrips.EdgeToGateway, 0, time.Second))
 }
 
 func (c Corpus) validate() error {
@@ -149,7 +170,7 @@ func (s *Scenario) validateInterval(name string, start, end time.Duration) error
 func (s *Scenario) validateEvent(name string, event Event) error {
 	errs := []error{
 		checkChoice(name+".action", event.Action, Replace, Reshuffle, SlowLink, SlowUplink, Stutter, SlowDisk,
-			PacketLoss, Kill, Freeze, LoseDisks, CutOff, SlowGateway),
+			PacketLoss, Kill, Pause, Freeze, LoseDisks, LoseNodes, LoseZone, CutOff, SlowGateway),
 		checkRange(name+".notice", event.Notice, 0, s.Duration),
 		s.validateInterval(name, event.At, event.Until),
 		checkChoice(name+".include", event.Include, "", IncludeBusiest, IncludeSource),
@@ -158,7 +179,12 @@ func (s *Scenario) validateEvent(name string, event Event) error {
 	if event.Every != 0 {
 		errs = append(errs, checkRange(name+".every", event.Every, time.Second, 24*time.Hour))
 	}
-	if event.Action != Freeze && event.Action != LoseDisks && event.Action != SlowGateway {
+	if event.OnGateway {
+		errs = append(errs, checkChoice(name+".action on a gateway", event.Action, Kill, Pause, Stutter, PacketLoss, CutOff))
+		if (event.Action == PacketLoss || event.Action == CutOff) && s.Cluster.GatewayLinkMbit == 0 {
+			errs = append(errs, fmt.Errorf("%s drops a gateway's packets, but cluster.gateway_link_mbit is 0", name))
+		}
+	} else if !slices.Contains([]Action{Freeze, LoseDisks, LoseZone, SlowGateway}, event.Action) {
 		errs = append(errs, checkRange(name+".share", event.Share, 0.0001, 1))
 	}
 	switch event.Action {
@@ -172,6 +198,8 @@ func (s *Scenario) validateEvent(name string, event Event) error {
 			errs = append(errs, fmt.Errorf("%s divides the link rate, but cluster.gateway_link_mbit is 0", name))
 		}
 		errs = append(errs, checkRange(name+".amount", event.Amount, 1, 1000))
+	case LoseZone:
+		errs = append(errs, checkRange("cluster.zones for "+name, s.Cluster.Zones, 4, s.Cluster.Nodes))
 	case Stutter:
 		errs = append(errs, checkRange(name+".amount", event.Amount, 0.01, 0.99))
 	case SlowDisk, PacketLoss:

@@ -28,10 +28,14 @@ type Config struct {
 	Directory string
 	Size      cluster.Size
 	Params    blob.Params
+	// ZoneCount, if above 0, assigns the nodes of a new cluster round-robin to that many zones.
+	ZoneCount int
 	// Network needs no HostCount. Its GatewayCount is 0 or, on a single machine, that of Size.
 	Network network.Config
 	// HasRouterHop calls Network.AddRouterHop, unless the placement is distributed.
 	HasRouterHop bool
+	// DelayedPaths apply from the start, since a process would take a delay that appears later for a queue.
+	DelayedPaths []network.Path
 	Placement    Placement
 
 	// Executable is the gimbal binary. Empty means the one beside this program, or else on PATH.
@@ -73,17 +77,29 @@ func Create(config Config) error {
 	if err != nil {
 		return err
 	}
-	config.Placement.assignAddresses(spec, config.Network)
+	config.completeSpec(spec)
 	return cluster.Create(config.Directory, spec)
+}
+
+// completeSpec fills in the addresses and zones.
+func (c Config) completeSpec(spec cluster.Spec) {
+	c.Placement.assignAddresses(spec, c.Network)
+	for index := 0; c.ZoneCount > 0 && index < len(spec.Nodes); index++ {
+		spec.Nodes[index].Zone = fmt.Sprintf("z%d", index%c.ZoneCount)
+	}
 }
 
 // Start runs this machine's processes, with uncapped links, and waits until they serve.
 // Unless the placement is distributed, the caller must have called network.Isolate.
 func Start(ctx context.Context, config Config) (_ *Testbed, err error) {
+	isOtherBuild := config.Executable != ""
 	if config.Executable, err = FindExecutable(config.Executable); err != nil {
 		return nil, err
 	}
-	if err := Create(config); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err = Create(config); err == nil && isOtherBuild {
+		err = adoptBuildFormat(ctx, config.Directory, config.Executable)
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
 	t := &Testbed{config: config, niceness: load.GetNiceness()}
@@ -150,7 +166,7 @@ func (t *Testbed) createNetwork() (err error) {
 	if err != nil {
 		return err
 	}
-	placement.assignAddresses(expected, t.config.Network)
+	t.config.completeSpec(expected)
 	if !slices.Equal(expected.Nodes, spec.Nodes) || !slices.Equal(expected.Gateways, spec.Gateways) {
 		return fmt.Errorf("the cluster in %s was created for other addresses than this lab's; use another directory", t.config.Directory)
 	}
@@ -165,6 +181,11 @@ func (t *Testbed) createNetwork() (err error) {
 	config.HostCount = len(t.GetNodes())
 	if t.Network, err = network.New(config); err != nil {
 		return err
+	}
+	for _, path := range t.config.DelayedPaths {
+		if err := t.Network.AddDelayLine(path); err != nil {
+			return err
+		}
 	}
 	hosts := map[identity.Role][]*network.Host{
 		identity.RoleNode: t.Network.Hosts, identity.RoleGateway: t.Network.GatewayHosts,

@@ -47,6 +47,8 @@ type Workload struct {
 	// Capacity is the bytes per second of which a load is a share; New sets that of the links. HandshakeCapacity is the
 	// TLS handshakes per second that all gateways can do.
 	Capacity, HandshakeCapacity float64
+	// BackgroundFactor multiplies the background's rate; New sets 1.
+	BackgroundFactor float64
 
 	scenario *scenario.Scenario
 	seed     uint64
@@ -59,7 +61,7 @@ type Workload struct {
 
 // New draws the corpus and computes its IDs.
 func New(s *scenario.Scenario, seed uint64) *Workload {
-	w := &Workload{Pool: NewPool(seed), Capacity: s.Cluster.GetCapacity(), scenario: s, seed: seed}
+	w := &Workload{Pool: NewPool(seed), Capacity: s.Cluster.GetCapacity(), BackgroundFactor: 1, scenario: s, seed: seed}
 	w.ResetCache()
 	random := w.newRandom(streamCorpus)
 	totalBytes := s.Corpus.SizeMB * 1e6

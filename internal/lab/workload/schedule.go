@@ -57,9 +57,9 @@ func (w *Workload) BuildSchedule(isTest bool, share Share) ([]Request, error) {
 	}
 	var selected []Request
 	var uploads []*Blob
-	impairedGateway := s.GetImpairedGateway()
+	excludedGateway := s.GetExcludedGateway()
 	for _, request := range requests {
-		request.IsImpaired = int(request.Route)%s.Cluster.Gateways == impairedGateway
+		request.IsImpaired = int(request.Route)%s.Cluster.Gateways == excludedGateway
 		if request.Kind != measure.Noise {
 			request.Address = w.getAddress(request.Route)
 		}
@@ -89,7 +89,7 @@ func (w *Workload) GetBackgroundRate() float64 {
 	background := w.scenario.Background
 	meanBlobBytes := w.ordinary.weightedBytes / w.ordinary.totalWeight
 	meanRangeBytes := (background.RangeMinKB + background.RangeMaxKB) * 1000 / 2
-	return w.getRate(background.Demand, (1-background.RangeShare)*meanBlobBytes+background.RangeShare*meanRangeBytes)
+	return w.BackgroundFactor * w.getRate(background.Demand, (1-background.RangeShare)*meanBlobBytes+background.RangeShare*meanRangeBytes)
 }
 
 // GetCrowdRate returns the crowd's requests per second after its ramp.

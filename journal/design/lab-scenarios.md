@@ -1,0 +1,39 @@
+# Scenarios for repair, handover, aging and uploads
+
+The targets for the read tail, lean storage and uploads named situations that the lab could not create. The figures here are of
+81d8f49, from single small runs on a machine with a load average of 15 to 70. They show that a scenario triggers, and are no baseline.
+
+## A fixed share of the cores
+
+Handover yields too much only while reads keep 65 to 85% of the cores busy. A fixed request rate means that on one machine and one
+build only, and the work ahead is meant to make reads three times cheaper. Busy loops beside the cluster would hold the share, but the product
+reacts to the delay of its own reads. So `background.core_load` searches for the rate in runs of 4 s. Three steps took 4 cores from 52 to 74%,
+and the control run then had 78%. Old and new builds therefore run at different rates. A `precondition` check voids a run that missed the range.
+
+## Delay without netem
+
+The test kernel has no `netem`. A TCP proxy would end each connection at the proxy, and hide the round trip from the kernel, whose estimate
+the pacing reads. A TUN device with segmentation offload keeps TCP end to end: one connection carried 451 of 500 Mbit/s over 30 ms.
+
+The first version added the delay after the corpus upload, to keep that fast. Handover then took 0.7% of its links. That figure is suspect:
+the pacing keeps each connection's smallest round trip, so it may take a delay that appears later for a queue. The delay now exists before any process starts.
+
+## Aging
+
+Reads renew leases at 20 a second per gateway, which covers a lab's corpus within a minute and Vanterra's in hours. Aging before the usual
+control runs would be undone before the test run. So the control run is the fresh corpus, the rotations follow it, and both runs are short and have the crowd.
+
+## Moved bytes
+
+A node's downlink counts its repair only if the lost node returns. After a declaration every node may receive, so `moved_mb` takes the classes'
+share of all uplinks. For a lost zone with 1,832 MB, the nodes reported 1,833 MB restored, and moved 1.15 times that.
+
+## Counting fsyncs
+
+`strace` stops a thread at each call, which changes the batching that is being measured, and the store's own counter misses the index and the
+counter file. Tracepoint counters do neither. They gave 176 per lone upload by HTTP and 270 by S3, against 176 and 272 in an earlier profile.
+
+## An earlier release
+
+The lab writes a cluster's files with its own code, which since format 3 made 81d8f49 refuse them. It now asks `--gimbal` for a sample cluster and
+takes that format. A flag would have been one more thing to get wrong in a baseline.
