@@ -49,11 +49,6 @@ func EraseRange(file vfs.File, start, end int64) error {
 	if end, err = moveEdge(file, end, AlignUp(end), max(AlignDown(end), start)); err != nil || start >= end {
 		return err
 	}
-	return EraseExactRange(file, start, end)
-}
-
-// EraseExactRange is EraseRange that touches no other byte, so those may be written concurrently.
-func EraseExactRange(file vfs.File, start, end int64) error {
 	if err := punchHole(file, start, end-start); !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}

@@ -105,7 +105,7 @@ func (a *PairAppender) canAppend(pair identifiedPair, group int) bool {
 
 // appendGroup takes the metadata of group 0 from the start of content if metadata is nil.
 func (a *PairAppender) appendGroup(ctx context.Context, pair appendedPair, group int, metadata, content []byte) error {
-	stored := a.store.getStoredGroup(pair.identifiedPair, group)
+	stored := getStoredGroup(a.store.config.Params, pair.identifiedPair, group)
 	if err := a.store.reserveSpace(stored.length, a.isRelocating); err != nil {
 		return err
 	}
@@ -181,7 +181,7 @@ func (a *PairAppender) openSegment() (err error) {
 	a.store.appenderCount.Add(1)
 	set.addWriter(a.target)
 	set.mutex.Unlock()
-	if err := set.openFile(a.target); err != nil {
+	if err := set.openForWriting(a.target); err != nil {
 		return err
 	}
 	if a.file, err = set.fs.OpenReadWrite(set.getPath(a.target.number), vfs.WriteCategoryUnspecified); err == nil {

@@ -195,11 +195,9 @@ func (s *Store) selectRecords(records []blob.Record, isSelected func(Entry) bool
 func (s *Store) DeletePairs(ids []blob.ID, isDeleted func(int, *blob.Record, Pair) bool) error {
 	return s.updateBatch(ids, func(index int, records *recordSet) (bool, error) {
 		entry, pairs := &records.entry, records.entry.Pairs
-		for _, pair := range s.getUnreadablePairs(entry.ID) {
+		for _, pair := range s.unreadable.getPairs(entry.ID) {
 			if isDeleted(index, entry.Record, pair) {
-				s.forgetLostPair(pair)
-				s.forgetUnreadablePair(identifiedPair{entry.ID, pair})
-				s.segments.scheduleSweep(pair.location.segment)
+				s.discardUnreadablePair(identifiedPair{entry.ID, pair})
 			}
 		}
 		entry.Pairs = slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool {

@@ -40,7 +40,7 @@ func (set *segmentSet) chooseVictims() (victims map[uint64]bool, partitions comm
 	now, roundBytes := time.Now(), int64(0)
 	victims = map[uint64]bool{}
 	for number, candidate := range set.segments {
-		isDue := (candidate.isSparse() || candidate.isFragmented()) && candidate.isQuiet(now) &&
+		isDue := (candidate.isUnlisted || (candidate.isSparse() || candidate.isFragmented()) && candidate.isQuiet(now)) &&
 			now.After(candidate.postponedUntil)
 		if isDue && candidate.liveBytes > 0 && candidate.writerCount == 0 && roundBytes < compactionRoundBytes {
 			set.deactivateSegment(candidate)

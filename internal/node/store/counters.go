@@ -111,7 +111,6 @@ func (s *Store) loadCounters() (isOld bool, err error) {
 		s.config.Logger.Warn("the store is empty or older than the one that this node last ran with; "+
 			"it will not vote until it has synced every partition", "step", stored.Local.Number, "expected_step", copied.Local.Number)
 		s.index.clearMarkers()
-		s.index.putValue(lostIndexKey, []byte{1})
 		stored = copied
 	}
 	state.current, state.reported, state.isConfirmed = stored, Counter{}, false
@@ -153,6 +152,11 @@ func (s *Store) GetRecency() Recency {
 	s.counters.mutex.Lock()
 	defer s.counters.mutex.Unlock()
 	return s.counters.current.Recency
+}
+
+func (s *Store) hasLostIndex() bool {
+	recency := s.GetRecency()
+	return recency == Empty || recency == Old
 }
 
 // FinishRecovery makes the store Current. The caller has synced every partition that the node owns.

@@ -233,3 +233,33 @@ func advanceTime(duration time.Duration) {
 	time.Sleep(duration)
 	synctest.Wait()
 }
+
+// runWithReopens advances the time by duration, and reopens the store after ErrReopen as a node does.
+func (f *fixture) runWithReopens(duration time.Duration) (reopenCount int) {
+	for range duration / time.Second {
+		if advanceTime(time.Second); f.getFailure() != nil {
+			require.ErrorIs(f.t, f.getFailure(), ErrReopen)
+			f.stopStore()
+			f.startStore()
+			reopenCount++
+		}
+	}
+	return reopenCount
+}
+
+// restartWithoutFirstSegment returns the content of the removed file.
+func (f *fixture) restartWithoutFirstSegment() []byte {
+	content := f.readFirstSegment()
+	f.stopStore()
+	require.NoError(f.t, f.disk.Remove(f.segments.getPath(1)))
+	f.startStore()
+	return content
+}
+
+func (f *fixture) writeFirstSegmentAt(data []byte, offset int) {
+	file, err := f.disk.OpenReadWrite(f.segments.getPath(1), vfs.WriteCategoryUnspecified)
+	require.NoError(f.t, err)
+	_, err = file.WriteAt(bytes.Clone(data), int64(offset))
+	require.NoError(f.t, err)
+	require.NoError(f.t, file.Close())
+}

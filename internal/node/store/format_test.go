@@ -149,35 +149,3 @@ func TestFormat1CanLockOnlyAnUnmarkedStore(t *testing.T) {
 	}
 }
 
-func TestSegmentsThatReturnAreIndexedAgain(t *testing.T) {
-	for name, isMissingAtStart := range map[string]bool{"at the start": true, "while running": false} {
-		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
-				blobs := f.storeBlobs(3, 3000)
-				path := f.listFiles("/data/segments", "")[0]
-				f.stopStore()
-				if !isMissingAtStart {
-					f.startStore()
-				}
-				require.NoError(t, f.disk.Rename(path, "/elsewhere"))
-				if isMissingAtStart {
-					f.startStore()
-				}
-				advanceTime(time.Minute)
-				for range 2 { // no new segment takes the missing one's number, also after a restart
-					f.stopStore()
-					f.startStore()
-					require.NoError(t, blobs[0].storePair(f.Store, 1, 0))
-				}
-				f.stopStore()
-				require.NotContains(t, f.listFiles("/data/segments", ""), path)
-				require.NoError(t, f.disk.Rename("/elsewhere", path))
-				f.startStore()
-				advanceTime(time.Hour)
-				for _, b := range blobs {
-					require.NoError(t, b.readPair(t, f.Store, 0))
-				}
-			})
-		})
-	}
-}

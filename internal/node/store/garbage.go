@@ -7,13 +7,14 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/vanterra/gimbal/internal/base/bufferpool"
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/base/durable"
 	"github.com/vanterra/gimbal/internal/base/wait"
@@ -49,7 +50,7 @@ const (
 
 // addGarbage requires set.mutex.
 func (set *segmentSet) addGarbage(target *segment, garbage extent) {
-	if garbage.length == 0 {
+	if garbage.length == 0 || target.isUnlisted {
 		return
 	}
 	if target.lastGarbageAt = time.Now(); !target.hasGarbage() {
@@ -84,73 +85,67 @@ type garbageBatch struct {
 	claimedEnd         int64
 }
 
-// sealEmptySegments returns the segments without pairs and writers.
-func (set *segmentSet) sealEmptySegments() (empty []garbageBatch) {
+// mayHoldUnindexedPairs reports whether nothing may be erased in s: because it is unlisted, or because the index that
+// describes its other bytes may still return. The caller holds segmentSet.mutex.
+func (s *segment) mayHoldUnindexedPairs(hasLostIndex bool) bool {
+	return s.isUnlisted || s.needsSweep && hasLostIndex
+}
+
+// sealEmptySegments returns the segments without pairs and writers that can leave the set.
+func (set *segmentSet) sealEmptySegments(hasLostIndex bool) (empty []garbageBatch) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	for _, candidate := range set.segments {
 		if candidate.liveBytes == 0 && candidate.writerCount == 0 {
-			set.deactivateSegment(candidate)
-			empty = append(empty, garbageBatch{target: candidate, relocationSequence: candidate.relocationSequence})
+			if set.deactivateSegment(candidate); candidate.isUnlisted || !candidate.mayHoldUnindexedPairs(hasLostIndex) {
+				empty = append(empty, garbageBatch{target: candidate, relocationSequence: candidate.relocationSequence})
+			}
 		}
 	}
 	return empty
 }
 
-// removeEmptySegments deletes the segments that hold only garbage, after syncing the index. If the
+// removeEmptySegments deletes the listed segments that hold only garbage, after syncing the index. If the
 // disk is too full for that, it still deletes those whose pairs were all deleted: should the
-// deletions be lost in a crash, Open repeats them when it finds the file missing.
+// deletions be lost in a crash, Open repeats them when it finds the file missing. It leaves the file of an empty
+// unlisted segment to setUnknownFilesAside.
 func (s *Store) removeEmptySegments(ctx context.Context) error {
-	empty := slices.DeleteFunc(
-		s.segments.sealEmptySegments(),
-		func(e garbageBatch) bool {
-			return s.mayHoldUnindexedPairs(e.target) || s.hasUnreadablePairs(e.target.number) ||
-				s.hasLostPairs(e.target.number) && s.getFileSize(e.target.number) >= 0
-		},
-	)
+	empty := slices.DeleteFunc(s.segments.sealEmptySegments(s.hasLostIndex()), func(e garbageBatch) bool {
+		return s.unreadable.hasSegment(e.target.number)
+	})
 	if len(empty) == 0 {
 		return nil
 	}
 	syncError := s.Sync()
 	var err error
-	isRemovalAttempted := false
-	for _, removed := range empty {
-		if syncError == nil ||
-			errors.Is(syncError, ErrFull) && removed.relocationSequence <= s.index.getDurableSequence() {
-			err = cmp.Or(s.runBackground(ctx, 0, func() error { return s.segments.removeSegment(removed.target, s.removeSegmentFile) }), err)
-			isRemovalAttempted = true
+	var removedNumbers []uint64
+	for _, next := range empty {
+		if syncError == nil || errors.Is(syncError, ErrFull) && next.relocationSequence <= s.index.getDurableSequence() {
+			err = cmp.Or(s.runBackground(ctx, 0, func() error {
+				isRemoved, err := s.segments.removeSegment(next.target)
+				if isRemoved {
+					removedNumbers = append(removedNumbers, next.target.number)
+				}
+				return err
+			}), err)
 		}
 	}
-	if isRemovalAttempted { // A file that reappeared after a power loss could count as returned.
-		err = cmp.Or(err, s.runBackground(ctx, 0, func() error { return durable.SyncDirectory(s.config.FS, s.segments.directory) }))
+	if len(removedNumbers) == 0 {
+		return err
 	}
-	return err
-}
-
-// removeSegmentFile records a file that is missing, since it may return. It never unlinks the path of a segment with lost
-// pairs, where a copy may have just begun.
-func (s *Store) removeSegmentFile(number uint64) error {
-	path := s.segments.getPath(number)
-	if _, err := s.config.FS.Stat(path); errors.Is(err, fs.ErrNotExist) || s.hasLostPairs(number) {
-		s.recordMissingSegment(number, -1)
-		return nil
+	// A file may reappear after a power loss. After an error, the next Open removes the numbers from the list.
+	syncError = s.runBackground(ctx, 0, func() error { return durable.SyncDirectory(s.config.FS, s.segments.directory) })
+	if syncError == nil {
+		for _, number := range removedNumbers {
+			s.segments.deleteListKey(number)
+		}
 	}
-	err := s.config.FS.Remove(path)
-	if _, wasMissing := s.getIndexedSize(number); wasMissing && err == nil {
-		s.recordMissingSegment(number, -1) // It may return again.
-	}
-	return err
-}
-
-// mayBeKeptEmpty reports whether a segment without pairs may have lost or unreadable ones, which prevent its removal.
-func (s *Store) mayBeKeptEmpty(number uint64) bool {
-	_, wasMissing := s.getIndexedSize(number)
-	return wasMissing || s.hasUnreadablePairs(number)
+	return cmp.Or(err, syncError)
 }
 
 // takeDueGarbage returns the garbage to erase now. Unless isUrgent, it leaves the segments in which deletions
 // continue, and those that compaction will remove. It leaves an empty segment to its removal, unless isKept.
-func (set *segmentSet) takeDueGarbage(isUrgent bool, isKept func(number uint64) bool) (due []garbageBatch) {
+func (set *segmentSet) takeDueGarbage(isUrgent, hasLostIndex bool, isKept func(number uint64) bool) (due []garbageBatch) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	now := time.Now()
@@ -158,7 +153,7 @@ func (set *segmentSet) takeDueGarbage(isUrgent bool, isKept func(number uint64) 
 		isCompactionDue := candidate.isSparse() && candidate.postponedUntil.IsZero() && candidate.writerCount == 0 &&
 			candidate.liveBytes > 0
 		isDue := isUrgent || candidate.isQuiet(now) && !isCompactionDue
-		if isDue && len(candidate.garbage) > 0 && !candidate.isAppending &&
+		if isDue && len(candidate.garbage) > 0 && !candidate.isAppending && !candidate.mayHoldUnindexedPairs(hasLostIndex) &&
 			(candidate.liveBytes+int64(candidate.writerCount) > 0 || isKept(candidate.number)) {
 			candidate.isErasing = true
 			candidate.referenceCount++
@@ -187,7 +182,7 @@ func (set *segmentSet) returnGarbage(done garbageBatch, info fs.FileInfo) {
 
 // eraseGarbage punches holes where deleted pairs were, once their deletion is durable.
 func (s *Store) eraseGarbage(ctx context.Context) (err error) {
-	due := s.segments.takeDueGarbage(s.GetUsage().isFull, s.mayBeKeptEmpty)
+	due := s.segments.takeDueGarbage(s.GetUsage().isFull, s.hasLostIndex(), s.unreadable.hasSegment)
 	if len(due)+len(s.unverifiedPaths) == 0 {
 		return nil
 	}
@@ -209,9 +204,7 @@ func (s *Store) eraseGarbage(ctx context.Context) (err error) {
 		if errors.Is(syncError, ErrFull) && next.relocationSequence <= s.index.getDurableSequence() {
 			eraseError = s.markUnverified(next.target.number)
 		}
-		if s.mayHoldUnindexedPairs(next.target) {
-			next.extents = nil
-		} else if eraseError == nil {
+		if eraseError == nil {
 			info, eraseError = s.eraseExtents(ctx, &next, pause)
 		}
 		s.segments.returnGarbage(next, info)
@@ -220,38 +213,31 @@ func (s *Store) eraseGarbage(ctx context.Context) (err error) {
 	return err
 }
 
-// eraseExtents durably erases the extents of next and clears them, or else leaves them all. If the file is missing or
-// short, it leaves the bytes that a copy may still bring. pause is per extent.
+// eraseExtents durably erases the extents of next and clears them, or else leaves them all. pause is per extent.
 func (s *Store) eraseExtents(ctx context.Context, next *garbageBatch, pause time.Duration) (_ fs.FileInfo, err error) {
 	path := s.segments.getPath(next.target.number)
-	info, err := s.config.FS.Stat(path)
-	present, absent := next.extents, []extent(nil)
-	if err == nil && info.Size() < next.claimedEnd {
-		present, absent = splitExtents(next.extents, info.Size())
-	}
 	// OpenReadWrite would create a missing file.
-	if errors.Is(err, fs.ErrNotExist) || len(present) == 0 {
+	if info, err := s.config.FS.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() < next.claimedEnd {
+		s.segments.unlistSegment(next.target.number)
 		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	file, err := s.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	eraseRange := disk.EraseRange
-	if s.hasLostPairs(next.target.number) {
-		eraseRange = disk.EraseExactRange // another program may be writing those
-	}
-	for index, garbage := range present {
+	for index, garbage := range next.extents {
 		if index%erasureBurst == 0 && !s.GetUsage().isFull {
-			wait.Sleep(ctx, time.Duration(min(erasureBurst, len(present)-index))*pause)
+			wait.Sleep(ctx, time.Duration(min(erasureBurst, len(next.extents)-index))*pause)
 		}
 		for start := garbage.offset; start < garbage.getEnd(); {
 			end := min(garbage.getEnd(), disk.AlignDown(start+maxEraseSize))
 			if err := s.runBackground(ctx, 0, func() error {
 				next.target.writeMutex.Lock()
 				defer next.target.writeMutex.Unlock()
-				return eraseRange(file, start, end)
+				return disk.EraseRange(file, start, end)
 			}); err != nil {
 				return nil, fmt.Errorf("erase bytes %d to %d of %s: %w", start, end, path, err)
 			}
@@ -262,22 +248,8 @@ func (s *Store) eraseExtents(ctx context.Context, next *garbageBatch, pause time
 	if err := s.runBackground(ctx, 0, file.Sync); err != nil {
 		return nil, err
 	}
-	next.extents = absent
+	next.extents = nil
 	return file.Stat()
-}
-
-// splitExtents returns the parts of extents before offset, and the other parts.
-func splitExtents(extents []extent, offset int64) (before, after []extent) {
-	for _, whole := range extents {
-		middle := min(max(whole.offset, offset), whole.getEnd())
-		if middle > whole.offset {
-			before = append(before, extent{whole.offset, middle - whole.offset})
-		}
-		if middle < whole.getEnd() {
-			after = append(after, extent{middle, whole.getEnd() - middle})
-		}
-	}
-	return before, after
 }
 
 // mergeExtents sorts extents and joins those that touch.
@@ -297,15 +269,15 @@ func mergeExtents(extents []extent) []extent {
 // sweepSegments lists the garbage of one round of segments whose garbage is unknown: whatever lies between their pairs.
 func (s *Store) sweepSegments(ctx context.Context) error {
 	set, swept := s.segments, map[uint64][]extent{}
-	if s.hasLostIndex() || s.index.db.readOnly {
+	if s.hasLostIndex() {
 		return nil
 	}
 	var partitions committee.ShardSet
 	var roundBytes int64
 	set.mutex.Lock()
 	for number, candidate := range set.segments {
-		isDue := candidate.needsSweep && (candidate.liveBytes > 0 || s.mayBeKeptEmpty(number)) && candidate.writerCount == 0 &&
-			!s.hasUnlistedSegmentPairs(number)
+		isDue := candidate.needsSweep && (candidate.liveBytes > 0 || s.unreadable.hasSegment(number)) &&
+			candidate.writerCount == 0 && !candidate.isUnlisted
 		if isDue && roundBytes < sweepRoundBytes && set.garbageCount < maxGarbageExtents/2 {
 			set.deactivateSegment(candidate)
 			candidate.needsSweep, candidate.isErasing = false, true
@@ -320,20 +292,13 @@ func (s *Store) sweepSegments(ctx context.Context) error {
 		}
 		return ctx.Err() == nil
 	})
-	// A pair is listed as lost or unreadable before it leaves its entry, so the lists are read second.
+	// A pair is listed as unreadable before it leaves its entry, so the list is read second.
 	if len(swept) > 0 {
-		for _, pair := range s.listUnreadablePairs() {
+		for _, pair := range s.unreadable.listPairs() {
 			if live, isSwept := swept[pair.location.segment]; isSwept {
 				swept[pair.location.segment] = append(live, s.getPairExtent(pair.Pair))
 			}
 		}
-	}
-	for number := range swept {
-		lostPairs, listError := s.listSegmentLostPairs(number, math.MaxInt)
-		for _, pair := range lostPairs {
-			swept[number] = append(swept[number], s.getPairExtent(pair.Pair))
-		}
-		err = cmp.Or(err, listError)
 	}
 	err = cmp.Or(err, ctx.Err())
 	set.mutex.Lock()
@@ -343,7 +308,7 @@ func (s *Store) sweepSegments(ctx context.Context) error {
 		if target == nil {
 			continue
 		}
-		if target.isErasing = false; err != nil || s.hasUnlistedSegmentPairs(number) {
+		if target.isErasing = false; err != nil || target.isUnlisted {
 			target.needsSweep = true
 			continue
 		}
@@ -377,7 +342,7 @@ func (s *Store) saveErasedBytes(context.Context) error {
 	s.segments.mutex.Lock()
 	for number, saved := range s.segments.segments {
 		if saved.size > saved.liveBytes && !saved.hasGarbage() && !saved.isErasing && saved.writerCount == 0 &&
-			!s.hasUnreadablePairs(number) {
+			!saved.isUnlisted && !s.unreadable.hasSegment(number) {
 			erasedBytes[number] = saved.size - saved.liveBytes
 		}
 	}
@@ -405,25 +370,53 @@ func (s *Store) removeUnverifiedMarks() {
 	clear(s.unverifiedPaths)
 }
 
-// verifyMarkedSegments drops the pairs that were erased before their deletion was durable.
-func (s *Store) verifyMarkedSegments() error {
+// dropErasedPairs drops the indexed pairs that the store has erased: those of the marked segments, whose deletion was not
+// durable, and with isOld any, since an index may be older than its segments. The node would confirm them to a source.
+func (s *Store) dropErasedPairs(isOld bool) error {
 	names, err := s.config.FS.List(s.segments.directory)
 	for _, name := range names {
-		if strings.HasSuffix(name, unverifiedSuffix) {
+		if isUnverifiedMark(name) {
 			s.unverifiedPaths[s.config.FS.PathJoin(s.segments.directory, name)] = true
 		}
 	}
-	if len(s.unverifiedPaths) == 0 {
+	if err != nil || len(s.unverifiedPaths) == 0 && !isOld {
 		return err
 	}
-	var readError error
-	err = s.scanPairs(committee.NewFullSet(len(s.partitions)), func(id blob.ID, pair Pair) bool {
-		if s.unverifiedPaths[s.segments.getPath(pair.location.segment)+unverifiedSuffix] {
-			if readError = s.verifyPair(id, pair); isPairMissing(readError) {
-				readError = nil
-			}
-		}
-		return readError == nil
-	})
-	return cmp.Or(err, readError)
+	var group errgroup.Group
+	group.SetLimit(loadConcurrency)
+	for partition := range s.partitions {
+		group.Go(func() error {
+			var readError error
+			err := s.scanPairs(committee.NewShardSet(partition), func(id blob.ID, pair Pair) bool {
+				if s.unverifiedPaths[s.segments.getPath(pair.location.segment)+unverifiedSuffix] {
+					readError = s.verifyPair(id, pair)
+				} else if isOld {
+					readError = s.verifyFirstBlock(id, pair)
+				}
+				if isPairMissing(readError) {
+					readError = nil
+				}
+				return readError == nil
+			})
+			return cmp.Or(err, readError)
+		})
+	}
+	return group.Wait()
+}
+
+func isUnverifiedMark(name string) bool {
+	name, hasSuffix := strings.CutSuffix(name, unverifiedSuffix)
+	_, isSegment := parseSegmentName(name)
+	return hasSuffix && isSegment
+}
+
+func (s *Store) verifyFirstBlock(id blob.ID, pair Pair) error {
+	reader, err := s.OpenPair(Entry{ID: id, Pairs: []Pair{pair}}, pair.Shard)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	content, err := reader.readContent(getMetadataRun(reader.GetLayout()).getSubrun(0, 1))
+	bufferpool.Put(content)
+	return err
 }

@@ -52,8 +52,8 @@ type storedGroup struct {
 	contentSize int
 }
 
-func (s *Store) getStoredGroup(pair identifiedPair, group int) storedGroup {
-	layout := s.getLayout(pair.Pair)
+func getStoredGroup(params blob.Params, pair identifiedPair, group int) storedGroup {
+	layout := blob.Layout{Params: params, Size: pair.BlobSize}
 	primaries, secondaries := getGroupRuns(layout, group)
 	stored := storedGroup{identifiedPair: pair, index: group, runs: [3]blockRun{primaries, secondaries}, runCount: 2}
 	if group == 0 {
@@ -92,7 +92,7 @@ func (s *Store) batchGroups(pairs []identifiedPair, batchBytes int64) iter.Seq[[
 		var size int64
 		for _, pair := range pairs {
 			for group := range s.getLayout(pair.Pair).GetGroupCount() {
-				batch = append(batch, s.getStoredGroup(pair, group))
+				batch = append(batch, getStoredGroup(s.config.Params, pair, group))
 				if size += batch[len(batch)-1].length; size >= batchBytes {
 					if !yield(batch) {
 						return
@@ -142,7 +142,7 @@ func (s *Store) ReadGroups(
 		if groupCount := s.getLayout(pair).GetGroupCount(); key.Group < 0 || key.Group >= groupCount {
 			return GroupContent{}, fmt.Errorf("store: group %d is outside [0, %d)", key.Group, groupCount)
 		}
-		groups[index] = s.getStoredGroup(identifiedPair{key.ID, pair}, key.Group)
+		groups[index] = getStoredGroup(s.config.Params, identifiedPair{key.ID, pair}, key.Group)
 		size += groups[index].contentSize
 	}
 	return s.readStoredGroups(ctx, priority, groups, isMissing)

@@ -190,9 +190,11 @@ func (x *index) dropPartition(partition int) {
 
 // syncChanges waits until all earlier changes are durable. It returns ErrFull at once if the disk
 // refuses writes; the changes then stay in the buffer and become durable when it recovers.
-func (x *index) syncChanges() error {
+func (x *index) syncChanges() error { return x.syncSequence(x.getSequence()) }
+
+// syncSequence is syncChanges for the changes up to the sequence number target.
+func (x *index) syncSequence(target uint64) error {
 	x.mutex.RLock()
-	target := x.sequence
 	for x.durableSequence < target {
 		flushed := x.flushed
 		x.mutex.RUnlock()
@@ -320,6 +322,5 @@ func (x *index) close() error {
 	close(x.closing)
 	<-x.closed
 	x.db.pauseUpdates.Wait()
-	defer x.db.fs.retained.closeFiles()
-	return errors.Join(x.db.Close(), x.db.restoreRemovedFiles())
+	return x.db.Close()
 }

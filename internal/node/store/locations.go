@@ -29,17 +29,18 @@ type locationTable struct {
 // locationRow describes one pair in 32 bytes without pointers. If two blobs of a bucket share a key, the checksums,
 // which depend on the ID, send the read to the index.
 type locationRow struct {
-	key             uint64
-	publicUntil     int64 // Unix milliseconds, or 0 unless Entry.Record is a public reference
-	sizeAndShard    uint64
-	segment, offset uint32
+	key         uint64
+	publicUntil int64 // Unix milliseconds, or 0 unless Entry.Record is a public reference
+	// The size has 40 bits and the segment's number 48, each in two fields.
+	offset, sizeLow, segmentLow uint32
+	segmentHigh                 uint16
+	sizeHigh, shard             uint8
 }
-
-func (r locationRow) getShard() int { return int(uint8(r.sizeAndShard)) }
 
 func (r locationRow) getPair() Pair {
 	return Pair{
-		Shard: r.getShard(), BlobSize: int64(r.sizeAndShard >> 8), location: location{uint64(r.segment), int64(r.offset)},
+		Shard: int(r.shard), BlobSize: int64(r.sizeHigh)<<32 | int64(r.sizeLow),
+		location: location{uint64(r.segmentHigh)<<32 | uint64(r.segmentLow), int64(r.offset)},
 	}
 }
 
@@ -75,12 +76,13 @@ func (t *locationTable) putEntry(entry Entry) {
 	}
 	added := slices.Grow(make([]locationRow, 0, 8), len(entry.Pairs))
 	for _, pair := range entry.Pairs {
-		if max(pair.location.segment, uint64(pair.location.offset)) > math.MaxUint32 {
+		if pair.location.offset > math.MaxUint32 {
 			added = nil
 			break
 		}
-		row.sizeAndShard = uint64(pair.BlobSize)<<8 | uint64(pair.Shard)
-		row.segment, row.offset = uint32(pair.location.segment), uint32(pair.location.offset)
+		row.sizeHigh, row.sizeLow, row.shard = uint8(pair.BlobSize>>32), uint32(pair.BlobSize), uint8(pair.Shard)
+		row.segmentHigh, row.segmentLow = uint16(pair.location.segment>>32), uint32(pair.location.segment)
+		row.offset = uint32(pair.location.offset)
 		added = append(added, row)
 	}
 	t.mutex.Lock()
@@ -116,7 +118,7 @@ func (t *locationTable) findPair(id blob.ID, shard int) (_ Pair, isFound bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, row := range t.getRows(id) {
-		if row.getShard() == shard {
+		if int(row.shard) == shard {
 			return row.getPair(), true
 		}
 	}

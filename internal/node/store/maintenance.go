@@ -33,9 +33,6 @@ func (s *Store) Run(ctx context.Context) error {
 	tasks.Go(func() {
 		s.repeatTask(ctx, "damaged segments", maintenanceInterval, maintenanceInterval, s.verifyDamagedSegments)
 	})
-	tasks.Go(func() {
-		s.repeatTask(ctx, "index files", maintenanceInterval, maintenanceInterval, s.restoreIndexFiles)
-	})
 	tasks.Go(func() { s.repeatTask(ctx, "scrub", scrubStartDelay, scrubPause, s.scrubPairs) })
 	select {
 	case <-ctx.Done():
@@ -63,8 +60,8 @@ func (s *Store) repeatTask(
 
 func (s *Store) collectGarbage(ctx context.Context) error {
 	return errors.Join(
-		s.retryUnreadablePairs(ctx), s.pruneLostPairs(ctx),
-		s.removeEmptySegments(ctx), s.sweepSegments(ctx), s.compactSegments(ctx), s.eraseGarbage(ctx),
+		s.retryUnreadablePairs(ctx), s.removeEmptySegments(ctx), s.setUnknownFilesAside(ctx),
+		s.sweepSegments(ctx), s.compactSegments(ctx), s.eraseGarbage(ctx),
 	)
 }
 
@@ -76,7 +73,7 @@ func (s *Store) maintainDisk(context.Context) error {
 		}
 	}
 	for number := range s.segments.statErrors {
-		if s.getFileSize(number) >= 0 {
+		if _, err := s.config.FS.Stat(s.segments.getPath(number)); err == nil {
 			s.fail(fmt.Errorf("%w: segment %d is accessible again", ErrReopen, number))
 			return nil
 		}
@@ -87,6 +84,10 @@ func (s *Store) maintainDisk(context.Context) error {
 		return nil
 	}
 	if err := s.index.db.fs.getFailure(); errors.Is(err, ErrReopen) {
+		s.fail(err)
+		return nil
+	}
+	if err := s.index.db.fs.files.checkImmutableFiles(s.config.FS); err != nil {
 		s.fail(err)
 		return nil
 	}

@@ -190,6 +190,12 @@ func (m *modelTest) crashAndRestart() {
 	})
 	require.True(m.t, isPossible, "the state after the crash is not a prefix of the unsynced changes")
 	m.recordSync(m.Sync())
+	m.segments.mutex.Lock()
+	defer m.segments.mutex.Unlock()
+	for _, loaded := range m.segments.segments {
+		require.False(m.t, loaded.isUnlisted, "segment %d", loaded.number)
+	}
+	require.Empty(m.t, m.readLostFoundFiles())
 }
 
 // readState returns the content of the store, and checks its pairs and statistics against it.

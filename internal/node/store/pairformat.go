@@ -64,8 +64,9 @@ func (s *Store) getLayout(pair Pair) blob.Layout {
 }
 
 // getPairLength returns the number of bytes that pair occupies in its segment.
-func (s *Store) getPairLength(pair Pair) int64 {
-	layout := s.getLayout(pair)
+func (s *Store) getPairLength(pair Pair) int64 { return getStoredLength(s.getLayout(pair)) }
+
+func getStoredLength(layout blob.Layout) int64 {
 	_, secondaries := getGroupRuns(layout, layout.GetGroupCount()-1)
 	return secondaries.getEndOffset()
 }
@@ -96,16 +97,6 @@ func (seed checksumSeed) appendBlocks(stored []byte, run blockRun, data []byte) 
 		data, offset = data[size:], offset+int64(size+checksumSize)
 	}
 	return stored
-}
-
-// hasZeroChecksum reports whether any block of the stored form of r is followed by a checksum of 0.
-func (r blockRun) hasZeroChecksum(stored []byte) bool {
-	for block := range r.count {
-		if binary.LittleEndian.Uint32(stored[block*(r.blockSize+checksumSize)+r.getBlockSize(block):]) == 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // isIntact reports whether every block of the stored form of run matches its checksum.

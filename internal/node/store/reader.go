@@ -28,8 +28,7 @@ type PairReader struct {
 	isDirect bool
 }
 
-// errZeroChecksum marks damage that may be the unwritten part of a preallocated copy of the segment.
-var errZeroChecksum = errors.New("a stored checksum is 0")
+var errChecksumMismatch = errors.New("checksum mismatch")
 
 // isPairMissing reports whether err means that the store does not have a pair, or no longer has it.
 func isPairMissing(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) }
@@ -204,10 +203,7 @@ func (r *PairReader) readBlocks(runs ...blockRun) ([]byte, error) {
 	seed := getChecksumSeed(r.id, r.pair.Shard)
 	for _, run := range runs {
 		if damage == nil && !seed.isIntact(run, stored[run.offset-start:]) {
-			damage = fmt.Errorf("checksum mismatch after offset %d", run.offset)
-			if run.hasZeroChecksum(stored[run.offset-start:]) {
-				damage = fmt.Errorf("%w: %w", damage, errZeroChecksum)
-			}
+			damage = fmt.Errorf("%w after offset %d", errChecksumMismatch, run.offset)
 		}
 	}
 	if damage != nil {
@@ -292,16 +288,10 @@ func (s *Store) dropDamagedPair(id blob.ID, pair Pair, cause error) (isDropped b
 		switch {
 		case !isDropped:
 		case errors.Is(cause, fs.ErrNotExist) || errors.Is(cause, io.EOF):
-			s.segments.preserveExtent(current.location)
-			if s.recordLostPair(identifiedPair{id, current}); s.hasBytesInFile(current) {
-				s.recordUnreadablePair(identifiedPair{id, current})
-			}
-		case errors.Is(cause, errZeroChecksum) && !s.isDroppingErasedPairs:
-			s.segments.preserveExtent(current.location)
-			s.recordZeroedPair(identifiedPair{id, current})
+			s.segments.unlistSegment(current.location.segment)
 		case isFileError(cause):
 			s.segments.preserveExtent(current.location)
-			s.recordUnreadablePair(identifiedPair{id, current})
+			s.unreadable.recordPair(identifiedPair{id, current})
 		}
 		return entry.withoutPair(pair.Shard), isDropped
 	})

@@ -138,7 +138,6 @@ func (s *Store) loadState() (err error) {
 			fail(errors.Join(fmt.Errorf("%w: corrupt index: %w", ErrReopen, cause), writeError))
 		})
 	}
-	s.missing = missingSegments{numbers: map[uint64]int64{}, unreadable: map[uint64]*unreadableSegment{}}
 	s.locations = make([]locationTable, s.config.Params.PartitionCount)
 	for partition := range s.locations {
 		s.locations[partition].partitionCount = uint64(len(s.locations))
@@ -148,17 +147,19 @@ func (s *Store) loadState() (err error) {
 		return err
 	}
 	for number, statError := range s.segments.statErrors {
-		if !errors.Is(statError, fs.ErrNotExist) && !s.isUnreadableFile(statError) {
+		if !s.isUnreadableFile(statError) {
 			// The cause is not wrapped, because openDirectory attributes EIO to the index.
 			return fmt.Errorf("%w: %s", ErrFull, statError.Error())
 		}
-		s.config.Logger.Warn("a segment is inaccessible and counts as missing", "segment", number, "error", statError)
+		s.config.Logger.Warn("a segment is inaccessible, and its pairs count as unreadable", "segment", number, "error", statError)
 	}
 	db, err := openDatabase(s.config.FS, s.getPath(indexDirectoryName), s.config.Logger, onCorruption, s.retryWithReserve)
 	if err != nil {
 		return err
 	}
 	s.index = newIndex(db, s.config.Params, onCorruption)
+	s.segments.index, s.segments.rollbackList.index, s.segments.rollbackList.getFormat = s.index, s.index, s.GetFormat
+	s.unreadable = newUnreadableSet(s.index, s.segments)
 	if err = s.loadIndex(); err != nil {
 		_ = s.index.close()
 	}
@@ -172,45 +173,71 @@ func (s *Store) loadIndex() error {
 	}
 	// MarkFormat completes a marking that was interrupted, or whose index was lost.
 	s.format.version.Store(int32(max(min(version, s.format.lockFormat), 1)))
+	isListComplete := true
 	if version == 0 {
-		if err := s.initializeIndex(); err != nil {
-			return err
+		err = s.initializeIndex()
+	} else if isListComplete, err = s.segments.loadList(); err == nil {
+		if err = s.unreadable.loadPairs(); err == nil {
+			err = s.loadPartitions()
 		}
-		_, err := s.loadCounters()
-		return cmp.Or(err, s.loadErasedBytes(), s.loadUndecidedRecords(), s.loadPartialPairs())
 	}
-	if err := s.loadMissingSegments(); err != nil {
-		return err
-	}
-	if err := s.loadPartitions(); err != nil {
+	if err != nil {
 		return err
 	}
 	isOld, err := s.loadCounters()
-	if err := cmp.Or(err, s.loadErasedBytes(), s.loadUndecidedRecords(), s.recordModifiedSegments()); err != nil {
+	if err := cmp.Or(err, s.loadErasedBytes(), s.loadUndecidedRecords()); err != nil {
 		return err
 	}
-	s.isDroppingErasedPairs = true
-	if err = s.verifyMarkedSegments(); err == nil && isOld {
-		err = s.dropErasedPairs()
-		s.segments.discardGarbageLists()
+	if version > 0 {
+		if err := s.reconcileSegments(isListComplete, isOld); err != nil {
+			return err
+		}
 	}
-	if s.isDroppingErasedPairs = false; err != nil {
-		return err
+	if s.hasLostIndex() { // The lost index has issued unknown numbers, but fewer than one per millisecond.
+		s.segments.nextNumber = max(s.segments.nextNumber, uint64(max(s.config.Now().UnixMilli(), 0)))
 	}
-	if err := s.salvageReturnedSegments(isOld); err != nil {
-		return err
-	}
-	return s.loadPartialPairs()
+	s.segments.saveNextNumber()
+	s.deleteObsoleteKeys()
+	return nil
 }
 
 // initializeIndex fills an empty index from the segments, if there are any. The format key comes last,
 // so that the next Open repeats a salvage that was interrupted.
 func (s *Store) initializeIndex() error {
-	if err := s.salvageSegments(slices.Collect(maps.Values(s.segments.segments))); err != nil {
+	for _, loaded := range s.segments.segments {
+		loaded.isUnlisted = true
+	}
+	if err := s.adoptSegments(slices.Collect(maps.Values(s.segments.segments))); err != nil {
 		return err
 	}
+	s.segments.saveNextNumber()
 	s.index.putValue(formatPrefix, []byte(s.getFormatValue(1)))
 	return nil
+}
+
+// reconcileSegments makes a loaded index agree with the files.
+func (s *Store) reconcileSegments(isListComplete, isOld bool) error {
+	if err := s.dropErasedPairs(isOld); err != nil {
+		return err
+	}
+	if !isListComplete {
+		if err := s.migrateSegments(); err != nil {
+			return err
+		}
+	}
+	if isOld {
+		// An old index knows neither the later segments nor the later pairs in its own.
+		var unexplained []*segment
+		for _, loaded := range s.segments.segments {
+			if len(s.segments.takeGarbage(loaded)) > 0 || loaded.needsSweep || loaded.liveBytes == 0 {
+				loaded.needsSweep, unexplained = true, append(unexplained, loaded)
+			}
+		}
+		if !s.index.db.readOnly { // a store that was opened read-only is opened again
+			return s.adoptSegments(unexplained)
+		}
+	}
+	return s.retryUnreadablePairs(context.Background())
 }
 
 func (s *Store) loadPartitions() error {
@@ -239,7 +266,11 @@ func (s *Store) loadPartition(partition int) error {
 		intact := entry
 		for _, pair := range entry.Pairs {
 			if !s.segments.claimExtent(partition, pair.location, s.getPairLength(pair)) {
-				s.recordLostPair(identifiedPair{entry.ID, pair})
+				if s.segments.statErrors[pair.location.segment] != nil {
+					s.unreadable.recordPair(identifiedPair{entry.ID, pair})
+				} else {
+					s.segments.unlistSegment(pair.location.segment)
+				}
 				intact = intact.withoutPair(pair.Shard)
 				lostCount++
 			}

@@ -36,35 +36,25 @@ func TestRecordSyncedAfterTheRemovalOfATableOrMarkerSurvivesARestart(t *testing.
 	}
 }
 
-func TestRemovedTablesAndMarkersAreRestored(t *testing.T) {
+func TestRemovedTableOrMarkerRequiresReopen(t *testing.T) {
 	for _, substring := range []string{".sst", "marker.manifest", "marker.format-version"} {
-		for _, nextEvent := range []string{"maintenance", "close"} {
-			t.Run(substring+"/"+nextEvent, func(t *testing.T) {
-				runWithFixture(t, func(t *testing.T, f *fixture) {
-					// One table is older than Open, and one is newer.
-					for index := range byte(2) {
-						f.stopStore()
-						f.startStore()
-						require.NoError(t, f.syncNewRecord(blob.ID{0, index}))
-						require.NoError(t, f.index.db.Flush())
-					}
-					advanceTime(maintenanceInterval / 2)
-					f.removeIndexFiles(substring)
-					if nextEvent == "close" {
-						f.stopStore()
-					} else {
-						require.Zero(t, f.runWithReopens(maintenanceInterval))
-					}
-					f.crashStore()
+		for _, isOlderThanOpen := range []bool{true, false} {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				require.NoError(t, f.syncNewRecord(blob.ID{}))
+				require.NoError(t, f.index.db.Flush())
+				if isOlderThanOpen {
+					f.stopStore()
 					f.startStore()
-					require.Equal(t, 2, f.GetRecordCount(0))
-				})
+				}
+				f.removeIndexFiles(substring)
+				advanceTime(maintenanceInterval)
+				require.ErrorIs(t, f.Sync(), ErrReopen, substring)
 			})
 		}
 	}
 }
 
-func TestCompactedTablesAreNotRestored(t *testing.T) {
+func TestCompactedTablesRequireNoReopen(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for generation := range uint32(3) {
 			_, err := f.MergeRecords(newTestRecord(blob.ID{}, 2*generation, blob.NoExpiry))
@@ -78,17 +68,3 @@ func TestCompactedTablesAreNotRestored(t *testing.T) {
 	})
 }
 
-func TestTableThatCannotBeRestoredRequiresReopen(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.fillIndex()
-		f.setInjector(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, ".sst") {
-				return syscall.ENOSPC
-			}
-			return nil
-		})
-		f.removeIndexFiles(".sst")
-		advanceTime(maintenanceInterval)
-		require.ErrorIs(t, f.Sync(), ErrReopen)
-	})
-}

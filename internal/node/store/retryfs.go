@@ -31,7 +31,6 @@ type retryFS struct {
 	abandon   func()
 	pacer     tablePacer
 	files     trackedFiles
-	retained  retainedFiles
 	// runAttempt makes one attempt of an operation, and may free space for it.
 	runAttempt func(operation func() error) error
 
@@ -45,7 +44,7 @@ type retryFS struct {
 func newRetryFS(base vfs.FS, onError func(error)) *retryFS {
 	r := &retryFS{FS: base, onError: onError, abandoned: make(chan struct{}), failing: make(chan struct{})}
 	r.abandon = sync.OnceFunc(func() { close(r.abandoned) })
-	r.runAttempt, r.files.infos, r.retained.files = runOnce, map[string]fs.FileInfo{}, map[string]vfs.File{}
+	r.runAttempt, r.files.infos, r.files.immutablePaths = runOnce, map[string]fs.FileInfo{}, map[string]bool{}
 	return r
 }
 
@@ -134,7 +133,7 @@ func (r *retryFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	}) {
 		return vfs.NewMem().Create("discarded", category)
 	}
-	return &retryFile{File: file, fs: r, name: name, isLog: path.Ext(name) == ".log", isTable: isTable(name)}, nil
+	return &retryFile{File: file, fs: r, isLog: path.Ext(name) == ".log", isTable: isTable(name)}, nil
 }
 
 // ReuseForWrite replaces the file, so that a recycled WAL does not keep its old size.
@@ -161,7 +160,6 @@ func (r *retryFS) Rename(oldName, newName string) error {
 
 func (r *retryFS) Remove(name string) error {
 	r.files.forgetFile(name)
-	r.retained.forgetFile(name)
 	r.retryOperation(func() error {
 		if err := r.FS.Remove(name); !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -177,7 +175,6 @@ func (r *retryFS) Remove(name string) error {
 type retryFile struct {
 	vfs.File
 	fs             *retryFS
-	name           string // empty for a directory
 	isLog, isTable bool
 	// unsynced holds the bytes from syncedLength to length. All but its last chunk have writeChunkSize bytes.
 	unsynced                            [][]byte
@@ -262,6 +259,5 @@ func (f *retryFile) Preallocate(int64, int64) error { return nil }
 func (f *retryFile) Close() error {
 	f.fs.retryOperation(f.writeChunks)
 	_ = f.File.Close()
-	f.fs.retained.addFile(f.fs.FS, f.name)
 	return nil
 }

@@ -1,12 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,87 +24,131 @@ const (
 	searchStep = 32 << 10
 )
 
-// salvageSegments durably adds the intact pairs in segments that the index lacks. It adds no records:
-// the node's index sync supplies those, and the pairs that get none are then collected.
-func (s *Store) salvageSegments(segments []*segment) error {
+// salvageResult describes one segment after its salvage.
+type salvageResult struct {
+	intactPairCount int
+	hasFileError    bool
+	// isTruncated means that the file ends within a pair.
+	isTruncated bool
+}
+
+// adoptSegments salvages segments that the store may have written, and lists those that it can account for.
+func (s *Store) adoptSegments(segments []*segment) error {
+	results, err := s.salvageSegments(segments)
+	for index, result := range results {
+		if target := segments[index]; target.isUnlisted && !result.hasFileError && !result.isTruncated && result.intactPairCount > 0 {
+			s.segments.listSegment(target)
+		} else if target.isUnlisted {
+			s.segments.rollbackList.addSegment(target.number)
+		}
+	}
+	return err
+}
+
+// salvageSegments durably adds the intact pairs in segments that the index lacks, and unlists the segments that it cannot
+// read. It adds no records: the node's index sync supplies those, and the pairs that get none are then collected.
+func (s *Store) salvageSegments(segments []*segment) ([]salvageResult, error) {
 	if len(segments) == 0 {
-		return nil
+		return nil, nil
 	}
 	if s.index.db.readOnly {
-		return fmt.Errorf("%w: %d segments must be indexed", ErrFull, len(segments))
+		return nil, fmt.Errorf("%w: %d segments must be indexed", ErrFull, len(segments))
 	}
 	s.config.Logger.Warn("reading segments that the index does not describe", "segment_count", len(segments))
 	if err := durable.SyncDirectory(s.config.FS, s.segments.directory); err != nil {
 		// The cause is not wrapped, because openDirectory attributes EIO to the index.
-		return fmt.Errorf("%w: %s", ErrFull, err.Error())
+		return nil, fmt.Errorf("%w: %s", ErrFull, err.Error())
 	}
-	var pairCount atomic.Int64
+	results := make([]salvageResult, len(segments))
 	var group errgroup.Group
 	group.SetLimit(loadConcurrency)
-	for _, source := range segments {
-		group.Go(func() error { return s.salvageSegment(source.number, source.size, &pairCount) })
+	for index, source := range segments {
+		group.Go(func() error { return s.salvageSegment(source.number, source.size, &results[index]) })
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return nil, err
 	}
-	s.config.Logger.Warn("indexed the pairs of these segments", "pair_count", pairCount.Load())
-	return s.index.syncChanges()
+	pairCount := 0
+	for index, result := range results {
+		if pairCount += result.intactPairCount; result.hasFileError {
+			s.segments.unlistSegment(segments[index].number)
+		}
+	}
+	s.config.Logger.Warn("indexed the pairs of these segments", "pair_count", pairCount)
+	return results, s.index.syncChanges()
 }
 
-// salvageSegment indexes the intact pairs of one segment. Aborted writes leave gaps between them.
-func (s *Store) salvageSegment(number uint64, size int64, pairCount *atomic.Int64) error {
+// salvageSegment indexes the intact pairs of one segment.
+func (s *Store) salvageSegment(number uint64, size int64, result *salvageResult) error {
 	source, err := s.segments.acquireSegment(number)
 	if err == nil {
 		defer s.segments.releaseSegment(source)
-		err = s.segments.syncSegmentFile(number) // A killed process or a copy leaves unsynced pairs.
+		err = cmp.Or(s.segments.statErrors[number], source.file.SyncData()) // A killed process leaves unsynced pairs.
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // The file has disappeared since the listing, so repair restores its pairs.
-	}
-	if s.isUnreadableFile(err) {
-		s.config.Logger.Warn("cannot open or sync a segment; it is kept unread until the next start", "segment", number, "error", err)
-		s.recordIncompleteSalvage(number)
+	if errors.Is(err, fs.ErrNotExist) || s.isUnreadableFile(err) {
+		s.config.Logger.Warn("cannot open or sync a segment", "segment", number, "error", err)
+		result.hasFileError = true
 		return nil
 	} else if err != nil {
 		return err
 	}
-	// A pair that starts within searchStep has its whole first block in the window.
-	window := make([]byte, searchStep+metadataBlockSize+checksumSize)
-	var partialPairs []identifiedPair // within which the file ends
-	for offset := int64(0); offset < size; {
-		count, err := source.file.ReadAt(window, offset)
-		if s.isUnreadableFile(err) {
-			s.recordIncompleteSalvage(number)
-		} else if err != nil && !errors.Is(err, io.EOF) {
-			return err
-		}
-		found, isFound := findPair(s.config.Params, window[:count])
-		if !isFound {
-			offset += searchStep
+	for found, err := range findPairs(s.config.Params, source.file, size) {
+		if err == nil && s.getPairExtent(found.Pair).getEnd() > size {
+			result.isTruncated = true
 			continue
 		}
-		found.location = location{number, offset + found.location.offset}
-		// After an aborted copy, the next pair starts within the length of this one.
-		offset = found.location.offset + 1
-		end := found.location.offset + s.getPairLength(found.Pair)
-		found.Generation, found.UpdatedAt = unknownGeneration, time.Unix(0, s.config.Now().UnixNano())
-		if end > size {
-			partialPairs = append(partialPairs, found)
-			continue
+		if err == nil {
+			found.location.segment = number
+			found.Generation, found.UpdatedAt = unknownGeneration, time.Unix(0, s.config.Now().UnixNano())
+			err = s.salvagePair(found.identifiedPair)
 		}
-		if err := s.salvagePair(found); err == nil {
-			offset, partialPairs = end, nil
-			pairCount.Add(1)
-		} else if !isPairMissing(err) {
+		switch {
+		case err == nil:
+			found.isIntact, result.isTruncated = true, false
+			result.intactPairCount++
+		case isPairMissing(err) && !isFileError(err):
+		case isPairMissing(err) || s.isUnreadableFile(err):
+			result.hasFileError = true
+		default:
 			return err
-		} else if isFileError(err) {
-			s.recordIncompleteSalvage(number)
 		}
-	}
-	for _, pair := range partialPairs {
-		s.recordLostPair(pair)
 	}
 	return nil
+}
+
+// foundPair is a pair whose first block is intact. Its location lacks the segment.
+type foundPair struct {
+	identifiedPair
+	// isIntact, if the consumer of findPairs sets it, makes the search continue after the pair's end. After an aborted
+	// write, the next pair may start before that.
+	isIntact bool
+}
+
+// findPairs yields the pairs that start in the first size bytes of file, and the errors of its reads.
+func findPairs(params blob.Params, file io.ReaderAt, size int64) iter.Seq2[*foundPair, error] {
+	return func(yield func(*foundPair, error) bool) {
+		// A pair that starts within searchStep has its whole first block in the window.
+		window := make([]byte, searchStep+metadataBlockSize+checksumSize)
+		for offset := int64(0); offset < size; {
+			count, err := file.ReadAt(window, offset)
+			if err != nil && !errors.Is(err, io.EOF) && !yield(nil, err) {
+				return
+			}
+			pair, isFound := findPair(params, window[:count])
+			if !isFound {
+				offset += searchStep
+				continue
+			}
+			pair.location.offset += offset
+			found := &foundPair{identifiedPair: pair}
+			if !yield(found, nil) {
+				return
+			}
+			if offset = pair.location.offset + 1; found.isIntact {
+				offset = pair.location.offset + getStoredLength(blob.Layout{Params: params, Size: pair.BlobSize})
+			}
+		}
+	}
 }
 
 // findPair returns the first pair whose first block is intact in data, with its offset in data. The

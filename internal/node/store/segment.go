@@ -2,9 +2,9 @@ package store
 
 import (
 	"container/list"
+	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,8 +43,10 @@ func (e extent) getEnd() int64 { return e.offset + e.length }
 // segment is a file of pairs. Its extents are allocated once and never reused.
 type segment struct {
 	number uint64
-	// modificationTime is that of the file at Open, in Unix seconds.
+	// modificationTime is that of the file at Open, in Unix seconds. Only migrateSegments reads it.
 	modificationTime int64
+	// listSequence is the index change that listed it, or 0 if it was listed before Open.
+	listSequence uint64
 
 	// Guarded by segmentSet.mutex.
 	group          segmentGroup
@@ -57,6 +59,7 @@ type segment struct {
 	writerCount    int
 	isAppending    bool          // a PairAppender owns it
 	isDamaged      bool          // see markDamaged
+	isUnlisted     bool          // see unlistSegment
 	idleElement    *list.Element // in segmentSet.idleFiles while file is open without references
 	garbageState
 
@@ -119,7 +122,9 @@ type segmentSet struct {
 	directory     string
 	maxIdleFiles  int
 	directorySync sharedSync
-	// statErrors has the files that openSegmentSet listed but left out, by number.
+	index         *index
+	rollbackList  rollbackList
+	// statErrors has the segments whose size openSegmentSet could not read, and took for 0.
 	statErrors map[uint64]error
 
 	mutex     sync.Mutex
@@ -149,14 +154,16 @@ func openSegmentSet(fileSystem vfs.FS, directory string, maxIdleFiles int) (*seg
 		return nil, err
 	}
 	for _, name := range names {
-		number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 63)
-		if err != nil || name != getSegmentName(number) {
+		number, isSegment := parseSegmentName(name)
+		if !isSegment {
 			continue
 		}
 		set.nextNumber = max(set.nextNumber, number+1)
 		info, err := fileSystem.Stat(set.getPath(number))
 		if err != nil {
-			set.statErrors[number] = err
+			if !errors.Is(err, fs.ErrNotExist) {
+				set.statErrors[number], set.segments[number] = err, &segment{number: number}
+			}
 			continue
 		}
 		allocatedSize := min(disk.GetAllocatedSize(info), info.Size())
@@ -169,6 +176,11 @@ func openSegmentSet(fileSystem vfs.FS, directory string, maxIdleFiles int) (*seg
 }
 
 func getSegmentName(number uint64) string { return fmt.Sprintf("%010d%s", number, segmentSuffix) }
+
+func parseSegmentName(name string) (number uint64, isSegment bool) {
+	number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, segmentNumberBits)
+	return number, err == nil && name == getSegmentName(number)
+}
 
 func (set *segmentSet) getPath(number uint64) string {
 	return set.fs.PathJoin(set.directory, getSegmentName(number))
@@ -183,7 +195,7 @@ func (set *segmentSet) allocateExtent(group segmentGroup, length int64) (*segmen
 	set.totalBytes += length
 	set.addWriter(target)
 	set.mutex.Unlock()
-	if err := set.openFile(target); err != nil {
+	if err := set.openForWriting(target); err != nil {
 		set.sealSegment(target)
 		set.finishWrite(target, extent{})
 		return nil, location{}, err
@@ -223,6 +235,8 @@ func (set *segmentSet) addSegment() *segment {
 	created := &segment{number: set.nextNumber, isNew: true}
 	set.nextNumber++
 	set.segments[created.number] = created
+	set.saveNextNumber()
+	set.listSegment(created)
 	return created
 }
 
@@ -253,21 +267,6 @@ func (set *segmentSet) sealSegment(target *segment) {
 	}
 }
 
-// sealAndGetSize seals a segment, and returns the size that the store's writes will not exceed, or -1 if it is unknown.
-func (set *segmentSet) sealAndGetSize(number uint64) int64 {
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	target := set.segments[number]
-	if target == nil {
-		return -1
-	}
-	set.deactivateSegment(target)
-	if target.isAppending {
-		return math.MaxInt64
-	}
-	return target.size
-}
-
 func (set *segmentSet) deactivateSegment(target *segment) {
 	active := slices.DeleteFunc(set.active[target.group], func(s *segment) bool { return s == target })
 	if set.active[target.group] = active; len(active) == 0 {
@@ -290,6 +289,13 @@ func (set *segmentSet) claimExtent(partition int, position location, length int6
 	target.liveBytes += length
 	set.liveBytes += length
 	return true
+}
+
+// containsExtent reports whether claimExtent would succeed.
+func (set *segmentSet) containsExtent(number uint64, candidate extent) bool {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	return set.segments[number] != nil && candidate.getEnd() <= set.segments[number].size
 }
 
 // freeExtent makes a live extent garbage. relocationSequence is the index change that replaced it by a copy, or 0.
@@ -335,6 +341,9 @@ func (set *segmentSet) syncSegment(target *segment, request uint64) error {
 			if err = set.checkFileLinked(target); err != nil {
 				set.markDamaged(target.number)
 			}
+			if errors.Is(err, fs.ErrNotExist) {
+				set.unlistSegment(target.number)
+			}
 		}
 		return err
 	})
@@ -355,29 +364,40 @@ func (set *segmentSet) checkFileLinked(target *segment) error {
 	return err
 }
 
-// removeSegment deletes a sealed segment with removeFile, unless it is in use.
-func (set *segmentSet) removeSegment(target *segment, removeFile func(number uint64) error) error {
+// removeSegment takes a sealed segment from the set, unless it is in use, and deletes its file if it is listed.
+func (set *segmentSet) removeSegment(target *segment) (isRemoved bool, err error) {
 	set.mutex.Lock()
 	if target.referenceCount > 0 || target.liveBytes > 0 {
 		set.mutex.Unlock()
-		return nil
+		return false, nil
 	}
 	set.closeFile(target)
 	delete(set.segments, target.number)
+	isUnlisted := target.isUnlisted
 	set.mutex.Unlock()
-	var err error
-	if !target.isNew { // otherwise a file of that name is not this segment
-		err = removeFile(target.number)
+	if !isUnlisted {
+		err = set.removeFile(target)
 	}
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	if err != nil {
 		set.segments[target.number] = target // for the next attempt
-		return err
+		return false, err
 	}
 	set.totalBytes -= target.size - target.holeBytes
 	set.takeGarbage(target)
-	return nil
+	return true, nil
+}
+
+// removeFile leaves a file that is larger than the store has made it, which may be that of another program.
+func (set *segmentSet) removeFile(target *segment) error {
+	path := set.getPath(target.number)
+	info, err := set.fs.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (info.Size() > target.size || target.isNew && info.Size() > 0) {
+		set.unlistSegment(target.number)
+		return nil
+	}
+	return set.fs.Remove(path)
 }
 
 // getSizes returns the space that the segments take, and that of their pairs.

@@ -28,16 +28,6 @@ func (set *segmentSet) acquireSegment(number uint64) (*segment, error) {
 	return target, nil
 }
 
-// syncSegmentFile makes the writes of an earlier process or another program to a segment durable.
-func (set *segmentSet) syncSegmentFile(number uint64) error {
-	target, err := set.acquireSegment(number)
-	if err != nil {
-		return err
-	}
-	defer set.releaseSegment(target)
-	return target.file.SyncData()
-}
-
 // acquireBackgroundFile is acquireSegment that also returns a descriptor which bypasses the page cache.
 func (set *segmentSet) acquireBackgroundFile(number uint64) (*segment, vfs.File, error) {
 	target, err := set.acquireSegment(number)
@@ -91,6 +81,14 @@ func (set *segmentSet) addReference(target *segment) {
 	if target.idleElement != nil {
 		set.idleFiles.MoveToBack(target.idleElement)
 	}
+}
+
+// openForWriting creates the file of a new segment only after the index lists it durably.
+func (set *segmentSet) openForWriting(target *segment) error {
+	if err := set.index.syncSequence(target.listSequence); err != nil {
+		return err
+	}
+	return set.openFile(target)
 }
 
 func (set *segmentSet) openFile(target *segment) error {

@@ -37,7 +37,9 @@ type Usage struct {
 	LiveBytes   int64 // size of the pairs
 	FreeBytes   int64 // available to new pairs
 	TotalBytes  int64 // size of the file system
-	Writable    bool
+	// UnknownFileCount counts the files in lost+found, and those that the store has yet to move there.
+	UnknownFileCount int
+	Writable         bool
 	// Failure is why writes fail or do not complete, or nil.
 	Failure error
 	// ReadFailure is why a failed disk does not serve reads either, or nil.
@@ -113,7 +115,7 @@ func (s *Store) getDiskFailure() error {
 
 // GetUsage returns the current usage, without reading the index or waiting for a write.
 func (s *Store) GetUsage() Usage {
-	usage := Usage{Failure: s.getDiskFailure()}
+	usage := Usage{Failure: s.getDiskFailure(), UnknownFileCount: int(s.unknownFileCount.Load())}
 	if usage.HasFailedDisk() {
 		usage.ReadFailure = s.getReadFailure()
 	}

@@ -70,32 +70,32 @@ type Config struct {
 // Store is the durable state of one node. Its methods are safe for concurrent use. A partition
 // argument must be in [0, Params.PartitionCount).
 type Store struct {
-	config    Config
-	format    formatState
-	counters  counterState
-	missing   missingSegments
-	undecided undecidedState
-	index     *index
-	segments  *segmentSet
-	disk      diskState
-	writers   sync.Map // the set of open *PairWriter
-	metrics   metrics
-	closeOnce sync.Once
+	config     Config
+	format     formatState
+	counters   counterState
+	unreadable *unreadableSet
+	undecided  undecidedState
+	index      *index
+	segments   *segmentSet
+	disk       diskState
+	writers    sync.Map // the set of open *PairWriter
+	metrics    metrics
+	closeOnce  sync.Once
 
 	// hasUnsyncedDirectory means that a power loss could still remove the whole store.
 	hasUnsyncedDirectory atomic.Bool
 
-	// isDroppingErasedPairs is set while Open looks for the indexed pairs that the store itself has zeroed.
-	isDroppingErasedPairs bool
+	// unknownFileCount is Usage.UnknownFileCount.
+	unknownFileCount atomic.Int64
 
 	scheduler disk.Scheduler
 	// appenderCount is the PairAppenders that have a segment open.
 	appenderCount atomic.Int64
 	// Only one of Run's tasks uses each of these.
-	erasedBytes     map[uint64]int64 // the value of erasedBytesKey
-	unverifiedPaths map[string]bool
-	scrub           scrubState
-	lostPairCursor  location
+	erasedBytes           map[uint64]int64 // the value of erasedBytesKey
+	unverifiedPaths       map[string]bool
+	scrub                 scrubState
+	unknownFilesCheckedAt time.Time
 
 	failure context.Context // its cause is the error that ended the use of the store
 	fail    context.CancelCauseFunc
@@ -112,6 +112,7 @@ type Store struct {
 
 type metrics struct {
 	lostPairs, writeErrors, compactedBytes, erasedBytes, scrubbedBytes prometheus.Counter
+	unknownFiles                                                       prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -124,6 +125,9 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		compactedBytes: newCounter("compacted_bytes", "Bytes copied by compaction."),
 		erasedBytes:    newCounter("erased_bytes", "Bytes of deleted pairs erased from files that remain."),
 		scrubbedBytes:  newCounter("scrubbed_bytes", "Bytes verified by the scrub."),
+		unknownFiles: promauto.With(registerer).NewGauge(prometheus.GaugeOpts{
+			Name: "gimbal_store_lost_found_files", Help: "Files that the store has set aside for 'gimbal import'.",
+		}),
 	}
 }
 
@@ -170,7 +174,6 @@ func (s *Store) Close() (err error) {
 		s.fail(ErrClosed)
 		s.abortWriters(0)
 		s.segments.closeFiles()
-		s.saveModificationTimes()
 		err = errors.Join(s.index.close(), s.unlockDirectory())
 	})
 	return err

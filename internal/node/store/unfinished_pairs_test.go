@@ -12,7 +12,6 @@ import (
 	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
-// replaceWithEmptyStore leaves a current store that has lostIndexKey.
 func (m *machine) replaceWithEmptyStore() {
 	m.restartWith(vfs.NewCrashableMem())
 	require.Equal(m.t, Empty, m.GetRecency())
@@ -32,7 +31,6 @@ func (m *machine) writePartialPair() {
 }
 
 func TestOwnPartialWriteIsRemovedAfterACrash(t *testing.T) {
-	knownbug.ExpectFailure(t, 3033)
 	for restartCount := range 2 {
 		t.Run(fmt.Sprintf("restarts=%d", restartCount), func(t *testing.T) {
 			runWithMachine(t, func(t *testing.T, m *machine) {
@@ -53,21 +51,20 @@ func TestPartialCopyIsKeptAfterAnIndexLossAndACrash(t *testing.T) {
 	runWithMachine(t, func(t *testing.T, m *machine) {
 		blobs, content := m.storeLiveBlobs(1), m.readFirstSegment()
 		m.replaceWithEmptyStore()
-		m.storeLiveBlobs(1) // The same pair at the same location, which is committed and then released.
+		m.storeLiveBlobs(1)
 		require.NoError(t, m.DeletePair(blobs[0].id, 0))
 		advanceTime(time.Minute)
 		m.losePower()
-		m.writeFirstSegmentAt(content[:len(content)/2], 0)
+		copied := m.startCopy(content[:len(content)/2])
 		m.startStore()
 		advanceTime(time.Minute)
-		m.writeFirstSegmentAt(content[len(content)/2:], len(content)/2)
-		m.restartWith(m.disk)
-		m.requireReadableBlobs(blobs)
+		m.finishCopy(copied, content)
+		advanceTime(time.Minute)
+		m.requireImportableBlobs(blobs)
 	})
 }
 
 func TestOwnPartialWriteIsRemovedAfterACrashAndAnImmediateRestart(t *testing.T) {
-	knownbug.ExpectFailure(t, 3033)
 	runWithMachine(t, func(t *testing.T, m *machine) {
 		m.replaceWithEmptyStore()
 		m.writePartialPair()
@@ -78,14 +75,3 @@ func TestOwnPartialWriteIsRemovedAfterACrashAndAnImmediateRestart(t *testing.T) 
 	})
 }
 
-func TestPartialWriteOfAnEarlierReleaseIsRemovedAtTheSecondUpgrade(t *testing.T) {
-	knownbug.ExpectFailure(t, 3033)
-	runWithMachine(t, func(t *testing.T, m *machine) {
-		// An earlier release keeps the value from the shutdown before the rollback, which lacks its segments.
-		m.index.putValue(modificationTimesKey, codec.Marshal(map[uint64]int64{}))
-		m.writePartialPair()
-		m.restartWith(m.losePower())
-		advanceTime(5 * time.Minute)
-		require.Zero(t, m.getSegmentFileBytes())
-	})
-}

@@ -22,36 +22,21 @@ func (f *fixture) getIndexedExtent(stored testBlob) extent {
 }
 
 func TestDeletedUnreadablePairIsErasedBesideAnotherUnreadablePair(t *testing.T) {
-	for _, isZeroed := range []bool{true, false} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
-			blobs, content := f.storeLiveBlobs(4), f.readFirstSegment()
-			deleted, kept := blobs[1], blobs[2]
-			deletedExtent, keptExtent := f.getIndexedExtent(deleted), f.getIndexedExtent(kept)
-			keptChecksumOffset := int(keptExtent.getEnd()) - checksumSize
-			if isZeroed {
-				f.writeFirstSegmentAt(make([]byte, checksumSize), int(deletedExtent.getEnd())-checksumSize)
-				f.writeFirstSegmentAt(make([]byte, checksumSize), keptChecksumOffset)
-			} else {
-				f.setInjector(func(op errorfs.Op) error {
-					if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, getSegmentName(1)) {
-						return syscall.EIO
-					}
-					return nil
-				})
-			}
-			require.Error(t, deleted.readPair(t, f.Store, 0))
-			require.Error(t, kept.readPair(t, f.Store, 0))
-			require.NoError(t, f.DeletePair(deleted.id, 0))
-			advanceTime(time.Minute)
-			require.NotEmpty(t, f.getUnreadablePairs(kept.id))
-			require.Equal(t, make([]byte, deletedExtent.length), f.readFirstSegment()[deletedExtent.offset:deletedExtent.getEnd()])
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		blobs := f.storeLiveBlobs(4)
+		deleted, kept := blobs[1], blobs[2]
+		deletedExtent := f.getIndexedExtent(deleted)
+		f.dropUnreadablePair(deleted)
+		f.dropUnreadablePair(kept)
+		require.NoError(t, f.DeletePair(deleted.id, 0))
+		advanceTime(time.Minute)
+		require.NotEmpty(t, f.unreadable.getPairs(kept.id))
+		require.Equal(t, make([]byte, deletedExtent.length), f.readFirstSegment()[deletedExtent.offset:deletedExtent.getEnd()])
 
-			f.setInjector(nil)
-			f.writeFirstSegmentAt(content[keptChecksumOffset:keptExtent.getEnd()], keptChecksumOffset)
-			advanceTime(time.Minute)
-			f.requireReadableBlobs([]testBlob{blobs[0], kept, blobs[3]})
-		})
-	}
+		f.setInjector(nil)
+		advanceTime(time.Minute)
+		f.requireReadableBlobs([]testBlob{blobs[0], kept, blobs[3]})
+	})
 }
 
 func TestReadOnlyIndexErasesInASegmentThatAnEarlierReleaseCreated(t *testing.T) {
@@ -79,7 +64,6 @@ func TestReadOnlyIndexErasesInASegmentThatAnEarlierReleaseCreated(t *testing.T) 
 }
 
 func TestZeroedPairLeavesSpaceForItsRepair(t *testing.T) {
-	knownbug.ExpectFailure(t, 3033)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		stored := f.storeBlobs(1, 1<<20)[0]
 		_, err := f.MergeRecords(newTestRecord(stored.id, 0, blob.NoExpiry))

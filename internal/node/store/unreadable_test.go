@@ -100,20 +100,6 @@ func TestUnreadablePairIsErasedOnlyAfterItsReplacement(t *testing.T) {
 	})
 }
 
-func TestTruncatedSegmentIsSalvagedWheneverItGrows(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		blobs := f.storeLiveBlobs(4)
-		content := f.readFirstSegment()
-		for _, pairCount := range []int{1, 1, 3, 4, 2, 4} {
-			f.stopStore()
-			require.NoError(t, durable.WriteFile(f.disk, f.segments.getPath(1), content[:len(content)/4*pairCount]))
-			f.startStore()
-			advanceTime(time.Minute)
-			f.requireReadableBlobs(blobs[:pairCount])
-		}
-	})
-}
-
 func TestScrubReportsThePairsOfAnUnopenableSegment(t *testing.T) {
 	for errno, expectedCount := range map[syscall.Errno]int64{syscall.EACCES: 0, syscall.EMFILE: 1, syscall.ENFILE: 1} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -166,7 +152,7 @@ func TestNewSegmentNeverReplacesAFile(t *testing.T) {
 		require.Error(t, newTestBlob(t, testParams, 0, 3000).storePair(f.Store, 0, 0))
 		advanceTime(time.Minute)
 		f.requireReadableBlobs(f.storeLiveBlobs(1))
-		require.Equal(t, expected, f.readFirstSegment())
+		require.Equal(t, [][]byte{expected}, f.readLostFoundFiles())
 	})
 }
 
@@ -181,5 +167,16 @@ func TestAcknowledgementsStopWhileTheCounterCopyFails(t *testing.T) {
 		m.isIdentityFailing.Store(false)
 		require.NoError(t, m.acknowledgeRecord())
 		require.NoError(t, m.GetUsage().Failure)
+	})
+}
+
+func FuzzParseUnreadablePair(f *testing.F) {
+	f.Add(encodeUnreadablePair(identifiedPair{blob.ID{1}, Pair{Shard: 2, BlobSize: 3, UpdatedAt: time.Unix(4, 0), location: location{5, 6}}}))
+	f.Fuzz(func(t *testing.T, value []byte) {
+		if pair, err := parseUnreadablePair(value); err == nil {
+			reparsed, err := parseUnreadablePair(encodeUnreadablePair(pair))
+			require.NoError(t, err)
+			require.Equal(t, pair, reparsed)
+		}
 	})
 }

@@ -117,14 +117,12 @@ func (r *Releaser) confirmSlot(
 	pages chan<- confirmedPage,
 ) error {
 	var after *blob.ID
-	policy, hasRefusal := r.Collector.GetRetention(current), false
+	hasRefusal := false
 	for isLast := false; !isLast; {
 		var entries []store.Entry
 		err := r.Store.ScanEntriesAfter(slot.Partition, after, func(entry store.Entry) bool {
 			entry = r.Store.IncludeUnreadablePairs(entry)
-			// An unlisted pair may be that of any blob.
-			if _, isHeld := entry.GetPair(slot.Shard); isHeld ||
-				policy.IsRetained(entry.Record) && !entry.IsUnacknowledged && r.Store.HasUnlistedPairs() {
+			if entry.GetShards().Has(slot.Shard) {
 				entries = append(entries, entry)
 			}
 			return len(entries) < wire.MaxPageRecords

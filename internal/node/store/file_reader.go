@@ -1,0 +1,95 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+// FilePair is a pair in a file that is no part of an open store.
+type FilePair struct {
+	ID     blob.ID
+	Shard  int
+	Layout blob.Layout
+	Offset int64
+	// IsIntact means that every block has matched its checksum.
+	IsIntact bool
+}
+
+// ScanFile yields the pairs of a cluster with params that start in the first size bytes of file, and the errors of its reads.
+func ScanFile(params blob.Params, file io.ReaderAt, size int64) iter.Seq2[FilePair, error] {
+	return func(yield func(FilePair, error) bool) {
+		for found, err := range findPairs(params, file, size) {
+			var pair FilePair
+			if err == nil {
+				pair = FilePair{ID: found.id, Shard: found.Shard, Layout: blob.Layout{Params: params, Size: found.BlobSize}, Offset: found.location.offset}
+				for group := 0; group < pair.Layout.GetGroupCount() && err == nil; group++ {
+					_, err = pair.ReadTransfer(file, group)
+				}
+				if pair.IsIntact, found.isIntact = err == nil, err == nil; errors.Is(err, ErrCorrupt) {
+					err = nil
+				}
+			}
+			if !yield(pair, err) {
+				return
+			}
+		}
+	}
+}
+
+// ReadTransfer is PairReader.ReadTransfer. The error wraps ErrCorrupt if the group is damaged or incomplete.
+func (p FilePair) ReadTransfer(file io.ReaderAt, group int) ([]byte, error) {
+	pair := identifiedPair{p.ID, Pair{Shard: p.Shard, BlobSize: p.Layout.Size, location: location{offset: p.Offset}}}
+	target := getStoredGroup(p.Layout.Params, pair, group)
+	stored := make([]byte, target.length)
+	count, err := file.ReadAt(stored, target.offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	blocks := target.getVerifiedBlocks(stored)
+	if count < len(stored) || blocks == nil {
+		return nil, fmt.Errorf("%w: group %d of blob %s, shard %d", ErrCorrupt, group, p.ID, p.Shard)
+	}
+	return slices.Concat(blocks...), nil
+}
+
+// IsIndexDirectory reports whether a directory whose entries have these names holds an index.
+func IsIndexDirectory(names []string) bool { return slices.ContainsFunc(names, isManifest) }
+
+// ClosedIndex is the index of a store that is not running, opened without writing.
+type ClosedIndex struct{ index *index }
+
+// OpenClosedIndex opens the index in directory, which must belong to a cluster with params.
+func OpenClosedIndex(fileSystem vfs.FS, directory string, params blob.Params) (*ClosedIndex, error) {
+	db, err := openReadOnlyDatabase(fileSystem, directory)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := readFormatKey(db, params); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return &ClosedIndex{&index{
+		db: &database{DB: db, readOnly: true}, params: params, onCorruption: func(error) {},
+		buffers: make([]partitionBuffer, params.PartitionCount),
+	}}, nil
+}
+
+// Close releases the files.
+func (c *ClosedIndex) Close() error { return c.index.db.Close() }
+
+// ListRecords returns the records of partition, in ID order.
+func (c *ClosedIndex) ListRecords(partition int) (records []blob.Record, listError error) {
+	_, err := c.index.scanRange(getPartitionRange(c.index.params, partition), func(entry Entry) bool {
+		var listed []blob.Record
+		listed, listError = (&recordSet{index: c.index, entry: entry}).listRecords(nil, math.MaxInt)
+		records = append(records, listed...)
+		return listError == nil
+	})
+	return records, errors.Join(err, listError)
+}
