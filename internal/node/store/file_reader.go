@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -71,7 +72,7 @@ func OpenClosedIndex(fileSystem vfs.FS, directory string, params blob.Params) (*
 	if err != nil {
 		return nil, err
 	}
-	if _, err := readFormatKey(db, params); err != nil {
+	if _, err := (&Store{config: Config{Params: params}}).readFormatKey(db); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return &ClosedIndex{&index{

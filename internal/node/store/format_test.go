@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -148,4 +147,3 @@ func TestFormat1CanLockOnlyAnUnmarkedStore(t *testing.T) {
 		}
 	}
 }
-

@@ -174,7 +174,9 @@ func (set *segmentSet) returnGarbage(done garbageBatch, info fs.FileInfo) {
 	if info != nil {
 		holeBytes := min(max(0, target.size-disk.GetAllocatedSize(info)), target.size-target.liveBytes)
 		set.totalBytes -= holeBytes - target.holeBytes
-		target.holeBytes = holeBytes
+		if target.holeBytes, target.erasureTime = holeBytes, info.ModTime().Unix(); !target.isUnlisted {
+			set.listSegment(target)
+		}
 	}
 	set.mutex.Unlock()
 	set.releaseSegment(target)
@@ -334,6 +336,14 @@ func (s *Store) loadErasedBytes() error {
 		loaded.needsSweep = loaded.size-loaded.liveBytes != s.erasedBytes[number]
 	}
 	return err
+}
+
+// sweepModifiedSegments erases the garbage again in the files that were written after their latest erasure, since an older
+// copy of a file has deleted content.
+func (set *segmentSet) sweepModifiedSegments() {
+	for _, loaded := range set.segments {
+		loaded.needsSweep = loaded.needsSweep || loaded.erasureTime != 0 && loaded.erasureTime != loaded.modificationTime
+	}
 }
 
 // saveErasedBytes must not run concurrently with itself.

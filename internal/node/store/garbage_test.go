@@ -269,3 +269,23 @@ func TestPairThatWasErasedOnADiskTooFullForTheIndexDoesNotReturn(t *testing.T) {
 		require.Empty(t, f.listFiles("/data/segments", unverifiedSuffix))
 	})
 }
+
+func TestDeletedContentLeavesASegmentOverwrittenWithAnOlderCopy(t *testing.T) {
+	for _, isCrash := range []bool{true, false} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			blobs, backup := f.storeBlobs(10, 4096), f.readFirstSegment()
+			require.NoError(t, f.DeletePair(blobs[5].id, 0))
+			advanceTime(2 * erasedBytesSaveInterval)
+			require.False(t, blobs[5].hasContent(t, f.Store), "before the restore")
+			if isCrash {
+				f.crashStore()
+			}
+			f.stopStore()
+			f.writeFirstSegmentAt(backup, 0)
+			f.startStore()
+			advanceTime(time.Minute)
+			require.False(t, blobs[5].hasContent(t, f.Store), "after the restore")
+			f.requireReadableBlobs(blobs[:5])
+		})
+	}
+}

@@ -2,8 +2,11 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -189,6 +192,7 @@ func TestUnknownFileIsReportedOnAFullDisk(t *testing.T) {
 		f.storeLiveBlobs(1)
 		content := f.restartWithoutFirstSegment()
 		f.writeFirstSegmentAt(content, 0)
+		require.NoError(t, f.Sync())
 		f.failWrites(syscall.ENOSPC)
 		for range 2 { // The second store has a read-only index.
 			advanceTime(time.Minute)

@@ -101,6 +101,9 @@ func (s *Store) migrateSegments() error {
 		set.unlistSegment(pair.location.segment)
 	}
 	for _, loaded := range set.segments {
+		if loaded.erasureTime = 0; loaded.size > loaded.liveBytes {
+			loaded.erasureTime = loaded.modificationTime
+		}
 		if !loaded.isUnlisted {
 			set.listSegment(loaded)
 		}

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +11,6 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/base/durable"
-	"github.com/vanterra/gimbal/internal/committee"
 )
 
 // stopAsEarlierRelease leaves an index without a segment list, whose one-byte keys have values.
@@ -17,7 +18,7 @@ func (f *fixture) stopAsEarlierRelease(values map[byte]any) {
 	numbers, err := f.index.listValues(getSegmentListKey(0), getSegmentListKey(math.MaxUint64), math.MaxInt)
 	require.NoError(f.t, err)
 	for _, number := range numbers {
-		f.index.putKey(append([]byte{segmentListPrefix}, number...), nil)
+		f.index.putKey(append([]byte{segmentListPrefix}, number[:8]...), nil)
 	}
 	f.index.putValue(nextSegmentKey, nil)
 	f.index.putValue(missingSegmentsKey, nil)
@@ -129,7 +130,7 @@ func TestEarlierReleaseIsToldOfProtectedSegmentsUntilFormat3(t *testing.T) {
 		f.startStore()
 		require.Equal(t, codec.Marshal([]uint64{1, 7}), f.readIndexValue(missingSegmentsKey))
 		require.Error(t, codec.Unmarshal(f.readIndexValue(modificationTimesKey), new(map[uint64]int64)))
-		require.NoError(t, f.MarkFormat(committee.AccessFormat))
+		require.NoError(t, f.MarkFormat())
 		f.stopStore()
 		f.startStore()
 		require.Nil(t, f.readIndexValue(missingSegmentsKey))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -8,9 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/codec"
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 func (f *fixture) restartWithReadOnlyIndex() {

@@ -237,6 +237,7 @@ func (s *Store) reconcileSegments(isListComplete, isOld bool) error {
 			return s.adoptSegments(unexplained)
 		}
 	}
+	s.segments.sweepModifiedSegments()
 	return s.retryUnreadablePairs(context.Background())
 }
 

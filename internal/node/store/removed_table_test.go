@@ -1,12 +1,9 @@
 package store
 
 import (
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -67,4 +64,3 @@ func TestCompactedTablesRequireNoReopen(t *testing.T) {
 		require.Len(t, f.listFiles("/data/index", ".sst"), 1)
 	})
 }
-

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/durable"
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 func TestSalvagedPairsSurviveAPowerLoss(t *testing.T) {

@@ -43,7 +43,7 @@ func (e extent) getEnd() int64 { return e.offset + e.length }
 // segment is a file of pairs. Its extents are allocated once and never reused.
 type segment struct {
 	number uint64
-	// modificationTime is that of the file at Open, in Unix seconds. Only migrateSegments reads it.
+	// modificationTime is that of the file at Open, in Unix seconds.
 	modificationTime int64
 	// listSequence is the index change that listed it, or 0 if it was listed before Open.
 	listSequence uint64
@@ -109,6 +109,8 @@ type garbageState struct {
 	garbage    []extent
 	needsSweep bool
 	isErasing  bool
+	// erasureTime is the file's modification time after the latest erasure, in Unix seconds, or 0.
+	erasureTime int64
 
 	firstGarbageAt, lastGarbageAt time.Time
 	postponedUntil                time.Time // no compaction before this time
@@ -236,7 +238,7 @@ func (set *segmentSet) addSegment() *segment {
 	set.nextNumber++
 	set.segments[created.number] = created
 	set.saveNextNumber()
-	set.listSegment(created)
+	created.listSequence = set.listSegment(created)
 	return created
 }
 

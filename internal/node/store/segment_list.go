@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -12,7 +13,7 @@ import (
 // the file's removal is durable. Whatever the index does not refer to in a listed segment is garbage. In any other file,
 // the store erases nothing (invariant I10).
 const (
-	// segmentListPrefix is followed by a segment's number, which is also the value.
+	// segmentListPrefix is followed by a segment's number. The value is that number and segment.erasureTime.
 	segmentListPrefix = 'd'
 	// nextSegmentKey holds segmentSet.nextNumber. Release 81d8f49 deletes or overwrites this key whenever it opens the
 	// store, so a valid value also shows that the list is complete.
@@ -43,12 +44,12 @@ func (set *segmentSet) loadList() (isComplete bool, _ error) {
 		return false, err
 	}
 	for _, value := range values {
-		if len(value) != 8 {
-			return false, fmt.Errorf("a value in the segment list has %d bytes, expected 8", len(value))
+		if len(value) != 16 {
+			return false, fmt.Errorf("a value in the segment list has %d bytes, expected 16", len(value))
 		}
 		number := binary.BigEndian.Uint64(value)
 		if set.nextNumber = max(set.nextNumber, number+1); set.segments[number] != nil {
-			set.segments[number].isUnlisted = false
+			set.segments[number].isUnlisted, set.segments[number].erasureTime = false, int64(binary.BigEndian.Uint64(value[8:]))
 		} else {
 			set.deleteListKey(number)
 		}
@@ -62,9 +63,10 @@ func (set *segmentSet) loadList() (isComplete bool, _ error) {
 }
 
 // listSegment requires set.mutex, or that Open has not returned.
-func (set *segmentSet) listSegment(target *segment) {
-	key := getSegmentListKey(target.number)
-	target.isUnlisted, target.listSequence = false, set.index.putKey(key, key[1:])
+func (set *segmentSet) listSegment(target *segment) (sequence uint64) {
+	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, target.number), uint64(target.erasureTime))
+	target.isUnlisted = false
+	return set.index.putKey(getSegmentListKey(target.number), value)
 }
 
 // saveNextNumber has the requirement of listSegment.

@@ -7,9 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/codec"
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 func (m *machine) replaceWithEmptyStore() {
@@ -74,4 +71,3 @@ func TestOwnPartialWriteIsRemovedAfterACrashAndAnImmediateRestart(t *testing.T) 
 		require.Zero(t, m.getSegmentFileBytes())
 	})
 }
-

@@ -1,0 +1,68 @@
+package importer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vanterra/gimbal/internal/node/store"
+)
+
+// maxDirectoryDepth ends a cycle of symbolic links.
+const maxDirectoryDepth = 16
+
+// inputs is the files and the index directories of an import.
+type inputs struct{ filePaths, indexPaths []string }
+
+func listInputs(fileSystem vfs.FS, paths []string) (found inputs, _ error) {
+	for _, path := range paths {
+		if err := found.addPath(fileSystem, path, 0); err != nil {
+			return found, err
+		}
+	}
+	return found, nil
+}
+
+func (i *inputs) addPath(fileSystem vfs.FS, path string, depth int) error {
+	info, err := fileSystem.Stat(path)
+	switch {
+	case err != nil:
+		return err
+	case info.IsDir() && depth == maxDirectoryDepth:
+		return fmt.Errorf("%s is more than %d directories deep", path, maxDirectoryDepth)
+	case !info.IsDir() && !info.Mode().IsRegular():
+		return fmt.Errorf("%s is neither a regular file nor a directory", path)
+	case !info.IsDir():
+		i.filePaths = append(i.filePaths, path)
+		return nil
+	}
+	names, err := fileSystem.List(path)
+	if err != nil {
+		return err
+	}
+	if store.IsIndexDirectory(names) {
+		i.indexPaths = append(i.indexPaths, path)
+		return nil
+	}
+	for _, name := range selectContentNames(fileSystem, path, names) {
+		if err := i.addPath(fileSystem, fileSystem.PathJoin(path, name), depth+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectContentNames omits the entries of a node's directory, data directory or store that hold neither pairs nor records.
+func selectContentNames(fileSystem vfs.FS, directory string, names []string) []string {
+	for _, child := range [][]string{{"store"}, {"data", "store"}} {
+		if children, _ := fileSystem.List(fileSystem.PathJoin(append([]string{directory}, child...)...)); store.IsStoreDirectory(children) {
+			return child[:1]
+		}
+	}
+	if store.IsStoreDirectory(names) {
+		names = slices.DeleteFunc(names, func(name string) bool { return !store.HasContent(name) })
+	}
+	slices.Sort(names)
+	return names
+}

@@ -1,0 +1,185 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/node/store"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// importIndexes compares the union of the indexes at paths with the cluster's, and fills m.indexOutcomes.
+func (m *importer) importIndexes(ctx context.Context, paths []string) {
+	indexes := map[string]*store.ClosedIndex{}
+	for _, path := range paths {
+		if index, err := store.OpenClosedIndex(m.FS, path, m.params); err != nil {
+			m.reportResult(Result{Path: path, Outcome: Failed, Err: err})
+		} else {
+			defer index.Close()
+			indexes[path] = index
+		}
+	}
+	for partition := 0; partition < m.params.PartitionCount && len(indexes) > 0; partition++ {
+		if err := m.importPartition(ctx, partition, indexes); err != nil {
+			m.reportResult(Result{Path: strings.Join(paths, ", "), Outcome: Failed, Err: fmt.Errorf("partition %d: %w", partition, err)})
+			return
+		}
+	}
+}
+
+func (m *importer) importPartition(ctx context.Context, partition int, indexes map[string]*store.ClosedIndex) error {
+	var records []blob.Record
+	for path, index := range indexes {
+		listed, err := index.ListRecords(partition)
+		if err != nil {
+			return fmt.Errorf("read %s: %w", path, err)
+		}
+		records = append(records, listed...)
+	}
+	records = selectCurrentRecords(records)
+	var newTombstones, newReferences []blob.Record
+	unverifiedIDs := map[blob.ID]bool{}
+	for page := range slices.Chunk(records, wire.MaxPageRecords) {
+		newRecords, err := m.selectNewRecords(ctx, partition, page)
+		if err != nil {
+			return err
+		}
+		for _, record := range newRecords {
+			if m.cluster.committee.Load().VerifyRecord(record) != nil {
+				unverifiedIDs[record.ID] = true
+			} else if record.IsTombstone() {
+				newTombstones = append(newTombstones, record)
+			} else {
+				newReferences = append(newReferences, record)
+			}
+		}
+	}
+	if m.RestoresRecords {
+		for page := range slices.Chunk(append(newTombstones, newReferences...), wire.MaxPageRecords) {
+			if _, err := m.callOwners(ctx, wire.ImportRecordsRequest{Partition: partition, Records: page, IsMerged: true}); err != nil {
+				return err
+			}
+		}
+	} else {
+		m.setIndexOutcomes(newTombstones, newReferences, unverifiedIDs)
+	}
+	if len(unverifiedIDs) > 0 {
+		m.reportResult(Result{Path: strings.Join(slices.Sorted(maps.Keys(indexes)), ", "), Outcome: Failed, Err: fmt.Errorf(
+			"%d blobs of partition %d have a record that no writer key of this cluster has signed; enroll their gateway again",
+			len(unverifiedIDs), partition,
+		)})
+	}
+	return nil
+}
+
+func (m *importer) setIndexOutcomes(tombstones, references []blob.Record, unverifiedIDs map[blob.ID]bool) {
+	for _, record := range tombstones {
+		if !unverifiedIDs[record.ID] {
+			m.indexOutcomes[record.ID] = Deleted
+		}
+	}
+	for _, record := range references {
+		if record.IsLive(m.Now()) {
+			m.indexOutcomes[record.ID] = Restorable
+		}
+	}
+}
+
+// selectCurrentRecords returns the sorted records that no other of records replaces, without reservations.
+func selectCurrentRecords(records []blob.Record) []blob.Record {
+	highest := map[blob.Position]blob.Record{}
+	for _, record := range records {
+		if known, isKnown := highest[record.GetPosition()]; !record.IsReservation && (!isKnown || record.Supersedes(known)) {
+			highest[record.GetPosition()] = record
+		}
+	}
+	records = records[:0]
+	for _, position := range slices.SortedFunc(maps.Keys(highest), blob.ComparePositions) {
+		deletion, isDeleted := highest[blob.Position{ID: position.ID, Key: blob.AllReferences.GetKey()}]
+		if !isDeleted || !deletion.Obsoletes(highest[position]) {
+			records = append(records, highest[position])
+		}
+	}
+	return records
+}
+
+// selectNewRecords returns those of records that are new to a quorum, which overlaps that of every later deletion.
+func (m *importer) selectNewRecords(ctx context.Context, partition int, records []blob.Record) ([]blob.Record, error) {
+	// Most records of an old disk are known, and one owner suffices to show that.
+	current := m.cluster.committee.Load()
+	request := wire.ImportRecordsRequest{Partition: partition, Records: records}
+	if isNew, err := m.callOwner(ctx, current, current.GetSlot(partition, 0).Owner, request); err == nil {
+		request.Records = selectRecords(records, isNew)
+	}
+	if len(request.Records) == 0 {
+		return nil, nil
+	}
+	isNew, err := m.callOwners(ctx, request)
+	return selectRecords(request.Records, isNew), err
+}
+
+func selectRecords(records []blob.Record, isSelected []bool) (selected []blob.Record) {
+	for index := range isSelected {
+		if isSelected[index] {
+			selected = append(selected, records[index])
+		}
+	}
+	return selected
+}
+
+// callOwners sends request to every owner of its partition until 2f + 1 shards answer in one epoch. It returns which
+// records were new to all that answered.
+func (m *importer) callOwners(ctx context.Context, request wire.ImportRecordsRequest) (isNew []bool, _ error) {
+	return isNew, m.cluster.retryOperation(ctx, func(current *committee.Committee) error {
+		var (
+			calls    sync.WaitGroup
+			mutex    sync.Mutex
+			answered committee.ShardSet
+			cause    error
+		)
+		isNew = slices.Repeat([]bool{true}, len(request.Records))
+		for owner, shards := range wire.GetOwners(current, request.Partition) {
+			calls.Go(func() {
+				isNewToOwner, err := m.callOwner(ctx, current, owner, request)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if err != nil {
+					cause = err
+					return
+				}
+				answered = answered.Union(shards)
+				for index := range isNew {
+					isNew[index] = isNew[index] && isNewToOwner[index]
+				}
+			})
+		}
+		if calls.Wait(); answered.Count() < m.params.GetQuorum() {
+			return errors.Join(fmt.Errorf("%d shards answered, expected at least %d", answered.Count(), m.params.GetQuorum()), cause)
+		}
+		return nil
+	})
+}
+
+func (m *importer) callOwner(
+	ctx context.Context, current *committee.Committee, owner committee.NodeID, request wire.ImportRecordsRequest,
+) (isNew []bool, _ error) {
+	var reply wire.ImportRecordsReply
+	call := rpc.Request{Method: wire.MethodImportRecords, Header: codec.Marshal(request)}
+	if err := m.cluster.callNode(ctx, current, owner, call, 0, &reply); err != nil {
+		return nil, err
+	}
+	if reply.Epoch != current.Epoch || len(reply.IsNew) != len(request.Records) {
+		return nil, fmt.Errorf("node %s answered %d records in epoch %d, expected %d in epoch %d",
+			owner, len(reply.IsNew), reply.Epoch, len(request.Records), current.Epoch)
+	}
+	return reply.IsNew, nil
+}

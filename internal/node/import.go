@@ -1,0 +1,177 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
+	"github.com/vanterra/gimbal/internal/node/store"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// handleImportPair stores a pair only under a record that the index already has, so it revives no blob.
+func (s *service) handleImportPair(_ context.Context, call *rpc.Call, request *wire.ImportPairRequest) error {
+	partition := s.params.GetPartition(request.ID)
+	if err := checkIndex("shard", request.Shard, s.params.ShardCount); err != nil {
+		return err
+	}
+	if current := s.reconciler.GetRoles(); !current.Partitions[partition].Owned.Has(request.Shard) {
+		return fmt.Errorf("shard %d of partition %d has another owner in epoch %d", request.Shard, partition, current.GetEpoch())
+	}
+	// The authority is read first, so that it covers the entry.
+	authorityError := s.checkFreshAuthority(partition)
+	entry, err := s.store.GetEntry(request.ID)
+	var state wire.PairState
+	switch {
+	case err != nil:
+	case !s.reconciler.Collector.GetRetention(s.reconciler.GetRoles()).IsRetained(entry.Record):
+		if err = authorityError; err == nil {
+			state, err = s.classifyAbsentBlob(entry)
+		}
+	case len(call.Payload) == 0:
+		state, err = s.verifyHeldPair(entry, request.Shard)
+	default:
+		state, err = s.writeImportedGroup(call, request, entry.Record)
+	}
+	if err != nil {
+		return err
+	}
+	return sendReply(call, wire.ImportPairReply{Stamp: s.getStamp(), State: state})
+}
+
+func (s *service) checkFreshAuthority(partition int) error {
+	if _, isAuthoritative := s.reconciler.HasFullAuthority(partition); !isAuthoritative || !s.reconciler.IsFresh(partition) {
+		return fmt.Errorf("the index of partition %d has not synced recently", partition)
+	}
+	return nil
+}
+
+func (s *service) classifyAbsentBlob(entry store.Entry) (wire.PairState, error) {
+	if len(s.store.GetUndecidedRecords(entry.ID)) > 0 {
+		return 0, fmt.Errorf("blob %s has an undecided record of a retired writer key", entry.ID)
+	}
+	hasOnlyReservations, err := s.store.ScanBlobRecords(entry, nil, func(record blob.Record) bool { return record.IsReservation })
+	if hasOnlyReservations {
+		return wire.PairUnknown, err
+	}
+	return wire.PairDeleted, err
+}
+
+// verifyHeldPair reads the pair from the device, since the operator may delete the other copy.
+func (s *service) verifyHeldPair(entry store.Entry, shard int) (wire.PairState, error) {
+	reader, err := s.store.OpenPair(entry, shard)
+	if err == nil {
+		err = reader.VerifyGroups(0, reader.GetLayout().GetGroupCount())
+		reader.Close()
+	}
+	if isMissing(err) {
+		return wire.PairNeeded, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return wire.PairHeld, s.store.SyncForAcknowledgement()
+}
+
+func (s *service) writeImportedGroup(call *rpc.Call, request *wire.ImportPairRequest, record *blob.Record) (wire.PairState, error) {
+	key, shards, pairGroup := uploadKey{call.Peer.String(), request.UploadID}, committee.NewShardSet(request.Shard), call.Payload
+	if request.Group == 0 {
+		metadataSize := min(blob.Layout{Params: s.params, Size: record.Size}.GetMetadataSize(), len(call.Payload))
+		metadata, err := repair.ParseMetadata(record, slices.Clone(call.Payload[:metadataSize]))
+		if err != nil {
+			return wire.PairInvalid, nil
+		}
+		writer, err := s.store.CreatePair(metadata, request.Shard, record.Generation)
+		if err != nil {
+			return 0, err
+		}
+		writer.LimitUpdateTime(record.ExpiresAt)
+		opened := &upload{metadata: metadata, shards: shards, writers: []*store.PairWriter{writer}, isImport: true}
+		if err := s.uploads.addUpload(key, opened); err != nil {
+			opened.abort()
+			return 0, err
+		}
+		pairGroup = call.Payload[metadataSize:]
+	}
+	open, err := s.uploads.getUpload(key, call)
+	if err != nil {
+		return 0, err
+	}
+	isComplete, err := s.writeGroup(open, &wire.StoreRequest{Shards: shards, Group: request.Group}, pairGroup)
+	if err == nil && !isComplete {
+		return wire.PairNeeded, nil
+	}
+	if s.uploads.removeUpload(key); errors.Is(err, blob.ErrMismatch) {
+		return wire.PairInvalid, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return wire.PairHeld, s.store.SyncForAcknowledgement()
+}
+
+func (s *service) handleImportRecords(_ context.Context, call *rpc.Call, request *wire.ImportRecordsRequest) error {
+	if err := errors.Join(
+		checkIndex("partition", request.Partition, s.params.PartitionCount),
+		checkIndex("record count", len(request.Records), wire.MaxPageRecords+1),
+	); err != nil {
+		return err
+	}
+	reply := wire.ImportRecordsReply{Stamp: s.getStamp(), IsNew: make([]bool, len(request.Records))}
+	if err := s.checkFreshAuthority(request.Partition); err != nil {
+		return err
+	}
+	var newRecords []blob.Record
+	for index, record := range request.Records {
+		var err error
+		if reply.IsNew[index], err = s.isImportableRecord(record); err != nil {
+			return err
+		} else if reply.IsNew[index] {
+			newRecords = append(newRecords, record)
+		}
+	}
+	if request.IsMerged {
+		if err := s.mergeImportedRecords(request, newRecords); err != nil {
+			return err
+		}
+	}
+	return sendReply(call, reply)
+}
+
+// isImportableRecord reports whether record is new, and older than nothing that it would override. Generations begin
+// again in a cluster that has lost its indexes, but epochs continue above the lost ones.
+func (s *service) isImportableRecord(record blob.Record) (bool, error) {
+	if s.reconciler.Collector.GetRetention(s.reconciler.GetRoles()).IsObsolete(&record) {
+		return false, nil
+	}
+	if isNew, err := s.store.IsNewRecord(record); !isNew {
+		return false, err
+	}
+	overridden, err := s.store.ListReplacedRecords(record)
+	deletion, deletionError := s.store.GetReference(record.ID, blob.AllReferences)
+	if deletion.Record != nil {
+		overridden = append(overridden, *deletion.Record)
+	}
+	isLater := func(other blob.Record) bool { return !other.IsReservation && other.Epoch > record.Epoch }
+	return !slices.ContainsFunc(overridden, isLater), errors.Join(err, deletionError)
+}
+
+func (s *service) mergeImportedRecords(request *wire.ImportRecordsRequest, newRecords []blob.Record) error {
+	s.commitLocks.waitBeforeSync(newRecords)
+	lock := s.reconciler.GetPartitionReadLock(request.Partition)
+	lock.Lock()
+	err := s.reconciler.Syncer.MergeRecords(request.Partition, newRecords)
+	// The lack of a pair is no evidence against the certificate of such a record, also if a peer has sent it first.
+	for index := 0; index < len(request.Records) && err == nil; index++ {
+		if !request.Records[index].IsTombstone() {
+			err = s.reconciler.Syncer.ForgetMissedWrite(request.Records[index].ID)
+		}
+	}
+	if lock.Unlock(); err != nil {
+		return err
+	}
+	return s.store.SyncForAcknowledgement()
+}
