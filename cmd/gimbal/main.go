@@ -36,6 +36,7 @@ type commandLine struct {
 	WriterKey writerKeyCommand `cmd:"" group:"Operating a cluster" help:"List or retire the keys that sign commit records."`
 	List      listCommand      `cmd:"" group:"Operating a cluster" help:"List the stored blobs."`
 	AtRisk    atRiskCommand    `cmd:"" group:"Operating a cluster" help:"List the blobs that are unreadable or close to it."`
+	Import    importCommand    `cmd:"" group:"Operating a cluster" help:"Store the content of files that a node has set aside, or of a forgotten node."`
 	Backup    backupCommand    `cmd:"" group:"Operating a cluster" help:"Save the state of the controllers."`
 	Restore   restoreCommand   `cmd:"" group:"Operating a cluster" help:"Merge a backup into the state of the controllers."`
 

@@ -66,6 +66,12 @@ groups:
         annotations:
           summary: "Nodes that refuse writes: {{ $value }}."
           runbook: docs/runbooks.md#gimbalnodereadonly
+      - alert: GimbalFilesSetAside
+        expr: max(gimbal_controller_flagged_nodes{flag="lost_found"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes with files in lost+found: {{ $value }}."
+          runbook: docs/runbooks.md#gimbalfilessetaside
 
   - name: gimbal-control
     rules:

@@ -92,6 +92,7 @@ tests:
       - {series: 'gimbal_controller_nodes{state="down"}', values: 0x10}
       - {series: gimbal_controller_spare_shards, values: 0x10}
       - {series: 'gimbal_controller_flagged_nodes{flag="read_only"}', values: 1x10}
+      - {series: 'gimbal_controller_flagged_nodes{flag="lost_found"}', values: 1x10}
       - {series: gimbal_gateway_stream_errors_total, values: 0+100x10}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -99,6 +100,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="GimbalFaultToleranceExhausted"}', value: 1}
           - {labels: '{alertname="GimbalNodeReadOnly"}', value: 1}
+          - {labels: '{alertname="GimbalFilesSetAside"}', value: 1}
           - {labels: '{alertname="GimbalStreamsReset"}', value: 1}
 
   - name: a forgotten pause alerts

@@ -23,6 +23,7 @@ func (t *term) buildHealthInput(observed observation) health.Input {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	input.EpochAge, input.Gateways = time.Since(t.epochSeenAt), t.describeGatewaysLocked(observed.snapshot)
+	input.ForgottenNodes = t.getForgottenNodesLocked()
 	start := observed.getEpochStart()
 	input.IntactSlots = start.selectIntactSlots(observed)
 	for id, node := range observed.nodes {
@@ -44,10 +45,17 @@ func (t *term) buildHealthInput(observed observation) health.Input {
 			HasUnknownKey: report.HasUnknownKey,
 			Disk:          report.Disk, DiskError: report.DiskError, IsDiskUnreadable: report.IsDiskUnreadable,
 
-			IsAtUndecidedLimit: report.IsAtUndecidedLimit,
+			IsAtUndecidedLimit: report.IsAtUndecidedLimit, HasUnknownFiles: report.UnknownFileCount > 0,
 		}
 	}
 	return input
+}
+
+// getForgottenNodesLocked returns the unlisted nodes that have reported pairs.
+func (t *term) getForgottenNodesLocked() []committee.NodeID {
+	return slices.DeleteFunc(t.getUnlistedNodesLocked(), func(node committee.NodeID) bool {
+		return t.getNodeSessionLocked(node).report.LiveBytes == 0
+	})
 }
 
 // describeGatewaysLocked returns the gateways that have a session, and the unrevoked ones with a writer key. The keys

@@ -63,13 +63,15 @@ func (t *term) canPlanDeferredChanges(current *snapshot) bool {
 	return err == nil
 }
 
-// pruneSessions forgets processes that are neither members nor recently seen.
+// pruneSessions forgets processes that are neither members nor recently seen, unless their data awaits an import.
 func (t *term) pruneSessions() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	forgottenNodes := t.getForgottenNodesLocked()
 	maps.DeleteFunc(t.sessions, func(peer identity.Peer, s *session) bool {
 		_, isMember := t.current.findMember(committee.NodeID(peer.ID))
-		return (!isMember || peer.Role != identity.RoleNode) && time.Since(s.seenAt) > t.config.EvictionTimeout
+		isKept := isMember || slices.Contains(forgottenNodes, committee.NodeID(peer.ID))
+		return (!isKept || peer.Role != identity.RoleNode) && time.Since(s.seenAt) > t.config.EvictionTimeout
 	})
 }
 

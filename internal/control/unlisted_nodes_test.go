@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
 	"github.com/vanterra/gimbal/internal/transport/identity"
@@ -129,29 +128,5 @@ func TestInterruptedDeclarationOfLaterNodesCanBeRepeated(t *testing.T) {
 			c.applyChange(declaration)
 		}
 		c.applyChange(Change{AddNodes: committeetest.NewMembers(6)[4:]})
-	})
-}
-
-// n4 and n5 own every slot and keep their disks, but are down during the declaration.
-func TestDeclarationKeepsTheSlotsOfLaterNodesThatAreDown(t *testing.T) {
-	knownbug.ExpectFailure(t, 187)
-	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
-		backup := c.getBackup()
-		c.enrollTwoNodes()
-		latest := c.applyChange(Change{Activate: getNodeIDs(4, 6), Drain: getNodeIDs(0, 4), IsForced: true})
-		require.Positive(t, latest.GetSlotCount("n4"))
-		c.waitForHandover()
-		c.restartOnEmptyDisks(getNodeIDs(0, 4))
-		time.Sleep(15 * time.Second)
-		requireCall(c, (*Controller).RestoreBackup, backup)
-		c.mutex.Lock()
-		clear(c.committees)
-		clear(c.acceptances)
-		c.mutex.Unlock()
-		// Refusing the declaration keeps the promise too.
-		_, _ = retryCall(c, (*Controller).ApplyChange, Change{DeclareLost: getNodeIDs(0, 4)})
-		c.startNodes(getNodeIDs(4, 6))
-		time.Sleep(time.Minute)
-		require.Equal(t, latest.GetSlotCount("n4"), c.controller.Load().term.Load().getSnapshot().committee.GetSlotCount("n4"))
 	})
 }

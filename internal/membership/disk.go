@@ -38,6 +38,8 @@ type DiskReport struct {
 	IsLossDeclared bool `cbor:"18,keyasint,omitempty"`
 	// IsDiskUnreadable means that the store is open on a DiskFailed that does not serve reads either.
 	IsDiskUnreadable bool `cbor:"90,keyasint,omitempty"`
+	// UnknownFileCount counts the files that the store has set aside for 'gimbal import'.
+	UnknownFileCount int `cbor:"45,keyasint,omitempty"`
 }
 
 // StoreReply answers a DiskReport.

@@ -49,6 +49,9 @@ var methods = map[uint8]method{
 
 	wire.MethodListDenials:  newMethod((*service).handleListDenials, identity.RoleAdmin),
 	wire.MethodListHoldings: newMethod((*service).handleListHoldings, identity.RoleAdmin),
+
+	wire.MethodImportPair:    newMethod((*service).handleImportPair, identity.RoleAdmin),
+	wire.MethodImportRecords: newMethod((*service).handleImportRecords, identity.RoleAdmin),
 }
 
 func newMethod[Request any](handle func(*service, context.Context, *rpc.Call, *Request) error, roles ...identity.Role) method {

@@ -83,7 +83,8 @@ func (n *Node) GetReport() (report membership.NodeReport) {
 	n.hasHandover.Store(len(report.IncompleteSlots)+len(report.HeldSlots) > 0)
 	report.DiskReport = membership.DiskReport{
 		TotalBytes: usage.TotalBytes, LiveBytes: usage.LiveBytes, IsLossDeclared: current.reconciler.Syncer.IsLossDeclared(),
-		StoreFormat: current.store.GetFormat(), StoreCounter: current.store.GetSharedCounter(),
+		UnknownFileCount: usage.UnknownFileCount,
+		StoreFormat:      current.store.GetFormat(), StoreCounter: current.store.GetSharedCounter(),
 	}
 	switch {
 	case usage.HasFailedDisk():

@@ -139,8 +139,10 @@ func (s *service) commitUpload(open *upload) error {
 	lock := s.reconciler.GetPartitionReadLock(s.params.GetPartition(id))
 	lock.Lock()
 	defer lock.Unlock()
-	if err := s.reconciler.Collector.MarkUploadPending(id, open.reference, open.rank); err != nil {
-		return err
+	if !open.isImport {
+		if err := s.reconciler.Collector.MarkUploadPending(id, open.reference, open.rank); err != nil {
+			return err
+		}
 	}
 	// The blob may have been deleted while this upload was in transit.
 	defer s.reconciler.CheckBlob(id)

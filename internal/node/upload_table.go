@@ -37,6 +37,8 @@ type upload struct {
 	// reference and rank are those of the record that will follow.
 	reference blob.Reference
 	rank      blob.Rank
+	// isImport means that no record will follow, since the index has one.
+	isImport bool
 	// writers has one element per shard, in ascending order.
 	writers []*store.PairWriter
 	// isCommitting is set by the request that commits the writers.

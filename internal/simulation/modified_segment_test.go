@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/durable"
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/control"
 )
 
@@ -58,7 +57,6 @@ func TestNodeErasesDeletedContentInAnOlderCopyOfASegment(t *testing.T) {
 }
 
 func TestDrainEndsDespiteAZeroedPairOfALostBlob(t *testing.T) {
-	knownbug.ExpectFailure(t, 3037)
 	runScript(t, func(_ *testing.T, s script) {
 		s.storeDamagedBlob("ABC")
 		s.moveSlots("A", "E")

@@ -139,7 +139,7 @@ func selectRecords(records []blob.Record, isSelected []bool) (selected []blob.Re
 // callOwners sends request to every owner of its partition until 2f + 1 shards answer in one epoch. It returns which
 // records were new to all that answered.
 func (m *importer) callOwners(ctx context.Context, request wire.ImportRecordsRequest) (isNew []bool, _ error) {
-	return isNew, m.cluster.retryOperation(ctx, func(current *committee.Committee) error {
+	err := m.cluster.retryOperation(ctx, func(current *committee.Committee) error {
 		var (
 			calls    sync.WaitGroup
 			mutex    sync.Mutex
@@ -167,6 +167,7 @@ func (m *importer) callOwners(ctx context.Context, request wire.ImportRecordsReq
 		}
 		return nil
 	})
+	return isNew, err
 }
 
 func (m *importer) callOwner(

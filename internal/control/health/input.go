@@ -21,6 +21,8 @@ type Input struct {
 	Controllers []Controller
 	// IntactSlots had all their data, spread over their holders, when Committee started, and none of those has restarted.
 	IntactSlots SlotSet
+	// ForgottenNodes have a valid certificate and hold pairs, but are not members: they enrolled in an epoch that is lost.
+	ForgottenNodes []committee.NodeID
 }
 
 // SlotSet holds a set of shards for each partition.
@@ -47,6 +49,8 @@ type Node struct {
 	DiskError string
 	// IsDiskUnreadable is that of membership.DiskReport.
 	IsDiskUnreadable bool
+	// HasUnknownFiles means that its store has set files aside.
+	HasUnknownFiles bool
 
 	// Epoch is the epoch that the fields below describe. It is 0 while the store is not open.
 	Epoch uint64

@@ -88,8 +88,9 @@ func Evaluate(input Input) Verdict {
 		verdict.SpareShardCount = max(0, min(verdict.SpareShardCount, params.GetMaxFaulty()-partition.Failed.Count()))
 		verdict.LostBlobCount += partition.LostBlobCount
 	}
-	verdict.Health = verdict.StorageHealth
 	verdict.describePartitions(input)
+	verdict.assessForgottenNodes(input)
+	verdict.Health = verdict.StorageHealth
 	verdict.assessGateways(input)
 	verdict.assessControllers(input)
 	verdict.describeNodes(input)

@@ -16,6 +16,7 @@ const (
 	FlagDiskFull    = "disk_full"
 	FlagDiskOld     = "disk_old"
 	FlagLagging     = "lagging"
+	FlagLostFound   = "lost_found"
 	FlagMissingData = "missing_data"
 	FlagQuarantined = "quarantined"
 	FlagReadOnly    = "read_only"
@@ -29,7 +30,7 @@ const causeUnknownKey = "signing with a key that is not enrolled; repeat 'gimbal
 // Flags lists every flag in Verdict.NodeFlags.
 var Flags = []string{
 	FlagDiskEmpty, FlagDiskFailed, FlagDiskFull, FlagDiskOld,
-	FlagLagging, FlagMissingData, FlagQuarantined, FlagReadOnly, FlagStoreClosed, FlagUnreachable, FlagUnsynced,
+	FlagLagging, FlagLostFound, FlagMissingData, FlagQuarantined, FlagReadOnly, FlagStoreClosed, FlagUnreachable, FlagUnsynced,
 }
 
 var diskProblems = map[membership.DiskState]struct{ flag, cause string }{
@@ -198,6 +199,15 @@ func describeLag(input Input, epoch uint64) string {
 	return fmt.Sprintf("still in epoch %d, while the cluster is in epoch %d", epoch, input.Committee.Epoch)
 }
 
+// assessForgottenNodes degrades the storage while blobs may exist that the cluster calls absent.
+func (v *Verdict) assessForgottenNodes(input Input) {
+	if len(input.ForgottenNodes) > 0 {
+		v.StorageHealth = getWorseState(v.StorageHealth, Degraded)
+		v.Warnings = append(v.Warnings, FormatNames("node", input.ForgottenNodes)+": holding data, but not in the committee; "+
+			"stop each, run 'gimbal import --restore' on its data directory, and start it on an empty one")
+	}
+}
+
 // describeNodes adds the warnings and flags of each node, standby ones included.
 func (v *Verdict) describeNodes(input Input) {
 	list := newCauseList("node")
@@ -229,6 +239,7 @@ func (v *Verdict) describeNodes(input Input) {
 		addProblem(node.HasUnknownKey, FlagReadOnly, causeUnknownKey)
 		addProblem(node.IsAtUndecidedLimit, "",
 			"at the limit of undecided records of a retired writer key; handovers may wait until the silent nodes return")
+		addProblem(node.HasUnknownFiles, FlagLostFound, "unknown files are in store/lost+found; run 'gimbal import' on them, and delete them")
 		if addProblem(node.Epoch == 0, FlagStoreClosed, "the store is not open"); node.Epoch == 0 {
 			continue
 		}

@@ -60,6 +60,16 @@ func (p FilePair) ReadTransfer(file io.ReaderAt, group int) ([]byte, error) {
 	return slices.Concat(blocks...), nil
 }
 
+// IsStoreDirectory reports whether a directory whose entries have these names holds a store.
+func IsStoreDirectory(names []string) bool {
+	return slices.Contains(names, segmentDirectoryName) && slices.Contains(names, lockName)
+}
+
+// HasContent reports whether the entry name of a store's directory holds pairs or records.
+func HasContent(name string) bool {
+	return name == segmentDirectoryName || name == lostFoundDirectoryName || name == indexDirectoryName
+}
+
 // IsIndexDirectory reports whether a directory whose entries have these names holds an index.
 func IsIndexDirectory(names []string) bool { return slices.ContainsFunc(names, isManifest) }
 
@@ -84,9 +94,12 @@ func OpenClosedIndex(fileSystem vfs.FS, directory string, params blob.Params) (*
 // Close releases the files.
 func (c *ClosedIndex) Close() error { return c.index.db.Close() }
 
-// ListRecords returns the records of partition, in ID order.
+// ListRecords returns the records of partition, except those of blobs whose upload is known to have left no pair here.
 func (c *ClosedIndex) ListRecords(partition int) (records []blob.Record, listError error) {
 	_, err := c.index.scanRange(getPartitionRange(c.index.params, partition), func(entry Entry) bool {
+		if entry.IsUnacknowledged && len(entry.Pairs) == 0 {
+			return true
+		}
 		var listed []blob.Record
 		listed, listError = (&recordSet{index: c.index, entry: entry}).listRecords(nil, math.MaxInt)
 		records = append(records, listed...)

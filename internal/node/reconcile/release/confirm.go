@@ -20,6 +20,10 @@ func (r *Releaser) ConfirmPairs(
 			return wire.ConfirmReply{}, fmt.Errorf("blob %s is not in partition %d", item.ID, request.Partition)
 		}
 	}
+	// The records of a node that the controllers have forgotten could override later deletions.
+	if _, isMember := r.GetRoles().View.Committee.GetMember(source); !isMember {
+		return wire.ConfirmReply{}, fmt.Errorf("node %s is not a member", source)
+	}
 	if usage, err := r.Store.ProbeUsage(ctx); err != nil {
 		return wire.ConfirmReply{}, err
 	} else if usage.HasFailedDisk() {

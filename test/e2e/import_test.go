@@ -1,0 +1,152 @@
+package e2e_test
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func (g gatewayClient) requireAbsentBlob(t *testing.T, absent testBlob) {
+	waitForStatusCode(t, g, http.MethodGet, "/v1/blobs/"+absent.getID(), http.StatusNotFound)
+}
+
+func (g gatewayClient) waitForBlobs(t *testing.T, blobs []testBlob) {
+	for _, expected := range blobs {
+		waitForStatusCode(t, g, http.MethodGet, "/v1/blobs/"+expected.getID(), http.StatusOK)
+	}
+	g.checkBlobs(t, blobs)
+}
+
+// TestReturnedSegmentsAreSetAsideAndImported follows GimbalFilesSetAside in docs/runbooks.md.
+func TestReturnedSegmentsAreSetAsideAndImported(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), append(smallClusterFlags, "--cache-bytes=0")...)
+	gateway, spareDirectory, nodes := c.getGateway(0), t.TempDir(), c.Nodes[:4]
+	blobs := append(gateway.putBlobs(t, 6), testBlob{seed: 100, size: 9 << 20}, testBlob{seed: 101})
+	gateway.putBlob(t, blobs[6])
+	gateway.putBlob(t, blobs[7])
+	waitUntil(t, func(collect *assert.CollectT) { assert.Empty(collect, c.listBlobsAtRisk(t, "--below=4")) })
+	for _, node := range nodes {
+		killProcess(t, node)
+		require.NoError(t, os.Rename(filepath.Join(node.DataDirectory, "store", "segments"), filepath.Join(spareDirectory, node.ID)))
+	}
+	for _, node := range nodes {
+		startProcess(t, node.Command...)
+	}
+	c.waitForHealth(t, "reads_unavailable", 0, "blobs that cannot be rebuilt: 8;")
+	gateway.sendRequest(t, http.MethodDelete, "/v1/blobs/"+blobs[0].getID(), nil).requireStatus(t, http.StatusNoContent)
+
+	var lostFoundPaths []string
+	for _, node := range nodes[:2] {
+		storeDirectory := filepath.Join(node.DataDirectory, "store")
+		require.NoError(t, os.CopyFS(filepath.Join(storeDirectory, "segments"), os.DirFS(filepath.Join(spareDirectory, node.ID))))
+		lostFoundPaths = append(lostFoundPaths, filepath.Join(storeDirectory, "lost+found"))
+	}
+	c.waitForHealth(t, "reads_unavailable", 0, "nodes n0, n1: unknown files are in store/lost+found")
+	waitUntil(t, func(collect *assert.CollectT) {
+		for _, node := range nodes[:2] {
+			names, _ := os.ReadDir(filepath.Join(node.DataDirectory, "store", "segments"))
+			assert.Empty(collect, names)
+		}
+	})
+	before := describeFiles(t, lostFoundPaths[0])
+	require.Equal(t, "Pairs: 14 stored, 2 deleted. The input can be deleted.\n", c.runOperatorCommand(t, append([]string{"import"}, lostFoundPaths...)...))
+	require.Contains(t, c.runOperatorCommand(t, "import", lostFoundPaths[0]), "0 stored, 7 present, 1 deleted")
+	require.Equal(t, before, describeFiles(t, lostFoundPaths[0]))
+	gateway.waitForBlobs(t, blobs[1:])
+	gateway.requireAbsentBlob(t, blobs[0])
+
+	textPath := filepath.Join(lostFoundPaths[0], "notes.txt")
+	require.NoError(t, os.WriteFile(textPath, []byte("no segment"), 0o600))
+	requireFailure(t, "1 failed", "import", textPath, "--dir", c.directory)
+	requireFailure(t, "no such file", "import", textPath+".absent", "--dir", c.directory)
+	for _, path := range lostFoundPaths {
+		require.NoError(t, os.RemoveAll(path))
+	}
+	c.waitForHealth(t, "healthy", 1)
+}
+
+// The nodes e to h enroll after the backup, own every slot, and are down while the cluster is restored.
+func TestForgottenNodesGiveTheirDataBack(t *testing.T) {
+	t.Parallel()
+	directory, hosts, gateway := deployCluster(t)
+	c, backupPath := &localCluster{directory: directory}, filepath.Join(t.TempDir(), "backup")
+	c.runOperatorCommand(t, "backup", backupPath)
+	var laterHosts []*testHost
+	for _, id := range []string{"e", "f", "g", "h"} {
+		host := newHost(t, "node", id)
+		host.enrollProcess(t, directory)
+		host.startProcess(t)
+		laterHosts = append(laterHosts, host)
+	}
+	waitUntilSettled(t, directory)
+	c.runOperatorCommand(t, "nodes", "activate", "e", "f", "g", "h")
+	c.runOperatorCommand(t, "nodes", "drain", "a", "b", "c", "d", "--force")
+	waitUntilSettled(t, directory)
+	blobs := gateway.putBlobs(t, 6)
+	deletedBefore, deletedAfter := blobs[0], blobs[1]
+	// The second reference of deletedAfter has a higher generation than the tombstone that the restored cluster writes.
+	for range 2 {
+		for _, deleted := range blobs[:2] {
+			gateway.putBlob(t, deleted)
+			gateway.sendRequest(t, http.MethodDelete, "/v1/blobs/"+deleted.getID(), nil).requireStatus(t, http.StatusNoContent)
+		}
+	}
+	gateway.putBlob(t, deletedAfter)
+	for _, host := range laterHosts {
+		host.process.stopWithSignal(t, syscall.SIGKILL)
+	}
+	restartOnEmptyDisks(t, hosts)
+	c.runOperatorCommand(t, "restore", backupPath)
+	declareAllDisksLost(t, directory)
+	gateway.waitUntilWritable(t)
+	gateway.sendRequest(t, http.MethodDelete, "/v1/blobs/"+deletedAfter.getID(), nil).requireStatus(t, http.StatusNotFound)
+
+	var dataDirectories, segmentDirectories []string
+	for _, host := range laterHosts {
+		host.startProcess(t)
+		dataDirectories = append(dataDirectories, filepath.Join(host.directory, "data"))
+		segmentDirectories = append(segmentDirectories, filepath.Join(host.directory, "data", "store", "segments"))
+	}
+	const warning = "nodes e, f, g, h: holding data, but not in the committee"
+	c.waitForHealth(t, "degraded", 1, warning)
+	for _, host := range laterHosts {
+		host.process.stopWithSignal(t, syscall.SIGTERM)
+	}
+	before := describeFiles(t, dataDirectories[0])
+	requireFailure(t, "--restore restores them", "import", dataDirectories[0], "--dir", directory)
+	gateway.requireAbsentBlob(t, blobs[2])
+
+	outputDirectory := filepath.Join(t.TempDir(), "output")
+	runCommand(t, "", slices.Concat([]string{"import", "--dir", directory, "--output", outputDirectory}, segmentDirectories)...)
+	for _, expected := range blobs[2:] {
+		expectedContent, err := io.ReadAll(expected.newReader())
+		require.NoError(t, err)
+		content, err := os.ReadFile(filepath.Join(outputDirectory, expected.getID()))
+		require.NoError(t, err)
+		require.Equal(t, expectedContent, content)
+	}
+	require.NoFileExists(t, filepath.Join(outputDirectory, deletedAfter.getID()))
+	c.waitForHealth(t, "degraded", 1, warning)
+
+	for _, dataDirectory := range dataDirectories {
+		c.runOperatorCommand(t, "import", "--restore", dataDirectory)
+	}
+	require.Equal(t, before, describeFiles(t, dataDirectories[0]))
+	gateway.waitForBlobs(t, blobs[2:])
+	gateway.requireAbsentBlob(t, deletedBefore)
+	gateway.requireAbsentBlob(t, deletedAfter)
+	for _, host := range laterHosts {
+		require.NoError(t, os.RemoveAll(filepath.Join(host.directory, "data")))
+		require.NoError(t, os.Mkdir(filepath.Join(host.directory, "data"), 0o700))
+		host.startProcess(t)
+	}
+	c.waitForHealth(t, "healthy", 1)
+}
