@@ -37,7 +37,7 @@ func (t *term) buildHealthInput(observed observation) health.Input {
 			IsUnreachableFromPeers:    observed.verdicts[id].IsCutFromPeers,
 
 			Epoch: report.Epoch, UnsyncedSlots: report.UnsyncedSlots, AwaitedSlots: node.awaitedSlots,
-			MissingSlots: report.MissingSlots, HeldSlots: report.HeldSlots,
+			MissingSlots: report.MissingSlots, UnscannedSlots: report.UnscannedSlots, HeldSlots: report.HeldSlots,
 			PartialSlots: start.selectPartialSlots(observed.committee, id, report), DamagedSlots: report.DamagedSlots,
 			LostSlots: report.LostSlots, LostBlobCounts: report.LostBlobCounts,
 

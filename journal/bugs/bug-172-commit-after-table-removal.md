@@ -9,3 +9,8 @@
 - **Cost.** One descriptor per table, and one `stat` per table every 2 s. A table that is restored passes through memory.
 - **Rejected without a trial.** Only reopening: a cleanup job that runs on all nodes would then destroy every index at once.
 - **Limit.** A crash within 2 s of the removal still loses that node's index.
+
+## Later
+
+The [one-writer store](../design/one-writer-store.md) no longer writes a removed file again. It still notices the removal within 2 s and reopens, so no later
+commit goes to that index (`TestRemovedTableOrMarkerRequiresReopen`). A job that removes these files on more than `f` shards at once destroys their records.

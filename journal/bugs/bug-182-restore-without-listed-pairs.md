@@ -1,4 +1,4 @@
-# Bug 182: a node erases a returning file whose pairs it has not listed as lost (open)
+# Bug 182: a node erases a returning file whose pairs it has not listed as lost
 
 - **Found by** the model that fixed bug 173, in the code. Another showed it in a test of the store, not on the programs.
 - **Symptom.** The store removes a file that is being copied back, or has been, in four cases:
@@ -34,3 +34,7 @@ The model tester `erase` showed both on the programs, on one node, and also at c
 - **Case 6** (`erase-unverified-mark-erases-zeroed-pair`), a remainder of case 1. A pair reads as zeros while the index is read-only, so its key `l` is not durable. A deletion marks its segment `.unverified`, and the next start takes
   every zeroed pair there for one that it erased itself, and erases the rest of it. Untried: exempting only pairs whose first block is zeros.
   The expected failure is `TestZeroedPairSurvivesADeletionInItsSegmentWithAReadOnlyIndex`.
+
+## How it ended
+
+Closed by the [one-writer store](../design/one-writer-store.md). A file that the index does not list is never erased, so cases 2, 3 and 5 end in `lost+found/`. Cases 1 and 6 are writes into a listed segment, which count as damage. Tests: `TestReturnedSegmentIsSetAsideWheneverItsCopyStalls`, `TestMigrationSetsAnUnfinishedCopyAside`, `TestSegmentNumbersAreNeverReused`.

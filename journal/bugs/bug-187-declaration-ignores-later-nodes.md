@@ -1,4 +1,4 @@
-# Bug 187: `declare-lost` outranked the unmounted disks of nodes that enrolled after the backup (partly open)
+# Bug 187: `declare-lost` outranked the unmounted disks of nodes that enrolled after the backup
 
 - **Found by** the model tester `operator`, with `operator-declaration-ignores-later-nodes`.
 - **Symptom.** Five later nodes ran on empty mounts. After `restore`, a declaration of the backup's members succeeded. Once the five had their intact disks, 12 of 12 saved blobs got 404.
@@ -13,3 +13,7 @@
   Only `f` shards had lost data, so this breaks promise 2. `TestDeclarationKeepsTheSlotsOfLaterNodesThatAreDown` is the expected failure.
 - **Why no fix.** The node is in no surviving document, so the leader's input equals that of a cluster in which no node enrolled later, where the declaration must succeed.
   Preferring the node's committee once it returns would discard the blobs saved since the declaration. Neither was built. The manual says to start such nodes first.
+
+## How it ended
+
+Closed by the [one-writer store](../design/one-writer-store.md). `status` is `degraded` and names a node that has a valid certificate and pairs but is no member, and `gimbal import --restore` merges its data. Owners refuse its release, which used to merge its records unasked and without their pairs. A leader that starts while the node is stopped does not know of it. `TestForgottenNodesGiveTheirDataBack` replaces the expected failure, which asked for the node's slots back.

@@ -21,3 +21,7 @@ This is reasoning; nothing further was built. A running store cannot tell a fini
 | Reopen, sweep or remove the file | Each treats unexplained bytes as garbage, which lost data in bugs 170, 180 and 186. |
 | Erase the extents of lost pairs when their blobs are deleted | A lost pair is forgotten once it is repaired, so the usual returned file has none listed. |
 | Index the complete pairs while running | The one option left. The store must then separate verified garbage from swept garbage, track duplicates of repaired pairs, and add pairs under the partition locks of release and collection. A mistake in any of these erases live data, whereas a restart ends this bug. |
+
+## How it ended
+
+Closed by the [one-writer store](../design/one-writer-store.md). A returned file is unlisted, so the running node sets it aside and reports it until the operator deletes it. Tests: `TestReturnedSegmentIsSetAsideWheneverItsCopyStalls`, `TestReturnedSegmentsAreSetAsideAndImported`.

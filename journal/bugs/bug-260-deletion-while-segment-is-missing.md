@@ -20,3 +20,7 @@ The model tester `residual` reproduced that limit on a stopped node, with `resid
   Such a segment stays in `m`, since its copy may be unfinished. So each start after a crash reads it again if its latest erasure was not saved, as the model tester `inode` saw in 3 of 3 restarts.
 - **Open** if the node runs during the copy, was killed before it, or stopped on a disk that refused writes. The store's own writes change the times too, so a crash would make it read every recently changed segment and index deleted pairs again.
   The expected failure is `TestDeletedContentLeavesASegmentOverwrittenWithAnOlderCopy`.
+
+## How it ended
+
+Closed by the [one-writer store](../design/one-writer-store.md). Every unindexed byte of a listed segment is garbage, so a start may erase it again without a salvage. It does so if the file was written after its latest erasure, also after a crash. A file that is overwritten under a running node keeps the content until the next start, or, if the node erases in it first, until it is emptied; that breaks the rule that only the node writes its store. Test: `TestDeletedContentLeavesASegmentOverwrittenWithAnOlderCopy`.

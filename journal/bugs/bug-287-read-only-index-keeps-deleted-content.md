@@ -1,4 +1,4 @@
-# Bug 287 (open): a store with a read-only index erases nothing in a segment with a damaged pair
+# Bug 287: a store with a read-only index erases nothing in a segment with a damaged pair
 
 - **Found by** the model tester `extentmap`, with `extentmap-zeroed-pair-stops-erasure-after-restart`. The fix of bug 182 extended it from read errors to zeros.
 - **Symptom.** The scrub dropped a pair that ended in zeros, and the node restarted on a full disk without its reserve. The pairs of 4 of 4 other, deleted blobs remained after 330 s.
@@ -8,3 +8,7 @@
 - **Rejected, by reasoning.** Erasing the extents of deleted pairs in every segment that awaits a salvage. Its file may have been replaced, and hold other pairs at those offsets.
 - **Tests.** The expected failures are `TestReadOnlyIndexErasesBesideAZeroedPair`, `TestReadOnlyIndexErasesBesideAnUnreadablePair` and `TestReadOnlyIndexErasesADeletedZeroedPair`.
   `TestReadOnlyIndexKeepsAnUnreadablePairBesideAZeroedPair` guards against a loss.
+
+## How it ended
+
+Closed by the [one-writer store](../design/one-writer-store.md). The index lists each unreadable pair, and zeros are ordinary damage, so no start needs a salvage and a read-only store erases as usual. The three expected failures pass.

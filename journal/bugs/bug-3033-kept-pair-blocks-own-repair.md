@@ -1,4 +1,4 @@
-# Bug 3033 (open): the bytes of a damaged pair can take the space for its repair
+# Bug 3033: the bytes of a damaged pair can take the space for its repair
 
 - **Found by** the model tester `inode`, with `inode-zeroed-pair-blocks-own-repair` and `inode-killed-upload-blocks-own-repair`.
 - **Symptom.** A node had less free space above its reserve than one pair of 25 MB. It stayed `catching_up` with `missing_data` for 330 s, and the blob was on 3 of 4 shards. There are two triggers:
@@ -17,3 +17,7 @@
   253fbd9 keeps key `c`, so its new segment looks like an unfinished copy. Ignoring an outdated `c` would also ignore real copies; it was not built.
   The expected failure is `TestPartialWriteOfAnEarlierReleaseIsRemovedAtTheSecondUpgrade`.
 - **Test.** `TestZeroedPairLeavesSpaceForItsRepair`, an expected failure, covers the first trigger.
+
+## How it ended
+
+Closed by the [one-writer store](../design/one-writer-store.md). A zeroed pair and a killed upload are garbage in a listed segment, and are erased. The expected failures of the first two triggers pass. The third needs a rollback to 253fbd9; its file is set aside.

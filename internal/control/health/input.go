@@ -60,6 +60,8 @@ type Node struct {
 	AwaitedSlots SlotSet
 	// MissingSlots are the owned slots that are known to lack pairs other than those of recent writes.
 	MissingSlots SlotSet
+	// UnscannedSlots is that of membership.NodeReport. The node may have restarted while it was rebuilding them.
+	UnscannedSlots SlotSet
 	// HeldSlots are the slots of other owners for which the node still holds data.
 	HeldSlots SlotSet
 	// PartialSlots are the held slots that it never completed, and DamagedSlots the former slots that have lost pairs.

@@ -161,7 +161,8 @@ func (i Input) addSlot(partition *Partition, index, shard int) {
 	if !refusesWrites && (!isUnsynced || i.EpochAge <= epochGracePeriod && !hasFaultyVoter) {
 		partition.Writable = partition.Writable.With(shard)
 	}
-	if owner.isFaulty() || refusesWrites || isMissing || hasFaultySource || hasFaultyVoter {
+	isUnscanned := owner.UnscannedSlots[index].Has(shard) && !isAtSource && !wasIntact
+	if owner.isFaulty() || refusesWrites || isMissing || isUnscanned || hasFaultySource || hasFaultyVoter {
 		partition.Failed = partition.Failed.With(shard)
 	} else if wasIntact || isAtSource || !isAwaited {
 		partition.Intact = partition.Intact.With(shard)

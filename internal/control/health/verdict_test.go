@@ -238,3 +238,16 @@ func BenchmarkEvaluate1000Nodes(b *testing.B) {
 		})
 	}
 }
+
+func TestRestartedNodeCountsAsFailedUntilItsScanEnds(t *testing.T) {
+	input := newInput(t)
+	input.editNodes(1, func(node *Node, slots SlotSet) { node.AwaitedSlots, node.UnscannedSlots = slots, slots })
+	requireVerdict(t, input, Degraded, 2, "node n0: still scanning the index for missing data")
+}
+
+func TestFilesThatANodeHasSetAsideAreAWarning(t *testing.T) {
+	input := newInput(t)
+	input.editNodes(1, func(node *Node, _ SlotSet) { node.HasUnknownFiles = true })
+	requireVerdict(t, input, Healthy, 3, "node n0: unknown files are in store/lost+found; run 'gimbal import' on them, and delete them")
+	require.Equal(t, []string{FlagLostFound}, Evaluate(input).NodeFlags["n0"])
+}

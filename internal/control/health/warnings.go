@@ -250,8 +250,18 @@ func (v *Verdict) describeNodes(input Input) {
 		isUnsynced, isMissingData := v.assessOwnedSlots(input, member.ID)
 		addProblem(isUnsynced, FlagUnsynced, "acknowledging no writes until the index has synced")
 		addProblem(isMissingData, FlagMissingData, "missing data that must be rebuilt from other shards")
+		addProblem(!isUnsynced && !isMissingData && v.hasFailedShard(node.UnscannedSlots), "", "still scanning the index for missing data")
 	}
 	v.Warnings = append(v.Warnings, list.getWarnings()...)
+}
+
+func (v *Verdict) hasFailedShard(slots SlotSet) bool {
+	for index, shards := range slots {
+		if index >= 0 && index < len(v.Partitions) && !shards.Intersect(v.Partitions[index].Failed).IsEmpty() {
+			return true
+		}
+	}
+	return false
 }
 
 // assessOwnedSlots reports whether node id has slots that are unsynced or lack data, apart from a normal handover.

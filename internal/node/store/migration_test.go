@@ -11,6 +11,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/base/durable"
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 // stopAsEarlierRelease leaves an index without a segment list, whose one-byte keys have values.
@@ -130,7 +131,7 @@ func TestEarlierReleaseIsToldOfProtectedSegmentsUntilFormat3(t *testing.T) {
 		f.startStore()
 		require.Equal(t, codec.Marshal([]uint64{1, 7}), f.readIndexValue(missingSegmentsKey))
 		require.Error(t, codec.Unmarshal(f.readIndexValue(modificationTimesKey), new(map[uint64]int64)))
-		require.NoError(t, f.MarkFormat())
+		require.NoError(t, f.MarkFormat(committee.AccessFormat))
 		f.stopStore()
 		f.startStore()
 		require.Nil(t, f.readIndexValue(missingSegmentsKey))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -173,5 +174,19 @@ func TestSalvageFindsThePairsAfterAnAbortedCopy(t *testing.T) {
 		f.markIndexCorrupt()
 		f.startStore()
 		require.NoError(t, intact.readPair(t, f.Store, 0))
+	})
+}
+
+func FuzzScanFile(f *testing.F) {
+	b := newTestBlob(f, testParams, 0, 100)
+	seed, layout, pairGroup := getChecksumSeed(b.id, 1), b.metadata.GetLayout(), b.getPairGroup(0, 1)
+	primaries, secondaries := getGroupRuns(layout, 0)
+	stored := seed.appendBlocks(seed.appendBlocks(nil, getMetadataRun(layout), b.metadata.Bytes()), primaries, pairGroup)
+	f.Add(seed.appendBlocks(stored, secondaries, pairGroup[primaries.getDataLength():]))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for pair, err := range ScanFile(testParams, bytes.NewReader(data), int64(len(data))) {
+			require.NoError(t, err)
+			require.True(t, !pair.IsIntact || pair.Offset+getStoredLength(pair.Layout) <= int64(len(data)))
+		}
 	})
 }

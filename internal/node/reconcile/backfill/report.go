@@ -105,6 +105,7 @@ func (b *Backfiller) GetAttemptedSlots(partitions committee.ShardSet) wire.Progr
 func (b *Backfiller) FillReport(report *membership.NodeReport, current *assignment.Roles) {
 	report.IncompleteSlots, report.BehindSlots = map[int]committee.ShardSet{}, map[int]committee.ShardSet{}
 	report.MissingSlots, report.LostSlots = map[int]committee.ShardSet{}, map[int]committee.ShardSet{}
+	report.UnscannedSlots = map[int]committee.ShardSet{}
 	report.KnownPairCounts, report.LostBlobCounts = map[int]int{}, map[int]int{}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -154,4 +155,6 @@ func (b *Backfiller) addPartition(report *membership.NodeReport, current *assign
 	setShards(report.IncompleteSlots, incomplete)
 	setShards(report.BehindSlots, shards.handedOverShards.Subtract(shards.completeShards))
 	setShards(report.MissingSlots, missing)
+	state.reportedShards = state.reportedShards.Union(shards.countedShards).Intersect(own.Owned)
+	setShards(report.UnscannedSlots, own.OwnerVoterShards.Subtract(state.reportedShards))
 }

@@ -94,3 +94,15 @@ func TestLostPairIsReportedWhileTheQueueIsFull(t *testing.T) {
 		require.Zero(t, getReport(b).LostBlobs)
 	})
 }
+
+func TestSlotIsUnscannedOnlyUntilItsFirstScanEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newTestBackfiller(t, assignmenttest.OpenStore(t, testParams))
+		require.NoError(t, b.Store.MarkSynced(0))
+		require.True(t, getReport(b).UnscannedSlots[0].Has(0))
+		b.scanPartitions(t.Context(), b.GetRoles())
+		require.Empty(t, getReport(b).UnscannedSlots)
+		b.invalidateScan(0, time.Minute)
+		require.Empty(t, getReport(b).UnscannedSlots)
+	})
+}

@@ -54,6 +54,8 @@ type partitionState struct {
 	unqueued map[blob.ID]unqueuedShards
 	// missingShards is what the previous report listed in MissingSlots.
 	missingShards committee.ShardSet
+	// reportedShards is the owned shards whose missing pairs a report of this process has counted.
+	reportedShards committee.ShardSet
 }
 
 // ForgetSlot must be called when pairs of slot are deleted, or skipped because the node does not desire them.

@@ -182,3 +182,11 @@ func TestPairThatTheOwnerHasAcknowledgedOutlastsAnEarlierConfirmation(t *testing
 		require.Zero(t, source.GetUsage().PairCount)
 	})
 }
+
+func TestOwnerRefusesTheRecordsOfANodeThatIsNoMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		owner := newTestReleaser(t, assignmenttest.OpenStore(t, testParams), func() bool { return false })
+		_, err := owner.ConfirmPairs(t.Context(), "forgotten", wire.ConfirmRequest{})
+		require.ErrorContains(t, err, "node forgotten is not a member")
+	})
+}
