@@ -74,7 +74,7 @@ func startNodeOnFS(t *testing.T, fs vfs.FS) *handlerFixture {
 
 func newHandlerFixture(t require.TestingT) *handlerFixture {
 	f := &handlerFixture{Cluster: committeetest.New(t, handlerParams, 1)}
-	epoch := f.AdvanceEpoch().Epoch
+	epoch := f.AdvanceEpoch(func(draft *committee.Draft) { draft.Members = append(draft.Members, committeetest.NewMember("n1")) }).Epoch
 	coder, err := erasure.NewCodec(handlerParams)
 	require.NoError(t, err)
 	metadata, pairGroups, err := coder.EncodeBlob(slices.Repeat([]byte("content"), 400))
@@ -113,6 +113,8 @@ func newHandlerFixture(t require.TestingT) *handlerFixture {
 	addRequest(wire.MethodVerifyPairs, wire.VerifyRequest{ID: id, Shards: committee.NewFullSet(4), EndGroup: 1}, nil)
 	addRequest(wire.MethodCommitAtSource, wire.CommitRequest{Epoch: epoch, Record: f.record}, nil)
 	addRequest(wire.MethodGetCommitOutcome, wire.CommitOutcomeRequest{Precondition: f.record}, nil)
+	addRequest(wire.MethodImportPair, wire.ImportPairRequest{ID: id}, upload[:len(metadata.Bytes())+len(pairGroups[0][0])])
+	addRequest(wire.MethodImportRecords, wire.ImportRecordsRequest{Records: []blob.Record{f.record}, IsMerged: true}, nil)
 	addRequest(wire.MethodConfirm, wire.ConfirmRequest{Shard: 1, Items: []wire.ConfirmItem{{ID: id, Record: &f.record}}}, nil)
 	return f
 }
@@ -132,7 +134,7 @@ func (r *replyReceiver) OnDone(err error) { r.done <- err }
 
 // sendRequest returns the header of the reply's last part, or the node's refusal.
 func (f *handlerFixture) sendRequest(role identity.Role, request rpc.Request) ([]byte, error) {
-	endpoint := rpc.NewEndpoint(rpc.Config{Network: f.network.NewHost(identity.Peer{Role: role, ID: "caller"})})
+	endpoint := rpc.NewEndpoint(rpc.Config{Network: f.network.NewHost(identity.Peer{Role: role, ID: "n1"})})
 	defer endpoint.Close()
 	receiver := &replyReceiver{done: make(chan error, 1)}
 	endpoint.Start(wire.GetTarget(committeetest.NewMember("n0")), request, receiver)
@@ -164,6 +166,7 @@ func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
 		wire.MethodGetProgress: {node}, wire.MethodConfirm: {node}, wire.MethodCommitAtSource: {node}, wire.MethodCheckRecords: {node},
 		wire.MethodGetCommitOutcome:   {node},
 		wire.MethodListUnacknowledged: {node},
+		wire.MethodImportPair:         {admin}, wire.MethodImportRecords: {admin},
 	}
 	synctest.Test(t, func(t *testing.T) {
 		f := startNode(t)
@@ -203,6 +206,36 @@ func TestNodeCannotWriteARecordOrChangeTheCommittee(t *testing.T) {
 	})
 }
 
+func TestImportStoresNoAlteredPairAndNoForgedRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startNode(t)
+		request := f.requests[slices.IndexFunc(f.requests, func(r rpc.Request) bool { return r.Method == wire.MethodImportPair })]
+		importPair := func(payload []byte) wire.PairState {
+			header, err := f.sendRequest(identity.RoleAdmin, rpc.Request{Method: request.Method, Header: request.Header, Payload: [][]byte{payload}})
+			require.NoError(t, err)
+			var reply wire.ImportPairReply
+			require.NoError(t, codec.Unmarshal(header, &reply))
+			return reply.State
+		}
+		require.Equal(t, wire.PairUnknown, importPair(request.Payload[0]))
+		require.Zero(t, f.node.service.Load().store.GetUsage().PairCount)
+		f.storeBlob(t)
+		for _, offset := range []int{60, len(request.Payload[0]) - 1} { // in the metadata, and in a sliver
+			altered := slices.Clone(request.Payload[0])
+			altered[offset]++
+			require.Equal(t, wire.PairInvalid, importPair(altered))
+		}
+		require.Equal(t, wire.PairHeld, importPair(request.Payload[0]))
+
+		tombstone := f.record
+		tombstone.Generation = 1
+		header := codec.Marshal(wire.ImportRecordsRequest{Records: []blob.Record{tombstone}, IsMerged: true})
+		_, err := f.sendRequest(identity.RoleAdmin, rpc.Request{Method: wire.MethodImportRecords, Header: header})
+		require.ErrorContains(t, err, "invalid data")
+		f.requireBlobUnchanged(t)
+	})
+}
+
 func (f *handlerFixture) requireBlobUnchanged(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	header, err := f.sendRequest(identity.RoleGateway, rpc.Request{Method: wire.MethodLookup, Header: codec.Marshal(wire.LookupRequest{ID: f.record.ID})})
@@ -222,7 +255,7 @@ func FuzzHandle(f *testing.F) {
 		synctest.Test(t, func(t *testing.T) {
 			fixture := startNode(t)
 			fixture.storeBlob(t)
-			for _, role := range []identity.Role{identity.RoleGateway, identity.RoleNode} {
+			for _, role := range []identity.Role{identity.RoleGateway, identity.RoleNode, identity.RoleAdmin} {
 				_, err := fixture.sendRequest(role, rpc.Request{Method: method, Header: header, Payload: [][]byte{payload}})
 				require.NotErrorIs(t, err, context.DeadlineExceeded, "method %d got no answer", method)
 			}
