@@ -1,0 +1,50 @@
+# One writer for the store, and `gimbal import`
+
+## Problem
+
+An unindexed byte in a segment was either deleted content, which must be erased, or part of an operator's copy, which must be kept. The store guessed from
+five index keys. Fixes for privacy lost data (bugs 170, 180, 186, 191, 192), and fixes for durability kept deleted content or space (255, 287, 288, 3020, 3033, 3037).
+
+## Decision
+
+The index lists the files that the node has created. In a listed file, unindexed bytes are garbage. Any other file is moved to `lost+found/`, where a running
+copy can finish, and `gimbal import` decides about its pairs with the cluster's records. [The format](../../docs/internals/disk-format.md#segment-list) has the rules.
+
+| Question | Chosen | Other options |
+|---|---|---|
+| When is a number listed? | Durably, before its file exists: one more index sync per segment. | Listing it with its first pair sets every killed upload aside. Reserving ranges lists names that a foreign file can have. |
+| A short file | It leaves the list. Compaction copies its indexed pairs, and it is set aside. | Keeping it listed erases the complete file when that is put back, which 81d8f49 supported. Dropping all its pairs loses intact ones. |
+| Numbers after an index loss | From the Unix time in milliseconds. | Seconds are outrun by 64 slots that each start a segment. A counter beside the identity needs another file and another write that can fail. Always using the clock would take every read of 81d8f49, after a rollback, past its location table, which has 32 bits. |
+| Has 81d8f49 run since? | The next number is under its key `c`, which it deletes at every start. | A new key survives a rollback, and the list would then omit that release's segments. Bugs 191 and 192 were such stale keys. |
+| Unreadable pairs across a restart | One key each, in the format of 81d8f49's `l`, so that a rollback keeps them too. | A salvage at the start, as before, is impossible with a read-only index: bug 287. |
+| An older copy over a listed file | The start erases its garbage again if the file was written since the latest erasure. | Sweeping every segment at every start needs no time stamp, but scans the index once per 16 GiB. |
+| An index that is older than its segments | It adopts the files that it cannot explain, like a rebuilt one. | Setting them aside would make every snapshot that is not atomic need an import. |
+| A forgotten node's records | Merged on request, unless a quorum has a higher record or one of a later epoch. | Its release used to merge them unasked. A tombstone written after the loss has a low generation, so they could revive the blob. |
+
+Only the chosen options were built; the objections are reasoning. The design note also had key `l` deleted. It stays for unreadable pairs only, and `m` is
+written, but not otherwise read, until format 3.
+
+## Checks
+
+- The model test now also requires that no crash sets one of the store's own files aside. Three more tests cut the power at every write of a creation and removal,
+  of the handling of a short file, and of the migration.
+- Four real nodes changed between 81d8f49 and this version seven times, by SIGTERM and SIGKILL, under uploads and deletions. No pair was dropped and no file set aside.
+- All 220 segments then went missing under 81d8f49, and were back completely, half or preallocated at the upgrade. The nodes set 212 aside, the copies finished there, and after
+  the import all 60 blobs were readable, also after another rollback. Complete files are among those, because their erased pairs look like an unfinished copy.
+
+## Costs
+
+- A file that is put back needs an import.
+- A copy over a listed file, such as a preallocated one that the node reads too early, is damage, and is erased.
+- An index table that another program removes is no longer written again ([bug 172](../bugs/bug-172-commit-after-table-removal.md)).
+
+## Replaced tests
+
+| Tested | Promise now in |
+|---|---|
+| The script `store-restored-segment-is-erased`, which expects a restored file to be indexed at the start | `TestTruncatedSegmentKeepsItsPairsAndIsSetAside`, `TestReturnedSegmentsAreSetAsideAndImported` |
+| Stalled, preallocated and restarted copies of missing segments | `TestReturnedSegmentIsSetAsideWheneverItsCopyStalls`, 200 cases |
+| Copies of files that an earlier release missed, and stale keys | `migration_test.go` |
+| Deletions while a segment is missing | `TestSegmentThatWasAbsentDuringADeletionIsSetAside` |
+| Zeroed pairs that are kept for a copy | None: `TestZeroedPairIsErasedLikeAnyDamagedOne` |
+| Restored index tables | None: `TestRemovedTableOrMarkerRequiresReopen` |
