@@ -271,7 +271,7 @@ func mergeExtents(extents []extent) []extent {
 // sweepSegments lists the garbage of one round of segments whose garbage is unknown: whatever lies between their pairs.
 func (s *Store) sweepSegments(ctx context.Context) error {
 	set, swept := s.segments, map[uint64][]extent{}
-	if s.hasLostIndex() {
+	if s.hasLostIndex() || s.isMigrationPending {
 		return nil
 	}
 	var partitions committee.ShardSet

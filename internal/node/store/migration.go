@@ -85,7 +85,7 @@ func (s *Store) migrateSegments() error {
 			candidates = append(candidates, loaded)
 		}
 	}
-	if !isReadOnly {
+	if s.isMigrationPending = isReadOnly; !isReadOnly {
 		if _, err := s.salvageSegments(candidates); err != nil {
 			return err
 		}

@@ -123,6 +123,23 @@ func TestMigrationListsOrdinarySegmentsAndErasesTheirGarbage(t *testing.T) {
 	})
 }
 
+func TestMigrationIndexesThePairsOfAnOlderCopy(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		blobs, backup := f.storeLiveBlobs(3), f.readFirstSegment()
+		require.NoError(t, f.DeletePair(blobs[1].id, 0))
+		f.stopAsEarlierRelease(map[byte]any{modificationTimesKey: map[uint64]int64{1: 1}})
+		require.NoError(t, durable.WriteFile(f.disk, f.segments.getPath(1), backup))
+		f.startWithReadOnlyIndex()
+		advanceTime(time.Minute)
+		f.stopStore()
+		f.setInjector(nil)
+		f.startStore()
+		advanceTime(time.Minute)
+		f.requireReadableBlobs(blobs)
+		require.Empty(t, f.readLostFoundFiles())
+	})
+}
+
 func TestEarlierReleaseIsToldOfProtectedSegmentsUntilFormat3(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.dropUnreadablePair(f.storeLiveBlobs(2)[0])

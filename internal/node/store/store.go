@@ -85,6 +85,8 @@ type Store struct {
 	// hasUnsyncedDirectory means that a power loss could still remove the whole store.
 	hasUnsyncedDirectory atomic.Bool
 
+	// isMigrationPending means that migrateSegments had a read-only index, and so has read no file.
+	isMigrationPending bool
 	// unknownFileCount is Usage.UnknownFileCount.
 	unknownFileCount atomic.Int64
 

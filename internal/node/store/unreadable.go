@@ -71,12 +71,12 @@ func (s *Store) retryUnreadablePairs(ctx context.Context) error {
 func (s *Store) rereadPair(pair identifiedPair) (isIntact, isDamaged bool) {
 	number := pair.location.segment
 	info, err := s.config.FS.Stat(s.segments.getPath(number))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() < s.getPairExtent(pair.Pair).getEnd() {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) || s.segments.statErrors[number] != nil {
+		return false, false
+	}
+	if pairExtent := s.getPairExtent(pair.Pair); err != nil || info.Size() < pairExtent.getEnd() || !s.segments.containsExtent(number, pairExtent) {
 		s.segments.unlistSegment(number)
 		return false, true
-	}
-	if err != nil || !s.segments.containsExtent(number, s.getPairExtent(pair.Pair)) {
-		return false, false
 	}
 	s.segments.closeCachedFile(number)
 	err = s.verifyPair(pair.id, pair.Pair)
