@@ -158,7 +158,7 @@ func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
 	expectedRoles := map[uint8][]identity.Role{
 		wire.MethodExchangeCommittee: {node, gateway, admin, controller},
 		wire.MethodRead:              {gateway}, wire.MethodStore: {gateway}, wire.MethodCommit: {gateway},
-		wire.MethodLookup: {gateway, admin}, wire.MethodListRecords: {node, admin}, wire.MethodGetPair: {node, gateway},
+		wire.MethodLookup: {gateway, admin}, wire.MethodListRecords: {node, admin, gateway}, wire.MethodGetPair: {node, gateway},
 		wire.MethodGetDigests: {node}, wire.MethodGetGroups: {node}, wire.MethodGetSymbols: {node},
 		wire.MethodListHoldings: {admin}, wire.MethodListDenials: {admin}, wire.MethodVerifyPairs: {gateway}, wire.MethodKeepUpload: {gateway},
 		wire.MethodAbortUpload: {gateway},
