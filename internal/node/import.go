@@ -8,6 +8,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
 	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
 	"github.com/vanterra/gimbal/internal/node/store"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
@@ -82,8 +83,10 @@ func (s *service) writeImportedGroup(call *rpc.Call, request *wire.ImportPairReq
 	if request.Group == 0 {
 		metadataSize := min(blob.Layout{Params: s.params, Size: record.Size}.GetMetadataSize(), len(call.Payload))
 		metadata, err := repair.ParseMetadata(record, slices.Clone(call.Payload[:metadataSize]))
-		if err != nil {
+		if errors.Is(err, assignment.ErrInvalidData) {
 			return wire.PairInvalid, nil
+		} else if err != nil {
+			return 0, err
 		}
 		writer, err := s.store.CreatePair(metadata, request.Shard, record.Generation)
 		if err != nil {

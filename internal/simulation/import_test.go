@@ -30,14 +30,12 @@ func (s script) importFiles(input vfs.FS, first *committee.Committee, restoresRe
 	return counts
 }
 
-func (s script) copyDisk(name rune) *vfs.MemFS {
-	return s.getNode(name).disk.memory.CrashClone(vfs.CrashCloneCfg{})
-}
+func (d *disk) cloneSyncedFiles() *vfs.MemFS { return d.memory.CrashClone(vfs.CrashCloneCfg{}) }
 
 func TestImportReplacesAPairWhoseDamageItsOwnerHasNotNoticed(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		b := s.storeDamagedBlob("")
-		intact, damaged := s.copyDisk('A'), s.copyDisk('A')
+		intact, damaged := s.getNode('A').disk.cloneSyncedFiles(), s.getNode('A').disk.cloneSyncedFiles()
 		for path, content := range s.getNode('A').disk.readSegments(t) {
 			content[len(content)/2]++
 			require.NoError(t, durable.WriteFile(damaged, path, content))
@@ -57,7 +55,7 @@ func TestImportOfAnOldDiskRevivesNoBlobAndFollowsItsSlot(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		kept, deleted, expired := s.storeBlob(0), s.storeBlob(0), s.storeBlob(time.Minute)
 		s.advanceTime(time.Second)
-		oldDisk, oldCommittee := s.copyDisk('A'), s.getLatestCommittee()
+		oldDisk, oldCommittee := s.getNode('A').disk.cloneSyncedFiles(), s.getLatestCommittee()
 		require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(deleted))
 		s.advanceTime(3 * time.Minute)
 		s.moveSlots("A", "E")
@@ -77,7 +75,7 @@ func TestImportFailsWithinOneTimeoutForAnOwnerThatIsDown(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		blobs := s.storeBlobs(40)
 		s.advanceTime(time.Second)
-		input := s.copyDisk('A')
+		input := s.getNode('A').disk.cloneSyncedFiles()
 		s.getNode('A').stop()
 		startTime := time.Now()
 		require.Equal(t, outcomeCounts{importer.Failed: len(blobs)}, s.importFiles(input, s.getLatestCommittee(), false, storeDirectory+"/segments"))

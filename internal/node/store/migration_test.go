@@ -95,7 +95,7 @@ func TestMigrationSetsAnUnfinishedCopyAside(t *testing.T) {
 }
 
 func TestMigrationKeepsThePairsThatAnEarlierReleaseListedAsLost(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		blobs, content := f.storeLiveBlobs(4), f.readFirstSegment()
 		f.dropUnreadablePair(blobs[3]) // The key is that of a lost pair.
 		f.stopAsEarlierRelease(map[byte]any{missingSegmentsKey: []uint64{1}})
