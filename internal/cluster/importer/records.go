@@ -54,11 +54,12 @@ func (m *importer) importPartition(ctx context.Context, partition int, indexes m
 			return err
 		}
 		for _, record := range newRecords {
-			if m.cluster.committee.Load().VerifyRecord(record) != nil {
+			switch {
+			case m.cluster.committee.Load().VerifyRecord(record) != nil:
 				unverifiedIDs[record.ID] = true
-			} else if record.IsTombstone() {
+			case record.IsTombstone():
 				newTombstones = append(newTombstones, record)
-			} else {
+			default:
 				newReferences = append(newReferences, record)
 			}
 		}
