@@ -49,6 +49,9 @@ func parseHost(authority string, domains []string) host {
 // routeByHost moves the bucket of a virtual-hosted request into its path. versitygw's own parser knows one domain, and
 // matches it anywhere in the host.
 func (r *request) routeByHost(domains []string) error {
+	if path := r.Request().URI().PathOriginal(); len(path) > 0 && path[0] != '/' {
+		return s3err.GetAPIError(s3err.ErrInvalidURI)
+	}
 	if r.host = parseHost(string(r.Request().URI().Host()), domains); r.host.bucket == "" {
 		return nil
 	} else if !utils.IsValidBucketName(r.host.bucket) {

@@ -4,15 +4,28 @@ import (
 	"context"
 	"encoding/base64"
 	"net/http"
+	"runtime"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	versity "github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
+
+const publicListingWaitTimeout = time.Second
+
+// newPublicListingLimit limits the listings of callers other than the owner to half of the catalog's reading connections.
+// Anybody can start one, and it reads every private row that it skips.
+func newPublicListingLimit() *semaphore.Weighted {
+	const maxCount = 5
+	return semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxCount)))
+}
 
 // objectPage is what the three listings of objects share.
 type objectPage struct {
@@ -37,7 +50,14 @@ func (b *backend) listObjects(
 	if showsOwner {
 		owner = &types.Owner{ID: &bucket.Owner, DisplayName: &bucket.Owner}
 	}
-	query.IsPublicOnly = !isOwner(ctx, bucket)
+	if query.IsPublicOnly = !isOwner(ctx, bucket); query.IsPublicOnly {
+		waitContext, cancel := context.WithTimeout(b.ctx, publicListingWaitTimeout)
+		defer cancel()
+		if b.publicListings.Acquire(waitContext, 1) != nil {
+			return result, s3err.GetAPIError(s3err.ErrSlowDown)
+		}
+		defer b.publicListings.Release(1)
+	}
 	page, err := b.Catalog.ListObjects(b.ctx, bucket, query)
 	if err != nil {
 		return result, err

@@ -121,6 +121,9 @@ func (b *backend) handleRequest(ctx fiber.Ctx) error {
 
 // routeRequest replaces the health check and the request limit of versitygw, which would precede handleRequest.
 func (b *backend) routeRequest(r *request) error {
+	if r.Method() == http.MethodOptions && r.getOriginalPath() == "*" {
+		return r.SendStatus(http.StatusOK)
+	}
 	if err := r.routeByHost(b.Domains); err != nil {
 		b.observer.Log(r.Ctx, err, nil, s3log.LogMeta{Action: metrics.ActionUndetected})
 		return r.sendError(err)

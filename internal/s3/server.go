@@ -69,6 +69,7 @@ type backend struct {
 	// handlers limits the requests in their handler. activeRequestCount also includes those that send their response.
 	relays, handlers   *semaphore.Weighted
 	activeRequestCount atomic.Int64
+	publicListings     *semaphore.Weighted
 	responseMemory     responseMemory
 	isStopping         atomic.Bool
 	readSilence        *silenceDetector
@@ -107,7 +108,7 @@ func Serve(ctx context.Context, config Config) error {
 	b := &backend{
 		Config: config, ctx: taskContext, relays: semaphore.NewWeighted(limits.relayCount), responseMemory: responseMemory{limit: limits.responseSize},
 		handlers: semaphore.NewWeighted(limits.handlerCount), readSilence: readSilence,
-		chunkWorkers: semaphore.NewWeighted(maxChunkWorkerCount),
+		chunkWorkers: semaphore.NewWeighted(maxChunkWorkerCount), publicListings: newPublicListingLimit(),
 		accounts: &accounts{
 			ctx: taskContext, catalog: config.Catalog, gateway: config.Gateway,
 			silence: newSilenceDetector(config.Gateway, keyCheckProbeTimeout), readSilence: readSilence,

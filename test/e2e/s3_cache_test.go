@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"bufio"
 	"fmt"
 	"net/http"
 	"os"
@@ -181,6 +182,11 @@ func TestS3ResponseHeaders(t *testing.T) {
 		assert.Equal(t, "bytes */12", sendRequest(t, http.MethodGet, "/gallery/year", http.StatusRequestedRangeNotSatisfiable,
 			"Range", "bytes=99-").Get("Content-Range"))
 		assert.Contains(t, sendRequest(t, http.MethodPatch, "/gallery/year", http.StatusMethodNotAllowed).Get("Allow"), "GET")
+		for line, expected := range map[string]int{"OPTIONS *": http.StatusOK, "GET *": http.StatusBadRequest} {
+			response, err := http.ReadResponse(bufio.NewReader(s.server.sendBytes(t, []byte(line+" HTTP/1.1\r\nHost: localhost\r\n\r\n"))), nil)
+			require.NoError(t, err)
+			readS3Response(t, response).requireStatus(t, expected)
+		}
 	})
 	t.Run("a HEAD does not freshen a blocked object", func(t *testing.T) {
 		s.runOperatorCommand(t, "block", computeID([]byte("gallery/year")))

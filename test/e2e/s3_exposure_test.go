@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/port/porttest"
@@ -64,4 +66,33 @@ func TestS3ListsPrivateObjectsOnlyToTheirOwner(t *testing.T) {
 		require.Equal(t, []string{"b-public", "d-public/key"}, listPages(newS3Bucket(t, s.server.url, s.bob, "gallery")))
 		require.Len(t, listPages(b), 6)
 	})
+}
+
+// A listing that skips private objects reads all of them, so anybody can start a slow query. A lock stands for those rows.
+func TestS3SlowAnonymousListingsLeaveConnectionsForOtherReads(t *testing.T) {
+	t.Parallel()
+	const listingCount = 10 // The size of the catalog's pool.
+	s := startPostgresSetup(t)
+	createS3Bucket(t, s.server.url, s.alice, "gallery", types.BucketCannedACLPublicRead)
+	lock := s.beginTransaction(t, "LOCK TABLE objects")
+	bodies := make(chan string, listingCount)
+	for range listingCount {
+		go func() {
+			var body []byte
+			if response, err := http.Get(s.server.url + "/gallery"); assert.NoError(t, err) {
+				body, _ = io.ReadAll(response.Body)
+				response.Body.Close()
+			}
+			bodies <- string(body)
+		}()
+	}
+	var refusalCount int
+	for range listingCount {
+		if strings.Contains(<-bodies, "SlowDown") {
+			refusalCount++
+			_ = lock.Rollback() // Only the first call has an effect.
+		}
+	}
+	require.Positive(t, refusalCount)
+	s.byKey.sendRequest(t, http.MethodGet, "/gallery", nil).requireStatus(t, http.StatusOK)
 }
