@@ -104,7 +104,8 @@ func (c *timeoutConnection) NetConn() net.Conn { return c.Conn }
 // hides the response from a client that sends its whole body before it reads.
 func drainConnection(connection net.Conn) {
 	closeOutput(connection)
-	_, _ = copyContent(io.Discard, io.LimitReader(connection, maxDrainSize)) // The server closes the connection in any case.
+	// Only the limit on connections bounds these calls, so the buffer is the small one of io.Discard.
+	_, _ = io.CopyN(io.Discard, connection, maxDrainSize) // The server closes the connection in any case.
 }
 
 func closeOutput(connection net.Conn) {

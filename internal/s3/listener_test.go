@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"io"
 	"net"
 	"syscall"
 	"testing"
@@ -24,4 +25,23 @@ func TestListenerFailsOnlyOnceItIsClosed(t *testing.T) {
 	require.NoError(t, err)
 	_, err = listener.Accept()
 	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+// bufferRecorder is a connection without input that records the size of a read's buffer.
+type bufferRecorder struct {
+	net.Conn
+	bufferSize int
+}
+
+func (r *bufferRecorder) Read(buffer []byte) (int, error) {
+	r.bufferSize = len(buffer)
+	return 0, io.EOF
+}
+
+// Only the limit on connections bounds the number of refused uploads that are being drained.
+func TestDrainingFitsInTheMemoryOfAConnection(t *testing.T) {
+	connection := &bufferRecorder{}
+	drainConnection(connection)
+	require.Positive(t, connection.bufferSize)
+	require.Less(t, connection.bufferSize, connectionMemorySize)
 }
