@@ -203,8 +203,7 @@ func (g *Gateway) setCacheHeaders(header http.Header, result liveness.Result, en
 		header["Cache-Control"] = []string{webheader.PrivateCacheControl}
 		return
 	}
-	// By default, Varnish serves a stale response for 10 s more.
-	header["Cache-Control"] = []string{"public, " + webheader.FormatLifetimes(seconds, seconds) + ", stale-while-revalidate=0, immutable"}
+	header["Cache-Control"] = []string{"public, " + webheader.FormatLifetimes(seconds, seconds) + ", immutable"}
 	if result.ExpiresAt != blob.NoExpiry {
 		// nginx replays relative lifetimes, also after a 304, so it needs absolute ones. It serves a response
 		// until the end of the second in X-Accel-Expires, which overrides no-store.

@@ -26,14 +26,15 @@ func TestCachePolicy(t *testing.T) {
 		{"max-age=5", "Fri, 01 Jan 2027 01:00:00 GMT", "max-age=5, s-maxage=5", "private, max-age=5"},
 		{"", "0", "max-age=0, s-maxage=0", "private, max-age=0"},
 	} {
-		assert.Equal(t, test.expectedPublic, parseCachePolicy(test.cacheControl, test.expires, now).formatPublic(), test)
+		expectedPublic := regexp.MustCompile(`s-maxage=\d+`).ReplaceAllString(test.expectedPublic, "$0, stale-while-revalidate=0")
+		assert.Equal(t, expectedPublic, parseCachePolicy(test.cacheControl, test.expires, now).formatPublic(), test)
 		assert.Equal(t, test.expectedPrivate, parseCachePolicy(test.cacheControl, test.expires, now).formatPrivate(), test)
 	}
 }
 
 func FuzzCachePolicy(f *testing.F) {
 	f.Add(`x="s-maxage=9999, max-age=1`, "Fri, 01 Jan 2027 01:00:00 GMT")
-	publicPattern := regexp.MustCompile(`^max-age=\d+, s-maxage=(\d\d?|1[01]\d|120)(, [a-z-]+)*$`)
+	publicPattern := regexp.MustCompile(`^max-age=\d+, s-maxage=(\d\d?|1[01]\d|120), stale-while-revalidate=0(, [a-z-]+)*$`)
 	f.Fuzz(func(t *testing.T, cacheControl, expires string) {
 		require.Regexp(t, publicPattern, parseCachePolicy(cacheControl, expires, time.Now()).formatPublic())
 		require.Regexp(t, `^private, (no-store|max-age=\d+)(, [a-z-]+)*$`, parseCachePolicy(cacheControl, expires, time.Now()).formatPrivate())

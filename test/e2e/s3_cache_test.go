@@ -137,7 +137,7 @@ func TestS3ResponseHeaders(t *testing.T) {
 		} {
 			for _, method := range []string{http.MethodGet, http.MethodHead} {
 				header := sendRequest(t, method, "/gallery/year", status, headers...)
-				assert.Equal(t, []string{"max-age=31536000, s-maxage=120"}, header.Values("Cache-Control"))
+				assert.Equal(t, []string{"max-age=31536000, s-maxage=120, stale-while-revalidate=0"}, header.Values("Cache-Control"))
 				assert.Equal(t, []string{"sandbox allow-same-origin"}, header.Values("Content-Security-Policy"))
 				assert.Equal(t, "cross-origin", header.Get("Cross-Origin-Resource-Policy"))
 				assert.Contains(t, header.Get("Vary"), "Origin")

@@ -149,7 +149,7 @@ func (s s3Setup) checkReads(t *testing.T) {
 	for _, method := range []string{http.MethodGet, http.MethodHead} {
 		response := s.byKey.sendRequest(t, method, path, nil).requireStatus(t, http.StatusOK)
 		for name, expected := range map[string]string{
-			"Content-Type": "text/html", "Cache-Control": "max-age=5, s-maxage=5", "X-Amz-Meta-Author": "a", "Content-Length": "25",
+			"Content-Type": "text/html", "Cache-Control": "max-age=5, s-maxage=5, stale-while-revalidate=0", "X-Amz-Meta-Author": "a", "Content-Length": "25",
 			"Content-Security-Policy": "sandbox", "X-Content-Type-Options": "nosniff",
 			"X-Gimbal-Blob-Id": computeID([]byte(page)), "ETag": *stored.ETag,
 		} {

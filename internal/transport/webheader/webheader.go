@@ -27,8 +27,9 @@ func NewIsolationHeaders() http.Header {
 	}
 }
 
-// FormatLifetimes returns the Cache-Control directives of public content. Shared caches get at most MaxSharedAge.
+// FormatLifetimes returns the Cache-Control directives of public content. Shared caches get at most MaxSharedAge, and no
+// grace period, which Varnish adds by default.
 func FormatLifetimes(browserSeconds, sharedSeconds int64) string {
 	return "max-age=" + strconv.FormatInt(browserSeconds, 10) +
-		", s-maxage=" + strconv.FormatInt(min(sharedSeconds, int64(MaxSharedAge.Seconds())), 10)
+		", s-maxage=" + strconv.FormatInt(min(sharedSeconds, int64(MaxSharedAge.Seconds())), 10) + ", stale-while-revalidate=0"
 }
