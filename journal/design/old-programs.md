@@ -16,9 +16,9 @@
 **What stays, and why.** A cluster of 81d8f49 can be in format 1, for example while a node is down, and its processes then behave as that format says.
 
 - Writes in format 1 still use the legacy reference, and nodes still exchange the XOR digest of a partition.
-- The first version of this change also removed the answer to bucket listings. Nodes of 81d8f49 send only those in format 1, so one of them could not sync
-  with `2f + 1` shards once more than `f` were upgraded. `bucket_listing.go` answers them by scanning the partition, which costs one scan per
-  pull during such an upgrade, and no state in the store. `TestRollingUpgradeInFormat1FailsNoRead` covers it.
+- The first version of this change also removed the answer to bucket listings, the only ones that 81d8f49 sends in format 1. A drain onto the last node
+  of 81d8f49, with 2,600 blobs, then had copied nothing after 60 s. With `bucket_listing.go` it took 5 s. That scans the partition for each pull, and keeps
+  no state in the store. The rolling check passed without it, since an old node there could always pull from another.
 
 **Refusals.** 40aec3d names no format, so its connections and heartbeats are refused with a message. Controllers before 81d8f49 report no seeds. Nodes and gateways
 of 6a2f228 and 253fbd9 report format 2 like 81d8f49, and cannot be told from it; they are refused only once format 3 is active.

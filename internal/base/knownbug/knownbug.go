@@ -16,6 +16,9 @@ import (
 // strictVariable names the environment variable that makes expected failures run as ordinary tests.
 const strictVariable = "GIMBAL_TEST_KNOWN_BUGS"
 
+// SkipVariable names the environment variable that skips expected failures without running them.
+const SkipVariable = "GIMBAL_TEST_SKIP_KNOWN_BUGS"
+
 const (
 	processTimeout = 4 * time.Minute
 	outputTimeout  = time.Second
@@ -51,8 +54,8 @@ func AllowFailure(t *testing.T, bugNumber int) {
 // skipUnlessChildPasses runs t in a child process, and returns its output if it passes without skipping a test.
 func skipUnlessChildPasses(t *testing.T, bugNumber int) []byte {
 	t.Helper()
-	if testing.Short() {
-		t.Skipf("expected failure of bug %d, which -short does not run", bugNumber)
+	if testing.Short() || os.Getenv(SkipVariable) != "" {
+		t.Skipf("expected failure of bug %d, not run", bugNumber)
 	}
 	patterns := strings.Split(t.Name(), "/")
 	for index, name := range patterns {

@@ -54,7 +54,7 @@ func TestMarkedTestFailsOnlyIfItPassesEveryRun(t *testing.T) {
 			logPath := filepath.Join(t.TempDir(), "runs")
 			require.NoError(t, os.WriteFile(logPath, nil, 0o600))
 			command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^TestMarkedSubject$")
-			command.Env = append(os.Environ(), strictVariable+"=", behaviorVariable+"="+behavior, logVariable+"="+logPath)
+			command.Env = append(os.Environ(), strictVariable+"=", SkipVariable+"=", behaviorVariable+"="+behavior, logVariable+"="+logPath)
 			output, err := command.CombinedOutput()
 			require.Equal(t, expected.isFailure, err != nil, "%s", output)
 			require.Contains(t, string(output), expected.message)

@@ -21,6 +21,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 const runTimeout = 5 * time.Minute
@@ -78,7 +80,8 @@ func (c command) runCommand(ctx context.Context) error {
 		}
 		return nil
 	}
-	output, err := runTests(ctx, binary, nil, "-test.skip=TestRandomFaults")
+	// An expected failure that the mutation makes pass has not detected it.
+	output, err := runTests(ctx, binary, []string{knownbug.SkipVariable + "=1"}, "-test.skip=TestRandomFaults")
 	fmt.Println("directed tests that failed:", regexp.MustCompile(`(?m:^--- FAIL: \S+)`).FindAllString(output, -1))
 	if err == nil && failureCount == 0 {
 		return fmt.Errorf("the mutation %s was not detected", c.Mutation)
