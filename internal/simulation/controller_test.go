@@ -128,7 +128,7 @@ func (l controllerLink) ExchangeHeartbeat(ctx context.Context, heartbeat members
 		return membership.HeartbeatReply{}, err
 	}
 	if l.world.isActivationHeld.Load() {
-		heartbeat.Format = 1
+		heartbeat.Format = 2
 	}
 	if l.rewriteHeartbeat != nil {
 		l.rewriteHeartbeat(&heartbeat)
