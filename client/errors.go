@@ -28,8 +28,9 @@ var (
 	ErrIndeterminate = errors.New("an attempt of the write may have taken effect")
 	// ErrRangeNotSatisfiable means that a range starts at or after the end of its blob.
 	ErrRangeNotSatisfiable = errors.New("range starts after the last byte of the blob")
-	// ErrVisibilityConflict means that the reference is live and has the other visibility.
-	ErrVisibilityConflict = errors.New("the reference has the other visibility")
+	// ErrVisibilityConflict means that the reference is live and has the other visibility, or that the default visibility
+	// would publish a private blob.
+	ErrVisibilityConflict = errors.New("the blob is stored with the other visibility")
 	// ErrFormatNotActivated means that the cluster has not finished its upgrade to format 2.
 	ErrFormatNotActivated = errors.New("the cluster has not activated format 2, which named and private references need")
 	// ErrMismatch means that content does not hash to its blob ID.

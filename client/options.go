@@ -34,7 +34,8 @@ func WithTTL(ttl time.Duration) Option { return func(o *options) { o.ttl = ttl }
 func WithReference(name string) Option { return func(o *options) { o.reference = name } }
 
 // WithVisibility sets the visibility of a new reference, which is Public by default. If the reference is live and
-// has the other visibility, the call fails with ErrVisibilityConflict. Private makes a read send the token with
+// has the other visibility, the call fails with ErrVisibilityConflict, as does a default that would publish the owner's
+// private blob. Private makes a read send the token with
 // its first request, instead of after a 404.
 func WithVisibility(visibility Visibility) Option {
 	return func(o *options) { o.visibility = visibility }

@@ -27,7 +27,7 @@ paths:
         - &visibility
           name: visibility
           in: query
-          description: Without it, a live reference keeps its visibility and a new one is public.
+          description: Without it, a live reference keeps its visibility and a new one is public, or gets 409 if that would publish the owner's private blob.
           schema: {$ref: "#/components/schemas/Visibility"}
         - &reservation
           name: X-Reservation

@@ -15,6 +15,8 @@ import (
 
 const referenceStateHeader = "X-Reference-State"
 
+var errPrivateContent = &apiError{http.StatusConflict, "visibility_conflict",
+	"the token's owner stores this blob privately under another reference: name the visibility, private or public"}
 var errVisibilityConflict = &apiError{http.StatusConflict, "visibility_conflict",
 	"the reference is live with the other visibility; publish it, or delete it first"}
 
@@ -56,9 +58,13 @@ func (g *Gateway) finishWrite(
 			return errReservationOvertaken
 		}
 		return errReservationRequired
-	} else if errors.Is(err, upload.ErrVisibility) {
+	}
+	switch {
+	case errors.Is(err, upload.ErrVisibility):
 		return errVisibilityConflict
-	} else if err != nil {
+	case errors.Is(err, upload.ErrPrivateContent):
+		return errPrivateContent
+	case err != nil:
 		return err
 	}
 	record := certificate.Record

@@ -131,6 +131,7 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	s.applyUndecidedRecords(undecided, request, &state, vote)
 	vote.Record, vote.Held = state.Record, state.Entry.GetShards()
 	vote.IsLive = isSynced && state.Record != nil && state.Record.IsLive(s.config.Now())
+	vote.HasLiveReference = state.Entry.Record != nil && state.Entry.Record.IsLive(s.config.Now())
 	vote.Bound, vote.IsAbandoned = omitIfEqual(state.Bound, state.Record), s.reconciler.IsDenied(state.Entry)
 	if request.Reference == blob.AllReferences && request.Reservation != nil {
 		if vote.AbsenceFilter, err = s.buildAbsenceFilter(state.Entry, undecided); err != nil {

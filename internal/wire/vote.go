@@ -71,6 +71,8 @@ type Vote struct {
 	HasPreconditionEnded bool `cbor:"32,keyasint,omitempty"`
 	// AbsenceFilter covers every record of the blob. It is zero unless the request reserves a rank of blob.AllReferences.
 	AbsenceFilter blob.AbsenceFilter `cbor:"33,keyasint,omitzero"`
+	// HasLiveReference means that the node has a live record of some reference to the blob.
+	HasLiveReference bool `cbor:"50,keyasint,omitempty"`
 	// VisibilityVersion was read before Visible. Unlike Digest, it changes only when the node gains a record that the
 	// audience may see. It is comparable only with the same node's, and 0 if the node does not report it.
 	VisibilityVersion uint64 `cbor:"30,keyasint,omitempty"`

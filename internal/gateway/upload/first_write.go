@@ -60,7 +60,7 @@ func (s *commitStep) countFirstVote(o *owner, vote *wire.Vote) {
 	if s.firstVotes == nil || s.signed != nil || s.firstVotes.Committee != s.committee {
 		return
 	}
-	if vote != nil && vote.Record == nil &&
+	if vote != nil && vote.Record == nil && (!s.isPublicByDefault || !vote.HasLiveReference) &&
 		(vote.Bound == nil || vote.Bound.GetBound(s.record.ID, s.record.Reference) <= s.record.GetRank()) {
 		s.firstVotes.CountVote(o.owned, *vote)
 	}

@@ -32,6 +32,8 @@ type plan struct {
 	confirmCaller func(context.Context) error
 	// effects is shared by all plans of an operation.
 	effects *effects
+	// isPublicByDefault means that the record creates a public reference because the caller named no visibility.
+	isPublicByDefault bool
 	// changesState means that the record creates, deletes or publishes a reference.
 	changesState bool
 	// precondition, unless nil, is the live record that the plan requires. preconditionDeadline is its expiry by

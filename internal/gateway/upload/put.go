@@ -130,6 +130,7 @@ func (u *Uploader) storeContent(
 				return plan{}, errAbandoned
 			}
 			result, err := request.planReference(tally, description)
+			err = cmp.Or(err, u.lookUpDefaultVisibility(ctx, result, request.Target, tally))
 			result.content, result.metadata = content, metadata
 			if isStored(tally) {
 				result.held = committee.NewFullSet(params.ShardCount)

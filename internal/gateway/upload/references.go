@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,8 @@ type Target struct {
 type Terms struct {
 	// TTL counts from the commit. A live reference keeps a later expiry.
 	TTL time.Duration
-	// Kind is blob.KindPublic or blob.KindPrivate. With nil, a live reference keeps its kind and any other is public.
+	// Kind is blob.KindPublic or blob.KindPrivate. With nil, a live reference keeps its kind and any other is public,
+	// unless that causes ErrPrivateContent.
 	Kind *blob.Kind
 	// VerifiesPairs makes the nodes drop their damaged pairs before they acknowledge AddReference.
 	VerifiesPairs bool
@@ -79,6 +81,8 @@ func (t Terms) planReference(tally *wire.Tally, content blob.Record) (plan, erro
 	}
 	if current := tally.Record; current != nil && current.IsLive(tally.GetNodeTime()) {
 		result.kind = current.GetRank().GetKind()
+	} else {
+		result.isPublicByDefault = t.Kind == nil
 	}
 	if current := tally.Record; current != nil && !current.IsTombstone() {
 		result.record.ExpiresAt = current.ExpiresAt
@@ -105,7 +109,7 @@ func (u *Uploader) AddReference(ctx context.Context, target Target, terms Terms)
 			}
 			result, err := terms.planReference(tally, readable.Record)
 			result.precondition, result.verifiesPairs = new(readable.Record), terms.VerifiesPairs
-			return result, err
+			return result, cmp.Or(err, checkDefaultVisibility(result, target.Reference, readable))
 		},
 	})
 }

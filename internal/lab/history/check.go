@@ -115,7 +115,7 @@ func (v *Verdict) checkOperation(o *Operation, m Model) {
 		}
 		v.reportIf(saving != nil, FalseNotFound, o, saving)
 	case o.Status == http.StatusConflict:
-		v.reportIf(o.Kind.IsCreation() && (o.OmitsVisibility || !m.mayHaveOtherVisibility(w)), FalseConflict, o, nil)
+		v.reportIf(o.Kind.IsCreation() && !m.mayConflict(w), FalseConflict, o, nil)
 	case !o.Kind.IsDeletion():
 		v.checkCertificate(w, m)
 		v.checkPrecondition(w, m)

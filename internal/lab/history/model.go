@@ -268,6 +268,19 @@ func (m Model) mayBePermanent(w *write) bool {
 	})
 }
 
+// mayConflict reports whether the creation w may get 409. Without a visibility, that needs another reference of its owner
+// which may be live and private.
+func (m Model) mayConflict(w *write) bool {
+	if !w.OmitsVisibility {
+		return m.mayHaveOtherVisibility(w)
+	}
+	span := newWriteWindow(w)
+	return slices.ContainsFunc(m, func(other *write) bool {
+		r := reference{other.Owner, other.Reference}
+		return other.Owner == w.Owner && other.Reference != w.Reference && m.mayBeLive(r, span) && m.mayBePrivate(r, span)
+	})
+}
+
 // mayHaveOtherVisibility reports whether the reference of the creation w may be live with the other visibility.
 func (m Model) mayHaveOtherVisibility(w *write) bool {
 	span := newWriteWindow(w)
