@@ -179,7 +179,8 @@ func (c *Client) sendRead(
 		return outcome{err: fmt.Errorf("%w: %d for absent or expired blob %s", errWrongAnswer, status, item.ID)}
 	case status == expectedStatus:
 		err := consume(&checkedBody{reader: response.Body, pool: c.config.Pool, request: request})
-		return outcome{err: err, isCacheHit: response.Header.Get("X-Cache") == "HIT"}
+		// nginx passes on the X-Cache of the response that it has cached.
+		return outcome{err: err, isCacheHit: cmp.Or(response.Header.Get("X-Edge-Cache"), response.Header.Get("X-Cache")) == "HIT"}
 	case status == http.StatusServiceUnavailable:
 		return outcome{err: errRefused, hasRetryAfter: response.Header.Get("Retry-After") != ""}
 	case status == http.StatusNotFound && item.IsAbsent:

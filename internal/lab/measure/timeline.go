@@ -51,7 +51,7 @@ type Group struct {
 	IsCold bool
 	// IsImpaired marks the clients of a gateway that the scenario throttles or slows.
 	IsImpaired bool
-	// IsCacheHit is what the response's X-Cache header says.
+	// IsCacheHit is what the server that answered says of its own cache.
 	IsCacheHit bool
 }
 
