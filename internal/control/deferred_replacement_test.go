@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +20,10 @@ func (c *testCluster) replaceAllNodes(draining []committee.NodeID) {
 		c.processes[id].setProgress(progressCopied)
 	}
 	c.rotateEpoch(RotateRequest{Fraction: 1})
-	c.waitForHandover()
+	c.waitForStatus(func(status Status) bool {
+		isEligible := func(node NodeStatus) bool { return node.IneligibleReason == "" || slices.Contains(draining, node.ID) }
+		return status.HandoverComplete && countMatches(status.Nodes, isEligible) == 8
+	})
 }
 
 func getOwners(status Status) (owners []committee.NodeID) {
@@ -38,7 +42,7 @@ func TestReplacementAwaitsDrainingNodes(t *testing.T) {
 				c.replaceAllNodes(getNodeIDs(0, drainingCount))
 				require.Equal(t, "still draining", findNode(c.getStatus(), "n0").IneligibleReason)
 
-				summary := requireCall(c, (*Controller).Rotate, RotateRequest{Fraction: 1, Notice: notice}).Summary
+				summary := requireCall(c, (*Controller).Rotate, RotateRequest{RequestID: 1, Fraction: 1, Notice: notice}).Summary
 				require.Equal(t, planner.ModeReplace, summary.Mode)
 				require.Equal(t, 16*(4-drainingCount), summary.MovedSlotCount)
 				require.True(t, summary.HasRemainder)
