@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
@@ -34,55 +33,48 @@ func getUnacceptedPartitions(current *snapshot, node committee.NodeID, s *sessio
 	return synced.Intersect(current.committee.GetOwnedPartitions(node)).Subtract(current.Acceptances[node])
 }
 
+// acceptanceGranter commits acceptances of index syncs in batches. Only the term's goroutine uses it.
+type acceptanceGranter struct {
+	*leaderState
+
+	acceptedAt time.Time
+}
+
 // grantAcceptances stores, in one commit, an acceptance for each sync reported in this epoch.
-func (t *term) grantAcceptances() error {
-	if !t.areAcceptancesDue() {
+func (g *acceptanceGranter) grantAcceptances() error {
+	if !g.areAcceptancesDue() {
 		return nil
 	}
-	t.acceptedAt = time.Now()
-	return t.commitState(func(next *snapshot) error {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.visitUnacceptedLocked(next, next.addAcceptance)
+	g.acceptedAt = time.Now()
+	return g.commitState(func(next *snapshot) error {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.visitUnacceptedLocked(next, next.addAcceptance)
 		return nil
 	})
 }
 
-func (t *term) areAcceptancesDue() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (g *acceptanceGranter) areAcceptancesDue() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	var awaited committee.ShardSet
-	t.visitUnacceptedLocked(t.current, func(_ committee.NodeID, partitions committee.ShardSet) {
+	g.visitUnacceptedLocked(g.current, func(_ committee.NodeID, partitions committee.ShardSet) {
 		awaited = awaited.Union(partitions)
 	})
-	if t.witnessed != t.current {
-		awaited = awaited.Intersect(t.fallbackPartitions)
+	if g.replication.witnessed != g.current {
+		awaited = awaited.Intersect(g.replication.fallbackPartitions)
 	}
-	interval := min(time.Duration(len(t.sessions))*acceptanceIntervalPerNode, maxAcceptanceInterval)
+	interval := min(time.Duration(len(g.sessions))*acceptanceIntervalPerNode, maxAcceptanceInterval)
 	for partition := range awaited.All() {
-		if time.Since(t.acceptedAt) >= interval || !t.hasVotingQuorumLocked(partition) {
+		if time.Since(g.acceptedAt) >= interval || !g.hasVotingQuorumLocked(partition) {
 			return true
 		}
 	}
 	return false
 }
 
-// hasVotingQuorumLocked reports whether the accepted owners of 2f + 1 shards of partition have installed the current
-// committee. Otherwise its writes and 404s wait for the next acceptance.
-func (t *term) hasVotingQuorumLocked(partition int) bool {
-	c, shardCount := t.current.committee, 0
-	for shard := range c.Params.ShardCount {
-		slot := c.GetSlot(partition, shard)
-		s := t.getNodeSessionLocked(slot.Owner)
-		if s != nil && s.epoch == c.Epoch && s.isUp() && (slot.Owner == slot.Voter || s.acceptedPartitions.Has(partition)) {
-			shardCount++
-		}
-	}
-	return shardCount >= c.Params.GetQuorum()
-}
-
-func (t *term) visitUnacceptedLocked(current *snapshot, visit func(node committee.NodeID, partitions committee.ShardSet)) {
-	for peer, s := range t.sessions {
+func (g *acceptanceGranter) visitUnacceptedLocked(current *snapshot, visit func(node committee.NodeID, partitions committee.ShardSet)) {
+	for peer, s := range g.sessions {
 		node := committee.NodeID(peer.ID)
 		if partitions := getUnacceptedPartitions(current, node, s); peer.Role == identity.RoleNode && !partitions.IsEmpty() {
 			visit(node, partitions)
@@ -90,19 +82,26 @@ func (t *term) visitUnacceptedLocked(current *snapshot, visit func(node committe
 	}
 }
 
-// getAcceptanceLocked returns the replicated acceptance of node, or nil if the sender of poll holds it.
-func (t *term) getAcceptanceLocked(node committee.NodeID, poll membership.Heartbeat) *membership.Acceptance {
-	epoch, accepted := t.current.getEpoch(), t.replicatedAcceptances[node]
-	// A leader that has not recovered sends no committee.
-	if accepted.IsEmpty() || poll.Epoch != epoch && !t.current.isRecovered {
-		return nil
-	}
-	if poll.Epoch == epoch {
-		// An agent replaces its acceptance only with a larger one, and an earlier leader may have sent other partitions.
-		accepted = accepted.Union(poll.AcceptedPartitions.Intersect(t.current.Acceptances[node]))
-		if poll.AcceptedPartitions.Count() >= accepted.Count() {
-			return nil
+// acceptWithoutWitnesses advances the acceptances while the current snapshot is not witnessed.
+func (g *acceptanceGranter) acceptWithoutWitnesses() error {
+	g.mutex.Lock()
+	previous := g.replication.fallbackPartitions
+	g.replication.fallbackPartitions = g.replication.selectFallbackPartitionsLocked()
+	var stored committee.ShardSet
+	for partition := range g.replication.fallbackPartitions.All() {
+		if g.replication.areAcceptancesStoredLocked(partition) {
+			stored = stored.With(partition)
 		}
 	}
-	return &membership.Acceptance{Epoch: epoch, Node: node, Partitions: accepted}
+	isChanged := !g.replication.fallbackPartitions.Subtract(previous).IsEmpty()
+	for node, partitions := range g.current.Acceptances {
+		if added := partitions.Intersect(stored).Subtract(g.replication.replicatedAcceptances[node]); !added.IsEmpty() {
+			g.replication.replicatedAcceptances[node], isChanged = g.replication.replicatedAcceptances[node].Union(added), true
+		}
+	}
+	if isChanged {
+		g.notifyLocked()
+	}
+	g.mutex.Unlock()
+	return g.grantAcceptances()
 }

@@ -27,14 +27,14 @@ func (o observation) isAddressUnconfirmed(node committee.NodeID, now time.Time) 
 }
 
 // recordAddressChanges adds to next the running nodes to which change gives another address, and returns them.
-func (t *term) recordAddressChanges(previous, next *snapshot, change Change) (nodes []committee.NodeID) {
-	now := t.config.Now()
+func (g *changeGuard) recordAddressChanges(previous, next *snapshot, change Change) (nodes []committee.NodeID) {
+	now := g.config.Now()
 	maps.DeleteFunc(next.AddressChanges, func(_ committee.NodeID, earlier addressChange) bool { return !earlier.isRecent(now) })
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	for _, member := range change.AddNodes {
 		known, isMember := previous.findMember(member.ID)
-		if s := t.getNodeSessionLocked(member.ID); isMember && known.Address != member.Address && s != nil && s.isUp() {
+		if s := g.getNodeSessionLocked(member.ID); isMember && known.Address != member.Address && s != nil && s.isUp() {
 			allocateMap(&next.AddressChanges)
 			next.AddressChanges[member.ID], nodes = addressChange{Incarnation: s.incarnation, Time: now}, append(nodes, member.ID)
 		}

@@ -56,7 +56,7 @@ func (c *Controller) addAdmin(ctx context.Context, change Change) (result Change
 	}
 	listed := t.getSnapshot()
 	delivery := PolicyListing{Version: listed.policy.Version}
-	err = t.waitForDelivery(ctx, &delivery)
+	err = t.policy.waitForDelivery(ctx, &delivery)
 	result.LacksWitnesses = delivery.LacksWitnesses || !listed.isRecovered
 	return result, err
 }
@@ -103,23 +103,6 @@ func (s *snapshot) mergeAdmins(lists ...membership.AdminList) {
 		}
 	}
 	s.Admins = s.Admins.Merge(revoked)
-}
-
-// publishAdmins copies the list into the policy, which every node and gateway stores. A leader that has not recovered
-// must not, because its policy could then outrank a later one.
-func (t *term) publishAdmins(next *snapshot) {
-	next.mergeAdmins()
-	next.Format2AdminNames = nil
-	if next.committee.GetFormat() < committee.AccessFormat {
-		for name := range next.Admins {
-			allocateMap(&next.Format2AdminNames)
-			next.Format2AdminNames[name] = true
-		}
-	}
-	if policy := next.policy; next.isRecovered && !maps.Equal(policy.Admins, next.Admins) {
-		policy.Admins = next.Admins
-		t.replacePolicy(next, policy)
-	}
 }
 
 // describeUnlistedCaller returns a warning for an admin in ctx that has access only until the list is enforced, or nil.

@@ -21,55 +21,76 @@ const adviceIntervalPerNode = 2 * time.Millisecond
 // advice with a new poll. Sources keep a completed slot for 3 s, so gateways still learn of it in time.
 const progressAdviceInterval = time.Second
 
+// routingPublisher derives the advice that heartbeat replies carry.
+type routingPublisher struct {
+	*leaderState
+
+	prober   *prober
+	upgrader *formatUpgrader
+
+	// The mutex guards the next three fields.
+	advice *membership.Advice
+	// provisionalAdvice replaces advice until the state is recovered. It may be nil.
+	provisionalAdvice *membership.Advice
+	// announcedSlots is the NextOwners of advice, by the node that they name.
+	announcedSlots map[committee.NodeID]nextOwners
+
+	// Only the term's goroutine uses the fields below.
+	advisedAt, publishedAt, provisionalAdviceTime time.Time
+	// probeRoundID is the round that was current at advisedAt.
+	probeRoundID uint64
+}
+
 // updateAdvice publishes new advice if it differs from the last and the rate limit allows.
-func (t *term) updateAdvice() {
-	current := t.getSnapshot()
+func (p *routingPublisher) updateAdvice() {
+	current := p.getSnapshot()
 	if current.committee == nil {
 		return
 	}
-	if time.Since(t.advisedAt) < max(2*tickInterval, time.Duration(len(current.committee.Members))*adviceIntervalPerNode) {
+	// A rotation waits for a new round of probes, so that is exempt from the rate limit.
+	if p.probeRoundID == p.prober.probeRound.id && time.Since(p.advisedAt) < max(2*tickInterval, time.Duration(len(current.committee.Members))*adviceIntervalPerNode) {
 		return
 	}
-	t.advisedAt = time.Now()
-	observed := t.observeNodes(current)
+	p.advisedAt, p.probeRoundID = time.Now(), p.prober.probeRound.id
+	observed := p.observeNodes(current)
 	advice := observed.buildAdvice()
-	t.addProbeAdvice(advice, observed)
-	advice.NextOwners, advice.FillAddresses = t.getNextOwners(observed), t.getFillAddresses()
-	advice.DueFormat = t.upgrade.dueFormat
+	p.prober.addProbeAdvice(advice, observed)
+	advice.NextOwners, advice.FillAddresses = p.getNextOwners(observed), p.getFillAddresses()
+	advice.DueFormat = p.upgrader.dueFormat
 	// The version is a hash, so that a new leader with the same advice sends nothing.
 	hash := blob.Sum(codec.Marshal(advice))
 	advice.Version = binary.BigEndian.Uint64(hash[:])
 
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.advice != nil && (t.advice.Version == advice.Version ||
-		isOnlyProgress(t.advice, advice) && time.Since(t.publishedAt) < progressAdviceInterval) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.advice != nil && (p.advice.Version == advice.Version ||
+		isOnlyProgress(p.advice, advice) && time.Since(p.publishedAt) < progressAdviceInterval) {
 		return
 	}
-	t.advice, t.announcedSlots, t.publishedAt = advice, splitByNextOwner(advice.NextOwners), time.Now()
-	t.notifyLocked()
+	p.advice, p.announcedSlots, p.publishedAt = advice, splitByNextOwner(advice.NextOwners), time.Now()
+	p.notifyLocked()
 }
 
 // updateProvisionalAdvice keeps gateways reading in an outage that prevents the recovery. A restored state may be
 // arbitrarily old, so it gives none until witnesses confirm it.
-func (t *term) updateProvisionalAdvice() {
-	if time.Since(t.provisionalAdviceTime) < progressAdviceInterval {
+func (p *routingPublisher) updateProvisionalAdvice() {
+	if time.Since(p.provisionalAdviceTime) < progressAdviceInterval {
 		return
 	}
-	t.provisionalAdviceTime = time.Now()
+	p.provisionalAdviceTime = time.Now()
 	var advice *membership.Advice
-	t.mutex.Lock()
-	current, isWithheld := t.current, t.isCommitteeWithheldLocked()
-	t.mutex.Unlock()
+	p.mutex.Lock()
+	current, isWithheld := p.current, p.recovery.isCommitteeWithheldLocked()
+	p.mutex.Unlock()
 	if current.committee != nil && !isWithheld {
-		advice = t.observeNodes(current).buildAdvice()
+		advice = p.observeNodes(current).buildAdvice()
 		for partition, shards := range advice.IncompleteSlots {
 			advice.IncompleteSlots[partition] = shards.Subtract(current.History.FinishedSlots[partition])
 		}
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.provisionalAdvice = advice
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.provisionalAdvice = advice
 }
 
 // nextOwners maps a partition and a shard to the slot's next owner.
@@ -127,11 +148,11 @@ func (o observation) buildAdvice() *membership.Advice {
 	return advice
 }
 
-func (t *term) getFillAddresses() map[string]string {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (p *routingPublisher) getFillAddresses() map[string]string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	addresses := map[string]string{}
-	for peer, s := range t.sessions {
+	for peer, s := range p.sessions {
 		if peer.Role == identity.RoleGateway && s.fillAddress.IsValid() && !s.isDown() {
 			addresses[peer.ID] = s.fillAddress.String()
 		}
@@ -154,13 +175,13 @@ func resolveFillAddress(announced netip.AddrPort, remote netip.Addr) netip.AddrP
 
 // getNextOwners returns the announced moves whose slots still have the owner that they had at the announcement.
 // It withdraws those that no longer fit, whose pre-copies would fill a disk.
-func (t *term) getNextOwners(observed observation) map[int]map[int]committee.NodeID {
+func (p *routingPublisher) getNextOwners(observed observation) map[int]map[int]committee.NodeID {
 	s := observed.snapshot
 	if s.Rotation == nil || s.Rotation.Announced == nil {
 		return nil
 	}
 	nextOwners := map[int]map[int]committee.NodeID{}
-	overfilled := t.describeCluster(observed).FindOverfilledReceivers(s.Rotation.Announced)
+	overfilled := p.describeCluster(observed).FindOverfilledReceivers(s.Rotation.Announced)
 	for _, move := range s.Rotation.Announced.Moves {
 		if s.committee.GetSlot(move.Partition, move.Shard).Owner != move.From || slices.Contains(overfilled, move.To) {
 			continue

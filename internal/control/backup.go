@@ -3,13 +3,9 @@ package control
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 
-	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // maxSkippedRangeCount bounds state.SkippedEpochs.
@@ -62,19 +58,19 @@ func (c *Controller) RestoreBackup(ctx context.Context, backup membership.Docume
 		return result, err
 	}
 	err = t.commitState(func(next *snapshot) error {
-		if isFork(next, restored, next.isRecovered || t.hasCollectedEnough()) {
+		if isFork(next, restored, next.isRecovered || t.recovery.hasCollectedEnough()) {
 			return newInvalidError("the cluster, in epoch %d, has run from another state than the backup of epoch %d, whose committee "+
 				"would make stored blobs unreadable; to discard them, stop every process, empty all data directories, "+
 				"start only the controllers and restore again", next.getEpoch(), restored.getEpoch())
 		}
 		isAhead := restored.getEpoch() > next.getEpoch()
-		if err := t.mergeSnapshot(next, restored, checkpointEpoch); err != nil {
+		if err := t.editor.mergeSnapshot(next, restored, checkpointEpoch); err != nil {
 			return err
 		}
 		next.IsRestored = next.IsRestored || isAhead
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		result.IsPending = next.IsRestored || t.checkGenesisLocked() != nil
+		result.IsPending = next.IsRestored || t.recovery.checkGenesisLocked() != nil
 		return nil
 	})
 	return result, err
@@ -99,127 +95,4 @@ func (s *snapshot) skipLostEpochs(unixSeconds int64) {
 	s.MinEpoch, s.Changes.IsDue = uint64(max(0, unixSeconds)), true
 	s.SkippedEpochs = append(s.SkippedEpochs, epochRange{Start: s.getEpoch() + 1, End: s.MinEpoch})
 	s.SkippedEpochs = s.SkippedEpochs[max(0, len(s.SkippedEpochs)-maxSkippedRangeCount):]
-}
-
-// isCommitteeConfirmedLocked reports whether the intact witnesses intersect every majority, which suffices to start an epoch.
-func (t *term) isCommitteeConfirmedLocked() bool {
-	intact := t.countSessionVotesLocked(t.witnesses, (*session).isIntact)
-	return 2*intact.count >= intact.total
-}
-
-// needsEveryMemberLocked reports whether the committee is neither the leader's own nor confirmed. Its witnesses may
-// have been replaced long ago, so a quorum of lost ones does not complete the recovery.
-func (t *term) needsEveryMemberLocked() bool {
-	return (t.current.IsRestored || t.current.IsCollected) && !t.isCommitteeConfirmedLocked()
-}
-
-// mayPrecedeUnmountedStateLocked reports whether the real disks of nodes on empty directories may hold a later committee.
-func (t *term) mayPrecedeUnmountedStateLocked() bool {
-	switch current := t.current; {
-	case current.isRecovered:
-		return false
-	case current.committee == nil:
-		return true
-	case current.IsRestored:
-		return !t.isCommitteeConfirmedLocked() || !t.countVotesLocked(t.witnesses, (*session).isIntact).isQuorum()
-	}
-	// The leader's own store may be outdated too.
-	isRecovering := func(s *session) bool { return s.report.Disk.IsRecovering() }
-	return !t.isCommitteeConfirmedLocked() && t.countVotesLocked(t.witnesses, isRecovering).exceedsOneThird()
-}
-
-// isCommitteeWithheldLocked reports whether gateways must not get the committee. They would forward it to nodes on
-// empty directories, whose real stores would then count as old.
-func (t *term) isCommitteeWithheldLocked() bool {
-	return t.mayPrecedeUnmountedStateLocked() && !t.countSessionVotesLocked(t.witnesses, (*session).isIntact).exceedsOneThird() &&
-		!t.hasReadablePartitionLocked()
-}
-
-// hasReadablePartitionLocked reports whether the owners of f + 1 shards of any partition use the committee on intact disks.
-func (t *term) hasReadablePartitionLocked() bool {
-	current := t.current.committee
-	if current == nil {
-		return false
-	}
-	usesCommittee := func(s *session) bool { return s.report.Epoch == current.Epoch && !s.report.Disk.IsRecovering() }
-	for partition := range current.Params.PartitionCount {
-		if t.countSessionVotesLocked(getOwnerVotes(current, partition), usesCommittee).exceedsOneThird() {
-			return true
-		}
-	}
-	return false
-}
-
-// checkGenesisLocked returns an error while nodes that have run before are on empty directories, and the committee is
-// unknown, only restored, or confirmed by too few. The next epoch would reuse epoch numbers, or outrank the committee
-// on disks that are merely unmounted, so it needs the operator's declaration.
-func (t *term) checkGenesisLocked() error {
-	current := t.current
-	if !t.mayPrecedeUnmountedStateLocked() {
-		return nil
-	}
-	var nodes []string
-	for _, node := range t.getUndeclaredEmptyNodesLocked() {
-		nodes = append(nodes, string(node))
-	}
-	switch {
-	case len(nodes) == 0:
-		return nil
-	case current.IsRestored:
-		return fmt.Errorf("%w: the restored state is not in use, because unmounted disks may hold a later one; mount them, or "+
-			"give up their data with 'gimbal nodes declare-lost %s'", ErrUnavailable, strings.Join(nodes, " "))
-	case current.committee != nil:
-		return fmt.Errorf("%w: the running processes have the state of epoch %d, but unmounted disks may hold a later one; mount them, "+
-			"or run 'gimbal restore' if a backup exists, and give up their data with 'gimbal nodes declare-lost %s'",
-			ErrUnavailable, current.getEpoch(), strings.Join(nodes, " "))
-	}
-	return fmt.Errorf("%w: the cluster has run before, but no running process has its state; mount the disks, or run "+
-		"'gimbal restore', or start anew with 'gimbal nodes declare-lost %s'", ErrUnavailable, strings.Join(nodes, " "))
-}
-
-// getUndeclaredEmptyNodesLocked returns the members and unlisted nodes with an empty or old store that are not declared lost.
-func (t *term) getUndeclaredEmptyNodesLocked() []committee.NodeID {
-	var nodes []committee.NodeID
-	for _, member := range t.getMembers(t.current) {
-		nodes = append(nodes, member.ID)
-	}
-	return slices.DeleteFunc(append(nodes, t.getUnlistedNodesLocked()...), func(node committee.NodeID) bool {
-		s := t.getNodeSessionLocked(node)
-		return s == nil || !s.report.Disk.IsRecovering() || s.loss != lossUndeclared || t.isLostLocked(node)
-	})
-}
-
-// getUnlistedNodesLocked returns the sorted nodes that have a session and a valid certificate, but are not members.
-// They enrolled in an epoch that the current state lacks.
-func (t *term) getUnlistedNodesLocked() (nodes []committee.NodeID) {
-	for peer, s := range t.sessions {
-		node := committee.NodeID(peer.ID)
-		if peer.Role == identity.RoleNode && !t.isMemberLocked(node) && t.current.checkCredential(s.credential) == nil {
-			nodes = append(nodes, node)
-		}
-	}
-	slices.Sort(nodes)
-	return nodes
-}
-
-// mayHaveLostEpochs reports whether the disks that the operator has declared lost may have held the only later committee.
-func (t *term) mayHaveLostEpochs() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.current.committee != nil {
-		if t.isCommitteeConfirmedLocked() {
-			return false
-		}
-		for node := range t.witnesses {
-			if t.isLostLocked(node) {
-				return true
-			}
-		}
-	}
-	for _, s := range t.sessions {
-		if s.loss != lossUndeclared {
-			return true
-		}
-	}
-	return false
 }

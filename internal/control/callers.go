@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
@@ -64,18 +63,4 @@ func (c *Controller) HasWitnessQuorum(callers []identity.Peer) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.buildQuorumCheckLocked(callers)(t.witnesses)
-}
-
-// buildQuorumCheckLocked returns a function, which also requires t.mutex, that reports whether callers and the lost
-// nodes are a quorum.
-func (t *term) buildQuorumCheckLocked(callers []identity.Peer) func(voteWeights) bool {
-	isCaller := map[committee.NodeID]bool{}
-	for _, peer := range callers {
-		if peer.Role == identity.RoleNode {
-			isCaller[committee.NodeID(peer.ID)] = true
-		}
-	}
-	return func(voters voteWeights) bool {
-		return t.countNodeVotesLocked(voters, func(node committee.NodeID) bool { return isCaller[node] }).isQuorum()
-	}
 }

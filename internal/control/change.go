@@ -75,26 +75,26 @@ func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResu
 	}
 	var recovering []*session
 	if err == nil && len(change.DeclareLost) > 0 {
-		change, recovering, err = t.declareLosses(ctx, change)
+		change, recovering, err = t.changes.declareLosses(ctx, change)
 	}
 	if err == nil {
 		// If this is another term than t, the calls below fail.
 		_, err = c.getObservedTerm(ctx)
 	}
 	if err == nil && change.isEnrollment() {
-		err = t.checkWitnessMajority(ctx, change)
+		err = t.guard.checkWitnessMajority(ctx, change)
 	}
 	if err == nil {
 		// Only an acceptance needs the processes that may yet reconnect, since a refusal changes nothing.
-		if err = t.waitForGuardInput(ctx, change); errors.Is(err, errReconnecting) {
-			err = cmp.Or(t.validateChange(change), err)
+		if err = t.guard.waitForGuardInput(ctx, change); errors.Is(err, errReconnecting) {
+			err = cmp.Or(t.changes.validateChange(change), err)
 		}
 	}
 	if err == nil {
-		err = t.waitForLossDelivery(ctx, recovering)
+		err = t.changes.waitForLossDelivery(ctx, recovering)
 	}
 	if err == nil {
-		err = t.commitState(func(next *snapshot) error { return t.queueChange(next, change) })
+		err = t.commitState(func(next *snapshot) error { return t.changes.queueChange(next, change) })
 	}
 	if len(change.DeclareLost) > 0 && (errors.Is(err, ErrInvalid) || errors.Is(err, identity.ErrRevoked)) {
 		t.cancel(errLossRefused)
@@ -104,16 +104,24 @@ func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResu
 	}
 	err = t.requireCondition(ctx, "the change is queued until enough nodes are up", func() bool {
 		result.Epoch = t.current.getEpoch()
-		return !t.current.Changes.IsDue && (!change.isEnrollment() && len(change.Revoke) == 0 || t.isEpochFinalLocked())
+		return !t.current.Changes.IsDue && (!change.isEnrollment() && len(change.Revoke) == 0 || t.replication.isEpochFinalLocked())
 	})
 	return result, err
 }
 
-func (t *term) queueChange(next *snapshot, change Change) error {
+// changeQueue validates an operator's changes, and adds them to the next epoch.
+type changeQueue struct {
+	*leaderState
+
+	planner *epochPlanner
+	guard   *changeGuard
+}
+
+func (q *changeQueue) queueChange(next *snapshot, change Change) error {
 	if !next.isRecovered {
 		return errNotLeader
 	}
-	if err := next.queueRevocations(change.Revoke, t.getWriterKeys(next), change.IsForced); err != nil {
+	if err := next.queueRevocations(change.Revoke, next.getWriterKeys(), change.IsForced); err != nil {
 		return err
 	}
 	change.Remove = slices.DeleteFunc(slices.Clone(change.Remove), func(node committee.NodeID) bool {
@@ -124,31 +132,31 @@ func (t *term) queueChange(next *snapshot, change Change) error {
 	if err := next.editMembers(change); err != nil {
 		return err
 	}
-	if err := next.editWriterKeys(t.getWriterKeys(next), change); err != nil {
+	if err := next.editWriterKeys(next.getWriterKeys(), change); err != nil {
 		return err
 	}
 	next.Changes.IsDue = true
-	plan, err := t.planEpoch(next, nil)
-	if err != nil && t.canApplyWithoutPlan(next, change) {
+	plan, err := q.planner.planEpoch(next, nil)
+	if err != nil && q.canApplyWithoutPlan(next, change) {
 		// The slots move in a later epoch, as pendingChanges.IsDeferred describes.
-		plan, err = t.planUnchangedEpoch(next), nil
+		plan, err = q.planner.planUnchangedEpoch(next), nil
 	}
 	if err == nil {
-		plan.Draft.WriterKeys = t.getWriterKeys(next)
+		plan.Draft.WriterKeys = next.getWriterKeys()
 		// Signing validates the draft. The cluster key must sign only one committee for an epoch.
 		_, err = committee.Sign(plan.Draft, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	}
 	if err != nil {
 		return newInvalidError("%v", err)
 	}
-	if err := t.guardChange(next, change, plan); err != nil {
+	if err := q.guard.guardChange(next, change, plan); err != nil {
 		return err
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	for _, node := range change.Activate {
-		delete(t.lostNodes, node)
-		for _, s := range t.sessions {
+		delete(q.lostNodes, node)
+		for _, s := range q.sessions {
 			delete(s.accusations, node)
 		}
 	}
@@ -156,10 +164,10 @@ func (t *term) queueChange(next *snapshot, change Change) error {
 }
 
 // canApplyWithoutPlan reports whether change may take effect in an epoch that moves no slot, if next has no plan.
-func (t *term) canApplyWithoutPlan(next *snapshot, change Change) bool {
+func (q *changeQueue) canApplyWithoutPlan(next *snapshot, change Change) bool {
 	if len(change.DeclareLost) > 0 {
 		// The commands that let a remaining node gain slots may need the recovery that only the declaration completes.
-		return change.namesUnlistedNode || slices.ContainsFunc(t.getMembers(next), func(member committee.Member) bool { return !member.Lost })
+		return change.namesUnlistedNode || slices.ContainsFunc(next.getMembers(), func(member committee.Member) bool { return !member.Lost })
 	}
 	if moving := change.getMovingNodes(); len(moving) > 0 {
 		// A revocation must not wait for a node that can gain the slots.
@@ -167,6 +175,23 @@ func (t *term) canApplyWithoutPlan(next *snapshot, change Change) bool {
 			return !slices.Contains(change.Revoke, identity.Peer{Role: identity.RoleNode, ID: string(node)})
 		})
 	}
-	_, previousError := t.planEpoch(t.getSnapshot(), nil)
+	_, previousError := q.planner.planEpoch(q.getSnapshot(), nil)
 	return previousError != nil
+}
+
+// validateChange returns the error with which the current state would refuse change.
+func (q *changeQueue) validateChange(change Change) error {
+	next := q.getSnapshot().clone()
+	if next.committee != nil {
+		next.isRecovered = true
+		return q.queueChange(next, change)
+	}
+	remaining := Genesis{Params: q.config.Genesis.Params, Members: slices.DeleteFunc(next.getMembers(), func(member committee.Member) bool {
+		return slices.Contains(change.DeclareLost, member.ID)
+	})}
+	if _, err := remaining.planFirstEpoch(1); err != nil {
+		return newInvalidError("%v; without a backup, only the members from 'gimbal init' can start anew: start one of them, "+
+			"run 'gimbal restore', or create another cluster with 'gimbal init'", err)
+	}
+	return nil
 }

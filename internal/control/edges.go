@@ -106,7 +106,7 @@ func (c *Controller) EnrollEdge(ctx context.Context, enrollment EdgeEnrollment) 
 		}
 		epoch = next.getEpoch()
 		policy.Edges[peer.ID] = membership.Edge{KeyHash: enrollment.KeyHash, EnrollmentEpoch: epoch}
-		t.replacePolicy(next, policy)
+		t.editor.replacePolicy(next, policy)
 		return nil
 	})
 	return epoch, err
@@ -129,10 +129,10 @@ func (c *Controller) serveEdgeReport(ctx context.Context, peer identity.Peer, re
 	t.mutex.Unlock()
 	var seenAdvice *membership.Advice
 	_, err = t.waitUntil(ctx, membership.PollDuration, func() bool {
-		if t.advice == seenAdvice {
+		if t.routing.advice == seenAdvice {
 			return false
 		}
-		seenAdvice, directory.GatewayAddresses = t.advice, t.advice.FillAddresses
+		seenAdvice, directory.GatewayAddresses = t.routing.advice, t.routing.advice.FillAddresses
 		return directory.GetHash() != report.DirectoryHash
 	})
 	if ctx.Err() != nil {
@@ -144,18 +144,18 @@ func (c *Controller) serveEdgeReport(ctx context.Context, peer identity.Peer, re
 }
 
 // addEdgeStatus lists the edges, and warns of those that do not serve. They have downTimeout to find a new leader.
-func (t *term) addEdgeStatus(status *Status) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (b *statusBuilder) addEdgeStatus(status *Status) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	status.Edges = []EdgeStatus{}
 	var downIDs, unreadyIDs []string
-	for _, id := range slices.Sorted(maps.Keys(t.current.getEdges())) {
-		edge, session := EdgeStatus{ID: id, IsDown: true}, t.edges[id]
+	for _, id := range slices.Sorted(maps.Keys(b.current.getEdges())) {
+		edge, session := EdgeStatus{ID: id, IsDown: true}, b.edges[id]
 		if session != nil {
 			edge.IsDown, edge.Version = time.Since(session.seenAt) > downTimeout, session.Version
 			edge.IsReady = session.IsReady && !edge.IsDown
 		}
-		if edge.IsDown && (session != nil || time.Since(t.startedAt) > downTimeout) {
+		if edge.IsDown && (session != nil || time.Since(b.startedAt) > downTimeout) {
 			downIDs = append(downIDs, id)
 		} else if !edge.IsDown && !edge.IsReady {
 			unreadyIDs = append(unreadyIDs, id)

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"fmt"
 	"reflect"
 	"slices"
 
@@ -33,7 +32,7 @@ func (c *Controller) checkEnrollment(ctx context.Context, change Change) (epoch 
 		return 0, nil
 	}
 	t, err := c.waitForTerm(ctx, true)
-	if err != nil || t.canStartEpoch() || !t.getSnapshot().isEnrolled(change) {
+	if err != nil || t.guard.canStartEpoch() || !t.getSnapshot().isEnrolled(change) {
 		return 0, err
 	}
 	err = t.commitState(func(next *snapshot) error {
@@ -47,13 +46,6 @@ func (c *Controller) checkEnrollment(ctx context.Context, change Change) (epoch 
 		return 0, err
 	}
 	return epoch, nil
-}
-
-func (t *term) canStartEpoch() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return !t.isStalledLocked() && t.countVotesLocked(t.witnesses, (*session).isUp).isQuorum() &&
-		t.canStoreReservationLocked((*session).isUp)
 }
 
 // approveReadOnly answers a change with IsReadOnly with the stored epoch, so that every later revocation voids the grant.
@@ -79,44 +71,6 @@ func (c *Controller) approveReadOnly(ctx context.Context, change Change) (Change
 		}
 	}
 	return ChangeResult{Epoch: current.getEpoch()}, nil
-}
-
-// checkWitnessMajority returns an error if too few witnesses or owners are up to start an epoch. An enrollment must not be queued
-// then: it would yield no grant, and its revocation would void those that the witnesses need to return.
-func (t *term) checkWitnessMajority(ctx context.Context, change Change) error {
-	// A silent node counts as up for downTimeout. The survey ends the polls, so a running node sends its next one at once.
-	requestedAt := t.startSurvey().requestedAt
-	var canStore bool
-	_, err := t.pollUntil(ctx, callTimeout, func() bool {
-		canStore = t.canStoreReservationLocked(func(s *session) bool { return s.isUp() && s.seenAt.After(requestedAt) })
-		return canStore || !t.canStoreReservationLocked((*session).isUp)
-	})
-	if err != nil || canStore {
-		return err
-	}
-	err = fmt.Errorf("%w: too few nodes are up to start the epoch of this enrollment", ErrUnavailable)
-	for _, peer := range change.Revoke {
-		if slices.Contains(t.getSnapshot().Changes.Revoke, peer) {
-			return fmt.Errorf("%w; the revocation of %s is already queued, so repeat the approval once they are", err, peer)
-		}
-	}
-	return err
-}
-
-// canStoreReservationLocked reports whether the nodes that satisfy isUp suffice for isReplicatedLocked in the next epoch's reservation.
-func (t *term) canStoreReservationLocked(isUp func(*session) bool) bool {
-	reserved := *t.current
-	if !reserved.hasReservation() {
-		reserved.reserveEpoch()
-	}
-	for partition := range reserved.getReservedPartitions().All() {
-		if !t.countVotesLocked(getOwnerVotes(reserved.committee, partition), isUp).exceedsOneThird() {
-			return false
-		}
-	}
-	canStoreCommittee := func(s *session) bool { return isUp(s) || s.epoch == reserved.getEpoch() }
-	return t.countVotesLocked(t.witnesses, isUp).isMajority() &&
-		(len(reserved.PreviousWitnesses) == 0 || t.countVotesLocked(reserved.PreviousWitnesses, canStoreCommittee).isMajority())
 }
 
 // isListedUnchanged reports whether the committee lists added with the same key and settings.
@@ -152,12 +106,4 @@ func (s *snapshot) isEnrolled(change Change) bool {
 		}
 	}
 	return true
-}
-
-// isEpochFinalLocked reports whether a leader that recovers from the witnesses would find the current committee, or
-// too few of them are up to store it. Until then, that leader would sign the committee's revocations again in a
-// later epoch, which voids a certificate that was issued in this one.
-func (t *term) isEpochFinalLocked() bool {
-	return t.witnessed != nil && t.witnessed.committee == t.current.committee ||
-		!t.countVotesLocked(t.witnesses, (*session).isUp).isQuorum()
 }

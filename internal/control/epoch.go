@@ -10,78 +10,80 @@ import (
 	"github.com/vanterra/gimbal/internal/control/rotation"
 )
 
+// epochStarter reserves and signs epochs. Only the term's goroutine uses it.
+type epochStarter struct {
+	*leaderState
+
+	planner   *epochPlanner
+	prober    *prober
+	scheduler *rotationScheduler
+}
+
 // advanceEpoch starts an epoch in two steps, with a quorum of witnesses between them: it
 // reserves the number, then plans and signs the committee.
-func (t *term) advanceEpoch() error {
-	t.mutex.Lock()
-	current, isReplicated := t.current, t.isReplicatedLocked()
-	isRotationDue, areNodesObserved := t.isRotationDueLocked(current), t.areNodesObservedLocked()
-	t.mutex.Unlock()
+func (e *epochStarter) advanceEpoch() error {
+	e.mutex.Lock()
+	current, isReplicated := e.current, e.replication.isReplicatedLocked()
+	isRotationDue, areNodesObserved := e.isRotationDueLocked(current), e.areNodesObservedLocked()
+	e.mutex.Unlock()
 	switch {
 	case !isReplicated || current.committee != nil && !areNodesObserved:
 		return nil
 	case current.hasReservation():
-		return t.startEpoch(current.reservedEpoch)
-	case current.committee == nil || current.Changes.IsDue || isRotationDue && t.areStandbyNodesProbed(current) ||
-		t.isRenewalDue(current):
-		return t.commitState(func(next *snapshot) error {
+		return e.startEpoch(current.reservedEpoch)
+	case current.committee == nil || current.Changes.IsDue || isRotationDue && e.prober.areStandbyNodesProbed(current) ||
+		e.isRenewalDue(current):
+		return e.commitState(func(next *snapshot) error {
 			if next.isRecovered && !next.hasReservation() {
 				next.reserveEpoch()
 			}
 			return nil
 		})
 	}
-	return t.advanceSchedule(current)
+	return e.scheduler.advanceSchedule(current)
 }
 
 // isRenewalDue reports whether the next epoch is due only to advance the start time of s's committee.
-func (t *term) isRenewalDue(s *snapshot) bool {
-	return (s.Schedule.IsPaused || t.config.EpochDuration == 0) && s.Rotation == nil && !s.Changes.IsDue &&
-		rotation.IsRenewalDue(s.committee, t.config.Now())
-}
-
-// areNodesObservedLocked reports whether the nodes have had the time to find this leader. Until one has, it is not
-// eligible, so a plan would drop the moves to it.
-func (t *term) areNodesObservedLocked() bool {
-	isAwaited := func(member committee.Member) bool { return t.getNodeSessionLocked(member.ID) == nil }
-	return time.Since(t.startedAt) > recoveryGracePeriod/2 || !slices.ContainsFunc(t.getMembers(t.current), isAwaited)
+func (e *epochStarter) isRenewalDue(s *snapshot) bool {
+	return (s.Schedule.IsPaused || e.config.EpochDuration == 0) && s.Rotation == nil && !s.Changes.IsDue &&
+		rotation.IsRenewalDue(s.committee, e.config.Now())
 }
 
 // startEpoch signs the committee of the witnessed reservation epoch. It signs inside a commit,
 // whose failure ends the term, and the next leader skips the number. So no number is signed twice.
-func (t *term) startEpoch(epoch uint64) error {
-	return t.commitState(func(next *snapshot) error {
+func (e *epochStarter) startEpoch(epoch uint64) error {
+	return e.commitState(func(next *snapshot) error {
 		if !next.isRecovered || next.reservedEpoch != epoch || !next.hasReservation() {
 			return nil
 		}
-		plan, err := t.prepareEpoch(next, t.config.Now())
+		plan, err := e.prepareEpoch(next, e.config.Now())
 		if err != nil {
 			return err
 		}
-		signed, err := t.signDraft(next, plan.Draft)
+		signed, err := e.editor.signDraft(next, plan.Draft)
 		if err != nil {
 			return fmt.Errorf("sign the committee of epoch %d: %w", epoch, err)
 		}
 		if next.committee != nil {
-			next.PreviousWitnesses = t.getWitnesses(next)
-			t.recordEpochStart(next, signed)
-			next.History.updateConfirmations(t.observeNodes(next))
+			next.PreviousWitnesses = next.getWitnesses()
+			e.recordEpochStart(next, signed)
+			next.History.updateConfirmations(e.observeNodes(next))
 		}
 		next.setCommittee(signed)
-		t.probeRound.requestedAt = time.Time{}
-		t.endSessions(next.Changes.Revoke)
+		e.prober.probeRound.requestedAt = time.Time{}
+		e.endSessions(next.Changes.Revoke)
 		next.Changes, next.Remainder, next.Vacancy = next.Changes.getDeferred(), getRemainder(plan), plan.Vacancy
 		next.forgetRemovedNodes()
-		t.config.Logger.Info("starting an epoch", "epoch", epoch, "mode", plan.Mode, "moved_slot_count", len(plan.Moves))
+		e.config.Logger.Info("starting an epoch", "epoch", epoch, "mode", plan.Mode, "moved_slot_count", len(plan.Moves))
 		return nil
 	})
 }
 
 // prepareEpoch plans the reserved epoch with its times, and records in next the rotation that it performs.
-func (t *term) prepareEpoch(next *snapshot, now time.Time) (*planner.PlanResult, error) {
-	interval := t.config.EpochDuration
+func (e *epochStarter) prepareEpoch(next *snapshot, now time.Time) (*planner.PlanResult, error) {
+	interval := e.config.EpochDuration
 	if next.committee == nil {
-		plan, err := t.config.Genesis.planFirstEpoch(next.reservedEpoch)
+		plan, err := e.config.Genesis.planFirstEpoch(next.reservedEpoch)
 		if err == nil {
 			next.Schedule = next.Schedule.Update(now, now, interval)
 			plan.Draft.StartTime, plan.Draft.Deadline = now, next.Schedule.GetDeadline(now, interval, rotation.Handover{})
@@ -89,12 +91,12 @@ func (t *term) prepareEpoch(next *snapshot, now time.Time) (*planner.PlanResult,
 		return plan, err
 	}
 	var due *pendingRotation
-	t.mutex.Lock()
-	if t.isRotationDueLocked(next) {
+	e.mutex.Lock()
+	if e.isRotationDueLocked(next) {
 		due = next.Rotation
 	}
-	t.mutex.Unlock()
-	plan := t.planReservedEpoch(next, due)
+	e.mutex.Unlock()
+	plan := e.planReservedEpoch(next, due)
 	_, unfinishedCount := plan.cluster.CountUnfinishedSlots()
 	handover := rotation.Handover{
 		PreviousDeadline: rotation.GetCorrectedDeadline(next.committee, now), IsUnfinished: unfinishedCount > 0,
@@ -116,49 +118,27 @@ func (t *term) prepareEpoch(next *snapshot, now time.Time) (*planner.PlanResult,
 }
 
 // planReservedEpoch cannot fail: the reservation blocks acceptances, so an epoch must start even if it moves nothing.
-func (t *term) planReservedEpoch(next *snapshot, due *pendingRotation) epochPlan {
-	if t.isRenewalDue(next) {
-		return t.planUnchangedEpoch(next)
+func (e *epochStarter) planReservedEpoch(next *snapshot, due *pendingRotation) epochPlan {
+	if e.isRenewalDue(next) {
+		return e.planner.planUnchangedEpoch(next)
 	}
-	plan, err := t.planEpoch(next, due)
+	plan, err := e.planner.planEpoch(next, due)
 	hasMemberEdits := next.Changes.IsDeferred || len(next.Changes.Members) > 0
 	next.Changes.IsDeferred = false
-	if t.recordPlan(plan, err); err == nil {
+	if e.planner.recordPlan(plan, err); err == nil {
 		return plan
 	}
 	// The pending changes must not fail with the rotation.
 	var fallback epochPlan
 	if due != nil {
-		fallback, err = t.planEpoch(next, nil)
-		t.recordPlan(fallback, err)
+		fallback, err = e.planner.planEpoch(next, nil)
+		e.planner.recordPlan(fallback, err)
 	}
 	if err != nil {
-		fallback, next.Changes.IsDeferred = t.planUnchangedEpoch(next), hasMemberEdits
+		fallback, next.Changes.IsDeferred = e.planner.planUnchangedEpoch(next), hasMemberEdits
 	}
 	plan.PlanResult, plan.cluster = fallback.PlanResult, fallback.cluster
 	return plan
-}
-
-// recordPlan keeps for the status what the latest plan could not do.
-func (t *term) recordPlan(plan epochPlan, err error) {
-	var kept []committee.NodeID
-	if err != nil {
-		t.config.Logger.Error("cannot plan the next epoch", "error", err)
-	} else {
-		kept = plan.KeptNodes
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.planError, t.keptNodes = err, kept
-}
-
-func (t *term) signDraft(s *snapshot, draft committee.Draft) (*committee.Committee, error) {
-	draft.Epoch, draft.WriterKeys = s.reservedEpoch, t.getWriterKeys(s)
-	draft.Revocations = s.getRevocations(draft)
-	nextFormats := t.getNextFormats(s)
-	draft.Format, draft.ConfirmedFormat = nextFormats.Active, nextFormats.Confirmed
-	draft.PolicyVersion = s.policy.Version
-	return committee.Sign(draft, t.config.ClusterKey)
 }
 
 // getRemainder returns the remainder of plan, or nil if waiting for releases cannot help it.

@@ -20,12 +20,12 @@ type epochStart struct {
 }
 
 // recordEpochStart observes the committee of s for the last time before next replaces it.
-func (t *term) recordEpochStart(s *snapshot, next *committee.Committee) {
-	observed, previous := t.observeNodes(s), s.getEpochStart()
+func (e *epochStarter) recordEpochStart(s *snapshot, next *committee.Committee) {
+	observed, previous := e.observeNodes(s), s.getEpochStart()
 	start := epochStart{
 		Epoch: next.Epoch, IntactSlots: health.SlotSet{}, Incarnations: map[committee.NodeID]uint64{}, MovedSlots: map[uint64]health.SlotSet{},
 	}
-	for index, partition := range health.Evaluate(t.buildHealthInput(observed)).Partitions {
+	for index, partition := range health.Evaluate(e.buildHealthInput(observed)).Partitions {
 		start.IntactSlots[index] = partition.Intact
 	}
 	for id, node := range observed.nodes {

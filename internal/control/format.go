@@ -23,49 +23,51 @@ func (f formats) merge(other formats) formats {
 	return formats{max(f.Active, other.Active), max(f.Confirmed, other.Confirmed)}
 }
 
-// upgrade is a leader's progress towards committee.LatestFormat.
-type upgrade struct {
+// getNextFormats returns the formats of the committee that follows that of s.
+func (s *snapshot) getNextFormats() formats {
+	if s.committee == nil {
+		return formats{s.genesis.Format, s.genesis.Format}
+	}
+	return s.Formats.merge(getFormats(s.committee))
+}
+
+// formatUpgrader advances the cluster to committee.LatestFormat. Only the term's goroutine uses it.
+type formatUpgrader struct {
+	*leaderState
+
 	checkedAt time.Time
 	// dueFormat is the Advice.DueFormat.
 	dueFormat int
 }
 
-// getNextFormats returns the formats of the committee that follows that of s.
-func (t *term) getNextFormats(s *snapshot) formats {
-	if s.committee == nil {
-		return formats{t.config.Genesis.Format, t.config.Genesis.Format}
-	}
-	return s.Formats.merge(getFormats(s.committee))
-}
-
 // advanceFormat upgrades the cluster in three steps. Once every process supports the latest format, the
 // advice tells the nodes to mark their stores. Once they have, an epoch activates the format. Once 2f + 1
 // shards of every partition have adopted that committee, another epoch confirms it.
-func (t *term) advanceFormat() error {
-	current := t.getSnapshot()
+func (u *formatUpgrader) advanceFormat() error {
+	current := u.getSnapshot()
 	if current.committee.GetConfirmedFormat() == committee.LatestFormat || current.committee == nil ||
-		current.Changes.IsDue || time.Since(t.upgrade.checkedAt) < formatCheckInterval {
+		current.Changes.IsDue || time.Since(u.checkedAt) < formatCheckInterval {
 		return nil
 	}
-	t.upgrade = upgrade{checkedAt: time.Now()}
-	target := t.getNextFormats(current)
+	u.checkedAt, u.dueFormat = time.Now(), 0
+	target := current.getNextFormats()
 	switch {
 	case current.committee.ConfirmedFormat < current.committee.Format:
-		if t.hasActivatedQuorums(current.committee) {
+		if u.hasActivatedQuorums(current.committee) {
 			target.Confirmed = current.committee.Format
 		}
-	case t.isLatestFormatSupported(current.committee):
-		t.upgrade.dueFormat = committee.LatestFormat
+	case u.isLatestFormatSupported(current.committee):
+		u.dueFormat = committee.LatestFormat
 		isMarked := func(s *session) bool { return s.report.StoreFormat >= committee.LatestFormat }
-		if t.areAllHolders(current.committee, isMarked) {
+		if u.areAllHolders(current.committee, isMarked) {
 			target.Active = committee.LatestFormat
 		}
 	}
 	if target == getFormats(current.committee) {
 		return nil
 	}
-	t.config.Logger.Info("advancing the format", "format", target.Active, "confirmed_format", target.Confirmed)
-	return t.commitState(func(next *snapshot) error {
+	u.config.Logger.Info("advancing the format", "format", target.Active, "confirmed_format", target.Confirmed)
+	return u.commitState(func(next *snapshot) error {
 		next.Formats, next.Changes.IsDue = next.Formats.merge(target), true
 		return nil
 	})
@@ -73,22 +75,22 @@ func (t *term) advanceFormat() error {
 
 // isLatestFormatSupported reports whether every running process, and every holder of a slot, has been upgraded.
 // A silent process counts as running for the eviction timeout.
-func (t *term) isLatestFormatSupported(current *committee.Committee) bool {
+func (u *formatUpgrader) isLatestFormatSupported(current *committee.Committee) bool {
 	isUpgraded := func(s *session) bool { return s.format >= committee.LatestFormat }
 	// A process gets downTimeout to find a new leader.
-	isSupported := time.Since(t.startedAt) > downTimeout && t.areAllHolders(current, isUpgraded)
-	t.mutex.Lock()
-	for _, s := range t.sessions {
-		isSupported = isSupported && (isUpgraded(s) || time.Since(s.seenAt) > max(t.config.EvictionTimeout, downTimeout))
+	isSupported := time.Since(u.startedAt) > downTimeout && u.areAllHolders(current, isUpgraded)
+	u.mutex.Lock()
+	for _, s := range u.sessions {
+		isSupported = isSupported && (isUpgraded(s) || time.Since(s.seenAt) > max(u.config.EvictionTimeout, downTimeout))
 	}
-	isSupported = isSupported && (time.Since(t.startedAt) > t.config.EvictionTimeout || !t.hasUnseenProcessLocked())
-	t.mutex.Unlock()
-	getControllerFormat := t.config.GetControllerFormat
-	return isSupported && (getControllerFormat == nil || getControllerFormat(t.ctx) >= committee.LatestFormat)
+	isSupported = isSupported && (time.Since(u.startedAt) > u.config.EvictionTimeout || !u.hasUnseenProcessLocked())
+	u.mutex.Unlock()
+	getControllerFormat := u.config.GetControllerFormat
+	return isSupported && (getControllerFormat == nil || getControllerFormat(u.ctx) >= committee.LatestFormat)
 }
 
 // areAllHolders reports whether every owner, voter and source that is not declared lost satisfies condition.
-func (t *term) areAllHolders(current *committee.Committee, condition func(*session) bool) bool {
+func (u *formatUpgrader) areAllHolders(current *committee.Committee, condition func(*session) bool) bool {
 	holders := map[committee.NodeID]bool{}
 	for partition := range current.Params.PartitionCount {
 		for shard := range current.Params.ShardCount {
@@ -97,10 +99,10 @@ func (t *term) areAllHolders(current *committee.Committee, condition func(*sessi
 			}
 		}
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
 	for node := range holders {
-		if s := t.getNodeSessionLocked(node); (s == nil || !condition(s)) && !t.isLostLocked(node) {
+		if s := u.getNodeSessionLocked(node); (s == nil || !condition(s)) && !u.isLostLocked(node) {
 			return false
 		}
 	}
@@ -108,13 +110,13 @@ func (t *term) areAllHolders(current *committee.Committee, condition func(*sessi
 }
 
 // hasActivatedQuorums reports whether the owners of 2f + 1 shards of every partition have persisted current.
-func (t *term) hasActivatedQuorums(current *committee.Committee) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (u *formatUpgrader) hasActivatedQuorums(current *committee.Committee) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
 	for partition := range current.Params.PartitionCount {
 		activatedCount := 0
 		for shard := range current.Params.ShardCount {
-			s := t.getNodeSessionLocked(current.GetSlot(partition, shard).Owner)
+			s := u.getNodeSessionLocked(current.GetSlot(partition, shard).Owner)
 			if s != nil && s.epoch == current.Epoch {
 				activatedCount++
 			}

@@ -83,7 +83,7 @@ func TestFormatIsConfirmedOnlyByAQuorumOfEveryPartition(t *testing.T) {
 		activating := leader.getSnapshot().committee
 		require.Equal(t, formats{3, 1}, getFormats(activating))
 		c.requireFormatsAfterAMinute(formats{3, 3})
-		require.False(t, leader.hasActivatedQuorums(activating), "reports count only for their own epoch")
+		require.False(t, leader.upgrader.hasActivatedQuorums(activating), "reports count only for their own epoch")
 	})
 }
 

@@ -31,7 +31,7 @@ func (c *Controller) CheckStop(ctx context.Context, nodes []committee.NodeID) (S
 			return StopVerdict{}, newInvalidError("node %q is not a member", node)
 		}
 	}
-	if err := t.surveyOwners(ctx); err != nil {
+	if err := t.prober.surveyOwners(ctx); err != nil {
 		return StopVerdict{}, err
 	}
 	if err := t.describeCluster(t.observeNodes(t.getSnapshot())).CheckStop(nodes); err != nil {
@@ -49,38 +49,46 @@ func (c *Controller) getObservedTerm(ctx context.Context) (*term, error) {
 	return t, err
 }
 
+// changeGuard refuses an operator's change that the running processes could not sustain.
+type changeGuard struct {
+	*leaderState
+
+	planner *epochPlanner
+	prober  *prober
+}
+
 // waitForGuardInput returns nil once the sessions show all that guardChange needs to judge change.
-func (t *term) waitForGuardInput(ctx context.Context, change Change) error {
+func (g *changeGuard) waitForGuardInput(ctx context.Context, change Change) error {
 	isRevoked := func(role identity.Role) bool {
 		return slices.ContainsFunc(change.Revoke, func(peer identity.Peer) bool { return peer.Role == role })
 	}
 	hasNewAddress := func(added committee.Member) bool {
-		known, isMember := t.getSnapshot().findMember(added.ID)
+		known, isMember := g.getSnapshot().findMember(added.ID)
 		return isMember && known.Address != added.Address
 	}
 	switch {
 	case change.IsForced:
 		return nil
 	case isRevoked(identity.RoleNode) || slices.ContainsFunc(change.AddNodes, hasNewAddress):
-		return t.surveyOwners(ctx)
+		return g.prober.surveyOwners(ctx)
 	case isRevoked(identity.RoleGateway) || len(change.RetireWriterKeys) > 0:
-		return t.waitForReconnection(ctx)
+		return g.prober.waitForReconnection(ctx)
 	}
 	return nil
 }
 
 // guardChange refuses a change that would stop reads or writes, or fill a disk, unless it is forced. next includes
 // change, and plan is its plan.
-func (t *term) guardChange(next *snapshot, change Change, plan epochPlan) error {
-	previous := t.getSnapshot()
+func (g *changeGuard) guardChange(next *snapshot, change Change, plan epochPlan) error {
+	previous := g.getSnapshot()
 	if err := checkActivations(previous, change, plan); err != nil && !change.IsForced {
 		return err
 	}
-	roomError := t.checkRoom(previous, change, plan)
+	roomError := g.checkRoom(previous, change, plan)
 	err := errors.Join(
 		roomError, checkStandbyRoom(change, plan), checkMaintenance(change, plan.cluster),
-		checkRevokedNodes(next, change, plan.cluster), t.checkGateways(previous, next, plan.cluster),
-		t.checkFaultLimits(previous, change, plan), plan.cluster.CheckInterruption(t.recordAddressChanges(previous, next, change)),
+		checkRevokedNodes(next, change, plan.cluster), g.checkGateways(previous, next, plan.cluster),
+		g.checkFaultLimits(previous, change, plan), plan.cluster.CheckInterruption(g.recordAddressChanges(previous, next, change)),
 	)
 	if err != nil && !change.IsForced {
 		return newInvalidError("%v; --force overrides this check", err)
@@ -137,7 +145,7 @@ func checkMaintenance(change Change, cluster rotation.Cluster) error {
 }
 
 // checkRoom refuses to take slots off nodes, or to change weights, beyond the room on the other disks.
-func (t *term) checkRoom(previous *snapshot, change Change, plan epochPlan) error {
+func (g *changeGuard) checkRoom(previous *snapshot, change Change, plan epochPlan) error {
 	moving := change.getMovingNodes()
 	kept := slices.DeleteFunc(slices.Clone(plan.KeptNodes), func(node committee.NodeID) bool {
 		return !slices.Contains(moving, node)
@@ -151,7 +159,7 @@ func (t *term) checkRoom(previous *snapshot, change Change, plan epochPlan) erro
 		return nil
 	}
 	full := slices.Clone(plan.FullNodes)
-	if unchanged, err := t.planEpoch(previous, nil); err == nil {
+	if unchanged, err := g.planner.planEpoch(previous, nil); err == nil {
 		full = slices.DeleteFunc(full, func(node committee.NodeID) bool {
 			member, _ := previous.findMember(node)
 			return slices.Contains(unchanged.FullNodes, node) && change.Weights[node] <= member.Weight
@@ -177,7 +185,7 @@ func checkStandbyRoom(change Change, plan epochPlan) error {
 }
 
 // checkFaultLimits refuses a drain, removal or weight that takes a failure domain beyond f shards, or further beyond.
-func (t *term) checkFaultLimits(previous *snapshot, change Change, plan epochPlan) error {
+func (g *changeGuard) checkFaultLimits(previous *snapshot, change Change, plan epochPlan) error {
 	hasNewShare := func(added committee.Member) bool {
 		known, isMember := previous.findMember(added.ID)
 		return isMember && (known.Weight != added.Weight || known.Zone != added.Zone || known.GetHost() != added.GetHost())
@@ -187,7 +195,7 @@ func (t *term) checkFaultLimits(previous *snapshot, change Change, plan epochPla
 		return nil
 	}
 	// The remainder of an earlier request may be the cause.
-	if unchanged, err := t.planEpoch(previous, nil); err == nil && !plan.Outcome.WorsensExcess(unchanged.Outcome) {
+	if unchanged, err := g.planner.planEpoch(previous, nil); err == nil && !plan.Outcome.WorsensExcess(unchanged.Outcome) {
 		return nil
 	}
 	return errors.New("a node, host or zone would hold more than f shards of a partition, because others are in maintenance, " +
@@ -213,15 +221,15 @@ func checkRevokedNodes(next *snapshot, change Change, cluster rotation.Cluster) 
 }
 
 // checkGateways refuses to revoke the last gateway that is up, or to retire the last writer key of those.
-func (t *term) checkGateways(previous, next *snapshot, cluster rotation.Cluster) error {
+func (g *changeGuard) checkGateways(previous, next *snapshot, cluster rotation.Cluster) error {
 	hasGateway := func(s *snapshot, mustWrite bool) bool {
 		return slices.ContainsFunc(cluster.Gateways, func(gateway health.Gateway) bool {
-			return !gateway.IsDown && (!mustWrite || !gateway.HasUnknownKey && hasActiveWriterKey(t.getWriterKeys(s), gateway.ID)) &&
+			return !gateway.IsDown && (!mustWrite || !gateway.HasUnknownKey && hasActiveWriterKey(s.getWriterKeys(), gateway.ID)) &&
 				!slices.Contains(s.Changes.Revoke, identity.Peer{Role: identity.RoleGateway, ID: gateway.ID})
 		})
 	}
 	hasWriterKey := func(s *snapshot) bool {
-		return slices.ContainsFunc(t.getWriterKeys(s), func(key committee.WriterKey) bool { return !key.Retired })
+		return slices.ContainsFunc(s.getWriterKeys(), func(key committee.WriterKey) bool { return !key.Retired })
 	}
 	switch {
 	case hasGateway(previous, false) && !hasGateway(next, false):
@@ -232,4 +240,33 @@ func (t *term) checkGateways(previous, next *snapshot, cluster rotation.Cluster)
 		return errors.New("no other gateway with an active writer key is up, so writes would stop")
 	}
 	return nil
+}
+
+func (g *changeGuard) canStartEpoch() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return !g.isStalledLocked() && g.countVotesLocked(g.witnesses, (*session).isUp).isQuorum() &&
+		g.replication.canStoreReservationLocked((*session).isUp)
+}
+
+// checkWitnessMajority returns an error if too few witnesses or owners are up to start an epoch. An enrollment must not be queued
+// then: it would yield no grant, and its revocation would void those that the witnesses need to return.
+func (g *changeGuard) checkWitnessMajority(ctx context.Context, change Change) error {
+	// A silent node counts as up for downTimeout. The survey ends the polls, so a running node sends its next one at once.
+	requestedAt := g.prober.startSurvey().requestedAt
+	var canStore bool
+	_, err := g.pollUntil(ctx, callTimeout, func() bool {
+		canStore = g.replication.canStoreReservationLocked(func(s *session) bool { return s.isUp() && s.seenAt.After(requestedAt) })
+		return canStore || !g.replication.canStoreReservationLocked((*session).isUp)
+	})
+	if err != nil || canStore {
+		return err
+	}
+	err = fmt.Errorf("%w: too few nodes are up to start the epoch of this enrollment", ErrUnavailable)
+	for _, peer := range change.Revoke {
+		if slices.Contains(g.getSnapshot().Changes.Revoke, peer) {
+			return fmt.Errorf("%w; the revocation of %s is already queued, so repeat the approval once they are", err, peer)
+		}
+	}
+	return err
 }

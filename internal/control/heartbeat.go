@@ -40,21 +40,21 @@ func (c *Controller) ServeHeartbeat(ctx context.Context, peer identity.Peer, hea
 			return reply, err
 		}
 	}
-	s, err := t.recordHeartbeat(peer, getCredential(ctx), heartbeat)
+	s, err := t.heartbeats.recordHeartbeat(peer, getCredential(ctx), heartbeat)
 	if err != nil {
 		return reply, err
 	}
 	if !heartbeat.IsPoll {
-		return membership.HeartbeatReply{Store: t.buildStoreReply(peer, s)}, nil
+		return membership.HeartbeatReply{Store: t.counters.buildStoreReply(peer, s)}, nil
 	}
 	var acceptance *membership.Acceptance
 	var revocationError error
-	pollDuration, isWatched := t.getPollDuration()
+	pollDuration, isWatched := t.heartbeats.getPollDuration()
 	_, err = t.waitUntil(ctx, pollDuration, func() bool {
 		if revocationError = t.current.checkCredential(getCredential(ctx)); revocationError != nil {
 			return true
 		}
-		reply, acceptance = t.buildReplyLocked(peer, s, heartbeat)
+		reply, acceptance = t.heartbeats.buildReplyLocked(peer, s, heartbeat)
 		documents := reply.Documents
 		return acceptance != nil || reply.Advice != nil || reply.Collect != nil ||
 			documents.Committee != nil || documents.Checkpoint != nil || documents.Policy != nil
@@ -67,7 +67,7 @@ func (c *Controller) ServeHeartbeat(ctx context.Context, peer identity.Peer, hea
 		s.isDisconnected = s.isDisconnected || s.pollSequence == heartbeat.Sequence
 		t.mutex.Unlock()
 	}
-	reply.IsWatched, reply.Store = isWatched, t.buildStoreReply(peer, s)
+	reply.IsWatched, reply.Store = isWatched, t.counters.buildStoreReply(peer, s)
 	if acceptance != nil {
 		reply.Documents.Acceptance = membership.SignDocument(c.config.ClusterKey, acceptance)
 	}
@@ -111,14 +111,24 @@ func validateHeartbeat(peer identity.Peer, heartbeat membership.Heartbeat) error
 	return nil
 }
 
-func (t *term) recordHeartbeat(peer identity.Peer, credential *identity.Credential, heartbeat membership.Heartbeat) (*session, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+// heartbeatHandler records heartbeats in sessions, and builds their replies. The mutex guards its fields.
+type heartbeatHandler struct {
+	*leaderState
+
+	routing         *routingPublisher
+	policyTransfers policyTransfers
+	// watchedAt is the time of the latest call to GetLiveStatus.
+	watchedAt time.Time
+}
+
+func (h *heartbeatHandler) recordHeartbeat(peer identity.Peer, credential *identity.Credential, heartbeat membership.Heartbeat) (*session, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	// A merge may have revealed the revocation since the call began.
-	if err := t.current.checkCredential(credential); err != nil {
+	if err := h.current.checkCredential(credential); err != nil {
 		return nil, err
 	}
-	s := t.sessions[peer]
+	s := h.sessions[peer]
 	if s == nil || s.incarnation != heartbeat.Incarnation {
 		replacement := &session{incarnation: heartbeat.Incarnation, createdAt: time.Now(), accusations: map[committee.NodeID]receivedAccusation{}}
 		if s != nil {
@@ -130,43 +140,43 @@ func (t *term) recordHeartbeat(peer identity.Peer, credential *identity.Credenti
 				replacement.alternationCount = s.alternationCount + 1
 			}
 		}
-		s, t.sessions[peer] = replacement, replacement
+		s, h.sessions[peer] = replacement, replacement
 	}
 	s.seenAt, s.credential, s.isAddressSilent = time.Now(), credential, heartbeat.IsAddressSilent
 	s.recordProbes(heartbeat)
 	if heartbeat.Report != nil && heartbeat.Sequence > s.reportSequence {
 		s.reportSequence = heartbeat.Sequence
 		s.recordReport(*heartbeat.Report)
-		t.recordDiskReportLocked(committee.NodeID(peer.ID), s)
-		if !getUnacceptedPartitions(t.current, committee.NodeID(peer.ID), s).IsEmpty() {
-			t.requestStep()
+		h.counters.recordDiskReportLocked(committee.NodeID(peer.ID), s)
+		if !getUnacceptedPartitions(h.current, committee.NodeID(peer.ID), s).IsEmpty() {
+			h.requestStep()
 		}
 	}
 	// A node's accusation has the weight of its shards, so like its report it is void in another epoch.
-	hasWeight := peer.Role == identity.RoleGateway || t.current.committee != nil && heartbeat.Report != nil && heartbeat.Report.Epoch == t.current.getEpoch()
+	hasWeight := peer.Role == identity.RoleGateway || h.current.committee != nil && heartbeat.Report != nil && heartbeat.Report.Epoch == h.current.getEpoch()
 	for _, accusation := range heartbeat.Accusations {
-		if _, isMember := t.current.findMember(accusation.Node); isMember && hasWeight {
-			s.accusations[accusation.Node] = receivedAccusation{accusation.Reason, time.Now(), t.current.committee}
+		if _, isMember := h.current.findMember(accusation.Node); isMember && hasWeight {
+			s.accusations[accusation.Node] = receivedAccusation{accusation.Reason, time.Now(), h.current.committee}
 		}
 	}
 	if heartbeat.IsPoll && heartbeat.Sequence > s.pollSequence {
-		t.finishPolicyTransferLocked(peer)
-		return s, t.recordPollLocked(s, heartbeat)
+		h.finishPolicyTransferLocked(peer)
+		return s, h.recordPollLocked(s, heartbeat)
 	}
 	return s, nil
 }
 
-func (t *term) recordPollLocked(s *session, poll membership.Heartbeat) error {
+func (h *heartbeatHandler) recordPollLocked(s *session, poll membership.Heartbeat) error {
 	// A witness's checkpoint is replaced only after the leader has seen it. Otherwise a second
 	// leader, with a store of its own, could have its reservation overwritten unnoticed.
 	isCheckpointKnown := poll.Collected != nil || s.isCollected && poll.CheckpointHash == s.checkpointHash ||
-		slices.Contains([]blob.Hash{{}, t.current.checkpointHash, s.sentCheckpointHash}, poll.CheckpointHash)
-	isAhead := poll.Epoch > t.current.getEpoch() || poll.PolicyVersion > t.current.policy.Version
+		slices.Contains([]blob.Hash{{}, h.current.checkpointHash, s.sentCheckpointHash}, poll.CheckpointHash)
+	isAhead := poll.Epoch > h.current.getEpoch() || poll.PolicyVersion > h.current.policy.Version
 	s.pollSequence, s.isDisconnected, s.isCollected = poll.Sequence, false, isCheckpointKnown && !isAhead
 	s.epoch, s.policyVersion, s.checkpointHash = poll.Epoch, poll.PolicyVersion, poll.CheckpointHash
 	switch s.acceptedPartitions = poll.AcceptedPartitions; poll.CheckpointHash {
-	case t.current.checkpointHash:
-		s.storedSequence = t.current.sequence
+	case h.current.checkpointHash:
+		s.storedSequence = h.current.sequence
 	case s.sentCheckpointHash:
 		s.storedSequence = s.sentSequence
 	default:
@@ -177,16 +187,16 @@ func (t *term) recordPollLocked(s *session, poll membership.Heartbeat) error {
 	if isAhead && poll.Collected != nil {
 		return newInvalidError("no document supports epoch %d and policy version %d", poll.Epoch, poll.PolicyVersion)
 	}
-	if t.witnessed != t.current || t.current.hasReservation() {
-		t.requestStep()
+	if h.replication.witnessed != h.current || h.current.hasReservation() {
+		h.requestStep()
 	}
 	return nil
 }
 
 // buildReplyLocked returns what the sender of poll lacks. The acceptance is not yet signed.
-func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.Heartbeat) (membership.HeartbeatReply, *membership.Acceptance) {
+func (h *heartbeatHandler) buildReplyLocked(peer identity.Peer, s *session, poll membership.Heartbeat) (membership.HeartbeatReply, *membership.Acceptance) {
 	var reply membership.HeartbeatReply
-	current, node := t.current, committee.NodeID(peer.ID)
+	current, node := h.current, committee.NodeID(peer.ID)
 	reply.IsRecovering = !current.isRecovered
 	if !s.isCollected {
 		reply.Collect = &membership.CollectRequest{Epoch: current.getEpoch(), PolicyVersion: current.policy.Version}
@@ -194,24 +204,24 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 	}
 	isGateway := peer.Role == identity.RoleGateway
 	if isGateway && reply.IsRecovering {
-		reply.ProvisionalAdvice = t.provisionalAdvice
+		reply.ProvisionalAdvice = h.routing.provisionalAdvice
 	}
 	var acceptance *membership.Acceptance
 	if !isGateway {
-		acceptance = t.getAcceptanceLocked(node, poll)
+		acceptance = h.replication.getAcceptanceLocked(node, poll)
 	}
 	// A gateway can use a stale committee to read from the minority of nodes that is up.
-	sendsState := current.isRecovered || isGateway && t.isStalledLocked() && !t.isCommitteeWithheldLocked()
-	sendsRestrictions := !isGateway && t.storesRestrictionsLocked(node, poll)
+	sendsState := current.isRecovered || isGateway && h.isStalledLocked() && !h.recovery.isCommitteeWithheldLocked()
+	sendsRestrictions := !isGateway && h.replication.storesRestrictionsLocked(node, poll)
 	if (sendsState || sendsRestrictions) && poll.PolicyVersion < current.policy.Version {
-		if t.startPolicyTransferLocked(peer, s) {
+		if h.startPolicyTransferLocked(peer, s) {
 			reply.Documents.Policy = current.documents.Policy
-		} else if isGateway || t.witnesses[node] > 0 {
+		} else if isGateway || h.witnesses[node] > 0 {
 			// Advice confirms a gateway's policy, and a checkpoint makes a witness count as intact.
 			return reply, acceptance
 		}
 	}
-	if !isGateway && t.needsCheckpointLocked(node, poll) {
+	if !isGateway && h.replication.needsCheckpointLocked(node, poll) {
 		reply.Documents.Checkpoint = current.documents.Checkpoint
 		s.sentCheckpointHash, s.sentSequence = current.checkpointHash, current.sequence
 	}
@@ -221,13 +231,23 @@ func (t *term) buildReplyLocked(peer identity.Peer, s *session, poll membership.
 	if poll.Epoch < current.getEpoch() {
 		reply.Documents.Committee = current.documents.Committee
 	}
-	if current.isRecovered && t.advice != nil && poll.AdviceVersion != t.advice.Version {
-		if reply.Advice = new(*t.advice); !isGateway {
-			reply.Advice.FillAddresses, reply.Advice.NextOwners = nil, t.announcedSlots[node]
+	if current.isRecovered && h.routing.advice != nil && poll.AdviceVersion != h.routing.advice.Version {
+		if reply.Advice = new(*h.routing.advice); !isGateway {
+			reply.Advice.FillAddresses, reply.Advice.NextOwners = nil, h.routing.announcedSlots[node]
 		}
 	}
 	if isGateway {
-		reply.LeaseKey = deriveLeaseKey(t.config.ClusterKey, current.committee)
+		reply.LeaseKey = deriveLeaseKey(h.config.ClusterKey, current.committee)
 	}
 	return reply, acceptance
+}
+
+// getPollDuration shortens polls while the status page is watched, as far as the cluster's size allows.
+func (h *heartbeatHandler) getPollDuration() (duration time.Duration, isWatched bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if time.Since(h.watchedAt) > watchDuration {
+		return membership.PollDuration, false
+	}
+	return min(membership.PollDuration, time.Second+time.Duration(len(h.sessions))*adviceIntervalPerNode), true
 }

@@ -89,31 +89,31 @@ func (h *history) recordGatewayEnrollment(current *committee.Committee, gateway 
 }
 
 // saveHistory commits what observed and the monitor add to the history.
-func (t *term) saveHistory(observed observation) error {
+func (r *memberReviewer) saveHistory(observed observation) error {
 	saved := observed.History
 	updated := history{
-		FailureDurations: t.getFailureDurations(observed), GatewayEnrollments: maps.Clone(saved.GatewayEnrollments),
+		FailureDurations: r.getFailureDurations(observed), GatewayEnrollments: maps.Clone(saved.GatewayEnrollments),
 		FinishedSlots: saved.FinishedSlots, ConfirmedSlots: saved.ConfirmedSlots, UnconfirmedSlots: saved.UnconfirmedSlots,
 	}
-	if finished, isHandoverOver := observed.getFinishedSlots(); isHandoverOver || time.Since(t.historySavedAt) > progressSaveInterval {
+	if finished, isHandoverOver := observed.getFinishedSlots(); isHandoverOver || time.Since(r.historySavedAt) > progressSaveInterval {
 		updated.FinishedSlots = finished
 		updated.updateConfirmations(observed)
 	}
-	t.mutex.Lock()
-	for peer := range t.sessions {
+	r.mutex.Lock()
+	for peer := range r.sessions {
 		// A revocation ends the session.
 		if peer.Role == identity.RoleGateway {
 			updated.recordGatewayEnrollment(observed.committee, peer.ID)
 		}
 	}
-	t.mutex.Unlock()
+	r.mutex.Unlock()
 	if maps.Equal(updated.FailureDurations, saved.FailureDurations) && maps.Equal(updated.FinishedSlots, saved.FinishedSlots) &&
 		maps.Equal(updated.GatewayEnrollments, saved.GatewayEnrollments) && maps.Equal(updated.ConfirmedSlots, saved.ConfirmedSlots) &&
 		maps.EqualFunc(updated.UnconfirmedSlots, saved.UnconfirmedSlots, maps.Equal) {
 		return nil
 	}
-	t.historySavedAt = time.Now()
-	return t.commitState(func(next *snapshot) error {
+	r.historySavedAt = time.Now()
+	return r.commitState(func(next *snapshot) error {
 		if next.isRecovered && next.committee == observed.committee {
 			next.History = updated
 		}
@@ -123,15 +123,15 @@ func (t *term) saveHistory(observed observation) error {
 
 // getFailureDurations returns the saved durations, without the nodes that have recovered, until one has grown by
 // failureSaveInterval. Silence is no evidence while this leader is isolated.
-func (t *term) getFailureDurations(observed observation) map[committee.NodeID]time.Duration {
-	saved, current := maps.Clone(observed.History.FailureDurations), t.monitor.GetFailureDurations()
+func (r *memberReviewer) getFailureDurations(observed observation) map[committee.NodeID]time.Duration {
+	saved, current := maps.Clone(observed.History.FailureDurations), r.monitor.GetFailureDurations()
 	maps.DeleteFunc(current, func(node committee.NodeID, _ time.Duration) bool { return observed.committee.GetSlotCount(node) == 0 })
 	maps.DeleteFunc(saved, func(node committee.NodeID, _ time.Duration) bool {
 		_, isFailed := current[node]
 		return !isFailed
 	})
 	for node, duration := range current {
-		if saved[node] < t.config.EvictionTimeout && duration-saved[node] > failureSaveInterval && time.Since(t.isolatedAt) > downTimeout {
+		if saved[node] < r.config.EvictionTimeout && duration-saved[node] > failureSaveInterval && time.Since(r.isolatedAt) > downTimeout {
 			return current
 		}
 	}
@@ -157,4 +157,33 @@ func (o observation) getFinishedSlots() (finished health.SlotSet, isHandoverOver
 		}
 	}
 	return finished, isHandoverOver
+}
+
+// saveStoreCounters commits the counters if one has advanced and counterSaveInterval has passed.
+func (r *memberReviewer) saveStoreCounters() error {
+	current := r.getSnapshot()
+	if current.committee == nil || current.hasReservation() || time.Since(r.countersSavedAt) < counterSaveInterval {
+		return nil
+	}
+	r.countersSavedAt = time.Now()
+	counters := map[committee.NodeID]committee.StoreCounter{}
+	r.mutex.Lock()
+	for _, member := range current.committee.Members {
+		if counter := r.counters.getStoreCounterLocked(member.ID); counter.Number > 0 {
+			counters[member.ID] = counter
+		}
+	}
+	maps.DeleteFunc(r.counters.storeCounters, func(node committee.NodeID, _ committee.StoreCounter) bool {
+		return counters[node].Number == 0
+	})
+	r.mutex.Unlock()
+	if maps.Equal(counters, current.StoreCounters) {
+		return nil
+	}
+	return r.commitState(func(next *snapshot) error {
+		if next.isRecovered {
+			next.StoreCounters = counters
+		}
+		return nil
+	})
 }

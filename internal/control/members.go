@@ -93,9 +93,9 @@ func (s *snapshot) findMember(node committee.NodeID) (committee.Member, bool) {
 }
 
 // getMembers returns a copy of the members with the pending changes applied.
-func (t *term) getMembers(s *snapshot) []committee.Member {
+func (s *snapshot) getMembers() []committee.Member {
 	if s.committee == nil {
-		return slices.Clone(t.config.Genesis.Members)
+		return slices.Clone(s.genesis.Members)
 	}
 	members := make([]committee.Member, 0, len(s.committee.Members))
 	for _, listed := range s.committee.Members {

@@ -102,13 +102,13 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	t.mutex.Lock()
-	isKnown := t.isStatusKnownLocked()
+	isKnown := t.status.isStatusKnownLocked()
 	t.mutex.Unlock()
 	if !isKnown {
 		return
 	}
-	status := t.buildStatus()
-	if t.isOutageUnconfirmed(status) {
+	status := t.status.buildStatus()
+	if t.status.isOutageUnconfirmed(status) {
 		return
 	}
 	for _, state := range health.States {

@@ -49,10 +49,10 @@ func TestChangeSurvivesARotationThatCannotBePlanned(t *testing.T) {
 		leader := c.controller.Load().term.Load()
 		next := leader.getSnapshot().clone()
 		require.NoError(t, next.editMembers(Change{Weights: map[committee.NodeID]int{"n0": 0}}))
-		plan := leader.planReservedEpoch(next, &pendingRotation{Mode: planner.ModeReplace, Fraction: -1})
+		plan := leader.epochs.planReservedEpoch(next, &pendingRotation{Mode: planner.ModeReplace, Fraction: -1})
 		require.Zero(t, plan.Draft.Members[0].Weight)
 		require.NotEmpty(t, plan.Moves)
-		require.Zero(t, leader.planUnchangedEpoch(next).Draft.Members[0].Weight)
+		require.Zero(t, leader.planner.planUnchangedEpoch(next).Draft.Members[0].Weight)
 	})
 }
 

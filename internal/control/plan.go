@@ -5,8 +5,10 @@ import (
 	"maps"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/health"
 	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/control/rotation"
 )
@@ -17,52 +19,40 @@ func (g Genesis) planFirstEpoch(epoch uint64) (*planner.PlanResult, error) {
 	})
 }
 
-// describeCluster returns observed as the input of package rotation.
-func (t *term) describeCluster(observed observation) rotation.Cluster {
-	cluster := rotation.Cluster{
-		Input:   t.buildHealthInput(observed),
-		Details: make(map[committee.NodeID]rotation.NodeDetails, len(observed.nodes)),
-	}
-	now, isNeeded := t.config.Now(), observed.findFormerHolders()
-	for id, node := range observed.nodes {
-		_, isDrained := observed.DrainedNodes[id]
-		cluster.Details[id] = rotation.NodeDetails{
-			Reachability:         observed.verdicts[id],
-			IsNeeded:             isNeeded[id],
-			IsDrained:            isDrained,
-			IsInMaintenance:      observed.isInMaintenance(id, now),
-			IsAddressUnconfirmed: observed.isAddressUnconfirmed(id, now),
-			StoredBytes:          node.report.StoredBytes,
-			LiveBytes:            node.report.LiveBytes,
-			FreeBytes:            node.report.FreeBytes,
-		}
-	}
-	return cluster
-}
-
 // epochPlan is a planned successor of a committee, with the observation that it rests on.
 type epochPlan struct {
 	rotation.Result
 	cluster rotation.Cluster
 }
 
+// epochPlanner plans successors of a committee from the current sessions. The mutex guards its fields.
+type epochPlanner struct {
+	*clusterView
+
+	// planError is why the latest plan failed, and keptNodes are those for whose slots it found no room.
+	planError error
+	keptNodes []committee.NodeID
+	// stuckNodes is the latest result of Monitor.GetStuckNodes. It is immutable.
+	stuckNodes map[committee.NodeID]bool
+}
+
 // planEpoch plans the successor of s's committee for the pending changes, and for request unless that is nil.
 // s must have a committee.
-func (t *term) planEpoch(s *snapshot, request *pendingRotation) (plan epochPlan, err error) {
+func (p *epochPlanner) planEpoch(s *snapshot, request *pendingRotation) (plan epochPlan, err error) {
 	// The request is stored, so a bug that it triggers in the planner would crash each leader in turn.
 	defer func() {
 		if cause := recover(); cause != nil {
-			t.config.Logger.Error("the planner panicked", "cause", cause, "stack", string(debug.Stack()))
+			p.config.Logger.Error("the planner panicked", "cause", cause, "stack", string(debug.Stack()))
 			err = fmt.Errorf("the planner panicked: %v", cause)
 		}
 	}()
-	observed := t.observeNodes(s)
+	observed := p.observeNodes(s)
 	blockedRemovals := observed.findBlockedRemovals()
 	input := planner.PlanInput{
 		Previous: s.committee, Epoch: max(s.reservedEpoch, s.getEpoch()+1), Vacancy: s.Vacancy,
 		IsAccepted: observed.isAccepted, IsReleased: observed.isReleased,
 		// The planner copies an omitted member from the previous committee, which would undo a pending edit.
-		Members: slices.DeleteFunc(t.getMembers(s), func(member committee.Member) bool {
+		Members: slices.DeleteFunc(s.getMembers(), func(member committee.Member) bool {
 			return s.isRemovalDue(member.ID, blockedRemovals)
 		}),
 	}
@@ -79,14 +69,14 @@ func (t *term) planEpoch(s *snapshot, request *pendingRotation) (plan epochPlan,
 		input.Announced = s.Rotation.Announced
 	}
 	input.Request = s.addNodeLists(input.Request)
-	t.mutex.Lock()
+	p.mutex.Lock()
 	options := rotation.Options{
 		IsScheduled: request.isScheduled(),
-		StuckNodes:  t.stuckNodes,
+		StuckNodes:  p.stuckNodes,
 		IgnoresRoom: s.Changes.IgnoresRoom,
 	}
-	t.mutex.Unlock()
-	plan.cluster = t.describeCluster(observed)
+	p.mutex.Unlock()
+	plan.cluster = p.describeCluster(observed)
 	if plan.Result, err = plan.cluster.Plan(input, options); err != nil {
 		return plan, err
 	}
@@ -128,8 +118,8 @@ func (s *snapshot) addNodeLists(request planner.Request) planner.Request {
 }
 
 // planUnchangedEpoch returns the committee of s with only the members, voters and sources brought up to date.
-func (t *term) planUnchangedEpoch(s *snapshot) epochPlan {
-	observed, draft := t.observeNodes(s), s.committee.GetDraft()
+func (p *epochPlanner) planUnchangedEpoch(s *snapshot) epochPlan {
+	observed, draft := p.observeNodes(s), s.committee.GetDraft()
 	isNamed, blockedRemovals := map[committee.NodeID]bool{}, observed.findBlockedRemovals()
 	for partition, slots := range draft.Slots {
 		for shard, slot := range slots {
@@ -144,9 +134,61 @@ func (t *term) planUnchangedEpoch(s *snapshot) epochPlan {
 			}
 		}
 	}
-	draft.Members = slices.DeleteFunc(t.getMembers(s), func(member committee.Member) bool {
+	draft.Members = slices.DeleteFunc(s.getMembers(), func(member committee.Member) bool {
 		return !isNamed[member.ID] && s.isRemovalDue(member.ID, blockedRemovals)
 	})
 	result := &planner.PlanResult{Draft: draft, Vacancy: s.Vacancy, Remainder: s.Remainder}
-	return epochPlan{Result: rotation.Result{PlanResult: result}, cluster: t.describeCluster(observed)}
+	return epochPlan{Result: rotation.Result{PlanResult: result}, cluster: p.describeCluster(observed)}
+}
+
+// planRequestedRotation lets requested take over the announcement of an equal rotation, whose copies it can use.
+func (p *epochPlanner) planRequestedRotation(s *snapshot, requested *pendingRotation) (epochPlan, error) {
+	if pending := s.Rotation; pending != nil && pending.Mode == requested.Mode &&
+		pending.Fraction == requested.Fraction {
+		requested.Announced = pending.Announced
+	}
+	plan, err := p.planEpoch(s, requested)
+	if err != nil {
+		return plan, newInvalidError("%v", err)
+	}
+	return plan, nil
+}
+
+// recordPlan keeps for the status what the latest plan could not do.
+func (p *epochPlanner) recordPlan(plan epochPlan, err error) {
+	var kept []committee.NodeID
+	if err != nil {
+		p.config.Logger.Error("cannot plan the next epoch", "error", err)
+	} else {
+		kept = plan.KeptNodes
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.planError, p.keptNodes = err, kept
+}
+
+func (p *epochPlanner) getPlanWarnings(status RotationStatus, observed observation) (warnings []string) {
+	if last := status.LastRotation; status.wasLastRotationLimited() {
+		warnings = append(warnings, fmt.Sprintf("the rotation of epoch %d moved %d slots instead of %d: %s",
+			last.Epoch, last.MovedSlotCount, last.RequestedSlotCount, strings.Join(last.Reasons, "; ")))
+	}
+	if observed.Vacancy.NodeCount > 0 && observed.Remainder == nil {
+		warnings = append(warnings, fmt.Sprintf(
+			"failed nodes without a replacement: %d; the next eligible standby nodes take over",
+			observed.Vacancy.NodeCount,
+		))
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	kept := slices.DeleteFunc(slices.Clone(p.keptNodes), func(node committee.NodeID) bool {
+		_, isDrained := observed.DrainedNodes[node]
+		return !isDrained && !p.stuckNodes[node]
+	})
+	if len(kept) > 0 {
+		warnings = append(warnings, health.FormatNames("node", kept)+": keeping slots for which no other disk has room")
+	}
+	if p.planError != nil {
+		warnings = append(warnings, "slots cannot move: "+p.planError.Error())
+	}
+	return warnings
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -84,12 +85,12 @@ type PolicyListing struct {
 // ChangePolicy stores change, waits briefly for the witnesses and gateways to confirm it, and
 // returns the resulting policy. An empty change only lists it.
 func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (PolicyListing, error) {
-	t, err := c.waitForUsableTerm(ctx, func(t *term) bool { return change.isRestriction() && t.allowsRestrictionsLocked() })
+	t, err := c.waitForUsableTerm(ctx, func(t *term) bool { return change.isRestriction() && t.recovery.allowsRestrictionsLocked() })
 	if err == nil {
 		err = t.getSnapshot().checkRevocableCaller(ctx, "block blobs and revoke tokens")
 	}
 	if err == nil {
-		err = t.commitState(func(next *snapshot) error { return t.editPolicy(next, change) })
+		err = t.commitState(func(next *snapshot) error { return t.policy.editPolicy(next, change) })
 	}
 	if err != nil {
 		return PolicyListing{}, err
@@ -107,15 +108,18 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 	}
 	slices.SortFunc(listing.Blocked, blob.CompareIDs)
 	slices.SortFunc(listing.Tokens, func(a, b membership.Token) int { return strings.Compare(a.Name, b.Name) })
-	if err := t.waitForDelivery(ctx, &listing); err != nil {
+	if err := t.policy.waitForDelivery(ctx, &listing); err != nil {
 		return listing, err
 	}
-	return listing, t.checkRestrictionStored(change, changed)
+	return listing, t.policy.checkRestrictionStored(change, changed)
 }
 
-func (t *term) editPolicy(next *snapshot, change PolicyChange) error {
+// policyWriter applies an operator's changes of the policy, and follows their delivery.
+type policyWriter struct{ *leaderState }
+
+func (w *policyWriter) editPolicy(next *snapshot, change PolicyChange) error {
 	if !next.isRecovered && change.isRestriction() {
-		return t.restrictPolicy(next, change)
+		return w.restrictPolicy(next, change)
 	}
 	if !next.isRecovered {
 		return errNotLeader
@@ -131,7 +135,7 @@ func (t *term) editPolicy(next *snapshot, change PolicyChange) error {
 			}
 		}
 		policy.Tokens[added.Hash] = membership.Token{
-			Name: added.Name, Owner: cmp.Or(added.Owner, added.Name), CreatedAt: t.config.Now(),
+			Name: added.Name, Owner: cmp.Or(added.Owner, added.Name), CreatedAt: w.config.Now(),
 			CanDelete: added.CanDelete || added.CanDeleteAll, CanDeleteAll: added.CanDeleteAll, IsS3Service: added.IsS3Service,
 		}
 	}
@@ -139,7 +143,7 @@ func (t *term) editPolicy(next *snapshot, change PolicyChange) error {
 		return err
 	}
 	if !areRulesEqual(policy, next.policy) {
-		t.replacePolicy(next, policy)
+		w.editor.replacePolicy(next, policy)
 	}
 	return nil
 }
@@ -168,37 +172,71 @@ func checkPolicySize(policy membership.Policy) error {
 	return nil
 }
 
-func (t *term) getUnixMilli() uint64 { return uint64(max(0, t.config.Now().UnixMilli())) }
-
-// replacePolicy signs policy with a new version.
-func (t *term) replacePolicy(next *snapshot, policy membership.Policy) {
-	// The clock keeps a rolled-back controller from reusing a version that only an absent gateway holds.
-	policy.Version = max(next.policy.Version+1, t.getUnixMilli(), next.Restrictions.UnixMilli)
-	next.setPolicy(policy, t.config.ClusterKey)
-}
-
 // waitForDelivery waits briefly until a quorum of witnesses and every gateway that is up have the version of
 // listing, and records there who lacks it.
-func (t *term) waitForDelivery(ctx context.Context, listing *PolicyListing) error {
+func (w *policyWriter) waitForDelivery(ctx context.Context, listing *PolicyListing) error {
 	hasVersion := func(s *session) bool { return s.policyVersion >= listing.Version }
-	_, err := t.pollUntil(ctx, confirmationTimeout, func() bool {
+	_, err := w.pollUntil(ctx, confirmationTimeout, func() bool {
 		listing.StaleGateways = []string{}
-		listing.LacksWitnesses = !t.countVotesLocked(t.witnesses, hasVersion).isQuorum()
+		listing.LacksWitnesses = !w.countVotesLocked(w.witnesses, hasVersion).isQuorum()
 		isAwaited := listing.LacksWitnesses
-		for peer, s := range t.sessions {
+		for peer, s := range w.sessions {
 			if peer.Role == identity.RoleGateway && !hasVersion(s) {
 				listing.StaleGateways, isAwaited = append(listing.StaleGateways, peer.ID), isAwaited || !s.isDown()
 			}
 		}
-		for _, gateway := range t.describeGatewaysLocked(t.current) {
-			if t.sessions[identity.Peer{Role: identity.RoleGateway, ID: gateway.ID}] == nil {
+		for _, gateway := range w.describeGatewaysLocked(w.current) {
+			if w.sessions[identity.Peer{Role: identity.RoleGateway, ID: gateway.ID}] == nil {
 				// A gateway gets downTimeout to find a new leader.
 				listing.StaleGateways = append(listing.StaleGateways, gateway.ID)
-				isAwaited = isAwaited || time.Since(t.startedAt) < downTimeout
+				isAwaited = isAwaited || time.Since(w.startedAt) < downTimeout
 			}
 		}
 		return !isAwaited
 	})
 	slices.Sort(listing.StaleGateways)
 	return err
+}
+
+// restrictPolicy is editPolicy before recovery, for a change that isRestriction.
+func (w *policyWriter) restrictPolicy(next *snapshot, change PolicyChange) error {
+	w.mutex.Lock()
+	// f + 1 shards intersect every quorum that has stored a policy or a revocation.
+	hasWitnesses := w.countVotesLocked(w.witnesses, (*session).isIntact).exceedsOneThird()
+	isStalled := w.isStalledLocked()
+	w.mutex.Unlock()
+	now := w.editor.getUnixMilli()
+	switch {
+	case !isStalled:
+		return fmt.Errorf("%w: it is still collecting the state from the nodes", ErrUnavailable)
+	case !hasWitnesses || next.documents.Policy == nil:
+		return fmt.Errorf("%w: it has not heard from a third of the nodes", ErrUnavailable)
+	case len(change.Block)+len(change.RevokeTokens) == 0:
+		return nil
+	case next.policy.Version >= now:
+		// The version of an unknown successor may then be an increment too.
+		return fmt.Errorf("%w: it has not heard from two thirds of the nodes, and its clock is behind the policy's", ErrUnavailable)
+	}
+	for _, id := range change.Block {
+		next.Restrictions.addBlock(id, now)
+	}
+	for _, name := range change.RevokeTokens {
+		next.Restrictions.addRevocation(name, now)
+	}
+	w.editor.applyRestrictions(next)
+	return checkPolicySize(next.policy)
+}
+
+// checkRestrictionStored returns an error if a leader has accepted change before its recovery, and no more than
+// f shards store changed, the snapshot that includes it. The quorum of a leader that has lost its disk could then miss it.
+func (w *policyWriter) checkRestrictionStored(change PolicyChange, changed *snapshot) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	hasChange := func(s *session) bool {
+		return s.policyVersion >= changed.policy.Version && s.storedSequence >= changed.sequence
+	}
+	if w.current.isRecovered || len(change.Block)+len(change.RevokeTokens) == 0 || w.countVotesLocked(w.witnesses, hasChange).exceedsOneThird() {
+		return nil
+	}
+	return fmt.Errorf("%w: it has accepted the change, but a third of the nodes must store it to outlast the controller's disk", ErrUnavailable)
 }

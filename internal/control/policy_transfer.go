@@ -25,15 +25,15 @@ type policyTransfers struct {
 }
 
 // startPolicyTransferLocked reports whether the reply to peer may carry the policy, and then counts the transfer.
-func (t *term) startPolicyTransferLocked(peer identity.Peer, s *session) bool {
-	transfers, limit := &t.policyTransfers, maxPolicyBytesInFlight
-	isRetry := peer.Role == identity.RoleNode && s.sentPolicyVersion == t.current.policy.Version
+func (h *heartbeatHandler) startPolicyTransferLocked(peer identity.Peer, s *session) bool {
+	transfers, limit := &h.policyTransfers, maxPolicyBytesInFlight
+	isRetry := peer.Role == identity.RoleNode && s.sentPolicyVersion == h.current.policy.Version
 	if peer.Role == identity.RoleGateway {
 		limit *= 4
-	} else if t.witnesses[committee.NodeID(peer.ID)] > 0 {
+	} else if h.witnesses[committee.NodeID(peer.ID)] > 0 {
 		limit *= 2
 	}
-	isFull := func() bool { return len(transfers.startTimes)*len(t.current.documents.Policy) >= limit }
+	isFull := func() bool { return len(transfers.startTimes)*len(h.current.documents.Policy) >= limit }
 	if isFull() {
 		maps.DeleteFunc(transfers.startTimes, func(_ identity.Peer, startTime time.Time) bool {
 			return time.Since(startTime) > policyTransferTimeout
@@ -47,15 +47,15 @@ func (t *term) startPolicyTransferLocked(peer identity.Peer, s *session) bool {
 		return false
 	}
 	allocateMap(&transfers.startTimes)
-	transfers.startTimes[peer], s.sentPolicyVersion = time.Now(), t.current.policy.Version
+	transfers.startTimes[peer], s.sentPolicyVersion = time.Now(), h.current.policy.Version
 	return true
 }
 
-func (t *term) finishPolicyTransferLocked(peer identity.Peer) {
-	if _, isStarted := t.policyTransfers.startTimes[peer]; isStarted && t.policyTransfers.hasDeferredProcess() {
-		t.notifyLocked()
+func (h *heartbeatHandler) finishPolicyTransferLocked(peer identity.Peer) {
+	if _, isStarted := h.policyTransfers.startTimes[peer]; isStarted && h.policyTransfers.hasDeferredProcess() {
+		h.notifyLocked()
 	}
-	delete(t.policyTransfers.startTimes, peer)
+	delete(h.policyTransfers.startTimes, peer)
 }
 
 func (p *policyTransfers) hasDeferredProcess() bool {

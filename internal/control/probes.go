@@ -1,6 +1,8 @@
 package control
 
 import (
+	"context"
+	"fmt"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +17,9 @@ import (
 // roundTimeout is how long a rotation waits for the probes of the standby nodes.
 const roundTimeout = reachability.ProbeTimeout + time.Second
 
+// firstProbeDuration is how long after a process's start its periodic probes, and those of it, may take to fail.
+const firstProbeDuration = 2 * roundTimeout
+
 // probeRound is a request for fresh probes.
 type probeRound struct {
 	id          uint64
@@ -28,33 +33,19 @@ func (s *session) recordProbes(heartbeat membership.Heartbeat) {
 	}
 }
 
-// getProbeReportsLocked returns the reports of the processes that are up, about the nodes that are up.
-func (t *term) getProbeReportsLocked(current *committee.Committee) reachability.Reports {
-	reports := reachability.Reports{
-		Gateways: map[string]reachability.Report{}, Nodes: map[committee.NodeID]reachability.Report{},
-	}
-	isDown := func(node committee.NodeID) bool {
-		s := t.getNodeSessionLocked(node)
-		return s == nil || s.isDown()
-	}
-	for peer, s := range t.sessions {
-		if s.probes == nil || peer.Role == identity.RoleNode && len(s.probes.Unreachable) == 0 || s.isDown() {
-			continue
-		}
-		report := *s.probes
-		report.Unreachable = slices.DeleteFunc(slices.Clone(report.Unreachable), isDown)
-		if peer.Role == identity.RoleGateway {
-			reports.Gateways[peer.ID] = report
-		} else if _, isMember := current.GetMember(committee.NodeID(peer.ID)); isMember {
-			reports.Nodes[committee.NodeID(peer.ID)] = report
-		}
-	}
-	return reports
+// prober asks nodes and gateways for fresh probes, and waits for their reports.
+type prober struct {
+	*leaderState
+
+	// probeRound is the latest request of areStandbyNodesProbed. Only the term's goroutine uses it.
+	probeRound probeRound
+	// survey is the latest request of surveyOwners. The mutex guards it.
+	survey probeRound
 }
 
 // addProbeAdvice tells the probers what to probe, and the sources which owners they must not yet release to.
-func (t *term) addProbeAdvice(advice *membership.Advice, observed observation) {
-	advice.Probes = reachability.Request{Suspects: map[committee.NodeID]bool{}, Round: t.probeRound.id, Survey: t.getSurveyID()}
+func (p *prober) addProbeAdvice(advice *membership.Advice, observed observation) {
+	advice.Probes = reachability.Request{Suspects: map[committee.NodeID]bool{}, Round: p.probeRound.id, Survey: p.getSurveyID()}
 	advice.UnreachableNodes = map[committee.NodeID]bool{}
 	// Rounding keeps the start of each gateway from changing the advice of all nodes.
 	advice.Probes.GatewayCount = 1 << bits.Len(uint(max(observed.gatewayCount, 1)-1))
@@ -68,23 +59,23 @@ func (t *term) addProbeAdvice(advice *membership.Advice, observed observation) {
 
 // areStandbyNodesProbed requests a round of probes unless one is recent, and reports whether that round has ended.
 // Periodic probes alone would let a rotation hand slots to a node that failed seconds ago.
-func (t *term) areStandbyNodesProbed(current *snapshot) bool {
-	age := time.Since(t.probeRound.requestedAt)
+func (p *prober) areStandbyNodesProbed(current *snapshot) bool {
+	age := time.Since(p.probeRound.requestedAt)
 	if age > 2*roundTimeout {
-		t.probeRound, t.advisedAt, age = probeRound{id: rand.Uint64() | 1, requestedAt: time.Now()}, time.Time{}, 0
+		p.probeRound, age = probeRound{id: rand.Uint64() | 1, requestedAt: time.Now()}, 0
 	}
 	if age > roundTimeout {
 		return true
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	isAwaited := func(s *session) bool {
-		return s != nil && s.isUp() && s.probes != nil && s.probes.Round != t.probeRound.id
+		return s != nil && s.isUp() && s.probes != nil && s.probes.Round != p.probeRound.id
 	}
-	isNodeAwaited := func(node committee.NodeID) bool { return isAwaited(t.getNodeSessionLocked(node)) }
+	isNodeAwaited := func(node committee.NodeID) bool { return isAwaited(p.getNodeSessionLocked(node)) }
 	hasStandby := false
 	for _, member := range current.committee.Members {
-		s := t.getNodeSessionLocked(member.ID)
+		s := p.getNodeSessionLocked(member.ID)
 		if current.committee.GetSlotCount(member.ID) > 0 || s == nil || s.isDown() {
 			continue
 		}
@@ -95,10 +86,74 @@ func (t *term) areStandbyNodesProbed(current *snapshot) bool {
 			return false
 		}
 	}
-	for peer, s := range t.sessions {
+	for peer, s := range p.sessions {
 		if hasStandby && peer.Role == identity.RoleGateway && isAwaited(s) {
 			return false
 		}
 	}
 	return true
+}
+
+// waitForReconnection returns nil once a process that counts as down is known to be down.
+func (p *prober) waitForReconnection(ctx context.Context) error {
+	isMet, err := p.pollUntil(ctx, reconnectDuration, func() bool {
+		return !p.isReconnectionAwaitedLocked(p.describeGatewaysLocked(p.current))
+	})
+	if err == nil && !isMet {
+		return errReconnecting
+	}
+	return err
+}
+
+// surveyOwners returns nil once the sessions show which owners run and who reaches them. It requests fresh probes,
+// since a process that has just started has neither probed nor been probed.
+func (p *prober) surveyOwners(ctx context.Context) error {
+	if err := p.waitForReconnection(ctx); err != nil {
+		return err
+	}
+	survey := p.startSurvey()
+	isAwaited := func(s *session) bool {
+		return s.probes == nil || s.probes.Survey < survey.id || s.probes.Survey > p.survey.id || s.createdAt.After(survey.requestedAt)
+	}
+	// For a process that does not answer the survey, its periodic probes must do.
+	isRecent := func(s *session) bool { return time.Since(s.createdAt) < firstProbeDuration }
+	isMet, err := p.pollUntil(ctx, callTimeout, func() bool {
+		return !p.hasServingSessionLocked(isAwaited) || time.Since(survey.requestedAt) > roundTimeout && !p.hasServingSessionLocked(isRecent)
+	})
+	if err == nil && !isMet {
+		return fmt.Errorf("%w: it is waiting for the probes of a node or gateway that has just connected", ErrUnavailable)
+	}
+	return err
+}
+
+// startSurvey makes the next advice request fresh probes.
+func (p *prober) startSurvey() probeRound {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// The IDs of one term are consecutive, so that a later survey also answers an earlier one.
+	if p.survey.id == 0 {
+		p.survey.id = rand.Uint64() >> 1
+	}
+	p.survey = probeRound{id: p.survey.id + 1, requestedAt: time.Now()}
+	return p.survey
+}
+
+// hasServingSessionLocked reports whether a gateway or an owner is up and satisfies condition.
+func (p *prober) hasServingSessionLocked(condition func(*session) bool) bool {
+	for peer, s := range p.sessions {
+		if s.isUp() && condition(s) && (peer.Role == identity.RoleGateway || p.current.committee.GetSlotCount(committee.NodeID(peer.ID)) > 0) {
+			return true
+		}
+	}
+	return false
+}
+
+// getSurveyID returns the survey that the advice requests, or 0.
+func (p *prober) getSurveyID() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if time.Since(p.survey.requestedAt) > callTimeout {
+		return 0
+	}
+	return p.survey.id
 }

@@ -23,12 +23,12 @@ type receivedAccusation struct {
 // findFaultyNodes returns, with a reason, the nodes that a trusted accuser names: a gateway,
 // or nodes that together owned more than f shards of a partition and so include an honest one.
 // It consumes those accusations.
-func (t *term) findFaultyNodes(current *snapshot) map[committee.NodeID]string {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (r *memberReviewer) findFaultyNodes(current *snapshot) map[committee.NodeID]string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	faultyNodes := map[committee.NodeID]string{}
 	accusingShards := map[committee.NodeID][]committee.ShardSet{}
-	for peer, s := range t.sessions {
+	for peer, s := range r.sessions {
 		accuser := committee.NodeID(peer.ID)
 		for node, accusation := range s.accusations {
 			if time.Since(accusation.receivedAt) > accusationLifetime {
@@ -53,7 +53,7 @@ func (t *term) findFaultyNodes(current *snapshot) map[committee.NodeID]string {
 		}
 	}
 	for node := range faultyNodes {
-		for _, s := range t.sessions {
+		for _, s := range r.sessions {
 			delete(s.accusations, node)
 		}
 		if _, isKnown := current.QuarantinedNodes[node]; isKnown {

@@ -1,173 +1,200 @@
 package control
 
 import (
-	"math/rand/v2"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/membership"
 )
 
 // recoveryGracePeriod is how long a new leader that has its quorum and finds a reserved epoch waits
 // for the other nodes. It exceeds an agent's time to fail over.
 const recoveryGracePeriod = 8 * time.Second
 
-// finishRecovery ends the collection of state from the nodes if it has heard enough of them.
-// Every leader collects, because it cannot tell whether its store was rolled back.
-func (t *term) finishRecovery() error {
-	if !t.hasCollectedEnough() {
-		return nil
-	}
-	return t.commitState(func(next *snapshot) error {
-		// A merge may have changed the witnesses since the check above.
-		if !t.hasCollectedEnough() {
-			return nil
-		}
-		// The new revision that this causes also fences the previous leader's next write.
-		next.isRecovered = true
-		if next.committee == nil {
-			next.GenesisID = rand.Uint64() | 1
-		}
-		if next.IsRestored || t.mayHaveLostEpochs() {
-			next.skipLostEpochs(t.config.Now().Unix())
-		}
-		next.IsRestored, next.IsCollected = false, false
-		if next.hasReservation() {
-			// The previous leader may have signed the reserved number.
-			next.reserveEpoch()
-		}
-		if next.documents.Policy == nil {
-			next.setPolicy(membership.Policy{Version: 1, Tokens: t.config.Genesis.Tokens, Edges: t.config.Genesis.Edges}, t.config.ClusterKey)
-		}
-		t.finishRestrictions(next)
-		t.recordControllerSet(next)
-		t.config.Logger.Info("recovered the state", "epoch", next.getEpoch(), "revision", next.revision)
-		return nil
-	})
+// recovery decides whether a new leader has collected enough of the nodes' state, and what it may do until then.
+// It does no I/O.
+type recovery struct {
+	*clusterView
+
+	// quorumCollectedAt is zero until the leader has heard a quorum of the current witnesses. The mutex guards it.
+	quorumCollectedAt time.Time
 }
 
 // hasCollectedEnough reports whether the leader has heard a quorum of intact witnesses, or every
 // member. No timeout lowers that: a leader cannot tell slow nodes from those with the newest state.
-func (t *term) hasCollectedEnough() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.checkGenesisLocked() != nil {
+func (r *recovery) hasCollectedEnough() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.checkGenesisLocked() != nil {
 		return false
 	}
-	if len(t.getUncollectedNodesLocked()) == 0 {
+	if len(r.getUncollectedNodesLocked()) == 0 {
 		return true
 	}
-	if t.needsEveryMemberLocked() || !t.countVotesLocked(t.witnesses, (*session).isIntact).isQuorum() {
-		t.quorumCollectedAt = time.Time{}
+	if r.needsEveryMemberLocked() || !r.countVotesLocked(r.witnesses, (*session).isIntact).isQuorum() {
+		r.quorumCollectedAt = time.Time{}
 		return false
 	}
-	if t.quorumCollectedAt.IsZero() {
-		t.quorumCollectedAt = time.Now()
+	if r.quorumCollectedAt.IsZero() {
+		r.quorumCollectedAt = time.Now()
 	}
 	// Any node may hold the committee of a reserved epoch. Finding it saves abandoning that epoch.
-	return !t.current.hasReservation() || time.Since(t.quorumCollectedAt) > recoveryGracePeriod
+	return !r.current.hasReservation() || time.Since(r.quorumCollectedAt) > recoveryGracePeriod
 }
 
 // getUncollectedNodesLocked returns the members that have not sent their state and are not declared lost.
-func (t *term) getUncollectedNodesLocked() (nodes []committee.NodeID) {
-	for _, member := range t.getMembers(t.current) {
-		if s := t.getNodeSessionLocked(member.ID); (s == nil || !s.isCollected) && !t.isLostLocked(member.ID) {
+func (r *recovery) getUncollectedNodesLocked() (nodes []committee.NodeID) {
+	for _, member := range r.current.getMembers() {
+		if s := r.getNodeSessionLocked(member.ID); (s == nil || !s.isCollected) && !r.isLostLocked(member.ID) {
 			nodes = append(nodes, member.ID)
 		}
 	}
 	return nodes
 }
 
-// mergeDocuments adds what documents hold and the current snapshot lacks. It never moves
-// anything backwards, so their age does not matter.
-func (t *term) mergeDocuments(documents membership.Documents) error {
-	other, checkpointEpoch, err := parseSnapshot(documents, t.publicKey)
-	if err != nil {
-		return newInvalidError("%v", err)
+// isCommitteeConfirmedLocked reports whether the intact witnesses intersect every majority, which suffices to start an epoch.
+func (r *recovery) isCommitteeConfirmedLocked() bool {
+	intact := r.countSessionVotesLocked(r.witnesses, (*session).isIntact)
+	return 2*intact.count >= intact.total
+}
+
+// needsEveryMemberLocked reports whether the committee is neither the leader's own nor confirmed. Its witnesses may
+// have been replaced long ago, so a quorum of lost ones does not complete the recovery.
+func (r *recovery) needsEveryMemberLocked() bool {
+	return (r.current.IsRestored || r.current.IsCollected) && !r.isCommitteeConfirmedLocked()
+}
+
+// mayPrecedeUnmountedStateLocked reports whether the real disks of nodes on empty directories may hold a later committee.
+func (r *recovery) mayPrecedeUnmountedStateLocked() bool {
+	switch current := r.current; {
+	case current.isRecovered:
+		return false
+	case current.committee == nil:
+		return true
+	case current.IsRestored:
+		return !r.isCommitteeConfirmedLocked() || !r.countVotesLocked(r.witnesses, (*session).isIntact).isQuorum()
 	}
-	return t.commitState(func(next *snapshot) error {
-		next.IsCollected = next.IsCollected || next.committee == nil && other.committee != nil
-		return t.mergeSnapshot(next, other, checkpointEpoch)
+	// The leader's own store may be outdated too.
+	isRecovering := func(s *session) bool { return s.report.Disk.IsRecovering() }
+	return !r.isCommitteeConfirmedLocked() && r.countVotesLocked(r.witnesses, isRecovering).exceedsOneThird()
+}
+
+// isCommitteeWithheldLocked reports whether gateways must not get the committee. They would forward it to nodes on
+// empty directories, whose real stores would then count as old.
+func (r *recovery) isCommitteeWithheldLocked() bool {
+	return r.mayPrecedeUnmountedStateLocked() && !r.countSessionVotesLocked(r.witnesses, (*session).isIntact).exceedsOneThird() &&
+		!r.hasReadablePartitionLocked()
+}
+
+// hasReadablePartitionLocked reports whether the owners of f + 1 shards of any partition use the committee on intact disks.
+func (r *recovery) hasReadablePartitionLocked() bool {
+	current := r.current.committee
+	if current == nil {
+		return false
+	}
+	usesCommittee := func(s *session) bool { return s.report.Epoch == current.Epoch && !s.report.Disk.IsRecovering() }
+	for partition := range current.Params.PartitionCount {
+		if r.countSessionVotesLocked(getOwnerVotes(current, partition), usesCommittee).exceedsOneThird() {
+			return true
+		}
+	}
+	return false
+}
+
+// checkGenesisLocked returns an error while nodes that have run before are on empty directories, and the committee is
+// unknown, only restored, or confirmed by too few. The next epoch would reuse epoch numbers, or outrank the committee
+// on disks that are merely unmounted, so it needs the operator's declaration.
+func (r *recovery) checkGenesisLocked() error {
+	current := r.current
+	if !r.mayPrecedeUnmountedStateLocked() {
+		return nil
+	}
+	var nodes []string
+	for _, node := range r.getUndeclaredEmptyNodesLocked() {
+		nodes = append(nodes, string(node))
+	}
+	switch {
+	case len(nodes) == 0:
+		return nil
+	case current.IsRestored:
+		return fmt.Errorf("%w: the restored state is not in use, because unmounted disks may hold a later one; mount them, or "+
+			"give up their data with 'gimbal nodes declare-lost %s'", ErrUnavailable, strings.Join(nodes, " "))
+	case current.committee != nil:
+		return fmt.Errorf("%w: the running processes have the state of epoch %d, but unmounted disks may hold a later one; mount them, "+
+			"or run 'gimbal restore' if a backup exists, and give up their data with 'gimbal nodes declare-lost %s'",
+			ErrUnavailable, current.getEpoch(), strings.Join(nodes, " "))
+	}
+	return fmt.Errorf("%w: the cluster has run before, but no running process has its state; mount the disks, or run "+
+		"'gimbal restore', or start anew with 'gimbal nodes declare-lost %s'", ErrUnavailable, strings.Join(nodes, " "))
+}
+
+// getUndeclaredEmptyNodesLocked returns the members and unlisted nodes with an empty or old store that are not declared lost.
+func (r *recovery) getUndeclaredEmptyNodesLocked() []committee.NodeID {
+	var nodes []committee.NodeID
+	for _, member := range r.current.getMembers() {
+		nodes = append(nodes, member.ID)
+	}
+	return slices.DeleteFunc(append(nodes, r.getUnlistedNodesLocked()...), func(node committee.NodeID) bool {
+		s := r.getNodeSessionLocked(node)
+		return s == nil || !s.report.Disk.IsRecovering() || s.loss != lossUndeclared || r.isLostLocked(node)
 	})
 }
 
-// mergeSnapshot merges other, whose checkpoint is of checkpointEpoch, into next.
-func (t *term) mergeSnapshot(next, other *snapshot, checkpointEpoch uint64) error {
-	if checkpointEpoch > max(other.getEpoch(), next.getEpoch()) {
-		return newInvalidError("the checkpoint of epoch %d lacks its committee", checkpointEpoch)
-	}
-	if other.getEpoch() > next.getEpoch() {
-		t.config.Logger.Warn("the stored state was behind", "stored_epoch", next.getEpoch(), "epoch", other.getEpoch())
-		// The epoch has applied the stored changes, unless a later leader reserved another or this one has queued more.
-		if !next.isRecovered && next.reservedEpoch <= other.getEpoch() {
-			next.Changes = next.Changes.getDeferred()
-			next.dropOutdatedRequests(next.reservedEpoch, other.committee)
+// mayHaveLostEpochs reports whether the disks that the operator has declared lost may have held the only later committee.
+func (r *recovery) mayHaveLostEpochs() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.current.committee != nil {
+		if r.isCommitteeConfirmedLocked() {
+			return false
 		}
-		next.isRecovered = false
-		next.PreviousWitnesses = nil
-		if next.reservedEpoch == other.getEpoch() {
-			next.PreviousWitnesses = t.getWitnesses(next)
-		} else {
-			next.GenesisID = other.GenesisID
+		for node := range r.witnesses {
+			if r.isLostLocked(node) {
+				return true
+			}
 		}
-		forgetRevokedCounters(next.StoreCounters, next.getEpoch(), other.committee)
-		next.setCommittee(other.committee)
 	}
-	if other.policy.Version > next.policy.Version {
-		next.policy, next.documents.Policy = other.policy, other.documents.Policy
+	for _, s := range r.sessions {
+		if s.loss != lossUndeclared {
+			return true
+		}
 	}
-	t.mergeRestrictions(next, other.Restrictions)
-	forgetRevokedCounters(other.StoreCounters, checkpointEpoch, next.committee)
-	next.mergeAdmins(other.Admins)
-	next.mergeCheckpoint(other, checkpointEpoch == next.getEpoch())
-	return nil
+	return false
 }
 
-// mergeCheckpoint takes the union of the acceptances and the highest reservation. During
-// recovery, the operator's pending requests come from the highest revision.
-func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
-	mergedFormats, admins := s.Formats.merge(other.Formats), s.Admins
-	if isSameEpoch {
-		for node, partitions := range other.Acceptances {
-			s.addAcceptance(node, partitions)
-		}
-	}
-	if other.revision > s.revision && !s.isRecovered {
-		own := s.state
-		s.state = other.state
-		s.Acceptances, s.Restrictions, s.IsRestored, s.IsCollected = own.Acceptances, own.Restrictions, own.IsRestored, own.IsCollected
-		if !isSameEpoch && other.reservedEpoch <= s.getEpoch() {
-			// Applying the changes of other again would undo later ones.
-			s.Changes = own.Changes
-			s.dropOutdatedRequests(other.reservedEpoch, s.committee)
-		}
-		if !isSameEpoch {
-			s.PreviousWitnesses, s.History.FinishedSlots = own.PreviousWitnesses, own.History.FinishedSlots
-			s.History.ConfirmedSlots, s.History.UnconfirmedSlots = own.History.ConfirmedSlots, own.History.UnconfirmedSlots
-			other.History.UnconfirmedSlots.visitSlots(s.History.UnconfirmedSlots.addSlot)
-		}
-	}
-	s.revision, s.Formats, s.Admins = max(s.revision, other.revision), mergedFormats, admins
-	isContested := other.reservedEpoch == s.reservedEpoch && s.hasReservation() && other.ReservationID != s.ReservationID
-	if other.reservedEpoch > s.reservedEpoch || isContested {
-		s.reservedEpoch = other.reservedEpoch
-		if s.isRecovered {
-			s.reserveEpoch()
-		}
-	}
+// mayLackLaterEpochsLocked reports whether recovery awaits disks that may hold later enrollments or revocations.
+func (r *recovery) mayLackLaterEpochsLocked() bool {
+	return r.checkGenesisLocked() != nil || r.needsEveryMemberLocked()
 }
 
-// dropOutdatedRequests removes the requests that epochs after reservedEpoch, that of s, may have completed or cancelled.
-// Intact witnesses hold a later state, which replaces s.
-func (s *state) dropOutdatedRequests(reservedEpoch uint64, latest *committee.Committee) {
-	if reservedEpoch >= latest.Epoch {
-		return
-	}
-	s.Rotation, s.Remainder = nil, nil
-	for node := range s.DrainedNodes {
-		// A removal becomes a drain, because its revocation cannot be undone and the name may have enrolled again.
-		if s.DrainedNodes[node] = false; latest.GetSlotCount(node) > 0 {
-			delete(s.DrainedNodes, node)
+// getAwaitedNodesLocked returns the nodes that would prevent recovery even if those in declared were lost.
+func (r *recovery) getAwaitedNodesLocked(declared []committee.NodeID) []committee.NodeID {
+	isDeclared := func(node committee.NodeID) bool { return slices.Contains(declared, node) }
+	votes := r.countVotesLocked(r.witnesses, (*session).isIntact)
+	for node, weight := range r.witnesses {
+		if s := r.getNodeSessionLocked(node); isDeclared(node) && !r.isLostLocked(node) && (s == nil || s.isDown() && !s.isIntact()) {
+			votes.count += weight
 		}
 	}
+	hasCommittee, isConfirmed := r.current.committee != nil, r.isCommitteeConfirmedLocked()
+	if r.current.isRecovered || hasCommittee && isConfirmed && votes.isQuorum() {
+		return nil
+	}
+	var awaited []committee.NodeID
+	if !votes.isQuorum() || r.needsEveryMemberLocked() {
+		awaited = r.getUncollectedNodesLocked()
+	}
+	if r.checkGenesisLocked() != nil || hasCommittee && !isConfirmed {
+		awaited = append(awaited, r.getUndeclaredEmptyNodesLocked()...)
+	}
+	slices.Sort(awaited)
+	return slices.DeleteFunc(slices.Compact(awaited), isDeclared)
+}
+
+// allowsRestrictionsLocked reports whether a call may proceed to restrictPolicy. A restriction signs no committee, so
+// beside f + 1 intact shards it need not wait for unmounted disks.
+func (r *recovery) allowsRestrictionsLocked() bool {
+	return r.checkGenesisLocked() == nil || r.countSessionVotesLocked(r.witnesses, (*session).isIntact).exceedsOneThird()
 }

@@ -1,11 +1,9 @@
 package control
 
 import (
-	"fmt"
 	"maps"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
@@ -50,92 +48,37 @@ func (r *restrictions) getChangeAfter(policyVersion uint64) (change PolicyChange
 
 func (c PolicyChange) isRestriction() bool { return len(c.Unblock) == 0 && c.AddToken == nil }
 
-// allowsRestrictionsLocked reports whether a call may proceed to restrictPolicy. A restriction signs no committee, so
-// beside f + 1 intact shards it need not wait for unmounted disks.
-func (t *term) allowsRestrictionsLocked() bool {
-	return t.checkGenesisLocked() == nil || t.countSessionVotesLocked(t.witnesses, (*session).isIntact).exceedsOneThird()
-}
-
-// restrictPolicy is editPolicy before recovery, for a change that isRestriction.
-func (t *term) restrictPolicy(next *snapshot, change PolicyChange) error {
-	t.mutex.Lock()
-	// f + 1 shards intersect every quorum that has stored a policy or a revocation.
-	hasWitnesses := t.countVotesLocked(t.witnesses, (*session).isIntact).exceedsOneThird()
-	isStalled := t.isStalledLocked()
-	t.mutex.Unlock()
-	now := t.getUnixMilli()
-	switch {
-	case !isStalled:
-		return fmt.Errorf("%w: it is still collecting the state from the nodes", ErrUnavailable)
-	case !hasWitnesses || next.documents.Policy == nil:
-		return fmt.Errorf("%w: it has not heard from a third of the nodes", ErrUnavailable)
-	case len(change.Block)+len(change.RevokeTokens) == 0:
-		return nil
-	case next.policy.Version >= now:
-		// The version of an unknown successor may then be an increment too.
-		return fmt.Errorf("%w: it has not heard from two thirds of the nodes, and its clock is behind the policy's", ErrUnavailable)
-	}
-	for _, id := range change.Block {
-		next.Restrictions.addBlock(id, now)
-	}
-	for _, name := range change.RevokeTokens {
-		next.Restrictions.addRevocation(name, now)
-	}
-	t.applyRestrictions(next)
-	return checkPolicySize(next.policy)
-}
-
-// checkRestrictionStored returns an error if a leader has accepted change before its recovery, and no more than
-// f shards store changed, the snapshot that includes it. The quorum of a leader that has lost its disk could then miss it.
-func (t *term) checkRestrictionStored(change PolicyChange, changed *snapshot) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	hasChange := func(s *session) bool {
-		return s.policyVersion >= changed.policy.Version && s.storedSequence >= changed.sequence
-	}
-	if t.current.isRecovered || len(change.Block)+len(change.RevokeTokens) == 0 || t.countVotesLocked(t.witnesses, hasChange).exceedsOneThird() {
-		return nil
-	}
-	return fmt.Errorf("%w: it has accepted the change, but a third of the nodes must store it to outlast the controller's disk", ErrUnavailable)
-}
-
 // mergeRestrictions adds other to next.Restrictions, and applies the result.
-func (t *term) mergeRestrictions(next *snapshot, other restrictions) {
+func (e *stateEditor) mergeRestrictions(next *snapshot, other restrictions) {
 	for id, unixMilli := range other.BlockedIDs {
 		next.Restrictions.addBlock(id, unixMilli)
 	}
 	for name, unixMilli := range other.RevokedTokens {
 		next.Restrictions.addRevocation(name, unixMilli)
 	}
-	if t.applyRestrictions(next); next.isRecovered {
-		t.finishRestrictions(next)
+	if e.applyRestrictions(next); next.isRecovered {
+		e.finishRestrictions(next)
 	}
 }
 
 // applyRestrictions adds to the policy those of next.Restrictions that it precedes.
-func (t *term) applyRestrictions(next *snapshot) {
+func (e *stateEditor) applyRestrictions(next *snapshot) {
 	if next.documents.Policy == nil || next.policy.Version >= next.Restrictions.UnixMilli {
 		return
 	}
 	policy := copyWithEdits(next.policy, next.Restrictions.getChangeAfter(next.policy.Version))
 	if !areRulesEqual(policy, next.policy) {
 		policy.Version++
-		next.setPolicy(policy, t.config.ClusterKey)
+		next.setPolicy(policy, e.config.ClusterKey)
 	}
 }
 
 // finishRestrictions gives the restricted policy of a leader that has recovered an ordinary version.
-func (t *term) finishRestrictions(next *snapshot) {
+func (e *stateEditor) finishRestrictions(next *snapshot) {
 	if next.policy.Version < next.Restrictions.UnixMilli {
-		t.replacePolicy(next, next.policy)
+		e.replacePolicy(next, next.policy)
 	}
 	next.Restrictions = restrictions{}
-}
-
-// storesRestrictionsLocked reports whether node gets the policy and the checkpoint of a leader that has not recovered.
-// A node that lacks either gets neither, since it could then confirm an outdated one.
-func (t *term) storesRestrictionsLocked(node committee.NodeID, poll membership.Heartbeat) bool {
-	return t.current.Restrictions.UnixMilli != 0 && t.witnesses[node] > 0 && poll.CheckpointHash != blob.Hash{} && poll.PolicyVersion > 0
 }
 
 func areRulesEqual(a, b membership.Policy) bool {

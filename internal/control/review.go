@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/rotation"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
@@ -15,38 +16,50 @@ const (
 	replanInterval = 5 * time.Second
 )
 
+// memberReviewer acts on what the members report, and saves what a successor could not observe again. Only the term's
+// goroutine uses it.
+type memberReviewer struct {
+	*leaderState
+
+	planner                                                  *epochPlanner
+	monitor                                                  *rotation.Monitor
+	reviewedAt, replannedAt, countersSavedAt, historySavedAt time.Time
+	// isolatedAt is the latest time at which most witnesses were down, or the leader was stalled.
+	isolatedAt time.Time
+}
+
 // reviewMembers makes the decisions that no operator asks for: quarantine, repair, and the
 // early epoch that continues a split request or completes a removal.
-func (t *term) reviewMembers() error {
-	current := t.getSnapshot()
+func (r *memberReviewer) reviewMembers() error {
+	current := r.getSnapshot()
 	if current.committee == nil || current.Changes.IsDue || current.hasReservation() ||
-		time.Since(t.reviewedAt) < reviewInterval {
+		time.Since(r.reviewedAt) < reviewInterval {
 		return nil
 	}
-	if t.reviewedAt.IsZero() {
-		t.monitor.RestoreFailures(current.History.FailureDurations, time.Now())
+	if r.reviewedAt.IsZero() {
+		r.monitor.RestoreFailures(current.History.FailureDurations, time.Now())
 	}
-	t.reviewedAt = time.Now()
-	t.pruneSessions()
-	observed := t.observeNodes(current)
-	faultyNodes := t.findFaultyNodes(current)
-	evicted, isRepairDue := t.planRepair(observed)
-	isEpochDue := isRepairDue || observed.isFollowUpDue() || t.canPlanDeferredChanges(current)
-	if err := t.saveHistory(observed); err != nil || len(faultyNodes) == 0 && !isEpochDue {
+	r.reviewedAt = time.Now()
+	r.pruneSessions()
+	observed := r.observeNodes(current)
+	faultyNodes := r.findFaultyNodes(current)
+	evicted, isRepairDue := r.planRepair(observed)
+	isEpochDue := isRepairDue || observed.isFollowUpDue() || r.canPlanDeferredChanges(current)
+	if err := r.saveHistory(observed); err != nil || len(faultyNodes) == 0 && !isEpochDue {
 		return err
 	}
-	return t.commitState(func(next *snapshot) error {
+	return r.commitState(func(next *snapshot) error {
 		if next.committee != current.committee {
 			return nil
 		}
 		for _, node := range slices.Sorted(maps.Keys(faultyNodes)) {
-			t.config.Logger.Warn("quarantining a node", "node", node, "reason", faultyNodes[node])
-			next.quarantineNode(node, quarantine{Reason: faultyNodes[node], StartTime: t.config.Now()})
+			r.config.Logger.Warn("quarantining a node", "node", node, "reason", faultyNodes[node])
+			next.quarantineNode(node, quarantine{Reason: faultyNodes[node], StartTime: r.config.Now()})
 		}
 		for _, node := range evicted {
-			t.config.Logger.Warn("evicting a node", "node", node)
+			r.config.Logger.Warn("evicting a node", "node", node)
 		}
-		t.monitor.RecordEvictions(evicted)
+		r.monitor.RecordEvictions(evicted)
 		next.Changes.Evict = append(next.Changes.Evict, evicted...)
 		next.Changes.IsDue = next.Changes.IsDue || isEpochDue
 		return nil
@@ -54,50 +67,50 @@ func (t *term) reviewMembers() error {
 }
 
 // canPlanDeferredChanges reports whether current has deferred changes for which an epoch can now be planned.
-func (t *term) canPlanDeferredChanges(current *snapshot) bool {
-	if !current.Changes.IsDeferred || time.Since(t.replannedAt) < replanInterval {
+func (r *memberReviewer) canPlanDeferredChanges(current *snapshot) bool {
+	if !current.Changes.IsDeferred || time.Since(r.replannedAt) < replanInterval {
 		return false
 	}
-	t.replannedAt = time.Now()
-	_, err := t.planEpoch(current, nil)
+	r.replannedAt = time.Now()
+	_, err := r.planner.planEpoch(current, nil)
 	return err == nil
 }
 
 // pruneSessions forgets processes that are neither members nor recently seen, unless their data awaits an import.
-func (t *term) pruneSessions() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	forgottenNodes := t.getForgottenNodesLocked()
-	maps.DeleteFunc(t.sessions, func(peer identity.Peer, s *session) bool {
-		_, isMember := t.current.findMember(committee.NodeID(peer.ID))
+func (r *memberReviewer) pruneSessions() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	forgottenNodes := r.getForgottenNodesLocked()
+	maps.DeleteFunc(r.sessions, func(peer identity.Peer, s *session) bool {
+		_, isMember := r.current.findMember(committee.NodeID(peer.ID))
 		isKept := isMember || slices.Contains(forgottenNodes, committee.NodeID(peer.ID))
-		return (!isKept || peer.Role != identity.RoleNode) && time.Since(s.seenAt) > t.config.EvictionTimeout
+		return (!isKept || peer.Role != identity.RoleNode) && time.Since(s.seenAt) > r.config.EvictionTimeout
 	})
 }
 
 // planRepair reports whether an early epoch would evict nodes, undo moves or fill a vacancy, and returns the nodes
 // to evict.
-func (t *term) planRepair(observed observation) (evicted []committee.NodeID, isDue bool) {
-	cluster := t.describeCluster(observed)
-	t.monitor.Observe(cluster, time.Now())
-	t.mutex.Lock()
-	t.stuckNodes = t.monitor.GetStuckNodes()
-	if !t.countVotesLocked(t.witnesses, (*session).isUp).isMajority() {
-		t.isolatedAt = time.Now()
+func (r *memberReviewer) planRepair(observed observation) (evicted []committee.NodeID, isDue bool) {
+	cluster := r.describeCluster(observed)
+	r.monitor.Observe(cluster, time.Now())
+	r.mutex.Lock()
+	r.planner.stuckNodes = r.monitor.GetStuckNodes()
+	if !r.countVotesLocked(r.witnesses, (*session).isUp).isMajority() {
+		r.isolatedAt = time.Now()
 	}
-	t.mutex.Unlock()
+	r.mutex.Unlock()
 	// Silence proves nothing if it was the controller that was cut off, or has just begun to lead.
-	if time.Since(t.isolatedAt) < downTimeout {
+	if time.Since(r.isolatedAt) < downTimeout {
 		return nil, false
 	}
-	evicted, isProposed := t.monitor.ProposeRepair(cluster, observed.Vacancy.NodeCount)
+	evicted, isProposed := r.monitor.ProposeRepair(cluster, observed.Vacancy.NodeCount)
 	if !isProposed {
 		return nil, false
 	}
 	trial := observed.clone()
 	trial.Changes.Evict = evicted
-	plan, err := t.planEpoch(trial, nil)
-	if t.recordPlan(plan, err); err != nil || len(plan.Moves) == 0 {
+	plan, err := r.planner.planEpoch(trial, nil)
+	if r.planner.recordPlan(plan, err); err != nil || len(plan.Moves) == 0 {
 		return nil, false
 	}
 	return slices.DeleteFunc(evicted, func(node committee.NodeID) bool { return slices.Contains(plan.KeptNodes, node) }), true

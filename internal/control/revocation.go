@@ -88,31 +88,3 @@ func (s *snapshot) getRevocations(draft committee.Draft) []committee.Revocation 
 	}
 	return s.committee.GetNextRevocations(draft, names)
 }
-
-// endSessions calls endSessionLocked for each of revoked.
-func (t *term) endSessions(revoked []identity.Peer) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, peer := range revoked {
-		t.endSessionLocked(peer)
-	}
-}
-
-// endRevokedSessionsLocked ends the sessions that began before this leader knew of their revocation.
-func (t *term) endRevokedSessionsLocked() {
-	for peer, s := range t.sessions {
-		if t.current.checkCredential(s.credential) != nil {
-			t.endSessionLocked(peer)
-		}
-	}
-}
-
-// endSessionLocked makes a revoked node count as down at once and as no witness of a recovery, and removes a revoked
-// gateway from the status.
-func (t *term) endSessionLocked(peer identity.Peer) {
-	if s := t.sessions[peer]; s != nil && peer.Role == identity.RoleNode {
-		s.isDisconnected, s.isCollected = true, false
-	} else {
-		delete(t.sessions, peer)
-	}
-}

@@ -59,7 +59,7 @@ func (c *Controller) PreviewRotation(ctx context.Context, request RotateRequest)
 	if err != nil {
 		return rotation.Preview{}, err
 	}
-	plan, err := t.planRequestedRotation(t.getSnapshot(), requested)
+	plan, err := t.planner.planRequestedRotation(t.getSnapshot(), requested)
 	if err != nil {
 		return rotation.Preview{}, err
 	}
@@ -82,24 +82,11 @@ func (c *Controller) admitRotation(ctx context.Context, request RotateRequest) (
 	return t, requested, err
 }
 
-// planRequestedRotation lets requested take over the announcement of an equal rotation, whose copies it can use.
-func (t *term) planRequestedRotation(s *snapshot, requested *pendingRotation) (epochPlan, error) {
-	if pending := s.Rotation; pending != nil && pending.Mode == requested.Mode &&
-		pending.Fraction == requested.Fraction {
-		requested.Announced = pending.Announced
-	}
-	plan, err := t.planEpoch(s, requested)
-	if err != nil {
-		return plan, newInvalidError("%v", err)
-	}
-	return plan, nil
-}
-
 // submitRotation queues the rotation unless it is known, and waits for it for a bounded time.
 func (c *Controller) submitRotation(ctx context.Context, request RotateRequest) (RotateResult, error) {
 	t, requested, err := c.admitRotation(ctx, request)
 	if err == nil {
-		err = t.commitState(func(next *snapshot) error { return t.queueRotation(next, requested) })
+		err = t.commitState(func(next *snapshot) error { return t.scheduler.queueRotation(next, requested) })
 	}
 	if err != nil {
 		return RotateResult{}, err
@@ -113,7 +100,7 @@ func (c *Controller) submitRotation(ctx context.Context, request RotateRequest) 
 		return isAnswered
 	})
 	t.mutex.Lock()
-	isStalled = t.isRotationDueLocked(t.current) && !t.isReplicatedLocked()
+	isStalled = t.isRotationDueLocked(t.current) && !t.replication.isReplicatedLocked()
 	t.mutex.Unlock()
 	switch {
 	case outcome.IsCancelled:
@@ -134,38 +121,6 @@ func (r *pendingRotation) validate() error {
 		return newInvalidError("notice is %s, expected 0 to %s", r.Notice, MaxNotice)
 	}
 	return nil
-}
-
-// queueRotation replaces a rotation that is still in its notice period, and answers its requests too.
-func (t *term) queueRotation(next *snapshot, requested *pendingRotation) error {
-	requestID, pending := requested.RequestIDs[0], next.Rotation
-	_, isAnswered := next.findOutcome(requestID)
-	if isAnswered || pending != nil && slices.Contains(pending.RequestIDs, requestID) {
-		return nil
-	}
-	t.mutex.Lock()
-	isDue := t.isRotationDueLocked(next)
-	t.mutex.Unlock()
-	if isDue || !next.isRecovered {
-		return errRotationStarting
-	}
-	plan, err := t.planRequestedRotation(next, requested)
-	if err != nil {
-		return err
-	}
-	if requested.Notice > 0 {
-		requested.setAnnouncement(plan)
-	}
-	if pending != nil {
-		requested.RequestIDs = keepLast(append(pending.RequestIDs, requestID), maxRememberedRequestCount)
-	}
-	next.Rotation = requested
-	return nil
-}
-
-func (t *term) isRotationDueLocked(s *snapshot) bool {
-	return s.Rotation != nil &&
-		(!t.config.Now().Before(s.Rotation.StartTime) || time.Since(t.rotationSeenAt) >= s.Rotation.Notice)
 }
 
 func (r *pendingRotation) setAnnouncement(plan epochPlan) {

@@ -3,10 +3,8 @@ package control
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/health"
 	"github.com/vanterra/gimbal/internal/control/rotation"
 )
@@ -31,8 +29,8 @@ func (s RotationStatus) wasLastRotationLimited() bool {
 }
 
 // addRotationStatus completes status, whose Nodes are filled in.
-func (t *term) addRotationStatus(status *Status, observed observation, cluster rotation.Cluster) {
-	now, interval := t.config.Now(), t.config.EpochDuration
+func (b *statusBuilder) addRotationStatus(status *Status, observed observation, cluster rotation.Cluster) {
+	now, interval := b.config.Now(), b.config.EpochDuration
 	schedule := observed.Schedule.Update(now, observed.committee.StartTime, interval)
 	status.RotationStatus = RotationStatus{
 		IsSchedulePaused: schedule.IsPaused,
@@ -64,31 +62,5 @@ func (t *term) addRotationStatus(status *Status, observed observation, cluster r
 		}
 		slices.Sort(node.Flags)
 	}
-	status.Warnings = append(status.Warnings, t.getPlanWarnings(status.RotationStatus, observed)...)
-}
-
-func (t *term) getPlanWarnings(status RotationStatus, observed observation) (warnings []string) {
-	if last := status.LastRotation; status.wasLastRotationLimited() {
-		warnings = append(warnings, fmt.Sprintf("the rotation of epoch %d moved %d slots instead of %d: %s",
-			last.Epoch, last.MovedSlotCount, last.RequestedSlotCount, strings.Join(last.Reasons, "; ")))
-	}
-	if observed.Vacancy.NodeCount > 0 && observed.Remainder == nil {
-		warnings = append(warnings, fmt.Sprintf(
-			"failed nodes without a replacement: %d; the next eligible standby nodes take over",
-			observed.Vacancy.NodeCount,
-		))
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	kept := slices.DeleteFunc(slices.Clone(t.keptNodes), func(node committee.NodeID) bool {
-		_, isDrained := observed.DrainedNodes[node]
-		return !isDrained && !t.stuckNodes[node]
-	})
-	if len(kept) > 0 {
-		warnings = append(warnings, health.FormatNames("node", kept)+": keeping slots for which no other disk has room")
-	}
-	if t.planError != nil {
-		warnings = append(warnings, "slots cannot move: "+t.planError.Error())
-	}
-	return warnings
+	status.Warnings = append(status.Warnings, b.planner.getPlanWarnings(status.RotationStatus, observed)...)
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
@@ -87,15 +88,24 @@ func (s *state) forgetEndedMaintenance(now time.Time) {
 	})
 }
 
+// rotationScheduler queues and announces rotations, which epochStarter performs.
+type rotationScheduler struct {
+	*leaderState
+
+	planner *epochPlanner
+	// announcedAt is the latest attempt to announce a scheduled rotation. Only the term's goroutine uses it.
+	announcedAt time.Time
+}
+
 // advanceSchedule keeps the schedule current, queues its rotation when the notice period begins, and announces it.
-func (t *term) advanceSchedule(current *snapshot) error {
-	now, interval := t.config.Now(), t.config.EpochDuration
+func (r *rotationScheduler) advanceSchedule(current *snapshot) error {
+	now, interval := r.config.Now(), r.config.EpochDuration
 	schedule := current.Schedule.Update(now, current.committee.StartTime, interval)
 	isNoticeDue := current.Rotation == nil && schedule.IsNoticeDue(now, interval)
 	if schedule == current.Schedule && !isNoticeDue {
-		return t.announceScheduledRotation(current)
+		return r.announceScheduledRotation(current)
 	}
-	return t.commitState(func(next *snapshot) error {
+	return r.commitState(func(next *snapshot) error {
 		next.Schedule = next.Schedule.Update(now, next.committee.StartTime, interval)
 		if next.Rotation == nil && next.Schedule.IsNoticeDue(now, interval) {
 			next.Rotation = &pendingRotation{
@@ -109,22 +119,49 @@ func (t *term) advanceSchedule(current *snapshot) error {
 
 // announceScheduledRotation plans the queued rotation once the previous handover is over. If that takes until the
 // rotation is due, it starts without notice.
-func (t *term) announceScheduledRotation(current *snapshot) error {
+func (r *rotationScheduler) announceScheduledRotation(current *snapshot) error {
 	pending := current.Rotation
-	if !pending.isScheduled() || pending.Announced != nil || time.Since(t.announcedAt) < announcementRetryDelay {
+	if !pending.isScheduled() || pending.Announced != nil || time.Since(r.announcedAt) < announcementRetryDelay {
 		return nil
 	}
-	t.announcedAt = time.Now()
-	if !t.describeCluster(t.observeNodes(current)).IsHandoverOver() {
+	r.announcedAt = time.Now()
+	if !r.describeCluster(r.observeNodes(current)).IsHandoverOver() {
 		return nil
 	}
-	return t.commitState(func(next *snapshot) error {
+	return r.commitState(func(next *snapshot) error {
 		if !next.Rotation.isScheduled() {
 			return nil
 		}
-		if plan, err := t.planEpoch(next, next.Rotation); err == nil && len(plan.Moves) > 0 {
+		if plan, err := r.planner.planEpoch(next, next.Rotation); err == nil && len(plan.Moves) > 0 {
 			next.Rotation.setAnnouncement(plan)
 		}
 		return nil
 	})
+}
+
+// queueRotation replaces a rotation that is still in its notice period, and answers its requests too.
+func (r *rotationScheduler) queueRotation(next *snapshot, requested *pendingRotation) error {
+	requestID, pending := requested.RequestIDs[0], next.Rotation
+	_, isAnswered := next.findOutcome(requestID)
+	if isAnswered || pending != nil && slices.Contains(pending.RequestIDs, requestID) {
+		return nil
+	}
+	r.mutex.Lock()
+	isDue := r.isRotationDueLocked(next)
+	r.mutex.Unlock()
+	if isDue || !next.isRecovered {
+		return errRotationStarting
+	}
+	plan, err := r.planner.planRequestedRotation(next, requested)
+	if err != nil {
+		return err
+	}
+	if requested.Notice > 0 {
+		requested.setAnnouncement(plan)
+	}
+	if pending != nil {
+		requested.RequestIDs = keepLast(append(pending.RequestIDs, requestID), maxRememberedRequestCount)
+	}
+	next.Rotation = requested
+	return nil
 }

@@ -133,7 +133,7 @@ func TestLargePolicyIsSentToFewNodesAtOnce(t *testing.T) {
 		defer leader.mutex.Unlock()
 		for peer, s := range leader.sessions {
 			require.Equal(t, listing.Version, s.policyVersion)
-			if reply, _ := leader.buildReplyLocked(peer, s, membership.Heartbeat{}); reply.Documents.Policy != nil {
+			if reply, _ := leader.heartbeats.buildReplyLocked(peer, s, membership.Heartbeat{}); reply.Documents.Policy != nil {
 				replyCount++
 			} else {
 				require.Equal(t, identity.RoleNode, peer.Role)

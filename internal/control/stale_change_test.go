@@ -41,14 +41,14 @@ func TestQueuedChangeOfAnOldCheckpointUndoesNoLaterChange(t *testing.T) {
 		for _, pair := range [][2]*snapshot{{old, latest}, {latest, old}} {
 			merged := pair[0].clone()
 			merged.isRecovered = false
-			require.NoError(t, leader.mergeSnapshot(merged, pair[1].clone(), pair[1].getEpoch()))
-			require.Equal(t, latest.committee.WriterKeys, leader.getWriterKeys(merged))
-			require.Equal(t, latest.committee.Members, leader.getMembers(merged))
+			require.NoError(t, leader.editor.mergeSnapshot(merged, pair[1].clone(), pair[1].getEpoch()))
+			require.Equal(t, latest.committee.WriterKeys, merged.getWriterKeys())
+			require.Equal(t, latest.committee.Members, merged.getMembers())
 			require.Empty(t, merged.Changes.Revoke)
 		}
 		recovered := old.clone()
-		require.NoError(t, leader.mergeSnapshot(recovered, latest.clone(), latest.getEpoch()))
-		require.Equal(t, latest.committee.WriterKeys, leader.getWriterKeys(recovered))
+		require.NoError(t, leader.editor.mergeSnapshot(recovered, latest.clone(), latest.getEpoch()))
+		require.Equal(t, latest.committee.WriterKeys, recovered.getWriterKeys())
 	})
 }
 
@@ -67,7 +67,7 @@ func TestOldCheckpointRepeatsNoCancelledRemoval(t *testing.T) {
 		for _, pair := range [][2]*snapshot{{old, latest}, {latest, old}} {
 			merged := pair[0].clone()
 			merged.isRecovered = false
-			require.NoError(t, leader.mergeSnapshot(merged, pair[1].clone(), pair[1].getEpoch()))
+			require.NoError(t, leader.editor.mergeSnapshot(merged, pair[1].clone(), pair[1].getEpoch()))
 			require.Equal(t, map[committee.NodeID]bool{"n5": false}, merged.DrainedNodes)
 		}
 	})

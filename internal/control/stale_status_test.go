@@ -17,10 +17,10 @@ func TestOutageStaysUnconfirmedIfTheGatewayReconnectsWhileTheStatusIsBuilt(t *te
 		c.restartController(c.store)
 		time.Sleep(3 * time.Second)
 		leader := c.controller.Load().term.Load()
-		status := leader.buildStatus()
+		status := leader.status.buildStatus()
 		c.gateway.start()
 		time.Sleep(time.Second)
-		require.True(t, leader.isOutageUnconfirmed(status))
+		require.True(t, leader.status.isOutageUnconfirmed(status))
 	})
 }
 
@@ -32,7 +32,7 @@ func TestUnreachableFlagOfAnEarlierObservationIsNotRepeated(t *testing.T) {
 		observed.verdicts = map[committee.NodeID]reachability.Verdict{nodeID: {IsCutFromPartners: true}}
 		for _, earlierFlags := range [][]string{nil, {health.FlagUnreachable}} {
 			status := Status{Nodes: []NodeStatus{{ID: nodeID, Flags: earlierFlags}}}
-			leader.addRotationStatus(&status, observed, leader.describeCluster(observed))
+			leader.status.addRotationStatus(&status, observed, leader.describeCluster(observed))
 			require.Equal(t, []string{health.FlagUnreachable}, status.Nodes[0].Flags)
 		}
 	})

@@ -138,7 +138,9 @@ type snapshot struct {
 	documents      membership.Documents
 	checkpointHash blob.Hash
 
-	// isRecovered means that this leader has merged what a quorum of nodes holds. It is not stored.
+	// genesis stands in for committee while that is nil. It is not stored.
+	genesis Genesis
+	// isRecovered means that this leader has merged what a quorum of nodes holds. It is not stored either.
 	isRecovered bool
 	// sequence numbers the snapshots of one term, from 1. It is not stored either.
 	sequence uint64

@@ -29,53 +29,60 @@ func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	isKnown, err := t.pollUntil(ctx, callTimeout, t.isStatusKnownLocked)
+	isKnown, err := t.pollUntil(ctx, callTimeout, t.status.isStatusKnownLocked)
 	if err := cmp.Or(err, c.checkCaller(ctx)); err != nil {
 		return Status{}, err
 	}
 	if !isKnown {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		if err := t.checkGenesisLocked(); err != nil {
+		if err := t.recovery.checkGenesisLocked(); err != nil {
 			return Status{}, err
 		}
-		awaited := t.getUncollectedNodesLocked()
+		awaited := t.recovery.getUncollectedNodesLocked()
 		return Status{}, fmt.Errorf("%w: it is waiting for %d nodes to connect, such as %v: start them or declare them lost",
 			ErrUnavailable, len(awaited), awaited[:min(len(awaited), maxAwaitedNameCount)])
 	}
-	status := t.buildStatus()
+	status := t.status.buildStatus()
 	status.Warnings = append(status.Warnings, t.getSnapshot().describeUnlistedCaller(ctx)...)
-	if t.isOutageUnconfirmed(status) {
+	if t.status.isOutageUnconfirmed(status) {
 		return Status{}, errReconnecting
 	}
 	return status, nil
 }
 
+// statusBuilder describes the cluster to operators.
+type statusBuilder struct {
+	*leaderState
+
+	planner *epochPlanner
+}
+
 // isOutageUnconfirmed reports whether status shows an outage while processes may still be looking for this leader,
 // after its election or its pause.
-func (t *term) isOutageUnconfirmed(status Status) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.isReconnectionAwaitedLocked(status.Gateways) && status.Health.IsWorseThan(health.Degraded)
+func (b *statusBuilder) isOutageUnconfirmed(status Status) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.isReconnectionAwaitedLocked(status.Gateways) && status.Health.IsWorseThan(health.Degraded)
 }
 
 // isStatusKnownLocked reports whether nodes and gateways have had the time to find this leader.
-func (t *term) isStatusKnownLocked() bool {
+func (b *statusBuilder) isStatusKnownLocked() bool {
 	// If recovery stalls, the operator needs the status, even a stale one, to see which nodes it lacks.
-	if t.current.committee == nil || !t.current.isRecovered && !t.isStalledLocked() {
+	if b.current.committee == nil || !b.current.isRecovered && !b.isStalledLocked() {
 		return false
 	}
-	isNodeAwaited := func(member committee.Member) bool { return t.getNodeSessionLocked(member.ID) == nil }
+	isNodeAwaited := func(member committee.Member) bool { return b.getNodeSessionLocked(member.ID) == nil }
 	isGatewayAwaited := func(gateway health.Gateway) bool { return gateway.IsDown }
-	return time.Since(t.startedAt) > reconnectDuration ||
-		!slices.ContainsFunc(t.current.committee.Members, isNodeAwaited) &&
-			!slices.ContainsFunc(t.describeGatewaysLocked(t.current), isGatewayAwaited)
+	return time.Since(b.startedAt) > reconnectDuration ||
+		!slices.ContainsFunc(b.current.committee.Members, isNodeAwaited) &&
+			!slices.ContainsFunc(b.describeGatewaysLocked(b.current), isGatewayAwaited)
 }
 
 // buildStatus requires a committee.
-func (t *term) buildStatus() Status {
-	observed := t.observeNodes(t.getSnapshot())
-	cluster := t.describeCluster(observed)
+func (b *statusBuilder) buildStatus() Status {
+	observed := b.observeNodes(b.getSnapshot())
+	cluster := b.describeCluster(observed)
 	current, input := observed.committee, cluster.Input
 	for id, node := range observed.nodes {
 		// If neither its peers nor the sender itself reach the registered address, the heartbeats are from a process elsewhere.
@@ -90,8 +97,8 @@ func (t *term) buildStatus() Status {
 	}
 	incompleteCounts, isNamed := status.countSlots(observed, input)
 	status.HandoverComplete = status.IncompleteSlotCount == 0 && observed.isRecovered
-	status.IsOverdue = status.AwaitedSlotCount > 0 && (observed.IsOverdue || t.config.Now().After(current.Deadline))
-	isSlow, versions, pairCounts := t.findSlowNodes(), t.getNodeVersions(), observed.getSlotPairCounts()
+	status.IsOverdue = status.AwaitedSlotCount > 0 && (observed.IsOverdue || b.config.Now().After(current.Deadline))
+	isSlow, versions, pairCounts := b.findSlowNodes(), b.getNodeVersions(), observed.getSlotPairCounts()
 	retainedSources := observed.findRetainedSources()
 	for _, member := range current.Members {
 		node := observed.describeNode(member, incompleteCounts[member.ID], isNamed[member.ID], isSlow[member.ID])
@@ -101,7 +108,7 @@ func (t *term) buildStatus() Status {
 		slices.Sort(node.Flags)
 		status.Nodes = append(status.Nodes, node)
 	}
-	t.addWarnings(&status)
+	b.addWarnings(&status)
 	if len(retainedSources) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("a removal waits for disks that may hold lost blobs: start the nodes on "+
 			"their real disks, or stop them and run 'gimbal nodes declare-lost %s'", strings.Join(retainedSources, " ")))
@@ -110,8 +117,8 @@ func (t *term) buildStatus() Status {
 		id := formatKeyID(blob.GetWriterKeyID(key.PublicKey))
 		status.WriterKeys = append(status.WriterKeys, WriterKeyStatus{ID: id, IsRetired: key.Retired, Gateway: key.Gateway})
 	}
-	t.addRotationStatus(&status, observed, cluster)
-	t.addEdgeStatus(&status)
+	b.addRotationStatus(&status, observed, cluster)
+	b.addEdgeStatus(&status)
 	return status
 }
 
@@ -221,11 +228,11 @@ func (n *nodeObservation) estimateUncountedPairs(slotPairCounts map[int]int) (pa
 	return pairCount
 }
 
-func (t *term) getNodeVersions() map[committee.NodeID]string {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	versions := make(map[committee.NodeID]string, len(t.sessions))
-	for peer, s := range t.sessions {
+func (b *statusBuilder) getNodeVersions() map[committee.NodeID]string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	versions := make(map[committee.NodeID]string, len(b.sessions))
+	for peer, s := range b.sessions {
 		if peer.Role == identity.RoleNode {
 			versions[committee.NodeID(peer.ID)] = s.version
 		}
@@ -235,11 +242,11 @@ func (t *term) getNodeVersions() map[committee.NodeID]string {
 
 func formatKeyID(id uint32) string { return fmt.Sprintf("%08x", id) }
 
-func (t *term) addWarnings(status *Status) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	status.IsStalled = t.isStalledLocked()
-	if err := t.checkGenesisLocked(); err != nil {
+func (b *statusBuilder) addWarnings(status *Status) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	status.IsStalled = b.isStalledLocked()
+	if err := b.recovery.checkGenesisLocked(); err != nil {
 		status.Warnings = append(status.Warnings, err.Error())
 	} else if status.IsStalled {
 		status.Warnings = append(status.Warnings, "too few nodes answer, so no epoch can start: start them or declare them lost")
@@ -248,4 +255,24 @@ func (t *term) addWarnings(status *Status) {
 		status.Warnings = append(status.Warnings, "the handover has outlasted its deadline")
 	}
 
+}
+
+// findSlowNodes returns the nodes that more than half of the gateways with any such opinion call slow.
+func (b *statusBuilder) findSlowNodes() map[committee.NodeID]bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	votes, voterCount := map[committee.NodeID]int{}, 0
+	for _, s := range b.sessions {
+		if len(s.slowNodes) > 0 && !s.isDown() {
+			voterCount++
+			for _, node := range s.slowNodes {
+				votes[node]++
+			}
+		}
+	}
+	isSlow := map[committee.NodeID]bool{}
+	for node, voteCount := range votes {
+		isSlow[node] = 2*voteCount > voterCount
+	}
+	return isSlow
 }

@@ -25,19 +25,27 @@ const (
 	lossUnlisted
 )
 
+// counterTracker follows the nodes' store counters (invariant I9).
+type counterTracker struct {
+	*clusterView
+
+	// storeCounters holds the counters that nodes have reported in this term. The mutex guards it.
+	storeCounters map[committee.NodeID]committee.StoreCounter
+}
+
 // getStoreCounterLocked returns the latest counter that the controllers have seen from node.
-func (t *term) getStoreCounterLocked(node committee.NodeID) committee.StoreCounter {
-	if seen, saved := t.storeCounters[node], t.current.StoreCounters[node]; seen.Covers(saved) {
+func (c *counterTracker) getStoreCounterLocked(node committee.NodeID) committee.StoreCounter {
+	if seen, saved := c.storeCounters[node], c.current.StoreCounters[node]; seen.Covers(saved) {
 		return seen
 	}
-	return t.current.StoreCounters[node]
+	return c.current.StoreCounters[node]
 }
 
 // recordDiskReportLocked keeps the node's counter, unless it comes from an old store.
-func (t *term) recordDiskReportLocked(node committee.NodeID, s *session) {
-	_, isMember := t.current.findMember(node)
-	if counter := s.report.StoreCounter; isMember && counter.Covers(t.getStoreCounterLocked(node)) {
-		t.storeCounters[node] = counter
+func (c *counterTracker) recordDiskReportLocked(node committee.NodeID, s *session) {
+	_, isMember := c.current.findMember(node)
+	if counter := s.report.StoreCounter; isMember && counter.Covers(c.getStoreCounterLocked(node)) {
+		c.storeCounters[node] = counter
 	}
 	if s.loss == lossDeclared && !s.report.Disk.IsRecovering() && s.report.Disk != membership.DiskFailed {
 		s.loss = lossRecovered
@@ -45,16 +53,16 @@ func (t *term) recordDiskReportLocked(node committee.NodeID, s *session) {
 }
 
 // buildStoreReply returns nil for a gateway.
-func (t *term) buildStoreReply(peer identity.Peer, s *session) *membership.StoreReply {
+func (c *counterTracker) buildStoreReply(peer identity.Peer, s *session) *membership.StoreReply {
 	if peer.Role != identity.RoleNode {
 		return nil
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	reply := &membership.StoreReply{IsLossDeclared: s.loss == lossDeclared}
 	// In a state that precedes the node's enrollment, its name may be that of another node.
-	if s.credential == nil || s.credential.EnrollmentEpoch <= t.current.getEpoch() {
-		reply.Counter = t.getStoreCounterLocked(committee.NodeID(peer.ID))
+	if s.credential == nil || s.credential.EnrollmentEpoch <= c.current.getEpoch() {
+		reply.Counter = c.getStoreCounterLocked(committee.NodeID(peer.ID))
 	}
 	return reply
 }
@@ -64,34 +72,5 @@ func (t *term) buildStoreReply(peer identity.Peer, s *session) *membership.Store
 func forgetRevokedCounters(counters map[committee.NodeID]committee.StoreCounter, epoch uint64, current *committee.Committee) {
 	maps.DeleteFunc(counters, func(node committee.NodeID, _ committee.StoreCounter) bool {
 		return current.GetRevocationEpoch(identity.RoleNode.String(), string(node)) > epoch
-	})
-}
-
-// saveStoreCounters commits the counters if one has advanced and counterSaveInterval has passed.
-func (t *term) saveStoreCounters() error {
-	current := t.getSnapshot()
-	if current.committee == nil || current.hasReservation() || time.Since(t.countersSavedAt) < counterSaveInterval {
-		return nil
-	}
-	t.countersSavedAt = time.Now()
-	counters := map[committee.NodeID]committee.StoreCounter{}
-	t.mutex.Lock()
-	for _, member := range current.committee.Members {
-		if counter := t.getStoreCounterLocked(member.ID); counter.Number > 0 {
-			counters[member.ID] = counter
-		}
-	}
-	maps.DeleteFunc(t.storeCounters, func(node committee.NodeID, _ committee.StoreCounter) bool {
-		return counters[node].Number == 0
-	})
-	t.mutex.Unlock()
-	if maps.Equal(counters, current.StoreCounters) {
-		return nil
-	}
-	return t.commitState(func(next *snapshot) error {
-		if next.isRecovered {
-			next.StoreCounters = counters
-		}
-		return nil
 	})
 }

@@ -43,7 +43,7 @@ func (c *Controller) GetLiveStatus(ctx context.Context) (LiveStatus, error) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.watchedAt = time.Now()
+	t.heartbeats.watchedAt = time.Now()
 	reads := map[float64]float64{}
 	for peer, s := range t.sessions {
 		if s.traffic == nil || s.isDown() {
@@ -91,34 +91,4 @@ func isTrafficValid(traffic *membership.Traffic) bool {
 		}
 	}
 	return max(len(traffic.SentBytes), len(traffic.Reads)) <= maxTrafficKeyCount
-}
-
-// getPollDuration shortens polls while the status page is watched, as far as the cluster's size allows.
-func (t *term) getPollDuration() (duration time.Duration, isWatched bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if time.Since(t.watchedAt) > watchDuration {
-		return membership.PollDuration, false
-	}
-	return min(membership.PollDuration, time.Second+time.Duration(len(t.sessions))*adviceIntervalPerNode), true
-}
-
-// findSlowNodes returns the nodes that more than half of the gateways with any such opinion call slow.
-func (t *term) findSlowNodes() map[committee.NodeID]bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	votes, voterCount := map[committee.NodeID]int{}, 0
-	for _, s := range t.sessions {
-		if len(s.slowNodes) > 0 && !s.isDown() {
-			voterCount++
-			for _, node := range s.slowNodes {
-				votes[node]++
-			}
-		}
-	}
-	isSlow := map[committee.NodeID]bool{}
-	for node, voteCount := range votes {
-		isSlow[node] = 2*voteCount > voterCount
-	}
-	return isSlow
 }

@@ -115,7 +115,7 @@ func TestInterruptedDeclarationOfLaterNodesCanBeRepeated(t *testing.T) {
 		// This is the first step of ApplyChange. The leader recovers on it, and never commits the declaration.
 		declaration := Change{DeclareLost: getNodeIDs(0, 6), IsForced: true}
 		leader := c.controller.Load().term.Load()
-		_, _, err := leader.declareLosses(t.Context(), declaration)
+		_, _, err := leader.changes.declareLosses(t.Context(), declaration)
 		require.NoError(t, err)
 		time.Sleep(3 * time.Second)
 		require.Greater(t, leader.getSnapshot().getEpoch(), lost.Epoch)

@@ -10,10 +10,10 @@ import (
 )
 
 // getWriterKeys returns the writer keys of the next committee.
-func (t *term) getWriterKeys(s *snapshot) []committee.WriterKey {
+func (s *snapshot) getWriterKeys() []committee.WriterKey {
 	switch {
 	case s.committee == nil:
-		return t.config.Genesis.WriterKeys
+		return s.genesis.WriterKeys
 	case s.Changes.WriterKeys == nil:
 		return s.committee.WriterKeys
 	}
