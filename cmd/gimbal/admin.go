@@ -82,7 +82,7 @@ func registerAdmin(ctx context.Context, client *control.Client, peer identity.Pe
 		return 0, err
 	}
 	result, err := client.ApplyChange(ctx, control.Change{AddAdmin: peer.ID, AdminKey: tlsKey})
-	if err == nil && result.LacksWitnesses {
+	if err == nil && result.LacksReplicas {
 		fmt.Fprintln(os.Stderr, "gimbal: warning: too few nodes store the list of admins; if the controllers lose their disks first, approve the request again")
 	}
 	return result.Epoch, err

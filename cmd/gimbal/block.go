@@ -58,7 +58,7 @@ func (f operatorFlags) changePolicy(
 			"gimbal: warning: these gateways keep an older policy until they reach a controller or the nodes: %s\n",
 			strings.Join(listing.StaleGateways, ", "))
 	}
-	if listing.LacksWitnesses {
+	if listing.LacksReplicas {
 		fmt.Fprintln(os.Stderr,
 			"gimbal: warning: too few nodes store the policy; a gateway that starts without a controller may miss it")
 	}

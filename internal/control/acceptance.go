@@ -7,7 +7,7 @@ import (
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
-// acceptanceIntervalPerNode spaces batches of acceptances. Each batch sends every witness a
+// acceptanceIntervalPerNode spaces batches of acceptances. Each batch sends every checkpoint replica a
 // checkpoint, whose size grows with the number of nodes.
 const (
 	acceptanceIntervalPerNode = 8 * time.Millisecond
@@ -61,7 +61,7 @@ func (g *acceptanceGranter) areAcceptancesDue() bool {
 	g.visitUnacceptedLocked(g.current, func(_ committee.NodeID, partitions committee.ShardSet) {
 		awaited = awaited.Union(partitions)
 	})
-	if g.replication.witnessed != g.current {
+	if g.replication.checkpointed != g.current {
 		awaited = awaited.Intersect(g.replication.fallbackPartitions)
 	}
 	interval := min(time.Duration(len(g.sessions))*acceptanceIntervalPerNode, maxAcceptanceInterval)
@@ -82,8 +82,8 @@ func (g *acceptanceGranter) visitUnacceptedLocked(current *snapshot, visit func(
 	}
 }
 
-// acceptWithoutWitnesses advances the acceptances while the current snapshot is not witnessed.
-func (g *acceptanceGranter) acceptWithoutWitnesses() error {
+// acceptWithoutReplicas advances the acceptances while the current snapshot is not checkpointed.
+func (g *acceptanceGranter) acceptWithoutReplicas() error {
 	g.mutex.Lock()
 	previous := g.replication.fallbackPartitions
 	g.replication.fallbackPartitions = g.replication.selectFallbackPartitionsLocked()

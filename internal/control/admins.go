@@ -57,7 +57,7 @@ func (c *Controller) addAdmin(ctx context.Context, change Change) (result Change
 	listed := t.getSnapshot()
 	delivery := PolicyListing{Version: listed.policy.Version}
 	err = t.policy.waitForDelivery(ctx, &delivery)
-	result.LacksWitnesses = delivery.LacksWitnesses || !listed.isRecovered
+	result.LacksReplicas = delivery.LacksReplicas || !listed.isRecovered
 	return result, err
 }
 
@@ -116,7 +116,7 @@ func (s *snapshot) describeUnlistedCaller(ctx context.Context) []string {
 }
 
 // checkRevocableCaller refuses action to the admin in ctx if it is revoked, or may be: the leader's store may have been
-// rolled back, and any witnesses short of a quorum may have been declared lost before the revocation.
+// rolled back, and any checkpoint replicas short of a quorum may have been declared lost before the revocation.
 func (s *snapshot) checkRevocableCaller(ctx context.Context, action string) error {
 	if err := s.checkCredential(getCredential(ctx)); err != nil || checkAuthority(ctx) == nil || s.isRecovered {
 		return err

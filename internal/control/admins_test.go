@@ -68,13 +68,13 @@ func TestOnlyTheListedKeyOfAnAdminHasAccess(t *testing.T) {
 func TestAdminLosesAccessWhileItsRevocationAwaitsAnEpoch(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
 		alice := c.enrollAdmin("alice")
-		c.stopWitnessMajority()
+		c.stopReplicaMajority()
 		_, err := retryCall(c, (*Controller).ApplyChange, Change{Revoke: []identity.Peer{testAdmin}})
 		require.ErrorContains(t, err, "queued")
 		c.requireAccess(alice, identity.ErrRevoked)
 		_, err = retryCall(c, (*Controller).ApplyChange, Change{AddAdmin: "alice", AdminKey: []byte("alice")})
 		require.ErrorContains(t, err, "no epoch has started")
-		require.True(t, requireCall(c, (*Controller).ApplyChange, Change{AddAdmin: "bob", AdminKey: []byte("bob")}).LacksWitnesses)
+		require.True(t, requireCall(c, (*Controller).ApplyChange, Change{AddAdmin: "bob", AdminKey: []byte("bob")}).LacksReplicas)
 	})
 }
 

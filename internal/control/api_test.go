@@ -132,7 +132,7 @@ func FuzzHeartbeat(f *testing.F) {
 	f.Add(codec.Marshal(membership.Heartbeat{Format: 2, IsPoll: true, Incarnation: 2, Sequence: 1, Collected: &membership.Documents{Committee: []byte{1}}}))
 	f.Add(codec.Marshal(membership.Heartbeat{
 		Format: 2,
-		IsPoll: true, Incarnation: 2, Sequence: 1, Accusations: []membership.Accusation{{Node: "n1"}},
+		IsPoll: true, Incarnation: 2, Sequence: 1, FaultReports: []membership.FaultReport{{Node: "n1"}},
 		Traffic: &membership.Traffic{SentBytes: map[string]float64{"read": 1}},
 		Report:  &membership.NodeReport{Epoch: 1, StoredBytes: -1, IncompleteSlots: map[int]committee.ShardSet{-1: {1}}},
 	}))

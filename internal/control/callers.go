@@ -32,7 +32,7 @@ func (c *Controller) ListCallers() []identity.Peer {
 }
 
 // NeedsCallers reports whether this controller leads, and callers add a first gateway or the quorum of a partition to
-// its own. The result is false if both together lack a quorum of witnesses, without which no successor recovers.
+// its own. The result is false if both together lack a quorum of checkpoint replicas, without which no successor recovers.
 func (c *Controller) NeedsCallers(callers []identity.Peer) bool {
 	t := c.term.Load()
 	if t == nil || len(callers) == 0 {
@@ -44,23 +44,23 @@ func (c *Controller) NeedsCallers(callers []identity.Peer) bool {
 	defer t.mutex.Unlock()
 	hasOwnQuorum, hasCombinedQuorum := t.buildQuorumCheckLocked(own), t.buildQuorumCheckLocked(combined)
 	isGateway := func(peer identity.Peer) bool { return peer.Role == identity.RoleGateway }
-	isNeeded := !hasOwnQuorum(t.witnesses) || !slices.ContainsFunc(own, isGateway) && slices.ContainsFunc(callers, isGateway)
+	isNeeded := !hasOwnQuorum(t.checkpointReplicas) || !slices.ContainsFunc(own, isGateway) && slices.ContainsFunc(callers, isGateway)
 	if current := t.current.committee; current != nil {
 		for partition := range current.Params.PartitionCount {
 			owners := getOwnerVotes(current, partition)
 			isNeeded = isNeeded || !hasOwnQuorum(owners) && hasCombinedQuorum(owners)
 		}
 	}
-	return isNeeded && hasCombinedQuorum(t.witnesses)
+	return isNeeded && hasCombinedQuorum(t.checkpointReplicas)
 }
 
-// HasWitnessQuorum reports whether this controller leads, and callers and the lost nodes are a quorum of witnesses.
-func (c *Controller) HasWitnessQuorum(callers []identity.Peer) bool {
+// HasReplicaQuorum reports whether this controller leads, and callers and the lost nodes are a quorum of checkpoint replicas.
+func (c *Controller) HasReplicaQuorum(callers []identity.Peer) bool {
 	t := c.term.Load()
 	if t == nil {
 		return false
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.buildQuorumCheckLocked(callers)(t.witnesses)
+	return t.buildQuorumCheckLocked(callers)(t.checkpointReplicas)
 }

@@ -17,7 +17,7 @@ func TestLeaderNeedsOnlyCallersThatRestoreAQuorum(t *testing.T) {
 			c.processes[getNodeIDs(0, 4)[index]].stop()
 			time.Sleep(2 * downTimeout)
 			require.Equal(t, isNeeded, c.controller.Load().NeedsCallers(callers), "%d nodes are silent", index+1)
-			require.Equal(t, index == 0, c.controller.Load().HasWitnessQuorum(c.controller.Load().ListCallers()))
+			require.Equal(t, index == 0, c.controller.Load().HasReplicaQuorum(c.controller.Load().ListCallers()))
 		}
 	})
 }

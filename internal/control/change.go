@@ -54,8 +54,8 @@ type Change struct {
 // ChangeResult names the first epoch known to include a Change.
 type ChangeResult struct {
 	Epoch uint64 `json:"epoch"`
-	// LacksWitnesses means that fewer than 2f + 1 shards store the entry of Change.AddAdmin.
-	LacksWitnesses bool `json:"lacks_witnesses,omitempty"`
+	// LacksReplicas means that fewer than 2f + 1 shards store the entry of Change.AddAdmin.
+	LacksReplicas bool `json:"lacks_witnesses,omitempty"`
 }
 
 // ApplyChange starts an early epoch that includes change, and returns once it has started.
@@ -82,7 +82,7 @@ func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResu
 		_, err = c.getObservedTerm(ctx)
 	}
 	if err == nil && change.isEnrollment() {
-		err = t.guard.checkWitnessMajority(ctx, change)
+		err = t.guard.checkReplicaMajority(ctx, change)
 	}
 	if err == nil {
 		// Only an acceptance needs the processes that may yet reconnect, since a refusal changes nothing.
@@ -157,7 +157,7 @@ func (q *changeQueue) queueChange(next *snapshot, change Change) error {
 	for _, node := range change.Activate {
 		delete(q.lostNodes, node)
 		for _, s := range q.sessions {
-			delete(s.accusations, node)
+			delete(s.faultReports, node)
 		}
 	}
 	return nil

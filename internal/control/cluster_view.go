@@ -25,10 +25,10 @@ type clusterView struct {
 	// changed is closed and replaced whenever a waiting call may have something to return.
 	changed chan struct{}
 	// current is in the StateStore.
-	current   *snapshot
-	witnesses voteWeights
-	sessions  map[identity.Peer]*session
-	edges     map[string]*edgeSession
+	current            *snapshot
+	checkpointReplicas voteWeights
+	sessions           map[identity.Peer]*session
+	edges              map[string]*edgeSession
 	// lostNodes holds the time until which a declaration of loss counts without being committed.
 	lostNodes map[committee.NodeID]time.Time
 	// epochSeenAt and rotationSeenAt are when this leader learned of the current committee and of the pending
@@ -168,7 +168,7 @@ func (v *clusterView) endRevokedSessionsLocked() {
 	}
 }
 
-// endSessionLocked makes a revoked node count as down at once and as no witness of a recovery, and removes a revoked
+// endSessionLocked makes a revoked node count as down at once and as no checkpoint replica of a recovery, and removes a revoked
 // gateway from the status.
 func (v *clusterView) endSessionLocked(peer identity.Peer) {
 	if s := v.sessions[peer]; s != nil && peer.Role == identity.RoleNode {

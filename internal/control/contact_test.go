@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The gateway's advice, which calls the nodes up, is from before the outage.
+// The gateway's routing state, which calls the nodes up, is from before the outage.
 func TestUnrecoveredLeaderDoesNotConfirmAGatewaysAdvice(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
 		time.Sleep(5 * time.Second)

@@ -127,12 +127,12 @@ func (c *Controller) serveEdgeReport(ctx context.Context, peer identity.Peer, re
 	allocateMap(&t.edges)
 	t.edges[peer.ID] = session
 	t.mutex.Unlock()
-	var seenAdvice *membership.Advice
+	var seenRoutingState *membership.RoutingState
 	_, err = t.waitUntil(ctx, membership.PollDuration, func() bool {
-		if t.routing.advice == seenAdvice {
+		if t.routing.routingState == seenRoutingState {
 			return false
 		}
-		seenAdvice, directory.GatewayAddresses = t.routing.advice, t.routing.advice.FillAddresses
+		seenRoutingState, directory.GatewayAddresses = t.routing.routingState, t.routing.routingState.FillAddresses
 		return directory.GetHash() != report.DirectoryHash
 	})
 	if ctx.Err() != nil {

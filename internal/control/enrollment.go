@@ -22,7 +22,7 @@ func checkAuthority(ctx context.Context) error {
 }
 
 // checkEnrollment refuses a caller that may not approve requests. If no epoch can start and change would not alter the
-// committee, it applies change and returns the stored epoch, and otherwise 0: the witnesses that an epoch lacks may be
+// committee, it applies change and returns the stored epoch, and otherwise 0: the checkpoint replicas that an epoch lacks may be
 // waiting for this enrollment.
 func (c *Controller) checkEnrollment(ctx context.Context, change Change) (epoch uint64, _ error) {
 	if err := checkAuthority(ctx); err != nil {

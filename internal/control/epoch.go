@@ -19,7 +19,7 @@ type epochStarter struct {
 	scheduler *rotationScheduler
 }
 
-// advanceEpoch starts an epoch in two steps, with a quorum of witnesses between them: it
+// advanceEpoch starts an epoch in two steps, with a quorum of checkpoint replicas between them: it
 // reserves the number, then plans and signs the committee.
 func (e *epochStarter) advanceEpoch() error {
 	e.mutex.Lock()
@@ -49,7 +49,7 @@ func (e *epochStarter) isRenewalDue(s *snapshot) bool {
 		rotation.IsRenewalDue(s.committee, e.config.Now())
 }
 
-// startEpoch signs the committee of the witnessed reservation epoch. It signs inside a commit,
+// startEpoch signs the committee of the checkpointed reservation epoch. It signs inside a commit,
 // whose failure ends the term, and the next leader skips the number. So no number is signed twice.
 func (e *epochStarter) startEpoch(epoch uint64) error {
 	return e.commitState(func(next *snapshot) error {
@@ -65,7 +65,7 @@ func (e *epochStarter) startEpoch(epoch uint64) error {
 			return fmt.Errorf("sign the committee of epoch %d: %w", epoch, err)
 		}
 		if next.committee != nil {
-			next.PreviousWitnesses = next.getWitnesses()
+			next.PreviousReplicas = next.getCheckpointReplicas()
 			e.recordEpochStart(next, signed)
 			next.History.updateConfirmations(e.observeNodes(next))
 		}

@@ -36,12 +36,12 @@ type formatUpgrader struct {
 	*leaderState
 
 	checkedAt time.Time
-	// dueFormat is the Advice.DueFormat.
+	// dueFormat is the RoutingState.DueFormat.
 	dueFormat int
 }
 
 // advanceFormat upgrades the cluster in three steps. Once every process supports the latest format, the
-// advice tells the nodes to mark their stores. Once they have, an epoch activates the format. Once 2f + 1
+// routing state tells the nodes to mark their stores. Once they have, an epoch activates the format. Once 2f + 1
 // shards of every partition have adopted that committee, another epoch confirms it.
 func (u *formatUpgrader) advanceFormat() error {
 	current := u.getSnapshot()

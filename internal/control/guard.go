@@ -31,7 +31,7 @@ func (c *Controller) CheckStop(ctx context.Context, nodes []committee.NodeID) (S
 			return StopVerdict{}, newInvalidError("node %q is not a member", node)
 		}
 	}
-	if err := t.prober.surveyOwners(ctx); err != nil {
+	if err := t.prober.probeOwners(ctx); err != nil {
 		return StopVerdict{}, err
 	}
 	if err := t.describeCluster(t.observeNodes(t.getSnapshot())).CheckStop(nodes); err != nil {
@@ -70,7 +70,7 @@ func (g *changeGuard) waitForGuardInput(ctx context.Context, change Change) erro
 	case change.IsForced:
 		return nil
 	case isRevoked(identity.RoleNode) || slices.ContainsFunc(change.AddNodes, hasNewAddress):
-		return g.prober.surveyOwners(ctx)
+		return g.prober.probeOwners(ctx)
 	case isRevoked(identity.RoleGateway) || len(change.RetireWriterKeys) > 0:
 		return g.prober.waitForReconnection(ctx)
 	}
@@ -245,15 +245,15 @@ func (g *changeGuard) checkGateways(previous, next *snapshot, cluster rotation.C
 func (g *changeGuard) canStartEpoch() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return !g.isStalledLocked() && g.countVotesLocked(g.witnesses, (*session).isUp).isQuorum() &&
+	return !g.isStalledLocked() && g.countVotesLocked(g.checkpointReplicas, (*session).isUp).isQuorum() &&
 		g.replication.canStoreReservationLocked((*session).isUp)
 }
 
-// checkWitnessMajority returns an error if too few witnesses or owners are up to start an epoch. An enrollment must not be queued
-// then: it would yield no grant, and its revocation would void those that the witnesses need to return.
-func (g *changeGuard) checkWitnessMajority(ctx context.Context, change Change) error {
-	// A silent node counts as up for downTimeout. The survey ends the polls, so a running node sends its next one at once.
-	requestedAt := g.prober.startSurvey().requestedAt
+// checkReplicaMajority returns an error if too few checkpoint replicas or owners are up to start an epoch. An enrollment must not be queued
+// then: it would yield no grant, and its revocation would void those that the checkpoint replicas need to return.
+func (g *changeGuard) checkReplicaMajority(ctx context.Context, change Change) error {
+	// A silent node counts as up for downTimeout. The owner round ends the polls, so a running node sends its next one at once.
+	requestedAt := g.prober.startOwnerRound().requestedAt
 	var canStore bool
 	_, err := g.pollUntil(ctx, callTimeout, func() bool {
 		canStore = g.replication.canStoreReservationLocked(func(s *session) bool { return s.isUp() && s.seenAt.After(requestedAt) })

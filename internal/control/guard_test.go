@@ -125,7 +125,7 @@ func TestAnnouncementIsWithdrawnFromADiskThatHasShrunk(t *testing.T) {
 		c.setDiskSizes(100, getNodeIDs(0, 9))
 		require.NotEmpty(t, c.waitForAnnouncement())
 		c.setDiskSizes(50, getNodeIDs(8, 9))
-		require.Empty(t, c.processes["n8"].agent.GetView().Advice.NextOwners)
+		require.Empty(t, c.processes["n8"].agent.GetView().RoutingState.NextOwners)
 		status := c.waitForRotation()
 		require.Zero(t, findNode(status, "n8").SlotCount)
 		require.Contains(t, fmt.Sprint(status.LastRotation.Reasons), "n8: too little free space")

@@ -30,7 +30,7 @@ func (c *Controller) ServeHeartbeat(ctx context.Context, peer identity.Peer, hea
 		return reply, err
 	}
 	// A starting gateway takes the reply as proof of the current policy, so a deposed leader must not answer.
-	if peer.Role == identity.RoleGateway && heartbeat.IsPoll && heartbeat.AdviceVersion == 0 {
+	if peer.Role == identity.RoleGateway && heartbeat.IsPoll && heartbeat.RoutingStateVersion == 0 {
 		if err := t.confirmLeadership(ctx); err != nil {
 			return reply, err
 		}
@@ -56,7 +56,7 @@ func (c *Controller) ServeHeartbeat(ctx context.Context, peer identity.Peer, hea
 		}
 		reply, acceptance = t.heartbeats.buildReplyLocked(peer, s, heartbeat)
 		documents := reply.Documents
-		return acceptance != nil || reply.Advice != nil || reply.Collect != nil ||
+		return acceptance != nil || reply.RoutingState != nil || reply.Collect != nil ||
 			documents.Committee != nil || documents.Checkpoint != nil || documents.Policy != nil
 	})
 	if revocationError != nil {
@@ -100,12 +100,12 @@ func validateHeartbeat(peer identity.Peer, heartbeat membership.Heartbeat) error
 	if heartbeat.Probes != nil && len(heartbeat.Probes.Unreachable) > committee.MaxMemberCount {
 		return newInvalidError("the heartbeat lists more than %d unreachable nodes", committee.MaxMemberCount)
 	}
-	if len(heartbeat.Accusations) > membership.MaxAccusationCount {
-		return newInvalidError("the heartbeat has more than %d accusations", membership.MaxAccusationCount)
+	if len(heartbeat.FaultReports) > membership.MaxFaultReportCount {
+		return newInvalidError("the heartbeat has more than %d fault reports", membership.MaxFaultReportCount)
 	}
-	for _, accusation := range heartbeat.Accusations {
-		if len(accusation.Reason) > maxReasonSize {
-			return newInvalidError("an accusation's reason exceeds %d bytes", maxReasonSize)
+	for _, faultReport := range heartbeat.FaultReports {
+		if len(faultReport.Reason) > maxReasonSize {
+			return newInvalidError("a fault report's reason exceeds %d bytes", maxReasonSize)
 		}
 	}
 	return nil
@@ -130,7 +130,7 @@ func (h *heartbeatHandler) recordHeartbeat(peer identity.Peer, credential *ident
 	}
 	s := h.sessions[peer]
 	if s == nil || s.incarnation != heartbeat.Incarnation {
-		replacement := &session{incarnation: heartbeat.Incarnation, createdAt: time.Now(), accusations: map[committee.NodeID]receivedAccusation{}}
+		replacement := &session{incarnation: heartbeat.Incarnation, createdAt: time.Now(), faultReports: map[committee.NodeID]receivedFaultReport{}}
 		if s != nil {
 			if heartbeat.Incarnation == s.previousIncarnation && !s.admitPreviousIncarnation() {
 				return nil, fmt.Errorf("%w: %s has restarted since this heartbeat", ErrUnavailable, peer)
@@ -152,11 +152,11 @@ func (h *heartbeatHandler) recordHeartbeat(peer identity.Peer, credential *ident
 			h.requestStep()
 		}
 	}
-	// A node's accusation has the weight of its shards, so like its report it is void in another epoch.
+	// A node's fault report has the weight of its shards, so like its report it is void in another epoch.
 	hasWeight := peer.Role == identity.RoleGateway || h.current.committee != nil && heartbeat.Report != nil && heartbeat.Report.Epoch == h.current.getEpoch()
-	for _, accusation := range heartbeat.Accusations {
-		if _, isMember := h.current.findMember(accusation.Node); isMember && hasWeight {
-			s.accusations[accusation.Node] = receivedAccusation{accusation.Reason, time.Now(), h.current.committee}
+	for _, faultReport := range heartbeat.FaultReports {
+		if _, isMember := h.current.findMember(faultReport.Node); isMember && hasWeight {
+			s.faultReports[faultReport.Node] = receivedFaultReport{faultReport.Reason, time.Now(), h.current.committee}
 		}
 	}
 	if heartbeat.IsPoll && heartbeat.Sequence > s.pollSequence {
@@ -167,7 +167,7 @@ func (h *heartbeatHandler) recordHeartbeat(peer identity.Peer, credential *ident
 }
 
 func (h *heartbeatHandler) recordPollLocked(s *session, poll membership.Heartbeat) error {
-	// A witness's checkpoint is replaced only after the leader has seen it. Otherwise a second
+	// A checkpoint replica's checkpoint is replaced only after the leader has seen it. Otherwise a second
 	// leader, with a store of its own, could have its reservation overwritten unnoticed.
 	isCheckpointKnown := poll.Collected != nil || s.isCollected && poll.CheckpointHash == s.checkpointHash ||
 		slices.Contains([]blob.Hash{{}, h.current.checkpointHash, s.sentCheckpointHash}, poll.CheckpointHash)
@@ -187,7 +187,7 @@ func (h *heartbeatHandler) recordPollLocked(s *session, poll membership.Heartbea
 	if isAhead && poll.Collected != nil {
 		return newInvalidError("no document supports epoch %d and policy version %d", poll.Epoch, poll.PolicyVersion)
 	}
-	if h.replication.witnessed != h.current || h.current.hasReservation() {
+	if h.replication.checkpointed != h.current || h.current.hasReservation() {
 		h.requestStep()
 	}
 	return nil
@@ -204,7 +204,7 @@ func (h *heartbeatHandler) buildReplyLocked(peer identity.Peer, s *session, poll
 	}
 	isGateway := peer.Role == identity.RoleGateway
 	if isGateway && reply.IsRecovering {
-		reply.ProvisionalAdvice = h.routing.provisionalAdvice
+		reply.ProvisionalRoutingState = h.routing.provisionalRoutingState
 	}
 	var acceptance *membership.Acceptance
 	if !isGateway {
@@ -216,8 +216,8 @@ func (h *heartbeatHandler) buildReplyLocked(peer identity.Peer, s *session, poll
 	if (sendsState || sendsRestrictions) && poll.PolicyVersion < current.policy.Version {
 		if h.startPolicyTransferLocked(peer, s) {
 			reply.Documents.Policy = current.documents.Policy
-		} else if isGateway || h.witnesses[node] > 0 {
-			// Advice confirms a gateway's policy, and a checkpoint makes a witness count as intact.
+		} else if isGateway || h.checkpointReplicas[node] > 0 {
+			// RoutingState confirms a gateway's policy, and a checkpoint makes a checkpoint replica count as intact.
 			return reply, acceptance
 		}
 	}
@@ -231,9 +231,9 @@ func (h *heartbeatHandler) buildReplyLocked(peer identity.Peer, s *session, poll
 	if poll.Epoch < current.getEpoch() {
 		reply.Documents.Committee = current.documents.Committee
 	}
-	if current.isRecovered && h.routing.advice != nil && poll.AdviceVersion != h.routing.advice.Version {
-		if reply.Advice = new(*h.routing.advice); !isGateway {
-			reply.Advice.FillAddresses, reply.Advice.NextOwners = nil, h.routing.announcedSlots[node]
+	if current.isRecovered && h.routing.routingState != nil && poll.RoutingStateVersion != h.routing.routingState.Version {
+		if reply.RoutingState = new(*h.routing.routingState); !isGateway {
+			reply.RoutingState.FillAddresses, reply.RoutingState.NextOwners = nil, h.routing.announcedSlots[node]
 		}
 	}
 	if isGateway {
@@ -249,5 +249,5 @@ func (h *heartbeatHandler) getPollDuration() (duration time.Duration, isWatched 
 	if time.Since(h.watchedAt) > watchDuration {
 		return membership.PollDuration, false
 	}
-	return min(membership.PollDuration, time.Second+time.Duration(len(h.sessions))*adviceIntervalPerNode), true
+	return min(membership.PollDuration, time.Second+time.Duration(len(h.sessions))*routingStateIntervalPerNode), true
 }

@@ -82,7 +82,7 @@ func (l *leaderState) commitState(edit func(next *snapshot) error) error {
 	}
 	l.mutex.Lock()
 	previous := l.current
-	isEpochWitnessed := l.replication.witnessed != nil && l.replication.witnessed.committee == previous.committee
+	isEpochCheckpointed := l.replication.checkpointed != nil && l.replication.checkpointed.committee == previous.committee
 	l.mutex.Unlock()
 
 	next := previous.clone()
@@ -97,8 +97,8 @@ func (l *leaderState) commitState(edit func(next *snapshot) error) error {
 	}
 	// During recovery the revision stays that of the newest checkpoint found.
 	if next.isRecovered {
-		if isEpochWitnessed && next.committee == previous.committee {
-			next.PreviousWitnesses = nil
+		if isEpochCheckpointed && next.committee == previous.committee {
+			next.PreviousReplicas = nil
 		}
 		next.revision++
 		next.signCheckpoint(l.config.ClusterKey)
@@ -126,13 +126,13 @@ func (l *leaderState) publishLocked(next *snapshot) {
 	if previous == nil || next.isRecovered || next.Restrictions.UnixMilli == previous.Restrictions.UnixMilli {
 		l.replication.committedAt = time.Now()
 	}
-	if l.current = next; previous == l.replication.witnessed {
-		l.replication.unwitnessedSince = l.replication.committedAt
+	if l.current = next; previous == l.replication.checkpointed {
+		l.replication.checkpointPendingSince = l.replication.committedAt
 	}
 	l.forgetCommittedLossesLocked()
 	l.replication.trackAcceptancesLocked(previous)
 	if previous == nil || previous.committee != next.committee {
-		l.epochSeenAt, l.witnesses, l.recovery.quorumCollectedAt = time.Now(), next.getWitnesses(), time.Time{}
+		l.epochSeenAt, l.checkpointReplicas, l.recovery.quorumCollectedAt = time.Now(), next.getCheckpointReplicas(), time.Time{}
 	}
 	if previous != nil && previous.committee != next.committee {
 		l.endRevokedSessionsLocked()
@@ -165,7 +165,7 @@ func (l *leaderState) finishRecovery() error {
 		return nil
 	}
 	return l.commitState(func(next *snapshot) error {
-		// A merge may have changed the witnesses since the check above.
+		// A merge may have changed the checkpoint replicas since the check above.
 		if !l.recovery.hasCollectedEnough() {
 			return nil
 		}
@@ -192,7 +192,7 @@ func (l *leaderState) finishRecovery() error {
 	})
 }
 
-// isStalledLocked reports whether recovery or a checkpoint has long lacked its witnesses.
+// isStalledLocked reports whether recovery or a checkpoint has long lacked its checkpoint replicas.
 func (l *leaderState) isStalledLocked() bool {
 	isFinishingRecovery := !l.current.isRecovered && !l.recovery.quorumCollectedAt.IsZero()
 	return !l.replication.isReplicatedLocked() && !isFinishingRecovery && time.Since(l.replication.committedAt) > recoveryGracePeriod

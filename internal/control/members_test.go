@@ -111,21 +111,21 @@ func TestIsolatedControllerEvictsNobody(t *testing.T) {
 func TestAccusationsFarApartDoNotAddUp(t *testing.T) {
 	runClusterTest(t, 16, 1, func(*Config) {}, func(t *testing.T, c *testCluster) {
 		for index := range testParams.GetMaxFaulty() {
-			c.processes[committeetest.GetNodeID(index)].agent.AccuseNode("n15", "wrong symbol")
+			c.processes[committeetest.GetNodeID(index)].agent.ReportFaultyNode("n15", "wrong symbol")
 		}
-		time.Sleep(2 * accusationLifetime)
-		c.processes["n10"].agent.AccuseNode("n15", "wrong symbol")
+		time.Sleep(2 * faultReportLifetime)
+		c.processes["n10"].agent.ReportFaultyNode("n15", "wrong symbol")
 		time.Sleep(2 * time.Second)
-		require.False(t, c.processes["n9"].agent.GetView().Advice.IsQuarantined("n15"))
+		require.False(t, c.processes["n9"].agent.GetView().RoutingState.IsQuarantined("n15"))
 	})
 }
 
 func TestAccusationDoesNotGainWeightWithItsAccuser(t *testing.T) {
 	runClusterTest(t, 16, 1, func(*Config) {}, func(t *testing.T, c *testCluster) {
 		for index := range testParams.GetMaxFaulty() {
-			c.processes[committeetest.GetNodeID(index)].agent.AccuseNode("n15", "false accusation")
+			c.processes[committeetest.GetNodeID(index)].agent.ReportFaultyNode("n15", "false accusation")
 		}
-		c.processes["n16"].agent.AccuseNode("n15", "false accusation")
+		c.processes["n16"].agent.ReportFaultyNode("n15", "false accusation")
 		time.Sleep(time.Second)
 		require.Positive(t, c.applyChange(Change{Drain: []committee.NodeID{"n10"}, Activate: []committee.NodeID{"n16"}}).GetSlotCount("n16"))
 		time.Sleep(2 * time.Second)
@@ -137,17 +137,17 @@ func TestQuarantineNeedsATrustedAccuser(t *testing.T) {
 	runClusterTest(t, 16, 1, func(config *Config) { config.EvictionTimeout = time.Minute }, func(t *testing.T, c *testCluster) {
 		isQuarantined := func(node committee.NodeID) bool {
 			time.Sleep(2 * time.Second)
-			return c.processes["n9"].agent.GetView().Advice.IsQuarantined(node)
+			return c.processes["n9"].agent.GetView().RoutingState.IsQuarantined(node)
 		}
 		for index := range testParams.GetMaxFaulty() {
-			c.processes[committeetest.GetNodeID(index)].agent.AccuseNode("n15", "wrong symbol")
+			c.processes[committeetest.GetNodeID(index)].agent.ReportFaultyNode("n15", "wrong symbol")
 		}
-		c.processes["n16"].agent.AccuseNode("n15", "a standby node has no weight")
+		c.processes["n16"].agent.ReportFaultyNode("n15", "a standby node has no weight")
 		require.False(t, isQuarantined("n15"))
-		c.processes["n10"].agent.AccuseNode("n15", "wrong symbol")
+		c.processes["n10"].agent.ReportFaultyNode("n15", "wrong symbol")
 		require.True(t, isQuarantined("n15"))
 
-		c.gateway.agent.AccuseNode("n14", "wrong sliver")
+		c.gateway.agent.ReportFaultyNode("n14", "wrong sliver")
 		require.True(t, isQuarantined("n14"))
 		c.applyChange(Change{Activate: []committee.NodeID{"n15"}})
 		require.False(t, isQuarantined("n15"))

@@ -10,7 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
-// A partition must not depend on the witnesses, which belong to another. So while they do not store a checkpoint, an
+// A partition must not depend on the checkpoint replicas, which belong to another. So while they do not store a checkpoint, an
 // acceptance is also sent once 2f + 1 owners of its own partition store it. In turn, a committee is signed only after
 // the owners of each partition that may have an unknown acceptance store its reservation. A leader reads a node's
 // checkpoint before it replaces it, so either the signer finds the acceptance, or its sender finds the reservation.
@@ -58,12 +58,12 @@ func (r *replication) needsCheckpointLocked(node committee.NodeID, poll membersh
 	partitions := r.fallbackPartitions.Union(r.reservedPartitions)
 	isOwner := !partitions.IsEmpty() && !current.committee.GetOwnedPartitions(node).Intersect(partitions).IsEmpty()
 	if !current.isRecovered {
-		// A stale checkpoint would make an empty node pass for an intact witness.
+		// A stale checkpoint would make an empty node pass for an intact checkpoint replica.
 		return !isEmpty && poll.Epoch == current.getEpoch() &&
 			(isOwner && current.allowsAcceptances() || r.storesRestrictionsLocked(node, poll))
 	}
-	// Every node gets one checkpoint, so that it counts as intact as soon as it becomes a witness.
-	return isOwner || isEmpty || r.witnesses[node] > 0
+	// Every node gets one checkpoint, so that it counts as intact as soon as it becomes a checkpoint replica.
+	return isOwner || isEmpty || r.checkpointReplicas[node] > 0
 }
 
 // isReservationStoredLocked reports whether the owners of r.reservedPartitions have revealed their acceptances and
@@ -78,17 +78,17 @@ func (r *replication) isReservationStoredLocked() bool {
 	return true
 }
 
-// replicateAllAcceptancesLocked allows sending the acceptances of r.current, which the witnesses store.
+// replicateAllAcceptancesLocked allows sending the acceptances of r.current, which the checkpoint replicas store.
 func (r *replication) replicateAllAcceptancesLocked() {
 	if r.fallbackPartitions = (committee.ShardSet{}); r.current.allowsAcceptances() {
 		maps.Copy(r.replicatedAcceptances, r.current.Acceptances)
 	}
 }
 
-// selectFallbackPartitionsLocked returns the partitions in which a new owner has waited too long for the witnesses.
+// selectFallbackPartitionsLocked returns the partitions in which a new owner has waited too long for the checkpoint replicas.
 // Their owners may be all nodes, so a partition that has its quorum anyway waits longer in a larger cluster.
 func (r *replication) selectFallbackPartitionsLocked() (selected committee.ShardSet) {
-	current, delay := r.current, time.Since(r.unwitnessedSince)
+	current, delay := r.current, time.Since(r.checkpointPendingSince)
 	// A controller of format 1 would sign the next committee without asking the owners.
 	if delay < tickInterval/2 || !current.allowsAcceptances() || current.committee.GetFormat() < committee.ReferenceFormat {
 		return selected
@@ -110,13 +110,13 @@ func (r *replication) selectFallbackPartitionsLocked() (selected committee.Shard
 // areAcceptancesStoredLocked reports whether 2f + 1 owners of partition store all its acceptances.
 func (r *replication) areAcceptancesStoredLocked(partition int) bool {
 	c, shardCount := r.current.committee, 0
-	isEpochWitnessed := r.witnessed != nil && r.witnessed.committee == c
+	isEpochCheckpointed := r.checkpointed != nil && r.checkpointed.committee == c
 	hasCommittee := func(s *session) bool { return s != nil && s.epoch == c.Epoch }
 	for shard := range c.Params.ShardCount {
 		slot := c.GetSlot(partition, shard)
 		owner := r.getNodeSessionLocked(slot.Owner)
 		// A leader that would skip this epoch asks the owners of the previous one.
-		isDiscoverable := isEpochWitnessed || len(slot.Sources) == 0 || hasCommittee(r.getNodeSessionLocked(slot.Sources[0]))
+		isDiscoverable := isEpochCheckpointed || len(slot.Sources) == 0 || hasCommittee(r.getNodeSessionLocked(slot.Sources[0]))
 		if isDiscoverable && hasCommittee(owner) && owner.storedSequence >= r.acceptanceSequences[partition] {
 			shardCount++
 		}

@@ -75,7 +75,7 @@ func TestAcceptanceNeedsOnlyTheQuorumOfItsPartition(t *testing.T) {
 	}
 }
 
-// reserveEpoch makes the leader reserve an epoch unless it has, even while it lacks its witnesses.
+// reserveEpoch makes the leader reserve an epoch unless it has, even while it lacks its checkpoint replicas.
 func (c *testCluster) reserveEpoch() {
 	leader, err := c.controller.Load().getReadyTerm(c.t.Context())
 	require.NoError(c.t, err)

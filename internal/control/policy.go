@@ -74,15 +74,15 @@ type PolicyListing struct {
 	Tokens  []membership.Token `json:"tokens"`
 	// StaleGateways names the known gateways that have not confirmed Version.
 	StaleGateways []string `json:"stale_gateways"`
-	// LacksWitnesses means that fewer than 2f + 1 shards store Version, so a gateway that starts while no
+	// LacksReplicas means that fewer than 2f + 1 shards store Version, so a gateway that starts while no
 	// controller answers may take an older policy for the current one.
-	LacksWitnesses bool `json:"lacks_witnesses"`
+	LacksReplicas bool `json:"lacks_witnesses"`
 	// PendingRevocations names the tokens that were revoked before the leader's recovery, which has yet to end.
 	// Too few nodes may store such a revocation, so a client may have to repeat it.
 	PendingRevocations []string `json:"pending_revocations,omitempty"`
 }
 
-// ChangePolicy stores change, waits briefly for the witnesses and gateways to confirm it, and
+// ChangePolicy stores change, waits briefly for the checkpoint replicas and gateways to confirm it, and
 // returns the resulting policy. An empty change only lists it.
 func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (PolicyListing, error) {
 	t, err := c.waitForUsableTerm(ctx, func(t *term) bool { return change.isRestriction() && t.recovery.allowsRestrictionsLocked() })
@@ -172,14 +172,14 @@ func checkPolicySize(policy membership.Policy) error {
 	return nil
 }
 
-// waitForDelivery waits briefly until a quorum of witnesses and every gateway that is up have the version of
+// waitForDelivery waits briefly until a quorum of checkpoint replicas and every gateway that is up have the version of
 // listing, and records there who lacks it.
 func (w *policyWriter) waitForDelivery(ctx context.Context, listing *PolicyListing) error {
 	hasVersion := func(s *session) bool { return s.policyVersion >= listing.Version }
 	_, err := w.pollUntil(ctx, confirmationTimeout, func() bool {
 		listing.StaleGateways = []string{}
-		listing.LacksWitnesses = !w.countVotesLocked(w.witnesses, hasVersion).isQuorum()
-		isAwaited := listing.LacksWitnesses
+		listing.LacksReplicas = !w.countVotesLocked(w.checkpointReplicas, hasVersion).isQuorum()
+		isAwaited := listing.LacksReplicas
 		for peer, s := range w.sessions {
 			if peer.Role == identity.RoleGateway && !hasVersion(s) {
 				listing.StaleGateways, isAwaited = append(listing.StaleGateways, peer.ID), isAwaited || !s.isDown()
@@ -202,14 +202,14 @@ func (w *policyWriter) waitForDelivery(ctx context.Context, listing *PolicyListi
 func (w *policyWriter) restrictPolicy(next *snapshot, change PolicyChange) error {
 	w.mutex.Lock()
 	// f + 1 shards intersect every quorum that has stored a policy or a revocation.
-	hasWitnesses := w.countVotesLocked(w.witnesses, (*session).isIntact).exceedsOneThird()
+	hasReplicas := w.countVotesLocked(w.checkpointReplicas, (*session).isIntact).exceedsOneThird()
 	isStalled := w.isStalledLocked()
 	w.mutex.Unlock()
 	now := w.editor.getUnixMilli()
 	switch {
 	case !isStalled:
 		return fmt.Errorf("%w: it is still collecting the state from the nodes", ErrUnavailable)
-	case !hasWitnesses || next.documents.Policy == nil:
+	case !hasReplicas || next.documents.Policy == nil:
 		return fmt.Errorf("%w: it has not heard from a third of the nodes", ErrUnavailable)
 	case len(change.Block)+len(change.RevokeTokens) == 0:
 		return nil
@@ -235,7 +235,7 @@ func (w *policyWriter) checkRestrictionStored(change PolicyChange, changed *snap
 	hasChange := func(s *session) bool {
 		return s.policyVersion >= changed.policy.Version && s.storedSequence >= changed.sequence
 	}
-	if w.current.isRecovered || len(change.Block)+len(change.RevokeTokens) == 0 || w.countVotesLocked(w.witnesses, hasChange).exceedsOneThird() {
+	if w.current.isRecovered || len(change.Block)+len(change.RevokeTokens) == 0 || w.countVotesLocked(w.checkpointReplicas, hasChange).exceedsOneThird() {
 		return nil
 	}
 	return fmt.Errorf("%w: it has accepted the change, but a third of the nodes must store it to outlast the controller's disk", ErrUnavailable)

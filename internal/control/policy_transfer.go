@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxPolicyBytesInFlight is the size of the unconfirmed policy replies beyond which an ordinary node must wait.
-	// It is doubled for a witness, and again for a gateway. Without a limit, all transfers would time out together.
+	// It is doubled for a checkpoint replica, and again for a gateway. Without a limit, all transfers would time out together.
 	maxPolicyBytesInFlight = 2 << 20
 	// policyTransferTimeout ends a transfer whose receiver sends no further poll.
 	policyTransferTimeout = 2 * membership.PollDuration
@@ -30,7 +30,7 @@ func (h *heartbeatHandler) startPolicyTransferLocked(peer identity.Peer, s *sess
 	isRetry := peer.Role == identity.RoleNode && s.sentPolicyVersion == h.current.policy.Version
 	if peer.Role == identity.RoleGateway {
 		limit *= 4
-	} else if h.witnesses[committee.NodeID(peer.ID)] > 0 {
+	} else if h.checkpointReplicas[committee.NodeID(peer.ID)] > 0 {
 		limit *= 2
 	}
 	isFull := func() bool { return len(transfers.startTimes)*len(h.current.documents.Policy) >= limit }

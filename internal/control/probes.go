@@ -39,20 +39,20 @@ type prober struct {
 
 	// probeRound is the latest request of areStandbyNodesProbed. Only the term's goroutine uses it.
 	probeRound probeRound
-	// survey is the latest request of surveyOwners. The mutex guards it.
-	survey probeRound
+	// ownerRound is the latest request of probeOwners. The mutex guards it.
+	ownerRound probeRound
 }
 
-// addProbeAdvice tells the probers what to probe, and the sources which owners they must not yet release to.
-func (p *prober) addProbeAdvice(advice *membership.Advice, observed observation) {
-	advice.Probes = reachability.Request{Suspects: map[committee.NodeID]bool{}, Round: p.probeRound.id, Survey: p.getSurveyID()}
-	advice.UnreachableNodes = map[committee.NodeID]bool{}
-	// Rounding keeps the start of each gateway from changing the advice of all nodes.
-	advice.Probes.GatewayCount = 1 << bits.Len(uint(max(observed.gatewayCount, 1)-1))
+// addProbeRoutingState tells the probers what to probe, and the sources which owners they must not yet release to.
+func (p *prober) addProbeRoutingState(routingState *membership.RoutingState, observed observation) {
+	routingState.Probes = reachability.Request{Suspects: map[committee.NodeID]bool{}, Round: p.probeRound.id, OwnerRound: p.getOwnerRoundID()}
+	routingState.UnreachableNodes = map[committee.NodeID]bool{}
+	// Rounding keeps the start of each gateway from changing the routing state of all nodes.
+	routingState.Probes.GatewayCount = 1 << bits.Len(uint(max(observed.gatewayCount, 1)-1))
 	for id, verdict := range observed.verdicts {
-		advice.Probes.Suspects[id] = true
+		routingState.Probes.Suspects[id] = true
 		if verdict.IsCutFromGateways {
-			advice.UnreachableNodes[id] = true
+			routingState.UnreachableNodes[id] = true
 		}
 	}
 }
@@ -105,20 +105,20 @@ func (p *prober) waitForReconnection(ctx context.Context) error {
 	return err
 }
 
-// surveyOwners returns nil once the sessions show which owners run and who reaches them. It requests fresh probes,
+// probeOwners returns nil once the sessions show which owners run and who reaches them. It requests fresh probes,
 // since a process that has just started has neither probed nor been probed.
-func (p *prober) surveyOwners(ctx context.Context) error {
+func (p *prober) probeOwners(ctx context.Context) error {
 	if err := p.waitForReconnection(ctx); err != nil {
 		return err
 	}
-	survey := p.startSurvey()
+	ownerRound := p.startOwnerRound()
 	isAwaited := func(s *session) bool {
-		return s.probes == nil || s.probes.Survey < survey.id || s.probes.Survey > p.survey.id || s.createdAt.After(survey.requestedAt)
+		return s.probes == nil || s.probes.OwnerRound < ownerRound.id || s.probes.OwnerRound > p.ownerRound.id || s.createdAt.After(ownerRound.requestedAt)
 	}
-	// For a process that does not answer the survey, its periodic probes must do.
+	// For a process that does not answer the owner round, its periodic probes must do.
 	isRecent := func(s *session) bool { return time.Since(s.createdAt) < firstProbeDuration }
 	isMet, err := p.pollUntil(ctx, callTimeout, func() bool {
-		return !p.hasServingSessionLocked(isAwaited) || time.Since(survey.requestedAt) > roundTimeout && !p.hasServingSessionLocked(isRecent)
+		return !p.hasServingSessionLocked(isAwaited) || time.Since(ownerRound.requestedAt) > roundTimeout && !p.hasServingSessionLocked(isRecent)
 	})
 	if err == nil && !isMet {
 		return fmt.Errorf("%w: it is waiting for the probes of a node or gateway that has just connected", ErrUnavailable)
@@ -126,16 +126,16 @@ func (p *prober) surveyOwners(ctx context.Context) error {
 	return err
 }
 
-// startSurvey makes the next advice request fresh probes.
-func (p *prober) startSurvey() probeRound {
+// startOwnerRound makes the next routing state request fresh probes.
+func (p *prober) startOwnerRound() probeRound {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	// The IDs of one term are consecutive, so that a later survey also answers an earlier one.
-	if p.survey.id == 0 {
-		p.survey.id = rand.Uint64() >> 1
+	// The IDs of one term are consecutive, so that a later owner round also answers an earlier one.
+	if p.ownerRound.id == 0 {
+		p.ownerRound.id = rand.Uint64() >> 1
 	}
-	p.survey = probeRound{id: p.survey.id + 1, requestedAt: time.Now()}
-	return p.survey
+	p.ownerRound = probeRound{id: p.ownerRound.id + 1, requestedAt: time.Now()}
+	return p.ownerRound
 }
 
 // hasServingSessionLocked reports whether a gateway or an owner is up and satisfies condition.
@@ -148,12 +148,12 @@ func (p *prober) hasServingSessionLocked(condition func(*session) bool) bool {
 	return false
 }
 
-// getSurveyID returns the survey that the advice requests, or 0.
-func (p *prober) getSurveyID() uint64 {
+// getOwnerRoundID returns the owner round that the routing state requests, or 0.
+func (p *prober) getOwnerRoundID() uint64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if time.Since(p.survey.requestedAt) > callTimeout {
+	if time.Since(p.ownerRound.requestedAt) > callTimeout {
 		return 0
 	}
-	return p.survey.id
+	return p.ownerRound.id
 }

@@ -10,42 +10,42 @@ import (
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
-// accusationLifetime keeps nodes that lie at different times from adding up to more than f shards.
-const accusationLifetime = 30 * time.Second
+// faultReportLifetime keeps nodes that lie at different times from adding up to more than f shards.
+const faultReportLifetime = 30 * time.Second
 
-type receivedAccusation struct {
+type receivedFaultReport struct {
 	reason     string
 	receivedAt time.Time
-	// committee gives the accuser its weight. Shards that it gains later were not in a liar's hands then.
+	// committee gives the reporter its weight. Shards that it gains later were not in a liar's hands then.
 	committee *committee.Committee
 }
 
-// findFaultyNodes returns, with a reason, the nodes that a trusted accuser names: a gateway,
+// findFaultyNodes returns, with a reason, the nodes that a trusted reporter names: a gateway,
 // or nodes that together owned more than f shards of a partition and so include an honest one.
-// It consumes those accusations.
+// It consumes those fault reports.
 func (r *memberReviewer) findFaultyNodes(current *snapshot) map[committee.NodeID]string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	faultyNodes := map[committee.NodeID]string{}
-	accusingShards := map[committee.NodeID][]committee.ShardSet{}
+	reportingShards := map[committee.NodeID][]committee.ShardSet{}
 	for peer, s := range r.sessions {
-		accuser := committee.NodeID(peer.ID)
-		for node, accusation := range s.accusations {
-			if time.Since(accusation.receivedAt) > accusationLifetime {
-				delete(s.accusations, node)
+		reporter := committee.NodeID(peer.ID)
+		for node, faultReport := range s.faultReports {
+			if time.Since(faultReport.receivedAt) > faultReportLifetime {
+				delete(s.faultReports, node)
 				continue
 			}
-			reason := accusation.reason
+			reason := faultReport.reason
 			if peer.Role == identity.RoleGateway {
 				faultyNodes[node] = reason
 				continue
 			}
-			if accusingShards[node] == nil {
-				accusingShards[node] = make([]committee.ShardSet, current.committee.Params.PartitionCount)
+			if reportingShards[node] == nil {
+				reportingShards[node] = make([]committee.ShardSet, current.committee.Params.PartitionCount)
 			}
-			for partition := range accusation.committee.GetOwnedPartitions(accuser).All() {
-				shards := &accusingShards[node][partition]
-				*shards = shards.Union(accusation.committee.GetOwnedShards(accuser, partition))
+			for partition := range faultReport.committee.GetOwnedPartitions(reporter).All() {
+				shards := &reportingShards[node][partition]
+				*shards = shards.Union(faultReport.committee.GetOwnedShards(reporter, partition))
 				if shards.Count() > current.committee.Params.GetMaxFaulty() {
 					faultyNodes[node] = reason
 				}
@@ -54,7 +54,7 @@ func (r *memberReviewer) findFaultyNodes(current *snapshot) map[committee.NodeID
 	}
 	for node := range faultyNodes {
 		for _, s := range r.sessions {
-			delete(s.accusations, node)
+			delete(s.faultReports, node)
 		}
 		if _, isKnown := current.QuarantinedNodes[node]; isKnown {
 			delete(faultyNodes, node)

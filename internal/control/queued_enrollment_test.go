@@ -10,8 +10,8 @@ import (
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
-// stopWitnessMajority stops three of four nodes, and returns the enrollment that repeats that of n0.
-func (c *testCluster) stopWitnessMajority() Change {
+// stopReplicaMajority stops three of four nodes, and returns the enrollment that repeats that of n0.
+func (c *testCluster) stopReplicaMajority() Change {
 	for _, id := range getNodeIDs(0, 3) {
 		c.processes[id].stop()
 	}
@@ -21,7 +21,7 @@ func (c *testCluster) stopWitnessMajority() Change {
 
 func TestEnrollmentFailsWhileItsRevocationIsQueued(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
-		enrollment := c.stopWitnessMajority()
+		enrollment := c.stopReplicaMajority()
 		_, err := retryCall(c, (*Controller).ApplyChange, Change{Revoke: []identity.Peer{c.processes["n0"].peer}, IsForced: true})
 		require.ErrorContains(t, err, "queued")
 		_, err = retryCall(c, (*Controller).ApplyChange, enrollment)
@@ -31,7 +31,7 @@ func TestEnrollmentFailsWhileItsRevocationIsQueued(t *testing.T) {
 
 func TestFailedReplacementDoesNotVoidALaterEnrollment(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
-		enrollment, peer := c.stopWitnessMajority(), c.processes["n0"].peer
+		enrollment, peer := c.stopReplicaMajority(), c.processes["n0"].peer
 		_, err := retryCall(c, (*Controller).ApplyChange, Change{AddNodes: enrollment.AddNodes, Revoke: []identity.Peer{peer}})
 		require.ErrorIs(t, err, ErrUnavailable)
 		credential := identity.Credential{Peer: peer, EnrollmentEpoch: requireCall(c, (*Controller).ApplyChange, enrollment).Epoch}

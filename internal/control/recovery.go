@@ -18,11 +18,11 @@ const recoveryGracePeriod = 8 * time.Second
 type recovery struct {
 	*clusterView
 
-	// quorumCollectedAt is zero until the leader has heard a quorum of the current witnesses. The mutex guards it.
+	// quorumCollectedAt is zero until the leader has heard a quorum of the current checkpoint replicas. The mutex guards it.
 	quorumCollectedAt time.Time
 }
 
-// hasCollectedEnough reports whether the leader has heard a quorum of intact witnesses, or every
+// hasCollectedEnough reports whether the leader has heard a quorum of intact checkpoint replicas, or every
 // member. No timeout lowers that: a leader cannot tell slow nodes from those with the newest state.
 func (r *recovery) hasCollectedEnough() bool {
 	r.mutex.Lock()
@@ -33,7 +33,7 @@ func (r *recovery) hasCollectedEnough() bool {
 	if len(r.getUncollectedNodesLocked()) == 0 {
 		return true
 	}
-	if r.needsEveryMemberLocked() || !r.countVotesLocked(r.witnesses, (*session).isIntact).isQuorum() {
+	if r.needsEveryMemberLocked() || !r.countVotesLocked(r.checkpointReplicas, (*session).isIntact).isQuorum() {
 		r.quorumCollectedAt = time.Time{}
 		return false
 	}
@@ -54,13 +54,13 @@ func (r *recovery) getUncollectedNodesLocked() (nodes []committee.NodeID) {
 	return nodes
 }
 
-// isCommitteeConfirmedLocked reports whether the intact witnesses intersect every majority, which suffices to start an epoch.
+// isCommitteeConfirmedLocked reports whether the intact checkpoint replicas intersect every majority, which suffices to start an epoch.
 func (r *recovery) isCommitteeConfirmedLocked() bool {
-	intact := r.countSessionVotesLocked(r.witnesses, (*session).isIntact)
+	intact := r.countSessionVotesLocked(r.checkpointReplicas, (*session).isIntact)
 	return 2*intact.count >= intact.total
 }
 
-// needsEveryMemberLocked reports whether the committee is neither the leader's own nor confirmed. Its witnesses may
+// needsEveryMemberLocked reports whether the committee is neither the leader's own nor confirmed. Its checkpoint replicas may
 // have been replaced long ago, so a quorum of lost ones does not complete the recovery.
 func (r *recovery) needsEveryMemberLocked() bool {
 	return (r.current.IsRestored || r.current.IsCollected) && !r.isCommitteeConfirmedLocked()
@@ -74,17 +74,17 @@ func (r *recovery) mayPrecedeUnmountedStateLocked() bool {
 	case current.committee == nil:
 		return true
 	case current.IsRestored:
-		return !r.isCommitteeConfirmedLocked() || !r.countVotesLocked(r.witnesses, (*session).isIntact).isQuorum()
+		return !r.isCommitteeConfirmedLocked() || !r.countVotesLocked(r.checkpointReplicas, (*session).isIntact).isQuorum()
 	}
 	// The leader's own store may be outdated too.
 	isRecovering := func(s *session) bool { return s.report.Disk.IsRecovering() }
-	return !r.isCommitteeConfirmedLocked() && r.countVotesLocked(r.witnesses, isRecovering).exceedsOneThird()
+	return !r.isCommitteeConfirmedLocked() && r.countVotesLocked(r.checkpointReplicas, isRecovering).exceedsOneThird()
 }
 
 // isCommitteeWithheldLocked reports whether gateways must not get the committee. They would forward it to nodes on
 // empty directories, whose real stores would then count as old.
 func (r *recovery) isCommitteeWithheldLocked() bool {
-	return r.mayPrecedeUnmountedStateLocked() && !r.countSessionVotesLocked(r.witnesses, (*session).isIntact).exceedsOneThird() &&
+	return r.mayPrecedeUnmountedStateLocked() && !r.countSessionVotesLocked(r.checkpointReplicas, (*session).isIntact).exceedsOneThird() &&
 		!r.hasReadablePartitionLocked()
 }
 
@@ -150,7 +150,7 @@ func (r *recovery) mayHaveLostEpochs() bool {
 		if r.isCommitteeConfirmedLocked() {
 			return false
 		}
-		for node := range r.witnesses {
+		for node := range r.checkpointReplicas {
 			if r.isLostLocked(node) {
 				return true
 			}
@@ -172,8 +172,8 @@ func (r *recovery) mayLackLaterEpochsLocked() bool {
 // getAwaitedNodesLocked returns the nodes that would prevent recovery even if those in declared were lost.
 func (r *recovery) getAwaitedNodesLocked(declared []committee.NodeID) []committee.NodeID {
 	isDeclared := func(node committee.NodeID) bool { return slices.Contains(declared, node) }
-	votes := r.countVotesLocked(r.witnesses, (*session).isIntact)
-	for node, weight := range r.witnesses {
+	votes := r.countVotesLocked(r.checkpointReplicas, (*session).isIntact)
+	for node, weight := range r.checkpointReplicas {
 		if s := r.getNodeSessionLocked(node); isDeclared(node) && !r.isLostLocked(node) && (s == nil || s.isDown() && !s.isIntact()) {
 			votes.count += weight
 		}
@@ -196,5 +196,5 @@ func (r *recovery) getAwaitedNodesLocked(declared []committee.NodeID) []committe
 // allowsRestrictionsLocked reports whether a call may proceed to restrictPolicy. A restriction signs no committee, so
 // beside f + 1 intact shards it need not wait for unmounted disks.
 func (r *recovery) allowsRestrictionsLocked() bool {
-	return r.checkGenesisLocked() == nil || r.countSessionVotesLocked(r.witnesses, (*session).isIntact).exceedsOneThird()
+	return r.checkGenesisLocked() == nil || r.countSessionVotesLocked(r.checkpointReplicas, (*session).isIntact).exceedsOneThird()
 }

@@ -31,7 +31,7 @@ func TestCleanRestartContinuesWithTheNextEpoch(t *testing.T) {
 	})
 }
 
-// The accepted owner is down when the controller recovers, so only the witnesses know of its acceptance.
+// The accepted owner is down when the controller recovers, so only the checkpoint replicas know of its acceptance.
 func TestRolledBackControllerRemembersAnAcceptance(t *testing.T) {
 	for _, name := range []string{"wiped", "earlier epoch", "same epoch"} {
 		t.Run(name, func(t *testing.T) {
@@ -177,7 +177,7 @@ func TestMajorityDoesNotCompleteARecovery(t *testing.T) {
 	})
 }
 
-// A witness that is up but does not store a checkpoint is waited for, however long it takes.
+// A checkpoint replica that is up but does not store a checkpoint is waited for, however long it takes.
 func TestSlowWitnessesDoNotLowerTheQuorum(t *testing.T) {
 	runClusterTest(t, 16, 0, nil, func(t *testing.T, c *testCluster) {
 		writeErrors := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Writes)}

@@ -28,17 +28,17 @@ func TestNodeEnrollsWithoutAnEpochDuringItsRemoval(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(_ *testing.T, c *testCluster) {
 		c.setProgress(progressNone)
 		c.applyChange(Change{Remove: getNodeIDs(0, 1)})
-		requireCall(c, (*Controller).ApplyChange, c.stopWitnessMajority())
+		requireCall(c, (*Controller).ApplyChange, c.stopReplicaMajority())
 	})
 }
 
 func TestOnlyAReadOnlyApprovalKeepsARemoval(t *testing.T) {
-	for _, test := range []struct{ isReadOnly, lacksWitnesses bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+	for _, test := range []struct{ isReadOnly, lacksReplicas bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
 			c.setProgress(progressNone)
 			c.applyChange(Change{Remove: getNodeIDs(0, 1)})
-			if test.lacksWitnesses {
-				c.stopWitnessMajority()
+			if test.lacksReplicas {
+				c.stopReplicaMajority()
 				c.restartController(c.store)
 			}
 			result := requireCall(c, (*Controller).ApplyChange, Change{AddNodes: c.config.Genesis.Members[:1], IsReadOnly: test.isReadOnly})

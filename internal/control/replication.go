@@ -13,10 +13,10 @@ import (
 type replication struct {
 	*clusterView
 
-	// witnessed is the latest snapshot that a quorum of nodes stores, or nil.
-	witnessed *snapshot
-	// committedAt is when current was published, and unwitnessedSince when the first snapshot after witnessed was.
-	committedAt, unwitnessedSince time.Time
+	// checkpointed is the latest snapshot that a quorum of nodes stores, or nil.
+	checkpointed *snapshot
+	// committedAt is when current was published, and checkpointPendingSince when the first snapshot after checkpointed was.
+	committedAt, checkpointPendingSince time.Time
 	// replicatedAcceptances are those of the current epoch that every later leader will find, and that may be sent.
 	replicatedAcceptances map[committee.NodeID]committee.ShardSet
 	// acceptanceSequences is, by partition, the sequence of the latest snapshot that added an acceptance.
@@ -26,11 +26,11 @@ type replication struct {
 	fallbackPartitions, reservedPartitions committee.ShardSet
 }
 
-// isStoredLocked reports whether enough witnesses store a document. That takes a quorum, unless more
+// isStoredLocked reports whether enough checkpoint replicas store a document. That takes a quorum, unless more
 // than f shards are down or have no working disk, which is outside the fault model. The votes that satisfy
 // isMinimum then suffice, so that the dead nodes can be evicted.
-func (r *replication) isStoredLocked(witnesses voteWeights, hasDocument func(*session) bool, isMinimum func(voteCount) bool) bool {
-	stored := r.countVotesLocked(witnesses, hasDocument)
+func (r *replication) isStoredLocked(checkpointReplicas voteWeights, hasDocument func(*session) bool, isMinimum func(voteCount) bool) bool {
+	stored := r.countVotesLocked(checkpointReplicas, hasDocument)
 	if stored.isQuorum() {
 		return true
 	}
@@ -42,29 +42,29 @@ func (r *replication) isStoredLocked(witnesses voteWeights, hasDocument func(*se
 	}
 	// A node gets downTimeout to find a new leader.
 	return isMinimum(stored) && time.Since(r.startedAt) > downTimeout &&
-		!r.countVotesLocked(witnesses, canStore).isQuorum()
+		!r.countVotesLocked(checkpointReplicas, canStore).isQuorum()
 }
 
-// countWitnesses reports whether a quorum stores the current checkpoint. The next leader then finds its
+// confirmCheckpoint reports whether a quorum stores the current checkpoint. The next leader then finds its
 // acceptances and its reserved epoch even with an empty StateStore.
-func (r *replication) countWitnesses() bool {
+func (r *replication) confirmCheckpoint() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	current := r.current
-	if r.witnessed == current {
+	if r.checkpointed == current {
 		return true
 	}
 	hasCheckpoint := func(s *session) bool { return s.checkpointHash == current.checkpointHash }
 	// A majority still shares a sixth of the shards with the quorum of any recovery.
-	if !r.isStoredLocked(r.witnesses, hasCheckpoint, voteCount.isMajority) {
+	if !r.isStoredLocked(r.checkpointReplicas, hasCheckpoint, voteCount.isMajority) {
 		return false
 	}
-	// A leader that is rolled back to the previous epoch asks that epoch's witnesses.
+	// A leader that is rolled back to the previous epoch asks that epoch's checkpoint replicas.
 	hasCommittee := func(s *session) bool { return s.epoch == current.getEpoch() }
-	if len(current.PreviousWitnesses) > 0 && !r.isStoredLocked(current.PreviousWitnesses, hasCommittee, voteCount.isMajority) {
+	if len(current.PreviousReplicas) > 0 && !r.isStoredLocked(current.PreviousReplicas, hasCommittee, voteCount.isMajority) {
 		return false
 	}
-	r.witnessed = current
+	r.checkpointed = current
 	r.replicateAllAcceptancesLocked()
 	r.notifyLocked()
 	return true
@@ -72,7 +72,7 @@ func (r *replication) countWitnesses() bool {
 
 // isReplicatedLocked reports whether every quorum that must store the current checkpoint does.
 func (r *replication) isReplicatedLocked() bool {
-	return r.witnessed == r.current && r.isReservationStoredLocked()
+	return r.checkpointed == r.current && r.isReservationStoredLocked()
 }
 
 // canStoreReservationLocked reports whether the nodes that satisfy isUp suffice for isReplicatedLocked in the next epoch's reservation.
@@ -87,22 +87,22 @@ func (r *replication) canStoreReservationLocked(isUp func(*session) bool) bool {
 		}
 	}
 	canStoreCommittee := func(s *session) bool { return isUp(s) || s.epoch == reserved.getEpoch() }
-	return r.countVotesLocked(r.witnesses, isUp).isMajority() &&
-		(len(reserved.PreviousWitnesses) == 0 || r.countVotesLocked(reserved.PreviousWitnesses, canStoreCommittee).isMajority())
+	return r.countVotesLocked(r.checkpointReplicas, isUp).isMajority() &&
+		(len(reserved.PreviousReplicas) == 0 || r.countVotesLocked(reserved.PreviousReplicas, canStoreCommittee).isMajority())
 }
 
-// isEpochFinalLocked reports whether a leader that recovers from the witnesses would find the current committee, or
+// isEpochFinalLocked reports whether a leader that recovers from the checkpoint replicas would find the current committee, or
 // too few of them are up to store it. Until then, that leader would sign the committee's revocations again in a
 // later epoch, which voids a certificate that was issued in this one.
 func (r *replication) isEpochFinalLocked() bool {
-	return r.witnessed != nil && r.witnessed.committee == r.current.committee ||
-		!r.countVotesLocked(r.witnesses, (*session).isUp).isQuorum()
+	return r.checkpointed != nil && r.checkpointed.committee == r.current.committee ||
+		!r.countVotesLocked(r.checkpointReplicas, (*session).isUp).isQuorum()
 }
 
 // storesRestrictionsLocked reports whether node gets the policy and the checkpoint of a leader that has not recovered.
 // A node that lacks either gets neither, since it could then confirm an outdated one.
 func (r *replication) storesRestrictionsLocked(node committee.NodeID, poll membership.Heartbeat) bool {
-	return r.current.Restrictions.UnixMilli != 0 && r.witnesses[node] > 0 && poll.CheckpointHash != blob.Hash{} && poll.PolicyVersion > 0
+	return r.current.Restrictions.UnixMilli != 0 && r.checkpointReplicas[node] > 0 && poll.CheckpointHash != blob.Hash{} && poll.PolicyVersion > 0
 }
 
 // getAcceptanceLocked returns the replicated acceptance of node, or nil if the sender of poll holds it.

@@ -9,7 +9,7 @@ import (
 
 // A leader that cannot recover does not know whether an absent node holds a newer policy. It still blocks blobs and
 // revokes tokens, in a policy whose version only increments its predecessor's. Ordinary versions are Unix milliseconds,
-// so a newer policy replaces that one. The restrictions are therefore in the checkpoint too, which the witnesses store:
+// so a newer policy replaces that one. The restrictions are therefore in the checkpoint too, which the checkpoint replicas store:
 // every later leader merges them, and applies each to the policies that precede it.
 
 // restrictions are the blocks and token revocations that leaders have accepted before their recovery, each with its

@@ -24,7 +24,7 @@ type memberReviewer struct {
 	planner                                                  *epochPlanner
 	monitor                                                  *rotation.Monitor
 	reviewedAt, replannedAt, countersSavedAt, historySavedAt time.Time
-	// isolatedAt is the latest time at which most witnesses were down, or the leader was stalled.
+	// isolatedAt is the latest time at which most checkpoint replicas were down, or the leader was stalled.
 	isolatedAt time.Time
 }
 
@@ -95,7 +95,7 @@ func (r *memberReviewer) planRepair(observed observation) (evicted []committee.N
 	r.monitor.Observe(cluster, time.Now())
 	r.mutex.Lock()
 	r.planner.stuckNodes = r.monitor.GetStuckNodes()
-	if !r.countVotesLocked(r.witnesses, (*session).isUp).isMajority() {
+	if !r.countVotesLocked(r.checkpointReplicas, (*session).isUp).isMajority() {
 		r.isolatedAt = time.Now()
 	}
 	r.mutex.Unlock()

@@ -39,7 +39,7 @@ func TestStatusFollowsAHandover(t *testing.T) {
 			require.Equal(t, step.ownerState, findNode(status, slot.Owner).State)
 			require.Equal(t, step.sourceState, findNode(status, slot.Voter).State)
 			require.Equal(t, step.ownerState == NodeActive, status.HandoverComplete)
-			require.Equal(t, status.HandoverComplete, c.gateway.agent.GetView().Advice.IsSlotComplete(partition, shard))
+			require.Equal(t, status.HandoverComplete, c.gateway.agent.GetView().RoutingState.IsSlotComplete(partition, shard))
 		}
 	})
 }
@@ -131,7 +131,7 @@ func TestKilledAndSilentNodesAreDown(t *testing.T) {
 		require.False(t, status.HandoverComplete)
 		time.Sleep(15 * time.Second)
 		require.Equal(t, NodeDown, findNode(c.getStatus(), "n1").State)
-		require.True(t, c.gateway.agent.GetView().Advice.IsDown("n1"))
+		require.True(t, c.gateway.agent.GetView().RoutingState.IsDown("n1"))
 
 		epoch := c.rotateEpoch(RotateRequest{Mode: planner.ModeReshuffle}).Epoch
 		require.False(t, c.waitForStatus(func(s Status) bool { return s.IsRotationFinished(epoch) }).HandoverComplete)
@@ -145,7 +145,7 @@ func TestNoticeAnnouncesTheNextOwners(t *testing.T) {
 		result, err := c.controller.Load().submitRotation(t.Context(), request)
 		require.NoError(t, err)
 		require.Zero(t, result.Epoch)
-		advice := c.processes["n8"].agent.GetView().Advice
+		routingState := c.processes["n8"].agent.GetView().RoutingState
 
 		c.restartController(c.store)
 		for range 2 {
@@ -155,7 +155,7 @@ func TestNoticeAnnouncesTheNextOwners(t *testing.T) {
 		}
 		require.InDelta(t, time.Minute, time.Since(start), float64(time.Second))
 		slot, partition, shard := findMovedSlot(t, c.getCommittee(2))
-		announced := advice.NextOwners[partition][shard]
+		announced := routingState.NextOwners[partition][shard]
 		require.Equal(t, slot.Owner, announced)
 	})
 }

@@ -43,7 +43,7 @@ func requireCall[Request, Reply any](
 func (c *testCluster) waitForAnnouncement() map[int]map[int]committee.NodeID {
 	time.Sleep(time.Until(*c.getStatus().NextRotation) - testInterval/6 + 5*time.Second)
 	require.True(c.t, c.getStatus().IsRotationAnnounced)
-	return c.gateway.agent.GetView().Advice.NextOwners
+	return c.gateway.agent.GetView().RoutingState.NextOwners
 }
 
 // waitForRotation returns the status just after the next scheduled rotation.
@@ -150,7 +150,7 @@ func TestPauseCancelsAnAnnouncedRotation(t *testing.T) {
 		require.NotEmpty(t, c.waitForAnnouncement())
 		requireCall(c, (*Controller).ChangeSchedule, ScheduleChange{IsPaused: true})
 		time.Sleep(time.Second)
-		require.Empty(t, c.gateway.agent.GetView().Advice.NextOwners)
+		require.Empty(t, c.gateway.agent.GetView().RoutingState.NextOwners)
 		c.restartController(&controltest.MemoryStore{})
 		time.Sleep(2*testInterval + testInterval/2)
 		status := c.getStatus()

@@ -70,8 +70,8 @@ type session struct {
 	probes        *reachability.Report
 	probeSequence uint64
 
-	// accusations is keyed by the accused node.
-	accusations map[committee.NodeID]receivedAccusation
+	// faultReports is keyed by the accused node.
+	faultReports map[committee.NodeID]receivedFaultReport
 }
 
 func (s *session) recordReport(report membership.NodeReport) {
@@ -105,6 +105,6 @@ func (s *session) isDuplicated() bool {
 
 func (s *session) isUp() bool { return !s.isDown() }
 
-// isIntact reports whether the session counts as a witness of a recovery. A node without a checkpoint proves nothing: it may be
-// a former witness that was wiped as a standby. Any peer can forward a committee, but only a recovered leader sends a checkpoint.
+// isIntact reports whether the session counts as a checkpoint replica of a recovery. A node without a checkpoint proves nothing: it may be
+// a former checkpoint replica that was wiped as a standby. Any peer can forward a committee, but only a recovered leader sends a checkpoint.
 func (s *session) isIntact() bool { return s.isCollected && s.checkpointHash != blob.Hash{} }

@@ -17,7 +17,7 @@ import (
 func TestQueuedChangeOfAnOldCheckpointUndoesNoLaterChange(t *testing.T) {
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
 		c.enrollAdmin("alice")
-		c.stopWitnessMajority()
+		c.stopReplicaMajority()
 		_, err := retryCall(c, (*Controller).ApplyChange, Change{
 			Revoke: []identity.Peer{{Role: identity.RoleAdmin, ID: "alice"}}, Weights: map[committee.NodeID]int{"n3": 2},
 		})
@@ -34,7 +34,7 @@ func TestQueuedChangeOfAnOldCheckpointUndoesNoLaterChange(t *testing.T) {
 			AddWriterKeys: []committee.WriterKey{{PublicKey: addedKey}}, RetireWriterKeys: []uint32{blob.GetWriterKeyID(testPublicKey)},
 			Weights: map[committee.NodeID]int{"n3": 1},
 		})
-		// A node that is no witness has the latest committee without a recent checkpoint.
+		// A node that is no checkpoint replica has the latest committee without a recent checkpoint.
 		latest := leader.getSnapshot().clone()
 		latest.revision = 1
 

@@ -22,9 +22,9 @@ type state struct {
 	Acceptances map[committee.NodeID]committee.ShardSet `cbor:"1,keyasint"`
 	// StoreCounters holds a recent store counter of each node (invariant I9).
 	StoreCounters map[committee.NodeID]committee.StoreCounter `cbor:"19,keyasint,omitempty"`
-	// PreviousWitnesses are the previous committee's witnesses, until a quorum of them has
+	// PreviousReplicas are the previous committee's checkpoint replicas, until a quorum of them has
 	// installed the current committee.
-	PreviousWitnesses voteWeights `cbor:"2,keyasint,omitempty"`
+	PreviousReplicas voteWeights `cbor:"2,keyasint,omitempty"`
 
 	Changes  pendingChanges   `cbor:"3,keyasint"`
 	Rotation *pendingRotation `cbor:"4,keyasint,omitempty"`
@@ -42,7 +42,7 @@ type state struct {
 	IsOverdue bool `cbor:"9,keyasint,omitempty"`
 	// ReservationID is random, so that two leaders who reserve one number notice it.
 	ReservationID uint64 `cbor:"10,keyasint,omitempty"`
-	// Formats bounds those of the next committee from below. The witnesses store it before that is signed, so a
+	// Formats bounds those of the next committee from below. The checkpoint replicas store it before that is signed, so a
 	// leader that never sees the committee cannot sign a successor with a lower format.
 	Formats formats `cbor:"11,keyasint,omitzero"`
 	// GenesisID is random, and tells apart two histories that began with the same keys. Zero means unknown.

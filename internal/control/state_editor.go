@@ -67,9 +67,9 @@ func (e *stateEditor) mergeSnapshot(next, other *snapshot, checkpointEpoch uint6
 			next.dropOutdatedRequests(next.reservedEpoch, other.committee)
 		}
 		next.isRecovered = false
-		next.PreviousWitnesses = nil
+		next.PreviousReplicas = nil
 		if next.reservedEpoch == other.getEpoch() {
-			next.PreviousWitnesses = next.getWitnesses()
+			next.PreviousReplicas = next.getCheckpointReplicas()
 		} else {
 			next.GenesisID = other.GenesisID
 		}
@@ -105,7 +105,7 @@ func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 			s.dropOutdatedRequests(other.reservedEpoch, s.committee)
 		}
 		if !isSameEpoch {
-			s.PreviousWitnesses, s.History.FinishedSlots = own.PreviousWitnesses, own.History.FinishedSlots
+			s.PreviousReplicas, s.History.FinishedSlots = own.PreviousReplicas, own.History.FinishedSlots
 			s.History.ConfirmedSlots, s.History.UnconfirmedSlots = own.History.ConfirmedSlots, own.History.UnconfirmedSlots
 			other.History.UnconfirmedSlots.visitSlots(s.History.UnconfirmedSlots.addSlot)
 		}
@@ -121,7 +121,7 @@ func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 }
 
 // dropOutdatedRequests removes the requests that epochs after reservedEpoch, that of s, may have completed or cancelled.
-// Intact witnesses hold a later state, which replaces s.
+// Intact checkpoint replicas hold a later state, which replaces s.
 func (s *state) dropOutdatedRequests(reservedEpoch uint64, latest *committee.Committee) {
 	if reservedEpoch >= latest.Epoch {
 		return

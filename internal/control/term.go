@@ -93,14 +93,14 @@ func (t *term) runStep() error {
 	}
 	t.mutex.Unlock()
 	if !t.getSnapshot().isRecovered {
-		t.routing.updateProvisionalAdvice()
-		return errors.Join(t.finishRecovery(), t.acceptances.acceptWithoutWitnesses())
+		t.routing.updateProvisionalRoutingState()
+		return errors.Join(t.finishRecovery(), t.acceptances.acceptWithoutReplicas())
 	}
-	defer t.routing.updateAdvice()
-	// Each commit restarts the count of witnesses, so the next waits for a quorum.
+	defer t.routing.updateRoutingState()
+	// Each commit restarts the count of checkpoint replicas, so the next waits for a quorum.
 	// This also batches acceptances.
-	if !t.replication.countWitnesses() {
-		return t.acceptances.acceptWithoutWitnesses()
+	if !t.replication.confirmCheckpoint() {
+		return t.acceptances.acceptWithoutReplicas()
 	}
 	return errors.Join(t.acceptances.grantAcceptances(), t.reviewer.reviewMembers(), t.upgrader.advanceFormat(), t.epochs.advanceEpoch(), t.reviewer.saveStoreCounters())
 }

@@ -87,19 +87,19 @@ func setEightSmallPartitions(config *Config) {
 	config.Genesis.Params.ShardCount, config.Genesis.Params.PartitionCount = 4, 8
 }
 
-func (c *testCluster) getThreeWitnesses() (witnesses []committee.NodeID) {
+func (c *testCluster) getThreeReplicas() (checkpointReplicas []committee.NodeID) {
 	for shard := range 3 {
-		witnesses = append(witnesses, c.gateway.agent.GetCommittee().GetSlot(0, shard).Owner)
+		checkpointReplicas = append(checkpointReplicas, c.gateway.agent.GetCommittee().GetSlot(0, shard).Owner)
 	}
-	return witnesses
+	return checkpointReplicas
 }
 
-// emptyThreeWitnesses restarts every node and the controller, the latter and three witnesses without their data.
-func (c *testCluster) emptyThreeWitnesses() {
-	witnesses := c.getThreeWitnesses()
-	c.restartOnEmptyDisks(witnesses)
+// emptyThreeReplicas restarts every node and the controller, the latter and three checkpoint replicas without their data.
+func (c *testCluster) emptyThreeReplicas() {
+	checkpointReplicas := c.getThreeReplicas()
+	c.restartOnEmptyDisks(checkpointReplicas)
 	for id, process := range c.processes {
-		if !slices.Contains(witnesses, id) {
+		if !slices.Contains(checkpointReplicas, id) {
 			process.start()
 		}
 	}
@@ -107,7 +107,7 @@ func (c *testCluster) emptyThreeWitnesses() {
 
 func TestGatewayGetsTheCommitteeOfIntactPartitionsWithoutWitnesses(t *testing.T) {
 	runClusterTest(t, 12, 0, setEightSmallPartitions, func(t *testing.T, c *testCluster) {
-		c.emptyThreeWitnesses()
+		c.emptyThreeReplicas()
 		c.gateway.restart(vfs.NewMem())
 		time.Sleep(time.Minute)
 		require.NotNil(t, c.gateway.agent.GetView())
@@ -128,7 +128,7 @@ func TestWitnessesThatMissedAMajoritysEpochDoNotConfirmTheirs(t *testing.T) {
 func TestRestartedGatewayAcceptsTokensWithoutIntactWitnesses(t *testing.T) {
 	knownbug.ExpectFailure(t, 3021)
 	runClusterTest(t, 12, 0, setEightSmallPartitions, func(t *testing.T, c *testCluster) {
-		c.emptyThreeWitnesses()
+		c.emptyThreeReplicas()
 		c.gateway.start()
 		time.Sleep(time.Minute)
 		_, err := c.gateway.agent.FindToken(testToken)
@@ -205,15 +205,15 @@ func TestRestrictionsBesideEmptyDisksSurviveTheLossDeclaration(t *testing.T) {
 // The running processes hold the same documents as in TestRestartedGatewayAcceptsTokensWithoutIntactWitnesses.
 func TestRestartedGatewayRefusesATokenThatOnlyUnmountedDisksRevoke(t *testing.T) {
 	runClusterTest(t, 12, 0, setEightSmallPartitions, func(t *testing.T, c *testCluster) {
-		witnesses := c.getThreeWitnesses()
+		checkpointReplicas := c.getThreeReplicas()
 		c.gateway.stop()
 		for id, process := range c.processes {
-			if !slices.Contains(witnesses, id) {
+			if !slices.Contains(checkpointReplicas, id) {
 				process.stop()
 			}
 		}
-		require.False(t, requireCall(c, (*Controller).ChangePolicy, PolicyChange{RevokeTokens: []string{"initial"}}).LacksWitnesses)
-		c.emptyThreeWitnesses()
+		require.False(t, requireCall(c, (*Controller).ChangePolicy, PolicyChange{RevokeTokens: []string{"initial"}}).LacksReplicas)
+		c.emptyThreeReplicas()
 		c.gateway.start()
 		time.Sleep(time.Minute)
 		_, err := c.gateway.agent.FindToken(testToken)

@@ -44,10 +44,10 @@ func runFillGroup(t *testing.T, gatewayCount int, test func(t *testing.T, g *fil
 		g := &fillGroup{fakeCluster: newFakeCluster(t), t: t, network: rpctest.NewNetwork(1)}
 		g.isLinkLimited.Store(true)
 		g.latency = 5 * time.Millisecond
-		view := &membership.View{Committee: g.keys.Committee, Advice: membership.Advice{FillAddresses: map[string]string{}}}
+		view := &membership.View{Committee: g.keys.Committee, RoutingState: membership.RoutingState{FillAddresses: map[string]string{}}}
 		for index := range gatewayCount {
 			id := fmt.Sprint("g", index)
-			view.Advice.FillAddresses[id] = id
+			view.RoutingState.FillAddresses[id] = id
 			host := g.network.NewHost(identity.Peer{Role: identity.RoleGateway, ID: id})
 			endpoint := rpc.NewEndpoint(rpc.Config{Network: host})
 			t.Cleanup(endpoint.Close)
@@ -336,9 +336,9 @@ func TestFillChecksRoleAndRange(t *testing.T) {
 
 func TestLeavingGatewayMovesOnlyItsOwnShare(t *testing.T) {
 	newTable := func(count int) *fetch.Peers {
-		view := &membership.View{Advice: membership.Advice{FillAddresses: map[string]string{}}}
+		view := &membership.View{RoutingState: membership.RoutingState{FillAddresses: map[string]string{}}}
 		for index := range count {
-			view.Advice.FillAddresses[fmt.Sprint("g", index)] = "address"
+			view.RoutingState.FillAddresses[fmt.Sprint("g", index)] = "address"
 		}
 		return fetch.NewPeers(fetch.PeerConfig{GetView: func() *membership.View { return view }}, time.Now)
 	}

@@ -61,7 +61,7 @@ func (g *Gateway) findUploadAtPeers(ctx context.Context, uploadID string) error 
 	}
 	ctx, cancel := context.WithTimeout(ctx, uploadSearchTimeout)
 	defer cancel()
-	addresses := peers.GetView().Advice.FillAddresses
+	addresses := peers.GetView().RoutingState.FillAddresses
 	results := make(chan error, len(addresses))
 	for id, address := range addresses {
 		go func() {

@@ -62,7 +62,7 @@ type Agent struct {
 	changed       atomic.Pointer[chan struct{}]
 	policyChanged atomic.Pointer[chan struct{}]
 	reportDue     chan struct{}
-	accusations   chan Accusation
+	faultReports  chan FaultReport
 	probeReport   atomic.Pointer[reachability.Report]
 	getSlowNodes  atomic.Pointer[func() []committee.NodeID]
 	// isPolicyConfirmed and isPolicySearched are set by ConfirmPolicy and EndPolicySearch.
@@ -74,17 +74,17 @@ type Agent struct {
 	isSuspended     atomic.Bool
 	isAddressSilent atomic.Bool
 
-	provisionalAdvice atomic.Pointer[receivedAdvice]
+	provisionalRoutingState atomic.Pointer[receivedRoutingState]
 
 	handleStoreReply atomic.Pointer[func(StoreReply)]
 
 	// semaphore guards the fields below. It is a channel because it is held across disk writes.
-	semaphore  chan struct{}
-	documents  Documents
-	committee  *committee.Committee
-	acceptance Acceptance
-	checkpoint Checkpoint
-	advice     Advice
+	semaphore    chan struct{}
+	documents    Documents
+	committee    *committee.Committee
+	acceptance   Acceptance
+	checkpoint   Checkpoint
+	routingState RoutingState
 
 	persistedPolicyVersion uint64
 }
@@ -97,11 +97,11 @@ func NewAgent(config Config) (*Agent, error) {
 		return nil, fmt.Errorf("create the membership directory: %w", err)
 	}
 	a := &Agent{
-		config:      config,
-		incarnation: rand.Uint64() | 1,
-		reportDue:   make(chan struct{}, 1),
-		accusations: make(chan Accusation, MaxAccusationCount),
-		semaphore:   make(chan struct{}, 1),
+		config:       config,
+		incarnation:  rand.Uint64() | 1,
+		reportDue:    make(chan struct{}, 1),
+		faultReports: make(chan FaultReport, MaxFaultReportCount),
+		semaphore:    make(chan struct{}, 1),
 	}
 	a.policy.Store(&signedPolicy{})
 	a.changed.Store(new(make(chan struct{})))
@@ -203,29 +203,29 @@ func (a *Agent) InstallCommittee(signed []byte) error {
 func (a *Agent) ApplyReply(reply HeartbeatReply) error {
 	defer a.lockDocuments()()
 	err := a.adoptDocuments(reply.Documents, a.writeFile)
-	if reply.Advice != nil {
-		a.advice = *reply.Advice
+	if reply.RoutingState != nil {
+		a.routingState = *reply.RoutingState
 	}
-	if reply.Advice != nil || reply.Documents.Committee != nil || reply.Documents.Acceptance != nil {
+	if reply.RoutingState != nil || reply.Documents.Committee != nil || reply.Documents.Acceptance != nil {
 		a.publishView()
 	}
-	// Only a leader that has recovered sends advice, and the same reply carries any newer policy.
-	if reply.Advice != nil && err == nil {
+	// Only a leader that has recovered sends routing state, and the same reply carries any newer policy.
+	if reply.RoutingState != nil && err == nil {
 		a.ConfirmPolicy()
 	}
 	if reply.LeaseKey != nil {
 		a.leaseKey.Store(reply.LeaseKey)
 	}
-	if a.advice.Version != 0 && !reply.IsRecovering {
+	if a.routingState.Version != 0 && !reply.IsRecovering {
 		a.contactTime.Store(new(time.Now()))
 	}
-	if reply.ProvisionalAdvice != nil {
-		a.storeProvisionalAdvice(*reply.ProvisionalAdvice)
+	if reply.ProvisionalRoutingState != nil {
+		a.storeProvisionalRoutingState(*reply.ProvisionalRoutingState)
 	}
 	return err
 }
 
-// HasControllerContact reports whether a controller answered the latest poll, so that the advice is current.
+// HasControllerContact reports whether a controller answered the latest poll, so that the routing state is current.
 func (a *Agent) HasControllerContact() bool {
 	contactTime := a.contactTime.Load()
 	return contactTime != nil && wait.GetAge(*contactTime) < heartbeatTimeout
@@ -276,7 +276,7 @@ func (a *Agent) publishView() {
 	if a.committee == nil {
 		return
 	}
-	view := &View{Committee: a.committee, Advice: a.advice.restrictToEpoch(a.committee.Epoch)}
+	view := &View{Committee: a.committee, RoutingState: a.routingState.restrictToEpoch(a.committee.Epoch)}
 	if a.acceptance.Epoch == a.committee.Epoch {
 		view.AcceptedPartitions = a.acceptance.Partitions
 	}

@@ -51,8 +51,8 @@ func TestAcceptanceAndAdviceAreBoundToTheirEpoch(t *testing.T) {
 	cluster := committeetest.New(t, testParams, 4)
 	agent := newAgent(t, cluster, vfs.NewMem())
 	require.NoError(t, agent.ApplyReply(membership.HeartbeatReply{
-		Documents: membership.Documents{Committee: cluster.Committee.Bytes()},
-		Advice:    &membership.Advice{Epoch: 1, DownNodes: map[committee.NodeID]bool{"n1": true}},
+		Documents:    membership.Documents{Committee: cluster.Committee.Bytes()},
+		RoutingState: &membership.RoutingState{Epoch: 1, DownNodes: map[committee.NodeID]bool{"n1": true}},
 	}))
 	accept := func(epoch uint64, node committee.NodeID) committee.ShardSet {
 		acceptance := membership.Acceptance{Epoch: epoch, Node: node, Partitions: committee.ShardSet{}.With(0)}
@@ -62,12 +62,12 @@ func TestAcceptanceAndAdviceAreBoundToTheirEpoch(t *testing.T) {
 	require.Empty(t, accept(1, "n1"))
 	require.Empty(t, accept(2, "n0"))
 	require.NotEmpty(t, accept(1, "n0"))
-	require.True(t, agent.GetView().Advice.IsSlotComplete(0, 0))
+	require.True(t, agent.GetView().RoutingState.IsSlotComplete(0, 0))
 
 	require.NoError(t, agent.InstallCommittee(cluster.AdvanceEpoch().Bytes()))
 	require.Empty(t, accept(1, "n0"))
-	require.False(t, agent.GetView().Advice.IsSlotComplete(0, 0))
-	require.True(t, agent.GetView().Advice.IsDown("n1"))
+	require.False(t, agent.GetView().RoutingState.IsSlotComplete(0, 0))
+	require.True(t, agent.GetView().RoutingState.IsDown("n1"))
 }
 
 func TestFailingDiskHoldsBackCommitteesButNotTheBlocklist(t *testing.T) {

@@ -22,7 +22,7 @@ type EdgeReport struct {
 
 // EdgeDirectory answers an EdgeReport.
 type EdgeDirectory struct {
-	// GatewayAddresses is Advice.FillAddresses.
+	// GatewayAddresses is RoutingState.FillAddresses.
 	GatewayAddresses map[string]string `cbor:"1,keyasint,omitempty"`
 }
 

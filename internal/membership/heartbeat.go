@@ -62,13 +62,13 @@ func (a *Agent) IsAddressSilent() bool { return a.isAddressSilent.Load() }
 // SetProbeReport makes later heartbeats carry report.
 func (a *Agent) SetProbeReport(report reachability.Report) { a.probeReport.Store(&report) }
 
-// AccuseNode tells the controller that node served provably wrong data. It never blocks.
+// ReportFaultyNode tells the controller that node served provably wrong data. It never blocks.
 // Delivery is best effort: a node that keeps lying is accused again.
-func (a *Agent) AccuseNode(node committee.NodeID, reason string) {
+func (a *Agent) ReportFaultyNode(node committee.NodeID, reason string) {
 	// Truncation by runes keeps the text valid UTF-8, which CBOR requires.
 	runes := []rune(reason)
 	select {
-	case a.accusations <- Accusation{Node: node, Reason: string(runes[:min(len(runes), maxReasonLength)])}:
+	case a.faultReports <- FaultReport{Node: node, Reason: string(runes[:min(len(runes), maxReasonLength)])}:
 		a.ReportNow()
 	default:
 	}
@@ -138,13 +138,13 @@ func (s *heartbeatSender) sendReports(ctx context.Context) {
 		case <-s.agent.reportDue:
 		}
 		var heartbeat Heartbeat
-		for range len(s.agent.accusations) {
-			heartbeat.Accusations = append(heartbeat.Accusations, <-s.agent.accusations)
+		for range len(s.agent.faultReports) {
+			heartbeat.FaultReports = append(heartbeat.FaultReports, <-s.agent.faultReports)
 		}
-		// The next poll repeats the report, so only accusations need a retry.
-		if _, err := s.sendHeartbeat(ctx, heartbeat); err != nil && len(heartbeat.Accusations) > 0 {
-			for _, accusation := range heartbeat.Accusations {
-				s.agent.AccuseNode(accusation.Node, accusation.Reason)
+		// The next poll repeats the report, so only fault reports need a retry.
+		if _, err := s.sendHeartbeat(ctx, heartbeat); err != nil && len(heartbeat.FaultReports) > 0 {
+			for _, faultReport := range heartbeat.FaultReports {
+				s.agent.ReportFaultyNode(faultReport.Node, faultReport.Reason)
 			}
 			wait.Sleep(ctx, retryBackoff.MaxDelay)
 		}
@@ -179,10 +179,10 @@ func (s *heartbeatSender) sendHeartbeat(ctx context.Context, heartbeat Heartbeat
 func (a *Agent) describeDocuments(collect *CollectRequest) Heartbeat {
 	defer a.lockDocuments()()
 	heartbeat := Heartbeat{
-		IsPoll:        true,
-		Epoch:         a.getEpoch(),
-		PolicyVersion: a.persistedPolicyVersion,
-		AdviceVersion: a.advice.Version,
+		IsPoll:              true,
+		Epoch:               a.getEpoch(),
+		PolicyVersion:       a.persistedPolicyVersion,
+		RoutingStateVersion: a.routingState.Version,
 	}
 	if a.documents.Checkpoint != nil {
 		heartbeat.CheckpointHash = blob.Sum(a.documents.Checkpoint)

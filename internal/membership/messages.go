@@ -13,8 +13,8 @@ import (
 // PollDuration is how long a controller holds a heartbeat for which it has no update.
 const PollDuration = 3 * time.Second
 
-// MaxAccusationCount limits the accusations in one heartbeat.
-const MaxAccusationCount = 32
+// MaxFaultReportCount limits the fault reports in one heartbeat.
+const MaxFaultReportCount = 32
 
 // Controller is an agent's connection to the leading controller.
 type Controller interface {
@@ -73,8 +73,8 @@ type NodeReport struct {
 	IsAtUndecidedLimit bool `cbor:"90,keyasint,omitempty"`
 }
 
-// Accusation names a node that served provably wrong data.
-type Accusation struct {
+// FaultReport names a node that served provably wrong data.
+type FaultReport struct {
 	Node   committee.NodeID `cbor:"1,keyasint"`
 	Reason string           `cbor:"2,keyasint"`
 }
@@ -85,15 +85,15 @@ type Heartbeat struct {
 	// Sequence orders the heartbeats of one incarnation.
 	Sequence uint64 `cbor:"2,keyasint"`
 	// IsPoll requests updates and lets the controller wait PollDuration for one.
-	// Any other heartbeat only delivers Report and Accusations.
-	IsPoll             bool               `cbor:"3,keyasint,omitempty"`
-	Epoch              uint64             `cbor:"4,keyasint,omitempty"`
-	AcceptedPartitions committee.ShardSet `cbor:"5,keyasint"`
-	CheckpointHash     blob.Hash          `cbor:"6,keyasint"`
-	PolicyVersion      uint64             `cbor:"7,keyasint,omitempty"`
-	AdviceVersion      uint64             `cbor:"8,keyasint,omitempty"`
-	Report             *NodeReport        `cbor:"9,keyasint,omitempty"`
-	Accusations        []Accusation       `cbor:"10,keyasint,omitempty"`
+	// Any other heartbeat only delivers Report and FaultReports.
+	IsPoll              bool               `cbor:"3,keyasint,omitempty"`
+	Epoch               uint64             `cbor:"4,keyasint,omitempty"`
+	AcceptedPartitions  committee.ShardSet `cbor:"5,keyasint"`
+	CheckpointHash      blob.Hash          `cbor:"6,keyasint"`
+	PolicyVersion       uint64             `cbor:"7,keyasint,omitempty"`
+	RoutingStateVersion uint64             `cbor:"8,keyasint,omitempty"`
+	Report              *NodeReport        `cbor:"9,keyasint,omitempty"`
+	FaultReports        []FaultReport      `cbor:"10,keyasint,omitempty"`
 	// Collected answers the CollectRequest of the previous reply.
 	Collected *Documents `cbor:"11,keyasint,omitempty"`
 	// FillAddress is where a gateway serves fills, if it does. The controller completes an unspecified host.
@@ -139,16 +139,16 @@ type CollectRequest struct {
 
 // HeartbeatReply carries what the agent lacks.
 type HeartbeatReply struct {
-	Documents Documents       `cbor:"1,keyasint"`
-	Advice    *Advice         `cbor:"2,keyasint,omitempty"`
-	Collect   *CollectRequest `cbor:"3,keyasint,omitempty"`
+	Documents    Documents       `cbor:"1,keyasint"`
+	RoutingState *RoutingState   `cbor:"2,keyasint,omitempty"`
+	Collect      *CollectRequest `cbor:"3,keyasint,omitempty"`
 	// IsWatched requests Traffic in the next poll.
 	IsWatched bool        `cbor:"4,keyasint,omitempty"`
 	Store     *StoreReply `cbor:"12,keyasint,omitempty"`
-	// IsRecovering means that the leader has not recovered its state, and so does not confirm the agent's advice.
+	// IsRecovering means that the leader has not recovered its state, and so does not confirm the agent's routing state.
 	IsRecovering bool `cbor:"60,keyasint,omitempty"`
-	// ProvisionalAdvice has the Epoch, IncompleteSlots and DownNodes that such a leader knows. Only gateways get it.
-	ProvisionalAdvice *Advice `cbor:"61,keyasint,omitempty"`
+	// ProvisionalRoutingState has the Epoch, IncompleteSlots and DownNodes that such a leader knows. Only gateways get it.
+	ProvisionalRoutingState *RoutingState `cbor:"61,keyasint,omitempty"`
 	// LeaseKey is the secret of package lease. Only gateways get it.
 	LeaseKey *[32]byte `cbor:"50,keyasint,omitempty"`
 }

@@ -11,17 +11,17 @@ type View struct {
 	// AcceptedPartitions is where the controller accepted this node's index sync in Committee.Epoch.
 	// It is empty on gateways.
 	AcceptedPartitions committee.ShardSet
-	Advice             Advice
+	RoutingState       RoutingState
 }
 
 // GetDueFormat returns the format with which a node must mark its store. A mark prevents a downgrade,
 // so it is due only once every process has been upgraded.
 func (v *View) GetDueFormat() int {
-	return min(max(v.Committee.GetFormat(), v.Advice.DueFormat), committee.LatestFormat)
+	return min(max(v.Committee.GetFormat(), v.RoutingState.DueFormat), committee.LatestFormat)
 }
 
-// Advice is unsigned and may be stale or empty, so safety never depends on it.
-type Advice struct {
+// RoutingState is unsigned and may be stale or empty, so safety never depends on it.
+type RoutingState struct {
 	// Version identifies the content. Versions are not ordered.
 	Version uint64 `cbor:"1,keyasint"`
 	// Epoch is the epoch of NextOwners and IncompleteSlots, or 0 if they are unknown.
@@ -43,22 +43,22 @@ type Advice struct {
 }
 
 // IsSlotComplete reports whether this epoch's owner is known to hold all the slot's data.
-func (a Advice) IsSlotComplete(partition, shard int) bool {
+func (a RoutingState) IsSlotComplete(partition, shard int) bool {
 	return a.Epoch != 0 && !a.IncompleteSlots[partition].Has(shard)
 }
 
 // IsDown reports whether the controller has lost contact with node.
-func (a Advice) IsDown(node committee.NodeID) bool {
+func (a RoutingState) IsDown(node committee.NodeID) bool {
 	return a.DownNodes[node]
 }
 
 // IsQuarantined reports whether node was found to serve wrong data.
-func (a Advice) IsQuarantined(node committee.NodeID) bool {
+func (a RoutingState) IsQuarantined(node committee.NodeID) bool {
 	return a.QuarantinedNodes[node]
 }
 
-// restrictToEpoch drops the parts of the advice that describe another epoch.
-func (a Advice) restrictToEpoch(epoch uint64) Advice {
+// restrictToEpoch drops the parts of the routing state that describe another epoch.
+func (a RoutingState) restrictToEpoch(epoch uint64) RoutingState {
 	if a.Epoch != epoch {
 		a.Epoch, a.NextOwners, a.IncompleteSlots = 0, nil, nil
 	}

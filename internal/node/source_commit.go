@@ -30,7 +30,7 @@ func (s *service) commitAtSources(ctx context.Context, request *wire.CommitReque
 	var mutex sync.Mutex // guards held
 	for source, requested := range shardsBySource {
 		member, isMember := view.Committee.GetMember(source)
-		if !isMember || source == s.config.ID || view.Advice.IsDown(source) || view.Advice.IsQuarantined(source) {
+		if !isMember || source == s.config.ID || view.RoutingState.IsDown(source) || view.RoutingState.IsQuarantined(source) {
 			continue
 		}
 		calls.Go(func() {

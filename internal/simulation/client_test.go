@@ -259,7 +259,7 @@ func (g *gatewayHost) checkRead(b *blobHistory, o *history.Operation, startTime 
 		w.reportViolation("promise 1: %s for a saved blob with at most f failed shards", describeOperation(b, o))
 	case slices.ContainsFunc(b.writes, func(d *history.Operation) bool { return d.Kind.IsDeletion() && d.End.After(o.Start) }):
 		// The nodes may collect the slivers in the middle of the read.
-	case o.IsUnknown() && w.isWithinTolerance(b) && !w.canWitnessesBlockAcceptances(b) && !b.hasOrphanedRecord:
+	case o.IsUnknown() && w.isWithinTolerance(b) && !w.canReplicasBlockAcceptances(b) && !b.hasOrphanedRecord:
 		w.reportViolation("%s with at most f failed shards", describeOperation(b, o))
 	}
 }
@@ -275,7 +275,7 @@ func (g *gatewayHost) checkWrite(b *blobHistory, o *history.Operation, startTime
 		w.reportViolation("promise 2: %s answered %s for a saved reference", g.peer.ID, describeOperation(b, o))
 	}
 	lacksContent := b.hasOrphanedRecord && o.Kind != history.Put && !o.Kind.IsDeletion()
-	if o.IsUnknown() && w.isWithinTolerance(b) && !w.canWitnessesBlockAcceptances(b) && !lacksContent {
+	if o.IsUnknown() && w.isWithinTolerance(b) && !w.canReplicasBlockAcceptances(b) && !lacksContent {
 		if b.isSupersededInRace(o) {
 			w.logfLocked("expected failure of bug 348: %s with at most f failed shards", describeOperation(b, o))
 		} else {

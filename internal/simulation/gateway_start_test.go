@@ -89,7 +89,7 @@ func TestStartingGatewayNeverUsesAnOutdatedPolicy(t *testing.T) {
 					Block: []blob.ID{blocked.id}, RevokeTokens: []string{"initial"},
 				})
 				require.NoError(t, err)
-				require.False(t, listing.LacksWitnesses)
+				require.False(t, listing.LacksReplicas)
 				test.prepare(s)
 				disk := s.reader.disk.memory.CrashClone(vfs.CrashCloneCfg{})
 

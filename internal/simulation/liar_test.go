@@ -169,7 +169,7 @@ func (n *nodeHost) falsifyHeartbeat(p *process, heartbeat *membership.Heartbeat)
 		heartbeat.Report = &membership.NodeReport{
 			Epoch: heartbeat.Report.Epoch, SyncedPartitions: committee.NewFullSet(n.world.params.PartitionCount), Writable: true,
 		}
-		heartbeat.Accusations = []membership.Accusation{{Node: "A", Reason: "false accusation"}}
+		heartbeat.FaultReports = []membership.FaultReport{{Node: "A", Reason: "false accusation"}}
 	}
 }
 

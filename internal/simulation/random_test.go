@@ -24,9 +24,9 @@ const (
 	roundCount = 2
 	// scrubDuration covers one pause between scrub passes.
 	scrubDuration = 6 * time.Minute
-	// accusationLifetime is how long the controller keeps an accusation. The liar's shards count as
+	// faultReportLifetime is how long the controller keeps a fault report. The liar's shards count as
 	// failed until then.
-	accusationLifetime = 30 * time.Second
+	faultReportLifetime = 30 * time.Second
 )
 
 // TestRandomFaults runs the seeds in GIMBAL_SIMULATION_SEEDS, which is "N" or "FIRST-LAST". By
@@ -225,14 +225,14 @@ func (w *world) chooseReader(b *blobHistory) string {
 
 func (c *chaos) healCluster() {
 	c.logf("all faults end")
-	hasAccuser := false
+	hasReporter := false
 	for _, n := range c.nodes {
-		hasAccuser = hasAccuser || n.hasLied
+		hasReporter = hasReporter || n.hasLied
 		n.lies.Store(0)
 		c.restartDeadNode(n)
 	}
-	if hasAccuser {
-		c.advanceTime(accusationLifetime)
+	if hasReporter {
+		c.advanceTime(faultReportLifetime)
 	}
 	timeout := settlingDuration
 	if c.needsScrub {

@@ -39,7 +39,7 @@ func TestAnnouncedSourceStaysASourceUntilItsPairsAreConfirmed(t *testing.T) {
 		}
 		swapSlots(1, 0)
 		swapSlots(2, 30*time.Second)
-		require.Len(s.t, s.getNode('A').process.Load().agent.GetView().Advice.NextOwners[0], 2)
+		require.Len(s.t, s.getNode('A').process.Load().agent.GetView().RoutingState.NextOwners[0], 2)
 		s.applyChange(control.Change{Weights: map[committee.NodeID]int{"A": 1}})
 		require.Equal(s.t, 4, getRoleShards(s.getLatestCommittee(), "A", 0).Count())
 		s.finishScript(b)

@@ -86,10 +86,10 @@ func (w *world) isWithinTolerance(b *blobHistory) bool {
 	return shards.Count() <= w.params.GetMaxFaulty()
 }
 
-// canWitnessesBlockAcceptances reports whether, in a format 1 epoch of this round that moves slots of the
-// blob's partition, the faulty nodes are more than f of its or the previous epoch's witnesses. No new
+// canReplicasBlockAcceptances reports whether, in a format 1 epoch of this round that moves slots of the
+// blob's partition, the faulty nodes are more than f of its or the previous epoch's checkpoint replicas. No new
 // owner can then be accepted, so writes may fail. Reads must not. The caller holds w.mutex.
-func (w *world) canWitnessesBlockAcceptances(b *blobHistory) bool {
+func (w *world) canReplicasBlockAcceptances(b *blobHistory) bool {
 	isBlocking := func(c *committee.Committee) bool {
 		count := 0
 		for _, n := range w.tolerance.faultyNodes {

@@ -14,7 +14,7 @@ import (
 // isClockWrong reports whether the certificates of a majority are outside their validity by this member's clock.
 // It dials anew, because established connections keep working while every new caller is refused.
 func (s *Store) isClockWrong(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	dialer := tls.Dialer{Config: s.config.Identity.GetClientTLSConfig(identity.Peer{Role: identity.RoleController})}
 	var group sync.WaitGroup

@@ -52,7 +52,7 @@ func TestMembersStartWithATornLastRecord(t *testing.T) {
 	waitForValue(t, members, "value")
 }
 
-// serveConstantStatus replaces a stopped member by one that answers surveys with status and makes no progress,
+// serveConstantStatus replaces a stopped member by one that answers status requests with status and makes no progress,
 // as with a hung disk or without outgoing connections.
 func (m *testMember) serveConstantStatus(status memberStatus) {
 	status.Membership = m.getMembership()
@@ -84,11 +84,11 @@ func TestMajorityElectsALeaderBesideAStalledMember(t *testing.T) {
 			for _, member := range members {
 				member.stop()
 			}
-			status := memberStatus{IsEmpty: testCase.isEmpty, UsesSeeds: true}
+			status := memberStatus{IsEmpty: testCase.isEmpty, UsesSnapshots: true}
 			if testCase.isRunning {
 				status.Generation, status.HasLeader = generation, !testCase.isEmpty
 			}
-			// The first member has precedence as the founder.
+			// The first member has precedence as the bootstrap member.
 			members[0].serveConstantStatus(status)
 			for _, member := range members[1:] {
 				member.start()
@@ -103,29 +103,29 @@ func TestMajorityElectsALeaderBesideAStalledMember(t *testing.T) {
 	}
 }
 
-// Two paused members delay each survey, so that the founder acts on answers from before the election.
+// Two paused members delay each status request, so that the bootstrap member acts on answers from before the election.
 func TestFounderStaysInAGenerationThatElectsDuringItsSurvey(t *testing.T) {
 	members := createMembers(t, 5)
-	founder := members[0]
-	for _, paused := range founder.config.Members[3:] {
+	bootstrapMember := members[0]
+	for _, paused := range bootstrapMember.config.Members[3:] {
 		listener, err := net.Listen("tcp", paused.APIAddress)
 		require.NoError(t, err)
 		defer listener.Close()
 	}
 	for _, member := range members[1:3] {
-		member.serveConstantStatus(memberStatus{IsEmpty: true, UsesSeeds: true})
+		member.serveConstantStatus(memberStatus{IsEmpty: true, UsesSnapshots: true})
 	}
-	founder.start()
-	require.Eventually(t, func() bool { return founder.store.running.Load() != nil }, testTimeout, 20*time.Millisecond)
+	bootstrapMember.start()
+	require.Eventually(t, func() bool { return bootstrapMember.store.running.Load() != nil }, testTimeout, 20*time.Millisecond)
 	time.Sleep(rejoinDelay)
 	for _, member := range members[1:3] {
 		member.stop()
 		member.wrapHandler = func(store http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if !founder.store.getStatus().IsEmpty {
+				if !bootstrapMember.store.getStatus().IsEmpty {
 					store.ServeHTTP(w, r)
 				} else {
-					_ = json.NewEncoder(w).Encode(memberStatus{IsEmpty: true, UsesSeeds: true, Membership: member.getMembership()})
+					_ = json.NewEncoder(w).Encode(memberStatus{IsEmpty: true, UsesSnapshots: true, Membership: member.getMembership()})
 				}
 			})
 		}
@@ -133,10 +133,10 @@ func TestFounderStaysInAGenerationThatElectsDuringItsSurvey(t *testing.T) {
 	}
 	var founded *runningMember
 	require.Eventually(t, func() bool {
-		founded = founder.store.running.Load()
+		founded = bootstrapMember.store.running.Load()
 		return founded != nil && founded.Leader() != 0
 	}, testTimeout, 20*time.Millisecond)
-	require.Never(t, func() bool { return founder.store.running.Load() != founded }, 2*surveyTimeout, 20*time.Millisecond)
+	require.Never(t, func() bool { return bootstrapMember.store.running.Load() != founded }, 2*statusTimeout, 20*time.Millisecond)
 }
 
 func TestSurveyReachesAPeerWhoseHandshakeExceedsItsTimeout(t *testing.T) {
@@ -144,10 +144,10 @@ func TestSurveyReachesAPeerWhoseHandshakeExceedsItsTimeout(t *testing.T) {
 	tlsConfig := members[1].config.Identity.GetServerTLSConfig()
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			_ = json.NewEncoder(w).Encode(memberStatus{UsesSeeds: true, Membership: members[1].getMembership()})
+			_ = json.NewEncoder(w).Encode(memberStatus{UsesSnapshots: true, Membership: members[1].getMembership()})
 		}),
 		TLSConfig: &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			time.Sleep(surveyTimeout * 3 / 2)
+			time.Sleep(statusTimeout * 3 / 2)
 			return tlsConfig, nil
 		}},
 	}
@@ -157,7 +157,7 @@ func TestSurveyReachesAPeerWhoseHandshakeExceedsItsTimeout(t *testing.T) {
 	go func() { _ = server.ServeTLS(listener, "", "") }()
 	store, err := New(members[0].config)
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return store.surveyMembers(t.Context()).hasReachableMajority() }, testTimeout, checkInterval)
+	require.Eventually(t, func() bool { return store.fetchMemberStatuses(t.Context()).hasReachableMajority() }, testTimeout, checkInterval)
 }
 
 func TestWipedMajorityAwaitsAMemberWhoseSurveyTimesOut(t *testing.T) {
@@ -180,12 +180,12 @@ func TestWipedMajorityAwaitsAMemberWhoseSurveyTimesOut(t *testing.T) {
 		member.wipeDisk()
 	}
 	stall.Lock()
-	time.AfterFunc(2*surveyTimeout, stall.Unlock)
+	time.AfterFunc(2*statusTimeout, stall.Unlock)
 	for _, member := range members[1:] {
 		member.start()
 	}
 	require.Eventually(t, func() bool { return members[1].store.running.Load() != nil }, testTimeout, 20*time.Millisecond)
-	require.Equal(t, "kept", string(members[0].store.seed.Load().Value), "the new generation precedes the seed")
+	require.Equal(t, "kept", string(members[0].store.stateSnapshot.Load().Value), "the new generation precedes the seed")
 	require.Equal(t, "kept", writeValue(t, members, "new"))
 }
 
@@ -196,7 +196,7 @@ func TestMajorityElectsALeaderBesideAStoppedMemberAndOneWithoutRaftTraffic(t *te
 	for _, member := range members[:3] {
 		member.stop()
 	}
-	members[1].serveConstantStatus(memberStatus{Generation: members[1].store.readGeneration(), UsesSeeds: true})
+	members[1].serveConstantStatus(memberStatus{Generation: members[1].store.readGeneration(), UsesSnapshots: true})
 	members[2].start()
 	waitForValue(t, members[2:], "value")
 }

@@ -51,6 +51,6 @@ func TestMemberOlderThan81d8f49IsNoPartOfAMajority(t *testing.T) {
 	members[0].start()
 	members[1].serveConstantStatus(memberStatus{IsEmpty: true})
 	store := members[0].store
-	require.Eventually(t, func() bool { return len(store.surveyMembers(t.Context()).mismatched) == 1 }, testTimeout, 20*time.Millisecond)
+	require.Eventually(t, func() bool { return len(store.fetchMemberStatuses(t.Context()).mismatched) == 1 }, testTimeout, 20*time.Millisecond)
 	require.Never(t, func() bool { return store.running.Load() != nil }, 4*checkInterval, 20*time.Millisecond)
 }

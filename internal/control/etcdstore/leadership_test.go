@@ -107,7 +107,7 @@ func TestWitnessQuorumOutranksTheCallerCount(t *testing.T) {
 	waitForValue(t, members, "first")
 	index := slices.IndexFunc(members, func(member *testMember) bool { return member.store.IsLeader() })
 	withQuorum, withoutQuorum := members[index], members[(index+1)%len(members)]
-	withQuorum.reachesWitness.Store(true)
+	withQuorum.reachesReplica.Store(true)
 	withoutQuorum.callerCount.Store(4)
 	require.False(t, withQuorum.store.isBetterConnected(withoutQuorum.store.getStatus()))
 	require.Eventually(t, withoutQuorum.store.IsLeader, testTimeout+callerComparisonInterval, 20*time.Millisecond, "it may reach all")

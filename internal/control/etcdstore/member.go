@@ -29,9 +29,9 @@ const (
 	rejoinDelay = 3 * time.Second
 	// resetDelay is how long an election must be impossible before a member leaves its generation.
 	resetDelay = 10 * time.Second
-	// foundingTimeout is how long a majority without logs waits for a reachable member to convert its log, or to found a generation.
-	foundingTimeout = 10 * time.Second
-	// soleLogTimeout replaces foundingTimeout for a log whose state may be in no seed, because disks were lost.
+	// bootstrapTimeout is how long a majority without logs waits for a reachable member to convert its log, or to bootstrap a generation.
+	bootstrapTimeout = 10 * time.Second
+	// soleLogTimeout replaces bootstrapTimeout for a log whose state may be in no state snapshot, because disks were lost.
 	soleLogTimeout = 30 * time.Second
 	// callerComparisonInterval exceeds the time for which a former leader still counts its callers.
 	callerComparisonInterval = 15 * time.Second
@@ -47,9 +47,9 @@ func init() {
 // Raft assumes that no disk forgets, and a member cannot tell that its disk was rolled back.
 // So whenever the others have a leader, a starting member discards its log and copies theirs.
 // Otherwise it must not vote with that log either, since an absent member may hold committed entries
-// that the winner lacks. A majority without a leader therefore founds a new generation, which starts
+// that the winner lacks. A majority without a leader therefore bootstraps a new generation, which starts
 // from the latest state in their logs and refuses the members of the old one. etcd's membership never changes within a generation:
-// members that are configured with other addresses found a new one. See journal/design/controller-recovery.md.
+// members that are configured with other addresses bootstrap a new one. See journal/design/controller-recovery.md.
 func (s *Store) Run(ctx context.Context) error {
 	if stored, err := os.ReadFile(s.getMembershipPath()); err == nil && string(stored) != s.getMembership() {
 		s.config.Logger.Warn(
@@ -57,10 +57,10 @@ func (s *Store) Run(ctx context.Context) error {
 			"previous",
 			string(stored),
 		)
-		if err := errors.Join(os.RemoveAll(s.getSeedPath()), s.discardLog()); err != nil {
+		if err := errors.Join(os.RemoveAll(s.getSnapshotPath()), s.discardLog()); err != nil {
 			return err
 		}
-		s.seed.Store(&seed{})
+		s.stateSnapshot.Store(&stateSnapshot{})
 	}
 	if backoff := s.getRejoinBackoff(); backoff > 0 {
 		s.config.Logger.Warn("this controller has crashed repeatedly, and delays joining a leader; restart it to join at once", "delay", backoff)
@@ -82,11 +82,11 @@ func (s *Store) Run(ctx context.Context) error {
 
 // selectGeneration returns the generation to run in, or "" if the member must wait.
 func (s *Store) selectGeneration(ctx context.Context) (string, error) {
-	members := s.surveyMembers(ctx)
+	members := s.fetchMemberStatuses(ctx)
 	_, s.isRejoining = members.findLeader()
 	// The wait restarts unless its outcome repeats.
-	waitStartTime := cmp.Or(s.foundingWaitStartTime, time.Now())
-	s.foundingWaitStartTime = time.Time{}
+	waitStartTime := cmp.Or(s.bootstrapWaitStartTime, time.Now())
+	s.bootstrapWaitStartTime = time.Time{}
 	if leader, found := members.findLeader(); found {
 		if time.Now().Before(s.rejoinTime) {
 			return "", nil
@@ -105,23 +105,23 @@ func (s *Store) selectGeneration(ctx context.Context) (string, error) {
 	case !members.hasReachableMajority():
 		return "", nil
 	case generation != "" && len(s.config.Members) > 1:
-		return "", s.convertLogToSeed(ctx, generation)
+		return "", s.convertLogToSnapshot(ctx, generation)
 	case generation != "":
 		return generation, nil
 	case !members.canBootstrap():
 		return "", nil
 	}
-	if founder, found := members.findFounder(); found {
-		return founder.Generation, s.discardLog()
+	if bootstrapMember, found := members.findBootstrapMember(); found {
+		return bootstrapMember.Generation, s.discardLog()
 	}
-	if time.Since(waitStartTime) >= members.getFoundingDelay(s.self) && !members.mayMissOnlyState() {
-		return newGeneration(members.findLatestSeed().SeedPosition), s.discardLog()
+	if time.Since(waitStartTime) >= members.getBootstrapDelay(s.self) && !members.mayMissOnlyState() {
+		return newGeneration(members.findLatestSnapshot().SnapshotPosition), s.discardLog()
 	}
-	s.foundingWaitStartTime = waitStartTime
+	s.bootstrapWaitStartTime = waitStartTime
 	return "", nil
 }
 
-// runMember returns when ctx ends, or when the member must rejoin or found a new generation.
+// runMember returns when ctx ends, or when the member must rejoin or bootstrap a new generation.
 func (s *Store) runMember(ctx context.Context, generation string) error {
 	isBootstrapped := s.readGeneration() == "" && !s.isRejoining
 	if s.isRejoining {
@@ -190,12 +190,12 @@ func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServ
 			electionPossibleAt = time.Now()
 			continue
 		}
-		// An election may take place during the survey, whose answers then precede it.
+		// An election may take place during the status request, whose answers then precede it.
 		wasEmpty := s.getStatus().IsEmpty
-		members := s.surveyMembers(ctx)
+		members := s.fetchMemberStatuses(ctx)
 		leader, hasLeader := members.findLeader()
 		generation := s.running.Load().generation
-		// A member that has just founded a generation gives the others resetDelay to join it.
+		// A member that has just bootstrapped a generation gives the others resetDelay to join it.
 		lacksVoters := members.hasReachableMajority() && !members.hasRunningMajority(generation) && !wasEmpty
 		switch {
 		case hasLeader && leader.Generation != generation:

@@ -53,7 +53,7 @@ func (m *Monitor) pollMember(ctx context.Context, index int, member Member) {
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, monitorInterval) {
 		var status memberStatus
 		controller := health.Controller{ID: member.ID, State: health.ControllerDown}
-		if m.store.callPeer(ctx, member, surveyPath, monitorTimeout, &status) == nil {
+		if m.store.callPeer(ctx, member, statusPath, monitorTimeout, &status) == nil {
 			controller = describeController(member, status)
 		}
 		m.mutex.Lock()

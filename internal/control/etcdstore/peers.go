@@ -21,19 +21,19 @@ import (
 const (
 	// PathPrefix is the subtree of the control API that Store.ServeHTTP serves.
 	PathPrefix   = "/v1/etcd/"
-	surveyPath   = PathPrefix + "survey"
+	statusPath   = PathPrefix + "survey"
 	transferPath = PathPrefix + "transfer"
-	seedPath     = PathPrefix + "seed"
+	snapshotPath = PathPrefix + "seed"
 
-	surveyTimeout   = time.Second
+	statusTimeout   = time.Second
 	transferTimeout = 3 * time.Second
-	// idleConnectionTimeout exceeds the interval of surveys.
+	// idleConnectionTimeout exceeds the interval of status requests.
 	idleConnectionTimeout = 5 * time.Second
-	// maxReplySize admits a seed, whose value is in base64.
+	// maxReplySize admits a state snapshot, whose value is in base64.
 	maxReplySize = 16 << 20
 )
 
-// memberStatus is one member's answer to a survey.
+// memberStatus is one member's answer to a status request.
 type memberStatus struct {
 	member Member
 	// Generation names the etcd cluster that the member runs in. It is empty while it is stopped.
@@ -51,14 +51,14 @@ type memberStatus struct {
 	CallerCount int `json:"caller_count"`
 	// Callers lists those processes. Only a follower sends it.
 	Callers []identity.Peer `json:"callers,omitempty"`
-	// SeedPosition is that of the member's seed.
-	SeedPosition logPosition `json:"seed_position,omitzero"`
-	// UsesSeeds is false only for a program older than 81d8f49, which would resume its log. It is no part of a quorum.
-	UsesSeeds bool `json:"uses_seeds"`
+	// SnapshotPosition is that of the member's state snapshot.
+	SnapshotPosition logPosition `json:"seed_position,omitzero"`
+	// UsesSnapshots is false only for a program older than 81d8f49, which would resume its log. It is no part of a quorum.
+	UsesSnapshots bool `json:"uses_seeds"`
 }
 
-// survey holds the status of the reachable members, this one included, in the configured order.
-type survey struct {
+// memberStatuses holds the status of the reachable members, this one included, in the configured order.
+type memberStatuses struct {
 	statuses    []memberStatus
 	memberCount int
 	// mismatched holds the reachable members that have other Raft addresses or an unsupported version. They are not in statuses.
@@ -67,31 +67,31 @@ type survey struct {
 	hasSlowMember bool
 }
 
-func (s survey) findMember(matches func(memberStatus) bool) (memberStatus, bool) {
+func (s memberStatuses) findMember(matches func(memberStatus) bool) (memberStatus, bool) {
 	if index := slices.IndexFunc(s.statuses, matches); index >= 0 {
 		return s.statuses[index], true
 	}
 	return memberStatus{}, false
 }
 
-func (s survey) findLeader() (memberStatus, bool) {
+func (s memberStatuses) findLeader() (memberStatus, bool) {
 	return s.findMember(func(status memberStatus) bool { return status.IsLeader })
 }
 
-// findLatestSeed returns the member with the highest SeedPosition.
-func (s survey) findLatestSeed() memberStatus {
-	return slices.MaxFunc(s.statuses, func(a, b memberStatus) int { return comparePositions(a.SeedPosition, b.SeedPosition) })
+// findLatestSnapshot returns the member with the highest SnapshotPosition.
+func (s memberStatuses) findLatestSnapshot() memberStatus {
+	return slices.MaxFunc(s.statuses, func(a, b memberStatus) int { return comparePositions(a.SnapshotPosition, b.SnapshotPosition) })
 }
 
-func (s survey) hasReachableMajority() bool { return len(s.statuses) > s.memberCount/2 }
+func (s memberStatuses) hasReachableMajority() bool { return len(s.statuses) > s.memberCount/2 }
 
 // hasRunningMajority reports whether a majority is reachable and runs in generation.
-func (s survey) hasRunningMajority(generation string) bool {
+func (s memberStatuses) hasRunningMajority(generation string) bool {
 	running := slices.DeleteFunc(slices.Clone(s.statuses), func(status memberStatus) bool { return status.Generation != generation })
 	return len(running) > s.memberCount/2
 }
 
-func (s survey) countEmptyMembers() (emptyCount int) {
+func (s memberStatuses) countEmptyMembers() (emptyCount int) {
 	for _, status := range s.statuses {
 		if status.IsEmpty {
 			emptyCount++
@@ -101,53 +101,55 @@ func (s survey) countEmptyMembers() (emptyCount int) {
 }
 
 // canBootstrap reports whether a majority is empty, and the mismatched members have no leader.
-func (s survey) canBootstrap() bool {
+func (s memberStatuses) canBootstrap() bool {
 	hasOtherLeader := slices.ContainsFunc(s.mismatched, func(status memberStatus) bool { return status.HasLeader })
 	return s.countEmptyMembers() > s.memberCount/2 && !hasOtherLeader
 }
 
-// findFounder returns a member whose generation has had no election, according to all logs and seeds.
-func (s survey) findFounder() (memberStatus, bool) {
-	latestNumber := s.findLatestSeed().SeedPosition.GenerationNumber
-	return s.findMember(func(founder memberStatus) bool {
-		_, hasElection := s.findMember(func(status memberStatus) bool { return status.Generation == founder.Generation && !status.IsEmpty })
-		return founder.Generation != "" && !hasElection && parseGenerationNumber(founder.Generation) > latestNumber
+// findBootstrapMember returns a member whose generation has had no election, according to all logs and state snapshots.
+func (s memberStatuses) findBootstrapMember() (memberStatus, bool) {
+	latestNumber := s.findLatestSnapshot().SnapshotPosition.GenerationNumber
+	return s.findMember(func(bootstrapMember memberStatus) bool {
+		_, hasElection := s.findMember(func(status memberStatus) bool {
+			return status.Generation == bootstrapMember.Generation && !status.IsEmpty
+		})
+		return bootstrapMember.Generation != "" && !hasElection && parseGenerationNumber(bootstrapMember.Generation) > latestNumber
 	})
 }
 
-// getFoundingDelay returns how long self waits before it founds a generation. Members with a log get time to convert it,
+// getBootstrapDelay returns how long self waits before it bootstraps a generation. Members with a log get time to convert it,
 // and then the empty members take turns in the configured order. No wait is unbounded, because a member with a hung
-// disk or without outgoing connections answers surveys and does neither.
-func (s survey) getFoundingDelay(self Member) time.Duration {
+// disk or without outgoing connections answers status requests and does neither.
+func (s memberStatuses) getBootstrapDelay(self Member) time.Duration {
 	empty := slices.DeleteFunc(slices.Clone(s.statuses), func(status memberStatus) bool { return !status.IsEmpty })
-	delay := foundingTimeout * time.Duration(slices.IndexFunc(empty, func(status memberStatus) bool { return status.member == self }))
+	delay := bootstrapTimeout * time.Duration(slices.IndexFunc(empty, func(status memberStatus) bool { return status.member == self }))
 	if len(empty) == len(s.statuses) {
 		return delay
 	}
-	seedHolders := slices.DeleteFunc(empty, func(status memberStatus) bool { return status.SeedPosition == logPosition{} })
-	if len(seedHolders) > s.memberCount/2 {
-		return delay + foundingTimeout
+	snapshotHolders := slices.DeleteFunc(empty, func(status memberStatus) bool { return status.SnapshotPosition == logPosition{} })
+	if len(snapshotHolders) > s.memberCount/2 {
+		return delay + bootstrapTimeout
 	}
 	return delay + soleLogTimeout
 }
 
-// mayMissOnlyState reports whether no reachable member has a seed, and another may only be slow to answer.
-func (s survey) mayMissOnlyState() bool {
-	return s.hasSlowMember && s.findLatestSeed().SeedPosition == logPosition{}
+// mayMissOnlyState reports whether no reachable member has a state snapshot, and another may only be slow to answer.
+func (s memberStatuses) mayMissOnlyState() bool {
+	return s.hasSlowMember && s.findLatestSnapshot().SnapshotPosition == logPosition{}
 }
 
 // isElectionImpossible reports whether members without a leader must not wait for others: all are reachable, or a
-// majority is and includes one without a log. That one cannot vote, and another may answer surveys but no Raft messages.
-func (s survey) isElectionImpossible() bool {
+// majority is and includes one without a log. That one cannot vote, and another may answer status requests but no Raft messages.
+func (s memberStatuses) isElectionImpossible() bool {
 	return s.hasReachableMajority() && s.countEmptyMembers() > 0 || len(s.statuses) == s.memberCount
 }
 
 func (s *Store) getStatus() (status memberStatus) {
 	status = memberStatus{Version: s.config.Version, Format: committee.LatestFormat, Membership: s.getMembership()}
 	callers := s.callers.ListCallers()
-	status.CallerCount, status.UsesSeeds = len(callers), true
-	// The position is read last, since a log is discarded only once its seed is stored.
-	defer func() { status.SeedPosition = s.seed.Load().Position }()
+	status.CallerCount, status.UsesSnapshots = len(callers), true
+	// The position is read last, since a log is discarded only once its state snapshot is stored.
+	defer func() { status.SnapshotPosition = s.stateSnapshot.Load().Position }()
 	running := s.running.Load()
 	if running == nil {
 		status.IsEmpty = s.readGeneration() == ""
@@ -165,7 +167,7 @@ func (s *Store) getStatus() (status memberStatus) {
 // IsInQuorum reports whether this member runs, knows a leader and is not stalled.
 func (s *Store) IsInQuorum() bool { return s.getStatus().HasLeader }
 
-func (s *Store) surveyMembers(ctx context.Context) survey {
+func (s *Store) fetchMemberStatuses(ctx context.Context) memberStatuses {
 	statuses := make([]memberStatus, len(s.config.Members))
 	var group sync.WaitGroup
 	var hasSlowMember atomic.Bool
@@ -174,7 +176,7 @@ func (s *Store) surveyMembers(ctx context.Context) survey {
 			var status memberStatus
 			if member == s.self {
 				status = s.getStatus()
-			} else if err := s.callPeer(ctx, member, surveyPath, surveyTimeout, &status); err != nil {
+			} else if err := s.callPeer(ctx, member, statusPath, statusTimeout, &status); err != nil {
 				silentSince, _ := s.silenceStartTimes.LoadOrStore(member, time.Now())
 				if errors.Is(err, context.DeadlineExceeded) && time.Since(silentSince.(time.Time)) < monitorTimeout {
 					hasSlowMember.Store(true)
@@ -187,11 +189,11 @@ func (s *Store) surveyMembers(ctx context.Context) survey {
 		})
 	}
 	group.Wait()
-	result := survey{memberCount: len(s.config.Members), hasSlowMember: hasSlowMember.Load()}
+	result := memberStatuses{memberCount: len(s.config.Members), hasSlowMember: hasSlowMember.Load()}
 	for _, status := range statuses {
 		switch {
 		case status.member.ID == "":
-		case !status.UsesSeeds:
+		case !status.UsesSnapshots:
 			s.unsupportedLog.Do(func() {
 				s.config.Logger.Error("another controller is older than 81d8f49, and cannot form a quorum with this one: replace it",
 					"controller", status.member.ID, "its_version", status.Version)
@@ -240,8 +242,8 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the caller is not a controller", http.StatusForbidden)
 		return
 	}
-	if r.URL.Path == seedPath {
-		_ = json.NewEncoder(w).Encode(s.seed.Load()) // A failed write makes the caller retry.
+	if r.URL.Path == snapshotPath {
+		_ = json.NewEncoder(w).Encode(s.stateSnapshot.Load()) // A failed write makes the caller retry.
 		return
 	}
 	if r.URL.Path == transferPath {
@@ -261,7 +263,7 @@ func (s *Store) transferLeadership(ctx context.Context, isEligible func(memberSt
 	if running == nil || !s.IsLeader() {
 		return errors.New("this member does not lead")
 	}
-	members := s.surveyMembers(ctx)
+	members := s.fetchMemberStatuses(ctx)
 	// In the configured order, repeated transfers would alternate between the first two members.
 	rand.Shuffle(len(members.statuses), reflect.Swapper(members.statuses))
 	follower, _ := members.findMember(func(status memberStatus) bool {

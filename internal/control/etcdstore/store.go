@@ -62,20 +62,20 @@ type Store struct {
 	client *http.Client
 	// running is nil while the member is stopped.
 	running atomic.Pointer[runningMember]
-	// seed is the content of the seed file. It is in memory so that a member with a hung disk can serve it.
-	seed           atomic.Pointer[seed]
+	// stateSnapshot is the content of the state snapshot file. It is in memory so that a member with a hung disk can serve it.
+	stateSnapshot  atomic.Pointer[stateSnapshot]
 	mismatchLog    rate.Sometimes
 	unsupportedLog rate.Sometimes
 	callers        CallerSource
 	yieldBackoff   yieldBackoff
-	// silenceStartTimes maps a Member to the time.Time of the first of its consecutive failed surveys.
+	// silenceStartTimes maps a Member to the time.Time of the first of its consecutive failed status requests.
 	silenceStartTimes sync.Map
 	// rejoinTime is the earliest time at which the member may depose a leader in order to rejoin.
 	rejoinTime time.Time
 	// isRejoining means that the latest selected generation had a leader.
 	isRejoining bool
-	// foundingWaitStartTime is when the member began to wait for another one to found a generation, or zero.
-	foundingWaitStartTime time.Time
+	// bootstrapWaitStartTime is when the member began to wait for another one to bootstrap a generation, or zero.
+	bootstrapWaitStartTime time.Time
 }
 
 type runningMember struct {
@@ -103,7 +103,7 @@ func New(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	transport := &http.Transport{
 		TLSClientConfig: config.Identity.GetClientTLSConfig(identity.Peer{Role: identity.RoleController}),
-		// A handshake may outlast surveyTimeout on a busy host, so the next survey must be able to use its connection.
+		// A handshake may outlast statusTimeout on a busy host, so the next status request must be able to use its connection.
 		IdleConnTimeout: idleConnectionTimeout,
 		// net/http continues a dial after its request is cancelled.
 		DialContext:         (&net.Dialer{Timeout: transferTimeout}).DialContext,
@@ -114,7 +114,7 @@ func New(config Config) (*Store, error) {
 		mismatchLog: rate.Sometimes{Interval: time.Minute}, unsupportedLog: rate.Sometimes{Interval: time.Minute},
 		callers: emptyCallerSource{},
 	}
-	s.seed.Store(new(s.readSeed()))
+	s.stateSnapshot.Store(new(s.readSnapshot()))
 	return s, nil
 }
 
@@ -125,7 +125,7 @@ func (s *Store) IsLeader() bool {
 }
 
 // Load returns the state and its version by a linearizable read. Version 0 means no state.
-// The first call in a generation stores the latest seed.
+// The first call in a generation stores the latest state snapshot.
 func (s *Store) Load(ctx context.Context) (data []byte, version int64, err error) {
 	server := s.running.Load()
 	if server == nil {
@@ -138,7 +138,7 @@ func (s *Store) Load(ctx context.Context) (data []byte, version int64, err error
 	if len(response.Kvs) > 0 {
 		return response.Kvs[0].Value, response.Kvs[0].ModRevision, nil
 	}
-	if data, err = s.fetchLatestSeed(ctx, server.generation); err != nil || data == nil {
+	if data, err = s.fetchLatestSnapshot(ctx, server.generation); err != nil || data == nil {
 		return nil, 0, err
 	}
 	version, err = s.CompareAndSwap(ctx, 0, data)

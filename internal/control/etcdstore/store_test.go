@@ -33,7 +33,7 @@ type testMember struct {
 	stop           func()
 	callerCount    atomic.Int32
 	needsCallers   atomic.Bool
-	reachesWitness atomic.Bool
+	reachesReplica atomic.Bool
 	// apiCertificate, unless nil, replaces that of the identity in new handshakes at the API address.
 	apiCertificate atomic.Pointer[tls.Certificate]
 	// wrapHandler, unless nil, returns the handler that answers the other members.
@@ -101,16 +101,16 @@ func (m *testMember) start() {
 	}
 }
 
-// testWitness is a quorum by itself.
-var testWitness = identity.Peer{Role: identity.RoleNode, ID: "witness"}
+// testReplica is a quorum by itself.
+var testReplica = identity.Peer{Role: identity.RoleNode, ID: "witness"}
 
-func (m *testMember) HasWitnessQuorum(callers []identity.Peer) bool {
-	return slices.Contains(callers, testWitness)
+func (m *testMember) HasReplicaQuorum(callers []identity.Peer) bool {
+	return slices.Contains(callers, testReplica)
 }
 
 func (m *testMember) ListCallers() []identity.Peer {
-	if m.reachesWitness.Load() {
-		return []identity.Peer{testWitness}
+	if m.reachesReplica.Load() {
+		return []identity.Peer{testReplica}
 	}
 	return slices.Repeat([]identity.Peer{{Role: identity.RoleNode, ID: "n0"}}, int(m.callerCount.Load()))
 }
@@ -268,7 +268,7 @@ func TestSurveyClosesItsConnectionToAPausedPeer(t *testing.T) {
 	require.NoError(t, err)
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(func() { assert.Len(t, store.surveyMembers(t.Context()).statuses, 1) })
+	group.Go(func() { assert.Len(t, store.fetchMemberStatuses(t.Context()).statuses, 1) })
 	connection, err := listener.Accept()
 	require.NoError(t, err)
 	defer connection.Close()
@@ -287,7 +287,7 @@ func TestOnlyControllersReachTheSurveyAndEtcd(t *testing.T) {
 		client := &http.Client{Timeout: testTimeout, Transport: &http.Transport{
 			TLSClientConfig: caller.GetClientTLSConfig(identity.Peer{Role: identity.RoleController}), DisableKeepAlives: true,
 		}}
-		for _, target := range []string{address.APIAddress + surveyPath, address.PeerAddress + "/members"} {
+		for _, target := range []string{address.APIAddress + statusPath, address.PeerAddress + "/members"} {
 			response, err := client.Get("https://" + target)
 			if err == nil {
 				require.NoError(t, response.Body.Close())

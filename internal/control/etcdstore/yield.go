@@ -15,15 +15,15 @@ type CallerSource interface {
 	ListCallers() []identity.Peer
 	// NeedsCallers reports whether the member leads, and sees an outage because some of callers cannot reach it.
 	NeedsCallers(callers []identity.Peer) bool
-	// HasWitnessQuorum reports whether the member leads, and callers suffice for a leader to recover and start epochs.
-	HasWitnessQuorum(callers []identity.Peer) bool
+	// HasReplicaQuorum reports whether the member leads, and callers suffice for a leader to recover and start epochs.
+	HasReplicaQuorum(callers []identity.Peer) bool
 }
 
 type emptyCallerSource struct{}
 
 func (emptyCallerSource) ListCallers() []identity.Peer          { return nil }
 func (emptyCallerSource) NeedsCallers([]identity.Peer) bool     { return false }
-func (emptyCallerSource) HasWitnessQuorum([]identity.Peer) bool { return false }
+func (emptyCallerSource) HasReplicaQuorum([]identity.Peer) bool { return false }
 
 // SetCallerSource lets a leader yield to a follower that the processes reach better. Call it before Run and ServeHTTP.
 func (s *Store) SetCallerSource(callers CallerSource) { s.callers = callers }
@@ -48,9 +48,9 @@ func (s *Store) hasMoreCallers(follower memberStatus) bool {
 	return follower.CallerCount > len(s.callers.ListCallers())
 }
 
-// isBetterConnected compares follower with this member by a quorum of witnesses, and then by the number of callers.
+// isBetterConnected compares follower with this member by a quorum of checkpoint replicas, and then by the number of callers.
 func (s *Store) isBetterConnected(follower memberStatus) bool {
-	if hasQuorum := s.callers.HasWitnessQuorum(follower.Callers); hasQuorum != s.callers.HasWitnessQuorum(s.callers.ListCallers()) {
+	if hasQuorum := s.callers.HasReplicaQuorum(follower.Callers); hasQuorum != s.callers.HasReplicaQuorum(s.callers.ListCallers()) {
 		return hasQuorum
 	}
 	return s.hasMoreCallers(follower)
@@ -62,7 +62,7 @@ func (s *Store) yieldToReachableMember(ctx context.Context) {
 	hasNeededCallers := func(status memberStatus) bool {
 		return s.hasMoreCallers(status) || s.callers.NeedsCallers(status.Callers)
 	}
-	_, needsCallers := s.surveyMembers(ctx).findMember(hasNeededCallers)
+	_, needsCallers := s.fetchMemberStatuses(ctx).findMember(hasNeededCallers)
 	isYieldDue := s.yieldBackoff.recordComparison(needsCallers)
 	isEligible := func(status memberStatus) bool {
 		return s.isBetterConnected(status) || isYieldDue && hasNeededCallers(status)

@@ -24,7 +24,7 @@ func TestBurstThroughGatewayAndDownloader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := download.NewSmallModel(t)
 		view := &membership.View{Committee: m.Committee}
-		view.Advice.FillAddresses = map[string]string{"g0": "g0", "g1": "g1"}
+		view.RoutingState.FillAddresses = map[string]string{"g0": "g0", "g1": "g1"}
 		var gateways []*gateway.Gateway
 		for index, downloader := range m.Downloaders {
 			g := gateway.New(gateway.Config{

@@ -139,10 +139,10 @@ func (d *Downloader) Fetch(ctx context.Context, request Request, sink Sink) (liv
 // IsOutageConfirmed reports whether a controller has just confirmed that more than f shards of blob id are down.
 func (d *Downloader) IsOutageConfirmed(id blob.ID) bool {
 	current := d.config.Agent.GetCommittee()
-	advice, _ := d.config.Agent.GetConfirmedAdvice(current.Epoch)
+	routingState, _ := d.config.Agent.GetConfirmedRoutingState(current.Epoch)
 	downCount := 0
 	for owner, owned := range wire.GetOwners(current, current.Params.GetPartition(id)) {
-		if advice.IsDown(owner) {
+		if routingState.IsDown(owner) {
 			downCount += owned.Count()
 		}
 	}
@@ -151,6 +151,6 @@ func (d *Downloader) IsOutageConfirmed(id blob.ID) bool {
 
 // HasLeaderContact reports whether a leader would confirm an outage, once it has noticed one.
 func (d *Downloader) HasLeaderContact() bool {
-	_, isConfirmed := d.config.Agent.GetConfirmedAdvice(d.config.Agent.GetCommittee().Epoch)
+	_, isConfirmed := d.config.Agent.GetConfirmedRoutingState(d.config.Agent.GetCommittee().Epoch)
 	return isConfirmed
 }

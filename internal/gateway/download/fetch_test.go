@@ -133,7 +133,7 @@ func TestMovingSlots(t *testing.T) {
 		c.finishCopy()
 		c.requireOutcome(nil)
 
-		require.NoError(t, c.agent.ApplyReply(membership.HeartbeatReply{Advice: &membership.Advice{Version: 1, Epoch: 2}}))
+		require.NoError(t, c.agent.ApplyReply(membership.HeartbeatReply{RoutingState: &membership.RoutingState{Version: 1, Epoch: 2}}))
 		synctest.Wait()
 		c.countTraffic(16)
 		require.NoError(t, c.fetchRange(Request{StripeCount: 6}))

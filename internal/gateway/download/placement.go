@@ -37,7 +37,7 @@ type peer struct {
 	member committee.Member
 	// owned is the shards that the node owns, and held adds those for which it is a source.
 	owned, held committee.ShardSet
-	// isDown and isQuarantined are the controller's advice.
+	// isDown and isQuarantined are the controller's routing state.
 	isDown, isQuarantined bool
 }
 
@@ -93,14 +93,14 @@ func (d *Downloader) updateRoutes() *routes {
 	return next
 }
 
-// findCompleteSlots sets r.complete. A slot stays complete while it keeps its owner: the first advice of an epoch
+// findCompleteSlots sets r.complete. A slot stays complete while it keeps its owner: the first routing state of an epoch
 // knows nothing yet, and would send reads to sources that have released the slot.
 func (r *routes) findCompleteSlots(previous *routes) {
 	current := r.view.Committee
 	for partition := range current.Params.PartitionCount {
 		var complete committee.ShardSet
-		if r.view.Advice.Epoch != 0 {
-			complete = committee.NewFullSet(current.Params.ShardCount).Subtract(r.view.Advice.IncompleteSlots[partition])
+		if r.view.RoutingState.Epoch != 0 {
+			complete = committee.NewFullSet(current.Params.ShardCount).Subtract(r.view.RoutingState.IncompleteSlots[partition])
 		}
 		for shard := range previous.complete[partition].Subtract(complete).All() {
 			if previous.view.Committee.GetSlot(partition, shard).Owner == current.GetSlot(partition, shard).Owner {
@@ -115,8 +115,8 @@ func (r *routes) findCompleteSlots(previous *routes) {
 func (r *routes) keepPlacements(previous *routes) {
 	before, after := previous.view, r.view
 	if before == nil || before.Committee != after.Committee ||
-		!maps.Equal(before.Advice.DownNodes, after.Advice.DownNodes) ||
-		!maps.Equal(before.Advice.QuarantinedNodes, after.Advice.QuarantinedNodes) {
+		!maps.Equal(before.RoutingState.DownNodes, after.RoutingState.DownNodes) ||
+		!maps.Equal(before.RoutingState.QuarantinedNodes, after.RoutingState.QuarantinedNodes) {
 		return
 	}
 	for partition := range r.placements {
@@ -127,7 +127,7 @@ func (r *routes) keepPlacements(previous *routes) {
 }
 
 func (r *routes) buildPlacement(partition int) *placement {
-	current, advice := r.view.Committee, r.view.Advice
+	current, routingState := r.view.Committee, r.view.RoutingState
 	result := &placement{committee: current, codec: r.codec}
 	peers := map[committee.NodeID]*peer{}
 	for shard := range current.Params.ShardCount {
@@ -145,7 +145,7 @@ func (r *routes) buildPlacement(partition int) *placement {
 			if peers[id] == nil {
 				peers[id] = &peer{
 					index: len(result.peers), node: r.nodes[id], member: member,
-					isDown: advice.IsDown(id), isQuarantined: advice.IsQuarantined(id),
+					isDown: routingState.IsDown(id), isQuarantined: routingState.IsQuarantined(id),
 				}
 				result.peers = append(result.peers, peers[id])
 			}

@@ -19,5 +19,5 @@ func (d *Downloader) quarantineNode(faulty *peer, cause error) {
 	}
 	d.metrics.quarantines.Inc()
 	d.config.Logger.Warn("node sent wrong data and is quarantined", "node", faulty.member.ID, "cause", cause)
-	d.config.Agent.AccuseNode(faulty.member.ID, cause.Error())
+	d.config.Agent.ReportFaultyNode(faulty.member.ID, cause.Error())
 }

@@ -36,7 +36,7 @@ const (
 // once per gateway.
 type PeerConfig struct {
 	Endpoint *rpc.Endpoint
-	// SelfID is this gateway's key in membership.Advice.FillAddresses.
+	// SelfID is this gateway's key in membership.RoutingState.FillAddresses.
 	SelfID string
 	// GetView returns a view whenever the gateway has a committee.
 	GetView func() *membership.View
@@ -204,7 +204,7 @@ func (p *Peers) getTable() *peerTable {
 		known[kept.target] = kept
 	}
 	next := &peerTable{view: view}
-	for id, address := range view.Advice.FillAddresses {
+	for id, address := range view.RoutingState.FillAddresses {
 		target := rpc.Target{Role: identity.RoleGateway, ID: id, Address: address}
 		if known[target] == nil {
 			known[target] = &peer{Peers: p, target: target, seed: route.NewSeed(id)}

@@ -181,8 +181,8 @@ func (l *lookup) findSupportingShards(tally *wire.Tally, reported *statusSets) (
 	if voted.Count() >= current.Params.GetQuorum() {
 		return supporting.Union(reported.live)
 	}
-	advice, _ := l.agent.GetConfirmedAdvice(current.Epoch)
-	return supporting.Union(reported.live.Intersect(advice.IncompleteSlots[current.Params.GetPartition(l.id)]))
+	routingState, _ := l.agent.GetConfirmedRoutingState(current.Epoch)
+	return supporting.Union(reported.live.Intersect(routingState.IncompleteSlots[current.Params.GetPartition(l.id)]))
 }
 
 // updateCandidate applies the votes on the reference named, and picks another if they end that one.

@@ -71,7 +71,7 @@ func (s *Source) pollDuePartitions(ctx context.Context, polls map[committee.Node
 			if polls[owner] == nil {
 				polls[owner] = &nodePoll{cursors: map[int]uint64{}, skippedUntil: map[int]time.Time{}}
 			}
-			if !covered.Has(shard) && !view.Advice.IsDown(owner) && !now.Before(polls[owner].skippedUntil[partition]) {
+			if !covered.Has(shard) && !view.RoutingState.IsDown(owner) && !now.Before(polls[owner].skippedUntil[partition]) {
 				covered = covered.Union(current.GetOwnedShards(owner, partition))
 				due[owner] = append(due[owner], partition)
 			}

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// witnessPartition is the partition whose owners store a policy before the controller reports it as stored.
-	witnessPartition = 0
+	// checkpointPartition is the partition whose owners store a policy before the controller reports it as stored.
+	checkpointPartition = 0
 	// maxSampleCount limits the other nodes, and the gateways, that one round asks.
 	maxSampleCount = 32
 
@@ -143,7 +143,7 @@ func (m *Monitor) runRound(ctx context.Context) time.Duration {
 	current := agent.GetCommittee()
 	var result queryResult
 	if current != nil {
-		result = m.queryWitnesses(ctx, current)
+		result = m.queryReplicas(ctx, current)
 	}
 	isReachedByPeer := false
 	if !result.hasQuorum && !agent.HasControllerContact() && agent.GetCommittee() == current {
@@ -174,7 +174,7 @@ func (m *Monitor) runRound(ctx context.Context) time.Duration {
 	return roundInterval
 }
 
-// queryResult is what the owners of witnessPartition answered.
+// queryResult is what the owners of checkpointPartition answered.
 type queryResult struct {
 	reachedCount int
 	// rejectedCount is the number of shards whose owners run, but reject this gateway's connections.
@@ -183,16 +183,16 @@ type queryResult struct {
 	hasQuorum bool
 }
 
-func (m *Monitor) queryWitnesses(ctx context.Context, current *committee.Committee) (result queryResult) {
+func (m *Monitor) queryReplicas(ctx context.Context, current *committee.Committee) (result queryResult) {
 	var targets []rpc.Target
 	for _, member := range current.Members {
-		if current.GetOwnedPartitions(member.ID).Has(witnessPartition) {
+		if current.GetOwnedPartitions(member.ID).Has(checkpointPartition) {
 			targets = append(targets, wire.GetTarget(member))
 		}
 	}
 	voteCount := 0
 	countShards := func(target rpc.Target) int {
-		return current.GetOwnedShards(committee.NodeID(target.ID), witnessPartition).Count()
+		return current.GetOwnedShards(committee.NodeID(target.ID), checkpointPartition).Count()
 	}
 	rejectingTargets := m.exchangeDocuments(ctx, targets, func(target rpc.Target, reply wire.CommitteeExchange) bool {
 		shardCount := countShards(target)
@@ -212,7 +212,7 @@ func (m *Monitor) queryWitnesses(ctx context.Context, current *committee.Committ
 	return result
 }
 
-// selectOtherPeers returns the seeds, and samples of the nodes that are not witnesses and of the gateways.
+// selectOtherPeers returns the seeds, and samples of the nodes that are not checkpoint replicas and of the gateways.
 func (m *Monitor) selectOtherPeers(current *committee.Committee) []rpc.Target {
 	var seeds, nodes, gateways []rpc.Target
 	for _, address := range m.config.SeedAddresses {
@@ -222,11 +222,11 @@ func (m *Monitor) selectOtherPeers(current *committee.Committee) []rpc.Target {
 		return seeds
 	}
 	for _, member := range current.Members {
-		if !current.GetOwnedPartitions(member.ID).Has(witnessPartition) {
+		if !current.GetOwnedPartitions(member.ID).Has(checkpointPartition) {
 			nodes = append(nodes, wire.GetTarget(member))
 		}
 	}
-	for id, address := range m.config.Agent.GetView().Advice.FillAddresses {
+	for id, address := range m.config.Agent.GetView().RoutingState.FillAddresses {
 		gateways = append(gateways, rpc.Target{Role: identity.RoleGateway, ID: id, Address: address})
 	}
 	return slices.Concat(seeds, m.sampleTargets(nodes), m.sampleTargets(gateways))
@@ -290,11 +290,11 @@ func (m *Monitor) exchangeDocuments(
 	return rejectingTargets
 }
 
-// areShardsUp reports whether the advice of view lists f + 1 shards of witnessPartition as up.
+// areShardsUp reports whether the routing state of view lists f + 1 shards of checkpointPartition as up.
 func areShardsUp(view *membership.View) bool {
 	upCount := 0
 	for shard := range view.Committee.Params.ShardCount {
-		if !view.Advice.IsDown(view.Committee.GetSlot(witnessPartition, shard).Owner) {
+		if !view.RoutingState.IsDown(view.Committee.GetSlot(checkpointPartition, shard).Owner) {
 			upCount++
 		}
 	}

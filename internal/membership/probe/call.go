@@ -27,7 +27,7 @@ var probeHeader = codec.Marshal(wire.CommitteeExchange{Stamp: wire.Stamp{Epoch: 
 // shouldProbe reports whether node is another member, whose failure the controller does not know of already.
 func (p *prober) shouldProbe(view *membership.View, node committee.NodeID) bool {
 	_, isMember := view.Committee.GetMember(node)
-	return isMember && (p.isGateway() || node != p.self) && !view.Advice.IsDown(node)
+	return isMember && (p.isGateway() || node != p.self) && !view.RoutingState.IsDown(node)
 }
 
 // probeNodes probes nodes concurrently, and returns whether each answered.

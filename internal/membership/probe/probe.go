@@ -50,12 +50,12 @@ type prober struct {
 	routine    []committee.NodeID
 	sweepIndex int
 
-	mutex          sync.Mutex // guards the fields below
-	isUnreachable  map[committee.NodeID]bool
-	sample         []committee.NodeID
-	finishedRound  uint64
-	finishedSurvey uint64
-	published      reachability.Report
+	mutex              sync.Mutex // guards the fields below
+	isUnreachable      map[committee.NodeID]bool
+	sample             []committee.NodeID
+	finishedRound      uint64
+	finishedOwnerRound uint64
+	published          reachability.Report
 }
 
 // Run probes until ctx ends.
@@ -85,7 +85,7 @@ func Run(ctx context.Context, config Config) {
 
 func (p *prober) isGateway() bool { return p.Self.Role == identity.RoleGateway }
 
-// applyView starts the probes that must not wait for the next interval: of new suspects, a round or a survey.
+// applyView starts the probes that must not wait for the next interval: of new suspects, a round or an owner round.
 func (p *prober) applyView(ctx context.Context, view *membership.View) {
 	previous := p.view
 	if p.view = view; previous == nil {
@@ -94,14 +94,14 @@ func (p *prober) applyView(ctx context.Context, view *membership.View) {
 	if view.Committee != previous.Committee {
 		p.routine = p.listRoutineNodes()
 	}
-	newSuspects := maps.Clone(view.Advice.Probes.Suspects)
-	maps.DeleteFunc(newSuspects, func(node committee.NodeID, _ bool) bool { return previous.Advice.Probes.Suspects[node] })
+	newSuspects := maps.Clone(view.RoutingState.Probes.Suspects)
+	maps.DeleteFunc(newSuspects, func(node committee.NodeID, _ bool) bool { return previous.RoutingState.Probes.Suspects[node] })
 	p.startProbes(ctx, p.listEscalationTargets(newSuspects), func() {})
-	if round := view.Advice.Probes.Round; round != previous.Advice.Probes.Round && round != 0 {
+	if round := view.RoutingState.Probes.Round; round != previous.RoutingState.Probes.Round && round != 0 {
 		p.startRound(ctx, round)
 	}
-	if survey := view.Advice.Probes.Survey; survey != previous.Advice.Probes.Survey && survey != 0 {
-		p.startSurvey(ctx, survey)
+	if ownerRound := view.RoutingState.Probes.OwnerRound; ownerRound != previous.RoutingState.Probes.OwnerRound && ownerRound != 0 {
+		p.startOwnerRound(ctx, ownerRound)
 	}
 }
 
@@ -141,7 +141,7 @@ func (p *prober) startPeriodicProbes(ctx context.Context) {
 	maps.DeleteFunc(p.isUnreachable, func(node committee.NodeID, _ bool) bool { return !p.shouldProbe(view, node) })
 	nodes = slices.Concat(nodes, slices.Collect(maps.Keys(p.isUnreachable)))
 	p.mutex.Unlock()
-	p.startProbes(ctx, append(nodes, p.listEscalationTargets(view.Advice.Probes.Suspects)...), func() { p.updateSample(view, swept) })
+	p.startProbes(ctx, append(nodes, p.listEscalationTargets(view.RoutingState.Probes.Suspects)...), func() { p.updateSample(view, swept) })
 }
 
 // updateSample appends the owners among swept to p.sample. It requires p.mutex.
@@ -153,8 +153,8 @@ func (p *prober) updateSample(view *membership.View, swept []committee.NodeID) {
 	p.sample = p.sample[max(0, len(p.sample)-sampleSize):]
 }
 
-// startSurvey probes the routine nodes that have slots, and then reports survey.
-func (p *prober) startSurvey(ctx context.Context, survey uint64) {
+// startOwnerRound probes the routine nodes that have slots, and then reports ownerRound.
+func (p *prober) startOwnerRound(ctx context.Context, ownerRound uint64) {
 	view := p.view
 	nodes := slices.DeleteFunc(slices.Clone(p.routine), func(node committee.NodeID) bool { return view.Committee.GetSlotCount(node) == 0 })
 	p.waitGroup.Go(func() {
@@ -164,7 +164,7 @@ func (p *prober) startSurvey(ctx context.Context, survey uint64) {
 		}
 		p.publishResults(func() {
 			p.recordResults(results)
-			if p.finishedSurvey = survey; p.isGateway() {
+			if p.finishedOwnerRound = ownerRound; p.isGateway() {
 				p.updateSample(view, nodes)
 			}
 		}, true)
@@ -173,7 +173,7 @@ func (p *prober) startSurvey(ctx context.Context, survey uint64) {
 
 // advanceSweep returns the nodes that a gateway probes in this interval.
 func (p *prober) advanceSweep() (nodes []committee.NodeID) {
-	duration := time.Duration(p.view.Advice.Probes.GatewayCount) * sweepDurationPerGateway
+	duration := time.Duration(p.view.RoutingState.Probes.GatewayCount) * sweepDurationPerGateway
 	share := interval.Seconds() / min(max(duration, interval), maxSweepDuration).Seconds()
 	for range min(int(math.Ceil(share*float64(len(p.routine)))), maxSweepBatchSize) {
 		p.sweepIndex = (p.sweepIndex + 1) % len(p.routine)
@@ -254,7 +254,7 @@ func (p *prober) publishResults(update func(), isAwaited bool) {
 	previous := p.published
 	p.published = reachability.Report{
 		Unreachable: slices.Sorted(maps.Keys(p.isUnreachable)), IsIsolated: 2*failedCount > len(p.sample),
-		Round: p.finishedRound, Survey: p.finishedSurvey,
+		Round: p.finishedRound, OwnerRound: p.finishedOwnerRound,
 	}
 	p.Agent.SetProbeReport(p.published)
 	isChanged := previous.IsIsolated != p.published.IsIsolated ||

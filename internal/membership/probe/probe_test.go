@@ -80,7 +80,7 @@ func runGatewayTest(t *testing.T, test func(*testing.T, *testGateway)) {
 }
 
 func (g *testGateway) sendRequest(t *testing.T, request reachability.Request) {
-	require.NoError(t, g.agent.ApplyReply(membership.HeartbeatReply{Advice: &membership.Advice{Probes: request}}))
+	require.NoError(t, g.agent.ApplyReply(membership.HeartbeatReply{RoutingState: &membership.RoutingState{Probes: request}}))
 }
 
 func TestGatewaysShareOneProbePerNodeAndSecond(t *testing.T) {

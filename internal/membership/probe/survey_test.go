@@ -13,8 +13,8 @@ import (
 func TestSurveyProbesEveryOwnerWithoutWaitingForTheSweep(t *testing.T) {
 	runGatewayTest(t, func(t *testing.T, g *testGateway) {
 		g.network.Partition("g0", "n7")
-		g.sendRequest(t, reachability.Request{GatewayCount: 128, Survey: 5})
+		g.sendRequest(t, reachability.Request{GatewayCount: 128, OwnerRound: 5})
 		time.Sleep(reachability.ProbeTimeout + 500*time.Millisecond)
-		require.Equal(t, reachability.Report{Unreachable: []committee.NodeID{"n7"}, Survey: 5}, *g.report.Load())
+		require.Equal(t, reachability.Report{Unreachable: []committee.NodeID{"n7"}, OwnerRound: 5}, *g.report.Load())
 	})
 }

@@ -28,9 +28,9 @@ type Request struct {
 	Round uint64 `cbor:"2,keyasint,omitempty"`
 	// GatewayCount is the number of running gateways, rounded up to a power of two.
 	GatewayCount int `cbor:"3,keyasint,omitempty"`
-	// Survey, when it changes, requests one probe of each owner that the prober is responsible for. It precedes a verdict
+	// OwnerRound, when it changes, requests one probe of each owner that the prober is responsible for. It precedes a verdict
 	// on stopping nodes.
-	Survey uint64 `cbor:"4,keyasint,omitempty"`
+	OwnerRound uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Report is the state of one prober.
@@ -41,8 +41,8 @@ type Report struct {
 	IsIsolated bool `cbor:"2,keyasint,omitempty"`
 	// Round is the latest Request.Round whose probes have ended.
 	Round uint64 `cbor:"3,keyasint,omitempty"`
-	// Survey is the latest Request.Survey whose probes have ended.
-	Survey uint64 `cbor:"4,keyasint,omitempty"`
+	// OwnerRound is the latest Request.OwnerRound whose probes have ended.
+	OwnerRound uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // GetPartners returns the owners that probe node, and that node probes. If node owns slots, they share a

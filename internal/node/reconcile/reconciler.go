@@ -87,9 +87,9 @@ func (r *Reconciler) Run(ctx context.Context) {
 }
 
 // updateUplinkPacing paces the uplink while most members are sources. Otherwise reads avoid the few that
-// are, which also shortens the handover. An epoch has no advice at first.
+// are, which also shortens the handover. An epoch has no routing state at first.
 func (r *Reconciler) updateUplinkPacing(_ context.Context, current *assignment.Roles) time.Duration {
-	r.Client.Endpoint.SetPacing(current.View.Advice.Epoch == 0 || current.AreMostMembersSources())
+	r.Client.Endpoint.SetPacing(current.View.RoutingState.Epoch == 0 || current.AreMostMembersSources())
 	return time.Hour
 }
 

@@ -72,5 +72,5 @@ func (n *Node) QuarantinePeer(node committee.NodeID, cause error) {
 		n.Logger.Warn("peer sent wrong data", "peer", node, "error", cause)
 	}
 	n.Peers.demotePeer(node, lyingPeerDemotion)
-	n.Agent.AccuseNode(node, cause.Error())
+	n.Agent.ReportFaultyNode(node, cause.Error())
 }

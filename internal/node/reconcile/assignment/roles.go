@@ -60,7 +60,7 @@ func computeRoles(view *membership.View, self committee.NodeID, previous *Roles)
 		if view.AcceptedPartitions.Has(partition) {
 			own.Accepted = own.Owned
 		}
-		for shard, next := range view.Advice.NextOwners[partition] {
+		for shard, next := range view.RoutingState.NextOwners[partition] {
 			if next == self && shard >= 0 && shard < view.Committee.Params.ShardCount && !own.Owned.Has(shard) {
 				own.Announced = own.Announced.With(shard)
 			}
@@ -93,7 +93,7 @@ func drawStartDelay(c *committee.Committee, previousDuration time.Duration) time
 	return rand.N(1 + min(time.Duration(len(isReceiver))*startDelayPerReceiver, maxStartDelay, previousDuration/4))
 }
 
-// getCommitteeRoles returns the roles that depend on neither acceptances nor advice.
+// getCommitteeRoles returns the roles that depend on neither acceptances nor routing state.
 func getCommitteeRoles(c *committee.Committee, self committee.NodeID) []PartitionRoles {
 	owned := c.SelectSlots(func(slot committee.Slot) bool { return slot.Owner == self })
 	voted := c.SelectSlots(func(slot committee.Slot) bool { return slot.Voter == self })
@@ -135,7 +135,7 @@ func (p *PartitionRoles) NeedsAcceptance() bool { return p.Owned != p.Accepted }
 func (r *Roles) GetHolders(slot Slot) []committee.NodeID {
 	assignment := r.View.Committee.GetSlot(slot.Partition, slot.Shard)
 	owner := []committee.NodeID{assignment.Owner}
-	if r.View.Advice.IsSlotComplete(slot.Partition, slot.Shard) {
+	if r.View.RoutingState.IsSlotComplete(slot.Partition, slot.Shard) {
 		return slices.Concat(owner, assignment.Sources)
 	}
 	return slices.Concat(assignment.Sources, owner)
@@ -146,7 +146,7 @@ func (r *Roles) AreMostMembersSources() bool {
 	c, isSource := r.View.Committee, map[committee.NodeID]bool{}
 	allShards := committee.NewFullSet(c.Params.ShardCount)
 	for partition := range c.Params.PartitionCount {
-		for shard := range r.View.Advice.IncompleteSlots[partition].Intersect(allShards).All() {
+		for shard := range r.View.RoutingState.IncompleteSlots[partition].Intersect(allShards).All() {
 			if sources := c.GetSlot(partition, shard).Sources; len(sources) > 0 {
 				isSource[sources[0]] = true
 			}

@@ -21,14 +21,14 @@ func TestReusedRolesEqualRecomputedOnes(t *testing.T) {
 	for _, view := range []*membership.View{
 		{Committee: moved},
 		{Committee: moved, AcceptedPartitions: committee.NewShardSet(0)},
-		{Committee: moved, Advice: membership.Advice{NextOwners: map[int]map[int]committee.NodeID{0: {0: "n4", 2: "n4", 999: "n4"}}}},
+		{Committee: moved, RoutingState: membership.RoutingState{NextOwners: map[int]map[int]committee.NodeID{0: {0: "n4", 2: "n4", 999: "n4"}}}},
 		{Committee: moved},
 	} {
 		previous = computeRoles(view, "n4", previous)
 		require.Equal(t, computeRoles(view, "n4", nil).Partitions, previous.Partitions)
 		own := previous.Partitions[0]
 		require.Equal(t, view.AcceptedPartitions.Has(0), own.Accepted.Has(0))
-		require.Equal(t, view.Advice.NextOwners != nil, own.Announced == committee.NewShardSet(2))
+		require.Equal(t, view.RoutingState.NextOwners != nil, own.Announced == committee.NewShardSet(2))
 	}
 }
 
@@ -37,7 +37,7 @@ func TestMostMembersAreSourcesOnlyAboveHalf(t *testing.T) {
 		committeetest.MoveShards("n4", 0, 1), committeetest.MoveShards("n5", 2, 3))
 	areMostSources := func(incomplete ...int) bool {
 		slots := map[int]committee.ShardSet{0: committee.NewShardSet(incomplete...)}
-		view := &membership.View{Committee: moved, Advice: membership.Advice{Epoch: 2, IncompleteSlots: slots}}
+		view := &membership.View{Committee: moved, RoutingState: membership.RoutingState{Epoch: 2, IncompleteSlots: slots}}
 		return computeRoles(view, "n4", nil).AreMostMembersSources()
 	}
 	require.True(t, areMostSources(0, 1, 2, 3))

@@ -96,7 +96,7 @@ func (q *pairQueue) finishGroup(group queuedGroup, err error) (isAttemptOver boo
 // getRepairClass returns rpc.ClassHandover if the repair of pair only replaces a slow copy.
 func (b *Backfiller) getRepairClass(pair *missingPair) rpc.Class {
 	current := b.GetRoles()
-	isRunning := func(node committee.NodeID) bool { return node != b.Self && !current.View.Advice.IsDown(node) }
+	isRunning := func(node committee.NodeID) bool { return node != b.Self && !current.View.RoutingState.IsDown(node) }
 	if pair.hasSlowSource && slices.ContainsFunc(current.GetHolders(pair.slot), isRunning) {
 		return rpc.ClassHandover
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // riskEstimate orders repairs by how close their blobs are to loss. It rests on the controller's
-// advice, so it affects only the order.
+// routing state, so it affects only the order.
 type riskEstimate struct {
 	view *membership.View
 	// absentCounts is, by partition, the number of shards whose pairs no healthy node is known to hold.
@@ -21,15 +21,17 @@ func (e *riskEstimate) setView(view *membership.View) {
 	if view == e.view {
 		return
 	}
-	c, advice := view.Committee, view.Advice
-	isHealthy := func(node committee.NodeID) bool { return !advice.IsDown(node) && !advice.IsQuarantined(node) }
+	c, routingState := view.Committee, view.RoutingState
+	isHealthy := func(node committee.NodeID) bool {
+		return !routingState.IsDown(node) && !routingState.IsQuarantined(node)
+	}
 	e.view, e.absentCounts = view, make([]int, c.Params.PartitionCount)
 	for partition := range e.absentCounts {
 		for shard := range c.Params.ShardCount {
 			slot := c.GetSlot(partition, shard)
-			isAtOwner := isHealthy(slot.Owner) && advice.IsSlotComplete(partition, shard)
+			isAtOwner := isHealthy(slot.Owner) && routingState.IsSlotComplete(partition, shard)
 			if !isAtOwner &&
-				(advice.IsSlotComplete(partition, shard) || !slices.ContainsFunc(slot.Sources, isHealthy)) {
+				(routingState.IsSlotComplete(partition, shard) || !slices.ContainsFunc(slot.Sources, isHealthy)) {
 				e.absentCounts[partition]++
 			}
 		}

@@ -23,7 +23,7 @@ func TestRepairsClosestToLossGoFirst(t *testing.T) {
 		draft.Slots[2][5] = committee.Slot{Owner: "n13", Voter: "n13"}
 	})
 	queue := newPairQueue()
-	queue.risk.setView(&membership.View{Committee: c, Advice: membership.Advice{
+	queue.risk.setView(&membership.View{Committee: c, RoutingState: membership.RoutingState{
 		Epoch: c.Epoch, DownNodes: map[committee.NodeID]bool{"n13": true},
 		IncompleteSlots: map[int]committee.ShardSet{1: committee.NewFullSet(3), 3: committee.NewFullSet(2)},
 	}})

@@ -221,7 +221,7 @@ func (b *Backfiller) getPageLimit(current *assignment.Roles, partition, repairLi
 		if len(sources) > 0 {
 			node = sources[0]
 		}
-		if node == b.Self || current.View.Advice.IsDown(node) {
+		if node == b.Self || current.View.RoutingState.IsDown(node) {
 			continue
 		}
 		if from := b.queue.sources[node]; from == nil || len(from.waiting) < from.getStreamLimit() || b.queue.untriedCount < maxPageBlobs {

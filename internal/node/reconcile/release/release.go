@@ -171,8 +171,8 @@ func (r *Releaser) releaseSlots(ctx context.Context, current *assignment.Roles) 
 
 // isReleaseDeferred reports whether most gateways reach this node but not owner, so that reads need its copies.
 func (r *Releaser) isReleaseDeferred(owner committee.NodeID) bool {
-	advice := r.GetRoles().View.Advice
-	return advice.UnreachableNodes[owner] && !advice.UnreachableNodes[r.Self] && !advice.IsDown(r.Self)
+	routingState := r.GetRoles().View.RoutingState
+	return routingState.UnreachableNodes[owner] && !routingState.UnreachableNodes[r.Self] && !routingState.IsDown(r.Self)
 }
 
 // scheduleReleaseRequest reports whether to ask owner about slots now: when the controller advises that one is
@@ -189,7 +189,7 @@ func (r *Releaser) scheduleReleaseRequest(
 		r.nextRequestAt[owner] = now.Add(assignment.DrawDelay(requestRetryInterval))
 	}
 	return isDue || slices.ContainsFunc(slots, func(slot assignment.Slot) bool {
-		return current.View.Advice.IsSlotComplete(slot.Partition, slot.Shard)
+		return current.View.RoutingState.IsSlotComplete(slot.Partition, slot.Shard)
 	})
 }
 

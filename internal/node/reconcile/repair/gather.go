@@ -256,7 +256,7 @@ func (r *Repairer) getHelpers(target assignment.Slot) []holder {
 			}
 			member, _ := current.View.Committee.GetMember(node)
 			penaltyLevel := r.Peers.GetPenaltyLevel(node)
-			if member.Lost || current.View.Advice.IsDown(node) || current.View.Advice.IsQuarantined(node) {
+			if member.Lost || current.View.RoutingState.IsDown(node) || current.View.RoutingState.IsQuarantined(node) {
 				penaltyLevel = assignment.MaxPenaltyLevel
 			}
 			dialCount := 1

@@ -28,14 +28,14 @@ import (
 // extractionTimeout bounds the start of the private etcd server that reads a stored log.
 const extractionTimeout = time.Minute
 
-// seed is the state at the end of a log that its member has given up. A new generation starts from the seed with the
+// stateSnapshot is the state at the end of a log that its member has given up. A new generation starts from the state snapshot with the
 // highest position among a majority, which is the log that Raft would elect.
-type seed struct {
+type stateSnapshot struct {
 	Position logPosition `json:"position"`
 	Value    []byte      `json:"value"`
 }
 
-// logPosition is the last entry of a log. The zero value stands for no seed.
+// logPosition is the last entry of a log. The zero value stands for no state snapshot.
 type logPosition struct {
 	GenerationNumber uint64 `json:"generation_number"`
 	Term             uint64 `json:"term"`
@@ -59,18 +59,18 @@ func parseGenerationNumber(generation string) uint64 {
 	return number
 }
 
-func (s *Store) getSeedPath() string { return filepath.Join(s.config.DataDirectory, "etcd.seed") }
+func (s *Store) getSnapshotPath() string { return filepath.Join(s.config.DataDirectory, "etcd.seed") }
 
-// readSeed treats a missing or damaged file as no seed, like a lost disk.
-func (s *Store) readSeed() (stored seed) {
-	if content, err := os.ReadFile(s.getSeedPath()); err != nil || json.Unmarshal(content, &stored) != nil {
-		return seed{}
+// readSnapshot treats a missing or damaged file as no state snapshot, like a lost disk.
+func (s *Store) readSnapshot() (stored stateSnapshot) {
+	if content, err := os.ReadFile(s.getSnapshotPath()); err != nil || json.Unmarshal(content, &stored) != nil {
+		return stateSnapshot{}
 	}
 	return stored
 }
 
-// convertLogToSeed stores the state at the end of the log as the seed, and discards the log.
-func (s *Store) convertLogToSeed(ctx context.Context, generation string) error {
+// convertLogToSnapshot stores the state at the end of the log as the state snapshot, and discards the log.
+func (s *Store) convertLogToSnapshot(ctx context.Context, generation string) error {
 	// Reading modifies the log, and must be repeatable after a crash.
 	directory := s.getLogDirectory() + ".copy"
 	defer os.RemoveAll(directory)
@@ -82,7 +82,7 @@ func (s *Store) convertLogToSeed(ctx context.Context, generation string) error {
 	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), datadir.ToWALDir(directory)) {
 		position, err = commitAllEntries(directory)
 	}
-	extracted := seed{Position: position}
+	extracted := stateSnapshot{Position: position}
 	// A log in term 1 has seen no election, and so no write.
 	if err == nil && position.Term > 1 {
 		extracted.Value, err = s.extractValue(ctx, directory, generation)
@@ -93,10 +93,10 @@ func (s *Store) convertLogToSeed(ctx context.Context, generation string) error {
 	if extracted.Value != nil {
 		extracted.Position.GenerationNumber = parseGenerationNumber(generation)
 		content, err := json.Marshal(extracted)
-		if err := cmp.Or(err, durable.WriteFile(vfs.Default, s.getSeedPath(), content)); err != nil {
+		if err := cmp.Or(err, durable.WriteFile(vfs.Default, s.getSnapshotPath(), content)); err != nil {
 			return err
 		}
-		s.seed.Store(&extracted)
+		s.stateSnapshot.Store(&extracted)
 	}
 	return s.discardLog()
 }
@@ -154,17 +154,17 @@ func (s *Store) extractValue(ctx context.Context, directory, generation string) 
 	return response.Kvs[0].Value, nil
 }
 
-// fetchLatestSeed returns the value with which generation starts, or nil if there is none.
-func (s *Store) fetchLatestSeed(ctx context.Context, generation string) ([]byte, error) {
-	members := s.surveyMembers(ctx)
+// fetchLatestSnapshot returns the value with which generation starts, or nil if there is none.
+func (s *Store) fetchLatestSnapshot(ctx context.Context, generation string) ([]byte, error) {
+	members := s.fetchMemberStatuses(ctx)
 	if !members.hasRunningMajority(generation) || members.mayMissOnlyState() {
 		return nil, errors.New("too few controllers answer to find the latest state")
 	}
-	holder := members.findLatestSeed()
-	if holder.SeedPosition == (logPosition{}) {
+	holder := members.findLatestSnapshot()
+	if holder.SnapshotPosition == (logPosition{}) {
 		return nil, nil
 	}
-	var latest seed
-	err := s.callPeer(ctx, holder.member, seedPath, transferTimeout, &latest)
+	var latest stateSnapshot
+	err := s.callPeer(ctx, holder.member, snapshotPath, transferTimeout, &latest)
 	return latest.Value, err
 }

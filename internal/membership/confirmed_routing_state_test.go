@@ -14,9 +14,9 @@ func TestLeaderContactExpiresDuringASuspend(t *testing.T) {
 		var agent Agent
 		replyTime := waittest.GetPastTime(t, suspendDuration, 0)
 		agent.contactTime.Store(&replyTime)
-		agent.provisionalAdvice.Store(&receivedAdvice{Advice{Epoch: 1}, replyTime})
+		agent.provisionalRoutingState.Store(&receivedRoutingState{RoutingState{Epoch: 1}, replyTime})
 		assert.Equal(t, isCurrent, agent.HasControllerContact(), "contact after a suspend of %s", suspendDuration)
-		_, isConfirmed := agent.GetConfirmedAdvice(1)
+		_, isConfirmed := agent.GetConfirmedRoutingState(1)
 		assert.Equal(t, isCurrent, isConfirmed, "provisional advice after a suspend of %s", suspendDuration)
 	}
 }

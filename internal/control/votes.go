@@ -10,17 +10,17 @@ import (
 // voteWeights holds the nodes of a quorum system, with their number of votes.
 type voteWeights map[committee.NodeID]int
 
-// getWitnesses returns the owners of partition 0, with a vote for each shard, so that their
-// number does not grow with the cluster. Before the first epoch, each serving node has one vote.
-func (s *snapshot) getWitnesses() voteWeights {
+// getCheckpointReplicas returns the owners of partition 0, with a vote for each shard, so that their
+// number does not grow with the cluster. The manual calls them witnesses. Before the first epoch, each serving node has one vote.
+func (s *snapshot) getCheckpointReplicas() voteWeights {
 	if s.committee != nil {
 		return getOwnerVotes(s.committee, 0)
 	}
-	witnesses := voteWeights{}
+	checkpointReplicas := voteWeights{}
 	for _, node := range s.genesis.getServingNodes() {
-		witnesses[node] = 1
+		checkpointReplicas[node] = 1
 	}
-	return witnesses
+	return checkpointReplicas
 }
 
 // getOwnerVotes returns the owners of partition, with a vote for each shard.
@@ -50,9 +50,9 @@ func (v voteCount) isQuorum() bool        { return 3*v.count > 2*v.total }
 func (v voteCount) isMajority() bool      { return 2*v.count > v.total }
 func (v voteCount) exceedsOneThird() bool { return 3*v.count > v.total }
 
-// countVotesLocked counts the witnesses that have answered. A node that was declared lost counts as an answer.
-func (v *clusterView) countVotesLocked(witnesses voteWeights, hasAnswered func(*session) bool) voteCount {
-	return v.countNodeVotesLocked(witnesses, func(node committee.NodeID) bool {
+// countVotesLocked counts the checkpoint replicas that have answered. A node that was declared lost counts as an answer.
+func (v *clusterView) countVotesLocked(checkpointReplicas voteWeights, hasAnswered func(*session) bool) voteCount {
+	return v.countNodeVotesLocked(checkpointReplicas, func(node committee.NodeID) bool {
 		s := v.getNodeSessionLocked(node)
 		return s != nil && hasAnswered(s)
 	})
@@ -70,8 +70,8 @@ func (v *clusterView) countSessionVotesLocked(voters voteWeights, condition func
 }
 
 // countNodeVotesLocked is countVotesLocked for a condition that needs no session.
-func (v *clusterView) countNodeVotesLocked(witnesses voteWeights, hasAnswered func(committee.NodeID) bool) (result voteCount) {
-	for node, votes := range witnesses {
+func (v *clusterView) countNodeVotesLocked(checkpointReplicas voteWeights, hasAnswered func(committee.NodeID) bool) (result voteCount) {
+	for node, votes := range checkpointReplicas {
 		result.total += votes
 		if hasAnswered(node) || v.isLostLocked(node) {
 			result.count += votes

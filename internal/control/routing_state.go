@@ -14,14 +14,14 @@ import (
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
-// adviceIntervalPerNode limits the controller to about 500 advice messages a second.
-const adviceIntervalPerNode = 2 * time.Millisecond
+// routingStateIntervalPerNode limits the controller to about 500 routing state messages a second.
+const routingStateIntervalPerNode = 2 * time.Millisecond
 
-// progressAdviceInterval separates advice that only announces completed slots. Every process answers
-// advice with a new poll. Sources keep a completed slot for 3 s, so gateways still learn of it in time.
-const progressAdviceInterval = time.Second
+// progressRoutingStateInterval separates routing state that only announces completed slots. Every process answers
+// routing state with a new poll. Sources keep a completed slot for 3 s, so gateways still learn of it in time.
+const progressRoutingStateInterval = time.Second
 
-// routingPublisher derives the advice that heartbeat replies carry.
+// routingPublisher derives the routing state that heartbeat replies carry.
 type routingPublisher struct {
 	*leaderState
 
@@ -29,74 +29,74 @@ type routingPublisher struct {
 	upgrader *formatUpgrader
 
 	// The mutex guards the next three fields.
-	advice *membership.Advice
-	// provisionalAdvice replaces advice until the state is recovered. It may be nil.
-	provisionalAdvice *membership.Advice
-	// announcedSlots is the NextOwners of advice, by the node that they name.
+	routingState *membership.RoutingState
+	// provisionalRoutingState replaces routing state until the state is recovered. It may be nil.
+	provisionalRoutingState *membership.RoutingState
+	// announcedSlots is the NextOwners of routingState, by the node that they name.
 	announcedSlots map[committee.NodeID]nextOwners
 
 	// Only the term's goroutine uses the fields below.
-	advisedAt, publishedAt, provisionalAdviceTime time.Time
-	// probeRoundID is the round that was current at advisedAt.
+	builtAt, publishedAt, provisionalRoutingStateTime time.Time
+	// probeRoundID is the round that was current at builtAt.
 	probeRoundID uint64
 }
 
-// updateAdvice publishes new advice if it differs from the last and the rate limit allows.
-func (p *routingPublisher) updateAdvice() {
+// updateRoutingState publishes new routing state if it differs from the last and the rate limit allows.
+func (p *routingPublisher) updateRoutingState() {
 	current := p.getSnapshot()
 	if current.committee == nil {
 		return
 	}
 	// A rotation waits for a new round of probes, so that is exempt from the rate limit.
-	if p.probeRoundID == p.prober.probeRound.id && time.Since(p.advisedAt) < max(2*tickInterval, time.Duration(len(current.committee.Members))*adviceIntervalPerNode) {
+	if p.probeRoundID == p.prober.probeRound.id && time.Since(p.builtAt) < max(2*tickInterval, time.Duration(len(current.committee.Members))*routingStateIntervalPerNode) {
 		return
 	}
-	p.advisedAt, p.probeRoundID = time.Now(), p.prober.probeRound.id
+	p.builtAt, p.probeRoundID = time.Now(), p.prober.probeRound.id
 	observed := p.observeNodes(current)
-	advice := observed.buildAdvice()
-	p.prober.addProbeAdvice(advice, observed)
-	advice.NextOwners, advice.FillAddresses = p.getNextOwners(observed), p.getFillAddresses()
-	advice.DueFormat = p.upgrader.dueFormat
-	// The version is a hash, so that a new leader with the same advice sends nothing.
-	hash := blob.Sum(codec.Marshal(advice))
-	advice.Version = binary.BigEndian.Uint64(hash[:])
+	routingState := observed.buildRoutingState()
+	p.prober.addProbeRoutingState(routingState, observed)
+	routingState.NextOwners, routingState.FillAddresses = p.getNextOwners(observed), p.getFillAddresses()
+	routingState.DueFormat = p.upgrader.dueFormat
+	// The version is a hash, so that a new leader with the same routing state sends nothing.
+	hash := blob.Sum(codec.Marshal(routingState))
+	routingState.Version = binary.BigEndian.Uint64(hash[:])
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.advice != nil && (p.advice.Version == advice.Version ||
-		isOnlyProgress(p.advice, advice) && time.Since(p.publishedAt) < progressAdviceInterval) {
+	if p.routingState != nil && (p.routingState.Version == routingState.Version ||
+		isOnlyProgress(p.routingState, routingState) && time.Since(p.publishedAt) < progressRoutingStateInterval) {
 		return
 	}
-	p.advice, p.announcedSlots, p.publishedAt = advice, splitByNextOwner(advice.NextOwners), time.Now()
+	p.routingState, p.announcedSlots, p.publishedAt = routingState, splitByNextOwner(routingState.NextOwners), time.Now()
 	p.notifyLocked()
 }
 
-// updateProvisionalAdvice keeps gateways reading in an outage that prevents the recovery. A restored state may be
-// arbitrarily old, so it gives none until witnesses confirm it.
-func (p *routingPublisher) updateProvisionalAdvice() {
-	if time.Since(p.provisionalAdviceTime) < progressAdviceInterval {
+// updateProvisionalRoutingState keeps gateways reading in an outage that prevents the recovery. A restored state may be
+// arbitrarily old, so it gives none until checkpoint replicas confirm it.
+func (p *routingPublisher) updateProvisionalRoutingState() {
+	if time.Since(p.provisionalRoutingStateTime) < progressRoutingStateInterval {
 		return
 	}
-	p.provisionalAdviceTime = time.Now()
-	var advice *membership.Advice
+	p.provisionalRoutingStateTime = time.Now()
+	var routingState *membership.RoutingState
 	p.mutex.Lock()
 	current, isWithheld := p.current, p.recovery.isCommitteeWithheldLocked()
 	p.mutex.Unlock()
 	if current.committee != nil && !isWithheld {
-		advice = p.observeNodes(current).buildAdvice()
-		for partition, shards := range advice.IncompleteSlots {
-			advice.IncompleteSlots[partition] = shards.Subtract(current.History.FinishedSlots[partition])
+		routingState = p.observeNodes(current).buildRoutingState()
+		for partition, shards := range routingState.IncompleteSlots {
+			routingState.IncompleteSlots[partition] = shards.Subtract(current.History.FinishedSlots[partition])
 		}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.provisionalAdvice = advice
+	p.provisionalRoutingState = routingState
 }
 
 // nextOwners maps a partition and a shard to the slot's next owner.
 type nextOwners = map[int]map[int]committee.NodeID
 
-// splitByNextOwner returns each node's part of announced. The whole is most of an advice, and no node needs it.
+// splitByNextOwner returns each node's part of announced. The whole is most of a routing state, and no node needs it.
 func splitByNextOwner(announced nextOwners) map[committee.NodeID]nextOwners {
 	parts := map[committee.NodeID]nextOwners{}
 	for partition, shards := range announced {
@@ -114,14 +114,14 @@ func splitByNextOwner(announced nextOwners) map[committee.NodeID]nextOwners {
 }
 
 // isOnlyProgress reports whether next differs from previous in nothing but IncompleteSlots.
-func isOnlyProgress(previous, next *membership.Advice) bool {
+func isOnlyProgress(previous, next *membership.RoutingState) bool {
 	unchanged := *next
 	unchanged.Version, unchanged.IncompleteSlots = previous.Version, previous.IncompleteSlots
 	return reflect.DeepEqual(*previous, unchanged)
 }
 
-func (o observation) buildAdvice() *membership.Advice {
-	advice := &membership.Advice{
+func (o observation) buildRoutingState() *membership.RoutingState {
+	routingState := &membership.RoutingState{
 		Epoch:            o.committee.Epoch,
 		IncompleteSlots:  map[int]committee.ShardSet{},
 		DownNodes:        map[committee.NodeID]bool{},
@@ -129,10 +129,10 @@ func (o observation) buildAdvice() *membership.Advice {
 	}
 	for id, node := range o.nodes {
 		if node.isDown {
-			advice.DownNodes[id] = true
+			routingState.DownNodes[id] = true
 		}
 		if _, isQuarantined := o.QuarantinedNodes[id]; isQuarantined {
-			advice.QuarantinedNodes[id] = true
+			routingState.QuarantinedNodes[id] = true
 		}
 		if node.hasCurrentReport && len(node.awaitedSlots) == 0 {
 			continue
@@ -140,12 +140,12 @@ func (o observation) buildAdvice() *membership.Advice {
 		for partition := range o.committee.GetOwnedPartitions(id).All() {
 			for shard := range o.committee.GetOwnedShards(id, partition).All() {
 				if node.isSlotAwaited(partition, shard) {
-					advice.IncompleteSlots[partition] = advice.IncompleteSlots[partition].With(shard)
+					routingState.IncompleteSlots[partition] = routingState.IncompleteSlots[partition].With(shard)
 				}
 			}
 		}
 	}
-	return advice
+	return routingState
 }
 
 func (p *routingPublisher) getFillAddresses() map[string]string {
