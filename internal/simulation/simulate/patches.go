@@ -52,7 +52,7 @@ var mutations = map[string][]patch{
 	}},
 	"reservation":   {{"internal/node/commit.go", "state.Bound.GetBound(record.ID, record.Reference) > record.GetRank()", "false"}},
 	"acceptance":    {{"internal/control/acceptance.go", "synced.Intersect(current.committee.GetOwnedPartitions(node))", "current.committee.GetOwnedPartitions(node)"}},
-	"voter":         {{"internal/control/session.go", "return o.Acceptances[node].Has(partition)", "return node != \"\" && partition >= 0"}},
+	"voter":         {{"internal/control/observation.go", "return o.Acceptances[node].Has(partition)", "return node != \"\" && partition >= 0"}},
 	"restart-sync":  {{"internal/node/reconcile/assignment/node.go", "n.GetSyncTime(partition) == nil", "false"}},
 	"sync-quorum":   {{"internal/node/reconcile/antientropy/round.go", "quorum: c.Params.GetQuorum()", "quorum: c.Params.GetDecodeThreshold()"}},
 	"synced-marker": {{"internal/node/reconcile/antientropy/round.go", "!answer.isSynced", "false"}},
