@@ -33,7 +33,7 @@ var failurePattern = regexp.MustCompile(`VIOLATION at .*|(?m:^(panic|fatal error
 type command struct {
 	First    int    `arg:"" help:"First seed."`
 	Last     int    `arg:"" optional:"" help:"Last seed. Without it, the trace of the first seed is printed."`
-	Mutation string `enum:",${mutations}" default:"" help:"Remove a safety rule, run the directed tests too, and require a failure. One of ${mutations}."`
+	Mutation string `enum:",${mutations}" default:"" help:"Remove a safety rule, and require a failure of a seed, or else of a directed test. One of ${mutations}."`
 	Output   string `type:"path" placeholder:"FILE" help:"Also copy the test binary here, to run seeds on other machines."`
 }
 
@@ -80,10 +80,13 @@ func (c command) runCommand(ctx context.Context) error {
 		}
 		return nil
 	}
-	// An expected failure that the mutation makes pass has not detected it.
-	output, err := runTests(ctx, binary, []string{knownbug.SkipVariable + "=1"}, "-test.skip=TestRandomFaults")
-	fmt.Println("directed tests that failed:", regexp.MustCompile(`(?m:^--- FAIL: \S+)`).FindAllString(output, -1))
-	if err == nil && failureCount == 0 {
+	if failureCount > 0 {
+		return nil
+	}
+	// Neither a timeout nor an expected failure that the mutation makes pass has detected it.
+	output, _ := runTests(ctx, binary, []string{knownbug.SkipVariable + "=1"}, "-test.skip=TestRandomFaults", "-test.failfast")
+	failedTests := regexp.MustCompile(`(?m:^--- FAIL: \S+)`).FindAllString(output, -1)
+	if fmt.Println("directed tests that failed:", failedTests); len(failedTests) == 0 {
 		return fmt.Errorf("the mutation %s was not detected", c.Mutation)
 	}
 	return nil
@@ -131,7 +134,7 @@ func runSeeds(ctx context.Context, binary string, first, last int) int64 {
 
 func runSeed(ctx context.Context, binary string, seed int, arguments ...string) (string, error) {
 	// The memory limit is a safeguard: a run that reaches it no longer replays exactly.
-	environment := []string{"GIMBAL_SIMULATION_SEEDS=" + strconv.Itoa(seed), "GOGC=off", "GOMEMLIMIT=2GiB"}
+	environment := []string{"GIMBAL_SIMULATION_SEEDS=" + strconv.Itoa(seed), "GOGC=off", "GOMEMLIMIT=2GiB", "GOMAXPROCS=1"}
 	return runTests(ctx, binary, environment, append(arguments, "-test.run=TestRandomFaults")...)
 }
 
@@ -139,7 +142,7 @@ func runTests(ctx context.Context, binary string, environment []string, argument
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
 	run := exec.CommandContext(ctx, binary, arguments...)
-	run.Env = slices.Concat(os.Environ(), environment, []string{"GOMAXPROCS=1"})
+	run.Env = append(os.Environ(), environment...)
 	output, err := run.CombinedOutput()
 	return string(output), err
 }
