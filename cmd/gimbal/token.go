@@ -49,7 +49,6 @@ func (c *createTokenCommand) Run(ctx context.Context, g *globals) error {
 		if c.IsS3Service && status.Format < committee.AccessFormat {
 			return errors.New("--s3-service needs format 3: finish the upgrade")
 		}
-		// A leader of the first version reports no format, and would ignore both fields.
 		if status.Format < committee.ReferenceFormat {
 			return errors.New("--owner and --allow-delete-all need format 2: finish the upgrade")
 		}
