@@ -144,7 +144,7 @@ func (c *Committee) GetOwnedShards(node NodeID, partition int) ShardSet {
 }
 
 // GetOwnedPartitions returns the partitions in which node owns at least one shard.
-func (c *Committee) GetOwnedPartitions(node NodeID) ShardSet {
+func (c *Committee) GetOwnedPartitions(node NodeID) PartitionSet {
 	if index, found := c.memberIndexes[node]; found {
 		return c.ownedPartitions[index]
 	}

@@ -10,8 +10,11 @@ import (
 
 const shardSetSize = 32
 
-// ShardSet is a set of indexes in [0, 256): shards or partitions. The zero value is empty.
+// ShardSet is a set of shard indexes in [0, 256). The zero value is empty.
 type ShardSet [4]uint64
+
+// PartitionSet is a set of partition indexes, which have the same range.
+type PartitionSet = ShardSet
 
 // NewShardSet returns the set of the given indexes.
 func NewShardSet(indexes ...int) ShardSet {

@@ -21,7 +21,7 @@ func (s *snapshot) allowsAcceptances() bool {
 }
 
 // getUnacceptedPartitions returns the partitions for which node awaits an acceptance.
-func getUnacceptedPartitions(current *snapshot, node committee.NodeID, s *session) committee.ShardSet {
+func getUnacceptedPartitions(current *snapshot, node committee.NodeID, s *session) committee.PartitionSet {
 	if !current.allowsAcceptances() || s.report.Epoch != current.committee.Epoch {
 		return committee.ShardSet{}
 	}
@@ -58,7 +58,7 @@ func (g *acceptanceGranter) areAcceptancesDue() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	var awaited committee.ShardSet
-	g.visitUnacceptedLocked(g.current, func(_ committee.NodeID, partitions committee.ShardSet) {
+	g.visitUnacceptedLocked(g.current, func(_ committee.NodeID, partitions committee.PartitionSet) {
 		awaited = awaited.Union(partitions)
 	})
 	if g.replication.checkpointed != g.current {
@@ -73,7 +73,7 @@ func (g *acceptanceGranter) areAcceptancesDue() bool {
 	return false
 }
 
-func (g *acceptanceGranter) visitUnacceptedLocked(current *snapshot, visit func(node committee.NodeID, partitions committee.ShardSet)) {
+func (g *acceptanceGranter) visitUnacceptedLocked(current *snapshot, visit func(node committee.NodeID, partitions committee.PartitionSet)) {
 	for peer, s := range g.sessions {
 		node := committee.NodeID(peer.ID)
 		if partitions := getUnacceptedPartitions(current, node, s); peer.Role == identity.RoleNode && !partitions.IsEmpty() {

@@ -22,7 +22,7 @@ func (r *replication) trackAcceptancesLocked(previous *snapshot) {
 	if previous != nil && previous.committee == current.committee {
 		known = previous.Acceptances
 	} else {
-		r.replicatedAcceptances, r.fallbackPartitions = map[committee.NodeID]committee.ShardSet{}, committee.ShardSet{}
+		r.replicatedAcceptances, r.fallbackPartitions = map[committee.NodeID]committee.PartitionSet{}, committee.PartitionSet{}
 	}
 	for node, partitions := range current.Acceptances {
 		for partition := range partitions.Subtract(known[node]).All() {
@@ -33,7 +33,7 @@ func (r *replication) trackAcceptancesLocked(previous *snapshot) {
 }
 
 // getReservedPartitions returns the partitions whose owners must store the reservation of s, if it has one.
-func (s *snapshot) getReservedPartitions() (partitions committee.ShardSet) {
+func (s *snapshot) getReservedPartitions() (partitions committee.PartitionSet) {
 	if s.committee == nil || !s.hasReservation() {
 		return partitions
 	}
@@ -87,7 +87,7 @@ func (r *replication) replicateAllAcceptancesLocked() {
 
 // selectFallbackPartitionsLocked returns the partitions in which a new owner has waited too long for the checkpoint replicas.
 // Their owners may be all nodes, so a partition that has its quorum anyway waits longer in a larger cluster.
-func (r *replication) selectFallbackPartitionsLocked() (selected committee.ShardSet) {
+func (r *replication) selectFallbackPartitionsLocked() (selected committee.PartitionSet) {
 	current, delay := r.current, time.Since(r.checkpointPendingSince)
 	// A controller of format 1 would sign the next committee without asking the owners.
 	if delay < tickInterval/2 || !current.allowsAcceptances() || current.committee.GetFormat() < committee.ReferenceFormat {

@@ -18,12 +18,12 @@ type replication struct {
 	// committedAt is when current was published, and checkpointPendingSince when the first snapshot after checkpointed was.
 	committedAt, checkpointPendingSince time.Time
 	// replicatedAcceptances are those of the current epoch that every later leader will find, and that may be sent.
-	replicatedAcceptances map[committee.NodeID]committee.ShardSet
+	replicatedAcceptances map[committee.NodeID]committee.PartitionSet
 	// acceptanceSequences is, by partition, the sequence of the latest snapshot that added an acceptance.
 	acceptanceSequences [blob.MaxPartitionCount]uint64
 	// The owners of fallbackPartitions store checkpoints for their acceptances, and those of reservedPartitions for the
 	// reservation.
-	fallbackPartitions, reservedPartitions committee.ShardSet
+	fallbackPartitions, reservedPartitions committee.PartitionSet
 }
 
 // isStoredLocked reports whether enough checkpoint replicas store a document. That takes a quorum, unless more

@@ -45,7 +45,7 @@ type session struct {
 	sentSequence, storedSequence uint64
 	sentPolicyVersion            uint64
 	// acceptedPartitions is the acceptance that the agent holds for epoch.
-	acceptedPartitions committee.ShardSet
+	acceptedPartitions committee.PartitionSet
 
 	// format and version are those of the latest poll.
 	format  int

@@ -19,7 +19,7 @@ import (
 // It is the content of a checkpoint, whose signature domain carries the format version.
 type state struct {
 	// Acceptances holds the current epoch's accepted partitions of each node.
-	Acceptances map[committee.NodeID]committee.ShardSet `cbor:"1,keyasint"`
+	Acceptances map[committee.NodeID]committee.PartitionSet `cbor:"1,keyasint"`
 	// StoreCounters holds a recent store counter of each node (invariant I9).
 	StoreCounters map[committee.NodeID]committee.StoreCounter `cbor:"19,keyasint,omitempty"`
 	// PreviousReplicas are the previous committee's checkpoint replicas, until a quorum of them has
@@ -244,6 +244,6 @@ func (s *snapshot) skipsEpoch() bool {
 	return s.reservedEpoch > s.getEpoch()+1
 }
 
-func (s *state) addAcceptance(node committee.NodeID, partitions committee.ShardSet) {
+func (s *state) addAcceptance(node committee.NodeID, partitions committee.PartitionSet) {
 	s.Acceptances[node] = s.Acceptances[node].Union(partitions)
 }

@@ -34,7 +34,7 @@ func TestPublishedViewSurvivesPowerLoss(t *testing.T) {
 	agent := newAgent(t, cluster, fs)
 	require.Nil(t, agent.GetView())
 	changed, first := agent.GetChangeSignal(), cluster.Committee
-	partitions := committee.ShardSet{}.With(1)
+	partitions := committee.PartitionSet{}.With(1)
 	require.NoError(t, applyDocuments(agent, membership.Documents{
 		Committee:  cluster.AdvanceEpoch().Bytes(),
 		Acceptance: membership.SignDocument(cluster.ClusterKey, membership.Acceptance{Epoch: 2, Node: "n0", Partitions: partitions}),
@@ -55,7 +55,7 @@ func TestAcceptanceAndAdviceAreBoundToTheirEpoch(t *testing.T) {
 		RoutingState: &membership.RoutingState{Epoch: 1, DownNodes: map[committee.NodeID]bool{"n1": true}},
 	}))
 	accept := func(epoch uint64, node committee.NodeID) committee.ShardSet {
-		acceptance := membership.Acceptance{Epoch: epoch, Node: node, Partitions: committee.ShardSet{}.With(0)}
+		acceptance := membership.Acceptance{Epoch: epoch, Node: node, Partitions: committee.PartitionSet{}.With(0)}
 		require.NoError(t, applyDocuments(agent, membership.Documents{Acceptance: membership.SignDocument(cluster.ClusterKey, acceptance)}))
 		return agent.GetView().AcceptedPartitions
 	}

@@ -16,9 +16,9 @@ type Document interface {
 
 // Acceptance lists the partitions for which the controller accepted Node's index sync in Epoch.
 type Acceptance struct {
-	Epoch      uint64             `cbor:"1,keyasint"`
-	Node       committee.NodeID   `cbor:"2,keyasint"`
-	Partitions committee.ShardSet `cbor:"3,keyasint"`
+	Epoch      uint64                 `cbor:"1,keyasint"`
+	Node       committee.NodeID       `cbor:"2,keyasint"`
+	Partitions committee.PartitionSet `cbor:"3,keyasint"`
 }
 
 // Checkpoint is a copy of the controller's state. Nodes store it so that a controller can

@@ -28,7 +28,7 @@ type NodeReport struct {
 	// Epoch is the epoch that the report describes. It is void in any other.
 	Epoch uint64 `cbor:"1,keyasint,omitempty"`
 	// SyncedPartitions are the partitions whose new-owner index sync finished in Epoch.
-	SyncedPartitions committee.ShardSet `cbor:"2,keyasint"`
+	SyncedPartitions committee.PartitionSet `cbor:"2,keyasint"`
 	// IncompleteSlots lists, by partition, the owned slots that are not yet authoritative, or lack a
 	// pair that may still be obtained.
 	IncompleteSlots map[int]committee.ShardSet `cbor:"3,keyasint,omitempty"`
@@ -86,14 +86,14 @@ type Heartbeat struct {
 	Sequence uint64 `cbor:"2,keyasint"`
 	// IsPoll requests updates and lets the controller wait PollDuration for one.
 	// Any other heartbeat only delivers Report and FaultReports.
-	IsPoll              bool               `cbor:"3,keyasint,omitempty"`
-	Epoch               uint64             `cbor:"4,keyasint,omitempty"`
-	AcceptedPartitions  committee.ShardSet `cbor:"5,keyasint"`
-	CheckpointHash      blob.Hash          `cbor:"6,keyasint"`
-	PolicyVersion       uint64             `cbor:"7,keyasint,omitempty"`
-	RoutingStateVersion uint64             `cbor:"8,keyasint,omitempty"`
-	Report              *NodeReport        `cbor:"9,keyasint,omitempty"`
-	FaultReports        []FaultReport      `cbor:"10,keyasint,omitempty"`
+	IsPoll              bool                   `cbor:"3,keyasint,omitempty"`
+	Epoch               uint64                 `cbor:"4,keyasint,omitempty"`
+	AcceptedPartitions  committee.PartitionSet `cbor:"5,keyasint"`
+	CheckpointHash      blob.Hash              `cbor:"6,keyasint"`
+	PolicyVersion       uint64                 `cbor:"7,keyasint,omitempty"`
+	RoutingStateVersion uint64                 `cbor:"8,keyasint,omitempty"`
+	Report              *NodeReport            `cbor:"9,keyasint,omitempty"`
+	FaultReports        []FaultReport          `cbor:"10,keyasint,omitempty"`
 	// Collected answers the CollectRequest of the previous reply.
 	Collected *Documents `cbor:"11,keyasint,omitempty"`
 	// FillAddress is where a gateway serves fills, if it does. The controller completes an unspecified host.

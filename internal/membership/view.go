@@ -10,7 +10,7 @@ type View struct {
 	Committee *committee.Committee
 	// AcceptedPartitions is where the controller accepted this node's index sync in Committee.Epoch.
 	// It is empty on gateways.
-	AcceptedPartitions committee.ShardSet
+	AcceptedPartitions committee.PartitionSet
 	RoutingState       RoutingState
 }
 

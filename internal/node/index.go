@@ -10,7 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-func (s *service) checkPartitions(partitions committee.ShardSet) error {
+func (s *service) checkPartitions(partitions committee.PartitionSet) error {
 	if !partitions.Subtract(committee.NewFullSet(s.params.PartitionCount)).IsEmpty() {
 		return fmt.Errorf("partitions must be a subset of [0, %d)", s.params.PartitionCount)
 	}

@@ -9,8 +9,8 @@ import (
 // PartitionsRequest is the request of MethodGetDigests and MethodGetProgress.
 type PartitionsRequest struct {
 	// Epoch is the sender's epoch. A node that is behind waits briefly for that committee.
-	Epoch      uint64             `cbor:"1,keyasint"`
-	Partitions committee.ShardSet `cbor:"2,keyasint"`
+	Epoch      uint64                 `cbor:"1,keyasint"`
+	Partitions committee.PartitionSet `cbor:"2,keyasint"`
 	// DigestsHash, for MethodGetDigests, is the hash of the payload with which the sender would reply.
 	DigestsHash *blob.Hash `cbor:"3,keyasint,omitempty"`
 	// UndecidedAfter, for MethodGetDigests, is the last record of the previous DigestsReply.Undecided.
@@ -23,9 +23,9 @@ type DigestsReply struct {
 	Stamp
 	// Synced is the partitions whose index has the synced marker. Only those count toward a
 	// quorum (invariant I8).
-	Synced committee.ShardSet `cbor:"1,keyasint"`
+	Synced committee.PartitionSet `cbor:"1,keyasint"`
 	// Accepted is the partitions for which the node holds an acceptance in this epoch.
-	Accepted committee.ShardSet `cbor:"2,keyasint"`
+	Accepted committee.PartitionSet `cbor:"2,keyasint"`
 	// IsEqual means that the payload is omitted, because it has the request's DigestsHash.
 	IsEqual bool `cbor:"3,keyasint,omitempty"`
 	// Undecided is one page of the records of retired writer keys that the node has neither merged nor refuted.
@@ -51,9 +51,9 @@ type RecordPage struct {
 	IsLast   bool `cbor:"2,keyasint,omitempty"`
 	IsSynced bool `cbor:"3,keyasint,omitempty"`
 	// AnswerCount and Branches are those of the merkle.Reply. Unsynced is the queried partitions without the marker.
-	AnswerCount int                `cbor:"4,keyasint,omitempty"`
-	Branches    []merkle.Branch    `cbor:"5,keyasint,omitempty"`
-	Unsynced    committee.ShardSet `cbor:"6,keyasint,omitzero"`
+	AnswerCount int                    `cbor:"4,keyasint,omitempty"`
+	Branches    []merkle.Branch        `cbor:"5,keyasint,omitempty"`
+	Unsynced    committee.PartitionSet `cbor:"6,keyasint,omitzero"`
 }
 
 // PairPart selects what a PairRequest returns.

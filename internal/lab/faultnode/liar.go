@@ -137,7 +137,7 @@ func (l *Liar) rewriteHeader(fault Fault, call *rpc.Call, header []byte) []byte 
 		return editHeader(header, func(page *wire.RecordPage) {
 			records := page.Records
 			if page.Records = nil; hidesRecords {
-				page.Unsynced = committee.ShardSet{}
+				page.Unsynced = committee.PartitionSet{}
 			}
 			for _, record := range records {
 				if rewritten := l.rewriteRecord(fault, &record); rewritten != nil {

@@ -37,7 +37,7 @@ func (s *Syncer) getDigest(c *committee.Committee, partition int) ([]byte, error
 }
 
 // pollPeer merges the peer's index of each of partitions, and counts it in the open rounds.
-func (s *Syncer) pollPeer(ctx context.Context, poll indexPoll, partitions committee.ShardSet) error {
+func (s *Syncer) pollPeer(ctx context.Context, poll indexPoll, partitions committee.PartitionSet) error {
 	reply, digests, err := s.pullUndecidedRecords(ctx, poll, partitions)
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func (s *Syncer) pollPeer(ctx context.Context, poll indexPoll, partitions commit
 // requestDigests returns the peer's digests of those of partitions that are not empty and that differ from the
 // local ones at the time of the request.
 func (s *Syncer) requestDigests(
-	ctx context.Context, poll indexPoll, partitions committee.ShardSet, undecidedAfter *blob.Record,
+	ctx context.Context, poll indexPoll, partitions committee.PartitionSet, undecidedAfter *blob.Record,
 ) (reply wire.DigestsReply, differing map[int][]byte, err error) {
 	var own []byte
 	for partition := range partitions.All() {
@@ -132,7 +132,7 @@ func (s *Syncer) requestDigests(
 }
 
 // pullRecords merges the peer's records of the pull's partitions. The peer had the marker for those in synced.
-func (s *Syncer) pullRecords(ctx context.Context, poll indexPoll, pull *pull, synced committee.ShardSet) (err error) {
+func (s *Syncer) pullRecords(ctx context.Context, poll indexPoll, pull *pull, synced committee.PartitionSet) (err error) {
 	// Pages are verified beside each other and beside the next request. All pulls together use about half of the
 	// threads.
 	merges, ctx := errgroup.WithContext(ctx)
@@ -177,7 +177,7 @@ func (s *Syncer) requestPage(ctx context.Context, poll indexPoll, pull *pull, re
 
 // mergePage merges records of pull, which must be of partitions.
 func (s *Syncer) mergePage(
-	ctx context.Context, poll indexPoll, pull *pull, partitions committee.ShardSet, records []blob.Record,
+	ctx context.Context, poll indexPoll, pull *pull, partitions committee.PartitionSet, records []blob.Record,
 ) error {
 	for len(records) > 0 {
 		partition, count := s.Params.GetPartition(records[0].ID), 1

@@ -30,7 +30,7 @@ type pullTable struct {
 
 // pull is the transfer of the records of some partitions from one peer.
 type pull struct {
-	partitions committee.ShardSet
+	partitions committee.PartitionSet
 
 	// pullTable.mutex guards the fields below.
 	requestedAt time.Time     // the start of the call in progress, or zero
@@ -49,7 +49,7 @@ func newPullTable() *pullTable {
 }
 
 // countLeasedPulls requires t.mutex.
-func (t *pullTable) countLeasedPulls() (count int, partitions committee.ShardSet) {
+func (t *pullTable) countLeasedPulls() (count int, partitions committee.PartitionSet) {
 	for other := range t.pulls {
 		if other.hasLease() {
 			count, partitions = count+1, partitions.Union(other.partitions)
@@ -59,7 +59,7 @@ func (t *pullTable) countLeasedPulls() (count int, partitions committee.ShardSet
 }
 
 // getBusyPartitions returns the partitions of the pulls that have their lease, and a signal for the end of the next.
-func (t *pullTable) getBusyPartitions() (changed <-chan struct{}, partitions committee.ShardSet) {
+func (t *pullTable) getBusyPartitions() (changed <-chan struct{}, partitions committee.PartitionSet) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	_, partitions = t.countLeasedPulls()
@@ -67,7 +67,7 @@ func (t *pullTable) getBusyPartitions() (changed <-chan struct{}, partitions com
 }
 
 // startPull returns a pull for a share of those of partitions that are not busy, or nil if none may start.
-func (t *pullTable) startPull(partitions committee.ShardSet) *pull {
+func (t *pullTable) startPull(partitions committee.PartitionSet) *pull {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	count, busy := t.countLeasedPulls()

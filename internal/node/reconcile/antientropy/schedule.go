@@ -117,7 +117,7 @@ func listNeededPeers(
 
 // getNeededPartitions returns the partitions whose round lacks its quorum and needs a member. The caller holds
 // s.mutex.
-func (s *Syncer) getNeededPartitions(memberIndex int) (partitions committee.ShardSet) {
+func (s *Syncer) getNeededPartitions(memberIndex int) (partitions committee.PartitionSet) {
 	for partition := range s.partitions {
 		round := s.partitions[partition].round
 		if round != nil && !round.isComplete() && round.needsMember(memberIndex) {
@@ -151,7 +151,7 @@ func (s *Syncer) getGossipTargets(current *assignment.Roles) map[committee.NodeI
 // startPoll does nothing if partitions is empty or node has a poll in progress. batch may be nil. The caller
 // holds s.mutex.
 func (s *Syncer) startPoll(
-	ctx context.Context, c *committee.Committee, node committee.NodeID, partitions committee.ShardSet, batch *pollBatch,
+	ctx context.Context, c *committee.Committee, node committee.NodeID, partitions committee.PartitionSet, batch *pollBatch,
 ) {
 	if partitions.IsEmpty() || s.isPolling[node] {
 		return

@@ -46,7 +46,7 @@ func (s *Syncer) ListRecords(request wire.ListRequest, bucketDigests []byte) (pa
 		err = s.listBuckets(request, bucketDigests, &page)
 		return page, err
 	}
-	var partitions committee.ShardSet
+	var partitions committee.PartitionSet
 	for _, query := range request.Queries {
 		if query.Partition < 0 || query.Partition >= s.Params.PartitionCount ||
 			len(request.Queries) > merkle.MaxQueryCount {

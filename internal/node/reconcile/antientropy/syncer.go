@@ -143,7 +143,7 @@ func (s *Syncer) loadTries() {
 }
 
 // GetReportedPartitions returns the partitions whose sync in epoch lets the controller accept this node.
-func (s *Syncer) GetReportedPartitions(epoch uint64) (partitions committee.ShardSet) {
+func (s *Syncer) GetReportedPartitions(epoch uint64) (partitions committee.PartitionSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for partition := range s.partitions {
@@ -297,7 +297,7 @@ func (s *Syncer) publishRound(partition int, round *syncRound, isComplete, needs
 }
 
 // countAnswers adds a peer's merged indexes to the open rounds.
-func (s *Syncer) countAnswers(poll indexPoll, reply wire.DigestsReply, partitions committee.ShardSet) {
+func (s *Syncer) countAnswers(poll indexPoll, reply wire.DigestsReply, partitions committee.PartitionSet) {
 	memberIndex := poll.committee.GetMemberIndex(poll.member.ID)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

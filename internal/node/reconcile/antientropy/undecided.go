@@ -73,7 +73,7 @@ func (s *Syncer) fillUndecidedPage(reply *wire.DigestsReply, partition int, curs
 // pullUndecidedRecords checks every undecided record that the peer has in partitions, and returns the last result of
 // requestDigests. Its digests cover the records that the peer has merged between two pages.
 func (s *Syncer) pullUndecidedRecords(
-	ctx context.Context, poll indexPoll, partitions committee.ShardSet,
+	ctx context.Context, poll indexPoll, partitions committee.PartitionSet,
 ) (wire.DigestsReply, map[int][]byte, error) {
 	var cursor *blob.Record
 	synced, accepted := partitions, partitions
@@ -95,7 +95,7 @@ func (s *Syncer) pullUndecidedRecords(
 
 func (s *Syncer) runRechecks(ctx context.Context) {
 	for wait.Sleep(ctx, recheckInterval) {
-		var partitions committee.ShardSet
+		var partitions committee.PartitionSet
 		for _, undecided := range s.Store.ListUndecidedRecords() {
 			partitions = partitions.With(s.Params.GetPartition(undecided.Record.ID))
 		}

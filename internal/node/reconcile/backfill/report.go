@@ -88,7 +88,7 @@ func (b *Backfiller) GetUncopiedShards(partition int, missing committee.ShardSet
 }
 
 // GetAttemptedSlots returns the slots in partitions that their sources can start to release.
-func (b *Backfiller) GetAttemptedSlots(partitions committee.ShardSet) wire.ProgressReply {
+func (b *Backfiller) GetAttemptedSlots(partitions committee.PartitionSet) wire.ProgressReply {
 	current := b.GetRoles()
 	reply := wire.ProgressReply{Stamp: wire.Stamp{Epoch: current.GetEpoch()}, Attempted: map[int]committee.ShardSet{}}
 	b.mutex.Lock()
