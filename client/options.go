@@ -46,8 +46,7 @@ func WithVisibility(visibility Visibility) Option {
 func WithDeduplication() Option { return func(o *options) { o.deduplicates = true } }
 
 // WithChecksums makes a download verify the gateway's checksum of each 256 KiB before it returns a byte of them, and
-// request them again if they were corrupted in transit. It bypasses the cache of the nginx edge, and Info.ContentType is
-// not the blob's.
+// request them again if they were corrupted in transit. Info.ContentType is not the blob's.
 func WithChecksums() Option { return func(o *options) { o.hasChecksums = true } }
 
 // WithStreaming makes a download of up to 10 MiB begin like a larger one, once the gateway has its first 256 KiB. A slow

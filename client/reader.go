@@ -206,7 +206,7 @@ func newReadRequest(method string, id ID, settings options) request {
 	return request{method: method, path: getBlobPath(id), needsToken: settings.visibility == Private, isStreamed: settings.isStreamed}
 }
 
-// openRead sends a read without the token, which lets an edge answer from its cache. After a 404 it adds the
+// openRead sends a read without the token, which lets a CDN answer from its cache. After a 404 it adds the
 // token to r and asks again, since the blob may be private.
 func (c *Client) openRead(ctx context.Context, baseURL string, r *request) (*http.Response, error) {
 	response, err := c.openAttempt(ctx, baseURL, r)

@@ -22,11 +22,11 @@ const (
 	// checksPerTimeout is how often an upload looks for progress within one StallTimeout.
 	checksPerTimeout = 8
 	// recoveryAnswerCount is the number of consecutive probes without a silent gateway that shows its recovery. One is too few:
-	// some connections to a dead host fail without a timeout, which the edge cannot tell from a gateway that is shutting down.
+	// some connections to a dead host fail without a timeout, which another gateway cannot tell from one that is shutting down.
 	recoveryAnswerCount = 3
 	// maxHeaderSize bounds the bytes that precede a body on its connection.
 	maxHeaderSize = 64 << 10
-	// uploadIDHeader lets the edge find the gateway of an upload for a probe.
+	// uploadIDHeader lets a probe find an upload at any gateway.
 	uploadIDHeader = "X-Upload-Id"
 )
 
@@ -48,7 +48,7 @@ type uploadProgress struct {
 	connection   net.Conn
 	// ackedBytes counts the whole life of connection. Beyond maxAckedBytes they belong to other HTTP/2 streams.
 	ackedBytes, maxAckedBytes int64
-	// missingAnswerCount counts down from recoveryAnswerCount after the edge's latest report of a silent gateway.
+	// missingAnswerCount counts down from recoveryAnswerCount after the latest report of a silent gateway.
 	missingAnswerCount int
 	// isArrivalUnknown is set for a request without a body, until a probe has found it at a gateway.
 	isArrivalUnknown bool

@@ -54,7 +54,7 @@ func TestUploadWaitsForItsResponseOnlyWhileTheGatewayRuns(t *testing.T) {
 	}{
 		"paused":                     {waitForCancellation, 0},
 		"unreachable":                {failDial(syscall.EHOSTUNREACH), 0},
-		"paused behind the edge":     {reportSilence, 0},
+		"paused behind a proxy":      {reportSilence, 0},
 		"dead host":                  {answerInCycles(3, reportSilence, reportUnknown), 0},
 		"resumed":                    {answerInCycles(math.MaxInt64, reportSilence, respondWith(http.StatusOK, "")), maxStoreTime},
 		"draining, another resumed":  {answerInCycles(math.MaxInt64, reportSilence, reportUnknown), maxStoreTime},

@@ -8,9 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/knownbug"
-	"github.com/vanterra/gimbal/internal/base/wait"
 )
 
 func TestDeduplicationWaitsForVerificationOnlyWhileTheGatewayRuns(t *testing.T) {
@@ -42,28 +39,4 @@ func TestDeduplicationWaitsForVerificationOnlyWhileTheGatewayRuns(t *testing.T) 
 			require.Equal(t, additionID.Load(), probedID.Load(), name)
 		})
 	}
-}
-
-func TestDeduplicationWaitsForAVerificationWhoseProbesReachAnotherGateway(t *testing.T) {
-	knownbug.ExpectFailure(t, 3041)
-	synctest.Test(t, func(t *testing.T) {
-		var isVerified atomic.Bool
-		transport := roundTripperFunc(func(request *http.Request) (*http.Response, error) {
-			switch request.Method {
-			case http.MethodGet:
-				return respondWith(http.StatusNotFound, `{"code":"unknown_upload"}`)(request)
-			case http.MethodPost:
-				if !wait.Sleep(request.Context(), 2*DefaultStallTimeout) {
-					return waitForCancellation(request)
-				}
-				isVerified.Store(true)
-			}
-			return respondWith(http.StatusBadRequest, "")(request)
-		})
-		c, err := New(Config{URL: "http://first.invalid", HTTPClient: &http.Client{Transport: transport}})
-		require.NoError(t, err)
-		_, err = c.PutBytes(t.Context(), make([]byte, 16<<20), WithDeduplication())
-		require.ErrorContains(t, err, "400")
-		require.True(t, isVerified.Load(), "the client abandoned the verification")
-	})
 }

@@ -111,7 +111,7 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig, limits g
 	handlerConfig.Fill = &fetch.PeerConfig{Endpoint: endpoint, SelfID: p.identity.Peer.ID, GetView: agent.GetView, IsLinkLimited: downloader.IsLinkLimited}
 	handlerConfig.Copies, handlerConfig.Downloader, handlerConfig.Uploader = copies, downloader, uploader
 	handlerConfig.Agent, handlerConfig.Blocklist, handlerConfig.MaxBlobSize = agent, agent, int64(config.MaxBlobSize)
-	handlerConfig.CheckReadiness, handlerConfig.IsCutOff, handlerConfig.ReachesShards = monitor.CheckReadiness, monitor.IsCutOff, monitor.ReachesShards
+	handlerConfig.CheckReadiness, handlerConfig.ReachesShards = monitor.CheckReadiness, monitor.ReachesShards
 	handlerConfig.Now, handlerConfig.GetEarliestTime = clock.GetTime, clock.GetEarliestTime
 	handler := gateway.New(handlerConfig)
 	defer handler.Close()

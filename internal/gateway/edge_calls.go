@@ -32,7 +32,8 @@ func (g *Gateway) HandleEdgeCall(ctx context.Context, call *rpc.Call) error {
 	}
 	nodes := g.origin
 	if err := call.Send(codec.Marshal(wire.GatewayStatus{
-		IsImpaired: g.CheckReadiness() != nil || g.missesShards(), QueueDelay: nodes.GetQueueDelay(),
+		IsImpaired:    g.CheckReadiness() != nil || g.config.ReachesShards != nil && !g.config.ReachesShards(),
+		QueueDelay:    nodes.GetQueueDelay(),
 		IsLinkLimited: nodes.IsLinkLimited(), HasLeaderContact: g.config.GetCommittee() != nil && nodes.HasLeaderContact(),
 	})); err != nil {
 		return err

@@ -73,6 +73,7 @@ func getGatewayFaults() map[string]func(*edgeGroup) {
 		"partitioned": func(g *edgeGroup) { g.network.Partition("g0", "e0") },
 		"starved":     func(g *edgeGroup) { g.network.SetUplinkRate("g0", 50_000) },
 		"cut off":     func(g *edgeGroup) { g.gateways[0].link.isCut.Store(true) },
+		"rejected":    func(g *edgeGroup) { g.gateways[0].link.isRejected.Store(true) },
 		"lying": func(g *edgeGroup) {
 			g.rewritePart.Store(new(func(gatewayID string, header, payload []byte) ([]byte, []byte) {
 				if gatewayID == "g0" && len(payload) > 0 {
@@ -127,6 +128,31 @@ func TestStreamOutlastsTheFailureOfItsGateway(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStreamStartsPromptlyAlthoughItsGatewayPausesAfterTheRecord(t *testing.T) {
+	runEdgeGroup(t, 3, localRoundTrip, func(t *testing.T, g *edgeGroup) {
+		b := g.addOwnedBlob(12 << 20)
+		g.rewritePart.Store(new(func(gatewayID string, header, payload []byte) ([]byte, []byte) {
+			if gatewayID == "g0" && len(payload) > 0 {
+				g.network.Pause("g0")
+			}
+			return header, payload
+		}))
+		require.Less(t, g.readThroughEdge(b), 300*time.Millisecond)
+		g.network.Kill("g0")
+	})
+}
+
+func TestEdgeFetchesOnlyWhatAViewerPlays(t *testing.T) {
+	runEdgeGroup(t, 3, remoteRoundTrip, func(t *testing.T, g *edgeGroup) {
+		const playedStripeCount = 8
+		b := g.addVerifiableBlob(20 << 20)
+		ctx, cancel := context.WithTimeout(t.Context(), playedStripeCount*time.Second)
+		defer cancel()
+		(&testClient{expected: b.content, writeDelay: time.Second}).readBlob(ctx, g.edge, b.path)
+		require.InDelta(t, playedStripeCount, g.getFetchedBytes()/testStripeSize, 2)
+	})
 }
 
 func TestOwnerGetsItsBlobsBackAfterAPause(t *testing.T) {
@@ -217,6 +243,19 @@ func TestOutageOfOneBlobDivertsNoOther(t *testing.T) {
 		}
 		require.EqualValues(t, 20*100, g.gateways[0].getMetric("sent_bytes_total"))
 		require.LessOrEqual(t, g.getCallCount(), 20*3)
+	})
+}
+
+func TestUndecidedLookupsDelayNoOtherReadOfTheEdge(t *testing.T) {
+	runEdgeGroup(t, 3, localRoundTrip, func(t *testing.T, g *edgeGroup) {
+		g.lookupDelay = 3 * time.Second
+		var clients sync.WaitGroup
+		for index := range 200 {
+			clients.Go(func() { g.edge.sendGet(fmt.Sprintf("/v1/blobs/%064x", index)) })
+			time.Sleep(10 * time.Millisecond)
+			require.Less(t, g.readThroughEdge(g.addVerifiableBlob(100)), 2*g.latency)
+		}
+		clients.Wait()
 	})
 }
 

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -164,6 +166,8 @@ func TestIdentityOfAnEdgeGivesNoRight(t *testing.T) {
 			parts := g.callGateway(wire.MethodEdgeRead, wire.EdgeReadRequest{
 				FillRequest: wire.FillRequest{ID: test.id, StripeCount: 1}, Audience: test.audience, Authorization: []byte("Bearer " + test.token),
 			})
+			lookupNotice := codec.Marshal(wire.EdgeReadPart{IsLookup: true})
+			parts = slices.DeleteFunc(parts, func(part rpc.Part) bool { return bytes.Equal(part.Header, lookupNotice) })
 			require.Len(t, parts, 1)
 			require.Equal(t, codec.Marshal(wire.EdgeReadPart{Failure: test.expected}), parts[0].Header, "%+v", test)
 		}

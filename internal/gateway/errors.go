@@ -106,5 +106,5 @@ func (g *Gateway) writeError(w *responseWriter, r *http.Request, err error) {
 		w.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(maxRetryAfterSeconds)))
 		g.recordRefusal(response, "method", r.Method, "path", r.URL.Path, "error", err, "request_id", w.requestID)
 	}
-	w.writeJSON(g.getErrorStatus(r, response.status), response)
+	w.writeJSON(response.status, response)
 }

@@ -46,9 +46,7 @@ type Config struct {
 	GetCommittee func() *committee.Committee
 	// CheckReadiness, unless nil, returns a further reason to fail /readyz.
 	CheckReadiness func() error
-	// IsCutOff, unless nil, reports whether a refusal may be due to this gateway's own connections.
-	IsCutOff func() bool
-	// ReachesShards, unless nil, reports whether f + 1 shards answer this gateway. It can be false long before IsCutOff is true.
+	// ReachesShards, unless nil, reports whether f + 1 shards answer this gateway. Otherwise edges avoid it.
 	ReachesShards func() bool
 	Authorizer    Authorizer
 	Blocklist     Blocklist         // may be nil

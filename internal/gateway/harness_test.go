@@ -226,16 +226,19 @@ func (s staticToken) FindToken(secret string) (membership.Token, error) {
 	return membership.Token{Name: secret, Owner: secret, CanDelete: true, CanDeleteAll: true}, nil
 }
 
-// gatewayLink is the Downloader of one gateway. Its fetches hang while isCut.
+// gatewayLink is the Downloader of one gateway. Its fetches hang while isCut, and fail while isRejected.
 type gatewayLink struct {
 	*fakeCluster
-	isCut atomic.Bool
+	isCut, isRejected atomic.Bool
 }
 
 func (l *gatewayLink) Fetch(ctx context.Context, request download.Request, sink download.Sink) (liveness.Result, error) {
 	if l.isCut.Load() {
 		<-ctx.Done()
 		return liveness.Result{}, ctx.Err()
+	}
+	if l.isRejected.Load() {
+		return liveness.Result{}, download.ErrUnavailable
 	}
 	return l.fakeCluster.Fetch(ctx, request, sink)
 }

@@ -60,9 +60,6 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	if hasBody {
 		request.Expected = predictRange(specs)
 		request.PrefersStream = r.Header.Get("X-Stream") != ""
-		request.IsSeek = r.Header.Get(seekHeader) != ""
-		request.IsContinuation = g.mayWaitAsContinuation(r)
-		request.IsAdmitted = request.IsContinuation && g.isTrustedProxy(parseAddress(r.RemoteAddr))
 	}
 
 	reader := g.fetcher.NewReader(r.Context(), request)
@@ -77,8 +74,6 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	switch {
 	case tokenError != nil && errors.Is(err, liveness.ErrNotFound):
 		return tokenError
-	case err != nil && g.redirectContinuation(w, r, err):
-		return nil
 	case err != nil:
 		return err
 	case status == http.StatusPreconditionFailed:
@@ -86,8 +81,6 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	case status == http.StatusRequestedRangeNotSatisfiable || len(ranges) == 0:
 		w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", record.Size))
 		return errUnsatisfiable
-	case redirectStream(w, r, reader):
-		return nil
 	}
 
 	g.setCacheHeaders(w.Header(), result, entityTag)
@@ -205,7 +198,7 @@ func (g *Gateway) setCacheHeaders(header http.Header, result liveness.Result, en
 	}
 	header["Cache-Control"] = []string{"public, " + webheader.FormatLifetimes(seconds, seconds) + ", immutable"}
 	if result.ExpiresAt != blob.NoExpiry {
-		// nginx replays relative lifetimes, also after a 304, so it needs absolute ones. It serves a response
+		// A caching nginx replays relative lifetimes, also after a 304, so it needs absolute ones. It serves a response
 		// until the end of the second in X-Accel-Expires, which overrides no-store.
 		now := g.config.GetEarliestTime()
 		header["Expires"] = []string{now.Add(time.Duration(seconds) * time.Second).UTC().Format(http.TimeFormat)}

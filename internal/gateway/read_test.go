@@ -94,7 +94,7 @@ func TestRangeAndConditionalHeaders(t *testing.T) {
 			requireError(t, h.sendGet("/v1/blobs/"+blob.ID{}.String(), test.headers...), http.StatusNotFound, "not_found")
 		})
 	}
-	// An edge that slices sends a range for every blob.
+	// A proxy that slices sends a range for every blob.
 	require.Equal(t, http.StatusOK, h.sendGet(h.addBlob(0).path, "Range", "bytes=0-1048575").Code)
 }
 

@@ -71,6 +71,9 @@ type EdgeReadPart struct {
 	Failure  ReadFailure   `cbor:"11,keyasint,omitempty"`
 	// IsStalled says that no node answers the gateway at present. The reply continues.
 	IsStalled bool `cbor:"12,keyasint,omitempty"`
+	// IsLookup and IsDeferred pass on the calls of download.Sink with these names. The reply continues.
+	IsLookup   bool `cbor:"13,keyasint,omitempty"`
+	IsDeferred bool `cbor:"14,keyasint,omitempty"`
 }
 
 // ReadDecision allows the audience of an EdgeReadRequest to read the blob.

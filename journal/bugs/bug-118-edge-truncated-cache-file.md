@@ -16,3 +16,4 @@
   download at its next slice; a reload does not. Responses that need the damaged slice fail for up to two minutes.
 - **Open:** Altered bytes are not detected, which the model tester `residual` found missing from the known issues. nginx has no checksum of a cached body.
   By reasoning, caching slices as gzip would not suffice: its CRC follows the bytes that have then been sent. `TestEdgeSendsNoAlteredByteOfACacheFile` is the expected failure.
+- **How it ended:** The nginx edge is gone. `gimbal edge` verifies every stripe against the blob's ID before it caches or sends it. Test: `TestEdgeSendsNoByteThatItsOnlyGatewayHasAltered`.

@@ -1,4 +1,4 @@
-# Bug 475 (open at the edge): A digest in an undeclared trailer is ignored
+# Bug 475: A digest in an undeclared trailer is ignored
 
 - **Found by:** The model tester `probe`, with `probe-edge-drops-digest-trailer`. The HTTP/2 case was a known limit of an earlier fix.
 - **Symptom:** An upload with a wrong digest in a trailer, and no `Trailer` header, gets 201.
@@ -17,3 +17,4 @@
 - **Open at the edge:** A mock gateway recorded what the edge sent for a chunked upload with and without the trailer. The bytes were equal but for the
   request ID, so no gateway can refuse only the first. Refusing both would break every chunked upload through the edge.
   `TestEdgeRefusesAnUndeclaredDigestTrailer` is expected to fail.
+- **How it ended:** `gimbal edge` passes the trailer on. Test: `TestEdgeServesTheAPIOfAGateway`.

@@ -43,8 +43,8 @@ func TestPutAndGetCommands(t *testing.T) {
 
 func TestReferenceCommandsThroughTheEdge(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, t.TempDir(), smallClusterFlags...)
-	e, id := startEdge(t, newGatewayProxy(t, c)), computeID([]byte("draft"))
+	c := startEdgeCluster(t)
+	e, id := c.getEdge(), computeID([]byte("draft"))
 	createUser := func(name string) func(arguments ...string) []string {
 		token := strings.TrimSpace(c.runOperatorCommand(t, "token", "create", name, "--allow-delete"))
 		waitUntil(t, func(collect *assert.CollectT) {
@@ -62,7 +62,7 @@ func TestReferenceCommandsThroughTheEdge(t *testing.T) {
 	require.Contains(t, runCommand(t, altered, "verify", "-", "--dir", c.directory).stderr, "JSON fields differ")
 	require.Equal(t, "draft", requireSuccess(t, "", asAlice("get", id)...))
 	require.Contains(t, requireSuccess(t, "", asAlice("stat", id)...), "private")
-	e.sendGet(t, "/v1/blobs/"+id).requireStatus(t, http.StatusNotFound)
+	newGatewayClient(e.url, "").sendRequest(t, http.MethodGet, "/v1/blobs/"+id, nil).requireStatus(t, http.StatusNotFound)
 	for _, command := range []string{"get", "stat", "add-reference", "publish", "certificate", "delete"} {
 		requireFailure(t, "404", asBob(command, id)...)
 	}
@@ -82,8 +82,8 @@ func TestReferenceCommandsThroughTheEdge(t *testing.T) {
 
 func TestRerunOfADirectoryUploadSendsOnlyTheMissingFiles(t *testing.T) {
 	t.Parallel()
-	c, directory := startCluster(t, t.TempDir(), smallClusterFlags...), t.TempDir()
-	e := startEdge(t, newGatewayProxy(t, c))
+	c, directory := startEdgeCluster(t), t.TempDir()
+	e := c.getEdge()
 	for _, fileCount := range []int{3, 6} {
 		for index := range fileCount {
 			path := filepath.Join(directory, fmt.Sprint(index))
@@ -91,8 +91,8 @@ func TestRerunOfADirectoryUploadSendsOnlyTheMissingFiles(t *testing.T) {
 		}
 		output := requireSuccess(t, "", "put", directory, "--gateway", e.url, "--token", c.Token)
 		require.Equal(t, fileCount, strings.Count(output, "\n"))
-		summaries, _ := e.takeRequests()
-		require.Equal(t, 3, strings.Count(fmt.Sprint(summaries), "PUT"))
+		metrics := newGatewayClient(c.Gateways[0].MetricsURL, "").sendRequest(t, http.MethodGet, "", nil).body
+		require.Contains(t, string(metrics), fmt.Sprintf(`operation="put",status="201"} %d`+"\n", fileCount))
 	}
 }
 
@@ -134,8 +134,8 @@ func TestHLSRecipeOfTheManualPlays(t *testing.T) {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		t.Skip("ffmpeg is not on PATH")
 	}
-	c, directory := startCluster(t, t.TempDir(), smallClusterFlags...), t.TempDir()
-	e := startEdge(t, newGatewayProxy(t, c))
+	c, directory := startEdgeCluster(t), t.TempDir()
+	e := c.getEdge()
 	manual, err := os.ReadFile("../../docs/clients.md")
 	require.NoError(t, err)
 	recipe := regexp.MustCompile("(?s)## Serving HLS.*?```sh\n(.*?)```").FindSubmatch(manual)

@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -129,4 +131,35 @@ func TestVarnishInFrontOfTheEdgeKeepsTheTakedownTime(t *testing.T) {
 	varnish.sendRequest(t, http.MethodGet, getPath(blobs[0]), nil).requireStatus(t, http.StatusUnavailableForLegalReasons)
 	varnish.sendRequest(t, http.MethodGet, getPath(blobs[1]), nil).requireStatus(t, http.StatusNotFound)
 	varnish.sendRequest(t, http.MethodGet, getPath(expiring), nil).requireStatus(t, http.StatusNotFound)
+}
+
+// The first committee gives partition 0 to n0, n2, n4 and n6. A blob ID's first bit is its partition.
+func TestEdgeServesAnIntactPartitionWhileTheControllersAndPartitionZeroAreDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), "--nodes=8", "--standby=0", "--shards=4", "--partitions=2", "--gateways=2", "--edges=1")
+	e, gateway := newGatewayClient(c.Edges[0].URL, ""), c.getGateway(0)
+	intactPath := "/v1/blobs/" + strings.Repeat("f", 64)
+	waitForStatusCode(t, e, http.MethodGet, intactPath, http.StatusNotFound)
+	for _, process := range append([]processInfo{c.Nodes[0], c.Nodes[2], c.Nodes[4]}, c.Controllers...) {
+		require.NoError(t, syscall.Kill(process.PID, syscall.SIGKILL))
+	}
+	time.Sleep(15 * time.Second) // The gateways' contact with the controller expires, and their next round of probes ends.
+
+	const clientCount = 64
+	deadline := time.Now().Add(8 * time.Second)
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	for index := range clientCount {
+		clients.Go(func() {
+			for ; time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+				e.sendRequest(backgroundFailures{t}, http.MethodGet, fmt.Sprintf("/v1/blobs/%064x", index), nil)
+			}
+		})
+	}
+	for ; time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if e.sendRequest(t, http.MethodGet, intactPath, nil).status != http.StatusNotFound {
+			gateway.sendRequest(t, http.MethodGet, intactPath, nil).requireStatus(t, http.StatusNotFound)
+			require.Fail(t, "the edge did not answer 404 for an absent blob of partition 1, but the gateway did")
+		}
+	}
 }

@@ -7,8 +7,6 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -93,17 +91,13 @@ func TestS3DetectsACorruptedRangeOnTheLinkToTheGateway(t *testing.T) {
 	b.requireRange(t, new("bytes=0-3"), []byte("cont"))
 }
 
-func TestS3DetectsACorruptedRangeBehindTheEdge(t *testing.T) {
+func TestS3DetectsACorruptedRangeOfEitherSize(t *testing.T) {
 	t.Parallel()
-	e := startEdge(t, http.HandlerFunc(refuseRequest))
 	content := testBlob{size: 12 << 20}.getContent()
 	link, server, _ := startS3BehindLink(t, content, false)
-	edgeURL, err := url.Parse(e.url)
-	require.NoError(t, err)
-	link.setHandler(httputil.NewSingleHostReverseProxy(edgeURL).ServeHTTP)
 	// The gateway streams the second range.
 	for _, end := range []int{1 << 20, 11 << 20} {
-		e.setHandler(link.newCorruptingHandler(t))
+		link.setHandler(link.newCorruptingHandler(t))
 		var response httpResponse
 		waitUntil(t, func(c *assert.CollectT) {
 			response = newGatewayClient(server.url, "").

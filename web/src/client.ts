@@ -16,7 +16,7 @@ export interface ClientOptions {
 }
 
 export interface DownloadOptions {
-  /** A token whose owner has a reference to a private blob. A request with a token bypasses the edge's cache. */
+  /** A token whose owner has a reference to a private blob. A request with a token bypasses a CDN's cache. */
   token?: string;
   signal?: AbortSignal;
   /** Called for each chunk. The bytes that it counts are not verified yet. */

@@ -29,8 +29,8 @@ const (
 	streamHedgeDelay = time.Second
 	// A gateway that has lost the hedge of a stream is suspended for streamSuspension.
 	streamSuspension = 10 * streamHedgeDelay
-	// readHeaderCount counts the parts of a reply that are no stripe: a stall, the record, the decision and a failure.
-	readHeaderCount = 4
+	// readHeaderCount counts the parts of a reply that are no stripe: two notices, the record, the decision and a failure.
+	readHeaderCount = 5
 )
 
 var errIncompleteReply = errors.New("the reply is incomplete")
@@ -62,6 +62,7 @@ type read struct {
 	hasRecord             bool
 	size                  int64
 	nextStripe, endStripe int
+	hasLeftWindow         bool
 	hasUnavailable        bool
 	err                   error // of the last attempt that a gateway has answered
 }
@@ -178,7 +179,7 @@ func (r *read) checkProgress(now time.Time) {
 		r.hedgeAttempt(a, causeUnreachable)
 	case a.fault == causeStalled:
 		r.hedgeAttempt(a, causeStalled)
-	case r.openCount == 1 && r.isSlow(a, now):
+	case r.openCount == 1 && !r.hasLeftWindow && r.isSlow(a, now):
 		if a.fault != causeSlow {
 			a.fault = causeSlow
 			r.addLatency(a) // Its end may come too late to protect other reads.
@@ -284,6 +285,8 @@ func (r *read) acceptPart(a *attempt, part rpc.Part) (cause hedgeCause, err erro
 		if a.fault = causeStalled; a == r.getLatestAttempt() {
 			r.hedgeAttempt(a, causeStalled)
 		}
+	case header.IsLookup || header.IsDeferred:
+		r.leaveWindow(header.IsLookup)
 	case header.Record != nil:
 		err = r.acceptRecord(a, header)
 	case a.decoder.Record == nil:
@@ -307,6 +310,19 @@ func (r *read) acceptPart(a *attempt, part rpc.Part) (cause hedgeCause, err erro
 		r.selector.SuspendGateway(a.route)
 	}
 	return causeUnavailable, err
+}
+
+// leaveWindow follows a notice that the fetch waits for votes, or else behind other reads. Either is no gateway's fault.
+func (r *read) leaveWindow(isLookup bool) {
+	switch {
+	case r.hasLeftWindow || isLookup == r.hasRecord:
+		return
+	case isLookup:
+		r.sink.OnLookup()
+	default:
+		r.sink.OnDeferral()
+	}
+	r.hasLeftWindow = true
 }
 
 func (r *read) acceptRecord(a *attempt, header wire.EdgeReadPart) error {
@@ -360,7 +376,7 @@ func (r *read) addLatency(a *attempt) {
 	if !r.hasRecord {
 		stripeCount = min(stripeCount, 1)
 	}
-	if roundTrip := a.roundTrip.GetMean(); r.request.Class == rpc.ClassRead && stripeCount > 0 {
+	if roundTrip := a.roundTrip.GetMean(); r.request.Class == rpc.ClassRead && stripeCount > 0 && !r.hasLeftWindow {
 		r.selector.AddLatency(a.route, roundTrip+(time.Since(a.sendTime)-roundTrip)/time.Duration(stripeCount))
 	}
 }

@@ -61,6 +61,10 @@ func (s *Fetcher) ServeEdgeRead(
 // prepareEdgeRead sends the record as soon as it is known, and returns with the result and every stripe of run.
 func (r *Reader) prepareEdgeRead(call *rpc.Call, run stripeRun, isStarted bool) (err error) {
 	defer r.fetcher.watchForStall(call)()
+	r.onLeftWindow = func(f *fetch) { // Otherwise such fetches would fill the edge's window.
+		hasRecord := wait.IsClosed(f.hasRecord)
+		_ = call.Send(codec.Marshal(wire.EdgeReadPart{IsLookup: !hasRecord, IsDeferred: hasRecord})) // The next part fails too.
+	}
 	var sentRecord *blob.Record
 	for err = errNotApplicable; errors.Is(err, errNotApplicable); {
 		r.releaseHandles()

@@ -44,6 +44,7 @@ type fetch struct {
 	// arrivedStripes has a bit for each stripe that has set progressTime, by its index modulo 64.
 	arrivedStripes atomic.Uint64
 	hasRecord      chan struct{} // closed once record, run and isStreamed are final
+	leftWindow     chan struct{} // closed at the first OnLookup or OnDeferral
 	done           chan struct{} // closed once every field is final
 
 	// The rest is guarded by shard.mutex.
@@ -106,6 +107,7 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 		f.attempt = s.selectAttempt(f.request)
 	}
 	f.hasRecord, f.done, f.stripes = make(chan struct{}), make(chan struct{}), make([]*cache.Entry, run.count)
+	f.leftWindow = make(chan struct{})
 	f.ctx, f.cancel = context.WithCancel(s.ctx)
 	r.shard.fetches[r.request.ID] = append(r.shard.fetches[r.request.ID], f)
 	s.waitGroup.Add(1)
@@ -204,11 +206,24 @@ func (k sink) OnLookup() {
 	if f.record == nil {
 		f.isLookupRunning = true
 		f.fetcher.limiter.MarkLookup(&f.ticket)
+		f.signalLeftWindow()
 	}
 }
 
 // OnDeferral implements download.Sink.
-func (k sink) OnDeferral() { k.fetcher.limiter.MarkDeferred(&k.ticket) }
+func (k sink) OnDeferral() {
+	k.fetcher.limiter.MarkDeferred(&k.ticket)
+	k.shard.mutex.Lock()
+	defer k.shard.mutex.Unlock()
+	k.signalLeftWindow()
+}
+
+// signalLeftWindow requires the shard's mutex.
+func (f *fetch) signalLeftWindow() {
+	if !wait.IsClosed(f.leftWindow) {
+		close(f.leftWindow)
+	}
+}
 
 // OnStripe implements download.Sink.
 func (k sink) OnStripe(index int, data []byte, proof *blob.RangeProof) {

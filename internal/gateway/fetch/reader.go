@@ -45,12 +45,6 @@ type ReadRequest struct {
 	Expected Range
 	// GetRanges returns the content of the response for a blob of the given size.
 	GetRanges func(size int64) []Range
-	// IsContinuation marks a later part of a response that a proxy has begun. It is streamed, with a stream's timeout.
-	IsContinuation bool
-	// IsAdmitted makes a continuation a running stream, which yields to other reads and is never refused for load.
-	IsAdmitted bool
-	// IsSeek makes a response of any length a stream, if the blob is above MaxBufferedSize.
-	IsSeek bool
 	// PrefersStream makes a response above one stripe a stream, whose first fetch has only that stripe.
 	PrefersStream bool
 }
@@ -87,6 +81,8 @@ type Reader struct {
 
 	// minCheckTime is zero, or the earliest start of a check whose result an edge accepts.
 	minCheckTime time.Time
+	// onLeftWindow, unless nil, is called for the first awaited fetch that leaves the admission window, and then cleared.
+	onLeftWindow func(*fetch)
 
 	isForPeer  bool // the read is another gateway's or an edge's
 	isForEdge  bool
@@ -106,11 +102,7 @@ type Reader struct {
 // NewReader returns a Reader, which the caller must close. The end of ctx fails the read.
 func (s *Fetcher) NewReader(ctx context.Context, request ReadRequest) *Reader {
 	shard := &s.shards[request.ID[len(request.ID)-1]]
-	r := &Reader{fetcher: s, shard: shard, ctx: ctx, request: request, timeout: FirstByteTimeout}
-	if request.IsContinuation {
-		r.timeout = StreamTimeout
-	}
-	return r
+	return &Reader{fetcher: s, shard: shard, ctx: ctx, request: request, timeout: FirstByteTimeout}
 }
 
 // Close releases what the read holds.
@@ -142,9 +134,6 @@ func (r *Reader) Open() (liveness.Result, error) {
 	if errors.Is(err, errNotApplicable) {
 		err = r.repeatPreparation()
 	}
-	if r.request.IsContinuation {
-		err = r.retryUnavailable(err, r.request.ArrivalTime, r.repeatPreparation)
-	}
 	if errors.Is(err, admission.ErrOverloaded) {
 		wait.SleepUntil(r.ctx, r.request.ArrivalTime.Add(admission.OverloadTimeout)) // It paces blind retries.
 	}
@@ -156,9 +145,6 @@ func (r *Reader) Open() (liveness.Result, error) {
 	}
 	return r.result.Result, err
 }
-
-// IsStreamed follows Open. It reports whether the response begins before all of its stripes have arrived.
-func (r *Reader) IsStreamed() bool { return r.isStreamed }
 
 // IsPrivate reports whether only the read's audience may receive the current stripe.
 func (r *Reader) IsPrivate() bool { return r.result.IsPrivate }
@@ -176,7 +162,6 @@ func (r *Reader) repeatPreparation() error {
 
 func (r *Reader) prepareResponse() error {
 	expected := r.request.Expected
-	r.isStarted = r.request.IsAdmitted
 	if r.mayStream = r.isStreamLength(expected.Length); r.mayStream && (expected.Offset > 0 || r.request.PrefersStream) {
 		expected.Length = 1 // A player may abandon a seek, and further stripes would delay the first ones of concurrent streams.
 	}
@@ -194,7 +179,7 @@ func (r *Reader) prepareResponse() error {
 		}
 	}
 	if memory := &r.fetcher.limiter.Memory; totalLength > 0 && !r.isCharged {
-		if r.isCharged = r.request.IsAdmitted || memory.HasRoom(use, 0); !r.isCharged {
+		if r.isCharged = memory.HasRoom(use, 0); !r.isCharged {
 			return admission.ErrOverloaded
 		}
 		memory.UsedBytes.Add(responseSize)
@@ -206,15 +191,11 @@ func (r *Reader) prepareResponse() error {
 }
 
 func (r *Reader) isStreamLength(length int64) bool {
-	if r.request.PrefersStream && length > int64(r.request.Params.StripeSize) {
-		return true
-	}
-	isStreamedSeek := r.request.IsSeek && (r.record == nil || r.record.Size > MaxBufferedSize)
-	return length > MaxBufferedSize || length > 0 && (r.request.IsContinuation || isStreamedSeek)
+	return length > MaxBufferedSize || r.request.PrefersStream && length > int64(r.request.Params.StripeSize)
 }
 
 func (r *Reader) hasStreamRoom() bool {
-	return r.request.IsAdmitted || r.fetcher.limiter.HasStreamRoom(r.request.Client, r.request.Params.StripeSize)
+	return r.fetcher.limiter.HasStreamRoom(r.request.Client, r.request.Params.StripeSize)
 }
 
 // obtainRecord sets the record. Unless a valid result is cached, it asks for the start of expected with it, so that a
@@ -361,15 +342,15 @@ func (r *Reader) isOlder(f *fetch) bool { return !f.startTime.After(r.request.Ar
 // hasStripe reports whether a fetch of several stripes has delivered one of the read's.
 func (r *Reader) hasStripe() bool { return slices.ContainsFunc(r.handles, handle.hasArrivedStripe) }
 
-// getDeadline returns when the read fails. Only a response that has begun, which has been waiting since waitTime, a
-// continuation, and a fill, which passes each stripe on, get more time from a stripe.
+// getDeadline returns when the read fails. Only a response that has begun, which has been waiting since waitTime,
+// and a fill, which passes each stripe on, get more time from a stripe.
 func (r *Reader) getDeadline(waitTime time.Time) time.Time {
 	progressTime, timeout := r.request.ArrivalTime, r.timeout
 	if r.isOpen {
 		progressTime, timeout = waitTime, StreamTimeout
 	}
 	for _, held := range r.handles {
-		if held.fetch != nil && (r.isOpen || r.request.IsContinuation) || r.isForPeer && held.hasArrivedStripe() {
+		if held.fetch != nil && r.isOpen || r.isForPeer && held.hasArrivedStripe() {
 			fetchTime := r.fetcher.creationTime.Add(time.Duration(held.fetch.progressTime.Load()))
 			progressTime = wait.GetLaterTime(progressTime, fetchTime)
 		}
@@ -395,7 +376,14 @@ func (r *Reader) waitForFetch(held handle, event <-chan struct{}) error {
 			}
 			return ErrTimeout
 		}
+		var leftWindow <-chan struct{}
+		if r.onLeftWindow != nil {
+			leftWindow = f.leftWindow
+		}
 		select {
+		case <-leftWindow:
+			r.onLeftWindow(f)
+			r.onLeftWindow = nil
 		case <-event:
 		case <-f.done:
 		case <-r.ctx.Done():

@@ -72,7 +72,7 @@ type pacingState struct {
 
 // isPaced reports whether the client has content to accept before it needs the stripes that are requested now.
 func (r *Reader) isPaced() bool {
-	return r.isOpen || r.request.IsAdmitted || r.isForPeer && r.isStreamed
+	return r.isOpen || r.isForPeer && r.isStreamed
 }
 
 // WriteRange writes the next of the ranges that Open has planned.

@@ -11,7 +11,7 @@ import (
 func TestApplySysctlFileWritesOnlyNetworkKeys(t *testing.T) {
 	sysctlDirectory, path := t.TempDir(), filepath.Join(t.TempDir(), "sysctl.conf")
 	require.NoError(t, os.MkdirAll(filepath.Join(sysctlDirectory, "net/ipv4"), 0o700))
-	require.NoError(t, applySysctlFile("../../../deploy/nginx/sysctl.conf", sysctlDirectory))
+	require.NoError(t, applySysctlFile("../../../test/e2e/testdata/nginx-81d8f49/sysctl.conf", sysctlDirectory))
 	value, err := os.ReadFile(filepath.Join(sysctlDirectory, "net/ipv4/tcp_notsent_lowat"))
 	require.NoError(t, err)
 	require.Equal(t, "131072", string(value))

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,10 +16,11 @@ const (
 	abandonedWriteCount = 2 * writeWindow
 )
 
-// abandonWrites leaves writes in the sockets of the phase's paused gateway. Each client times out, and sends a
+// abandonWrites leaves writes in the sockets of the phase's paused gateway or edge. Each client times out, and sends a
 // conflicting write to another gateway. The reads at the end of the run show whether a late write has undone it.
 func (s *scheduler) abandonWrites(ctx context.Context) error {
-	w, pausedGateway := s.workload, getProcessIndex(s.faults[0].process.Peer)
+	w := s.workload
+	pausedGateway := slices.IndexFunc(w.gateways, func(g *recordedGateway) bool { return g.id == s.faults[0].process.Peer.ID })
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	for index := range abandonedWriteCount {

@@ -65,6 +65,10 @@ var faultKinds = []faultKind{
 	newCutKind("gateway_cut_to_gateways", identity.RoleGateway, identity.RoleGateway, true),
 	newCutKind("gateway_cut_to_nodes", identity.RoleGateway, identity.RoleNode, true),
 	newCutKind("gateway_cut_to_controllers", identity.RoleGateway, identity.RoleController, true),
+	{"edge_kill", identity.RoleEdge, false, killProcess, startProcess},
+	{"edge_pause", identity.RoleEdge, false, pauseProcess, resumeProcess},
+	newCutKind("gateway_cut_from_edges", identity.RoleGateway, identity.RoleEdge, false),
+	newCutKind("edge_cut_to_gateways", identity.RoleEdge, identity.RoleGateway, true),
 }
 
 // newSwitchedKind returns a fault that runs inside a node.

@@ -29,7 +29,7 @@ var (
 	// Few partitions and small stripes keep a handover short.
 	params = blob.Params{ShardCount: 64, PartitionCount: 4, StripeSize: 64 << 10}
 	// 18 nodes hold 3 or 4 shards each, so that some sets of them hold exactly f = 21.
-	clusterSize = cluster.Size{NodeCount: 18, StandbyCount: 2, GatewayCount: 3, ControllerCount: 3}
+	clusterSize = cluster.Size{NodeCount: 18, StandbyCount: 2, GatewayCount: 3, EdgeCount: 1, ControllerCount: 3}
 )
 
 // RunLocal starts a cluster, and checks it under rotations and random faults. A violation is an error.
@@ -71,6 +71,9 @@ func prepareClients(ctx context.Context, lab *testbed.Testbed) (Remote, error) {
 	for _, url := range lab.GetBlobURLs() {
 		remote.GatewayURLs = append(remote.GatewayURLs, strings.TrimSuffix(url, "/v1/blobs"))
 	}
+	for _, edge := range lab.GetEdges() {
+		remote.EdgeURLs = append(remote.EdgeURLs, edge.GetInfo().URL)
+	}
 	for index := 1; index < ownerCount; index++ {
 		secret := cryptorand.Text()
 		token := &control.NewToken{Name: getOwnerName(index), Hash: membership.HashToken(secret), CanDelete: true}
@@ -82,7 +85,7 @@ func prepareClients(ctx context.Context, lab *testbed.Testbed) (Remote, error) {
 	return remote, remote.waitForStatus(ctx, remote.Tokens[ownerCount-1], blob.ID{}, http.StatusNotFound)
 }
 
-// getGroupID returns the group under which a gateway or a controller runs. They share an address,
+// getGroupID returns the group under which a gateway, an edge or a controller runs. They share an address,
 // so a packet filter needs the group to tell them apart.
 func getGroupID(peer identity.Peer) int {
 	return 60000 + 100*int(peer.Role) + getProcessIndex(peer)
@@ -94,7 +97,7 @@ func getProcessIndex(peer identity.Peer) int {
 }
 
 // startTestbed runs every node as `gimbal-lab node`, so that any can lie. The first gateway has no
-// cache, so that each of its reads reaches the nodes. The others have small ones, and fill them from each other.
+// cache, so that each of its reads reaches the nodes. The others and the edge have small ones, which they fill.
 func startTestbed(ctx context.Context, options Options, directory string) (*testbed.Testbed, error) {
 	self, err := os.Executable()
 	if err != nil {
@@ -113,8 +116,11 @@ func startTestbed(ctx context.Context, options Options, directory string) (*test
 			}
 			if peer.ID == getGatewayID(0) {
 				command = append(command, "--cache-bytes=0")
-			} else if peer.Role == identity.RoleGateway {
-				command = append(command, "--cache-bytes=32MiB", "--fill-listen", getFillAddress(peer).String())
+			} else if peer.Role != identity.RoleController {
+				command = append(command, "--cache-bytes=32MiB")
+			}
+			if peer.Role == identity.RoleGateway {
+				command = append(command, "--fill-listen", getFillAddress(peer).String())
 			}
 			return append([]string{"setpriv", "--keep-groups", "--pdeathsig=keep", "--regid", strconv.Itoa(getGroupID(peer))}, command...)
 		},

@@ -63,7 +63,7 @@ var phases = []phase{
 	{name: "all_controllers_wipe", chooseFaults: chooseEveryProcess("controller_wipe"), isServing: true},
 	{name: "all_nodes_lie", chooseFaults: chooseEveryProcess(string(faultnode.WrongMetadata))},
 	{name: "overload", chooseFaults: chooseEveryProcess("slow_uplink"), verify: (*scheduler).runCrowd},
-	{name: "all_processes_kill", chooseFaults: chooseEveryProcess("kill", "gateway_kill", "controller_kill")},
+	{name: "all_processes_kill", chooseFaults: chooseEveryProcess("kill", "gateway_kill", "edge_kill", "controller_kill")},
 	{
 		name: "f_owners_pause_in_handover", chooseFaults: chooseMaxOwnerFaults(getFaultKinds("pause")...),
 		isServing: true, isSettled: true, verify: (*scheduler).verifyHandoverWithoutRefusal,
@@ -78,6 +78,7 @@ var phases = []phase{
 	newOutagePhase("most_disks_empty", 80, (*scheduler).killProcesses, emptyMount),
 	newOutagePhase("half_disks_old", 50, (*scheduler).saveDisks, oldMount),
 	{name: "abandoned_writes", chooseFaults: chooseOneProcess("gateway_pause"), verify: (*scheduler).abandonWrites},
+	{name: "abandoned_edge_writes", chooseFaults: chooseOneProcess("edge_pause"), verify: (*scheduler).abandonWrites},
 }
 
 // ListPhases returns the names of the phases.

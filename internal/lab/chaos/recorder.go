@@ -40,9 +40,9 @@ func (i interval) getOverlap(o *history.Operation) time.Duration {
 
 func getGatewayID(gateway int) string { return fmt.Sprintf("g%d", gateway) }
 
-// recordedGateway is a gateway as its clients know it.
+// recordedGateway is a gateway or an edge as its clients know it.
 type recordedGateway struct {
-	url string
+	id, url string
 	// hasFormat2 is set once the gateway has reported format 2.
 	hasFormat2 atomic.Bool
 	// service is held for reading by each request, so that locking it drains the gateway like a load balancer.
@@ -72,8 +72,11 @@ func newRecorder(remote Remote) *recorder {
 		tokens: map[string]string{}, clusterKey: remote.ClusterKey,
 		transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 4 * readerCount},
 	}
-	for _, url := range remote.GatewayURLs {
-		r.gateways = append(r.gateways, &recordedGateway{url: url})
+	for index, url := range remote.GatewayURLs {
+		r.gateways = append(r.gateways, &recordedGateway{id: getGatewayID(index), url: url})
+	}
+	for index, url := range remote.EdgeURLs {
+		r.gateways = append(r.gateways, &recordedGateway{id: fmt.Sprintf("e%d", index), url: url})
 	}
 	for index, token := range remote.Tokens {
 		r.owners = append(r.owners, getOwnerName(index))
@@ -106,7 +109,7 @@ func (r *recorder) recordStalls(ctx context.Context, gateway int) {
 		if isRunning && r.probeGateway(ctx, gateway) != nil {
 			continue
 		}
-		stall := interval{Name: "stall", Process: getGatewayID(gateway), Start: answerTime.Add(probePeriod), End: time.Now()}
+		stall := interval{Name: "stall", Process: r.gateways[gateway].id, Start: answerTime.Add(probePeriod), End: time.Now()}
 		if stall.End.Sub(answerTime) > minStallDuration {
 			r.mutex.Lock()
 			r.stalls = append(r.stalls, stall)

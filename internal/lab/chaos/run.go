@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,6 +64,8 @@ type Result struct {
 // Remote is a running cluster.
 type Remote struct {
 	GatewayURLs []string
+	// EdgeURLs get the same requests as the gateways.
+	EdgeURLs []string
 	// Tokens may delete, and have different owners. The first may delete all references.
 	Tokens     []string
 	ClusterKey ed25519.PublicKey
@@ -71,7 +74,7 @@ type Remote struct {
 // waitForStatus returns once every gateway answers a request for the certificate of blob id with expected.
 func (r Remote) waitForStatus(ctx context.Context, token string, id blob.ID, expected int) error {
 	o := history.Operation{Kind: history.Certify, BlobID: id.String()}
-	for _, url := range r.GatewayURLs {
+	for _, url := range slices.Concat(r.GatewayURLs, r.EdgeURLs) {
 		request, err := o.NewRequest(ctx, url, token, nil)
 		if err != nil {
 			return err
@@ -178,7 +181,7 @@ func (w *workload) checkHistory(result *Result, faults []interval, directory str
 		w.markFormat1()
 	}
 	for _, o := range w.operations {
-		gatewayID := getGatewayID(o.Gateway)
+		gatewayID := w.gateways[o.Gateway].id
 		for _, stall := range w.stalls {
 			if stall.Process == gatewayID {
 				o.StallDuration += stall.getOverlap(o)

@@ -275,7 +275,7 @@ func (s *scheduler) newFault(kind faultKind, process testbed.Process) *fault {
 }
 
 // injectRandomFault starts the next fault, if the fault model allows it, or runs the next phase. Kinds
-// are drawn without replacement, so that a short run has all of them. One controller and one gateway
+// are drawn without replacement, so that a short run has all of them. One controller, one gateway and the edge
 // may be faulty.
 func (s *scheduler) injectRandomFault(ctx context.Context) error {
 	if s.faultCount%(faultsPerPhase+1) == faultsPerPhase {

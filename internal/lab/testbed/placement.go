@@ -20,6 +20,8 @@ const (
 	firstPeerPort              = 7010
 	firstControllerMetricsPort = 7020
 	firstGatewayPort           = 8000
+	firstEdgePort              = 7100
+	firstEdgeMetricsPort       = 7500
 	firstGatewayMetricsPort    = 9000
 	firstNodePort              = 10000
 	// nodeMetricsPort is the same for all nodes, since each has its own namespace.
@@ -28,7 +30,7 @@ const (
 	barrierPort = 7030
 )
 
-// The parts that a machine can play. Controllers run on the first machine, with or without partController.
+// The parts that a machine can play. Controllers and edges run on the first machine, with or without partController.
 const (
 	partController = "controller"
 	partNode       = "node"
@@ -118,7 +120,7 @@ func (p Placement) GetNodeMachine(nodeIndex, nodeCount int) (position, count int
 // locateProcess returns the machine of the process with this index in its role, and its index on that machine.
 // Processes are assigned round-robin, so that each machine gets its share of the standby nodes.
 func (p Placement) locateProcess(role identity.Role, index int) (machine, localIndex int) {
-	if !p.IsDistributed() || role == identity.RoleController {
+	if !p.IsDistributed() || role == identity.RoleController || role == identity.RoleEdge {
 		return 0, index
 	}
 	machines := p.machinesByPart[role.String()]
@@ -145,6 +147,9 @@ func (p Placement) assignAddresses(spec cluster.Spec, config network.Config) {
 			process.Address = formatAddress(machineAddress, firstControllerPort)
 			process.PeerAddress = formatAddress(machineAddress, firstPeerPort)
 			process.MetricsListen = formatAddress(loopback, firstControllerMetricsPort)
+		case identity.RoleEdge:
+			process.Address = formatAddress(machineAddress, firstEdgePort)
+			process.MetricsListen = formatAddress(loopback, firstEdgeMetricsPort)
 		case identity.RoleGateway:
 			process.Address = formatAddress(machineAddress, firstGatewayPort)
 			process.MetricsListen = formatAddress(loopback, firstGatewayMetricsPort)

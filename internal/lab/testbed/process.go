@@ -26,6 +26,9 @@ func (t *Testbed) GetNodes() []Process { return t.getProcesses(identity.RoleNode
 // GetGateways returns this machine's gateways.
 func (t *Testbed) GetGateways() []Process { return t.getProcesses(identity.RoleGateway) }
 
+// GetEdges returns this machine's edges.
+func (t *Testbed) GetEdges() []Process { return t.getProcesses(identity.RoleEdge) }
+
 func (t *Testbed) getProcesses(role identity.Role) []Process {
 	return slices.DeleteFunc(slices.Clone(t.Processes), func(process Process) bool { return process.Peer.Role != role })
 }

@@ -93,12 +93,6 @@ func (m *Monitor) CheckReadiness() error {
 	return nil
 }
 
-// IsCutOff reports whether the gateway is not ready, or reaches neither f + 1 shards nor a controller.
-// The latter may also be an outage of the whole cluster.
-func (m *Monitor) IsCutOff() bool {
-	return m.CheckReadiness() != nil || !m.reachesShards.Load() && !m.config.Agent.HasControllerContact()
-}
-
 // ReachesShards reports whether f + 1 shards answered the latest round.
 func (m *Monitor) ReachesShards() bool { return m.reachesShards.Load() }
 
