@@ -41,10 +41,12 @@ type benchCommand struct {
 
 	Seed           uint64   `default:"1" help:"Seed of the corpus, the requests and the choice of faulty nodes."`
 	Seeds          uint64   `default:"1" help:"Run this many consecutive seeds, and print the median and the worst of each check."`
-	Edge           string   `type:"existingfile" placeholder:"FILE" help:"Send all requests through nginx with this configuration, such as deploy/nginx/gimbal.conf."`
+	Edge           bool     `help:"Send all requests through gimbal edge."`
+	NginxEdge      string   `type:"existingfile" placeholder:"FILE" help:"Send them through nginx with this configuration instead, such as test/e2e/testdata/nginx-81d8f49/gimbal.conf."`
 	SkipControl    bool     `help:"Omit the control run, and with it the ratios."`
 	Profile        bool     `help:"Save CPU and heap profiles of the last run in the output directory."`
 	GatewayFlag    []string `sep:"none" placeholder:"FLAG" help:"Add a flag to each gateway, as in --gateway-flag=--threads=4."`
+	EdgeFlag       []string `sep:"none" placeholder:"FLAG" help:"Add a flag to gimbal edge."`
 	NodeFlag       []string `sep:"none" placeholder:"FLAG" help:"Add a flag to each node."`
 	ControllerFlag []string `sep:"none" placeholder:"FLAG" help:"Add a flag to the controller."`
 
@@ -56,7 +58,8 @@ func (c *benchCommand) Run(ctx context.Context, g *globals, logger *slog.Logger)
 	if c.Seeds < 1 || c.Seeds > 1 && len(c.Hosts) > 0 {
 		return fmt.Errorf("--seeds is %d, expected at least 1, and exactly 1 with --hosts", c.Seeds)
 	}
-	s, err := c.loadScenario(c.Edge != "")
+	hasEdge := c.Edge || c.NginxEdge != ""
+	s, err := c.loadScenario(hasEdge)
 	if err != nil {
 		return err
 	}
@@ -70,15 +73,15 @@ func (c *benchCommand) Run(ctx context.Context, g *globals, logger *slog.Logger)
 		}
 	}
 	debug.SetGCPercent(400) // Each collection scans the stacks of all outstanding attempts.
-	flags := map[string][]string{"gateway": c.GatewayFlag, "node": c.NodeFlag, "controller": c.ControllerFlag}
-	for _, role := range []string{"gateway", "node", "controller"} {
+	flags := map[string][]string{"gateway": c.GatewayFlag, "edge": c.EdgeFlag, "node": c.NodeFlag, "controller": c.ControllerFlag}
+	for _, role := range []string{"gateway", "edge", "node", "controller"} {
 		if len(flags[role]) > 0 {
 			s.Deviations = append(s.Deviations, role+" flags "+strings.Join(flags[role], " "))
 		}
 	}
 	options := bench.Options{
 		Seed: c.Seed, Directory: g.Directory, Executable: g.Executable, Flags: flags, SkipControl: c.SkipControl,
-		EdgeFile: c.Edge, OutputDirectory: c.Output, Profile: c.Profile,
+		HasEdge: hasEdge, NginxFile: c.NginxEdge, OutputDirectory: c.Output, Profile: c.Profile,
 		Placement: placement, Template: c.Template, Logger: logger,
 	}
 	if c.Seeds > 1 {

@@ -147,6 +147,16 @@ func decodeReport(t *testing.T, text string) (decoded decodedReport) {
 	return decoded
 }
 
+func TestBenchReadsThroughTheEdge(t *testing.T) {
+	t.Parallel()
+	networktest.RequireNamespaces(t)
+	output := t.TempDir()
+	decodeReport(t, runLab(t, t.TempDir(), "bench", "testdata/edge.yaml", "--edge", "--json", "--output", output))
+	metrics, err := os.ReadFile(filepath.Join(output, "metrics", "e0.txt"))
+	require.NoError(t, err)
+	require.Regexp(t, `operation="read",status="200"} [1-9]`, string(metrics))
+}
+
 func TestBenchInjectsEveryFaultAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	networktest.RequireNamespaces(t)

@@ -41,8 +41,9 @@ type Options struct {
 	Executable string
 	// Flags are appended to the command of each process, by role.
 	Flags map[string][]string
-	// EdgeFile, if set, is the configuration of an nginx edge through which the runs send their requests.
-	EdgeFile string
+	// HasEdge sends the requests of the runs through an edge: gimbal edge, or nginx with the configuration in NginxFile.
+	HasEdge   bool
+	NginxFile string
 	// SkipControl omits the control run, and with it all ratios.
 	SkipControl bool
 	// OutputDirectory, if set, receives the logs, the final metrics and, with Profile, CPU profiles.
@@ -63,7 +64,7 @@ type bench struct {
 	testbed          *testbed.Testbed
 	result           *measure.Result
 	runCount         int
-	edge             *program.Program
+	nginx            *program.Program
 	scratchDirectory string
 	// startTime is the start of the first run's warm-up in a distributed lab.
 	startTime time.Time
@@ -143,7 +144,7 @@ func validateOptions(s *scenario.Scenario, options Options) error {
 	if options.Profile && options.OutputDirectory == "" {
 		return errors.New("profiles need an output directory")
 	}
-	if (options.EdgeFile != "") != (s.Cluster.EdgeCacheMB > 0) {
+	if options.HasEdge != (s.Cluster.EdgeCacheMB > 0) {
 		return fmt.Errorf("cluster.edge_cache_mb is %g, expected above 0 with an edge and only with one", s.Cluster.EdgeCacheMB)
 	}
 	if !options.Placement.IsDistributed() {
@@ -153,7 +154,7 @@ func validateOptions(s *scenario.Scenario, options Options) error {
 		return errors.New("a distributed lab needs a template directory and an output directory")
 	}
 	for setting, isSet := range map[string]bool{
-		"the edge": options.EdgeFile != "", "read_back": s.ReadBack, "background.addresses": s.Background.Addresses > 0,
+		"the edge": options.HasEdge, "read_back": s.ReadBack, "background.addresses": s.Background.Addresses > 0,
 		"cluster.gateway_link_mbit": s.Cluster.GatewayLinkMbit > 0, "cluster.tls": s.Cluster.TLS,
 		"cluster.page_cache_share": s.Cluster.PageCacheShare > 0, "aging": s.Aging.Rotations > 0,
 		"background.core_load": s.Background.CoreLoad > 0,

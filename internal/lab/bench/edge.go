@@ -15,13 +15,26 @@ import (
 )
 
 const (
-	edgePort         = 7999
+	nginxPort        = 7999
 	edgeStartTimeout = 30 * time.Second
 )
 
-// startEdge runs nginx in front of the gateways, and returns the URLs under which it serves blobs.
+// startEdge runs an edge with an empty cache, and returns the URLs under which it serves blobs.
 func (b *bench) startEdge(ctx context.Context) (urls []string, err error) {
-	content, err := os.ReadFile(b.EdgeFile)
+	if b.NginxFile != "" {
+		return b.startNginx(ctx)
+	}
+	edge := b.testbed.GetEdges()[0]
+	edge.Kill()
+	edge.AppendArguments(fmt.Sprintf("--cache-bytes=%.0f", b.scenario.Cluster.EdgeCacheMB*1e6))
+	if err := b.testbed.StartProcess(edge.Process); err != nil {
+		return nil, err
+	}
+	return []string{edge.GetInfo().URL + "/v1/blobs"}, program.WaitForURL(ctx, edgeStartTimeout, edge.GetInfo().URL+"/readyz")
+}
+
+func (b *bench) startNginx(ctx context.Context) (urls []string, err error) {
+	content, err := os.ReadFile(b.NginxFile)
 	if err != nil {
 		return nil, err
 	}
@@ -29,31 +42,31 @@ func (b *bench) startEdge(ctx context.Context) (urls []string, err error) {
 	for _, gateway := range b.testbed.Cluster.Spec.Gateways {
 		gatewayAddresses = append(gatewayAddresses, gateway.Address)
 	}
-	configuration, err := adaptEdge(string(content), gatewayAddresses, b.scenario.Cluster.EdgeCacheMB)
+	configuration, err := adaptNginxFile(string(content), gatewayAddresses, b.scenario.Cluster.EdgeCacheMB)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", b.EdgeFile, err)
+		return nil, fmt.Errorf("%s: %w", b.NginxFile, err)
 	}
-	if err := applySysctlFile(filepath.Join(filepath.Dir(b.EdgeFile), "sysctl.conf"), "/proc/sys"); err != nil {
+	if err := applySysctlFile(filepath.Join(filepath.Dir(b.NginxFile), "sysctl.conf"), "/proc/sys"); err != nil {
 		return nil, err
 	}
-	if b.edge, err = (program.Runner{Directory: b.scratchDirectory}).StartNginx(configuration); err != nil {
+	if b.nginx, err = (program.Runner{Directory: b.scratchDirectory}).StartNginx(configuration); err != nil {
 		return nil, err
 	}
-	if err := program.WaitForURL(ctx, edgeStartTimeout, fmt.Sprintf("http://127.0.0.1:%d/healthz", edgePort)); err != nil {
-		return nil, fmt.Errorf("%w: %s", err, b.edge.ReadLog())
+	if err := program.WaitForURL(ctx, edgeStartTimeout, fmt.Sprintf("http://127.0.0.1:%d/healthz", nginxPort)); err != nil {
+		return nil, fmt.Errorf("%w: %s", err, b.nginx.ReadLog())
 	}
-	return []string{fmt.Sprintf("http://127.0.0.1:%d/v1/blobs", edgePort)}, nil
+	return []string{fmt.Sprintf("http://127.0.0.1:%d/v1/blobs", nginxPort)}, nil
 }
 
-// adaptEdge makes the edits that an operator makes to deploy/nginx/gimbal.conf.
-func adaptEdge(configuration string, gatewayAddresses []string, cacheMB float64) (string, error) {
+// adaptNginxFile makes the edits that an operator makes to the nginx file of 81d8f49.
+func adaptNginxFile(configuration string, gatewayAddresses []string, cacheMB float64) (string, error) {
 	var servers strings.Builder
 	for _, address := range gatewayAddresses {
 		fmt.Fprintf(&servers, "server %s${1};\n", address)
 	}
 	for pattern, replacement := range map[string]string{
 		`(?m)^\s*server [^\s{]+:8080([^;{]*);`:       servers.String(),
-		`(?m)^\s*listen \d+( [^;]*)?;`:               fmt.Sprintf("listen %d reuseport backlog=4096;", edgePort),
+		`(?m)^\s*listen \d+( [^;]*)?;`:               fmt.Sprintf("listen %d reuseport backlog=4096;", nginxPort),
 		`(?m)^proxy_cache_path \S+(.*) max_size=\w+`: fmt.Sprintf("proxy_cache_path cache${1} max_size=%.0f", max(cacheMB, 1)*1e6),
 	} {
 		expression := regexp.MustCompile(pattern)

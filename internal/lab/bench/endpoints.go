@@ -42,7 +42,7 @@ func (b *bench) prepareEndpoints(ctx context.Context, isUncached bool) (err erro
 	if b.workload == nil {
 		return nil
 	}
-	if b.EdgeFile != "" && !isUncached {
+	if b.HasEdge && !isUncached {
 		if config.URLs, err = b.startEdge(ctx); err != nil {
 			return err
 		}
@@ -57,12 +57,12 @@ func (b *bench) prepareEndpoints(ctx context.Context, isUncached bool) (err erro
 	return nil
 }
 
-// closeClient closes the client and stops the edge, if they exist.
+// closeClient closes the client and stops nginx, if they exist.
 func (b *bench) closeClient() {
 	if b.client != nil {
 		b.client.Close()
 	}
-	if b.edge != nil {
-		b.edge.Kill()
+	if b.nginx != nil {
+		b.nginx.Kill()
 	}
 }

@@ -24,8 +24,8 @@ func TestFailuresReachExactlyFWithSourceAndReceiver(t *testing.T) {
 	}
 }
 
-func TestEdgeGetsEveryGatewayAndTheLabsCache(t *testing.T) {
-	adapted, err := adaptEdge(`proxy_cache_path /var/cache keys_zone=z:1m max_size=50g inactive=1m;
+func TestNginxGetsEveryGatewayAndTheLabsCache(t *testing.T) {
+	adapted, err := adaptNginxFile(`proxy_cache_path /var/cache keys_zone=z:1m max_size=50g inactive=1m;
 upstream any {
     server 127.0.0.1:8080 max_fails=3;
 }
@@ -36,7 +36,7 @@ server {
 	for _, expected := range []string{"cache keys_zone=z:1m max_size=2000000 inactive", "server a:1 max_fails=3;\nserver b:2 max_fails=3;", "server {", "listen 7999"} {
 		require.Contains(t, adapted, expected)
 	}
-	_, err = adaptEdge("server {}", nil, 2)
+	_, err = adaptNginxFile("server {}", nil, 2)
 	require.ErrorContains(t, err, "no line matches")
 }
 

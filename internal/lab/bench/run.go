@@ -72,8 +72,8 @@ func (b *bench) performRun(ctx context.Context, plan *runPlan) (*measure.Run, er
 			Network: b.testbed.Network, Targets: b.testbed.ListTargets(), Recorder: recorder, Duration: s.Duration,
 			HasDisk: s.Cluster.PageCacheShare > 0,
 		}
-		if b.edge != nil {
-			observer.Targets = append(observer.Targets, b.edge.ListTargets("edge")...)
+		if b.nginx != nil {
+			observer.Targets = append(observer.Targets, b.nginx.ListTargets("edge")...)
 		}
 		run.Usage, err = observer.Run(ctx)
 		return err

@@ -52,6 +52,9 @@ func Prepare(s *scenario.Scenario, directory string, placement testbed.Placement
 
 func (b *bench) startTestbed(ctx context.Context) (*testbed.Testbed, error) {
 	config := GetTestbedConfig(b.scenario, filepath.Join(b.scratchDirectory, clusterDirectoryName), b.Placement)
+	if b.HasEdge && b.NginxFile == "" {
+		config.Size.EdgeCount = 1
+	}
 	if b.Template != "" {
 		spec, err := cluster.ReadSpec(b.Template)
 		if err != nil {

@@ -1,4 +1,4 @@
-// Package program runs the third-party servers of the lab: the edge and the peers.
+// Package program runs the third-party servers of the lab: nginx and the peers.
 package program
 
 import (

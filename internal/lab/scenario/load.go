@@ -31,7 +31,7 @@ type Options struct {
 	Overrides []string
 	// Scale multiplies the node count, the corpus, the caches and the request rates.
 	Scale float64
-	// HasEdge adapts the scenario to an nginx edge, which needs a cache and client addresses, and takes the
+	// HasEdge adapts the scenario to an edge, which needs a cache and client addresses, and takes the
 	// clients' connections: the gateways then serve no TLS.
 	HasEdge bool
 	// Duration replaces the run's length, and moves events and windows in proportion.

@@ -68,7 +68,7 @@ type Cluster struct {
 	PageCacheShare float64 `yaml:"page_cache_share"`
 	// TLS makes the gateways serve HTTPS with an RSA key.
 	TLS bool `yaml:"tls"`
-	// EdgeCacheMB is the cache of the nginx edge, in a benchmark that has one.
+	// EdgeCacheMB is the cache of the edge, in a benchmark that has one.
 	EdgeCacheMB float64 `yaml:"edge_cache_mb"`
 	Shards      int     `yaml:"shards"`
 	Partitions  int     `yaml:"partitions"`
