@@ -87,6 +87,7 @@ paths:
             ETag: {required: true, description: The quoted blob ID., schema: {type: string, pattern: '^"[0-9a-f]{64}"$'}}
             Cache-Control: {required: true, schema: {type: string}}
             Accept-Ranges: {required: true, schema: {type: string, enum: [bytes]}}
+            Server-Timing: {required: true, schema: {type: string}}
             X-Cache: {required: true, schema: {type: string, enum: [HIT, MISS]}}
             X-Request-Id: {required: true, description: On every response., schema: {type: string}}
             X-Expires-At: {description: Present if the blob expires., schema: {type: string, format: date-time}}

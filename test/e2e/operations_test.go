@@ -89,7 +89,7 @@ func TestEachOfThreeControllersCanLoseItsDisk(t *testing.T) {
 
 func TestStatusPageAndAlertsMatchTheMetrics(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, t.TempDir(), append(smallClusterFlags, "--cache-bytes=0")...)
+	c := startEdgeCluster(t, "--cache-bytes=0")
 	gateway := c.getGateway(0)
 	blobs := gateway.putBlobs(t, 1)
 	fetchText := func(t require.TestingT, url string) string {
@@ -108,7 +108,7 @@ func TestStatusPageAndAlertsMatchTheMetrics(t *testing.T) {
 		killProcess(t, node)
 	}
 	waitForStatusCode(t, gateway, http.MethodGet, "/v1/blobs/"+blobs[0].getID(), http.StatusServiceUnavailable)
-	metrics := fetchText(t, c.Controllers[0].MetricsURL) + fetchText(t, c.Gateways[0].MetricsURL)
+	metrics := fetchText(t, c.Controllers[0].MetricsURL) + fetchText(t, c.Gateways[0].MetricsURL) + fetchText(t, c.Edges[0].MetricsURL)
 	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
 	require.NoError(t, err)
 	for _, name := range regexp.MustCompile(`gimbal_\w+`).FindAllString(string(rules), -1) {

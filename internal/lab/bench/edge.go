@@ -19,18 +19,23 @@ const (
 	edgeStartTimeout = 30 * time.Second
 )
 
-// startEdge runs an edge with an empty cache, and returns the URLs under which it serves blobs.
+// startEdge runs the edges with empty caches, and returns the URLs under which they serve blobs.
 func (b *bench) startEdge(ctx context.Context) (urls []string, err error) {
 	if b.NginxFile != "" {
 		return b.startNginx(ctx)
 	}
-	edge := b.testbed.GetEdges()[0]
-	edge.Kill()
-	edge.AppendArguments(fmt.Sprintf("--cache-bytes=%.0f", b.scenario.Cluster.EdgeCacheMB*1e6))
-	if err := b.testbed.StartProcess(edge.Process); err != nil {
-		return nil, err
+	edges := b.testbed.GetEdges()
+	for _, edge := range edges {
+		edge.Kill()
+		edge.AppendArguments(fmt.Sprintf("--cache-bytes=%.0f", b.scenario.Cluster.EdgeCacheMB*1e6/float64(len(edges))))
+		if err := b.testbed.StartProcess(edge.Process); err != nil {
+			return nil, err
+		}
+		urls = append(urls, edge.GetInfo().URL+"/v1/blobs")
 	}
-	return []string{edge.GetInfo().URL + "/v1/blobs"}, program.WaitForURL(ctx, edgeStartTimeout, edge.GetInfo().URL+"/readyz")
+	ctx, cancel := context.WithTimeout(ctx, edgeStartTimeout)
+	defer cancel()
+	return urls, b.testbed.Cluster.WaitForProcesses(ctx)
 }
 
 func (b *bench) startNginx(ctx context.Context) (urls []string, err error) {

@@ -53,7 +53,7 @@ func Prepare(s *scenario.Scenario, directory string, placement testbed.Placement
 func (b *bench) startTestbed(ctx context.Context) (*testbed.Testbed, error) {
 	config := GetTestbedConfig(b.scenario, filepath.Join(b.scratchDirectory, clusterDirectoryName), b.Placement)
 	if b.HasEdge && b.NginxFile == "" {
-		config.Size.EdgeCount = 1
+		config.Size.EdgeCount = b.scenario.Cluster.Edges
 	}
 	if b.Template != "" {
 		spec, err := cluster.ReadSpec(b.Template)

@@ -158,6 +158,7 @@ func (s *Scenario) applyOverride(override string) error {
 
 func (s *Scenario) applyEdge() {
 	s.Cluster.EdgeCacheMB, s.Cluster.TLS = cmp.Or(s.Cluster.EdgeCacheMB, 400), false
+	s.Cluster.Edges = cmp.Or(s.Cluster.Edges, 1)
 	s.Background.Addresses = cmp.Or(s.Background.Addresses, 30)
 	s.Noise = slices.DeleteFunc(s.Noise, func(noise Noise) bool { return noise.Kind == Handshakes })
 	s.Deviations = append(s.Deviations, "through the edge")
@@ -185,6 +186,7 @@ func (s *Scenario) applyScale(scale float64) {
 			*check.Max *= scale
 		}
 	}
+	s.Cluster.Edges = scaleCount(s.Cluster.Edges, 1)
 	s.Cluster.EdgeCacheMB *= scale
 	s.Corpus.SizeMB *= scale
 	if !s.Corpus.FixedClips {

@@ -68,7 +68,8 @@ type Cluster struct {
 	PageCacheShare float64 `yaml:"page_cache_share"`
 	// TLS makes the gateways serve HTTPS with an RSA key.
 	TLS bool `yaml:"tls"`
-	// EdgeCacheMB is the cache of the edge, in a benchmark that has one.
+	// Edges share EdgeCacheMB, in a benchmark that has them. nginx is one edge.
+	Edges       int     `yaml:"edges"`
 	EdgeCacheMB float64 `yaml:"edge_cache_mb"`
 	Shards      int     `yaml:"shards"`
 	Partitions  int     `yaml:"partitions"`

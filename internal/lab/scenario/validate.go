@@ -98,6 +98,7 @@ func (c Cluster) validate() error {
 		checkRange("cluster.gateway_throttle", c.GatewayThrottle, 0, 0.99),
 		checkRange("cluster.page_cache_share", c.PageCacheShare, 0, 1), checkRange("cluster.cores", c.Cores, 0, 1024),
 		checkRange("cluster.gateway_cores", c.GatewayCores, 0, 1024), checkRange("cluster.cache_mb", c.CacheMB, 0, 1e6),
+		checkRange("cluster.edges", c.Edges, 0, 100),
 		checkRange("cluster.edge_cache_mb", c.EdgeCacheMB, 0, 1e6))
 }
 

@@ -1,7 +1,7 @@
 name: gateways-edge
-description: The gateways scenario through the edge, with the same cache memory in all. Every read counts.
+description: The gateways scenario through 8 edges, with the same cache memory in all. Every read counts.
 base: gateways
-cluster: {cache_mb: 72, edge_cache_mb: 64}
+cluster: {cache_mb: 72, edges: 8, edge_cache_mb: 64}
 windows:
   - {name: first_20s, start: 0s, end: 20s, fixed: true}
   - {name: healthy_gateways, end: 60s}
