@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"iter"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,12 +17,12 @@ const (
 )
 
 // splitRuns yields the offset and the IDs of each run: IDs of one partition that do not descend.
-func (s *Store) splitRuns(ids []blob.ID) iter.Seq2[int, []blob.ID] {
+func (x *RecordIndex) splitRuns(ids []blob.ID) iter.Seq2[int, []blob.ID] {
 	return func(yield func(int, []blob.ID) bool) {
 		for start, end := 0, 0; start < len(ids); start = end {
-			partition := s.config.Params.GetPartition(ids[start])
+			partition := x.params.GetPartition(ids[start])
 			for end++; end < min(len(ids), start+maxRunLength); end++ {
-				if blob.CompareIDs(ids[end-1], ids[end]) > 0 || s.config.Params.GetPartition(ids[end]) != partition {
+				if blob.CompareIDs(ids[end-1], ids[end]) > 0 || x.params.GetPartition(ids[end]) != partition {
 					break
 				}
 			}
@@ -35,12 +34,12 @@ func (s *Store) splitRuns(ids []blob.ID) iter.Seq2[int, []blob.ID] {
 }
 
 // readRun sets entries to those of the IDs of run.
-func (s *Store) readRun(run []blob.ID, entries []Entry) (err error) {
+func (x *RecordIndex) readRun(run []blob.ID, entries []Entry) (err error) {
 	if len(run) >= minRunLength {
-		return errors.Join(s.getFailure(), s.index.readRun(run, entries))
+		return errors.Join(x.getFailure(), x.index.readRun(run, entries))
 	}
 	for index := 0; index < len(run) && err == nil; index++ {
-		entries[index], err = s.GetEntry(run[index])
+		entries[index], err = x.GetEntry(run[index])
 	}
 	return err
 }
@@ -90,10 +89,10 @@ func (x *index) readRun(run []blob.ID, entries []Entry) (err error) {
 }
 
 // GetEntries is GetEntry for each of ids. It is cheapest if they are in order.
-func (s *Store) GetEntries(ids []blob.ID) ([]Entry, error) {
+func (x *RecordIndex) GetEntries(ids []blob.ID) ([]Entry, error) {
 	entries := make([]Entry, len(ids))
-	for offset, run := range s.splitRuns(ids) {
-		if err := s.readRun(run, entries[offset:]); err != nil {
+	for offset, run := range x.splitRuns(ids) {
+		if err := x.readRun(run, entries[offset:]); err != nil {
 			return nil, err
 		}
 	}
@@ -102,21 +101,21 @@ func (s *Store) GetEntries(ids []blob.ID) ([]Entry, error) {
 
 // updateBatch is updateRecords for each of ids, in order, until an error. update gets the index of the ID.
 // While IsIndexFull, it changes only blobs that have or need pairs, so that deletions still take effect.
-func (s *Store) updateBatch(ids []blob.ID, update func(int, *recordSet) (bool, error)) error {
+func (x *RecordIndex) updateBatch(ids []blob.ID, update func(int, *recordSet) (bool, error)) error {
 	entries := make([]Entry, min(len(ids), maxRunLength))
-	for offset, run := range s.splitRuns(ids) {
-		spaceError := s.index.waitForBufferSpace()
+	for offset, run := range x.splitRuns(ids) {
+		spaceError := x.index.waitForBufferSpace()
 		if spaceError != nil && !errors.Is(spaceError, ErrFull) {
 			return spaceError
 		}
-		if err := s.visitRun(run, entries, func(index int, records *recordSet) error {
+		if err := x.visitRun(run, entries, func(index int, records *recordSet) error {
 			previous := records.entry
 			if spaceError != nil && !previous.hasOrNeedsPairs() {
 				return spaceError
 			}
 			isChanged, err := update(offset+index, records)
 			if isChanged && err == nil {
-				s.applyChanges(previous, records)
+				x.applyChanges(previous, records)
 			} else {
 				records.entry = previous
 			}
@@ -134,12 +133,12 @@ func (e Entry) hasOrNeedsPairs() bool {
 
 // visitRun calls visit with the records of each ID of run, under their partition's updateMutex. entries is scratch
 // space.
-func (s *Store) visitRun(run []blob.ID, entries []Entry, visit func(int, *recordSet) error) error {
-	state := &s.partitions[s.config.Params.GetPartition(run[0])]
+func (x *RecordIndex) visitRun(run []blob.ID, entries []Entry, visit func(int, *recordSet) error) error {
+	state := &x.partitions[x.params.GetPartition(run[0])]
 	state.updateMutex.Lock()
 	defer state.updateMutex.Unlock()
-	err := s.readRun(run, entries)
-	records := recordSet{index: s.index}
+	err := x.readRun(run, entries)
+	records := recordSet{index: x.index}
 	for index := 0; index < len(run) && err == nil; index++ {
 		if records.changes = nil; index == 0 || run[index] != run[index-1] {
 			records.entry = entries[index]
@@ -158,10 +157,10 @@ func getRecordIDs(records []blob.Record) []blob.ID {
 }
 
 // SelectNewRecords returns those of records for which IsNewRecord is true.
-func (s *Store) SelectNewRecords(records []blob.Record) ([]blob.Record, error) {
+func (x *RecordIndex) SelectNewRecords(records []blob.Record) ([]blob.Record, error) {
 	selected, entries := make([]blob.Record, 0, len(records)), make([]Entry, min(len(records), maxRunLength))
-	for offset, run := range s.splitRuns(getRecordIDs(records)) {
-		if err := s.visitRun(run, entries, func(index int, stored *recordSet) error {
+	for offset, run := range x.splitRuns(getRecordIDs(records)) {
+		if err := x.visitRun(run, entries, func(index int, stored *recordSet) error {
 			isNew, err := stored.isNewRecord(&records[offset+index])
 			if isNew {
 				selected = append(selected, records[offset+index])
@@ -175,34 +174,17 @@ func (s *Store) SelectNewRecords(records []blob.Record) ([]blob.Record, error) {
 }
 
 // SelectRecordsWithPairs returns those of records whose blob has or needs a pair.
-func (s *Store) SelectRecordsWithPairs(records []blob.Record) ([]blob.Record, error) {
-	return s.selectRecords(records, Entry.hasOrNeedsPairs)
+func (x *RecordIndex) SelectRecordsWithPairs(records []blob.Record) ([]blob.Record, error) {
+	return x.selectRecords(records, Entry.hasOrNeedsPairs)
 }
 
 // selectRecords returns those of records whose blob's entry satisfies isSelected.
-func (s *Store) selectRecords(records []blob.Record, isSelected func(Entry) bool) (selected []blob.Record, _ error) {
-	entries, err := s.GetEntries(getRecordIDs(records))
+func (x *RecordIndex) selectRecords(records []blob.Record, isSelected func(Entry) bool) (selected []blob.Record, _ error) {
+	entries, err := x.GetEntries(getRecordIDs(records))
 	for index, entry := range entries {
 		if isSelected(entry) {
 			selected = append(selected, records[index])
 		}
 	}
 	return selected, err
-}
-
-// DeletePairs is DeletePair for the pairs of ids that isDeleted selects, given the index of the ID and Entry.Record.
-// That includes unreadable pairs. isDeleted must not call the store.
-func (s *Store) DeletePairs(ids []blob.ID, isDeleted func(int, *blob.Record, Pair) bool) error {
-	return s.updateBatch(ids, func(index int, records *recordSet) (bool, error) {
-		entry, pairs := &records.entry, records.entry.Pairs
-		for _, pair := range s.unreadable.getPairs(entry.ID) {
-			if isDeleted(index, entry.Record, pair) {
-				s.discardUnreadablePair(identifiedPair{entry.ID, pair})
-			}
-		}
-		entry.Pairs = slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool {
-			return isDeleted(index, entry.Record, pair)
-		})
-		return len(entry.Pairs) < len(pairs), nil
-	})
 }

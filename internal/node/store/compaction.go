@@ -53,13 +53,13 @@ func (set *segmentSet) chooseVictims() (victims map[uint64]bool, partitions comm
 }
 
 // compactSegments moves the pairs of one round of victims to a new segment.
-func (s *Store) compactSegments(ctx context.Context) error {
-	victims, partitions := s.segments.chooseVictims()
-	if len(victims) == 0 || s.isDiskFailing() {
+func (g *garbageCollector) compactSegments(ctx context.Context) error {
+	victims, partitions := g.store.segments.chooseVictims()
+	if len(victims) == 0 || g.store.isDiskFailing() {
 		return nil
 	}
 	var pairs []identifiedPair
-	if err := s.scanPairs(partitions, func(id blob.ID, pair Pair) bool {
+	if err := g.store.scanPairs(partitions, func(id blob.ID, pair Pair) bool {
 		if victims[pair.location.segment] {
 			pairs = append(pairs, identifiedPair{id, pair})
 		}
@@ -68,16 +68,16 @@ func (s *Store) compactSegments(ctx context.Context) error {
 		return err
 	}
 	slices.SortFunc(pairs, func(a, b identifiedPair) int { return compareLocations(a.location, b.location) })
-	appender := &PairAppender{store: s, isRelocating: true}
+	appender := &PairAppender{store: g.store, isRelocating: true}
 	defer appender.Close()
-	batchLimit := min(maxCopyBatchBytes, cmp.Or(s.getReserveBytes()/4, maxCopyBatchBytes))
-	for batch := range s.batchGroups(pairs, batchLimit) {
-		if err := s.copyGroups(ctx, appender, batch); err != nil {
+	batchLimit := min(maxCopyBatchBytes, cmp.Or(g.store.getReserveBytes()/4, maxCopyBatchBytes))
+	for batch := range g.store.batchGroups(pairs, batchLimit) {
+		if err := g.copyGroups(ctx, appender, batch); err != nil {
 			return err
 		}
 		// The originals pay for the next batch, so a segment of any size can be compacted within the reserve.
-		if s.GetUsage().isFull {
-			if err := s.eraseGarbage(ctx); err != nil {
+		if g.store.GetUsage().isFull {
+			if err := g.eraseGarbage(ctx); err != nil {
 				return err
 			}
 		}
@@ -86,8 +86,8 @@ func (s *Store) compactSegments(ctx context.Context) error {
 }
 
 // copyGroups points the index at copies of the pairs that end in groups, if their originals are still current.
-func (s *Store) copyGroups(ctx context.Context, appender *PairAppender, groups []storedGroup) error {
-	content, err := s.readStoredGroups(ctx, disk.Normal, groups, make([]bool, len(groups)))
+func (g *garbageCollector) copyGroups(ctx context.Context, appender *PairAppender, groups []storedGroup) error {
+	content, err := g.store.readStoredGroups(ctx, disk.Normal, groups, make([]bool, len(groups)))
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (s *Store) copyGroups(ctx context.Context, appender *PairAppender, groups [
 		if err := appender.appendGroup(ctx, pair, group.index, nil, slices.Concat(content.Groups[index]...)); err != nil {
 			return err
 		}
-		s.metrics.compactedBytes.Add(float64(group.contentSize))
+		g.store.metrics.compactedBytes.Add(float64(group.contentSize))
 	}
 	batch, err := appender.CutBatch(ctx)
 	if err != nil {

@@ -52,7 +52,12 @@ type counters struct {
 	Recency Recency `cbor:"3,keyasint,omitempty"`
 }
 
-type counterState struct {
+// counterSet advances the counters of a store, and keeps their copies.
+type counterSet struct {
+	config    *Config
+	records   *RecordIndex
+	directory *storeDirectory
+
 	// isFirstStepDue makes Sync fail until the counters have advanced and been copied.
 	isFirstStepDue atomic.Bool
 	// copyError is set while a step fails for lack of its copy, and copyStartedAt while the copy is being written.
@@ -74,16 +79,16 @@ type counterState struct {
 
 // isStepRequired reports whether a step must precede the next acknowledgement. While the copy fails or hangs the
 // counters stand still, so a snapshot of any age would pass for current.
-func (c *counterState) isStepRequired() bool {
+func (c *counterSet) isStepRequired() bool {
 	startedAt := c.copyStartedAt.Load()
 	return c.isFirstStepDue.Load() || c.copyError.Load() != nil || startedAt != nil && time.Since(*startedAt) > maxCopyDelay
 }
 
 // loadCounters compares the store's counters with their copies. A store that is behind one loses its
 // synced markers and adopts the copy. isOld means that this is the case now, or was and has not ended.
-func (s *Store) loadCounters() (isOld bool, err error) {
+func (c *counterSet) loadCounters() (isOld bool, err error) {
 	stored := counters{Recency: Unused}
-	value, err := readValue(s.index.db.DB, countersKey)
+	value, err := readValue(c.records.index.db.DB, countersKey)
 	switch {
 	case err != nil:
 		return false, err
@@ -92,48 +97,38 @@ func (s *Store) loadCounters() (isOld bool, err error) {
 		if err := codec.Unmarshal(value, &stored); err != nil {
 			return false, err
 		}
-	case s.hasSyncedPartition(): // written in format 1, without counters
+	case c.records.hasSyncedPartition(): // written in format 1, without counters
 		stored.Recency = Current
 	}
-	copied, err := s.readCounterCopy()
+	copied, err := c.readCounterCopy()
 	if err != nil {
 		return false, err
 	}
-	state := &s.counters
-	state.isCopyDue = stored.Local != copied.Local || stored.Shared != copied.Shared
-	if !copied.Shared.Covers(s.config.ControllerCounter) {
-		copied.Shared, state.isCopyDue = s.config.ControllerCounter, true
+	c.isCopyDue = stored.Local != copied.Local || stored.Shared != copied.Shared
+	if !copied.Shared.Covers(c.config.ControllerCounter) {
+		copied.Shared, c.isCopyDue = c.config.ControllerCounter, true
 	}
 	if !stored.Local.Covers(copied.Local) || !stored.Shared.Covers(copied.Shared) {
 		if copied.Recency = Old; stored.Recency == Unused || stored.Recency == Empty {
 			copied.Recency = Empty
 		}
-		s.config.Logger.Warn("the store is empty or older than the one that this node last ran with; "+
+		c.config.Logger.Warn("the store is empty or older than the one that this node last ran with; "+
 			"it will not vote until it has synced every partition", "step", stored.Local.Number, "expected_step", copied.Local.Number)
-		s.index.clearMarkers()
+		c.records.index.clearMarkers()
 		stored = copied
 	}
-	state.current, state.reported, state.isConfirmed = stored, Counter{}, false
-	state.stepSequence = s.index.putValue(countersKey, codec.Marshal(stored))
-	state.isFirstStepDue.Store(stored.Recency == Current)
+	c.current, c.reported, c.isConfirmed = stored, Counter{}, false
+	c.stepSequence = c.records.index.putValue(countersKey, codec.Marshal(stored))
+	c.isFirstStepDue.Store(stored.Recency == Current)
 	return stored.Recency == Old, nil
 }
 
-func (s *Store) hasSyncedPartition() bool {
-	for partition := range s.partitions {
-		if s.index.isSynced(partition) {
-			return true
-		}
-	}
-	return false
-}
-
 // readCounterCopy returns zero counters if there is no copy.
-func (s *Store) readCounterCopy() (copied counters, _ error) {
-	if s.config.CounterFS == nil {
+func (c *counterSet) readCounterCopy() (copied counters, _ error) {
+	if c.config.CounterFS == nil {
 		return copied, nil
 	}
-	content, err := durable.ReadFile(s.config.CounterFS, s.config.CounterPath)
+	content, err := durable.ReadFile(c.config.CounterFS, c.config.CounterPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return copied, nil
 	}
@@ -142,160 +137,158 @@ func (s *Store) readCounterCopy() (copied counters, _ error) {
 	}
 	if err != nil {
 		return copied, fmt.Errorf("%w: cannot tell whether it is current without %s: %s",
-			ErrIncompatible, s.config.CounterPath, err.Error())
+			ErrIncompatible, c.config.CounterPath, err.Error())
 	}
 	return copied, nil
 }
 
 // GetRecency reports whether the store may vote, and if not, why.
-func (s *Store) GetRecency() Recency {
-	s.counters.mutex.Lock()
-	defer s.counters.mutex.Unlock()
-	return s.counters.current.Recency
+func (c *counterSet) GetRecency() Recency {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.current.Recency
 }
 
-func (s *Store) hasLostIndex() bool {
-	recency := s.GetRecency()
+func (c *counterSet) hasLostIndex() bool {
+	recency := c.GetRecency()
 	return recency == Empty || recency == Old
 }
 
 // FinishRecovery makes the store Current. The caller has synced every partition that the node owns.
 // From then on, the store that this one replaced is old.
-func (s *Store) FinishRecovery() error {
-	s.counters.mutex.Lock()
-	if s.counters.current.Recency != Current {
-		s.counters.current.Recency = Current
-		s.counters.isFirstStepDue.Store(true)
+func (c *counterSet) FinishRecovery() error {
+	c.mutex.Lock()
+	if c.current.Recency != Current {
+		c.current.Recency = Current
+		c.isFirstStepDue.Store(true)
 	}
-	s.counters.mutex.Unlock()
-	return s.Sync()
+	c.mutex.Unlock()
+	return c.syncWithCounters(0)
 }
 
 // GetSharedCounter returns the value for the controllers to keep.
-func (s *Store) GetSharedCounter() Counter {
-	s.counters.mutex.Lock()
-	defer s.counters.mutex.Unlock()
-	return s.counters.reported
+func (c *counterSet) GetSharedCounter() Counter {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.reported
 }
 
 // CompareControllerCounter takes the controllers' copy from a heartbeat's reply. If the store is behind
 // it, the store fails with ErrReopen, and must be opened with that value as Config.ControllerCounter.
-func (s *Store) CompareControllerCounter(copied Counter) {
-	s.counters.mutex.Lock()
-	defer s.counters.mutex.Unlock()
-	shared := s.counters.current.Shared
+func (c *counterSet) CompareControllerCounter(copied Counter) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	shared := c.current.Shared
 	if !shared.Covers(copied) {
-		s.fail(fmt.Errorf("%w: its counter is %v, but the controllers have seen %v", ErrReopen, shared, copied))
+		c.records.fail(fmt.Errorf("%w: its counter is %v, but the controllers have seen %v", ErrReopen, shared, copied))
 	}
-	s.counters.isConfirmed = s.counters.isConfirmed || shared == copied
+	c.isConfirmed = c.isConfirmed || shared == copied
 }
 
 // syncWithCounters syncs the index. Every acknowledgement waits for it, so none precedes the first step. Unless
 // sequence is 0, it also waits for a step that follows the index change with that number.
-func (s *Store) syncWithCounters(sequence uint64) error {
-	if err := s.getFailure(); err != nil {
+func (c *counterSet) syncWithCounters(sequence uint64) error {
+	if err := c.records.getFailure(); err != nil {
 		return err
 	}
-	if err := s.syncDirectories(); err != nil {
+	if err := c.directory.syncDirectories(); err != nil {
 		return err
 	}
-	if sequence > 0 || s.counters.isStepRequired() {
-		if err := s.advanceCounters(sequence); err != nil {
+	if sequence > 0 || c.isStepRequired() {
+		if err := c.advanceCounters(sequence); err != nil {
 			return err
 		}
 	}
-	return s.index.syncChanges()
+	return c.records.index.syncChanges()
 }
 
-func (s *Store) stepCounters(context.Context) error { return s.advanceCounters(math.MaxUint64) }
+func (c *counterSet) stepCounters(context.Context) error { return c.advanceCounters(math.MaxUint64) }
 
 // stepBeforeClose makes every snapshot old that misses a change of this run.
-func (s *Store) stepBeforeClose() {
-	if s.getFailure() == nil {
-		_ = s.advanceCounters(math.MaxUint64) // the store closes on a failing disk too
+func (c *counterSet) stepBeforeClose() {
+	if c.records.getFailure() == nil {
+		_ = c.advanceCounters(math.MaxUint64) // the store closes on a failing disk too
 	}
 }
 
 // advanceCounters takes the step that isStepRequired asks for, or one that follows the index changes up to sequence.
-func (s *Store) advanceCounters(sequence uint64) error {
-	state := &s.counters
-	state.semaphore <- struct{}{}
-	defer func() { <-state.semaphore }()
+func (c *counterSet) advanceCounters(sequence uint64) error {
+	c.semaphore <- struct{}{}
+	defer func() { <-c.semaphore }()
 	// A step whose copy is due does not cover later changes: a snapshot without them may already have its value.
-	if state.isCopyDue {
-		if err := s.runCounterStep(sequence); err != nil {
+	if c.isCopyDue {
+		if err := c.runCounterStep(sequence); err != nil {
 			return err
 		}
 	}
-	return s.runCounterStep(sequence)
+	return c.runCounterStep(sequence)
 }
 
 // runCounterStep completes a failed step or takes a new one, unless sequence is covered. It writes the store and then
 // the copy, and only then offers the value to the controllers. The caller holds the semaphore.
-func (s *Store) runCounterStep(sequence uint64) error {
-	state := &s.counters
-	state.mutex.Lock()
-	isFirst := state.isFirstStepDue.Load()
-	isCovered := sequence == 0 || sequence <= state.stepSequence && !state.isCopyDue
-	if isCovered && !state.isStepRequired() {
-		state.mutex.Unlock()
+func (c *counterSet) runCounterStep(sequence uint64) error {
+	c.mutex.Lock()
+	isFirst := c.isFirstStepDue.Load()
+	isCovered := sequence == 0 || sequence <= c.stepSequence && !c.isCopyDue
+	if isCovered && !c.isStepRequired() {
+		c.mutex.Unlock()
 		return nil
 	}
-	hasChanged := s.index.getSequence() > state.stepSequence
+	hasChanged := c.records.index.getSequence() > c.stepSequence
 	// A first step that failed is completed, not repeated.
-	if state.current.Recency == Current && (isFirst && !state.hasStepped || hasChanged && !state.isCopyDue) {
-		state.current.Local = getNextCounter(state.current.Local)
-		if state.isConfirmed {
-			state.current.Shared, state.isConfirmed = getNextCounter(state.current.Shared), false
+	if c.current.Recency == Current && (isFirst && !c.hasStepped || hasChanged && !c.isCopyDue) {
+		c.current.Local = getNextCounter(c.current.Local)
+		if c.isConfirmed {
+			c.current.Shared, c.isConfirmed = getNextCounter(c.current.Shared), false
 		}
-		state.stepSequence = s.index.putValue(countersKey, codec.Marshal(state.current))
-		state.isCopyDue, state.hasStepped = true, true
+		c.stepSequence = c.records.index.putValue(countersKey, codec.Marshal(c.current))
+		c.isCopyDue, c.hasStepped = true, true
 	}
-	next := state.current
-	state.mutex.Unlock()
-	if state.isCopyDue {
-		if err := s.index.syncChanges(); err != nil {
+	next := c.current
+	c.mutex.Unlock()
+	if c.isCopyDue {
+		if err := c.records.index.syncChanges(); err != nil {
 			return err
 		}
-		if err := s.writeCounterCopy(next); err != nil {
+		if err := c.writeCounterCopy(next); err != nil {
 			if next.Recency == Current {
-				state.copyError.Store(&err)
+				c.copyError.Store(&err)
 			}
 			return err
 		}
-		state.copyError.Store(nil)
-		state.isCopyDue = false
+		c.copyError.Store(nil)
+		c.isCopyDue = false
 	}
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	state.reported = next.Shared
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reported = next.Shared
 	if isFirst {
-		state.isFirstStepDue.Store(false)
+		c.isFirstStepDue.Store(false)
 	}
 	return nil
 }
 
-func (s *Store) writeCounterCopy(next counters) error {
-	if s.config.CounterFS == nil {
+func (c *counterSet) writeCounterCopy(next counters) error {
+	if c.config.CounterFS == nil {
 		return nil
 	}
 	next.Recency = Current
-	s.counters.copyStartedAt.Store(new(time.Now()))
-	defer s.counters.copyStartedAt.Store(nil)
+	c.copyStartedAt.Store(new(time.Now()))
+	defer c.copyStartedAt.Store(nil)
 	content := encodeFixedSizeCounters(next)
-	err := s.retryWithReserve(func() error {
-		err := durable.WriteFile(s.config.CounterFS, s.config.CounterPath, content)
+	err := c.directory.retryWithReserve(func() error {
+		err := durable.WriteFile(c.config.CounterFS, c.config.CounterPath, content)
 		if !durable.IsOutOfSpace(err) {
 			return err
 		}
 		// Deletions must be acknowledged on a full disk.
-		if overwriteErr := durable.OverwriteFile(s.config.CounterFS, s.config.CounterPath, content); overwriteErr != nil {
+		if overwriteErr := durable.OverwriteFile(c.config.CounterFS, c.config.CounterPath, content); overwriteErr != nil {
 			return errors.Join(err, overwriteErr)
 		}
 		return nil
 	})
 	if err != nil {
-		return fmt.Errorf("%w: write %s: %w", ErrFull, s.config.CounterPath, err)
+		return fmt.Errorf("%w: write %s: %w", ErrFull, c.config.CounterPath, err)
 	}
 	return nil
 }

@@ -34,11 +34,11 @@ func (set *segmentSet) takeDamagedSegments() (numbers map[uint64]bool, partition
 
 // verifyDamagedSegments reads the last block of each pair that shares a segment with a damaged one. That drops every pair
 // that a truncated, removed or unreadable file has lost.
-func (s *Store) verifyDamagedSegments(ctx context.Context) (readError error) {
-	numbers, partitions := s.segments.takeDamagedSegments()
-	err := s.scanPairs(partitions, func(id blob.ID, pair Pair) bool {
+func (c *scrubber) verifyDamagedSegments(ctx context.Context) (readError error) {
+	numbers, partitions := c.store.segments.takeDamagedSegments()
+	err := c.store.scanPairs(partitions, func(id blob.ID, pair Pair) bool {
 		if numbers[pair.location.segment] {
-			if readError = s.verifyLastBlock(ctx, id, pair); isPairMissing(readError) {
+			if readError = c.verifyLastBlock(ctx, id, pair); isPairMissing(readError) {
 				readError = nil
 			}
 		}
@@ -46,14 +46,14 @@ func (s *Store) verifyDamagedSegments(ctx context.Context) (readError error) {
 	})
 	if err = cmp.Or(err, readError); err != nil {
 		for number := range numbers {
-			s.segments.markDamaged(number)
+			c.store.segments.markDamaged(number)
 		}
 	}
 	return err
 }
 
-func (s *Store) verifyLastBlock(ctx context.Context, id blob.ID, pair Pair) error {
-	reader, err := s.OpenPair(Entry{ID: id, Pairs: []Pair{pair}}, pair.Shard)
+func (c *scrubber) verifyLastBlock(ctx context.Context, id blob.ID, pair Pair) error {
+	reader, err := c.store.OpenPair(Entry{ID: id, Pairs: []Pair{pair}}, pair.Shard)
 	if err != nil {
 		return err
 	}

@@ -113,8 +113,8 @@ func BenchmarkRelease(b *testing.B) {
 					for _, target := range s.segments.segments {
 						target.lastGarbageAt = time.Time{}
 					}
-					require.NoError(b, s.collectGarbage(b.Context()))
-					require.NoError(b, s.removeEmptySegments(b.Context()))
+					require.NoError(b, s.collector.collectGarbage(b.Context()))
+					require.NoError(b, s.collector.removeEmptySegments(b.Context()))
 					after := s.GetUsage()
 					deletedBytes := float64(before.LiveBytes - after.LiveBytes)
 					b.ReportMetric(time.Since(startTime).Seconds()/deletedBytes*1e9, name+"-s/GB")

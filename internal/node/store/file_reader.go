@@ -82,7 +82,7 @@ func OpenClosedIndex(fileSystem vfs.FS, directory string, params blob.Params) (*
 	if err != nil {
 		return nil, err
 	}
-	if _, err := (&Store{config: Config{Params: params}}).readFormatKey(db); err != nil {
+	if _, err := readFormatKey(params, db); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return &ClosedIndex{&index{

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/vanterra/gimbal/internal/base/durable"
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 )
 
@@ -42,7 +43,7 @@ type formatState struct {
 }
 
 // GetFormat returns the format that the store is durably marked with.
-func (s *Store) GetFormat() int { return int(s.format.version.Load()) }
+func (d *storeDirectory) GetFormat() int { return int(d.format.version.Load()) }
 
 // MarkFormat durably raises the store to version, after which releases without that format refuse it. It
 // rewrites no entry or pair. After a crash, the store opens in either format.
@@ -69,7 +70,7 @@ func (s *Store) MarkFormat(version int) error {
 	if err := durable.SyncDirectory(s.config.FS, path); err != nil {
 		return err
 	}
-	s.index.putValue(formatPrefix, []byte(s.getFormatValue(version)))
+	s.index.putValue(formatPrefix, []byte(getFormatValue(s.config.Params, version)))
 	if err := s.index.syncChanges(); err != nil {
 		return err
 	}
@@ -78,9 +79,9 @@ func (s *Store) MarkFormat(version int) error {
 }
 
 // checkFormatFiles refuses a store of a later release, without writing.
-func (s *Store) checkFormatFiles() error {
-	if s.hasLockDirectory() {
-		names, err := s.config.FS.List(s.getPath(lockName))
+func (d *storeDirectory) checkFormatFiles() error {
+	if d.hasLockDirectory() {
+		names, err := d.fs.List(d.getPath(lockName))
 		if err != nil {
 			return err
 		}
@@ -94,7 +95,7 @@ func (s *Store) checkFormatFiles() error {
 			)
 		}
 	}
-	marker, err := atomicfs.ReadMarker(s.config.FS, s.getPath(indexDirectoryName), pebbleFormatMarker)
+	marker, err := atomicfs.ReadMarker(d.fs, d.getPath(indexDirectoryName), pebbleFormatMarker)
 	if isSystemError(err) {
 		return err
 	}
@@ -109,18 +110,18 @@ func (s *Store) checkFormatFiles() error {
 	return nil
 }
 
-func (s *Store) hasLockDirectory() bool {
-	info, err := s.config.FS.Stat(s.getPath(lockName))
+func (d *storeDirectory) hasLockDirectory() bool {
+	info, err := d.fs.Stat(d.getPath(lockName))
 	return err == nil && info.IsDir()
 }
 
 // lockDirectory takes the lock of the store's format.
-func (s *Store) lockDirectory() error {
-	if !s.hasLockDirectory() {
-		s.format.lockFormat = 1
-		return s.lockFile(s.getPath(lockName))
+func (d *storeDirectory) lockDirectory() error {
+	if !d.hasLockDirectory() {
+		d.format.lockFormat = 1
+		return d.lockFile(d.getPath(lockName))
 	}
-	names, err := s.config.FS.List(s.getPath(lockName))
+	names, err := d.fs.List(d.getPath(lockName))
 	if err != nil {
 		return err
 	}
@@ -128,13 +129,13 @@ func (s *Store) lockDirectory() error {
 	for _, name := range names {
 		version = max(version, parseLockName(name))
 	}
-	return s.lockFormatFile(version)
+	return d.lockFormatFile(version)
 }
 
-func (s *Store) lockFormatFile(version int) error {
-	err := s.lockFile(s.config.FS.PathJoin(s.getPath(lockName), formatLockName(version)))
+func (d *storeDirectory) lockFormatFile(version int) error {
+	err := d.lockFile(d.fs.PathJoin(d.getPath(lockName), formatLockName(version)))
 	if err == nil {
-		s.format.lockFormat = version
+		d.format.lockFormat = version
 	}
 	return err
 }
@@ -151,46 +152,45 @@ func parseLockName(name string) int {
 	return 0
 }
 
-func (s *Store) lockFile(path string) error {
-	lock, err := s.config.FS.Lock(path)
+func (d *storeDirectory) lockFile(path string) error {
+	lock, err := d.fs.Lock(path)
 	if errors.Is(err, syscall.EROFS) { // no other process can write either
 		return nil
 	}
 	if err != nil {
 		return fmt.Errorf("lock the directory (is another process using it?): %w", err)
 	}
-	s.format.locks = append(s.format.locks, lock)
+	d.format.locks = append(d.format.locks, lock)
 	return nil
 }
 
-func (s *Store) unlockDirectory() (err error) {
-	s.format.mutex.Lock()
-	defer s.format.mutex.Unlock()
-	for _, lock := range s.format.locks {
+func (d *storeDirectory) unlockDirectory() (err error) {
+	d.format.mutex.Lock()
+	defer d.format.mutex.Unlock()
+	for _, lock := range d.format.locks {
 		err = errors.Join(err, lock.Close())
 	}
 	return err
 }
 
-func (s *Store) getFormatValue(version int) string {
-	params := s.config.Params
+func getFormatValue(params blob.Params, version int) string {
 	return fmt.Sprintf("version=%d shards=%d partitions=%d stripe=%d",
 		version, params.ShardCount, params.PartitionCount, params.StripeSize)
 }
 
 // readFormatKey returns the format in the index, or 0 if the index has no key at all.
-func (s *Store) readFormatKey(db *pebble.DB) (version int, err error) {
+func readFormatKey(params blob.Params, db *pebble.DB) (version int, err error) {
 	value, err := readValue(db, formatPrefix)
 	if err != nil {
 		return 0, err
 	}
 	if value != nil {
 		for version := 1; version <= LatestFormat; version++ {
-			if string(value) == s.getFormatValue(version) {
+			if string(value) == getFormatValue(params, version) {
 				return version, nil
 			}
 		}
-		return 0, fmt.Errorf("%w: it has %q, expected %q", ErrIncompatible, value, s.getFormatValue(LatestFormat))
+		return 0, fmt.Errorf("%w: it has %q, expected %q", ErrIncompatible, value, getFormatValue(params, LatestFormat))
 	}
 	iterator, err := db.NewIter(nil)
 	if err != nil {
@@ -205,13 +205,13 @@ func (s *Store) readFormatKey(db *pebble.DB) (version int, err error) {
 
 // checkFormatKey refuses an index with an unknown format key. It opens the index read-only, since
 // Pebble otherwise rewrites its files. Other errors are left to the open that follows.
-func (s *Store) checkFormatKey() error {
-	db, err := openReadOnlyDatabase(s.config.FS, s.getPath(indexDirectoryName))
+func (d *storeDirectory) checkFormatKey() error {
+	db, err := openReadOnlyDatabase(d.fs, d.getPath(indexDirectoryName))
 	if err != nil {
 		return nil // a missing or corrupt index has no format
 	}
 	defer db.Close()
-	if _, err := s.readFormatKey(db); errors.Is(err, ErrIncompatible) {
+	if _, err := readFormatKey(d.params, db); errors.Is(err, ErrIncompatible) {
 		return err
 	}
 	return nil

@@ -62,7 +62,7 @@ func TestStoreOfAnotherReleaseOrOwnerIsRefusedUnchanged(t *testing.T) {
 		"later format key": func(f *fixture, _ *Config) {
 			db, err := pebble.Open("/data/index", &pebble.Options{FS: unlockedFS{f.disk}, Logger: pebbleLogger{f.config.Logger}})
 			require.NoError(f.t, err)
-			require.NoError(f.t, db.Set([]byte{formatPrefix}, []byte(f.getFormatValue(LatestFormat+1)), pebble.Sync))
+			require.NoError(f.t, db.Set([]byte{formatPrefix}, []byte(getFormatValue(testParams, LatestFormat+1)), pebble.Sync))
 			require.NoError(f.t, db.Close())
 		},
 		"other parameters": func(_ *fixture, config *Config) { config.Params.PartitionCount++ },

@@ -111,7 +111,7 @@ func TestHolesReturnSpaceWithoutCopying(t *testing.T) {
 		for _, target := range s.segments.segments {
 			target.lastGarbageAt = time.Time{}
 		}
-		require.NoError(t, s.collectGarbage(t.Context()))
+		require.NoError(t, s.collector.collectGarbage(t.Context()))
 	}
 	usage := s.GetUsage()
 	require.LessOrEqual(t, usage.StoredBytes, usage.LiveBytes+4*disk.BlockSize)

@@ -135,28 +135,28 @@ func (t *locationTable) getRows(id blob.ID) []locationRow {
 	return rows[start:end]
 }
 
-func (s *Store) getLocations(id blob.ID) *locationTable {
-	return &s.locations[s.config.Params.GetPartition(id)]
+func (x *RecordIndex) getLocations(id blob.ID) *locationTable {
+	return &x.locations[x.params.GetPartition(id)]
 }
 
 // FindPublicPairs is FindVisibleRecord from memory, for a blob that has pairs here and whose longest reference is
 // public and live. The entry serves only OpenPair, and liveUntil is that reference's ExpiresAt. isFound may
 // be false for any blob.
-func (s *Store) FindPublicPairs(id blob.ID, now time.Time) (_ Entry, liveUntil int64, isFound bool) {
-	pairs, liveUntil := s.getLocations(id).findPairs(id)
+func (x *RecordIndex) FindPublicPairs(id blob.ID, now time.Time) (_ Entry, liveUntil int64, isFound bool) {
+	pairs, liveUntil := x.getLocations(id).findPairs(id)
 	return Entry{
 			ID:    id,
 			Pairs: pairs,
 		}, liveUntil, liveUntil != 0 && now.UnixMilli() < liveUntil &&
-			s.getFailure() == nil
+			x.getFailure() == nil
 }
 
 // findPair returns the pair of shard, for reading only.
-func (s *Store) findPair(id blob.ID, shard int) (_ Pair, isStored bool, _ error) {
-	if pair, isStored := s.getLocations(id).findPair(id, shard); isStored {
-		return pair, true, s.getFailure()
+func (x *RecordIndex) findPair(id blob.ID, shard int) (_ Pair, isStored bool, _ error) {
+	if pair, isStored := x.getLocations(id).findPair(id, shard); isStored {
+		return pair, true, x.getFailure()
 	}
-	entry, err := s.GetEntry(id)
+	entry, err := x.GetEntry(id)
 	pair, isStored := entry.GetPair(shard)
 	return pair, isStored, err
 }

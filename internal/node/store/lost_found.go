@@ -19,34 +19,34 @@ const (
 
 // setUnknownFilesAside moves whatever is not a segment of this store from the segment directory to lost+found, and counts
 // the files that await the operator. It must not run concurrently with removeEmptySegments.
-func (s *Store) setUnknownFilesAside(context.Context) error {
-	if time.Since(s.unknownFilesCheckedAt) < unknownFileInterval {
+func (g *garbageCollector) setUnknownFilesAside(context.Context) error {
+	if time.Since(g.unknownFilesCheckedAt) < unknownFileInterval {
 		return nil
 	}
-	s.unknownFilesCheckedAt = time.Now()
-	names, err := s.config.FS.List(s.segments.directory)
+	g.unknownFilesCheckedAt = time.Now()
+	names, err := g.store.config.FS.List(g.store.segments.directory)
 	if err != nil {
 		return err
 	}
 	fileCount := 0
 	for _, name := range names {
-		isListed, isLoaded := s.segments.getFileState(name)
+		isListed, isLoaded := g.store.segments.getFileState(name)
 		if isListed || isUnverifiedMark(name) {
 			continue
 		}
 		// A store with a read-only index has not completed its Open, which may still adopt the file.
-		if isLoaded || s.index.db.readOnly {
+		if isLoaded || g.store.index.db.readOnly {
 			fileCount++
-		} else if moveError := s.moveToLostFound(name); moveError != nil && !errors.Is(moveError, fs.ErrNotExist) {
+		} else if moveError := g.moveToLostFound(name); moveError != nil && !errors.Is(moveError, fs.ErrNotExist) {
 			fileCount, err = fileCount+1, cmp.Or(err, moveError)
 		}
 	}
-	names, listError := s.config.FS.List(s.getPath(lostFoundDirectoryName))
+	names, listError := g.store.config.FS.List(g.store.getPath(lostFoundDirectoryName))
 	if listError != nil && !errors.Is(listError, fs.ErrNotExist) {
 		return listError
 	}
-	s.unknownFileCount.Store(int64(fileCount + len(names)))
-	s.metrics.unknownFiles.Set(float64(fileCount + len(names)))
+	g.unknownFileCount.Store(int64(fileCount + len(names)))
+	g.store.metrics.unknownFiles.Set(float64(fileCount + len(names)))
 	return err
 }
 
@@ -62,9 +62,9 @@ func (set *segmentSet) getFileState(name string) (isListed, isLoaded bool) {
 
 // moveToLostFound renames an entry of the segment directory. It replaces no file, and a program that has the file open
 // can continue to write it.
-func (s *Store) moveToLostFound(name string) error {
-	fileSystem, directory := s.config.FS, s.getPath(lostFoundDirectoryName)
-	if err := s.retryWithReserve(func() error { return durable.CreateDirectory(fileSystem, directory) }); err != nil {
+func (g *garbageCollector) moveToLostFound(name string) error {
+	fileSystem, directory := g.store.config.FS, g.store.getPath(lostFoundDirectoryName)
+	if err := g.store.retryWithReserve(func() error { return durable.CreateDirectory(fileSystem, directory) }); err != nil {
 		return err
 	}
 	destination := fileSystem.PathJoin(directory, name)
@@ -76,12 +76,12 @@ func (s *Store) moveToLostFound(name string) error {
 		}
 		destination = fmt.Sprintf("%s.%d", fileSystem.PathJoin(directory, name), suffix)
 	}
-	if err := fileSystem.Rename(fileSystem.PathJoin(s.segments.directory, name), destination); err != nil {
+	if err := fileSystem.Rename(fileSystem.PathJoin(g.store.segments.directory, name), destination); err != nil {
 		return err
 	}
-	s.config.Logger.Warn("set aside a file that the store does not know; run 'gimbal import' on it, and then delete it", "path", destination)
+	g.store.config.Logger.Warn("set aside a file that the store does not know; run 'gimbal import' on it, and then delete it", "path", destination)
 	if err := durable.SyncDirectory(fileSystem, directory); err != nil {
 		return err
 	}
-	return durable.SyncDirectory(fileSystem, s.segments.directory)
+	return durable.SyncDirectory(fileSystem, g.store.segments.directory)
 }

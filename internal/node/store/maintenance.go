@@ -22,18 +22,20 @@ func (s *Store) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	defer cancel()
 	tasks.Go(func() { s.repeatTask(ctx, "maintenance", maintenanceInterval, maintenanceInterval, s.maintainDisk) })
-	tasks.Go(func() { s.repeatTask(ctx, "garbage", maintenanceInterval, maintenanceInterval, s.collectGarbage) })
 	tasks.Go(func() {
-		s.repeatTask(ctx, "erased bytes", erasedBytesSaveInterval, erasedBytesSaveInterval, s.saveErasedBytes)
+		s.repeatTask(ctx, "garbage", maintenanceInterval, maintenanceInterval, s.collector.collectGarbage)
+	})
+	tasks.Go(func() {
+		s.repeatTask(ctx, "erased bytes", erasedBytesSaveInterval, erasedBytesSaveInterval, s.collector.saveErasedBytes)
 	})
 	tasks.Go(func() { s.repeatTask(ctx, "counters", 0, counterStepInterval, s.stepCounters) })
 	tasks.Go(func() { s.repeatTask(ctx, "reserve", maintenanceInterval, maintenanceInterval, s.refillReserveFiles) })
 	tasks.Go(func() { s.repeatTask(ctx, "probe", probeInterval, probeInterval, s.CheckDisk) })
 	tasks.Go(func() { s.repeatTask(ctx, "read probe", maintenanceInterval, maintenanceInterval, s.checkReads) })
 	tasks.Go(func() {
-		s.repeatTask(ctx, "damaged segments", maintenanceInterval, maintenanceInterval, s.verifyDamagedSegments)
+		s.repeatTask(ctx, "damaged segments", maintenanceInterval, maintenanceInterval, s.scrubber.verifyDamagedSegments)
 	})
-	tasks.Go(func() { s.repeatTask(ctx, "scrub", scrubStartDelay, scrubPause, s.scrubPairs) })
+	tasks.Go(func() { s.repeatTask(ctx, "scrub", scrubStartDelay, scrubPause, s.scrubber.scrubPairs) })
 	select {
 	case <-ctx.Done():
 		return nil
@@ -56,13 +58,6 @@ func (s *Store) repeatTask(
 		}
 		wasFailing = err != nil
 	}
-}
-
-func (s *Store) collectGarbage(ctx context.Context) error {
-	return errors.Join(
-		s.retryUnreadablePairs(ctx), s.removeEmptySegments(ctx), s.setUnknownFilesAside(ctx),
-		s.sweepSegments(ctx), s.compactSegments(ctx), s.eraseGarbage(ctx),
-	)
 }
 
 func (s *Store) maintainDisk(context.Context) error {
@@ -96,18 +91,6 @@ func (s *Store) maintainDisk(context.Context) error {
 	s.abortWriters(writerIdleTimeout)
 	s.segments.closeBackgroundFiles()
 	disk.TrimBuffers()
-	writeError := s.disk.writeError.Load()
-	if writeError == nil && !s.index.db.readOnly {
-		return nil
-	}
-	if err := s.probeDisk(); err != nil && writeError != nil {
-		s.disk.writeError.Store(&err) // a full disk may have failed since
-	} else if err == nil {
-		s.config.Logger.Info("the disk accepts writes again")
-		s.disk.writeError.Store(nil)
-		if s.index.db.readOnly {
-			s.fail(fmt.Errorf("%w: the index was opened read-only", ErrReopen))
-		}
-	}
+	s.probeFailedDisk()
 	return nil
 }

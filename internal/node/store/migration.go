@@ -60,13 +60,13 @@ func (l *rollbackList) addSegment(number uint64) {
 
 // migrateSegments lists the files of a store that an earlier release has used last. It indexes the pairs that the next
 // start of that release would have, and does not list a file that may be an unfinished copy.
-func (s *Store) migrateSegments() error {
-	set, isReadOnly := s.segments, s.index.db.readOnly
-	lostIndexValue, err := readValue(s.index.db.DB, lostIndexKey)
+func (l loader) migrateSegments() error {
+	set, isReadOnly := l.segments, l.index.db.readOnly
+	lostIndexValue, err := readValue(l.index.db.DB, lostIndexKey)
 	if err != nil {
 		return err
 	}
-	value, err := readValue(s.index.db.DB, modificationTimesKey)
+	value, err := readValue(l.index.db.DB, modificationTimesKey)
 	if err != nil {
 		return err
 	}
@@ -85,19 +85,19 @@ func (s *Store) migrateSegments() error {
 			candidates = append(candidates, loaded)
 		}
 	}
-	if s.isMigrationPending = isReadOnly; !isReadOnly {
-		if _, err := s.salvageSegments(candidates); err != nil {
+	if l.collector.isMigrationPending = isReadOnly; !isReadOnly {
+		if _, err := l.salvageSegments(candidates); err != nil {
 			return err
 		}
 	}
 	for _, candidate := range candidates {
 		garbageBytes := candidate.size - candidate.liveBytes
-		if candidate.liveBytes == 0 || garbageBytes > 0 && garbageBytes != s.erasedBytes[candidate.number] {
+		if candidate.liveBytes == 0 || garbageBytes > 0 && garbageBytes != l.collector.erasedBytes[candidate.number] {
 			set.unlistSegment(candidate.number)
 		}
 		candidate.needsSweep = garbageBytes > 0 // An older copy has the bytes that were erased since.
 	}
-	for _, pair := range s.unreadable.listPairs() {
+	for _, pair := range l.unreadable.listPairs() {
 		set.unlistSegment(pair.location.segment)
 	}
 	for _, loaded := range set.segments {
@@ -112,10 +112,10 @@ func (s *Store) migrateSegments() error {
 }
 
 // deleteObsoleteKeys must follow saveNextNumber, which ends the migration.
-func (s *Store) deleteObsoleteKeys() {
-	s.index.putValue(indexedSizesKey, nil)
-	s.index.putValue(lostIndexKey, nil)
-	if s.GetFormat() >= committee.AccessFormat {
-		s.index.putValue(missingSegmentsKey, nil)
+func (l loader) deleteObsoleteKeys() {
+	l.index.putValue(indexedSizesKey, nil)
+	l.index.putValue(lostIndexKey, nil)
+	if l.GetFormat() >= committee.AccessFormat {
+		l.index.putValue(missingSegmentsKey, nil)
 	}
 }

@@ -59,20 +59,9 @@ func getGroupRuns(layout blob.Layout, group int) (primaries, secondaries blockRu
 	return primaries, blockRun{primaries.getEndOffset(), 0, 1, layout.GetGroupSecondarySize(group)}
 }
 
-func (s *Store) getLayout(pair Pair) blob.Layout {
-	return blob.Layout{Params: s.config.Params, Size: pair.BlobSize}
-}
-
-// getPairLength returns the number of bytes that pair occupies in its segment.
-func (s *Store) getPairLength(pair Pair) int64 { return getStoredLength(s.getLayout(pair)) }
-
 func getStoredLength(layout blob.Layout) int64 {
 	_, secondaries := getGroupRuns(layout, layout.GetGroupCount()-1)
 	return secondaries.getEndOffset()
-}
-
-func (s *Store) getPairExtent(pair Pair) extent {
-	return extent{pair.location.offset, s.getPairLength(pair)}
 }
 
 // checksumSeed binds checksums to a blob and a shard. Together with a block's offset in its pair,

@@ -313,3 +313,27 @@ func (s *Store) dropDamagedPair(id blob.ID, pair Pair, cause error) (isDropped b
 	}
 	return isDropped, err
 }
+
+// verifyPair reads every block of pair from the device.
+func (s *Store) verifyPair(id blob.ID, pair Pair) error {
+	reader, err := s.OpenPair(Entry{ID: id, Pairs: []Pair{pair}}, pair.Shard)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return reader.VerifyGroups(0, reader.GetLayout().GetGroupCount())
+}
+
+// VerifyGroups reads the groups in [firstGroup, endGroup) from the device, and with group 0 the metadata.
+func (r *PairReader) VerifyGroups(firstGroup, endGroup int) error {
+	direct := *r
+	direct.isDirect = true
+	for group := firstGroup; group < endGroup; group++ {
+		content, err := direct.ReadTransfer(group)
+		if err != nil {
+			return err
+		}
+		bufferpool.Put(content)
+	}
+	return nil
+}

@@ -18,20 +18,20 @@ type ReferenceState struct {
 }
 
 // readRecords calls read with the records of blob id, which do not change meanwhile.
-func (s *Store) readRecords(id blob.ID, read func(*recordSet) error) error {
-	state := &s.partitions[s.config.Params.GetPartition(id)]
+func (x *RecordIndex) readRecords(id blob.ID, read func(*recordSet) error) error {
+	state := &x.partitions[x.params.GetPartition(id)]
 	state.updateMutex.Lock()
 	defer state.updateMutex.Unlock()
-	entry, err := s.GetEntry(id)
+	entry, err := x.GetEntry(id)
 	if err != nil {
 		return err
 	}
-	return read(&recordSet{index: s.index, entry: entry})
+	return read(&recordSet{index: x.index, entry: entry})
 }
 
 // IsNewRecord reports whether MergeRecords would keep record.
-func (s *Store) IsNewRecord(record blob.Record) (isNew bool, err error) {
-	err = s.readRecords(record.ID, func(records *recordSet) error {
+func (x *RecordIndex) IsNewRecord(record blob.Record) (isNew bool, err error) {
+	err = x.readRecords(record.ID, func(records *recordSet) error {
 		isNew, err = records.isNewRecord(&record)
 		return err
 	})
@@ -39,13 +39,13 @@ func (s *Store) IsNewRecord(record blob.Record) (isNew bool, err error) {
 }
 
 // GetReference returns the state of reference, which may be blob.AllReferences.
-func (s *Store) GetReference(id blob.ID, reference blob.Reference) (state ReferenceState, err error) {
+func (x *RecordIndex) GetReference(id blob.ID, reference blob.Reference) (state ReferenceState, err error) {
 	raiseBound := func(record *blob.Record) {
 		if record != nil && (state.Bound == nil || record.GetBound(id, reference) > state.Bound.GetBound(id, reference)) {
 			state.Bound = record
 		}
 	}
-	err = s.readRecords(id, func(records *recordSet) error {
+	err = x.readRecords(id, func(records *recordSet) error {
 		key := reference.GetKey()
 		related, err := records.getRecords(allReferencesKey, allReferencesKey.GetReservationKey(), key, key.GetReservationKey())
 		for _, record := range related {
@@ -62,7 +62,7 @@ func (s *Store) GetReference(id blob.ID, reference blob.Reference) (state Refere
 	})
 	if err == nil && (reference.IsLegacy() || reference == blob.AllReferences) {
 		var reserved Entry
-		reserved, err = s.GetEntry(blob.GetReservationID(id))
+		reserved, err = x.GetEntry(blob.GetReservationID(id))
 		raiseBound(reserved.Record)
 	}
 	return state, err
@@ -70,8 +70,8 @@ func (s *Store) GetReference(id blob.ID, reference blob.Reference) (state Refere
 
 // FindVisibleRecord returns the entry of blob id, and the live record that lets audience read the blob longest, or
 // nil. It prefers any public record to a private one.
-func (s *Store) FindVisibleRecord(id blob.ID, audience string, now time.Time) (Entry, *blob.Record, error) {
-	entry, err := s.GetEntry(id)
+func (x *RecordIndex) FindVisibleRecord(id blob.ID, audience string, now time.Time) (Entry, *blob.Record, error) {
+	entry, err := x.GetEntry(id)
 	if err != nil {
 		return entry, nil, err
 	}
@@ -85,9 +85,9 @@ func (s *Store) FindVisibleRecord(id blob.ID, audience string, now time.Time) (E
 	}
 	// The lock is needed only to read rows, and the entry's record answers nearly every read.
 	if entry.others.count > 0 && entry.Record.IsLive(now) && entry.Record.IsPrivate() {
-		err = s.readRecords(id, find)
+		err = x.readRecords(id, find)
 	} else {
-		err = find(&recordSet{index: s.index, entry: entry})
+		err = find(&recordSet{index: x.index, entry: entry})
 	}
 	return entry, visible, err
 }
@@ -109,13 +109,13 @@ func (r *recordSet) findLiveRecord(owner string, now time.Time) (record *blob.Re
 
 // ScanBlobRecords visits the records of entry's blob whose key is above after, which may be nil, in key order. It
 // reports whether visit accepted them all. visit may block and may call the store.
-func (s *Store) ScanBlobRecords(entry Entry, after *blob.RecordKey, visit func(blob.Record) bool) (bool, error) {
+func (x *RecordIndex) ScanBlobRecords(entry Entry, after *blob.RecordKey, visit func(blob.Record) bool) (bool, error) {
 	if entry.others.count == 0 && after == nil {
 		return entry.Record == nil || visit(*entry.Record), nil
 	}
 	for {
 		var page []blob.Record
-		if err := s.readRecords(entry.ID, func(records *recordSet) (err error) {
+		if err := x.readRecords(entry.ID, func(records *recordSet) (err error) {
 			page, err = records.listRecords(after, scanPageSize)
 			return err
 		}); err != nil {

@@ -7,8 +7,8 @@ import (
 )
 
 // ListReplacedRecords returns the stored records that a merge of record, which is new, would remove.
-func (s *Store) ListReplacedRecords(record blob.Record) (replaced []blob.Record, err error) {
-	err = s.readRecords(record.ID, func(records *recordSet) error {
+func (x *RecordIndex) ListReplacedRecords(record blob.Record) (replaced []blob.Record, err error) {
+	err = x.readRecords(record.ID, func(records *recordSet) error {
 		replaced, err = records.listReplacedRecords(&record)
 		return err
 	})
@@ -17,8 +17,8 @@ func (s *Store) ListReplacedRecords(record blob.Record) (replaced []blob.Record,
 
 // ReplaceRecord atomically removes record and merges restored, which are records of the same blob. It does nothing if
 // the index does not have exactly record. The change is durable after Sync.
-func (s *Store) ReplaceRecord(record blob.Record, restored []blob.Record) (isReplaced bool, err error) {
-	err = s.updateRecords(record.ID, func(records *recordSet) (bool, error) {
+func (x *RecordIndex) ReplaceRecord(record blob.Record, restored []blob.Record) (isReplaced bool, err error) {
+	err = x.updateRecords(record.ID, func(records *recordSet) (bool, error) {
 		stored, err := records.getRecord(record.GetKey())
 		if stored == nil || *stored != record {
 			return false, err
@@ -33,9 +33,9 @@ func (s *Store) ReplaceRecord(record blob.Record, restored []blob.Record) (isRep
 		isReplaced = err == nil
 		return isReplaced, err
 	})
-	if isReplaced && s.config.OnRecordMerged != nil {
+	if isReplaced && x.onRecordMerged != nil {
 		for _, merged := range restored {
-			s.config.OnRecordMerged(merged)
+			x.onRecordMerged(merged)
 		}
 	}
 	return isReplaced, err

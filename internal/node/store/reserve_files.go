@@ -22,17 +22,17 @@ const (
 )
 
 // retryWithReserve repeats operation, which must be idempotent, while it lacks space and a reserve file can be removed.
-func (s *Store) retryWithReserve(operation func() error) error {
+func (d *storeDirectory) retryWithReserve(operation func() error) error {
 	err := operation()
-	for durable.IsOutOfSpace(err) && s.removeReserveFile() {
+	for durable.IsOutOfSpace(err) && d.removeReserveFile() {
 		err = operation()
 	}
 	return err
 }
 
 // removeReserveFile reports whether this call or a concurrent one has removed a reserve file.
-func (s *Store) removeReserveFile() bool {
-	fileSystem, directory := s.config.FS, s.getPath(reserveDirectoryName)
+func (d *storeDirectory) removeReserveFile() bool {
+	fileSystem, directory := d.fs, d.getPath(reserveDirectoryName)
 	names, _ := fileSystem.List(directory)
 	if len(names) == 0 {
 		return false
@@ -42,22 +42,22 @@ func (s *Store) removeReserveFile() bool {
 	return err == nil || errors.Is(err, fs.ErrNotExist)
 }
 
-func (s *Store) refillReserveFiles(ctx context.Context) error {
-	return s.createReserveFiles(s.getReserveFileCount(), func(write func() error) error {
-		return s.runBackground(ctx, reserveFileSize, write)
+func (m *diskMonitor) refillReserveFiles(ctx context.Context) error {
+	return m.createReserveFiles(m.store.getReserveFileCount(), func(write func() error) error {
+		return m.store.runBackground(ctx, reserveFileSize, write)
 	})
 }
 
 // createReserveFiles creates the missing ones of the first fileCount files through runWrite, as far as the free space allows.
-func (s *Store) createReserveFiles(fileCount int, runWrite func(func() error) error) error {
-	fileSystem, directory := s.config.FS, s.getPath(reserveDirectoryName)
+func (m *diskMonitor) createReserveFiles(fileCount int, runWrite func(func() error) error) error {
+	fileSystem, directory := m.store.config.FS, m.store.getPath(reserveDirectoryName)
 	names, _ := fileSystem.List(directory)
 	for index := range fileCount {
 		name := strconv.Itoa(index)
 		if slices.Contains(names, name) {
 			continue
 		}
-		if usage, err := fileSystem.GetDiskUsage(s.config.Directory); err == nil && usage.AvailBytes < 2*reserveFileSize || s.isDiskFailing() {
+		if usage, err := fileSystem.GetDiskUsage(m.store.config.Directory); err == nil && usage.AvailBytes < 2*reserveFileSize || m.isDiskFailing() {
 			return nil
 		}
 		content := make([]byte, reserveFileSize)
@@ -76,8 +76,8 @@ func (s *Store) createReserveFiles(fileCount int, runWrite func(func() error) er
 
 // getReserveFileCount returns enough files for the next Open, in which Pebble converts its logs to tables and rewrites
 // its manifest. A table can be up to a quarter larger than its log.
-func (s *Store) getReserveFileCount() int {
-	fileSystem, directory := s.config.FS, s.getPath(indexDirectoryName)
+func (d *storeDirectory) getReserveFileCount() int {
+	fileSystem, directory := d.fs, d.getPath(indexDirectoryName)
 	names, _ := fileSystem.List(directory)
 	var size int64
 	for _, name := range names {

@@ -33,13 +33,13 @@ type salvageResult struct {
 }
 
 // adoptSegments salvages segments that the store may have written, and lists those that it can account for.
-func (s *Store) adoptSegments(segments []*segment) error {
-	results, err := s.salvageSegments(segments)
+func (l loader) adoptSegments(segments []*segment) error {
+	results, err := l.salvageSegments(segments)
 	for index, result := range results {
 		if target := segments[index]; target.isUnlisted && !result.hasFileError && !result.isTruncated && result.intactPairCount > 0 {
-			s.segments.listSegment(target)
+			l.segments.listSegment(target)
 		} else if target.isUnlisted {
-			s.segments.rollbackList.addSegment(target.number)
+			l.segments.rollbackList.addSegment(target.number)
 		}
 	}
 	return err
@@ -47,15 +47,15 @@ func (s *Store) adoptSegments(segments []*segment) error {
 
 // salvageSegments durably adds the intact pairs in segments that the index lacks, and unlists the segments that it cannot
 // read. It adds no records: the node's index sync supplies those, and the pairs that get none are then collected.
-func (s *Store) salvageSegments(segments []*segment) ([]salvageResult, error) {
+func (l loader) salvageSegments(segments []*segment) ([]salvageResult, error) {
 	if len(segments) == 0 {
 		return nil, nil
 	}
-	if s.index.db.readOnly {
+	if l.index.db.readOnly {
 		return nil, fmt.Errorf("%w: %d segments must be indexed", ErrFull, len(segments))
 	}
-	s.config.Logger.Warn("reading segments that the index does not describe", "segment_count", len(segments))
-	if err := durable.SyncDirectory(s.config.FS, s.segments.directory); err != nil {
+	l.config.Logger.Warn("reading segments that the index does not describe", "segment_count", len(segments))
+	if err := durable.SyncDirectory(l.config.FS, l.segments.directory); err != nil {
 		// The cause is not wrapped, because openDirectory attributes EIO to the index.
 		return nil, fmt.Errorf("%w: %s", ErrFull, err.Error())
 	}
@@ -63,7 +63,7 @@ func (s *Store) salvageSegments(segments []*segment) ([]salvageResult, error) {
 	var group errgroup.Group
 	group.SetLimit(loadConcurrency)
 	for index, source := range segments {
-		group.Go(func() error { return s.salvageSegment(source.number, source.size, &results[index]) })
+		group.Go(func() error { return l.salvageSegment(source.number, source.size, &results[index]) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -71,43 +71,43 @@ func (s *Store) salvageSegments(segments []*segment) ([]salvageResult, error) {
 	pairCount := 0
 	for index, result := range results {
 		if pairCount += result.intactPairCount; result.hasFileError {
-			s.segments.unlistSegment(segments[index].number)
+			l.segments.unlistSegment(segments[index].number)
 		}
 	}
-	s.config.Logger.Warn("indexed the pairs of these segments", "pair_count", pairCount)
-	return results, s.index.syncChanges()
+	l.config.Logger.Warn("indexed the pairs of these segments", "pair_count", pairCount)
+	return results, l.index.syncChanges()
 }
 
 // salvageSegment indexes the intact pairs of one segment.
-func (s *Store) salvageSegment(number uint64, size int64, result *salvageResult) error {
-	source, err := s.segments.acquireSegment(number)
+func (l loader) salvageSegment(number uint64, size int64, result *salvageResult) error {
+	source, err := l.segments.acquireSegment(number)
 	if err == nil {
-		defer s.segments.releaseSegment(source)
-		err = cmp.Or(s.segments.statErrors[number], source.file.SyncData()) // A killed process leaves unsynced pairs.
+		defer l.segments.releaseSegment(source)
+		err = cmp.Or(l.segments.statErrors[number], source.file.SyncData()) // A killed process leaves unsynced pairs.
 	}
-	if errors.Is(err, fs.ErrNotExist) || s.isUnreadableFile(err) {
-		s.config.Logger.Warn("cannot open or sync a segment", "segment", number, "error", err)
+	if errors.Is(err, fs.ErrNotExist) || l.isUnreadableFile(err) {
+		l.config.Logger.Warn("cannot open or sync a segment", "segment", number, "error", err)
 		result.hasFileError = true
 		return nil
 	} else if err != nil {
 		return err
 	}
-	for found, err := range findPairs(s.config.Params, source.file, size) {
-		if err == nil && s.getPairExtent(found.Pair).getEnd() > size {
+	for found, err := range findPairs(l.config.Params, source.file, size) {
+		if err == nil && l.getPairExtent(found.Pair).getEnd() > size {
 			result.isTruncated = true
 			continue
 		}
 		if err == nil {
 			found.location.segment = number
-			found.Generation, found.UpdatedAt = unknownGeneration, time.Unix(0, s.config.Now().UnixNano())
-			err = s.salvagePair(found.identifiedPair)
+			found.Generation, found.UpdatedAt = unknownGeneration, time.Unix(0, l.config.Now().UnixNano())
+			err = l.salvagePair(found.identifiedPair)
 		}
 		switch {
 		case err == nil:
 			found.isIntact, result.isTruncated = true, false
 			result.intactPairCount++
 		case isPairMissing(err) && !isFileError(err):
-		case isPairMissing(err) || s.isUnreadableFile(err):
+		case isPairMissing(err) || l.isUnreadableFile(err):
 			result.hasFileError = true
 		default:
 			return err
@@ -166,11 +166,11 @@ func findPair(params blob.Params, data []byte) (identifiedPair, bool) {
 }
 
 // salvagePair verifies every checksum of found, and indexes it.
-func (s *Store) salvagePair(found identifiedPair) error {
-	if err := s.verifyPair(found.id, found.Pair); err != nil {
+func (l loader) salvagePair(found identifiedPair) error {
+	if err := l.verifyPair(found.id, found.Pair); err != nil {
 		return err
 	}
-	return s.updateEntry(found.id, func(entry Entry) (Entry, bool) {
+	return l.updateEntry(found.id, func(entry Entry) (Entry, bool) {
 		_, isIndexed := entry.GetPair(found.Shard)
 		return entry.withPair(found.Pair), !isIndexed
 	})

@@ -148,25 +148,25 @@ func (x *index) appendStoredEntries(page []Entry, bounds idRange) (_ []Entry, er
 // ScanEntries visits the entries of partition in ID order until visit returns false. It sees every
 // change that preceded the call. visit may block and may call the store. A scan that fails halfway
 // returns the error.
-func (s *Store) ScanEntries(partition int, visit func(Entry) bool) error {
-	return s.ScanEntriesAfter(partition, nil, visit)
+func (x *RecordIndex) ScanEntries(partition int, visit func(Entry) bool) error {
+	return x.ScanEntriesAfter(partition, nil, visit)
 }
 
 // ScanEntriesAfter is ScanEntries for the IDs greater than after, which may be nil.
-func (s *Store) ScanEntriesAfter(partition int, after *blob.ID, visit func(Entry) bool) (err error) {
-	bounds, hasIDs := getPartitionRange(s.config.Params, partition), true
+func (x *RecordIndex) ScanEntriesAfter(partition int, after *blob.ID, visit func(Entry) bool) (err error) {
+	bounds, hasIDs := getPartitionRange(x.params, partition), true
 	if after != nil {
 		bounds, hasIDs = bounds.startAfter(*after)
 	}
 	if hasIDs {
-		_, err = s.index.scanRange(bounds, visit)
+		_, err = x.index.scanRange(bounds, visit)
 	}
-	return errors.Join(err, s.getFailure())
+	return errors.Join(err, x.getFailure())
 }
 
 // ScanEntryRange is ScanEntries for the IDs from first to last.
-func (s *Store) ScanEntryRange(partition int, first, last blob.ID, visit func(Entry) bool) (err error) {
-	bounds := getPartitionRange(s.config.Params, partition)
+func (x *RecordIndex) ScanEntryRange(partition int, first, last blob.ID, visit func(Entry) bool) (err error) {
+	bounds := getPartitionRange(x.params, partition)
 	if blob.CompareIDs(first, bounds.first) > 0 {
 		bounds.first = first
 	}
@@ -174,18 +174,18 @@ func (s *Store) ScanEntryRange(partition int, first, last blob.ID, visit func(En
 		bounds.last = last
 	}
 	if blob.CompareIDs(bounds.first, bounds.last) <= 0 {
-		_, err = s.index.scanRange(bounds, visit)
+		_, err = x.index.scanRange(bounds, visit)
 	}
-	return errors.Join(err, s.getFailure())
+	return errors.Join(err, x.getFailure())
 }
 
 // scanPairs visits every pair of partitions until visit returns false.
-func (s *Store) scanPairs(partitions committee.ShardSet, visit func(blob.ID, Pair) bool) error {
+func (x *RecordIndex) scanPairs(partitions committee.ShardSet, visit func(blob.ID, Pair) bool) error {
 	for partition := range partitions.All() {
-		if s.GetStoredShards(partition).IsEmpty() {
+		if x.GetStoredShards(partition).IsEmpty() {
 			continue
 		}
-		completed, err := s.index.scanRange(getPartitionRange(s.config.Params, partition), func(entry Entry) bool {
+		completed, err := x.index.scanRange(getPartitionRange(x.params, partition), func(entry Entry) bool {
 			return !slices.ContainsFunc(entry.Pairs, func(pair Pair) bool { return !visit(entry.ID, pair) })
 		})
 		if !completed {

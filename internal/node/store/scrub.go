@@ -6,10 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/base/bufferpool"
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/base/wait"
-	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/disk"
 )
@@ -39,7 +37,9 @@ type scrubProgress struct {
 	Offset  int64  `cbor:"3,keyasint"`
 }
 
-type scrubState struct {
+// scrubber verifies the pairs of a store in the background.
+type scrubber struct {
+	store    *Store
 	progress scrubProgress
 	savedAt  time.Time
 	// rate is in bytes per second. It never falls, since that would delay the pairs that remain after a release.
@@ -53,24 +53,24 @@ func getScrubRate(usage Usage) float64 {
 }
 
 // scrubPairs verifies every pair once, in the order of the disk within each partition. It drops those that are damaged.
-func (s *Store) scrubPairs(ctx context.Context) (lastError error) {
-	progress := &s.scrub.progress
+func (c *scrubber) scrubPairs(ctx context.Context) (lastError error) {
+	progress := &c.progress
 	if progress.Partitions == nil {
-		lastError = s.loadScrubProgress()
+		lastError = c.loadScrubProgress()
 	}
-	s.enqueueNewPartitions()
-	s.scrub.savedAt = time.Now()
+	c.enqueueNewPartitions()
+	c.savedAt = time.Now()
 	stepCount := len(progress.Partitions)
 	if progress.Segment > 0 {
 		stepCount++ // for the pairs before the cursor
 	}
 	for ; stepCount > 0 && len(progress.Partitions) > 0; stepCount-- {
 		partition := progress.Partitions[0]
-		if lastError = cmp.Or(s.scrubPartition(ctx, partition), lastError); ctx.Err() != nil {
+		if lastError = cmp.Or(c.scrubPartition(ctx, partition), lastError); ctx.Err() != nil {
 			return ctx.Err()
 		}
-		s.enqueueNewPartitions()
-		if *progress = (scrubProgress{Partitions: progress.Partitions[1:]}); !s.GetStoredShards(partition).IsEmpty() {
+		c.enqueueNewPartitions()
+		if *progress = (scrubProgress{Partitions: progress.Partitions[1:]}); !c.store.GetStoredShards(partition).IsEmpty() {
 			progress.Partitions = append(progress.Partitions, partition)
 		}
 	}
@@ -78,79 +78,54 @@ func (s *Store) scrubPairs(ctx context.Context) (lastError error) {
 }
 
 // loadScrubProgress ignores an invalid value, since the scrub can start anywhere.
-func (s *Store) loadScrubProgress() error {
-	value, err := readValue(s.index.db.DB, scrubProgressKey)
+func (c *scrubber) loadScrubProgress() error {
+	value, err := readValue(c.store.index.db.DB, scrubProgressKey)
 	var saved scrubProgress
-	isInvalid := func(partition int) bool { return partition < 0 || partition >= len(s.partitions) }
+	isInvalid := func(partition int) bool { return partition < 0 || partition >= len(c.store.partitions) }
 	if codec.Unmarshal(value, &saved) == nil && !slices.ContainsFunc(saved.Partitions, isInvalid) {
-		s.scrub.progress = saved
+		c.progress = saved
 	}
 	return err
 }
 
-func (s *Store) enqueueNewPartitions() {
-	for partition := range s.partitions {
-		if queue := &s.scrub.progress.Partitions; !slices.Contains(*queue, partition) && !s.GetStoredShards(partition).IsEmpty() {
+func (c *scrubber) enqueueNewPartitions() {
+	for partition := range c.store.partitions {
+		if queue := &c.progress.Partitions; !slices.Contains(*queue, partition) && !c.store.GetStoredShards(partition).IsEmpty() {
 			*queue = append(*queue, partition)
 		}
 	}
 }
 
 // scrubPartition verifies the pairs of partition from the cursor on, and advances the cursor.
-func (s *Store) scrubPartition(ctx context.Context, partition int) error {
-	state := &s.scrub
-	pairs, lastError := s.listPairs(partition, committee.NewFullSet(s.config.Params.ShardCount))
-	cursor := location{state.progress.Segment, state.progress.Offset}
+func (c *scrubber) scrubPartition(ctx context.Context, partition int) error {
+	pairs, lastError := c.store.listPairs(partition, committee.NewFullSet(c.store.config.Params.ShardCount))
+	cursor := location{c.progress.Segment, c.progress.Offset}
 	pairs = slices.DeleteFunc(pairs, func(pair identifiedPair) bool { return compareLocations(pair.location, cursor) < 0 })
-	for groups := range s.batchGroups(pairs, scrubBatchBytes) {
+	for groups := range c.store.batchGroups(pairs, scrubBatchBytes) {
 		startTime := time.Now()
-		state.progress.Segment, state.progress.Offset = groups[0].location.segment, groups[0].location.offset
-		if startTime.Sub(state.savedAt) >= scrubSaveInterval && s.hasIndexSpace() {
-			s.index.putValue(scrubProgressKey, codec.Marshal(state.progress))
-			state.savedAt = startTime
+		c.progress.Segment, c.progress.Offset = groups[0].location.segment, groups[0].location.offset
+		if startTime.Sub(c.savedAt) >= scrubSaveInterval && c.store.hasIndexSpace() {
+			c.store.index.putValue(scrubProgressKey, codec.Marshal(c.progress))
+			c.savedAt = startTime
 		}
-		content, err := s.readStoredGroups(ctx, disk.Normal, groups, make([]bool, len(groups)))
+		content, err := c.store.readStoredGroups(ctx, disk.Normal, groups, make([]bool, len(groups)))
 		lastError = cmp.Or(err, lastError)
 		size := 0
 		for _, block := range content.GetBlocks() {
 			size += len(block)
 		}
-		s.metrics.scrubbedBytes.Add(float64(size))
+		c.store.metrics.scrubbedBytes.Add(float64(size))
 		cost := max(size, len(groups)*minScrubCost)
 		content.Release()
 		// Sleeping once per second of budget keeps an idle process from waking up often.
-		state.pendingDelay += max(0, time.Duration(float64(cost)/state.rate*float64(time.Second))-time.Since(startTime))
-		if state.pendingDelay >= time.Second {
-			wait.Sleep(ctx, state.pendingDelay)
-			state.pendingDelay, state.rate = 0, max(state.rate, getScrubRate(s.GetUsage()))
+		c.pendingDelay += max(0, time.Duration(float64(cost)/c.rate*float64(time.Second))-time.Since(startTime))
+		if c.pendingDelay >= time.Second {
+			wait.Sleep(ctx, c.pendingDelay)
+			c.pendingDelay, c.rate = 0, max(c.rate, getScrubRate(c.store.GetUsage()))
 		}
 		if ctx.Err() != nil {
 			break
 		}
 	}
 	return lastError
-}
-
-// verifyPair reads every block of pair from the device.
-func (s *Store) verifyPair(id blob.ID, pair Pair) error {
-	reader, err := s.OpenPair(Entry{ID: id, Pairs: []Pair{pair}}, pair.Shard)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	return reader.VerifyGroups(0, reader.GetLayout().GetGroupCount())
-}
-
-// VerifyGroups reads the groups in [firstGroup, endGroup) from the device, and with group 0 the metadata.
-func (r *PairReader) VerifyGroups(firstGroup, endGroup int) error {
-	direct := *r
-	direct.isDirect = true
-	for group := firstGroup; group < endGroup; group++ {
-		content, err := direct.ReadTransfer(group)
-		if err != nil {
-			return err
-		}
-		bufferpool.Put(content)
-	}
-	return nil
 }

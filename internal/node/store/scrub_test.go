@@ -48,9 +48,9 @@ func TestScrubReturnsToEachPairAfterOnePass(t *testing.T) {
 				for range 12 * passDuration / restartInterval {
 					opened, err := Open(f.getConfig())
 					require.NoError(t, err)
-					opened.scrub.rate = rate
+					opened.scrubber.rate = rate
 					ctx, cancel := context.WithTimeout(t.Context(), restartInterval)
-					opened.repeatTask(ctx, "scrub", scrubStartDelay, scrubPause, opened.scrubPairs)
+					opened.repeatTask(ctx, "scrub", scrubStartDelay, scrubPause, opened.scrubber.scrubPairs)
 					cancel()
 					require.NoError(t, opened.Close())
 				}
@@ -72,8 +72,8 @@ func TestScrubSavesItsCursorOnlyWhileTheIndexHasSpace(t *testing.T) {
 			require.NoError(t, err)
 			defer func() { require.NoError(t, opened.Close()) }()
 			require.False(t, opened.GetUsage().Writable)
-			opened.scrub.rate = rate
-			require.NoError(t, opened.scrubPairs(t.Context()))
+			opened.scrubber.rate = rate
+			require.NoError(t, opened.scrubber.scrubPairs(t.Context()))
 			require.NoError(t, opened.index.syncChanges())
 			value, err := readValue(opened.index.db.DB, scrubProgressKey)
 			require.NoError(t, err)

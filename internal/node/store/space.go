@@ -52,8 +52,10 @@ func (u Usage) HasFailedDisk() bool { return u.Failure != nil && !durable.IsOutO
 
 var errWriteTimeout = fmt.Errorf("a write has not completed within %s", writeTimeout)
 
-// diskState tracks the free space and whether writes succeed.
-type diskState struct {
+// diskMonitor tracks the free space and whether writes succeed.
+type diskMonitor struct {
+	store *Store
+
 	writeError     atomic.Pointer[error] // set by a failed write, cleared by a successful probe
 	probeStartedAt atomic.Pointer[time.Time]
 	probeEndedAt   atomic.Pointer[time.Time]
@@ -73,111 +75,108 @@ type diskState struct {
 	refusedBytes int64
 }
 
-// refreshFreeSpace measures the free space at most once per freeSpaceTTL. The caller holds s.disk.mutex.
-func (s *Store) refreshFreeSpace() {
-	state := &s.disk
-	if time.Since(state.measuredAt) < freeSpaceTTL {
+// refreshFreeSpace measures the free space at most once per freeSpaceTTL. The caller holds m.mutex.
+func (m *diskMonitor) refreshFreeSpace() {
+	if time.Since(m.measuredAt) < freeSpaceTTL {
 		return
 	}
-	state.measuredAt = time.Now()
-	unwrittenBytes := state.unwrittenBytes.Load()
-	usage, err := s.config.FS.GetDiskUsage(s.config.Directory)
+	m.measuredAt = time.Now()
+	unwrittenBytes := m.unwrittenBytes.Load()
+	usage, err := m.store.config.FS.GetDiskUsage(m.store.config.Directory)
 	if err != nil { // without a figure, write errors are the only limit
 		usage = vfs.DiskUsage{AvailBytes: math.MaxInt64 >> 16}
 	}
-	state.availableBytes, state.totalBytes = int64(usage.AvailBytes)-unwrittenBytes, int64(usage.TotalBytes)
-	state.reserveBytes = min(state.totalBytes/reserveDivisor, maxReserve)
+	m.availableBytes, m.totalBytes = int64(usage.AvailBytes)-unwrittenBytes, int64(usage.TotalBytes)
+	m.reserveBytes = min(m.totalBytes/reserveDivisor, maxReserve)
 }
 
-func (s *Store) isDiskFailing() bool {
-	return s.disk.writeError.Load() != nil || wait.IsClosed(s.index.db.fs.getFailingSignal())
+func (m *diskMonitor) isDiskFailing() bool {
+	return m.writeError.Load() != nil || wait.IsClosed(m.store.index.db.fs.getFailingSignal())
 }
 
 // IsIndexFull reports whether the disk refuses the index's writes, and the write buffer has no room for more blobs.
-func (s *Store) IsIndexFull() bool {
-	return wait.IsClosed(s.index.db.fs.getFailingSignal()) && s.index.isBufferFull()
+func (m *diskMonitor) IsIndexFull() bool {
+	return wait.IsClosed(m.store.index.db.fs.getFailingSignal()) && m.store.index.isBufferFull()
 }
 
 // getDiskFailure returns why the store cannot write, or nil.
-func (s *Store) getDiskFailure() error {
-	for _, startedAt := range []*time.Time{s.disk.probeStartedAt.Load(), s.counters.copyStartedAt.Load()} {
+func (m *diskMonitor) getDiskFailure() error {
+	for _, startedAt := range []*time.Time{m.probeStartedAt.Load(), m.store.counterSet.copyStartedAt.Load()} {
 		if startedAt != nil && time.Since(*startedAt) > writeTimeout {
 			return errWriteTimeout
 		}
 	}
-	for _, err := range []*error{s.disk.writeError.Load(), s.counters.copyError.Load()} {
+	for _, err := range []*error{m.writeError.Load(), m.store.counterSet.copyError.Load()} {
 		if err != nil {
 			return *err
 		}
 	}
-	return s.index.db.fs.getFailure()
+	return m.store.index.db.fs.getFailure()
 }
 
 // GetUsage returns the current usage, without reading the index or waiting for a write.
-func (s *Store) GetUsage() Usage {
-	usage := Usage{Failure: s.getDiskFailure(), UnknownFileCount: int(s.unknownFileCount.Load())}
+func (m *diskMonitor) GetUsage() Usage {
+	usage := Usage{Failure: m.getDiskFailure(), UnknownFileCount: int(m.store.collector.unknownFileCount.Load())}
 	if usage.HasFailedDisk() {
-		usage.ReadFailure = s.getReadFailure()
+		usage.ReadFailure = m.getReadFailure()
 	}
-	s.disk.mutex.Lock()
-	s.refreshFreeSpace()
-	usage.FreeBytes, usage.TotalBytes = max(0, s.disk.availableBytes-s.disk.reserveBytes), s.disk.totalBytes
+	m.mutex.Lock()
+	m.refreshFreeSpace()
+	usage.FreeBytes, usage.TotalBytes = max(0, m.availableBytes-m.reserveBytes), m.totalBytes
 	// One very large pair that does not fit does not make the disk full.
-	usage.isFull = usage.FreeBytes <= max(s.disk.reserveBytes/fullDivisor, min(s.disk.refusedBytes-1, minSegmentSize))
-	s.disk.mutex.Unlock()
+	usage.isFull = usage.FreeBytes <= max(m.reserveBytes/fullDivisor, min(m.refusedBytes-1, minSegmentSize))
+	m.mutex.Unlock()
 	usage.isFull = usage.isFull || durable.IsOutOfSpace(usage.Failure)
-	usage.Writable = !usage.isFull && usage.Failure == nil && s.getFailure() == nil
-	usage.StoredBytes, usage.LiveBytes = s.segments.getSizes()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	usage.PairCount = s.pairCount
+	usage.Writable = !usage.isFull && usage.Failure == nil && m.store.getFailure() == nil
+	usage.StoredBytes, usage.LiveBytes = m.store.segments.getSizes()
+	usage.PairCount = m.store.getTotalPairCount()
 	return usage
 }
 
-func (s *Store) getReserveBytes() int64 {
-	s.disk.mutex.Lock()
-	defer s.disk.mutex.Unlock()
-	s.refreshFreeSpace()
-	return s.disk.reserveBytes
+func (m *diskMonitor) getReserveBytes() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.refreshFreeSpace()
+	return m.reserveBytes
 }
 
 // hasIndexSpace reports whether writes succeed and the quarter of the reserve that only the index uses is free. Otherwise
 // an optional index write would consume the space that deletions need.
-func (s *Store) hasIndexSpace() bool {
-	if s.isDiskFailing() {
+func (m *diskMonitor) hasIndexSpace() bool {
+	if m.isDiskFailing() {
 		return false
 	}
-	s.disk.mutex.Lock()
-	defer s.disk.mutex.Unlock()
-	s.refreshFreeSpace()
-	return s.disk.availableBytes >= s.disk.reserveBytes/4
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.refreshFreeSpace()
+	return m.availableBytes >= m.reserveBytes/4
 }
 
 // reserveSpace takes length bytes from the free space. With useReserve it may take three quarters
 // of the reserve.
-func (s *Store) reserveSpace(length int64, useReserve bool) error {
-	if err := s.getFailure(); err != nil {
+func (m *diskMonitor) reserveSpace(length int64, useReserve bool) error {
+	if err := m.store.getFailure(); err != nil {
 		return err
 	}
-	if s.isDiskFailing() {
+	if m.isDiskFailing() {
 		return ErrFull
 	}
-	s.disk.mutex.Lock()
-	s.refreshFreeSpace()
-	availableBytes, reserveBytes := s.disk.availableBytes, s.disk.reserveBytes
+	m.mutex.Lock()
+	m.refreshFreeSpace()
+	availableBytes, reserveBytes := m.availableBytes, m.reserveBytes
 	if useReserve {
 		reserveBytes /= 4
 	}
 	hasSpace := availableBytes-length >= reserveBytes
 	if hasSpace {
-		s.disk.availableBytes -= length
+		m.availableBytes -= length
 	}
 	if !useReserve {
-		if s.disk.refusedBytes = 0; !hasSpace {
-			s.disk.refusedBytes = length
+		if m.refusedBytes = 0; !hasSpace {
+			m.refusedBytes = length
 		}
 	}
-	s.disk.mutex.Unlock()
+	m.mutex.Unlock()
 	if !hasSpace {
 		return fmt.Errorf(
 			"%w: %d bytes needed, %d available, %d reserved",
@@ -191,68 +190,68 @@ func (s *Store) reserveSpace(length int64, useReserve bool) error {
 }
 
 // expireFreeSpace makes the next use measure the free space, which has just grown.
-func (s *Store) expireFreeSpace() {
-	s.disk.mutex.Lock()
-	defer s.disk.mutex.Unlock()
-	s.disk.measuredAt = time.Time{}
+func (m *diskMonitor) expireFreeSpace() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.measuredAt = time.Time{}
 }
 
 // recordWriteError seals target, which may be nil, and refuses new pairs until a probe succeeds.
-func (s *Store) recordWriteError(target *segment, err error) error {
-	s.segments.sealSegment(target)
-	s.metrics.writeErrors.Inc()
-	if s.disk.writeError.Swap(&err) == nil {
-		s.config.Logger.Error("segment write failed; refusing new pairs until the disk recovers", "error", err)
+func (m *diskMonitor) recordWriteError(target *segment, err error) error {
+	m.store.segments.sealSegment(target)
+	m.store.metrics.writeErrors.Inc()
+	if m.writeError.Swap(&err) == nil {
+		m.store.config.Logger.Error("segment write failed; refusing new pairs until the disk recovers", "error", err)
 	}
 	return fmt.Errorf("%w: %w", ErrFull, err)
 }
 
 // isBadSector reports whether err is an I/O error on a disk that otherwise works. If the whole disk is
 // failing, its data may come back, and no replacement could be stored.
-func (s *Store) isBadSector(err error) bool {
-	return errors.Is(err, syscall.EIO) && s.probeDisk() == nil
+func (m *diskMonitor) isBadSector(err error) bool {
+	return errors.Is(err, syscall.EIO) && m.probeDisk() == nil
 }
 
 // CheckDisk writes to the disk, so that GetUsage reports a failure that began while it was idle. It returns
 // when ctx ends, even if the write has not.
-func (s *Store) CheckDisk(ctx context.Context) error {
-	return s.runSharedCheck(ctx, "write", s.checkDisk)
+func (m *diskMonitor) CheckDisk(ctx context.Context) error {
+	return m.runSharedCheck(ctx, "write", m.checkDisk)
 }
 
 // runSharedCheck calls check, or joins the running call with the same key, and waits for it until ctx ends.
-func (s *Store) runSharedCheck(ctx context.Context, key string, check func() error) error {
+func (m *diskMonitor) runSharedCheck(ctx context.Context, key string, check func() error) error {
 	select {
-	case result := <-s.disk.checks.DoChan(key, func() (any, error) { return nil, check() }):
+	case result := <-m.checks.DoChan(key, func() (any, error) { return nil, check() }):
 		return result.Err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-func (s *Store) checkDisk() error {
-	s.disk.probeStartedAt.Store(new(time.Now()))
-	defer s.disk.probeStartedAt.Store(nil)
+func (m *diskMonitor) checkDisk() error {
+	m.probeStartedAt.Store(new(time.Now()))
+	defer m.probeStartedAt.Store(nil)
 	// maintainDisk probes a failed disk. A full one is also probed here, because it may hang.
-	knownError := s.disk.writeError.Load()
+	knownError := m.writeError.Load()
 	if knownError != nil && !durable.IsOutOfSpace(*knownError) {
 		return nil
 	}
-	err := s.probeDisk()
+	err := m.probeDisk()
 	if knownError != nil && durable.IsOutOfSpace(err) {
 		err = nil
 	} else if err != nil {
-		err = s.recordWriteError(nil, err)
+		err = m.recordWriteError(nil, err)
 	}
-	s.disk.probeEndedAt.Store(new(time.Now()))
+	m.probeEndedAt.Store(new(time.Now()))
 	return err
 }
 
 // probeDisk writes, syncs, reads and removes a small file. The read bypasses the page cache.
-func (s *Store) probeDisk() error {
-	s.disk.probeSemaphore <- struct{}{}
-	defer func() { <-s.disk.probeSemaphore }()
-	path := s.getPath(probeFileName)
-	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+func (m *diskMonitor) probeDisk() error {
+	m.probeSemaphore <- struct{}{}
+	defer func() { <-m.probeSemaphore }()
+	path := m.store.getPath(probeFileName)
+	file, err := m.store.config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -263,5 +262,22 @@ func (s *Store) probeDisk() error {
 	syncError := file.Sync()
 	disk.BypassCache(file)
 	_, readError := file.ReadAt(buffer.Bytes, 0)
-	return errors.Join(writeError, syncError, readError, file.Close(), s.config.FS.Remove(path))
+	return errors.Join(writeError, syncError, readError, file.Close(), m.store.config.FS.Remove(path))
+}
+
+// probeFailedDisk ends the refusal of writes once the disk accepts them.
+func (m *diskMonitor) probeFailedDisk() {
+	writeError := m.writeError.Load()
+	if writeError == nil && !m.store.index.db.readOnly {
+		return
+	}
+	if err := m.probeDisk(); err != nil && writeError != nil {
+		m.writeError.Store(&err) // a full disk may have failed since
+	} else if err == nil {
+		m.store.config.Logger.Info("the disk accepts writes again")
+		m.writeError.Store(nil)
+		if m.store.index.db.readOnly {
+			m.store.fail(fmt.Errorf("%w: the index was opened read-only", ErrReopen))
+		}
+	}
 }

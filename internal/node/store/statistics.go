@@ -25,7 +25,7 @@ type partitionState struct {
 	updateMutex sync.Mutex // serialises the read-modify-write cycles of entries, and guards trie
 	trie        merkle.Trie
 
-	// Guarded by Store.mutex.
+	// Guarded by RecordIndex.mutex.
 	recordCount  int
 	pairCounts   map[int]int        // by shard; no zero values
 	storedShards committee.ShardSet // the keys of pairCounts
@@ -33,10 +33,10 @@ type partitionState struct {
 }
 
 // countRecords adds (sign 1) or removes (sign -1) the records of entry in the statistics.
-// The caller holds s.mutex.
-func (s *Store) countRecords(entry Entry, sign int) {
-	s.countUnacknowledged(entry, sign)
-	state := &s.partitions[s.config.Params.GetPartition(entry.ID)]
+// The caller holds x.mutex.
+func (x *RecordIndex) countRecords(entry Entry, sign int) {
+	x.countUnacknowledged(entry, sign)
+	state := &x.partitions[x.params.GetPartition(entry.ID)]
 	if entry.Record != nil {
 		digest := entry.GetDigest()
 		state.recordCount += sign * entry.GetRecordCount()
@@ -45,8 +45,8 @@ func (s *Store) countRecords(entry Entry, sign int) {
 }
 
 // countPair is countRecords for a pair of one slot.
-func (s *Store) countPair(partition, shard, sign int) {
-	state := &s.partitions[partition]
+func (x *RecordIndex) countPair(partition, shard, sign int) {
+	state := &x.partitions[partition]
 	if state.pairCounts == nil {
 		state.pairCounts = map[int]int{}
 	}
@@ -55,33 +55,48 @@ func (s *Store) countPair(partition, shard, sign int) {
 		delete(state.pairCounts, shard)
 		state.storedShards = state.storedShards.Without(shard)
 	}
-	s.pairCount += int64(sign)
+	x.pairCount += int64(sign)
 }
 
 // GetDigest returns the digest of the records of partition.
-func (s *Store) GetDigest(partition int) Digest {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.partitions[partition].digest
+func (x *RecordIndex) GetDigest(partition int) Digest {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.partitions[partition].digest
 }
 
 // GetRecordCount returns the number of records in partition, tombstones included.
-func (s *Store) GetRecordCount(partition int) int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.partitions[partition].recordCount
+func (x *RecordIndex) GetRecordCount(partition int) int {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.partitions[partition].recordCount
 }
 
 // GetPairCount returns the number of pairs of one slot.
-func (s *Store) GetPairCount(partition, shard int) int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.partitions[partition].pairCounts[shard]
+func (x *RecordIndex) GetPairCount(partition, shard int) int {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.partitions[partition].pairCounts[shard]
 }
 
 // GetStoredShards returns the shards of partition that have at least one pair.
-func (s *Store) GetStoredShards(partition int) committee.ShardSet {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.partitions[partition].storedShards
+func (x *RecordIndex) GetStoredShards(partition int) committee.ShardSet {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.partitions[partition].storedShards
+}
+
+func (x *RecordIndex) hasSyncedPartition() bool {
+	for partition := range x.partitions {
+		if x.index.isSynced(partition) {
+			return true
+		}
+	}
+	return false
+}
+
+func (x *RecordIndex) getTotalPairCount() int64 {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.pairCount
 }

@@ -70,46 +70,23 @@ type Config struct {
 // Store is the durable state of one node. Its methods are safe for concurrent use. A partition
 // argument must be in [0, Params.PartitionCount).
 type Store struct {
+	*RecordIndex
+	*storeDirectory
+	*counterSet
+	*diskMonitor
+
 	config     Config
-	format     formatState
-	counters   counterState
-	unreadable *unreadableSet
-	undecided  undecidedState
-	index      *index
 	segments   *segmentSet
-	disk       diskState
-	writers    sync.Map // the set of open *PairWriter
+	unreadable *unreadableSet
+	collector  *garbageCollector
+	scrubber   *scrubber
+	scheduler  disk.Scheduler
 	metrics    metrics
 	closeOnce  sync.Once
 
-	// hasUnsyncedDirectory means that a power loss could still remove the whole store.
-	hasUnsyncedDirectory atomic.Bool
-
-	// isMigrationPending means that migrateSegments had a read-only index, and so has read no file.
-	isMigrationPending bool
-	// unknownFileCount is Usage.UnknownFileCount.
-	unknownFileCount atomic.Int64
-
-	scheduler disk.Scheduler
+	writers sync.Map // the set of open *PairWriter
 	// appenderCount is the PairAppenders that have a segment open.
 	appenderCount atomic.Int64
-	// Only one of Run's tasks uses each of these.
-	erasedBytes           map[uint64]int64 // the value of erasedBytesKey
-	unverifiedPaths       map[string]bool
-	scrub                 scrubState
-	unknownFilesCheckedAt time.Time
-
-	failure context.Context // its cause is the error that ended the use of the store
-	fail    context.CancelCauseFunc
-
-	mutex      sync.Mutex // guards pairCount and the statistics in partitions
-	partitions []partitionState
-	pairCount  int64
-	// unacknowledgedIDs is the result of ListUnacknowledgedBlobs, and is also guarded by mutex.
-	unacknowledgedIDs map[blob.ID]struct{}
-
-	locations  []locationTable // by partition
-	visibility *visibilityCounters
 }
 
 type metrics struct {
@@ -152,10 +129,12 @@ func Open(config Config) (*Store, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{config: config, metrics: newMetrics(config.Registerer), unverifiedPaths: map[string]bool{}}
-	s.counters.semaphore, s.visibility = make(chan struct{}, 1), newVisibilityCounters()
-	s.disk.probeSemaphore, s.scrub.rate = make(chan struct{}, 1), minScrubRate
-	if err := s.openDirectory(); err != nil {
+	s := &Store{config: config, metrics: newMetrics(config.Registerer)}
+	s.storeDirectory = &storeDirectory{fs: config.FS, path: config.Directory, params: config.Params}
+	s.diskMonitor = &diskMonitor{store: s, probeSemaphore: make(chan struct{}, 1)}
+	s.collector = &garbageCollector{store: s, unverifiedPaths: map[string]bool{}}
+	s.scrubber = &scrubber{store: s, rate: minScrubRate}
+	if err := (loader{s}).openDirectory(); err != nil {
 		if durable.IsOutOfSpace(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
 			err = fmt.Errorf("%w: %w", ErrFull, err)
 		}
@@ -171,7 +150,7 @@ func Open(config Config) (*Store, error) {
 // Close aborts the open writers, syncs the index if the disk allows it, and closes the files.
 func (s *Store) Close() (err error) {
 	s.closeOnce.Do(func() {
-		_ = s.saveErasedBytes(context.Background())
+		_ = s.collector.saveErasedBytes(context.Background())
 		s.stepBeforeClose()
 		s.fail(ErrClosed)
 		s.abortWriters(0)
@@ -181,16 +160,6 @@ func (s *Store) Close() (err error) {
 	return err
 }
 
-// getFailure returns the error that ended the use of the store, if any.
-func (s *Store) getFailure() error {
-	if s.failure.Err() == nil {
-		return nil
-	}
-	return context.Cause(s.failure)
-}
-
-func (s *Store) getPath(name string) string { return s.config.FS.PathJoin(s.config.Directory, name) }
-
 // runBackground runs a disk request of size bytes that no client waits for.
 func (s *Store) runBackground(ctx context.Context, size int, request func() error) error {
 	return s.scheduler.RunBackground(ctx, disk.Normal, size, request)
@@ -198,3 +167,17 @@ func (s *Store) runBackground(ctx context.Context, size int, request func() erro
 
 // SetHandoverUrgency lets background work take more of the disk from clients, as urgency rises from 0 to 1.
 func (s *Store) SetHandoverUrgency(urgency float64) { s.scheduler.SetUrgency(urgency) }
+
+// Sync makes every change that was visible before the call durable. Concurrent calls share one fsync.
+func (s *Store) Sync() error { return s.syncWithCounters(0) }
+
+// SyncForAcknowledgement is Sync for changes on which another process will rely. It also makes every snapshot that
+// lacks them Old (invariant I9).
+func (s *Store) SyncForAcknowledgement() error { return s.syncWithCounters(s.index.getSequence()) }
+
+// MarkSynced durably sets the synced marker of partition. No crash keeps the marker and loses an
+// earlier change.
+func (s *Store) MarkSynced(partition int) error {
+	s.index.setMarker(partition)
+	return s.Sync()
+}

@@ -11,30 +11,30 @@ import (
 
 // GetNode implements merkle.Index. The result covers every change that preceded the call. The first call for a
 // partition reads all its records, and later ones only the leaves that have changed.
-func (s *Store) GetNode(partition int, prefix merkle.Prefix) (merkle.Node, error) {
-	state := &s.partitions[partition]
+func (x *RecordIndex) GetNode(partition int, prefix merkle.Prefix) (merkle.Node, error) {
+	state := &x.partitions[partition]
 	state.updateMutex.Lock()
 	defer state.updateMutex.Unlock()
 	return state.trie.GetNode(func(prefix merkle.Prefix, after *blob.Position, limit int) ([]blob.Record, error) {
-		return s.listRecords(partition, prefix, after, limit)
+		return x.listRecords(partition, prefix, after, limit)
 	}, prefix)
 }
 
 // ListRecords implements merkle.Index.
-func (s *Store) ListRecords(
+func (x *RecordIndex) ListRecords(
 	partition int,
 	prefix merkle.Prefix,
 	after *blob.Position,
 	limit int,
 ) ([]blob.Record, error) {
-	state := &s.partitions[partition]
+	state := &x.partitions[partition]
 	state.updateMutex.Lock()
 	defer state.updateMutex.Unlock()
-	return s.listRecords(partition, prefix, after, limit)
+	return x.listRecords(partition, prefix, after, limit)
 }
 
 // listRecords requires the partition's updateMutex.
-func (s *Store) listRecords(
+func (x *RecordIndex) listRecords(
 	partition int,
 	prefix merkle.Prefix,
 	after *blob.Position,
@@ -46,9 +46,9 @@ func (s *Store) listRecords(
 	} else if first.Key != (blob.RecordKey{}) {
 		after = &blob.Position{ID: first.ID, Key: getPreviousKey(first.Key)}
 	}
-	records := make([]blob.Record, 0, min(limit, s.GetRecordCount(partition)))
+	records := make([]blob.Record, 0, min(limit, x.GetRecordCount(partition)))
 	var rowError error
-	err := s.ScanEntryRange(partition, first.ID, last.ID, func(entry Entry) bool {
+	err := x.ScanEntryRange(partition, first.ID, last.ID, func(entry Entry) bool {
 		var afterKey *blob.RecordKey
 		if after != nil && after.ID == entry.ID {
 			afterKey = &after.Key
@@ -57,7 +57,7 @@ func (s *Store) listRecords(
 			records = append(records, *entry.Record)
 		} else {
 			var listed []blob.Record
-			listed, rowError = (&recordSet{index: s.index, entry: entry}).listRecords(afterKey, limit-len(records))
+			listed, rowError = (&recordSet{index: x.index, entry: entry}).listRecords(afterKey, limit-len(records))
 			records = append(records, listed...)
 		}
 		return rowError == nil && len(records) < limit

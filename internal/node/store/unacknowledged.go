@@ -13,32 +13,32 @@ import (
 const MaxListedBlobCount = 65536
 
 // ListUnacknowledgedBlobs returns the blobs with Entry.IsUnacknowledged that are not deleted, in no order.
-func (s *Store) ListUnacknowledgedBlobs() []blob.ID {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Collect(maps.Keys(s.unacknowledgedIDs))
+func (x *RecordIndex) ListUnacknowledgedBlobs() []blob.ID {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return slices.Collect(maps.Keys(x.unacknowledgedIDs))
 }
 
-// countUnacknowledged is the part of countRecords that maintains s.unacknowledgedIDs.
-func (s *Store) countUnacknowledged(entry Entry, sign int) {
+// countUnacknowledged is the part of countRecords that maintains x.unacknowledgedIDs.
+func (x *RecordIndex) countUnacknowledged(entry Entry, sign int) {
 	switch {
 	case !entry.IsUnacknowledged:
 	case sign < 0:
-		delete(s.unacknowledgedIDs, entry.ID)
-	case entry.Record != nil && !entry.Record.IsTombstone() && len(s.unacknowledgedIDs) < MaxListedBlobCount:
-		if s.unacknowledgedIDs == nil {
-			s.unacknowledgedIDs = map[blob.ID]struct{}{}
+		delete(x.unacknowledgedIDs, entry.ID)
+	case entry.Record != nil && !entry.Record.IsTombstone() && len(x.unacknowledgedIDs) < MaxListedBlobCount:
+		if x.unacknowledgedIDs == nil {
+			x.unacknowledgedIDs = map[blob.ID]struct{}{}
 		}
-		s.unacknowledgedIDs[entry.ID] = struct{}{}
+		x.unacknowledgedIDs[entry.ID] = struct{}{}
 	}
 }
 
 // MarkUnacknowledged notes that those of shards without a pair in observed have acknowledged no live record of its blob.
 // It does nothing if the blob has no record, or has gained a pair since observed was read. The change is durable after
 // Sync, and needs format 2.
-func (s *Store) MarkUnacknowledged(observed Entry, shards committee.ShardSet) error {
+func (x *RecordIndex) MarkUnacknowledged(observed Entry, shards committee.ShardSet) error {
 	shards = shards.Subtract(observed.GetShards())
-	return s.updateRecords(observed.ID, func(records *recordSet) (bool, error) {
+	return x.updateRecords(observed.ID, func(records *recordSet) (bool, error) {
 		if records.entry.Record == nil || !records.entry.GetShards().Subtract(observed.GetShards()).IsEmpty() {
 			return false, nil
 		}
@@ -50,21 +50,21 @@ func (s *Store) MarkUnacknowledged(observed Entry, shards committee.ShardSet) er
 }
 
 // ClearUnacknowledged undoes MarkUnacknowledged for blob id. So does every pair that a PairWriter commits.
-func (s *Store) ClearUnacknowledged(id blob.ID) error {
-	return s.updateEntry(id, func(entry Entry) (_ Entry, isChanged bool) {
+func (x *RecordIndex) ClearUnacknowledged(id blob.ID) error {
+	return x.updateEntry(id, func(entry Entry) (_ Entry, isChanged bool) {
 		entry.IsUnacknowledged, isChanged = false, entry.IsUnacknowledged
 		return entry, isChanged
 	})
 }
 
 // SelectUnacknowledgedRecords returns those of records whose blob has Entry.IsUnacknowledged.
-func (s *Store) SelectUnacknowledgedRecords(records []blob.Record) ([]blob.Record, error) {
-	return s.selectRecords(records, func(entry Entry) bool { return entry.IsUnacknowledged })
+func (x *RecordIndex) SelectUnacknowledgedRecords(records []blob.Record) ([]blob.Record, error) {
+	return x.selectRecords(records, func(entry Entry) bool { return entry.IsUnacknowledged })
 }
 
 // RestrictUnacknowledged undoes MarkUnacknowledged for blob id, except for shards.
-func (s *Store) RestrictUnacknowledged(id blob.ID, shards committee.ShardSet) (isChanged bool, err error) {
-	err = s.updateRecords(id, func(records *recordSet) (bool, error) {
+func (x *RecordIndex) RestrictUnacknowledged(id blob.ID, shards committee.ShardSet) (isChanged bool, err error) {
+	err = x.updateRecords(id, func(records *recordSet) (bool, error) {
 		marked, err := records.getUnacknowledgedShards()
 		remaining := marked.Intersect(shards)
 		records.entry.IsUnacknowledged, isChanged = !remaining.IsEmpty(), remaining != marked
@@ -75,8 +75,8 @@ func (s *Store) RestrictUnacknowledged(id blob.ID, shards committee.ShardSet) (i
 }
 
 // GetUnacknowledgedShards returns the shards that are marked for blob id.
-func (s *Store) GetUnacknowledgedShards(id blob.ID) (shards committee.ShardSet, err error) {
-	err = s.readRecords(id, func(records *recordSet) error {
+func (x *RecordIndex) GetUnacknowledgedShards(id blob.ID) (shards committee.ShardSet, err error) {
+	err = x.readRecords(id, func(records *recordSet) error {
 		shards, err = records.getUnacknowledgedShards()
 		return err
 	})

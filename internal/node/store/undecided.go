@@ -52,8 +52,8 @@ func getUndecidedKey(record blob.Record) []byte {
 	return append([]byte{undecidedRecordPrefix}, hash[:]...)
 }
 
-func (s *Store) loadUndecidedRecords() error {
-	iterator, err := s.index.db.NewIter(&pebble.IterOptions{
+func (x *RecordIndex) loadUndecidedRecords() error {
+	iterator, err := x.index.db.NewIter(&pebble.IterOptions{
 		LowerBound: []byte{undecidedRecordPrefix}, UpperBound: []byte{undecidedRecordPrefix + 1},
 	})
 	if err != nil {
@@ -73,13 +73,13 @@ func (s *Store) loadUndecidedRecords() error {
 		records = append(records, undecided)
 	}
 	sortUndecidedRecords(records)
-	s.undecided.records.Store(&records)
+	x.undecided.records.Store(&records)
 	return iterator.Error()
 }
 
 // ListUndecidedRecords returns all undecided records, in order of blob ID. Callers must not modify the result.
-func (s *Store) ListUndecidedRecords() []UndecidedRecord {
-	if records := s.undecided.records.Load(); records != nil {
+func (x *RecordIndex) ListUndecidedRecords() []UndecidedRecord {
+	if records := x.undecided.records.Load(); records != nil {
 		return *records
 	}
 	return nil
@@ -87,13 +87,13 @@ func (s *Store) ListUndecidedRecords() []UndecidedRecord {
 
 // GetUndecidedRecords returns the undecided records of blob id that the index does not replace. One may be merged at any
 // time, so a caller that also reads the index does that second.
-func (s *Store) GetUndecidedRecords(id blob.ID) (records []UndecidedRecord) {
-	all := s.ListUndecidedRecords()
+func (x *RecordIndex) GetUndecidedRecords(id blob.ID) (records []UndecidedRecord) {
+	all := x.ListUndecidedRecords()
 	first, _ := slices.BinarySearchFunc(all, id, func(undecided UndecidedRecord, id blob.ID) int {
 		return bytes.Compare(undecided.Record.ID[:], id[:])
 	})
 	for index := first; index < len(all) && all[index].Record.ID == id; index++ {
-		if isNew, err := s.IsNewRecord(all[index].Record); isNew || err != nil {
+		if isNew, err := x.IsNewRecord(all[index].Record); isNew || err != nil {
 			records = append(records, all[index])
 		}
 	}
@@ -101,14 +101,14 @@ func (s *Store) GetUndecidedRecords(id blob.ID) (records []UndecidedRecord) {
 }
 
 // IsUndecided reports whether ListUndecidedRecords has record.
-func (s *Store) IsUndecided(record blob.Record) bool {
-	_, isFound := findUndecidedRecord(s.ListUndecidedRecords(), record)
+func (x *RecordIndex) IsUndecided(record blob.Record) bool {
+	_, isFound := findUndecidedRecord(x.ListUndecidedRecords(), record)
 	return isFound
 }
 
 // ListUndecidedRecordsAfter returns the part of ListUndecidedRecords that follows cursor, or all of it if cursor is nil.
-func (s *Store) ListUndecidedRecordsAfter(cursor *blob.Record) []UndecidedRecord {
-	records := s.ListUndecidedRecords()
+func (x *RecordIndex) ListUndecidedRecordsAfter(cursor *blob.Record) []UndecidedRecord {
+	records := x.ListUndecidedRecords()
 	if cursor == nil {
 		return records
 	}
@@ -126,10 +126,10 @@ func findUndecidedRecord(records []UndecidedRecord, record blob.Record) (index i
 }
 
 // AddUndecidedRecords stores added, and extends Lacking for those that are known. The change is durable after Sync.
-func (s *Store) AddUndecidedRecords(added []UndecidedRecord) error {
-	s.undecided.mutex.Lock()
-	defer s.undecided.mutex.Unlock()
-	records, changed := s.ListUndecidedRecords(), map[blob.Record]committee.ShardSet{}
+func (x *RecordIndex) AddUndecidedRecords(added []UndecidedRecord) error {
+	x.undecided.mutex.Lock()
+	defer x.undecided.mutex.Unlock()
+	records, changed := x.ListUndecidedRecords(), map[blob.Record]committee.ShardSet{}
 	for _, undecided := range added {
 		lacking := undecided.Lacking.Union(changed[undecided.Record])
 		if index, isFound := findUndecidedRecord(records, undecided.Record); !isFound {
@@ -153,26 +153,26 @@ func (s *Store) AddUndecidedRecords(added []UndecidedRecord) error {
 		return fmt.Errorf("store: %d records are undecided, expected at most %d", len(updated), MaxUndecidedRecordCount)
 	}
 	for record, lacking := range changed {
-		s.index.putKey(getUndecidedKey(record), append([]byte{undecidedRecordsVersion}, codec.Marshal(UndecidedRecord{record, lacking})...))
+		x.index.putKey(getUndecidedKey(record), append([]byte{undecidedRecordsVersion}, codec.Marshal(UndecidedRecord{record, lacking})...))
 	}
 	sortUndecidedRecords(updated)
-	s.undecided.records.Store(&updated)
+	x.undecided.records.Store(&updated)
 	return nil
 }
 
 // RemoveUndecidedRecords removes the records that isRemoved selects. The change is durable after Sync.
-func (s *Store) RemoveUndecidedRecords(isRemoved func(blob.Record) bool) {
-	s.undecided.mutex.Lock()
-	defer s.undecided.mutex.Unlock()
-	records, removed := s.ListUndecidedRecords(), map[blob.Record]bool{}
+func (x *RecordIndex) RemoveUndecidedRecords(isRemoved func(blob.Record) bool) {
+	x.undecided.mutex.Lock()
+	defer x.undecided.mutex.Unlock()
+	records, removed := x.ListUndecidedRecords(), map[blob.Record]bool{}
 	for _, undecided := range records {
 		if isRemoved(undecided.Record) {
 			removed[undecided.Record] = true
-			s.index.putKey(getUndecidedKey(undecided.Record), nil)
+			x.index.putKey(getUndecidedKey(undecided.Record), nil)
 		}
 	}
 	if len(removed) > 0 {
 		records = slices.DeleteFunc(slices.Clone(records), func(undecided UndecidedRecord) bool { return removed[undecided.Record] })
-		s.undecided.records.Store(&records)
+		x.undecided.records.Store(&records)
 	}
 }

@@ -25,8 +25,8 @@ func (s *Store) isUnreadableFile(err error) bool { return isFileError(err) && s.
 // GetHeldShards returns the shards of partition that have an indexed pair or an unreadable one.
 func (s *Store) GetHeldShards(partition int) committee.ShardSet {
 	// A pair enters one of the two sets before it leaves the other, so both are read under one lock.
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.RecordIndex.mutex.Lock()
+	defer s.RecordIndex.mutex.Unlock()
 	return s.partitions[partition].storedShards.Union(s.unreadable.getShards(partition))
 }
 
@@ -42,24 +42,24 @@ func (s *Store) IncludeUnreadablePairs(entry Entry) Entry {
 
 // retryUnreadablePairs indexes the unreadable pairs that are intact now, and discards those that are damaged or unneeded.
 // It must not run concurrently with sweepSegments, which would take a pair that it indexes for garbage.
-func (s *Store) retryUnreadablePairs(ctx context.Context) error {
+func (g *garbageCollector) retryUnreadablePairs(ctx context.Context) error {
 	failureCount := 0
-	for _, pair := range s.unreadable.listPairs() {
-		entry, err := s.GetEntry(pair.id)
+	for _, pair := range g.store.unreadable.listPairs() {
+		entry, err := g.store.GetEntry(pair.id)
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
 		isIntact, isDamaged := false, false
-		if failureCount < maxRetryFailures && s.isPairNeeded(entry, pair.Pair) {
-			if isIntact, isDamaged = s.rereadPair(pair); !isIntact && !isDamaged {
+		if failureCount < maxRetryFailures && g.isPairNeeded(entry, pair.Pair) {
+			if isIntact, isDamaged = g.rereadPair(pair); !isIntact && !isDamaged {
 				failureCount++
 			}
 		}
-		if err := s.updateEntry(pair.id, func(entry Entry) (Entry, bool) {
-			if isDamaged || !s.isPairNeeded(entry, pair.Pair) {
-				s.discardUnreadablePair(pair)
+		if err := g.store.updateEntry(pair.id, func(entry Entry) (Entry, bool) {
+			if isDamaged || !g.isPairNeeded(entry, pair.Pair) {
+				g.store.discardUnreadablePair(pair)
 			}
-			return entry.withPair(pair.Pair), isIntact && slices.Contains(s.unreadable.getPairs(pair.id), pair.Pair)
+			return entry.withPair(pair.Pair), isIntact && slices.Contains(g.store.unreadable.getPairs(pair.id), pair.Pair)
 		}); err != nil {
 			return err
 		}
@@ -68,18 +68,18 @@ func (s *Store) retryUnreadablePairs(ctx context.Context) error {
 }
 
 // rereadPair verifies an unreadable pair. Neither result is set if the error persists.
-func (s *Store) rereadPair(pair identifiedPair) (isIntact, isDamaged bool) {
+func (g *garbageCollector) rereadPair(pair identifiedPair) (isIntact, isDamaged bool) {
 	number := pair.location.segment
-	info, err := s.config.FS.Stat(s.segments.getPath(number))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) || s.segments.statErrors[number] != nil {
+	info, err := g.store.config.FS.Stat(g.store.segments.getPath(number))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) || g.store.segments.statErrors[number] != nil {
 		return false, false
 	}
-	if pairExtent := s.getPairExtent(pair.Pair); err != nil || info.Size() < pairExtent.getEnd() || !s.segments.containsExtent(number, pairExtent) {
-		s.segments.unlistSegment(number)
+	if pairExtent := g.store.getPairExtent(pair.Pair); err != nil || info.Size() < pairExtent.getEnd() || !g.store.segments.containsExtent(number, pairExtent) {
+		g.store.segments.unlistSegment(number)
 		return false, true
 	}
-	s.segments.closeCachedFile(number)
-	err = s.verifyPair(pair.id, pair.Pair)
+	g.store.segments.closeCachedFile(number)
+	err = g.store.verifyPair(pair.id, pair.Pair)
 	return err == nil, errors.Is(err, errChecksumMismatch)
 }
 
@@ -92,12 +92,12 @@ func (s *Store) discardUnreadablePair(pair identifiedPair) {
 
 // isPairNeeded reports whether entry lacks pair, and has a reference or may still receive its first. Expiry is left to
 // the caller of DeletePairs, since it takes a second clock (invariant I4).
-func (s *Store) isPairNeeded(entry Entry, pair Pair) bool {
+func (g *garbageCollector) isPairNeeded(entry Entry, pair Pair) bool {
 	if entry.GetShards().Has(pair.Shard) {
 		return false
 	}
 	if entry.Record == nil {
-		return s.hasLostIndex() || s.config.Now().Sub(pair.UpdatedAt) < writerIdleTimeout
+		return g.store.hasLostIndex() || g.store.config.Now().Sub(pair.UpdatedAt) < writerIdleTimeout
 	}
-	return s.hasLostIndex() || !entry.Record.IsTombstone()
+	return g.store.hasLostIndex() || !entry.Record.IsTombstone()
 }

@@ -41,8 +41,8 @@ func (c *visibilityCounters) countRecord(record *blob.Record) {
 
 // GetVisibilityVersion returns a nonzero number that changes whenever the store merges a record of blob id that is
 // visible to audience, and rarely otherwise. Every record that it counts is in the index when it returns.
-func (s *Store) GetVisibilityVersion(id blob.ID, audience string) uint64 {
-	state, counters := &s.partitions[s.config.Params.GetPartition(id)], s.visibility
+func (x *RecordIndex) GetVisibilityVersion(id blob.ID, audience string) uint64 {
+	state, counters := &x.partitions[x.params.GetPartition(id)], x.visibility
 	state.updateMutex.Lock()
 	defer state.updateMutex.Unlock()
 	return counters.offset + counters.getBucket(id, "").Load() + counters.getBucket(id, audience).Load()

@@ -152,7 +152,7 @@ func (w *PairWriter) SyncGroups() error {
 // addUnwrittenBytes keeps the pair's space reserved until the file system counts it.
 func (w *PairWriter) addUnwrittenBytes(delta int64) {
 	w.unwrittenBytes.Add(delta)
-	w.store.disk.unwrittenBytes.Add(delta)
+	w.store.diskMonitor.unwrittenBytes.Add(delta)
 }
 
 // LimitUpdateTime keeps Commit from advancing Pair.UpdatedAt past unixMilli. It must not run
@@ -285,9 +285,4 @@ func (s *Store) abortWriters(minIdleTime time.Duration) {
 			w.Abort()
 		}
 	}
-}
-
-// DeletePair removes a pair, if it exists, without waiting for the disk. Run returns its space.
-func (s *Store) DeletePair(id blob.ID, shard int) error {
-	return s.DeletePairs([]blob.ID{id}, func(_ int, _ *blob.Record, pair Pair) bool { return pair.Shard == shard })
 }
