@@ -24,6 +24,12 @@ copy can finish, and `gimbal import` decides about its pairs with the cluster's 
 Only the chosen options were built; the objections are reasoning. The design note also had key `l` deleted. It stays for unreadable pairs only, and `m` is
 written, but not otherwise read, until format 3.
 
+## Structure
+
+`Store` had 219 methods. It keeps 38, for reading and writing pairs. `RecordIndex` has the records and locations, and reaches the segments only through
+`claimExtent` and `freeExtent`. The directory, the counters, the disk's state, the start, the collector and the scrub each have a type. The package is no shorter:
+the migration and the reader for `import` take what the guessing did.
+
 ## Checks
 
 - The model test now also requires that no crash sets one of the store's own files aside. Three more tests cut the power at every write of a creation and removal,
@@ -31,6 +37,7 @@ written, but not otherwise read, until format 3.
 - Four real nodes changed between 81d8f49 and this version seven times, by SIGTERM and SIGKILL, under uploads and deletions. No pair was dropped and no file set aside.
 - All 220 segments then went missing under 81d8f49, and were back completely, half or preallocated at the upgrade. The nodes set 212 aside, the copies finished there, and after
   the import all 60 blobs were readable, also after another rollback. Complete files are among those, because their erased pairs look like an unfinished copy.
+- On a loaded machine, in one run each, the import stored 4,000 pairs of 16 KiB in 1.6 s, and three of 159 MiB in 1.6 s.
 
 ## Costs
 

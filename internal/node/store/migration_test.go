@@ -45,6 +45,9 @@ var returnedSegmentStates = map[string]map[byte]any{
 }
 
 func TestMigrationIndexesASegmentThatHasReturned(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short skips the power losses of four migrations")
+	}
 	for name, values := range returnedSegmentStates {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
