@@ -62,7 +62,7 @@ func TestCountersAdvanceOnAFullIdentityDisk(t *testing.T) {
 func TestShortestEncodedCopyIsOverwrittenOnAFullIdentityDisk(t *testing.T) {
 	runWithMachine(t, func(t *testing.T, m *machine) {
 		m.stopStore()
-		require.NoError(t, durable.WriteFile(m.identityDisk, m.config.CounterPath, codec.Marshal(m.counterSet.current)))
+		require.NoError(t, durable.WriteFile(m.identityDisk, m.config.CounterPath, codec.Marshal(m.current)))
 		m.restartWithFullIdentityDisk()
 		snapshot := cloneSynced(m.disk)
 		require.NoError(t, m.commitRecord())
@@ -95,7 +95,7 @@ func TestAcknowledgementAfterAFailedCopyAdvancesTheCounters(t *testing.T) {
 func TestShortestEncodedCopyThatMustGrowAdvancesOnAFullIdentityDisk(t *testing.T) {
 	runWithMachine(t, func(t *testing.T, m *machine) {
 		m.stopStore()
-		require.NoError(t, durable.WriteFile(m.identityDisk, m.config.CounterPath, codec.Marshal(m.counterSet.current)))
+		require.NoError(t, durable.WriteFile(m.identityDisk, m.config.CounterPath, codec.Marshal(m.current)))
 		m.restartWithFullIdentityDisk()
 		for range 30 {
 			require.NoError(t, m.commitRecord())
@@ -108,7 +108,7 @@ func TestCopyThatWasPaddedBeforeAPowerLossStillRevealsASnapshot(t *testing.T) {
 		snapshot := cloneSynced(m.disk)
 		require.NoError(t, m.commitRecord())
 		padded := make([]byte, 41)
-		copy(padded, codec.Marshal(m.counterSet.current))
+		copy(padded, codec.Marshal(m.current))
 		require.NoError(t, durable.WriteFile(m.identityDisk, m.config.CounterPath, padded))
 		m.requireOldSnapshotAfterPowerLoss(snapshot)
 	})

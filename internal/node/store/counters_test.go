@@ -144,11 +144,11 @@ func TestTwoDisksWithOneNumberAreToldApart(t *testing.T) {
 		snapshot := m.losePower()
 		m.isIdentityFailing.Store(true)
 		m.restartWith(cloneSynced(snapshot))
-		first, firstCounter := m.losePower(), m.counterSet.current.Local
+		first, firstCounter := m.losePower(), m.current.Local
 		m.isIdentityFailing.Store(false)
 		m.restartWith(snapshot)
 		m.requireRecency(Current)
-		require.Equal(t, firstCounter.Number, m.counterSet.current.Local.Number)
+		require.Equal(t, firstCounter.Number, m.current.Local.Number)
 		m.losePower()
 		m.restartWith(first)
 		m.requireRecency(Old)

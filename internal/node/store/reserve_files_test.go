@@ -103,7 +103,7 @@ func TestCountersAdvanceOnAFullCopyOnWriteDisk(t *testing.T) {
 		freeBytes := m.restartWithQuota()
 		advanceTime(maintenanceInterval / 2)
 		freeBytes.Store(0)
-		next := counters{Local: getNextCounter(m.counterSet.current.Local)}
+		next := counters{Local: getNextCounter(m.current.Local)}
 		require.NoError(t, m.writeCounterCopy(next))
 		copied, err := m.readCounterCopy()
 		require.NoError(t, err)

@@ -101,12 +101,12 @@ func (m *diskMonitor) IsIndexFull() bool {
 
 // getDiskFailure returns why the store cannot write, or nil.
 func (m *diskMonitor) getDiskFailure() error {
-	for _, startedAt := range []*time.Time{m.probeStartedAt.Load(), m.store.counterSet.copyStartedAt.Load()} {
+	for _, startedAt := range []*time.Time{m.probeStartedAt.Load(), m.store.copyStartedAt.Load()} {
 		if startedAt != nil && time.Since(*startedAt) > writeTimeout {
 			return errWriteTimeout
 		}
 	}
-	for _, err := range []*error{m.writeError.Load(), m.store.counterSet.copyError.Load()} {
+	for _, err := range []*error{m.writeError.Load(), m.store.copyError.Load()} {
 		if err != nil {
 			return *err
 		}

@@ -152,7 +152,7 @@ func (w *PairWriter) SyncGroups() error {
 // addUnwrittenBytes keeps the pair's space reserved until the file system counts it.
 func (w *PairWriter) addUnwrittenBytes(delta int64) {
 	w.unwrittenBytes.Add(delta)
-	w.store.diskMonitor.unwrittenBytes.Add(delta)
+	w.store.unwrittenBytes.Add(delta)
 }
 
 // LimitUpdateTime keeps Commit from advancing Pair.UpdatedAt past unixMilli. It must not run
