@@ -59,8 +59,9 @@ func (s *snapshot) queueRevocations(peers []identity.Peer, keys []committee.Writ
 			if err := s.revokeAdmin(peer.ID, isForced); err != nil {
 				return err
 			}
-		case peer.Role == identity.RoleNode && !isMember, peer.Role == identity.RoleGateway && !hasWriterKey,
-			peer.Role == identity.RoleEdge && !isEdge:
+		case peer.Role == identity.RoleEdge && !isEdge && !isForced:
+			return newInvalidError("no edge is named %q; if a restore has lost its enrollment, add --force", peer.ID)
+		case peer.Role == identity.RoleNode && !isMember, peer.Role == identity.RoleGateway && !hasWriterKey:
 			// Only a cluster that has skipped lost epochs can have issued a certificate to a name that it lacks.
 			if s.MinEpoch == 0 {
 				return newInvalidError("no %s is named %q", peer.Role, peer.ID)

@@ -58,6 +58,7 @@ func TestEdgeIsEnrolledListedReplacedAndRevoked(t *testing.T) {
 	startHost(second)
 
 	requireFailure(t, `no edge is named "rome"`, "revoke", "edge", "rome", "--dir", c.directory)
+	c.runOperatorCommand(t, "revoke", "edge", "rome", "--force")
 	c.runOperatorCommand(t, "revoke", "edge", "paris")
 	require.NotContains(t, c.runOperatorCommand(t, "status"), "paris")
 	requireRefusal(replaced)

@@ -70,7 +70,7 @@ func (l *Limiter) selectTicket(now time.Time) *Ticket {
 		}
 	}
 	if f := l.selectClient(now); f != nil && l.Memory.HasRoom(useNewRead, 0) {
-		if t := f.queue.Front().Value.(*Ticket); l.window.hasRoom(now, l.estimateCost(t)) {
+		if t := f.queue.Front().Value.(*Ticket); l.window.hasRoom(now, l.estimateCost(t), l.getMinFetchCount(now)) {
 			return t
 		}
 	}
@@ -84,7 +84,7 @@ func (l *Limiter) selectClient(now time.Time) (selected *flow) {
 		switch f := element.Value.(*flow); {
 		case f.flightBytes == 0:
 			return f
-		case l.isDominant(f, now) && !l.hasFlowRoom(f, minFetchCount, now):
+		case l.isDominant(f, now) && !l.hasFlowRoom(f, l.getMinFetchCount(now), now):
 			f.throttleTime = now
 		case selected == nil || f.flightBytes < selected.flightBytes:
 			selected = f

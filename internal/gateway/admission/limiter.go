@@ -51,6 +51,7 @@ type Limiter struct {
 	deferredBytes     int64
 	meanCost          int64 // the moving average of the true costs of estimated tickets
 	refusalTime       time.Time
+	roundTrip         time.Duration
 	// lastClient sent the latest new ticket. It replaced another client at clientChangeTime.
 	lastClient       netip.Addr
 	clientChangeTime time.Time

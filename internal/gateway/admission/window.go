@@ -22,6 +22,8 @@ const (
 	baseDelayFallTime = 2 * time.Second
 	// minFetchCount fetches start the growth of the window. They are admitted unless the nodes' links are full.
 	minFetchCount = 4
+	// A distant origin gets one more of them per roundTripPerFetch, up to maxDistantFetchCount.
+	roundTripPerFetch, maxDistantFetchCount = 2 * time.Millisecond, 128
 	// probeInterval is the longest time without an admission, in case the window holds only stuck fetches.
 	probeInterval = 250 * time.Millisecond
 )
@@ -43,15 +45,28 @@ type window struct {
 	nodeQueueDelay time.Duration
 }
 
+// SetRoundTrip tells the time that the link to the origin adds to every fetch.
+func (l *Limiter) SetRoundTrip(roundTrip time.Duration) {
+	l.updateState(func(time.Time) { l.roundTrip = roundTrip })
+}
+
+// getMinFetchCount spares a burst the round trips in which the window would grow, unless reads are being refused.
+func (l *Limiter) getMinFetchCount(now time.Time) int {
+	if l.isOverloaded(now) {
+		return minFetchCount
+	}
+	return minFetchCount + min(int(l.roundTrip/roundTripPerFetch), maxDistantFetchCount)
+}
+
 // areLinksFull is how a gateway with few fetches of its own tells the queue of the others from latency.
 func (w *window) areLinksFull() bool { return w.nodeQueueDelay > TargetDelay/2 }
 
-func (w *window) hasRoom(now time.Time, cost int64) bool {
+func (w *window) hasRoom(now time.Time, cost int64, minCount int) bool {
 	count, size := w.tickets.Len(), w.flightBytes
 	if w.areLinksFull() {
 		size += cost // Otherwise fetches that finish together admit as many or one more, however long they took.
 	}
-	return count == 0 || count < minFetchCount && !w.areLinksFull() || now.Sub(w.admissionTime) >= probeInterval ||
+	return count == 0 || count < minCount && !w.areLinksFull() || now.Sub(w.admissionTime) >= probeInterval ||
 		float64(size) < w.getLimit(now)
 }
 

@@ -66,6 +66,16 @@ func (u *Upstream) selectGateway(key route.Key, excluded []*route.Gateway) (*mem
 	return set.members[index], state
 }
 
+// GetRoundTrip implements fetch.Origin, with the nearest gateway.
+func (u *Upstream) GetRoundTrip() (shortest time.Duration) {
+	for _, m := range u.gateways.Load().members {
+		if roundTrip := m.roundTrip.GetMean(); shortest == 0 || roundTrip < shortest {
+			shortest = roundTrip
+		}
+	}
+	return shortest
+}
+
 func (m *member) getState() route.State { return m.upstream.selector.GetState(m.route) }
 
 func (m *member) markUnreachable() {

@@ -17,6 +17,8 @@ type Origin interface {
 	Fetch(ctx context.Context, request Request, sink download.Sink) (cache.Result, error)
 	// GetName returns the kind of holder, for the access log.
 	GetName() string
+	// GetRoundTrip returns the time that the link adds to every fetch, or 0 if that is unknown.
+	GetRoundTrip() time.Duration
 	NodeState
 }
 
@@ -41,6 +43,8 @@ type nodeOrigin struct{ Downloader }
 func NewNodeOrigin(downloader Downloader) Origin { return nodeOrigin{downloader} }
 
 func (nodeOrigin) GetName() string { return "nodes" }
+
+func (nodeOrigin) GetRoundTrip() time.Duration { return 0 }
 
 func (o nodeOrigin) Fetch(ctx context.Context, request Request, sink download.Sink) (cache.Result, error) {
 	startTime := time.Now()

@@ -99,6 +99,9 @@ func (f *fetch) runAttempt(ctx context.Context, request Request) bool {
 func (f *fetch) fetchFromOrigin(ctx context.Context, request Request) {
 	s, startTime := f.fetcher, time.Now()
 	s.metrics.fetches.Inc()
+	if roundTrip := s.config.Origin.GetRoundTrip(); roundTrip > 0 {
+		s.limiter.SetRoundTrip(roundTrip)
+	}
 	result, err := s.config.Origin.Fetch(ctx, request, sink{fetch: f})
 	if err == nil && request.Class == rpc.ClassRead && request.StripeCount > 0 {
 		s.addNodeTime(min(time.Since(startTime), FirstByteTimeout))
