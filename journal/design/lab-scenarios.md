@@ -15,13 +15,17 @@ and the control run then had 78%. Old and new builds therefore run at different 
 The test kernel has no `netem`. A TCP proxy would end each connection at the proxy, and hide the round trip from the kernel, whose estimate
 the pacing reads. A TUN device with segmentation offload keeps TCP end to end: one connection carried 451 of 500 Mbit/s over 30 ms.
 
-The first version added the delay after the corpus upload, to keep that fast. Handover then took 0.7% of its links. That figure is suspect:
-the pacing keeps each connection's smallest round trip, so it may take a delay that appears later for a queue. The delay now exists before any process starts.
+The first version added the delay after the corpus upload, to keep that fast. The pacing keeps each connection's smallest round trip, so it could take
+a delay that appears later for a queue. The delay now exists before any process starts. Handover took 0.7% of its links in that first run, but also 0.3% in one
+of the final version, so the busy machine was the more likely cause. In a calmer pair of runs it took 29% with the delay, and 62% without.
 
 ## Aging
 
 Reads renew leases at 20 a second per gateway, which covers a lab's corpus within a minute and Vanterra's in hours. Aging before the usual
 control runs would be undone before the test run. So the control run is the fresh corpus, the rotations follow it, and both runs are short and have the crowd.
+
+On `fleet`'s links, whole copies serve 0.1% of the fetches even when fresh, so there is nothing to age. With uncapped links, routed reads and almost no cache, 25 rotations
+took them from 92 to 29%, and the CPU time of a read from 1.4 to 2.5 ms. That corpus had only 1,800 blobs, so renewals during the run account for some of the 29%.
 
 ## Moved bytes
 

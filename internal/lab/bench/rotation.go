@@ -66,8 +66,8 @@ func (p *player) rotateEpoch(ctx context.Context, event scenario.Event) (measure
 		if status.Epoch < handover.Epoch || status.HasRemainder {
 			return false
 		}
-		handover.ReceiverCount = max(handover.ReceiverCount, countNodes(status, isReceiving))
-		handover.NewOwnerCount = countNodes(status, isNewOwner)
+		handover.MovedSlotCount = max(handover.MovedSlotCount, status.MovedSlotCount)
+		handover.NewOwnerCount = max(handover.NewOwnerCount, countNodes(status, isNewOwner))
 		// HandoverComplete would also wait for every write that a slow node has just missed.
 		isComplete := status.AwaitedSlotCount == 0
 		if isComplete {
@@ -85,11 +85,6 @@ func (p *player) isHealthyAndCatchingUp(node control.NodeStatus) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return node.State == control.NodeCatchingUp && p.faultCounts[string(node.ID)] == 0
-}
-
-// isReceiving excludes a node that seems to await its slots only because it has not reported in this epoch.
-func isReceiving(node control.NodeStatus) bool {
-	return node.CopiedBytes > 0 && node.AwaitedSlotCount > 0
 }
 
 func countNodes(status control.Status, matches func(control.NodeStatus) bool) (count int) {

@@ -82,8 +82,9 @@ type Handover struct {
 	LineRateTime time.Duration
 	// MovedBytes is the rotation's share of the stored bytes.
 	MovedBytes float64
-	// ReceiverCount is the most nodes that awaited slots at once, and NewOwnerCount the nodes that had owned none.
-	ReceiverCount, NewOwnerCount int
+	// NewOwnerCount is the standby nodes that took over. MovedSlotCount is the most slots that were moving at once, also for
+	// an overlapping rotation.
+	NewOwnerCount, MovedSlotCount int
 }
 
 // Transfers are the totals of handover and repair, from the warm-up until the last one ended or the settling time did.

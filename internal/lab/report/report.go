@@ -83,7 +83,8 @@ type Handover struct {
 	Seconds         Value  `json:"seconds"`
 	HealthySeconds  Value  `json:"healthy_receivers_seconds"`
 	LineRateSeconds Value  `json:"line_rate_seconds"`
-	ReceiverCount   int    `json:"receiver_count"`
+	NewOwnerCount   int    `json:"new_owner_count"`
+	MovedSlotCount  int    `json:"moved_slot_count"`
 }
 
 // Event is something that the lab did to the cluster.
@@ -141,7 +142,7 @@ func New(result *measure.Result) *Report {
 	for _, h := range run.Handovers {
 		r.Handovers = append(r.Handovers, Handover{
 			h.Epoch, getSeconds(h.Start), getElapsed(h.Start, h.End), getElapsed(h.Start, h.HealthyEnd),
-			getSeconds(h.LineRateTime), h.ReceiverCount,
+			getSeconds(h.LineRateTime), h.NewOwnerCount, h.MovedSlotCount,
 		})
 	}
 	for _, event := range run.Events {

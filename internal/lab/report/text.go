@@ -88,11 +88,11 @@ func (r *Report) addEvents(table Table) {
 		table.AddRow(fmt.Sprintf("%.1f", float64(event.At)), event.Description)
 	}
 	if len(r.Handovers) > 0 {
-		table.AddHeader("Epoch", "Start s", "Handover s", "Healthy receivers s", "Line rate s", "Receivers")
+		table.AddHeader("Epoch", "Start s", "Handover s", "Healthy receivers s", "Line rate s", "New owners", "Moved slots")
 	}
 	for _, handover := range r.Handovers {
 		table.AddRow(handover.Epoch, fmt.Sprintf("%.1f", float64(handover.Start)), handover.Seconds, handover.HealthySeconds, handover.LineRateSeconds,
-			handover.ReceiverCount)
+			handover.NewOwnerCount, handover.MovedSlotCount)
 	}
 }
 
