@@ -27,6 +27,12 @@ control runs would be undone before the test run. So the control run is the fres
 On `fleet`'s links, whole copies serve 0.1% of the fetches even when fresh, so there is nothing to age. With uncapped links, routed reads and almost no cache, 25 rotations
 took them from 92 to 29%, and the CPU time of a read from 1.4 to 2.5 ms. That corpus had only 1,800 blobs, so renewals during the run account for some of the 29%.
 
+## Routed reads
+
+The generator first gave `route.Selector` the latency of each read, which suspends an owner that is three times slower than its substitute. On busy cores, with hits and
+misses mixed, seven of eight gateways were suspended within two seconds. The last one took their reads, and its overflow went back to the owners, the slow one included:
+up to 5% of the reads timed out. The generator now suspends a gateway only for a connection error, or above 16 open reads plus three times the others' mean.
+
 ## Moved bytes
 
 A node's downlink counts its repair only if the lost node returns. After a declaration every node may receive, so `moved_mb` takes the classes'

@@ -3,25 +3,25 @@ package load
 import (
 	"errors"
 	"strconv"
-	"time"
+	"sync/atomic"
 
 	"github.com/vanterra/gimbal/internal/base/route"
 	"github.com/vanterra/gimbal/internal/lab/workload"
 )
 
-// latencyUnitBytes is the content of which a router compares the gateways' latencies.
-const latencyUnitBytes = 256 << 10
-
 // router sends each read to the owner of its blob, as a routing client does, but without hedging. All reads of a
-// generator share what it learns of the gateways.
+// generator share what it learns of the gateways. It judges them by their open reads, and not by latency, of which a client
+// cannot tell the nodes' part: see journal/design/lab-scenarios.md.
 type router struct {
-	selector route.Selector
-	gateways []*route.Gateway
+	selector       route.Selector
+	gateways       []*route.Gateway
+	openCounts     []atomic.Int32
+	totalOpenCount atomic.Int32
 }
 
 // newRouter names the gateways as cluster.NewSpec does, so that it agrees with them on each owner.
 func newRouter(gatewayCount int) *router {
-	r := new(router)
+	r := &router{openCounts: make([]atomic.Int32, gatewayCount)}
 	for index := range gatewayCount {
 		r.gateways = append(r.gateways, route.NewGateway("g"+strconv.Itoa(index)))
 	}
@@ -34,17 +34,17 @@ func (r *router) selectGateway(request *workload.Request) int {
 	return index
 }
 
-// sendRead calls send with the index of the selected gateway, and records how that answered.
+// sendRead calls send with the index of the selected gateway. It suspends one that is overloaded or unreachable.
 func (r *router) sendRead(request *workload.Request, send func(index int) outcome) outcome {
-	index, startTime := r.selectGateway(request), time.Now()
-	gateway := r.gateways[index]
-	r.selector.BeginRequest(gateway)
+	index := r.selectGateway(request)
+	if route.IsOverloaded(int(r.openCounts[index].Add(1)), int(r.totalOpenCount.Add(1)), len(r.gateways)) {
+		r.selector.SuspendGateway(r.gateways[index])
+	}
 	result := send(index)
-	r.selector.EndRequest(gateway)
-	if result.err == nil {
-		r.selector.AddLatency(gateway, time.Since(startTime)/time.Duration(1+request.Length/latencyUnitBytes))
-	} else if errors.Is(result.err, errConnection) || errors.Is(result.err, errTimeout) {
-		r.selector.SuspendGateway(gateway)
+	r.openCounts[index].Add(-1)
+	r.totalOpenCount.Add(-1)
+	if errors.Is(result.err, errConnection) {
+		r.selector.SuspendGateway(r.gateways[index])
 	}
 	return result
 }

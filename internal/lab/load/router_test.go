@@ -13,13 +13,13 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/workload"
 )
 
-func TestRouterUsesTheOwnerUnlessItHasJustFailed(t *testing.T) {
+func TestRouterUsesTheOwnerUnlessItIsUnreachable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		seeds := []route.Seed{route.NewSeed("g0"), route.NewSeed("g1"), route.NewSeed("g2")}
 		for number := range 20 {
 			r, id := newRouter(len(seeds)), blob.ID(blob.Sum([]byte(strconv.Itoa(number))))
 			var indexes []int
-			for _, err := range []error{nil, errRefused, errTimeout, nil} {
+			for _, err := range []error{nil, errRefused, errConnection, nil} {
 				r.sendRead(&workload.Request{Blob: &workload.Blob{ID: id}}, func(index int) outcome {
 					indexes = append(indexes, index)
 					return outcome{err: err}
@@ -30,5 +30,19 @@ func TestRouterUsesTheOwnerUnlessItHasJustFailed(t *testing.T) {
 			time.Sleep(time.Minute)
 			require.Equal(t, ranks[0], r.selectGateway(&workload.Request{Blob: &workload.Blob{ID: id}}))
 		}
+	})
+}
+
+func TestRouterAvoidsAnOwnerWithManyOpenReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, request := newRouter(3), &workload.Request{Blob: &workload.Blob{}}
+		owner, release := r.selectGateway(request), make(chan struct{})
+		defer close(release)
+		for range 17 {
+			require.Equal(t, owner, r.selectGateway(request))
+			go r.sendRead(request, func(int) outcome { <-release; return outcome{} })
+			synctest.Wait()
+		}
+		require.NotEqual(t, owner, r.selectGateway(request))
 	})
 }

@@ -209,7 +209,7 @@ const (
 	RouteByRequest Routing = "request" // random, and the same for all attempts of a request
 	RouteByAttempt Routing = "attempt" // random for every attempt
 	RouteByBlob    Routing = "blob"    // fixed for each blob
-	RouteToOwner   Routing = "owner"   // the owner in package route, unless it is slow, overloaded or has just failed
+	RouteToOwner   Routing = "owner"   // the owner in package route, unless it is overloaded or unreachable
 )
 
 // Action is what an event does.
