@@ -90,3 +90,31 @@ func TestRotationWaitsForAStandbyNodeToOpenItsStore(t *testing.T) {
 		require.Positive(t, c.rotateEpoch(RotateRequest{Fraction: 0.25}).GetSlotCount("n4"))
 	})
 }
+
+func TestDeferredReplacementReportsAShortfallInsteadOfReshuffling(t *testing.T) {
+	awaited := getNodeIDs(0, 4)
+	for name, excludeNodes := range map[string]func(*testCluster){
+		"down":    func(c *testCluster) { c.stopNodes(awaited) },
+		"drained": func(c *testCluster) { c.applyChange(Change{Drain: awaited}) },
+		"in maintenance": func(c *testCluster) {
+			requireCall(c, (*Controller).SetMaintenance, Maintenance{Nodes: awaited, Duration: time.Hour})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClusterTest(t, 4, 4, nil, func(t *testing.T, c *testCluster) {
+				c.replaceAllNodes(awaited)
+				before := c.rotateEpoch(RotateRequest{Fraction: 1})
+				excludeNodes(c)
+				c.setProgress(progressReleased)
+				status := c.waitForHandover()
+				require.True(t, status.LastRotation.IsShort)
+				require.Greater(t, status.LastRotation.Epoch, before.Epoch)
+				for partition, slots := range c.getCommittee(status.Epoch).GetDraft().Slots {
+					for shard, slot := range slots {
+						require.Equal(t, before.GetSlot(partition, shard).Owner, slot.Owner)
+					}
+				}
+			})
+		})
+	}
+}

@@ -108,7 +108,7 @@ func (e *epochStarter) prepareEpoch(next *snapshot, now time.Time) (*planner.Pla
 	if due != nil {
 		next.Schedule = next.Schedule.RecordRotation(now, interval, due.isScheduled())
 		next.finishRotation(plan)
-	} else if len(plan.Reasons) > 0 && plan.DeferredFraction == 0 && next.hasDeferredReplacement() {
+	} else if next.hasDeferredReplacement() && plan.IsShort() {
 		// The nodes that the last rotation awaited could not take part after all.
 		next.LastRotation = new(plan.Summarize())
 	}

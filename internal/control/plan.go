@@ -64,7 +64,7 @@ func (p *epochPlanner) planEpoch(s *snapshot, request *pendingRotation) (plan ep
 	case request != nil:
 		input.Request, input.Announced = request.getRequest(), request.Announced
 	case s.Remainder != nil && s.Remainder.Mode != planner.ModeRebalance:
-		input.Request = *s.Remainder
+		input.Request, input.IsReplacementDeferred = *s.Remainder, s.hasDeferredReplacement()
 	case s.Rotation != nil:
 		input.Announced = s.Rotation.Announced
 	}

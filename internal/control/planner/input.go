@@ -127,6 +127,8 @@ type PlanInput struct {
 	IsFractionStrict bool
 	// ShouldAwaitStandby leaves to the remainder the part of a replacement that draining nodes can take over later.
 	ShouldAwaitStandby bool
+	// IsReplacementDeferred means that Request is such a remainder. It becomes no reshuffle if those nodes have failed.
+	IsReplacementDeferred bool
 }
 
 // PlanResult is the next committee, without its times and writer keys.

@@ -65,7 +65,7 @@ func (p *planner) selectNodes() (membershipChange, error) {
 	p.fillVacancies(&change)
 	if p.isAnnounced() {
 		change.deferredFraction, change.unmetFraction = p.input.Announced.DeferredFraction, p.input.Announced.UnmetFraction
-	} else if request.Mode == ModeReplace && !p.replaceNodes(&change) && !p.isAwaitingStandby() {
+	} else if request.Mode == ModeReplace && !p.replaceNodes(&change) && !p.isAwaitingStandby() && !p.input.IsReplacementDeferred {
 		change.mode, change.unmetFraction = ModeReshuffle, 0
 	}
 	return change, nil

@@ -68,7 +68,7 @@ func Plan(input PlanInput) (*PlanResult, error) {
 	if requested.gainedExcess&^unavoidable == 0 {
 		return requested.PlanResult, nil
 	}
-	if input.Request.Mode != ModeRebalance && input.Announced == nil {
+	if input.Request.Mode != ModeRebalance && input.Announced == nil && !input.IsReplacementDeferred {
 		asReshuffle := input
 		asReshuffle.Request.Mode = ModeReshuffle
 		if reshuffle, err := planCandidate(asReshuffle, true); err == nil && reshuffle.gainedExcess&^unavoidable == 0 {
