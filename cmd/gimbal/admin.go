@@ -73,7 +73,7 @@ func (c *listAdminsCommand) Run(ctx context.Context, g *globals) error {
 func registerAdmin(ctx context.Context, client *control.Client, peer identity.Peer, tlsKey []byte, shouldReplace bool) (uint64, error) {
 	if shouldReplace {
 		// A certificate of that name may exist without an entry.
-		if _, err := client.ApplyChange(ctx, control.Change{Revoke: []identity.Peer{peer}, IsForced: true}); err != nil {
+		if _, err := client.ApplyChange(ctx, control.Change{Revoke: []identity.Peer{peer}, IsReplacement: true, IsForced: true}); err != nil {
 			return 0, err
 		}
 	}

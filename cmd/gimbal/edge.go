@@ -27,7 +27,7 @@ func registerEdge(ctx context.Context, client *control.Client, request cluster.R
 	if shouldReplace {
 		edges, err := client.ListEdges(ctx)
 		if _, isListed := edges[request.ID]; isListed {
-			_, err = client.ApplyChange(ctx, control.Change{Revoke: []identity.Peer{request.GetPeer()}})
+			_, err = client.ApplyChange(ctx, control.Change{Revoke: []identity.Peer{request.GetPeer()}, IsReplacement: true})
 		}
 		if err != nil {
 			return 0, err

@@ -78,6 +78,17 @@ func TestAdminLosesAccessWhileItsRevocationAwaitsAnEpoch(t *testing.T) {
 	})
 }
 
+func TestFailedReplacementOfAnAdminsKeysRevokesNothing(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		alice := c.enrollAdmin("alice")
+		c.stopReplicaMajority()
+		_, err := retryCall(c, (*Controller).ApplyChange, Change{Revoke: []identity.Peer{testAdmin}, IsForced: true, IsReplacement: true})
+		require.ErrorIs(t, err, ErrUnavailable)
+		c.requireAccess(alice, nil)
+		require.Empty(t, c.controller.Load().term.Load().getSnapshot().Changes.Revoke)
+	})
+}
+
 func TestOldStateNeitherShrinksNorUndoesTheListOfAdmins(t *testing.T) {
 	for name, applyOldState := range map[string]func(*testCluster, *controltest.MemoryStore, membership.Documents){
 		"old store": func(c *testCluster, store *controltest.MemoryStore, _ membership.Documents) {

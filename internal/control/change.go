@@ -42,6 +42,8 @@ type Change struct {
 	// Revoke voids all certificates that these processes hold. It retires the writer keys of a gateway,
 	// except those in AddWriterKeys.
 	Revoke []identity.Peer `json:"revoke,omitempty"`
+	// IsReplacement means that Revoke precedes the approval of new keys. Like an enrollment, it is refused while no epoch can start.
+	IsReplacement bool `json:"replacement,omitempty"`
 
 	// IsForced accepts a change that would stop reads or writes, fill a disk, or end a node's maintenance, and the
 	// revocation of an unlisted admin.

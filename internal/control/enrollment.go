@@ -12,7 +12,9 @@ import (
 
 var errNoAuthority = errors.New("only the directory from gimbal init can add nodes, writer keys and admins")
 
-func (c Change) isEnrollment() bool { return len(c.AddNodes)+len(c.AddWriterKeys) > 0 }
+func (c Change) isEnrollment() bool {
+	return len(c.AddNodes)+len(c.AddWriterKeys) > 0 || c.IsReplacement
+}
 
 func checkAuthority(ctx context.Context) error {
 	if caller := getCredential(ctx); caller != nil && !caller.Peer.HoldsAuthority() {
