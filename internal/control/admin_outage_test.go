@@ -56,6 +56,8 @@ func TestNewLeaderAcceptsAnAdminOnlyWithAQuorumOfWitnesses(t *testing.T) {
 		controller, adminContext := c.controller.Load(), c.newCallerContext(testAdmin)
 		_, err := controller.ChangePolicy(adminContext, PolicyChange{Block: []blob.ID{{1}}})
 		require.ErrorContains(t, err, "only the directory from gimbal init")
+		_, err = controller.ApplyChange(adminContext, Change{DeclareLost: getNodeIDs(0, 2), IsForced: true})
+		require.ErrorContains(t, err, "only the directory from gimbal init")
 		_, err = controller.GetStatus(adminContext)
 		require.NoError(t, err)
 
@@ -65,6 +67,24 @@ func TestNewLeaderAcceptsAnAdminOnlyWithAQuorumOfWitnesses(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []blob.ID{{1}}, listing.Blocked)
 		_, err = controller.ApplyChange(adminContext, Change{DeclareLost: getNodeIDs(0, 1), IsForced: true})
+		require.NoError(t, err)
+	})
+}
+
+func TestAdminListsThePolicyUntilADeclarationEndsTheOutage(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		c.enrollAdmin(testAdmin.ID)
+		c.stopNodes(getNodeIDs(0, 2))
+		c.restartController(c.store)
+		time.Sleep(15 * time.Second)
+		controller, adminContext := c.controller.Load(), c.newCallerContext(testAdmin)
+		listing, err := controller.ChangePolicy(adminContext, PolicyChange{})
+		require.NoError(t, err)
+		require.Len(t, listing.Tokens, 1)
+
+		_, err = controller.ApplyChange(c.newCallerContext(identity.RootOperator), Change{DeclareLost: getNodeIDs(0, 2), IsForced: true})
+		require.NoError(t, err)
+		_, err = controller.ChangePolicy(adminContext, PolicyChange{Block: []blob.ID{{1}}})
 		require.NoError(t, err)
 	})
 }

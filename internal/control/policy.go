@@ -86,7 +86,7 @@ type PolicyListing struct {
 // returns the resulting policy. An empty change only lists it.
 func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (PolicyListing, error) {
 	t, err := c.waitForUsableTerm(ctx, func(t *term) bool { return change.isRestriction() && t.recovery.allowsRestrictionsLocked() })
-	if err == nil {
+	if err == nil && len(change.Block)+len(change.RevokeTokens) > 0 {
 		err = t.getSnapshot().checkRevocableCaller(ctx, "block blobs and revoke tokens")
 	}
 	if err == nil {
