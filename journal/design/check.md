@@ -100,7 +100,7 @@ Each build had one rule removed or changed.
 8. **A fill and a hedge both waited 600 ms** (simulation seed 520252: 4 shards, one node paused). The hedge delay of both
    gateways was at its maximum, which equalled the fill's timeout. So the home hedged 2 ms after the other gateway had given up. That one
    then met a missing pair and the paused node, and refused the read at 0.8 s. `9fc14dd` caps the delay at 250 ms outside
-   overload. That narrows the failure, but waits can [still add up](../../docs/promises.md#limits) to 0.8 s. The seed now passes even
+   overload. That narrows the failure, but waits can [still add up](../../docs/limits.md#reads) to 0.8 s. The seed now passes even
    without the cap, since other changes altered its schedule. The evidence is `TestSlowRepliesInThePastDoNotPostponeAHedge`, which
    fails without the cap, at 604 ms.
 9. **Not fixed: extensions wait for handover.** With seed 3003, the gateways twice lost one of the five node machines for 12 s, while
