@@ -28,6 +28,18 @@ in virtual time with nodes that take 5 ms.
 - **Undecided lookups filled the edge's admission window.** With one partition down, reads of intact ones got 503, as in bug 3053. A gateway takes such fetches out of its own window,
   and now tells the edge to do the same.
 
+## First measurements
+
+Single runs on a shared machine with 50 to 130 runnable threads on 32 cores, before bug 5101's fix. They show that the design works, and settle no target.
+
+| Run | Result |
+|---|---|
+| `edge-faults --scale 0.5 --duration 40s` | No failed read; the slowest took 93 ms. The starved window's ratio was 2.8, against a target of 2. |
+| `gateways-edge --scale 0.25 --duration 20s`, seeds 5111, 5112, 5113 | p99 21, 48 and 966 ms, beside uncached controls of 17, 18 and 432 ms. With the slow gateway the ratios were 1.3, 4.2 and 21. No read failed. |
+| The same with nginx at 81d8f49, seeds 5112 and 5113 | p99 662 and 1,133 ms, beside controls of 76 and 51 ms; five reads failed. |
+| Cores of edges, gateways and nodes, seeds 5112 and 5113 | 4.9 and 3.9; with nginx 4.5 and 3.7. |
+| `edge-distant --duration 20s`, twice | Median hit 1.3 and 1.9 ms; median miss 104 and 123 ms. The median wait for admission was 0.1 ms, so the excess is in the transfer over one TCP connection per gateway. |
+
 ## The prototype's collapse
 
 That trial's logs are gone and it was not repeated, so this is from its code alone. It *removed* an owner whose open fills exceeded 16 plus three times the others' mean, for 0.5 s,

@@ -37,9 +37,7 @@ func (l *Limiter) isDominant(f *flow, now time.Time) bool {
 }
 
 // getFlowHorizon returns the duration of a fetch at which the window of a flow is full.
-func (l *Limiter) getFlowHorizon() time.Duration {
-	return 2*max(l.window.baseDelay, l.roundTrip) + minFlowHorizon
-}
+func (l *Limiter) getFlowHorizon() time.Duration { return 2*l.window.baseDelay + minFlowHorizon }
 
 // hasFlowRoom allows minCount fetches, or as many bytes in flight as were delivered to f during getFlowHorizon. Only idle
 // time keeps other reads from queueing for a core, so the utilization is limited too, by the admitted share of f's
