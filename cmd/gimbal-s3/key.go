@@ -38,7 +38,7 @@ func (c *createKeyCommand) Run(ctx context.Context, g *globals) error {
 	if gateway.Token == "" {
 		return errors.New("the token is empty: set GIMBAL_TOKEN or --token-file")
 	}
-	keys, err := g.openCatalog(ctx, true)
+	keys, err := g.openKeys(ctx, true)
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (c *createKeyCommand) Run(ctx context.Context, g *globals) error {
 type listKeysCommand struct{}
 
 func (listKeysCommand) Run(ctx context.Context, g *globals) error {
-	source, err := g.openCatalog(ctx, false)
+	source, err := g.openKeys(ctx, false)
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ type deleteKeyCommand struct {
 }
 
 func (c *deleteKeyCommand) Run(ctx context.Context, g *globals) error {
-	keys, err := g.openCatalog(ctx, false)
+	keys, err := g.openKeys(ctx, false)
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ type commandLine struct {
 
 	Serve         serveCommand         `cmd:"" help:"Serve the S3 API."`
 	Key           keyCommand           `cmd:"" help:"Create, list or delete access keys."`
+	Purge         purgeCommand         `cmd:"" help:"End the retention of a bucket's deleted and replaced objects, so that serve deletes their content now."`
 	Backup        backupCommand        `cmd:"" help:"Copy an SQLite catalog while it is in use."`
 	FinishRestore finishRestoreCommand `cmd:"" help:"Prepare a restored PostgreSQL catalog, so that it deletes no acknowledged blob and revives no access key. Run it before serve."`
 	Version       kong.VersionFlag     `env:"-" help:"Print the version."`
@@ -50,9 +51,28 @@ func (f gatewayFlags) getClientConfig() (config client.Config, err error) {
 	return config, err
 }
 
-// openCatalog creates a missing catalog only if mayCreate is set.
-func (g *globals) openCatalog(ctx context.Context, mayCreate bool) (*catalog.Catalog, error) {
-	location := cmp.Or(g.Catalog, filepath.Join(g.Directory, "catalog.db"))
+func (g *globals) getLocation() string {
+	return cmp.Or(g.Catalog, filepath.Join(g.Directory, "catalog.db"))
+}
+
+// openCatalog opens an existing catalog. It migrates one of 81d8f49, whose instances then cannot write, only if mayMigrate is set.
+func (g *globals) openCatalog(ctx context.Context, mayMigrate bool) (*catalog.Catalog, error) {
+	keys, err := g.openKeys(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	defer keys.Close()
+	if isLegacy, err := keys.HasLegacySchema(ctx); err != nil {
+		return nil, err
+	} else if isLegacy && !mayMigrate {
+		return nil, errors.New("this release has not served the catalog yet, and migrates it only in serve, once a gateway has accepted its token")
+	}
+	return catalog.Open(ctx, g.getLocation())
+}
+
+// openKeys is catalog.OpenKeys. It creates a missing catalog only if mayCreate is set.
+func (g *globals) openKeys(ctx context.Context, mayCreate bool) (*catalog.Catalog, error) {
+	location := g.getLocation()
 	switch err := catalog.CheckExists(ctx, location); {
 	case err == nil:
 	case !errors.Is(err, catalog.ErrNoCatalog):
@@ -64,7 +84,7 @@ func (g *globals) openCatalog(ctx context.Context, mayCreate bool) (*catalog.Cat
 			return nil, err
 		}
 	}
-	return catalog.Open(ctx, location)
+	return catalog.OpenKeys(ctx, location)
 }
 
 type backupCommand struct {
@@ -72,7 +92,7 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Run(ctx context.Context, g *globals) error {
-	source, err := g.openCatalog(ctx, false)
+	source, err := g.openKeys(ctx, false)
 	if err != nil {
 		return err
 	}
@@ -83,7 +103,7 @@ func (c *backupCommand) Run(ctx context.Context, g *globals) error {
 type finishRestoreCommand struct{}
 
 func (finishRestoreCommand) Run(ctx context.Context, g *globals) error {
-	restored, err := g.openCatalog(ctx, false)
+	restored, err := g.openCatalog(ctx, true)
 	if err != nil {
 		return err
 	}

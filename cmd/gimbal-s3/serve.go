@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -40,8 +41,7 @@ type serveCommand struct {
 	KeyFile         string           `name:"tls-key" and:"tls" placeholder:"FILE" help:"PEM key of --tls-cert."`
 	MaxObjectSize   config.ByteCount `default:"4GiB" placeholder:"BYTES" help:"Largest object; keep it equal to the gateways' --max-blob-size (default: ${default})."`
 	UploadExpiry    time.Duration    `default:"168h" help:"Time after which an unfinished multipart upload and its parts expire."`
-	DeletionDelay   time.Duration    `default:"15s" help:"How long the content of a deleted or replaced object stays readable, by ID and for downloads in progress."`
-	CommitTimeout   time.Duration    `default:"10m" help:"How long a stored blob may wait for its row in the catalog, after which it is deleted."`
+	Retention       time.Duration    `default:"48h" help:"How long the content of a deleted or replaced object is kept, privately, so that a restore can bring it back."`
 	AccessLog       bool             `help:"Log reads too, not only writes and failures."`
 	LogFormat       string           `default:"text" enum:"text,json" help:"Format of the log on standard error: text or json."`
 }
@@ -50,11 +50,10 @@ func (c *serveCommand) Validate() error {
 	switch {
 	case c.MaxObjectSize < 1 || c.MaxObjectSize > blob.MaxSize:
 		return fmt.Errorf("--max-object-size is %d, expected 1 to %d", c.MaxObjectSize, int64(blob.MaxSize))
-	case min(c.UploadExpiry, c.CommitTimeout) < blob.MinTTL:
-		return fmt.Errorf("--upload-expiry is %v and --commit-timeout is %v, expected at least %v each",
-			c.UploadExpiry, c.CommitTimeout, blob.MinTTL)
-	case c.DeletionDelay < 0:
-		return fmt.Errorf("--deletion-delay is %v, expected 0 or more", c.DeletionDelay)
+	case c.UploadExpiry < blob.MinTTL:
+		return fmt.Errorf("--upload-expiry is %v, expected at least %v", c.UploadExpiry, blob.MinTTL)
+	case c.Retention < 0:
+		return fmt.Errorf("--retention is %v, expected 0 or more", c.Retention)
 	}
 	for _, domain := range c.Domains {
 		if err := s3.CheckDomain(domain); err != nil {
@@ -82,7 +81,7 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	var isReady atomic.Bool
 	server := s3.Config{
 		Listen: c.Listen, SpoolDirectory: filepath.Join(g.Directory, "spool"), MaxObjectSize: int64(c.MaxObjectSize),
-		Domains: c.Domains, HeapSize: limitHeap(), UploadExpiry: c.UploadExpiry, CommitTimeout: c.CommitTimeout,
+		Domains: c.Domains, HeapSize: limitHeap(), UploadExpiry: c.UploadExpiry, Retention: c.Retention,
 		Logger: logger, LogsReads: c.AccessLog, Registerer: prometheus.DefaultRegisterer,
 		OnListen: func(address net.Addr) {
 			isReady.Store(true)
@@ -102,14 +101,18 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 		}
 		server.TLS = &tls.Config{GetCertificate: loader.GetCertificate}
 	}
-	if server.Catalog, err = g.openCatalog(ctx, false); err != nil {
-		return err
+	// An instance starts while the cluster is down, unless it would have to migrate the catalog with an unchecked token.
+	tokenErr := s3.CheckServiceToken(ctx, server.Gateway)
+	if errors.Is(tokenErr, s3.ErrNoServiceToken) {
+		return tokenErr
+	}
+	if server.Catalog, err = g.openCatalog(ctx, tokenErr == nil); err != nil {
+		return errors.Join(err, tokenErr)
 	}
 	defer server.Catalog.Close()
 	if err := os.MkdirAll(server.SpoolDirectory, 0o700); err != nil {
 		return err
 	}
-	server.Catalog.DeletionDelay = c.DeletionDelay
 
 	listener, err := net.Listen("tcp", cmp.Or(c.MetricsListen, config.GetDefaultMetricsAddress(c.Listen)))
 	if err != nil {

@@ -25,13 +25,9 @@ const (
 	keyCheckRetryDelay = 250 * time.Millisecond
 	// keyPollInterval is how often a signed download looks at the last check of its key.
 	keyPollInterval = time.Second
-	// readRetryBudget is below every Retry-After, so a read passes a gateway's refusal on, but replaces a failed connection.
-	readRetryBudget = 900 * time.Millisecond
-	// readStallTimeout is how long a read waits for a silent gateway before it tries the next.
-	readStallTimeout = 5 * time.Second
 )
 
-// CreateKey adds an access key that acts with the token of gateway, for that token's owner.
+// CreateKey adds an access key that acts for the owner of the token of gateway, until that is revoked.
 func CreateKey(ctx context.Context, keys *catalog.Catalog, gateway client.Config) (*catalog.Key, error) {
 	cluster, err := client.New(gateway)
 	if err != nil {
@@ -53,21 +49,21 @@ func CreateKey(ctx context.Context, keys *catalog.Catalog, gateway client.Config
 }
 
 // accounts resolves access keys for versitygw. An account's Access is its owner, so that all keys of one owner have
-// the same rights, and its SessionToken is the key's token.
+// the same rights.
 type accounts struct {
 	// IAMServiceSingle refuses the administration methods.
 	auth.IAMServiceSingle
 
-	ctx     context.Context
-	catalog *catalog.Catalog
-	gateway client.Config
-	// silence ends a key check, and readSilence a read's wait for it.
-	silence, readSilence *silenceDetector
+	ctx      context.Context
+	catalog  *catalog.Catalog
+	gateways *gateways
+	// silence ends a key check.
+	silence *silenceDetector
 	// formTime is when the authentication of the latest POST form began.
 	formTime atomic.Pointer[time.Time]
 	checks   singleflight.Group
-	// checkedKeys maps access keys of the catalog to a checkedKey, and clients a clientKey to a *client.Client.
-	checkedKeys, clients sync.Map
+	// checkedKeys maps access keys of the catalog to a checkedKey.
+	checkedKeys sync.Map
 	// accessKeys maps the secret key of each accepted account to its access key.
 	accessKeys sync.Map
 }
@@ -100,7 +96,7 @@ func (a *accounts) getAccountForRead(accessKey string, minValidity time.Duration
 	if isValid {
 		return result.account, result.err
 	}
-	release, err := a.readSilence.runRequest(a.ctx, func(ctx context.Context) error {
+	release, err := a.gateways.readSilence.runRequest(a.ctx, func(ctx context.Context) error {
 		result = a.getCheckedKey(ctx, accessKey, minValidity)
 		return nil
 	})
@@ -148,17 +144,23 @@ func (a *accounts) waitForKeyCheck(accessKey string, minValidity time.Duration) 
 	}
 }
 
+// getAccessKey returns the access key of an authenticated account, or "".
+func (a *accounts) getAccessKey(account auth.Account) string {
+	stored, _ := a.accessKeys.Load(account.Secret)
+	accessKey, _ := stored.(string)
+	return accessKey
+}
+
 // checkAccount refuses an authenticated account whose key has stopped working since its request began. With isWrite, it
 // waits for an unavailable cluster.
 func (a *accounts) checkAccount(account auth.Account, isWrite bool) (err error) {
-	accessKey, isKnown := a.accessKeys.Load(account.Secret)
-	switch {
-	case !isKnown:
+	switch accessKey := a.getAccessKey(account); {
+	case accessKey == "":
 		return errAccessDenied
 	case isWrite:
-		err = a.waitForKeyCheck(accessKey.(string), 0)
+		err = a.waitForKeyCheck(accessKey, 0)
 	default:
-		_, err = a.getAccountForRead(accessKey.(string), 0)
+		_, err = a.getAccountForRead(accessKey, 0)
 	}
 	if errors.Is(err, auth.ErrNoSuchUser) {
 		return errAccessDenied
@@ -168,9 +170,8 @@ func (a *accounts) checkAccount(account auth.Account, isWrite bool) (err error) 
 
 // waitForRevocation reports whether the key of an authenticated account has stopped working before the end of ctx.
 func (a *accounts) waitForRevocation(ctx context.Context, account auth.Account) bool {
-	accessKey, isKnown := a.accessKeys.Load(account.Secret)
-	for isKnown && wait.Sleep(ctx, keyPollInterval) {
-		if _, err := a.getAccountForRead(accessKey.(string), keyPollInterval); errors.Is(err, auth.ErrNoSuchUser) {
+	for accessKey := a.getAccessKey(account); accessKey != "" && wait.Sleep(ctx, keyPollInterval); {
+		if _, err := a.getAccountForRead(accessKey, keyPollInterval); errors.Is(err, auth.ErrNoSuchUser) {
 			break
 		}
 	}
@@ -187,7 +188,7 @@ func (a *accounts) checkKey(accessKey string) checkedKey {
 		return checkedKey{err: err}
 	}
 	release, err := a.silence.runRequest(a.ctx, func(ctx context.Context) error {
-		_, err := a.getReadClient(key.Token).DescribeToken(ctx)
+		_, err := a.gateways.getTokenClient(key.Token, true).DescribeToken(ctx)
 		return err
 	})
 	if release(); err == nil {
@@ -201,53 +202,9 @@ func (a *accounts) checkKey(accessKey string) checkedKey {
 	default:
 		a.accessKeys.Store(key.SecretKey, accessKey)
 		result.account = auth.Account{
-			Access: key.Owner, Secret: key.SecretKey, Role: auth.RoleUserPlus, SessionToken: key.Token,
+			Access: key.Owner, Secret: key.SecretKey, Role: auth.RoleUserPlus,
 		}
 	}
 	a.checkedKeys.Store(accessKey, result)
 	return result
-}
-
-type clientKey struct {
-	token string
-	// A zero duration selects the client's default.
-	retryBudget, stallTimeout time.Duration
-	retriesWritesImmediately  bool
-}
-
-// getClient returns the client that sends token, which is empty for anonymous reads.
-func (a *accounts) getClient(token string) *client.Client {
-	return a.getCachedClient(clientKey{token: token})
-}
-
-// getReadClient is getClient for requests that fail fast.
-func (a *accounts) getReadClient(token string) *client.Client {
-	return a.getCachedClient(clientKey{token: token, retryBudget: readRetryBudget, stallTimeout: readStallTimeout})
-}
-
-// getCollectorClient is getClient for deletions, which the catalog's queue retries.
-func (a *accounts) getCollectorClient(token string) *client.Client {
-	return a.getCachedClient(clientKey{token: token, retryBudget: readRetryBudget, retriesWritesImmediately: true})
-}
-
-// getSearchClient is getCollectorClient for a search of many requests, which the queue would repeat from its start.
-func (a *accounts) getSearchClient(token string) *client.Client {
-	return a.getCachedClient(clientKey{token: token, retriesWritesImmediately: true})
-}
-
-func (a *accounts) getPersistentClient(token string) *client.Client {
-	return a.getCachedClient(clientKey{token: token, retryBudget: persistentRetryBudget, retriesWritesImmediately: true})
-}
-
-func (a *accounts) getCachedClient(key clientKey) *client.Client {
-	cached, isCached := a.clients.Load(key)
-	if !isCached {
-		config := a.gateway
-		config.Token, config.RetriesInitialDial = key.token, key.retryBudget == 0
-		config.RetryBudget, config.StallTimeout = key.retryBudget, key.stallTimeout
-		config.RetriesWritesImmediately = key.retriesWritesImmediately
-		created, _ := client.New(config) // Serve has checked the URLs, and CreateKey the token.
-		cached, _ = a.clients.LoadOrStore(key, created)
-	}
-	return cached.(*client.Client)
 }

@@ -19,9 +19,9 @@ func TestUnusedWriteClientRetriesRefusedConnectionsForItsBudget(t *testing.T) {
 		transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
 			return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 		}}
-		a := &accounts{gateway: client.Config{URL: "http://gateway.invalid", HTTPClient: &http.Client{Transport: transport}}}
+		g := &gateways{config: client.Config{URL: "http://gateway.invalid", HTTPClient: &http.Client{Transport: transport}}}
 		startTime := time.Now()
-		_, err := a.getClient("").Stat(t.Context(), client.ID{})
+		_, err := g.getClient("").Stat(t.Context(), client.ID{})
 		require.ErrorIs(t, err, syscall.ECONNREFUSED)
 		require.Greater(t, time.Since(startTime), 25*time.Second)
 	})

@@ -6,19 +6,15 @@ import (
 	"encoding/xml"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/versity/versitygw/s3err"
 
-	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
 const allUsersURI = "http://acs.amazonaws.com/groups/global/AllUsers"
 
-// PutObjectAcl makes an object public or private, by key and by ID. A public reference cannot become private, so
-// either change replaces the reference.
+// PutObjectAcl makes an object public or private, by key and by ID.
 func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput) error { //nolint:revive
 	bucket, err := b.getOwnedBucket(ctx, *input.Bucket)
 	if err != nil {
@@ -32,18 +28,35 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 	if err != nil {
 		return err
 	}
-	isVisited := false
-	return b.visitReadableObject(ctx, bucket.Name, *input.Key, getRequest(ctx).getVersionID(), func(*catalog.Object) error {
-		if isVisited && isPublic { // Another request has changed the object since the first visit.
+	if err := b.prepareVisibilityChange(ctx, bucket, *input.Key, isPublic); err != nil {
+		return err
+	}
+	if err := b.committer.confirmWriter(b.getWriter(ctx)); err != nil {
+		return err
+	}
+	object, commit, err := b.Catalog.SetVisibility(b.ctx, bucket, *input.Key, isPublic, b.getWriteOrder(ctx))
+	if err != nil {
+		return err
+	}
+	getRequest(ctx).Set(blobIDHeader, object.BlobID.String())
+	return b.committer.finishCommit(commit)
+}
+
+// prepareVisibilityChange refuses to publish a blocked object, and migrates a legacy one before its grant ends.
+func (b *backend) prepareVisibilityChange(ctx context.Context, bucket *catalog.Bucket, key string, isPublic bool) error {
+	object, err := b.getReadableObject(ctx, bucket.Name, key, getRequest(ctx).getVersionID())
+	if err != nil {
+		return err
+	} else if !isPublic {
+		return b.gateways.translateError(b.migrator.MigrateObject(b.ctx, bucket, object))
+	}
+	err = b.committer.checkPublishable(b.gateways.getReader(bucket, object, bucket.Owner), object.BlobID)
+	if errors.Is(err, errBlobDeleted) {
+		if isOvertaken, _ := b.Catalog.IsOvertaken(b.ctx, bucket, key, b.getWriteOrder(ctx)); isOvertaken {
 			return catalog.ErrObjectChanged
 		}
-		isVisited = true
-		isRepeatable, err := b.changeVisibility(ctx, bucket, *input.Key, isPublic)
-		if isRepeatable && errors.Is(err, catalog.ErrObjectChanged) {
-			_, err = b.changeVisibility(ctx, bucket, *input.Key, isPublic)
-		}
-		return err
-	})
+	}
+	return err
 }
 
 // checkPrivateACLDocument accepts only the document that GetObjectAcl returns for a private object. s3cmd sends that of the
@@ -64,71 +77,6 @@ func checkPrivateACLDocument(content []byte, owner string) error {
 		return newNotImplementedError("Only the canned ACLs private and public-read, and the document of private, are implemented.")
 	}
 	return nil
-}
-
-// changeVisibility also reports whether to repeat it after a conflict, which repairRestoredObject may have caused. That
-// replaces dead references, and withdraws outdated objects. A publication is never repeated, since it could undo a
-// withdrawal or publish a replacement.
-func (b *backend) changeVisibility(ctx context.Context, bucket *catalog.Bucket, key string, isPublic bool) (isRepeatable bool, _ error) {
-	current, err := b.Catalog.BeginVisibilityChange(b.ctx, bucket, key, isPublic)
-	if err != nil {
-		return false, err
-	} else if current == nil {
-		return false, errNoSuchKey
-	}
-	getRequest(ctx).Set(blobIDHeader, current.BlobID.String())
-	isLive, _, err := getReferenceState(b.ctx, b.getClient(ctx), current, current.Reference)
-	if err != nil {
-		return false, b.translateGatewayError(err)
-	}
-	skipCount, isOutdated, err := b.findLostReferences(b.ctx, b.getClient(ctx), current, isLive)
-	if err != nil || !isOutdated && current.IsPublic == isPublic {
-		return false, err
-	}
-	return isOutdated && !isPublic, b.replaceReference(b.getWriter(ctx), bucket, current, isPublic, skipCount)
-}
-
-// replaceReference gives current a new reference, and deletes the skipCount references that would have preceded it.
-func (b *backend) replaceReference(
-	w writer, bucket *catalog.Bucket, current *catalog.Object, isPublic bool, skipCount int,
-) (err error) {
-	next, cluster := *current, b.accounts.getClient(w.account.SessionToken)
-	next.IsPublic, next.IsRepair = isPublic, w.isRepair
-	if next.Reference, err = b.Catalog.AllocateReference(b.ctx, bucket, current, skipCount); err != nil {
-		return err
-	}
-	defer func() {
-		// Clients retry these errors, which precede the commit.
-		if isPublic && (errors.Is(err, errClusterUnavailable) || errors.Is(err, s3err.GetAPIError(s3err.ErrSlowDown))) {
-			if isRetryable, readErr := b.Catalog.IsPublicationRetryable(b.ctx, bucket, current, &next); readErr == nil && !isRetryable {
-				err = catalog.ErrObjectChanged
-			}
-		}
-	}()
-	if err := writeMarkers(b.ctx, cluster, current, &next); err != nil {
-		return b.translateGatewayError(err)
-	}
-	if _, err := cluster.AddReference(b.ctx, next.BlobID, b.getReferenceOptions(&next)...); err != nil {
-		if errors.Is(err, client.ErrNotFound) && !hasGatewayCode(err, "not_found") { // A proxy's 404 does not prove a deletion.
-			return errClusterUnavailable
-		}
-		return b.translateGatewayError(err)
-	}
-	acceptObject := func(*catalog.Object) error { return nil } // ReserveReference checks a change of visibility.
-	startTime := time.Now()
-	err = b.commitObject(w, bucket, &next, acceptObject, func() error {
-		return b.Catalog.ReplaceReference(b.ctx, bucket, current, &next, w.confirmCaller)
-	})
-	if !errors.Is(err, catalog.ErrReservationExpired) {
-		return err
-	}
-	// Clients retry err, but not ErrObjectChanged. Only the expiry of the lease may be retried.
-	if isPublic && time.Since(startTime) >= catalog.PublicationLeaseDuration {
-		if isRetryable, _ := b.Catalog.IsPublicationRetryable(b.ctx, bucket, current, &next); isRetryable {
-			return err
-		}
-	}
-	return catalog.ErrObjectChanged
 }
 
 // GetObjectAcl writes the response itself, because versitygw's is not the document that clients expect.

@@ -10,6 +10,8 @@ import (
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
+
+	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
 // CreateBucket succeeds for a bucket that the caller already owns, as in us-east-1, unless it names the other ACL.
@@ -48,7 +50,15 @@ func (b *backend) DeleteBucket(ctx context.Context, name string) error {
 	if err := b.confirmCaller(ctx); err != nil {
 		return err
 	}
-	return b.Catalog.DeleteBucket(b.ctx, bucket, b.getWriter(ctx).confirmCaller)
+	for {
+		entries, err := b.Catalog.DeleteBucket(b.ctx, bucket, b.getWriter(ctx).confirmCaller)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		if err := b.committer.finishCommit(catalog.Commit{Entries: entries}); err != nil {
+			return err
+		}
+	}
 }
 
 func (b *backend) HeadBucket(ctx context.Context, input *s3.HeadBucketInput) (*s3.HeadBucketOutput, error) {

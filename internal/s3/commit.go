@@ -1,9 +1,7 @@
 package s3
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"time"
 
@@ -11,93 +9,101 @@ import (
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
+	"github.com/vanterra/gimbal/internal/s3/refsync"
 )
 
-// An object is written in four steps, so that a crash or a pause between any two leaves no reference forever, and no
-// committed object without one:
+// A write has three steps:
 //
-//  1. The cluster gets a new private reference that expires after CommitTimeout.
-//  2. The catalog queues the deletion of that reference for the same time, or for the end of its lease if it is public.
-//  3. The cluster publishes the reference of a public object, and removes the expiry. Both fail, however late they
-//     arrive, once the reference is deleted.
-//  4. The catalog adds the object and cancels the deletion in one transaction, unless the collector has claimed it.
+//  1. The cluster gets the object's retention reference, which is private and has no expiry.
+//  2. Once the client is confirmed to be waiting, one transaction writes the row, the garbage and the outbox.
+//  3. The cluster gets the key's outbox entries. Only then may the write succeed.
 //
-// Between steps 3 and 4 the write confirms that its client is still waiting. A request that the client sends after
-// abandoning this one therefore finds the reservation of step 2 and marks it, and step 4 then confirms the client again.
+// A crash after step 1 leaves a private reference, which prune finds. After step 2, any instance finishes the write.
 
 // writer is the origin of a write.
 type writer struct {
 	account       auth.Account
 	confirmCaller func() error
-	isRepair      bool
 }
 
 func (b *backend) getWriter(ctx context.Context) writer {
 	return writer{account: getAccount(ctx), confirmCaller: func() error { return b.confirmCaller(ctx) }}
 }
 
-// assignReference gives object a new reference, and returns the options of step 1.
-func (b *backend) assignReference(object *catalog.Object) []client.Option {
-	object.Reference = "s3/" + rand.Text()
-	return b.getReferenceOptions(object)
+// getWriteOrder returns the order of the request's writes.
+func (b *backend) getWriteOrder(ctx context.Context) catalog.Order {
+	r := getRequest(ctx)
+	var signedAt time.Time
+	if r.Get("Authorization") != "" && r.Query("X-Amz-Signature") == "" { // A presigned URL is older than its request.
+		signedAt, _ = time.Parse("20060102T150405Z", r.Get("X-Amz-Date"))
+	}
+	return r.arrival.GetOrder(b.accounts.getAccessKey(getAccount(ctx)), signedAt)
 }
 
-// getReferenceOptions returns the options of step 1.
-func (b *backend) getReferenceOptions(object *catalog.Object) []client.Option {
-	return []client.Option{
-		client.WithReference(object.Reference), client.WithVisibility(client.Private), client.WithTTL(b.CommitTimeout),
-	}
+// committer runs the steps of a write.
+type committer struct {
+	ctx      context.Context
+	catalog  *catalog.Catalog
+	accounts *accounts
+	gateways *gateways
+	outbox   *refsync.Outbox
 }
 
-// commitObject runs steps 2 and 3, and calls writeRow for step 4. It publishes nothing unless check accepts the key's
-// object and the caller is confirmed after step 2, from when on a withdrawal finds the reservation.
-func (b *backend) commitObject(
-	w writer, bucket *catalog.Bucket, object *catalog.Object, check catalog.Precondition, writeRow func() error,
-) (err error) {
-	// The reference of step 1 expires unaided, but after step 3 its deletion needs a token of the owner.
-	if err := b.accounts.checkAccount(w.account, true); err != nil {
+// checkCurrentObject refuses a write before it stores anything. The commit checks again. check may be nil.
+func (c *committer) checkCurrentObject(bucket *catalog.Bucket, key string, check catalog.Precondition) error {
+	if check == nil {
+		return nil
+	}
+	current, err := c.catalog.FindObject(c.ctx, bucket, key)
+	if err != nil {
 		return err
 	}
-	if object.IsPublic {
-		b.publications.Store(object.Reference, time.Now())
-		defer b.publications.Delete(object.Reference)
-	}
-	if err := b.Catalog.ReserveReference(b.ctx, bucket, object, b.CommitTimeout); err != nil {
+	return check(current)
+}
+
+// assignReference gives object a new retention reference, and returns the options of step 1.
+func (c *committer) assignReference(object *catalog.Object, order catalog.Order) []client.Option {
+	object.Reference = c.catalog.NewRetentionName(order.Sequence)
+	return []client.Option{client.WithReference(object.Reference), client.WithVisibility(client.Private)}
+}
+
+// confirmWriter must directly precede step 2.
+func (c *committer) confirmWriter(w writer) error {
+	if err := c.accounts.checkAccount(w.account, true); err != nil {
 		return err
 	}
-	defer func() {
-		if err != nil {
-			_ = b.Catalog.CancelReservation(b.ctx, object.Reference) // Without this, the deletion only comes later.
-		}
-		// A change of the key may have ended the reservation. A failed precondition is then the definite answer.
-		if errors.Is(err, catalog.ErrReservationExpired) {
-			err = cmp.Or(b.checkCurrentObject(bucket, object.Key, check), err)
-		}
-	}()
-	cluster, reference := b.accounts.getClient(w.account.SessionToken), client.WithReference(object.Reference)
-	if object.IsPublic {
-		if err := b.checkCurrentObject(bucket, object.Key, check); err != nil {
-			return err
-		}
-		if err := w.confirmCaller(); err != nil {
-			return err
-		}
-		_, err = cluster.Publish(b.ctx, object.BlobID, reference)
+	return w.confirmCaller()
+}
+
+// commitObject calls writeRow for step 2. After a failure, it has the reference of step 1 deleted.
+func (c *committer) commitObject(
+	w writer, bucket *catalog.Bucket, object *catalog.Object, writeRow func() (catalog.Commit, error),
+) (commit catalog.Commit, err error) {
+	if err = c.confirmWriter(w); err == nil {
+		object.ModifiedAt = time.Now().UTC().Truncate(time.Millisecond)
+		commit, err = writeRow()
 	}
-	if err == nil {
-		_, err = cluster.Extend(b.ctx, object.BlobID, client.NoExpiry, reference)
+	if err != nil && !catalog.IsUnavailable(err) {
+		_ = c.catalog.DiscardObject(c.ctx, bucket, object) // Otherwise prune finds the reference.
 	}
-	if errors.Is(err, client.ErrNotFound) {
-		return catalog.ErrReservationExpired
-	} else if err != nil {
-		return b.translateGatewayError(err)
-	}
-	if err := b.accounts.checkAccount(w.account, true); err != nil {
+	return commit, err
+}
+
+// finishCommit is step 3.
+func (c *committer) finishCommit(commit catalog.Commit) error {
+	return c.gateways.translateError(c.outbox.ExecuteEntries(c.ctx, commit.Entries))
+}
+
+// finishKey is step 3 for the commits of other requests.
+func (c *committer) finishKey(bucket *catalog.Bucket, key string) error {
+	return c.gateways.translateError(c.outbox.ExecuteKeyEntries(c.ctx, bucket, key))
+}
+
+// checkPublishable refuses to make a blocked or deleted blob public. It ignores other failures, after which a client
+// would retry a publication that the catalog has not ordered.
+func (c *committer) checkPublishable(reader blobReader, id client.ID) error {
+	if err := c.gateways.checkBlobReadable(c.ctx, reader, id); errors.Is(err, errBlobBlocked) || errors.Is(err, errBlobDeleted) {
 		return err
 	}
-	if err := w.confirmCaller(); err != nil {
-		return err
-	}
-	object.ModifiedAt = time.Now().UTC().Truncate(time.Millisecond)
-	return writeRow()
+	return nil
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -49,8 +51,19 @@ type completion struct {
 	err               error
 	// probes asks one waiting request to confirm its client. The request sends the result to the channel that it receives.
 	probes chan chan<- error
-	// sequence is the highest WriteOrder.Sequence of the requests that have waited for the completion.
-	sequence atomic.Int64
+	// order is that of the latest request that has waited for the completion.
+	order     atomic.Pointer[catalog.Order]
+	isSkipped bool
+}
+
+// completer runs the completions of an instance.
+type completer struct {
+	*committer
+	spool  *spool
+	logger *slog.Logger
+	tasks  *sync.WaitGroup
+	// running maps a completionKey to the *completion in progress.
+	running sync.Map
 }
 
 func (b *backend) CompleteMultipartUpload(
@@ -69,45 +82,44 @@ func (b *backend) CompleteMultipartUpload(
 		account:       getAccount(ctx), cluster: b.getClient(ctx), bucket: bucket, upload: upload,
 		hasBlobID: make(chan struct{}), isDone: make(chan struct{}), probes: make(chan chan<- error),
 	}
-	order, err := b.getWriteOrder(ctx, bucket, upload.Key, false)
-	if err != nil {
-		return output, "", err
-	}
-	if err := b.planCompletion(c, input); err != nil {
-		b.finishCompletion(c, err)
-	} else if running, isRunning := b.completions.LoadOrStore(c.completionKey, c); isRunning {
-		c = running.(*completion)
-	} else {
-		b.tasks.Go(func() {
-			defer b.completions.Delete(c.completionKey)
-			b.finishCompletion(c, b.runCompletion(c))
-			// The line of a slow request is logged before its outcome is known.
-			b.Logger.Info("completion", "path", "/"+c.bucket.Name+"/"+c.upload.Key, "blob_id", c.blobID, "error", c.err,
-				"is_skipped", c.object.IsSkipped)
-		})
-	}
-	c.raiseSequence(order.Sequence) // The commit follows a probe, which a request answers only after this.
-	output, err = b.waitForCompletion(ctx, c)
+	output, err = b.waitForCompletion(ctx, b.completer.startCompletion(c, input, b.getWriteOrder(ctx)))
 	return output, "", err
 }
 
-// raiseSequence keeps an overwrite from making c obsolete if it precedes a request that has joined c.
-func (c *completion) raiseSequence(sequence int64) {
-	for current := c.sequence.Load(); current < sequence; current = c.sequence.Load() {
-		c.sequence.CompareAndSwap(current, sequence)
+// startCompletion returns c, or the running completion of the same parts.
+func (r *completer) startCompletion(c *completion, input *s3.CompleteMultipartUploadInput, order catalog.Order) *completion {
+	c.order.Store(&order)
+	if err := r.planCompletion(c, input); err != nil {
+		r.finishCompletion(c, catalog.Commit{}, err)
+	} else if running, isRunning := r.running.LoadOrStore(c.completionKey, c); isRunning {
+		c = running.(*completion)
+		c.raiseOrder(&order) // The commit follows a probe, which a request answers only after this.
+	} else {
+		r.tasks.Go(func() {
+			defer r.running.Delete(c.completionKey)
+			commit, err := r.runCompletion(c)
+			r.finishCompletion(c, commit, err)
+			// The line of a slow request is logged before its outcome is known.
+			r.logger.Info("completion", "path", "/"+c.bucket.Name+"/"+c.upload.Key, "blob_id", c.blobID, "error", c.err,
+				"is_skipped", c.isSkipped)
+		})
 	}
+	return c
 }
 
-func (c *completion) hasSelfCopy() bool {
-	return slices.ContainsFunc(c.parts, func(part catalog.Part) bool { return part.SelfCopyOrigin != "" })
+// raiseOrder keeps a write from overtaking c if it precedes a request that has joined c.
+func (c *completion) raiseOrder(order *catalog.Order) {
+	for current := c.order.Load(); current.Sequence < order.Sequence; current = c.order.Load() {
+		c.order.CompareAndSwap(current, order)
+	}
 }
 
 // planCompletion checks the request against the stored parts, and sets the parts and the object of c.
-func (b *backend) planCompletion(c *completion, input *s3.CompleteMultipartUploadInput) error {
+func (r *completer) planCompletion(c *completion, input *s3.CompleteMultipartUploadInput) error {
 	if c.upload.IsComplete {
 		return s3err.GetNoSuchUploadErr(c.uploadID)
 	}
-	stored, err := b.Catalog.ListParts(b.ctx, c.upload, 0, maxPartCount)
+	stored, err := r.catalog.ListParts(r.ctx, c.upload, 0, maxPartCount)
 	if err != nil {
 		return err
 	}
@@ -121,7 +133,7 @@ func (b *backend) planCompletion(c *completion, input *s3.CompleteMultipartUploa
 	object := new(c.upload.Object)
 	for _, part := range c.parts {
 		object.Size, object.Parts = object.Size+part.Size, append(object.Parts, part.Digest)
-		if part.IsPrivateSelfCopy && object.FollowsBucket {
+		if part.IsPrivateCopy && object.FollowsBucket {
 			object.IsPublic = false
 		}
 	}
@@ -139,7 +151,7 @@ func (b *backend) planCompletion(c *completion, input *s3.CompleteMultipartUploa
 	if err := verifyChecksum(object.Checksum, expected); err != nil {
 		return err
 	}
-	return b.checkPreconditions(c.bucket, c.upload.Key, c.preconditions)
+	return r.checkCurrentObject(c.bucket, c.upload.Key, c.getCheck())
 }
 
 // selectParts returns the parts that requested names. stored is sorted.
@@ -165,55 +177,48 @@ func selectParts(uploadID string, stored []catalog.Part, requested []types.Compl
 	return parts, nil
 }
 
-func (b *backend) runCompletion(c *completion) error {
-	if err := b.checkCurrentObject(c.bucket, c.upload.Key, func(current *catalog.Object) error {
-		c.object.IsPublic = c.object.IsPublic && !c.undoesWithdrawal(current)
-		return c.checkCommit(current)
-	}); err != nil {
-		return err
-	}
-	storeBlob := b.joinParts
+// runCompletion runs steps 1 and 2 of the write.
+func (r *completer) runCompletion(c *completion) (catalog.Commit, error) {
+	storeBlob := r.joinParts
 	if isWholeBlob(c.parts) {
-		storeBlob = b.referenceParts
+		storeBlob = r.referenceParts
 	}
-	if err := storeBlob(c, b.assignReference(c.object)); errors.Is(err, errBlobDeleted) {
-		return s3err.GetAPIError(s3err.ErrInvalidPart)
+	if err := storeBlob(c, r.assignReference(c.object, *c.order.Load())); errors.Is(err, errBlobDeleted) {
+		return catalog.Commit{}, s3err.GetAPIError(s3err.ErrInvalidPart)
 	} else if err != nil {
-		return err
+		return catalog.Commit{}, err
 	}
 	c.object.BlobID = c.blobID
-	return b.commitObject(writer{account: c.account, confirmCaller: c.confirmCaller}, c.bucket, c.object, c.checkCommit, func() error {
-		c.object.Order = catalog.WriteOrder{Sequence: c.sequence.Load(), IsOverwrite: c.isEmpty() && !c.hasSelfCopy()}
-		return b.Catalog.CompleteUpload(b.ctx, c.bucket, c.upload, c.object, c.checkCommit, c.confirmCaller)
+	return r.commitObject(writer{c.account, c.confirmCaller}, c.bucket, c.object, func() (catalog.Commit, error) {
+		return r.catalog.CompleteUpload(r.ctx, c.bucket, c.upload, c.object, catalog.Write{Order: *c.order.Load(), Check: c.getCheck()})
 	})
 }
 
-// undoesWithdrawal reports whether c would publish a copy of its own key, without an ACL, although current is private.
-func (c *completion) undoesWithdrawal(current *catalog.Object) bool {
-	return c.object.IsPublic && c.object.FollowsBucket && current != nil && !current.IsPublic && c.hasSelfCopy()
+// getCheck adds to the preconditions that the key still has the object from which parts were copied.
+func (c *completion) getCheck() catalog.Precondition {
+	if !slices.ContainsFunc(c.parts, func(part catalog.Part) bool { return part.SelfCopyOrigin != "" }) {
+		return c.preconditions.getCheck()
+	}
+	return func(current *catalog.Object) error {
+		if slices.ContainsFunc(c.parts, func(part catalog.Part) bool {
+			return part.SelfCopyOrigin != "" && (current == nil || current.GetOrigin() != part.SelfCopyOrigin)
+		}) {
+			return catalog.ErrObjectChanged
+		}
+		return c.checkObject(current)
+	}
 }
 
-func (c *completion) checkCommit(current *catalog.Object) error {
-	isOutdated := func(part catalog.Part) bool {
-		return part.SelfCopyOrigin != "" && (current == nil || current.GetOrigin() != part.SelfCopyOrigin)
-	}
-	if slices.ContainsFunc(c.parts, isOutdated) || c.undoesWithdrawal(current) {
-		return catalog.ErrObjectChanged
-	}
-	return c.checkObject(current)
-}
-
-// finishCompletion turns any failure into a success if another request has completed the upload with the same parts.
-func (b *backend) finishCompletion(c *completion, err error) {
+// finishCompletion runs step 3. It turns an earlier failure into a success if another request has completed the upload with
+// the same parts.
+func (r *completer) finishCompletion(c *completion, commit catalog.Commit, err error) {
 	defer close(c.isDone)
 	if c.err = err; err == nil {
-		return
-	}
-	upload, err := b.Catalog.GetUpload(b.ctx, c.bucket, c.upload.Key, c.uploadID)
-	if err != nil {
+		c.isSkipped, c.err = commit.IsSkipped, r.finishCommit(commit)
+	} else if upload, err := r.catalog.GetUpload(r.ctx, c.bucket, c.upload.Key, c.uploadID); err != nil {
 		c.err = err
 	} else if upload.IsComplete && upload.Object.ETag == c.etag {
-		c.object, c.err = &upload.Object, b.Catalog.WaitForReplicas(b.ctx)
+		c.object, c.err = &upload.Object, r.finishKey(c.bucket, upload.Key)
 	}
 }
 
@@ -242,21 +247,26 @@ func getPrefixSize(parts []catalog.Part) (size int64, isPrefix bool) {
 	return size, len(parts) > 0
 }
 
-func (b *backend) referenceParts(c *completion, options []client.Option) error {
+func (r *completer) referenceParts(c *completion, options []client.Option) error {
 	c.blobID = c.parts[0].BlobID
 	close(c.hasBlobID)
-	_, err := c.cluster.AddReference(b.ctx, c.blobID, options...)
-	return b.translateGatewayError(err)
+	if c.object.IsPublic {
+		if err := r.checkPublishable(r.gateways.getReader(c.bucket, new(catalog.Object), c.bucket.Owner), c.blobID); err != nil {
+			return err
+		}
+	}
+	_, err := c.cluster.AddReference(r.ctx, c.blobID, options...)
+	return r.gateways.translateError(err)
 }
 
 // joinParts reads the parts into a file, and stores that as one blob.
-func (b *backend) joinParts(c *completion, options []client.Option) error {
-	file, err := b.createSpoolFile()
+func (r *completer) joinParts(c *completion, options []client.Option) error {
+	file, err := r.spool.createFile()
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	group, ctx := errgroup.WithContext(b.ctx)
+	group, ctx := errgroup.WithContext(r.ctx)
 	group.SetLimit(partReadConcurrency)
 	offset := int64(0)
 	for _, part := range c.parts {
@@ -265,14 +275,14 @@ func (b *backend) joinParts(c *completion, options []client.Option) error {
 		group.Go(func() error { return copyPart(ctx, c.cluster, destination, part) })
 	}
 	if err := group.Wait(); err != nil {
-		return b.translateGatewayError(err)
+		return r.gateways.translateError(err)
 	}
 	if c.blobID, err = client.ComputeID(io.NewSectionReader(file, 0, offset)); err != nil {
 		return err
 	}
 	close(c.hasBlobID)
-	_, err = c.cluster.Put(b.ctx, file, options...)
-	return b.translateGatewayError(err)
+	_, err = c.cluster.Put(r.ctx, file, options...)
+	return r.gateways.translateError(err)
 }
 
 func copyPart(ctx context.Context, cluster *client.Client, destination io.Writer, part catalog.Part) error {

@@ -69,7 +69,7 @@ func (b *backend) waitForCompletion(
 		return output, c.err
 	}
 	r.Set(blobIDHeader, c.object.BlobID.String())
-	r.isSkipped = c.object.IsSkipped
+	r.isSkipped = c.isSkipped
 	return c.getResult(), nil
 }
 

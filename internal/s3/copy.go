@@ -23,7 +23,7 @@ import (
 // object. inspect may refuse it first.
 func (b *backend) referenceSource(
 	ctx context.Context, copySource string, expectedOwner *string, expected versity.PreConditions,
-	options []client.Option, inspect func(source *catalog.Object) error,
+	options []client.Option, inspect func(source readableObject) error,
 ) (source *catalog.Object, err error) {
 	bucketName, key, versionID, err := versity.ParseCopySource(copySource)
 	if err != nil {
@@ -35,8 +35,8 @@ func (b *backend) referenceSource(
 		return nil, errAccessDenied
 	}
 	defer getRequest(ctx).startKeepAlive(b.ctx, time.Now())()
-	err = b.visitReadableObject(ctx, bucketName, key, &versionID, func(object *catalog.Object) error {
-		source = object
+	err = b.visitReadableObject(ctx, bucketName, key, &versionID, func(object readableObject) error {
+		source = object.Object
 		conditions := getRequest(ctx).resolveETagLists(expected, "X-Amz-Copy-Source-", object.ETag)
 		if err := versity.EvaluateCopySourcePreconditions(object.ETag, object.ModifiedAt, conditions); err != nil {
 			return err
@@ -44,16 +44,19 @@ func (b *backend) referenceSource(
 		if err := inspect(object); err != nil {
 			return err
 		}
+		if !isOwner(ctx, object.bucket) { // Another owner can add a reference only once the grant exists.
+			if err := b.committer.finishKey(object.bucket, key); err != nil {
+				return err
+			}
+		}
 		_, err := b.getClient(ctx).AddReference(b.ctx, object.BlobID, options...)
-		return b.translateGatewayError(err)
+		return b.gateways.translateError(err)
 	})
 	return source, err
 }
 
 // digestRange returns the digest of a range of object. It reads the range only if the catalog has no such digest.
-func (b *backend) digestRange(
-	ctx context.Context, object *catalog.Object, offset, length int64, algorithm string,
-) (catalog.Digest, error) {
+func (b *backend) digestRange(object readableObject, offset, length int64, algorithm string) (catalog.Digest, error) {
 	parts, partOffset := object.Parts, int64(0)
 	if len(parts) == 0 {
 		parts = []catalog.Digest{{Size: object.Size, ETag: object.ETag, Checksum: object.Checksum}}
@@ -64,36 +67,31 @@ func (b *backend) digestRange(
 		}
 		partOffset += part.Size
 	}
-	digest, err := b.readDigest(ctx, object, offset, length, algorithm)
+	digest, err := object.readDigest(b.ctx, offset, length, algorithm)
 	if err == nil && digest.Size != length {
 		err = fmt.Errorf("read %d bytes at offset %d of %s, expected %d", digest.Size, offset, object.BlobID, length)
 	}
-	return digest, b.translateGatewayError(err)
+	return digest, b.gateways.translateError(err)
 }
 
-func (b *backend) readDigest(
-	ctx context.Context, object *catalog.Object, offset, length int64, algorithm string,
-) (_ catalog.Digest, err error) {
+func (object readableObject) readDigest(ctx context.Context, offset, length int64, algorithm string) (_ catalog.Digest, err error) {
 	var reader io.ReadCloser
 	if length == object.Size {
-		reader = b.openVerifiedObject(ctx, object)
+		reader = object.openVerifiedContent(ctx)
 	} else if length == 0 {
 		reader = http.NoBody
-	} else if reader, err = b.getClient(ctx).OpenRange(
-		b.ctx, object.BlobID, offset, length, getReadOption(object), client.WithChecksums(),
-	); err != nil {
+	} else if reader, err = object.client.OpenRange(ctx, object.BlobID, offset, length, object.visibility, client.WithChecksums()); err != nil {
 		return catalog.Digest{}, err
 	}
 	defer reader.Close()
 	return computeDigest(io.Discard, reader, catalog.Checksum{Algorithm: algorithm})
 }
 
-// openVerifiedObject returns all of object. The last Read fails unless the content matches the blob ID.
-func (b *backend) openVerifiedObject(ctx context.Context, object *catalog.Object) io.ReadCloser {
-	cluster, visibility := b.getClient(ctx), getReadOption(object)
+// openVerifiedContent returns all of object. The last Read fails unless the content matches the blob ID.
+func (object readableObject) openVerifiedContent(ctx context.Context) io.ReadCloser {
 	reader, destination := io.Pipe()
 	go func() {
-		_, err := cluster.Stream(b.ctx, object.BlobID, destination, visibility)
+		_, err := object.client.Stream(ctx, object.BlobID, destination, object.visibility)
 		destination.CloseWithError(err)
 	}()
 	return reader
@@ -107,16 +105,16 @@ func isSelfCopy(copySource string, bucket *catalog.Bucket, key string) bool {
 // maxCommitDelay exceeds the time from an object's ModifiedAt to its commit.
 const maxCommitDelay = time.Minute
 
-// checkCopyOrder refuses an obsolete copy whose source may have committed during the request. It cannot count as replaced by
+// checkCopyOrder refuses an overtaken copy whose source may have committed during the request. It cannot count as replaced by
 // an overwrite that precedes its source.
-func (b *backend) checkCopyOrder(ctx context.Context, bucket *catalog.Bucket, object, source *catalog.Object) error {
-	if !object.Order.IsOverwrite || getRequest(ctx).RequestCtx().Time().Sub(source.ModifiedAt) > maxCommitDelay {
+func (b *backend) checkCopyOrder(ctx context.Context, bucket *catalog.Bucket, key string, write catalog.Write, source *catalog.Object) error {
+	if write.Check != nil || getRequest(ctx).RequestCtx().Time().Sub(source.ModifiedAt) > maxCommitDelay {
 		return nil
 	}
-	if isObsolete, err := b.Catalog.IsObsolete(b.ctx, bucket, object.Key, object.Order); !isObsolete {
+	if isOvertaken, err := b.Catalog.IsOvertaken(b.ctx, bucket, key, write.Order); !isOvertaken {
 		return err
 	}
-	return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "A later request wrote the key before the copy read its source.")
+	return catalog.ErrOvertaken
 }
 
 // CopyObject adds a reference to the source's blob. The copy keeps the source's ETag and parts.
@@ -134,25 +132,34 @@ func (b *backend) CopyObject(
 	if isOwnSource && keepsHeaders && algorithm == "" {
 		return output, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
+	var source *catalog.Object
+	write, isPublicRequested := catalog.Write{Order: b.getWriteOrder(ctx), Check: c.getCheck()}, object.IsPublic
 	if isOwnSource {
-		object.Order.IsOverwrite = false
+		write.Check = func(current *catalog.Object) error {
+			if current == nil || current.Reference != source.Reference || current.Grant != source.Grant {
+				return catalog.ErrObjectChanged
+			}
+			return c.checkObject(current)
+		}
 	}
-	source, err := b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{
+	source, err = b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
-	}, b.assignReference(object), func(source *catalog.Object) error {
-		if err := b.checkCopyOrder(ctx, bucket, object, source); err != nil {
+	}, b.committer.assignReference(object, write.Order), func(source readableObject) error {
+		if err := b.checkCopyOrder(ctx, bucket, object.Key, write, source.Object); err != nil {
 			return err
 		}
-		// Tools change the headers of an object by copying it onto its own key, which must not publish it.
-		if isOwnSource && !source.IsPublic && object.FollowsBucket {
-			object.IsPublic = false
+		// Tools rename an object, or change its headers, with a copy that names no ACL. That must not publish it.
+		if object.IsPublic = isPublicRequested && (source.IsPublic || !object.FollowsBucket); object.IsPublic {
+			if err := b.committer.checkPublishable(source.blobReader, source.BlobID); err != nil {
+				return err
+			}
 		}
 		object.ETag, object.Checksum, object.Parts = source.ETag, source.Checksum, source.Parts
 		if algorithm == "" || algorithm == source.Checksum.Algorithm {
 			return nil
 		}
-		digest, err := b.digestRange(ctx, source, 0, source.Size, algorithm)
+		digest, err := b.digestRange(source, 0, source.Size, algorithm)
 		object.ETag, object.Checksum, object.Parts = digest.ETag, digest.Checksum, nil
 		return err
 	})
@@ -162,12 +169,7 @@ func (b *backend) CopyObject(
 	if object.BlobID, object.Size = source.BlobID, source.Size; keepsHeaders {
 		object.Headers = source.Headers
 	}
-	if err := b.putObject(ctx, bucket, object, func(current *catalog.Object) error {
-		if isOwnSource && (current == nil || current.Reference != source.Reference) {
-			return catalog.ErrObjectChanged
-		}
-		return c.checkObject(current)
-	}); err != nil {
+	if err := b.putObject(ctx, bucket, object, write); err != nil {
 		return output, err
 	}
 	output.CopyObjectResult = &s3response.CopyObjectResult{
@@ -193,7 +195,7 @@ func (b *backend) UploadPartCopy(
 	source, err := b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
-	}, b.getPartOptions(upload), func(source *catalog.Object) error {
+	}, b.getPartOptions(upload), func(source readableObject) error {
 		// Unless the client names the source's ETag, it may have derived its ranges from the size of the replaced object.
 		if origin := upload.Object.InitialOrigin; isOwnSource && !hasETag && origin != nil && *origin != source.GetOrigin() {
 			return catalog.ErrObjectChanged
@@ -202,17 +204,16 @@ func (b *backend) UploadPartCopy(
 		if part.Offset = offset; err == nil {
 			// The parser makes an open-ended range one byte too long.
 			length = min(length, source.Size-offset)
-			part.Digest, err = b.digestRange(ctx, source, offset, length, upload.Object.Checksum.Algorithm)
+			part.Digest, err = b.digestRange(source, offset, length, upload.Object.Checksum.Algorithm)
 		}
 		return err
 	})
 	if err != nil {
 		return output, err
 	}
-	part.BlobID, part.BlobSize = source.BlobID, source.Size
+	part.BlobID, part.BlobSize, part.IsPrivateCopy = source.BlobID, source.Size, !source.IsPublic
 	if isOwnSource {
-		part.SelfCopyOrigin, part.IsPrivateSelfCopy = source.GetOrigin(), !source.IsPublic
-		part.IsUnconditionalSelfCopy = !hasETag
+		part.SelfCopyOrigin, part.IsUnconditionalSelfCopy = source.GetOrigin(), !hasETag
 	}
 	output.ETag, output.LastModified = &part.ETag, part.ModifiedAt
 	setChecksum(&output, part.Checksum)

@@ -20,7 +20,7 @@ func (a *accounts) recordDeletedKeys() error {
 	keys, err := a.catalog.ListDeletedKeys(a.ctx)
 	for _, key := range keys {
 		content, reference := getDeletionRecord(key.AccessKey)
-		_, keyErr := a.getReadClient(key.Token).PutBytes(a.ctx, content, reference, client.WithVisibility(client.Private))
+		_, keyErr := a.gateways.getTokenClient(key.Token, true).PutBytes(a.ctx, content, reference, client.WithVisibility(client.Private))
 		if keyErr == nil || hasGatewayCode(keyErr, "unauthorized", "forbidden") {
 			keyErr = a.catalog.ForgetDeletedKey(a.ctx, key.AccessKey)
 		}
@@ -37,7 +37,7 @@ func (a *accounts) verifyRestoredKey(key *catalog.Key) error {
 	content, reference := getDeletionRecord(key.AccessKey)
 	id, err := client.ComputeID(bytes.NewReader(content))
 	if err == nil {
-		_, err = a.getReadClient(key.Token).GetCertificate(a.ctx, id, reference)
+		_, err = a.gateways.getTokenClient(key.Token, true).GetCertificate(a.ctx, id, reference)
 	}
 	if hasGatewayCode(err, "not_found") {
 		return a.catalog.ConfirmKey(a.ctx, key.AccessKey)

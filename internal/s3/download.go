@@ -6,12 +6,15 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/versity/versitygw/auth"
+	"golang.org/x/sync/semaphore"
 	"lukechampine.com/blake3"
 
 	"github.com/vanterra/gimbal/client"
@@ -19,30 +22,31 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
-// takedownCheckInterval is how often a running download asks a gateway whether its blob is still readable.
+// takedownCheckInterval is how often a running download checks its row and its blob.
 const takedownCheckInterval = 5 * time.Second
 
-// getReadOption makes the read of a public object send the caller's token only after a 404. The token then finds the
-// private reference of an object that was withdrawn after the backup of a restored catalog.
-func getReadOption(object *catalog.Object) client.Option {
-	if object.IsPublic {
-		return client.WithVisibility(client.Public)
-	}
-	return client.WithVisibility(client.Private)
+// downloader starts the downloads of an instance.
+type downloader struct {
+	ctx      context.Context
+	catalog  *catalog.Catalog
+	accounts *accounts
+	gateways *gateways
+	logger   *slog.Logger
+	relays   *semaphore.Weighted
 }
 
 // download is the body of a GetObject response.
 type download struct {
-	backend    *backend
-	object     *catalog.Object
-	account    auth.Account
-	connection net.Conn
-	// cluster retries for longer than the client that starts the download, since a response cannot be refused midway.
-	cluster     *client.Client
+	*downloader
+	object      readableObject
+	account     auth.Account
+	connection  net.Conn
 	options     []client.Option
 	reader      io.ReadCloser
 	offset, end int64
 	isResumed   bool
+	// isOwner is set while the download has a working access key of the bucket's owner.
+	isOwner atomic.Bool
 	// release ends the context of the first request.
 	release func()
 	// hasher is nil for a range, which has only the gateway's checksums.
@@ -55,30 +59,31 @@ func (r *request) isFromS3Client() bool {
 }
 
 // openObject starts to read length bytes of object from offset.
-func (b *backend) openObject(
-	ctx context.Context, object *catalog.Object, offset, length int64,
+func (s *downloader) openObject(
+	ctx context.Context, object readableObject, offset, length int64,
 ) (io.ReadCloser, error) {
 	if length == 0 {
-		return http.NoBody, b.checkBlobReadable(ctx, object)
+		return http.NoBody, s.gateways.checkBlobReadable(s.ctx, object.blobReader, object.BlobID)
 	} else if err := getRequest(ctx).reserveDownloadMemory(length); err != nil {
 		return nil, err
 	}
 	d := &download{
-		backend: b, object: object, connection: getRequest(ctx).RequestCtx().Conn(), cluster: b.getClient(ctx),
+		downloader: s, object: object, connection: getRequest(ctx).RequestCtx().Conn(),
 		account: getAccount(ctx), reader: http.NoBody, offset: offset, end: offset + length,
-		options: []client.Option{getReadOption(object), client.WithChecksums()},
+		options: []client.Option{object.visibility, client.WithChecksums()},
 	}
+	d.isOwner.Store(isOwner(ctx, object.bucket))
 	// An S3 tool sends many reads at once, and makes too few attempts to wait until a slow link has delivered them all.
 	if getRequest(ctx).isFromS3Client() {
 		d.options = append(d.options, client.WithStreaming())
 	}
 	var err error
-	d.release, err = b.readSilence.runRequest(b.ctx, func(readContext context.Context) error {
-		return d.openRemainder(readContext, b.getReadClient(ctx))
+	d.release, err = s.gateways.readSilence.runRequest(s.ctx, func(readContext context.Context) error {
+		return d.openRemainder(readContext, object.fastClient)
 	})
 	if err != nil {
 		_ = d.Close() // err is the cause of any failure.
-		return nil, b.translateGatewayError(err)
+		return nil, s.gateways.translateError(err)
 	}
 	if length == object.Size {
 		d.hasher = blake3.New(len(object.BlobID), nil)
@@ -103,12 +108,12 @@ func (d *download) Read(buffer []byte) (int, error) {
 	byteCount, err := d.reader.Read(buffer)
 	if d.offset += int64(byteCount); err != nil && err != io.EOF && !d.isResumed { //nolint:errorlint // A wrapped EOF is a failure.
 		d.isResumed = true
-		err = errors.Join(d.reader.Close(), d.openRemainder(d.backend.ctx, d.cluster))
+		err = errors.Join(d.reader.Close(), d.openRemainder(d.ctx, d.object.client))
 	}
 	if d.hasher != nil {
 		d.hasher.Write(buffer[:byteCount])
 		if d.offset >= d.end && !bytes.Equal(d.hasher.Sum(nil), d.object.BlobID[:]) {
-			d.backend.Logger.Warn("the content from the gateway does not match its ID", "blob_id", d.object.BlobID)
+			d.logger.Warn("the content from the gateway does not match its ID", "blob_id", d.object.BlobID)
 			return 0, client.ErrMismatch
 		}
 	}
@@ -123,43 +128,54 @@ func (d *download) Close() error {
 // WriteTo replaces fasthttp's copy, which makes a system call for every 4 KiB. It returns once the kernel has sent all but
 // the 4 KiB that fasthttp buffers. Afterwards the connection counts as idle, and a shutdown closes it without a reset.
 func (d *download) WriteTo(destination io.Writer) (_ int64, err error) {
-	ctx, cancel := context.WithCancel(d.backend.ctx)
+	setResetOnClose(d.connection, true) // Otherwise the kernel sends its buffer after a crash, and nothing watches it.
+	ctx, cancel := context.WithCancel(d.ctx)
 	var watcher sync.WaitGroup
-	watcher.Go(func() { d.watchForTakedown(ctx, d.cluster) })
-	if d.account.SessionToken != "" {
+	watcher.Go(func() { d.watchForTakedown(ctx) })
+	watcher.Go(func() { d.watchRow(ctx) })
+	if d.isOwner.Load() {
 		go d.watchForRevocation(ctx) // The end of the response does not wait for a key check, which other requests share.
 	}
 	defer func() {
 		if err == nil {
 			waitUntilSent(d.connection)
+			setResetOnClose(d.connection, false)
 		}
 		cancel()
 		watcher.Wait()
 	}()
-	if d.end-d.offset <= relayBufferSize || !d.backend.relays.TryAcquire(1) {
+	if d.end-d.offset <= relayBufferSize || !d.relays.TryAcquire(1) {
 		return copyContent(destination, d)
 	}
-	defer d.backend.relays.Release(1)
+	defer d.relays.Release(1)
 	return relayContent(destination, d)
 }
 
-// watchForRevocation treats a signed download as anonymous once its access key has stopped working.
+// watchForRevocation treats an owner's download as anonymous once its access key has stopped working.
 func (d *download) watchForRevocation(ctx context.Context) {
-	if !d.backend.accounts.waitForRevocation(ctx, d.account) {
-		return
-	}
-	if d.object.IsPublic {
-		d.watchForTakedown(ctx, d.backend.accounts.getClient(""))
-	} else {
-		resetConnection(d.connection)
+	if d.accounts.waitForRevocation(ctx, d.account) {
+		if d.isOwner.Store(false); !d.object.IsPublic {
+			resetConnection(d.connection)
+		}
 	}
 }
 
-// watchForTakedown resets the connection once cluster cannot read the blob. The gateway resets its own connection, but that
-// shows only after the buffers on the way have reached the client.
-func (d *download) watchForTakedown(ctx context.Context, cluster *client.Client) {
+// watchRow resets the connection once the key is deleted, or forbidden to the caller. A replaced object's download continues.
+func (d *download) watchRow(ctx context.Context) {
 	for wait.Sleep(ctx, takedownCheckInterval) {
-		_, err := cluster.Stat(ctx, d.object.BlobID, getReadOption(d.object))
+		row, err := d.catalog.FindObject(ctx, d.object.bucket, d.object.Key)
+		if err == nil && (row == nil || !row.IsPublic && !d.isOwner.Load()) {
+			resetConnection(d.connection)
+			return
+		}
+	}
+}
+
+// watchForTakedown resets the connection once the blob is blocked or deleted. The gateway resets its own connection, but that
+// shows only after the buffers on the way have reached the client.
+func (d *download) watchForTakedown(ctx context.Context) {
+	for wait.Sleep(ctx, takedownCheckInterval) {
+		_, err := d.object.client.Stat(ctx, d.object.BlobID, d.object.visibility)
 		if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrBlocked) || errors.Is(err, client.ErrUnauthorized) {
 			resetConnection(d.connection)
 			return

@@ -16,6 +16,7 @@ var (
 	errIncompleteBody = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	errNoSuchKey      = s3err.GetAPIError(s3err.ErrNoSuchKey)
 	errBlobDeleted    = newError(http.StatusGone, "BlobDeleted", "The object's reference was deleted outside S3.")
+	errBlobBlocked    = newError(http.StatusUnavailableForLegalReasons, "BlobBlocked", "The operator has blocked this content.")
 	errSlashKey       = newError(http.StatusBadRequest, "InvalidURI", "The key consists only of slashes.")
 	errRequestTimeout = newError(http.StatusBadRequest, "RequestTimeout", "The body stalled for %v.", clientTimeout)
 )
@@ -32,28 +33,6 @@ func newNotImplementedError(format string, arguments ...any) error {
 func hasGatewayCode(err error, codes ...string) bool {
 	refusal, _ := errors.AsType[*client.StatusError](err)
 	return refusal != nil && slices.Contains(codes, refusal.Code)
-}
-
-// translateGatewayError returns the S3 error for an error of the cluster's client, or nil for nil.
-func (b *backend) translateGatewayError(err error) error {
-	refusal, _ := errors.AsType[*client.StatusError](err)
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, client.ErrNotFound):
-		return errBlobDeleted
-	case errors.Is(err, client.ErrBlocked):
-		return newError(http.StatusUnavailableForLegalReasons, "BlobBlocked", "The operator has blocked this content.")
-	case errors.Is(err, client.ErrUnauthorized):
-		return errAccessDenied
-	case refusal != nil && refusal.StatusCode == http.StatusRequestEntityTooLarge:
-		return s3err.GetAPIError(s3err.ErrEntityTooLarge)
-	case refusal != nil && refusal.Code == "overloaded":
-		return s3err.GetAPIError(s3err.ErrSlowDown)
-	}
-	// The cause names internal addresses, so only the log gets it.
-	b.Logger.Warn("a request to the gateway failed", "error", err)
-	return errClusterUnavailable
 }
 
 var errClusterUnavailable = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "The cluster is unavailable.")

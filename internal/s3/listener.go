@@ -132,12 +132,19 @@ func waitUntilSent(connection net.Conn) {
 	}
 }
 
+// setResetOnClose selects whether closing an accepted connection, also by the end of the process, discards its unsent bytes.
+func setResetOnClose(connection net.Conn, isReset bool) {
+	lingerSeconds := -1
+	if isReset {
+		lingerSeconds = 0
+	}
+	if socket, isTCP := getSocket(connection).(*net.TCPConn); isTCP {
+		_ = socket.SetLinger(lingerSeconds) // It fails only for a closed socket.
+	}
+}
+
 // resetConnection closes the socket of an accepted connection, and discards its unsent bytes.
 func resetConnection(connection net.Conn) {
-	connection = getSocket(connection)
-	// After an error, the short body still shows the failure.
-	if socket, isTCP := connection.(*net.TCPConn); isTCP {
-		_ = socket.SetLinger(0)
-	}
-	_ = connection.Close()
+	setResetOnClose(connection, true)
+	_ = getSocket(connection).Close()
 }

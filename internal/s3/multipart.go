@@ -16,6 +16,9 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
+// maxPartGracePeriod lets a completion that begins just before its upload expires read the parts.
+const maxPartGracePeriod = 10 * time.Minute
+
 func (b *backend) CreateMultipartUpload(
 	ctx context.Context, input s3response.CreateMultipartUploadInput,
 ) (output s3response.InitiateMultipartUploadResult, err error) {
@@ -63,7 +66,7 @@ func (b *backend) getOpenUpload(
 func (b *backend) getPartOptions(upload *catalog.Upload) []client.Option {
 	return []client.Option{
 		client.WithReference(upload.GetPartReference()), client.WithVisibility(client.Private),
-		client.WithTTL(max(time.Until(upload.ExpiresAt), 0) + b.CommitTimeout),
+		client.WithTTL(max(time.Until(upload.ExpiresAt), 0) + min(b.UploadExpiry, maxPartGracePeriod)),
 	}
 }
 
@@ -78,7 +81,7 @@ func (b *backend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s
 	} else if declared != "" && declared != sent {
 		return nil, s3err.GetChecksumTypeMismatchErr(types.ChecksumAlgorithm(declared), types.ChecksumAlgorithm(sent))
 	}
-	digest, id, err := b.storeBody(ctx, content, b.getPartOptions(upload)...)
+	digest, id, err := b.spool.storeBody(ctx, content, b.getPartOptions(upload)...)
 	if err != nil {
 		return nil, err
 	}
@@ -91,11 +94,10 @@ func (b *backend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s
 
 // putPart commits part, whose reference exists.
 func (b *backend) putPart(ctx context.Context, bucket *catalog.Bucket, upload *catalog.Upload, part catalog.Part) error {
-	w := b.getWriter(ctx)
-	if err := b.accounts.checkAccount(w.account, true); err != nil {
+	if err := b.committer.confirmWriter(b.getWriter(ctx)); err != nil {
 		return err
 	}
-	return b.Catalog.PutPart(b.ctx, bucket, upload, part, b.MaxObjectSize, w.confirmCaller)
+	return b.Catalog.PutPart(b.ctx, bucket, upload, part, b.getWriteOrder(ctx), b.MaxObjectSize)
 }
 
 func (b *backend) AbortMultipartUpload(ctx context.Context, input *s3.AbortMultipartUploadInput) error {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"math"
@@ -26,15 +27,17 @@ type observer struct {
 
 func (b *backend) newObserver() *observer {
 	factory := promauto.With(b.Registerer)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "gimbal_s3_unused_references", Help: "References that await their object's commit or their deletion.",
-	}, func() float64 {
-		referenceCount, err := b.Catalog.CountUnusedReferences(b.ctx)
-		if err != nil {
-			return math.NaN()
-		}
-		return float64(referenceCount)
-	})
+	addGauge := func(name, help string, countRows func(context.Context) (int64, error)) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			rowCount, err := countRows(b.ctx)
+			if err != nil {
+				return math.NaN()
+			}
+			return float64(rowCount)
+		})
+	}
+	addGauge("gimbal_s3_unused_references", "Private references whose deletion is due.", b.collector.CountDueGarbage)
+	addGauge("gimbal_s3_outbox_entries", "Publications and withdrawals that the cluster may not have yet.", b.Catalog.CountEntries)
 	return &observer{logger: b.Logger, logsReads: b.LogsReads, requests: factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "gimbal_s3_requests_total", Help: "Requests by operation and S3 error code, which is OK for a success.",
 	}, []string{"operation", "code"})}

@@ -52,22 +52,31 @@ func (b *backend) getReadableObject(
 	return object, checkVersionID(key, versionID)
 }
 
+// readableObject is an object whose row has authorized the caller.
+type readableObject struct {
+	*catalog.Object
+	bucket *catalog.Bucket
+	blobReader
+}
+
 // visitReadableObject calls visit with the object. If its blob is gone because the key has changed since the lookup, it
 // starts again.
 func (b *backend) visitReadableObject(
-	ctx context.Context, bucketName, key string, versionID *string, visit func(*catalog.Object) error,
+	ctx context.Context, bucketName, key string, versionID *string, visit func(readableObject) error,
 ) error {
-	for previousReference := ""; ; {
-		object, err := b.getRepairedObject(ctx, bucketName, key, versionID)
+	for previous := new(catalog.Object); ; {
+		object, err := b.getReadableObject(ctx, bucketName, key, versionID)
 		if err != nil {
 			return err
-		} else if object.Reference == previousReference {
+		} else if object.Reference == previous.Reference && object.Grant == previous.Grant {
 			return errBlobDeleted
 		}
-		if err := visit(object); !errors.Is(err, errBlobDeleted) {
+		bucket := getRequest(ctx).bucket
+		err = visit(readableObject{object, bucket, b.gateways.getReader(bucket, object, getAccount(ctx).Access)})
+		if !errors.Is(err, errBlobDeleted) {
 			return err
 		}
-		previousReference = object.Reference
+		previous = object
 	}
 }
 
@@ -147,30 +156,20 @@ func (b *backend) GetObject(ctx context.Context, input *s3.GetObjectInput) (outp
 	if input.SSECustomerKey != nil {
 		return nil, newNotImplementedError("Server-side encryption is not implemented.")
 	}
-	err = b.visitReadableObject(ctx, *input.Bucket, *input.Key, input.VersionId, func(object *catalog.Object) (err error) {
+	err = b.visitReadableObject(ctx, *input.Bucket, *input.Key, input.VersionId, func(object readableObject) (err error) {
 		var s selection
-		if output, s, err = describeObject(ctx, object, input); err == nil {
+		if output, s, err = describeObject(ctx, object.Object, input); err == nil {
 			setChecksum(output, s.checksum)
-			output.Body, err = b.openObject(ctx, object, s.offset, s.length)
+			output.Body, err = b.downloader.openObject(ctx, object, s.offset, s.length)
 		} else if getErrorResponse(err).StatusCode() == http.StatusNotModified {
 			// A cache must not keep its copy of a blocked or deleted blob.
-			if err := b.checkBlobReadable(ctx, object); err != nil {
+			if err := b.gateways.checkBlobReadable(b.ctx, object.blobReader, object.BlobID); err != nil {
 				return err
 			}
 		}
 		return err
 	})
 	return output, err
-}
-
-// checkBlobReadable fails if the blob of object is blocked or deleted.
-func (b *backend) checkBlobReadable(ctx context.Context, object *catalog.Object) error {
-	release, err := b.readSilence.runRequest(b.ctx, func(readContext context.Context) error {
-		_, err := b.getReadClient(ctx).Stat(readContext, object.BlobID, getReadOption(object))
-		return err
-	})
-	release()
-	return b.translateGatewayError(err)
 }
 
 // HeadObject reads only the catalog if it has an Authorization header. Any other may come from a cache, which extends the
@@ -180,9 +179,9 @@ func (b *backend) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (_ 
 	if getRequest(ctx).Get("Authorization") != "" {
 		object, err = b.getReadableObject(ctx, *input.Bucket, *input.Key, input.VersionId)
 	} else {
-		err = b.visitReadableObject(ctx, *input.Bucket, *input.Key, input.VersionId, func(current *catalog.Object) error {
-			object = current
-			return b.checkBlobReadable(ctx, object)
+		err = b.visitReadableObject(ctx, *input.Bucket, *input.Key, input.VersionId, func(current readableObject) error {
+			object = current.Object
+			return b.gateways.checkBlobReadable(b.ctx, current.blobReader, current.BlobID)
 		})
 	}
 	if err != nil {

@@ -35,7 +35,7 @@ type request struct {
 	fiber.Ctx
 	// arrival is set unless the request is a read or a preflight.
 	arrival catalog.Arrival
-	// isSkipped is set if the request succeeds without effect, because its write is obsolete.
+	// isSkipped is set if the request succeeds without effect, because a later write has overtaken it.
 	isSkipped bool
 	// bucket is the latest that the request has looked up. versitygw asks for it several times.
 	bucket *catalog.Bucket
@@ -139,7 +139,10 @@ func (b *backend) routeRequest(r *request) error {
 		return b.refuseRequest(r, err)
 	}
 	if !r.isRead() && r.Method() != http.MethodOptions {
-		r.arrival = b.Catalog.RecordArrival(b.ctx)
+		var err error
+		if r.arrival, err = b.Catalog.RecordArrival(b.ctx); err != nil {
+			return b.refuseRequest(r, err)
+		}
 	}
 	if err := b.waitForWriteAuthentication(r); err != nil {
 		return b.refuseRequest(r, err)
@@ -176,12 +179,7 @@ func isOwner(ctx context.Context, bucket *catalog.Bucket) bool {
 
 // getClient returns the client that acts for the caller.
 func (b *backend) getClient(ctx context.Context) *client.Client {
-	return b.accounts.getClient(getAccount(ctx).SessionToken)
-}
-
-// getReadClient is getClient for a read, which the caller retries.
-func (b *backend) getReadClient(ctx context.Context) *client.Client {
-	return b.accounts.getReadClient(getAccount(ctx).SessionToken)
+	return b.gateways.getClient(getAccount(ctx).Access)
 }
 
 // getBucket does not check the caller's rights.

@@ -1,5 +1,5 @@
 // Package s3 serves the S3 API over a cluster's gateways. versitygw parses and authenticates requests; this package
-// is its backend. An object is a row of the catalog and its own reference to a blob.
+// is its backend. An object is a row of the catalog, a private reference to its blob and, if it is public, a grant.
 package s3
 
 import (
@@ -9,7 +9,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,21 +18,24 @@ import (
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
+	"github.com/vanterra/gimbal/internal/s3/refsync"
 )
 
 const (
-	region               = "us-east-1"
-	shutdownPollInterval = 100 * time.Millisecond
+	region                 = "us-east-1"
+	cleanupInterval        = time.Second
+	uploadCleanupBatchSize = 256
+	shutdownPollInterval   = 100 * time.Millisecond
 )
 
 // Config configures Serve.
 type Config struct {
 	Catalog *catalog.Catalog
-	// Gateway is the configuration of the cluster's clients, without a token.
+	// Gateway is the configuration of the cluster's clients, with the service token.
 	Gateway client.Config
 	Listen  string
 	// Domains are the server's host names. A host below one names a bucket.
@@ -47,8 +49,8 @@ type Config struct {
 	MaxObjectSize  int64
 	// UploadExpiry is the life of a multipart upload.
 	UploadExpiry time.Duration
-	// CommitTimeout is how long the reference of an object may exist before the catalog has committed the object.
-	CommitTimeout time.Duration
+	// Retention is how long the content of a deleted or replaced object is kept.
+	Retention time.Duration
 	// Logger receives writes and failures, and also reads if LogsReads is set.
 	Logger     *slog.Logger
 	LogsReads  bool
@@ -63,67 +65,83 @@ type backend struct {
 	Config
 
 	// ctx outlives requests, whose contexts fasthttp reuses. It ends after the server has stopped.
-	ctx      context.Context
-	accounts *accounts
-	observer *observer
+	ctx        context.Context
+	gateways   *gateways
+	accounts   *accounts
+	spool      *spool
+	downloader *downloader
+	committer  *committer
+	completer  *completer
+	migrator   *refsync.Migrator
+	collector  *refsync.Collector
+	observer   *observer
 	// handlers limits the requests in their handler. activeRequestCount also includes those that send their response.
-	relays, handlers   *semaphore.Weighted
+	handlers           *semaphore.Weighted
 	activeRequestCount atomic.Int64
 	publicListings     *semaphore.Weighted
 	responseMemory     responseMemory
 	isStopping         atomic.Bool
-	readSilence        *silenceDetector
 	// chunkWorkers limits the goroutines of visitTargets beyond the first of each request.
 	chunkWorkers *semaphore.Weighted
-	// retryingOwners has the owners for whom startPersistentDeletion is running.
-	retryingOwners sync.Map
-	// isRestoreChecked is set while runRestoreCheck finds no unchecked bucket. repairs is keyed by an object's reference.
-	isRestoreChecked atomic.Bool
-	repairs          singleflight.Group
-	// completions maps a completionKey to the *completion in progress.
-	completions sync.Map
-	// publications maps the reference of each public write in commitObject to the time.Time at which that began.
-	publications sync.Map
 	tasks        sync.WaitGroup
 }
 
-// gatewayTransport closes its idle connections when a request fails, since a firewall may have forgotten all of them.
-type gatewayTransport struct{ *http.Transport }
-
-func (t gatewayTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.Transport.RoundTrip(request)
-	if err != nil {
-		t.CloseIdleConnections()
+// newBackend connects the parts of a backend, which work until ctx ends.
+func newBackend(ctx context.Context, config Config, cluster *gateways, limits memoryLimits) *backend {
+	b := &backend{
+		Config: config, ctx: ctx, gateways: cluster, responseMemory: responseMemory{limit: limits.responseSize},
+		handlers: semaphore.NewWeighted(limits.handlerCount), chunkWorkers: semaphore.NewWeighted(maxChunkWorkerCount),
+		accounts: &accounts{
+			ctx: ctx, catalog: config.Catalog, gateways: cluster, silence: newSilenceDetector(config.Gateway, keyCheckProbeTimeout),
+		},
+		publicListings: newPublicListingLimit(),
+		spool:          &spool{ctx, config.SpoolDirectory, config.MaxObjectSize, cluster},
 	}
-	return response, err
+	b.downloader = &downloader{ctx, config.Catalog, b.accounts, cluster, config.Logger, semaphore.NewWeighted(limits.relayCount)}
+	references := refsync.NewCluster(cluster.getTokenClient(config.Gateway.Token, false))
+	b.committer = &committer{ctx, config.Catalog, b.accounts, cluster, refsync.NewOutbox(config.Catalog, references)}
+	b.completer = &completer{committer: b.committer, spool: b.spool, logger: config.Logger, tasks: &b.tasks}
+	b.migrator, b.collector = refsync.NewMigrator(config.Catalog, references), refsync.NewCollector(config.Catalog, references, config.Retention)
+	b.observer = b.newObserver()
+	return b
+}
+
+// startTasks starts the work that no request waits for.
+func (b *backend) startTasks() {
+	for _, runTask := range []func(context.Context, *slog.Logger){b.committer.outbox.Run, b.collector.Run, b.migrator.Run} {
+		b.tasks.Go(func() { runTask(b.ctx, b.Logger) })
+	}
+	b.tasks.Go(func() {
+		for delay := time.Duration(0); wait.Sleep(b.ctx, delay); delay = cleanupInterval {
+			if err := errors.Join(b.Catalog.DeleteExpiredUploads(b.ctx, uploadCleanupBatchSize),
+				b.Catalog.DeleteExpiredWrites(b.ctx, time.Now()), b.accounts.recordDeletedKeys()); err != nil && b.ctx.Err() == nil {
+				b.Logger.Warn("cleaning up the catalog failed, and will be retried", "error", err)
+			}
+		}
+	})
 }
 
 // Serve answers requests and deletes unused references until ctx ends, and then finishes the requests in progress.
 func Serve(ctx context.Context, config Config) error {
-	config.Gateway.HTTPClient = &http.Client{Transport: gatewayTransport{client.NewTransport()}}
-	defer config.Gateway.HTTPClient.CloseIdleConnections()
-	taskContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
-	readSilence := newSilenceDetector(config.Gateway, readProbeTimeout)
-	limits := divideMemory(config.HeapSize)
-	b := &backend{
-		Config: config, ctx: taskContext, relays: semaphore.NewWeighted(limits.relayCount), responseMemory: responseMemory{limit: limits.responseSize},
-		handlers: semaphore.NewWeighted(limits.handlerCount), readSilence: readSilence,
-		chunkWorkers: semaphore.NewWeighted(maxChunkWorkerCount), publicListings: newPublicListingLimit(),
-		accounts: &accounts{
-			ctx: taskContext, catalog: config.Catalog, gateway: config.Gateway,
-			silence: newSilenceDetector(config.Gateway, keyCheckProbeTimeout), readSilence: readSilence,
-		},
-	}
-	defer b.tasks.Wait()
-	defer stopTasks()
-	if _, err := client.New(config.Gateway); err != nil {
+	if isBackup, err := config.Catalog.IsBackup(ctx); isBackup {
+		return errors.New(`the catalog is a backup: run "gimbal-s3 finish-restore" first`)
+	} else if err != nil {
 		return err
 	}
+	cluster, err := newGateways(config.Gateway, config.Logger)
+	if err != nil {
+		return err
+	}
+	defer cluster.config.HTTPClient.CloseIdleConnections()
+	taskContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
+	limits := divideMemory(config.HeapSize)
+	b := newBackend(taskContext, config, cluster, limits)
+	defer b.tasks.Wait()
+	defer stopTasks()
 
 	// versitygw requires a root account. Nobody learns this one.
 	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
 	isListening := make(chan struct{})
-	b.observer = b.newObserver()
 	server, err := s3api.New(b, root, region, b.accounts, b.observer, nil, nil, nil,
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithDisableACL(), s3api.WithAllowAnyRegion(),
 		s3api.WithConcurrencyLimiter(int(limits.connectionCount), maxConnectionCount),
@@ -142,9 +160,7 @@ func Serve(ctx context.Context, config Config) error {
 		return err
 	case <-isListening:
 	}
-	b.tasks.Go(b.runCollector)
-	b.tasks.Go(b.runPublicationLeases)
-	b.tasks.Go(b.runRestoreCheck)
+	b.startTasks()
 	select {
 	case err := <-served:
 		return err

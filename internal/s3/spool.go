@@ -31,11 +31,19 @@ func copyContent(destination io.Writer, source io.Reader) (int64, error) {
 	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, buffer)
 }
 
-// createSpoolFile returns a file without a name, so that a crash frees its space.
-func (b *backend) createSpoolFile() (*os.File, error) {
+// spool receives content completely before it stores it in the cluster.
+type spool struct {
+	ctx           context.Context
+	directory     string
+	maxObjectSize int64
+	gateways      *gateways
+}
+
+// createFile returns a file without a name, so that a crash frees its space.
+func (s *spool) createFile() (*os.File, error) {
 	// The directory always looks empty, so a cleanup may have removed it. CreateTemp reports a failure.
-	_ = os.MkdirAll(b.SpoolDirectory, 0o700)
-	file, err := os.CreateTemp(b.SpoolDirectory, "")
+	_ = os.MkdirAll(s.directory, 0o700)
+	file, err := os.CreateTemp(s.directory, "")
 	if err != nil {
 		return nil, err
 	}
@@ -90,11 +98,11 @@ func (s signedChunkInput) Read(buffer []byte) (int, error) {
 }
 
 // storeBody receives and verifies all of content before it sends any to the cluster, with options.
-func (b *backend) storeBody(
+func (s *spool) storeBody(
 	ctx context.Context, content body, options ...client.Option,
 ) (digest catalog.Digest, id client.ID, err error) {
-	if content.size > b.MaxObjectSize {
-		return digest, id, s3err.GetEntityTooLargeErr(content.size, b.MaxObjectSize)
+	if content.size > s.maxObjectSize {
+		return digest, id, s3err.GetEntityTooLargeErr(content.size, s.maxObjectSize)
 	}
 	var (
 		memory      bytes.Buffer
@@ -102,7 +110,7 @@ func (b *backend) storeBody(
 		file        *os.File
 	)
 	if content.size > maxMemoryBodySize {
-		if file, err = b.createSpoolFile(); err != nil {
+		if file, err = s.createFile(); err != nil {
 			return digest, id, err
 		}
 		defer file.Close()
@@ -119,15 +127,16 @@ func (b *backend) storeBody(
 	} else if err := verifyContentMD5(digest, content.formMD5); err != nil {
 		return digest, id, err
 	}
-	defer getRequest(ctx).startKeepAlive(b.ctx, time.Now())()
+	defer getRequest(ctx).startKeepAlive(s.ctx, time.Now())()
+	cluster := s.gateways.getClient(getAccount(ctx).Access)
 	var certificate *client.Certificate
 	if file == nil {
-		certificate, err = b.getClient(ctx).PutBytes(b.ctx, memory.Bytes(), options...)
+		certificate, err = cluster.PutBytes(s.ctx, memory.Bytes(), options...)
 	} else if _, err = file.Seek(0, io.SeekStart); err == nil {
-		certificate, err = b.getClient(ctx).Put(b.ctx, file, options...)
+		certificate, err = cluster.Put(s.ctx, file, options...)
 	}
 	if err != nil {
-		return digest, id, b.translateGatewayError(err)
+		return digest, id, s.gateways.translateError(err)
 	}
 	return digest, certificate.ID, nil
 }

@@ -71,7 +71,6 @@ func TestS3AbandonedWriteDoesNotUndoALaterOne(t *testing.T) {
 		})
 		require.Equal(t, "NoSuchKey", b.getContentID(t, "key"))
 	})
-	// A conditional write makes no earlier one obsolete, so only the confirmation of the client protects it.
 	t.Run("put before a conditional put", func(t *testing.T) {
 		b := createS3Bucket(t, s.server.url, s.alice, "conditional", "")
 		abandonRequest(t, s.signRequest(t, http.MethodPut, "/conditional/key", "abandoned"), "", func() {
@@ -91,31 +90,27 @@ func TestS3AbandonedWriteDoesNotUndoALaterOne(t *testing.T) {
 		})
 		require.Equal(t, computeID([]byte("later")), b.getContentID(t, "key"))
 	})
+	t.Run("put without a later write", func(t *testing.T) {
+		_, requireUnchanged := s.createBucketWithObject(t, "only")
+		abandonRequest(t, s.signRequest(t, http.MethodPut, "/only/key", "abandoned", "X-Amz-Acl", "public-read"), "", func() {})
+		requireUnchanged()
+		s.requireAnonymousStatuses(t, "/only/key", []byte("abandoned"), http.StatusForbidden, http.StatusNotFound)
+	})
 	t.Run("publication", func(t *testing.T) {
 		b, _ := s.createBucketWithObject(t, "publication")
-		abandonRequest(t, s.signRequest(t, http.MethodPut, "/publication/key?acl", "", "X-Amz-Acl", "public-read"), "/extend",
+		abandonRequest(t, s.signRequest(t, http.MethodPut, "/publication/key?acl", "", "X-Amz-Acl", "public-read"), "/references",
 			func() {
 				s.server.waitForLogLine(t, "msg=request", func() { require.NoError(t, b.setACL("key", types.ObjectCannedACLPrivate)) })
 			})
-		s.byKey.sendRequest(t, http.MethodGet, "/publication/key", nil).requireStatus(t, http.StatusForbidden)
-	})
-	t.Run("publication before its reservation", func(t *testing.T) {
-		s.createBucketWithObject(t, "unreserved")
-		abandonRequest(t, s.signRequest(t, http.MethodPut, "/unreserved/key?acl", "", "X-Amz-Acl", "public-read"), "/references", func() {
-			s.proxy.setHandler(func(r *http.Request, forward func() int) {
-				assert.NotContains(t, r.URL.Path, "/publish")
-				forward()
-			})
-		})
-		s.proxy.setHandler(nil)
+		s.requireAnonymousStatuses(t, "/publication/key", []byte("publication"), http.StatusForbidden, http.StatusNotFound)
 	})
 	t.Run("withdrawal", func(t *testing.T) {
 		b, _ := s.createBucketWithObject(t, "withdrawal")
 		publishObject := func() { require.NoError(t, b.setACL("key", types.ObjectCannedACLPublicRead)) }
 		publishObject()
-		abandonRequest(t, s.signRequest(t, http.MethodPut, "/withdrawal/key?acl", "", "X-Amz-Acl", "private"), "/extend",
+		abandonRequest(t, s.signRequest(t, http.MethodPut, "/withdrawal/key?acl", "", "X-Amz-Acl", "private"), "",
 			func() { s.server.waitForLogLine(t, "msg=request", publishObject) })
-		s.byKey.sendRequest(t, http.MethodGet, "/withdrawal/key", nil).requireStatus(t, http.StatusOK)
+		s.requireAnonymousStatuses(t, "/withdrawal/key", []byte("withdrawal"), http.StatusOK, http.StatusOK)
 	})
 	t.Run("part", func(t *testing.T) {
 		b := createS3Bucket(t, s.server.url, s.alice, "part", "")
@@ -219,8 +214,7 @@ func TestS3WithdrawalRemovesTheReferenceOfAKilledPublication(t *testing.T) {
 		s.server.waitUntilCollected(t)
 		victim := s.server.process
 		s.proxy.setHandler(func(r *http.Request, forward func() int) {
-			isPublishing := strings.HasSuffix(r.URL.Path, "/publish") || r.URL.Query().Get("visibility") == "public"
-			if forward() < http.StatusMultipleChoices && isPublishing {
+			if forward() < http.StatusMultipleChoices && isGrantAddition(r) {
 				s.proxy.setHandler(nil)
 				victim.stopWithSignal(t, syscall.SIGKILL)
 			}
@@ -229,8 +223,6 @@ func TestS3WithdrawalRemovesTheReferenceOfAKilledPublication(t *testing.T) {
 		<-victim.exited
 		s.server.startProcess(t)
 		require.NoError(t, b.setACL("key", types.ObjectCannedACLPrivate))
-		waitUntil(t, func(c *assert.CollectT) {
-			s.requireAnonymousStatuses(c, "/"+name+"/key", []byte(name), http.StatusForbidden, http.StatusNotFound)
-		})
+		s.requireAnonymousStatuses(t, "/"+name+"/key", []byte(name), http.StatusForbidden, http.StatusNotFound)
 	}
 }

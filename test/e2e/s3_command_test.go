@@ -20,7 +20,7 @@ func TestS3ArgumentsKeepInvalidUTF8(t *testing.T) {
 		t.Skip("the file system may refuse names that are not UTF-8")
 	}
 	// A backup needs no gateway.
-	server := startS3Server(t, "http://"+porttest.ReserveAddress(t, "127.0.0.1"), catalogtest.NewSQLiteLocation(t))
+	server := startS3Server(t, startCluster(t, t.TempDir(), smallClusterFlags...), "http://"+porttest.ReserveAddress(t, "127.0.0.1"), catalogtest.NewSQLiteLocation(t))
 	path := filepath.Join(t.TempDir(), "caf\xe9.db")
 	output, err := server.runCommand("backup", path)
 	require.NoError(t, err, output)

@@ -36,7 +36,7 @@ func TestS3StoresNothingThatWasCorruptedOnItsWayFromTheGateway(t *testing.T) {
 	}
 	link := httptest.NewServer(proxy)
 	t.Cleanup(link.Close)
-	server := startS3Server(t, link.URL, catalogtest.NewSQLiteLocation(t))
+	server := startS3Server(t, c, link.URL, catalogtest.NewSQLiteLocation(t))
 	b, content := createS3Bucket(t, server.url, server.createKey(t, c.Token), "bucket", ""), testBlob{size: minPartSize + 1}
 	completion, err := b.uploadParts("key", content.getContent())
 	require.NoError(t, err)

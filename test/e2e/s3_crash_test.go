@@ -22,7 +22,8 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
-// crashOperation changes the object "key". The object "source" has the content next.
+// crashOperation changes the object "key". The object "source" has the content next. Their bucket is public if
+// the name ends with that word.
 type crashOperation struct {
 	name string
 	// writeCount is the number of its requests that change the cluster, with those of the collector. A deletion takes two.
@@ -33,19 +34,28 @@ type crashOperation struct {
 }
 
 var crashOperations = []crashOperation{
-	{"put", 4, 100, func(b s3Bucket, next []byte) func() error {
+	{"put", 3, 100, func(b s3Bucket, next []byte) func() error {
 		return func() error { return b.putObject("key", next) }
 	}},
-	{"copy", 4, 100, func(b s3Bucket, _ []byte) func() error {
+	{"copy", 3, 100, func(b s3Bucket, _ []byte) func() error {
 		return func() error { return b.copyObject("key", b, "source") }
 	}},
-	{"publish", 5, 100, func(b s3Bucket, _ []byte) func() error {
+	{"publish", 1, 100, func(b s3Bucket, _ []byte) func() error {
 		return func() error { return b.setACL("key", types.ObjectCannedACLPublicRead) }
+	}},
+	{"withdraw public", 2, 100, func(b s3Bucket, _ []byte) func() error {
+		return func() error { return b.setACL("key", privateACL) }
+	}},
+	{"replace public", 6, 100, func(b s3Bucket, next []byte) func() error {
+		return func() error { return b.putObject("key", next) }
+	}},
+	{"delete public", 4, 100, func(b s3Bucket, _ []byte) func() error {
+		return func() error { return b.deleteObject("key") }
 	}},
 	{"delete", 2, 100, func(b s3Bucket, _ []byte) func() error {
 		return func() error { return b.deleteObject("key") }
 	}},
-	{"multipart", 10, minPartSize + 100, func(b s3Bucket, next []byte) func() error {
+	{"multipart", 9, minPartSize + 100, func(b s3Bucket, next []byte) func() error {
 		var completion *s3.CompleteMultipartUploadInput
 		return func() (err error) {
 			if completion == nil {
@@ -96,12 +106,12 @@ func TestS3SurvivesACrashAtEveryWrite(t *testing.T) {
 		}
 		waitUntil(t, func(collect *assert.CollectT) {
 			var actual []string
-			for _, reference := range c.listReferences(t, collect) {
+			for _, reference := range c.listObjectReferences(t, collect) {
 				if reference.ExpiresAt == nil {
 					actual = append(actual, reference.BlobID+" "+reference.Visibility)
 				}
 			}
-			require.ElementsMatch(collect, expected, actual, "each object has one reference, and every other one expires")
+			require.ElementsMatch(collect, expected, actual, "each object has one retention reference, a public one also a grant, and every other reference expires")
 		})
 	})
 }
@@ -113,13 +123,17 @@ type s3Crash struct {
 	seed        int
 }
 
-// runOperation returns the ID and visibility of each remaining object.
+// runOperation returns the blob ID and visibility of each reference that must remain.
 func (crash s3Crash) runOperation(t *testing.T, c *localCluster, catalogLocation string) []string {
 	proxy := startInterceptor(t, c)
-	server := startS3Server(t, proxy.url, catalogLocation, "--deletion-delay=0s", "--commit-timeout=4s")
-	b := createS3Bucket(t, server.url, server.createKey(t, c.Token), "bucket", "")
+	server := startS3Server(t, c, proxy.url, catalogLocation)
+	var acl types.BucketCannedACL
+	if strings.HasSuffix(crash.name, " public") {
+		acl = types.BucketCannedACLPublicRead
+	}
+	b := createS3Bucket(t, server.url, server.createKey(t, c.Token), "bucket", acl)
 	previous, next := testBlob{seed: crash.seed, size: 100}, testBlob{seed: crash.seed + 1, size: crash.nextSize}
-	// A busy machine can exceed the commit timeout, which is answered with 503.
+	// A busy cluster can refuse a write.
 	for key, content := range map[string]testBlob{"key": previous, "source": next} {
 		var err error
 		waitUntil(t, func(c *assert.CollectT) {
@@ -162,10 +176,10 @@ func (crash s3Crash) runOperation(t *testing.T, c *localCluster, catalogLocation
 	}
 	server.startProcess(t)
 
-	expectedID, visibility := next.getID(), "private"
-	switch crash.name {
-	case "publish":
-		expectedID, visibility = previous.getID(), "public"
+	expectedID, isPublic := next.getID(), acl != ""
+	switch verb, _, _ := strings.Cut(crash.name, " "); verb {
+	case "publish", "withdraw":
+		expectedID, isPublic = previous.getID(), verb == "publish"
 	case "delete":
 		expectedID = "NoSuchKey"
 	}
@@ -177,12 +191,26 @@ func (crash s3Crash) runOperation(t *testing.T, c *localCluster, catalogLocation
 	server.waitUntilCollected(t)
 	finishCleanup()
 	<-isDelivered
+	var expectedGrants, actualGrants []string
+	references := []string{next.getID() + " private"}
+	if acl != "" {
+		expectedGrants = append(expectedGrants, next.getID()+" public")
+	}
+	if expectedID != "NoSuchKey" {
+		if references = append(references, expectedID+" private"); isPublic {
+			expectedGrants = append(expectedGrants, expectedID+" public")
+		}
+	}
+	for _, reference := range c.listObjectReferences(t, t) {
+		if reference.Visibility == "public" && (reference.BlobID == previous.getID() || reference.BlobID == next.getID()) {
+			actualGrants = append(actualGrants, reference.BlobID+" public")
+		}
+	}
+	require.ElementsMatch(t, expectedGrants, actualGrants, "the grants need no prune")
+	server.pruneReferences(t)
 	require.Equal(t, expectedID, b.waitForContentID(t, "key"))
 	require.Equal(t, next.getID(), b.waitForContentID(t, "source"))
-	if crash.name == "delete" {
-		return []string{next.getID() + " private"}
-	}
-	return []string{next.getID() + " private", expectedID + " " + visibility}
+	return append(references, expectedGrants...)
 }
 
 // waitForContentID is getContentID that repeats a read after a 503, which says nothing of the object. Any other answer is final.
@@ -195,43 +223,42 @@ func (b s3Bucket) waitForContentID(t *testing.T, key string) (result string) {
 	return result
 }
 
-func TestS3WriteThatOutlastsItsReservationFails(t *testing.T) {
+func TestS3WriteThatOutlastsAPruneFails(t *testing.T) {
 	t.Parallel()
 	catalogtest.RunOnEachDatabase(t, func(t *testing.T, newLocation catalogtest.NewLocation) {
 		c, location := startCluster(t, t.TempDir(), smallClusterFlags...), newLocation(t)
 		proxy := startInterceptor(t, c)
-		slow := startS3Server(t, proxy.url, location, "--commit-timeout=4s")
-		other := startS3Server(t, c.Gateways[0].URL, location)
+		slow := startS3Server(t, c, proxy.url, location)
+		other := startS3Server(t, c, c.Gateways[0].URL, location)
 		key := other.createKey(t, c.Token)
 		b := createS3Bucket(t, other.url, key, "bucket", "")
 		require.NoError(t, b.putObject("key", []byte("previous")))
 
 		proxy.setHandler(func(r *http.Request, forward func() int) {
-			if forward(); strings.HasSuffix(r.URL.Path, "/extend") {
-				other.waitUntilCollected(t)
+			if forward(); r.Method == http.MethodPut {
+				other.pruneReferences(t)
 			}
 		})
 		require.Error(t, newS3Bucket(t, slow.url, key, "bucket").putObject("key", []byte("next")))
 		require.Equal(t, computeID([]byte("previous")), b.getContentID(t, "key"))
-		waitUntil(t, func(collect *assert.CollectT) { require.Len(collect, c.listReferences(t, collect), 1) })
+		waitUntil(t, func(collect *assert.CollectT) { require.Len(collect, c.listObjectReferences(t, collect), 1) })
 	})
 }
 
 func TestS3PartsExpireWithoutTheFrontEnd(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, t.TempDir(), smallClusterFlags...)
-	server := startS3Server(t, c.Gateways[0].URL, catalogtest.NewSQLiteLocation(t),
-		"--upload-expiry=5s", "--commit-timeout=1s")
+	server := startS3Server(t, c, c.Gateways[0].URL, catalogtest.NewSQLiteLocation(t), "--upload-expiry=5s")
 	b := createS3Bucket(t, server.url, server.createKey(t, c.Token), "bucket", "")
 	var completion *s3.CompleteMultipartUploadInput
 	waitUntil(t, func(collect *assert.CollectT) {
 		var err error
 		completion, err = b.uploadParts("key", []byte("part"))
 		require.NoError(collect, err)
-		require.NotEmpty(collect, c.listReferences(t, collect))
+		require.NotEmpty(collect, c.listObjectReferences(t, collect))
 	})
 	server.process.stopWithSignal(t, syscall.SIGKILL)
-	waitUntil(t, func(collect *assert.CollectT) { require.Empty(collect, c.listReferences(t, collect)) })
+	waitUntil(t, func(collect *assert.CollectT) { require.Empty(collect, c.listObjectReferences(t, collect)) })
 	server.startProcess(t)
 	_, err := b.CompleteMultipartUpload(b.ctx, completion)
 	require.Equal(t, "NoSuchUpload", getErrorCode(err))
@@ -241,7 +268,7 @@ func TestS3SlowCompletionKeepsItsClientsAndRunsOnce(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, t.TempDir(), smallClusterFlags...)
 	proxy := startInterceptor(t, c)
-	server := startS3Server(t, proxy.url, catalogtest.NewSQLiteLocation(t))
+	server := startS3Server(t, c, proxy.url, catalogtest.NewSQLiteLocation(t))
 	b := createS3Bucket(t, server.url, server.createKey(t, c.Token), "bucket", "")
 	content := testBlob{size: minPartSize + 1}
 	completion, err := b.uploadParts("key", content.getContent())

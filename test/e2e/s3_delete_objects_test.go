@@ -11,18 +11,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestS3DeletesManyObjectsThatAreReplacedMeanwhile(t *testing.T) {
+func TestS3DeletionOfManyObjectsRefusesKeysWithLaterConditionalWrites(t *testing.T) {
 	t.Parallel()
-	requireKeysAfterReplacementDuringDeletion(t, new("*"), "NoSuchKey")
+	requireReplacementsOutliveDeletion(t, new("*"), 9)
 }
 
 func TestS3DeletionOfManyObjectsKeepsLaterOverwrites(t *testing.T) {
 	t.Parallel()
-	requireKeysAfterReplacementDuringDeletion(t, nil, computeID([]byte("second")))
+	requireReplacementsOutliveDeletion(t, nil, 0)
 }
 
-// requireKeysAfterReplacementDuringDeletion replaces objects with ifMatch during a DeleteObjects request that names them.
-func requireKeysAfterReplacementDuringDeletion(t *testing.T, ifMatch *string, expectedContentID string) {
+// requireReplacementsOutliveDeletion replaces objects with ifMatch during a DeleteObjects request that names them.
+func requireReplacementsOutliveDeletion(t *testing.T, ifMatch *string, expectedErrorCount int) {
 	s := startPostgresSetup(t)
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
 	var targets []types.ObjectIdentifier
@@ -46,11 +46,14 @@ func requireKeysAfterReplacementDuringDeletion(t *testing.T, ifMatch *string, ex
 	}
 	require.NoError(t, lock.Rollback())
 	require.NoError(t, <-result)
-	require.Empty(t, output.Errors)
-	require.Len(t, output.Deleted, len(targets))
+	require.Len(t, output.Errors, expectedErrorCount)
+	for _, failure := range output.Errors {
+		require.Equal(t, "ServiceUnavailable", *failure.Code)
+	}
+	require.Len(t, output.Deleted, len(targets)-expectedErrorCount)
 	require.Equal(t, "NoSuchKey", b.getContentID(t, "0"))
 	for _, target := range targets[1:] {
-		require.Equal(t, expectedContentID, b.getContentID(t, *target.Key))
+		require.Equal(t, computeID([]byte("second")), b.getContentID(t, *target.Key))
 	}
 }
 

@@ -12,15 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
 func TestS3PublicDeletionsDoNotWaitForEachOther(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 231)
 	// writeLatency makes objectCount deletions take as long as many thousands do on loopback.
-	const objectCount, writeLatency, maxDelay = 400, 400 * time.Millisecond, 5 * time.Second
+	const objectCount, writeLatency = 400, 400 * time.Millisecond
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
 	site := createS3Bucket(t, s.server.url, s.alice, "site", "public-read")
 	thumbnails := createS3Bucket(t, s.server.url, s.alice, "thumbnails", "public-read")
@@ -41,7 +39,6 @@ func TestS3PublicDeletionsDoNotWaitForEachOther(t *testing.T) {
 	_, err := thumbnails.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: thumbnails.name, Delete: &types.Delete{Objects: objects}})
 	require.NoError(t, err)
 	require.NoError(t, site.deleteObject("key"))
-	time.Sleep(maxDelay)
 	s.byID.sendRequest(t, http.MethodGet, "/v1/blobs/"+computeID([]byte("cover")), nil).requireStatus(t, http.StatusNotFound)
 	for _, object := range slices.Backward(objects) {
 		s.byID.sendRequest(t, http.MethodGet, "/v1/blobs/"+computeID([]byte(*object.Key)), nil).requireStatus(t, http.StatusNotFound)

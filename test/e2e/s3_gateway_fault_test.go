@@ -52,7 +52,7 @@ func startS3BehindLink(t *testing.T, content []byte, hasFallback bool) (*faultyL
 	if hasFallback {
 		link.url += "," + c.Gateways[0].URL
 	}
-	server := startS3Server(t, link.url, catalogtest.NewSQLiteLocation(t))
+	server := startS3Server(t, c, link.url, catalogtest.NewSQLiteLocation(t))
 	b := createS3Bucket(t, server.url, server.createKey(t, c.Token), "bucket", types.BucketCannedACLPublicRead)
 	require.NoError(t, b.putObject("key", content))
 	return link, server, b

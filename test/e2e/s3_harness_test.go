@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,8 +15,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,7 +37,10 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
-const minPartSize = 5 << 20
+const (
+	minPartSize           = 5 << 20
+	publicACL, privateACL = types.ObjectCannedACLPublicRead, types.ObjectCannedACLPrivate
+)
 
 // buildS3Executable puts gimbal-s3 in a directory of its own, so that gimbal up does not start it in other tests.
 var buildS3Executable = sync.OnceValues(func() (string, error) {
@@ -48,13 +54,28 @@ var buildS3Executable = sync.OnceValues(func() (string, error) {
 
 // s3Server is gimbal-s3 on a fixed address.
 type s3Server struct {
-	executablePath, url, metricsURL string
+	executablePath, url, metricsURL, tokenName string
 	// catalogFlags and gatewayFlags are shared by its commands.
 	catalogFlags, gatewayFlags, serveFlags []string
 	process                                *backgroundProcess
 }
 
-func startS3Server(t *testing.T, gatewayURL, catalogLocation string, flags ...string) *s3Server {
+// createServiceToken returns the path of a file with a new service token called name, once the gateways accept it.
+func (c *localCluster) createServiceToken(t *testing.T, name string) string {
+	token, path := c.createToken(t, name, "--s3-service"), filepath.Join(t.TempDir(), "service-token")
+	require.NoError(t, os.WriteFile(path, []byte(token), 0o600))
+	for _, gateway := range c.Gateways {
+		waitUntil(t, func(c *assert.CollectT) {
+			newGatewayClient(gateway.URL, token).sendRequest(c, http.MethodGet, "/v1/token", nil).requireStatus(c, http.StatusOK)
+		})
+	}
+	return path
+}
+
+// startS3Server gives the server a service token of its own, and no retention period unless flags do.
+func startS3Server(t *testing.T, c *localCluster, gatewayURL, catalogLocation string, flags ...string) *s3Server {
+	tokenName := "s3-" + strings.ToLower(rand.Text())
+	flags = append([]string{"--retention=0s", "--token-file", c.createServiceToken(t, tokenName)}, flags...)
 	path, err := buildS3Executable()
 	require.NoError(t, err)
 	if errors.Is(catalog.CheckExists(t.Context(), catalogLocation), catalog.ErrNoCatalog) {
@@ -64,7 +85,7 @@ func startS3Server(t *testing.T, gatewayURL, catalogLocation string, flags ...st
 	}
 	address, metricsAddress := porttest.ReserveAddress(t, "127.0.0.1"), porttest.ReserveAddress(t, "127.0.0.1")
 	s := &s3Server{
-		executablePath: path, url: "http://" + address, metricsURL: "http://" + metricsAddress,
+		executablePath: path, url: "http://" + address, metricsURL: "http://" + metricsAddress, tokenName: tokenName,
 		catalogFlags: []string{"--dir", t.TempDir(), "--catalog", catalogLocation},
 		gatewayFlags: []string{"--gateway", gatewayURL},
 		serveFlags:   append([]string{"serve", "--listen", address, "--metrics-listen", metricsAddress}, flags...),
@@ -88,10 +109,24 @@ func (s *s3Server) runCommand(arguments ...string) (string, error) {
 	return string(output), err
 }
 
+func (s *s3Server) restartWithFlag(t *testing.T, flag string) {
+	s.process.stopWithSignal(t, syscall.SIGTERM)
+	s.serveFlags = append(s.serveFlags, flag)
+	s.startProcess(t)
+}
+
+func newAnonymousS3Client(server *s3Server) gatewayClient {
+	anonymous := newGatewayClient(server.url, "")
+	anonymous.client.Transport = readRetryTransport{http.DefaultTransport}
+	return anonymous
+}
+
+// waitUntilCollected returns once the outbox is empty and no garbage is due.
 func (s *s3Server) waitUntilCollected(t *testing.T) {
 	waitUntil(t, func(c *assert.CollectT) {
 		metrics := newGatewayClient(s.metricsURL, "").sendRequest(c, http.MethodGet, "/metrics", nil).body
 		require.True(c, bytes.Contains(metrics, []byte("\ngimbal_s3_unused_references 0\n")))
+		require.True(c, bytes.Contains(metrics, []byte("\ngimbal_s3_outbox_entries 0\n")))
 	})
 }
 
@@ -129,6 +164,14 @@ func (c *localCluster) listReferences(t *testing.T, collect require.TestingT) (r
 		require.NoError(collect, json.Unmarshal([]byte(line), &references[len(references)-1]))
 	}
 	return references
+}
+
+// listObjectReferences omits the records and backups that a catalog keeps in the cluster.
+func (c *localCluster) listObjectReferences(t *testing.T, collect require.TestingT) []listedReference {
+	return slices.DeleteFunc(c.listReferences(t, collect), func(reference listedReference) bool {
+		_, isOfObject := catalog.ParseName(reference.Name)
+		return !isOfObject && !strings.HasPrefix(reference.Name, "s3-part/")
+	})
 }
 
 // readRetryTimeout is how long a starved cluster may refuse one read.

@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -201,7 +200,8 @@ func startS3Recorder(t *testing.T, c *localCluster) (*objectRecorder, *backgroun
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	server := startProcess(t, slices.Concat([]string{
-		executable, "serve", "--listen", reservation.Address, "--metrics-listen=127.0.0.1:0", "--deletion-delay=0s", "--commit-timeout=5s",
+		executable, "serve", "--listen", reservation.Address, "--metrics-listen=127.0.0.1:0", "--retention=0s",
+		"--token-file", c.createServiceToken(t, "service"),
 	}, flags)...)
 	r := &objectRecorder{t: t, origin: time.Now(), client: s3.New(s3.Options{
 		Region: "us-east-1", BaseEndpoint: aws.String("http://" + reservation.Address), UsePathStyle: true, Retryer: aws.NopRetryer{},
@@ -258,9 +258,9 @@ func TestS3KeysAreLinearizableWhileProcessesCrash(t *testing.T) {
 	waitUntil(t, func(collect *assert.CollectT) {
 		listing, err := r.client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: historyBucket})
 		require.NoError(collect, err)
-		references := runCommand(t, "", "list", "--by=reference", "--dir", c.directory)
-		require.NoError(collect, references.err)
-		require.Equal(collect, len(listing.Contents), strings.Count(references.stdout, "s3/"), references.stdout)
+		output, err := exec.Command(server.command.Args[0], append([]string{"prune", "--min-age=0s"}, server.command.Args[6:]...)...).CombinedOutput()
+		require.NoError(collect, err, "%s", output)
+		require.Len(collect, c.listObjectReferences(t, collect), len(listing.Contents))
 	})
 	for key := range historyKeyCount {
 		waitUntil(t, func(c *assert.CollectT) {

@@ -3,8 +3,6 @@ package e2e_test
 import (
 	"database/sql"
 	"net/http"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -13,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -121,7 +118,7 @@ func TestS3PausedInstanceBlocksAKeyOnlyOnce(t *testing.T) {
 	const queuedCount = 7
 	s := startPostgresSetup(t)
 	s.createBucketWithObject(t, "bucket")
-	other := startS3Server(t, s.Gateways[0].URL, s.location)
+	other := startS3Server(t, s.localCluster, s.Gateways[0].URL, s.location)
 	// The first deletion holds the key's lock while it waits for this one, and the others wait for the key.
 	tableLock := s.beginTransaction(t, "LOCK TABLE objects IN SHARE MODE")
 	for range queuedCount + 1 {
@@ -132,39 +129,6 @@ func TestS3PausedInstanceBlocksAKeyOnlyOnce(t *testing.T) {
 	defer s.server.process.stopWithSignal(t, syscall.SIGKILL)
 	require.NoError(t, tableLock.Commit())
 	require.NoError(t, newS3Bucket(t, other.url, s.alice, "bucket").putObject("key", []byte("next")))
-}
-
-func TestS3LeaseIsRenewedWhileAllWritingConnectionsAreBusy(t *testing.T) {
-	t.Parallel()
-	const writerPoolSize = 10
-	s := startPostgresSetup(t)
-	s.createBucketWithObject(t, "bucket")
-	isHeld := make(chan struct{})
-	reportHeld := sync.OnceFunc(func() { close(isHeld) })
-	s.proxy.setHandler(func(r *http.Request, forward func() int) {
-		if strings.HasSuffix(r.URL.Path, "/extend") {
-			reportHeld()
-			<-r.Context().Done()
-			return
-		}
-		forward()
-	})
-	s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodPut, "/bucket/key?acl", "", "X-Amz-Acl", "public-read")))
-	<-isHeld
-	defer s.server.process.stopWithSignal(t, syscall.SIGKILL)
-	// The deletions and the expiry of leases wait for this lock.
-	s.beginTransaction(t, "LOCK TABLE objects, unused_references IN SHARE MODE")
-	for index := range 2 * writerPoolSize {
-		s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodDelete, "/bucket/"+strconv.Itoa(index), "")))
-	}
-	waitUntil(t, func(c *assert.CollectT) { require.Equal(c, writerPoolSize, s.countWaitingSessions(c, "relation")) })
-	// A transaction retries its lock for 30 s, so the expiry cannot end before the timeout of this check.
-	minExpiry := time.Now().Add(catalog.PublicationLeaseDuration + 5*time.Second).UnixMilli()
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		var expiry int64
-		require.NoError(c, s.database.QueryRow("SELECT expires_at FROM publication_leases").Scan(&expiry))
-		require.Greater(c, expiry, minExpiry)
-	}, 20*time.Second, 100*time.Millisecond)
 }
 
 func TestS3ListPartsOfAnUploadThatEndsMeanwhileIsRefused(t *testing.T) {

@@ -41,6 +41,10 @@ func computeContentMD5(content string) string {
 
 // signRequest returns a request of alice. headers alternate names and values.
 func (s s3Setup) signRequest(t *testing.T, method, target, body string, headers ...string) *http.Request {
+	return s.signRequestAt(t, time.Now(), method, target, body, headers...)
+}
+
+func (s s3Setup) signRequestAt(t *testing.T, signedAt time.Time, method, target, body string, headers ...string) *http.Request {
 	request, err := http.NewRequestWithContext(t.Context(), method, s.server.url+target, strings.NewReader(body))
 	require.NoError(t, err)
 	request.Header.Set("X-Amz-Content-Sha256", unsignedPayload)
@@ -48,7 +52,7 @@ func (s s3Setup) signRequest(t *testing.T, method, target, body string, headers 
 		request.Header.Set(headers[i], headers[i+1])
 	}
 	require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), s.alice.getCredentials(), request,
-		request.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", time.Now()))
+		request.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", signedAt))
 	return request
 }
 

@@ -30,34 +30,31 @@ func TestS3SelfCopyUndoesNoConcurrentChange(t *testing.T) {
 				require.Equal(t, expected, b.getContentID(t, "key"))
 			})
 		}
-		for _, step := range []string{"references", "extend"} {
-			bucketName := name + "-" + step
-			t.Run(bucketName, func(t *testing.T) {
-				b := createS3Bucket(t, s.server.url, s.alice, bucketName, "public-read")
-				require.NoError(t, b.putObject("key", []byte(bucketName)))
-				isHeld, release := s.proxy.holdNextWrite(t, "/"+step)
-				result := make(chan error, 1)
-				go func() {
-					_, err := b.CopyObject(b.ctx, &s3.CopyObjectInput{
-						Bucket: b.name, Key: new("key"), CopySource: new(bucketName + "/key"),
-						MetadataDirective: types.MetadataDirectiveReplace,
-					})
-					result <- err
-				}()
-				<-isHeld
-				require.NoError(t, changeObject(b))
-				expected := s.byKey.sendRequest(t, http.MethodGet, "/"+bucketName+"/key", nil)
-				// Another reference keeps the blob, as --deletion-delay does by default.
-				require.NoError(t, b.putObject("other", []byte(bucketName)))
-				release()
-				require.Equal(t, "OperationAborted", getErrorCode(<-result))
-				actual := s.byKey.sendRequest(t, http.MethodGet, "/"+bucketName+"/key", nil)
-				actual.requireStatus(t, expected.status)
-				if expected.status == http.StatusOK {
-					require.Equal(t, string(expected.body), string(actual.body))
-				}
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			b := createS3Bucket(t, s.server.url, s.alice, name, "public-read")
+			require.NoError(t, b.putObject("key", []byte(name)))
+			isHeld, release := s.proxy.holdNextWrite(t, "/references")
+			result := make(chan error, 1)
+			go func() {
+				_, err := b.CopyObject(b.ctx, &s3.CopyObjectInput{
+					Bucket: b.name, Key: new("key"), CopySource: new(name + "/key"),
+					MetadataDirective: types.MetadataDirectiveReplace,
+				})
+				result <- err
+			}()
+			<-isHeld
+			require.NoError(t, changeObject(b))
+			expected := s.byKey.sendRequest(t, http.MethodGet, "/"+name+"/key", nil)
+			// Another reference keeps the blob, as --retention does by default.
+			require.NoError(t, b.putObject("other", []byte(name)))
+			release()
+			require.Equal(t, "OperationAborted", getErrorCode(<-result))
+			actual := s.byKey.sendRequest(t, http.MethodGet, "/"+name+"/key", nil)
+			actual.requireStatus(t, expected.status)
+			if expected.status == http.StatusOK {
+				require.Equal(t, string(expected.body), string(actual.body))
+			}
+		})
 	}
 	t.Run("multipart", func(t *testing.T) {
 		b := createS3Bucket(t, s.server.url, s.alice, "multipart", "public-read")
@@ -72,7 +69,7 @@ func TestS3SelfCopyUndoesNoConcurrentChange(t *testing.T) {
 		<-isHeld
 		require.NoError(t, b.setACL("key", privateACL))
 		release()
-		require.Equal(t, "OperationAborted", getErrorCode(<-result))
+		require.Equal(t, "ServiceUnavailable", getErrorCode(<-result))
 		_, err := b.CompleteMultipartUpload(b.ctx, request)
 		require.NoError(t, err)
 		s.byKey.sendRequest(t, http.MethodGet, "/multipart/key", nil).requireStatus(t, http.StatusForbidden)

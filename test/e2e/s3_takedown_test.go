@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -54,7 +53,6 @@ func TestS3ResetsADownloadThatIsInTheSendBufferAfterSIGTERM(t *testing.T) {
 
 func TestS3ResetsADownloadThatIsInTheSendBufferAfterSIGKILL(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 230)
 	requireDownloadOfSizeReset(t, "", 512<<10, func(s s3Setup, _ s3Bucket) {
 		time.Sleep(time.Second) // The server writes the rest of the object to its socket.
 		require.NoError(t, s.server.process.command.Process.Kill())
@@ -74,7 +72,6 @@ func TestS3ResetsAWithdrawnDownloadOfADeletedAccessKey(t *testing.T) {
 	t.Parallel()
 	requireDownloadReset(t, types.BucketCannedACLPublicRead, func(s s3Setup, b s3Bucket) {
 		require.NoError(t, b.setACL("key", privateACL))
-		s.server.waitUntilCollected(t) // Deleting the public reference needs the owner's only key.
 		output, err := s.server.runCommand("key", "delete", s.alice.AccessKey)
 		require.NoError(t, err, output)
 	})
@@ -87,7 +84,7 @@ func requireDownloadReset(t *testing.T, acl types.BucketCannedACL, endAccess fun
 }
 
 func requireDownloadOfSizeReset(t *testing.T, acl types.BucketCannedACL, size int, endAccess func(s3Setup, s3Bucket)) {
-	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t), "--retention=1h")
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", acl)
 	require.NoError(t, b.putObject("key", testBlob{size: size}.getContent()))
 	var connection *net.TCPConn

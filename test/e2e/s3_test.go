@@ -36,7 +36,7 @@ type s3Setup struct {
 func startS3Setup(t *testing.T, catalogLocation string, flags ...string) s3Setup {
 	s := s3Setup{localCluster: startCluster(t, t.TempDir(), smallClusterFlags...)}
 	s.proxy = startInterceptor(t, s.localCluster)
-	s.server = startS3Server(t, s.proxy.url, catalogLocation, append(flags, "--deletion-delay=0s")...)
+	s.server = startS3Server(t, s.localCluster, s.proxy.url, catalogLocation, flags...)
 	s.alice = s.server.createKey(t, s.createToken(t, "alice", "--allow-delete"))
 	s.bob = s.server.createKey(t, s.createToken(t, "bob", "--allow-delete"))
 	s.byKey, s.byID = newGatewayClient(s.server.url, ""), newGatewayClient(s.Gateways[0].URL, "")
@@ -90,7 +90,7 @@ func (s s3Setup) checkVisibility(t *testing.T) {
 	})
 	require.NoError(t, err)
 	s.requireAnonymousStatuses(t, "/public/key", content, http.StatusForbidden, http.StatusNotFound)
-	require.NoError(t, public.copyObject("key", private, "key"))
+	require.NoError(t, public.setACL("key", types.ObjectCannedACLPublicRead))
 	s.requireAnonymousStatuses(t, "/public/key", content, http.StatusOK, http.StatusOK)
 	s.requireAnonymousStatuses(t, "/public?list-type=2", content, http.StatusOK, http.StatusOK)
 	for _, method := range []string{http.MethodPut, http.MethodDelete} {

@@ -8,7 +8,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -60,13 +62,54 @@ func TestS3WriteAbandonedBehindAProxyDoesNotUndoALaterOne(t *testing.T) {
 		s.waitUntilPrivateByID(t, "abandoned")
 		require.Regexp(t, "operation=s3_PutObject .*blob_id="+computeID([]byte("abandoned"))+" .*is_skipped=true", s.server.process.getOutput())
 
-		for condition, expectedStatus := range map[string]int{"": http.StatusOK, "*": http.StatusConflict} {
+		for condition, expectedStatus := range map[string]int{"": http.StatusOK, "*": http.StatusServiceUnavailable} {
 			finishAbandoned := s.abandonBehindProxy(t, s.signRequest(t, http.MethodPut, "/bucket/absent", "abandoned", "If-None-Match", condition))
 			require.NoError(t, b.deleteObject("absent"))
 			require.Equal(t, expectedStatus, finishAbandoned())
 			require.Equal(t, "NoSuchKey", b.getContentID(t, "absent"))
 		}
 	})
+}
+
+func TestS3WriteAbandonedBehindAProxyDoesNotUndoALaterDependentOne(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	finishAbandoned := s.abandonBehindProxy(t, s.signRequest(t, http.MethodPut, "/bucket/key", "abandoned"))
+	s.sendSigned(t, http.MethodPut, "/bucket/key", "later", "If-Match", "*").requireStatus(t, http.StatusOK)
+	require.Equal(t, http.StatusServiceUnavailable, finishAbandoned())
+	require.Equal(t, computeID([]byte("later")), b.getContentID(t, "key"))
+
+	finishAbandoned = s.abandonBehindProxy(t, s.signRequest(t, http.MethodPut, "/bucket/key", "abandoned", "X-Amz-Acl", "public-read"))
+	require.NoError(t, b.setACL("key", privateACL))
+	require.Equal(t, http.StatusServiceUnavailable, finishAbandoned())
+	s.requireAnonymousStatuses(t, "/bucket/key", []byte("abandoned"), http.StatusForbidden, http.StatusNotFound)
+
+	target, body := uploadSinglePart(t, b, "part")
+	finishAbandoned = s.abandonBehindProxy(t, s.signRequest(t, http.MethodPut, target+"&partNumber=1", "abandoned"))
+	s.sendSigned(t, http.MethodPut, target+"&partNumber=1", "part").requireStatus(t, http.StatusOK)
+	finishAbandoned()
+	s.sendSigned(t, http.MethodPost, target, body).requireStatus(t, http.StatusOK)
+}
+
+func TestS3WriteThatArrivesAfterALaterOneOfItsAccessKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, requireUnchanged := s.createBucketWithObject(t, "bucket")
+	sendDated := func(offset time.Duration, method, target string, headers ...string) httpResponse {
+		request := s.signRequestAt(t, time.Now().Add(offset), method, target, "", headers...)
+		return receiveResponse(t, s.server.sendBytes(t, encodeRequest(t, request)))
+	}
+	sendDated(-5*time.Minute, http.MethodPut, "/bucket/key").requireStatus(t, http.StatusServiceUnavailable)
+	sendDated(-5*time.Minute, http.MethodDelete, "/bucket/key").requireStatus(t, http.StatusServiceUnavailable)
+	sendDated(-5*time.Minute, http.MethodPut, "/bucket/key?acl", "X-Amz-Acl", "public-read").requireStatus(t, http.StatusConflict)
+	requireUnchanged()
+	// A fast clock locks nobody out, and the dates of another access key are not compared.
+	sendDated(5*time.Minute, http.MethodPut, "/bucket/key").requireStatus(t, http.StatusOK)
+	require.NoError(t, b.putObject("key", []byte("next")))
+	s.alice = s.server.createKey(t, s.createToken(t, "alice-2", "--owner=alice", "--allow-delete"))
+	sendDated(-5*time.Minute, http.MethodDelete, "/bucket/key").requireStatus(t, http.StatusNoContent)
+	require.Equal(t, "NoSuchKey", b.getContentID(t, "key"))
 }
 
 func TestS3CopyIsNotSkippedForAWriteThatPrecedesItsSource(t *testing.T) {
@@ -117,15 +160,25 @@ func TestS3ConcurrentOverwritesSucceedAndLeaveOneReference(t *testing.T) {
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
 	var writers errgroup.Group
 	var contentIDs []string
+	signedAt := time.Now()
 	for index := range 8 {
 		content := []byte(strconv.Itoa(index))
 		contentIDs = append(contentIDs, computeID(content))
-		writers.Go(func() error { return b.putObject("key", content) })
+		// Requests of one access key that swap their order across the end of a second get 503, so these share a date.
+		request := s.signRequestAt(t, signedAt, http.MethodPut, "/bucket/key", string(content))
+		writers.Go(func() error {
+			response, err := s.byKey.client.Do(request)
+			if err == nil {
+				assert.Equal(t, http.StatusOK, response.StatusCode)
+				err = response.Body.Close()
+			}
+			return err
+		})
 	}
 	require.NoError(t, writers.Wait())
 	s.server.waitUntilCollected(t)
 	require.Contains(t, contentIDs, b.getContentID(t, "key"))
-	require.Len(t, s.listReferences(t, t), 1)
+	require.Len(t, s.listObjectReferences(t, t), 1)
 }
 
 // rclone deletes the key if it finds another object after its upload.

@@ -16,7 +16,7 @@ func TestS3WriteRetriesItsKeyCheck(t *testing.T) {
 	t.Parallel()
 	s := s3Setup{localCluster: startCluster(t, t.TempDir(), smallClusterFlags...)}
 	link := startFaultyLink(t, s.localCluster)
-	s.server = startS3Server(t, link.url, catalogtest.NewSQLiteLocation(t))
+	s.server = startS3Server(t, s.localCluster, link.url, catalogtest.NewSQLiteLocation(t))
 	s.alice = s.server.createKey(t, s.Token)
 	s.byKey = newGatewayClient(s.server.url, "")
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
@@ -51,7 +51,7 @@ func TestS3FormOutlastsAGatewayThatPausesInItsKeyCheck(t *testing.T) {
 	t.Parallel()
 	s := s3Setup{localCluster: startCluster(t, t.TempDir(), smallClusterFlags...)}
 	link := startFaultyLink(t, s.localCluster)
-	s.server = startS3Server(t, link.url, catalogtest.NewSQLiteLocation(t))
+	s.server = startS3Server(t, s.localCluster, link.url, catalogtest.NewSQLiteLocation(t))
 	s.alice = s.server.createKey(t, s.Token)
 	s.byKey = newGatewayClient(s.server.url, "")
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -19,6 +20,8 @@ type Bucket struct {
 	CORS      string
 	CreatedAt time.Time
 }
+
+const bucketEntryLimit = 1000
 
 const selectBuckets = "SELECT name, id, owner, is_public, cors, created_at FROM buckets"
 
@@ -70,9 +73,9 @@ func (c *Catalog) SetCORS(ctx context.Context, bucket *Bucket, configuration str
 }
 
 // DeleteBucket removes a bucket that has no objects, with its multipart uploads. It calls confirmCaller with the bucket
-// locked.
-func (c *Catalog) DeleteBucket(ctx context.Context, bucket *Bucket, confirmCaller func() error) error {
-	return c.runTransaction(ctx, func(t *transaction) error {
+// locked. While the outbox has entries of the bucket, it only returns some of them, which the caller must execute first.
+func (c *Catalog) DeleteBucket(ctx context.Context, bucket *Bucket, confirmCaller func() error) (entries []Entry, err error) {
+	err = c.runTransaction(ctx, func(t *transaction) error {
 		if err := t.acquireLock(bucket.Name, false); err != nil {
 			return err
 		}
@@ -83,6 +86,10 @@ func (c *Catalog) DeleteBucket(ctx context.Context, bucket *Bucket, confirmCalle
 		} else if len(rows) > 0 {
 			return s3err.GetBucketErr(s3err.ErrBucketNotEmpty, bucket.Name)
 		}
+		entries, err = queryRows[Entry](t.ctx, t, selectEntries+" WHERE bucket_id = $1 LIMIT $2", bucket.ID, bucketEntryLimit)
+		if err != nil || len(entries) > 0 {
+			return cmp.Or(err, t.requireReplication())
+		}
 		// The references of their parts expire by themselves.
 		if err := t.runStatement("DELETE FROM uploads WHERE bucket_id = $1", bucket.ID); err != nil {
 			return err
@@ -92,15 +99,21 @@ func (c *Catalog) DeleteBucket(ctx context.Context, bucket *Bucket, confirmCalle
 		}
 		return confirmCaller()
 	})
+	return entries, err
+}
+
+// lockKey excludes the other transactions that act on key, and the deletion of bucket.
+func (t *transaction) lockKey(bucket *Bucket, key string) error {
+	if err := t.acquireLock(bucket.Name, true); err != nil {
+		return err
+	}
+	return t.acquireLock(bucket.Name+"/"+key, false)
 }
 
 // changeKey runs change while bucket exists and no other transaction acts on key.
 func (c *Catalog) changeKey(ctx context.Context, bucket *Bucket, key string, change func(*transaction) error) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
-		if err := t.acquireLock(bucket.Name, true); err != nil {
-			return err
-		}
-		if err := t.acquireLock(bucket.Name+"/"+key, false); err != nil {
+		if err := t.lockKey(bucket, key); err != nil {
 			return err
 		}
 		missing := newNoSuchBucketError(bucket.Name)

@@ -5,10 +5,8 @@ package catalog
 import (
 	"context"
 	"database/sql"
-	"embed"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math/rand/v2"
 	"net/url"
@@ -17,14 +15,11 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/stdlib"
-	"github.com/pressly/goose/v3"
-	"github.com/pressly/goose/v3/lock"
 	_ "modernc.org/sqlite" // Registers the driver "sqlite".
 
 	"github.com/vanterra/gimbal/internal/base/durable"
@@ -38,9 +33,6 @@ const (
 	hostConnectTimeout = 2 * time.Second
 )
 
-//go:embed migrations
-var migrationFiles embed.FS
-
 // Catalog is safe for concurrent use, also by several processes.
 type Catalog struct {
 	// reader and writer are separate, so that writes which wait for a lock delay no read. SQLite has one writing connection.
@@ -50,15 +42,28 @@ type Catalog struct {
 	sessionLockID int32
 	// statements maps a query to its *sql.Stmt on reader.
 	statements sync.Map
-	// DeletionDelay is the time from the removal of an object or part to the deletion of its reference.
-	DeletionDelay time.Duration
+	id         string
+	// lastSequence is the last one that RecordArrival has issued in this process.
+	lastSequence  int64
+	sequenceMutex sync.Mutex
 }
 
 // IsURL reports whether location names a database server, not a file.
 func IsURL(location string) bool { return strings.Contains(location, "://") }
 
 // Open opens and migrates the catalog at location: a postgres:// URL, or the path of an SQLite file, which it creates.
+// Instances of 81d8f49 cannot write afterwards.
 func Open(ctx context.Context, location string) (*Catalog, error) {
+	return openCatalog(ctx, location, true)
+}
+
+// OpenKeys is Open for a caller that uses only the access keys or copies the database. It leaves a catalog of 81d8f49
+// usable by that release.
+func OpenKeys(ctx context.Context, location string) (*Catalog, error) {
+	return openCatalog(ctx, location, false)
+}
+
+func openCatalog(ctx context.Context, location string, usesObjects bool) (*Catalog, error) {
 	c := &Catalog{isPostgres: IsURL(location)}
 	open := c.openSQLite
 	if c.isPostgres {
@@ -67,7 +72,7 @@ func Open(ctx context.Context, location string) (*Catalog, error) {
 	if err := open(location); err != nil {
 		return nil, fmt.Errorf("open the catalog: %w", err)
 	}
-	if err := c.migrateSchema(ctx, location); err != nil {
+	if err := c.migrateSchema(ctx, location, usesObjects); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the catalog: %w", err), c.Close())
 	}
 	return c, nil
@@ -166,57 +171,6 @@ func setPoolSize(pool *sql.DB, connectionCount int) {
 	pool.SetMaxIdleConns(connectionCount)
 }
 
-// lockFile waits for an exclusive lock on the file at path, which it creates. Closing the result releases the lock.
-func lockFile(path string) (io.Closer, error) {
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-func (c *Catalog) migrateSchema(ctx context.Context, location string) error {
-	dialect, options := goose.DialectSQLite3, []goose.ProviderOption(nil)
-	if c.isPostgres {
-		// Instances that start together try the lock every second, for five minutes.
-		locker, err := lock.NewPostgresSessionLocker(lock.WithLockTimeout(1, 300))
-		if err != nil {
-			return err
-		}
-		dialect, options = goose.DialectPostgres, append(options, goose.WithSessionLocker(locker))
-	} else {
-		// goose has no lock for SQLite, and the first change to WAL mode can fail without waiting for busy_timeout.
-		migrationLock, err := lockFile(location + "-lock")
-		if err != nil {
-			return err
-		}
-		defer migrationLock.Close()
-	}
-	if err := c.applyMigrations(ctx, dialect, "migrations", options); err != nil {
-		return err
-	}
-	return c.applyMigrations(ctx, dialect, "migrations/compatible", append(options, goose.WithTableName("compatible_db_version")))
-}
-
-func (c *Catalog) applyMigrations(ctx context.Context, dialect goose.Dialect, path string, options []goose.ProviderOption) error {
-	directory, _ := fs.Sub(migrationFiles, path)
-	provider, err := goose.NewProvider(dialect, c.writer, directory, options...)
-	if err != nil {
-		return err
-	}
-	if _, err := provider.Up(ctx); err != nil {
-		return err
-	}
-	current, supported, err := provider.GetVersions(ctx)
-	if err == nil && current > supported {
-		return fmt.Errorf("its schema has version %d, but this release supports at most %d", current, supported)
-	}
-	return err
-}
-
 // WriteBackup copies an SQLite catalog to a new file at path, while it stays in use.
 func (c *Catalog) WriteBackup(ctx context.Context, path string) error {
 	if c.isPostgres {
@@ -236,11 +190,11 @@ func (c *Catalog) copyDatabase(ctx context.Context, path string) error {
 	if _, err := c.reader.ExecContext(ctx, "VACUUM INTO $1", path); err != nil {
 		return err
 	}
-	var backup Catalog
-	if err := backup.openSQLite(path); err != nil {
+	backup, err := Open(ctx, path)
+	if err != nil {
 		return err
 	}
-	err := backup.FinishRestore(ctx)
+	err = errors.Join(os.Remove(path+"-lock"), backup.runStatement(ctx, "UPDATE catalog_state SET is_backup = TRUE"))
 	if err == nil {
 		// This moves the log into the file and, unlike Close, reports a failure to do so.
 		_, err = backup.writer.ExecContext(ctx, "PRAGMA journal_mode = DELETE")

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -42,19 +43,46 @@ func runWithFixture(t *testing.T, test func(*testing.T, fixture)) {
 	})
 }
 
-func allowChange(*Object) error { return nil }
-
 func confirmCaller() error { return nil }
 
-func (f fixture) reserveObject(t *testing.T, key string, timeout time.Duration) *Object {
-	object := &Object{Summary: Summary{Key: key, ModifiedAt: time.UnixMilli(5).UTC()}, Reference: rand.Text()}
-	object.BlobID = blob.ID{1}
-	assert.NoError(t, f.ReserveReference(t.Context(), f.bucket, object, timeout))
-	return object
+// beginWrite returns the order of a presigned request that arrives now.
+func (f fixture) beginWrite(t *testing.T) Write {
+	arrival, err := f.RecordArrival(t.Context())
+	assert.NoError(t, err)
+	return Write{Order: arrival.GetOrder("key", time.Time{})}
+}
+
+// pendingWrite is an upload whose retention reference exists.
+type pendingWrite struct {
+	*Object
+	Write
+}
+
+func (f fixture) beginUpload(t *testing.T, key string) pendingWrite {
+	write := f.beginWrite(t)
+	return pendingWrite{&Object{
+		Summary: Summary{Key: key, ModifiedAt: time.UnixMilli(5).UTC()}, BlobID: blob.ID{1}, Reference: f.NewRetentionName(write.Order.Sequence),
+	}, write}
+}
+
+func (f fixture) commitUpload(ctx context.Context, upload pendingWrite) error {
+	_, err := f.PutObject(ctx, f.bucket, upload.Object, upload.Write)
+	return err
+}
+
+func (f fixture) commitDeletion(ctx context.Context, key string, write Write) error {
+	_, err := f.DeleteObject(ctx, f.bucket, key, write)
+	return err
+}
+
+// waitForReplicas runs a transaction that writes nothing else.
+func (f fixture) waitForReplicas(ctx context.Context) error {
+	_, err := f.ListEntries(ctx, f.bucket, "key")
+	return err
 }
 
 func (f fixture) claimNames(t *testing.T) (names []string) {
-	references, err := f.ClaimReferences(t.Context(), "owner", 1000, time.Hour)
+	references, err := f.ClaimGarbage(t.Context(), time.Now(), 1000)
 	assert.NoError(t, err)
 	for _, reference := range references {
 		names = append(names, reference.Name)
@@ -71,42 +99,80 @@ func requireCode(t *testing.T, expected string, err error) {
 
 func TestReplacingAnObjectQueuesOnlyItsOldReference(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f fixture) {
-		first, second := f.reserveObject(t, "key", time.Hour), f.reserveObject(t, "key", time.Hour)
-		second.Size, second.IsPublic, second.Headers = 1<<40, true, map[string][]byte{"x-amz-meta-a": {0xff, 0xe9}}
-		require.NoError(t, f.PutObject(t.Context(), f.bucket, first, allowChange, confirmCaller))
-		require.NoError(t, f.PutObject(t.Context(), f.bucket, second, allowChange, confirmCaller))
-		require.NoError(t, f.CancelReservation(t.Context(), second.Reference))
+		first, second := f.beginUpload(t, "key"), f.beginUpload(t, "key")
+		second.Size, second.Headers = 1<<40, map[string][]byte{"x-amz-meta-a": {0xff, 0xe9}}
+		require.NoError(t, f.commitUpload(t.Context(), first))
+		require.NoError(t, f.commitUpload(t.Context(), second))
+		require.NoError(t, f.DiscardObject(t.Context(), f.bucket, second.Object))
 		actual, err := openFixture(t, f.location).FindObject(t.Context(), f.bucket, "key")
 		require.NoError(t, err)
-		require.Equal(t, second, actual)
+		require.Equal(t, second.Object, actual)
 		require.Equal(t, []string{first.Reference}, f.claimNames(t))
-
-		f.DeletionDelay = time.Hour
-		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "key", WriteOrder{}, allowChange))
-		require.Empty(t, f.claimNames(t))
-		require.NoError(t, f.ForgetReferences(t.Context(), []Reference{{Name: first.Reference, BlobID: first.BlobID}}))
-		referenceCount, err := f.CountUnusedReferences(t.Context())
-		require.NoError(t, err)
-		require.EqualValues(t, 1, referenceCount)
+		require.Empty(t, f.claimNames(t), "the reference is claimed")
 	})
 }
 
-func TestReferenceIsCommittedOrClaimedButNeverBoth(t *testing.T) {
+func TestGarbageIsRetainedUntilItsBucketIsPurged(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f fixture) {
-		collector := openFixture(t, f.location)
+		deleted, failed := f.beginUpload(t, "key"), f.beginUpload(t, "key")
+		require.NoError(t, f.commitUpload(t.Context(), deleted))
+		require.NoError(t, f.commitDeletion(t.Context(), "key", f.beginWrite(t)))
+		require.NoError(t, f.DiscardObject(t.Context(), f.bucket, failed.Object))
+		_, err := f.DeleteBucket(t.Context(), f.bucket, confirmCaller)
+		require.NoError(t, err)
+		for _, step := range []struct{ purgedBucket, expectedName string }{{"other", failed.Reference}, {"bucket", deleted.Reference}} {
+			_, err := f.PurgeGarbage(t.Context(), step.purgedBucket)
+			require.NoError(t, err)
+			due, err := f.ClaimGarbage(t.Context(), time.Now().Add(-time.Hour), 10)
+			require.NoError(t, err)
+			require.Equal(t, []Reference{{step.expectedName, blob.ID{1}, "owner"}}, due)
+			require.NoError(t, f.DeleteGarbage(t.Context(), due[0]))
+		}
+	})
+}
+
+func TestBucketIsDeletedOnlyAfterItsTombstones(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		upload := f.beginUpload(t, "key")
+		upload.IsPublic = true
+		require.NoError(t, f.commitUpload(t.Context(), upload))
+		commit, err := f.DeleteObject(t.Context(), f.bucket, "key", f.beginWrite(t))
+		require.NoError(t, err)
+		require.Len(t, commit.Entries, 1, "the tombstone replaces the add")
+		require.True(t, commit.Entries[0].IsTombstone)
+		for _, expected := range [][]Entry{commit.Entries, nil} {
+			entries, err := f.DeleteBucket(t.Context(), f.bucket, confirmCaller)
+			require.NoError(t, err)
+			require.Equal(t, expected, entries)
+			require.NoError(t, f.DeleteEntries(t.Context(), entries...))
+		}
+		_, err = f.GetBucket(t.Context(), f.bucket.Name)
+		requireCode(t, "NoSuchBucket", err)
+	})
+}
+
+// prune deletes each reference below the minimum that it finds in no row.
+func TestWriteCommitsBeforeTheMinimumPassesItOrNever(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		pruner := openFixture(t, f.location)
 		for i := range 40 {
-			object := f.reserveObject(t, fmt.Sprint(i), 0)
-			var claimed []string
+			upload := f.beginUpload(t, fmt.Sprint(i))
+			var found *Object
 			var group sync.WaitGroup
-			if group.Go(func() { claimed = collector.claimNames(t) }); i == 0 {
+			if group.Go(func() {
+				var err error
+				time.Sleep(time.Duration(i) * 50 * time.Microsecond)
+				assert.NoError(t, pruner.RaiseMinSequence(t.Context(), upload.Order.Sequence+1))
+				found, err = pruner.FindObject(t.Context(), f.bucket, upload.Key)
+				assert.NoError(t, err)
+			}); i == 0 {
 				group.Wait()
 			}
-			err := f.PutObject(t.Context(), f.bucket, object, allowChange, confirmCaller)
+			err := f.commitUpload(t.Context(), upload)
 			if group.Wait(); err == nil {
-				require.Empty(t, claimed)
+				require.NotNil(t, found)
 			} else {
-				require.ErrorIs(t, err, ErrReservationExpired)
-				require.Equal(t, []string{object.Reference}, claimed)
+				require.ErrorIs(t, err, ErrWriteExpired)
 			}
 		}
 	})
@@ -118,14 +184,15 @@ func TestOneOfConcurrentConditionalWritesSucceeds(t *testing.T) {
 		var successCount atomic.Int32
 		var group sync.WaitGroup
 		for i := range 40 {
-			instance, object := instances[i%2], f.reserveObject(t, fmt.Sprint(i/8), time.Hour)
+			instance, upload := instances[i%2], f.beginUpload(t, fmt.Sprint(i/8))
+			upload.Check = func(current *Object) error {
+				if time.Sleep(10 * time.Millisecond); current != nil {
+					return errExists
+				}
+				return nil
+			}
 			group.Go(func() {
-				err := instance.PutObject(t.Context(), f.bucket, object, func(current *Object) error {
-					if time.Sleep(10 * time.Millisecond); current != nil {
-						return errExists
-					}
-					return nil
-				}, confirmCaller)
+				err := instance.commitUpload(t.Context(), upload)
 				if err == nil {
 					successCount.Add(1)
 				} else {
@@ -140,22 +207,27 @@ func TestOneOfConcurrentConditionalWritesSucceeds(t *testing.T) {
 
 func TestDeletedBucketNeverKeepsAnObject(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f fixture) {
-		other, deleted := openFixture(t, f.location), make(chan error)
-		require.NoError(t, f.PutObject(t.Context(), f.bucket, f.reserveObject(t, "key", time.Hour), func(*Object) error {
-			go func() { deleted <- other.DeleteBucket(t.Context(), f.bucket, confirmCaller) }()
+		other, deleted, upload := openFixture(t, f.location), make(chan error), f.beginUpload(t, "key")
+		deleteBucket := func() error {
+			_, err := other.DeleteBucket(t.Context(), f.bucket, confirmCaller)
+			return err
+		}
+		upload.Check = func(*Object) error {
+			go func() { deleted <- deleteBucket() }()
 			time.Sleep(100 * time.Millisecond)
 			return nil
-		}, confirmCaller))
+		}
+		require.NoError(t, f.commitUpload(t.Context(), upload))
 		requireCode(t, "BucketNotEmpty", <-deleted)
 
-		require.NoError(t, f.DeleteObject(t.Context(), f.bucket, "key", WriteOrder{}, allowChange))
-		require.NoError(t, f.DeleteBucket(t.Context(), f.bucket, confirmCaller))
+		require.NoError(t, f.commitDeletion(t.Context(), "key", f.beginWrite(t)))
+		require.NoError(t, deleteBucket())
 		successor, err := f.CreateBucket(t.Context(), f.bucket.Name, "other", true, confirmCaller)
 		require.NoError(t, err)
 		require.Equal(t, "other", successor.Owner)
-		object := f.reserveObject(t, "key", time.Hour)
-		requireCode(t, "NoSuchBucket", f.PutObject(t.Context(), f.bucket, object, allowChange, confirmCaller))
-		requireCode(t, "NoSuchBucket", f.DeleteBucket(t.Context(), f.bucket, confirmCaller))
+		object := f.beginUpload(t, "key")
+		requireCode(t, "NoSuchBucket", f.commitUpload(t.Context(), object))
+		requireCode(t, "NoSuchBucket", deleteBucket())
 	})
 }
 
@@ -166,14 +238,15 @@ func TestPausedInstanceLosesItsLocks(t *testing.T) {
 			t.Skip("an SQLite catalog has one instance")
 		}
 		other := openFixture(t, f.location)
-		paused, running := f.reserveObject(t, "key", time.Hour), f.reserveObject(t, "key", time.Hour)
-		require.Error(t, f.PutObject(t.Context(), f.bucket, paused, func(*Object) error {
-			require.NoError(t, other.PutObject(t.Context(), f.bucket, running, allowChange, confirmCaller))
+		paused, running := f.beginUpload(t, "key"), f.beginUpload(t, "key")
+		paused.Check = func(*Object) error {
+			require.NoError(t, other.commitUpload(t.Context(), running))
 			return nil
-		}, confirmCaller))
+		}
+		require.Error(t, f.commitUpload(t.Context(), paused))
 		actual, err := f.FindObject(t.Context(), f.bucket, "key")
 		require.NoError(t, err)
-		require.Equal(t, running, actual)
+		require.Equal(t, running.Object, actual)
 	})
 }
 
@@ -184,25 +257,26 @@ func TestUploadsEndByCompletionAbortOrExpiry(t *testing.T) {
 			require.NoError(t, f.CreateUpload(t.Context(), f.bucket, upload))
 			for _, number := range []int32{2, 1, 2} {
 				part := Part{Number: number, Digest: Digest{Size: 5}}
-				require.NoError(t, f.PutPart(t.Context(), f.bucket, upload, part, 10, confirmCaller))
+				require.NoError(t, f.PutPart(t.Context(), f.bucket, upload, part, f.beginWrite(t).Order, 10))
 			}
-			requireCode(t, "EntityTooLarge", f.PutPart(t.Context(), f.bucket, upload, Part{Digest: Digest{Size: 1}}, 10, confirmCaller))
+			requireCode(t, "EntityTooLarge", f.PutPart(t.Context(), f.bucket, upload, Part{Digest: Digest{Size: 1}}, f.beginWrite(t).Order, 10))
 			return upload
 		}
 		completed, aborted, expired := createUpload(time.Hour), createUpload(time.Hour), createUpload(-time.Second)
-		object := f.reserveObject(t, "key", time.Hour)
-		require.NoError(t, f.CompleteUpload(t.Context(), f.bucket, completed, object, allowChange, confirmCaller))
+		object := f.beginUpload(t, "key")
+		_, err := f.CompleteUpload(t.Context(), f.bucket, completed, object.Object, object.Write)
+		require.NoError(t, err)
 		require.NoError(t, f.AbortUpload(t.Context(), f.bucket, aborted, confirmCaller))
 		require.NoError(t, f.DeleteExpiredUploads(t.Context(), 10))
 		for _, upload := range []*Upload{completed, aborted, expired} {
-			requireCode(t, "NoSuchUpload", f.PutPart(t.Context(), f.bucket, upload, Part{}, 10, confirmCaller))
+			requireCode(t, "NoSuchUpload", f.PutPart(t.Context(), f.bucket, upload, Part{}, f.beginWrite(t).Order, 10))
 			parts, err := f.ListParts(t.Context(), upload, 0, 10)
 			require.NoError(t, err)
 			require.Empty(t, parts)
 		}
 		stored, err := f.GetUpload(t.Context(), f.bucket, "key", completed.ID)
 		require.NoError(t, err)
-		require.Equal(t, *object, stored.Object)
+		require.Equal(t, *object.Object, stored.Object)
 		require.ElementsMatch(t, []string{completed.GetPartReference(), aborted.GetPartReference()}, f.claimNames(t))
 	})
 }
@@ -212,7 +286,7 @@ func TestDatabaseFailureIsNotAbsence(t *testing.T) {
 		require.NoError(t, f.Close())
 		_, err := f.FindObject(t.Context(), f.bucket, "key")
 		requireCode(t, "ServiceUnavailable", err)
-		requireCode(t, "ServiceUnavailable", f.DeleteObject(t.Context(), f.bucket, "key", WriteOrder{}, allowChange))
+		requireCode(t, "ServiceUnavailable", f.commitDeletion(t.Context(), "key", Write{}))
 	})
 }
 
@@ -227,13 +301,13 @@ func TestLaterSchemaIsRefused(t *testing.T) {
 
 func TestBackupIsPrivateAndComplete(t *testing.T) {
 	f, path := openFixture(t, catalogtest.NewSQLiteLocation(t)), filepath.Join(t.TempDir(), "backup")
-	object := f.reserveObject(t, "key", time.Hour)
-	require.NoError(t, f.PutObject(t.Context(), f.bucket, object, allowChange, confirmCaller))
+	object := f.beginUpload(t, "key")
+	require.NoError(t, f.commitUpload(t.Context(), object))
 	require.NoError(t, f.WriteBackup(t.Context(), path))
 	require.ErrorIs(t, f.WriteBackup(t.Context(), path), os.ErrExist)
 	restored, err := openFixture(t, path).FindObject(t.Context(), f.bucket, "key")
 	require.NoError(t, err)
-	require.Equal(t, object, restored)
+	require.Equal(t, object.Object, restored)
 	for _, path := range []string{path, f.location, f.location + "-wal"} {
 		info, err := os.Stat(path)
 		require.NoError(t, err)

@@ -9,7 +9,7 @@ import (
 // ErrNoSuchAccessKey means that the catalog has no key with the given name.
 var ErrNoSuchAccessKey = errors.New("no such access key")
 
-// Key is an S3 credential. Its requests act on the cluster with Token, which belongs to Owner.
+// Key is an S3 credential. It acts for Owner while the cluster accepts Token.
 type Key struct {
 	AccessKey string    `json:"access_key"`
 	SecretKey string    `json:"secret_key"`
@@ -39,14 +39,11 @@ func (c *Catalog) ListKeys(ctx context.Context) ([]Key, error) {
 	return queryRows[Key](ctx, c, selectKeys+" ORDER BY created_at DESC, access_key")
 }
 
-// DeleteKey removes a key, retains its token and adds it to those of ListDeletedKeys, or returns ErrNoSuchAccessKey.
+// DeleteKey removes a key and adds it to those of ListDeletedKeys, or returns ErrNoSuchAccessKey.
 func (c *Catalog) DeleteKey(ctx context.Context, accessKey string) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
 		if err := t.runStatement(`INSERT INTO deleted_keys SELECT access_key, token FROM access_keys WHERE access_key = $1
 			ON CONFLICT DO NOTHING`, accessKey); err != nil {
-			return err
-		}
-		if err := t.retainToken(accessKey); err != nil {
 			return err
 		}
 		return t.requireChange(ErrNoSuchAccessKey, "DELETE FROM access_keys WHERE access_key = $1", accessKey)

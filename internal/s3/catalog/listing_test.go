@@ -59,7 +59,7 @@ func TestListingsMatchANaiveModel(t *testing.T) {
 		for i := range 120 {
 			key := drawText(random, 3) + "a"
 			keys = append(keys, key)
-			require.NoError(t, f.PutObject(t.Context(), f.bucket, f.reserveObject(t, key, time.Hour), allowChange, confirmCaller))
+			require.NoError(t, f.commitUpload(t.Context(), f.beginUpload(t, key)))
 			upload := &Upload{ID: fmt.Sprint(i), Key: key, ExpiresAt: time.Now().Add(time.Hour)}
 			require.NoError(t, f.CreateUpload(t.Context(), f.bucket, upload))
 		}

@@ -37,7 +37,7 @@ func TestWriteIsRefusedAfterAReloadDisablesFsync(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.EventuallyWithT(t, func(c *assert.CollectT) {
-			if err := f.WaitForReplicas(t.Context()); value == "off" {
+			if err := f.waitForReplicas(t.Context()); value == "off" {
 				require.ErrorContains(c, err, "fsync=off")
 			} else {
 				require.NoError(c, err)
@@ -55,7 +55,7 @@ func TestWritesThatWaitForALockDelayNoRead(t *testing.T) {
 		defer close(isReadDone)
 		for range 30 {
 			writes.Go(func() {
-				_ = f.DeleteObject(t.Context(), f.bucket, "key", WriteOrder{}, func(*Object) error { <-isReadDone; return nil })
+				_ = f.commitDeletion(t.Context(), "key", Write{Check: func(*Object) error { <-isReadDone; return nil }})
 			})
 		}
 		require.Eventually(t, func() bool { return f.writer.Stats().WaitCount > 0 }, time.Minute, time.Millisecond)
@@ -142,7 +142,7 @@ func TestTimedOutCommitOfAnAssumedRoleIsInvisibleUntilItIsReplicated(t *testing.
 	t.Parallel()
 	location := catalogtest.StartPostgres(t, "fsync=on")
 	admin := openFixture(t, location)
-	object := admin.reserveObject(t, "key", time.Hour)
+	object := admin.beginUpload(t, "key")
 	_, err := admin.writer.Exec("CREATE ROLE assumed; GRANT ALL ON ALL TABLES IN SCHEMA public TO assumed")
 	require.NoError(t, err)
 	c, err := Open(t.Context(), location+"&role=assumed")
@@ -154,7 +154,7 @@ func TestTimedOutCommitOfAnAssumedRoleIsInvisibleUntilItIsReplicated(t *testing.
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	result := make(chan error, 1)
-	go func() { result <- c.PutObject(ctx, admin.bucket, object, allowChange, confirmCaller) }()
+	go func() { result <- fixture{c, location, admin.bucket}.commitUpload(ctx, object) }()
 	require.Eventually(t, func() bool { return admin.countWaitingCommits(t) > 0 }, time.Minute, 50*time.Millisecond)
 	cancel()
 	requireCode(t, "ServiceUnavailable", <-result)
@@ -173,7 +173,7 @@ func TestTimedOutCommitsHoldABoundedNumberOfSessions(t *testing.T) {
 		writes.Go(func() {
 			for range 5 {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-				assert.Error(t, f.WaitForReplicas(ctx))
+				assert.Error(t, f.waitForReplicas(ctx))
 				cancel()
 			}
 		})
@@ -181,7 +181,7 @@ func TestTimedOutCommitsHoldABoundedNumberOfSessions(t *testing.T) {
 	writes.Wait()
 	require.Less(t, f.countWaitingCommits(t), 2*postgresPoolSize)
 	f.setStandby(t, "")
-	require.Eventually(t, func() bool { return f.WaitForReplicas(t.Context()) == nil }, time.Minute, 50*time.Millisecond)
+	require.Eventually(t, func() bool { return f.waitForReplicas(t.Context()) == nil }, time.Minute, 50*time.Millisecond)
 }
 
 func (f fixture) countWaitingCommits(t *testing.T) int {
@@ -215,7 +215,7 @@ func (f fixture) disconnectStandby(t *testing.T) {
 func requireInvisibleCommit(t *testing.T, interruptCommit func(socket net.Conn, cancel func())) {
 	f := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
 	f.writer.SetMaxOpenConns(1)
-	object := f.reserveObject(t, "key", time.Hour)
+	object := f.beginUpload(t, "key")
 	f.disconnectStandby(t)
 
 	ctx, cancel := context.WithCancel(t.Context())
@@ -229,7 +229,7 @@ func requireInvisibleCommit(t *testing.T, interruptCommit func(socket net.Conn, 
 	}))
 	require.NoError(t, connection.Close())
 	result := make(chan error, 1)
-	go func() { result <- f.PutObject(ctx, f.bucket, object, allowChange, confirmCaller) }()
+	go func() { result <- f.commitUpload(ctx, object) }()
 	require.Eventually(t, func() bool {
 		session, _ := queryRow[number](t.Context(), f, nil, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = 'commit'")
 		return session != nil
@@ -275,4 +275,32 @@ func TestSilentFirstHostIsSkipped(t *testing.T) {
 	defer c.Close()
 	_, err = c.ListKeys(t.Context())
 	require.NoError(t, err)
+}
+
+// A failover loses a commit that the replica lacks. The cluster must not have acted on it, or on its absence from a former primary.
+func TestOutboxAndGarbageNeedTheReplica(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
+	require.NoError(t, f.commitUpload(t.Context(), f.beginUpload(t, "key")))
+	upload := f.beginUpload(t, "key")
+	upload.IsPublic = true
+	commit, err := f.PutObject(t.Context(), f.bucket, upload.Object, upload.Write)
+	require.NoError(t, err)
+	f.disconnectStandby(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		entries, err := f.ClaimEntries(ctx, time.Now().Add(time.Hour), 10)
+		assert.True(t, IsUnavailable(err) && entries == nil, err)
+	})
+	calls.Go(func() {
+		references, err := f.ClaimGarbage(ctx, time.Now(), 10)
+		assert.True(t, IsUnavailable(err) && references == nil, err)
+	})
+	calls.Go(func() {
+		isCurrent, err := f.IsGrantCurrent(ctx, commit.Entries[0])
+		assert.True(t, IsUnavailable(err) && !isCurrent, err)
+	})
+	calls.Wait()
 }

@@ -64,6 +64,12 @@ type unavailableError struct {
 func (e unavailableError) Error() string { return e.cause.Error() }
 func (e unavailableError) Unwrap() error { return e.cause }
 
+// IsUnavailable reports whether err is a failure of the database, not a refusal.
+func IsUnavailable(err error) bool {
+	_, isUnavailable := errors.AsType[unavailableError](err)
+	return isUnavailable
+}
+
 // convertError makes *err an S3 error.
 func convertError(err *error) {
 	if _, isConverted := errors.AsType[s3err.S3Error](*err); *err != nil && !isConverted {

@@ -10,17 +10,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
 func TestUnreplicatedCommitIsInvisibleAfterABackendCrash(t *testing.T) {
 	t.Parallel()
 	f := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
-	object := f.reserveObject(t, "key", time.Hour)
+	object := f.beginUpload(t, "key")
 	f.disconnectStandby(t)
 	result := make(chan error, 1)
-	go func() { result <- f.PutObject(t.Context(), f.bucket, object, allowChange, confirmCaller) }()
+	go func() { result <- f.commitUpload(t.Context(), object) }()
 	require.Eventually(t, func() bool { return f.countWaitingCommits(t) > 0 }, time.Minute, 50*time.Millisecond)
 	var backendPID int
 	require.NoError(t, f.reader.QueryRow("SELECT pg_backend_pid()").Scan(&backendPID))
@@ -46,7 +45,7 @@ func TestTimedOutLockWaitsHoldABoundedNumberOfSessions(t *testing.T) {
 		writes.Go(func() {
 			for range 6 {
 				ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-				assert.Error(t, f.DeleteObject(ctx, f.bucket, "key", WriteOrder{}, allowChange))
+				assert.Error(t, f.commitDeletion(ctx, "key", Write{}))
 				cancel()
 			}
 		})
@@ -74,17 +73,14 @@ func TestReadNeedsPrivilegesOnlyOnTheCatalogTables(t *testing.T) {
 			defer c.Close()
 			_, err = c.GetBucket(t.Context(), admin.bucket.Name)
 			require.NoError(t, err)
-			require.NoError(t, c.DeleteObject(t.Context(), admin.bucket, "absent", WriteOrder{}, allowChange))
-
-			order, err := c.GetWriteOrder(t.Context(), admin.bucket, "absent", c.RecordArrival(t.Context()), true)
-			require.NoError(t, err)
-			require.NoError(t, c.DeleteObject(t.Context(), admin.bucket, "absent", order, allowChange))
-			require.Equal(t, order.Sequence, c.RecordArrival(t.Context()).maxSequence)
-			require.NoError(t, c.DeleteExpiredOverwrites(t.Context()))
-
-			reference := fixture{c, admin.location, admin.bucket}.reservePublicWrite(t, "key", blob.ID{1}, time.Hour)
-			require.NoError(t, c.RenewPublicationLeases(t.Context(), []string{reference}))
-			require.NoError(t, c.ExpirePublicationLeases(t.Context(), time.Now()))
+			f := fixture{c, admin.location, admin.bucket}
+			upload := f.beginUpload(t, "key")
+			upload.IsPublic = true
+			require.NoError(t, f.commitUpload(t.Context(), upload))
+			require.NoError(t, f.commitDeletion(t.Context(), "key", f.beginWrite(t)))
+			require.NoError(t, f.waitForReplicas(t.Context()))
+			require.Len(t, f.claimNames(t), 1)
+			require.NoError(t, c.DeleteExpiredWrites(t.Context(), time.Now().Add(2*maxWriteDuration)))
 		})
 	}
 }

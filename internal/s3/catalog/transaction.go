@@ -10,7 +10,16 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-const lockNotAvailableCode = "55P03"
+const (
+	lockNotAvailableCode = "55P03"
+	deadlockCode         = "40P01"
+)
+
+// isLockFailure reports whether PostgreSQL has rolled a transaction back that can succeed if it is repeated.
+func isLockFailure(err error) bool {
+	failure, _ := errors.AsType[*pgconn.PgError](err)
+	return failure != nil && (failure.Code == lockNotAvailableCode || failure.Code == deadlockCode)
+}
 
 type transaction struct {
 	ctx     context.Context
@@ -71,12 +80,6 @@ func (t *transaction) requireReplication() error {
 	return t.runStatement(formatBarrierWrite("SELECT pg_backend_pid() % 65536 WHERE txid_current_if_assigned() IS NULL"))
 }
 
-// WaitForReplicas returns once the synchronous replicas have every visible commit. A write that finds its change
-// already made must call it before it reports success.
-func (c *Catalog) WaitForReplicas(ctx context.Context) error {
-	return c.runTransaction(ctx, (*transaction).requireReplication)
-}
-
 // runTransaction commits what change does, unless it fails. After another error, the commit may have happened.
 func (c *Catalog) runTransaction(ctx context.Context, change func(*transaction) error) (err error) {
 	defer convertError(&err)
@@ -84,8 +87,7 @@ func (c *Catalog) runTransaction(ctx context.Context, change func(*transaction) 
 	defer cancel()
 	for {
 		// lock_timeout removes the transactions of a paused instance from a lock's queue. Those of a running one return.
-		err := c.attemptTransaction(ctx, change)
-		if failure, _ := errors.AsType[*pgconn.PgError](err); failure == nil || failure.Code != lockNotAvailableCode {
+		if err := c.attemptTransaction(ctx, change); !isLockFailure(err) {
 			return err
 		}
 	}
@@ -114,4 +116,12 @@ func (c *Catalog) attemptTransaction(ctx context.Context, change func(*transacti
 
 func (c *Catalog) runStatement(ctx context.Context, statement string, arguments ...any) error {
 	return c.runTransaction(ctx, func(t *transaction) error { return t.runStatement(statement, arguments...) })
+}
+
+// getSkipLockedClause returns the end of a subquery that selects rows for an update without waiting for any.
+func (c *Catalog) getSkipLockedClause() string {
+	if c.isPostgres {
+		return " FOR UPDATE SKIP LOCKED"
+	}
+	return ""
 }

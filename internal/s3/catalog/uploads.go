@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
@@ -30,10 +31,10 @@ type Part struct {
 	ModifiedAt time.Time `json:"modified_at"`
 	// SelfCopyOrigin is the GetOrigin of the object that the part was copied from, if that had the key of its upload.
 	SelfCopyOrigin string `json:"self_copy_origin,omitempty"`
-	// IsPrivateSelfCopy is set if that object was private.
-	IsPrivateSelfCopy bool `json:"is_private_self_copy,omitempty"`
 	// IsUnconditionalSelfCopy is set if the request did not name the ETag of that object.
 	IsUnconditionalSelfCopy bool `json:"is_unconditional_self_copy,omitempty"`
+	// IsPrivateCopy is set if the part was copied from a private object of any key.
+	IsPrivateCopy bool `json:"is_private_self_copy,omitempty"`
 }
 
 const selectUploads = "SELECT id, object_key, created_at, expires_at, is_complete, details FROM uploads"
@@ -50,7 +51,7 @@ func (u *Upload) GetPartReference() string { return "s3-part/" + u.ID }
 // CreateUpload sets the InitialOrigin of upload, and adds it.
 func (c *Catalog) CreateUpload(ctx context.Context, bucket *Bucket, upload *Upload) error {
 	return c.changeKey(ctx, bucket, upload.Key, func(t *transaction) error {
-		current, err := findObject(t.ctx, t, bucket, upload.Key)
+		current, err := t.findObject(bucket, upload.Key)
 		if err != nil {
 			return err
 		}
@@ -85,17 +86,10 @@ func (c *Catalog) changeUpload(
 
 // PutPart adds or replaces part, unless all parts would then exceed maxTotalSize. The reference to the blob of a
 // replaced part may be shared with other parts, so it is left to expire.
-// Before it replaces a part with other content, it calls confirmCaller, with the upload locked.
-func (c *Catalog) PutPart(
-	ctx context.Context, bucket *Bucket, upload *Upload, part Part, maxTotalSize int64, confirmCaller func() error,
-) error {
+func (c *Catalog) PutPart(ctx context.Context, bucket *Bucket, upload *Upload, part Part, order Order, maxTotalSize int64) error {
 	return c.changeUpload(ctx, bucket, upload, func(t *transaction) error {
-		current, err := queryRow[Part](t.ctx, t, nil,
-			"SELECT details FROM parts WHERE upload_id = $1 AND number = $2", upload.ID, part.Number)
-		if current != nil && (current.Digest != part.Digest || current.BlobID != part.BlobID) {
-			err = confirmCaller()
-		}
-		if err != nil {
+		partName := fmt.Sprintf("%s/%d", upload.ID, part.Number)
+		if isSkipped, err := t.orderWrite(bucket, upload.Key, partName, orderedWrite{order, overwrite}, true); isSkipped || err != nil {
 			return err
 		}
 		if err := t.runStatement(`INSERT INTO parts VALUES ($1, $2, $3, $4, $5) ON CONFLICT (upload_id, number)
@@ -134,11 +128,9 @@ func (c *Catalog) AbortUpload(ctx context.Context, bucket *Bucket, upload *Uploa
 }
 
 // CompleteUpload is PutObject that also marks upload as complete and queues the deletion of its parts.
-func (c *Catalog) CompleteUpload(
-	ctx context.Context, bucket *Bucket, upload *Upload, object *Object, check Precondition, confirmCaller func() error,
-) error {
-	return c.changeUpload(ctx, bucket, upload, func(t *transaction) error {
-		if err := t.putObject(bucket, object, check, confirmCaller); err != nil {
+func (c *Catalog) CompleteUpload(ctx context.Context, bucket *Bucket, upload *Upload, object *Object, write Write) (commit Commit, err error) {
+	err = c.changeUpload(ctx, bucket, upload, func(t *transaction) (err error) {
+		if commit, err = t.writeKey(bucket, object.Key, object, write); err != nil {
 			return err
 		}
 		if err := t.deleteParts(bucket, upload); err != nil {
@@ -147,12 +139,13 @@ func (c *Catalog) CompleteUpload(
 		return t.runStatement("UPDATE uploads SET is_complete = TRUE, details = $1 WHERE id = $2",
 			jsonColumn{object}, upload.ID)
 	})
+	return commit, err
 }
 
+// deleteParts makes the references of the parts due at once, since a restore aborts all uploads.
 func (t *transaction) deleteParts(bucket *Bucket, upload *Upload) error {
-	if err := t.runStatement(`INSERT INTO unused_references
-		SELECT $1, blob_id, $2, $3, FALSE FROM parts WHERE upload_id = $4 GROUP BY blob_id`,
-		upload.GetPartReference(), bucket.Owner, time.Now().Add(t.catalog.DeletionDelay), upload.ID); err != nil {
+	if err := t.runStatement("INSERT INTO garbage SELECT $1, blob_id, $2, $3, 0 FROM parts WHERE upload_id = $4 GROUP BY blob_id",
+		upload.GetPartReference(), bucket.Owner, bucket.Name, upload.ID); err != nil {
 		return err
 	}
 	return t.runStatement("DELETE FROM parts WHERE upload_id = $1", upload.ID)

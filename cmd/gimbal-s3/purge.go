@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+)
+
+type purgeCommand struct {
+	Bucket string `arg:"" help:"Name of the bucket, which may have been deleted. Its current objects stay."`
+}
+
+func (c *purgeCommand) Run(ctx context.Context, g *globals) error {
+	source, err := g.openCatalog(ctx, false)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	referenceCount, err := source.PurgeGarbage(ctx, c.Bucket)
+	if err != nil {
+		return err
+	}
+	if referenceCount == 0 {
+		if _, err := source.GetBucket(ctx, c.Bucket); catalog.IsUnavailable(err) {
+			return err
+		} else if err != nil { // A misspelled name must not look like an erasure.
+			return fmt.Errorf("the catalog has neither a bucket %q nor deleted objects of one", c.Bucket)
+		}
+	}
+	fmt.Printf("%d references are due. They are deleted once gimbal_s3_unused_references is 0.\n", referenceCount)
+	return nil
+}

@@ -1,0 +1,164 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/versity/versitygw/s3err"
+)
+
+// ErrObjectChanged means that another request has changed an object during its publication, or a copy onto its own key.
+// Clients do not retry it.
+var ErrObjectChanged error = s3err.APIError{
+	Code: "OperationAborted", Description: "The object changed during the request.", HTTPStatusCode: http.StatusConflict,
+}
+
+// Precondition receives the current object of a key, or nil. Its error cancels the write.
+type Precondition func(current *Object) error
+
+// Write describes the request that writes or deletes a key.
+type Write struct {
+	Order Order
+	// Check is nil for an unconditional write.
+	Check Precondition
+}
+
+// Commit is the result of a write.
+type Commit struct {
+	// Entries are all that the key has in the outbox. The caller must execute them before it reports success.
+	Entries []Entry
+	// IsSkipped is set if the write has no effect, because a later one has overtaken it.
+	IsSkipped bool
+}
+
+// PutObject adds or replaces object, whose retention reference exists and is named by NewRetentionName.
+func (c *Catalog) PutObject(ctx context.Context, bucket *Bucket, object *Object, write Write) (commit Commit, err error) {
+	err = c.changeKey(ctx, bucket, object.Key, func(t *transaction) (err error) {
+		commit, err = t.writeKey(bucket, object.Key, object, write)
+		return err
+	})
+	return commit, err
+}
+
+// DeleteObject removes the object of key, if there is one.
+func (c *Catalog) DeleteObject(ctx context.Context, bucket *Bucket, key string, write Write) (commit Commit, err error) {
+	if len(key) > MaxKeySize { // Such a key has no object, and may exceed the limit of an index.
+		return Commit{}, nil
+	}
+	err = c.changeKey(ctx, bucket, key, func(t *transaction) (err error) {
+		commit, err = t.writeKey(bucket, key, nil, write)
+		return err
+	})
+	return commit, err
+}
+
+func isPrivate(object *Object) bool { return object != nil && !object.IsPublic }
+
+// writeKey replaces the object of key with next, which is nil for a deletion.
+func (t *transaction) writeKey(bucket *Bucket, key string, next *Object, write Write) (commit Commit, _ error) {
+	current, err := t.findObject(bucket, key)
+	if err != nil {
+		return commit, err
+	}
+	ordered := orderedWrite{write.Order, overwrite}
+	if next != nil {
+		if next = new(*next); next.IsPublic && next.FollowsBucket {
+			next.IsPublic, ordered.kind = !isPrivate(current), privacyKeepingOverwrite
+		}
+		// A repeated completion has a higher sequence than the reference that it commits.
+		if name, _ := ParseName(next.Reference); name.Sequence < write.Order.Sequence {
+			if err := t.checkSequence(name.Sequence); err != nil {
+				return commit, err
+			}
+		}
+	}
+	if write.Check != nil {
+		if err := write.Check(current); err != nil {
+			return commit, err
+		}
+		ordered.kind = dependentWrite
+	}
+	if commit.IsSkipped, err = t.orderWrite(bucket, key, "", ordered, isPrivate(next) == isPrivate(current)); err != nil {
+		return commit, err
+	} else if !commit.IsSkipped {
+		err = t.replaceObject(bucket, current, next)
+	} else if next != nil {
+		err = t.queueGarbage(bucket.Name, Reference{next.Reference, next.BlobID, bucket.Owner}, dueNow)
+	}
+	if err != nil {
+		return commit, err
+	}
+	commit.Entries, err = t.listEntries(bucket.ID, key)
+	return commit, err
+}
+
+// SetVisibility publishes or withdraws the object of key, and returns it. A legacy object must be migrated before its withdrawal.
+func (c *Catalog) SetVisibility(
+	ctx context.Context, bucket *Bucket, key string, isPublic bool, order Order,
+) (current *Object, commit Commit, err error) {
+	err = c.changeKey(ctx, bucket, key, func(t *transaction) (err error) {
+		if current, err = t.findObject(bucket, key); err != nil {
+			return err
+		}
+		_, err = t.orderWrite(bucket, key, "", orderedWrite{order, dependentWrite}, false)
+		switch {
+		case isPublic && (errors.Is(err, ErrOvertaken) || errors.Is(err, ErrWriteExpired)):
+			return ErrObjectChanged // A retry could undo a withdrawal, or publish a replacement.
+		case err != nil || current == nil:
+			return cmp.Or[error](err, s3err.GetAPIError(s3err.ErrNoSuchKey))
+		case current.IsLegacy && !isPublic:
+			return errors.New("the object has no retention reference yet")
+		}
+		next := *current
+		next.IsPublic = isPublic
+		if err := t.replaceObject(bucket, current, &next); err != nil {
+			return err
+		}
+		commit.Entries, err = t.listEntries(bucket.ID, key)
+		return err
+	})
+	return current, commit, err
+}
+
+// replaceObject writes the row, the garbage and the outbox. Either object may be nil. It sets next.Grant.
+func (t *transaction) replaceObject(bucket *Bucket, current, next *Object) error {
+	keepsGrant := current != nil && next != nil && current.IsPublic && next.IsPublic && current.BlobID == next.BlobID
+	if current != nil && current.IsPublic && !keepsGrant {
+		if err := t.endGrant(bucket.ID, current.Key, Reference{current.Grant, current.BlobID, bucket.Owner}); err != nil {
+			return err
+		}
+	}
+	if current != nil && (next == nil || next.Reference != current.Reference) {
+		if err := t.queueGarbage(bucket.Name, Reference{current.Reference, current.BlobID, bucket.Owner}, time.Now()); err != nil {
+			return err
+		}
+	}
+	if next == nil {
+		if current == nil {
+			return nil
+		}
+		return t.runStatement("DELETE FROM objects WHERE bucket_id = $1 AND object_key = $2", bucket.ID, current.Key)
+	}
+	if next.Grant = ""; keepsGrant {
+		next.Grant = current.Grant
+	} else if next.IsPublic {
+		next.Grant = t.catalog.newGrantName()
+	}
+	if next.IsPublic {
+		if err := t.queueEntry(bucket.ID, next.Key, Reference{next.Grant, next.BlobID, bucket.Owner}, false); err != nil {
+			return err
+		}
+	}
+	return t.saveObject(bucket, next)
+}
+
+func (t *transaction) saveObject(bucket *Bucket, object *Object) error {
+	return t.runStatement(`INSERT INTO objects (bucket_id, `+objectColumns+`) VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)
+		ON CONFLICT (bucket_id, object_key) DO UPDATE SET size = excluded.size, etag = excluded.etag,
+		modified_at = excluded.modified_at, blob_id = excluded.blob_id, reference = excluded.reference,
+		is_public = excluded.is_public, details = excluded.details, grant_name = excluded.grant_name`,
+		append([]any{bucket.ID}, encodeLegacyObject(object).getColumns()...)...)
+}

@@ -1,0 +1,68 @@
+package catalog
+
+import (
+	"context"
+	"time"
+)
+
+const purgeBatchSize = 10000
+
+// dueNow is the release time of garbage that no retention period keeps.
+var dueNow = time.UnixMilli(0)
+
+func (t *transaction) queueGarbage(bucketName string, reference Reference, releasedAt time.Time) error {
+	return t.runStatement("INSERT INTO garbage VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
+		append(reference.getColumns(), bucketName, releasedAt)...)
+}
+
+// DiscardObject makes the retention reference of a failed write due, unless the write has committed after all. The key's
+// lock makes it wait for a commit in progress.
+func (c *Catalog) DiscardObject(ctx context.Context, bucket *Bucket, object *Object) error {
+	return c.runTransaction(ctx, func(t *transaction) error {
+		if err := t.lockKey(bucket, object.Key); err != nil {
+			return err
+		}
+		current, err := t.findObject(bucket, object.Key)
+		if err != nil || current != nil && current.Reference == object.Reference {
+			return err
+		}
+		return t.queueGarbage(bucket.Name, Reference{object.Reference, object.BlobID, bucket.Owner}, dueNow)
+	})
+}
+
+// ClaimGarbage returns up to limit references that were released by cutoff. It moves them to the end of the queue, so
+// that they are due again after ClaimDuration, and failing deletions delay no others.
+func (c *Catalog) ClaimGarbage(ctx context.Context, cutoff time.Time, limit int) ([]Reference, error) {
+	const condition = " FROM garbage WHERE released_at <= $1 ORDER BY released_at LIMIT "
+	if cutoff.Before(dueNow) {
+		cutoff = dueNow
+	}
+	return claimRows[Reference](ctx, c, "SELECT released_at"+condition+"1",
+		"UPDATE garbage SET released_at = $3 WHERE (reference, blob_id) IN (SELECT reference, blob_id"+condition+"$2"+
+			c.getSkipLockedClause()+") RETURNING reference, blob_id, owner", cutoff, limit)
+}
+
+// DeleteGarbage removes a reference that the cluster has deleted.
+func (c *Catalog) DeleteGarbage(ctx context.Context, reference Reference) error {
+	return c.runStatement(ctx, "DELETE FROM garbage WHERE reference = $1 AND blob_id = $2", reference.Name, &reference.BlobID)
+}
+
+// PurgeGarbage ends the retention period of the objects that have been deleted or replaced in any bucket called
+// bucketName, and returns their number.
+func (c *Catalog) PurgeGarbage(ctx context.Context, bucketName string) (int64, error) {
+	referenceCount, err := c.countRows(ctx, "SELECT count(*) FROM garbage WHERE bucket_name = $1", bucketName)
+	for changeCount := int64(purgeBatchSize); changeCount == purgeBatchSize && err == nil; {
+		err = c.runTransaction(ctx, func(t *transaction) (err error) {
+			changeCount, err = t.countChanges(`UPDATE garbage SET released_at = 0 WHERE (reference, blob_id) IN (
+				SELECT reference, blob_id FROM garbage WHERE bucket_name = $1 AND released_at > 0 LIMIT $2`+
+				c.getSkipLockedClause()+")", bucketName, purgeBatchSize)
+			return err
+		})
+	}
+	return referenceCount, err
+}
+
+// CountGarbage returns the number of references that were released by cutoff, or are claimed for it.
+func (c *Catalog) CountGarbage(ctx context.Context, cutoff time.Time) (int64, error) {
+	return c.countRows(ctx, "SELECT count(*) FROM garbage WHERE released_at <= $1", cutoff.Add(ClaimDuration))
+}

@@ -1,0 +1,193 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/versity/versitygw/s3err"
+)
+
+// A proxy may hide that a client has abandoned a write, so the writes of a key are ordered by their arrival and their
+// signatures' dates. A write with a lower sequence than the key's last one has overlapped it. If neither depends on the
+// key's object, it can therefore succeed without effect, as if it had committed immediately before that one.
+
+const (
+	// maxWriteDuration is how long after its arrival a write can commit, and so how long last_writes keeps a row.
+	maxWriteDuration = 7 * 24 * time.Hour
+	// expiryStep is the least amount by which DeleteExpiredWrites raises the minimum, which briefly blocks all commits.
+	expiryStep        = time.Hour
+	expiryBatchSize   = 10000
+	minSequenceLockID = "/minimum"
+)
+
+var (
+	errMissingState = errors.New("the table catalog_state is empty")
+	// ErrOvertaken refuses a write that precedes the last one of its key. Clients retry it.
+	ErrOvertaken error = s3err.APIError{
+		Code: "ServiceUnavailable", HTTPStatusCode: http.StatusServiceUnavailable,
+		Description: "A request that arrived later, or has the same access key and a later X-Amz-Date, has written the key.",
+	}
+	// ErrWriteExpired refuses a write whose sequence is below the catalog's minimum.
+	ErrWriteExpired error = s3err.APIError{
+		Code: "ServiceUnavailable", HTTPStatusCode: http.StatusServiceUnavailable,
+		Description: "The request began too long ago, or before a restore of the catalog.",
+	}
+)
+
+// Arrival describes the start of a request.
+type Arrival struct {
+	// Sequence exceeds that of every write that had committed, and is at least Time in Unix microseconds.
+	Sequence int64
+	// Time is from the clock of the catalog's machine, which all instances share.
+	Time time.Time
+}
+
+// sequenceBounds are the lower bounds of a new sequence.
+type sequenceBounds struct{ minimum, lastCommitted, clockMicroseconds int64 }
+
+func (b *sequenceBounds) getColumns() []any {
+	return []any{&b.minimum, &b.lastCommitted, &b.clockMicroseconds}
+}
+
+// RecordArrival issues the sequence of a request that begins now. It writes nothing.
+func (c *Catalog) RecordArrival(ctx context.Context) (Arrival, error) {
+	clock := "unixepoch('subsec')"
+	if c.isPostgres {
+		clock = "extract(epoch FROM clock_timestamp())"
+	}
+	bounds, err := queryRow[sequenceBounds](ctx, c, errMissingState, `SELECT min_sequence,
+		(SELECT coalesce(max(sequence), 0) FROM last_writes), CAST(`+clock+` * 1000000 AS BIGINT) FROM catalog_state`)
+	if err != nil {
+		return Arrival{}, err
+	}
+	c.sequenceMutex.Lock()
+	defer c.sequenceMutex.Unlock()
+	c.lastSequence = max(c.lastSequence+1, bounds.minimum, bounds.lastCommitted+1, bounds.clockMicroseconds)
+	return Arrival{c.lastSequence, time.UnixMicro(bounds.clockMicroseconds)}, nil
+}
+
+// Order orders a write among the others of its key.
+type Order struct {
+	Sequence  int64
+	AccessKey string
+	// SignedAt is in Unix seconds, or 0 for a presigned request. It is compared only within one AccessKey.
+	SignedAt int64
+}
+
+// GetOrder returns the order of a request with the X-Amz-Date signedAt, which is the zero time if it is presigned.
+func (a Arrival) GetOrder(accessKey string, signedAt time.Time) Order {
+	return Order{a.Sequence, accessKey, max(min(signedAt.Unix(), a.Time.Unix()), 0)}
+}
+
+// getDateDifference returns the seconds from the date of other to that of o, or 0 if they are not comparable.
+func (o Order) getDateDifference(other Order) int64 {
+	if o.AccessKey != other.AccessKey || o.SignedAt == 0 || other.SignedAt == 0 {
+		return 0
+	}
+	return o.SignedAt - other.SignedAt
+}
+
+// writeKind says how the result of a write depends on the key's object. The values are stored.
+type writeKind int
+
+const (
+	// dependentWrite has a precondition, copies its own key or changes an ACL.
+	dependentWrite writeKind = iota
+	// overwrite replaces or deletes any object in the same way.
+	overwrite
+	// privacyKeepingOverwrite is public unless it replaces a private object.
+	privacyKeepingOverwrite
+)
+
+type orderedWrite struct {
+	Order
+	kind writeKind
+}
+
+func (w *orderedWrite) getColumns() []any {
+	return []any{&w.Sequence, &w.AccessKey, &w.SignedAt, (*int)(&w.kind)}
+}
+
+// findLastWrite returns the zero value if the key or part has none.
+func findLastWrite(ctx context.Context, source querier, bucket *Bucket, key, part string) (orderedWrite, error) {
+	last, err := queryRow[orderedWrite](ctx, source, nil, `SELECT sequence, access_key, signed_at, kind FROM last_writes
+		WHERE bucket_id = $1 AND object_key = $2 AND part = $3`, bucket.ID, key, part)
+	if last == nil {
+		return orderedWrite{}, err
+	}
+	return *last, nil
+}
+
+// IsOvertaken reports whether a write of key with a higher sequence than order has committed.
+func (c *Catalog) IsOvertaken(ctx context.Context, bucket *Bucket, key string, order Order) (bool, error) {
+	last, err := findLastWrite(ctx, c, bucket, key, "")
+	return last.Sequence > order.Sequence, err
+}
+
+// orderWrite records write as the last one of key or its part, reports that it succeeds without effect, or returns
+// ErrOvertaken. keepsPrivacy tells whether write would leave the key as private as it is now.
+func (t *transaction) orderWrite(bucket *Bucket, key, part string, write orderedWrite, keepsPrivacy bool) (isSkipped bool, _ error) {
+	if err := t.checkSequence(write.Sequence); err != nil {
+		return false, err
+	}
+	last, err := findLastWrite(t.ctx, t, bucket, key, part)
+	if err != nil {
+		return false, err
+	}
+	isEarlier, dateDifference := write.Sequence < last.Sequence, write.getDateDifference(last.Order)
+	switch {
+	case !isEarlier && dateDifference >= 0:
+		return false, t.runStatement(`INSERT INTO last_writes VALUES ($1, $2, $3, $4, $5, $6, $7)
+			ON CONFLICT (bucket_id, object_key, part) DO UPDATE SET sequence = excluded.sequence,
+			access_key = excluded.access_key, signed_at = excluded.signed_at, kind = excluded.kind`,
+			append([]any{bucket.ID, key, part}, write.getColumns()...)...)
+	case isEarlier && dateDifference <= 0 && write.kind != dependentWrite &&
+		(last.kind == overwrite || last.kind == privacyKeepingOverwrite && keepsPrivacy):
+		return true, t.requireReplication() // The success depends on the commit of last.
+	}
+	return false, ErrOvertaken
+}
+
+// checkSequence refuses a sequence below the minimum, which then stays unchanged until t ends.
+func (t *transaction) checkSequence(sequence int64) error {
+	if err := t.acquireLock(minSequenceLockID, true); err != nil {
+		return err
+	}
+	_, err := queryRow[number](t.ctx, t, ErrWriteExpired, "SELECT id FROM catalog_state WHERE min_sequence <= $1", sequence)
+	return err
+}
+
+// RaiseMinSequence returns once no write with a lower sequence can commit. It never lowers the minimum.
+func (c *Catalog) RaiseMinSequence(ctx context.Context, sequence int64) error {
+	return c.runTransaction(ctx, func(t *transaction) error { return t.raiseMinSequence(sequence) })
+}
+
+func (t *transaction) raiseMinSequence(sequence int64) error {
+	if err := t.acquireLock(minSequenceLockID, false); err != nil {
+		return err
+	}
+	if err := t.runStatement("UPDATE catalog_state SET min_sequence = $1 WHERE min_sequence < $1", sequence); err != nil {
+		return err
+	}
+	return t.requireReplication()
+}
+
+// DeleteExpiredWrites forgets some of the last writes that arrived over maxWriteDuration before now, and refuses any
+// write that they could have overtaken.
+func (c *Catalog) DeleteExpiredWrites(ctx context.Context, now time.Time) error {
+	cutoff := now.Add(-maxWriteDuration).Truncate(expiryStep).UnixMicro()
+	minSequence, err := queryRow[number](ctx, c, nil, `SELECT min_sequence FROM catalog_state
+		WHERE (SELECT min(sequence) FROM last_writes) < $1`, cutoff)
+	if minSequence == nil {
+		return err
+	} else if int64(*minSequence) < cutoff {
+		if err := c.RaiseMinSequence(ctx, cutoff); err != nil {
+			return err
+		}
+	}
+	return c.runStatement(ctx, `DELETE FROM last_writes WHERE sequence < $1 AND (bucket_id, object_key, part) IN (
+		SELECT bucket_id, object_key, part FROM last_writes WHERE sequence < $1 ORDER BY sequence LIMIT $2)
+		AND (SELECT min_sequence FROM catalog_state) >= $1`, cutoff, expiryBatchSize)
+}

@@ -1,0 +1,161 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+)
+
+const (
+	// readRetryBudget is below every Retry-After, so a read passes a gateway's refusal on, but replaces a failed connection.
+	readRetryBudget = 900 * time.Millisecond
+	// readStallTimeout is how long a read waits for a silent gateway before it tries the next.
+	readStallTimeout = 5 * time.Second
+	// tokenPropagationTimeout is how long a gateway may take to learn of a new token.
+	tokenPropagationTimeout = 5 * time.Second
+)
+
+// ErrNoServiceToken means that the token of serve is missing, unknown, revoked or of another kind.
+var ErrNoServiceToken = errors.New(`--token-file must hold a token from "gimbal token create NAME --s3-service"`)
+
+// CheckServiceToken returns ErrNoServiceToken if a gateway refuses gateway.Token, and another error if none answers.
+func CheckServiceToken(ctx context.Context, gateway client.Config) error {
+	if gateway.Token == "" {
+		return ErrNoServiceToken
+	}
+	gateway.RetryBudget, gateway.StallTimeout = readRetryBudget, readStallTimeout
+	service, err := client.New(gateway)
+	if err != nil {
+		return err
+	}
+	defer service.Close()
+	for deadline := time.Now().Add(tokenPropagationTimeout); ; {
+		token, err := service.DescribeToken(ctx)
+		if err == nil && !token.IsS3Service {
+			return fmt.Errorf("%w, but has one of the owner %q", ErrNoServiceToken, token.Owner)
+		} else if !errors.Is(err, client.ErrUnauthorized) {
+			return err
+		} else if time.Now().After(deadline) || !wait.Sleep(ctx, keyCheckRetryDelay) {
+			return fmt.Errorf("%w: %w", ErrNoServiceToken, err)
+		}
+	}
+}
+
+// gateways holds the clients of the cluster. The service token acts for every owner.
+type gateways struct {
+	// config has the service token.
+	config client.Config
+	logger *slog.Logger
+	// readSilence ends a read while no gateway answers.
+	readSilence *silenceDetector
+	// clients maps a clientKey to a *client.Client.
+	clients sync.Map
+}
+
+type clientKey struct {
+	token     string
+	failsFast bool
+}
+
+// gatewayTransport closes its idle connections when a request fails, since a firewall may have forgotten all of them.
+type gatewayTransport struct{ *http.Transport }
+
+func (t gatewayTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.Transport.RoundTrip(request)
+	if err != nil {
+		t.CloseIdleConnections()
+	}
+	return response, err
+}
+
+func newGateways(config client.Config, logger *slog.Logger) (*gateways, error) {
+	config.HTTPClient = &http.Client{Transport: gatewayTransport{client.NewTransport()}}
+	config.RetriesWritesImmediately = true
+	_, err := client.New(config)
+	return &gateways{config: config, logger: logger, readSilence: newSilenceDetector(config, readProbeTimeout)}, err
+}
+
+// getTokenClient returns the client that sends token, which is empty for anonymous reads. Unless failsFast is set, it
+// has the default retry budget.
+func (g *gateways) getTokenClient(token string, failsFast bool) *client.Client {
+	cached, isCached := g.clients.Load(clientKey{token, failsFast})
+	if !isCached {
+		config := g.config
+		if config.Token, config.RetriesInitialDial = token, !failsFast; failsFast {
+			config.RetryBudget, config.StallTimeout = readRetryBudget, readStallTimeout
+		}
+		created, _ := client.New(config) // newGateways has checked the URLs, and CreateKey the token.
+		cached, _ = g.clients.LoadOrStore(clientKey{token, failsFast}, created)
+	}
+	return cached.(*client.Client)
+}
+
+// getClient returns the client that acts for owner.
+func (g *gateways) getClient(owner string) *client.Client {
+	return g.getTokenClient(g.config.Token, false).ForOwner(owner)
+}
+
+// blobReader reads the blob of an object, for a caller whom its row has authorized.
+type blobReader struct {
+	// fastClient starts a read, which the caller retries. client continues one.
+	fastClient, client *client.Client
+	// visibility makes the read of a public object send the token only after a 404, as before its grant is added.
+	visibility client.Option
+}
+
+func (g *gateways) getReader(bucket *catalog.Bucket, object *catalog.Object, callerOwner string) blobReader {
+	token, visibility := g.config.Token, client.Private
+	if object.IsPublic {
+		visibility = client.Public
+	}
+	if object.IsLegacy && callerOwner != bucket.Owner { // A restore by 81d8f49 may have lost the object's withdrawal.
+		token = ""
+	}
+	return blobReader{
+		g.getTokenClient(token, true).ForOwner(bucket.Owner), g.getTokenClient(token, false).ForOwner(bucket.Owner),
+		client.WithVisibility(visibility),
+	}
+}
+
+// checkBlobReadable fails if the blob is blocked or deleted, and fails fast if the cluster is unavailable.
+func (g *gateways) checkBlobReadable(ctx context.Context, reader blobReader, id client.ID) error {
+	release, err := g.readSilence.runRequest(ctx, func(ctx context.Context) error {
+		_, err := reader.fastClient.Stat(ctx, id, reader.visibility)
+		return err
+	})
+	release()
+	return g.translateError(err)
+}
+
+// translateError returns the S3 error for an error of a client, or nil for nil. It keeps an S3 error.
+func (g *gateways) translateError(err error) error {
+	refusal, _ := errors.AsType[*client.StatusError](err)
+	_, isTranslated := errors.AsType[s3err.S3Error](err)
+	switch {
+	case err == nil || isTranslated:
+		return err
+	case errors.Is(err, client.ErrUnauthorized):
+		err = fmt.Errorf("%w: %w", ErrNoServiceToken, err)
+	case errors.Is(err, client.ErrNotFound):
+		return errBlobDeleted
+	case errors.Is(err, client.ErrBlocked):
+		return errBlobBlocked
+	case refusal != nil && refusal.StatusCode == http.StatusRequestEntityTooLarge:
+		return s3err.GetAPIError(s3err.ErrEntityTooLarge)
+	case refusal != nil && refusal.Code == "overloaded":
+		return s3err.GetAPIError(s3err.ErrSlowDown)
+	}
+	// The cause names internal addresses, so only the log gets it.
+	g.logger.Warn("a request to the gateway failed", "error", err)
+	return errClusterUnavailable
+}

@@ -1,0 +1,8 @@
+package refsync
+
+// The model test runs single steps of the background work.
+var (
+	ClaimGarbage  = (*Collector).claimGarbage
+	DeleteGarbage = (*Collector).deleteGarbage
+	MigrateBatch  = (*Migrator).migrateBatch
+)

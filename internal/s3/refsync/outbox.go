@@ -1,0 +1,104 @@
+package refsync
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+)
+
+const (
+	// EntryConcurrency limits the requests to the cluster of one call of ExecuteEntries.
+	EntryConcurrency = 64
+	// leftoverConcurrency is higher, because an entry in a failed partition occupies its worker for the whole retry budget.
+	leftoverConcurrency = 256
+)
+
+var errGrantEnded = errors.New("the grant has ended")
+
+// Outbox executes the entries of a catalog's outbox.
+type Outbox struct {
+	catalog *catalog.Catalog
+	cluster Cluster
+}
+
+// NewOutbox returns the Outbox of source.
+func NewOutbox(source *catalog.Catalog, cluster Cluster) *Outbox { return &Outbox{source, cluster} }
+
+// ExecuteEntries applies the tombstones of entries and then their adds, and removes those that are done. It returns
+// ErrBlobDeleted for an add that can never succeed, and removes that too.
+func (o *Outbox) ExecuteEntries(ctx context.Context, entries []catalog.Entry) error {
+	var done []catalog.Entry
+	defer func() {
+		if len(done) > 0 {
+			_ = o.catalog.DeleteEntries(ctx, done...) // After a failure, they are only executed again.
+		}
+	}()
+	for _, isTombstone := range []bool{true, false} {
+		// The adds of one grant need one request.
+		results, group := map[catalog.Reference]*error{}, new(errgroup.Group)
+		group.SetLimit(EntryConcurrency)
+		for _, entry := range entries {
+			if entry.IsTombstone == isTombstone && results[entry.Grant] == nil {
+				result := new(error)
+				results[entry.Grant] = result
+				group.Go(func() error {
+					*result = o.executeEntry(ctx, entry)
+					return *result
+				})
+			}
+		}
+		err := group.Wait()
+		for _, entry := range entries {
+			if result := results[entry.Grant]; entry.IsTombstone == isTombstone && (*result == nil || errors.Is(*result, ErrBlobDeleted)) {
+				done = append(done, entry)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *Outbox) executeEntry(ctx context.Context, entry catalog.Entry) error {
+	if entry.IsTombstone {
+		return o.cluster.DeleteReference(ctx, entry.Grant)
+	}
+	checkGrant := func(ctx context.Context) error {
+		isCurrent, err := o.catalog.IsGrantCurrent(ctx, entry)
+		if err == nil && !isCurrent {
+			return errGrantEnded
+		}
+		return err
+	}
+	err := o.cluster.AddReference(ctx, entry.Grant, client.Public, checkGrant)
+	if err == nil || errors.Is(err, errGrantEnded) || errors.Is(checkGrant(ctx), errGrantEnded) {
+		return nil
+	}
+	return err
+}
+
+// ExecuteKeyEntries executes all entries that key has now.
+func (o *Outbox) ExecuteKeyEntries(ctx context.Context, bucket *catalog.Bucket, key string) error {
+	entries, err := o.catalog.ListEntries(ctx, bucket, key)
+	if err != nil {
+		return err
+	}
+	return o.ExecuteEntries(ctx, entries)
+}
+
+// Run executes the entries that failed requests and stopped instances have left, until ctx ends.
+func (o *Outbox) Run(ctx context.Context, logger *slog.Logger) {
+	queue[catalog.Entry]{
+		concurrency: leftoverConcurrency, failureMessage: "changing a grant failed, and will be retried",
+		claim: o.catalog.ClaimEntries,
+		execute: func(ctx context.Context, entry catalog.Entry) error {
+			return o.ExecuteEntries(ctx, []catalog.Entry{entry})
+		},
+	}.run(ctx, logger)
+}
