@@ -125,10 +125,10 @@ func getSocket(connection net.Conn) net.Conn {
 	return connection
 }
 
-// waitUntilSent returns once the kernel has sent all output of an accepted connection, or that has failed or stalled.
+// waitUntilSent returns once the kernel has sent all output of an accepted connection, or that has failed. It resets one that stalls.
 func waitUntilSent(connection net.Conn) {
-	if socket, isTCP := getSocket(connection).(*net.TCPConn); isTCP {
-		tcp.WaitUntilDrained(socket, clientTimeout)
+	if socket, isTCP := getSocket(connection).(*net.TCPConn); isTCP && tcp.WaitUntilDrained(socket, clientTimeout) {
+		resetConnection(connection)
 	}
 }
 

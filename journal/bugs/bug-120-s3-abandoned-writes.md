@@ -1,4 +1,4 @@
-# Bug 120: An abandoned S3 write undid a later one (partly open)
+# Bug 120: An abandoned S3 write undid a later one
 
 - **Found by:** The model tester `s3`, with `s3-cancelled-put-overwrites`.
 - **Symptom:** A cancelled PutObject of 60 MiB replaced a later object, and revived a deleted one.
@@ -37,3 +37,4 @@
   - The abandoned one arrives second, because it waited in the proxy or in the socket of a paused instance, or for its first query of the catalog, or by the instances' clocks. It then also wins
     if it commits first. Only `X-Amz-Date` has the client's order, with a resolution of 1 s, and not in presigned URLs.
 - **Rejected:** Skipping every write whose key has changed since its arrival would skip the later write whenever the abandoned one commits first.
+- **End:** Every write of a key or part now has a sequence and a date, and one that is overtaken never commits. What neither can order is in `docs/limits.md`. See [the redesign](../design/s3-grants.md). Tests: `TestS3WriteAbandonedBehindAProxyDoesNotUndoALaterDependentOne`, `TestS3WriteThatArrivesAfterALaterOneOfItsAccessKeyIsRefused`.

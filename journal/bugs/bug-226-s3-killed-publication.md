@@ -1,4 +1,4 @@
-# Bug 226: A killed publication left a private object public by ID (partly open)
+# Bug 226: A killed publication left a private object public by ID
 
 - **Found by:** The model tester `service`, with `service-s3-killed-publication`.
 - **Symptom:** The object was public by ID for `--commit-timeout`, and `put-object-acl private` answered 200 without effect.
@@ -17,3 +17,4 @@
 - **Open:** The object is public by ID for about 15 s, as after a withdrawal, and for as long as no instance runs
   (`TestS3KilledPublicationLeavesAPrivateObjectPrivateByIDAtOnce`, expected to fail). The catalog and the cluster share no transaction. Publishing after the commit was
   not built: until the publication, and after a kill, the key would name a public object that no anonymous reader can fetch, in place of the one that it replaced.
+- **End:** A grant is added only after the commit that makes its row public. See [the redesign](../design/s3-grants.md). Tests: `TestS3KilledPublicationIsPublicByIDOnlyIfItHasCommitted`.

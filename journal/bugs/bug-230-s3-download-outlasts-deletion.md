@@ -1,4 +1,4 @@
-# Bug 230: A download by key continued for minutes after the deletion (partly open)
+# Bug 230: A download by key continued for minutes after the deletion
 
 - **Found by:** The model tester `s3`, with `s3-download-outlasts-deletion`.
 - **Symptom:** A download at 40 KiB/s was still running after 180 s.
@@ -12,3 +12,4 @@
   `TestS3ResetsADownloadThatIsInTheSendBufferAfterSIGTERM`.
 - **Cost and limits:** One HEAD request per 5 s of a download, and a few system calls at its end, not timed. The wait needs Linux. It ends after one to two
   minutes without progress, when the connection counts as idle, so a client that pauses for that long can still fetch the send buffer.
+- **End:** A download sets `SO_LINGER` to 0 until its last byte is sent, so the end of the process resets it. One that stalls in the send buffer is reset too, and a download polls its row. See [the redesign](../design/s3-grants.md). Tests: `TestS3ResetsADownloadThatIsInTheSendBufferAfterSIGKILL`.

@@ -16,3 +16,4 @@ One request deletes 1,000 keys, but each reference needs its own request to a ga
   (`TestLatestPublicDeletionDoesNotWaitForTheBacklog`). The oldest get three quarters of the rate.
 - **Open:** The backlog itself still outlasts the delay (`TestS3PublicDeletionsDoNotWaitForEachOther`, expected to fail). The cluster's write rate bounds it.
   Refusing deletions beyond that rate was not built: their objects would stay public by key too.
+- **End:** A deletion writes its tombstone before it is acknowledged, so there is no queue to wait in. See [the redesign](../design/s3-grants.md). Tests: `TestS3PublicDeletionsDoNotWaitForEachOther`.

@@ -1,4 +1,4 @@
-# Bug 261: Deleting the last access key stopped withdrawals (partly open)
+# Bug 261: Deleting the last access key stopped withdrawals
 
 - **Found by:** A model, which reproduced a lead on the real programs.
 - **Symptom:** A withdrawn and a deleted object were public by ID 90 s after `key delete`. So was an upload in progress that had been refused with
@@ -11,3 +11,4 @@
 - **Open:** If all of the owner's tokens are revoked, the deletions wait for a new key (`TestS3FinishesWithdrawalsAfterTheLastTokenIsRevoked`,
   expected to fail). Another owner's token can delete only all references of a blob, and no call shortens a reference's life. Deleting before the
   acknowledgement would remove `--deletion-delay`, on which restores depend. None of these was tried.
+- **End:** Tombstones precede the acknowledgement, and leftover ones use the service token. See [the redesign](../design/s3-grants.md). Tests: `TestS3FinishesWithdrawalsWithoutAKeyOrTokenOfTheOwner`.

@@ -23,6 +23,8 @@ What the backend has to add to versitygw:
 
 ## Crash safety
 
+[Retention references and grants](s3-grants.md) have replaced the design of this section.
+
 The catalog and the cluster share no transaction. Each object version has a reference with a random name, so nothing is counted, and
 its deletion is queued in the transaction that removes its row. The hard part is the write.
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/wait"
@@ -25,12 +26,12 @@ func TestWaitUntilDrainedEndsAfterAStallOrOnceThePeerHasRead(t *testing.T) {
 	require.NoError(t, sender.SetWriteDeadline(time.Now().Add(time.Second)))
 	writtenSize, err := sender.Write(make([]byte, 64<<20))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-	WaitUntilDrained(sender, 10*time.Millisecond)
+	require.True(t, WaitUntilDrained(sender, 10*time.Millisecond))
 
 	isDrained := make(chan struct{})
 	go func() {
 		defer close(isDrained)
-		WaitUntilDrained(sender, time.Hour)
+		assert.False(t, WaitUntilDrained(sender, time.Hour))
 	}()
 	time.Sleep(100 * time.Millisecond)
 	require.False(t, wait.IsClosed(isDrained))
