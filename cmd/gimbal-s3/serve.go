@@ -103,13 +103,13 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	}
 	// An instance starts while the cluster is down, unless it would have to migrate the catalog with an unchecked token.
 	tokenErr := s3.CheckServiceToken(ctx, server.Gateway)
-	if errors.Is(tokenErr, s3.ErrNoServiceToken) {
-		return tokenErr
-	}
 	if server.Catalog, err = g.openCatalog(ctx, tokenErr == nil); err != nil {
 		return errors.Join(err, tokenErr)
 	}
 	defer server.Catalog.Close()
+	if errors.Is(tokenErr, s3.ErrNoServiceToken) {
+		return tokenErr
+	}
 	if err := os.MkdirAll(server.SpoolDirectory, 0o700); err != nil {
 		return err
 	}

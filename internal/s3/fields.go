@@ -41,8 +41,16 @@ func (r *request) getFields() map[string]string {
 	addFields(r.Request().URI().QueryArgs().All(), "x-amz-")
 	queryEncoding := fields["content-encoding"]
 	addFields(r.Request().Header.All(), "")
-	fields["content-encoding"] = cmp.Or(strings.Clone(utils.ParseContentEncoding(r.Ctx)), queryEncoding)
+	fields["content-encoding"] = cmp.Or(removeChunkedCoding(r.Get("Content-Encoding")), queryEncoding)
 	return fields
+}
+
+// removeChunkedCoding returns a copy of a Content-Encoding without aws-chunked, which describes the request, not the object.
+func removeChunkedCoding(header string) string {
+	codings := slices.DeleteFunc(strings.Split(header, ","), func(coding string) bool {
+		return strings.EqualFold(strings.TrimSpace(coding), utils.AwsChunkedEncoding)
+	})
+	return strings.Clone(strings.TrimSpace(strings.Join(codings, ",")))
 }
 
 // checkForm refuses the fields of a POST form that cannot be applied.

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -225,6 +226,11 @@ func (b *backend) GetObjectAttributes(
 	output.ObjectParts = &s3response.ObjectParts{
 		PartNumberMarker: start, NextPartNumberMarker: end, MaxParts: limit, IsTruncated: end < len(object.Parts),
 		PartsCount: new(int32(len(object.Parts))),
+	}
+	if r := getRequest(ctx); !output.ObjectParts.IsTruncated { // versitygw omits the element by which a client ends its paging.
+		r.finishResponse = func() {
+			r.Response().SetBody(bytes.Replace(r.Response().Body(), []byte("<ObjectParts>"), []byte("<ObjectParts><IsTruncated>false</IsTruncated>"), 1))
+		}
 	}
 	for i, part := range object.Parts[start:end] {
 		entry := types.ObjectPart{PartNumber: new(int32(start + i + 1)), Size: &part.Size}

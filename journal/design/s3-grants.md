@@ -17,6 +17,7 @@ Each of these was applied to the code, and run with the model test's default see
 | Question | Options | Choice |
 |---|---|---|
 | The sequence | A counter needs a write at each arrival. On SQLite that queues behind the commits, in random order, which is the order that it should record. | The catalog's clock, raised above the last commit and the minimum. It is one read. A clock that steps back only makes overlapping writes of two instances tie. |
+| Dates | Compared exactly, they refused sequential writes of one client in six tests. The AWS SDK for Go shifts its clock by each response's `Date`, which fasthttp refreshes once a second, so its dates step back. | Only a difference above 5 s counts. |
 | Deletion markers | Kept until `prune`, they grow for ever where nobody runs it. | After a week the collector raises the minimum past them, and deletes them. |
 | Migration | Stopping until 40 million public objects have a second reference takes days. | In the background. Only a withdrawal waits for its own object. A deleted legacy object gets no retention period, as before. |
 | Old instances | Letting them write needs triggers, and their ACL change would derive `s3/CATALOG/1` from every new name, so that equal objects share a reference. | Their writes fail, and their reads work. Only `serve` migrates, after a gateway has accepted its token, so a new `key list` or `backup` stops nobody. |

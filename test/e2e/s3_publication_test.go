@@ -184,7 +184,8 @@ func TestS3PublicationThatFailsUntilItsTimeoutIsNotRetryableAfterAReplacement(t 
 	result := make(chan error, 1)
 	go func() { result <- b.setACL("key", publicACL) }()
 	waitUntil(t, func(c *assert.CollectT) { require.Positive(c, refusalCount.Load()) })
-	require.NoError(t, b.putObject("key", []byte("next")))
+	_, err := b.PutObject(b.ctx, &s3.PutObjectInput{Bucket: b.name, Key: new("key"), Body: strings.NewReader("next"), ACL: privateACL})
+	require.NoError(t, err)
 	require.NoError(t, <-result)
 	newAnonymousS3Client(server).sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusForbidden)
 }

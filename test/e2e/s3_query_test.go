@@ -66,4 +66,5 @@ func TestS3StoresObjectHeadersFromAPresignedQuery(t *testing.T) {
 	expected.Set("Content-Type", "audio/mp4")
 	expected.Set("Content-Encoding", "zstd")
 	checkUpload("Content-Type", "audio/mp4", "Content-Encoding", "zstd")
+	checkUpload("Content-Type", "audio/mp4", "Content-Encoding", "aws-chunked, zstd")
 }

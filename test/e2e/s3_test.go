@@ -249,6 +249,13 @@ func (s s3Setup) checkCopies(t *testing.T) {
 	require.NoError(t, err)
 	_, err = b.CompleteMultipartUpload(b.ctx, completion)
 	require.NoError(t, err)
+	for maxParts, isTruncated := range map[int32]bool{2: true, 3: false} {
+		attributes, err := b.GetObjectAttributes(b.ctx, &s3.GetObjectAttributesInput{
+			Bucket: b.name, Key: new("source"), ObjectAttributes: []types.ObjectAttributes{types.ObjectAttributesObjectParts}, MaxParts: &maxParts,
+		})
+		require.NoError(t, err)
+		require.Equal(t, &isTruncated, attributes.ObjectParts.IsTruncated)
+	}
 	copyRanges := func(key string, ranges ...string) {
 		upload, err := b.CreateMultipartUpload(b.ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: &key})
 		require.NoError(t, err)

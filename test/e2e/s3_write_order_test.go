@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -160,20 +159,10 @@ func TestS3ConcurrentOverwritesSucceedAndLeaveOneReference(t *testing.T) {
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
 	var writers errgroup.Group
 	var contentIDs []string
-	signedAt := time.Now()
 	for index := range 8 {
 		content := []byte(strconv.Itoa(index))
 		contentIDs = append(contentIDs, computeID(content))
-		// Requests of one access key that swap their order across the end of a second get 503, so these share a date.
-		request := s.signRequestAt(t, signedAt, http.MethodPut, "/bucket/key", string(content))
-		writers.Go(func() error {
-			response, err := s.byKey.client.Do(request)
-			if err == nil {
-				assert.Equal(t, http.StatusOK, response.StatusCode)
-				err = response.Body.Close()
-			}
-			return err
-		})
+		writers.Go(func() error { return b.putObject("key", content) })
 	}
 	require.NoError(t, writers.Wait())
 	s.server.waitUntilCollected(t)

@@ -20,6 +20,9 @@ const (
 	expiryStep        = time.Hour
 	expiryBatchSize   = 10000
 	minSequenceLockID = "/minimum"
+	// dateToleranceSeconds exceeds the jitter of a client's dates. The AWS SDK for Go corrects its clock by the Date header of
+	// each response, which lags by up to 2 s, so its next request can have an earlier date.
+	dateToleranceSeconds = 5
 )
 
 var (
@@ -81,12 +84,13 @@ func (a Arrival) GetOrder(accessKey string, signedAt time.Time) Order {
 	return Order{a.Sequence, accessKey, max(min(signedAt.Unix(), a.Time.Unix()), 0)}
 }
 
-// getDateDifference returns the seconds from the date of other to that of o, or 0 if they are not comparable.
+// getDateDifference returns the seconds from the date of other to that of o, or 0 if they do not show an order.
 func (o Order) getDateDifference(other Order) int64 {
-	if o.AccessKey != other.AccessKey || o.SignedAt == 0 || other.SignedAt == 0 {
+	difference := o.SignedAt - other.SignedAt
+	if o.AccessKey != other.AccessKey || o.SignedAt == 0 || other.SignedAt == 0 || max(difference, -difference) <= dateToleranceSeconds {
 		return 0
 	}
-	return o.SignedAt - other.SignedAt
+	return difference
 }
 
 // writeKind says how the result of a write depends on the key's object. The values are stored.
