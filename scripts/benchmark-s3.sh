@@ -28,7 +28,7 @@ start_gimbal() {
   export GIMBAL_GATEWAY=http://127.0.0.1:19000 GIMBAL_S3_DIR=$directory GIMBAL_S3_CATALOG=${CATALOG:-$directory/catalog.db}
   IFS='"' read -r _ _ _ AWS_ACCESS_KEY_ID _ _ _ AWS_SECRET_ACCESS_KEY _ < <(
     gimbal-s3 key create --token-file "$directory/cluster/token")
-  gimbal-s3 serve --token-file "$directory/cluster/s3-token" --listen "${URL#http://}" 2>>"$directory/log" &
+  gimbal-s3 serve --backup-interval 0s --token-file "$directory/cluster/s3-token" --listen "${URL#http://}" 2>>"$directory/log" &
 }
 
 # Each process has one drive. With 16, half of them hold parity.

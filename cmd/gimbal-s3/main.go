@@ -27,22 +27,25 @@ type globals struct {
 type commandLine struct {
 	globals
 
-	Serve         serveCommand         `cmd:"" help:"Serve the S3 API."`
-	Key           keyCommand           `cmd:"" help:"Create, list or delete access keys."`
-	Purge         purgeCommand         `cmd:"" help:"End the retention of a bucket's deleted and replaced objects, so that serve deletes their content now."`
-	Backup        backupCommand        `cmd:"" help:"Copy an SQLite catalog while it is in use."`
-	FinishRestore finishRestoreCommand `cmd:"" help:"Prepare a restored PostgreSQL catalog, so that it deletes no acknowledged blob and revives no access key. Run it before serve."`
-	Version       kong.VersionFlag     `env:"-" help:"Print the version."`
+	Serve           serveCommand           `cmd:"" help:"Serve the S3 API."`
+	Key             keyCommand             `cmd:"" help:"Create, list or delete access keys."`
+	Purge           purgeCommand           `cmd:"" help:"End the retention of a bucket's deleted and replaced objects, so that serve deletes their content now."`
+	Backup          backupCommand          `cmd:"" help:"Copy an SQLite catalog while it is in use."`
+	CreateBackupKey createBackupKeyCommand `cmd:"" help:"Create the key for the backups that an SQLite catalog stores in the cluster, and print its public key."`
+	FetchBackup     fetchBackupCommand     `cmd:"" help:"Replace a lost SQLite catalog with a backup from the cluster."`
+	FinishRestore   finishRestoreCommand   `cmd:"" help:"Make a restored catalog agree with the cluster. Run it before serve."`
+	Prune           pruneCommand           `cmd:"" help:"Delete the references that failed writes have left in the cluster."`
+	Version         kong.VersionFlag       `env:"-" help:"Print the version."`
 }
 
 type gatewayFlags struct {
-	Gateway    []string `required:"" env:"GIMBAL_GATEWAY" placeholder:"URL" help:"Gateway or load balancer to use; further ones are fallbacks."`
+	Gateway    []string `env:"GIMBAL_GATEWAY" placeholder:"URL" help:"Gateway or load balancer to use; further ones are fallbacks."`
 	ClusterKey string   `env:"GIMBAL_CLUSTER_KEY" placeholder:"FILE" help:"Public key that certificates must be signed with (default: the one that they name)."`
 }
 
 func (f gatewayFlags) getClientConfig() (config client.Config, err error) {
 	if len(f.Gateway) == 0 {
-		return config, errors.New("--gateway is empty, expected a URL")
+		return config, errors.New("--gateway is missing, expected a URL")
 	}
 	config.URL, config.FallbackURLs = f.Gateway[0], f.Gateway[1:]
 	if f.ClusterKey != "" {
@@ -85,30 +88,6 @@ func (g *globals) openKeys(ctx context.Context, mayCreate bool) (*catalog.Catalo
 		}
 	}
 	return catalog.OpenKeys(ctx, location)
-}
-
-type backupCommand struct {
-	Path string `arg:"" help:"File to create. It holds the secret keys and the tokens."`
-}
-
-func (c *backupCommand) Run(ctx context.Context, g *globals) error {
-	source, err := g.openKeys(ctx, false)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	return source.WriteBackup(ctx, c.Path)
-}
-
-type finishRestoreCommand struct{}
-
-func (finishRestoreCommand) Run(ctx context.Context, g *globals) error {
-	restored, err := g.openCatalog(ctx, true)
-	if err != nil {
-		return err
-	}
-	defer restored.Close()
-	return restored.FinishRestore(ctx)
 }
 
 func main() {

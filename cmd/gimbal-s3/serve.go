@@ -24,15 +24,14 @@ import (
 	"github.com/vanterra/gimbal/internal/base/logwriter"
 	"github.com/vanterra/gimbal/internal/base/memorysize"
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/clientcli"
 	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/s3"
 	"github.com/vanterra/gimbal/internal/transport/https"
 )
 
 type serveCommand struct {
-	gatewayFlags
-	clientcli.TokenFlags
+	serviceFlags
+	backupFlags
 
 	Listen          string           `default:"127.0.0.1:8180" placeholder:"HOST:PORT" help:"Address of the S3 API (default: ${default})."`
 	Domains         []string         `name:"domain" env:"GIMBAL_S3_DOMAIN" placeholder:"NAME" help:"Host name of the S3 API, below which BUCKET.NAME addresses a bucket; repeatable (default: only path style)."`
@@ -88,10 +87,12 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 			logger.Info("listening", "address", address.String())
 		},
 	}
-	if server.Gateway, err = c.getClientConfig(); err != nil {
+	local, err := g.findLocalCluster()
+	if err != nil {
 		return err
 	}
-	if server.Gateway.Token, err = c.SelectToken(""); err != nil {
+	defer local.close()
+	if server.Gateway, err = c.getServiceConfig(local); err != nil {
 		return err
 	}
 	if c.CertificateFile != "" || c.KeyFile != "" {
@@ -100,6 +101,10 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 			return err
 		}
 		server.TLS = &tls.Config{GetCertificate: loader.GetCertificate}
+	}
+	backupConfig, err := c.getBackupConfig(g, local)
+	if err != nil {
+		return err
 	}
 	// An instance starts while the cluster is down, unless it would have to migrate the catalog with an unchecked token.
 	tokenErr := s3.CheckServiceToken(ctx, server.Gateway)
@@ -113,6 +118,16 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	if err := os.MkdirAll(server.SpoolDirectory, 0o700); err != nil {
 		return err
 	}
+	if local != nil {
+		if server.Gateway, err = c.prepareLocalCatalog(ctx, g, server.Catalog, local); err != nil {
+			return err
+		}
+	}
+	stopBackups, err := startBackupTasks(ctx, server.Catalog, server.Gateway, backupConfig, logger)
+	if err != nil {
+		return err
+	}
+	defer stopBackups()
 
 	listener, err := net.Listen("tcp", cmp.Or(c.MetricsListen, config.GetDefaultMetricsAddress(c.Listen)))
 	if err != nil {

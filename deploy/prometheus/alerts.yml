@@ -159,3 +159,10 @@ groups:
         annotations:
           summary: The p99 of reads is over three times its usual value.
           runbook: docs/runbooks.md#gimbalreadsslow
+      - alert: GimbalS3BackupFailing
+        expr: gimbal_s3_is_backup_failing == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot back its catalog up into the cluster."
+          runbook: docs/runbooks.md#gimbals3backupfailing

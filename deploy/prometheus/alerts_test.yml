@@ -114,3 +114,14 @@ tests:
         eval_time: 190m
         exp_samples:
           - {labels: '{alertname="GimbalRotationLimited"}', value: 1}
+
+  - name: only a lasting failure of S3's backup alerts
+    interval: 1m
+    input_series:
+      - {series: 'gimbal_s3_is_backup_failing{instance="lasting"}', values: 1x40}
+      - {series: 'gimbal_s3_is_backup_failing{instance="brief"}', values: 0x30 1x9}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing", alertname="GimbalS3BackupFailing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{instance="lasting"}', value: 1}

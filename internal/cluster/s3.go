@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/vanterra/gimbal/internal/base/port"
+	"github.com/vanterra/gimbal/internal/cluster/s3settings"
 	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
@@ -59,27 +60,30 @@ func (c *Cluster) StartS3(ctx context.Context, executable, listen, gatewayListen
 	if err != nil {
 		return err
 	}
-	directory := filepath.Join(c.Directory, "s3")
-	var gatewayURLs []string
-	for _, gateway := range c.GetManifest().Gateways {
-		gatewayURLs = append(gatewayURLs, gateway.URL)
+	directory := filepath.Dir(c.getPath(s3settings.CatalogPath))
+	flags, err := c.prepareS3Files(ctx, directory)
+	if err != nil {
+		return fmt.Errorf("prepare %s: %w", s3Executable, err)
 	}
-	flags := []string{
-		"--dir", directory, "--catalog", filepath.Join(directory, "catalog.db"),
-		"--gateway", strings.Join(gatewayURLs, ","), "--cluster-key", filepath.Join(c.Directory, "identity", "cluster.pub"),
-	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
+	if err := c.fetchLostS3Catalog(ctx, executable, flags); err != nil {
+		// The operator needs the cluster to fetch a backup.
+		c.logger.Warn("S3 is not started, because its catalog is missing and no backup could be fetched", "error", err)
+		return nil
 	}
 	if err := c.loadS3Key(ctx, executable, filepath.Join(directory, "key.json"), flags); err != nil {
 		// A revoked first token must not keep the cluster, or the keys of other tokens, from working.
 		c.logger.Warn("cluster.json gets no S3 key", "error", err)
 	}
-	tokenPath := filepath.Join(c.Directory, s3TokenFile)
-	if err := c.provideS3Token(ctx, tokenPath, gatewayURLs); err != nil {
-		return fmt.Errorf("create the service token of %s: %w", s3Executable, err)
+	if c.isMissing(s3settings.CatalogPath) {
+		c.logger.Warn(`S3 is not started, because its catalog is missing: restore a copy, or create a new one with "gimbal-s3 key create"`)
+		return nil
 	}
-	flags = append(flags, "--token-file", tokenPath)
+	if c.isMissing(s3settings.BackupKeyPath) {
+		if _, err := runS3Command(ctx, executable, "create-backup-key", c.getPath(s3settings.BackupKeyPath)); err != nil {
+			return err
+		}
+	}
+	flags = append(flags, "--token-file", c.getPath(s3settings.TokenPath), "--backup-key", c.getPath(s3settings.BackupKeyPath))
 	c.s3 = &Process{name: s3Executable, LogPath: filepath.Join(directory, "log"), logger: c.logger, info: ProcessInfo{
 		ID: "s3", URL: getURL(address), DataDirectory: directory, MetricsURL: getURL(metricsAddress) + "/metrics",
 		Command: append([]string{executable, "serve", "--listen", address, "--metrics-listen", metricsAddress}, flags...),
@@ -99,6 +103,58 @@ func (c *Cluster) StartS3(ctx context.Context, executable, listen, gatewayListen
 		return c.s3.getExitError()
 	}
 	return err
+}
+
+func (c *Cluster) getPath(relativePath string) string {
+	return filepath.Join(c.Directory, relativePath)
+}
+
+// prepareS3Files provides the files of s3settings, and returns the flags that select the catalog and the cluster.
+func (c *Cluster) prepareS3Files(ctx context.Context, directory string) (flags []string, err error) {
+	var settings s3settings.Settings
+	for _, gateway := range c.GetManifest().Gateways {
+		settings.GatewayURLs = append(settings.GatewayURLs, gateway.URL)
+	}
+	if settings.ExecutablePath, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(os.MkdirAll(directory, 0o700), writeJSON(c.getPath(s3settings.FileName), settings),
+		c.provideS3Token(ctx, c.getPath(s3settings.TokenPath), settings.GatewayURLs)); err != nil {
+		return nil, err
+	}
+	flags = []string{
+		"--dir", directory, "--catalog", c.getPath(s3settings.CatalogPath),
+		"--gateway", strings.Join(settings.GatewayURLs, ","), "--cluster-key", c.getPath(s3settings.ClusterKeyPath),
+	}
+	return flags, nil
+}
+
+func (c *Cluster) isMissing(relativePath string) bool {
+	_, err := os.Stat(c.getPath(relativePath))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// fetchLostS3Catalog replaces a missing catalog with its newest backup, if there is one. serve finishes that restore.
+func (c *Cluster) fetchLostS3Catalog(ctx context.Context, executable string, flags []string) error {
+	if !c.isMissing(s3settings.CatalogPath) || c.isMissing(s3settings.BackupKeyPath) {
+		return nil
+	}
+	_, err := runS3Command(ctx, executable, append([]string{"fetch-backup"}, flags...)...)
+	if exit, _ := errors.AsType[*exec.ExitError](err); exit != nil && exit.ExitCode() == s3settings.NoBackupExitCode {
+		return nil
+	} else if err == nil {
+		c.logger.Warn("the S3 catalog was missing, so its newest backup is restored; the log of gimbal-s3 lists what has changed since")
+	}
+	return err
+}
+
+// runS3Command returns the standard output of a command of gimbal-s3, or an error with its standard error.
+func runS3Command(ctx context.Context, executable string, arguments ...string) ([]byte, error) {
+	output, err := exec.CommandContext(ctx, executable, arguments...).Output()
+	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit {
+		err = fmt.Errorf("%s (%w)", strings.TrimSpace(string(exit.Stderr)), err)
+	}
+	return output, err
 }
 
 // chooseS3Address takes a free port if the default one is in use, as it may be by another cluster's gateway.
@@ -136,10 +192,8 @@ func (c *Cluster) loadS3Key(ctx context.Context, executable, path string, flags 
 		return err
 	}
 	arguments := append([]string{"key", "create", "--token-file", filepath.Join(c.Directory, TokenFile)}, flags...)
-	output, err := exec.CommandContext(ctx, executable, arguments...).Output()
-	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit {
-		return errors.New(strings.TrimSpace(string(exit.Stderr)))
-	} else if err != nil {
+	output, err := runS3Command(ctx, executable, arguments...)
+	if err != nil {
 		return err
 	}
 	return errors.Join(json.Unmarshal(output, &c.s3Key), identity.WritePrivateFile(path, output))

@@ -14,9 +14,6 @@ import (
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
-// s3TokenFile holds the service token of gimbal-s3. It is outside the data directory, like a node's identity.
-const s3TokenFile = "s3-token"
-
 // provideS3Token creates a service token unless the file at path has one that the cluster accepts. It returns once every
 // gateway does.
 func (c *Cluster) provideS3Token(ctx context.Context, path string, gatewayURLs []string) error {

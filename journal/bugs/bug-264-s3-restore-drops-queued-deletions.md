@@ -1,4 +1,4 @@
-# Bug 264: A restore undoes queued deletions and withdrawals (partly open)
+# Bug 264: A restore undoes queued deletions and withdrawals
 
 - **Found by:** The model tester `catalog`, with `catalog-restore-drops-queued-withdrawal`.
 - **Symptom:** Objects that were deleted or withdrawn within 15 s before a restore stayed public by ID.
@@ -15,3 +15,4 @@
   one, so a record in the cluster that the restore applies would destroy the data that the second promise saves. It was therefore not built.
 - **Open, for an earlier release:** A withdrawal by 253fbd9 leaves no numbered reference, so the check does not repeat it (the model tester `barrier`, with
   `barrier-s3-restore-drops-old-withdrawal`). It has no test of its own. The fix also caused bugs 286 and 3043.
+- **End:** A deletion or withdrawal ends its grant before it is acknowledged, and a restore keeps a row public only if that grant is live. A deleted object returns, but private. `TestS3RestoreKeepsAnObjectPublicOnlyIfItHasStayedSo` holds the promise ([design](../design/s3-restore.md)).

@@ -7,3 +7,4 @@
 - **Test:** `TestS3PublicationThatStallsInTheRestoreCheckKeepsAReplacementPrivate` is expected to fail.
 - **Not built:** Refuse a publication whose object has another origin, or a later withdrawal, than at the request's first lookup.
 - **End:** No request waits for a restore check, and a publication that a later write has overtaken gets 409. See [the redesign](../design/s3-grants.md). Tests: `TestS3PublicationThatStallsBeforeItsCommitIsRefusedAfterALaterWrite`.
+- **End:** The restore check no longer exists, so no publication waits for it. `TestS3RestoreKeepsAnObjectPublicOnlyIfItHasStayedSo` holds the promise ([design](../design/s3-restore.md)).

@@ -3,7 +3,6 @@ package e2e_test
 import (
 	"maps"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,8 +18,7 @@ import (
 
 // pruneReferences deletes what failed writes have left, and makes all writes in progress fail.
 func (s *s3Server) pruneReferences(t *testing.T) {
-	tokenPath := s.serveFlags[slices.Index(s.serveFlags, "--token-file")+1]
-	output, err := s.runCommand(append([]string{"prune", "--min-age=0s", "--token-file", tokenPath}, s.gatewayFlags...)...)
+	output, err := s.runServiceCommand("prune", "--min-age=0s")
 	require.NoError(t, err, output)
 	s.waitUntilCollected(t)
 }

@@ -26,7 +26,7 @@ func TestS3ServesOnlyAnExistingCatalog(t *testing.T) {
 		for _, location := range []string{"", newLocation(t)} {
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 			command := exec.CommandContext(ctx, path, "serve", "--catalog", location, "--listen=127.0.0.1:0",
-				"--metrics-listen=127.0.0.1:0", "--gateway=http://"+porttest.ReserveAddress(t, "127.0.0.1"))
+				"--metrics-listen=127.0.0.1:0", "--backup-interval=0s", "--gateway=http://"+porttest.ReserveAddress(t, "127.0.0.1"))
 			command.Dir, command.Env = t.TempDir(), []string{}
 			output, err := command.CombinedOutput()
 			cancel()

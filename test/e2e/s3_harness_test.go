@@ -75,7 +75,7 @@ func (c *localCluster) createServiceToken(t *testing.T, name string) string {
 // startS3Server gives the server a service token of its own, and no retention period unless flags do.
 func startS3Server(t *testing.T, c *localCluster, gatewayURL, catalogLocation string, flags ...string) *s3Server {
 	tokenName := "s3-" + strings.ToLower(rand.Text())
-	flags = append([]string{"--retention=0s", "--token-file", c.createServiceToken(t, tokenName)}, flags...)
+	flags = append([]string{"--retention=0s", "--backup-interval=0s", "--token-file", c.createServiceToken(t, tokenName)}, flags...)
 	path, err := buildS3Executable()
 	require.NoError(t, err)
 	if errors.Is(catalog.CheckExists(t.Context(), catalogLocation), catalog.ErrNoCatalog) {

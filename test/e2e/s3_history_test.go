@@ -200,7 +200,7 @@ func startS3Recorder(t *testing.T, c *localCluster) (*objectRecorder, *backgroun
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	server := startProcess(t, slices.Concat([]string{
-		executable, "serve", "--listen", reservation.Address, "--metrics-listen=127.0.0.1:0", "--retention=0s",
+		executable, "serve", "--listen", reservation.Address, "--metrics-listen=127.0.0.1:0", "--retention=0s", "--backup-interval=0s",
 		"--token-file", c.createServiceToken(t, "service"),
 	}, flags)...)
 	r := &objectRecorder{t: t, origin: time.Now(), client: s3.New(s3.Options{

@@ -3,14 +3,11 @@ package e2e_test
 import (
 	"bytes"
 	"debug/buildinfo"
-	"encoding/json"
 	"fmt"
 	"mime/multipart"
 	"net"
 	"net/http"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -334,34 +331,19 @@ func TestS3SurvivesSIGHUP(t *testing.T) {
 
 func TestUpStartsS3AndKeepsItsKey(t *testing.T) {
 	t.Parallel()
-	s3Path, err := buildS3Executable()
-	require.NoError(t, err)
 	directory := t.TempDir()
-	var manifest struct {
-		S3 struct {
-			processInfo
-			s3Key
-		}
-	}
 	var firstKey s3Key
 	for run := range 2 {
-		up := startProcess(t, append([]string{
-			filepath.Join(filepath.Dir(s3Path), "gimbal"), "up", "--dir", directory, "--listen=127.0.0.1:0",
-		}, smallClusterFlags...)...)
-		waitUntil(t, func(c *assert.CollectT) {
-			content, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
-			require.NoError(c, err)
-			require.NoError(c, json.Unmarshal(content, &manifest))
-		})
-		b := createS3Bucket(t, manifest.S3.URL, manifest.S3.s3Key, "bucket", "")
+		up, server := startClusterWithS3(t, directory)
+		b := createS3Bucket(t, server.URL, server.s3Key, "bucket", "")
 		if run == 0 {
-			firstKey = manifest.S3.s3Key
+			firstKey = server.s3Key
 			require.NoError(t, b.putObject("key", []byte("content")))
 		}
-		require.Equal(t, firstKey, manifest.S3.s3Key)
+		require.Equal(t, firstKey, server.s3Key)
 		require.Equal(t, computeID([]byte("content")), b.getContentID(t, "key"))
 		require.Zero(t, up.stopWithSignal(t, syscall.SIGTERM))
-		require.False(t, isRunning(manifest.S3.PID))
+		require.False(t, isRunning(server.PID))
 	}
 }
 

@@ -17,12 +17,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/stdlib"
 	_ "modernc.org/sqlite" // Registers the driver "sqlite".
-
-	"github.com/vanterra/gimbal/internal/base/durable"
 )
 
 const (
@@ -169,37 +166,6 @@ func createPrivateFile(path string) error {
 func setPoolSize(pool *sql.DB, connectionCount int) {
 	pool.SetMaxOpenConns(connectionCount)
 	pool.SetMaxIdleConns(connectionCount)
-}
-
-// WriteBackup copies an SQLite catalog to a new file at path, while it stays in use.
-func (c *Catalog) WriteBackup(ctx context.Context, path string) error {
-	if c.isPostgres {
-		return errors.New("the catalog is in PostgreSQL: back it up with pg_dump or continuous archiving")
-	}
-	if err := createPrivateFile(path); err != nil {
-		return err
-	}
-	if err := c.copyDatabase(ctx, path); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	// SQLite does not sync the removal of the copy's journal, which would roll the copy back after a power loss.
-	return durable.SyncDirectory(vfs.Default, filepath.Dir(path))
-}
-
-func (c *Catalog) copyDatabase(ctx context.Context, path string) error {
-	if _, err := c.reader.ExecContext(ctx, "VACUUM INTO $1", path); err != nil {
-		return err
-	}
-	backup, err := Open(ctx, path)
-	if err != nil {
-		return err
-	}
-	err = errors.Join(os.Remove(path+"-lock"), backup.runStatement(ctx, "UPDATE catalog_state SET is_backup = TRUE"))
-	if err == nil {
-		// This moves the log into the file and, unlike Close, reports a failure to do so.
-		_, err = backup.writer.ExecContext(ctx, "PRAGMA journal_mode = DELETE")
-	}
-	return errors.Join(err, backup.Close())
 }
 
 // Close closes the connections.

@@ -1,6 +1,12 @@
 package catalog
 
-import "context"
+import (
+	"context"
+	"time"
+)
+
+// restoreBatchSize is the number of queued references or uploads that a restore changes in one transaction.
+const restoreBatchSize = 10000
 
 // IsBackup reports whether the catalog is a backup whose restore has not finished. It must not serve.
 func (c *Catalog) IsBackup(ctx context.Context) (bool, error) {
@@ -8,7 +14,63 @@ func (c *Catalog) IsBackup(ctx context.Context) (bool, error) {
 	return found != nil, err
 }
 
-// FinishRestore lets a backup serve.
+// BeginRestore sets IsBackup.
+func (c *Catalog) BeginRestore(ctx context.Context) error {
+	return c.runStatement(ctx, "UPDATE catalog_state SET is_backup = TRUE")
+}
+
+// Correction brings an object of a backup in line with the cluster.
+type Correction struct {
+	ObjectRow
+	// Reference is a live retention reference of the object. If it is empty, the object is dropped.
+	Reference string
+	// IsPublic may be set only if the object's grant is live.
+	IsPublic bool
+}
+
+// ApplyCorrections changes the objects, and queues the references that they no longer name.
+func (c *Catalog) ApplyCorrections(ctx context.Context, corrections []Correction) error {
+	return c.runTransaction(ctx, func(t *transaction) error {
+		for _, correction := range corrections {
+			var next *Object
+			if correction.Reference != "" {
+				next = new(correction.Object)
+				next.Reference, next.IsPublic, next.IsLegacy = correction.Reference, correction.IsPublic, false
+			}
+			if err := t.replaceObject(&correction.Bucket, &correction.Object, next); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// FinishRestore restarts the retention period of all garbage, removes the multipart uploads, whose parts expire by
+// themselves, and clears IsBackup. The caller has applied the records of deleted access keys.
 func (c *Catalog) FinishRestore(ctx context.Context) error {
-	return c.runStatement(ctx, "UPDATE catalog_state SET is_backup = FALSE")
+	now := time.Now()
+	if err := c.repeatStatement(ctx, `UPDATE garbage SET released_at = $2 WHERE (reference, blob_id) IN (
+		SELECT reference, blob_id FROM garbage WHERE released_at < $2 LIMIT $1)`, now); err != nil {
+		return err
+	}
+	if err := c.repeatStatement(ctx, "DELETE FROM uploads WHERE id IN (SELECT id FROM uploads LIMIT $1)"); err != nil {
+		return err
+	}
+	return c.runTransaction(ctx, func(t *transaction) error {
+		if err := t.runStatement("DELETE FROM restored_keys"); err != nil {
+			return err
+		}
+		return t.runStatement("UPDATE catalog_state SET is_backup = FALSE")
+	})
+}
+
+// repeatStatement runs statement, with restoreBatchSize before its other arguments, until it changes fewer rows.
+func (c *Catalog) repeatStatement(ctx context.Context, statement string, arguments ...any) (err error) {
+	for rowCount := int64(restoreBatchSize); rowCount == restoreBatchSize && err == nil; {
+		err = c.runTransaction(ctx, func(t *transaction) (err error) {
+			rowCount, err = t.countChanges(statement, append([]any{restoreBatchSize}, arguments...)...)
+			return err
+		})
+	}
+	return err
 }

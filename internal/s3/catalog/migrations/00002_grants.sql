@@ -2,16 +2,15 @@
 -- A running instance of 81d8f49 can still read, but each of its writes needs a table that is dropped here.
 
 -- +goose Up
--- catalog_id is part of each reference's name. A commit refuses a sequence below min_sequence. pruned_sequence is the one
--- that the last prune recorded. is_backup is set until a restore has finished.
+-- catalog_id is part of each reference's name. A commit refuses a sequence below min_sequence.
+-- is_backup is set until a restore has finished.
 CREATE TABLE catalog_state (
     id              INTEGER PRIMARY KEY CHECK (id = 0),
     catalog_id      BYTEA NOT NULL,
     min_sequence    BIGINT NOT NULL,
-    pruned_sequence BIGINT NOT NULL,
     is_backup       BOOLEAN NOT NULL
 );
-INSERT INTO catalog_state VALUES (0, '', 1, 0, EXISTS (SELECT 1 FROM restored_buckets));
+INSERT INTO catalog_state VALUES (0, '', 1, EXISTS (SELECT 1 FROM restored_buckets));
 
 -- The last write of each key, or of its part if part is not empty. A row without an object is a deletion marker.
 CREATE TABLE last_writes (

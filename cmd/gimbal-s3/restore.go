@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+	"github.com/vanterra/gimbal/internal/s3/refsync"
+	"github.com/vanterra/gimbal/internal/s3/restore"
+)
+
+type comparisonFlags struct {
+	serviceFlags
+
+	IsDryRun bool `name:"dry-run" env:"-" help:"Print the changes without making them."`
+}
+
+func (f comparisonFlags) getComparisonConfig(ctx context.Context, g *globals, source *catalog.Catalog, local *localCluster) (restore.Config, error) {
+	service, err := f.newServiceClient(ctx, local)
+	if err != nil {
+		return restore.Config{}, err
+	}
+	directory := filepath.Dir(g.getLocation())
+	if catalog.IsURL(g.getLocation()) {
+		directory, err = g.Directory, os.MkdirAll(g.Directory, 0o700)
+	}
+	return restore.Config{
+		Catalog: source, Service: service, Cluster: refsync.NewCluster(service), Directory: directory, IsDryRun: f.IsDryRun, Report: os.Stdout,
+	}, err
+}
+
+func (f comparisonFlags) printSummary(summary restore.Summary) {
+	fmt.Fprintf(os.Stderr, "Checked %d objects: %d dropped, %d withdrawn. Of the references without an object, %d released and %d unpublished.\n",
+		summary.ObjectCount, summary.DroppedCount, summary.WithdrawnCount, summary.GarbageCount, summary.GrantCount)
+	if summary.UnknownCount > 0 {
+		fmt.Fprintf(os.Stderr, "Left alone %d references that an earlier release wrote for this or another catalog; "+
+			"\"gimbal list --by reference\" shows them.\n", summary.UnknownCount)
+	}
+	if f.IsDryRun {
+		fmt.Fprintln(os.Stderr, "This was a dry run, which changed nothing.")
+	}
+}
+
+type finishRestoreCommand struct {
+	comparisonFlags
+
+	IsForced bool `name:"force" env:"-" help:"Drop all objects if the cluster knows none of them."`
+}
+
+func (finishRestoreCommand) Help() string {
+	return "Stop all instances, revoke their service token, and pass a new one. For the catalog of gimbal up, the command replaces the " +
+		"token itself. It prints a line for each object that it drops or withdraws, and for each blob without an object that it " +
+		"unpublishes or releases. A released blob is deleted after --retention."
+}
+
+func (c *finishRestoreCommand) Run(ctx context.Context, g *globals) error {
+	local, err := g.findLocalCluster()
+	if err != nil {
+		return err
+	}
+	defer local.close()
+	restored, err := g.openCatalog(ctx, true)
+	if err != nil {
+		return err
+	}
+	defer restored.Close()
+	return c.finishRestore(ctx, g, restored, local)
+}
+
+func (c *finishRestoreCommand) finishRestore(ctx context.Context, g *globals, restored *catalog.Catalog, local *localCluster) error {
+	if local != nil && !c.IsDryRun {
+		current, err := c.getServiceConfig(local)
+		if err == nil {
+			err = local.lockCatalog(syscall.LOCK_EX)
+		}
+		if err == nil {
+			err = local.replaceToken(ctx, current)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	config, err := c.getComparisonConfig(ctx, g, restored, local)
+	if err != nil {
+		return err
+	}
+	summary, err := restore.FinishRestore(ctx, config, c.IsForced)
+	if err == nil {
+		c.printSummary(summary)
+	}
+	return err
+}
+
+type pruneCommand struct {
+	comparisonFlags
+
+	MinAge time.Duration `default:"24h" help:"Keep what younger writes have stored. An older write that is still in progress fails."`
+}
+
+func (c *pruneCommand) Validate() error {
+	if c.MinAge < 0 {
+		return errors.New("--min-age is negative, expected 0s or more")
+	}
+	return nil
+}
+
+func (pruneCommand) Help() string {
+	return "Run it only on the catalog that is serving, never on a copy. A running instance executes the deletions, those of private " +
+		"references after --retention."
+}
+
+func (c *pruneCommand) Run(ctx context.Context, g *globals) error {
+	local, err := g.findLocalCluster()
+	if err != nil {
+		return err
+	}
+	defer local.close()
+	source, err := g.openCatalog(ctx, false)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	config, err := c.getComparisonConfig(ctx, g, source, local)
+	if err != nil {
+		return err
+	}
+	summary, err := restore.Prune(ctx, config, c.MinAge)
+	if err == nil {
+		c.printSummary(summary)
+	}
+	return err
+}

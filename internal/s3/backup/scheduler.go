@@ -1,0 +1,127 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"filippo.io/age"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+	"github.com/vanterra/gimbal/internal/s3/refsync"
+)
+
+const (
+	// The newest keptBackupCount backups are kept, and the first of each of the last keptDayCount days that have one.
+	keptBackupCount = 3
+	keptDayCount    = 7
+	// pauseFactor times the duration of a backup is the least time until the next, so that a large catalog is not always being copied.
+	pauseFactor = 10
+	retryDelay  = time.Minute
+)
+
+// Config holds the dependencies and settings of a Scheduler.
+type Config struct {
+	Catalog *catalog.Catalog
+	// Service has a service token.
+	Service *client.Client
+	Keys    []age.Recipient
+	// Directory needs room for one copy of the catalog.
+	Directory  string
+	Interval   time.Duration
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Scheduler backs a catalog up periodically, and deletes its old backups.
+type Scheduler struct {
+	config  Config
+	cluster *client.Client
+	// storedVersion is the catalog's version at the start of the last backup of this process.
+	storedVersion [sha256.Size]byte
+	isFailing     prometheus.Gauge
+}
+
+// NewScheduler returns a scheduler, which does nothing before Run.
+func NewScheduler(config Config) *Scheduler {
+	return &Scheduler{
+		config: config, cluster: config.Service.ForOwner(catalog.RecordOwner),
+		isFailing: promauto.With(config.Registerer).NewGauge(prometheus.GaugeOpts{
+			Name: "gimbal_s3_is_backup_failing", Help: "1 if the last attempt to back the catalog up into the cluster has failed.",
+		}),
+	}
+}
+
+// Run makes a backup at once, and then after each interval in which the catalog has changed, until ctx ends.
+func (s *Scheduler) Run(ctx context.Context) {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
+		startTime := time.Now()
+		// The deletion also follows a failure, whose parts may be what fills the cluster.
+		err := errors.Join(s.storeChanges(ctx, startTime), s.deleteOldBackups(ctx))
+		if err == nil {
+			delay = max(s.config.Interval, pauseFactor*time.Since(startTime))
+			s.isFailing.Set(0)
+		} else if ctx.Err() == nil {
+			delay = max(min(s.config.Interval, retryDelay), time.Since(startTime))
+			s.isFailing.Set(1)
+			s.config.Logger.Error("the backup of the catalog failed", "error", err)
+		}
+	}
+}
+
+func (s *Scheduler) storeChanges(ctx context.Context, now time.Time) error {
+	version, err := s.config.Catalog.ComputeVersion(ctx)
+	if err != nil || version == s.storedVersion {
+		return err
+	}
+	parts, err := s.config.Catalog.ListBackupParts(ctx)
+	if err != nil {
+		return err
+	}
+	// The times order the backups, so they must increase even if the clock does not.
+	if backups := groupParts(parts); len(backups) > 0 {
+		now = wait.GetLaterTime(now, backups[len(backups)-1].Time.Add(time.Millisecond))
+	}
+	if err := s.storeBackup(ctx, now); err != nil {
+		return err
+	}
+	s.storedVersion = version
+	s.config.Logger.Info("backed up the catalog", "backup", (&Backup{CatalogID: s.config.Catalog.GetID(), Time: now}).GetName())
+	return nil
+}
+
+func (s *Scheduler) deleteOldBackups(ctx context.Context) error {
+	parts, err := s.config.Catalog.ListBackupParts(ctx)
+	if err != nil {
+		return err
+	}
+	for _, backup := range selectOldBackups(groupParts(parts)) {
+		for _, part := range backup.Parts {
+			if err := refsync.NewCluster(s.config.Service).DeleteReference(ctx, part); err != nil {
+				return err
+			}
+			if err := s.config.Catalog.DeleteBackupPart(ctx, part); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// selectOldBackups returns those of the sorted backups that are incomplete or not kept. It counts backups and not their age,
+// so that a catalog which no longer runs keeps its last ones.
+func selectOldBackups(backups []*Backup) []*Backup {
+	complete := slices.DeleteFunc(slices.Clone(backups), func(backup *Backup) bool { return !backup.IsComplete() })
+	daily := slices.CompactFunc(slices.Clone(complete), func(a, b *Backup) bool {
+		return a.Time.Truncate(24 * time.Hour).Equal(b.Time.Truncate(24 * time.Hour))
+	})
+	kept := slices.Concat(complete[max(len(complete)-keptBackupCount, 0):], daily[max(len(daily)-keptDayCount, 0):])
+	return slices.DeleteFunc(slices.Clone(backups), func(backup *Backup) bool { return slices.Contains(kept, backup) })
+}

@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"context"
+	"time"
+)
+
+// scanPageSize is the number of rows that a scan reads in one transaction.
+const scanPageSize = 1000
+
+// visitPages calls visit with each page of readPage, which gets the last row of the preceding one, or nil. The synchronous
+// replicas have what a page shows, so that no failover brings back a row that the scan has missed.
+func visitPages[T any](ctx context.Context, c *Catalog, readPage func(t *transaction, last *T) ([]T, error), visit func([]T) error) error {
+	for last := (*T)(nil); ; {
+		var page []T
+		err := c.runTransaction(ctx, func(t *transaction) (err error) {
+			if page, err = readPage(t, last); err != nil {
+				return err
+			}
+			return t.requireReplication()
+		})
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		last = new(page[len(page)-1])
+		if err := visit(page); err != nil {
+			return err
+		}
+	}
+}
+
+// VisitObjects calls visit with each page of the objects of all buckets. It is not a snapshot.
+func (c *Catalog) VisitObjects(ctx context.Context, visit func([]ObjectRow) error) error {
+	return visitPages(ctx, c, func(t *transaction, last *ObjectRow) ([]ObjectRow, error) {
+		if last == nil {
+			return c.scanObjects(t.ctx, t, -1, "", scanPageSize)
+		}
+		return c.scanObjects(t.ctx, t, last.Bucket.ID, last.Object.Key, scanPageSize)
+	}, visit)
+}
+
+// VisitGarbage calls visit with each page of the garbage.
+func (c *Catalog) VisitGarbage(ctx context.Context, visit func([]Reference) error) error {
+	return visitPages(ctx, c, func(t *transaction, last *Reference) ([]Reference, error) {
+		if last == nil {
+			last = &Reference{}
+		}
+		return queryRows[Reference](t.ctx, t, `SELECT reference, blob_id, owner FROM garbage WHERE (reference, blob_id) > ($1, $2)
+			ORDER BY reference, blob_id LIMIT $3`, last.Name, &last.BlobID, scanPageSize)
+	}, visit)
+}
+
+// VisitTombstones calls visit with each page of the outbox's tombstones, due or not. It may execute them.
+func (c *Catalog) VisitTombstones(ctx context.Context, visit func([]Entry) error) error {
+	return visitPages(ctx, c, func(t *transaction, last *Entry) ([]Entry, error) {
+		if last == nil {
+			last = &Entry{}
+		}
+		return queryRows[Entry](t.ctx, t, selectEntries+" WHERE id > $1 AND is_tombstone ORDER BY id LIMIT $2", last.ID, scanPageSize)
+	}, visit)
+}
+
+// QueueUnnamedReferences queues references that no row names or ever will: retention references as garbage, and a
+// tombstone for each of grants.
+func (c *Catalog) QueueUnnamedReferences(ctx context.Context, retentionReferences, grants []Reference) error {
+	return c.runTransaction(ctx, func(t *transaction) error {
+		for _, reference := range retentionReferences {
+			if err := t.queueGarbage("", reference, time.Now()); err != nil {
+				return err
+			}
+		}
+		for _, grant := range grants {
+			if err := t.queueEntry(-1, "", grant, true); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

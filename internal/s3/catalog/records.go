@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"context"
+	"strconv"
+	"strings"
+)
+
+// A catalog describes itself in the cluster with private references, called records, which outlive any restore.
+
+// RecordOwner owns all records. No token has this owner, so only a service token can write one.
+const RecordOwner = "s3:catalog"
+
+const recordPrefix = "s3-catalog/"
+
+// RecordKind says what the value of a record is.
+type RecordKind string
+
+// The kinds of records.
+const (
+	// TokenRecord has the fingerprint of a service token with which the catalog has served.
+	TokenRecord RecordKind = "token"
+	// BucketRecord and KeyRecord have the ID of a bucket and an access key. They identify the catalog of a backup of
+	// 81d8f49, which has no catalog ID.
+	BucketRecord RecordKind = "bucket"
+	KeyRecord    RecordKind = "key"
+	// BackupRecord holds a part of a backup.
+	BackupRecord RecordKind = "backup"
+)
+
+// Record is the parsed name of a record.
+type Record struct {
+	CatalogID string
+	Kind      RecordKind
+	Value     string
+}
+
+// GetName returns the name of the record's reference.
+func (r Record) GetName() string {
+	return recordPrefix + r.CatalogID + "/" + string(r.Kind) + "/" + r.Value
+}
+
+// ParseRecord returns false unless reference is a record.
+func ParseRecord(reference Reference) (_ Record, isRecord bool) {
+	rest, hasPrefix := strings.CutPrefix(reference.Name, recordPrefix)
+	fields := strings.SplitN(rest, "/", 3)
+	if reference.Owner != RecordOwner || !hasPrefix || len(fields) < 3 {
+		return Record{}, false
+	}
+	return Record{fields[0], RecordKind(fields[1]), fields[2]}, true
+}
+
+// ListIdentifyingRecords returns the records of the oldest bucket and the oldest access key. A backup that has any of the
+// catalog's buckets or keys has one of those two.
+func (c *Catalog) ListIdentifyingRecords(ctx context.Context) (records []Record, _ error) {
+	bucket, err := queryRow[Bucket](ctx, c, nil, selectBuckets+" ORDER BY created_at LIMIT 1")
+	if err != nil {
+		return nil, err
+	} else if bucket != nil {
+		records = append(records, Record{c.id, BucketRecord, strconv.FormatInt(bucket.ID, 10)})
+	}
+	key, err := queryRow[Key](ctx, c, nil, selectKeys+" ORDER BY created_at LIMIT 1")
+	if key != nil {
+		records = append(records, Record{c.id, KeyRecord, key.AccessKey})
+	}
+	return records, err
+}
+
+// IsIdentifiedBy reports whether record names a bucket or an access key of c, whatever its CatalogID is.
+func (c *Catalog) IsIdentifiedBy(ctx context.Context, record Record) (bool, error) {
+	var found *number
+	var err error
+	if bucketID, parseErr := strconv.ParseInt(record.Value, 10, 64); record.Kind == BucketRecord && parseErr == nil {
+		found, err = queryRow[number](ctx, c, nil, "SELECT id FROM buckets WHERE id = $1", bucketID)
+	} else if record.Kind == KeyRecord {
+		found, err = queryRow[number](ctx, c, nil, "SELECT created_at FROM access_keys WHERE access_key = $1", record.Value)
+	}
+	return found != nil, err
+}

@@ -1,0 +1,146 @@
+// Package restore compares a catalog with one complete listing of the cluster's references. Prune does so while the catalog
+// serves, and FinishRestore before a backup serves.
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+	"github.com/vanterra/gimbal/internal/s3/refsync"
+)
+
+// Lister is the part of a client with a service token that describes the cluster.
+type Lister interface {
+	ListReferences(ctx context.Context, visit func([]client.ListedReference) error) error
+	DescribeToken(ctx context.Context) (*client.TokenInfo, error)
+}
+
+// Config holds the dependencies of Prune and FinishRestore.
+type Config struct {
+	Catalog *catalog.Catalog
+	Service Lister
+	Cluster refsync.Cluster
+	// Directory needs room for the listing.
+	Directory string
+	// IsDryRun reports the changes without making them.
+	IsDryRun bool
+	// Report gets a line for each change.
+	Report io.Writer
+}
+
+// Summary counts the changes of a run.
+type Summary struct {
+	ObjectCount, DroppedCount, WithdrawnCount, DeletedKeyCount int
+	// GarbageCount and GrantCount count the references that no row names.
+	GarbageCount, GrantCount int
+	// UnknownCount counts the references of 81d8f49 that may belong to another catalog, and are left alone.
+	UnknownCount int
+}
+
+// comparison is one run of Prune or FinishRestore.
+type comparison struct {
+	Config
+	listing *listing
+	// isOwnID has the catalog's ID, and each under which it has served before a backup of 81d8f49 was restored.
+	isOwnID map[string]bool
+	// isRestore means that each object is retained before any reference is queued.
+	isRestore bool
+	summary   Summary
+}
+
+// startComparison lists the cluster. The caller must close the listing.
+func startComparison(ctx context.Context, config Config) (*comparison, error) {
+	listed, err := fetchListing(ctx, config.Service, config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	c := &comparison{Config: config, listing: listed, isOwnID: map[string]bool{config.Catalog.GetID(): true}}
+	for _, reference := range listed.records {
+		record, _ := catalog.ParseRecord(reference)
+		if isOwn, err := c.Catalog.IsIdentifiedBy(ctx, record); err != nil {
+			listed.close()
+			return nil, err
+		} else if isOwn {
+			c.isOwnID[record.CatalogID] = true
+		}
+	}
+	return c, nil
+}
+
+// markObject marks the references that row names, and reports which of them are live.
+func (c *comparison) markObject(row catalog.ObjectRow) (isRetained, isGranted bool, err error) {
+	c.summary.ObjectCount++
+	retention := catalog.Reference{Name: row.Object.Reference, BlobID: row.Object.BlobID, Owner: row.Bucket.Owner}
+	grant := catalog.Reference{Name: row.Object.Grant, BlobID: row.Object.BlobID, Owner: row.Bucket.Owner}
+	if isRetained, err = c.listing.markNamed(retention, false); err == nil && row.Object.IsPublic {
+		isGranted, err = c.listing.markNamed(grant, true)
+	}
+	// After a restore by 81d8f49, a related reference may be the only one that keeps the object.
+	if err == nil && (c.isRestore || isRetained || isGranted) {
+		err = errors.Join(c.listing.markRelated(retention), c.listing.markRelated(grant))
+	}
+	return isRetained, isGranted, err
+}
+
+// markQueued marks the garbage and the grants whose tombstones are queued.
+func (c *comparison) markQueued(ctx context.Context) error {
+	markReference := func(reference catalog.Reference, isPublic bool) error {
+		if _, err := c.listing.markNamed(reference, isPublic); err != nil || !c.isRestore {
+			return err
+		}
+		return c.listing.markRelated(reference)
+	}
+	err := c.Catalog.VisitGarbage(ctx, func(page []catalog.Reference) (err error) {
+		for index := 0; index < len(page) && err == nil; index++ {
+			err = markReference(page[index], false)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.Catalog.VisitTombstones(ctx, func(page []catalog.Entry) (err error) {
+		for index := 0; index < len(page) && err == nil; index++ {
+			err = markReference(page[index].Grant, true)
+		}
+		return err
+	})
+}
+
+// queueUnnamed queues the catalog's unnamed grants, and its unnamed retention references below minSequence. Every object
+// must have been marked.
+func (c *comparison) queueUnnamed(ctx context.Context, minSequence int64) error {
+	if err := c.markQueued(ctx); err != nil {
+		return err
+	}
+	return c.listing.visitUnnamed(func(page []listedReference) error {
+		var garbage, grants []catalog.Reference
+		for _, listed := range page {
+			switch name, _ := catalog.ParseName(listed.Name); {
+			case listed.state == stateUnknown && name.CatalogID == "":
+				c.summary.UnknownCount++
+			case listed.state == stateUnknown && !c.isOwnID[name.CatalogID]:
+			case listed.isPublic:
+				grants = append(grants, listed.Reference)
+				c.reportChange("unpublish", "%s  %q", listed.BlobID, listed.Owner)
+			case name.Sequence < minSequence:
+				garbage = append(garbage, listed.Reference)
+				c.reportChange("release", "%s  %q", listed.BlobID, listed.Owner)
+			}
+		}
+		c.summary.GarbageCount += len(garbage)
+		c.summary.GrantCount += len(grants)
+		if c.IsDryRun {
+			return nil
+		}
+		return c.Catalog.QueueUnnamedReferences(ctx, garbage, grants)
+	})
+}
+
+func (c *comparison) reportChange(verb, format string, arguments ...any) {
+	fmt.Fprintf(c.Report, "%-10s  %s\n", verb, fmt.Sprintf(format, arguments...))
+}

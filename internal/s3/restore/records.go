@@ -1,0 +1,62 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+)
+
+// recordContent is the blob that every record but a backup refers to.
+const recordContent = "The references of this blob describe the catalogs of gimbal-s3.\n"
+
+// RecordCatalog stores the records from which a restore learns that served has used the token of service.
+func RecordCatalog(ctx context.Context, served *catalog.Catalog, service *client.Client) error {
+	token, err := service.DescribeToken(ctx)
+	if err != nil {
+		return err
+	}
+	records, err := served.ListIdentifyingRecords(ctx)
+	if err != nil {
+		return err
+	}
+	for _, record := range append(records, catalog.Record{CatalogID: served.GetID(), Kind: catalog.TokenRecord, Value: token.Fingerprint}) {
+		if _, err := service.ForOwner(catalog.RecordOwner).PutBytes(ctx, []byte(recordContent),
+			client.WithReference(record.GetName()), client.WithVisibility(client.Private)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitOwnRecords calls visit for each of the catalog's records of kind.
+func (c *comparison) visitOwnRecords(kind catalog.RecordKind, visit func(catalog.Record, catalog.Reference) error) error {
+	for _, reference := range c.listing.records {
+		if record, _ := catalog.ParseRecord(reference); record.Kind == kind && c.isOwnID[record.CatalogID] {
+			if err := visit(record, reference); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkTokensAreRevoked returns an error if the catalog has served with one of the unrevoked service tokens. A stalled
+// request could then change the cluster after the listing, and the restore may be the trial of a catalog that still serves.
+func (c *comparison) checkTokensAreRevoked(token *client.TokenInfo) error {
+	var names []string
+	_ = c.visitOwnRecords(catalog.TokenRecord, func(record catalog.Record, _ catalog.Reference) error {
+		if name, isUnrevoked := token.ServiceTokenNames[record.Value]; isUnrevoked {
+			names = append(names, name)
+		}
+		return nil
+	})
+	if len(names) == 0 {
+		return nil
+	}
+	slices.Sort(names)
+	return fmt.Errorf(`the catalog has served with the unrevoked service tokens %q: stop all its instances, run "gimbal token revoke" `+
+		`for each, and restore with a new one from "gimbal token create NAME --s3-service"; or use --dry-run`, slices.Compact(names))
+}
