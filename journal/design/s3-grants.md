@@ -10,7 +10,19 @@ searched for numbered successors, and a lease covered a killed publication. Each
 
 Each of these was applied to the code, and run with the model test's default seeds.
 
-@@MUTATIONS@@
+| Weaker rule | Failing seeds of 12 | Why |
+|---|---|---|
+| Never follow up a 428 | 10 | After `delete --all` even an unused name gets one, so those bytes can never be published again. |
+| Always follow it up | 3 | A stalled add revives the grant after an acknowledged withdrawal. |
+| Execute only a write's own tombstones | 12 | A withdrawal commits and crashes, and a deletion is acknowledged while the grant lives. |
+| A repeated publication executes only tombstones | 10 | It gets 200, and the ID 404. |
+| Always use a new grant | 12 | Uploading the same bytes again interrupts reads by ID. |
+| Ignore the minimum | 8 | A write commits a reference that `prune` has queued. |
+| Discard a failed write's reference without reading the row | 9 | The commit had succeeded. No seed failed until the test also compared the garbage with the rows. |
+| A restore only queues its tombstones | 6 | A grant of the lost interval outlives an acknowledged deletion. |
+
+The rules as built pass 400 seeds, with 13,651 acknowledged writes, 1,763 restores and 358 stopped follow-ups. The test loses a commit only before anyone has
+seen it. `TestOutboxAndGarbageNeedTheReplica` checks on PostgreSQL that nothing acts on one that a failover could lose.
 
 ## Decisions beyond the model
 
@@ -27,7 +39,31 @@ Each of these was applied to the code, and run with the model test's default see
 | Publishing a blocked object | The add would fail after the commit. | A HEAD first. Only its 451 or 404 refuses the request: a 503 there would be bug 294 again. |
 | Garbage's due time | Stored at the commit, a lower `--retention` would not free a full disk. | The release time is stored. |
 
-@@RESULTS@@
+## Costs
+
+Three alternating runs of boto3 against one default `gimbal up`, with SQLite. The 32 cores had a load of 87 to 143 from other work, so only large
+differences mean anything. Latencies are medians of 25 sequential requests for 200 KB.
+
+| Operation | 81d8f49 | Now |
+|---|---|---|
+| Private upload, ms | 53, 55, 85 | 147, 44, 44 |
+| Public upload, ms | 129, 135, 173 | 88, 67, 66 |
+| Public overwrite, ms | 138, 134, 168 | 126, 103, 95 |
+| Publication, ms | 153, 135, 165 | 34, 28, 26 |
+| Withdrawal, ms | 67, 56, 67 | 55, 42, 36 |
+| Public deletion, ms | 7, 6, 8 | 48, 33, 36 |
+| DeleteObjects of 1,000 public keys, s | 1.5, 1.8, 2.2 | 5.5, 10.6, 5.2 |
+| Public read, ms | 10, 9, 7 | 11, 9, 6 |
+| Public upload of 50 MiB, s | 1.4, 0.9, 1.2 | 0.8, 1.1, 0.8 |
+
+The deletions now include their tombstones. With 2,000,000 private and 2,001 public rows of 81d8f49 in SQLite, the new instance listened after 0.06 s. The migration took 48 s,
+of which about 16 s were the public objects and the rest its two scans; 471 uploads meanwhile took at most 0.4 s each. At that rate, 40 million public objects
+take about four days with one instance.
+
+## Conformance
+
+Only 179 of the 205 tests passed at 81d8f49, and after the redesign. The three `test_atomic_dual_write_*` are bug 3030: they expect the upload that ends last to win, which
+is the history of an abandoned upload behind a proxy. Three others pass now: GetObjectAttributes sends a false `IsTruncated`, and `aws-chunked` is never stored.
 
 ## Scripts and tests whose mechanism is gone
 

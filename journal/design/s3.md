@@ -85,8 +85,8 @@ boto3 signs with awscrt, which raises errors of its own. Single-drive MinIO pass
 | 10 | Another error status or code than Ceph's: an invalid expiry, part number, copy range or checksum text |
 | 3 | A listing encodes a space as `+`, and encodes its prefix |
 | 2 | Ceph's own `allow-unordered` |
-| 2 | GetObjectAttributes omits `IsTruncated` when it is false |
-| 6 | One each: a body without a length, `aws-chunked` as a stored encoding, metadata outside ASCII, a key with unprintable characters, a part listed twice, and `If-None-Match` with a tag on a completion |
+| 3 | The upload that ends last must win: bug 3030 |
+| 5 | One each: a body without a length, metadata outside ASCII, a key with unprintable characters, a part listed twice, and `If-None-Match` with a tag on a completion |
 
 ## Speed
 

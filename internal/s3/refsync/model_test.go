@@ -393,6 +393,14 @@ func (m *model) checkInvariants() {
 		require.True(m, keeper == "" || m.isLive(keeper, row.BlobID) || m.isErased[keeper], "the key %s has lost its reference %s", key, keeper)
 		require.False(m, m.isWithdrawn[row.Grant], "the key %s names a withdrawn grant", key)
 	}
+	require.NoError(m, m.catalog.VisitGarbage(m.Context(), func(page []catalog.Reference) error {
+		for _, garbage := range page {
+			for key, state := range m.keys {
+				require.NotEqual(m, state.reference, garbage.Name, "the reference of the key %s is garbage", key)
+			}
+		}
+		return nil
+	}))
 	for _, grant := range m.cluster.listLiveNames(true) {
 		require.Contains(m, m.grantKeys, grant, "the grant precedes its commit")
 		require.False(m, m.isWithdrawn[grant], "the grant %s is live after an acknowledged write has ended it", grant)
