@@ -76,7 +76,8 @@ func startBackupTasks(ctx context.Context, served *catalog.Catalog, gateway clie
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	// The last backup must follow the requests that finish after the end of ctx.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var tasks sync.WaitGroup
 	isAttempted := make(chan struct{}, 1)
 	tasks.Go(func() {

@@ -14,6 +14,9 @@ The restore of 81d8f49 was a check in the background that guessed a catalog's lo
 The listing also shows a reference that some nodes hold and others have a tombstone of, as not live. That deletion may have failed, so the restore repeats it.
 It is kept in an unlinked SQLite file. A table in the catalog would send 80 million rows through PostgreSQL's replication at each prune.
 
+On a heavily loaded machine, in single runs: `BenchmarkPrune` compared 200,000 public objects in 8 s. On a default `gimbal up`, `prune` of 5,300 public objects took 1.7 s, and a restore that
+tombstoned 5,000 grants 31 s. No large cluster was listed; a gateway verifies one partition's signatures at a time, on one core.
+
 ## Departures from the modelled rules
 
 - **A row without a live retention reference gets a new one if its owner has any other live reference of S3 to the blob.** The model drops it. That would delete an object whose
@@ -37,6 +40,7 @@ A copy of the catalog that somebody serves for a test would release every object
 
 - **Expiry by count, not by TTL.** With a TTL, a catalog that is switched off for long enough has no backup left. The catalog lists the parts of its backups, and a restore adopts those that it lacks.
 - **`serve` refuses to start without a key.** A key generated beside the catalog is lost with it. One derived from the service token is lost at the revocation that a restore requires.
+- **A backup at each stop.** Without it, a trial that wrote 5,000 objects and stopped had none of them in a backup.
 - **A wrong guess:** age detects truncation, but zstd takes `io.ErrUnexpectedEOF` before its first frame for an empty input. A test that truncates at every byte found it.
 
 ## Tests that were replaced

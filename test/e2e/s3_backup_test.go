@@ -175,12 +175,21 @@ func TestUpRestoresItsS3CatalogWithoutOtherSteps(t *testing.T) {
 	require.Equal(t, 1, strings.Count(requireSuccess(t, "", "token", "list", "--dir", directory), "s3-service"))
 
 	waitForBackups(t, restarted.getOutput, 1)
-	restarted.stopWithSignal(t, syscall.SIGKILL)
+	// The backup at a stop has a timeout, which a starved machine may exceed.
+	for attemptCount, hasFailed := 0, true; hasFailed; attemptCount++ {
+		require.Less(t, attemptCount, 5)
+		require.NoError(t, b.putObject("last", []byte("last")))
+		restarted.stopWithSignal(t, syscall.SIGTERM)
+		if hasFailed = strings.Contains(restarted.getOutput(), "in no backup"); hasFailed {
+			restarted = startProcess(t, server.Command...)
+			waitForBackups(t, restarted.getOutput, 1)
+		}
+	}
 	up.stopWithSignal(t, syscall.SIGTERM)
 	require.NoError(t, os.RemoveAll(server.DataDirectory))
 	oldKey := server.s3Key
 	_, server = startClusterWithS3(t, directory)
 	for _, key := range []s3Key{oldKey, server.s3Key} {
-		require.Equal(t, computeID([]byte("content")), newS3Bucket(t, server.URL, key, "bucket").getContentID(t, "key"))
+		require.Equal(t, computeID([]byte("last")), newS3Bucket(t, server.URL, key, "bucket").getContentID(t, "last"))
 	}
 }

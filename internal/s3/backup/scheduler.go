@@ -25,6 +25,8 @@ const (
 	// pauseFactor times the duration of a backup is the least time until the next, so that a large catalog is not always being copied.
 	pauseFactor = 10
 	retryDelay  = time.Minute
+	// minStopTimeout, plus twice the duration of the last backup, limits the backup at the end of Run.
+	minStopTimeout = 3 * time.Second
 )
 
 // Config holds the dependencies and settings of a Scheduler.
@@ -46,7 +48,9 @@ type Scheduler struct {
 	cluster *client.Client
 	// storedVersion is the catalog's version at the start of the last backup of this process.
 	storedVersion [sha256.Size]byte
-	isFailing     prometheus.Gauge
+	// lastDuration is the time that this backup took.
+	lastDuration time.Duration
+	isFailing    prometheus.Gauge
 }
 
 // NewScheduler returns a scheduler, which does nothing before Run.
@@ -59,12 +63,19 @@ func NewScheduler(config Config) *Scheduler {
 	}
 }
 
-// Run makes a backup at once, and then after each interval in which the catalog has changed, until ctx ends.
+// Run makes a backup at once, and then one of any changes after each interval and when ctx ends.
 func (s *Scheduler) Run(ctx context.Context) {
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), minStopTimeout+2*s.lastDuration)
+		defer cancel()
+		if err := s.storeChanges(ctx); err != nil {
+			s.config.Logger.Warn("the last changes of the catalog are in no backup", "error", err)
+		}
+	}()
 	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
 		startTime := time.Now()
 		// The deletion also follows a failure, whose parts may be what fills the cluster.
-		err := errors.Join(s.storeChanges(ctx, startTime), s.deleteOldBackups(ctx))
+		err := errors.Join(s.storeChanges(ctx), s.deleteOldBackups(ctx))
 		if err == nil {
 			delay = max(s.config.Interval, pauseFactor*time.Since(startTime))
 			s.isFailing.Set(0)
@@ -76,7 +87,8 @@ func (s *Scheduler) Run(ctx context.Context) {
 	}
 }
 
-func (s *Scheduler) storeChanges(ctx context.Context, now time.Time) error {
+func (s *Scheduler) storeChanges(ctx context.Context) error {
+	startTime := time.Now()
 	version, err := s.config.Catalog.ComputeVersion(ctx)
 	if err != nil || version == s.storedVersion {
 		return err
@@ -85,15 +97,16 @@ func (s *Scheduler) storeChanges(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	creationTime := startTime
 	// The times order the backups, so they must increase even if the clock does not.
 	if backups := groupParts(parts); len(backups) > 0 {
-		now = wait.GetLaterTime(now, backups[len(backups)-1].Time.Add(time.Millisecond))
+		creationTime = wait.GetLaterTime(startTime, backups[len(backups)-1].Time.Add(time.Millisecond))
 	}
-	if err := s.storeBackup(ctx, now); err != nil {
+	if err := s.storeBackup(ctx, creationTime); err != nil {
 		return err
 	}
-	s.storedVersion = version
-	s.config.Logger.Info("backed up the catalog", "backup", (&Backup{CatalogID: s.config.Catalog.GetID(), Time: now}).GetName())
+	s.storedVersion, s.lastDuration = version, time.Since(startTime)
+	s.config.Logger.Info("backed up the catalog", "backup", (&Backup{CatalogID: s.config.Catalog.GetID(), Time: creationTime}).GetName())
 	return nil
 }
 
