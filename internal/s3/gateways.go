@@ -40,12 +40,12 @@ func CheckServiceToken(ctx context.Context, gateway client.Config) error {
 	}
 	defer service.Close()
 	for deadline := time.Now().Add(tokenPropagationTimeout); ; {
-		token, err := service.DescribeToken(ctx)
-		if err == nil && !token.IsS3Service {
+		switch token, err := service.DescribeToken(ctx); {
+		case err == nil && !token.IsS3Service:
 			return fmt.Errorf("%w, but has one of the owner %q", ErrNoServiceToken, token.Owner)
-		} else if !errors.Is(err, client.ErrUnauthorized) {
+		case !errors.Is(err, client.ErrUnauthorized):
 			return err
-		} else if time.Now().After(deadline) || !wait.Sleep(ctx, keyCheckRetryDelay) {
+		case time.Now().After(deadline) || !wait.Sleep(ctx, keyCheckRetryDelay):
 			return fmt.Errorf("%w: %w", ErrNoServiceToken, err)
 		}
 	}
