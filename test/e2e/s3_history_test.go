@@ -258,7 +258,8 @@ func TestS3KeysAreLinearizableWhileProcessesCrash(t *testing.T) {
 	waitUntil(t, func(collect *assert.CollectT) {
 		listing, err := r.client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: historyBucket})
 		require.NoError(collect, err)
-		output, err := exec.Command(server.command.Args[0], append([]string{"prune", "--min-age=0s"}, server.command.Args[6:]...)...).CombinedOutput()
+		sharedFlags := server.command.Args[slices.Index(server.command.Args, "--token-file"):]
+		output, err := exec.Command(server.command.Args[0], append([]string{"prune", "--min-age=0s"}, sharedFlags...)...).CombinedOutput()
 		require.NoError(collect, err, "%s", output)
 		require.Len(collect, c.listObjectReferences(t, collect), len(listing.Contents))
 	})
