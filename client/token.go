@@ -8,6 +8,9 @@ import (
 	"net/http"
 )
 
+// maxTokenInfoSize leaves room for the names of thousands of service tokens.
+const maxTokenInfoSize = 1 << 20
+
 // TokenInfo is the owner and the rights of a token. Every token may write.
 type TokenInfo struct {
 	Owner        string `json:"owner"`
@@ -25,7 +28,7 @@ func (c *Client) DescribeToken(ctx context.Context) (*TokenInfo, error) {
 	var info TokenInfo
 	r := request{method: http.MethodGet, path: "/v1/token", needsToken: true}
 	err := c.sendWithRetries(ctx, r, func(response *http.Response) error {
-		return json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&info)
+		return json.NewDecoder(io.LimitReader(response.Body, maxTokenInfoSize)).Decode(&info)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("describe the token: %w", err)

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -261,7 +262,8 @@ func TestS3KeysAreLinearizableWhileProcessesCrash(t *testing.T) {
 		sharedFlags := server.command.Args[slices.Index(server.command.Args, "--token-file"):]
 		output, err := exec.Command(server.command.Args[0], append([]string{"prune", "--min-age=0s"}, sharedFlags...)...).CombinedOutput()
 		require.NoError(collect, err, "%s", output)
-		require.Len(collect, c.listObjectReferences(t, collect), len(listing.Contents))
+		isOfPart := func(reference listedReference) bool { return strings.HasPrefix(reference.Name, "s3-part/") } // Those expire.
+		require.Len(collect, slices.DeleteFunc(c.listObjectReferences(t, collect), isOfPart), len(listing.Contents))
 	})
 	for key := range historyKeyCount {
 		waitUntil(t, func(c *assert.CollectT) {
