@@ -69,7 +69,7 @@ is the history of an abandoned upload behind a proxy. Three others pass now: Get
 
 | Was | Its promise is now in |
 |---|---|
-| `service-s3-killed-publication`, the tests of publication leases | `TestS3KilledPublicationIsPublicByIDOnlyIfItHasCommitted`, `TestS3LateGrantDoesNotUndoALaterWrite` |
+| The tests of publication leases | `TestS3KilledPublicationIsPublicByIDOnlyIfItHasCommitted`, `TestS3LateGrantDoesNotUndoALaterWrite` |
 | `service-s3-blocked-object-stays-public` (`--deletion-delay`) | `TestS3WithdrawsABlockedObject` |
 | The tests of the collector's priorities | `TestS3WithdrawsAnObjectWhileOtherDeletionsStall`, `TestS3PublicDeletionsDoNotWaitForEachOther` |
 | The tests of retained tokens | `TestS3FinishesWithdrawalsWithoutAKeyOrTokenOfTheOwner` |
