@@ -20,6 +20,7 @@ import (
 	"github.com/vanterra/gimbal/internal/gateway"
 	"github.com/vanterra/gimbal/internal/gateway/download"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/revocation"
 	"github.com/vanterra/gimbal/internal/gateway/upload"
 	"github.com/vanterra/gimbal/internal/gateway/wholecopy"
 	"github.com/vanterra/gimbal/internal/membership/discovery"
@@ -89,8 +90,9 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig, limits g
 	downloader := download.New(download.Config{
 		Client: client, Agent: agent, Now: clock.GetTime, Seed: rand.Uint64(), Logger: p.logger, Registerer: p.registry,
 	})
+	revocations := revocation.NewCollector(client, agent, p.identity.Peer.ID)
 	copies := wholecopy.New(wholecopy.Config{
-		Client: client, Agent: agent, Downloader: downloader, Now: clock.GetTime,
+		Client: client, Agent: agent, Downloader: downloader, Revocations: revocations, Now: clock.GetTime,
 		SampleInterval: wholecopy.DefaultSampleInterval, Registerer: p.registry,
 	})
 	uploader, err := upload.New(upload.Config{
@@ -113,6 +115,7 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig, limits g
 	handlerConfig.Agent, handlerConfig.Blocklist, handlerConfig.MaxBlobSize = agent, agent, int64(config.MaxBlobSize)
 	handlerConfig.CheckReadiness, handlerConfig.ReachesShards = monitor.CheckReadiness, monitor.ReachesShards
 	handlerConfig.Now, handlerConfig.GetEarliestTime = clock.GetTime, clock.GetEarliestTime
+	handlerConfig.Revocations = revocations
 	handler := gateway.New(handlerConfig)
 	defer handler.Close()
 
@@ -138,6 +141,10 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig, limits g
 	})
 	p.group.Go(func() error {
 		clock.Run(ctx)
+		return nil
+	})
+	p.group.Go(func() error {
+		revocations.Run(serviceCtx)
 		return nil
 	})
 	p.group.Go(func() error {

@@ -43,6 +43,8 @@ func (g *Gateway) HandleEdgeCall(ctx context.Context, call *rpc.Call) error {
 		return nil
 	case wire.MethodEdgeSync:
 		return g.serveEdgeSync(ctx, call)
+	case wire.MethodListRevocations:
+		return g.serveRevocations(call)
 	case wire.MethodEdgeRead:
 		return g.serveEdgeRead(ctx, call)
 	case wire.MethodEdgeForward:

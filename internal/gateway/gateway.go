@@ -4,6 +4,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/netip"
@@ -18,6 +19,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/gateway/edge"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/revocation"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -42,6 +44,8 @@ type Config struct {
 	Upstream   *edge.Upstream
 	// Agent holds the documents that a gateway passes on to edges. Only HandleEdgeCall needs it.
 	Agent *membership.Agent
+	// Revocations, unless nil, serves other gateways and the edges.
+	Revocations *revocation.Collector
 	// GetCommittee returns the current committee, or nil until there is one.
 	GetCommittee func() *committee.Committee
 	// CheckReadiness, unless nil, returns a further reason to fail /readyz.
@@ -115,10 +119,16 @@ func New(config Config) *Gateway {
 	if config.Copies != nil {
 		sources = append(sources, config.Copies)
 	}
-	g.fetcher = fetch.New(fetch.Config{
+	fetchConfig := fetch.Config{
 		Origin: origin, Sources: sources, CacheBytes: config.CacheBytes, MemoryBytes: config.MemoryBytes,
 		Now: config.Now, GetCoreTime: config.GetCoreTime, Registerer: config.Registerer,
-	})
+	}
+	if config.Upstream != nil {
+		fetchConfig.CheckLease = config.Upstream.CheckLease
+	} else if config.Revocations != nil {
+		fetchConfig.ObtainLeaseEpoch = config.Revocations.ObtainLeaseEpoch
+	}
+	g.fetcher = fetch.New(fetchConfig)
 	g.mux = g.newMux()
 	return g
 }
@@ -136,11 +146,21 @@ func (g *Gateway) HandleFill(ctx context.Context, call *rpc.Call) error {
 	if call.Method == wire.MethodFindUpload {
 		return g.serveFindUpload(call)
 	}
+	if call.Method == wire.MethodListRevocations {
+		return g.serveRevocations(call)
+	}
 	c := g.config.GetCommittee()
 	if c == nil {
 		return errNoCommittee
 	}
 	return g.fetcher.ServeFill(ctx, call, c.Params)
+}
+
+func (g *Gateway) serveRevocations(call *rpc.Call) error {
+	if c := g.config.GetCommittee(); g.config.Revocations == nil || c == nil || c.GetFormat() < committee.ReferenceFormat {
+		return errors.New("the gateway has no revocations")
+	}
+	return g.config.Revocations.ServeTables(call)
 }
 
 // Drain makes /readyz fail, so that a load balancer moves away. Requests are still served.

@@ -12,9 +12,6 @@ import (
 	"github.com/vanterra/gimbal/internal/wire/lease"
 )
 
-// maxReplyRevocationCount ends a reply after the page that reaches it.
-const maxReplyRevocationCount = 2 * lease.MaxRevocationCount
-
 // revocationList is the lease.List of one partition. It is read from the index when a gateway first asks for it.
 type revocationList struct {
 	mutex               sync.Mutex
@@ -78,7 +75,7 @@ func (s *service) handleListRevocations(_ context.Context, call *rpc.Call, reque
 		if request.ListID != reply.ListID {
 			cursor = 0
 		}
-		if revocationCount >= maxReplyRevocationCount || !s.reconciler.IsFresh(partition) || s.hasUndecidedRevocation(partition) {
+		if revocationCount >= wire.MaxReplyRevocationCount || !s.reconciler.IsFresh(partition) || s.hasUndecidedRevocation(partition) {
 			continue
 		}
 		// The index may have been dropped while the list was loaded from it.

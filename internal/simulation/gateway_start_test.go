@@ -25,7 +25,8 @@ func (g *gatewayHost) filterExchanges(handle rpc.Handler) rpc.Handler {
 	return func(ctx context.Context, call *rpc.Call) error {
 		m := message{from: call.Peer.ID, to: g.peer.ID, method: call.Method, header: call.Header}
 		filter := g.world.filter.Load()
-		if call.Method == wire.MethodExchangeCommittee && filter != nil && !filter.apply(m, filter.replaced) {
+		isFiltered := call.Method == wire.MethodExchangeCommittee || call.Method == wire.MethodListRevocations
+		if isFiltered && filter != nil && !filter.apply(m, filter.replaced) {
 			return errUnreachable
 		}
 		return handle(ctx, call)

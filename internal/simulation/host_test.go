@@ -21,6 +21,7 @@ import (
 	"github.com/vanterra/gimbal/internal/gateway"
 	"github.com/vanterra/gimbal/internal/gateway/download"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/revocation"
 	"github.com/vanterra/gimbal/internal/gateway/upload"
 	"github.com/vanterra/gimbal/internal/gateway/wholecopy"
 	"github.com/vanterra/gimbal/internal/lab/faultnode"
@@ -227,9 +228,10 @@ func (g *gatewayHost) start() {
 	client := wire.NewClient(p.endpoint, p.agent)
 	expiryClock := wire.NewExpiryClock(client, g.clock.getTime)
 	downloader := download.New(download.Config{Client: client, Agent: p.agent, Now: expiryClock.GetTime, Logger: logger})
+	revocations := revocation.NewCollector(client, p.agent, g.peer.ID)
 	// The simulation's reads are so rare that every one would be a sample.
 	copies := wholecopy.New(wholecopy.Config{
-		Client: client, Agent: p.agent, Downloader: downloader, Now: expiryClock.GetTime, SampleInterval: time.Minute,
+		Client: client, Agent: p.agent, Downloader: downloader, Revocations: revocations, Now: expiryClock.GetTime, SampleInterval: time.Minute,
 	})
 	var copySource fetch.Source
 	var onStored func(blob.Record, uint64, func([]byte) error)
@@ -246,7 +248,7 @@ func (g *gatewayHost) start() {
 		Endpoint: p.endpoint, Agent: p.agent, SeedAddresses: g.seedAddresses, Random: rand.New(rand.NewPCG(g.world.seed, 0)),
 	})
 	handler := gateway.New(gateway.Config{
-		Downloader: downloader, Copies: copySource,
+		Downloader: downloader, Copies: copySource, Revocations: revocations, Agent: p.agent,
 		Uploader: uploader, Authorizer: p.agent, Blocklist: p.agent, CacheBytes: g.world.cacheBytes, Now: expiryClock.GetTime, Logger: logger,
 		Fill: &fetch.PeerConfig{
 			Endpoint: p.endpoint, SelfID: g.peer.ID, GetView: p.agent.GetView, IsLinkLimited: func() bool { return g.world.usesFills },
@@ -261,13 +263,18 @@ func (g *gatewayHost) start() {
 	p.agent.SetFillAddress(fillAddress)
 	go func() {
 		_ = p.endpoint.Serve(listener, g.filterExchanges(monitor.WrapHandler(func(ctx context.Context, call *rpc.Call) error {
-			g.world.fillCount.Add(1)
+			if call.Peer.Role == identity.RoleEdge {
+				return g.world.serveEdgeCall(ctx, call, handler)
+			}
+			if call.Method == wire.MethodFill {
+				g.world.fillCount.Add(1)
+			}
 			return handler.HandleFill(ctx, call)
 		})))
 	}()
 	stopAgent := startGoroutine(func(ctx context.Context) { _ = p.agent.Run(ctx, nil) })
 	p.cleanups = append(p.cleanups, stopAgent, client.Close, startGoroutine(expiryClock.Run), uploader.Close, handler.Close)
-	p.cleanups = append(p.cleanups, startGoroutine(monitor.Run), startGoroutine(copies.Run))
+	p.cleanups = append(p.cleanups, startGoroutine(monitor.Run), startGoroutine(copies.Run), startGoroutine(revocations.Run))
 	p.cleanups = append(p.cleanups, startGoroutine(func(ctx context.Context) {
 		probe.Run(ctx, probe.Config{Self: g.peer, Endpoint: p.endpoint, Agent: p.agent})
 	}))

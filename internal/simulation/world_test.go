@@ -69,10 +69,11 @@ type world struct {
 	controller      *controllerProcess // nil while it is down
 	controllerClock clock
 
-	filter      atomic.Pointer[messageFilter]
-	roundFilter atomic.Pointer[func(message) bool] // if set, refuses requests in addition to filter
-	hasFailed   atomic.Bool
-	fillCount   atomic.Int64
+	filter        atomic.Pointer[messageFilter]
+	roundFilter   atomic.Pointer[func(message) bool] // if set, refuses requests in addition to filter
+	hasFailed     atomic.Bool
+	fillCount     atomic.Int64
+	edgeReadCount atomic.Int64
 	// cutLinks has each pair of host IDs, in both orders, between which partitionNetwork drops packets.
 	cutLinks sync.Map
 	// isActivationHeld makes every heartbeat report format 1.

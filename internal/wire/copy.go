@@ -72,17 +72,22 @@ type StoreCopyRequest struct {
 	Lease []byte  `cbor:"2,keyasint"`
 }
 
-// RevocationsRequest asks for the rest of the revocation lists of some partitions.
+// RevocationsRequest asks for the rest of the revocation lists of some partitions, from a node or a gateway.
 type RevocationsRequest struct {
-	// Cursors has one entry per partition. They count only if ListID is the node's.
+	// Cursors has one entry per partition. They count only if ListID is the receiver's.
 	Cursors map[int]uint64 `cbor:"1,keyasint"`
 	ListID  uint64         `cbor:"2,keyasint,omitempty"`
 }
+
+// MaxReplyRevocationCount ends a RevocationsReply after the page that reaches it.
+const MaxReplyRevocationCount = 2 * lease.MaxRevocationCount
 
 // RevocationsReply omits the partitions whose index is not fresh, and those that would make it too long.
 type RevocationsReply struct {
 	Stamp
 	Pages map[int]lease.Page `cbor:"1,keyasint,omitempty"`
-	// ListID is random, and changes when the node's lists start again.
+	// ListID is random, and changes when the sender's lists start again.
 	ListID uint64 `cbor:"2,keyasint"`
+	// IsTruncated means that a gateway has omitted partitions for the length.
+	IsTruncated bool `cbor:"50,keyasint,omitempty"`
 }

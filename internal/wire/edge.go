@@ -7,7 +7,8 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
-// The methods that an edge calls on a gateway. Each reply starts with a part whose header is a GatewayStatus.
+// The methods that an edge calls on a gateway, besides MethodListRevocations. Each reply starts with a part whose header
+// is a GatewayStatus.
 // Text from a client travels as bytes, because CBOR text must be valid UTF-8.
 const (
 	// MethodEdgeProbe has no request and no further part.
@@ -62,6 +63,8 @@ type EdgeReadRequest struct {
 	IsStarted bool `cbor:"13,keyasint,omitempty"`
 	// MaxAge, unless 0, limits how long before the request the liveness check may have begun.
 	MaxAge time.Duration `cbor:"14,keyasint,omitempty"`
+	// LeaseTimeout is how long the decision may wait for a lease.
+	LeaseTimeout time.Duration `cbor:"20,keyasint,omitempty"`
 }
 
 // EdgeReadPart is the header of a part of the reply to an EdgeReadRequest. One with a payload is a stripe.
@@ -83,6 +86,8 @@ type ReadDecision struct {
 	IsPrivate bool  `cbor:"2,keyasint,omitempty"`
 	// Age is how long before the arrival of the request the check began.
 	Age time.Duration `cbor:"3,keyasint,omitempty"`
+	// LeaseEpoch, unless 0, is the epoch of a lease.Lease with this expiry and visibility.
+	LeaseEpoch uint64 `cbor:"20,keyasint,omitempty"`
 }
 
 // ReadFailure says why a gateway has not served an EdgeReadRequest.

@@ -29,6 +29,8 @@ type Result struct {
 	liveness.Result
 	// CheckTime is no later than the first request of the check.
 	CheckTime time.Time
+	// LeaseEpoch, unless 0, is the epoch of a lease.Lease that permits as much as Result.
+	LeaseEpoch uint64
 }
 
 type key struct {

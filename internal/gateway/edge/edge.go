@@ -2,7 +2,8 @@
 // package gateway.
 //
 // It keeps the set of gateways and their health (gateways.go, directory.go), and the committee, the policy and the time
-// that they report (sync.go). It routes and hedges reads (read.go), and forwards writes (forward.go).
+// that they report (sync.go). It copies their revocations (revocations.go), routes and hedges reads (read.go), and forwards
+// writes (forward.go).
 package edge
 
 import (
@@ -21,6 +22,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/route"
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/revocation"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -52,9 +54,10 @@ type Config struct {
 
 // Upstream is safe for concurrent use.
 type Upstream struct {
-	config   Config
-	metrics  *metrics
-	selector route.Selector
+	config      Config
+	metrics     *metrics
+	selector    route.Selector
+	revocations *revocation.Feed
 
 	// gatewaysMutex serializes the changes of gateways.
 	gatewaysMutex sync.Mutex
@@ -74,7 +77,7 @@ type Upstream struct {
 // New returns an Upstream whose caller must call Run.
 func New(config Config) *Upstream {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	u := &Upstream{config: config, uploadWindow: semaphore.NewWeighted(sharedUploadWindowSize)}
+	u := &Upstream{config: config, revocations: revocation.NewFeed(), uploadWindow: semaphore.NewWeighted(sharedUploadWindowSize)}
 	u.gateways.Store(&gatewaySet{})
 	u.status.Store(&wire.GatewayStatus{})
 	u.metrics = newMetrics(config.Registerer, u)
@@ -96,6 +99,7 @@ func (u *Upstream) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { u.pollDirectory(ctx) })
 	group.Go(func() { u.probeGateways(ctx) })
+	group.Go(func() { u.pollRevocations(ctx) })
 	for range syncPollerCount {
 		group.Go(func() { u.pollDocuments(ctx) })
 	}

@@ -76,6 +76,8 @@ type attempt struct {
 	progressTime time.Time
 	fault        hedgeCause // "" until it has one
 	isOpen       bool
+	// epoch is the edge's at the start. It limits the lease, so that the revocation of the gateway ends that.
+	epoch uint64
 }
 
 // Fetch implements fetch.Origin.
@@ -146,7 +148,10 @@ func (r *read) startAttempt(m *member) {
 	} else if changeAge < fetch.MaxResultAge {
 		header.MaxAge = changeAge
 	}
-	a := &attempt{isOpen: true, progressTime: time.Now()}
+	if remaining.Record == nil { // Only such a result is cached.
+		header.LeaseTimeout = m.getLeaseTimeout()
+	}
+	a := &attempt{isOpen: true, progressTime: time.Now(), epoch: r.config.Agent.GetCommittee().Epoch}
 	a.decoder = fetch.FillDecoder{Request: remaining, Params: r.request.Params, Sink: r.sink}
 	r.selector.BeginRequest(m.route)
 	a.call = m.startCall(rpc.Request{
@@ -298,7 +303,7 @@ func (r *read) acceptPart(a *attempt, part rpc.Part) (cause hedgeCause, err erro
 		}
 		a.nodeWait, a.result = header.Wait, &cache.Result{
 			Result:    liveness.Result{Record: *a.decoder.Record, ExpiresAt: decision.ExpiresAt, IsPrivate: decision.IsPrivate},
-			CheckTime: a.sendTime.Add(-max(decision.Age, 0)),
+			CheckTime: a.sendTime.Add(-max(decision.Age, 0)), LeaseEpoch: min(decision.LeaseEpoch, a.epoch),
 		}
 	default:
 		if err = a.decoder.AcceptStripe(header.Proof, part.Payload); err == nil {

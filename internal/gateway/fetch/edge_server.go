@@ -18,6 +18,9 @@ import (
 // stallDelay is how long no node may answer before an edge is told that another gateway may do better.
 const stallDelay = 100 * time.Millisecond
 
+// maxLeaseTimeout limits wire.EdgeReadRequest.LeaseTimeout.
+const maxLeaseTimeout = 100 * time.Millisecond
+
 // ErrBlocked is the error of an Origin whose blocklist is ahead of the caller's.
 var ErrBlocked = errors.New("the blob is blocked")
 
@@ -46,8 +49,14 @@ func (s *Fetcher) ServeEdgeRead(
 	if err := r.prepareEdgeRead(call, run, isStarted); err != nil {
 		return r.Trace, err
 	}
+	leaseEpoch := r.result.LeaseEpoch
+	if leaseEpoch == 0 && request.LeaseTimeout > 0 && s.config.ObtainLeaseEpoch != nil {
+		leaseCtx, cancel := context.WithTimeout(ctx, min(request.LeaseTimeout, maxLeaseTimeout))
+		leaseEpoch = s.config.ObtainLeaseEpoch(leaseCtx, r.result)
+		cancel()
+	}
 	decision := wire.EdgeReadPart{Decision: &wire.ReadDecision{
-		ExpiresAt: r.result.ExpiresAt, IsPrivate: r.result.IsPrivate,
+		ExpiresAt: r.result.ExpiresAt, IsPrivate: r.result.IsPrivate, LeaseEpoch: leaseEpoch,
 		Age: max(wait.GetAge(r.result.CheckTime)-time.Since(arrivalTime), 0),
 	}}
 	decision.Wait = r.Trace.Fetch

@@ -60,6 +60,10 @@ type Config struct {
 	Origin Origin
 	// Sources are tried in order. The first that offers an attempt is hedged against the Origin.
 	Sources []Source
+	// CheckLease, unless nil, is revocation.Feed.CheckLease. It keeps the results with a lease valid in an edge.
+	CheckLease func(id blob.ID, epoch uint64) (checkTime time.Time, isValid bool)
+	// ObtainLeaseEpoch, unless nil, is revocation.Collector.ObtainLeaseEpoch. It supplies such leases in a gateway.
+	ObtainLeaseEpoch func(context.Context, cache.Result) uint64
 	// CacheBytes is the capacity of the cache, and MemoryBytes limits the content that reads hold outside it.
 	CacheBytes, MemoryBytes int64
 	Now                     func() time.Time     // the wall clock, for expiry
@@ -133,9 +137,20 @@ func (s *Fetcher) hasChangedSince(id blob.ID, checkTime time.Time) bool {
 	return changeTime != 0 && changeTime > int64(checkTime.Sub(s.creationTime))
 }
 
+// getAge returns the time since the check of result, or since the revocations last confirmed its lease.
+func (s *Fetcher) getAge(result *cache.Result) time.Duration {
+	age := wait.GetAge(result.CheckTime)
+	if age >= RevalidationAge && result.LeaseEpoch != 0 && s.config.CheckLease != nil {
+		if checkTime, isValid := s.config.CheckLease(result.Record.ID, result.LeaseEpoch); isValid {
+			return min(age, wait.GetAge(checkTime))
+		}
+	}
+	return age
+}
+
 // isValid reports whether a read may use result, which it did not obtain itself.
 func (s *Fetcher) isValid(result *cache.Result) bool {
-	return wait.GetAge(result.CheckTime) < MaxResultAge && !result.IsExpired(s.config.Now()) &&
+	return s.getAge(result) < MaxResultAge && !result.IsExpired(s.config.Now()) &&
 		!s.hasChangedSince(result.Record.ID, result.CheckTime)
 }
 

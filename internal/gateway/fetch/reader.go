@@ -234,7 +234,7 @@ func (r *Reader) findResult() (result *cache.Result, isValid bool) {
 	for _, audience := range slices.Compact([]string{"", r.request.Audience}) {
 		if found := s.cache.GetResult(r.request.ID, audience); found != nil {
 			if result = found; s.isValid(result) && !result.CheckTime.Before(r.minCheckTime) {
-				if wait.GetAge(result.CheckTime) >= RevalidationAge {
+				if s.getAge(result) >= RevalidationAge {
 					r.startRevalidation()
 				}
 				return result, true

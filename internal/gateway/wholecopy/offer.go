@@ -2,7 +2,6 @@ package wholecopy
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -139,31 +138,12 @@ func (s *Source) refreshCopy(ctx context.Context, r refresh) {
 	if err != nil || sink.content == nil {
 		return
 	}
-	if granted, err := s.obtainLease(ctx, result.Record); err == nil {
+	if granted, err := s.config.Revocations.ObtainLease(ctx, result.Record); err == nil {
 		s.queueOffer(granted, func(content []byte) error {
 			copy(content, sink.content)
 			return nil
 		})
 	}
-}
-
-// obtainLease returns a lease on record, if 2f+1 shards hold it or an extension of it, and none has a higher rank. An
-// extension that fewer hold may never take effect, and a private reference can then follow without a revocation.
-func (s *Source) obtainLease(ctx context.Context, record blob.Record) (lease.Lease, error) {
-	request := wire.LookupRequest{ID: record.ID, Reference: record.Reference}
-	tally, err := s.config.Client.Lookup(ctx, request, func(tally *wire.Tally) bool {
-		shardCount := 0
-		for _, ballot := range tally.Ballots {
-			if ballot.IsLive && ballot.Record.GetRank() == record.GetRank() && ballot.Record.ExpiresAt >= record.ExpiresAt {
-				shardCount += ballot.Authoritative.Count()
-			}
-		}
-		return shardCount >= tally.Committee.Params.GetQuorum()
-	})
-	if err == nil && tally.MinRank > record.GetRank() {
-		err = errors.New("a later generation of the reference has begun")
-	}
-	return lease.Lease{Record: record, Epoch: tally.Committee.Epoch}, err
 }
 
 // contentSink is the download.Sink that assembles a blob, if it is small enough for a copy.

@@ -1,7 +1,7 @@
 // Package wholecopy reads a small blob with one request, from the node that keeps a whole copy of it.
 //
-// A copy supplies only bytes, which are verified against the blob ID, and a lease (package lease). The gateway polls the
-// revocation lists while it reads copies (poll.go), and creates copies at upload and after a miss (offer.go).
+// A copy supplies only bytes, which are verified against the blob ID, and a lease (package lease). The gateway needs the
+// revocations while it reads copies (package revocation), and creates copies at upload and after a miss (offer.go).
 package wholecopy
 
 import (
@@ -24,6 +24,7 @@ import (
 	"github.com/vanterra/gimbal/internal/gateway/download"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
+	"github.com/vanterra/gimbal/internal/gateway/revocation"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -34,6 +35,9 @@ import (
 // measure the alternative and the other nodes. A gateway with fewer reads than that uses no copy, and polls nothing.
 const DefaultSampleInterval = 100 * time.Millisecond
 
+// maxCheckAge keeps a new result from needing revalidation at once.
+const maxCheckAge = fetch.RevalidationAge - time.Second
+
 var (
 	// errDeclined means that the holder sent no copy, and needs none.
 	errDeclined = errors.New("the node sent no copy")
@@ -43,10 +47,11 @@ var (
 
 // Config holds the dependencies of a Source.
 type Config struct {
-	Client     *wire.Client
-	Agent      *membership.Agent
-	Downloader *download.Downloader
-	Now        func() time.Time // the wall clock, for expiry
+	Client      *wire.Client
+	Agent       *membership.Agent
+	Downloader  *download.Downloader
+	Revocations *revocation.Collector
+	Now         func() time.Time // the wall clock, for expiry
 	// SampleInterval is normally DefaultSampleInterval.
 	SampleInterval time.Duration
 	Registerer     prometheus.Registerer
@@ -55,13 +60,9 @@ type Config struct {
 // Source is the fetch.Source of whole copies. Its caller must call Run.
 type Source struct {
 	config       Config
-	tables       [blob.MaxPartitionCount]lease.Table
 	creationTime time.Time
 	// sampleTime is when a read last went to the slivers as a sample, as the time since creationTime.
 	sampleTime atomic.Int64
-	// isNeeded is set by a read that would use a copy, and cleared by the poller, which needed wakes.
-	isNeeded atomic.Bool
-	needed   chan struct{}
 
 	offers       chan offer
 	offerMemory  *semaphore.Weighted
@@ -77,7 +78,7 @@ func New(config Config) *Source {
 		Name: "gimbal_copy_reads_total", Help: "Requests for whole copies, by whether they served the read.",
 	}, []string{"outcome"})
 	return &Source{
-		config: config, creationTime: time.Now(), needed: make(chan struct{}, 1),
+		config: config, creationTime: time.Now(),
 		offers: make(chan offer, maxOfferCount), offerMemory: semaphore.NewWeighted(maxOfferBytes),
 		refreshes: make(chan refresh, maxRefreshCount),
 		hits:      reads.WithLabelValues("hit"), misses: reads.WithLabelValues("miss"),
@@ -87,12 +88,11 @@ func New(config Config) *Source {
 	}
 }
 
-// Run polls the revocation lists and sends copies until ctx ends.
+// Run sends copies until ctx ends.
 func (s *Source) Run(ctx context.Context) {
 	var waitGroup sync.WaitGroup
 	waitGroup.Go(func() { s.runOffers(ctx) })
-	waitGroup.Go(func() { s.runRefreshes(ctx) })
-	s.runPolls(ctx)
+	s.runRefreshes(ctx)
 	waitGroup.Wait()
 }
 
@@ -126,14 +126,12 @@ func (s *Source) SelectAttempt(request fetch.Request, nodeTime time.Duration) fe
 	if !isFaster {
 		return nil
 	}
-	if !s.isNeeded.Load() && !s.isNeeded.Swap(true) {
-		wait.SendSignal(s.needed)
-	}
-	table := &s.tables[request.Params.GetPartition(request.ID)]
-	if checkTime := table.GetCheckTime(); wait.GetAge(checkTime) > maxCheckAge || !checkTime.After(request.ChangeTime) {
+	s.config.Revocations.MarkNeeded()
+	checkTime := s.config.Revocations.GetCheckTime(request.Params, request.ID)
+	if wait.GetAge(checkTime) > maxCheckAge || !checkTime.After(request.ChangeTime) {
 		return nil
 	}
-	return &attempt{source: s, holder: holder, key: key, table: table}
+	return &attempt{source: s, holder: holder, key: key}
 }
 
 // attempt is one read of a copy.
@@ -141,7 +139,6 @@ type attempt struct {
 	source *Source
 	holder download.CopyHolder
 	key    *lease.Key
-	table  *lease.Table
 }
 
 // GetName implements fetch.Attempt.
@@ -215,7 +212,7 @@ func (a *attempt) checkLease(request fetch.Request, sealed []byte, status wire.R
 	if record.IsExpired(a.source.config.Now()) {
 		return cache.Result{}, errDeclined
 	}
-	checkTime, isValid := a.table.CheckLease(opened)
+	checkTime, isValid := a.source.config.Revocations.CheckLease(request.Params, record.ID, opened.Epoch)
 	if !isValid {
 		if opened.Epoch == a.source.config.Agent.GetCommittee().Epoch {
 			return cache.Result{}, errDeclined // Only a lease from a later epoch can be valid.
@@ -223,5 +220,5 @@ func (a *attempt) checkLease(request fetch.Request, sealed []byte, status wire.R
 		return cache.Result{}, errOutdated
 	}
 	result := liveness.Result{Record: record, ExpiresAt: record.ExpiresAt, IsPrivate: record.IsPrivate()}
-	return cache.Result{Result: result, CheckTime: checkTime}, nil
+	return cache.Result{Result: result, CheckTime: checkTime, LeaseEpoch: opened.Epoch}, nil
 }

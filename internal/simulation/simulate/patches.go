@@ -73,12 +73,19 @@ var mutations = map[string][]patch{
 	"claim-quorum":     {{"internal/gateway/liveness/claims.go", "shards.Count() < params.GetDecodeThreshold()", "shards.IsEmpty()"}},
 	"cache-audience":   {{"internal/gateway/cache/cache.go", "if !result.IsPrivate {", "if true {"}},
 	"fetch-audience":   {{"internal/gateway/fetch/table.go", "case f.request.Audience != r.request.Audience:", "case false:"}},
-	"lease-revocation": {{"internal/wire/lease/table.go", "isListed && revokedEpoch >= l.Epoch", "isListed && revokedEpoch > l.Epoch"}},
+	"lease-revocation": {{"internal/wire/lease/table.go", "isListed && revokedEpoch >= epoch", "isListed && revokedEpoch > epoch"}},
 	"lease-quorum": {
 		{"internal/wire/lease/table.go", "t.selectPolls(c.Params.GetDecodeThreshold())", "t.selectPolls(1)"},
-		{"internal/gateway/wholecopy/poll.go", "covered.Count() < current.Params.GetDecodeThreshold()", "covered.IsEmpty()"},
+		{"internal/gateway/revocation/poll.go", "covered.Count() < current.Params.GetDecodeThreshold()", "covered.IsEmpty()"},
 	},
 	"lease-audience": {{"internal/gateway/wholecopy/source.go", " || !record.IsVisibleTo(request.Audience)", ""}},
+	// The rules of the revocation feed.
+	"feed-age":      {{"internal/gateway/revocation/feed.go", "sendTime.Add(-max(page.Age, 0))", "sendTime"}},
+	"feed-restart":  {{"internal/gateway/revocation/feed.go", "request.ListID != f.listID", "false"}},
+	"feed-overflow": {{"internal/wire/lease/table.go", "t.advanceCheckTime(checkTime, page.MinEpoch)", "t.advanceCheckTime(checkTime, 0)"}},
+	"feed-stale":    {{"internal/gateway/fetch/fetcher.go", "min(age, wait.GetAge(checkTime))", "min(0, wait.GetAge(checkTime))"}},
+	"feed-grant":    {{"internal/gateway/revocation/grant.go", "tally.MinRank > record.GetRank()", "false"}},
+	"feed-thief":    {{"internal/gateway/revocation/feed.go", "max(page.MinEpoch, minEpoch)", "max(page.MinEpoch, 0*minEpoch)"}},
 	"absence-digest": {
 		{"internal/gateway/liveness/lookup.go", "b.Digest == pivot.Digest", "true"},
 		{"internal/gateway/liveness/liveness.go", "if c.absent == nil {", "if status.Digest = (wire.RecordDigest{}); c.absent == nil {"},

@@ -29,7 +29,7 @@ func newCommittee(epoch uint64) *committee.Committee {
 }
 
 func (t *Table) isValid(l Lease) bool {
-	_, isValid := t.CheckLease(l)
+	_, isValid := t.CheckLease(l.Record.ID, l.Epoch)
 	return isValid
 }
 

@@ -3,6 +3,7 @@ package lease
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 )
@@ -49,12 +50,14 @@ func (l *List) AddRecord(record blob.Record, currentEpoch uint64) {
 	}
 }
 
-// Page continues a List.
+// Page continues a List or a Table.
 type Page struct {
 	Revocations []Revocation `cbor:"1,keyasint,omitempty"`
 	// Cursor is where the next page starts. The pages so far have every revocation from MinEpoch on.
 	Cursor   uint64 `cbor:"2,keyasint,omitempty"`
 	MinEpoch uint64 `cbor:"3,keyasint,omitempty"`
+	// Age, in the page of a Table, is the time since its check time.
+	Age time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 // GetPage returns the rest of the list from cursor, which is 0 or from an earlier page.

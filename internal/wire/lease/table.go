@@ -1,25 +1,36 @@
 package lease
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 )
 
-// Table is a gateway's union of the lists of one partition. It is safe for concurrent use.
+// Table is the union of the lists of one partition, in a gateway or an edge. It is safe for concurrent use.
 type Table struct {
 	mutex sync.RWMutex
 	// epochs has, by blob key, the latest revocation from droppedEpoch on.
 	epochs       map[uint64]uint64
 	droppedEpoch uint64
+	// changes has each change of epochs from droppedEpoch on, in order. changeCount includes the dropped ones.
+	changes     []change
+	changeCount uint64
 	// polls has the latest pages that together cover at least f+1 shards, newest first.
 	polls []poll
-	// checkTime is when the last of those was requested, and minEpoch the first epoch that they all cover.
+	// checkTime is when the last of those was requested, and minEpoch the first epoch that they all cover. Both are from
+	// another Table instead if its checkTime is later.
 	checkTime time.Time
 	minEpoch  uint64
+}
+
+type change struct {
+	index      uint64
+	revocation Revocation
 }
 
 type poll struct {
@@ -31,26 +42,55 @@ type poll struct {
 // AddPage merges a page that a fresh owner of shards sent for a request of sendTime. The table must have all earlier
 // pages of that list. It refuses a page with a revocation from after the epoch of c, which could never be dropped.
 func (t *Table) AddPage(c *committee.Committee, shards committee.ShardSet, sendTime time.Time, page Page) (isAdded bool) {
-	if slices.ContainsFunc(page.Revocations, func(r Revocation) bool { return r.Epoch > c.Epoch }) {
-		return false
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.dropRevocations(getWindowStart(c.Epoch))
-	for _, revocation := range page.Revocations {
+	if isAdded = t.mergeRevocations(c.Epoch, page.Revocations); isAdded {
+		t.polls = append(t.polls, poll{shards, sendTime, page.MinEpoch})
+		slices.SortStableFunc(t.polls, func(a, b poll) int { return b.sendTime.Compare(a.sendTime) })
+		t.selectPolls(c.Params.GetDecodeThreshold())
+	}
+	return isAdded
+}
+
+// AddCopiedPage is AddPage for a page of another Table, whose check time was checkTime or later.
+func (t *Table) AddCopiedPage(c *committee.Committee, checkTime time.Time, page Page) (isAdded bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isAdded = t.mergeRevocations(c.Epoch, page.Revocations); isAdded {
+		t.advanceCheckTime(checkTime, page.MinEpoch)
+	}
+	return isAdded
+}
+
+// GetPage returns the changes from cursor on, which is 0 or from an earlier page, and the time of which they are complete.
+func (t *Table) GetPage(cursor uint64) (page Page, checkTime time.Time) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	start, _ := slices.BinarySearchFunc(t.changes, cursor, func(c change, index uint64) int { return cmp.Compare(c.index, index) })
+	page = Page{Cursor: t.changeCount, MinEpoch: max(t.minEpoch, t.droppedEpoch)}
+	for _, c := range t.changes[start:] {
+		page.Revocations = append(page.Revocations, c.revocation)
+	}
+	return page, t.checkTime
+}
+
+func (t *Table) mergeRevocations(currentEpoch uint64, revocations []Revocation) (isMerged bool) {
+	if slices.ContainsFunc(revocations, func(r Revocation) bool { return r.Epoch > currentEpoch }) {
+		return false
+	}
+	t.dropRevocations(getWindowStart(currentEpoch))
+	for _, revocation := range revocations {
 		if t.epochs == nil {
 			t.epochs = map[uint64]uint64{}
 		}
-		if revocation.Epoch >= t.droppedEpoch {
-			t.epochs[revocation.BlobKey] = max(t.epochs[revocation.BlobKey], revocation.Epoch)
+		if epoch, isListed := t.epochs[revocation.BlobKey]; revocation.Epoch >= t.droppedEpoch && (!isListed || revocation.Epoch > epoch) {
+			t.epochs[revocation.BlobKey] = revocation.Epoch
+			t.changes, t.changeCount = append(t.changes, change{t.changeCount, revocation}), t.changeCount+1
 		}
 	}
-	for len(t.epochs) > MaxRevocationCount {
+	for len(t.changes) > MaxRevocationCount {
 		t.dropRevocations(t.droppedEpoch + 1)
 	}
-	t.polls = append(t.polls, poll{shards, sendTime, page.MinEpoch})
-	slices.SortStableFunc(t.polls, func(a, b poll) int { return b.sendTime.Compare(a.sendTime) })
-	t.selectPolls(c.Params.GetDecodeThreshold())
 	return true
 }
 
@@ -58,6 +98,13 @@ func (t *Table) dropRevocations(firstKeptEpoch uint64) {
 	if firstKeptEpoch > t.droppedEpoch {
 		t.droppedEpoch = firstKeptEpoch
 		maps.DeleteFunc(t.epochs, func(_, epoch uint64) bool { return epoch < firstKeptEpoch })
+		t.changes = slices.DeleteFunc(t.changes, func(c change) bool { return c.revocation.Epoch < firstKeptEpoch })
+	}
+}
+
+func (t *Table) advanceCheckTime(checkTime time.Time, minEpoch uint64) {
+	if !checkTime.Before(t.checkTime) {
+		t.checkTime, t.minEpoch = checkTime, minEpoch
 	}
 }
 
@@ -73,7 +120,7 @@ func (t *Table) selectPolls(shardCount int) {
 		return false
 	})
 	if covered.Count() >= shardCount {
-		t.checkTime, t.minEpoch = t.polls[len(t.polls)-1].sendTime, minEpoch
+		t.advanceCheckTime(t.polls[len(t.polls)-1].sendTime, minEpoch)
 	}
 }
 
@@ -96,11 +143,11 @@ func (t *Table) GetPolledShards(start time.Time) (shards committee.ShardSet) {
 	return shards
 }
 
-// CheckLease reports whether l was valid at the returned time, as far as fresh shards knew.
-func (t *Table) CheckLease(l Lease) (checkTime time.Time, isValid bool) {
+// CheckLease reports whether a lease on id from epoch was valid at the returned time, as far as fresh shards knew.
+func (t *Table) CheckLease(id blob.ID, epoch uint64) (checkTime time.Time, isValid bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	revokedEpoch, isListed := t.epochs[getBlobKey(l.Record.ID)]
-	isRevoked := isListed && revokedEpoch >= l.Epoch
-	return t.checkTime, !t.checkTime.IsZero() && !isRevoked && l.Epoch >= max(t.minEpoch, t.droppedEpoch)
+	revokedEpoch, isListed := t.epochs[getBlobKey(id)]
+	isRevoked := isListed && revokedEpoch >= epoch
+	return t.checkTime, !t.checkTime.IsZero() && !isRevoked && epoch >= max(t.minEpoch, t.droppedEpoch)
 }

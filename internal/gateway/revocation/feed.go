@@ -1,0 +1,125 @@
+// Package revocation keeps the lease.Table of every partition current in gateways and edges.
+//
+// One gateway polls the nodes' lists (poll.go). The others copy its tables (collector.go), and each edge copies those of
+// any gateway, with the same call (feed.go).
+//
+// The invariant: a table with the check time T and the first epoch M has every revocation from M on that a quorum held
+// at T - wire.FreshnessWindow. A copy keeps it, since it takes T and M only with all entries that its source had then, and
+// ages only add up. The tables are state, not events, so a lost reply, a restart or a change of source leaves no gap.
+package revocation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/transport/identity"
+	"github.com/vanterra/gimbal/internal/wire"
+	"github.com/vanterra/gimbal/internal/wire/lease"
+)
+
+// CopyInterval separates the calls of CopyTables.
+const CopyInterval = 2 * time.Second
+
+// Feed is the tables of one process. It is safe for concurrent use.
+type Feed struct {
+	listID uint64
+	tables [blob.MaxPartitionCount]lease.Table
+}
+
+// NewFeed returns a Feed that confirms no lease yet.
+func NewFeed() *Feed { return &Feed{listID: rand.Uint64()} }
+
+// GetCheckTime returns the check time of the partition of id, or the zero time.
+func (f *Feed) GetCheckTime(params blob.Params, id blob.ID) time.Time {
+	return f.tables[params.GetPartition(id)].GetCheckTime()
+}
+
+// CheckLease reports whether a lease on id from epoch was valid at checkTime, as far as fresh shards knew.
+func (f *Feed) CheckLease(params blob.Params, id blob.ID, epoch uint64) (checkTime time.Time, isValid bool) {
+	return f.tables[params.GetPartition(id)].CheckLease(id, epoch)
+}
+
+// getReply returns the pages that follow the cursors of request.
+func (f *Feed) getReply(request wire.RevocationsRequest) (wire.RevocationsReply, error) {
+	reply, revocationCount := wire.RevocationsReply{Pages: map[int]lease.Page{}, ListID: f.listID}, 0
+	for partition, cursor := range request.Cursors {
+		if partition < 0 || partition >= len(f.tables) {
+			return reply, fmt.Errorf("the partition is %d, expected 0 to %d", partition, len(f.tables)-1)
+		}
+		if request.ListID != f.listID {
+			cursor = 0
+		}
+		if revocationCount >= wire.MaxReplyRevocationCount {
+			reply.IsTruncated = true
+		} else if page, checkTime := f.tables[partition].GetPage(cursor); !checkTime.IsZero() {
+			page.Age = wait.GetAge(checkTime)
+			reply.Pages[partition], revocationCount = page, revocationCount+len(page.Revocations)
+		}
+	}
+	return reply, nil
+}
+
+// Position is how much of one node's or gateway's lists a Feed has. The zero value is their start.
+type Position struct {
+	listID  uint64
+	cursors map[int]uint64
+}
+
+// acceptListID starts again if the lists have.
+func (p *Position) acceptListID(listID uint64) {
+	if listID != p.listID || p.cursors == nil {
+		*p = Position{listID: listID, cursors: map[int]uint64{}}
+	}
+}
+
+// Caller sends wire.MethodListRevocations to one gateway.
+type Caller func(context.Context, wire.RevocationsRequest) (wire.RevocationsReply, error)
+
+// CopyTables merges the tables of the gateway behind call, to which position belongs. It reports whether that gateway
+// has checked more than half of the partitions within maxAge.
+func (f *Feed) CopyTables(
+	ctx context.Context, current *committee.Committee, position *Position, call Caller, maxAge time.Duration,
+) (isCurrent bool, _ error) {
+	minEpoch, currentPartitions := getLastGatewayRevocation(current), map[int]bool{}
+	// Every truncated reply completes a partition, unless the gateway is faulty or current is outdated.
+	for range current.Params.PartitionCount {
+		request, sendTime := wire.RevocationsRequest{ListID: position.listID, Cursors: map[int]uint64{}}, time.Now()
+		for partition := range current.Params.PartitionCount {
+			request.Cursors[partition] = position.cursors[partition]
+		}
+		reply, err := call(ctx, request)
+		if err != nil {
+			return false, err
+		}
+		position.acceptListID(reply.ListID)
+		for partition := range current.Params.PartitionCount {
+			page, isSent := reply.Pages[partition]
+			page.MinEpoch = max(page.MinEpoch, minEpoch)
+			if isSent && f.tables[partition].AddCopiedPage(current, sendTime.Add(-max(page.Age, 0)), page) {
+				if position.cursors[partition] = page.Cursor; page.Age < maxAge {
+					currentPartitions[partition] = true
+				}
+			}
+		}
+		if !reply.IsTruncated {
+			break
+		}
+	}
+	return 2*len(currentPartitions) > current.Params.PartitionCount, nil
+}
+
+// getLastGatewayRevocation returns the latest epoch that revoked a gateway, or 0. An edge may hold earlier leases from
+// whoever stole that gateway.
+func getLastGatewayRevocation(current *committee.Committee) (epoch uint64) {
+	for _, revoked := range current.Revocations {
+		if revoked.Name.Role == string(identity.RoleGateway) {
+			epoch = max(epoch, revoked.Epoch)
+		}
+	}
+	return epoch
+}
