@@ -10,10 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/transport/identity"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 	"github.com/vanterra/gimbal/internal/wire/lease"
 )
@@ -37,6 +39,7 @@ func (s script) storePublicBlob() *blobHistory {
 func (m message) isFeedCall() bool { return m.method == wire.MethodListRevocations }
 
 func TestFeedLetsAHitCrossTheLinkNeverAndAMissOnce(t *testing.T) {
+	t.Parallel()
 	for _, usesCopies := range []bool{false, true} {
 		config := newScriptConfig(blob.MinStripeSize)
 		config.usesCopies = usesCopies
@@ -55,9 +58,7 @@ func TestFeedLetsAHitCrossTheLinkNeverAndAMissOnce(t *testing.T) {
 				s.advanceTime(time.Minute)
 			}
 			s.stopController()
-			if s.advanceTime(time.Minute); !usesCopies {
-				s.advanceTime(2 * time.Hour)
-			}
+			s.advanceTime(5 * time.Minute)
 			e.requireRead("", public, http.StatusOK, 0)
 			e.requireRead(alice, private, http.StatusOK, 0)
 			e.requireRead(bob, private, http.StatusNotFound, 1)
@@ -185,7 +186,7 @@ func TestFeedStartsAgainAfterTheRestartOfAGateway(t *testing.T) {
 	})
 }
 
-// The deletion leaves the lists while the edge gets no tables, and no committee shows it so.
+// The deletion leaves the lists while the edge gets no tables.
 func TestFeedEndsTheLeasesThatItNoLongerCovers(t *testing.T) {
 	runFeedScript(t, func(t *testing.T, s script, e *edgeHost) {
 		b := s.storePublicBlob()
@@ -195,6 +196,29 @@ func TestFeedEndsTheLeasesThatItNoLongerCovers(t *testing.T) {
 		for range lease.WindowEpochs + 1 {
 			s.advanceEpoch()
 		}
+		s.advanceTime(15 * time.Second)
+		s.clearFilter()
+		e.requireEnd("", b, http.StatusNotFound)
+	})
+}
+
+func sendInflatedList(call *rpc.Call, epoch uint64) error {
+	var page lease.Page
+	for key := range uint64(lease.MaxRevocationCount + 1) {
+		page.Revocations = append(page.Revocations, lease.Revocation{BlobKey: key, Epoch: epoch})
+	}
+	return call.Send(codec.Marshal(wire.RevocationsReply{Pages: map[int]lease.Page{0: page}}))
+}
+
+// The gateways drop the deletion before the edge has seen it.
+func TestFeedEndsTheLeasesOfAnOverflowedTable(t *testing.T) {
+	runFeedScript(t, func(t *testing.T, s script, e *edgeHost) {
+		b := s.storePublicBlob()
+		e.requireLease("", b)
+		s.refuseMessages(func(m message) bool { return m.isFeedCall() && m.isFrom("e0") })
+		s.requireSuccess(b, newOperation(history.Delete, alice))
+		s.getNode('A').lies.Store(lieInflatedList)
+		s.refuseMessages(func(m message) bool { return m.isFeedCall() && (m.isFrom("e0") || m.isTo("CD")) })
 		s.advanceTime(15 * time.Second)
 		s.clearFilter()
 		e.requireEnd("", b, http.StatusNotFound)

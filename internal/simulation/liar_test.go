@@ -34,6 +34,7 @@ const (
 	// Only directed tests use the following.
 	lieEndlessTrie    // slowly invents branches of its index
 	lieRisingBound    // signs ever higher reservations with the writer key of g0
+	lieInflatedList   // overflows its revocation list
 	lieLackingRecords // denies every record of a retired key
 )
 
@@ -65,6 +66,9 @@ func (n *nodeHost) serveLies(ctx context.Context, p *process, lies uint32, call 
 		if reply, payload := n.inventReply(view.Committee, lies, call); reply != nil {
 			return call.Send(codec.Marshal(reply), payload)
 		}
+	}
+	if lies&lieInflatedList != 0 && call.Method == wire.MethodListRevocations {
+		return sendInflatedList(call, p.agent.GetCommittee().Epoch)
 	}
 	if lies&lieReplay != 0 && n.copies.ReplayReply(call) {
 		return nil

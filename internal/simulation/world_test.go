@@ -153,7 +153,7 @@ func (w *world) createHosts() {
 	}
 	for _, id := range []string{"g0", "g1"} {
 		g := newGatewayHost(w, id)
-		w.genesis.WriterKeys = append(w.genesis.WriterKeys, committee.WriterKey{PublicKey: getPublicKey(g.writerKey)})
+		w.genesis.WriterKeys = append(w.genesis.WriterKeys, committee.WriterKey{PublicKey: getPublicKey(g.writerKey), Gateway: id})
 		w.gateways = append(w.gateways, g)
 	}
 }

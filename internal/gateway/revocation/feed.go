@@ -117,7 +117,7 @@ func (f *Feed) CopyTables(
 // whoever stole that gateway.
 func getLastGatewayRevocation(current *committee.Committee) (epoch uint64) {
 	for _, revoked := range current.Revocations {
-		if revoked.Name.Role == string(identity.RoleGateway) {
+		if revoked.Name.Role == identity.RoleGateway.String() {
 			epoch = max(epoch, revoked.Epoch)
 		}
 	}

@@ -34,6 +34,7 @@ type command struct {
 	First    int    `arg:"" help:"First seed."`
 	Last     int    `arg:"" optional:"" help:"Last seed. Without it, the trace of the first seed is printed."`
 	Mutation string `enum:",${mutations}" default:"" help:"Remove a safety rule, and require a failure of a seed, or else of a directed test. One of ${mutations}."`
+	Run      string `placeholder:"PATTERN" help:"With --mutation, run only these directed tests."`
 	Output   string `type:"path" placeholder:"FILE" help:"Also copy the test binary here, to run seeds on other machines."`
 }
 
@@ -84,7 +85,7 @@ func (c command) runCommand(ctx context.Context) error {
 		return nil
 	}
 	// Neither a timeout nor an expected failure that the mutation makes pass has detected it.
-	output, _ := runTests(ctx, binary, []string{knownbug.SkipVariable + "=1"}, "-test.skip=TestRandomFaults", "-test.failfast")
+	output, _ := runTests(ctx, binary, []string{knownbug.SkipVariable + "=1"}, "-test.skip=TestRandomFaults", "-test.run="+c.Run, "-test.failfast")
 	failedTests := regexp.MustCompile(`(?m:^--- FAIL: \S+)`).FindAllString(output, -1)
 	if fmt.Println("directed tests that failed:", failedTests); len(failedTests) == 0 {
 		return fmt.Errorf("the mutation %s was not detected", c.Mutation)
