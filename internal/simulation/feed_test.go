@@ -164,7 +164,7 @@ func TestFeedFaultsServeNoDeletedBlob(t *testing.T) {
 	}
 }
 
-// The restarted gateway lists the deletion at an index that is before the edge's cursor.
+// The restarted collector lists the deletion at an index that is before the other gateway's cursor.
 func TestFeedStartsAgainAfterTheRestartOfAGateway(t *testing.T) {
 	runFeedScript(t, func(t *testing.T, s script, e *edgeHost) {
 		for range 3 {
@@ -177,11 +177,14 @@ func TestFeedStartsAgainAfterTheRestartOfAGateway(t *testing.T) {
 		s.advanceTime(15 * time.Second)
 		b := s.storePublicBlob()
 		e.requireLease("", b)
-		s.reader.stop()
+		s.refuseMessages(func(m message) bool { return m.isFeedCall() && m.from == s.reader.peer.ID })
 		s.requireSuccess(b, newOperation(history.Delete, alice))
 		s.writer.stop()
 		s.writer.start()
-		s.reader.start()
+		s.advanceTime(5 * time.Second)
+		s.writer.process.Load().revocations.MarkNeeded()
+		s.advanceTime(time.Second)
+		s.refuseMessages(func(m message) bool { return m.isFeedCall() && m.from == s.reader.peer.ID && m.isTo("ABCD") })
 		e.requireEnd("", b, http.StatusNotFound)
 	})
 }

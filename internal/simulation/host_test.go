@@ -61,6 +61,7 @@ type process struct {
 	endpoint         *rpc.Endpoint
 	rewriteHeartbeat func(*membership.Heartbeat) // may be nil
 	handler          http.Handler                // of a gateway
+	revocations      *revocation.Collector       // of a gateway
 	cleanups         []func()                    // run in reverse order
 	// isDead is set at the instant of a power loss. The process can then no longer be heard, and
 	// survivingFS is what its disk retains.
@@ -255,7 +256,7 @@ func (g *gatewayHost) start() {
 		},
 		GetCommittee: p.agent.GetCommittee, CheckReadiness: monitor.CheckReadiness,
 	})
-	p.handler = handler
+	p.handler, p.revocations = handler, revocations
 	// The address is only a name in the simulated network.
 	fillAddress := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(1+slices.Index(g.world.gateways, g)))
 	listener, err := g.world.network.NewHost(g.peer).Listen(fillAddress.String())
