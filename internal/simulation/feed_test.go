@@ -213,17 +213,18 @@ func sendInflatedList(call *rpc.Call, epoch uint64) error {
 	return call.Send(codec.Marshal(wire.RevocationsReply{Pages: map[int]lease.Page{0: page}}))
 }
 
-// The gateways drop the deletion before the edge has seen it.
+// The collector has dropped the epoch of the deletion, so no table lists that.
 func TestFeedEndsTheLeasesOfAnOverflowedTable(t *testing.T) {
 	runFeedScript(t, func(t *testing.T, s script, e *edgeHost) {
 		b := s.storePublicBlob()
 		e.requireLease("", b)
-		s.refuseMessages(func(m message) bool { return m.isFeedCall() && m.isFrom("e0") })
-		s.requireSuccess(b, newOperation(history.Delete, alice))
 		s.getNode('A').lies.Store(lieInflatedList)
-		s.refuseMessages(func(m message) bool { return m.isFeedCall() && (m.isFrom("e0") || m.isTo("CD")) })
+		s.refuseMessages(func(m message) bool { return m.isFeedCall() && m.isTo("CD") })
 		s.advanceTime(15 * time.Second)
+		s.getNode('A').lies.Store(0)
 		s.clearFilter()
+		s.advanceTime(15 * time.Second)
+		s.requireSuccess(b, newOperation(history.Delete, alice))
 		e.requireEnd("", b, http.StatusNotFound)
 	})
 }
