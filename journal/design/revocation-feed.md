@@ -43,6 +43,7 @@ not a second call, so the edge has no queue of pending leases. A gateway of 81d8
 |---|---|
 | One call with 256 partitions, both directions: no deletion; 512; 51,200 (`TestTrafficFollowsTheDeletions`) | 5.1 KB; 12.2 KB; 681 KB |
 | Simulation, 80 ms added to each call of the edge: a miss; a hit after a rotation, restarts of both gateways and 2 hours without a controller | one round trip; no call. The test now waits 5 minutes. |
+| `gimbal up --gateways 3 --edges 1` on loopback, so with the leases of copies only; once: of 200 blobs read again after 30 s, served without a gateway; until 100 deletions gave 404 | 182; 15 s |
 
 The simulation catches the mutations `feed-age`, `feed-restart`, `feed-overflow`, `feed-stale`, `feed-grant` and `feed-thief`. The first test for `feed-restart` missed it:
 a restarted gateway's first reply is empty, which resets the cursors in any case. The test for `feed-thief` found that the rule compared the role's number, not its name.
