@@ -82,7 +82,7 @@ func TestFeedEndsALeaseAtTheEdge(t *testing.T) {
 					s.getNode(liar).lies.Store(lieReplay)
 					s.requireSuccess(b, operations...)
 					e.requireEnd("", b, http.StatusNotFound)
-					require.Equal(t, uint32(lieReplay), s.getNode(liar).lies.Swap(0))
+					require.Equal(t, lieReplay, s.getNode(liar).lies.Swap(0))
 					s.startController()
 					s.finishScript()
 					s.stopController()
@@ -92,8 +92,20 @@ func TestFeedEndsALeaseAtTheEdge(t *testing.T) {
 	}
 }
 
+// Another owner keeps the content.
+func TestFeedEndsAPrivateLeaseAtTheEdge(t *testing.T) {
+	runFeedScript(t, func(_ *testing.T, s script, e *edgeHost) {
+		b := s.storeReference(newPrivateOperation(history.Put, alice))
+		s.requireSuccess(b, newPrivateOperation(history.Put, bob))
+		e.requireLease(alice, b)
+		s.requireSuccess(b, newOperation(history.Delete, alice))
+		e.requireEnd(alice, b, http.StatusNotFound)
+		e.requireRead(bob, b, http.StatusOK, 1)
+	})
+}
+
 func TestFeedExtendsNoExpiry(t *testing.T) {
-	runFeedScript(t, func(t *testing.T, s script, e *edgeHost) {
+	runFeedScript(t, func(_ *testing.T, s script, e *edgeHost) {
 		expiring := newOperation(history.Put, alice)
 		expiring.TTL = 2 * time.Minute
 		b, storeTime := s.storeReference(expiring), time.Now()
@@ -143,7 +155,7 @@ func TestFeedFaultsServeNoDeletedBlob(t *testing.T) {
 		}, expectedStatus: http.StatusServiceUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runFeedScript(t, func(t *testing.T, s script, e *edgeHost) {
+			runFeedScript(t, func(_ *testing.T, s script, e *edgeHost) {
 				deleted, kept := s.storePublicBlob(), s.storePublicBlob()
 				e.requireLease("", deleted)
 				e.requireLease("", kept)
@@ -166,7 +178,7 @@ func TestFeedFaultsServeNoDeletedBlob(t *testing.T) {
 
 // The restarted collector lists the deletion at an index that is before the other gateway's cursor.
 func TestFeedStartsAgainAfterTheRestartOfAGateway(t *testing.T) {
-	runFeedScript(t, func(t *testing.T, s script, e *edgeHost) {
+	runFeedScript(t, func(_ *testing.T, s script, e *edgeHost) {
 		for range 3 {
 			s.requireSuccess(s.storePublicBlob(), newOperation(history.Delete, alice))
 		}
@@ -191,7 +203,7 @@ func TestFeedStartsAgainAfterTheRestartOfAGateway(t *testing.T) {
 
 // The deletion leaves the lists while the edge gets no tables.
 func TestFeedEndsTheLeasesThatItNoLongerCovers(t *testing.T) {
-	runFeedScript(t, func(t *testing.T, s script, e *edgeHost) {
+	runFeedScript(t, func(_ *testing.T, s script, e *edgeHost) {
 		b := s.storePublicBlob()
 		e.requireLease("", b)
 		s.refuseMessages(func(m message) bool { return m.isFeedCall() && m.isFrom("e0") })
@@ -215,7 +227,7 @@ func sendInflatedList(call *rpc.Call, epoch uint64) error {
 
 // The collector has dropped the epoch of the deletion, so no table lists that.
 func TestFeedEndsTheLeasesOfAnOverflowedTable(t *testing.T) {
-	runFeedScript(t, func(t *testing.T, s script, e *edgeHost) {
+	runFeedScript(t, func(_ *testing.T, s script, e *edgeHost) {
 		b := s.storePublicBlob()
 		e.requireLease("", b)
 		s.getNode('A').lies.Store(lieInflatedList)
@@ -247,7 +259,7 @@ func TestFeedGrantsNoLeaseOnceADeletionHasBegun(t *testing.T) {
 }
 
 func TestFeedEndsTheLeasesOfARevokedGateway(t *testing.T) {
-	runScript(t, func(t *testing.T, s script) {
+	runScript(t, func(_ *testing.T, s script) {
 		e, b := s.addEdge(0), s.storePublicBlob()
 		e.requireLease("", b)
 		s.applyChange(control.Change{Revoke: []identity.Peer{s.reader.peer}})
