@@ -31,7 +31,8 @@ func (c *upCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) (e
 	lab, err := testbed.Start(ctx, testbed.Config{
 		Directory: g.Directory, Size: size, Params: params, Network: network.Config{Subnet: network.DefaultSubnet},
 		Executable: g.Executable, EpochDuration: c.EpochDuration, CacheBytes: (*int64)(c.CacheBytes), GatewayListen: c.Listen,
-		Logger: logger,
+		DiskCacheBytes: (*int64)(c.DiskCacheBytes),
+		Logger:         logger,
 	})
 	if err != nil {
 		if ctx.Err() != nil {

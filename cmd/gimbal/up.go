@@ -43,7 +43,8 @@ func (u *upCommand) Run(ctx context.Context, g *globals) (err error) {
 	defer func() { err = errors.Join(err, local.Close()) }()
 	if err := local.Start(cluster.StartOptions{
 		EpochDuration: u.EpochDuration, CacheBytes: (*int64)(u.CacheBytes), GatewayListen: u.Listen,
-		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		DiskCacheBytes: (*int64)(u.DiskCacheBytes),
+		Logger:         slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}); err != nil {
 		return err
 	}

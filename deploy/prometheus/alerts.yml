@@ -133,6 +133,13 @@ groups:
         annotations:
           summary: "Edges that are down or reach no gateway: {{ $value }}."
           runbook: docs/runbooks.md#gimbaledgenotserving
+      - alert: GimbalDiskCacheFailing
+        expr: rate(gimbal_disk_cache_errors_total[5m]) > 0.1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk cache of {{ $labels.instance }} keeps failing, with the cause {{ $labels.cause }}."
+          runbook: docs/runbooks.md#gimbaldiskcachefailing
       - alert: GimbalRequestsRefused
         expr: >
           sum by (code) (rate(gimbal_gateway_refusals_total[5m]))

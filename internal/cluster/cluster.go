@@ -48,6 +48,8 @@ type StartOptions struct {
 	// EpochDuration and CacheBytes override the configuration if they are not nil.
 	EpochDuration *time.Duration
 	CacheBytes    *int64
+	// DiskCacheBytes, unless nil, overrides the configuration of the edges.
+	DiskCacheBytes *int64
 	// GatewayListen overrides the first gateway's address; the others and the edges use the following ports.
 	// Port 0 picks free ports.
 	GatewayListen string
@@ -145,6 +147,9 @@ func (c *Cluster) newProcess(peer identity.Peer, spec ProcessSpec, options Start
 		info.Command = append(info.Command, "--listen", cmp.Or(spec.Listen, spec.Address))
 		if options.CacheBytes != nil {
 			info.Command = append(info.Command, "--cache-bytes", strconv.FormatInt(*options.CacheBytes, 10))
+		}
+		if options.DiskCacheBytes != nil && peer.Role == identity.RoleEdge {
+			info.Command = append(info.Command, "--disk-cache-bytes", strconv.FormatInt(*options.DiskCacheBytes, 10))
 		}
 	}
 	if options.EditCommand != nil {

@@ -26,9 +26,10 @@ type UpFlags struct {
 	ShardCount      *int `name:"shards" placeholder:"64" help:"Number of shards: 3f+1, from 4 to 256."`
 	PartitionCount  *int `name:"partitions" placeholder:"256" help:"Number of partitions, from 1 to 256."`
 
-	Listen        string            `default:"127.0.0.1:8080" help:"Address of the first gateway; the other gateways and the edges use the following ports. Port 0 picks free ports."`
-	EpochDuration *time.Duration    `name:"epoch" placeholder:"1h" help:"Time between scheduled rotations; 0 disables them."`
-	CacheBytes    *config.ByteCount `placeholder:"1GiB" help:"Cache size of each gateway and edge; 0 disables the cache."`
+	Listen         string            `default:"127.0.0.1:8080" help:"Address of the first gateway; the other gateways and the edges use the following ports. Port 0 picks free ports."`
+	EpochDuration  *time.Duration    `name:"epoch" placeholder:"1h" help:"Time between scheduled rotations; 0 disables them."`
+	CacheBytes     *config.ByteCount `placeholder:"1GiB" help:"Cache size of each gateway and edge; 0 disables the cache."`
+	DiskCacheBytes *config.ByteCount `placeholder:"0" help:"Size of each edge's disk cache; 0 disables it."`
 }
 
 // Resolve returns the size and parameters of the cluster in directory, or of a new one if there is none.

@@ -8,20 +8,26 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/logwriter"
 	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/gateway"
 	"github.com/vanterra/gimbal/internal/gateway/admission"
+	"github.com/vanterra/gimbal/internal/gateway/diskcache"
 	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 	"github.com/vanterra/gimbal/internal/membership"
 )
+
+// diskCacheDirectory is in the data directory of a gateway or an edge.
+const diskCacheDirectory = "disk-cache"
 
 // ServingConfig holds the settings of the HTTP API that gateways and edges share.
 type ServingConfig struct {
 	Listen          string            `default:"127.0.0.1:8080" placeholder:"HOST:PORT" help:"Address of the HTTP API (default: ${default})."`
 	CacheBytes      *config.ByteCount `placeholder:"BYTES" help:"Memory for cached stripes; 0 disables the cache (default: 1GiB, or an eighth of the memory if that is less)."`
+	DiskCacheBytes  config.ByteCount  `default:"0" placeholder:"BYTES" help:"Disk space for cached stripes, in disk-cache under the data directory; 0, the default, disables that cache and deletes its files."`
 	ReadMemory      *config.ByteCount `placeholder:"BYTES" help:"Memory for reads in progress, apart from the cache; at least 64MiB (default: 512MiB, or an eighth of the memory if that is less)."`
 	MaxConnections  uint32            `placeholder:"N" help:"Most client connections (default: one per MiB of memory, within the limit of open files)."`
 	CertificateFile string            `name:"tls-cert" and:"tls" placeholder:"FILE" help:"PEM certificate chain; enables HTTPS. Reloaded when the file changes."`
@@ -74,8 +80,17 @@ func (p *process) newHandlerConfig(config ServingConfig, limits gatewayLimits, a
 	if err := raisePriority(); err != nil {
 		p.logger.Debug("the process keeps the default CPU priority", "error", err)
 	}
+	cacheDirectory := filepath.Join(p.config.DataDirectory, diskCacheDirectory)
+	if config.DiskCacheBytes == 0 {
+		go func() { // No sweep would remove deleted content. Neither the start nor the exit waits for the disk.
+			if err := diskcache.RemoveFiles(cacheDirectory); err != nil {
+				p.logger.Warn("cannot delete the files of the disabled disk cache", "error", err)
+			}
+		}()
+	}
 	trustedProxies, err := config.getTrustedProxies()
 	return gateway.Config{
+		DiskCacheBytes: int64(config.DiskCacheBytes), DiskCacheDirectory: cacheDirectory,
 		GetCommittee: agent.GetCommittee, Authorizer: agent, TrustedProxies: trustedProxies,
 		CacheBytes: limits.cacheSize, MemoryBytes: limits.readMemorySize, GetCoreTime: admission.GetProcessCoreTime,
 		Logger: p.logger, AccessLogger: config.newAccessLogger(), Registerer: p.registry,

@@ -40,6 +40,8 @@ type edgeGroup struct {
 	endpoint *rpc.Endpoint
 	edgeDisk vfs.FS
 	stopEdge func()
+	// edgeConfig and gatewayConfig have the caches of the processes that start next.
+	edgeConfig, gatewayConfig Config
 
 	policy           membership.Policy
 	isControllerDown atomic.Bool
@@ -54,7 +56,7 @@ func getGatewayID(index int) string { return fmt.Sprint("g", index) }
 func runEdgeGroup(t *testing.T, gatewayCount int, roundTrip time.Duration, test func(t *testing.T, g *edgeGroup)) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &edgeGroup{fakeCluster: newFakeCluster(t), t: t, network: rpctest.NewNetwork(1), edgeDisk: vfs.NewMem()}
-		g.latency = 5 * time.Millisecond
+		g.latency, g.edgeConfig.CacheBytes, g.gatewayConfig.CacheBytes = 5*time.Millisecond, 256<<20, 256<<20
 		g.network.SetDelay(roundTrip/2, roundTrip/2)
 		for index := range gatewayCount {
 			g.addGateway(getGatewayID(index))
@@ -86,7 +88,9 @@ func (g *edgeGroup) addGateway(id string) {
 	agent, host := g.newAgent(vfs.NewMem(), self), g.network.NewHost(self)
 	require.NoError(g.t, agent.InstallCommittee(g.keys.Committee.Bytes()))
 	agent.ConfirmPolicy()
-	member := g.startGateway(g.t, Config{CacheBytes: 256 << 20, Agent: agent, Authorizer: agent})
+	config := g.gatewayConfig
+	config.Agent, config.Authorizer = agent, agent
+	member := g.startGateway(g.t, config)
 	g.gateways = append(g.gateways, member)
 	endpoint := rpc.NewEndpoint(rpc.Config{Network: host})
 	g.t.Cleanup(endpoint.Close)
@@ -102,13 +106,14 @@ func (g *edgeGroup) addGateway(id string) {
 	}()
 }
 
-// startEdge starts the edge on its disk, with an empty cache.
+// startEdge starts the edge on its disk, with an empty memory cache.
 func (g *edgeGroup) startEdge() {
 	self := identity.Peer{Role: identity.RoleEdge, ID: "e0"}
 	agent, endpoint := g.newAgent(g.edgeDisk, self), rpc.NewEndpoint(rpc.Config{Network: g.network.NewHost(self)})
 	upstream := edge.New(edge.Config{Endpoint: endpoint, Agent: agent, Controller: g, FS: g.edgeDisk, DirectoryPath: "membership/gateways"})
-	registry := prometheus.NewRegistry()
-	handler := New(Config{Upstream: upstream, Authorizer: agent, GetCommittee: agent.GetCommittee, CacheBytes: 256 << 20, Registerer: registry})
+	config, registry := g.edgeConfig, prometheus.NewRegistry()
+	config.Upstream, config.Authorizer, config.GetCommittee, config.Registerer = upstream, agent, agent.GetCommittee, registry
+	handler := New(config)
 	g.edge, g.endpoint = &harness{fakeCluster: g.fakeCluster, t: g.t, gateway: handler, registry: registry}, endpoint
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup

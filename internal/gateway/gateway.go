@@ -17,6 +17,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/gateway/diskcache"
 	"github.com/vanterra/gimbal/internal/gateway/edge"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/revocation"
@@ -63,6 +64,9 @@ type Config struct {
 	MaxBlobSize int64
 	// CacheBytes is the capacity of the cache. 0 disables it.
 	CacheBytes int64
+	// DiskCacheBytes is the capacity of the cache in DiskCacheDirectory. 0 disables it.
+	DiskCacheBytes     int64
+	DiskCacheDirectory string
 	// MemoryBytes limits the content that reads hold outside the cache. It is raised to
 	// MinMemoryBytes, and 0 means DefaultMemoryBytes.
 	MemoryBytes int64
@@ -84,6 +88,7 @@ type Gateway struct {
 	mux        *http.ServeMux
 	origin     fetch.Origin
 	fetcher    *fetch.Fetcher
+	disk       *diskcache.Cache // may be nil
 	isDraining atomic.Bool
 	refusalLog rate.Sometimes
 	// uploadIDs maps the uploadIDHeader of each upload in progress to its request.
@@ -119,8 +124,9 @@ func New(config Config) *Gateway {
 	if config.Copies != nil {
 		sources = append(sources, config.Copies)
 	}
+	g.disk = g.newDiskCache()
 	fetchConfig := fetch.Config{
-		Origin: origin, Sources: sources, CacheBytes: config.CacheBytes, MemoryBytes: config.MemoryBytes,
+		Origin: origin, Sources: sources, Disk: g.disk, CacheBytes: config.CacheBytes, MemoryBytes: config.MemoryBytes,
 		Now: config.Now, GetCoreTime: config.GetCoreTime, Registerer: config.Registerer,
 	}
 	if config.Upstream != nil {
@@ -129,6 +135,9 @@ func New(config Config) *Gateway {
 		fetchConfig.ObtainLeaseEpoch = config.Revocations.ObtainLeaseEpoch
 	}
 	g.fetcher = fetch.New(fetchConfig)
+	if g.disk != nil {
+		g.disk.Start()
+	}
 	g.mux = g.newMux()
 	return g
 }
@@ -167,4 +176,9 @@ func (g *Gateway) serveRevocations(call *rpc.Call) error {
 func (g *Gateway) Drain() { g.isDraining.Store(true) }
 
 // Close fails the reads in progress and waits for their fetches.
-func (g *Gateway) Close() { g.fetcher.Close() }
+func (g *Gateway) Close() {
+	if g.disk != nil {
+		g.disk.Close()
+	}
+	g.fetcher.Close()
+}

@@ -119,7 +119,7 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 
 // countCacheOutcome returns the value of X-Cache.
 func (g *Gateway) countCacheOutcome(trace fetch.Trace) string {
-	if trace.IsMiss || g.config.CacheBytes == 0 {
+	if trace.IsMiss || g.config.CacheBytes == 0 && g.disk == nil {
 		g.metrics.cacheMisses.Inc()
 		return "MISS"
 	}

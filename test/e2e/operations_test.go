@@ -89,7 +89,7 @@ func TestEachOfThreeControllersCanLoseItsDisk(t *testing.T) {
 
 func TestStatusPageAndAlertsMatchTheMetrics(t *testing.T) {
 	t.Parallel()
-	c := startEdgeCluster(t, "--cache-bytes=0")
+	c := startEdgeCluster(t, "--cache-bytes=0", "--disk-cache-bytes=16MiB")
 	gateway := c.getGateway(0)
 	blobs := gateway.putBlobs(t, 1)
 	fetchText := func(t require.TestingT, url string) string {

@@ -67,6 +67,8 @@ type shard struct {
 type Cache struct {
 	shards [shardCount]shard
 	policy policy
+	// resultPolicy is nil unless results are kept apart from stripes.
+	resultPolicy *policy
 	// heldBytes counts the entries that only readers hold.
 	heldBytes *atomic.Int64
 }
@@ -78,6 +80,18 @@ func New(capacity int64, heldBytes *atomic.Int64) *Cache {
 		c.shards[index].entries = map[key]*Entry{}
 	}
 	return c
+}
+
+// SeparateResults gives results a further capacity of their own, so that no stripe evicts them. It must precede any use.
+func (c *Cache) SeparateResults(capacity int64) {
+	c.resultPolicy = &policy{capacity: capacity, ghosts: map[key]*list.Element{}}
+}
+
+func (c *Cache) getPolicy(k key) *policy {
+	if k.index == resultIndex && c.resultPolicy != nil {
+		return c.resultPolicy
+	}
+	return &c.policy
 }
 
 func (c *Cache) getShard(id blob.ID) *shard { return &c.shards[id[len(id)-1]] }
@@ -104,7 +118,7 @@ func (c *Cache) getEntry(k key) *Entry {
 		return nil
 	}
 	entry.hitCount.Add(1)
-	c.policy.setScore(entry, entry.getScore(), 1)
+	c.getPolicy(k).setScore(entry, entry.getScore(), 1)
 	return entry
 }
 
@@ -125,7 +139,7 @@ func (c *Cache) addEntry(entry *Entry, origin Origin) *Entry {
 	entry.cache = c
 	entry.referenceCount.Store(1)
 	c.heldBytes.Add(entry.getSize())
-	c.policy.insertEntry(entry, c.replaceEntry(entry.key, entry), origin)
+	c.getPolicy(entry.key).insertEntry(entry, c.replaceEntry(entry.key, entry), origin)
 	return entry
 }
 
@@ -133,7 +147,7 @@ func (c *Cache) addEntry(entry *Entry, origin Origin) *Entry {
 func (c *Cache) RemoveResults(id blob.ID, audience string) {
 	for _, name := range []string{"", audience} {
 		if previous := c.replaceEntry(key{id, resultIndex, name}, nil); previous != nil {
-			c.policy.insertEntry(nil, previous, Origin{})
+			c.getPolicy(previous.key).insertEntry(nil, previous, Origin{})
 		}
 	}
 }
@@ -151,7 +165,7 @@ func (c *Cache) replaceEntry(k key, entry *Entry) (previous *Entry) {
 	return previous
 }
 
-// GetSize returns the size of the entries that the cache keeps.
+// GetSize returns the size of the entries that the cache keeps, without separate results.
 func (c *Cache) GetSize() int64 {
 	c.policy.mutex.Lock()
 	defer c.policy.mutex.Unlock()

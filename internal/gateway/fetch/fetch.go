@@ -158,6 +158,9 @@ func (f *fetch) completeRequest(request Request, result cache.Result, sourceName
 	case err == nil && request.Record == nil: // A record that the request supplied may have been extended since.
 		f.resultEntry = s.cache.AddResult(f.request.Audience, result)
 	}
+	if err == nil && s.config.Disk != nil {
+		f.storeStripes(result.IsPrivate)
+	}
 	s.limiter.Finish(&f.ticket, err == nil, s.config.Origin.GetQueueDelay())
 	f.finish(result, sourceName, err)
 }

@@ -1,6 +1,6 @@
 // Package fetch supplies the verified content of a response.
 //
-// A Reader takes each stripe from memory, from a fetch that is under way, or from a new fetch (reader.go, table.go),
+// A Reader takes each stripe from memory, the disk, a running fetch or a new one (reader.go, disk.go, table.go),
 // and requests further ones at the pace of its client (stream.go). A fetch waits for admission and then asks the Origin,
 // or a Source that is hedged against it (fetch.go, source.go). Other gateways are such a source (peer*.go). A gateway is
 // in turn the Origin of the edges (edge_server.go).
@@ -21,6 +21,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/admission"
 	"github.com/vanterra/gimbal/internal/gateway/cache"
+	"github.com/vanterra/gimbal/internal/gateway/diskcache"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
 )
 
@@ -69,6 +70,8 @@ type Config struct {
 	Now                     func() time.Time     // the wall clock, for expiry
 	GetCoreTime             func() time.Duration // as for admission.New
 	Registerer              prometheus.Registerer
+	// Disk, unless nil, extends the cache.
+	Disk *diskcache.Cache
 }
 
 // Fetcher holds what the reads of one gateway share. It is safe for concurrent use.
@@ -97,6 +100,9 @@ type Fetcher struct {
 func New(config Config) *Fetcher {
 	s := &Fetcher{config: config, limiter: admission.New(config.MemoryBytes, config.GetCoreTime), creationTime: time.Now()}
 	s.cache = cache.New(config.CacheBytes, &s.limiter.Memory.UsedBytes)
+	if config.Disk != nil { // Otherwise the stripes of disk hits would evict the results that those hits need.
+		s.cache.SeparateResults(max(config.CacheBytes/resultCacheDivisor, minResultCacheSize))
+	}
 	s.metrics = newMetrics(config.Registerer, s)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.nodeTime.Store(int64(minSilenceTimeout))

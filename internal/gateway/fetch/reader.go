@@ -70,6 +70,8 @@ type Reader struct {
 	ctx     context.Context
 	request ReadRequest
 	timeout time.Duration // before the response begins
+	// diskWait is the time spent in reads of the disk.
+	diskWait time.Duration
 
 	// record is provisional, and result not set, until the fetch that supplied the record has succeeded.
 	record *blob.Record
@@ -216,9 +218,12 @@ func (r *Reader) obtainRecord(expected stripeRun) error {
 		if err := r.requestHandle(expected.skipStripes(r.requestedCount)); err != nil {
 			return err
 		}
+		if stripe := r.handles[0].stripe; stripe != nil { // No fetch is spent on stripes that a cached one rules out.
+			expected.count = r.getLayout(stripe.Proof.BlobSize).ClampStripeCount(expected.first, expected.count)
+		}
 	}
 	if r.record == nil {
-		r.Trace.IsMiss = r.Trace.IsMiss || cached == nil
+		r.Trace.IsMiss = r.Trace.IsMiss || cached == nil && len(r.handles) == 0
 		if err := r.fetchResult(r.isStarted || cached != nil); err != nil {
 			return err
 		}
@@ -272,6 +277,9 @@ func (r *Reader) getPending() stripeRun {
 func (r *Reader) requestStripes(maxCount int) error {
 	batchCount := min((maxCount+1)/2, r.getMaxFetchCount())
 	for run := r.getPending(); run.count > 0 && r.requestedCount+batchCount <= r.writtenCount+maxCount; run = r.getPending() {
+		if r.isStreamingFromDisk() {
+			break
+		}
 		if err := r.requestHandle(stripeRun{run.first, min(run.count, batchCount)}); err != nil {
 			return err
 		}
@@ -281,6 +289,9 @@ func (r *Reader) requestStripes(maxCount int) error {
 
 // requestHandle appends a handle for the start of run. If that is a fetch, it supplies a record that the read lacks.
 func (r *Reader) requestHandle(run stripeRun) error {
+	if r.loadStripes(run) {
+		return nil
+	}
 	held, err := r.acquireHandle(run, r.isStarted)
 	if err != nil {
 		return err

@@ -39,6 +39,8 @@ type handle struct {
 	stripe *cache.Entry
 	// isJoined means that another read created the fetch.
 	isJoined bool
+	// isFromDisk means that the read has loaded the stripe from the disk.
+	isFromDisk bool
 }
 
 // getFirstStripe requires that the fetch, if any, has succeeded. The handle keeps the reference.

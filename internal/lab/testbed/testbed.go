@@ -42,6 +42,8 @@ type Config struct {
 	Executable    string
 	EpochDuration *time.Duration
 	CacheBytes    *int64
+	// DiskCacheBytes applies to the edges.
+	DiskCacheBytes *int64
 	// GatewayListen replaces the gateways' addresses, as in `gimbal up --listen`.
 	GatewayListen string
 	// EditCommand may change a process's command, before that is moved into its namespace.
@@ -210,7 +212,9 @@ func (t *Testbed) startProcesses() error {
 		EpochDuration: t.config.EpochDuration,
 		CacheBytes:    t.config.CacheBytes,
 		GatewayListen: t.config.GatewayListen,
-		Logger:        t.config.Logger,
+
+		DiskCacheBytes: t.config.DiskCacheBytes,
+		Logger:         t.config.Logger,
 		Include: func(peer identity.Peer) bool {
 			_, isLocal := t.FindProcess(peer.ID)
 			return isLocal

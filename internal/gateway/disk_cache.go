@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/diskcache"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/liveness"
+)
+
+// diskQueueDivisor limits the stripes that wait for the disk to that part of Config.MemoryBytes, in addition to it.
+const diskQueueDivisor = 4
+
+// newDiskCache returns nil unless the gateway has one.
+func (g *Gateway) newDiskCache() *diskcache.Cache {
+	if g.config.DiskCacheBytes == 0 {
+		return nil
+	}
+	return diskcache.New(diskcache.Config{
+		Directory: g.config.DiskCacheDirectory, Capacity: g.config.DiskCacheBytes, QueueCapacity: g.config.MemoryBytes / diskQueueDivisor,
+		IsBlocked: func(id blob.ID) bool { return errors.Is(g.checkBlocklist(id), errBlocked) },
+		IsPublic:  g.isPublic, Logger: g.config.Logger, Registerer: g.config.Registerer,
+	})
+}
+
+// isPublic makes the liveness check of a HEAD without a token.
+func (g *Gateway) isPublic(ctx context.Context, id blob.ID) (bool, error) {
+	c := g.config.GetCommittee()
+	if c == nil {
+		return false, errNoCommittee
+	}
+	reader := g.fetcher.NewReader(ctx, fetch.ReadRequest{
+		ID: id, Params: c.Params, ArrivalTime: time.Now(), GetRanges: func(int64) []fetch.Range { return nil },
+	})
+	defer reader.Close()
+	_, err := reader.Open()
+	if errors.Is(err, liveness.ErrNotFound) || errors.Is(err, fetch.ErrBlocked) {
+		return false, nil
+	}
+	return err == nil, err
+}
