@@ -9,18 +9,23 @@ import (
 )
 
 // divideSlots sets exactTotal in proportion to weight, as far as each node has headroom, and reports whether all slots
-// fit. It allows f shards of each partition per zone; if that is impossible, per host; else per node; else any number.
+// fit. It allows f shards of each partition per host and zone; if that is impossible, per host; else per zone, since a host
+// that only an address names may span zones; else per node; else any number.
 // fixedTotals has the slots in each domain that belong to nodes outside shares.
 func (p *planner) divideSlots(shares []*share, slotCount float64, fixedTotals []float64) bool {
 	limit := float64(p.params.GetMaxFaulty() * p.params.PartitionCount)
-	for limitedLevelCount := committee.LevelCount; limitedLevelCount >= -1; limitedLevelCount-- {
+	const nodes, hosts, zones levelSet = 1 << nodeLevel, 1 << committee.HostLevel, 1 << committee.ZoneLevel
+	for _, limited := range []levelSet{nodes | hosts | zones, nodes | hosts, nodes | zones, nodes, 0} {
 		for _, row := range shares {
 			row.exactTotal = p.getCapacity(row)
-			if limitedLevelCount >= 0 {
+			if limited&nodes != 0 {
 				row.exactTotal = min(row.exactTotal, limit)
 			}
 		}
-		for level := range limitedLevelCount {
+		for level := range committee.LevelCount {
+			if limited&(1<<level) == 0 {
+				continue
+			}
 			domainShares := map[int][]*share{}
 			for _, row := range shares {
 				domainShares[row.domains[level]] = append(domainShares[row.domains[level]], row)

@@ -1,6 +1,8 @@
 package planner_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,5 +62,21 @@ func TestStandbyNodeRestoresTheFourthZone(t *testing.T) {
 		c.input.Members[6].Weight *= 2
 		c.planAll(request, c.requireTolerance)
 		require.Zero(t, c.current.GetSlotCount("n0"))
+	}
+}
+
+func TestZonesKeepTheirLimitIfTheirNodesShareTooFewAddresses(t *testing.T) {
+	for _, addressCount := range []int{1, 2, 3} {
+		c := newZonedCluster(t, "aaaabbcdab", 8)
+		for index := range c.input.Members {
+			c.input.Members[index].Host = ""
+			c.input.Members[index].Address = fmt.Sprintf("192.0.2.%d:%d", 1+index%addressCount, 7410+index)
+		}
+		requireZoneMayFail := func() { require.Positive(t, c.current.GetTolerance().ZoneFailures, "%d addresses", addressCount) }
+		for _, request := range slices.Repeat([]planner.Request{{}, replaceTenth, reshuffleTenth}, 4) {
+			c.planAll(request, requireZoneMayFail)
+		}
+		c = newPlannedCluster(t, spreadParams, c.input.Members, 8)
+		requireZoneMayFail()
 	}
 }
