@@ -1,9 +1,12 @@
 package control
 
 import (
+	"crypto/ed25519"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
@@ -29,6 +32,20 @@ func (s *snapshot) getNextFormats() formats {
 		return formats{s.genesis.Format, s.genesis.Format}
 	}
 	return s.Formats.merge(getFormats(s.committee))
+}
+
+// GetStateFormat returns the format that a leader needs for the value data of a StateStore, or 0 if data is invalid or has
+// a later format than this program.
+func GetStateFormat(data []byte, clusterKey ed25519.PublicKey) int {
+	var documents membership.Documents
+	if codec.Unmarshal(data, &documents) != nil {
+		return 0
+	}
+	stored, _, err := parseSnapshot(documents, clusterKey)
+	if err != nil {
+		return 0
+	}
+	return stored.getNextFormats().Active
 }
 
 // formatUpgrader advances the cluster to committee.LatestFormat. Only the term's goroutine uses it.

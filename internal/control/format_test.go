@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/membership"
 )
@@ -26,6 +27,15 @@ func (c *testCluster) requireFormatsAfterAMinute(expected formats) {
 	c.t.Helper()
 	time.Sleep(time.Minute)
 	require.Equal(c.t, expected, getFormats(c.getCommittee(c.getStatus().Epoch)))
+}
+
+func TestStateFormatIsTheActiveOne(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		data, _, err := c.store.Load(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, committee.LatestFormat, GetStateFormat(data, testPublicKey))
+		require.Zero(t, GetStateFormat(data[1:], testPublicKey))
+	})
 }
 
 func TestFormatIsActivatedOnlyAfterEveryProcessIsUpgraded(t *testing.T) {

@@ -118,5 +118,6 @@ func (p *process) newStateStore(config ControllerConfig) (*etcdstore.Store, erro
 	return etcdstore.New(etcdstore.Config{
 		Identity: p.identity, IdentityDirectory: p.identityDirectory, DataDirectory: p.config.DataDirectory,
 		Members: members, ListenAddress: config.PeerListen, Version: version.GetVersion(), Logger: p.logger,
+		GetStateFormat: func(state []byte) int { return control.GetStateFormat(state, p.identity.ClusterKey) },
 	})
 }

@@ -139,6 +139,7 @@ func (s *Store) runMember(ctx context.Context, generation string) error {
 	var probe sync.WaitGroup
 	probeContext, cancelProbe := context.WithCancel(ctx)
 	probe.Go(func() { running.probeProgress(probeContext) })
+	probe.Go(func() { s.replaceOutdatedLeaders(probeContext, running) })
 	if err = durable.WriteFile(vfs.Default, s.getMembershipPath(), []byte(s.getMembership())); err == nil {
 		err = durable.WriteFile(vfs.Default, s.getGenerationPath(), []byte(generation))
 	}

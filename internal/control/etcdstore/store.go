@@ -52,7 +52,9 @@ type Config struct {
 	ListenAddress string
 	// Version is the program's version, which the other controllers show to operators.
 	Version string
-	Logger  *slog.Logger
+	// GetStateFormat, unless nil, returns the format that a leader needs for state, or 0 if this program cannot read it.
+	GetStateFormat func(state []byte) int
+	Logger         *slog.Logger
 }
 
 // Store implements control.StateStore. The Raft leader is the leading controller.
