@@ -23,7 +23,7 @@ func TestPlacementDealsProcessesToTheirHosts(t *testing.T) {
 	require.NoError(t, spec.Validate())
 	require.Equal(t, "192.0.2.1:7000", spec.Controllers[0].Address)
 	require.Equal(t, "192.0.2.3:8000", spec.Gateways[1].Address)
-	require.Equal(t, cluster.ProcessSpec{ID: "n3", Address: "192.0.2.3:10001", Listen: "10.9.0.2:10001", MetricsListen: "10.9.0.2:9100"}, spec.Nodes[3])
+	require.Equal(t, cluster.ProcessSpec{ID: "n3", Host: "n3", Address: "192.0.2.3:10001", Listen: "10.9.0.2:10001", MetricsListen: "10.9.0.2:9100"}, spec.Nodes[3])
 }
 
 func TestInvalidPlacementIsRejected(t *testing.T) {
