@@ -58,7 +58,7 @@ type NodeReport struct {
 	// KnownPairCounts has the partitions for which MissingPairs may be too low, because a sync or a scan is due.
 	// Each value is the pairs that it stores or knows to be missing for its incomplete slots there.
 	KnownPairCounts map[int]int `cbor:"44,keyasint,omitempty"`
-	// UnscannedSlots are the slots of which the node is owner and voter, and whose missing pairs it has not counted since
+	// UnscannedSlots are the slots of which the node is the accepted owner, and whose missing pairs it has not counted since
 	// it started or gained them.
 	UnscannedSlots map[int]committee.ShardSet `cbor:"46,keyasint,omitempty"`
 	// PartialSlots are the held slots that are not known to have been complete when the node lost them.

@@ -156,5 +156,5 @@ func (b *Backfiller) addPartition(report *membership.NodeReport, current *assign
 	setShards(report.BehindSlots, shards.handedOverShards.Subtract(shards.completeShards))
 	setShards(report.MissingSlots, missing)
 	state.reportedShards = state.reportedShards.Union(shards.countedShards).Intersect(own.Owned)
-	setShards(report.UnscannedSlots, own.OwnerVoterShards.Subtract(state.reportedShards))
+	setShards(report.UnscannedSlots, own.Accepted.Subtract(state.reportedShards))
 }

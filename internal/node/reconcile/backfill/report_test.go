@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment/assignmenttest"
 	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
 )
@@ -104,5 +105,15 @@ func TestSlotIsUnscannedOnlyUntilItsFirstScanEnds(t *testing.T) {
 		require.Empty(t, getReport(b).UnscannedSlots)
 		b.invalidateScan(0, time.Minute)
 		require.Empty(t, getReport(b).UnscannedSlots)
+	})
+}
+
+// A node becomes the voter of a slot only in the epoch after it has gained it, and no slot of epoch 1 has a voter.
+func TestAcceptedSlotIsUnscannedAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newTestBackfiller(t, assignmenttest.OpenStore(t, testParams))
+		require.NoError(t, b.Store.MarkSynced(0))
+		b.GetRoles().Partitions[0].OwnerVoterShards = committee.ShardSet{}
+		require.True(t, getReport(b).UnscannedSlots[0].Has(0))
 	})
 }
