@@ -236,6 +236,26 @@ func TestImportStoresNoAlteredPairAndNoForgedRecord(t *testing.T) {
 	})
 }
 
+// After a loss of all indexes, a DELETE writes a legacy tombstone of a low generation, and then the caller's own.
+func TestImportedLegacyRecordOverridesNoLaterDeletion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startNode(t)
+		current, imported, legacyTombstone := f.node.service.Load(), f.record, f.record
+		imported.Generation, legacyTombstone.Generation = 4, 1
+		ownTombstone := blob.Record{ID: f.record.ID, Reference: blob.Reference{Owner: "alice"}, Epoch: 2}.WithRank(legacyTombstone.GetRank())
+		for _, step := range []struct {
+			tombstone    blob.Record
+			isImportable bool
+		}{{legacyTombstone, true}, {ownTombstone, false}} {
+			_, err := current.store.MergeRecords(step.tombstone)
+			require.NoError(t, err)
+			isImportable, err := current.isImportableRecord(imported)
+			require.NoError(t, err)
+			require.Equal(t, step.isImportable, isImportable)
+		}
+	})
+}
+
 func (f *handlerFixture) requireBlobUnchanged(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	header, err := f.sendRequest(identity.RoleGateway, rpc.Request{Method: wire.MethodLookup, Header: codec.Marshal(wire.LookupRequest{ID: f.record.ID})})

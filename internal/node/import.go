@@ -154,12 +154,30 @@ func (s *service) isImportableRecord(record blob.Record) (bool, error) {
 		return false, err
 	}
 	overridden, err := s.store.ListReplacedRecords(record)
+	if err == nil && record.Reference.IsLegacy() && slices.ContainsFunc(overridden, blob.Record.IsTombstone) {
+		overridden, err = s.listUnnamedTombstones(record.ID)
+	}
 	deletion, deletionError := s.store.GetReference(record.ID, blob.AllReferences)
 	if deletion.Record != nil {
 		overridden = append(overridden, *deletion.Record)
 	}
 	isLater := func(other blob.Record) bool { return !other.IsReservation && other.Epoch > record.Epoch }
 	return !slices.ContainsFunc(overridden, isLater), errors.Join(err, deletionError)
+}
+
+// listUnnamedTombstones returns the tombstones of the references without a name. A deletion of the legacy reference, whose
+// records have no epoch, writes the caller's too.
+func (s *service) listUnnamedTombstones(id blob.ID) (tombstones []blob.Record, _ error) {
+	entry, err := s.store.GetEntry(id)
+	if err == nil {
+		_, err = s.store.ScanBlobRecords(entry, nil, func(record blob.Record) bool {
+			if record.IsTombstone() && record.Reference.Name == "" {
+				tombstones = append(tombstones, record)
+			}
+			return true
+		})
+	}
+	return tombstones, err
 }
 
 func (s *service) mergeImportedRecords(request *wire.ImportRecordsRequest, newRecords []blob.Record) error {
