@@ -87,7 +87,7 @@ func (g *changeGuard) guardChange(next *snapshot, change Change, plan epochPlan)
 	roomError := g.checkRoom(previous, change, plan)
 	err := errors.Join(
 		roomError, checkStandbyRoom(change, plan), checkMaintenance(change, plan.cluster),
-		checkRevokedNodes(next, change, plan.cluster), g.checkGateways(previous, next, plan.cluster),
+		checkRevokedNodes(next, change, plan.cluster), g.checkGateways(previous, next, plan.cluster), g.checkForgottenNodes(change),
 		g.checkFaultLimits(previous, change, plan), plan.cluster.CheckInterruption(g.recordAddressChanges(previous, next, change)),
 	)
 	if err != nil && !change.IsForced {
@@ -99,6 +99,19 @@ func (g *changeGuard) guardChange(next *snapshot, change Change, plan epochPlan)
 	}
 	for _, node := range change.DeclareLost {
 		delete(next.MaintenanceEndTimes, node)
+	}
+	return nil
+}
+
+// checkForgottenNodes refuses to enroll a node with the records of a lost epoch, which could override later deletions.
+func (g *changeGuard) checkForgottenNodes(change Change) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, added := range change.AddNodes {
+		if slices.Contains(g.getForgottenNodesLocked(), added.ID) {
+			return fmt.Errorf("node %s holds data that may revive deleted blobs: stop it, run 'gimbal import --restore' "+
+				"on its data directory, and start it on an empty one", added.ID)
+		}
 	}
 	return nil
 }
