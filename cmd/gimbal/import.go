@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -31,13 +32,16 @@ func (c *importCommand) Help() string {
 
 // importHints say what the operator can do about an outcome.
 var importHints = map[importer.Outcome]string{
-	importer.Restorable: "only the imported index knows these blobs; --restore restores them",
+	importer.Restorable: "only the imported index knows these blobs or their deletion; --restore restores them",
 	importer.Unknown:    "no record of these blobs exists, as after a failed upload or an expiry; --output extracts their content",
 	importer.Damaged:    "the cluster lacks these pairs too; unless 'gimbal at-risk' lists their blobs, the nodes rebuild them",
 	importer.Failed:     "repeat the command once the cause has ended",
 }
 
 func (c *importCommand) Run(ctx context.Context, g *globals) error {
+	if err := c.checkOutputDirectory(); err != nil {
+		return err
+	}
 	self, err := c.loadIdentity(g)
 	if err != nil {
 		return err
@@ -77,6 +81,32 @@ func (c *importCommand) Run(ctx context.Context, g *globals) error {
 		fmt.Printf("Pairs: %s. The input can be deleted.\n", strings.Join(summary, ", "))
 	}
 	return nil
+}
+
+// checkOutputDirectory refuses a directory that the operator would delete with the input.
+func (c *importCommand) checkOutputDirectory() error {
+	if c.OutputDirectory == "" {
+		return nil
+	}
+	outputPath := resolvePath(c.OutputDirectory)
+	for _, path := range c.Paths {
+		if relativePath, err := filepath.Rel(resolvePath(path), outputPath); err == nil && filepath.IsLocal(relativePath) {
+			return fmt.Errorf("--output %s is inside the input %s", c.OutputDirectory, path)
+		}
+	}
+	return nil
+}
+
+// resolvePath returns path as an absolute one, without symbolic links in the part of it that exists.
+func resolvePath(path string) string {
+	path, _ = filepath.Abs(path) // Without a working directory, every use of a relative path fails.
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if parent := filepath.Dir(path); parent != path && filepath.IsAbs(path) {
+		return filepath.Join(resolvePath(parent), filepath.Base(path))
+	}
+	return path
 }
 
 func (c *importCommand) printResult(result importer.Result) {

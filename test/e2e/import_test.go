@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -73,6 +74,32 @@ func TestReturnedSegmentsAreSetAsideAndImported(t *testing.T) {
 	c.waitForHealth(t, "healthy", 1)
 }
 
+// Exit status 0 tells the operator to delete the input.
+func TestImportRefusesAnInputThatMustNotBeDeleted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	c.getGateway(0).putBlobs(t, 2)
+	waitUntil(t, func(collect *assert.CollectT) { assert.Empty(collect, c.listBlobsAtRisk(t, "--below=4")) })
+	segmentDirectory, copyDirectory := filepath.Join(c.Nodes[0].DataDirectory, "store", "segments"), t.TempDir()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(segmentDirectory)))
+	linkToSegments, linkToCopy := filepath.Join(t.TempDir(), "link"), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, errors.Join(os.Symlink(segmentDirectory, linkToSegments), os.Symlink(copyDirectory, linkToCopy)))
+	t.Run("store of a running node", func(t *testing.T) {
+		for _, path := range []string{c.Nodes[0].DataDirectory, segmentDirectory, linkToSegments, filepath.Join(segmentDirectory, "0000000001.segment")} {
+			requireFailure(t, "belongs to a running node", "import", path, "--dir", c.directory)
+		}
+	})
+	t.Run("empty mount point", func(t *testing.T) {
+		requireFailure(t, "contains no file", "import", copyDirectory, t.TempDir(), "--dir", c.directory)
+	})
+	t.Run("parent of the output", func(t *testing.T) {
+		for _, path := range []string{copyDirectory, filepath.Join(copyDirectory, "new", "output"), filepath.Join(linkToCopy, "output")} {
+			requireFailure(t, "is inside the input", "import", copyDirectory, "--output", path, "--dir", c.directory)
+		}
+	})
+	c.runOperatorCommand(t, "import", copyDirectory, "--output", copyDirectory+"-output")
+}
+
 // The nodes e to h enroll after the backup, own every slot, and are down while the cluster is restored.
 func TestForgottenNodesGiveTheirDataBack(t *testing.T) {
 	t.Parallel()
@@ -122,6 +149,16 @@ func TestForgottenNodesGiveTheirDataBack(t *testing.T) {
 	}
 	before := describeFiles(t, dataDirectories[0])
 	requireFailure(t, "--restore restores them", "import", dataDirectories[0], "--dir", directory)
+	indexDirectory := filepath.Join(dataDirectories[0], "store", "index")
+	requireFailure(t, "--restore restores them", "import", indexDirectory, "--dir", directory)
+	// The damaged index may be the only one that knows of a deletion.
+	damagedDirectory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(damagedDirectory, "MANIFEST-000001"), []byte("damaged"), 0o600))
+	requireFailure(t, damagedDirectory, "import", "--restore", dataDirectories[0], damagedDirectory, "--dir", directory)
+	// As a member, the node would spread records that override later deletions.
+	result := runCommand(t, laterHosts[0].createRequest(t), "enroll", "approve", "--dir", directory)
+	require.Contains(t, result.stderr, "gimbal import --restore")
+	require.Error(t, result.err)
 	gateway.requireAbsentBlob(t, blobs[2])
 
 	outputDirectory := filepath.Join(t.TempDir(), "output")
@@ -149,4 +186,5 @@ func TestForgottenNodesGiveTheirDataBack(t *testing.T) {
 		host.startProcess(t)
 	}
 	c.waitForHealth(t, "healthy", 1)
+	laterHosts[0].enrollProcess(t, directory)
 }

@@ -33,7 +33,8 @@ const (
 	Deleted Outcome = "deleted"
 	// Extracted means that the blob has no record, and that its content is in Config.OutputDirectory.
 	Extracted Outcome = "extracted"
-	// Restorable means that only an index in the input has a live record of the blob. See Config.RestoresRecords.
+	// Restorable means that only an index in the input has a live record of the blob, or for an index that it has records
+	// which the cluster lacks. See Config.RestoresRecords.
 	Restorable Outcome = "restorable"
 	// Unknown means that the blob has no usable record: its upload failed, it expired long ago, or its record is lost.
 	Unknown Outcome = "unknown"
@@ -87,7 +88,8 @@ type importer struct {
 }
 
 // ImportFiles imports the files at paths, and those below the directories among them. It fails before it changes anything
-// if a path cannot be listed, and reports every later failure to config.OnResult.
+// if a path cannot be listed, is empty or is in use, or if an index to restore does not open. It reports every later failure
+// to config.OnResult.
 func ImportFiles(ctx context.Context, config Config, current *committee.Committee, paths []string) error {
 	found, err := listInputs(config.FS, paths)
 	if err != nil {
@@ -98,7 +100,9 @@ func ImportFiles(ctx context.Context, config Config, current *committee.Committe
 		indexOutcomes: map[blob.ID]Outcome{}, unknownResults: map[blob.ID][]Result{},
 	}
 	// Pairs follow the records, since an owner stores none without its record.
-	m.importIndexes(ctx, found.indexPaths)
+	if err := m.importIndexes(ctx, found.indexPaths); err != nil {
+		return err
+	}
 	var files errgroup.Group
 	files.SetLimit(fileConcurrency)
 	for _, path := range found.filePaths {

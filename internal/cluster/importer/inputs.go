@@ -17,8 +17,22 @@ type inputs struct{ filePaths, indexPaths []string }
 
 func listInputs(fileSystem vfs.FS, paths []string) (found inputs, _ error) {
 	for _, path := range paths {
+		previousCount := len(found.filePaths) + len(found.indexPaths)
 		if err := found.addPath(fileSystem, path, 0); err != nil {
 			return found, err
+		}
+		if len(found.filePaths)+len(found.indexPaths) == previousCount {
+			return found, fmt.Errorf("%s contains no file; check that its disk is mounted", path)
+		}
+	}
+	// A node would report its own pairs as present, and the operator would delete them.
+	directories := slices.Clone(found.indexPaths)
+	for _, path := range found.filePaths {
+		directories = append(directories, fileSystem.PathDir(path))
+	}
+	for _, directory := range slices.Compact(directories) {
+		if store.IsInUse(fileSystem, directory) {
+			return found, fmt.Errorf("%s belongs to a running node; import only its lost+found, or stop it if it is not a member", directory)
 		}
 	}
 	return found, nil

@@ -17,11 +17,14 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// importIndexes compares the union of the indexes at paths with the cluster's, and fills m.indexOutcomes.
-func (m *importer) importIndexes(ctx context.Context, paths []string) {
+// importIndexes compares the union of the indexes at paths with the cluster's, and fills m.indexOutcomes. It restores
+// nothing unless every index opens, since any of them may have the only tombstone of a blob.
+func (m *importer) importIndexes(ctx context.Context, paths []string) error {
 	indexes := map[string]*store.ClosedIndex{}
 	for _, path := range paths {
-		if index, err := store.OpenClosedIndex(m.FS, path, m.params); err != nil {
+		if index, err := store.OpenClosedIndex(m.FS, path, m.params); err != nil && m.RestoresRecords {
+			return fmt.Errorf("open %s: %w; to restore without the deletions that it knows of, import only the segments of that store", path, err)
+		} else if err != nil {
 			m.reportResult(Result{Path: path, Outcome: Failed, Err: err})
 		} else {
 			defer index.Close()
@@ -31,9 +34,16 @@ func (m *importer) importIndexes(ctx context.Context, paths []string) {
 	for partition := 0; partition < m.params.PartitionCount && len(indexes) > 0; partition++ {
 		if err := m.importPartition(ctx, partition, indexes); err != nil {
 			m.reportResult(Result{Path: strings.Join(paths, ", "), Outcome: Failed, Err: fmt.Errorf("partition %d: %w", partition, err)})
-			return
+			break
 		}
 	}
+	// The input need not have a pair of these blobs.
+	if len(m.indexOutcomes) > 0 {
+		m.reportResult(Result{Path: strings.Join(paths, ", "), Outcome: Restorable, Err: fmt.Errorf(
+			"the cluster lacks references or deletions of %d blobs", len(m.indexOutcomes),
+		)})
+	}
+	return nil
 }
 
 func (m *importer) importPartition(ctx context.Context, partition int, indexes map[string]*store.ClosedIndex) error {

@@ -96,3 +96,14 @@ func writeZeros(file vfs.File, start, end int64) error {
 	}
 	return nil
 }
+
+// IsLocked reports whether another process holds the lock that vfs.FS.Lock takes on path. It does not modify the file.
+func IsLocked(fileSystem vfs.FS, path string) bool {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	lock := syscall.Flock_t{Type: syscall.F_RDLCK}
+	return syscall.FcntlFlock(file.Fd(), syscall.F_GETLK, &lock) == nil && lock.Type != syscall.F_UNLCK
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/node/disk"
 )
 
 // FilePair is a pair in a file that is no part of an open store.
@@ -70,6 +71,22 @@ func HasContent(name string) bool {
 	return name == segmentDirectoryName || name == lostFoundDirectoryName || name == indexDirectoryName
 }
 
+// IsInUse reports whether directory holds the segments or the index of a store that another process has open.
+func IsInUse(fileSystem vfs.FS, directory string) bool {
+	storePath := directory + "/../" // PathJoin would ignore that directory may be a symbolic link.
+	info, err := fileSystem.Stat(directory)
+	if err != nil || fileSystem.PathBase(directory) == lostFoundDirectoryName || !slices.ContainsFunc([]string{segmentDirectoryName, indexDirectoryName}, func(name string) bool {
+		childInfo, err := fileSystem.Stat(storePath + name)
+		return err == nil && !disk.IsOtherFile(info, childInfo)
+	}) {
+		return false
+	}
+	lockPath := storePath + lockName
+	names, _ := fileSystem.List(lockPath) // In format 1, it is a file.
+	return disk.IsLocked(fileSystem, lockPath) ||
+		slices.ContainsFunc(names, func(name string) bool { return disk.IsLocked(fileSystem, lockPath+"/"+name) })
+}
+
 // IsIndexDirectory reports whether a directory whose entries have these names holds an index.
 func IsIndexDirectory(names []string) bool { return slices.ContainsFunc(names, isManifest) }
 
@@ -94,15 +111,15 @@ func OpenClosedIndex(fileSystem vfs.FS, directory string, params blob.Params) (*
 // Close releases the files.
 func (c *ClosedIndex) Close() error { return c.index.db.Close() }
 
-// ListRecords returns the records of partition, except those of blobs whose upload is known to have left no pair here.
+// ListRecords returns the records of partition. Of a blob whose upload is known to have left no pair here, it returns
+// only the tombstones.
 func (c *ClosedIndex) ListRecords(partition int) (records []blob.Record, listError error) {
 	_, err := c.index.scanRange(getPartitionRange(c.index.params, partition), func(entry Entry) bool {
-		if entry.IsUnacknowledged && len(entry.Pairs) == 0 {
-			return true
-		}
 		var listed []blob.Record
 		listed, listError = (&recordSet{index: c.index, entry: entry}).listRecords(nil, math.MaxInt)
-		records = append(records, listed...)
+		records = append(records, slices.DeleteFunc(listed, func(record blob.Record) bool {
+			return entry.IsUnacknowledged && len(entry.Pairs) == 0 && !record.IsTombstone()
+		})...)
 		return listError == nil
 	})
 	return records, errors.Join(err, listError)

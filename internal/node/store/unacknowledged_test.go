@@ -43,3 +43,23 @@ func TestUnacknowledgedShardsOutlastAHandoverButNotAnUpload(t *testing.T) {
 		require.Nil(t, value)
 	})
 }
+
+func TestClosedIndexListsOnlyTheTombstonesOfAnUnacknowledgedBlob(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, id := range []blob.ID{{0, 1}, {0, 2}} {
+			_, err := f.MergeRecords(newTestRecord(id, 0, blob.NoExpiry))
+			require.NoError(t, err)
+			require.NoError(t, f.MarkUnacknowledged(Entry{ID: id}, committee.NewShardSet(1)))
+		}
+		tombstone := newTestRecord(blob.ID{0, 2}, 1, blob.NoExpiry)
+		_, err := f.MergeRecords(tombstone)
+		require.NoError(t, err)
+		f.stopStore()
+		index, err := OpenClosedIndex(f.disk, "/data/index", testParams)
+		require.NoError(t, err)
+		defer index.Close()
+		records, err := index.ListRecords(0)
+		require.NoError(t, err)
+		require.Equal(t, []blob.Record{tombstone}, records)
+	})
+}
