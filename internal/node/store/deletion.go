@@ -8,13 +8,8 @@ import (
 	"github.com/vanterra/gimbal/internal/blob/merkle"
 )
 
-// DeletePair removes a pair, if it exists, without waiting for the disk. Run returns its space.
-func (s *Store) DeletePair(id blob.ID, shard int) error {
-	return s.DeletePairs([]blob.ID{id}, func(_ int, _ *blob.Record, pair Pair) bool { return pair.Shard == shard })
-}
-
-// DeletePairs is DeletePair for the pairs of ids that isDeleted selects, given the index of the ID and Entry.Record.
-// That includes unreadable pairs. isDeleted must not call the store.
+// DeletePairs removes the pairs of ids that isDeleted selects, given the index of the ID and Entry.Record, without waiting
+// for the disk. That includes unreadable pairs. Run returns their space. isDeleted must not call the store.
 func (s *Store) DeletePairs(ids []blob.ID, isDeleted func(int, *blob.Record, Pair) bool) error {
 	return s.updateBatch(ids, func(index int, records *recordSet) (bool, error) {
 		entry, pairs := &records.entry, records.entry.Pairs

@@ -230,6 +230,11 @@ func (f *fixture) editFile(path string, edit func([]byte) []byte) {
 	require.NoError(f.t, file.Close())
 }
 
+// DeletePair removes one pair, if it exists.
+func (s *Store) DeletePair(id blob.ID, shard int) error {
+	return s.DeletePairs([]blob.ID{id}, func(_ int, _ *blob.Record, pair Pair) bool { return pair.Shard == shard })
+}
+
 func advanceTime(duration time.Duration) {
 	time.Sleep(duration)
 	synctest.Wait()

@@ -155,6 +155,41 @@ func TestTruncatedSegmentKeepsItsPairsAndIsSetAside(t *testing.T) {
 	}
 }
 
+func TestCopyOverASegmentIsSetAsideWheneverItStalls(t *testing.T) {
+	for scenario, copiedPermilles := range map[string][]int{
+		"while open": {0, 1, 125, 500, 625}, "at a start": {0, 1, 125, 500, 625},
+		"while the index is rebuilt": {0, 1, 125, 625}, // A file that ends after a pair looks complete without an index.
+	} {
+		for _, copiedPermille := range copiedPermilles {
+			t.Run(fmt.Sprintf("%s/%d", scenario, copiedPermille), func(t *testing.T) {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					blobs, content := f.storeLiveBlobs(4), f.readFirstSegment()
+					copiedSize := len(content) * copiedPermille / 1000
+					f.editFile(f.segments.getPath(1), func(data []byte) []byte { return data[:copiedSize] })
+					file, err := f.disk.OpenReadWrite(f.segments.getPath(1), vfs.WriteCategoryUnspecified)
+					require.NoError(t, err)
+					if scenario == "while open" {
+						advanceTime(time.Minute)
+					}
+					for restartIndex := range 2 {
+						if f.stopStore(); restartIndex == 0 && scenario == "while the index is rebuilt" {
+							f.markIndexCorrupt()
+						}
+						f.startStore()
+						require.Zero(t, f.runWithReopens(time.Minute))
+					}
+					_, err = file.WriteAt(content[copiedSize:], int64(copiedSize))
+					require.NoError(t, errors.Join(err, file.Close()))
+					f.stopStore()
+					f.startStore()
+					advanceTime(time.Minute)
+					f.requireImportableBlobs(blobs)
+				})
+			})
+		}
+	}
+}
+
 func TestSegmentThatWasAbsentDuringADeletionIsSetAside(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		blobs, path := f.storeLiveBlobs(3), f.segments.getPath(1)
