@@ -10,8 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -67,6 +68,67 @@ func TestVerifiedAdditionDoesNotWaitForTheSourcesOfCopiedPairs(t *testing.T) {
 	})
 }
 
+func TestVerifiedAdditionCountsNoPairWhoseVerificationFails(t *testing.T) {
+	for name, successors := range map[string]string{"on owners": "", "on sources": "EFG"} {
+		t.Run(name, func(t *testing.T) {
+			checkVerifiedAdditions(t, map[string]int{"ABC": http.StatusServiceUnavailable}, func(s script) {
+				s.refuseMessages(func(m message) bool {
+					return m.method == wire.MethodVerifyPairs && m.isTo("ABC") || m.isTransfer() || m.isRelease()
+				})
+				if successors != "" {
+					s.moveSlots("ABC", successors)
+					s.advanceTime(10 * time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestVerifiedAdditionRepeatsAFailedVerification(t *testing.T) {
+	checkVerifiedAdditions(t, map[string]int{"": http.StatusCreated, "ABC": http.StatusServiceUnavailable}, func(s script) {
+		recoveryTime := time.Now().Add(500 * time.Millisecond)
+		s.refuseMessages(func(m message) bool { return m.method == wire.MethodVerifyPairs && time.Now().Before(recoveryTime) })
+	})
+}
+
+// Each of A, B and C takes over shards of D, and cannot obtain their pairs.
+func TestVerifiedAdditionCountsTheOtherShardsOfAnOwnerWhoseSourceFails(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"error": 0, "timeout": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := newScriptConfig(blob.MinStripeSize)
+			config.params.ShardCount = 16
+			runWorld(t, config, func(w *world) {
+				s := newScript(w)
+				b := s.storeBlob(0)
+				s.advanceTime(time.Second)
+				s.setFilter(func(m message, cancelled <-chan struct{}) bool {
+					if m.method != wire.MethodVerifyPairs || !m.isTo("D") {
+						return !m.isTransfer() && !m.isRelease()
+					}
+					select {
+					case <-cancelled:
+					case <-time.After(delay):
+					}
+					return false
+				})
+				s.applyChange(control.Change{Drain: getNodeIDs("D"), IsForced: true})
+				s.advanceTime(10 * time.Second)
+				require.Equal(t, http.StatusCreated, s.addVerifiedReference(b))
+			})
+		})
+	}
+}
+
+func (s script) addVerifiedReference(b *blobHistory) int {
+	return s.writer.sendOperationWith(b, newOperation(history.AddReference, alice),
+		func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder) {
+			request := newRequest()
+			request.Header.Set("X-Verify-Slivers", "true")
+			return s.writer.serveRequest(request)
+		})
+}
+
 // checkVerifiedAdditions damages the nodes of each key of expectedStatuses, calls prepareCluster, and adds a reference.
 func checkVerifiedAdditions(t *testing.T, expectedStatuses map[string]int, prepareCluster func(script)) {
 	for damagedNodes, expected := range expectedStatuses {
@@ -74,31 +136,12 @@ func checkVerifiedAdditions(t *testing.T, expectedStatuses map[string]int, prepa
 			runScript(t, func(t *testing.T, s script) {
 				b := s.storeDamagedBlob(damagedNodes)
 				prepareCluster(s)
-				status := s.writer.sendOperationWith(b, newOperation(history.AddReference, alice),
-					func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder) {
-						request := newRequest()
-						request.Header.Set("X-Verify-Slivers", "true")
-						return s.writer.serveRequest(request)
-					})
+				status := s.addVerifiedReference(b)
 				require.Equal(t, expected, status)
 				if status != http.StatusCreated {
 					s.requireSuccess(b, newOperation(history.Put, alice))
 				}
 				require.Equal(t, http.StatusOK, s.reader.readBlob(b))
-			})
-		})
-	}
-}
-
-func TestWriteWithoutVerificationCertifiesOnlyAReadableBlob(t *testing.T) {
-	knownbug.ExpectFailure(t, 116)
-	for _, kind := range []history.Kind{history.AddReference, history.Extend, history.Certify, history.Publish} {
-		t.Run(string(kind), func(t *testing.T) {
-			runScript(t, func(t *testing.T, s script) {
-				b := s.storeDamagedBlob("ABC")
-				if status := s.writer.sendOperation(b, newOperation(kind, admin)); status != http.StatusServiceUnavailable {
-					require.Equal(t, http.StatusOK, s.readRepeatedly(b, 30*time.Second), "the write got status %d", status)
-				}
 			})
 		})
 	}

@@ -36,6 +36,8 @@ type commitStep struct {
 // commitState is the progress of the commitStep on one node.
 type commitState struct {
 	acknowledgement committee.Acknowledgement // of the current epoch
+	// uncountedShards is transferStep.unverifiedShards when the commit of acknowledgement was sent.
+	uncountedShards committee.ShardSet
 	commitBackoff   backoff
 	isCommitting    bool
 	// needsCommit means that the node has not been asked since the last change of its pairs.
@@ -59,11 +61,11 @@ func (s *commitStep) advanceState(now time.Time) {
 // certificate, a refusal is not retried.
 func (s *commitStep) startCommits(now time.Time) {
 	for _, o := range s.owners {
-		pending := o.owned.Subtract(o.acknowledgement.Shards)
+		pending := o.owned.Subtract(getAcknowledgedShards(o)).Subtract(s.transfers.unverifiedShards)
 		if o.transfer != nil || o.isVerifying {
 			pending = pending.Intersect(o.stored)
 		}
-		if o.isCommitting || pending.IsEmpty() || s.transfers.isAwaitingSource(o) {
+		if o.isCommitting || pending.IsEmpty() {
 			continue
 		}
 		if o.needsCommit || (s.certificate == nil && s.isDue(o.commitBackoff, now)) {
@@ -75,6 +77,7 @@ func (s *commitStep) startCommits(now time.Time) {
 func (s *commitStep) startCommit(o *owner) {
 	o.isCommitting, o.needsCommit = true, false
 	c, member, record, storedBefore := s.committee, o.member, *s.signed, o.stored
+	unverifiedShards := s.transfers.unverifiedShards
 	request := wire.CommitRequest{Epoch: c.Epoch, Record: record}
 	if s.maxAcknowledgedCount == 0 { // A record that one node has merged spreads in any case.
 		request.Precondition = s.getRevivablePrecondition()
@@ -111,12 +114,12 @@ func (s *commitStep) startCommit(o *owner) {
 				o.repairProgress = reply.RepairProgress
 				s.recordProgress()
 			}
-			s.handleCommitReply(o, reply)
+			s.handleCommitReply(o, reply, unverifiedShards)
 		}
 	})
 }
 
-func (s *commitStep) handleCommitReply(o *owner, reply wire.CommitReply) {
+func (s *commitStep) handleCommitReply(o *owner, reply wire.CommitReply, unverifiedShards committee.ShardSet) {
 	for _, bound := range []*blob.Record{reply.Newer, reply.Bound} {
 		if bound == nil || s.ignoresRetiredBounds && s.committee.IsWriterKeyRetired(bound.WriterKey) {
 			continue
@@ -136,7 +139,7 @@ func (s *commitStep) handleCommitReply(o *owner, reply wire.CommitReply) {
 	if reply.Acknowledgement == nil || reply.Acknowledgement.Epoch != s.committee.Epoch {
 		return
 	}
-	if o.acknowledgement = *reply.Acknowledgement; s.certificate != nil {
+	if o.acknowledgement, o.uncountedShards = *reply.Acknowledgement, unverifiedShards; s.certificate != nil {
 		return
 	}
 	count := s.countShards(getAcknowledgedShards)

@@ -44,7 +44,7 @@ type plan struct {
 	ignoresRetiredBounds bool
 	// held is the shards whose pairs the first phase verifies instead of sending them.
 	held committee.ShardSet
-	// verifiesPairs makes every owner verify its pairs before it gets the commit of a plan without content.
+	// verifiesPairs makes a plan without content count only the shards whose pairs were verified before their commit.
 	verifiesPairs bool
 	// firstVotes is set if no lookup has preceded the plan; see tryFirstWrite. firstReservation may be nil.
 	firstVotes       *wire.Tally

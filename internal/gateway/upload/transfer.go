@@ -30,6 +30,8 @@ type transferStep struct {
 	groupStartTimes     []time.Time
 	maxQuorumGroupCount int
 	keepaliveTime       time.Time
+	// unverifiedShards could be acknowledged for a pair, on the owner or a source, whose verification has no result yet.
+	unverifiedShards committee.ShardSet
 }
 
 // transferState is the progress of the transferStep on one node.
@@ -37,10 +39,11 @@ type transferState struct {
 	// sourceShards is the shards for which the node is a source. It is set only with plan.verifiesPairs.
 	sourceShards committee.ShardSet
 	// unverified is the pairs that count as stored once the node has verified all their groups.
-	unverified         committee.ShardSet
-	verified           committee.ShardSet
-	verifiedGroupCount int
-	isVerifying        bool
+	unverified          committee.ShardSet
+	verified            committee.ShardSet
+	verifiedGroupCount  int
+	isVerifying         bool
+	verificationBackoff backoff
 	// verificationQueue is set while the next verification call waits in it.
 	verificationQueue *verificationQueue
 
@@ -59,15 +62,15 @@ type transferState struct {
 // advanceState starts the calls and the encoding that the current state allows.
 func (s *transferStep) advanceState(now time.Time) {
 	if s.content != nil {
-		s.startVerifications()
+		s.startVerifications(now)
 		s.startTransfers(now)
 		s.demoteStragglers()
 		s.startEncoding()
 		s.startKeepalives(now)
 		s.suspendDeadline(now)
 	} else if s.verifiesPairs {
-		s.startVerifications()
-		s.markVerifiedOwners()
+		s.startVerifications(now)
+		s.markVerifiedShards()
 	}
 }
 

@@ -12,23 +12,29 @@ import (
 // verificationSize is how many bytes of pairs one call verifies, unless one group has more.
 const verificationSize = 16 << 20
 
-// startVerifications has the owners check the pairs that the write does not intend to send. An index entry alone does
-// not show that a pair is intact. Pairs that fail the check, or whose node fails the call, are sent.
-func (s *transferStep) startVerifications() {
+// startVerifications has the nodes check the pairs that the write does not intend to send, and updates s.unverifiedShards.
+// An index entry alone does not show that a pair is intact.
+func (s *transferStep) startVerifications(now time.Time) {
+	var onOwners, onAnyNode, verified committee.ShardSet
 	for _, o := range s.owners {
-		if o.unverified = o.unverified.Intersect(o.owned.Union(o.sourceShards)); !o.isVerifying && !o.unverified.IsEmpty() {
+		o.unverified = o.unverified.Intersect(o.owned.Union(o.sourceShards))
+		if !o.isVerifying && !o.unverified.IsEmpty() && s.isDue(o.verificationBackoff, now) {
 			s.startVerification(o)
 		}
+		onOwners, onAnyNode = onOwners.Union(o.unverified.Intersect(o.owned)), onAnyNode.Union(o.unverified)
+		verified = verified.Union(o.verified)
 	}
+	s.unverifiedShards = onOwners.Union(onAnyNode.Subtract(verified))
 }
 
-// markVerifiedOwners lets a write without content commit on the owners whose verification has ended, with any result. They
-// have dropped their damaged pairs, and the commit waits for a repair or a source as it does for any missing pair.
-func (s *transferStep) markVerifiedOwners() {
+// markVerifiedShards lets a write without content commit on the shards whose verification has a result. Their nodes have
+// dropped any damaged pair, and the commit waits for a repair or a source as it does for any missing pair.
+func (s *transferStep) markVerifiedShards() {
+	if s.signed != nil {
+		return
+	}
 	for _, o := range s.owners {
-		if s.signed == nil && !o.isVerifying && !s.isAwaitingSource(o) {
-			o.stored = o.owned
-		}
+		o.stored = o.owned.Subtract(s.unverifiedShards)
 	}
 }
 
@@ -49,21 +55,6 @@ func (s *transferStep) adoptSources(ownedShards map[committee.NodeID]committee.S
 	for node, o := range s.owners {
 		o.sourceShards = sourceShards[node]
 	}
-}
-
-// isAwaitingSource reports whether o lacks a pair that a source is verifying, and that no other source has verified.
-func (s *transferStep) isAwaitingSource(o *owner) bool {
-	missing := o.owned.Subtract(o.stored)
-	if !s.verifiesPairs || missing.IsEmpty() {
-		return false
-	}
-	var verifying committee.ShardSet
-	for _, source := range s.owners {
-		if missing = missing.Subtract(source.verified); source.isVerifying {
-			verifying = verifying.Union(source.sourceShards)
-		}
-	}
-	return !missing.Intersect(verifying).IsEmpty()
 }
 
 func (s *transferStep) getLayout() blob.Layout {
@@ -111,7 +102,11 @@ func (s *transferStep) startVerificationCall(o *owner, request wire.VerifyReques
 				o.storeBackoff.retryTime = time.Now().Add(spareReplyTimeout) // The others may suffice for a certificate.
 			}
 			if err != nil {
-				s.lastError, o.unverified = err, committee.ShardSet{}
+				s.lastError = err
+				o.verificationBackoff.increaseDelay()
+				if s.content != nil {
+					o.unverified = committee.ShardSet{} // The pairs are sent instead.
+				}
 				return
 			}
 			s.recordProgress()

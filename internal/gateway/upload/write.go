@@ -240,8 +240,11 @@ func (w *write) countShards(getShards func(*owner) committee.ShardSet) int {
 	return count
 }
 
-func getStoredShards(o *owner) committee.ShardSet       { return o.stored }
-func getAcknowledgedShards(o *owner) committee.ShardSet { return o.acknowledgement.Shards }
+func getStoredShards(o *owner) committee.ShardSet { return o.stored }
+
+func getAcknowledgedShards(o *owner) committee.ShardSet {
+	return o.acknowledgement.Shards.Subtract(o.uncountedShards)
+}
 
 func (w *write) describeStall() error {
 	err := fmt.Errorf("%w: no progress for %v in epoch %d: %d shards stored and %d acknowledged, quorum is %d",
