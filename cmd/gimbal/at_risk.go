@@ -65,7 +65,8 @@ func (c *atRiskCommand) Run(ctx context.Context, g *globals) error {
 		fmt.Fprintf(os.Stderr, "gimbal: warning: node %s counts as empty: %v\n", node, survey.FailedNodes[node])
 	}
 	if count := survey.UnlistedPartitionCount; count > 0 {
-		return fmt.Errorf("the listing is incomplete: no node with a synced index answered in %d partitions", count)
+		return fmt.Errorf("the listing may be incomplete: in %d partitions, fewer than %d shards answered with a synced index",
+			count, survey.Committee.Params.GetDecodeThreshold())
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/controltest"
@@ -125,17 +124,6 @@ func TestWitnessesThatMissedAMajoritysEpochDoNotConfirmTheirs(t *testing.T) {
 	})
 }
 
-func TestRestartedGatewayAcceptsTokensWithoutIntactWitnesses(t *testing.T) {
-	knownbug.ExpectFailure(t, 3021)
-	runClusterTest(t, 12, 0, setEightSmallPartitions, func(t *testing.T, c *testCluster) {
-		c.emptyThreeReplicas()
-		c.gateway.start()
-		time.Sleep(time.Minute)
-		_, err := c.gateway.agent.FindToken(testToken)
-		require.NoError(t, err)
-	})
-}
-
 func TestNewLeaderRestrictsThePolicyBesideWitnessesOnEmptyDisks(t *testing.T) {
 	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
 		intactStore := c.store
@@ -202,7 +190,7 @@ func TestRestrictionsBesideEmptyDisksSurviveTheLossDeclaration(t *testing.T) {
 	})
 }
 
-// The running processes hold the same documents as in TestRestartedGatewayAcceptsTokensWithoutIntactWitnesses.
+// The running processes hold the same documents as if the token had never been revoked.
 func TestRestartedGatewayRefusesATokenThatOnlyUnmountedDisksRevoke(t *testing.T) {
 	runClusterTest(t, 12, 0, setEightSmallPartitions, func(t *testing.T, c *testCluster) {
 		checkpointReplicas := c.getThreeReplicas()

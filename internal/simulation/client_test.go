@@ -277,7 +277,7 @@ func (g *gatewayHost) checkWrite(b *blobHistory, o *history.Operation, startTime
 	lacksContent := b.hasOrphanedRecord && o.Kind != history.Put && !o.Kind.IsDeletion()
 	if o.IsUnknown() && w.isWithinTolerance(b) && !w.canReplicasBlockAcceptances(b) && !lacksContent {
 		if b.isSupersededInRace(o) {
-			w.logfLocked("expected failure of bug 348: %s with at most f failed shards", describeOperation(b, o))
+			w.logfLocked("superseded in a race: %s with at most f failed shards", describeOperation(b, o))
 		} else {
 			w.reportViolation("%s with at most f failed shards", describeOperation(b, o))
 		}

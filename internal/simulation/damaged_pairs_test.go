@@ -91,13 +91,13 @@ func TestVerifiedAdditionRepeatsAFailedVerification(t *testing.T) {
 	})
 }
 
-// Each of A, B and C takes over shards of D, and cannot obtain their pairs.
+// The nodes that take over the shards of D own over f shards together, and cannot obtain the pairs of D.
 func TestVerifiedAdditionCountsTheOtherShardsOfAnOwnerWhoseSourceFails(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"error": 0, "timeout": time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			config := newScriptConfig(blob.MinStripeSize)
-			config.params.ShardCount = 16
+			config.params.ShardCount, config.nodeCount, config.standbyCount = 16, 5, 0
 			runWorld(t, config, func(w *world) {
 				s := newScript(w)
 				b := s.storeBlob(0)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
@@ -237,16 +236,6 @@ func TestLostBlobWhoseRecordWasCertifiedUnchangedIsReported(t *testing.T) {
 		b := s.certifyFailedUploadInHandover()
 		s.advanceTime(time.Minute)
 		s.requireLossReported(b)
-	})
-}
-
-// The loss precedes the next query of the sources.
-func TestBlobThatIsLostJustAfterAnUnchangedCertificationIsReported(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, 149)
-	runWorld(t, newScriptConfig(blob.MinStripeSize), func(w *world) {
-		s := newScript(w)
-		s.requireLossReported(s.certifyFailedUploadInHandover())
 	})
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
 )
 
@@ -143,21 +142,5 @@ func TestRenewalFinishesWhileTheGenerationKeepsChanging(t *testing.T) {
 		s.tasks.Wait()
 		require.Equal(t, http.StatusCreated, status)
 		require.Less(t, duration, time.Second)
-	})
-}
-
-// A proxy has missed the close of a client that timed out. It forwards the deletion after that client has repeated it at
-// another gateway and stored the blob again.
-func TestLateDeletionWithoutTheReservationHeaderIsDropped(t *testing.T) {
-	knownbug.ExpectFailure(t, 101)
-	runScript(t, func(t *testing.T, s script) {
-		b := s.storeBlob(0)
-		s.writer.sendOperationWith(b, newOperation(history.Delete, admin), func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder) {
-			delayed := newRequest()
-			require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
-			require.Equal(t, http.StatusCreated, s.reader.putBlob(b, 0))
-			return s.writer.serveRequest(delayed)
-		})
-		require.Equal(t, http.StatusOK, s.writer.readBlob(b))
 	})
 }

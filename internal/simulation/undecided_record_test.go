@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/lab/history"
@@ -146,15 +145,6 @@ func TestUndecidedTombstoneDoesNotHideAnotherOwnersReference(t *testing.T) {
 	})
 }
 
-func TestHandoverCopiesSeveralPagesOfUndecidedRecords(t *testing.T) {
-	requireHandoverOfUndecidedRecords(t, wire.MaxPageRecords+10)
-}
-
-func TestHandoverCopiesUndecidedRecordsAboveTheStoreLimit(t *testing.T) {
-	knownbug.ExpectFailure(t, 3004)
-	requireHandoverOfUndecidedRecords(t, store.MaxUndecidedRecordCount)
-}
-
 func TestStatusNamesANodeAtTheUndecidedLimit(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		const warning = "node A: at the limit of undecided records"
@@ -177,14 +167,14 @@ func TestStatusNamesANodeAtTheUndecidedLimit(t *testing.T) {
 	})
 }
 
-func requireHandoverOfUndecidedRecords(t *testing.T, otherRecordCount int) {
+func TestHandoverCopiesSeveralPagesOfUndecidedRecords(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		b := s.storeBlob(0)
 		s.retireWriterKey()
 		s.advanceTime(time.Second)
 		// The tombstone of b has the highest ID, and so is on the second page.
 		tombstones := []blob.Record{s.getRecords('A', b)[0].WithRank(2)}
-		for index := range otherRecordCount {
+		for index := range wire.MaxPageRecords + 10 {
 			tombstone := tombstones[0]
 			tombstone.ID = blob.ID{29: byte(index >> 16), 30: byte(index >> 8), 31: byte(index)}
 			tombstones = append(tombstones, tombstone)

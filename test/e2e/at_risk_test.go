@@ -36,7 +36,7 @@ func TestAtRiskListsBlobsThatOnlyOldDisksHold(t *testing.T) {
 		startProcess(t, node.Command...)
 	}
 	c.waitForHealth(t, "reads_unavailable", 0, "nodes n0, n1, n2: started on an old disk")
-	require.Equal(t, formatRiskLines(blobs, "1 unreadable (3 more on old disks)"), c.listBlobsAtRisk(t))
+	require.Equal(t, formatRiskLines(blobs, "1 unreadable (3 more on old disks)"), c.listBlobsAtRiskInOutage(t))
 }
 
 func TestAtRiskWorksAfterAControllerRestartInAnOutage(t *testing.T) {

@@ -46,8 +46,20 @@ func (c *localCluster) waitForHealth(t *testing.T, expected string, spareShardCo
 }
 
 // listBlobsAtRisk returns the lines of gimbal at-risk, with single spaces.
-func (c *localCluster) listBlobsAtRisk(t *testing.T, flags ...string) (lines []string) {
-	for line := range strings.Lines(c.runOperatorCommand(t, append([]string{"at-risk"}, flags...)...)) {
+func (c *localCluster) listBlobsAtRisk(t *testing.T, flags ...string) []string {
+	return splitRiskLines(c.runOperatorCommand(t, append([]string{"at-risk"}, flags...)...))
+}
+
+// listBlobsAtRiskInOutage is listBlobsAtRisk while at most f shards have a synced index.
+func (c *localCluster) listBlobsAtRiskInOutage(t *testing.T) []string {
+	result := runCommand(t, "", "at-risk", "--dir", c.directory)
+	require.Error(t, result.err)
+	require.Contains(t, result.stderr, "the listing may be incomplete")
+	return splitRiskLines(result.stdout)
+}
+
+func splitRiskLines(output string) (lines []string) {
+	for line := range strings.Lines(output) {
 		lines = append(lines, strings.Join(strings.Fields(line), " "))
 	}
 	return lines
@@ -98,7 +110,7 @@ func TestHealthMatchesWhatClientsGetAsNodesStop(t *testing.T) {
 		output := runCommand(t, "", "status", "--dir", c.directory).stdout
 		require.Regexp(collect, `gateway g0: \d+ of \d+ recent reads failed`, output)
 	})
-	require.Equal(t, formatRiskLines(blobs, "1 unreadable"), c.listBlobsAtRisk(t))
+	require.Equal(t, formatRiskLines(blobs, "1 unreadable"), c.listBlobsAtRiskInOutage(t))
 	require.Regexp(t, `^health +reads_unavailable\n`, c.runOperatorCommand(t, "status"))
 	metrics := newGatewayClient(c.Controllers[0].MetricsURL, "").sendRequest(t, http.MethodGet, "", nil)
 	require.Contains(t, string(metrics.body), `gimbal_controller_health{state="reads_unavailable"} 1`)
@@ -123,7 +135,7 @@ func TestHealthCountsEmptyDisksOfNodesThatAreUp(t *testing.T) {
 		startProcess(t, node.Command...)
 	}
 	c.waitForHealth(t, "reads_unavailable", 0, "nodes n0, n1, n2: missing data")
-	require.Equal(t, formatRiskLines(blobs, "1 unreadable"), c.listBlobsAtRisk(t))
+	require.Equal(t, formatRiskLines(blobs, "1 unreadable"), c.listBlobsAtRiskInOutage(t))
 
 	c.runOperatorCommand(t, "nodes", "declare-lost", "n0", "n1", "n2")
 	c.waitForHealth(t, "reads_unavailable", 0, "blobs that cannot be rebuilt: 30;")

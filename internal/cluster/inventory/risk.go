@@ -32,7 +32,8 @@ type RiskSurvey struct {
 
 	// FailedNodes has the error of each node that did not answer. Its pairs count as absent until it answers again.
 	FailedNodes map[committee.NodeID]error
-	// UnlistedPartitionCount counts the partitions in which no synced index answered, so that blobs may be omitted.
+	// UnlistedPartitionCount counts the partitions in which the synced indexes of at most f shards answered. All of those
+	// may lie or have missed a write, so blobs may be omitted.
 	UnlistedPartitionCount int
 
 	// skippedUntil has the time at which each failed node is asked again.
@@ -61,8 +62,8 @@ type ShardCounts struct {
 type partitionRisk struct {
 	shardCounts map[blob.ID]ShardCounts
 	// unconfirmedListers has the holders that list a blob, if they hold at most f slots and so may all be faulty.
-	unconfirmedListers              map[blob.ID][]committee.NodeID
-	hasSyncedIndex, areIndexesEqual bool
+	unconfirmedListers          map[blob.ID][]committee.NodeID
+	isComplete, areIndexesEqual bool
 }
 
 // holderListing is what one owner or source has of a partition.
@@ -99,7 +100,7 @@ func (s *RiskSurvey) VisitBlobs(ctx context.Context, visit func(blob.ID, ShardCo
 		if err != nil {
 			return fmt.Errorf("the listing is incomplete: %w during each of %d surveys of partition %d", err, maxSurveyAttemptCount, partition)
 		}
-		if !risk.hasSyncedIndex {
+		if !risk.isComplete {
 			s.UnlistedPartitionCount++
 		}
 		for _, id := range slices.SortedFunc(maps.Keys(risk.shardCounts), blob.CompareIDs) {
@@ -130,7 +131,7 @@ func (s *RiskSurvey) surveyPartition(ctx context.Context, partition int) (partit
 		isUnconfirmed := first.unconfirmedListers[id] != nil && second.unconfirmedListers[id] != nil
 		return !isCandidate || !hasLiveRecord && (hasRecord || isUnconfirmed)
 	})
-	second.hasSyncedIndex = second.hasSyncedIndex && first.hasSyncedIndex
+	second.isComplete = second.isComplete && first.isComplete
 	return second, err
 }
 
@@ -208,14 +209,18 @@ func (s *RiskSurvey) findCandidates(ctx context.Context, partition int) (partiti
 		return partitionRisk{}, err
 	}
 	risk := partitionRisk{shardCounts: map[blob.ID]ShardCounts{}, areIndexesEqual: haveEqualIndexes(listings)}
+	var syncedShards committee.ShardSet
 	for _, listing := range listings {
-		risk.hasSyncedIndex = risk.hasSyncedIndex || listing.isSynced
+		if listing.isSynced {
+			syncedShards = syncedShards.Union(listing.slotShards)
+		}
 		for id := range listing.listed {
 			if _, isCounted := risk.shardCounts[id]; !isCounted {
 				risk.shardCounts[id] = countShards(listings, id)
 			}
 		}
 	}
+	risk.isComplete = syncedShards.Count() > s.Committee.Params.GetMaxFaulty()
 	maps.DeleteFunc(risk.shardCounts, func(_ blob.ID, counts ShardCounts) bool { return counts.Served >= s.MinShardCount })
 	risk.unconfirmedListers = map[blob.ID][]committee.NodeID{}
 	for id := range risk.shardCounts {

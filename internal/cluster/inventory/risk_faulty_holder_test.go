@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
@@ -33,8 +32,8 @@ func newFixedHoldingsHandler(holdings []wire.Holding, records []blob.Record, nex
 	}
 }
 
-// runSurvey returns the served shard counts below 3, and the failed nodes. A member that is not in handlers fails each call.
-func runSurvey(t *testing.T, current *committee.Committee, handlers map[committee.NodeID]rpc.Handler) (map[blob.ID]int, []committee.NodeID) {
+// runSurvey returns the served shard counts below 3, and the finished survey. A member that is not in handlers fails each call.
+func runSurvey(t *testing.T, current *committee.Committee, handlers map[committee.NodeID]rpc.Handler) (map[blob.ID]int, *RiskSurvey) {
 	endpoint := serveMembers(t, current, func(node committee.NodeID) rpc.Handler {
 		if handler := handlers[node]; handler != nil {
 			return handler
@@ -46,7 +45,7 @@ func runSurvey(t *testing.T, current *committee.Committee, handlers map[committe
 		shardCounts[id] = counts.Served
 		return nil
 	}))
-	return shardCounts, slices.Sorted(maps.Keys(survey.FailedNodes))
+	return shardCounts, &survey
 }
 
 func TestSurveyIgnoresShardsOutsideAHoldersSlots(t *testing.T) {
@@ -71,11 +70,11 @@ func TestSurveyOmitsABlobThatOneHolderListsWithoutARecord(t *testing.T) {
 			if !sendsIndex {
 				indexHandler, expectedCount, expectedFailures = failCall, 1, []committee.NodeID{"n0", "n2", "n3"}
 			}
-			shardCounts, failedNodes := runSurvey(t, cluster.Committee, map[committee.NodeID]rpc.Handler{
+			shardCounts, survey := runSurvey(t, cluster.Committee, map[committee.NodeID]rpc.Handler{
 				"n0": newFixedHoldingsHandler(holdings, records, indexHandler), "n1": newHolderHandler(1, records),
 			})
 			require.Equal(t, map[blob.ID]int{{1}: expectedCount}, shardCounts)
-			require.Equal(t, expectedFailures, failedNodes)
+			require.Equal(t, expectedFailures, slices.Sorted(maps.Keys(survey.FailedNodes)))
 		})
 	}
 }
@@ -92,16 +91,28 @@ func TestSurveyListsABlobWhoseRecordOnlyASourceHas(t *testing.T) {
 	})
 }
 
-// n0 lists its shard, but fails every other call, so only n1 and n2 serve the blob.
-func TestSurveyListsABlobWhoseShardAHolderOnlyClaims(t *testing.T) {
-	knownbug.ExpectFailure(t, 188)
-	synctest.Test(t, func(t *testing.T) {
-		cluster := committeetest.New(t, fourShardParams, 4)
-		records := []blob.Record{cluster.SignRecord(blob.Record{ID: blob.ID{1}, ExpiresAt: blob.NoExpiry})}
-		holdings := []wire.Holding{{ID: blob.ID{1}, Shards: committee.NewShardSet(0)}}
-		shardCounts, _ := runSurvey(t, cluster.Committee, map[committee.NodeID]rpc.Handler{
-			"n0": newFixedHoldingsHandler(holdings, records, failCall), "n1": newHolderHandler(1, records), "n2": newHolderHandler(2, records),
+// n0 claims a synced index without any blob, and the digest of the others.
+func TestSurveyListsAnUnreadableBlobOrFailsBesideALyingHolder(t *testing.T) {
+	for name, test := range map[string]struct {
+		otherNodes                     []committee.NodeID
+		expectedCounts                 map[blob.ID]int
+		expectedUnlistedPartitionCount int
+	}{
+		"alone":                 {nil, map[blob.ID]int{}, 1},
+		"beside an honest node": {[]committee.NodeID{"n1"}, map[blob.ID]int{{1}: 1}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := committeetest.New(t, fourShardParams, 4)
+				records := []blob.Record{cluster.SignRecord(blob.Record{ID: blob.ID{1}, ExpiresAt: blob.NoExpiry})}
+				handlers := map[committee.NodeID]rpc.Handler{"n0": newFixedHoldingsHandler(nil, records, newHolderHandler(0, nil))}
+				for _, node := range test.otherNodes {
+					handlers[node] = newHolderHandler(1, records)
+				}
+				shardCounts, survey := runSurvey(t, cluster.Committee, handlers)
+				require.Equal(t, test.expectedCounts, shardCounts)
+				require.Equal(t, test.expectedUnlistedPartitionCount, survey.UnlistedPartitionCount)
+			})
 		})
-		require.Equal(t, map[blob.ID]int{{1}: 2}, shardCounts)
-	})
+	}
 }
