@@ -56,3 +56,13 @@ Take four shards. A and B deny the blob, D has a pair and the public record, and
 2. A, C and D certified the write. A lies, B missed it, and C is slow. Deleting the record gives 404 for a saved blob although only one shard lies, against D2.
 
 The gateway gets the same votes in both runs. Storing the pairs without a deletion is wrong in run 1, so only waiting for C is safe.
+
+## A design without the 503
+
+A [model review](../reviews/unavoidable-bugs.md) found a third choice. The argument assumes that stored pairs make every live record of the blob readable, which holds only because a denial belongs to the blob and any pair clears it.
+
+1. A mark names the record that arrived without a pair, and only the commit of that reference clears it. A record that arrives by an index sync starts out marked.
+2. A shard drops a mark when `f + 1` shards hold that record unmarked. A certified record has `f + 1` honest ones, and that of run 1 has only D.
+3. A private upload then stores its pairs without a deletion. In run 1, A, B and C go on denying the public record. In run 2, C and D serve it.
+
+With a liar beside D, the failed write takes effect as a whole, as it may today. This is only reasoned. It changes the index rows, the handover of marks and the vote, and adds a query for each missed write, so it was not built.

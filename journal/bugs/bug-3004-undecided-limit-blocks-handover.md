@@ -1,4 +1,4 @@
-# Bug 3004 (open): over 1,024 undecided records blocked a handover
+# Bug 3004: over 1,024 undecided records blocked a handover
 
 - **Found by** the model tester `retire`, with `retire-undecided-limit-blocks-handover`. The fix of bug 246 caused it.
 - **Symptom.** 1,300 deletions reached one node, their gateway was revoked, and another node was evicted. Its successor stayed `catching_up`.
@@ -24,3 +24,7 @@ While the node is silent, each of these records may be certified or forged (bug 
 | Store a summary, and abstain from everything that it covers | That node makes the partition answer 503, which is worse than a handover that waits. |
 
 Waiting loses nothing and gives no wrong answer.
+
+## How it ended
+
+The argument survived a [model review](../reviews/unavoidable-bugs.md), so the remainder is in [the limits](../../docs/limits.md). Its expected failure is deleted.

@@ -1,4 +1,4 @@
-# Bug 3030: rclone deletes a key that was overwritten during its upload (open)
+# Bug 3030: rclone deletes a key that was overwritten during its upload
 
 - **Found by:** The model tester `lease`, with `lease-s3-rclone-deletes-later-write`.
 - **Symptom:** Another client overwrote a key during an upload of 6 s. rclone then found that object, reported a corrupt transfer, and deleted the key. It
@@ -7,3 +7,7 @@
 - **Test:** `TestS3UploadReplacesAWriteThatEndsBeforeItsBody`, expected to fail.
 - **Not built:** Ordering an upload by its last byte would bring back bug 120 whenever the end of a cancelled body is still in a socket's buffer. Answering 503
   would fail ordinary concurrent writers. Bug 120 loses objects without any error or retry, so its fix stays.
+
+## How it ended
+
+The argument survived a [model review](../reviews/unavoidable-bugs.md), so the remainder is in [the limits](../../docs/limits.md). Its expected failure became `TestS3UploadDoesNotReplaceAWriteThatBeginsAndEndsDuringItsBody`.

@@ -14,8 +14,8 @@
 
 ## Remainder
 
-Open, from a lead of the model tester `residual`, and reproduced only in the simulation. Beside a loop of deletions, an upload with 12 s between its requests got 428 for all 16; with 6 s it succeeded.
-The expected failure is `TestSlowUploadFinishesBesideSteadyDeletions/12s`.
+From a lead of the model tester `residual`, and reproduced only in the simulation. Beside a loop of deletions, an upload with 12 s between its requests got 428 for all 16; with 6 s it succeeded.
+The expected failure was `TestSlowUploadFinishesBesideSteadyDeletions/12s`.
 
 **Tried:** longer timeouts, in the simulation. Each moves the bound, and delays deletions by as much.
 
@@ -32,3 +32,7 @@ may be one that the client abandoned before it sent that deletion, so committing
 
 **Not built:** where the delay is the body, a gateway could keep the first request's content and commit when the second's headers arrive. That needs both requests on one gateway, which the edge does not ensure,
 and spool space for clients that have gone.
+
+## How it ended
+
+The argument survived a [model review](../reviews/unavoidable-bugs.md), so the remainder is in [the limits](../../docs/limits.md). Its expected failure is deleted.

@@ -1,4 +1,4 @@
-# Bug 348: racing writes got 503 without a fault (partly open)
+# Bug 348: racing writes got 503 without a fault
 
 - **Found by** the model tester `history`'s checker, `history-promises`, after the fix of bug 201: 13 to 24 of about 55,000 requests per run, which also made `health` `degraded`.
   `TestConcurrentDeletionsUploadsAndExtensionsAllFinish` failed now and then for the same reason: its repeated extension met the same deletion, which an upload had made restart.
@@ -27,7 +27,7 @@ With all three, it passed 753 of 753 runs. The cost is that a failed gateway's l
 
 ## The remainder has no definite answer
 
-`TestSlowExtensionThatADeletionOvertakesGetsADefiniteAnswer` is its expected failure. Let an extension reach `f + 1` shards, and a read be served beyond the old expiry. Its other messages are delayed.
+`TestSlowExtensionThatADeletionOvertakesGetsADefiniteAnswer` was its expected failure. Let an extension reach `f + 1` shards, and a read be served beyond the old expiry. Its other messages are delayed.
 
 1. The nodes cannot tell that from a crashed gateway, so D3 requires a deletion to finish within a bounded time.
 2. After the deletion, 404 is false, because the read has seen the extension.
@@ -39,3 +39,7 @@ that never happened, against B1 and invariant I2. A write that no read has seen 
 Only an indeterminate answer is left. A longer lock moves the bound, and delays deletions by as much. A locking node that crashes or lies, or a new epoch, also costs the write its quorum of locks.
 
 Another model checked this argument, and found no gap. Nodes could keep the pairs and acknowledge a commit that is in doubt (bug 450) after its deletion. That delays the removal (D12), and also only moves the bound.
+
+## How it ended
+
+The argument survived a [model review](../reviews/unavoidable-bugs.md), so the remainder is in [the limits](../../docs/limits.md). Its expected failure became `TestSlowExtensionThatADeletionOvertakesGets503AndUndoesNothing`.

@@ -11,10 +11,14 @@
   It now copies the current tombstone's (`TestDeleteAllKeepsItsFilterWhenRepeatedWithAnotherKey`).
 - **A wrong guess:** the filter had been rejected because it is not exact. But the alternative was wrong for every unknown reference.
 
-## Open: blobs with dozens of references
+## Remainder: blobs with dozens of references
 
-`TestDeleteAllRemembersWhichOfManyReferencesExisted` is its expected failure. By calculation, an unknown reference gets 204 with a probability of 4e-9 after 3 references, 3e-5 after 10, 2% after 30 and 72% after 100.
+`TestDeleteAllRemembersWhichOfManyReferencesExisted` was its expected failure. By calculation, an unknown reference gets 204 with a probability of 4e-9 after 3 references, 3e-5 after 10, 2% after 30 and 72% after 100.
 A lying voter can fill the filter.
 
 No record of fixed size is exact: each of the `2^k` subsets of `k` names needs other answers, and `k` has no limit. A tombstone per reference would break the retention rule, keep owners' names
 after a takedown, and need a new format.
+
+## How it ended
+
+The argument survived a [model review](../reviews/unavoidable-bugs.md), so the remainder is in [the limits](../../docs/limits.md). Its expected failure became `TestDeleteAllForgetsNoneOfManyReferences`.

@@ -50,3 +50,18 @@ A complete fix needs an abort record that a quorum of nodes signs, which is a ne
 - The abort must be durable, follow each handover, and make the index sync drop the record. Nodes of 253fbd9 would go on spreading it, so it needs an activation like that of format 2.
 - A mistake in it discards a certified extension, and so loses a blob. The bug only revives a write that its owner requested.
 - The 503 beside a silent node would remain, by the argument above.
+
+## A design without an abort record
+
+A [model review](../reviews/unavoidable-bugs.md) confirmed the 503 beside a silent node, which is now in [the limits](../../docs/limits.md). But the revival needs no record that nodes sign, and no sync that drops one.
+
+1. The lock carries an *intent*: a gateway-signed record with the reference, its rank and its least new expiry. Owners make it durable before they vote, and syncs and handovers carry it like a reservation.
+   The record that it announces, or a higher one, replaces it.
+2. A node with an intent whose precondition has ended abstains from "absent". There is no timeout, and no question to the other owners. The gateway signs only after `2f + 1` shards have stored the intent in time,
+   so every quorum for a 404 has an honest one. A liar or a silent holder therefore cannot reveal the record after a 404.
+3. A gateway with a writer key that meets such abstentions reserves the next generation, and commits the highest record of that quorum in it, or a tombstone if there is none. That is the existing second phase, so it keeps
+   every certified extension, and no clock can make it delete a blob. A hidden record is then below it for good.
+
+This would replace `node/in_doubt.go` and `MethodGetCommitOutcome`. It costs each extension and addition a synced write. A read-only gateway answers 503 until a writing one has resolved the intent.
+
+It is only reasoned, and needs a model check, above all of the reads during step 3, when some nodes may still lack the higher record. The merge order gains a kind of record, which the checks of retired keys, the revocation lists and the import must all handle, and the present mechanism must stay until the format is active. It was not built.
