@@ -35,6 +35,7 @@ type commandLine struct {
 	FetchBackup     fetchBackupCommand     `cmd:"" help:"Replace a lost SQLite catalog with a backup from the cluster."`
 	FinishRestore   finishRestoreCommand   `cmd:"" help:"Make a restored catalog agree with the cluster. Run it before serve."`
 	Prune           pruneCommand           `cmd:"" help:"Delete the references that failed writes have left in the cluster."`
+	Orphans         orphansCommand         `cmd:"" help:"List or delete the content that a restore has left without a key."`
 	Version         kong.VersionFlag       `env:"-" help:"Print the version."`
 }
 

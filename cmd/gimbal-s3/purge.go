@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/vanterra/gimbal/internal/s3/catalog"
@@ -12,6 +13,9 @@ type purgeCommand struct {
 }
 
 func (c *purgeCommand) Run(ctx context.Context, g *globals) error {
+	if c.Bucket == "" { // That would select the orphans.
+		return errors.New("the bucket's name is empty")
+	}
 	source, err := g.openCatalog(ctx, false)
 	if err != nil {
 		return err
@@ -28,6 +32,10 @@ func (c *purgeCommand) Run(ctx context.Context, g *globals) error {
 			return fmt.Errorf("the catalog has neither a bucket %q nor deleted objects of one", c.Bucket)
 		}
 	}
-	fmt.Printf("%d references are due. They are deleted once gimbal_s3_unused_references is 0.\n", referenceCount)
+	printDueCount(referenceCount)
 	return nil
+}
+
+func printDueCount(referenceCount int64) {
+	fmt.Printf("%d references are due. They are deleted once gimbal_s3_unused_references is 0.\n", referenceCount)
 }

@@ -34,12 +34,12 @@ func (f comparisonFlags) getComparisonConfig(ctx context.Context, g *globals, so
 	}, err
 }
 
-func (f comparisonFlags) printSummary(summary restore.Summary) {
-	fmt.Fprintf(os.Stderr, "Checked %d objects: %d dropped, %d withdrawn. Of the references without an object, %d released and %d unpublished.\n",
-		summary.ObjectCount, summary.DroppedCount, summary.WithdrawnCount, summary.GarbageCount, summary.GrantCount)
+func (f comparisonFlags) printSummary(summary restore.Summary, garbageOutcome string) {
+	fmt.Fprintf(os.Stderr, "Checked %d objects: %d dropped, %d withdrawn. Of the references without an object, %d %s and %d unpublished.\n",
+		summary.ObjectCount, summary.DroppedCount, summary.WithdrawnCount, summary.GarbageCount, garbageOutcome, summary.GrantCount)
 	if summary.UnknownCount > 0 {
-		fmt.Fprintf(os.Stderr, "Left alone %d references that an earlier release wrote for this or another catalog; "+
-			"\"gimbal list --by reference\" shows them.\n", summary.UnknownCount)
+		fmt.Fprintf(os.Stderr, "Left alone %d references that an earlier release wrote for this or another catalog, of which %d are public; "+
+			"\"gimbal list --by reference\" shows them.\n", summary.UnknownCount, summary.UnknownPublicCount)
 	}
 	if f.IsDryRun {
 		fmt.Fprintln(os.Stderr, "This was a dry run, which changed nothing.")
@@ -55,7 +55,7 @@ type finishRestoreCommand struct {
 func (finishRestoreCommand) Help() string {
 	return "Stop all instances, revoke their service token, and pass a new one. For the catalog of gimbal up, the command replaces the " +
 		"token itself. It prints a line for each object that it drops or withdraws, and for each blob without an object that it " +
-		"unpublishes or releases. A released blob is deleted after --retention."
+		`unpublishes or keeps as an orphan. Only "gimbal-s3 orphans purge" deletes an orphan.`
 }
 
 func (c *finishRestoreCommand) Run(ctx context.Context, g *globals) error {
@@ -64,7 +64,10 @@ func (c *finishRestoreCommand) Run(ctx context.Context, g *globals) error {
 		return err
 	}
 	defer local.close()
-	restored, err := g.openCatalog(ctx, true)
+	if err := catalog.CheckExists(ctx, g.getLocation()); err != nil {
+		return fmt.Errorf("%w: check --dir and --catalog, or run \"gimbal-s3 fetch-backup\" first", err)
+	}
+	restored, err := catalog.OpenBackup(ctx, g.getLocation())
 	if err != nil {
 		return err
 	}
@@ -91,7 +94,7 @@ func (c *finishRestoreCommand) finishRestore(ctx context.Context, g *globals, re
 	}
 	summary, err := restore.FinishRestore(ctx, config, c.IsForced)
 	if err == nil {
-		c.printSummary(summary)
+		c.printSummary(summary, "kept as orphans")
 	}
 	return err
 }
@@ -111,7 +114,7 @@ func (c *pruneCommand) Validate() error {
 
 func (pruneCommand) Help() string {
 	return "Run it only on the catalog that is serving, never on a copy. A running instance executes the deletions, those of private " +
-		"references after --retention."
+		"references after --retention. It leaves the orphans of a restore alone."
 }
 
 func (c *pruneCommand) Run(ctx context.Context, g *globals) error {
@@ -131,7 +134,7 @@ func (c *pruneCommand) Run(ctx context.Context, g *globals) error {
 	}
 	summary, err := restore.Prune(ctx, config, c.MinAge)
 	if err == nil {
-		c.printSummary(summary)
+		c.printSummary(summary, "released")
 	}
 	return err
 }

@@ -47,7 +47,7 @@ A copy of the catalog that somebody serves for a test would release every object
 
 `s3_restore_fault_test.go` and `s3_lost_reference_test.go` tested numbered references and the check in the background. Their promises are in `s3_restore_test.go`: no object is lost, no
 withdrawal is undone, a deletion or withdrawal after the restore holds by ID, a proxy's 404 proves nothing, and no deleted access key returns. Two outcomes have changed by design. An object that was published
-after the backup is no longer public by ID, and the blob of one that was written after it is kept only for `--retention`.
+after the backup is no longer public by ID, and the blob of one that was written after it is kept privately, as an orphan ([bug 5260](../bugs/bug-5260-restore-deletes-newer-objects.md)).
 
 | Script | Test |
 |---|---|

@@ -62,6 +62,12 @@ func (s *s3Server) restoreBackup(t *testing.T, c *localCluster, path string) str
 	return output
 }
 
+func (s *s3Server) purgeOrphans(t *testing.T) {
+	output, err := s.runCommand("orphans", "purge")
+	require.NoError(t, err, output)
+	s.waitUntilCollected(t)
+}
+
 // requireObject checks the object whose content is its key, by key and by ID.
 func (s s3Setup) requireObject(t *testing.T, b s3Bucket, key string, isPublic bool) {
 	t.Helper()
@@ -111,7 +117,7 @@ func TestS3RestoreKeepsAnObjectPublicOnlyIfItHasStayedSo(t *testing.T) {
 	output, err := trial.runServiceCommand("finish-restore", "--dry-run")
 	require.NoError(t, err, output)
 	// The ended grant of briefly-public counts while one node lacks its tombstone.
-	require.Regexp(t, "11 objects: 0 dropped, 4 withdrawn. Of the references without an object, 3 released and [67] unpublished", output)
+	require.Regexp(t, "11 objects: 0 dropped, 4 withdrawn. Of the references without an object, 3 kept as orphans and [67] unpublished", output)
 	output, err = trial.runServiceCommand("finish-restore")
 	require.Error(t, err)
 	require.Contains(t, output, s.server.tokenName)
@@ -120,17 +126,22 @@ func TestS3RestoreKeepsAnObjectPublicOnlyIfItHasStayedSo(t *testing.T) {
 	require.Contains(t, output, "finish-restore")
 	s.requireObject(t, b, "published", true)
 
-	require.Regexp(t, `release +`+computeID([]byte("new")), s.server.restoreBackup(t, s.localCluster, backupPath))
+	require.Regexp(t, `orphan +`+computeID([]byte("new")), s.server.restoreBackup(t, s.localCluster, backupPath))
 	s.runOperatorCommand(t, "unblock", computeID([]byte("blocked")))
 	waitUntil(t, func(c *assert.CollectT) { require.NotEqual(c, "BlobBlocked", b.getContentID(c, "blocked")) })
 	for key := range histories {
 		s.requireObject(t, b, key, key == "unchanged" || key == "repeated")
 	}
-	for _, content := range []string{"replacement", "new"} {
-		s.requireAnonymousStatuses(t, "/bucket/new", []byte(content), http.StatusForbidden, http.StatusNotFound)
-		// Its owner reads a released blob during the retention period.
-		owner.sendRequest(t, http.MethodGet, "/v1/blobs/"+computeID([]byte(content)), nil).requireStatus(t, http.StatusOK)
+	requireOrphans := func() {
+		output, err := s.server.runCommand("orphans", "list")
+		require.NoError(t, err, output)
+		for _, content := range []string{"replacement", "new"} {
+			require.Contains(t, output, computeID([]byte(content)))
+			s.requireAnonymousStatuses(t, "/bucket/new", []byte(content), http.StatusForbidden, http.StatusNotFound)
+			owner.sendRequest(t, http.MethodGet, "/v1/blobs/"+computeID([]byte(content)), nil).requireStatus(t, http.StatusOK)
+		}
 	}
+	requireOrphans()
 	_, err = b.CompleteMultipartUpload(b.ctx, completion)
 	require.Equal(t, "NoSuchUpload", getErrorCode(err))
 
@@ -147,7 +158,12 @@ func TestS3RestoreKeepsAnObjectPublicOnlyIfItHasStayedSo(t *testing.T) {
 		require.NoError(t, b.deleteObject(key))
 		s.requireAnonymousStatuses(t, "/bucket/"+key, []byte(key), http.StatusForbidden, http.StatusNotFound)
 	}
+	s.server.pruneReferences(t)
+	_, err = s.server.runCommand("purge", "")
+	require.Error(t, err)
 	s.server.waitUntilCollected(t)
+	requireOrphans()
+	s.server.purgeOrphans(t)
 	waitUntil(t, func(c *assert.CollectT) {
 		for _, reference := range s.listObjectReferences(t, c) {
 			require.NotNil(c, reference.ExpiresAt, reference.Name)
@@ -345,7 +361,7 @@ func TestS3RestoresABackupOfTheEarlierRelease(t *testing.T) {
 	s.server.restoreBackup(t, s.localCluster, backupPath)
 	s.server.waitUntilMigrated(t)
 	s.server.restartWithFlag(t, "--retention=0s")
-	s.server.waitUntilCollected(t)
+	s.server.purgeOrphans(t)
 	for key := range isPublic {
 		s.requireObject(t, b, key, key == "public")
 	}

@@ -32,7 +32,7 @@ func (c *Catalog) copyDatabase(ctx context.Context, path string) error {
 	if _, err := c.reader.ExecContext(ctx, "VACUUM INTO $1", path); err != nil {
 		return err
 	}
-	backup, err := Open(ctx, path)
+	backup, err := OpenBackup(ctx, path)
 	if err != nil {
 		return err
 	}

@@ -41,12 +41,17 @@ func (c *Catalog) VisitObjects(ctx context.Context, visit func([]ObjectRow) erro
 
 // VisitGarbage calls visit with each page of the garbage.
 func (c *Catalog) VisitGarbage(ctx context.Context, visit func([]Reference) error) error {
+	return c.visitGarbageSince(ctx, dueNow, visit)
+}
+
+func (c *Catalog) visitGarbageSince(ctx context.Context, releasedAt time.Time, visit func([]Reference) error) error {
 	return visitPages(ctx, c, func(t *transaction, last *Reference) ([]Reference, error) {
 		if last == nil {
 			last = &Reference{}
 		}
+		// The addition keeps the planner from using the index of released_at, which would need a sort for each page.
 		return queryRows[Reference](t.ctx, t, `SELECT reference, blob_id, owner FROM garbage WHERE (reference, blob_id) > ($1, $2)
-			ORDER BY reference, blob_id LIMIT $3`, last.Name, &last.BlobID, scanPageSize)
+			AND released_at + 0 >= $3 ORDER BY reference, blob_id LIMIT $4`, last.Name, &last.BlobID, releasedAt, scanPageSize)
 	}, visit)
 }
 

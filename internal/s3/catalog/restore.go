@@ -2,11 +2,30 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
 // restoreBatchSize is the number of queued references or uploads that a restore changes in one transaction.
 const restoreBatchSize = 10000
+
+// OpenBackup is Open for a catalog that is about to be restored. In one of 81d8f49, it first marks the writes in progress as
+// that release's restore did, since they may have been acknowledged later. The migration then leaves their content alone.
+func OpenBackup(ctx context.Context, location string) (*Catalog, error) {
+	keys, err := OpenKeys(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	isLegacy, err := keys.HasLegacySchema(ctx)
+	if isLegacy && err == nil {
+		err = keys.runStatement(ctx, `UPDATE unused_references SET due_at = $1
+			WHERE NOT is_claimed AND reference IN (SELECT reference FROM reservations)`, neverDue)
+	}
+	if err := errors.Join(err, keys.Close()); err != nil {
+		return nil, err
+	}
+	return Open(ctx, location)
+}
 
 // IsBackup reports whether the catalog is a backup whose restore has not finished. It must not serve.
 func (c *Catalog) IsBackup(ctx context.Context) (bool, error) {
@@ -45,9 +64,12 @@ func (c *Catalog) ApplyCorrections(ctx context.Context, corrections []Correction
 	})
 }
 
-// FinishRestore restarts the retention period of all garbage, removes the multipart uploads, whose parts expire by
-// themselves, and clears IsBackup. The caller has applied the records of deleted access keys.
+// FinishRestore keeps the orphans, restarts the retention period of all other garbage, removes the multipart uploads, whose
+// parts expire by themselves, and clears IsBackup. The caller has applied the records of deleted access keys.
 func (c *Catalog) FinishRestore(ctx context.Context) error {
+	if err := c.keepOrphans(ctx); err != nil {
+		return err
+	}
 	now := time.Now()
 	if err := c.repeatStatement(ctx, `UPDATE garbage SET released_at = $2 WHERE (reference, blob_id) IN (
 		SELECT reference, blob_id FROM garbage WHERE released_at < $2 LIMIT $1)`, now); err != nil {

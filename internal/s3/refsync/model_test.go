@@ -417,6 +417,8 @@ func (m *model) checkConvergence() {
 	}
 	m.counts["stopped follow-up"] += m.cluster.refusalCount
 	m.runPrune()
+	_, err := m.catalog.PurgeOrphans(m.Context())
+	require.NoError(m, err)
 	for isPending := true; isPending; {
 		time.Sleep(modelRetention + catalog.ClaimDuration)
 		for _, kind := range []int{4, 0, 2} {

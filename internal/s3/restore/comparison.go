@@ -38,7 +38,7 @@ type Summary struct {
 	// GarbageCount and GrantCount count the references that no row names.
 	GarbageCount, GrantCount int
 	// UnknownCount counts the references of 81d8f49 that may belong to another catalog, and are left alone.
-	UnknownCount int
+	UnknownCount, UnknownPublicCount int
 }
 
 // comparison is one run of Prune or FinishRestore.
@@ -117,19 +117,30 @@ func (c *comparison) queueUnnamed(ctx context.Context, minSequence int64) error 
 	if err := c.markQueued(ctx); err != nil {
 		return err
 	}
+	garbageVerb := "release"
+	if c.isRestore {
+		garbageVerb = "orphan"
+		for catalogID := range c.isOwnID {
+			if err := c.listing.markMigrated(catalogID); err != nil {
+				return err
+			}
+		}
+	}
 	return c.listing.visitUnnamed(func(page []listedReference) error {
 		var garbage, grants []catalog.Reference
 		for _, listed := range page {
 			switch name, _ := catalog.ParseName(listed.Name); {
 			case listed.state == stateUnknown && name.CatalogID == "":
-				c.summary.UnknownCount++
+				if c.summary.UnknownCount++; listed.isPublic {
+					c.summary.UnknownPublicCount++
+				}
 			case listed.state == stateUnknown && !c.isOwnID[name.CatalogID]:
 			case listed.isPublic:
 				grants = append(grants, listed.Reference)
 				c.reportChange("unpublish", "%s  %q", listed.BlobID, listed.Owner)
 			case name.Sequence < minSequence:
 				garbage = append(garbage, listed.Reference)
-				c.reportChange("release", "%s  %q", listed.BlobID, listed.Owner)
+				c.reportChange(garbageVerb, "%s  %q", listed.BlobID, listed.Owner)
 			}
 		}
 		c.summary.GarbageCount += len(garbage)

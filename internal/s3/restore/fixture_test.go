@@ -179,6 +179,12 @@ func (f *fixture) collectGarbage(cutoff time.Time) {
 	}))
 }
 
+func (f *fixture) purgeOrphans() {
+	_, err := f.catalog.PurgeOrphans(f.Context())
+	require.NoError(f, err)
+	f.collectGarbage(time.Now())
+}
+
 // requireObject checks the row of key, and that the cluster has exactly its references to content.
 func (f *fixture) requireObject(key, content string, isPublic bool) {
 	f.Helper()

@@ -148,6 +148,16 @@ func (l *listing) markRelated(reference catalog.Reference) error {
 	return err
 }
 
+// markMigrated raises to stateRelated the references of 81d8f49 from which the catalog with catalogID has derived a live
+// retention reference.
+func (l *listing) markMigrated(catalogID string) error {
+	_, err := l.runStatement(`UPDATE listed SET state = ?1 WHERE state < ?1 AND EXISTS (SELECT 1 FROM listed AS derived
+		WHERE derived.blob_id = listed.blob_id AND derived.owner = listed.owner AND derived.is_live
+		AND derived.name = 's3/' || ?2 || '/0-' || substr(listed.name, 4, instr(substr(listed.name, 4) || '/', '/') - 1))`,
+		stateRelated, catalogID)
+	return err
+}
+
 // markNamed sets stateNamed if reference is listed with the given visibility, and reports whether it is then live.
 func (l *listing) markNamed(reference catalog.Reference, isPublic bool) (isLive bool, _ error) {
 	const update = "UPDATE listed SET state = ? WHERE blob_id = ? AND owner = ? AND name = ? AND is_public = ? AND is_live = ?"

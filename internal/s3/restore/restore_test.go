@@ -53,10 +53,13 @@ func TestRestoreCorrectsEachKindOfChange(t *testing.T) {
 		require.False(f, f.isBackup())
 		require.Empty(f, f.cluster.disputed)
 		f.requireObject("published", "published", false)
-		require.NotEmpty(f, f.cluster.listVisibilities("new"), "before the end of its retention")
 		require.ErrorIs(f, commitStalled(), catalog.ErrWriteExpired)
 
-		f.collectGarbage(time.Now())
+		_, err = Prune(ctx, f.getConfig(false), 0)
+		require.NoError(f, err)
+		f.collectGarbage(time.Now().AddDate(100, 0, 0))
+		require.NotEmpty(f, f.cluster.listVisibilities("new"), "only its purge deletes an orphan")
+		f.purgeOrphans()
 		for key, isPublic := range map[string]bool{"unchanged": true, "withdrawn": false, "disputed": false, "repeated": true} {
 			f.requireObject(key, key, isPublic)
 		}
@@ -186,6 +189,9 @@ func TestRestoreMigratesABackupOfTheEarlierRelease(t *testing.T) {
 	f.cluster.addLive("s3/SERVED/0-F", "migrated", client.Private)
 	f.cluster.addLive("s3/G", "granted", client.Private)
 	f.cluster.addLive("s3/SERVED/grant-H", "granted", client.Public)
+	// It also migrated a public object that the earlier release wrote after the backup.
+	f.cluster.addLive("s3/I/1", "later", client.Public)
+	f.cluster.addLive("s3/SERVED/0-I", "later", client.Private)
 
 	f.cluster.tokenNames = map[string]string{"01": "serving"}
 	_, err := FinishRestore(t.Context(), f.getConfig(false), false)
@@ -193,15 +199,44 @@ func TestRestoreMigratesABackupOfTheEarlierRelease(t *testing.T) {
 	f.cluster.tokenNames = nil
 	summary, err := FinishRestore(t.Context(), f.getConfig(false), false)
 	require.NoError(t, err)
-	require.Equal(t, Summary{ObjectCount: 7, DroppedCount: 1, WithdrawnCount: 2, GarbageCount: 2, GrantCount: 2, UnknownCount: 1}, summary)
+	require.Equal(t, Summary{ObjectCount: 7, DroppedCount: 1, WithdrawnCount: 2, GarbageCount: 3, GrantCount: 3, UnknownCount: 1}, summary)
+	require.Equal(t, []client.Visibility{client.Private}, f.cluster.listVisibilities("later"))
 	require.NoError(t, refsync.NewMigrator(f.catalog, f.cluster).MigrateObject(t.Context(), f.bucket, f.findObject("public")))
-	f.collectGarbage(time.Now())
+	f.purgeOrphans()
 	require.Contains(t, f.cluster.live, unknown)
 	delete(f.cluster.live, unknown)
 	for _, key := range []string{"private", "public", "published", "withdrawn", "migrated", "granted"} {
 		f.requireObject(key, key, key == "public")
 	}
 	require.Nil(t, f.findObject("deleted"))
+}
+
+func TestRestoreKeepsWhatTheEarlierReleaseWasWritingDuringTheBackup(t *testing.T) {
+	path := writeLegacyCatalog(t, map[string]string{"publishing": "s3/A"}, nil)
+	database, err := sql.Open("sqlite", path)
+	require.NoError(t, err)
+	for key, name := range map[string]string{"publishing": "s3/A/1", "public": "s3/B", "private": "s3/C"} {
+		id := computeID(key)
+		_, err = database.Exec("INSERT INTO unused_references VALUES (?, ?, ?, 1, FALSE)", []byte(name), id[:], []byte(owner))
+		require.NoError(t, err)
+		_, err = database.Exec("INSERT INTO reservations VALUES (?, ?, 7, ?, ?, FALSE)", []byte(name), id[:], []byte(key), key != "private")
+		require.NoError(t, err)
+	}
+	require.NoError(t, database.Close())
+	opened, err := catalog.OpenBackup(t.Context(), path)
+	require.NoError(t, err)
+	require.NoError(t, opened.Close())
+	f := openFixture(t, path)
+	f.cluster.addLive("s3/A", "publishing", client.Private)
+	f.cluster.addLive("s3/A/1", "publishing", client.Public)
+	public, private := f.cluster.addLive("s3/B", "public", client.Public), f.cluster.addLive("s3/C", "private", client.Private)
+	summary, err := FinishRestore(t.Context(), f.getConfig(false), false)
+	require.NoError(t, err)
+	f.collectGarbage(time.Now())
+	require.Contains(t, f.cluster.live, public)
+	require.Contains(t, f.cluster.live, private)
+	f.requireObject("publishing", "publishing", false)
+	require.Equal(t, Summary{ObjectCount: 1, UnknownCount: 2, UnknownPublicCount: 1}, summary)
 }
 
 func TestRestoreCrossesPages(t *testing.T) {

@@ -1,4 +1,4 @@
--- This migration reads no object, so it takes the same time for any number of them. legacy.go converts their rows afterwards.
+-- This migration scans no objects, so it takes the same time for any number of them. legacy.go converts their rows afterwards.
 -- A running instance of 81d8f49 can still read, but each of its writes needs a table that is dropped here.
 
 -- +goose Up
@@ -65,6 +65,11 @@ CREATE TABLE migration_cursor (
 );
 INSERT INTO migration_cursor SELECT -1, object_key, FALSE FROM objects LIMIT 1;
 
+-- A reservation that is never due is a write that was in progress during a backup, and may have been acknowledged afterwards.
+-- Unless its key has that blob, nothing else keeps its content.
+DELETE FROM legacy_references WHERE due_at = 9223372036854775807 AND reference IN (
+    SELECT reference FROM reservations WHERE NOT EXISTS (SELECT 1 FROM objects WHERE objects.bucket_id = reservations.bucket_id
+        AND objects.object_key = reservations.object_key AND objects.blob_id = reservations.blob_id));
 INSERT INTO outbox SELECT reference, -1, '', reference, blob_id, owner, TRUE, 0 FROM legacy_references
     WHERE reference IN (SELECT reference FROM reservations WHERE is_public UNION SELECT reference FROM public_deletions);
 INSERT INTO garbage SELECT reference, blob_id, owner, '', 0 FROM legacy_references

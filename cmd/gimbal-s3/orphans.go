@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+)
+
+type orphansCommand struct {
+	List  listOrphansCommand  `cmd:"" help:"Print the blob ID and the owner of each object that a restore has left without a key."`
+	Purge purgeOrphansCommand `cmd:"" help:"Make serve delete the content of all those objects now. This cannot be undone."`
+}
+
+type listOrphansCommand struct{}
+
+func (listOrphansCommand) Run(ctx context.Context, g *globals) error {
+	source, err := g.openCatalog(ctx, false)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return source.VisitOrphans(ctx, func(page []catalog.Reference) (err error) {
+		for index := 0; index < len(page) && err == nil; index++ {
+			_, err = fmt.Printf("%s  %q\n", page[index].BlobID, page[index].Owner)
+		}
+		return err
+	})
+}
+
+type purgeOrphansCommand struct{}
+
+func (purgeOrphansCommand) Run(ctx context.Context, g *globals) error {
+	source, err := g.openCatalog(ctx, false)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	referenceCount, err := source.PurgeOrphans(ctx)
+	if err == nil {
+		printDueCount(referenceCount)
+	}
+	return err
+}
