@@ -27,3 +27,4 @@ A new client cannot tell a gateway of 40aec3d before it writes, so the changelog
 **Scripts whose mechanism is gone.** Those that mix 40aec3d or 253fbd9 with current processes, such as `operator-activation-with-paused-old-controller`,
 `operator-activation-with-running-old-gateways` and `operator-rollback-refused-in-format-1`. `TestFormatIsActivatedOnlyAfterEveryProcessIsUpgraded`,
 `TestProcessOfFormat1IsRefusedEvenInFormat1` and `gimbal-lab check --upgrade-from --rollback` hold their promises.
+`operator-node-claims-other-nodes-disk` expects a store without an owner to open without `--adopt-data-dir`; `TestUnboundStoreIsBoundOnlyByTheNodeThatAdoptsIt` holds its promise.
