@@ -1,6 +1,7 @@
 package diskcache
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -99,21 +100,35 @@ func (c *Cache) countFiles(ctx context.Context) {
 	}
 }
 
-// listFiles returns the files of one directory. It removes every other entry, and the private files of earlier keys.
+// listNames returns the files of one directory that a Cache has written. Any other entry belongs to someone else.
+func listNames(root string, index int) (names []fileName, _ error) {
+	entries, err := os.ReadDir(getDirectoryPath(root, index))
+	for _, entry := range entries {
+		if name, isValid := parseFileName(entry.Name()); isValid && entry.Type().IsRegular() && name.getDirectoryIndex() == index {
+			names = append(names, name)
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
+		return nil, nil
+	}
+	return names, err
+}
+
+// listFiles returns the files of one directory. It removes the private files of earlier keys.
 func (c *Cache) listFiles(index int) (files []fileInfo) {
-	directory, path := &c.usage.directories[index], getDirectoryPath(c.config.Directory, index)
+	directory := &c.usage.directories[index]
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
 	correction := -directory.size.Load() // A concurrent write is counted at least once.
-	entries, err := os.ReadDir(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	names, err := listNames(c.config.Directory, index)
+	if err != nil {
 		c.reportError(causeIO, err)
 	}
-	for _, entry := range entries {
-		name, isValid := parseFileName(entry.Name())
-		info, err := entry.Info()
-		if err != nil || !isValid || !info.Mode().IsRegular() || name.getDirectoryIndex() != index || name.isPrivate() && name.keyTag != c.key.tag {
-			c.removePath(filepath.Join(path, entry.Name()), causeInvalid)
+	for _, name := range names {
+		path := c.getPath(name)
+		info, err := os.Lstat(path)
+		if err != nil || name.isPrivate() && name.keyTag != c.key.tag {
+			c.removePath(path, causeInvalid)
 			continue
 		}
 		file := fileInfo{name, getAllocatedSize(info.Size()), info.ModTime(), info.Mode().Perm() == reusedFileMode}
@@ -140,7 +155,7 @@ func (c *Cache) removeFile(name fileName, cause removalCause) bool {
 }
 
 func (c *Cache) removePath(path string, cause removalCause) (isRemoved bool) {
-	if err := os.RemoveAll(path); err != nil {
+	if err := removeExisting(path); err != nil {
 		c.reportError(causeIO, err)
 		return false
 	}
@@ -148,11 +163,26 @@ func (c *Cache) removePath(path string, cause removalCause) (isRemoved bool) {
 	return true
 }
 
-// RemoveFiles removes what a Cache has stored in directory, which may be a mount point.
-func RemoveFiles(directory string) error {
-	err := os.RemoveAll(filepath.Join(directory, sweepFileName))
-	for index := 0; index < directoryCount && err == nil; index++ {
-		err = os.RemoveAll(getDirectoryPath(directory, index))
+// removeExisting removes the file at path, if there is one.
+func removeExisting(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return err
+	return nil
+}
+
+// RemoveFiles removes what a Cache has stored in directory, and nothing else. It returns the first error.
+func RemoveFiles(directory string) error {
+	firstError := removeExisting(filepath.Join(directory, sweepFileName))
+	for index := range directoryCount {
+		names, err := listNames(directory, index)
+		path := getDirectoryPath(directory, index)
+		for _, name := range names {
+			err = cmp.Or(removeExisting(path+"/"+name.String()), err)
+		}
+		if firstError = cmp.Or(firstError, err); len(names) > 0 {
+			_ = unix.Rmdir(path) // It fails if the directory has other entries.
+		}
+	}
+	return firstError
 }

@@ -214,7 +214,6 @@ func TestSweepRemovesWhatMayNotBeServed(t *testing.T) {
 		h.blocked.Store(blocked.id, nil)
 		h.blocked.Store(blockedPrivate.id, nil)
 		h.checkErrors.Store(undecided.id, io.ErrClosedPipe)
-		require.NoError(t, os.WriteFile(h.getStripePath(live, 0, false)+"~", nil, 0o600))
 		h.waitForSweep()
 		paths, _ := h.listPaths()
 		require.Len(t, paths, 72)

@@ -50,7 +50,7 @@ func parseFileName(text string) (name fileName, isValid bool) {
 	id, idError := blob.ParseID(idText)
 	index, indexError := strconv.ParseUint(indexText, 10, 31)
 	name = fileName{id, int(index), keyTag}
-	return name, idError == nil && indexError == nil && name.String() == text
+	return name, idError == nil && indexError == nil && (keyTag == "" || len(keyTag) == keyTagSize) && name.String() == text
 }
 
 // privateKey exists only in memory, so the end of the process makes every private file unreadable.

@@ -29,7 +29,7 @@ const (
 	firstSweepDelay = 5 * time.Second
 	sweepInterval   = time.Minute
 
-	sweepFileName     = "sweep.json"
+	sweepFileName     = "gimbal-sweep.json"
 	sweepSaveInterval = 10 * time.Second
 )
 
