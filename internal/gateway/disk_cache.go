@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/gateway/diskcache"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
@@ -21,9 +22,22 @@ func (g *Gateway) newDiskCache() *diskcache.Cache {
 	}
 	return diskcache.New(diskcache.Config{
 		Directory: g.config.DiskCacheDirectory, Capacity: g.config.DiskCacheBytes, QueueCapacity: g.config.MemoryBytes / diskQueueDivisor,
-		IsBlocked: func(id blob.ID) bool { return errors.Is(g.checkBlocklist(id), errBlocked) },
-		IsPublic:  g.isPublic, Logger: g.config.Logger, Registerer: g.config.Registerer,
+		IsBlocked:     func(id blob.ID) bool { return errors.Is(g.checkBlocklist(id), errBlocked) },
+		HasRevocation: g.hasRevocation, IsPublic: g.isPublic, Logger: g.config.Logger, Registerer: g.config.Registerer,
 	})
+}
+
+// hasRevocation reports whether the revocation feed names id. In a gateway, it makes the feed current for the next call.
+func (g *Gateway) hasRevocation(id blob.ID) bool {
+	switch c := g.config.GetCommittee(); {
+	case c == nil || c.GetFormat() < committee.ReferenceFormat:
+	case g.config.Upstream != nil:
+		return g.config.Upstream.HasRevocation(c.Params, id)
+	case g.config.Revocations != nil:
+		g.config.Revocations.MarkNeeded()
+		return g.config.Revocations.HasRevocation(c.Params, id)
+	}
+	return false
 }
 
 // isPublic makes the liveness check of a HEAD without a token.

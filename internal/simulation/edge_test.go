@@ -43,7 +43,10 @@ func (e *edgeHost) start() {
 	upstream := edge.New(edge.Config{
 		Endpoint: p.endpoint, Agent: p.agent, Controller: e, FS: p.disk.getFS(), DirectoryPath: membershipDirectory + "/gateways",
 	})
-	handler := gateway.New(gateway.Config{Upstream: upstream, Authorizer: p.agent, GetCommittee: p.agent.GetCommittee, CacheBytes: 16 << 20})
+	handler := gateway.New(gateway.Config{
+		Upstream: upstream, Authorizer: p.agent, GetCommittee: p.agent.GetCommittee, CacheBytes: 16 << 20,
+		DiskCacheBytes: e.diskCacheBytes, DiskCacheDirectory: e.diskCacheDirectory,
+	})
 	p.handler, p.cleanups = handler, append(p.cleanups, handler.Close, startGoroutine(upstream.Run))
 	e.process.Store(p)
 	e.world.advanceTime(3 * time.Second)

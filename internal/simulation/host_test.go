@@ -211,10 +211,13 @@ func (n *nodeHost) replaceDisk(memory *vfs.MemFS) {
 // gatewayHost is the host of a gateway.
 type gatewayHost struct {
 	*host
-	writerKey     ed25519.PrivateKey
-	seedAddresses []string
-	uploader      atomic.Pointer[upload.Uploader]
-	wasSkewed     atomic.Bool // its clock has been wrong, so its expiry times may be too
+	// diskCacheBytes and diskCacheDirectory, which is a real one, apply from the next start.
+	diskCacheBytes     int64
+	diskCacheDirectory string
+	writerKey          ed25519.PrivateKey
+	seedAddresses      []string
+	uploader           atomic.Pointer[upload.Uploader]
+	wasSkewed          atomic.Bool // its clock has been wrong, so its expiry times may be too
 }
 
 func newGatewayHost(w *world, id string) *gatewayHost {
@@ -250,6 +253,7 @@ func (g *gatewayHost) start() {
 	})
 	handler := gateway.New(gateway.Config{
 		Downloader: downloader, Copies: copySource, Revocations: revocations, Agent: p.agent,
+		DiskCacheBytes: g.diskCacheBytes, DiskCacheDirectory: g.diskCacheDirectory,
 		Uploader: uploader, Authorizer: p.agent, Blocklist: p.agent, CacheBytes: g.world.cacheBytes, Now: expiryClock.GetTime, Logger: logger,
 		Fill: &fetch.PeerConfig{
 			Endpoint: p.endpoint, SelfID: g.peer.ID, GetView: p.agent.GetView, IsLinkLimited: func() bool { return g.world.usesFills },

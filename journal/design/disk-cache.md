@@ -39,6 +39,10 @@ miss what happened while the process was down. So a sweep asks about every blob,
 to private at once. At 50 million blobs that is 1,200 checks a second, and at most twice that in bursts. An edge has no token to ask about private content, so that has a lifetime of 12 hours.
 Its key is only in memory, because an edge may have only one disk. That costs one refetch per restart.
 
+The sweep alone left a block or a deletion on the disk for up to 24 hours (bug 5321), so a *purge* now compares the file names with the blocklist and the feed
+every minute. Acting on the feed's changes instead would need no listing, but the feed has 64 bits of an ID that do not give its directory, and names a blob once
+per epoch: the deletion of a second reference would be missed. The price is that a live blob that the feed names is checked in each purge, or dropped if it is private.
+
 ## Speed
 
 AMD EPYC with 32 shared cores at a load of 100 to 200, so these are single, noisy runs. Files were in the page cache. GB per second of the edge's CPU time:

@@ -3,7 +3,8 @@
 //
 // Each stripe is one file with its proof (file.go), and the file system is the only index (directory.go). A read verifies
 // the file and has a timeout (read.go). Writes are queued and never synced (write.go), and they evict other files
-// (evict.go). A sweep removes the content that may no longer be served (sweep.go).
+// (evict.go). A purge removes blocked and deleted content (purge.go), and a slower sweep whatever else may no longer be
+// served (sweep.go).
 //
 // journal/design/disk-cache.md has the alternatives and the measurements.
 package diskcache
@@ -30,8 +31,8 @@ type Config struct {
 	Directory string
 	// Capacity limits the files, and QueueCapacity the memory of those that wait to be written. Both are in bytes.
 	Capacity, QueueCapacity int64
-	// IsBlocked must not block.
-	IsBlocked func(id blob.ID) bool
+	// HasRevocation reports whether a reference of id has recently been deleted. It and IsBlocked must not block.
+	IsBlocked, HasRevocation func(id blob.ID) bool
 	// IsPublic asks the cluster whether id has a live public reference. An error means that it is undecided.
 	IsPublic   func(ctx context.Context, id blob.ID) (bool, error)
 	Logger     *slog.Logger          // may be nil
@@ -75,7 +76,7 @@ func New(config Config) *Cache {
 	return c
 }
 
-// Start begins the writes and the sweep.
+// Start begins the writes, the purges and the sweeps.
 func (c *Cache) Start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	c.cancel = cancel
@@ -84,6 +85,7 @@ func (c *Cache) Start() {
 	}
 	c.waitGroup.Go(func() { c.maintainSize(ctx) })
 	c.waitGroup.Go(func() { c.runSweeps(ctx) })
+	c.waitGroup.Go(func() { c.runPurges(ctx) })
 }
 
 // Close waits up to closeTimeout for the queued writes.

@@ -57,8 +57,8 @@ type harness struct {
 	directory string
 	capacity  int64
 
-	// blocked and revoked are sets of blob IDs, and checkErrors maps an ID to the error of its check.
-	blocked, revoked, checkErrors sync.Map
+	// blocked, revoked and listed (by the feed) are sets of blob IDs, and checkErrors maps an ID to the error of its check.
+	blocked, revoked, listed, checkErrors sync.Map
 }
 
 // runInBubble runs test in virtual time, which stands still during each access to the disk.
@@ -76,6 +76,10 @@ func (h *harness) createCache() {
 		IsBlocked: func(id blob.ID) bool {
 			_, isBlocked := h.blocked.Load(id)
 			return isBlocked
+		},
+		HasRevocation: func(id blob.ID) bool {
+			_, isListed := h.listed.Load(id)
+			return isListed
 		},
 		IsPublic: func(_ context.Context, id blob.ID) (bool, error) {
 			if err, hasError := h.checkErrors.Load(id); hasError {

@@ -16,16 +16,17 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
-// A sweep checks every cached blob. Content that cannot be checked, which includes all private content, is removed after
-// maxUncheckedAge. So nothing outlasts its revocation by more than maxUncheckedAge + maxSweepDuration of running time.
+// A sweep checks every cached blob, and so finds what a purge does not: expiries, and the deletions that the feed no
+// longer covers. Content that cannot be checked, which includes all private content, is removed after maxUncheckedAge.
+// So nothing outlasts its revocation by more than maxUncheckedAge + maxSweepDuration of running time.
 const (
 	maxUncheckedAge  = 12 * time.Hour
 	maxSweepDuration = 12 * time.Hour
 	directoryTimeout = maxSweepDuration / directoryCount
-	// checkInterval separates two checks, unless a directory would then take over half of directoryTimeout.
+	// checkInterval separates two checks, unless a directory would then take over half of its timeout.
 	checkInterval           = 50 * time.Millisecond
 	maxConcurrentCheckCount = 256
-	// firstSweepDelay lets the process reach the cluster, and sweepInterval separates two sweeps.
+	// firstSweepDelay lets the process reach the cluster, and sweepInterval separates two sweeps or two purges.
 	firstSweepDelay = 5 * time.Second
 	sweepInterval   = time.Minute
 
@@ -91,23 +92,26 @@ func (c *Cache) saveSweepState(path string, state *sweepState) {
 
 // sweepDirectory reports whether every public file that remains has been checked. checkTime is when that last held.
 func (c *Cache) sweepDirectory(ctx context.Context, index int, checkTime time.Time) (isChecked bool) {
-	checkCtx, cancel := context.WithTimeout(ctx, directoryTimeout)
-	defer cancel()
 	publicFiles := map[blob.ID][]fileName{}
 	for _, file := range c.listFiles(index) {
-		switch {
-		case c.config.IsBlocked(c.getBlobID(file.name)):
-			c.removeFile(file.name, causeRevoked)
-		case !file.name.isPrivate():
+		if !file.name.isPrivate() {
 			publicFiles[file.name.id] = append(publicFiles[file.name.id], file.name)
-		case time.Since(file.useTime).Abs() > maxUncheckedAge: // An edge has no token with which to check it.
+		} else if time.Since(file.useTime).Abs() > maxUncheckedAge { // An edge has no token with which to check it.
 			c.removeFile(file.name, causeUnchecked)
 		}
 	}
+	return c.checkBlobs(ctx, publicFiles, directoryTimeout, checkTime)
+}
+
+// checkBlobs removes the files of the blobs that are not public, and those of undecided ones if checkTime is older than
+// maxUncheckedAge. It reports whether all that remain have been decided within timeout.
+func (c *Cache) checkBlobs(ctx context.Context, publicFiles map[blob.ID][]fileName, timeout time.Duration, checkTime time.Time) (isChecked bool) {
+	checkCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	var hasUnchecked atomic.Bool
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCheckCount)
-	startTime, interval := time.Now(), min(checkInterval, directoryTimeout/2/time.Duration(max(len(publicFiles), 1)))
+	startTime, interval := time.Now(), min(checkInterval, timeout/2/time.Duration(max(len(publicFiles), 1)))
 	for id, names := range publicFiles {
 		group.Go(func() error {
 			isPublic, err := false, checkCtx.Err()

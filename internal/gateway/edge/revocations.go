@@ -28,6 +28,11 @@ func (u *Upstream) CheckLease(id blob.ID, epoch uint64) (checkTime time.Time, is
 	return u.revocations.CheckLease(u.config.Agent.GetCommittee().Params, id, epoch)
 }
 
+// HasRevocation is revocation.Feed.HasRevocation.
+func (u *Upstream) HasRevocation(params blob.Params, id blob.ID) bool {
+	return u.revocations.HasRevocation(params, id)
+}
+
 // getLeaseTimeout returns how long a miss at m may wait for a lease, or 0.
 func (m *member) getLeaseTimeout() time.Duration {
 	if roundTrip := m.roundTrip.GetMean(); roundTrip >= minLeaseRoundTrip {

@@ -44,6 +44,11 @@ func (f *Feed) CheckLease(params blob.Params, id blob.ID, epoch uint64) (checkTi
 	return f.tables[params.GetPartition(id)].CheckLease(id, epoch)
 }
 
+// HasRevocation reports whether a reference of id may have been deleted in the epochs that the tables cover.
+func (f *Feed) HasRevocation(params blob.Params, id blob.ID) bool {
+	return f.tables[params.GetPartition(id)].HasRevocation(id)
+}
+
 // getReply returns the pages that follow the cursors of request.
 func (f *Feed) getReply(request wire.RevocationsRequest) (wire.RevocationsReply, error) {
 	reply, revocationCount := wire.RevocationsReply{Pages: map[int]lease.Page{}, ListID: f.listID}, 0

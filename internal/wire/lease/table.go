@@ -143,6 +143,14 @@ func (t *Table) GetPolledShards(start time.Time) (shards committee.ShardSet) {
 	return shards
 }
 
+// HasRevocation reports whether the table names id, or a blob with the same key.
+func (t *Table) HasRevocation(id blob.ID) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	_, isListed := t.epochs[getBlobKey(id)]
+	return isListed
+}
+
 // CheckLease reports whether a lease on id from epoch was valid at the returned time, as far as fresh shards knew.
 func (t *Table) CheckLease(id blob.ID, epoch uint64) (checkTime time.Time, isValid bool) {
 	t.mutex.RLock()
