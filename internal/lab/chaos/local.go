@@ -98,6 +98,7 @@ func getProcessIndex(peer identity.Peer) int {
 
 // startTestbed runs every node as `gimbal-lab node`, so that any can lie. The first gateway has no
 // cache, so that each of its reads reaches the nodes. The others and the edge have small ones, which they fill.
+// The edge also has a disk cache, which outlasts its restarts.
 func startTestbed(ctx context.Context, options Options, directory string) (*testbed.Testbed, error) {
 	self, err := os.Executable()
 	if err != nil {
@@ -119,8 +120,11 @@ func startTestbed(ctx context.Context, options Options, directory string) (*test
 			} else if peer.Role != identity.RoleController {
 				command = append(command, "--cache-bytes=32MiB")
 			}
-			if peer.Role == identity.RoleGateway {
+			switch peer.Role {
+			case identity.RoleGateway:
 				command = append(command, "--fill-listen", getFillAddress(peer).String())
+			case identity.RoleEdge:
+				command = append(command, "--disk-cache-bytes=64MiB")
 			}
 			return append([]string{"setpriv", "--keep-groups", "--pdeathsig=keep", "--regid", strconv.Itoa(getGroupID(peer))}, command...)
 		},
