@@ -77,7 +77,8 @@ func requireProgram(t *testing.T, name string) {
 // startLab returns once the lab has written a manifest with its own processes.
 func startLab(t *testing.T, directory string) (lab *exec.Cmd, manifest cluster.Manifest) {
 	_ = os.Remove(filepath.Join(directory, cluster.ManifestFile))
-	lab = newLabCommand(t, directory, "up", "--nodes=4", "--standby=0", "--shards=4", "--partitions=4", "--link-mbit=100", "--cache-bytes=0")
+	lab = newLabCommand(t, directory, "up", "--nodes=4", "--standby=0", "--shards=4", "--partitions=4", "--link-mbit=100", "--cache-bytes=0",
+		"--edges=1", "--disk-cache-bytes=64MiB") // The lab starts only if the edge reaches a gateway (bug 5322).
 	require.NoError(t, lab.Start())
 	return lab, waitForManifest(t, directory)
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 
 	"github.com/vanterra/gimbal/internal/cluster"
 	"github.com/vanterra/gimbal/internal/lab/network"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 type upCommand struct {
@@ -28,11 +30,18 @@ func (c *upCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) (e
 	if err := network.Isolate(); err != nil {
 		return err
 	}
+	networkConfig := network.Config{Subnet: network.DefaultSubnet}
 	lab, err := testbed.Start(ctx, testbed.Config{
-		Directory: g.Directory, Size: size, Params: params, Network: network.Config{Subnet: network.DefaultSubnet},
+		Directory: g.Directory, Size: size, Params: params, Network: networkConfig,
 		Executable: g.Executable, EpochDuration: c.EpochDuration, CacheBytes: (*int64)(c.CacheBytes), GatewayListen: c.Listen,
 		DiskCacheBytes: (*int64)(c.DiskCacheBytes),
 		Logger:         logger,
+		EditCommand: func(peer identity.Peer, command []string) []string {
+			if peer.Role == identity.RoleGateway { // The controllers would not announce a loopback address, as --listen has by default.
+				command = append(command, "--fill-listen", netip.AddrPortFrom(networkConfig.GetRouterAddress(), 0).String())
+			}
+			return command
+		},
 	})
 	if err != nil {
 		if ctx.Err() != nil {
