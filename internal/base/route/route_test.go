@@ -3,6 +3,9 @@ package route
 import (
 	"crypto/sha256"
 	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,4 +103,36 @@ func TestHedgesAreAShareOfTheRequests(t *testing.T) {
 		}
 	}
 	require.InDelta(t, maxHedgeCount+1000*hedgeShare, hedgeCount, 1)
+}
+
+// A diverted read is a miss, and a hit ends before a miss that began with it. Neither must look like a slow gateway.
+func TestEqualGatewaysKeepTheirKeysAlthoughHitsAndMissesDiffer(t *testing.T) {
+	for _, missLatency := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const readCount = 10_000
+			var selector Selector
+			var reads sync.WaitGroup
+			gateways, seeds := newGateways(8)
+			random, divertedCount := rand.New(rand.NewPCG(1, 2)), 0
+			for index := range readCount {
+				key, latency := newTestKey(index), missLatency
+				selected, _ := selector.SelectGateway(key, gateways, nil)
+				if selected != key.RankSeeds(seeds)[0] {
+					divertedCount++
+				} else if random.IntN(2) == 0 {
+					latency = time.Millisecond
+				}
+				latency = time.Duration(float64(latency) * math.Exp(random.NormFloat64()/2))
+				selector.BeginRequest(gateways[selected])
+				reads.Go(func() {
+					time.Sleep(latency)
+					selector.AddLatency(gateways[selected], latency)
+					selector.EndRequest(gateways[selected])
+				})
+				time.Sleep(time.Millisecond)
+			}
+			reads.Wait()
+			require.Less(t, divertedCount, readCount/20, "missLatency %s", missLatency)
+		})
+	}
 }

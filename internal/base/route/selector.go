@@ -10,9 +10,10 @@ import (
 const (
 	// A suspension doubles from minSuspension while the gateway fails again within maxSuspension of its return.
 	minSuspension, maxSuspension = 100 * time.Millisecond, 5 * time.Second
-	// A gateway is slow if its latency exceeds latencyMargin plus latencyFactor times that of its substitute.
+	// A gateway is slow if its high latency exceeds latencyMargin plus latencyFactor times that of its substitute.
 	latencyMargin, latencyFactor = 5 * time.Millisecond, 3
-	latencyWeight                = 1.0 / 8
+	// latencyWeight is that of a sample in a moving average. One below the high latency has only fallWeight in that.
+	latencyWeight, fallWeight = 1.0 / 8, 1.0 / 128
 	// A slow gateway returns with returnLatencyShare of that limit, so one or two slow samples suspend it again.
 	returnLatencyShare = 0.9
 	// Each request earns hedgeShare of a hedge, and at most maxHedgeCount are saved.
@@ -42,16 +43,19 @@ type Gateway struct {
 	returnTime time.Time
 	// logLatency is the moving average of the logarithm of nanoseconds, which one outlier barely moves. It starts at 0.
 	logLatency float64
+	// logHighLatency follows the slower samples. The plain average of hits and misses depends on their shares, which a
+	// suspension changes: diverted reads are misses, and would make each substitute look slow in turn.
+	logHighLatency float64
 }
 
 // NewGateway returns a healthy gateway.
 func NewGateway(name string) *Gateway { return &Gateway{seed: NewSeed(name)} }
 
-func (g *Gateway) getLatency() time.Duration {
-	if g.logLatency == 0 {
+func getDuration(logLatency float64) time.Duration {
+	if logLatency == 0 {
 		return 0
 	}
-	return time.Duration(math.Exp(g.logLatency))
+	return time.Duration(math.Exp(logLatency))
 }
 
 func (g *Gateway) getState(now time.Time) State {
@@ -110,9 +114,11 @@ func (s *Selector) SelectGateway(key Key, gateways, excluded []*Gateway) (index 
 	}
 	if substitute.index >= 0 && substitute.state == StateHealthy {
 		owner, other := gateways[best.index], gateways[substitute.index]
-		if limit := latencyMargin + latencyFactor*other.getLatency(); other.logLatency != 0 && owner.getLatency() > limit {
+		limit := latencyMargin + latencyFactor*getDuration(other.logHighLatency)
+		if other.logHighLatency != 0 && getDuration(owner.logHighLatency) > limit {
 			owner.suspend(now)
-			owner.logLatency, best = math.Log(float64(limit)*returnLatencyShare), substitute
+			owner.logHighLatency, best = math.Log(float64(limit)*returnLatencyShare), substitute
+			owner.logLatency = min(owner.logLatency, owner.logHighLatency)
 		}
 	}
 	return best.index, best.state
@@ -152,16 +158,18 @@ func (s *Selector) AddLatency(gateway *Gateway, latency time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if gateway.logLatency == 0 {
-		gateway.logLatency = sample
+		gateway.logLatency, gateway.logHighLatency = sample, sample
 	}
 	gateway.logLatency += latencyWeight * (sample - gateway.logLatency)
+	excess := sample - gateway.logHighLatency
+	gateway.logHighLatency += max(latencyWeight*excess, fallWeight*excess)
 }
 
 // GetLatency returns the geometric mean of the recent samples of gateway, or 0 before the first.
 func (s *Selector) GetLatency(gateway *Gateway) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return gateway.getLatency()
+	return getDuration(gateway.logLatency)
 }
 
 // GetState returns the state of gateway, apart from its load.
