@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/httpserver"
+	"github.com/vanterra/gimbal/internal/gateway/liveness"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -67,11 +69,21 @@ func (g *Gateway) serveEdgeRead(ctx context.Context, call *rpc.Call) error {
 	var trace fetch.Trace
 	credentials := http.Header{"Authorization": {string(request.Authorization)}, ownerHeader: {request.Audience}}
 	r := (&http.Request{Header: credentials}).WithContext(ctx)
-	err := g.checkEdgeRead(r, request)
-	c := g.config.GetCommittee()
-	if err == nil {
+	// As in handleRead, a token that is invalid or cannot be checked reads what the public may.
+	token, tokenError := g.findToken(r)
+	isAudienceProven := tokenError == nil && token.Owner == request.Audience
+	if !isAudienceProven {
+		request.Audience = ""
+	}
+	c, err := g.config.GetCommittee(), g.checkBlocklist(request.ID)
+	if c == nil {
+		err = errNoCommittee
+	} else if err == nil {
 		request.Client = httpserver.GetClientKey(request.Client)
 		trace, err = g.fetcher.ServeEdgeRead(ctx, call, request, c.Params)
+	}
+	if !isAudienceProven && errors.Is(err, liveness.ErrNotFound) {
+		err = cmp.Or(tokenError, error(errForbidden))
 	}
 	if outcome.statusTime, outcome.sentBytes = time.Now(), trace.FilledBytes; err == nil {
 		g.countCacheOutcome(trace)
@@ -92,19 +104,4 @@ func (g *Gateway) serveEdgeRead(ctx context.Context, call *rpc.Call) error {
 		g.recordRefusal(response, "edge", call.Peer.ID, "blob_id", request.ID, "error", err)
 	}
 	return call.Send(codec.Marshal(wire.EdgeReadPart{Failure: failure}))
-}
-
-// checkEdgeRead returns nil if the blob is not blocked, and the token in r may read as the audience of request.
-func (g *Gateway) checkEdgeRead(r *http.Request, request wire.EdgeReadRequest) error {
-	if g.config.GetCommittee() == nil {
-		return errNoCommittee
-	}
-	if err := g.checkBlocklist(request.ID); err != nil || request.Audience == "" {
-		return err
-	}
-	token, err := g.findToken(r)
-	if err == nil && token.Owner != request.Audience {
-		return errForbidden
-	}
-	return err
 }
