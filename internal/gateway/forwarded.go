@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
 	"os"
 	"sync"
 	"syscall"
@@ -27,6 +28,8 @@ const (
 	// deliveryTimeout is how long a forwarded request counts as running until the edge has its response.
 	deliveryTimeout     = 5 * time.Second
 	forwardPollInterval = 20 * time.Millisecond
+	// maxBodyPartSize leaves room for the header in a message. Only a page of references exceeds it.
+	maxBodyPartSize = rpc.MaxMessageSize - 1<<20
 )
 
 // forwardedRequests holds the requests that a gateway is serving for edges.
@@ -133,6 +136,11 @@ func (g *Gateway) serveForwardedRequest(ctx context.Context, call *rpc.Call) err
 	g.ServeHTTP(s, r)
 	close(s.ended)
 	s.response.Header = encodeFields(s.header)
+	for s.body.Len() > maxBodyPartSize {
+		if err := s.sendPart(wire.ForwardPart{}, s.body.Next(maxBodyPartSize)); err != nil {
+			return err
+		}
+	}
 	if err := s.sendPart(s.response, s.body.Bytes()); err != nil {
 		return err
 	}
@@ -145,8 +153,11 @@ func (s *forwardSession) decodeRequest() (*http.Request, error) {
 		return nil, err
 	}
 	ctx := context.WithValue(s.ctx, sessionContextKey{}, s)
-	r, err := http.NewRequestWithContext(ctx, s.head.Method, "http://gateway"+string(s.head.URI), s)
+	r, err := http.NewRequestWithContext(ctx, s.head.Method, "", s)
 	if err != nil {
+		return nil, err
+	}
+	if r.URL, err = url.ParseRequestURI(string(s.head.URI)); err != nil { // url.Parse would end the query at a "#".
 		return nil, err
 	}
 	r.ProtoMajor, r.ProtoMinor, r.ContentLength = s.head.ProtoMajor, s.head.ProtoMinor, s.head.ContentLength

@@ -119,13 +119,14 @@ type ForwardRequest struct {
 	RequestID       string     `cbor:"10,keyasint"`
 }
 
-// ForwardPart is the header of a part of the reply to a ForwardRequest. It has one purpose.
+// ForwardPart is the header of a part of the reply to a ForwardRequest. It has one purpose. The payloads of all
+// parts together are the body of the response.
 type ForwardPart struct {
 	// NeedsBody asks for the body, in ForwardInputs.
 	NeedsBody bool `cbor:"1,keyasint,omitempty"`
 	// ConfirmationID, unless 0, asks for a ForwardInput that says whether the client still waits.
 	ConfirmationID int `cbor:"2,keyasint,omitempty"`
-	// Status, unless 0, is that of a response with the field lines in Header, whose body is the payload.
+	// Status, unless 0, is that of a response with the field lines in Header.
 	Status int    `cbor:"3,keyasint,omitempty"`
 	Header []byte `cbor:"4,keyasint,omitempty"`
 	// ChangedID names the blob that a final response has or may have changed.

@@ -24,7 +24,7 @@ const (
 	uploadWindowSize, sharedUploadWindowSize = 8 << 20, 48 << 20
 	// minChunkCost bounds the number of chunks in a window.
 	minChunkCost = 32 << 10
-	// maxForwardPartCount exceeds the request for the body, the confirmations, the status 100 and the response.
+	// maxForwardPartCount exceeds the request for the body, the confirmations, the status 100 and the parts of the response.
 	maxForwardPartCount = 64
 	// acceptanceTimeout is how long a request waits for a gateway that has no substitute.
 	acceptanceTimeout = 5 * time.Second
@@ -76,15 +76,18 @@ type forwarding struct {
 	inputResults chan *input
 	openInputs   map[*input]*rpc.PendingCall
 
-	isSendingBody bool
-	chunkIndex    int
-	windowBytes   int64
+	// buffer, from bufferpool, has what has been read of the body and not sent. It is nil unless the body is being sent.
+	buffer       []byte
+	hasBodyEnded bool
+	trailer      []byte
+	chunkIndex   int
+	windowBytes  int64
 }
 
 // input is the rpc.Receiver of one wire.ForwardInput.
 type input struct {
-	results chan<- *input
-	buffer  []byte // from bufferpool, or nil
+	forwarding *forwarding
+	buffer     []byte // from bufferpool, or nil
 	// sharedBytes is its part of Upstream.uploadWindow.
 	cost, sharedBytes int64
 	err               error
@@ -92,9 +95,12 @@ type input struct {
 
 func (*input) OnPart(part rpc.Part) { part.Release() }
 
+// OnDone releases the shared memory itself, since the goroutine of the request may be waiting for its client.
 func (i *input) OnDone(err error) {
+	i.forwarding.upstream.uploadWindow.Release(i.sharedBytes)
+	bufferpool.Put(i.buffer)
 	i.err = err
-	i.results <- i
+	i.forwarding.inputResults <- i
 }
 
 // ForwardRequest returns a gateway's final response and its body, or an error from request.ReadBody unchanged.
@@ -136,11 +142,16 @@ func (u *Upstream) ForwardRequest(ctx context.Context, request ForwardedRequest)
 func (f *forwarding) exchangeParts(ctx context.Context, key route.Key, tried []*route.Gateway) (wire.ForwardPart, []byte, error) {
 	ticker := time.NewTicker(f.getAnswerTimeout())
 	defer ticker.Stop()
+	var responseBody []byte
 	for {
-		if len(f.parts) == 0 && len(f.inputResults) == 0 && ctx.Err() == nil && f.isSendingBody {
-			if isSent, err := f.sendChunk(); err != nil {
-				return wire.ForwardPart{}, nil, err
-			} else if isSent {
+		if len(f.parts) == 0 && len(f.inputResults) == 0 && ctx.Err() == nil && f.buffer != nil {
+			if f.sendChunk() {
+				continue
+			}
+			if len(f.buffer) < wire.MaxForwardChunkSize && !f.hasBodyEnded {
+				if err := f.readBody(); err != nil {
+					return wire.ForwardPart{}, nil, err
+				}
 				continue
 			}
 		}
@@ -156,7 +167,8 @@ func (f *forwarding) exchangeParts(ctx context.Context, key route.Key, tried []*
 				}
 			}
 		case ended := <-f.inputResults:
-			if f.endInput(ended); ended.err != nil {
+			delete(f.openInputs, ended)
+			if f.windowBytes -= ended.cost; ended.err != nil {
 				return wire.ForwardPart{}, nil, fmt.Errorf("%w: %w", ErrNoGateway, ended.err)
 			}
 		case received := <-f.parts:
@@ -166,8 +178,9 @@ func (f *forwarding) exchangeParts(ctx context.Context, key route.Key, tried []*
 				return wire.ForwardPart{}, nil, fmt.Errorf("%w: %w", ErrNoGateway, cmp.Or(received.err, errIncompleteReply))
 			}
 			var part wire.ForwardPart
+			responseBody = append(responseBody, received.part.Payload...)
 			if err := codec.Unmarshal(received.part.Header, &part); err != nil || part.Status >= http.StatusOK {
-				return part, received.part.Payload, err
+				return part, responseBody, err
 			}
 			f.servePart(ctx, part)
 		}
@@ -176,8 +189,8 @@ func (f *forwarding) exchangeParts(ctx context.Context, key route.Key, tried []*
 
 func (f *forwarding) servePart(ctx context.Context, part wire.ForwardPart) {
 	switch {
-	case part.NeedsBody:
-		f.isSendingBody = f.chunkIndex == 0
+	case part.NeedsBody && f.buffer == nil && !f.hasBodyEnded:
+		f.buffer = bufferpool.Get(wire.MaxForwardChunkSize)[:0]
 	case part.ConfirmationID != 0:
 		err := f.request.ConfirmCaller(ctx)
 		f.sendInput(rpc.ClassControl, &input{}, wire.ForwardInput{
@@ -188,55 +201,56 @@ func (f *forwarding) servePart(ctx context.Context, part wire.ForwardPart) {
 	}
 }
 
-// sendChunk sends what one read of the body returns, unless a window is full.
-func (f *forwarding) sendChunk() (isSent bool, err error) {
-	window, next := f.upstream.uploadWindow, &input{}
+// readBody appends what one read returns to the buffer. So small reads add up to large chunks while a window is full.
+func (f *forwarding) readBody() error {
+	count, trailer, err := f.request.ReadBody(f.buffer[len(f.buffer):wire.MaxForwardChunkSize])
+	f.buffer, f.trailer = f.buffer[:len(f.buffer)+count], trailer
+	if f.hasBodyEnded = err == io.EOF; f.hasBodyEnded { //nolint:errorlint // A wrapped one is a truncation.
+		return nil
+	}
+	return err
+}
+
+// sendChunk sends the buffer, unless there is nothing to send or a window is full.
+func (f *forwarding) sendChunk() (isSent bool) {
+	size := len(f.buffer)
+	if size == 0 && !f.hasBodyEnded {
+		return false
+	}
+	next := &input{buffer: f.buffer, cost: int64(max(size, minChunkCost))}
 	if f.windowBytes > 0 {
-		if f.windowBytes >= uploadWindowSize || !window.TryAcquire(wire.MaxForwardChunkSize) {
-			return false, nil
+		if f.windowBytes >= uploadWindowSize || !f.upstream.uploadWindow.TryAcquire(next.cost) {
+			return false
 		}
-		next.sharedBytes = wire.MaxForwardChunkSize
-	}
-	buffer := bufferpool.Get(wire.MaxForwardChunkSize)
-	count, trailer, err := f.request.ReadBody(buffer)
-	if next.buffer, next.cost = buffer[:count], int64(max(count, minChunkCost)); count < len(buffer)/2 {
-		next.buffer = bufferpool.Get(count)
-		copy(next.buffer, buffer)
-		bufferpool.Put(buffer)
-	}
-	if next.sharedBytes > 0 {
-		window.Release(next.sharedBytes - next.cost)
 		next.sharedBytes = next.cost
 	}
-	if f.windowBytes += next.cost; err != nil && err != io.EOF { //nolint:errorlint // A wrapped one is a truncation.
-		f.endInput(next)
-		return false, err
+	switch {
+	case f.hasBodyEnded:
+		f.buffer = nil
+	case size < wire.MaxForwardChunkSize/2:
+		next.buffer = bufferpool.Get(size)
+		copy(next.buffer, f.buffer)
+		f.buffer = f.buffer[:0]
+	default:
+		f.buffer = bufferpool.Get(wire.MaxForwardChunkSize)[:0]
 	}
-	f.isSendingBody = err == nil
-	f.sendInput(rpc.ClassWrite, next, wire.ForwardInput{ChunkIndex: f.chunkIndex, IsLast: err != nil, Trailer: trailer})
-	f.chunkIndex++
-	return true, nil
+	f.sendInput(rpc.ClassWrite, next, wire.ForwardInput{ChunkIndex: f.chunkIndex, IsLast: f.hasBodyEnded, Trailer: f.trailer})
+	f.chunkIndex, f.windowBytes = f.chunkIndex+1, f.windowBytes+next.cost
+	return true
 }
 
 func (f *forwarding) sendInput(class rpc.Class, sent *input, header wire.ForwardInput) {
-	sent.results, header.SessionID = f.inputResults, f.request.Head.SessionID
+	sent.forwarding, header.SessionID = f, f.request.Head.SessionID
 	f.openInputs[sent] = f.upstream.config.Endpoint.Start(f.target, rpc.Request{
 		Method: wire.MethodEdgeInput, Class: class, Priority: time.Now().UnixNano(),
 		Header: codec.Marshal(header), Payload: [][]byte{sent.buffer},
 	}, sent)
 }
 
-func (f *forwarding) endInput(ended *input) {
-	delete(f.openInputs, ended)
-	f.windowBytes -= ended.cost
-	f.upstream.uploadWindow.Release(ended.sharedBytes)
-	bufferpool.Put(ended.buffer)
-}
-
 func (f *forwarding) close() {
 	f.pending.Cancel()
-	for open, pending := range f.openInputs {
+	bufferpool.Put(f.buffer)
+	for _, pending := range f.openInputs {
 		pending.Cancel()
-		f.endInput(open)
 	}
 }
