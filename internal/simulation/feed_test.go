@@ -354,3 +354,25 @@ func (s script) injectFeedFault(e *edgeHost) {
 		s.advanceEpoch()
 	}
 }
+
+// The liar owns one shard at a time, and each handover completes, so at most f shards have failed.
+func TestFeedCountsNoLiarTwiceAcrossEpochs(t *testing.T) {
+	runFeedScript(t, func(_ *testing.T, s script, e *edgeHost) {
+		b := s.storePublicBlob()
+		e.requireLease("", b)
+		s.getNode('A').lies.Store(lieReplay)
+		s.refuseMessages(func(m message) bool { return m.isFeedCall() && m.isTo("BCDEFG") })
+		s.requireSuccess(b, newOperation(history.Delete, alice))
+		s.advanceTime(staleReadLimit)
+		s.moveSlots("A", "E")
+		for range 2 { // A is the voter and a source until the next epoch.
+			s.requireConverged(10 * time.Second)
+			s.advanceEpoch()
+		}
+		s.requireConverged(10 * time.Second)
+		s.moveSlots("B", "A")
+		s.advanceTime(10 * time.Second)
+		require.Equal(s.t, lieReplay, s.getNode('A').lies.Load(), "the schedule exceeds f failed shards")
+		e.requireRead("", b, http.StatusNotFound, 1)
+	})
+}

@@ -39,7 +39,7 @@ func (c *Collector) pollDuePartitions(ctx context.Context, pollAge time.Duration
 		if wait.GetAge(c.tables[partition].GetCheckTime()) < pollAge {
 			continue
 		}
-		covered := c.tables[partition].GetPolledShards(now.Add(-pollAge))
+		covered := c.tables[partition].GetPolledShards(current.Epoch, now.Add(-pollAge))
 		for offset := 0; offset < current.Params.ShardCount && covered.Count() < current.Params.GetDecodeThreshold(); offset++ {
 			shard := (c.firstShard + offset) % current.Params.ShardCount
 			owner := current.GetSlot(partition, shard).Owner

@@ -20,8 +20,10 @@ type Table struct {
 	// changes has each change of epochs from droppedEpoch on, in order. changeCount includes the dropped ones.
 	changes     []change
 	changeCount uint64
-	// polls has the latest pages that together cover at least f+1 shards, newest first.
-	polls []poll
+	// polls has the latest pages that together cover at least f+1 shards of pollEpoch, newest first. Over several epochs,
+	// one lying node could supply all of them.
+	polls     []poll
+	pollEpoch uint64
 	// checkTime is when the last of those was requested, and minEpoch the first epoch that they all cover. Both are from
 	// another Table instead if its checkTime is later.
 	checkTime time.Time
@@ -45,6 +47,9 @@ func (t *Table) AddPage(c *committee.Committee, shards committee.ShardSet, sendT
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if isAdded = t.mergeRevocations(c.Epoch, page.Revocations); isAdded {
+		if c.Epoch != t.pollEpoch {
+			t.polls, t.pollEpoch = nil, c.Epoch
+		}
 		t.polls = append(t.polls, poll{shards, sendTime, page.MinEpoch})
 		slices.SortStableFunc(t.polls, func(a, b poll) int { return b.sendTime.Compare(a.sendTime) })
 		t.selectPolls(c.Params.GetDecodeThreshold())
@@ -131,12 +136,12 @@ func (t *Table) GetCheckTime() time.Time {
 	return t.checkTime
 }
 
-// GetPolledShards returns the shards that count toward GetCheckTime and were polled after start.
-func (t *Table) GetPolledShards(start time.Time) (shards committee.ShardSet) {
+// GetPolledShards returns the shards that count toward GetCheckTime in epoch and were polled after start.
+func (t *Table) GetPolledShards(epoch uint64, start time.Time) (shards committee.ShardSet) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, p := range t.polls {
-		if p.sendTime.After(start) {
+		if epoch == t.pollEpoch && p.sendTime.After(start) {
 			shards = shards.Union(p.shards)
 		}
 	}
