@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,5 +30,17 @@ func TestGatewayThatLacksATokenServesAnEdgeOnlyPublicBlobs(t *testing.T) {
 		g.network.Kill("g1")
 		require.Equal(t, public.content, g.edge.sendGet(public.path, authorization...).Body.Bytes())
 		requireError(t, g.edge.sendGet(private.path, authorization...), http.StatusServiceUnavailable, "unavailable")
+	})
+}
+
+func TestRevocationOfItsTokenPromptlyEndsAnUncachedPrivateStreamOfAnEdge(t *testing.T) {
+	runEdgeGroup(t, 3, remoteRoundTrip, func(t *testing.T, g *edgeGroup) {
+		b := g.addVerifiableBlob(12 << 20)
+		g.editState(func() { g.privateOwners[b.id] = testToken })
+		ended := g.startSlowRead(b, "Authorization", "Bearer "+testToken)
+		g.changePolicy(func(policy *membership.Policy) { delete(policy.Tokens, membership.HashToken(testToken)) })
+		client := <-ended
+		require.True(t, client.isReset)
+		require.Less(t, client.duration, 5*time.Second)
 	})
 }

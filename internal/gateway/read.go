@@ -153,14 +153,16 @@ type bodyWriter struct {
 	checkToken func() error // nil without a token
 }
 
-func (w bodyWriter) WriteStripe(stripe *cache.Entry, data []byte) error {
-	if err := w.gateway.checkBlocklist(w.id); err != nil {
+func (w bodyWriter) CheckAccess() error {
+	if err := w.gateway.checkBlocklist(w.id); err != nil || w.checkToken == nil {
 		return err
 	}
-	if w.checkToken != nil {
-		if err := w.checkToken(); err != nil {
-			return err
-		}
+	return w.checkToken()
+}
+
+func (w bodyWriter) WriteStripe(stripe *cache.Entry, data []byte) error {
+	if err := w.CheckAccess(); err != nil {
+		return err
 	}
 	var owner httpserver.PageOwner
 	if stripe != nil {

@@ -44,6 +44,8 @@ const (
 
 // Writer sends a response to its client.
 type Writer interface {
+	// CheckAccess returns an error if the client may receive no more content.
+	CheckAccess() error
 	// WriteStripe sends data, which is a part of stripe unless that is nil.
 	WriteStripe(stripe *cache.Entry, data []byte) error
 	// WaitUntilDrained blocks until a stripe can be written without blocking, or returns false if it cannot tell. A
@@ -95,7 +97,7 @@ func (r *Reader) writeChunk(w Writer, part Range) (size int, err error) {
 			return 0, err
 		}
 	}
-	stripe, err := r.waitForNextStripe()
+	stripe, err := r.waitForNextStripe(w)
 	if err != nil {
 		return 0, err
 	}
@@ -133,12 +135,18 @@ func (s *Fetcher) reservePin(size int) (isReserved bool) {
 	return false
 }
 
-// waitForNextStripe returns the first stripe of the first handle, which keeps the reference.
-func (r *Reader) waitForNextStripe() (*cache.Entry, error) {
+// waitForNextStripe returns the first stripe of the first handle, which keeps the reference. It checks the access
+// before each attempt, since the gateways refuse an edge a revoked token's private content.
+func (r *Reader) waitForNextStripe(w Writer) (*cache.Entry, error) {
 	r.releaseEmptyHandles() // A fetch that shrinks may leave one.
 	waitTime := time.Now()
-	err := r.fetchNextStripe(r.getReadAheadCount())
-	if err = r.retryUnavailable(err, waitTime, func() error { return r.fetchNextStripe(1) }); err != nil {
+	fetchIfAllowed := func(readAheadCount int) error {
+		if err := w.CheckAccess(); err != nil {
+			return err
+		}
+		return r.fetchNextStripe(readAheadCount)
+	}
+	if err := r.retryUnavailable(fetchIfAllowed(r.getReadAheadCount()), waitTime, func() error { return fetchIfAllowed(1) }); err != nil {
 		return nil, err
 	}
 	stripe, size := r.handles[0].getFirstStripe(), r.record.Size
