@@ -32,14 +32,7 @@ const (
 // TestRandomFaults runs the seeds in GIMBAL_SIMULATION_SEEDS, which is "N" or "FIRST-LAST". By
 // default it runs 25 seeds per core, at most 300.
 func TestRandomFaults(t *testing.T) {
-	first, last := 1, min(25*runtime.GOMAXPROCS(0), 300)
-	if seeds := os.Getenv("GIMBAL_SIMULATION_SEEDS"); seeds != "" {
-		count, _ := fmt.Sscanf(seeds, "%d-%d", &first, &last)
-		require.Positive(t, count, "GIMBAL_SIMULATION_SEEDS is %q, expected N or FIRST-LAST", seeds)
-		if count == 1 {
-			last = first
-		}
-	}
+	first, last := getSeedRange(t, min(25*runtime.GOMAXPROCS(0), 300))
 	if os.Getenv("GOGC") == "" { // a run allocates much and keeps little
 		gcPercent := debug.SetGCPercent(400)
 		t.Cleanup(func() { debug.SetGCPercent(gcPercent) })
@@ -50,6 +43,19 @@ func TestRandomFaults(t *testing.T) {
 			runWorld(t, drawConfig(uint64(seed)), runChaos)
 		})
 	}
+}
+
+// getSeedRange returns the seeds in GIMBAL_SIMULATION_SEEDS, or else 1 to defaultCount.
+func getSeedRange(t *testing.T, defaultCount int) (first, last int) {
+	first, last = 1, defaultCount
+	if seeds := os.Getenv("GIMBAL_SIMULATION_SEEDS"); seeds != "" {
+		count, _ := fmt.Sscanf(seeds, "%d-%d", &first, &last)
+		require.Positive(t, count, "GIMBAL_SIMULATION_SEEDS is %q, expected N or FIRST-LAST", seeds)
+		if count == 1 {
+			last = first
+		}
+	}
+	return first, last
 }
 
 func drawConfig(seed uint64) worldConfig {
