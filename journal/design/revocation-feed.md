@@ -10,7 +10,7 @@ An edge checked a blob again after 25 s, so a hit on a blob that is rarely read 
 A table with the check time `T` and the first epoch `M` has every revocation from `M` on that a quorum held at `T` - 30 s. A process serves
 a blob under a lease of epoch `E` only if `E >= M`, the table has no revocation of the blob from `E` on, and `T` is under 25 s old.
 
-- From the nodes: one of `f + 1` fresh shards is honest, and has every record that a quorum held 30 s ago.
+- From the nodes: one of `f + 1` fresh shards of one epoch is honest, and has every record that a quorum held 30 s ago.
 - From another table: `T` and `M` are taken only with every entry that the source had at that moment, and ages add up. Dropping an entry raises `M`.
 - A lease shows that nothing higher was reserved in `E`, so whatever ends the record names `E` or later.
 
@@ -56,6 +56,8 @@ a restarted gateway's first reply is empty, which resets the cursors in any case
 - **When the collector fails,** gateways whose tables reach 10 s before the substitute is current poll the nodes once, at the old cost. If all of the first three fail, that lasts until the controller drops them from the list.
 - **A liar** among the collector's shards can end the leases of its partitions for all gateways, where it used to reach a third of them. That costs speed only.
 - **A blob that was published, or lost a reference,** has no lease until the next epoch.
+- **An edge learns 64 bits of each listed ID, and its partition.** A thief who can enumerate a private blob's possible contents, such as a form letter with a PIN, can so find the real one
+  once a reference of it is deleted. Any node can do that for every blob. Fewer bits would not help. A keyed hash would, but every gateway would need its key without a controller, and a new key would end all leases.
 - **An edge's own write** ends the leases of 1 in 65,536 other blobs.
 
 Not built: lasting whole copies. The feed cannot list all deletions for good, but a holder can have its leases renewed without any content: it sends them in batches to a gateway, which
