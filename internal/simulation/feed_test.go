@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
@@ -374,5 +375,37 @@ func TestFeedCountsNoLiarTwiceAcrossEpochs(t *testing.T) {
 		s.advanceTime(10 * time.Second)
 		require.Equal(s.t, lieReplay, s.getNode('A').lies.Load(), "the schedule exceeds f failed shards")
 		e.requireRead("", b, http.StatusNotFound, 1)
+	})
+}
+
+// The stripes arrive at the gateway just in time, and no node answers the lookup for the lease.
+func TestFeedFailsNoReadByAwaitingALease(t *testing.T) {
+	runFeedScript(t, func(t *testing.T, s script, e *edgeHost) {
+		b := s.storePublicBlob()
+		s.advanceTime(10 * time.Second)
+		releaseTime := time.Now().Add(fetch.FirstByteTimeout - edgeRoundTrip/2)
+		s.setFilter(func(m message, _ <-chan struct{}) bool {
+			if m.method == wire.MethodRead {
+				time.Sleep(time.Until(releaseTime))
+			}
+			return m.method != wire.MethodLookup
+		})
+		require.Equal(t, http.StatusOK, e.readBlob(b))
+	})
+}
+
+func TestFeedEndsTheLeaseOfAFormat1Reference(t *testing.T) {
+	t.Parallel()
+	config := newScriptConfig(blob.MinStripeSize)
+	config.startsInFormat1 = true
+	runWorld(t, config, func(w *world) {
+		s := newScript(w)
+		b := s.storePublicBlob()
+		s.isActivationHeld.Store(false)
+		s.advanceTime(time.Minute)
+		e := s.addEdge(1)
+		e.requireLease("", b)
+		s.requireSuccess(b, newOperation(history.Delete, admin))
+		e.requireEnd("", b, http.StatusNotFound)
 	})
 }

@@ -50,8 +50,10 @@ func (s *Fetcher) ServeEdgeRead(
 		return r.Trace, err
 	}
 	leaseEpoch := r.result.LeaseEpoch
-	if leaseEpoch == 0 && request.LeaseTimeout > 0 && s.config.ObtainLeaseEpoch != nil {
-		leaseCtx, cancel := context.WithTimeout(ctx, min(request.LeaseTimeout, maxLeaseTimeout))
+	// The lease is optional, so it leaves half of the remaining time to the reply.
+	leaseTimeout := min(request.LeaseTimeout, maxLeaseTimeout, (request.Timeout-time.Since(arrivalTime))/2)
+	if leaseEpoch == 0 && leaseTimeout > 0 && s.config.ObtainLeaseEpoch != nil {
+		leaseCtx, cancel := context.WithTimeout(ctx, leaseTimeout)
 		leaseEpoch = s.config.ObtainLeaseEpoch(leaseCtx, r.result)
 		cancel()
 	}

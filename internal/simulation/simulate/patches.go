@@ -85,6 +85,7 @@ var mutations = map[string][]patch{
 	"feed-overflow": {{"internal/wire/lease/table.go", "t.advanceCheckTime(checkTime, page.MinEpoch)", "t.advanceCheckTime(checkTime, 0)"}},
 	"feed-stale":    {{"internal/gateway/fetch/fetcher.go", "min(age, wait.GetAge(checkTime))", "min(0, wait.GetAge(checkTime))"}},
 	"feed-grant":    {{"internal/gateway/revocation/grant.go", "tally.MinRank > record.GetRank()", "false"}},
+	"feed-epoch":    {{"internal/wire/lease/table.go", "t.polls, t.pollEpoch = nil, c.Epoch", "t.pollEpoch = c.Epoch"}},
 	"feed-thief":    {{"internal/gateway/revocation/feed.go", "max(page.MinEpoch, minEpoch)", "max(page.MinEpoch, 0*minEpoch)"}},
 	"absence-digest": {
 		{"internal/gateway/liveness/lookup.go", "b.Digest == pivot.Digest", "true"},
