@@ -85,7 +85,17 @@ func (c *Cache) getSizeLimit(size int64) int64 {
 func readSpace(path string) (freeSize, totalSize int64, err error) {
 	var status unix.Statfs_t
 	err = unix.Statfs(path, &status)
-	return int64(status.Bavail * uint64(status.Bsize)), int64(status.Blocks * uint64(status.Bsize)), err
+	freeSize, totalSize = getSpace(&status)
+	return freeSize, totalSize, err
+}
+
+// getSpace limits freeSize to the share of the inodes that are free, since small files exhaust those first.
+func getSpace(status *unix.Statfs_t) (freeSize, totalSize int64) {
+	freeSize, totalSize = int64(status.Bavail*uint64(status.Bsize)), int64(status.Blocks*uint64(status.Bsize))
+	if status.Files > 0 {
+		freeSize = min(freeSize, int64(float64(totalSize)*float64(status.Ffree)/float64(status.Files)))
+	}
+	return freeSize, totalSize
 }
 
 // countFiles lists every directory once.

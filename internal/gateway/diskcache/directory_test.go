@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // The directory may be a mount point or a link to a disk that has other users (bug 5320).
@@ -46,4 +47,29 @@ func TestFilesOfOthersAreNeverRemoved(t *testing.T) {
 		require.NoDirExists(t, filepath.Dir(stripePath))
 		require.NoFileExists(t, filepath.Join(h.directory, sweepFileName))
 	})
+}
+
+// Bug 5323.
+func TestCacheEvictsBeforeItsFileSystemLacksInodes(t *testing.T) {
+	runInBubble(t, 1<<30, func(t *testing.T, h *harness) {
+		const inodeCount, blockCount = 100, 1 << 16
+		h.Close()
+		h.createCache()
+		h.usage.readSpace = func(string) (int64, int64, error) {
+			fileCount := uint64(h.getSize() / blockSize)
+			freeSize, totalSize := getSpace(&unix.Statfs_t{
+				Bsize: blockSize, Blocks: blockCount, Bavail: blockCount - fileCount, Files: inodeCount, Ffree: inodeCount - min(fileCount, inodeCount),
+			})
+			return freeSize, totalSize, nil
+		}
+		h.Start()
+		defer h.Close()
+		for seed := range 150 {
+			require.Equal(t, 1, h.countHits(h.storeBlob(seed, 100, false)))
+		}
+		paths, _ := h.listPaths()
+		require.InDelta(t, 90, len(paths), 5)
+	})
+	freeSize, _ := getSpace(&unix.Statfs_t{Bsize: blockSize, Blocks: 10, Bavail: 3})
+	require.EqualValues(t, 3*blockSize, freeSize, "Btrfs reports no inodes")
 }
