@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// ReadTimeout is the longest duration of ReadStripes.
-	ReadTimeout = 100 * time.Millisecond
+	// ReadTimeout is the longest duration of ReadStripes while the process runs. It is counted in timeoutTickCount ticks, so
+	// a pause of the process, such as that of a CPU quota, counts as one of them.
+	ReadTimeout      = 100 * time.Millisecond
+	timeoutTickCount = 4
 	// suspensionDuration is how long reads skip a disk that has delivered nothing during ReadTimeout.
 	suspensionDuration = time.Second
 	// maxConcurrentReadCount limits the threads that a hung disk blocks and, with maxReadSize, their memory.
@@ -51,27 +53,28 @@ func (c *Cache) ReadStripes(request ReadRequest) []Stripe {
 	if timeoutTime := c.reads.timeoutTime.Load(); timeoutTime != nil && wait.GetAge(*timeoutTime) < suspensionDuration {
 		return nil
 	}
-	hitCount, timer := c.reads.hitCount.Load(), time.NewTimer(ReadTimeout)
-	defer timer.Stop()
-	results := make(chan []Stripe, 1)
-	select {
-	case c.reads.slots <- struct{}{}:
-		go func() {
-			defer func() { <-c.reads.slots }()
-			c.runRead(request, results)
-		}()
-	case <-timer.C:
-		return c.reportTimeout(hitCount)
-	}
-	var stripes []Stripe
-	select {
-	case stripes = <-results:
-	case <-timer.C:
-		if len(results) == 0 {
-			return c.reportTimeout(hitCount)
+	hitCount, ticker := c.reads.hitCount.Load(), time.NewTicker(ReadTimeout/timeoutTickCount)
+	defer ticker.Stop()
+	slots, results := c.reads.slots, make(chan []Stripe, 1)
+	for tickCount := 0; tickCount < timeoutTickCount || len(results) > 0; {
+		select {
+		case slots <- struct{}{}:
+			slots = nil
+			go func() {
+				defer func() { <-c.reads.slots }()
+				c.runRead(request, results)
+			}()
+		case stripes := <-results:
+			return c.reportStripes(stripes)
+		case <-ticker.C:
+			tickCount++
 		}
-		stripes = <-results
 	}
+	return c.reportTimeout(hitCount)
+}
+
+// reportStripes counts and returns the result of a read.
+func (c *Cache) reportStripes(stripes []Stripe) []Stripe {
 	for _, stripe := range stripes {
 		c.metrics.readBytes.Add(float64(len(stripe.Data)))
 	}
