@@ -47,7 +47,7 @@ func (g *Gateway) isPublic(ctx context.Context, id blob.ID) (bool, error) {
 		return false, errNoCommittee
 	}
 	reader := g.fetcher.NewReader(ctx, fetch.ReadRequest{
-		ID: id, Params: c.Params, ArrivalTime: time.Now(), GetRanges: func(int64) []fetch.Range { return nil },
+		ID: id, Params: c.Params, ArrivalTime: time.Now(), IsBackground: true, GetRanges: func(int64) []fetch.Range { return nil },
 	})
 	defer reader.Close()
 	_, err := reader.Open()

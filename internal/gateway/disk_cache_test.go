@@ -140,3 +140,38 @@ func TestGatewayServesClientsAndEdgesFromItsDisk(t *testing.T) {
 		}
 	})
 }
+
+// Without its result, a hit waits for a gateway (bug 5325).
+func TestChecksOfASweepEvictNoResultOfAReader(t *testing.T) {
+	runEdgeGroup(t, 1, time.Millisecond, func(t *testing.T, g *edgeGroup) {
+		g.edgeConfig.CacheBytes = 64 << 10
+		g.stopEdge()
+		g.startDiskEdge()
+		b := g.addVerifiableBlob(100)
+		g.edge.requireRead(b)
+		for range 200 {
+			isPublic, err := g.edge.gateway.isPublic(t.Context(), g.addVerifiableBlob(100).id)
+			require.NoError(t, err)
+			require.True(t, isPublic)
+		}
+		require.Zero(t, g.readThroughEdge(b))
+	})
+}
+
+func TestDistantStreamWithEvictedStripesIsFasterThanAMiss(t *testing.T) {
+	runEdgeGroup(t, 2, remoteRoundTrip, func(t *testing.T, g *edgeGroup) {
+		g.edgeConfig = Config{DiskCacheBytes: 1 << 30, DiskCacheDirectory: t.TempDir()}
+		g.stopEdge()
+		g.startDiskEdge()
+		b := g.addVerifiableBlob(20 << 20)
+		coldDuration := g.readThroughEdge(b)
+		for _, interval := range []int{16, 2} {
+			for index, path := range g.listDiskFiles(b.id.String()) {
+				if index%interval == 1 {
+					require.NoError(t, os.Remove(path))
+				}
+			}
+			require.Less(t, g.readThroughEdge(b), coldDuration)
+		}
+	})
+}

@@ -128,11 +128,11 @@ func (c *Cache) AddStripe(id blob.ID, index int, data []byte, proof *blob.RangeP
 }
 
 // AddResult stores the result that audience obtained, and returns a reference to it.
-func (c *Cache) AddResult(audience string, result Result) *Entry {
+func (c *Cache) AddResult(audience string, result Result, origin Origin) *Entry {
 	if !result.IsPrivate {
 		audience = ""
 	}
-	return c.addEntry(&Entry{Result: &result, key: key{result.Record.ID, resultIndex, audience}}, Origin{})
+	return c.addEntry(&Entry{Result: &result, key: key{result.Record.ID, resultIndex, audience}}, origin)
 }
 
 func (c *Cache) addEntry(entry *Entry, origin Origin) *Entry {

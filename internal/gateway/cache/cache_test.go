@@ -103,11 +103,11 @@ func TestHeldStripeIsFoundWithoutCapacity(t *testing.T) {
 
 func TestPrivateResultIsFoundOnlyByItsAudience(t *testing.T) {
 	c := New(1<<20, new(atomic.Int64))
-	c.AddResult("a", Result{Result: liveness.Result{IsPrivate: true}}).Release()
+	c.AddResult("a", Result{Result: liveness.Result{IsPrivate: true}}, Origin{}).Release()
 	require.NotNil(t, c.GetResult(blob.ID{}, "a"))
 	require.Nil(t, c.GetResult(blob.ID{}, "b"))
 	require.Nil(t, c.GetResult(blob.ID{}, ""))
-	c.AddResult("a", Result{}).Release()
+	c.AddResult("a", Result{}, Origin{}).Release()
 	require.False(t, c.GetResult(blob.ID{}, "").IsPrivate)
 	c.RemoveResults(blob.ID{}, "b")
 	require.Nil(t, c.GetResult(blob.ID{}, ""))

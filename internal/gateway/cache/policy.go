@@ -16,6 +16,8 @@ const (
 	returnAgingFactor  = 128
 	// maxWeight limits an entry's uses to that many present ones, which bounds the misses of a new, popular entry.
 	maxWeight = 8
+	// backgroundWeight is that of a use 64 half-lives ago.
+	backgroundWeight = 0x1p-64
 	// largeBlobDivisor denies the streams of a blob above a quarter of the capacity the score of their ghosts. They
 	// would displace the small blobs, whose misses cost more latency.
 	largeBlobDivisor = 4
@@ -27,6 +29,8 @@ type Origin struct {
 	IsShared bool
 	// IsCopy means that one other process can supply the stripe again. It halves that weight, so the gateways' caches add up.
 	IsCopy bool
+	// IsBackground means that no client has asked for the entry. It gets only spare capacity, and does not age the cache.
+	IsBackground bool
 	// StreamedSize is the size of the blob if the read is a stream, and otherwise 0.
 	StreamedSize int64
 }
@@ -97,6 +101,9 @@ func (p *policy) setInitialScore(entry *Entry, origin Origin) {
 	}
 	if origin.IsCopy {
 		weight /= 2
+	}
+	if origin.IsBackground {
+		weight, agingBytes = backgroundWeight, 0
 	}
 	p.agingBytes.Add(agingBytes)
 	p.setScore(entry, earlierScore, weight)

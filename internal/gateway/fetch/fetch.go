@@ -33,6 +33,7 @@ type fetch struct {
 	creationTime time.Time
 	attempt      Attempt // nil if the fetch asks only the nodes
 	isInline     bool    // its creator must call runRequest
+	isBackground bool    // as for its creator's ReadRequest
 	ticket       admission.Ticket
 	ctx          context.Context
 	cancel       context.CancelFunc
@@ -73,6 +74,7 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 		return nil, err
 	}
 	f := &fetch{fetcher: s, shard: r.shard, client: r.request.Client, creationTime: now, run: run, isStreamed: r.isStreamed}
+	f.isBackground = r.request.IsBackground
 	f.request = Request{Params: r.request.Params, Request: download.Request{
 		ID: r.request.ID, Audience: r.request.Audience, FirstStripe: run.first, StripeCount: run.count,
 		Class: rpc.ClassRead, Deadline: r.getDeadline(now), Deletions: &s.deletions,
@@ -156,7 +158,7 @@ func (f *fetch) completeRequest(request Request, result cache.Result, sourceName
 	case errors.Is(err, liveness.ErrNotFound):
 		s.cache.RemoveResults(f.request.ID, f.request.Audience)
 	case err == nil && request.Record == nil: // A record that the request supplied may have been extended since.
-		f.resultEntry = s.cache.AddResult(f.request.Audience, result)
+		f.resultEntry = s.cache.AddResult(f.request.Audience, result, cache.Origin{IsBackground: f.isBackground && !f.isShared.Load()})
 	}
 	if err == nil && s.config.Disk != nil {
 		f.storeStripes(result.IsPrivate)

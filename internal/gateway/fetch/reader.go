@@ -47,6 +47,8 @@ type ReadRequest struct {
 	GetRanges func(size int64) []Range
 	// PrefersStream makes a response above one stripe a stream, whose first fetch has only that stripe.
 	PrefersStream bool
+	// IsBackground means that no client waits for the read, so its result must not evict theirs.
+	IsBackground bool
 }
 
 // Trace says how a read was served. Its durations count from the read's arrival, and are 0 for a stage that it skipped.
