@@ -15,6 +15,8 @@ Four nodes with four shards ran as real processes, and each trial ran once unles
 | 60 deletions during that restore, three times | None was undone. With blobs of format 1, 5 of 20 that got 404 were restored; none that got 204. |
 | Truncated segments on a full tmpfs, with deletions and a restart | Reported, and every live blob was readable. With room, the files were set aside and the pairs repaired. |
 | An import of the last copies, while an owner was killed and 100 blobs were deleted | 240 of 240 were readable, and the 100 got 404. |
+| A stale directory restored, deletions, and 100 s later the current ones; with a node down, with seven shards, or during rotations | Live blobs were readable, private ones stayed private, and deleted or expired ones got 404. |
+| 24 SIGKILLs under uploads and deletions | 294 of 294 were readable, and the 675 deleted ones got 404. No file was set aside, and none of 150 sampled ones remained in a segment. |
 | `promtool check rules` and `test rules` | Both pass. |
 
 A gateway answers 503 for a blob that it has just deleted, if all disks are then lost and the blob is stored again. That ends with its memory of the tombstone, and needs no import.
