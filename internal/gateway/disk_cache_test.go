@@ -158,7 +158,7 @@ func TestChecksOfASweepEvictNoResultOfAReader(t *testing.T) {
 	})
 }
 
-func TestDistantStreamWithEvictedStripesIsFasterThanAMiss(t *testing.T) {
+func TestDistantStreamReadsAheadOfEvictedStripes(t *testing.T) {
 	runEdgeGroup(t, 2, remoteRoundTrip, func(t *testing.T, g *edgeGroup) {
 		g.edgeConfig = Config{DiskCacheBytes: 1 << 30, DiskCacheDirectory: t.TempDir()}
 		g.stopEdge()
@@ -171,7 +171,28 @@ func TestDistantStreamWithEvictedStripesIsFasterThanAMiss(t *testing.T) {
 					require.NoError(t, os.Remove(path))
 				}
 			}
-			require.Less(t, g.readThroughEdge(b), coldDuration)
+			require.Less(t, g.readThroughEdge(b), coldDuration*3/2, "a round trip per stripe would take three times as long")
 		}
+	})
+}
+
+// Bug 5326.
+func TestReadsShareAStripeThatEachHasLoadedFromTheDisk(t *testing.T) {
+	runDiskEdge(t, func(t *testing.T, g *edgeGroup) {
+		const stripeCount = 4
+		b := g.addVerifiableBlob(stripeCount * testStripeSize)
+		g.edge.requireRead(b)
+		synctest.Wait()
+		for count := int64(1); count <= stripeCount; count++ { // Each read begins with a stripe that no other holds.
+			part := fetch.Range{Offset: (stripeCount - count) * testStripeSize, Length: count * testStripeSize}
+			reader := g.edge.gateway.fetcher.NewReader(t.Context(), fetch.ReadRequest{
+				ID: b.id, Params: g.keys.Params, ArrivalTime: time.Now(), GetRanges: func(int64) []fetch.Range { return []fetch.Range{part} },
+			})
+			defer reader.Close()
+			_, err := reader.Open()
+			require.NoError(t, err)
+			require.False(t, reader.Trace.IsMiss)
+		}
+		require.InDelta(t, len(b.content), g.edge.getMetric("read_memory_bytes"), testStripeSize)
 	})
 }

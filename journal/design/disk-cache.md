@@ -21,7 +21,7 @@ its start, estimated 1.263 TB for 1.258 TB, and had a resident size of 114 to 15
 
 The first plan was a `fetch.Source`. But `SelectAttempt` must not block, which needs an index in memory; a hit would wait in the admission window behind
 misses; and the source would have to produce a liveness result. Instead the reader loads stripes where it looks in memory, so the disk cannot decide liveness.
-Concurrent readers of one stripe may then each read it, from the page cache.
+Concurrent readers of one stripe may then each read it, from the page cache, but keep one copy.
 
 Wrong guess: that liveness results could share the memory cache with disk hits. With 4 MiB of it, the stripes evicted them, and most hits asked a gateway.
 A capacity of their own took a 200 KB hit from 509-609 to 268-297 µs of CPU.

@@ -3,6 +3,7 @@ package fetch
 import (
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/bufferpool"
 	"github.com/vanterra/gimbal/internal/gateway/admission"
 	"github.com/vanterra/gimbal/internal/gateway/cache"
 	"github.com/vanterra/gimbal/internal/gateway/diskcache"
@@ -33,14 +34,22 @@ func (r *Reader) loadStripes(run stripeRun) (isLoaded bool) {
 	})
 	r.diskWait += time.Since(startTime)
 	for _, stripe := range stripes {
-		origin := cache.Origin{IsCopy: true}
-		if size := stripe.Proof.BlobSize; r.isStreamed || r.mayStream && size > MaxBufferedSize {
-			origin.StreamedSize = size
-		}
-		entry := s.cache.AddStripe(r.request.ID, stripe.Index, stripe.Data, stripe.Proof, origin)
-		r.appendHandle(handle{stripeRun: stripeRun{stripe.Index, 1}, stripe: entry, isFromDisk: true})
+		r.appendHandle(handle{stripeRun: stripeRun{stripe.Index, 1}, stripe: r.addLoadedStripe(stripe), isFromDisk: true})
 	}
 	return len(stripes) > 0
+}
+
+// addLoadedStripe returns a reference to stripe, or to the copy that another read holds, so that it takes memory once.
+func (r *Reader) addLoadedStripe(stripe diskcache.Stripe) *cache.Entry {
+	if entry := r.fetcher.cache.GetStripe(r.request.ID, stripe.Index); entry != nil {
+		bufferpool.Put(stripe.Data)
+		return entry
+	}
+	origin := cache.Origin{IsCopy: true}
+	if size := stripe.Proof.BlobSize; r.isStreamed || r.mayStream && size > MaxBufferedSize {
+		origin.StreamedSize = size
+	}
+	return r.fetcher.cache.AddStripe(r.request.ID, stripe.Index, stripe.Data, stripe.Proof, origin)
 }
 
 // isStreamingFromDisk reports whether further read-ahead would only delay the stripes that the response holds.
