@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/refsync"
 	"github.com/vanterra/gimbal/internal/s3/restore"
@@ -20,11 +21,7 @@ type comparisonFlags struct {
 	IsDryRun bool `name:"dry-run" env:"-" help:"Print the changes without making them."`
 }
 
-func (f comparisonFlags) getComparisonConfig(ctx context.Context, g *globals, source *catalog.Catalog, local *localCluster) (restore.Config, error) {
-	service, err := f.newServiceClient(ctx, local)
-	if err != nil {
-		return restore.Config{}, err
-	}
+func (f comparisonFlags) getComparisonConfig(g *globals, source *catalog.Catalog, service *client.Client) (_ restore.Config, err error) {
 	directory := filepath.Dir(g.getLocation())
 	if catalog.IsURL(g.getLocation()) {
 		directory, err = g.Directory, os.MkdirAll(g.Directory, 0o700)
@@ -34,16 +31,21 @@ func (f comparisonFlags) getComparisonConfig(ctx context.Context, g *globals, so
 	}, err
 }
 
-func (f comparisonFlags) printSummary(summary restore.Summary, garbageOutcome string) {
+func (f comparisonFlags) printSummary(ctx context.Context, source *catalog.Catalog, summary restore.Summary, garbageOutcome string) error {
 	fmt.Fprintf(os.Stderr, "Checked %d objects: %d dropped, %d withdrawn. Of the references without an object, %d %s and %d unpublished.\n",
 		summary.ObjectCount, summary.DroppedCount, summary.WithdrawnCount, summary.GarbageCount, garbageOutcome, summary.GrantCount)
 	if summary.UnknownCount > 0 {
 		fmt.Fprintf(os.Stderr, "Left alone %d references that an earlier release wrote for this or another catalog, of which %d are public; "+
 			"\"gimbal list --by reference\" shows them.\n", summary.UnknownCount, summary.UnknownPublicCount)
 	}
+	orphanCount, err := source.CountOrphans(ctx)
+	if orphanCount > 0 {
+		fmt.Fprintf(os.Stderr, "The catalog keeps %d orphans in all: see \"gimbal-s3 orphans --help\".\n", orphanCount)
+	}
 	if f.IsDryRun {
 		fmt.Fprintln(os.Stderr, "This was a dry run, which changed nothing.")
 	}
+	return err
 }
 
 type finishRestoreCommand struct {
@@ -88,15 +90,19 @@ func (c *finishRestoreCommand) finishRestore(ctx context.Context, g *globals, re
 			return err
 		}
 	}
-	config, err := c.getComparisonConfig(ctx, g, restored, local)
+	service, err := c.newServiceClient(ctx, local)
+	if err != nil {
+		return err
+	}
+	config, err := c.getComparisonConfig(g, restored, service)
 	if err != nil {
 		return err
 	}
 	summary, err := restore.FinishRestore(ctx, config, c.IsForced)
-	if err == nil {
-		c.printSummary(summary, "kept as orphans")
+	if err != nil {
+		return err
 	}
-	return err
+	return c.printSummary(ctx, restored, summary, "kept as orphans")
 }
 
 type pruneCommand struct {
@@ -113,7 +119,7 @@ func (c *pruneCommand) Validate() error {
 }
 
 func (pruneCommand) Help() string {
-	return "Run it only on the catalog that is serving, never on a copy. A running instance executes the deletions, those of private " +
+	return "It refuses an outdated copy of the catalog. A running instance executes the deletions, those of private " +
 		"references after --retention. It leaves the orphans of a restore alone."
 }
 
@@ -128,13 +134,20 @@ func (c *pruneCommand) Run(ctx context.Context, g *globals) error {
 		return err
 	}
 	defer source.Close()
-	config, err := c.getComparisonConfig(ctx, g, source, local)
+	service, err := c.newServiceClient(ctx, local)
+	if err == nil {
+		err = restore.CheckCatalog(ctx, source, service)
+	}
+	if err != nil {
+		return err
+	}
+	config, err := c.getComparisonConfig(g, source, service)
 	if err != nil {
 		return err
 	}
 	summary, err := restore.Prune(ctx, config, c.MinAge)
-	if err == nil {
-		c.printSummary(summary, "released")
+	if err != nil {
+		return err
 	}
-	return err
+	return c.printSummary(ctx, source, summary, "released")
 }

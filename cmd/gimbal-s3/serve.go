@@ -26,6 +26,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/s3"
+	"github.com/vanterra/gimbal/internal/s3/restore"
 	"github.com/vanterra/gimbal/internal/transport/https"
 )
 
@@ -118,12 +119,17 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	if err := os.MkdirAll(server.SpoolDirectory, 0o700); err != nil {
 		return err
 	}
+	if tokenErr == nil && isCatalogOutdated(ctx, server.Catalog, server.Gateway) && local == nil {
+		return restore.ErrOutdated
+	}
 	if local != nil {
 		if server.Gateway, err = c.prepareLocalCatalog(ctx, g, server.Catalog, local); err != nil {
 			return err
 		}
 	}
-	stopBackups, err := startBackupTasks(ctx, server.Catalog, server.Gateway, backupConfig, logger)
+	ctx, stopServer := context.WithCancelCause(ctx)
+	defer stopServer(nil)
+	stopBackups, err := startBackupTasks(ctx, server.Catalog, server.Gateway, backupConfig, logger, stopServer)
 	if err != nil {
 		return err
 	}
@@ -137,7 +143,10 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	go metrics.Serve(listener) //nolint:errcheck // It ends at Close.
 	defer metrics.Close()
 	context.AfterFunc(ctx, func() { isReady.Store(false) })
-	return s3.Serve(ctx, server)
+	if err = s3.Serve(ctx, server); errors.Is(context.Cause(ctx), restore.ErrOutdated) {
+		return restore.ErrOutdated
+	}
+	return err
 }
 
 func newMetricsHandler(isReady *atomic.Bool) http.Handler {

@@ -19,8 +19,12 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/restore"
 )
 
-// recordTimeout is how long the start waits for the catalog's records, and the delay between further attempts.
-const recordTimeout = 3 * time.Second
+const (
+	// recordTimeout is how long a start or a stop waits for the catalog's records, and the delay between further attempts.
+	recordTimeout = 3 * time.Second
+	// checkpointInterval limits the writes that a copy can lack without being recognised. Each checkpoint leaves a tombstone.
+	checkpointInterval = 10 * time.Second
+)
 
 type backupFlags struct {
 	BackupKey      string        `placeholder:"FILE" help:"Key of create-backup-key, or only its public key, with which an SQLite catalog encrypts its backups."`
@@ -66,9 +70,48 @@ func (c *serveCommand) prepareLocalCatalog(ctx context.Context, g *globals, serv
 	return c.getServiceConfig(local)
 }
 
-// startBackupTasks stores the catalog's records, and runs the backups of config unless that is nil. It returns after the
-// first attempt at the records, so that a cluster which refuses writes delays no read. stop waits for the tasks.
-func startBackupTasks(ctx context.Context, served *catalog.Catalog, gateway client.Config, config *backup.Config, logger *slog.Logger) (stop func(), _ error) {
+// isCatalogOutdated returns false if the cluster does not answer in time. keepRecords then repeats the check.
+func isCatalogOutdated(ctx context.Context, served *catalog.Catalog, gateway client.Config) bool {
+	service, err := client.New(gateway)
+	if err != nil {
+		return false
+	}
+	defer service.Close()
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	return errors.Is(restore.CheckCatalog(ctx, served, service), restore.ErrOutdated)
+}
+
+// keepRecords stores the catalog's records and updates its checkpoint, and calls onAttempt after each attempt. It returns
+// restore.ErrOutdated, or nil after ctx has ended.
+func keepRecords(ctx context.Context, served *catalog.Catalog, service *client.Client, logger *slog.Logger, onAttempt func()) error {
+	checkpointer := restore.NewCheckpointer(served, service)
+	for delay, isRecorded := time.Duration(0), false; wait.Sleep(ctx, delay); onAttempt() {
+		err := checkpointer.UpdateCheckpoint(ctx)
+		if errors.Is(err, restore.ErrOutdated) {
+			return err
+		} else if err == nil && !isRecorded {
+			err = restore.RecordCatalog(ctx, served, service)
+			isRecorded = err == nil
+		}
+		if delay = checkpointInterval; err != nil && ctx.Err() == nil {
+			delay = recordTimeout
+			logger.Warn("recording the catalog in the cluster failed, and will be retried", "error", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordTimeout)
+	defer cancel()
+	if err := checkpointer.UpdateCheckpoint(ctx); err != nil {
+		logger.Warn("the last changes of the catalog may be in no checkpoint", "error", err)
+	}
+	return nil
+}
+
+// startBackupTasks runs keepRecords, whose error it passes to stopServer, and the backups of config unless that is nil. It
+// returns after the first attempt at the records, so that a cluster which refuses writes delays no read. stop waits for the tasks.
+func startBackupTasks(
+	ctx context.Context, served *catalog.Catalog, gateway client.Config, config *backup.Config, logger *slog.Logger, stopServer func(error),
+) (stop func(), _ error) {
 	if isBackup, err := served.IsBackup(ctx); isBackup || err != nil {
 		return func() {}, err // Serve refuses a backup, whose token must stay unrecorded for its restore.
 	}
@@ -76,19 +119,11 @@ func startBackupTasks(ctx context.Context, served *catalog.Catalog, gateway clie
 	if err != nil {
 		return nil, err
 	}
-	// The last backup must follow the requests that finish after the end of ctx.
+	// The last checkpoint and backup must follow the requests that finish after the end of ctx.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var tasks sync.WaitGroup
 	isAttempted := make(chan struct{}, 1)
-	tasks.Go(func() {
-		for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = recordTimeout {
-			err := restore.RecordCatalog(ctx, served, service)
-			if wait.SendSignal(isAttempted); err == nil || ctx.Err() != nil {
-				return
-			}
-			logger.Warn("recording the catalog in the cluster failed, and will be retried", "error", err)
-		}
-	})
+	tasks.Go(func() { stopServer(keepRecords(ctx, served, service, logger, func() { wait.SendSignal(isAttempted) })) })
 	if config != nil {
 		config.Catalog, config.Service, config.Logger = served, service, logger
 		tasks.Go(func() { backup.NewScheduler(*config).Run(ctx) })

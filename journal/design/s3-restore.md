@@ -32,9 +32,19 @@ They have no catalog ID, and get a new one when they are opened, so the grants o
 collide between two catalogs, and one would then release the other's objects. Each instance instead records its oldest bucket ID and its oldest access key, both random. A backup that
 shares any bucket or key with the later catalog has one of those two. A name of 81d8f49 is attributed only by its random part, so what that release wrote after the backup is counted and left alone.
 
-## `prune` is not automatic
+## Recognising an outdated copy
 
-A copy of the catalog that somebody serves for a test would release every object written since the copy. A marker in the cluster cannot tell which of the two is the copy.
+A dump or a snapshot has no mark, so it served withdrawn objects, and its `prune` released newer ones ([bug 5263](../bugs/bug-5263-outdated-catalog-serves.md)). These options were reasoned, not measured.
+
+| Option | Result |
+|---|---|
+| Look for a sequence above the catalog's last one | Each start would list the cluster. A failed write has such a sequence too, and the copy's first write hides the gap. |
+| The database's identity, such as its timeline or inode | A failover or a moved file changes it too, and a snapshot does not. |
+| A record for each write | It is exact, but a private upload would need two commits. |
+| **A checkpoint that is replaced every 10 s while the catalog changes** | One request checks it, and its tombstone is permanent, so later writes hide nothing. It costs up to 8,640 tombstones a day for each instance, and misses the last 10 s before a crash. |
+
+The tombstone goes through the outbox, in the transaction that replaces the name, so neither a crash nor a failover leaves a current catalog with an ended checkpoint. Of two copies that both serve,
+the first to write wins. That may be a trial, which is why `prune` is still not automatic; `finish-restore` then makes the other current again.
 
 ## The backup in the cluster
 

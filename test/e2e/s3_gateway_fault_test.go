@@ -24,15 +24,21 @@ type acceptTimeKey struct{}
 
 // faultyLink is a proxy in front of a gateway, whose handler a test replaces.
 type faultyLink struct {
-	url     string
-	gateway http.Handler
-	handler atomic.Pointer[http.HandlerFunc]
+	// handlesCheckpoints also passes the periodic requests of isCheckpointRequest to handler.
+	handlesCheckpoints atomic.Bool
+	url                string
+	gateway            http.Handler
+	handler            atomic.Pointer[http.HandlerFunc]
 }
 
 func startFaultyLink(t *testing.T, c *localCluster) *faultyLink {
 	link := &faultyLink{gateway: newGatewayProxy(t, c)}
 	link.setHandler(link.gateway.ServeHTTP)
 	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isCheckpointRequest(r) && !link.handlesCheckpoints.Load() {
+			link.gateway.ServeHTTP(w, r)
+			return
+		}
 		(*link.handler.Load())(w, r)
 	}))
 	proxy.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {

@@ -304,6 +304,12 @@ func (b s3Bucket) uploadParts(key string, content []byte) (*s3.CompleteMultipart
 	}, nil
 }
 
+// isCheckpointRequest reports whether r is one of those that an instance sends periodically, which no fault is meant for.
+func isCheckpointRequest(r *http.Request) bool {
+	record, _ := catalog.ParseRecord(catalog.Reference{Name: r.URL.Query().Get("reference"), Owner: r.Header.Get("X-Owner")})
+	return record.Kind == catalog.CheckpointRecord
+}
+
 // interceptor is a proxy in front of a gateway, which passes each write to a replaceable function.
 type interceptor struct {
 	url         string
@@ -318,7 +324,7 @@ func startInterceptor(t *testing.T, c *localCluster) *interceptor {
 		p.mutex.Lock()
 		handleWrite := p.handleWrite
 		p.mutex.Unlock()
-		if handleWrite == nil || r.Method == http.MethodGet {
+		if handleWrite == nil || r.Method == http.MethodGet || isCheckpointRequest(r) {
 			proxy.ServeHTTP(w, r)
 			return
 		}

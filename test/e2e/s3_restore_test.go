@@ -266,6 +266,7 @@ func TestS3RestoreSurvivesAFaultyLinkAndRevivesNoDeletedKey(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, t.TempDir(), smallClusterFlags...)
 	link := startFaultyLink(t, c)
+	link.handlesCheckpoints.Store(true)
 	s := s3Setup{localCluster: c, byID: newGatewayClient(c.Gateways[0].URL, "")}
 	s.server = startS3Server(t, c, link.url, catalogtest.NewSQLiteLocation(t))
 	s.byKey = newAnonymousS3Client(s.server)

@@ -16,6 +16,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/refsync"
+	"github.com/vanterra/gimbal/internal/s3/restore"
 )
 
 const (
@@ -91,6 +92,10 @@ func (s *Scheduler) storeChanges(ctx context.Context) error {
 	startTime := time.Now()
 	version, err := s.config.Catalog.ComputeVersion(ctx)
 	if err != nil || version == s.storedVersion {
+		return err
+	}
+	// An outdated copy must not become the newest backup.
+	if err := restore.CheckCatalog(ctx, s.config.Catalog, s.config.Service); err != nil {
 		return err
 	}
 	parts, err := s.config.Catalog.ListBackupParts(ctx)

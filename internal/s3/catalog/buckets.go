@@ -112,6 +112,7 @@ func (t *transaction) lockKey(bucket *Bucket, key string) error {
 
 // changeKey runs change while bucket exists and no other transaction acts on key.
 func (c *Catalog) changeKey(ctx context.Context, bucket *Bucket, key string, change func(*transaction) error) error {
+	defer c.writeCount.Add(1)
 	return c.runTransaction(ctx, func(t *transaction) error {
 		if err := t.lockKey(bucket, key); err != nil {
 			return err

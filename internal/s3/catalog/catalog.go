@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -43,6 +44,7 @@ type Catalog struct {
 	// lastSequence is the last one that RecordArrival has issued in this process.
 	lastSequence  int64
 	sequenceMutex sync.Mutex
+	writeCount    atomic.Int64
 }
 
 // IsURL reports whether location names a database server, not a file.

@@ -62,6 +62,7 @@ func (c *Catalog) ListDeletedKeys(ctx context.Context) ([]DeletedKey, error) {
 
 // ForgetDeletedKey records that no restore can revive a deleted key.
 func (c *Catalog) ForgetDeletedKey(ctx context.Context, accessKey string) error {
+	defer c.writeCount.Add(1)
 	return c.runStatement(ctx, "DELETE FROM deleted_keys WHERE access_key = $1", accessKey)
 }
 

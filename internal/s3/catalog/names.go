@@ -34,7 +34,14 @@ func (c *Catalog) loadID(ctx context.Context) error {
 	if err := c.writer.QueryRowContext(ctx, selectID).Scan(&c.id); err != nil || c.id != "" {
 		return err
 	}
-	if err := c.runStatement(ctx, "UPDATE catalog_state SET catalog_id = $1 WHERE length(catalog_id) = 0", rand.Text()[:13]); err != nil {
+	c.id = rand.Text()[:13]
+	if err := c.runTransaction(ctx, func(t *transaction) error {
+		checkpointName, err := c.chooseFirstCheckpointName(t)
+		if err != nil {
+			return err
+		}
+		return t.runStatement("UPDATE catalog_state SET catalog_id = $1, checkpoint_name = $2 WHERE length(catalog_id) = 0", c.id, checkpointName)
+	}); err != nil {
 		return err
 	}
 	return c.writer.QueryRowContext(ctx, selectID).Scan(&c.id)

@@ -26,3 +26,8 @@ func (c *Catalog) VisitOrphans(ctx context.Context, visit func([]Reference) erro
 
 // PurgeOrphans makes the orphans due, with the garbage that prune has queued, and returns the number of both.
 func (c *Catalog) PurgeOrphans(ctx context.Context) (int64, error) { return c.PurgeGarbage(ctx, "") }
+
+// CountOrphans returns the number of orphans.
+func (c *Catalog) CountOrphans(ctx context.Context) (int64, error) {
+	return c.countRows(ctx, "SELECT count(*) FROM garbage WHERE released_at = $1", neverDue)
+}

@@ -24,6 +24,8 @@ const (
 	// 81d8f49, which has no catalog ID.
 	BucketRecord RecordKind = "bucket"
 	KeyRecord    RecordKind = "key"
+	// CheckpointRecord is a Checkpoint.
+	CheckpointRecord RecordKind = "checkpoint"
 	// BackupRecord holds a part of a backup.
 	BackupRecord RecordKind = "backup"
 )

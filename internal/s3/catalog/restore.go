@@ -65,7 +65,8 @@ func (c *Catalog) ApplyCorrections(ctx context.Context, corrections []Correction
 }
 
 // FinishRestore keeps the orphans, restarts the retention period of all other garbage, removes the multipart uploads, whose
-// parts expire by themselves, and clears IsBackup. The caller has applied the records of deleted access keys.
+// parts expire by themselves, and clears IsBackup. The caller has applied the records of deleted access keys, and ended the
+// checkpoints.
 func (c *Catalog) FinishRestore(ctx context.Context) error {
 	if err := c.keepOrphans(ctx); err != nil {
 		return err
@@ -82,7 +83,7 @@ func (c *Catalog) FinishRestore(ctx context.Context) error {
 		if err := t.runStatement("DELETE FROM restored_keys"); err != nil {
 			return err
 		}
-		return t.runStatement("UPDATE catalog_state SET is_backup = FALSE")
+		return t.runStatement("UPDATE catalog_state SET is_backup = FALSE, checkpoint_name = $1", c.newCheckpointName())
 	})
 }
 

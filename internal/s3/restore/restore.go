@@ -187,6 +187,9 @@ func (c *comparison) applyDeletedKeys(ctx context.Context) error {
 
 // completeRestore executes every tombstone first: the deletion of a key does not wait for that of a grant which no row names.
 func (c *comparison) completeRestore(ctx context.Context) error {
+	if err := c.queueCheckpoints(ctx); err != nil {
+		return err
+	}
 	outbox := refsync.NewOutbox(c.Catalog, c.Cluster)
 	if err := c.Catalog.VisitTombstones(ctx, func(page []catalog.Entry) error { return outbox.ExecuteEntries(ctx, page) }); err != nil {
 		return err

@@ -3,14 +3,16 @@
 
 -- +goose Up
 -- catalog_id is part of each reference's name. A commit refuses a sequence below min_sequence.
--- is_backup is set until a restore has finished.
+-- is_backup is set until a restore has finished. checkpoint.go explains the other columns.
 CREATE TABLE catalog_state (
     id              INTEGER PRIMARY KEY CHECK (id = 0),
     catalog_id      BYTEA NOT NULL,
     min_sequence    BIGINT NOT NULL,
-    is_backup       BOOLEAN NOT NULL
+    is_backup       BOOLEAN NOT NULL,
+    checkpoint_name     BYTEA NOT NULL,
+    checkpoint_sequence BIGINT NOT NULL
 );
-INSERT INTO catalog_state VALUES (0, '', 1, EXISTS (SELECT 1 FROM restored_buckets));
+INSERT INTO catalog_state VALUES (0, '', 1, EXISTS (SELECT 1 FROM restored_buckets), '', 0);
 
 -- The last write of each key, or of its part if part is not empty. A row without an object is a deletion marker.
 CREATE TABLE last_writes (

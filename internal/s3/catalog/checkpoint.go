@@ -1,0 +1,85 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"strconv"
+
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+// The catalog names one record in the cluster, its checkpoint, and replaces it after it has changed. A catalog whose
+// checkpoint the cluster has ended is therefore an outdated copy. Each checkpoint has a blob of its own, whose content is
+// its name, so that no blob accumulates tombstones.
+
+// legacyCatalogID stands in the first checkpoint of a catalog of 81d8f49, whose copies each get another ID.
+const legacyCatalogID = "legacy"
+
+// Checkpoint is the current checkpoint of a catalog.
+type Checkpoint struct {
+	Name string
+	// sequence is the highest one that had committed at its creation, and lastSequence the highest one now.
+	sequence, lastSequence int64
+}
+
+func (c *Checkpoint) getColumns() []any { return []any{&c.Name, &c.sequence, &c.lastSequence} }
+
+// GetReference returns the checkpoint's reference.
+func (c *Checkpoint) GetReference() Reference {
+	return Reference{c.Name, blob.ID(blob.Sum([]byte(c.Name))), RecordOwner}
+}
+
+// PrecedesWrites reports whether a write with a higher sequence than all earlier ones has committed since its creation.
+func (c *Checkpoint) PrecedesWrites() bool { return c.lastSequence > c.sequence }
+
+const selectLastSequence = "(SELECT coalesce(max(sequence), 0) FROM last_writes)"
+
+// GetCheckpoint returns the current checkpoint.
+func (c *Catalog) GetCheckpoint(ctx context.Context) (*Checkpoint, error) {
+	return queryRow[Checkpoint](ctx, c, errMissingState,
+		"SELECT checkpoint_name, checkpoint_sequence, "+selectLastSequence+" FROM catalog_state")
+}
+
+// GetWriteCount returns the number of changes of keys, and deletions of access keys, that this process has attempted and ended.
+func (c *Catalog) GetWriteCount() int64 { return c.writeCount.Load() }
+
+// ReplaceCheckpoint replaces current, unless another instance has, and returns the outbox entry of its tombstone.
+func (c *Catalog) ReplaceCheckpoint(ctx context.Context, current *Checkpoint) (entries []Entry, err error) {
+	reference := current.GetReference()
+	err = c.runTransaction(ctx, func(t *transaction) error {
+		rowCount, err := t.countChanges("UPDATE catalog_state SET checkpoint_name = $1, checkpoint_sequence = "+selectLastSequence+
+			" WHERE checkpoint_name = $2", c.newCheckpointName(), current.Name)
+		if entries = nil; rowCount == 0 {
+			return err
+		}
+		if err := t.queueEntry(-1, reference.Name, reference, true); err != nil {
+			return err
+		}
+		entries, err = t.listEntries(-1, reference.Name)
+		return err
+	})
+	return entries, err
+}
+
+// MarkOutdated sets IsBackup and returns true if ended is still the catalog's checkpoint.
+func (c *Catalog) MarkOutdated(ctx context.Context, ended *Checkpoint) (isOutdated bool, err error) {
+	err = c.runTransaction(ctx, func(t *transaction) error {
+		rowCount, err := t.countChanges("UPDATE catalog_state SET is_backup = TRUE WHERE checkpoint_name = $1", ended.Name)
+		isOutdated = rowCount > 0
+		return err
+	})
+	return isOutdated && err == nil, err
+}
+
+func (c *Catalog) newCheckpointName() string {
+	return Record{c.id, CheckpointRecord, rand.Text()}.GetName()
+}
+
+// chooseFirstCheckpointName returns the same name in all copies of a catalog of 81d8f49 that have the same oldest bucket.
+func (c *Catalog) chooseFirstCheckpointName(t *transaction) (string, error) {
+	bucketID, err := queryRow[number](t.ctx, t, nil, "SELECT id FROM buckets ORDER BY created_at, id LIMIT 1")
+	if bucketID == nil {
+		return c.newCheckpointName(), err
+	}
+	return Record{legacyCatalogID, CheckpointRecord, strconv.FormatInt(int64(*bucketID), 10)}.GetName(), nil
+}

@@ -1,0 +1,103 @@
+package restore
+
+import (
+	"context"
+	"errors"
+
+	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+	"github.com/vanterra/gimbal/internal/s3/refsync"
+)
+
+// ErrOutdated refuses a catalog that lacks writes which the cluster has seen.
+var ErrOutdated = errors.New(`the catalog is an outdated copy: the cluster has recorded a later state of it. ` +
+	`Use the current catalog, or make this one current with "gimbal-s3 finish-restore"`)
+
+var errCheckpointEnded = errors.New("another instance has ended the checkpoint")
+
+// CheckCatalog returns ErrOutdated, and marks source as a backup, if the cluster has ended its checkpoint.
+func CheckCatalog(ctx context.Context, source *catalog.Catalog, service *client.Client) error {
+	_, _, err := findCheckpoint(ctx, source, service)
+	return err
+}
+
+// findCheckpoint is CheckCatalog, and also returns the checkpoint and whether the cluster has it.
+func findCheckpoint(ctx context.Context, source *catalog.Catalog, service *client.Client) (_ *catalog.Checkpoint, isStored bool, _ error) {
+	for {
+		checkpoint, err := source.GetCheckpoint(ctx)
+		if err != nil {
+			return nil, false, err
+		}
+		_, err = service.ForOwner(catalog.RecordOwner).GetCertificate(ctx, checkpoint.GetReference().BlobID, client.WithReference(checkpoint.Name))
+		refusal, _ := errors.AsType[*client.StatusError](err)
+		if refusal == nil || refusal.ReferenceState == "" {
+			return checkpoint, err == nil, err
+		} else if refusal.ReferenceState != "ended" {
+			return checkpoint, refusal.ReferenceState == "live", nil
+		}
+		if isOutdated, err := source.MarkOutdated(ctx, checkpoint); err != nil {
+			return nil, false, err
+		} else if isOutdated {
+			return nil, false, ErrOutdated
+		}
+	}
+}
+
+// Checkpointer keeps the checkpoint of a serving catalog in the cluster. Each instance has one.
+type Checkpointer struct {
+	catalog *catalog.Catalog
+	service *client.Client
+	// writeCount is the catalog's GetWriteCount before the last replacement.
+	writeCount int64
+}
+
+// NewCheckpointer returns the Checkpointer of served.
+func NewCheckpointer(served *catalog.Catalog, service *client.Client) *Checkpointer {
+	return &Checkpointer{catalog: served, service: service}
+}
+
+// UpdateCheckpoint is CheckCatalog, and then replaces the checkpoint if the catalog has changed. Every copy that lacks an
+// earlier write of this instance is outdated afterwards.
+func (c *Checkpointer) UpdateCheckpoint(ctx context.Context) error {
+	writeCount := c.catalog.GetWriteCount()
+	checkpoint, err := c.storeCheckpoint(ctx)
+	if err != nil || writeCount == c.writeCount && !checkpoint.PrecedesWrites() {
+		return err
+	}
+	entries, err := c.catalog.ReplaceCheckpoint(ctx, checkpoint)
+	if err != nil {
+		return err
+	}
+	c.writeCount = writeCount
+	if err := refsync.NewOutbox(c.catalog, refsync.NewCluster(c.service)).ExecuteEntries(ctx, entries); err != nil {
+		return err
+	}
+	_, err = c.storeCheckpoint(ctx)
+	return err
+}
+
+// storeCheckpoint returns the current checkpoint, once the cluster has it. It never revives an ended one.
+func (c *Checkpointer) storeCheckpoint(ctx context.Context) (*catalog.Checkpoint, error) {
+	checkpoint, isStored, err := findCheckpoint(ctx, c.catalog, c.service)
+	if err == nil && !isStored {
+		_, err = c.service.ForOwner(catalog.RecordOwner).PutBytes(ctx, []byte(checkpoint.Name), client.WithReference(checkpoint.Name),
+			client.WithVisibility(client.Private), client.WithReservationCheck(func(context.Context) error { return errCheckpointEnded }))
+	}
+	return checkpoint, err
+}
+
+// queueCheckpoints ends every checkpoint of the catalog, so that the one which the backup replaces is outdated if it returns.
+func (c *comparison) queueCheckpoints(ctx context.Context) error {
+	current, err := c.Catalog.GetCheckpoint(ctx)
+	if err != nil {
+		return err
+	}
+	var checkpoints []catalog.Reference
+	for _, reference := range c.listing.records {
+		record, _ := catalog.ParseRecord(reference)
+		if reference.Name == current.Name || record.Kind == catalog.CheckpointRecord && c.isOwnID[record.CatalogID] {
+			checkpoints = append(checkpoints, reference)
+		}
+	}
+	return c.Catalog.QueueUnnamedReferences(ctx, nil, checkpoints)
+}
