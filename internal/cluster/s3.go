@@ -75,7 +75,7 @@ func (c *Cluster) StartS3(ctx context.Context, executable, listen, gatewayListen
 		c.logger.Warn("cluster.json gets no S3 key", "error", err)
 	}
 	if c.isMissing(s3settings.CatalogPath) {
-		c.logger.Warn(`S3 is not started, because its catalog is missing: restore a copy, or create a new one with "gimbal-s3 key create"`)
+		c.logger.Warn("S3 is not started, because its catalog is missing: restore a copy, or remove s3/key.json to start with an empty one")
 		return nil
 	}
 	if c.isMissing(s3settings.BackupKeyPath) {
