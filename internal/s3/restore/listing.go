@@ -170,6 +170,17 @@ func (l *listing) markNamed(reference catalog.Reference, isPublic bool) (isLive 
 	return false, nil
 }
 
+// hasPrivateSuccessor reports whether 81d8f49 has withdrawn the object of its public reference grant. It stored a private
+// reference with a higher number at once, but deleted grant only after a delay.
+func (l *listing) hasPrivateSuccessor(grant catalog.Reference) (isFound bool, _ error) {
+	statement, err := l.prepareStatement(`SELECT EXISTS (SELECT 1 FROM listed WHERE blob_id = ?1 AND owner = ?2 AND NOT is_public
+		AND name > ?3 AND name < ?3 || ':' AND CAST(substr(name, length(?3) + 1) AS INTEGER) > CAST(substr(?4, length(?3) + 1) AS INTEGER))`)
+	if name, _ := catalog.ParseName(grant.Name); err == nil {
+		err = statement.QueryRow(grant.BlobID[:], grant.Owner, "s3/"+name.Random+"/", grant.Name).Scan(&isFound)
+	}
+	return isFound, err
+}
+
 // hasLiveReference reports whether any object of owner keeps the blob id.
 func (l *listing) hasLiveReference(id blob.ID, owner string) (isFound bool, _ error) {
 	statement, err := l.prepareStatement("SELECT EXISTS (SELECT 1 FROM listed WHERE blob_id = ? AND owner = ? AND is_live)")

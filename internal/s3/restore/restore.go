@@ -107,6 +107,13 @@ func (c *comparison) correctObjects(ctx context.Context, page []catalog.ObjectRo
 		if err != nil {
 			return err
 		}
+		if isGranted && row.Object.IsLegacy {
+			isWithdrawn, err := c.listing.hasPrivateSuccessor(catalog.Reference{Name: row.Object.Grant, BlobID: row.Object.BlobID, Owner: row.Bucket.Owner})
+			if err != nil {
+				return err
+			}
+			isGranted = !isWithdrawn
+		}
 		// The migration retains a legacy object later.
 		if isGranted == row.Object.IsPublic && (isRetained || row.Object.IsLegacy) {
 			continue

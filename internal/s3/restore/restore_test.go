@@ -211,6 +211,25 @@ func TestRestoreMigratesABackupOfTheEarlierRelease(t *testing.T) {
 	require.Nil(t, f.findObject("deleted"))
 }
 
+func TestRestoreKeepsAWithdrawalThatTheEarlierReleaseHadQueued(t *testing.T) {
+	f := openFixture(t, writeLegacyCatalog(t, map[string]string{"withdrawn": "s3/A", "withdrawn again": "s3/B/9", "published": "s3/C/10"},
+		map[string]bool{"withdrawn": true, "withdrawn again": true, "published": true}))
+	// The replaced reference of each change was still live, as it is for --deletion-delay.
+	for content, names := range map[string][2]string{
+		"withdrawn": {"s3/A", "s3/A/1"}, "withdrawn again": {"s3/B/9", "s3/B/10"}, "published": {"s3/C/10", "s3/C/9"},
+	} {
+		f.cluster.addLive(names[0], content, client.Public)
+		f.cluster.addLive(names[1], content, client.Private)
+	}
+	_, err := FinishRestore(t.Context(), f.getConfig(false), false)
+	require.NoError(t, err)
+	require.NoError(t, refsync.NewMigrator(f.catalog, f.cluster).MigrateObject(t.Context(), f.bucket, f.findObject("published")))
+	f.purgeOrphans()
+	for _, key := range []string{"withdrawn", "withdrawn again", "published"} {
+		f.requireObject(key, key, key == "published")
+	}
+}
+
 func TestRestoreKeepsWhatTheEarlierReleaseWasWritingDuringTheBackup(t *testing.T) {
 	path := writeLegacyCatalog(t, map[string]string{"publishing": "s3/A"}, nil)
 	database, err := sql.Open("sqlite", path)
