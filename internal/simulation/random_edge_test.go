@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -24,7 +25,9 @@ func TestEdgeUnderRandomFaults(t *testing.T) {
 	var leaseHitCount atomic.Int64
 	t.Cleanup(func() {
 		t.Logf("leases served %d reads", leaseHitCount.Load())
-		require.Positive(t, leaseHitCount.Load(), "reads that only a lease could make a hit")
+		if os.Getenv("GIMBAL_SIMULATION_SEEDS") == "" { // A single seed may have none.
+			require.Positive(t, leaseHitCount.Load(), "reads that only a lease could make a hit")
+		}
 	})
 	first, last := getSeedRange(t, 6)
 	for seed := first; seed <= last; seed++ {
