@@ -37,5 +37,5 @@ func (c *purgeCommand) Run(ctx context.Context, g *globals) error {
 }
 
 func printDueCount(referenceCount int64) {
-	fmt.Printf("%d references are due. They are deleted once gimbal_s3_unused_references is 0.\n", referenceCount)
+	fmt.Printf("References due for deletion: %d. They are deleted once gimbal_s3_unused_references is 0.\n", referenceCount)
 }
