@@ -14,7 +14,7 @@
 
 ## Remainder
 
-From a lead of the model tester `residual`, and reproduced only in the simulation. Beside a loop of deletions, an upload with 12 s between its requests got 428 for all 16; with 6 s it succeeded.
+From a lead of a model tester, and reproduced only in the simulation. Beside a loop of deletions, an upload with 12 s between its requests got 428 for all 16; with 6 s it succeeded.
 The expected failure was `TestSlowUploadFinishesBesideSteadyDeletions/12s`.
 
 **Tried:** longer timeouts, in the simulation. Each moves the bound, and delays deletions by as much.

@@ -1,4 +1,6 @@
-# The edge: exact expiry, and a fetch that follows the viewer
+# The nginx edge: exact expiry, and a fetch that follows the viewer
+
+[The verifying edge](verifying-edge.md) has replaced it.
 
 Behaviour of nginx was read from the source of 1.22.1 and then tried with that version.
 
@@ -109,3 +111,12 @@ That column is seeds 401 to 403 at `00c4fd0`.
 | 503s that gateways sent, per 503 that clients counted | 1.04, 1.03, 1.03 | not counted |
 | Node traffic per delivered byte with 27-fold retries, over that without | 0.98, 0.97, 0.97 | 0.78, 0.79, 0.79 |
 | Recovery (target: 5 s) | 0, 1, 0 s | 3, **8**, 3 s |
+
+## Last figures
+
+`gimbal-lab bench SCENARIO --scale 0.25 --set settle=0s` through nginx at `d074020`, for seeds 9511 to 9513. `noisy-clients` ran on 8-core VMs, and `viewers` on 8 cores of a quiet 32-core machine.
+
+| Scenario | Measure | Result | Target |
+|---|---|---|---|
+| `noisy-clients` through the edge | Ratio in the worst phase | *2.31, 1.83, 2.07* | 1.5 |
+| `viewers` through the edge, ramp of 10 s | Ratio; nobody was cut off or refused | *1.63, 1.53, 1.73* | 1.25 |
