@@ -167,7 +167,8 @@ func (g *Gateway) parseBlobWrite(w *responseWriter, r *http.Request, allowed ...
 func (g *Gateway) handleAddReference(w *responseWriter, r *http.Request) error {
 	query, err := g.parseBlobWrite(w, r, parameterTTL, parameterReference, parameterVisibility)
 	// An owner withdraws a blocked blob by replacing its public reference with a private one, which it may then extend.
-	if errors.Is(err, errBlocked) && query.Kind != nil && *query.Kind == blob.KindPrivate {
+	// S3 adds a grant only after its catalog has committed the publication, which a refusal cannot undo.
+	if errors.Is(err, errBlocked) && (query.isS3Service || query.Kind != nil && *query.Kind == blob.KindPrivate) {
 		err = nil
 	}
 	if err != nil {

@@ -26,8 +26,9 @@ type writeQuery struct {
 	upload.Target
 	upload.Terms
 	hasTTL bool
-	// owner is that of the token.
-	owner string
+	// owner and isS3Service describe the token.
+	owner       string
+	isS3Service bool
 	// signed is the last record that the write has sent to the nodes, or the zero record.
 	signed *blob.Record
 }
@@ -80,7 +81,7 @@ func (g *Gateway) parseWriteQuery(w *responseWriter, r *http.Request, allowed ..
 	case r.Method == http.MethodDelete:
 		hasRight = canDelete
 	}
-	query.owner, query.signed = sender.Owner, new(blob.Record)
+	query.owner, query.isS3Service, query.signed = sender.Owner, sender.IsS3Service, new(blob.Record)
 	query.OnSigned = func(record blob.Record) {
 		*query.signed = record
 		g.logRecord("write_intent", w, r, sender.Owner, record, "pending") // The process may be killed before recordWrite.

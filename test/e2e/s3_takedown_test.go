@@ -32,6 +32,24 @@ func TestS3WithdrawsABlockedObject(t *testing.T) {
 	requireUnchanged()
 }
 
+func TestS3PublicationSucceedsIfABlockFollowsItsCommit(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b, _ := s.createBucketWithObject(t, "bucket")
+	isHeld, release := s.proxy.holdWrites(t, isGrantAddition)
+	publication := s.startSigned(t, http.MethodPut, "/bucket/key?acl", "X-Amz-Acl", "public-read")
+	<-isHeld
+	s.runOperatorCommand(t, "block", computeID([]byte("bucket")))
+	waitUntil(t, func(c *assert.CollectT) { require.Equal(c, "BlobBlocked", b.getContentID(c, "key")) })
+	release()
+	receiveResponse(t, publication).requireStatus(t, http.StatusOK)
+	s.server.waitUntilCollected(t)
+	s.requireAnonymousStatuses(t, "/bucket/key", []byte("bucket"), http.StatusUnavailableForLegalReasons, http.StatusUnavailableForLegalReasons)
+	s.runOperatorCommand(t, "unblock", computeID([]byte("bucket")))
+	waitUntil(t, func(c *assert.CollectT) { require.NotEqual(c, "BlobBlocked", b.getContentID(c, "key")) })
+	s.requireAnonymousStatuses(t, "/bucket/key", []byte("bucket"), http.StatusOK, http.StatusOK)
+}
+
 func TestS3ResetsASlowDownloadOfADeletedObject(t *testing.T) {
 	t.Parallel()
 	requireDownloadReset(t, "", func(_ s3Setup, b s3Bucket) { require.NoError(t, b.deleteObject("key")) })
