@@ -137,13 +137,15 @@ func (g *gateways) checkBlobReadable(ctx context.Context, reader blobReader, id 
 	return g.translateError(err)
 }
 
-// translateError returns the S3 error for an error of a client, or nil for nil. It keeps an S3 error.
+// translateError returns the S3 error for an error of a client, or nil for nil. It unwraps an S3 error, as versitygw requires.
 func (g *gateways) translateError(err error) error {
 	refusal, _ := errors.AsType[*client.StatusError](err)
-	_, isTranslated := errors.AsType[s3err.S3Error](err)
+	translated, isTranslated := errors.AsType[s3err.S3Error](err)
 	switch {
-	case err == nil || isTranslated:
-		return err
+	case err == nil:
+		return nil
+	case isTranslated:
+		return translated
 	case errors.Is(err, client.ErrUnauthorized):
 		err = fmt.Errorf("%w: %w", ErrNoServiceToken, err)
 	case errors.Is(err, client.ErrNotFound):
