@@ -104,6 +104,13 @@ func TestS3AbandonedWriteDoesNotUndoALaterOne(t *testing.T) {
 			})
 		s.requireAnonymousStatuses(t, "/publication/key", []byte("publication"), http.StatusForbidden, http.StatusNotFound)
 	})
+	t.Run("publication without a later write", func(t *testing.T) {
+		s.createBucketWithObject(t, "unpublished")
+		s.server.waitForLogLine(t, "operation=s3_PutObjectAcl path=/unpublished/key", func() {
+			s.abandonWhileStopped(t, s.signRequest(t, http.MethodPut, "/unpublished/key?acl", "", "X-Amz-Acl", "public-read"))
+		})
+		s.requireAnonymousStatuses(t, "/unpublished/key", []byte("unpublished"), http.StatusForbidden, http.StatusNotFound)
+	})
 	t.Run("withdrawal", func(t *testing.T) {
 		b, _ := s.createBucketWithObject(t, "withdrawal")
 		publishObject := func() { require.NoError(t, b.setACL("key", types.ObjectCannedACLPublicRead)) }
@@ -152,11 +159,7 @@ func TestS3AbandonedWriteDoesNotUndoALaterOne(t *testing.T) {
 			"/deletions/key": "DeleteObject ", "/empty": "DeleteBucket ", uploadTarget: "AbortMultipartUpload ",
 		} {
 			s.server.waitForLogLine(t, "operation=s3_"+operation+"path="+strings.Split(target, "?")[0], func() {
-				require.NoError(t, s.server.process.command.Process.Signal(syscall.SIGSTOP))
-				defer s.server.process.command.Process.Signal(syscall.SIGCONT) //nolint:errcheck // A failure times out.
-				s.server.waitUntilStopped(t)
-				connection := s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, http.MethodDelete, target, "")))
-				require.NoError(t, connection.Close())
+				s.abandonWhileStopped(t, s.signRequest(t, http.MethodDelete, target, ""))
 			})
 		}
 		requireUnchanged()
@@ -164,6 +167,14 @@ func TestS3AbandonedWriteDoesNotUndoALaterOne(t *testing.T) {
 		_, err := empty.HeadBucket(t.Context(), &s3.HeadBucketInput{Bucket: empty.name})
 		require.NoError(t, err)
 	})
+}
+
+// abandonWhileStopped closes the connection of request before the server has read it.
+func (s s3Setup) abandonWhileStopped(t *testing.T, request *http.Request) {
+	require.NoError(t, s.server.process.command.Process.Signal(syscall.SIGSTOP))
+	defer s.server.process.command.Process.Signal(syscall.SIGCONT) //nolint:errcheck // A failure times out.
+	s.server.waitUntilStopped(t)
+	require.NoError(t, s.server.sendBytes(t, encodeRequest(t, request)).Close())
 }
 
 // waitUntilStopped returns once SIGSTOP has taken effect.
