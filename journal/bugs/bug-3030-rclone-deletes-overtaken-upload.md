@@ -7,6 +7,9 @@
 - **Test:** `TestS3UploadReplacesAWriteThatEndsBeforeItsBody`, expected to fail.
 - **Not built:** Ordering an upload by its last byte would bring back bug 120 whenever the end of a cancelled body is still in a socket's buffer. Answering 503
   would fail ordinary concurrent writers. Bug 120 loses objects without any error or retry, so its fix stays.
+- **Tried:** A build that issued an upload's sequence after its last byte passed the three `test_atomic_dual_write_*` (185 of 205), and reopened bug 120. Behind HAProxy 2.6
+  with its defaults, uploads of 1 KB to 2 MiB were cancelled 20 ms after their last `send`, and followed by a small write. Of 12 each, they undid it 0 times at loopback speed, 6 times
+  at 100 Mbit/s and 8 times at 10 Mbit/s; with the sequence at arrival, never. An instance cannot tell bytes that a client sends late from those that its kernel delivers late.
 
 ## How it ended
 
