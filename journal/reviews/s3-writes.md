@@ -16,6 +16,8 @@ Each key's history had to be linearizable, with each read by ID explained by a s
 | SQLite | 1 | 12 | | 97 | 0 | 0 |
 | PostgreSQL, `--retention 0` | 3 | 12 | 7, 7 | 128 | 0 | 1 |
 | PostgreSQL, `--retention 1h` | 3 | 35 | 17, 13 | 482 | 0 | 2 |
+| SQLite, after the fixes | 1 | 13 | | 127 | 0 | 0 |
+| PostgreSQL, after the fixes | 3 | 16 | 8, 7 | 204 | 0 | 0 |
 
 A build that acknowledged before executing the outbox had 11 violations in 27 keys.
 
@@ -30,7 +32,7 @@ A build that acknowledged before executing the outbox had 11 violations in 27 ke
 | Stalled downloads of 100 KB to 40 MiB, then a deletion, withdrawal, block or private replacement | All 20 were reset, with only the client's receive buffer delivered. |
 | Private objects with five sets of cache headers, behind default Varnish and two caching nginx | None of 150 later requests without a right got an object or its key. |
 | Virtual-hosted POST forms | They reach the host's bucket, and a policy for another bucket gets 403. |
-| ceph/s3-tests on PostgreSQL | 182 of 205 |
+| ceph/s3-tests on either database | 182 of 205 |
 
 ## Changed fault tests
 
