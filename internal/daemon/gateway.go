@@ -60,30 +60,14 @@ func RunGateway(ctx context.Context, directory string, config GatewayConfig) err
 	if err := config.checkValues(); err != nil {
 		return err
 	}
-	limits, err := config.prepareRuntime(ctx)
-	if err != nil {
-		return err
-	}
-	return runProcess(ctx, directory, identity.RoleGateway, config.Config, func(ctx context.Context, p *process) error {
-		return p.runGateway(ctx, config, limits)
-	})
+	return runServingProcess(ctx, directory, identity.RoleGateway, config.Config, config.ServingConfig,
+		func(ctx, serviceCtx context.Context, p *servingProcess) error {
+			return runGateway(ctx, serviceCtx, p, config)
+		})
 }
 
-func (p *process) runGateway(ctx context.Context, config GatewayConfig, limits gatewayLimits) error {
-	// Requests that finish after ctx has ended still need heartbeats, and operators still need metrics.
-	serviceCtx, stopServices := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopServices()
-	agent, err := p.newAgent(vfs.Default)
-	if err != nil {
-		return err
-	}
-	handlerConfig, err := p.newHandlerConfig(config.ServingConfig, limits, agent)
-	if err != nil {
-		return err
-	}
-	network := rpc.NewTLSNetwork(p.identity)
-	endpoint := rpc.NewEndpoint(rpc.Config{Network: network, Logger: p.logger, Registerer: p.registry})
-	defer endpoint.Close()
+func runGateway(ctx, serviceCtx context.Context, p *servingProcess, config GatewayConfig) error {
+	agent, endpoint, handlerConfig := p.agent, p.endpoint, p.handlerConfig
 	client := wire.NewClient(endpoint, agent)
 	defer client.Close()
 	clock := wire.NewExpiryClock(client, time.Now)
@@ -119,7 +103,7 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig, limits g
 	handler := gateway.New(handlerConfig)
 	defer handler.Close()
 
-	listener, err := p.listenForFills(network, config)
+	listener, err := p.listenForFills(p.network, config)
 	if err != nil {
 		return fmt.Errorf("--fill-listen: %w", err)
 	}
@@ -157,7 +141,7 @@ func (p *process) runGateway(ctx context.Context, config GatewayConfig, limits g
 	})
 	// Earlier requests could only be refused, since the persisted policy may be out of date.
 	monitor.WaitForFirstRound(ctx)
-	return p.serveAPI(ctx, serviceCtx, handler, config.ServingConfig, limits)
+	return p.serveAPI(ctx, serviceCtx, handler)
 }
 
 // listenForFills keeps the default port across restarts, so that edges find the gateway while no controller answers.

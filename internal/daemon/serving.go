@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/vanterra/gimbal/internal/base/logwriter"
 	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/gateway"
@@ -18,6 +20,8 @@ import (
 	"github.com/vanterra/gimbal/internal/gateway/diskcache"
 	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/transport/identity"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
 // diskCacheDirectory is in the data directory of a gateway or an edge.
@@ -75,6 +79,44 @@ func (c ServingConfig) prepareRuntime(ctx context.Context) (limits gatewayLimits
 	return limits, err
 }
 
+// servingProcess holds the parts that gateways and edges share.
+type servingProcess struct {
+	*process
+	serving       ServingConfig
+	limits        gatewayLimits
+	agent         *membership.Agent
+	network       rpc.Network
+	endpoint      *rpc.Endpoint
+	handlerConfig gateway.Config
+}
+
+// runServingProcess calls run for the gateway or edge in directory. serviceCtx ends only when run returns: requests
+// that finish after ctx has ended still need the other processes, and operators still need metrics.
+func runServingProcess(
+	ctx context.Context, directory string, role identity.Role, config Config, serving ServingConfig,
+	run func(ctx, serviceCtx context.Context, p *servingProcess) error,
+) error {
+	limits, err := serving.prepareRuntime(ctx)
+	if err != nil {
+		return err
+	}
+	return runProcess(ctx, directory, role, config, func(ctx context.Context, base *process) (err error) {
+		serviceCtx, stopServices := context.WithCancel(context.WithoutCancel(ctx))
+		defer stopServices()
+		p := &servingProcess{process: base, serving: serving, limits: limits}
+		if p.agent, err = p.newAgent(vfs.Default); err != nil {
+			return err
+		}
+		if p.handlerConfig, err = p.newHandlerConfig(serving, limits, p.agent); err != nil {
+			return err
+		}
+		p.network = rpc.NewTLSNetwork(p.identity)
+		p.endpoint = rpc.NewEndpoint(rpc.Config{Network: p.network, Logger: p.logger, Registerer: p.registry})
+		defer p.endpoint.Close()
+		return run(ctx, serviceCtx, p)
+	})
+}
+
 // newHandlerConfig raises the CPU priority of the process, and returns the part of gateway.Config that both roles share.
 func (p *process) newHandlerConfig(config ServingConfig, limits gatewayLimits, agent *membership.Agent) (gateway.Config, error) {
 	if err := raisePriority(); err != nil {
@@ -98,8 +140,9 @@ func (p *process) newHandlerConfig(config ServingConfig, limits gatewayLimits, a
 }
 
 // serveAPI serves handler until ctx has ended and the running requests have finished, and metrics until serviceCtx ends.
-func (p *process) serveAPI(ctx, serviceCtx context.Context, handler *gateway.Gateway, config ServingConfig, limits gatewayLimits) error {
-	server, err := p.startPublicServer(handler, config, limits)
+func (p *servingProcess) serveAPI(ctx, serviceCtx context.Context, handler *gateway.Gateway) error {
+	config := p.serving
+	server, err := p.startPublicServer(handler, config, p.limits)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,6 @@ import (
 	"github.com/vanterra/gimbal/internal/base/route"
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/erasure"
 	"github.com/vanterra/gimbal/internal/gateway/edge"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
@@ -168,18 +167,8 @@ func (g *edgeGroup) addOwnedBlob(size int) testBlob {
 }
 
 func (g *edgeGroup) addVerifiableBlob(size int) testBlob {
-	encoder, err := erasure.NewCodec(g.keys.Params)
-	require.NoError(g.t, err)
 	g.contentOffset++
-	content := getRandomBytes()[g.contentOffset:][:size]
-	id := blob.ID(blob.Sum(content))
-	metadata, _, err := encoder.EncodeBlob(content)
-	require.NoError(g.t, err)
-	g.editState(func() {
-		g.records[id] = g.keys.SignRecord(blob.Record{ID: id, Size: int64(size), MetadataHash: metadata.GetHash(), ExpiresAt: blob.NoExpiry})
-		g.content[id], g.metadata[id] = content, metadata
-	})
-	return testBlob{id: id, path: "/v1/blobs/" + id.String(), content: content}
+	return g.addEncodedBlob(g.t, getRandomBytes()[g.contentOffset:][:size])
 }
 
 func (g *edgeGroup) removeBlob(b testBlob) { g.editState(func() { delete(g.records, b.id) }) }

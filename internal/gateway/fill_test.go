@@ -73,23 +73,27 @@ func runFillGroup(t *testing.T, gatewayCount int, test func(t *testing.T, g *fil
 
 // addRemoteBlob stores a blob that can be verified, and whose first stripes g0 obtains from another gateway.
 func (g *fillGroup) addRemoteBlob(size int) testBlob {
-	encoder, err := erasure.NewCodec(g.keys.Params)
-	require.NoError(g.t, err)
 	peers := fetch.NewPeers(*g.members[0].gateway.config.Fill, time.Now)
 	for ; ; g.contentOffset++ {
 		content := getRandomBytes()[g.contentOffset:][:size]
-		id := blob.ID(blob.Sum(content))
-		if g.content[id] != nil || peers.FindOwner(id, 0) == "g0" {
-			continue
+		if id := blob.ID(blob.Sum(content)); g.content[id] == nil && peers.FindOwner(id, 0) != "g0" {
+			return g.addEncodedBlob(g.t, content)
 		}
-		metadata, _, err := encoder.EncodeBlob(content)
-		require.NoError(g.t, err)
-		g.editState(func() {
-			g.records[id] = g.keys.SignRecord(blob.Record{ID: id, Size: int64(size), MetadataHash: metadata.GetHash(), ExpiresAt: blob.NoExpiry})
-			g.content[id], g.metadata[id] = content, metadata
-		})
-		return testBlob{id: id, path: "/v1/blobs/" + id.String(), content: content}
 	}
+}
+
+// addEncodedBlob stores content with the metadata and the signed record that verify it.
+func (c *fakeCluster) addEncodedBlob(t *testing.T, content []byte) testBlob {
+	encoder, err := erasure.NewCodec(c.keys.Params)
+	require.NoError(t, err)
+	metadata, _, err := encoder.EncodeBlob(content)
+	require.NoError(t, err)
+	id := blob.ID(blob.Sum(content))
+	c.editState(func() {
+		c.records[id] = c.keys.SignRecord(blob.Record{ID: id, Size: int64(len(content)), MetadataHash: metadata.GetHash(), ExpiresAt: blob.NoExpiry})
+		c.content[id], c.metadata[id] = content, metadata
+	})
+	return testBlob{id: id, path: "/v1/blobs/" + id.String(), content: content}
 }
 
 func TestNodesSendEachStripeOnceForAllGateways(t *testing.T) {
