@@ -83,6 +83,9 @@ func TestWriteFixture(t *testing.T) {
 			}
 			for directory, image := range images {
 				for _, filePath := range listAllFiles(image, "/") {
+					if strings.HasPrefix(filePath, "/store/reserve/") {
+						continue // 1 MiB of random bytes, which the store recreates.
+					}
 					files[directory+filePath], err = durable.ReadFile(image, filePath)
 					require.NoError(w.t, err)
 				}

@@ -157,7 +157,7 @@ func (c *chaos) runSteps(kinds []fault) {
 			c.auditDisks()
 		}
 		if c.random.IntN(30) == 0 && c.isActivationHeld.Swap(false) {
-			c.logf("every process reports format 2")
+			c.logf("every process reports the latest format")
 		}
 	}
 	c.auditDisks()

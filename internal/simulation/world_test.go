@@ -43,7 +43,7 @@ type worldConfig struct {
 	epochDuration           time.Duration
 	// isExpiryUnused means that no blob expires, so a wrong clock is not a failure.
 	isExpiryUnused bool
-	// startsInFormat1 creates a cluster that activates format 2 only once isActivationHeld is cleared.
+	// startsInFormat1 creates a cluster that activates the latest format only once isActivationHeld is cleared.
 	startsInFormat1 bool
 	// isShort marks the few worlds that -short runs.
 	isShort bool
@@ -76,7 +76,7 @@ type world struct {
 	edgeReadCount atomic.Int64
 	// cutLinks has each pair of host IDs, in both orders, between which partitionNetwork drops packets.
 	cutLinks sync.Map
-	// isActivationHeld makes every heartbeat report format 1.
+	// isActivationHeld makes every heartbeat report format 2, which keeps the latest format from activating.
 	isActivationHeld atomic.Bool
 	// forbidsLossReports means that no node may report a blob as lost, even briefly. See checkLossReport.
 	forbidsLossReports atomic.Bool
