@@ -65,4 +65,4 @@ A [model review](../reviews/unavoidable-bugs.md) found a third choice. The argum
 2. A shard drops a mark when `f + 1` shards hold that record unmarked. A certified record has `f + 1` honest ones, and that of run 1 has only D.
 3. A private upload then stores its pairs without a deletion. In run 1, A, B and C go on denying the public record. In run 2, C and D serve it.
 
-With a liar beside D, the failed write takes effect as a whole, as it may today. This is only reasoned. It changes the index rows, the handover of marks and the vote, and adds a query for each missed write, so it was not built.
+With a liar beside D, the failed write takes effect as a whole, as it may today. A [model check](../design/write-intents.md#denials-per-record-215) found that step 1 denies a saved blob after a handover, and has the corrected rules. It changes the index rows, the handover of marks and the vote, and adds a query for each missed write, so it was not built.

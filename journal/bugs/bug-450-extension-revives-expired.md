@@ -64,4 +64,4 @@ A [model review](../reviews/unavoidable-bugs.md) confirmed the 503 beside a sile
 
 This would replace `node/in_doubt.go` and `MethodGetCommitOutcome`. It costs each extension and addition a synced write. A read-only gateway answers 503 until a writing one has resolved the intent.
 
-It is only reasoned, and needs a model check, above all of the reads during step 3, when some nodes may still lack the higher record. The merge order gains a kind of record, which the checks of retired keys, the revocation lists and the import must all handle, and the present mechanism must stay until the format is active. It was not built.
+A model check refuted steps 1 and 3: a node with the higher record answers "absent" while the hidden one can still be served. [Write intents](../design/write-intents.md) has the corrected rules and the plan. It is not built.

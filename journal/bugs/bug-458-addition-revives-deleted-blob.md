@@ -22,4 +22,4 @@ The fix, its cost and the remainder are those of bug 450, with the deletion in p
 - **Tests:** `TestAdditionThatReachesOneNodeInTimeDoesNotReviveADeletedBlob`, `TestCommitOnASilentNodePrevents404`.
 - **Open:** `TestAdditionOnASilentNodeRevivesNothingAfterTheOthersRestart` is its expected failure.
 
-A [model review](../reviews/unavoidable-bugs.md) kept it open: the design in bug 450 ends both. The deleted reference itself never returns, since its tombstone has the higher rank. The blob returns under the added one.
+A [model review](../reviews/unavoidable-bugs.md) kept it open: [write intents](../design/write-intents.md) end both. The deleted reference itself never returns, since its tombstone has the higher rank. The blob returns under the added one.

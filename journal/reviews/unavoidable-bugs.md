@@ -1,7 +1,7 @@
 # Review of the bugs that were argued to be unavoidable
 
 Model-reviewed: a model that wrote none of the arguments tried to refute each, with new fields and messages allowed. The verdicts are reasoned from the code.
-Only the fixes were tested, and no design was model-checked. What stands is in [the limits](../../docs/limits.md).
+Only the fixes were tested, and a later [model check](../design/write-intents.md) corrected both designs. What stands is in [the limits](../../docs/limits.md).
 
 | Bug | Verdict | Result |
 |---|---|---|

@@ -1,0 +1,155 @@
+# Write intents
+
+A design for bugs [450](../bugs/bug-450-extension-revives-expired.md) and [458](../bugs/bug-458-addition-revives-deleted-blob.md), and one for
+[215](../bugs/bug-215-failed-write-applies-in-part.md). **Both are model-checked, and neither is built.** The models are in `test/models`.
+
+A failed extension or addition can leave its record on a silent or lying node, which reveals it after a 404. Today's nodes remember the doubt in memory, and end it by
+asking each other. The first sketch made the doubt a durable record, which any higher record replaced. The search refuted that sketch in 10 steps.
+
+## Rules
+
+1. **Intent.** A write with a precondition that signs a new record first signs an *intent* with that record's reference, rank and exact expiry. That covers an extension, an addition,
+   and a publication or certificate request that starts a generation. The commit lock carries it. It is durable, and syncs and handovers carry it.
+2. **In time.** An authoritative owner stores the intent and then checks the precondition. It votes *in time* if the reference is live in its index (for an addition, if the caller can read the blob), or if
+   the precondition is unexpired and the index has neither it nor a record that replaces it. The gateway signs the record only after `2f + 1` shards of one epoch have voted in time.
+3. **Abstention.** A node does not call the blob or the reference absent to an audience of an *open* intent. An intent is open until its own expiry, its withdrawal or its settlement.
+   No commit record ends it, not even its own or a tombstone. The node keeps its pairs meanwhile.
+4. **Withdrawal.** A gateway that will never sign the record signs a *withdrawal* of its intent.
+5. **Settlement.** A gateway that holds a certificate signs a *settlement* with that record's rank and expiry. It ends the reference's intents whose rank and expiry are both at most those.
+   A tombstone has no expiry, and that of all references settles every reference. A client's write or deletion is settled at once.
+6. **Resolution.** A gateway with a writer key whose 404 is prevented by an intent reserves the reference's next tombstone rank, and takes the highest record of that quorum.
+   - If that is live, the gateway sends it unchanged to every owner. It signs nothing more, and the intent stays open.
+   - Otherwise it commits the tombstone. It settles that after the *settlement delay*, when no honest node or cache can still serve a replaced record.
+
+The quorum of rule 2 and every 404 share an honest shard, so no 404 lies between the signature and the settlement. A resolver signs only tombstones, so concurrent resolvers cannot disagree
+within a rank. Its reservation shares an honest shard with every certificate, so it deletes no certified record that is live.
+
+### Rules that are only reasoned
+
+- **The delay** is 60 s, as for a deletion. It is shorter if every shard acknowledges the tombstone and no slot has a source. Each acknowledgement then says how much of 60 s remains since a tombstone replaced
+  an unexpired record of that blob on that node, or since the node started, and the gateway waits for the longest. A record that no node got thus costs no delay. The model has only the delay's effect.
+- **Clocks.** A resolver calls a record expired only if its own clock and the nodes' median both do. As in invariant I4, a loss then needs two wrong clocks, but the second is a gateway's and not the controller's.
+- **A private record** of a higher rank settles a public intent like a resolver's tombstone, with the delay. Otherwise the public would get 503 for as long as that record lives.
+  Its settlement has the rank below it and no expiry. The model has no private ranks, but passes if any higher certificate settles.
+- **An abandoned record** counts as not live if `2f + 1` shards say so in the reservation's votes, as in `deleteAbandonedRecords`.
+- **Retired keys.** The three new records pass the existing checks. An undecided intent is open, and an undecided settlement or withdrawal is ignored. A forged one can cause a 503 or a revival, but no loss.
+
+## The search
+
+`go test ./test/models -v` prints each counterexample, and `-large` adds the long searches. There are four shards. The liar joins every quorum, and shows any signed record or none.
+
+- Any node or gateway may stop at any step. Any signed record may reach any node at any time, and a settlement reaches all at once.
+- Handovers, restarts and attempts to resolve are unbounded. A new owner merges two honest indexes. Resolvers need no trigger.
+- A read is possible in every state. The properties are that no record is live on an honest node after a 404, and that no certified record is overridden or denied before its expiry or deletion.
+- A write that starts after the 404 is excluded. So is a record that a client has deleted, which the promises allow to be served for 60 s.
+
+W is an extension or addition, P a publication, R a resolver and D a deletion. An addition's precondition can expire or be deleted at any step. Ranks alternate between live and tombstone.
+Every row passes. States that differ only in the order of the nodes count once.
+
+| Write | Operations | Highest rank | One node missed the upload | States |
+|---|---|---|---|---|
+| Extension | W, D | 3 | no | 14,397 |
+| Extension | W, R | 3 | no | 218,945 |
+| Extension | W, R | 5 | yes | 4,102,336 |
+| Extension | W, P, D | 3 | no | 1,160,077 |
+| Extension | W, P, R | 3 | no | 14,796,519 |
+| Extension | W, R, D | 3 | yes | 10,621,180 |
+| Extension | W, R, R | 3 | no | 6,602,821 |
+| Extension | W, W, R | 2 | no | 5,674,405 |
+| Addition | W, R | 1 | no | 88,467 |
+| Addition | W, R | 3 | yes | 6,156,556 |
+| Addition | W, P, R | 2 | no | 7,106,116 |
+| Addition | W, R, D | 2 | no | 2,464,325 |
+| Addition | W, R, R | 1 | no | 1,059,750 |
+| Addition | W, W, R | 1 | no | 14,854,264 |
+
+### Counterexamples
+
+A, B and C are honest. Unless a row says otherwise, the intent is on a quorum, the record is signed and hidden, and the precondition has expired.
+
+| Rule | Steps | Shortest schedule |
+|---|---|---|
+| Today: the doubt is in memory | 7 | A restarts. A and C answer 404, and the record spreads. |
+| Today: a query ends the doubt, even a durable one | 7 | A asks every owner, and the liar denies the record. A and C answer 404. |
+| First sketch: a higher record replaces the intent | 10 | B has the record. A resolver's record reaches only A. A and C answer 404, while B and the liar serve the blob. |
+| Only a tombstone replaces it | 10 | The same, with a tombstone. |
+| The resolver copies the highest record, and settles its certificate | 15 | Two attempts use one rank. The first signs the new expiry and reaches B. The second certifies the old one, which loses the merge. |
+| The resolver copies only a live record | 10 | It signs a copy above a client's concurrent tombstone. That tombstone causes a 404, and the copy spreads. |
+| A publication needs no intent | 10 | The same, with the publication as the copy. |
+| As today, the reference's own tombstone does not end the precondition | 12 | The same, with an extension that has reserved a higher rank. |
+| No settlement delay | 11 | A and C certify the tombstone and answer 404. B has the record and is still fresh, so B and the liar serve it. |
+| The resolver reserves nothing | 9 | The extension is certified between its lookup and its tombstone, and is **lost**. |
+| A handover drops intents | 7 | A's successor and C answer 404. |
+| A late intent counts | 6 | The 404 precedes the intent. |
+| An intent on `f + 1` shards suffices | 5 | Only A has it. B and C answer 404. |
+
+Today's code shares the rules of the rows on publication and on the own tombstone. That is [bug 5380](../bugs/bug-5380-write-above-delayed-deletion.md), which this design also ends.
+
+Two wrong guesses. The first correction of the sketch let the resolver copy a live record, and passed until a deletion joined the model.
+And settling by *any* higher certificate, after the delay, was expected to fail. It passes with W, P, R (1,258,786 states) and W, P, D (1,161,800), since every live record has its own intent.
+
+### What remains
+
+- **A 404 during a deletion is not final if it counts a missed write.** C missed the upload, only A has the tombstone, and the liar denies the blob. B, C and the liar can then store an intent in time (6 steps).
+  B and the liar can also just serve the blob, so this needs no intent and holds today. The searches above exempt that 404.
+  Requiring equal digests for every 404 removes the exemption (5,971,665 and 503,753 states). Rejected: a blob whose private references keep changing would never get its 404. It becomes a limit.
+- **Not modelled:** liveness, pairs, commit locks, a deletion of all references, private ranks, clock skew, and the reads without `f + 1` fresh shards.
+  A 404 is one step, and so is a handover with its fence. The earlier models of [references](references.md) cover those two.
+
+## Costs, by arithmetic
+
+- Each write under rule 1 has one more synced write per node, two more signatures, and one more message per owner after its response. Its settlement stays as a second index row of the reference.
+- A gateway that fails after its intent causes 503 instead of 404 until a gateway with a writer key reads the blob. Beside a silent node that takes another 60 s, instead of today's 10 minutes.
+  A read-only gateway cannot resolve. Today it can, if every owner answers.
+- A resolved reference keeps a tombstone, where an expired one of generation 0 left no record after 7 days.
+
+## Plan for 450, 458 and 5380
+
+Paths are under `internal/`. Steps 1 to 4 change no behaviour until a gateway sends an intent, which it does once `GetConfirmedFormat()` has reached the next unreleased format.
+
+| Step | Files | Change |
+|---|---|---|
+| 1 | `blob/intent.go`, `record.go`, `record_encoding.go`, `generation.go` | Add `Record.Purpose` (intent, withdrawal, settlement) in encoding version 3, also for the legacy reference. All three set `IsReservation`, so listings, imports and revocation lists skip them. `GetBound` returns 0 for them. |
+| 1 | The same | An intent and its withdrawal share a key, hashed from the reference and the lock's ID, which `Size` holds. The withdrawal wins. Settlements have one key per reference. In `Obsoletes`, only a settlement replaces an intent or a withdrawal, and only a settlement of all references another settlement. Extend the fuzz and merge-order tests. |
+| 2 | `node/store/record_set.go`, `references.go`, `visibility.go` | Add rows of intents by audience, and `FindOpenIntent(id, audience, now)`. A new intent changes the digest and `VisibilityVersion`. `isNewRecord` refuses a settled one. |
+| 2 | `node/reconcile/gc`, `release`, `backfill` | An open intent keeps pairs like a live record, and is offered with them. Drop all three records 7 days after their expiry, by both clocks. |
+| 3 | `wire/vote.go`, `write.go`, `tally.go` | Add `LookupRequest.Intent`, `LookupRequest.Ending` (a withdrawal or settlement), `Vote.OpenIntent`, `CommitReply.HasIntent` and `CommitReply.RemainingDelay`. A vote with `OpenIntent` counts for `HasQuorum` and for `Record`, but not for `IsAbsent` or `provesAbsence`. |
+| 4 | `node/commit_locks.go`, `precondition.go` | `acquireCommitLock` merges and syncs the intent where it calls `recordDoubt`, between the same two checks. `hasPreconditionEnded` follows rule 2 for the own reference. |
+| 4 | `node/lookup.go`, `read.go`, `commit.go` | Read intents after the records, and again before them, as `readVoteAfterCommits` does. Set `OpenIntent` where that function resolves today. Wait for a granted lock first. Fill the two reply fields. |
+| 5 | `gateway/upload/plan.go`, `commit_lock.go` | Fix the expiry before the lock, so a `ttl` counts from there. `getRevivablePrecondition` applies to every new record. `releaseUnusedLock` sends the withdrawal, and so does a restart of the write. |
+| 5 | `gateway/upload/settlement.go` | Settle in the background after a write under rule 1. Settle before the response after any other certificate with `HasIntent`. |
+| 6 | `gateway/upload/resolution.go`, `gateway/liveness/lookup.go` | Implement rule 6 as an `operation`, in the background, once per reference, for at most 1,024 references at a time. Start it if a quorum has no live record, an authentic intent prevents the 404, and 1 s has passed since the gateway first saw it. |
+| 7 | `node/in_doubt.go`, `wire/commit_outcome.go` | Delete both, with `MinExpiresAt` and `IsUnsigned`, in the first release that need not run beside one without intents. |
+
+Tests: the expected failures of the three bugs become ordinary, and each counterexample becomes a script. `TestCommitOnASilentNodePrevents404` then holds only
+during the delay, and the silent node's record ends below a tombstone. It needs a replacement that accepts 200 or a lasting 404, and an independent check. The simulation must accept a resolver's tombstone unless it supersedes a live certificate.
+Update the protocol, the clock and retention tables of the promises, and the limit on delayed 404s.
+
+## Denials per record (215)
+
+1. A mark belongs to a record. A live record that arrives without its own commit, or without a pair, is marked, and the shard does not serve under it. No pair clears a mark.
+2. An acknowledgement of that record clears it. So do `f + 1` shards that hold the record unmarked.
+3. A new owner takes over its source's state of each record, marked or not, and abstains until then. Without a source it starts marked, since that shard has failed.
+4. A private upload then stores its pairs without waiting for a tombstone.
+
+Rule 3 corrects the sketch. The model has one public write that may fail, collection, repair, private pairs, and unbounded handovers.
+
+| Rules | Faults | Result |
+|---|---|---|
+| Final | One lost disk | No revival and no 404 of a certified write, in 214,414 states |
+| Final | One liar | No 404 of a certified write, in 5,108 states |
+| Final | One liar | Revival in 6 steps: the liar and one honest holder serve the failed write. That is possible today, and the write may take effect. |
+| Sketch: every synced record starts marked | One liar | **404 of a certified write** in 7 steps: a signer's successor, a shard that missed it and the liar deny it. |
+| Today's marks, without the 503 | One lost disk | Revival by private pairs, in 13 steps |
+| One unmarked holder clears a mark | One lost disk | Revival in 9 steps |
+
+The fix is not small. Rule 3 makes every 404 and every read of a new owner depend on its source, for all records and not only the marked ones.
+
+| Files | Change |
+|---|---|
+| `node/store/unacknowledged.go`, `record_set.go`, `references.go` | Key the marks by record. Migrate a blob's mark to each of its live records. A pair no longer clears one. `FindVisibleRecord` skips marked records. |
+| `node/commit.go`, `source_commit.go` | Clear the record's mark in the batch that the acknowledgement syncs. |
+| `node/reconcile/antientropy/merge.go`, `missed_writes.go` | Mark each live record from a sync, unless it replaces an unmarked record that is still live (only reasoned: a failed publication must not hide a saved reference). Queue it for `mark_verification.go`, which asks the owners in batches. |
+| `node/reconcile/antientropy/missed_write_handover.go` | List the source's marked positions with its index root. A record that the source held and did not list starts unmarked. With a silent source, use rule 2 and abstain meanwhile. |
+| `wire/check.go`, `holdings.go`, `vote.go` | `MethodCheckRecords` reports "held unmarked". `IsAbandoned` and the lists of denials name records. |
+| `gateway/upload/abandoned.go` | Delete `hasRevivablePublicRecord` and its wait, once the format is active. `TestPrivateUploadOfAnAbandonedBlobSucceedsBesideASilentShard` becomes ordinary. |
