@@ -5,17 +5,22 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 
 ## Design
 
+- [The list of admins](design/admins.md)
 - [Admission and coalescing](design/admission.md)
 - [Sharing links between reads and handover](design/bandwidth.md)
 - [The gateway's cache](design/cache.md)
 - [Checking the promises on real processes](design/check.md)
 - [Clients: verification at the speed of curl](design/clients.md)
+- [The components of a term](design/controller-components.md)
 - [Recovering a controller that cannot trust its disk](design/controller-recovery.md)
+- [The disk cache](design/disk-cache.md)
 - [Sharing a disk between reads and a handover](design/disk-scheduler.md)
-- [The edge: exact expiry, and a fetch that follows the viewer](design/edge.md)
+- [The nginx edge: exact expiry, and a fetch that follows the viewer](design/edge.md)
+- [Expected failures that can fail](design/expected-failures.md)
 - [Fairness when a gateway's cores and memory are the limit](design/fairness.md)
 - [When a fill pays](design/fills.md)
 - [Flows, and the limit on a dominant client's cores](design/flows.md)
+- [The activation of format 3](design/format-3.md)
 - [Fitting a full node's handover into the hour](design/full-node-rotation.md)
 - [Generations after a failed deletion](design/generations.md)
 - [Streaming a handover, and filling the links](design/handover-streams.md)
@@ -24,9 +29,12 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The gateway's HTTP server](design/http-server.md)
 - [What an idle node costs](design/idle-node.md)
 - [Syncing indexes and collecting without reading them whole](design/index-sync.md)
+- [Scenarios for repair, handover, aging and uploads](design/lab-scenarios.md)
 - [The lab's links and load generator](design/lab.md)
 - [Process directories, enrollment and the local cluster](design/local-cluster.md)
 - [Format activation, the policy and discovery](design/membership.md)
+- [Which old programs run beside current ones](design/old-programs.md)
+- [One writer for the store, and `gimbal import`](design/one-writer-store.md)
 - [The planner](design/planner.md)
 - [Rare failures, and the limits that remain](design/rare-failures.md)
 - [CPU time of a cold read](design/read-cpu.md)
@@ -35,9 +43,14 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The reconciler](design/reconciler.md)
 - [TLS records outside crypto/tls](design/record-layer.md)
 - [References](design/references.md)
+- [The revocation feed](design/revocation-feed.md)
 - [Revoking certificates](design/revocation.md)
 - [Unattended rotation](design/rotation.md)
+- [S3: retention references and single-use grants](design/s3-grants.md)
+- [Restoring, pruning and backing up the S3 catalog](design/s3-restore.md)
+- [S3 behind browsers and caches](design/s3-web.md)
 - [The S3 front end](design/s3.md)
+- [Two defaults that were unsafe](design/safe-defaults.md)
 - [The default shard count](design/shard-count.md)
 - [Shard layout and the coding kernel](design/shard-layout.md)
 - [The seeded simulation](design/simulation.md)
@@ -45,7 +58,9 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Recognising the wrong disk](design/store-identity.md)
 - [The node's store](design/store.md)
 - [Sending an upload](design/upload.md)
+- [The verifying edge](design/verifying-edge.md)
 - [Whole copies](design/whole-copies.md)
+- [Write intents](design/write-intents.md)
 
 ## Benchmarks
 
@@ -53,6 +68,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [A launch on busy cores](benchmarks/busy-cores.md)
 - [What the bug fixes cost together](benchmarks/cost-of-fixes.md)
 - [Benchmarks of the first version](benchmarks/first-benchmarks.md)
+- [Format 3 and the edge, beside 81d8f49](benchmarks/format-3-and-edge.md)
 - [A lab with finite gateways, slow clients and a real disk](benchmarks/lab-method.md)
 - [The first second of a launch](benchmarks/launch.md)
 - [1,000 nodes and 80,000 reads a second](benchmarks/scale.md)
@@ -61,13 +77,21 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 
 ## Reviews
 
+- [Admins, format 3 and the default visibility (model-tested)](reviews/admins-and-format-3.md)
 - [Review of the changed tests](reviews/changed-tests-review.md)
 - [Commit hashes in this journal](reviews/commit-hashes.md)
 - [Leads in the control plane that got no bug number](reviews/control-leads.md)
 - [Leads in the storage nodes, and the checkers' exemptions](reviews/core-leads.md)
+- [The disk cache, model-tested](reviews/disk-cache.md)
+- [The edge, model-tested](reviews/edge.md)
 - [What the code assumes of its libraries](reviews/library-assumptions.md)
 - [Two suspected faults of a node](reviews/node-leads.md)
+- [The one-writer store and `gimbal import` (model-tested)](reviews/one-writer-store.md)
 - [Checking references, health and upgrades](reviews/reference-check.md)
+- [The revocation feed (model-tested)](reviews/revocation-feed.md)
 - [S3 leads that were not bugs](reviews/s3-leads.md)
+- [The S3 restore, prune, backup and migration (model-tested)](reviews/s3-restore.md)
+- [S3's write paths and HTTP layer (model-tested)](reviews/s3-writes.md)
 - [Three suspected faults of the store](reviews/store-leads.md)
+- [Review of the bugs that were argued to be unavoidable](reviews/unavoidable-bugs.md)
 - [Leads that nobody has reproduced or refuted](reviews/untested-leads.md)

@@ -72,3 +72,7 @@ func TestNoisyClientsDoNotRaiseTheLatencyOfOthers(t *testing.T) {
 func TestLaunchThatExceedsTheCachesKeepsItsLatency(t *testing.T) {
 	requireLatencyPromise(t, 513, "launch", "--duration=20s", "--seed=13", "--set=corpus.median_kb=3000")
 }
+
+func TestLaunchThroughEdgesKeepsItsLatency(t *testing.T) {
+	requireLatencyPromise(t, 522, "gateways-edge", "--duration=12s", "--seed=5112")
+}
