@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/controltest"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
@@ -205,7 +206,7 @@ func TestRestartedGatewayRefusesATokenThatOnlyUnmountedDisksRevoke(t *testing.T)
 		c.gateway.start()
 		time.Sleep(time.Minute)
 		_, err := c.gateway.agent.FindToken(testToken)
-		require.Error(t, err)
+		require.ErrorIs(t, err, membership.ErrNoPolicy)
 	})
 }
 

@@ -20,16 +20,20 @@ const maxClientRequestCount = 16
 // sendWithReservations sends a write like a client that names its reservations, with requestDelay between its requests.
 func (g *gatewayHost) sendWithReservations(b *blobHistory, o history.Operation, requestDelay time.Duration) int {
 	return g.sendOperationWith(b, o, func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder) {
-		for names := []string{"none"}; ; time.Sleep(requestDelay) {
-			request := newRequest()
-			request.Header.Set("X-Reservation", strings.Join(names, ", "))
-			status, response := g.serveRequest(request)
-			if status != http.StatusPreconditionRequired || len(names) == maxClientRequestCount {
-				return status, response
-			}
-			names = append(names, response.Header().Get("X-Reservation"))
-		}
+		return g.serveWithReservations(newRequest, requestDelay)
 	})
+}
+
+func (g *gatewayHost) serveWithReservations(newRequest func() *http.Request, requestDelay time.Duration) (int, *httptest.ResponseRecorder) {
+	for names := []string{"none"}; ; time.Sleep(requestDelay) {
+		request := newRequest()
+		request.Header.Set("X-Reservation", strings.Join(names, ", "))
+		status, response := g.serveRequest(request)
+		if status != http.StatusPreconditionRequired || len(names) == maxClientRequestCount {
+			return status, response
+		}
+		names = append(names, response.Header().Get("X-Reservation"))
+	}
 }
 
 func newUpload(reference string, ttl time.Duration) history.Operation {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,17 +15,39 @@ import (
 func TestSlowUploadFinishesBesideSteadyDeletions(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		b := s.storeBlob(0)
-		require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(b))
-		var isFinished atomic.Bool
-		defer isFinished.Store(true) // A violation ends the test early.
-		s.tasks.Go(func() {
-			for ; !isFinished.Load(); time.Sleep(500 * time.Millisecond) {
-				s.writer.sendOperation(b, history.Operation{Kind: history.Delete, Owner: admin})
-			}
+		defer s.startSteadyDeletions(b)()
+		require.Equal(t, http.StatusCreated, s.writer.sendWithReservations(b, newUpload("", 0), 6*time.Second))
+	})
+}
+
+func TestUploadThatOutlastsItsReservationsHasNoEffectUntilTheDeletionsStop(t *testing.T) {
+	const requestDelay = 12 * time.Second
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		stopDeletions := s.startSteadyDeletions(b)
+		defer stopDeletions()
+		status := s.writer.sendOperationWith(b, newUpload("", 0), func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder) {
+			status, _ := s.writer.serveWithReservations(newRequest, requestDelay)
+			require.Equal(t, http.StatusPreconditionRequired, status)
+			stopDeletions()
+			require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+			return s.writer.serveWithReservations(newRequest, requestDelay)
 		})
-		status := s.writer.sendWithReservations(b, newUpload("", 0), 6*time.Second)
-		isFinished.Store(true)
-		s.tasks.Wait()
 		require.Equal(t, http.StatusCreated, status)
 	})
+}
+
+// startSteadyDeletions deletes b now, and every 500 ms until stopDeletions is called.
+func (s script) startSteadyDeletions(b *blobHistory) (stopDeletions func()) {
+	require.Equal(s.t, http.StatusNoContent, s.writer.deleteBlob(b))
+	var isStopped atomic.Bool
+	s.tasks.Go(func() {
+		for ; !isStopped.Load(); time.Sleep(500 * time.Millisecond) {
+			s.writer.sendOperation(b, history.Operation{Kind: history.Delete, Owner: admin})
+		}
+	})
+	return func() {
+		isStopped.Store(true)
+		s.tasks.Wait()
+	}
 }

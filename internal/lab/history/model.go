@@ -269,13 +269,13 @@ func (m Model) mayBePermanent(w *write) bool {
 }
 
 // mayConflict reports whether the creation w may get 409. Without a visibility, that needs another reference of its owner
-// which may be live and private.
+// which may be live and private, while its own may be absent.
 func (m Model) mayConflict(w *write) bool {
 	if !w.OmitsVisibility {
 		return m.mayHaveOtherVisibility(w)
 	}
 	span := newWriteWindow(w)
-	return slices.ContainsFunc(m, func(other *write) bool {
+	return m.findSavingWriteOfReference(w) == nil && slices.ContainsFunc(m, func(other *write) bool {
 		r := reference{other.Owner, other.Reference}
 		return other.Owner == w.Owner && other.Reference != w.Reference && m.mayBeLive(r, span) && m.mayBePrivate(r, span)
 	})

@@ -99,6 +99,8 @@ func TestCheckAppliesTheRulesOfReferences(t *testing.T) {
 		"put a 201; put a 201 private":                                       ChangedVisibility,
 		"put a 201 private; publish a 503; put a 201":                        "",
 		"put a/x 201 private; put a 409 omitted":                             "",
+		"put a/x 201 private; put a 201 private; put a 409 omitted":          FalseConflict,
+		"put a/x 201 private; put a 201; put a 409 omitted":                  FalseConflict,
 		"put a/x 201; put a 409 omitted":                                     FalseConflict,
 		"put b/x 201 private; put a 409 omitted":                             FalseConflict,
 		"put a/x 201 private; delete a/x 204; put a 409 omitted":             FalseConflict,
