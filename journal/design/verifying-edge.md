@@ -58,4 +58,4 @@ Here a state only reorders the gateways, the load bound has no memory, and a slo
 | Seeks and viewers | `TestEdgeFetchesOnlyTheStripesOfARange`, `TestEdgeFetchesOnlyWhatAViewerPlays` |
 | Tokens | `TestEdgeSharesPrivateContentOnlyWithItsAudience` |
 | Uploads at a silent or stopping gateway | `TestEdgeRefusesAnUploadWhoseGatewayFallsSilent`, `TestGatewayFinishesAForwardedUploadBeforeItStops` |
-| Ranges, preconditions, errors, connections (`service-edge-cacheable-errors`, `service-edge-exhausts-descriptors`, `client-edge-spools-get-body`) | The gateway's own, since the code is the same; `TestEdgeServesTheAPIOfAGateway` |
+| Ranges, preconditions, errors, connections (`service-edge-cacheable-errors`, `service-edge-exhausts-descriptors`, `client-edge-spools-get-body`) | The gateway's own, since the code is the same; `TestEdgeServesTheAPIOfAGateway`, `TestEdgeReadsNoBodyOfARequestWithoutAToken` |
