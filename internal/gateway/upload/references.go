@@ -150,7 +150,8 @@ func newRecommit(target Target, edit func(*plan)) operation {
 				tally.Live.Count() >= tally.Committee.Params.GetDecodeThreshold())
 		},
 		makePlan: func(tally *wire.Tally) (plan, error) {
-			if tally.IsAbsent() && tally.HasOwnRecord() {
+			// A live record that a quorum lacks is an incomplete commit, which may still be certified.
+			if tally.IsAbsent() && tally.HasOwnRecord() && !tally.Record.IsLive(tally.GetNodeTime()) {
 				return plan{}, ErrReferenceEnded
 			} else if tally.IsAbsent() {
 				return plan{}, ErrNotFound

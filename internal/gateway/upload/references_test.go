@@ -214,3 +214,31 @@ func TestCancelledUploadIsNoOverload(t *testing.T) {
 		require.ErrorIs(t, err, context.Canceled)
 	})
 }
+
+// Bug 5420.
+func TestReferenceEndsOnlyByATombstoneOrItsExpiry(t *testing.T) {
+	runInBubble(t, func(t *testing.T, h *harness) {
+		record := h.requireCertified(h.putReference("name", Terms{TTL: time.Hour}))
+		target := Target{ID: record.ID, Reference: record.Reference}
+		time.Sleep(time.Second)
+		h.editState(func() { // The commit has reached only node 0, whose vote arrives first.
+			for _, node := range h.nodes[1:] {
+				clear(node.records)
+			}
+		})
+		h.interceptCalls(wire.MethodLookup, delayBy(time.Millisecond), 1, 2, 3)
+		_, err := h.uploader.Certify(t.Context(), target)
+		require.ErrorIs(t, err, ErrNotFound)
+		require.NotErrorIs(t, err, ErrReferenceEnded)
+
+		h.requireCertified(h.putReference("name", Terms{TTL: time.Hour}))
+		time.Sleep(2 * time.Hour)
+		_, err = h.uploader.Certify(t.Context(), target)
+		require.ErrorIs(t, err, ErrReferenceEnded)
+
+		h.requireCertified(h.putReference("name", Terms{TTL: time.Hour}))
+		h.requireCertified(h.uploader.Delete(t.Context(), target))
+		_, err = h.uploader.Certify(t.Context(), target)
+		require.ErrorIs(t, err, ErrReferenceEnded)
+	})
+}
