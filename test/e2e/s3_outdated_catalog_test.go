@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"database/sql"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -103,4 +105,26 @@ func TestS3StopsWhenItsCatalogBecomesOutdated(t *testing.T) {
 		require.Contains(c, copied.process.getOutput(), "error: the catalog is an outdated copy")
 	})
 	s.requireObject(t, b, "later", false)
+}
+
+// Bug 5421.
+func TestS3ReplacesACheckpointWhoseBlobWasDeleted(t *testing.T) {
+	t.Parallel()
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	s.server.stopAfterCheckpoint(t)
+	copyPath := s.server.writeUnmarkedCopy(t)
+	copied, err := catalog.Open(t.Context(), copyPath)
+	require.NoError(t, err)
+	checkpoint, err := copied.GetCheckpoint(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, copied.Close())
+	token := strings.TrimSpace(s.runOperatorCommand(t, "token", "create", "takedown", "--allow-delete-all"))
+	waitForStatusCode(t, newGatewayClient(s.Gateways[0].URL, token), http.MethodDelete,
+		"/v1/blobs/"+checkpoint.GetReference().BlobID.String()+"?all=true", http.StatusNoContent)
+
+	s.server.startProcess(t)
+	require.NoError(t, b.putObject("later", []byte("later")))
+	s.server.stopAfterCheckpoint(t)
+	s.server.copyWithCatalog(t, copyPath).requireOutdated(t)
 }

@@ -13,7 +13,7 @@ import (
 var ErrOutdated = errors.New(`the catalog is an outdated copy: the cluster has recorded a later state of it. ` +
 	`Use the current catalog, or make this one current with "gimbal-s3 finish-restore"`)
 
-var errCheckpointEnded = errors.New("another instance has ended the checkpoint")
+var errCheckpointEnded = errors.New("the checkpoint has ended in the cluster")
 
 // CheckCatalog returns ErrOutdated, and marks source as a backup, if the cluster has ended its checkpoint.
 func CheckCatalog(ctx context.Context, source *catalog.Catalog, service *client.Client) error {
@@ -61,7 +61,12 @@ func NewCheckpointer(served *catalog.Catalog, service *client.Client) *Checkpoin
 func (c *Checkpointer) UpdateCheckpoint(ctx context.Context) error {
 	writeCount := c.catalog.GetWriteCount()
 	checkpoint, err := c.storeCheckpoint(ctx)
-	if err != nil || writeCount == c.writeCount && !checkpoint.PrecedesWrites() {
+	// A deletion of all references of its blob ends a checkpoint too, without making the catalog outdated.
+	isEnded := errors.Is(err, errCheckpointEnded)
+	if isEnded {
+		checkpoint, _, err = findCheckpoint(ctx, c.catalog, c.service)
+	}
+	if err != nil || !isEnded && writeCount == c.writeCount && !checkpoint.PrecedesWrites() {
 		return err
 	}
 	entries, err := c.catalog.ReplaceCheckpoint(ctx, checkpoint)
