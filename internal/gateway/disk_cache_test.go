@@ -171,7 +171,11 @@ func TestDistantStreamReadsAheadOfEvictedStripes(t *testing.T) {
 					require.NoError(t, os.Remove(path))
 				}
 			}
-			require.Less(t, g.readThroughEdge(b), coldDuration*3/2, "a round trip per stripe would take three times as long")
+			duration := g.readThroughEdge(b)
+			require.Less(t, duration, coldDuration*3/2, "a round trip per stripe would take three times as long")
+			if interval == 16 {
+				require.Less(t, duration, coldDuration, "with few evicted stripes, the disk is faster than a miss")
+			}
 		}
 	})
 }
