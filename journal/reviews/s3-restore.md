@@ -20,3 +20,28 @@ After a restore of a backup of 81d8f49, the cluster has backups under two catalo
 
 The 25 earlier restore tests were compared by name, and seven of them by their code. Two promises had been dropped: newer objects keep their content (5260, 5261), and a withdrawal that 81d8f49 had queued holds (5264). The others are in
 `s3_restore_test.go` and `internal/s3/restore`, or concerned the check in the background. The three restore scripts of the regression suite pass once they replace the service token and run `finish-restore`.
+
+## Checkpoints, orphans and blocked blobs
+
+Another model tested these on real processes, with 4 or 7 nodes and continuous writers. Most runs used a build with a checkpoint interval of 5 ms instead of 10 s, so that faults would interrupt checkpoints.
+It found a false alarm, [5420](../bugs/bug-5420-incomplete-commit-reported-as-ended.md), in both such runs that killed and paused three instances, and [5421](../bugs/bug-5421-deleted-checkpoint-never-replaced.md).
+After the fix of 5420, no catalog was refused, and every acknowledged object had the right content and visibility:
+
+| Scenario | Objects |
+|---|---|
+| Three instances on PostgreSQL, with 219 SIGKILLs, 79 SIGSTOPs, `prune --min-age 0s` and `orphans purge`, in four runs | 13,670 |
+| One on SQLite, with 62 SIGKILLs and 32 SIGSTOPs | 3,922 |
+| Gateways, or one or two of four nodes, paused for 1 to 7 s during rotations and restarts of instances | 3,078 |
+| The synchronous replica and then the primary crashed, and the replica was promoted, in three runs | 5,712 |
+| A proxy refused, dropped, delayed or lost the answer of 347 writes of checkpoints, on both databases | 3,382 |
+| `gimbal up` killed 13 times, alone or with its processes. It started no restore. | 1,671 |
+
+`orphans purge` after each of two restores kept every live object, including copies and new uploads with an orphan's content. It also makes due what `prune` has released, which its help does not say.
+After the service token had added a public reference to a blocked blob, no read of a gateway or of S3 returned its content, nor did a copy or a multipart completion. Edges were not tested.
+
+| Changed test | Is it as strict? |
+|---|---|
+| The restore tests that purge orphans | Yes. Their final assertions remain, and they now also require that an orphan outlasts `prune` and the retention period. |
+| The model test | It was not: its purge followed `prune`, and so made that garbage due. The purge now comes first. |
+| `interceptor` and `faultyLink` | Yes for the earlier requests, since only checkpoint records are exempt. But only one test faults a checkpoint, so the suite missed 5420. |
+| The stream test's bound of 1.5 times a miss | It was not. With every second stripe evicted, 40 runs took 0.82 to 1.12 times a miss, both before and after 9ff133cf, so the bound of 1 was wrong there. With every 16th they took at most 0.65, and that case has its bound of 1 again. |
