@@ -88,6 +88,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Two suspected faults of a node](reviews/node-leads.md)
 - [The one-writer store and `gimbal import` (model-tested)](reviews/one-writer-store.md)
 - [Checking references, health and upgrades](reviews/reference-check.md)
+- [The reproductions after the redesign](reviews/reproductions.md)
 - [The revocation feed (model-tested)](reviews/revocation-feed.md)
 - [S3 leads that were not bugs](reviews/s3-leads.md)
 - [The S3 restore, prune, backup and migration (model-tested)](reviews/s3-restore.md)

@@ -12,7 +12,7 @@ Seeds 27101, 27102 and 27103. Every "must hold" passed, and no read failed. The 
 | Ratio (target: 1.2) | 1.27, 1.33, 1.27 | 1.36, 1.28, 1.30 |
 | Cores | 9.6, 10.6, 10.7 | 10.6, 10.5, 10.9 |
 
-## `gateways-edge --duration 40s`, at 9ff133c
+## `gateways-edge --edge --duration 40s`, at 9ff133c
 
 Seeds 27201, 27202 and 27203, with the newer lab on both sides. The baseline is `--nginx-edge` with the file of 81d8f49. The host was contended, unevenly, so the last row belongs beside every figure.
 

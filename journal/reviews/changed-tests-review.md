@@ -141,3 +141,9 @@ The tester `reconnect` found that the scripts `history-failed-write-*` and `core
 Its own script for bug 215 reached that state: 12 of 12 blobs became public at c227f37, and none after the fix.
 
 The undo of the fixes of bugs 287, 3036 and 3049 turned three of their own tests into expected failures. Nobody else reviewed that.
+
+## Two tests of a blocked etcd database
+
+On two contended cores, `TestLeaderWithABlockedDatabaseTransfersItsLeadership` hung in two runs of four, and `TestMemberWithBlockedWritesReportsNoLeader` once timed out. The stacks of both hangs show the cause: the test locked the
+database just before etcd wrote its cluster version, which holds the membership lock, and the test's own `Put` needs that lock to return. Both now wait for the version first; their limits are unchanged.
+The first guess was that the product cannot replace such a leader either, since `MoveLeader` takes the same lock. `TestLeaderThatBlocksWhileItWritesTheClusterVersionIsReplaced` holds both locks, and the others do elect a leader.

@@ -74,5 +74,5 @@ func TestLaunchThatExceedsTheCachesKeepsItsLatency(t *testing.T) {
 }
 
 func TestLaunchThroughEdgesKeepsItsLatency(t *testing.T) {
-	requireLatencyPromise(t, 522, "gateways-edge", "--duration=12s", "--seed=5112")
+	requireLatencyPromise(t, 522, "gateways-edge", "--edge", "--duration=12s", "--seed=5112")
 }

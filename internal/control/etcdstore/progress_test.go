@@ -9,7 +9,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
 )
+
+// waitForClusterVersion waits until server has applied the version that etcd sets after each start. It holds its membership
+// lock while it writes that, so a test's Put would otherwise wait for the test's own lock of the database.
+func waitForClusterVersion(t *testing.T, server *runningMember) {
+	require.Eventually(t, func() bool {
+		current := server.ClusterVersion()
+		return current != nil && version.Cluster(current.String()) == version.Cluster(version.Version)
+	}, testTimeout, 20*time.Millisecond)
+}
 
 func TestMemberWithBlockedWritesReportsNoLeader(t *testing.T) {
 	t.Parallel()
@@ -21,6 +31,7 @@ func TestMemberWithBlockedWritesReportsNoLeader(t *testing.T) {
 			index := slices.IndexFunc(members, func(member *testMember) bool { return member.store.IsLeader() == isLeader })
 			stalled := members[max(index, 0)].store
 			server := stalled.running.Load()
+			waitForClusterVersion(t, server)
 			// etcd holds this lock during the fsync of its database.
 			transaction := server.Backend().BatchTx()
 			transaction.LockOutsideApply()
@@ -45,6 +56,7 @@ func TestLeaderWithABlockedDatabaseTransfersItsLeadership(t *testing.T) {
 	waitForValue(t, members, "first")
 	index := max(0, slices.IndexFunc(members, func(member *testMember) bool { return member.store.IsLeader() }))
 	server := members[index].store.running.Load()
+	waitForClusterVersion(t, server)
 	transaction := server.Backend().BatchTx()
 	transaction.LockOutsideApply()
 	defer transaction.Unlock()
@@ -52,5 +64,24 @@ func TestLeaderWithABlockedDatabaseTransfersItsLeadership(t *testing.T) {
 	defer cancel()
 	_, err := server.Put(ctx, &etcdserverpb.PutRequest{Key: []byte("other")})
 	require.Error(t, err)
+	writeValue(t, slices.Concat(members[:index], members[index+1:]), "last")
+}
+
+func TestLeaderThatBlocksWhileItWritesTheClusterVersionIsReplaced(t *testing.T) {
+	members := startMembers(t, 3)
+	writeValue(t, members, "first")
+	waitForValue(t, members, "first")
+	index := max(0, slices.IndexFunc(members, func(member *testMember) bool { return member.store.IsLeader() }))
+	server := members[index].store.running.Load()
+	waitForClusterVersion(t, server)
+	// etcd holds both locks during that write.
+	membershipLock := server.Cluster().(sync.Locker)
+	membershipLock.Lock()
+	defer membershipLock.Unlock()
+	transaction := server.Backend().BatchTx()
+	transaction.LockOutsideApply()
+	defer transaction.Unlock()
+	go func() { _, _ = server.Put(t.Context(), &etcdserverpb.PutRequest{Key: []byte("other")}) }()
+	require.Eventually(t, server.isStalled, testTimeout, 20*time.Millisecond)
 	writeValue(t, slices.Concat(members[:index], members[index+1:]), "last")
 }
