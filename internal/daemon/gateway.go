@@ -72,7 +72,7 @@ func runGateway(ctx, serviceCtx context.Context, p *servingProcess, config Gatew
 	defer client.Close()
 	clock := wire.NewExpiryClock(client, time.Now)
 	downloader := download.New(download.Config{
-		Client: client, Agent: agent, Now: clock.GetTime, Seed: rand.Uint64(), Logger: p.logger, Registerer: p.registry,
+		Client: client, Agent: agent, SelfID: p.identity.Peer.ID, Now: clock.GetTime, Seed: rand.Uint64(), Logger: p.logger, Registerer: p.registry,
 	})
 	revocations := revocation.NewCollector(client, agent, p.identity.Peer.ID)
 	copies := wholecopy.New(wholecopy.Config{
@@ -108,7 +108,7 @@ func runGateway(ctx, serviceCtx context.Context, p *servingProcess, config Gatew
 		return fmt.Errorf("--fill-listen: %w", err)
 	}
 	agent.SetFillAddress(listener.Addr().(*net.TCPAddr).AddrPort())
-	handlePeerCall := monitor.WrapHandler(handler.HandleFill)
+	handlePeerCall := monitor.WrapHandler(downloader.WrapHandler(handler.HandleFill))
 	p.group.Go(func() error {
 		return endpoint.Serve(listener, func(ctx context.Context, call *rpc.Call) error {
 			if call.Peer.Role == identity.RoleEdge {

@@ -106,7 +106,7 @@ func startDownloader(t *testing.T, cluster *committeetest.Cluster, network *rpct
 	require.NoError(t, agent.InstallCommittee(cluster.Committee.Bytes()))
 	client := wire.NewClient(startEndpoint(t, network, self, nil), agent)
 	t.Cleanup(client.Close)
-	return New(Config{Client: client, Agent: agent, Seed: uint64(id[len(id)-1])})
+	return New(Config{Client: client, Agent: agent, SelfID: id, Seed: uint64(id[len(id)-1])})
 }
 
 // startEndpoint serves handler, unless it is nil, at the address self.ID.

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
@@ -34,6 +35,8 @@ type Config struct {
 	Client *wire.Client
 	Agent  *membership.Agent
 	Now    func() time.Time // the wall clock, for expiry; nil means time.Now
+	// SelfID is this gateway's key in membership.RoutingState.FillAddresses.
+	SelfID string
 	// Seed breaks ties between nodes, and must differ between gateways.
 	Seed       uint64
 	Logger     *slog.Logger
@@ -79,6 +82,8 @@ type Downloader struct {
 	config  Config
 	metrics *metrics
 	budget  budget
+	// reportLimiter limits the reports of late nodes.
+	reportLimiter *rate.Limiter
 	// routesMutex serializes the changes of routes.
 	routesMutex sync.Mutex
 	routes      atomic.Pointer[routes]
@@ -106,7 +111,7 @@ func New(config Config) *Downloader {
 	}
 	d := &Downloader{
 		config: config, metrics: newMetrics(config.Registerer), creationTime: time.Now(),
-		refetchSlots: make(chan struct{}, maxRefetchCount),
+		refetchSlots: make(chan struct{}, maxRefetchCount), reportLimiter: rate.NewLimiter(0, reportBurstCount),
 	}
 	d.arrivalNanoseconds.Store(-1)
 	d.stats.Store(&initialStats)

@@ -31,6 +31,7 @@ const (
 type node struct {
 	mutex         sync.Mutex
 	quarantineEnd time.Time
+	suspicionEnd  time.Time // zero once a transfer has completed
 
 	// Requested and not yet received. A node serves streams only after other reads.
 	readBytes, streamBytes int
@@ -95,6 +96,9 @@ func (n *node) computeEstimate(now time.Time, class rpc.Class, typical *clusterS
 	}
 	if result.isStalled = n.isStalled; n.isStalled {
 		result.delay += stallPenalty.Seconds()
+	}
+	if now.Before(n.suspicionEnd) {
+		result.delay += typical.hedgeDelay.Seconds()
 	}
 	if now.Before(n.quarantineEnd) {
 		result.delay += quarantinePenalty

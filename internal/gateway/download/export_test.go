@@ -1,14 +1,10 @@
 package download
 
 import (
-	"fmt"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/transport/identity"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
@@ -32,8 +28,5 @@ func (m SmallModel) GetEndpoint(index int) *rpc.Endpoint {
 
 // ServeFills serves handler at the address "g" + index.
 func (m SmallModel) ServeFills(index int, handler rpc.Handler) {
-	id := fmt.Sprint("g", index)
-	listener, err := m.model.network.NewHost(identity.Peer{Role: identity.RoleGateway, ID: id}).Listen(id)
-	require.NoError(m.model.t, err)
-	go func() { _ = m.GetEndpoint(index).Serve(listener, handler) }()
+	serveGateway(m.model.t, m.model.network, m.Downloaders[index], handler)
 }

@@ -84,7 +84,8 @@ func (f *fetch) checkRequest(r *request, delay time.Duration) {
 	if f.Class == rpc.ClassStream && r.meter.isTransfer {
 		delay, overrunTime = streamDelayFactor*delay, streamDelayFactor*overrunTime
 	}
-	if stragglerDivisor*len(f.requests) <= f.sentCount && f.Class != rpc.ClassStream {
+	isStraggler := stragglerDivisor*len(f.requests) <= f.sentCount && f.Class != rpc.ClassStream
+	if isStraggler {
 		overrunTime = r.predicted + delay/stragglerDelayDivisor
 	}
 	silence := f.now.Sub(wait.GetLaterTime(r.meter.sendTime, r.peer.node.getArrivalTime()))
@@ -96,6 +97,9 @@ func (f *fetch) checkRequest(r *request, delay time.Duration) {
 		if isTimedOut || hasRecentReply && f.trySpend(f.countPendingBytes(r)) {
 			if silence >= delay {
 				r.peer.node.markStalled()
+			}
+			if isStraggler {
+				f.downloader.reportLateNode(r.peer, f.now)
 			}
 			f.markLate(r)
 			return

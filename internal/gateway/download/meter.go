@@ -79,6 +79,9 @@ func (m *meter) finishRequest(now time.Time, isCutShort bool) {
 	defer n.mutex.Unlock()
 	*m.outstanding -= m.chargedBytes
 	m.isFinished = true
+	if !isCutShort && m.sendTime.After(n.suspicionEnd.Add(-suspicionTimeout)) {
+		n.suspicionEnd = time.Time{}
+	}
 	if n.transferCount--; isCutShort && n.transferCount == 0 {
 		n.addSample(now, 0)
 	}

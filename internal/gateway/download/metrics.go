@@ -8,7 +8,7 @@ import (
 type metrics struct {
 	requests, failedRequests, lateRequests, missingShards prometheus.Counter
 	sliverBytes, contentBytes                             prometheus.Counter
-	probes, budgetRefusals, deferrals                     prometheus.Counter
+	probes, budgetRefusals, deferrals, sentReports        prometheus.Counter
 	lookups, refetches, quarantines                       prometheus.Counter
 }
 
@@ -25,6 +25,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		sliverBytes:    newCounter("sliver_bytes", "Sliver bytes received, including unused ones."),
 		contentBytes:   newCounter("content_bytes", "Content bytes decoded and verified."),
 		probes:         newCounter("probes", "Slivers requested only to measure a node that looks slow."),
+		sentReports:    newCounter("late_node_reports", "Late nodes that this gateway reported to the others."),
 		budgetRefusals: newCounter("budget_refusals", "Hedges and probes that the retry budget refused."),
 		deferrals:      newCounter("deferrals", "Large fetches that yielded to other reads during a backlog."),
 		lookups:        newCounter("lookups", "Quorum lookups that decided whether a blob exists."),

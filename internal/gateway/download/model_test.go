@@ -36,6 +36,8 @@ var (
 	modelStripeSize   = flag.Int("model.stripe", blob.DefaultStripeSize, "stripe size in bytes")
 	modelFault        = flag.String("model.fault", "link", "fault of a changing 5% of the nodes: none, link or stop")
 	modelCrowdLoad    = flag.Float64("model.crowd", 0, "initial load of a crowd's cache misses, which decays in 0.8 s; their latency is not reported")
+	modelMedianSize   = flag.Float64("model.median", 600_000, "median blob size in bytes")
+	modelIsSharing    = flag.Bool("model.share", true, "whether gateways report late nodes to each other")
 	modelSeed         = flag.Uint64("model.seed", 1, "seed of the corpus, the requests and the faults")
 )
 
@@ -60,9 +62,12 @@ func TestModel(t *testing.T) {
 		params := blob.GetDefaultParams()
 		params.StripeSize = *modelStripeSize
 		m := newModel(t, params, *modelNodeCount)
+		if *modelIsSharing {
+			connectGateways(t, m.network, m.downloaders)
+		}
 		ctx, cancel := context.WithCancel(t.Context())
 		var faults sync.WaitGroup
-		m.generateReads(time.Second)
+		m.generateReads(time.Second * time.Duration(1+*modelGatewayCount/20))
 		faults.Go(func() { m.injectFaults(ctx) })
 		m.countTraffic()
 		faults.Go(m.generateCrowd)
@@ -99,7 +104,7 @@ func newModel(t *testing.T, params blob.Params, nodeCount int) *model {
 	return m
 }
 
-// storeCorpus stores the quantiles of a log-normal distribution with median 600 KB, from 200 KB up.
+// storeCorpus stores the quantiles of a log-normal distribution from a third of its median up.
 func (m *model) storeCorpus() {
 	const blobCount = 150
 	var behaviorOfAll behavior
@@ -108,7 +113,7 @@ func (m *model) storeCorpus() {
 	}
 	for index := range blobCount {
 		deviation := math.Sqrt2 * math.Erfinv((2*float64(index)+1)/blobCount-1)
-		size := max(200_000, int(600_000*math.Exp(0.8*deviation))) + m.random.IntN(1000)
+		size := int(*modelMedianSize*max(1.0/3, math.Exp(0.8*deviation))) + m.random.IntN(1000)
 		stored := newStoredBlob(m.t, m.Cluster, size)
 		behaviorOfAll.committee, behaviorOfAll.record, stored.content = m.Committee, &stored.record, nil
 		m.blobs[stored.record.ID] = &mockNode{blob: stored, behavior: behaviorOfAll}
