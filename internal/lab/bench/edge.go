@@ -28,6 +28,7 @@ func (b *bench) startEdge(ctx context.Context) (urls []string, err error) {
 	for _, edge := range edges {
 		edge.Kill()
 		edge.AppendArguments(fmt.Sprintf("--cache-bytes=%.0f", b.scenario.Cluster.EdgeCacheMB*1e6/float64(len(edges))))
+		edge.AppendArguments(fmt.Sprintf("--disk-cache-bytes=%.0f", b.scenario.Cluster.EdgeDiskCacheMB*1e6/float64(len(edges))))
 		if err := b.testbed.StartProcess(edge.Process); err != nil {
 			return nil, err
 		}

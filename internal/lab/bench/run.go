@@ -86,7 +86,13 @@ func (b *bench) performRun(ctx context.Context, plan *runPlan) (*measure.Run, er
 			Client: b.client, Retries: plan.retries, Recorder: recorder, Logger: b.Logger,
 			StripeSize: int64(b.testbed.Cluster.Spec.Params.StripeSize),
 		}
-		generator.Run(ctx, plan.requests)
+		if concurrency := s.Background.Concurrency; concurrency > 0 && len(plan.requests) > 0 {
+			loopContext, cancel := context.WithDeadline(ctx, recorder.StartTime.Add(s.Duration))
+			defer cancel()
+			generator.RunClosedLoop(loopContext, plan.requests, concurrency)
+		} else {
+			generator.Run(ctx, plan.requests)
+		}
 		run.FailureCauses, b.uploaded = generator.FailureCauses, append(b.uploaded, generator.Uploaded...)
 	}
 	measurementErr := measurements.Wait()

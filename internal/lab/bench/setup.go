@@ -54,6 +54,9 @@ func (b *bench) startTestbed(ctx context.Context) (*testbed.Testbed, error) {
 	config := GetTestbedConfig(b.scenario, filepath.Join(b.scratchDirectory, clusterDirectoryName), b.Placement)
 	if b.HasEdge && b.NginxFile == "" {
 		config.Size.EdgeCount = b.scenario.Cluster.Edges
+		if b.scenario.Cluster.EdgeLinks {
+			config.Network.GatewayCount += config.Size.EdgeCount
+		}
 	}
 	if b.Template != "" {
 		spec, err := cluster.ReadSpec(b.Template)

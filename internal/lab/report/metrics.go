@@ -161,6 +161,13 @@ func addRunMetrics(metrics map[string]Value, result *measure.Result) {
 		metrics["generator_lag_p99_ms"] = max(metrics["generator_lag_p99_ms"], Value(total.Lag.GetQuantile(0.99)))
 	}
 	metrics["cpu_seconds_per_gb"] = divide(run.GetServerCPUSeconds(), run.Sum(selectAll).Counters[measure.DeliveredBytes]/1e9)
+	reads := run.Sum(selectAll).SelectLatency(func(group measure.Group) bool { return group.Kind <= measure.Crowd })
+	for _, role := range []string{"edge", "gateway"} {
+		metrics[role+"_cpu_ms_per_read"] = notMeasured
+		if usage, exists := run.Usage[role]; exists {
+			metrics[role+"_cpu_ms_per_read"] = 1000 * divide(usage.CPUSeconds, float64(reads.GetCount()-reads.GetFailureCount()))
+		}
+	}
 	metrics["gateway_peak_mib"] = Value(run.Usage["gateway"].PeakBytes) / (1 << 20)
 	metrics["gateway_overhead_mib"] = metrics["gateway_peak_mib"] - Value(result.Scenario.Cluster.CacheMB*1e6)/(1<<20)
 	metrics["server_cores"] = divide(run.GetServerCPUSeconds(), float64(len(run.Seconds)))

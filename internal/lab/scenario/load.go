@@ -188,6 +188,7 @@ func (s *Scenario) applyScale(scale float64) {
 	}
 	s.Cluster.Edges = scaleCount(s.Cluster.Edges, 1)
 	s.Cluster.EdgeCacheMB *= scale
+	s.Cluster.EdgeDiskCacheMB *= scale
 	s.Corpus.SizeMB *= scale
 	if !s.Corpus.FixedClips {
 		s.Corpus.ClipMinMB = max(s.Corpus.ClipMinMB*min(scale, 1), s.Corpus.MinKB/1000)

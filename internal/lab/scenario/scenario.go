@@ -71,8 +71,11 @@ type Cluster struct {
 	// Edges share EdgeCacheMB, in a benchmark that has them. nginx is one edge.
 	Edges       int     `yaml:"edges"`
 	EdgeCacheMB float64 `yaml:"edge_cache_mb"`
-	Shards      int     `yaml:"shards"`
-	Partitions  int     `yaml:"partitions"`
+	// EdgeDiskCacheMB is shared likewise, and EdgeLinks gives each edge a link like a gateway's. nginx ignores both.
+	EdgeDiskCacheMB float64 `yaml:"edge_disk_cache_mb"`
+	EdgeLinks       bool    `yaml:"edge_links"`
+	Shards          int     `yaml:"shards"`
+	Partitions      int     `yaml:"partitions"`
 	// StripeBytes of 0 selects the product's default.
 	StripeBytes int `yaml:"stripe_bytes"`
 }
@@ -126,6 +129,8 @@ type Background struct {
 	// CoreLoad, if above 0, is the fraction of Cluster.Cores that the background must keep busy. The demand is then only
 	// the first rate of a calibration.
 	CoreLoad float64 `yaml:"core_load"`
+	// Concurrency, if above 0, is the number of clients in a closed loop. They repeat the requests that the demand gives.
+	Concurrency int `yaml:"concurrency"`
 	// Zipf is the popularity exponent of whole-blob reads; 0 is uniform.
 	Zipf        float64 `yaml:"zipf"`
 	RangeShare  float64 `yaml:"range_share"`

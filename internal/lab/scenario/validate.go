@@ -37,6 +37,7 @@ func (s *Scenario) validate() error {
 		checkRange("background.upload_share", s.Background.UploadShare, 0, 1-s.Background.RangeShare),
 		checkRange("background.addresses", s.Background.Addresses, 0, 60_000),
 		checkRange("background.core_load", s.Background.CoreLoad, 0, 0.95),
+		s.validateClosedLoop(),
 		checkRange("aging.rotations", s.Aging.Rotations, 0, 10_000),
 		s.validateRoundTrips(),
 		s.validateStreams(),
@@ -98,12 +99,22 @@ func (c Cluster) validate() error {
 		checkRange("cluster.gateway_throttle", c.GatewayThrottle, 0, 0.99),
 		checkRange("cluster.page_cache_share", c.PageCacheShare, 0, 1), checkRange("cluster.cores", c.Cores, 0, 1024),
 		checkRange("cluster.gateway_cores", c.GatewayCores, 0, 1024), checkRange("cluster.cache_mb", c.CacheMB, 0, 1e6),
-		checkRange("cluster.edges", c.Edges, 0, 100),
+		checkRange("cluster.edges", c.Edges, 0, 100), checkRange("cluster.edge_disk_cache_mb", c.EdgeDiskCacheMB, 0, 1e6),
 		checkRange("cluster.edge_cache_mb", c.EdgeCacheMB, 0, 1e6))
+}
+
+func (s *Scenario) validateClosedLoop() error {
+	if s.Background.Concurrency > 0 && (s.Background.UploadShare > 0 || s.HasTestRun()) {
+		return errors.New("background.concurrency needs a scenario without uploads and without a test run")
+	}
+	return checkRange("background.concurrency", s.Background.Concurrency, 0, 10_000)
 }
 
 func (s *Scenario) validateRoundTrips() error {
 	roundTrips := s.Cluster.RoundTrips
+	if s.Cluster.EdgeLinks && (s.Cluster.GatewayLinkMbit == 0 || roundTrips.EdgeToGateway > 0) {
+		return errors.New("cluster.edge_links needs cluster.gateway_link_mbit, and no cluster.round_trips.edge_to_gateway")
+	}
 	if roundTrips.EdgeToGateway > 0 && s.Cluster.GatewayLinkMbit == 0 {
 		return errors.New("cluster.round_trips.edge_to_gateway needs cluster.gateway_link_mbit")
 	}

@@ -150,6 +150,10 @@ func (p Placement) assignAddresses(spec cluster.Spec, config network.Config) {
 		case identity.RoleEdge:
 			process.Address = formatAddress(machineAddress, firstEdgePort)
 			process.MetricsListen = formatAddress(loopback, firstEdgeMetricsPort)
+			if hostIndex := len(spec.Gateways) + localIndex; hostIndex < config.GatewayCount {
+				process.Address = formatAddress(config.GetGatewayAddress(hostIndex), firstEdgePort)
+				process.MetricsListen = formatAddress(config.GetGatewayAddress(hostIndex), firstEdgeMetricsPort)
+			}
 		case identity.RoleGateway:
 			process.Address = formatAddress(machineAddress, firstGatewayPort)
 			process.MetricsListen = formatAddress(loopback, firstGatewayMetricsPort)

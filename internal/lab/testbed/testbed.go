@@ -30,7 +30,8 @@ type Config struct {
 	Params    blob.Params
 	// ZoneCount, if above 0, assigns the nodes of a new cluster round-robin to that many zones.
 	ZoneCount int
-	// Network needs no HostCount. Its GatewayCount is 0 or, on a single machine, that of Size.
+	// Network needs no HostCount. Its GatewayCount is 0 or, on a single machine, that of Size, plus EdgeCount for
+	// edges with links.
 	Network network.Config
 	// HasRouterHop calls Network.AddRouterHop, unless the placement is distributed.
 	HasRouterHop bool
@@ -55,7 +56,7 @@ type Config struct {
 type Process struct {
 	*cluster.Process
 	Peer identity.Peer
-	// Host is nil for controllers, and for gateways without a link.
+	// Host is nil for controllers, and for gateways and edges without a link.
 	Host *network.Host
 }
 
@@ -191,6 +192,7 @@ func (t *Testbed) createNetwork() (err error) {
 	}
 	hosts := map[identity.Role][]*network.Host{
 		identity.RoleNode: t.Network.Hosts, identity.RoleGateway: t.Network.GatewayHosts,
+		identity.RoleEdge: t.Network.GatewayHosts[min(len(spec.Gateways), config.GatewayCount):],
 	}
 	for index := range t.Processes {
 		if role := t.Processes[index].Peer.Role; len(hosts[role]) > 0 {
