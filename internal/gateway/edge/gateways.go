@@ -110,8 +110,9 @@ type call struct {
 	*member
 	pending  *rpc.PendingCall
 	sendTime time.Time
-	events   chan<- event
-	// remainingCount is how many more parts fit in events. Only the receiver's methods use it.
+	// deliver must not block.
+	deliver func(event)
+	// remainingCount is how many more parts are delivered. Only the receiver's methods use it.
 	remainingCount int
 	isAcknowledged atomic.Bool
 
@@ -122,9 +123,13 @@ type call struct {
 
 // startCall sends request. events must have room for maxPartCount parts and the end.
 func (m *member) startCall(request rpc.Request, events chan<- event, maxPartCount int) *call {
-	c := &call{member: m, sendTime: time.Now(), events: events, remainingCount: maxPartCount, seenBytes: m.receivedBytes.Load()}
+	return m.startCallWith(request, func(received event) { events <- received }, maxPartCount)
+}
+
+func (m *member) startCallWith(request rpc.Request, deliver func(event), maxPartCount int) *call {
+	c := &call{member: m, sendTime: time.Now(), deliver: deliver, remainingCount: maxPartCount, seenBytes: m.receivedBytes.Load()}
 	request.ReceivedBytes = &m.receivedBytes
-	c.pending = m.upstream.config.Endpoint.Start(m.target, request, c)
+	c.pending = m.upstream.config.Endpoint.StartInline(m.target, request, c)
 	return c
 }
 
@@ -133,7 +138,7 @@ func (c *call) OnPart(part rpc.Part) {
 	if !c.isAcknowledged.Swap(true) {
 		c.acceptStatus(part)
 	} else if c.remainingCount--; c.remainingCount >= 0 {
-		c.events <- event{call: c, part: part}
+		c.deliver(event{call: c, part: part})
 	} else {
 		part.Release()
 	}
@@ -144,7 +149,7 @@ func (c *call) OnDone(err error) {
 	if errors.Is(err, rpc.ErrUnavailable) {
 		c.markUnreachable()
 	}
-	c.events <- event{call: c, isDone: true, err: err}
+	c.deliver(event{call: c, isDone: true, err: err})
 }
 
 // checkSilence is called once per getAnswerTimeout. It reports whether the gateway has sent nothing for two such

@@ -53,7 +53,10 @@ type read struct {
 	request fetch.Request
 	sink    download.Sink
 	key     route.Key
-	events  chan event
+	events  chan *readEvent
+	// signal follows the events that must not wait for the timer.
+	signal chan struct{}
+	timer  *time.Timer
 
 	attempts  []*attempt
 	tried     []*route.Gateway
@@ -65,6 +68,13 @@ type read struct {
 	hasLeftWindow         bool
 	hasUnavailable        bool
 	err                   error // of the last attempt that a gateway has answered
+}
+
+// readEvent is an event with the decoded header of its part, or else headerError.
+type readEvent struct {
+	event
+	header      wire.EdgeReadPart
+	headerError error
 }
 
 // attempt is a read's request to one gateway.
@@ -80,12 +90,15 @@ type attempt struct {
 	epoch uint64
 }
 
+// AllowInline lets the read that creates a fetch run it.
+func (*Upstream) AllowInline() {}
+
 // Fetch implements fetch.Origin.
 func (u *Upstream) Fetch(ctx context.Context, request fetch.Request, sink download.Sink) (cache.Result, error) {
 	r := &read{
 		Upstream: u, request: request, sink: sink, key: route.NewKey(request.ID, request.FirstStripe/fetch.ChunkStripeCount),
 		nextStripe: request.FirstStripe, endStripe: request.FirstStripe + request.StripeCount,
-		events: make(chan event, maxAttemptCount*(request.StripeCount+readHeaderCount+1)),
+		events: make(chan *readEvent, maxAttemptCount*(request.StripeCount+readHeaderCount+1)), signal: make(chan struct{}, 1),
 	}
 	owner := u.findDeletionGateway(request.ID)
 	if owner == nil {
@@ -94,29 +107,71 @@ func (u *Upstream) Fetch(ctx context.Context, request fetch.Request, sink downlo
 		}
 	}
 	r.startAttempt(owner)
-	defer r.closeAttempts()
-	timer := time.NewTimer(owner.getAnswerTimeout())
-	defer timer.Stop()
-	for r.openCount > 0 {
+	timeout := owner.getAnswerTimeout()
+	if r.timer = time.NewTimer(timeout); request.IsInline && time.Until(request.Deadline) < timeout {
+		return r.continueRead(ctx)
+	}
+	return r.waitForEnd(ctx, request.IsInline)
+}
+
+func (r *read) continueRead(ctx context.Context) (cache.Result, error) {
+	return cache.Result{}, fetch.Continuation(func() (cache.Result, error) { return r.waitForEnd(ctx, false) })
+}
+
+// waitForEnd takes events until the read ends. With isInline, it continues elsewhere after the first timeout, and once
+// the record shows several stripes.
+func (r *read) waitForEnd(ctx context.Context, isInline bool) (cache.Result, error) {
+	for {
+		var timerTime time.Time
 		select {
 		case <-ctx.Done():
-			return cache.Result{}, ctx.Err()
-		case now := <-timer.C:
-			if now.Sub(wait.GetLaterTime(request.Deadline, r.getLatestAttempt().progressTime)) > fetch.LingerDuration {
-				return cache.Result{}, fmt.Errorf("%w: no gateway has made progress for %s", download.ErrUnavailable, fetch.LingerDuration)
-			}
-			r.checkProgress(now)
-			timer.Reset(r.getLatestAttempt().getAnswerTimeout())
-		case received := <-r.events:
-			if winner, err := r.acceptEvent(received); err != nil {
-				return cache.Result{}, err
-			} else if winner != nil {
-				r.recordOutcome(winner)
-				return *winner.result, nil
+			return r.finishRead(nil, ctx.Err())
+		case timerTime = <-r.timer.C:
+		case <-r.signal:
+		}
+		for len(r.events) > 0 {
+			if winner, err := r.acceptEvent(<-r.events); winner != nil || err != nil {
+				return r.finishRead(winner, err)
+			} else if r.openCount == 0 {
+				return r.finishRead(nil, r.err)
 			}
 		}
+		if !timerTime.IsZero() {
+			if timerTime.Sub(wait.GetLaterTime(r.request.Deadline, r.getLatestAttempt().progressTime)) > fetch.LingerDuration {
+				return r.finishRead(nil, fmt.Errorf("%w: no gateway has made progress for %s", download.ErrUnavailable, fetch.LingerDuration))
+			}
+			r.checkProgress(timerTime)
+			r.timer.Reset(r.getLatestAttempt().getAnswerTimeout())
+		}
+		if isInline && (!timerTime.IsZero() || r.hasRecord && r.endStripe-r.request.FirstStripe > 1) {
+			return r.continueRead(ctx)
+		}
 	}
-	return cache.Result{}, r.err
+}
+
+// finishRead returns the result of winner, or err if that is nil.
+func (r *read) finishRead(winner *attempt, err error) (result cache.Result, _ error) {
+	if r.timer.Stop(); winner != nil {
+		r.recordOutcome(winner)
+		result = *winner.result
+	}
+	for _, a := range r.attempts {
+		r.closeAttempt(a)
+	}
+	return result, err
+}
+
+// deliverEvent runs on the connection's reader. A small blob's record and decision share the wake-up of its stripe.
+func (r *read) deliverEvent(received event) {
+	decoded := &readEvent{event: received}
+	if !received.isDone {
+		decoded.headerError = codec.Unmarshal(received.part.Header, &decoded.header)
+	}
+	record := decoded.header.Record
+	mayWait := decoded.header.Decision != nil || record != nil && !fetch.IsUrgentRecord(record, r.request.Params)
+	if r.events <- decoded; !mayWait {
+		wait.SendSignal(r.signal)
+	}
 }
 
 // getLatestAttempt returns the last attempt that is open.
@@ -154,9 +209,9 @@ func (r *read) startAttempt(m *member) {
 	a := &attempt{isOpen: true, progressTime: time.Now(), epoch: r.config.Agent.GetCommittee().Epoch}
 	a.decoder = fetch.FillDecoder{Request: remaining, Params: r.request.Params, Sink: r.sink}
 	r.selector.BeginRequest(m.route)
-	a.call = m.startCall(rpc.Request{
+	a.call = m.startCallWith(rpc.Request{
 		Method: wire.MethodEdgeRead, Class: remaining.Class, Priority: remaining.StartTime.UnixNano(), Header: codec.Marshal(header),
-	}, r.events, remaining.StripeCount+readHeaderCount)
+	}, r.deliverEvent, remaining.StripeCount+readHeaderCount)
 	r.attempts, r.tried, r.openCount = append(r.attempts, a), append(r.tried, m.route), r.openCount+1
 }
 
@@ -168,17 +223,8 @@ func (r *read) closeAttempt(a *attempt) {
 	}
 }
 
-func (r *read) closeAttempts() {
-	for _, a := range r.attempts {
-		r.closeAttempt(a)
-	}
-}
-
 // checkProgress hedges the latest attempt if it is silent, stalled or slow.
 func (r *read) checkProgress(now time.Time) {
-	if len(r.events) > 0 {
-		return
-	}
 	switch a := r.getLatestAttempt(); {
 	case a.checkSilence():
 		r.hedgeAttempt(a, causeUnreachable)
@@ -242,8 +288,8 @@ func (r *read) hedgeAttempt(a *attempt, cause hedgeCause) {
 }
 
 // acceptEvent returns the attempt that has completed the read, or the error that ends it, or neither.
-func (r *read) acceptEvent(received event) (winner *attempt, finalError error) {
-	defer received.part.Release()
+func (r *read) acceptEvent(received *readEvent) (winner *attempt, finalError error) {
+	defer func() { received.part.Release() }() // The decoder may have taken its payload.
 	var a *attempt
 	for _, candidate := range r.attempts {
 		if candidate.call == received.call {
@@ -255,7 +301,7 @@ func (r *read) acceptEvent(received event) (winner *attempt, finalError error) {
 	}
 	cause, err := causeUnreachable, cmp.Or(received.err, errIncompleteReply)
 	if !received.isDone {
-		if cause, err = r.acceptPart(a, received.part); err == nil {
+		if cause, err = r.acceptPart(a, received); err == nil {
 			if a.result != nil && r.nextStripe >= r.endStripe {
 				return a, nil
 			}
@@ -277,9 +323,9 @@ func (r *read) acceptEvent(received event) (winner *attempt, finalError error) {
 }
 
 // acceptPart returns an error and its cause if the attempt has failed.
-func (r *read) acceptPart(a *attempt, part rpc.Part) (cause hedgeCause, err error) {
-	var header wire.EdgeReadPart
-	if err = codec.Unmarshal(part.Header, &header); err == nil && header.Failure != 0 {
+func (r *read) acceptPart(a *attempt, received *readEvent) (cause hedgeCause, err error) {
+	header := received.header
+	if err = received.headerError; err == nil && header.Failure != 0 {
 		return r.acceptFailure(a, header.Failure)
 	}
 	a.progressTime = time.Now()
@@ -306,7 +352,7 @@ func (r *read) acceptPart(a *attempt, part rpc.Part) (cause hedgeCause, err erro
 			CheckTime: a.sendTime.Add(-max(decision.Age, 0)), LeaseEpoch: min(decision.LeaseEpoch, a.epoch),
 		}
 	default:
-		if err = a.decoder.AcceptStripe(header.Proof, part.Payload); err == nil {
+		if err = a.decoder.AcceptStripe(header.Proof, &received.part); err == nil {
 			r.nextStripe = max(r.nextStripe, a.decoder.Request.FirstStripe+a.decoder.ReceivedCount)
 		}
 	}

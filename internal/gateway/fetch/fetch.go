@@ -17,12 +17,25 @@ import (
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
-// InlineAttempt is an Attempt that ends within Request.SilenceTimeout. The read that creates its fetch runs it, which
-// saves three wake-ups.
-type InlineAttempt interface {
-	Attempt
+// inliner is an Attempt or an Origin whose Fetch returns within Request.SilenceTimeout or a few round trips if
+// Request.IsInline, if necessary with a Continuation. The read that creates the fetch runs it, which saves three wake-ups.
+type inliner interface {
 	// AllowInline only marks the type.
 	AllowInline()
+}
+
+// Continuation is the error of an inline Fetch that has not ended. It is called once, on a new goroutine.
+type Continuation func() (cache.Result, error)
+
+func (Continuation) Error() string { return "the fetch has not ended" }
+
+// handleOutcome calls finish with the outcome of a Fetch, or else with that of its Continuation.
+func handleOutcome(result cache.Result, err error, finish func(cache.Result, error)) {
+	if continuation, isContinued := errors.AsType[Continuation](err); isContinued {
+		go func() { finish(continuation()) }()
+	} else {
+		finish(result, err)
+	}
 }
 
 // fetch obtains consecutive stripes and a liveness result, and any number of reads share it.
@@ -113,8 +126,9 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 	f.ctx, f.cancel = context.WithCancel(s.ctx)
 	r.shard.fetches[r.request.ID] = append(r.shard.fetches[r.request.ID], f)
 	s.waitGroup.Add(1)
-	_, mayInline := f.attempt.(InlineAttempt)
-	if f.isInline = mayInline && r.record == nil && !f.ticket.HasWaited(); !f.isInline {
+	_, mayInline := cmp.Or[any](f.attempt, s.config.Origin).(inliner)
+	awaitsRecord := run.count > 0 && (r.record == nil || !isStarted) // as requestHandle does
+	if f.isInline = mayInline && awaitsRecord && !f.ticket.HasWaited(); !f.isInline {
 		go f.runRequest()
 	}
 	return f, nil
@@ -143,11 +157,9 @@ func (f *fetch) runRequest() {
 	if request.StartTime.IsZero() {
 		request.StartTime = f.startTime.Add(grant.YieldTime) // Nodes serve reads in the order of their admission.
 	}
-	switch {
-	case f.attempt != nil && f.runAttempt(ctx, request):
-	case f.isInline:
-		go f.fetchFromOrigin(ctx, request)
-	default:
+	if request.IsInline = f.isInline; f.attempt != nil {
+		f.runAttempt(ctx, request)
+	} else {
 		f.fetchFromOrigin(ctx, request)
 	}
 }

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/vanterra/gimbal/internal/base/bufferpool"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/gateway/download"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
 // FillDecoder verifies the record and the stripes that another process sends for Request, and passes them to Sink.
@@ -24,6 +24,12 @@ type FillDecoder struct {
 	verifier *blob.StripeVerifier // from the last proof in the reply
 }
 
+// IsUrgentRecord reports whether record, which may be nil, must reach the Sink before its stripes arrive. That of a blob
+// with one stripe starts no further fetch, so it can wait for that stripe's wake-up.
+func IsUrgentRecord(record *blob.Record, params blob.Params) bool {
+	return record != nil && record.Size > int64(params.StripeSize)
+}
+
 // AcceptRecord checks the signature of record under current. It does not show that the blob is live.
 func (d *FillDecoder) AcceptRecord(record *blob.Record, current *committee.Committee) error {
 	if d.Record != nil || record.ID != d.Request.ID {
@@ -38,8 +44,8 @@ func (d *FillDecoder) AcceptRecord(record *blob.Record, current *committee.Commi
 	return nil
 }
 
-// AcceptStripe takes the next stripe, and copies content. A nil proof means that of the previous stripe.
-func (d *FillDecoder) AcceptStripe(proof *blob.RangeProof, content []byte) (err error) {
+// AcceptStripe takes the next stripe from the payload of part. A nil proof means that of the previous stripe.
+func (d *FillDecoder) AcceptStripe(proof *blob.RangeProof, part *rpc.Part) (err error) {
 	if d.Record == nil {
 		return errors.New("the reply has a stripe before its record")
 	}
@@ -56,10 +62,10 @@ func (d *FillDecoder) AcceptStripe(proof *blob.RangeProof, content []byte) (err 
 		return errors.New("the first stripe of the reply has no proof")
 	}
 	index := d.Request.FirstStripe + d.ReceivedCount
-	if err := d.verifier.Verify(index, content); err != nil {
+	if err := d.verifier.Verify(index, part.Payload); err != nil {
 		return err
 	}
-	d.Sink.OnStripe(index, append(bufferpool.Get(len(content))[:0], content...), d.verifier.GetProof())
+	d.Sink.OnStripe(index, part.TakePayload(), d.verifier.GetProof())
 	d.ReceivedCount++
 	return nil
 }

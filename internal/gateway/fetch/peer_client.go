@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/cache"
 	"github.com/vanterra/gimbal/internal/gateway/download"
@@ -25,22 +27,46 @@ type fill struct {
 	peer     *peer
 	request  Request
 	sendTime time.Time
-	parts    chan rpc.Part // closed after err is set
+	call     *rpc.PendingCall
+	parts    chan *fillPart // those after the acknowledgement; closed after err is set
 	err      error
+	// signal follows the parts that must not wait for the next tick.
+	signal         chan struct{}
+	isAcknowledged atomic.Bool
 
-	// These fields belong to the goroutine of Fetch.
-	result         cache.Result
-	decoder        FillDecoder
-	peerWait       time.Duration // for the nodes
-	isAcknowledged bool
+	// These fields belong to the goroutine of Fetch, and then to that of its Continuation.
+	ticker       *time.Ticker
+	progressTime time.Time
+	result       cache.Result
+	decoder      FillDecoder
+	peerWait     time.Duration // for the nodes
+}
+
+// fillPart is a part with its decoded header, or else err.
+type fillPart struct {
+	part        rpc.Part
+	header      wire.FillPart
+	err         error
+	arrivalTime time.Time
 }
 
 // OnPart implements rpc.Receiver. It drops the parts that the request did not ask for.
 func (f *fill) OnPart(part rpc.Part) {
+	if !f.isAcknowledged.Swap(true) {
+		f.peer.silenceTime.Store(nil)
+		part.Release()
+		return
+	}
+	received := &fillPart{part: part, arrivalTime: time.Now()}
+	received.err = codec.Unmarshal(part.Header, &received.header)
+	isUrgent := len(part.Payload) > 0 || IsUrgentRecord(received.header.Record, f.request.Params)
 	select {
-	case f.parts <- part:
+	case f.parts <- received:
 	default:
 		part.Release()
+	}
+	if isUrgent {
+		wait.SendSignal(f.signal)
 	}
 }
 
@@ -48,36 +74,70 @@ func (f *fill) OnPart(part rpc.Part) {
 func (f *fill) OnDone(err error) {
 	f.err = err
 	close(f.parts)
+	wait.SendSignal(f.signal)
 }
 
 // GetName implements Attempt.
 func (p *peer) GetName() string { return "peer" }
 
+// AllowInline implements inliner.
+func (p *peer) AllowInline() {}
+
 // Fetch implements Attempt.
 func (p *peer) Fetch(ctx context.Context, request Request, sink download.Sink) (cache.Result, error) {
-	f := &fill{peer: p, request: request, sendTime: time.Now()}
+	now := time.Now()
+	f := &fill{peer: p, request: request, sendTime: now, progressTime: now, ticker: time.NewTicker(request.SilenceTimeout)}
 	f.decoder = FillDecoder{Request: request.Request, Params: request.Params, Sink: sink}
-	f.parts = make(chan rpc.Part, 2+request.StripeCount)
+	f.parts, f.signal = make(chan *fillPart, 1+request.StripeCount), make(chan struct{}, 1)
 	p.silenceTime.CompareAndSwap(nil, &f.sendTime)
-	call := p.config.Endpoint.Start(p.target, rpc.Request{
+	f.call = p.config.Endpoint.StartInline(p.target, rpc.Request{
 		Method: wire.MethodFill, Class: request.Class, Priority: request.StartTime.UnixNano(),
 		Header: codec.Marshal(wire.FillRequest{
 			ID: request.ID, FirstStripe: request.FirstStripe, StripeCount: request.StripeCount,
 			MayShrink: request.MayShrink, Timeout: max(time.Until(request.Deadline), maxFillIdleTime),
 		}),
 	}, f)
-	defer call.Cancel()
-	err := f.receiveParts(ctx)
+	return f.waitForEnd(ctx, request.IsInline)
+}
+
+// waitForEnd receives parts until the fill ends. With isInline, it continues elsewhere after the first tick, and once
+// the read knows of several stripes.
+func (f *fill) waitForEnd(ctx context.Context, isInline bool) (cache.Result, error) {
+	for {
+		var tickTime time.Time
+		select {
+		case <-ctx.Done():
+			return f.finish(ctx, context.Cause(ctx))
+		case tickTime = <-f.ticker.C:
+		case <-f.signal:
+		}
+		isDone, err := f.acceptParts()
+		if !isDone && !tickTime.IsZero() {
+			err = f.checkProgress(tickTime)
+		}
+		if isDone || err != nil {
+			return f.finish(ctx, err)
+		}
+		if isInline && (!tickTime.IsZero() || f.decoder.NeededCount > 1) {
+			return cache.Result{}, Continuation(func() (cache.Result, error) { return f.waitForEnd(ctx, false) })
+		}
+	}
+}
+
+func (f *fill) finish(ctx context.Context, err error) (cache.Result, error) {
+	p, isAcknowledged := f.peer, f.isAcknowledged.Load()
+	f.ticker.Stop()
+	defer f.call.Cancel()
 	if err == nil {
 		// The time per stripe counts, so that a large fill says no more about the peer than a small one.
 		p.addSample(max(time.Since(f.sendTime)-f.peerWait, 0) / time.Duration(max(f.decoder.NeededCount, 1)))
 		p.stall.Store(nil)
 	} else if ctx.Err() == nil && !errors.Is(err, errFillDeclined) {
-		if p.addSample(maxOverheadSample); f.isAcknowledged {
+		if p.addSample(maxOverheadSample); isAcknowledged {
 			p.recordStall(time.Since(f.sendTime))
 		}
 	}
-	if !f.isAcknowledged { // Only the end of another call can end the silence now.
+	if !isAcknowledged { // Only the end of another call can end the silence now.
 		p.sendProbe()
 	}
 	return f.result, err
@@ -92,59 +152,54 @@ func (f *fill) getIdleLimit() time.Duration {
 	return min(totalTime*3/4, maxFillIdleTime)
 }
 
-// receiveParts waits up to getIdleLimit for a peer that still answers probes. Such a peer is waiting for the nodes, so
-// asking them again would only add to their backlog.
-func (f *fill) receiveParts(ctx context.Context) error {
-	timeout, progressTime := f.request.SilenceTimeout, f.sendTime
-	ticker := time.NewTicker(timeout)
-	defer ticker.Stop()
-	for partIndex := 0; ; {
+// checkProgress allows getIdleLimit to a peer that still answers probes. Such a peer is waiting for the nodes, so asking
+// them again would only add to their backlog.
+func (f *fill) checkProgress(now time.Time) error {
+	timeout, idleTime, silence := f.request.SilenceTimeout, now.Sub(f.progressTime), f.peer.getSilence(now)
+	remainingTime := f.getIdleLimit() - idleTime
+	if min(idleTime, silence) >= timeout || remainingTime <= 0 {
+		return fmt.Errorf("the peer sent nothing for %s", idleTime)
+	}
+	if silence == 0 {
+		f.peer.sendProbe()
+	}
+	f.ticker.Reset(min(timeout, max(remainingTime, time.Millisecond)))
+	return nil
+}
+
+// acceptParts takes the parts that have arrived.
+func (f *fill) acceptParts() (isDone bool, err error) {
+	for {
 		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case now := <-ticker.C:
-			idleTime, silence := now.Sub(progressTime), f.peer.getSilence(now)
-			remainingTime := f.getIdleLimit() - idleTime
-			if len(f.parts) == 0 && (min(idleTime, silence) >= timeout || remainingTime <= 0) {
-				return fmt.Errorf("the peer sent nothing for %s", idleTime)
-			}
-			if silence == 0 {
-				f.peer.sendProbe()
-			}
-			ticker.Reset(min(timeout, max(remainingTime, time.Millisecond)))
-		case part, isOpen := <-f.parts:
+		case received, isOpen := <-f.parts:
 			if !isOpen {
-				if f.err == nil && partIndex < 2+f.decoder.NeededCount {
-					return fmt.Errorf("the reply ended after %d parts", partIndex)
+				if f.err == nil && (f.decoder.Record == nil || f.decoder.ReceivedCount < f.decoder.NeededCount) {
+					return true, fmt.Errorf("the reply ended after %d stripes", f.decoder.ReceivedCount)
 				}
-				return f.err
+				return true, f.err
 			}
-			err := f.acceptPart(partIndex, part)
-			if part.Release(); err != nil {
-				return err
+			err := f.acceptPart(received)
+			if received.part.Release(); err != nil {
+				return true, err
 			}
-			partIndex, progressTime = partIndex+1, time.Now()
+		default:
+			return false, nil
 		}
 	}
 }
 
-func (f *fill) acceptPart(partIndex int, part rpc.Part) error {
-	if partIndex == 0 {
-		f.isAcknowledged = true
-		f.peer.silenceTime.Store(nil)
-		return nil
-	}
-	var header wire.FillPart
-	err := codec.Unmarshal(part.Header, &header)
-	switch f.peerWait = max(f.peerWait, header.Wait); {
-	case err != nil:
-		return err
+func (f *fill) acceptPart(received *fillPart) error {
+	header := &received.header
+	f.peerWait, f.progressTime = max(f.peerWait, header.Wait), received.arrivalTime
+	switch {
+	case received.err != nil:
+		return received.err
 	case header.IsDeclined:
 		return errFillDeclined
-	case partIndex == 1:
+	case f.decoder.Record == nil:
 		return f.acceptRecord(header.Record, header.Age)
 	default:
-		return f.decoder.AcceptStripe(header.Proof, part.Payload)
+		return f.decoder.AcceptStripe(header.Proof, &received.part)
 	}
 }
 

@@ -119,6 +119,9 @@ func (r *Reader) sendStripes(call *rpc.Call, waitTime time.Duration) error {
 			for stripe == nil {
 				var added <-chan struct{}
 				if stripe, added = h.fetch.getStripe(index); stripe == nil {
+					if index > r.runs[0].first {
+						call.Flush()
+					}
 					startTime := time.Now()
 					if err := r.waitForFetch(h, added); err != nil || !wait.IsClosed(added) {
 						return cmp.Or(err, errForgedSize) // Without err, the fetch had a record with a smaller size.
@@ -130,7 +133,7 @@ func (r *Reader) sendStripes(call *rpc.Call, waitTime time.Duration) error {
 			if stripe.Proof != sentProof {
 				header.Proof, sentProof = stripe.Proof, stripe.Proof
 			}
-			if err := call.Send(codec.Marshal(header), stripe.Data); err != nil {
+			if err := call.SendOwned(codec.Marshal(header), stripe.Data, stripe.Retain()); err != nil {
 				return err
 			}
 			r.Trace.FilledBytes += int64(len(stripe.Data))

@@ -28,6 +28,8 @@ type Request struct {
 	Params blob.Params
 	// MayShrink means that only the first stripe is needed if the blob is above MaxBufferedSize.
 	MayShrink bool
+	// IsInline means that Fetch runs on the goroutine of a read, which has other work once it knows of further stripes.
+	IsInline bool
 	// IsRouted means that an edge has chosen this gateway, so no other is asked.
 	IsRouted bool
 	// Authorization, Client and IsStarted let another tier authorize and admit the fetch. Client shares its capacity.
@@ -72,8 +74,8 @@ func (s *Fetcher) selectAttempt(request Request) Attempt {
 	return nil
 }
 
-// runAttempt reports whether the attempt has completed the fetch. Its timeout leaves the nodes half of the time.
-func (f *fetch) runAttempt(ctx context.Context, request Request) bool {
+// runAttempt asks the Origin unless the attempt completes the fetch. Its timeout leaves the nodes half of the time.
+func (f *fetch) runAttempt(ctx context.Context, request Request) {
 	s := f.fetcher
 	timeout := timeoutNodeTimes * s.nodeTime.GetMean()
 	if request.Class == rpc.ClassStream {
@@ -82,18 +84,19 @@ func (f *fetch) runAttempt(ctx context.Context, request Request) bool {
 	request.SilenceTimeout = max(min(timeout, time.Until(request.Deadline)/2), minSilenceTimeout)
 	request.GetNodeTime = s.nodeTime.GetMean
 	result, err := f.attempt.Fetch(ctx, request, sink{fetch: f, isCopy: true})
-	if err != nil {
-		if ctx.Err() == nil {
+	handleOutcome(result, err, func(result cache.Result, err error) {
+		// The holder's result may ignore a deletion that ended during the fetch.
+		if err == nil && !s.deletions.HasBlob(request.ID) {
+			s.metrics.fills.Inc()
+			f.completeRequest(request, result, f.attempt.GetName(), nil)
+			return
+		}
+		if err != nil && ctx.Err() == nil {
 			s.metrics.failedFills.Inc()
 		}
-		return false
-	}
-	if s.deletions.HasBlob(request.ID) { // The holder's result may ignore a deletion that ended during the fetch.
-		return false
-	}
-	s.metrics.fills.Inc()
-	f.completeRequest(request, result, f.attempt.GetName(), nil)
-	return true
+		request.IsInline = false
+		go f.fetchFromOrigin(ctx, request)
+	})
 }
 
 func (f *fetch) fetchFromOrigin(ctx context.Context, request Request) {
@@ -103,10 +106,12 @@ func (f *fetch) fetchFromOrigin(ctx context.Context, request Request) {
 		s.limiter.SetRoundTrip(roundTrip)
 	}
 	result, err := s.config.Origin.Fetch(ctx, request, sink{fetch: f})
-	if err == nil && request.Class == rpc.ClassRead && request.StripeCount > 0 {
-		s.addNodeTime(min(time.Since(startTime), FirstByteTimeout))
-	}
-	f.completeRequest(request, result, s.config.Origin.GetName(), err)
+	handleOutcome(result, err, func(result cache.Result, err error) {
+		if err == nil && request.Class == rpc.ClassRead && request.StripeCount > 0 {
+			s.addNodeTime(min(time.Since(startTime), FirstByteTimeout))
+		}
+		f.completeRequest(request, result, s.config.Origin.GetName(), err)
+	})
 }
 
 func (s *Fetcher) addNodeTime(sample time.Duration) {

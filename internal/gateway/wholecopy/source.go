@@ -144,7 +144,7 @@ type attempt struct {
 // GetName implements fetch.Attempt.
 func (*attempt) GetName() string { return "copy" }
 
-// AllowInline implements fetch.InlineAttempt.
+// AllowInline lets the read that creates the fetch run it.
 func (*attempt) AllowInline() {}
 
 // Fetch implements fetch.Attempt.

@@ -62,7 +62,7 @@ func (e *Endpoint) startCall(call *PendingCall, target Target, request Request) 
 	if err != nil {
 		return err
 	}
-	return client.addCall(call, message)
+	return client.addCall(call, message, request.isInline)
 }
 
 // Cancel ends the call with context.Canceled, unless it has ended. The request's memory is not read
@@ -135,7 +135,7 @@ func (c *clientConnection) onSent(callID uint32, _ frameKind) {
 	}
 }
 
-func (c *clientConnection) addCall(call *PendingCall, request outgoingMessage) error {
+func (c *clientConnection) addCall(call *PendingCall, request outgoingMessage, isInline bool) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.refusal != nil && (c.conn == nil || c.err != nil) {
@@ -151,8 +151,11 @@ func (c *clientConnection) addCall(call *PendingCall, request outgoingMessage) e
 	request.next.callID = c.lastCallID
 	c.calls[c.lastCallID] = call
 	c.idleTicks = 0
-	c.pushMessage(&call.outbox, request)
-	c.startWriter()
+	if c.pushMessage(&call.outbox, request); isInline {
+		c.writeInline()
+	} else {
+		c.startWriter()
+	}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/bufferpool"
@@ -45,6 +46,8 @@ const (
 	maxErrorSize    = 1024
 	maxOffset       = 1 << 62
 	rateUnit        = 1000 // bytes/s
+	// Within these sizes, a received header has an allocation of its own.
+	minSeparatePayloadSize, maxSeparateHeaderSize = 32 << 10, 4 << 10
 )
 
 // fieldsSizes gives the size of the fixed fields between a frame's header and its body.
@@ -198,30 +201,39 @@ func (r *frameReader) discardBody(f *frame) error {
 
 // incomingMessage reassembles a message. Only the connection's reader uses it.
 type incomingMessage struct {
-	buffer       []byte // nil between messages
-	headerSize   int
+	Part         // its buffer is nil between messages
 	receivedSize int
-	report       QueueReport
 }
 
+// newIncomingMessage gives a large payload a buffer of its own, for TakePayload. Limiting the capacities hides the
+// previous content of a pooled buffer.
 func newIncomingMessage(first *frame) incomingMessage {
-	return incomingMessage{buffer: bufferpool.Get(first.headerSize + first.payloadSize), headerSize: first.headerSize, report: first.report}
+	part, payloadOffset := Part{Report: first.report}, first.headerSize
+	if first.payloadSize >= minSeparatePayloadSize && first.headerSize <= maxSeparateHeaderSize {
+		part.buffer, part.Header, payloadOffset = bufferpool.Get(first.payloadSize), make([]byte, first.headerSize), 0
+	} else {
+		part.buffer = bufferpool.Get(first.headerSize + first.payloadSize)
+		part.Header = slices.Clip(part.buffer[:first.headerSize])
+	}
+	part.Payload = slices.Clip(part.buffer[payloadOffset:])
+	return incomingMessage{Part: part}
 }
 
 // readFragment consumes the body of f, and returns the message if that completes it.
 func (m *incomingMessage) readFragment(input io.Reader, f *frame) (message Part, isComplete bool, err error) {
-	if m.buffer == nil || f.bodySize > len(m.buffer)-m.receivedSize {
+	headerSize, start, end := len(m.Header), m.receivedSize, m.receivedSize+f.bodySize
+	if m.buffer == nil || end > headerSize+len(m.Payload) {
 		return Part{}, false, fmt.Errorf("%w: fragment of %d bytes is outside any message of call %d", errProtocol, f.bodySize, f.callID)
 	}
-	data := m.buffer
-	if _, err := io.ReadFull(input, data[m.receivedSize:][:f.bodySize]); err != nil {
+	if _, err := io.ReadFull(input, m.Header[min(start, headerSize):min(end, headerSize)]); err != nil {
 		return Part{}, false, err
 	}
-	if m.receivedSize += f.bodySize; m.receivedSize < len(data) {
+	if _, err := io.ReadFull(input, m.Payload[max(start-headerSize, 0):max(end-headerSize, 0)]); err != nil {
+		return Part{}, false, err
+	}
+	if m.receivedSize = end; end < headerSize+len(m.Payload) {
 		return Part{}, false, nil
 	}
-	// Limiting the capacities hides the previous content of the pooled buffer.
-	message = Part{Header: data[:m.headerSize:m.headerSize], Payload: data[m.headerSize:len(data):len(data)], Report: m.report, buffer: m.buffer}
-	*m = incomingMessage{}
+	message, *m = m.Part, incomingMessage{}
 	return message, true, nil
 }

@@ -71,7 +71,7 @@ func FuzzConnectionReleasesEverything(f *testing.F) {
 		server.cancelAllCalls()
 
 		client, receiver := newClientConnection(endpoint, ClassWrite), &singlePartReceiver{done: make(chan error, 2)}
-		require.NoError(t, client.addCall(&PendingCall{receiver: receiver}, newOutgoingMessage(frame{kind: frameRequest}, nil, nil)))
+		require.NoError(t, client.addCall(&PendingCall{receiver: receiver}, newOutgoingMessage(frame{kind: frameRequest}, nil, nil), false))
 		err := client.run(newScriptedConn(data))
 		client.mutex.Lock()
 		client.failCallsAndUnlock(err)

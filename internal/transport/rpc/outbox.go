@@ -16,6 +16,7 @@ type outgoingMessage struct {
 	last          []byte   // the slice after following
 	remainingSize int
 	buffer        []byte // returns to bufferpool when the message is sent or dropped
+	owner         Owner  // unless nil, is released then too
 }
 
 // messageListPool holds the *messageList of outboxes. A message is large, and a read's reply has about ten.
@@ -102,6 +103,9 @@ func (c *connection) popMessage(box *outbox) {
 	if message.buffer != nil {
 		c.ownedSize -= len(message.buffer)
 		bufferpool.Put(message.buffer)
+	}
+	if message.owner != nil {
+		message.owner.Release()
 	}
 	*message = outgoingMessage{}
 	if box.messages = box.messages[1:]; len(box.messages) > 0 {

@@ -70,6 +70,8 @@ type Request struct {
 	ReceivedBytes *atomic.Int64
 	// SendProgress may be nil.
 	SendProgress *SendProgress
+
+	isInline bool
 }
 
 // Part is one reply message. Its receiver owns it.
@@ -92,10 +94,11 @@ type QueueReport struct {
 // part, copies of the struct included.
 func (p Part) Release() { bufferpool.Put(p.buffer) }
 
-// TakePayload returns the payload in a buffer from bufferpool, and empties the part. Without a header it copies nothing.
+// TakePayload returns the payload in a buffer from bufferpool, and empties the part. It copies only a small payload that
+// follows a header.
 func (p *Part) TakePayload() []byte {
 	payload := p.buffer[:len(p.Payload)]
-	if len(p.Header) > 0 {
+	if len(payload) > 0 && &payload[0] != &p.Payload[0] {
 		copy(payload, p.Payload)
 	}
 	*p = Part{}

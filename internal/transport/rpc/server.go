@@ -96,8 +96,7 @@ func (c *Call) QueueParts(buffer []byte, parts ...Reply) error {
 		return err
 	}
 	for i, part := range parts {
-		first := frame{kind: framePart, class: c.Class, callID: c.outbox.callID, headerSize: len(part.Header), payloadSize: len(part.Payload)}
-		message := outgoingMessage{next: first, current: part.Header, last: part.Payload, remainingSize: first.headerSize + first.payloadSize}
+		message := c.newReplyMessage(part)
 		if i == len(parts)-1 {
 			message.buffer = buffer
 		}
@@ -107,6 +106,38 @@ func (c *Call) QueueParts(buffer []byte, parts ...Reply) error {
 		return c.waitUntilSent()
 	}
 	return nil
+}
+
+// Owner is a reference that keeps a payload unchanged. Release must not block, or use the Endpoint.
+type Owner interface{ Release() }
+
+// SendOwned is Send without a copy and without blocking, so owner must bound the memory. header must never change. It
+// releases owner once the part is sent or dropped, also after an error.
+func (c *Call) SendOwned(header, payload []byte, owner Owner) error {
+	if c.RewritePart != nil {
+		header, payload = c.RewritePart(slices.Clone(header), slices.Clone(payload))
+	}
+	message := c.newReplyMessage(Reply{header, payload})
+	s := c.server
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := c.checkOpen()
+	if message.remainingSize > MaxMessageSize {
+		err = fmt.Errorf("%w: the part has %d bytes", ErrTooLarge, message.remainingSize)
+	}
+	if err != nil {
+		owner.Release()
+		return err
+	}
+	message.owner = owner
+	s.pushMessage(&c.outbox, message)
+	s.flushAfter(coalesceDelay)
+	return nil
+}
+
+func (c *Call) newReplyMessage(part Reply) outgoingMessage {
+	first := frame{kind: framePart, class: c.Class, callID: c.outbox.callID, headerSize: len(part.Header), payloadSize: len(part.Payload)}
+	return outgoingMessage{next: first, current: part.Header, last: part.Payload, remainingSize: first.headerSize + first.payloadSize}
 }
 
 // waitUntilSent returns once the call's messages are sent or dropped. The caller holds the mutex.

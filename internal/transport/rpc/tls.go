@@ -131,6 +131,19 @@ func (c *tlsConn) Write(data []byte) (count int, err error) {
 	return count, errors.Join(err, c.socket.Flush())
 }
 
+// tryWrite is Write without blocking. Unless isComplete, the next Write sends the rest first.
+func (c *tlsConn) tryWrite(data []byte) (isComplete bool, err error) {
+	if err := c.checkPeer(); err != nil {
+		return false, err
+	}
+	c.socket.BeginBatch(len(data))
+	if _, err = c.conn.Write(data); c.socket.isPolled {
+		err = errors.Join(err, c.socket.sendKeptOutput())
+	}
+	isComplete, flushErr := c.socket.TryFlush()
+	return isComplete, errors.Join(err, flushErr)
+}
+
 // enablePolling returns tcp.Conn.RunPolledReader. It follows the handshake, and precedes any Read or Write.
 func (c *tlsConn) enablePolling() (runReader func(read func())) {
 	c.socket.isPolled = true

@@ -201,6 +201,22 @@ func (c *Conn) AppendToBatch(data []byte, maxSize int) (isFirst bool, err error)
 // Flush sends and ends the batch.
 func (c *Conn) Flush() error { return c.WriteBody(nil, false, false) }
 
+// TryFlush is Flush without blocking. Unless isComplete, the next write sends the rest first.
+func (c *Conn) TryFlush() (isComplete bool, err error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.output = output{head: c.batch, endsPacket: c.separatesWrites}
+	if err := c.raw.Control(func(descriptor uintptr) { c.sendOutput(descriptor) }); err != nil {
+		c.writeErr = err
+	}
+	if c.batch = c.batch[:copy(c.batch, c.output.head)]; len(c.batch) == 0 {
+		bufferpool.Put(c.batch)
+		c.batch = nil
+	}
+	c.output, c.isBatching = output{}, false
+	return c.batch == nil, c.writeErr
+}
+
 // WriteBody sends the batch and body together, and ends the batch. With isShared the kernel does not copy body, but
 // refers to its pages for an unknown time, so they must never be written again. hasMore promises another write, or
 // WaitUntilSent.
