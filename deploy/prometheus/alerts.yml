@@ -133,6 +133,13 @@ groups:
         annotations:
           summary: "Edges that are down or reach no gateway: {{ $value }}."
           runbook: docs/runbooks.md#gimbaledgenotserving
+      - alert: GimbalRevocationFeedStale
+        expr: count(gimbal_revocation_feed_age_seconds > 25)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateways and edges whose list of deletions is outdated: {{ $value }}."
+          runbook: docs/runbooks.md#gimbalrevocationfeedstale
       - alert: GimbalDiskCacheFailing
         expr: rate(gimbal_disk_cache_errors_total[5m]) > 0.1
         for: 30m

@@ -85,6 +85,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="GimbalEdgeNotServing"}', value: 1}
 
+  - name: an outdated list of deletions alerts
+    interval: 1m
+    input_series:
+      - {series: 'gimbal_controller_health{state="healthy"}', values: 1x10}
+      - {series: 'gimbal_revocation_feed_age_seconds{instance="e0"}', values: 0+60x10}
+      - {series: 'gimbal_revocation_feed_age_seconds{instance="e1"}', values: 7x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="GimbalRevocationFeedStale"}', value: 1}
+
   - name: missing data, a full disk and disconnected clients alert with no node down
     interval: 1m
     input_series:

@@ -75,6 +75,7 @@ func runGateway(ctx, serviceCtx context.Context, p *servingProcess, config Gatew
 		Client: client, Agent: agent, SelfID: p.identity.Peer.ID, Now: clock.GetTime, Seed: rand.Uint64(), Logger: p.logger, Registerer: p.registry,
 	})
 	revocations := revocation.NewCollector(client, agent, p.identity.Peer.ID)
+	revocations.RegisterMetrics(p.registry, agent.GetCommittee)
 	copies := wholecopy.New(wholecopy.Config{
 		Client: client, Agent: agent, Downloader: downloader, Revocations: revocations, Now: clock.GetTime,
 		SampleInterval: wholecopy.DefaultSampleInterval, Registerer: p.registry,

@@ -81,6 +81,7 @@ func New(config Config) *Upstream {
 	u.gateways.Store(&gatewaySet{})
 	u.status.Store(&wire.GatewayStatus{})
 	u.metrics = newMetrics(config.Registerer, u)
+	u.revocations.RegisterMetrics(config.Registerer, config.Agent.GetCommittee)
 	u.loadDirectory()
 	return u
 }

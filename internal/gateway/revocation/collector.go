@@ -88,11 +88,13 @@ func (c *Collector) ServeTables(call *rpc.Call) error {
 // Run returns when ctx ends.
 func (c *Collector) Run(ctx context.Context) {
 	for {
+		c.markActive(time.Time{})
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.needed:
 		}
+		c.markActive(time.Now())
 		var copyTime time.Time
 		var pollAge time.Duration
 		for idleCount := 0; idleCount < idleStepCount && ctx.Err() == nil; idleCount++ {

@@ -12,6 +12,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/wait"
@@ -27,12 +28,17 @@ const CopyInterval = 2 * time.Second
 
 // Feed is the tables of one process. It is safe for concurrent use.
 type Feed struct {
-	listID uint64
-	tables [blob.MaxPartitionCount]lease.Table
+	listID     uint64
+	tables     [blob.MaxPartitionCount]lease.Table
+	activeTime atomic.Pointer[time.Time]
 }
 
 // NewFeed returns a Feed that confirms no lease yet.
-func NewFeed() *Feed { return &Feed{listID: rand.Uint64()} }
+func NewFeed() *Feed {
+	f := &Feed{listID: rand.Uint64()}
+	f.markActive(time.Now())
+	return f
+}
 
 // GetCheckTime returns the check time of the partition of id, or the zero time.
 func (f *Feed) GetCheckTime(params blob.Params, id blob.ID) time.Time {

@@ -136,6 +136,13 @@ func (t *Table) GetCheckTime() time.Time {
 	return t.checkTime
 }
 
+// GetRevocationCount returns the number of entries that count toward MaxRevocationCount.
+func (t *Table) GetRevocationCount() int {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return len(t.changes)
+}
+
 // GetPolledShards returns the shards that count toward GetCheckTime in epoch and were polled after start.
 func (t *Table) GetPolledShards(epoch uint64, start time.Time) (shards committee.ShardSet) {
 	t.mutex.RLock()
