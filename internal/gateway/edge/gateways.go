@@ -25,6 +25,9 @@ const (
 	answerMargin = 20 * time.Millisecond
 	// maxAttemptCount limits the gateways that one request is sent to.
 	maxAttemptCount = 8
+	// A connection delivers at most its send buffer per round trip, which is 4 MiB by Linux's default. So beyond
+	// readsPerConnection open reads, a gateway gets a further one per roundTripPerConnection, up to maxConnectionCount.
+	readsPerConnection, roundTripPerConnection, maxConnectionCount = 2, 10 * time.Millisecond, 8
 )
 
 // gatewaySet is immutable. routes has the route of each of members.
@@ -44,6 +47,8 @@ type member struct {
 	roundTrip     ewma.AtomicDuration
 	isProbing     atomic.Bool
 	probeTime     atomic.Pointer[time.Time]
+	// readCounts has the open attempts of rpc.ClassRead by connection.
+	readCounts [maxConnectionCount]atomic.Int32
 }
 
 func (u *Upstream) newMember(id, address string) *member {
@@ -84,6 +89,19 @@ func (m *member) markUnreachable() {
 
 // getAnswerTimeout returns how long a running gateway may take to answer a probe.
 func (m *member) getAnswerTimeout() time.Duration { return m.roundTrip.GetMean()*3/2 + answerMargin }
+
+// selectConnection returns the first connection with room, or else the least busy one. A rarely used connection has a
+// small congestion window, so the reads are not spread evenly.
+func (m *member) selectConnection() (selected int) {
+	for index := range min(1+int(m.roundTrip.GetMean()/roundTripPerConnection), maxConnectionCount) {
+		if count := m.readCounts[index].Load(); count < readsPerConnection {
+			return index
+		} else if count < m.readCounts[selected].Load() {
+			selected = index
+		}
+	}
+	return selected
+}
 
 // acceptStatus takes the first part of a reply.
 func (m *member) acceptStatus(part rpc.Part) {

@@ -80,12 +80,13 @@ type readEvent struct {
 // attempt is a read's request to one gateway.
 type attempt struct {
 	*call
-	decoder      fetch.FillDecoder
-	result       *cache.Result // nil until the decision
-	nodeWait     time.Duration
-	progressTime time.Time
-	fault        hedgeCause // "" until it has one
-	isOpen       bool
+	decoder         fetch.FillDecoder
+	result          *cache.Result // nil until the decision
+	nodeWait        time.Duration
+	progressTime    time.Time
+	fault           hedgeCause // "" until it has one
+	isOpen          bool
+	connectionIndex int
 	// epoch is the edge's at the start. It limits the lease, so that the revocation of the gateway ends that.
 	epoch uint64
 }
@@ -209,8 +210,13 @@ func (r *read) startAttempt(m *member) {
 	a := &attempt{isOpen: true, progressTime: time.Now(), epoch: r.config.Agent.GetCommittee().Epoch}
 	a.decoder = fetch.FillDecoder{Request: remaining, Params: r.request.Params, Sink: r.sink}
 	r.selector.BeginRequest(m.route)
+	if remaining.Class == rpc.ClassRead {
+		a.connectionIndex = m.selectConnection()
+		m.readCounts[a.connectionIndex].Add(1)
+	}
 	a.call = m.startCallWith(rpc.Request{
 		Method: wire.MethodEdgeRead, Class: remaining.Class, Priority: remaining.StartTime.UnixNano(), Header: codec.Marshal(header),
+		ConnectionIndex: a.connectionIndex,
 	}, r.deliverEvent, remaining.StripeCount+readHeaderCount)
 	r.attempts, r.tried, r.openCount = append(r.attempts, a), append(r.tried, m.route), r.openCount+1
 }
@@ -219,7 +225,9 @@ func (r *read) closeAttempt(a *attempt) {
 	if a.isOpen {
 		a.isOpen, r.openCount = false, r.openCount-1
 		a.pending.Cancel()
-		r.selector.EndRequest(a.route)
+		if r.selector.EndRequest(a.route); r.request.Class == rpc.ClassRead {
+			a.readCounts[a.connectionIndex].Add(-1)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,9 @@ func (e *Endpoint) startCall(call *PendingCall, target Target, request Request) 
 	if request.Class >= bandwidth.ClassCount {
 		return fmt.Errorf("rpc: request has the unknown class %d", request.Class)
 	}
-	client, err := e.getClient(e.getRouteKey(target, request.Class))
+	key := e.getRouteKey(target, request.Class)
+	key.index = cmp.Or(key.index, request.ConnectionIndex)
+	client, err := e.getClient(key)
 	if err != nil {
 		return err
 	}

@@ -70,6 +70,8 @@ type Request struct {
 	ReceivedBytes *atomic.Int64
 	// SendProgress may be nil.
 	SendProgress *SendProgress
+	// ConnectionIndex selects one of several connections to the target. It must be 0 in ClassHandover.
+	ConnectionIndex int
 
 	isInline bool
 }
