@@ -20,6 +20,20 @@ func TestBurstOfMissesAtAnIdleEdgeCrossesTheLinkOnce(t *testing.T) {
 	})
 }
 
+// A connection of rpctest holds 1 MiB, which is less than these blobs together.
+func TestConcurrentMissesAtADistantGatewayUseSeveralConnections(t *testing.T) {
+	runEdgeGroup(t, 1, remoteRoundTrip, func(t *testing.T, g *edgeGroup) {
+		for _, maxDuration := range []time.Duration{time.Second, remoteRoundTrip + 4*g.latency} { // The first round dials.
+			var clients sync.WaitGroup
+			for range 12 {
+				b := g.addVerifiableBlob(500_000)
+				clients.Go(func() { require.Less(t, g.readThroughEdge(b), maxDuration) })
+			}
+			clients.Wait()
+		}
+	})
+}
+
 func TestViewersOfADistantEdgeKeepTheirRate(t *testing.T) {
 	runEdgeGroup(t, 8, remoteRoundTrip, func(t *testing.T, g *edgeGroup) {
 		const viewerCount, stripeCount, stripeTime = 60, 12, 250 * time.Millisecond
