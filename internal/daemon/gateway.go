@@ -77,7 +77,7 @@ func runGateway(ctx, serviceCtx context.Context, p *servingProcess, config Gatew
 	revocations := revocation.NewCollector(client, agent, p.identity.Peer.ID)
 	revocations.RegisterMetrics(p.registry, agent.GetCommittee)
 	copies := wholecopy.New(wholecopy.Config{
-		Client: client, Agent: agent, Downloader: downloader, Revocations: revocations, Now: clock.GetTime,
+		Client: client, Agent: agent, Downloader: downloader, Revocations: revocations, SelfID: p.identity.Peer.ID, Now: clock.GetTime,
 		SampleInterval: wholecopy.DefaultSampleInterval, Registerer: p.registry,
 	})
 	uploader, err := upload.New(upload.Config{

@@ -130,9 +130,11 @@ func New(config Config) *Gateway {
 		Now: config.Now, GetCoreTime: config.GetCoreTime, Registerer: config.Registerer,
 	}
 	if config.Upstream != nil {
-		fetchConfig.CheckLease = config.Upstream.CheckLease
+		fetchConfig.CheckLease = func(record *blob.Record, epoch uint64) (time.Time, bool) {
+			return config.Upstream.CheckLease(record.ID, epoch)
+		}
 	} else if config.Revocations != nil {
-		fetchConfig.ObtainLeaseEpoch = config.Revocations.ObtainLeaseEpoch
+		fetchConfig.CheckLease, fetchConfig.ObtainLeaseEpoch = config.Revocations.CheckCachedLease, config.Revocations.ObtainLeaseEpoch
 	}
 	g.fetcher = fetch.New(fetchConfig)
 	if g.disk != nil {

@@ -12,26 +12,10 @@ import (
 	"github.com/vanterra/gimbal/internal/node/copystore"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
+	"github.com/vanterra/gimbal/internal/wire/lease"
 )
 
-const (
-	copyDirectoryName = "copies"
-	// Copies yield their space to pairs. New ones need free space of 1/copyFreeDivisor of the stored bytes, and
-	// all are removed below 1/copyEvictionDivisor.
-	copyFreeDivisor     = 2
-	copyEvictionDivisor = 3
-)
-
-// ownsCopy reports whether the whole copy of blob id belongs on this node.
-func (s *service) ownsCopy(id blob.ID) bool {
-	current := s.config.Agent.GetView().Committee
-	return current.GetSlot(s.params.GetPartition(id), wire.GetCopyShard(s.params, id)).Owner == s.config.ID
-}
-
-func (s *service) hasFreeSpace(storedDivisor int64) bool {
-	usage := s.store.GetUsage()
-	return usage.Writable && usage.FreeBytes >= usage.StoredBytes/storedDivisor
-}
+const copyDirectoryName = "copies"
 
 // handleReadCopy serves stripes of a whole copy. The gateway relies on the lease and not on the status, which only
 // makes an honest node stop at once.
@@ -54,7 +38,7 @@ func (s *service) handleReadCopy(_ context.Context, call *rpc.Call, request *wir
 	stripeCount := layout.ClampStripeCount(request.FirstStripe, request.StripeCount)
 	offset := layout.GetStripeOffset(request.FirstStripe)
 	length := min(layout.GetStripeOffset(request.FirstStripe+stripeCount), layout.Size) - offset
-	if layout.Size > wire.GetMaxCopySize(s.params) || length <= 0 || length > int64(request.MaxSize) {
+	if layout.Size > wire.GetMaxCopySize(s.params) || length <= 0 || length > int64(request.MaxSize) || !s.hasLinkTime(length) {
 		return sendReply(call, status)
 	}
 	var found copystore.Copy
@@ -62,9 +46,15 @@ func (s *service) handleReadCopy(_ context.Context, call *rpc.Call, request *wir
 		found, err = s.copies.ReadCopy(request.ID, offset, int(length))
 		return err
 	}) != nil {
-		if s.ownsCopy(request.ID) && s.hasFreeSpace(copyFreeDivisor) {
+		if s.copyKeeper.AcceptsCopy(request.ID) {
+			s.copyKeeper.ScheduleCheck(request.ID)
 			status.Missing = []int{wire.GetCopyShard(s.params, request.ID)}
 		}
+		return sendReply(call, status)
+	}
+	if held, err := lease.ParseUnverified(found.Lease); err != nil || !status.MatchesLease(held, request.Audience) {
+		bufferpool.Put(found.Buffer)
+		s.copyKeeper.ScheduleCheck(request.ID)
 		return sendReply(call, status)
 	}
 	prefix := wire.CopyPrefix{Lease: found.Lease}
@@ -81,19 +71,58 @@ func (s *service) handleReadCopy(_ context.Context, call *rpc.Call, request *wir
 	return call.QueueParts(found.Buffer, parts...)
 }
 
-// handleStoreCopy keeps a copy if there is room. It does not wait for the blob's record, which may arrive later.
+// hasLinkTime reports whether the uplink can send its queue of reads and length more bytes within wire.MaxCopyLinkTime.
+func (s *service) hasLinkTime(length int64) bool {
+	bytesPerSecond := float64(s.config.Endpoint.GetUplinkRate())
+	return bytesPerSecond == 0 || float64(length)+float64(s.config.Endpoint.GetQueuedReadSize()) <= bytesPerSecond*wire.MaxCopyLinkTime.Seconds()
+}
+
 func (s *service) handleStoreCopy(ctx context.Context, call *rpc.Call, request *wire.StoreCopyRequest) error {
 	if err := checkIndex("copy size", len(call.Payload), int(wire.GetMaxCopySize(s.params))+1); err != nil {
 		return err
 	}
-	isActivated := s.config.Agent.GetView().Committee.GetFormat() >= committee.ReferenceFormat
-	if isActivated && s.ownsCopy(request.ID) && s.hasFreeSpace(copyFreeDivisor) {
-		if err := s.store.RunBackground(ctx, len(call.Payload), func() error {
-			defer s.removeCopyIfEnded(request.ID)
-			return s.copies.WriteCopy(request.ID, request.Lease, call.Payload)
-		}); err != nil {
-			return err
-		}
+	if err := s.copyKeeper.StoreCopy(ctx, request.ID, request.Lease, call.Payload); err != nil {
+		return err
 	}
 	return sendReply(call, s.getStamp())
+}
+
+func (s *service) handleReportCopy(ctx context.Context, call *rpc.Call, request *wire.ReportCopyRequest) error {
+	if err := s.copyKeeper.RepairCopy(ctx, request.ID, request.IsContentDamaged); err != nil {
+		return err
+	}
+	return sendReply(call, s.getStamp())
+}
+
+func (s *service) handleExchangeLeases(ctx context.Context, call *rpc.Call, request *wire.ExchangeLeasesRequest) error {
+	if err := checkIndex("lease count", len(request.Leases), wire.MaxLeaseBatchSize+1); err != nil {
+		return err
+	}
+	records, err := s.copyKeeper.ExchangeLeases(ctx, request.Leases)
+	if err != nil {
+		return err
+	}
+	return sendReply(call, wire.ExchangeLeasesReply{Stamp: s.getStamp(), Records: records})
+}
+
+// handleConfirmRecords gives, for each record, the vote of a lookup of its reference.
+func (s *service) handleConfirmRecords(ctx context.Context, call *rpc.Call, request *wire.ConfirmRecordsRequest) error {
+	if err := checkIndex("record count", len(request.Records), wire.MaxLeaseBatchSize+1); err != nil {
+		return err
+	}
+	reply := wire.ConfirmRecordsReply{Stamp: s.getStamp(), Shards: make([]committee.ShardSet, len(request.Records))}
+	for index, record := range request.Records {
+		if err := errors.Join(ctx.Err(), record.Reference.Validate()); err != nil {
+			return err
+		}
+		vote, err := s.buildVote(&wire.LookupRequest{ID: record.ID, Reference: record.Reference})
+		if err != nil {
+			return err
+		}
+		isOutranked := vote.Bound != nil && vote.Bound.GetBound(record.ID, record.Reference) > record.GetRank()
+		if vote.Epoch == reply.Epoch && vote.IsLive && *vote.Record == record && !isOutranked && !vote.IsAbandoned && !vote.IsUndecided {
+			reply.Shards[index] = vote.Authoritative
+		}
+	}
+	return sendReply(call, reply)
 }

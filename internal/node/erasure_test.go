@@ -46,9 +46,16 @@ func TestCopyIsRemovedAtOnce(t *testing.T) {
 			time.Sleep(time.Second)
 			f.storeCopy(t)
 		},
-		"after its slot has moved": func(t *testing.T, f *handlerFixture) {
+		"once its node is no source of the moved slot": func(t *testing.T, f *handlerFixture) {
 			next := f.AdvanceEpoch(func(draft *committee.Draft) { draft.Members = committeetest.NewMembers(2) },
 				committeetest.MoveShards("n1", wire.GetCopyShard(handlerParams, f.record.ID)))
+			require.NoError(t, f.node.config.Agent.InstallCommittee(next.Bytes()))
+			time.Sleep(time.Second)
+			require.True(t, f.hasCopy(), "a source still serves it")
+			next = f.AdvanceEpoch(func(draft *committee.Draft) {
+				slot := &draft.Slots[handlerParams.GetPartition(f.record.ID)][wire.GetCopyShard(handlerParams, f.record.ID)]
+				slot.Sources, slot.Voter = nil, slot.Owner
+			})
 			require.NoError(t, f.node.config.Agent.InstallCommittee(next.Bytes()))
 		},
 	} {

@@ -45,6 +45,9 @@ var methods = map[uint8]method{
 
 	wire.MethodReadCopy:        newMethod((*service).handleReadCopy, identity.RoleGateway),
 	wire.MethodStoreCopy:       newMethod((*service).handleStoreCopy, identity.RoleGateway),
+	wire.MethodReportCopy:      newMethod((*service).handleReportCopy, identity.RoleGateway),
+	wire.MethodExchangeLeases:  newMethod((*service).handleExchangeLeases, identity.RoleGateway),
+	wire.MethodConfirmRecords:  newMethod((*service).handleConfirmRecords, identity.RoleGateway),
 	wire.MethodListRevocations: newMethod((*service).handleListRevocations, identity.RoleGateway),
 
 	wire.MethodListDenials:  newMethod((*service).handleListDenials, identity.RoleAdmin),

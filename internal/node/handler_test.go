@@ -102,6 +102,9 @@ func newHandlerFixture(t require.TestingT) *handlerFixture {
 	addRequest(wire.MethodGetSymbols, wire.SymbolsRequest{Shard: 1, TargetShard: 2, WithSecondary: true, Items: []wire.GroupItem{{ID: id}}}, nil)
 	addRequest(wire.MethodCheckRecords, wire.CheckRequest{Records: []blob.Record{f.record}}, nil)
 	addRequest(wire.MethodGetProgress, wire.PartitionsRequest{Epoch: epoch, Partitions: partitions}, nil)
+	addRequest(wire.MethodExchangeLeases, wire.ExchangeLeasesRequest{}, nil)
+	addRequest(wire.MethodConfirmRecords, wire.ConfirmRecordsRequest{Records: []blob.Record{f.record}}, nil)
+	addRequest(wire.MethodReportCopy, wire.ReportCopyRequest{ID: id}, nil)
 	addRequest(wire.MethodStoreCopy, wire.StoreCopyRequest{ID: id, Lease: []byte("lease")}, []byte("content"))
 	addRequest(wire.MethodReadCopy, wire.CopyRequest{ReadRequest: wire.ReadRequest{ID: id, StripeCount: 1}, MaxSize: 1 << 20}, nil)
 	addRequest(wire.MethodListRevocations, wire.RevocationsRequest{Cursors: map[int]uint64{0: 1}}, nil)
@@ -163,6 +166,7 @@ func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
 		wire.MethodListHoldings: {admin}, wire.MethodListDenials: {admin}, wire.MethodVerifyPairs: {gateway}, wire.MethodKeepUpload: {gateway},
 		wire.MethodAbortUpload: {gateway},
 		wire.MethodReadCopy:    {gateway}, wire.MethodStoreCopy: {gateway}, wire.MethodListRevocations: {gateway},
+		wire.MethodExchangeLeases: {gateway}, wire.MethodConfirmRecords: {gateway}, wire.MethodReportCopy: {gateway},
 		wire.MethodGetProgress: {node}, wire.MethodConfirm: {node}, wire.MethodCommitAtSource: {node}, wire.MethodCheckRecords: {node},
 		wire.MethodGetCommitOutcome:   {node},
 		wire.MethodListUnacknowledged: {node},

@@ -21,6 +21,7 @@ import (
 	"github.com/vanterra/gimbal/internal/erasure"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/membership/probe"
+	"github.com/vanterra/gimbal/internal/node/copykeeper"
 	"github.com/vanterra/gimbal/internal/node/copystore"
 	"github.com/vanterra/gimbal/internal/node/reconcile"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
@@ -80,11 +81,10 @@ type service struct {
 	commitLocks commitLocks
 	inDoubt     inDoubtCommits
 
-	copies              *copystore.Store
-	copyRemovals        chan blob.ID
-	copyRemovalOverflow chan struct{}
-	revocations         []revocationList // by partition
-	revocationListID    uint64
+	copies           *copystore.Store
+	copyKeeper       *copykeeper.Keeper
+	revocations      []revocationList // by partition
+	revocationListID uint64
 }
 
 // New returns a node that does nothing until Run.
@@ -147,7 +147,6 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 	config := &n.config
 	s := &service{config: config, params: config.Agent.GetView().Committee.Params, uploads: newUploadTable()}
 	s.copies = copystore.New(config.FS, config.FS.PathJoin(config.Directory, copyDirectoryName), s.params)
-	s.copyRemovals, s.copyRemovalOverflow = make(chan blob.ID, maxCopyRemovalCount), make(chan struct{}, 1)
 	s.revocations, s.revocationListID = make([]revocationList, s.params.PartitionCount), rand.Uint64()
 	if s.codec, err = erasure.NewCodec(s.params); err != nil {
 		return err
@@ -177,12 +176,13 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 		Codec: s.codec, IsUploading: s.uploads.isUploading, PendingTimeout: config.PendingTimeout,
 		WaitForCommits: s.commitLocks.waitBeforeSync,
 	})
+	s.copyKeeper = copykeeper.New(s.reconciler.Node, s.copies, s.codec)
 
 	var waitGroup sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	waitGroup.Go(func() { s.reconciler.Run(ctx) })
 	waitGroup.Go(func() { s.runFormatMarking(ctx) })
-	waitGroup.Go(func() { s.runCopySweep(ctx) })
+	waitGroup.Go(func() { s.copyKeeper.Run(ctx) })
 	n.service.Store(s)
 	config.Agent.ReportNow()
 	err = s.store.Run(ctx)

@@ -21,11 +21,10 @@ type revocationList struct {
 
 // observeRecord follows every merge of a record into the index.
 func (s *service) observeRecord(record blob.Record) {
-	isRevoking := lease.IsRevoking(record)
-	if isRevoking || record.IsTombstone() && !record.IsReservation {
-		s.scheduleCopyRemoval(record.ID)
+	if keeper := s.copyKeeper; keeper != nil { // It is nil while the store opens.
+		keeper.ObserveRecord(record)
 	}
-	if !isRevoking {
+	if !lease.IsRevoking(record) {
 		return
 	}
 	state := &s.revocations[s.params.GetPartition(record.ID)]

@@ -235,7 +235,8 @@ func (g *gatewayHost) start() {
 	revocations := revocation.NewCollector(client, p.agent, g.peer.ID)
 	// The simulation's reads are so rare that every one would be a sample.
 	copies := wholecopy.New(wholecopy.Config{
-		Client: client, Agent: p.agent, Downloader: downloader, Revocations: revocations, Now: expiryClock.GetTime, SampleInterval: time.Minute,
+		Client: client, Agent: p.agent, Downloader: downloader, Revocations: revocations, SelfID: g.peer.ID,
+		Now: expiryClock.GetTime, SampleInterval: time.Minute,
 	})
 	var copySource fetch.Source
 	var onStored func(blob.Record, uint64, func([]byte) error)
@@ -279,7 +280,10 @@ func (g *gatewayHost) start() {
 	}()
 	stopAgent := startGoroutine(func(ctx context.Context) { _ = p.agent.Run(ctx, nil) })
 	p.cleanups = append(p.cleanups, stopAgent, client.Close, startGoroutine(expiryClock.Run), uploader.Close, handler.Close)
-	p.cleanups = append(p.cleanups, startGoroutine(monitor.Run), startGoroutine(copies.Run), startGoroutine(revocations.Run))
+	p.cleanups = append(p.cleanups, startGoroutine(monitor.Run), startGoroutine(revocations.Run))
+	if g.world.usesCopies {
+		p.cleanups = append(p.cleanups, startGoroutine(copies.Run))
+	}
 	p.cleanups = append(p.cleanups, startGoroutine(func(ctx context.Context) {
 		probe.Run(ctx, probe.Config{Self: g.peer, Endpoint: p.endpoint, Agent: p.agent})
 	}))

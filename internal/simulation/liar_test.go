@@ -84,7 +84,7 @@ func (n *nodeHost) serveLies(ctx context.Context, p *process, lies uint32, call 
 			header = codec.Marshal(reply)
 		}
 		if lies&lieReplay != 0 && isFirstPart {
-			header = n.world.replayRecords(call, header)
+			header = n.copies.FalsifyReply(call, n.world.replayRecords(call, header))
 		}
 		if lies&lieForgedRecord != 0 && isFirstPart {
 			header = forgeRecords(call.Method, header)

@@ -3,8 +3,10 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/wire/lease"
 )
 
@@ -14,6 +16,24 @@ const (
 	MethodStoreCopy
 	MethodListRevocations
 )
+
+// The methods that keep whole copies valid. A node of 81d8f49 refuses them, which only leaves copies without a lease.
+const (
+	MethodExchangeLeases uint8 = iota + 85
+	MethodConfirmRecords
+	MethodReportCopy
+)
+
+const (
+	// MaxLeaseBatchSize limits the records and the leases of one message.
+	MaxLeaseBatchSize = 128
+	// MaxLeaseWait is how long a node holds an ExchangeLeasesRequest while it needs no lease.
+	MaxLeaseWait = 20 * time.Second
+)
+
+// MaxCopyLinkTime is the longest that a copy, with the reads before it, may take on its holder's link. It is the latency that
+// a read may pay for a fraction of the CPU time of slivers. See journal/design/lasting-copies.md.
+const MaxCopyLinkTime = 16 * time.Millisecond
 
 // GetMaxCopySize returns the size of the largest blob that has a whole copy: one group, and one read.
 func GetMaxCopySize(params blob.Params) int64 {
@@ -26,9 +46,9 @@ func GetCopyShard(params blob.Params, id blob.ID) int {
 	return params.GetShard(id, params.ShardCount-1)
 }
 
-// CopyRequest asks for stripes of a whole copy, if they have at most MaxSize bytes. The first part of the reply has a
-// ReadStatus. Its Missing is not empty if the node lacks a copy and would store one. If it sends the copy, that part has
-// a CopyPrefix as its payload, and one part with the content of each stripe follows.
+// CopyRequest asks for stripes of a whole copy, if they have at most MaxSize bytes and take at most MaxCopyLinkTime. The
+// first part of the reply has a ReadStatus. Its Missing is not empty if the node lacks a copy and would store one. If it sends
+// the copy, that part has a CopyPrefix as its payload, and one part with the content of each stripe follows.
 type CopyRequest struct {
 	ReadRequest
 	MaxSize uint32
@@ -46,6 +66,11 @@ func (r *CopyRequest) DecodeFixed(data []byte) error {
 	}
 	r.MaxSize = binary.BigEndian.Uint32(data[len(data)-4:])
 	return nil
+}
+
+// MatchesLease reports whether held serves audience with the visibility and the expiry of the status.
+func (s ReadStatus) MatchesLease(held lease.Lease, audience string) bool {
+	return held.Record.IsVisibleTo(audience) && s.LiveUntil == held.Record.ExpiresAt && (s.State == StatePrivate) == held.Record.IsPrivate()
 }
 
 // CopyPrefix is the sealed lease of a copy, and the proof of the requested stripes.
@@ -70,6 +95,35 @@ func ParseCopyPrefix(data []byte) (CopyPrefix, error) {
 type StoreCopyRequest struct {
 	ID    blob.ID `cbor:"1,keyasint"`
 	Lease []byte  `cbor:"2,keyasint"`
+}
+
+// ExchangeLeasesRequest has the sealed leases for the previous ExchangeLeasesReply, and asks for the next.
+type ExchangeLeasesRequest struct {
+	Leases [][]byte `cbor:"1,keyasint,omitempty"`
+}
+
+// ExchangeLeasesReply has the records for which the node's copies need a lease.
+type ExchangeLeasesReply struct {
+	Stamp
+	Records []blob.Record `cbor:"1,keyasint,omitempty"`
+}
+
+// ConfirmRecordsRequest asks whether records may get a lease.
+type ConfirmRecordsRequest struct {
+	Records []blob.Record `cbor:"1,keyasint"`
+}
+
+// ConfirmRecordsReply has, for each requested record, the shards for which the node is authoritative in the epoch of
+// the stamp, and holds that very record as live, with nothing higher reserved.
+type ConfirmRecordsReply struct {
+	Stamp
+	Shards []committee.ShardSet `cbor:"1,keyasint"`
+}
+
+// ReportCopyRequest says that a copy's lease, or else its content, is invalid. The reply is a Stamp.
+type ReportCopyRequest struct {
+	ID               blob.ID `cbor:"1,keyasint"`
+	IsContentDamaged bool    `cbor:"2,keyasint,omitempty"`
 }
 
 // RevocationsRequest asks for the rest of the revocation lists of some partitions, from a node or a gateway.

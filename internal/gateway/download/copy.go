@@ -1,21 +1,28 @@
 package download
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/base/ewma"
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
 const (
 	copyMissWeight = 1.0 / 32
+	// The median size of blobs starts at initialReadSize, and a sample moves it by at most 1/sizeStepDivisor.
+	initialReadSize = 128 << 10
+	sizeStepDivisor = 16
 	// The rate of copies is in nanoseconds per byte. It decays, so that copies are tried again on a path that was slow.
 	minCopyRate          = 0.01
 	copyRateWeight       = 1.0 / 8
@@ -31,8 +38,11 @@ type CopyHolder struct {
 	expectedSize, maxSize int
 }
 
-// SelectCopyHolder reports whether one request for the whole copy is expected to end at most one request cost later
-// than a fetch of slivers, which takes sliverTime. That holds while cores are the limit, and not while links are.
+// GetMember returns the node.
+func (h CopyHolder) GetMember() committee.Member { return h.peer.member }
+
+// SelectCopyHolder reports whether one request for the whole copy is expected to end at most wire.MaxCopyLinkTime later
+// than a fetch of slivers, which takes sliverTime. The holder knows its own link best, and may still decline.
 func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration) (CopyHolder, bool) {
 	p, typical := d.getPlacement(request.ID), d.stats.Load()
 	// Without the size, the holder may decline. That costs a round trip, which is too much on a long path.
@@ -41,33 +51,49 @@ func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration)
 	}
 	params := p.committee.Params
 	shard := wire.GetCopyShard(params, request.ID)
-	index := slices.IndexFunc(p.holders, func(h holder) bool { return h.shard == shard && h.owned.Has(shard) })
+	index := slices.IndexFunc(p.holders, func(h holder) bool { return h.shard == shard })
 	if index < 0 || p.holders[index].isDown || p.holders[index].isQuarantined {
 		return CopyHolder{}, false
 	}
 	owner, now := p.holders[index].peer, time.Now()
 	e := owner.node.getCopyEstimate(now, request.Class, typical, d.copyRate.addSample(now, 0, 0, copyRateTimeConstant))
 	missShare := d.copyMisses.addSample(now, 0, 0, missTimeConstant)
-	transferSeconds := (1-missShare)*sliverTime.Seconds() + typical.requestCost - e.delay
+	transferSeconds := (1-missShare)*sliverTime.Seconds() + wire.MaxCopyLinkTime.Seconds() - e.delay
 	holder := CopyHolder{
-		peer:         owner,
-		expectedSize: (2*min(d.stripeCounts.getMedian(), request.StripeCount) - 1) * params.StripeSize / 2,
-		maxSize:      int(min(transferSeconds/e.secondsPerByte, math.MaxInt32)),
+		peer: owner, expectedSize: d.readSizes.getMedian(), maxSize: int(min(transferSeconds/e.secondsPerByte, math.MaxInt32)),
+	}
+	if request.Record != nil {
+		holder.expectedSize = int(request.Record.Size) - request.FirstStripe*params.StripeSize
+	}
+	holder.expectedSize = max(min(holder.expectedSize, request.StripeCount*params.StripeSize), 1)
+	if typical.linkRate > 0 && float64(holder.expectedSize) > typical.linkRate*wire.MaxCopyLinkTime.Seconds() {
+		return holder, false
 	}
 	return holder, holder.maxSize >= holder.expectedSize
 }
 
-// getCopyEstimate is getEstimate for a whole copy. Unless links are limited, a sliver's time is mostly waiting for a
-// core, which does not grow with its size. Then only earlier copies, whose mean is meanRate, measure the path.
+// sizeMedian tracks the median size of recent blobs. Concurrent samples may be lost.
+type sizeMedian struct{ size atomic.Int64 }
+
+func (m *sizeMedian) getMedian() int { return int(cmp.Or(m.size.Load(), initialReadSize)) }
+
+func (m *sizeMedian) addSample(size int64) {
+	median := int64(m.getMedian())
+	step := median/sizeStepDivisor + 1
+	m.size.Store(max(min(size, median+step), median-step, 1))
+}
+
+// getCopyEstimate is getEstimate for a whole copy. A sliver's time is mostly waiting for a core, or passes as one burst,
+// so it does not measure the path. Unless links are limited only earlier copies do, whose mean is meanRate.
 func (n *node) getCopyEstimate(now time.Time, class rpc.Class, typical *clusterStats, meanRate float64) estimate {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	secondsPerByte := n.getSecondsPerByte(typical.secondsPerByte)
-	if typical.linkRate == 0 && n.report.BytesPerSecond == 0 {
-		rate := max(meanRate, n.copyRate.GetValue(now, copyRateTimeConstant), minCopyRate)
-		secondsPerByte = min(secondsPerByte, rate/1e9)
+	if linkRate := cmp.Or(float64(n.report.BytesPerSecond), typical.linkRate); linkRate > 0 {
+		// The holder declines if it has a queue. What this gateway knows of that is outdated within one copy.
+		return estimate{delay: n.latency.Seconds() + n.getPenalty(now, typical), secondsPerByte: 1 / linkRate}
 	}
-	return n.computeEstimate(now, class, typical, secondsPerByte)
+	rate := max(meanRate, n.copyRate.GetValue(now, copyRateTimeConstant), minCopyRate)
+	return n.computeEstimate(now, class, typical, min(n.getSecondsPerByte(typical.secondsPerByte), rate/1e9))
 }
 
 // addCopySample records the time between the first part of a reply and its last, or its cancellation.
@@ -138,8 +164,9 @@ func (c *copyCall) OnDone(err error) {
 	close(c.done)
 }
 
-// ReadCopy returns the unverified parts of the holder's reply, which the caller must release, also after an error.
-func (d *Downloader) ReadCopy(ctx context.Context, holder CopyHolder, request Request) ([]rpc.Part, error) {
+// ReadCopy returns the unverified parts of the holder's reply, which the caller must release, also after an error. It
+// gives up after timeout.
+func (d *Downloader) ReadCopy(ctx context.Context, holder CopyHolder, request Request, timeout time.Duration) ([]rpc.Part, error) {
 	c := &copyCall{parts: make([]rpc.Part, 0, 1+request.StripeCount), done: make(chan struct{})}
 	c.meter.startRequest(holder.peer.node, time.Now(), request.Class, holder.expectedSize)
 	call := d.config.Client.Endpoint.Start(wire.GetTarget(holder.peer.member), rpc.Request{
@@ -149,11 +176,24 @@ func (d *Downloader) ReadCopy(ctx context.Context, holder CopyHolder, request Re
 			Audience: request.Audience,
 		}}),
 	}, c)
+	isLate := false
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
 	select {
 	case <-c.done:
+	case <-timer.C:
+		isLate = true
 	case <-ctx.Done():
+	}
+	if !wait.IsClosed(c.done) {
 		call.Cancel()
 		<-c.done
+	}
+	// If no other node has answered either, the delay may be this gateway's own.
+	if isLate && c.err != nil && d.GetSilence() < timeout/2 {
+		d.reportLateNode(holder.peer, time.Now())
+	} else if len(c.parts) > 0 {
+		d.arrivalNanoseconds.Store(int64(time.Since(d.creationTime)))
 	}
 	if c.err != nil && len(c.parts) == 0 {
 		holder.peer.node.markStalled()

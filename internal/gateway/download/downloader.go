@@ -89,6 +89,7 @@ type Downloader struct {
 	routes      atomic.Pointer[routes]
 
 	stripeCounts         stripeCountMedian
+	readSizes            sizeMedian
 	selectorCount        atomic.Uint64
 	copyMisses, copyRate decayingMean
 

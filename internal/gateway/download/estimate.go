@@ -94,19 +94,25 @@ func (n *node) computeEstimate(now time.Time, class rpc.Class, typical *clusterS
 		// The longer the next sliver is overdue, the longer it is likely to take.
 		result.delay += max(0, (now.Sub(n.busyTime)-n.latency).Seconds()-overdueBytes*result.secondsPerByte)
 	}
-	if result.isStalled = n.isStalled; n.isStalled {
-		result.delay += stallPenalty.Seconds()
-	}
-	if now.Before(n.suspicionEnd) {
-		result.delay += typical.hedgeDelay.Seconds()
-	}
-	if now.Before(n.quarantineEnd) {
-		result.delay += quarantinePenalty
-	}
+	result.delay, result.isStalled = result.delay+n.getPenalty(now, typical), n.isStalled
 	for role := range n.misses {
 		result.missPenalties[role] = n.misses[role].GetValue(now, missTimeConstant) * missPenalty.Seconds()
 	}
 	return result
+}
+
+// getPenalty returns the seconds that a stall, a suspicion and a quarantine add to an estimate. It requires the mutex.
+func (n *node) getPenalty(now time.Time, typical *clusterStats) (seconds float64) {
+	if n.isStalled {
+		seconds += stallPenalty.Seconds()
+	}
+	if now.Before(n.suspicionEnd) {
+		seconds += typical.hedgeDelay.Seconds()
+	}
+	if now.Before(n.quarantineEnd) {
+		seconds += quarantinePenalty
+	}
+	return seconds
 }
 
 // getSecondsPerByte requires the mutex.

@@ -44,6 +44,7 @@ func (f *fetch) acceptRecord(record blob.Record) {
 	f.acceptedRecord, f.layout.Size, f.hasLayout, f.progressTime = record, record.Size, true, f.now
 	if f.Record == nil && f.StripeCount > 0 {
 		f.downloader.stripeCounts.addSample(f.layout.GetStripeCount() - f.FirstStripe)
+		f.downloader.readSizes.addSample(record.Size)
 	}
 	f.StripeCount = f.layout.ClampStripeCount(f.FirstStripe, f.StripeCount)
 	f.incomplete &= getLowBits(f.StripeCount)

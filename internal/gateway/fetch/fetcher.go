@@ -61,8 +61,8 @@ type Config struct {
 	Origin Origin
 	// Sources are tried in order. The first that offers an attempt is hedged against the Origin.
 	Sources []Source
-	// CheckLease, unless nil, is revocation.Feed.CheckLease. It keeps the results with a lease valid in an edge.
-	CheckLease func(id blob.ID, epoch uint64) (checkTime time.Time, isValid bool)
+	// CheckLease, unless nil, is revocation.Feed.CheckLease. It keeps the results with a lease valid.
+	CheckLease func(record *blob.Record, epoch uint64) (checkTime time.Time, isValid bool)
 	// ObtainLeaseEpoch, unless nil, is revocation.Collector.ObtainLeaseEpoch. It supplies such leases in a gateway.
 	ObtainLeaseEpoch func(context.Context, cache.Result) uint64
 	// CacheBytes is the capacity of the cache, and MemoryBytes limits the content that reads hold outside it.
@@ -147,7 +147,7 @@ func (s *Fetcher) hasChangedSince(id blob.ID, checkTime time.Time) bool {
 func (s *Fetcher) getAge(result *cache.Result) time.Duration {
 	age := wait.GetAge(result.CheckTime)
 	if age >= RevalidationAge && result.LeaseEpoch != 0 && s.config.CheckLease != nil {
-		if checkTime, isValid := s.config.CheckLease(result.Record.ID, result.LeaseEpoch); isValid {
+		if checkTime, isValid := s.config.CheckLease(&result.Record, result.LeaseEpoch); isValid {
 			return min(age, wait.GetAge(checkTime))
 		}
 	}

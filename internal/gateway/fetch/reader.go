@@ -208,6 +208,9 @@ func (r *Reader) obtainRecord(expected stripeRun) error {
 	cached, isValid := r.findResult()
 	if isValid {
 		r.result, r.record = *cached, &cached.Record
+		if r.isForPeer && cached.LeaseEpoch != 0 { // The peer gets the age that the revocations confirm.
+			r.result.CheckTime = time.Now().Add(-r.fetcher.getAge(cached))
+		}
 		return nil
 	}
 	expected.count = min(expected.count, r.getMaxFetchCount())

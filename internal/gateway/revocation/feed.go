@@ -18,7 +18,6 @@ import (
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/transport/identity"
 	"github.com/vanterra/gimbal/internal/wire"
 	"github.com/vanterra/gimbal/internal/wire/lease"
 )
@@ -96,7 +95,7 @@ type Caller func(context.Context, wire.RevocationsRequest) (wire.RevocationsRepl
 func (f *Feed) CopyTables(
 	ctx context.Context, current *committee.Committee, position *Position, call Caller, maxAge time.Duration,
 ) (isCurrent bool, _ error) {
-	minEpoch, currentPartitions := getLastGatewayRevocation(current), map[int]bool{}
+	minEpoch, currentPartitions := lease.GetLastGatewayRevocation(current), map[int]bool{}
 	// Every truncated reply completes a partition, unless the gateway is faulty or current is outdated.
 	for range current.Params.PartitionCount {
 		request, sendTime := wire.RevocationsRequest{ListID: position.listID, Cursors: map[int]uint64{}}, time.Now()
@@ -122,15 +121,4 @@ func (f *Feed) CopyTables(
 		}
 	}
 	return 2*len(currentPartitions) > current.Params.PartitionCount, nil
-}
-
-// getLastGatewayRevocation returns the latest epoch that revoked a gateway, or 0. An edge may hold earlier leases from
-// whoever stole that gateway.
-func getLastGatewayRevocation(current *committee.Committee) (epoch uint64) {
-	for _, revoked := range current.Revocations {
-		if revoked.Name.Role == identity.RoleGateway.String() {
-			epoch = max(epoch, revoked.Epoch)
-		}
-	}
-	return epoch
 }

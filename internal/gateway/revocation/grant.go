@@ -3,6 +3,7 @@ package revocation
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/cache"
@@ -43,4 +44,15 @@ func (c *Collector) ObtainLeaseEpoch(ctx context.Context, result cache.Result) u
 		return 0
 	}
 	return granted.Epoch
+}
+
+// CheckCachedLease is Feed.CheckLease for a result in the gateway's cache. It leaves a record that expires to the nodes,
+// whose answer keeps the expiry in the response current.
+func (c *Collector) CheckCachedLease(record *blob.Record, epoch uint64) (checkTime time.Time, isValid bool) {
+	current := c.agent.GetCommittee()
+	if record.ExpiresAt != blob.NoExpiry || epoch < lease.GetLastGatewayRevocation(current) {
+		return time.Time{}, false
+	}
+	c.MarkNeeded()
+	return c.CheckLease(current.Params, record.ID, epoch)
 }

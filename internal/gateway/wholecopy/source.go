@@ -1,7 +1,8 @@
 // Package wholecopy reads a small blob with one request, from the node that keeps a whole copy of it.
 //
 // A copy supplies only bytes, which are verified against the blob ID, and a lease (package lease). The gateway needs the
-// revocations while it reads copies (package revocation), and creates copies at upload and after a miss (offer.go).
+// revocations while it reads copies (package revocation), sends the copies of its uploads (offer.go), and grants
+// the leases that the nodes request (renewal.go).
 package wholecopy
 
 import (
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/base/wait"
@@ -33,16 +35,20 @@ import (
 
 // DefaultSampleInterval is the longest time for which reads of copies may replace every fetch of slivers. Those
 // measure the alternative and the other nodes. A gateway with fewer reads than that uses no copy, and polls nothing.
-const DefaultSampleInterval = 100 * time.Millisecond
+const DefaultSampleInterval = 250 * time.Millisecond
 
 // maxCheckAge keeps a new result from needing revalidation at once.
 const maxCheckAge = fetch.RevalidationAge - time.Second
 
+// minReadTimeout leaves a holder the time that it may plan for a copy, and some more.
+const minReadTimeout = wire.MaxCopyLinkTime * 3 / 2
+
 var (
-	// errDeclined means that the holder sent no copy, and needs none.
+	// errDeclined means that the holder sent no copy, or knows what is wrong with it.
 	errDeclined = errors.New("the node sent no copy")
-	// errOutdated means that the holder needs a new copy or lease.
-	errOutdated = errors.New("the copy is missing, damaged or outdated")
+	// errOutdated means that the holder needs a new lease, and errDamaged a new copy.
+	errOutdated = errors.New("the lease is invalid or outdated")
+	errDamaged  = errors.New("the copy does not match the blob ID")
 )
 
 // Config holds the dependencies of a Source.
@@ -51,7 +57,9 @@ type Config struct {
 	Agent       *membership.Agent
 	Downloader  *download.Downloader
 	Revocations *revocation.Collector
-	Now         func() time.Time // the wall clock, for expiry
+	// SelfID is this gateway's key in membership.RoutingState.FillAddresses.
+	SelfID string
+	Now    func() time.Time // the wall clock, for expiry
 	// SampleInterval is normally DefaultSampleInterval.
 	SampleInterval time.Duration
 	Registerer     prometheus.Registerer
@@ -64,11 +72,12 @@ type Source struct {
 	// sampleTime is when a read last went to the slivers as a sample, as the time since creationTime.
 	sampleTime atomic.Int64
 
-	offers       chan offer
-	offerMemory  *semaphore.Weighted
-	refreshes    chan refresh
-	hits, misses prometheus.Counter
-	offeredBytes prometheus.Counter
+	offers        chan offer
+	offerMemory   *semaphore.Weighted
+	grants        *semaphore.Weighted
+	reportLimiter *rate.Limiter
+	hits, misses  prometheus.Counter
+	offeredBytes  prometheus.Counter
 }
 
 // New returns a Source that offers no attempt until Run.
@@ -80,19 +89,19 @@ func New(config Config) *Source {
 	return &Source{
 		config: config, creationTime: time.Now(),
 		offers: make(chan offer, maxOfferCount), offerMemory: semaphore.NewWeighted(maxOfferBytes),
-		refreshes: make(chan refresh, maxRefreshCount),
-		hits:      reads.WithLabelValues("hit"), misses: reads.WithLabelValues("miss"),
+		grants: semaphore.NewWeighted(maxGrantCount), reportLimiter: rate.NewLimiter(reportRate, reportRate),
+		hits: reads.WithLabelValues("hit"), misses: reads.WithLabelValues("miss"),
 		offeredBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "gimbal_copy_sent_bytes_total", Help: "Bytes of whole copies sent to nodes.",
 		}),
 	}
 }
 
-// Run sends copies until ctx ends.
+// Run sends copies and leases until ctx ends.
 func (s *Source) Run(ctx context.Context) {
 	var waitGroup sync.WaitGroup
 	waitGroup.Go(func() { s.runOffers(ctx) })
-	s.runRefreshes(ctx)
+	s.runRenewals(ctx)
 	waitGroup.Wait()
 }
 
@@ -107,7 +116,7 @@ func (s *Source) getKey() (*lease.Key, *committee.Committee) {
 
 // SelectAttempt implements fetch.Source.
 func (s *Source) SelectAttempt(request fetch.Request, nodeTime time.Duration) fetch.Attempt {
-	key, _ := s.getKey()
+	key, current := s.getKey()
 	maxSize := wire.GetMaxCopySize(request.Params)
 	if key == nil || request.Class != rpc.ClassRead || request.Record != nil && request.Record.Size > maxSize ||
 		int64(request.FirstStripe)*int64(request.Params.StripeSize) >= maxSize {
@@ -127,8 +136,9 @@ func (s *Source) SelectAttempt(request fetch.Request, nodeTime time.Duration) fe
 		return nil
 	}
 	s.config.Revocations.MarkNeeded()
-	checkTime := s.config.Revocations.GetCheckTime(request.Params, request.ID)
-	if wait.GetAge(checkTime) > maxCheckAge || !checkTime.After(request.ChangeTime) {
+	// After a revocation in this epoch, only a lease from a later one can be valid.
+	checkTime, mayBeValid := s.config.Revocations.CheckLease(request.Params, request.ID, current.Epoch)
+	if !mayBeValid || wait.GetAge(checkTime) > maxCheckAge || !checkTime.After(request.ChangeTime) {
 		return nil
 	}
 	return &attempt{source: s, holder: holder, key: key}
@@ -150,9 +160,8 @@ func (*attempt) AllowInline() {}
 // Fetch implements fetch.Attempt.
 func (a *attempt) Fetch(ctx context.Context, request fetch.Request, sink download.Sink) (result cache.Result, err error) {
 	s := a.source
-	ctx, cancel := context.WithTimeout(ctx, request.SilenceTimeout)
-	defer cancel()
-	parts, err := s.config.Downloader.ReadCopy(ctx, a.holder, request.Request)
+	timeout := max(request.SilenceTimeout, min(minReadTimeout, time.Until(request.Deadline)/2))
+	parts, err := s.config.Downloader.ReadCopy(ctx, a.holder, request.Request, timeout)
 	if err == nil {
 		result, err = a.acceptParts(request, parts, sink)
 	}
@@ -163,8 +172,8 @@ func (a *attempt) Fetch(ctx context.Context, request fetch.Request, sink downloa
 		s.hits.Inc()
 		return result, nil
 	}
-	if s.misses.Inc(); errors.Is(err, errOutdated) {
-		s.scheduleRefresh(refresh{request.ID, request.Audience})
+	if s.misses.Inc(); errors.Is(err, errOutdated) || errors.Is(err, errDamaged) {
+		s.reportCopy(a.holder.GetMember(), wire.ReportCopyRequest{ID: request.ID, IsContentDamaged: errors.Is(err, errDamaged)})
 	}
 	return result, err
 }
@@ -172,7 +181,7 @@ func (a *attempt) Fetch(ctx context.Context, request fetch.Request, sink downloa
 // acceptParts passes a reply on to sink. It clears the parts whose memory it gives away.
 func (a *attempt) acceptParts(request fetch.Request, parts []rpc.Part, sink download.Sink) (cache.Result, error) {
 	var status wire.ReadStatus
-	if len(parts) == 0 || codec.Unmarshal(parts[0].Header, &status) != nil || len(parts) == 1 && len(status.Missing) == 0 {
+	if len(parts) < 2 || codec.Unmarshal(parts[0].Header, &status) != nil {
 		return cache.Result{}, errDeclined
 	}
 	prefix, err := wire.ParseCopyPrefix(parts[0].Payload)
@@ -194,7 +203,7 @@ func (a *attempt) acceptParts(request fetch.Request, parts []rpc.Part, sink down
 		part, index := &parts[1+offset], request.FirstStripe+offset
 		// Copies have no checksum and are not synced, so an honest node can send wrong bytes too.
 		if err := verifier.Verify(index, part.Payload); err != nil {
-			return result, fmt.Errorf("%w: %w", errOutdated, err)
+			return result, fmt.Errorf("%w: %w", errDamaged, err)
 		}
 		sink.OnStripe(index, part.TakePayload(), verifier.GetProof())
 	}
@@ -205,8 +214,7 @@ func (a *attempt) acceptParts(request fetch.Request, parts []rpc.Part, sink down
 func (a *attempt) checkLease(request fetch.Request, sealed []byte, status wire.ReadStatus) (cache.Result, error) {
 	opened, err := a.key.Open(sealed)
 	record := opened.Record
-	if err != nil || record.ID != request.ID || !record.IsVisibleTo(request.Audience) ||
-		status.LiveUntil != record.ExpiresAt || (status.State == wire.StatePrivate) != record.IsPrivate() {
+	if err != nil || record.ID != request.ID || !status.MatchesLease(opened, request.Audience) {
 		return cache.Result{}, errOutdated
 	}
 	if record.IsExpired(a.source.config.Now()) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 	"github.com/vanterra/gimbal/internal/wire/lease"
@@ -77,4 +78,39 @@ func (r *CopyReplayer) ReplayReply(call *rpc.Call) (isAnswered bool) {
 		_ = call.Send(part.Header, part.Payload) // The caller may have left.
 	}
 	return len(parts) > 0
+}
+
+// FalsifyReply returns header, the node's true reply to call, with the lies that would renew an ended lease: it
+// confirms every record, requests leases for all remembered copies, and replays each with any lease that it gets.
+func (r *CopyReplayer) FalsifyReply(call *rpc.Call, header []byte) []byte {
+	var confirmation wire.ConfirmRecordsReply
+	if call.Method == wire.MethodConfirmRecords && codec.Unmarshal(header, &confirmation) == nil {
+		for index := range confirmation.Shards {
+			confirmation.Shards[index] = committee.NewFullSet(blob.MaxShardCount)
+		}
+		return codec.Marshal(confirmation)
+	}
+	var request wire.ExchangeLeasesRequest
+	var reply wire.ExchangeLeasesReply
+	if call.Method != wire.MethodExchangeLeases || codec.Unmarshal(call.Header, &request) != nil || codec.Unmarshal(header, &reply) != nil {
+		return header
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for key, parts := range r.replies {
+		prefix, _ := wire.ParseCopyPrefix(parts[0].Payload) // An error leaves no lease to parse.
+		held, err := lease.ParseUnverified(prefix.Lease)
+		if err != nil {
+			continue
+		}
+		if len(reply.Records) < wire.MaxLeaseBatchSize {
+			reply.Records = append(reply.Records, held.Record)
+		}
+		for _, prefix.Lease = range request.Leases {
+			if granted, _ := lease.ParseUnverified(prefix.Lease); granted.Record == held.Record {
+				r.replies[key] = slices.Concat([]rpc.Reply{{Header: parts[0].Header, Payload: prefix.Bytes()}}, parts[1:])
+			}
+		}
+	}
+	return codec.Marshal(reply)
 }

@@ -38,6 +38,9 @@ func (l *Liar) Wrap(handler rpc.Handler) rpc.Handler {
 			return nil
 		}
 		call.RewritePart = func(header, payload []byte) ([]byte, []byte) {
+			if fault == StaleIndex {
+				header = l.copies.FalsifyReply(call, header)
+			}
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			if isFirstPart {

@@ -1,5 +1,5 @@
-// Package copystore keeps a node's whole copies of small blobs, one file each. Gateways verify a copy and can
-// recompute it, so nothing here is synced, checksummed or handed over, and the file system is the only index.
+// Package copystore keeps a node's whole copies of small blobs, one file each. Gateways verify a copy, and the node can
+// recompute it, so nothing here is synced or checksummed, and the file system is the only index.
 package copystore
 
 import (
@@ -19,10 +19,14 @@ import (
 
 const (
 	fileVersion = 1
-	// A file has its version, the length of its lease and the lease, padded to headerSize, and then the content.
+	// A file has its version, the length of its lease and the lease, padded to HeaderSize, and then the content.
 	leaseOffset = 3
-	headerSize  = (leaseOffset + lease.MaxSize + 511) / 512 * 512
+	// HeaderSize is the offset of the content.
+	HeaderSize = (leaseOffset + lease.MaxSize + 511) / 512 * 512
 )
+
+// ErrDamaged means that a file has an unknown version, or the wrong length.
+var ErrDamaged = errors.New("damaged copy")
 
 // Store is safe for concurrent use.
 type Store struct {
@@ -45,10 +49,31 @@ func (s *Store) getPath(id blob.ID) string {
 	return s.getDirectory(s.params.GetPartition(id)) + "/" + id.String()
 }
 
+func encodeHeader(sealedLease []byte) ([]byte, error) {
+	if len(sealedLease) > lease.MaxSize {
+		return nil, fmt.Errorf("the lease has %d bytes, expected at most %d", len(sealedLease), lease.MaxSize)
+	}
+	header := make([]byte, HeaderSize)
+	header[0] = fileVersion
+	binary.BigEndian.PutUint16(header[1:], uint16(len(sealedLease)))
+	copy(header[leaseOffset:], sealedLease)
+	return header, nil
+}
+
+// parseHeader returns the lease, which aliases header.
+func parseHeader(header []byte) ([]byte, error) {
+	leaseSize := int(binary.BigEndian.Uint16(header[1:]))
+	if header[0] != fileVersion || leaseSize > lease.MaxSize {
+		return nil, fmt.Errorf("%w: it has version %d and a lease of %d bytes", ErrDamaged, header[0], leaseSize)
+	}
+	return header[leaseOffset:][:leaseSize], nil
+}
+
 // WriteCopy adds or replaces the copy of blob id.
 func (s *Store) WriteCopy(id blob.ID, sealedLease, content []byte) error {
-	if len(sealedLease) > lease.MaxSize {
-		return fmt.Errorf("the lease has %d bytes, expected at most %d", len(sealedLease), lease.MaxSize)
+	header, err := encodeHeader(sealedLease)
+	if err != nil {
+		return err
 	}
 	if err := s.fs.MkdirAll(s.getDirectory(s.params.GetPartition(id)), 0o700); err != nil {
 		return err
@@ -58,8 +83,6 @@ func (s *Store) WriteCopy(id blob.ID, sealedLease, content []byte) error {
 	if err != nil {
 		return err
 	}
-	header := make([]byte, headerSize)
-	copy(binary.BigEndian.AppendUint16(append(header[:0], fileVersion), uint16(len(sealedLease)))[leaseOffset:headerSize], sealedLease)
 	if _, err = file.Write(header); err == nil {
 		_, err = file.Write(content)
 	}
@@ -82,21 +105,61 @@ func (s *Store) ReadCopy(id blob.ID, offset int64, length int) (Copy, error) {
 		return Copy{}, err
 	}
 	defer file.Close()
-	buffer := bufferpool.Get(headerSize + length)
+	buffer := bufferpool.Get(HeaderSize + length)
 	if offset == 0 {
 		_, err = file.ReadAt(buffer, 0)
-	} else if _, err = file.ReadAt(buffer[:headerSize], 0); err == nil {
-		_, err = file.ReadAt(buffer[headerSize:], headerSize+offset)
+	} else if _, err = file.ReadAt(buffer[:HeaderSize], 0); err == nil {
+		_, err = file.ReadAt(buffer[HeaderSize:], HeaderSize+offset)
 	}
-	leaseSize := int(binary.BigEndian.Uint16(buffer[1:]))
-	if err == nil && (buffer[0] != fileVersion || leaseSize > lease.MaxSize) {
-		err = fmt.Errorf("the copy of blob %s has version %d and a lease of %d bytes", id, buffer[0], leaseSize)
+	found := Copy{Buffer: buffer, Content: buffer[HeaderSize:]}
+	if err == nil {
+		found.Lease, err = parseHeader(buffer)
 	}
 	if err != nil {
 		bufferpool.Put(buffer)
 		return Copy{}, err
 	}
-	return Copy{Buffer: buffer, Lease: buffer[leaseOffset:][:leaseSize], Content: buffer[headerSize:]}, nil
+	return found, nil
+}
+
+// ReadLease returns the lease of the copy of blob id, which may be empty. Its error wraps fs.ErrNotExist if there is no
+// copy, and ErrDamaged if that cannot have size bytes of content.
+func (s *Store) ReadLease(id blob.ID, size int64) ([]byte, error) {
+	file, err := s.fs.Open(s.getPath(id))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() != HeaderSize+size {
+		return nil, fmt.Errorf("%w: it has %d bytes, expected %d", ErrDamaged, info.Size(), HeaderSize+size)
+	}
+	header := make([]byte, HeaderSize)
+	if _, err := file.ReadAt(header, 0); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return parseHeader(header)
+}
+
+// WriteLease replaces the lease of an existing copy in its file. A torn write or a concurrent read only fails the lease's MAC.
+func (s *Store) WriteLease(id blob.ID, sealedLease []byte) error {
+	header, err := encodeHeader(sealedLease)
+	if err != nil {
+		return err
+	}
+	// OpenReadWrite creates a missing file. One that a concurrent removal leaves has no content, and the sweep finds it.
+	if _, err := s.fs.Stat(s.getPath(id)); err != nil {
+		return err
+	}
+	file, err := s.fs.OpenReadWrite(s.getPath(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(header, 0)
+	return errors.Join(err, file.Close())
 }
 
 // RemoveCopy removes the copy of blob id, if it can.

@@ -78,7 +78,12 @@ var mutations = map[string][]patch{
 		{"internal/wire/lease/table.go", "t.selectPolls(c.Params.GetDecodeThreshold())", "t.selectPolls(1)"},
 		{"internal/gateway/revocation/poll.go", "covered.Count() < current.Params.GetDecodeThreshold()", "covered.IsEmpty()"},
 	},
-	"lease-audience": {{"internal/gateway/wholecopy/source.go", " || !record.IsVisibleTo(request.Audience)", ""}},
+	"lease-audience": {{"internal/wire/copy.go", "held.Record.IsVisibleTo(audience) && ", ""}},
+	// The rules of a lease's renewal.
+	"renewal-quorum":      {{"internal/gateway/revocation/batch_grant.go", "quorum := current.Params.GetQuorum()", "quorum := current.Params.GetDecodeThreshold()"}},
+	"renewal-owner":       {{"internal/gateway/revocation/batch_grant.go", "reply.Shards[position].Intersect(owned)", "reply.Shards[position].Union(owned.Subtract(owned))"}},
+	"renewal-reservation": {{"internal/node/copy.go", "&& !isOutranked", "&& (isOutranked || true)"}},
+	"renewal-record":      {{"internal/node/copy.go", "*vote.Record == record", "vote.Record.GetRank() == record.GetRank()"}},
 	// The rules of the revocation feed.
 	"feed-age":      {{"internal/gateway/revocation/feed.go", "sendTime.Add(-max(page.Age, 0))", "sendTime"}},
 	"feed-restart":  {{"internal/gateway/revocation/feed.go", "request.ListID != f.listID", "false"}},

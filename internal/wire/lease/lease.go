@@ -13,6 +13,8 @@ import (
 	"errors"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 const (
@@ -45,13 +47,38 @@ func (k *Key) Seal(l Lease) []byte {
 }
 
 // Open is the inverse of Seal.
-func (k *Key) Open(sealed []byte) (l Lease, _ error) {
-	macOffset := len(sealed) - sha256.Size
-	if macOffset < epochSize || !hmac.Equal(sealed[macOffset:], k.computeMAC(sealed[:macOffset])) {
+func (k *Key) Open(sealed []byte) (Lease, error) {
+	if macOffset := len(sealed) - sha256.Size; macOffset < 0 || !hmac.Equal(sealed[macOffset:], k.computeMAC(sealed[:macOffset])) {
+		return Lease{}, ErrInvalid
+	}
+	return ParseUnverified(sealed)
+}
+
+// ParseUnverified is Open for a node, which lacks the key. Its result permits nothing.
+func ParseUnverified(sealed []byte) (l Lease, _ error) {
+	epochOffset := len(sealed) - sha256.Size - epochSize
+	if epochOffset < 0 {
 		return l, ErrInvalid
 	}
-	l.Epoch = binary.BigEndian.Uint64(sealed[macOffset-epochSize:])
-	return l, l.Record.UnmarshalBinary(sealed[:macOffset-epochSize])
+	l.Epoch = binary.BigEndian.Uint64(sealed[epochOffset:])
+	return l, l.Record.UnmarshalBinary(sealed[:epochOffset])
+}
+
+// IsEquivalent reports whether the lease serves the same readers as record, until the same time.
+func (l Lease) IsEquivalent(record blob.Record) bool {
+	return l.Record.ID == record.ID && l.Record.ExpiresAt == record.ExpiresAt && l.Record.IsPrivate() == record.IsPrivate() &&
+		l.Record.IsVisibleTo(record.Reference.Owner)
+}
+
+// GetLastGatewayRevocation returns the latest epoch that revoked a gateway, or 0. Whoever stole that gateway may have
+// granted any earlier lease.
+func GetLastGatewayRevocation(current *committee.Committee) (epoch uint64) {
+	for _, revoked := range current.Revocations {
+		if revoked.Name.Role == identity.RoleGateway.String() {
+			epoch = max(epoch, revoked.Epoch)
+		}
+	}
+	return epoch
 }
 
 func (k *Key) computeMAC(data []byte) []byte {

@@ -1,0 +1,113 @@
+package copykeeper
+
+import (
+	"context"
+	"hash/fnv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
+	"github.com/vanterra/gimbal/internal/node/store"
+	"github.com/vanterra/gimbal/internal/wire/lease"
+)
+
+const (
+	// A partition is scanned every scanEpochs epochs, which renews the leases of minRenewalAge epochs or more. That
+	// leaves 9 epochs of a lease for retries.
+	scanEpochs    = lease.WindowEpochs / 2
+	minRenewalAge = lease.WindowEpochs / 6
+	// maxScanInterval applies without epochs. It finds the copies that lacked room, or whose checks were given up.
+	maxScanInterval = 6 * time.Hour
+	// scanRetryDelay is the wait for a fresh index.
+	scanRetryDelay = 2 * time.Second
+	// scanPageSize blobs are listed at a time, so that no iterator of the index waits for the network.
+	scanPageSize = 1024
+)
+
+// scanState describes the last scan of one partition.
+type scanState struct {
+	startTime time.Time
+	epoch     uint64
+}
+
+func (k *Keeper) getScannedShards(partition int) committee.ShardSet {
+	if shards := k.scannedShards[partition].Load(); shards != nil {
+		return *shards
+	}
+	return committee.ShardSet{}
+}
+
+// scanDuePartitions scans the slots that have become complete, and those with old leases. It returns the delay until the next call.
+func (k *Keeper) scanDuePartitions(ctx context.Context, _ *assignment.Roles) time.Duration {
+	delay := maxScanInterval / 16
+	for partition := 0; partition < len(k.scans) && ctx.Err() == nil; partition++ {
+		roles, state := k.node.GetRoles(), &k.scans[partition]
+		owned, routingState := roles.Partitions[partition].Owned, roles.View.RoutingState
+		scanned := k.getScannedShards(partition).Intersect(owned)
+		k.scannedShards[partition].Store(&scanned)
+		var due committee.ShardSet
+		if owned.IsEmpty() || state.startTime.IsZero() {
+			*state = scanState{time.Now(), roles.GetEpoch()}
+		}
+		isRenewal := k.isRenewalDue(partition, roles.View.Committee)
+		if isRenewal {
+			due = owned // A slot with a lost pair is never complete.
+		} else if routingState.Epoch != 0 {
+			due = owned.Subtract(scanned).Subtract(routingState.IncompleteSlots[partition])
+		}
+		if due.IsEmpty() || roles.View.Committee.GetFormat() < committee.ReferenceFormat {
+			continue
+		}
+		if !k.node.IsFresh(partition) {
+			delay = scanRetryDelay
+			continue
+		}
+		// A record that is merged from now on is checked by itself.
+		k.scannedShards[partition].Store(new(scanned.Union(due.Subtract(routingState.IncompleteSlots[partition]))))
+		if isRenewal {
+			*state = scanState{time.Now(), roles.GetEpoch()}
+		}
+		if err := k.scanShards(ctx, partition, due); err != nil {
+			k.node.LogStoreFailure("the scan for whole copies failed", "partition", partition, "error", err)
+		}
+	}
+	return delay
+}
+
+// isRenewalDue spreads the renewals of partitions and nodes over the epochs.
+func (k *Keeper) isRenewalDue(partition int, current *committee.Committee) bool {
+	hash := fnv.New32a()
+	hash.Write([]byte(k.node.Self))
+	offset, state := uint64(hash.Sum32())+uint64(partition), k.scans[partition]
+	return (current.Epoch+offset)/scanEpochs != (state.epoch+offset)/scanEpochs ||
+		lease.GetLastGatewayRevocation(current) > state.epoch || time.Since(state.startTime) >= maxScanInterval
+}
+
+func (k *Keeper) scanShards(ctx context.Context, partition int, shards committee.ShardSet) error {
+	var checks errgroup.Group
+	checks.SetLimit(checkConcurrency)
+	for after := (*blob.ID)(nil); ; {
+		var ids []blob.ID
+		err := k.node.Store.ScanEntriesAfter(partition, after, func(entry store.Entry) bool {
+			if shards.Has(k.getSlot(entry.ID).Shard) && k.needsCopy(entry) {
+				ids = append(ids, entry.ID)
+			}
+			return len(ids) < scanPageSize && ctx.Err() == nil
+		})
+		for _, id := range ids {
+			checks.Go(func() error {
+				if ctx.Err() == nil && !k.checkBlob(ctx, id) {
+					k.queue.addEntry(id, retryBackoff.MinDelay)
+				}
+				return nil
+			})
+		}
+		if _ = checks.Wait(); err != nil || len(ids) < scanPageSize {
+			return err
+		}
+		after = &ids[len(ids)-1]
+	}
+}

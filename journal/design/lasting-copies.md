@@ -1,0 +1,46 @@
+# Lasting whole copies
+
+## Problem
+
+[Whole copies](whole-copies.md) halve the CPU time of a small read, but served 0.2% of the fetches of `aged-routed --scale 0.05`, and none after its 25 rotations.
+A gateway read none behind a limited link, and sent none there. A copy ended with its slot, and its lease after 24 epochs. Only a read renewed either,
+at 20 a second per gateway, so a blob that is read less than daily never had one. A public S3 object's copy had the lease of its private retention reference.
+
+## Design
+
+The holder compares its copies with its index, as the reconciler does for pairs. One check of a blob builds a missing copy and requests a missing, old or unfitting
+lease. It covers a moved slot, a lost disk, data of format 1, damage, a new reference and a new key, and replaces the gateways' refresh.
+
+| Content for a new holder | Verdict |
+|---|---|
+| Copy the file from the source | One request, but a second mechanism for a lost disk and old data, and it loads the links that limit a handover. |
+| A gateway reads the slivers and sends the copy | The existing code. The bytes cross a gateway's link twice, without the credits of handover. |
+| The holder decodes `f + 1` primary slivers | Chosen. It is repair's full decode: the same bytes as the file, from 22 nodes, beside the 64 pairs that a slot moves per copy. |
+
+| Lasting validity | Verdict |
+|---|---|
+| List all revocations for good | Grows with the deletions. |
+| Renew an old lease that the table confirms ([the sketch](revocation-feed.md#how-far-it-goes)) | The lists would need reservations, and a lost disk, a new key or an overflow would still need a lookup. |
+| One lookup per blob | 64 calls per blob and renewal. |
+| One lookup per batch of 128 records | Chosen. It needs no old lease and no new argument. 40 million blobs at hourly epochs are 930 leases a second, or 60 index reads a second per node (calculated). |
+
+A gateway holds a call open at each of its nodes, since nodes need no route to gateways today. A node that no gateway has called builds nothing.
+
+## Why no copy outlives its reference
+
+Reads are unchanged: a gateway verifies the bytes against the ID, and accepts a lease only with a valid MAC, a record that is unexpired and visible to the reader, and a
+recent table that covers the lease's epoch and does not revoke it. The blocklist is checked before any source. So only the new grant needs an argument.
+
+1. A gateway seals a record for epoch `E` only if the owners of `2f + 1` shards in `E`, each authoritative (I1) and in `E` before and after it read its index,
+   hold these very bytes as live, and no higher record or reservation. Shards count only for their owner in the gateway's committee.
+2. `f + 1` of them are honest, so the record is genuine, with its true size, expiry and visibility. The holder, which proposed it, is trusted for nothing.
+3. Whatever ends the record early was reserved by `2f + 1` shards in the epoch `R` that it names. That quorum shares an honest shard with the lease's, and a
+   reservation moves with the index. If `R < E`, that shard would have refused. So `R >= E`, and the revocation ends the lease once a table has it.
+4. An expiry needs no revocation, since it is in the sealed record. A failed extension that fewer than `2f + 1` shards hold gets no lease.
+
+An old disk has an old lease, which a table revokes or no longer covers. Its node is not authoritative before it has synced, and is one shard afterwards.
+A lying holder can withhold its copies, and cause two batches of lookups a second. A gateway seals with its current key, so the revocation of another one
+during a grant changes nothing: the votes were its own.
+
+The simulation's replaying liar now confirms every record, requests leases for all copies that it remembers, and replays them with any that it gets.
+So does the fault check's. The mutations `renewal-quorum`, `renewal-owner`, `renewal-reservation` and `renewal-record` each remove a rule of step 1.
