@@ -5,10 +5,15 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	vectorized "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
 const acknowledgementDomain = "gimbal acknowledgement v1\x00"
+
+// standardVerification accepts exactly what crypto/ed25519 does, with which released clients verify certificates.
+var standardVerification = &vectorized.Options{Verify: vectorized.VerifyOptionsStdLib}
 
 // Acknowledgement is the signed statement of a node that it durably holds a commit record, and the
 // sliver pairs of a live blob, for Shards in Epoch.
@@ -21,7 +26,7 @@ type Acknowledgement struct {
 // SignAcknowledgement acknowledges record for shards in epoch with the signing key of a node.
 func SignAcknowledgement(key ed25519.PrivateKey, record blob.Record, epoch uint64, shards ShardSet) Acknowledgement {
 	acknowledgement := Acknowledgement{Epoch: epoch, Shards: shards}
-	copy(acknowledgement.Signature[:], ed25519.Sign(key, acknowledgement.getMessage(record)))
+	copy(acknowledgement.Signature[:], vectorized.Sign(vectorized.PrivateKey(key), acknowledgement.getMessage(record)))
 	return acknowledgement
 }
 
@@ -50,7 +55,7 @@ func (c *Committee) checkOwnership(node NodeID, record blob.Record, acknowledgem
 }
 
 func (a Acknowledgement) hasValidSignature(key ed25519.PublicKey, record blob.Record) bool {
-	return ed25519.Verify(key, a.getMessage(record), a.Signature[:])
+	return vectorized.VerifyWithOptions(vectorized.PublicKey(key), a.getMessage(record), a.Signature[:], standardVerification)
 }
 
 func (a Acknowledgement) getMessage(record blob.Record) []byte {

@@ -146,5 +146,5 @@ func (s *service) commitUpload(open *upload) error {
 	}
 	// The blob may have been deleted while this upload was in transit.
 	defer s.reconciler.CheckBlob(id)
-	return open.runOnWriters((*store.PairWriter).Commit)
+	return s.store.CommitUpload(open.writers)
 }

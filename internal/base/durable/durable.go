@@ -60,6 +60,24 @@ func OverwriteFile(fs vfs.FS, path string, data []byte) error {
 	return SyncDirectory(fs, fs.PathDir(path))
 }
 
+// OverwriteSector is OverwriteFile with one fdatasync, for a file whose directory entry is durable and whose size is
+// len(data), at most 512.
+func OverwriteSector(fs vfs.FS, path string, data []byte) error {
+	info, err := fs.Stat(path) // OpenReadWrite would create a missing file.
+	if err != nil {
+		return err
+	}
+	if info.Size() != int64(len(data)) {
+		return fmt.Errorf("cannot overwrite %s: it has %d bytes, expected %d", path, info.Size(), len(data))
+	}
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(append([]byte(nil), data...), 0)
+	return errors.Join(err, file.SyncData(), file.Close())
+}
+
 // ReadFile returns the content of the file at path.
 func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 	file, err := fs.Open(path)

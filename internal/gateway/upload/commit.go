@@ -151,8 +151,8 @@ func (s *commitStep) handleCommitReply(o *owner, reply wire.CommitReply, unverif
 		return
 	}
 	acknowledgements := map[committee.NodeID]committee.Acknowledgement{}
-	for node, o := range s.owners {
-		acknowledgements[node] = o.acknowledgement
+	for _, o := range s.owners {
+		acknowledgements[o.member.ID] = o.acknowledgement
 	}
 	var err error
 	if s.certificate, err = s.committee.BuildCertificate(*s.signed, acknowledgements); err != nil {

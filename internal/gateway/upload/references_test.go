@@ -101,7 +101,7 @@ func TestRefusedContentReachesNoNode(t *testing.T) {
 				}
 				return nil
 			})))
-			_, err = h.putBlob([]byte("content"), blob.NoTTL)
+			_, err = h.putBlob(make([]byte, 2*testParams.StripeSize), blob.NoTTL) // One stripe would stay in memory.
 			require.ErrorIs(t, err, ErrUnavailable)
 		}
 		require.Zero(t, h.getStoredBytes())

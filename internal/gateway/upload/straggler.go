@@ -29,7 +29,7 @@ func (s *transferStep) demoteStragglers() {
 	if quorumGroupCount == 0 {
 		return
 	}
-	for node, o := range s.owners {
+	for _, o := range s.owners {
 		t := o.transfer
 		if t == nil {
 			continue
@@ -39,7 +39,7 @@ func (s *transferStep) demoteStragglers() {
 				continue
 			}
 			charge := spool.GetCharge(s.content.Layout, group, t.shards.Count())
-			if !s.uploader.backlog.addCall(node, charge) {
+			if !s.uploader.backlog.addCall(o.member.ID, charge) {
 				s.uploader.metrics.abandonedTransfers.Inc()
 				s.endTransfer(o)
 				o.storeBackoff = backoff{delay: retryBackoff.MaxDelay, retryTime: time.Now().Add(retryBackoff.MaxDelay)}

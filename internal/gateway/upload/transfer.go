@@ -192,9 +192,16 @@ func (s *transferStep) chooseGroup() (group int, isChosen bool) {
 	return 0, false
 }
 
+// needsEncoding reports whether a group is being encoded, or a transfer lacks one.
+func (s *transferStep) needsEncoding() bool {
+	return s.isEncoding || slices.ContainsFunc(s.owners, func(o *owner) bool {
+		return o.transfer != nil && o.transfer.nextGroup < s.content.Layout.GetGroupCount()
+	})
+}
+
 // startEncoding encodes one group at a time, and sends it to every transfer that can take it.
 func (s *transferStep) startEncoding() {
-	if s.isEncoding {
+	if s.isEncoding || !s.needsEncoding() {
 		return
 	}
 	group, isChosen := s.chooseGroup()

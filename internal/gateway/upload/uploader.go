@@ -30,7 +30,7 @@ import (
 
 const (
 	// maxUploadCount limits the uploads in progress, and one owner to half of those that others leave.
-	// Each holds one stripe buffer and one spool file.
+	// Each holds one stripe buffer and at most one spool file.
 	maxUploadCount = 512
 	// admissionTimeout is how long an upload waits for another to end when there are maxUploadCount.
 	admissionTimeout = 800 * time.Millisecond

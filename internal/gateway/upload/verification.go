@@ -47,13 +47,12 @@ func (s *transferStep) adoptSources(ownedShards map[committee.NodeID]committee.S
 		}
 	}
 	for source, shards := range sourceShards {
-		if member, isMember := c.GetMember(source); isMember && s.owners[source] == nil {
-			s.owners[source] = newOwner(shards.Union(ownedShards[source]))
-			s.owners[source].member = member
+		if member, isMember := c.GetMember(source); isMember && !hasOwner(s.owners, source) {
+			s.addOwner(member, shards.Union(ownedShards[source]))
 		}
 	}
-	for node, o := range s.owners {
-		o.sourceShards = sourceShards[node]
+	for _, o := range s.owners {
+		o.sourceShards = sourceShards[o.member.ID]
 	}
 }
 

@@ -3,6 +3,8 @@ package upload
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/wait"
@@ -36,7 +38,7 @@ type write struct {
 	taskCount int
 
 	committee *committee.Committee
-	owners    map[committee.NodeID]*owner // former owners remain, with no owned shards
+	owners    []*owner // former owners remain, with no owned shards
 	// signed is set once a quorum has stored its pairs, which starts the second phase.
 	signed      *blob.Record
 	certificate *committee.Certificate
@@ -60,8 +62,16 @@ type owner struct {
 	commitState
 }
 
-func newOwner(unverified committee.ShardSet) *owner {
-	return &owner{transferState: transferState{unverified: unverified}, commitState: commitState{needsCommit: true}}
+// addOwner adds an owner for member.
+func (w *write) addOwner(member committee.Member, unverified committee.ShardSet) {
+	w.owners = append(w.owners, &owner{
+		member: member, transferState: transferState{unverified: unverified}, commitState: commitState{needsCommit: true},
+	})
+}
+
+// hasOwner reports whether one of owners is node.
+func hasOwner(owners []*owner, node committee.NodeID) bool {
+	return slices.ContainsFunc(owners, func(o *owner) bool { return o.member.ID == node })
 }
 
 type backoff struct {
@@ -90,7 +100,6 @@ func (e *supersededError) Error() string {
 func (u *Uploader) executePlan(ctx context.Context, p plan) (*committee.Certificate, error) {
 	w := &write{
 		plan: p, uploader: u, events: make(chan func(), eventBatchSize),
-		owners: map[committee.NodeID]*owner{},
 	}
 	w.transfers.write, w.commits.write = w, w
 	w.ctx, w.cancel = context.WithCancelCause(u.ctx)
@@ -108,10 +117,12 @@ func (u *Uploader) executePlan(ctx context.Context, p plan) (*committee.Certific
 
 // run sends the certificate to certificates, or closes it after a failure.
 func (w *write) run(certificates chan<- *committee.Certificate) {
+	releaseContent := func() {}
 	if w.content != nil {
 		w.content.Retain()
-		defer w.content.Release()
+		releaseContent = sync.OnceFunc(w.content.Release)
 	}
+	defer releaseContent()
 	defer w.stopTasks()
 
 	startTime := time.Now()
@@ -127,7 +138,12 @@ func (w *write) run(certificates chan<- *committee.Certificate) {
 
 	defer w.uploader.addBackgroundWrite(w)()
 	w.deadline = time.Now().Add(min(minBackgroundTime+time.Since(startTime), maxBackgroundTime))
-	w.handleEvents(func() bool { return w.taskCount == 0 })
+	w.handleEvents(func() bool {
+		if !w.transfers.needsEncoding() {
+			releaseContent() // No transfer starts after the certificate.
+		}
+		return w.taskCount == 0
+	})
 }
 
 // handleEvents advances the write until isDone or its context ends.
@@ -200,23 +216,24 @@ func (w *write) adoptCommittee(c *committee.Committee) {
 	if w.verifiesPairs {
 		w.transfers.adoptSources(ownedShards)
 	}
+	earlierOwners := w.owners
 	for node, owned := range ownedShards {
-		if w.owners[node] == nil {
-			w.owners[node] = newOwner(w.held.Intersect(owned))
-			if w.verifiesPairs {
-				w.owners[node].unverified = owned
+		if member, _ := c.GetMember(node); !hasOwner(earlierOwners, node) {
+			if !w.verifiesPairs {
+				owned = w.held.Intersect(owned)
 			}
+			w.addOwner(member, owned)
 		}
 	}
 	w.held = committee.ShardSet{} // It describes the owners of one epoch.
-	for node, o := range w.owners {
-		o.owned = ownedShards[node]
+	for _, o := range w.owners {
+		o.owned = ownedShards[o.member.ID]
 		o.acknowledgement, o.commitBackoff = committee.Acknowledgement{}, backoff{}
 		if w.content == nil && w.signed == nil && !w.verifiesPairs {
 			o.stored = o.owned
 		}
 		if !o.owned.IsEmpty() {
-			o.member, _ = c.GetMember(node)
+			o.member, _ = c.GetMember(o.member.ID)
 		} else if o.transfer != nil {
 			w.transfers.endTransfer(o)
 		}

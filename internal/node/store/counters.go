@@ -67,6 +67,8 @@ type counterSet struct {
 	semaphore  chan struct{}
 	isCopyDue  bool
 	hasStepped bool // since Open
+	// isCopyLinked means that the latest write of the copy has succeeded, so its size and directory entry are durable.
+	isCopyLinked bool
 	// stepSequence is the index change that wrote the counters.
 	stepSequence uint64
 
@@ -276,6 +278,9 @@ func (c *counterSet) writeCounterCopy(next counters) error {
 	c.copyStartedAt.Store(new(time.Now()))
 	defer c.copyStartedAt.Store(nil)
 	content := encodeFixedSizeCounters(next)
+	if c.isCopyLinked && durable.OverwriteSector(c.config.CounterFS, c.config.CounterPath, content) == nil {
+		return nil
+	}
 	err := c.directory.retryWithReserve(func() error {
 		err := durable.WriteFile(c.config.CounterFS, c.config.CounterPath, content)
 		if !durable.IsOutOfSpace(err) {
@@ -287,7 +292,7 @@ func (c *counterSet) writeCounterCopy(next counters) error {
 		}
 		return nil
 	})
-	if err != nil {
+	if c.isCopyLinked = err == nil; err != nil {
 		return fmt.Errorf("%w: write %s: %w", ErrFull, c.config.CounterPath, err)
 	}
 	return nil

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,6 +28,8 @@ const (
 const (
 	flushDelay         = 250 * time.Millisecond // bounds the age of a change that nobody syncs
 	maxBufferedEntries = 16384
+	// cachedEntryCount covers the blobs that are being written, each of which is read about 15 times.
+	cachedEntryCount = 1024
 )
 
 // index maps blob IDs to entries. Changes go to a write buffer, which one goroutine commits to
@@ -49,6 +52,11 @@ type index struct {
 	sequence        uint64                   // of the last change
 	durableSequence uint64
 	flushed         chan struct{} // closed and replaced when durableSequence advances
+
+	// cache has the current entries of recently changed or absent blobs. Its elements change under mutex, in either mode.
+	cache [cachedEntryCount]atomic.Pointer[bufferedEntry]
+	// flushingSequence is the last change of the batch that is being written, or 0.
+	flushingSequence atomic.Uint64
 }
 
 // partitionBuffer holds the changes of one partition that are not durable.
@@ -88,7 +96,10 @@ func (x *index) getEntry(id blob.ID) (Entry, error) {
 	x.mutex.RLock()
 	buffer := &x.buffers[x.params.GetPartition(id)]
 	buffered, found := buffer.entries[id]
-	dropped := buffer.dropSequence > x.durableSequence
+	if cached := x.getCacheElement(id).Load(); !found && cached != nil && cached.ID == id {
+		buffered, found = cached, true
+	}
+	dropped, entrySequence := buffer.dropSequence > x.durableSequence, buffer.entrySequence
 	x.mutex.RUnlock()
 	if found {
 		return buffered.Entry, nil
@@ -98,6 +109,7 @@ func (x *index) getEntry(id blob.ID) (Entry, error) {
 	}
 	value, closer, err := x.db.Get(getEntryKey(id))
 	if errors.Is(err, pebble.ErrNotFound) {
+		x.cacheAbsence(id, entrySequence)
 		return Entry{ID: id}, nil
 	}
 	if err != nil {
@@ -106,6 +118,19 @@ func (x *index) getEntry(id blob.ID) (Entry, error) {
 	defer closer.Close()
 	entry, err := parseEntry(id, value)
 	return entry, x.classifyReadError(err)
+}
+
+func (x *index) getCacheElement(id blob.ID) *atomic.Pointer[bufferedEntry] {
+	return &x.cache[binary.LittleEndian.Uint16(id[len(id)-2:])%cachedEntryCount]
+}
+
+// cacheAbsence notes that id has no entry, unless its partition has changed since it had entrySequence.
+func (x *index) cacheAbsence(id blob.ID, entrySequence uint64) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.buffers[x.params.GetPartition(id)].entrySequence == entrySequence {
+		x.getCacheElement(id).Store(&bufferedEntry{Entry: Entry{ID: id}})
+	}
 }
 
 // classifyReadError reports err as corruption unless it is nil or came from the operating system.
@@ -148,7 +173,9 @@ func (x *index) putEntryAndRows(entry Entry, changes rowChanges) uint64 {
 	}
 	x.sequence++
 	x.bufferedCount -= len(buffer.entries)
-	buffer.entries[entry.ID] = &bufferedEntry{entry, x.sequence}
+	buffered := &bufferedEntry{entry, x.sequence}
+	buffer.entries[entry.ID] = buffered
+	x.getCacheElement(entry.ID).Store(buffered)
 	buffer.entrySequence = x.sequence
 	x.bufferedCount += len(buffer.entries)
 	x.bufferRows(buffer, entry.ID, changes)
@@ -184,7 +211,10 @@ func (x *index) dropPartition(partition int) {
 	defer x.mutex.Unlock()
 	x.sequence++
 	x.bufferedCount -= len(x.buffers[partition].entries)
-	x.buffers[partition] = partitionBuffer{markerSequence: x.sequence, dropSequence: x.sequence}
+	x.buffers[partition] = partitionBuffer{entrySequence: x.sequence, markerSequence: x.sequence, dropSequence: x.sequence}
+	for index := range x.cache {
+		x.cache[index].Store(nil)
+	}
 	wait.SendSignal(x.changed)
 }
 
@@ -198,7 +228,9 @@ func (x *index) syncSequence(target uint64) error {
 	for x.durableSequence < target {
 		flushed := x.flushed
 		x.mutex.RUnlock()
-		wait.SendSignal(x.syncRequested)
+		if target > x.flushingSequence.Load() {
+			wait.SendSignal(x.syncRequested)
+		}
 		select {
 		case <-flushed:
 		case <-x.db.fs.getFailingSignal():
@@ -225,6 +257,7 @@ func (x *index) runFlushLoop() {
 		case <-x.syncRequested:
 		case <-x.closing:
 			isClosing = true
+			x.db.fs.files.resetChecks()
 		}
 		if !x.db.readOnly {
 			x.flushBuffers()
@@ -236,6 +269,8 @@ func (x *index) flushBuffers() {
 	batch := x.db.NewBatch()
 	defer batch.Close()
 	sequence := x.fillBatch(batch)
+	x.flushingSequence.Store(sequence)
+	defer x.flushingSequence.Store(0)
 	if batch.Empty() {
 		x.db.replaceUnlinkedFiles(x.closing)
 		return

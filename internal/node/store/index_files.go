@@ -25,6 +25,8 @@ type trackedFiles struct {
 	mutex sync.Mutex
 	// infos has the logs and the latest manifest, by path.
 	infos map[string]fs.FileInfo
+	// checkedLogs has the logs that were linked at a check after their latest write.
+	checkedLogs map[string]bool
 	// immutablePaths has the tables and markers.
 	immutablePaths map[string]bool
 }
@@ -86,21 +88,52 @@ func (t *trackedFiles) forgetFile(name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.infos, name)
+	delete(t.checkedLogs, name)
 	delete(t.immutablePaths, name)
 }
 
-func (t *trackedFiles) getInfos() map[string]fs.FileInfo {
+// markLogWritten makes the next check include the log.
+func (t *trackedFiles) markLogWritten(name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return maps.Clone(t.infos)
+	delete(t.checkedLogs, name)
 }
 
-// listUnlinkedFiles returns the tracked paths that name no file or another file.
+// resetChecks makes the next check include every log.
+func (t *trackedFiles) resetChecks() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	clear(t.checkedLogs)
+}
+
+// startCheck returns the manifest and the logs that are not in checkedLogs, and adds those.
+func (t *trackedFiles) startCheck() map[string]fs.FileInfo {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	infos := map[string]fs.FileInfo{}
+	for name, info := range t.infos {
+		if !t.checkedLogs[name] {
+			if infos[name] = info; !isManifest(name) {
+				t.checkedLogs[name] = true
+			}
+		}
+	}
+	return infos
+}
+
+func (t *trackedFiles) isTracked(name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.infos[name] != nil
+}
+
+// listUnlinkedFiles returns the paths of startCheck that name no file or another file.
 func (t *trackedFiles) listUnlinkedFiles(fileSystem vfs.FS) (names []string) {
-	for name, created := range t.getInfos() {
+	for name, created := range t.startCheck() {
 		current, err := fileSystem.Stat(name)
 		isUnlinked := errors.Is(err, fs.ErrNotExist) || err == nil && disk.IsOtherFile(created, current)
-		if isUnlinked && t.getInfos()[name] != nil { // Pebble may have removed it meanwhile
+		if isUnlinked && t.isTracked(name) { // Pebble may have removed it meanwhile
+			t.markLogWritten(name)
 			names = append(names, name)
 		}
 	}

@@ -86,6 +86,7 @@ func (s *Store) maintainDisk(context.Context) error {
 		s.fail(err)
 		return nil
 	}
+	s.index.db.fs.files.resetChecks()
 	wait.SendSignal(s.index.changed) // The flush loop then looks for unlinked files.
 	s.index.db.startPauseUpdate()
 	s.abortWriters(writerIdleTimeout)

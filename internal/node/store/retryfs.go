@@ -45,6 +45,7 @@ func newRetryFS(base vfs.FS, onError func(error)) *retryFS {
 	r := &retryFS{FS: base, onError: onError, abandoned: make(chan struct{}), failing: make(chan struct{})}
 	r.abandon = sync.OnceFunc(func() { close(r.abandoned) })
 	r.runAttempt, r.files.infos, r.files.immutablePaths = runOnce, map[string]fs.FileInfo{}, map[string]bool{}
+	r.files.checkedLogs = map[string]bool{}
 	return r
 }
 
@@ -133,7 +134,7 @@ func (r *retryFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	}) {
 		return vfs.NewMem().Create("discarded", category)
 	}
-	return &retryFile{File: file, fs: r, isLog: path.Ext(name) == ".log", isTable: isTable(name)}, nil
+	return &retryFile{File: file, fs: r, name: name, isLog: path.Ext(name) == ".log", isTable: isTable(name)}, nil
 }
 
 // ReuseForWrite replaces the file, so that a recycled WAL does not keep its old size.
@@ -175,6 +176,7 @@ func (r *retryFS) Remove(name string) error {
 type retryFile struct {
 	vfs.File
 	fs             *retryFS
+	name           string
 	isLog, isTable bool
 	// unsynced holds the bytes from syncedLength to length. All but its last chunk have writeChunkSize bytes.
 	unsynced                            [][]byte
@@ -185,6 +187,7 @@ type retryFile struct {
 func (f *retryFile) Write(data []byte) (int, error) {
 	if f.isLog {
 		f.fs.pacer.addLogBytes(len(data))
+		f.fs.files.markLogWritten(f.name)
 	}
 	for rest := data; len(rest) > 0; {
 		if (f.length-f.syncedLength)%writeChunkSize == 0 {

@@ -28,6 +28,8 @@ const (
 	// maxActiveSegments bounds the files of one group that receive new pairs. The kernel serialises the writes
 	// to one file, so concurrent writers use several.
 	maxActiveSegments = 4
+	// Pairs of at most maxSmallPairLength share one file, and so its fsyncs, which take longer than their writes.
+	maxSmallPairLength = 256 << 10
 )
 
 // segmentGroup names the pairs that share segments: those of one slot, or with sharedGroup those of any.
@@ -222,6 +224,9 @@ func (set *segmentSet) chooseSegment(group segmentGroup, length int64) *segment 
 	}
 	active := slices.DeleteFunc(set.active[group], func(s *segment) bool { return s.size >= sizeLimit })
 	set.active[group] = active
+	if len(active) > 0 && length <= maxSmallPairLength {
+		return active[0]
+	}
 	if len(active) > 0 {
 		best := slices.MinFunc(active, func(a, b *segment) int { return a.writerCount - b.writerCount })
 		if best.writerCount < 2 || len(active) == maxActiveSegments {

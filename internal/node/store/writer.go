@@ -164,8 +164,11 @@ func (w *PairWriter) IsComplete() bool { return w.missingCount.Load() == 0 }
 
 // Commit makes a complete pair visible and durable, and closes the writer. If the pair exists,
 // the store keeps one copy with the higher generation and renews UpdatedAt.
-func (w *PairWriter) Commit() error {
-	return w.store.commitPairs([]*PairWriter{w}, nil, w.store.scheduler.RunForeground)[0]
+func (w *PairWriter) Commit() error { return w.store.CommitUpload([]*PairWriter{w}) }
+
+// CommitUpload is Commit for all writers of an upload, with one fsync per segment and one of the index.
+func (s *Store) CommitUpload(writers []*PairWriter) error {
+	return cmp.Or(s.commitPairs(writers, nil, s.scheduler.RunForeground)...)
 }
 
 // CommitPairs is Commit for the writers of a repair, as background work with one fsync per segment and one

@@ -25,12 +25,13 @@ const (
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// Content is the body of one upload in an unlinked file.
+// Content is the body of one upload, in memory if it has one stripe and otherwise in an unlinked file.
 type Content struct {
 	Layout blob.Layout
 	// Prefix is the start of the body, for media type detection.
 	Prefix []byte
 
+	memory  []byte // from bufferpool, if file is nil
 	file    vfs.File
 	stripes []*spooledStripe
 	groups  []*spooledGroup
@@ -40,6 +41,8 @@ type Content struct {
 	chargedSize int64
 	// referenceCount counts the caller of ReadBody and each Retain.
 	referenceCount atomic.Int32
+	// keptGroup is the first encoding of content of one group, until it is taken.
+	keptGroup atomic.Pointer[keptGroup]
 }
 
 type spooledStripe struct {
@@ -56,17 +59,13 @@ type spooledGroup struct {
 // ReadBody copies body to a new Content of owner. expectedSize, if positive, is reserved first. The caller must call
 // Release and ReleaseCharge.
 func (s *Spooler) ReadBody(ctx context.Context, params blob.Params, owner string, body io.Reader, expectedSize int64) (*Content, error) {
-	path := s.config.FS.PathJoin(s.config.Directory, filePrefix+rand.Text())
-	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, s.reportFileError(err)
-	}
-	c := &Content{file: file, Layout: blob.Layout{Params: params}, space: s.space, owner: owner}
+	c := &Content{Layout: blob.Layout{Params: params}, space: s.space, owner: owner}
 	c.Retain()
-	if err = s.config.FS.Remove(path); err != nil {
-		err = s.reportFileError(err)
-	} else if expectedSize > int64(params.GetGroupSize()) {
-		err = c.space.raiseCharge(c, expectedSize, true)
+	var err error
+	if expectedSize > int64(params.GetGroupSize()) {
+		if err = s.createFile(c); err == nil {
+			err = c.space.raiseCharge(c, expectedSize, true)
+		}
 	}
 	if err == nil {
 		err = s.fillContent(ctx, c, body)
@@ -77,6 +76,29 @@ func (s *Spooler) ReadBody(ctx context.Context, params blob.Params, owner string
 		return nil, err
 	}
 	return c, nil
+}
+
+// createFile does nothing if c has a file.
+func (s *Spooler) createFile(c *Content) error {
+	if c.file != nil {
+		return nil
+	}
+	path := s.config.FS.PathJoin(s.config.Directory, filePrefix+rand.Text())
+	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		c.file, err = file, s.config.FS.Remove(path)
+	}
+	if err != nil {
+		return s.reportFileError(err)
+	}
+	return nil
+}
+
+// keepInMemory makes buffer, which is from bufferpool, the whole content.
+func (s *Spooler) keepInMemory(c *Content, buffer []byte) {
+	c.memory, c.Layout.Size = buffer, int64(len(buffer))
+	c.stripes, c.groups = []*spooledStripe{{hash: c.Layout.HashStripe(0, buffer)}}, []*spooledGroup{{}}
+	s.config.ReceivedBytes.Add(float64(len(buffer)))
 }
 
 // fillContent reads stripes from body while workers hash and write the previous ones, and hash complete groups.
@@ -99,7 +121,12 @@ func (s *Spooler) fillContent(ctx context.Context, c *Content, body io.Reader) (
 		}
 		index := len(c.stripes)
 		if index == 0 {
-			c.Prefix = slices.Clone(buffer[:min(len(buffer), prefixSize)])
+			if c.Prefix = slices.Clone(buffer[:min(len(buffer), prefixSize)]); isLast && c.file == nil {
+				s.keepInMemory(c, buffer)
+				return nil
+			} else if err := s.createFile(c); err != nil {
+				return err
+			}
 		} else if len(buffer) == 0 {
 			bufferpool.Put(buffer)
 			break
@@ -167,6 +194,10 @@ func (c *Content) GetStripeHashes() []blob.StripeHash {
 
 // ReadGroup fills content, of length GetGroupLength(group), and checks it.
 func (c *Content) ReadGroup(group int, content []byte) error {
+	if c.file == nil {
+		copy(content, c.memory)
+		return nil
+	}
 	if count, err := c.file.ReadAt(content, c.Layout.GetGroupOffset(group)); count < len(content) {
 		return fmt.Errorf("read group %d: %w", group, err)
 	}
@@ -180,15 +211,19 @@ func (c *Content) ReadGroup(group int, content []byte) error {
 	return nil
 }
 
-// Retain keeps the file open until one more Release.
+// Retain keeps the content until one more Release.
 func (c *Content) Retain() { c.referenceCount.Add(1) }
 
 // ReleaseCharge returns the content's share of the space to its owner, although the file may stay open.
 func (c *Content) ReleaseCharge() { c.space.releaseCharge(c) }
 
-// Release closes the file at the last call.
+// Release frees the content at the last call.
 func (c *Content) Release() {
-	if c.referenceCount.Add(-1) == 0 {
+	if c.referenceCount.Add(-1) > 0 {
+		return
+	}
+	c.dropKeptGroup()
+	if bufferpool.Put(c.memory); c.file != nil {
 		_ = c.file.Close() // The content is no longer needed.
 	}
 }

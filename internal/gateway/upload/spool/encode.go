@@ -10,6 +10,9 @@ import (
 // EncodeGroup returns the pair groups of one group, by sliver index. They are charged to the
 // encoding budget until ReleasePairGroups. With 256 shards, one group takes 90 MiB of it.
 func (s *Spooler) EncodeGroup(ctx context.Context, c *Content, group int) ([][]byte, error) {
+	if kept := c.takeKeptGroup(); kept != nil {
+		return kept.pairGroups, nil
+	}
 	codec, err := s.getCodec(c.Layout.Params)
 	if err != nil {
 		return nil, err
@@ -19,13 +22,17 @@ func (s *Spooler) EncodeGroup(ctx context.Context, c *Content, group int) ([][]b
 		return nil, err
 	}
 	defer s.config.EncodingBudget.Release(int64(contentSize))
-	content := allocateBuffer(c.Layout, group, contentSize)
-	defer RecycleBuffer(c.Layout, group, content)
+	content := c.memory
+	if c.file != nil {
+		content = allocateBuffer(c.Layout, group, contentSize)
+		defer RecycleBuffer(c.Layout, group, content)
+		err = c.ReadGroup(group, content)
+	}
 	pairGroups := make([][]byte, c.Layout.ShardCount)
 	for index := range pairGroups {
 		pairGroups[index] = allocateBuffer(c.Layout, group, c.Layout.GetPairGroupSize(group))
 	}
-	if err = c.ReadGroup(group, content); err != nil {
+	if err != nil {
 		err = s.reportFileError(err)
 	} else {
 		err = codec.EncodeGroupInto(c.Layout, group, content, pairGroups)
@@ -37,18 +44,21 @@ func (s *Spooler) EncodeGroup(ctx context.Context, c *Content, group int) ([][]b
 	return pairGroups, nil
 }
 
-// allocateBuffer uses the pool only for full groups. The others have arbitrary sizes, and the pool
-// would Retain up to a whole budget in each size class.
+// allocateBuffer uses the pool only for full groups, and with few size classes for those of one stripe. The others have
+// arbitrary sizes, and the pool would retain up to a whole budget in each size class.
 func allocateBuffer(layout blob.Layout, group, size int) []byte {
-	if layout.GetGroupLength(group) < layout.GetGroupSize() {
-		return make([]byte, size)
+	switch length := layout.GetGroupLength(group); {
+	case length == layout.GetGroupSize():
+		return bufferpool.Get(size)
+	case length <= layout.StripeSize:
+		return bufferpool.GetTransient(size)
 	}
-	return bufferpool.Get(size)
+	return make([]byte, size)
 }
 
 // RecycleBuffer takes back one pair group from EncodeGroup. The caller releases its charge.
 func RecycleBuffer(layout blob.Layout, group int, buffer []byte) {
-	if layout.GetGroupLength(group) == layout.GetGroupSize() {
+	if length := layout.GetGroupLength(group); length == layout.GetGroupSize() || length <= layout.StripeSize {
 		bufferpool.Put(buffer)
 	}
 }

@@ -12,14 +12,19 @@ import (
 const metadataConcurrency = 4
 
 // hashGroup encodes one group for its sliver hashes. Nodes need all of those before the first
-// sliver, so the groups are encoded again for sending: that is cheaper than spooling them.
-func (s *Spooler) hashGroup(ctx context.Context, c *Content, group int) (blob.GroupHashes, error) {
+// sliver, so several groups are encoded again for sending: that is cheaper than spooling them.
+func (s *Spooler) hashGroup(ctx context.Context, c *Content, group int, isOnlyGroup bool) (blob.GroupHashes, error) {
 	pairGroups, err := s.EncodeGroup(ctx, c, group)
 	if err != nil {
 		return nil, err
 	}
-	defer s.ReleasePairGroups(c.Layout, group, pairGroups)
-	return c.Layout.HashGroup(group, pairGroups), nil
+	hashes := c.Layout.HashGroup(group, pairGroups)
+	if isOnlyGroup {
+		s.keepGroup(c, pairGroups)
+	} else {
+		s.ReleasePairGroups(c.Layout, group, pairGroups)
+	}
+	return hashes, nil
 }
 
 // startEarlyHash hashes the last group of c, which is full, while the rest of the body arrives. It
@@ -29,7 +34,7 @@ func (s *Spooler) startEarlyHash(ctx context.Context, hashers *errgroup.Group, c
 	group := c.groups[index]
 	hashers.TryGo(func() error {
 		group.writes.Wait()
-		group.hashes, _ = s.hashGroup(ctx, snapshot, index)
+		group.hashes, _ = s.hashGroup(ctx, snapshot, index, false)
 		return nil
 	})
 }
@@ -45,7 +50,7 @@ func (s *Spooler) BuildMetadata(ctx context.Context, c *Content) (*blob.Metadata
 	for index, group := range c.groups {
 		workers.Go(func() (err error) {
 			if group.hashes == nil {
-				group.hashes, err = s.hashGroup(ctx, c, index)
+				group.hashes, err = s.hashGroup(ctx, c, index, len(c.groups) == 1)
 			}
 			builder.AddGroup(index, group.hashes)
 			return err

@@ -24,7 +24,7 @@ func newSpooler(t *testing.T, fs vfs.FS) *Spooler {
 
 func TestCorruptSpoolIsNotEncoded(t *testing.T) {
 	spooler, params := newSpooler(t, vfs.NewMem()), blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.MinStripeSize}
-	content, err := spooler.ReadBody(t.Context(), params, "", strings.NewReader("content"), 0)
+	content, err := spooler.ReadBody(t.Context(), params, "", strings.NewReader(strings.Repeat("c", params.StripeSize+1)), 0)
 	require.NoError(t, err)
 	defer content.Release()
 	_, err = content.file.WriteAt([]byte("C"), 0)
