@@ -14,6 +14,7 @@ import (
 // handleCommit stores a commit record, and acknowledges it under invariants I1 and I2.
 func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wire.CommitRequest) error {
 	s.waitForCallerEpoch(ctx, request.Epoch)
+	call.JoinBatch()
 	current, record := s.config.Agent.GetView().Committee, request.Record
 	reply := wire.CommitReply{Stamp: wire.Stamp{Epoch: current.Epoch}}
 	partition := s.params.GetPartition(record.ID)

@@ -22,6 +22,9 @@ func (s *service) handleLookup(_ context.Context, call *rpc.Call, request *wire.
 	if !isAuthoritative && request.Audience != nil {
 		s.reconciler.Syncer.ExpediteRounds(epoch)
 	}
+	if request.Reservation != nil {
+		call.JoinBatch()
+	}
 	vote, err := s.buildVote(request)
 	if err != nil {
 		return err

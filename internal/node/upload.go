@@ -22,6 +22,7 @@ func (s *service) handleStore(ctx context.Context, call *rpc.Call, request *wire
 	}
 	key := uploadKey{call.Peer.ID, request.UploadID}
 	if request.MetadataSize > 0 {
+		call.JoinBatch()
 		if err := s.openUpload(key, request, call.Payload[:request.MetadataSize]); errors.Is(err, errAbandoned) {
 			return sendReply(call, wire.StoreReply{Stamp: s.getStamp(), IsAbandoned: true})
 		} else if err != nil {

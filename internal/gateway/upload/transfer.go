@@ -238,7 +238,7 @@ func (s *transferStep) startEncoding() {
 
 // startStore sends the next group of o's transfer. It takes its buffers out of pairGroups.
 func (s *transferStep) startStore(o *owner, pairGroups [][]byte) {
-	t, member, layout, group := o.transfer, o.member, s.content.Layout, o.transfer.nextGroup
+	t, layout, group := o.transfer, s.content.Layout, o.transfer.nextGroup
 	for shard := range t.shards.All() {
 		if pairGroups[layout.GetSliverIndex(s.record.ID, shard)] == nil {
 			return // The shard has moved, and its other owner took the buffer: wait for the next encoding.
@@ -259,16 +259,27 @@ func (s *transferStep) startStore(o *owner, pairGroups [][]byte) {
 		index := layout.GetSliverIndex(s.record.ID, shard)
 		buffers, pairGroups[index] = append(buffers, pairGroups[index]), nil
 	}
-	call := &storeCall{}
-	t.inFlight[group], t.callTime = call, time.Now()
+	t.inFlight[group], t.callTime = &storeCall{}, time.Now()
 	t.nextGroup++
+	s.startStoreCall(o, header, append(payload, buffers...))
+}
+
+// startStoreCall sends a group of o's transfer that is in inFlight. payload ends with its buffers.
+func (s *transferStep) startStoreCall(o *owner, header wire.StoreRequest, payload [][]byte) {
+	t, member, call := o.transfer, o.member, o.transfer.inFlight[header.Group]
 	s.startTask(func() func() {
-		reply, err := s.callStore(t, member, header, append(payload, buffers...), &call.progress)
+		reply, err := s.callStore(t, member, header, payload, &call.progress)
 		return func() {
+			// The record that the node calls abandoned may be this write's, which an index sync has delivered first.
+			if o.transfer == t && reply.IsAbandoned && header.UnlessAbandoned && s.signed != nil {
+				header.UnlessAbandoned, header.Lock = false, nil
+				s.startStoreCall(o, header, payload)
+				return
+			}
 			if o.transfer == t && err != nil {
 				s.recordSentBytes(o)
 			}
-			s.releaseBuffers(member.ID, t, group, buffers, err == nil)
+			s.releaseBuffers(member.ID, t, header.Group, payload[len(payload)-t.shards.Count():], err == nil)
 			if o.transfer == t {
 				s.handleStoreReply(o, reply, err)
 			}
@@ -290,7 +301,7 @@ func (s *transferStep) callStore(
 		Method: wire.MethodStore, Class: rpc.ClassWrite, Header: header, Payload: payload, SendProgress: progress,
 	})
 	part.Release()
-	if err == nil && header.Group == 0 {
+	if err == nil && header.Group == 0 && !reply.IsAbandoned {
 		close(t.opened)
 	}
 	return reply, err

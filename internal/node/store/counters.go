@@ -217,6 +217,9 @@ func (c *counterSet) stepBeforeClose() {
 func (c *counterSet) advanceCounters(sequence uint64) error {
 	c.semaphore <- struct{}{}
 	defer func() { <-c.semaphore }()
+	if sequence > c.stepSequence {
+		gatherWriters()
+	}
 	// A step whose copy is due does not cover later changes: a snapshot without them may already have its value.
 	if c.isCopyDue {
 		if err := c.runCounterStep(sequence); err != nil {

@@ -260,6 +260,7 @@ func (x *index) runFlushLoop() {
 			x.db.fs.files.resetChecks()
 		}
 		if !x.db.readOnly {
+			gatherWriters()
 			x.flushBuffers()
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -85,6 +86,10 @@ type sharedSync struct {
 	err          error  // of the latest fsync
 }
 
+// gatherWriters precedes a shared fsync. It lets the goroutines run that are ready to, so that the fsync covers their
+// writes too. It returns at once if there is none (journal/design/upload-batching.md).
+func gatherWriters() { runtime.Gosched() }
+
 // addRequest must follow the writes that the request is for.
 func (s *sharedSync) addRequest() uint64 { return s.requestCount.Add(1) }
 
@@ -97,6 +102,7 @@ func (s *sharedSync) completeRequest(request uint64, isFailurePermanent bool, sy
 		return nil
 	}
 	if s.err == nil || !isFailurePermanent {
+		gatherWriters()
 		requestCount := s.requestCount.Load()
 		if s.err = syncFile(); s.err == nil {
 			s.coveredCount = requestCount

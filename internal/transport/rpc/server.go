@@ -38,6 +38,7 @@ type Call struct {
 	outbox      outbox
 	cancel      context.CancelFunc // not nil while the handler runs
 	isCancelled bool
+	isBatched   bool
 }
 
 // IsConnectionClosed reports whether the connection of the call has ended. It remains valid after the handler has returned.
@@ -157,6 +158,17 @@ func (c *Call) waitUntilSent() error {
 // handler's return, for up to 1 ms.
 func (c *Call) Flush() { c.server.flush() }
 
+// JoinBatch is for a handler that will share an fsync with others, and so end when they do. Its reply then waits up to
+// 1 ms for the others on its connection, to share a write with them.
+func (c *Call) JoinBatch() {
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	if !c.isBatched {
+		c.isBatched = true
+		c.server.batchedCount++
+	}
+}
+
 func (c *Call) checkOpen() error {
 	if c.isCancelled || c.cancel == nil || c.server.err != nil {
 		return context.Canceled
@@ -173,6 +185,8 @@ type serverConnection struct {
 	// calls holds a call until its last frame is taken, or it is cancelled and no handler runs.
 	// The connection's mutex guards it.
 	calls map[uint32]*Call
+	// batchedCount is the running handlers that have called JoinBatch. The connection's mutex guards it.
+	batchedCount int
 }
 
 func newServerConnection(e *Endpoint, peer identity.Peer, state *peerState, handler Handler) *serverConnection {
@@ -284,13 +298,20 @@ func (s *serverConnection) finishCall(call *Call, result error) {
 		end.current = []byte(text[:end.remainingSize])
 	}
 	s.mutex.Lock()
-	call.cancel, call.Header, call.Payload = nil, nil, nil
+	if call.cancel, call.Header, call.Payload = nil, nil, nil; call.isBatched {
+		s.batchedCount--
+	}
 	if call.isCancelled || s.err != nil {
 		s.removeCall(call)
 		s.mutex.Unlock()
 		return
 	}
 	s.pushMessage(&call.outbox, end)
+	if call.isBatched && s.batchedCount > 0 {
+		s.flushAfter(coalesceDelay)
+		s.mutex.Unlock()
+		return
+	}
 	isWriter := s.claimWriter()
 	s.mutex.Unlock()
 	if isWriter {
