@@ -44,6 +44,8 @@ type fakeNode struct {
 	beforeCall  func(ctx context.Context, method uint8) error
 	storedBytes int
 	lookupCount int
+	// isDenying makes it call every blob abandoned in its replies to transfers.
+	isDenying bool
 }
 
 type fakeUpload struct {
@@ -231,6 +233,9 @@ func (n *fakeNode) handleStore(call *rpc.Call, stamp wire.Stamp, owned committee
 	var request wire.StoreRequest
 	if err := codec.Unmarshal(call.Header, &request); err != nil {
 		return nil, err
+	}
+	if request.UnlessAbandoned && n.isDenying {
+		return &wire.StoreReply{Stamp: stamp, IsAbandoned: true}, nil
 	}
 	if request.Group == 0 {
 		metadata, err := blob.ParseMetadata(slices.Clone(call.Payload[:request.MetadataSize]))

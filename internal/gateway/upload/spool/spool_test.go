@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -67,4 +69,24 @@ func TestUploadThatCannotFitTheSpoolIsNoOverload(t *testing.T) {
 	err := newSpooler(t, fs).space.raiseCharge(&Content{}, 2<<20, false)
 	require.ErrorIs(t, err, ErrUnavailable)
 	require.NotErrorIs(t, err, ErrOverloaded)
+}
+
+func TestOnlyGroupIsEncodedOnceAndKeptForALimitedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		spooler, params := newSpooler(t, vfs.NewMem()), blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.MinStripeSize}
+		content, err := spooler.ReadBody(t.Context(), params, "", strings.NewReader("content"), 0)
+		require.NoError(t, err)
+		defer content.Release()
+		metadata, err := spooler.BuildMetadata(t.Context(), content)
+		require.NoError(t, err)
+		content.memory[0]++ // A second encoding would not match the metadata.
+		pairGroups, err := spooler.EncodeGroup(t.Context(), content, 0)
+		require.NoError(t, err)
+		require.NoError(t, metadata.VerifyPairGroup(0, 0, pairGroups[0]))
+
+		spooler.keepGroup(content, pairGroups)
+		require.False(t, spooler.config.EncodingBudget.TryAcquire(EncodingMemory))
+		time.Sleep(2 * keptGroupTimeout)
+		require.True(t, spooler.config.EncodingBudget.TryAcquire(EncodingMemory))
+	})
 }
