@@ -40,6 +40,9 @@ type Config struct {
 	// FallbackURLs are other gateways of the same cluster, tried in turn when one does not answer or
 	// reports that it is unavailable.
 	FallbackURLs []string
+	// Route sends the reads of each blob, or of each 16 MiB of it, to its owner among URL and FallbackURLs, so that the
+	// gateways' caches add up. A substitute takes them while the owner is unreachable, slow or overloaded.
+	Route bool
 	// Token authorises writes, deletions and certificates. A read sends it only if the blob may be private.
 	Token string
 	// ClusterKey is the key that certificates must be signed with. If it is nil, a certificate is
@@ -78,6 +81,8 @@ type connectionState struct {
 	urlIndex atomic.Uint32
 	// hasConnected is set by the first response. Until then a refused connection suggests a wrong URL.
 	hasConnected atomic.Bool
+	// router is nil with a single URL.
+	router *router
 }
 
 // New validates config and returns a client. It sends no request.
@@ -99,6 +104,9 @@ func New(config Config) (*Client, error) {
 		c.config.HTTPClient = &http.Client{Transport: NewTransport()}
 	}
 	c.config.HTTPClient = restrictRedirects(c.config.HTTPClient)
+	if len(c.baseURLs) > 1 {
+		c.router = newRouter(c.baseURLs, c.config)
+	}
 	return c, nil
 }
 

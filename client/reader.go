@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"net/http"
 
+	"github.com/vanterra/gimbal/internal/base/route"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/blob/frame"
 )
@@ -15,17 +17,23 @@ import (
 // ToEnd is the length of a range that ends with its blob.
 const ToEnd = -1
 
+var emptyBlobID = ID(blob.Sum(nil))
+
 // RangeReader reads a range of a blob, and resumes after interruptions. It is not safe for concurrent use.
 type RangeReader struct {
 	// Info describes the whole blob. Its Size is -1 if a proxy has removed the Content-Length.
 	Info Info
+	// IsCacheHit reports whether the latest response came from a cache of the gateway.
+	IsCacheHit bool
 
 	ctx     context.Context
 	client  *Client
 	request request
 	body    io.ReadCloser // nil between attempts
 	// offset is the next byte to read. end follows the last one, and is ToEnd while it is unknown.
-	offset, end            int64
+	offset, end int64
+	// chunkEnd follows the last byte that the current gateway is asked for, if end is later.
+	chunkEnd               int64
 	hasChecksums, isClosed bool
 }
 
@@ -62,13 +70,16 @@ func (r *RangeReader) Read(buffer []byte) (count int, err error) {
 		return 0, io.EOF
 	}
 	err = r.client.retryAttempts(r.ctx, &r.request, func(baseURL string) (err error) {
-		if r.body == nil {
-			err = r.openBody(baseURL)
+		for {
+			if r.body == nil {
+				if err = r.openBody(baseURL); err != nil {
+					return err
+				}
+			}
+			if count, err = r.readBody(buffer); !errors.Is(err, errGatewayLeft) {
+				return err
+			}
 		}
-		if err == nil {
-			count, err = r.readBody(buffer)
-		}
-		return err
 	})
 	if errors.Is(err, ErrRangeNotSatisfiable) && r.Info.Size < 0 {
 		r.end = r.offset // A response without a length had already sent the last byte of the blob.
@@ -100,16 +111,22 @@ func (r *RangeReader) openBody(baseURL string) (err error) {
 			r.closeBody()
 		}
 	}()
-	r.request.downloadURL = baseURL
+	r.request.downloadURL, r.chunkEnd = baseURL, math.MaxInt64
+	if r.client.isRouted() && r.Info.ID != emptyBlobID { // No range of the empty blob is satisfiable.
+		r.chunkEnd = (r.offset/route.ChunkSize + 1) * route.ChunkSize
+	}
 	if r.hasChecksums {
 		return r.openFrames(baseURL)
 	}
 	if remainder := r.formatRemainder(); remainder != "0-" {
 		r.request.byteRange = "bytes=" + remainder
 	}
-	response, err := r.client.openRead(r.ctx, baseURL, &r.request) //nolint:bodyclose // Close closes it.
+	response, err := r.client.openRead(r.ctx, baseURL, &r.request, r.offset) //nolint:bodyclose // Close closes it.
 	if err != nil {
 		return err
+	}
+	if response.StatusCode != http.StatusPartialContent {
+		r.chunkEnd = math.MaxInt64
 	}
 	r.body = response.Body
 	return r.seekToOffset(response)
@@ -117,7 +134,9 @@ func (r *RangeReader) openBody(baseURL string) (err error) {
 
 // formatRemainder returns the rest of the range in the syntax of a Range header, without the unit.
 func (r *RangeReader) formatRemainder() string {
-	if r.end == ToEnd || r.end == r.Info.Size {
+	if r.chunkEnd < math.MaxInt64 && (r.end == ToEnd || r.end > r.chunkEnd) {
+		return fmt.Sprintf("%d-%d", r.offset, r.chunkEnd-1)
+	} else if r.end == ToEnd || r.end == r.Info.Size {
 		return fmt.Sprintf("%d-", r.offset)
 	}
 	return fmt.Sprintf("%d-%d", r.offset, r.end-1)
@@ -149,6 +168,7 @@ func (r *RangeReader) setInfo(size int64, header http.Header) (err error) {
 	if size >= 0 && r.Info.Size >= 0 && size != r.Info.Size {
 		return fmt.Errorf("%w: response has the size %d, an earlier one %d", ErrMismatch, size, r.Info.Size)
 	}
+	r.IsCacheHit = header.Get("X-Cache") == "HIT"
 	if r.Info, err = parseInfo(r.Info.ID, max(size, r.Info.Size), header); err != nil {
 		return err
 	}
@@ -166,15 +186,17 @@ func (r *RangeReader) readBody(buffer []byte) (int, error) {
 	if r.end != ToEnd {
 		buffer = buffer[:min(int64(len(buffer)), r.end-r.offset)]
 	}
-	count, err := r.body.Read(buffer)
+	count, err := r.body.Read(buffer[:min(int64(len(buffer)), r.chunkEnd-r.offset)])
 	if r.offset += int64(count); r.offset > blob.MaxSize {
 		return 0, fmt.Errorf("response exceeds the largest blob size of %d bytes", int64(blob.MaxSize))
 	}
-	if err == nil {
+	if err == nil && r.offset < r.chunkEnd {
 		return count, nil
 	}
 	r.closeBody()
 	switch {
+	case r.offset == r.chunkEnd:
+		r.request.isStreamed = true // The last chunk, too, then begins with its first stripe.
 	case err == io.EOF && r.end == ToEnd:
 		r.end = r.offset
 	case count > 0 || r.offset == r.end:
@@ -203,12 +225,12 @@ func getBodyPosition(response *http.Response) (start, totalSize int64, err error
 }
 
 func newReadRequest(method string, id ID, settings options) request {
-	return request{method: method, path: getBlobPath(id), needsToken: settings.visibility == Private, isStreamed: settings.isStreamed}
+	return request{method: method, id: id, path: getBlobPath(id), needsToken: settings.visibility == Private, isStreamed: settings.isStreamed}
 }
 
-// openRead sends a read without the token, which lets a CDN answer from its cache. After a 404 it adds the
+// openReadAt sends a read without the token, which lets a CDN answer from its cache. After a 404 it adds the
 // token to r and asks again, since the blob may be private.
-func (c *Client) openRead(ctx context.Context, baseURL string, r *request) (*http.Response, error) {
+func (c *Client) openReadAt(ctx context.Context, baseURL string, r *request) (*http.Response, error) {
 	response, err := c.openAttempt(ctx, baseURL, r)
 	if !errors.Is(err, ErrNotFound) || r.needsToken || c.config.Token == "" {
 		return response, err

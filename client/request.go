@@ -10,6 +10,8 @@ import (
 	"net/url"
 	"sync/atomic"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/base/route"
 )
 
 // expectContinueSize is the body size from which a refusal is awaited before the body is sent.
@@ -20,6 +22,9 @@ type request struct {
 	method, path string
 	query        url.Values
 	needsToken   bool
+	// id is the blob of a read, and isRouted sends route.RoutedHeader with it.
+	id       ID
+	isRouted bool
 	// isOptional marks a request that is not retried.
 	isOptional bool
 	// verifiedContent, if set, asks the nodes to read their pairs of it before they acknowledge a reference.
@@ -113,6 +118,9 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 	}
 	if r.isStreamed {
 		httpRequest.Header.Set("X-Stream", "1")
+	}
+	if r.isRouted {
+		httpRequest.Header.Set(route.RoutedHeader, "1")
 	}
 	if r.probedUploadID != "" {
 		httpRequest.Header.Set(uploadIDHeader, r.probedUploadID)

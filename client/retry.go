@@ -51,7 +51,7 @@ func (c *Client) retryAttempts(ctx context.Context, r *request, attempt func(bas
 		if isRefusal {
 			delay = max(delay, refusal.RetryAfter)
 		}
-		isOverloaded := isRefusal && refusal.Code == "overloaded"
+		isOverloaded := isOverloadRefusal(err)
 		// An overloaded gateway keeps its fetches for the retry. Any other may be cut off from the nodes.
 		// A download may fail on a gateway that the client has already left.
 		if !isOverloaded && cmp.Or(r.downloadURL, baseURL) == baseURL {

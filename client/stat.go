@@ -23,7 +23,7 @@ func (c *Client) Stat(ctx context.Context, id ID, list ...Option) (*Info, error)
 	var info Info
 	r := newReadRequest(http.MethodHead, id, applyOptions(list))
 	err := c.retryAttempts(ctx, &r, func(baseURL string) error {
-		response, err := c.openRead(ctx, baseURL, &r)
+		response, err := c.openRead(ctx, baseURL, &r, 0)
 		if err != nil {
 			return err
 		}

@@ -41,6 +41,7 @@ type commandLine struct {
 
 type gatewayFlags struct {
 	Gateway    []string `env:"GIMBAL_GATEWAY" placeholder:"URL" help:"Gateway or load balancer to use; further ones are fallbacks."`
+	Route      bool     `env:"GIMBAL_ROUTE" help:"Read each blob from its owner among the gateways, so that their caches add up."`
 	ClusterKey string   `env:"GIMBAL_CLUSTER_KEY" placeholder:"FILE" help:"Public key that certificates must be signed with (default: the one that they name)."`
 }
 
@@ -48,7 +49,7 @@ func (f gatewayFlags) getClientConfig() (config client.Config, err error) {
 	if len(f.Gateway) == 0 {
 		return config, errors.New("--gateway is missing, expected a URL")
 	}
-	config.URL, config.FallbackURLs = f.Gateway[0], f.Gateway[1:]
+	config.URL, config.FallbackURLs, config.Route = f.Gateway[0], f.Gateway[1:], f.Route
 	if f.ClusterKey != "" {
 		config.ClusterKey, err = client.LoadClusterKey(f.ClusterKey)
 	}

@@ -17,6 +17,7 @@ import (
 // clientFlags select the gateway of a client command.
 type clientFlags struct {
 	Gateway []string `aliases:"url" placeholder:"URL" help:"Gateway to use; further ones are fallbacks. Default: those of the cluster running in --dir."`
+	Route   bool     `help:"Read each blob from its owner among the gateways, so that their caches add up."`
 	TokenFlags
 	ClusterKey  string        `placeholder:"FILE" predictor:"file" help:"Public key that certificates must be signed with. Default: that of the cluster in --dir, or else the one that they name."`
 	RetryBudget time.Duration `default:"30s" help:"How long to retry after a refusal or an interruption; 0s disables retries."`
@@ -43,7 +44,7 @@ func (f newReferenceFlags) getOptions() []client.Option {
 }
 
 func (f clientFlags) newClient(g *Globals) (*client.Client, error) {
-	config := client.Config{RetryBudget: f.RetryBudget}
+	config := client.Config{RetryBudget: f.RetryBudget, Route: f.Route}
 	if f.RetryBudget == 0 {
 		config.RetryBudget = -1
 	}

@@ -38,6 +38,8 @@ const clientTimeout = time.Minute
 
 // Config holds the dependencies and limits of a Gateway.
 type Config struct {
+	// ID is the name of the process, from which clients compute the owners of blobs.
+	ID string
 	// A gateway has a Downloader and an Uploader. An edge has an Upstream instead, which also sets Blocklist,
 	// CheckReadiness, Now and GetEarliestTime.
 	Downloader fetch.Downloader

@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/vanterra/gimbal/internal/base/route"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/blob/frame"
 	"github.com/vanterra/gimbal/internal/gateway/cache"
@@ -60,6 +61,7 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	if hasBody {
 		request.Expected = predictRange(specs)
 		request.PrefersStream = r.Header.Get("X-Stream") != ""
+		request.IsRouted = r.Header.Get(route.RoutedHeader) != ""
 	}
 
 	reader := g.fetcher.NewReader(r.Context(), request)

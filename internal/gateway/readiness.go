@@ -1,6 +1,10 @@
 package gateway
 
-import "net/http"
+import (
+	"net/http"
+
+	"github.com/vanterra/gimbal/internal/base/route"
+)
 
 // CheckReadiness returns the reason why a load balancer should avoid the gateway, or nil.
 func (g *Gateway) CheckReadiness() error {
@@ -16,6 +20,7 @@ func (g *Gateway) CheckReadiness() error {
 }
 
 func (g *Gateway) handleReadiness(w *responseWriter, r *http.Request) error {
+	w.Header().Set(route.IDHeader, g.config.ID)
 	if err := g.CheckReadiness(); err != nil {
 		return newUnavailableError(err.Error())
 	}

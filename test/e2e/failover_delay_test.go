@@ -6,15 +6,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 const failoverLimit = 3 * time.Second
 
 func TestS3ReadsFromItsFallbackPromptlyWhenAGatewayIsSilent(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 521)
 	link, server, _ := startS3BehindLink(t, []byte("content"), true)
 	link.setHandler(ignoreRequest)
 	startTime := time.Now()

@@ -202,3 +202,10 @@ func (s *Selector) SetBaseState(gateway *Gateway, state State) {
 	defer s.mutex.Unlock()
 	gateway.baseState = state
 }
+
+// RenameGateway gives gateway the keys of name, and keeps its state.
+func (s *Selector) RenameGateway(gateway *Gateway, name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	gateway.seed = NewSeed(name)
+}

@@ -47,6 +47,8 @@ type ReadRequest struct {
 	GetRanges func(size int64) []Range
 	// PrefersStream makes a response above one stripe a stream, whose first fetch has only that stripe.
 	PrefersStream bool
+	// IsRouted means that the client has chosen this gateway by the blob, so no other is asked.
+	IsRouted bool
 	// IsBackground means that no client waits for the read, so its result must not evict theirs.
 	IsBackground bool
 }

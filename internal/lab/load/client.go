@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/workload"
@@ -72,19 +73,20 @@ type Client struct {
 	config Config
 	// There is one read transport per source. Without sources, each read takes a random one of several: with one, a
 	// retry storm would queue at its mutex.
-	readTransports  []*readTransport
-	uploadTransport *http.Transport
-	router          *router
+	readTransports   []*readTransport
+	uploadTransport  *http.Transport
+	getRoutingClient func() (*client.Client, error)
 	// dial opens the connections of reads.
 	dial func(ctx context.Context, d dialer, protocol, address string) (net.Conn, error)
 }
 
 // NewClient returns a client that has no connections yet.
 func NewClient(config Config) *Client {
-	c := &Client{config: config, router: newRouter(len(config.URLs)), uploadTransport: &http.Transport{
+	c := &Client{config: config, uploadTransport: &http.Transport{
 		DialContext: dialer{}.dial, TLSClientConfig: config.TLS,
 		MaxIdleConnsPerHost: 64, IdleConnTimeout: maxIdleTime, WriteBufferSize: 16 << 10,
 	}}
+	c.getRoutingClient = sync.OnceValues(c.newRoutingClient)
 	c.dial = func(ctx context.Context, d dialer, protocol, address string) (net.Conn, error) {
 		return d.dial(ctx, protocol, address)
 	}

@@ -250,19 +250,16 @@ func (g *Generator) sendAttempt(ctx context.Context, read *operation) outcome {
 	if read.Blob == nil {
 		return outcome{err: g.Client.performHandshake(ctx, read.Request)}
 	}
-	send := func(route int) outcome { return g.Client.readBlob(ctx, route, read.Request) }
 	if g.Retries.Routing == scenario.RouteToOwner {
-		return g.Client.router.sendRead(read.Request, send)
+		return g.Client.readRoutedBlob(ctx, read.Request)
 	}
-	return send(g.selectRoute(read))
+	return g.Client.readBlob(ctx, g.selectRoute(read), read.Request)
 }
 
 func (g *Generator) selectRoute(read *operation) int {
 	switch g.Retries.Routing {
 	case scenario.RouteByAttempt:
 		return rand.Int()
-	case scenario.RouteToOwner:
-		return g.Client.router.selectGateway(read.Request)
 	case scenario.RouteByBlob:
 		return read.Blob.Number + int(read.failovers.Load())
 	}

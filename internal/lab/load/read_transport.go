@@ -51,7 +51,7 @@ func (t *readTransport) RoundTrip(request *http.Request) (*http.Response, error)
 		connection.Close()
 		return nil, err
 	}
-	response.Body = &readBody{reader: response.Body, release: func(isComplete bool) {
+	response.Body = &readBody{reader: response.Body, isComplete: response.Body == http.NoBody, release: func(isComplete bool) {
 		if stopClosing() && isComplete && !response.Close {
 			t.putConnection(address, connection)
 		} else {

@@ -1,50 +1,79 @@
 package load
 
 import (
+	"context"
 	"errors"
-	"strconv"
-	"sync/atomic"
+	"fmt"
+	"math"
+	"net/http"
+	"strings"
 
-	"github.com/vanterra/gimbal/internal/base/route"
+	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/workload"
 )
 
-// router sends each read to the owner of its blob, as a routing client does, but without hedging. All reads of a
-// generator share what it learns of the gateways. It judges them by their open reads, and not by latency, of which a client
-// cannot tell the nodes' part: see journal/design/lab-scenarios.md.
-type router struct {
-	selector       route.Selector
-	gateways       []*route.Gateway
-	openCounts     []atomic.Int32
-	totalOpenCount atomic.Int32
+// transportKey is the context key of the readTransport of a routed read.
+type transportKey struct{}
+
+// routedTransport sends a read from its client's address, and a probe from the first.
+type routedTransport struct{ probeTransport *readTransport }
+
+func (t routedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if transport, isRead := request.Context().Value(transportKey{}).(*readTransport); isRead {
+		return transport.RoundTrip(request)
+	}
+	return t.probeTransport.RoundTrip(request)
 }
 
-// newRouter names the gateways as cluster.NewSpec does, so that it agrees with them on each owner.
-func newRouter(gatewayCount int) *router {
-	r := &router{openCounts: make([]atomic.Int32, gatewayCount)}
-	for index := range gatewayCount {
-		r.gateways = append(r.gateways, route.NewGateway("g"+strconv.Itoa(index)))
+// newRoutingClient returns the Go client that all routed reads of c share. The generator's layers do the retries.
+func (c *Client) newRoutingClient() (*client.Client, error) {
+	var urls []string
+	for _, url := range c.config.URLs {
+		urls = append(urls, strings.TrimSuffix(url, "/v1/blobs"))
 	}
-	return r
+	config := client.Config{
+		URL: urls[0], FallbackURLs: urls[1:], Route: true, RetryBudget: -1,
+		HTTPClient: &http.Client{Transport: routedTransport{c.readTransports[0]}},
+	}
+	if c.config.IsPrivate {
+		config.Token = c.config.Token
+	}
+	return client.New(config)
 }
 
-func (r *router) selectGateway(request *workload.Request) int {
-	key := route.NewKey(request.Blob.ID, int(request.Offset/route.ChunkSize))
-	index, _ := r.selector.SelectGateway(key, r.gateways, nil)
-	return index
-}
-
-// sendRead calls send with the index of the selected gateway. It suspends one that is overloaded or unreachable.
-func (r *router) sendRead(request *workload.Request, send func(index int) outcome) outcome {
-	index := r.selectGateway(request)
-	if route.IsOverloaded(int(r.openCounts[index].Add(1)), int(r.totalOpenCount.Add(1)), len(r.gateways)) {
-		r.selector.SuspendGateway(r.gateways[index])
+// readRoutedBlob is readBlob through the Go client, which selects the gateway.
+func (c *Client) readRoutedBlob(ctx context.Context, request *workload.Request) outcome {
+	routing, err := c.getRoutingClient()
+	if err != nil {
+		return outcome{err: err}
 	}
-	result := send(index)
-	r.openCounts[index].Add(-1)
-	r.totalOpenCount.Add(-1)
-	if errors.Is(result.err, errConnection) {
-		r.selector.SuspendGateway(r.gateways[index])
+	item, length, visibility := request.Blob, int64(client.ToEnd), client.Public
+	if request.Kind == measure.Range || request.Length < item.Size {
+		length = request.Length
 	}
-	return result
+	if c.config.IsPrivate {
+		visibility = client.Private
+	}
+	ctx = context.WithValue(ctx, transportKey{}, c.selectTransport(request))
+	reader, err := routing.OpenRange(ctx, item.ID, request.Offset, length, client.WithVisibility(visibility))
+	refusal, _ := errors.AsType[*client.StatusError](err)
+	switch {
+	case err == nil:
+		defer reader.Close()
+		if item.IsAbsent {
+			return outcome{err: fmt.Errorf("%w: content for absent or expired blob %s", errWrongAnswer, item.ID)}
+		}
+		body := &checkedBody{reader: reader, pool: c.config.Pool, request: request}
+		return outcome{isCacheHit: reader.IsCacheHit, err: body.readBytes(ctx, math.MaxInt64)}
+	case errors.Is(err, client.ErrNotFound) && item.IsAbsent:
+		return outcome{}
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrMismatch), errors.Is(err, client.ErrRangeNotSatisfiable):
+		return outcome{err: fmt.Errorf("%w: %w", errWrongAnswer, err)}
+	case refusal == nil:
+		return outcome{err: classifyError(ctx, err)}
+	case refusal.StatusCode == http.StatusServiceUnavailable:
+		return outcome{err: errRefused, hasRetryAfter: refusal.RetryAfter > 0}
+	}
+	return outcome{err: fmt.Errorf("status %d", refusal.StatusCode)}
 }
