@@ -74,6 +74,7 @@ paths:
         - {name: If-Range, in: header, schema: {type: string}}
         - {name: If-None-Match, in: header, schema: {type: string}}
         - {name: If-Match, in: header, schema: {type: string}}
+        - {name: X-Routed, in: header, description: With any nonempty value the gateway asks no other gateway for the content., schema: {type: string}}
         - &stream
           name: X-Stream
           in: header

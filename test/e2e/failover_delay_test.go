@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 const failoverLimit = 3 * time.Second
@@ -16,5 +18,16 @@ func TestS3ReadsFromItsFallbackPromptlyWhenAGatewayIsSilent(t *testing.T) {
 	link.setHandler(ignoreRequest)
 	startTime := time.Now()
 	newGatewayClient(server.url, "").sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusOK)
+	require.Less(t, time.Since(startTime), failoverLimit)
+}
+
+func TestS3RefusesAReadPromptlyWhenPostgreSQLIsSilent(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 521)
+	s := startPostgresSetup(t)
+	require.NoError(t, createS3Bucket(t, s.server.url, s.alice, "bucket", "public-read").putObject("key", []byte("content")))
+	defer s.beginTransaction(t, "LOCK TABLE objects").Rollback() //nolint:errcheck // It has changed nothing.
+	startTime := time.Now()
+	newGatewayClient(s.server.url, "").sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusServiceUnavailable)
 	require.Less(t, time.Since(startTime), failoverLimit)
 }

@@ -115,7 +115,7 @@ func TestLoadBalancerRecipesSendEachBlobToOneGateway(t *testing.T) {
 			var blobs []testBlob
 			usedIndexes := map[int]bool{}
 			for seed := range 24 {
-				content := testBlob{seed: uint64(100 + seed), size: 1000}
+				content := testBlob{seed: 100 + seed, size: 1000}
 				writer.putBlob(t, content)
 				for _, suffix := range []string{"", "/a.png", "/b.png?download=c", "/frames/0-"} {
 					reader.sendRequest(t, http.MethodGet, "/v1/blobs/"+content.getID()+suffix, nil).requireStatus(t, http.StatusOK)

@@ -12,9 +12,12 @@ import (
 // ChunkSize consecutive bytes of a blob have the same owner, so a large blob spreads over the gateways.
 const ChunkSize = 16 << 20
 
-// IDHeader has a gateway's or an edge's name in its answers to /readyz. RoutedHeader marks a read whose sender has chosen
-// the gateway by the blob, so that the gateway asks no other.
-const IDHeader, RoutedHeader = "X-Gateway-Id", "X-Routed"
+const (
+	// IDHeader has the name of a gateway or an edge in its answers to /readyz.
+	IDHeader = "X-Gateway-Id"
+	// RoutedHeader marks a read whose sender has chosen the gateway by the blob, so that the gateway asks no other.
+	RoutedHeader = "X-Routed"
+)
 
 // A gateway is overloaded above loadMargin open requests plus loadFactor times the mean of the others.
 const loadMargin, loadFactor = 16, 3

@@ -1,0 +1,26 @@
+# Routing in the clients
+
+## Problem
+
+In `gateways`, 76% of the slow reads are fills, and every gateway caches the same blobs. A prototype in the load generator, which sent each blob
+to one gateway, lowered the p99 from 30-43 to 10-14 ms. It knew the gateways' names, and did not hedge.
+
+## Names
+
+| Option | Result |
+|---|---|
+| Hash the URLs | Clients, edges, fills and `prewarm` would disagree on the owners, and so would two clients that spell a URL differently. |
+| The caller lists each gateway's ID | The browser client does that, since `getUrl` must answer at once, and a page cannot open 120 connections. |
+| **Ask each URL for its ID** | One `HEAD /readyz` per gateway before the first read, which also opens a connection. Chosen for Go. |
+
+## Telling a slow gateway from slow nodes
+
+A gateway sends nothing until it has verified up to 10 MiB, so a late response says little. Suspending by the latency of reads had suspended
+seven of eight gateways ([lab-scenarios.md](lab-scenarios.md#routed-reads)). The client uses three signals instead:
+
+- **Silence.** A probe shares the gateway's link and cores, but not its wait for the nodes. A hedge after an unanswered probe adds no load, so it needs no budget.
+- **Overhead.** `Server-Timing` gives the gateway's own time, so the rest of a response's time is the link's. A gateway is suspended only if that is slow in about four recent
+  samples, and in a larger share than at the others. A client that is short of CPU time sees all gateways slow, and so suspends none.
+- **A hedge on time,** after 80 ms plus 16 mean responses and within 5% of the reads, for a gateway that answers probes and delays reads.
+
+A routed read has `X-Routed`, or a substitute would fill from the very owner that the client avoids. A load balancer needs the header too, because its hash is another.
