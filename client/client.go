@@ -43,7 +43,7 @@ type Config struct {
 	// Route sends the reads of each blob, or of each 16 MiB of it, to its owner among URL and FallbackURLs, so that the
 	// gateways' caches add up. A substitute takes them while the owner is unreachable, slow or overloaded.
 	Route bool
-	// Token authorises writes, deletions and certificates. A read sends it only if the blob may be private.
+	// Token, stored or signed, authorises writes, deletions and certificates. A read sends it only if the blob may be private.
 	Token string
 	// ClusterKey is the key that certificates must be signed with. If it is nil, a certificate is
 	// checked against the key that it names, which trusts the gateway to name the right cluster.
@@ -70,8 +70,8 @@ type Config struct {
 type Client struct {
 	config   Config
 	baseURLs []string
-	// owner is set by ForOwner.
-	owner string
+	// owner is set by ForOwner, and requestID by WithRequestID.
+	owner, requestID string
 	*connectionState
 }
 

@@ -103,6 +103,9 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 			httpRequest.Header.Set("X-Owner", c.owner)
 		}
 	}
+	if c.requestID != "" {
+		httpRequest.Header.Set("X-Request-Id", c.requestID)
+	}
 	if r.reservations != nil {
 		httpRequest.Header[reservationHeader] = r.reservations
 	}

@@ -25,7 +25,15 @@ func (c *Client) ForOwner(owner string) *Client {
 	return &view
 }
 
-// ListedReference is one result of ListReferences.
+// WithRequestID returns a client whose requests have the header X-Request-Id. A gateway logs them under that ID if
+// they come from a trusted proxy. It is as cheap as ForOwner.
+func (c *Client) WithRequestID(requestID string) *Client {
+	view := *c
+	view.requestID = requestID
+	return &view
+}
+
+// ListedReference is one result of ListReferences or ListBlobReferences.
 type ListedReference struct {
 	ID         ID         `json:"blob_id"`
 	Size       int64      `json:"size"`

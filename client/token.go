@@ -11,11 +11,14 @@ import (
 // maxTokenInfoSize leaves room for the names of thousands of service tokens.
 const maxTokenInfoSize = 1 << 20
 
-// TokenInfo is the owner and the rights of a token. Every token may write.
+// TokenInfo is the owner and the rights of a token.
 type TokenInfo struct {
 	Owner        string `json:"owner"`
 	CanDelete    bool   `json:"can_delete"`
 	CanDeleteAll bool   `json:"can_delete_all"`
+	// Issuer and Scope are the claims of a signed token. Any other token may read and write.
+	Issuer string `json:"issuer"`
+	Scope  string `json:"scope"`
 	// The other fields are set only for a service token of S3. Fingerprint identifies it, and ServiceTokenNames has the
 	// name of each unrevoked service token by its fingerprint.
 	IsS3Service       bool              `json:"is_s3_service"`

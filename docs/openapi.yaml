@@ -8,7 +8,7 @@ info:
   license: {name: Apache-2.0}
 paths:
   /v1/blobs:
-    put:
+    put: &putBlob
       operationId: putBlob
       summary: Store a blob
       description: Adds or renews one reference of the token's owner, and never shortens its life.
@@ -53,6 +53,7 @@ paths:
               schema: {$ref: "#/components/schemas/CertifiedBlob"}
         "400": &error {$ref: "#/components/responses/Error"}
         "401": *error
+        "403": *error
         "408": *error
         "409": *error
         "428": *error
@@ -62,7 +63,7 @@ paths:
   /v1/blobs/{id}:
     parameters:
       - &id {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/BlobID"}}
-    get:
+    get: &getBlob
       operationId: getBlob
       summary: Read a blob or ranges of it
       parameters: &readParameters
@@ -103,6 +104,7 @@ paths:
           headers: *blobHeaders
         "400": *error
         "401": *error
+        "403": *error
         "404": *error
         "412": *error
         "416":
@@ -114,14 +116,14 @@ paths:
               schema: {$ref: "#/components/schemas/Error"}
         "451": *error
         "503": *refusal
-    put:
+    put: &putBlobWithID
       operationId: putBlobWithID
       summary: Store a blob, or answer 400 unless the body hashes to the ID
       security: *token
       parameters: *putParameters
       requestBody: *putBody
       responses: *putResponses
-    delete:
+    delete: &deleteBlob
       operationId: deleteBlob
       summary: Delete a reference
       description: >-
@@ -131,6 +133,7 @@ paths:
       parameters:
         - *reference
         - *reservation
+        - {name: owner, in: query, description: "Selects another owner's reference, for a token that may delete all. The reference of format 1 has the empty owner.", schema: {type: string}}
         - {name: all, in: query, description: Deletes every owner's references., schema: {type: boolean}}
       responses:
         "204": {description: A quorum of shards holds the tombstone.}
@@ -144,12 +147,13 @@ paths:
   /v1/blobs/{id}/{filename}:
     parameters:
       - *id
-      - name: filename
+      - &filename
+        name: filename
         in: path
         required: true
         description: Any name but certificate and extend. It does not affect the response.
         schema: {type: string}
-    get:
+    get: &getNamedBlob
       operationId: getNamedBlob
       summary: Read a blob under a file name
       parameters: *readParameters
@@ -157,8 +161,8 @@ paths:
   /v1/blobs/{id}/frames/{range}:
     parameters:
       - *id
-      - {name: range, in: path, required: true, description: One byte range without its unit., schema: {type: string}, example: 0-1023}
-    get:
+      - &range {name: range, in: path, required: true, description: One byte range without its unit., schema: {type: string}, example: 0-1023}
+    get: &getFrames
       operationId: getFrames
       summary: Read a range with a checksum after each 256 KiB
       parameters: [*stream]
@@ -170,13 +174,14 @@ paths:
           content: *blobContent
         "400": *error
         "401": *error
+        "403": *error
         "404": *error
         "416": *error
         "451": *error
         "503": *refusal
   /v1/blobs/{id}/extend:
     parameters: [*id]
-    post:
+    post: &extendBlob
       operationId: extendBlob
       summary: Extend a reference's life
       security: *token
@@ -194,6 +199,7 @@ paths:
           content: *certifiedContent
         "400": *error
         "401": *error
+        "403": *error
         "404": *error
         "409": *error
         "428": *error
@@ -201,12 +207,12 @@ paths:
         "503": *refusal
   /v1/blobs/{id}/publish:
     parameters: [*id]
-    get:
+    get: &getBlobNamedPublish
       operationId: getBlobNamedPublish
       summary: Read a blob under this file name
       parameters: *readParameters
       responses: *readResponses
-    post:
+    post: &publishBlob
       operationId: publishBlob
       summary: Make a reference public
       security: *token
@@ -214,12 +220,12 @@ paths:
       responses: *certificateResponses
   /v1/blobs/{id}/references:
     parameters: [*id]
-    get:
+    get: &getBlobNamedReferences
       operationId: getBlobNamedReferences
       summary: Read a blob under this file name
       parameters: *readParameters
       responses: *readResponses
-    post:
+    post: &addReference
       operationId: addReference
       summary: Add or renew a reference to a blob that the caller can read, without its content
       security: *token
@@ -238,13 +244,42 @@ paths:
         "404": *error
   /v1/blobs/{id}/certificate:
     parameters: [*id]
-    get:
+    get: &getCertificate
       operationId: getCertificate
       summary: Certify a reference again
       description: A 200, 404 or 451 has the header X-Reference-State, which is live, ended or absent.
       security: *token
       parameters: [*reference]
       responses: *certificateResponses
+  /v1/signed/{token}/blobs:
+    parameters:
+      - &signedToken {name: token, in: path, required: true, description: A JWT of an issuer (signed-tokens.md)., schema: {type: string}}
+    put: {<<: *putBlob, operationId: putBlobSigned, security: []}
+  /v1/signed/{token}/blobs/{id}:
+    parameters: [*signedToken, *id]
+    get: {<<: *getBlob, operationId: getBlobSigned, security: []}
+    put: {<<: *putBlobWithID, operationId: putBlobWithIDSigned, security: []}
+    delete: {<<: *deleteBlob, operationId: deleteBlobSigned, security: []}
+  /v1/signed/{token}/blobs/{id}/{filename}:
+    parameters: [*signedToken, *id, *filename]
+    get: {<<: *getNamedBlob, operationId: getNamedBlobSigned, security: []}
+  /v1/signed/{token}/blobs/{id}/frames/{range}:
+    parameters: [*signedToken, *id, *range]
+    get: {<<: *getFrames, operationId: getFramesSigned, security: []}
+  /v1/signed/{token}/blobs/{id}/extend:
+    parameters: [*signedToken, *id]
+    post: {<<: *extendBlob, operationId: extendBlobSigned, security: []}
+  /v1/signed/{token}/blobs/{id}/publish:
+    parameters: [*signedToken, *id]
+    get: {<<: *getBlobNamedPublish, operationId: getBlobNamedPublishSigned, security: []}
+    post: {<<: *publishBlob, operationId: publishBlobSigned, security: []}
+  /v1/signed/{token}/blobs/{id}/references:
+    parameters: [*signedToken, *id]
+    get: {<<: *getBlobNamedReferences, operationId: getBlobNamedReferencesSigned, security: []}
+    post: {<<: *addReference, operationId: addReferenceSigned, security: []}
+  /v1/signed/{token}/blobs/{id}/certificate:
+    parameters: [*signedToken, *id]
+    get: {<<: *getCertificate, operationId: getCertificateSigned, security: []}
   /v1/committee:
     get:
       operationId: getCommittee
@@ -265,6 +300,7 @@ paths:
                   partition_count: {type: integer}
                   stripe_size: {type: integer}
                   committee: {type: string, format: byte}
+                  cluster_id: {type: string, description: The value for the claim aud of a signed token.}
         "503": *refusal
   /v1/token:
     get:
@@ -283,6 +319,8 @@ paths:
                   owner: {type: string}
                   can_delete: {type: boolean}
                   can_delete_all: {type: boolean}
+                  issuer: {type: string, description: The claim iss of a signed token.}
+                  scope: {type: string, description: The rights of a signed token.}
                   is_s3_service: {type: boolean}
                   fingerprint: {type: string, description: Identifies a service token.}
                   service_token_names:
@@ -301,7 +339,7 @@ paths:
       responses:
         "200":
           description: One page, in the order of the blob IDs. It may be empty without being the last.
-          content:
+          content: &referencePage
             application/json:
               schema:
                 type: object
@@ -321,6 +359,20 @@ paths:
                         visibility: {$ref: "#/components/schemas/Visibility"}
                         expires_at: {type: string, format: date-time, nullable: true}
                         is_live: {type: boolean, description: False if only some of the nodes have its deletion.}
+        "400": *error
+        "401": *error
+        "403": *error
+        "503": *refusal
+  /v1/references/{id}:
+    parameters: [*id]
+    get:
+      operationId: listBlobReferences
+      summary: List every owner's references to a blob, with a token that may delete all
+      security: *token
+      responses:
+        "200":
+          description: The unexpired references, ordered by owner and name, in one page.
+          content: *referencePage
         "400": *error
         "401": *error
         "403": *error
@@ -372,7 +424,7 @@ components:
     bearerToken:
       type: http
       scheme: bearer
-      description: A service token of S3 acts for the owner in the request header X-Owner.
+      description: A stored token, or a JWT of an issuer (signed-tokens.md). A service token of S3 acts for the owner in the request header X-Owner.
   responses:
     Error:
       description: The code names the cause.

@@ -31,6 +31,7 @@ type commandLine struct {
 	Block     blockCommand     `cmd:"" group:"Operating a cluster" help:"Make every gateway answer 451 for blobs."`
 	Unblock   unblockCommand   `cmd:"" group:"Operating a cluster" help:"Let gateways serve blocked blobs again."`
 	Token     tokenCommand     `cmd:"" group:"Operating a cluster" help:"Create, list or revoke access tokens."`
+	Issuer    issuerCommand    `cmd:"" group:"Operating a cluster" help:"Add, list or revoke the keys of signed tokens."`
 	Admin     adminCommand     `cmd:"" group:"Operating a cluster" help:"List the operators."`
 	Revoke    revokeCommand    `cmd:"" group:"Operating a cluster" help:"End the access of a node, a gateway, an edge or an operator at once."`
 	WriterKey writerKeyCommand `cmd:"" group:"Operating a cluster" help:"List or retire the keys that sign commit records."`

@@ -16,7 +16,7 @@ type blobArguments struct {
 	clientFlags
 }
 
-// runForEachBlob prints the result of run for each ID. A missing or blocked blob does not stop it.
+// runForEachBlob prints the result of run for each ID. A missing, blocked or shared blob does not stop it.
 func (a *blobArguments) runForEachBlob(g *Globals, run func(*client.Client, client.ID) (value any, text string, err error)) error {
 	gateway, err := a.newClient(g)
 	if err != nil {
@@ -29,7 +29,7 @@ func (a *blobArguments) runForEachBlob(g *Globals, run func(*client.Client, clie
 			err = a.printResult(value, text)
 		}
 		failures = errors.Join(failures, err)
-		if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrBlocked) {
+		if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrBlocked) && !errors.Is(err, errOtherOwners) {
 			break
 		}
 	}
@@ -111,24 +111,5 @@ func (c *certificateCommand) Run(ctx context.Context, g *Globals) error {
 	c.JSON = true
 	return c.runForEachCertificate(g, func(gateway *client.Client, id client.ID) (*client.Certificate, error) {
 		return gateway.GetCertificate(ctx, id, client.WithReference(c.Reference))
-	})
-}
-
-type deleteCommand struct {
-	referenceFlags
-	All bool `env:"-" help:"Delete the references of every owner. The token needs --allow-delete-all."`
-	blobArguments
-}
-
-func (c *deleteCommand) Run(ctx context.Context, g *Globals) error {
-	if c.All && c.Reference != "" {
-		return errors.New("--all excludes --reference")
-	}
-	return c.runForEachBlob(g, func(gateway *client.Client, id client.ID) (any, string, error) {
-		result, text := map[string]any{"blob_id": id, "deleted": true}, id.String()+"  deleted"
-		if c.All {
-			return result, text, gateway.DeleteAll(ctx, id)
-		}
-		return result, text, gateway.Delete(ctx, id, client.WithReference(c.Reference))
 	})
 }

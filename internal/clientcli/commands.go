@@ -33,6 +33,8 @@ type Commands struct {
 	AddReference addReferenceCommand `cmd:"" group:"Storing and reading" help:"Add references to readable blobs without sending them."`
 	Publish      publishCommand      `cmd:"" group:"Storing and reading" help:"Make private references public."`
 	Delete       deleteCommand       `cmd:"" group:"Storing and reading" help:"Delete references. A blob ends with its last one."`
+	References   referencesCommand   `cmd:"" group:"Storing and reading" help:"List every owner's references to a blob. The token needs --allow-delete-all."`
+	Sign         signCommand         `cmd:"" group:"Storing and reading" help:"Print a URL that reads a private blob for a limited time."`
 	Certificate  certificateCommand  `cmd:"" group:"Storing and reading" help:"Print fresh certificates of references as JSON."`
 	Verify       verifyCommand       `cmd:"" group:"Storing and reading" help:"Check certificates offline."`
 	Completion   completionCommand   `cmd:"" help:"Print the script that enables shell completion."`

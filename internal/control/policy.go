@@ -27,7 +27,7 @@ const (
 
 var tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
-// PolicyChange edits the blocklist and the tokens. It applies whole or not at all.
+// PolicyChange edits the blocklist, the tokens and the issuers. It applies whole or not at all.
 type PolicyChange struct {
 	Block   []blob.ID `json:"block,omitempty"`
 	Unblock []blob.ID `json:"unblock,omitempty"`
@@ -35,6 +35,9 @@ type PolicyChange struct {
 	AddToken *NewToken `json:"add_token,omitempty"`
 	// RevokeTokens lists names. An unknown name is ignored, so that a repeated request succeeds.
 	RevokeTokens []string `json:"revoke_tokens,omitempty"`
+	// AddIssuer gets its CreatedAt from the controller. RevokeIssuers is like RevokeTokens.
+	AddIssuer     *membership.Issuer `json:"add_issuer,omitempty"`
+	RevokeIssuers []string           `json:"revoke_issuers,omitempty"`
 }
 
 // NewToken describes a token to add.
@@ -69,9 +72,10 @@ func (n NewToken) validate(current *committee.Committee) error {
 
 // PolicyListing is the policy without the hashes of the tokens.
 type PolicyListing struct {
-	Version uint64             `json:"version"`
-	Blocked []blob.ID          `json:"blocked"`
-	Tokens  []membership.Token `json:"tokens"`
+	Version uint64              `json:"version"`
+	Blocked []blob.ID           `json:"blocked"`
+	Tokens  []membership.Token  `json:"tokens"`
+	Issuers []membership.Issuer `json:"issuers,omitempty"`
 	// StaleGateways names the known gateways that have not confirmed Version.
 	StaleGateways []string `json:"stale_gateways"`
 	// LacksReplicas means that fewer than 2f + 1 shards store Version, so a gateway that starts while no
@@ -80,13 +84,15 @@ type PolicyListing struct {
 	// PendingRevocations names the tokens that were revoked before the leader's recovery, which has yet to end.
 	// Too few nodes may store such a revocation, so a client may have to repeat it.
 	PendingRevocations []string `json:"pending_revocations,omitempty"`
+	// PendingIssuerRevocations is the same for issuers.
+	PendingIssuerRevocations []string `json:"pending_issuer_revocations,omitempty"`
 }
 
 // ChangePolicy stores change, waits briefly for the checkpoint replicas and gateways to confirm it, and
 // returns the resulting policy. An empty change only lists it.
 func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (PolicyListing, error) {
 	t, err := c.waitForUsableTerm(ctx, func(t *term) bool { return change.isRestriction() && t.recovery.allowsRestrictionsLocked() })
-	if err == nil && len(change.Block)+len(change.RevokeTokens) > 0 {
+	if err == nil && change.removesAccess() {
 		err = t.getSnapshot().checkRevocableCaller(ctx, "block blobs and revoke tokens")
 	}
 	if err == nil {
@@ -103,6 +109,8 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 		Tokens:  []membership.Token{},
 	}
 	listing.PendingRevocations = slices.Sorted(maps.Keys(changed.Restrictions.RevokedTokens))
+	listing.PendingIssuerRevocations = slices.Sorted(maps.Keys(changed.Restrictions.RevokedIssuers))
+	listing.Issuers = slices.SortedFunc(maps.Values(policy.Issuers), func(a, b membership.Issuer) int { return strings.Compare(a.Name, b.Name) })
 	for _, token := range policy.Tokens {
 		listing.Tokens = append(listing.Tokens, token.ApplyDefaults())
 	}
@@ -139,6 +147,13 @@ func (w *policyWriter) editPolicy(next *snapshot, change PolicyChange) error {
 			CanDelete: added.CanDelete || added.CanDeleteAll, CanDeleteAll: added.CanDeleteAll, IsS3Service: added.IsS3Service,
 		}
 	}
+	if change.AddIssuer != nil {
+		issuer := *change.AddIssuer
+		issuer.CreatedAt = w.config.Now()
+		if err := addIssuer(&policy, issuer, next.committee); err != nil {
+			return err
+		}
+	}
 	if err := checkPolicySize(policy); err != nil {
 		return err
 	}
@@ -148,7 +163,7 @@ func (w *policyWriter) editPolicy(next *snapshot, change PolicyChange) error {
 	return nil
 }
 
-// copyWithEdits returns policy with change applied, except for change.AddToken. It does not modify the maps of policy.
+// copyWithEdits returns policy with change applied, except for its additions. It does not modify the maps of policy.
 func copyWithEdits(policy membership.Policy, change PolicyChange) membership.Policy {
 	policy.Blocklist, policy.Tokens = maps.Clone(policy.Blocklist), maps.Clone(policy.Tokens)
 	allocateMap(&policy.Blocklist)
@@ -162,6 +177,10 @@ func copyWithEdits(policy membership.Policy, change PolicyChange) membership.Pol
 	maps.DeleteFunc(policy.Tokens, func(_ blob.Hash, token membership.Token) bool {
 		return slices.Contains(change.RevokeTokens, token.Name)
 	})
+	policy.Issuers = maps.Clone(policy.Issuers)
+	for _, name := range change.RevokeIssuers {
+		delete(policy.Issuers, name)
+	}
 	return policy
 }
 
@@ -211,7 +230,7 @@ func (w *policyWriter) restrictPolicy(next *snapshot, change PolicyChange) error
 		return fmt.Errorf("%w: it is still collecting the state from the nodes", ErrUnavailable)
 	case !hasReplicas || next.documents.Policy == nil:
 		return fmt.Errorf("%w: it has not heard from a third of the nodes", ErrUnavailable)
-	case len(change.Block)+len(change.RevokeTokens) == 0:
+	case !change.removesAccess():
 		return nil
 	case next.policy.Version >= now:
 		// The version of an unknown successor may then be an increment too.
@@ -222,6 +241,9 @@ func (w *policyWriter) restrictPolicy(next *snapshot, change PolicyChange) error
 	}
 	for _, name := range change.RevokeTokens {
 		next.Restrictions.addRevocation(name, now)
+	}
+	for _, name := range change.RevokeIssuers {
+		next.Restrictions.addIssuerRevocation(name, now)
 	}
 	w.editor.applyRestrictions(next)
 	return checkPolicySize(next.policy)
@@ -235,7 +257,7 @@ func (w *policyWriter) checkRestrictionStored(change PolicyChange, changed *snap
 	hasChange := func(s *session) bool {
 		return s.policyVersion >= changed.policy.Version && s.storedSequence >= changed.sequence
 	}
-	if w.current.isRecovered || len(change.Block)+len(change.RevokeTokens) == 0 || w.countVotesLocked(w.checkpointReplicas, hasChange).exceedsOneThird() {
+	if w.current.isRecovered || !change.removesAccess() || w.countVotesLocked(w.checkpointReplicas, hasChange).exceedsOneThird() {
 		return nil
 	}
 	return fmt.Errorf("%w: it has accepted the change, but a third of the nodes must store it to outlast the controller's disk", ErrUnavailable)

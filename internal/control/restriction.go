@@ -12,13 +12,14 @@ import (
 // so a newer policy replaces that one. The restrictions are therefore in the checkpoint too, which the checkpoint replicas store:
 // every later leader merges them, and applies each to the policies that precede it.
 
-// restrictions are the blocks and token revocations that leaders have accepted before their recovery, each with its
+// restrictions are the blocks and revocations that leaders have accepted before their recovery, each with its
 // time in Unix milliseconds. A policy of at least that version includes it, or has undone it.
 type restrictions struct {
 	// UnixMilli is the time of the latest one.
-	UnixMilli     uint64             `cbor:"1,keyasint"`
-	BlockedIDs    map[blob.ID]uint64 `cbor:"4,keyasint,omitempty"`
-	RevokedTokens map[string]uint64  `cbor:"5,keyasint,omitempty"`
+	UnixMilli      uint64             `cbor:"1,keyasint"`
+	BlockedIDs     map[blob.ID]uint64 `cbor:"4,keyasint,omitempty"`
+	RevokedTokens  map[string]uint64  `cbor:"5,keyasint,omitempty"`
+	RevokedIssuers map[string]uint64  `cbor:"70,keyasint,omitempty"`
 }
 
 func (r *restrictions) addBlock(id blob.ID, unixMilli uint64) {
@@ -29,6 +30,11 @@ func (r *restrictions) addBlock(id blob.ID, unixMilli uint64) {
 func (r *restrictions) addRevocation(tokenName string, unixMilli uint64) {
 	allocateMap(&r.RevokedTokens)
 	r.RevokedTokens[tokenName], r.UnixMilli = max(r.RevokedTokens[tokenName], unixMilli), max(r.UnixMilli, unixMilli)
+}
+
+func (r *restrictions) addIssuerRevocation(name string, unixMilli uint64) {
+	allocateMap(&r.RevokedIssuers)
+	r.RevokedIssuers[name], r.UnixMilli = max(r.RevokedIssuers[name], unixMilli), max(r.UnixMilli, unixMilli)
 }
 
 // getChangeAfter returns the restrictions that are later than policyVersion.
@@ -43,10 +49,21 @@ func (r *restrictions) getChangeAfter(policyVersion uint64) (change PolicyChange
 			change.RevokeTokens = append(change.RevokeTokens, name)
 		}
 	}
+	for name, unixMilli := range r.RevokedIssuers {
+		if unixMilli > policyVersion {
+			change.RevokeIssuers = append(change.RevokeIssuers, name)
+		}
+	}
 	return change
 }
 
-func (c PolicyChange) isRestriction() bool { return len(c.Unblock) == 0 && c.AddToken == nil }
+func (c PolicyChange) isRestriction() bool {
+	return len(c.Unblock) == 0 && c.AddToken == nil && c.AddIssuer == nil
+}
+
+func (c PolicyChange) removesAccess() bool {
+	return len(c.Block)+len(c.RevokeTokens)+len(c.RevokeIssuers) > 0
+}
 
 // mergeRestrictions adds other to next.Restrictions, and applies the result.
 func (e *stateEditor) mergeRestrictions(next *snapshot, other restrictions) {
@@ -55,6 +72,9 @@ func (e *stateEditor) mergeRestrictions(next *snapshot, other restrictions) {
 	}
 	for name, unixMilli := range other.RevokedTokens {
 		next.Restrictions.addRevocation(name, unixMilli)
+	}
+	for name, unixMilli := range other.RevokedIssuers {
+		next.Restrictions.addIssuerRevocation(name, unixMilli)
 	}
 	if e.applyRestrictions(next); next.isRecovered {
 		e.finishRestrictions(next)
@@ -82,5 +102,6 @@ func (e *stateEditor) finishRestrictions(next *snapshot) {
 }
 
 func areRulesEqual(a, b membership.Policy) bool {
-	return maps.Equal(a.Blocklist, b.Blocklist) && maps.Equal(a.Tokens, b.Tokens)
+	return maps.Equal(a.Blocklist, b.Blocklist) && maps.Equal(a.Tokens, b.Tokens) &&
+		maps.EqualFunc(a.Issuers, b.Issuers, membership.Issuer.HasSameRights)
 }

@@ -94,7 +94,8 @@ func runGateway(ctx, serviceCtx context.Context, p *servingProcess, config Gatew
 		Endpoint: endpoint, Agent: agent, SeedAddresses: config.SeedAddresses,
 		Random: rand.New(rand.NewPCG(agent.GetIncarnation(), 0)),
 	})
-	handlerConfig.ListServiceTokens, handlerConfig.ListReferences = agent.ListServiceTokens, inventory.NewReferenceLister(endpoint).ListPartition
+	lister := inventory.NewReferenceLister(endpoint)
+	handlerConfig.ListServiceTokens, handlerConfig.ListReferences, handlerConfig.ListBlobReferences = agent.ListServiceTokens, lister.ListPartition, lister.ListBlob
 	handlerConfig.Fill = &fetch.PeerConfig{Endpoint: endpoint, SelfID: p.identity.Peer.ID, GetView: agent.GetView, IsLinkLimited: downloader.IsLinkLimited}
 	handlerConfig.Copies, handlerConfig.Downloader, handlerConfig.Uploader = copies, downloader, uploader
 	handlerConfig.Agent, handlerConfig.Blocklist, handlerConfig.MaxBlobSize = agent, agent, int64(config.MaxBlobSize)

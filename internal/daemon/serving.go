@@ -133,7 +133,7 @@ func (p *process) newHandlerConfig(config ServingConfig, limits gatewayLimits, a
 	trustedProxies, err := config.getTrustedProxies()
 	return gateway.Config{
 		DiskCacheBytes: int64(config.DiskCacheBytes), DiskCacheDirectory: cacheDirectory,
-		ID: p.identity.Peer.ID, GetCommittee: agent.GetCommittee, Authorizer: agent, TrustedProxies: trustedProxies,
+		ID: p.identity.Peer.ID, GetCommittee: agent.GetCommittee, Authorizer: agent, Issuers: agent, TrustedProxies: trustedProxies,
 		CacheBytes: limits.cacheSize, MemoryBytes: limits.readMemorySize, GetCoreTime: admission.GetProcessCoreTime,
 		Logger: p.logger, AccessLogger: config.newAccessLogger(), Registerer: p.registry,
 	}, err

@@ -3,10 +3,14 @@ package gateway
 import (
 	"errors"
 	"net/http"
+	"net/netip"
 	"strings"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/verifier"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/signedtoken"
 )
 
 var errNoPolicy = newUnavailableError("the current tokens and blocklist have not been received")
@@ -25,57 +29,151 @@ type Blocklist interface {
 	HasPolicy() bool
 }
 
-// right selects one right of a token.
-type right func(membership.Token) bool
-
-func canWrite(membership.Token) bool           { return true }
-func canDelete(token membership.Token) bool    { return token.CanDelete || token.IsS3Service }
-func canDeleteAll(token membership.Token) bool { return token.CanDeleteAll }
-
-// findToken returns the bearer token of r, or the zero token if r has none. Its Owner is the one for whom r acts.
-// Its errors are 401 for an unknown token, 400 or 403 for a bad ownerHeader, and 503 while the policy is unknown.
-func (g *Gateway) findToken(r *http.Request) (membership.Token, error) {
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	secret = strings.TrimLeft(secret, " ")
-	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
-		return membership.Token{}, nil
-	}
-	token, err := g.config.Authorizer.FindToken(secret)
-	switch {
-	case errors.Is(err, membership.ErrUnknownToken):
-		return membership.Token{}, errUnauthorized
-	case err != nil:
-		return membership.Token{}, errNoPolicy
-	}
-	return selectOwner(token, r)
+// credentials are what a request presents.
+type credentials struct {
+	// secret is empty for an anonymous request.
+	secret   string
+	isInPath bool
+	// owners are the values of ownerHeader.
+	owners []string
+	client netip.Addr
+	// requestAge is 0 unless an edge continues a response.
+	requestAge time.Duration
 }
 
-// checkRight returns an error unless the token of r has the right under the current policy.
-// An upload calls it again before it commits.
-func (g *Gateway) checkRight(r *http.Request, hasRight right) error {
-	sender, err := g.findToken(r)
+// caller has the rights of a request, which are fixed at its arrival. The zero value is anonymous.
+type caller struct {
+	// Token has the owner for whom the request acts. For a signed token it has no Name.
+	membership.Token
+	// signed is nil for a token of the policy.
+	signed *verifier.Token
+	secret string
+}
+
+// hasScope is true for every token of the policy.
+func (c *caller) hasScope(scope signedtoken.Scope) bool {
+	return c.signed == nil || c.signed.Scope.Includes(scope)
+}
+
+// right selects one right of an authenticated caller.
+type right func(*caller) bool
+
+func hasAnyRight(*caller) bool       { return true }
+func canRead(c *caller) bool         { return c.hasScope(signedtoken.ScopeRead) }
+func canWrite(c *caller) bool        { return c.hasScope(signedtoken.ScopeWrite) }
+func canReadAndWrite(c *caller) bool { return canRead(c) && canWrite(c) }
+func canDelete(c *caller) bool       { return c.CanDelete || c.IsS3Service }
+func canDeleteAll(c *caller) bool    { return c.CanDeleteAll }
+
+// getCredentials prefers the token of a signed path to the header.
+func getCredentials(w *responseWriter, r *http.Request) credentials {
+	presented := credentials{secret: r.PathValue("token"), owners: r.Header[ownerHeader], client: w.clientAddress}
+	if presented.isInPath = presented.secret != ""; !presented.isInPath {
+		presented.secret = parseBearerToken(r.Header.Get("Authorization"))
+	}
+	return presented
+}
+
+// parseBearerToken returns "" for a header of another scheme.
+func parseBearerToken(authorization string) string {
+	if scheme, secret, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimLeft(secret, " ")
+	}
+	return ""
+}
+
+// authenticateRequest sets w.caller, unless the request is anonymous or there is an error. The errors are 401 for an
+// invalid token, 400 or 403 for a bad ownerHeader, and 503 if the token cannot be checked.
+func (g *Gateway) authenticateRequest(w *responseWriter, presented credentials) (err error) {
+	sender := caller{secret: presented.secret}
 	switch {
+	case presented.secret == "":
+		return nil
+	case presented.isInPath || signedtoken.HasTokenSyntax(presented.secret):
+		if sender.signed, err = g.verifySignedToken(w.clientContext, presented); err == nil {
+			sender.Owner, sender.CanDelete = sender.signed.Owner, sender.hasScope(signedtoken.ScopeDelete)
+		}
+	default:
+		sender.Token, err = g.findStoredToken(presented.secret)
+	}
+	if err == nil {
+		sender.Token, err = selectOwner(sender.Token, presented.owners)
+	}
+	if err == nil {
+		w.caller = sender
+	}
+	return err
+}
+
+func (g *Gateway) findStoredToken(secret string) (membership.Token, error) {
+	switch token, err := g.config.Authorizer.FindToken(secret); {
+	case errors.Is(err, membership.ErrUnknownToken):
+		return token, errUnauthorized
+	case err != nil:
+		return token, errNoPolicy
+	default:
+		return token, nil
+	}
+}
+
+// checkRevocation returns an error if the token of an authenticated caller, or its issuer, has been revoked since.
+// A running response and an upload call it repeatedly. They outlast the expiry of a signed token.
+func (g *Gateway) checkRevocation(sender *caller) error {
+	if sender.signed != nil {
+		return classifyTokenError(g.verifier.CheckIssuer(sender.signed))
+	}
+	_, err := g.findStoredToken(sender.secret)
+	return err
+}
+
+// checkRight authenticates r, and returns an error unless its token has the right.
+func (g *Gateway) checkRight(w *responseWriter, r *http.Request, hasRight right) error {
+	switch err := g.authenticateRequest(w, getCredentials(w, r)); {
 	case err != nil:
 		return err
-	case sender == membership.Token{}:
+	case w.caller.secret == "":
 		return errUnauthorized
-	case !hasRight(sender):
+	case !hasRight(&w.caller):
 		return errForbidden
+	}
+	if id, err := blob.ParseID(r.PathValue("id")); err == nil {
+		return w.caller.checkBlob(id)
 	}
 	return nil
 }
 
-// requireRight wraps next so that it runs only if checkRight passes. An edge leaves both to a gateway.
+// requireRight wraps next so that it runs only if checkRight passes. An edge leaves next to a gateway, and the decision on
+// a stored token too, since its policy may lack a new one.
 func (g *Gateway) requireRight(hasRight right, next handlerFunc) handlerFunc {
 	return func(w *responseWriter, r *http.Request) error {
-		if g.config.Upstream != nil && r.Header.Get("Authorization") != "" {
-			return g.trackUpload(g.forwardRequest)(w, r)
+		err := g.checkRight(w, r, hasRight)
+		if g.config.Upstream == nil {
+			if err != nil {
+				return err
+			}
+			return next(w, r)
 		}
-		if err := g.checkRight(r, hasRight); err != nil {
+		presented := getCredentials(w, r)
+		isStored := presented.secret != "" && !presented.isInPath && !signedtoken.HasTokenSyntax(presented.secret)
+		if err != nil && !isStored {
 			return err
 		}
-		return next(w, r)
+		return g.trackUpload(g.forwardRequest)(w, r)
 	}
+}
+
+// authorizeRead authenticates a read of id, and returns an error that refuses it. An invalid bearer token, or one that
+// cannot be checked, reads what the public may; notFoundError then replaces a 404.
+func (g *Gateway) authorizeRead(w *responseWriter, presented credentials, id blob.ID) (notFoundError, err error) {
+	switch err := g.authenticateRequest(w, presented); {
+	case err != nil && !presented.isInPath:
+		return err, nil
+	case err != nil:
+		return nil, err
+	case !canRead(&w.caller):
+		return nil, errForbidden
+	}
+	return nil, w.caller.checkBlob(id)
 }
 
 func (g *Gateway) checkBlocklist(id blob.ID) error {

@@ -33,10 +33,15 @@ func (g *Gateway) identifyRequest(r *http.Request) (address netip.Addr, requestI
 			address = forwarded
 		}
 	}
-	if requestID == "" || len(requestID) > maxRequestIDSize || strings.Trim(requestID, requestIDRunes) != "" {
-		requestID = fmt.Sprintf("%016x", rand.Uint64())
+	return address, selectRequestID(requestID)
+}
+
+// selectRequestID returns proposed if it is valid, and otherwise a new ID.
+func selectRequestID(proposed string) string {
+	if proposed == "" || len(proposed) > maxRequestIDSize || strings.Trim(proposed, requestIDRunes) != "" {
+		return fmt.Sprintf("%016x", rand.Uint64())
 	}
-	return address, requestID
+	return proposed
 }
 
 // parseAddress accepts an IP address with or without a port, and otherwise returns the zero address.
@@ -60,8 +65,17 @@ func (g *Gateway) logAccess(w *responseWriter, r *http.Request, isReset bool) {
 	}
 	attributes := []slog.Attr{
 		slog.String("request_id", w.requestID), slog.String("client", w.clientAddress.String()),
-		slog.String("method", r.Method), slog.String("path", r.URL.Path), slog.Int("status", w.status),
+		slog.String("method", r.Method), slog.String("path", getLoggedPath(r)), slog.Int("status", w.status),
 		slog.Int64("bytes", w.sentBytes), slog.Bool("reset", isReset),
+	}
+	if w.caller.Owner != "" {
+		attributes = append(attributes, slog.String("owner", w.caller.Owner))
+	}
+	if w.caller.signed != nil {
+		attributes = append(attributes, slog.String("issuer", w.caller.signed.Issuer))
+	}
+	if w.edgeID != "" {
+		attributes = append(attributes, slog.String("edge", w.edgeID))
 	}
 	addDuration := func(name string, duration time.Duration) {
 		attributes = append(attributes, slog.Float64(name, float64(duration.Microseconds())/1000))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
@@ -55,7 +56,7 @@ func (g *Gateway) HandleEdgeCall(ctx context.Context, call *rpc.Call) error {
 	return fmt.Errorf("%s may not call method %d", call.Peer, call.Method)
 }
 
-// serveEdgeRead counts the call like a read over HTTP.
+// serveEdgeRead counts and logs the call like a read over HTTP.
 func (g *Gateway) serveEdgeRead(ctx context.Context, call *rpc.Call) error {
 	var request wire.EdgeReadRequest
 	if err := codec.Unmarshal(call.Header, &request); err != nil {
@@ -64,14 +65,21 @@ func (g *Gateway) serveEdgeRead(ctx context.Context, call *rpc.Call) error {
 	if call.Class != rpc.ClassRead && call.Class != rpc.ClassStream {
 		return fmt.Errorf("a read has the class %s, expected read or stream", call.Class)
 	}
-	outcome := &responseWriter{startTime: time.Now(), status: http.StatusOK}
-	defer g.metrics.observeResponse("read", outcome)
 	var trace fetch.Trace
-	credentials := http.Header{"Authorization": {string(request.Authorization)}, ownerHeader: {request.Audience}}
-	r := (&http.Request{Header: credentials}).WithContext(ctx)
-	// As in handleRead, a token that is invalid or cannot be checked reads what the public may.
-	token, tokenError := g.findToken(r)
-	isAudienceProven := tokenError == nil && token.Owner == request.Audience
+	outcome := &responseWriter{
+		startTime: time.Now(), status: http.StatusOK, trace: &trace, edgeID: call.Peer.ID,
+		clientContext: ctx, clientAddress: request.Client, requestID: selectRequestID(request.RequestID),
+	}
+	r := (&http.Request{Method: http.MethodGet}).WithContext(ctx)
+	defer g.metrics.observeResponse("read", outcome)
+	if g.config.AccessLogger != nil {
+		r.URL = &url.URL{Path: "/v1/blobs/" + request.ID.String()}
+		defer g.logAccess(outcome, r, false)
+	}
+	// A token that does not allow the read gets what the public may.
+	presented := credentials{secret: string(request.Token), owners: []string{request.Audience}, client: request.Client, requestAge: request.RequestAge}
+	tokenError := cmp.Or(g.authorizeRead(outcome, presented, request.ID))
+	isAudienceProven := tokenError == nil && outcome.caller.Owner == request.Audience
 	if !isAudienceProven {
 		request.Audience = ""
 	}

@@ -88,7 +88,7 @@ func (g *edgeGroup) addGateway(id string) {
 	require.NoError(g.t, agent.InstallCommittee(g.keys.Committee.Bytes()))
 	agent.ConfirmPolicy()
 	config := g.gatewayConfig
-	config.Agent, config.Authorizer = agent, agent
+	config.Agent, config.Authorizer, config.Issuers = agent, agent, agent
 	member := g.startGateway(g.t, config)
 	g.gateways = append(g.gateways, member)
 	endpoint := rpc.NewEndpoint(rpc.Config{Network: host})
@@ -112,6 +112,7 @@ func (g *edgeGroup) startEdge() {
 	upstream := edge.New(edge.Config{Endpoint: endpoint, Agent: agent, Controller: g, FS: g.edgeDisk, DirectoryPath: "membership/gateways"})
 	config, registry := g.edgeConfig, prometheus.NewRegistry()
 	config.Upstream, config.Authorizer, config.GetCommittee, config.Registerer = upstream, agent, agent.GetCommittee, registry
+	config.Issuers = agent
 	handler := New(config)
 	g.edge, g.endpoint = &harness{fakeCluster: g.fakeCluster, t: g.t, gateway: handler, registry: registry}, endpoint
 	ctx, cancel := context.WithCancel(context.Background())

@@ -164,7 +164,7 @@ func TestIdentityOfAnEdgeGivesNoRight(t *testing.T) {
 			{blocked.id, "", "", wire.FailureBlocked},
 		} {
 			parts := g.callGateway(wire.MethodEdgeRead, wire.EdgeReadRequest{
-				FillRequest: wire.FillRequest{ID: test.id, StripeCount: 1}, Audience: test.audience, Authorization: []byte("Bearer " + test.token),
+				FillRequest: wire.FillRequest{ID: test.id, StripeCount: 1}, Audience: test.audience, Token: []byte(test.token),
 			})
 			lookupNotice := codec.Marshal(wire.EdgeReadPart{IsLookup: true})
 			parts = slices.DeleteFunc(parts, func(part rpc.Part) bool { return bytes.Equal(part.Header, lookupNotice) })
@@ -195,7 +195,7 @@ func TestEdgeReadsItsOwnDeletionAtOnce(t *testing.T) {
 
 func FuzzEdgeCall(f *testing.F) {
 	f.Add(wire.MethodEdgeRead, codec.Marshal(wire.EdgeReadRequest{FillRequest: wire.FillRequest{FirstStripe: -1, StripeCount: 99}}))
-	f.Add(wire.MethodEdgeForward, codec.Marshal(wire.ForwardRequest{Method: "PUT", URI: []byte("/v1/blobs"), Header: []byte("Authorization: Bearer secret\r\n")}))
+	f.Add(wire.MethodEdgeForward, codec.Marshal(wire.ForwardRequest{Method: "PUT", URI: []byte("/v1/blobs"), Header: []byte("Token: Bearer secret\r\n")}))
 	f.Add(wire.MethodEdgeForward, codec.Marshal(wire.ForwardRequest{Method: "?", URI: []byte("%"), Header: []byte(" \x00")}))
 	f.Add(wire.MethodEdgeInput, codec.Marshal(wire.ForwardInput{SessionID: 1}))
 	f.Add(wire.MethodEdgeSync, []byte{0xff})

@@ -104,7 +104,7 @@ func (g *Gateway) writeError(w *responseWriter, r *http.Request, err error) {
 		w.Header().Set("WWW-Authenticate", `Bearer realm="gimbal"`)
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(maxRetryAfterSeconds)))
-		g.recordRefusal(response, "method", r.Method, "path", r.URL.Path, "error", err, "request_id", w.requestID)
+		g.recordRefusal(response, "method", r.Method, "path", getLoggedPath(r), "error", err, "request_id", w.requestID)
 	}
 	w.writeJSON(response.status, response)
 }

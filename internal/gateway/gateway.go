@@ -21,6 +21,7 @@ import (
 	"github.com/vanterra/gimbal/internal/gateway/edge"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/revocation"
+	"github.com/vanterra/gimbal/internal/gateway/verifier"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -56,12 +57,15 @@ type Config struct {
 	// ReachesShards, unless nil, reports whether f + 1 shards answer this gateway. Otherwise edges avoid it.
 	ReachesShards func() bool
 	Authorizer    Authorizer
+	Issuers       verifier.Issuers  // may be nil
 	Blocklist     Blocklist         // may be nil
 	Copies        fetch.Source      // of whole copies; may be nil
 	Fill          *fetch.PeerConfig // may be nil; there are no fills without a cache
 	// ListServiceTokens and ListReferences serve the service token of S3. They may be nil if there is none.
 	ListServiceTokens func() map[blob.Hash]membership.Token
 	ListReferences    ReferenceLister
+	// ListBlobReferences serves the tokens that may delete all references. It may be nil if there is none.
+	ListBlobReferences BlobReferenceLister
 	// MaxBlobSize is the largest accepted upload in bytes, at most blob.MaxSize. 0 means DefaultMaxBlobSize.
 	MaxBlobSize int64
 	// CacheBytes is the capacity of the cache. 0 disables it.
@@ -88,6 +92,7 @@ type Gateway struct {
 	config     Config
 	metrics    *metrics
 	mux        *http.ServeMux
+	verifier   *verifier.Verifier
 	origin     fetch.Origin
 	fetcher    *fetch.Fetcher
 	disk       *diskcache.Cache // may be nil
@@ -118,7 +123,7 @@ func New(config Config) *Gateway {
 		origin, config.Blocklist, config.CheckReadiness, config.Now, config.GetEarliestTime = u, u, u.CheckReadiness, u.GetTime, u.GetEarliestTime
 	}
 	g := &Gateway{config: config, origin: origin, metrics: newMetrics(config.Registerer), refusalLog: rate.Sometimes{Interval: time.Second}}
-	g.forwarded.sessions = map[sessionKey]*forwardSession{}
+	g.forwarded.sessions, g.verifier = map[sessionKey]*forwardSession{}, verifier.New(config.Issuers)
 	var sources []fetch.Source
 	if config.Fill != nil && config.CacheBytes > 0 {
 		sources = append(sources, fetch.NewPeers(*config.Fill, config.Now))

@@ -42,7 +42,7 @@ func TestSpecificationListsExactlyTheRoutes(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, specification.Validate(t.Context()))
 	h := newHarness(t, Config{})
-	fillPath := strings.NewReplacer("{id}", h.addBlob(1).id.String(), "{filename}", "name", "{range}", "0-").Replace
+	fillPath := strings.NewReplacer("{id}", h.addBlob(1).id.String(), "{filename}", "name", "{range}", "0-", "{token}", "invalid").Replace
 	var documented, served []string
 	for pattern, path := range specification.Paths.Map() {
 		for method, operation := range path.Operations() {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -31,16 +32,19 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	if getForwardSession(r) != nil {
 		return errMethodNotAllowed // The response would be held in memory.
 	}
-	id, err := g.parseUnblockedID(r)
+	id, err := parseBlobID(r)
 	if err != nil {
+		return err
+	}
+	presented := getCredentials(w, r)
+	tokenError, err := g.authorizeRead(w, presented, id)
+	if err := cmp.Or(err, g.checkBlocklist(id)); err != nil {
 		return err
 	}
 	disposition, err := getDisposition(r)
 	if err != nil {
 		return err
 	}
-	// A token that is invalid or cannot be checked reads what the public may, and its error replaces a 404.
-	token, tokenError := g.findToken(r)
 	c := g.config.GetCommittee()
 	if c == nil {
 		return errNoCommittee
@@ -48,15 +52,12 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	entityTag := `"` + id.String() + `"`
 	status, specs := evaluatePreconditions(r, entityTag)
 	hasBody := r.Method == http.MethodGet && status == 0
-	request := fetch.ReadRequest{
-		ID: id, Params: c.Params, Audience: token.Owner, Client: httpserver.GetClientKey(w.clientAddress),
-		ArrivalTime: w.startTime, Authorization: r.Header.Get("Authorization"),
-		GetRanges: func(size int64) (ranges []fetch.Range) {
-			if hasBody {
-				ranges, _ = resolveRanges(specs, size)
-			}
-			return ranges
-		},
+	request := newReadRequest(w, id, c.Params)
+	request.GetRanges = func(size int64) (ranges []fetch.Range) {
+		if hasBody {
+			ranges, _ = resolveRanges(specs, size)
+		}
+		return ranges
 	}
 	if hasBody {
 		request.Expected = predictRange(specs)
@@ -85,7 +86,7 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		return errUnsatisfiable
 	}
 
-	g.setCacheHeaders(w.Header(), result, entityTag)
+	g.setCacheHeaders(w, result, entityTag, presented.isInPath)
 	w.Header()["X-Cache"] = []string{g.countCacheOutcome(reader.Trace)}
 	w.Header()["Server-Timing"] = []string{g.formatServerTiming(time.Since(w.startTime), reader.Trace)}
 	if status == http.StatusNotModified {
@@ -96,11 +97,11 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		w.Header()["Content-Disposition"] = []string{disposition}
 	}
 	body := bodyWriter{responseWriter: w, gateway: g, id: id}
-	if token.Owner != "" {
+	if w.caller.Owner != "" {
 		// A blob can lose its last public reference during the response.
 		body.checkToken = func() (err error) {
-			if reader.IsPrivate() {
-				_, err = g.findToken(r)
+			if presented.isInPath || reader.IsPrivate() {
+				err = g.checkRevocation(&w.caller)
 			}
 			return err
 		}
@@ -117,6 +118,14 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		return nil
 	}
 	return writeBody(body, reader, ranges, delimiters)
+}
+
+// newReadRequest describes a read by the caller of w, without its ranges.
+func newReadRequest(w *responseWriter, id blob.ID, params blob.Params) fetch.ReadRequest {
+	return fetch.ReadRequest{
+		ID: id, Params: params, Audience: w.caller.Owner, Client: httpserver.GetClientKey(w.clientAddress), ArrivalTime: w.startTime,
+		Requester: fetch.Requester{Token: w.caller.secret, RequestID: w.requestID, RequestTime: w.startTime},
+	}
 }
 
 // countCacheOutcome returns the value of X-Cache.
@@ -188,14 +197,18 @@ func getDisposition(r *http.Request) (string, error) {
 	}
 }
 
-func (g *Gateway) setCacheHeaders(header http.Header, result liveness.Result, entityTag string) {
-	seconds := int64(maxAge.Seconds())
+func (g *Gateway) setCacheHeaders(w *responseWriter, result liveness.Result, entityTag string, isSignedPath bool) {
+	header, seconds := w.Header(), int64(maxAge.Seconds())
 	if result.ExpiresAt != blob.NoExpiry {
 		seconds = min(seconds, max(result.ExpiresAt-g.config.Now().UnixMilli(), 0)/1000)
 		header["X-Expires-At"] = []string{time.UnixMilli(result.ExpiresAt).UTC().Format(time.RFC3339Nano)}
 	}
 	header["Etag"] = []string{entityTag}
 	header["Accept-Ranges"] = []string{"bytes"}
+	if isSignedPath {
+		header["Cache-Control"] = []string{g.formatSignedCacheControl(w.caller.signed, seconds)}
+		return
+	}
 	if result.IsPrivate {
 		header["Cache-Control"] = []string{webheader.PrivateCacheControl}
 		return

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 // means that another node has its deletion. It fails unless 2f + 1 shards of current answer.
 type ReferenceLister func(ctx context.Context, current *committee.Committee, partition int, visit func(record blob.Record, isDeleted bool)) error
 
+// BlobReferenceLister is a ReferenceLister for one blob. Its calls may overlap.
+type BlobReferenceLister func(ctx context.Context, current *committee.Committee, id blob.ID, visit func(record blob.Record, isDeleted bool)) error
+
 type listedReference struct {
 	BlobID     blob.ID    `json:"blob_id"`
 	Size       int64      `json:"size"`
@@ -34,6 +38,40 @@ type listedReference struct {
 type referencePage struct {
 	References []listedReference `json:"references"`
 	NextCursor string            `json:"next_cursor,omitempty"`
+}
+
+func (p *referencePage) addReference(record blob.Record, isDeleted bool) {
+	p.References = append(p.References, listedReference{
+		BlobID: record.ID, Size: record.Size, Owner: record.Reference.Owner, Reference: record.Reference.Name,
+		Visibility: record.GetRank().GetKind().String(), ExpiresAt: record.GetExpiryTime(), IsLive: !isDeleted,
+	})
+}
+
+// handleListBlobReferences lists every owner's references to one blob, also to a blocked one. It omits a reference only
+// if that has expired by every clock.
+func (g *Gateway) handleListBlobReferences(w *responseWriter, r *http.Request) error {
+	id, err := parseBlobID(r)
+	if err != nil {
+		return err
+	}
+	current := g.config.GetCommittee()
+	if current == nil {
+		return errNoCommittee
+	}
+	page := referencePage{References: []listedReference{}}
+	err = g.config.ListBlobReferences(r.Context(), current, id, func(record blob.Record, isDeleted bool) {
+		if !record.IsExpired(g.config.GetEarliestTime()) {
+			page.addReference(record, isDeleted)
+		}
+	})
+	if err != nil {
+		return newUnavailableError(err.Error())
+	}
+	slices.SortFunc(page.References, func(a, b listedReference) int {
+		return cmp.Or(cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Reference, b.Reference))
+	})
+	w.writeJSON(http.StatusOK, page)
+	return nil
 }
 
 // handleListReferences lists the unexpired references of S3 in whole partitions. The cursor is the next partition.
@@ -54,10 +92,7 @@ func (g *Gateway) handleListReferences(w *responseWriter, r *http.Request) error
 	page := referencePage{References: []listedReference{}}
 	addReference := func(record blob.Record, isDeleted bool) {
 		if record.Reference.IsS3() && !record.IsExpired(g.config.Now()) {
-			page.References = append(page.References, listedReference{
-				BlobID: record.ID, Size: record.Size, Owner: record.Reference.Owner, Reference: record.Reference.Name,
-				Visibility: record.GetRank().GetKind().String(), ExpiresAt: record.GetExpiryTime(), IsLive: !isDeleted,
-			})
+			page.addReference(record, isDeleted)
 		}
 	}
 	for page.NextCursor == "" && partition < current.Params.PartitionCount {

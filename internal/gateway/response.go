@@ -32,6 +32,8 @@ type responseWriter struct {
 	requestID     string
 	clientAddress netip.Addr
 	clientContext context.Context
+	caller        caller
+	edgeID        string           // of the edge that has sent the request, if one has
 	connection    *httpserver.Conn // nil unless the response has one to itself
 
 	status        int // 0 before the status line
@@ -121,7 +123,7 @@ func (g *Gateway) abortResponse(w *responseWriter, r *http.Request, cause error)
 	// A status below 500 means that the client has left, or may no longer read the blob.
 	if !errors.Is(cause, errClientGone) && classifyError(r, cause).status >= http.StatusInternalServerError {
 		g.metrics.streamErrors.Inc()
-		g.config.Logger.Warn("response reset", "path", r.URL.Path, "sent_bytes", w.sentBytes, "error", cause)
+		g.config.Logger.Warn("response reset", "path", getLoggedPath(r), "sent_bytes", w.sentBytes, "error", cause)
 	}
 	if w.connection != nil { // In HTTP/2, the panic resets the stream.
 		w.connection.Reset()

@@ -36,28 +36,29 @@ var commonHeaders = func() http.Header {
 func (g *Gateway) getRoutes() map[string]map[string]operation {
 	read := operation{"read", g.handleRead}
 	put := operation{"put", g.requireRight(canWrite, g.trackUpload(g.handlePut))}
-	addReference := operation{"add_reference", g.requireRight(canWrite, g.trackUpload(g.handleAddReference))}
-	return map[string]map[string]operation{
+	addReference := operation{"add_reference", g.requireRight(canReadAndWrite, g.trackUpload(g.handleAddReference))}
+	return addSignedRoutes(map[string]map[string]operation{
 		"/v1/blobs": {http.MethodPut: put},
 		"/v1/blobs/{id}": {
 			http.MethodGet:    read,
 			http.MethodPut:    put,
-			http.MethodDelete: {"delete", g.requireRight(canWrite, g.handleDelete)},
+			http.MethodDelete: {"delete", g.requireRight(hasAnyRight, g.handleDelete)},
 		},
 		"/v1/blobs/{id}/{filename}":  {http.MethodGet: read},
 		"/v1/blobs/{id}/extend":      {http.MethodPost: {"extend", g.requireRight(canWrite, g.handleExtend)}},
 		"/v1/blobs/{id}/certificate": {http.MethodGet: {"certificate", g.requireRight(canWrite, g.handleCertificate)}},
-		"/v1/blobs/{id}/publish":     {http.MethodGet: read, http.MethodPost: {"publish", g.requireRight(canWrite, g.handlePublish)}},
+		"/v1/blobs/{id}/publish":     {http.MethodGet: read, http.MethodPost: {"publish", g.requireRight(canReadAndWrite, g.handlePublish)}},
 		"/v1/blobs/{id}/references":  {http.MethodGet: read, http.MethodPost: addReference},
 		"/v1/references":             {http.MethodGet: {"list_references", g.requireRight(isS3Service, g.handleListReferences)}},
+		"/v1/references/{id}":        {http.MethodGet: {"list_references", g.requireRight(canDeleteAll, g.handleListBlobReferences)}},
 		"/v1/committee":              {http.MethodGet: {"committee", g.handleCommittee}},
-		"/v1/token":                  {http.MethodGet: {"token", g.requireRight(canWrite, g.handleToken)}},
+		"/v1/token":                  {http.MethodGet: {"token", g.requireRight(hasAnyRight, g.handleToken)}},
 		"/v1/format":                 {http.MethodGet: {"format", g.handleFormat}},
 		"/healthz":                   {http.MethodGet: {"health", g.handleHealth}},
 		"/readyz":                    {http.MethodGet: {"health", g.handleReadiness}},
 
 		"/v1/blobs/{id}/frames/{range}": {http.MethodGet: read},
-	}
+	})
 }
 
 // newMux dispatches methods itself, because ServeMux answers 404 and 405 in plain text.
@@ -91,6 +92,12 @@ func (g *Gateway) serveOperation(inner http.ResponseWriter, r *http.Request, sel
 	w.clientAddress, w.requestID = g.identifyRequest(r)
 	maps.Copy(w.Header(), commonHeaders)
 	w.Header()["X-Request-Id"] = []string{w.requestID}
+	if strings.HasPrefix(r.URL.Path, signedPathPrefix) {
+		w.Header()["Referrer-Policy"] = referrerPolicy
+	}
+	if session := getForwardSession(r); session != nil {
+		w.edgeID = session.call.Peer.ID
+	}
 	if r.ProtoMajor == 1 {
 		w.connection = httpserver.GetConn(r.Context())
 	}
@@ -145,6 +152,8 @@ type committeeResponse struct {
 	StartTime time.Time `json:"start_time"`
 	blob.Params
 	Committee []byte `json:"committee"`
+	// ClusterID is the audience of signed tokens.
+	ClusterID string `json:"cluster_id,omitempty"`
 }
 
 func (g *Gateway) handleCommittee(w *responseWriter, _ *http.Request) error {
@@ -152,6 +161,10 @@ func (g *Gateway) handleCommittee(w *responseWriter, _ *http.Request) error {
 	if c == nil {
 		return errNoCommittee
 	}
-	w.writeJSON(http.StatusOK, committeeResponse{Epoch: c.Epoch, StartTime: c.StartTime.UTC(), Params: c.Params, Committee: c.Bytes()})
+	response := committeeResponse{Epoch: c.Epoch, StartTime: c.StartTime.UTC(), Params: c.Params, Committee: c.Bytes()}
+	if g.config.Issuers != nil {
+		response.ClusterID = g.config.Issuers.GetClusterID()
+	}
+	w.writeJSON(http.StatusOK, response)
 	return nil
 }

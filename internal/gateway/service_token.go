@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/hex"
 	"net/http"
+	"strings"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/membership"
@@ -21,15 +22,16 @@ var (
 		"a service token acts only on references whose names start with s3/, s3-part/, s3-deleted-key/ or s3-catalog/"}
 )
 
-func isS3Service(token membership.Token) bool { return token.IsS3Service }
+func isS3Service(c *caller) bool { return c.IsS3Service }
 
-// selectOwner returns token with the owner for whom r acts. A service token has none without ownerHeader.
-func selectOwner(token membership.Token, r *http.Request) (membership.Token, error) {
-	switch owners := r.Header[ownerHeader]; {
+// selectOwner returns token with the owner for whom a request acts, whose ownerHeader has the values owners.
+// A service token has none without that header.
+func selectOwner(token membership.Token, owners []string) (membership.Token, error) {
+	switch {
 	case len(owners) > 1:
 		return membership.Token{}, newMalformedError("the header %s occurs %d times, expected once", ownerHeader, len(owners))
 	case token.IsS3Service:
-		token.Owner = r.Header.Get(ownerHeader)
+		token.Owner = strings.Join(owners, "")
 		if err := (blob.Reference{Owner: token.Owner}).Validate(); err != nil {
 			return membership.Token{}, newMalformedError("%s: %v", ownerHeader, err)
 		}

@@ -39,7 +39,7 @@ func (g *Gateway) trackUpload(next handlerFunc) handlerFunc {
 func (g *Gateway) handleHealth(w *responseWriter, r *http.Request) error {
 	uploadID := r.Header.Get(uploadIDHeader)
 	if _, isRunning := g.uploadIDs.Load(uploadID); !isRunning && uploadID != "" {
-		if err := g.checkRight(r, canWrite); err != nil {
+		if err := g.checkRight(w, r, hasAnyRight); err != nil {
 			return err
 		}
 		if g.config.Upstream != nil {

@@ -48,9 +48,9 @@ func (g *Gateway) finishWrite(
 	switch {
 	case isCertificateRequest(r):
 	case err == nil:
-		g.recordWrite(w, r, query, certificate.Record, "certified")
+		g.recordWrite(w, r, certificate.Record, "certified")
 	case *query.signed != blob.Record{} && !errors.Is(err, upload.ErrNotFound):
-		g.recordWrite(w, r, query, *query.signed, "unknown")
+		g.recordWrite(w, r, *query.signed, "unknown")
 	}
 	if required, isRequired := errors.AsType[*upload.ReservationError](err); isRequired {
 		w.Header().Set(reservationHeader, formatReservation(required.Reservation))
@@ -84,18 +84,18 @@ func (g *Gateway) finishWrite(
 }
 
 // recordWrite invalidates the cache for a record that has or may have taken effect, and adds it to the audit log.
-func (g *Gateway) recordWrite(w *responseWriter, r *http.Request, query writeQuery, record blob.Record, outcome string) {
+func (g *Gateway) recordWrite(w *responseWriter, r *http.Request, record blob.Record, outcome string) {
 	g.invalidateBlob(r, record.ID)
-	g.logRecord("audit", w, r, query.owner, record, outcome)
+	g.logRecord("audit", w, r, record, outcome)
 }
 
 // logRecord adds a line about record to the log, unless r only requests a certificate.
-func (g *Gateway) logRecord(message string, w *responseWriter, r *http.Request, owner string, record blob.Record, outcome string) {
+func (g *Gateway) logRecord(message string, w *responseWriter, r *http.Request, record blob.Record, outcome string) {
 	if isCertificateRequest(r) {
 		return
 	}
-	g.config.Logger.Info(message, "method", r.Method, "route", r.Pattern, "owner", owner, "blob_id", record.ID,
-		"reference", record.Reference.Name, "state", record.GetRank().GetKind().String(), "size", record.Size,
+	g.config.Logger.Info(message, "method", r.Method, "route", r.Pattern, "owner", w.caller.Owner, "blob_id", record.ID,
+		"reference_owner", record.Reference.Owner, "reference", record.Reference.Name, "state", record.GetRank().GetKind().String(), "size", record.Size,
 		"expires_at", record.GetExpiryTime(), "outcome", outcome, "request_id", w.requestID)
 }
 
@@ -133,8 +133,9 @@ func (g *Gateway) handlePut(w *responseWriter, r *http.Request) error {
 		// net/http reports an empty body for an HTTP/2 stream that ends with its headers, or has an invalid length.
 		return newMalformedError("the body is empty, but Content-Length is %q", declared)
 	}
-	if r.ContentLength > g.config.MaxBlobSize {
-		return &http.MaxBytesError{Limit: g.config.MaxBlobSize}
+	maxSize := min(g.config.MaxBlobSize, w.caller.getMaxSize())
+	if r.ContentLength > maxSize {
+		return &http.MaxBytesError{Limit: maxSize}
 	}
 	if r.ContentLength == 0 && r.ProtoAtLeast(1, 1) && strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
 		// net/http sends no 100 for an empty body, and botocore then misreads the connection's next response.
@@ -142,12 +143,12 @@ func (g *Gateway) handlePut(w *responseWriter, r *http.Request) error {
 	}
 	certificate, err := g.config.Uploader.Put(r.Context(), upload.PutRequest{
 		Target: query.Target, Terms: query.Terms, DetectMediaType: detectMediaType,
-		Body: http.MaxBytesReader(w.ResponseWriter, body, g.config.MaxBlobSize), ExpectedSize: r.ContentLength,
+		Body: http.MaxBytesReader(w.ResponseWriter, body, maxSize), ExpectedSize: r.ContentLength,
 		CheckID: func(id blob.ID) error {
 			if hasExpectedID && id != query.ID {
 				return newMalformedError("the body hashes to %s, expected %s", id, query.ID)
 			}
-			if err := cmp.Or(checkTrailers(r), body.checkDigests()); err != nil {
+			if err := cmp.Or(w.caller.checkBlob(id), checkTrailers(r), body.checkDigests()); err != nil {
 				return err
 			}
 			return g.checkBlocklist(id)
@@ -168,8 +169,11 @@ func (g *Gateway) handleAddReference(w *responseWriter, r *http.Request) error {
 	query, err := g.parseBlobWrite(w, r, parameterTTL, parameterReference, parameterVisibility)
 	// An owner withdraws a blocked blob by replacing its public reference with a private one, which it may then extend.
 	// S3 adds a grant only after its catalog has committed the publication, which a refusal cannot undo.
-	if errors.Is(err, errBlocked) && (query.isS3Service || query.Kind != nil && *query.Kind == blob.KindPrivate) {
+	if errors.Is(err, errBlocked) && (w.caller.IsS3Service || query.Kind != nil && *query.Kind == blob.KindPrivate) {
 		err = nil
+	}
+	if err == nil {
+		err = g.checkStoredSize(w, r, query.ID)
 	}
 	if err != nil {
 		return err
@@ -239,7 +243,7 @@ func (g *Gateway) handleCertificate(w *responseWriter, r *http.Request) error {
 }
 
 func (g *Gateway) handleDelete(w *responseWriter, r *http.Request) error {
-	query, err := g.parseWriteQuery(w, r, parameterReference, parameterAll)
+	query, err := g.parseWriteQuery(w, r, parameterReference, parameterAll, parameterOwner)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ const (
 	parameterReference  = "reference"
 	parameterVisibility = "visibility"
 	parameterAll        = "all"
+	parameterOwner      = "owner"
 )
 
 var errFormatNotActivated = &apiError{http.StatusConflict, "format_not_activated",
@@ -26,9 +27,6 @@ type writeQuery struct {
 	upload.Target
 	upload.Terms
 	hasTTL bool
-	// owner and isS3Service describe the token.
-	owner       string
-	isS3Service bool
 	// signed is the last record that the write has sent to the nodes, or the zero record.
 	signed *blob.Record
 }
@@ -36,10 +34,7 @@ type writeQuery struct {
 // parseWriteQuery accepts each of allowed once, and no other parameter: a ttl or visibility that is dropped by mistake
 // would store a blob forever, or publish it. It leaves Target.ID to the caller.
 func (g *Gateway) parseWriteQuery(w *responseWriter, r *http.Request, allowed ...string) (query writeQuery, err error) {
-	sender, err := g.findToken(r)
-	if err != nil {
-		return query, err
-	}
+	sender := &w.caller
 	values, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return query, newMalformedError("invalid query: %v", err)
@@ -66,33 +61,44 @@ func (g *Gateway) parseWriteQuery(w *responseWriter, r *http.Request, allowed ..
 		return query, newMalformedError("visibility is %q, expected public or private", visibility)
 	}
 	query.Reference = blob.Reference{Owner: sender.Owner, Name: values.Get(parameterReference)}
-	if err := checkServiceReference(sender, query.Reference); err != nil {
+	if err := checkServiceReference(sender.Token, query.Reference); err != nil {
 		return query, err
+	}
+	if sender.signed != nil && query.Reference.IsS3() {
+		return query, errSignedReference
+	}
+	if query.ExcludesLegacy = sender.signed != nil; values.Has(parameterOwner) {
+		query.Reference.Owner, query.ExcludesLegacy = values.Get(parameterOwner), true
+	}
+	if query.Reference == blob.AllReferences {
+		return query, newMalformedError("reference %q has no owner", query.Reference.Name)
 	}
 	if err := query.Reference.Validate(); err != nil {
 		return query, newMalformedError("%v", err)
 	}
-	hasRight := right(canWrite)
+	hasRight := right(hasAnyRight) // The route has required the others.
 	switch all := values.Get(parameterAll); {
-	case all == "true" && !values.Has(parameterReference):
+	case all == "true" && !values.Has(parameterReference) && !values.Has(parameterOwner):
 		query.Reference, hasRight = blob.AllReferences, canDeleteAll
 	case all != "false" && values.Has(parameterAll):
-		return query, newMalformedError("all is %q, expected false, or true without a reference", all)
+		return query, newMalformedError("all is %q, expected false, or true without a reference or an owner", all)
+	case values.Has(parameterOwner):
+		hasRight = canDeleteAll
 	case r.Method == http.MethodDelete:
 		hasRight = canDelete
 	}
-	query.owner, query.isS3Service, query.signed = sender.Owner, sender.IsS3Service, new(blob.Record)
+	if !hasRight(sender) {
+		return query, errForbidden
+	}
+	query.signed = new(blob.Record)
 	query.OnSigned = func(record blob.Record) {
 		*query.signed = record
-		g.logRecord("write_intent", w, r, sender.Owner, record, "pending") // The process may be killed before recordWrite.
+		g.logRecord("write_intent", w, r, record, "pending") // The process may be killed before recordWrite.
 	}
 	setCallerChecks(&query.Target, r)
 	// The token may be revoked while a body arrives.
-	query.CheckAccess = func() error { return g.checkRight(r, hasRight) }
-	if err := query.CheckAccess(); err != nil {
-		return query, err
-	}
-	if query.Reference.Name != "" || query.Kind != nil && *query.Kind == blob.KindPrivate {
+	query.CheckAccess = func() error { return g.checkRevocation(sender) }
+	if query.Reference.Name != "" || values.Has(parameterOwner) || query.Kind != nil && *query.Kind == blob.KindPrivate {
 		return query, g.checkReferencesEnabled()
 	}
 	return query, nil

@@ -18,7 +18,7 @@ var (
 	ErrNoPolicy = errors.New("the current policy is unknown")
 )
 
-// Policy is what processes enforce besides the committee: the blocklist, the access tokens and the admins.
+// Policy is what processes enforce besides the committee: the blocklist, the access tokens, their issuers and the admins.
 type Policy struct {
 	Version   uint64           `cbor:"1,keyasint"`
 	Blocklist map[blob.ID]bool `cbor:"2,keyasint,omitempty"`
@@ -26,6 +26,8 @@ type Policy struct {
 	Tokens map[blob.Hash]Token `cbor:"3,keyasint,omitempty"`
 	// Edges holds the enrolled edges by ID, from format 3 on.
 	Edges map[string]Edge `cbor:"35,keyasint,omitempty"`
+	// Issuers holds the keys of signed tokens by name, from format 3 on.
+	Issuers map[string]Issuer `cbor:"70,keyasint,omitempty"`
 	// Controllers is zero until the controllers have moved.
 	Controllers ControllerSet `cbor:"10,keyasint,omitzero"`
 	// Admins is a copy of the list in the checkpoint. A leader of format 2 drops it, and its successor restores it.

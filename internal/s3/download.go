@@ -45,6 +45,8 @@ type download struct {
 	reader      io.ReadCloser
 	offset, end int64
 	isResumed   bool
+	// sentBytes is the result of WriteTo.
+	sentBytes int64
 	// isOwner is set while the download has a working access key of the bucket's owner.
 	isOwner atomic.Bool
 	// release ends the context of the first request.
@@ -88,6 +90,7 @@ func (s *downloader) openObject(
 	if length == object.Size {
 		d.hasher = blake3.New(len(object.BlobID), nil)
 	}
+	getRequest(ctx).download = d
 	return d, nil
 }
 
@@ -127,7 +130,7 @@ func (d *download) Close() error {
 
 // WriteTo replaces fasthttp's copy, which makes a system call for every 4 KiB. It returns once the kernel has sent all but
 // the 4 KiB that fasthttp buffers. Afterwards the connection counts as idle, and a shutdown closes it without a reset.
-func (d *download) WriteTo(destination io.Writer) (_ int64, err error) {
+func (d *download) WriteTo(destination io.Writer) (sentBytes int64, err error) {
 	setResetOnClose(d.connection, true) // Otherwise the kernel sends its buffer after a crash, and nothing watches it.
 	ctx, cancel := context.WithCancel(d.ctx)
 	var watcher sync.WaitGroup
@@ -137,7 +140,7 @@ func (d *download) WriteTo(destination io.Writer) (_ int64, err error) {
 		go d.watchForRevocation(ctx) // The end of the response does not wait for a key check, which other requests share.
 	}
 	defer func() {
-		if err == nil {
+		if d.sentBytes = sentBytes; err == nil {
 			waitUntilSent(d.connection)
 			setResetOnClose(d.connection, false)
 		}

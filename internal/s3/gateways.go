@@ -105,12 +105,21 @@ func (g *gateways) getClient(owner string) *client.Client {
 	return g.getTokenClient(g.config.Token, false).ForOwner(owner)
 }
 
+// getCallerClient returns the client that acts for the request in ctx.
+func (g *gateways) getCallerClient(ctx context.Context) *client.Client {
+	return g.getClient(getAccount(ctx).Access).WithRequestID(getRequest(ctx).getID())
+}
+
 // blobReader reads the blob of an object, for a caller whom its row has authorized.
 type blobReader struct {
 	// fastClient starts a read, which the caller retries. client continues one.
 	fastClient, client *client.Client
 	// visibility makes the read of a public object send the token only after a 404, as before its grant is added.
 	visibility client.Option
+}
+
+func (r blobReader) withRequestID(requestID string) blobReader {
+	return blobReader{r.fastClient.WithRequestID(requestID), r.client.WithRequestID(requestID), r.visibility}
 }
 
 func (g *gateways) getReader(bucket *catalog.Bucket, object *catalog.Object, callerOwner string) blobReader {

@@ -43,8 +43,8 @@ func (b *backend) newObserver() *observer {
 	}, []string{"operation", "code"})}
 }
 
-// Log omits the query, which may hold a signature.
-func (o *observer) Log(ctx fiber.Ctx, err error, _ []byte, meta s3log.LogMeta) {
+// Log omits the query, which may hold a signature. The line of a download follows its end.
+func (o *observer) Log(ctx fiber.Ctx, err error, body []byte, meta s3log.LogMeta) {
 	r, _ := ctx.Locals(requestKey{}).(*request)
 	if r != nil && errors.Is(err, s3err.GetAPIError(s3err.ErrBadRequest)) { // versitygw uses it only for such keys.
 		err = errSlashKey
@@ -67,9 +67,8 @@ func (o *observer) Log(ctx fiber.Ctx, err error, _ []byte, meta s3log.LogMeta) {
 		path = strings.TrimSuffix(path, "/") + "/" + form.Fields["key"]
 	}
 	attributes := []any{
-		"operation", meta.Action, "path", path, "code", code, "owner", getAccount(ctx.RequestCtx()).Access,
-		"client", ctx.IP(), "blob_id", string(ctx.Response().Header.Peek(blobIDHeader)), "request_id", requestID,
-		"total_ms", time.Since(ctx.RequestCtx().Time()).Milliseconds(),
+		"operation", meta.Action, "path", strings.Clone(path), "code", code, "owner", strings.Clone(getAccount(ctx.RequestCtx()).Access),
+		"client", strings.Clone(ctx.IP()), "blob_id", string(ctx.Response().Header.Peek(blobIDHeader)), "request_id", requestID,
 	}
 	if r != nil && r.isSkipped {
 		attributes = append(attributes, "is_skipped", true)
@@ -77,7 +76,15 @@ func (o *observer) Log(ctx fiber.Ctx, err error, _ []byte, meta s3log.LogMeta) {
 	if level == slog.LevelWarn {
 		attributes = append(attributes, "error", err)
 	}
-	o.logger.Log(ctx.Context(), level, "request", attributes...)
+	startTime := ctx.RequestCtx().Time()
+	writeLine := func(sentBytes int64) {
+		o.logger.Log(context.Background(), level, "request", append(attributes, "bytes", sentBytes, "total_ms", time.Since(startTime).Milliseconds())...)
+	}
+	if r != nil && r.download != nil && isRead && err == nil {
+		r.afterResponse = func() { writeLine(r.download.sentBytes) }
+	} else {
+		writeLine(int64(len(body)))
+	}
 }
 
 func (o *observer) countRequest(operation string, err error) {

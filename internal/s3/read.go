@@ -73,7 +73,8 @@ func (b *backend) visitReadableObject(
 			return errBlobDeleted
 		}
 		bucket := getRequest(ctx).bucket
-		err = visit(readableObject{object, bucket, b.gateways.getReader(bucket, object, getAccount(ctx).Access)})
+		reader := b.gateways.getReader(bucket, object, getAccount(ctx).Access).withRequestID(getRequest(ctx).getID())
+		err = visit(readableObject{object, bucket, reader})
 		if !errors.Is(err, errBlobDeleted) {
 			return err
 		}

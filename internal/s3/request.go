@@ -56,6 +56,8 @@ type request struct {
 	activeCount      *atomic.Int64
 	// afterResponse, if set, runs once the response has been sent.
 	afterResponse func()
+	// download is set if the response has an object's content.
+	download *download
 	// paddedConnection is set if the response needs writeFinalPadding.
 	paddedConnection io.Writer
 }
@@ -63,6 +65,12 @@ type request struct {
 type requestKey struct{}
 
 func getRequest(ctx context.Context) *request { return ctx.Value(requestKey{}).(*request) }
+
+// getID returns the value of X-Amz-Request-Id, which the gateways get as X-Request-Id.
+func (r *request) getID() string {
+	requestID, _ := utils.EnsureRequestIDs(r.Ctx)
+	return requestID
+}
 
 func (r *request) isRead() bool { return r.Method() == http.MethodGet || r.Method() == http.MethodHead }
 
@@ -179,7 +187,7 @@ func isOwner(ctx context.Context, bucket *catalog.Bucket) bool {
 
 // getClient returns the client that acts for the caller.
 func (b *backend) getClient(ctx context.Context) *client.Client {
-	return b.gateways.getClient(getAccount(ctx).Access)
+	return b.gateways.getCallerClient(ctx)
 }
 
 // getBucket does not check the caller's rights.

@@ -128,7 +128,7 @@ func (s *spool) storeBody(
 		return digest, id, err
 	}
 	defer getRequest(ctx).startKeepAlive(s.ctx, time.Now())()
-	cluster := s.gateways.getClient(getAccount(ctx).Access)
+	cluster := s.gateways.getCallerClient(ctx)
 	var certificate *client.Certificate
 	if file == nil {
 		certificate, err = cluster.PutBytes(s.ctx, memory.Bytes(), options...)

@@ -55,10 +55,13 @@ type EdgeSyncReply struct {
 // any point.
 type EdgeReadRequest struct {
 	FillRequest
-	// Authorization is the reader's header of that name, which must allow reading as Audience. The public has neither.
-	Authorization []byte     `cbor:"10,keyasint,omitempty"`
-	Audience      string     `cbor:"11,keyasint,omitempty"`
-	Client        netip.Addr `cbor:"12,keyasint,omitzero"`
+	// Token is the reader's, which must have allowed reading the blob as Audience RequestAge ago. The public has none of them.
+	Token      []byte        `cbor:"10,keyasint,omitempty"`
+	Audience   string        `cbor:"11,keyasint,omitempty"`
+	RequestAge time.Duration `cbor:"70,keyasint,omitempty"`
+	// Client and RequestID are those of the first of the reads that share the request.
+	Client    netip.Addr `cbor:"12,keyasint,omitzero"`
+	RequestID string     `cbor:"71,keyasint,omitempty"`
 	// IsStarted continues a read that has been admitted.
 	IsStarted bool `cbor:"13,keyasint,omitempty"`
 	// MaxAge, unless 0, limits how long before the request the liveness check may have begun.

@@ -76,7 +76,7 @@ func TestReferenceCommandsThroughTheEdge(t *testing.T) {
 	requireFailure(t, "404", asAlice("certificate", id, "--reference=a/b &c")...)
 	require.Equal(t, "draft", requireSuccess(t, "", "get", id, "--dir", c.directory))
 	requireFailure(t, "403", asAlice("delete", id, "--all")...)
-	requireSuccess(t, "", "delete", id, "--all", "--dir", c.directory)
+	requireSuccess(t, "", "delete", id, "--all", "--force", "--dir", c.directory)
 	requireFailure(t, "404", asBob("certificate", id)...)
 }
 

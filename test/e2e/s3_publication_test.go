@@ -130,7 +130,7 @@ func TestS3LateGrantDoesNotUndoALaterWrite(t *testing.T) {
 				bucketName := name + "-" + fault
 				if fault == "follow-up" { // Afterwards even an unused name needs a reservation.
 					b, _ := s.createBucketWithObject(t, bucketName)
-					s.runOperatorCommand(t, "delete", "--all", computeID([]byte(bucketName)))
+					s.runOperatorCommand(t, "delete", "--all", "--force", computeID([]byte(bucketName)))
 					require.NoError(t, b.deleteObject("key"))
 				}
 				b, _ := s.createBucketWithObject(t, bucketName)
@@ -274,7 +274,7 @@ func TestS3UploadOfTheSameBytesKeepsTheGrant(t *testing.T) {
 		forward()
 	})
 	require.NoError(t, b.putObject("key", []byte("content")))
-	s.runOperatorCommand(t, "delete", "--all", computeID([]byte("content")))
+	s.runOperatorCommand(t, "delete", "--all", "--force", computeID([]byte("content")))
 	require.NoError(t, b.putObject("key", []byte("content")))
 	s.requireAnonymousStatuses(t, "/bucket/key", []byte("content"), http.StatusOK, http.StatusOK)
 }

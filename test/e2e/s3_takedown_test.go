@@ -130,7 +130,7 @@ func TestS3TakedownAppliesToAnEmptyObject(t *testing.T) {
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
 	require.NoError(t, b.putObject("key", nil))
 	require.Equal(t, computeID(nil), b.getContentID(t, "key"))
-	s.runOperatorCommand(t, "delete", "--all", computeID(nil))
+	s.runOperatorCommand(t, "delete", "--all", "--force", computeID(nil))
 	waitUntil(t, func(c *assert.CollectT) { require.Equal(c, "BlobDeleted", b.getContentID(c, "key")) })
 	s.runOperatorCommand(t, "block", computeID(nil))
 	waitUntil(t, func(c *assert.CollectT) { require.Equal(c, "BlobBlocked", b.getContentID(c, "key")) })

@@ -3,11 +3,12 @@ import { GimbalError } from "./errors.js";
 import { createHasher } from "./hasher.js";
 import { QueueProbe } from "./probe.js";
 import { RetryBudget } from "./retry.js";
+import { computeBlobId, type StoredBlob, type UploadOptions, uploadContent } from "./upload.js";
 
 export type { Progress };
 
 export interface ClientOptions {
-  /** How long after a failure a download keeps retrying. New bytes renew it. Default: 30,000. */
+  /** How long after a failure a transfer keeps retrying. New bytes renew it. Default: 30,000. */
   retryBudgetMs?: number;
   /** A request that receives nothing for this long is retried; `Infinity` is allowed. Default: 20,000. */
   stallTimeoutMs?: number;
@@ -16,14 +17,14 @@ export interface ClientOptions {
 }
 
 export interface DownloadOptions {
-  /** A token whose owner has a reference to a private blob. A request with a token bypasses a CDN's cache. */
+  /** A token, stored or signed, whose owner has a reference to a private blob. A request with a token bypasses a CDN's cache. */
   token?: string;
   signal?: AbortSignal;
   /** Called for each chunk. The bytes that it counts are not verified yet. */
   onProgress?: (progress: Progress) => void;
 }
 
-/** Reads blobs from a gateway, or from an edge in front of gateways. */
+/** Reads and stores blobs through a gateway, or an edge in front of gateways. */
 export class GimbalClient {
   readonly #baseUrl: string;
   readonly #probe: QueueProbe;
@@ -48,6 +49,27 @@ export class GimbalClient {
       throw new TypeError(`blob ID is ${JSON.stringify(id)}, expected 64 hexadecimal digits`);
     }
     return `${this.#baseUrl}/v1/blobs/${id.toLowerCase()}${filename ? `/${encodeURIComponent(filename)}` : ""}`;
+  }
+
+  /** Like `getUrl`, with a signed token in the path, so that the URL reads a private blob until the token expires. */
+  getSignedUrl(id: string, token: string, filename?: string): string {
+    if (!/^[\w-]+\.[\w-]+\.[\w-]+$/.test(token)) {
+      throw new TypeError("token is not a JWT in the compact encoding");
+    }
+    return this.getUrl(id, filename).replace(/\/v1(?=\/blobs\/[0-9a-f]{64}(\/[^/]+)?$)/, `/v1/signed/${token}`);
+  }
+
+  /** Stores `content` under a reference of the token's owner. It retries after refusals and interruptions. */
+  async putBlob(content: Blob, options: UploadOptions): Promise<StoredBlob> {
+    const id = await computeBlobId(content, options.signal);
+    const budget = new RetryBudget(this.#options.retryBudgetMs);
+    for (;;) {
+      try {
+        return await uploadContent(this.getUrl(id), id, content, { ...options, ...this.#options });
+      } catch (error) {
+        await budget.waitForRetry(error, options.signal);
+      }
+    }
   }
 
   /** Downloads a blob and resolves once all of it hashes to `id`. It resumes after interruptions. */

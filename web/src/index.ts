@@ -1,2 +1,3 @@
 export { type ClientOptions, type DownloadOptions, GimbalClient, type Progress } from "./client.js";
 export { type ErrorCode, GimbalError } from "./errors.js";
+export type { StoredBlob, UploadOptions } from "./upload.js";

@@ -4,7 +4,7 @@ import { startTimer } from "./timer.js";
 const minBackoffMs = 100;
 const maxBackoffMs = 4000;
 
-/** Spaces the retries of one download, and ends them when its time is spent. */
+/** Spaces the retries of one transfer, and ends them when its time is spent. */
 export class RetryBudget {
   #failureCount = 0;
   #deadlineMs = 0;

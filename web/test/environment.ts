@@ -1,7 +1,7 @@
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
@@ -18,17 +18,20 @@ export interface Service {
 export interface Cluster extends Service {
   /** Stores `content` and returns its blob ID. */
   putBlob(content: Uint8Array, query?: string): Promise<string>;
+  addIssuer(name: string, publicKey: string): Promise<void>;
   token: string;
+  /** Present with the flag `--edges`. */
+  edgeUrl: string;
   /** Present if `gimbal-s3` was built. */
   s3: { url: string; access_key: string; secret_key: string };
 }
 
 /** Builds `gimbal` and the programs in `packages`, and runs a small cluster of real processes. */
-export async function startCluster(packages: string[] = []): Promise<Cluster> {
+export async function startCluster(packages: string[] = [], flags: string[] = []): Promise<Cluster> {
   const directory = await mkdtemp(join(tmpdir(), "gimbal-web-"));
   const executable = join(directory, "gimbal");
   await promisify(execFile)("go", ["build", "-o", directory, "../cmd/gimbal", ...packages]);
-  const sizeFlags = ["--nodes", "4", "--standby", "0", "--shards", "16", "--partitions", "4"];
+  const sizeFlags = ["--nodes", "4", "--standby", "0", "--shards", "16", "--partitions", "4", ...flags];
   const child = spawn(executable, ["up", "--dir", join(directory, "data"), "--listen", "127.0.0.1:0", ...sizeFlags], {
     stdio: ["ignore", "ignore", "inherit"],
   });
@@ -40,11 +43,25 @@ export async function startCluster(packages: string[] = []): Promise<Cluster> {
     }
     await setTimeout(50);
   }
-  const { token, gateways, s3 } = JSON.parse(await readFile(manifestPath, "utf8"));
+  const { token, gateways, edges, s3 } = JSON.parse(await readFile(manifestPath, "utf8"));
   return {
     url: gateways[0].url,
     token,
     s3,
+    edgeUrl: edges?.[0]?.url,
+    async addIssuer(name, publicKey) {
+      const keyPath = join(directory, `${name}.pem`);
+      await writeFile(keyPath, publicKey);
+      await promisify(execFile)(executable, [
+        "issuer",
+        "add",
+        name,
+        "--public-key",
+        keyPath,
+        "--dir",
+        join(directory, "data"),
+      ]);
+    },
     async putBlob(content, query = "") {
       const request = { method: "PUT", body: new Uint8Array(content), headers: { Authorization: `Bearer ${token}` } };
       const response = await fetch(`${gateways[0].url}/v1/blobs${query}`, request);

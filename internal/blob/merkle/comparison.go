@@ -139,6 +139,13 @@ func NewComparison(local Index, partitions ...int) *Comparison {
 	return c
 }
 
+// NewPrefixComparison compares the records of one prefix of partition.
+func NewPrefixComparison(local Index, partition int, prefix Prefix) *Comparison {
+	c := NewComparison(local, partition)
+	c.pending[0].query.Prefix = prefix
+	return c
+}
+
 // GetQueries returns the next request, which is empty when the comparison is complete.
 func (c *Comparison) GetQueries() (queries []Query, _ error) {
 	for len(c.pending) > 0 && len(queries) < MaxQueryCount {

@@ -113,7 +113,8 @@ type mergedIndex struct {
 	endpoint    *rpc.Endpoint
 	committee   *committee.Committee
 	partition   int
-	failedNodes *sync.Map // from committee.NodeID to error
+	prefix      merkle.Prefix // empty for the whole partition
+	failedNodes *sync.Map     // from committee.NodeID to error
 	result      chan error
 	// onPage, unless nil, gets the records of each reply while mutex is held. Only those that reach index are verified.
 	onPage func([]blob.Record)
@@ -146,7 +147,7 @@ func (m *mergedIndex) mergeQuorum(ctx context.Context) error {
 func (m *mergedIndex) mergeOwners(ctx context.Context) error {
 	var waitGroup sync.WaitGroup
 	mergedShards := m.syncedShards
-	hasIndex := !mergedShards.IsEmpty()
+	hasIndex := !mergedShards.IsEmpty() || m.prefix != "" // A few records are cheaper to receive again than to wait for.
 	for node, shards := range wire.GetOwners(m.committee, m.partition) {
 		if _, hasFailed := m.failedNodes.Load(node); hasFailed || shards.Subtract(mergedShards).IsEmpty() {
 			continue
@@ -181,7 +182,7 @@ func (m *mergedIndex) mergeOwners(ctx context.Context) error {
 }
 
 func (m *mergedIndex) mergeNode(ctx context.Context, member committee.Member) (isSynced bool, _ error) {
-	comparison := merkle.NewComparison(&m.index, m.partition)
+	comparison := merkle.NewPrefixComparison(&m.index, m.partition, m.prefix)
 	var page wire.RecordPage
 	for isSynced = true; ; isSynced = isSynced && page.Unsynced.IsEmpty() {
 		m.mutex.Lock()

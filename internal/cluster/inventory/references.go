@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/blob/merkle"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
@@ -13,7 +14,7 @@ import (
 // failureMemory is how long a ReferenceLister skips a failed node, so that it does not cost a timeout in each partition.
 const failureMemory = time.Minute
 
-// ReferenceLister lists the references of one partition at a time. Its calls must not overlap.
+// ReferenceLister lists the references of a partition or a blob. Its calls of ListPartition must not overlap.
 type ReferenceLister struct {
 	endpoint *rpc.Endpoint
 	// failedNodes is that of mergedIndex, and is replaced at resetTime.
@@ -36,11 +37,33 @@ func (l *ReferenceLister) ListPartition(
 		l.failedNodes, l.resetTime = &sync.Map{}, time.Now().Add(failureMemory)
 	}
 	merged := &mergedIndex{endpoint: l.endpoint, committee: current, partition: partition, failedNodes: l.failedNodes}
+	err := merged.visitReferences(ctx, visit)
+	if err != nil {
+		l.resetTime = time.Time{} // The end of ctx counts as a failure of every node.
+	}
+	return err
+}
+
+// ListBlob is ListPartition for the references to one blob.
+func (l *ReferenceLister) ListBlob(
+	ctx context.Context, current *committee.Committee, id blob.ID, visit func(record blob.Record, isDeleted bool),
+) error {
+	merged := &mergedIndex{
+		endpoint: l.endpoint, committee: current, partition: current.Params.GetPartition(id), prefix: merkle.Prefix(id.String()), failedNodes: &sync.Map{},
+	}
+	return merged.visitReferences(ctx, func(record blob.Record, isDeleted bool) {
+		if record.ID == id {
+			visit(record, isDeleted)
+		}
+	})
+}
+
+func (m *mergedIndex) visitReferences(ctx context.Context, visit func(record blob.Record, isDeleted bool)) error {
 	// replaced has the undeleted records that lose against a tombstone of their own reference.
 	replaced := map[blob.Position]blob.Record{}
-	merged.onPage = func(records []blob.Record) {
+	m.onPage = func(records []blob.Record) {
 		for _, record := range records {
-			switch known := merged.index.GetRecord(record.GetPosition()); {
+			switch known := m.index.GetRecord(record.GetPosition()); {
 			case known == nil || known.IsTombstone() == record.IsTombstone():
 			case known.IsTombstone():
 				replaced[record.GetPosition()] = record
@@ -49,12 +72,11 @@ func (l *ReferenceLister) ListPartition(
 			}
 		}
 	}
-	if err := merged.mergeQuorum(ctx); err != nil {
-		l.resetTime = time.Time{} // The end of ctx counts as a failure of every node.
+	if err := m.mergeQuorum(ctx); err != nil {
 		return err
 	}
-	deletions := findBlobDeletions(merged.index.Records)
-	for _, record := range merged.index.Records {
+	deletions := findBlobDeletions(m.index.Records)
+	for _, record := range m.index.Records {
 		if !record.IsTombstone() {
 			deletion := deletions[record.ID]
 			visit(record, deletion != nil && deletion.Obsoletes(record))

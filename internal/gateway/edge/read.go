@@ -194,10 +194,10 @@ func (r *read) startAttempt(m *member) {
 			ID: remaining.ID, FirstStripe: remaining.FirstStripe, StripeCount: remaining.StripeCount,
 			MayShrink: r.request.MayShrink && !r.hasRecord, Timeout: time.Until(remaining.Deadline) - m.roundTrip.GetMean(),
 		},
-		Client: r.request.Client, IsStarted: r.request.IsStarted,
+		Client: r.request.Client, IsStarted: r.request.IsStarted, RequestID: r.request.Requester.RequestID,
 	}
 	if header.Audience = remaining.Audience; header.Audience != "" {
-		header.Authorization = []byte(r.request.Authorization)
+		header.Token, header.RequestAge = []byte(r.request.Requester.Token), time.Since(r.request.Requester.RequestTime)
 	}
 	if changeAge := max(time.Since(r.request.ChangeTime), 1); remaining.StripeCount == 0 {
 		header.MaxAge = min(changeAge, maxCheckAge)

@@ -93,7 +93,7 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 		Class: rpc.ClassRead, Deadline: r.getDeadline(now), Deletions: &s.deletions,
 	}}
 	f.request.IsRouted, f.request.ChangeTime, f.request.NodeWait = r.isForEdge || r.request.IsRouted, r.minCheckTime, &f.nodeWait
-	f.request.Authorization, f.request.Client, f.request.IsStarted = r.request.Authorization, f.client, isStarted
+	f.request.Requester, f.request.Client, f.request.IsStarted = r.request.Requester, f.client, isStarted
 	if changeTime := s.getChangeTime(r.request.ID).Load(); changeTime != 0 {
 		f.request.ChangeTime = wait.GetLaterTime(r.minCheckTime, s.creationTime.Add(time.Duration(changeTime)))
 	}

@@ -31,16 +31,23 @@ var emptyBlobID = blob.ID(blob.Sum(nil))
 // Range is a sequence of bytes of a blob.
 type Range struct{ Offset, Length int64 }
 
+// Requester describes the HTTP request behind a read. An edge passes it on to a gateway.
+type Requester struct {
+	// Token proves the read's audience, if it was valid at RequestTime.
+	Token       string
+	RequestTime time.Time
+	RequestID   string
+}
+
 // ReadRequest describes one read.
 type ReadRequest struct {
 	ID     blob.ID
 	Params blob.Params
 	// Audience is the owner of the reader's token, or empty for the public.
-	Audience string
-	// Authorization is the header that proves Audience to a gateway, for the read of an edge.
-	Authorization string
-	Client        netip.Addr
-	ArrivalTime   time.Time
+	Audience    string
+	Requester   Requester
+	Client      netip.Addr
+	ArrivalTime time.Time
 	// Expected is empty, or the content of the response if the blob is large enough. It is requested with the record.
 	Expected Range
 	// GetRanges returns the content of the response for a blob of the given size.

@@ -32,10 +32,10 @@ type Request struct {
 	IsInline bool
 	// IsRouted means that an edge or a client has chosen this gateway, so no other is asked.
 	IsRouted bool
-	// Authorization, Client and IsStarted let another tier authorize and admit the fetch. Client shares its capacity.
-	Authorization string
-	Client        netip.Addr
-	IsStarted     bool
+	// Requester, Client and IsStarted let another tier authorize and admit the fetch. Client shares its capacity.
+	Requester Requester
+	Client    netip.Addr
+	IsStarted bool
 	// NodeWait, unless nil, is where an Origin behind other tiers stores their wait for the nodes.
 	NodeWait *time.Duration
 	// ChangeTime is when this gateway may last have written the blob, or zero. A result must be from a later check.

@@ -39,7 +39,7 @@ func (o operation) requireOwnRecord() operation {
 	makePlan, hadOwnRecord := o.makePlan, false
 	o.makePlan = func(tally *wire.Tally) (plan, error) {
 		reference := tally.GetReference()
-		if reference.Name == "" && !reference.IsLegacy() && !hadOwnRecord {
+		if reference.Name == "" && !reference.IsLegacy() && !o.ExcludesLegacy && !hadOwnRecord {
 			if !tally.IsLive() && len(tally.ListUndecidedRecords()) == 0 && !tally.HasOwnRecord() {
 				return plan{}, errNoOwnRecord
 			}

@@ -25,6 +25,8 @@ type Target struct {
 	// Reference is the caller's. If its name is empty, the legacy reference stands in for it until format 2 is
 	// activated, and for the operations on an existing reference also while the caller has no record of the blob.
 	Reference blob.Reference
+	// ExcludesLegacy keeps the legacy reference from standing in for a missing one.
+	ExcludesLegacy bool
 	// CheckAccess, if set, is called before a record is signed. Its error is returned unchanged.
 	CheckAccess func() error
 	// ConfirmCaller, if set, returns nil only if the caller was waiting for the result at some time during the call.

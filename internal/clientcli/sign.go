@@ -1,0 +1,52 @@
+package clientcli
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/vanterra/gimbal/client"
+)
+
+type signCommand struct {
+	ID        client.ID     `arg:"" name:"id" help:"Blob ID."`
+	Issuer    string        `required:"" placeholder:"NAME" help:"Name of the issuer, as in gimbal issuer add."`
+	KeyFile   string        `required:"" placeholder:"FILE" predictor:"file" help:"The issuer's private key, as PEM."`
+	Owner     string        `required:"" env:"-" placeholder:"OWNER" help:"Owner of the reference through which the URL reads."`
+	Expires   time.Duration `default:"1h" placeholder:"D" help:"How long the URL works, from --not-before if that is later than now (default: ${default})."`
+	NotBefore time.Time     `env:"-" placeholder:"TIME" help:"When the URL starts to work, such as 2027-03-01T18:00:00Z."`
+	Gateway   []string      `aliases:"url" placeholder:"URL" help:"Gateway or edge that the URL names; only the first counts. Default: a gateway of the cluster running in --dir."`
+}
+
+func (c *signCommand) Run(g *Globals) error {
+	if c.Expires < time.Second {
+		return fmt.Errorf("--expires is %s, expected at least 1s", c.Expires)
+	}
+	encodedKey, err := os.ReadFile(c.KeyFile)
+	if err != nil {
+		return err
+	}
+	key, err := client.ParsePrivateKey(encodedKey)
+	if err != nil {
+		return fmt.Errorf("--key-file %s: %w", c.KeyFile, err)
+	}
+	startTime := time.Now()
+	if c.NotBefore.After(startTime) {
+		startTime = c.NotBefore
+	}
+	token, err := client.SignToken(client.Claims{
+		Issuer: c.Issuer, Owner: c.Owner, Scope: client.ScopeRead, BlobID: &c.ID, NotBefore: c.NotBefore, ExpiresAt: startTime.Add(c.Expires),
+	}, key)
+	if err != nil {
+		return err
+	}
+	urls, _, err := clientFlags{Gateway: c.Gateway}.findGateways(g)
+	if err != nil {
+		return err
+	}
+	gateway, err := client.New(client.Config{URL: urls[0]})
+	if err == nil {
+		_, err = fmt.Println(gateway.GetSignedURL(c.ID, token))
+	}
+	return err
+}

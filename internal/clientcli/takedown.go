@@ -1,0 +1,102 @@
+package clientcli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/vanterra/gimbal/client"
+)
+
+// errOtherOwners refuses a deletion of all references.
+var errOtherOwners = errors.New("pass --owner to delete one owner's references, or --force to delete all")
+
+type referencesCommand struct {
+	ID client.ID `arg:"" name:"id" help:"Blob ID."`
+	outputFlags
+	clientFlags
+}
+
+func (c *referencesCommand) Run(ctx context.Context, g *Globals) error {
+	gateway, err := c.newClient(g)
+	if err != nil {
+		return err
+	}
+	references, err := listLiveReferences(ctx, gateway, c.ID)
+	for _, listed := range references {
+		text := fmt.Sprintf("%q  %q  %s  %s", listed.Owner, listed.Reference, listed.Visibility, formatExpiry(listed.ExpiresAt))
+		if err := c.printResult(listed, text); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func listLiveReferences(ctx context.Context, gateway *client.Client, id client.ID) ([]client.ListedReference, error) {
+	references, err := gateway.ListBlobReferences(ctx, id)
+	return slices.DeleteFunc(references, func(listed client.ListedReference) bool { return !listed.IsLive }), err
+}
+
+type deleteCommand struct {
+	referenceFlags
+	Owner    *string `env:"-" help:"Delete all references of this owner, and no others. The token needs --allow-delete-all."`
+	All      bool    `env:"-" help:"Delete the references of every owner. The token needs --allow-delete-all."`
+	IsForced bool    `name:"force" env:"-" help:"Let --all delete the references of other owners than the token's."`
+	blobArguments
+}
+
+func (c *deleteCommand) Run(ctx context.Context, g *Globals) error {
+	switch {
+	case c.All && c.Reference != "":
+		return errors.New("--all excludes --reference")
+	case c.Owner != nil && (c.All || c.Reference != ""):
+		return errors.New("--owner excludes --all and --reference")
+	}
+	return c.runForEachBlob(g, func(gateway *client.Client, id client.ID) (any, string, error) {
+		result, text := map[string]any{"blob_id": id, "deleted": true}, id.String()+"  deleted"
+		switch {
+		case c.Owner != nil:
+			deleted, err := gateway.DeleteOwnerReferences(ctx, id, *c.Owner)
+			if err == nil && len(deleted) == 0 { // A misspelled owner must not pass for a takedown.
+				err = fmt.Errorf("%w: the owner %q has no live reference to %s", client.ErrNotFound, *c.Owner, id)
+			}
+			result["reference_count"] = len(deleted)
+			return result, fmt.Sprintf("%s %s of %q", text, english.Plural(len(deleted), "reference", ""), *c.Owner), err
+		case !c.All:
+			return result, text, gateway.Delete(ctx, id, client.WithReference(c.Reference))
+		case !c.IsForced:
+			if err := checkOtherOwners(ctx, gateway, id); err != nil {
+				return nil, "", err
+			}
+		}
+		return result, text, gateway.DeleteAll(ctx, id)
+	})
+}
+
+// checkOtherOwners returns errOtherOwners, with their names, if any owner but the token's has a live reference to id.
+func checkOtherOwners(ctx context.Context, gateway *client.Client, id client.ID) error {
+	references, err := listLiveReferences(ctx, gateway, id)
+	if errors.Is(err, client.ErrUnauthorized) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w; --force deletes without this check", err)
+	}
+	token, err := gateway.DescribeToken(ctx)
+	if err != nil {
+		return err
+	}
+	var owners []string
+	for _, listed := range references {
+		if listed.Owner != token.Owner {
+			owners = append(owners, fmt.Sprintf("%q", listed.Owner))
+		}
+	}
+	if len(owners) > 0 {
+		return fmt.Errorf("%s has references of %s: %w", id, strings.Join(slices.Compact(owners), ", "), errOtherOwners)
+	}
+	return nil
+}

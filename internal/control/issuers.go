@@ -1,0 +1,39 @@
+package control
+
+import (
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/signedtoken"
+)
+
+// MaxIssuerCount limits the issuers of signed tokens.
+const MaxIssuerCount = 1_000
+
+// addIssuer adds issuer to the Issuers of policy, which must not be shared. Repeating an addition succeeds.
+func addIssuer(policy *membership.Policy, issuer membership.Issuer, current *committee.Committee) error {
+	if current.GetFormat() < committee.AccessFormat {
+		return newInvalidError("an issuer needs format 3: finish the upgrade")
+	}
+	if !tokenNamePattern.MatchString(issuer.Name) {
+		return newInvalidError("issuer name %q does not match %s", issuer.Name, tokenNamePattern)
+	}
+	key, err := signedtoken.ParsePublicKey(issuer.PublicKey)
+	if err == nil && issuer.Owner != "" {
+		err = signedtoken.ValidateOwner(issuer.Owner)
+	}
+	if err != nil {
+		return newInvalidError("%v", err)
+	}
+	issuer.PublicKey = key.EncodePEM()
+	switch known, isKnown := policy.Issuers[issuer.Name]; {
+	case isKnown && known.HasSameRights(issuer):
+		return nil
+	case isKnown:
+		return newInvalidError("an issuer named %q exists, with another key or owner", issuer.Name)
+	case len(policy.Issuers) >= MaxIssuerCount:
+		return newInvalidError("the limit is %d issuers", MaxIssuerCount)
+	}
+	allocateMap(&policy.Issuers)
+	policy.Issuers[issuer.Name] = issuer
+	return nil
+}

@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
+	"github.com/vanterra/gimbal/internal/gateway/verifier"
+	"github.com/vanterra/gimbal/internal/membership"
+)
+
+const (
+	signedPathPrefix = "/v1/signed/"
+	// maxRequestAge is how long after its token's expiry a response of an edge can fetch private content. A gateway has
+	// only the edge's word that the response began in time.
+	maxRequestAge = 24 * time.Hour
+	// encodedTokenPrefix is the base64 of the start of a JSON object.
+	encodedTokenPrefix = "eyJ"
+	redactedToken      = "-"
+)
+
+// signedRoutePrefixes start the patterns that also exist below signedPathPrefix.
+var signedRoutePrefixes = []string{"/v1/blobs"}
+
+var (
+	errForeignBlob     = &apiError{http.StatusForbidden, "forbidden", "the claim blob limits the token to another blob"}
+	errSignedReference = &apiError{http.StatusForbidden, "forbidden", "a signed token does not act on the references of S3"}
+
+	encodedTokenPattern = regexp.MustCompile(encodedTokenPrefix + `[\w-]*\.[\w.-]*`)
+	referrerPolicy      = []string{"no-referrer"}
+)
+
+// addSignedRoutes adds the signed form of each pattern that has one. Its handlers find the token by getCredentials.
+func addSignedRoutes(routes map[string]map[string]operation) map[string]map[string]operation {
+	for pattern, operations := range maps.Clone(routes) {
+		for _, prefix := range signedRoutePrefixes {
+			if strings.HasPrefix(pattern, prefix) {
+				routes[signedPathPrefix+"{token}"+strings.TrimPrefix(pattern, "/v1")] = maps.Clone(operations)
+			}
+		}
+	}
+	return routes
+}
+
+// getLoggedPath returns the path of r without any token, also one that a mistake has put into another segment.
+func getLoggedPath(r *http.Request) string {
+	path := r.URL.Path
+	if tail, isSigned := strings.CutPrefix(path, signedPathPrefix); isSigned {
+		path = signedPathPrefix + redactedToken
+		if index := strings.IndexByte(tail, '/'); index >= 0 {
+			path += tail[index:]
+		}
+	}
+	if strings.Contains(path, encodedTokenPrefix) {
+		return encodedTokenPattern.ReplaceAllLiteralString(path, redactedToken)
+	}
+	return path
+}
+
+func (g *Gateway) verifySignedToken(ctx context.Context, presented credentials) (*verifier.Token, error) {
+	token, err := g.verifier.VerifyToken(ctx, presented.secret, httpserver.GetClientKey(presented.client))
+	if err == nil {
+		err = token.CheckTime(g.config.GetEarliestTime(), g.config.Now(), min(max(presented.requestAge, 0), maxRequestAge))
+	}
+	return token, classifyTokenError(err)
+}
+
+// classifyTokenError returns the response for an error of the verifier, or nil for nil.
+func classifyTokenError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, membership.ErrNoPolicy):
+		return errNoPolicy
+	case errors.Is(err, verifier.ErrUnknownTime):
+		return newUnavailableError(err.Error())
+	case errors.Is(err, verifier.ErrThrottled):
+		return &apiError{errOverloaded.status, errOverloaded.Code, err.Error()}
+	}
+	return &apiError{errUnauthorized.status, errUnauthorized.Code, err.Error()}
+}
+
+// checkBlob returns an error if the claim blob excludes id.
+func (c *caller) checkBlob(id blob.ID) error {
+	if c.signed != nil && c.signed.BlobID != nil && *c.signed.BlobID != id {
+		return errForeignBlob
+	}
+	return nil
+}
+
+// getMaxSize returns the size of the caller's largest upload.
+func (c *caller) getMaxSize() int64 {
+	if c.signed == nil || c.signed.MaxSize == nil {
+		return blob.MaxSize
+	}
+	return *c.signed.MaxSize
+}
+
+// checkStoredSize applies the claim max_size to a reference that is added without content.
+func (g *Gateway) checkStoredSize(w *responseWriter, r *http.Request, id blob.ID) error {
+	maxSize := w.caller.getMaxSize()
+	if maxSize >= blob.MaxSize {
+		return nil
+	}
+	c := g.config.GetCommittee()
+	if c == nil {
+		return errNoCommittee
+	}
+	request := newReadRequest(w, id, c.Params)
+	request.GetRanges = func(int64) []fetch.Range { return nil }
+	reader := g.fetcher.NewReader(r.Context(), request)
+	defer reader.Close()
+	result, err := reader.Open()
+	if err == nil && result.Record.Size > maxSize {
+		return &http.MaxBytesError{Limit: maxSize}
+	}
+	return err
+}
+
+// formatSignedCacheControl lets only the reader's own cache keep the response to a signed path, for at most
+// maxSeconds and until its token expires.
+func (g *Gateway) formatSignedCacheControl(token *verifier.Token, maxSeconds int64) string {
+	seconds := min(maxSeconds, max(token.ExpiresAt.UnixMilli()-g.config.Now().UnixMilli(), 0)/1000)
+	return "private, max-age=" + strconv.FormatInt(seconds, 10) + ", immutable"
+}

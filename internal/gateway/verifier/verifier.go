@@ -1,0 +1,126 @@
+// Package verifier checks signed tokens against the issuers of the policy.
+//
+// It verifies the signature of a token once (cache.go), and limits the CPU time of invalid tokens (throttle.go).
+package verifier
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/signedtoken"
+)
+
+const (
+	// leeway applies to exp and nbf.
+	leeway = time.Second
+	// maxClockSpread is the largest difference between the bounds of the time that counts as a working clock.
+	maxClockSpread = 2 * time.Second
+)
+
+// The errors that say nothing of the token, besides membership.ErrNoPolicy. Any other means that it is invalid.
+var (
+	ErrThrottled   = errors.New("too many invalid tokens have come from the client's address")
+	ErrUnknownTime = errors.New("the clocks of the gateway and the nodes do not show whether the token is within exp and nbf")
+)
+
+// Issuers is the part of the policy that a Verifier needs. *membership.Agent implements it.
+type Issuers interface {
+	// FindIssuer returns the issuer of that name, membership.ErrUnknownIssuer or membership.ErrNoPolicy. It must not block.
+	FindIssuer(name string) (membership.Issuer, error)
+	GetClusterID() string
+}
+
+// Token has a valid signature. It is immutable.
+type Token struct {
+	signedtoken.Claims
+	issuer *issuerKey
+}
+
+// Verifier is safe for concurrent use.
+type Verifier struct {
+	issuers  Issuers
+	keys     keyCache
+	tokens   tokenCache
+	throttle *throttle
+}
+
+// New returns a Verifier. With nil issuers, every token is invalid.
+func New(issuers Issuers) *Verifier { return &Verifier{issuers: issuers, throttle: newThrottle()} }
+
+// VerifyToken checks all of text but its times. client is the key of the sender's address. The call waits only if
+// text is new and client has recently sent an invalid token.
+func (v *Verifier) VerifyToken(ctx context.Context, text string, client netip.Addr) (*Token, error) {
+	if v.issuers == nil {
+		return nil, membership.ErrUnknownIssuer
+	}
+	hash := tokenHash(sha256.Sum256([]byte(text)))
+	if token := v.tokens.findToken(hash); token != nil && v.CheckIssuer(token) == nil {
+		return token, nil
+	}
+	finishAttempt, err := v.throttle.beginAttempt(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	token, err := v.verifyNewToken(text)
+	if finishAttempt(err != nil && !errors.Is(err, membership.ErrNoPolicy)); err == nil {
+		v.tokens.addToken(hash, token)
+	}
+	return token, err
+}
+
+func (v *Verifier) verifyNewToken(text string) (*Token, error) {
+	unverified, err := signedtoken.ParseToken(text)
+	if err != nil {
+		return nil, err
+	}
+	claims := unverified.Claims
+	issuer, err := v.issuers.FindIssuer(claims.Issuer)
+	if err != nil {
+		return nil, err
+	}
+	key, err := v.keys.getKey(issuer)
+	if err == nil {
+		err = unverified.VerifySignature(key.publicKey)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case issuer.Owner != "" && issuer.Owner != claims.Owner:
+		return nil, fmt.Errorf("the claim sub is %q, but the issuer signs only for %q", claims.Owner, issuer.Owner)
+	case claims.ClusterIDs != nil && !slices.Contains(claims.ClusterIDs, v.issuers.GetClusterID()):
+		return nil, fmt.Errorf("the claim aud lacks the cluster's ID, %s", v.issuers.GetClusterID())
+	}
+	claims.ClusterIDs = nil // It would let a token fill the cache with MaxSize bytes.
+	return &Token{Claims: claims, issuer: key}, nil
+}
+
+// CheckIssuer returns an error if the issuer of token has been revoked or replaced.
+func (v *Verifier) CheckIssuer(token *Token) error {
+	issuer, err := v.issuers.FindIssuer(token.Issuer)
+	if err == nil && !issuer.HasSameRights(token.issuer.Issuer) {
+		return membership.ErrUnknownIssuer
+	}
+	return err
+}
+
+// CheckTime returns nil if the token is valid for a request that arrived requestAge ago. earliestTime and latestTime
+// bound the present.
+func (t *Token) CheckTime(earliestTime, latestTime time.Time, requestAge time.Duration) error {
+	startTime, endTime := t.NotBefore.Add(-leeway), t.ExpiresAt.Add(leeway+requestAge)
+	isEarly, isLate := earliestTime.Before(startTime), !latestTime.Before(endTime)
+	switch {
+	case !isEarly && !isLate:
+		return nil
+	case latestTime.Sub(earliestTime) > maxClockSpread && !latestTime.Before(startTime) && earliestTime.Before(endTime):
+		return ErrUnknownTime
+	case latestTime.Before(startTime) || !isLate:
+		return fmt.Errorf("the token is not valid before %s", t.NotBefore.UTC().Format(time.RFC3339))
+	}
+	return fmt.Errorf("the token expired at %s", t.ExpiresAt.UTC().Format(time.RFC3339))
+}

@@ -1,0 +1,41 @@
+package membership
+
+import (
+	"errors"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/signedtoken"
+)
+
+// ErrUnknownIssuer means that the policy has no issuer with the given name.
+var ErrUnknownIssuer = errors.New("the issuer is unknown or revoked")
+
+// Issuer is a key with which an application signs tokens.
+type Issuer struct {
+	Name string `json:"name"`
+	// PublicKey is the result of signedtoken.PublicKey.EncodePEM.
+	PublicKey string `json:"public_key"`
+	// Owner, unless empty, is the only owner for whom the issuer's tokens act.
+	Owner     string    `json:"owner,omitempty"`
+	CreatedAt time.Time `json:"created_at"`
+}
+
+// HasSameRights reports whether both issuers accept the same tokens.
+func (i Issuer) HasSameRights(other Issuer) bool {
+	return i.Name == other.Name && i.PublicKey == other.PublicKey && i.Owner == other.Owner
+}
+
+// FindIssuer returns the issuer of that name, ErrUnknownIssuer or ErrNoPolicy. It takes no lock.
+func (a *Agent) FindIssuer(name string) (Issuer, error) {
+	if !a.isPolicyConfirmed.Load() {
+		return Issuer{}, ErrNoPolicy
+	}
+	issuer, isKnown := a.policy.Load().Issuers[name]
+	if !isKnown {
+		return Issuer{}, ErrUnknownIssuer
+	}
+	return issuer, nil
+}
+
+// GetClusterID returns the name of the cluster in signed tokens.
+func (a *Agent) GetClusterID() string { return signedtoken.GetClusterID(a.config.ClusterKey) }

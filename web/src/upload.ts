@@ -1,0 +1,107 @@
+import { createStatusError, GimbalError } from "./errors.js";
+import { createHasher } from "./hasher.js";
+import { startTimer } from "./timer.js";
+
+export interface UploadOptions {
+  /** A token that may write. A page should get a signed one, with `max_size`. */
+  token: string;
+  /** Such as `"30d"`. Default: no expiry. */
+  ttl?: string;
+  reference?: string;
+  /** Default: that of the live reference, or else `"public"`. */
+  visibility?: "public" | "private";
+  signal?: AbortSignal;
+  /** `sentBytes` decreases when the upload is retried. */
+  onProgress?: (progress: { sentBytes: number; totalBytes: number }) => void;
+}
+
+export interface StoredBlob {
+  id: string;
+  size: number;
+  owner: string;
+  reference: string;
+  visibility: "public" | "private";
+  /** Undefined if the reference never expires. */
+  expiresAt: Date | undefined;
+  /** The proof that the blob is saved, for `gimbal verify`. The page does not verify it. */
+  certificate: string;
+}
+
+/** A gateway sends nothing while it stores a body, which may take this long per byte: 8 s per MiB. */
+const storageMsPerByte = 8000 / 2 ** 20;
+
+export async function computeBlobId(content: Blob, signal?: AbortSignal): Promise<string> {
+  const hasher = await createHasher();
+  const reader = content.stream().getReader();
+  for (let { value } = await reader.read(); value; { value } = await reader.read()) {
+    signal?.throwIfAborted();
+    hasher.addBytes(value);
+  }
+  return hasher.computeDigest();
+}
+
+/** Makes one attempt to store `content` at `blobUrl`, which ends with `id`. */
+export async function uploadContent(
+  blobUrl: string,
+  id: string,
+  content: Blob,
+  options: UploadOptions & { stallTimeoutMs: number },
+): Promise<StoredBlob> {
+  const { ttl, reference, visibility } = options;
+  const parameters = Object.entries({ ttl, reference, visibility }).filter(([, value]) => value !== undefined);
+  const request = await sendContent(`${blobUrl}?${new URLSearchParams(parameters as string[][])}`, content, options);
+  const body = request.response ?? {};
+  if (request.status !== 201) {
+    const headers = new Headers({ "Retry-After": request.getResponseHeader("Retry-After") ?? "" });
+    const { code, message, retryAfterMs } = createStatusError({ status: request.status, url: blobUrl, headers });
+    // A retry of a superseded write would undo the later one.
+    const cause = body.code === "superseded" ? "conflict" : code;
+    throw new GimbalError(cause, body.message ? `${message}: ${body.message}` : message, retryAfterMs);
+  }
+  if (body.blob_id !== id) {
+    throw new GimbalError("invalid_response", `the response names the blob ${body.blob_id}, expected ${id}`);
+  }
+  return {
+    id,
+    size: body.size,
+    owner: body.owner,
+    reference: body.reference,
+    visibility: body.visibility,
+    expiresAt: body.expires_at ? new Date(body.expires_at) : undefined,
+    certificate: body.certificate,
+  };
+}
+
+/** Resolves once there is a response. Only XMLHttpRequest reports the progress of an upload. */
+function sendContent(
+  url: string,
+  content: Blob,
+  { token, signal, onProgress, stallTimeoutMs }: UploadOptions & { stallTimeoutMs: number },
+): Promise<XMLHttpRequest> {
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    const request = new XMLHttpRequest();
+    const abortRequest = () => request.abort();
+    // The timer starts with the first progress, since the request may wait in the browser's queue until then.
+    let timer: ReturnType<typeof startTimer>;
+    request.upload.onprogress = ({ loaded }) => {
+      clearTimeout(timer);
+      timer = startTimer(abortRequest, stallTimeoutMs + (loaded < content.size ? 0 : content.size * storageMsPerByte));
+      onProgress?.({ sentBytes: loaded, totalBytes: content.size });
+    };
+    request.onloadend = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", abortRequest);
+      if (request.status === 0) {
+        reject(new GimbalError("network", `upload to ${url} failed or stalled`));
+      } else {
+        resolve(request);
+      }
+    };
+    request.open("PUT", url);
+    request.responseType = "json";
+    request.setRequestHeader("Authorization", `Bearer ${token}`);
+    signal?.addEventListener("abort", abortRequest);
+    request.send(content);
+  });
+}
