@@ -118,3 +118,31 @@ func TestDeferredReplacementReportsAShortfallInsteadOfReshuffling(t *testing.T) 
 		})
 	}
 }
+
+func TestRotationDuringAReplacementReshufflesNothingWhateverItsSourcesDo(t *testing.T) {
+	for _, isSourceDown := range []bool{false, true} {
+		runClusterTest(t, 4, 1, nil, func(t *testing.T, c *testCluster) {
+			c.setProgress(progressSynced)
+			before := c.rotateEpoch(RotateRequest{Fraction: 0.25})
+			if isSourceDown {
+				c.stopNodes(slices.DeleteFunc(getNodeIDs(0, 4), func(id committee.NodeID) bool { return before.GetSlotCount(id) > 0 }))
+			}
+			time.Sleep(time.Second)
+			summary := requireCall(c, (*Controller).Rotate, RotateRequest{Fraction: 0.25}).Summary
+			require.Equal(t, planner.ModeReplace, summary.Mode)
+			require.Zero(t, summary.MovedSlotCount)
+			require.NotEmpty(t, summary.Reasons)
+		})
+	}
+}
+
+func TestReplacementTakesSlowNodesLast(t *testing.T) {
+	for _, fastNode := range getNodeIDs(0, 4) {
+		runClusterTest(t, 4, 1, nil, func(t *testing.T, c *testCluster) {
+			slowNodes := slices.DeleteFunc(getNodeIDs(0, 4), func(id committee.NodeID) bool { return id == fastNode })
+			c.gateway.editHeartbeat.Store(new(func(heartbeat *membership.Heartbeat) { heartbeat.SlowNodes = slowNodes }))
+			c.waitForStatus(func(status Status) bool { return slices.Contains(findNode(status, slowNodes[0]).Flags, flagSlow) })
+			require.Zero(t, c.rotateEpoch(RotateRequest{Fraction: 0.25}).GetSlotCount(fastNode))
+		})
+	}
+}

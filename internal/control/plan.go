@@ -69,8 +69,10 @@ func (p *epochPlanner) planEpoch(s *snapshot, request *pendingRotation) (plan ep
 		input.Announced = s.Rotation.Announced
 	}
 	input.Request = s.addNodeLists(input.Request)
+	slowNodes := p.findSlowNodes()
 	p.mutex.Lock()
 	options := rotation.Options{
+		SlowNodes:   slowNodes,
 		IsScheduled: request.isScheduled(),
 		StuckNodes:  p.stuckNodes,
 		IgnoresRoom: s.Changes.IgnoresRoom,

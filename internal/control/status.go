@@ -258,11 +258,11 @@ func (b *statusBuilder) addWarnings(status *Status) {
 }
 
 // findSlowNodes returns the nodes that more than half of the gateways with any such opinion call slow.
-func (b *statusBuilder) findSlowNodes() map[committee.NodeID]bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+func (v *clusterView) findSlowNodes() map[committee.NodeID]bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
 	votes, voterCount := map[committee.NodeID]int{}, 0
-	for _, s := range b.sessions {
+	for _, s := range v.sessions {
 		if len(s.slowNodes) > 0 && !s.isDown() {
 			voterCount++
 			for _, node := range s.slowNodes {

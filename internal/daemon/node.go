@@ -21,6 +21,8 @@ type NodeConfig struct {
 
 	Listen string `default:":7410" placeholder:"HOST:PORT" help:"Address for gateways and other nodes (default: ${default})."`
 
+	SlowSourceTimeout time.Duration `placeholder:"DURATION" help:"Time that a slow node may take to hand over its slots to this one. If it would take longer, they are rebuilt from the other shards (default: until the handover's deadline)."`
+
 	IsDataDirectoryAdopted bool `name:"adopt-data-dir" help:"Declare that a data directory of format 1, which names no owner, is this node's. Needed for one start."`
 }
 
@@ -33,6 +35,9 @@ type NodeHooks struct {
 
 // RunNode runs the node in directory until ctx ends.
 func RunNode(ctx context.Context, directory string, config NodeConfig, hooks NodeHooks) error {
+	if config.SlowSourceTimeout < 0 {
+		return fmt.Errorf("--slow-source-timeout is %s, expected 0 or more", config.SlowSourceTimeout)
+	}
 	config.isDataDirectoryAdopted = config.IsDataDirectoryAdopted
 	return runProcess(ctx, directory, identity.RoleNode, config.Config, func(ctx context.Context, p *process) error {
 		return p.runNode(ctx, config, hooks)
@@ -75,7 +80,7 @@ func (p *process) runNode(ctx context.Context, config NodeConfig, hooks NodeHook
 		FS: fileSystem, Directory: filepath.Join(p.config.DataDirectory, storeDirectory), Now: now,
 		Owner: getOwnerName(p.identity), CounterFS: vfs.Default, CounterPath: filepath.Join(p.identityDirectory, counterFile),
 		MaxOpenSegments: available.descriptorCount / 4,
-		Endpoint:        endpoint, Agent: agent,
+		Endpoint:        endpoint, Agent: agent, SlowSourceTimeout: config.SlowSourceTimeout,
 		Logger: p.logger, Registerer: p.registry,
 	})
 	collector := new(idleCollector)

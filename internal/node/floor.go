@@ -6,12 +6,13 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/transport/bandwidth"
 )
 
 const (
 	floorInterval = 2 * time.Second
 	// maxHandoverFloor is the share of each link that an overdue handover may take from reads.
-	maxHandoverFloor = 0.25
+	maxHandoverFloor = bandwidth.OverdueFloor
 )
 
 // getHandoverFloor rises from 0, halfway to the committee's deadline, to maxHandoverFloor at it.
@@ -47,6 +48,7 @@ func (n *Node) runHandoverFloor(ctx context.Context) {
 			floor, urgency = getHandoverFloor(current, now), getDiskUrgency(current, now)
 		}
 		n.config.Endpoint.SetHandoverFloor(floor)
+		n.config.Endpoint.GetBackgroundPacer().MeasureBaseline()
 		if current := n.service.Load(); current != nil {
 			current.store.SetHandoverUrgency(urgency)
 		}

@@ -53,8 +53,10 @@ type Config struct {
 	Agent *membership.Agent
 	// PendingTimeout is how long uncommitted pairs are kept; zero means the reconciler's default.
 	PendingTimeout time.Duration
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
+	// SlowSourceTimeout is that of backfill.Config.
+	SlowSourceTimeout time.Duration
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // Node is one storage node. It refuses requests until it has a committee and an open store.
@@ -174,7 +176,7 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 			Logger: config.Logger, Registerer: registerer,
 		},
 		Codec: s.codec, IsUploading: s.uploads.isUploading, PendingTimeout: config.PendingTimeout,
-		WaitForCommits: s.commitLocks.waitBeforeSync,
+		WaitForCommits: s.commitLocks.waitBeforeSync, SlowSourceTimeout: config.SlowSourceTimeout,
 	})
 	s.copyKeeper = copykeeper.New(s.reconciler.Node, s.copies, s.codec)
 

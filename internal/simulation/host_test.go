@@ -189,6 +189,7 @@ func (n *nodeHost) start() {
 		ID: n.id, SigningKey: committeetest.GetSigningKey(n.id), FS: p.disk.getFS(), Directory: storeDirectory, Now: n.clock.getTime,
 		Owner: string(n.id), CounterFS: identityFS{n.identityDisk, p}, CounterPath: "/store-counters",
 		Endpoint: p.endpoint, Agent: p.agent, PendingTimeout: pendingTimeout, Logger: w.newLogger(n.peer.ID),
+		SlowSourceTimeout: w.slowSourceTimeout,
 	})
 	listener, err := w.network.NewHost(n.peer).Listen(n.peer.ID)
 	require.NoError(w.t, err)

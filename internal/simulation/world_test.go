@@ -33,6 +33,7 @@ const (
 
 // worldConfig describes a cluster. Its nodes are named A, B, C and so on, the standby nodes last.
 type worldConfig struct {
+	slowSourceTimeout       time.Duration
 	seed                    uint64
 	params                  blob.Params
 	nodeCount, standbyCount int

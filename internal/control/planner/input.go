@@ -110,6 +110,8 @@ type PlanInput struct {
 	Unavailable map[committee.NodeID]bool
 	// Frozen nodes are unavailable, and lose slots only if Request or Reversals name them.
 	Frozen map[committee.NodeID]bool
+	// Slow nodes are replaced last, since one source would hand over a whole node's data.
+	Slow map[committee.NodeID]bool
 	// Headroom has no entry for a node whose disk is unlimited.
 	Headroom map[committee.NodeID]Headroom
 	// Vacancy is that of the previous plan.
@@ -127,6 +129,9 @@ type PlanInput struct {
 	IsFractionStrict bool
 	// ShouldAwaitStandby leaves to the remainder the part of a replacement that draining nodes can take over later.
 	ShouldAwaitStandby bool
+	// IsHandoverUnfinished means that owners are still copying. If the nodes that they replace have not all been
+	// released, a replacement then becomes no reshuffle.
+	IsHandoverUnfinished bool
 	// IsReplacementDeferred means that Request is such a remainder. It becomes no reshuffle if those nodes have failed.
 	IsReplacementDeferred bool
 }

@@ -34,7 +34,7 @@ type replacement struct {
 }
 
 // replaceNodes exchanges serving nodes for standby nodes, and reports whether it exchanged any. Unavailable nodes
-// go first, then those that served longest. Among equals it takes the node whose partitions have the fewest moves.
+// go first, then those that served longest, and slow ones last. Among equals it takes the node whose partitions have the fewest moves.
 func (p *planner) replaceNodes(change *membershipChange) bool {
 	serving := p.findNodes(isServing)
 	r := p.newReplacement(serving)
@@ -52,6 +52,7 @@ func (p *planner) replaceNodes(change *membershipChange) bool {
 			}
 			return score{
 				countTrue(node.isAvailable),
+				countTrue(p.input.Slow[p.members[index].ID]),
 				int(p.members[index].SinceEpoch),
 				1024 * overlap / node.slotCount,
 			}, true
@@ -85,7 +86,9 @@ func (p *planner) replaceNodes(change *membershipChange) bool {
 
 // isAwaitingStandby reports whether a replacement should wait for nodes that are still handing over their slots.
 func (p *planner) isAwaitingStandby() bool {
-	return (p.input.IsFractionStrict || p.input.ShouldAwaitStandby) && len(p.findNodes(isDraining)) > 0
+	hasLeft := func(node *plannedNode) bool { return !node.wasServing && !node.isServing && node.isHolder }
+	return p.input.IsHandoverUnfinished && len(p.findNodes(hasLeft)) > 0 ||
+		(p.input.IsFractionStrict || p.input.ShouldAwaitStandby) && len(p.findNodes(isDraining)) > 0
 }
 
 // isDraining reports whether node becomes a standby node once it has released its former slots.

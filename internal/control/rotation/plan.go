@@ -19,6 +19,8 @@ type Options struct {
 	IsScheduled bool
 	// StuckNodes is Monitor.GetStuckNodes.
 	StuckNodes map[committee.NodeID]bool
+	// SlowNodes are those that the gateways avoid.
+	SlowNodes map[committee.NodeID]bool
 	// IgnoresRoom is the operator's --force.
 	IgnoresRoom bool
 }
@@ -52,7 +54,9 @@ func (c Cluster) planOnce(input planner.PlanInput, options Options) (Result, err
 	request := input.Request
 	isRotation := request.Mode != planner.ModeRebalance
 	c.restrictNodes(&input, options, isRotation)
-	input.ShouldAwaitStandby = !options.IsScheduled
+	input.ShouldAwaitStandby, input.Slow = !options.IsScheduled, options.SlowNodes
+	_, unfinishedCount := c.CountUnfinishedSlots()
+	input.IsHandoverUnfinished = unfinishedCount > 0
 	var reasons []string
 	if options.IsScheduled && isRotation {
 		reasons = c.limitScheduledRotation(&input)

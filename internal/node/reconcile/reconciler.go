@@ -37,6 +37,8 @@ type Config struct {
 	WaitForCommits func([]blob.Record)
 	// PendingTimeout defaults to DefaultPendingTimeout.
 	PendingTimeout time.Duration
+	// SlowSourceTimeout is that of backfill.Config.
+	SlowSourceTimeout time.Duration
 }
 
 // Reconciler runs the parts, and gives the request handlers access to them.
@@ -56,6 +58,7 @@ func New(config Config) *Reconciler {
 	r := &Reconciler{Node: node, Collector: gc.New(node, cmp.Or(config.PendingTimeout, DefaultPendingTimeout))}
 	r.Backfiller = backfill.New(backfill.Config{
 		Node: node, Collector: r.Collector, Repairer: repair.New(node, config.Codec), IsUploading: config.IsUploading,
+		Pacer: config.Client.Endpoint.GetBackgroundPacer(), SlowSourceTimeout: config.SlowSourceTimeout,
 	})
 	r.Syncer = antientropy.New(antientropy.Config{
 		Node:            node,

@@ -25,17 +25,3 @@ func TestIdleCoresDiscountTheCoreDelay(t *testing.T) {
 		})
 	}
 }
-
-func TestThrottleOfAnOverdueHandoverEndsOnSaturatedCores(t *testing.T) {
-	var throttle coreThrottle
-	var now time.Duration
-	getLimitAt := func(floor float64) float64 {
-		for range 100 {
-			now += maxSampleInterval
-			throttle.addSample(now, getCoreExcess(time.Second, floor), minHandoverRate, 1e9)
-		}
-		return throttle.limit
-	}
-	require.InDelta(t, minHandoverRate, getLimitAt(defaultFloors[ClassHandover]), 1)
-	require.Zero(t, getLimitAt(0.25))
-}

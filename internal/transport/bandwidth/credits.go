@@ -38,7 +38,6 @@ type Receiver struct {
 	receivedOffset int64
 	queuedOffset   int64
 	grantedOffset  int64 // the sender may send up to this plus StandingCredit
-	class          Class // of the last Progress
 	baseline       delayBaseline
 	grantedAt      time.Duration
 	// isSlow means that the sender was slow to use its last grant. It then gets small ones.
@@ -56,8 +55,6 @@ type Progress struct {
 	QueuedSize int
 	// SendTime is on the sender's monotonic clock. LocalDelay is that of the write's Grant.
 	SendTime, LocalDelay time.Duration
-	// CoreDelay is the greater of the sender's and the receiver's; see CoreMeter.
-	CoreDelay time.Duration
 }
 
 // Downlink hands out credit for the classes below reads, at the rate that its controller infers. It holds its mutex
@@ -67,7 +64,6 @@ type Downlink struct {
 
 	mutex      sync.Mutex
 	controller rateController
-	throttle   coreThrottle
 	queue      waitQueue[Receiver]
 	timer      *time.Timer
 	holders    []*Receiver // the connections with recent unused credit
@@ -103,16 +99,6 @@ func (d *Downlink) GetRate() float64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.controller.rate
-}
-
-// GetHandoverLimit returns the bytes per second that busy cores leave to handover, or 0 if they do not limit it.
-func (d *Downlink) GetHandoverLimit() float64 {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if time.Since(d.epoch)-d.throttle.sampledAt > time.Second { // The handover has ended.
-		return 0
-	}
-	return d.throttle.limit
 }
 
 // SelectConnection returns the index of the connection for a call of ClassHandover. It is above 0 only once the link
@@ -152,9 +138,6 @@ func (d *Downlink) getGrantSize(state *Receiver) int {
 	if state.isSlow {
 		quantum = int64(getQuantum(d.controller.rate, 0, minQuantum))
 	}
-	if d.throttle.isLimiting(state.class) {
-		quantum = min(quantum, int64(getQuantum(d.throttle.limit, creditTime, bulkQuantum)))
-	}
 	size := min(state.queuedOffset-state.grantedOffset, quantum)
 	if size < StandingCredit/2 || state.getUnusedCredit()+size > d.getWindow(state, windowGrants*int(quantum)) {
 		return 0
@@ -176,11 +159,6 @@ func (d *Downlink) HandleProgress(state *Receiver, progress Progress) {
 		if pause := d.controller.addSample(now, delay, int(size)); pause > 0 {
 			d.tokens, d.refilledAt = -pause.Seconds()*d.controller.rate, now
 		}
-	}
-	if state.class = progress.Class; state.class == ClassHandover {
-		// The timeouts of transfers allow for minLinkRate on each connection.
-		minRate := max(minHandoverRate, minLinkRate*float64(len(d.queue.waiters)))
-		d.throttle.addSample(now, getCoreExcess(progress.CoreDelay, d.queue.floors[ClassHandover]), minRate, d.controller.rate)
 	}
 	if size > 0 {
 		state.isSlow = now-readDelay-state.grantedAt > slowSenderTime+state.roundTrip
@@ -230,19 +208,14 @@ func (d *Downlink) takeCredits(now time.Duration) (credits []credit) {
 		}
 		return &fastSize
 	}
-	retryDelay := creditTimeout / 2
 	isEligible := func(w waiter[Receiver]) bool {
-		if d.throttle.isLimiting(w.urgency.Class) && now < d.throttle.nextGrantAt {
-			retryDelay = min(retryDelay, d.throttle.nextGrantAt-now)
-			return false
-		}
 		return *getUnusedSize(w.flow) < d.getWindow(w.flow, totalGrants*quantum)
 	}
 	for len(d.queue.waiters) > 0 {
 		next := d.queue.getNext(quantum, isEligible)
 		state := next.flow
 		if state == nil {
-			d.timer.Reset(retryDelay)
+			d.timer.Reset(creditTimeout / 2)
 			break
 		}
 		if d.tokens < 0 {
@@ -256,9 +229,6 @@ func (d *Downlink) takeCredits(now time.Duration) (credits []credit) {
 			*getUnusedSize(state) += int64(size)
 			d.queue.chargeBytes(next.urgency.Class, size)
 			d.addCredit(state, size, now)
-			if next.urgency.Class == ClassHandover {
-				d.throttle.addGrant(now, size)
-			}
 			credits = append(credits, credit{state, state.grantedOffset})
 		}
 		if d.getGrantSize(state) > 0 {

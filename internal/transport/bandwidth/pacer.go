@@ -12,8 +12,6 @@ const (
 	// maxBurstTime is the most link time, beyond the kernel's backlog, for which earlier writes count.
 	// It also bounds what an inferred rate that is too low can cost.
 	maxBurstTime = 5 * time.Millisecond
-	// pacedCoreDelay is about what a read waits on average for a paced write; see journal/design/full-node-rotation.md.
-	pacedCoreDelay = time.Millisecond
 	// readWindow is how long after a read the pacing continues.
 	readWindow = time.Second
 )
@@ -45,17 +43,6 @@ func (p *burstPacer) getExcessSize(meter *backlogMeter, class Class, now time.Ti
 		return 0
 	}
 	return int(p.idleAt.Sub(now.Add(pacingSlack)).Seconds() * meter.rate)
-}
-
-// DiscountCoreDelay returns the part of a core delay that should slow handover. While paced handover fills the uplink,
-// reads wait for the link, and a core delay below pacedCoreDelay does not show in their latency.
-func (u *Uplink) DiscountCoreDelay(delay time.Duration) time.Duration {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if u.pacer.isPaced(&u.meter, ClassHandover, time.Now()) {
-		return max(delay-pacedCoreDelay, 0)
-	}
-	return delay
 }
 
 // SetPacing makes repair and handover leave the uplink's burst to reads, for about a tenth of their rate.

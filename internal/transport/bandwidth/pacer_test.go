@@ -2,7 +2,6 @@ package bandwidth
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -51,21 +50,4 @@ func TestPacerDelaysOnlyRepairAndHandoverBesideReads(t *testing.T) {
 	later = now.Add(2 * limitWindow)
 	pacer.addWrite(&meter, ClassRead, bulkQuantum, later)
 	require.Zero(t, pacer.getExcessSize(&meter, ClassHandover, later), "the rate is stale")
-}
-
-func TestOnlyAPacedUplinkToleratesASmallCoreDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		uplink := NewUplink()
-		defer uplink.Close()
-		isThrottled := func(delay time.Duration) bool {
-			return getCoreExcess(uplink.DiscountCoreDelay(delay), defaultFloors[ClassHandover]) > 0
-		}
-		uplink.meter.limitedAt, uplink.pacer.readAt = time.Now(), time.Now()
-		require.True(t, isThrottled(2*targetCoreDelay))
-		uplink.SetPacing(true)
-		require.False(t, isThrottled(2*targetCoreDelay))
-		require.True(t, isThrottled(maxCoreDelay), "saturated cores")
-		time.Sleep(2 * limitWindow)
-		require.True(t, isThrottled(2*targetCoreDelay), "the uplink is no longer limited")
-	})
 }

@@ -124,8 +124,10 @@ func (c *connection) readFrames(reader *frameReader) error {
 		case frameProgress:
 			c.endpoint.downlink.HandleProgress(&c.receiver, bandwidth.Progress{
 				Class: f.class, Offset: f.offset, QueuedSize: f.queuedSize, SendTime: f.sentAt, LocalDelay: f.localDelay,
-				CoreDelay: max(f.coreDelay, c.endpoint.getCoreDelay(f.class)),
 			})
+			if f.class >= ClassRepair {
+				c.endpoint.pacer.AddReport(f.coreDelay)
+			}
 		case frameCredit:
 			c.mutex.Lock()
 			if f.offset > c.creditOffset {

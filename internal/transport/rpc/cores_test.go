@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
-
-// In these tests, the requests of reads wait busyReadDelay for a core of node 0.
-const busyReadDelay = 3 * time.Millisecond
 
 func (s *star) setLinkRates() {
 	for index := range s.nodes {
@@ -19,69 +17,103 @@ func (s *star) setLinkRates() {
 	}
 }
 
-func TestHandoverYieldsBusyCoresOfEitherEnd(t *testing.T) {
-	for _, receiver := range []int{0, 1} {
-		runStar(t, 3, func(t *testing.T, s *star) {
-			var receivedSize atomic.Int64
-			s.setLinkRates()
-			s.startTransfer(receiver, 1-receiver, rpc.ClassHandover, &receivedSize)
-			s.network.SetReadDelay("node-0", busyReadDelay)
-			s.measureReads(2, &receivedSize) // The limit falls during the first reads.
-			_, rate := s.measureReads(2, &receivedSize)
-			require.InDelta(t, 0.05*linkRate, rate, 0.02*linkRate)
-
-			s.network.SetReadDelay("node-0", 0)
-			s.measureReads(2, &receivedSize)
-			_, rate = s.measureReads(2, &receivedSize)
-			require.Greater(t, rate, 0.8*linkRate)
-		})
+// startPacedTransfer is startTransfer for calls that wait for the cores.
+func (s *star) startPacedTransfer(client, server int, class rpc.Class, receivedSize *atomic.Int64) {
+	const callSize = 60_000
+	for range 4 {
+		go func() {
+			for s.nodes[client].WaitForCores(s.t.Context(), callSize) == nil {
+				if _, err := s.fetchBytes(client, server, class, 0, callSize); err != nil {
+					return
+				}
+				receivedSize.Add(callSize)
+			}
+		}()
 	}
 }
 
-func TestBusyCoresThrottleOnlyHandoverThatCanWait(t *testing.T) {
-	for name, test := range map[string]struct {
-		class rpc.Class
-		floor float64
-	}{"repair": {rpc.ClassRepair, 0}, "write": {rpc.ClassWrite, 0}, "overdue handover": {rpc.ClassHandover, 0.25}} {
-		runStar(t, 3, func(t *testing.T, s *star) {
+// runBusyStar runs test while the cores of node 0 are never idle, and the requests of its reads wait 3 ms for them.
+func runBusyStar(t *testing.T, test func(*testing.T, *star)) {
+	runStar(t, 3, func(t *testing.T, s *star) {
+		s.nodes[0].GetBackgroundPacer().Meter.ReadIdleTime = func() time.Duration { return time.Hour }
+		s.setLinkRates()
+		s.network.SetReadDelay("node-0", 3*time.Millisecond)
+		test(t, s)
+	})
+}
+
+func TestHandoverAndRepairYieldBusyCoresOfEitherEnd(t *testing.T) {
+	for _, class := range []rpc.Class{rpc.ClassHandover, rpc.ClassRepair} {
+		for _, receiver := range []int{0, 1} {
+			runBusyStar(t, func(t *testing.T, s *star) {
+				var receivedSize atomic.Int64
+				s.startPacedTransfer(receiver, 1-receiver, class, &receivedSize)
+				s.measureReads(2, &receivedSize) // The limit falls during the first reads.
+				_, rate := s.measureReads(2, &receivedSize)
+				require.InDelta(t, 0.05*linkRate, rate, 0.025*linkRate)
+
+				s.network.SetReadDelay("node-0", 0)
+				s.measureReads(2, &receivedSize)
+				s.measureReads(2, &receivedSize)
+				_, rate = s.measureReads(2, &receivedSize)
+				require.Greater(t, rate, 0.8*linkRate)
+			})
+		}
+	}
+}
+
+func TestOverdueHandoverYieldsNoCores(t *testing.T) {
+	runBusyStar(t, func(t *testing.T, s *star) {
+		var receivedSize atomic.Int64
+		s.nodes[1].SetHandoverFloor(0.25)
+		s.startPacedTransfer(1, 0, rpc.ClassHandover, &receivedSize)
+		_, rate := s.measureReads(2, &receivedSize)
+		require.Greater(t, rate, 0.8*linkRate)
+	})
+}
+
+func TestCallsThatSkipThePacerYieldNoCores(t *testing.T) {
+	for _, class := range []rpc.Class{rpc.ClassWrite, rpc.ClassRepair} {
+		runBusyStar(t, func(t *testing.T, s *star) {
 			var receivedSize atomic.Int64
-			s.setLinkRates()
-			s.nodes[1].SetHandoverFloor(test.floor)
-			s.startTransfer(1, 0, test.class, &receivedSize)
-			s.network.SetReadDelay("node-0", time.Second)
+			s.startPacedTransfer(1, 0, rpc.ClassHandover, new(atomic.Int64))
+			s.startTransfer(1, 0, class, &receivedSize)
 			_, rate := s.measureReads(2, &receivedSize)
-			require.Greater(t, rate, 0.8*linkRate, name)
+			require.Greater(t, rate, 0.8*linkRate, class)
 		})
 	}
 }
 
 func TestHandoverUsesBusyCoresWithoutReads(t *testing.T) {
-	runStar(t, 3, func(t *testing.T, s *star) {
+	runBusyStar(t, func(t *testing.T, s *star) {
 		var receivedSize atomic.Int64
-		s.setLinkRates()
-		s.startTransfer(1, 0, rpc.ClassHandover, &receivedSize)
-		s.network.SetReadDelay("node-0", busyReadDelay)
+		s.startPacedTransfer(1, 0, rpc.ClassHandover, &receivedSize)
 		s.measureReads(2, &receivedSize)
-		time.Sleep(5 * time.Second)
+		time.Sleep(10 * time.Second)
 		receivedSize.Store(0)
 		time.Sleep(time.Second)
 		require.Greater(t, float64(receivedSize.Load()), 0.8*linkRate)
 	})
 }
 
-func TestRepairOvertakesThrottledHandoverOnTheirConnection(t *testing.T) {
-	runStar(t, 3, func(t *testing.T, s *star) {
-		var receivedSize atomic.Int64
+func TestCallEndsBeforeTheRepliesQueuedBehindIt(t *testing.T) {
+	runStar(t, 2, func(t *testing.T, s *star) {
+		const callCount = 4
+		callTime := len(zeros) * int(time.Second) / linkRate
 		s.setLinkRates()
-		s.startTransfer(1, 0, rpc.ClassHandover, &receivedSize)
-		s.network.SetReadDelay("node-0", busyReadDelay)
-		s.measureReads(2, &receivedSize)
-		for range 10 {
-			time.Sleep(53 * time.Millisecond)
-			startTime := time.Now()
-			_, err := s.fetchBytes(1, 0, rpc.ClassRepair, 0, 4000)
-			require.NoError(t, err)
-			require.Less(t, time.Since(startTime), 8*time.Millisecond)
+		endTimes := make(chan time.Time, callCount)
+		for range callCount {
+			go func() {
+				_, err := s.fetchBytes(1, 0, rpc.ClassHandover, 0, len(zeros))
+				assert.NoError(t, err)
+				endTimes <- time.Now()
+			}()
+		}
+		previous := <-endTimes
+		for range callCount - 1 {
+			next := <-endTimes
+			require.Greater(t, next.Sub(previous), time.Duration(callTime/2))
+			previous = next
 		}
 	})
 }

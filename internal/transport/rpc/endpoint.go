@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/transport/bandwidth"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
@@ -36,7 +37,7 @@ type Endpoint struct {
 	creationTime   time.Time // the origin of the send times in progress frames
 	uplink         *bandwidth.Uplink
 	downlink       *bandwidth.Downlink
-	cores          bandwidth.CoreMeter
+	pacer          bandwidth.BackgroundPacer
 	queuedReadSize atomic.Int64 // of reply parts, on all connections
 	routes         routeTable
 	totalUsage     sharedUsage
@@ -57,7 +58,7 @@ func NewEndpoint(config Config) *Endpoint {
 	e := &Endpoint{
 		network: config.Network, logger: config.Logger, creationTime: time.Now(),
 		uplink: bandwidth.NewUplink(), downlink: bandwidth.NewDownlink(),
-		cores:     bandwidth.CoreMeter{ReadIdleTime: config.ReadIdleTime},
+		pacer:     bandwidth.BackgroundPacer{Meter: bandwidth.CoreMeter{ReadIdleTime: config.ReadIdleTime}},
 		sentBytes: newClassCounters(config.Registerer, "sent"), receivedBytes: newClassCounters(config.Registerer,
 			"received"),
 		connections: map[*connection]struct{}{}, peers: map[identity.Peer]*peerState{},
@@ -74,11 +75,11 @@ func NewEndpoint(config Config) *Endpoint {
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "gimbal_rpc_core_delay_seconds",
 		Help: "Recent mean wait of a read's request for a core, weighted by the cores' utilization.",
-	}, func() float64 { return e.cores.GetDelay().Seconds() })
+	}, func() float64 { return e.pacer.Meter.GetDelay().Seconds() })
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "gimbal_rpc_handover_limit_bytes_per_second",
-		Help: "Rate that busy cores leave to incoming handover; 0 while they do not limit it.",
-	}, e.downlink.GetHandoverLimit)
+		Help: "Rate that busy cores leave to incoming handover and repair; 0 while they set no limit.",
+	}, e.pacer.GetLimit)
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.goroutines.Go(e.runTicker)
 	return e
@@ -105,14 +106,29 @@ func (e *Endpoint) SetPacing(isEnabled bool) { e.uplink.SetPacing(isEnabled) }
 func (e *Endpoint) SetHandoverFloor(share float64) {
 	e.uplink.SetHandoverFloor(share)
 	e.downlink.SetHandoverFloor(share)
+	e.pacer.SetHandoverFloor(share)
+}
+
+// GetBackgroundPacer returns the pacer of all work that yields cores to reads.
+func (e *Endpoint) GetBackgroundPacer() *bandwidth.BackgroundPacer { return &e.pacer }
+
+// WaitForCores returns once the BackgroundPacer admits one call or batch of size bytes. The error is that of ctx.
+func (e *Endpoint) WaitForCores(ctx context.Context, size int) error {
+	for delay := e.pacer.GetAdmissionDelay(); delay > 0; delay = e.pacer.GetAdmissionDelay() {
+		if !wait.Sleep(ctx, delay) {
+			return ctx.Err()
+		}
+	}
+	e.pacer.AddWork(size, 1)
+	return ctx.Err()
 }
 
 // getCoreDelay returns 0 for the classes that do not yield cores, which saves the measurement.
 func (e *Endpoint) getCoreDelay(class Class) time.Duration {
-	if class != ClassHandover {
+	if class < ClassRepair {
 		return 0
 	}
-	return e.uplink.DiscountCoreDelay(e.cores.GetDelay())
+	return e.pacer.Meter.GetDelay()
 }
 
 // startGoroutine runs task as one that Close waits for. It returns false if the endpoint is closed.

@@ -78,11 +78,16 @@ type outbox struct {
 	hasStarted bool          // a frame of this call was handed to the writer
 }
 
-// pushMessage queues message behind the earlier ones of its call.
+// pushMessage queues message behind the earlier ones of its call. The end of a call goes before other calls of its
+// urgency: behind them, all open calls would end at once, and leave the path idle until the next requests arrive.
 func (c *connection) pushMessage(box *outbox, message outgoingMessage) {
 	if len(box.messages) == 0 {
+		goesBefore := func(other *outbox) bool {
+			order := box.urgency.Compare(other.urgency)
+			return order < 0 || order == 0 && message.next.kind == frameEnd
+		}
 		index := len(c.queue)
-		for index > 0 && box.urgency.Compare(c.queue[index-1].urgency) < 0 {
+		for index > 0 && goesBefore(c.queue[index-1]) {
 			index--
 		}
 		c.queue = slices.Insert(c.queue, index, box)

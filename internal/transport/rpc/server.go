@@ -237,7 +237,7 @@ func (s *serverConnection) handleFrame(reader *frameReader, f *frame) error {
 	if f.kind == frameRequest {
 		call.incoming = newIncomingMessage(f)
 		if f.class == ClassRead {
-			s.endpoint.cores.AddSample(s.conn.GetReadDelay())
+			s.endpoint.pacer.Meter.AddSample(s.conn.GetReadDelay())
 		}
 	}
 	request, isComplete, err := call.incoming.readFragment(reader.input, f)

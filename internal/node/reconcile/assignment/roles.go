@@ -154,3 +154,6 @@ func (r *Roles) AreMostMembersSources() bool {
 	}
 	return 2*len(isSource) > len(c.Members)
 }
+
+// GetAge returns for how long this node has known the committee.
+func (r *Roles) GetAge() time.Duration { return time.Since(r.installedAt) }

@@ -5,6 +5,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"github.com/vanterra/gimbal/internal/node/reconcile/gc"
 	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
 	"github.com/vanterra/gimbal/internal/node/store"
+	"github.com/vanterra/gimbal/internal/transport/bandwidth"
 )
 
 const (
@@ -35,8 +37,12 @@ type Config struct {
 	*assignment.Node
 	Collector *gc.Collector
 	Repairer  *repair.Repairer
+	Pacer     *bandwidth.BackgroundPacer
 	// IsUploading reports whether a gateway is still sending a pair of the blob to this node.
 	IsUploading func(blob.ID) bool
+	// SlowSourceTimeout is the time from the start of an epoch in which a slow source must deliver, or be bypassed by
+	// repair. 0 means until the committee's deadline.
+	SlowSourceTimeout time.Duration
 }
 
 // Backfiller runs the scans, streams and repairs of all slots.
@@ -52,6 +58,8 @@ type Backfiller struct {
 	tickedAt   time.Time
 	hints      []hint
 	partitions []partitionState
+	// forecastAt is when findLateSources last examined the sources.
+	forecastAt time.Time
 	// isScanWaiting means that a scan waits for room in the queue.
 	isScanWaiting bool
 	// extraSources is the nodes that have asked to release pairs of a slot which this node lacks.
@@ -124,15 +132,14 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 		// A longer gap means that this process was idle or paused, and says nothing of its sources.
 		b.queue.measureRates(min(now.Sub(b.tickedAt), 2*tickInterval))
 		b.tickedAt = now
+		b.findLateSources(current)
 		b.startAttempts(current, b.queue.takeDuePairs(now, current.GetEpoch()), false)
 		b.queue.cancelSlowCalls(now)
 	}
 	if len(b.queue.repairs) > 0 {
 		b.queue.risk.setView(current.View)
 	}
-	for batch := b.queue.takeRepairBatch(); batch != nil; batch = b.queue.takeRepairBatch() {
-		b.workers.Go(func() { b.runRepair(ctx, batch) })
-	}
+	admissionDelay := b.startRepairBatches(ctx)
 	for _, from := range b.queue.sources {
 		for _, started := range b.queue.takeStreams(from) {
 			b.workers.Go(func() { b.runStream(ctx, from, started) })
@@ -143,7 +150,28 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 		b.queue.usualRate = 0
 		return time.Hour
 	}
-	return b.tickedAt.Add(tickInterval).Sub(now)
+	return min(b.tickedAt.Add(tickInterval).Sub(now), cmp.Or(admissionDelay, tickInterval))
+}
+
+// startRepairBatches starts the repairs that b.Pacer admits, and those of blobs at risk, which never yield cores. It
+// returns the pacer's delay. The caller holds b.mutex.
+func (b *Backfiller) startRepairBatches(ctx context.Context) time.Duration {
+	for {
+		admissionDelay := b.Pacer.GetAdmissionDelay()
+		var batch []queuedGroup
+		if admissionDelay == 0 {
+			batch = b.queue.takeRepairBatch()
+			if len(batch) > 0 {
+				b.Pacer.AddWork(sumGroupSizes(batch), b.Params.GetQuorum()+len(batch))
+			}
+		} else {
+			batch = b.queue.takeUrgentBatch()
+		}
+		if batch == nil {
+			return admissionDelay
+		}
+		b.workers.Go(func() { b.runRepair(ctx, batch) })
+	}
 }
 
 // checkSlot returns an error if no pair of slot should be transferred now.

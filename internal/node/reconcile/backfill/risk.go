@@ -6,10 +6,11 @@ import (
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
 )
 
 // riskEstimate orders repairs by how close their blobs are to loss. It rests on the controller's
-// routing state, so it affects only the order.
+// routing state, so it affects only the order and the pace.
 type riskEstimate struct {
 	view *membership.View
 	// absentCounts is, by partition, the number of shards whose pairs no healthy node is known to hold.
@@ -26,6 +27,9 @@ func (e *riskEstimate) setView(view *membership.View) {
 		return !routingState.IsDown(node) && !routingState.IsQuarantined(node)
 	}
 	e.view, e.absentCounts = view, make([]int, c.Params.PartitionCount)
+	if routingState.Epoch == 0 { // Every slot would count as incomplete at the start of an epoch.
+		return
+	}
 	for partition := range e.absentCounts {
 		for shard := range c.Params.ShardCount {
 			slot := c.GetSlot(partition, shard)
@@ -55,6 +59,31 @@ func (e *riskEstimate) getRisk(group queuedGroup) int {
 	}
 }
 
+// isAtRisk reports whether the blob of group may tolerate no further failure, or a commit waits for its pair.
+func (e *riskEstimate) isAtRisk(group queuedGroup) bool {
+	return e.getRisk(queuedGroup{pair: group.pair}) >= group.pair.layout.GetMaxFaulty()
+}
+
+// takeUrgentBatch is takeRepairBatch for groups that are at risk.
+func (q *pairQueue) takeUrgentBatch() []queuedGroup {
+	if q.repairCount >= repair.MaxConcurrency {
+		return nil
+	}
+	first := slices.IndexFunc(q.repairs, q.risk.isAtRisk)
+	if first < 0 {
+		return nil
+	}
+	q.repairCount++
+	return takeBatchAt(&q.repairs, first, maxRepairBatchSize)
+}
+
+func sumGroupSizes(groups []queuedGroup) (size int) {
+	for _, group := range groups {
+		size += group.getSize()
+	}
+	return size
+}
+
 // takeRiskiestBatch is takeBatch for the earliest of the groups that are closest to loss.
 func (e *riskEstimate) takeRiskiestBatch(queue *[]queuedGroup, maxSize int) []queuedGroup {
 	first, maxRisk := 0, math.MinInt
@@ -63,6 +92,11 @@ func (e *riskEstimate) takeRiskiestBatch(queue *[]queuedGroup, maxSize int) []qu
 			first, maxRisk = index, risk
 		}
 	}
+	return takeBatchAt(queue, first, maxSize)
+}
+
+// takeBatchAt is takeBatch for the group with the index first.
+func takeBatchAt(queue *[]queuedGroup, first, maxSize int) []queuedGroup {
 	remaining := (*queue)[first:]
 	batch := takeBatch(&remaining, maxSize)
 	*queue = append((*queue)[:first], remaining...)

@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +50,30 @@ func TestRepairsClosestToLossGoFirst(t *testing.T) {
 		queue.repairCount--
 	}
 	require.Equal(t, []byte{5, 4, 3, 1, 2, 0}, order)
+}
+
+func TestOnlyRepairsAtRiskSkipThePacer(t *testing.T) {
+	params := blob.Params{ShardCount: 10, PartitionCount: 2, StripeSize: 16 << 10}
+	c := committeetest.New(t, params, 10).AdvanceEpoch()
+	queue := newPairQueue()
+	for index, pair := range []*missingPair{
+		{slot: assignment.Slot{Partition: 0}},
+		{slot: assignment.Slot{Partition: 1}},
+		{slot: assignment.Slot{Partition: 0, Shard: 1}, isMissedWrite: true},
+		{slot: assignment.Slot{Partition: 0, Shard: 2}, awaitSequence: 1, lastCommitAt: time.Now()},
+	} {
+		pair.id, pair.layout = blob.ID{byte(index)}, blob.Layout{Params: params, Size: 1000}
+		queue.pushPairs([]*missingPair{pair}, nil, false)
+	}
+	takeUrgentIDs := func(routingState membership.RoutingState) (ids []byte) {
+		queue.risk.setView(&membership.View{Committee: c, RoutingState: routingState})
+		for batch := queue.takeUrgentBatch(); batch != nil; batch = queue.takeUrgentBatch() {
+			ids = append(ids, batch[0].pair.id[0])
+		}
+		return ids
+	}
+	require.Equal(t, []byte{2, 3}, takeUrgentIDs(membership.RoutingState{}), "an epoch begins without a routing state")
+	require.Equal(t, []byte{1}, takeUrgentIDs(membership.RoutingState{
+		Epoch: c.Epoch, IncompleteSlots: map[int]committee.ShardSet{0: committee.NewFullSet(2), 1: committee.NewFullSet(3)},
+	}))
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment/assignmenttest"
 	"github.com/vanterra/gimbal/internal/node/reconcile/gc"
 	"github.com/vanterra/gimbal/internal/node/store"
+	"github.com/vanterra/gimbal/internal/transport/bandwidth"
 )
 
 var testParams = blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: 16 << 10}
@@ -66,7 +67,7 @@ func newTestBackfiller(t *testing.T, index *store.Store) *Backfiller {
 	cluster.AdvanceEpoch()
 	node := assignmenttest.NewNode(t, cluster, "n0", index)
 	node.SetSyncTime(0, new(time.Now()))
-	return New(Config{Node: node, Collector: gc.New(node, time.Hour)})
+	return New(Config{Node: node, Collector: gc.New(node, time.Hour), Pacer: &bandwidth.BackgroundPacer{}})
 }
 
 func getReport(b *Backfiller) (report membership.NodeReport) {
@@ -116,7 +117,7 @@ func TestEpochThatMovesNothingScansNothing(t *testing.T) {
 		require.NoError(t, err)
 		node := assignmenttest.NewNode(t, cluster, "n0", index)
 		node.SetSyncTime(0, new(time.Now()))
-		b := New(Config{Node: node, Collector: gc.New(node, time.Hour)})
+		b := New(Config{Node: node, Collector: gc.New(node, time.Hour), Pacer: &bandwidth.BackgroundPacer{}})
 		countScannedEntries := func(c *committee.Committee) float64 {
 			require.NoError(t, node.Agent.InstallCommittee(c.Bytes()))
 			for range 2 {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/ewma"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
 	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
@@ -30,9 +31,11 @@ const (
 	maxStreamCount  = 8
 	// callsPerStream includes the call whose groups are being appended.
 	callsPerStream = 4
-	maxCallSize    = wire.MaxGroupsSize / 2
+	// A call ends with its slot. A stream has up to maxSmallCalls of those, until they have windowPerStream bytes.
+	maxSmallCalls = 32
+	maxCallSize   = wire.MaxGroupsSize / 2
 
-	// A source loses its pairs to symbol repair if its bytes arrive slowRateRatio times slower than is usual, during a
+	// A source is slow if its bytes arrive slowRateRatio times slower than is usual, during a
 	// rateWindow with calls in flight, or if it reports an uplink that is slowLinkRatio times slower.
 	rateWindow    = 2 * time.Second
 	slowRateRatio = 8
@@ -65,6 +68,10 @@ type source struct {
 	windowBytes              int64
 	windowTime, silentTime   time.Duration
 	hasSlowRate, hasSlowLink bool
+	// meanRate is a moving average of the windows, in bytes per second.
+	meanRate float64
+	// isLate means that the source would not deliver its pairs in time; see findLateSources.
+	isLate bool
 }
 
 // stream is pairs of one slot that are copied in order. A running stream that has requested all of them takes over
@@ -92,6 +99,21 @@ func (s *source) getStreamLimit() int { return min(max(s.window/windowPerStream,
 
 func (s *source) canContinueStream() bool {
 	return len(s.waiting) > 0 && len(s.running) <= s.getStreamLimit()
+}
+
+// hasWork reports whether takeCall may return a call for running.
+func (s *source) hasWork(running *stream) bool {
+	return running.open != nil || len(running.pairs) > 0 || s.canContinueStream()
+}
+
+// canAddCall reports whether a stream with the calls open may start another.
+func (s *source) canAddCall(open []*copyCall) bool {
+	size := 0
+	for _, call := range open {
+		size += call.size
+	}
+	return len(open) == 0 ||
+		s.inFlightSize < s.window && (len(open) < callsPerStream || len(open) < maxSmallCalls && size < windowPerStream)
 }
 
 // takeStreams returns the waiting streams of from that may start.
@@ -198,6 +220,7 @@ func (q *pairQueue) measureRates(elapsed time.Duration) {
 		rate := int(float64(from.windowBytes) / from.windowTime.Seconds())
 		from.hasSlowRate = rate <= int(q.usualRate)/slowRateRatio ||
 			len(q.sources) == 1 && from.silentTime.Seconds() > maxSilentShare*from.windowTime.Seconds()
+		from.meanRate = ewma.UpdateMean(cmp.Or(from.meanRate, float64(rate)), float64(rate), 1.0/8)
 		if from.windowBytes, from.windowTime, from.silentTime = 0, 0, 0; rate > 0 {
 			q.usualRate.addSample(rate)
 		}
@@ -213,6 +236,9 @@ func (s *source) getLargestCallSize() (size int) {
 
 func (s *source) isSlow() bool { return s.hasSlowRate || s.hasSlowLink }
 
+// shouldBypass reports whether repair should take over pairs of s. If all sources are late, the cause is elsewhere.
+func (s *source) shouldBypass() bool { return s.isLate && s.isSlow() }
+
 // findUnrequestedStream returns the last stream that has unrequested pairs, or nil.
 func (s *source) findUnrequestedStream() *stream {
 	for _, streams := range [][]*stream{s.waiting, s.running} {
@@ -225,11 +251,11 @@ func (s *source) findUnrequestedStream() *stream {
 	return nil
 }
 
-// takeSlowPairs removes and returns unrequested pairs of one slot from a slow source, until their first groups have
+// takeSlowPairs removes and returns unrequested pairs of one slot from a slow and late source, until their first groups have
 // maxSize bytes.
 func (q *pairQueue) takeSlowPairs(maxSize int) (pairs []*missingPair) {
 	for _, from := range q.sources {
-		if !from.isSlow() {
+		if !from.shouldBypass() {
 			continue
 		}
 		last := from.findUnrequestedStream()
@@ -257,7 +283,7 @@ func (q *pairQueue) adaptSlowBatchLength(duration time.Duration) {
 	}
 }
 
-// cancelSlowCalls ends the calls of each silent source, and the last ones of each slow source, so that they do not
+// cancelSlowCalls ends the calls of each silent source, and the last ones of each slow and late source, so that they do not
 // set the duration of the whole handover. A retry continues, because the slow source may be the only way to obtain it.
 // So does a call whose pairs would only wait for other repairs.
 func (q *pairQueue) cancelSlowCalls(now time.Time) {
@@ -268,7 +294,7 @@ func (q *pairQueue) cancelSlowCalls(now time.Time) {
 			timeout *= busyTimeoutRatio
 		}
 		isSilent := now.Sub(from.progressAt) > timeout
-		isLast, isCancelled := idleCount > 0 && from.isSlow() && from.findUnrequestedStream() == nil, false
+		isLast, isCancelled := idleCount > 0 && from.shouldBypass() && from.findUnrequestedStream() == nil, false
 		for call := range from.calls {
 			if isSilent {
 				call.cancel(errSourceSilent)

@@ -27,14 +27,17 @@ func startStream(queue *pairQueue, blobSize int64, states ...pairState) (*source
 	return from, queue.takeStreams(from)[0]
 }
 
-func TestSourceWithSlowLinkLosesItsQueueAndItsFirstAttempts(t *testing.T) {
+func TestLateSourceWithSlowLinkLosesItsQueueAndItsFirstAttempts(t *testing.T) {
 	queue, now := newPairQueue(), time.Now()
 	from, running := startStream(queue, 60_000, stateUntried, stateFailed, stateUntried)
 	first := queue.takeCall(t.Context(), from, running, now)
 	retry := queue.takeCall(t.Context(), from, running, now)
 
+	queue.setLinkRates(from, 600_000, 6_000_000)
+	require.Empty(t, queue.takeRepairBatch(), "the source is in time")
+	from.isLate = true
 	queue.setLinkRates(from, 5_000_000, 6_000_000)
-	require.Empty(t, queue.takeRepairBatch())
+	require.Empty(t, queue.takeRepairBatch(), "the source is no slower than the others")
 	queue.setLinkRates(from, 600_000, 6_000_000)
 	queue.cancelSlowCalls(now)
 	require.NoError(t, first.ctx.Err(), "the source still has a queue")

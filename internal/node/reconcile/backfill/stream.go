@@ -55,18 +55,23 @@ type copyCall struct {
 	done      chan struct{}
 }
 
-// runStream keeps up to callsPerStream calls open, and writes their replies in order.
+// runStream keeps several calls open, and writes their replies in order.
 func (b *Backfiller) runStream(ctx context.Context, from *source, running *stream) {
 	writer := &streamWriter{Backfiller: b, sourceNode: from.node, appender: b.Store.NewPairAppender()}
 	var open []*copyCall
 	for {
 		b.mutex.Lock()
 		waitingCount := len(from.waiting)
-		for ctx.Err() == nil && (len(open) == 0 || len(open) < callsPerStream && from.inFlightSize < from.window) {
+		var admissionDelay time.Duration
+		for ctx.Err() == nil && from.hasWork(running) && from.canAddCall(open) {
+			if admissionDelay = b.Pacer.GetAdmissionDelay(); admissionDelay > 0 {
+				break
+			}
 			call := b.queue.takeCall(ctx, from, running, time.Now())
 			if call == nil {
 				break
 			}
+			b.Pacer.AddWork(call.size, 1)
 			open = append(open, call)
 			b.workers.Go(func() { b.runCall(from, call.items[0].pair.slot, call) })
 		}
@@ -74,6 +79,10 @@ func (b *Backfiller) runStream(ctx context.Context, from *source, running *strea
 			b.resumeScans()
 		}
 		b.mutex.Unlock()
+		if admissionDelay > 0 && !waitForReply(open, admissionDelay) {
+			writer.commitIfDue(ctx)
+			continue
+		}
 		if len(open) == 0 {
 			break
 		}
@@ -93,6 +102,20 @@ func (b *Backfiller) runStream(ctx context.Context, from *source, running *strea
 	defer b.mutex.Unlock()
 	from.running = slices.DeleteFunc(from.running, func(other *stream) bool { return other == running })
 	b.wakeLoops()
+}
+
+// waitForReply reports whether the first of open has ended within timeout.
+func waitForReply(open []*copyCall, timeout time.Duration) bool {
+	var done chan struct{}
+	if len(open) > 0 {
+		done = open[0].done
+	}
+	select {
+	case <-done:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
 }
 
 // runCall sets the outcome of each item of call.

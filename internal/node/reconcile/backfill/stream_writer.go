@@ -64,10 +64,14 @@ func (w *streamWriter) writeCall(ctx context.Context, call *copyCall) (size int)
 	w.Metrics.AddRestoredBytes(assignment.MethodSource, size)
 	w.removeFailedPairs(failed)
 	w.writtenSize += size
+	w.commitIfDue(ctx)
+	return size
+}
+
+func (w *streamWriter) commitIfDue(ctx context.Context) {
 	if w.writtenSize >= commitSize || len(w.written) >= maxPageBlobs || time.Since(w.writtenAt) >= commitInterval {
 		w.commitPairs(ctx)
 	}
-	return size
 }
 
 // appendItem copies the group right after hashing it, while it is in the processor's cache.

@@ -1,0 +1,148 @@
+package bandwidth
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/base/ewma"
+)
+
+// journal/design/background-pacing.md has the measurements behind these values.
+const (
+	// CallCost is the bytes whose transfer takes about as much CPU time as one call.
+	CallCost = 16 << 10
+	// MinBackgroundRate, in bytes/s, is admitted however busy the cores are.
+	MinBackgroundRate = 256e3
+	// OverdueFloor is the floor of ClassHandover at which background work no longer yields cores.
+	OverdueFloor = 0.25
+
+	// The target of the core delay is targetRatio times its baseline, within these bounds.
+	targetRatio                    = 8
+	minTargetDelay, maxTargetDelay = time.Millisecond, 10 * time.Millisecond
+	// The baseline is the lowest mean core delay in the latest baselineTime without work, or at about its minimum rate.
+	// That is longer than the burst at the start of an epoch.
+	baselineTime = 5 * time.Second
+	// Below negligibleDelay, reads are rare or the cores idle, and all work is admitted.
+	negligibleDelay = 20 * time.Microsecond
+	// maxReportedDelay limits the weight of one peer's report.
+	maxReportedDelay = 50 * time.Millisecond
+
+	// The rate changes by the factor of target over core delay in rateTimeConstant, or by at most e^maxLogRatio.
+	rateTimeConstant = 1500 * time.Millisecond
+	maxLogRatio      = 4
+	// The rate is at most maxUsageRatio times the mean of the last usageTimeConstant, so it always starts low.
+	maxUsageRatio     = 3
+	usageTimeConstant = time.Second
+	// maxAdmissionDelay is the time after which a caller asks again, since the rate may have risen.
+	maxAdmissionDelay = 50 * time.Millisecond
+	// maxSurplusTime is the time for which an unused rate accumulates. It covers late timers.
+	maxSurplusTime = 20 * time.Millisecond
+)
+
+// BackgroundPacer admits handover, repair and other deferrable work at the rate that keeps the core delay of this
+// process and its senders at a target. It admits whole calls, since most of their CPU time is spent before a credit
+// could delay them. The zero value is ready for concurrent use.
+type BackgroundPacer struct {
+	Meter CoreMeter
+
+	mutex   sync.Mutex
+	urgency float64 // from 0 to 1
+	// The delays are in nanoseconds.
+	reportedDelay                          ewma.DecayingValue
+	meanDelay, minMeanDelay, baselineDelay float64
+	// rate follows the core delay slowly, and limit, which is 0 if there is none, at once. Both are in bytes/s.
+	rate, limit float64
+	// debt is the admitted bytes that limit has not yet covered. usage sums the admitted bytes as they are covered.
+	debt                         float64
+	usage                        ewma.DecayingValue
+	updatedAt, baselineStartedAt time.Time
+}
+
+// SetHandoverFloor makes the work yield less as floor rises to OverdueFloor.
+func (p *BackgroundPacer) SetHandoverFloor(floor float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.urgency = min(max(floor/OverdueFloor, 0), 1)
+}
+
+// AddReport records the core delay of a sender.
+func (p *BackgroundPacer) AddReport(coreDelay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.reportedDelay.AddSample(time.Now(), coreDelayTimeConstant, float64(min(coreDelay, maxReportedDelay)), coreDelayWeight)
+}
+
+// GetAdmissionDelay returns 0 if work may start, after which the caller calls AddWork. Otherwise it returns when to ask
+// again.
+func (p *BackgroundPacer) GetAdmissionDelay() time.Duration {
+	ownDelay := float64(p.Meter.GetDelay())
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	elapsed := min(now.Sub(p.updatedAt), usageTimeConstant).Seconds()
+	coreDelay := max(ownDelay, p.reportedDelay.GetValue(now, coreDelayTimeConstant))
+	p.updatedAt = now
+	p.updateBaseline(now, elapsed, coreDelay, ownDelay > 0)
+	p.updateLimit(now, elapsed, coreDelay)
+	if p.debt <= 0 {
+		return 0
+	}
+	return min(max(getTransferTime(int(p.debt), p.limit), minTimerDelay), maxAdmissionDelay)
+}
+
+// MeasureBaseline must be called every few seconds, so that the pacer knows the core delay before work begins.
+func (p *BackgroundPacer) MeasureBaseline() { p.GetAdmissionDelay() }
+
+// AddWork records the start of work on size bytes, in callCount calls.
+func (p *BackgroundPacer) AddWork(size, callCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	cost := float64(size + callCount*CallCost)
+	p.usage.AddTerm(time.Now(), usageTimeConstant, min(cost, max(-p.debt, 0)))
+	p.debt += cost
+}
+
+// GetLimit returns the bytes per second that busy cores leave to waiting work, or 0 if none waits.
+func (p *BackgroundPacer) GetLimit() float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.debt <= 0 {
+		return 0
+	}
+	return p.limit
+}
+
+func (p *BackgroundPacer) updateBaseline(now time.Time, elapsed, coreDelay float64, hasServedReads bool) {
+	p.meanDelay = ewma.UpdateMean(p.meanDelay, coreDelay, 1-math.Exp(-elapsed/coreDelayTimeConstant.Seconds()))
+	p.minMeanDelay = min(p.minMeanDelay, p.meanDelay)
+	switch {
+	case p.rate > 2*MinBackgroundRate:
+	case now.Sub(p.baselineStartedAt) < baselineTime:
+		return
+	case hasServedReads:
+		p.baselineDelay = p.minMeanDelay
+	default: // A standby node cannot know the load of its future sources.
+		p.baselineDelay = float64(maxTargetDelay)
+	}
+	p.baselineStartedAt, p.minMeanDelay = now, p.meanDelay
+}
+
+func (p *BackgroundPacer) updateLimit(now time.Time, elapsed, coreDelay float64) {
+	target := min(max(targetRatio*p.baselineDelay, float64(minTargetDelay)), float64(maxTargetDelay))
+	coreDelay *= 1 - p.urgency
+	headroom := target / max(coreDelay, 1)
+
+	logRatio := min(max(math.Log(headroom), -maxLogRatio), maxLogRatio)
+	maxRate := MinBackgroundRate + maxUsageRatio*p.usage.GetValue(now, usageTimeConstant)/usageTimeConstant.Seconds()
+	p.rate = min(max(p.rate*math.Exp(logRatio*elapsed/rateTimeConstant.Seconds()), MinBackgroundRate), maxRate)
+
+	coveredSize := max(p.debt, 0)
+	if p.limit = max(p.rate*min(headroom, 1), MinBackgroundRate); coreDelay < float64(negligibleDelay) {
+		p.limit, p.debt = 0, 0
+	} else {
+		p.debt = max(p.debt-p.limit*elapsed, -p.limit*maxSurplusTime.Seconds())
+		coveredSize -= max(p.debt, 0)
+	}
+	p.usage.AddTerm(now, usageTimeConstant, coveredSize)
+}
