@@ -48,6 +48,8 @@ func (r Record) WithRank(rank Rank) Record {
 // of one reference bounds that reference and AllReferences, and a record of AllReferences bounds every reference.
 func (r Record) GetBound(id ID, reference Reference) Rank {
 	switch {
+	case r.Purpose != PurposeNone:
+		return 0
 	case r.Reference != reference && r.Reference != AllReferences && reference != AllReferences:
 		return 0
 	case r.ID == id:

@@ -34,8 +34,10 @@ type Record struct {
 	ExpiresAt  int64  // Unix milliseconds, or NoExpiry
 	MediaType  uint8  // index into the gateway's append-only table
 	WriterKey  uint32 // GetWriterKeyID of the signer
-	// IsReservation and Epoch are zero for the legacy reference. Epoch is that in which the generation began.
+	// IsReservation and Epoch are zero for the legacy reference, except in a record with a Purpose. Epoch is that in which the
+	// generation began.
 	IsReservation bool
+	Purpose       Purpose
 	Epoch         uint64
 	Signature     [ed25519.SignatureSize]byte
 }
@@ -48,6 +50,9 @@ func GetWriterKeyID(key ed25519.PublicKey) uint32 {
 
 // GetKey returns the key under which the record merges with others of its blob.
 func (r Record) GetKey() RecordKey {
+	if r.Purpose != PurposeNone {
+		return r.getIntentKey()
+	}
 	if r.IsReservation {
 		return r.Reference.GetKey().GetReservationKey()
 	}
@@ -83,11 +88,12 @@ func (r Record) GetExpiryTime() *time.Time {
 	return new(time.UnixMilli(r.ExpiresAt).UTC())
 }
 
-// Supersedes is the strict total order by which two records of one key merge: rank, expiry, signature.
+// Supersedes is the strict total order by which two records of one key merge: rank, expiry, purpose, signature.
 func (r Record) Supersedes(other Record) bool {
 	return cmp.Or(
 		cmp.Compare(r.GetRank(), other.GetRank()),
 		cmp.Compare(r.ExpiresAt, other.ExpiresAt),
+		cmp.Compare(r.Purpose, other.Purpose),
 		bytes.Compare(r.Signature[:], other.Signature[:]),
 	) > 0
 }
@@ -96,13 +102,20 @@ func (r Record) Supersedes(other Record) bool {
 // A tombstone of AllReferences replaces everything up to its rank, and a commit record the reservation that led to it.
 func (r Record) Obsoletes(other Record) bool {
 	isRelated := r.Reference == AllReferences || r.Reference == other.Reference
+	if r.Purpose != PurposeNone || other.Purpose != PurposeNone {
+		return isRelated && r.settles(other)
+	}
 	isSameKey := r.Reference == other.Reference && r.IsReservation == other.IsReservation
 	return isRelated && !isSameKey && !r.IsReservation && r.GetRank() >= other.GetRank()
 }
 
 // Includes reports whether an index that holds r would ignore other, a record of the same blob.
 func (r Record) Includes(other Record) bool {
-	return r.Obsoletes(other) || r.Reference == other.Reference && r.IsReservation == other.IsReservation && !other.Supersedes(r)
+	isSameKey := r.Reference == other.Reference && r.IsReservation == other.IsReservation
+	if r.Purpose != PurposeNone || other.Purpose != PurposeNone {
+		isSameKey = r.GetKey() == other.GetKey()
+	}
+	return r.Obsoletes(other) || isSameKey && !other.Supersedes(r)
 }
 
 // Sign returns the record with WriterKey and Signature set for key.

@@ -7,9 +7,11 @@ import (
 )
 
 // A record of the legacy reference has version 1. Any other has version 2, which adds fields before the signature.
+// A record with a Purpose has version 3 for any reference, which is version 2 with the purpose instead of the reservation flag.
 const (
 	legacyRecordVersion = 1
 	recordVersion       = 2
+	intentRecordVersion = 3
 
 	commonFieldsSize = 1 + HashSize + 8 + HashSize + 4 + 8 + 1 + 4
 	// addedFieldsSize is the reservation flag, the epoch, and the lengths of the owner and the name.
@@ -20,9 +22,19 @@ const (
 	MaxRecordSize = MinRecordSize + addedFieldsSize + MaxOwnerSize + MaxReferenceNameSize
 )
 
+func (r Record) getVersion() byte {
+	switch {
+	case r.Purpose != PurposeNone:
+		return intentRecordVersion
+	case r.Reference.IsLegacy():
+		return legacyRecordVersion
+	}
+	return recordVersion
+}
+
 // GetEncodedSize returns the length of the record's encoding.
 func (r Record) GetEncodedSize() int {
-	if r.Reference.IsLegacy() {
+	if r.getVersion() == legacyRecordVersion {
 		return MinRecordSize
 	}
 	return MinRecordSize + addedFieldsSize + len(r.Reference.Owner) + len(r.Reference.Name)
@@ -34,10 +46,7 @@ func (r Reference) appendBinary(data []byte) []byte {
 }
 
 func (r Record) appendBody(data []byte) []byte {
-	version := byte(recordVersion)
-	if r.Reference.IsLegacy() {
-		version = legacyRecordVersion
-	}
+	version := r.getVersion()
 	data = append(append(data, version), r.ID[:]...)
 	data = binary.BigEndian.AppendUint64(data, uint64(r.Size))
 	data = append(data, r.MetadataHash[:]...)
@@ -49,7 +58,7 @@ func (r Record) appendBody(data []byte) []byte {
 	}
 	var flags byte
 	if r.IsReservation {
-		flags = 1
+		flags = max(1, byte(r.Purpose))
 	}
 	return r.Reference.appendBinary(binary.BigEndian.AppendUint64(append(data, flags), r.Epoch))
 }
@@ -97,19 +106,19 @@ func (r *Record) DecodePrefix(data []byte) (rest []byte, err error) {
 	}
 	switch rest = data[commonFieldsSize:]; data[0] {
 	case legacyRecordVersion:
-	case recordVersion:
-		if rest, err = r.decodeAddedFields(rest); err != nil {
+	case recordVersion, intentRecordVersion:
+		if rest, err = r.decodeAddedFields(data[0], rest); err != nil {
 			return nil, err
 		}
 	default:
 		return nil, fmt.Errorf("commit record has version %d, expected at most %d; upgrade this program",
-			data[0], recordVersion)
+			data[0], intentRecordVersion)
 	}
 	return rest[copy(r.Signature[:], rest):], nil
 }
 
 // decodeAddedFields returns the data that follows those fields, which is at least a signature.
-func (r *Record) decodeAddedFields(data []byte) (rest []byte, err error) {
+func (r *Record) decodeAddedFields(version byte, data []byte) (rest []byte, err error) {
 	ownerEnd := addedFieldsSize + int(data[9])
 	nameEnd := ownerEnd + int(binary.BigEndian.Uint16(data[10:]))
 	if len(data) < nameEnd+ed25519.SignatureSize {
@@ -117,9 +126,14 @@ func (r *Record) decodeAddedFields(data []byte) (rest []byte, err error) {
 	}
 	r.IsReservation, r.Epoch = data[0] == 1, binary.BigEndian.Uint64(data[1:])
 	r.Reference = Reference{Owner: string(data[addedFieldsSize:ownerEnd]), Name: string(data[ownerEnd:nameEnd])}
-	if data[0] > 1 || r.Reference.IsLegacy() || r.Reference == AllReferences && !r.IsTombstone() {
+	isValid := data[0] <= 1 && !r.Reference.IsLegacy() && (r.Reference != AllReferences || r.IsTombstone())
+	if version == intentRecordVersion {
+		r.IsReservation, r.Purpose = true, Purpose(data[0])
+		isValid = r.Purpose == PurposeSettlement || r.Reference != AllReferences && (r.Purpose == PurposeIntent || r.Purpose == PurposeWithdrawal)
+	}
+	if !isValid {
 		return nil, fmt.Errorf("commit record of version %d has invalid flags %d, reference %+v or generation %d",
-			recordVersion, data[0], r.Reference, r.Generation)
+			version, data[0], r.Reference, r.Generation)
 	}
 	return data[nameEnd:], r.Reference.Validate()
 }

@@ -58,6 +58,8 @@ func FuzzUnmarshalRecord(f *testing.F) {
 	record, _ := newSignedRecord()
 	f.Add(record.Bytes())
 	f.Add(newReferenceRecord().Bytes())
+	f.Add(NewIntent(record, 1, false).Bytes())
+	f.Add(NewSettlement(newReferenceRecord()).Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var parsed Record
 		if parsed.UnmarshalBinary(data) == nil {

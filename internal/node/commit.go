@@ -23,14 +23,10 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 		return sendReply(call, reply)
 	}
 	s.commitLocks.waitForLocks(record.ID, record)
-	if request.Precondition != nil {
-		s.inDoubt.addMergeCount(record.GetPosition(), 1)
-		defer s.inDoubt.addMergeCount(record.GetPosition(), -1)
-	}
 	if err := s.checkPrecondition(request); err != nil {
 		return err
 	}
-	state, err := s.mergeRecord(record)
+	state, err := s.mergeCommit(request, &reply)
 	if err != nil {
 		return err
 	}

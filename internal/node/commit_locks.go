@@ -136,6 +136,7 @@ func (s *service) acquireCommitLock(request *wire.LookupRequest, vote *wire.Vote
 	// The bound is read after the lock is added, and a reservation waits after it is merged, so one of them sees the other.
 	lock := s.commitLocks.addLock(request)
 	if lock == nil {
+		vote.HasPreconditionEnded = request.Precondition != nil // No intent is stored.
 		return nil
 	}
 	epoch, isAuthoritative := s.reconciler.HasFullAuthority(s.params.GetPartition(request.ID))
@@ -144,10 +145,12 @@ func (s *service) acquireCommitLock(request *wire.LookupRequest, vote *wire.Vote
 		vote.HasPreconditionEnded, err = s.hasPreconditionEnded(request.Precondition, request.Reference)
 	}
 	if err == nil && request.Precondition != nil && !vote.HasPreconditionEnded {
-		err = s.recordDoubt(request.ID, &inDoubtCommit{
-			commitLock: lock, minExpiresAt: request.MinExpiresAt, committee: s.config.Agent.GetView().Committee,
-		})
-		if err == nil { // The node may have answered "absent" between the first check and recordDoubt.
+		if request.Intent != nil {
+			err = s.storeIntent(request)
+		} else {
+			err = s.recordDoubt(request.ID, &inDoubtCommit{commitLock: lock, minExpiresAt: request.MinExpiresAt})
+		}
+		if err == nil { // The node may have answered "absent" since the first check.
 			vote.HasPreconditionEnded, err = s.hasPreconditionEnded(request.Precondition, request.Reference)
 		}
 	}

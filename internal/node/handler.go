@@ -40,7 +40,6 @@ var methods = map[uint8]method{
 	wire.MethodVerifyPairs: newMethod((*service).handleVerifyPairs, identity.RoleGateway),
 
 	wire.MethodCommitAtSource:     newMethod((*service).handleCommitAtSource, identity.RoleNode),
-	wire.MethodGetCommitOutcome:   newMethod((*service).handleGetCommitOutcome, identity.RoleNode),
 	wire.MethodListUnacknowledged: newMethod((*service).handleListUnacknowledged, identity.RoleNode),
 
 	wire.MethodReadCopy:        newMethod((*service).handleReadCopy, identity.RoleGateway),

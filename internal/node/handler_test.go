@@ -115,7 +115,6 @@ func newHandlerFixture(t require.TestingT) *handlerFixture {
 	addRequest(wire.MethodListHoldings, wire.HoldingsRequest{}, nil)
 	addRequest(wire.MethodVerifyPairs, wire.VerifyRequest{ID: id, Shards: committee.NewFullSet(4), EndGroup: 1}, nil)
 	addRequest(wire.MethodCommitAtSource, wire.CommitRequest{Epoch: epoch, Record: f.record}, nil)
-	addRequest(wire.MethodGetCommitOutcome, wire.CommitOutcomeRequest{Precondition: f.record}, nil)
 	addRequest(wire.MethodImportPair, wire.ImportPairRequest{ID: id}, upload[:len(metadata.Bytes())+len(pairGroups[0][0])])
 	addRequest(wire.MethodImportRecords, wire.ImportRecordsRequest{Records: []blob.Record{f.record}, IsMerged: true}, nil)
 	addRequest(wire.MethodConfirm, wire.ConfirmRequest{Shard: 1, Items: []wire.ConfirmItem{{ID: id, Record: &f.record}}}, nil)
@@ -168,7 +167,6 @@ func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
 		wire.MethodReadCopy:    {gateway}, wire.MethodStoreCopy: {gateway}, wire.MethodListRevocations: {gateway},
 		wire.MethodExchangeLeases: {gateway}, wire.MethodConfirmRecords: {gateway}, wire.MethodReportCopy: {gateway},
 		wire.MethodGetProgress: {node}, wire.MethodConfirm: {node}, wire.MethodCommitAtSource: {node}, wire.MethodCheckRecords: {node},
-		wire.MethodGetCommitOutcome:   {node},
 		wire.MethodListUnacknowledged: {node},
 		wire.MethodImportPair:         {admin}, wire.MethodImportRecords: {admin},
 	}

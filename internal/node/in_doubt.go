@@ -1,59 +1,37 @@
 package node
 
 import (
-	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
-
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
-	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// A commit with a precondition is in doubt on a node that got its lock and not its record. Another node may have merged it, and
-// would spread it after a 404. So before the node answers "absent", it resolves the doubt by asking every owner.
+// This file replaces intents until format 3 is confirmed. A commit with a precondition is in doubt on a node that got its lock
+// and not its record. Another node may have merged it, and would spread it after a 404, so the node does not answer "absent".
 
 const (
-	// inDoubtTimeout bounds the time for which a silent owner prevents a 404. It equals the default eviction timeout.
+	// inDoubtTimeout bounds the time for which a commit prevents a 404. It equals the default eviction timeout.
 	inDoubtTimeout  = 10 * time.Minute
 	maxInDoubtCount = 1 << 16
 	// pruneSampleSize is how many blobs a node at maxInDoubtCount examines for each new commit.
 	pruneSampleSize = 16
-	// resolutionDelay lets a locked commit arrive before the owners are asked for it.
-	resolutionDelay   = wire.CommitLockTimeout / 4
-	resolutionTimeout = wire.CommitLockTimeout + time.Second
-	// minFailureDuration limits the rate of failed resolutions, since a gateway repeats a failed vote within milliseconds.
-	minFailureDuration = 400 * time.Millisecond
 )
 
 // inDoubtCommits holds the commits in doubt, in memory.
 type inDoubtCommits struct {
-	resolutions singleflight.Group
-
 	mutex   sync.Mutex // guards the fields below
 	commits map[blob.ID][]*inDoubtCommit
 	count   int
-	// mergeCounts has the running handlers of commits with a precondition.
-	mergeCounts map[blob.Position]int
 }
 
 type inDoubtCommit struct {
 	*commitLock
 	minExpiresAt int64
-	// committee is that in which the lock arrived.
-	committee *committee.Committee
-	timer     *time.Timer
-	// failedOwner is an owner that has prevented the latest resolution.
-	failedOwner atomic.Pointer[committee.NodeID]
+	timer        *time.Timer
 }
 
 // isIncludedIn reports whether record, which applies to the commit's reference, is that of the commit or replaces it.
@@ -114,19 +92,6 @@ func (d *inDoubtCommits) listCommits(id blob.ID) []*inDoubtCommit {
 	return slices.Clone(d.commits[id])
 }
 
-// addMergeCount adds delta to the count of position, and returns the sum.
-func (d *inDoubtCommits) addMergeCount(position blob.Position, delta int) int {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.mergeCounts == nil {
-		d.mergeCounts = map[blob.Position]int{}
-	}
-	if d.mergeCounts[position] += delta; d.mergeCounts[position] == 0 {
-		delete(d.mergeCounts, position)
-	}
-	return d.mergeCounts[position]
-}
-
 // recordDoubt adds commit. At maxInDoubtCount it first removes commits whose records have arrived by another path.
 func (s *service) recordDoubt(id blob.ID, commit *inDoubtCommit) error {
 	if s.inDoubt.addCommit(id, commit) {
@@ -149,108 +114,53 @@ func (s *service) isInDoubt(commit *inDoubtCommit) bool {
 	return err != nil || state.Record == nil || !commit.isIncludedIn(state.Record)
 }
 
-// resolveCommit returns nil once the index has the record of commit, or no owner has it or will accept it.
-func (s *service) resolveCommit(commit *inDoubtCommit) error {
-	_, err, _ := s.inDoubt.resolutions.Do(fmt.Sprint(commit.ID), func() (any, error) {
-		id := commit.precondition.ID
-		if slices.Contains(s.inDoubt.listCommits(id), commit) && s.isInDoubt(commit) {
-			startTime := time.Now()
-			if err := s.mergeCommitOutcomes(commit); err != nil && s.isInDoubt(commit) {
-				time.Sleep(minFailureDuration - time.Since(startTime))
-				return nil, fmt.Errorf("a write of blob %s is in doubt: %w", id, err)
-			}
-		}
-		s.inDoubt.removeCommit(id, commit.ID)
-		return struct{}{}, nil
+// checkPrecondition fails if request has a new record and no lock, and its precondition may have ended.
+func (s *service) checkPrecondition(request *wire.CommitRequest) error {
+	if request.Precondition == nil || s.commitLocks.isGranted(request.Record.ID, request.LockID) {
+		return nil
+	}
+	// An index without authority may lack the deletion of the precondition.
+	_, authoritative := s.reconciler.GetAuthority(s.params.GetPartition(request.Record.ID))
+	if hasEnded, err := s.hasPreconditionEnded(request.Precondition, request.Record.Reference); !hasEnded && !authoritative.IsEmpty() || err != nil {
+		return err
+	}
+	if isNew, err := s.store.IsNewRecord(request.Record); !isNew || err != nil {
+		return err
+	}
+	return fmt.Errorf("the reference that allowed this write of blob %s has expired or is deleted, or the index is not synced", request.Record.ID)
+}
+
+// listInDoubtCommits returns the commits of blob id whose records the index lacks.
+func (s *service) listInDoubtCommits(id blob.ID) []*inDoubtCommit {
+	return slices.DeleteFunc(s.inDoubt.listCommits(id), func(commit *inDoubtCommit) bool { return !s.isInDoubt(commit) })
+}
+
+// findRevivingCommits returns the commits in doubt of blob id whose precondition has ended, and whose record audience could read.
+// The caller has listed earlier before it read the index.
+func (s *service) findRevivingCommits(id blob.ID, audience string, earlier []*inDoubtCommit) []*inDoubtCommit {
+	return slices.DeleteFunc(append(s.listInDoubtCommits(id), earlier...), func(commit *inDoubtCommit) bool {
+		hasEnded, err := s.hasPreconditionEnded(commit.precondition, commit.reference)
+		return !hasEnded && err == nil || commit.Rank.GetKind() == blob.KindPrivate && commit.reference.Owner != audience
 	})
-	return err
 }
 
-// mergeCommitOutcomes asks the owners of the lock's epoch and of the current one, until one has the record of commit.
-func (s *service) mergeCommitOutcomes(commit *inDoubtCommit) error {
-	ctx, cancel := context.WithTimeout(context.Background(), resolutionTimeout)
-	defer cancel()
-	current, partition := s.config.Agent.GetView().Committee, s.params.GetPartition(commit.precondition.ID)
-	owners := wire.GetOwners(current, partition)
-	maps.Copy(owners, wire.GetOwners(commit.committee, partition))
-	// Every vote on every owner resolves, so the others are asked again only once that owner has answered.
-	if failed := commit.failedOwner.Load(); failed != nil && !owners[*failed].IsEmpty() {
-		if member, isMember := current.GetMember(*failed); isMember && !member.Lost {
-			if err := s.mergeCommitOutcome(ctx, commit, member); err != nil {
-				return err
-			}
-		}
-	}
-	var calls errgroup.Group
-	for owner := range owners {
-		if member, isMember := current.GetMember(owner); isMember && !member.Lost {
-			calls.Go(func() error {
-				err := s.mergeCommitOutcome(ctx, commit, member)
-				if !s.isInDoubt(commit) {
-					cancel()
-				} else if err != nil {
-					commit.failedOwner.Store(&owner)
-				}
-				return err
-			})
-		}
-	}
-	return calls.Wait()
-}
-
-func (s *service) mergeCommitOutcome(ctx context.Context, commit *inDoubtCommit, member committee.Member) error {
-	reply, err := s.fetchCommitOutcome(ctx, member, &wire.CommitOutcomeRequest{Precondition: *commit.precondition, Reference: commit.reference})
-	switch record := reply.Record; {
+// readVoteUnlessInDoubt is readVote, but fails if the vote could cause a 404 that a commit in doubt could contradict.
+func (s *service) readVoteUnlessInDoubt(request *wire.LookupRequest, vote *wire.Vote) error {
+	commits := s.listInDoubtCommits(request.ID)
+	switch err := s.readVote(request, vote); {
 	case err != nil:
-	case record != nil && record.ID == commit.precondition.ID && commit.isIncludedIn(record):
-		s.commitLocks.waitForLocks(record.ID, *record)
-		_, err = s.mergeRecord(*record)
-	case !reply.IsFinal:
-		err = fmt.Errorf("node %s may still accept its commit", member.ID)
-	}
-	return err
-}
-
-func (s *service) fetchCommitOutcome(
-	ctx context.Context, member committee.Member, request *wire.CommitOutcomeRequest,
-) (wire.CommitOutcomeReply, error) {
-	if member.ID == s.config.ID {
-		return s.readCommitOutcome(request)
-	}
-	reply, part, err := wire.Call[wire.CommitOutcomeReply](ctx, s.reconciler.Client, member, wire.Request{
-		Method: wire.MethodGetCommitOutcome, Class: rpc.ClassRepair, Priority: assignment.ControlPriority, Header: request,
-	})
-	part.Release()
-	return reply, err
-}
-
-func (s *service) handleGetCommitOutcome(_ context.Context, call *rpc.Call, request *wire.CommitOutcomeRequest) error {
-	if err := request.Reference.Validate(); err != nil {
 		return err
+	case request.Audience != nil && vote.GetVisibleRecord(*request.Audience) == nil:
+		commits = s.findRevivingCommits(request.ID, *request.Audience, commits)
+	case request.Audience == nil && request.NeedsLiveRecord && !vote.IsLive:
+		commits = slices.DeleteFunc(s.findRevivingCommits(request.ID, request.Reference.Owner, commits), func(commit *inDoubtCommit) bool {
+			return commit.reference != request.Reference
+		})
+	default:
+		return nil
 	}
-	reply, err := s.readCommitOutcome(request)
-	if err != nil {
-		return err
+	if len(commits) > 0 {
+		return fmt.Errorf("a write of blob %s is in doubt", request.ID)
 	}
-	return sendReply(call, reply)
-}
-
-// readCommitOutcome checks the precondition, waits for the locks, and reads the running merges and the index. A commit uses them
-// in the same order.
-func (s *service) readCommitOutcome(request *wire.CommitOutcomeRequest) (wire.CommitOutcomeReply, error) {
-	id, reply := request.Precondition.ID, wire.CommitOutcomeReply{Stamp: s.getStamp()}
-	isOwner := !s.config.Agent.GetView().Committee.GetOwnedShards(s.config.ID, s.params.GetPartition(id)).IsEmpty()
-	hasEnded, err := s.hasPreconditionEnded(&request.Precondition, request.Reference)
-	if err != nil {
-		return reply, err
-	}
-	for _, lock := range s.commitLocks.listLocks(id) {
-		if lock.precondition != nil && lock.reference == request.Reference {
-			<-lock.released
-		}
-	}
-	reply.IsFinal = (hasEnded || !isOwner) && s.inDoubt.addMergeCount(blob.Position{ID: id, Key: request.Reference.GetKey()}, 0) == 0
-	state, err := s.store.GetReference(id, request.Reference)
-	reply.Record = state.Record
-	return reply, err
+	return nil
 }

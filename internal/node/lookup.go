@@ -22,7 +22,7 @@ func (s *service) handleLookup(_ context.Context, call *rpc.Call, request *wire.
 	if !isAuthoritative && request.Audience != nil {
 		s.reconciler.Syncer.ExpediteRounds(epoch)
 	}
-	if request.Reservation != nil {
+	if request.Reservation != nil || request.Intent != nil {
 		call.JoinBatch()
 	}
 	vote, err := s.buildVote(request)
@@ -53,7 +53,7 @@ func (s *service) buildVote(request *wire.LookupRequest) (*wire.Vote, error) {
 			return nil, err
 		}
 	}
-	if err := s.readVoteAfterCommits(request, vote); err != nil {
+	if err := s.readVoteUnlessInDoubt(request, vote); err != nil {
 		return nil, err
 	}
 	// An owner drops its index only in a later epoch, so an unchanged epoch shows that it was there.
@@ -71,6 +71,11 @@ func (s *service) prepareCommit(request *wire.LookupRequest, vote *wire.Vote) er
 		s.commitLocks.releaseLocks(request.ID, func(lock *commitLock) bool { return lock.ID == request.ReleasedLockID })
 		if request.IsUnsigned {
 			s.inDoubt.removeCommit(request.ID, request.ReleasedLockID)
+		}
+	}
+	if request.Ending != nil {
+		if err := s.endIntents(request); err != nil {
+			return err
 		}
 	}
 	var rank blob.Rank
@@ -125,7 +130,7 @@ func (s *service) hasUsableRecord(request *wire.LookupRequest) (bool, error) {
 // readVote fills the fields of vote that come from the index. An index without the synced marker may be from an old
 // disk, so it calls nothing live.
 func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
-	isSynced := s.store.IsSynced(s.params.GetPartition(request.ID))
+	isSynced, now := s.store.IsSynced(s.params.GetPartition(request.ID)), s.config.Now()
 	undecided := s.store.GetUndecidedRecords(request.ID)
 	state, err := s.store.GetReference(request.ID, request.Reference)
 	if err != nil {
@@ -133,16 +138,19 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	}
 	s.applyUndecidedRecords(undecided, request, &state, vote)
 	vote.Record, vote.Held = state.Record, state.Entry.GetShards()
-	vote.IsLive = isSynced && state.Record != nil && state.Record.IsLive(s.config.Now())
-	vote.HasLiveReference = state.Entry.Record != nil && state.Entry.Record.IsLive(s.config.Now())
+	vote.IsLive = isSynced && state.Record != nil && state.Record.IsLive(now)
+	vote.HasLiveReference = state.Entry.Record != nil && state.Entry.Record.IsLive(now)
 	vote.Bound, vote.IsAbandoned = omitIfEqual(state.Bound, state.Record), s.reconciler.IsDenied(state.Entry)
 	if request.Reference == blob.AllReferences && request.Reservation != nil {
 		if vote.AbsenceFilter, err = s.buildAbsenceFilter(state.Entry, undecided); err != nil {
 			return err
 		}
 	}
+	if request.Audience == nil && request.NeedsLiveRecord && (!vote.IsLive || vote.IsAbandoned) {
+		vote.OpenIntent, err = s.findOpenIntentOfReference(undecided, state.Entry, request.Reference, now)
+	}
 	if request.Audience == nil || !isSynced {
-		return nil
+		return err
 	}
 	vote.VisibilityVersion = s.store.GetVisibilityVersion(request.ID, *request.Audience)
 	entry, visible, err := s.findVisibleRecord(undecided, request.ID, *request.Audience)
@@ -151,6 +159,9 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	}
 	vote.Visible, vote.Digest = omitIfEqual(visible, state.Record), wire.RecordDigest(entry.GetDigest())
 	vote.IsAbandoned = vote.IsAbandoned && entry.GetShards() == vote.Held
+	if err == nil && (visible == nil || vote.IsAbandoned) {
+		vote.OpenIntent, err = s.findOpenIntent(undecided, entry, *request.Audience, now)
+	}
 	return err
 }
 

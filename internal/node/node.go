@@ -82,6 +82,7 @@ type service struct {
 
 	commitLocks commitLocks
 	inDoubt     inDoubtCommits
+	startTime   time.Time
 
 	copies           *copystore.Store
 	copyKeeper       *copykeeper.Keeper
@@ -147,7 +148,7 @@ func (n *Node) Run(ctx context.Context) error {
 // runService opens the store and serves from it until ctx ends or the store fails.
 func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) {
 	config := &n.config
-	s := &service{config: config, params: config.Agent.GetView().Committee.Params, uploads: newUploadTable()}
+	s := &service{config: config, params: config.Agent.GetView().Committee.Params, uploads: newUploadTable(), startTime: time.Now()}
 	s.copies = copystore.New(config.FS, config.FS.PathJoin(config.Directory, copyDirectoryName), s.params)
 	s.revocations, s.revocationListID = make([]revocationList, s.params.PartitionCount), rand.Uint64()
 	if s.codec, err = erasure.NewCodec(s.params); err != nil {

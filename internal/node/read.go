@@ -78,7 +78,7 @@ func (s *service) getReadStatus(request *wire.ReadRequest) (wire.ReadStatus, sto
 			return status, entry, nil
 		}
 	}
-	commits := s.listInDoubtCommits(request.ID)
+	commits, now := s.listInDoubtCommits(request.ID), s.config.Now()
 	entry, visible, err := s.findVisibleRecord(undecided, request.ID, request.Audience)
 	if s.reconciler.IsDenied(entry) {
 		// Only a vote can call the blob absent for some of the node's shards.
@@ -99,7 +99,7 @@ func (s *service) getReadStatus(request *wire.ReadRequest) (wire.ReadStatus, sto
 			status.Record = visible
 		}
 	// An owner drops its index only in a later epoch, so an unchanged epoch shows that it was there.
-	case visible == nil && isAuthoritative && s.getStamp().Epoch == epoch && len(s.findRevivingCommits(request.ID, request.Audience, commits)) == 0:
+	case visible == nil && isAuthoritative && !s.mayBeRevived(undecided, entry, request.Audience, commits, now) && s.getStamp().Epoch == epoch:
 		status.State, status.Digest = wire.StateNone, wire.RecordDigest(entry.GetDigest())
 	default:
 		status.State = wire.StateUnknown

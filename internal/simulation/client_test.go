@@ -129,7 +129,7 @@ func (g *gatewayHost) sendOperationWith(
 	format := g.getConfirmedFormat()
 	w.mutex.Lock()
 	if o.Start, o.End = w.getTimestamp(), endOfTime; format > 1 {
-		o.Format = format
+		o.Format, o.HasFormat3 = format, true
 	}
 	if !o.Kind.IsRead() {
 		b.writes = append(b.writes, o)
@@ -149,7 +149,10 @@ func (g *gatewayHost) sendOperationWith(
 	} else {
 		g.checkWrite(b, o, startTime)
 	}
-	for _, violation := range history.NewModel(b.writes).CheckOperation(o) {
+	if o.Kind.IsRead() && status == http.StatusNotFound {
+		b.notFoundReads = append(b.notFoundReads, o)
+	}
+	for _, violation := range history.NewModel(b.writes).CheckOperation(o, b.notFoundReads) {
 		if !g.isExcused(b, violation, startTime, wasBehind || g.isClockBehind()) {
 			w.reportViolation("%s on %s: %s, against %s", violation.Rule, g.peer.ID, describeOperation(b, o), describeOperation(b, violation.Cause))
 		}
@@ -210,7 +213,7 @@ func (g *gatewayHost) isExcused(b *blobHistory, violation history.Violation, sta
 	case history.InvalidCertificate:
 		return g.wasSkewed.Load() && g.clock.wasSkewedSince(startTime) && o.Certificate.Error == "" &&
 			o.Certificate.BlobID == o.BlobID && o.Certificate.Size == o.BlobSize
-	case history.ServedAfterDelete, history.ServedAfterExpiry, history.ServedPrivate, history.CacheablePrivate:
+	case history.ServedAfterNotFound, history.ServedAfterDelete, history.ServedAfterExpiry, history.ServedPrivate, history.CacheablePrivate:
 		// checkRead covers these cases too. A gateway that crashes is cut off from every node while it answers.
 		return wasBehind || o.Error != "" && !g.isRunning() || time.Now().Before(b.exemptUntil)
 	}
@@ -259,7 +262,7 @@ func (g *gatewayHost) checkRead(b *blobHistory, o *history.Operation, startTime 
 		w.reportViolation("promise 1: %s for a saved blob with at most f failed shards", describeOperation(b, o))
 	case slices.ContainsFunc(b.writes, func(d *history.Operation) bool { return d.Kind.IsDeletion() && d.End.After(o.Start) }):
 		// The nodes may collect the slivers in the middle of the read.
-	case o.IsUnknown() && w.isWithinTolerance(b) && !w.canReplicasBlockAcceptances(b) && !b.hasOrphanedRecord:
+	case o.IsUnknown() && w.isWithinTolerance(b) && !w.canReplicasBlockAcceptances(b) && !b.hasOrphanedRecord && !b.hasOpenIntent(o.Owner, startTime):
 		w.reportViolation("%s with at most f failed shards", describeOperation(b, o))
 	}
 }
@@ -274,8 +277,10 @@ func (g *gatewayHost) checkWrite(b *blobHistory, o *history.Operation, startTime
 	if o.Status == http.StatusNotFound && b.findSavedRecord(startTime, isTarget) != nil {
 		w.reportViolation("promise 2: %s answered %s for a saved reference", g.peer.ID, describeOperation(b, o))
 	}
+	mayGet404 := o.Kind == history.AddReference && !b.isSavedFor(o.Owner, startTime) ||
+		!o.Kind.IsCreation() && !o.Kind.IsDeletion() && b.findSavedRecord(startTime, isTarget) == nil
 	lacksContent := b.hasOrphanedRecord && o.Kind != history.Put && !o.Kind.IsDeletion()
-	if o.IsUnknown() && w.isWithinTolerance(b) && !w.canReplicasBlockAcceptances(b) && !lacksContent {
+	if o.IsUnknown() && w.isWithinTolerance(b) && !w.canReplicasBlockAcceptances(b) && !lacksContent && (!mayGet404 || !b.hasOpenIntent(o.Owner, startTime)) {
 		if b.isSupersededInRace(o) {
 			w.logfLocked("superseded in a race: %s with at most f failed shards", describeOperation(b, o))
 		} else {

@@ -183,8 +183,8 @@ func TestLeaseOfAFailedExtensionEndsWithTheReference(t *testing.T) {
 		s.roundFilter.Store(new(func(m message) bool { return m.isTo("D") && m.method == wire.MethodListRecords }))
 		s.refuseMessages(func(m message) bool { return m.method == wire.MethodCommit && !m.isTo("D") })
 		require.Equal(t, http.StatusServiceUnavailable, s.writer.sendOperation(b, newOperation(history.Extend, alice)))
-		s.refuseMessages(func(m message) bool {
-			return m.method == wire.MethodLookup && m.isTo("A") || m.method == wire.MethodGetCommitOutcome && m.isTo("D")
+		s.refuseMessages(func(m message) bool { // A resolution would spread the record.
+			return m.method == wire.MethodLookup && m.isTo("A") || m.method == wire.MethodCommit
 		})
 		s.readRepeatedly(b, 20*time.Second)
 		s.getNode('D').lies.Store(lieReplay)

@@ -27,7 +27,8 @@ type blobHistory struct {
 	content []byte
 
 	// writes includes those that are running.
-	writes []*history.Operation
+	writes        []*history.Operation
+	notFoundReads []*history.Operation
 	// certificates includes, for each successful deletion, the lowest tombstone that it can have committed.
 	certificates []timedCertificate
 	// sent is the distinct commit records that have reached a node, certified or not.
@@ -38,6 +39,8 @@ type blobHistory struct {
 	// uploadReservations has the ranks that were reserved for all references while an upload ran. An
 	// upload deletes the records of an abandoned blob.
 	uploadReservations []blob.Rank
+	// intents has the intents, withdrawals and settlements that have reached a node.
+	intents []blob.Record
 	// exemptUntil is when gateways must have stopped serving a blob that they read while all the
 	// nodes that acknowledged its deletion were down.
 	exemptUntil time.Time
@@ -121,7 +124,7 @@ func (w *world) observeRecord(record blob.Record) {
 	if b.addSentRecord(record); !record.IsTombstone() {
 		return
 	}
-	isDeleting := b.isRunning(history.Kind.IsDeletion) || b.isFromUpload(record)
+	isDeleting := b.isRunning(history.Kind.IsDeletion) || b.isFromUpload(record) || b.isFromResolution(record)
 	if rank := record.GetRank(); rank > b.highestReserved || !isDeleting && rank > b.maxEndedTombstone {
 		w.reportViolation("%s has a tombstone of rank %d that no reservation or no deletion explains", b.name, rank)
 	}
@@ -152,6 +155,42 @@ func (h *blobHistory) isFromUpload(tombstone blob.Record) bool {
 	return tombstone.Reference == blob.AllReferences && slices.Contains(h.uploadReservations, tombstone.GetRank())
 }
 
+// observeIntent notes an intent, a withdrawal or a settlement that a gateway sent to a node. A settlement must follow
+// the acknowledgement of a record with at least its rank.
+func (w *world) observeIntent(record blob.Record) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	b := w.blobs[record.ID]
+	if slices.Contains(b.intents, record) {
+		return
+	}
+	b.intents = append(b.intents, record)
+	if record.Purpose == blob.PurposeSettlement && !slices.ContainsFunc(b.sent, func(sent *sentRecord) bool {
+		return sent.Reference == record.Reference && sent.GetRank() >= record.GetRank() && len(sent.holders) > 0
+	}) {
+		w.reportViolation("%s has a settlement of rank %d without an acknowledged record", b.name, record.GetRank())
+	}
+}
+
+// isFromResolution reports whether the resolution of an intent may have sent tombstone. checkTombstones requires that it
+// ends no saved reference. The resolution of a legacy reference also revokes its leases.
+func (h *blobHistory) isFromResolution(tombstone blob.Record) bool {
+	return slices.ContainsFunc(h.intents, func(intent blob.Record) bool {
+		return intent.Purpose == blob.PurposeIntent &&
+			(outranks(tombstone, intent) && tombstone.Reference == intent.Reference || intent.Reference.IsLegacy() && tombstone.Reference.Owner == "/")
+	})
+}
+
+// hasOpenIntent reports whether the limit on delayed 404s in docs/limits.md applies to owner: a write has failed after its
+// intent, and nothing has ended that.
+func (h *blobHistory) hasOpenIntent(owner string, startTime time.Time) bool {
+	return slices.ContainsFunc(h.intents, func(intent blob.Record) bool {
+		return intent.Purpose == blob.PurposeIntent && !intent.IsExpired(startTime) &&
+			(intent.GetIntentAudience() == "" || intent.GetIntentAudience() == owner) &&
+			!slices.ContainsFunc(h.intents, func(other blob.Record) bool { return other != intent && other.Includes(intent) })
+	})
+}
+
 // mayDelete reports whether o is a deletion that can act on r.
 func mayDelete(o *history.Operation, r blob.Reference) bool {
 	return o.Kind == history.DeleteAll ||
@@ -166,7 +205,8 @@ func (w *world) checkTombstones(b *blobHistory) {
 			return mayDelete(o, c.Record.Reference) && o.End.After(c.requestedAt)
 		})
 		isDeleted := slices.ContainsFunc(b.sent, func(sent *sentRecord) bool {
-			return sent.IsTombstone() && outranks(sent.Record, c.Record) && (!b.isFromUpload(sent.Record) || c.Record.IsLive(sent.sentAt))
+			mayEndExpiredRecord := b.isFromUpload(sent.Record) || b.isFromResolution(sent.Record)
+			return sent.IsTombstone() && outranks(sent.Record, c.Record) && (!mayEndExpiredRecord || c.Record.IsLive(sent.sentAt))
 		})
 		if !c.Record.IsTombstone() && isDeleted && !isExplained {
 			w.reportViolation("promise 1: a tombstone of %s supersedes the later certificate of rank %d", b.name, c.Record.GetRank())

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -70,8 +71,12 @@ func (n *nodeHost) interceptCalls(p *process, handle rpc.Handler) rpc.Handler {
 		if request, isCommit := decodeIf[wire.CommitRequest](call.Method == wire.MethodCommit, call.Header); isCommit {
 			w.observeRecord(request.Record)
 		}
-		if request, _ := decodeIf[wire.LookupRequest](call.Method == wire.MethodLookup, call.Header); request.Reservation != nil {
-			w.observeReservation(request.ID, *request.Reservation)
+		lookup, _ := decodeIf[wire.LookupRequest](call.Method == wire.MethodLookup, call.Header)
+		if lookup.Reservation != nil {
+			w.observeReservation(lookup.ID, *lookup.Reservation)
+		}
+		if record := cmp.Or(lookup.Intent, lookup.Ending); record != nil {
+			w.observeIntent(*record)
 		}
 		if lies := n.chargeContinuousFaults(p); lies != 0 {
 			return n.serveLies(ctx, p, lies, call, handle)

@@ -7,18 +7,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // A write reserves a generation above a delayed deletion, whose tombstone reaches every node before that write's lock or commit.
 func TestWriteAboveADelayedDeletionRevivesNothingAfterA404(t *testing.T) {
-	knownbug.ExpectFailure(t, 5380)
-	for _, operation := range []history.Operation{{Kind: history.Extend, TTL: 2 * time.Hour}, {Kind: history.Certify}} {
+	for _, operation := range []history.Operation{{Kind: history.Extend, TTL: 2 * time.Hour}, {Kind: history.Certify}, {Kind: history.Publish}} {
 		t.Run(string(operation.Kind), func(t *testing.T) {
 			runScript(t, func(t *testing.T, s script) {
-				b, writeRequests := s.storeBlob(time.Hour), make(chan struct{}, 64)
+				b, writeRequests := s.newBlob(3000), make(chan struct{}, 64)
+				s.requireSuccess(b, history.Operation{Kind: history.Put, Owner: admin, TTL: time.Hour, IsPrivate: operation.Kind == history.Publish})
 				s.advanceTime(time.Second)
 				deletionRelease, writeRelease := make(chan struct{}), make(chan struct{})
 				waitForRelease := func(release chan struct{}) {
@@ -47,10 +46,10 @@ func TestWriteAboveADelayedDeletionRevivesNothingAfterA404(t *testing.T) {
 				waitForRelease(writeRequests)
 				close(deletionRelease)
 				s.advanceTime(100 * time.Millisecond)
-				firstStatus := s.reader.readBlob(b)
+				firstStatus := s.reader.readBlobAs(admin, b)
 				close(writeRelease)
 				s.tasks.Wait()
-				require.NotEqual(t, []int{http.StatusNotFound, http.StatusOK}, []int{firstStatus, s.reader.readBlob(b)})
+				require.NotEqual(t, []int{http.StatusNotFound, http.StatusOK}, []int{firstStatus, s.reader.readBlobAs(admin, b)})
 			})
 		})
 	}

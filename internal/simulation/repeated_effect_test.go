@@ -124,8 +124,9 @@ func TestDelayedWriteDoesNotReviveAnExpiredReference(t *testing.T) {
 
 func TestCommitThatArrivesAfterTheExpiryDoesNotReviveAReference(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
+		s.advanceTime(staleReadLimit) // A node that has just started delays every settlement.
 		b := s.storeBlob(2 * time.Second)
-		s.refuseMessages(func(m message) bool { return m.method == wire.MethodCommit })
+		s.refuseMessages(func(m message) bool { return m.method == wire.MethodCommit && m.from == s.writer.peer.ID })
 		s.tasks.Go(func() { s.writer.extendBlob(b, time.Hour) })
 		s.advanceTime(3 * time.Second)
 		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
@@ -186,15 +187,19 @@ func TestDelayedWriteDoesNotExtendARecreatedReference(t *testing.T) {
 }
 
 // requireDelayedAdditionRevivesNothing deletes a blob's only reference while the messages of another owner's addition
-// that match isDelayed are blocked.
-func requireDelayedAdditionRevivesNothing(t *testing.T, isDelayed func(message) bool) {
+// that match isDelayed are blocked. A signed addition holds its lock for as long as the first read may wait.
+func requireDelayedAdditionRevivesNothing(t *testing.T, isSigned bool, isDelayed func(message) bool) {
 	runScript(t, func(t *testing.T, s script) {
+		s.advanceTime(staleReadLimit) // A node that has just started delays every settlement.
 		b := s.storeBlob(0)
 		s.advanceTime(time.Second)
 		s.refuseMessages(func(m message) bool { return m.from == s.writer.peer.ID && isDelayed(m) })
 		s.tasks.Go(func() { s.writer.sendOperation(b, newOperation(history.AddReference, bob)) })
 		s.advanceTime(200 * time.Millisecond)
 		require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
+		if isSigned {
+			require.NotEqual(t, http.StatusOK, s.reader.readBlob(b))
+		}
 		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
 		s.advanceTime(2 * wire.CommitLockTimeout)
 		s.clearFilter()
@@ -204,14 +209,14 @@ func requireDelayedAdditionRevivesNothing(t *testing.T, isDelayed func(message) 
 }
 
 func TestAdditionDelayedBeforeItsSignatureDoesNotReviveADeletedBlob(t *testing.T) {
-	requireDelayedAdditionRevivesNothing(t, func(m message) bool {
+	requireDelayedAdditionRevivesNothing(t, false, func(m message) bool {
 		request, _ := decodeIf[wire.LookupRequest](m.method == wire.MethodLookup, m.header)
 		return request.Lock != nil
 	})
 }
 
 func TestAdditionDelayedAfterItsSignatureDoesNotReviveADeletedBlob(t *testing.T) {
-	requireDelayedAdditionRevivesNothing(t, func(m message) bool { return m.method == wire.MethodCommit })
+	requireDelayedAdditionRevivesNothing(t, true, func(m message) bool { return m.method == wire.MethodCommit })
 }
 
 func TestDelayedRenewalIsNotRepeatedAboveAPublicationThatHasItsExpiry(t *testing.T) {

@@ -31,6 +31,8 @@ type Client struct {
 	Endpoint *rpc.Endpoint
 	agent    *membership.Agent
 
+	intentHandler atomic.Pointer[IntentHandler]
+
 	ctx       context.Context
 	cancel    context.CancelFunc
 	waitGroup sync.WaitGroup

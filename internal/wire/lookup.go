@@ -99,6 +99,7 @@ func (c *Client) collectVotes(ctx context.Context, tally *Tally, isDecided func(
 			if poll.countVote(tally); isDecided(tally) {
 				return true
 			}
+			c.reportOpenIntents(tally)
 			// A quorum whose digests differ needs a second round to prove absence.
 			isSecondRoundDue = !hadQuorum && tally.HasQuorum()
 			// A record that is spreading can invalidate that round too, and the read's deadline is near.

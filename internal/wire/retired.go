@@ -70,7 +70,7 @@ func (t *Tally) ListUndecidedRecords() (records []blob.Record) {
 	if t.HasQuorum() {
 		return nil
 	}
-	voted := t.Absent.Union(t.Live)
+	voted := t.getVotedShards()
 	for shards, waiting := range t.deferred {
 		record := waiting.vote.Record
 		if waiting.vote.Epoch == t.Committee.Epoch && t.isRecordOfReference(record) && !IsRankForged(t.Committee, *record) {

@@ -23,7 +23,7 @@ type Tally struct {
 	// Absent is the authoritative shards that answered "absent, deleted or expired". With a quorum
 	// of them the reference does not exist (invariant I5).
 	Absent committee.ShardSet
-	// Abandoned is those of Absent that did so in spite of a live record of the blob, of which they have acknowledged none.
+	// Abandoned is the shards that have no live record to show in spite of a live record of the blob, of which they have acknowledged none.
 	Abandoned committee.ShardSet
 	// AbandonedVisible is those of Abandoned with a live record that the lookup's audience could read.
 	AbandonedVisible committee.ShardSet
@@ -37,6 +37,8 @@ type Tally struct {
 	Ballots []*Ballot
 
 	request LookupRequest
+	// abstaining is the authoritative shards that would be in Absent, but for a Vote.OpenIntent.
+	abstaining committee.ShardSet
 	// clocks has Vote.Clock for each shard that has voted, with or without authority.
 	clocks map[int]ClockReading
 	// validity caches signature checks. It holds at most three records per vote of the lookup.
@@ -92,7 +94,11 @@ func (r ClockReading) GetTimeAt(instant time.Time) time.Time {
 // HasQuorum reports whether 2f + 1 authoritative shards have voted. Record then equals or
 // supersedes every record of the reference that was certified before the lookup began.
 func (t *Tally) HasQuorum() bool {
-	return t.Absent.Union(t.Live).Count() >= t.Committee.Params.GetQuorum()
+	return t.getVotedShards().Count() >= t.Committee.Params.GetQuorum()
+}
+
+func (t *Tally) getVotedShards() committee.ShardSet {
+	return t.Absent.Union(t.Live).Union(t.abstaining)
 }
 
 // SplitByPrecondition returns the authoritative shards by their Vote.HasPreconditionEnded, including those whose votes are deferred.
@@ -202,9 +208,12 @@ func (t *Tally) addVote(owned committee.ShardSet, vote Vote, requestedAt int) {
 	if vote.Epoch != t.Committee.Epoch {
 		vote.Authoritative, vote.Held = committee.ShardSet{}, committee.ShardSet{}
 	}
-	if vote.IsLive {
+	switch {
+	case vote.IsLive:
 		t.Live = t.Live.Union(vote.Authoritative)
-	} else {
+	case vote.OpenIntent != nil:
+		t.abstaining = t.abstaining.Union(vote.Authoritative)
+	default:
 		t.Absent = t.Absent.Union(vote.Authoritative)
 	}
 	if isAbandoned {
@@ -238,7 +247,7 @@ func (t *Tally) updateBallot(owned committee.ShardSet, vote Vote, requestedAt in
 	}
 	// A record that expires changes the answer and not the digest.
 	if previous := t.Ballots[index]; vote.hasSameRecords(&previous.Vote) && previous.Authoritative == vote.Authoritative &&
-		previous.IsLive == vote.IsLive && (previous.Visible == nil) == (vote.Visible == nil) {
+		previous.IsLive == vote.IsLive && (previous.Visible == nil) == (vote.Visible == nil) && (previous.OpenIntent == nil) == (vote.OpenIntent == nil) {
 		ballot.UnchangedFrom, ballot.UnchangedUntil = previous.UnchangedFrom, requestedAt
 	}
 	t.Ballots[index] = ballot

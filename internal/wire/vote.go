@@ -25,9 +25,13 @@ type LookupRequest struct {
 	ReleasedLockID uint64      `cbor:"8,keyasint,omitempty"`
 	// Precondition, if set, is the live record that allows the commit of Lock. A node on which it has ended grants no lock.
 	Precondition *blob.Record `cbor:"20,keyasint,omitempty"`
-	// MinExpiresAt accompanies Precondition, and is at most the expiry of the record to commit.
+	// Intent accompanies Precondition. The node makes it durable before it checks that; see blob.NewIntent.
+	Intent *blob.Record `cbor:"60,keyasint,omitempty"`
+	// Ending, if set, is a withdrawal or a settlement that the node merges first.
+	Ending *blob.Record `cbor:"61,keyasint,omitempty"`
+	// MinExpiresAt replaces Intent before format 3, and is at most the expiry of the record to commit.
 	MinExpiresAt int64 `cbor:"21,keyasint,omitempty"`
-	// IsUnsigned means that no record was signed under ReleasedLockID.
+	// IsUnsigned replaces a withdrawal before format 3: no record was signed under ReleasedLockID.
 	IsUnsigned bool `cbor:"22,keyasint,omitempty"`
 }
 
@@ -69,6 +73,9 @@ type Vote struct {
 	IsUndecided bool `cbor:"31,keyasint,omitempty"`
 	// HasPreconditionEnded means that LookupRequest.Precondition has expired or is deleted.
 	HasPreconditionEnded bool `cbor:"32,keyasint,omitempty"`
+	// OpenIntent, if set, is why the vote supports no 404, although the node has no record for the request's Audience or,
+	// with only NeedsLiveRecord, no live Record.
+	OpenIntent *blob.Record `cbor:"60,keyasint,omitempty"`
 	// AbsenceFilter covers every record of the blob. It is zero unless the request reserves a rank of blob.AllReferences.
 	AbsenceFilter blob.AbsenceFilter `cbor:"33,keyasint,omitzero"`
 	// HasLiveReference means that the node has a live record of some reference to the blob.

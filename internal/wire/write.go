@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 )
@@ -57,8 +59,10 @@ type CommitRequest struct {
 	Record blob.Record `cbor:"2,keyasint"`
 	// LockID is the ID of the CommitLock that announced Record, or 0.
 	LockID uint64 `cbor:"3,keyasint,omitempty"`
-	// Precondition is LookupRequest.Precondition.
+	// Precondition is LookupRequest.Precondition. It is used only before format 3.
 	Precondition *blob.Record `cbor:"20,keyasint,omitempty"`
+	// IsResolution asks for CommitReply.IdleTime.
+	IsResolution bool `cbor:"60,keyasint,omitempty"`
 }
 
 // CommitReply answers a CommitRequest. If it has no Acknowledgement and no other cause, the node
@@ -76,4 +80,8 @@ type CommitReply struct {
 	Bound *blob.Record `cbor:"4,keyasint,omitempty"`
 	// RepairProgress is set while the node repairs a pair of Missing, and rises as that repair approaches its end.
 	RepairProgress uint64 `cbor:"5,keyasint,omitempty"`
+	// NeedsSettlement means that the settlement of the record would end an intent on the node, or free an index row.
+	NeedsSettlement bool `cbor:"60,keyasint,omitempty"`
+	// IdleTime is at most the time since the node last held a record of the reference that may still be unexpired.
+	IdleTime time.Duration `cbor:"61,keyasint,omitempty"`
 }

@@ -40,9 +40,9 @@ wrong clocks on the nodes, a read would delete a saved blob, which the controlle
 - **Tests:** `TestNodeThatStallsInALockGrantsNoneAfterAnsweringAbsent`, `TestNodeAtTheInDoubtLimitGrantsOnlyARecordedLock`.
 - **Cost:** a second check of the index per lock. Extensions and additions get 503 while the owners of more than `f` shards are at the limit.
 
-## Open: the doubt is forgotten while the record is hidden
+## The doubt is forgotten while the record is hidden
 
-`TestExtensionOnASilentNodeRevivesNothingAfterTheOthersRestart` is its expected failure. Every holder of the record stays silent for 10 minutes, or until `2f + 1` shards have restarted or moved,
+`TestExtensionOnASilentNodeRevivesNothingAfterTheOthersRestart` was its expected failure. Every holder of the record stays silent for 10 minutes, or until `2f + 1` shards have restarted or moved,
 and then returns. A holder that lies has the same effect at once. A durable doubt without a timeout would leave the liar, and refuse the 404 for as long as a dead node is not declared lost.
 A complete fix needs an abort record that a quorum of nodes signs, which is a new format. It was not built.
 
@@ -64,4 +64,8 @@ A [model review](../reviews/unavoidable-bugs.md) confirmed the 503 beside a sile
 
 This would replace `node/in_doubt.go` and `MethodGetCommitOutcome`. It costs each extension and addition a synced write. A read-only gateway answers 503 until a writing one has resolved the intent.
 
-A model check refuted steps 1 and 3: a node with the higher record answers "absent" while the hidden one can still be served. [Write intents](../design/write-intents.md) has the corrected rules and the plan. It is not built.
+A model check refuted steps 1 and 3: a node with the higher record answers "absent" while the hidden one can still be served.
+
+## Fixed in format 3
+
+[Write intents](../design/write-intents.md) has the corrected rules, which were built. `TestExtensionOnASilentNodeRevivesNothingAfterTheOthersRestart` is an ordinary test. The query of the other owners is gone.

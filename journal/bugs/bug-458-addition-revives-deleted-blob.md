@@ -20,6 +20,6 @@
 The fix, its cost and the remainder are those of bug 450, with the deletion in place of the expiry.
 
 - **Tests:** `TestAdditionThatReachesOneNodeInTimeDoesNotReviveADeletedBlob`, `TestCommitOnASilentNodePrevents404`.
-- **Open:** `TestAdditionOnASilentNodeRevivesNothingAfterTheOthersRestart` is its expected failure.
+- **Fixed in format 3:** `TestAdditionOnASilentNodeRevivesNothingAfterTheOthersRestart` was its expected failure, and is now an ordinary test.
 
-A [model review](../reviews/unavoidable-bugs.md) kept it open: [write intents](../design/write-intents.md) end both. The deleted reference itself never returns, since its tombstone has the higher rank. The blob returns under the added one.
+A [model review](../reviews/unavoidable-bugs.md) found that [write intents](../design/write-intents.md) end both. The deleted reference itself never returns, since its tombstone has the higher rank. The blob returns under the added one.

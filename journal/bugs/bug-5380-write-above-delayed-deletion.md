@@ -6,4 +6,5 @@
 - **Cause:** `hasPreconditionEnded` leaves the reference's own tombstones to the ranks. But this one has a lower rank than the write, and was not in the votes of its reservation.
   A certificate request names no precondition at all. By the code, neither does a publication.
 - **Scope:** a deletion that got 204 is never undone, since its certificate and the write's reservation share an honest shard.
-- **Open:** `TestWriteAboveADelayedDeletionRevivesNothingAfterA404` is its expected failure. Rules 1 and 2 of write intents end it.
+- **Fix:** rules 1 and 2 of write intents, from format 3 on.
+- **Test:** `TestWriteAboveADelayedDeletionRevivesNothingAfterA404`, which was its expected failure and now covers a publication too.

@@ -1,9 +1,9 @@
 # Write intents
 
-A design for bugs [450](../bugs/bug-450-extension-revives-expired.md) and [458](../bugs/bug-458-addition-revives-deleted-blob.md), and one for
-[215](../bugs/bug-215-failed-write-applies-in-part.md). **Both are model-checked, and neither is built.** The models are in `test/models`.
+The fix of bugs [450](../bugs/bug-450-extension-revives-expired.md), [458](../bugs/bug-458-addition-revives-deleted-blob.md) and [5380](../bugs/bug-5380-write-above-delayed-deletion.md), built for format 3.
+The last section is a design for [215](../bugs/bug-215-failed-write-applies-in-part.md), which is not built. The models are in `test/models`.
 
-A failed extension or addition can leave its record on a silent or lying node, which reveals it after a 404. Today's nodes remember the doubt in memory, and end it by
+A failed extension or addition can leave its record on a silent or lying node, which reveals it after a 404. Release 81d8f49 remembers the doubt in memory, and ends it by
 asking each other. The first sketch made the doubt a durable record, which any higher record replaced. The search refuted that sketch in 10 steps.
 
 ## Rules
@@ -13,7 +13,7 @@ asking each other. The first sketch made the doubt a durable record, which any h
 2. **In time.** An authoritative owner stores the intent and then checks the precondition. It votes *in time* if the reference is live in its index (for an addition, if the caller can read the blob), or if
    the precondition is unexpired and the index has neither it nor a record that replaces it. The gateway signs the record only after `2f + 1` shards of one epoch have voted in time.
 3. **Abstention.** A node does not call the blob or the reference absent to an audience of an *open* intent. An intent is open until its own expiry, its withdrawal or its settlement.
-   No commit record ends it, not even its own or a tombstone. The node keeps its pairs meanwhile.
+   No commit record ends it, not even its own or a tombstone.
 4. **Withdrawal.** A gateway that will never sign the record signs a *withdrawal* of its intent.
 5. **Settlement.** A gateway that holds a certificate signs a *settlement* with that record's rank and expiry. It ends the reference's intents whose rank and expiry are both at most those.
    A tombstone has no expiry, and that of all references settles every reference. A client's write or deletion is settled at once.
@@ -26,11 +26,11 @@ within a rank. Its reservation shares an honest shard with every certificate, so
 
 ### Rules that are only reasoned
 
-- **The delay** is 60 s, as for a deletion. It is shorter if every shard acknowledges the tombstone and no slot has a source. Each acknowledgement then says how much of 60 s remains since a tombstone replaced
-  an unexpired record of that blob on that node, or since the node started, and the gateway waits for the longest. A record that no node got thus costs no delay. The model has only the delay's effect.
+- **The delay** is 60 s, as for a deletion. It is shorter if every shard acknowledges the tombstone and no slot has a source. Each reply then has an `IdleTime`, for which the node
+  has held no unexpired record of the reference, and the gateway subtracts the shortest. A record that no node got thus costs no delay. The model has only the delay's effect.
 - **Clocks.** A resolver calls a record expired only if its own clock and the nodes' median both do. As in invariant I4, a loss then needs two wrong clocks, but the second is a gateway's and not the controller's.
 - **A private record** of a higher rank settles a public intent like a resolver's tombstone, with the delay. Otherwise the public would get 503 for as long as that record lives.
-  Its settlement has the rank below it and no expiry. The model has no private ranks, but passes if any higher certificate settles.
+  The resolver certifies it, and signs a settlement with the rank below it and no expiry. The model has no private ranks, but passes if any higher certificate settles.
 - **An abandoned record** counts as not live if `2f + 1` shards say so in the reservation's votes, as in `deleteAbandonedRecords`.
 - **Retired keys.** The three new records pass the existing checks. An undecided intent is open, and an undecided settlement or withdrawal is ignored. A forged one can cause a 503 or a revival, but no loss.
 
@@ -83,7 +83,7 @@ A, B and C are honest. Unless a row says otherwise, the intent is on a quorum, t
 | A late intent counts | 6 | The 404 precedes the intent. |
 | An intent on `f + 1` shards suffices | 5 | Only A has it. B and C answer 404. |
 
-Today's code shares the rules of the rows on publication and on the own tombstone. That is [bug 5380](../bugs/bug-5380-write-above-delayed-deletion.md), which this design also ends.
+"Today" is 81d8f49. It shares the rules of the rows on publication and on the own tombstone, which is bug 5380.
 
 Two wrong guesses. The first correction of the sketch let the resolver copy a live record, and passed until a deletion joined the model.
 And settling by *any* higher certificate, after the delay, was expected to fail. It passes with W, P, R (1,258,786 states) and W, P, D (1,161,800), since every live record has its own intent.
@@ -92,38 +92,53 @@ And settling by *any* higher certificate, after the delay, was expected to fail.
 
 - **A 404 during a deletion is not final if it counts a missed write.** C missed the upload, only A has the tombstone, and the liar denies the blob. B, C and the liar can then store an intent in time (6 steps).
   B and the liar can also just serve the blob, so this needs no intent and holds today. The searches above exempt that 404.
-  Requiring equal digests for every 404 removes the exemption (5,971,665 and 503,753 states). Rejected: a blob whose private references keep changing would never get its 404. It becomes a limit.
+  Requiring equal digests for every 404 removes the exemption (5,971,665 and 503,753 states). Rejected: a blob whose private references keep changing would never get its 404. It is in [the limits](../../docs/limits.md).
 - **Not modelled:** liveness, pairs, commit locks, a deletion of all references, private ranks, clock skew, and the reads without `f + 1` fresh shards.
   A 404 is one step, and so is a handover with its fence. The earlier models of [references](references.md) cover those two.
 
-## Costs, by arithmetic
+## What the code changed in the design
 
-- Each write under rule 1 has one more synced write per node, two more signatures, and one more message per owner after its response. Its settlement stays as a second index row of the reference.
-- A gateway that fails after its intent causes 503 instead of 404 until a gateway with a writer key reads the blob. Beside a silent node that takes another 60 s, instead of today's 10 minutes.
-  A read-only gateway cannot resolve. Today it can, if every owner answers.
-- A resolved reference keeps a tombstone, where an expired one of generation 0 left no record after 7 days.
-
-## Plan for 450, 458 and 5380
-
-Paths are under `internal/`. Steps 1 to 4 change no behaviour until a gateway sends an intent, which it does once `GetConfirmedFormat()` has reached the next unreleased format.
-
-| Step | Files | Change |
+| Planned | Built | Why |
 |---|---|---|
-| 1 | `blob/intent.go`, `record.go`, `record_encoding.go`, `generation.go` | Add `Record.Purpose` (intent, withdrawal, settlement) in encoding version 3, also for the legacy reference. All three set `IsReservation`, so listings, imports and revocation lists skip them. `GetBound` returns 0 for them. |
-| 1 | The same | An intent and its withdrawal share a key, hashed from the reference and the lock's ID, which `Size` holds. The withdrawal wins. Settlements have one key per reference. In `Obsoletes`, only a settlement replaces an intent or a withdrawal, and only a settlement of all references another settlement. Extend the fuzz and merge-order tests. |
-| 2 | `node/store/record_set.go`, `references.go`, `visibility.go` | Add rows of intents by audience, and `FindOpenIntent(id, audience, now)`. A new intent changes the digest and `VisibilityVersion`. `isNewRecord` refuses a settled one. |
-| 2 | `node/reconcile/gc`, `release`, `backfill` | An open intent keeps pairs like a live record, and is offered with them. Drop all three records 7 days after their expiry, by both clocks. |
-| 3 | `wire/vote.go`, `write.go`, `tally.go` | Add `LookupRequest.Intent`, `LookupRequest.Ending` (a withdrawal or settlement), `Vote.OpenIntent`, `CommitReply.HasIntent` and `CommitReply.RemainingDelay`. A vote with `OpenIntent` counts for `HasQuorum` and for `Record`, but not for `IsAbsent` or `provesAbsence`. |
-| 4 | `node/commit_locks.go`, `precondition.go` | `acquireCommitLock` merges and syncs the intent where it calls `recordDoubt`, between the same two checks. `hasPreconditionEnded` follows rule 2 for the own reference. |
-| 4 | `node/lookup.go`, `read.go`, `commit.go` | Read intents after the records, and again before them, as `readVoteAfterCommits` does. Set `OpenIntent` where that function resolves today. Wait for a granted lock first. Fill the two reply fields. |
-| 5 | `gateway/upload/plan.go`, `commit_lock.go` | Fix the expiry before the lock, so a `ttl` counts from there. `getRevivablePrecondition` applies to every new record. `releaseUnusedLock` sends the withdrawal, and so does a restart of the write. |
-| 5 | `gateway/upload/settlement.go` | Settle in the background after a write under rule 1. Settle before the response after any other certificate with `HasIntent`. |
-| 6 | `gateway/upload/resolution.go`, `gateway/liveness/lookup.go` | Implement rule 6 as an `operation`, in the background, once per reference, for at most 1,024 references at a time. Start it if a quorum has no live record, an authentic intent prevents the 404, and 1 s has passed since the gateway first saw it. |
-| 7 | `node/in_doubt.go`, `wire/commit_outcome.go` | Delete both, with `MinExpiresAt` and `IsUnsigned`, in the first release that need not run beside one without intents. |
+| An open intent keeps the pairs. | It does not. | No certificate needs them, since a node acknowledges only with its pair. A blob that nobody reads again would have kept deleted content for good. A record that spreads after the collection is abandoned, and its resolution deletes it. Collection, release and backfill did not change. |
+| A node remembers when a tombstone replaced an unexpired record. | It answers from the record that the resolver's commit replaces, and from its uptime. | That needs no state. Any earlier tombstone means the full delay, also if it came by an index sync. |
+| Read the intents before and after the records. | Read them after, under the partition's mutex, and fail if a live record has arrived. | A node that stalls between the reads could miss an intent that was stored and settled meanwhile. |
+| One settlement key per reference | A second key for private ranks | A private settlement would have replaced the delayed one below it, and must not end a public intent at once. |
+| A publication's intent has the public as its audience. | Only its owner | The reference stays live and private after a failed publication, so no resolution could end the public's 503. A late publication revives nothing that the public could read. |
+| The expiry is fixed before the lock. | Again before each repetition of the lock | `TestTTLSurvivesAClockStepAfterTheLookup` lost the 4 s of a slow confirmation. The later intent replaces the earlier under its key. |
+| The read path starts the resolver. | `wire.Client.Lookup` reports the intents of any undecided quorum. | Reads, edges' requests and writes all pass there. The resolver repeats the lookup after 250 ms, and stops if the write has ended its intent. |
 
-Tests: the expected failures of the three bugs become ordinary, and each counterexample becomes a script. `TestCommitOnASilentNodePrevents404` then holds only
-during the delay, and the silent node's record ends below a tombstone. It needs a replacement that accepts 200 or a lasting 404, and an independent check. The simulation must accept a resolver's tombstone unless it supersedes a live certificate.
-Update the protocol, the clock and retention tables of the promises, and the limit on delayed 404s.
+Intents do not count for the highest rank of an index entry, since they bound nothing and can be removed.
+
+## The doubt in memory
+
+It remains for formats 1 and 2, without its query. `MethodGetCommitOutcome` (46) and both its sides are deleted. A node of 81d8f49 treats the error as it does a silent owner.
+So during an upgrade, a write that fails between its lock and its commit delays that blob's 404 for 10 minutes even if every owner answers. That was already so beside 253fbd9.
+`node/in_doubt.go`, `MinExpiresAt`, `IsUnsigned` and `CommitRequest.Precondition` can go in the first release that need not run beside format 2.
+
+## Costs
+
+By arithmetic, not measured:
+
+- A first upload has no further message, signature or sync. A node searches for intents at its commit only if the blob has a second record.
+- Each write under rule 1 has one more synced write per node, two more signatures, and one more message per owner after its response. Its settlement stays as a second index row of the reference.
+  A certificate request that starts a generation now takes the lock.
+- A deletion has one more round trip if an owner has an intent that it ends. So has a deletion of all references after any extension or addition, to remove the settlements.
+- A read-only gateway cannot resolve. Several failed writes of one blob are resolved one after the other.
+- A resolved reference keeps a tombstone, where an expired one of generation 0 left no record after 7 days. Like any own record, that ends its owner's fallback to a format 1 reference.
+
+## Tests
+
+The scripts in `internal/simulation/{intents,resolution,overtaken_deletion}_test.go` follow the counterexamples. The mutations `intent-abstention`, `intent-fsync`, `intent-quorum`, `settlement-delay` and `resolution-reservation` remove one rule each.
+The history checker has the rule `served_after_404`. The simulation accepts a resolver's tombstone unless it supersedes a live certificate, and a 503 instead of a 404 while an intent is open.
+
+| Earlier test | Now |
+|---|---|
+| `TestCommitOnASilentNodePrevents404` required 200 after the node's return. | `…UntilItIsCancelled` requires 503 during the delay, and then a lasting 404. `TestResolutionSpreadsALiveRecordAndSignsNone` and `TestCommitInDoubtPrevents404BeforeFormat3` have the 200. |
+| `TestCommitInDoubtDelays404OnlyUntilItIsResolved` | `TestFailedWriteDelays404OnlyUntilItIsResolved`, with 60 s instead of 10 minutes |
+| `TestReadsOfABlobInDoubtQueryOnlyTheSilentOwner` | Deleted with the query |
+| Tests that require an immediate 404 beside a blocked commit | They start after 60 s of uptime, and block only the writer's commits. One allows a 503 while the lock lasts. |
+| `TestLeaseOfAFailedExtensionEndsWithTheReference` blocked the query. | It blocks the resolver's copy of the record. |
 
 ## Denials per record (215)
 

@@ -32,6 +32,7 @@ func decideVotes(tally *wire.Tally, id blob.ID, audience string, deletions *Dele
 	for _, ballot := range tally.Ballots {
 		switch record := ballot.GetVisibleRecord(audience); {
 		case record == nil && ballot.Visible != nil: // No honest node sends a record that the audience cannot read.
+		case record == nil && ballot.OpenIntent != nil:
 		case record == nil:
 			absent = append(absent, ballot)
 		case ballot.IsFresh && !deletions.isDeleted(record):

@@ -141,7 +141,7 @@ func (r *operationRun) preparePlan(tally *wire.Tally, lookupTime time.Time) (pla
 	}
 	p.effects, r.newest = &r.sent, tally.Record
 	p.nodeClock, p.ignoresRetiredBounds = tally.GetNodeClock(), r.restartCount >= maxRetiredBoundLookupCount
-	if err := p.chooseGeneration(r.ID, tally, r.minRank); err != nil {
+	if err := p.chooseGeneration(r.ID, tally, max(r.minRank, r.initialMinRank)); err != nil {
 		return p, err
 	}
 	if !r.isReadOnly && r.sent.isRepeatedBy(p, tally) {

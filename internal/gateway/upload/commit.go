@@ -24,6 +24,10 @@ type commitStep struct {
 	lockDeadline   time.Time
 	refusingShards committee.ShardSet
 
+	// intent is set once it is signed. needsSettlement is any wire.CommitReply.NeedsSettlement.
+	intent                     *blob.Record
+	needsSettlement, isSettled bool
+
 	isConfirming bool
 	// confirmation counts the running call of confirmCaller, which uses the connection of the response.
 	confirmation sync.WaitGroup
@@ -44,6 +48,8 @@ type commitState struct {
 	needsCommit bool
 	// repairProgress is the highest wire.CommitReply.RepairProgress.
 	repairProgress uint64
+	// idleTime is the highest wire.CommitReply.IdleTime.
+	idleTime time.Duration
 }
 
 // advanceState signs the record and starts the commits, as far as the current state allows.
@@ -78,7 +84,7 @@ func (s *commitStep) startCommit(o *owner) {
 	o.isCommitting, o.needsCommit = true, false
 	c, member, record, storedBefore := s.committee, o.member, *s.signed, o.stored
 	unverifiedShards := s.transfers.unverifiedShards
-	request := wire.CommitRequest{Epoch: c.Epoch, Record: record}
+	request := wire.CommitRequest{Epoch: c.Epoch, Record: record, IsResolution: s.onResolved != nil}
 	if s.maxAcknowledgedCount == 0 { // A record that one node has merged spreads in any case.
 		request.Precondition = s.getRevivablePrecondition()
 	}
@@ -120,6 +126,7 @@ func (s *commitStep) startCommit(o *owner) {
 }
 
 func (s *commitStep) handleCommitReply(o *owner, reply wire.CommitReply, unverifiedShards committee.ShardSet) {
+	s.needsSettlement, o.idleTime = s.needsSettlement || reply.NeedsSettlement, max(o.idleTime, reply.IdleTime)
 	for _, bound := range []*blob.Record{reply.Newer, reply.Bound} {
 		if bound == nil || s.ignoresRetiredBounds && s.committee.IsWriterKeyRetired(bound.WriterKey) {
 			continue

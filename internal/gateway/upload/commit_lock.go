@@ -19,21 +19,23 @@ import (
 // attachCommitLock gives p a lock if o needs one, and makes nextLookup release it.
 func (o operation) attachCommitLock(p *plan, nextLookup *wire.LookupRequest) {
 	isUnchanged := p.highest != nil && p.highest.GetRank().GetKind() == p.kind && (p.ttl == nil || p.highest.ExpiresAt == blob.NoExpiry)
-	if !o.isReadOnly && (p.current == nil || p.changesState || !isUnchanged) {
+	if !o.isReadOnly && (p.current == nil || p.changesState || !isUnchanged) || p.precondition != nil && p.current == nil {
 		p.lock = &wire.CommitLock{ID: max(rand.Uint64(), 1), Rank: p.record.GetRank()}
 		nextLookup.ReleasedLockID = p.lock.ID
 	}
 }
 
 // startLocking asks the owners for s.lock, and ends the write if one knows of a higher rank. A write with a precondition also
-// ends unless that is live on a quorum, which then has the commit in doubt. Any other continues without a quorum.
+// ends unless that is live on a quorum, which then has its intent. Any other continues without a quorum.
 func (s *commitStep) startLocking() {
 	if s.isLocking {
 		return
 	}
 	s.isLocking = true
 	request, timeout := wire.LookupRequest{ID: s.record.ID, Reference: s.record.Reference, Lock: s.lock}, wire.CommitLockTimeout
-	if request.Precondition = s.getRevivablePrecondition(); request.Precondition != nil {
+	if s.prepareIntent(); s.intent != nil {
+		request.Precondition, request.Intent, timeout = s.precondition, s.intent, lookupTimeout
+	} else if request.Precondition = s.getRevivablePrecondition(); request.Precondition != nil {
 		request.MinExpiresAt, timeout = s.uploader.computeExpiry(s.plan), lookupTimeout
 	}
 	s.startTask(func() func() {
@@ -56,15 +58,18 @@ func (s *commitStep) startLocking() {
 	})
 }
 
-// releaseUnusedLock tells the owners that a failed write with a precondition has signed nothing, so that it is not in doubt.
+// releaseUnusedLock tells the owners that a failed write with a precondition has signed no record.
 func (s *commitStep) releaseUnusedLock() {
+	if s.signed == nil && s.intent != nil {
+		s.uploader.startEnding(blob.NewWithdrawal(*s.intent), s.lock.ID)
+	}
 	if s.signed != nil || s.getRevivablePrecondition() == nil || !s.isLocking && s.lockDeadline.IsZero() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(s.uploader.ctx, lookupTimeout)
 	defer cancel()
 	request := wire.LookupRequest{ID: s.record.ID, Reference: s.record.Reference, ReleasedLockID: s.lock.ID, IsUnsigned: true}
-	_, _ = s.uploader.config.Client.Lookup(ctx, request, (*wire.Tally).HasQuorum) // After an error, the owners resolve the doubt.
+	_, _ = s.uploader.config.Client.Lookup(ctx, request, (*wire.Tally).HasQuorum) // After an error, the doubt ends by its timeout.
 }
 
 // newLockCondition returns the condition that ends the lookup for a lock of rank. A shard without its pair cannot

@@ -46,9 +46,7 @@ func (r *operationRun) tryFirstWrite(ctx context.Context) (*committee.Certificat
 // checkNoDenials returns errNeedsLookup unless a quorum votes without calling the blob abandoned. It precedes the transfer
 // of a private upload, because a shard that lacks a failed write's public record accepts pairs that could revive it.
 func (u *Uploader) checkNoDenials(ctx context.Context, request wire.LookupRequest) error {
-	tally, err := u.lookUpReference(ctx, request, nil, func(tally *wire.Tally) bool {
-		return tally.HasQuorum() || len(tally.ListUndecidedRecords()) > 0
-	})
+	tally, err := u.lookUpReference(ctx, request, nil, hasQuorumWithUndecided)
 	if err == nil && (!tally.HasQuorum() || !tally.Abandoned.IsEmpty()) {
 		return errNeedsLookup
 	}

@@ -20,6 +20,8 @@ type plan struct {
 	record blob.Record
 	kind   blob.Kind
 	ttl    *time.Duration
+	// isExpiryFixed means that ttl counts from the lock instead; see prepareIntent.
+	isExpiryFixed bool
 	// nodeClock replaces the gateway's clock if that is behind, since the nodes decide on expiry.
 	nodeClock wire.ClockReading
 	// highest is the reference's highest record, or nil. current is the same if it has the plan's generation, or nil.
@@ -30,6 +32,9 @@ type plan struct {
 	onSigned      func(blob.Record)
 	checkAccess   func() error
 	confirmCaller func(context.Context) error
+	// onResolved is set for the tombstone of a resolution, which is not settled at once. After its certificate and its last
+	// commit, it gets the remaining settlementDelay.
+	onResolved func(time.Duration)
 	// effects is shared by all plans of an operation.
 	effects *effects
 	// isPublicByDefault means that the record creates a public reference because the caller named no visibility.
@@ -98,9 +103,9 @@ func (p *plan) setPreconditionDeadline(tally *wire.Tally, lookupTime time.Time) 
 	}
 }
 
-// getRevivablePrecondition returns the precondition if the record could outlive it, and otherwise nil.
+// getRevivablePrecondition returns the precondition if the record could outlive it and prepareIntent has not taken over.
 func (p *plan) getRevivablePrecondition() *blob.Record {
-	if p.ttl == nil {
+	if p.ttl == nil || p.isExpiryFixed {
 		return nil
 	}
 	return p.precondition
@@ -149,7 +154,9 @@ func (u *Uploader) computeExpiry(p plan) int64 {
 // nodes' indexes do not change.
 func (u *Uploader) signRecord(p plan, c *committee.Committee) blob.Record {
 	record := p.record
-	record.ExpiresAt = u.computeExpiry(p)
+	if !p.isExpiryFixed {
+		record.ExpiresAt = u.computeExpiry(p)
+	}
 	if current := p.current; current != nil && current.ExpiresAt == record.ExpiresAt && c.IsWriterKeyActive(current.WriterKey) {
 		return *current
 	}

@@ -148,8 +148,8 @@ func newRecommit(target Target, edit func(*plan)) operation {
 		Target: target, needsContent: true, needsLiveRecord: true, isIndependentOf: isLiveInEitherCase,
 		// One tombstone rules out a commit unless a quorum lacks it. ErrNotFound needs a quorum too (invariant I5).
 		isDecided: func(tally *wire.Tally) bool {
-			return tally.IsAbsent() || tally.IsLive() || (tally.HasQuorum() && !tally.Record.IsTombstone() &&
-				tally.Live.Count() >= tally.Committee.Params.GetDecodeThreshold())
+			return tally.IsAbsent() || tally.IsLive() || (tally.HasQuorum() &&
+				tally.Live.Count() >= tally.Committee.Params.GetDecodeThreshold() && !tally.Record.IsTombstone())
 		},
 		makePlan: func(tally *wire.Tally) (plan, error) {
 			// A live record that a quorum lacks is an incomplete commit, which may still be certified.

@@ -84,6 +84,7 @@ type Uploader struct {
 	// firstUploads maps a blob ID to its *firstUpload.
 	firstUploads    sync.Map
 	referenceQueues referenceQueues
+	resolutions     resolutionSet
 
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -111,7 +112,7 @@ func New(config Config) (*Uploader, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Uploader{
+	u := &Uploader{
 		config:          config,
 		metrics:         metrics,
 		uploadSlots:     fairBudget[string]{capacity: maxUploadCount},
@@ -123,7 +124,9 @@ func New(config Config) (*Uploader, error) {
 		cancel:          cancel,
 
 		verificationQueues: map[committee.NodeID]*verificationQueue{},
-	}, nil
+	}
+	config.Client.SetIntentHandler(u.startResolution)
+	return u, nil
 }
 
 // Close aborts all writes and waits for their goroutines. Repair completes the certified ones.

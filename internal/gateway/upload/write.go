@@ -134,6 +134,14 @@ func (w *write) run(certificates chan<- *committee.Certificate) {
 		w.commits.releaseUnusedLock()
 		return
 	}
+	certificateTime := time.Now()
+	// A read that follows a deletion must get 404, which an intent would prevent.
+	if settled := w.commits.settleIntents(); settled != nil && w.signed.IsTombstone() {
+		select {
+		case <-settled:
+		case <-w.ctx.Done():
+		}
+	}
 	certificates <- w.certificate
 
 	defer w.uploader.addBackgroundWrite(w)()
@@ -144,6 +152,9 @@ func (w *write) run(certificates chan<- *committee.Certificate) {
 		}
 		return w.taskCount == 0
 	})
+	if w.commits.settleIntents(); w.onResolved != nil {
+		w.onResolved(w.commits.getSettlementDelay(certificateTime))
+	}
 }
 
 // handleEvents advances the write until isDone or its context ends.

@@ -43,8 +43,8 @@ func getGatewayID(gateway int) string { return fmt.Sprintf("g%d", gateway) }
 // recordedGateway is a gateway or an edge as its clients know it.
 type recordedGateway struct {
 	id, url string
-	// hasFormat2 is set once the gateway has reported format 2.
-	hasFormat2 atomic.Bool
+	// format is the latest that the gateway has reported.
+	format atomic.Int64
 	// service is held for reading by each request, so that locking it drains the gateway like a load balancer.
 	service sync.RWMutex
 }
@@ -89,7 +89,7 @@ func getOwnerName(tokenIndex int) string { return fmt.Sprintf("owner%d", tokenIn
 
 // getFormat returns 2 once every gateway has reported it, and otherwise 1.
 func (r *recorder) getFormat() int {
-	if slices.ContainsFunc(r.gateways, func(g *recordedGateway) bool { return !g.hasFormat2.Load() }) {
+	if slices.ContainsFunc(r.gateways, func(g *recordedGateway) bool { return g.format.Load() < 2 }) {
 		return 1
 	}
 	return 2
@@ -119,12 +119,12 @@ func (r *recorder) recordStalls(ctx context.Context, gateway int) {
 	}
 }
 
-// probeGateway returns an error unless the gateway answers. Until that reports format 2, it asks for the format.
+// probeGateway returns an error unless the gateway answers. Until that reports format 3, it asks for the format.
 func (r *recorder) probeGateway(ctx context.Context, gateway int) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	g, path := r.gateways[gateway], "/v1/format"
-	if g.hasFormat2.Load() {
+	if g.format.Load() >= 3 {
 		path = "/healthz"
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.url+path, nil)
@@ -132,9 +132,9 @@ func (r *recorder) probeGateway(ctx context.Context, gateway int) error {
 		return err
 	}
 	body, _, err := r.fetchResponse(request, &history.Operation{})
-	var answer struct{ Format int }
+	var answer struct{ Format int64 }
 	if json.Unmarshal(body, &answer) == nil && answer.Format >= 2 {
-		g.hasFormat2.Store(true)
+		g.format.Store(answer.Format)
 	}
 	return err
 }
@@ -148,7 +148,7 @@ func (r *recorder) sendRequest(ctx context.Context, o history.Operation, content
 	}
 	defer r.gateways[o.Gateway].service.RUnlock()
 	if r.getFormat() == 2 {
-		o.Format = 2
+		o.Format, o.HasFormat3 = 2, r.gateways[o.Gateway].format.Load() >= 3
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

@@ -23,28 +23,30 @@ type Rule string
 
 // The rules, named after their violations.
 const (
-	WrongBytes         Rule = "wrong_bytes"
-	ShortBody          Rule = "short_body"
-	FalseNotFound      Rule = "false_404"
-	Unreadable         Rule = "unreadable"
-	Unwritable         Rule = "unwritable"
-	SlowRefusal        Rule = "slow_refusal"
-	InvalidCertificate Rule = "invalid_certificate"
-	ShortenedLife      Rule = "shortened_life"
-	Hang               Rule = "hang"
-	MissingRetryAfter  Rule = "missing_retry_after"
-	UnexpectedStatus   Rule = "unexpected_status"
-	ServedAfterDelete  Rule = "served_after_delete"
-	ServedAfterExpiry  Rule = "served_after_expiry"
-	ServedPrivate      Rule = "served_private"
-	CacheablePrivate   Rule = "cacheable_private"
-	RemovedExpiry      Rule = "removed_expiry"
-	RevivedReference   Rule = "revived_reference"
-	ChangedVisibility  Rule = "changed_visibility"
-	FalseConflict      Rule = "false_409"
+	WrongBytes          Rule = "wrong_bytes"
+	ShortBody           Rule = "short_body"
+	FalseNotFound       Rule = "false_404"
+	Unreadable          Rule = "unreadable"
+	Unwritable          Rule = "unwritable"
+	SlowRefusal         Rule = "slow_refusal"
+	InvalidCertificate  Rule = "invalid_certificate"
+	ShortenedLife       Rule = "shortened_life"
+	Hang                Rule = "hang"
+	MissingRetryAfter   Rule = "missing_retry_after"
+	UnexpectedStatus    Rule = "unexpected_status"
+	ServedAfterDelete   Rule = "served_after_delete"
+	ServedAfterExpiry   Rule = "served_after_expiry"
+	ServedAfterNotFound Rule = "served_after_404"
+	ServedPrivate       Rule = "served_private"
+	CacheablePrivate    Rule = "cacheable_private"
+	RemovedExpiry       Rule = "removed_expiry"
+	RevivedReference    Rule = "revived_reference"
+	ChangedVisibility   Rule = "changed_visibility"
+	MissingConflict     Rule = "missing_409"
+	FalseConflict       Rule = "false_409"
 )
 
-// Violation is an operation that breaks a rule. Cause is the earlier write that it contradicts, if any.
+// Violation is an operation that breaks a rule. Cause is the earlier operation that it contradicts, if any.
 type Violation struct {
 	Rule      Rule       `json:"rule"`
 	Operation *Operation `json:"operation"`
@@ -78,29 +80,32 @@ func Check(operations []*Operation) Verdict {
 	for _, o := range operations {
 		byBlob[o.BlobID] = append(byBlob[o.BlobID], o)
 	}
+	notFoundReads := map[string][]*Operation{}
 	for id, operations := range byBlob {
 		models[id] = NewModel(operations)
+		notFoundReads[id] = slices.DeleteFunc(operations, func(o *Operation) bool { return !o.Kind.IsRead() || o.Status != http.StatusNotFound })
 	}
 	verdict := Verdict{FailedReadCounts: map[string]int{}}
 	for _, o := range operations {
-		verdict.checkOperation(o, models[o.BlobID])
+		verdict.checkOperation(o, models[o.BlobID], notFoundReads[o.BlobID])
 	}
 	return verdict
 }
 
 // CheckOperation returns the violations of o, which has ended. The model must include o if it is a write.
-func (m Model) CheckOperation(o *Operation) []Violation {
+// notFoundReads has the reads of its blob that got 404.
+func (m Model) CheckOperation(o *Operation, notFoundReads []*Operation) []Violation {
 	verdict := Verdict{FailedReadCounts: map[string]int{}}
-	verdict.checkOperation(o, m)
+	verdict.checkOperation(o, m, notFoundReads)
 	return verdict.Violations
 }
 
-func (v *Verdict) checkOperation(o *Operation, m Model) {
+func (v *Verdict) checkOperation(o *Operation, m Model, notFoundReads []*Operation) {
 	v.checkStatus(o)
 	if o.Kind.IsRead() {
 		v.checkBody(o)
 		v.checkLatency(o)
-		v.checkRead(o, m)
+		v.checkRead(o, m, notFoundReads)
 		return
 	}
 	w := m[slices.IndexFunc(m, func(w *write) bool { return w.Operation == o })]
@@ -153,7 +158,7 @@ func (v *Verdict) checkLatency(o *Operation) {
 	}
 }
 
-func (v *Verdict) checkRead(o *Operation, m Model) {
+func (v *Verdict) checkRead(o *Operation, m Model, notFoundReads []*Operation) {
 	isServed, window := o.hasSuccessStatus(), newReadWindow(o)
 	if saving := m.findReadableWrite(o, o.End); saving != nil {
 		v.SavedReadCount++
@@ -173,6 +178,8 @@ func (v *Verdict) checkRead(o *Operation, m Model) {
 		v.reportIf(isServed, rule, o, deletion)
 		return
 	}
+	contradicted := m.findContradictedRead(o, notFoundReads)
+	v.reportIf(contradicted != nil, ServedAfterNotFound, o, contradicted)
 	if isServed && !m.mayBeReadable("", window) {
 		v.PrivateReadCount++
 		v.reportIf(o.CacheControl != "private, no-store", CacheablePrivate, o, nil)
@@ -205,6 +212,8 @@ func (v *Verdict) checkPrecondition(w *write, m Model) {
 	}
 	conflict := m.findConflictingWrite(w)
 	v.reportIf(conflict != nil && !w.OmitsVisibility, ChangedVisibility, w.Operation, conflict)
+	private := m.findPrivateContent(w)
+	v.reportIf(private != nil, MissingConflict, w.Operation, private)
 	if w.Kind == AddReference {
 		v.reportIf(!m.excludeWrite(w).mayBeReadable(w.Owner, newReadWindow(w.Operation)), ServedPrivate, w.Operation, nil)
 	}

@@ -42,6 +42,7 @@ func TestCheckReportsExactlyTheViolatedRule(t *testing.T) {
 	corruptBody := func(o *Operation) { o.Body.Hash = "x" }
 	resetConnection := func(o *Operation) { o.Error = "reset" }
 	setTimeout := func(o *Operation) { o.IsTimeout, o.End = true, o.Start.Add(30*time.Second) }
+	setOwner := func(o *Operation) { o.Owner = "bob" }
 	setOverloaded := func(o *Operation) { o.Code = "overloaded" }
 	setLastAttempt := func(o *Operation) { o.IsLastAttempt = true }
 	for name, test := range map[string]struct {
@@ -67,6 +68,10 @@ func TestCheckReportsExactlyTheViolatedRule(t *testing.T) {
 		"content after expiry":          {operations{shortPut, newOperation(Get, 12, 200)}, ServedAfterExpiry},
 		"content 0.5 s after expiry":    {operations{newOperation(Put, 0, 201, setTTL(9500*time.Millisecond)), newOperation(Get, 10, 200)}, ServedAfterExpiry},
 		"unknown extension":             {operations{shortPut, newOperation(Extend, 5, 503), newOperation(Get, 12, 200)}, ""},
+		"unknown extension after a 404": {operations{shortPut, newOperation(Extend, 5, 503), newOperation(Get, 12, 404), newOperation(Get, 74, 200)}, ServedAfterNotFound},
+		"unknown addition after a 404":  {operations{put, newOperation(AddReference, 5, 503, setOwner), deletion, newOperation(Get, 12, 404), newOperation(Get, 74, 200)}, ServedAfterNotFound},
+		"upload after a 404":            {operations{newOperation(Put, 0, 503), newOperation(Get, 12, 404), newOperation(Get, 74, 200)}, ""},
+		"404 during a deletion":         {operations{put, newOperation(Delete, 10, 503), newOperation(Get, 12, 404), newOperation(Get, 74, 200)}, ""},
 		"content 50 s after delete":     {operations{put, deletion, newOperation(Get, 61, 200)}, ""},
 		"content 61 s after delete":     {operations{put, deletion, newOperation(Get, 72, 200)}, ServedAfterDelete},
 		"unknown upload":                {operations{put, deletion, newOperation(Put, 20, 0, setTimeout), newOperation(Get, 72, 200)}, ""},

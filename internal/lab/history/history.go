@@ -52,6 +52,8 @@ type Operation struct {
 	OmitsVisibility bool `json:"omits_visibility,omitempty"`
 	// Format is the cluster's format throughout a write, or 0 if format 2 may have been activated meanwhile.
 	Format int `json:"format,omitempty"`
+	// HasFormat3 means that the gateway had reported format 3. Those of earlier releases publish private content by default.
+	HasFormat3 bool `json:"has_format_3,omitempty"`
 	// TTL is 0 for no expiry.
 	TTL   time.Duration `json:"ttl,omitempty"`
 	Range string        `json:"range,omitempty"`

@@ -281,6 +281,16 @@ func (m Model) mayConflict(w *write) bool {
 	})
 }
 
+// findPrivateContent returns a write that requires 409 for the creation w, or nil. That needs a w without a visibility, whose
+// own reference is not live, while its owner certainly reads the blob through another one and the public cannot.
+func (m Model) findPrivateContent(w *write) *Operation {
+	others, span := m.excludeWrite(w), newReadWindow(w.Operation)
+	if !w.OmitsVisibility || w.Format != 2 || !w.HasFormat3 || others.mayBeReadable("", span) || others.mayBeLive(reference{w.Owner, w.Reference}, span) {
+		return nil
+	}
+	return others.findSavingWrite(w.Operation, func(earlier *write) bool { return earlier.Owner == w.Owner })
+}
+
 // mayHaveOtherVisibility reports whether the reference of the creation w may be live with the other visibility.
 func (m Model) mayHaveOtherVisibility(w *write) bool {
 	span := newWriteWindow(w)

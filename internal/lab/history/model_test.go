@@ -25,7 +25,7 @@ func parseHistory(t *testing.T, text string) (operations []*Operation) {
 		}
 		o := newOperation(Kind(fields[0]), int64(second), parseNumber(fields[2]))
 		o.Owner, o.Reference, _ = strings.Cut(strings.TrimPrefix(fields[1], "-"), "/")
-		o.Format, o.CacheControl = 2, "private, no-store"
+		o.Format, o.HasFormat3, o.CacheControl = 2, true, "private, no-store"
 		for _, option := range fields[3:] {
 			switch name, value, _ := strings.Cut(option, "="); name {
 			case "private":
@@ -98,6 +98,11 @@ func TestCheckAppliesTheRulesOfReferences(t *testing.T) {
 		"put a 201 private; put a 201":                                       ChangedVisibility,
 		"put a 201; put a 201 private":                                       ChangedVisibility,
 		"put a 201 private; publish a 503; put a 201":                        "",
+		"put a/x 201 private; put a 201 omitted":                             MissingConflict,
+		"put a/x 201 private; add_reference a 201 omitted":                   MissingConflict,
+		"put a/x 201 private; put b 503; put a 201 omitted":                  "",
+		"put a/x 201 private; put a 503 private; put a 201 omitted":          "",
+		"put a/x 201 private; delete a/x 503; put a 201 omitted":             "",
 		"put a/x 201 private; put a 409 omitted":                             "",
 		"put a/x 201 private; put a 201 private; put a 409 omitted":          FalseConflict,
 		"put a/x 201 private; put a 201; put a 409 omitted":                  FalseConflict,
@@ -144,6 +149,6 @@ func TestRefusedWriteHasNoEffectEvenInARace(t *testing.T) {
 		"put a 409 private end=9; extend a 200",
 	} {
 		operations := parseHistory(t, history)
-		require.NotEmpty(t, NewModel(operations).CheckOperation(operations[len(operations)-1]), history)
+		require.NotEmpty(t, NewModel(operations).CheckOperation(operations[len(operations)-1], nil), history)
 	}
 }

@@ -18,6 +18,7 @@ const (
 	publicExpiryRows  = "\x02" // that of the public references
 	ownerExpiryRows   = "\x03" // that of one owner's private references, after a hash of the owner
 	unacknowledgedRow = "\x04" // the shards of Store.MarkUnacknowledged
+	intentRows        = "\x05" // the expiry index of the intents, which continues as that of their audience
 )
 
 // recordSet reads and changes the records of one blob. Each is stored once: the one that keeps the content longest in
@@ -131,6 +132,9 @@ func (r *recordSet) setRows(record *blob.Record, isPresent bool) {
 		r.entry.others = otherRecords{}
 	}
 	r.changes[getRecordRowKey(record.GetKey())] = encoded
+	if record.Purpose == blob.PurposeIntent {
+		r.changes[intentRows+getAudienceRows(record.GetIntentAudience())+string(getExpiryOrder(record))] = empty
+	}
 	if record.IsTombstone() {
 		return
 	}
@@ -165,15 +169,22 @@ func (r *recordSet) insertRecord(record *blob.Record) {
 		return
 	}
 	if others.count == 0 {
-		others.highestKey, others.highestRank = inline.GetKey(), inline.GetRank()
+		others.highestKey, others.highestRank = inline.GetKey(), getBoundRank(inline)
 	}
-	if record.GetRank() >= others.highestRank {
-		others.highestKey, others.highestRank = record.GetKey(), record.GetRank()
-	}
+	others.raiseHighestRank(record)
 	if keepsContentLonger(record, inline) {
 		r.entry.Record, record = record, inline
 	}
 	r.setRows(record, true)
+}
+
+// getBoundRank returns the rank with which record bounds a tombstone of all references.
+func getBoundRank(record *blob.Record) blob.Rank { return record.GetBound(record.ID, record.Reference) }
+
+func (o *otherRecords) raiseHighestRank(record *blob.Record) {
+	if rank := getBoundRank(record); rank >= o.highestRank {
+		o.highestKey, o.highestRank = record.GetKey(), rank
+	}
 }
 
 // getHighestRecord returns a record with the highest rank, reservations included. It may return nil if that is 0.
@@ -187,11 +198,14 @@ func (r *recordSet) getHighestRecord() (*blob.Record, error) {
 // getRecords returns the records that exist among keys.
 func (r *recordSet) getRecords(keys ...blob.RecordKey) (records []blob.Record, err error) {
 	for index, key := range keys {
+		if slices.Contains(keys[:index], key) {
+			continue
+		}
 		record, err := r.getRecord(key)
 		if err != nil {
 			return nil, err
 		}
-		if record != nil && !slices.Contains(keys[:index], key) {
+		if record != nil {
 			records = append(records, *record)
 		}
 	}
@@ -201,7 +215,12 @@ func (r *recordSet) getRecords(keys ...blob.RecordKey) (records []blob.Record, e
 // isNewRecord reports whether merging record would change the set.
 func (r *recordSet) isNewRecord(record *blob.Record) (bool, error) {
 	key := record.GetKey()
-	related, err := r.getRecords(key, record.Reference.GetKey(), allReferencesKey)
+	keys := [...]blob.RecordKey{key, record.Reference.GetKey(), allReferencesKey, key}
+	if record.Purpose != blob.PurposeNone {
+		keys[1], keys[2] = record.Reference.GetSettlementKeys()
+		_, keys[3] = blob.AllReferences.GetSettlementKeys()
+	}
+	related, err := r.getRecords(keys[:]...)
 	return !slices.ContainsFunc(related, func(stored blob.Record) bool {
 		return stored.Obsoletes(*record) || stored.GetKey() == key && !record.Supersedes(stored)
 	}), err
@@ -210,9 +229,12 @@ func (r *recordSet) isNewRecord(record *blob.Record) (bool, error) {
 // listReplacedRecords returns the stored records that the new record would replace.
 func (r *recordSet) listReplacedRecords(record *blob.Record) (related []blob.Record, err error) {
 	key := record.GetKey()
-	if key == allReferencesKey {
+	switch isSettlement := record.Purpose == blob.PurposeSettlement; {
+	case key == allReferencesKey, isSettlement && record.Reference == blob.AllReferences:
 		related, err = r.listRecords(nil, math.MaxInt)
-	} else {
+	case isSettlement:
+		related, err = r.listIntentRecords(record.Reference)
+	default:
 		related, err = r.getRecords(key, key.GetReservationKey())
 	}
 	return slices.DeleteFunc(related, func(stored blob.Record) bool {

@@ -55,10 +55,29 @@ func drawRecord(random *rand.Rand, id blob.ID, step int) blob.Record {
 		rank = (rank / 2).RaiseToKind(blob.KindTombstone)
 	}
 	record.IsReservation = !record.Reference.IsLegacy() && random.IntN(4) == 0
+	if record = record.WithRank(rank); random.IntN(3) == 0 {
+		intent := blob.NewIntent(record, 1+random.Uint64N(3), random.IntN(4) == 0 && !record.Reference.IsLegacy())
+		choices := []blob.Record{blob.NewSettlement(record), intent, intent, blob.NewWithdrawal(intent)}
+		if record = choices[0]; record.Reference != blob.AllReferences {
+			record = choices[random.IntN(len(choices))]
+		}
+	}
 	for index := range DigestSize {
 		record.Signature[index] = byte(random.Uint32())
 	}
 	return record.WithRank(rank)
+}
+
+// requireOpenIntent requires that found is an open intent that matches, and is nil only if m has none.
+func (m recordModel) requireOpenIntent(t *testing.T, found *blob.Record, now time.Time, matches func(blob.Record) bool) {
+	expected := slices.DeleteFunc(m.listRecords(), func(record blob.Record) bool {
+		return record.Purpose != blob.PurposeIntent || record.IsExpired(now) || !matches(record)
+	})
+	if found == nil {
+		require.Empty(t, expected)
+	} else {
+		require.Contains(t, expected, *found)
+	}
 }
 
 func (m recordModel) requireMatch(t *testing.T, s *Store, id blob.ID) {
@@ -83,6 +102,11 @@ func (m recordModel) requireMatch(t *testing.T, s *Store, id blob.ID) {
 			require.False(t, entry.Record.IsTombstone())
 			require.Equal(t, latest, entry.Record.ExpiresAt)
 		}
+		intent, err := s.FindOpenIntent(entry, audience, now)
+		require.NoError(t, err)
+		m.requireOpenIntent(t, intent, now, func(record blob.Record) bool {
+			return slices.Contains([]string{"", audience}, record.GetIntentAudience())
+		})
 		expected := m.findLatestExpiry(func(record blob.Record) bool { return record.IsVisibleTo("") && record.IsLive(now) })
 		isPrivate := expected == 0
 		if isPrivate {
@@ -96,6 +120,9 @@ func (m recordModel) requireMatch(t *testing.T, s *Store, id blob.ID) {
 	for _, reference := range modelReferences {
 		state, err := s.GetReference(id, reference)
 		require.NoError(t, err)
+		intent, err := s.FindOpenIntentOfReference(state.Entry, reference, now)
+		require.NoError(t, err)
+		m.requireOpenIntent(t, intent, now, func(record blob.Record) bool { return record.Reference == reference })
 		var expected, actual blob.Rank
 		for _, record := range m {
 			expected = max(expected, record.GetBound(id, reference))
@@ -129,7 +156,7 @@ func TestRecordsOfOneBlobMatchTheModelAcrossFlushesAndCrashes(t *testing.T) {
 				case choice == 7:
 					require.NoError(t, f.DropIndex(0))
 					clear(model)
-				case choice < 12 && record.GetRank() == 0 && len(changed) == 1:
+				case choice < 12 && (record.GetRank() == 0 || record.Purpose != blob.PurposeNone) && len(changed) == 1:
 					require.NoError(t, f.DeleteRecord(record))
 					delete(model, record.GetKey())
 				}
@@ -137,6 +164,22 @@ func TestRecordsOfOneBlobMatchTheModelAcrossFlushesAndCrashes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLookupThatASettlementOvertakesFindsNoAbsence(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		record := blob.Record{ID: blob.ID{0, 7}, Reference: blob.Reference{Owner: "a"}, ExpiresAt: 9, Signature: [64]byte{1}}
+		_, err := f.MergeRecords(blob.Record{ID: record.ID, ExpiresAt: 1}, blob.NewIntent(record, 1, false))
+		require.NoError(t, err)
+		observed, err := f.GetEntry(record.ID)
+		require.NoError(t, err)
+		_, err = f.MergeRecords(record, blob.NewSettlement(record))
+		require.NoError(t, err)
+		_, err = f.FindOpenIntent(observed, "", time.UnixMilli(4))
+		require.ErrorIs(t, err, ErrRecordsChanged)
+		_, err = f.FindOpenIntentOfReference(observed, record.Reference, time.UnixMilli(4))
+		require.ErrorIs(t, err, ErrRecordsChanged)
+	})
 }
 
 // BenchmarkFindVisibleRecord compares blobs with 1 and 100,000 references, for a public and a private read.

@@ -50,9 +50,7 @@ func (r *recordSet) recomputeHighestRecord() error {
 	records, err := r.listRecords(nil, math.MaxInt)
 	others.highestRank = 0
 	for _, record := range records {
-		if record.GetRank() >= others.highestRank {
-			others.highestKey, others.highestRank = record.GetKey(), record.GetRank()
-		}
+		others.raiseHighestRank(&record)
 	}
 	return err
 }

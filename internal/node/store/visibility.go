@@ -32,15 +32,18 @@ func (c *visibilityCounters) getBucket(id blob.ID, audience string) *atomic.Uint
 
 // countRecord requires the updateMutex of the record's partition, until the record is in the index.
 func (c *visibilityCounters) countRecord(record *blob.Record) {
-	if record.IsPrivate() {
+	switch {
+	case record.Purpose == blob.PurposeIntent:
+		c.getBucket(record.ID, record.GetIntentAudience()).Add(1)
+	case record.IsPrivate():
 		c.getBucket(record.ID, record.Reference.Owner).Add(1)
-	} else if !record.IsTombstone() {
+	case !record.IsTombstone():
 		c.getBucket(record.ID, "").Add(1)
 	}
 }
 
 // GetVisibilityVersion returns a nonzero number that changes whenever the store merges a record of blob id that is
-// visible to audience, and rarely otherwise. Every record that it counts is in the index when it returns.
+// visible to audience or an intent for it, and rarely otherwise. Every record that it counts is in the index when it returns.
 func (x *RecordIndex) GetVisibilityVersion(id blob.ID, audience string) uint64 {
 	state, counters := &x.partitions[x.params.GetPartition(id)], x.visibility
 	state.updateMutex.Lock()

@@ -28,6 +28,9 @@ func (s *Syncer) MergeRecords(partition int, records []blob.Record) error {
 		if !record.Reference.IsLegacy() && current.View.Committee.GetFormat() < committee.ReferenceFormat {
 			return fmt.Errorf("record %s has a reference, but epoch %d has format 1", record.ID, current.GetEpoch())
 		}
+		if format := current.View.Committee.GetFormat(); record.Purpose != blob.PurposeNone && format < committee.AccessFormat {
+			return fmt.Errorf("record %s has a purpose, but epoch %d has format %d", record.ID, current.GetEpoch(), format)
+		}
 	}
 	newer, err := s.Store.SelectNewRecords(records)
 	newer = slices.DeleteFunc(newer, func(record blob.Record) bool { return policy.IsObsolete(&record) })

@@ -77,17 +77,22 @@ func getNextExpiry(record *blob.Record, after int64) int64 {
 	if collectAt := record.ExpiresAt + expiryGrace.Milliseconds(); collectAt > after && !record.IsTombstone() {
 		return collectAt
 	}
-	if obsoleteAt := record.ExpiresAt + recordGrace.Milliseconds(); obsoleteAt > after && record.Generation == 0 {
+	if obsoleteAt := record.ExpiresAt + recordGrace.Milliseconds(); obsoleteAt > after && canBecomeObsolete(record) {
 		return obsoleteAt
 	}
 	return blob.NoExpiry
 }
 
-// IsObsolete reports whether an index can do without record. Only generation 0 qualifies: whatever it
-// supersedes has expired too, so an old disk can bring back nothing that matters. The committee's start
+// IsObsolete reports whether an index can do without record. The committee's start
 // time makes all nodes drop a record in the same epoch, which keeps their digests equal.
 func (t Retention) IsObsolete(record *blob.Record) bool {
-	return record != nil && record.Generation == 0 && t.isExpired(record, recordGrace)
+	return record != nil && canBecomeObsolete(record) && t.isExpired(record, recordGrace)
+}
+
+// canBecomeObsolete selects generation 0 and the records with a purpose: whatever they supersede has expired too, so an
+// old disk can bring back nothing that matters.
+func canBecomeObsolete(record *blob.Record) bool {
+	return record.Generation == 0 || record.Purpose != blob.PurposeNone
 }
 
 // isCollectable reports whether no reference keeps pair, given the record that would keep it longest. Before it is

@@ -7,15 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// leaveCommitInDoubt fails a write of kind, of which only the nodes in holders get the record, and then ends its precondition.
+// failWrite fails a write of kind, of which only the nodes in holders get the record, and then ends its precondition.
 // A is cut off until the filter is replaced.
-func (s script) leaveCommitInDoubt(kind history.Kind, holders string) (b *blobHistory, owner string) {
+func (s script) failWrite(kind history.Kind, holders string) (b *blobHistory, owner string) {
+	s.advanceTime(staleReadLimit) // A node that has just started delays every settlement.
 	b, owner = s.storeBlob(30*time.Second), bob
 	if kind == history.Extend {
 		owner = admin
@@ -36,6 +36,7 @@ func (s script) leaveCommitInDoubt(kind history.Kind, holders string) (b *blobHi
 	s.refuseMessages(func(m message) bool { return m.isTo("A") || m.isFrom("A") })
 	record := <-records
 	for _, holder := range holders {
+		s.observeRecord(record)
 		s.plantRecord(holder, record)
 	}
 	if kind == history.Extend {
@@ -52,34 +53,58 @@ func runForWritesWithAPrecondition(t *testing.T, run func(*testing.T, script, hi
 	}
 }
 
-func TestCommitOnASilentNodePrevents404(t *testing.T) {
+func TestCommitOnASilentNodePrevents404UntilItIsCancelled(t *testing.T) {
 	runForWritesWithAPrecondition(t, func(t *testing.T, s script, kind history.Kind) {
-		b, owner := s.leaveCommitInDoubt(kind, "A")
+		b, owner := s.failWrite(kind, "A")
 		require.Equal(t, http.StatusServiceUnavailable, s.reader.readBlob(b))
 		require.Equal(t, http.StatusServiceUnavailable, s.reader.sendOperation(b, newOperation(history.Certify, owner)))
+		// A may serve its record beside a liar for as long as it is fresh.
+		s.requireStatus(b, http.StatusServiceUnavailable, staleReadLimit-10*time.Second)
+		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, 15*time.Second))
 		s.clearFilter()
-		require.Equal(t, http.StatusOK, s.readRepeatedly(b, 30*time.Second))
+		s.requireStatus(b, http.StatusNotFound, 30*time.Second)
+		require.Equal(t, http.StatusNotFound, s.reader.sendOperation(b, newOperation(history.Certify, owner)))
 	})
 }
 
-func TestCommitInDoubtDelays404OnlyUntilItIsResolved(t *testing.T) {
-	for name, resolveCommit := range map[string]func(s script, b *blobHistory){
+func TestFailedWriteDelays404OnlyUntilItIsResolved(t *testing.T) {
+	for name, resolveWrite := range map[string]func(s script, b *blobHistory){
 		"all owners answer": func(s script, _ *blobHistory) { s.clearFilter() },
-		"timeout":           func(s script, _ *blobHistory) { s.advanceTime(10 * time.Minute) },
-		"deletion":          func(s script, b *blobHistory) { s.requireSuccess(b, newOperation(history.DeleteAll, admin)) },
+		"settlement delay": func(s script, b *blobHistory) {
+			require.Equal(s.t, http.StatusServiceUnavailable, s.reader.readBlob(b))
+			s.advanceTime(staleReadLimit)
+		},
+		"deletion": func(s script, b *blobHistory) {
+			require.Equal(s.t, http.StatusServiceUnavailable, s.reader.readBlob(b))
+			s.requireSuccess(b, newOperation(history.DeleteAll, admin))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runForWritesWithAPrecondition(t, func(t *testing.T, s script, kind history.Kind) {
-				b, _ := s.leaveCommitInDoubt(kind, "")
-				require.Equal(t, http.StatusServiceUnavailable, s.reader.readBlob(b))
-				resolveCommit(s, b)
-				require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, 10*time.Second))
+			runForWritesWithAPrecondition(t, func(_ *testing.T, s script, kind history.Kind) {
+				b, _ := s.failWrite(kind, "")
+				resolveWrite(s, b)
+				s.requireStatus(b, http.StatusNotFound, 10*time.Second)
 			})
 		})
 	}
 }
 
-func TestExtensionThatSignsNothingIsNotInDoubt(t *testing.T) {
+func TestCommitInDoubtPrevents404BeforeFormat3(t *testing.T) {
+	for holders, expectedStatus := range map[string]int{"A": http.StatusOK, "": http.StatusNotFound} {
+		t.Run("holders "+holders, func(t *testing.T) {
+			runFormat1Script(t, func(t *testing.T, s script) {
+				b, _ := s.failWrite(history.Extend, holders)
+				s.requireStatus(b, http.StatusServiceUnavailable, 5*time.Second)
+				require.Equal(t, http.StatusServiceUnavailable, s.reader.sendOperation(b, newOperation(history.Certify, admin)))
+				s.clearFilter()
+				s.advanceTime(10 * time.Minute)
+				require.Equal(t, expectedStatus, s.reader.readBlob(b))
+			})
+		})
+	}
+}
+
+func TestExtensionThatSignsNothingWithdrawsItsIntent(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		b := s.storeBlob(10 * time.Second)
 		s.advanceTime(9700 * time.Millisecond)
@@ -97,7 +122,7 @@ func TestExtensionThatSignsNothingIsNotInDoubt(t *testing.T) {
 func TestUnsyncedOwnerRefusesAnAdditionToADeletedBlob(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		b, status := s.storeBlob(0), 0
-		s.advanceTime(time.Second)
+		s.advanceTime(staleReadLimit)
 		s.refuseMessages(func(m message) bool { return m.from == s.writer.peer.ID && m.method == wire.MethodCommit })
 		s.tasks.Go(func() { status = s.writer.sendOperation(b, newOperation(history.AddReference, bob)) })
 		s.advanceTime(2 * wire.CommitLockTimeout)
@@ -115,23 +140,22 @@ func TestUnsyncedOwnerRefusesAnAdditionToADeletedBlob(t *testing.T) {
 
 func requireNoRevivalAfterRestarts(t *testing.T, kind history.Kind) {
 	runScript(t, func(t *testing.T, s script) {
-		b, _ := s.leaveCommitInDoubt(kind, "A")
+		b, _ := s.failWrite(kind, "A")
 		for _, name := range "BCD" {
 			s.getNode(name).stop()
 			s.getNode(name).start()
 		}
-		firstStatus := s.readRepeatedly(b, 5*time.Second)
+		s.requireStatus(b, http.StatusServiceUnavailable, 5*time.Second)
+		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, staleReadLimit+5*time.Second))
 		s.clearFilter()
-		require.NotEqual(t, []int{http.StatusNotFound, http.StatusOK}, []int{firstStatus, s.readRepeatedly(b, 30*time.Second)})
+		s.requireStatus(b, http.StatusNotFound, 30*time.Second)
 	})
 }
 
 func TestExtensionOnASilentNodeRevivesNothingAfterTheOthersRestart(t *testing.T) {
-	knownbug.ExpectFailure(t, 450)
 	requireNoRevivalAfterRestarts(t, history.Extend)
 }
 
 func TestAdditionOnASilentNodeRevivesNothingAfterTheOthersRestart(t *testing.T) {
-	knownbug.ExpectFailure(t, 458)
 	requireNoRevivalAfterRestarts(t, history.AddReference)
 }
