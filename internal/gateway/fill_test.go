@@ -16,6 +16,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/erasure"
+	"github.com/vanterra/gimbal/internal/gateway/cache"
 	"github.com/vanterra/gimbal/internal/gateway/download"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
@@ -35,6 +36,8 @@ type fillGroup struct {
 	members       []*harness
 	isLinkLimited atomic.Bool
 	contentOffset int
+	// copyAge, unless 0, makes every gateway read whole copies, whose results are that old.
+	copyAge time.Duration
 	// rewritePart, if set, changes the replies of every peer.
 	rewritePart func(header, payload []byte) (newHeader, newPayload []byte)
 }
@@ -51,7 +54,7 @@ func runFillGroup(t *testing.T, gatewayCount int, test func(t *testing.T, g *fil
 			host := g.network.NewHost(identity.Peer{Role: identity.RoleGateway, ID: id})
 			endpoint := rpc.NewEndpoint(rpc.Config{Network: host})
 			t.Cleanup(endpoint.Close)
-			member := g.startGateway(t, Config{CacheBytes: 256 << 20, Fill: &fetch.PeerConfig{
+			member := g.startGateway(t, Config{CacheBytes: 256 << 20, Copies: fakeCopies{g}, Fill: &fetch.PeerConfig{
 				Endpoint: endpoint, SelfID: id, GetView: func() *membership.View { return view }, IsLinkLimited: g.isLinkLimited.Load,
 			}})
 			g.members = append(g.members, member)
@@ -69,6 +72,24 @@ func runFillGroup(t *testing.T, gatewayCount int, test func(t *testing.T, g *fil
 			member.requireIdle()
 		}
 	})
+}
+
+// fakeCopies is the fetch.Source of whole copies of a fillGroup, and its only fetch.Attempt.
+type fakeCopies struct{ group *fillGroup }
+
+func (c fakeCopies) SelectAttempt(fetch.Request, time.Duration) fetch.Attempt {
+	if c.group.copyAge == 0 {
+		return nil
+	}
+	return c
+}
+
+func (fakeCopies) GetName() string { return "copy" }
+
+func (c fakeCopies) Fetch(ctx context.Context, request fetch.Request, sink download.Sink) (cache.Result, error) {
+	checkTime := time.Now().Add(-c.group.copyAge)
+	result, err := c.group.Fetch(ctx, request.Request, sink)
+	return cache.Result{Result: result, CheckTime: checkTime}, err
 }
 
 // addRemoteBlob stores a blob that can be verified, and whose first stripes g0 obtains from another gateway.
@@ -317,6 +338,19 @@ func TestFillDoesNotRenewADeletionCheck(t *testing.T) {
 		time.Sleep(fetch.RevalidationAge - time.Second)
 		g.members[0].requireRead(b)
 		time.Sleep(fetch.MaxResultAge - fetch.RevalidationAge + time.Second)
+		requireError(t, g.members[0].sendGet(b.path), http.StatusNotFound, "not_found")
+	})
+}
+
+func TestFillFromAWholeCopyIsAsOldAsItsCheck(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		g.copyAge = 10 * time.Second
+		b := g.addRemoteBlob(1000)
+		g.members[0].requireRead(b)
+		require.Zero(t, g.members[1].getMetric("fetches_total"), "the owner has read no slivers")
+		_, err := g.Delete(t.Context(), upload.Target{ID: b.id})
+		require.NoError(t, err)
+		time.Sleep(fetch.MaxResultAge - g.copyAge + time.Second)
 		requireError(t, g.members[0].sendGet(b.path), http.StatusNotFound, "not_found")
 	})
 }

@@ -36,10 +36,14 @@ type CopyHolder struct {
 	peer *peer
 	// expectedSize is the likely size of the read. Above maxSize the slivers are expected to be faster.
 	expectedSize, maxSize int
+	timeout               time.Duration
 }
 
 // GetMember returns the node.
 func (h CopyHolder) GetMember() committee.Member { return h.peer.member }
+
+// GetTimeout returns the time after which the holder is late.
+func (h CopyHolder) GetTimeout() time.Duration { return h.timeout }
 
 // SelectCopyHolder reports whether one request for the whole copy is expected to end at most wire.MaxCopyLinkTime later
 // than a fetch of slivers, which takes sliverTime. The holder knows its own link best, and may still decline.
@@ -66,8 +70,11 @@ func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration)
 		holder.expectedSize = int(request.Record.Size) - request.FirstStripe*params.StripeSize
 	}
 	holder.expectedSize = max(min(holder.expectedSize, request.StripeCount*params.StripeSize), 1)
-	if typical.linkRate > 0 && float64(holder.expectedSize) > typical.linkRate*wire.MaxCopyLinkTime.Seconds() {
-		return holder, false
+	if holder.timeout = typical.hedgeDelay; typical.linkRate > 0 {
+		holder.timeout += wire.MaxCopyLinkTime
+		if float64(holder.expectedSize) > typical.linkRate*wire.MaxCopyLinkTime.Seconds() {
+			return holder, false
+		}
 	}
 	return holder, holder.maxSize >= holder.expectedSize
 }
@@ -169,7 +176,7 @@ func (c *copyCall) OnDone(err error) {
 func (d *Downloader) ReadCopy(ctx context.Context, holder CopyHolder, request Request, timeout time.Duration) ([]rpc.Part, error) {
 	c := &copyCall{parts: make([]rpc.Part, 0, 1+request.StripeCount), done: make(chan struct{})}
 	c.meter.startRequest(holder.peer.node, time.Now(), request.Class, holder.expectedSize)
-	call := d.config.Client.Endpoint.Start(wire.GetTarget(holder.peer.member), rpc.Request{
+	call := d.config.Client.Endpoint.StartInline(wire.GetTarget(holder.peer.member), rpc.Request{
 		Method: wire.MethodReadCopy, Class: request.Class, Priority: request.StartTime.UnixNano(),
 		Header: codec.Marshal(wire.CopyRequest{MaxSize: uint32(holder.maxSize), ReadRequest: wire.ReadRequest{
 			ID: request.ID, FirstStripe: request.FirstStripe, StripeCount: request.StripeCount,
@@ -190,14 +197,18 @@ func (d *Downloader) ReadCopy(ctx context.Context, holder CopyHolder, request Re
 		<-c.done
 	}
 	// If no other node has answered either, the delay may be this gateway's own.
-	if isLate && c.err != nil && d.GetSilence() < timeout/2 {
+	isHolderLate := isLate && c.err != nil && d.GetSilence() < timeout/2
+	if isHolderLate {
 		d.reportLateNode(holder.peer, time.Now())
 	} else if len(c.parts) > 0 {
 		d.arrivalNanoseconds.Store(int64(time.Since(d.creationTime)))
 	}
-	if c.err != nil && len(c.parts) == 0 {
-		holder.peer.node.markStalled()
-	} else if c.err != nil || c.size > 0 {
+	switch {
+	case c.err != nil && len(c.parts) == 0:
+		if isHolderLate || !isLate && ctx.Err() == nil {
+			holder.peer.node.markStalled()
+		}
+	case c.err != nil || c.size > 0:
 		d.addCopySample(holder.peer.node, c.duration, max(c.size, holder.expectedSize))
 	}
 	return c.parts, c.err

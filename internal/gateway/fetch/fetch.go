@@ -68,6 +68,7 @@ type fetch struct {
 	startTime         time.Time // zero until admission
 	subscriptionCount int
 	record            *blob.Record
+	isRecordCopied    bool // the attempt has supplied record
 	isLookupRunning   bool
 	// stripes has a reference, or nil, for each requested stripe. It may have more than a run that has shrunk.
 	stripes     []*cache.Entry
@@ -92,7 +93,7 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 		ID: r.request.ID, Audience: r.request.Audience, FirstStripe: run.first, StripeCount: run.count,
 		Class: rpc.ClassRead, Deadline: r.getDeadline(now), Deletions: &s.deletions,
 	}}
-	f.request.IsRouted, f.request.ChangeTime, f.request.NodeWait = r.isForEdge || r.request.IsRouted, r.minCheckTime, &f.nodeWait
+	f.request.IsRouted, f.request.ChangeTime, f.request.NodeWait = r.isForPeer || r.request.IsRouted, r.minCheckTime, &f.nodeWait
 	f.request.Requester, f.request.Client, f.request.IsStarted = r.request.Requester, f.client, isStarted
 	if changeTime := s.getChangeTime(r.request.ID).Load(); changeTime != 0 {
 		f.request.ChangeTime = wait.GetLaterTime(r.minCheckTime, s.creationTime.Add(time.Duration(changeTime)))
@@ -118,7 +119,7 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 	if err := s.limiter.Enqueue(&f.ticket); err != nil {
 		return nil, err
 	}
-	if run.count > 0 && (!r.isForPeer || r.isForEdge) && !s.deletions.HasBlob(r.request.ID) {
+	if run.count > 0 && !s.deletions.HasBlob(r.request.ID) {
 		f.attempt = s.selectAttempt(f.request)
 	}
 	f.hasRecord, f.done, f.stripes = make(chan struct{}), make(chan struct{}), make([]*cache.Entry, run.count)
@@ -208,7 +209,7 @@ func (k sink) OnRecord(record blob.Record) (neededCount int) {
 		if f.request.MayShrink && record.Size > MaxBufferedSize {
 			f.run.count, f.isStreamed = min(f.run.count, 1), true
 		}
-		f.record = &record
+		f.record, f.isRecordCopied = &record, k.isCopy
 		close(f.hasRecord)
 		f.fetcher.limiter.SetCost(&f.ticket, f.getCost(f.record))
 	}

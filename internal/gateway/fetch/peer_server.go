@@ -80,10 +80,17 @@ func (r *Reader) sendFill(call *rpc.Call, run stripeRun) error {
 	if err := r.obtainRecord(run); err != nil {
 		return err
 	}
-	waitTime, checkTime := time.Since(startTime), r.result.CheckTime
-	if checkTime.IsZero() {
-		checkTime = r.findFirstFetch().fetch.getStartTime()
+	checkTime := r.result.CheckTime
+	if held := r.findFirstFetch(); checkTime.IsZero() && held.fetch.isRecordCopied {
+		// The result of a whole copy is older than its fetch, which is about to end.
+		if err := r.waitForFetch(held, nil); err != nil {
+			return err
+		}
+		checkTime = held.fetch.result.CheckTime
+	} else if checkTime.IsZero() {
+		checkTime = held.fetch.getStartTime()
 	}
+	waitTime := time.Since(startTime)
 	recordPart := wire.FillPart{Record: r.record, Age: wait.GetAge(checkTime), Wait: waitTime}
 	if err := call.Send(codec.Marshal(recordPart)); err != nil {
 		return err

@@ -30,7 +30,7 @@ type Request struct {
 	MayShrink bool
 	// IsInline means that Fetch runs on the goroutine of a read, which has other work once it knows of further stripes.
 	IsInline bool
-	// IsRouted means that an edge or a client has chosen this gateway, so no other is asked.
+	// IsRouted means that an edge, a peer or a client has chosen this gateway, so no other is asked.
 	IsRouted bool
 	// Requester, Client and IsStarted let another tier authorize and admit the fetch. Client shares its capacity.
 	Requester Requester

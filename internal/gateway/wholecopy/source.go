@@ -40,9 +40,6 @@ const DefaultSampleInterval = 250 * time.Millisecond
 // maxCheckAge keeps a new result from needing revalidation at once.
 const maxCheckAge = fetch.RevalidationAge - time.Second
 
-// minReadTimeout leaves a holder the time that it may plan for a copy, and some more.
-const minReadTimeout = wire.MaxCopyLinkTime * 3 / 2
-
 var (
 	// errDeclined means that the holder sent no copy, or knows what is wrong with it.
 	errDeclined = errors.New("the node sent no copy")
@@ -160,7 +157,7 @@ func (*attempt) AllowInline() {}
 // Fetch implements fetch.Attempt.
 func (a *attempt) Fetch(ctx context.Context, request fetch.Request, sink download.Sink) (result cache.Result, err error) {
 	s := a.source
-	timeout := max(request.SilenceTimeout, min(minReadTimeout, time.Until(request.Deadline)/2))
+	timeout := max(request.SilenceTimeout, min(a.holder.GetTimeout(), time.Until(request.Deadline)/2))
 	parts, err := s.config.Downloader.ReadCopy(ctx, a.holder, request.Request, timeout)
 	if err == nil {
 		result, err = a.acceptParts(request, parts, sink)
