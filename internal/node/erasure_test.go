@@ -1,10 +1,12 @@
 package node
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
@@ -98,4 +100,29 @@ func TestRefusedWriteOfAnotherOwnerDoesNotKeepDeletedPairs(t *testing.T) {
 			})
 		})
 	}
+}
+
+// shrinkingFS reports freeBytes as its free space.
+type shrinkingFS struct {
+	vfs.FS
+	freeBytes *atomic.Int64
+}
+
+func (f shrinkingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: uint64(f.freeBytes.Load())}, nil
+}
+
+func TestCopyYieldsItsSpaceToPairs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var freeBytes atomic.Int64
+		freeBytes.Store(1 << 30)
+		f := startNodeOnFS(t, shrinkingFS{vfs.NewMem(), &freeBytes})
+		f.storeBlob(t)
+		f.storeCopy(t)
+		time.Sleep(time.Minute)
+		require.True(t, f.hasCopy())
+		freeBytes.Store(f.node.service.Load().store.GetUsage().StoredBytes / 4)
+		time.Sleep(15 * time.Second)
+		require.False(t, f.hasCopy())
+	})
 }

@@ -70,11 +70,14 @@ func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration)
 		holder.expectedSize = int(request.Record.Size) - request.FirstStripe*params.StripeSize
 	}
 	holder.expectedSize = max(min(holder.expectedSize, request.StripeCount*params.StripeSize), 1)
-	if holder.timeout = typical.hedgeDelay; typical.linkRate > 0 {
-		holder.timeout += wire.MaxCopyLinkTime
-		if float64(holder.expectedSize) > typical.linkRate*wire.MaxCopyLinkTime.Seconds() {
+	plannedTime := toDuration(overrunFactor * float64(holder.expectedSize) * e.secondsPerByte)
+	if typical.linkRate > 0 {
+		if plannedTime = wire.MaxCopyLinkTime; float64(holder.expectedSize) > typical.linkRate*plannedTime.Seconds() {
 			return holder, false
 		}
+	}
+	if holder.timeout = typical.hedgeDelay + plannedTime; request.Class == rpc.ClassStream {
+		holder.timeout *= streamDelayFactor
 	}
 	return holder, holder.maxSize >= holder.expectedSize
 }
@@ -198,7 +201,7 @@ func (d *Downloader) ReadCopy(ctx context.Context, holder CopyHolder, request Re
 	}
 	// If no other node has answered either, the delay may be this gateway's own.
 	isHolderLate := isLate && c.err != nil && d.GetSilence() < timeout/2
-	if isHolderLate {
+	if isHolderLate && request.Class == rpc.ClassRead {
 		d.reportLateNode(holder.peer, time.Now())
 	} else if len(c.parts) > 0 {
 		d.arrivalNanoseconds.Store(int64(time.Since(d.creationTime)))

@@ -115,7 +115,7 @@ func (s *Source) getKey() (*lease.Key, *committee.Committee) {
 func (s *Source) SelectAttempt(request fetch.Request, nodeTime time.Duration) fetch.Attempt {
 	key, current := s.getKey()
 	maxSize := wire.GetMaxCopySize(request.Params)
-	if key == nil || request.Class != rpc.ClassRead || request.Record != nil && request.Record.Size > maxSize ||
+	if key == nil || request.Record != nil && request.Record.Size > maxSize ||
 		int64(request.FirstStripe)*int64(request.Params.StripeSize) >= maxSize {
 		return nil
 	}
@@ -158,6 +158,9 @@ func (*attempt) AllowInline() {}
 func (a *attempt) Fetch(ctx context.Context, request fetch.Request, sink download.Sink) (result cache.Result, err error) {
 	s := a.source
 	timeout := max(request.SilenceTimeout, min(a.holder.GetTimeout(), time.Until(request.Deadline)/2))
+	if request.Class == rpc.ClassStream { // Its SilenceTimeout allows for a fill's wait for the nodes.
+		timeout = min(timeout, a.holder.GetTimeout())
+	}
 	parts, err := s.config.Downloader.ReadCopy(ctx, a.holder, request.Request, timeout)
 	if err == nil {
 		result, err = a.acceptParts(request, parts, sink)

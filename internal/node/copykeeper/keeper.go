@@ -24,10 +24,6 @@ import (
 )
 
 const (
-	// Copies yield their space to pairs. New ones need free space of 1/freeDivisor of the stored bytes, and
-	// all are removed below 1/evictionDivisor.
-	freeDivisor     = 2
-	evictionDivisor = 3
 	// checkConcurrency is the number of blobs that a scan or the queue checks at a time.
 	checkConcurrency = 2
 )
@@ -48,6 +44,9 @@ type Keeper struct {
 	scans         []scanState // by partition; only the scan loop uses it
 	queue         checkQueue
 
+	// copyBytes estimates the disk space of each partition's copies. A sweep corrects it.
+	copyBytes []atomic.Int64
+
 	removals        chan blob.ID
 	removalOverflow chan struct{}
 
@@ -61,6 +60,7 @@ func New(node *assignment.Node, copies *copystore.Store, codec *erasure.Codec) *
 		node: node, copies: copies, repairer: repair.New(node, codec),
 		hasGateway: make(chan struct{}), leaseRequests: make(chan blob.Record, wire.MaxLeaseBatchSize),
 		scannedShards: make([]atomic.Pointer[committee.ShardSet], node.Params.PartitionCount),
+		copyBytes:     make([]atomic.Int64, node.Params.PartitionCount),
 		scans:         make([]scanState, node.Params.PartitionCount),
 		queue:         checkQueue{entries: map[blob.ID]queueEntry{}, added: make(chan struct{}, 1)},
 		removals:      make(chan blob.ID, maxRemovalCount), removalOverflow: make(chan struct{}, 1),
@@ -106,6 +106,7 @@ func (k *Keeper) StoreCopy(ctx context.Context, id blob.ID, sealedLease, content
 	}
 	return k.node.Store.RunBackground(ctx, len(content), func() error {
 		defer k.removeCopyIfEnded(id) // The blob's deletion or the slot's move may have overtaken the write.
+		k.copyBytes[k.node.Params.GetPartition(id)].Add(getFileSize(int64(len(content))))
 		return k.copies.WriteCopy(id, sealedLease, content)
 	})
 }
@@ -114,7 +115,7 @@ func (k *Keeper) StoreCopy(ctx context.Context, id blob.ID, sealedLease, content
 func (k *Keeper) AcceptsCopy(id blob.ID) bool {
 	slot, roles := k.getSlot(id), k.node.GetRoles()
 	return roles.View.Committee.GetFormat() >= committee.ReferenceFormat &&
-		roles.Partitions[slot.Partition].Owned.Has(slot.Shard) && k.hasFreeSpace(freeDivisor)
+		roles.Partitions[slot.Partition].Owned.Has(slot.Shard) && k.hasRoom(admissionLimits)
 }
 
 // holdsCopySlot reports whether this node owns the slot of the copy of blob id, or still serves it as a source.
@@ -133,9 +134,4 @@ func (k *Keeper) getSlot(id blob.ID) assignment.Slot {
 
 func (k *Keeper) hasCopySize(size int64) bool {
 	return size > 0 && size <= wire.GetMaxCopySize(k.node.Params)
-}
-
-func (k *Keeper) hasFreeSpace(storedDivisor int64) bool {
-	usage := k.node.Store.GetUsage()
-	return usage.Writable && usage.FreeBytes >= usage.StoredBytes/storedDivisor
 }

@@ -32,18 +32,37 @@ func (k *Keeper) scheduleRemoval(id blob.ID) {
 	}
 }
 
+// getKeptSize returns the disk space of the copy of blob id, or 0 if the copy must go.
+func (k *Keeper) getKeptSize(id blob.ID) int64 {
+	entry, err := k.node.Store.GetEntry(id)
+	slot := k.getSlot(id)
+	own := &k.node.GetRoles().Partitions[slot.Partition]
+	isHeld := own.Owned.Union(own.SourceShards.Intersect(entry.GetShards())).Has(slot.Shard)
+	if !isHeld || err != nil || entry.Record == nil || !entry.Record.IsLive(k.node.Now()) {
+		return 0
+	}
+	return getFileSize(entry.Record.Size)
+}
+
+// sweepPartition removes the copies that must go, or all with isEviction, and counts the space of the others.
+func (k *Keeper) sweepPartition(ctx context.Context, partition int, isEviction bool) {
+	excessBytes := k.copyBytes[partition].Load()
+	k.copies.RemoveCopies(partition, func(id blob.ID) (isKept bool) {
+		if isEviction || wait.IsClosed(ctx.Done()) {
+			return !isEviction
+		}
+		size := k.getKeptSize(id)
+		excessBytes -= size
+		return size > 0
+	})
+	k.copyBytes[partition].Add(-excessBytes)
+}
+
 // runRemovals removes the copies of deleted, expired and moved blobs until ctx ends.
 func (k *Keeper) runRemovals(ctx context.Context) {
-	isKept := func(id blob.ID) bool {
-		entry, err := k.node.Store.GetEntry(id)
-		slot := k.getSlot(id)
-		own := &k.node.GetRoles().Partitions[slot.Partition]
-		isHeld := own.Owned.Union(own.SourceShards.Intersect(entry.GetShards())).Has(slot.Shard)
-		return ctx.Err() != nil || isHeld && err == nil && entry.Record != nil && entry.Record.IsLive(k.node.Now())
-	}
 	sweepAll := func() {
 		for partition := range k.node.Params.PartitionCount {
-			k.copies.RemoveCopies(partition, isKept)
+			k.sweepPartition(ctx, partition, false)
 		}
 	}
 	// A short step also notices a filling disk in time.
@@ -53,12 +72,12 @@ func (k *Keeper) runRemovals(ctx context.Context) {
 	changed, roles := k.node.Agent.GetChangeSignal(), k.node.GetRoles()
 	// The previous process may have ended before a removal, or missed an epoch.
 	sweepAll()
-	for step, isEvicted := 0, false; ; {
+	for step := 0; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case id := <-k.removals:
-			if !isKept(id) {
+			if k.getKeptSize(id) == 0 {
 				k.copies.RemoveCopy(id)
 			}
 		case <-k.removalOverflow:
@@ -75,13 +94,11 @@ func (k *Keeper) runRemovals(ctx context.Context) {
 				}
 			}
 		case <-ticker.C:
-			wasEvicted := isEvicted
-			step, isEvicted = (step+1)%stepCount, !k.hasFreeSpace(evictionDivisor)
+			step = (step + 1) % stepCount
+			isEviction := !k.hasRoom(evictionLimits)
 			for partition := range k.node.Params.PartitionCount {
-				if isEvicted && !wasEvicted {
-					k.copies.RemoveCopies(partition, func(blob.ID) bool { return false })
-				} else if partition%stepCount == step {
-					k.copies.RemoveCopies(partition, isKept)
+				if isEviction && k.copyBytes[partition].Load() > 0 || partition%stepCount == step {
+					k.sweepPartition(ctx, partition, isEviction)
 				}
 			}
 		}
