@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/node/copystore"
 	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
 	"github.com/vanterra/gimbal/internal/node/store"
+	"github.com/vanterra/gimbal/internal/transport/bandwidth"
 	"github.com/vanterra/gimbal/internal/wire/lease"
 )
 
@@ -82,6 +83,9 @@ func (k *Keeper) buildCopy(ctx context.Context, entry store.Entry, record *blob.
 	slot := k.getSlot(entry.ID)
 	if !entry.GetShards().Has(slot.Shard) {
 		return store.ErrNotFound
+	}
+	if err := k.node.Client.Endpoint.WaitForCores(ctx, int(record.Size)+k.node.Params.GetDecodeThreshold()*bandwidth.CallCost); err != nil {
+		return err
 	}
 	reader, err := k.node.Store.OpenPair(entry, slot.Shard)
 	if err != nil {
