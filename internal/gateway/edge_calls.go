@@ -18,6 +18,9 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
+// edgeReadFlushDelay lets the whole reply to a small miss share one write. It is half of what an edge allows for an answer.
+const edgeReadFlushDelay = 10 * time.Millisecond
+
 // HandleEdgeCall is the rpc.Handler that serves edges. An edge has no right of its own: it gets what a client with the
 // same token would get.
 func (g *Gateway) HandleEdgeCall(ctx context.Context, call *rpc.Call) error {
@@ -33,10 +36,13 @@ func (g *Gateway) HandleEdgeCall(ctx context.Context, call *rpc.Call) error {
 		}
 		defer g.forwarded.endRequest()
 	}
+	if call.Method == wire.MethodEdgeRead {
+		call.FlushDelay = edgeReadFlushDelay
+	}
 	nodes := g.origin
 	if err := call.Send(codec.Marshal(wire.GatewayStatus{
-		IsImpaired:    g.CheckReadiness() != nil || g.config.ReachesShards != nil && !g.config.ReachesShards(),
-		QueueDelay:    nodes.GetQueueDelay(),
+		IsImpaired: g.CheckReadiness() != nil || g.config.ReachesShards != nil && !g.config.ReachesShards(),
+		QueueDelay: nodes.GetQueueDelay(), FetchDelay: g.fetcher.GetFetchDelay(),
 		IsLinkLimited: nodes.IsLinkLimited(), HasLeaderContact: g.config.GetCommittee() != nil && nodes.HasLeaderContact(),
 	})); err != nil {
 		return err

@@ -230,6 +230,7 @@ func (s staticToken) FindToken(secret string) (membership.Token, error) {
 type gatewayLink struct {
 	*fakeCluster
 	isCut, isRejected atomic.Bool
+	delay             atomic.Int64 // a time.Duration that precedes each fetch
 }
 
 func (l *gatewayLink) Fetch(ctx context.Context, request download.Request, sink download.Sink) (liveness.Result, error) {
@@ -239,6 +240,9 @@ func (l *gatewayLink) Fetch(ctx context.Context, request download.Request, sink 
 	}
 	if l.isRejected.Load() {
 		return liveness.Result{}, download.ErrUnavailable
+	}
+	if delay := time.Duration(l.delay.Load()); delay > 0 {
+		wait.Sleep(ctx, delay)
 	}
 	return l.fakeCluster.Fetch(ctx, request, sink)
 }

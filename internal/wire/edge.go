@@ -27,6 +27,8 @@ type GatewayStatus struct {
 	QueueDelay       time.Duration `cbor:"2,keyasint,omitempty"`
 	IsLinkLimited    bool          `cbor:"3,keyasint,omitempty"`
 	HasLeaderContact bool          `cbor:"4,keyasint,omitempty"`
+	// FetchDelay is how much longer than on an idle cluster its recent fetches from the nodes have taken.
+	FetchDelay time.Duration `cbor:"80,keyasint,omitempty"`
 }
 
 // EdgeSyncRequest names the documents that an edge holds. The reply is one EdgeSyncReply, whose payload is the signed
@@ -77,7 +79,8 @@ type EdgeReadPart struct {
 	Failure  ReadFailure   `cbor:"11,keyasint,omitempty"`
 	// IsStalled says that no node answers the gateway at present. The reply continues.
 	IsStalled bool `cbor:"12,keyasint,omitempty"`
-	// IsLookup and IsDeferred pass on the calls of download.Sink with these names. The reply continues.
+	// IsLookup and IsDeferred pass on the calls of download.Sink with these names. One of them also says that the fetch
+	// waits for admission, before and after the record. The reply continues.
 	IsLookup   bool `cbor:"13,keyasint,omitempty"`
 	IsDeferred bool `cbor:"14,keyasint,omitempty"`
 }

@@ -45,8 +45,10 @@ type member struct {
 	// receivedBytes counts the replies of all calls, so it shows whether the gateway runs.
 	receivedBytes atomic.Int64
 	roundTrip     ewma.AtomicDuration
-	isProbing     atomic.Bool
-	probeTime     atomic.Pointer[time.Time]
+	// fetchDelay is the time.Duration of that name in its latest status.
+	fetchDelay atomic.Int64
+	isProbing  atomic.Bool
+	probeTime  atomic.Pointer[time.Time]
 	// readCounts has the open attempts of rpc.ClassRead by connection.
 	readCounts [maxConnectionCount]atomic.Int32
 }
@@ -90,6 +92,14 @@ func (m *member) markUnreachable() {
 // getAnswerTimeout returns how long a running gateway may take to answer a probe.
 func (m *member) getAnswerTimeout() time.Duration { return m.roundTrip.GetMean()*3/2 + answerMargin }
 
+// getSharedWait returns the longest wait for the nodes at another gateway that m's own delay explains. m may be nil.
+func (m *member) getSharedWait() time.Duration {
+	if m == nil {
+		return 0
+	}
+	return slowFactor * time.Duration(m.fetchDelay.Load())
+}
+
 // selectConnection returns the first connection with room, or else the least busy one. A rarely used connection has a
 // small congestion window, so the reads are not spread evenly.
 func (m *member) selectConnection() (selected int) {
@@ -110,6 +120,7 @@ func (m *member) acceptStatus(part rpc.Part) {
 	if codec.Unmarshal(part.Header, status) == nil && !status.IsImpaired {
 		state = route.StateHealthy
 	}
+	m.fetchDelay.Store(int64(status.FetchDelay))
 	if u.selector.SetBaseState(m.route, state); state == route.StateHealthy || len(u.gateways.Load().members) == 1 {
 		u.status.Store(status)
 	}

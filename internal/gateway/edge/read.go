@@ -27,6 +27,8 @@ const (
 	slowFactor       = 4
 	unknownLatency   = 40 * time.Millisecond
 	streamHedgeDelay = time.Second
+	// A refusal is not hedged at a substitute whose getSharedWait exceeds maxSharedWait, since that would refuse next.
+	maxSharedWait = admission.TargetDelay * 4 / 5
 	// A gateway that has lost the hedge of a stream is suspended for streamSuspension.
 	streamSuspension = 10 * streamHedgeDelay
 	// readHeaderCount counts the parts of a reply that are no stripe: two notices, the record, the decision and a failure.
@@ -243,17 +245,14 @@ func (r *read) checkProgress(now time.Time) {
 			a.fault = causeSlow
 			r.addLatency(a) // Its end may come too late to protect other reads.
 		}
-		if !r.mayWaitForNodes(a) || a.getState() != route.StateHealthy {
+		if !a.isWaitingForNodes() || r.request.Class != rpc.ClassRead || a.getState() != route.StateHealthy {
 			r.hedgeAttempt(a, causeSlow)
 		}
 	}
 }
 
-// mayWaitForNodes reports whether a is likely to wait for the nodes' links, on which a hedge would delay it further.
-func (r *read) mayWaitForNodes(a *attempt) bool {
-	return a.decoder.Record != nil && a.result == nil && r.request.Class == rpc.ClassRead &&
-		(r.IsLinkLimited() || r.endStripe-r.request.FirstStripe > 1)
-}
+// isWaitingForNodes reports whether the gateway has a miss. A hedge would be a second one, on the same nodes and cores.
+func (a *attempt) isWaitingForNodes() bool { return a.isAcknowledged.Load() && a.result == nil }
 
 // isSlow compares a with its substitute, so a backlog at the nodes, which delays all gateways, causes no hedges.
 func (r *read) isSlow(a *attempt, now time.Time) bool {
@@ -267,6 +266,9 @@ func (r *read) isSlow(a *attempt, now time.Time) bool {
 		stripeTime *= time.Duration(max(r.endStripe-a.decoder.Request.FirstStripe, 1))
 	}
 	delay := substitute.getAnswerTimeout() + 2*r.GetQueueDelay() + slowFactor*stripeTime
+	if a.isWaitingForNodes() {
+		delay += substitute.getSharedWait()
+	}
 	if r.request.Class == rpc.ClassStream {
 		delay += streamHedgeDelay
 	}
@@ -279,7 +281,7 @@ func (r *read) hedgeAttempt(a *attempt, cause hedgeCause) {
 	substitute, state := r.selectGateway(r.key, r.tried)
 	var isAllowed bool
 	switch {
-	case substitute == nil:
+	case substitute == nil || cause == causeRefused && substitute.getSharedWait() > maxSharedWait:
 	case cause == causeUnreachable:
 		isAllowed = state != route.StateUnreachable || !a.isOpen
 	case cause == causeStalled:
@@ -429,13 +431,19 @@ func (r *read) recordOutcome(winner *attempt) {
 	}
 }
 
-// addLatency records the time of a so far, as if it had one stripe.
+// addLatency records the time of a so far, as if it had one stripe, and without the wait that its substitute would
+// have had too.
 func (r *read) addLatency(a *attempt) {
 	stripeCount := r.endStripe - r.request.FirstStripe
 	if !r.hasRecord {
 		stripeCount = min(stripeCount, 1)
 	}
 	if roundTrip := a.roundTrip.GetMean(); r.request.Class == rpc.ClassRead && stripeCount > 0 && !r.hasLeftWindow {
-		r.selector.AddLatency(a.route, roundTrip+(time.Since(a.sendTime)-roundTrip)/time.Duration(stripeCount))
+		elapsed := time.Since(a.sendTime)
+		if a.nodeWait > 0 {
+			substitute, _ := r.selectGateway(r.key, r.tried)
+			elapsed -= min(a.nodeWait, substitute.getSharedWait())
+		}
+		r.selector.AddLatency(a.route, roundTrip+(elapsed-roundTrip)/time.Duration(stripeCount))
 	}
 }

@@ -18,11 +18,17 @@ import (
 // stallDelay is how long no node may answer before an edge is told that another gateway may do better.
 const stallDelay = 100 * time.Millisecond
 
+// idleFetchTime covers a fetch from the nodes without a queue.
+const idleFetchTime = 10 * time.Millisecond
+
 // maxLeaseTimeout limits wire.EdgeReadRequest.LeaseTimeout.
 const maxLeaseTimeout = 100 * time.Millisecond
 
 // ErrBlocked is the error of an Origin whose blocklist is ahead of the caller's.
 var ErrBlocked = errors.New("the blob is blocked")
+
+// GetFetchDelay returns wire.GatewayStatus.FetchDelay.
+func (s *Fetcher) GetFetchDelay() time.Duration { return max(s.nodeTime.GetMean()-idleFetchTime, 0) }
 
 // ServeEdgeRead sends the parts that answer request, whose audience the caller has authenticated. No stripe precedes
 // the decision, so an edge gets only what that audience may read. The errors are those of Reader.Open.
@@ -61,7 +67,7 @@ func (s *Fetcher) ServeEdgeRead(
 		ExpiresAt: r.result.ExpiresAt, IsPrivate: r.result.IsPrivate, LeaseEpoch: leaseEpoch,
 		Age: max(wait.GetAge(r.result.CheckTime)-time.Since(arrivalTime), 0),
 	}}
-	decision.Wait = r.Trace.Fetch
+	decision.Wait = r.Trace.Admission + r.Trace.Fetch
 	if err := call.Send(codec.Marshal(decision)); err != nil {
 		return r.Trace, err
 	}
@@ -88,6 +94,9 @@ func (r *Reader) prepareEdgeRead(call *rpc.Call, run stripeRun, isStarted bool) 
 			if err := call.Send(codec.Marshal(wire.FillPart{Record: sentRecord})); err != nil {
 				return err
 			}
+			if IsUrgentRecord(sentRecord, r.request.Params) {
+				call.Flush()
+			}
 		}
 		if err = r.requestFillStripes(run); err == nil {
 			err = r.waitForStripes()
@@ -107,6 +116,7 @@ func (s *Fetcher) watchForStall(call *rpc.Call) (stop func()) {
 			silence := s.config.Origin.GetSilence()
 			if silence >= stallDelay {
 				_ = call.Send(codec.Marshal(wire.EdgeReadPart{IsStalled: true})) // The handler's next part fails too.
+				call.Flush()
 				return
 			}
 			wait.Sleep(ctx, stallDelay-silence)

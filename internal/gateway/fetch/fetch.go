@@ -58,7 +58,7 @@ type fetch struct {
 	// arrivedStripes has a bit for each stripe that has set progressTime, by its index modulo 64.
 	arrivedStripes atomic.Uint64
 	hasRecord      chan struct{} // closed once record, run and isStreamed are final
-	leftWindow     chan struct{} // closed at the first OnLookup or OnDeferral
+	leftWindow     chan struct{} // closed at a wait for admission, or the first OnLookup or OnDeferral
 	done           chan struct{} // closed once every field is final
 
 	// The rest is guarded by shard.mutex.
@@ -123,7 +123,9 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 		f.attempt = s.selectAttempt(f.request)
 	}
 	f.hasRecord, f.done, f.stripes = make(chan struct{}), make(chan struct{}), make([]*cache.Entry, run.count)
-	f.leftWindow = make(chan struct{})
+	if f.leftWindow = make(chan struct{}); f.ticket.HasWaited() && !f.ticket.IsStream {
+		f.signalLeftWindow() // An edge's window would otherwise hold its reads of cached blobs behind this queue.
+	}
 	f.ctx, f.cancel = context.WithCancel(s.ctx)
 	r.shard.fetches[r.request.ID] = append(r.shard.fetches[r.request.ID], f)
 	s.waitGroup.Add(1)

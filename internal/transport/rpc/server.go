@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -27,6 +28,8 @@ type Call struct {
 	Priority int64
 	Header   []byte
 	Payload  []byte
+	// FlushDelay, if the handler sets it, replaces the 1 ms for which a part may wait for further ones.
+	FlushDelay time.Duration
 	// RewritePart, if a wrapping Handler sets it, sees each reply part and returns the one to send.
 	RewritePart func(header, payload []byte) (newHeader, newPayload []byte)
 
@@ -68,7 +71,7 @@ func (c *Call) Send(header []byte, payload ...[]byte) error {
 	if message.remainingSize <= maxCopiedPartSize && s.ownedSize+message.remainingSize <= maxOwnedSize {
 		message.copyContent()
 		s.pushMessage(&c.outbox, message)
-		s.flushAfter(coalesceDelay)
+		s.flushAfter(cmp.Or(c.FlushDelay, coalesceDelay))
 		return nil
 	}
 	s.pushMessage(&c.outbox, message)
@@ -132,7 +135,7 @@ func (c *Call) SendOwned(header, payload []byte, owner Owner) error {
 	}
 	message.owner = owner
 	s.pushMessage(&c.outbox, message)
-	s.flushAfter(coalesceDelay)
+	s.flushAfter(cmp.Or(c.FlushDelay, coalesceDelay))
 	return nil
 }
 
@@ -155,7 +158,7 @@ func (c *Call) waitUntilSent() error {
 }
 
 // Flush starts writing the parts sent so far. Without it, a small part from Send waits for the
-// handler's return, for up to 1 ms.
+// handler's return, for up to FlushDelay.
 func (c *Call) Flush() { c.server.flush() }
 
 // JoinBatch is for a handler that will share an fsync with others, and so end when they do. Its reply then waits up to
