@@ -37,6 +37,8 @@ type credentials struct {
 	// owners are the values of ownerHeader.
 	owners []string
 	client netip.Addr
+	// connection distinguishes the connections of client.
+	connection string
 	// requestAge is 0 unless an edge continues a response.
 	requestAge time.Duration
 }
@@ -67,7 +69,7 @@ func canDeleteAll(c *caller) bool    { return c.CanDeleteAll }
 
 // getCredentials prefers the token of a signed path to the header.
 func getCredentials(w *responseWriter, r *http.Request) credentials {
-	presented := credentials{secret: r.PathValue("token"), owners: r.Header[ownerHeader], client: w.clientAddress}
+	presented := credentials{secret: r.PathValue("token"), owners: r.Header[ownerHeader], client: w.clientAddress, connection: r.RemoteAddr}
 	if presented.isInPath = presented.secret != ""; !presented.isInPath {
 		presented.secret = parseBearerToken(r.Header.Get("Authorization"))
 	}

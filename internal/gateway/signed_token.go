@@ -66,7 +66,8 @@ func getLoggedPath(r *http.Request) string {
 }
 
 func (g *Gateway) verifySignedToken(ctx context.Context, presented credentials) (*verifier.Token, error) {
-	token, err := g.verifier.VerifyToken(ctx, presented.secret, httpserver.GetClientKey(presented.client))
+	sender := verifier.Sender{Address: httpserver.GetClientKey(presented.client), Connection: presented.connection}
+	token, err := g.verifier.VerifyToken(ctx, presented.secret, sender)
 	if err == nil {
 		err = token.CheckTime(g.config.GetEarliestTime(), g.config.Now(), min(max(presented.requestAge, 0), maxRequestAge))
 	}

@@ -63,7 +63,7 @@ func (t UnverifiedToken) VerifySignature(key PublicKey) error {
 		return fmt.Errorf("the token has the algorithm %s, expected %s", algorithm, key.GetAlgorithm())
 	}
 	signedText := t.parsed.Raw[:strings.LastIndexByte(t.parsed.Raw, '.')]
-	if key.method.Verify(signedText, t.parsed.Signature, key.key) != nil {
+	if !key.isValidSignature(signedText, t.parsed.Signature) {
 		return errors.New("the signature does not match the issuer's key")
 	}
 	return nil

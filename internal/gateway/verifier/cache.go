@@ -8,7 +8,7 @@ import (
 	"github.com/vanterra/gimbal/internal/signedtoken"
 )
 
-// The cache keeps at least the 65,536 most recently used tokens, and at most twice as many, in about 40 MiB.
+// The cache keeps the 65,536 to 131,072 most recently used tokens, in about 40 MiB.
 const (
 	shardCount     = 256
 	generationSize = 256

@@ -8,7 +8,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -53,9 +52,9 @@ type Verifier struct {
 // New returns a Verifier. With nil issuers, every token is invalid.
 func New(issuers Issuers) *Verifier { return &Verifier{issuers: issuers, throttle: newThrottle()} }
 
-// VerifyToken checks all of text but its times. client is the key of the sender's address. The call waits only if
-// text is new and client has recently sent an invalid token.
-func (v *Verifier) VerifyToken(ctx context.Context, text string, client netip.Addr) (*Token, error) {
+// VerifyToken checks all of text but its times. It waits only if text is new and the address of sender
+// has recently sent an invalid token.
+func (v *Verifier) VerifyToken(ctx context.Context, text string, sender Sender) (*Token, error) {
 	if v.issuers == nil {
 		return nil, membership.ErrUnknownIssuer
 	}
@@ -63,7 +62,7 @@ func (v *Verifier) VerifyToken(ctx context.Context, text string, client netip.Ad
 	if token := v.tokens.findToken(hash); token != nil && v.CheckIssuer(token) == nil {
 		return token, nil
 	}
-	finishAttempt, err := v.throttle.beginAttempt(ctx, client)
+	finishAttempt, err := v.throttle.beginAttempt(ctx, sender)
 	if err != nil {
 		return nil, err
 	}

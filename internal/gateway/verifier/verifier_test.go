@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net/netip"
 	"sync"
@@ -20,7 +21,12 @@ import (
 	"github.com/vanterra/gimbal/internal/signedtoken"
 )
 
-var firstClient = netip.MustParseAddr("192.0.2.1")
+const (
+	floodDuration             = 2 * time.Second
+	maxQueueVerificationCount = 1 + int64((floodDuration+burstDuration+maxDelay)/failureInterval)
+)
+
+var firstClient = Sender{Address: netip.MustParseAddr("192.0.2.1")}
 
 type issuerMap map[string]membership.Issuer
 
@@ -90,47 +96,71 @@ func TestCheckTimeUsesBothBoundsOfTheClock(t *testing.T) {
 	}
 }
 
-func TestInvalidTokensDelayOnlyNewTokensOfTheirAddress(t *testing.T) {
+// startFlood sends invalid tokens from 200 goroutines for floodDuration. Its result waits for them, and returns the
+// number of verifications.
+func startFlood(t *testing.T, v *Verifier, getSender func() Sender) (waitForEnd func() int64) {
+	v.throttle.addresses.interval, v.throttle.connections.interval = failureInterval, failureInterval
+	invalid, endTime := signToken(t, 2, "alice"), time.Now().Add(floodDuration)
+	var senders sync.WaitGroup
+	var verificationCount atomic.Int64
+	_, _ = v.VerifyToken(t.Context(), invalid, getSender())
+	for range 200 {
+		senders.Go(func() {
+			for startTime := time.Now(); startTime.Before(endTime); startTime = time.Now() {
+				_, err := v.VerifyToken(t.Context(), invalid, getSender())
+				assert.Error(t, err)
+				assert.LessOrEqual(t, time.Since(startTime), maxDelay)
+				if !errors.Is(err, ErrThrottled) {
+					verificationCount.Add(1)
+				}
+			}
+		})
+	}
+	time.Sleep(floodDuration / 2)
+	return func() int64 {
+		senders.Wait()
+		return verificationCount.Load()
+	}
+}
+
+func requireNoDelay(t *testing.T, v *Verifier, text string, sender Sender) {
+	startTime := time.Now()
+	_, err := v.VerifyToken(t.Context(), text, sender)
+	require.NoError(t, err)
+	require.Zero(t, time.Since(startTime))
+}
+
+func TestFloodOnOneConnectionDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, known := New(issuerMap{"shop": newIssuer(1, "")}), signToken(t, 1, "known")
+		requireNoDelay(t, v, known, firstClient)
+		waitForEnd := startFlood(t, v, func() Sender { return firstClient })
+		requireNoDelay(t, v, known, firstClient)
+		other := firstClient
+		for index := 0; ; index++ { // It finds a connection in the bucket of the first.
+			other.Connection = fmt.Sprint(index)
+			if _, bucket := v.throttle.getPenalties(other); bucket.Load() != nil {
+				break
+			}
+		}
+		for index := range 300 { // More than the burst, since valid tokens use no budget.
+			requireNoDelay(t, v, signToken(t, 1, fmt.Sprint(index)), other)
+		}
+		require.LessOrEqual(t, waitForEnd(), maxQueueVerificationCount)
+	})
+}
+
+func TestFloodOnNewConnectionsDelaysNoOtherAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := New(issuerMap{"shop": newIssuer(1, "")})
-		v.throttle.interval = 10 * time.Millisecond
-		measureDelay := func(text string, client netip.Addr) time.Duration {
-			startTime := time.Now()
-			_, err := v.VerifyToken(t.Context(), text, client)
-			require.NoError(t, err)
-			return time.Since(startTime)
+		var connectionCount atomic.Int64
+		waitForEnd := startFlood(t, v, func() Sender { return Sender{firstClient.Address, fmt.Sprint(connectionCount.Add(1))} })
+		other := firstClient
+		for bucket, _ := v.throttle.getPenalties(other); bucket.Load() != nil; bucket, _ = v.throttle.getPenalties(other) {
+			other.Address = other.Address.Next()
 		}
-		known, invalid, endTime := signToken(t, 1, "known"), signToken(t, 2, "alice"), time.Now().Add(2*time.Second)
-		measureDelay(known, firstClient)
-		var senders sync.WaitGroup
-		var verificationCount atomic.Int64
-		_, _ = v.VerifyToken(t.Context(), invalid, firstClient)
-		for range 200 {
-			senders.Go(func() {
-				for startTime := time.Now(); startTime.Before(endTime); startTime = time.Now() {
-					_, err := v.VerifyToken(t.Context(), invalid, firstClient)
-					assert.Error(t, err)
-					assert.LessOrEqual(t, time.Since(startTime), maxDelay)
-					if err != ErrThrottled { //nolint:errorlint // It is not wrapped.
-						verificationCount.Add(1)
-					}
-				}
-			})
-		}
-		time.Sleep(time.Second)
-		require.Zero(t, measureDelay(known, firstClient))
-		other := firstClient.Next()
-		for v.throttle.getPenaltyEnd(other) == v.throttle.getPenaltyEnd(firstClient) {
-			other = other.Next()
-		}
-		require.Zero(t, measureDelay(signToken(t, 1, "new"), other))
-		senders.Wait()
-		require.LessOrEqual(t, verificationCount.Load(), 1+int64((2*time.Second+burstDuration+maxDelay)/v.throttle.interval))
-
-		time.Sleep(time.Second)
-		for index := range 100 { // The address still has its penalty, but valid tokens use no budget.
-			require.Zero(t, measureDelay(signToken(t, 1, fmt.Sprint(index)), firstClient))
-		}
+		requireNoDelay(t, v, signToken(t, 1, "new"), other)
+		require.LessOrEqual(t, waitForEnd(), 2*maxQueueVerificationCount)
 	})
 }
 
