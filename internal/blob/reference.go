@@ -52,7 +52,8 @@ func (r Reference) GetKey() (key RecordKey) {
 	if r.IsLegacy() {
 		return key
 	}
-	hash := Sum(r.appendBinary([]byte(referenceDomain)))
+	var buffer [256]byte // Nearly every reference fits, and then needs no allocation.
+	hash := Sum(r.appendBinary(append(buffer[:0], referenceDomain...)))
 	copy(key[:], hash[:])
 	key[len(key)-1] &^= 1
 	return key

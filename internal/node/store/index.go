@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -28,8 +27,6 @@ const (
 const (
 	flushDelay         = 250 * time.Millisecond // bounds the age of a change that nobody syncs
 	maxBufferedEntries = 16384
-	// cachedEntryCount covers the blobs that are being written, each of which is read about 15 times.
-	cachedEntryCount = 1024
 )
 
 // index maps blob IDs to entries. Changes go to a write buffer, which one goroutine commits to
@@ -53,8 +50,7 @@ type index struct {
 	durableSequence uint64
 	flushed         chan struct{} // closed and replaced when durableSequence advances
 
-	// cache has the current entries of recently changed or absent blobs. Its elements change under mutex, in either mode.
-	cache [cachedEntryCount]atomic.Pointer[bufferedEntry]
+	cache indexCache
 	// flushingSequence is the last change of the batch that is being written, or 0.
 	flushingSequence atomic.Uint64
 }
@@ -96,8 +92,8 @@ func (x *index) getEntry(id blob.ID) (Entry, error) {
 	x.mutex.RLock()
 	buffer := &x.buffers[x.params.GetPartition(id)]
 	buffered, found := buffer.entries[id]
-	if cached := x.getCacheElement(id).Load(); !found && cached != nil && cached.ID == id {
-		buffered, found = cached, true
+	if !found {
+		buffered, found = x.cache.findEntry(id)
 	}
 	dropped, entrySequence := buffer.dropSequence > x.durableSequence, buffer.entrySequence
 	x.mutex.RUnlock()
@@ -109,7 +105,7 @@ func (x *index) getEntry(id blob.ID) (Entry, error) {
 	}
 	value, closer, err := x.db.Get(getEntryKey(id))
 	if errors.Is(err, pebble.ErrNotFound) {
-		x.cacheAbsence(id, entrySequence)
+		x.fillCache(id, entrySequence, func() { x.cache.putEntry(&bufferedEntry{Entry: Entry{ID: id}}) })
 		return Entry{ID: id}, nil
 	}
 	if err != nil {
@@ -118,19 +114,6 @@ func (x *index) getEntry(id blob.ID) (Entry, error) {
 	defer closer.Close()
 	entry, err := parseEntry(id, value)
 	return entry, x.classifyReadError(err)
-}
-
-func (x *index) getCacheElement(id blob.ID) *atomic.Pointer[bufferedEntry] {
-	return &x.cache[binary.LittleEndian.Uint16(id[len(id)-2:])%cachedEntryCount]
-}
-
-// cacheAbsence notes that id has no entry, unless its partition has changed since it had entrySequence.
-func (x *index) cacheAbsence(id blob.ID, entrySequence uint64) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	if x.buffers[x.params.GetPartition(id)].entrySequence == entrySequence {
-		x.getCacheElement(id).Store(&bufferedEntry{Entry: Entry{ID: id}})
-	}
 }
 
 // classifyReadError reports err as corruption unless it is nil or came from the operating system.
@@ -175,7 +158,7 @@ func (x *index) putEntryAndRows(entry Entry, changes rowChanges) uint64 {
 	x.bufferedCount -= len(buffer.entries)
 	buffered := &bufferedEntry{entry, x.sequence}
 	buffer.entries[entry.ID] = buffered
-	x.getCacheElement(entry.ID).Store(buffered)
+	x.cache.putEntry(buffered)
 	buffer.entrySequence = x.sequence
 	x.bufferedCount += len(buffer.entries)
 	x.bufferRows(buffer, entry.ID, changes)
@@ -212,9 +195,7 @@ func (x *index) dropPartition(partition int) {
 	x.sequence++
 	x.bufferedCount -= len(x.buffers[partition].entries)
 	x.buffers[partition] = partitionBuffer{entrySequence: x.sequence, markerSequence: x.sequence, dropSequence: x.sequence}
-	for index := range x.cache {
-		x.cache[index].Store(nil)
-	}
+	x.cache = indexCache{}
 	wait.SendSignal(x.changed)
 }
 

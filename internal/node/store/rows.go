@@ -45,6 +45,7 @@ func (x *index) bufferRows(buffer *partitionBuffer, id blob.ID, changes rowChang
 			buffer.rows[id] = map[string]bufferedRow{}
 		}
 		buffer.rows[id][key] = bufferedRow{value, x.sequence}
+		x.cache.putRow(rowAddress{id, key}, value)
 	}
 }
 
@@ -78,19 +79,23 @@ func (x *index) getRow(id blob.ID, key string) ([]byte, error) {
 	x.mutex.RLock()
 	buffer := &x.buffers[x.params.GetPartition(id)]
 	buffered, isBuffered := buffer.rows[id][key]
-	isDropped := buffer.dropSequence > x.durableSequence
+	if !isBuffered {
+		buffered.value, isBuffered = x.cache.findRow(rowAddress{id, key})
+	}
+	isDropped, entrySequence := buffer.dropSequence > x.durableSequence, buffer.entrySequence
 	x.mutex.RUnlock()
 	if isBuffered || isDropped {
 		return buffered.value, nil
 	}
 	value, closer, err := x.db.Get(getRowKey(id, key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
+	if err == nil {
+		defer closer.Close()
+		value = slices.Clone(value)
+	} else if !errors.Is(err, pebble.ErrNotFound) {
 		return nil, x.classifyReadError(err)
 	}
-	defer closer.Close()
-	return slices.Clone(value), nil
+	x.fillCache(id, entrySequence, func() { x.cache.putRow(rowAddress{id, key}, value) })
+	return value, nil
 }
 
 // readRows returns the first limit rows of blob id with keys in [start, end), as they are after pending.
