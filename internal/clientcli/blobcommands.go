@@ -2,7 +2,6 @@ package clientcli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -16,24 +15,21 @@ type blobArguments struct {
 	clientFlags
 }
 
-// runForEachBlob prints the result of run for each ID. A missing, blocked or shared blob does not stop it.
+// runForEachBlob prints the result of run for each ID, as runInOrder describes.
 func (a *blobArguments) runForEachBlob(g *Globals, run func(*client.Client, client.ID) (value any, text string, err error)) error {
 	gateway, err := a.newClient(g)
 	if err != nil {
 		return err
 	}
-	var failures error
-	for _, id := range a.IDs {
+	return runInOrder(a.IDs, func(id client.ID) (report func() error) {
 		value, text, err := run(gateway, id)
-		if err == nil {
-			err = a.printResult(value, text)
+		return func() error {
+			if err != nil {
+				return err
+			}
+			return a.printResult(value, text)
 		}
-		failures = errors.Join(failures, err)
-		if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrBlocked) && !errors.Is(err, errOtherOwners) {
-			break
-		}
-	}
-	return failures
+	})
 }
 
 type statCommand struct{ blobArguments }
