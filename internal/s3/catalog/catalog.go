@@ -36,6 +36,8 @@ type Catalog struct {
 	// reader and writer are separate, so that writes which wait for a lock delay no read. SQLite has one writing connection.
 	reader, writer *sql.DB
 	isPostgres     bool
+	// groupCommitter is nil on PostgreSQL, which shares its fsyncs by itself.
+	groupCommitter *groupCommitter
 	// sessionLockID is the first key of the advisory locks that count the PostgreSQL transactions of writer.
 	sessionLockID int32
 	// statements maps a query to its *sql.Stmt on reader.
@@ -153,6 +155,7 @@ func (c *Catalog) openSQLite(location string) error {
 		return errors.Join(err, c.writer.Close())
 	}
 	setPoolSize(c.writer, 1)
+	c.groupCommitter = &groupCommitter{catalog: c, leadership: make(chan struct{}, 1)}
 	setPoolSize(c.reader, runtime.GOMAXPROCS(0))
 	return nil
 }

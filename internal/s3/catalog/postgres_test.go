@@ -58,7 +58,9 @@ func TestWritesThatWaitForALockDelayNoRead(t *testing.T) {
 				_ = f.commitDeletion(t.Context(), "key", Write{Check: func(*Object) error { <-isReadDone; return nil }})
 			})
 		}
-		require.Eventually(t, func() bool { return f.writer.Stats().WaitCount > 0 }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { // SQLite's writes wait outside the pool.
+			return f.writer.Stats().WaitCount > 0 || !f.isPostgres && f.writer.Stats().InUse > 0
+		}, time.Minute, time.Millisecond)
 		_, err := f.GetBucket(t.Context(), f.bucket.Name)
 		require.NoError(t, err)
 	})

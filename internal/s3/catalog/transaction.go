@@ -24,7 +24,13 @@ func isLockFailure(err error) bool {
 type transaction struct {
 	ctx     context.Context
 	catalog *Catalog
-	inner   *sql.Tx
+	inner   executor
+}
+
+// executor runs the statements of a transaction.
+type executor interface {
+	QueryContext(ctx context.Context, query string, arguments ...any) (*sql.Rows, error)
+	ExecContext(ctx context.Context, statement string, arguments ...any) (sql.Result, error)
 }
 
 func (t *transaction) limitQuery(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -85,6 +91,9 @@ func (c *Catalog) runTransaction(ctx context.Context, change func(*transaction) 
 	defer convertError(&err)
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
+	if !c.isPostgres {
+		return c.groupCommitter.runChange(ctx, change)
+	}
 	for {
 		// lock_timeout removes the transactions of a paused instance from a lock's queue. Those of a running one return.
 		if err := c.attemptTransaction(ctx, change); !isLockFailure(err) {
@@ -95,11 +104,7 @@ func (c *Catalog) runTransaction(ctx context.Context, change func(*transaction) 
 
 func (c *Catalog) attemptTransaction(ctx context.Context, change func(*transaction) error) error {
 	// Each statement must see the commits that preceded its locks, whatever the server's default level is.
-	var options sql.TxOptions
-	if c.isPostgres {
-		options.Isolation = sql.LevelReadCommitted
-	}
-	inner, err := c.writer.BeginTx(ctx, &options)
+	inner, err := c.writer.BeginTx(ctx, &sql.TxOptions{Isolation: sql.LevelReadCommitted})
 	if err != nil {
 		return fmt.Errorf("begin a transaction of the catalog: %w", err)
 	}
