@@ -289,6 +289,10 @@ func copyPart(ctx context.Context, cluster *client.Client, destination io.Writer
 	if part.Size == 0 {
 		return nil
 	}
+	if part.Size == part.BlobSize { // Its ID is ten times faster to check than its MD5.
+		_, err := cluster.Stream(ctx, part.BlobID, destination, client.WithVisibility(client.Private))
+		return err
+	}
 	reader, err := cluster.OpenRange(ctx, part.BlobID, part.Offset, part.Size, client.WithVisibility(client.Private))
 	if err != nil {
 		return err
