@@ -137,7 +137,7 @@ func (c *Committee) GetOwnedShards(node NodeID, partition int) ShardSet {
 	}
 	for shard, owner := range c.getOwnerIndexes(partition) {
 		if owner == index {
-			shards[shard>>6] |= 1 << (shard & 63)
+			shards = shards.With(shard)
 		}
 	}
 	return shards

@@ -134,7 +134,7 @@ func FuzzHeartbeat(f *testing.F) {
 		Format: 2,
 		IsPoll: true, Incarnation: 2, Sequence: 1, FaultReports: []membership.FaultReport{{Node: "n1"}},
 		Traffic: &membership.Traffic{SentBytes: map[string]float64{"read": 1}},
-		Report:  &membership.NodeReport{Epoch: 1, StoredBytes: -1, IncompleteSlots: map[int]committee.ShardSet{-1: {1}}},
+		Report:  &membership.NodeReport{Epoch: 1, StoredBytes: -1, IncompleteSlots: map[int]committee.ShardSet{-1: committee.NewShardSet(0)}},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var heartbeat membership.Heartbeat

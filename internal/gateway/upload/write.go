@@ -3,6 +3,7 @@ package upload
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -171,6 +172,7 @@ func (w *write) handleEvents(isDone func() bool) {
 		timer.Reset(time.Until(w.wakeTime))
 		select {
 		case event := <-w.events:
+			runtime.Gosched() // The replies that have arrived then share one pass over the owners.
 			w.resumeDeadline()
 			w.taskCount--
 			event()
