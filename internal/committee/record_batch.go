@@ -9,10 +9,13 @@ import (
 // minBatchSize is the number of records from which a batch is cheaper than single checks.
 const minBatchSize = 4
 
+func (c *Committee) getWriterPublicKey(id uint32) ed25519.PublicKey {
+	return c.writerKeys[id].PublicKey
+}
+
 // VerifyRecords is VerifyRecord for several records. It returns the error of the first that is invalid.
 func (c *Committee) VerifyRecords(records []blob.Record) error {
-	getKey := func(id uint32) ed25519.PublicKey { return c.writerKeys[id].PublicKey }
-	if len(records) >= minBatchSize && blob.VerifyRecords(records, getKey) {
+	if len(records) >= minBatchSize && blob.VerifyRecords(records, c.getWriterPublicKey) {
 		return nil
 	}
 	for _, record := range records {

@@ -3,6 +3,7 @@ package committee_test
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,5 +45,24 @@ func BenchmarkVerifyRecords(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*count), "µs/record")
 		})
+	}
+}
+
+func TestVerifierRefusesOnlyTheCallerWithAnInvalidRecord(t *testing.T) {
+	c, records := signRecords(t, 40)
+	var verifier committee.RecordVerifier
+	for forgedIndex := -1; forgedIndex < len(records); forgedIndex += 5 {
+		results := make([]error, len(records))
+		var callers sync.WaitGroup
+		for index, record := range records {
+			if index == forgedIndex {
+				record.Generation++
+			}
+			callers.Go(func() { results[index] = verifier.VerifyRecords(c, []blob.Record{record}) })
+		}
+		callers.Wait()
+		for index, err := range results {
+			require.Equal(t, index == forgedIndex, err != nil, "record %d: %v", index, err)
+		}
 	}
 }

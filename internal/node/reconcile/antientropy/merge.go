@@ -37,7 +37,7 @@ func (s *Syncer) MergeRecords(partition int, records []blob.Record) error {
 	if len(newer) == 0 {
 		return err
 	}
-	if err := current.View.Committee.VerifyRecords(newer); err != nil {
+	if err := s.verifier.VerifyRecords(current.View.Committee, newer); err != nil {
 		return fmt.Errorf("%w: %w", assignment.ErrInvalidData, err)
 	}
 	if err := s.restrictMarks(&current.Partitions[partition], policy, newer); err != nil {

@@ -52,6 +52,7 @@ type Syncer struct {
 	expeditedEpoch atomic.Uint64
 	refutationLog  rate.Sometimes
 	replacements   chan blob.Record
+	verifier       committee.RecordVerifier
 
 	// mutex guards the fields below. It is never held during I/O, and is acquired after a partition's lock.
 	mutex      sync.Mutex
