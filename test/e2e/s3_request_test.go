@@ -306,7 +306,7 @@ func (s s3Setup) checkHeaderUpdateKeepsVisibility(t *testing.T) {
 
 func (s s3Setup) checkRevalidationAfterTakedown(t *testing.T) {
 	b := createS3Bucket(t, s.server.url, s.alice, "revalidation", "")
-	for command, expected := range map[string]int{"block": http.StatusUnavailableForLegalReasons, "delete --all": http.StatusGone} {
+	for command, expected := range map[string]int{"block": http.StatusUnavailableForLegalReasons, "delete --all --force": http.StatusGone} {
 		require.NoError(t, b.putObject("key", []byte(command)))
 		revalidate := func() httpResponse {
 			return s.sendSigned(t, http.MethodGet, "/revalidation/key", "",

@@ -288,7 +288,7 @@ func (s s3Setup) checkCopies(t *testing.T) {
 
 func (s s3Setup) checkTakedown(t *testing.T) {
 	b := createS3Bucket(t, s.server.url, s.alice, "takedown", "")
-	for command, expected := range map[string]string{"block": "BlobBlocked", "delete --all": "BlobDeleted"} {
+	for command, expected := range map[string]string{"block": "BlobBlocked", "delete --all --force": "BlobDeleted"} {
 		require.NoError(t, b.putObject("key", []byte(command)))
 		require.Equal(t, computeID([]byte(command)), b.getContentID(t, "key"))
 		s.runOperatorCommand(t, append(strings.Fields(command), computeID([]byte(command)))...)
