@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 // evictFirstNode stops n0, and returns the status once it has lost its slots.
@@ -70,15 +68,17 @@ func TestEvictionPrefersAStandbyThatKeepsToTheSteadyLimit(t *testing.T) {
 	})
 }
 
-// The other owners have room for 5 of the 64 slots, and 88% of the standby node's disk are 57.
-func TestEvictionWithoutOtherRoomKeepsToTheSteadyLimit(t *testing.T) {
-	knownbug.ExpectFailure(t, 447)
+// The other owners have room for 5 of the 64 slots, and 88% of the standby node's disk are 57. No plan rebuilds every
+// slot within that limit, so the standby node must take exactly the remaining 59, which are 91%.
+func TestEvictionWithoutOtherRoomExceedsTheSteadyLimitByTheMinimum(t *testing.T) {
 	runClusterTest(t, 8, 1, setSchedule, func(t *testing.T, c *testCluster) {
 		c.setDiskSizes(200, getNodeIDs(0, 1))
 		c.setDiskSizes(70, getNodeIDs(1, 7))
 		c.setDiskSizes(76, getNodeIDs(7, 8))
 		c.setDiskSizes(65, getNodeIDs(8, 9))
-		require.LessOrEqual(t, findNode(c.evictFirstNode(), "n8").SlotCount, 57)
+		status := c.evictFirstNode()
+		require.Equal(t, 59, findNode(status, "n8").SlotCount)
+		require.Zero(t, findNode(status, "n0").SlotCount)
 	})
 }
 

@@ -16,7 +16,7 @@
 
 **A third fix.** An operator's change that has no plan within 88% now needs `--force`. `TestDrainAboveTheSteadyLimitNeedsForce` fails before and passes after.
 
-**Open remainder.** If no other node can take the remaining slots of an evicted or lost node within `f` shards, the standby is filled up to 92%. `TestEvictionWithoutOtherRoomKeepsToTheSteadyLimit` is its expected failure. The limit also rests on the mean size of a slot, as nodes report no size by slot.
+**The remainder.** If no other node can take the remaining slots of an evicted or lost node within `f` shards, the standby is filled up to 92%. `TestEvictionWithoutOtherRoomKeepsToTheSteadyLimit` was its expected failure. The limit also rests on the mean size of a slot, as nodes report no size by slot.
 
 **Failed attempt.** With 88% as a strict limit, that test's failed node kept all its slots and the cluster stayed `degraded`, and in `TestSteadyLimitGivesNoNodeMoreThanTheFaultLimit` a node got `f + 1` shards. Both reduce redundancy, which is worse than this bug.
 
@@ -29,3 +29,6 @@
 | At least 2 slots stay on the failed node | Their shards stay failed until an operator adds space. |
 
 A later epoch cannot help either: a failed node releases no space. Exact sizes by slot would remove the error of the mean, but not that of the uploads between the plan and the end of the handover. They need a new index counter and a larger heartbeat, and were not tried.
+
+**Closed as a limit.** The expected failure asked for a plan that does not exist, unless slots stay on the failed node. No code changed. `TestEvictionWithoutOtherRoomExceedsTheSteadyLimitByTheMinimum` replaces it: the failed node keeps
+no slot, and the standby gets exactly the 59 that the others cannot hold. [The limits](../../docs/limits.md#disk-space) have the 92% and the error of the mean.
