@@ -213,7 +213,9 @@ func (g *gatewayHost) isExcused(b *blobHistory, violation history.Violation, sta
 	case history.InvalidCertificate:
 		return g.wasSkewed.Load() && g.clock.wasSkewedSince(startTime) && o.Certificate.Error == "" &&
 			o.Certificate.BlobID == o.BlobID && o.Certificate.Size == o.BlobSize
-	case history.ServedAfterNotFound, history.ServedAfterDelete, history.ServedAfterExpiry, history.ServedPrivate, history.CacheablePrivate:
+	case history.ServedAfterNotFound:
+		return b.hasFailedWriteWithoutIntent()
+	case history.ServedAfterDelete, history.ServedAfterExpiry, history.ServedPrivate, history.CacheablePrivate:
 		// checkRead covers these cases too. A gateway that crashes is cut off from every node while it answers.
 		return wasBehind || o.Error != "" && !g.isRunning() || time.Now().Before(b.exemptUntil)
 	}

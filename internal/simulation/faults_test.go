@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/control/planner"
+	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -43,6 +44,7 @@ var faults = []fault{
 	{2, (*chaos).startLying},
 	{1, (*chaos).skewClock},
 	{2, (*chaos).failController},
+	{1, (*chaos).endPreconditionOfFailedWrite},
 }
 
 func pickElement[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
@@ -216,6 +218,40 @@ func (c *chaos) hideCommit() {
 	c.schedulePowerLoss(n, 0)
 	c.clearFilter()
 	g.sendOperation(b, c.drawWrite(g))
+}
+
+// endPreconditionOfFailedWrite makes an extension or an addition of a new blob fail after its record has reached at most one
+// node, which then crashes. The blob's first reference expires or is deleted, and reads start a resolution.
+func (c *chaos) endPreconditionOfFailedWrite() {
+	n, g, b, holderCount := c.pickNode(), pickElement(c.random, c.gateways...), c.newBlob(3000), c.random.IntN(2)
+	put, write := c.drawWriteOfKind(g, history.Put), c.drawWriteOfKind(g, pickElement(c.random, history.Extend, history.AddReference))
+	if write.Kind == history.Extend {
+		write.Owner, write.Reference = put.Owner, put.Reference
+	}
+	if !c.isExpiryUnused {
+		put.TTL = 8 * time.Second
+	}
+	c.testBlobs = append(c.testBlobs, b)
+	if g.sendOperation(b, put) != put.GetSuccessStatus() {
+		return
+	}
+	c.logf("commits of %s reach %d nodes", b.name, holderCount)
+	c.refuseMessages(func(m message) bool {
+		request, isCommit := decodeIf[wire.CommitRequest](m.method == wire.MethodCommit, m.header)
+		return isCommit && request.Record.ID == b.id && (m.to != n.peer.ID || holderCount == 0) || m.to == n.peer.ID && m.method == wire.MethodListRecords
+	})
+	g.sendOperation(b, write)
+	c.schedulePowerLoss(n, 0)
+	c.clearFilter()
+	if write.Kind != history.Extend && (c.isExpiryUnused || c.random.IntN(2) == 0) {
+		g.sendOperation(b, history.Operation{Kind: history.Delete, Owner: put.Owner, Reference: put.Reference})
+	}
+	c.tasks.Go(func() {
+		for index := range 6 {
+			c.gateways[index%2].readBlobAs(write.Owner, b)
+			time.Sleep(2 * time.Second)
+		}
+	})
 }
 
 func (c *chaos) wipeDisk() {

@@ -41,6 +41,8 @@ type blobHistory struct {
 	uploadReservations []blob.Rank
 	// intents has the intents, withdrawals and settlements that have reached a node.
 	intents []blob.Record
+	// lastDoubtTime is when a node last got a lock with a precondition and no intent, as before format 3.
+	lastDoubtTime time.Time
 	// exemptUntil is when gateways must have stopped serving a blob that they read while all the
 	// nodes that acknowledged its deletion were down.
 	exemptUntil time.Time
@@ -181,10 +183,24 @@ func (h *blobHistory) isFromResolution(tombstone blob.Record) bool {
 	})
 }
 
+// observeDoubt notes a lock of blob id that has a precondition and no intent.
+func (w *world) observeDoubt(id blob.ID) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.blobs[id].lastDoubtTime = time.Now()
+}
+
+// hasFailedWriteWithoutIntent reports whether an extension or an addition may have failed before format 3.
+func (h *blobHistory) hasFailedWriteWithoutIntent() bool {
+	return !h.lastDoubtTime.IsZero() && slices.ContainsFunc(h.writes, func(o *history.Operation) bool {
+		return (o.Kind == history.Extend || o.Kind == history.AddReference) && o.IsUnknown() && !o.Start.After(h.lastDoubtTime)
+	})
+}
+
 // hasOpenIntent reports whether the limit on delayed 404s in docs/limits.md applies to owner: a write has failed after its
 // intent, and nothing has ended that.
 func (h *blobHistory) hasOpenIntent(owner string, startTime time.Time) bool {
-	return slices.ContainsFunc(h.intents, func(intent blob.Record) bool {
+	return h.hasFailedWriteWithoutIntent() && startTime.Sub(h.lastDoubtTime) <= 10*time.Minute || slices.ContainsFunc(h.intents, func(intent blob.Record) bool {
 		return intent.Purpose == blob.PurposeIntent && !intent.IsExpired(startTime) &&
 			(intent.GetIntentAudience() == "" || intent.GetIntentAudience() == owner) &&
 			!slices.ContainsFunc(h.intents, func(other blob.Record) bool { return other != intent && other.Includes(intent) })

@@ -77,6 +77,8 @@ func (n *nodeHost) interceptCalls(p *process, handle rpc.Handler) rpc.Handler {
 		}
 		if record := cmp.Or(lookup.Intent, lookup.Ending); record != nil {
 			w.observeIntent(*record)
+		} else if lookup.Precondition != nil {
+			w.observeDoubt(lookup.ID)
 		}
 		if lies := n.chargeContinuousFaults(p); lies != 0 {
 			return n.serveLies(ctx, p, lies, call, handle)

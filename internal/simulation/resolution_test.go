@@ -252,3 +252,32 @@ func TestOnlyANewRecordWithAPreconditionHasAnIntent(t *testing.T) {
 		require.Len(t, s.getRecords('A', b), 2, "expected the tombstone of all references and its settlement")
 	})
 }
+
+func TestIntentOfARetiredKeyIsResolved(t *testing.T) {
+	runForWritesWithAPrecondition(t, func(t *testing.T, s script, kind history.Kind) {
+		b, _ := s.failWrite(kind, "A")
+		s.retireWriterKey()
+		s.advanceTime(5 * time.Second)
+		require.Equal(t, http.StatusServiceUnavailable, s.reader.readBlob(b))
+		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, staleReadLimit+5*time.Second))
+		s.clearFilter()
+		s.requireStatus(b, http.StatusNotFound, 30*time.Second)
+	})
+}
+
+// Only A has the intent, and its abstention prevents the 404 because D is silent.
+func TestIntentOfARetiredKeyOnOneNodeCausesNoTombstone(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.newBlob(3000)
+		s.retireWriterKey()
+		s.advanceTime(time.Second)
+		s.plantRecord('A', blob.NewIntent(blob.Record{ID: b.id, Reference: blob.Reference{Owner: bob}, ExpiresAt: blob.NoExpiry}, 1, false))
+		s.refuseMessages(func(m message) bool {
+			return m.method == wire.MethodCheckRecords || m.isTo("D") && m.from == s.reader.peer.ID
+		})
+		s.requireStatus(b, http.StatusServiceUnavailable, 10*time.Second)
+		s.clearFilter()
+		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, 10*time.Second))
+		require.Empty(t, s.listSentRecords(b))
+	})
+}

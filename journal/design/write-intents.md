@@ -118,7 +118,14 @@ So during an upgrade, a write that fails between its lock and its commit delays 
 
 ## Costs
 
-By arithmetic, not measured:
+Median milliseconds of 100 sequential requests, on `gimbal up --partitions 4` with 16 nodes, in three alternating runs on a shared, loaded machine:
+
+| | Upload of 4 KB | Extension | Addition | Deletion |
+|---|---|---|---|---|
+| Before d4acd79b | 16.9, 15.4, 14.2 | 8.2, 6.5, 7.1 | 8.0, 6.6, 6.6 | 12.6, 10.4, 10.4 |
+| d4acd79b | 13.2, 13.7, 12.3 | 8.6, 9.2, 9.1 | 8.7, 9.3, 9.3 | 9.2, 10.0, 10.0 |
+
+So an extension or an addition takes about 2 ms longer. Nothing in the change explains the faster uploads. By arithmetic:
 
 - A first upload has no further message, signature or sync. A node searches for intents at its commit only if the blob has a second record.
 - Each write under rule 1 has one more synced write per node, two more signatures, and one more message per owner after its response. Its settlement stays as a second index row of the reference.
@@ -131,6 +138,9 @@ By arithmetic, not measured:
 
 The scripts in `internal/simulation/{intents,resolution,overtaken_deletion}_test.go` follow the counterexamples. The mutations `intent-abstention`, `intent-fsync`, `intent-quorum`, `settlement-delay` and `resolution-reservation` remove one rule each.
 The history checker has the rule `served_after_404`. The simulation accepts a resolver's tombstone unless it supersedes a live certificate, and a 503 instead of a 404 while an intent is open.
+Before format 3 it accepts that 503 for 10 minutes after a failed write, and a revival too.
+
+With the earlier faults, none of 150 random seeds finished a resolution, so 900 passing seeds said little about it. With the fault `endPreconditionOfFailedWrite`, 7 of 100 do.
 
 | Earlier test | Now |
 |---|---|
@@ -168,3 +178,15 @@ The fix is not small. Rule 3 makes every 404 and every read of a new owner depen
 | `node/reconcile/antientropy/missed_write_handover.go` | List the source's marked positions with its index root. A record that the source held and did not list starts unmarked. With a silent source, use rule 2 and abstain meanwhile. |
 | `wire/check.go`, `holdings.go`, `vote.go` | `MethodCheckRecords` reports "held unmarked". `IsAbandoned` and the lists of denials name records. |
 | `gateway/upload/abandoned.go` | Delete `hasRevivablePublicRecord` and its wait, once the format is active. `TestPrivateUploadOfAnAbandonedBlobSucceedsBesideASilentShard` becomes ordinary. |
+
+### Two smaller designs, rejected by reasoning
+
+Both keep the marks per blob, and leave every other blob's path unchanged. The private upload commits a *suspension*: a synced record under which no node serves the earlier records, and which names the shards that denied them.
+Once the silent shards answer, `f + 1` holders lift it, or `2f + 1` denials allow the tombstone. They differ in how a silent shard keeps its evidence, which the repair of the private pair would erase.
+
+| Evidence | Why it fails |
+|---|---|
+| The shard has no pair, since nothing repairs it under a suspension. | Only a gateway can sign the outcome, and only a public read would prompt one. Until then the private blob lacks up to `f` shards, and their slots never count as complete. |
+| Each pair is labelled as older or newer than the suspension. | A rebuilt pair is newer. If nobody reads a saved blob, disk losses over months turn its holders into `2f + 1` denials, and the tombstone **deletes it**. |
+
+So a fix needs a decision that the nodes make promptly and by themselves, as in the rules above. Today's 503 is safe, and a mistake in rule 3 is a false 404 or a published private blob. It stays open.
