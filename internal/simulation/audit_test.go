@@ -112,11 +112,15 @@ func (w *world) auditDisks() map[committee.NodeID]*diskContent {
 	defer w.mutex.Unlock()
 	for id, history := range w.blobs {
 		var held committee.ShardSet
+		history.storedIntents = nil
 		for _, content := range contents {
 			entry := content.entries[id]
 			held = held.Union(entry.shards)
 			for _, record := range entry.records {
 				history.addPromises(record, entry.shards)
+				if record.Purpose == blob.PurposeIntent {
+					history.storedIntents = append(history.storedIntents, record)
+				}
 			}
 		}
 		history.isContentGone = held.Count() < w.params.GetDecodeThreshold()

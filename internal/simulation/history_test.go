@@ -40,7 +40,9 @@ type blobHistory struct {
 	// upload deletes the records of an abandoned blob.
 	uploadReservations []blob.Rank
 	// intents has the intents, withdrawals and settlements that have reached a node.
-	intents []blob.Record
+	intents []sentRecord
+	// storedIntents has the intents that the last audit found on a disk. Their endings may have been lost.
+	storedIntents []blob.Record
 	// lastDoubtTime is when a node last got a lock with a precondition and no intent, as before format 3.
 	lastDoubtTime time.Time
 	// exemptUntil is when gateways must have stopped serving a blob that they read while all the
@@ -163,10 +165,10 @@ func (w *world) observeIntent(record blob.Record) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	b := w.blobs[record.ID]
-	if slices.Contains(b.intents, record) {
+	if slices.ContainsFunc(b.intents, func(sent sentRecord) bool { return sent.Record == record }) {
 		return
 	}
-	b.intents = append(b.intents, record)
+	b.intents = append(b.intents, sentRecord{Record: record, sentAt: time.Now()})
 	if record.Purpose == blob.PurposeSettlement && !slices.ContainsFunc(b.sent, func(sent *sentRecord) bool {
 		return sent.Reference == record.Reference && sent.GetRank() >= record.GetRank() && len(sent.holders) > 0
 	}) {
@@ -177,9 +179,9 @@ func (w *world) observeIntent(record blob.Record) {
 // isFromResolution reports whether the resolution of an intent may have sent tombstone. checkTombstones requires that it
 // ends no saved reference. The resolution of a legacy reference also revokes its leases.
 func (h *blobHistory) isFromResolution(tombstone blob.Record) bool {
-	return slices.ContainsFunc(h.intents, func(intent blob.Record) bool {
+	return slices.ContainsFunc(h.intents, func(intent sentRecord) bool {
 		return intent.Purpose == blob.PurposeIntent &&
-			(outranks(tombstone, intent) && tombstone.Reference == intent.Reference || intent.Reference.IsLegacy() && tombstone.Reference.Owner == "/")
+			(outranks(tombstone, intent.Record) && tombstone.Reference == intent.Reference || intent.Reference.IsLegacy() && tombstone.Reference.Owner == "/")
 	})
 }
 
@@ -198,12 +200,14 @@ func (h *blobHistory) hasFailedWriteWithoutIntent() bool {
 }
 
 // hasOpenIntent reports whether the limit on delayed 404s in docs/limits.md applies to owner: a write has failed after its
-// intent, and nothing has ended that.
+// intent, and nothing had ended that at startTime.
 func (h *blobHistory) hasOpenIntent(owner string, startTime time.Time) bool {
-	return h.hasFailedWriteWithoutIntent() && startTime.Sub(h.lastDoubtTime) <= 10*time.Minute || slices.ContainsFunc(h.intents, func(intent blob.Record) bool {
+	return h.hasFailedWriteWithoutIntent() && startTime.Sub(h.lastDoubtTime) <= 10*time.Minute || slices.ContainsFunc(h.intents, func(intent sentRecord) bool {
 		return intent.Purpose == blob.PurposeIntent && !intent.IsExpired(startTime) &&
 			(intent.GetIntentAudience() == "" || intent.GetIntentAudience() == owner) &&
-			!slices.ContainsFunc(h.intents, func(other blob.Record) bool { return other != intent && other.Includes(intent) })
+			(slices.Contains(h.storedIntents, intent.Record) || !slices.ContainsFunc(h.intents, func(other sentRecord) bool {
+				return other.Record != intent.Record && other.Includes(intent.Record) && other.sentAt.Before(startTime)
+			}))
 	})
 }
 

@@ -281,3 +281,18 @@ func TestIntentOfARetiredKeyOnOneNodeCausesNoTombstone(t *testing.T) {
 		require.Empty(t, s.listSentRecords(b))
 	})
 }
+
+// The outage that fails the lock lasts longer than a lookup.
+func TestWithdrawalOutlastsAnOutage(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(20 * time.Second)
+		s.refuseMessages(func(m message) bool {
+			return m.getLookup().Intent != nil && m.isTo("CD") || m.getLookup().Ending != nil
+		})
+		require.Equal(t, http.StatusServiceUnavailable, s.writer.extendBlob(b, time.Hour))
+		s.advanceTime(20 * time.Second)
+		s.refuseMessages(func(m message) bool { return m.isTo("D") })
+		s.advanceTime(time.Second)
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+	})
+}

@@ -31,4 +31,4 @@
 A later epoch cannot help either: a failed node releases no space. Exact sizes by slot would remove the error of the mean, but not that of the uploads between the plan and the end of the handover. They need a new index counter and a larger heartbeat, and were not tried.
 
 **Closed as a limit.** The expected failure asked for a plan that does not exist, unless slots stay on the failed node. No code changed. `TestEvictionWithoutOtherRoomExceedsTheSteadyLimitByTheMinimum` replaces it: the failed node keeps
-no slot, and the standby gets exactly the 59 that the others cannot hold. [The limits](../../docs/limits.md#disk-space) have the 92% and the error of the mean.
+no slot, and the standby gets exactly the 59 that the others cannot hold. [The limits](../../docs/limits.md#capacity) have the 92% and the error of the mean.

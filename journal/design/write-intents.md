@@ -141,6 +141,8 @@ The history checker has the rule `served_after_404`. The simulation accepts a re
 Before format 3 it accepts that 503 for 10 minutes after a failed write, and a revival too.
 
 With the earlier faults, none of 150 random seeds finished a resolution, so 900 passing seeds said little about it. With the fault `endPreconditionOfFailedWrite`, 7 of 100 do.
+Of 3,001 seeds with it, two failed. In one, the outage that had failed a lock also lost the withdrawal, which a gateway then sent for only 5 s. It now tries for a minute (`TestWithdrawalOutlastsAnOutage`), and the checker
+counts an intent as open while a disk has it. In the other, a node that had missed a deletion and could not sync reported that blob as lost, after two reshuffles. Its trace shows no link to intents, and it is not fixed.
 
 | Earlier test | Now |
 |---|---|

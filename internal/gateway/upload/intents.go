@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -12,6 +13,9 @@ import (
 // A write with a precondition signs a new record only after a quorum has stored its intent while the precondition held. Those
 // shards answer no 404 until the intent has expired or ended, so a failed write revives nothing after a 404. The write ends its
 // intent by a withdrawal or a settlement. If it fails after the signature, a resolution does so (resolution.go).
+
+// endingTimeout lets a withdrawal outlast the outage that has failed its write.
+const endingTimeout = time.Minute
 
 // prepareIntent precedes each request for the lock. It fixes the expiry of a write with a precondition, and signs its intent
 // if its record is new. That replaces an earlier intent of the lock, whose expiry is not later. It does nothing before format 3.
@@ -27,7 +31,7 @@ func (s *commitStep) prepareIntent() {
 }
 
 // settleIntents starts the settlement of the certified record, once, if the write or a node has an intent that it ends.
-// It returns a channel that is closed when a quorum has the settlement or its lookup has failed, or nil.
+// It returns the channel of startEnding, or nil.
 func (s *commitStep) settleIntents() <-chan struct{} {
 	if s.isSettled || s.onResolved != nil || s.intent == nil && !s.needsSettlement {
 		return nil
@@ -37,19 +41,22 @@ func (s *commitStep) settleIntents() <-chan struct{} {
 }
 
 // startEnding signs ending, a withdrawal or settlement, and sends it to every owner in the background. It also releases
-// lockID unless that is 0. The channel is closed when a quorum has answered or the lookup has failed.
+// lockID unless that is 0. The channel is closed when a quorum has answered, or after lookupTimeout.
 func (u *Uploader) startEnding(ending blob.Record, lockID uint64) <-chan struct{} {
-	quorumContext, signalQuorum := context.WithCancel(u.ctx)
+	quorumContext, signalQuorum := context.WithTimeout(u.ctx, lookupTimeout)
 	u.startGoroutine(func() {
 		defer signalQuorum()
-		ctx, cancel := context.WithTimeout(u.ctx, lookupTimeout)
+		ctx, cancel := context.WithTimeout(u.ctx, endingTimeout)
 		defer cancel()
 		request := wire.LookupRequest{ID: ending.ID, Reference: ending.Reference, Ending: new(ending.Sign(u.config.WriterKey)), ReleasedLockID: lockID}
+		onQuorum := sync.OnceFunc(func() {
+			signalQuorum()
+			time.AfterFunc(spareReplyTimeout, cancel)
+		})
 		// After an error, the index sync spreads the ending, or a resolution ends the intent.
 		_, _ = u.config.Client.Lookup(ctx, request, func(tally *wire.Tally) bool {
-			if tally.HasQuorum() && quorumContext.Err() == nil {
-				signalQuorum()
-				time.AfterFunc(spareReplyTimeout, cancel)
+			if tally.HasQuorum() {
+				onQuorum()
 			}
 			return tally.HasQuorum() && tally.Answered.Count() == tally.Committee.Params.ShardCount
 		})
