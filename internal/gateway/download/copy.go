@@ -99,8 +99,10 @@ func (n *node) getCopyEstimate(now time.Time, class rpc.Class, typical *clusterS
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if linkRate := cmp.Or(float64(n.report.BytesPerSecond), typical.linkRate); linkRate > 0 {
-		// The holder declines if it has a queue. What this gateway knows of that is outdated within one copy.
-		return estimate{delay: n.latency.Seconds() + n.getPenalty(now, typical), secondsPerByte: 1 / linkRate}
+		// The holder declines if it has a queue. What this gateway knows of that is outdated within one copy. The time of
+		// one sliver shows the pauses of a process or a disk, which the link rate does not.
+		delay := n.latency.Seconds() + n.getPenalty(now, typical) + overdueBytes*n.getSecondsPerByte(typical.secondsPerByte)
+		return estimate{delay: delay, secondsPerByte: 1 / linkRate}
 	}
 	rate := max(meanRate, n.copyRate.GetValue(now, copyRateTimeConstant), minCopyRate)
 	return n.computeEstimate(now, class, typical, min(n.getSecondsPerByte(typical.secondsPerByte), rate/1e9))
