@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -208,5 +209,25 @@ func TestOldDiskCannotServeOrRenewAnEndedReference(t *testing.T) {
 		s.restartWithDisk('C', old)
 		require.Len(t, s.listCopyFiles("C"), 1)
 		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, time.Minute))
+	})
+}
+
+// It then stops following the index, and would not learn of a deletion.
+func TestSourceRemovesItsCopyOnceTheSlotIsComplete(t *testing.T) {
+	t.Parallel()
+	runCopyScript(t, func(t *testing.T, s script) {
+		b := s.newBlobHeldBy('C')
+		s.requireSuccess(b, newOperation(history.Put, alice))
+		s.advanceTime(time.Second)
+		require.Len(t, s.listCopyFiles("C"), 1)
+		s.moveSlots("C", "E")
+		s.waitUntil(time.Minute, func() error {
+			if !s.reader.process.Load().agent.GetView().RoutingState.IsSlotComplete(0, wire.GetCopyShard(s.params, b.id)) || !s.holdsPair('E', b) {
+				return errors.New("the slot is incomplete")
+			}
+			return nil
+		})
+		s.advanceTime(3 * time.Second)
+		require.Empty(t, s.listCopyFiles("C"))
 	})
 }

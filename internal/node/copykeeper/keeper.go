@@ -124,8 +124,13 @@ func (k *Keeper) holdsCopySlot(id blob.ID) bool {
 	return getHeldShards(k.node.GetRoles(), slot.Partition).Has(slot.Shard)
 }
 
+// getHeldShards omits the former slots that are complete: gateways then ask the owner, and this node may miss a deletion.
 func getHeldShards(roles *assignment.Roles, partition int) committee.ShardSet {
-	return roles.Partitions[partition].Owned.Union(roles.Partitions[partition].SourceShards)
+	own, routingState := &roles.Partitions[partition], &roles.View.RoutingState
+	if routingState.Epoch == 0 {
+		return own.Owned.Union(own.SourceShards)
+	}
+	return own.Owned.Union(own.SourceShards.Intersect(routingState.IncompleteSlots[partition]))
 }
 
 func (k *Keeper) getSlot(id blob.ID) assignment.Slot {

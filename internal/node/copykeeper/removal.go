@@ -35,10 +35,7 @@ func (k *Keeper) scheduleRemoval(id blob.ID) {
 // getKeptSize returns the disk space of the copy of blob id, or 0 if the copy must go.
 func (k *Keeper) getKeptSize(id blob.ID) int64 {
 	entry, err := k.node.Store.GetEntry(id)
-	slot := k.getSlot(id)
-	own := &k.node.GetRoles().Partitions[slot.Partition]
-	isHeld := own.Owned.Union(own.SourceShards.Intersect(entry.GetShards())).Has(slot.Shard)
-	if !isHeld || err != nil || entry.Record == nil || !entry.Record.IsLive(k.node.Now()) {
+	if err != nil || !k.holdsCopySlot(id) || entry.Record == nil || !entry.Record.IsLive(k.node.Now()) {
 		return 0
 	}
 	return getFileSize(entry.Record.Size)
@@ -83,7 +80,7 @@ func (k *Keeper) runRemovals(ctx context.Context) {
 		case <-k.removalOverflow:
 			sweepAll()
 		case <-changed:
-			// A former source may never receive the tombstone, so its copies go with the slot.
+			// A former owner may never receive the tombstone, so its copies go with the slot.
 			previous := roles
 			changed, roles = k.node.Agent.GetChangeSignal(), k.node.GetRoles()
 			for partition := range roles.Partitions {
