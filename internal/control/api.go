@@ -69,6 +69,8 @@ func (c *Controller) NewHandler() http.Handler {
 	checkStopEndpoint.register(mux, ignorePeer(c.CheckStop))
 	changeEndpoint.register(mux, ignorePeer(c.ApplyChange))
 	policyEndpoint.register(mux, ignorePeer(c.ChangePolicy))
+	prewarmEndpoint.register(mux, ignorePeer(c.Prewarm))
+	prewarmProgressEndpoint.register(mux, ignorePeer(c.getPrewarmProgress))
 	backupEndpoint.register(mux, ignorePeer(c.getDocuments))
 	restoreEndpoint.register(mux, ignorePeer(c.RestoreBackup))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -28,7 +28,7 @@ func (c *Controller) NewAuditHandler(output io.Writer) http.Handler {
 	readOnlyPaths := []string{previewEndpoint.path, checkStopEndpoint.path, backupEndpoint.path}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller, err := identity.GetPeer(*r.TLS)
-		isStatusCall := r.URL.Path == statusEndpoint.path || r.URL.Path == liveStatusEndpoint.path
+		isStatusCall := r.URL.Path == statusEndpoint.path || r.URL.Path == liveStatusEndpoint.path || r.URL.Path == prewarmProgressEndpoint.path
 		if err != nil || caller.Role != identity.RoleAdmin || isStatusCall {
 			api.ServeHTTP(w, r)
 			return

@@ -183,7 +183,7 @@ func (h *heartbeatHandler) recordPollLocked(s *session, poll membership.Heartbea
 		s.storedSequence = 0
 	}
 	s.traffic, s.slowNodes, s.fillAddress, s.writerKeyID = poll.Traffic, poll.SlowNodes, poll.FillAddress, poll.WriterKeyID
-	s.format, s.version = max(poll.Format, 1), poll.Version
+	s.format, s.version, s.prewarmStatus = max(poll.Format, 1), poll.Version, poll.Prewarm
 	if isAhead && poll.Collected != nil {
 		return newInvalidError("no document supports epoch %d and policy version %d", poll.Epoch, poll.PolicyVersion)
 	}

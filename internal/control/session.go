@@ -65,6 +65,8 @@ type session struct {
 	slowNodes   []committee.NodeID
 	fillAddress netip.AddrPort
 	writerKeyID uint32
+	// prewarmStatus is nil for a node.
+	prewarmStatus *membership.PrewarmStatus
 
 	// probes is nil until the process reports any.
 	probes        *reachability.Report

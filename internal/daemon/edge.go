@@ -35,6 +35,11 @@ func runEdge(ctx, serviceCtx context.Context, p *servingProcess) error {
 	p.handlerConfig.Upstream = upstream
 	handler := gateway.New(p.handlerConfig)
 	defer handler.Close()
+	prewarmer := handler.NewPrewarmer(p.agent)
+	p.group.Go(func() error {
+		prewarmer.Run(ctx)
+		return nil
+	})
 	p.group.Go(func() error {
 		upstream.Run(serviceCtx)
 		return nil

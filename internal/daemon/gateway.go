@@ -119,6 +119,11 @@ func runGateway(ctx, serviceCtx context.Context, p *servingProcess, config Gatew
 			return handlePeerCall(ctx, call)
 		})
 	})
+	prewarmer := handler.NewPrewarmer(agent)
+	p.group.Go(func() error {
+		prewarmer.Run(ctx)
+		return nil
+	})
 	agent.SetWriterKeyID(blob.GetWriterKeyID(p.identity.SigningKey.Public().(ed25519.PublicKey)))
 	p.group.Go(func() error { return agent.Run(serviceCtx, nil) })
 	p.group.Go(func() error {

@@ -22,7 +22,7 @@ import (
 const edgeReadFlushDelay = 10 * time.Millisecond
 
 // HandleEdgeCall is the rpc.Handler that serves edges. An edge has no right of its own: it gets what a client with the
-// same token would get.
+// same token would get, and the blobs that an operator has prewarmed.
 func (g *Gateway) HandleEdgeCall(ctx context.Context, call *rpc.Call) error {
 	if call.Peer.Role != identity.RoleEdge {
 		return fmt.Errorf("%s may not call method %d", call.Peer, call.Method)
@@ -85,7 +85,8 @@ func (g *Gateway) serveEdgeRead(ctx context.Context, call *rpc.Call) error {
 	// A token that does not allow the read gets what the public may.
 	presented := credentials{secret: string(request.Token), owners: []string{request.Audience}, client: request.Client, requestAge: request.RequestAge}
 	tokenError := cmp.Or(g.authorizeRead(outcome, presented, request.ID))
-	isAudienceProven := tokenError == nil && outcome.caller.Owner == request.Audience
+	isAudienceProven := tokenError == nil && outcome.caller.Owner == request.Audience ||
+		len(request.Token) == 0 && g.isPrewarmAudience(request.ID, request.Audience)
 	if !isAudienceProven {
 		request.Audience = ""
 	}

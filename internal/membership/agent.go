@@ -73,6 +73,7 @@ type Agent struct {
 	isRevoked       atomic.Bool
 	isSuspended     atomic.Bool
 	isAddressSilent atomic.Bool
+	prewarmStatus   atomic.Pointer[PrewarmStatus]
 
 	provisionalRoutingState atomic.Pointer[receivedRoutingState]
 

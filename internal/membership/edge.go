@@ -17,7 +17,8 @@ type EdgeReport struct {
 	Version string `cbor:"1,keyasint,omitempty"`
 	IsReady bool   `cbor:"2,keyasint,omitempty"`
 	// DirectoryHash lets the controller wait PollDuration for another directory.
-	DirectoryHash blob.Hash `cbor:"3,keyasint"`
+	DirectoryHash blob.Hash      `cbor:"3,keyasint"`
+	Prewarm       *PrewarmStatus `cbor:"75,keyasint,omitempty"`
 }
 
 // EdgeDirectory answers an EdgeReport.

@@ -121,6 +121,7 @@ func (s *heartbeatSender) buildPoll(previous HeartbeatReply) Heartbeat {
 	}
 	poll := s.agent.describeDocuments(previous.Collect)
 	poll.Traffic, poll.Version, poll.WriterKeyID = s.traffic, version.GetVersion(), s.agent.writerKeyID.Load()
+	poll.Prewarm = s.agent.GetPrewarmStatus()
 	if address := s.agent.fillAddress.Load(); address != nil {
 		poll.FillAddress = *address
 	}

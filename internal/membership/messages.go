@@ -115,6 +115,7 @@ type Heartbeat struct {
 	Traffic   *Traffic           `cbor:"12,keyasint,omitempty"`
 	SlowNodes []committee.NodeID `cbor:"13,keyasint,omitempty"`
 	Version   string             `cbor:"16,keyasint,omitempty"`
+	Prewarm   *PrewarmStatus     `cbor:"75,keyasint,omitempty"`
 }
 
 // Documents are the signed documents that an agent persists. Each may be absent.

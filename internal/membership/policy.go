@@ -32,6 +32,8 @@ type Policy struct {
 	Controllers ControllerSet `cbor:"10,keyasint,omitzero"`
 	// Admins is a copy of the list in the checkpoint. A leader of format 2 drops it, and its successor restores it.
 	Admins AdminList `cbor:"30,keyasint,omitempty"`
+	// Prewarms holds the blobs that the caches keep, from format 3 on. Some may have ended.
+	Prewarms map[blob.ID]Prewarm `cbor:"75,keyasint,omitempty"`
 }
 
 // ControllerSet names the controllers that have replaced all those with a lower Version.

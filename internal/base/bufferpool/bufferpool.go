@@ -37,6 +37,12 @@ func Put(buffer []byte) {
 	}
 }
 
+// GetCapacity returns the capacity of the result of Get.
+func GetCapacity(size int) int {
+	_, capacity := getClass(size)
+	return capacity
+}
+
 // getClass returns the smallest class that holds size bytes, and its capacity.
 func getClass(size int) (class, capacity int) {
 	last := max(size, minSize) - 1

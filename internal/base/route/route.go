@@ -43,6 +43,16 @@ func NewKey(blobID [32]byte, chunkIndex int) Key {
 // GetScore ranks a gateway for k. The highest score is the owner's, and the next one its first substitute's.
 func (k Key) GetScore(seed Seed) uint64 { return mixBits(uint64(k) ^ uint64(seed)) }
 
+// FindOwner returns the first of RankSeeds. seeds must not be empty.
+func (k Key) FindOwner(seeds []Seed) (owner int) {
+	for index, seed := range seeds {
+		if k.GetScore(seed) > k.GetScore(seeds[owner]) {
+			owner = index
+		}
+	}
+	return owner
+}
+
 // RankSeeds returns the indexes of seeds by descending score.
 func (k Key) RankSeeds(seeds []Seed) []int {
 	indexes := make([]int, len(seeds))

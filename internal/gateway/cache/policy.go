@@ -53,6 +53,7 @@ type policy struct {
 	ghostQueue      list.List // of ghost, oldest first
 	ghosts          map[key]*list.Element
 	size, ghostSize int64
+	pinFilter       PinFilter // may be nil
 }
 
 func (e *Entry) getScore() float64 { return math.Float64frombits(e.score.Load()) }
@@ -74,12 +75,13 @@ func (p *policy) insertEntry(entry, previous *Entry, origin Origin) {
 		p.evictEntry(previous)
 	}
 	// A blob larger than the cache evicts its own start before it can be streamed again.
-	if entry == nil || entry.getSize() > p.capacity || origin.StreamedSize > p.capacity && !origin.IsShared {
+	if entry == nil || entry.isKept || entry.getSize() > p.capacity ||
+		origin.StreamedSize > p.capacity && !origin.IsShared && !p.isPinned(entry.key) {
 		return
 	}
 	p.setInitialScore(entry, origin)
 	entry.Retain().cache.heldBytes.Add(-entry.getSize())
-	entry.isKept, entry.heapScore = true, entry.getScore()
+	entry.isKept, entry.heapScore = true, p.getHeapScore(entry)
 	heap.Push(&p.entries, entry)
 	for p.size += entry.getSize(); p.size > p.capacity; {
 		if lowest := p.entries[0]; lowest.getScore() > lowest.heapScore {

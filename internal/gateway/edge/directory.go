@@ -25,7 +25,7 @@ func (u *Upstream) pollDirectory(ctx context.Context) {
 		if len(u.gateways.Load().members) > 0 && u.lease.Load() == nil {
 			u.WaitForFirstSync(ctx) // Otherwise the status would call a starting edge unready for a whole poll.
 		}
-		report.IsReady = u.CheckReadiness() == nil
+		report.IsReady, report.Prewarm = u.CheckReadiness() == nil, u.config.Agent.GetPrewarmStatus()
 		callCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 		directory, err := u.config.Controller.ExchangeEdgeReport(callCtx, report)
 		if cancel(); errors.Is(err, identity.ErrRevoked) {

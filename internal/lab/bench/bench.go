@@ -234,6 +234,11 @@ func (b *bench) performRuns(ctx context.Context, plans []*runPlan) (err error) {
 				return err
 			}
 		}
+		if plan.isTest && s.Crowd.Prewarm {
+			if err := b.prewarmCrowd(ctx); err != nil {
+				return err
+			}
+		}
 		if *plan.result, err = b.performRun(ctx, plan); err != nil {
 			return err
 		}

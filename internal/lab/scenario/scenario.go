@@ -152,6 +152,8 @@ type Crowd struct {
 	Ramp time.Duration `yaml:"ramp"`
 	// End of 0 is the end of the run.
 	End time.Duration `yaml:"end"`
+	// Prewarm loads and pins the crowd's blobs before the test run, as gimbal prewarm does.
+	Prewarm bool `yaml:"prewarm"`
 }
 
 // Streams is clients that read large blobs at their own rate, in the test run only. Each client begins its next

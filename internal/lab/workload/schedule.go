@@ -94,7 +94,7 @@ func (w *Workload) GetBackgroundRate() float64 {
 
 // GetCrowdRate returns the crowd's requests per second after its ramp.
 func (w *Workload) GetCrowdRate() float64 {
-	blobs := w.getCrowdBlobs()
+	blobs := w.GetCrowdBlobs()
 	return w.getRate(w.scenario.Crowd.Demand, float64(SumSizes(blobs))/float64(len(blobs)))
 }
 
@@ -110,7 +110,8 @@ func (w *Workload) getRate(demand scenario.Demand, meanBytes float64) float64 {
 	return cmp.Or(demand.RequestsPerSecond, demand.Load*w.Capacity/meanBytes)
 }
 
-func (w *Workload) getCrowdBlobs() []*Blob {
+// GetCrowdBlobs returns the blobs that the crowd reads.
+func (w *Workload) GetCrowdBlobs() []*Blob {
 	if len(w.fresh) > 0 {
 		return w.fresh
 	}
@@ -154,7 +155,7 @@ func (w *Workload) appendBackground(requests []Request, random *rand.Rand, start
 }
 
 func (w *Workload) appendCrowd(requests []Request) []Request {
-	crowd, blobs, random := w.scenario.Crowd, w.getCrowdBlobs(), w.newRandom(streamCrowd)
+	crowd, blobs, random := w.scenario.Crowd, w.GetCrowdBlobs(), w.newRandom(streamCrowd)
 	if !crowd.IsSet() {
 		return requests
 	}

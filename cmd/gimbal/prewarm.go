@@ -1,0 +1,106 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/cluster/inventory"
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/transport/identity"
+)
+
+// prewarmLookupCount blobs are looked up at a time.
+const prewarmLookupCount = 16
+
+type prewarmCommand struct {
+	operatorFlags
+
+	IDs      []blob.ID     `arg:"" name:"id" help:"Blob IDs."`
+	Duration time.Duration `default:"1h" env:"-" help:"How long from now the caches keep the blobs; 0s releases them."`
+	Timeout  time.Duration `default:"10m" env:"-" help:"How long to wait. The caches go on loading after it."`
+}
+
+func (c *prewarmCommand) Help() string {
+	return "Returns once every edge, and each blob's own gateway, has the content in memory. It refuses blobs that do not fit " +
+		"beside those already prewarmed. It needs a route to the nodes."
+}
+
+func (c *prewarmCommand) Run(ctx context.Context, g *globals) error {
+	if c.Timeout <= 0 {
+		return fmt.Errorf("--timeout is %s, expected more than 0s", c.Timeout)
+	}
+	self, err := c.loadIdentity(g)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	client := control.NewClient(self, c.ControllerAddresses)
+	request := control.PrewarmRequest{Blobs: map[blob.ID]membership.Prewarm{}, Duration: c.Duration}
+	for _, id := range c.IDs {
+		request.Blobs[id] = membership.Prewarm{}
+	}
+	if c.Duration > 0 {
+		if err := c.describeBlobs(ctx, self, client, request.Blobs); err != nil {
+			return err
+		}
+	}
+	progress, err := client.Prewarm(ctx, request)
+	if err != nil && len(progress.Loading) > 0 {
+		return fmt.Errorf("these processes are still loading: %s: %w", strings.Join(progress.Loading, ", "), err)
+	}
+	if len(progress.Down) > 0 && c.Duration > 0 {
+		fmt.Fprintln(os.Stderr, "gimbal: warning: these processes are down, and load the blobs when they return:", strings.Join(progress.Down, ", "))
+	}
+	return err
+}
+
+// describeBlobs sets the size and the audience of each blob, from the reference that lives longest.
+func (c *prewarmCommand) describeBlobs(ctx context.Context, self *identity.Identity, client *control.Client, blobs map[blob.ID]membership.Prewarm) error {
+	current, err := client.GetCommittee(ctx)
+	if err != nil {
+		return err
+	}
+	endpoint := newNodeEndpoint(self, current)
+	defer endpoint.Close()
+	lister, getTime := inventory.NewReferenceLister(endpoint), inventory.SampleNodeClock(ctx, endpoint, current)
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(prewarmLookupCount)
+	for _, id := range c.IDs {
+		group.Go(func() error {
+			var selected *blob.Record
+			var isPublic bool
+			err := lister.ListBlob(ctx, current, id, func(record blob.Record, isDeleted bool) {
+				if isDeleted || !record.IsLive(getTime()) {
+					return
+				}
+				if isPublic = isPublic || !record.IsPrivate(); selected == nil || record.ExpiresAt > selected.ExpiresAt {
+					selected = &record
+				}
+			})
+			if err != nil {
+				return fmt.Errorf("look up blob %s: %w", id, err)
+			} else if selected == nil {
+				return fmt.Errorf("blob %s is absent, deleted or expired", id)
+			}
+			prewarm := membership.Prewarm{Size: selected.Size}
+			if !isPublic {
+				prewarm.Audience = selected.Reference.Owner
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			blobs[id] = prewarm
+			return nil
+		})
+	}
+	return group.Wait()
+}
