@@ -47,6 +47,7 @@ type Entry struct {
 
 	cache          *Cache
 	key            key
+	isLargeFill    bool
 	referenceCount atomic.Int32
 	hitCount       atomic.Int64
 	score          atomic.Uint64 // the bits of a float64
@@ -136,7 +137,7 @@ func (c *Cache) AddResult(audience string, result Result, origin Origin) *Entry 
 }
 
 func (c *Cache) addEntry(entry *Entry, origin Origin) *Entry {
-	entry.cache = c
+	entry.cache, entry.isLargeFill = c, origin.FilledSize > largeFillSize
 	entry.referenceCount.Store(1)
 	c.heldBytes.Add(entry.getSize())
 	c.getPolicy(entry.key).insertEntry(entry, c.replaceEntry(entry.key, entry), origin)

@@ -14,6 +14,13 @@ const (
 	// after its eviction counts returnAgingFactor times, so a launch ages the cache quickly, and a scan hardly at all.
 	halfLifeCapacities = 32
 	returnAgingFactor  = 128
+	// That lasts for agingBurstCapacities of aging, and then averages meanAgingFactor. Otherwise returns would age the cache
+	// into evicting what returns next, and a crowd that fits would never settle.
+	agingBurstCapacities = 2 * halfLifeCapacities
+	meanAgingFactor      = 28
+	// Each use of a filled stripe of a blob above largeFillSize has largeFillWeight. A repeated fill is cheaper than its
+	// owner's repeated fetch from the nodes, and a crowd of such blobs fits only if the gateways' caches add up.
+	largeFillSize, largeFillWeight = 2 << 20, 1.0 / 8
 	// maxWeight limits an entry's uses to that many present ones, which bounds the misses of a new, popular entry.
 	maxWeight = 8
 	// backgroundWeight is that of a use 64 half-lives ago.
@@ -29,6 +36,8 @@ type Origin struct {
 	IsShared bool
 	// IsCopy means that one other process can supply the stripe again. It halves that weight, so the gateways' caches add up.
 	IsCopy bool
+	// FilledSize is the size of the blob if its owner has supplied the stripe, and otherwise 0.
+	FilledSize int64
 	// IsBackground means that no client has asked for the entry. It gets only spare capacity, and does not age the cache.
 	IsBackground bool
 	// StreamedSize is the size of the blob if the read is a stream, and otherwise 0.
@@ -53,13 +62,18 @@ type policy struct {
 	ghostQueue      list.List // of ghost, oldest first
 	ghosts          map[key]*list.Element
 	size, ghostSize int64
-	pinFilter       PinFilter // may be nil
+	// agingExcess is the recent aging beyond meanAgingFactor, in bytes.
+	agingExcess int64
+	pinFilter   PinFilter // may be nil
 }
 
 func (e *Entry) getScore() float64 { return math.Float64frombits(e.score.Load()) }
 
 // setScore gives entry the uses that earlierScore stands for, and a present one of the given weight.
 func (p *policy) setScore(entry *Entry, earlierScore, weight float64) {
+	if entry.isLargeFill {
+		weight *= largeFillWeight
+	}
 	useScore := float64(p.agingBytes.Load()) / (halfLifeCapacities * float64(max(p.capacity, 1)))
 	entry.score.Store(math.Float64bits(useScore + math.Log2(min(math.Exp2(earlierScore-useScore)+weight, maxWeight))))
 }
@@ -107,6 +121,9 @@ func (p *policy) setInitialScore(entry *Entry, origin Origin) {
 	if origin.IsBackground {
 		weight, agingBytes = backgroundWeight, 0
 	}
+	p.agingExcess = max(p.agingExcess-meanAgingFactor*entry.getSize(), 0)
+	agingBytes = min(agingBytes, agingBurstCapacities*p.capacity-p.agingExcess)
+	p.agingExcess += agingBytes
 	p.agingBytes.Add(agingBytes)
 	p.setScore(entry, earlierScore, weight)
 }

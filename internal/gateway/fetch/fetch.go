@@ -252,6 +252,9 @@ func (k sink) OnStripe(index int, data []byte, proof *blob.RangeProof) {
 	if f.isStreamed {
 		origin.StreamedSize = f.record.Size
 	}
+	if _, isFill := f.attempt.(*peer); isFill && k.isCopy {
+		origin.FilledSize = f.record.Size
+	}
 	stripe := s.cache.AddStripe(f.request.ID, index, data, proof, origin)
 	if f.run.count > 1 { // After its only stripe, a fetch waits for nothing but the liveness check.
 		f.progressTime.Store(int64(time.Since(s.creationTime)))
