@@ -1,8 +1,8 @@
 import { Download, type Progress } from "./download.js";
 import { GimbalError } from "./errors.js";
 import { createHasher } from "./hasher.js";
-import { QueueProbe } from "./probe.js";
 import { RetryBudget } from "./retry.js";
+import { Router } from "./router.js";
 import { computeBlobId, type StoredBlob, type UploadOptions, uploadContent } from "./upload.js";
 
 export type { Progress };
@@ -26,15 +26,16 @@ export interface DownloadOptions {
 
 /** Reads and stores blobs through a gateway, or an edge in front of gateways. */
 export class GimbalClient {
-  readonly #baseUrl: string;
-  readonly #probe: QueueProbe;
+  readonly #router: Router;
   readonly #options: Required<ClientOptions>;
 
-  /** @param baseUrl Such as `https://blobs.example.com`, or `""` for the origin of the page. */
-  constructor(baseUrl: string, options: ClientOptions = {}) {
+  /**
+   * @param baseUrl Such as `https://blobs.example.com`, or `""` for the origin of the page. An object of such URLs by
+   * gateway ID routes each blob to its owner among them.
+   */
+  constructor(baseUrl: string | Record<string, string>, options: ClientOptions = {}) {
     const { retryBudgetMs = 30_000, stallTimeoutMs = 20_000, maxSize = 2 ** 32 } = options;
-    this.#baseUrl = baseUrl.replace(/\/$/, "");
-    this.#probe = new QueueProbe(`${this.#baseUrl}/healthz`);
+    this.#router = new Router(typeof baseUrl === "string" ? { "": baseUrl } : baseUrl);
     this.#options = { retryBudgetMs, stallTimeoutMs, maxSize };
     for (const [name, value] of Object.entries(this.#options)) {
       if (!(value >= 0)) {
@@ -45,10 +46,9 @@ export class GimbalClient {
 
   /** Returns the URL for an `<img>`, a `<video>` or a link. The gateway verifies such reads; the page does not. */
   getUrl(id: string, filename?: string): string {
-    if (!/^[0-9a-f]{64}$/i.test(id)) {
-      throw new TypeError(`blob ID is ${JSON.stringify(id)}, expected 64 hexadecimal digits`);
-    }
-    return `${this.#baseUrl}/v1/blobs/${id.toLowerCase()}${filename ? `/${encodeURIComponent(filename)}` : ""}`;
+    const normalizedId = normalizeId(id);
+    const { baseUrl } = this.#router.selectRoute(normalizedId, 0).owner;
+    return `${baseUrl}/v1/blobs/${normalizedId}${filename ? `/${encodeURIComponent(filename)}` : ""}`;
   }
 
   /** Like `getUrl`, with a signed token in the path, so that the URL reads a private blob until the token expires. */
@@ -91,14 +91,14 @@ export class GimbalClient {
   }
 
   async #downloadBlob(id: string, cache: RequestCache, options: DownloadOptions): Promise<Blob> {
-    const url = this.getUrl(id);
-    const download = new Download(url, await createHasher(), this.#probe, { ...options, ...this.#options, cache });
+    const settings = { ...options, ...this.#options, cache };
+    const download = new Download(normalizeId(id), await createHasher(), this.#router, settings);
     const budget = new RetryBudget(this.#options.retryBudgetMs);
     for (;;) {
       const offset = download.receivedBytes;
       try {
         await download.fetchRemainder();
-        return await download.finish(id.toLowerCase());
+        return await download.finish();
       } catch (error) {
         if (download.receivedBytes > offset) {
           budget.renew();
@@ -107,4 +107,11 @@ export class GimbalClient {
       }
     }
   }
+}
+
+function normalizeId(id: string): string {
+  if (!/^[0-9a-f]{64}$/i.test(id)) {
+    throw new TypeError(`blob ID is ${JSON.stringify(id)}, expected 64 hexadecimal digits`);
+  }
+  return id.toLowerCase();
 }

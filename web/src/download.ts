@@ -1,6 +1,6 @@
 import { createStatusError, GimbalError } from "./errors.js";
 import type { Hasher } from "./hasher.js";
-import type { QueueProbe } from "./probe.js";
+import { chunkSize, type Route, type Router } from "./router.js";
 import { Watchdog } from "./watchdog.js";
 
 export interface Progress {
@@ -43,9 +43,9 @@ export class Download {
   #hasTruncatedHeaders = false;
 
   constructor(
-    private readonly url: string,
+    private readonly id: string,
     private readonly hasher: Hasher,
-    private readonly probe: QueueProbe,
+    private readonly router: Router,
     private readonly settings: DownloadSettings,
   ) {}
 
@@ -55,53 +55,69 @@ export class Download {
 
   /** Makes one attempt to receive the missing bytes. */
   async fetchRemainder(): Promise<void> {
+    for (let isComplete = false; !isComplete;) {
+      isComplete = await this.#fetchChunk();
+    }
+  }
+
+  /** Receives the missing bytes that one gateway owns, and resolves to whether they were the last. */
+  async #fetchChunk(): Promise<boolean> {
     const { signal, stallTimeoutMs } = this.settings;
     // A repeated request is last in the browser's queue, so it waits twice as long.
     for (let responseTimeoutMs = stallTimeoutMs; ; responseTimeoutMs *= 2) {
-      const watchdog = new Watchdog(this.url, stallTimeoutMs, responseTimeoutMs, this.probe);
+      const route = this.router.selectRoute(this.id, this.#receivedBytes);
+      const watchdog = new Watchdog(route.owner.baseUrl, stallTimeoutMs, responseTimeoutMs, route.owner.probe);
       try {
-        return await this.#sendRequest(watchdog);
+        return await this.#sendRequest(route, watchdog);
       } catch (error) {
         if (signal?.aborted || !(await watchdog.checkWasQueued())) {
+          if (!signal?.aborted && error instanceof GimbalError && error.code === "network") {
+            route.owner.suspendRequests();
+          }
           throw error;
         }
       }
     }
   }
 
-  async #sendRequest(watchdog: Watchdog): Promise<void> {
+  async #sendRequest(route: Route, watchdog: Watchdog): Promise<boolean> {
+    const [path, offset] = [`/v1/blobs/${this.id}`, this.#receivedBytes];
+    const chunkEnd = route.substitute ? offset - (offset % chunkSize) + chunkSize : Infinity;
     const { signal, token } = this.settings;
     const cache = this.#hasTruncatedHeaders ? "reload" : this.settings.cache;
     const awaitNetwork = async <T>(operation: Promise<T>): Promise<T> => {
       try {
         return await watchdog.watchOperation(operation);
       } catch (error) {
-        throw new GimbalError("network", `request for ${this.url} failed: ${error}`);
+        throw new GimbalError("network", `request for ${route.owner.baseUrl}${path} failed: ${error}`);
       }
     };
     try {
-      // An open-ended Range is CORS-safelisted, so resuming needs no preflight request.
+      // A single Range is CORS-safelisted, so it needs no preflight request. The first request has none, so that it
+      // shares the HTTP cache with images.
       const headers = {
-        ...(this.#receivedBytes > 0 && { Range: `bytes=${this.#receivedBytes}-` }),
+        ...(offset > 0 && { Range: `bytes=${offset}-${route.substitute ? chunkEnd - 1 : ""}` }),
         ...(token && { Authorization: `Bearer ${token}` }),
       };
       const signals = AbortSignal.any(signal ? [signal, watchdog.signal] : [watchdog.signal]);
-      const response = await awaitNetwork(fetch(this.url, { headers, cache, signal: signals }));
+      const response = await awaitNetwork(this.router.sendRequest(route, path, { headers, cache, signal: signals }));
       if (response.status === 416 && this.#receivedBytes > 0) {
-        return; // No byte is missing. The hash decides whether those received are the blob.
+        return true; // No byte is missing. The hash decides whether those received are the blob.
       }
       if (!response.ok || !response.body) {
         throw createStatusError(response);
       }
       const reader = response.body.getReader();
-      await this.#receive(response, async () => (await awaitNetwork(reader.read())).value);
+      const end = offset === 0 || response.status === 206 ? chunkEnd : Infinity;
+      return await this.#receive(response, end, async () => (await awaitNetwork(reader.read())).value);
     } finally {
       watchdog.abortRequest();
     }
   }
 
-  /** Returns the content if it hashes to `id`. */
-  async finish(id: string): Promise<Blob> {
+  /** Returns the content if it hashes to its ID. */
+  async finish(): Promise<Blob> {
+    const { id } = this;
     const actualId = this.hasher.computeDigest();
     if (actualId !== id) {
       const code = this.#hasTruncatedHeaders ? "network" : "mismatch";
@@ -110,7 +126,12 @@ export class Download {
     return this.#createBlob([...this.#parts, ...this.#chunks]);
   }
 
-  async #receive(response: Response, readChunk: () => Promise<Uint8Array<ArrayBuffer> | undefined>): Promise<void> {
+  /** Stops at about `end` if the blob is longer, and resolves to whether it has received the last byte. */
+  async #receive(
+    response: Response,
+    end: number,
+    readChunk: () => Promise<Uint8Array<ArrayBuffer> | undefined>,
+  ): Promise<boolean> {
     this.#hasTruncatedHeaders = true;
     let { offset, totalBytes } = getBodyPosition(response, this.#receivedBytes);
     this.#hasTruncatedHeaders = totalBytes === undefined;
@@ -126,10 +147,14 @@ export class Download {
       await this.#append(chunk.subarray(this.#receivedBytes - offset));
       offset += chunk.length;
       this.settings.onProgress?.({ receivedBytes: this.#receivedBytes, totalBytes });
+      if (this.#receivedBytes >= end && this.#receivedBytes < (totalBytes ?? 0)) {
+        return false;
+      }
     }
     if (this.#receivedBytes < (totalBytes ?? 0)) {
       throw new GimbalError("network", `response ended at byte ${this.#receivedBytes} of ${totalBytes}`);
     }
+    return true;
   }
 
   async #append(chunk: Uint8Array<ArrayBuffer>): Promise<void> {
