@@ -24,3 +24,16 @@ seven of eight gateways ([lab-scenarios.md](lab-scenarios.md#routed-reads)). The
 - **A hedge on time,** after 80 ms plus 16 mean responses and within 5% of the reads, for a gateway that answers probes and delays reads.
 
 A routed read has `X-Routed`, or a substitute would fill from the very owner that the client avoids. A load balancer needs the header too, because its hash is another.
+
+## Results
+
+`--duration 20s --set settle=0s` at full size on a quiet machine with 32 cores, seed 55602, one run each. Background reads:
+
+| Scenario | Control, test p99, ms | Ratio: all, cold, with the slow gateway | Hits | CPU ms per read |
+|---|---|---|---|---|
+| `gateways`, without the slow gateway's clients | not run, 38.8 | | 60% | 4.07 |
+| `gateways-routed`, every read | 10.7, 13.7 | 1.28, 1.37, 1.14 | 81% | 2.79 |
+
+The seven healthy gateways served 16,300 to 18,700 reads each, so none was suspended for long. The p99.9 was 102 ms against 73.
+On a machine with a load of 75, an earlier build failed 3% of the reads at `--scale 0.3`: every gateway refused fetches while the nodes' links were at 27%. That was not traced.
+It had no comparison with the other gateways' slow share yet.
