@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/chaos"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/lab/network"
+	"github.com/vanterra/gimbal/internal/membership"
 )
 
 const (
@@ -34,6 +36,9 @@ type checkCommand struct {
 	SkipDeletionWait  bool          `help:"Read back at once instead of 60 s after the last write, which leaves recent deletions unchecked."`
 	KeepFiles         bool          `help:"Keep the history, logs and data even if the check passes."`
 
+	Layout  membership.StorageLayout `default:"full" enum:"full,lean" help:"Storage layout of the cluster under faults: full or lean."`
+	Convert bool                     `xor:"mode" help:"Also switch between the layouts every few seconds."`
+
 	Gateway    []string `xor:"mode" and:"remote" placeholder:"URL" help:"Check the running cluster behind these gateways, without injecting faults or rotating."`
 	TokenFile  []string `and:"remote" placeholder:"FILE" help:"With --gateway: tokens of different owners that may delete; the first also all references."`
 	ClusterKey string   `and:"remote" placeholder:"FILE" help:"With --gateway: the cluster's public key."`
@@ -52,6 +57,8 @@ func (c *checkCommand) Run(ctx context.Context, g *globals, logger *slog.Logger)
 		return fmt.Errorf("--upload-period is %s and --large-upload-period is %s, expected %s or more", c.UploadPeriod, c.LargeUploadPeriod, minUploadPeriod)
 	case slices.ContainsFunc(c.Phase, func(name string) bool { return !slices.Contains(chaos.ListPhases(), name) }):
 		return fmt.Errorf("--phase is %q, expected some of %q", c.Phase, chaos.ListPhases())
+	case c.Layout.IsLean() && (c.UpgradeFrom != "" || len(c.Gateway) > 0):
+		return errors.New("--layout applies only to a new cluster, not with --upgrade-from or --gateway")
 	case c.Duration == 0 && c.Epochs > 0:
 		c.Duration = maxCheckDuration
 	case c.Duration == 0:
@@ -59,7 +66,7 @@ func (c *checkCommand) Run(ctx context.Context, g *globals, logger *slog.Logger)
 	}
 	result, err := c.runCheck(ctx, chaos.Options{
 		LoadOptions: chaos.LoadOptions{Seed: c.Seed, UploadPeriod: c.UploadPeriod, LargeUploadPeriod: c.LargeUploadPeriod},
-		Duration:    c.Duration, EpochCount: c.Epochs, Phases: c.Phase,
+		Duration:    c.Duration, EpochCount: c.Epochs, Phases: c.Phase, Layout: c.Layout, ConvertsLayout: c.Convert,
 		SkipDeletionWait: c.SkipDeletionWait, KeepFiles: c.KeepFiles,
 		Directory: g.Directory, Executable: g.Executable, Logger: logger,
 	})

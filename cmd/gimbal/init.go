@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
@@ -23,6 +24,8 @@ type initCommand struct {
 	Gateways       []string `name:"gateway" env:"-" placeholder:"HOST:PORT" help:"Listen address of each gateway whose keys are generated here."`
 	ShardCount     int      `name:"shards" default:"64" help:"Number of shards: 3f+1, from 4 to 256. It cannot be changed later."`
 	PartitionCount int      `name:"partitions" default:"256" help:"Number of partitions, from 1 to 256. It cannot be changed later."`
+
+	Layout membership.StorageLayout `default:"full" enum:"full,lean" help:"Storage layout: full or lean. 'gimbal layout set' changes it later."`
 }
 
 func (c *initCommand) Help() string {
@@ -34,6 +37,7 @@ func (c *initCommand) Run(g *globals) error {
 	if err != nil {
 		return err
 	}
+	spec.Layout = c.Layout
 	if err := cluster.Create(g.Directory, spec); err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ type commandLine struct {
 	Schedule  scheduleCommand  `cmd:"" group:"Operating a cluster" help:"Pause or resume the scheduled rotations."`
 	Nodes     nodesCommand     `cmd:"" group:"Operating a cluster" help:"Prepare nodes for maintenance, or change which of them hold slots."`
 	Prewarm   prewarmCommand   `cmd:"" group:"Operating a cluster" help:"Load blobs into the caches before a launch, and keep them there."`
+	Layout    layoutCommand    `cmd:"" group:"Operating a cluster" help:"Change the storage layout."`
 	Block     blockCommand     `cmd:"" group:"Operating a cluster" help:"Make every gateway answer 451 for blobs."`
 	Unblock   unblockCommand   `cmd:"" group:"Operating a cluster" help:"Let gateways serve blocked blobs again."`
 	Token     tokenCommand     `cmd:"" group:"Operating a cluster" help:"Create, list or revoke access tokens."`

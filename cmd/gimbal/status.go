@@ -50,6 +50,7 @@ func printStatus(output io.Writer, status control.Status) error {
 		english.Plural(status.SpareShardCount, "shard", ""), english.Plural(status.ToleratedNodeFailures, "node", ""))
 	fmt.Fprintf(table, "epoch\t%d, started %s\n", status.Epoch, formatRelativeTime(status.StartTime))
 	fmt.Fprintf(table, "format\t%d\n", max(status.Format, 1))
+	fmt.Fprintf(table, "layout\t%s\n", describeLayout(status.LayoutStatus))
 	fmt.Fprintf(table, "handover\t%s\n", describeHandover(status))
 	fmt.Fprintf(table, "next rotation\t%s\n", describeSchedule(status.RotationStatus))
 	if last := status.LastRotation; last != nil {

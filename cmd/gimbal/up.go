@@ -77,6 +77,7 @@ func (u *upCommand) prepareDirectory(directory string) error {
 	if err != nil {
 		return err
 	}
+	spec.Layout = u.Layout
 	return cluster.Create(directory, spec)
 }
 

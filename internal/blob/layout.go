@@ -12,6 +12,8 @@ const (
 	minGroupSize = 4 << 20
 	// groupBytesPerShard keeps the sliver hashes, of which every shard stores all, below 6.25% of the content.
 	groupBytesPerShard = 64 << 10
+	// maxSmallStripeCount is the most stripes of a blob that is never lean: 4 MiB with the default stripe size.
+	maxSmallStripeCount = 16
 )
 
 // Layout is the geometry of one blob.
@@ -27,6 +29,18 @@ const (
 type Layout struct {
 	Params
 	Size int64
+	// IsLean means that the pair groups have no secondary slivers. It describes one pair and not the blob: the
+	// metadata has the hashes of the secondary slivers in either case. Only WithLean sets it.
+	IsLean bool
+}
+
+// CanBeLean reports whether the blob is large enough for lean pairs.
+func (l Layout) CanBeLean() bool { return l.Size > maxSmallStripeCount*int64(l.StripeSize) }
+
+// WithLean returns l with IsLean set if isLean and CanBeLean, and otherwise cleared.
+func (l Layout) WithLean(isLean bool) Layout {
+	l.IsLean = isLean && l.CanBeLean()
+	return l
 }
 
 // Validate checks the parameters and the size. All other methods require a valid layout and indexes in range.
@@ -115,6 +129,9 @@ func (l Layout) GetGroupPrimarySize(group int) int {
 
 // GetGroupSecondarySize returns the length of the secondary slivers in one pair group.
 func (l Layout) GetGroupSecondarySize(group int) int {
+	if l.IsLean {
+		return 0
+	}
 	return l.GetDecodeThreshold() * l.GetGroupSymbolSize(group)
 }
 

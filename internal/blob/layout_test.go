@@ -40,8 +40,8 @@ func TestValidateRefusesParamsOutOfRange(t *testing.T) {
 	} {
 		require.Error(t, params.Validate(), "%+v", params)
 	}
-	require.Error(t, Layout{GetDefaultParams(), -1}.Validate())
-	require.Error(t, Layout{GetDefaultParams(), MaxSize + 1}.Validate())
+	require.Error(t, Layout{Params: GetDefaultParams(), Size: -1}.Validate())
+	require.Error(t, Layout{Params: GetDefaultParams(), Size: MaxSize + 1}.Validate())
 }
 
 func TestPlacement(t *testing.T) {
@@ -62,7 +62,7 @@ func TestStripesAndGroupsCoverTheBlob(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		params := drawParams(t)
 		unit := rapid.SampledFrom([]int{1, params.StripeSize, params.GetGroupSize()}).Draw(t, "unit")
-		layout := Layout{params, int64(max(0, unit*rapid.IntRange(0, 3).Draw(t, "units")+rapid.IntRange(-1, 1).Draw(t, "extra")))}
+		layout := Layout{Params: params, Size: int64(max(0, unit*rapid.IntRange(0, 3).Draw(t, "units")+rapid.IntRange(-1, 1).Draw(t, "extra")))}
 		var stripeCount, contentSize, pairSize int
 		for group := range layout.GetGroupCount() {
 			first, count := layout.GetGroupStripes(group)
@@ -88,7 +88,7 @@ func TestStripesAndGroupsCoverTheBlob(t *testing.T) {
 func TestStoredBytesMeetTheTargets(t *testing.T) {
 	const indexBytesPerPair = 512 // allowance for the record, the index entry and the checksums
 	getExpansion := func(size int64) float64 {
-		layout := Layout{GetDefaultParams(), size}
+		layout := Layout{Params: GetDefaultParams(), Size: size}
 		return float64(layout.ShardCount) * float64(layout.GetPairSize()+int64(layout.GetMetadataSize())+indexBytesPerPair) / float64(size)
 	}
 	for size, limit := range map[int64]float64{200_000: 6, 1 << 20: 5, 4 << 20: 4.8, 4<<20 + 1: 4.8, 2 << 30: 4.8, MaxSize: 4.8} {

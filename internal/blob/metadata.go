@@ -89,6 +89,15 @@ func (m *Metadata) GetHash() Hash { return m.hash }
 // GetLayout returns the geometry of the blob.
 func (m *Metadata) GetLayout() Layout { return m.layout }
 
+// WithLean returns the same metadata with Layout.WithLean applied, for verifying and storing pairs of that layout.
+func (m *Metadata) WithLean(isLean bool) *Metadata {
+	layout := m.layout.WithLean(isLean)
+	if layout == m.layout {
+		return m
+	}
+	return &Metadata{layout: layout, data: m.data, hash: m.hash}
+}
+
 // GetID returns the ID of the blob.
 func (m *Metadata) GetID() ID { return ID(m.data[metadataHeaderSize-HashSize:]) }
 
@@ -104,18 +113,31 @@ func (m *Metadata) VerifyPrimary(group, sliverIndex int, primaries []byte) error
 	return nil
 }
 
-// VerifyPairGroup checks one shard's primary and secondary slivers of a whole group.
-func (m *Metadata) VerifyPairGroup(group, sliverIndex int, pairGroup []byte) error {
+// VerifySecondary checks one shard's secondary slivers of a whole group.
+func (m *Metadata) VerifySecondary(group, sliverIndex int, secondaries []byte) error {
 	hashes, err := m.getPairHashes(group, sliverIndex)
 	if err != nil {
+		return err
+	}
+	if Sum(secondaries) != Hash(hashes[HashSize:]) {
+		return fmt.Errorf("secondary slivers of group %d, sliver index %d: %w", group, sliverIndex, ErrMismatch)
+	}
+	return nil
+}
+
+// VerifyPairGroup checks one shard's primary slivers of a whole group and, unless the layout is lean, its secondary slivers.
+func (m *Metadata) VerifyPairGroup(group, sliverIndex int, pairGroup []byte) error {
+	if _, err := m.getPairHashes(group, sliverIndex); err != nil {
 		return err
 	}
 	if expectedSize := m.layout.GetPairGroupSize(group); len(pairGroup) != expectedSize {
 		return fmt.Errorf("pair group %d has %d bytes, expected %d: %w", group, len(pairGroup), expectedSize, ErrMismatch)
 	}
 	primarySize := m.layout.GetGroupPrimarySize(group)
-	if Sum(pairGroup[primarySize:]) != Hash(hashes[HashSize:]) {
-		return fmt.Errorf("secondary slivers of group %d, sliver index %d: %w", group, sliverIndex, ErrMismatch)
+	if !m.layout.IsLean {
+		if err := m.VerifySecondary(group, sliverIndex, pairGroup[primarySize:]); err != nil {
+			return err
+		}
 	}
 	return m.VerifyPrimary(group, sliverIndex, pairGroup[:primarySize])
 }

@@ -20,7 +20,7 @@ func generateContent(size int) []byte {
 
 // buildMetadata returns metadata in which every pair group consists of bytes equal to its sliver index.
 func buildMetadata(t require.TestingT, params Params, content []byte) *Metadata {
-	layout := Layout{params, int64(len(content))}
+	layout := Layout{Params: params, Size: int64(len(content))}
 	builder, err := NewMetadataBuilder(layout, params.HashStripes(content))
 	require.NoError(t, err)
 	for group := range layout.GetGroupCount() {
@@ -90,13 +90,13 @@ func (r *countingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func TestReadProofReadsLittle(t *testing.T) {
 	for stripeCount, maxReadCount := range map[int]int{1: 0, 65: 1, 8192: 8} {
-		layout := Layout{GetDefaultParams(), int64(stripeCount) * DefaultStripeSize}
+		layout := Layout{Params: GetDefaultParams(), Size: int64(stripeCount) * DefaultStripeSize}
 		reader := &countingReader{ReaderAt: bytes.NewReader(make([]byte, layout.GetMetadataSize()))}
 		_, err := ReadProof(reader, layout, stripeCount-1, 1)
 		require.NoError(t, err)
 		require.LessOrEqual(t, reader.readCount, maxReadCount)
 	}
-	_, err := ReadProof(bytes.NewReader(nil), Layout{GetDefaultParams(), 1 << 20}, 0, 1)
+	_, err := ReadProof(bytes.NewReader(nil), Layout{Params: GetDefaultParams(), Size: 1 << 20}, 0, 1)
 	require.ErrorIs(t, err, io.EOF)
 }
 
@@ -131,7 +131,7 @@ func FuzzParseMetadata(f *testing.F) {
 func FuzzVerifyProof(f *testing.F) {
 	f.Add(uint32(5000), 1, 2, make([]byte, 5*HashSize))
 	f.Fuzz(func(t *testing.T, size uint32, first, count int, proof []byte) {
-		layout := Layout{GetDefaultParams(), int64(size)}
+		layout := Layout{Params: GetDefaultParams(), Size: int64(size)}
 		_, err := VerifyProof(ID{}, layout, first, count, proof)
 		require.True(t, err != nil || layout.GetStripeCount() == 1)
 	})

@@ -36,7 +36,7 @@ const (
 // the top, and one self-contained directory per process. No file holds an absolute path, so any of
 // them can be moved. The error wraps fs.ErrExist if directory already holds a cluster or an identity.
 func Create(directory string, spec Spec) error {
-	if err := spec.Validate(); err != nil {
+	if err := errors.Join(spec.Validate(), spec.Layout.Validate()); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -91,6 +91,9 @@ func writeCluster(directory string, spec Spec) error {
 			CanDelete: true, CanDeleteAll: true, CreatedAt: time.Now(),
 		}},
 		Format: committee.LatestFormat,
+	}
+	if spec.Layout.IsLean() {
+		genesis.Layout = spec.Layout
 	}
 	if err := writeProcesses(directory, spec, authority, &genesis); err != nil {
 		return err

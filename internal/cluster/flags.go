@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/daemon/config"
+	"github.com/vanterra/gimbal/internal/membership"
 )
 
 // DefaultLocalSize is the size of a local cluster that is created without flags.
@@ -26,6 +27,8 @@ type UpFlags struct {
 	ShardCount      *int `name:"shards" placeholder:"64" help:"Number of shards: 3f+1, from 4 to 256."`
 	PartitionCount  *int `name:"partitions" placeholder:"256" help:"Number of partitions, from 1 to 256."`
 
+	Layout membership.StorageLayout `placeholder:"full" help:"Storage layout of a new cluster: full or lean. 'gimbal layout set' changes it later."`
+
 	Listen         string            `default:"127.0.0.1:8080" help:"Address of the first gateway; the other gateways and the edges use the following ports. Port 0 picks free ports."`
 	EpochDuration  *time.Duration    `name:"epoch" placeholder:"1h" help:"Time between scheduled rotations; 0 disables them."`
 	CacheBytes     *config.ByteCount `placeholder:"1GiB" help:"Cache size of each gateway and edge; 0 disables the cache."`
@@ -41,12 +44,19 @@ func (u *UpFlags) Resolve(directory string) (size Size, params blob.Params, isNe
 	if _, err := OffsetPort(u.Listen, 0); err != nil {
 		return size, params, isNew, fmt.Errorf("--listen: %w", err)
 	}
+	if err := u.Layout.Validate(); err != nil {
+		return size, params, isNew, fmt.Errorf("--layout: %w", err)
+	}
 	size, params = DefaultLocalSize, blob.GetDefaultParams()
 	existing, err := ReadSpec(directory)
 	isNew = errors.Is(err, fs.ErrNotExist)
 	if !isNew {
 		if err != nil {
 			return size, params, isNew, err
+		}
+		if u.Layout != "" && u.Layout != existing.Layout.Normalize() {
+			return size, params, isNew, fmt.Errorf("--layout is %s, but the cluster in %s was created with --layout %s: omit the flag, and run 'gimbal layout set %[1]s'",
+				u.Layout, directory, existing.Layout.Normalize())
 		}
 		size, params = existing.GetSize(), existing.Params
 	}

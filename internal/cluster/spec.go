@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/daemon/config"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
@@ -26,12 +27,14 @@ const (
 
 // Spec lists the processes that a cluster is created with.
 type Spec struct {
-	Version     int           `json:"version"` // set by Create
-	Params      blob.Params   `json:"params"`
-	Controllers []ProcessSpec `json:"controllers"`
-	Nodes       []ProcessSpec `json:"nodes"`
-	Gateways    []ProcessSpec `json:"gateways"`
-	Edges       []ProcessSpec `json:"edges,omitempty"`
+	Version int         `json:"version"` // set by Create
+	Params  blob.Params `json:"params"`
+	// Layout is the storage layout at creation. The policy has the current one.
+	Layout      membership.StorageLayout `json:"layout,omitempty"`
+	Controllers []ProcessSpec            `json:"controllers"`
+	Nodes       []ProcessSpec            `json:"nodes"`
+	Gateways    []ProcessSpec            `json:"gateways"`
+	Edges       []ProcessSpec            `json:"edges,omitempty"`
 }
 
 // ProcessSpec describes one process. All addresses have the form HOST:PORT.

@@ -68,6 +68,7 @@ func (c *Controller) NewHandler() http.Handler {
 	maintenanceEndpoint.register(mux, ignorePeer(c.SetMaintenance))
 	checkStopEndpoint.register(mux, ignorePeer(c.CheckStop))
 	changeEndpoint.register(mux, ignorePeer(c.ApplyChange))
+	layoutEndpoint.register(mux, ignorePeer(c.ChangeLayout))
 	policyEndpoint.register(mux, ignorePeer(c.ChangePolicy))
 	prewarmEndpoint.register(mux, ignorePeer(c.Prewarm))
 	prewarmProgressEndpoint.register(mux, ignorePeer(c.getPrewarmProgress))

@@ -61,6 +61,8 @@ type Genesis struct {
 	// Tokens is keyed by membership.HashToken.
 	Tokens map[blob.Hash]membership.Token
 	Edges  map[string]membership.Edge `cbor:",omitempty"`
+	// Layout is that of the first policy.
+	Layout membership.StorageLayout `cbor:",omitempty"`
 	// Format is the format of the first committee. Zero means 1.
 	Format int
 	// ControllerSetVersion rises whenever the controllers move or their number changes. It is never ignored.

@@ -183,7 +183,8 @@ func (l *leaderState) finishRecovery() error {
 			next.reserveEpoch()
 		}
 		if next.documents.Policy == nil {
-			next.setPolicy(membership.Policy{Version: 1, Tokens: l.config.Genesis.Tokens, Edges: l.config.Genesis.Edges}, l.config.ClusterKey)
+			genesis := l.config.Genesis
+			next.setPolicy(membership.Policy{Version: 1, Tokens: genesis.Tokens, Edges: genesis.Edges, Layout: genesis.Layout}, l.config.ClusterKey)
 		}
 		l.editor.finishRestrictions(next)
 		l.editor.recordControllerSet(next)

@@ -137,19 +137,21 @@ func (v *clusterView) describeCluster(observed observation) rotation.Cluster {
 	cluster := rotation.Cluster{
 		Input:   v.buildHealthInput(observed),
 		Details: make(map[committee.NodeID]rotation.NodeDetails, len(observed.nodes)),
+		IsLean:  observed.policy.Layout.IsLean(),
 	}
 	now, isNeeded := v.config.Now(), observed.findFormerHolders()
 	for id, node := range observed.nodes {
 		_, isDrained := observed.DrainedNodes[id]
+		growth := observed.getPendingGrowth(node)
 		cluster.Details[id] = rotation.NodeDetails{
 			Reachability:         observed.verdicts[id],
 			IsNeeded:             isNeeded[id],
 			IsDrained:            isDrained,
 			IsInMaintenance:      observed.isInMaintenance(id, now),
 			IsAddressUnconfirmed: observed.isAddressUnconfirmed(id, now),
-			StoredBytes:          node.report.StoredBytes,
-			LiveBytes:            node.report.LiveBytes,
-			FreeBytes:            node.report.FreeBytes,
+			StoredBytes:          node.report.StoredBytes + growth,
+			LiveBytes:            node.report.LiveBytes + growth,
+			FreeBytes:            node.report.FreeBytes - growth,
 		}
 	}
 	return cluster

@@ -84,6 +84,9 @@ func (s *session) recordReport(report membership.NodeReport) {
 		}
 		awaited[partition] = shards.Subtract(report.BehindSlots[partition])
 	}
+	if report.Epoch == 0 { // The store is closed, so its pairs stay as they are.
+		report.Conversion = s.report.Conversion
+	}
 	s.report, s.awaitedSlots, s.gaps = report, awaited, s.gaps.addReport(report)
 }
 

@@ -96,6 +96,7 @@ func (b *statusBuilder) buildStatus() Status {
 		Gateways:     input.Gateways, Controllers: input.Controllers,
 	}
 	incompleteCounts, isNamed := status.countSlots(observed, input)
+	status.LayoutStatus = observed.describeLayout(isNamed)
 	status.HandoverComplete = status.IncompleteSlotCount == 0 && observed.isRecovered
 	status.IsOverdue = status.AwaitedSlotCount > 0 && (observed.IsOverdue || b.config.Now().After(current.Deadline))
 	isSlow, versions, pairCounts := b.findSlowNodes(), b.getNodeVersions(), observed.getSlotPairCounts()

@@ -39,6 +39,7 @@ const (
 type Status struct {
 	health.Verdict
 	RotationStatus
+	LayoutStatus
 	// Format is the newest format that 2f + 1 shards of every partition have activated.
 	Format int `json:"format"`
 

@@ -106,14 +106,16 @@ func (c *Codec) EncodeGroupInto(l blob.Layout, group int, content []byte, pairGr
 			copiedSize := copy(row, stripe)
 			clear(row[copiedSize:])
 			stripe = stripe[copiedSize:]
-			for column := range columnCount {
+			for column := 0; column < columnCount && !l.IsLean; column++ {
 				copy(secondaries[column][offset*rowCount+rowIndex*symbolSize:], row[column*symbolSize:][:symbolSize])
 			}
 		}
 	}
 	// The code acts on each byte position separately, so one pass covers all stripes of the group.
 	c.getPrimaryParity().computeOutputs(primaries[:rowCount], primaries[rowCount:])
-	c.getSecondaryParity().computeOutputs(secondaries[:columnCount], secondaries[columnCount:])
+	if !l.IsLean {
+		c.getSecondaryParity().computeOutputs(secondaries[:columnCount], secondaries[columnCount:])
+	}
 	return nil
 }
 

@@ -11,7 +11,7 @@ import (
 
 // GetSymbols returns what the holder of pairGroup contributes to the repair of the pair at targetIndex, one symbol per
 // stripe each: from its primary for the target's secondary, and from its secondary for the target's primary.
-// It panics unless group and targetIndex are in range and pairGroup has length l.GetPairGroupSize(group).
+// It panics unless l is not lean, group and targetIndex are in range and pairGroup has length l.GetPairGroupSize(group).
 func (c *Codec) GetSymbols(l blob.Layout, group int, pairGroup []byte, targetIndex int) (forSecondary, forPrimary []byte) {
 	if err := c.checkTarget(l, group, targetIndex); err != nil {
 		panic(err)
@@ -20,8 +20,13 @@ func (c *Codec) GetSymbols(l blob.Layout, group int, pairGroup []byte, targetInd
 		panic(fmt.Sprintf("pair group %d has %d bytes, expected %d", group, len(pairGroup), l.GetPairGroupSize(group)))
 	}
 	primarySize := l.GetGroupPrimarySize(group)
-	return c.extendSlivers(l, group, pairGroup[:primarySize], l.GetQuorum(), targetIndex),
+	return c.GetSecondarySymbols(l, group, pairGroup[:primarySize], targetIndex),
 		c.GetPrimarySymbols(l, group, pairGroup[primarySize:], targetIndex)
+}
+
+// GetSecondarySymbols returns the first result of GetSymbols, which needs only the group's primary slivers.
+func (c *Codec) GetSecondarySymbols(l blob.Layout, group int, primaries []byte, targetIndex int) []byte {
+	return c.extendSlivers(l, group, primaries, l.GetQuorum(), targetIndex)
 }
 
 // GetPrimarySymbols returns the second result of GetSymbols, which needs only the group's secondary slivers.
@@ -49,6 +54,17 @@ func (c *Codec) RepairPairGroup(l blob.Layout, group, targetIndex int, forSecond
 	return pairGroup, nil
 }
 
+// RepairSecondaries rebuilds only the secondary slivers of RepairPairGroup, for which lean pairs suffice.
+func (c *Codec) RepairSecondaries(l blob.Layout, group int, forSecondary map[int][]byte) ([]byte, error) {
+	columnSymbols, err := c.selectSlivers(forSecondary, l.GetDecodeThreshold(), l.GetGroupSymbolSize(group))
+	if err != nil {
+		return nil, fmt.Errorf("symbols for the secondary: %w", err)
+	}
+	secondaries := make([]byte, l.WithLean(false).GetGroupSecondarySize(group))
+	c.interpolateSlivers(l, group, columnSymbols, secondaries)
+	return secondaries, nil
+}
+
 // RebuildPairGroup rebuilds the pair group at targetIndex from the group's primary slivers, keyed by sliver index.
 // It uses the f+1 lowest indexes.
 func (c *Codec) RebuildPairGroup(l blob.Layout, group, targetIndex int, primaries map[int][]byte) ([]byte, error) {
@@ -60,13 +76,17 @@ func (c *Codec) RebuildPairGroup(l blob.Layout, group, targetIndex int, primarie
 	if err != nil {
 		return nil, fmt.Errorf("primary slivers: %w", err)
 	}
-	sources, inputs, columnSymbols := make([]int, len(rows)), make([][]byte, len(rows)), make([]Sliver, len(rows))
+	sources, inputs := make([]int, len(rows)), make([][]byte, len(rows))
 	for i, row := range rows {
 		sources[i], inputs[i] = row.Index, row.Data
-		columnSymbols[i] = Sliver{row.Index, c.extendSlivers(l, group, row.Data, l.GetQuorum(), targetIndex)}
 	}
 	c.newTransform(sources, []int{targetIndex}).computeOutputs(inputs, [][]byte{pairGroup[:primarySize]})
-	c.interpolateSlivers(l, group, columnSymbols, pairGroup[primarySize:])
+	if !l.IsLean {
+		for i, row := range rows {
+			rows[i].Data = c.GetSecondarySymbols(l, group, row.Data, targetIndex)
+		}
+		c.interpolateSlivers(l, group, rows, pairGroup[primarySize:])
+	}
 	return pairGroup, nil
 }
 

@@ -70,7 +70,8 @@ type NodeReport struct {
 	// HasUnknownKey means that the committee lists another signing key for the node, so its acknowledgements are invalid.
 	HasUnknownKey bool `cbor:"80,keyasint,omitempty"`
 	// IsAtUndecidedLimit means that the store lacks room for a page of undecided records, so an index sync may wait.
-	IsAtUndecidedLimit bool `cbor:"90,keyasint,omitempty"`
+	IsAtUndecidedLimit bool         `cbor:"90,keyasint,omitempty"`
+	Conversion         LayoutReport `cbor:"95,keyasint,omitzero"`
 }
 
 // FaultReport names a node that served provably wrong data.

@@ -28,6 +28,10 @@ type Policy struct {
 	Edges map[string]Edge `cbor:"35,keyasint,omitempty"`
 	// Issuers holds the keys of signed tokens by name, from format 3 on.
 	Issuers map[string]Issuer `cbor:"70,keyasint,omitempty"`
+	// Layout may be LayoutLean from format 3 on.
+	Layout StorageLayout `cbor:"95,keyasint,omitempty"`
+	// HasLayoutChanged means that pairs may have been stored in another layout.
+	HasLayoutChanged bool `cbor:"96,keyasint,omitempty"`
 	// Controllers is zero until the controllers have moved.
 	Controllers ControllerSet `cbor:"10,keyasint,omitzero"`
 	// Admins is a copy of the list in the checkpoint. A leader of format 2 drops it, and its successor restores it.

@@ -35,6 +35,9 @@ var methods = map[uint8]method{
 	wire.MethodCheckRecords: newMethod((*service).handleCheckRecords, identity.RoleNode),
 	wire.MethodConfirm:      newMethod((*service).handleConfirm, identity.RoleNode),
 
+	wire.MethodClaimRepair:  newMethod((*service).handleClaimRepair, identity.RoleNode),
+	wire.MethodStoreRebuilt: newMethod((*service).handleStoreRebuilt, identity.RoleNode),
+
 	wire.MethodKeepUpload:  newMethod((*service).handleKeepUpload, identity.RoleGateway),
 	wire.MethodAbortUpload: newMethod((*service).handleAbortUpload, identity.RoleGateway),
 	wire.MethodVerifyPairs: newMethod((*service).handleVerifyPairs, identity.RoleGateway),

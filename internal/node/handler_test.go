@@ -110,6 +110,8 @@ func newHandlerFixture(t require.TestingT) *handlerFixture {
 	addRequest(wire.MethodListRevocations, wire.RevocationsRequest{Cursors: map[int]uint64{0: 1}}, nil)
 	addRequest(wire.MethodListDenials, wire.DenialsRequest{}, nil)
 	addRequest(wire.MethodListUnacknowledged, wire.UnacknowledgedRequest{Epoch: epoch}, nil)
+	addRequest(wire.MethodClaimRepair, wire.ClaimRequest{PairClaim: wire.PairClaim{ID: id}, Action: wire.ClaimAcquire}, nil)
+	addRequest(wire.MethodStoreRebuilt, wire.RebuiltRequest{PairClaim: wire.PairClaim{ID: id}}, upload[:len(metadata.Bytes())+len(pairGroups[0][0])])
 	addRequest(wire.MethodKeepUpload, wire.KeepUploadRequest{}, nil)
 	addRequest(wire.MethodAbortUpload, wire.KeepUploadRequest{}, nil)
 	addRequest(wire.MethodListHoldings, wire.HoldingsRequest{}, nil)
@@ -167,8 +169,8 @@ func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
 		wire.MethodReadCopy:    {gateway}, wire.MethodStoreCopy: {gateway}, wire.MethodListRevocations: {gateway},
 		wire.MethodExchangeLeases: {gateway}, wire.MethodConfirmRecords: {gateway}, wire.MethodReportCopy: {gateway},
 		wire.MethodGetProgress: {node}, wire.MethodConfirm: {node}, wire.MethodCommitAtSource: {node}, wire.MethodCheckRecords: {node},
-		wire.MethodListUnacknowledged: {node},
-		wire.MethodImportPair:         {admin}, wire.MethodImportRecords: {admin},
+		wire.MethodListUnacknowledged: {node}, wire.MethodClaimRepair: {node}, wire.MethodStoreRebuilt: {node},
+		wire.MethodImportPair: {admin}, wire.MethodImportRecords: {admin},
 	}
 	synctest.Test(t, func(t *testing.T) {
 		f := startNode(t)

@@ -88,6 +88,7 @@ func (s *service) writeImportedGroup(call *rpc.Call, request *wire.ImportPairReq
 		} else if err != nil {
 			return 0, err
 		}
+		metadata = metadata.WithLean(request.IsLean)
 		writer, err := s.store.CreatePair(metadata, request.Shard, record.Generation)
 		if err != nil {
 			return 0, err

@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/disk"
+	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
 	"github.com/vanterra/gimbal/internal/node/store"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -145,7 +146,7 @@ func (s *service) handleGetGroups(ctx context.Context, call *rpc.Call, request *
 	}
 	reply, keys := wire.GroupsReply{Stamp: s.getStamp()}, make([]store.GroupKey, len(request.Items))
 	for index, item := range request.Items {
-		keys[index] = store.GroupKey{ID: item.ID, Group: item.Group}
+		keys[index] = store.GroupKey{ID: item.ID, Group: item.Group, OmitsSecondaries: request.Lean&(1<<index) != 0}
 	}
 	content, err := s.store.ReadGroups(ctx, getDiskPriority(call.Class, disk.Normal), request.Shard, keys, wire.MaxGroupsSize)
 	if err != nil {
@@ -155,6 +156,8 @@ func (s *service) handleGetGroups(ctx context.Context, call *rpc.Call, request *
 	for index, group := range content.Groups {
 		if group == nil {
 			reply.Missing |= 1 << index
+		} else if content.IsLean[index] {
+			reply.Lean |= 1 << index
 		}
 	}
 	return sendReply(call, reply, content.GetBlocks()...)
@@ -167,6 +170,17 @@ func (s *service) handleGetSymbols(ctx context.Context, call *rpc.Call, request 
 	}
 	return s.serveItems(ctx, call, request.Shard, request.Items, func(reader *store.PairReader, item wire.GroupItem) ([]byte, error) {
 		layout, targetIndex := reader.GetLayout(), s.params.GetSliverIndex(item.ID, request.TargetShard)
+		if request.OmitsPrimary {
+			primaries, err := reader.ReadGroup(item.Group, false)
+			if err != nil {
+				return nil, err
+			}
+			defer bufferpool.Put(primaries)
+			return s.codec.GetSecondarySymbols(layout, item.Group, primaries, targetIndex), nil
+		}
+		if layout.IsLean {
+			return nil, store.ErrNotFound
+		}
 		if !request.WithSecondary {
 			secondaries, err := reader.ReadSecondaries(item.Group)
 			if err != nil {
@@ -183,4 +197,23 @@ func (s *service) handleGetSymbols(ctx context.Context, call *rpc.Call, request 
 		forSecondary, forPrimary := s.codec.GetSymbols(layout, item.Group, pairGroup, targetIndex)
 		return append(forPrimary, forSecondary...), nil
 	})
+}
+
+func (s *service) handleClaimRepair(_ context.Context, call *rpc.Call, request *wire.ClaimRequest) error {
+	if err := errors.Join(
+		checkIndex("shard", request.Shard, s.params.ShardCount), checkIndex("action", int(request.Action), int(wire.ClaimRelease)+1),
+	); err != nil {
+		return err
+	}
+	return sendReply(call, wire.ClaimReply{Stamp: s.getStamp(), State: s.reconciler.Backfiller.ServeClaim(committee.NodeID(call.Peer.ID), request)})
+}
+
+func (s *service) handleStoreRebuilt(_ context.Context, call *rpc.Call, request *wire.RebuiltRequest) error {
+	reply := wire.ClaimReply{Stamp: s.getStamp()}
+	if err := s.reconciler.Backfiller.StoreRebuiltGroup(committee.NodeID(call.Peer.ID), request, call.Payload); err == nil {
+		reply.State = wire.ClaimNeeded
+	} else if !errors.Is(err, repair.ErrNoClaim) {
+		return err
+	}
+	return sendReply(call, reply)
 }

@@ -77,6 +77,7 @@ func (s *service) openUpload(key uploadKey, request *wire.StoreRequest, encodedM
 	if err != nil {
 		return err
 	}
+	metadata = metadata.WithLean(request.IsLean)
 	if request.Shards.IsEmpty() || !request.Shards.Subtract(committee.NewFullSet(s.params.ShardCount)).IsEmpty() {
 		return fmt.Errorf("shards must be a non-empty subset of [0, %d)", s.params.ShardCount)
 	}

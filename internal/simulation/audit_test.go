@@ -26,6 +26,7 @@ type durableEntry struct {
 	records        []blob.Record      // without reservations
 	shards         committee.ShardSet // whose pair is intact
 	hasDamagedPair bool
+	leanShards     committee.ShardSet
 }
 
 // auditCache saves reading a disk that has not been synced since the last audit.
@@ -58,6 +59,9 @@ func (w *world) readDisk(d *disk) *diskContent {
 				return true
 			})
 			for _, pair := range entry.Pairs {
+				if pair.IsLean {
+					durable.leanShards = durable.leanShards.With(pair.Shard)
+				}
 				if isPairIntact(s, entry, pair.Shard) {
 					durable.shards = durable.shards.With(pair.Shard)
 				} else {
@@ -143,6 +147,11 @@ func (w *world) auditDisks() map[committee.NodeID]*diskContent {
 func (w *world) checkConverged() error {
 	if err := w.checkSettled(); err != nil {
 		return err
+	}
+	if w.usesLayouts {
+		if err := w.checkLayoutApplied(); err != nil {
+			return err
+		}
 	}
 	contents := w.auditDisks()
 	w.mutex.Lock()

@@ -24,6 +24,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/lab/history"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -69,7 +70,9 @@ func TestWriteFixture(t *testing.T) {
 	if *fixtureOutputPath == "" {
 		t.Skip("-write-fixture is not set")
 	}
-	runWorld(t, newFixtureConfig(), func(w *world) {
+	config := newFixtureConfig()
+	config.layout = membership.LayoutLean // The earlier fixtures have the full pairs of a large blob.
+	runWorld(t, config, func(w *world) {
 		manifest, err := json.MarshalIndent(newScript(w).storeFixtureBlobs(), "", "  ")
 		require.NoError(w.t, err)
 		state, _, err := w.stateStore.Load(w.t.Context())
@@ -196,6 +199,12 @@ func TestClusterStartsFromEveryFixture(t *testing.T) {
 				for _, name := range half {
 					w.getNode(name).start()
 				}
+			}
+			w.usesLayouts = true
+			for _, layout := range []membership.StorageLayout{membership.LayoutLean, membership.LayoutFull} {
+				w.setLayout(layout)
+				w.requireConverged(time.Minute)
+				w.requireReadable(slices.Collect(maps.Values(w.blobs))...)
 			}
 			// The product hides an unreadable file by recovering without it.
 			require.NotRegexp(w.t, "corrupt|damaged|rebuilding|empty or older", w.getTrace())

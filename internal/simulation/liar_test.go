@@ -142,6 +142,12 @@ func (n *nodeHost) inventReply(c *committee.Committee, lies uint32, call *rpc.Ca
 		return wire.PairReply{Stamp: stamp, IsMissing: true}, nil
 	case isLie(lieAbsent, wire.MethodGetGroups):
 		return wire.GroupsReply{Stamp: stamp, Missing: 1<<wire.MaxGroupItems - 1}, nil
+	case isLie(lieAbsent, wire.MethodClaimRepair):
+		request, _ := decodeIf[wire.ClaimRequest](true, call.Header)
+		if request.Action == wire.ClaimQuery {
+			return wire.ClaimReply{Stamp: stamp, State: wire.ClaimNeeded}, nil
+		}
+		return wire.ClaimReply{Stamp: stamp, State: wire.ClaimBusy}, nil
 	case isLie(lieFalseAcks, wire.MethodStore):
 		return wire.StoreReply{Stamp: stamp, IsComplete: true, Vote: &emptyVote}, nil
 	case isLie(lieFalseAcks, wire.MethodCommit):

@@ -109,6 +109,9 @@ func runChaos(w *world) {
 			c.faults = append(c.faults, slices.Repeat([]fault{kind}, kind.weight)...)
 		}
 	}
+	if w.usesLayouts && w.random.IntN(4) > 0 {
+		c.faults = append(c.faults, slices.Repeat([]fault{{inject: (*chaos).changeLayout}}, 4)...)
+	}
 	for _, n := range w.nodes {
 		n.oldImage = n.disk.cloneSynced()
 	}

@@ -44,7 +44,8 @@ func (m message) isFrom(nodes string) bool { return strings.Contains(nodes, m.fr
 func (m message) isTo(nodes string) bool   { return strings.Contains(nodes, m.to) }
 
 func (m message) isTransfer() bool {
-	return m.method == wire.MethodGetGroups || m.method == wire.MethodGetPair || m.method == wire.MethodGetSymbols
+	return m.method == wire.MethodGetGroups || m.method == wire.MethodGetPair || m.method == wire.MethodGetSymbols ||
+		m.method == wire.MethodStoreRebuilt
 }
 
 func (m message) isRelease() bool {

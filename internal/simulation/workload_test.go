@@ -30,6 +30,9 @@ func (c *chaos) startRequest() {
 		if len(c.testBlobs) == 0 && c.params.StripeSize == blob.DefaultStripeSize {
 			size += c.params.GetGroupSize() // two groups
 		}
+		if c.usesLayouts && c.random.IntN(4) > 0 {
+			size += leanBlobSize
+		}
 		b, put := c.newBlob(size), c.drawWriteOfKind(g, history.Put)
 		c.testBlobs = append(c.testBlobs, b)
 		c.tasks.Go(func() { g.sendOperation(b, put); other.readBlobAs(put.Owner, b) })

@@ -46,6 +46,9 @@ type worldConfig struct {
 	isExpiryUnused bool
 	// startsInFormat1 creates a cluster that activates the latest format only once isActivationHeld is cleared.
 	startsInFormat1 bool
+	// layout is the first storage layout. usesLayouts makes a random run store blobs that can be lean, and change it.
+	layout      membership.StorageLayout
+	usesLayouts bool
 	// isShort marks the few worlds that -short runs.
 	isShort bool
 	// prepare, if set, runs before any process starts.
@@ -136,6 +139,7 @@ func (w *world) createHosts() {
 		Params: w.params,
 		Tokens: map[blob.Hash]membership.Token{},
 		Format: committee.LatestFormat,
+		Layout: w.layout,
 	}
 	for owner, secret := range tokens {
 		w.genesis.Tokens[membership.HashToken(secret)] = membership.Token{Name: owner, CanDelete: true}

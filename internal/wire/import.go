@@ -15,6 +15,8 @@ type ImportPairRequest struct {
 	Shard    int     `cbor:"2,keyasint"`
 	UploadID uint64  `cbor:"3,keyasint,omitempty"`
 	Group    int     `cbor:"4,keyasint,omitempty"`
+	// IsLean is the blob.Layout.IsLean of the pair.
+	IsLean bool `cbor:"95,keyasint,omitempty"`
 }
 
 // PairState is what the owner of a slot knows of an offered pair.

@@ -85,6 +85,8 @@ type PairReply struct {
 type GroupsRequest struct {
 	Shard int         `cbor:"1,keyasint,omitempty"`
 	Items []GroupItem `cbor:"2,keyasint"`
+	// Lean has bit i set if item i is requested without its secondary slivers.
+	Lean uint64 `cbor:"95,keyasint,omitempty"`
 }
 
 // SymbolsRequest asks the holder of Shard for the symbols that repair TargetShard.
@@ -94,6 +96,8 @@ type SymbolsRequest struct {
 	// WithSecondary also asks for the symbols of the target's secondary slivers.
 	WithSecondary bool        `cbor:"3,keyasint,omitempty"`
 	Items         []GroupItem `cbor:"4,keyasint"`
+	// OmitsPrimary asks for only the symbols of WithSecondary, which a lean pair can supply too.
+	OmitsPrimary bool `cbor:"95,keyasint,omitempty"`
 }
 
 // GroupItem names one group of a blob.
@@ -111,6 +115,8 @@ type GroupsReply struct {
 	Stamp
 	// Missing has bit i set if the node lacks the pair of item i.
 	Missing uint64 `cbor:"1,keyasint,omitempty"`
+	// Lean has bit i set if item i of a GroupsRequest has no secondary slivers: as requested, or because the pair is lean.
+	Lean uint64 `cbor:"95,keyasint,omitempty"`
 }
 
 // ProgressReply tells a source which slots it can start to release.

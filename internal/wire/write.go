@@ -22,6 +22,8 @@ type StoreRequest struct {
 	Shards       committee.ShardSet `cbor:"3,keyasint"`
 	Group        int                `cbor:"4,keyasint,omitempty"`
 	MetadataSize int                `cbor:"5,keyasint,omitempty"`
+	// IsLean is the blob.Layout.IsLean of the pair groups.
+	IsLean bool `cbor:"95,keyasint,omitempty"`
 	// WithVote asks for StoreReply.Vote, which Reservation precedes as in a LookupRequest.
 	WithVote    bool         `cbor:"7,keyasint,omitempty"`
 	Reservation *blob.Record `cbor:"8,keyasint,omitempty"`

@@ -72,7 +72,7 @@ func (m *importer) decodeBlob(codec *erasure.Codec, sources []Result, output io.
 	id, layout := sources[0].Pair.ID, sources[0].Pair.Layout
 	files := make([]vfs.File, len(sources))
 	for index, source := range sources {
-		if source.Pair.Layout != layout {
+		if source.Pair.Layout.Size != layout.Size {
 			return fmt.Errorf("its pairs give the sizes %d and %d", layout.Size, source.Pair.Layout.Size)
 		}
 		var err error
@@ -89,7 +89,7 @@ func (m *importer) decodeBlob(codec *erasure.Codec, sources []Result, output io.
 			if err != nil {
 				return err
 			}
-			remaining[index] = transfer[len(transfer)-layout.GetPairGroupSize(group):]
+			remaining[index] = transfer[len(transfer)-source.Pair.Layout.GetPairGroupSize(group):]
 		}
 		firstStripe, stripeCount := layout.GetGroupStripes(group)
 		for stripe := firstStripe; stripe < firstStripe+stripeCount; stripe++ {

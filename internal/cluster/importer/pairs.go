@@ -47,7 +47,7 @@ type readError struct{ error }
 func (m *importer) sendPair(
 	ctx context.Context, current *committee.Committee, owner committee.NodeID, pair store.FilePair, file io.ReaderAt,
 ) (Outcome, error) {
-	request := wire.ImportPairRequest{ID: pair.ID, Shard: pair.Shard, UploadID: rand.Uint64()}
+	request := wire.ImportPairRequest{ID: pair.ID, Shard: pair.Shard, UploadID: rand.Uint64(), IsLean: pair.Layout.IsLean}
 	var reply wire.ImportPairReply
 	callOwner := func(payload ...[]byte) error {
 		call := rpc.Request{Method: wire.MethodImportPair, Header: codec.Marshal(request), Payload: payload}

@@ -15,6 +15,8 @@ type Cluster struct {
 	health.Input
 	// Details adds to Input.Nodes.
 	Details map[committee.NodeID]NodeDetails
+	// IsLean means that the policy has membership.LayoutLean.
+	IsLean bool
 }
 
 // NodeDetails is what the decisions need to know of a node besides its health.

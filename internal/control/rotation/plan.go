@@ -68,6 +68,11 @@ func (c Cluster) planOnce(input planner.PlanInput, options Options) (Result, err
 	for _, id := range overfilled {
 		input.Unavailable[id] = true
 	}
+	if !isRotation {
+		if plan, isSpread := c.planSpreadRebuild(input); isSpread {
+			return Result{PlanResult: plan}, nil
+		}
+	}
 	plan, overfilledStandby, err := c.planWithinSteadyLimit(input)
 	if !isRotation {
 		return Result{PlanResult: plan, OverfilledStandby: overfilledStandby}, err

@@ -72,6 +72,9 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 			return nil, err
 		}
 	}
+	if u.config.Agent.GetStorageLayout().IsLean() {
+		content.OmitSecondaries()
+	}
 	return u.storeContent(ctx, request, content, first.metadata, releaseFollowers)
 }
 

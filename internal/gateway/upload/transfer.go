@@ -246,6 +246,7 @@ func (s *transferStep) startStore(o *owner, pairGroups [][]byte) {
 	}
 	header := wire.StoreRequest{
 		UploadID: t.uploadID, Reference: s.record.Reference, Generation: s.record.Generation, Shards: t.shards, Group: group,
+		IsLean:   layout.IsLean,
 		WithVote: s.firstVotes != nil, Reservation: s.firstReservation, UnlessAbandoned: s.firstVotes != nil && s.signed == nil,
 	}
 	if s.firstVotes != nil && s.signed == nil {

@@ -25,6 +25,7 @@ func GetTestbedConfig(s *scenario.Scenario, directory string, placement testbed.
 	defaults := blob.GetDefaultParams()
 	config := testbed.Config{
 		Directory: directory,
+		Layout:    s.Cluster.Layout,
 		Size:      cluster.Size{NodeCount: s.Cluster.Nodes, StandbyCount: s.Cluster.Standby, GatewayCount: s.Cluster.Gateways, ControllerCount: 1},
 		Params: blob.Params{
 			ShardCount:     cmp.Or(s.Cluster.Shards, defaults.ShardCount),

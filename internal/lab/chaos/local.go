@@ -59,6 +59,9 @@ func RunLocal(ctx context.Context, options Options) (*Result, error) {
 			if err := s.endQuarantines(ctx); err != nil {
 				return err
 			}
+			if err := s.waitUntil(ctx, func() bool { return s.status.IsLayoutApplied }); err != nil {
+				return fmt.Errorf("the layout is not applied on %v: %w", s.status.UnconvertedNodes, err)
+			}
 			return s.verifyVerdict(ctx)
 		})
 		return result, errors.Join(err, s.phaseError, lab.Kill(), w.checkHistory(result, s.endedFaults, directory))
@@ -111,6 +114,7 @@ func startTestbed(ctx context.Context, options Options, directory string) (*test
 		Network:       network.Config{Subnet: network.DefaultSubnet},
 		EpochDuration: new(time.Duration(0)), // No scheduled rotations.
 		Logger:        options.Logger,
+		Layout:        options.Layout,
 		EditCommand: func(peer identity.Peer, command []string) []string {
 			if peer.Role == identity.RoleNode {
 				return slices.Concat([]string{self}, command[1:], []string{"--fault-file", getFaultFilePath(directory, peer.ID)})

@@ -21,6 +21,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/control/health"
 	"github.com/vanterra/gimbal/internal/lab/history"
+	"github.com/vanterra/gimbal/internal/membership"
 )
 
 // LoadOptions determine the blobs and the requests.
@@ -38,6 +39,9 @@ type Options struct {
 	EpochCount uint64
 	// Phases, if set, replaces the random faults of RunLocal with these phases, once each.
 	Phases []string
+	// Layout is the first storage layout of RunLocal. With ConvertsLayout, it changes every conversionPeriod.
+	Layout         membership.StorageLayout
+	ConvertsLayout bool
 	// SkipDeletionWait reads back without waiting for history.DeletionDelay.
 	SkipDeletionWait bool
 	// Each run creates a subdirectory of Directory, and keeps it if the check fails or KeepFiles is set.

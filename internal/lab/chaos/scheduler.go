@@ -61,6 +61,7 @@ type scheduler struct {
 	endedFaults               []interval
 	pendingKinds              []faultKind
 	rotationTime, faultTime   time.Time
+	conversionTime            time.Time
 	rotationCount, faultCount uint64
 	// dishonestNodeIDs has the nodes that have lied or had corrupt files.
 	dishonestNodeIDs []string
@@ -89,6 +90,7 @@ func (s *scheduler) runFaults(ctx context.Context) error {
 		if !isObserved {
 			continue
 		}
+		s.changeLayout(ctx)
 		// Sources accumulate while epochs are shorter than the grace period of a release, until no node
 		// may fail. Rotations therefore stop while the next fault is overdue, which also exercises release.
 		isFaultOverdue := time.Since(s.faultTime) > maxFaultDuration

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"slices"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/membership"
 )
 
 // Scenario is one benchmark. Times count from the start of a run, after the warm-up.
@@ -43,6 +45,8 @@ type Cluster struct {
 	Standby int `yaml:"standby"`
 	// Zones is the number of failure domains, to which the nodes are assigned round-robin; 0 assigns none.
 	Zones int `yaml:"zones"`
+	// Layout is the storage layout: full or lean. Empty means full.
+	Layout membership.StorageLayout `yaml:"layout"`
 	// RoundTrips delay packets, in the corpus upload too.
 	RoundTrips RoundTrips `yaml:"round_trips"`
 	// LinkMbit caps each node in each direction; 0 is uncapped.

@@ -6,6 +6,8 @@ import (
 	"path"
 	"slices"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/membership"
 )
 
 func checkRange[T int | float64 | time.Duration](name string, value, minimum, maximum T) error {
@@ -28,6 +30,7 @@ func (s *Scenario) validate() error {
 		checkRange("warmup", s.Warmup, 0, time.Hour),
 		checkRange("settle", s.Settle, 0, time.Hour),
 		s.Cluster.validate(),
+		checkChoice("cluster.layout", s.Cluster.Layout.Normalize(), membership.LayoutFull, membership.LayoutLean),
 		s.Corpus.validate(),
 		s.validateDemand("background", s.Background.Demand),
 		checkRange("background.zipf", s.Background.Zipf, 0, 5),

@@ -19,6 +19,7 @@ import (
 	"github.com/vanterra/gimbal/internal/cluster"
 	"github.com/vanterra/gimbal/internal/lab/load"
 	"github.com/vanterra/gimbal/internal/lab/network"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
@@ -38,6 +39,8 @@ type Config struct {
 	// DelayedPaths apply from the start, since a process would take a delay that appears later for a queue.
 	DelayedPaths []network.Path
 	Placement    Placement
+	// Layout applies to a new cluster.
+	Layout membership.StorageLayout
 
 	// Executable is the gimbal binary. Empty means the one beside this program, or else on PATH.
 	Executable    string
@@ -81,6 +84,7 @@ func Create(config Config) error {
 		return err
 	}
 	config.completeSpec(spec)
+	spec.Layout = config.Layout
 	return cluster.Create(config.Directory, spec)
 }
 

@@ -3,7 +3,7 @@
 //
 // This package only connects the parts: assignment knows the node's roles, antientropy merges the peers' records,
 // backfill obtains the pairs that they require, repair rebuilds those that no source has, release deletes the pairs
-// of former slots, and gc those that no reference keeps.
+// of former slots, gc those that no reference keeps, and conversion rewrites pairs in the policy's storage layout.
 package reconcile
 
 import (
@@ -19,6 +19,7 @@ import (
 	"github.com/vanterra/gimbal/internal/node/reconcile/antientropy"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
 	"github.com/vanterra/gimbal/internal/node/reconcile/backfill"
+	"github.com/vanterra/gimbal/internal/node/reconcile/conversion"
 	"github.com/vanterra/gimbal/internal/node/reconcile/gc"
 	"github.com/vanterra/gimbal/internal/node/reconcile/release"
 	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
@@ -49,6 +50,7 @@ type Reconciler struct {
 	Backfiller *backfill.Backfiller
 	Releaser   *release.Releaser
 
+	converter    *conversion.Converter
 	completeness completeness
 }
 
@@ -60,6 +62,7 @@ func New(config Config) *Reconciler {
 		Node: node, Collector: r.Collector, Repairer: repair.New(node, config.Codec), IsUploading: config.IsUploading,
 		Pacer: config.Client.Endpoint.GetBackgroundPacer(), SlowSourceTimeout: config.SlowSourceTimeout,
 	})
+	r.converter = conversion.New(node, r.Backfiller.Repairer)
 	r.Syncer = antientropy.New(antientropy.Config{
 		Node:            node,
 		Collector:       r.Collector,
@@ -78,7 +81,7 @@ func New(config Config) *Reconciler {
 // Run reconciles until ctx ends.
 func (r *Reconciler) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, run := range []func(context.Context){r.Syncer.Run, r.Backfiller.Run, r.Releaser.Run, r.Collector.Run} {
+	for _, run := range []func(context.Context){r.Syncer.Run, r.Backfiller.Run, r.Releaser.Run, r.Collector.Run, r.converter.Run} {
 		loops.Go(func() { run(ctx) })
 	}
 	loops.Go(func() { r.RunLoop(ctx, nil, r.verifyFormerSlots) })
@@ -116,6 +119,7 @@ func (r *Reconciler) GetReport() membership.NodeReport {
 		FreeBytes:        usage.FreeBytes,
 		Writable:         usage.Writable,
 	}
+	report.Conversion = r.converter.GetReport()
 	report.IsAtUndecidedLimit = r.Syncer.IsAtUndecidedLimit()
 	votingCount := 0
 	for partition := range current.Partitions {

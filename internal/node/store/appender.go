@@ -51,7 +51,7 @@ func (p IncomingPair) VerifyGroup(group int, pairGroup []byte) (VerifiedGroup, e
 // the page cache. It writes each block once. It is for one goroutine, and after an error only Close may be called.
 type PairAppender struct {
 	store        *Store
-	isRelocating bool // for compaction
+	isRelocating bool // for compaction and conversion
 
 	group    segmentGroup // of the latest pair
 	target   *segment
@@ -90,7 +90,7 @@ func (a *PairAppender) Append(ctx context.Context, group VerifiedGroup) error {
 	}
 	pair := identifiedPair{
 		incoming.Metadata.GetID(),
-		Pair{Shard: incoming.Shard, Generation: incoming.Generation, BlobSize: layout.Size},
+		Pair{Shard: incoming.Shard, Generation: incoming.Generation, BlobSize: layout.Size, IsLean: layout.IsLean},
 	}
 	if !a.canAppend(pair, group.index) {
 		return fmt.Errorf("store: group %d of blob %s does not follow the previous group", group.index, pair.id)
@@ -100,7 +100,8 @@ func (a *PairAppender) Append(ctx context.Context, group VerifiedGroup) error {
 }
 
 func (a *PairAppender) canAppend(pair identifiedPair, group int) bool {
-	return group == 0 || a.open != nil && a.open.id == pair.id && a.open.Shard == pair.Shard && a.nextGroup == group
+	return group == 0 || a.open != nil && a.open.id == pair.id && a.open.Shard == pair.Shard && a.open.IsLean == pair.IsLean &&
+		a.nextGroup == group
 }
 
 // appendGroup takes the metadata of group 0 from the start of content if metadata is nil.
@@ -114,7 +115,7 @@ func (a *PairAppender) appendGroup(ctx context.Context, pair appendedPair, group
 			return err
 		}
 	}
-	seed := getChecksumSeed(pair.id, pair.Shard)
+	seed := getChecksumSeed(pair.id, pair.Pair)
 	for index, run := range stored.runs[:stored.runCount] {
 		source := &content
 		if group == 0 && index == 0 && metadata != nil {
@@ -376,7 +377,7 @@ func (b *PairBatch) indexPair(entry Entry, appended *appendedPair) (_ Entry, isI
 	}
 	current, found := entry.GetPair(pair.Shard)
 	isIndexed = found && current.location == pair.location
-	current.location = destination
+	current.location, current.IsLean = destination, pair.IsLean
 	return entry.withPair(current), isIndexed
 }
 

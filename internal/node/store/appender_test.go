@@ -92,7 +92,7 @@ func TestAppendedPairsAreReadBackInDiskOrder(t *testing.T) {
 				require.NoError(t, b.readPair(t, s, 1))
 				expected = append(expected, b.metadata.Bytes()...)
 				for group := range b.pairGroups {
-					keys, expected = append(keys, GroupKey{b.id, group}), append(expected, b.getPairGroup(group, 1)...)
+					keys, expected = append(keys, GroupKey{ID: b.id, Group: group}), append(expected, b.getPairGroup(group, 1)...)
 				}
 			}
 			content, err := s.ReadGroups(t.Context(), disk.Normal, 1, keys, len(expected))

@@ -50,7 +50,7 @@ func (f pairFactory) uploadPair(s *Store, pair identifiedPair, template testBlob
 		return err
 	}
 	pair.location = position
-	seed, layout := getChecksumSeed(pair.id, pair.Shard), template.metadata.GetLayout()
+	seed, layout := getChecksumSeed(pair.id, pair.Pair), template.metadata.GetLayout()
 	stored := seed.appendBlocks(make([]byte, 0, length), getMetadataRun(layout), template.metadata.Bytes())
 	for group, pairGroups := range template.pairGroups {
 		primaries, secondaries := getGroupRuns(layout, group)
@@ -157,7 +157,7 @@ func BenchmarkStream(b *testing.B) {
 		var keys []GroupKey
 		for _, pair := range pairs {
 			for group := range s.getLayout(Pair{BlobSize: pair.BlobSize}).GetGroupCount() {
-				keys = append(keys, GroupKey{pair.id, group})
+				keys = append(keys, GroupKey{ID: pair.id, Group: group})
 			}
 		}
 		for batch := range slices.Chunk(keys, 13) {

@@ -14,6 +14,8 @@ import (
 const (
 	encodedPairSize   = 1 + 4 + 8 + 8 + 8 + 8
 	encodedOthersSize = 4 + DigestSize + len(blob.RecordKey{}) + 4
+	// leanSizeBit is set in the encoded BlobSize of a lean pair. It is above blob.MaxSize, and fits a locationRow.
+	leanSizeBit = 1 << 39
 )
 
 // The bits of the first byte of an entry.
@@ -29,7 +31,26 @@ type Pair struct {
 	Generation uint32
 	UpdatedAt  time.Time // wall clock time of the last Commit
 	BlobSize   int64
-	location   location
+	// IsLean is blob.Layout.IsLean.
+	IsLean   bool
+	location location
+}
+
+func (p Pair) getLayout(params blob.Params) blob.Layout {
+	return blob.Layout{Params: params, Size: p.BlobSize}.WithLean(p.IsLean)
+}
+
+// encodeSize returns BlobSize and IsLean as one integer.
+func (p Pair) encodeSize() uint64 {
+	if p.IsLean {
+		return uint64(p.BlobSize) | leanSizeBit
+	}
+	return uint64(p.BlobSize)
+}
+
+// decodeSize is the inverse of Pair.encodeSize.
+func decodeSize(encoded uint64) (blobSize int64, isLean bool) {
+	return int64(encoded &^ leanSizeBit), encoded&leanSizeBit != 0
 }
 
 // location is the position of a pair's first byte.
@@ -135,7 +156,7 @@ func appendEntry(value []byte, entry Entry) []byte {
 		value = append(value, byte(pair.Shard))
 		value = binary.LittleEndian.AppendUint32(value, pair.Generation)
 		value = binary.LittleEndian.AppendUint64(value, uint64(pair.UpdatedAt.UnixNano()))
-		value = binary.LittleEndian.AppendUint64(value, uint64(pair.BlobSize))
+		value = binary.LittleEndian.AppendUint64(value, pair.encodeSize())
 		value = binary.LittleEndian.AppendUint64(value, pair.location.segment)
 		value = binary.LittleEndian.AppendUint64(value, uint64(pair.location.offset))
 	}
@@ -177,9 +198,9 @@ func parseEntry(id blob.ID, value []byte) (Entry, error) {
 			Shard:      int(field[0]),
 			Generation: binary.LittleEndian.Uint32(field[1:]),
 			UpdatedAt:  time.Unix(0, int64(binary.LittleEndian.Uint64(field[5:]))),
-			BlobSize:   int64(binary.LittleEndian.Uint64(field[13:])),
 			location:   location{binary.LittleEndian.Uint64(field[21:]), int64(binary.LittleEndian.Uint64(field[29:]))},
 		}
+		pair.BlobSize, pair.IsLean = decodeSize(binary.LittleEndian.Uint64(field[13:]))
 		if pair.BlobSize < 0 || pair.BlobSize > blob.MaxSize || pair.location.offset < 0 {
 			return Entry{}, fmt.Errorf("entry %s: invalid size %d or offset %d", id, pair.BlobSize, pair.location.offset)
 		}

@@ -30,7 +30,7 @@ func ScanFile(params blob.Params, file io.ReaderAt, size int64) iter.Seq2[FilePa
 		for found, err := range findPairs(params, file, size) {
 			var pair FilePair
 			if err == nil {
-				pair = FilePair{ID: found.id, Shard: found.Shard, Layout: blob.Layout{Params: params, Size: found.BlobSize}, Offset: found.location.offset}
+				pair = FilePair{ID: found.id, Shard: found.Shard, Layout: found.getLayout(params), Offset: found.location.offset}
 				for group := 0; group < pair.Layout.GetGroupCount() && err == nil; group++ {
 					_, err = pair.ReadTransfer(file, group)
 				}
@@ -47,7 +47,7 @@ func ScanFile(params blob.Params, file io.ReaderAt, size int64) iter.Seq2[FilePa
 
 // ReadTransfer is PairReader.ReadTransfer. The error wraps ErrCorrupt if the group is damaged or incomplete.
 func (p FilePair) ReadTransfer(file io.ReaderAt, group int) ([]byte, error) {
-	pair := identifiedPair{p.ID, Pair{Shard: p.Shard, BlobSize: p.Layout.Size, location: location{offset: p.Offset}}}
+	pair := identifiedPair{p.ID, Pair{Shard: p.Shard, BlobSize: p.Layout.Size, IsLean: p.Layout.IsLean, location: location{offset: p.Offset}}}
 	target := getStoredGroup(p.Layout.Params, pair, group)
 	stored := make([]byte, target.length)
 	count, err := file.ReadAt(stored, target.offset)

@@ -21,6 +21,8 @@ const maxReadGap = 32 << 10
 type GroupKey struct {
 	ID    blob.ID
 	Group int
+	// OmitsSecondaries asks for the group as a lean pair has it.
+	OmitsSecondaries bool
 }
 
 // GroupContent holds what PairReader.ReadTransfer would return for each of several groups. The bytes stay where the
@@ -28,6 +30,8 @@ type GroupKey struct {
 type GroupContent struct {
 	// Groups has the blocks of each group, or nil if its pair is missing or damaged.
 	Groups [][][]byte
+	// IsLean is set by ReadGroups for each group that is in the lean layout.
+	IsLean []bool
 	buffer *disk.Buffer
 }
 
@@ -53,7 +57,7 @@ type storedGroup struct {
 }
 
 func getStoredGroup(params blob.Params, pair identifiedPair, group int) storedGroup {
-	layout := blob.Layout{Params: params, Size: pair.BlobSize}
+	layout := pair.getLayout(params)
 	primaries, secondaries := getGroupRuns(layout, group)
 	stored := storedGroup{identifiedPair: pair, index: group, runs: [3]blockRun{primaries, secondaries}, runCount: 2}
 	if group == 0 {
@@ -67,6 +71,13 @@ func getStoredGroup(params blob.Params, pair identifiedPair, group int) storedGr
 		stored.contentSize += run.getDataLength()
 	}
 	return stored
+}
+
+// omitSecondaries removes the last run.
+func (g *storedGroup) omitSecondaries() {
+	g.runCount--
+	g.length -= int64(g.runs[g.runCount].getStoredLength())
+	g.contentSize -= g.runs[g.runCount].getDataLength()
 }
 
 func compareLocations(a, b location) int {
@@ -118,6 +129,7 @@ func (s *Store) ReadGroups(
 	maxSize int,
 ) (GroupContent, error) {
 	groups, isMissing := make([]storedGroup, len(keys)), make([]bool, len(keys))
+	isLean := make([]bool, len(keys))
 	var pair Pair
 	var isStored bool
 	size := 0
@@ -143,9 +155,14 @@ func (s *Store) ReadGroups(
 			return GroupContent{}, fmt.Errorf("store: group %d is outside [0, %d)", key.Group, groupCount)
 		}
 		groups[index] = getStoredGroup(s.config.Params, identifiedPair{key.ID, pair}, key.Group)
+		if isLean[index] = s.getLayout(pair).WithLean(pair.IsLean || key.OmitsSecondaries).IsLean; isLean[index] {
+			groups[index].omitSecondaries()
+		}
 		size += groups[index].contentSize
 	}
-	return s.readStoredGroups(ctx, priority, groups, isMissing)
+	content, err := s.readStoredGroups(ctx, priority, groups, isMissing)
+	content.IsLean = isLean
+	return content, err
 }
 
 // readSpan is one disk request: an aligned extent of a segment, and the indexes of the groups within it.
@@ -203,7 +220,7 @@ func (s *Store) readStoredGroups(
 		size += int(span.length)
 	}
 	r := groupReader{store: s, priority: priority, groups: groups}
-	r.content = GroupContent{make([][][]byte, len(groups)), disk.GetBuffer(size)}
+	r.content = GroupContent{Groups: make([][][]byte, len(groups)), buffer: disk.GetBuffer(size)}
 	err := r.readSpans(ctx, spans)
 	for index := 0; index < len(groups) && err == nil; index++ {
 		if !isMissing[index] && r.content.Groups[index] == nil {
@@ -284,7 +301,7 @@ func (r *groupReader) readCachedGroups(file vfs.File, span readSpan, buffer []by
 
 // getVerifiedBlocks returns the blocks in stored, or nil unless they all match their checksums.
 func (g *storedGroup) getVerifiedBlocks(stored []byte) [][]byte {
-	seed := getChecksumSeed(g.id, g.Shard)
+	seed := getChecksumSeed(g.id, g.Pair)
 	blocks := make([][]byte, 0, g.runs[0].count+g.runs[1].count+g.runs[2].count)
 	for _, run := range g.runs[:g.runCount] {
 		if !seed.isIntact(run, stored) {
@@ -307,7 +324,7 @@ func (r *groupReader) readSingleGroup(ctx context.Context, group *storedGroup) (
 	if err == nil {
 		reader.SetBackground(ctx, r.priority)
 		reader.isDirect = true
-		content, err = reader.ReadTransfer(group.index)
+		content, err = reader.readContent(group.runs[:group.runCount]...)
 		reader.Close()
 	}
 	if isPairMissing(err) {

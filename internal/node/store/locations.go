@@ -31,15 +31,16 @@ type locationTable struct {
 type locationRow struct {
 	key         uint64
 	publicUntil int64 // Unix milliseconds, or 0 unless Entry.Record is a public reference
-	// The size has 40 bits and the segment's number 48, each in two fields.
+	// Pair.encodeSize has 40 bits and the segment's number 48, each in two fields.
 	offset, sizeLow, segmentLow uint32
 	segmentHigh                 uint16
 	sizeHigh, shard             uint8
 }
 
 func (r locationRow) getPair() Pair {
+	blobSize, isLean := decodeSize(uint64(r.sizeHigh)<<32 | uint64(r.sizeLow))
 	return Pair{
-		Shard: int(r.shard), BlobSize: int64(r.sizeHigh)<<32 | int64(r.sizeLow),
+		Shard: int(r.shard), BlobSize: blobSize, IsLean: isLean,
 		location: location{uint64(r.segmentHigh)<<32 | uint64(r.segmentLow), int64(r.offset)},
 	}
 }
@@ -80,7 +81,7 @@ func (t *locationTable) putEntry(entry Entry) {
 			added = nil
 			break
 		}
-		row.sizeHigh, row.sizeLow, row.shard = uint8(pair.BlobSize>>32), uint32(pair.BlobSize), uint8(pair.Shard)
+		row.sizeHigh, row.sizeLow, row.shard = uint8(pair.encodeSize()>>32), uint32(pair.BlobSize), uint8(pair.Shard)
 		row.segmentHigh, row.segmentLow = uint16(pair.location.segment>>32), uint32(pair.location.segment)
 		row.offset = uint32(pair.location.offset)
 		added = append(added, row)

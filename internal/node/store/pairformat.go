@@ -7,7 +7,8 @@ import (
 )
 
 // On disk, a pair is a sequence of blocks, each followed by a checksum: the metadata in blocks of
-// metadataBlockSize, then for each group one block per primary sliver and one for all secondaries.
+// metadataBlockSize, then for each group one block per primary sliver and one for all secondaries,
+// which is empty in a lean pair.
 const (
 	checksumSize      = 4
 	metadataBlockSize = 4096
@@ -19,6 +20,9 @@ type blockRun struct {
 	blockSize int   // of all blocks but the last
 	count     int
 	lastSize  int
+	// group is 0 for the metadata.
+	group       int
+	isSecondary bool
 }
 
 func (r blockRun) getDataLength() int   { return (r.count-1)*r.blockSize + r.lastSize }
@@ -39,13 +43,27 @@ func (r blockRun) getBlock(stored []byte, block int) []byte {
 
 // getSubrun returns count blocks, starting with first.
 func (r blockRun) getSubrun(first, count int) blockRun {
-	return blockRun{r.offset + int64(first*(r.blockSize+checksumSize)), r.blockSize, count, r.getBlockSize(first + count - 1)}
+	r.offset, r.count, r.lastSize = r.offset+int64(first*(r.blockSize+checksumSize)), count, r.getBlockSize(first+count-1)
+	return r
+}
+
+// convertRuns returns where runs of a pair with the layout from are in a pair with the layout to. isFound is false if
+// they include secondary slivers, which only one of two different layouts has.
+func convertRuns(runs []blockRun, from, to blob.Layout) (converted []blockRun, isFound bool) {
+	for _, run := range runs {
+		if run.isSecondary && from != to {
+			return nil, false
+		}
+		run.offset += int64(run.group) * int64(to.GetPairGroupSize(0)-from.GetPairGroupSize(0))
+		converted = append(converted, run)
+	}
+	return converted, true
 }
 
 func getMetadataRun(layout blob.Layout) blockRun {
 	size := layout.GetMetadataSize()
 	count := (size + metadataBlockSize - 1) / metadataBlockSize
-	return blockRun{0, metadataBlockSize, count, size - (count-1)*metadataBlockSize}
+	return blockRun{blockSize: metadataBlockSize, count: count, lastSize: size - (count-1)*metadataBlockSize}
 }
 
 // getGroupRuns returns the blocks of the primary and of the secondary slivers of group.
@@ -55,8 +73,8 @@ func getGroupRuns(layout blob.Layout, group int) (primaries, secondaries blockRu
 	if group > 0 { // only the last group can be short
 		offset += int64(first+group)*checksumSize + int64(group)*int64(layout.GetPairGroupSize(0))
 	}
-	primaries = blockRun{offset, layout.GetPrimarySize(first), count, layout.GetPrimarySize(first + count - 1)}
-	return primaries, blockRun{primaries.getEndOffset(), 0, 1, layout.GetGroupSecondarySize(group)}
+	primaries = blockRun{offset, layout.GetPrimarySize(first), count, layout.GetPrimarySize(first + count - 1), group, false}
+	return primaries, blockRun{primaries.getEndOffset(), 0, 1, layout.GetGroupSecondarySize(group), group, true}
 }
 
 func getStoredLength(layout blob.Layout) int64 {
@@ -64,12 +82,19 @@ func getStoredLength(layout blob.Layout) int64 {
 	return secondaries.getEndOffset()
 }
 
-// checksumSeed binds checksums to a blob and a shard. Together with a block's offset in its pair,
+// checksumSeed binds checksums to a blob, a shard and a layout. Together with a block's offset in its pair,
 // it exposes misdirected writes and stale index entries, and lets compaction copy blocks unchanged.
 type checksumSeed uint32
 
-func getChecksumSeed(id blob.ID, shard int) checksumSeed {
-	return checksumSeed(binary.LittleEndian.Uint32(id[28:]) ^ uint32(shard)<<24)
+// leanSeedBit lets a salvage tell the layout of a pair from its first block.
+const leanSeedBit = 1 << 23
+
+func getChecksumSeed(id blob.ID, pair Pair) checksumSeed {
+	seed := checksumSeed(binary.LittleEndian.Uint32(id[28:]) ^ uint32(pair.Shard)<<24)
+	if pair.IsLean {
+		seed ^= leanSeedBit
+	}
+	return seed
 }
 
 func (seed checksumSeed) computeChecksum(offset int64, block []byte) uint32 {

@@ -70,7 +70,7 @@ func (r *PairReader) Close() {
 	}
 }
 
-// GetLayout returns the geometry of the blob.
+// GetLayout returns the geometry of the pair.
 func (r *PairReader) GetLayout() blob.Layout { return r.store.getLayout(r.pair) }
 
 // ReadSlivers appends to slivers the primary slivers of a range of stripes within one group. They are
@@ -200,7 +200,7 @@ func (r *PairReader) readBlocks(runs ...blockRun) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	seed := getChecksumSeed(r.id, r.pair.Shard)
+	seed := getChecksumSeed(r.id, r.pair)
 	for _, run := range runs {
 		if damage == nil && !seed.isIntact(run, stored[run.offset-start:]) {
 			damage = fmt.Errorf("%w after offset %d", errChecksumMismatch, run.offset)
@@ -259,7 +259,7 @@ func (r *PairReader) readDirectAt(data []byte, offset int64) (int, error) {
 }
 
 // handleDamage drops the pair if the index still refers to the bytes that were read. Otherwise they have been
-// erased, and it reads runs from the pair's new location, if there is one.
+// erased, and it reads runs from the pair's new location, if there is one. Secondary slivers do not outlast a conversion.
 func (r *PairReader) handleDamage(damage error, runs []blockRun) ([]byte, error) {
 	s := r.store
 	isDropped, err := s.dropDamagedPair(r.id, r.pair, damage)
@@ -276,6 +276,10 @@ func (r *PairReader) handleDamage(damage error, runs []blockRun) ([]byte, error)
 		return nil, fmt.Errorf("%w: %w", err, damage)
 	}
 	defer moved.Close()
+	runs, isFound := convertRuns(runs, r.GetLayout(), moved.GetLayout())
+	if !isFound {
+		return nil, fmt.Errorf("%w: the layout of blob %s, shard %d has changed", ErrNotFound, r.id, r.pair.Shard)
+	}
 	moved.background, moved.priority, moved.isDirect = r.background, r.priority, r.isDirect
 	return moved.readBlocks(runs...)
 }

@@ -106,7 +106,7 @@ func (x *RecordIndex) loadPartition(partition int, onMissing func(identifiedPair
 		defer x.mutex.Unlock()
 		x.countRecords(intact, 1)
 		for _, pair := range intact.Pairs {
-			x.countPair(partition, pair.Shard, 1)
+			x.countPair(partition, pair, 1)
 		}
 		return true
 	})
@@ -114,7 +114,7 @@ func (x *RecordIndex) loadPartition(partition int, onMissing func(identifiedPair
 }
 
 func (x *RecordIndex) getLayout(pair Pair) blob.Layout {
-	return blob.Layout{Params: x.params, Size: pair.BlobSize}
+	return pair.getLayout(x.params)
 }
 
 // getPairLength returns the number of bytes that pair occupies in its segment.

@@ -43,15 +43,17 @@ func (x *RecordIndex) applyPairChanges(previous, next Entry, sequence uint64) {
 	for before, after := previous.Pairs, next.Pairs; len(before)+len(after) > 0; {
 		switch {
 		case len(after) == 0 || len(before) > 0 && before[0].Shard < after[0].Shard:
-			x.countPair(partition, before[0].Shard, -1)
+			x.countPair(partition, before[0], -1)
 			x.extents.freeExtent(before[0].location, x.getPairLength(before[0]), 0)
 			before = before[1:]
 		case len(before) == 0 || after[0].Shard < before[0].Shard:
-			x.countPair(partition, after[0].Shard, 1)
+			x.countPair(partition, after[0], 1)
 			x.extents.claimExtent(partition, after[0].location, x.getPairLength(after[0]))
 			after = after[1:]
 		default:
 			if before[0].location != after[0].location {
+				x.countLayout(partition, before[0], -1)
+				x.countLayout(partition, after[0], 1)
 				x.extents.claimExtent(partition, after[0].location, x.getPairLength(after[0]))
 				x.extents.freeExtent(before[0].location, x.getPairLength(before[0]), sequence)
 			}

@@ -145,20 +145,24 @@ func findPairs(params blob.Params, file io.ReaderAt, size int64) iter.Seq2[*foun
 				return
 			}
 			if offset = pair.location.offset + 1; found.isIntact {
-				offset = pair.location.offset + getStoredLength(blob.Layout{Params: params, Size: pair.BlobSize})
+				offset = pair.location.offset + getStoredLength(pair.getLayout(params))
 			}
 		}
 	}
 }
 
 // findPair returns the first pair whose first block is intact in data, with its offset in data. The
-// block names the blob, and only one shard's checksum matches it.
+// block names the blob, and the checksum of only one shard and layout matches it.
 func findPair(params blob.Params, data []byte) (identifiedPair, bool) {
 	for offset, header := range blob.FindMetadataHeaders(params, data) {
 		firstBlock := getMetadataRun(header.Layout).getSubrun(0, 1)
 		for shard := 0; shard < params.ShardCount && offset+firstBlock.getStoredLength() <= len(data); shard++ {
-			if getChecksumSeed(header.ID, shard).isIntact(firstBlock, data[offset:]) {
-				return identifiedPair{header.ID, Pair{Shard: shard, BlobSize: header.Size, location: location{offset: int64(offset)}}}, true
+			pair := Pair{Shard: shard, BlobSize: header.Size, location: location{offset: int64(offset)}}
+			if getChecksumSeed(header.ID, pair).isIntact(firstBlock, data[offset:]) {
+				return identifiedPair{header.ID, pair}, true
+			}
+			if pair.IsLean = true; header.CanBeLean() && getChecksumSeed(header.ID, pair).isIntact(firstBlock, data[offset:]) {
+				return identifiedPair{header.ID, pair}, true
 			}
 		}
 	}

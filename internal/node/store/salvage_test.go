@@ -152,7 +152,7 @@ func TestOnlyALastingReadErrorInTheIndexCausesASalvage(t *testing.T) {
 
 func FuzzFindPair(f *testing.F) {
 	b := newTestBlob(f, testParams, 0, 100)
-	f.Add(getChecksumSeed(b.id, 1).appendBlocks([]byte("gap"), getMetadataRun(b.metadata.GetLayout()), b.metadata.Bytes()))
+	f.Add(getChecksumSeed(b.id, Pair{Shard: 1}).appendBlocks([]byte("gap"), getMetadataRun(b.metadata.GetLayout()), b.metadata.Bytes()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if found, isFound := findPair(testParams, data); isFound {
 			require.Less(t, found.location.offset, int64(len(data)))
@@ -179,7 +179,7 @@ func TestSalvageFindsThePairsAfterAnAbortedCopy(t *testing.T) {
 
 func FuzzScanFile(f *testing.F) {
 	b := newTestBlob(f, testParams, 0, 100)
-	seed, layout, pairGroup := getChecksumSeed(b.id, 1), b.metadata.GetLayout(), b.getPairGroup(0, 1)
+	seed, layout, pairGroup := getChecksumSeed(b.id, Pair{Shard: 1}), b.metadata.GetLayout(), b.getPairGroup(0, 1)
 	primaries, secondaries := getGroupRuns(layout, 0)
 	stored := seed.appendBlocks(seed.appendBlocks(nil, getMetadataRun(layout), b.metadata.Bytes()), primaries, pairGroup)
 	f.Add(seed.appendBlocks(stored, secondaries, pairGroup[primaries.getDataLength():]))

@@ -30,6 +30,7 @@ type partitionState struct {
 	pairCounts   map[int]int        // by shard; no zero values
 	storedShards committee.ShardSet // the keys of pairCounts
 	digest       Digest
+	layoutCounts LayoutCounts
 }
 
 // countRecords adds (sign 1) or removes (sign -1) the records of entry in the statistics.
@@ -45,8 +46,9 @@ func (x *RecordIndex) countRecords(entry Entry, sign int) {
 }
 
 // countPair is countRecords for a pair of one slot.
-func (x *RecordIndex) countPair(partition, shard, sign int) {
-	state := &x.partitions[partition]
+func (x *RecordIndex) countPair(partition int, pair Pair, sign int) {
+	x.countLayout(partition, pair, sign)
+	state, shard := &x.partitions[partition], pair.Shard
 	if state.pairCounts == nil {
 		state.pairCounts = map[int]int{}
 	}

@@ -90,8 +90,8 @@ type Store struct {
 }
 
 type metrics struct {
-	lostPairs, writeErrors, compactedBytes, erasedBytes, scrubbedBytes prometheus.Counter
-	unknownFiles                                                       prometheus.Gauge
+	lostPairs, writeErrors, compactedBytes, convertedBytes, erasedBytes, scrubbedBytes prometheus.Counter
+	unknownFiles                                                                       prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -102,6 +102,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		lostPairs:      newCounter("lost_pairs", "Pairs dropped because they were damaged or their file was missing."),
 		writeErrors:    newCounter("write_errors", "Failed writes to segment files."),
 		compactedBytes: newCounter("compacted_bytes", "Bytes copied by compaction."),
+		convertedBytes: newCounter("converted_bytes", "Bytes written by conversions between the storage layouts."),
 		erasedBytes:    newCounter("erased_bytes", "Bytes of deleted pairs erased from files that remain."),
 		scrubbedBytes:  newCounter("scrubbed_bytes", "Bytes verified by the scrub."),
 		unknownFiles: promauto.With(registerer).NewGauge(prometheus.GaugeOpts{

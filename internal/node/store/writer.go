@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/bufferpool"
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/disk"
 )
 
@@ -51,7 +52,7 @@ type writerGroup struct {
 	isWritten bool
 }
 
-// CreatePair allocates space for the pair of shard. metadata must stay unchanged until the writer
+// CreatePair allocates space for the pair of shard, in the layout of metadata. metadata must stay unchanged until the writer
 // is closed. The error is ErrFull if the free space is below the reserve or the disk is failing.
 func (s *Store) CreatePair(metadata *blob.Metadata, shard int, generation uint32) (*PairWriter, error) {
 	layout := metadata.GetLayout()
@@ -60,7 +61,7 @@ func (s *Store) CreatePair(metadata *blob.Metadata, shard int, generation uint32
 	}
 	w := &PairWriter{
 		store: s, metadata: metadata, id: metadata.GetID(), groups: make([]writerGroup, layout.GetGroupCount()),
-		pair: Pair{Shard: shard, Generation: generation, BlobSize: layout.Size}, maxUpdateTime: math.MaxInt64,
+		pair: Pair{Shard: shard, Generation: generation, BlobSize: layout.Size, IsLean: layout.IsLean}, maxUpdateTime: math.MaxInt64,
 	}
 	length, group := s.getPairLength(w.pair), s.getSegmentGroup(w.id, shard)
 	err := s.reserveSpace(length, false)
@@ -88,6 +89,9 @@ func (s *Store) checkPairParameters(layout blob.Layout, shard int) error {
 	if layout.Params != s.config.Params || shard < 0 || shard >= layout.ShardCount {
 		return fmt.Errorf("store: shard %d with parameters %+v does not match %+v", shard, layout.Params, s.config.Params)
 	}
+	if layout.IsLean && s.GetFormat() < committee.AccessFormat {
+		return fmt.Errorf("store: a lean pair needs format %d, but the store has format %d", committee.AccessFormat, s.GetFormat())
+	}
 	return nil
 }
 
@@ -114,7 +118,7 @@ func (w *PairWriter) WriteGroup(group int, pairGroup []byte) error {
 		return nil
 	}
 
-	seed := getChecksumSeed(w.id, w.pair.Shard)
+	seed := getChecksumSeed(w.id, w.pair)
 	primaries, secondaries := getGroupRuns(layout, group)
 	offset := primaries.offset
 	if group == 0 { // the metadata precedes it, so a small pair takes one write

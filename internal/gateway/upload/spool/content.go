@@ -211,6 +211,14 @@ func (c *Content) ReadGroup(group int, content []byte) error {
 	return nil
 }
 
+// OmitSecondaries makes later encodings lean, if the blob can be. It must follow BuildMetadata, which hashes all slivers.
+func (c *Content) OmitSecondaries() {
+	if c.Layout.CanBeLean() {
+		c.dropKeptGroup()
+		c.Layout = c.Layout.WithLean(true)
+	}
+}
+
 // Retain keeps the content until one more Release.
 func (c *Content) Retain() { c.referenceCount.Add(1) }
 

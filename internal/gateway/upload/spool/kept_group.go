@@ -14,7 +14,8 @@ type keptGroup struct {
 
 // keepGroup takes ownership of pairGroups, which are those of the only group of c.
 func (s *Spooler) keepGroup(c *Content, pairGroups [][]byte) {
-	kept := &keptGroup{pairGroups: pairGroups, release: func() { s.ReleasePairGroups(c.Layout, 0, pairGroups) }}
+	layout := c.Layout
+	kept := &keptGroup{pairGroups: pairGroups, release: func() { s.ReleasePairGroups(layout, 0, pairGroups) }}
 	kept.timer = time.AfterFunc(time.Hour, c.dropKeptGroup)
 	c.keptGroup.Store(kept)
 	kept.timer.Reset(keptGroupTimeout) // It must not fire before the Store.

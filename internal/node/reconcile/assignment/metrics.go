@@ -12,6 +12,9 @@ const (
 	MethodSource  = "source"
 	MethodSymbols = "symbols"
 	MethodDecode  = "decode"
+	// MethodShared labels the pairs that another node has decoded, and MethodConversion the secondary slivers of lean pairs.
+	MethodShared     = "shared"
+	MethodConversion = "conversion"
 	// MethodIndex labels the pages of an index sync.
 	MethodIndex = "index"
 )

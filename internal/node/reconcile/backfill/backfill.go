@@ -83,7 +83,7 @@ func (b *Backfiller) Run(ctx context.Context) {
 	b.workers.Wait()
 	for _, pair := range b.queue.pairs {
 		if pair.repair != nil {
-			pair.repair.Abort()
+			b.Repairer.AbortPair(pair.repair)
 		}
 	}
 }

@@ -61,6 +61,10 @@ type missingPair struct {
 	// awaitSequence orders the pairs for which commits wait; see PrioritizePairs.
 	awaitSequence int
 	lastCommitAt  time.Time
+	// firstYieldAt is when an attempt first ended with repair.ErrClaimed, and lastSharedAt when another node last sent a valid group.
+	firstYieldAt, lastSharedAt time.Time
+	// wasLost means that an attempt has ended with repair.ErrLost.
+	wasLost bool
 
 	// The fields below belong to the current attempt. The worker of group 0 sets record and epoch.
 	record *blob.Record
@@ -70,6 +74,7 @@ type missingPair struct {
 	// hasSlowSource means that the last source may have the pair, but was slow or silent.
 	hasSlowSource bool
 	isUncertified bool
+	isShared      bool // see repair.Pair.IsShared
 	repair        *repair.Pair
 	// openGroupCount is the groups of the repair that are queued or in progress.
 	openGroupCount int
@@ -193,6 +198,9 @@ func (q *pairQueue) finishAttempt(pair *missingPair, now time.Time) (isForgotten
 	if isFinished || q.failedCount >= maxFailedPairs {
 		delete(q.pairs, pairKey{pair.id, pair.slot.Shard})
 		return !isFinished
+	}
+	if pair.wasLost = pair.wasLost || errors.Is(err, repair.ErrLost); errors.Is(err, repair.ErrClaimed) {
+		pair.firstYieldAt = cmp.Or(pair.firstYieldAt, now)
 	}
 	switch pair.failedEpoch = pair.epoch; {
 	// One attempt can race with an upload or a release, so loss is reported after several.

@@ -23,7 +23,13 @@ type queuedGroup struct {
 	index int
 }
 
-func (g queuedGroup) getSize() int { return repair.GetGroupSize(g.pair.layout, g.index) }
+// getSize returns about the bytes that the repair of g fetches.
+func (g queuedGroup) getSize() int {
+	if layout := g.pair.layout; layout.IsLean {
+		return layout.GetDecodeThreshold() * layout.GetGroupPrimarySize(g.index)
+	}
+	return repair.GetGroupSize(g.pair.layout, g.index)
+}
 
 // startRepairs returns group 0 of each of pairs. The other groups are queued when it has been rebuilt.
 func startRepairs(pairs []*missingPair) []queuedGroup {
@@ -82,14 +88,19 @@ func (q *pairQueue) finishGroup(group queuedGroup, err error) (isAttemptOver boo
 	if pair.openGroupCount--; pair.err == nil {
 		pair.err = err
 	}
-	if groupCount := pair.layout.GetGroupCount(); group.index == 0 && groupCount > 1 && err == nil {
-		remaining := make([]queuedGroup, groupCount-1)
-		for index := range remaining {
-			remaining[index] = queuedGroup{pair, index + 1}
-		}
-		q.pushRepairs(remaining, true)
-		pair.openGroupCount += len(remaining)
+	if err != nil || pair.openGroupCount > 0 || group.index > 0 && !pair.isShared {
+		return pair.openGroupCount == 0
 	}
+	endIndex := pair.layout.GetGroupCount()
+	if pair.isShared { // One group at a time, since the claims of a pair would expire behind the groups of another.
+		endIndex = min(endIndex, group.index+2)
+	}
+	var next []queuedGroup
+	for index := group.index + 1; index < endIndex; index++ {
+		next = append(next, queuedGroup{pair, index})
+	}
+	q.pushRepairs(next, true)
+	pair.openGroupCount += len(next)
 	return pair.openGroupCount == 0
 }
 
@@ -139,6 +150,9 @@ func (b *Backfiller) prepareGroup(queued queuedGroup) (group repair.Group) {
 	pair := queued.pair
 	b.mutex.Lock()
 	group.Err, pair.isRecordCurrent = pair.err, false
+	if queued.index == 0 {
+		pair.isShared = pair.canShareDecode()
+	}
 	b.mutex.Unlock()
 	switch {
 	case group.Err != nil:
@@ -146,7 +160,7 @@ func (b *Backfiller) prepareGroup(queued queuedGroup) (group repair.Group) {
 		_, group.Err = b.findNeededRecord(pair)
 	default:
 		if group.Err = b.prepareAttempt(pair); group.Err == nil {
-			pair.repair = &repair.Pair{Slot: pair.slot, Layout: pair.layout, Record: pair.record}
+			pair.repair = &repair.Pair{Slot: pair.slot, Layout: pair.layout, Record: pair.record, IsShared: pair.isShared}
 		}
 	}
 	group.Pair, group.Index = pair.repair, queued.index
@@ -162,7 +176,7 @@ func (b *Backfiller) commitRepairs(pairs []*missingPair) {
 		if pair.err == nil {
 			complete, repairs = append(complete, pair), append(repairs, pair.repair)
 		} else if pair.repair != nil {
-			pair.repair.Abort()
+			b.Repairer.AbortPair(pair.repair)
 			// After a controller's clock has jumped back, a blob that was rightly collected is retained again.
 			if errors.Is(pair.err, repair.ErrLost) &&
 				b.Collector.GetRetention(b.GetRoles()).IsLocallyExpired(pair.record) {
@@ -177,12 +191,7 @@ func (b *Backfiller) commitRepairs(pairs []*missingPair) {
 	for index, err := range b.Repairer.CommitPairs(repairs) {
 		complete[index].err = err
 	}
-	policy := b.Collector.GetRetention(b.GetRoles())
 	for _, pair := range complete {
-		if entry, err := b.Store.GetEntry(pair.id); err == nil {
-			b.checkStoredEntry(policy, entry)
-		} else {
-			b.Collector.CheckBlob(pair.id)
-		}
+		b.checkRepairedBlob(pair.id)
 	}
 }

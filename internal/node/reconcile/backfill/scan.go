@@ -299,10 +299,11 @@ func (b *Backfiller) appendMissingPairs(
 	if shards = shards.Subtract(entry.GetShards()); shards.IsEmpty() || !policy.IsRetained(entry.Record) {
 		return missing
 	}
+	layout := blob.Layout{Params: b.Params, Size: entry.Record.Size}.WithLean(b.Agent.GetStorageLayout().IsLean())
 	for shard := range shards.All() {
 		missing = append(missing, &missingPair{
 			id: entry.ID, slot: assignment.Slot{Partition: b.Params.GetPartition(entry.ID), Shard: shard},
-			layout: blob.Layout{Params: b.Params, Size: entry.Record.Size}, record: entry.Record, isRecordCurrent: true,
+			layout: layout, record: entry.Record, isRecordCurrent: true,
 		})
 	}
 	return missing

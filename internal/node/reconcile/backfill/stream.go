@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
 	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
 	"github.com/vanterra/gimbal/internal/node/store"
@@ -21,6 +23,9 @@ const copyPriority = 1
 
 // errSourceFailed marks a failure that another source or symbol repair may overcome.
 var errSourceFailed = errors.New("source failed")
+
+// errSourceConverted means that the layout of a source's pair has changed during its transfer.
+var errSourceConverted = fmt.Errorf("%w: it has converted the pair", errSourceFailed)
 
 // transfer is the copy of one pair from one source. Only the stream's goroutine uses incoming and hasFailed.
 type transfer struct {
@@ -36,10 +41,16 @@ type copyItem struct {
 	*transfer
 	group int
 	data  []byte
-	err   error
+	// isLean means that data has no secondary slivers, although the pair was requested with them.
+	isLean bool
+	err    error
 }
 
-func (i *copyItem) getSize() int { return repair.GetGroupSize(i.pair.layout, i.group) }
+func (i *copyItem) getLayout() blob.Layout {
+	return i.pair.layout.WithLean(i.pair.layout.IsLean || i.isLean)
+}
+
+func (i *copyItem) getSize() int { return repair.GetGroupSize(i.getLayout(), i.group) }
 
 func (i *copyItem) isLast() bool { return i.group == i.pair.layout.GetGroupCount()-1 }
 
@@ -166,6 +177,9 @@ func (b *Backfiller) requestGroups(
 	request := wire.GroupsRequest{Shard: slot.Shard, Items: make([]wire.GroupItem, len(items))}
 	for index, item := range items {
 		request.Items[index] = wire.GroupItem{ID: item.pair.id, Group: item.group}
+		if item.pair.layout.IsLean {
+			request.Lean |= 1 << index
+		}
 	}
 	reply, part, err := wire.Call[wire.GroupsReply](call.ctx, b.Client, member, wire.Request{
 		Method: wire.MethodGetGroups, Class: rpc.ClassHandover, Priority: copyPriority, Header: request,
@@ -176,8 +190,12 @@ func (b *Backfiller) requestGroups(
 	}
 	call.reply = part
 	b.Metrics.ReceivedBytes.WithLabelValues(assignment.MethodSource).Add(float64(len(part.Payload)))
+	if reply.Lean != 0 && b.Store.GetFormat() < committee.AccessFormat {
+		return 0, fmt.Errorf("%w: node %s has sent lean pairs before format %d", errSourceFailed, from.node, committee.AccessFormat)
+	}
 	expectedSize := 0
 	for index, item := range items {
+		item.isLean = reply.Lean&(1<<index) != 0
 		if reply.Missing&(1<<index) == 0 {
 			expectedSize += item.getSize()
 		}
@@ -203,11 +221,14 @@ func (i *copyItem) verifyGroup() (verified store.VerifiedGroup, err error) {
 		}
 		// A pair that was written after the expiry would count as a new upload, and be collected late.
 		i.incoming = store.IncomingPair{
-			Metadata:      metadata,
+			Metadata:      metadata.WithLean(i.getLayout().IsLean),
 			Shard:         i.pair.slot.Shard,
 			Generation:    record.Generation,
 			MaxUpdateTime: record.ExpiresAt,
 		}
+	}
+	if i.incoming.Metadata.GetLayout() != i.getLayout() {
+		return verified, errSourceConverted
 	}
 	if verified, err = i.incoming.VerifyGroup(i.group, data); err != nil {
 		return verified, fmt.Errorf("%w: %w", assignment.ErrInvalidData, err)

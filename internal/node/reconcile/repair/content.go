@@ -15,7 +15,7 @@ import (
 func (r *Repairer) DecodeContent(ctx context.Context, slot assignment.Slot, record *blob.Record, metadata *blob.Metadata) ([]byte, error) {
 	layout := blob.Layout{Params: r.Params, Size: record.Size}
 	pair := &Pair{Slot: slot, Layout: layout, Record: record, metadata: metadata}
-	primaries, err := r.fetchPrimaries(ctx, &groupRepair{Group: &Group{Pair: pair}}, rpc.ClassHandover)
+	primaries, err := r.fetchVerifiedPrimaries(ctx, &Group{Pair: pair}, rpc.ClassHandover)
 	if err != nil {
 		return nil, err
 	}

@@ -45,6 +45,8 @@ type gatherPlan[Reply any] struct {
 	target assignment.Slot
 	// initialCount is the number of replies needed if none fails.
 	initialCount int
+	// deliveredShards have delivered to an earlier plan.
+	deliveredShards committee.ShardSet
 	// totalSize is the bytes of all needed replies.
 	totalSize int
 	// hasFallback means that the data can be obtained another way, so the last holders are not awaited
@@ -104,7 +106,7 @@ type gatherer[Reply interface{ GetEpoch() uint64 }] struct {
 func gatherReplies[Reply interface{ GetEpoch() uint64 }](ctx context.Context, r *Repairer, plan gatherPlan[Reply]) error {
 	holders, now := r.getHelpers(plan.target), time.Now()
 	g := &gatherer[Reply]{
-		gatherPlan: plan, repairer: r, spares: holders,
+		gatherPlan: plan, repairer: r, spares: holders, possibleShards: plan.deliveredShards,
 		results: make(chan *gatherAttempt[Reply], len(holders)), running: map[*gatherAttempt[Reply]]bool{},
 		startedAt: now, progressAt: now, retryAt: now.Add(assignment.BaseTransferTimeout),
 	}

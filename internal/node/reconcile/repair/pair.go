@@ -24,6 +24,7 @@ type Repairer struct {
 	*assignment.Node
 	codec         *erasure.Codec
 	acceptedBytes atomic.Uint64
+	claims        claimTable
 }
 
 // New returns a Repairer that decodes with codec.
@@ -35,12 +36,15 @@ func New(node *assignment.Node, codec *erasure.Codec) *Repairer {
 func (r *Repairer) GetAcceptedBytes() uint64 { return r.acceptedBytes.Load() }
 
 // Pair is one attempt to rebuild a pair. Its group 0 must be rebuilt before any other. It ends with CommitPairs or
-// Abort.
+// AbortPair.
 type Pair struct {
 	Slot   assignment.Slot
 	Layout blob.Layout
 	Record *blob.Record
+	// IsShared makes the decode of a lean pair serve all shards that lack the blob, or end with ErrClaimed.
+	IsShared bool
 
+	sharing  *sharedDecode // nil unless IsShared
 	metadata *blob.Metadata
 	writer   *store.PairWriter
 	// unacknowledgedShards answered with wire.PairReply.IsUnacknowledged.
@@ -52,6 +56,10 @@ type Group struct {
 	Pair  *Pair
 	Index int
 	Err   error
+}
+
+func (g *Group) getSliverIndex(shard int) int {
+	return g.Pair.Layout.GetSliverIndex(g.Pair.Record.ID, shard)
 }
 
 // GetGroupSize returns the bytes of one group of a pair, which include the metadata if it is group 0.
@@ -75,15 +83,22 @@ func ParseMetadata(record *blob.Record, data []byte) (*blob.Metadata, error) {
 	return metadata, nil
 }
 
+func (r *Repairer) createPair(metadata *blob.Metadata, shard int, record *blob.Record) (*store.PairWriter, error) {
+	writer, err := r.Store.CreatePair(metadata, shard, record.Generation)
+	if err == nil {
+		// A pair that was written after the expiry would count as a new upload, and be collected late.
+		writer.LimitUpdateTime(record.ExpiresAt)
+	}
+	return writer, err
+}
+
 // writeGroup verifies pairGroup and writes it. The pair's metadata is already set.
 func (r *Repairer) writeGroup(group *Group, pairGroup []byte, method string) (err error) {
 	pair := group.Pair
 	if pair.writer == nil {
-		if pair.writer, err = r.Store.CreatePair(pair.metadata, pair.Slot.Shard, pair.Record.Generation); err != nil {
+		if pair.writer, err = r.createPair(pair.metadata, pair.Slot.Shard, pair.Record); err != nil {
 			return err
 		}
-		// A pair that was written after the expiry would count as a new upload, and be collected late.
-		pair.writer.LimitUpdateTime(pair.Record.ExpiresAt)
 	}
 	err = pair.writer.WriteGroup(group.Index, pairGroup)
 	if errors.Is(err, blob.ErrMismatch) {
@@ -100,13 +115,14 @@ func (r *Repairer) CommitPairs(pairs []*Pair) []error {
 	writers := make([]*store.PairWriter, len(pairs))
 	for index, pair := range pairs {
 		writers[index] = pair.writer
+		defer r.releaseOwnClaim(pair)
 	}
 	return r.Store.CommitPairs(writers, r.GetPartitionReadLock(pairs[0].Slot.Partition))
 }
 
-// Abort discards the groups that were written.
-func (p *Pair) Abort() {
-	if p.writer != nil {
-		p.writer.Abort()
+// AbortPair discards the groups that were written. The claims on other nodes expire.
+func (r *Repairer) AbortPair(pair *Pair) {
+	if r.releaseOwnClaim(pair); pair.writer != nil {
+		pair.writer.Abort()
 	}
 }

@@ -20,8 +20,8 @@ type groupRepair struct {
 	senders                  map[int]committee.NodeID
 }
 
-func (g *groupRepair) getSliverIndex(shard int) int {
-	return g.Pair.Layout.GetSliverIndex(g.Pair.Record.ID, shard)
+func newGroupRepair(group *Group) *groupRepair {
+	return &groupRepair{Group: group, forPrimary: map[int][]byte{}, forSecondary: map[int][]byte{}, senders: map[int]committee.NodeID{}}
 }
 
 func (g *groupRepair) isComplete() bool {
@@ -29,11 +29,14 @@ func (g *groupRepair) isComplete() bool {
 }
 
 // RebuildGroups rebuilds and writes groups of one slot from the other shards, and sets the Err of each: from symbols
-// if it can, which transfers about their size, and otherwise by a full decode.
+// if it can, which transfers about their size, and otherwise by a full decode. A lean pair always takes a decode.
 func (r *Repairer) RebuildGroups(ctx context.Context, groups []*Group, class rpc.Class) {
-	var waitGroup sync.WaitGroup
+	var waitGroup, decodes sync.WaitGroup
+	defer decodes.Wait()
 	for _, group := range groups {
-		if group.Pair.metadata == nil {
+		if group.Pair.Layout.IsLean {
+			decodes.Go(func() { group.Err = r.rebuildLeanGroup(ctx, group, class) })
+		} else if group.Pair.metadata == nil {
 			waitGroup.Go(func() { group.Err = r.fetchMetadata(ctx, group.Pair, class) })
 		}
 	}
@@ -41,11 +44,8 @@ func (r *Repairer) RebuildGroups(ctx context.Context, groups []*Group, class rpc
 
 	var repairs []*groupRepair
 	for _, group := range groups {
-		if group.Err == nil {
-			repairs = append(
-				repairs,
-				&groupRepair{group, map[int][]byte{}, map[int][]byte{}, map[int]committee.NodeID{}},
-			)
+		if !group.Pair.Layout.IsLean && group.Err == nil {
+			repairs = append(repairs, newGroupRepair(group))
 		}
 	}
 	if len(repairs) > 0 {
@@ -64,11 +64,14 @@ func (r *Repairer) fetchMetadata(ctx context.Context, pair *Pair, class rpc.Clas
 			request := wire.PairRequest{ID: pair.Record.ID, Shard: helper.shard, Parts: wire.PartMetadata}
 			return &gatherCall[wire.PairReply]{
 				request: wire.Request{Method: wire.MethodGetPair, Class: class, Header: request},
-				accept: func(reply wire.PairReply, payload []byte) (err error) {
+				accept: func(reply wire.PairReply, payload []byte) error {
 					if r.countEvidence(pair, helper, reply); reply.IsMissing {
 						return errMissing
 					}
-					pair.metadata, err = ParseMetadata(pair.Record, payload)
+					metadata, err := ParseMetadata(pair.Record, payload)
+					if err == nil {
+						pair.metadata = metadata.WithLean(pair.Layout.IsLean)
+					}
 					return err
 				},
 			}
@@ -121,22 +124,25 @@ func (r *Repairer) fetchSymbols(ctx context.Context, repairs []*groupRepair, cla
 			return &gatherCall[wire.GroupsReply]{
 				request: wire.Request{Method: wire.MethodGetSymbols, Class: class, Header: request},
 				accept: func(reply wire.GroupsReply, payload []byte) error {
-					return acceptSymbols(requested, helper, request.WithSecondary, reply.Missing, payload)
+					return acceptSymbols(requested, helper, symbolKinds{true, request.WithSecondary}, reply.Missing, payload)
 				},
 			}
 		},
 	})
 }
 
+// symbolKinds says which symbols each item of a reply has.
+type symbolKinds struct{ isForPrimary, isForSecondary bool }
+
 // acceptSymbols distributes the payload of a GroupsReply over the requested repairs.
-func acceptSymbols(requested []*groupRepair, helper holder, withSecondary bool, missing uint64, payload []byte) error {
+func acceptSymbols(requested []*groupRepair, helper holder, kinds symbolKinds, missing uint64, payload []byte) error {
 	for index, repair := range requested {
 		if missing&(1<<index) != 0 {
 			continue
 		}
 		size, sliverIndex := repair.Pair.Layout.GetGroupSymbolSize(repair.Index), repair.getSliverIndex(helper.shard)
 		itemSize := size
-		if withSecondary {
+		if kinds.isForPrimary && kinds.isForSecondary {
 			itemSize = 2 * size
 		}
 		if len(payload) < itemSize {
@@ -150,9 +156,11 @@ func acceptSymbols(requested []*groupRepair, helper holder, withSecondary bool, 
 		}
 		if _, isDuplicate := repair.senders[sliverIndex]; !isDuplicate {
 			repair.senders[sliverIndex] = helper.member.ID
-			repair.forPrimary[sliverIndex] = payload[:size]
-			if withSecondary {
-				repair.forSecondary[sliverIndex] = payload[size:itemSize]
+			if kinds.isForPrimary {
+				repair.forPrimary[sliverIndex] = payload[:size]
+			}
+			if kinds.isForSecondary {
+				repair.forSecondary[sliverIndex] = payload[itemSize-size : itemSize]
 			}
 		}
 		payload = payload[itemSize:]
@@ -164,7 +172,7 @@ func acceptSymbols(requested []*groupRepair, helper holder, withSecondary bool, 
 }
 
 // rebuildGroup computes the group and writes it. Symbols cannot be verified one by one, so a
-// result that fails its hash is computed again from verified primary slivers.
+// result that fails its hash is computed again from primary slivers.
 func (r *Repairer) rebuildGroup(ctx context.Context, repair *groupRepair, class rpc.Class) error {
 	layout, targetIndex := repair.Pair.Layout, repair.getSliverIndex(repair.Pair.Slot.Shard)
 	if repair.isComplete() {
@@ -182,58 +190,15 @@ func (r *Repairer) rebuildGroup(ctx context.Context, repair *groupRepair, class 
 			return err
 		}
 	}
-	primaries, err := r.fetchPrimaries(ctx, repair, class)
+	pairGroups, err := r.decodeGroup(ctx, repair.Group, []int{repair.Pair.Slot.Shard}, class)
 	if err != nil {
 		return err
 	}
-	pairGroup, err := r.codec.RebuildPairGroup(layout, repair.Index, targetIndex, primaries)
-	if err != nil {
+	if err := r.writeGroup(repair.Group, pairGroups[0], assignment.MethodDecode); err != nil {
 		return err
 	}
-	if err := r.writeGroup(repair.Group, pairGroup, assignment.MethodDecode); err != nil {
-		return err
-	}
-	r.findWrongSymbols(repair, pairGroup)
+	r.findWrongSymbols(repair, pairGroups[0])
 	return nil
-}
-
-// fetchPrimaries returns the verified primary slivers of the group from f + 1 shards.
-func (r *Repairer) fetchPrimaries(ctx context.Context, repair *groupRepair, class rpc.Class) (map[int][]byte, error) {
-	pair, primaries := repair.Pair, map[int][]byte{}
-	err := gatherReplies(ctx, r, gatherPlan[wire.PairReply]{
-		target: pair.Slot, initialCount: r.Params.GetDecodeThreshold(), method: assignment.MethodDecode,
-		totalSize:  pair.Layout.GetGroupPrimarySize(repair.Index) * r.Params.GetDecodeThreshold(),
-		isComplete: func() bool { return len(primaries) >= r.Params.GetDecodeThreshold() },
-		buildCall: func(helper holder) *gatherCall[wire.PairReply] {
-			sliverIndex := repair.getSliverIndex(helper.shard)
-			if _, hasPrimary := primaries[sliverIndex]; hasPrimary {
-				return nil
-			}
-			request := wire.PairRequest{
-				ID:    pair.Record.ID,
-				Shard: helper.shard,
-				Group: repair.Index,
-				Parts: wire.PartPrimaries,
-			}
-			return &gatherCall[wire.PairReply]{
-				request: wire.Request{Method: wire.MethodGetPair, Class: class, Header: request},
-				accept: func(reply wire.PairReply, payload []byte) error {
-					if repair.Index == 0 {
-						r.countEvidence(pair, helper, reply)
-					}
-					if _, isDuplicate := primaries[sliverIndex]; reply.IsMissing || isDuplicate {
-						return errMissing
-					}
-					if err := pair.metadata.VerifyPrimary(repair.Index, sliverIndex, payload); err != nil {
-						return fmt.Errorf("%w: %w", assignment.ErrInvalidData, err)
-					}
-					primaries[sliverIndex] = payload
-					return nil
-				},
-			}
-		},
-	})
-	return primaries, err
 }
 
 // findWrongSymbols quarantines the helpers whose symbols disagree with the verified pairGroup.
@@ -247,7 +212,8 @@ func (r *Repairer) findWrongSymbols(repair *groupRepair, pairGroup []byte) {
 			sliverIndex,
 		)
 		forSecondary, hasSecondary := repair.forSecondary[sliverIndex]
-		if !bytes.Equal(repair.forPrimary[sliverIndex], expectedForPrimary) ||
+		forPrimary, hasPrimary := repair.forPrimary[sliverIndex]
+		if hasPrimary && !bytes.Equal(forPrimary, expectedForPrimary) ||
 			hasSecondary && !bytes.Equal(forSecondary, expectedForSecondary) {
 			r.QuarantinePeer(
 				sender,
