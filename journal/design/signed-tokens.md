@@ -32,10 +32,9 @@ A cached token is compared with its issuer on each use and for each stripe, so a
 | A limit on all verifications | Not built | A launch consists of new tokens, which would wait behind the flood. |
 | One queue for addresses that have failed, 250 failures/s per core | 0.46, 0.31, 0.40 | New tokens from the flood's address, as behind a NAT, or from any address with one mistake, share the full queue. |
 | A second queue for connections that have failed, by hash bucket, 100/s per core | 0.34, 0.39, 0.41 | A valid reader got 503: with 256 flooding connections in 65,536 buckets, one of 16 readers collides in 6% of floods. |
-| The same, with the connection's name in its bucket (chosen) | 0.34, 0.34, 0.36 | 6 to 13% fewer reads/s of 200 KB with known tokens at saturation, with the flood on the readers' own address. |
+| The same, with the connection's name in its bucket | 0.34, 0.34, 0.36 | 6 to 13% fewer reads/s of 200 KB with known tokens at saturation, with the flood on the readers' own address. |
 
-Addresses still share buckets on purpose, which bounds the unthrottled failures of a botnet to 2,200/s. A flood that opens a connection per token does delay the new tokens of its own address, and one
-from tens of thousands of addresses those of others. Known tokens and public reads never enter a queue.
+A flood with a connection per token still filled the queue of its address, so that queue was removed ([5680](../bugs/bug-5680-flood-refuses-neighbours.md)). Known tokens and public reads never enter a queue.
 
 ## Expiry at an edge
 

@@ -13,13 +13,12 @@ import (
 )
 
 const (
-	// A sender is throttled for penaltyDuration after an invalid token. Addresses share bucketCount buckets, which
-	// bounds the failures outside the throttle to one per bucket and penaltyDuration.
+	// A sender is throttled for penaltyDuration after an invalid token, or until another takes its bucket.
 	penaltyDuration = 30 * time.Second
 	bucketCount     = 1 << 16
-	// failureInterval is the time per core between two failures in one queue. A verification takes 30 to 200 µs.
+	// failureInterval is the time per core between two failures. A verification takes 30 to 200 µs.
 	failureInterval = 10 * time.Millisecond
-	// burstDuration is how far the schedule of a queue may lag behind the present.
+	// burstDuration is how far the schedule of the queue may lag behind the present.
 	burstDuration = time.Second
 	// maxDelay keeps a refusal within the promised second.
 	maxDelay = 500 * time.Millisecond
@@ -33,84 +32,77 @@ type Sender struct {
 	Connection string
 }
 
-// throttle paces the verifications of the addresses that have recently sent an invalid token. The connections that have
-// sent one wait in a queue of their own, so they do not delay the other clients behind the same NAT or proxy.
+// throttle is a queue whose budget only failures use up. A sender that has failed waits there before each verification.
+// Any other waits only after a failure, so a valid token is never delayed by other connections, also from its own address.
+// A flood can thus force one verification per connection, which costs about as much as accepting that.
+// Its times are durations since creationTime.
 type throttle struct {
-	creationTime           time.Time
-	seed                   maphash.Seed
-	addresses, connections failureQueue
-}
-
-// failureQueue has a budget that only failures use up. Its times are durations since throttle.creationTime.
-type failureQueue struct {
-	interval  time.Duration
-	penalties [bucketCount]atomic.Pointer[penalty]
+	creationTime time.Time
+	seed         maphash.Seed
+	interval     time.Duration
+	penalties    [bucketCount]atomic.Pointer[penalty]
 
 	mutex     sync.Mutex
 	nextStart time.Duration
 }
 
-// penalty is the latest in its bucket. It applies to every address of the bucket, but to no other connection.
+// penalty is the latest in its bucket.
 type penalty struct {
 	sender  Sender
 	endTime time.Duration
 }
 
-func (p *penalty) isActive(now time.Duration) bool { return p != nil && now < p.endTime }
-
 func newThrottle() *throttle {
-	t := &throttle{creationTime: time.Now(), seed: maphash.MakeSeed()}
-	for _, queue := range []*failureQueue{&t.addresses, &t.connections} {
-		queue.interval, queue.nextStart = failureInterval/time.Duration(runtime.GOMAXPROCS(0)), -burstDuration
+	return &throttle{
+		creationTime: time.Now(), seed: maphash.MakeSeed(),
+		interval: failureInterval / time.Duration(runtime.GOMAXPROCS(0)), nextStart: -burstDuration,
 	}
-	return t
 }
 
-// beginAttempt returns once sender may have a token verified. The caller must then call finishAttempt.
+// beginAttempt returns once sender may have a token verified. The caller must then call finishAttempt, which may wait.
 func (t *throttle) beginAttempt(ctx context.Context, sender Sender) (finishAttempt func(hasFailed bool), _ error) {
-	addressPenalty, connectionPenalty := t.getPenalties(sender)
-	now := time.Since(t.creationTime)
-	var queue *failureQueue
-	if addressPenalty.Load().isActive(now) {
-		queue = &t.addresses
-		if last := connectionPenalty.Load(); last.isActive(now) && last.sender == sender {
-			queue = &t.connections
-		}
-		delay, isReserved := queue.reserveStart(now)
-		// A refusal waits too, which paces a client that repeats it at once.
-		if delay > 0 && !wait.Sleep(ctx, delay) || !isReserved {
-			return nil, ErrThrottled
-		}
+	bucket := t.getBucket(sender)
+	last := bucket.Load()
+	isThrottled := last != nil && last.sender == sender && time.Since(t.creationTime) < last.endTime
+	if isThrottled && !t.waitForStart(ctx) {
+		return nil, ErrThrottled
 	}
 	return func(hasFailed bool) {
 		if hasFailed {
-			added := &penalty{sender, now + penaltyDuration}
-			addressPenalty.Store(added)
-			connectionPenalty.Store(added)
-		} else if queue != nil {
-			queue.releaseStart()
+			bucket.Store(&penalty{sender, time.Since(t.creationTime) + penaltyDuration})
+		}
+		switch {
+		case hasFailed && !isThrottled:
+			t.waitForStart(ctx)
+		case !hasFailed && isThrottled:
+			t.releaseStart()
 		}
 	}, nil
 }
 
-func (t *throttle) getPenalties(sender Sender) (ofAddress, ofConnection *atomic.Pointer[penalty]) {
-	return &t.addresses.penalties[maphash.Comparable(t.seed, sender.Address)%bucketCount],
-		&t.connections.penalties[maphash.Comparable(t.seed, sender)%bucketCount]
+func (t *throttle) getBucket(sender Sender) *atomic.Pointer[penalty] {
+	return &t.penalties[maphash.Comparable(t.seed, sender)%bucketCount]
 }
 
-func (q *failureQueue) reserveStart(now time.Duration) (delay time.Duration, isReserved bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	start := max(q.nextStart, now-burstDuration)
+// waitForStart reports whether the queue had room. A refusal waits too, which paces a client that repeats it at once.
+func (t *throttle) waitForStart(ctx context.Context) bool {
+	delay, isReserved := t.reserveStart(time.Since(t.creationTime))
+	return (delay <= 0 || wait.Sleep(ctx, delay)) && isReserved
+}
+
+func (t *throttle) reserveStart(now time.Duration) (delay time.Duration, isReserved bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	start := max(t.nextStart, now-burstDuration)
 	if start-now > maxDelay {
 		return maxDelay, false
 	}
-	q.nextStart = start + q.interval
+	t.nextStart = start + t.interval
 	return start - now, true
 }
 
-func (q *failureQueue) releaseStart() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.nextStart -= q.interval
+func (t *throttle) releaseStart() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.nextStart -= t.interval
 }

@@ -24,7 +24,7 @@ const (
 
 // The errors that say nothing of the token, besides membership.ErrNoPolicy. Any other means that it is invalid.
 var (
-	ErrThrottled   = errors.New("too many invalid tokens have come from the client's address")
+	ErrThrottled   = errors.New("too many invalid tokens have come on this connection")
 	ErrUnknownTime = errors.New("the clocks of the gateway and the nodes do not show whether the token is within exp and nbf")
 )
 
@@ -52,8 +52,8 @@ type Verifier struct {
 // New returns a Verifier. With nil issuers, every token is invalid.
 func New(issuers Issuers) *Verifier { return &Verifier{issuers: issuers, throttle: newThrottle()} }
 
-// VerifyToken checks all of text but its times. It waits only if text is new and the address of sender
-// has recently sent an invalid token.
+// VerifyToken checks all of text but its times. It waits only if text is invalid, or is new and sender has recently
+// sent an invalid token.
 func (v *Verifier) VerifyToken(ctx context.Context, text string, sender Sender) (*Token, error) {
 	if v.issuers == nil {
 		return nil, membership.ErrUnknownIssuer

@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
@@ -22,6 +23,7 @@ import (
 )
 
 const (
+	floodSenderCount          = 200
 	floodDuration             = 2 * time.Second
 	maxQueueVerificationCount = 1 + int64((floodDuration+burstDuration+maxDelay)/failureInterval)
 )
@@ -96,18 +98,18 @@ func TestCheckTimeUsesBothBoundsOfTheClock(t *testing.T) {
 	}
 }
 
-// startFlood sends invalid tokens from 200 goroutines for floodDuration. Its result waits for them, and returns the
+// startFlood sends invalid tokens from floodSenderCount goroutines for floodDuration. Its result waits for them, and returns the
 // number of verifications.
 func startFlood(t *testing.T, v *Verifier, getSender func() Sender) (waitForEnd func() int64) {
-	v.throttle.addresses.interval, v.throttle.connections.interval = failureInterval, failureInterval
+	v.throttle.interval = failureInterval
 	invalid, endTime := signToken(t, 2, "alice"), time.Now().Add(floodDuration)
 	var senders sync.WaitGroup
 	var verificationCount atomic.Int64
-	_, _ = v.VerifyToken(t.Context(), invalid, getSender())
-	for range 200 {
+	_, _ = v.VerifyToken(context.Background(), invalid, getSender())
+	for range floodSenderCount {
 		senders.Go(func() {
 			for startTime := time.Now(); startTime.Before(endTime); startTime = time.Now() {
-				_, err := v.VerifyToken(t.Context(), invalid, getSender())
+				_, err := v.VerifyToken(context.Background(), invalid, getSender())
 				assert.Error(t, err)
 				assert.LessOrEqual(t, time.Since(startTime), maxDelay)
 				if !errors.Is(err, ErrThrottled) {
@@ -139,7 +141,7 @@ func TestFloodOnOneConnectionDelaysNoOther(t *testing.T) {
 		other := firstClient
 		for index := 0; ; index++ { // It finds a connection in the bucket of the first.
 			other.Connection = fmt.Sprint(index)
-			if _, bucket := v.throttle.getPenalties(other); bucket.Load() != nil {
+			if v.throttle.getBucket(other).Load() != nil {
 				break
 			}
 		}
@@ -150,17 +152,15 @@ func TestFloodOnOneConnectionDelaysNoOther(t *testing.T) {
 	})
 }
 
-func TestFloodOnNewConnectionsDelaysNoOtherAddress(t *testing.T) {
+func TestFloodOnNewConnectionsIsPacedAndDelaysNoValidToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := New(issuerMap{"shop": newIssuer(1, "")})
 		var connectionCount atomic.Int64
-		waitForEnd := startFlood(t, v, func() Sender { return Sender{firstClient.Address, fmt.Sprint(connectionCount.Add(1))} })
-		other := firstClient
-		for bucket, _ := v.throttle.getPenalties(other); bucket.Load() != nil; bucket, _ = v.throttle.getPenalties(other) {
-			other.Address = other.Address.Next()
-		}
-		requireNoDelay(t, v, signToken(t, 1, "new"), other)
-		require.LessOrEqual(t, waitForEnd(), 2*maxQueueVerificationCount)
+		newConnection := func() Sender { return Sender{firstClient.Address, fmt.Sprint(connectionCount.Add(1))} }
+		waitForEnd := startFlood(t, v, newConnection)
+		requireNoDelay(t, v, signToken(t, 1, "neighbour"), newConnection())
+		requireNoDelay(t, v, signToken(t, 1, "other"), Sender{Address: firstClient.Address.Next()})
+		require.LessOrEqual(t, waitForEnd(), maxQueueVerificationCount+floodSenderCount*int64(1+floodDuration/maxDelay))
 	})
 }
 
