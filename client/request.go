@@ -97,9 +97,9 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 		return nil, err
 	}
 	httpRequest.URL.RawQuery = r.query.Encode()
-	if r.needsToken && c.config.Token != "" {
+	if (r.needsToken || c.requestID != "") && c.config.Token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
-		if c.owner != "" {
+		if r.needsToken && c.owner != "" {
 			httpRequest.Header.Set("X-Owner", c.owner)
 		}
 	}

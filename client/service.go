@@ -26,7 +26,7 @@ func (c *Client) ForOwner(owner string) *Client {
 }
 
 // WithRequestID returns a client whose requests have the header X-Request-Id. A gateway logs them under that ID if
-// they come from a trusted proxy. It is as cheap as ForOwner.
+// they have a service token, so the client also sends that with a public read, without an owner. It is as cheap as ForOwner.
 func (c *Client) WithRequestID(requestID string) *Client {
 	view := *c
 	view.requestID = requestID

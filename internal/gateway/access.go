@@ -36,7 +36,9 @@ type credentials struct {
 	isInPath bool
 	// owners are the values of ownerHeader.
 	owners []string
-	client netip.Addr
+	// requestID is the value of requestIDHeader.
+	requestID string
+	client    netip.Addr
 	// connection distinguishes the connections of client.
 	connection string
 	// requestAge is 0 unless an edge continues a response.
@@ -71,7 +73,7 @@ func canDeleteAll(c *caller) bool    { return c.CanDeleteAll }
 func getCredentials(w *responseWriter, r *http.Request) credentials {
 	presented := credentials{secret: r.PathValue("token"), owners: r.Header[ownerHeader], client: w.clientAddress, connection: r.RemoteAddr}
 	if presented.isInPath = presented.secret != ""; !presented.isInPath {
-		presented.secret = parseBearerToken(r.Header.Get("Authorization"))
+		presented.secret, presented.requestID = parseBearerToken(r.Header.Get("Authorization")), r.Header.Get(requestIDHeader)
 	}
 	return presented
 }
@@ -101,10 +103,13 @@ func (g *Gateway) authenticateRequest(w *responseWriter, presented credentials) 
 	if err == nil {
 		sender.Token, err = selectOwner(sender.Token, presented.owners)
 	}
-	if err == nil {
-		w.caller = sender
+	if err != nil {
+		return err
 	}
-	return err
+	if w.caller = sender; sender.IsS3Service && presented.requestID != "" {
+		w.setRequestID(selectRequestID(presented.requestID))
+	}
+	return nil
 }
 
 func (g *Gateway) findStoredToken(secret string) (membership.Token, error) {

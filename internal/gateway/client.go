@@ -12,18 +12,19 @@ import (
 )
 
 const (
+	requestIDHeader  = "X-Request-Id"
 	maxRequestIDSize = 64
 	requestIDRunes   = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ-_."
 )
 
 // identifyRequest returns the address of the client and the ID of the request. Only an edge or a trusted proxy may
-// name either.
+// name either. A service token replaces the ID later, in authenticateRequest.
 func (g *Gateway) identifyRequest(r *http.Request) (address netip.Addr, requestID string) {
 	address = parseAddress(r.RemoteAddr)
 	if session := getForwardSession(r); session != nil {
 		address, requestID = session.head.Client, session.head.RequestID
 	} else if g.isTrustedProxy(address) {
-		requestID = r.Header.Get("X-Request-Id")
+		requestID = r.Header.Get(requestIDHeader)
 		// Each proxy appends its own peer, so everything before the last untrusted address is the client's claim.
 		for _, text := range slices.Backward(strings.Split(strings.Join(r.Header["X-Forwarded-For"], ","), ",")) {
 			forwarded := parseAddress(strings.TrimSpace(text))
@@ -34,6 +35,10 @@ func (g *Gateway) identifyRequest(r *http.Request) (address netip.Addr, requestI
 		}
 	}
 	return address, selectRequestID(requestID)
+}
+
+func (w *responseWriter) setRequestID(requestID string) {
+	w.requestID, w.Header()[requestIDHeader] = requestID, []string{requestID}
 }
 
 // selectRequestID returns proposed if it is valid, and otherwise a new ID.

@@ -89,9 +89,10 @@ func (g *Gateway) newMux() *http.ServeMux {
 // serveOperation runs an operation, turns its error into a response, and counts the outcome.
 func (g *Gateway) serveOperation(inner http.ResponseWriter, r *http.Request, selected operation) {
 	w := &responseWriter{ResponseWriter: inner, startTime: time.Now(), clientContext: r.Context()}
-	w.clientAddress, w.requestID = g.identifyRequest(r)
+	clientAddress, requestID := g.identifyRequest(r)
+	w.clientAddress = clientAddress
 	maps.Copy(w.Header(), commonHeaders)
-	w.Header()["X-Request-Id"] = []string{w.requestID}
+	w.setRequestID(requestID)
 	if strings.HasPrefix(r.URL.Path, signedPathPrefix) {
 		w.Header()["Referrer-Policy"] = referrerPolicy
 	}

@@ -254,3 +254,15 @@ func TestNoLogHasAToken(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAServiceTokenNamesItsRequest(t *testing.T) {
+	runWithIssuer(t, func(t *testing.T, g *edgeGroup) {
+		b := g.addVerifiableBlob(100)
+		for _, token := range []string{serviceSecret, testToken, "unknown", signToken(t, signedtoken.Claims{Scope: scopeRead})} {
+			for _, h := range []*harness{g.edge, g.gateways[0]} {
+				response := h.sendGet(b.path, "Authorization", "Bearer "+token, requestIDHeader, "a-1")
+				require.Equal(t, token == serviceSecret, response.Header().Get(requestIDHeader) == "a-1", token)
+			}
+		}
+	})
+}

@@ -85,7 +85,7 @@ func newGateways(config client.Config, logger *slog.Logger) (*gateways, error) {
 	return &gateways{config: config, logger: logger, readSilence: newSilenceDetector(config, readProbeTimeout)}, err
 }
 
-// getTokenClient returns the client that sends token, which is empty for anonymous reads. Unless failsFast is set, it
+// getTokenClient returns the client that sends token, which may be empty. Unless failsFast is set, it
 // has the default retry budget.
 func (g *gateways) getTokenClient(token string, failsFast bool) *client.Client {
 	cached, isCached := g.clients.Load(clientKey{token, failsFast})
@@ -114,7 +114,7 @@ func (g *gateways) getCallerClient(ctx context.Context) *client.Client {
 type blobReader struct {
 	// fastClient starts a read, which the caller retries. client continues one.
 	fastClient, client *client.Client
-	// visibility makes the read of a public object send the token only after a 404, as before its grant is added.
+	// visibility makes the read of a public object name the owner only after a 404, as before its grant is added.
 	visibility client.Option
 }
 
@@ -123,15 +123,15 @@ func (r blobReader) withRequestID(requestID string) blobReader {
 }
 
 func (g *gateways) getReader(bucket *catalog.Bucket, object *catalog.Object, callerOwner string) blobReader {
-	token, visibility := g.config.Token, client.Private
+	owner, visibility := bucket.Owner, client.Private
 	if object.IsPublic {
 		visibility = client.Public
 	}
 	if object.IsLegacy && callerOwner != bucket.Owner { // A restore by 81d8f49 may have lost the object's withdrawal.
-		token = ""
+		owner = ""
 	}
 	return blobReader{
-		g.getTokenClient(token, true).ForOwner(bucket.Owner), g.getTokenClient(token, false).ForOwner(bucket.Owner),
+		g.getTokenClient(g.config.Token, true).ForOwner(owner), g.getClient(owner),
 		client.WithVisibility(visibility),
 	}
 }

@@ -114,9 +114,9 @@ func TestS3KeepsChecksumsAfterA404OfAProxy(t *testing.T) {
 	var hasRefused atomic.Bool
 	corruptContent := link.newCorruptingHandler(t)
 	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
-		// The client repeats an anonymous request with its token after a 404.
+		// The client repeats a public read for the owner after a 404.
 		if strings.Contains(r.URL.Path, "/frames/") && !hasRefused.Load() {
-			hasRefused.Store(r.Header.Get("Authorization") != "")
+			hasRefused.Store(r.Header.Get("X-Owner") != "")
 			http.NotFound(w, r)
 			return
 		}

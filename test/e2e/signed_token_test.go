@@ -161,9 +161,9 @@ func findLogLine(t *testing.T, process *backgroundProcess, requestID string) (fi
 	return fields
 }
 
-func restartWithAccessLog(t *testing.T, info processInfo, flags ...string) *backgroundProcess {
+func restartWithAccessLog(t *testing.T, info processInfo) *backgroundProcess {
 	killProcess(t, info)
-	process := startProcess(t, append(append(info.Command, "--access-log"), flags...)...)
+	process := startProcess(t, append(info.Command, "--access-log")...)
 	waitForStatusCode(t, newGatewayClient(info.URL, ""), http.MethodGet, "/readyz", http.StatusOK)
 	return process
 }
@@ -201,19 +201,20 @@ func TestAccessLogsShareTheRequestIDAndHaveNoToken(t *testing.T) {
 func TestS3LogsTheSentBytesUnderTheRequestIDOfTheGateway(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, t.TempDir(), smallClusterFlags...)
-	gateway := restartWithAccessLog(t, c.Gateways[0], "--trusted-proxy", "127.0.0.1")
+	gateway := restartWithAccessLog(t, c.Gateways[0])
 	server := startS3Server(t, c, c.Gateways[0].URL, filepath.Join(t.TempDir(), "catalog.db"), "--access-log")
-	bucket := createS3Bucket(t, server.url, server.createKey(t, c.Token), "bucket", "")
-	for _, size := range []int{10, 3 << 20} {
+	key := server.createKey(t, c.Token)
+	private, public := createS3Bucket(t, server.url, key, "private", ""), createS3Bucket(t, server.url, key, "public", "public-read")
+	for size, bucket := range map[int]s3Bucket{10: private, 3 << 20: private, 1000: public} {
 		require.NoError(t, bucket.putObject("key", testBlob{seed: 1, size: size}.getContent()))
 		output, err := bucket.GetObject(t.Context(), &s3.GetObjectInput{Bucket: bucket.name, Key: new("key"), Range: new("bytes=1-")})
 		require.NoError(t, err)
 		_, err = io.Copy(io.Discard, output.Body)
 		require.NoError(t, errors.Join(err, output.Body.Close()))
 		requestID, _ := awsmiddleware.GetRequestIDMetadata(output.ResultMetadata)
-		require.Equal(t, "initial", findLogLine(t, gateway, requestID)["owner"])
+		require.Equal(t, map[string]any{"private": "initial"}[*bucket.name], findLogLine(t, gateway, requestID)["owner"])
 		waitUntil(t, func(c *assert.CollectT) {
-			assert.Regexp(c, fmt.Sprintf(`path\W+/bucket/key.*owner\W+initial.*request_id\W+%s\W+bytes\W+%d\W`, requestID, size-1), server.process.getOutput())
+			assert.Regexp(c, fmt.Sprintf(`path\W+/\w+/key.*owner\W+initial.*request_id\W+%s\W+bytes\W+%d\W`, requestID, size-1), server.process.getOutput())
 		})
 	}
 }
