@@ -376,6 +376,7 @@ paths:
         "400": *error
         "401": *error
         "403": *error
+        "409": *error
         "503": *refusal
   /v1/format:
     get:

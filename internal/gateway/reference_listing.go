@@ -18,6 +18,9 @@ const (
 	listingPageDuration       = 5 * time.Second
 )
 
+var errListingNotActivated = &apiError{errFormatNotActivated.status, errFormatNotActivated.Code,
+	"too few nodes list references to a gateway, which those of format 2 refuse: finish the upgrade"}
+
 // ReferenceLister calls visit, in ID order, for each reference of partition that some node holds undeleted. isDeleted
 // means that another node has its deletion. It fails unless 2f + 1 shards of current answer.
 type ReferenceLister func(ctx context.Context, current *committee.Committee, partition int, visit func(record blob.Record, isDeleted bool)) error
@@ -64,7 +67,9 @@ func (g *Gateway) handleListBlobReferences(w *responseWriter, r *http.Request) e
 			page.addReference(record, isDeleted)
 		}
 	})
-	if err != nil {
+	if err != nil && current.GetFormat() < committee.AccessFormat {
+		return errListingNotActivated
+	} else if err != nil {
 		return newUnavailableError(err.Error())
 	}
 	slices.SortFunc(page.References, func(a, b listedReference) int {

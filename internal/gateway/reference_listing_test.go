@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 
@@ -59,4 +60,21 @@ func TestListingOfReferencesContinuesAcrossPages(t *testing.T) {
 	require.GreaterOrEqual(t, pageCount, 2)
 	failedPartition = partitionCount - 1
 	require.ErrorIs(t, lister.ListReferences(t.Context(), visit), client.ErrUnavailable)
+}
+
+func TestListingOfABlobNamesAnUnfinishedUpgrade(t *testing.T) {
+	for format, status := range map[int]int{committee.ReferenceFormat: http.StatusConflict, committee.AccessFormat: http.StatusServiceUnavailable} {
+		current := committeetest.New(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: 1 << 10}, 4, func(draft *committee.Draft) {
+			draft.Format, draft.ConfirmedFormat = format, format
+		}).Committee
+		g := New(Config{
+			Authorizer: staticToken(testToken), GetCommittee: func() *committee.Committee { return current },
+			ListBlobReferences: func(context.Context, *committee.Committee, blob.ID, func(blob.Record, bool)) error {
+				return errors.New("role gateway may not call method 7")
+			},
+		})
+		t.Cleanup(g.Close)
+		h := &harness{t: t, gateway: g}
+		require.Equal(t, status, h.sendAuthorized(http.MethodGet, "/v1/references/"+blob.ID{}.String(), nil).Code)
+	}
 }
