@@ -49,3 +49,27 @@ A decode hashes its outputs, and its 22 inputs only after a mismatch. It checks 
 
 One standby node would fetch 22 times the lost node's data through one link. In the lean layout the controller first plans as if no standby node existed, and accepts that if it keeps the limits on
 failure domains and disk use. The existing vacancy then brings in a standby node, once no slot is being rebuilt. That copies the lost node's data once more, which adds 1 to the 22.
+
+## Measurements
+
+Each figure is one run of `gimbal-lab bench --scale 0.3` with Vanterra's corpus, 20 or 30 s long, on 16 cores of a machine whose load was 30 to 100. The byte counts are reliable; the latencies only indicate.
+`rebuild` and `rebuild-node` had 45 nodes at 50 Mbit/s, 3 GB of content and no core limit.
+
+| Scenario | Metric | `full` | `lean` |
+|---|---|---|---|
+| `rebuild`, seed 5641 | Stored bytes per byte, with 5% of small blobs | 4.52 | 3.10 |
+| | Network bytes per restored byte | 1.17 | 3.52 |
+| | Restored MB; seconds | 2,744; 93 | 1,892; 94 |
+| | Background p99 in ms, control; test | 45; 527 | 78; **2.9% of the reads failed** |
+| `rebuild-node`, seed 5643 | Network bytes per restored byte | 1.12 | 17.1 |
+| | Restored MB; seconds | 295; 64 | 208; 61 |
+| | Background p99 in ms, control; test | 67; 48 | 64; **2.9% of the reads failed** |
+| `launch`, seed 5642 | Background p99 in ms, control; test | 91; 155, void for generator lag | 30; 36 |
+
+A node of 45 owns two shards of some partitions, so one decode served both, and the ratio is below 22. A first version without the fixes to the claims, on a busier machine, took 5.66 in `rebuild`.
+Neither handover of `launch` finished in its 60 s, so the bytes of a rotation with slow sources are not measured. `churn`, `downloads`, `slow` and `outage` were not run in the lean layout.
+
+**`full` stays the default,** because `lean` broke the "must hold" of both rebuilds. The gateways refused reads as overloaded; in `rebuild`, most in the first 5 s of the new epoch. The cause is not established. The candidates:
+
+- A spread rebuild reads from every uplink, but uplinks are paced only while most members are sources of a handover.
+- It makes every node an incomplete owner, and a gateway's miss penalty applies to a node and not to a slot.
