@@ -58,3 +58,19 @@ func TestRequestedStreamOfAnySizeSucceedsOverASlowLink(t *testing.T) {
 		})
 	}
 }
+
+func TestShortStreamFetchesItsRemainderAtOnceOnlyAfterAPromptFirstStripe(t *testing.T) {
+	for delay, isAtOnce := range map[time.Duration]bool{time.Millisecond: true, 50 * time.Millisecond: false} {
+		runInBubble(t, Config{}, func(t *testing.T, h *harness) {
+			var fetchCount atomic.Int64
+			h.beforeFetch = func(ctx context.Context, _ download.Request) error {
+				fetchCount.Add(1)
+				wait.Sleep(ctx, delay)
+				return nil
+			}
+			b := h.addBlob(16 * testStripeSize)
+			require.True(t, bytes.Equal(b.content, h.sendGet(b.path, "X-Stream", "1").Body.Bytes()))
+			require.Equal(t, isAtOnce, fetchCount.Load() == 2, "%d fetches with a delay of %s", fetchCount.Load(), delay)
+		})
+	}
+}

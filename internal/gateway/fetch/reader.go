@@ -155,6 +155,7 @@ func (r *Reader) Open() (liveness.Result, error) {
 	}
 	if r.isOpen = err == nil; r.isOpen {
 		r.renewalTime = time.Now().Add(firstRenewalDelay)
+		r.setInitialReadAhead()
 	}
 	return r.result.Result, err
 }

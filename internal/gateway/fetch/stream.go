@@ -21,6 +21,8 @@ const (
 	maxReadAheadSize = 8 * MaxFetchSize
 	// maxFetchTime is the duration of a stream's fetches above which its read-ahead shrinks, since it only queues.
 	maxFetchTime = time.Second
+	// maxPromptFetchTime is the longest fetch of a first stripe that suggests room on the links for the rest of a short stream.
+	maxPromptFetchTime = 10 * time.Millisecond
 	// trimInterval times the rate of fetches bounds what slow clients hold of responses that were fetched whole.
 	trimInterval = 100 * time.Millisecond
 	// A stripe cannot be released during its write. So writes that may block hold at most one part in pinnedDivisor of
@@ -272,6 +274,21 @@ func (r *Reader) mayContinueUndecided() bool {
 	s := r.fetcher
 	return !r.isStreamed && !r.result.IsExpired(s.config.Now()) && !s.deletions.HasBlob(r.request.ID) &&
 		s.config.Origin.IsOutageConfirmed(r.request.ID)
+}
+
+// setInitialReadAhead lets a stream that could have been buffered request its remainder in whole fetches, if the links have
+// room. A read-ahead that grows from one stripe needs several smaller ones: see journal/design/s3-reads.md.
+func (r *Reader) setInitialReadAhead() {
+	if !r.isStreamed || r.Trace.Fetch > maxPromptFetchTime || r.fetcher.config.Origin.IsLinkLimited() {
+		return
+	}
+	var size int
+	for _, run := range r.runs {
+		size += run.count * r.request.Params.StripeSize
+	}
+	if size <= MaxBufferedSize {
+		r.pacing.recentBytes = 2 * float64(size) // A fetch is half of the read-ahead.
+	}
 }
 
 // getReadAheadCount counts the next stripe, and those that the client will accept within ReadAheadTime.
