@@ -44,3 +44,43 @@ during a grant changes nothing: the votes were its own.
 
 The simulation's replaying liar now confirms every record, requests leases for all copies that it remembers, and replays them with any that it gets.
 So does the fault check's. The mutations `renewal-quorum`, `renewal-owner`, `renewal-reservation` and `renewal-record` each remove a rule of step 1.
+
+## Copy or slivers
+
+At 160 Mbit/s a copy of 200 KB holds one link for 10 ms, and slivers take about 4 ms. A read pays up to 16 ms of link time for the saving, and the holder enforces that, since
+only it knows its queue. At 50 Mbit/s the limit is 100 KB. That value follows the target of 20 ms; no other was measured.
+
+- The gateway first added its own outstanding bytes and the holder's last reported queue to the estimate, which are outdated within one copy. They were dropped, without a clean measurement.
+- A fixed timeout of 24 ms made busy holders suspects of all gateways. On a saturated machine, 4% of timeouts sent 28% of the fetches to the slivers. The timeout now follows the hedge delay,
+  and a later run on such a machine had 1% and 22%.
+- Two holders with half a blob each would halve the link time, for a second request. Not built: it helps only on links below about 1 Gbit/s.
+
+## Measured
+
+All runs are single ones on 16 cores of a shared machine with a load average of 25 to 120, so the latencies are upper bounds, and rows are not comparable. `aged-routed --scale 0.05`:
+
+| Build | Rotations | Fetches from a copy | CPU ms per read | Background p99, ms | Steal |
+|---|---|---|---|---|---|
+| Before | 0; 25 | 0.2%; 0% | 2.07; 1.79 | 42; 27 | 7% |
+| Lasting copies, read on limited links | 0; 2 | 77%; 75% | 1.27; 1.26 | 17.5; 23.9 | 5% |
+| Final, with a corpus and caches of 27%, which miss 37% of the reads instead of 28% | 25 | 84% | 1.37 | 19.9 | 2% |
+
+`fleet-routed --scale 0.05 --duration 20s` had 63% of copies and 1.55 to 1.89 ms, its handover included, before the final policy. The target of 1 ms is not shown.
+In the last row, one gateway skipped the holder in 17% of its fetches although only two of its copies had timed out. That is unexplained, and is the largest known headroom: slivers cost about three times as much.
+The changes below were not timed by themselves, and `launch` was not run.
+
+| Further change | Reason |
+|---|---|
+| A gateway's cached result stays valid by its lease, unless it expires | A hit rechecked 22 nodes every 15 s. |
+| A fill's owner reads the copy, and passes on the age of its result | Fills always took the slivers. |
+| Streams read copies | A signed S3 request took all but its first stripe from the slivers. |
+| Copies may take a tenth of the free space of a node that is over two thirds full | Such a node had none. |
+
+Private reads needed no change. In `peers --work read-small` they already used copies, at 79% of the public rate in one noisy run. Their profile differs by one index lookup, 2.6% of the CPU time.
+
+## Limits
+
+- A copy has one lease, so of several private owners only one reads it.
+- A blob that was published or lost a reference reads slivers until the next epoch, and one with an abandoned reservation until its next write.
+- A lease can be 15 epochs old. From about 3 million deletions in 24 epochs the lists cover less, and a read then triggers the renewal.
+- Every twelfth epoch scans a partition's index, even if it moves nothing.
