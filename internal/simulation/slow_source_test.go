@@ -54,3 +54,26 @@ func TestSlowSourceIsBypassedOnlyIfItWouldBeLate(t *testing.T) {
 		})
 	}
 }
+
+// The replies share the receiver's link, so none is complete until nearly all are.
+func TestRepairBehindASlowDownlinkAsksNoSpareHelpers(t *testing.T) {
+	t.Parallel()
+	params := blob.Params{ShardCount: 16, PartitionCount: 1, StripeSize: blob.DefaultStripeSize}
+	runWorld(t, worldConfig{params: params, nodeCount: 16}, func(w *world) {
+		s := newScript(w)
+		b := s.newBlob(3 << 20)
+		require.Equal(s.t, http.StatusCreated, s.writer.putBlob(b, 0))
+		s.requireConverged(time.Minute)
+		var callCount atomic.Int64
+		s.refuseMessages(func(m message) bool {
+			if m.method == wire.MethodGetSymbols {
+				callCount.Add(1)
+			}
+			return false
+		})
+		s.network.SetDownlinkRate("A", 200_000)
+		s.wipeNode('A')
+		s.requireConverged(time.Minute)
+		require.EqualValues(s.t, params.GetQuorum(), callCount.Load())
+	})
+}

@@ -115,6 +115,7 @@ func gatherReplies[Reply interface{ GetEpoch() uint64 }](ctx context.Context, r 
 	defer cancel()
 
 	for g.startCalls(ctx, plan.initialCount); len(g.running) > 0; {
+		previousSize := g.receivedBytes.Load()
 		select {
 		case attempt := <-g.results:
 			isSufficient := g.finishAttempt(attempt)
@@ -128,7 +129,10 @@ func gatherReplies[Reply interface{ GetEpoch() uint64 }](ctx context.Context, r 
 			if g.isFallbackDue() {
 				return fmt.Errorf("%d holders are silent and no spare is left", len(g.running))
 			}
-			g.hedgeCalls(ctx)
+			// Replies that share this node's link all end late. Spares would add to that queue, and to the helpers' work.
+			if isLinkBusy := g.receivedBytes.Load() > previousSize && len(g.running) > r.Params.GetMaxFaulty(); !isLinkBusy {
+				g.hedgeCalls(ctx)
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
