@@ -13,7 +13,9 @@ const (
 	// CallCost is the bytes whose transfer takes about as much CPU time as one call.
 	CallCost = 16 << 10
 	// MinBackgroundRate, in bytes/s, is admitted however busy the cores are.
-	MinBackgroundRate = 256e3
+	MinBackgroundRate = 64e3
+	// initialRate is the highest rate after a time without work.
+	initialRate = 256e3
 	// OverdueFloor is the floor of ClassHandover at which background work no longer yields cores.
 	OverdueFloor = 0.25
 
@@ -22,7 +24,9 @@ const (
 	minTargetDelay, maxTargetDelay = time.Millisecond, 10 * time.Millisecond
 	// The baseline is the lowest mean core delay in the latest baselineTime without work, or at about its minimum rate.
 	// That is longer than the burst at the start of an epoch.
-	baselineTime = 5 * time.Second
+	baselineTime = 10 * time.Second
+	// Work at minReportingRate brings enough reports for the mean to be an upper bound of the baseline.
+	minReportingRate = 2e6
 	// Below negligibleDelay, reads are rare or the cores idle, and all work is admitted.
 	negligibleDelay = 20 * time.Microsecond
 	// maxReportedDelay limits the weight of one peer's report.
@@ -113,11 +117,17 @@ func (p *BackgroundPacer) GetLimit() float64 {
 	return p.limit
 }
 
+func (p *BackgroundPacer) getUsedRate(now time.Time) float64 {
+	return p.usage.GetValue(now, usageTimeConstant) / usageTimeConstant.Seconds()
+}
+
 func (p *BackgroundPacer) updateBaseline(now time.Time, elapsed, coreDelay float64, hasServedReads bool) {
 	p.meanDelay = ewma.UpdateMean(p.meanDelay, coreDelay, 1-math.Exp(-elapsed/coreDelayTimeConstant.Seconds()))
 	p.minMeanDelay = min(p.minMeanDelay, p.meanDelay)
-	switch {
-	case p.rate > 2*MinBackgroundRate:
+	switch usedRate := p.getUsedRate(now); {
+	case usedRate > minReportingRate:
+		p.baselineDelay = min(p.baselineDelay, p.meanDelay)
+	case usedRate > 1.5*MinBackgroundRate:
 	case now.Sub(p.baselineStartedAt) < baselineTime:
 		return
 	case hasServedReads:
@@ -134,7 +144,7 @@ func (p *BackgroundPacer) updateLimit(now time.Time, elapsed, coreDelay float64)
 	headroom := target / max(coreDelay, 1)
 
 	logRatio := min(max(math.Log(headroom), -maxLogRatio), maxLogRatio)
-	maxRate := MinBackgroundRate + maxUsageRatio*p.usage.GetValue(now, usageTimeConstant)/usageTimeConstant.Seconds()
+	maxRate := initialRate + maxUsageRatio*p.getUsedRate(now)
 	p.rate = min(max(p.rate*math.Exp(logRatio*elapsed/rateTimeConstant.Seconds()), MinBackgroundRate), maxRate)
 
 	coveredSize := max(p.debt, 0)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/transport/bandwidth"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
@@ -50,7 +51,7 @@ func TestHandoverAndRepairYieldBusyCoresOfEitherEnd(t *testing.T) {
 				s.startPacedTransfer(receiver, 1-receiver, class, &receivedSize)
 				s.measureReads(2, &receivedSize) // The limit falls during the first reads.
 				_, rate := s.measureReads(2, &receivedSize)
-				require.InDelta(t, 0.05*linkRate, rate, 0.025*linkRate)
+				require.InEpsilon(t, bandwidth.MinBackgroundRate, rate, 0.6)
 
 				s.network.SetReadDelay("node-0", 0)
 				s.measureReads(2, &receivedSize)

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -58,6 +59,8 @@ type Backfiller struct {
 	tickedAt   time.Time
 	hints      []hint
 	partitions []partitionState
+	// repairEpoch is the latest epoch in which a repair was queued.
+	repairEpoch uint64
 	// forecastAt is when findLateSources last examined the sources.
 	forecastAt time.Time
 	// isScanWaiting means that a scan waits for room in the queue.
@@ -139,7 +142,7 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 	if len(b.queue.repairs) > 0 {
 		b.queue.risk.setView(current.View)
 	}
-	admissionDelay := b.startRepairBatches(ctx)
+	admissionDelay := b.startRepairBatches(ctx, current.GetEpoch())
 	for _, from := range b.queue.sources {
 		for _, started := range b.queue.takeStreams(from) {
 			b.workers.Go(func() { b.runStream(ctx, from, started) })
@@ -155,7 +158,12 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 
 // startRepairBatches starts the repairs that b.Pacer admits, and those of blobs at risk, which never yield cores. It
 // returns the pacer's delay. The caller holds b.mutex.
-func (b *Backfiller) startRepairBatches(ctx context.Context) time.Duration {
+func (b *Backfiller) startRepairBatches(ctx context.Context, epoch uint64) time.Duration {
+	// After an eviction, the first batches of all new owners would otherwise start together.
+	if len(b.queue.repairs) > 0 && b.repairEpoch != epoch {
+		b.repairEpoch = epoch
+		b.Pacer.AddWork(rand.IntN(maxRepairBatchSize), 0)
+	}
 	for {
 		admissionDelay := b.Pacer.GetAdmissionDelay()
 		var batch []queuedGroup
