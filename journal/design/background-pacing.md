@@ -61,7 +61,7 @@ The index syncs and handshakes of an epoch's start remain unpaced, and start wit
 ## Slow sources
 
 A slow source keeps its pairs unless its mean rate would miss three quarters of the time until the deadline. This gives up `launch`'s target of twice the line-rate time, for the receiver of
-that source. The `launch` row above has this and the pacer together. A reshuffle still bypasses at once: all uplinks carry handover anyway, and by arithmetic the slow sources of `churn` would
+that source. The `launch` row above has this and the pacer together. A reshuffle in the layout `full` still bypasses at once: all uplinks carry handover anyway, and by arithmetic the slow sources of `churn` would
 never catch up. The test for slowness stays, because when every source is late, a repair only adds load.
 
 ## The CPU time of a byte

@@ -76,3 +76,7 @@ func TestLaunchThatExceedsTheCachesKeepsItsLatency(t *testing.T) {
 func TestLaunchThroughEdgesKeepsItsLatency(t *testing.T) {
 	requireLatencyPromise(t, 522, "gateways-edge", "--edge", "--duration=12s", "--seed=5112")
 }
+
+func TestRebuildOfAZoneKeepsTheLatency(t *testing.T) {
+	requireLatencyPromise(t, 5622, "rebuild", "--duration=40s", "--seed=5623", "--set=read_back=false")
+}

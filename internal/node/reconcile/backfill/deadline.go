@@ -40,7 +40,8 @@ func (b *Backfiller) findLateSources(current *assignment.Roles) {
 	elapsed := max(b.Now().Sub(c.StartTime), current.GetAge())
 	allowed := cmp.Or(b.SlowSourceTimeout, c.Deadline.Sub(c.StartTime))
 	// In a reshuffle, all uplinks already carry handover, and the next one may follow long before the deadline.
-	isReshuffle := b.SlowSourceTimeout == 0 && current.AreMostMembersSources()
+	// The repair of a lean blob transfers f + 1 times its size, which outweighs that.
+	isBypassCheap := b.SlowSourceTimeout == 0 && !b.Agent.GetStorageLayout().IsLean() && current.AreMostMembersSources()
 	unscannedCount := 0
 	for partition := range b.partitions {
 		unscannedCount += b.partitions[partition].unscannedCount
@@ -48,7 +49,7 @@ func (b *Backfiller) findLateSources(current *assignment.Roles) {
 	// The pairs that no scan has queued yet are assumed to resemble the queued ones, in size and source.
 	scale := 1 + float64(unscannedCount)/float64(max(b.queue.untriedCount, 1))
 	for _, from := range slowSources {
-		from.isLate = isReshuffle || missesDeadline(scale*from.getOwedSize(current), from.meanRate, elapsed, allowed)
+		from.isLate = isBypassCheap || missesDeadline(scale*from.getOwedSize(current), from.meanRate, elapsed, allowed)
 	}
 }
 
