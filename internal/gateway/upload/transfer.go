@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -20,13 +19,6 @@ import (
 // other share the encoding of each group.
 const transferWindow = 4
 
-// A write waits for the nodes at the end of their window for up to minLagAllowance plus its age divided by
-// lagAllowanceDivisor, in all. Otherwise jitter would split the nodes, and each part would need its own encodings.
-const (
-	minLagAllowance     = 20 * time.Millisecond
-	lagAllowanceDivisor = 4
-)
-
 // maxStoreHeaderSize exceeds every encoded wire.StoreRequest.
 const maxStoreHeaderSize = 16 << 10
 
@@ -38,9 +30,6 @@ type transferStep struct {
 	groupStartTimes     []time.Time
 	maxQuorumGroupCount int
 	keepaliveTime       time.Time
-	// lagWaitStart is when the current wait for full windows began, or zero. lagWaitTime is the sum of the earlier ones.
-	lagWaitStart time.Time
-	lagWaitTime  time.Duration
 	// unverifiedShards could be acknowledged for a pair, on the owner or a source, whose verification has no result yet.
 	unverifiedShards committee.ShardSet
 }
@@ -76,7 +65,7 @@ func (s *transferStep) advanceState(now time.Time) {
 		s.startVerifications(now)
 		s.startTransfers(now)
 		s.demoteStragglers()
-		s.startEncoding(now)
+		s.startEncoding()
 		s.startKeepalives(now)
 		s.suspendDeadline(now)
 	} else if s.verifiesPairs {
@@ -184,8 +173,8 @@ func (s *transferStep) countShardsWhere(isCounted func(*transfer) bool) int {
 
 // chooseGroup returns the highest group that is worth encoding now. The transfers that need a
 // group next normally wait for each other. Those with a full window are left behind when another
-// is idle, a quorum does not need them and the allowance is spent; their groups are encoded again later.
-func (s *transferStep) chooseGroup(now time.Time) (group int, isChosen bool) {
+// is idle and a quorum does not need them; their groups are encoded again later.
+func (s *transferStep) chooseGroup() (group int, isChosen bool) {
 	type cohort struct{ hasFull, hasIdle bool }
 	cohorts := map[int]cohort{}
 	for _, o := range s.owners {
@@ -196,22 +185,11 @@ func (s *transferStep) chooseGroup(now time.Time) (group int, isChosen bool) {
 	}
 	for _, group := range slices.Backward(slices.Sorted(maps.Keys(cohorts))) {
 		canProceed := func(t *transfer) bool { return t.nextGroup > group || (t.nextGroup == group && t.hasRoom()) }
-		if c := cohorts[group]; !c.hasFull ||
-			c.hasIdle && s.countShardsWhere(canProceed) >= s.committee.Params.GetQuorum() && s.isLagAllowanceSpent(now) {
-			if !s.lagWaitStart.IsZero() {
-				s.lagWaitTime, s.lagWaitStart = s.lagWaitTime+now.Sub(s.lagWaitStart), time.Time{}
-			}
+		if c := cohorts[group]; !c.hasFull || (c.hasIdle && s.countShardsWhere(canProceed) >= s.committee.Params.GetQuorum()) {
 			return group, true
 		}
 	}
 	return 0, false
-}
-
-// isLagAllowanceSpent starts or continues a wait for full windows, and reports whether it must end.
-func (s *transferStep) isLagAllowanceSpent(now time.Time) bool {
-	s.lagWaitStart = cmp.Or(s.lagWaitStart, now)
-	allowance := minLagAllowance + s.lagWaitStart.Sub(s.groupStartTimes[0])/lagAllowanceDivisor - s.lagWaitTime
-	return s.isDue(backoff{retryTime: s.lagWaitStart.Add(allowance)}, now)
 }
 
 // needsEncoding reports whether a group is being encoded, or a transfer lacks one.
@@ -222,11 +200,11 @@ func (s *transferStep) needsEncoding() bool {
 }
 
 // startEncoding encodes one group at a time, and sends it to every transfer that can take it.
-func (s *transferStep) startEncoding(now time.Time) {
+func (s *transferStep) startEncoding() {
 	if s.isEncoding || !s.needsEncoding() {
 		return
 	}
-	group, isChosen := s.chooseGroup(now)
+	group, isChosen := s.chooseGroup()
 	if !isChosen {
 		return
 	}
