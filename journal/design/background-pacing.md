@@ -47,6 +47,8 @@ at 2 ms, which became the baseline and raised the target to 10 ms. In `busy-core
 a minimum of 64 KB/s, a baseline over 10 s instead of 5, a baseline that also falls during work, and a random delay before an epoch's first repair.
 
 The index syncs and handshakes of an epoch's start remain unpaced, and start within 0.8 s on all receivers. They are the probable rest of those 3 s.
+With the four changes, on shared cores and at 15% load, the nodes spent about 24 CPU s beyond their reads in the 6 s after the declaration, while the traced node's rate was 64 KB/s. That is 3 s of the eight idle cores.
+In the profile, polls of the index sync took four times as long as handshakes. The next step is to spread or pace those polls after a loss.
 
 ## Long round trips
 
