@@ -56,6 +56,8 @@ type missingPair struct {
 	isRecordCurrent bool
 	retryDelay      time.Duration
 	retryAt         time.Time
+	// lackedSlivers means that the last attempt failed with repair.ErrLost.
+	lackedSlivers bool
 	// failedEpoch is the epoch in which the last failed attempt began.
 	failedEpoch uint64
 	// awaitSequence orders the pairs for which commits wait; see PrioritizePairs.
@@ -199,12 +201,16 @@ func (q *pairQueue) finishAttempt(pair *missingPair, now time.Time) (isForgotten
 		delete(q.pairs, pairKey{pair.id, pair.slot.Shard})
 		return !isFinished
 	}
-	if pair.wasLost = pair.wasLost || errors.Is(err, repair.ErrLost); errors.Is(err, repair.ErrClaimed) {
+	lacksSlivers := errors.Is(err, repair.ErrLost)
+	if pair.wasLost = pair.wasLost || lacksSlivers; errors.Is(err, repair.ErrClaimed) {
 		pair.firstYieldAt = cmp.Or(pair.firstYieldAt, now)
 	}
-	switch pair.failedEpoch = pair.epoch; {
-	// One attempt can race with an upload or a release, so loss is reported after several.
-	case !errors.Is(err, repair.ErrLost) || pair.retryDelay < 4*minRetryDelay:
+	if lacksSlivers && !pair.lackedSlivers {
+		pair.retryDelay = 0
+	}
+	switch pair.failedEpoch, pair.lackedSlivers = pair.epoch, lacksSlivers; {
+	// One attempt can race with an upload or a release, so loss is reported after several consecutive ones.
+	case !lacksSlivers || pair.retryDelay < 4*minRetryDelay:
 		pair.state = stateFailed
 	case isUncertified:
 		pair.state = stateAbandoned
