@@ -42,7 +42,9 @@ func (o operation) requireOwnRecord() operation {
 	o.makePlan = func(tally *wire.Tally) (plan, error) {
 		reference := tally.GetReference()
 		if reference.Name == "" && !reference.IsLegacy() && !o.ExcludesLegacy && !hadOwnRecord {
-			if !tally.IsLive() && len(tally.ListUndecidedRecords()) == 0 && !tally.HasOwnRecord() {
+			// A resolution leaves a tombstone even of a reference that never existed.
+			hasExisted := tally.HasOwnRecord() && describesContent(*tally.Record)
+			if !tally.IsLive() && len(tally.ListUndecidedRecords()) == 0 && !hasExisted {
 				return plan{}, errNoOwnRecord
 			}
 			hadOwnRecord = true // A deletion of all references may remove it before a restart.

@@ -19,11 +19,14 @@ const revocationOwner = "/"
 // unknownMetadataHash marks the tombstone of a reference that may have existed before a deletion of all references.
 var unknownMetadataHash = blob.Hash{1}
 
+// describesContent is false for the zero record, and for the tombstone of a reference that never existed.
+func describesContent(record blob.Record) bool { return record.MetadataHash != blob.Hash{} }
+
 // Target names the reference on which an operation acts.
 type Target struct {
 	ID blob.ID
 	// Reference is the caller's. If its name is empty, the legacy reference stands in for it until format 2 is
-	// activated, and for the operations on an existing reference also while the caller has no record of the blob.
+	// activated, and for the operations on an existing reference also while the caller's has never existed.
 	Reference blob.Reference
 	// ExcludesLegacy keeps the legacy reference from standing in for a missing one.
 	ExcludesLegacy bool
@@ -170,21 +173,21 @@ func newRecommit(target Target, edit func(*plan)) operation {
 func (u *Uploader) Delete(ctx context.Context, target Target) (*committee.Certificate, error) {
 	deletion := newDeletion(target, blob.Record{})
 	certificate, err := u.runOperation(ctx, deletion.requireOwnRecord())
+	var deleted blob.Record
 	if errors.Is(err, errNoOwnRecord) {
 		// The legacy reference goes first, because a retry does not reach it once the caller has a tombstone.
 		deletion.Reference = blob.Reference{}
-		var deleted blob.Record
 		if certificate, err = u.runOperation(ctx, deletion); err == nil {
 			deleted = certificate.Record
 		} else if !errors.Is(err, ErrNotFound) {
 			return nil, err
 		}
 		certificate, err = u.runOperation(ctx, newDeletion(target, deleted))
-		if deleted.MetadataHash != (blob.Hash{}) && deleted.MetadataHash != unknownMetadataHash {
+		if describesContent(deleted) && deleted.MetadataHash != unknownMetadataHash {
 			err = markIndeterminate(err)
 		}
 	}
-	if err == nil && target.Reference != blob.AllReferences && certificate.Record.MetadataHash == (blob.Hash{}) {
+	if err == nil && target.Reference != blob.AllReferences && !describesContent(certificate.Record) && !describesContent(deleted) {
 		return nil, fmt.Errorf("%w: the caller has no such reference", ErrNotFound)
 	}
 	return certificate, err
