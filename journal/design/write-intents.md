@@ -131,8 +131,8 @@ So an extension or an addition takes about 2 ms longer. Nothing in the change ex
 - Each write under rule 1 has one more synced write per node, two more signatures, and one more message per owner after its response. Its settlement stays as a second index row of the reference.
   A certificate request that starts a generation now takes the lock.
 - A deletion has one more round trip if an owner has an intent that it ends. So has a deletion of all references after any extension or addition, to remove the settlements.
-- A read-only gateway cannot resolve. Several failed writes of one blob are resolved one after the other.
-- A resolved reference keeps a tombstone, where an expired one of generation 0 left no record after 7 days. Like any own record, that ends its owner's fallback to a format 1 reference.
+- A read-only gateway cannot resolve.
+- A resolved reference keeps a tombstone, where an expired one of generation 0 left no record after 7 days.
 
 ## Tests
 
@@ -142,7 +142,7 @@ Before format 3 it accepts that 503 for 10 minutes after a failed write, and a r
 
 With the earlier faults, none of 150 random seeds finished a resolution, so 900 passing seeds said little about it. With the fault `endPreconditionOfFailedWrite`, 7 of 100 do.
 Of 3,001 seeds with it, two failed. In one, the outage that had failed a lock also lost the withdrawal, which a gateway then sent for only 5 s. It now tries for a minute (`TestWithdrawalOutlastsAnOutage`), and the checker
-counts an intent as open while a disk has it. In the other, a node that had missed a deletion and could not sync reported that blob as lost, after two reshuffles. Its trace shows no link to intents, and it is not fixed.
+counts an intent as open while a disk has it. In the other, a node that had missed a deletion and could not sync reported that blob as lost, after two reshuffles. That is [bug 5662](../bugs/bug-5662-loss-reported-after-one-attempt.md), which has no link to intents.
 
 | Earlier test | Now |
 |---|---|

@@ -3,11 +3,15 @@ package store
 import (
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 )
+
+// maxSampledIntentCount limits the rows that a vote reads.
+const maxSampledIntentCount = 256
 
 // ErrRecordsChanged means that a write has finished since the caller read the entry, which is no evidence of absence.
 var ErrRecordsChanged = errors.New("a live record was merged during the lookup")
@@ -17,19 +21,11 @@ var ErrRecordsChanged = errors.New("a live record was merged during the lookup")
 func (x *RecordIndex) FindOpenIntent(observed Entry, audience string, now time.Time) (intent *blob.Record, err error) {
 	find := func(records *recordSet) error {
 		for _, owner := range slices.Compact([]string{"", audience}) {
-			if records.entry.GetRecordCount() > 1 {
-				if intent, err = records.findFirstRow(intentRows + getAudienceRows(owner)); err != nil {
-					return err
-				}
+			if intent, err = records.sampleOpenIntent(owner, now); intent != nil || err != nil {
+				break
 			}
-			for _, intent = range []*blob.Record{intent, records.entry.Record} {
-				if isOpenIntent(intent, now) && intent.GetIntentAudience() == owner {
-					return nil
-				}
-			}
-			intent = nil
 		}
-		return nil
+		return err
 	}
 	if observed.others.count == 0 { // The entry has all records, so no lock is needed.
 		err = find(&recordSet{index: x.index, entry: observed})
@@ -46,6 +42,25 @@ func (x *RecordIndex) FindOpenIntent(observed Entry, audience string, now time.T
 		return find(records)
 	})
 	return intent, err
+}
+
+// sampleOpenIntent returns a random one of the open intents with exactly that audience, or nil. The votes of a lookup thus
+// name different intents, which a gateway resolves concurrently.
+func (r *recordSet) sampleOpenIntent(audience string, now time.Time) (_ *blob.Record, err error) {
+	var rows []row
+	if r.entry.others.count > 0 {
+		prefix := intentRows + getAudienceRows(audience)
+		if rows, err = r.index.readRows(r.entry.ID, prefix, prefix+string(encodeExpiry(now.UnixMilli())), maxSampledIntentCount, r.changes); err != nil {
+			return nil, err
+		}
+	}
+	if inline := r.entry.Record; isOpenIntent(inline, now) && inline.GetIntentAudience() == audience && rand.N(len(rows)+1) == 0 {
+		return inline, nil
+	}
+	if len(rows) == 0 {
+		return nil, nil
+	}
+	return r.getIndexedRecord(rows[rand.N(len(rows))])
 }
 
 // FindOpenIntentOfReference is FindOpenIntent for the intents of reference, which was not live in observed.

@@ -43,8 +43,12 @@ func getAudienceRows(audience string) string {
 // getExpiryOrder sorts the records that are not tombstones: latest expiry first, then public ones.
 func getExpiryOrder(record *blob.Record) []byte {
 	key := record.GetKey()
-	order := binary.BigEndian.AppendUint64(nil, math.MaxInt64-uint64(record.ExpiresAt))
-	return append(append(order, byte(record.GetRank().GetKind())), key[:]...)
+	return append(append(encodeExpiry(record.ExpiresAt), byte(record.GetRank().GetKind())), key[:]...)
+}
+
+// encodeExpiry returns a key that sorts after those of all later expiries.
+func encodeExpiry(expiresAt int64) []byte {
+	return binary.BigEndian.AppendUint64(nil, math.MaxInt64-uint64(expiresAt))
 }
 
 // keepsContentLonger reports whether record belongs in the entry instead of other.
@@ -85,7 +89,12 @@ func (r *recordSet) findFirstRow(prefix string) (*blob.Record, error) {
 	if len(rows) == 0 {
 		return nil, err
 	}
-	key := []byte(rows[0].key)
+	return r.getIndexedRecord(rows[0])
+}
+
+// getIndexedRecord returns the record that a row of an expiry index names.
+func (r *recordSet) getIndexedRecord(indexRow row) (*blob.Record, error) {
+	key := []byte(indexRow.key)
 	return r.getRecord(blob.RecordKey(key[len(key)-len(blob.RecordKey{}):]))
 }
 
