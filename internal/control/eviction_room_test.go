@@ -68,18 +68,20 @@ func TestEvictionPrefersAStandbyThatKeepsToTheSteadyLimit(t *testing.T) {
 	})
 }
 
-// The other owners have room for 5 of the 64 slots, and 88% of the standby node's disk are 57. No plan rebuilds every
-// slot within that limit, so the standby node must take exactly the remaining 59, which are 91%.
+// 88% of the standby node's disk are 57 slots, and 92% are 59. Of the other owners only n7 has room, for 5 or 6 of the 64.
+// No plan rebuilds every slot within 88%, so the standby node must take exactly the remaining ones.
 func TestEvictionWithoutOtherRoomExceedsTheSteadyLimitByTheMinimum(t *testing.T) {
-	runClusterTest(t, 8, 1, setSchedule, func(t *testing.T, c *testCluster) {
-		c.setDiskSizes(200, getNodeIDs(0, 1))
-		c.setDiskSizes(70, getNodeIDs(1, 7))
-		c.setDiskSizes(76, getNodeIDs(7, 8))
-		c.setDiskSizes(65, getNodeIDs(8, 9))
-		status := c.evictFirstNode()
-		require.Equal(t, 59, findNode(status, "n8").SlotCount)
-		require.Zero(t, findNode(status, "n0").SlotCount)
-	})
+	for diskSize, expectedCount := range map[int64]int{76: 59, 77: 58} {
+		runClusterTest(t, 8, 1, setSchedule, func(t *testing.T, c *testCluster) {
+			c.setDiskSizes(200, getNodeIDs(0, 1))
+			c.setDiskSizes(70, getNodeIDs(1, 7))
+			c.setDiskSizes(diskSize, getNodeIDs(7, 8))
+			c.setDiskSizes(65, getNodeIDs(8, 9))
+			status := c.evictFirstNode()
+			require.Equal(t, expectedCount, findNode(status, "n8").SlotCount)
+			require.Zero(t, findNode(status, "n0").SlotCount)
+		})
+	}
 }
 
 func TestEvictedNodeOfUnknownSizeDoesNotRaiseTheSteadyLimit(t *testing.T) {

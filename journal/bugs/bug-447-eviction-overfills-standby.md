@@ -32,3 +32,6 @@ A later epoch cannot help either: a failed node releases no space. Exact sizes b
 
 **Closed as a limit.** The expected failure asked for a plan that does not exist, unless slots stay on the failed node. No code changed. `TestEvictionWithoutOtherRoomExceedsTheSteadyLimitByTheMinimum` replaces it: the failed node keeps
 no slot, and the standby gets exactly the 59 that the others cannot hold. [The limits](../../docs/limits.md#capacity) have the 92% and the error of the mean.
+
+**A fourth fix, from the review of that closure.** The arithmetic holds, but that test could not show a minimum: 59 slots are also the standby's 92%. With room for 6 on the other owners, it still got 59 instead of 58,
+because the planner returned to the plan with the peak limit. It now searches for the smallest excess by bisection, which costs a few more plans in that case only. The test has both cases, and the second failed before.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/planner"
@@ -125,6 +126,7 @@ func (c Cluster) planWithinSteadyLimit(input planner.PlanInput) (_ *planner.Plan
 		return other == plan || len(other.KeptNodes) <= len(plan.KeptNodes) && !other.ExceedsLimits &&
 			(other.Remainder == nil || plan.Remainder != nil) && (!other.IsLimited || plan.IsLimited)
 	}
+	original := input
 	input.Headroom, input.Unavailable = maps.Clone(input.Headroom), maps.Clone(input.Unavailable)
 	// Each round limits further standby nodes, or excludes the limited ones so that others join instead.
 	var limitedNodes []committee.NodeID
@@ -149,7 +151,35 @@ func (c Cluster) planWithinSteadyLimit(input planner.PlanInput) (_ *planner.Plan
 		}
 		limitedNodes = nil
 	}
-	return plan, overfilled, nil
+	return c.reduceExcess(original, plan, overfilled, isAcceptable), overfilled, nil
+}
+
+// reduceExcess returns the acceptable plan for input in which the nodes of overfilled exceed their limits by the fewest
+// slots, and no other node does. plan is acceptable.
+func (c Cluster) reduceExcess(
+	input planner.PlanInput, plan *planner.PlanResult, overfilled []committee.NodeID, isAcceptable func(*planner.PlanResult) bool,
+) *planner.PlanResult {
+	headroom, best := input.Headroom, plan
+	input.Headroom = maps.Clone(headroom)
+	c.limitStandbyHeadroom(input, plan)
+	limited, maxExcessCount := input.Headroom, 0
+	for _, id := range overfilled {
+		maxExcessCount = max(maxExcessCount, headroom[id].Peak-limited[id].Peak)
+	}
+	sort.Search(maxExcessCount, func(excessCount int) bool {
+		input.Headroom = maps.Clone(headroom)
+		for _, id := range overfilled {
+			input.Headroom[id] = planner.Headroom{Peak: min(headroom[id].Peak, limited[id].Peak+excessCount), Steady: headroom[id].Steady}
+		}
+		candidate, err := planner.Plan(input)
+		isOtherNode := func(id committee.NodeID) bool { return !slices.Contains(overfilled, id) }
+		if err != nil || !isAcceptable(candidate) || slices.ContainsFunc(c.limitStandbyHeadroom(input, candidate), isOtherNode) {
+			return false
+		}
+		best = candidate
+		return true
+	})
+	return best
 }
 
 // limitStandbyHeadroom lowers the entry in input.Headroom of each standby node that plan fills above its limit, and
