@@ -63,6 +63,17 @@ Every row passes. States that differ only in the order of the nodes count once.
 | Addition | W, R, R | 1 | no | 1,059,750 |
 | Addition | W, W, R | 1 | no | 14,854,264 |
 
+With `HasCollection`, a node without a live record collects its pair even under an open intent. It then denies a record that arrives, until a repair, and a resolver deletes a record that a quorum denies.
+A certified record must also keep two honest pairs. A new owner inherits its slot's pair or denial in one step.
+
+| Write | Operations | Highest rank | One node missed the upload | States |
+|---|---|---|---|---|
+| Extension | W, R | 3 | yes | 2,330,036 |
+| Extension | W, R, D | 2 | no | 1,612,338 |
+| Addition | W, R | 2 | yes | 3,712,777 |
+
+Those pass too. If `f + 1` denials sufficed for the resolver, a write would be lost in 4 steps, and a denial that ignored an open intent would revive the blob in 8.
+
 ### Counterexamples
 
 A, B and C are honest. Unless a row says otherwise, the intent is on a quorum, the record is signed and hidden, and the precondition has expired.
@@ -93,7 +104,7 @@ And settling by *any* higher certificate, after the delay, was expected to fail.
 - **A 404 during a deletion is not final if it counts a missed write.** C missed the upload, only A has the tombstone, and the liar denies the blob. B, C and the liar can then store an intent in time (6 steps).
   B and the liar can also just serve the blob, so this needs no intent and holds today. The searches above exempt that 404.
   Requiring equal digests for every 404 removes the exemption (5,971,665 and 503,753 states). Rejected: a blob whose private references keep changing would never get its 404. It is in [the limits](../../docs/limits.md).
-- **Not modelled:** liveness, pairs, commit locks, a deletion of all references, private ranks, clock skew, and the reads without `f + 1` fresh shards.
+- **Not modelled:** liveness, commit locks, a deletion of all references, private ranks, clock skew, and the reads without `f + 1` fresh shards.
   A 404 is one step, and so is a handover with its fence. The earlier models of [references](references.md) cover those two.
 
 ## What the code changed in the design

@@ -69,6 +69,8 @@ const (
 	ResolverCopiesLiveRecord Variant = "resolver copies a live record"
 	TombstoneAllowsIntent    Variant = "own tombstone allows the intent"
 	PublisherHasNoIntent     Variant = "publication without an intent"
+	SmallAbandonmentQuorum   Variant = "abandoned on f + 1 shards"
+	DenialIgnoresIntent      Variant = "denial ignores the intent"
 	EveryAbsenceIsFinal      Variant = "every 404 is final"
 	AbsenceNeedsEqualDigest  Variant = "every 404 is final and needs equal digests"
 )
@@ -83,6 +85,8 @@ type IntentModel struct {
 	IsAddition bool
 	// HasMissedUpload starts one honest node without any record.
 	HasMissedUpload bool
+	// HasCollection lets a node without a live record collect its pair, even under an open intent.
+	HasCollection bool
 }
 
 const maxOperationCount = 4
@@ -110,6 +114,8 @@ type node struct {
 	other        uint8
 	// intentBits and voteBits have a bit per operation. voteBits applies to its current phase.
 	intentBits, voteBits uint8
+	// isMarked means that the node got its live records while it lacked its pair, and so denies them.
+	lacksPair, isMarked bool
 }
 
 type operation struct {
@@ -117,6 +123,8 @@ type operation struct {
 	rank  uint8
 	// record is the highest in the votes while reserving, the precondition while announcing, and then the one to commit.
 	record record
+	// isAbandoned means that the first honest vote of a Resolver's reservation was marked.
+	isAbandoned bool
 }
 
 // IntentState is a state of IntentModel. Its nodes are sorted, since they are interchangeable.
@@ -144,7 +152,7 @@ func (m IntentModel) GetInitialState() (s IntentState) {
 	}
 	s.nodes = [3]node{initial, initial, initial}
 	if m.HasMissedUpload {
-		s.nodes[0] = node{}
+		s.nodes[0] = node{lacksPair: m.HasCollection}
 	}
 	return s
 }
@@ -176,23 +184,26 @@ func (m IntentModel) isSettled(s *IntentState, intent record) bool {
 }
 
 func (m IntentModel) isAbsent(s *IntentState, n node) bool {
+	if n.isMarked && m.Variant == DenialIgnoresIntent {
+		return true
+	}
 	for index, intent := range s.intents {
 		isReplaced := n.record >= intent && (m.Variant == FirstSketch || m.Variant == TombstoneEndsIntent && n.record.isTombstone())
 		if n.intentBits>>index&1 != 0 && intent.isLive(s.clock) && !isReplaced && !m.isSettled(s, intent) {
 			return false
 		}
 	}
-	return !s.isReadable(n)
+	return !s.isReadable(n) || n.isMarked
 }
 
 // hasMissedWrite reports whether n lacks a certified record that has not expired.
 func (m IntentModel) hasMissedWrite(s *IntentState, n node) bool {
 	for certified := range s.certified.yieldRecords {
-		if certified.isLive(s.clock) && n.record < certified {
+		if certified.isLive(s.clock) && (n.record < certified || n.isMarked) {
 			return true
 		}
 	}
-	return m.IsAddition && n.other == otherMissing && s.clock < initialExpiry
+	return m.IsAddition && (n.other == otherMissing || n.isMarked && n.other == otherStored) && s.clock < initialExpiry
 }
 
 // canAnswer404 reports whether two honest nodes call the blob absent. With mustBeFinal, it ignores a 404 that
@@ -222,7 +233,7 @@ const (
 // FindViolation implements Model. A record that a client has deleted may still be served, as it may for 60 s in the product.
 func (m IntentModel) FindViolation(s IntentState) string {
 	for _, n := range s.nodes {
-		if s.hasAnswered404 && n.record.isLive(s.clock) && n.record.getRank() >= s.deletionRank {
+		if s.hasAnswered404 && n.record.isLive(s.clock) && !n.isMarked && n.record.getRank() >= s.deletionRank {
 			return Revival
 		}
 	}
@@ -235,15 +246,30 @@ func (m IntentModel) FindViolation(s IntentState) string {
 				return LostWrite
 			}
 		}
-		if m.canAnswer404(&s, false) {
+		if m.canAnswer404(&s, false) || s.countPairs() < 2 {
 			return LostWrite
 		}
 	}
 	return ""
 }
 
-func (n node) getSortKey() uint64 {
-	return uint64(n.record)<<32 | uint64(n.reservedRank)<<24 | uint64(n.other)<<16 | uint64(n.intentBits)<<8 | uint64(n.voteBits)
+func (s *IntentState) countPairs() (count int) {
+	for _, n := range s.nodes {
+		if !n.lacksPair {
+			count++
+		}
+	}
+	return count
+}
+
+func (n node) getSortKey() (key uint64) {
+	if n.lacksPair {
+		key |= 1 << 40
+	}
+	if n.isMarked {
+		key |= 1 << 41
+	}
+	return key | uint64(n.record)<<32 | uint64(n.reservedRank)<<24 | uint64(n.other)<<16 | uint64(n.intentBits)<<8 | uint64(n.voteBits)
 }
 
 // VisitSuccessors implements Model.
@@ -251,6 +277,7 @@ func (m IntentModel) VisitSuccessors(s IntentState, visit func(string, IntentSta
 	visitSorted := func(action string, next IntentState) {
 		for index, n := range next.nodes { // A record bounds the ranks as its reservation does.
 			next.nodes[index].reservedRank = max(n.reservedRank, n.record.getRank())
+			next.nodes[index].isMarked = n.lacksPair && next.isReadable(n)
 		}
 		slices.SortFunc(next.nodes[:], func(a, b node) int { return cmp.Compare(a.getSortKey(), b.getSortKey()) })
 		visit(action, next)
@@ -304,12 +331,20 @@ func (m IntentModel) visitNodeActions(s IntentState, nodeIndex int, visit func(s
 		visitNode("merge other record", func(n *node) { n.other = max(n.other, otherStored) })
 		visitNode("delete other reference", func(n *node) { n.other = otherDeleted })
 	}
+	if m.HasCollection && !n.lacksPair && !s.isReadable(n) {
+		visitNode("collect pair", func(n *node) { n.lacksPair = true })
+	}
+	if n.isMarked && s.countPairs() > 0 { // The liar supplies the second sliver.
+		visitNode("repair pair", func(n *node) { n.lacksPair = false })
+	}
 	// The new owner has merged the liar and the two other honest nodes. Votes of the previous epoch do not count.
 	first, second := s.nodes[(nodeIndex+1)%3], s.nodes[(nodeIndex+2)%3]
 	for _, sources := range [][2]node{{first, second}, {n, first}, {n, second}} {
 		a, b := sources[0], sources[1]
 		visitNode("hand over", func(n *node) {
-			*n = node{record: max(a.record, b.record), reservedRank: max(a.reservedRank, b.reservedRank), other: max(a.other, b.other)}
+			*n = node{
+				record: max(a.record, b.record), reservedRank: max(a.reservedRank, b.reservedRank), other: max(a.other, b.other), lacksPair: n.lacksPair,
+			}
 			if m.Variant != HandoverDropsIntents {
 				n.intentBits = a.intentBits | b.intentBits
 			}
@@ -383,9 +418,14 @@ func (m IntentModel) visitVotes(s IntentState, index, nodeIndex int, visit func(
 			n.reservedRank = current.rank
 		}
 		current.record = max(current.record, n.record)
+		isDenied := n.isMarked && m.Roles[index] == Resolver
 		if !hasQuorum {
+			current.isAbandoned = isDenied
 			visit("reserve", s)
 			return
+		}
+		if isDenied && (current.isAbandoned || m.Variant == SmallAbandonmentQuorum) {
+			m.visitDecision(s, index, 0, visit)
 		}
 		m.visitDecision(s, index, current.record, visit)
 		for shown := range s.signed.yieldRecords {
@@ -412,7 +452,7 @@ func (m IntentModel) visitVotes(s IntentState, index, nodeIndex int, visit func(
 		}
 		visit("store intent", s)
 	case committing:
-		if n.reservedRank > current.record.getRank() {
+		if n.reservedRank > current.record.getRank() || n.lacksPair && !current.record.isTombstone() {
 			return
 		}
 		if n.record = max(n.record, current.record); !hasQuorum {

@@ -36,6 +36,7 @@ func TestIntentRules(t *testing.T) {
 		roles                                string
 		maxRank                              uint8
 		isAddition, hasMissedUpload, isLarge bool
+		hasCollection                        bool
 		expectedViolation                    string
 	}{
 		{variant: FinalRules, roles: "WR", maxRank: 3},
@@ -56,6 +57,12 @@ func TestIntentRules(t *testing.T) {
 		{variant: AbsenceNeedsEqualDigest, roles: "WRD", maxRank: 2, hasMissedUpload: true, isLarge: true},
 		{variant: AnyCertificateSettles, roles: "WPR", maxRank: 2, isLarge: true},
 		{variant: AnyCertificateSettles, roles: "WPD", maxRank: 3, isLarge: true},
+		{variant: FinalRules, roles: "WR", maxRank: 1, hasCollection: true},
+		{variant: FinalRules, roles: "WR", maxRank: 3, hasCollection: true, hasMissedUpload: true, isLarge: true},
+		{variant: FinalRules, roles: "WR", maxRank: 2, hasCollection: true, isAddition: true, hasMissedUpload: true, isLarge: true},
+		{variant: FinalRules, roles: "WRD", maxRank: 2, hasCollection: true, isLarge: true},
+		{variant: SmallAbandonmentQuorum, roles: "WR", maxRank: 1, hasCollection: true, hasMissedUpload: true, expectedViolation: LostWrite},
+		{variant: DenialIgnoresIntent, roles: "WR", maxRank: 1, hasCollection: true, expectedViolation: Revival},
 		{variant: DoubtInMemory, roles: "WR", expectedViolation: Revival},
 		{variant: DoubtInMemory, roles: "WR", isAddition: true, expectedViolation: Revival},
 		{variant: DoubtEndedByQuery, roles: "WR", expectedViolation: Revival},
@@ -74,7 +81,7 @@ func TestIntentRules(t *testing.T) {
 		{variant: PublisherHasNoIntent, roles: "PD", maxRank: 2, expectedViolation: Revival},
 		{variant: EveryAbsenceIsFinal, roles: "WR", isAddition: true, hasMissedUpload: true, expectedViolation: Revival},
 	} {
-		name := fmt.Sprintf("%s,%s,rank=%d,addition=%t,missed=%t", c.variant, c.roles, c.maxRank, c.isAddition, c.hasMissedUpload)
+		name := fmt.Sprintf("%s,%s,rank=%d,addition=%t,missed=%t,collection=%t", c.variant, c.roles, c.maxRank, c.isAddition, c.hasMissedUpload, c.hasCollection)
 		t.Run(name, func(t *testing.T) {
 			if c.isLarge && !*searchesLargeModels {
 				t.Skip("needs -large")
@@ -82,6 +89,7 @@ func TestIntentRules(t *testing.T) {
 			t.Parallel()
 			result := SearchStates(IntentModel{
 				Variant: c.variant, Roles: parseRoles(c.roles), MaxRank: c.maxRank, IsAddition: c.isAddition, HasMissedUpload: c.hasMissedUpload,
+				HasCollection: c.hasCollection,
 			})
 			checkResult(t, result, c.expectedViolation)
 		})
