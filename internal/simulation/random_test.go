@@ -126,6 +126,7 @@ func runChaos(w *world) {
 		}
 		c.requireAvailable()
 		c.healCluster()
+		c.requireIntentsResolved()
 	}
 	if w.random.IntN(8) == 0 {
 		c.requireSpaceReturned()

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -62,5 +63,81 @@ func TestFailedAdditionsOfOneBlobAreCancelledConcurrently(t *testing.T) {
 		s.refuseMessages(func(m message) bool { return m.isTo("A") || m.isFrom("A") })
 		require.Equal(t, http.StatusNoContent, s.reader.deleteBlob(b))
 		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, staleReadLimit+20*time.Second))
+	})
+}
+
+func TestReadsDuringTheSettlementDelayRepeatNoResolution(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b, _ := s.failWrite(history.Extend, "")
+		require.Equal(t, http.StatusServiceUnavailable, s.readRepeatedly(b, 20*time.Second))
+		var writeCount atomic.Int64
+		s.refuseMessages(func(m message) bool {
+			if m.method == wire.MethodCommit || m.getLookup().Reservation != nil {
+				writeCount.Add(1)
+			}
+			return m.isTo("A") || m.isFrom("A")
+		})
+		s.requireStatus(b, http.StatusServiceUnavailable, 20*time.Second)
+		require.Zero(t, writeCount.Load())
+	})
+}
+
+// The commit arrives after its lock and the expiry. The new owner E has no index yet, and so cannot know of that expiry.
+func TestLateCommitRevivesNothingBeforeFormat3(t *testing.T) {
+	runFormat1Script(t, func(t *testing.T, s script) {
+		b, status := s.storeBlob(2*time.Second), 0
+		s.refuseMessages(func(m message) bool { return m.method == wire.MethodCommit })
+		s.tasks.Go(func() { status = s.writer.extendBlob(b, time.Hour) })
+		s.advanceTime(3 * time.Second)
+		s.refuseMessages(func(m message) bool { return m.isFrom("E") && m.method == wire.MethodListRecords || m.isRelease() })
+		s.moveSlots("D", "E")
+		s.tasks.Wait()
+		require.Equal(t, http.StatusServiceUnavailable, status)
+		s.clearFilter()
+		s.advanceTime(10 * time.Minute)
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+	})
+}
+
+// requireIntentsResolved bounds the 503 that the checker accepts under an open intent. It follows the end of all faults.
+func (c *chaos) requireIntentsResolved() {
+	for _, b := range c.testBlobs {
+		c.mutex.Lock()
+		hasOnlyIntents := len(b.storedIntents) > 0 && !b.hasFailedWriteWithoutIntent()
+		c.mutex.Unlock()
+		if !hasOnlyIntents {
+			continue
+		}
+		for _, owner := range append([]string{""}, c.clients.Owners...) {
+			c.waitUntil(staleReadLimit+20*time.Second, func() error {
+				if status := c.gateways[0].readBlobAs(owner, b); status != http.StatusOK && status != http.StatusNotFound {
+					return fmt.Errorf("blob %s has an intent, and owner %q gets status %d", b.name, owner, status)
+				}
+				return nil
+			})
+		}
+	}
+}
+
+func TestResolutionWithTheClocksOfTheNodesAheadDeletesNoSavedBlob(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(time.Hour)
+		s.advanceTime(time.Second)
+		s.refuseMessages(func(m message) bool { return m.method == wire.MethodCommit })
+		require.Equal(t, http.StatusServiceUnavailable, s.writer.extendBlob(b, 0))
+		s.clearFilter()
+		s.isExpiryUnused = true // The simulation would otherwise correct all but f clocks.
+		for _, name := range "ABCD" {
+			s.getNode(name).clock.offset.Store(int64(2 * time.Hour))
+		}
+		for range 3 { // These faults exceed the model, so the requests bypass the history checker.
+			s.reader.sendRequest(http.MethodGet, "/v1/blobs/"+b.id.String()+"/certificate", nil, nil)
+			s.advanceTime(time.Second)
+		}
+		for _, name := range "ABCD" {
+			s.getNode(name).clock.correctOffset()
+		}
+		require.Len(t, s.listSentRecords(b), 1)
+		s.finishScript(b)
 	})
 }

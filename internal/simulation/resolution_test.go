@@ -100,17 +100,26 @@ func TestResolutionDeletesNoCertifiedRecord(t *testing.T) {
 	})
 }
 
+// The intent blocks the lookups, because A calls the blob expired, B has missed the upload and D is silent.
 func TestResolutionWithTheClockOfTheGatewayAheadDeletesNoSavedBlob(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
+		isUploadHidden := func(m message) bool {
+			return m.isWrite() && m.isTo("B") || m.isFrom("B") && m.method == wire.MethodListRecords
+		}
+		s.refuseMessages(isUploadHidden)
 		b := s.storeBlob(time.Hour)
 		s.advanceTime(time.Second)
-		s.refuseMessages(func(m message) bool { return m.method == wire.MethodCommit })
+		s.refuseMessages(func(m message) bool { return isUploadHidden(m) || m.method == wire.MethodCommit })
 		require.Equal(t, http.StatusServiceUnavailable, s.writer.extendBlob(b, 0))
-		s.clearFilter()
+		s.refuseMessages(func(m message) bool { return m.isFrom("B") && m.method == wire.MethodListRecords || m.isTo("D") })
+		s.getNode('A').clock.offset.Store(int64(2 * time.Hour))
 		s.reader.wasSkewed.Store(true)
 		s.reader.clock.offset.Store(int64(2 * time.Hour))
-		s.readRepeatedly(b, 10*time.Second)
+		for range 3 {
+			s.reader.sendOperation(b, newOperation(history.Certify, admin))
+		}
 		s.reader.clock.correctOffset()
+		s.getNode('A').clock.correctOffset()
 		require.Len(t, s.listSentRecords(b), 1)
 		s.finishScript(b)
 	})
