@@ -97,15 +97,15 @@ layout's expansion. Their references are due for deletion in the completion's tr
 
 ## Results
 
-`gimbal-lab peers` at a scale of 0.3 to 0.5, on 8 cores of a machine whose load was 35 to 110, **one run each**. Times are up to twice those of a calmer hour, so
-only rows of one group compare. Three alternating runs on a quiet machine are still to be done.
+`gimbal-lab peers` at a scale of 0.3 to 0.5, on 8 cores of a machine whose load was 35 to 110, **one run each**, and three alternating ones in the first group. Times are up to twice those of a calmer hour, so
+only rows of one group compare. Runs on a quiet machine are still to be done.
 
 | Work | System | Rate | p50; p99, ms | CPU | fsyncs |
 |---|---|---|---|---|---|
-| 200 KB, 64 at once, tmpfs | 2c4fb63c, HTTP | 252/s | 245; 403 | 29.1 ms | 146 |
-| | HTTP | 488/s | 126; 290 | 14.9 ms | 13.4 |
-| | S3 | 339/s | 176; 368 | 20.9 ms | 25.2 |
-| | MinIO | 491/s | 123; 290 | 13.4 ms | 16 |
+| 200 KB, 64 at once, tmpfs | 2c4fb63c, HTTP | 252, 142, 88/s | 245, 361, 436; 403, 1,424, 3,158 | 29.1, 34.5, 42.8 ms | 146 to 151 |
+| | HTTP | 488, 299, 463/s | 126, 193, 128; 290, 636, 337 | 14.9, 16.8, 15.3 ms | 13 to 14 |
+| | S3 | 339, 111, 172/s | 176, 559, 305; 368, 1,026, 1,179 | 20.9, 26.8, 26.8 ms | 25 to 27 |
+| | MinIO | 491, 115, 316/s | 123, 419, 182; 290, 2,487, 449 | 13.4, 18.3, 16.4 ms | 16 |
 | The same on one shared disk | 2c4fb63c | 126/s | 486; 892 | 48.7 ms | 55.2 |
 | | HTTP | 315/s | 189; 467 | 21.9 ms | 10.9 |
 | 200 KB alone, on that disk | 2c4fb63c | 35/s | 27.1; 91 | 129 ms | 157 |
@@ -115,7 +115,7 @@ only rows of one group compare. Three alternating runs on a quiet machine are st
 | `aws s3 cp` of 250 MB, `lean` | S3, with a peak of 6.01 bytes per byte | 46 MB/s | | 65.6 s/GB | |
 | | MinIO | 38 MB/s | | 22.4 s/GB | |
 
-Small uploads by HTTP equal MinIO's rate, which is half the target, and S3 reaches 70% of it. Only the multipart peak meets its target.
+Small uploads by HTTP take about MinIO's CPU time, so they reach about half the target, and those by S3 take 1.5 to 1.6 times as much. Only the multipart peak meets its target.
 On 64 nodes an upload takes about 46 ms against a target of 20. Each node's process then wakes twice for little work, and batches average three
 uploads. The 64 signatures and 107 verifications are 13% of that, and the rest of the profile is flat.
 
