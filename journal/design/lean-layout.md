@@ -71,5 +71,6 @@ Neither handover of `launch` finished in its 60 s, so the bytes of a rotation wi
 
 **`full` stays the default,** because `lean` broke the "must hold" of both rebuilds. The gateways refused reads as overloaded; in `rebuild`, most in the first 5 s of the new epoch. The cause is not established. The candidates:
 
-- A spread rebuild reads from every uplink, but uplinks are paced only while most members are sources of a handover.
+- A spread rebuild reads from every uplink, but uplinks were paced only while most members are sources of a handover. They now are during a lean rebuild too. In one run of `rebuild-node`
+  with that change, at a machine load of 170, no read failed, but the p99 still rose from 56 to 308 ms, and only 173 MB moved in 20 s. So it is not the whole cause, or the run is noise.
 - It makes every node an incomplete owner, and a gateway's miss penalty applies to a node and not to a slot.

@@ -92,10 +92,11 @@ func (r *Reconciler) Run(ctx context.Context) {
 	loops.Wait()
 }
 
-// updateUplinkPacing paces the uplink while most members are sources. Otherwise reads avoid the few that
+// updateUplinkPacing paces the uplink while most members are sources, or serve the decodes of a lean rebuild. Otherwise reads avoid the few that
 // are, which also shortens the handover. An epoch has no routing state at first.
 func (r *Reconciler) updateUplinkPacing(_ context.Context, current *assignment.Roles) time.Duration {
-	r.Client.Endpoint.SetPacing(current.View.RoutingState.Epoch == 0 || current.AreMostMembersSources())
+	isDecoding := r.Agent.GetStorageLayout().IsLean() && current.IsAnySlotRebuilt()
+	r.Client.Endpoint.SetPacing(current.View.RoutingState.Epoch == 0 || current.AreMostMembersSources() || isDecoding)
 	return time.Hour
 }
 

@@ -155,5 +155,20 @@ func (r *Roles) AreMostMembersSources() bool {
 	return 2*len(isSource) > len(c.Members)
 }
 
+// IsAnySlotRebuilt reports whether a running owner lacks data of a slot that no running source holds.
+func (r *Roles) IsAnySlotRebuilt() bool {
+	c, routingState := r.View.Committee, r.View.RoutingState
+	isRunning := func(node committee.NodeID) bool { return !routingState.IsDown(node) }
+	allShards := committee.NewFullSet(c.Params.ShardCount)
+	for partition := range c.Params.PartitionCount {
+		for shard := range routingState.IncompleteSlots[partition].Intersect(allShards).All() {
+			if slot := c.GetSlot(partition, shard); isRunning(slot.Owner) && !slices.ContainsFunc(slot.Sources, isRunning) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // GetAge returns for how long this node has known the committee.
 func (r *Roles) GetAge() time.Duration { return time.Since(r.installedAt) }
