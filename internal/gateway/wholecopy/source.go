@@ -220,13 +220,16 @@ func (a *attempt) checkLease(request fetch.Request, sealed []byte, status wire.R
 	if record.IsExpired(a.source.config.Now()) {
 		return cache.Result{}, errDeclined
 	}
-	checkTime, isValid := a.source.config.Revocations.CheckLease(request.Params, record.ID, opened.Epoch)
+	// The cached result outlives the key. With a future epoch it would also outlive every revocation.
+	currentEpoch := a.source.config.Agent.GetCommittee().Epoch
+	epoch := min(opened.Epoch, currentEpoch)
+	checkTime, isValid := a.source.config.Revocations.CheckLease(request.Params, record.ID, epoch)
 	if !isValid {
-		if opened.Epoch == a.source.config.Agent.GetCommittee().Epoch {
+		if epoch == currentEpoch {
 			return cache.Result{}, errDeclined // Only a lease from a later epoch can be valid.
 		}
 		return cache.Result{}, errOutdated
 	}
 	result := liveness.Result{Record: record, ExpiresAt: record.ExpiresAt, IsPrivate: record.IsPrivate()}
-	return cache.Result{Result: result, CheckTime: checkTime, LeaseEpoch: opened.Epoch}, nil
+	return cache.Result{Result: result, CheckTime: checkTime, LeaseEpoch: epoch}, nil
 }
