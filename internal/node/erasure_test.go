@@ -126,3 +126,20 @@ func TestCopyYieldsItsSpaceToPairs(t *testing.T) {
 		require.False(t, f.hasCopy())
 	})
 }
+
+// The controller plans moves and conversions with the reported space, to which copies yield.
+func TestReportCountsCopiesAsFreeSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var freeBytes atomic.Int64
+		freeBytes.Store(1 << 30)
+		f := startNodeOnFS(t, shrinkingFS{vfs.NewMem(), &freeBytes})
+		f.storeBlob(t)
+		time.Sleep(5 * time.Second)
+		expectedBytes := f.node.GetReport().FreeBytes
+		f.storeCopy(t)
+		freeBytes.Add(-4096) // The copy takes one block.
+		time.Sleep(5 * time.Second)
+		require.True(t, f.hasCopy())
+		require.Equal(t, expectedBytes, f.node.GetReport().FreeBytes)
+	})
+}

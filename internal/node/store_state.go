@@ -76,6 +76,7 @@ func (n *Node) GetReport() (report membership.NodeReport) {
 		return report
 	}
 	report, usage := current.reconciler.GetReport(), current.store.GetUsage()
+	report.FreeBytes += current.copyKeeper.GetCopyBytes() // Copies yield their space to pairs.
 	if listed := n.config.Agent.GetView().Committee; listed.Epoch == report.Epoch {
 		member, isMember := listed.GetMember(n.config.ID)
 		report.HasUnknownKey = isMember && !member.SigningKey.Equal(n.config.SigningKey.Public())

@@ -19,11 +19,16 @@ func (l spaceLimits) allowsCopies(copyBytes, storedBytes, freeBytes int64) bool 
 }
 
 func (k *Keeper) hasRoom(limits spaceLimits) bool {
-	usage, copyBytes := k.node.Store.GetUsage(), int64(0)
+	usage := k.node.Store.GetUsage()
+	return usage.Writable && limits.allowsCopies(k.GetCopyBytes(), usage.StoredBytes, usage.FreeBytes)
+}
+
+// GetCopyBytes estimates the disk space of all copies.
+func (k *Keeper) GetCopyBytes() (copyBytes int64) {
 	for partition := range k.copyBytes {
 		copyBytes += k.copyBytes[partition].Load()
 	}
-	return usage.Writable && limits.allowsCopies(copyBytes, usage.StoredBytes, usage.FreeBytes)
+	return copyBytes
 }
 
 func getFileSize(contentSize int64) int64 {
