@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"io/fs"
+	"slices"
 	"testing"
 	"time"
 
@@ -215,5 +217,32 @@ func TestLeanPairsNeedFormat3(t *testing.T) {
 		require.NoError(t, f.MarkFormat(committee.ReferenceFormat))
 		require.ErrorContains(t, newTestBlob(t, testParams, 0, 20_000).withLean(true).storePair(f.Store, 0, 0), "needs format 3")
 		require.ErrorContains(t, f.ConvertPairs(t.Context(), Conversion{IsLean: true}), "needs format 3")
+	})
+}
+
+// The scrubber and the compaction read from a list of pairs that can be hours old.
+func TestOutdatedPairListDropsNoConvertedPair(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, f *fixture, isLean bool) {
+		blobs := f.storeConvertibleBlobs(!isLean, 4<<20+5000)
+		b, original := blobs[0], f.getFirstPair(blobs[0])
+		f.convertBlobs(blobs, isLean, nil)
+		advanceTime(time.Minute)
+		_, err := f.disk.Stat(f.segments.getPath(original.location.segment))
+		require.ErrorIs(t, err, fs.ErrNotExist)
+		for index := range b.pairGroups {
+			groups := []storedGroup{getStoredGroup(testParams, identifiedPair{b.id, original}, index)}
+			content, err := f.readStoredGroups(t.Context(), disk.Normal, groups, []bool{false})
+			require.NoError(t, err)
+			require.NoError(t, b.withLean(isLean).readPair(t, f.Store, 0))
+			require.Nil(t, content.Groups[0], "the secondary slivers of the listed layout do not exist")
+			content.Release()
+
+			groups[0].omitSecondaries()
+			content, err = f.readStoredGroups(t.Context(), disk.Normal, groups, []bool{false})
+			require.NoError(t, err)
+			require.Len(t, slices.Concat(content.Groups[0]...), groups[0].contentSize)
+			require.True(t, bytes.HasSuffix(slices.Concat(content.Groups[0]...), b.withLean(true).getPairGroup(index, 0)))
+			content.Release()
+		}
 	})
 }

@@ -324,7 +324,10 @@ func (r *groupReader) readSingleGroup(ctx context.Context, group *storedGroup) (
 	if err == nil {
 		reader.SetBackground(ctx, r.priority)
 		reader.isDirect = true
-		content, err = reader.readContent(group.runs[:group.runCount]...)
+		var runs []blockRun
+		if runs, err = reader.locateRuns(group.runs[:group.runCount], r.store.getLayout(group.Pair)); err == nil {
+			content, err = reader.readContent(runs...)
+		}
 		reader.Close()
 	}
 	if isPairMissing(err) {

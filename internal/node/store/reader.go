@@ -38,7 +38,8 @@ func (r *PairReader) SetBackground(ctx context.Context, priority disk.Priority) 
 	r.background, r.priority = ctx, priority
 }
 
-// OpenPair opens the pair of shard, or returns ErrNotFound. entry may be outdated.
+// OpenPair opens the pair of shard, or returns ErrNotFound. entry may be outdated, so the reader's layout can differ
+// from that in entry.
 func (s *Store) OpenPair(entry Entry, shard int) (*PairReader, error) {
 	for {
 		pair, found := entry.GetPair(shard)
@@ -276,12 +277,20 @@ func (r *PairReader) handleDamage(damage error, runs []blockRun) ([]byte, error)
 		return nil, fmt.Errorf("%w: %w", err, damage)
 	}
 	defer moved.Close()
-	runs, isFound := convertRuns(runs, r.GetLayout(), moved.GetLayout())
-	if !isFound {
-		return nil, fmt.Errorf("%w: the layout of blob %s, shard %d has changed", ErrNotFound, r.id, r.pair.Shard)
+	if runs, err = moved.locateRuns(runs, r.GetLayout()); err != nil {
+		return nil, err
 	}
 	moved.background, moved.priority, moved.isDirect = r.background, r.priority, r.isDirect
 	return moved.readBlocks(runs...)
+}
+
+// locateRuns translates runs of layout to the pair of r. The error is ErrNotFound if that lacks their secondary slivers.
+func (r *PairReader) locateRuns(runs []blockRun, layout blob.Layout) ([]blockRun, error) {
+	runs, isFound := convertRuns(runs, layout, r.GetLayout())
+	if !isFound {
+		return nil, fmt.Errorf("%w: the layout of blob %s, shard %d has changed", ErrNotFound, r.id, r.pair.Shard)
+	}
+	return runs, nil
 }
 
 // dropDamagedPair removes pair from the index, unless it has been replaced, moved or deleted.
