@@ -52,6 +52,8 @@ a restarted gateway's first reply is empty, which resets the cursors in any case
 
 - **The lists still overflow** at 2.1 million deletions in 24 epochs. That shortens leases and leaks nothing: at 13 million a day, hourly epochs leave about 3 hours, and from 50 million there are none.
   A node that loads an overflowed list from its index covers only the latest epochs, since the index is not in order of epochs. A full feed takes about 100 MB per process, and 27 MB on the wire after each change of source (both calculated).
+  The limit stays, since four times as much is 400 MB that one lying node can make every process hold, and 2.1 million is a twentieth of Vanterra's blobs. A copy's lease can be 16 epochs old at its
+  renewal, so copies begin to miss at about 3.1 million a day (calculated). `gimbal_revocation_feed_fill_ratio` shows the approach.
 - **The collector** sends 1,000 replies a second at that size, about 5 MB/s plus 13 bytes per deletion and gateway. Beyond about 10,000 gateways it needs a second level, which the same call allows.
 - **When the collector fails,** gateways whose tables reach 10 s before the substitute is current poll the nodes once, at the old cost. If all of the first three fail, that lasts until the controller drops them from the list.
 - **A liar** among the collector's shards can end the leases of its partitions for all gateways, where it used to reach a third of them. That costs speed only.
