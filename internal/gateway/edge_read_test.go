@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -152,6 +153,33 @@ func TestEdgeFetchesOnlyWhatAViewerPlays(t *testing.T) {
 		defer cancel()
 		(&testClient{expected: b.content, writeDelay: time.Second}).readBlob(ctx, g.edge, b.path)
 		require.InDelta(t, playedStripeCount, g.getFetchedBytes()/testStripeSize, 2)
+	})
+}
+
+// g0 runs for 50 of every 500 ms, as under a CPU quota, and then answers its probes.
+func TestEdgeSkipsAGatewayThatKeepsPausing(t *testing.T) {
+	runEdgeGroup(t, 3, localRoundTrip, func(t *testing.T, g *edgeGroup) {
+		const readCount, interval, periodReadCount = 2000, 10 * time.Millisecond, 50
+		var clients sync.WaitGroup
+		var slowCount atomic.Int64
+		for index := range readCount {
+			switch index % periodReadCount {
+			case 0:
+				g.network.Pause("g0")
+			case periodReadCount * 9 / 10:
+				g.network.Resume("g0")
+			}
+			b := g.addVerifiableBlob(100)
+			clients.Go(func() {
+				duration := g.readThroughEdge(b)
+				if require.Less(t, duration, 50*time.Millisecond); duration > 2*g.latency {
+					slowCount.Add(1)
+				}
+			})
+			time.Sleep(interval)
+		}
+		clients.Wait()
+		require.Less(t, slowCount.Load(), int64(readCount*15/1000), "each return of g0 delays about two reads")
 	})
 }
 

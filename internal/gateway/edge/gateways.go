@@ -208,17 +208,23 @@ func (u *Upstream) probeGateways(ctx context.Context) {
 
 // sendProbe does nothing while a probe is unanswered.
 func (m *member) sendProbe() {
-	if m.isProbing.Swap(true) {
-		return
+	if !m.isProbing.Swap(true) {
+		m.startProbe(false)
 	}
+}
+
+func (m *member) startProbe(isRepeated bool) {
 	endpoint := m.upstream.config.Endpoint
 	m.probeTime.Store(new(time.Now()))
 	endpoint.KeepConnected(m.target, rpc.ClassStream)
-	endpoint.Start(m.target, rpc.Request{Method: wire.MethodEdgeProbe, Class: rpc.ClassControl, ReceivedBytes: &m.receivedBytes}, probe{m})
+	endpoint.Start(m.target, rpc.Request{Method: wire.MethodEdgeProbe, Class: rpc.ClassControl, ReceivedBytes: &m.receivedBytes}, probe{m, isRepeated})
 }
 
 // probe is the rpc.Receiver of sendProbe.
-type probe struct{ *member }
+type probe struct {
+	*member
+	isRepeated bool
+}
 
 // OnPart lets the round trip fall at once, and rise slowly, since a sample may include a handshake or a pause.
 func (p probe) OnPart(part rpc.Part) {
@@ -227,9 +233,14 @@ func (p probe) OnPart(part rpc.Part) {
 	p.acceptStatus(part)
 }
 
+// OnDone repeats a late probe once. Otherwise a gateway that keeps pausing would give only samples that include a pause,
+// and its timeout would grow to the length of one.
 func (p probe) OnDone(err error) {
 	if err != nil {
 		p.markUnreachable()
+	} else if !p.isRepeated && time.Since(*p.probeTime.Load()) > p.getAnswerTimeout() {
+		p.startProbe(true)
+		return
 	}
 	p.isProbing.Store(false)
 }

@@ -425,6 +425,8 @@ func (r *read) recordOutcome(winner *attempt) {
 			r.addLatency(a)
 		case a.fault == causeUnavailable || a.fault == causeRefused:
 			r.selector.SuspendGateway(a.route)
+		case a.fault == causeUnreachable && a.getState() == route.StateUnreachable:
+			r.selector.SuspendGateway(a.route) // Otherwise one that keeps pausing would return with each answer to a probe.
 		case a.fault == causeSlow && r.request.Class == rpc.ClassStream:
 			r.selector.SuspendGatewayFor(a.route, streamSuspension)
 		}
