@@ -30,7 +30,7 @@ func (v *RecordVerifier) VerifyRecords(c *Committee, records []blob.Record) erro
 		runtime.Gosched()
 		v.closeBatch(batch)
 		// The callers of a smaller batch check their own records, in parallel.
-		batch.isValid = len(batch.records) >= minBatchSize && blob.VerifyRecords(batch.records, c.getWriterPublicKey)
+		batch.isValid = len(batch.records) >= minBatchSize && blob.VerifyRecords(batch.records, c.GetWriterPublicKey)
 		close(batch.isDone)
 	}
 	if <-batch.isDone; batch.isValid {

@@ -101,7 +101,7 @@ func runGateway(ctx, serviceCtx context.Context, p *servingProcess, config Gatew
 	handlerConfig.Agent, handlerConfig.Blocklist, handlerConfig.MaxBlobSize = agent, agent, int64(config.MaxBlobSize)
 	handlerConfig.CheckReadiness, handlerConfig.ReachesShards = monitor.CheckReadiness, monitor.ReachesShards
 	handlerConfig.Now, handlerConfig.GetEarliestTime = clock.GetTime, clock.GetEarliestTime
-	handlerConfig.Revocations = revocations
+	handlerConfig.Revocations, handlerConfig.WriterKey = revocations, p.identity.SigningKey
 	handler := gateway.New(handlerConfig)
 	defer handler.Close()
 

@@ -41,8 +41,8 @@ type credentials struct {
 	client    netip.Addr
 	// connection distinguishes the connections of client.
 	connection string
-	// requestAge is 0 unless an edge continues a response.
-	requestAge time.Duration
+	// gracePeriod extends the expiry of a signed token. It is 0 except for the reads of an edge.
+	gracePeriod time.Duration
 }
 
 // caller has the rights of a request, which are fixed at its arrival. The zero value is anonymous.

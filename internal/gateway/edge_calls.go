@@ -56,6 +56,8 @@ func (g *Gateway) HandleEdgeCall(ctx context.Context, call *rpc.Call) error {
 		return g.serveRevocations(call)
 	case wire.MethodEdgeRead:
 		return g.serveEdgeRead(ctx, call)
+	case wire.MethodEdgeTicket:
+		return g.serveTicket(ctx, call)
 	case wire.MethodEdgeForward:
 		return g.serveForwardedRequest(ctx, call)
 	}
@@ -83,7 +85,7 @@ func (g *Gateway) serveEdgeRead(ctx context.Context, call *rpc.Call) error {
 		defer g.logAccess(outcome, r, false)
 	}
 	// A token that does not allow the read gets what the public may.
-	presented := credentials{secret: string(request.Token), owners: []string{request.Audience}, client: request.Client, requestAge: request.RequestAge}
+	presented := credentials{secret: string(request.Token), owners: []string{request.Audience}, client: request.Client, gracePeriod: g.getGracePeriod(&request)}
 	tokenError := cmp.Or(g.authorizeRead(outcome, presented, request.ID))
 	isAudienceProven := tokenError == nil && outcome.caller.Owner == request.Audience ||
 		len(request.Token) == 0 && g.isPrewarmAudience(request.ID, request.Audience)

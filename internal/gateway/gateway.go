@@ -4,6 +4,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -46,8 +48,9 @@ type Config struct {
 	Downloader fetch.Downloader
 	Uploader   Uploader
 	Upstream   *edge.Upstream
-	// Agent holds the documents that a gateway passes on to edges. Only HandleEdgeCall needs it.
-	Agent *membership.Agent
+	// Agent holds the documents that a gateway passes on to edges, and WriterKey signs their tickets. Only HandleEdgeCall needs them.
+	Agent     *membership.Agent
+	WriterKey ed25519.PrivateKey
 	// Revocations, unless nil, serves other gateways and the edges.
 	Revocations *revocation.Collector
 	// GetCommittee returns the current committee, or nil until there is one.
@@ -64,7 +67,7 @@ type Config struct {
 	// ListServiceTokens and ListReferences serve the service token of S3. They may be nil if there is none.
 	ListServiceTokens func() map[blob.Hash]membership.Token
 	ListReferences    ReferenceLister
-	// ListBlobReferences serves the tokens that may delete all references. It may be nil if there is none.
+	// ListBlobReferences serves signed tokens, and those that may delete all references. It may be nil if there is none.
 	ListBlobReferences BlobReferenceLister
 	// MaxBlobSize is the largest accepted upload in bytes, at most blob.MaxSize. 0 means DefaultMaxBlobSize.
 	MaxBlobSize int64
@@ -102,7 +105,8 @@ type Gateway struct {
 	uploadIDs sync.Map
 	forwarded forwardedRequests
 	// isListing admits one page of references at a time, since each holds a partition's index in memory.
-	isListing atomic.Bool
+	isListing         atomic.Bool
+	referenceSearches *semaphore.Weighted
 }
 
 // New returns a Gateway, which the caller must close.
@@ -124,6 +128,7 @@ func New(config Config) *Gateway {
 	}
 	g := &Gateway{config: config, origin: origin, metrics: newMetrics(config.Registerer), refusalLog: rate.Sometimes{Interval: time.Second}}
 	g.forwarded.sessions, g.verifier = map[sessionKey]*forwardSession{}, verifier.New(config.Issuers)
+	g.referenceSearches = semaphore.NewWeighted(maxReferenceSearchCount)
 	var sources []fetch.Source
 	if config.Fill != nil && config.CacheBytes > 0 {
 		sources = append(sources, fetch.NewPeers(*config.Fill, config.Now))

@@ -49,6 +49,8 @@ type fakeCluster struct {
 	blocked map[blob.ID]bool
 	// privateOwners has the only audience of each private blob.
 	privateOwners map[blob.ID]string
+	// otherRecords are the references besides those in records. Only a listing shows them.
+	otherRecords []blob.Record
 	// metadata has the blobs whose stripes come with a proof.
 	metadata map[blob.ID]*blob.Metadata
 	// latency follows the existence check of each call. bytesPerSecond 0 is unlimited.
@@ -90,6 +92,17 @@ func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink 
 	}
 	err := c.fetchStripes(ctx, request, sink)
 	return liveness.Result{Record: record, ExpiresAt: record.ExpiresAt, IsPrivate: owner != ""}, err
+}
+
+func (c *fakeCluster) listBlobReferences(_ context.Context, _ *committee.Committee, id blob.ID, visit func(blob.Record, bool)) error {
+	c.editState(func() {
+		for _, record := range append([]blob.Record{c.records[id]}, c.otherRecords...) {
+			if record.ID == id {
+				visit(record, false)
+			}
+		}
+	})
+	return nil
 }
 
 func (c *fakeCluster) fetchStripes(ctx context.Context, request download.Request, sink download.Sink) error {
@@ -281,7 +294,7 @@ func (c *fakeCluster) startGateway(t testing.TB, config Config) *harness {
 		config.Blocklist = config.Agent
 	}
 	link := &gatewayLink{fakeCluster: c}
-	config.Downloader = link
+	config.Downloader, config.WriterKey, config.ListBlobReferences = link, c.keys.WriterKey, c.listBlobReferences
 	if config.Authorizer == nil {
 		config.Authorizer = staticToken(testToken)
 	}

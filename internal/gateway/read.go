@@ -64,11 +64,16 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		request.PrefersStream = r.Header.Get("X-Stream") != ""
 		request.IsRouted = r.Header.Get(route.RoutedHeader) != ""
 	}
+	if hasBody && g.config.Upstream != nil && w.caller.signed != nil {
+		ticket, cancel := g.scheduleTicket(r.Context(), &w.caller, id)
+		defer cancel()
+		request.Requester.Ticket = ticket
+	}
 
 	reader := g.fetcher.NewReader(r.Context(), request)
 	defer reader.Close()
 	w.trace = &reader.Trace
-	result, err := reader.Open()
+	result, err := g.openRead(r.Context(), reader, &w.caller)
 	if err != nil || reader.Trace.IsMiss && w.hasClientLeft() {
 		reader.KeepForRetry()
 	}
@@ -124,7 +129,7 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 func newReadRequest(w *responseWriter, id blob.ID, params blob.Params) fetch.ReadRequest {
 	return fetch.ReadRequest{
 		ID: id, Params: params, Audience: w.caller.Owner, Client: httpserver.GetClientKey(w.clientAddress), ArrivalTime: w.startTime,
-		Requester: fetch.Requester{Token: w.caller.secret, RequestID: w.requestID, RequestTime: w.startTime},
+		Requester: fetch.Requester{Token: w.caller.secret, RequestID: w.requestID},
 	}
 }
 

@@ -8,20 +8,20 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/httpserver"
+	"github.com/vanterra/gimbal/internal/gateway/liveness"
 	"github.com/vanterra/gimbal/internal/gateway/verifier"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 const (
 	signedPathPrefix = "/v1/signed/"
-	// maxRequestAge is how long after its token's expiry a response of an edge can fetch private content. A gateway has
-	// only the edge's word that the response began in time.
-	maxRequestAge = 24 * time.Hour
+	// maxReferenceSearchCount limits the concurrent calls of findReferenceOutsideS3, which hold all records of a blob.
+	maxReferenceSearchCount = 4
 	// encodedTokenPrefix is the base64 of the start of a JSON object.
 	encodedTokenPrefix = "eyJ"
 	redactedToken      = "-"
@@ -69,7 +69,7 @@ func (g *Gateway) verifySignedToken(ctx context.Context, presented credentials) 
 	sender := verifier.Sender{Address: httpserver.GetClientKey(presented.client), Connection: presented.connection}
 	token, err := g.verifier.VerifyToken(ctx, presented.secret, sender)
 	if err == nil {
-		err = token.CheckTime(g.config.GetEarliestTime(), g.config.Now(), min(max(presented.requestAge, 0), maxRequestAge))
+		err = token.CheckTime(g.config.GetEarliestTime(), g.config.Now(), presented.gracePeriod)
 	}
 	return token, classifyTokenError(err)
 }
@@ -105,10 +105,45 @@ func (c *caller) getMaxSize() int64 {
 	return *c.signed.MaxSize
 }
 
-// checkStoredSize applies the claim max_size to a reference that is added without content.
-func (g *Gateway) checkStoredSize(w *responseWriter, r *http.Request, id blob.ID) error {
+// excludesS3 reports whether the private references of S3 give the caller no right. They do to a token that names the blob.
+func (c *caller) excludesS3() bool { return c.signed != nil && c.signed.BlobID == nil }
+
+// openRead is reader.Open for sender. The nodes decide per owner, so a result that rests on S3 may need another reference.
+func (g *Gateway) openRead(ctx context.Context, reader *fetch.Reader, sender *caller) (liveness.Result, error) {
+	result, err := reader.Open()
+	switch record := &result.Record; {
+	case err != nil || !sender.excludesS3() || !result.IsPrivate || !record.Reference.IsS3():
+	case g.config.Upstream != nil:
+		_, err = g.config.Upstream.RequestTicket(ctx, wire.TicketRequest{ID: record.ID, Token: []byte(sender.secret), ExcludesS3: true})
+	default:
+		err = g.findReferenceOutsideS3(ctx, record.ID, sender.Owner)
+	}
+	return result, err
+}
+
+// findReferenceOutsideS3 returns liveness.ErrNotFound unless owner may read id without the private references of S3.
+func (g *Gateway) findReferenceOutsideS3(ctx context.Context, id blob.ID, owner string) error {
+	ctx, cancel := context.WithTimeout(ctx, fetch.FirstByteTimeout)
+	defer cancel()
+	if g.referenceSearches.Acquire(ctx, 1) != nil {
+		return errOverloaded
+	}
+	defer g.referenceSearches.Release(1)
+	outcome := liveness.ErrNotFound
+	if g.config.ListBlobReferences(ctx, g.config.GetCommittee(), id, func(record blob.Record, isDeleted bool) {
+		if !isDeleted && record.IsLive(g.config.Now()) && record.IsVisibleTo(owner) && (!record.IsPrivate() || !record.Reference.IsS3()) {
+			outcome = nil
+		}
+	}) != nil {
+		return newUnavailableError("too few shards listed the blob's references")
+	}
+	return outcome
+}
+
+// checkStoredBlob applies the limits of a signed token to a reference that is added without content.
+func (g *Gateway) checkStoredBlob(w *responseWriter, r *http.Request, id blob.ID) error {
 	maxSize := w.caller.getMaxSize()
-	if maxSize >= blob.MaxSize {
+	if maxSize >= blob.MaxSize && !w.caller.excludesS3() {
 		return nil
 	}
 	c := g.config.GetCommittee()
@@ -119,7 +154,7 @@ func (g *Gateway) checkStoredSize(w *responseWriter, r *http.Request, id blob.ID
 	request.GetRanges = func(int64) []fetch.Range { return nil }
 	reader := g.fetcher.NewReader(r.Context(), request)
 	defer reader.Close()
-	result, err := reader.Open()
+	result, err := g.openRead(r.Context(), reader, &w.caller)
 	if err == nil && result.Record.Size > maxSize {
 		return &http.MaxBytesError{Limit: maxSize}
 	}

@@ -205,10 +205,14 @@ func TestUploadOutlivesItsTokenButNotTheIssuer(t *testing.T) {
 
 func TestGatewayChecksTheSignedTokenOfAnEdge(t *testing.T) {
 	runWithIssuer(t, func(t *testing.T, g *edgeGroup) {
-		b := g.addPrivateBlob(100)
-		isServed := func(token string, requestAge time.Duration) bool {
+		b, other := g.addPrivateBlob(100), g.addPrivateBlob(100)
+		requestTicket := func(id blob.ID, token string) []byte {
+			ticket, _ := g.edge.gateway.config.Upstream.RequestTicket(t.Context(), wire.TicketRequest{ID: id, Token: []byte(token)})
+			return ticket
+		}
+		isServed := func(token string, ticket []byte) bool {
 			parts := g.callGateway(wire.MethodEdgeRead, wire.EdgeReadRequest{
-				FillRequest: wire.FillRequest{ID: b.id, StripeCount: 1}, Audience: signedOwner, Token: []byte(token), RequestAge: requestAge, IsStarted: true,
+				FillRequest: wire.FillRequest{ID: b.id, StripeCount: 1}, Audience: signedOwner, Token: []byte(token), Ticket: ticket, IsStarted: true,
 			})
 			return slices.ContainsFunc(parts, func(part rpc.Part) bool {
 				var header wire.EdgeReadPart
@@ -217,22 +221,41 @@ func TestGatewayChecksTheSignedTokenOfAnEdge(t *testing.T) {
 			})
 		}
 		valid := signToken(t, signedtoken.Claims{Scope: scopeRead})
-		expired := signToken(t, signedtoken.Claims{Scope: scopeRead, ExpiresAt: time.Now().Add(-time.Minute)})
-		require.True(t, isServed(valid, 0))
-		require.True(t, isServed(expired, 2*time.Minute))
-		require.False(t, isServed(expired, 0))
+		expired := signToken(t, signedtoken.Claims{Scope: scopeRead, ExpiresAt: time.Now()})
+		ticket, otherBlobTicket, otherTokenTicket := requestTicket(b.id, expired), requestTicket(other.id, expired), requestTicket(b.id, valid)
+		time.Sleep(wire.TicketGracePeriod + 2*time.Second)
+		require.True(t, isServed(valid, nil))
+		require.True(t, isServed(expired, ticket))
+		for _, invalidTicket := range [][]byte{nil, ticket[:3], ticket[:10], make([]byte, len(ticket)), otherBlobTicket, otherTokenTicket} {
+			require.False(t, isServed(expired, invalidTicket))
+		}
+		require.Nil(t, requestTicket(b.id, expired))
+		outdated := signToken(t, signedtoken.Claims{Scope: scopeRead, ExpiresAt: time.Now().Add(-ticketLifetime - time.Minute)})
+		for token, isValid := range map[string]bool{expired: true, outdated: false} {
+			signature := ed25519.Sign(g.keys.WriterKey, getTicketMessage(b.id, []byte(token)))
+			require.Equal(t, isValid, isServed(token, slices.Concat(ticket[:writerKeyIDSize], signature)))
+		}
 		for _, token := range []string{
-			"", valid[:strings.LastIndexByte(valid, '.')] + expired[strings.LastIndexByte(expired, '.'):],
+			"", testToken, valid[:strings.LastIndexByte(valid, '.')] + expired[strings.LastIndexByte(expired, '.'):],
 			signToken(t, signedtoken.Claims{Scope: scopeWrite}), signToken(t, signedtoken.Claims{Scope: scopeRead, BlobID: &blob.ID{1}}),
 			signToken(t, signedtoken.Claims{Scope: scopeRead, NotBefore: time.Now().Add(time.Minute)}),
-			signToken(t, signedtoken.Claims{Scope: scopeRead, ExpiresAt: time.Now().Add(-maxRequestAge - time.Minute)}),
 		} {
-			for _, requestAge := range []time.Duration{0, -1 << 63, 1<<63 - 1} {
-				require.False(t, isServed(token, requestAge), token)
-			}
+			require.Nil(t, requestTicket(b.id, token), token)
+			require.False(t, isServed(token, nil) || isServed(token, ticket), token)
 		}
 		g.revokeIssuer()
-		require.False(t, isServed(valid, 0))
+		require.False(t, isServed(valid, nil) || isServed(valid, otherTokenTicket) || isServed(expired, ticket))
+	})
+}
+
+func TestResponseOfAnEdgeOutlivesTheGracePeriod(t *testing.T) {
+	runWithIssuer(t, func(t *testing.T, g *edgeGroup) {
+		b := g.addPrivateBlob(20 << 20)
+		b.path = getSignedPath(signToken(t, signedtoken.Claims{Scope: scopeRead, ExpiresAt: time.Now().Add(2 * time.Second)}), b.path)
+		client := &testClient{expected: b.content, writeDelay: 10 * time.Second}
+		client.readBlob(t.Context(), g.edge, b.path)
+		require.True(t, client.isComplete())
+		require.Greater(t, client.duration, 3*wire.TicketGracePeriod)
 	})
 }
 
@@ -264,5 +287,35 @@ func TestOnlyAServiceTokenNamesItsRequest(t *testing.T) {
 				require.Equal(t, token == serviceSecret, response.Header().Get(requestIDHeader) == "a-1", token)
 			}
 		}
+	})
+}
+
+func TestTokenWithoutBlobGainsNothingFromTheReferencesOfS3(t *testing.T) {
+	runWithIssuer(t, func(t *testing.T, g *edgeGroup) {
+		b := g.addPrivateBlob(100)
+		newRecord := func(owner, name string, expiresAt int64) blob.Record {
+			record := g.records[b.id]
+			record.Reference, record.ExpiresAt, record.Generation = blob.Reference{Owner: owner, Name: name}, expiresAt, uint32(blob.KindPrivate)
+			return g.keys.SignRecord(record)
+		}
+		requireStatuses := func(claims signedtoken.Claims, readStatus, addStatus int) {
+			claims.Scope = scopeRead | scopeWrite
+			path := getSignedPath(signToken(t, claims), b.path)
+			for _, h := range []*harness{g.edge, g.gateways[0]} {
+				require.Equal(t, readStatus, h.sendGet(path).Code)
+				require.Equal(t, readStatus, h.sendRequest(http.MethodHead, path, nil).Code)
+				require.Equal(t, addStatus, h.sendRequest(http.MethodPost, path+"/references?visibility=public", nil).Code)
+			}
+		}
+		g.editState(func() {
+			g.records[b.id] = newRecord(signedOwner, "s3/key", blob.NoExpiry)
+			g.otherRecords = []blob.Record{newRecord("another", "", blob.NoExpiry), newRecord(signedOwner, "expired", 1)}
+		})
+		requireStatuses(signedtoken.Claims{BlobID: &b.id}, http.StatusOK, http.StatusCreated)
+		requireStatuses(signedtoken.Claims{}, http.StatusNotFound, http.StatusNotFound)
+		g.editState(func() {
+			g.otherRecords = append(g.otherRecords, newRecord(signedOwner, "", time.Now().Add(time.Hour).UnixMilli()))
+		})
+		requireStatuses(signedtoken.Claims{}, http.StatusOK, http.StatusCreated)
 	})
 }

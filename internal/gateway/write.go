@@ -173,7 +173,7 @@ func (g *Gateway) handleAddReference(w *responseWriter, r *http.Request) error {
 		err = nil
 	}
 	if err == nil {
-		err = g.checkStoredSize(w, r, query.ID)
+		err = g.checkStoredBlob(w, r, query.ID)
 	}
 	if err != nil {
 		return err

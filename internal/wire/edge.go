@@ -19,6 +19,9 @@ const (
 	MethodEdgeInput
 )
 
+// MethodEdgeTicket is another such method, with a TicketRequest.
+const MethodEdgeTicket uint8 = 71
+
 // GatewayStatus acknowledges a call of an edge.
 type GatewayStatus struct {
 	// IsImpaired asks the edge to prefer other gateways: this one is draining, is not ready, or misses the shards.
@@ -57,10 +60,11 @@ type EdgeSyncReply struct {
 // any point.
 type EdgeReadRequest struct {
 	FillRequest
-	// Token is the reader's, which must have allowed reading the blob as Audience RequestAge ago. The public has none of them.
-	Token      []byte        `cbor:"10,keyasint,omitempty"`
-	Audience   string        `cbor:"11,keyasint,omitempty"`
-	RequestAge time.Duration `cbor:"70,keyasint,omitempty"`
+	// Token is the reader's, which must allow reading the blob as Audience. The public has neither. Ticket, from a
+	// TicketReply, extends a signed token that has expired.
+	Token    []byte `cbor:"10,keyasint,omitempty"`
+	Audience string `cbor:"11,keyasint,omitempty"`
+	Ticket   []byte `cbor:"70,keyasint,omitempty"`
 	// Client and RequestID are those of the first of the reads that share the request.
 	Client    netip.Addr `cbor:"12,keyasint,omitzero"`
 	RequestID string     `cbor:"71,keyasint,omitempty"`
@@ -70,6 +74,24 @@ type EdgeReadRequest struct {
 	MaxAge time.Duration `cbor:"14,keyasint,omitempty"`
 	// LeaseTimeout is how long the decision may wait for a lease.
 	LeaseTimeout time.Duration `cbor:"20,keyasint,omitempty"`
+}
+
+// TicketGracePeriod is how long after its expiry a gateway accepts a signed token from an edge without a ticket.
+const TicketGracePeriod = time.Minute
+
+// TicketRequest asks whether a signed token may read a blob. The reply is one TicketReply, or an error if the gateway
+// refuses the token or cannot decide.
+type TicketRequest struct {
+	ID    blob.ID `cbor:"1,keyasint"`
+	Token []byte  `cbor:"2,keyasint"`
+	// ExcludesS3 requires a live reference for the token's owner, other than a private one of S3.
+	ExcludesS3 bool `cbor:"3,keyasint,omitempty"`
+}
+
+// TicketReply has no Ticket if ExcludesS3 has left no reference.
+type TicketReply struct {
+	// Ticket shows every gateway that the token was presented for the blob in time.
+	Ticket []byte `cbor:"1,keyasint,omitempty"`
 }
 
 // EdgeReadPart is the header of a part of the reply to an EdgeReadRequest. One with a payload is a stripe.

@@ -199,7 +199,7 @@ func (r *read) startAttempt(m *member) {
 		Client: r.request.Client, IsStarted: r.request.IsStarted, RequestID: r.request.Requester.RequestID,
 	}
 	if header.Audience = remaining.Audience; header.Audience != "" {
-		header.Token, header.RequestAge = []byte(r.request.Requester.Token), time.Since(r.request.Requester.RequestTime)
+		header.Token, header.Ticket = []byte(r.request.Requester.Token), getTicket(r.request.Requester)
 	}
 	if changeAge := max(time.Since(r.request.ChangeTime), 1); remaining.StripeCount == 0 {
 		header.MaxAge = min(changeAge, maxCheckAge)

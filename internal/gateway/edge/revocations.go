@@ -61,11 +61,16 @@ func (u *Upstream) pollRevocations(ctx context.Context) {
 }
 
 // listRevocations is a revocation.Caller.
-func (m *member) listRevocations(ctx context.Context, request wire.RevocationsRequest) (reply wire.RevocationsReply, err error) {
+func (m *member) listRevocations(ctx context.Context, request wire.RevocationsRequest) (wire.RevocationsReply, error) {
+	return callGateway[wire.RevocationsReply](ctx, m, wire.MethodListRevocations, request)
+}
+
+// callGateway calls a method whose reply is one header.
+func callGateway[Reply any](ctx context.Context, m *member, method uint8, request any) (reply Reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
 	events := make(chan event, 2)
-	c := m.startCall(rpc.Request{Method: wire.MethodListRevocations, Class: rpc.ClassControl, Header: codec.Marshal(request)}, events, 1)
+	c := m.startCall(rpc.Request{Method: method, Class: rpc.ClassControl, Header: codec.Marshal(request)}, events, 1)
 	defer c.pending.Cancel()
 	select {
 	case <-ctx.Done():

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/wait"
@@ -33,10 +34,10 @@ type Range struct{ Offset, Length int64 }
 
 // Requester describes the HTTP request behind a read. An edge passes it on to a gateway.
 type Requester struct {
-	// Token proves the read's audience, if it was valid at RequestTime.
-	Token       string
-	RequestTime time.Time
-	RequestID   string
+	// Token proves the read's audience. Ticket, unless nil, gets a wire.TicketReply.Ticket once Token has expired.
+	Token     string
+	Ticket    *atomic.Pointer[[]byte]
+	RequestID string
 }
 
 // ReadRequest describes one read.

@@ -108,10 +108,10 @@ func (v *Verifier) CheckIssuer(token *Token) error {
 	return err
 }
 
-// CheckTime returns nil if the token is valid for a request that arrived requestAge ago. earliestTime and latestTime
+// CheckTime returns nil if the token is valid, with its expiry extended by gracePeriod. earliestTime and latestTime
 // bound the present.
-func (t *Token) CheckTime(earliestTime, latestTime time.Time, requestAge time.Duration) error {
-	startTime, endTime := t.NotBefore.Add(-leeway), t.ExpiresAt.Add(leeway+requestAge)
+func (t *Token) CheckTime(earliestTime, latestTime time.Time, gracePeriod time.Duration) error {
+	startTime, endTime := t.NotBefore.Add(-leeway), t.ExpiresAt.Add(leeway+gracePeriod)
 	isEarly, isLate := earliestTime.Before(startTime), !latestTime.Before(endTime)
 	switch {
 	case !isEarly && !isLate:
