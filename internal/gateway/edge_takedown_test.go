@@ -195,7 +195,7 @@ func TestEdgeReadsItsOwnDeletionAtOnce(t *testing.T) {
 
 func FuzzEdgeCall(f *testing.F) {
 	f.Add(wire.MethodEdgeRead, codec.Marshal(wire.EdgeReadRequest{FillRequest: wire.FillRequest{FirstStripe: -1, StripeCount: 99}}))
-	f.Add(wire.MethodEdgeForward, codec.Marshal(wire.ForwardRequest{Method: "PUT", URI: []byte("/v1/blobs"), Header: []byte("Token: Bearer secret\r\n")}))
+	f.Add(wire.MethodEdgeForward, codec.Marshal(wire.ForwardRequest{Method: "PUT", URI: []byte("/v1/blobs"), Header: []byte("Authorization: Bearer secret\r\n")}))
 	f.Add(wire.MethodEdgeForward, codec.Marshal(wire.ForwardRequest{Method: "?", URI: []byte("%"), Header: []byte(" \x00")}))
 	f.Add(wire.MethodEdgeInput, codec.Marshal(wire.ForwardInput{SessionID: 1}))
 	f.Add(wire.MethodEdgeSync, []byte{0xff})
