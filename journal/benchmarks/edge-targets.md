@@ -34,5 +34,5 @@ For misses, nginx's `proxy_cache_key` also has `$request_id`, since it otherwise
 | `edge-distant --duration 15s` | Median miss, ms | 97, 98 | | 100: met |
 | `edge-faults --scale 0.5 --duration 60s` | Worst ratio; slowest read, ms; failures | 1.18, 1.20; 64, 77; none | | 2; 300; none: met |
 
-- **Misses cannot double on full cores.** Gateways and nodes take about 60 and 75% of the CPU time of the two kinds, behind either edge. Even a free edge would gain only 1.9 to 2.3 times, and 1.6 to 1.9.
+- **Misses cannot double on full cores.** Gateways and nodes take about 60 and 75% of the CPU time of the two kinds, behind either edge. Even a free edge would gain only 1.9 to 2.3 times, and 1.7 to 1.9.
 - **A disk hit** spends 22% on the read from the page cache, 17% on BLAKE3, and about 17% on the socket's copy, pages and wake-up. Those alone are about 0.5 s/GB, which is the whole target. `sendfile` would send bytes other than the verified ones.

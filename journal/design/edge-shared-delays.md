@@ -31,7 +31,7 @@ resource, and 130% for 2 s, beside 4,000 hits. Two runs each:
 **Wrong guess:** the usual cap on suspensions. Once all are suspended, no substitute is healthy, hedges stop and keys return to their owners. The cap removed that brake.
 
 N matters in a lasting overload. On 2 cores, with five seeds on a quiet machine, 62 to 2,218 of the crowd's reads failed before, 199 to 2,148 with F and P, and 6 to 321 with N too.
-**No variant helped the background reads there,** of which 28 to 68% failed, also without any diversion. The clients' 27 attempts then cost the cores that the nodes lack.
+**No variant helped the background reads there,** of which about 30 to 70% failed, also without any diversion. The clients' 27 attempts then cost the cores that the nodes lack.
 
 ## A gateway that keeps pausing
 
