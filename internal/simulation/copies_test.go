@@ -188,8 +188,12 @@ func TestLeaseOfAFailedExtensionEndsWithTheReference(t *testing.T) {
 		})
 		s.readRepeatedly(b, 20*time.Second)
 		s.getNode('D').lies.Store(lieReplay)
-		s.refuseMessages(func(m message) bool { return m.isTo("D") && m.from == s.writer.peer.ID })
+		isFromWriterToD := func(m message) bool { return m.isTo("D") && m.from == s.writer.peer.ID }
+		s.refuseMessages(func(m message) bool { // The reader's resolution is still retrying.
+			return isFromWriterToD(m) || m.method == wire.MethodCommit && m.from == s.reader.peer.ID
+		})
 		s.requireSuccess(b, newPrivateOperation(history.Put, alice))
+		s.refuseMessages(isFromWriterToD)
 		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, 2*staleReadLimit))
 	})
 }
