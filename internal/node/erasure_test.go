@@ -143,3 +143,24 @@ func TestReportCountsCopiesAsFreeSpace(t *testing.T) {
 		require.Equal(t, expectedBytes, f.node.GetReport().FreeBytes)
 	})
 }
+
+func TestReportOmitsTheCopiesOfAMovedSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startNode(t)
+		f.storeBlob(t)
+		f.storeCopy(t)
+		time.Sleep(time.Second)
+		shard := wire.GetCopyShard(handlerParams, f.record.ID)
+		next := f.AdvanceEpoch(func(draft *committee.Draft) { draft.Members = committeetest.NewMembers(2) }, committeetest.MoveShards("n1", shard))
+		require.NoError(t, f.node.config.Agent.InstallCommittee(next.Bytes()))
+		time.Sleep(time.Second)
+		next = f.AdvanceEpoch(func(draft *committee.Draft) {
+			slot := &draft.Slots[handlerParams.GetPartition(f.record.ID)][shard]
+			slot.Sources, slot.Voter = nil, slot.Owner
+		})
+		require.NoError(t, f.node.config.Agent.InstallCommittee(next.Bytes()))
+		time.Sleep(time.Second)
+		require.False(t, f.hasCopy())
+		require.Zero(t, f.node.service.Load().copyKeeper.GetCopyBytes())
+	})
+}

@@ -231,3 +231,20 @@ func TestSourceRemovesItsCopyOnceTheSlotIsComplete(t *testing.T) {
 		require.Empty(t, s.listCopyFiles("C"))
 	})
 }
+
+// A source receives no commit, so only its index sync tells it of the deletion.
+func TestSourceRemovesTheCopyOfABlobThatIsDeletedDuringTheHandover(t *testing.T) {
+	t.Parallel()
+	runCopyScript(t, func(t *testing.T, s script) {
+		b := s.newBlobHeldBy('C')
+		s.requireSuccess(b, newOperation(history.Put, alice))
+		s.getNode('E').pause()
+		defer s.getNode('E').resume()
+		s.moveSlots("C", "E")
+		s.advanceTime(5 * time.Second)
+		s.requireCopyRead("", b)
+		s.requireSuccess(b, newOperation(history.Delete, alice))
+		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, wire.FreshnessWindow))
+		require.Empty(t, s.listCopyFiles("C"))
+	})
+}

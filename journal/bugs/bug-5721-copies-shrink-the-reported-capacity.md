@@ -5,4 +5,4 @@
   of the stored bytes. A disk that is half full then seemed to have 83% of its size, so a conversion to the full layout, which fills it to 75%, failed the room check (calculated).
   Drains and the spreading of an evicted node's slots use the same capacity.
 - **Fix.** A node reports its copies as free space, since it removes them when pairs need it.
-- **Test.** `TestReportCountsCopiesAsFreeSpace`.
+- **Test.** `TestReportCountsCopiesAsFreeSpace`, `TestReportOmitsTheCopiesOfAMovedSlot`.

@@ -34,8 +34,11 @@ func (k *Keeper) scheduleRemoval(id blob.ID) {
 
 // getKeptSize returns the disk space of the copy of blob id, or 0 if the copy must go.
 func (k *Keeper) getKeptSize(id blob.ID) int64 {
+	if !k.holdsCopySlot(id) {
+		return 0
+	}
 	entry, err := k.node.Store.GetEntry(id)
-	if err != nil || !k.holdsCopySlot(id) || entry.Record == nil || !entry.Record.IsLive(k.node.Now()) {
+	if err != nil || entry.Record == nil || !entry.Record.IsLive(k.node.Now()) {
 		return 0
 	}
 	return getFileSize(entry.Record.Size)
@@ -87,7 +90,7 @@ func (k *Keeper) runRemovals(ctx context.Context) {
 				// In skipped epochs, the node may have gained and lost any slot.
 				if roles.GetEpoch() > previous.GetEpoch()+1 ||
 					!getHeldShards(previous, partition).Subtract(getHeldShards(roles, partition)).IsEmpty() {
-					k.copies.RemoveCopies(partition, k.holdsCopySlot)
+					k.sweepPartition(ctx, partition, false)
 				}
 			}
 		case <-ticker.C:
