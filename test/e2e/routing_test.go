@@ -2,6 +2,8 @@ package e2e_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -86,7 +88,8 @@ func TestRoutedClientsReadFromTheOwnersAndSurviveThem(t *testing.T) {
 	checkReads()
 }
 
-func TestLoadBalancerRecipesSendEachBlobToOneGateway(t *testing.T) {
+// runWithLoadBalancers calls run for each recipe in deploy, with two gateways and the URL of their load balancer.
+func runWithLoadBalancers(t *testing.T, run func(t *testing.T, c *localCluster, url string)) {
 	t.Parallel()
 	for program, fileName := range map[string]string{"haproxy": "haproxy.cfg", "nginx": "nginx.conf"} {
 		t.Run(program, func(t *testing.T) {
@@ -108,25 +111,61 @@ func TestLoadBalancerRecipesSendEachBlobToOneGateway(t *testing.T) {
 				require.NoError(t, os.WriteFile(path, []byte(configuration), 0o600))
 				startProcess(t, programPath, "-db", "-n", "200", "-f", path)
 			}
-			writer, reader := newGatewayClient("http://"+address, c.Token), newGatewayClient("http://"+address, "")
-			waitForStatusCode(t, reader, http.MethodGet, "/readyz", http.StatusOK)
-			checkWrites(t, writer, reader)
-
-			var blobs []testBlob
-			usedIndexes := map[int]bool{}
-			for seed := range 24 {
-				content := testBlob{seed: 100 + seed, size: 1000}
-				writer.putBlob(t, content)
-				for _, suffix := range []string{"", "/a.png", "/b.png?download=c", "/frames/0-"} {
-					reader.sendRequest(t, http.MethodGet, "/v1/blobs/"+content.getID()+suffix, nil).requireStatus(t, http.StatusOK)
-				}
-				indexes := c.listCachingGateways(t, content, "bytes=0-0")
-				require.Len(t, indexes, 1)
-				blobs, usedIndexes[indexes[0]] = append(blobs, content), true
-			}
-			require.Len(t, usedIndexes, 2)
-			killProcess(t, c.Gateways[0])
-			reader.checkBlobs(t, blobs)
+			waitForStatusCode(t, newGatewayClient("http://"+address, ""), http.MethodGet, "/readyz", http.StatusOK)
+			run(t, c, "http://"+address)
 		})
 	}
+}
+
+func TestLoadBalancerRecipesSendEachBlobToOneGateway(t *testing.T) {
+	runWithLoadBalancers(t, func(t *testing.T, c *localCluster, url string) {
+		writer, reader := newGatewayClient(url, c.Token), newGatewayClient(url, "")
+		checkWrites(t, writer, reader)
+
+		var blobs []testBlob
+		usedIndexes := map[int]bool{}
+		for seed := range 24 {
+			content := testBlob{seed: 100 + seed, size: 1000}
+			writer.putBlob(t, content)
+			for _, suffix := range []string{"", "/a.png", "/b.png?download=c", "/frames/0-"} {
+				reader.sendRequest(t, http.MethodGet, "/v1/blobs/"+content.getID()+suffix, nil).requireStatus(t, http.StatusOK)
+			}
+			indexes := c.listCachingGateways(t, content, "bytes=0-0")
+			require.Len(t, indexes, 1)
+			blobs, usedIndexes[indexes[0]] = append(blobs, content), true
+		}
+		require.Len(t, usedIndexes, 2)
+		killProcess(t, c.Gateways[0])
+		reader.checkBlobs(t, blobs)
+	})
+}
+
+func TestLoadBalancerRecipesPassOnTheCloseOfAnAbandonedWrite(t *testing.T) {
+	runWithLoadBalancers(t, func(t *testing.T, c *localCluster, url string) {
+		saved := c.getGateway(0).putBlobs(t, 1)[0]
+		signalGateways := func(signal syscall.Signal) {
+			for _, gateway := range c.Gateways {
+				require.NoError(t, syscall.Kill(gateway.PID, signal))
+			}
+		}
+		connection := dialURL(t, url)
+		signalGateways(syscall.SIGSTOP)
+		_, err := fmt.Fprintf(connection, "DELETE /v1/blobs/%s HTTP/1.1\r\nHost: gimbal\r\nAuthorization: Bearer %s\r\n\r\n", saved.getID(), c.Token)
+		time.Sleep(200 * time.Millisecond)
+		closeError := connection.Close()
+		time.Sleep(500 * time.Millisecond)
+		signalGateways(syscall.SIGCONT)
+		require.NoError(t, errors.Join(err, closeError))
+		time.Sleep(2 * time.Second)
+		c.getGateway(0).sendRequest(t, http.MethodGet, "/v1/blobs/"+saved.getID()+"/certificate", nil).requireStatus(t, http.StatusOK)
+	})
+}
+
+func TestLoadBalancerRecipesReadAroundAPausedGateway(t *testing.T) {
+	runWithLoadBalancers(t, func(t *testing.T, c *localCluster, url string) {
+		blobs, reader := c.getGateway(0).putBlobs(t, 20), newGatewayClient(url, "")
+		require.NoError(t, syscall.Kill(c.Gateways[0].PID, syscall.SIGSTOP))
+		defer killProcess(t, c.Gateways[0])
+		reader.checkBlobs(t, blobs)
+	})
 }
