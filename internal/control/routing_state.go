@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/control/health"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
@@ -55,7 +56,8 @@ func (p *routingPublisher) updateRoutingState() {
 	observed := p.observeNodes(current)
 	routingState := observed.buildRoutingState()
 	p.prober.addProbeRoutingState(routingState, observed)
-	routingState.NextOwners, routingState.FillAddresses = p.getNextOwners(observed), p.getFillAddresses()
+	routingState.NextOwners = p.getNextOwners(observed)
+	routingState.FillAddresses, routingState.AreGatewaysAwaited = p.getFillAddresses()
 	routingState.DueFormat = p.upgrader.dueFormat
 	// The version is a hash, so that a new leader with the same routing state sends nothing.
 	hash := blob.Sum(codec.Marshal(routingState))
@@ -148,16 +150,22 @@ func (o observation) buildRoutingState() *membership.RoutingState {
 	return routingState
 }
 
-func (p *routingPublisher) getFillAddresses() map[string]string {
+func (p *routingPublisher) getFillAddresses() (addresses map[string]string, areGatewaysAwaited bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	addresses := map[string]string{}
+	addresses = map[string]string{}
 	for peer, s := range p.sessions {
 		if peer.Role == identity.RoleGateway && s.fillAddress.IsValid() && !s.isDown() {
 			addresses[peer.ID] = s.fillAddress.String()
 		}
 	}
-	return addresses
+	var unlisted []health.Gateway
+	for _, gateway := range p.describeGatewaysLocked(p.current) {
+		if addresses[gateway.ID] == "" {
+			unlisted = append(unlisted, health.Gateway{ID: gateway.ID, IsDown: true})
+		}
+	}
+	return addresses, len(unlisted) > 0 && p.isReconnectionAwaitedLocked(unlisted)
 }
 
 // resolveFillAddress returns where other gateways reach a listener on announced, whose gateway

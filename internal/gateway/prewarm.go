@@ -39,6 +39,8 @@ type Prewarmer struct {
 	agent   *membership.Agent
 	status  membership.PrewarmStatus
 	pinned  map[chunkKey]bool
+	// gatewayIDs is the latest complete list of the owners, or nil.
+	gatewayIDs []string
 	// loaded maps keys of pinned to uint64(0) once they are cached, or to the policy version under which their blob was absent.
 	loaded sync.Map
 }
@@ -54,7 +56,7 @@ func (g *Gateway) NewPrewarmer(agent *membership.Agent) *Prewarmer {
 func (p *Prewarmer) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		policyChanged := p.agent.GetPolicyChangeSignal()
-		if current := p.agent.GetCommittee(); current != nil && p.agent.HasPolicy() {
+		if current := p.agent.GetCommittee(); current != nil && p.agent.HasPolicy() && p.updateGatewayIDs() {
 			prewarms, version := p.agent.GetPrewarms()
 			chunks := p.selectChunks(membership.ListPrewarmChunks(prewarms, current.Params, time.Now()))
 			p.pinChunks(chunks, current.Params)
@@ -73,11 +75,22 @@ func (p *Prewarmer) Run(ctx context.Context) {
 	}
 }
 
+// updateGatewayIDs reports whether the process knows its share. With a partial list, a gateway would load the others' chunks
+// from the nodes, and evict its own.
+func (p *Prewarmer) updateGatewayIDs() (isShareKnown bool) {
+	if p.gateway.config.Upstream != nil {
+		return true
+	}
+	if state := p.agent.GetView().RoutingState; state.Version != 0 && !state.AreGatewaysAwaited {
+		p.gatewayIDs = slices.AppendSeq([]string{p.gateway.config.ID}, maps.Keys(state.FillAddresses))
+	}
+	return p.gatewayIDs != nil
+}
+
 // selectChunks returns the chunks that this process keeps. Its share can outgrow the capacity while other gateways are down.
 func (p *Prewarmer) selectChunks(chunks []membership.PrewarmChunk) []membership.PrewarmChunk {
 	if config := p.gateway.config; config.Upstream == nil && len(chunks) > 0 {
-		gatewayIDs := slices.AppendSeq([]string{config.ID}, maps.Keys(p.agent.GetView().RoutingState.FillAddresses))
-		chunks = membership.AssignPrewarmChunks(chunks, gatewayIDs)[config.ID]
+		chunks = membership.AssignPrewarmChunks(chunks, p.gatewayIDs)[config.ID]
 	}
 	var cost int64
 	return slices.DeleteFunc(chunks, func(chunk membership.PrewarmChunk) bool {

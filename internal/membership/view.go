@@ -34,6 +34,8 @@ type RoutingState struct {
 	QuarantinedNodes map[committee.NodeID]bool  `cbor:"6,keyasint,omitempty"`
 	// FillAddresses has, by ID, the gateways that serve fills to the others. Only gateways receive it.
 	FillAddresses map[string]string `cbor:"7,keyasint,omitempty"`
+	// AreGatewaysAwaited means that FillAddresses may lack running gateways, which have not found a new leader yet.
+	AreGatewaysAwaited bool `cbor:"75,keyasint,omitempty"`
 	// Probes directs the reachability probes.
 	Probes reachability.Request `cbor:"20,keyasint,omitzero"`
 	// UnreachableNodes send heartbeats, but most gateways do not reach them.

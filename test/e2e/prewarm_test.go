@@ -2,7 +2,11 @@ package e2e_test
 
 import (
 	"net/http"
+	"regexp"
+	"strconv"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -60,4 +64,41 @@ func TestPrewarmedBlobsStayInEveryEdgeAndTheirOwnGateway(t *testing.T) {
 	waitUntil(t, func(collect *assert.CollectT) {
 		require.NoError(collect, runCommand(t, "", "prewarm", "--dir", directory, competitors[2].getID()).err)
 	})
+}
+
+func TestGatewayPrewarmsOnlyItsOwnBlobsAfterARestartOrANewLeader(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	c := startCluster(t, directory, append(smallClusterFlags, "--gateways=2")...)
+	const blobSize, blobCount = 1 << 20, 12
+	arguments, ownedCount := []string{"prewarm", "--dir", directory}, 0
+	for seed := range blobCount {
+		content := testBlob{seed: seed, size: blobSize}
+		c.getGateway(0).putBlob(t, content)
+		if arguments = append(arguments, content.getID()); c.findOwnerIndex(t, content, 0) == 1 {
+			ownedCount++
+		}
+	}
+	require.Less(t, ownedCount, blobCount)
+	requireOwnBlobsCached := func() {
+		requireSuccess(t, "", arguments...)
+		metrics := newGatewayClient(c.Gateways[1].MetricsURL, "").sendRequest(t, http.MethodGet, "", nil).body
+		cacheBytes, err := strconv.ParseFloat(string(regexp.MustCompile(`\ngimbal_gateway_cache_bytes (\S+)`).FindSubmatch(metrics)[1]), 64)
+		require.NoError(t, err)
+		require.Equal(t, ownedCount, int(cacheBytes)/blobSize)
+	}
+	requireOwnBlobsCached()
+
+	// The gateway starts without routing state, and then finds a leader that has not heard from the other gateway.
+	killProcess(t, c.Controllers[0])
+	killProcess(t, c.Gateways[1])
+	require.NoError(t, syscall.Kill(c.Gateways[0].PID, syscall.SIGSTOP))
+	startProcess(t, c.Gateways[1].Command...)
+	waitForStatusCode(t, c.getGateway(1), http.MethodGet, "/healthz", http.StatusOK)
+	time.Sleep(2 * time.Second)
+	startProcess(t, c.Controllers[0].Command...)
+	getStatus(t, directory)
+	time.Sleep(3 * time.Second)
+	require.NoError(t, syscall.Kill(c.Gateways[0].PID, syscall.SIGCONT))
+	requireOwnBlobsCached()
 }
