@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
@@ -67,12 +69,14 @@ type clientKey struct {
 	failsFast bool
 }
 
-// gatewayTransport closes its idle connections when a request fails, since a firewall may have forgotten all of them.
+// gatewayTransport closes its idle connections when a request fails on a reused one, since a firewall may have dropped all of them.
 type gatewayTransport struct{ *http.Transport }
 
 func (t gatewayTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.Transport.RoundTrip(request)
-	if err != nil {
+	var isReused atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(connection httptrace.GotConnInfo) { isReused.Store(connection.Reused) }}
+	response, err := t.Transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	if err != nil && isReused.Load() {
 		t.CloseIdleConnections()
 	}
 	return response, err
