@@ -56,7 +56,7 @@ func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration)
 	params := p.committee.Params
 	shard := wire.GetCopyShard(params, request.ID)
 	index := slices.IndexFunc(p.holders, func(h holder) bool { return h.shard == shard })
-	if index < 0 || p.holders[index].isDown || p.holders[index].isQuarantined {
+	if index < 0 || p.holders[index].isDown || p.holders[index].isQuarantined || p.holders[index].incomplete.Has(shard) {
 		return CopyHolder{}, false
 	}
 	owner, now := p.holders[index].peer, time.Now()

@@ -50,15 +50,15 @@ type node struct {
 	// copyRate is the nanoseconds per byte of its last whole copy.
 	copyRate ewma.DecayingValue
 
-	// misses tracks the share of requested pairs that were missing, as a source (0) and as an owner (1).
-	misses [2]ewma.DecayingValue
+	// misses tracks the share of requested pairs that were missing, by holderRole.
+	misses [roleCount]ewma.DecayingValue
 }
 
 // estimate predicts when a node would finish a new request, in seconds from now.
 type estimate struct {
 	delay          float64 // until its first byte
 	secondsPerByte float64
-	missPenalties  [2]float64
+	missPenalties  [roleCount]float64
 	// linkRate is what the node reports, and queueSeconds the time that it needs for its queue. Both are 0 unless its
 	// uplink is the bottleneck.
 	linkRate, queueSeconds float64
@@ -139,21 +139,14 @@ func (n *node) markStalled() {
 	n.isStalled = true
 }
 
-func (n *node) countPair(now time.Time, isOwner, isMissing bool) {
+func (n *node) countPair(now time.Time, role holderRole, isMissing bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	sample := 0.0
 	if isMissing {
 		sample = 1
 	}
-	n.misses[getRole(isOwner)].AddSample(now, missTimeConstant, sample, missWeight)
-}
-
-func getRole(isOwner bool) int {
-	if isOwner {
-		return 1
-	}
-	return 0
+	n.misses[role].AddSample(now, missTimeConstant, sample, missWeight)
 }
 
 // addSample records that byteCount bytes took from busyTime until now. The caller holds the mutex.

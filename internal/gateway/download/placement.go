@@ -37,8 +37,30 @@ type peer struct {
 	member committee.Member
 	// owned is the shards that the node owns, and held adds those for which it is a source.
 	owned, held committee.ShardSet
+	// incomplete is the part of owned whose data the node is still copying or rebuilding.
+	incomplete committee.ShardSet
 	// isDown and isQuarantined are the controller's routing state.
 	isDown, isQuarantined bool
+}
+
+// holderRole separates the misses of a node, so that those in one slot do not divert the reads of its complete slots.
+type holderRole int
+
+const (
+	roleSource holderRole = iota
+	roleOwner
+	roleIncompleteOwner
+	roleCount
+)
+
+func (p *peer) getRole(shard int) holderRole {
+	switch {
+	case p.incomplete.Has(shard):
+		return roleIncompleteOwner
+	case p.owned.Has(shard):
+		return roleOwner
+	}
+	return roleSource
 }
 
 // holder is the owner or a source of one shard.
@@ -151,6 +173,9 @@ func (r *routes) buildPlacement(partition int) *placement {
 			}
 			if id == slot.Owner {
 				peers[id].owned = peers[id].owned.With(shard)
+				if complete := r.complete[partition]; !complete.IsEmpty() { // An empty set means that no owner has reported.
+					peers[id].incomplete = peers[id].owned.Subtract(complete)
+				}
 			}
 			peers[id].held = peers[id].held.With(shard)
 			result.holders = append(result.holders, holder{peer: peers[id], shard: shard})

@@ -162,7 +162,7 @@ func (f *fetch) handleStatus(r *request, status *wire.ReadStatus, part rpc.Part)
 	for i, mask := range r.pending {
 		isMissing := slices.Contains(status.Missing, mask.Shard)
 		if f.hasLayout || !isMissing {
-			r.peer.node.countPair(f.now, r.peer.owned.Has(mask.Shard), isMissing)
+			r.peer.node.countPair(f.now, r.peer.getRole(mask.Shard), isMissing)
 		} else {
 			f.earlyMisses = append(f.earlyMisses, holder{peer: r.peer, shard: mask.Shard})
 		}

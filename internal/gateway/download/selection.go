@@ -17,7 +17,7 @@ import (
 const (
 	// maxJitter keeps gateways with equal estimates from choosing the same nodes.
 	maxJitter = 0.0001
-	// alternatePenalty applies to a holder of a moving slot while another holder is more likely to have the pair.
+	// alternatePenalty applies to the owner of an incomplete slot, and to a holder while another is more likely to have the pair.
 	alternatePenalty  = 0.05
 	downPenalty       = 100.0
 	quarantinePenalty = 1000.0
@@ -62,7 +62,8 @@ func (d *Downloader) newSelector(p *placement, now time.Time, class rpc.Class, e
 	}
 	var offered committee.ShardSet
 	for i, candidate := range p.holders {
-		penalty := s.estimates[candidate.index].missPenalties[getRole(candidate.owned.Has(candidate.shard))]
+		role := candidate.getRole(candidate.shard)
+		penalty := s.estimates[candidate.index].missPenalties[role]
 		switch {
 		case len(excluded) > 0 && excluded[candidate.getKey()]:
 			penalty = math.Inf(1)
@@ -70,7 +71,7 @@ func (d *Downloader) newSelector(p *placement, now time.Time, class rpc.Class, e
 			penalty += quarantinePenalty
 		case candidate.isDown:
 			penalty += downPenalty
-		case offered.Has(candidate.shard):
+		case offered.Has(candidate.shard) || role == roleIncompleteOwner:
 			penalty += alternatePenalty
 		default:
 			offered = offered.With(candidate.shard)

@@ -58,7 +58,7 @@ func (f *fetch) acceptRecord(record blob.Record) {
 	}
 	f.deferIfLarge()
 	for _, missed := range f.earlyMisses {
-		missed.node.countPair(f.now, missed.owned.Has(missed.shard), true)
+		missed.node.countPair(f.now, missed.getRole(missed.shard), true)
 	}
 	for offset := range f.stripes {
 		early := f.stripes[offset].slivers
