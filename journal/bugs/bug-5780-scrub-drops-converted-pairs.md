@@ -1,6 +1,6 @@
 # Bug 5780: the scrubber drops converted pairs
 
-**Effect.** `gimbal layout set` lost certified blobs without any fault, in either direction. On four nodes with 44 blobs, the nodes logged 19 "dropped a damaged pair", and
+**Effect.** `gimbal layout set` lost certified blobs without any fault, in either direction. On four nodes with 44 blobs, the nodes logged 20 "dropped a damaged pair", and
 one blob lost all four shards. No release has the lean layout.
 
 **Cause.** The scrubber lists a partition's pairs once, and reads them at 2 MiB/s. If a conversion has emptied a listed pair's segment by then, `OpenPair` follows the index to the
