@@ -75,7 +75,7 @@ type Downlink struct {
 // NewDownlink returns a Downlink, which the caller must close.
 func NewDownlink() *Downlink {
 	d := &Downlink{
-		epoch: time.Now(), controller: rateController{rate: initialDownlinkRate, growth: maxGrowth},
+		epoch: time.Now(), controller: newRateController(),
 		queue: waitQueue[Receiver]{floors: defaultFloors},
 	}
 	d.timer = newStoppedTimer(d.wakeWaiters)
@@ -90,6 +90,13 @@ func (d *Downlink) SetHandoverFloor(share float64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.queue.setHandoverFloor(share)
+}
+
+// ResetRate infers the rate anew. Only traffic that reaches the rate corrects it, so it can be far too high after a pause.
+func (d *Downlink) ResetRate() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.controller = newRateController()
 }
 
 func (d *Downlink) getQuantum() int { return getQuantum(d.controller.rate, creditTime, minQuantum) }

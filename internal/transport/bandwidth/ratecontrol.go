@@ -64,6 +64,10 @@ type rateController struct {
 	wasLimiting  bool // a grant had to wait for the rate
 }
 
+func newRateController() rateController {
+	return rateController{rate: initialDownlinkRate, growth: maxGrowth}
+}
+
 // addSample returns how long grants must pause for the queue to drain; usually 0.
 func (r *rateController) addSample(now, delay time.Duration, size int) (pause time.Duration) {
 	if now < r.startedAt {

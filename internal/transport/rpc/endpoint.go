@@ -101,6 +101,9 @@ func (e *Endpoint) GetUplinkRate() int { return e.uplink.GetRate() }
 // SetPacing is bandwidth.Uplink.SetPacing.
 func (e *Endpoint) SetPacing(isEnabled bool) { e.uplink.SetPacing(isEnabled) }
 
+// ResetCreditRate is bandwidth.Downlink.ResetRate.
+func (e *Endpoint) ResetCreditRate() { e.downlink.ResetRate() }
+
 // SetHandoverFloor sets the share of each link direction that handover gets even when more urgent classes could use it.
 // share is clamped to [0.02, 0.5]; the default is the minimum.
 func (e *Endpoint) SetHandoverFloor(share float64) {

@@ -163,6 +163,10 @@ func (b *Backfiller) startRepairBatches(ctx context.Context, epoch uint64) time.
 	if len(b.queue.repairs) > 0 && b.repairEpoch != epoch {
 		b.repairEpoch = epoch
 		b.Pacer.AddWork(rand.IntN(maxRepairBatchSize), 0)
+		// With an outdated credit rate, the f + 1 replies of a decode would arrive at once, ahead of this node's reads.
+		if b.Agent.GetStorageLayout().IsLean() {
+			b.Client.Endpoint.ResetCreditRate()
+		}
 	}
 	for {
 		admissionDelay := b.Pacer.GetAdmissionDelay()
