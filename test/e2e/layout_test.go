@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// waitForLayout waits until status shows layout as applied to pairCount pairs of large blobs.
-func (c *localCluster) waitForLayout(t *testing.T, layout string, pairCount int) {
+// waitForLayout waits until status shows layout as applied to the 8 pairs of two large blobs.
+func (c *localCluster) waitForLayout(t *testing.T, layout string) {
 	t.Helper()
 	type layoutStatus struct {
 		Layout             string `json:"layout"`
@@ -22,7 +22,7 @@ func (c *localCluster) waitForLayout(t *testing.T, layout string, pairCount int)
 	waitUntil(t, func(collect *assert.CollectT) {
 		var actual layoutStatus
 		require.NoError(collect, json.Unmarshal([]byte(runCommand(t, "", "status", "--json", "--dir", c.directory).stdout), &actual))
-		require.Equal(collect, layoutStatus{layout, 4, true, pairCount}, actual)
+		require.Equal(collect, layoutStatus{layout, 4, true, 8}, actual)
 	})
 }
 
@@ -33,11 +33,11 @@ func TestLayoutChangesWhileTheClusterServes(t *testing.T) {
 	for _, stored := range blobs {
 		gateway.putBlob(t, stored)
 	}
-	c.waitForLayout(t, "lean", 8)
+	c.waitForLayout(t, "lean")
 	for _, layout := range []string{"full", "lean"} {
 		require.Contains(t, requireSuccess(t, "", "layout", "set", layout, "--dir", c.directory), "layout: "+layout)
 		gateway.checkBlobs(t, blobs)
-		c.waitForLayout(t, layout, 8)
+		c.waitForLayout(t, layout)
 		gateway.checkBlobs(t, blobs)
 	}
 	requireFailure(t, `expected "full" or "lean"`, "layout", "set", "thin", "--dir", c.directory)
@@ -51,7 +51,7 @@ func TestHealthCommandsCountPairsOfBothLayouts(t *testing.T) {
 	for _, stored := range blobs {
 		gateway.putBlob(t, stored)
 	}
-	c.waitForLayout(t, "full", 8)
+	c.waitForLayout(t, "full")
 	fullSegments := filepath.Join(t.TempDir(), "segments")
 	killProcess(t, c.Nodes[0])
 	require.NoError(t, os.CopyFS(fullSegments, os.DirFS(filepath.Join(c.Nodes[0].DataDirectory, "store", "segments"))))
@@ -75,7 +75,7 @@ func TestHealthCommandsCountPairsOfBothLayouts(t *testing.T) {
 	require.Equal(t, formatRiskLines(blobs, "1 unreadable"), c.listBlobsAtRisk(t))
 	require.Contains(t, c.runOperatorCommand(t, "import", fullSegments), "2 stored")
 	c.waitForHealth(t, "healthy", 1)
-	c.waitForLayout(t, "lean", 8)
+	c.waitForLayout(t, "lean")
 	gateway.checkBlobs(t, blobs)
 	c.runOperatorCommand(t, "nodes", "ok-to-stop", "n1")
 }

@@ -33,7 +33,7 @@ func TestSlotUnderRebuildDelaysNoRead(t *testing.T) {
 }
 
 func TestSlotUnderRebuildIsAskedIfOthersFail(t *testing.T) {
-	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+	runWithLinks(t, policyLinkRate, func(_ *testing.T, c *testCluster) {
 		c.startRebuild()
 		c.editNodes(0, 1, func(b *behavior) { b.held = b.held.With(15) })
 		c.editNodes(testMaxFaulty, 16, func(b *behavior) { b.held = committee.ShardSet{} })
