@@ -34,12 +34,16 @@ var issuerKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 // runWithIssuer is runEdgeGroup with a distant edge and the issuer of signToken.
 func runWithIssuer(t *testing.T, test func(t *testing.T, g *edgeGroup)) {
 	runEdgeGroup(t, 1, remoteRoundTrip, func(t *testing.T, g *edgeGroup) {
-		encoded, _ := x509.MarshalPKIXPublicKey(issuerKey.Public())
-		issuer := membership.Issuer{Name: "shop", PublicKey: string(pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: encoded}))}
-		g.changePolicy(func(policy *membership.Policy) { policy.Issuers = map[string]membership.Issuer{"shop": issuer} })
-		time.Sleep(time.Second)
+		g.addIssuer()
 		test(t, g)
 	})
+}
+
+func (g *edgeGroup) addIssuer() {
+	encoded, _ := x509.MarshalPKIXPublicKey(issuerKey.Public())
+	issuer := membership.Issuer{Name: "shop", PublicKey: string(pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: encoded}))}
+	g.changePolicy(func(policy *membership.Policy) { policy.Issuers = map[string]membership.Issuer{"shop": issuer} })
+	time.Sleep(time.Second)
 }
 
 // signToken completes claims with the issuer, the owner and a lifetime of one hour.
@@ -318,4 +322,37 @@ func TestTokenWithoutBlobGainsNothingFromTheReferencesOfS3(t *testing.T) {
 		})
 		requireStatuses(signedtoken.Claims{}, http.StatusOK, http.StatusCreated)
 	})
+}
+
+// The edge has the blob cached, so only its requests for tickets can notice the pause.
+func TestTicketRequestSkipsAPausedGateway(t *testing.T) {
+	for pausedIndex := range 3 {
+		runEdgeGroup(t, 3, localRoundTrip, func(t *testing.T, g *edgeGroup) {
+			g.addIssuer()
+			b := g.addPrivateBlob(100)
+			g.editState(func() {
+				record := g.records[b.id]
+				record.Reference, record.Generation = blob.Reference{Owner: signedOwner}, uint32(blob.KindPrivate)
+				g.otherRecords = []blob.Record{g.keys.SignRecord(record)}
+				record.Reference.Name = "s3/key"
+				g.records[b.id] = g.keys.SignRecord(record)
+			})
+			path := getSignedPath(signToken(t, signedtoken.Claims{Scope: scopeRead}), b.path)
+			requireResponse := func(expectedStatus int, maxDuration time.Duration) {
+				startTime := time.Now()
+				require.Equal(t, expectedStatus, g.edge.sendGet(path).Code)
+				require.Less(t, time.Since(startTime), maxDuration)
+			}
+			requireResponse(http.StatusOK, 50*time.Millisecond)
+			g.network.Pause(getGatewayID(pausedIndex))
+			requireResponse(http.StatusOK, 50*time.Millisecond)
+			for index := range g.gateways {
+				g.network.Pause(getGatewayID(index))
+			}
+			requireResponse(http.StatusServiceUnavailable, time.Second)
+			for index := range g.gateways {
+				g.network.Resume(getGatewayID(index))
+			}
+		})
+	}
 }

@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -62,25 +63,32 @@ func (u *Upstream) pollRevocations(ctx context.Context) {
 
 // listRevocations is a revocation.Caller.
 func (m *member) listRevocations(ctx context.Context, request wire.RevocationsRequest) (wire.RevocationsReply, error) {
-	return callGateway[wire.RevocationsReply](ctx, m, wire.MethodListRevocations, request)
+	return callGateway[wire.RevocationsReply](ctx, m, wire.MethodListRevocations, request, nil)
 }
 
-// callGateway calls a method whose reply is one header.
-func callGateway[Reply any](ctx context.Context, m *member, method uint8, request any) (reply Reply, err error) {
+// callGateway calls a method whose reply is one header. Unless mayAbandon is nil, the call fails once m is silent and
+// mayAbandon returns true.
+func callGateway[Reply any](ctx context.Context, m *member, method uint8, request any, mayAbandon func() bool) (reply Reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
 	events := make(chan event, 2)
 	c := m.startCall(rpc.Request{Method: method, Class: rpc.ClassControl, Header: codec.Marshal(request)}, events, 1)
 	defer c.pending.Cancel()
-	select {
-	case <-ctx.Done():
-		return reply, ctx.Err()
-	case received := <-events:
-		if received.isDone {
-			return reply, cmp.Or(received.err, errIncompleteReply)
+	for {
+		select {
+		case <-ctx.Done():
+			return reply, ctx.Err()
+		case <-time.After(m.getAnswerTimeout()):
+			if mayAbandon != nil && c.checkSilence() && mayAbandon() {
+				return reply, errors.New("the gateway has not answered")
+			}
+		case received := <-events:
+			if received.isDone {
+				return reply, cmp.Or(received.err, errIncompleteReply)
+			}
+			err = codec.Unmarshal(received.part.Header, &reply)
+			received.part.Release()
+			return reply, err
 		}
-		defer received.part.Release()
-		err = codec.Unmarshal(received.part.Header, &reply)
-		return reply, err
 	}
 }

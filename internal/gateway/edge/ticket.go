@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/base/route"
 	"github.com/vanterra/gimbal/internal/gateway/download"
@@ -11,18 +12,23 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// RequestTicket asks one gateway after another. Its errors are liveness.ErrNotFound and download.ErrUnavailable.
+// RequestTicket asks one gateway after another, and skips a silent one. Its errors are liveness.ErrNotFound and download.ErrUnavailable.
 func (u *Upstream) RequestTicket(ctx context.Context, request wire.TicketRequest) (ticket []byte, err error) {
 	var tried []*route.Gateway
+	key, startTime := route.NewKey(request.ID, 0), time.Now()
+	mayAbandon := func() bool {
+		_, substituteState := u.selectGateway(key, tried)
+		return substituteState != route.StateUnreachable || time.Since(startTime) > fetch.FirstByteTimeout
+	}
 	for err = errNoGateways; ctx.Err() == nil; {
-		m, _ := u.selectGateway(route.NewKey(request.ID, 0), tried)
+		m, _ := u.selectGateway(key, tried)
 		if m == nil {
 			break
 		}
+		tried = append(tried, m.route)
 		var reply wire.TicketReply
-		switch reply, err = callGateway[wire.TicketReply](ctx, m, wire.MethodEdgeTicket, request); {
+		switch reply, err = callGateway[wire.TicketReply](ctx, m, wire.MethodEdgeTicket, request, mayAbandon); {
 		case err != nil:
-			tried = append(tried, m.route)
 		case reply.Ticket == nil:
 			return nil, liveness.ErrNotFound
 		default:
