@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -65,4 +66,24 @@ func TestVerifierRefusesOnlyTheCallerWithAnInvalidRecord(t *testing.T) {
 			require.Equal(t, index == forgedIndex, err != nil, "record %d: %v", index, err)
 		}
 	}
+}
+
+func TestVerifierUsesTheCommitteeOfEachCaller(t *testing.T) {
+	cluster := committeetest.New(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: 16 << 10}, 4)
+	withKey, records := cluster.Committee, []blob.Record{cluster.SignRecord(blob.Record{})}
+	withoutKey := cluster.AdvanceEpoch(func(draft *committee.Draft) {
+		draft.WriterKeys = []committee.WriterKey{{PublicKey: cluster.ClusterPublicKey}}
+	})
+	var verifier committee.RecordVerifier
+	var callers sync.WaitGroup
+	for index := range 1000 {
+		callers.Go(func() {
+			if index%10 > 0 {
+				assert.NoError(t, verifier.VerifyRecords(withKey, records))
+			} else {
+				assert.ErrorIs(t, verifier.VerifyRecords(withoutKey, records), committee.ErrUnknownWriterKey)
+			}
+		})
+	}
+	callers.Wait()
 }

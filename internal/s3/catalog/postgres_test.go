@@ -53,13 +53,15 @@ func TestWritesThatWaitForALockDelayNoRead(t *testing.T) {
 		defer writes.Wait()
 		isReadDone := make(chan struct{})
 		defer close(isReadDone)
+		var checkCount atomic.Int32
+		waitForRead := func(*Object) error { checkCount.Add(1); <-isReadDone; return nil }
 		for range 30 {
 			writes.Go(func() {
-				_ = f.commitDeletion(t.Context(), "key", Write{Check: func(*Object) error { <-isReadDone; return nil }})
+				_ = f.commitDeletion(t.Context(), "key", Write{Check: waitForRead})
 			})
 		}
 		require.Eventually(t, func() bool { // SQLite's writes wait outside the pool.
-			return f.writer.Stats().WaitCount > 0 || !f.isPostgres && f.writer.Stats().InUse > 0
+			return f.writer.Stats().WaitCount > 0 || !f.isPostgres && checkCount.Load() > 0
 		}, time.Minute, time.Millisecond)
 		_, err := f.GetBucket(t.Context(), f.bucket.Name)
 		require.NoError(t, err)
