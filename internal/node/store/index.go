@@ -143,10 +143,10 @@ func (x *index) isBufferFull() bool {
 	return x.bufferedCount >= maxBufferedEntries
 }
 
-// putEntry replaces an entry; an empty one deletes it. It returns the change's sequence number.
-func (x *index) putEntry(entry Entry) uint64 { return x.putEntryAndRows(entry, nil) }
+// putEntry replaces an entry; an empty one deletes it.
+func (x *index) putEntry(entry Entry) { x.putEntryAndRows(entry, nil) }
 
-// putEntryAndRows is putEntry that also changes rows of the blob, atomically.
+// putEntryAndRows is putEntry that also changes rows of the blob, atomically. It returns the change's sequence number.
 func (x *index) putEntryAndRows(entry Entry, changes rowChanges) uint64 {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()

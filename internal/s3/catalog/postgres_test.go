@@ -54,10 +54,10 @@ func TestWritesThatWaitForALockDelayNoRead(t *testing.T) {
 		isReadDone := make(chan struct{})
 		defer close(isReadDone)
 		var checkCount atomic.Int32
-		waitForRead := func(*Object) error { checkCount.Add(1); <-isReadDone; return nil }
+		write := Write{Check: func(*Object) error { checkCount.Add(1); <-isReadDone; return nil }}
 		for range 30 {
 			writes.Go(func() {
-				_ = f.commitDeletion(t.Context(), "key", Write{Check: waitForRead})
+				_ = f.commitDeletion(t.Context(), "key", write)
 			})
 		}
 		require.Eventually(t, func() bool { // SQLite's writes wait outside the pool.
