@@ -21,3 +21,5 @@ and the highest in the later windows of 2 s. It was 27 to 33 ms before the loss,
 **Wrong guess:** that the downlink's shaper drops packets, and that the 308 ms are a retransmission timeout. It dropped one packet in a run of the lab.
 
 **Not tried:** resetting the rate after any pause, as TCP does. That would also cover the full layout, but would slow the first upload after each pause.
+
+On real processes without a core limit, one run with both fixes had a p99 of 44 ms before the loss and 47 ms after it. [Bug 5782](bug-5782-lean-rebuild-on-busy-cores.md) has the runs with one.

@@ -69,8 +69,7 @@ Each figure is one run of `gimbal-lab bench --scale 0.3` with Vanterra's corpus,
 A node of 45 owns two shards of some partitions, so one decode served both, and the ratio is below 22. A first version without the fixes to the claims, on a busier machine, took 5.66 in `rebuild`.
 Neither handover of `launch` finished in its 60 s, so the bytes of a rotation with slow sources are not measured. `churn`, `downloads`, `slow` and `outage` were not run in the lean layout.
 
-**`full` stays the default,** because `lean` broke the "must hold" of both rebuilds. The gateways refused reads as overloaded; in `rebuild`, most in the first 5 s of the new epoch. The cause is not established. The candidates:
+**`full` stays the default,** because `lean` broke the "must hold" of both rebuilds. The gateways refused reads as overloaded; in `rebuild`, most in the first 5 s of the new epoch.
 
-- A spread rebuild reads from every uplink, but uplinks were paced only while most members are sources of a handover. They now are during a lean rebuild too. In one run of `rebuild-node`
-  with that change, at a machine load of 170, no read failed, but the p99 still rose from 56 to 308 ms, and only 173 MB moved in 20 s. So it is not the whole cause, or the run is noise.
-- It makes every node an incomplete owner, and a gateway's miss penalty applies to a node and not to a slot.
+A spread rebuild reads from every uplink, so uplinks are now paced during it. In one run of `rebuild-node` with only that change, at a machine load of 170, no read failed, but the p99 still rose
+from 56 to 308 ms. [Bug 5781](../bugs/bug-5781-lean-rebuild-delays-reads.md) has two further causes and their fixes, and [bug 5782](../bugs/bug-5782-lean-rebuild-on-busy-cores.md) what remains on busy cores.

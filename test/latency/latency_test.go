@@ -80,3 +80,7 @@ func TestLaunchThroughEdgesKeepsItsLatency(t *testing.T) {
 func TestRebuildOfAZoneKeepsTheLatency(t *testing.T) {
 	requireLatencyPromise(t, 5622, "rebuild", "--duration=40s", "--seed=5623", "--set=read_back=false")
 }
+
+func TestLeanRebuildOfANodeKeepsTheLatency(t *testing.T) {
+	requireLatencyPromise(t, 5782, "rebuild-node", "--duration=20s", "--seed=5784", "--set=read_back=false", "--set=cluster.layout=lean")
+}

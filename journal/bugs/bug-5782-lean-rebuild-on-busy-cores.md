@@ -1,0 +1,18 @@
+# Bug 5782: the start of a lean rebuild delays reads on busy cores
+
+- **Status:** open. It is what remains of [bug 5781](bug-5781-lean-rebuild-delays-reads.md).
+- **Cause.** Not isolated, but it needs the scenario's core limit, and ends within 8 s. Every node is a new owner at once, and connects to all others, so it is probably
+  [bug 5622](bug-5622-rebuild-saturates-the-cores.md) for a single lost node.
+- **Test.** `TestLeanRebuildOfANodeKeepsTheLatency`, which has not been run at its scale of 0.25.
+
+Each row is one run of `bench rebuild-node --scale 0.3 --duration 20s` with 1.8 GB of content, on a shared machine with a load of 60 to 150. Reads took about 60% of the 6 cores.
+
+| Layout, cores, seed | p99 in ms, control; test | Ratio in 0-8, 8-16 and 16-20 s | Failed reads of about 5,000 |
+|---|---|---|---|
+| lean, 6, 5784 | 80; 1,156 | | 2 |
+| lean, 6, 5785 | 110; 1,252 | 12.6, 1.2, 1.7 | 16 |
+| lean, 6, 5787 | 95; 506 | 4.8, 1.1, 2.2 | 0 |
+| full, 6, 5787 | 77; 66 | 1.5, 0.7, 0.8 | 0 |
+| lean, no limit, 5786 | 44; 47 | 1.0, 1.2, 1.1 | 0 |
+
+**What failed.** The random delay before an epoch's first repair covers 1 MiB, although a decode fetches 4 MiB. With 4 MiB, seed 5785 had 80 failed reads in its first 8 s, on busier cores. It was not kept.
