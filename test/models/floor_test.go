@@ -1,0 +1,73 @@
+package models
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestFloorRules(t *testing.T) {
+	for _, c := range []struct {
+		// operations has a U for each upload, and a D for each deletion.
+		operations        string
+		model             FloorModel
+		isLarge           bool
+		expectedViolation string
+	}{
+		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 3}},
+		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 3, IsGrant: true}},
+		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 3, HasLegacyReference: true}, isLarge: true},
+		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 3, HasImport: true}, isLarge: true},
+		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 6}, isLarge: true},
+		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 4, HasImport: true}, isLarge: true},
+		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 4, ExtraEraCount: 1}, isLarge: true},
+		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 4, ExtraEraCount: 1, IsGrant: true}, isLarge: true},
+		{operations: "UU", model: FloorModel{Variant: FinalRules, MaxEra: 4, HasTwoExpiries: true}, isLarge: true},
+		{operations: "UUD", model: FloorModel{Variant: FinalRules, MaxEra: 4}, isLarge: true},
+		{operations: "UUD", model: FloorModel{Variant: FinalRules, MaxEra: 3, HasTwoExpiries: true}, isLarge: true},
+		{operations: "UDD", model: FloorModel{Variant: FinalRules, MaxEra: 4}, isLarge: true},
+		{operations: "UUDD", model: FloorModel{Variant: FinalRules, MaxEra: 3}, isLarge: true},
+		{operations: "UUD", model: FloorModel{Variant: FinalRules, MaxEra: 3, IsGrant: true}, isLarge: true},
+		{operations: "UDD", model: FloorModel{Variant: FinalRules, MaxEra: 3, HasLegacyReference: true}, isLarge: true},
+		{operations: "UD", model: FloorModel{Variant: AnyOldRecordMerges, MaxEra: 3}, expectedViolation: Revival},
+		{operations: "U", model: FloorModel{Variant: NoOldRecordMerges, MaxEra: 3}, expectedViolation: LostWrite},
+		{operations: "UD", model: FloorModel{Variant: AnyOldVoteCounts, MaxEra: 3}, expectedViolation: Revival},
+		{operations: "UD", model: FloorModel{Variant: BehindIndexVotes, MaxEra: 3}, expectedViolation: LostWrite},
+		{operations: "UD", model: FloorModel{Variant: BehindIndexIsPeer, MaxEra: 3}, expectedViolation: Revival},
+		{operations: "UD", model: FloorModel{Variant: NoPurge, MaxEra: 3}, expectedViolation: Revival},
+		{operations: "UD", model: FloorModel{Variant: CatchUpDropsRecords, MaxEra: 3, HasLegacyReference: true}, isLarge: true, expectedViolation: Revival},
+		{operations: "U", model: FloorModel{Variant: OneLackingShardPurges, MaxEra: 3}, expectedViolation: LostWrite},
+		{operations: "UU", model: FloorModel{Variant: PurgeCountsPerRecord, MaxEra: 3, HasTwoExpiries: true}, expectedViolation: LostWrite},
+		{operations: "UUD", model: FloorModel{Variant: ReplacementCountsAsHeld, MaxEra: 3}, isLarge: true, expectedViolation: Revival},
+		{operations: "U", model: FloorModel{Variant: RoundSpansEras, MaxEra: 3}, expectedViolation: LostWrite},
+		{operations: "UD", model: FloorModel{Variant: LowRankIsAcknowledged, MaxEra: 3}, expectedViolation: LostWrite},
+		{operations: "UD", model: FloorModel{Variant: FloorIsBase, MaxEra: 2}, expectedViolation: LostWrite},
+		{operations: "UUD", model: FloorModel{Variant: RanksRestart, MaxEra: 3}, isLarge: true, expectedViolation: LostWrite},
+		{operations: "UD", model: FloorModel{Variant: EraDecreases, MaxEra: 3}, expectedViolation: Revival},
+		{operations: "UD", model: FloorModel{Variant: AnyIndexIsImported, MaxEra: 3, HasImport: true}, isLarge: true, expectedViolation: Revival},
+		{operations: "UD", model: FloorModel{Variant: AddNamesNoEra, MaxEra: 3, IsGrant: true}, expectedViolation: Revival},
+		{operations: "UD", model: FloorModel{Variant: NoPinnedTombstone, MaxEra: 3, HasLegacyReference: true}, expectedViolation: FallThrough},
+		{operations: "UD", model: FloorModel{Variant: Every404IsFinal, MaxEra: 3}, expectedViolation: Revival},
+	} {
+		m := c.model
+		m.UploadCount, m.DeleteCount = uint8(strings.Count(c.operations, "U")), uint8(strings.Count(c.operations, "D"))
+		name := fmt.Sprintf("%s,%s,eras=%d,extra=%d,expiries=%t,import=%t,grant=%t,legacy=%t",
+			m.Variant, c.operations, m.MaxEra, m.ExtraEraCount, m.HasTwoExpiries, m.HasImport, m.IsGrant, m.HasLegacyReference)
+		t.Run(name, func(t *testing.T) {
+			if c.isLarge && !*searchesLargeModels {
+				t.Skip("needs -large")
+			}
+			t.Parallel()
+			result := SearchStates(m)
+			t.Logf("%s: %d states, %d steps\n%s", t.Name(), result.StateCount, len(result.Schedule), strings.Join(result.Schedule, "\n"))
+			if result.Violation != c.expectedViolation {
+				t.Errorf("violation is %q, expected %q", result.Violation, c.expectedViolation)
+			}
+			for _, action := range []string{"certify write", "start era", "hand over", "poll peer"} {
+				if c.expectedViolation == "" && !result.Actions[action] {
+					t.Errorf("action %q was never enabled", action)
+				}
+			}
+		})
+	}
+}
