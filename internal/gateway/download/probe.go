@@ -44,11 +44,13 @@ func (f *fetch) sendProbe(s *selector) {
 	}
 }
 
-// claimProbe reports whether the node is idle and its estimate older than interval, and then restarts the interval.
+// claimProbe reports whether the node is idle and its estimate older than interval, and then restarts the interval. A new
+// suspicion is tested at once: it sends the reads of the node's whole copies to the slivers, whose stragglers become suspects too.
 func (n *node) claimProbe(now time.Time, interval time.Duration) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.transferCount > 0 || now.Sub(wait.GetLaterTime(n.probeTime, n.sampleTime)) < interval {
+	isUntested := now.Before(n.suspicionEnd) && n.probeTime.Before(n.suspicionEnd.Add(-suspicionTimeout))
+	if n.transferCount > 0 || !isUntested && now.Sub(wait.GetLaterTime(n.probeTime, n.sampleTime)) < interval {
 		return false
 	}
 	n.probeTime = now

@@ -104,3 +104,17 @@ func TestOnlyGatewaysMayReportNodes(t *testing.T) {
 		require.Zero(t, c.downloader.routes.Load().nodes[c.nodes[0].id].suspicionEnd)
 	})
 }
+
+// While a node is suspected, the reads of its whole copies take the slivers.
+func TestWrongSuspicionEndsAfterTheNextFetch(t *testing.T) {
+	runWithCluster(t, "healthy", func(t *testing.T, c *testCluster) {
+		c.measureSlowestRead(c.downloader)
+		suspect := c.downloader.getPlacement(c.record.ID).holders[0].peer.node
+		suspect.startSuspicion(time.Now())
+		time.Sleep(time.Millisecond)
+		c.measureReads(1)
+		suspect.mutex.Lock()
+		defer suspect.mutex.Unlock()
+		require.Zero(t, suspect.suspicionEnd)
+	})
+}
