@@ -66,7 +66,7 @@ All runs are single ones on 16 cores of a shared machine with a load average of 
 | Final, with a corpus and caches of 27%, which miss 37% of the reads instead of 28% | 25 | 84% | 1.37 | 19.9 | 2% |
 
 `fleet-routed --scale 0.05 --duration 20s` had 63% of copies and 1.55 to 1.89 ms, its handover included, before the final policy. The target of 1 ms is not shown.
-In the last row, one gateway skipped the holder in 17% of its fetches although only two of its copies had timed out. That is unexplained, and is the largest known headroom: slivers cost about three times as much.
+In the last row, one gateway skipped the holder in 17% of its fetches although only two of its copies had timed out. [Suspicions sustained each other](../bugs/bug-5722-suspicions-displace-copies.md).
 The changes below were not timed by themselves, and `launch` was not run.
 
 | Further change | Reason |
