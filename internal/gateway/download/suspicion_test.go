@@ -109,7 +109,7 @@ func TestOnlyGatewaysMayReportNodes(t *testing.T) {
 func TestWrongSuspicionEndsAfterTheNextFetch(t *testing.T) {
 	runWithCluster(t, "healthy", func(t *testing.T, c *testCluster) {
 		c.measureSlowestRead(c.downloader)
-		suspect := c.downloader.getPlacement(c.record.ID).holders[0].peer.node
+		suspect := c.downloader.getPlacement(c.record.ID).holders[0].node
 		suspect.startSuspicion(time.Now())
 		time.Sleep(time.Millisecond)
 		c.measureReads(1)
