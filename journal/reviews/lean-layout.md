@@ -17,5 +17,5 @@ Not resolved:
 
 - The check with seed 5781, at a machine load of 300 to 400, did not recover in 2 minutes: one node lacked 13 pairs of one slot, and logged nothing. The pacer's floor would explain it, but no metric was saved.
 - At that floor of 64 KB/s a decode is admitted every 65 s, so a node restores 3 KB/s and claims expire after 30 s. That costs duplicate decodes and no data. Blobs at risk skip the pacer. This is arithmetic.
-- A conversion to lean on a full disk proceeds in bursts, each of which fills the disk again and doubles the retry delay. After 70 s it had converted 70 of 176 pairs, and writes were still refused.
+- A conversion to lean on a full disk proceeds in bursts, each of which fills the disk again. The retry delay no longer grows while they convert pairs, which shortened one run from 62 to 18 s.
 - Abandoned lean blobs were examined only in the code.

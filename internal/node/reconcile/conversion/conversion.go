@@ -23,7 +23,7 @@ const (
 	partitionConcurrency = 2
 )
 
-// retryBackoff separates the passes over a partition that leave pairs unconverted, since each reads its index.
+// retryBackoff separates the passes over a partition that convert no pair, since each reads its index.
 var retryBackoff = wait.Backoff{MinDelay: pollInterval, MaxDelay: 30 * time.Second}
 
 var errLayoutChanged = errors.New("the policy has another layout")
@@ -79,14 +79,15 @@ func (c *Converter) convertPartitions(ctx context.Context, layout membership.Sto
 	workers.SetLimit(partitionConcurrency)
 	for partition := range c.retries {
 		retry := &c.retries[partition]
-		isConverted := func() bool {
-			return c.Store.GetLayoutCounts(committee.NewShardSet(partition)).GetUnconvertedCount(layout.IsLean()) == 0
+		countUnconverted := func() int64 {
+			return c.Store.GetLayoutCounts(committee.NewShardSet(partition)).GetUnconvertedCount(layout.IsLean())
 		}
-		if isConverted() || time.Now().Before(retry.dueAt) || ctx.Err() != nil || c.Agent.GetStorageLayout() != layout {
+		previousCount := countUnconverted()
+		if previousCount == 0 || time.Now().Before(retry.dueAt) || ctx.Err() != nil || c.Agent.GetStorageLayout() != layout {
 			continue
 		}
 		workers.Go(func() error {
-			if c.convertPartition(ctx, partition, layout); isConverted() {
+			if c.convertPartition(ctx, partition, layout); countUnconverted() < previousCount {
 				*retry = retryState{}
 			} else {
 				retry.delay = retryBackoff.GetNextDelay(retry.delay)
