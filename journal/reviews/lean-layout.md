@@ -11,6 +11,7 @@ All runs used real processes on one shared machine, with the gateways' caches of
 | Pairs lost beyond repair | `status` and `at-risk` named them. An import of lean or full pairs, or a new upload, restored them. `import --output` decoded a mixture. |
 | Upgrade from 81d8f49, one process at a time, with writes and a rotation | `lean` was refused until the last process. The old data converted in both directions. |
 | `gimbal-lab check --layout lean --convert`, seed 5782, 4 minutes | No violation in 28,356 requests and 16 switches. Only 9 of its blobs could be lean. |
+| The same with seed 5783 and `--large-upload-period 3s`, 150 s | No violation in 22,299 requests and 13 switches, with 47 such blobs. |
 | Reads during a rebuild | [Bug 5781](../bugs/bug-5781-lean-rebuild-delays-reads.md) is fixed, and [bug 5782](../bugs/bug-5782-lean-rebuild-on-busy-cores.md) is open. |
 
 Not resolved:
