@@ -5,4 +5,7 @@
 - **Symptom.** With reads at 60% of 20 cores, the ratio was 33 in the first 20 s and 5.3 after that. No read failed.
 - **Cause.** Not isolated. The cores are full for 3 s while repair is at its minimum rate, probably with the index syncs and handshakes of 132 new owners.
   [The pacer's entry](../design/background-pacing.md) has the trace, and later changes that are not measured.
+- **Later measurement** (quiet 32 cores, half the corpus, one run each). p99 was 415 ms in the first 20 s (ratio 18.8) and 101 ms after (4.1).
+  Index sync is not the main cost: of the nodes' 43.5 CPU s in the 5 s around the declaration, handshakes took 3.2, all reconcile loops 2.3 and backlog
+  measurements 2.2, and no poll function was among the top 60, which end at 1.4. Spreading the epoch's start over 6.4 s instead of 0.8 left two seconds with a p97 above 500 ms.
 - **Test.** `TestRebuildOfAZoneKeepsTheLatency`.

@@ -50,6 +50,8 @@ The index syncs and handshakes of an epoch's start remain unpaced, and start wit
 With the four changes, on shared cores and at 15% load, the nodes spent about 24 CPU s beyond their reads in the 6 s after the declaration, while the traced node's rate was 64 KB/s. That is 3 s of the eight idle cores.
 In the profile, polls of the index sync took four times as long as handshakes. The next step is to spread or pace those polls after a loss.
 
+A standby node's target now starts at 1 ms, not 10 ([bug 5740](../bugs/bug-5740-launch-on-busy-cores.md)). The rows of `handover-cores` and `handover-distant` precede that.
+
 ## Long round trips
 
 | `handover-distant` at half size, shared | Links used |

@@ -87,7 +87,7 @@ func (p *BackgroundPacer) GetAdmissionDelay() time.Duration {
 	elapsed := min(now.Sub(p.updatedAt), usageTimeConstant).Seconds()
 	coreDelay := max(ownDelay, p.reportedDelay.GetValue(now, coreDelayTimeConstant))
 	p.updatedAt = now
-	p.updateBaseline(now, elapsed, coreDelay, ownDelay > 0)
+	p.updateBaseline(now, elapsed, coreDelay)
 	p.updateLimit(now, elapsed, coreDelay)
 	if p.debt <= 0 {
 		return 0
@@ -121,7 +121,7 @@ func (p *BackgroundPacer) getUsedRate(now time.Time) float64 {
 	return p.usage.GetValue(now, usageTimeConstant) / usageTimeConstant.Seconds()
 }
 
-func (p *BackgroundPacer) updateBaseline(now time.Time, elapsed, coreDelay float64, hasServedReads bool) {
+func (p *BackgroundPacer) updateBaseline(now time.Time, elapsed, coreDelay float64) {
 	p.meanDelay = ewma.UpdateMean(p.meanDelay, coreDelay, 1-math.Exp(-elapsed/coreDelayTimeConstant.Seconds()))
 	p.minMeanDelay = min(p.minMeanDelay, p.meanDelay)
 	switch usedRate := p.getUsedRate(now); {
@@ -130,10 +130,8 @@ func (p *BackgroundPacer) updateBaseline(now time.Time, elapsed, coreDelay float
 	case usedRate > 1.5*MinBackgroundRate:
 	case now.Sub(p.baselineStartedAt) < baselineTime:
 		return
-	case hasServedReads:
+	default:
 		p.baselineDelay = p.minMeanDelay
-	default: // A standby node cannot know the load of its future sources.
-		p.baselineDelay = float64(maxTargetDelay)
 	}
 	p.baselineStartedAt, p.minMeanDelay = now, p.meanDelay
 }

@@ -84,3 +84,22 @@ func TestBackgroundWorkKeepsItsMinimumRateUntilItIsOverdue(t *testing.T) {
 		require.Zero(t, cores.pacer.GetAdmissionDelay())
 	})
 }
+
+// Bug 5740: a node that had served no read took maxTargetDelay as its baseline.
+func TestStandbyNodeYieldsTheBusyCoresOfItsSources(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pacer BackgroundPacer
+		for range 3 * baselineTime / time.Second {
+			time.Sleep(time.Second)
+			pacer.MeasureBaseline()
+		}
+		for range 200 {
+			time.Sleep(10 * time.Millisecond)
+			pacer.AddReport(maxTargetDelay / 2)
+			if pacer.GetAdmissionDelay() == 0 {
+				pacer.AddWork(200_000, 1)
+			}
+		}
+		require.InDelta(t, MinBackgroundRate, pacer.GetLimit(), 1)
+	})
+}

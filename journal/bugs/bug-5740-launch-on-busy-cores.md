@@ -1,0 +1,14 @@
+# Bug 5740: a launch on busy cores breaks the limit of 3 again
+
+- **Status:** open, and reduced.
+- **Found by** `gimbal-lab bench busy-cores --duration 20s --seed 5743`, whose notice is 3 s. Each row is one run on a quiet 32-core VM, without the uncached control run.
+
+  | Version | p99 and control, ms | Ratio; cold ratio | Handover in the launch's first second, MB/s |
+  |---|---|---|---|
+  | `2c4fb63c` | 54.5, 22.7 | 2.40; 2.55 | 32 |
+  | `e7a3f549` | 89.6, 23.9 | **3.76; 4.15** | 67 |
+  | The same with a standby node's target of 1 ms | 71.3, 22.5 | **3.17; 3.87** | 2 |
+
+- **Cause.** In part, a node that had served no read took the pacer's highest target. That case is removed, at the price of a slow start of about 8 s.
+  The rest is not isolated. It is not the rate of handover, and may be the noise of single runs. The scenario as defined was not run.
+- **Tests.** `TestStandbyNodeYieldsTheBusyCoresOfItsSources`, `TestLaunchOnBusyCoresKeepsItsLatency`.
