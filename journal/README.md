@@ -7,14 +7,18 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 
 - [The list of admins](design/admins.md)
 - [Admission and coalescing](design/admission.md)
+- [One pacer for handover and repair](design/background-pacing.md)
 - [Sharing links between reads and handover](design/bandwidth.md)
 - [The gateway's cache](design/cache.md)
+- [The CPU time of a fill](design/cheap-fills.md)
 - [Checking the promises on real processes](design/check.md)
+- [Routing in the clients](design/client-routing.md)
 - [Clients: verification at the speed of curl](design/clients.md)
 - [The components of a term](design/controller-components.md)
 - [Recovering a controller that cannot trust its disk](design/controller-recovery.md)
 - [The disk cache](design/disk-cache.md)
 - [Sharing a disk between reads and a handover](design/disk-scheduler.md)
+- [An edge, when all gateways are slow](design/edge-shared-delays.md)
 - [The nginx edge: exact expiry, and a fetch that follows the viewer](design/edge.md)
 - [Expected failures that can fail](design/expected-failures.md)
 - [Fairness when a gateway's cores and memory are the limit](design/fairness.md)
@@ -31,6 +35,9 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Syncing indexes and collecting without reading them whole](design/index-sync.md)
 - [Scenarios for repair, handover, aging and uploads](design/lab-scenarios.md)
 - [The lab's links and load generator](design/lab.md)
+- [Launches of large blobs](design/large-launches.md)
+- [Lasting whole copies](design/lasting-copies.md)
+- [The lean layout](design/lean-layout.md)
 - [Process directories, enrollment and the local cluster](design/local-cluster.md)
 - [Format activation, the policy and discovery](design/membership.md)
 - [Which old programs run beside current ones](design/old-programs.md)
@@ -47,16 +54,21 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Revoking certificates](design/revocation.md)
 - [Unattended rotation](design/rotation.md)
 - [S3: retention references and single-use grants](design/s3-grants.md)
+- [Cold S3 reads](design/s3-reads.md)
 - [Restoring, pruning and backing up the S3 catalog](design/s3-restore.md)
 - [S3 behind browsers and caches](design/s3-web.md)
 - [The S3 front end](design/s3.md)
 - [Two defaults that were unsafe](design/safe-defaults.md)
 - [The default shard count](design/shard-count.md)
 - [Shard layout and the coding kernel](design/shard-layout.md)
+- [Gateways report late nodes to each other](design/shared-suspicion.md)
+- [Signed tokens](design/signed-tokens.md)
 - [The seeded simulation](design/simulation.md)
 - [Returning the space of released and deleted pairs](design/space-reclamation.md)
 - [Recognising the wrong disk](design/store-identity.md)
 - [The node's store](design/store.md)
+- [The tombstone floor](design/tombstone-floor.md)
+- [The cost of an upload](design/upload-batching.md)
 - [Sending an upload](design/upload.md)
 - [The verifying edge](design/verifying-edge.md)
 - [Whole copies](design/whole-copies.md)
@@ -67,6 +79,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The baseline](benchmarks/baseline.md)
 - [A launch on busy cores](benchmarks/busy-cores.md)
 - [What the bug fixes cost together](benchmarks/cost-of-fixes.md)
+- [The edge's targets](benchmarks/edge-targets.md)
 - [Benchmarks of the first version](benchmarks/first-benchmarks.md)
 - [Format 3 and the edge, beside 81d8f49](benchmarks/format-3-and-edge.md)
 - [A lab with finite gateways, slow clients and a real disk](benchmarks/lab-method.md)
@@ -78,21 +91,29 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 ## Reviews
 
 - [Admins, format 3 and the default visibility (model-tested)](reviews/admins-and-format-3.md)
+- [Pacing and slow sources (model-tested)](reviews/background-pacing.md)
 - [Review of the changed tests](reviews/changed-tests-review.md)
+- [Review of cheap fills, shared delays and tickets](reviews/cheap-fills.md)
 - [Commit hashes in this journal](reviews/commit-hashes.md)
 - [Leads in the control plane that got no bug number](reviews/control-leads.md)
 - [Leads in the storage nodes, and the checkers' exemptions](reviews/core-leads.md)
 - [The disk cache, model-tested](reviews/disk-cache.md)
 - [The edge, model-tested](reviews/edge.md)
+- [Review of lasting whole copies (model-tested)](reviews/lasting-copies.md)
+- [Review of the lean layout (model-tested)](reviews/lean-layout.md)
 - [What the code assumes of its libraries](reviews/library-assumptions.md)
 - [Two suspected faults of a node](reviews/node-leads.md)
 - [The one-writer store and `gimbal import` (model-tested)](reviews/one-writer-store.md)
 - [Checking references, health and upgrades](reviews/reference-check.md)
 - [The reproductions after the redesign](reviews/reproductions.md)
 - [The revocation feed (model-tested)](reviews/revocation-feed.md)
+- [Routing and prewarming, model-tested](reviews/routing.md)
 - [S3 leads that were not bugs](reviews/s3-leads.md)
 - [The S3 restore, prune, backup and migration (model-tested)](reviews/s3-restore.md)
 - [S3's write paths and HTTP layer (model-tested)](reviews/s3-writes.md)
+- [Signed tokens, takedown per owner and accounting (model-tested)](reviews/signed-tokens.md)
 - [Three suspected faults of the store](reviews/store-leads.md)
 - [Review of the bugs that were argued to be unavoidable](reviews/unavoidable-bugs.md)
 - [Leads that nobody has reproduced or refuted](reviews/untested-leads.md)
+- [Upload batching (model-tested)](reviews/upload-batching.md)
+- [Review of write intents (model-tested)](reviews/write-intents.md)

@@ -31,3 +31,14 @@ Each gateway then asks each node about as often as on the fleet. One run each, s
 | Paused for 450 of every 500 ms | 9.8, 16.3 | **5.1, 9.5** | 23.2 and 23.1 |
 
 The ratio falls from 2.1 to under 1.1. The model has no CPU time, so it does not show what the messages cost.
+
+With a crowd that overloads the links, healthy nodes are late too, so wrong reports were expected to hurt. They did not
+(`-model.gateways 8 -model.crowd 1 -model.median 200000 -model.load 0.35 -model.duration 3s`, seeds 1 to 4, after [bug 5722](../bugs/bug-5722-suspicions-displace-copies.md) made probes immediate):
+
+| Reports | p99, ms |
+|---|---|
+| None | 244, 336, 231, 287 |
+| Burst of 2 | 223, 300, 197, 277 |
+| Burst of 8 (chosen) | 228, 275, 189, 247 |
+
+The gain on real processes is not measured. A fetch of fewer than six requests has no straggler, so small clusters send no reports.
