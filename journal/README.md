@@ -84,6 +84,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Format 3 and the edge, beside 81d8f49](benchmarks/format-3-and-edge.md)
 - [A lab with finite gateways, slow clients and a real disk](benchmarks/lab-method.md)
 - [The first second of a launch](benchmarks/launch.md)
+- [The launch's tail after the background pacer](benchmarks/pacer-target.md)
 - [1,000 nodes and 80,000 reads a second](benchmarks/scale.md)
 - [Benchmarks after the read path's redesign](benchmarks/second-benchmarks.md)
 - [Benchmarks before deferral held requests back](benchmarks/third-benchmarks.md)

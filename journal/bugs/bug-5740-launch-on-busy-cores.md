@@ -10,5 +10,5 @@
   | The same with a standby node's target of 1 ms | 71.3, 22.5 | **3.17; 3.87** | 2 |
 
 - **Cause.** In part, a node that had served no read took the pacer's highest target. That case is removed, at the price of a slow start of about 8 s.
-  The rest is not isolated. It is not the rate of handover, and may be the noise of single runs. The scenario as defined was not run.
+  The rest is not isolated. [With the defined notice](../benchmarks/pacer-target.md) the limit is exceeded too, also with a stricter target.
 - **Tests.** `TestStandbyNodeYieldsTheBusyCoresOfItsSources`, `TestLaunchOnBusyCoresKeepsItsLatency`.
