@@ -263,6 +263,23 @@ func TestResponseOfAnEdgeOutlivesTheGracePeriod(t *testing.T) {
 	})
 }
 
+func TestPausedResponseOfAnEdgeSurvivesAnOutageAtTheExpiryOfItsToken(t *testing.T) {
+	runWithIssuer(t, func(t *testing.T, g *edgeGroup) {
+		const lifetime = 5 * time.Minute
+		b := g.addPrivateBlob(47 << 20)
+		b.path = getSignedPath(signToken(t, signedtoken.Claims{Scope: scopeRead, ExpiresAt: time.Now().Add(lifetime)}), b.path)
+		time.AfterFunc(lifetime-time.Second, func() {
+			for index := range g.gateways {
+				g.network.Partition("e0", getGatewayID(index))
+			}
+		})
+		time.AfterFunc(lifetime+2*wire.TicketGracePeriod, g.network.Heal)
+		client := &testClient{expected: b.content, pauseOffset: 20 << 20}
+		client.readBlob(t.Context(), g.edge, b.path)
+		require.True(t, client.isComplete())
+	})
+}
+
 func TestNoLogHasAToken(t *testing.T) {
 	var output bytes.Buffer
 	logger := slog.New(slog.NewJSONHandler(&output, nil))

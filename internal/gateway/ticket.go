@@ -18,7 +18,7 @@ import (
 )
 
 // A response outlives its signed token, but an edge fetches it in parts, and a gateway checks the token for each. So the
-// edge obtains a ticket when the token expires: a writer key's ID, and its signature of the blob ID and the token.
+// edge obtains a ticket for a long response: a writer key's ID, and its signature of the blob ID and the token.
 const (
 	// ticketDomain separates the signatures of tickets from every other signature.
 	ticketDomain    = "gimbal edge ticket\x00"
@@ -26,6 +26,8 @@ const (
 	// ticketLifetime counts from the token's expiry.
 	ticketLifetime   = 24 * time.Hour
 	ticketRetryDelay = time.Second
+	// maxTicketDelay is the age of a response at which its ticket is requested, unless the token expires earlier.
+	maxTicketDelay = time.Minute
 )
 
 var errUnlistedWriterKey = errors.New("the committee does not list the gateway's writer key")
@@ -71,11 +73,14 @@ func (g *Gateway) serveTicket(ctx context.Context, call *rpc.Call) error {
 	return call.Send(codec.Marshal(reply))
 }
 
-// scheduleTicket stores a ticket for id in ticket when the signed token of sender expires, unless cancel has been called by then.
+// scheduleTicket stores a ticket for id in ticket after maxTicketDelay, or when the signed token of sender expires, unless
+// cancel has been called by then. It retries until ctx or the token's grace period ends.
 func (g *Gateway) scheduleTicket(ctx context.Context, sender *caller, id blob.ID) (ticket *atomic.Pointer[[]byte], cancel func() bool) {
 	ticket = new(atomic.Pointer[[]byte])
-	timer := time.AfterFunc(sender.signed.ExpiresAt.Sub(g.config.Now()), func() {
-		ctx, cancel := context.WithTimeout(ctx, wire.TicketGracePeriod)
+	lifetime := sender.signed.ExpiresAt.Sub(g.config.Now())
+	delay := min(lifetime, maxTicketDelay)
+	timer := time.AfterFunc(delay, func() {
+		ctx, cancel := context.WithTimeout(ctx, min(lifetime-delay, ticketLifetime)+wire.TicketGracePeriod)
 		defer cancel()
 		for isActive := true; isActive; isActive = wait.Sleep(ctx, ticketRetryDelay) {
 			if granted, err := g.config.Upstream.RequestTicket(ctx, wire.TicketRequest{ID: id, Token: []byte(sender.secret)}); err == nil {

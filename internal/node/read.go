@@ -92,9 +92,7 @@ func (s *service) getReadStatus(request *wire.ReadRequest) (wire.ReadStatus, sto
 	case s.isVisibilityUndecided(undecided, visible, request.Audience):
 		status.State = wire.StateUnknown
 	case visible != nil && isSynced:
-		if status.State, status.LiveUntil = wire.StatePublic, visible.ExpiresAt; visible.IsPrivate() {
-			status.State = wire.StatePrivate
-		}
+		status.State, status.LiveUntil = wire.GetLiveState(visible, s.config.Agent.GetCommittee().GetFormat()), visible.ExpiresAt
 		if request.WithRecord {
 			status.Record = visible
 		}

@@ -70,7 +70,7 @@ func (r *CopyRequest) DecodeFixed(data []byte) error {
 
 // MatchesLease reports whether held serves audience with the visibility and the expiry of the status.
 func (s ReadStatus) MatchesLease(held lease.Lease, audience string) bool {
-	return held.Record.IsVisibleTo(audience) && s.LiveUntil == held.Record.ExpiresAt && (s.State == StatePrivate) == held.Record.IsPrivate()
+	return held.Record.IsVisibleTo(audience) && s.LiveUntil == held.Record.ExpiresAt && (s.State >= StatePrivate) == held.Record.IsPrivate()
 }
 
 // CopyPrefix is the sealed lease of a copy, and the proof of the requested stripes.

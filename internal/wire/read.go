@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 // ReadRequest asks for primary slivers. The reply is one ReadStatus part, then one SliverHeader
@@ -42,9 +43,22 @@ const (
 	// StatePublic and StatePrivate name the widest visibility among the live references that the audience may see.
 	StatePublic
 	StatePrivate
+	// StatePrivateS3 is StatePrivate that rests on a reference of S3, which gives no right to some signed tokens.
+	StatePrivateS3
 )
 
-// IsLive reports whether s is StatePublic or StatePrivate.
+// GetLiveState returns the state that a live record justifies in a cluster of the given format.
+func GetLiveState(record *blob.Record, format int) State {
+	switch {
+	case !record.IsPrivate():
+		return StatePublic
+	case record.Reference.IsS3() && format >= committee.AccessFormat:
+		return StatePrivateS3
+	}
+	return StatePrivate
+}
+
+// IsLive reports whether s is StatePublic or one of the narrower states, which have higher values.
 func (s State) IsLive() bool { return s >= StatePublic }
 
 // RecordDigest summarises all records of one blob on one node. It is zero if there are none.

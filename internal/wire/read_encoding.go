@@ -113,7 +113,7 @@ func (s *ReadStatus) DecodeFixed(data []byte) (err error) {
 	case s.State <= StateUnknown:
 	case s.State == StateNone && len(rest) >= len(s.Digest):
 		rest = rest[copy(s.Digest[:], rest):]
-	case s.State.IsLive() && s.State <= StatePrivate && len(rest) >= 8:
+	case s.State.IsLive() && s.State <= StatePrivateS3 && len(rest) >= 8:
 		s.LiveUntil, rest = int64(binary.BigEndian.Uint64(rest)), rest[8:]
 	default:
 		return fmt.Errorf("state %d is unknown, or truncated to %d bytes", s.State, len(rest))

@@ -39,7 +39,7 @@ A flood with a connection per token still filled the queue of its address, so th
 ## Expiry at an edge
 
 A response outlives `exp`, but an edge fetches a long one in parts, and the gateway checks the token for each. At first the edge stated the request's age, and the gateway accepted up to 24 hours, since a response can begin
-from the cache, without a gateway that could give it a ticket. Now the edge asks for the ticket when the token expires ([5683](../bugs/bug-5683-edge-starts-reads-after-expiry.md)).
+from the cache, without a gateway that could give it a ticket. Now the edge asks for the ticket after a minute, or when the token expires ([5683](../bugs/bug-5683-edge-starts-reads-after-expiry.md)).
 
 `nbf` is compared with the lower bound of the cluster's time and `exp` with the upper, so a wrong clock at one gateway releases nothing early. If the bounds are too far apart to decide, the answer is 503.
 

@@ -25,8 +25,7 @@ Of the 64, 50 were reads that expect a 404. Such a read repeats a fetch that it 
 - **`TestFloodOnNewConnectionsIsPacedAndDelaysNoValidToken` is stricter on delay, and weaker on cost.** It fails with a penalty per address, and with half the delay of a refusal. The flood now gets 949 verifications, which
   the earlier bound of 702 forbade, and their number grows with the senders. [Bug 5680](../bugs/bug-5680-flood-refuses-neighbours.md) states that cost. A queue at three times its rate fails only `TestFloodOnOneConnectionDelaysNoOther`.
 
-## Leads from reading, not reproduced
+## Leads from reading
 
-- `openRead` skips its search for a reference outside S3 if the result's record is such a reference. But the nodes' claims name no reference, so one node that has missed a deletion can supply that record, while
-  only an S3 reference is live. A token without `blob` would then read, or publish, an S3 object with the content of the deleted reference. A search for every private read would close that.
-- An edge that reaches no gateway in the minute after a token's expiry gets no ticket. A response that its client had paused meanwhile then ends at its next fetch.
+Both were reproduced later: [a stale record opened an S3 object](../bugs/bug-5940-stale-record-opens-s3-object.md), and
+[an outage at a token's expiry ended a response](../bugs/bug-5941-outage-at-expiry-ends-response.md).

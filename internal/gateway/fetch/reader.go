@@ -34,7 +34,7 @@ type Range struct{ Offset, Length int64 }
 
 // Requester describes the HTTP request behind a read. An edge passes it on to a gateway.
 type Requester struct {
-	// Token proves the read's audience. Ticket, unless nil, gets a wire.TicketReply.Ticket once Token has expired.
+	// Token proves the read's audience. Ticket, unless nil, gets a wire.TicketReply.Ticket during a long response.
 	Token     string
 	Ticket    *atomic.Pointer[[]byte]
 	RequestID string

@@ -5,13 +5,14 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // claim says that fresh shards hold a live reference that the audience may see.
 type claim struct {
 	shards    committee.ShardSet
 	liveUntil int64
-	isPrivate bool
+	state     wire.State // a live one
 }
 
 // claimSet has one claim per distinct statement, so normally one.
@@ -20,7 +21,7 @@ type claimSet []claim
 func (s *claimSet) addClaim(added claim) {
 	for index := range *s {
 		known := &(*s)[index]
-		if known.liveUntil == added.liveUntil && known.isPrivate == added.isPrivate {
+		if known.liveUntil == added.liveUntil && known.state == added.state {
 			known.shards = known.shards.Union(added.shards)
 			return
 		}
@@ -29,13 +30,13 @@ func (s *claimSet) addClaim(added claim) {
 }
 
 // findSupport returns the shards that claim at least the expiry and the visibility of record, or every shard if record
-// is nil. weakest has the earliest expiry and the narrowest visibility among them.
+// is nil. So a reference of S3 supports no record outside S3. weakest has the earliest expiry and the narrowest visibility among them.
 func (s claimSet) findSupport(record *blob.Record) (shards committee.ShardSet, weakest claim) {
 	weakest.liveUntil = blob.NoExpiry
 	for _, known := range s {
-		if record == nil || known.liveUntil >= record.ExpiresAt && (!known.isPrivate || record.IsPrivate()) {
+		if record == nil || known.liveUntil >= record.ExpiresAt && known.state <= wire.GetLiveState(record, committee.AccessFormat) {
 			shards = shards.Union(known.shards)
-			weakest = claim{liveUntil: min(weakest.liveUntil, known.liveUntil), isPrivate: weakest.isPrivate || known.isPrivate}
+			weakest = claim{liveUntil: min(weakest.liveUntil, known.liveUntil), state: max(weakest.state, known.state)}
 		}
 	}
 	return shards, weakest
@@ -58,7 +59,7 @@ func (s claimSet) decide(params blob.Params, record *blob.Record) (Result, bool)
 	if shards.Count() < params.GetDecodeThreshold() {
 		return Result{}, false
 	}
-	return Result{Record: *record, ExpiresAt: weakest.liveUntil, IsPrivate: weakest.isPrivate}, true
+	return Result{Record: *record, ExpiresAt: weakest.liveUntil, IsPrivate: weakest.state != wire.StatePublic}, true
 }
 
 // compareRecords sorts visible records from the best: public ones first, then by latest expiry.

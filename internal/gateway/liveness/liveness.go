@@ -136,7 +136,7 @@ func (c *Check) AddStatus(current *committee.Committee, status Status) error {
 	if isTrusted, err := c.addRecord(current, status); !isTrusted {
 		return err
 	}
-	stated := claim{shards: status.Shards, liveUntil: status.LiveUntil, isPrivate: status.State == wire.StatePrivate}
+	stated := claim{shards: status.Shards, liveUntil: status.LiveUntil, state: status.State}
 	switch {
 	case status.State == wire.StateNone:
 		c.addAbsence(current, status)

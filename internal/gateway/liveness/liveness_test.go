@@ -120,3 +120,24 @@ func TestAbandonedVoteDeniesTheBlobOnceForEachShardWithoutAPair(t *testing.T) {
 	require.ErrorIs(t, decideVote(0, 2), wire.ErrUndecided)
 	require.ErrorIs(t, decideVote(0), ErrNotFound)
 }
+
+// Shard 0 has missed the deletion of the reference outside S3.
+func TestStaleRecordOutsideS3GetsNoSupportFromAReferenceOfS3(t *testing.T) {
+	cluster := committeetest.New(t, testParams, 4)
+	newRecord := func(name string) *blob.Record {
+		return new(cluster.SignRecord(blob.Record{Reference: blob.Reference{Owner: "a", Name: name}, Generation: 1, ExpiresAt: 100}))
+	}
+	deleted, live := newRecord(""), newRecord("s3/key")
+	records := []*blob.Record{deleted, live, live, live}
+	tally := &wire.Tally{Committee: cluster.Committee}
+	var statuses []wire.ReadStatus
+	for shard, record := range records {
+		statuses = append(statuses, wire.ReadStatus{IsFresh: true, State: wire.GetLiveState(record, committee.AccessFormat), LiveUntil: 100, Record: record})
+		tally.Ballots = append(tally.Ballots, &wire.Ballot{Vote: wire.Vote{IsFresh: true, Visible: record}, Shards: committee.NewShardSet(shard)})
+	}
+	check := runCheck(t, cluster, "a", statuses...)
+	require.True(t, check.NeedsLookup(true, false))
+	result, err := DecideVotes(tally, blob.ID{}, "a")
+	require.NoError(t, err)
+	require.Equal(t, live.Reference, result.Record.Reference)
+}

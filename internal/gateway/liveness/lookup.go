@@ -36,7 +36,7 @@ func decideVotes(tally *wire.Tally, id blob.ID, audience string, deletions *Dele
 		case record == nil:
 			absent = append(absent, ballot)
 		case ballot.IsFresh && !deletions.isDeleted(record):
-			claims.addClaim(claim{shards: ballot.Shards, liveUntil: record.ExpiresAt, isPrivate: record.IsPrivate()})
+			claims.addClaim(claim{shards: ballot.Shards, liveUntil: record.ExpiresAt, state: wire.GetLiveState(record, committee.AccessFormat)})
 		}
 	}
 	for _, record := range listVisibleRecords(tally, id, audience, deletions) {
