@@ -50,7 +50,7 @@ func TestMissCrossesTheLinkOnceAndAHitNotAtAll(t *testing.T) {
 			}
 		}
 		b := g.addVerifiableBlob(100)
-		require.Regexp(t, `^edge;dur=0, gateway;dur=8[01][.\d]*, nodes;dur=5$`, g.edge.sendGet(b.path).Header().Get("Server-Timing"))
+		require.Regexp(t, `^edge;dur=0, gateway;dur=8[01][.\d]*, nodes;dur=5, source;desc=gateway$`, g.edge.sendGet(b.path).Header().Get("Server-Timing"))
 		require.Equal(t, "edge;dur=0", g.edge.sendGet(b.path).Header().Get("Server-Timing"))
 	})
 }

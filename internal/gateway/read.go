@@ -149,7 +149,7 @@ func (g *Gateway) formatServerTiming(total time.Duration, trace fetch.Trace) str
 	if g.config.Upstream != nil {
 		names, durations = []string{"edge", "gateway", "nodes"}, []time.Duration{total - trace.Fetch, trace.Fetch - trace.NodeWait, trace.NodeWait}
 	}
-	text := make([]byte, 0, 64)
+	text := make([]byte, 0, 96)
 	for index, duration := range durations {
 		if index > 0 && duration <= 0 {
 			continue
@@ -157,6 +157,9 @@ func (g *Gateway) formatServerTiming(total time.Duration, trace fetch.Trace) str
 			text = append(text, ", "...)
 		}
 		text = strconv.AppendFloat(append(append(text, names[index]...), ";dur="...), float64(duration.Microseconds())/1000, 'f', -1, 64)
+	}
+	if trace.SourceName != "" {
+		text = append(append(text, ", source;desc="...), trace.SourceName...)
 	}
 	return string(text)
 }

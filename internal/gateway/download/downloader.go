@@ -62,6 +62,8 @@ type Request struct {
 	Record *blob.Record
 	// Deletions, if set, overrules the nodes that have not learned of them.
 	Deletions *liveness.Deletions
+	// DelayCause, unless nil, is where the fetch names the first event that cost it another round trip or a wait.
+	DelayCause *string
 }
 
 // Sink receives the results of Fetch, on the goroutine that called it.

@@ -134,8 +134,10 @@ func (f *fetch) advanceState() (isDone bool, err error) {
 		f.acceptRecord(*record)
 	}
 	f.verifyProofs()
-	if f.checkDeferral(); f.isDeferred && !f.isStarted {
-		return false, nil // The statuses will come with the slivers.
+	if f.checkDeferral(); f.isDeferred {
+		if f.recordDelay("deferred"); !f.isStarted {
+			return false, nil // The statuses will come with the slivers.
+		}
 	}
 	f.requests = slices.DeleteFunc(f.requests, func(r *request) bool { return r.isEnded })
 	f.hedgeRequests()
@@ -206,6 +208,12 @@ func (f *fetch) requestSlivers() bool {
 		}
 	}
 	return len(f.findMissingSlivers()) == 0
+}
+
+func (f *fetch) recordDelay(cause string) {
+	if f.DelayCause != nil && *f.DelayCause == "" {
+		*f.DelayCause = cause
+	}
 }
 
 func (f *fetch) excludeHolder(key holderKey) {

@@ -168,6 +168,7 @@ func (f *fetch) handleStatus(r *request, status *wire.ReadStatus, part rpc.Part)
 		}
 		if isMissing {
 			f.downloader.metrics.missingShards.Inc()
+			f.recordDelay("missing")
 			f.abandonSlivers(r, mask)
 			r.pending[i].Stripes = 0
 		}
@@ -205,6 +206,7 @@ func (f *fetch) endRequest(r *request, err error) {
 		f.lastError = fmt.Errorf("node %s: %w", r.peer.member.ID, err)
 		f.failedShards = f.failedShards.Union(r.peer.owned)
 		f.downloader.metrics.failedRequests.Inc()
+		f.recordDelay("failed")
 		r.peer.node.markStalled()
 	}
 	if errors.Is(err, errMalformedReply) {
@@ -228,6 +230,7 @@ func (f *fetch) endRequest(r *request, err error) {
 // markLate lets the fetch request the pending slivers of r elsewhere.
 func (f *fetch) markLate(r *request) {
 	f.downloader.metrics.lateRequests.Inc()
+	f.recordDelay("hedged")
 	for _, mask := range r.pending {
 		f.abandonSlivers(r, mask)
 	}

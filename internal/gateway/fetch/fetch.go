@@ -78,7 +78,9 @@ type fetch struct {
 	result      cache.Result
 	resultEntry *cache.Entry
 	sourceName  string
-	nodeWait    time.Duration // the goroutine of the fetch sets it before its end
+	// The goroutine of the fetch sets these two before its end.
+	nodeWait   time.Duration
+	delayCause string
 }
 
 // createFetch starts a fetch that has no subscription yet. The caller holds the shard's mutex.

@@ -105,13 +105,26 @@ func (f *fetch) fetchFromOrigin(ctx context.Context, request Request) {
 	if roundTrip := s.config.Origin.GetRoundTrip(); roundTrip > 0 {
 		s.limiter.SetRoundTrip(roundTrip)
 	}
+	request.DelayCause = &f.delayCause
 	result, err := s.config.Origin.Fetch(ctx, request, sink{fetch: f})
 	handleOutcome(result, err, func(result cache.Result, err error) {
 		if err == nil && request.Class == rpc.ClassRead && request.StripeCount > 0 {
 			s.addNodeTime(min(time.Since(startTime), FirstByteTimeout))
 		}
-		f.completeRequest(request, result, s.config.Origin.GetName(), err)
+		f.completeRequest(request, result, f.describeOriginFetch(), err)
 	})
+}
+
+// describeOriginFetch returns a name such as "copy+nodes+hedged": a failed attempt, the origin, and the cause of a delay.
+func (f *fetch) describeOriginFetch() string {
+	name := f.fetcher.config.Origin.GetName()
+	if f.attempt != nil {
+		name = f.attempt.GetName() + "+" + name
+	}
+	if f.delayCause != "" {
+		name += "+" + f.delayCause
+	}
+	return name
 }
 
 func (s *Fetcher) addNodeTime(sample time.Duration) {

@@ -34,7 +34,9 @@ func (p *player) playRotations(ctx context.Context, event scenario.Event) error 
 // rotateEpoch starts an epoch and follows its handover.
 func (p *player) rotateEpoch(ctx context.Context, event scenario.Event) (measure.Handover, error) {
 	admin, cluster := p.testbed.Cluster.Admin, p.scenario.Cluster
-	handover := measure.Handover{Start: p.getElapsed(), End: measure.Infinite, HealthyEnd: measure.Infinite}
+	handover := measure.Handover{
+		Start: p.getElapsed(), End: measure.Infinite, HealthyEnd: measure.Infinite, ReceiverEnds: map[string]time.Duration{},
+	}
 	before, err := admin.GetStatus(ctx)
 	if err != nil {
 		return handover, err
@@ -68,6 +70,13 @@ func (p *player) rotateEpoch(ctx context.Context, event scenario.Event) (measure
 		}
 		handover.MovedSlotCount = max(handover.MovedSlotCount, status.MovedSlotCount)
 		handover.NewOwnerCount = max(handover.NewOwnerCount, countNodes(status, isNewOwner))
+		for _, node := range status.Nodes {
+			if id := string(node.ID); node.AwaitedSlotCount > 0 {
+				handover.ReceiverEnds[id] = measure.Infinite
+			} else if handover.ReceiverEnds[id] == measure.Infinite {
+				handover.ReceiverEnds[id] = p.getElapsed()
+			}
+		}
 		// HandoverComplete would also wait for every write that a slow node has just missed.
 		isComplete := status.AwaitedSlotCount == 0
 		if isComplete {

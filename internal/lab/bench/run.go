@@ -93,6 +93,7 @@ func (b *bench) performRun(ctx context.Context, plan *runPlan) (*measure.Run, er
 		} else {
 			generator.Run(ctx, plan.requests)
 		}
+		run.Breakdown = generator.Breakdown
 		run.FailureCauses, b.uploaded = generator.FailureCauses, append(b.uploaded, generator.Uploaded...)
 	}
 	measurementErr := measurements.Wait()

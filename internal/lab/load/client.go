@@ -145,6 +145,7 @@ func (c *Client) authorizeRequest(request *http.Request) error {
 type outcome struct {
 	err                       error
 	isCacheHit, hasRetryAfter bool
+	status                    statusLine // of a response with content
 }
 
 // readBlob performs one GET and compares the body with the expected content.
@@ -180,9 +181,11 @@ func (c *Client) sendRead(
 	case status == expectedStatus && item.IsAbsent:
 		return outcome{err: fmt.Errorf("%w: %d for absent or expired blob %s", errWrongAnswer, status, item.ID)}
 	case status == expectedStatus:
-		err := consume(&checkedBody{reader: response.Body, pool: c.config.Pool, request: request})
 		// nginx passes on the X-Cache of the response that it has cached.
-		return outcome{err: err, isCacheHit: cmp.Or(response.Header.Get("X-Edge-Cache"), response.Header.Get("X-Cache")) == "HIT"}
+		isCacheHit := cmp.Or(response.Header.Get("X-Edge-Cache"), response.Header.Get("X-Cache")) == "HIT"
+		result := outcome{isCacheHit: isCacheHit, status: newStatusLine(response)}
+		result.err = consume(&checkedBody{reader: response.Body, pool: c.config.Pool, request: request})
+		return result
 	case status == http.StatusServiceUnavailable:
 		return outcome{err: errRefused, hasRetryAfter: response.Header.Get("Retry-After") != ""}
 	case status == http.StatusNotFound && item.IsAbsent:

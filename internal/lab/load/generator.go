@@ -40,16 +40,17 @@ type Generator struct {
 	openAttemptCount, openApartCount atomic.Int32
 	mutex                            sync.Mutex
 	// Uploaded has the blobs that were saved, and FailureCauses the count of each kind of failure.
-	// Read them after Run.
+	// Read them and Breakdown after Run.
 	Uploaded      []*workload.Blob
 	FailureCauses map[string]int64
+	Breakdown     measure.Breakdown
 }
 
 // Run sends requests at their scheduled times and returns when all have succeeded or failed.
 func (g *Generator) Run(ctx context.Context, requests []workload.Request) {
 	growDescriptorTable()
 	defer raisePriority()()
-	g.FailureCauses = map[string]int64{}
+	g.FailureCauses, g.Breakdown = map[string]int64{}, measure.Breakdown{}
 	ctx, cancel := context.WithCancel(ctx)
 	var pending sync.WaitGroup
 	for index := range requests {
@@ -66,7 +67,7 @@ func (g *Generator) Run(ctx context.Context, requests []workload.Request) {
 // RunClosedLoop keeps concurrency requests outstanding until ctx ends, cycling through requests.
 // It measures throughput and CPU; its latencies omit queueing.
 func (g *Generator) RunClosedLoop(ctx context.Context, requests []workload.Request, concurrency int) {
-	g.FailureCauses = map[string]int64{}
+	g.FailureCauses, g.Breakdown = map[string]int64{}, measure.Breakdown{}
 	var nextIndex atomic.Int64
 	var workers sync.WaitGroup
 	for range concurrency {
@@ -113,19 +114,22 @@ func (g *Generator) performRequest(ctx context.Context, request *workload.Reques
 	}
 	endTime := time.Now()
 	latency := endTime.Sub(scheduledTime)
+	group := measure.Group{
+		Kind: request.Kind, Size: measure.GetSizeClass(request.Length), IsCold: request.IsCold,
+		IsImpaired: request.IsImpaired, IsCacheHit: result.isCacheHit,
+	}
 	if result.err != nil {
 		latency = measure.Infinite
 		g.countFailure(request, result.err)
+	} else {
+		g.recordStages(group, result.status, scheduledTime, endTime, lag)
 	}
 	g.Recorder.Record(scheduledTime, func(interval *measure.Interval) {
 		interval.Lag.Add(lag)
 		if request.Kind == measure.Stream {
 			return
 		}
-		interval.GetHistogram(measure.Group{
-			Kind: request.Kind, Size: measure.GetSizeClass(request.Length), IsCold: request.IsCold,
-			IsImpaired: request.IsImpaired, IsCacheHit: result.isCacheHit,
-		}).Add(latency)
+		interval.GetHistogram(group).Add(latency)
 		if result.isCacheHit && !isApart(request) {
 			interval.Counters[measure.CacheHits]++
 		}

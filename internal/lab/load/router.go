@@ -7,23 +7,36 @@ import (
 	"math"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/workload"
 )
 
-// transportKey is the context key of the readTransport of a routed read.
-type transportKey struct{}
+// routedReadKey is the context key of a routedRead.
+type routedReadKey struct{}
+
+// routedRead is the state that the requests of one read share, if the client hedges.
+type routedRead struct {
+	transport *readTransport
+	// status is that of the first response with content.
+	status atomic.Pointer[statusLine]
+}
 
 // routedTransport sends a read from its client's address, and a probe from the first.
 type routedTransport struct{ probeTransport *readTransport }
 
 func (t routedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if transport, isRead := request.Context().Value(transportKey{}).(*readTransport); isRead {
-		return transport.RoundTrip(request)
+	read, isRead := request.Context().Value(routedReadKey{}).(*routedRead)
+	if !isRead {
+		return t.probeTransport.RoundTrip(request)
 	}
-	return t.probeTransport.RoundTrip(request)
+	response, err := read.transport.RoundTrip(request)
+	if err == nil && response.StatusCode/100 == 2 {
+		read.status.CompareAndSwap(nil, new(newStatusLine(response)))
+	}
+	return response, err
 }
 
 // newRoutingClient returns the Go client that all routed reads of c share. The generator's layers do the retries.
@@ -55,7 +68,8 @@ func (c *Client) readRoutedBlob(ctx context.Context, request *workload.Request) 
 	if c.config.IsPrivate {
 		visibility = client.Private
 	}
-	ctx = context.WithValue(ctx, transportKey{}, c.selectTransport(request))
+	read := &routedRead{transport: c.selectTransport(request)}
+	ctx = context.WithValue(ctx, routedReadKey{}, read)
 	reader, err := routing.OpenRange(ctx, item.ID, request.Offset, length, client.WithVisibility(visibility))
 	refusal, _ := errors.AsType[*client.StatusError](err)
 	switch {
@@ -65,7 +79,7 @@ func (c *Client) readRoutedBlob(ctx context.Context, request *workload.Request) 
 			return outcome{err: fmt.Errorf("%w: content for absent or expired blob %s", errWrongAnswer, item.ID)}
 		}
 		body := &checkedBody{reader: reader, pool: c.config.Pool, request: request}
-		return outcome{isCacheHit: reader.IsCacheHit, err: body.readBytes(ctx, math.MaxInt64)}
+		return outcome{isCacheHit: reader.IsCacheHit, status: *read.status.Load(), err: body.readBytes(ctx, math.MaxInt64)}
 	case errors.Is(err, client.ErrNotFound) && item.IsAbsent:
 		return outcome{}
 	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrMismatch), errors.Is(err, client.ErrRangeNotSatisfiable):

@@ -57,6 +57,8 @@ type Run struct {
 	Events    []Event
 	// FailureCauses counts failed requests by their last error.
 	FailureCauses map[string]int64
+	// Breakdown has the background reads that ratios cover.
+	Breakdown Breakdown
 	// HostTotals is, in a distributed lab, the sum of each host's Seconds, by host index.
 	HostTotals map[int]*Interval
 }
@@ -85,6 +87,8 @@ type Handover struct {
 	// NewOwnerCount is the standby nodes that took over. MovedSlotCount is the most slots that were moving at once, also for
 	// an overlapping rotation.
 	NewOwnerCount, MovedSlotCount int
+	// ReceiverEnds has, for each node that awaited slots, when it held their data.
+	ReceiverEnds map[string]time.Duration
 }
 
 // Transfers are the totals of handover and repair, from the warm-up until the last one ended or the settling time did.
@@ -162,6 +166,10 @@ func (r *Run) merge(other *Run) error {
 	for cause, count := range other.FailureCauses {
 		r.FailureCauses[cause] += count
 	}
+	if r.Breakdown == nil {
+		r.Breakdown = Breakdown{}
+	}
+	r.Breakdown.Merge(other.Breakdown)
 	r.Transfers.MovedBytes += other.Transfers.MovedBytes
 	r.Transfers.RestoredBytes += other.Transfers.RestoredBytes
 	maps.Copy(r.HostTotals, other.HostTotals)

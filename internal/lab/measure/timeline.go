@@ -90,10 +90,13 @@ const ServerCPUSeconds Counter = "all_servers_cpu_seconds"
 // GetCPUCounter returns the counter of the CPU seconds of a role.
 func GetCPUCounter(role string) Counter { return Counter(role + "_cpu_seconds") }
 
-// Counters of the machines' cores. HostCPUSeconds includes the other two.
+// Counters of the machines' cores. HostCPUSeconds includes the others.
 const (
 	HostCPUSeconds  Counter = "host_cpu_seconds"
 	HostIdleSeconds Counter = "host_idle_seconds"
+	// HostKernelSeconds includes interrupts. HostDiskWaitSeconds is the part of HostIdleSeconds in which a thread awaited a disk.
+	HostKernelSeconds   Counter = "host_kernel_seconds"
+	HostDiskWaitSeconds Counter = "host_disk_wait_seconds"
 	// HostStealSeconds is the time for which a hypervisor withheld a runnable core.
 	HostStealSeconds Counter = "host_steal_seconds"
 )

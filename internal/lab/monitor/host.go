@@ -19,8 +19,10 @@ func readHostCounters() map[measure.Counter]float64 {
 	cpu := stat.CPUTotal
 	idleSeconds := cpu.Idle + cpu.Iowait
 	return map[measure.Counter]float64{
-		measure.HostCPUSeconds:   cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal + idleSeconds,
-		measure.HostIdleSeconds:  idleSeconds,
-		measure.HostStealSeconds: cpu.Steal,
+		measure.HostCPUSeconds:      cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal + idleSeconds,
+		measure.HostIdleSeconds:     idleSeconds,
+		measure.HostStealSeconds:    cpu.Steal,
+		measure.HostKernelSeconds:   cpu.System + cpu.IRQ + cpu.SoftIRQ,
+		measure.HostDiskWaitSeconds: cpu.Iowait,
 	}
 }

@@ -55,6 +55,7 @@ type RunSummary struct {
 	NodeBytesPerByte Value            `json:"node_bytes_per_byte"`
 	LagP99           Value            `json:"generator_lag_p99_ms"`
 	Usage            []UsageRow       `json:"usage"`
+	Breakdown        []BreakdownRow   `json:"breakdown"`
 }
 
 // LatencyRow is the latency of some requests, failed ones included.
@@ -85,6 +86,9 @@ type Handover struct {
 	LineRateSeconds Value  `json:"line_rate_seconds"`
 	NewOwnerCount   int    `json:"new_owner_count"`
 	MovedSlotCount  int    `json:"moved_slot_count"`
+	// ReceiverP50 and ReceiverP90 are when that share of the receivers held their data.
+	ReceiverP50 Value `json:"receiver_p50_seconds"`
+	ReceiverP90 Value `json:"receiver_p90_seconds"`
 }
 
 // Event is something that the lab did to the cluster.
@@ -142,7 +146,7 @@ func New(result *measure.Result) *Report {
 	for _, h := range run.Handovers {
 		r.Handovers = append(r.Handovers, Handover{
 			h.Epoch, getSeconds(h.Start), getElapsed(h.Start, h.End), getElapsed(h.Start, h.HealthyEnd),
-			getSeconds(h.LineRateTime), h.NewOwnerCount, h.MovedSlotCount,
+			getSeconds(h.LineRateTime), h.NewOwnerCount, h.MovedSlotCount, getReceiverSeconds(h, 0.5), getReceiverSeconds(h, 0.9),
 		})
 	}
 	for _, event := range run.Events {
@@ -229,6 +233,7 @@ func summarizeRun(named namedRun) RunSummary {
 		DeliveredMbit:    getMbit(total.Counters[measure.DeliveredBytes]),
 		NodeBytesPerByte: divide(total.Counters[measure.UplinkBytes], total.Counters[measure.DeliveredBytes]),
 		LagP99:           Value(total.Lag.GetQuantile(0.99)),
+		Breakdown:        summarizeBreakdown(named.run.Breakdown),
 	}
 	for _, row := range latencyRows {
 		if h := total.SelectLatency(row.matches); h.GetCount() > 0 {

@@ -56,6 +56,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	r.addEvents(table)
 	r.addLatency(table)
+	r.addBreakdown(table)
 	r.addResources(table)
 	r.addHosts(table)
 	r.addMetrics(table)
@@ -88,11 +89,11 @@ func (r *Report) addEvents(table Table) {
 		table.AddRow(fmt.Sprintf("%.1f", float64(event.At)), event.Description)
 	}
 	if len(r.Handovers) > 0 {
-		table.AddHeader("Epoch", "Start s", "Handover s", "Healthy receivers s", "Line rate s", "New owners", "Moved slots")
+		table.AddHeader("Epoch", "Start s", "Handover s", "Healthy receivers s", "Line rate s", "New owners", "Moved slots", "Receivers p50 s", "p90 s")
 	}
 	for _, handover := range r.Handovers {
 		table.AddRow(handover.Epoch, fmt.Sprintf("%.1f", float64(handover.Start)), handover.Seconds, handover.HealthySeconds, handover.LineRateSeconds,
-			handover.NewOwnerCount, handover.MovedSlotCount)
+			handover.NewOwnerCount, handover.MovedSlotCount, handover.ReceiverP50, handover.ReceiverP90)
 	}
 }
 
