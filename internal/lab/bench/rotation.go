@@ -35,7 +35,7 @@ func (p *player) playRotations(ctx context.Context, event scenario.Event) error 
 func (p *player) rotateEpoch(ctx context.Context, event scenario.Event) (measure.Handover, error) {
 	admin, cluster := p.testbed.Cluster.Admin, p.scenario.Cluster
 	handover := measure.Handover{
-		Start: p.getElapsed(), End: measure.Infinite, HealthyEnd: measure.Infinite, ReceiverEnds: map[string]time.Duration{},
+		Start: p.getElapsed(), End: measure.Infinite, HealthyEnd: measure.Infinite, Members: map[string]measure.HandoverMember{},
 	}
 	before, err := admin.GetStatus(ctx)
 	if err != nil {
@@ -71,11 +71,7 @@ func (p *player) rotateEpoch(ctx context.Context, event scenario.Event) (measure
 		handover.MovedSlotCount = max(handover.MovedSlotCount, status.MovedSlotCount)
 		handover.NewOwnerCount = max(handover.NewOwnerCount, countNodes(status, isNewOwner))
 		for _, node := range status.Nodes {
-			if id := string(node.ID); node.AwaitedSlotCount > 0 {
-				handover.ReceiverEnds[id] = measure.Infinite
-			} else if handover.ReceiverEnds[id] == measure.Infinite {
-				handover.ReceiverEnds[id] = p.getElapsed()
-			}
+			recordMemberEnd(&handover, node, isNewOwner(node), p.getElapsed())
 		}
 		// HandoverComplete would also wait for every write that a slow node has just missed.
 		isComplete := status.AwaitedSlotCount == 0
@@ -88,6 +84,16 @@ func (p *player) rotateEpoch(ctx context.Context, event scenario.Event) (measure
 		return isComplete
 	})
 	return handover, nil
+}
+
+func recordMemberEnd(handover *measure.Handover, node control.NodeStatus, isNewOwner bool, elapsed time.Duration) {
+	member, isKnown := handover.Members[string(node.ID)]
+	if node.AwaitedSlotCount > 0 {
+		member.End, member.IsReceiver = measure.Infinite, member.IsReceiver || isNewOwner || node.MissingPairs > 0
+	} else if !isKnown || member.End == measure.Infinite {
+		member.End = elapsed
+	}
+	handover.Members[string(node.ID)] = member
 }
 
 func (p *player) isHealthyAndCatchingUp(node control.NodeStatus) bool {

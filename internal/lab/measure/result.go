@@ -87,8 +87,14 @@ type Handover struct {
 	// NewOwnerCount is the standby nodes that took over. MovedSlotCount is the most slots that were moving at once, also for
 	// an overlapping rotation.
 	NewOwnerCount, MovedSlotCount int
-	// ReceiverEnds has, for each node that awaited slots, when it held their data.
-	ReceiverEnds map[string]time.Duration
+	// Members is by node ID.
+	Members map[string]HandoverMember
+}
+
+// HandoverMember is one node's part in a rotation. End is when it first reported all its slots of the epoch as complete.
+type HandoverMember struct {
+	End        time.Duration
+	IsReceiver bool
 }
 
 // Transfers are the totals of handover and repair, from the warm-up until the last one ended or the settling time did.

@@ -70,8 +70,10 @@ func (r *Report) addBreakdown(table Table) {
 // getReceiverSeconds returns when a share of the handover's receivers held their data.
 func getReceiverSeconds(handover measure.Handover, share float64) Value {
 	ends := measure.Histogram{}
-	for _, end := range handover.ReceiverEnds {
-		ends.Add(end)
+	for _, member := range handover.Members {
+		if member.IsReceiver {
+			ends.Add(member.End)
+		}
 	}
 	return Value(ends.GetQuantile(share)/1000) - getSeconds(handover.Start)
 }
