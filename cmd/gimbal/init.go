@@ -23,7 +23,7 @@ type initCommand struct {
 	StandbyNodes   []string `name:"standby-node" env:"-" placeholder:"HOST:PORT[/ZONE]" help:"Like --node, for standby nodes."`
 	Gateways       []string `name:"gateway" env:"-" placeholder:"HOST:PORT" help:"Listen address of each gateway whose keys are generated here."`
 	ShardCount     int      `name:"shards" default:"64" help:"Number of shards: 3f+1, from 4 to 256. It cannot be changed later."`
-	PartitionCount int      `name:"partitions" default:"256" help:"Number of partitions, from 1 to 256. It cannot be changed later."`
+	PartitionCount int      `name:"partitions" default:"256" help:"Number of partitions, from 1 to 4096. It cannot be changed later."`
 
 	Layout membership.StorageLayout `default:"full" enum:"full,lean" help:"Storage layout: full or lean. 'gimbal layout set' changes it later."`
 }

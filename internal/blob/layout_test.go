@@ -36,7 +36,7 @@ func TestParseID(t *testing.T) {
 func TestValidateRefusesParamsOutOfRange(t *testing.T) {
 	require.NoError(t, GetDefaultParams().Validate())
 	for _, params := range []Params{
-		{1, 1, 1024}, {5, 1, 1024}, {259, 1, 1024}, {4, 0, 1024}, {4, 257, 1024}, {4, 1, 512}, {4, 1, 3072}, {4, 1, 2 << 20},
+		{1, 1, 1024}, {5, 1, 1024}, {259, 1, 1024}, {4, 0, 1024}, {4, MaxPartitionCount + 1, 1024}, {4, 1, 512}, {4, 1, 3072}, {4, 1, 2 << 20},
 	} {
 		require.Error(t, params.Validate(), "%+v", params)
 	}
@@ -52,6 +52,9 @@ func TestPlacement(t *testing.T) {
 		}
 		require.LessOrEqual(t, params.GetPartition(low), params.GetPartition(high))
 		require.Less(t, params.GetPartition(high), params.PartitionCount)
+		first := params.GetFirstID(params.GetPartition(low))
+		require.Equal(t, params.GetPartition(low), params.GetPartition(first))
+		require.LessOrEqual(t, CompareIDs(first, low), 0)
 		for shard := range params.ShardCount {
 			require.Equal(t, shard, params.GetShard(low, params.GetSliverIndex(low, shard)))
 		}

@@ -13,7 +13,7 @@ const (
 
 	MinShardCount     = 4
 	MaxShardCount     = 256 // the number of elements of GF(2^8)
-	MaxPartitionCount = 256
+	MaxPartitionCount = 4096
 	MinStripeSize     = 1 << 10 // one BLAKE3 chunk
 	MaxStripeSize     = 1 << 20
 )
@@ -57,6 +57,12 @@ func (p Params) GetQuorum() int { return 2*p.GetMaxFaulty() + 1 }
 // GetPartition returns the partition of id. It is monotonic in id, so a partition is a contiguous range of IDs.
 func (p Params) GetPartition(id ID) int {
 	return int(binary.BigEndian.Uint16(id[:])) * p.PartitionCount >> 16
+}
+
+// GetFirstID returns the lowest ID of partition. For PartitionCount it wraps around to the zero ID.
+func (p Params) GetFirstID(partition int) (id ID) {
+	binary.BigEndian.PutUint16(id[:], uint16((partition<<16+p.PartitionCount-1)/p.PartitionCount))
+	return id
 }
 
 // GetSliverIndex returns the index of the sliver pair that shard holds. Indexes below f + 1 are systematic.

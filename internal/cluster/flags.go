@@ -25,7 +25,7 @@ type UpFlags struct {
 	EdgeCount       *int `name:"edges" placeholder:"0" help:"Number of edges."`
 	ControllerCount *int `name:"controllers" placeholder:"1" help:"Number of controllers: 1, 3 or 5."`
 	ShardCount      *int `name:"shards" placeholder:"64" help:"Number of shards: 3f+1, from 4 to 256."`
-	PartitionCount  *int `name:"partitions" placeholder:"256" help:"Number of partitions, from 1 to 256."`
+	PartitionCount  *int `name:"partitions" placeholder:"256" help:"Number of partitions, from 1 to 4096."`
 
 	Layout membership.StorageLayout `placeholder:"full" help:"Storage layout of a new cluster: full or lean. 'gimbal layout set' changes it later."`
 

@@ -206,9 +206,9 @@ func (c *Cluster) checkQuorums(ctx context.Context, client *http.Client) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrency)
-	for firstByte := range blob.MaxPartitionCount {
+	for partition := range c.Spec.Params.PartitionCount {
 		group.Go(func() error {
-			id := blob.ID{byte(firstByte), 0x80}
+			id := c.Spec.Params.GetFirstID(partition)
 			return expectStatus(ctx, client, gatewayURL+"/v1/blobs/"+id.String(), "", http.StatusNotFound)
 		})
 	}

@@ -99,11 +99,11 @@ type Committee struct {
 	// slots holds each distinct slot once.
 	slots []Slot
 	// slotIndexes and ownerIndexes are indexed by partition*ShardCount + shard.
-	slotIndexes      []uint16
+	slotIndexes      []uint32
 	ownerIndexes     []uint16
 	memberIndexes    map[NodeID]uint16
-	ownedPartitions  []ShardSet // by member index
-	slotCounts       []int32    // by member index
+	ownedPartitions  []PartitionSet // by member index
+	slotCounts       []int32        // by member index
 	writerKeys       map[uint32]WriterKey
 	revocationEpochs map[ProcessName]uint64
 
@@ -148,7 +148,7 @@ func (c *Committee) GetOwnedPartitions(node NodeID) PartitionSet {
 	if index, found := c.memberIndexes[node]; found {
 		return c.ownedPartitions[index]
 	}
-	return ShardSet{}
+	return PartitionSet{}
 }
 
 // GetSlotCount returns the number of slots that node owns.

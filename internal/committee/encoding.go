@@ -92,8 +92,8 @@ func (b body) encode() []byte {
 
 func decodeBody(encoded []byte) (content body, err error) {
 	var old format1Body
-	if codec.Unmarshal(encoded, &old) != nil {
-		err = codec.Unmarshal(encoded, &content)
+	if codec.UnmarshalSigned(encoded, &old) != nil {
+		err = codec.UnmarshalSigned(encoded, &content)
 		return content, err
 	}
 	return body{
@@ -233,10 +233,10 @@ func buildCommittee(epoch uint64, params blob.Params, content body) (*Committee,
 		Members: content.Members, WriterKeys: content.WriterKeys, Revocations: content.Revocations,
 		Format: content.Format, ConfirmedFormat: content.ConfirmedFormat, PolicyVersion: content.PolicyVersion,
 		slots:            make([]Slot, len(content.Slots)),
-		slotIndexes:      make([]uint16, slotCount),
+		slotIndexes:      make([]uint32, slotCount),
 		ownerIndexes:     make([]uint16, slotCount),
 		memberIndexes:    memberIndexes,
-		ownedPartitions:  make([]ShardSet, len(content.Members)),
+		ownedPartitions:  make([]PartitionSet, len(content.Members)),
 		slotCounts:       make([]int32, len(content.Members)),
 		writerKeys:       writerKeys,
 		revocationEpochs: indexRevocations(content.Revocations),
@@ -264,12 +264,14 @@ func (c *Committee) decodeRuns(content body) error {
 		}
 		owner := content.Slots[slotIndex].Owner
 		c.slotCounts[owner] += int32(length)
-		for range length {
+		for end := position + int(length); position < end; position++ {
 			partition, shard := position%c.Params.PartitionCount, position/c.Params.PartitionCount
-			c.slotIndexes[partition*c.Params.ShardCount+shard] = uint16(slotIndex)
+			if partition == 0 || position == end-int(length) {
+				owned := NewPartitionRange(partition, min(partition+end-position, c.Params.PartitionCount))
+				c.ownedPartitions[owner] = c.ownedPartitions[owner].Union(owned)
+			}
+			c.slotIndexes[partition*c.Params.ShardCount+shard] = uint32(slotIndex)
 			c.ownerIndexes[partition*c.Params.ShardCount+shard] = owner
-			c.ownedPartitions[owner] = c.ownedPartitions[owner].With(partition)
-			position++
 		}
 	}
 	return nil

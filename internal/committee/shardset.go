@@ -25,9 +25,6 @@ func newSingleton(index int) ShardSet {
 	return ShardSet{1 << uint(index), 1 << uint(index-64), 1 << uint(index-128), 1 << uint(index-192)}
 }
 
-// PartitionSet is a set of partition indexes, which have the same range.
-type PartitionSet = ShardSet
-
 // NewShardSet returns the set of the given indexes.
 func NewShardSet(indexes ...int) ShardSet {
 	var set ShardSet

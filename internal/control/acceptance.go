@@ -23,7 +23,7 @@ func (s *snapshot) allowsAcceptances() bool {
 // getUnacceptedPartitions returns the partitions for which node awaits an acceptance.
 func getUnacceptedPartitions(current *snapshot, node committee.NodeID, s *session) committee.PartitionSet {
 	if !current.allowsAcceptances() || s.report.Epoch != current.committee.Epoch {
-		return committee.ShardSet{}
+		return committee.PartitionSet{}
 	}
 	synced := s.report.SyncedPartitions
 	if s.epoch == current.committee.Epoch {
@@ -57,7 +57,7 @@ func (g *acceptanceGranter) grantAcceptances() error {
 func (g *acceptanceGranter) areAcceptancesDue() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	var awaited committee.ShardSet
+	var awaited committee.PartitionSet
 	g.visitUnacceptedLocked(g.current, func(_ committee.NodeID, partitions committee.PartitionSet) {
 		awaited = awaited.Union(partitions)
 	})
@@ -87,7 +87,7 @@ func (g *acceptanceGranter) acceptWithoutReplicas() error {
 	g.mutex.Lock()
 	previous := g.replication.fallbackPartitions
 	g.replication.fallbackPartitions = g.replication.selectFallbackPartitionsLocked()
-	var stored committee.ShardSet
+	var stored committee.PartitionSet
 	for partition := range g.replication.fallbackPartitions.All() {
 		if g.replication.areAcceptancesStoredLocked(partition) {
 			stored = stored.With(partition)

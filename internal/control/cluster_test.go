@@ -54,7 +54,7 @@ type testCluster struct {
 	// The fields below record everything that a controller has stored or sent.
 	snapshots   []*snapshot
 	committees  map[uint64]*committee.Committee
-	acceptances map[uint64]map[committee.NodeID]committee.ShardSet
+	acceptances map[uint64]map[committee.NodeID]committee.PartitionSet
 	sentEpochs  map[uint64]bool
 }
 
@@ -96,7 +96,7 @@ func runClusterTest(t *testing.T, servingCount, standbyCount int, editConfig fun
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
 			t: t, store: &controltest.MemoryStore{}, processes: map[committee.NodeID]*testProcess{},
-			committees: map[uint64]*committee.Committee{}, acceptances: map[uint64]map[committee.NodeID]committee.ShardSet{},
+			committees: map[uint64]*committee.Committee{}, acceptances: map[uint64]map[committee.NodeID]committee.PartitionSet{},
 			sentEpochs: map[uint64]bool{},
 		}
 		c.config = Config{ClusterKey: testClusterKey, Genesis: newTestGenesis(servingCount, standbyCount)}
@@ -350,7 +350,7 @@ func (c *testCluster) recordAcceptance(signed []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.acceptances[acceptance.Epoch] == nil {
-		c.acceptances[acceptance.Epoch] = map[committee.NodeID]committee.ShardSet{}
+		c.acceptances[acceptance.Epoch] = map[committee.NodeID]committee.PartitionSet{}
 	}
 	assert.Empty(c.t, c.acceptances[acceptance.Epoch][acceptance.Node].Subtract(acceptance.Partitions))
 	c.acceptances[acceptance.Epoch][acceptance.Node] = acceptance.Partitions

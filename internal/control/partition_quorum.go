@@ -18,7 +18,7 @@ import (
 // trackAcceptancesLocked derives from r.current which checkpoint each partition's owners must store. previous, the
 // snapshot before it, may be nil.
 func (r *replication) trackAcceptancesLocked(previous *snapshot) {
-	current, known := r.current, map[committee.NodeID]committee.ShardSet(nil)
+	current, known := r.current, map[committee.NodeID]committee.PartitionSet(nil)
 	if previous != nil && previous.committee == current.committee {
 		known = previous.Acceptances
 	} else {
@@ -80,7 +80,7 @@ func (r *replication) isReservationStoredLocked() bool {
 
 // replicateAllAcceptancesLocked allows sending the acceptances of r.current, which the checkpoint replicas store.
 func (r *replication) replicateAllAcceptancesLocked() {
-	if r.fallbackPartitions = (committee.ShardSet{}); r.current.allowsAcceptances() {
+	if r.fallbackPartitions = (committee.PartitionSet{}); r.current.allowsAcceptances() {
 		maps.Copy(r.replicatedAcceptances, r.current.Acceptances)
 	}
 }

@@ -93,7 +93,7 @@ func TestStaleReportsAreVoid(t *testing.T) {
 			_, err := c.controller.Load().ServeHeartbeat(t.Context(), owner.peer, membership.Heartbeat{
 				Format:      committee.LatestFormat,
 				Incarnation: incarnation, Sequence: math.MaxUint32,
-				Report: &membership.NodeReport{Epoch: epoch, SyncedPartitions: committee.NewFullSet(testParams.PartitionCount)},
+				Report: &membership.NodeReport{Epoch: epoch, SyncedPartitions: committee.NewPartitionRange(0, testParams.PartitionCount)},
 			})
 			time.Sleep(time.Second)
 			return err

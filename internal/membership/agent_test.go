@@ -54,7 +54,7 @@ func TestAcceptanceAndAdviceAreBoundToTheirEpoch(t *testing.T) {
 		Documents:    membership.Documents{Committee: cluster.Committee.Bytes()},
 		RoutingState: &membership.RoutingState{Epoch: 1, DownNodes: map[committee.NodeID]bool{"n1": true}},
 	}))
-	accept := func(epoch uint64, node committee.NodeID) committee.ShardSet {
+	accept := func(epoch uint64, node committee.NodeID) committee.PartitionSet {
 		acceptance := membership.Acceptance{Epoch: epoch, Node: node, Partitions: committee.PartitionSet{}.With(0)}
 		require.NoError(t, applyDocuments(agent, membership.Documents{Acceptance: membership.SignDocument(cluster.ClusterKey, acceptance)}))
 		return agent.GetView().AcceptedPartitions

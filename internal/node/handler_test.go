@@ -79,7 +79,7 @@ func newHandlerFixture(t require.TestingT) *handlerFixture {
 	require.NoError(t, err)
 	metadata, pairGroups, err := coder.EncodeBlob(slices.Repeat([]byte("content"), 400))
 	require.NoError(t, err)
-	id, partitions := metadata.GetID(), committee.NewFullSet(1)
+	id, partitions := metadata.GetID(), committee.NewPartitionRange(0, 1)
 	f.record = f.SignRecord(blob.Record{ID: id, Size: metadata.GetLayout().Size, MetadataHash: metadata.GetHash(), ExpiresAt: blob.NoExpiry})
 	upload := slices.Clone(metadata.Bytes())
 	for shard := range handlerParams.ShardCount {

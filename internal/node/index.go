@@ -11,7 +11,7 @@ import (
 )
 
 func (s *service) checkPartitions(partitions committee.PartitionSet) error {
-	if !partitions.Subtract(committee.NewFullSet(s.params.PartitionCount)).IsEmpty() {
+	if !partitions.Subtract(committee.NewPartitionRange(0, s.params.PartitionCount)).IsEmpty() {
 		return fmt.Errorf("partitions must be a subset of [0, %d)", s.params.PartitionCount)
 	}
 	return nil

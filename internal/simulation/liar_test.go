@@ -177,7 +177,7 @@ func (w *world) forgeReservation(id blob.ID, reference blob.Reference) *blob.Rec
 func (n *nodeHost) falsifyHeartbeat(p *process, heartbeat *membership.Heartbeat) {
 	if heartbeat.Report != nil && n.chargeContinuousFaults(p)&lieToController != 0 {
 		heartbeat.Report = &membership.NodeReport{
-			Epoch: heartbeat.Report.Epoch, SyncedPartitions: committee.NewFullSet(n.world.params.PartitionCount), Writable: true,
+			Epoch: heartbeat.Report.Epoch, SyncedPartitions: committee.NewPartitionRange(0, n.world.params.PartitionCount), Writable: true,
 		}
 		heartbeat.FaultReports = []membership.FaultReport{{Node: "A", Reason: "false accusation"}}
 	}

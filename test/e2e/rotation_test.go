@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -68,4 +69,24 @@ func TestScheduledRotationsRunUnderTraffic(t *testing.T) {
 	firstEpoch := getStatus(t, c.directory).Epoch
 	waitForStatus(t, c.directory, func(s clusterStatus) bool { return s.Epoch >= firstEpoch+4 })
 	c.getGateway(0).checkBlobs(t, stopTraffic())
+}
+
+func TestClusterWith4096PartitionsRotatesAndRestarts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), "--nodes=4", "--standby=1", "--shards=4", "--partitions=4096", "--cache-bytes=0")
+	blobs := c.getGateway(0).putBlobs(t, 40)
+	requireSuccess(t, "", "rotate", "--dir", c.directory, "--mode=replace", "--fraction=0.25", "--wait")
+	require.Contains(t, waitUntilSettled(t, c.directory).getNodeIDs("active"), "n4")
+	require.Zero(t, c.up.stopWithSignal(t, syscall.SIGTERM))
+
+	c = startCluster(t, c.directory)
+	// Every write now needs the new owner.
+	activeID := waitUntilSettled(t, c.directory).getNodeIDs("active")[0]
+	for _, node := range c.Nodes {
+		if node.ID == activeID {
+			killProcess(t, node)
+		}
+	}
+	c.getGateway(0).checkBlobs(t, blobs)
+	c.getGateway(0).putBlob(t, testBlob{seed: -2, size: 300_000})
 }

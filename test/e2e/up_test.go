@@ -138,7 +138,7 @@ func TestUpRejectsInvalidFlagsBeforeCreatingAnything(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "cluster")
 	for flag, expectedCause := range map[string]string{
 		"--nodes=0": "--nodes", "--nodes=100000": "node count", "--standby=-1": "standby count", "--gateways=0": "--gateways",
-		"--controllers=2": "1, 3 or 5", "--shards=5": "shard count", "--partitions=257": "partition count",
+		"--controllers=2": "1, 3 or 5", "--shards=5": "shard count", "--partitions=4097": "partition count",
 		"--epoch=-1s": "--epoch", "--cache-bytes=-1": "byte count", "--listen=8080": "HOST:PORT",
 	} {
 		requireFailure(t, expectedCause, "up", "--dir", directory, flag)

@@ -4,6 +4,7 @@ package codec
 import (
 	"bytes"
 	"fmt"
+	"math"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -16,13 +17,17 @@ var (
 		Sort: cbor.SortCoreDeterministic,
 		Time: cbor.TimeRFC3339NanoUTC,
 	}.EncMode())
-	decoder = mustCreate(cbor.DecOptions{
-		MaxArrayElements: MaxElementCount,
-		MaxMapPairs:      MaxElementCount,
+	decoder, signedDecoder = newDecoder(MaxElementCount), newDecoder(math.MaxInt32)
+)
+
+func newDecoder(maxElementCount int) cbor.DecMode {
+	return mustCreate(cbor.DecOptions{
+		MaxArrayElements: maxElementCount,
+		MaxMapPairs:      maxElementCount,
 		MaxNestedLevels:  16,
 		IndefLength:      cbor.IndefLengthForbidden,
 	}.DecMode())
-)
+}
 
 // fixedEncoder and fixedDecoder replace CBOR for the few messages so frequent that its reflection costs too much.
 type (
@@ -46,6 +51,14 @@ func Unmarshal(data []byte, target any) (err error) {
 		err = decoder.Unmarshal(data, target)
 	}
 	if err != nil {
+		return fmt.Errorf("decode %T: %w", target, err)
+	}
+	return nil
+}
+
+// UnmarshalSigned is Unmarshal without MaxElementCount, for data whose signature by the cluster key is verified.
+func UnmarshalSigned(data []byte, target any) error {
+	if err := signedDecoder.Unmarshal(data, target); err != nil {
 		return fmt.Errorf("decode %T: %w", target, err)
 	}
 	return nil

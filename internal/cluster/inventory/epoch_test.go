@@ -35,7 +35,7 @@ func TestListingContinuesWithTheOwnersOfANewerEpoch(t *testing.T) {
 				}
 				partition, page := request.Queries[0].Partition, wire.RecordPage{AnswerCount: 1}
 				if current.Load().GetOwnedShards(node, partition).IsEmpty() {
-					page.Unsynced = committee.NewShardSet(partition)
+					page.Unsynced = committee.NewPartitionSet(partition)
 				} else {
 					page.Records = expected[partition:][:1]
 				}

@@ -74,7 +74,7 @@ func TestListingMergesAQuorumOfSyncedIndexes(t *testing.T) {
 	require.Equal(t, []blob.Record{tombstone, other}, records)
 
 	for name, thirdPage := range map[string]wire.RecordPage{
-		"not synced": {AnswerCount: 1, Unsynced: committee.NewShardSet(0)},
+		"not synced": {AnswerCount: 1, Unsynced: committee.NewPartitionSet(0)},
 		"forged":     newPage(forged),
 		"endless": {
 			AnswerCount: 1,

@@ -110,7 +110,7 @@ func (c *plannedCluster) requireBalance(servingCount int) {
 
 // countPeers returns the mean and the maximum number of nodes that share a partition with a node.
 func (c *plannedCluster) countPeers() (mean, maximum int) {
-	var partitions []committee.ShardSet
+	var partitions []committee.PartitionSet
 	for _, node := range c.getServingNodes() {
 		partitions = append(partitions, c.current.GetOwnedPartitions(node))
 	}

@@ -18,8 +18,8 @@ type routes struct {
 	codec *erasure.Codec
 	nodes map[committee.NodeID]*node
 	// complete is, by partition, the shards whose owner is known to hold the slot's data.
-	complete   [blob.MaxPartitionCount]committee.ShardSet
-	placements [blob.MaxPartitionCount]atomic.Pointer[placement]
+	complete   []committee.ShardSet
+	placements []atomic.Pointer[placement]
 }
 
 // placement lists the nodes that may hold the slivers of one partition. It is immutable.
@@ -119,12 +119,14 @@ func (d *Downloader) updateRoutes() *routes {
 // knows nothing yet, and would send reads to sources that have released the slot.
 func (r *routes) findCompleteSlots(previous *routes) {
 	current := r.view.Committee
-	for partition := range current.Params.PartitionCount {
+	r.complete = make([]committee.ShardSet, current.Params.PartitionCount)
+	copy(r.complete, previous.complete)
+	for partition, wasComplete := range r.complete {
 		var complete committee.ShardSet
 		if r.view.RoutingState.Epoch != 0 {
 			complete = committee.NewFullSet(current.Params.ShardCount).Subtract(r.view.RoutingState.IncompleteSlots[partition])
 		}
-		for shard := range previous.complete[partition].Subtract(complete).All() {
+		for shard := range wasComplete.Subtract(complete).All() {
 			if previous.view.Committee.GetSlot(partition, shard).Owner == current.GetSlot(partition, shard).Owner {
 				complete = complete.With(shard)
 			}
@@ -136,6 +138,7 @@ func (r *routes) findCompleteSlots(previous *routes) {
 // keepPlacements adopts the placements of previous that the new view does not change.
 func (r *routes) keepPlacements(previous *routes) {
 	before, after := previous.view, r.view
+	r.placements = make([]atomic.Pointer[placement], len(r.complete))
 	if before == nil || before.Committee != after.Committee ||
 		!maps.Equal(before.RoutingState.DownNodes, after.RoutingState.DownNodes) ||
 		!maps.Equal(before.RoutingState.QuarantinedNodes, after.RoutingState.QuarantinedNodes) {

@@ -58,7 +58,7 @@ func openUploadingCluster(t *testing.T, isNodeDown func() bool, gatewayHandler h
 }
 
 func TestHostWithoutGatewayIsReadyDuringTheCorpusUpload(t *testing.T) {
-	for part, expectedLookupCount := range map[string]int{partNode: 0, partLoad: blob.MaxPartitionCount} {
+	for part, expectedLookupCount := range map[string]int{partNode: 0, partLoad: blob.DefaultPartitionCount} {
 		t.Run(part, func(t *testing.T) {
 			t.Parallel()
 			placement, err := ParsePlacement(t.Context(), []string{"192.0.2.1", "192.0.2.2=" + part}, 1)

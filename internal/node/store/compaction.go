@@ -34,7 +34,7 @@ func (s *segment) isFragmented() bool {
 }
 
 // chooseVictims seals and returns the segments of one round of compaction, and their partitions.
-func (set *segmentSet) chooseVictims() (victims map[uint64]bool, partitions committee.ShardSet) {
+func (set *segmentSet) chooseVictims() (victims map[uint64]bool, partitions committee.PartitionSet) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	now, roundBytes := time.Now(), int64(0)

@@ -72,7 +72,7 @@ func (f *fixture) getFirstPair(b testBlob) Pair {
 }
 
 func (f *fixture) countLayouts() LayoutCounts {
-	return f.GetLayoutCounts(committee.NewFullSet(testParams.PartitionCount))
+	return f.GetLayoutCounts(committee.NewPartitionRange(0, testParams.PartitionCount))
 }
 
 func runInBothDirections(t *testing.T, test func(t *testing.T, f *fixture, isLean bool)) {

@@ -20,7 +20,7 @@ func (set *segmentSet) markDamaged(number uint64) {
 }
 
 // takeDamagedSegments clears the marks of markDamaged, and returns those segments and the partitions of their pairs.
-func (set *segmentSet) takeDamagedSegments() (numbers map[uint64]bool, partitions committee.ShardSet) {
+func (set *segmentSet) takeDamagedSegments() (numbers map[uint64]bool, partitions committee.PartitionSet) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	numbers = map[uint64]bool{}

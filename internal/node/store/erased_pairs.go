@@ -26,7 +26,7 @@ func (l loader) dropErasedPairs(isOld bool) error {
 	for partition := range l.partitions {
 		group.Go(func() error {
 			var readError error
-			err := l.scanPairs(committee.NewShardSet(partition), func(id blob.ID, pair Pair) bool {
+			err := l.scanPairs(committee.NewPartitionSet(partition), func(id blob.ID, pair Pair) bool {
 				if l.collector.unverifiedPaths[l.segments.getPath(pair.location.segment)+unverifiedSuffix] {
 					readError = l.verifyPair(id, pair)
 				} else if isOld {

@@ -10,8 +10,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -298,5 +300,19 @@ func TestUnreadableTableCausesNoBusyLoop(t *testing.T) {
 		advanceTime(10 * time.Second)
 		require.NoError(t, db.Close())
 		require.Less(t, failureCount.Load(), int64(1000))
+	})
+}
+
+func TestMarkersOfPartitionsWithOneLowByteAreIndependent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, disk: vfs.NewCrashableMem(), partitionCount: blob.MaxPartitionCount}
+		f.startStore()
+		defer func() { f.stopStore() }()
+		require.NoError(t, errors.Join(f.MarkSynced(1), f.MarkSynced(257), f.MarkSynced(4095), f.DropIndex(257), f.Sync()))
+		f.crashStore()
+		f.startStore()
+		for partition := range blob.MaxPartitionCount {
+			require.Equal(t, partition == 1 || partition == 4095, f.IsSynced(partition), "partition %d", partition)
+		}
 	})
 }

@@ -104,6 +104,7 @@ type fixture struct {
 	availableBytes    atomic.Int64        // zero: unknown
 	wrapFS            func(vfs.FS) vfs.FS // may be nil
 	slotCount         int                 // zero: too many for segments by slot
+	partitionCount    int                 // zero: that of testParams
 	lostPairs         sync.Map            // blob.ID to shard
 	stopStore         func()
 	runResult         chan error
@@ -141,8 +142,10 @@ func (f *fixture) getConfig() Config {
 	if f.wrapFS != nil {
 		fs = f.wrapFS(fs)
 	}
+	params := testParams
+	params.PartitionCount = cmp.Or(f.partitionCount, params.PartitionCount)
 	return Config{
-		FS: fs, Directory: "/data", Params: testParams,
+		FS: fs, Directory: "/data", Params: params,
 		Owner: "n0", CounterFS: f.counterFS, CounterPath: "/counters", ControllerCounter: f.controllerCounter,
 		OnPairLost:   func(id blob.ID, shard int) { f.lostPairs.Store(id, shard) },
 		GetSlotCount: func() int { return cmp.Or(f.slotCount, maxGroupedSlotCount+1) }, MaxOpenSegments: 4,

@@ -158,7 +158,7 @@ func (g *garbageCollector) sweepSegments(ctx context.Context) error {
 	if g.store.hasLostIndex() || g.isMigrationPending {
 		return nil
 	}
-	var partitions committee.ShardSet
+	var partitions committee.PartitionSet
 	var roundBytes int64
 	set.mutex.Lock()
 	for number, candidate := range set.segments {

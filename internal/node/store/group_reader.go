@@ -86,7 +86,7 @@ func compareLocations(a, b location) int {
 
 // listPairs returns the pairs of partition with one of shards, in the order in which they are on the disk.
 func (s *Store) listPairs(partition int, shards committee.ShardSet) (pairs []identifiedPair, _ error) {
-	err := s.scanPairs(committee.NewShardSet(partition), func(id blob.ID, pair Pair) bool {
+	err := s.scanPairs(committee.NewPartitionSet(partition), func(id blob.ID, pair Pair) bool {
 		if shards.Has(pair.Shard) {
 			pairs = append(pairs, identifiedPair{id, pair})
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -83,6 +84,14 @@ func newIndex(db *database, params blob.Params, onCorruption func(error)) *index
 }
 
 func getEntryKey(id blob.ID) []byte { return append([]byte{entryPrefix}, id[:]...) }
+
+// getMarkerKey appends the high byte of partition only if it is not zero, since formats 1 and 2 have none.
+func getMarkerKey(partition int) []byte {
+	if partition > math.MaxUint8 {
+		return []byte{markerPrefix, byte(partition), byte(partition >> 8)}
+	}
+	return []byte{markerPrefix, byte(partition)}
+}
 
 func (x *index) getEntry(id blob.ID) (Entry, error) {
 	if !x.openLock.TryRLock() {
@@ -304,7 +313,7 @@ func (x *index) fillBatch(batch *pebble.Batch) uint64 {
 			_ = batch.DeleteRange(getRowKey(bounds.first, ""), getRowKey(bounds.last, getPrefixEnd("")), nil)
 		}
 		if buffer.markerSequence > x.durableSequence {
-			if key := []byte{markerPrefix, byte(partition)}; buffer.synced {
+			if key := getMarkerKey(partition); buffer.synced {
 				_ = batch.Set(key, nil, nil)
 			} else {
 				_ = batch.Delete(key, nil)

@@ -75,7 +75,7 @@ func (m *diskMonitor) getReadFailure() error {
 // probeSegments returns nil if the disk can read a pair, or has none.
 func (m *diskMonitor) probeSegments() (readError error) {
 	isProbed := map[uint64]bool{}
-	scanError := m.store.scanPairs(committee.NewFullSet(len(m.store.partitions)), func(_ blob.ID, pair Pair) bool {
+	scanError := m.store.scanPairs(committee.NewPartitionRange(0, len(m.store.partitions)), func(_ blob.ID, pair Pair) bool {
 		if !isProbed[pair.location.segment] {
 			isProbed[pair.location.segment], readError = true, m.readDeviceBlock(pair.location)
 		}

@@ -79,7 +79,7 @@ func (x *RecordIndex) loadPartitions(onMissing func(identifiedPair)) (droppedCou
 }
 
 func (x *RecordIndex) loadPartition(partition int, onMissing func(identifiedPair)) error {
-	if _, closer, err := x.index.db.Get([]byte{markerPrefix, byte(partition)}); err == nil {
+	if _, closer, err := x.index.db.Get(getMarkerKey(partition)); err == nil {
 		_ = closer.Close()
 		x.index.mutex.Lock()
 		x.index.buffers[partition].synced = true

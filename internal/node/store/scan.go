@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,12 +55,8 @@ func getPrefixRange(first, last int) idRange {
 
 // getPartitionRange inverts Params.GetPartition, which is monotonic in the first two bytes.
 func getPartitionRange(params blob.Params, partition int) idRange {
-	findFirstPrefix := func(partition int) int {
-		return sort.Search(1<<16, func(prefix int) bool {
-			return params.GetPartition(blob.ID{byte(prefix >> 8), byte(prefix)}) >= partition
-		})
-	}
-	return getPrefixRange(findFirstPrefix(partition), findFirstPrefix(partition+1)-1)
+	first, next := params.GetFirstID(partition), params.GetFirstID(partition+1)
+	return getPrefixRange(int(binary.BigEndian.Uint16(first[:])), int(binary.BigEndian.Uint16(next[:])-1))
 }
 
 // scanRange visits the entries of bounds in ID order, and reports whether visit accepted them all.
@@ -180,7 +175,7 @@ func (x *RecordIndex) ScanEntryRange(partition int, first, last blob.ID, visit f
 }
 
 // scanPairs visits every pair of partitions until visit returns false.
-func (x *RecordIndex) scanPairs(partitions committee.ShardSet, visit func(blob.ID, Pair) bool) error {
+func (x *RecordIndex) scanPairs(partitions committee.PartitionSet, visit func(blob.ID, Pair) bool) error {
 	for partition := range partitions.All() {
 		if x.GetStoredShards(partition).IsEmpty() {
 			continue

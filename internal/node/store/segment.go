@@ -53,12 +53,12 @@ type segment struct {
 
 	// Guarded by segmentSet.mutex.
 	group          segmentGroup
-	size           int64              // allocated bytes
-	liveBytes      int64              // bytes that the index refers to
-	claimedEnd     int64              // the highest end of an extent that the index refers to or did
-	holeBytes      int64              // bytes that the file system has taken back
-	partitions     committee.ShardSet // of the pairs that the index refers to or did
-	referenceCount int                // readers and writers
+	size           int64                  // allocated bytes
+	liveBytes      int64                  // bytes that the index refers to
+	claimedEnd     int64                  // the highest end of an extent that the index refers to or did
+	holeBytes      int64                  // bytes that the file system has taken back
+	partitions     committee.PartitionSet // of the pairs that the index refers to or did
+	referenceCount int                    // readers and writers
 	writerCount    int
 	isAppending    bool          // a PairAppender owns it
 	isDamaged      bool          // see markDamaged

@@ -45,7 +45,7 @@ func (s *Syncer) pollPeer(ctx context.Context, poll indexPoll, partitions commit
 	for {
 		// Another poll may be merging the same records, so its partitions are compared when it has ended.
 		changed, busy := s.pulls.getBusyPartitions()
-		var included committee.ShardSet
+		var included committee.PartitionSet
 		for partition := range partitions.All() {
 			isIncluded := digests[partition] == nil
 			if !isIncluded && !busy.Has(partition) {

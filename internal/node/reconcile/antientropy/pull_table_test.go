@@ -12,7 +12,7 @@ import (
 
 func TestOnlyAPullThatWaitsForItsPeerLosesItsPartitions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		table, partitions := newPullTable(), committee.NewShardSet(3)
+		table, partitions := newPullTable(), committee.NewPartitionSet(3)
 		first := table.startPull(partitions)
 		time.Sleep(time.Minute)
 		require.Nil(t, table.startPull(partitions), "the first pull is merging")
@@ -37,7 +37,7 @@ func TestOnlyNewRecordsRenewTheLeaseOfAPull(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				table, partitions := newPullTable(), committee.NewShardSet(3)
+				table, partitions := newPullTable(), committee.NewPartitionSet(3)
 				first := table.startPull(partitions)
 				for range 100 {
 					table.setWaiting(first, true)

@@ -128,9 +128,9 @@ func (s *Syncer) getNeededPartitions(memberIndex int) (partitions committee.Part
 }
 
 // getGossipTargets returns up to maxGossipPeers random owners, and the partitions to compare with each.
-func (s *Syncer) getGossipTargets(current *assignment.Roles) map[committee.NodeID]committee.ShardSet {
-	targets, c := map[committee.NodeID]committee.ShardSet{}, current.View.Committee
-	var remaining committee.ShardSet
+func (s *Syncer) getGossipTargets(current *assignment.Roles) map[committee.NodeID]committee.PartitionSet {
+	targets, c := map[committee.NodeID]committee.PartitionSet{}, current.View.Committee
+	var remaining committee.PartitionSet
 	for partition := range s.partitions {
 		if s.isFollowing(current, partition) {
 			remaining = remaining.With(partition)

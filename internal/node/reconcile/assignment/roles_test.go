@@ -20,7 +20,7 @@ func TestReusedRolesEqualRecomputedOnes(t *testing.T) {
 	var previous *Roles
 	for _, view := range []*membership.View{
 		{Committee: moved},
-		{Committee: moved, AcceptedPartitions: committee.NewShardSet(0)},
+		{Committee: moved, AcceptedPartitions: committee.NewPartitionSet(0)},
 		{Committee: moved, RoutingState: membership.RoutingState{NextOwners: map[int]map[int]committee.NodeID{0: {0: "n4", 2: "n4", 999: "n4"}}}},
 		{Committee: moved},
 	} {

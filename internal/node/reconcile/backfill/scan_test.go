@@ -52,7 +52,7 @@ func TestScanThatFailsHalfwayDoesNotCompleteASlot(t *testing.T) {
 		isFailing.Store(true)
 		b.scanPartitions(t.Context(), b.GetRoles())
 		require.NotEmpty(t, getReport(b).IncompleteSlots)
-		require.Empty(t, b.GetAttemptedSlots(committee.NewFullSet(1)).Attempted)
+		require.Empty(t, b.GetAttemptedSlots(committee.NewPartitionSet(0)).Attempted)
 
 		isFailing.Store(false)
 		time.Sleep(scanRetryDelay)

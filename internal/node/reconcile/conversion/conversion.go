@@ -67,7 +67,7 @@ func (c *Converter) Run(ctx context.Context) {
 // GetReport counts the pairs of former slots too. Those are not converted, since a release deletes them.
 func (c *Converter) GetReport() membership.LayoutReport {
 	layout := c.Agent.GetStorageLayout()
-	counts := c.Store.GetLayoutCounts(committee.NewFullSet(c.Params.PartitionCount))
+	counts := c.Store.GetLayoutCounts(committee.NewPartitionRange(0, c.Params.PartitionCount))
 	return membership.LayoutReport{
 		Layout: layout, UnconvertedPairCount: counts.GetUnconvertedCount(layout.IsLean()),
 		ConvertiblePairCount: counts.FullPairCount + counts.LeanPairCount, OmittedBytes: counts.OmittedBytes,
@@ -80,7 +80,7 @@ func (c *Converter) convertPartitions(ctx context.Context, layout membership.Sto
 	for partition := range c.retries {
 		retry := &c.retries[partition]
 		countUnconverted := func() int64 {
-			return c.Store.GetLayoutCounts(committee.NewShardSet(partition)).GetUnconvertedCount(layout.IsLean())
+			return c.Store.GetLayoutCounts(committee.NewPartitionSet(partition)).GetUnconvertedCount(layout.IsLean())
 		}
 		previousCount := countUnconverted()
 		if previousCount == 0 || time.Now().Before(retry.dueAt) || ctx.Err() != nil || c.Agent.GetStorageLayout() != layout {
