@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/membership"
@@ -40,5 +42,35 @@ func TestLeanRebuildBuildsNoQueueOnTheDownlinks(t *testing.T) {
 		}
 		require.Positive(s.t, requestCount.Load())
 		require.Less(s.t, longest, 200*time.Millisecond)
+	})
+}
+
+// At bandwidth.MinBackgroundRate one decode would take longer than repair.ClaimTimeout.
+func TestLeanRebuildEndsOnSaturatedCores(t *testing.T) {
+	t.Parallel()
+	config := newScriptConfig(blob.DefaultStripeSize)
+	config.params.ShardCount, config.nodeCount, config.layout = 10, 10, membership.LayoutLean
+	runWorld(t, config, func(w *world) {
+		const blobCount, groupCount = 6, 3
+		s := newScript(w)
+		s.storeLargeBlobs(blobCount, (groupCount-1)*s.params.GetGroupSize()+1000)
+		s.refuseMessages(message.isTransfer)
+		s.wipeNode('A')
+		s.wipeNode('B')
+		s.advanceTime(time.Second)
+		ctx, cancel := context.WithCancel(s.t.Context())
+		defer cancel()
+		for _, name := range "AB" {
+			pacer := s.getNode(name).process.Load().endpoint.GetBackgroundPacer()
+			go func() {
+				for wait.Sleep(ctx, 20*time.Millisecond) {
+					pacer.AddReport(time.Second)
+				}
+			}()
+		}
+		s.advanceTime(2 * time.Second)
+		requestCount := s.countMessages(func(m message) bool { return m.isPrimaryRequest() && !m.isTo("AB") })
+		s.requireConverged(2 * time.Minute)
+		require.EqualValues(s.t, blobCount*groupCount*s.params.GetDecodeThreshold(), requestCount.Load())
 	})
 }

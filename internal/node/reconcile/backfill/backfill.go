@@ -156,13 +156,14 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 	return min(b.tickedAt.Add(tickInterval).Sub(now), cmp.Or(admissionDelay, tickInterval))
 }
 
-// startRepairBatches starts the repairs that b.Pacer admits, and those of blobs at risk, which never yield cores. It
-// returns the pacer's delay. The caller holds b.mutex.
+// startRepairBatches starts the repairs that b.Pacer admits, one after maxRepairPause, and those of blobs at risk, which
+// never yield cores. It returns the pacer's delay. The caller holds b.mutex.
 func (b *Backfiller) startRepairBatches(ctx context.Context, epoch uint64) time.Duration {
 	// After an eviction, the first batches of all new owners would otherwise start together.
 	if len(b.queue.repairs) > 0 && b.repairEpoch != epoch {
 		b.repairEpoch = epoch
 		b.Pacer.AddWork(rand.IntN(maxRepairBatchSize), 0)
+		b.queue.repairDueAt = time.Now().Add(maxRepairPause/2 + rand.N(maxRepairPause))
 		// With an outdated credit rate, the f + 1 replies of a decode would arrive at once, ahead of this node's reads.
 		if b.Agent.GetStorageLayout().IsLean() {
 			b.Client.Endpoint.ResetCreditRate()
@@ -176,6 +177,8 @@ func (b *Backfiller) startRepairBatches(ctx context.Context, epoch uint64) time.
 			if len(batch) > 0 {
 				b.Pacer.AddWork(sumGroupSizes(batch), b.Params.GetQuorum()+len(batch))
 			}
+		} else if b.queue.isRepairDue(time.Now()) {
+			batch = b.queue.takeRepairBatch()
 		} else {
 			batch = b.queue.takeUrgentBatch()
 		}

@@ -109,6 +109,8 @@ type pairQueue struct {
 	repairs     []queuedGroup
 	repairCount int
 	risk        riskEstimate
+	// repairDueAt is when maxRepairPause ends.
+	repairDueAt time.Time
 	// slowBatchLength is the most pairs that one repair takes from a slow source.
 	slowBatchLength int
 	// awaitSequence is the highest of any pair.

@@ -15,6 +15,9 @@ import (
 const (
 	maxRepairBatchSize = 1 << 20
 	batchSearchLength  = 256
+	// maxRepairPause is the longest that busy cores leave a node's repairs without a running batch. The pacer's minimum
+	// rate alone admits the decode of a lean group less often than its claims expire.
+	maxRepairPause = 2 * time.Second
 )
 
 // queuedGroup is one group of a pair that is rebuilt from the other shards.
@@ -46,6 +49,24 @@ func (q *pairQueue) pushRepairs(groups []queuedGroup, isUrgent bool) {
 	} else {
 		q.repairs = append(q.repairs, groups...)
 	}
+}
+
+// pushStartedGroups queues groups of a started pair after those of the other started pairs, so that shared pairs take
+// turns and each renews its claims.
+func (q *pairQueue) pushStartedGroups(groups []queuedGroup) {
+	if len(groups) == 0 {
+		return
+	}
+	position := len(q.repairs)
+	for position > 0 && q.repairs[position-1].index == 0 {
+		position--
+	}
+	q.repairs = slices.Insert(q.repairs, position, groups...)
+}
+
+// isRepairDue reports whether a batch must start without the pacer's admission.
+func (q *pairQueue) isRepairDue(now time.Time) bool {
+	return len(q.repairs) > 0 && q.repairCount == 0 && !now.Before(q.repairDueAt)
 }
 
 // takeBatch removes and returns groups of the first group's slot from queue, until they have maxSize bytes.
@@ -99,7 +120,7 @@ func (q *pairQueue) finishGroup(group queuedGroup, err error) (isAttemptOver boo
 	for index := group.index + 1; index < endIndex; index++ {
 		next = append(next, queuedGroup{pair, index})
 	}
-	q.pushRepairs(next, true)
+	q.pushStartedGroups(next)
 	pair.openGroupCount += len(next)
 	return pair.openGroupCount == 0
 }
@@ -133,6 +154,9 @@ func (b *Backfiller) runRepair(ctx context.Context, batch []queuedGroup) {
 	b.mutex.Lock()
 	if b.queue.repairCount--; hasSlowSource && len(needed) > 0 {
 		b.queue.adaptSlowBatchLength(time.Since(startedAt))
+	}
+	if slices.ContainsFunc(needed, func(group *repair.Group) bool { return !errors.Is(group.Err, repair.ErrClaimed) }) {
+		b.queue.repairDueAt = time.Now().Add(maxRepairPause)
 	}
 	for index, queued := range batch {
 		if b.queue.finishGroup(queued, groups[index].Err) {
