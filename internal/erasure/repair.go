@@ -65,29 +65,47 @@ func (c *Codec) RepairSecondaries(l blob.Layout, group int, forSecondary map[int
 	return secondaries, nil
 }
 
-// RebuildPairGroup rebuilds the pair group at targetIndex from the group's primary slivers, keyed by sliver index.
-// It uses the f+1 lowest indexes.
-func (c *Codec) RebuildPairGroup(l blob.Layout, group, targetIndex int, primaries map[int][]byte) ([]byte, error) {
-	if err := c.checkTarget(l, group, targetIndex); err != nil {
-		return nil, err
+// RebuildPairGroups fills pairGroups, which are keyed by sliver index and have length l.GetPairGroupSize(group), in one
+// pass over the group's primary slivers. Of those, which have the same keys, it uses the f+1 lowest.
+func (c *Codec) RebuildPairGroups(l blob.Layout, group int, primaries, pairGroups map[int][]byte) error {
+	targets := slices.Sorted(maps.Keys(pairGroups))
+	for _, targetIndex := range targets {
+		if err := c.checkTarget(l, group, targetIndex); err != nil {
+			return err
+		}
 	}
-	pairGroup, primarySize := make([]byte, l.GetPairGroupSize(group)), l.GetGroupPrimarySize(group)
+	primarySize := l.GetGroupPrimarySize(group)
 	rows, err := c.selectSlivers(primaries, l.GetDecodeThreshold(), primarySize)
 	if err != nil {
-		return nil, fmt.Errorf("primary slivers: %w", err)
+		return fmt.Errorf("primary slivers: %w", err)
 	}
-	sources, inputs := make([]int, len(rows)), make([][]byte, len(rows))
+	sources, inputs, outputs := make([]int, len(rows)), make([][]byte, len(rows)), make([][]byte, len(targets))
 	for i, row := range rows {
 		sources[i], inputs[i] = row.Index, row.Data
 	}
-	c.newTransform(sources, []int{targetIndex}).computeOutputs(inputs, [][]byte{pairGroup[:primarySize]})
-	if !l.IsLean {
-		for i, row := range rows {
-			rows[i].Data = c.GetSecondarySymbols(l, group, row.Data, targetIndex)
-		}
-		c.interpolateSlivers(l, group, rows, pairGroup[primarySize:])
+	for i, targetIndex := range targets {
+		outputs[i] = pairGroups[targetIndex][:primarySize]
 	}
-	return pairGroup, nil
+	c.newTransform(sources, targets).computeOutputs(inputs, outputs)
+	if l.IsLean {
+		return nil
+	}
+	for _, targetIndex := range targets {
+		for i := range rows {
+			rows[i].Data = c.GetSecondarySymbols(l, group, inputs[i], targetIndex)
+		}
+		c.interpolateSlivers(l, group, rows, pairGroups[targetIndex][primarySize:])
+	}
+	return nil
+}
+
+// RebuildPairGroup is RebuildPairGroups for one new pair group.
+func (c *Codec) RebuildPairGroup(l blob.Layout, group, targetIndex int, primaries map[int][]byte) ([]byte, error) {
+	if err := c.checkGroup(l, group); err != nil {
+		return nil, err
+	}
+	pairGroup := make([]byte, l.GetPairGroupSize(group))
+	return pairGroup, c.RebuildPairGroups(l, group, primaries, map[int][]byte{targetIndex: pairGroup})
 }
 
 // extendSlivers evaluates each of a group's slivers, which have symbolCount symbols, at targetIndex.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vanterra/gimbal/internal/base/bufferpool"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
@@ -18,16 +19,19 @@ type primarySet struct {
 	senders map[int]committee.NodeID
 	// isVerified means that each sliver has matched its hash.
 	isVerified bool
+	replies    replyBuffers
 }
 
 func newPrimarySet(isVerified bool) *primarySet {
-	return &primarySet{map[int][]byte{}, map[int]committee.NodeID{}, isVerified}
+	return &primarySet{slivers: map[int][]byte{}, senders: map[int]committee.NodeID{}, isVerified: isVerified}
 }
 
 // decodeGroup returns the verified pair group of each of shards, from f + 1 primary slivers. It hashes those only if a
 // result is wrong, since they are f + 1 times as large. It then replaces the wrong ones, and quarantines their senders.
+// The results are from bufferpool.
 func (r *Repairer) decodeGroup(ctx context.Context, group *Group, shards []int, class rpc.Class) ([][]byte, error) {
 	primaries := newPrimarySet(false)
+	defer primaries.replies.releaseParts()
 	for {
 		if err := r.fetchPrimaries(ctx, group, primaries, class); err != nil {
 			return nil, err
@@ -46,17 +50,19 @@ func (r *Repairer) decodeGroup(ctx context.Context, group *Group, shards []int, 
 	}
 }
 
-func (r *Repairer) computePairGroups(group *Group, shards []int, primaries *primarySet) (pairGroups [][]byte, _ error) {
-	for _, shard := range shards {
-		sliverIndex := group.getSliverIndex(shard)
-		pairGroup, err := r.codec.RebuildPairGroup(group.Pair.Layout, group.Index, sliverIndex, primaries.slivers)
-		if err == nil {
-			err = group.Pair.metadata.VerifyPairGroup(group.Index, sliverIndex, pairGroup)
-		}
-		if err != nil {
+func (r *Repairer) computePairGroups(group *Group, shards []int, primaries *primarySet) ([][]byte, error) {
+	pairGroups, bySliverIndex := make([][]byte, len(shards)), map[int][]byte{}
+	for index, shard := range shards {
+		pairGroups[index] = bufferpool.Get(group.Pair.Layout.GetPairGroupSize(group.Index))
+		bySliverIndex[group.getSliverIndex(shard)] = pairGroups[index]
+	}
+	if err := r.codec.RebuildPairGroups(group.Pair.Layout, group.Index, primaries.slivers, bySliverIndex); err != nil {
+		return nil, err
+	}
+	for sliverIndex, pairGroup := range bySliverIndex {
+		if err := group.Pair.metadata.VerifyPairGroup(group.Index, sliverIndex, pairGroup); err != nil {
 			return nil, err
 		}
-		pairGroups = append(pairGroups, pairGroup)
 	}
 	return pairGroups, nil
 }
@@ -83,6 +89,7 @@ func (r *Repairer) fetchPrimaries(ctx context.Context, group *Group, primaries *
 	}
 	return gatherReplies(ctx, r, gatherPlan[wire.PairReply]{
 		target: pair.Slot, initialCount: missingCount, deliveredShards: heldShards, method: assignment.MethodDecode,
+		replies: &primaries.replies,
 		// A short last group shares the link with whole ones, so it needs their timeout.
 		totalSize:  pair.Layout.GetGroupPrimarySize(0) * r.Params.GetDecodeThreshold(),
 		isComplete: func() bool { return len(primaries.slivers) >= r.Params.GetDecodeThreshold() },

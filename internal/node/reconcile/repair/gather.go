@@ -53,10 +53,23 @@ type gatherPlan[Reply any] struct {
 	// for their whole timeout.
 	hasFallback bool
 	// method labels the received bytes in the metrics.
-	method     string
+	method string
+	// replies, unless nil, receives the parts that were passed to accept.
+	replies    *replyBuffers
 	isComplete func() bool
 	// buildCall returns nil if the holder has nothing that is still needed.
 	buildCall func(holder) *gatherCall[Reply]
+}
+
+// replyBuffers holds the memory of replies whose payloads are in use.
+type replyBuffers []rpc.Part
+
+// releaseParts recycles the memory. Without that, each decode would allocate and clear as many bytes as it receives.
+func (b *replyBuffers) releaseParts() {
+	for _, part := range *b {
+		part.Release()
+	}
+	*b = nil
 }
 
 // gatherCall is one request. An error from accept makes gatherReplies ask one more holder.
@@ -71,7 +84,7 @@ type gatherAttempt[Reply any] struct {
 	helper   holder
 	isHedged bool
 	reply    Reply
-	payload  []byte
+	part     rpc.Part
 	err      error
 }
 
@@ -176,7 +189,7 @@ func (g *gatherer[Reply]) runAttempt(ctx context.Context, attempt *gatherAttempt
 	if err == nil {
 		g.repairer.Peers.AddLatency(time.Since(startedAt))
 	}
-	attempt.reply, attempt.payload, attempt.err = reply, part.Payload, err
+	attempt.reply, attempt.part, attempt.err = reply, part, err
 }
 
 // finishAttempt reports whether attempt delivered everything that it asked for.
@@ -190,11 +203,13 @@ func (g *gatherer[Reply]) finishAttempt(attempt *gatherAttempt[Reply]) bool {
 		}
 		return false
 	}
-	g.lastReplyAt = time.Now()
-	g.repairer.Metrics.ReceivedBytes.WithLabelValues(g.method).Add(float64(len(attempt.payload)))
-	err := attempt.accept(attempt.reply, attempt.payload)
+	if g.lastReplyAt = time.Now(); g.replies != nil {
+		*g.replies = append(*g.replies, attempt.part)
+	}
+	g.repairer.Metrics.ReceivedBytes.WithLabelValues(g.method).Add(float64(len(attempt.part.Payload)))
+	err := attempt.accept(attempt.reply, attempt.part.Payload)
 	if err == nil {
-		g.repairer.acceptedBytes.Add(uint64(len(attempt.payload)))
+		g.repairer.acceptedBytes.Add(uint64(len(attempt.part.Payload)))
 		g.possibleShards = g.possibleShards.With(attempt.helper.shard)
 	} else if errors.Is(err, assignment.ErrInvalidData) {
 		g.repairer.QuarantinePeer(attempt.helper.member.ID, err)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/bufferpool"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
@@ -72,6 +73,11 @@ func (r *Repairer) rebuildLeanGroup(ctx context.Context, group *Group, class rpc
 	if err != nil {
 		return err
 	}
+	defer func() {
+		for _, pairGroup := range pairGroups {
+			bufferpool.Put(pairGroup)
+		}
+	}()
 	if pair.sharing != nil {
 		r.claims.updateClaim(r.Self, pair.getClaim(pair.Slot.Shard), func(*claim) {})
 	}
