@@ -84,6 +84,14 @@ func (f *fixture) checkRepair(t require.TestingT) {
 		rebuilt, err := f.codec.RebuildPairGroup(f.layout, group, target, primaries)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(pairGroups[target], rebuilt))
+		several := map[int][]byte{}
+		for _, index := range f.drawIndexes(1 + f.random.IntN(f.layout.GetDecodeThreshold())) {
+			several[index] = bytes.Repeat([]byte{0xA5}, len(rebuilt))
+		}
+		require.NoError(t, f.codec.RebuildPairGroups(f.layout, group, primaries, several))
+		for index, pairGroup := range several {
+			require.True(t, bytes.Equal(pairGroups[index], pairGroup))
+		}
 	}
 }
 
