@@ -172,14 +172,15 @@ func (b *Backfiller) startRepairBatches(ctx context.Context, epoch uint64) time.
 	for {
 		admissionDelay := b.Pacer.GetAdmissionDelay()
 		var batch []queuedGroup
-		if admissionDelay == 0 {
+		switch {
+		case admissionDelay == 0:
 			batch = b.queue.takeRepairBatch()
 			if len(batch) > 0 {
 				b.Pacer.AddWork(sumGroupSizes(batch), b.Params.GetQuorum()+len(batch))
 			}
-		} else if b.queue.isRepairDue(time.Now()) {
+		case b.queue.isRepairDue(time.Now()):
 			batch = b.queue.takeRepairBatch()
-		} else {
+		default:
 			batch = b.queue.takeUrgentBatch()
 		}
 		if batch == nil {
