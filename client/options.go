@@ -14,6 +14,7 @@ type Option func(*options)
 
 type options struct {
 	group        *uploadGroup
+	contentID    *ID
 	ttl          time.Duration
 	reference    string
 	visibility   Visibility

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 )
 
@@ -41,6 +42,12 @@ func (c *Client) Put(ctx context.Context, content io.Reader, list ...Option) (*C
 	}
 	defer buffered.Close()
 	return c.uploadContent(ctx, buffered.getContent(), list)
+}
+
+// PutWithID stores content that the caller has hashed to id, without buffering it or hashing it again. It fails with
+// ErrMismatch if the gateway has stored another blob.
+func (c *Client) PutWithID(ctx context.Context, id ID, content *io.SectionReader, list ...Option) (*Certificate, error) {
+	return c.uploadContent(ctx, content, append(slices.Clip(list), func(o *options) { o.contentID = &id }))
 }
 
 // getFileSection returns the unread part of a regular file. It declines a file of one page or
@@ -83,6 +90,9 @@ func (c *Client) uploadContent(ctx context.Context, content *io.SectionReader, l
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	computeID := sync.OnceValues(func() (ID, error) {
+		if settings.contentID != nil {
+			return *settings.contentID, nil
+		}
 		return ComputeID(bindContext(ctx, io.NewSectionReader(content, 0, content.Size())))
 	})
 	var hashing sync.WaitGroup

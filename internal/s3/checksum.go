@@ -44,12 +44,12 @@ func getChecksumField(message any, algorithm string) **string {
 
 func getHashType(algorithm string) utils.HashType { return utils.HashType(strings.ToLower(algorithm)) }
 
-// computeDigest copies source to destination, and verifies it if expected has a value. The result has a checksum if
+// computeDigest hashes what writeContent writes, and verifies it if expected has a value. The result has a checksum if
 // expected has an algorithm.
-func computeDigest(destination io.Writer, source io.Reader, expected catalog.Checksum) (catalog.Digest, error) {
+func computeDigest(expected catalog.Checksum, writeContent func(hashes io.Writer) (size int64, _ error)) (catalog.Digest, error) {
 	var checksumHash hash.Hash
 	etagHash := md5.New()
-	writers := []io.Writer{destination, etagHash}
+	writers := []io.Writer{etagHash}
 	if expected.Algorithm != "" {
 		var err error
 		if checksumHash, err = utils.NewHash(getHashType(expected.Algorithm)); err != nil {
@@ -57,7 +57,7 @@ func computeDigest(destination io.Writer, source io.Reader, expected catalog.Che
 		}
 		writers = append(writers, checksumHash)
 	}
-	size, err := copyContent(io.MultiWriter(writers...), source)
+	size, err := writeContent(io.MultiWriter(writers...))
 	digest := catalog.Digest{Size: size, ETag: formatETag(etagHash.Sum(nil))}
 	if err != nil || checksumHash == nil {
 		return digest, err

@@ -3,8 +3,6 @@ package s3
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -18,16 +16,12 @@ import (
 	versity "github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
-const (
-	maxPartCount        = 10000
-	partReadConcurrency = 4
-)
+const maxPartCount = 10000
 
 // completionKey is equal for the requests that can share one completion.
 type completionKey struct {
@@ -179,11 +173,7 @@ func selectParts(uploadID string, stored []catalog.Part, requested []types.Compl
 
 // runCompletion runs steps 1 and 2 of the write.
 func (r *completer) runCompletion(c *completion) (catalog.Commit, error) {
-	storeBlob := r.joinParts
-	if isWholeBlob(c.parts) {
-		storeBlob = r.referenceParts
-	}
-	if err := storeBlob(c, r.assignReference(c.object, *c.order.Load())); errors.Is(err, errBlobDeleted) {
+	if err := r.storeBlob(c, r.assignReference(c.object, *c.order.Load())); errors.Is(err, errBlobDeleted) {
 		return catalog.Commit{}, s3err.GetAPIError(s3err.ErrInvalidPart)
 	} else if err != nil {
 		return catalog.Commit{}, err
@@ -192,6 +182,16 @@ func (r *completer) runCompletion(c *completion) (catalog.Commit, error) {
 	return r.commitObject(writer{c.account, c.confirmCaller}, c.bucket, c.object, func() (catalog.Commit, error) {
 		return r.catalog.CompleteUpload(r.ctx, c.bucket, c.upload, c.object, catalog.Write{Order: *c.order.Load(), Check: c.getCheck()})
 	})
+}
+
+// storeBlob is step 1. It empties the upload's part cache, so the retry after a corrupt file downloads all parts.
+func (r *completer) storeBlob(c *completion, options []client.Option) error {
+	cachedFiles := r.spool.parts.takeFiles(c.uploadID)
+	defer r.tasks.Go(func() { r.spool.parts.releaseFiles(cachedFiles...) }) // Freeing them takes 0.2 s per GB.
+	if isWholeBlob(c.parts) {
+		return r.referenceParts(c, options)
+	}
+	return r.joinParts(c, cachedFiles, options)
 }
 
 // getCheck adds to the preconditions that the key still has the object from which parts were copied.
@@ -257,53 +257,6 @@ func (r *completer) referenceParts(c *completion, options []client.Option) error
 	}
 	_, err := c.cluster.AddReference(r.ctx, c.blobID, options...)
 	return r.gateways.translateError(err)
-}
-
-// joinParts reads the parts into a file, and stores that as one blob.
-func (r *completer) joinParts(c *completion, options []client.Option) error {
-	file, err := r.spool.createFile()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	group, ctx := errgroup.WithContext(r.ctx)
-	group.SetLimit(partReadConcurrency)
-	offset := int64(0)
-	for _, part := range c.parts {
-		destination := io.NewOffsetWriter(file, offset)
-		offset += part.Size
-		group.Go(func() error { return copyPart(ctx, c.cluster, destination, part) })
-	}
-	if err := group.Wait(); err != nil {
-		return r.gateways.translateError(err)
-	}
-	if c.blobID, err = client.ComputeID(io.NewSectionReader(file, 0, offset)); err != nil {
-		return err
-	}
-	close(c.hasBlobID)
-	_, err = c.cluster.Put(r.ctx, file, options...)
-	return r.gateways.translateError(err)
-}
-
-func copyPart(ctx context.Context, cluster *client.Client, destination io.Writer, part catalog.Part) error {
-	if part.Size == 0 {
-		return nil
-	}
-	if part.Size == part.BlobSize { // Its ID is ten times faster to check than its MD5.
-		_, err := cluster.Stream(ctx, part.BlobID, destination, client.WithVisibility(client.Private))
-		return err
-	}
-	reader, err := cluster.OpenRange(ctx, part.BlobID, part.Offset, part.Size, client.WithVisibility(client.Private))
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	// OpenRange verifies nothing, and the joined blob's ID would cover any corruption.
-	digest, err := computeDigest(destination, reader, catalog.Checksum{})
-	if err == nil && digest.ETag != part.ETag {
-		return fmt.Errorf("part %d was read with the MD5 %s, expected %s", part.Number, digest.ETag, part.ETag)
-	}
-	return err
 }
 
 func (c *completion) getResult() s3response.CompleteMultipartUploadResult {

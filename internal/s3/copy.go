@@ -84,7 +84,7 @@ func (object readableObject) readDigest(ctx context.Context, offset, length int6
 		return catalog.Digest{}, err
 	}
 	defer reader.Close()
-	return computeDigest(io.Discard, reader, catalog.Checksum{Algorithm: algorithm})
+	return computeDigest(catalog.Checksum{Algorithm: algorithm}, func(hashes io.Writer) (int64, error) { return copyContent(hashes, reader) })
 }
 
 // openVerifiedContent returns all of object. The last Read fails unless the content matches the blob ID.

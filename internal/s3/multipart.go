@@ -75,7 +75,9 @@ func (b *backend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s
 	if err != nil {
 		return nil, err
 	}
-	content := body{Reader: input.Body, size: *input.ContentLength, checksum: getChecksum(input, input.ChecksumAlgorithm)}
+	content := body{
+		Reader: input.Body, size: *input.ContentLength, checksum: getChecksum(input, input.ChecksumAlgorithm), uploadID: upload.ID,
+	}
 	if declared, sent := upload.Object.Checksum.Algorithm, content.checksum.Algorithm; sent == "" {
 		content.checksum.Algorithm = declared
 	} else if declared != "" && declared != sent {
@@ -111,6 +113,7 @@ func (b *backend) AbortMultipartUpload(ctx context.Context, input *s3.AbortMulti
 	if err := b.confirmCaller(ctx); err != nil {
 		return err
 	}
+	b.spool.parts.releaseFiles(b.spool.parts.takeFiles(upload.ID)...)
 	return b.Catalog.AbortUpload(b.ctx, bucket, upload, b.getWriter(ctx).confirmCaller)
 }
 

@@ -95,7 +95,7 @@ func newBackend(ctx context.Context, config Config, cluster *gateways, limits me
 			ctx: ctx, catalog: config.Catalog, gateways: cluster, silence: newSilenceDetector(config.Gateway, keyCheckProbeTimeout),
 		},
 		publicListings: newPublicListingLimit(),
-		spool:          &spool{ctx, config.SpoolDirectory, config.MaxObjectSize, cluster},
+		spool:          newSpool(ctx, config, cluster),
 	}
 	b.downloader = &downloader{ctx, config.Catalog, b.accounts, cluster, config.Logger, semaphore.NewWeighted(limits.relayCount)}
 	references := refsync.NewCluster(cluster.getTokenClient(config.Gateway.Token, false))
@@ -113,6 +113,7 @@ func (b *backend) startTasks() {
 	}
 	b.tasks.Go(func() {
 		for delay := time.Duration(0); wait.Sleep(b.ctx, delay); delay = cleanupInterval {
+			b.spool.parts.evictParts()
 			if err := errors.Join(b.Catalog.DeleteExpiredUploads(b.ctx, uploadCleanupBatchSize),
 				b.Catalog.DeleteExpiredWrites(b.ctx, time.Now()), b.accounts.recordDeletedKeys()); err != nil && b.ctx.Err() == nil {
 				b.Logger.Warn("cleaning up the catalog failed, and will be retried", "error", err)

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
@@ -37,6 +37,14 @@ type spool struct {
 	directory     string
 	maxObjectSize int64
 	gateways      *gateways
+	parts         *partCache
+}
+
+func newSpool(ctx context.Context, config Config, cluster *gateways) *spool {
+	return &spool{ctx, config.SpoolDirectory, config.MaxObjectSize, cluster, &partCache{getFreeSize: func() int64 {
+		usage, _ := vfs.Default.GetDiskUsage(config.SpoolDirectory) // After an error it is 0, which empties the cache.
+		return int64(usage.AvailBytes)
+	}}}
 }
 
 // createFile returns a file without a name, so that a crash frees its space.
@@ -53,6 +61,22 @@ func (s *spool) createFile() (*os.File, error) {
 	return file, nil
 }
 
+// spoolFile is an unlinked file with the verified body of a request.
+type spoolFile struct {
+	*os.File
+	id       client.ID
+	size     int64
+	checksum uint32 // CRC-32C
+}
+
+// writeContent copies source to the empty file, and sets the other fields of f.
+func (f *spoolFile) writeContent(source io.Reader) (_ int64, err error) {
+	if f.id, err = client.ComputeID(io.TeeReader(source, io.MultiWriter(f, (*checksumWriter)(&f.checksum)))); err == nil {
+		f.size, err = f.Seek(0, io.SeekCurrent)
+	}
+	return f.size, err
+}
+
 // body is the content of a PutObject or UploadPart request.
 type body struct {
 	io.Reader
@@ -61,6 +85,8 @@ type body struct {
 	checksum catalog.Checksum
 	// formMD5 is the field Content-MD5 of a POST form, or empty. versitygw verifies only the header.
 	formMD5 string
+	// uploadID is set for a part.
+	uploadID string
 }
 
 // Read reports a failure of the client's connection as the client's error.
@@ -104,21 +130,35 @@ func (s *spool) storeBody(
 	if content.size > s.maxObjectSize {
 		return digest, id, s3err.GetEntityTooLargeErr(content.size, s.maxObjectSize)
 	}
-	var (
-		memory      bytes.Buffer
-		destination io.Writer = &memory
-		file        *os.File
-	)
+	var file *spoolFile
+	var memory []byte
+	source := io.LimitReader(content, content.size+1)
 	if content.size > maxMemoryBodySize {
-		if file, err = s.createFile(); err != nil {
+		file = new(spoolFile)
+		if file.File, err = s.createFile(); err != nil {
 			return digest, id, err
 		}
-		defer file.Close()
-		destination = file
+		defer func() {
+			if err == nil && content.uploadID != "" {
+				s.parts.addPart(content.uploadID, file)
+			} else {
+				_ = file.Close() // Its content is no longer needed.
+			}
+		}()
 	} else {
-		memory.Grow(int(max(content.size, 0)))
+		memory = make([]byte, max(content.size, 0)+1)
 	}
-	if digest, err = computeDigest(destination, io.LimitReader(content, content.size+1), content.checksum); err != nil {
+	digest, err = computeDigest(content.checksum, func(hashes io.Writer) (size int64, err error) {
+		if file != nil {
+			return file.writeContent(io.TeeReader(source, hashes))
+		}
+		byteCount, err := io.ReadFull(io.TeeReader(source, hashes), memory)
+		if memory = memory[:byteCount]; err == io.EOF || err == io.ErrUnexpectedEOF { //nolint:errorlint // body.Read returns no other error of io.
+			err = nil
+		}
+		return int64(byteCount), err
+	})
+	if err != nil {
 		return digest, id, err
 	} else if digest.Size > content.size {
 		return digest, id, s3err.GetEntityTooLargeErr(digest.Size, content.size)
@@ -131,9 +171,9 @@ func (s *spool) storeBody(
 	cluster := s.gateways.getCallerClient(ctx)
 	var certificate *client.Certificate
 	if file == nil {
-		certificate, err = cluster.PutBytes(s.ctx, memory.Bytes(), options...)
-	} else if _, err = file.Seek(0, io.SeekStart); err == nil {
-		certificate, err = cluster.Put(s.ctx, file, options...)
+		certificate, err = cluster.PutBytes(s.ctx, memory, options...)
+	} else {
+		certificate, err = cluster.PutWithID(s.ctx, file.id, io.NewSectionReader(file, 0, file.size), options...)
 	}
 	if err != nil {
 		return digest, id, s.gateways.translateError(err)
