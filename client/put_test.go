@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -132,4 +133,14 @@ func TestPutFilesYieldsEveryOutcomeInOrder(t *testing.T) {
 	for range c.PutFiles(t.Context(), files, 8) {
 		break
 	}
+}
+
+func TestPutWithIDRequiresACertificateOfThatID(t *testing.T) {
+	g := startFakeGateway(t)
+	c, id := g.newClient(t), g.addBlob([]byte("content"))
+	certificate, err := c.PutWithID(t.Context(), id, io.NewSectionReader(strings.NewReader("content"), 0, 7))
+	require.NoError(t, err)
+	require.Equal(t, id, certificate.ID)
+	_, err = c.PutWithID(t.Context(), id, io.NewSectionReader(strings.NewReader("changed"), 0, 7))
+	require.ErrorIs(t, err, client.ErrMismatch)
 }

@@ -178,10 +178,18 @@ type GroupHashes []byte
 
 // HashGroup hashes the n pair groups of one group, ordered by sliver index.
 func (l Layout) HashGroup(group int, pairGroups [][]byte) GroupHashes {
-	primarySize, hashes := l.GetGroupPrimarySize(group), make(GroupHashes, 0, len(pairGroups)*pairHashesSize)
-	for _, pairGroup := range pairGroups {
-		primaryHash, secondaryHash := Sum(pairGroup[:primarySize]), Sum(pairGroup[primarySize:])
-		hashes = append(append(hashes, primaryHash[:]...), secondaryHash[:]...)
+	primarySize, primaries, secondaries := l.GetGroupPrimarySize(group), make([]Hash, len(pairGroups)), make([]Hash, len(pairGroups))
+	for index, pairGroup := range pairGroups {
+		primaries[index], secondaries[index] = Sum(pairGroup[:primarySize]), Sum(pairGroup[primarySize:])
+	}
+	return JoinGroupHashes(primaries, secondaries)
+}
+
+// JoinGroupHashes takes the hashes of one group's slivers, each ordered by sliver index.
+func JoinGroupHashes(primaries, secondaries []Hash) GroupHashes {
+	hashes := make(GroupHashes, 0, len(primaries)*pairHashesSize)
+	for index := range primaries {
+		hashes = append(append(hashes, primaries[index][:]...), secondaries[index][:]...)
 	}
 	return hashes
 }

@@ -66,77 +66,6 @@ func (c *Codec) newTransform(sources, targets []int) *transform {
 	return result
 }
 
-// EncodeGroup returns the n pair groups of one group's content, ordered by sliver index. They are consecutive slices
-// of buffer if its capacity is at least n * l.GetPairGroupSize(group), and otherwise of a new allocation.
-func (c *Codec) EncodeGroup(l blob.Layout, group int, content, buffer []byte) ([][]byte, error) {
-	if err := c.checkGroup(l, group); err != nil {
-		return nil, err
-	}
-	pairSize := l.GetPairGroupSize(group)
-	buffer = slices.Grow(buffer[:0], l.ShardCount*pairSize)
-	pairGroups := make([][]byte, l.ShardCount)
-	for i := range pairGroups {
-		pairGroups[i] = buffer[i*pairSize : (i+1)*pairSize]
-	}
-	if err := c.EncodeGroupInto(l, group, content, pairGroups); err != nil {
-		return nil, err
-	}
-	return pairGroups, nil
-}
-
-// EncodeGroupInto is EncodeGroup with a separate buffer of length l.GetPairGroupSize(group) for each sliver index.
-func (c *Codec) EncodeGroupInto(l blob.Layout, group int, content []byte, pairGroups [][]byte) error {
-	if err := c.checkGroup(l, group); err != nil {
-		return err
-	}
-	if len(content) != l.GetGroupLength(group) {
-		return fmt.Errorf("content of group %d has %d bytes, expected %d", group, len(content), l.GetGroupLength(group))
-	}
-	shardCount, rowCount, columnCount := l.ShardCount, l.GetDecodeThreshold(), l.GetQuorum()
-	pairSize, primarySize := l.GetPairGroupSize(group), l.GetGroupPrimarySize(group)
-	primaries, secondaries := make([][]byte, shardCount), make([][]byte, shardCount)
-	for i := range shardCount {
-		primaries[i], secondaries[i] = pairGroups[i][:primarySize], pairGroups[i][primarySize:pairSize]
-	}
-	for offset, symbolSize := range iterateSymbols(l, group) {
-		stripe := content[:min(len(content), l.StripeSize)]
-		content = content[len(stripe):]
-		for rowIndex := range rowCount {
-			row := primaries[rowIndex][offset*columnCount:][:symbolSize*columnCount]
-			copiedSize := copy(row, stripe)
-			clear(row[copiedSize:])
-			stripe = stripe[copiedSize:]
-			for column := 0; column < columnCount && !l.IsLean; column++ {
-				copy(secondaries[column][offset*rowCount+rowIndex*symbolSize:], row[column*symbolSize:][:symbolSize])
-			}
-		}
-	}
-	// The code acts on each byte position separately, so one pass covers all stripes of the group.
-	c.getPrimaryParity().computeOutputs(primaries[:rowCount], primaries[rowCount:])
-	if !l.IsLean {
-		c.getSecondaryParity().computeOutputs(secondaries[:columnCount], secondaries[columnCount:])
-	}
-	return nil
-}
-
-// EncodeBlob encodes a blob that is in memory. The pair groups are indexed by group, then by sliver index.
-func (c *Codec) EncodeBlob(content []byte) (*blob.Metadata, [][][]byte, error) {
-	layout := blob.Layout{Params: c.params, Size: int64(len(content))}
-	builder, err := blob.NewMetadataBuilder(layout, c.params.HashStripes(content))
-	if err != nil {
-		return nil, nil, err
-	}
-	groups := make([][][]byte, layout.GetGroupCount())
-	for group := range groups {
-		groups[group], err = c.EncodeGroup(layout, group, content[layout.GetGroupOffset(group):][:layout.GetGroupLength(group)], nil)
-		if err != nil {
-			return nil, nil, err
-		}
-		builder.AddGroup(group, layout.HashGroup(group, groups[group]))
-	}
-	return builder.Build(), groups, nil
-}
-
 // Sliver is one primary sliver of one stripe.
 type Sliver struct {
 	Index int
@@ -145,8 +74,8 @@ type Sliver struct {
 
 // DecodeStripe fills content, of length l.GetStripeLength(stripe), from f+1 primary slivers with distinct indexes.
 func (c *Codec) DecodeStripe(l blob.Layout, stripe int, slivers []Sliver, content []byte) error {
-	if l.Params != c.params || stripe < 0 || stripe >= l.GetStripeCount() || len(content) != l.GetStripeLength(stripe) {
-		return fmt.Errorf("stripe %d of length %d is not part of layout %+v under %+v", stripe, len(content), l, c.params)
+	if err := c.checkStripeContent(l, stripe, content); err != nil {
+		return err
 	}
 	rowSize := l.GetPrimarySize(stripe)
 	if err := c.checkSlivers(slivers, l.GetDecodeThreshold(), rowSize); err != nil {
@@ -182,6 +111,13 @@ func (c *Codec) DecodeStripe(l blob.Layout, stripe int, slivers []Sliver, conten
 	}
 	clear(w.inputs)
 	clear(w.outputs)
+	return nil
+}
+
+func (c *Codec) checkStripeContent(l blob.Layout, stripe int, content []byte) error {
+	if l.Params != c.params || stripe < 0 || stripe >= l.GetStripeCount() || len(content) != l.GetStripeLength(stripe) {
+		return fmt.Errorf("stripe %d of length %d is not part of layout %+v under %+v", stripe, len(content), l, c.params)
+	}
 	return nil
 }
 

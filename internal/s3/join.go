@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/base/crc32c"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
@@ -60,7 +60,7 @@ func (parts joinedParts) computeID() (client.ID, error) {
 type checksumWriter uint32
 
 func (w *checksumWriter) Write(data []byte) (int, error) {
-	*w = checksumWriter(crc32.Update(uint32(*w), crc32.MakeTable(crc32.Castagnoli), data))
+	*w = checksumWriter(crc32c.Update(uint32(*w), data))
 	return len(data), nil
 }
 

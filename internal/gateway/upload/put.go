@@ -151,8 +151,7 @@ func (u *Uploader) storeContent(
 		}
 	}
 	if err == nil && isTransferred && u.config.OnStored != nil && content.Layout.GetGroupCount() == 1 {
-		readContent := func(buffer []byte) error { return content.ReadGroup(0, buffer) }
-		u.config.OnStored(certificate.Record, certificate.Epoch, readContent)
+		u.config.OnStored(certificate.Record, certificate.Epoch, content.ReadAll)
 	}
 	return certificate, err
 }

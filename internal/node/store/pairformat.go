@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 
+	"github.com/vanterra/gimbal/internal/base/crc32c"
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
@@ -98,7 +99,7 @@ func getChecksumSeed(id blob.ID, pair Pair) checksumSeed {
 }
 
 func (seed checksumSeed) computeChecksum(offset int64, block []byte) uint32 {
-	return updateChecksum(uint32(seed)+uint32(offset), block)
+	return crc32c.Update(uint32(seed)+uint32(offset), block)
 }
 
 // appendBlocks appends the stored form of run, whose content is data.

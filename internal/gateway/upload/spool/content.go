@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/base/bufferpool"
+	"github.com/vanterra/gimbal/internal/base/crc32c"
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
@@ -23,20 +23,20 @@ const (
 	prefixSize = 4096
 )
 
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
-
-// Content is the body of one upload, in memory if it has one stripe and otherwise in an unlinked file.
+// Content is the body of one upload, in memory if it has one stripe or fits the Spooler's bodyMemory, and otherwise in
+// an unlinked file.
 type Content struct {
 	Layout blob.Layout
 	// Prefix is the start of the body, for media type detection.
 	Prefix []byte
 
-	memory  []byte // from bufferpool, if file is nil
-	file    vfs.File
+	file    vfs.File // nil if all stripes are in memory
 	stripes []*spooledStripe
 	groups  []*spooledGroup
-	// chargedSize is charged to owner in space until ReleaseCharge. It is 0 for content of one stripe.
-	space       *space
+	spooler *Spooler
+	// memorySize is charged to spooler.bodyMemory. The stripes below that offset are in memory.
+	memorySize int64
+	// chargedSize is charged to owner in spooler.space until ReleaseCharge. It is 0 for content in memory.
 	owner       string
 	chargedSize int64
 	// referenceCount counts the caller of ReadBody and each Retain.
@@ -46,7 +46,8 @@ type Content struct {
 }
 
 type spooledStripe struct {
-	hash blob.StripeHash
+	hash   blob.StripeHash
+	memory []byte // from bufferpool, or nil if the stripe is in the file
 	// checksum detects corruption of the file, which would otherwise be encoded and certified.
 	checksum uint32
 }
@@ -59,12 +60,14 @@ type spooledGroup struct {
 // ReadBody copies body to a new Content of owner. expectedSize, if positive, is reserved first. The caller must call
 // Release and ReleaseCharge.
 func (s *Spooler) ReadBody(ctx context.Context, params blob.Params, owner string, body io.Reader, expectedSize int64) (*Content, error) {
-	c := &Content{Layout: blob.Layout{Params: params}, space: s.space, owner: owner}
+	c := &Content{Layout: blob.Layout{Params: params}, spooler: s, owner: owner}
 	c.Retain()
 	var err error
-	if expectedSize > int64(params.GetGroupSize()) {
+	if expectedSize > int64(params.StripeSize) && expectedSize <= maxMemoryBodySize && s.bodyMemory.TryAcquire(expectedSize) {
+		c.memorySize = expectedSize
+	} else if expectedSize > int64(params.GetGroupSize()) {
 		if err = s.createFile(c); err == nil {
-			err = c.space.raiseCharge(c, expectedSize, true)
+			err = s.space.raiseCharge(c, expectedSize, true)
 		}
 	}
 	if err == nil {
@@ -96,8 +99,8 @@ func (s *Spooler) createFile(c *Content) error {
 
 // keepInMemory makes buffer, which is from bufferpool, the whole content.
 func (s *Spooler) keepInMemory(c *Content, buffer []byte) {
-	c.memory, c.Layout.Size = buffer, int64(len(buffer))
-	c.stripes, c.groups = []*spooledStripe{{hash: c.Layout.HashStripe(0, buffer)}}, []*spooledGroup{{}}
+	c.Layout.Size = int64(len(buffer))
+	c.stripes, c.groups = []*spooledStripe{{hash: c.Layout.HashStripe(0, buffer), memory: buffer}}, []*spooledGroup{{}}
 	s.config.ReceivedBytes.Add(float64(len(buffer)))
 }
 
@@ -116,7 +119,7 @@ func (s *Spooler) fillContent(ctx context.Context, c *Content, body io.Reader) (
 	}()
 	for isLast := false; !isLast; {
 		buffer := bufferpool.Get(c.Layout.StripeSize)
-		if buffer, isLast, err = readStripe(body, buffer); err != nil {
+		if buffer, isLast, err = receiveStripe(body, buffer); err != nil {
 			return fmt.Errorf("%w after %d bytes: %w", ErrBody, c.Layout.Size+int64(len(buffer)), err)
 		}
 		index := len(c.stripes)
@@ -124,19 +127,22 @@ func (s *Spooler) fillContent(ctx context.Context, c *Content, body io.Reader) (
 			if c.Prefix = slices.Clone(buffer[:min(len(buffer), prefixSize)]); isLast && c.file == nil {
 				s.keepInMemory(c, buffer)
 				return nil
-			} else if err := s.createFile(c); err != nil {
-				return err
 			}
 		} else if len(buffer) == 0 {
 			bufferpool.Put(buffer)
 			break
-		} else if err := c.space.raiseCharge(c, c.Layout.Size+int64(len(buffer)), false); err != nil {
+		}
+		stripe, params, offset := &spooledStripe{}, c.Layout.Params, c.Layout.Size
+		if endOffset := offset + int64(len(buffer)); endOffset <= c.memorySize {
+			stripe.memory = buffer
+		} else if err := s.createFile(c); err != nil {
+			return err
+		} else if err := s.space.raiseCharge(c, endOffset, false); err != nil {
 			return err
 		}
 		if err := s.workerSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		stripe, params, offset := &spooledStripe{}, c.Layout.Params, c.Layout.Size
 		c.stripes = append(c.stripes, stripe)
 		if index%params.GetStripesPerGroup() == 0 {
 			c.groups = append(c.groups, new(spooledGroup))
@@ -148,8 +154,11 @@ func (s *Spooler) fillContent(ctx context.Context, c *Content, body io.Reader) (
 		workers.Go(func() error {
 			defer group.writes.Done()
 			defer s.workerSlots.Release(1)
+			if stripe.hash = params.HashStripe(index, buffer); stripe.memory != nil {
+				return nil
+			}
 			defer bufferpool.Put(buffer)
-			stripe.hash, stripe.checksum = params.HashStripe(index, buffer), crc32.Checksum(buffer, checksumTable)
+			stripe.checksum = crc32c.Update(0, buffer)
 			writeMutex.Lock()
 			defer writeMutex.Unlock()
 			_, err := c.file.WriteAt(buffer, offset)
@@ -162,9 +171,9 @@ func (s *Spooler) fillContent(ctx context.Context, c *Content, body io.Reader) (
 	return nil
 }
 
-// readStripe fills buffer. Unlike io.ReadFull, it keeps the end of the body apart from the
+// receiveStripe fills buffer. Unlike io.ReadFull, it keeps the end of the body apart from the
 // io.ErrUnexpectedEOF of a truncated one.
-func readStripe(body io.Reader, buffer []byte) (stripe []byte, isLast bool, err error) {
+func receiveStripe(body io.Reader, buffer []byte) (stripe []byte, isLast bool, err error) {
 	length := 0
 	for length < len(buffer) && err == nil {
 		var count int
@@ -192,21 +201,31 @@ func (c *Content) GetStripeHashes() []blob.StripeHash {
 	return hashes
 }
 
-// ReadGroup fills content, of length GetGroupLength(group), and checks it.
-func (c *Content) ReadGroup(group int, content []byte) error {
-	if c.file == nil {
-		copy(content, c.memory)
-		return nil
+// readStripe returns the content of a stripe. If that is in the file, it is read into buffer and checked.
+func (c *Content) readStripe(index int, buffer []byte) ([]byte, error) {
+	stripe := c.stripes[index]
+	if stripe.memory != nil {
+		return stripe.memory, nil
 	}
-	if count, err := c.file.ReadAt(content, c.Layout.GetGroupOffset(group)); count < len(content) {
-		return fmt.Errorf("read group %d: %w", group, err)
+	buffer = buffer[:c.Layout.GetStripeLength(index)]
+	if count, err := c.file.ReadAt(buffer, c.Layout.GetStripeOffset(index)); count < len(buffer) {
+		return nil, fmt.Errorf("read stripe %d: %w", index, err)
 	}
-	index, _ := c.Layout.GetGroupStripes(group)
-	for stripe := range slices.Chunk(content, c.Layout.StripeSize) {
-		if crc32.Checksum(stripe, checksumTable) != c.stripes[index].checksum {
-			return fmt.Errorf("stripe %d does not match its checksum", index)
+	if crc32c.Update(0, buffer) != stripe.checksum {
+		return nil, fmt.Errorf("stripe %d does not match its checksum", index)
+	}
+	return buffer, nil
+}
+
+// ReadAll fills content, which has the size of the blob.
+func (c *Content) ReadAll(content []byte) error {
+	for index := range c.stripes {
+		destination := content[c.Layout.GetStripeOffset(index):]
+		stripe, err := c.readStripe(index, destination)
+		if err != nil {
+			return err
 		}
-		index++
+		copy(destination, stripe)
 	}
 	return nil
 }
@@ -223,7 +242,7 @@ func (c *Content) OmitSecondaries() {
 func (c *Content) Retain() { c.referenceCount.Add(1) }
 
 // ReleaseCharge returns the content's share of the space to its owner, although the file may stay open.
-func (c *Content) ReleaseCharge() { c.space.releaseCharge(c) }
+func (c *Content) ReleaseCharge() { c.spooler.space.releaseCharge(c) }
 
 // Release frees the content at the last call.
 func (c *Content) Release() {
@@ -231,7 +250,10 @@ func (c *Content) Release() {
 		return
 	}
 	c.dropKeptGroup()
-	if bufferpool.Put(c.memory); c.file != nil {
+	for _, stripe := range c.stripes {
+		bufferpool.Put(stripe.memory)
+	}
+	if c.spooler.bodyMemory.Release(c.memorySize); c.file != nil {
 		_ = c.file.Close() // The content is no longer needed.
 	}
 }

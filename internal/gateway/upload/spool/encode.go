@@ -17,29 +17,27 @@ func (s *Spooler) EncodeGroup(ctx context.Context, c *Content, group int) ([][]b
 	if err != nil {
 		return nil, err
 	}
-	contentSize := c.Layout.GetGroupLength(group)
-	if err := s.config.EncodingBudget.Acquire(ctx, int64(contentSize)+GetCharge(c.Layout, group, c.Layout.ShardCount)); err != nil {
+	if err := s.config.EncodingBudget.Acquire(ctx, GetCharge(c.Layout, group, c.Layout.ShardCount)); err != nil {
 		return nil, err
-	}
-	defer s.config.EncodingBudget.Release(int64(contentSize))
-	content := c.memory
-	if c.file != nil {
-		content = allocateBuffer(c.Layout, group, contentSize)
-		defer RecycleBuffer(c.Layout, group, content)
-		err = c.ReadGroup(group, content)
 	}
 	pairGroups := make([][]byte, c.Layout.ShardCount)
 	for index := range pairGroups {
 		pairGroups[index] = allocateBuffer(c.Layout, group, c.Layout.GetPairGroupSize(group))
 	}
-	if err != nil {
-		err = s.reportFileError(err)
-	} else {
-		err = codec.EncodeGroupInto(c.Layout, group, content, pairGroups)
-	}
-	if err != nil {
-		s.ReleasePairGroups(c.Layout, group, pairGroups)
-		return nil, err
+	buffer := bufferpool.Get(c.Layout.StripeSize)
+	defer bufferpool.Put(buffer)
+	first, count := c.Layout.GetGroupStripes(group)
+	for index := first; index < first+count; index++ {
+		stripe, err := c.readStripe(index, buffer)
+		if err != nil {
+			err = s.reportFileError(err)
+		} else {
+			err = codec.EncodeStripe(c.Layout, index, stripe, pairGroups)
+		}
+		if err != nil {
+			s.ReleasePairGroups(c.Layout, group, pairGroups)
+			return nil, err
+		}
 	}
 	return pairGroups, nil
 }

@@ -5,26 +5,49 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vanterra/gimbal/internal/base/bufferpool"
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/erasure"
 )
 
 // metadataConcurrency is how many groups of one upload are encoded at once for their hashes.
 const metadataConcurrency = 4
 
-// hashGroup encodes one group for its sliver hashes. Nodes need all of those before the first
-// sliver, so several groups are encoded again for sending: that is cheaper than spooling them.
-func (s *Spooler) hashGroup(ctx context.Context, c *Content, group int, isOnlyGroup bool) (blob.GroupHashes, error) {
-	pairGroups, err := s.EncodeGroup(ctx, c, group)
+// hashGroup returns the sliver hashes of one of several groups. Nodes need all of those before the first sliver, so the
+// group is encoded again for sending: that is cheaper than spooling its slivers.
+func (s *Spooler) hashGroup(ctx context.Context, c *Content, group int) (blob.GroupHashes, error) {
+	codec, err := s.getCodec(c.Layout.Params)
 	if err != nil {
 		return nil, err
 	}
-	hashes := c.Layout.HashGroup(group, pairGroups)
-	if isOnlyGroup {
-		s.keepGroup(c, pairGroups)
-	} else {
-		s.ReleasePairGroups(c.Layout, group, pairGroups)
+	charge := int64(c.Layout.GetGroupSize() + erasure.GetHashMemorySize(c.Layout.Params))
+	if err := s.config.EncodingBudget.Acquire(ctx, charge); err != nil {
+		return nil, err
 	}
-	return hashes, nil
+	defer s.config.EncodingBudget.Release(charge)
+	var buffer []byte
+	if c.file != nil {
+		buffer = bufferpool.Get(c.Layout.GetGroupSize())
+		defer bufferpool.Put(buffer)
+	}
+	first, count := c.Layout.GetGroupStripes(group)
+	stripes := make([][]byte, count)
+	for index := range stripes {
+		if stripes[index], err = c.readStripe(first+index, buffer[min(index*c.Layout.StripeSize, len(buffer)):]); err != nil {
+			return nil, s.reportFileError(err)
+		}
+	}
+	return codec.HashGroup(c.Layout, group, stripes)
+}
+
+// hashOnlyGroup returns the sliver hashes of content of one group, and keeps its encoding for sending.
+func (s *Spooler) hashOnlyGroup(ctx context.Context, c *Content) (blob.GroupHashes, error) {
+	pairGroups, err := s.EncodeGroup(ctx, c, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer s.keepGroup(c, pairGroups)
+	return c.Layout.HashGroup(0, pairGroups), nil
 }
 
 // startEarlyHash hashes the last group of c, which is full, while the rest of the body arrives. It
@@ -34,7 +57,7 @@ func (s *Spooler) startEarlyHash(ctx context.Context, hashers *errgroup.Group, c
 	group := c.groups[index]
 	hashers.TryGo(func() error {
 		group.writes.Wait()
-		group.hashes, _ = s.hashGroup(ctx, snapshot, index, false)
+		group.hashes, _ = s.hashGroup(ctx, snapshot, index)
 		return nil
 	})
 }
@@ -49,8 +72,10 @@ func (s *Spooler) BuildMetadata(ctx context.Context, c *Content) (*blob.Metadata
 	workers.SetLimit(metadataConcurrency)
 	for index, group := range c.groups {
 		workers.Go(func() (err error) {
-			if group.hashes == nil {
-				group.hashes, err = s.hashGroup(ctx, c, index, len(c.groups) == 1)
+			if group.hashes == nil && len(c.groups) == 1 {
+				group.hashes, err = s.hashOnlyGroup(ctx, c)
+			} else if group.hashes == nil {
+				group.hashes, err = s.hashGroup(ctx, c, index)
 			}
 			builder.AddGroup(index, group.hashes)
 			return err

@@ -20,6 +20,10 @@ import (
 const (
 	// EncodingMemory limits the encoded groups of all uploads that a quorum has not stored yet.
 	EncodingMemory = 96 << 20
+	// maxMemoryBodySize is the largest body that is kept in memory, as the parts of most S3 tools are. bodyMemorySize
+	// limits all of them; further ones go to files.
+	maxMemoryBodySize = 16 << 20
+	bodyMemorySize    = 64 << 20
 	// maxWorkerCount limits the stripes that are being hashed and written concurrently.
 	maxWorkerCount = 8
 )
@@ -49,6 +53,7 @@ type Spooler struct {
 	config      Config
 	space       *space
 	workerSlots *semaphore.Weighted
+	bodyMemory  *semaphore.Weighted
 
 	mutex sync.Mutex
 	codec *erasure.Codec // created on first use, because the parameters come with the committee
@@ -63,6 +68,7 @@ func New(config Config) (*Spooler, error) {
 		config:      config,
 		space:       &space{fs: config.FS, directory: config.Directory, sizes: map[string]int64{}},
 		workerSlots: semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxWorkerCount))),
+		bodyMemory:  semaphore.NewWeighted(bodyMemorySize),
 	}, nil
 }
 

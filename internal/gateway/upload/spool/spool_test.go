@@ -1,9 +1,14 @@
 package spool
 
 import (
+	"bytes"
+	"io"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -13,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/erasure"
 )
 
 func newSpooler(t *testing.T, fs vfs.FS) *Spooler {
@@ -79,7 +85,7 @@ func TestOnlyGroupIsEncodedOnceAndKeptForALimitedTime(t *testing.T) {
 		defer content.Release()
 		metadata, err := spooler.BuildMetadata(t.Context(), content)
 		require.NoError(t, err)
-		content.memory[0]++ // A second encoding would not match the metadata.
+		content.stripes[0].memory[0]++ // A second encoding would not match the metadata.
 		pairGroups, err := spooler.EncodeGroup(t.Context(), content, 0)
 		require.NoError(t, err)
 		require.NoError(t, metadata.VerifyPairGroup(0, 0, pairGroups[0]))
@@ -89,4 +95,48 @@ func TestOnlyGroupIsEncodedOnceAndKeptForALimitedTime(t *testing.T) {
 		time.Sleep(2 * keptGroupTimeout)
 		require.True(t, spooler.config.EncodingBudget.TryAcquire(EncodingMemory))
 	})
+}
+
+func TestBodyIsEncodedEquallyFromMemoryAndFromAFile(t *testing.T) {
+	params, body := blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.DefaultStripeSize}, make([]byte, 9_000_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(body)
+	codec, err := erasure.NewCodec(params)
+	require.NoError(t, err)
+	expectedMetadata, expectedGroups, err := codec.EncodeBlob(body)
+	require.NoError(t, err)
+	for _, test := range []struct {
+		expectedSize, usedMemorySize int64
+		hasFile                      bool
+	}{
+		{expectedSize: 9_000_000},
+		{expectedSize: 9_000_000, usedMemorySize: bodyMemorySize - 1, hasFile: true},
+		{expectedSize: 5_000_000, hasFile: true},
+		{expectedSize: -1, hasFile: true},
+	} {
+		spooler := newSpooler(t, vfs.NewMem())
+		require.True(t, spooler.bodyMemory.TryAcquire(test.usedMemorySize))
+		content, err := spooler.ReadBody(t.Context(), params, "", bytes.NewReader(body), test.expectedSize)
+		require.NoError(t, err)
+		require.Equal(t, test.hasFile, content.file != nil, "%+v", test)
+		metadata, err := spooler.BuildMetadata(t.Context(), content)
+		require.NoError(t, err)
+		require.Equal(t, expectedMetadata.GetHash(), metadata.GetHash())
+		for group, expected := range expectedGroups {
+			pairGroups, err := spooler.EncodeGroup(t.Context(), content, group)
+			require.NoError(t, err)
+			require.True(t, slices.EqualFunc(expected, pairGroups, bytes.Equal), "group %d of %+v", group, test)
+			spooler.ReleasePairGroups(content.Layout, group, pairGroups)
+		}
+		content.Release()
+		require.True(t, spooler.bodyMemory.TryAcquire(bodyMemorySize-test.usedMemorySize))
+		require.True(t, spooler.config.EncodingBudget.TryAcquire(EncodingMemory))
+	}
+}
+
+func TestTruncatedBodyReturnsItsMemory(t *testing.T) {
+	spooler, params := newSpooler(t, vfs.NewMem()), blob.GetDefaultParams()
+	body := io.MultiReader(bytes.NewReader(make([]byte, 5<<20)), iotest.ErrReader(io.ErrUnexpectedEOF))
+	_, err := spooler.ReadBody(t.Context(), params, "", body, maxMemoryBodySize)
+	require.ErrorIs(t, err, ErrBody)
+	require.True(t, spooler.bodyMemory.TryAcquire(bodyMemorySize))
 }

@@ -1,4 +1,4 @@
-package store
+package crc32c
 
 import (
 	"fmt"
@@ -19,7 +19,7 @@ func TestChecksumEqualsTheStandardLibrarys(t *testing.T) {
 			length = random.IntN(len(memory) - 64)
 		}
 		seed, data := random.Uint32(), memory[random.IntN(64):][:length]
-		require.Equal(t, crc32.Update(seed, castagnoliTable, data), updateChecksum(seed, data), "length %d", length)
+		require.Equal(t, crc32.Update(seed, castagnoliTable, data), Update(seed, data), "length %d", length)
 	}
 }
 
@@ -30,7 +30,7 @@ func BenchmarkChecksum(b *testing.B) {
 	for _, memorySize := range []int{256 << 10, 512 << 20} {
 		memory := make([]byte, memorySize)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(memory)
-		for name, update := range map[string]func(uint32, []byte) uint32{"standard": updateStandard, "folded": updateChecksum} {
+		for name, update := range map[string]func(uint32, []byte) uint32{"standard": updateStandard, "folded": Update} {
 			b.Run(fmt.Sprintf("%dKiB/%s", memorySize>>10, name), func(b *testing.B) {
 				b.SetBytes(blockSize)
 				for block := 0; b.Loop(); block = (block + 1) % (memorySize / blockSize) {

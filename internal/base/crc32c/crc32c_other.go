@@ -1,6 +1,6 @@
 //go:build !amd64
 
-package store
+package crc32c
 
 const hasFoldKernel = false
 

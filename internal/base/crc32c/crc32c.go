@@ -1,4 +1,5 @@
-package store
+// Package crc32c computes CRC-32C checksums of large blocks.
+package crc32c
 
 import "hash/crc32"
 
@@ -11,9 +12,9 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// updateChecksum is crc32.Update for CRC-32C. The standard library reads three distant streams, which halves its rate
+// Update is crc32.Update for CRC-32C. The standard library reads three distant streams, which halves its rate
 // on bytes that a disk has just delivered; see journal/design/handover-streams.md.
-func updateChecksum(checksum uint32, data []byte) uint32 {
+func Update(checksum uint32, data []byte) uint32 {
 	if hasFoldKernel && len(data) >= minFoldedSize {
 		size := len(data) &^ (foldSize - 1)
 		checksum, data = ^foldBlocks(^checksum, data[:size]), data[size:]
