@@ -44,7 +44,7 @@ type Config struct {
 	HeapSize int64
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
-	// SpoolDirectory holds unlinked files with the content of requests in progress.
+	// SpoolDirectory holds unlinked files with the content of requests in progress, and of recent parts.
 	SpoolDirectory string
 	MaxObjectSize  int64
 	// UploadExpiry is the life of a multipart upload.

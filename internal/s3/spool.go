@@ -153,7 +153,7 @@ func (s *spool) storeBody(
 			return file.writeContent(io.TeeReader(source, hashes))
 		}
 		byteCount, err := io.ReadFull(io.TeeReader(source, hashes), memory)
-		if memory = memory[:byteCount]; err == io.EOF || err == io.ErrUnexpectedEOF { //nolint:errorlint // body.Read returns no other error of io.
+		if memory = memory[:byteCount]; err == io.EOF || err == io.ErrUnexpectedEOF {
 			err = nil
 		}
 		return int64(byteCount), err
