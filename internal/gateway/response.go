@@ -58,6 +58,11 @@ func (w *responseWriter) writeShared(data []byte, owner httpserver.PageOwner) (i
 	return count, markClientError(err)
 }
 
+// IsDrained implements fetch.Writer.
+func (w *responseWriter) IsDrained() bool {
+	return w.connection != nil && w.connection.GetUnsentSize() == 0
+}
+
 // WaitUntilDrained implements fetch.Writer. The streams of HTTP/2 have only their flow control.
 func (w *responseWriter) WaitUntilDrained() (isDrained bool, err error) {
 	if w.connection == nil {

@@ -33,6 +33,8 @@ type cacheWriter struct{ cache *cache.Cache }
 
 func (cacheWriter) CheckAccess() error { return nil }
 
+func (cacheWriter) IsDrained() bool { return true }
+
 func (cacheWriter) WaitUntilDrained() (isDrained bool, _ error) { return true, nil }
 
 func (w cacheWriter) WriteStripe(stripe *cache.Entry, _ []byte) error {

@@ -50,6 +50,8 @@ type Writer interface {
 	CheckAccess() error
 	// WriteStripe sends data, which is a part of stripe unless that is nil.
 	WriteStripe(stripe *cache.Entry, data []byte) error
+	// IsDrained reports whether WaitUntilDrained would return true at once. It is cheaper, and may miss that.
+	IsDrained() bool
 	// WaitUntilDrained blocks until a stripe can be written without blocking, or returns false if it cannot tell. A
 	// response calls it before it takes its next stripe, so that it holds none while it waits.
 	WaitUntilDrained() (isDrained bool, err error)
@@ -94,7 +96,7 @@ func (r *Reader) WriteRange(w Writer, part Range) error {
 // writeChunk writes the start of part, at most to the end of its stripe.
 func (r *Reader) writeChunk(w Writer, part Range) (size int, err error) {
 	p := &r.pacing
-	if !p.isDrained {
+	if p.isDrained = p.isDrained || w.IsDrained(); !p.isDrained {
 		if r.waitForClient(0, func() { p.isDrained, err = w.WaitUntilDrained() }); err != nil {
 			return 0, err
 		}

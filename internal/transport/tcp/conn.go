@@ -28,6 +28,9 @@ type Conn struct {
 	readErr       error
 	hasTimestamps bool
 	arrivalTime   time.Time
+	// extraInputSize is the argument of SetMinInputSize, less 1.
+	extraInputSize  int
+	extraInputMutex sync.Mutex
 
 	// waitForEvent is nil except in RunPolledReader. It returns false once pollingStopped has been signalled.
 	waitForEvent   func(struct{}) bool
@@ -137,6 +140,16 @@ func (c *Conn) ReadAvailable(descriptor uintptr, data []byte) (count int, err er
 		return 0, io.EOF
 	}
 	return count, nil
+}
+
+// SetMinInputSize delays the reader's wake-up until size bytes have arrived, or the input has ended. It needs Linux.
+func (c *Conn) SetMinInputSize(size int) {
+	c.extraInputMutex.Lock()
+	defer c.extraInputMutex.Unlock()
+	if size-1 != c.extraInputSize {
+		c.extraInputSize = size - 1
+		c.controlSocket(func(descriptor int) { setMinInputSize(descriptor, size) })
+	}
 }
 
 // HasPeerClosed reports whether the input has ended, and all of it was read.
@@ -270,6 +283,12 @@ func (c *Conn) SetMaxUnsentSize(size int) {
 // Linux.
 func (c *Conn) WaitUntilSent(size int) error {
 	return c.raw.Write(func(descriptor uintptr) bool { return checkSent(int(descriptor), size, c.maxUnsentSize) })
+}
+
+// GetUnsentSize returns the written bytes that the kernel has yet to send, or 0 if that is unknown.
+func (c *Conn) GetUnsentSize() (size int) {
+	c.controlSocket(func(descriptor int) { size = getUnsentSize(descriptor) })
+	return size
 }
 
 // GetBacklog returns the written bytes that wait for this host's link, or 0 if that is unknown.

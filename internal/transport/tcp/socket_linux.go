@@ -19,6 +19,10 @@ func setMaxUnsentSize(descriptor, size int) {
 	setOption(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, int32(size))
 }
 
+func setMinInputSize(descriptor, size int) {
+	setOption(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, int32(size))
+}
+
 func reserveSendBuffer(descriptor, size int) {
 	if _, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BUF_LOCK); err == nil {
 		setOption(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, int32(size/2)) // The kernel doubles it.
@@ -59,8 +63,10 @@ func getBacklog(descriptor int) int {
 		return 0
 	}
 	// Both are upper bounds: one includes packet overhead, the other bytes that have left the host.
-	return min(deviceSize+getQueueSize(descriptor, unix.SIOCOUTQNSD), getUnacknowledgedSize(descriptor))
+	return min(deviceSize+getUnsentSize(descriptor), getUnacknowledgedSize(descriptor))
 }
+
+func getUnsentSize(descriptor int) int { return getQueueSize(descriptor, unix.SIOCOUTQNSD) }
 
 func getUnacknowledgedSize(descriptor int) int { return getQueueSize(descriptor, unix.SIOCOUTQ) }
 

@@ -12,6 +12,9 @@ import (
 
 func setMaxUnsentSize(int, int)  {}
 func reserveSendBuffer(int, int) {}
+func setMinInputSize(int, int)   {}
+
+func getUnsentSize(int) int { return 0 }
 
 func checkSent(int, int, int) bool { return true }
 
