@@ -68,9 +68,6 @@ func (s *service) handleReadCopy(_ context.Context, call *rpc.Call, request *wir
 	for stripe := range slices.Chunk(found.Content, s.params.StripeSize) {
 		parts = append(parts, rpc.Reply{Payload: stripe})
 	}
-	if call.Class == rpc.ClassRead {
-		call.MarkIndivisible() // hasLinkTime has limited it, and later reads would wait for it anyway.
-	}
 	return call.QueueParts(found.Buffer, parts...)
 }
 

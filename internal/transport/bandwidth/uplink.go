@@ -26,9 +26,6 @@ const (
 	unlimitedQuantum = 64 << 10
 	// MaxWriteSize limits the message bytes of one write. Reads use it on a link that took unlimitedQuantum at once.
 	MaxWriteSize = 256 << 10
-	// minIndivisibleRate, in bytes per second, is the slowest link that takes an indivisible write. A slower shaper
-	// would split the kernel's packets of 64 KiB into single segments.
-	minIndivisibleRate = 17e6
 	// maxQuantumTime overrides the minimum sizes on a very slow link.
 	maxQuantumTime = 25 * time.Millisecond
 	// MaxUnscheduledSize is the most that a connection may write without asking: requests, mostly.
@@ -50,8 +47,6 @@ type Sender struct {
 	// block.
 	Socket Socket
 	Resume func()
-	// IsIndivisible, which only the caller of RequestWrite accesses, asks for one grant of the whole size.
-	IsIndivisible bool
 
 	// The uplink's mutex guards the fields below.
 	backlog  socketBacklog
@@ -97,17 +92,6 @@ func (u *Uplink) Close() { u.timer.Stop() }
 
 // GetRate returns the inferred bytes per second, or 0 unless the link is limited.
 func (u *Uplink) GetRate() int { return int(u.reportedRate.Load()) }
-
-// MeasureReadBacklog returns the bytes of reads that the kernel holds for the link.
-func (u *Uplink) MeasureReadBacklog() int {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if lane := ClassRead.GetLane(); u.meter.laneSizes[lane] > 0 {
-		u.measureBacklog(time.Now())
-		return u.meter.laneSizes[lane]
-	}
-	return 0
-}
 
 // SetHandoverFloor sets the share that handover gets even when more urgent classes could use it, from 0.02 to 0.5.
 func (u *Uplink) SetHandoverFloor(share float64) {
@@ -214,9 +198,6 @@ func (u *Uplink) RequestWrite(s *Sender, head Urgency, size int) Grant {
 	isBusy := s.isChosen || u.meter.size > 0
 	s.isChosen = false
 	quantum, _ := u.getLimits(head.Class, now)
-	if s.IsIndivisible && u.meter.isLimited(now) && u.meter.rate >= minIndivisibleRate {
-		quantum = MaxWriteSize
-	}
 	grant := Grant{Size: min(size, quantum, MaxWriteSize), lane: head.Class.GetLane()}
 	if head.Class == ClassWrite && u.meter.size > 0 {
 		grant.probeTime, u.overtaking.probeTime = now, now

@@ -173,9 +173,6 @@ func (c *connection) checkTimeouts() {
 		c.isAwaited = false
 	} else if isBusy || c.isAwaited {
 		c.silentTicks++
-		if secure, isTLS := c.conn.(*tlsConn); isTLS {
-			secure.socket.SetMinInputSize(1) // A part of a frame shows progress.
-		}
 	}
 	if c.isWriting {
 		c.stalledTicks++

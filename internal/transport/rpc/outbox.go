@@ -69,14 +69,13 @@ func (m *outgoingMessage) appendFrame(output []byte, maxBodySize int) []byte {
 
 // outbox holds one call's unsent messages, in order. The connection's mutex guards it.
 type outbox struct {
-	callID        uint32
-	urgency       bandwidth.Urgency
-	isReply       bool
-	isIndivisible bool // see Call.MarkIndivisible
-	messages      []outgoingMessage
-	list          *messageList  // the initial memory of messages
-	done          chan struct{} // if not nil, closed once messages is empty
-	hasStarted    bool          // a frame of this call was handed to the writer
+	callID     uint32
+	urgency    bandwidth.Urgency
+	isReply    bool
+	messages   []outgoingMessage
+	list       *messageList  // the initial memory of messages
+	done       chan struct{} // if not nil, closed once messages is empty
+	hasStarted bool          // a frame of this call was handed to the writer
 }
 
 // pushMessage queues message behind the earlier ones of its call. The end of a call goes before other calls of its

@@ -1,6 +1,4 @@
 package rpc
 
-// GetQueuedReadSize returns the bytes of replies of ClassRead that wait for the uplink, on all connections and in the kernel.
-func (e *Endpoint) GetQueuedReadSize() int {
-	return int(e.queuedReadSize.Load()) + e.uplink.MeasureReadBacklog()
-}
+// GetQueuedReadSize returns the bytes of replies of ClassRead that wait for the uplink, on all connections.
+func (e *Endpoint) GetQueuedReadSize() int { return int(e.queuedReadSize.Load()) }

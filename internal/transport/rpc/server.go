@@ -161,14 +161,6 @@ func (c *Call) waitUntilSent() error {
 // handler's return, for up to FlushDelay.
 func (c *Call) Flush() { c.server.flush() }
 
-// MarkIndivisible lets the uplink take the reply in one write, which the kernel then paces. That saves both processes a
-// wake-up per 2 ms of link time, but no more urgent call can overtake the reply, and no cancellation shortens it.
-func (c *Call) MarkIndivisible() {
-	c.server.mutex.Lock()
-	defer c.server.mutex.Unlock()
-	c.outbox.isIndivisible = true
-}
-
 // JoinBatch is for a handler that will share an fsync with others, and so end when they do. Its reply then waits up to
 // 1 ms for the others on its connection, to share a write with them.
 func (c *Call) JoinBatch() {

@@ -11,11 +11,9 @@ import (
 
 const (
 	// maxUnsentSize limits what the kernel holds for a peer that is not reading.
-	maxUnsentSize = 256 << 10
+	maxUnsentSize = 64 << 10
 	// readAheadSize is the most that one read system call returns.
 	readAheadSize = 128 << 10
-	// minAwaitedSize is the smallest rest of a frame that is worth two system calls, to arrive without a wake-up.
-	minAwaitedSize = 32 << 10
 	// maxKeptOutputSize exceeds any one write. It limits the answers to key updates.
 	maxKeptOutputSize = 4 * maxControlSize
 	// The sizes of a TLS 1.3 record (RFC 8446, section 5.2).
@@ -41,8 +39,6 @@ type socket struct {
 	unread       []byte // the part of input after the last returned record
 	record       []byte // the part of that record that Read has not returned
 	readErr      error
-	// awaitedSize is the content that a polled reader needs before it can act.
-	awaitedSize int
 
 	// isPolled makes Write keep its records until sendKeptOutput. A polled reader must not block, but crypto/tls writes
 	// on the reader's goroutine after a key update or a bad record.
@@ -86,21 +82,12 @@ func (s *socket) readRecord() ([]byte, error) {
 		}
 		if s.isPolled { // It waits before its first read.
 			s.moveUnread(len(s.unread))
-			s.SetMinInputSize(s.getMinInputSize())
 		}
 		if err := s.waitForInput(); err != nil {
 			return nil, err
 		}
 	}
 	return nil, s.readErr
-}
-
-// getMinInputSize returns how much input may accumulate before the reader is woken. Records exceed their content.
-func (s *socket) getMinInputSize() int {
-	if size := s.awaitedSize - len(s.unread); size >= minAwaitedSize {
-		return size
-	}
-	return 1
 }
 
 // fillInput returns false if the socket has no data yet.

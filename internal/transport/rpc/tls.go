@@ -106,9 +106,7 @@ func (c *tlsConn) checkPeer() error {
 	return c.self.CheckPeerFormat(c.peerFormat)
 }
 
-// Read may wait until all of data can be filled, once polling is enabled.
 func (c *tlsConn) Read(data []byte) (int, error) {
-	c.socket.awaitedSize = len(data)
 	count, err := c.conn.Read(data)
 	if refusal := c.checkPeer(); refusal != nil {
 		return 0, refusal

@@ -106,7 +106,6 @@ func (c *connection) writeFrames() {
 		size, permit := c.getSendableSize(), bandwidth.Grant{}
 		switch {
 		case size > bandwidth.MaxUnscheduledSize:
-			c.sender.IsIndivisible = c.queue[0].isIndivisible
 			permit = uplink.RequestWrite(&c.sender, c.queue[0].urgency, size)
 			size, c.isWaiting = permit.Size, permit.Size == 0
 		case c.isWaiting:

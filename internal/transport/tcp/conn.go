@@ -28,9 +28,6 @@ type Conn struct {
 	readErr       error
 	hasTimestamps bool
 	arrivalTime   time.Time
-	// extraInputSize is the argument of SetMinInputSize, less 1.
-	extraInputSize  int
-	extraInputMutex sync.Mutex
 
 	// waitForEvent is nil except in RunPolledReader. It returns false once pollingStopped has been signalled.
 	waitForEvent   func(struct{}) bool
@@ -140,16 +137,6 @@ func (c *Conn) ReadAvailable(descriptor uintptr, data []byte) (count int, err er
 		return 0, io.EOF
 	}
 	return count, nil
-}
-
-// SetMinInputSize delays the reader's wake-up until size bytes have arrived, or the input has ended. It needs Linux.
-func (c *Conn) SetMinInputSize(size int) {
-	c.extraInputMutex.Lock()
-	defer c.extraInputMutex.Unlock()
-	if size-1 != c.extraInputSize {
-		c.extraInputSize = size - 1
-		c.controlSocket(func(descriptor int) { setMinInputSize(descriptor, size) })
-	}
 }
 
 // HasPeerClosed reports whether the input has ended, and all of it was read.

@@ -19,10 +19,6 @@ func setMaxUnsentSize(descriptor, size int) {
 	setOption(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, int32(size))
 }
 
-func setMinInputSize(descriptor, size int) {
-	setOption(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, int32(size))
-}
-
 func reserveSendBuffer(descriptor, size int) {
 	if _, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BUF_LOCK); err == nil {
 		setOption(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, int32(size/2)) // The kernel doubles it.

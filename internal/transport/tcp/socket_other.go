@@ -12,7 +12,6 @@ import (
 
 func setMaxUnsentSize(int, int)  {}
 func reserveSendBuffer(int, int) {}
-func setMinInputSize(int, int)   {}
 
 func getUnsentSize(int) int { return 0 }
 
