@@ -237,6 +237,8 @@ func (n *mockNode) handleCall(ctx context.Context, call *rpc.Call) error {
 	switch call.Method {
 	case wire.MethodRead:
 		return n.handleRead(ctx, call, b)
+	case wire.MethodReadCopy:
+		return call.QueueParts(nil, rpc.Reply{}, rpc.Reply{Payload: n.blob.content})
 	case wire.MethodGetPair:
 		return n.handleGetPair(call, b)
 	case wire.MethodLookup:

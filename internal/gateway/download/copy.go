@@ -37,6 +37,9 @@ type CopyHolder struct {
 	// expectedSize is the likely size of the read. Above maxSize the slivers are expected to be faster.
 	expectedSize, maxSize int
 	timeout               time.Duration
+	// yieldTime is how much later than the read its copy ranks at the holder. A fetch of slivers waits for its slowest
+	// node, so it would nearly always wait for some copy.
+	yieldTime time.Duration
 }
 
 // GetMember returns the node.
@@ -72,6 +75,7 @@ func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration)
 	holder.expectedSize = max(min(holder.expectedSize, request.StripeCount*params.StripeSize), 1)
 	plannedTime := toDuration(overrunFactor * float64(holder.expectedSize) * e.secondsPerByte)
 	if typical.linkRate > 0 {
+		holder.yieldTime = toDuration(float64(holder.expectedSize) / typical.linkRate)
 		if plannedTime = wire.MaxCopyLinkTime; float64(holder.expectedSize) > typical.linkRate*plannedTime.Seconds() {
 			return holder, false
 		}
@@ -182,7 +186,7 @@ func (d *Downloader) ReadCopy(ctx context.Context, holder CopyHolder, request Re
 	c := &copyCall{parts: make([]rpc.Part, 0, 1+request.StripeCount), done: make(chan struct{})}
 	c.meter.startRequest(holder.peer.node, time.Now(), request.Class, holder.expectedSize)
 	call := d.config.Client.Endpoint.StartInline(wire.GetTarget(holder.peer.member), rpc.Request{
-		Method: wire.MethodReadCopy, Class: request.Class, Priority: request.StartTime.UnixNano(),
+		Method: wire.MethodReadCopy, Class: request.Class, Priority: request.StartTime.Add(holder.yieldTime).UnixNano(),
 		Header: codec.Marshal(wire.CopyRequest{MaxSize: uint32(holder.maxSize), ReadRequest: wire.ReadRequest{
 			ID: request.ID, FirstStripe: request.FirstStripe, StripeCount: request.StripeCount,
 			Audience: request.Audience,

@@ -1,12 +1,18 @@
 package download
 
 import (
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 func TestCopyTimeComesFromCopiesUnlessLinksAreLimited(t *testing.T) {
@@ -27,4 +33,38 @@ func TestCopyTimeComesFromCopiesUnlessLinksAreLimited(t *testing.T) {
 
 	typical.linkRate = 2e6
 	require.InEpsilon(t, 0.1, getSeconds(now), 0.01)
+}
+
+func TestLaterSliverOvertakesACopyOnALimitedLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const copySize, linkRate, copyTime = 200_000, 20_000_000, 10 * time.Millisecond
+		params := blob.Params{ShardCount: 64, PartitionCount: 1, StripeSize: blob.DefaultStripeSize}
+		c := newTestCluster(t, params, params.ShardCount, copySize)
+		c.downloader.stats.Store(&clusterStats{linkRate: linkRate})
+		request := Request{ID: c.record.ID, Record: &c.record, StripeCount: 1, Class: rpc.ClassRead}
+		holder, isFaster := c.downloader.SelectCopyHolder(request, copyTime)
+		require.True(t, isFaster)
+		c.network.SetUplinkRate(string(holder.GetMember().ID), linkRate)
+		readCopy := func() {
+			request.StartTime = time.Now()
+			_, err := c.downloader.ReadCopy(t.Context(), holder, request, time.Second)
+			assert.NoError(t, err)
+		}
+		for range 20 { // The holder learns its rate.
+			readCopy()
+		}
+		var copies sync.WaitGroup
+		defer copies.Wait()
+		copies.Go(readCopy)
+		time.Sleep(time.Millisecond)
+		startTime := time.Now()
+		_, err := c.downloader.config.Client.Endpoint.Call(t.Context(), wire.GetTarget(holder.GetMember()), rpc.Request{
+			Method: wire.MethodRead, Class: rpc.ClassRead, Priority: startTime.UnixNano(),
+			Header: codec.Marshal(wire.ReadRequest{
+				ID: c.record.ID, StripeCount: 1, Masks: []wire.StripeMask{{Shard: wire.GetCopyShard(params, c.record.ID), Stripes: 1}},
+			}),
+		})
+		require.ErrorContains(t, err, "more than one part")
+		require.Less(t, time.Since(startTime), copyTime*2/3)
+	})
 }

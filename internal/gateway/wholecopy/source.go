@@ -66,7 +66,7 @@ type Config struct {
 type Source struct {
 	config       Config
 	creationTime time.Time
-	// sampleTime is when a read last went to the slivers as a sample, as the time since creationTime.
+	// sampleTime is when a read of a small blob last went to the slivers, as the time since creationTime.
 	sampleTime atomic.Int64
 
 	offers        chan offer
@@ -130,6 +130,7 @@ func (s *Source) SelectAttempt(request fetch.Request, nodeTime time.Duration) fe
 	}
 	holder, isFaster := s.config.Downloader.SelectCopyHolder(request.Request, nodeTime)
 	if !isFaster {
+		s.postponeSample()
 		return nil
 	}
 	s.config.Revocations.MarkNeeded()
@@ -140,6 +141,9 @@ func (s *Source) SelectAttempt(request fetch.Request, nodeTime time.Duration) fe
 	}
 	return &attempt{source: s, holder: holder, key: key}
 }
+
+// postponeSample precedes a fetch of slivers, which serves as a sample.
+func (s *Source) postponeSample() { s.sampleTime.Store(int64(time.Since(s.creationTime))) }
 
 // attempt is one read of a copy.
 type attempt struct {
@@ -172,6 +176,7 @@ func (a *attempt) Fetch(ctx context.Context, request fetch.Request, sink downloa
 		s.hits.Inc()
 		return result, nil
 	}
+	s.postponeSample()
 	if s.misses.Inc(); errors.Is(err, errOutdated) || errors.Is(err, errDamaged) {
 		s.reportCopy(a.holder.GetMember(), wire.ReportCopyRequest{ID: request.ID, IsContentDamaged: errors.Is(err, errDamaged)})
 	}
