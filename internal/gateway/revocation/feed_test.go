@@ -100,6 +100,6 @@ func TestTrafficFollowsTheDeletions(t *testing.T) {
 			require.True(t, !isRevokedValid && isLaterValid)
 		}
 	}
-	_, err := source.getReply(wire.RevocationsRequest{Cursors: map[int]uint64{256: 0}})
-	require.ErrorContains(t, err, "the partition is 256")
+	_, err := source.getReply(wire.RevocationsRequest{Cursors: map[int]uint64{blob.MaxPartitionCount: 0}})
+	require.ErrorContains(t, err, "the partition is 4096")
 }
