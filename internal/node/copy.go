@@ -38,7 +38,7 @@ func (s *service) handleReadCopy(_ context.Context, call *rpc.Call, request *wir
 	stripeCount := layout.ClampStripeCount(request.FirstStripe, request.StripeCount)
 	offset := layout.GetStripeOffset(request.FirstStripe)
 	length := min(layout.GetStripeOffset(request.FirstStripe+stripeCount), layout.Size) - offset
-	if layout.Size > wire.GetMaxCopySize(s.params) || length <= 0 || length > int64(request.MaxSize) || !s.hasLinkTime(length) {
+	if layout.Size > wire.GetMaxCopySize(s.params) || length <= 0 || length > s.limitCopySize(int64(request.MaxSize)) {
 		return sendReply(call, status)
 	}
 	var found copystore.Copy
@@ -71,10 +71,14 @@ func (s *service) handleReadCopy(_ context.Context, call *rpc.Call, request *wir
 	return call.QueueParts(found.Buffer, parts...)
 }
 
-// hasLinkTime reports whether the uplink can send its queue of reads and length more bytes within wire.MaxCopyLinkTime.
-func (s *service) hasLinkTime(length int64) bool {
+// limitCopySize returns what a limited uplink and its queue of reads leave of a request's maxSize.
+func (s *service) limitCopySize(maxSize int64) int64 {
 	bytesPerSecond := float64(s.config.Endpoint.GetUplinkRate())
-	return bytesPerSecond == 0 || float64(length)+float64(s.config.Endpoint.GetQueuedReadSize()) <= bytesPerSecond*wire.MaxCopyLinkTime.Seconds()
+	if bytesPerSecond == 0 {
+		return maxSize
+	}
+	linkSize := int64(wire.LinkRateTolerance * bytesPerSecond * wire.MaxCopyLinkTime.Seconds())
+	return min(maxSize, linkSize) - int64(s.config.Endpoint.GetQueuedReadSize())
 }
 
 func (s *service) handleStoreCopy(ctx context.Context, call *rpc.Call, request *wire.StoreCopyRequest) error {

@@ -35,6 +35,10 @@ const (
 // a read may pay for a fraction of the CPU time of slivers. See journal/design/lasting-copies.md.
 const MaxCopyLinkTime = 16 * time.Millisecond
 
+// LinkRateTolerance is the factor by which a holder may underestimate its link, as after a pause of its host. Only the
+// copies that it still sends can correct that.
+const LinkRateTolerance = 2
+
 // GetMaxCopySize returns the size of the largest blob that has a whole copy: one group, and one read.
 func GetMaxCopySize(params blob.Params) int64 {
 	return int64(min(params.GetGroupSize(), MaxReadStripes*params.StripeSize))
@@ -46,7 +50,7 @@ func GetCopyShard(params blob.Params, id blob.ID) int {
 	return params.GetShard(id, params.ShardCount-1)
 }
 
-// CopyRequest asks for stripes of a whole copy, if they have at most MaxSize bytes and take at most MaxCopyLinkTime. The
+// CopyRequest asks for stripes of a whole copy, if they have at most MaxSize bytes, with the reads before them on a limited link. The
 // first part of the reply has a ReadStatus. Its Missing is not empty if the node lacks a copy and would store one. If it sends
 // the copy, that part has a CopyPrefix as its payload, and one part with the content of each stripe follows.
 type CopyRequest struct {

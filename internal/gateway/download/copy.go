@@ -76,9 +76,8 @@ func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration)
 	plannedTime := toDuration(overrunFactor * float64(holder.expectedSize) * e.secondsPerByte)
 	if typical.linkRate > 0 {
 		holder.yieldTime = toDuration(float64(holder.expectedSize) / typical.linkRate)
-		if plannedTime = wire.MaxCopyLinkTime; float64(holder.expectedSize) > typical.linkRate*plannedTime.Seconds() {
-			return holder, false
-		}
+		plannedTime = wire.MaxCopyLinkTime
+		holder.maxSize = min(holder.maxSize, int(typical.linkRate*plannedTime.Seconds()))
 	}
 	if holder.timeout = typical.hedgeDelay + plannedTime; request.Class == rpc.ClassStream {
 		holder.timeout *= streamDelayFactor
@@ -103,6 +102,7 @@ func (n *node) getCopyEstimate(now time.Time, class rpc.Class, typical *clusterS
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if linkRate := cmp.Or(float64(n.report.BytesPerSecond), typical.linkRate); linkRate > 0 {
+		linkRate = max(linkRate, min(wire.LinkRateTolerance*linkRate, typical.linkRate))
 		// The holder declines if it has a queue. What this gateway knows of that is outdated within one copy. The time of
 		// one sliver shows the pauses of a process or a disk, which the link rate does not.
 		delay := n.latency.Seconds() + n.getPenalty(now, typical) + overdueBytes*n.getSecondsPerByte(typical.secondsPerByte)

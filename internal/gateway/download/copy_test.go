@@ -68,3 +68,18 @@ func TestLaterSliverOvertakesACopyOnALimitedLink(t *testing.T) {
 		require.Less(t, time.Since(startTime), copyTime*2/3)
 	})
 }
+
+func TestHolderIsAskedUnlessItsRateIsFarBelowTheTypicalOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.DefaultStripeSize}, 4, 200_000)
+		c.downloader.stats.Store(&clusterStats{linkRate: 20e6})
+		request := Request{ID: c.record.ID, Record: &c.record, StripeCount: 1, Class: rpc.ClassRead}
+		holder, _ := c.downloader.SelectCopyHolder(request, 0)
+		require.Equal(t, 320_000, holder.maxSize)
+		for reportedRate, isExpected := range map[int]bool{9e6: true, 2e6: false} {
+			holder.peer.node.report.BytesPerSecond = reportedRate
+			_, isFaster := c.downloader.SelectCopyHolder(request, 0)
+			require.Equal(t, isExpected, isFaster, reportedRate)
+		}
+	})
+}
