@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +23,17 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
-// takedownCheckInterval is how often a running download checks its row and its blob.
-const takedownCheckInterval = 5 * time.Second
+const (
+	// takedownCheckInterval is how often a running download checks its row and its blob.
+	takedownCheckInterval = 5 * time.Second
+	// watcherDelay spares most downloads three goroutines.
+	watcherDelay = 50 * time.Millisecond
+	// maxSerialHashSize is the largest write for which package blake3 starts no goroutines.
+	maxSerialHashSize = 48 << 10
+)
+
+// hasherPool saves a download the allocation of 18 KiB.
+var hasherPool = sync.Pool{New: func() any { return blake3.New(len(client.ID{}), nil) }}
 
 // downloader starts the downloads of an instance.
 type downloader struct {
@@ -88,7 +98,8 @@ func (s *downloader) openObject(
 		return nil, s.gateways.translateError(err)
 	}
 	if length == object.Size {
-		d.hasher = blake3.New(len(object.BlobID), nil)
+		d.hasher = hasherPool.Get().(hash.Hash)
+		d.hasher.Reset()
 	}
 	getRequest(ctx).download = d
 	return d, nil
@@ -114,7 +125,9 @@ func (d *download) Read(buffer []byte) (int, error) {
 		err = errors.Join(d.reader.Close(), d.openRemainder(d.ctx, d.object.client))
 	}
 	if d.hasher != nil {
-		d.hasher.Write(buffer[:byteCount])
+		for chunk := range slices.Chunk(buffer[:byteCount], maxSerialHashSize) {
+			d.hasher.Write(chunk)
+		}
 		if d.offset >= d.end && !bytes.Equal(d.hasher.Sum(nil), d.object.BlobID[:]) {
 			d.logger.Warn("the content from the gateway does not match its ID", "blob_id", d.object.BlobID)
 			return 0, client.ErrMismatch
@@ -125,6 +138,10 @@ func (d *download) Read(buffer []byte) (int, error) {
 
 func (d *download) Close() error {
 	defer d.release()
+	if d.hasher != nil {
+		hasherPool.Put(d.hasher)
+		d.hasher = nil
+	}
 	return d.reader.Close()
 }
 
@@ -132,26 +149,38 @@ func (d *download) Close() error {
 // the 4 KiB that fasthttp buffers. Afterwards the connection counts as idle, and a shutdown closes it without a reset.
 func (d *download) WriteTo(destination io.Writer) (sentBytes int64, err error) {
 	setResetOnClose(d.connection, true) // Otherwise the kernel sends its buffer after a crash, and nothing watches it.
-	ctx, cancel := context.WithCancel(d.ctx)
-	var watcher sync.WaitGroup
-	watcher.Go(func() { d.watchForTakedown(ctx) })
-	watcher.Go(func() { d.watchRow(ctx) })
-	if d.isOwner.Load() {
-		go d.watchForRevocation(ctx) // The end of the response does not wait for a key check, which other requests share.
-	}
+	defer d.scheduleWatchers()()
 	defer func() {
 		if d.sentBytes = sentBytes; err == nil {
 			waitUntilSent(d.connection)
 			setResetOnClose(d.connection, false)
 		}
-		cancel()
-		watcher.Wait()
 	}()
 	if d.end-d.offset <= relayBufferSize || !d.relays.TryAcquire(1) {
 		return copyContent(destination, d)
 	}
 	defer d.relays.Release(1)
 	return relayContent(destination, d)
+}
+
+// scheduleWatchers starts the checks of a download that outlasts watcherDelay.
+func (d *download) scheduleWatchers() (stopWatchers func()) {
+	ctx, cancel := context.WithCancel(d.ctx)
+	var watchers sync.WaitGroup
+	watchers.Add(1)
+	timer := time.AfterFunc(watcherDelay, func() {
+		defer watchers.Done()
+		if d.isOwner.Load() {
+			go d.watchForRevocation(ctx) // The end of the response does not wait for a key check, which other requests share.
+		}
+		watchers.Go(func() { d.watchForTakedown(ctx) })
+		d.watchRow(ctx)
+	})
+	return func() {
+		if cancel(); !timer.Stop() {
+			watchers.Wait()
+		}
+	}
 }
 
 // watchForRevocation treats an owner's download as anonymous once its access key has stopped working.

@@ -75,24 +75,31 @@ func (e *Encoder) EncodeContent(content []byte, writeContent func([]byte) error)
 }
 
 type decoder struct {
-	source           io.ReadCloser
-	checksum         hash.Hash
-	remainingSize    int64
+	source        io.ReadCloser
+	checksum      hash.Hash
+	remainingSize int64
+	trailer       [crc32.Size]byte
+	// buffer is nil until a Read has no room for a whole frame.
 	buffer, verified []byte
 }
 
 // NewDecoder returns the content of r from the frames in source, each once it is verified. Its Close closes source, and
 // must not be concurrent with Read.
 func NewDecoder(source io.ReadCloser, r Range) io.ReadCloser {
-	return &decoder{
-		source: source, checksum: r.newChecksum(), remainingSize: r.Length,
-		buffer: bufferpool.Get(int(min(r.Length, MaxContentSize)) + crc32.Size),
-	}
+	return &decoder{source: source, checksum: r.newChecksum(), remainingSize: r.Length}
 }
 
-func (d *decoder) Read(buffer []byte) (int, error) {
+func (d *decoder) Read(buffer []byte) (_ int, err error) {
 	if len(d.verified) == 0 {
-		if err := d.readFrame(); err != nil {
+		size := int(min(d.remainingSize, MaxContentSize))
+		if size <= len(buffer) {
+			content, err := d.readFrame(buffer[:size])
+			return len(content), err
+		}
+		if d.buffer == nil {
+			d.buffer = bufferpool.Get(size)
+		}
+		if d.verified, err = d.readFrame(d.buffer[:size]); err != nil {
 			return 0, err
 		}
 	}
@@ -101,22 +108,23 @@ func (d *decoder) Read(buffer []byte) (int, error) {
 	return byteCount, nil
 }
 
-func (d *decoder) readFrame() error {
-	size := min(d.remainingSize, MaxContentSize)
-	if size == 0 {
-		return io.EOF
+// readFrame fills content, which has the size of the next frame's, and returns it if it is verified.
+func (d *decoder) readFrame(content []byte) ([]byte, error) {
+	if len(content) == 0 {
+		return nil, io.EOF
 	}
-	frame := d.buffer[:size+crc32.Size]
-	if _, err := io.ReadFull(d.source, frame); err == io.EOF {
-		return io.ErrUnexpectedEOF
-	} else if err != nil {
-		return err
+	for _, part := range [][]byte{content, d.trailer[:]} {
+		if _, err := io.ReadFull(d.source, part); err == io.EOF {
+			return nil, io.ErrUnexpectedEOF
+		} else if err != nil {
+			return nil, err
+		}
 	}
-	if d.checksum.Write(frame[:size]); !bytes.Equal(d.checksum.Sum(nil), frame[size:]) {
-		return ErrChecksum
+	if d.checksum.Write(content); !bytes.Equal(d.checksum.Sum(nil), d.trailer[:]) {
+		return nil, ErrChecksum
 	}
-	d.verified, d.remainingSize = frame[:size], d.remainingSize-size
-	return nil
+	d.remainingSize -= int64(len(content))
+	return content, nil
 }
 
 func (d *decoder) Close() error {

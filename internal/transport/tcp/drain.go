@@ -15,6 +15,9 @@ func WaitUntilDrained(connection *net.TCPConn, stallTimeout time.Duration) (hasS
 		return false
 	}
 	c := &Conn{raw: raw}
+	if c.GetUnsentSize() == 0 {
+		return false
+	}
 	defer c.SetMaxUnsentSize(0) // 0 selects the system's default.
 	for size, previousSize := c.GetUnacknowledgedSize(), 0; size > 0 && size != previousSize; {
 		_ = connection.SetWriteDeadline(time.Now().Add(stallTimeout)) // WaitUntilSent reports a closed connection.
