@@ -37,9 +37,9 @@ func (a *allocation) balanceShares(random *rand.Rand) {
 // removeExcess unassigns shards of partition while it, or a domain in it, has too many.
 func (a *allocation) removeExcess(partition int) {
 	for {
-		donor, found := findBest(a.shares, func(row *share) (score, bool) {
+		donor, found := findBest(a.sharesByPartition[partition], func(row *share) (score, bool) {
 			isDomainOverfull, isAtMinimum := a.getDomainHeadroom(row, partition) < 0, row.counts[partition] <= row.minCount
-			isEligible := row.counts[partition] > 0 && (isDomainOverfull || a.freeCounts[partition] < 0)
+			isEligible := isDomainOverfull || a.freeCounts[partition] < 0
 			return score{
 				2*countTrue(isAtMinimum) + countTrue(!isDomainOverfull),
 				row.getRemoveCost(partition),
@@ -66,12 +66,11 @@ func (a *allocation) raiseTotals(isFinal bool) {
 	}
 	receivers := slices.Clone(a.shares)
 	for len(receivers) > 0 {
-		donors := slices.DeleteFunc(slices.Clone(a.shares), func(row *share) bool { return row.total <= row.minTotal })
 		receivers = slices.DeleteFunc(receivers, func(row *share) bool {
 			if row.total >= row.minTotal {
 				return true
 			}
-			donor, found := a.takeNearest(row, donors, isFinal || shortfall > 0)
+			donor, found := a.takeNearest(row, isFinal || shortfall > 0)
 			shortfall -= countTrue(donor != nil && donor.total < donor.maxTotal)
 			return !found
 		})
@@ -80,7 +79,7 @@ func (a *allocation) raiseTotals(isFinal bool) {
 
 // takeNearest adds one slot to receiver, in the partition nearest to its center that has a free
 // shard or a donor. It returns the donor, if there was one.
-func (a *allocation) takeNearest(receiver *share, donors []*share, mayUseBalancedDonor bool) (*share, bool) {
+func (a *allocation) takeNearest(receiver *share, mayUseBalancedDonor bool) (*share, bool) {
 	for partition := range a.getNearestPartitions(receiver) {
 		if receiver.counts[partition] >= receiver.maxCount {
 			continue
@@ -89,7 +88,7 @@ func (a *allocation) takeNearest(receiver *share, donors []*share, mayUseBalance
 			a.addShards(receiver, partition, 1)
 			return nil, true
 		}
-		donor, found := findBest(donors, func(row *share) (score, bool) {
+		donor, found := findBest(a.sharesByPartition[partition], func(row *share) (score, bool) {
 			hasSurplus := row.total > row.maxTotal || mayUseBalancedDonor && row.total > row.minTotal
 			if !hasSurplus || !a.canTransfer(row, receiver, partition) {
 				return score{}, false
@@ -114,7 +113,7 @@ func (a *allocation) assignFree(partition int) {
 		receiver, _ := findBest(a.shares, func(row *share) (score, bool) {
 			overflow := 2*max(int(row.counts[partition]-row.maxCount)+1, 0) + 3*countTrue(a.getDomainHeadroom(row, partition) <= 0)
 			// A full node that has gained slots can pass one of them on without adding to the handover.
-			addsMove := row.total >= row.maxTotal && !row.hasGained()
+			addsMove := row.total >= row.maxTotal && row.gainedCount == 0
 			return score{
 				overflow,
 				row.getAddCost(partition),
@@ -195,13 +194,4 @@ func (a *allocation) getNearestPartitions(row *share) iter.Seq[int] {
 			}
 		}
 	}
-}
-
-func (s *share) hasGained() bool {
-	for partition := range s.counts {
-		if s.getRemoveCost(partition) < 0 {
-			return true
-		}
-	}
-	return false
 }

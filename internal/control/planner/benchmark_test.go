@@ -1,9 +1,15 @@
 package planner_test
 
 import (
+	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/planner"
 )
@@ -84,6 +90,43 @@ func BenchmarkCommittee(b *testing.B) {
 				run()
 			}
 			b.ReportMetric(float64(len(c.current.Bytes())), "encoded-bytes")
+		})
+	}
+}
+
+// BenchmarkPlan10000Nodes plans one epoch of 10,000 nodes in 5 zones, with 4,096 partitions. The checksum is that of its moves.
+func BenchmarkPlan10000Nodes(b *testing.B) {
+	params := blob.Params{ShardCount: 64, PartitionCount: blob.MaxPartitionCount, StripeSize: blob.DefaultStripeSize}
+	c := newPlannedCluster(b, params, newMembers(11_000, 5), 10_000)
+	c.planEpoch(replaceTenth)
+	c.releaseSources()
+	serving := c.getServingNodes()
+	standby := slices.DeleteFunc(getNodeIDs(0, 11_000), func(node committee.NodeID) bool { return c.current.GetSlotCount(node) > 0 })
+	var zone []committee.NodeID
+	for _, node := range serving {
+		if member, _ := c.current.GetMember(node); member.Zone == "zone0" {
+			zone = append(zone, node)
+		}
+	}
+	for _, scenario := range []struct {
+		name    string
+		request planner.Request
+	}{
+		{"Replace", replaceTenth}, {"Reshuffle", reshuffleTenth}, {"Evict100", planner.Request{Evict: serving[:100]}},
+		{"Drain100", planner.Request{Drain: serving[:100]}}, {"Activate1000", planner.Request{Activate: standby}},
+		{"EvictZone", planner.Request{Evict: zone}},
+	} {
+		b.Run(scenario.name, func(b *testing.B) {
+			input := c.input
+			input.Previous, input.Request, input.Epoch = c.current, scenario.request, c.current.Epoch+1
+			var result *planner.PlanResult
+			for b.Loop() {
+				var err error
+				result, err = planner.Plan(input)
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(len(result.Moves)), "moves")
+			b.ReportMetric(float64(crc32.ChecksumIEEE(codec.Marshal(result.Moves))), "checksum")
 		})
 	}
 }

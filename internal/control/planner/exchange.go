@@ -19,11 +19,14 @@ type exchange struct {
 func (a *allocation) improveLocality(moveBudget int) {
 	// A node with half of the partitions shares one with nearly every other node in any layout.
 	rows := slices.DeleteFunc(slices.Clone(a.shares), func(row *share) bool { return 2*row.maxTotal > a.partitionCount })
+	changedRows := rows
 	for range maxLocalityPassCount {
-		for _, row := range rows {
-			a.updateCenter(row)
+		for _, row := range changedRows {
+			if 2*row.maxTotal <= a.partitionCount {
+				a.updateCenter(row)
+			}
 		}
-		isChanged := false
+		changedRows = nil
 		for _, row := range rows {
 			if moveBudget <= 0 && slices.Equal(row.counts, row.ownedCounts) {
 				continue
@@ -36,10 +39,10 @@ func (a *allocation) improveLocality(moveBudget int) {
 				moveCount, _ := a.getExchangeCost(best)
 				moveBudget -= moveCount
 				a.applyExchange(best)
-				isChanged = true
+				changedRows = append(changedRows, best.first, best.second)
 			}
 		}
-		if !isChanged {
+		if len(changedRows) == 0 {
 			return
 		}
 	}
@@ -48,8 +51,12 @@ func (a *allocation) improveLocality(moveBudget int) {
 // listLocalityExchanges lists the exchanges of an outlying partition of row for a gap near its center.
 func (a *allocation) listLocalityExchanges(row *share) []exchange {
 	var gaps, outliers []int
-	rank := 0
+	rank, unseenCount := 0, row.total
 	for partition := range a.getNearestPartitions(row) {
+		if unseenCount == 0 {
+			break
+		}
+		unseenCount -= int(row.counts[partition])
 		if rank++; rank <= row.total && row.counts[partition] == 0 {
 			gaps = append(gaps, partition)
 		} else if rank > row.total && row.counts[partition] > 0 {
@@ -58,7 +65,7 @@ func (a *allocation) listLocalityExchanges(row *share) []exchange {
 	}
 	var exchanges []exchange
 	for _, gap := range gaps {
-		for _, other := range a.shares {
+		for _, other := range a.sharesByPartition[gap] {
 			if !a.canTransfer(other, row, gap) {
 				continue
 			}

@@ -60,7 +60,7 @@ func (p *planner) newPartitionPlan(index int, target *allocation) *partitionPlan
 // each node the same shards in consecutive partitions.
 func (p *partitionPlan) assignInitial() {
 	shard := 0
-	for _, row := range p.target.shares {
+	for _, row := range slices.SortedStableFunc(slices.Values(p.target.sharesByPartition[p.index]), compareDomains) {
 		for range row.counts[p.index] {
 			p.slots[p.index][shard].Owner = p.members[row.node].ID
 			shard++
@@ -71,7 +71,7 @@ func (p *partitionPlan) assignInitial() {
 // moveToTarget moves slots until the counts are those of the target. It returns false if the limits leave
 // moves for a later epoch.
 func (p *partitionPlan) moveToTarget() bool {
-	receivers := slices.DeleteFunc(slices.Clone(p.target.shares), func(row *share) bool { return p.getSurplus(row.node) >= 0 })
+	receivers := slices.DeleteFunc(slices.Clone(p.target.sharesByPartition[p.index]), func(row *share) bool { return p.getSurplus(row.node) >= 0 })
 	// Moves inside a zone come first, because they add no shard to it.
 	for _, crossesZones := range []bool{false, true} {
 		for isChanged := true; isChanged; {

@@ -43,18 +43,16 @@ func (p *planner) replaceNodes(change *membershipChange) bool {
 		return p.nodes[index].slotCount == 0 || p.input.Frozen[p.members[index].ID] ||
 			slices.Contains(change.joining, index)
 	})
-	movedCounts := make([]int, p.params.PartitionCount)
+	// overlaps has, by node, the sum over its slots of the moves in their partitions.
+	overlaps := make([]int, len(p.nodes))
 	for len(r.standby) > 0 && r.cost < r.budget && len(candidates) > 0 {
 		oldest, _ := findBest(candidates, func(index int) (score, bool) {
-			node, overlap := &p.nodes[index], 0
-			for partition := range p.input.Previous.GetOwnedPartitions(p.members[index].ID).All() {
-				overlap += int(node.ownedCounts[partition]) * movedCounts[partition]
-			}
+			node := &p.nodes[index]
 			return score{
 				countTrue(node.isAvailable),
 				countTrue(p.input.Slow[p.members[index].ID]),
 				int(p.members[index].SinceEpoch),
-				1024 * overlap / node.slotCount,
+				1024 * overlaps[index] / node.slotCount,
 			}, true
 		})
 		standby, found := r.findStandby(oldest)
@@ -68,8 +66,10 @@ func (p *planner) replaceNodes(change *membershipChange) bool {
 		r.addPair(oldest, standby)
 		change.weightChange += p.members[standby].Weight - p.members[oldest].Weight
 		change.replaced, change.replacements = append(change.replaced, oldest), append(change.replacements, standby)
-		for partition, ownedCount := range p.nodes[oldest].ownedCounts {
-			movedCounts[partition] += int(ownedCount)
+		for partition := range p.input.Previous.GetOwnedPartitions(p.members[oldest].ID).All() {
+			for _, slot := range p.slots[partition] {
+				overlaps[p.memberIndexes[slot.Owner]] += int(p.nodes[oldest].ownedCounts[partition])
+			}
 		}
 	}
 	if missingWeight := r.budget - r.cost; p.input.ShouldAwaitStandby && (2*missingWeight >= r.meanWeight || r.cost == 0) {

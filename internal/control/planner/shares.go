@@ -16,6 +16,8 @@ type allocation struct {
 	// shares holds the serving nodes that are available. Other serving nodes keep what they own.
 	shares       []*share
 	sharesByNode []*share
+	// sharesByPartition has those of shares with a count above 0, in the order of their nodes.
+	sharesByPartition [][]*share
 	// freeCounts is the number of unassigned shards by partition; negative if too many are assigned.
 	freeCounts []int
 	// domainHeadroom is the number of shards that a failure domain may still take, by domain and partition.
@@ -25,11 +27,14 @@ type allocation struct {
 
 // share is the row of one node in an allocation.
 type share struct {
-	node    int
-	domains committee.Domains
+	node        int
+	isAvailable bool
+	domains     committee.Domains
 	// counts and ownedCounts are the planned and the present number of shards by partition.
 	counts, ownedCounts []int16
 	total               int
+	// gainedCount is the number of partitions in which counts exceeds ownedCounts.
+	gainedCount int
 	// exactTotal is the proportional number of slots. The limits are its floor and ceiling.
 	exactTotal         float64
 	minTotal, maxTotal int
@@ -47,7 +52,7 @@ var errNoHeadroom = errors.New("the available nodes have no headroom for all slo
 func (p *planner) newAllocation() (*allocation, error) {
 	partitionCount := p.params.PartitionCount
 	a := &allocation{
-		partitionCount: partitionCount, sharesByNode: make([]*share, len(p.nodes)),
+		partitionCount: partitionCount, sharesByNode: make([]*share, len(p.nodes)), sharesByPartition: make([][]*share, partitionCount),
 		freeCounts:     slices.Repeat([]int{p.params.ShardCount}, partitionCount),
 		domainHeadroom: slices.Collect(slices.Chunk(make([]int16, p.domainCount*partitionCount), partitionCount)),
 		domainLimits:   make([]int, p.domainCount),
@@ -59,6 +64,7 @@ func (p *planner) newAllocation() (*allocation, error) {
 		}
 		row := &share{
 			node:        index,
+			isAvailable: node.isAvailable,
 			domains:     node.domains,
 			counts:      make([]int16, partitionCount),
 			ownedCounts: node.ownedCounts,
@@ -96,15 +102,17 @@ func (p *planner) newAllocation() (*allocation, error) {
 
 // fillInitial assigns consecutive partitions to one node after another, zone by zone and host by host.
 func (a *allocation) fillInitial() {
-	slices.SortStableFunc(a.shares, func(x, y *share) int {
-		return cmp.Or(x.domains[committee.ZoneLevel]-y.domains[committee.ZoneLevel], x.domains[committee.HostLevel]-y.domains[committee.HostLevel])
-	})
+	slices.SortStableFunc(a.shares, compareDomains)
 	position, end := 0, 0.0
 	for _, row := range a.shares {
 		for end += row.exactTotal; position < int(end+1e-4); position++ {
 			a.addShards(row, position%a.partitionCount, 1)
 		}
 	}
+}
+
+func compareDomains(x, y *share) int {
+	return cmp.Or(x.domains[committee.ZoneLevel]-y.domains[committee.ZoneLevel], x.domains[committee.HostLevel]-y.domains[committee.HostLevel])
 }
 
 // inheritCounts gives node the counts of a node that it replaces.
@@ -115,7 +123,21 @@ func (a *allocation) inheritCounts(node int, counts []int16) {
 }
 
 func (a *allocation) addShards(row *share, partition int, count int16) {
+	if count == 0 {
+		return
+	}
+	if before := row.counts[partition]; row.isAvailable && (before == 0 || before+count == 0) {
+		rows := a.sharesByPartition[partition]
+		index, isListed := slices.BinarySearchFunc(rows, row.node, func(other *share, node int) int { return other.node - node })
+		if isListed {
+			a.sharesByPartition[partition] = slices.Delete(rows, index, index+1)
+		} else {
+			a.sharesByPartition[partition] = slices.Insert(rows, index, row)
+		}
+	}
+	row.gainedCount += row.getRemoveCost(partition)
 	row.counts[partition] += count
+	row.gainedCount -= row.getRemoveCost(partition)
 	row.total += int(count)
 	a.freeCounts[partition] -= int(count)
 	for _, domain := range row.domains {
