@@ -30,6 +30,9 @@ func getUnacceptedPartitions(current *snapshot, node committee.NodeID, s *sessio
 		// This leader may lack an acceptance that only the partition's owners store.
 		synced = synced.Union(s.acceptedPartitions)
 	}
+	if synced.IsEmpty() {
+		return synced
+	}
 	return synced.Intersect(current.committee.GetOwnedPartitions(node)).Subtract(current.Acceptances[node])
 }
 

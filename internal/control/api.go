@@ -57,7 +57,7 @@ var (
 // NewHandler returns the control API. It must be served with Identity.GetServerTLSConfig.
 func (c *Controller) NewHandler() http.Handler {
 	mux := http.NewServeMux()
-	heartbeatEndpoint.register(mux, c.ServeHeartbeat)
+	heartbeatEndpoint.register(mux, limitReplyBytes(c.ServeHeartbeat))
 	edgeReportEndpoint.register(mux, c.serveEdgeReport)
 	enrollEdgeEndpoint.register(mux, ignorePeer(c.EnrollEdge))
 	statusEndpoint.register(mux, ignoreRequest(c.GetStatus))

@@ -18,6 +18,8 @@ import (
 type clusterView struct {
 	config    Config
 	startedAt time.Time
+	// genesisIndexes is keyed by the members of config.Genesis.
+	genesisIndexes map[committee.NodeID]uint16
 
 	// mutex guards the fields below, and the shared fields of the types that embed the view. Methods whose name ends in
 	// Locked require it.
@@ -39,8 +41,9 @@ type clusterView struct {
 }
 
 func newClusterView(config Config) *clusterView {
+	genesisIndexes, _ := committee.IndexMembers(config.Genesis.Members) // New has validated them.
 	return &clusterView{
-		config: config, startedAt: time.Now(), changed: make(chan struct{}),
+		genesisIndexes: genesisIndexes, config: config, startedAt: time.Now(), changed: make(chan struct{}),
 		sessions: map[identity.Peer]*session{}, lostNodes: map[committee.NodeID]time.Time{},
 	}
 }
@@ -62,7 +65,8 @@ func (v *clusterView) getNodeSessionLocked(node committee.NodeID) *session {
 
 func (v *clusterView) isMemberLocked(node committee.NodeID) bool {
 	if v.current.committee == nil {
-		return slices.ContainsFunc(v.config.Genesis.Members, func(member committee.Member) bool { return member.ID == node })
+		_, isMember := v.genesisIndexes[node]
+		return isMember
 	}
 	_, isMember := v.current.findMember(node)
 	return isMember

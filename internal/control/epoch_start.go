@@ -69,14 +69,17 @@ func (e epochStart) findMoveEpoch(partition, shard int) (epoch uint64, isKnown b
 
 // selectIntactSlots returns health.Input.IntactSlots for observed.
 func (e epochStart) selectIntactSlots(observed observation) health.SlotSet {
-	intact := health.SlotSet{}
-	hasRestarted := func(id committee.NodeID) bool { return observed.nodes[id].incarnation != e.Incarnations[id] }
-	for partition, shards := range e.IntactSlots {
-		for shard := range shards.All() {
-			if slot := observed.committee.GetSlot(partition, shard); !hasRestarted(slot.Owner) && !slices.ContainsFunc(slot.Sources, hasRestarted) {
-				intact[partition] = intact[partition].With(shard)
-			}
+	intact, restarted := health.SlotSet{}, map[committee.NodeID]bool{}
+	for id, node := range observed.nodes {
+		if node.incarnation != e.Incarnations[id] {
+			restarted[id] = true
 		}
+	}
+	hasRestarted := func(id committee.NodeID) bool { return restarted[id] }
+	for partition, shards := range observed.committee.SelectSlots(func(slot committee.Slot) bool {
+		return hasRestarted(slot.Owner) || slices.ContainsFunc(slot.Sources, hasRestarted)
+	}) {
+		intact[partition] = e.IntactSlots[partition].Subtract(shards)
 	}
 	return intact
 }

@@ -236,8 +236,9 @@ func checkRevokedNodes(next *snapshot, change Change, cluster rotation.Cluster) 
 // checkGateways refuses to revoke the last gateway that is up, or to retire the last writer key of those.
 func (g *changeGuard) checkGateways(previous, next *snapshot, cluster rotation.Cluster) error {
 	hasGateway := func(s *snapshot, mustWrite bool) bool {
+		hasActiveKey := newWriterCheck(s.getWriterKeys())
 		return slices.ContainsFunc(cluster.Gateways, func(gateway health.Gateway) bool {
-			return !gateway.IsDown && (!mustWrite || !gateway.HasUnknownKey && hasActiveWriterKey(s.getWriterKeys(), gateway.ID)) &&
+			return !gateway.IsDown && (!mustWrite || !gateway.HasUnknownKey && hasActiveKey(gateway.ID)) &&
 				!slices.Contains(s.Changes.Revoke, identity.Peer{Role: identity.RoleGateway, ID: gateway.ID})
 		})
 	}

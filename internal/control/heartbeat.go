@@ -170,7 +170,7 @@ func (h *heartbeatHandler) recordPollLocked(s *session, poll membership.Heartbea
 	// A checkpoint replica's checkpoint is replaced only after the leader has seen it. Otherwise a second
 	// leader, with a store of its own, could have its reservation overwritten unnoticed.
 	isCheckpointKnown := poll.Collected != nil || s.isCollected && poll.CheckpointHash == s.checkpointHash ||
-		slices.Contains([]blob.Hash{{}, h.current.checkpointHash, s.sentCheckpointHash}, poll.CheckpointHash)
+		h.mergedCheckpoints[poll.CheckpointHash] || slices.Contains([]blob.Hash{{}, h.current.checkpointHash, s.sentCheckpointHash}, poll.CheckpointHash)
 	isAhead := poll.Epoch > h.current.getEpoch() || poll.PolicyVersion > h.current.policy.Version
 	s.pollSequence, s.isDisconnected, s.isCollected = poll.Sequence, false, isCheckpointKnown && !isAhead
 	s.epoch, s.policyVersion, s.checkpointHash = poll.Epoch, poll.PolicyVersion, poll.CheckpointHash
@@ -232,7 +232,7 @@ func (h *heartbeatHandler) buildReplyLocked(peer identity.Peer, s *session, poll
 		reply.Documents.Committee = current.documents.Committee
 	}
 	if current.isRecovered && h.routing.routingState != nil && poll.RoutingStateVersion != h.routing.routingState.Version {
-		if reply.RoutingState = new(*h.routing.routingState); !isGateway {
+		if reply.RoutingState = new(*h.routing.sharedRoutingState); !isGateway {
 			reply.RoutingState.FillAddresses, reply.RoutingState.NextOwners = nil, h.routing.announcedSlots[node]
 		}
 	}

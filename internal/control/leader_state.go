@@ -10,9 +10,12 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 )
+
+const maxMergedCheckpointCount = 2 * committee.MaxMemberCount
 
 // leaderState is the only writer of the StateStore in a term, and of the view's snapshot.
 type leaderState struct {
@@ -33,19 +36,26 @@ type leaderState struct {
 	// commitSemaphore serialises commits and guards storeVersion.
 	commitSemaphore chan struct{}
 	storeVersion    int64
+	// mergedCheckpoints has the hashes of up to maxMergedCheckpointCount checkpoints that agents have sent. Most nodes hold one of a few,
+	// which would otherwise be collected and merged once per node. The mutex guards it.
+	mergedCheckpoints map[blob.Hash]bool
+	// mergeSemaphore serialises mergeDocuments.
+	mergeSemaphore chan struct{}
 }
 
 func loadLeaderState(ctx context.Context, config Config) (*leaderState, error) {
 	view := newClusterView(config)
 	l := &leaderState{
-		clusterView:     view,
-		replication:     &replication{clusterView: view},
-		recovery:        &recovery{clusterView: view},
-		counters:        &counterTracker{clusterView: view, storeCounters: map[committee.NodeID]committee.StoreCounter{}},
-		editor:          &stateEditor{config: config},
-		publicKey:       config.ClusterKey.Public().(ed25519.PublicKey),
-		stepDue:         make(chan struct{}, 1),
-		commitSemaphore: make(chan struct{}, 1),
+		clusterView:       view,
+		replication:       &replication{clusterView: view},
+		recovery:          &recovery{clusterView: view},
+		counters:          &counterTracker{clusterView: view, storeCounters: map[committee.NodeID]committee.StoreCounter{}},
+		editor:            &stateEditor{config: config},
+		publicKey:         config.ClusterKey.Public().(ed25519.PublicKey),
+		stepDue:           make(chan struct{}, 1),
+		commitSemaphore:   make(chan struct{}, 1),
+		mergeSemaphore:    make(chan struct{}, 1),
+		mergedCheckpoints: map[blob.Hash]bool{},
 	}
 	loadContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -148,14 +158,35 @@ func (l *leaderState) publishLocked(next *snapshot) {
 // mergeDocuments adds what documents hold and the current snapshot lacks. It never moves
 // anything backwards, so their age does not matter.
 func (l *leaderState) mergeDocuments(documents membership.Documents) error {
+	hash := blob.Sum(documents.Checkpoint)
+	isMerged := func() bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return documents.Committee == nil && documents.Policy == nil && l.mergedCheckpoints[hash]
+	}
+	if isMerged() {
+		return nil
+	}
+	// The agents that wait here mostly hold the same checkpoint.
+	l.mergeSemaphore <- struct{}{}
+	defer func() { <-l.mergeSemaphore }()
+	if isMerged() {
+		return nil
+	}
 	other, checkpointEpoch, err := parseSnapshot(documents, l.publicKey)
 	if err != nil {
 		return newInvalidError("%v", err)
 	}
-	return l.commitState(func(next *snapshot) error {
+	err = l.commitState(func(next *snapshot) error {
 		next.IsCollected = next.IsCollected || next.committee == nil && other.committee != nil
 		return l.editor.mergeSnapshot(next, other, checkpointEpoch)
 	})
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err == nil && len(l.mergedCheckpoints) < maxMergedCheckpointCount {
+		l.mergedCheckpoints[hash] = true
+	}
+	return err
 }
 
 // finishRecovery ends the collection of state from the nodes if it has heard enough of them.

@@ -201,6 +201,7 @@ func (v *clusterView) buildHealthInput(observed observation) health.Input {
 // keep a gateway that is down in the list after a change of leader.
 func (v *clusterView) describeGatewaysLocked(state *snapshot) []health.Gateway {
 	current, gateways := state.committee, map[string]health.Gateway{}
+	hasActiveKey := newWriterCheck(current.WriterKeys)
 	for _, key := range current.WriterKeys {
 		if key.Gateway != "" && (!key.Retired || state.History.isGatewayEnrolled(current, key.Gateway)) {
 			gateways[key.Gateway] = health.Gateway{ID: key.Gateway, IsDown: true}
@@ -213,7 +214,7 @@ func (v *clusterView) describeGatewaysLocked(state *snapshot) []health.Gateway {
 		}
 		gateway := health.Gateway{ID: peer.ID, IsDown: s.isDown(), Epoch: s.epoch, Version: s.version}
 		gateway.HasUnknownKey = s.writerKeyID != 0 && !current.IsWriterKeyActive(s.writerKeyID) && !current.IsWriterKeyRetired(s.writerKeyID)
-		gateway.IsReadOnly = gateway.HasUnknownKey || !hasActiveWriterKey(current.WriterKeys, peer.ID)
+		gateway.IsReadOnly = gateway.HasUnknownKey || !hasActiveKey(peer.ID)
 		if s.traffic != nil && s.isUp() {
 			gateway.Reads = health.ResponseCounts(s.traffic.RecentReads)
 			gateway.Writes = health.ResponseCounts(s.traffic.RecentWrites)

@@ -29,8 +29,8 @@ type routingPublisher struct {
 	prober   *prober
 	upgrader *formatUpgrader
 
-	// The mutex guards the next three fields.
-	routingState *membership.RoutingState
+	// The mutex guards the next four fields. sharedRoutingState is routingState as gateways get it.
+	routingState, sharedRoutingState *membership.RoutingState
 	// provisionalRoutingState replaces routing state until the state is recovered. It may be nil.
 	provisionalRoutingState *membership.RoutingState
 	// announcedSlots is the NextOwners of routingState, by the node that they name.
@@ -62,6 +62,8 @@ func (p *routingPublisher) updateRoutingState() {
 	// The version is a hash, so that a new leader with the same routing state sends nothing.
 	hash := blob.Sum(codec.Marshal(routingState))
 	routingState.Version = binary.BigEndian.Uint64(hash[:])
+	shared := routingState.WithCachedEncoding()
+	shared.NextOwners = nil
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -70,6 +72,7 @@ func (p *routingPublisher) updateRoutingState() {
 		return
 	}
 	p.routingState, p.announcedSlots, p.publishedAt = routingState, splitByNextOwner(routingState.NextOwners), time.Now()
+	p.sharedRoutingState = shared
 	p.notifyLocked()
 }
 
@@ -89,6 +92,7 @@ func (p *routingPublisher) updateProvisionalRoutingState() {
 		for partition, shards := range routingState.IncompleteSlots {
 			routingState.IncompleteSlots[partition] = shards.Subtract(current.History.FinishedSlots[partition])
 		}
+		routingState = routingState.WithCachedEncoding()
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

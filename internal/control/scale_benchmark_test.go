@@ -39,7 +39,8 @@ const maxSimulatedCopyTime = 20 * time.Second
 // scaleCluster is a real controller with simulated agents. Those share the parsed committee and store nothing, so
 // the process's CPU time is mostly the controller's. Replies are encoded, but not sent.
 type scaleCluster struct {
-	*Controller
+	controller atomic.Pointer[Controller]
+	serve      heartbeatServer
 	agents     []*simulatedAgent
 	sentBytes  atomic.Int64
 	committees sync.Map // epoch to func() *simulatedEpoch
@@ -56,6 +57,8 @@ type simulatedAgent struct {
 	// epoch and policyVersion are those of the latest poll.
 	epoch, policyVersion atomic.Uint64
 	isAwaitingAcceptance atomic.Bool
+	// servedBy is the latest controller that has recovered its state and collected the agent's.
+	servedBy atomic.Pointer[Controller]
 }
 
 func (c *scaleCluster) getEpoch(number uint64, signed []byte) *simulatedEpoch {
@@ -97,16 +100,21 @@ func (c *scaleCluster) runAgent(ctx context.Context, agent *simulatedAgent) erro
 		agent.isAwaitingAcceptance.Store(poll.AcceptedPartitions != synced)
 		agent.epoch.Store(poll.Epoch)
 		agent.policyVersion.Store(poll.PolicyVersion)
-		reply, err := c.ServeHeartbeat(ctx, agent.peer, poll)
+		controller := c.controller.Load()
+		requestContext, endRequest := context.WithCancel(ctx)
+		reply, err := c.serve(requestContext, agent.peer, poll)
+		c.sentBytes.Add(int64(len(codec.Marshal(reply))))
+		endRequest()
 		if poll.Collected = nil; err != nil {
-			wait.Sleep(ctx, 100*time.Millisecond)
+			wait.Sleep(ctx, wait.ApplyJitter(time.Second))
 			continue
 		}
-		c.sentBytes.Add(int64(len(codec.Marshal(reply))))
 		if reply.Collect != nil {
 			poll.Collected = &membership.Documents{Checkpoint: checkpoint}
+		} else if !reply.IsRecovering {
+			agent.servedBy.Store(controller)
 		}
-		term, err := c.getTerm()
+		term, err := controller.getTerm()
 		if err != nil {
 			continue
 		}
@@ -156,10 +164,10 @@ func (c *scaleCluster) measureEpoch(b *testing.B, epoch uint64, startTime time.T
 	b.ReportMetric(c.waitForAgents(b, startTime, func(agent *simulatedAgent) bool { return agent.epoch.Load() >= epoch }), "s-delivered")
 	b.ReportMetric(c.waitForAgents(b, startTime, func(agent *simulatedAgent) bool { return !agent.isAwaitingAcceptance.Load() }), "s-accepted")
 	time.Sleep(maxSimulatedCopyTime + 2*membership.PollDuration)
-	status, err := c.GetStatus(b.Context())
+	status, err := c.controller.Load().GetStatus(b.Context())
 	require.NoError(b, err)
 	require.True(b, status.IsRotationFinished(epoch))
-	term, err := c.getTerm()
+	term, err := c.controller.Load().getTerm()
 	require.NoError(b, err)
 	b.ReportMetric(float64(len(term.getSnapshot().documents.Committee))/1e3, "KB-committee")
 	b.ReportMetric(float64(len(term.getSnapshot().documents.Checkpoint))/1e3, "KB-checkpoint")
@@ -192,10 +200,19 @@ func BenchmarkScale(b *testing.B) {
 		genesis.WriterKeys = append(genesis.WriterKeys, committee.WriterKey{PublicKey: key, Gateway: id})
 		c.agents = append(c.agents, &simulatedAgent{peer: identity.Peer{Role: identity.RoleGateway, ID: id}})
 	}
-	var err error
-	c.Controller, err = New(Config{StateStore: &controltest.MemoryStore{}, ClusterKey: testClusterKey, Genesis: genesis})
-	require.NoError(b, err)
-	b.Cleanup(startGoroutine(b, c.Run))
+	config := Config{StateStore: &controltest.MemoryStore{}, ClusterKey: testClusterKey, Genesis: genesis}
+	startController := func() (stop func()) {
+		controller, err := New(config)
+		require.NoError(b, err)
+		c.controller.Store(controller)
+		stop = startGoroutine(b, controller.Run)
+		b.Cleanup(stop)
+		return stop
+	}
+	stopController := startController()
+	c.serve = limitReplyBytes(func(ctx context.Context, peer identity.Peer, poll membership.Heartbeat) (membership.HeartbeatReply, error) {
+		return c.controller.Load().ServeHeartbeat(ctx, peer, poll)
+	})
 	ctx, cancel := context.WithCancel(b.Context())
 	defer cancel()
 	for _, agent := range c.agents {
@@ -206,9 +223,9 @@ func BenchmarkScale(b *testing.B) {
 	for _, mode := range []planner.Mode{planner.ModeReplace, planner.ModeReshuffle} {
 		c.runPhase(b, string(mode), func(b *testing.B, startTime time.Time) {
 			request := RotateRequest{Mode: mode, RequestID: rand.Uint64()}
-			result, err := c.Rotate(b.Context(), request)
+			result, err := c.controller.Load().Rotate(b.Context(), request)
 			for errors.Is(err, ErrUnavailable) {
-				result, err = c.Rotate(b.Context(), request)
+				result, err = c.controller.Load().Rotate(b.Context(), request)
 			}
 			require.NoError(b, err)
 			b.ReportMetric(time.Since(startTime).Seconds(), "s-started")
@@ -216,7 +233,12 @@ func BenchmarkScale(b *testing.B) {
 		})
 	}
 	c.runPhase(b, "status", func(b *testing.B, _ time.Time) {
-		_, err := c.GetStatus(b.Context())
+		_, err := c.controller.Load().GetStatus(b.Context())
 		require.NoError(b, err)
+	})
+	c.runPhase(b, "restart", func(b *testing.B, _ time.Time) {
+		stopController()
+		startController()
+		c.waitForAgents(b, time.Now(), func(agent *simulatedAgent) bool { return agent.servedBy.Load() == c.controller.Load() })
 	})
 }

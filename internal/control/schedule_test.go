@@ -43,7 +43,21 @@ func requireCall[Request, Reply any](
 func (c *testCluster) waitForAnnouncement() map[int]map[int]committee.NodeID {
 	time.Sleep(time.Until(*c.getStatus().NextRotation) - testInterval/6 + 5*time.Second)
 	require.True(c.t, c.getStatus().IsRotationAnnounced)
-	return c.gateway.agent.GetView().RoutingState.NextOwners
+	return c.getAnnouncedOwners()
+}
+
+// getAnnouncedOwners returns the union of the announcements that the nodes have received.
+func (c *testCluster) getAnnouncedOwners() nextOwners {
+	announced := nextOwners{}
+	for _, process := range c.processes {
+		for partition, owners := range process.agent.GetView().RoutingState.NextOwners {
+			shards := announced[partition]
+			allocateMap(&shards)
+			maps.Copy(shards, owners)
+			announced[partition] = shards
+		}
+	}
+	return announced
 }
 
 // waitForRotation returns the status just after the next scheduled rotation.
@@ -150,7 +164,7 @@ func TestPauseCancelsAnAnnouncedRotation(t *testing.T) {
 		require.NotEmpty(t, c.waitForAnnouncement())
 		requireCall(c, (*Controller).ChangeSchedule, ScheduleChange{IsPaused: true})
 		time.Sleep(time.Second)
-		require.Empty(t, c.gateway.agent.GetView().RoutingState.NextOwners)
+		require.Empty(t, c.getAnnouncedOwners())
 		c.restartController(&controltest.MemoryStore{})
 		time.Sleep(2*testInterval + testInterval/2)
 		status := c.getStatus()

@@ -58,10 +58,15 @@ func (s *snapshot) editWriterKeys(keys []committee.WriterKey, change Change) err
 	return nil
 }
 
-// hasActiveWriterKey reports whether gateway may write. One that no key names may hold any key without a name.
-func hasActiveWriterKey(keys []committee.WriterKey, gateway string) bool {
-	if !slices.ContainsFunc(keys, func(key committee.WriterKey) bool { return key.Gateway == gateway }) {
-		gateway = ""
+// newWriterCheck returns a function that reports whether a gateway may write. One that no key names may hold any key
+// without a name.
+func newWriterCheck(keys []committee.WriterKey) (hasActiveKey func(gateway string) bool) {
+	isActive := make(map[string]bool, len(keys))
+	for _, key := range keys {
+		isActive[key.Gateway] = isActive[key.Gateway] || !key.Retired
 	}
-	return slices.ContainsFunc(keys, func(key committee.WriterKey) bool { return key.Gateway == gateway && !key.Retired })
+	return func(gateway string) bool {
+		result, isNamed := isActive[gateway]
+		return result || !isNamed && isActive[""]
+	}
 }

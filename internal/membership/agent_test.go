@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/base/durable"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
@@ -130,4 +131,19 @@ func TestLowerFormatIsNeverAdopted(t *testing.T) {
 	require.ErrorContains(t, agent.InstallCommittee(lower), "format 3 is active")
 	require.ErrorContains(t, applyDocuments(agent, membership.Documents{Committee: lower}), "format 3 is active")
 	require.EqualValues(t, 1, agent.GetCommittee().Epoch)
+}
+
+func TestCachedEncodingOfRoutingStateEqualsThePlainOne(t *testing.T) {
+	for _, plain := range []membership.RoutingState{{Version: 1}, {
+		Version: 2, Epoch: 3, DueFormat: 3, DownNodes: map[committee.NodeID]bool{"n1": true},
+		IncompleteSlots: map[int]committee.ShardSet{4095: committee.NewShardSet(5)}, FillAddresses: map[string]string{"g0": "192.0.2.1:7"},
+	}} {
+		cached := *plain.WithCachedEncoding()
+		require.Equal(t, codec.Marshal(plain), codec.Marshal(cached))
+		announced := map[int]map[int]committee.NodeID{1: {2: "n3"}}
+		plain.FillAddresses, plain.NextOwners, cached.FillAddresses, cached.NextOwners = nil, announced, nil, announced
+		var decoded membership.RoutingState
+		require.NoError(t, codec.Unmarshal(codec.Marshal(cached), &decoded))
+		require.Equal(t, plain, decoded)
+	}
 }

@@ -1,6 +1,9 @@
 package membership
 
 import (
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership/reachability"
 )
@@ -26,7 +29,8 @@ type RoutingState struct {
 	Version uint64 `cbor:"1,keyasint"`
 	// Epoch is the epoch of NextOwners and IncompleteSlots, or 0 if they are unknown.
 	Epoch uint64 `cbor:"2,keyasint,omitempty"`
-	// NextOwners announces, by partition and shard, the slots that move in the next epoch. A node gets only its own.
+	// NextOwners announces, by partition and shard, the slots that move in the next epoch. A node gets only its own,
+	// and a gateway none.
 	NextOwners map[int]map[int]committee.NodeID `cbor:"3,keyasint,omitempty"`
 	// IncompleteSlots lists, by partition, the slots whose owner lacks data or has not reported.
 	IncompleteSlots  map[int]committee.ShardSet `cbor:"4,keyasint,omitempty"`
@@ -42,6 +46,35 @@ type RoutingState struct {
 	UnreachableNodes map[committee.NodeID]bool `cbor:"21,keyasint,omitempty"`
 	// DueFormat is a format that every process supports and that the committee does not have yet, or 0.
 	DueFormat int `cbor:"8,keyasint,omitempty"`
+
+	encodedSlots, encodedAddresses cbor.RawMessage
+}
+
+// WithCachedEncoding returns a copy that encodes its largest maps once for all replies. IncompleteSlots and
+// FillAddresses of the copy may be set to nil, but not changed otherwise.
+func (a RoutingState) WithCachedEncoding() *RoutingState {
+	a.encodedSlots, a.encodedAddresses = codec.Marshal(a.IncompleteSlots), codec.Marshal(a.FillAddresses)
+	return &a
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (a RoutingState) MarshalCBOR() ([]byte, error) {
+	type plainFields RoutingState
+	if a.encodedSlots == nil {
+		return codec.Marshal(plainFields(a)), nil
+	}
+	fields := struct {
+		plainFields
+		IncompleteSlots *cbor.RawMessage `cbor:"4,keyasint,omitzero"`
+		FillAddresses   *cbor.RawMessage `cbor:"7,keyasint,omitzero"`
+	}{plainFields: plainFields(a)}
+	if len(a.IncompleteSlots) > 0 {
+		fields.IncompleteSlots = &a.encodedSlots
+	}
+	if len(a.FillAddresses) > 0 {
+		fields.FillAddresses = &a.encodedAddresses
+	}
+	return codec.Marshal(fields), nil
 }
 
 // IsSlotComplete reports whether this epoch's owner is known to hold all the slot's data.
