@@ -28,7 +28,7 @@ func (c *blockCommand) Run(ctx context.Context, g *globals) error {
 	if len(c.IDs) == 0 && !c.ShouldList {
 		return errors.New("expected blob IDs or --list")
 	}
-	listing, err := c.changePolicy(ctx, g, control.PolicyChange{Block: c.IDs})
+	listing, err := c.changePolicy(ctx, g, control.PolicyChange{Block: c.IDs, OmitsBlocked: !c.ShouldList})
 	if c.ShouldList {
 		for _, id := range listing.Blocked {
 			fmt.Println(id)
@@ -38,7 +38,7 @@ func (c *blockCommand) Run(ctx context.Context, g *globals) error {
 }
 
 func (c *unblockCommand) Run(ctx context.Context, g *globals) error {
-	_, err := c.changePolicy(ctx, g, control.PolicyChange{Unblock: c.IDs})
+	_, err := c.changePolicy(ctx, g, control.PolicyChange{Unblock: c.IDs, OmitsBlocked: true})
 	return err
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 // maxMessageSize limits every request and reply of the control API.
-const maxMessageSize = 8 << 20
+const maxMessageSize = 16 << 20
 
 // endpoint describes one POST route of the control API to both the server and the client.
 type endpoint[Request, Reply any] struct {

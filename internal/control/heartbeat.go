@@ -214,8 +214,8 @@ func (h *heartbeatHandler) buildReplyLocked(peer identity.Peer, s *session, poll
 	sendsState := current.isRecovered || isGateway && h.isStalledLocked() && !h.recovery.isCommitteeWithheldLocked()
 	sendsRestrictions := !isGateway && h.replication.storesRestrictionsLocked(node, poll)
 	if (sendsState || sendsRestrictions) && poll.PolicyVersion < current.policy.Version {
-		if h.startPolicyTransferLocked(peer, s) {
-			reply.Documents.Policy = current.documents.Policy
+		if h.startPolicyTransferLocked(peer, s, current.policyHistory.EstimateUpdateSize(poll.PolicyID)) {
+			reply.Documents.Policy = current.policyHistory.GetUpdate(poll.PolicyID)
 		} else if isGateway || h.checkpointReplicas[node] > 0 {
 			// RoutingState confirms a gateway's policy, and a checkpoint makes a checkpoint replica count as intact.
 			return reply, acceptance

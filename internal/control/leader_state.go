@@ -72,6 +72,7 @@ func loadLeaderState(ctx context.Context, config Config) (*leaderState, error) {
 		return nil, fmt.Errorf("parse the stored state: %w", err)
 	}
 	loaded.genesis, l.storeVersion = config.Genesis, version
+	loaded.policyHistory = loaded.policyHistory.WithPolicy(documents.Policy)
 	l.publishLocked(loaded)
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	config.Logger.Info("leading; collecting state from the nodes", "stored_epoch", loaded.getEpoch())
@@ -122,7 +123,7 @@ func (l *leaderState) commitState(edit func(next *snapshot) error) error {
 		l.cancel(err)
 		return err
 	}
-	l.storeVersion = version
+	l.storeVersion, next.policyHistory = version, previous.policyHistory.WithPolicy(next.documents.Policy)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.publishLocked(next)

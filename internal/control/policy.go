@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// MaxBlockedCount limits the blocklist, which every gateway holds whole.
-	MaxBlockedCount = 20_000
+	// MaxBlockedCount limits the blocklist, which is part of every write to the StateStore.
+	MaxBlockedCount = 200_000
+	// maxSmallBlockedCount limits it before format 3, and limits the blocks that a checkpoint holds.
+	maxSmallBlockedCount = 20_000
 	// MaxTokenCount limits the access tokens.
 	MaxTokenCount = 1_000
 
@@ -38,6 +40,8 @@ type PolicyChange struct {
 	// AddIssuer gets its CreatedAt from the controller. RevokeIssuers is like RevokeTokens.
 	AddIssuer     *membership.Issuer `json:"add_issuer,omitempty"`
 	RevokeIssuers []string           `json:"revoke_issuers,omitempty"`
+	// OmitsBlocked leaves PolicyListing.Blocked empty.
+	OmitsBlocked bool `json:"omits_blocked,omitempty"`
 }
 
 // NewToken describes a token to add.
@@ -105,7 +109,7 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 	policy := changed.policy
 	listing := PolicyListing{
 		Version: policy.Version,
-		Blocked: slices.AppendSeq([]blob.ID{}, maps.Keys(policy.Blocklist)),
+		Blocked: []blob.ID{},
 		Tokens:  []membership.Token{},
 	}
 	listing.PendingRevocations = slices.Sorted(maps.Keys(changed.Restrictions.RevokedTokens))
@@ -114,7 +118,9 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 	for _, token := range policy.Tokens {
 		listing.Tokens = append(listing.Tokens, token.ApplyDefaults())
 	}
-	slices.SortFunc(listing.Blocked, blob.CompareIDs)
+	if !change.OmitsBlocked {
+		listing.Blocked = append(listing.Blocked, policy.Blocklist...)
+	}
 	slices.SortFunc(listing.Tokens, func(a, b membership.Token) int { return strings.Compare(a.Name, b.Name) })
 	if err := t.policy.waitForDelivery(ctx, &listing); err != nil {
 		return listing, err
@@ -154,7 +160,7 @@ func (w *policyWriter) editPolicy(next *snapshot, change PolicyChange) error {
 			return err
 		}
 	}
-	if err := checkPolicySize(policy); err != nil {
+	if err := checkPolicySize(policy, next.committee); err != nil {
 		return err
 	}
 	if !areRulesEqual(policy, next.policy) {
@@ -165,15 +171,8 @@ func (w *policyWriter) editPolicy(next *snapshot, change PolicyChange) error {
 
 // copyWithEdits returns policy with change applied, except for its additions. It does not modify the maps of policy.
 func copyWithEdits(policy membership.Policy, change PolicyChange) membership.Policy {
-	policy.Blocklist, policy.Tokens = maps.Clone(policy.Blocklist), maps.Clone(policy.Tokens)
-	allocateMap(&policy.Blocklist)
+	policy.Blocklist, policy.Tokens = policy.Blocklist.WithChanges(change.Block, change.Unblock), maps.Clone(policy.Tokens)
 	allocateMap(&policy.Tokens)
-	for _, id := range change.Block {
-		policy.Blocklist[id] = true
-	}
-	for _, id := range change.Unblock {
-		delete(policy.Blocklist, id)
-	}
 	maps.DeleteFunc(policy.Tokens, func(_ blob.Hash, token membership.Token) bool {
 		return slices.Contains(change.RevokeTokens, token.Name)
 	})
@@ -184,7 +183,10 @@ func copyWithEdits(policy membership.Policy, change PolicyChange) membership.Pol
 	return policy
 }
 
-func checkPolicySize(policy membership.Policy) error {
+func checkPolicySize(policy membership.Policy, current *committee.Committee) error {
+	if len(policy.Blocklist) > maxSmallBlockedCount && current.GetFormat() < committee.AccessFormat {
+		return newInvalidError("over %d blocked blobs need format 3: finish the upgrade", maxSmallBlockedCount)
+	}
 	if len(policy.Blocklist) > MaxBlockedCount || len(policy.Tokens) > MaxTokenCount {
 		return newInvalidError("the limits are %d blocked blobs and %d tokens", MaxBlockedCount, MaxTokenCount)
 	}
@@ -245,8 +247,11 @@ func (w *policyWriter) restrictPolicy(next *snapshot, change PolicyChange) error
 	for _, name := range change.RevokeIssuers {
 		next.Restrictions.addIssuerRevocation(name, now)
 	}
+	if len(next.Restrictions.BlockedIDs) > maxSmallBlockedCount {
+		return newInvalidError("a leader that has not heard from two thirds of the nodes blocks at most %d blobs", maxSmallBlockedCount)
+	}
 	w.editor.applyRestrictions(next)
-	return checkPolicySize(next.policy)
+	return checkPolicySize(next.policy, next.committee)
 }
 
 // checkRestrictionStored returns an error if a leader has accepted change before its recovery, and no more than

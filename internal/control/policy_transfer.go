@@ -1,7 +1,6 @@
 package control
 
 import (
-	"maps"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
@@ -13,19 +12,33 @@ const (
 	// maxPolicyBytesInFlight is the size of the unconfirmed policy replies beyond which an ordinary node must wait.
 	// It is doubled for a checkpoint replica, and again for a gateway. Without a limit, all transfers would time out together.
 	maxPolicyBytesInFlight = 2 << 20
+	// An update of at most maxUnlimitedPolicyBytes never waits, so that a block overtakes the transfers of whole policies.
+	maxUnlimitedPolicyBytes = 16 << 10
+	// With more than maxWokenSessionCount sessions, a new poll arrives every 3 ms, so the end of a transfer need not wake them all.
+	maxWokenSessionCount = 1000
 	// policyTransferTimeout ends a transfer whose receiver sends no further poll.
 	policyTransferTimeout = 2 * membership.PollDuration
 )
 
 // policyTransfers tracks the replies that carry the policy. The term's mutex guards it.
 type policyTransfers struct {
-	startTimes map[identity.Peer]time.Time
+	open map[identity.Peer]policyTransfer
+	// totalSize is the sum over open.
+	totalSize int
 	// deferredAt is when a process last had to wait for its first transfer of a version.
 	deferredAt time.Time
 }
 
-// startPolicyTransferLocked reports whether the reply to peer may carry the policy, and then counts the transfer.
-func (h *heartbeatHandler) startPolicyTransferLocked(peer identity.Peer, s *session) bool {
+type policyTransfer struct {
+	startTime time.Time
+	size      int
+}
+
+// startPolicyTransferLocked reports whether the reply to peer may carry a policy update of size bytes, and then counts the transfer.
+func (h *heartbeatHandler) startPolicyTransferLocked(peer identity.Peer, s *session, size int) bool {
+	if size <= maxUnlimitedPolicyBytes {
+		return true
+	}
 	transfers, limit := &h.policyTransfers, maxPolicyBytesInFlight
 	isRetry := peer.Role == identity.RoleNode && s.sentPolicyVersion == h.current.policy.Version
 	if peer.Role == identity.RoleGateway {
@@ -33,29 +46,37 @@ func (h *heartbeatHandler) startPolicyTransferLocked(peer identity.Peer, s *sess
 	} else if h.checkpointReplicas[committee.NodeID(peer.ID)] > 0 {
 		limit *= 2
 	}
-	isFull := func() bool { return len(transfers.startTimes)*len(h.current.documents.Policy) >= limit }
-	if isFull() {
-		maps.DeleteFunc(transfers.startTimes, func(_ identity.Peer, startTime time.Time) bool {
-			return time.Since(startTime) > policyTransferTimeout
-		})
+	if transfers.totalSize >= limit {
+		for receiver, transfer := range transfers.open {
+			if time.Since(transfer.startTime) > policyTransferTimeout {
+				transfers.removeTransfer(receiver)
+			}
+		}
 	}
 	// A node that cannot persist the policy retries forever, and must not starve the others.
-	if isFull() || isRetry && transfers.hasDeferredProcess() {
+	if transfers.totalSize >= limit || isRetry && transfers.hasDeferredProcess() {
 		if !isRetry {
 			transfers.deferredAt = time.Now()
 		}
 		return false
 	}
-	allocateMap(&transfers.startTimes)
-	transfers.startTimes[peer], s.sentPolicyVersion = time.Now(), h.current.policy.Version
+	transfers.removeTransfer(peer)
+	allocateMap(&transfers.open)
+	transfers.open[peer], transfers.totalSize = policyTransfer{time.Now(), size}, transfers.totalSize+size
+	s.sentPolicyVersion = h.current.policy.Version
 	return true
 }
 
 func (h *heartbeatHandler) finishPolicyTransferLocked(peer identity.Peer) {
-	if _, isStarted := h.policyTransfers.startTimes[peer]; isStarted && h.policyTransfers.hasDeferredProcess() {
+	if _, isStarted := h.policyTransfers.open[peer]; isStarted && h.policyTransfers.hasDeferredProcess() && len(h.sessions) <= maxWokenSessionCount {
 		h.notifyLocked()
 	}
-	delete(h.policyTransfers.startTimes, peer)
+	h.policyTransfers.removeTransfer(peer)
+}
+
+func (p *policyTransfers) removeTransfer(peer identity.Peer) {
+	p.totalSize -= p.open[peer].size
+	delete(p.open, peer)
 }
 
 func (p *policyTransfers) hasDeferredProcess() bool {

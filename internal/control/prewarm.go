@@ -97,7 +97,7 @@ func addPrewarms(policy membership.Policy, request PrewarmRequest, now time.Time
 	prewarms := maps.Clone(policy.Prewarms)
 	allocateMap(&prewarms)
 	for id, prewarm := range request.Blobs {
-		if policy.Blocklist[id] && request.Duration > 0 {
+		if policy.Blocklist.Has(id) && request.Duration > 0 {
 			return nil, newInvalidError("blob %s is blocked", id)
 		} else if prewarm.Size < 0 || prewarm.Size > blob.MaxSize || (blob.Reference{Owner: prewarm.Audience}).Validate() != nil {
 			return nil, newInvalidError("blob %s has the size %d and the audience %.100q, expected those of a record", id, prewarm.Size, prewarm.Audience)

@@ -2,6 +2,7 @@ package control
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/membership"
@@ -102,6 +103,6 @@ func (e *stateEditor) finishRestrictions(next *snapshot) {
 }
 
 func areRulesEqual(a, b membership.Policy) bool {
-	return maps.Equal(a.Blocklist, b.Blocklist) && maps.Equal(a.Tokens, b.Tokens) &&
+	return slices.Equal(a.Blocklist, b.Blocklist) && maps.Equal(a.Tokens, b.Tokens) &&
 		maps.EqualFunc(a.Issuers, b.Issuers, membership.Issuer.HasSameRights)
 }

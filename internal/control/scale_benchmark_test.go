@@ -39,11 +39,11 @@ const maxSimulatedCopyTime = 20 * time.Second
 // scaleCluster is a real controller with simulated agents. Those share the parsed committee and store nothing, so
 // the process's CPU time is mostly the controller's. Replies are encoded, but not sent.
 type scaleCluster struct {
-	controller atomic.Pointer[Controller]
-	serve      heartbeatServer
-	agents     []*simulatedAgent
-	sentBytes  atomic.Int64
-	committees sync.Map // epoch to func() *simulatedEpoch
+	controller                 atomic.Pointer[Controller]
+	serve                      heartbeatServer
+	agents                     []*simulatedAgent
+	sentBytes, checkpointBytes atomic.Int64
+	committees                 sync.Map // epoch to func() *simulatedEpoch
 }
 
 // simulatedEpoch is a committee and, by node, the slots that have moved to it.
@@ -104,6 +104,7 @@ func (c *scaleCluster) runAgent(ctx context.Context, agent *simulatedAgent) erro
 		requestContext, endRequest := context.WithCancel(ctx)
 		reply, err := c.serve(requestContext, agent.peer, poll)
 		c.sentBytes.Add(int64(len(codec.Marshal(reply))))
+		c.checkpointBytes.Add(int64(len(reply.Documents.Checkpoint)))
 		endRequest()
 		if poll.Collected = nil; err != nil {
 			wait.Sleep(ctx, wait.ApplyJitter(time.Second))
@@ -139,8 +140,8 @@ func (c *scaleCluster) runAgent(ctx context.Context, agent *simulatedAgent) erro
 				poll.CheckpointHash = blob.Sum(signed)
 			}
 		}
-		if signed := reply.Documents.Policy; signed != nil && &signed[0] == &latest.documents.Policy[0] {
-			poll.PolicyVersion = latest.policy.Version
+		if update := reply.Documents.Policy; update != nil && len(update) == len(latest.policyHistory.GetUpdate(poll.PolicyID)) {
+			poll.PolicyVersion, poll.PolicyID = latest.policy.Version, latest.policyHistory.GetID()
 		}
 		if routing := reply.RoutingState; routing != nil {
 			poll.RoutingStateVersion = routing.Version
@@ -153,7 +154,7 @@ func (c *scaleCluster) runAgent(ctx context.Context, agent *simulatedAgent) erro
 // waitForAgents returns the seconds from startTime until every agent satisfies isDone.
 func (c *scaleCluster) waitForAgents(b *testing.B, startTime time.Time, isDone func(*simulatedAgent) bool) float64 {
 	for slices.ContainsFunc(c.agents, func(agent *simulatedAgent) bool { return !isDone(agent) }) {
-		require.Less(b, time.Since(startTime), 2*time.Minute)
+		require.Less(b, time.Since(startTime), 10*time.Minute)
 		time.Sleep(20 * time.Millisecond)
 	}
 	return time.Since(startTime).Seconds()
@@ -176,12 +177,13 @@ func (c *scaleCluster) measureEpoch(b *testing.B, epoch uint64, startTime time.T
 // runPhase runs one iteration of run, and reports the CPU time and the bytes of all replies.
 func (c *scaleCluster) runPhase(b *testing.B, name string, run func(b *testing.B, startTime time.Time)) {
 	b.Run(name, func(b *testing.B) {
-		startBytes, startCPUTime := c.sentBytes.Load(), getProcessCPUTime(b)
+		startCPUTime := getProcessCPUTime(b)
 		for b.Loop() {
 			run(b, time.Now())
 		}
 		b.ReportMetric((getProcessCPUTime(b) - startCPUTime).Seconds(), "s-CPU")
-		b.ReportMetric(float64(c.sentBytes.Load()-startBytes)/1e6, "MB-sent")
+		b.ReportMetric(float64(c.sentBytes.Swap(0))/1e6, "MB-sent")
+		b.ReportMetric(float64(c.checkpointBytes.Swap(0))/1e6, "MB-checkpoints")
 	})
 }
 
@@ -236,6 +238,22 @@ func BenchmarkScale(b *testing.B) {
 		_, err := c.controller.Load().GetStatus(b.Context())
 		require.NoError(b, err)
 	})
+	blockBlobs := func(b *testing.B, startTime time.Time, count int) {
+		ids := make([]blob.ID, count)
+		for index := range ids {
+			ids[index] = blob.ID(blob.Sum(fmt.Append(nil, rand.Uint64())))
+		}
+		listing, err := c.controller.Load().ChangePolicy(b.Context(), PolicyChange{Block: ids, OmitsBlocked: true})
+		require.NoError(b, err)
+		hasPolicy := func(agent *simulatedAgent) bool { return agent.policyVersion.Load() >= listing.Version }
+		b.ReportMetric(c.waitForAgents(b, startTime, func(agent *simulatedAgent) bool {
+			return agent.peer.Role == identity.RoleNode || hasPolicy(agent)
+		}), "s-gateways")
+		c.waitForAgents(b, startTime, hasPolicy)
+	}
+	for _, count := range []int{MaxBlockedCount - 1001, 1000, 1} {
+		c.runPhase(b, fmt.Sprint("block-", count), func(b *testing.B, startTime time.Time) { blockBlobs(b, startTime, count) })
+	}
 	c.runPhase(b, "restart", func(b *testing.B, _ time.Time) {
 		stopController()
 		startController()

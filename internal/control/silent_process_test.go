@@ -121,7 +121,7 @@ func TestNodeWithTwoProcessesCountsAsFailed(t *testing.T) {
 
 func TestLargePolicyIsSentToFewNodesAtOnce(t *testing.T) {
 	runClusterTest(t, 4, 20, nil, func(t *testing.T, c *testCluster) {
-		ids := make([]blob.ID, MaxBlockedCount)
+		ids := make([]blob.ID, maxSmallBlockedCount)
 		for index := range ids {
 			ids[index] = blob.ID{byte(index), byte(index >> 8)}
 		}

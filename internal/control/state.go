@@ -137,6 +137,8 @@ type snapshot struct {
 	// documents is the signed form of the fields above, and the value in the StateStore.
 	documents      membership.Documents
 	checkpointHash blob.Hash
+	// policyHistory ends with documents.Policy once the snapshot is published. It is not stored.
+	policyHistory membership.PolicyHistory
 
 	// genesis stands in for committee while that is nil. It is not stored.
 	genesis Genesis

@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/membership"
 )
@@ -85,7 +84,7 @@ func TestRevokedContentIsNotServedFromTheDiskAndLeavesItUnread(t *testing.T) {
 			record.ExpiresAt = time.Now().UnixMilli()
 			g.records[expired.id], g.privateOwners[hidden.id] = g.keys.SignRecord(record), testToken
 		})
-		g.changePolicy(func(policy *membership.Policy) { policy.Blocklist = map[blob.ID]bool{blocked.id: true} })
+		g.changePolicy(func(policy *membership.Policy) { policy.Blocklist = membership.Blocklist{blocked.id} })
 		time.Sleep(fetch.MaxResultAge)
 		g.startDiskEdge()
 		require.Len(t, g.listDiskFiles(""), 12)

@@ -61,7 +61,7 @@ func runEdgeGroup(t *testing.T, gatewayCount int, roundTrip time.Duration, test 
 			g.addGateway(getGatewayID(index))
 		}
 		g.changePolicy(func(policy *membership.Policy) {
-			policy.Blocklist, policy.Tokens = map[blob.ID]bool{}, map[blob.Hash]membership.Token{}
+			policy.Blocklist, policy.Tokens = nil, map[blob.Hash]membership.Token{}
 			policy.Tokens[membership.HashToken(serviceSecret)] = membership.Token{Name: serviceSecret, Owner: serviceSecret, IsS3Service: true}
 			for _, secret := range []string{testToken, otherToken} {
 				policy.Tokens[membership.HashToken(secret)] = membership.Token{Name: secret, Owner: secret, CanDelete: true}

@@ -31,8 +31,8 @@ func (g *Gateway) serveEdgeSync(ctx context.Context, call *rpc.Call) error {
 		}
 		_, err := agent.FindToken("")
 		reply.IsPolicyConfirmed = !errors.Is(err, membership.ErrNoPolicy)
-		if version, signed := agent.GetSignedPolicy(); version > request.PolicyVersion {
-			reply.Policy = signed
+		if version, history := agent.GetSignedPolicy(); version > request.PolicyVersion {
+			reply.Policy = history.GetUpdate(request.PolicyID)
 		}
 		var signedCommittee []byte
 		if current.Epoch > request.Epoch {

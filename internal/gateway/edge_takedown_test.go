@@ -74,7 +74,7 @@ func TestBlockReachesTheEdgeAlthoughSomeGatewaysMissIt(t *testing.T) {
 		g.readThroughEdge(b)
 		ended := g.startSlowRead(b)
 		g.network.Pause("g0")
-		g.changePolicy(func(policy *membership.Policy) { policy.Blocklist[b.id] = true }, 0)
+		g.changePolicy(func(policy *membership.Policy) { policy.Blocklist = policy.Blocklist.WithChanges([]blob.ID{b.id}, nil) }, 0)
 		require.Less(t, g.waitForStatus(b, http.StatusUnavailableForLegalReasons), 3*time.Second)
 		client := <-ended
 		require.True(t, client.isReset)
@@ -151,7 +151,9 @@ func TestIdentityOfAnEdgeGivesNoRight(t *testing.T) {
 		g.editState(func() { g.privateOwners[private.id] = testToken })
 		require.Equal(t, http.StatusOK, g.gateways[0].sendAuthorized(http.MethodGet, private.path, nil).Code)
 		g.gateways[0].requireRead(blocked)
-		g.changePolicy(func(policy *membership.Policy) { policy.Blocklist[blocked.id] = true })
+		g.changePolicy(func(policy *membership.Policy) {
+			policy.Blocklist = policy.Blocklist.WithChanges([]blob.ID{blocked.id}, nil)
+		})
 		for _, test := range []struct {
 			id              blob.ID
 			audience, token string

@@ -41,7 +41,9 @@ func TestIdentityOfAnEdgeGetsAPrivateBlobOnlyWhileItIsPrewarmed(t *testing.T) {
 		g.changePolicy(func(policy *membership.Policy) { policy.Prewarms = nil })
 		require.False(t, isServed(prewarmed.id, testToken), "after the release")
 		startPrewarm()
-		g.changePolicy(func(policy *membership.Policy) { policy.Blocklist[prewarmed.id] = true })
+		g.changePolicy(func(policy *membership.Policy) {
+			policy.Blocklist = policy.Blocklist.WithChanges([]blob.ID{prewarmed.id}, nil)
+		})
 		require.False(t, isServed(prewarmed.id, testToken), "after a block")
 	})
 }

@@ -91,12 +91,17 @@ func (a *Agent) adoptCheckpoint(signed []byte, persist persistFunc) error {
 
 // adoptPolicy enforces a newer policy even if it cannot be persisted. The heartbeat reports
 // only the persisted version, so the controller then sends it again.
-func (a *Agent) adoptPolicy(signed []byte, persist persistFunc) error {
+func (a *Agent) adoptPolicy(update []byte, persist persistFunc) error {
+	history := a.policy.Load().history
+	signed, err := history.expandUpdate(update)
+	if err != nil {
+		return err
+	}
 	next, err := ParseDocument[Policy](signed, a.config.ClusterKey)
 	if err != nil || next.Version < a.policy.Load().Version {
 		return err
 	}
-	a.policy.Store(&signedPolicy{next, signed})
+	a.policy.Store(&signedPolicy{next, history.WithPolicy(signed)})
 	close(*a.policyChanged.Swap(new(make(chan struct{}))))
 	if err := persist(policyFile, signed); err != nil {
 		return err

@@ -76,7 +76,7 @@ func TestFailingDiskHoldsBackCommitteesButNotTheBlocklist(t *testing.T) {
 	failure := &errorfs.Toggle{Injector: errorfs.ErrInjected}
 	agent := newAgent(t, cluster, errorfs.Wrap(vfs.NewMem(), failure))
 	failure.On()
-	policy := membership.Policy{Version: 1, Blocklist: map[blob.ID]bool{{1}: true}}
+	policy := membership.Policy{Version: 1, Blocklist: membership.Blocklist{{1}}}
 	require.ErrorIs(t, applyDocuments(agent, membership.Documents{
 		Committee: cluster.Committee.Bytes(), Policy: membership.SignDocument(cluster.ClusterKey, policy),
 	}), errorfs.ErrInjected)

@@ -53,6 +53,6 @@ func ParseDocument[T Document](signed []byte, key ed25519.PublicKey) (T, error) 
 	if !ed25519.Verify(key, append([]byte(document.getDomain()), payload...), signature) {
 		return document, fmt.Errorf("%T is not signed by the cluster key", document)
 	}
-	err := codec.Unmarshal(payload, &document)
+	err := codec.UnmarshalSigned(payload, &document)
 	return document, err
 }

@@ -184,6 +184,7 @@ func (a *Agent) describeDocuments(collect *CollectRequest) Heartbeat {
 		Epoch:               a.getEpoch(),
 		PolicyVersion:       a.persistedPolicyVersion,
 		RoutingStateVersion: a.routingState.Version,
+		PolicyID:            a.policy.Load().history.GetID(),
 	}
 	if a.documents.Checkpoint != nil {
 		heartbeat.CheckpointHash = blob.Sum(a.documents.Checkpoint)

@@ -95,6 +95,8 @@ type Heartbeat struct {
 	RoutingStateVersion uint64                 `cbor:"8,keyasint,omitempty"`
 	Report              *NodeReport            `cbor:"9,keyasint,omitempty"`
 	FaultReports        []FaultReport          `cbor:"10,keyasint,omitempty"`
+	// PolicyID lets the reply's Documents.Policy be a result of PolicyHistory.GetUpdate.
+	PolicyID PolicyID `cbor:"125,keyasint,omitempty"`
 	// Collected answers the CollectRequest of the previous reply.
 	Collected *Documents `cbor:"11,keyasint,omitempty"`
 	// FillAddress is where a gateway serves fills, if it does. The controller completes an unspecified host.

@@ -20,8 +20,8 @@ var (
 
 // Policy is what processes enforce besides the committee: the blocklist, the access tokens, their issuers and the admins.
 type Policy struct {
-	Version   uint64           `cbor:"1,keyasint"`
-	Blocklist map[blob.ID]bool `cbor:"2,keyasint,omitempty"`
+	Version   uint64    `cbor:"1,keyasint"`
+	Blocklist Blocklist `cbor:"2,keyasint,omitzero"`
 	// Tokens are keyed by HashToken. The secrets are stored nowhere.
 	Tokens map[blob.Hash]Token `cbor:"3,keyasint,omitempty"`
 	// Edges holds the enrolled edges by ID, from format 3 on.
@@ -72,19 +72,19 @@ func HashToken(secret string) blob.Hash {
 	return sha256.Sum256([]byte(secret))
 }
 
-// signedPolicy is a policy and its signed encoding.
+// signedPolicy is a policy, and the history that ends with its signed encoding.
 type signedPolicy struct {
 	Policy
-	encoded []byte
+	history PolicyHistory
 }
 
 // GetSignedPolicy returns the held policy for forwarding. Without one, version is 0.
-func (a *Agent) GetSignedPolicy() (version uint64, signed []byte) {
+func (a *Agent) GetSignedPolicy() (version uint64, history PolicyHistory) {
 	policy := a.policy.Load()
-	return policy.Version, policy.encoded
+	return policy.Version, policy.history
 }
 
-// InstallPolicy verifies and adopts a policy that a peer forwarded. It ignores an older one.
+// InstallPolicy verifies and adopts the result of a peer's PolicyHistory.GetUpdate. It ignores an older one.
 func (a *Agent) InstallPolicy(signed []byte) error {
 	defer a.lockDocuments()()
 	return a.adoptPolicy(signed, a.writeFile)
@@ -104,7 +104,7 @@ func (a *Agent) HasPolicy() bool {
 
 // IsBlocked reports whether the operator has blocked the blob id.
 func (a *Agent) IsBlocked(id blob.ID) bool {
-	return a.policy.Load().Blocklist[id]
+	return a.policy.Load().Blocklist.Has(id)
 }
 
 // FindToken returns the token of secret, ErrUnknownToken or ErrNoPolicy. It takes no lock.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/membership"
 )
 
 // The methods that an edge calls on a gateway, besides MethodListRevocations. Each reply starts with a part whose header
@@ -37,8 +38,9 @@ type GatewayStatus struct {
 // EdgeSyncRequest names the documents that an edge holds. The reply is one EdgeSyncReply, whose payload is the signed
 // committee if that is newer.
 type EdgeSyncRequest struct {
-	Epoch         uint64 `cbor:"1,keyasint,omitempty"`
-	PolicyVersion uint64 `cbor:"2,keyasint,omitempty"`
+	Epoch         uint64              `cbor:"1,keyasint,omitempty"`
+	PolicyVersion uint64              `cbor:"2,keyasint,omitempty"`
+	PolicyID      membership.PolicyID `cbor:"125,keyasint,omitempty"`
 	// MaxHoldTime is how long the gateway may wait for a newer document.
 	MaxHoldTime time.Duration `cbor:"3,keyasint,omitempty"`
 }
@@ -46,7 +48,7 @@ type EdgeSyncRequest struct {
 // EdgeSyncReply describes the gateway at least HoldTime after the request arrived.
 type EdgeSyncReply struct {
 	HoldTime time.Duration `cbor:"1,keyasint,omitempty"`
-	// Policy is the signed policy, if it is newer.
+	// Policy is the result of membership.PolicyHistory.GetUpdate, if the policy is newer.
 	Policy []byte `cbor:"2,keyasint,omitempty"`
 	// IsPolicyConfirmed means that the gateway accepts tokens.
 	IsPolicyConfirmed bool `cbor:"3,keyasint,omitempty"`

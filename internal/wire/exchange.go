@@ -24,9 +24,9 @@ func ServeExchange(agent *membership.Agent, call *rpc.Call, reply CommitteeExcha
 		}
 	}
 	if request.PolicyVersion != nil {
-		version, signedPolicy := agent.GetSignedPolicy()
+		version, history := agent.GetSignedPolicy()
 		if reply.PolicyVersion = &version; version > *request.PolicyVersion {
-			reply.Policy = signedPolicy
+			reply.Policy = history.GetUpdate(request.PolicyID)
 		}
 	}
 	return call.Send(codec.Marshal(reply), signedCommittee)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
@@ -64,6 +65,8 @@ type CommitteeExchange struct {
 	// PolicyVersion, in a request, asks for the version of the other side's policy, and for Policy if that is higher.
 	PolicyVersion *uint64 `cbor:"10,keyasint,omitempty"`
 	Policy        []byte  `cbor:"11,keyasint,omitempty"`
+	// PolicyID, in a request, lets Policy be a result of membership.PolicyHistory.GetUpdate.
+	PolicyID membership.PolicyID `cbor:"125,keyasint,omitempty"`
 	// ReachesShards, in a gateway's reply, means that it reached f + 1 shards within the last seconds.
 	ReachesShards bool `cbor:"12,keyasint,omitempty"`
 }

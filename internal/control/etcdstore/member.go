@@ -279,8 +279,8 @@ func (s *Store) newEtcdConfig(generation string) *embed.Config {
 	}
 	config.TlsMinVersion = "TLS1.3"
 	// Every log entry holds the whole state, so few of them may stay in memory.
-	config.SnapshotCount, config.SnapshotCatchUpEntries = 64, 64
-	config.MaxRequestBytes = 8 << 20
+	config.SnapshotCount, config.SnapshotCatchUpEntries = 16, 16
+	config.MaxRequestBytes = 16 << 20
 	config.LogLevel = "panic"
 	return config
 }

@@ -30,7 +30,7 @@ const (
 	// idleConnectionTimeout exceeds the interval of status requests.
 	idleConnectionTimeout = 5 * time.Second
 	// maxReplySize admits a state snapshot, whose value is in base64.
-	maxReplySize = 16 << 20
+	maxReplySize = 24 << 20
 )
 
 // memberStatus is one member's answer to a status request.

@@ -24,7 +24,7 @@ import (
 )
 
 // compactionInterval is the number of revisions between two compactions of etcd's history.
-const compactionInterval = 64
+const compactionInterval = 16
 
 var (
 	stateKey      = []byte("gimbal/state")

@@ -81,8 +81,9 @@ func (u *Upstream) pollDocuments(ctx context.Context) {
 // syncDocuments renews the lease from m. It gives up when m is silent, so that another gateway is asked.
 func (u *Upstream) syncDocuments(ctx context.Context, m *member) error {
 	agent := u.config.Agent
-	var request wire.EdgeSyncRequest
-	if request.PolicyVersion, _ = agent.GetSignedPolicy(); u.HasPolicy() {
+	version, history := agent.GetSignedPolicy()
+	request := wire.EdgeSyncRequest{PolicyVersion: version, PolicyID: history.GetID()}
+	if u.HasPolicy() {
 		request.MaxHoldTime = syncHoldTime
 		if _, err := agent.FindToken(""); errors.Is(err, membership.ErrNoPolicy) {
 			request.MaxHoldTime /= 10 // A confirmation does not end the hold.

@@ -238,8 +238,8 @@ func (m *Monitor) exchangeDocuments(
 	ctx context.Context, targets []rpc.Target, isDone func(rpc.Target, wire.CommitteeExchange) bool,
 ) (rejectingTargets []rpc.Target) {
 	agent := m.config.Agent
-	version, _ := agent.GetSignedPolicy()
-	header := wire.CommitteeExchange{PolicyVersion: &version}
+	version, history := agent.GetSignedPolicy()
+	header := wire.CommitteeExchange{PolicyVersion: &version, PolicyID: history.GetID()}
 	if current := agent.GetCommittee(); current != nil {
 		header.Epoch = current.Epoch
 	}
