@@ -130,7 +130,7 @@ type ReportCopyRequest struct {
 	IsContentDamaged bool    `cbor:"2,keyasint,omitempty"`
 }
 
-// RevocationsRequest asks for the rest of the revocation lists of some partitions, from a node or a gateway.
+// RevocationsRequest asks for the rest of the revocation lists of some partitions of a node.
 type RevocationsRequest struct {
 	// Cursors has one entry per partition. They count only if ListID is the receiver's.
 	Cursors map[int]uint64 `cbor:"1,keyasint"`
@@ -146,6 +146,18 @@ type RevocationsReply struct {
 	Pages map[int]lease.Page `cbor:"1,keyasint,omitempty"`
 	// ListID is random, and changes when the sender's lists start again.
 	ListID uint64 `cbor:"2,keyasint"`
-	// IsTruncated means that a gateway has omitted partitions for the length.
-	IsTruncated bool `cbor:"50,keyasint,omitempty"`
+}
+
+// TablesRequest is the request of MethodListRevocations to a gateway. Package revocation encodes its cursors and the reply's pages.
+type TablesRequest struct {
+	// Cursors has one for each partition, in order. They count only if ListID is the receiver's.
+	Cursors []byte `cbor:"125,keyasint"`
+	ListID  uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// TablesReply has the pages of the first partitions, which are all of them unless IsTruncated.
+type TablesReply struct {
+	Pages       []byte `cbor:"125,keyasint"`
+	ListID      uint64 `cbor:"2,keyasint"`
+	IsTruncated bool   `cbor:"50,keyasint,omitempty"`
 }

@@ -62,8 +62,8 @@ func (u *Upstream) pollRevocations(ctx context.Context) {
 }
 
 // listRevocations is a revocation.Caller.
-func (m *member) listRevocations(ctx context.Context, request wire.RevocationsRequest) (wire.RevocationsReply, error) {
-	return callGateway[wire.RevocationsReply](ctx, m, wire.MethodListRevocations, request, nil)
+func (m *member) listRevocations(ctx context.Context, request wire.TablesRequest) (wire.TablesReply, error) {
+	return callGateway[wire.TablesReply](ctx, m, wire.MethodListRevocations, request, nil)
 }
 
 // callGateway calls a method whose reply is one header. Unless mayAbandon is nil, the call fails once m is silent and

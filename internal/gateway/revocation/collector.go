@@ -73,7 +73,7 @@ func (c *Collector) ServeTables(call *rpc.Call) error {
 	if call.Peer.Role != identity.RoleGateway && call.Peer.Role != identity.RoleEdge {
 		return fmt.Errorf("%s may not call method %d", call.Peer, call.Method)
 	}
-	var request wire.RevocationsRequest
+	var request wire.TablesRequest
 	if err := codec.Unmarshal(call.Header, &request); err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (c *Collector) copyFromCandidates(ctx context.Context) (pollAge time.Durati
 }
 
 func (c *Collector) newCaller(target rpc.Target) Caller {
-	return func(ctx context.Context, request wire.RevocationsRequest) (reply wire.RevocationsReply, _ error) {
+	return func(ctx context.Context, request wire.TablesRequest) (reply wire.TablesReply, _ error) {
 		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 		defer cancel()
 		part, err := c.client.Endpoint.Call(ctx, target, rpc.Request{

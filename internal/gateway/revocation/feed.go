@@ -10,6 +10,7 @@ package revocation
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -55,23 +56,26 @@ func (f *Feed) HasRevocation(params blob.Params, id blob.ID) bool {
 }
 
 // getReply returns the pages that follow the cursors of request.
-func (f *Feed) getReply(request wire.RevocationsRequest) (wire.RevocationsReply, error) {
-	reply, revocationCount := wire.RevocationsReply{Pages: map[int]lease.Page{}, ListID: f.listID}, 0
-	for partition, cursor := range request.Cursors {
-		if partition < 0 || partition >= len(f.tables) {
-			return reply, fmt.Errorf("the partition is %d, expected 0 to %d", partition, len(f.tables)-1)
+func (f *Feed) getReply(request wire.TablesRequest) (wire.TablesReply, error) {
+	reply, cursors, revocationCount := wire.TablesReply{ListID: f.listID}, varintReader{data: request.Cursors}, 0
+	for partition := 0; len(cursors.data) > 0; partition++ {
+		if partition == len(f.tables) {
+			return reply, fmt.Errorf("the request has over %d cursors", len(f.tables))
+		} else if reply.IsTruncated = revocationCount >= wire.MaxReplyRevocationCount; reply.IsTruncated {
+			break
 		}
+		cursor := cursors.readValue()
 		if request.ListID != f.listID {
 			cursor = 0
 		}
-		if revocationCount >= wire.MaxReplyRevocationCount {
-			reply.IsTruncated = true
-		} else if page, checkTime := f.tables[partition].GetPage(cursor); !checkTime.IsZero() {
+		if page, checkTime := f.tables[partition].GetPage(cursor); checkTime.IsZero() {
+			reply.Pages = appendPage(reply.Pages, nil)
+		} else {
 			page.Age = wait.GetAge(checkTime)
-			reply.Pages[partition], revocationCount = page, revocationCount+len(page.Revocations)
+			reply.Pages, revocationCount = appendPage(reply.Pages, &page), revocationCount+len(page.Revocations)
 		}
 	}
-	return reply, nil
+	return reply, cursors.err
 }
 
 // Position is how much of one node's or gateway's lists a Feed has. The zero value is their start.
@@ -88,37 +92,41 @@ func (p *Position) acceptListID(listID uint64) {
 }
 
 // Caller sends wire.MethodListRevocations to one gateway.
-type Caller func(context.Context, wire.RevocationsRequest) (wire.RevocationsReply, error)
+type Caller func(context.Context, wire.TablesRequest) (wire.TablesReply, error)
 
 // CopyTables merges the tables of the gateway behind call, to which position belongs. It reports whether that gateway
 // has checked more than half of the partitions within maxAge.
 func (f *Feed) CopyTables(
 	ctx context.Context, current *committee.Committee, position *Position, call Caller, maxAge time.Duration,
 ) (isCurrent bool, _ error) {
-	minEpoch, currentPartitions := lease.GetLastGatewayRevocation(current), map[int]bool{}
+	minEpoch, currentCount := lease.GetLastGatewayRevocation(current), 0
 	// Every truncated reply completes a partition, unless the gateway is faulty or current is outdated.
 	for range current.Params.PartitionCount {
-		request, sendTime := wire.RevocationsRequest{ListID: position.listID, Cursors: map[int]uint64{}}, time.Now()
+		request, sendTime := wire.TablesRequest{ListID: position.listID}, time.Now()
 		for partition := range current.Params.PartitionCount {
-			request.Cursors[partition] = position.cursors[partition]
+			request.Cursors = binary.AppendUvarint(request.Cursors, position.cursors[partition])
 		}
 		reply, err := call(ctx, request)
 		if err != nil {
 			return false, err
 		}
 		position.acceptListID(reply.ListID)
-		for partition := range current.Params.PartitionCount {
-			page, isSent := reply.Pages[partition]
+		pages := varintReader{data: reply.Pages}
+		currentCount = 0
+		for partition := 0; partition < current.Params.PartitionCount && len(pages.data) > 0; partition++ {
+			page, isSent := pages.readPage()
 			page.MinEpoch = max(page.MinEpoch, minEpoch)
-			if isSent && f.tables[partition].AddCopiedPage(current, sendTime.Add(-max(page.Age, 0)), page) {
+			if isSent && f.tables[partition].AddCopiedPage(current, sendTime.Add(-page.Age), page) {
 				if position.cursors[partition] = page.Cursor; page.Age < maxAge {
-					currentPartitions[partition] = true
+					currentCount++
 				}
 			}
 		}
-		if !reply.IsTruncated {
+		if pages.err != nil {
+			return false, pages.err
+		} else if !reply.IsTruncated {
 			break
 		}
 	}
-	return 2*len(currentPartitions) > current.Params.PartitionCount, nil
+	return 2*currentCount > current.Params.PartitionCount, nil
 }

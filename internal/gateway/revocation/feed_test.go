@@ -19,7 +19,7 @@ import (
 
 // newCaller returns a Caller of source that encodes both messages, and adds their lengths to byteCount.
 func newCaller(source *Feed, byteCount *int) Caller {
-	return func(_ context.Context, request wire.RevocationsRequest) (decoded wire.RevocationsReply, _ error) {
+	return func(_ context.Context, request wire.TablesRequest) (decoded wire.TablesReply, _ error) {
 		reply, err := source.getReply(request)
 		encoded := codec.Marshal(reply)
 		*byteCount += len(encoded) + len(codec.Marshal(request))
@@ -54,9 +54,9 @@ func TestCopiesOfCopiesConfirmNoRevokedLease(t *testing.T) {
 	var deletionTimes []time.Time
 	byteCount, confirmedCount := 0, 0
 	copyTables := func(target, source *Feed, position *Position) {
-		_, _ = target.CopyTables(t.Context(), current, position, func(ctx context.Context, request wire.RevocationsRequest) (wire.RevocationsReply, error) {
+		_, _ = target.CopyTables(t.Context(), current, position, func(ctx context.Context, request wire.TablesRequest) (wire.TablesReply, error) {
 			if random.IntN(3) == 0 {
-				return wire.RevocationsReply{}, errors.New("the reply is lost")
+				return wire.TablesReply{}, errors.New("the reply is lost")
 			}
 			return newCaller(source, &byteCount)(ctx, request)
 		}, time.Minute)
@@ -100,6 +100,40 @@ func TestTrafficFollowsTheDeletions(t *testing.T) {
 			require.True(t, !isRevokedValid && isLaterValid)
 		}
 	}
-	_, err := source.getReply(wire.RevocationsRequest{Cursors: map[int]uint64{blob.MaxPartitionCount: 0}})
-	require.ErrorContains(t, err, "the partition is 4096")
+	_, err := NewFeed().getReply(wire.TablesRequest{Cursors: make([]byte, blob.MaxPartitionCount+1)})
+	require.ErrorContains(t, err, "over 4096 cursors")
+}
+
+func FuzzTableMessages(f *testing.F) {
+	page := appendPage(nil, &lease.Page{Revocations: []lease.Revocation{{BlobKey: 1 << 63, Epoch: 1}}, Cursor: 1, Age: time.Second})
+	f.Add(page)
+	f.Add(page[:len(page)-1])
+	f.Add(append([]byte{0}, page...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		feed, current := NewFeed(), &committee.Committee{Epoch: 1, Params: blob.Params{ShardCount: 4, PartitionCount: 1}}
+		_, _ = feed.getReply(wire.TablesRequest{Cursors: data}) // Only a panic would matter.
+		_, err := feed.CopyTables(t.Context(), current, &Position{}, func(context.Context, wire.TablesRequest) (wire.TablesReply, error) {
+			return wire.TablesReply{Pages: data}, nil
+		}, time.Minute)
+		checkTime := feed.GetCheckTime(current.Params, blob.ID{})
+		require.True(t, checkTime.IsZero() || err == nil && !checkTime.After(time.Now()))
+	})
+}
+
+// BenchmarkCopyTables is one call between two processes with 4,096 partitions and no new deletion, on both sides.
+func BenchmarkCopyTables(b *testing.B) {
+	current := &committee.Committee{Epoch: 1000, Params: blob.Params{ShardCount: 4, PartitionCount: blob.MaxPartitionCount}}
+	source, target, byteCount := NewFeed(), NewFeed(), 0
+	addDeletions(source, current, rand.New(rand.NewPCG(1, 1)), 300)
+	var position Position
+	copyTables := func() {
+		byteCount = 0
+		_, err := target.CopyTables(b.Context(), current, &position, newCaller(source, &byteCount), time.Minute)
+		require.NoError(b, err)
+	}
+	copyTables()
+	for b.Loop() {
+		copyTables()
+	}
+	b.ReportMetric(float64(byteCount), "B/call")
 }

@@ -57,7 +57,7 @@ type Page struct {
 	Cursor   uint64 `cbor:"2,keyasint,omitempty"`
 	MinEpoch uint64 `cbor:"3,keyasint,omitempty"`
 	// Age, in the page of a Table, is the time since its check time.
-	Age time.Duration `cbor:"4,keyasint,omitempty"`
+	Age time.Duration `cbor:"-"`
 }
 
 // GetPage returns the rest of the list from cursor, which is 0 or from an earlier page.
