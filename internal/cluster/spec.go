@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/membership"
@@ -20,9 +21,10 @@ const (
 	// TokenFile holds the first bearer token, which may write and delete.
 	TokenFile = "token"
 
-	specVersion     = 1
-	maxNodeCount    = 5000
-	maxGatewayCount = 1000
+	specVersion  = 1
+	maxNodeCount = committee.MaxMemberCount
+	// Each gateway takes two of a node's 16,384 connections.
+	maxGatewayCount = 4096
 )
 
 // Spec lists the processes that a cluster is created with.
@@ -93,8 +95,8 @@ func (s Size) validate() error {
 		return fmt.Errorf("controller count is %d, expected 1, 3 or 5", s.ControllerCount)
 	case s.NodeCount < 1 || s.NodeCount > maxNodeCount:
 		return fmt.Errorf("node count is %d, expected 1 to %d", s.NodeCount, maxNodeCount)
-	case s.StandbyCount < 0 || s.StandbyCount > maxNodeCount:
-		return fmt.Errorf("standby count is %d, expected 0 to %d", s.StandbyCount, maxNodeCount)
+	case s.StandbyCount < 0 || s.StandbyCount > maxNodeCount-s.NodeCount:
+		return fmt.Errorf("standby count is %d, expected 0 to %d", s.StandbyCount, maxNodeCount-s.NodeCount)
 	case s.GatewayCount < 0 || s.GatewayCount > maxGatewayCount:
 		return fmt.Errorf("gateway count is %d, expected 0 to %d", s.GatewayCount, maxGatewayCount)
 	case s.EdgeCount < 0 || s.EdgeCount > control.MaxEdgeCount:

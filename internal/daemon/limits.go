@@ -14,9 +14,16 @@ const (
 	maxDefaultCacheSize = 1 << 30
 	// connectionSize is the memory for each default connection. One with a slow client takes up to half of it.
 	connectionSize = 1 << 20
-	// A gateway keeps half of its descriptors, but at most maxReservedDescriptors, for nodes, peers and files.
-	maxReservedDescriptors = 8192
+	// A gateway has two connections with each node and gateway, and keeps otherDescriptorCount for edges and files.
+	otherDescriptorCount   = 4096
+	minReservedDescriptors = 8192
 )
+
+// getClientDescriptorCount returns how many of descriptorCount remain for clients beside peerCount nodes and gateways.
+// That is at least half.
+func getClientDescriptorCount(descriptorCount, peerCount int) int {
+	return descriptorCount - min(descriptorCount/2, max(minReservedDescriptors, otherDescriptorCount+2*peerCount))
+}
 
 // resources are what the machine, or the container, allows a process.
 type resources struct {
@@ -32,16 +39,16 @@ func readResources() (resources, error) {
 
 // gatewayLimits are the settings of a gateway or an edge with their defaults filled in.
 type gatewayLimits struct {
-	cacheSize, readMemorySize int64
-	connectionCount           int
+	cacheSize, readMemorySize        int64
+	connectionCount, descriptorCount int
 }
 
 func (c ServingConfig) getLimits(available resources) (gatewayLimits, error) {
-	maxConnectionCount := available.descriptorCount - min(available.descriptorCount/2, maxReservedDescriptors)
+	maxConnectionCount := getClientDescriptorCount(available.descriptorCount, 0)
 	limits := gatewayLimits{
 		cacheSize:       getSize(c.CacheBytes, min(available.memorySize/8, maxDefaultCacheSize)),
 		readMemorySize:  getSize(c.ReadMemory, min(available.memorySize/8, gateway.DefaultMemoryBytes)),
-		connectionCount: int(c.MaxConnections),
+		connectionCount: int(c.MaxConnections), descriptorCount: available.descriptorCount,
 	}
 	if limits.connectionCount == 0 {
 		limits.connectionCount = min(int(available.memorySize/connectionSize), maxConnectionCount)

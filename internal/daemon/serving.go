@@ -142,7 +142,7 @@ func (p *process) newHandlerConfig(config ServingConfig, limits gatewayLimits, a
 // serveAPI serves handler until ctx has ended and the running requests have finished, and metrics until serviceCtx ends.
 func (p *servingProcess) serveAPI(ctx, serviceCtx context.Context, handler *gateway.Gateway) error {
 	config := p.serving
-	server, err := p.startPublicServer(handler, config, p.limits)
+	server, err := p.startPublicServer(handler, config, p.limits, p.getMaxConnections)
 	if err != nil {
 		return err
 	}
@@ -169,7 +169,7 @@ func (p *servingProcess) serveAPI(ctx, serviceCtx context.Context, handler *gate
 
 // startPublicServer serves the API until the caller closes the result.
 func (p *process) startPublicServer(
-	handler *gateway.Gateway, config ServingConfig, limits gatewayLimits,
+	handler *gateway.Gateway, config ServingConfig, limits gatewayLimits, getMaxConnections func() int,
 ) (*httpserver.Server, error) {
 	trustedProxies, err := config.getTrustedProxies()
 	if err != nil {
@@ -178,7 +178,7 @@ func (p *process) startPublicServer(
 	serverConfig := httpserver.Config{
 		TrustedProxies: trustedProxies,
 		Handler:        handler, RefusalHandler: http.HandlerFunc(handler.RefuseRequest),
-		MaxConnections: limits.connectionCount, Logger: p.logger, Registerer: p.registry,
+		GetMaxConnections: getMaxConnections, Logger: p.logger, Registerer: p.registry,
 	}
 	if config.CertificateFile != "" || config.KeyFile != "" {
 		loader, err := p.newCertificateLoader(config.CertificateFile, config.KeyFile)
@@ -198,4 +198,13 @@ func (p *process) startPublicServer(
 		return nil
 	})
 	return server, nil
+}
+
+// getMaxConnections returns the limit of client connections, which a gateway lowers as the cluster grows.
+func (p *servingProcess) getMaxConnections() int {
+	view := p.agent.GetView()
+	if view == nil || p.identity.Peer.Role != identity.RoleGateway {
+		return p.limits.connectionCount
+	}
+	return min(p.limits.connectionCount, getClientDescriptorCount(p.limits.descriptorCount, len(view.Committee.Members)+len(view.RoutingState.FillAddresses)))
 }

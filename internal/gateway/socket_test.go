@@ -17,13 +17,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
 	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 )
 
 // startServer serves h on a loopback socket.
 func (h *harness) startServer() *net.TCPAddr {
 	server, err := httpserver.Listen("127.0.0.1:0", httpserver.Config{
-		Handler: h.gateway, MaxConnections: 100, Logger: slog.New(slog.DiscardHandler),
+		Handler: h.gateway, GetMaxConnections: func() int { return 100 }, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(h.t, err)
 	go server.Serve()

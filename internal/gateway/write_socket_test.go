@@ -69,7 +69,7 @@ func putWithUndeclaredHTTP2Digest(t *testing.T, trailers http.Header) int {
 	credentials.StartTLS()
 	defer credentials.Close()
 	server, err := httpserver.Listen("127.0.0.1:0", httpserver.Config{
-		Handler: newHarness(t, Config{}).gateway, MaxConnections: 100, Logger: slog.New(slog.DiscardHandler),
+		Handler: newHarness(t, Config{}).gateway, GetMaxConnections: func() int { return 100 }, Logger: slog.New(slog.DiscardHandler),
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &credentials.TLS.Certificates[0], nil },
 	})
 	require.NoError(t, err)

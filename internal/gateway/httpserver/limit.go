@@ -3,6 +3,7 @@ package httpserver
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ const (
 
 // connectionSet bounds the open connections. A newcomer replaces an idle one, or else is refused.
 type connectionSet struct {
-	maxCount            int
+	getMaxCount         func() int
 	startTime           time.Time
 	evictions, refusals prometheus.Counter
 	// evictionTime is the earliest time of the next scan. Only the accepting goroutine uses it.
@@ -35,21 +36,20 @@ type connectionSet struct {
 	isClosed    bool
 }
 
-func newConnectionSet(maxCount int, registerer prometheus.Registerer) *connectionSet {
+func newConnectionSet(getMaxCount func() int, registerer prometheus.Registerer) *connectionSet {
 	factory := promauto.With(registerer)
 	outcomes := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "gimbal_gateway_dropped_connections_total",
 		Help: "Client connections that were evicted while idle, or refused for lack of a connection or a core.",
 	}, []string{"outcome"})
 	s := &connectionSet{
-		maxCount: maxCount, startTime: time.Now(), connections: map[*Conn]struct{}{},
+		getMaxCount: getMaxCount, startTime: time.Now(), connections: map[*Conn]struct{}{},
 		evictions: outcomes.WithLabelValues("evicted"), refusals: outcomes.WithLabelValues("refused"),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "gimbal_gateway_connections", Help: "Open client connections."},
 		func() float64 { return float64(s.getCount()) })
-	factory.NewGauge(prometheus.GaugeOpts{Name: "gimbal_gateway_max_connections",
-		Help: "Limit of client connections."}).
-		Set(float64(maxCount))
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "gimbal_gateway_max_connections", Help: "Limit of client connections."},
+		func() float64 { return float64(getMaxCount()) })
 	return s
 }
 
@@ -69,8 +69,9 @@ func (s *connectionSet) listConnections() []*Conn {
 
 // addConnection closes socket and returns nil if there is no room even for a refusal.
 func (s *connectionSet) addConnection(socket *tcp.Conn) *Conn {
-	reservedCount := s.maxCount / refusalDivisor
-	if now := s.getTime(); s.getCount() >= s.maxCount-reservedCount && now >= s.evictionTime {
+	maxCount := s.getMaxCount()
+	reservedCount := maxCount / refusalDivisor
+	if now := s.getTime(); s.getCount() >= maxCount-reservedCount && now >= s.evictionTime {
 		s.evictionTime = now + evictionInterval
 		s.evictions.Add(float64(s.closeIdle(2*reservedCount+1, (*Conn).closeSocket)))
 	}
@@ -78,10 +79,10 @@ func (s *connectionSet) addConnection(socket *tcp.Conn) *Conn {
 	c.endRequest()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if c.isRefused = len(s.connections) >= s.maxCount-reservedCount; c.isRefused {
+	if c.isRefused = len(s.connections) >= maxCount-reservedCount; c.isRefused {
 		s.refusals.Inc()
 	}
-	if len(s.connections) >= s.maxCount || s.isClosed {
+	if len(s.connections) >= maxCount || s.isClosed {
 		socket.Close()
 		return nil
 	}
@@ -127,7 +128,7 @@ func (s *connectionSet) closeIdle(maxCount int, closeConn func(*Conn)) (closedCo
 
 // drainConnections closes the idle connections, and returns the number of the others.
 func (s *connectionSet) drainConnections() int {
-	s.closeIdle(s.maxCount, func(c *Conn) { c.Close() })
+	s.closeIdle(math.MaxInt, func(c *Conn) { c.Close() })
 	return s.getCount()
 }
 

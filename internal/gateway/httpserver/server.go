@@ -42,9 +42,9 @@ const (
 type Config struct {
 	// Handler has no deadline for a whole request or response, and must time out on lack of progress.
 	Handler http.Handler
-	// RefusalHandler answers the requests of the connections that arrive when nearly MaxConnections are open.
-	RefusalHandler http.Handler
-	MaxConnections int
+	// RefusalHandler answers the requests of the connections that arrive when nearly GetMaxConnections() are open.
+	RefusalHandler    http.Handler
+	GetMaxConnections func() int
 	// TrustedProxies may start a connection with a header of the PROXY protocol.
 	TrustedProxies []netip.Prefix
 	// GetCertificate, unless nil, enables HTTPS with HTTP/2.
@@ -76,7 +76,7 @@ func Listen(address string, config Config) (*Server, error) {
 	s := &Server{
 		config: config, listener: listener,
 		handshakes:  newHandshakeQueue(runtime.GOMAXPROCS(0)),
-		connections: newConnectionSet(config.MaxConnections, config.Registerer),
+		connections: newConnectionSet(config.GetMaxConnections, config.Registerer),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if config.GetCertificate != nil {

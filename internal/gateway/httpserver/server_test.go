@@ -55,8 +55,8 @@ func startServer(t testing.TB, config Config) *Server {
 	if config.Handler == nil {
 		config.Handler = http.HandlerFunc(serveTest)
 	}
-	if config.MaxConnections == 0 {
-		config.MaxConnections = 1000
+	if config.GetMaxConnections == nil {
+		config.GetMaxConnections = func() int { return 1000 }
 	}
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.RefusalHandler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -138,7 +138,7 @@ func requireWholeDownload(t *testing.T, body io.Reader) {
 }
 
 func TestNewcomersAreRefusedWhileEveryConnectionIsBusy(t *testing.T) {
-	server := startServer(t, Config{MaxConnections: 16})
+	server := startServer(t, Config{GetMaxConnections: func() int { return 16 }})
 	var bodies []io.Reader
 	for range 15 {
 		bodies = append(bodies, startSlowDownload(t, server))
@@ -155,7 +155,7 @@ func TestNewcomersAreRefusedWhileEveryConnectionIsBusy(t *testing.T) {
 }
 
 func TestNewcomerReplacesASilentConnectionBeforeAnEstablishedOne(t *testing.T) {
-	server := startServer(t, Config{MaxConnections: 16})
+	server := startServer(t, Config{GetMaxConnections: func() int { return 16 }})
 	established := dialAddress(t, server.GetAddress(), nil)
 	require.Equal(t, http.StatusOK, established.getStatus("/size/1"))
 	for range 14 {
