@@ -2,14 +2,18 @@ package control
 
 import (
 	"encoding/binary"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/controltest"
+	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 func (c *testCluster) changePolicy(change PolicyChange) PolicyListing {
@@ -81,5 +85,48 @@ func TestInvalidPolicyChangesAreRefused(t *testing.T) {
 			require.ErrorIs(t, err, ErrInvalid)
 		}
 		require.Len(t, c.changePolicy(PolicyChange{Block: ids[1:]}).Blocked, MaxBlockedCount)
+	})
+}
+
+func TestBlockOfALargeListIsSentAsADelta(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		ids := make([]blob.ID, maxSmallBlockedCount+2)
+		for index := range ids {
+			ids[index] = blob.ID(blob.Sum(fmt.Append(nil, index)))
+		}
+		c.changePolicy(PolicyChange{Block: ids[1:]})
+		_, held := c.gateway.agent.GetSignedPolicy()
+		require.Empty(t, c.changePolicy(PolicyChange{Block: ids[:1], OmitsBlocked: true}).Blocked)
+		require.True(t, c.gateway.agent.IsBlocked(ids[0]))
+
+		reply, err := c.controller.Load().ServeHeartbeat(t.Context(), identity.Peer{Role: identity.RoleGateway, ID: "g1"},
+			membership.Heartbeat{Incarnation: 1, Sequence: 1, IsPoll: true, Format: committee.LatestFormat, PolicyID: held.GetID()})
+		require.NoError(t, err)
+		require.NotEmpty(t, reply.Documents.Policy)
+		require.Less(t, len(reply.Documents.Policy), 500)
+	})
+}
+
+func TestLargeBlocklistNeedsFormat3(t *testing.T) {
+	policy := membership.Policy{Blocklist: make(membership.Blocklist, maxSmallBlockedCount+1)}
+	require.ErrorContains(t, checkPolicySize(policy, &committee.Committee{Format: 2}), "need format 3")
+	require.NoError(t, checkPolicySize(policy, &committee.Committee{Format: 3}))
+}
+
+func TestLeaderCollectsEachCheckpointOnce(t *testing.T) {
+	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
+		outdated := c.controller.Load().term.Load().getSnapshot().documents.Checkpoint
+		c.rotateEpoch(RotateRequest{Mode: planner.ModeReshuffle})
+		sendPoll := func(id string, sequence uint64, collected *membership.Documents) membership.HeartbeatReply {
+			reply, err := c.controller.Load().ServeHeartbeat(t.Context(), identity.Peer{Role: identity.RoleNode, ID: id}, membership.Heartbeat{
+				Incarnation: 1, Sequence: sequence, IsPoll: true, Format: committee.LatestFormat, CheckpointHash: blob.Sum(outdated), Collected: collected,
+			})
+			require.NoError(t, err)
+			return reply
+		}
+		require.NotNil(t, sendPoll("first", 1, nil).Collect)
+		require.NotNil(t, sendPoll("second", 1, nil).Collect)
+		require.Nil(t, sendPoll("first", 2, &membership.Documents{Checkpoint: outdated}).Collect)
+		require.Nil(t, sendPoll("third", 1, nil).Collect)
 	})
 }

@@ -14,8 +14,10 @@ const (
 	maxPolicyBytesInFlight = 2 << 20
 	// An update of at most maxUnlimitedPolicyBytes never waits, so that a block overtakes the transfers of whole policies.
 	maxUnlimitedPolicyBytes = 16 << 10
-	// With more than maxWokenSessionCount sessions, a new poll arrives every 3 ms, so the end of a transfer need not wake them all.
-	maxWokenSessionCount = 1000
+	// A large cluster has policyBytesPerSession in flight instead, if that is more. Waking its polls is costly, so the ends
+	// of its transfers share one wake-up, after wakeDelayPer1000Sessions.
+	policyBytesPerSession    = 4 << 10
+	wakeDelayPer1000Sessions = 5 * time.Millisecond
 	// policyTransferTimeout ends a transfer whose receiver sends no further poll.
 	policyTransferTimeout = 2 * membership.PollDuration
 )
@@ -25,6 +27,7 @@ type policyTransfers struct {
 	open map[identity.Peer]policyTransfer
 	// totalSize is the sum over open.
 	totalSize int
+	isWakeDue bool
 	// deferredAt is when a process last had to wait for its first transfer of a version.
 	deferredAt time.Time
 }
@@ -39,7 +42,7 @@ func (h *heartbeatHandler) startPolicyTransferLocked(peer identity.Peer, s *sess
 	if size <= maxUnlimitedPolicyBytes {
 		return true
 	}
-	transfers, limit := &h.policyTransfers, maxPolicyBytesInFlight
+	transfers, limit := &h.policyTransfers, max(maxPolicyBytesInFlight, len(h.sessions)*policyBytesPerSession)
 	isRetry := peer.Role == identity.RoleNode && s.sentPolicyVersion == h.current.policy.Version
 	if peer.Role == identity.RoleGateway {
 		limit *= 4
@@ -68,8 +71,14 @@ func (h *heartbeatHandler) startPolicyTransferLocked(peer identity.Peer, s *sess
 }
 
 func (h *heartbeatHandler) finishPolicyTransferLocked(peer identity.Peer) {
-	if _, isStarted := h.policyTransfers.open[peer]; isStarted && h.policyTransfers.hasDeferredProcess() && len(h.sessions) <= maxWokenSessionCount {
-		h.notifyLocked()
+	if _, isStarted := h.policyTransfers.open[peer]; isStarted && h.policyTransfers.hasDeferredProcess() && !h.policyTransfers.isWakeDue {
+		h.policyTransfers.isWakeDue = true
+		time.AfterFunc(time.Duration(len(h.sessions)/1000)*wakeDelayPer1000Sessions, func() {
+			h.mutex.Lock()
+			defer h.mutex.Unlock()
+			h.policyTransfers.isWakeDue = false
+			h.notifyLocked()
+		})
 	}
 	h.policyTransfers.removeTransfer(peer)
 }
