@@ -95,7 +95,9 @@ func (r *run) replaceNode(ctx context.Context, source, receiver *cluster.Process
 	if err != nil {
 		return err
 	}
-	err = waitUntil(ctx, func() bool { return readMetric(ctx, votingMetric, receiver) == slotCount })
+	err = waitUntil(ctx, func() bool { return readMetric(ctx, votingMetric, receiver) > 0 })
+	r.printResult("replace_first_accepted_seconds", time.Since(startTime).Seconds())
+	err = errors.Join(err, waitUntil(ctx, func() bool { return readMetric(ctx, votingMetric, receiver) == slotCount }))
 	r.printResult("replace_accepted_seconds", time.Since(startTime).Seconds())
 	isFinished := func(status control.Status) bool { return status.IsRotationFinished(result.Epoch) }
 	err = errors.Join(err, r.waitForStatus(ctx, isFinished))
