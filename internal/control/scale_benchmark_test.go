@@ -43,7 +43,9 @@ type scaleCluster struct {
 	serve                      heartbeatServer
 	agents                     []*simulatedAgent
 	sentBytes, checkpointBytes atomic.Int64
-	committees                 sync.Map // epoch to func() *simulatedEpoch
+	// isPolicyPreloaded gives the agents the latest policy without a transfer.
+	isPolicyPreloaded atomic.Bool
+	committees        sync.Map // epoch to func() *simulatedEpoch
 }
 
 // simulatedEpoch is a committee and, by node, the slots that have moved to it.
@@ -140,7 +142,7 @@ func (c *scaleCluster) runAgent(ctx context.Context, agent *simulatedAgent) erro
 				poll.CheckpointHash = blob.Sum(signed)
 			}
 		}
-		if update := reply.Documents.Policy; update != nil && len(update) == len(latest.policyHistory.GetUpdate(poll.PolicyID)) {
+		if update := reply.Documents.Policy; c.isPolicyPreloaded.Load() || update != nil && len(update) == len(latest.policyHistory.GetUpdate(poll.PolicyID)) {
 			poll.PolicyVersion, poll.PolicyID = latest.policy.Version, latest.policyHistory.GetID()
 		}
 		if routing := reply.RoutingState; routing != nil {
@@ -252,6 +254,7 @@ func BenchmarkScale(b *testing.B) {
 		c.waitForAgents(b, startTime, hasPolicy)
 	}
 	for _, count := range []int{MaxBlockedCount - 1001, 1000, 1} {
+		c.isPolicyPreloaded.Store(count > 1000)
 		c.runPhase(b, fmt.Sprint("block-", count), func(b *testing.B, startTime time.Time) { blockBlobs(b, startTime, count) })
 	}
 	c.runPhase(b, "restart", func(b *testing.B, _ time.Time) {
