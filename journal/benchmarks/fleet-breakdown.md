@@ -10,3 +10,53 @@ fetch the same new blobs, 130,000 connections, and an epoch that must reach 1,22
 3. At what rate does the routed fleet stop keeping them, and what gives way first?
 
 A tenth of the fleet checks the scripts first.
+
+## Set-up
+
+`a8516733`, seed 28011, one run each, default settings, data on tmpfs. 256 shared VMs of 4 cores: the controller, 120 with a gateway and its generator, and 135 with eight nodes each.
+The routed run left out the 8 node VMs with the most steal time. The VMs are joined by user-space tunnels of at most 2.5 Gbit/s, whose cost is per packet. A separate
+program on each gateway VM sent 50 UDP echoes a second to the node VMs. **Both runs are void, since generators on starved VMs lagged, and both fail the limit on errors.**
+
+## The table
+
+Three figures are the median machine, the 90th percentile and the last. Shares of cores are from `/proc/stat`, and stages from `Server-Timing`.
+
+| | Limit, and how it is counted | `fleet` | `fleet-routed` |
+|---|---|---|---|
+| **Typical read,** steady; in the launch | 3.3 ms cold: a round trip of 2, a sliver on its link 0.45, the blob on the gateway's 0.64, CPU 0.2. A routed read adds 2.6. | 21; 24 ms | 18; 42 ms |
+| Its stages in the launch, ms | | lag 0.7, client 1.1, gateway 0.2, **nodes 22.7**, body 0.1 | lag 0.9, **client 26.7**, gateway 0.2, nodes 12.4, body 3.8 |
+| The network's own round trip in the launch: median, p90, slowest of 50 | 2 ms | 4.2, 11.6, 31 ms | 8.1, 20, 41 ms |
+| **p99,** steady; in the launch | about 30 ms on this network, since a read awaits 22 replies | 1,738; 1,497 ms | infinite |
+| p99 by generator, steady | | 58, 270, infinite | 2,018, 2,038, infinite |
+| The same in the launch | | 76, 347, infinite | 2,038, infinite, infinite |
+| Stages of the slowest 1% that succeeded, ms | | lag 13, **client and retries 635**, gateway 89, nodes 269 | lag 9, **client and retries 3,022**, gateway 6, nodes 43, body 132 |
+| Failed reads, steady; in the launch | 0 | 0.41%; 0.80% | 4.7%; 7.8% |
+| **Phase: the controller starts the epoch** | 0.1 s of planning | 2.6 s | 3.9 s |
+| **Phase: members report the epoch** (polled once a second) | one heartbeat after that | 2.9, 4.0, 4.0 s | 4.4, 5.5, 5.5 s |
+| **Phase: 90% of a gateway's crowd reads hit** | set by the arrivals, at 250 reads/s for 300 blobs | 8, 9 s, never | 0, 0 s, never |
+| **Phase: a new owner holds its data** | 9 s: 179 MB on 160 Mbit/s | first at 30 s; 43 of 100 by 45 s | first at 20 s; 47 of 100 by 33 s, then none |
+| Gateway VMs (median): Gimbal, generator, tunnel and other kernel work, steal, idle | | 19, 7, 28, 6, 39% | 16, 9, 38, 5, 30% |
+| Node VMs (median): Gimbal, tunnel and other kernel work, steal, idle | | 24, 36, 5, 33% | 18, 27, 6, 47% |
+| Nodes' uplinks in use; waiting for a disk | | 51%; 0 | 26%; 0 |
+| Steal time by gateway VM | | 6, 27, 54% | 5, 25, 49% |
+| Cores of Gimbal | 16, at 0.2 ms per read | 220 | 167 |
+
+## Why the last were last
+
+- **Reads mostly wait, for packets.** Gimbal computes for 2.8 ms per read, over all processes. The tunnels take more CPU time than it does, and two thirds of the fetches are 22 messages each way.
+  Only 37% use a whole copy, and a fifth of the requests for one are declined, which costs a round trip.
+- **The p99 is that of five to ten slower machines.** Their VMs had 25 to 54% of steal time. One of them had 28,377 of the 28,836 failures of `fleet`'s launch. Such a gateway takes its own delay for the nodes', turns to
+  fills (40% of the slowest reads), refuses, and gets 27 retries from a generator on the same cores.
+- **Routing spread those machines' delay to everyone.** Every generator had a p99 of one timeout. The client scaled its wait for a gateway with that gateway's own probe time, so the slowest got the longest wait.
+  The failed reads, in contrast, were nearly all those of generators whose own VM was starved: a routed read passes the tunnels twice more, and 2.4 Gbit/s per VM is the network's limit.
+- **The handover waits for credit.** Nodes granted 1.3 to 8 MB/s on links of 20, with a core delay of 0.1 to 0.3 ms, since they took the network's jitter for a queue. The unfinished receivers of the routed run presumably have a slot
+  of one of the 50 slow or 17 cut-off nodes; that was not checked.
+- **Storing the corpus** took 352 and 139 s, and its repair 73 and 130 s, against 5 s for the links. It ran at the rate of the slowest node VM.
+
+The report of `fleet` also counts 20,447 wrong answers, all 404s at one generator. They are an error of the set-up: that generator was still retrying 22 s after the run had ended, and failed over to the gateways of the next, empty cluster, which had
+started on the same addresses. The first came 8 s after that start.
+
+## A tenth of the fleet
+
+`--scale 0.1 --duration 24s --set warmup=6s`, seed 28001, on 26 such VMs. No read failed. The control and test p99 were 43 and 38 ms, and routed 48 and 43 ms. Steal time was 4 to 15% at the median, and makes those ratios meaningless.
+A third of the fetches of slivers were hedged in the control run.
