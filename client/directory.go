@@ -69,8 +69,17 @@ func joinPath(directory, name string) string {
 	return strings.TrimRight(directory, separator) + separator + name
 }
 
-// putListedFile stores the file at path. If listedInfo is not nil, the opened file must be the one that it describes.
 func (c *Client) putListedFile(ctx context.Context, path string, listedInfo fs.FileInfo, list []Option) (*Certificate, error) {
+	file, err := openListedFile(ctx, path, listedInfo)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return c.Put(ctx, file, list...)
+}
+
+// openListedFile opens path for reading. If listedInfo is not nil, the opened file must be the one that it describes.
+func openListedFile(ctx context.Context, path string, listedInfo fs.FileInfo) (*os.File, error) {
 	flags := os.O_RDONLY
 	if listedInfo != nil {
 		flags |= nonblockingFlag // Opening a FIFO that has replaced the file would wait for a writer.
@@ -79,11 +88,11 @@ func (c *Client) putListedFile(ctx context.Context, path string, listedInfo fs.F
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
 	if listedInfo != nil {
 		if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() || !os.SameFile(info, listedInfo) {
+			_ = file.Close()
 			return nil, &fs.PathError{Op: "open", Path: path, Err: cmp.Or(err, errReplaced)}
 		}
 	}
-	return c.Put(ctx, file, list...)
+	return file, nil
 }

@@ -22,6 +22,11 @@ type options struct {
 	hasChecksums bool
 	isStreamed   bool
 	onProgress   func(transferredBytes, totalBytes int64)
+	parallelism  int
+	// sendsContentID makes the gateway store nothing if the content has changed since it was hashed.
+	sendsContentID bool
+	// readPath, unless empty, replaces the blob's path in a read.
+	readPath string
 
 	checkReservation func(context.Context) error
 }
@@ -68,7 +73,7 @@ func WithReservationCheck(check func(context.Context) error) Option {
 }
 
 func applyOptions(list []Option) options {
-	result := options{ttl: NoExpiry, onProgress: func(int64, int64) {}}
+	result := options{ttl: NoExpiry, parallelism: DefaultParallelism, onProgress: func(int64, int64) {}}
 	for _, apply := range list {
 		apply(&result)
 	}

@@ -105,6 +105,9 @@ func (c *Client) uploadContent(ctx context.Context, content *io.SectionReader, l
 		body:  &uploadBody{content: content, onSent: func(sentBytes int64) { settings.onProgress(sentBytes, content.Size()) }},
 		group: settings.group,
 	}
+	if settings.sendsContentID {
+		upload.path = getBlobPath(*settings.contentID)
+	}
 	if settings.deduplicates {
 		id, err := computeID()
 		if err != nil {

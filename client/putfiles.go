@@ -24,6 +24,9 @@ type File struct {
 
 	// listedInfo identifies a file that ListFiles found inside a directory.
 	listedInfo fs.FileInfo
+	contentID  *ID // as in options
+	// isAbsent spares the request of WithDeduplication.
+	isAbsent bool
 }
 
 // PutFiles uploads up to parallelism files at a time and yields each outcome in the order of files.
@@ -57,7 +60,10 @@ func (c *Client) PutFiles(ctx context.Context, files []File, parallelism int, li
 			result := make(chan File, 1)
 			results = append(results, result)
 			jobs <- func() {
-				list := append(slices.Clip(list), progress.addTransfer(file.Size), func(o *options) { o.group = group })
+				list := append(slices.Clip(list), progress.addTransfer(file.Size), func(o *options) {
+					o.group, o.contentID, o.deduplicates = group, file.contentID, o.deduplicates && !file.isAbsent
+					o.sendsContentID = file.contentID != nil
+				})
 				if file.Content != nil {
 					file.Certificate, file.Err = c.Put(ctx, file.Content, list...)
 				} else if file.Err == nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -225,7 +226,7 @@ func getBodyPosition(response *http.Response) (start, totalSize int64, err error
 }
 
 func newReadRequest(method string, id ID, settings options) request {
-	return request{method: method, id: id, path: getBlobPath(id), needsToken: settings.visibility == Private, isStreamed: settings.isStreamed}
+	return request{method: method, id: id, path: cmp.Or(settings.readPath, getBlobPath(id)), needsToken: settings.visibility == Private, isStreamed: settings.isStreamed}
 }
 
 // openReadAt sends a read without the token, which lets a CDN answer from its cache. After a 404 it adds the

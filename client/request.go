@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -115,6 +116,9 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 		progress.recordVerification()
 		httpRequest.Header.Set(uploadIDHeader, progress.uploadID)
 		httpRequest.Header.Set("X-Verify-Slivers", "true")
+	}
+	if strings.HasPrefix(r.path, "/v1/sites/") { // Otherwise a transport may decompress a file that is stored compressed.
+		httpRequest.Header.Set("Accept-Encoding", "identity")
 	}
 	if r.byteRange != "" {
 		httpRequest.Header.Set("Range", r.byteRange)

@@ -251,6 +251,21 @@ paths:
       security: *token
       parameters: [*reference]
       responses: *certificateResponses
+  /v1/sites/{id}/{path}:
+    parameters:
+      - *id
+      - &sitePath
+        name: path
+        in: path
+        required: true
+        description: A path in the manifest, with any number of segments. One that is empty or ends in / means its index.html.
+        schema: {type: string}
+    get: &getSiteFile
+      operationId: getSiteFile
+      summary: Read a file of a site like a blob, with the Content-Type and Content-Encoding of its manifest
+      description: The ID is the manifest's. A blob that is no valid manifest gives 404 with the code invalid_manifest. See sites.md.
+      parameters: *readParameters
+      responses: *readResponses
   /v1/signed/{token}/blobs:
     parameters:
       - &signedToken {name: token, in: path, required: true, description: A JWT of an issuer (signed-tokens.md)., schema: {type: string}}
@@ -280,6 +295,9 @@ paths:
   /v1/signed/{token}/blobs/{id}/certificate:
     parameters: [*signedToken, *id]
     get: {<<: *getCertificate, operationId: getCertificateSigned, security: []}
+  /v1/signed/{token}/sites/{id}/{path}:
+    parameters: [*signedToken, *id, *sitePath]
+    get: {<<: *getSiteFile, operationId: getSiteFileSigned, security: [], description: "The token needs the site as its claim blob, and no scope but read."}
   /v1/committee:
     get:
       operationId: getCommittee
@@ -465,7 +483,7 @@ components:
         code:
           type: string
           enum:
-            [malformed, unauthorized, forbidden, not_found, unknown_route, unknown_upload, gateway_silent, method_not_allowed, timeout,
+            [malformed, unauthorized, forbidden, not_found, invalid_manifest, unknown_route, unknown_upload, gateway_silent, method_not_allowed, timeout,
              visibility_conflict, format_not_activated, precondition_failed, too_large,
              range_not_satisfiable, reservation_required, reservation_overtaken, blocked, overloaded, superseded, unavailable]
         message: {type: string}

@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster/inventory"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
@@ -23,7 +26,8 @@ const prewarmLookupCount = 16
 type prewarmCommand struct {
 	operatorFlags
 
-	IDs      []blob.ID     `arg:"" name:"id" help:"Blob IDs."`
+	IDs      []blob.ID     `arg:"" name:"id" help:"Blob IDs, or with --site the IDs of sites."`
+	Site     bool          `env:"-" help:"Include every file of each site."`
 	Duration time.Duration `default:"1h" env:"-" help:"How long from now the caches keep the blobs; 0s releases them."`
 	Timeout  time.Duration `default:"10m" env:"-" help:"How long to wait. The caches go on loading after it."`
 }
@@ -48,10 +52,8 @@ func (c *prewarmCommand) Run(ctx context.Context, g *globals) error {
 	for _, id := range c.IDs {
 		request.Blobs[id] = membership.Prewarm{}
 	}
-	if c.Duration > 0 {
-		if err := c.describeBlobs(ctx, self, client, request.Blobs); err != nil {
-			return err
-		}
+	if err := c.completeBlobs(ctx, self, client, request.Blobs); err != nil {
+		return err
 	}
 	progress, err := client.Prewarm(ctx, request)
 	if err != nil && len(progress.Loading) > 0 {
@@ -63,19 +65,32 @@ func (c *prewarmCommand) Run(ctx context.Context, g *globals) error {
 	return err
 }
 
-// describeBlobs sets the size and the audience of each blob, from the reference that lives longest.
-func (c *prewarmCommand) describeBlobs(ctx context.Context, self *identity.Identity, client *control.Client, blobs map[blob.ID]membership.Prewarm) error {
+// completeBlobs adds the files of sites to blobs, and describes all of them unless they are released.
+func (c *prewarmCommand) completeBlobs(ctx context.Context, self *identity.Identity, client *control.Client, blobs map[blob.ID]membership.Prewarm) error {
 	current, err := client.GetCommittee(ctx)
-	if err != nil {
-		return err
+	if err == nil && c.Site {
+		if err = describeBlobs(ctx, self, current, blobs); err == nil {
+			err = addSiteFiles(ctx, self, current, blobs)
+		}
 	}
+	switch {
+	case err != nil || c.Duration <= 0:
+		return err
+	case len(blobs) > control.MaxPrewarmCount:
+		return fmt.Errorf("%d blobs would be prewarmed, expected at most %d", len(blobs), control.MaxPrewarmCount)
+	}
+	return describeBlobs(ctx, self, current, blobs)
+}
+
+// describeBlobs sets the size and the audience of each blob, from the reference that lives longest.
+func describeBlobs(ctx context.Context, self *identity.Identity, current *committee.Committee, blobs map[blob.ID]membership.Prewarm) error {
 	endpoint := newNodeEndpoint(self, current)
 	defer endpoint.Close()
 	lister, getTime := inventory.NewReferenceLister(endpoint), inventory.SampleNodeClock(ctx, endpoint, current)
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(prewarmLookupCount)
-	for _, id := range c.IDs {
+	for _, id := range slices.Collect(maps.Keys(blobs)) {
 		group.Go(func() error {
 			var selected *blob.Record
 			var isPublic bool

@@ -14,12 +14,14 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster"
+	"github.com/vanterra/gimbal/internal/site"
 )
 
 type upCommand struct {
 	cluster.UpFlags
 
-	S3Listen string `name:"s3-listen" env:"GIMBAL_S3_LISTEN" placeholder:"HOST:PORT" help:"Address of gimbal-s3, which runs if it is beside gimbal or on PATH (default: that of --listen with the port plus 100, or else a free port)."`
+	SiteDomain site.Domain `placeholder:"DOMAIN" help:"Serve each site at <its ID in base32>.DOMAIN too. Browsers resolve sites.localhost to this machine."`
+	S3Listen   string      `name:"s3-listen" env:"GIMBAL_S3_LISTEN" placeholder:"HOST:PORT" help:"Address of gimbal-s3, which runs if it is beside gimbal or on PATH (default: that of --listen with the port plus 100, or else a free port)."`
 }
 
 func (u *upCommand) Run(ctx context.Context, g *globals) (err error) {
@@ -43,8 +45,8 @@ func (u *upCommand) Run(ctx context.Context, g *globals) (err error) {
 	defer func() { err = errors.Join(err, local.Close()) }()
 	if err := local.Start(cluster.StartOptions{
 		EpochDuration: u.EpochDuration, CacheBytes: (*int64)(u.CacheBytes), GatewayListen: u.Listen,
-		DiskCacheBytes: (*int64)(u.DiskCacheBytes),
-		Logger:         slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		DiskCacheBytes: (*int64)(u.DiskCacheBytes), SiteDomain: string(u.SiteDomain),
+		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}); err != nil {
 		return err
 	}

@@ -28,15 +28,24 @@ type referenceFlags struct {
 	Reference string `placeholder:"NAME" help:"Name of the reference, among those of the token's owner. Default: the empty name."`
 }
 
-// newReferenceFlags describe the reference that a command adds or renews.
-type newReferenceFlags struct {
+// termFlags describe the references that a command adds or renews, without their name.
+type termFlags struct {
 	TTL        ttlFlag `default:"none" placeholder:"D" help:"Time to live, such as 12h or 30d. Default: no expiry."`
 	Visibility *string `enum:"public,private" placeholder:"public|private" help:"A private reference lets only its owner read the blob. Default: public."`
+}
+
+// newReferenceFlags describe the reference that a command adds or renews.
+type newReferenceFlags struct {
+	termFlags
 	referenceFlags
 }
 
 func (f newReferenceFlags) getOptions() []client.Option {
-	options := []client.Option{client.WithTTL(time.Duration(f.TTL)), client.WithReference(f.Reference)}
+	return append(f.termFlags.getOptions(), client.WithReference(f.Reference))
+}
+
+func (f termFlags) getOptions() []client.Option {
+	options := []client.Option{client.WithTTL(time.Duration(f.TTL))}
 	if f.Visibility != nil {
 		options = append(options, client.WithVisibility(client.Visibility(*f.Visibility)))
 	}
@@ -97,6 +106,16 @@ func loadClusterKey(path string, g *Globals) (ed25519.PublicKey, error) {
 		return nil, fmt.Errorf("read the cluster key (see --cluster-key): %w", err)
 	}
 	return key, nil
+}
+
+// parallelismFlag is the value of --parallel.
+type parallelismFlag int
+
+func (p parallelismFlag) Validate() error {
+	if p < 1 || p > 256 {
+		return fmt.Errorf("--parallel is %d, expected 1 to 256", p)
+	}
+	return nil
 }
 
 // ttlFlag is a duration of at least one second, or "none".

@@ -28,13 +28,14 @@ type Globals struct {
 type Commands struct {
 	Put          putCommand          `cmd:"" group:"Storing and reading" help:"Store files and directories, and print their blob IDs."`
 	Get          getCommand          `cmd:"" group:"Storing and reading" help:"Download and verify a blob."`
+	Site         siteCommands        `cmd:"" group:"Storing and reading" help:"Store and manage sites: directories that are served by path, such as games and streams."`
 	Stat         statCommand         `cmd:"" group:"Storing and reading" help:"Check that blobs are readable, and describe them."`
 	Extend       extendCommand       `cmd:"" group:"Storing and reading" help:"Extend the life of references."`
 	AddReference addReferenceCommand `cmd:"" group:"Storing and reading" help:"Add references to readable blobs without sending them."`
 	Publish      publishCommand      `cmd:"" group:"Storing and reading" help:"Make private references public."`
 	Delete       deleteCommand       `cmd:"" group:"Storing and reading" help:"Delete references. A blob ends with its last one."`
 	References   referencesCommand   `cmd:"" group:"Storing and reading" help:"List every owner's references to a blob. The token needs --allow-delete-all."`
-	Sign         signCommand         `cmd:"" group:"Storing and reading" help:"Print a URL that reads a private blob for a limited time."`
+	Sign         signCommand         `cmd:"" group:"Storing and reading" help:"Print a URL that reads a private blob or site for a limited time."`
 	Certificate  certificateCommand  `cmd:"" group:"Storing and reading" help:"Print fresh certificates of references as JSON."`
 	Verify       verifyCommand       `cmd:"" group:"Storing and reading" help:"Check certificates offline."`
 	Completion   completionCommand   `cmd:"" help:"Print the script that enables shell completion."`

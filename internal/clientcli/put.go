@@ -14,8 +14,8 @@ import (
 const standardStreamPath = "-"
 
 type putCommand struct {
-	Paths    []string `arg:"" name:"file" predictor:"file" help:"Files and directories to store; - is standard input."`
-	Parallel int      `default:"32" placeholder:"N" help:"Number of concurrent uploads. Default: 32."`
+	Paths    []string        `arg:"" name:"file" predictor:"file" help:"Files and directories to store; - is standard input."`
+	Parallel parallelismFlag `default:"32" placeholder:"N" help:"Number of concurrent uploads. Default: 32."`
 	newReferenceFlags
 	outputFlags
 	progressFlags
@@ -28,9 +28,6 @@ type putResult struct {
 }
 
 func (c *putCommand) Validate() error {
-	if c.Parallel < 1 || c.Parallel > 256 {
-		return fmt.Errorf("--parallel is %d, expected 1 to 256", c.Parallel)
-	}
 	if index := slices.Index(c.Paths, standardStreamPath); index >= 0 && slices.Contains(c.Paths[index+1:], standardStreamPath) {
 		return errors.New("standard input (-) is listed more than once")
 	}
@@ -55,7 +52,7 @@ func (c *putCommand) Run(ctx context.Context, g *Globals) error {
 		options = append(options, client.WithDeduplication())
 	}
 	failureCount := 0
-	for file := range gateway.PutFiles(ctx, files, c.Parallel, options...) {
+	for file := range gateway.PutFiles(ctx, files, int(c.Parallel), options...) {
 		path := formatPath(file.Path)
 		switch {
 		case file.Err == nil:
@@ -86,9 +83,7 @@ func (c *putCommand) listFiles() []client.File {
 		}
 		found, skippedPaths := client.ListFiles(path)
 		files = append(files, found...)
-		for _, skipped := range skippedPaths {
-			fmt.Fprintf(os.Stderr, "gimbal: skipped %s: not a regular file\n", formatPath(skipped))
-		}
+		warnOfSkippedPaths(skippedPaths)
 	}
 	return files
 }

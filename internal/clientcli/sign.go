@@ -6,16 +6,19 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/site"
 )
 
 type signCommand struct {
-	ID        client.ID     `arg:"" name:"id" help:"Blob ID."`
-	Issuer    string        `required:"" placeholder:"NAME" help:"Name of the issuer, as in gimbal issuer add."`
-	KeyFile   string        `required:"" placeholder:"FILE" predictor:"file" help:"The issuer's private key, as PEM."`
-	Owner     string        `required:"" env:"-" placeholder:"OWNER" help:"Owner of the reference through which the URL reads."`
-	Expires   time.Duration `default:"1h" placeholder:"D" help:"How long the URL works, from --not-before if that is later than now (default: ${default})."`
-	NotBefore time.Time     `env:"-" placeholder:"TIME" help:"When the URL starts to work, such as 2027-03-01T18:00:00Z."`
-	Gateway   []string      `aliases:"url" placeholder:"URL" help:"Gateway or edge that the URL names; only the first counts. Default: a gateway of the cluster running in --dir."`
+	ID         client.ID     `arg:"" name:"id" help:"Blob ID, or with --site a site's ID."`
+	Site       bool          `env:"-" help:"Print the URL of a site's root. Its relative links inherit the token."`
+	SiteDomain site.Domain   `placeholder:"DOMAIN" help:"With --site: the server's --site-domain, which gives the site an origin and storage of its own."`
+	Issuer     string        `required:"" placeholder:"NAME" help:"Name of the issuer, as in gimbal issuer add."`
+	KeyFile    string        `required:"" placeholder:"FILE" predictor:"file" help:"The issuer's private key, as PEM."`
+	Owner      string        `required:"" env:"-" placeholder:"OWNER" help:"Owner of the reference through which the URL reads."`
+	Expires    time.Duration `default:"1h" placeholder:"D" help:"How long the URL works, from --not-before if that is later than now (default: ${default})."`
+	NotBefore  time.Time     `env:"-" placeholder:"TIME" help:"When the URL starts to work, such as 2027-03-01T18:00:00Z."`
+	Gateway    []string      `aliases:"url" placeholder:"URL" help:"Gateway or edge that the URL names; only the first counts. Default: a gateway of the cluster running in --dir."`
 }
 
 func (c *signCommand) Run(g *Globals) error {
@@ -45,8 +48,13 @@ func (c *signCommand) Run(g *Globals) error {
 		return err
 	}
 	gateway, err := client.New(client.Config{URL: urls[0]})
-	if err == nil {
-		_, err = fmt.Println(gateway.GetSignedURL(c.ID, token))
+	if err != nil {
+		return err
 	}
+	url := gateway.GetSignedURL(c.ID, token)
+	if c.Site {
+		url = gateway.GetSiteURL(c.ID, token, string(c.SiteDomain))
+	}
+	_, err = fmt.Println(url)
 	return err
 }

@@ -50,6 +50,8 @@ type StartOptions struct {
 	CacheBytes    *int64
 	// DiskCacheBytes, unless nil, overrides the configuration of the edges.
 	DiskCacheBytes *int64
+	// SiteDomain, unless empty, overrides the configuration of the gateways and the edges.
+	SiteDomain string
 	// GatewayListen overrides the first gateway's address; the others and the edges use the following ports.
 	// Port 0 picks free ports.
 	GatewayListen string
@@ -147,6 +149,9 @@ func (c *Cluster) newProcess(peer identity.Peer, spec ProcessSpec, options Start
 		info.Command = append(info.Command, "--listen", cmp.Or(spec.Listen, spec.Address))
 		if options.CacheBytes != nil {
 			info.Command = append(info.Command, "--cache-bytes", strconv.FormatInt(*options.CacheBytes, 10))
+		}
+		if options.SiteDomain != "" {
+			info.Command = append(info.Command, "--site-domain", options.SiteDomain)
 		}
 		if options.DiskCacheBytes != nil && peer.Role == identity.RoleEdge {
 			info.Command = append(info.Command, "--disk-cache-bytes", strconv.FormatInt(*options.DiskCacheBytes, 10))

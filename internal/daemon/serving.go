@@ -20,6 +20,7 @@ import (
 	"github.com/vanterra/gimbal/internal/gateway/diskcache"
 	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/site"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
@@ -37,6 +38,7 @@ type ServingConfig struct {
 	CertificateFile string            `name:"tls-cert" and:"tls" placeholder:"FILE" help:"PEM certificate chain; enables HTTPS. Reloaded when the file changes."`
 	KeyFile         string            `name:"tls-key" and:"tls" placeholder:"FILE" help:"PEM private key of --tls-cert."`
 	TrustedProxies  []string          `name:"trusted-proxy" placeholder:"CIDR" help:"Addresses or networks of the proxies whose X-Forwarded-For, X-Request-Id and PROXY protocol headers are believed. In overload, clients share the cluster by address."`
+	SiteDomain      site.Domain       `placeholder:"DOMAIN" help:"Serve each site at <its ID in base32>.DOMAIN too, with an origin and storage of its own. It must be a registrable domain that serves nothing else."`
 	AccessLog       bool              `help:"Write one line of JSON per request to standard output, with its ID and a read's time by stage."`
 	DrainDelay      time.Duration     `default:"0s" help:"How long to keep serving after SIGTERM while /readyz fails, so that a load balancer notices."`
 	ShutdownTimeout *time.Duration    `placeholder:"DURATION" help:"How long running requests may take after the drain delay (default: as long as they make progress)."`
@@ -132,7 +134,7 @@ func (p *process) newHandlerConfig(config ServingConfig, limits gatewayLimits, a
 	}
 	trustedProxies, err := config.getTrustedProxies()
 	return gateway.Config{
-		DiskCacheBytes: int64(config.DiskCacheBytes), DiskCacheDirectory: cacheDirectory,
+		DiskCacheBytes: int64(config.DiskCacheBytes), DiskCacheDirectory: cacheDirectory, SiteDomain: config.SiteDomain,
 		ID: p.identity.Peer.ID, GetCommittee: agent.GetCommittee, Authorizer: agent, Issuers: agent, TrustedProxies: trustedProxies,
 		CacheBytes: limits.cacheSize, MemoryBytes: limits.readMemorySize, GetCoreTime: admission.GetProcessCoreTime,
 		Logger: p.logger, AccessLogger: config.newAccessLogger(), Registerer: p.registry,

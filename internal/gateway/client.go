@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
 )
 
 const (
@@ -78,6 +80,9 @@ func (g *Gateway) logAccess(w *responseWriter, r *http.Request, isReset bool) {
 	}
 	if w.caller.signed != nil {
 		attributes = append(attributes, slog.String("issuer", w.caller.signed.Issuer))
+	}
+	if w.siteID != (blob.ID{}) {
+		attributes = append(attributes, slog.String("site", w.siteID.String()))
 	}
 	if w.edgeID != "" {
 		attributes = append(attributes, slog.String("edge", w.edgeID))

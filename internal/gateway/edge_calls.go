@@ -85,8 +85,8 @@ func (g *Gateway) serveEdgeRead(ctx context.Context, call *rpc.Call) error {
 		defer g.logAccess(outcome, r, false)
 	}
 	// A token that does not allow the read gets what the public may.
-	presented := credentials{secret: string(request.Token), owners: []string{request.Audience}, client: request.Client, gracePeriod: g.getGracePeriod(&request)}
-	tokenError := cmp.Or(g.authorizeRead(outcome, presented, request.ID))
+	presented := credentials{secret: string(request.Token), owners: []string{request.Audience}, client: request.Client, gracePeriod: g.getGracePeriod(request.ID, request.Token, request.Ticket)}
+	_, tokenError := g.authorizeEdgeRead(outcome, presented, request.ID)
 	isAudienceProven := tokenError == nil && outcome.caller.Owner == request.Audience ||
 		len(request.Token) == 0 && g.isPrewarmAudience(request.ID, request.Audience)
 	if !isAudienceProven {

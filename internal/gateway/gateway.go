@@ -23,8 +23,10 @@ import (
 	"github.com/vanterra/gimbal/internal/gateway/edge"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/revocation"
+	"github.com/vanterra/gimbal/internal/gateway/sitecache"
 	"github.com/vanterra/gimbal/internal/gateway/verifier"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/site"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -69,6 +71,10 @@ type Config struct {
 	ListReferences    ReferenceLister
 	// ListBlobReferences serves signed tokens, and those that may delete all references. It may be nil if there is none.
 	ListBlobReferences BlobReferenceLister
+	// FindReference serves the signed tokens that are limited to a site. An edge has none.
+	FindReference ReferenceFinder
+	// SiteDomain, unless empty, gives each site a host name.
+	SiteDomain site.Domain
 	// MaxBlobSize is the largest accepted upload in bytes, at most blob.MaxSize. 0 means DefaultMaxBlobSize.
 	MaxBlobSize int64
 	// CacheBytes is the capacity of the cache. 0 disables it.
@@ -107,6 +113,10 @@ type Gateway struct {
 	// isListing admits one page of references at a time, since each holds a partition's index in memory.
 	isListing         atomic.Bool
 	referenceSearches *semaphore.Weighted
+
+	siteHostMux    *http.ServeMux
+	manifests      *sitecache.Manifests
+	siteReferences *sitecache.References
 }
 
 // New returns a Gateway, which the caller must close.
@@ -152,12 +162,11 @@ func New(config Config) *Gateway {
 	if g.disk != nil {
 		g.disk.Start()
 	}
-	g.mux = g.newMux()
+	g.manifests, g.siteReferences = sitecache.NewManifests(config.MemoryBytes/manifestMemoryDivisor), sitecache.NewReferences(g.fetcher.IsResultValid)
+	g.mux, g.siteHostMux = g.newMux(g.getRoutes()), g.newSiteHostMux()
+	g.mux.HandleFunc("/", g.refuseUnknownRoute)
 	return g
 }
-
-// ServeHTTP implements http.Handler.
-func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) { g.mux.ServeHTTP(w, r) }
 
 // RefuseRequest answers any request with 503, as overloaded.
 func (g *Gateway) RefuseRequest(w http.ResponseWriter, r *http.Request) {
@@ -194,5 +203,6 @@ func (g *Gateway) Close() {
 	if g.disk != nil {
 		g.disk.Close()
 	}
+	g.siteReferences.Close()
 	g.fetcher.Close()
 }

@@ -295,6 +295,7 @@ func (c *fakeCluster) startGateway(t testing.TB, config Config) *harness {
 	}
 	link := &gatewayLink{fakeCluster: c}
 	config.Downloader, config.WriterKey, config.ListBlobReferences = link, c.keys.WriterKey, c.listBlobReferences
+	config.FindReference = c.findReference
 	if config.Authorizer == nil {
 		config.Authorizer = staticToken(testToken)
 	}

@@ -23,7 +23,7 @@ var loadSpecification = sync.OnceValues(func() (*openapi3.T, error) {
 func requireDocumented(t testing.TB, request *http.Request, response *httptest.ResponseRecorder) {
 	specification, err := loadSpecification()
 	require.NoError(t, err)
-	path := specification.Paths.Value(request.Pattern)
+	path := specification.Paths.Value(strings.Replace(request.Pattern, "...", "", 1))
 	if path == nil || path.GetOperation(request.Method) == nil {
 		return // TestSpecificationListsExactlyTheRoutes shows that this is no operation.
 	}
@@ -42,7 +42,7 @@ func TestSpecificationListsExactlyTheRoutes(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, specification.Validate(t.Context()))
 	h := newHarness(t, Config{})
-	fillPath := strings.NewReplacer("{id}", h.addBlob(1).id.String(), "{filename}", "name", "{range}", "0-", "{token}", "invalid").Replace
+	fillPath := strings.NewReplacer("{id}", h.addBlob(1).id.String(), "{filename}", "name", "{path}", "a/b", "{range}", "0-", "{token}", "invalid").Replace
 	var documented, served []string
 	for pattern, path := range specification.Paths.Map() {
 		for method, operation := range path.Operations() {
@@ -53,7 +53,7 @@ func TestSpecificationListsExactlyTheRoutes(t *testing.T) {
 	}
 	for pattern, operations := range h.gateway.getRoutes() {
 		for method := range operations {
-			served = append(served, method+" "+pattern)
+			served = append(served, method+" "+strings.Replace(pattern, "...", "", 1))
 		}
 	}
 	require.ElementsMatch(t, served, documented)

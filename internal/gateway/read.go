@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -38,7 +37,15 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	}
 	presented := getCredentials(w, r)
 	tokenError, err := g.authorizeRead(w, presented, id)
-	if err := cmp.Or(err, g.checkBlocklist(id)); err != nil {
+	if err != nil {
+		return err
+	}
+	return g.serveBlob(w, r, id, presented, tokenError, nil)
+}
+
+// serveBlob answers a read that authorizeRead has allowed, and for which it has returned tokenError. viaSite is nil for a read by ID.
+func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, presented credentials, tokenError error, viaSite *siteRead) error {
+	if err := g.checkBlocklist(id); err != nil {
 		return err
 	}
 	disposition, err := getDisposition(r)
@@ -51,6 +58,9 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	}
 	entityTag := `"` + id.String() + `"`
 	status, specs := evaluatePreconditions(r, entityTag)
+	if viaSite != nil && viaSite.file.ContentEncoding != "" && len(specs) > 1 {
+		specs = nil // Content-Encoding would apply to the delimiters of the parts too.
+	}
 	hasBody := r.Method == http.MethodGet && status == 0
 	request := newReadRequest(w, id, c.Params)
 	request.GetRanges = func(size int64) (ranges []fetch.Range) {
@@ -64,10 +74,15 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		request.PrefersStream = r.Header.Get("X-Stream") != ""
 		request.IsRouted = r.Header.Get(route.RoutedHeader) != ""
 	}
+	var tickets []*pendingTicket
 	if hasBody && g.config.Upstream != nil && w.caller.signed != nil {
-		ticket, cancel := g.scheduleTicket(r.Context(), &w.caller, id)
-		defer cancel()
-		request.Requester.Ticket = ticket
+		tickets = []*pendingTicket{{id: id}}
+		if request.Requester.Ticket = &tickets[0].value; viaSite != nil {
+			tickets = []*pendingTicket{&viaSite.manifestTicket, tickets[0]}
+		}
+	}
+	if viaSite != nil {
+		request.ArrivalTime, viaSite.requester = time.Now(), request.Requester // The manifest had a timeout of its own.
 	}
 
 	reader := g.fetcher.NewReader(r.Context(), request)
@@ -76,6 +91,9 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 	result, err := g.openRead(r.Context(), reader, &w.caller)
 	if err != nil || reader.Trace.IsMiss && w.hasClientLeft() {
 		reader.KeepForRetry()
+	}
+	if viaSite != nil {
+		result, err = g.restrictSiteResult(w, viaSite, result, err)
 	}
 	record := result.Record
 	ranges, isPartial := resolveRanges(specs, record.Size)
@@ -91,9 +109,15 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		return errUnsatisfiable
 	}
 
+	if tickets != nil && record.Size > maxTicketlessSize {
+		defer g.scheduleTickets(r.Context(), &w.caller, tickets)()
+	}
 	g.setCacheHeaders(w, result, entityTag, presented.isInPath)
 	w.Header()["X-Cache"] = []string{g.countCacheOutcome(reader.Trace)}
 	w.Header()["Server-Timing"] = []string{g.formatServerTiming(time.Since(w.startTime), reader.Trace)}
+	if viaSite != nil {
+		viaSite.setIsolationHeaders(w.Header())
+	}
 	if status == http.StatusNotModified {
 		w.WriteHeader(http.StatusNotModified)
 		return nil
@@ -102,11 +126,14 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		w.Header()["Content-Disposition"] = []string{disposition}
 	}
 	body := bodyWriter{responseWriter: w, gateway: g, id: id}
-	if w.caller.Owner != "" {
+	if w.caller.Owner != "" || viaSite != nil {
 		// A blob can lose its last public reference during the response.
 		body.checkToken = func() (err error) {
-			if presented.isInPath || reader.IsPrivate() {
+			if presented.isInPath || reader.IsPrivate() || viaSite != nil && viaSite.manifestReader.IsPrivate() {
 				err = g.checkRevocation(&w.caller)
+			}
+			if err == nil && viaSite != nil {
+				err = g.checkSiteAccess(r.Context(), w, viaSite, reader.IsPrivate())
 			}
 			return err
 		}
@@ -118,7 +145,13 @@ func (g *Gateway) handleRead(w *responseWriter, r *http.Request) error {
 		}
 		return reader.WriteRange(frameWriter{body, frame.NewEncoder(w, selected)}, ranges[0])
 	}
-	delimiters := writeContentHeaders(w, record, ranges, isPartial)
+	contentType := getMediaType(record.MediaType)
+	if viaSite != nil {
+		if contentType = viaSite.file.ContentType; viaSite.file.ContentEncoding != "" {
+			w.Header()["Content-Encoding"] = []string{viaSite.file.ContentEncoding}
+		}
+	}
+	delimiters := writeContentHeaders(w, record, contentType, ranges, isPartial)
 	if !hasBody {
 		return nil
 	}
@@ -169,7 +202,7 @@ type bodyWriter struct {
 	*responseWriter
 	gateway    *Gateway
 	id         blob.ID
-	checkToken func() error // nil without a token
+	checkToken func() error // nil without a token or a site
 }
 
 func (w bodyWriter) CheckAccess() error {
@@ -235,9 +268,9 @@ func (g *Gateway) setCacheHeaders(w *responseWriter, result liveness.Result, ent
 // writeContentHeaders sends the status line. For a multipart response it returns the text before
 // each range and after the last.
 func writeContentHeaders(
-	w *responseWriter, record blob.Record, ranges []fetch.Range, isPartial bool,
+	w *responseWriter, record blob.Record, contentType string, ranges []fetch.Range, isPartial bool,
 ) (delimiters []string) {
-	header, status, contentType := w.Header(), http.StatusPartialContent, getMediaType(record.MediaType)
+	header, status := w.Header(), http.StatusPartialContent
 	var contentLength int64
 	for _, part := range ranges {
 		contentLength += part.Length

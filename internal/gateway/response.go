@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 )
@@ -33,6 +34,7 @@ type responseWriter struct {
 	clientAddress netip.Addr
 	clientContext context.Context
 	caller        caller
+	siteID        blob.ID          // zero unless the request reads a site
 	edgeID        string           // of the edge that has sent the request, if one has
 	connection    *httpserver.Conn // nil unless the response has one to itself
 

@@ -58,13 +58,14 @@ func (g *Gateway) getRoutes() map[string]map[string]operation {
 		"/readyz":                    {http.MethodGet: {"health", g.handleReadiness}},
 
 		"/v1/blobs/{id}/frames/{range}": {http.MethodGet: read},
+		sitePattern:                     {http.MethodGet: {"read", g.handleSiteRead}},
 	})
 }
 
 // newMux dispatches methods itself, because ServeMux answers 404 and 405 in plain text.
-func (g *Gateway) newMux() *http.ServeMux {
+func (g *Gateway) newMux(routes map[string]map[string]operation) *http.ServeMux {
 	mux := http.NewServeMux()
-	for pattern, operations := range g.getRoutes() {
+	for pattern, operations := range routes {
 		if get, hasGet := operations[http.MethodGet]; hasGet {
 			operations[http.MethodHead] = get
 		}
@@ -80,10 +81,11 @@ func (g *Gateway) newMux() *http.ServeMux {
 			}
 		})
 	}
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		g.serveOperation(w, r, operation{"other", func(*responseWriter, *http.Request) error { return errUnknownRoute }})
-	})
 	return mux
+}
+
+func (g *Gateway) refuseUnknownRoute(w http.ResponseWriter, r *http.Request) {
+	g.serveOperation(w, r, operation{"other", func(*responseWriter, *http.Request) error { return errUnknownRoute }})
 }
 
 // serveOperation runs an operation, turns its error into a response, and counts the outcome.

@@ -28,7 +28,7 @@ const (
 )
 
 // signedRoutePrefixes start the patterns that also exist below signedPathPrefix.
-var signedRoutePrefixes = []string{"/v1/blobs"}
+var signedRoutePrefixes = []string{"/v1/blobs", "/v1/sites"}
 
 var (
 	errForeignBlob     = &apiError{http.StatusForbidden, "forbidden", "the claim blob limits the token to another blob"}

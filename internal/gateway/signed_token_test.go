@@ -211,8 +211,8 @@ func TestGatewayChecksTheSignedTokenOfAnEdge(t *testing.T) {
 	runWithIssuer(t, func(t *testing.T, g *edgeGroup) {
 		b, other := g.addPrivateBlob(100), g.addPrivateBlob(100)
 		requestTicket := func(id blob.ID, token string) []byte {
-			ticket, _ := g.edge.gateway.config.Upstream.RequestTicket(t.Context(), wire.TicketRequest{ID: id, Token: []byte(token)})
-			return ticket
+			reply, _ := g.edge.gateway.config.Upstream.RequestTicket(t.Context(), wire.TicketRequest{ID: id, Token: []byte(token)})
+			return reply.Ticket
 		}
 		isServed := func(token string, ticket []byte) bool {
 			parts := g.callGateway(wire.MethodEdgeRead, wire.EdgeReadRequest{

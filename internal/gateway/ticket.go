@@ -28,6 +28,8 @@ const (
 	ticketRetryDelay = time.Second
 	// maxTicketDelay is the age of a response at which its ticket is requested, unless the token expires earlier.
 	maxTicketDelay = time.Minute
+	// maxTicketlessSize is the largest blob that is always sent in one write, and so needs no timer for a ticket.
+	maxTicketlessSize = 16 << 10
 )
 
 var errUnlistedWriterKey = errors.New("the committee does not list the gateway's writer key")
@@ -36,11 +38,11 @@ func getTicketMessage(id blob.ID, token []byte) []byte {
 	return slices.Concat([]byte(ticketDomain), id[:], token)
 }
 
-// getGracePeriod returns how long after its expiry the token of request counts.
-func (g *Gateway) getGracePeriod(request *wire.EdgeReadRequest) time.Duration {
-	if c := g.config.GetCommittee(); c != nil && len(request.Ticket) > writerKeyIDSize {
-		key := c.GetWriterPublicKey(binary.BigEndian.Uint32(request.Ticket))
-		if key != nil && ed25519.Verify(key, getTicketMessage(request.ID, request.Token), request.Ticket[writerKeyIDSize:]) {
+// getGracePeriod returns how long after its expiry token counts for id.
+func (g *Gateway) getGracePeriod(id blob.ID, token, ticket []byte) time.Duration {
+	if c := g.config.GetCommittee(); c != nil && len(ticket) > writerKeyIDSize {
+		key := c.GetWriterPublicKey(binary.BigEndian.Uint32(ticket))
+		if key != nil && ed25519.Verify(key, getTicketMessage(id, token), ticket[writerKeyIDSize:]) {
 			return ticketLifetime
 		}
 	}
@@ -57,7 +59,8 @@ func (g *Gateway) serveTicket(ctx context.Context, call *rpc.Call) error {
 		return errUnlistedWriterKey
 	}
 	w := &responseWriter{clientContext: ctx}
-	_, err := g.authorizeRead(w, credentials{secret: string(request.Token), isInPath: true, gracePeriod: wire.TicketGracePeriod}, request.ID)
+	presented := credentials{secret: string(request.Token), isInPath: true, gracePeriod: g.getGracePeriod(request.ID, request.Token, request.Ticket)}
+	siteReference, err := g.authorizeEdgeRead(w, presented, request.ID)
 	if err == nil && w.caller.signed == nil {
 		err = errUnauthorized
 	}
@@ -65,29 +68,38 @@ func (g *Gateway) serveTicket(ctx context.Context, call *rpc.Call) error {
 		err = g.findReferenceOutsideS3(ctx, request.ID, w.caller.Owner)
 	}
 	var reply wire.TicketReply
+	if siteReference != nil {
+		reply.SiteReference = wire.ReadDecision{ExpiresAt: siteReference.ExpiresAt, Age: wait.GetAge(siteReference.CheckTime)}
+	}
 	if err == nil {
 		reply.Ticket = append(binary.BigEndian.AppendUint32(nil, keyID), ed25519.Sign(g.config.WriterKey, getTicketMessage(request.ID, request.Token))...)
-	} else if !errors.Is(err, liveness.ErrNotFound) {
+	} else if !errors.Is(err, liveness.ErrNotFound) && !errors.Is(err, errForeignBlob) {
 		return err
 	}
 	return call.Send(codec.Marshal(reply))
 }
 
-// scheduleTicket stores a ticket for id in ticket after maxTicketDelay, or when the signed token of sender expires, unless
+// pendingTicket receives the ticket for id in value.
+type pendingTicket struct {
+	id    blob.ID
+	value atomic.Pointer[[]byte]
+}
+
+// scheduleTickets requests tickets in order after maxTicketDelay, or when the signed token of sender expires, unless
 // cancel has been called by then. It retries until ctx or the token's grace period ends.
-func (g *Gateway) scheduleTicket(ctx context.Context, sender *caller, id blob.ID) (ticket *atomic.Pointer[[]byte], cancel func() bool) {
-	ticket = new(atomic.Pointer[[]byte])
+func (g *Gateway) scheduleTickets(ctx context.Context, sender *caller, tickets []*pendingTicket) (cancel func() bool) {
 	lifetime := sender.signed.ExpiresAt.Sub(g.config.Now())
 	delay := min(lifetime, maxTicketDelay)
-	timer := time.AfterFunc(delay, func() {
+	return time.AfterFunc(delay, func() {
 		ctx, cancel := context.WithTimeout(ctx, min(lifetime-delay, ticketLifetime)+wire.TicketGracePeriod)
 		defer cancel()
-		for isActive := true; isActive; isActive = wait.Sleep(ctx, ticketRetryDelay) {
-			if granted, err := g.config.Upstream.RequestTicket(ctx, wire.TicketRequest{ID: id, Token: []byte(sender.secret)}); err == nil {
-				ticket.Store(&granted)
-				return
+		for _, ticket := range tickets {
+			for isActive := true; isActive; isActive = wait.Sleep(ctx, ticketRetryDelay) {
+				if granted, err := g.config.Upstream.RequestTicket(ctx, wire.TicketRequest{ID: ticket.id, Token: []byte(sender.secret)}); err == nil {
+					ticket.value.Store(&granted.Ticket)
+					break
+				}
 			}
 		}
-	})
-	return ticket, timer.Stop
+	}).Stop
 }

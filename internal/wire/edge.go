@@ -88,12 +88,16 @@ type TicketRequest struct {
 	Token []byte  `cbor:"2,keyasint"`
 	// ExcludesS3 requires a live reference for the token's owner, other than a private one of S3.
 	ExcludesS3 bool `cbor:"3,keyasint,omitempty"`
+	// Ticket, from an earlier reply, extends Token as in an EdgeReadRequest.
+	Ticket []byte `cbor:"145,keyasint,omitempty"`
 }
 
-// TicketReply has no Ticket if ExcludesS3 has left no reference.
+// TicketReply has no Ticket if ExcludesS3, or the token's limit to a blob or site, has left no reference.
 type TicketReply struct {
 	// Ticket shows every gateway that the token was presented for the blob in time.
 	Ticket []byte `cbor:"1,keyasint,omitempty"`
+	// SiteReference has the ExpiresAt and the Age of the reference by which the token's site holds the blob, if it needs one.
+	SiteReference ReadDecision `cbor:"145,keyasint,omitzero"`
 }
 
 // EdgeReadPart is the header of a part of the reply to an EdgeReadRequest. One with a payload is a stripe.

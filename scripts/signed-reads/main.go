@@ -25,14 +25,16 @@ import (
 	"github.com/vanterra/gimbal/client"
 )
 
-const readerCount, flooderCount, roundCount = 16, 256, 3
+const readerCount, flooderCount = 16, 256
 
 var (
-	directory = flag.String("dir", "gimbal-data", "directory of the cluster")
-	issuer    = flag.String("issuer", "shop", "name of an issuer")
-	keyPath   = flag.String("key-file", "shop.key", "its private key")
-	blobSize  = flag.Int("size", 200_000, "bytes per blob")
-	readCount = flag.Int("reads", 30_000, "reads per case and round")
+	directory  = flag.String("dir", "gimbal-data", "directory of the cluster")
+	issuer     = flag.String("issuer", "shop", "name of an issuer")
+	keyPath    = flag.String("key-file", "shop.key", "its private key")
+	blobSize   = flag.Int("size", 200_000, "bytes per blob")
+	readCount  = flag.Int("reads", 30_000, "reads per case and round")
+	roundCount = flag.Int("rounds", 3, "number of rounds")
+	isShort    = flag.Bool("short", false, "skip the new tokens and the flood")
 )
 
 func requireValue[T any](value T, err error) T {
@@ -112,32 +114,48 @@ func main() {
 		log.Fatalf("expected a cluster with an edge in %s: %v", *directory, err)
 	}
 	gimbal := requireValue(client.New(client.Config{URL: cluster.Edges[0].URL, Token: cluster.Token}))
+	newContent := func() []byte { return requireValue(io.ReadAll(io.LimitReader(rand.Reader, int64(*blobSize)))) }
 	putBlob := func(visibility client.Visibility) *client.Certificate {
-		content := requireValue(io.ReadAll(io.LimitReader(rand.Reader, int64(*blobSize))))
-		return requireValue(gimbal.PutBytes(context.Background(), content, client.WithVisibility(visibility), client.WithTTL(time.Hour)))
+		return requireValue(gimbal.PutBytes(context.Background(), newContent(), client.WithVisibility(visibility), client.WithTTL(time.Hour)))
 	}
 	public, private := putBlob(client.Public), putBlob(client.Private)
 	key, expiry := requireValue(client.ParsePrivateKey(requireValue(os.ReadFile(*keyPath)))), time.Now().Add(time.Hour+mathrand.N(1e6*time.Hour))
-	signURLs := func(count int) (urls []string) {
+	signURLs := func(count int, id client.ID, getURL func(client.ID, string) string) (urls []string) {
 		for range count {
 			expiry = expiry.Add(time.Second) // It makes each token unique.
-			claims := client.Claims{Issuer: *issuer, Owner: private.Owner, Scope: client.ScopeRead, BlobID: &private.ID, ExpiresAt: expiry}
-			urls = append(urls, gimbal.GetSignedURL(private.ID, requireValue(client.SignToken(claims, key))))
+			claims := client.Claims{Issuer: *issuer, Owner: private.Owner, Scope: client.ScopeRead, BlobID: &id, ExpiresAt: expiry}
+			urls = append(urls, getURL(id, requireValue(client.SignToken(claims, key))))
 		}
 		return urls
 	}
-	publicURLs, knownURLs := []string{cluster.Edges[0].URL + "/v1/blobs/" + public.ID.String()}, signURLs(min(10_000, *readCount))
+	publicURLs, knownURLs := []string{cluster.Edges[0].URL + "/v1/blobs/" + public.ID.String()}, signURLs(min(10_000, *readCount), private.ID, gimbal.GetSignedURL)
+	signSiteURLs := func(content []byte) []string {
+		directory := requireValue(os.MkdirTemp("", "site"))
+		defer os.RemoveAll(directory)
+		if err := os.WriteFile(filepath.Join(directory, "game.wasm"), content, 0o600); err != nil {
+			log.Fatal(err)
+		}
+		stored := requireValue(gimbal.PutSite(context.Background(), directory, client.WithVisibility(client.Private), client.WithTTL(50*time.Minute)))
+		return signURLs(len(knownURLs), stored.ID, func(id client.ID, token string) string { return gimbal.GetSiteURL(id, token, "") + "game.wasm" })
+	}
+	// The shared file has a reference that outlives the site's.
+	siteURLs, sharedURLs := signSiteURLs(newContent()), signSiteURLs(requireValue(gimbal.Get(context.Background(), private.ID)))
 	var invalidURLs []string
 	for index, url := range knownURLs[1:] { // Each token gets the signature of its predecessor.
 		invalidURLs = append(invalidURLs, url[:strings.LastIndexByte(url, '.')]+knownURLs[index][strings.LastIndexByte(knownURLs[index], '.'):])
 	}
 	httpClient, edge := &http.Client{Transport: client.NewTransport()}, requireValue(procfs.NewProc(cluster.Edges[0].PID))
 	measureReads(httpClient, edge, publicURLs)
-	for range roundCount {
-		measureReads(httpClient, edge, knownURLs)
-		newURLs := signURLs(2 * *readCount)
+	for range *roundCount {
+		measureReads(httpClient, edge, slices.Concat(knownURLs, siteURLs, sharedURLs))
 		fmt.Println("public             ", measureReads(httpClient, edge, publicURLs))
 		fmt.Println("known token        ", measureReads(httpClient, edge, knownURLs))
+		fmt.Println("site               ", measureReads(httpClient, edge, siteURLs))
+		fmt.Println("site, shared file  ", measureReads(httpClient, edge, sharedURLs))
+		if *isShort {
+			continue
+		}
+		newURLs := signURLs(2**readCount, private.ID, gimbal.GetSignedURL)
 		fmt.Println("new token          ", measureReads(httpClient, edge, newURLs[:*readCount]))
 		stopFlood := startFlood(invalidURLs)
 		fmt.Println("known token, flood ", measureReads(httpClient, edge, knownURLs))

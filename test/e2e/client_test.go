@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -128,18 +127,15 @@ func TestCommandsThatWaitForAFIFOEndAtSIGTERM(t *testing.T) {
 	}
 }
 
-// TestHLSRecipeOfTheManualPlays runs the commands of the manual, and decodes the stream through the edge.
-func TestHLSRecipeOfTheManualPlays(t *testing.T) {
+// TestHLSPlaysAsASiteAndByTheReleasedRecipe decodes a stream through the edge. The recipe is from the manual of 81d8f49.
+func TestHLSPlaysAsASiteAndByTheReleasedRecipe(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		t.Skip("ffmpeg is not on PATH")
 	}
 	c, directory := startEdgeCluster(t), t.TempDir()
 	e := c.getEdge()
-	manual, err := os.ReadFile("../../docs/clients.md")
-	require.NoError(t, err)
-	recipe := regexp.MustCompile("(?s)## Serving HLS.*?```sh\n(.*?)```").FindSubmatch(manual)
-	require.NotNil(t, recipe)
+	const recipe = `gimbal put index*.ts | while read -r id name; do sed -i "s|^$name\$|../$id/$name|" index.m3u8; done; gimbal put index.m3u8`
 	runScript := func(script string) string {
 		command := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", script)
 		var errorOutput strings.Builder
@@ -150,8 +146,10 @@ func TestHLSRecipeOfTheManualPlays(t *testing.T) {
 		return string(output)
 	}
 	runScript("ffmpeg -f lavfi -i testsrc=s=160x120:r=5:d=70 -c:v libx264 -pix_fmt yuv420p -g 5 clip.mp4")
-	url := e.url + "/v1/blobs/" + runScript(string(recipe[1]))[:64] + "/index.m3u8"
-	require.Equal(t, runScript("ffmpeg -i clip.mp4 -f md5 -"), runScript("ffmpeg -i "+url+" -f md5 -"))
+	runScript("ffmpeg -i clip.mp4 -c copy -hls_time 6 -hls_playlist_type vod index.m3u8")
+	for _, root := range []string{"/v1/sites/" + runScript("gimbal site put .")[:64], "/v1/blobs/" + runScript(recipe)[:64]} {
+		require.Equal(t, runScript("ffmpeg -i clip.mp4 -f md5 -"), runScript("ffmpeg -i "+e.url+root+"/index.m3u8 -f md5 -"))
+	}
 }
 
 func TestListPrintsLiveBlobsOrFails(t *testing.T) {

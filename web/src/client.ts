@@ -3,7 +3,16 @@ import { GimbalError } from "./errors.js";
 import { createHasher } from "./hasher.js";
 import { RetryBudget } from "./retry.js";
 import { Router } from "./router.js";
-import { computeBlobId, type StoredBlob, type UploadOptions, uploadContent } from "./upload.js";
+import {
+  encodeManifest,
+  formatHostLabel,
+  listEntries,
+  type SiteFiles,
+  type SiteUploadOptions,
+  type SiteUrlOptions,
+  visitEntries,
+} from "./site.js";
+import { addReference, computeBlobId, type StoredBlob, type UploadOptions, uploadContent } from "./upload.js";
 
 export type { Progress };
 
@@ -53,15 +62,59 @@ export class GimbalClient {
 
   /** Like `getUrl`, with a signed token in the path, so that the URL reads a private blob until the token expires. */
   getSignedUrl(id: string, token: string, filename?: string): string {
-    if (!/^[\w-]+\.[\w-]+\.[\w-]+$/.test(token)) {
-      throw new TypeError("token is not a JWT in the compact encoding");
+    return this.getUrl(id, filename).replace(/\/v1(?=\/blobs\/[0-9a-f]{64}(\/[^/]+)?$)/, getSignedPrefix(token));
+  }
+
+  /** Returns the URL of a site's root, for a link or an `<iframe>`. Relative URLs inherit its token. */
+  getSiteUrl(id: string, { token, domain }: SiteUrlOptions = {}): string {
+    const normalizedId = normalizeId(id);
+    const path = `${token === undefined ? "/v1" : getSignedPrefix(token)}/sites/${normalizedId}/`;
+    const { baseUrl } = this.#router.selectRoute(normalizedId, 0).owner;
+    if (!domain) {
+      return baseUrl + path;
     }
-    return this.getUrl(id, filename).replace(/\/v1(?=\/blobs\/[0-9a-f]{64}(\/[^/]+)?$)/, `/v1/signed/${token}`);
+    const url = new URL(token ? path : "/", new URL(baseUrl, globalThis.location?.href));
+    url.hostname = `${formatHostLabel(normalizedId)}.${domain}`;
+    return url.href;
+  }
+
+  /**
+   * Stores `files` and then their manifest, whose ID is the site's. With a token that may also read, it sends only new
+   * content, so a second call resumes the first.
+   */
+  async putSite(files: SiteFiles, options: SiteUploadOptions): Promise<StoredBlob> {
+    if (!options.visibility) {
+      throw new TypeError('visibility is missing, expected "public" or "private"');
+    }
+    const entries = listEntries(files);
+    await visitEntries(entries, async (entry) => {
+      entry.id = await computeBlobId(entry.content, options.signal);
+    });
+    const manifest = encodeManifest(entries);
+    const id = await computeBlobId(manifest);
+    const settings = { ...options, ...this.#options, reference: `site/${id}`, onProgress: undefined };
+    const distinctEntries = [...new Map(entries.map((entry) => [entry.id, entry])).values()];
+    const total = { sentBytes: 0, totalBytes: distinctEntries.reduce((sum, { content }) => sum + content.size, 0) };
+    await visitEntries(distinctEntries, async ({ id, content }) => {
+      let reportedBytes = 0;
+      const onProgress = ({ sentBytes }: { sentBytes: number }) => {
+        [total.sentBytes, reportedBytes] = [total.sentBytes + sentBytes - reportedBytes, sentBytes];
+        options.onProgress?.({ ...total });
+      };
+      if (!(await addReference(this.getUrl(id), settings))) {
+        await this.#uploadBlob(id, content, { ...settings, onProgress });
+      }
+      onProgress({ sentBytes: content.size });
+    });
+    return this.#uploadBlob(id, manifest, settings);
   }
 
   /** Stores `content` under a reference of the token's owner. It retries after refusals and interruptions. */
   async putBlob(content: Blob, options: UploadOptions): Promise<StoredBlob> {
-    const id = await computeBlobId(content, options.signal);
+    return this.#uploadBlob(await computeBlobId(content, options.signal), content, options);
+  }
+
+  async #uploadBlob(id: string, content: Blob, options: UploadOptions): Promise<StoredBlob> {
     const budget = new RetryBudget(this.#options.retryBudgetMs);
     for (;;) {
       try {
@@ -107,6 +160,13 @@ export class GimbalClient {
       }
     }
   }
+}
+
+function getSignedPrefix(token: string): string {
+  if (!/^[\w-]+\.[\w-]+\.[\w-]+$/.test(token)) {
+    throw new TypeError("token is not a JWT in the compact encoding");
+  }
+  return `/v1/signed/${token}`;
 }
 
 function normalizeId(id: string): string {

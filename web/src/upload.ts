@@ -40,6 +40,27 @@ export async function computeBlobId(content: Blob, signal?: AbortSignal): Promis
   return hasher.computeDigest();
 }
 
+function formatQuery({ ttl, reference, visibility }: UploadOptions): URLSearchParams {
+  const parameters = Object.entries({ ttl, reference, visibility }).filter(([, value]) => value !== undefined);
+  return new URLSearchParams(parameters as string[][]);
+}
+
+/** Resolves to whether the blob at `blobUrl` got its reference without an upload. An upload may follow any failure. */
+export async function addReference(
+  blobUrl: string,
+  options: UploadOptions & { stallTimeoutMs: number },
+): Promise<boolean> {
+  const controller = new AbortController();
+  const timer = startTimer(() => controller.abort(), options.stallTimeoutMs);
+  const response = await fetch(`${blobUrl}/references?${formatQuery(options)}`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${options.token}`, "X-Verify-Slivers": "true" },
+    signal: AbortSignal.any([controller.signal, options.signal ?? controller.signal]),
+  }).catch(() => undefined);
+  clearTimeout(timer);
+  return response?.status === 201;
+}
+
 /** Makes one attempt to store `content` at `blobUrl`, which ends with `id`. */
 export async function uploadContent(
   blobUrl: string,
@@ -47,9 +68,7 @@ export async function uploadContent(
   content: Blob,
   options: UploadOptions & { stallTimeoutMs: number },
 ): Promise<StoredBlob> {
-  const { ttl, reference, visibility } = options;
-  const parameters = Object.entries({ ttl, reference, visibility }).filter(([, value]) => value !== undefined);
-  const request = await sendContent(`${blobUrl}?${new URLSearchParams(parameters as string[][])}`, content, options);
+  const request = await sendContent(`${blobUrl}?${formatQuery(options)}`, content, options);
   const body = request.response ?? {};
   if (request.status !== 201) {
     const headers = new Headers({ "Retry-After": request.getResponseHeader("Retry-After") ?? "" });

@@ -19,6 +19,8 @@ export interface Cluster extends Service {
   /** Stores `content` and returns its blob ID. */
   putBlob(content: Uint8Array, query?: string): Promise<string>;
   addIssuer(name: string, publicKey: string): Promise<void>;
+  /** Runs `gimbal` on the cluster, and returns its output. */
+  runCommand(...args: string[]): Promise<string>;
   token: string;
   /** Present with the flag `--edges`. */
   edgeUrl: string;
@@ -44,7 +46,10 @@ export async function startCluster(packages: string[] = [], flags: string[] = []
     await setTimeout(50);
   }
   const { token, gateways, edges, s3 } = JSON.parse(await readFile(manifestPath, "utf8"));
+  const runCommand = async (...args: string[]) =>
+    (await promisify(execFile)(executable, [...args, "--dir", join(directory, "data")])).stdout.trim();
   return {
+    runCommand,
     url: gateways[0].url,
     token,
     s3,
@@ -52,15 +57,7 @@ export async function startCluster(packages: string[] = [], flags: string[] = []
     async addIssuer(name, publicKey) {
       const keyPath = join(directory, `${name}.pem`);
       await writeFile(keyPath, publicKey);
-      await promisify(execFile)(executable, [
-        "issuer",
-        "add",
-        name,
-        "--public-key",
-        keyPath,
-        "--dir",
-        join(directory, "data"),
-      ]);
+      await runCommand("issuer", "add", name, "--public-key", keyPath);
     },
     async putBlob(content, query = "") {
       const request = { method: "PUT", body: new Uint8Array(content), headers: { Authorization: `Bearer ${token}` } };

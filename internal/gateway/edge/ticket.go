@@ -13,7 +13,7 @@ import (
 )
 
 // RequestTicket asks one gateway after another, and skips a silent one. Its errors are liveness.ErrNotFound and download.ErrUnavailable.
-func (u *Upstream) RequestTicket(ctx context.Context, request wire.TicketRequest) (ticket []byte, err error) {
+func (u *Upstream) RequestTicket(ctx context.Context, request wire.TicketRequest) (reply wire.TicketReply, err error) {
 	var tried []*route.Gateway
 	key, startTime := route.NewKey(request.ID, 0), time.Now()
 	mayAbandon := func() bool {
@@ -26,16 +26,15 @@ func (u *Upstream) RequestTicket(ctx context.Context, request wire.TicketRequest
 			break
 		}
 		tried = append(tried, m.route)
-		var reply wire.TicketReply
 		switch reply, err = callGateway[wire.TicketReply](ctx, m, wire.MethodEdgeTicket, request, mayAbandon); {
 		case err != nil:
 		case reply.Ticket == nil:
-			return nil, liveness.ErrNotFound
+			return reply, liveness.ErrNotFound
 		default:
-			return reply.Ticket, nil
+			return reply, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: %w", download.ErrUnavailable, err)
+	return reply, fmt.Errorf("%w: %w", download.ErrUnavailable, err)
 }
 
 // getTicket returns nil if requester has none yet.

@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/cache"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/gateway/liveness"
+	"github.com/vanterra/gimbal/internal/signedtoken"
+	"github.com/vanterra/gimbal/internal/site"
+)
+
+// manifestMemoryDivisor gives the capacity for parsed manifests, from Config.MemoryBytes.
+const manifestMemoryDivisor = 4
+
+var (
+	errNoSiteFile    = &apiError{http.StatusNotFound, "not_found", "the site has no file with this path"}
+	errWideSiteToken = &apiError{http.StatusForbidden, "forbidden",
+		"a site's scripts can see its URL, so the token in it needs the claim blob, and no scope but read"}
+
+	siteSandboxPolicy  = []string{"sandbox allow-scripts"}
+	originAgentCluster = []string{"?1"}
+)
+
+// siteRead is the state of a read that reaches its blob through a manifest.
+type siteRead struct {
+	file site.File
+	// manifestReader stays open, so that the response ends with the manifest.
+	manifestReader *fetch.Reader
+	manifestResult liveness.Result
+	manifestTicket pendingTicket
+	// hasOwnOrigin means that the request names the site's host.
+	hasOwnOrigin bool
+	// requester is that of the file's read, and recheckTime is when its response next checks the manifest and the site's reference.
+	requester   fetch.Requester
+	recheckTime time.Time
+}
+
+func (g *Gateway) serveSiteFile(w *responseWriter, r *http.Request, id blob.ID, hasOwnOrigin bool) error {
+	if getForwardSession(r) != nil {
+		return errMethodNotAllowed // The response would be held in memory.
+	}
+	w.siteID = id
+	presented := getCredentials(w, r)
+	tokenError, err := g.authorizeRead(w, presented, id)
+	if err == nil && presented.isInPath && (w.caller.signed.BlobID == nil || w.caller.signed.Scope != signedtoken.ScopeRead) {
+		err = errWideSiteToken
+	}
+	if err := cmp.Or(err, g.checkBlocklist(id)); err != nil {
+		return err
+	}
+	c := g.config.GetCommittee()
+	if c == nil {
+		return errNoCommittee
+	}
+	request := newReadRequest(w, id, c.Params)
+	request.GetRanges = func(int64) []fetch.Range { return nil }
+	read := &siteRead{manifestTicket: pendingTicket{id: id}, hasOwnOrigin: hasOwnOrigin}
+	request.Requester.Ticket = &read.manifestTicket.value
+	read.manifestReader = g.fetcher.NewReader(r.Context(), request)
+	defer read.manifestReader.Close()
+	// The check precedes the cache of manifests, so a caller without access can neither see an entry nor delay its load.
+	if read.manifestResult, err = g.openRead(r.Context(), read.manifestReader, &w.caller); errors.Is(err, liveness.ErrNotFound) {
+		return cmp.Or(tokenError, err)
+	} else if err != nil {
+		return err
+	}
+	size := read.manifestResult.Record.Size
+	manifest, err := g.manifests.GetManifest(r.Context(), id, size, func() ([]byte, error) { return g.readManifest(r.Context(), request, size) })
+	if errors.Is(err, site.ErrInvalidManifest) {
+		return &apiError{http.StatusNotFound, "invalid_manifest", err.Error()}
+	} else if err != nil {
+		return err
+	}
+	var isFound bool
+	if read.file, isFound = manifest.FindFile(r.PathValue("path")); !isFound {
+		return errNoSiteFile
+	}
+	return g.serveBlob(w, r, read.file.BlobID, presented, tokenError, read)
+}
+
+// readManifest returns the size bytes of the blob of request.
+func (g *Gateway) readManifest(ctx context.Context, request fetch.ReadRequest, size int64) ([]byte, error) {
+	whole := fetch.Range{Length: size}
+	request.Expected, request.PrefersStream, request.ArrivalTime = whole, true, time.Now()
+	request.GetRanges = func(int64) []fetch.Range { return []fetch.Range{whole} }
+	reader := g.fetcher.NewReader(ctx, request)
+	defer reader.Close()
+	if result, err := reader.Open(); err != nil || result.Record.Size != size {
+		return nil, cmp.Or(err, errors.New("the records of the manifest have different sizes"))
+	}
+	content := &manifestBuffer{size: size}
+	err := reader.WriteRange(content, whole)
+	return content.data, err
+}
+
+// manifestBuffer is a fetch.Writer that refuses most other blobs at their first stripe.
+type manifestBuffer struct {
+	data []byte
+	size int64
+}
+
+func (*manifestBuffer) CheckAccess() error { return nil }
+
+func (*manifestBuffer) IsDrained() bool { return true }
+
+func (*manifestBuffer) WaitUntilDrained() (isDrained bool, _ error) { return true, nil }
+
+func (b *manifestBuffer) WriteStripe(_ *cache.Entry, data []byte) error {
+	if b.data == nil {
+		if text := bytes.TrimSpace(data); len(text) > 0 && text[0] != '{' {
+			return fmt.Errorf("%w: expected a JSON object", site.ErrInvalidManifest)
+		}
+		b.data = make([]byte, 0, b.size)
+	}
+	b.data = append(b.data, data...)
+	return nil
+}
+
+// setIsolationHeaders lets the site's scripts run. A 304 needs them too, since its headers replace the cached ones.
+func (s *siteRead) setIsolationHeaders(header http.Header) {
+	if !s.hasOwnOrigin {
+		header["Content-Security-Policy"] = siteSandboxPolicy
+		return
+	}
+	delete(header, "Content-Security-Policy")
+	header["Origin-Agent-Cluster"] = originAgentCluster // It disables document.domain.
+}

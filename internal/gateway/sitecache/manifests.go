@@ -1,0 +1,132 @@
+// Package sitecache keeps what the reads of a site share: its parsed manifest, and the checks of its references.
+package sitecache
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/admission"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
+	"github.com/vanterra/gimbal/internal/site"
+)
+
+const (
+	// Manifests of up to smallManifestSize bytes load within smallLoadBudget bytes, so they never wait for a large one.
+	smallManifestSize = 1 << 20
+	smallLoadBudget   = 16 << 20
+	// manifestOverhead is the memory of an entry without its files.
+	manifestOverhead = 1 << 10
+)
+
+// Manifests is an LRU cache of parsed manifests and of parse errors. An entry grants no access. It is safe for concurrent use.
+type Manifests struct {
+	capacity               int64
+	smallLoads, largeLoads *semaphore.Weighted
+
+	mutex     sync.Mutex
+	entries   map[blob.ID]*manifestEntry
+	recency   list.List // of the loaded entries, the most recent first
+	usedBytes int64
+}
+
+type manifestEntry struct {
+	id blob.ID
+	// done is closed at the end of the load. element is nil unless that has set manifest or err.
+	done     chan struct{}
+	element  *list.Element
+	manifest *site.Manifest
+	err      error
+	cost     int64
+}
+
+// NewManifests returns a cache of capacity bytes. It always keeps the latest manifest, even a larger one.
+func NewManifests(capacity int64) *Manifests {
+	return &Manifests{
+		capacity: capacity, entries: map[blob.ID]*manifestEntry{},
+		smallLoads: semaphore.NewWeighted(smallLoadBudget), largeLoads: semaphore.NewWeighted(site.MaxManifestSize),
+	}
+}
+
+// GetManifest returns the manifest id, which has size bytes. One of the concurrent callers that miss it calls its readContent,
+// and if that fails without site.ErrInvalidManifest, the next one does.
+func (c *Manifests) GetManifest(ctx context.Context, id blob.ID, size int64, readContent func() ([]byte, error)) (*site.Manifest, error) {
+	if err := site.CheckManifestSize(size); err != nil {
+		return nil, err
+	}
+	entry, isLoaded, isNew := c.findEntry(id)
+	if isLoaded {
+		return entry.manifest, entry.err
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetch.StreamTimeout)
+	defer cancel()
+	for ; !isLoaded; entry, isLoaded, isNew = c.findEntry(id) {
+		if isNew {
+			manifest, err := c.loadManifest(ctx, size, readContent)
+			c.finishLoad(entry, manifest, err)
+			return manifest, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, admission.ErrOverloaded
+		case <-entry.done:
+			if entry.element != nil { // It may have been evicted since.
+				return entry.manifest, entry.err
+			}
+		}
+	}
+	return entry.manifest, entry.err
+}
+
+// findEntry adds a missing entry, for which the caller must call finishLoad.
+func (c *Manifests) findEntry(id blob.ID) (entry *manifestEntry, isLoaded, isNew bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry = c.entries[id]; entry == nil {
+		c.entries[id] = &manifestEntry{id: id, done: make(chan struct{})}
+		return c.entries[id], false, true
+	}
+	if entry.element != nil {
+		c.recency.MoveToFront(entry.element)
+	}
+	return entry, entry.element != nil, false
+}
+
+func (c *Manifests) loadManifest(ctx context.Context, size int64, readContent func() ([]byte, error)) (*site.Manifest, error) {
+	loads := c.largeLoads
+	if size <= smallManifestSize {
+		loads = c.smallLoads
+	}
+	if loads.Acquire(ctx, size) != nil {
+		return nil, admission.ErrOverloaded
+	}
+	defer loads.Release(size)
+	content, err := readContent()
+	if err != nil {
+		return nil, err
+	}
+	return site.ParseManifest(content)
+}
+
+func (c *Manifests) finishLoad(entry *manifestEntry, manifest *site.Manifest, err error) {
+	defer close(entry.done)
+	if entry.manifest, entry.err, entry.cost = manifest, err, manifestOverhead; err == nil {
+		entry.cost += manifest.EstimateMemory()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err != nil && !errors.Is(err, site.ErrInvalidManifest) {
+		delete(c.entries, entry.id)
+		return
+	}
+	entry.element, c.usedBytes = c.recency.PushFront(entry), c.usedBytes+entry.cost
+	for c.usedBytes > c.capacity && c.recency.Len() > 1 {
+		evicted := c.recency.Remove(c.recency.Back()).(*manifestEntry)
+		c.usedBytes -= evicted.cost
+		delete(c.entries, evicted.id)
+	}
+}

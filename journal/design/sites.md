@@ -1,0 +1,49 @@
+# Sites
+
+By ID there are no paths and no stored types, so a web game and an unmodified HLS directory did not work. A site is a manifest blob, and its read is two ordinary
+reads: one of the manifest without content, for its liveness, and one of the file. The manifest's reader stays open, so the rules that end a running response apply to it unchanged.
+
+## A token that is limited to a site
+
+It may read a private file only through the reference `site/ID`, but the nodes decide per owner, and name one reference: the one that lives longest. Two versions of a game share most files.
+
+| Option | Result |
+|---|---|
+| Trust the owner's decision | A creator's manifest could name any private blob of that owner. |
+| An audience of owner and site, at the nodes | Exact, but it changes the index, the leases and the whole copies, and caches could no longer share an owner's results. Not built. |
+| Look the reference up for every file | An edge's hit would wait for its link at each file's first read in 25 s, also after a prewarm. |
+| Look it up unless the result names it (chosen) | Only a shared file waits. Lookups are shared, cached under the rules of liveness results, and renewed in the background. |
+
+The last has the weakness of [bug 5940](../bugs/bug-5940-stale-record-opens-s3-object.md): a node that has missed the deletion of the site's reference can still name it. The record is signed, so the file did belong to
+the site, and the manifest must be live; a response checks the reference itself after 1 s. `docs/limits.md` has it.
+
+A gateway does not parse the manifest for an edge: the reference is the proof. So each miss of an edge with such a token costs the gateway one lookup per file and 15 s. The edge asks through the call for tickets.
+
+## CPU time of a cached read
+
+`scripts/signed-reads -short`, with 10,000 tokens in turn, so each is cold in the CPU's caches. 1 KB, on an edge of 4 cores:
+
+| Step | Public, µs | Signed site, µs |
+|---|---|---|
+| First version, 3 rounds | 41, 43, 39 | 51, 56, 53 |
+| No `ServeMux` for signed site paths, and one ticket timer for both blobs, 3 rounds | 40, 37, 40 | 52, 48, 54 |
+| No timer for a blob of one write, and no allocation for the reference's name, mean of 9 rounds | 38 | 45 |
+
+The second step is within the noise of these shared cores. In the profile, the mux took about 4 µs, since it escapes, cleans and unescapes the token, and matches twice for a trailing
+wildcard; its replacement takes 0.9, and a timer 1.3. What remains: the token 3 µs (SHA-256 and a cache miss), the manifest's reader 2.5, and `net/url` on the longer path 1.5.
+
+## Many files
+
+`site put` is bound by the cluster's CPU, not by the client: 2,000 files took the same time with `--parallel` 32 and 128. Per file, 18 nodes and a gateway used 10 ms for a new one, 22 for a reference
+to a stored one, 16 for a deletion, and 5 for an extension (two runs). So the next version of a site of small files takes about twice as long as the first. A first write
+has a path without lookups, and an added reference has none, and verifies the slivers too. What stands in the way is one reference per file: a batch of references per partition would share the rounds.
+
+## Smaller choices
+
+- **The default visibility is decided before the first write.** The first version left it to the gateway, per file. For the next version of a private site, that published the new files, and then refused
+  the old ones. The end-to-end test found it. A `HEAD` of each file now comes first, and replaces the attempt to add a reference to a new one. The browser client requires a visibility.
+- **Content types come from a fixed table,** which both clients share, and so does the canonical JSON. `mime.TypeByExtension` reads the machine's files, which would change a site's ID.
+- **`site get` downloads into a staging directory** under numeric names, and renames through `os.Root`. So it reuses `GetFile`, which follows symbolic links by design.
+- **`prewarm --site` reads the manifest from the nodes,** which now let an admin read slivers. Through a gateway it would need a token of the site's owner, which an admin could create anyway.
+- **Access is checked before the manifest is loaded.** One round trip more at a site's first read, but anonymous polls before a launch cannot queue ahead of a buyer for the load. Parse errors are cached, and
+  a blob that does not start with `{` is refused at its first stripe. 250,000 files (38 MB) parse in 1.3 s.
