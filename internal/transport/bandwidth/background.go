@@ -2,6 +2,7 @@ package bandwidth
 
 import (
 	"math"
+	"runtime"
 	"sync"
 	"time"
 
@@ -14,6 +15,10 @@ const (
 	CallCost = 16 << 10
 	// MinBackgroundRate, in bytes/s, is admitted however busy the cores are.
 	MinBackgroundRate = 64e3
+	// Once work has waited at that rate for baselineTime, the minimum doubles in each floorDoublingTime, up to
+	// maxFloorPerThread for each of GOMAXPROCS. That takes at most about 1% of the cores.
+	floorDoublingTime = 5 * time.Second
+	maxFloorPerThread = 256e3
 	// initialRate is the highest rate after a time without work.
 	initialRate = 256e3
 	// OverdueFloor is the floor of ClassHandover at which background work no longer yields cores.
@@ -35,6 +40,8 @@ const (
 	// The rate changes by the factor of target over core delay in rateTimeConstant, or by at most e^maxLogRatio.
 	rateTimeConstant = 1500 * time.Millisecond
 	maxLogRatio      = 4
+	// Above overloadRatio times the target, the rate falls at once to the used rate times target over core delay.
+	overloadRatio = 2
 	// The rate is at most maxUsageRatio times the mean of the last usageTimeConstant, so it always starts low.
 	maxUsageRatio     = 3
 	usageTimeConstant = time.Second
@@ -55,8 +62,11 @@ type BackgroundPacer struct {
 	// The delays are in nanoseconds.
 	reportedDelay                          ewma.DecayingValue
 	meanDelay, minMeanDelay, baselineDelay float64
-	// rate follows the core delay slowly, and limit, which is 0 if there is none, at once. Both are in bytes/s.
-	rate, limit float64
+	// rate follows the core delay slowly, and limit, which is 0 if there is none, at once. Neither is below floor. All
+	// are in bytes/s.
+	rate, limit, floor float64
+	// starvedSeconds rises while floor limits the work, and falls as fast otherwise.
+	starvedSeconds float64
 	// debt is the admitted bytes that limit has not yet covered. usage sums the admitted bytes as they are covered.
 	debt                         float64
 	usage                        ewma.DecayingValue
@@ -77,16 +87,31 @@ func (p *BackgroundPacer) AddReport(coreDelay time.Duration) {
 	p.reportedDelay.AddSample(time.Now(), coreDelayTimeConstant, float64(min(coreDelay, maxReportedDelay)), coreDelayWeight)
 }
 
+// GetCoreDelay returns the higher of this process's core delay and that of its senders.
+func (p *BackgroundPacer) GetCoreDelay() time.Duration {
+	ownDelay := p.Meter.GetDelay()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return max(ownDelay, time.Duration(p.reportedDelay.GetValue(time.Now(), coreDelayTimeConstant)))
+}
+
+// ResetRate repeats the slow start, before a burst of other work that the core delay would show too late.
+func (p *BackgroundPacer) ResetRate() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.rate = min(p.rate, initialRate)
+}
+
 // GetAdmissionDelay returns 0 if work may start, after which the caller calls AddWork. Otherwise it returns when to ask
 // again.
 func (p *BackgroundPacer) GetAdmissionDelay() time.Duration {
-	ownDelay := float64(p.Meter.GetDelay())
+	coreDelay := float64(p.GetCoreDelay())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
 	elapsed := min(now.Sub(p.updatedAt), usageTimeConstant).Seconds()
-	coreDelay := max(ownDelay, p.reportedDelay.GetValue(now, coreDelayTimeConstant))
 	p.updatedAt = now
+	p.updateFloor(elapsed)
 	p.updateBaseline(now, elapsed, coreDelay)
 	p.updateLimit(now, elapsed, coreDelay)
 	if p.debt <= 0 {
@@ -121,13 +146,22 @@ func (p *BackgroundPacer) getUsedRate(now time.Time) float64 {
 	return p.usage.GetValue(now, usageTimeConstant) / usageTimeConstant.Seconds()
 }
 
+func (p *BackgroundPacer) updateFloor(elapsed float64) {
+	if isStarved := p.debt > 0 && p.limit <= p.floor; !isStarved {
+		p.starvedSeconds = max(p.starvedSeconds-elapsed, 0)
+	} else if p.floor < maxFloorPerThread*float64(runtime.GOMAXPROCS(0)) {
+		p.starvedSeconds += elapsed
+	}
+	p.floor = MinBackgroundRate * math.Exp2(max(p.starvedSeconds-baselineTime.Seconds(), 0)/floorDoublingTime.Seconds())
+}
+
 func (p *BackgroundPacer) updateBaseline(now time.Time, elapsed, coreDelay float64) {
 	p.meanDelay = ewma.UpdateMean(p.meanDelay, coreDelay, 1-math.Exp(-elapsed/coreDelayTimeConstant.Seconds()))
 	p.minMeanDelay = min(p.minMeanDelay, p.meanDelay)
 	switch usedRate := p.getUsedRate(now); {
 	case usedRate > minReportingRate:
 		p.baselineDelay = min(p.baselineDelay, p.meanDelay)
-	case usedRate > 1.5*MinBackgroundRate:
+	case usedRate > 1.5*p.floor:
 	case now.Sub(p.baselineStartedAt) < baselineTime:
 		return
 	default:
@@ -143,10 +177,13 @@ func (p *BackgroundPacer) updateLimit(now time.Time, elapsed, coreDelay float64)
 
 	logRatio := min(max(math.Log(headroom), -maxLogRatio), maxLogRatio)
 	maxRate := initialRate + maxUsageRatio*p.getUsedRate(now)
-	p.rate = min(max(p.rate*math.Exp(logRatio*elapsed/rateTimeConstant.Seconds()), MinBackgroundRate), maxRate)
+	if headroom < 1.0/overloadRatio {
+		maxRate = p.getUsedRate(now) * headroom
+	}
+	p.rate = max(min(p.rate*math.Exp(logRatio*elapsed/rateTimeConstant.Seconds()), maxRate), p.floor)
 
 	coveredSize := max(p.debt, 0)
-	if p.limit = max(p.rate*min(headroom, 1), MinBackgroundRate); coreDelay < float64(negligibleDelay) {
+	if p.limit = max(p.rate*min(headroom, 1), p.floor); coreDelay < float64(negligibleDelay) {
 		p.limit, p.debt = 0, 0
 	} else {
 		p.debt = max(p.debt-p.limit*elapsed, -p.limit*maxSurplusTime.Seconds())

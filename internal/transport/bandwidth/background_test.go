@@ -1,6 +1,7 @@
 package bandwidth
 
 import (
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,9 +75,15 @@ func TestBackgroundWorkYieldsToABurstAndResumesUnderALastingLoad(t *testing.T) {
 func TestBackgroundWorkKeepsItsMinimumRateUntilItIsOverdue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cores := &sharedCores{readShare: 1}
-		rate, _ := cores.runFor(time.Minute, 200_000)
+		rate, _ := cores.runFor(baselineTime, 20_000)
 		require.InEpsilon(t, MinBackgroundRate, rate, 0.1)
 		require.InDelta(t, MinBackgroundRate, cores.pacer.GetLimit(), 1)
+
+		// Bug 5901: the minimum never rose.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+		cores.runFor(5*floorDoublingTime, 200_000)
+		rate, _ = cores.runFor(time.Minute, 200_000)
+		require.InEpsilon(t, 4*maxFloorPerThread, rate, 0.1)
 
 		cores.pacer.SetHandoverFloor(OverdueFloor)
 		rate, _ = cores.runFor(time.Second, 200_000)
@@ -102,4 +109,32 @@ func TestStandbyNodeYieldsTheBusyCoresOfItsSources(t *testing.T) {
 		}
 		require.InDelta(t, MinBackgroundRate, pacer.GetLimit(), 1)
 	})
+}
+
+// Bug 5740: a link-limited handover had a rate of maxUsageRatio times its usage, so it ignored that ratio of core delay.
+func TestLinkLimitedWorkYieldsAtOnce(t *testing.T) {
+	const linkRate, callSize = 5e6, 50_000
+	for name, interrupt := range map[string]func(*BackgroundPacer){
+		"overload": func(pacer *BackgroundPacer) {
+			for range 50 {
+				pacer.AddReport(3 * minTargetDelay)
+			}
+		},
+		"new epoch": (*BackgroundPacer).ResetRate,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var pacer BackgroundPacer
+			for range int(20 * linkRate / callSize) {
+				time.Sleep(getTransferTime(callSize, linkRate))
+				if pacer.AddReport(minTargetDelay / 4); pacer.GetAdmissionDelay() == 0 {
+					pacer.AddWork(callSize, 0)
+				}
+			}
+			pacer.AddWork(linkRate, 0)
+			require.Greater(t, pacer.GetLimit(), 2*linkRate)
+			interrupt(&pacer)
+			require.Positive(t, pacer.GetAdmissionDelay(), name)
+			require.Less(t, pacer.GetLimit(), linkRate/4, name)
+		})
+	}
 }

@@ -22,6 +22,10 @@ const (
 	// follows when the previous one has ended, or after pollBatchTimeout if that has a slow or silent peer.
 	pollBatchSize    = 8
 	pollBatchTimeout = 40 * time.Millisecond
+	// A new owner's polls, most of which need a handshake, are pollSpacingRatio times the core delay apart on average, and
+	// at most maxPollSpacing. After the loss of a zone, all nodes are new owners at once.
+	pollSpacingRatio = 300
+	maxPollSpacing   = 50 * time.Millisecond
 	// gossipInterval separates the polls of random peers, which find missed writes early.
 	gossipInterval = 2 * time.Second
 	maxGossipPeers = 2
@@ -37,11 +41,14 @@ type pollSchedule struct {
 	// batch is the latest one, or nil.
 	batch *pollBatch
 
-	nextPassAt, nextBatchAt, nextGossipAt time.Time
+	nextPassAt, nextGossipAt time.Time
 }
 
 // pollBatch is polls that started together. Syncer.mutex guards it.
-type pollBatch struct{ openCount int }
+type pollBatch struct {
+	openCount, pollCount int
+	startedAt            time.Time
+}
 
 func (s *pollSchedule) restartPass() { s.queue, s.nextPassAt = nil, time.Time{} }
 
@@ -56,10 +63,13 @@ func (s *Syncer) startDuePolls(ctx context.Context, current *assignment.Roles, s
 	}
 	var rounds []*syncRound
 	var latestStartTime time.Time
+	isNewOwner := false
 	for partition := range s.partitions {
 		if round := s.partitions[partition].round; round != nil {
 			rounds = append(rounds, round)
 			latestStartTime = wait.GetLaterTime(latestStartTime, round.startedAt)
+			own := &current.Partitions[partition]
+			isNewOwner = isNewOwner || own.NeedsAcceptance() || !own.Announced.IsEmpty() && s.GetSyncTime(partition) == nil
 		}
 	}
 	if len(rounds) == 0 {
@@ -71,8 +81,17 @@ func (s *Syncer) startDuePolls(ctx context.Context, current *assignment.Roles, s
 		}
 		return schedule.nextGossipAt.Sub(now)
 	}
-	if schedule.batch != nil && schedule.batch.openCount > 0 && now.Before(schedule.nextBatchAt) {
-		return schedule.nextBatchAt.Sub(now)
+	if batch := schedule.batch; batch != nil {
+		var interval time.Duration
+		if isNewOwner {
+			interval = time.Duration(batch.pollCount) * s.getPollSpacing(current)
+		}
+		if batch.openCount > 0 {
+			interval = max(interval, pollBatchTimeout)
+		}
+		if delay := batch.startedAt.Add(interval).Sub(now); delay > 0 {
+			return delay
+		}
 	}
 	if len(schedule.queue) == 0 {
 		if now.Before(schedule.nextPassAt) {
@@ -81,12 +100,21 @@ func (s *Syncer) startDuePolls(ctx context.Context, current *assignment.Roles, s
 		schedule.queue = listNeededPeers(rounds, schedule.firstShard, s.Params.ShardCount, isConnected)
 		schedule.nextPassAt = now.Add(min(max(now.Sub(latestStartTime)/4, pollBatchTimeout), gossipInterval))
 	}
-	schedule.batch, schedule.nextBatchAt = &pollBatch{}, now.Add(pollBatchTimeout)
+	schedule.batch = &pollBatch{startedAt: now}
 	for ; schedule.batch.openCount < pollBatchSize && len(schedule.queue) > 0; schedule.queue = schedule.queue[1:] {
 		node := schedule.queue[0]
 		s.startPoll(ctx, c, node, s.getNeededPartitions(c.GetMemberIndex(node)), schedule.batch)
 	}
 	return pollBatchTimeout
+}
+
+// getPollSpacing returns the mean time between a new owner's polls. It is 0 if a read waits for the node's vote.
+func (s *Syncer) getPollSpacing(current *assignment.Roles) time.Duration {
+	if s.expeditedEpoch.Load() == current.GetEpoch() {
+		return 0
+	}
+	return min(pollSpacingRatio*s.Client.Endpoint.GetBackgroundPacer().GetCoreDelay(), maxPollSpacing,
+		current.SyncDuration/time.Duration(len(current.View.Committee.Members)))
 }
 
 // listNeededPeers returns the peers that rounds need, in the cyclic order of their shards from firstShard.
@@ -159,6 +187,7 @@ func (s *Syncer) startPoll(
 	s.isPolling[node] = true
 	if s.pollCount++; batch != nil {
 		batch.openCount++
+		batch.pollCount++
 	}
 	member, _ := c.GetMember(node)
 	poll := indexPoll{number: s.pollCount, committee: c, member: member}

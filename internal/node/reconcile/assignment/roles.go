@@ -14,6 +14,8 @@ import (
 const (
 	startDelayPerReceiver = 30 * time.Millisecond
 	maxStartDelay         = 800 * time.Millisecond
+	// maxSyncDuration is the longest that busy cores spread the polls of all members by a new owner.
+	maxSyncDuration = 8 * time.Second
 )
 
 // Slot is one shard of one partition.
@@ -25,6 +27,8 @@ type Roles struct {
 	Partitions []PartitionRoles
 	// installedAt is when the node first saw the committee. Index syncs and scans wait for WorkStartAt.
 	installedAt, WorkStartAt time.Time
+	// SyncDuration is maxSyncDuration, or less after a short epoch, so that rapid epochs still progress.
+	SyncDuration time.Duration
 }
 
 // PartitionRoles lists this node's shards in one partition, by role.
@@ -46,10 +50,11 @@ func computeRoles(view *membership.View, self committee.NodeID, previous *Roles)
 	result := &Roles{View: view}
 	if previous != nil && previous.View.Committee == view.Committee {
 		result.Partitions = slices.Clone(previous.Partitions)
-		result.installedAt, result.WorkStartAt = previous.installedAt, previous.WorkStartAt
+		result.installedAt, result.WorkStartAt, result.SyncDuration = previous.installedAt, previous.WorkStartAt, previous.SyncDuration
 	} else {
 		result.Partitions, result.installedAt = getCommitteeRoles(view.Committee, self), time.Now()
-		if previous != nil {
+		if result.SyncDuration = maxSyncDuration; previous != nil {
+			result.SyncDuration = min(maxSyncDuration, previous.GetAge()/2)
 			result.lowerDepartureEpochs(previous)
 			result.WorkStartAt = time.Now().Add(drawStartDelay(view.Committee, time.Since(previous.installedAt)))
 		}

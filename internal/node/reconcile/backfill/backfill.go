@@ -59,8 +59,8 @@ type Backfiller struct {
 	tickedAt   time.Time
 	hints      []hint
 	partitions []partitionState
-	// repairEpoch is the latest epoch in which a repair was queued.
-	repairEpoch uint64
+	// epoch is that of the latest dispatch, and repairEpoch the latest in which a repair was queued.
+	epoch, repairEpoch uint64
 	// forecastAt is when findLateSources last examined the sources.
 	forecastAt time.Time
 	// isScanWaiting means that a scan waits for room in the queue.
@@ -131,6 +131,11 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := time.Now()
+	// Every process spends CPU time on a new committee at the same instant.
+	if b.epoch != current.GetEpoch() {
+		b.epoch = current.GetEpoch()
+		b.Pacer.ResetRate()
+	}
 	if now.Sub(b.tickedAt) >= tickInterval {
 		// A longer gap means that this process was idle or paused, and says nothing of its sources.
 		b.queue.measureRates(min(now.Sub(b.tickedAt), 2*tickInterval))
@@ -140,7 +145,7 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 		b.queue.cancelSlowCalls(now)
 	}
 	if len(b.queue.repairs) > 0 {
-		b.queue.risk.setView(current.View)
+		b.queue.risk.setView(current.View, current.GetAge())
 	}
 	admissionDelay := b.startRepairBatches(ctx, current.GetEpoch())
 	for _, from := range b.queue.sources {
@@ -156,14 +161,13 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 	return min(b.tickedAt.Add(tickInterval).Sub(now), cmp.Or(admissionDelay, tickInterval))
 }
 
-// startRepairBatches starts the repairs that b.Pacer admits, one after maxRepairPause, and those of blobs at risk, which
+// startRepairBatches starts the repairs that b.Pacer admits, one that renews claims, and those of blobs at risk, which
 // never yield cores. It returns the pacer's delay. The caller holds b.mutex.
 func (b *Backfiller) startRepairBatches(ctx context.Context, epoch uint64) time.Duration {
 	// After an eviction, the first batches of all new owners would otherwise start together.
 	if len(b.queue.repairs) > 0 && b.repairEpoch != epoch {
 		b.repairEpoch = epoch
 		b.Pacer.AddWork(rand.IntN(maxRepairBatchSize), 0)
-		b.queue.repairDueAt = time.Now().Add(maxRepairPause/2 + rand.N(maxRepairPause))
 		// With an outdated credit rate, the f + 1 replies of a decode would arrive at once, ahead of this node's reads.
 		if b.Agent.GetStorageLayout().IsLean() {
 			b.Client.Endpoint.ResetCreditRate()

@@ -15,7 +15,7 @@ import (
 const (
 	maxRepairBatchSize = 1 << 20
 	batchSearchLength  = 256
-	// maxRepairPause is the longest that busy cores leave a node's repairs without a running batch. The pacer's minimum
+	// maxRepairPause is the longest that busy cores leave a node's claims without a running batch. The pacer's minimum
 	// rate alone admits the decode of a lean group less often than its claims expire.
 	maxRepairPause = 2 * time.Second
 )
@@ -64,9 +64,9 @@ func (q *pairQueue) pushStartedGroups(groups []queuedGroup) {
 	q.repairs = slices.Insert(q.repairs, position, groups...)
 }
 
-// isRepairDue reports whether a batch must start without the pacer's admission.
+// isRepairDue reports whether a batch must start without the pacer's admission, because a started pair holds claims.
 func (q *pairQueue) isRepairDue(now time.Time) bool {
-	return len(q.repairs) > 0 && q.repairCount == 0 && !now.Before(q.repairDueAt)
+	return len(q.repairs) > 0 && q.repairs[0].index > 0 && q.repairs[0].pair.isShared && q.repairCount == 0 && !now.Before(q.repairDueAt)
 }
 
 // takeBatch removes and returns groups of the first group's slot from queue, until they have maxSize bytes.

@@ -3,25 +3,31 @@ package backfill
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
 )
 
+// reportTimeout is how long after the start of an epoch an incomplete slot may only mean that its owner has not reported.
+const reportTimeout = 5 * time.Second
+
 // riskEstimate orders repairs by how close their blobs are to loss. It rests on the controller's
 // routing state, so it affects only the order and the pace.
 type riskEstimate struct {
-	view *membership.View
+	view          *membership.View
+	awaitsReports bool
 	// absentCounts is, by partition, the number of shards whose pairs no healthy node is known to hold.
 	absentCounts []int
 }
 
-// setView recomputes the estimate if view is new.
-func (e *riskEstimate) setView(view *membership.View) {
-	if view == e.view {
+// setView recomputes the estimate if view is new, or if epochAge, the age of its committee, has reached reportTimeout.
+func (e *riskEstimate) setView(view *membership.View, epochAge time.Duration) {
+	if view == e.view && e.awaitsReports == (epochAge < reportTimeout) {
 		return
 	}
+	e.awaitsReports = epochAge < reportTimeout
 	c, routingState := view.Committee, view.RoutingState
 	isHealthy := func(node committee.NodeID) bool {
 		return !routingState.IsDown(node) && !routingState.IsQuarantined(node)
@@ -33,9 +39,9 @@ func (e *riskEstimate) setView(view *membership.View) {
 	for partition := range e.absentCounts {
 		for shard := range c.Params.ShardCount {
 			slot := c.GetSlot(partition, shard)
-			isAtOwner := isHealthy(slot.Owner) && routingState.IsSlotComplete(partition, shard)
-			if !isAtOwner &&
-				(routingState.IsSlotComplete(partition, shard) || !slices.ContainsFunc(slot.Sources, isHealthy)) {
+			isComplete := routingState.IsSlotComplete(partition, shard)
+			isAtOwner := isHealthy(slot.Owner) && (isComplete || e.awaitsReports && slot.Voter == slot.Owner)
+			if !isAtOwner && (isComplete || !slices.ContainsFunc(slot.Sources, isHealthy)) {
 				e.absentCounts[partition]++
 			}
 		}

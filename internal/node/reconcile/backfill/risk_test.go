@@ -27,7 +27,7 @@ func TestRepairsClosestToLossGoFirst(t *testing.T) {
 	queue.risk.setView(&membership.View{Committee: c, RoutingState: membership.RoutingState{
 		Epoch: c.Epoch, DownNodes: map[committee.NodeID]bool{"n13": true},
 		IncompleteSlots: map[int]committee.ShardSet{1: committee.NewFullSet(3), 3: committee.NewFullSet(2)},
-	}})
+	}}, reportTimeout)
 	require.Equal(t, []int{0, 0, 1, 2}, queue.risk.absentCounts)
 
 	pairs := []*missingPair{
@@ -66,7 +66,7 @@ func TestOnlyRepairsAtRiskSkipThePacer(t *testing.T) {
 		queue.pushPairs([]*missingPair{pair}, nil, false)
 	}
 	takeUrgentIDs := func(routingState membership.RoutingState) (ids []byte) {
-		queue.risk.setView(&membership.View{Committee: c, RoutingState: routingState})
+		queue.risk.setView(&membership.View{Committee: c, RoutingState: routingState}, reportTimeout)
 		for batch := queue.takeUrgentBatch(); batch != nil; batch = queue.takeUrgentBatch() {
 			ids = append(ids, batch[0].pair.id[0])
 		}
@@ -76,4 +76,21 @@ func TestOnlyRepairsAtRiskSkipThePacer(t *testing.T) {
 	require.Equal(t, []byte{1}, takeUrgentIDs(membership.RoutingState{
 		Epoch: c.Epoch, IncompleteSlots: map[int]committee.ShardSet{0: committee.NewFullSet(2), 1: committee.NewFullSet(3)},
 	}))
+}
+
+// Bug 5900: an epoch's first routing state lists the slots of all owners that have not reported, so every blob was at risk.
+func TestUnreportedSlotsAreNotAbsentAtTheStartOfAnEpoch(t *testing.T) {
+	params := blob.Params{ShardCount: 10, PartitionCount: 1, StripeSize: 16 << 10}
+	c := committeetest.New(t, params, 11).AdvanceEpoch(func(draft *committee.Draft) {
+		draft.Slots[0][0] = committee.Slot{Owner: committeetest.GetNodeID(10)}
+	})
+	view := &membership.View{Committee: c, RoutingState: membership.RoutingState{
+		Epoch: c.Epoch, IncompleteSlots: map[int]committee.ShardSet{0: committee.NewFullSet(10)},
+		DownNodes: map[committee.NodeID]bool{c.GetSlot(0, 1).Owner: true},
+	}}
+	var risk riskEstimate
+	risk.setView(view, time.Second)
+	require.Equal(t, []int{2}, risk.absentCounts, "the slot without a source and that of the down node")
+	risk.setView(view, reportTimeout)
+	require.Equal(t, []int{10}, risk.absentCounts)
 }
