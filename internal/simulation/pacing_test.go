@@ -1,0 +1,43 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// Bug 5622: the new owners polled, and connected to, a quorum of peers at once.
+func TestNewOwnerSpacesItsPollsOnBusyCores(t *testing.T) {
+	t.Parallel()
+	config := newScriptConfig(blob.MinStripeSize)
+	config.params.ShardCount, config.nodeCount = 19, 19
+	runWorld(t, config, func(w *world) {
+		s := newScript(w)
+		stored := s.storeBlob(0)
+		s.advanceTime(20 * time.Second)
+		pacer := s.getNode('T').process.Load().endpoint.GetBackgroundPacer()
+		pollTimes := make(chan time.Time, 1000)
+		s.refuseMessages(func(m message) bool {
+			if m.isFrom("T") && m.method == wire.MethodGetDigests && len(pollTimes) < cap(pollTimes) {
+				pacer.AddReport(time.Second)
+				pollTimes <- time.Now()
+			}
+			return false
+		})
+		s.moveSlots("A", "T")
+		s.waitForState('T', control.NodeActive)
+		require.GreaterOrEqual(s.t, len(pollTimes), s.params.GetQuorum())
+		firstTime := <-pollTimes
+		for range s.params.GetQuorum() - 2 {
+			<-pollTimes
+		}
+		duration := (<-pollTimes).Sub(firstTime)
+		require.True(s.t, 300*time.Millisecond < duration && duration < time.Second, "the quorum's polls took %v", duration)
+		s.finishScript(stored)
+	})
+}
