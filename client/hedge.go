@@ -161,22 +161,22 @@ func (h *hedgedRead) checkProgress(ctx context.Context) {
 		isSilent = (!c.isOpen || c.checkSilence(c.gateway)) && isSilent
 	}
 	substitute, state := h.selectSubstitute()
-	isSlow := h.isRouted && len(h.calls) == 1 && time.Since(h.calls[0].startTime) > h.getHedgeDelay()
+	isSlow := h.isRouted && len(h.calls) == 1 && time.Since(h.calls[0].startTime) > h.calls[0].getHedgeDelay(&h.responseTime)
 	if isSilent && state != route.StateUnreachable || isSlow && state == route.StateHealthy && h.selector.ClaimHedge() {
 		h.startCall(ctx, substitute)
 	}
 }
 
-// getHedgeDelay is well above a slow response, since the owner may wait for the nodes, whose load a hedge raises.
-func (h *hedgedRead) getHedgeDelay() time.Duration { return slowFactor * h.responseTime.getSlowLimit() }
-
 // replaceFailedCall asks the substitute of a gateway that is unreachable or unavailable. An overloaded one keeps its fetches
-// for the retry, and a second unavailable one suggests an outage of the nodes.
+// for the retry, unless it refuses more often than the others, and a second unavailable one suggests an outage of the nodes.
 func (h *hedgedRead) replaceFailedCall(ctx context.Context, failed *call, isNetwork bool) {
 	if isNetwork {
 		failed.setState(route.StateUnreachable)
 		h.unreachableCount++
-	} else if isOverloadRefusal(failed.err) || h.hasUnavailable {
+	} else if isOverloadRefusal(failed.err) {
+		failed.addOutcome(true)
+		return
+	} else if h.hasUnavailable {
 		return
 	}
 	h.hasUnavailable = h.hasUnavailable || !isNetwork
@@ -199,7 +199,13 @@ func (h *hedgedRead) recordOutcome(winner *call) {
 	}
 	if winner.request.method == http.MethodGet {
 		h.responseTime.addSample(winner.duration)
+		h.linkTime.addSample(winner.getLinkTime())
 	}
+}
+
+// getLinkTime returns the part of the time until the response that the gateway has not reported.
+func (c *call) getLinkTime() time.Duration {
+	return max(c.duration-getServerTime(c.response.Header), 0)
 }
 
 func isOverloadRefusal(err error) bool {

@@ -39,6 +39,7 @@ type routedBody struct {
 	// mutex guards the fields below, and the silenceCheck of call.
 	mutex              sync.Mutex
 	timer              *time.Timer
+	waitStartTime      time.Time
 	isWaiting, hasLeft bool
 }
 
@@ -46,7 +47,7 @@ func newRoutedBody(read *hedgedRead, winner *call) *routedBody {
 	length := winner.response.ContentLength
 	return &routedBody{
 		body: winner.response.Body, read: read, call: winner,
-		waitTime:   max(winner.duration-getServerTime(winner.response.Header), 0),
+		waitTime:   winner.getLinkTime(),
 		isStreamed: length < 0 || length > maxBufferedSize || winner.request.isStreamed && length > sampleSize,
 	}
 }
@@ -108,7 +109,7 @@ func (b *routedBody) getSubstituteState() route.State {
 func (b *routedBody) setWaiting(isWaiting bool) (hasLeft bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.isWaiting, b.call.silenceCheck = isWaiting, silenceCheck{seenCount: b.call.activityCount.Load()}
+	b.isWaiting, b.waitStartTime, b.call.silenceCheck = isWaiting, time.Now(), silenceCheck{seenCount: b.call.activityCount.Load()}
 	switch {
 	case !isWaiting:
 		b.timer.Stop()
@@ -125,12 +126,24 @@ func (b *routedBody) checkProgress() {
 	defer b.mutex.Unlock()
 	switch {
 	case !b.isWaiting:
-	case b.call.checkSilence(b.call.gateway) && b.getSubstituteState() != route.StateUnreachable:
+	case b.call.checkSilence(b.call.gateway) && b.getSubstituteState() != route.StateUnreachable, b.claimStallHedge():
 		b.hasLeft = true
 		b.call.cancel(errGatewayLeft)
 	default:
 		b.timer.Reset(b.call.getAnswerTimeout())
 	}
+}
+
+// claimStallHedge suspends a gateway that answers others but has stalled in a body that it holds in full, as after packet loss.
+func (b *routedBody) claimStallHedge() bool {
+	c := b.call
+	isStalled := c.isRouted && !b.isStreamed && time.Since(b.waitStartTime) > c.getHedgeDelay(&c.bufferedTime)
+	if !isStalled || b.getSubstituteState() != route.StateHealthy || !c.selector.ClaimHedge() {
+		return false
+	}
+	c.addOutcome(true)
+	c.selector.SuspendGateway(c.route)
+	return true
 }
 
 func (b *routedBody) Close() error {

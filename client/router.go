@@ -31,6 +31,8 @@ const (
 	// A gateway is suspended if the slow share of its recent samples reaches slowShareMargin plus slowShareFactor times
 	// the mean share of the others. Each sample has slowShareWeight in that share.
 	slowShareMargin, slowShareFactor, slowShareWeight = 0.4, 2, 1.0 / 8
+	// suspectShareMargin is the same for isSuspect. One slow sample exceeds it until six fast ones have followed.
+	suspectShareMargin = 0.06
 )
 
 // router holds what a client with several URLs knows of their gateways.
@@ -47,8 +49,9 @@ type router struct {
 	// nextRecoveryTime is the time.Duration from creationTime to the next probes of avoided gateways.
 	nextRecoveryTime atomic.Int64
 	creationTime     time.Time
-	// The means are of the time until a response, and of the time per sampleSize bytes of a buffered or a streamed body.
-	responseTime, bufferedTime, streamedTime geometricMean
+	// The means are of the time until a response, of its part outside the gateway, and of the time per sampleSize bytes of a
+	// buffered or a streamed body.
+	responseTime, linkTime, bufferedTime, streamedTime geometricMean
 
 	// mutex guards totalSlowShare, and its terms in gateways.
 	mutex          sync.Mutex
@@ -65,6 +68,8 @@ type gateway struct {
 	activityCount        atomic.Int64
 	roundTrip            atomic.Int64
 	isProbing, isAvoided atomic.Bool
+	// isSuspect means that a recent sample was slow, and few of the other gateways' were.
+	isSuspect atomic.Bool
 	// nextProbeTime is like nextRecoveryTime, for the probes of GetURL.
 	nextProbeTime atomic.Int64
 	slowShare     float64
@@ -177,12 +182,22 @@ func (g *gateway) setState(state route.State) {
 	g.isAvoided.Store(state != route.StateHealthy)
 }
 
+// getAnswerTimeout does not let a congested gateway lengthen its own timeout, if reads are routed to others too.
 func (g *gateway) getAnswerTimeout() time.Duration {
-	margin := fallbackAnswerMargin
-	if g.isRouted {
-		margin = routedAnswerMargin
+	roundTrip := time.Duration(g.roundTrip.Load())
+	if !g.isRouted {
+		return fallbackAnswerMargin + answerRoundTripCount*roundTrip
 	}
-	return margin + answerRoundTripCount*time.Duration(g.roundTrip.Load())
+	return routedAnswerMargin + answerRoundTripCount*min(roundTrip, g.linkTime.getMean())
+}
+
+// getHedgeDelay returns how long a read waits for something that usually takes mean. Unless g is suspect that is well above a
+// slow sample, since it may wait for the nodes, whose load a hedge raises.
+func (g *gateway) getHedgeDelay(mean *geometricMean) time.Duration {
+	if g.isSuspect.Load() {
+		return mean.getSlowLimit()
+	}
+	return slowFactor * mean.getSlowLimit()
 }
 
 // startProbe does nothing while a probe is open. Unless done is nil, it receives g after the probe.
@@ -219,7 +234,7 @@ func (g *gateway) sendProbe() route.State {
 	if id := response.Header.Get(route.IDHeader); id != "" {
 		g.selector.RenameGateway(g.route, id)
 	}
-	if response.StatusCode >= http.StatusInternalServerError {
+	if response.StatusCode >= http.StatusInternalServerError || g.isRouted && g.isAvoided.Load() && sample > g.getAnswerTimeout() {
 		return route.StateSuspended
 	}
 	return route.StateHealthy
@@ -242,8 +257,10 @@ func (g *gateway) addOutcome(isSlow bool) (isSuspended bool) {
 		g.slowShare += slowShareWeight
 	}
 	g.totalSlowShare = otherShares + g.slowShare
-	limit := slowShareMargin + slowShareFactor*otherShares/float64(len(g.gateways)-1)
-	if isSuspended = isSlow && g.slowShare >= limit; isSuspended {
+	excess := g.slowShare - slowShareFactor*otherShares/float64(len(g.gateways)-1)
+	g.isSuspect.Store(excess >= suspectShareMargin)
+	g.selector.SetProbation(g.route, excess >= slowShareMargin)
+	if isSuspended = isSlow && excess >= slowShareMargin; isSuspended {
 		g.selector.SuspendGateway(g.route)
 	}
 	return isSuspended
@@ -285,10 +302,11 @@ func (m *geometricMean) addSample(duration time.Duration) {
 	m.logarithmBits.Store(math.Float64bits(logarithm))
 }
 
-func (m *geometricMean) getSlowLimit() time.Duration {
-	mean := unknownMean
+func (m *geometricMean) getMean() time.Duration {
 	if bits := m.logarithmBits.Load(); bits != 0 {
-		mean = time.Duration(math.Exp(math.Float64frombits(bits)))
+		return time.Duration(math.Exp(math.Float64frombits(bits)))
 	}
-	return slowMargin + slowFactor*mean
+	return unknownMean
 }
+
+func (m *geometricMean) getSlowLimit() time.Duration { return slowMargin + slowFactor*m.getMean() }

@@ -37,3 +37,22 @@ A routed read has `X-Routed`, or a substitute would fill from the very owner tha
 The seven healthy gateways served 16,300 to 18,700 reads each, so none was suspended for long. The p99.9 was 102 ms against 73.
 On a machine with a load of 75, an earlier build failed 3% of the reads at `--scale 0.3`: every gateway refused fetches while the nodes' links were at 27%. That was not traced.
 It had no comparison with the other gateways' slow share yet.
+
+## Slow gateways among 120
+
+On the [full fleet](../benchmarks/fleet-breakdown.md), about 5% of the gateways ran on starved VMs, and every routed client had a p99 of 2 s (bug 6060). One client sends each of 120 gateways
+five reads a second, so it learns slowly, and pays for each lesson with a read. `TestFewSlowGatewaysDoNotSetTheTail` models that in virtual time, with the fleet's delays. Without a fault its p99 is 62 ms.
+
+| 6 of 120 gateways are | p99 before, ms | After | The change that the case needs |
+|---|---|---|---|
+| Collapsed: 1.2 s to answer anything | 801 | 63 | The wait for an answer follows the round trip of all gateways. It had followed the gateway's own, so the slowest got the longest. |
+| Congested: 0.4 s, varying widely | 311 | 65 | A late answer to a probe no longer ends the avoidance. |
+| The same, but others every 5 s | 443 | 67 | The first |
+| Losing a quarter of their packets | 205 | 88 | A stalled body is resumed elsewhere, and one slow sample cuts that gateway's hedge delay to a quarter. |
+| Throttled: each body takes 0.3 s | 114 | 70 | A gateway that returns from a suspension gets one read at a time. |
+| Refusing their misses as `overloaded` | 234 | 73 | A refusal counts as a slow sample, relative to the other gateways' share. |
+
+The last column is by reasoning: the changes were measured only together. With 1 of 8 gateways, the p99s fell from 82-427 ms to 65-72.
+
+**The cost:** when the client's own link stalls for 200 ms in every 2 s, all gateways look silent sooner. It then sends 6% more requests instead of 1.4%, and 9% of them to a substitute instead of 2%.
+A delay at the nodes diverts as few reads as before (1.5%). The model does not reproduce the fleet's 2 s, so the gateways there were worse than its worst case, or more.

@@ -37,10 +37,11 @@ type Gateway struct {
 	seed Seed
 
 	// The Selector's mutex guards the fields below.
-	openCount  int
-	baseState  State
-	suspension time.Duration
-	returnTime time.Time
+	openCount     int
+	baseState     State
+	isOnProbation bool
+	suspension    time.Duration
+	returnTime    time.Time
 	// logLatency is the moving average of the logarithm of nanoseconds, which one outlier barely moves. It starts at 0.
 	logLatency float64
 	// logHighLatency follows the slower samples. The plain average of hits and misses depends on their shares, which a
@@ -101,7 +102,7 @@ func (s *Selector) SelectGateway(key Key, gateways, excluded []*Gateway) (index 
 	now, best, substitute := time.Now(), candidate{index: -1}, candidate{index: -1}
 	for index, gateway := range gateways {
 		next := candidate{index, gateway.getState(now), key.GetScore(gateway.seed)}
-		if IsOverloaded(gateway.openCount, s.totalOpenCount, len(gateways)) {
+		if IsOverloaded(gateway.openCount, s.totalOpenCount, len(gateways)) || gateway.isOnProbation && gateway.openCount > 0 {
 			next.state = max(next.state, StateSuspended)
 		}
 		switch {
@@ -201,6 +202,13 @@ func (s *Selector) SetBaseState(gateway *Gateway, state State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	gateway.baseState = state
+}
+
+// SetProbation limits gateway to one open request, so that few reads test whether it has recovered.
+func (s *Selector) SetProbation(gateway *Gateway, isOnProbation bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	gateway.isOnProbation = isOnProbation
 }
 
 // RenameGateway gives gateway the keys of name, and keeps its state.
