@@ -91,6 +91,10 @@ func (b *bench) performRun(ctx context.Context, plan *runPlan) (*measure.Run, er
 			defer cancel()
 			generator.RunClosedLoop(loopContext, plan.requests, concurrency)
 		} else {
+			if b.Placement.IsDistributed() {
+				// A host that lags must not reach the next run, or the next cluster at these addresses. Its reads fail instead.
+				generator.Deadline = recorder.GetEndTime().Add(runGap)
+			}
 			generator.Run(ctx, plan.requests)
 		}
 		run.Breakdown = generator.Breakdown

@@ -34,6 +34,8 @@ type Generator struct {
 	// StripeSize is the unit to which measure.StripeBytes rounds ranges.
 	StripeSize int64
 	Logger     *slog.Logger
+	// Deadline, unless zero, is the time after which attempts fail unsent.
+	Deadline time.Time
 
 	// tasks includes attempts that an upper layer has abandoned.
 	tasks                            sync.WaitGroup
@@ -238,6 +240,9 @@ func (g *Generator) recordAttempt(ctx context.Context, request *workload.Request
 
 // sendAttempt lets an attempt beyond maxOpenAttempts time out unsent, as at a full listen queue.
 func (g *Generator) sendAttempt(ctx context.Context, read *operation) outcome {
+	if !g.Deadline.IsZero() && time.Now().After(g.Deadline) {
+		return outcome{err: errTimeout}
+	}
 	openCount, limit := &g.openAttemptCount, int32(maxOpenAttempts)
 	if isApart(read.Request) {
 		openCount, limit = &g.openApartCount, maxOpenApartAttempts
