@@ -170,13 +170,14 @@ func (h *hedgedRead) checkProgress(ctx context.Context) {
 // replaceFailedCall asks the substitute of a gateway that is unreachable or unavailable. An overloaded one keeps its fetches
 // for the retry, unless it refuses more often than the others, and a second unavailable one suggests an outage of the nodes.
 func (h *hedgedRead) replaceFailedCall(ctx context.Context, failed *call, isNetwork bool) {
-	if isNetwork {
+	switch {
+	case isNetwork:
 		failed.setState(route.StateUnreachable)
 		h.unreachableCount++
-	} else if isOverloadRefusal(failed.err) {
+	case isOverloadRefusal(failed.err):
 		failed.addOutcome(true)
 		return
-	} else if h.hasUnavailable {
+	case h.hasUnavailable:
 		return
 	}
 	h.hasUnavailable = h.hasUnavailable || !isNetwork
