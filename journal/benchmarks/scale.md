@@ -340,7 +340,7 @@ The lab uploaded in a closed loop on certificates, which runs at the rate of the
 [limit](../design/upload.md), and then leaves it to repair. In one run gateways abandoned 4,572 transfers, and nine nodes then needed 31 s at about 1 MB/s each. The lab now
 also waits for the gateways' background writes. In the later runs on a tenth, the corpus settled 3 to 7 s after its upload. The hosts now start when it has, instead of at a time chosen in advance.
 
-One cause of slow nodes remains. Under round trips that varied from 3 to 30 ms, nodes on uncapped links granted credit for only 1 to 17 MB/s each, presumably because they take that jitter for a queue.
+One cause of slow nodes remains. Under round trips that varied from 3 to 30 ms, nodes on uncapped links granted credit for only 1 to 17 MB/s each, because they took that jitter for a queue ([since changed](../design/write-credit.md)).
 
 ### A tenth, `launch-wide` and the sweep
 

@@ -18,6 +18,8 @@ const (
 	// StandingCredit is granted ahead of demand, so a small message needs no round trip. It is small
 	// because 2f + 1 peers may use it at the same moment.
 	StandingCredit = 512
+	// advanceBurstCount limits the credit that an idle upload connection holds, in multiples of its last burst.
+	advanceBurstCount = 4
 	// maxParallelCount limits the handover connections to one node.
 	maxParallelCount = 8
 	// creditTimeout is how long the unused credit of a grant counts against totalGrants.
@@ -38,6 +40,7 @@ type Receiver struct {
 	receivedOffset int64
 	queuedOffset   int64
 	grantedOffset  int64 // the sender may send up to this plus StandingCredit
+	burstOffset    int64 // where the sender's queue was last empty
 	baseline       delayBaseline
 	grantedAt      time.Duration
 	// isSlow means that the sender was slow to use its last grant. It then gets small ones.
@@ -64,6 +67,7 @@ type Downlink struct {
 
 	mutex      sync.Mutex
 	controller rateController
+	jitter     jitterMeter
 	queue      waitQueue[Receiver]
 	timer      *time.Timer
 	holders    []*Receiver // the connections with recent unused credit
@@ -158,17 +162,25 @@ func (d *Downlink) HandleProgress(state *Receiver, progress Progress) {
 	// Time in the socket's buffer means that this process is busy, not its link.
 	readDelay := state.Socket.GetReadDelay()
 	now := time.Since(d.epoch)
-	// A longer path has more jitter, so one round trip of delay is not counted as a queue.
-	delay := state.baseline.getQueueDelay(progress.SendTime, now) - readDelay - progress.LocalDelay - state.roundTrip
+	delay := state.baseline.getQueueDelay(progress.SendTime, now) - readDelay - progress.LocalDelay
 	size := min(max(progress.Offset-state.receivedOffset, 0), MaxWriteSize)
+	if progress.Class == ClassWrite { // A client waits for it, and for the slowest of many receivers.
+		delay = d.jitter.removeJitter(now-readDelay, delay, int(size), d.controller.rate)
+	}
+	// A longer path has more jitter, so one round trip of delay is not counted as a queue.
+	delay -= state.roundTrip
 	// A lone small message builds no queue, so its delay says nothing about the rate.
 	if size+int64(progress.QueuedSize) > MaxUnscheduledSize {
 		if pause := d.controller.addSample(now, delay, int(size)); pause > 0 {
 			d.tokens, d.refilledAt = -pause.Seconds()*d.controller.rate, now
 		}
 	}
+	wasIdle := state.queuedOffset <= state.receivedOffset
+	if wasIdle {
+		state.burstOffset = state.receivedOffset
+	}
 	if size > 0 {
-		state.isSlow = now-readDelay-state.grantedAt > slowSenderTime+state.roundTrip
+		state.isSlow = (!wasIdle || progress.Class != ClassWrite) && now-readDelay-state.grantedAt > slowSenderTime+state.roundTrip
 	}
 	if state.roundTrip == 0 || state.roundTrip > creditTime {
 		state.roundTrip = state.Socket.GetRoundTrip()
@@ -177,7 +189,27 @@ func (d *Downlink) HandleProgress(state *Receiver, progress Progress) {
 	if d.getGrantSize(state) > 0 {
 		d.queue.putWaiter(state, Urgency{Class: progress.Class})
 	}
-	d.grantAndUnlock(now)
+	credits := d.takeCredits(now)
+	if progress.Class == ClassWrite && progress.QueuedSize == 0 && len(d.queue.waiters) == 0 {
+		credits = d.appendAdvanceCredit(credits, state, now)
+	}
+	d.mutex.Unlock()
+	sendCredits(credits)
+}
+
+// appendAdvanceCredit lets an upload's sender, which has nothing queued, begin its next burst without a round trip. Such
+// bursts may coincide, so each is limited to the link time that it saves.
+func (d *Downlink) appendAdvanceCredit(credits []credit, state *Receiver, now time.Duration) []credit {
+	burstSize := state.receivedOffset - state.burstOffset
+	window := int64(d.controller.rate * (state.roundTrip + d.jitter.peak).Seconds())
+	if burstSize <= MaxUnscheduledSize || window < minQuantum || state.getUnusedCredit() >= min(burstSize, window) ||
+		d.tokens < -float64(window) {
+		return credits
+	}
+	size := min(advanceBurstCount*burstSize, window) - state.getUnusedCredit()
+	d.tokens -= float64(size)
+	state.grantedOffset, state.grantedAt = state.grantedOffset+size, now
+	return append(credits, credit{state, state.grantedOffset})
 }
 
 // RemoveReceiver reports that the connection has ended.
@@ -189,7 +221,9 @@ func (d *Downlink) RemoveReceiver(state *Receiver) {
 
 func (d *Downlink) wakeWaiters() {
 	d.mutex.Lock()
-	d.grantAndUnlock(time.Since(d.epoch))
+	credits := d.takeCredits(time.Since(d.epoch))
+	d.mutex.Unlock()
+	sendCredits(credits)
 }
 
 func (d *Downlink) addCredit(state *Receiver, size int, now time.Duration) {
@@ -245,9 +279,7 @@ func (d *Downlink) takeCredits(now time.Duration) (credits []credit) {
 	return credits
 }
 
-func (d *Downlink) grantAndUnlock(now time.Duration) {
-	credits := d.takeCredits(now)
-	d.mutex.Unlock()
+func sendCredits(credits []credit) {
 	for _, granted := range credits {
 		granted.receiver.SendCredit(granted.offset)
 	}

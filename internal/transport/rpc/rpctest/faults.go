@@ -22,6 +22,10 @@ func (n *Network) SetDelay(minimum, maximum time.Duration) {
 	n.updateState(func() { n.minDelay, n.maxDelay = minimum, max(minimum, maximum) })
 }
 
+// SetJitter adds a log-normal delay to every later write, whose p90 is 4.7 times median. GetRoundTrip omits it, as
+// TCP's minimum does.
+func (n *Network) SetJitter(median time.Duration) { n.updateState(func() { n.medianJitter = median }) }
+
 // SetUplinkRate sends the host's later writes through one FIFO of that rate. Zero means unlimited.
 func (n *Network) SetUplinkRate(hostID string, bytesPerSecond int) {
 	n.updateState(func() { n.getMachine(hostID).uplink.bytesPerSecond = bytesPerSecond })

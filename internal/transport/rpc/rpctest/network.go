@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -29,6 +30,7 @@ type Network struct {
 	changed            *sync.Cond // wakes Dial and Accept
 	random             *rand.Rand
 	minDelay, maxDelay time.Duration
+	medianJitter       time.Duration
 	machines           map[string]*machine
 	partitions         map[[2]*machine]bool // sender, receiver
 	listeners          map[string]*listener
@@ -73,7 +75,12 @@ func (n *Network) getMachine(hostID string) *machine {
 }
 
 func (n *Network) drawDelay() time.Duration {
-	return n.minDelay + time.Duration(n.random.Int64N(int64(n.maxDelay-n.minDelay)+1))
+	delay := n.minDelay + time.Duration(n.random.Int64N(int64(n.maxDelay-n.minDelay)+1))
+	if n.medianJitter > 0 {
+		const logDeviation = 1.2
+		delay += time.Duration(float64(n.medianJitter) * math.Exp(logDeviation*n.random.NormFloat64()))
+	}
+	return delay
 }
 
 func (n *Network) canDeliver(from, to *machine) bool {
