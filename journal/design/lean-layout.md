@@ -50,7 +50,60 @@ A decode hashes its outputs, and its 22 inputs only after a mismatch. It checks 
 One standby node would fetch 22 times the lost node's data through one link. In the lean layout the controller first plans as if no standby node existed, and accepts that if it keeps the limits on
 failure domains and disk use. The existing vacancy then brings in a standby node, once no slot is being rebuilt. That copies the lost node's data once more, which adds 1 to the 22.
 
-## Measurements
+## Bytes
+
+These are counts, from one run each unless a range is given.
+
+| Measure | Result | Target | Method |
+|---|---|---|---|
+| Stored bytes per byte | 2.999 at 8 MiB, 3.033 at one byte more, 3.019 at 12 MiB + 1, 3.003 at 37.5 MB | 3.05 | Growth of the nodes' directories by `du -B1`, on `gimbal up --layout lean` and ext4, for 8 to 30 blobs of each size |
+| Bytes of a replacement against `full` | 342 of 493 MB: 69.4% | 70% | 40 nodes at 200 Mbit/s, 1 GB of Vanterra's corpus, a tenth moves. Two nodes are ten times slower, and one of them is a source. |
+| The same for a reshuffle | 335 of 484 MB: 69.2% | 70% | The same. It took 15 s instead of 6, because `lean` waits for the slow sources. |
+| Network bytes per restored byte, one node | 22.5 to 22.6 | 23 | The next section's runs |
+| The same for a zone | 2.8 | 5 | The same. With 13 missing shards the least is (22 + 12) / 13 = 2.6. |
+
+**Wrong guess:** that the 3.10 of Vanterra's corpus misses the target. Its 5% of small blobs keep both slivers. The worst large blob is the one whose third group holds a single byte, but costs 4 KB of hashes on each shard.
+
+## Handover and repair times
+
+[The sizing guide](../../docs/sizing.md#full-or-lean) has the results of `gimbal-lab bench FILE --skip-control --set cluster.layout=LAYOUT`, with seeds 5965 and 5969, and with `replace` and `lose_zone` as the other actions:
+
+```yaml
+name: repair-time
+duration: 5s
+settle: 600s
+cluster: {nodes: 64, standby: 6, zones: 5, partitions: 16, link_mbit: 20}
+corpus: {size_mb: 3300, clip_share: 0.99, clip_min_mb: 8.4, clip_max_mb: 12}
+background: {load: 0, requests_per_second: 0.2, upload_share: 0}
+events: [{action: lose_nodes, at: 0s, share: 0.0001}]
+```
+
+The lean rebuild of a node took 179 s where the mean share needs 88 s at line rate. **Wrong guess:** that the planner gives some node two slots. All 16 had one, and fetched 1.8 to 2 MB/s, but one partition had 35 blobs where the mean is 20.
+
+## The CPU time of a repair
+
+One of 32 nodes was lost, without reads or link caps, on 10 cores, with 6 GB of large blobs. The table divides the profiles of eight nodes by the 1.57 GB that they moved. A lost node costs 22 times these figures for each restored GB, and a zone 2.8 times.
+
+| Work | CPU s per GB moved | Avoidable |
+|---|---|---|
+| The kernel sends and receives | 0.75 | no |
+| AES-GCM at both ends | 0.50 | no |
+| The helper reads from the page cache | 0.41 | no |
+| Decoding only the missing rows | 0.10 | no |
+| Hashing and writing the outputs | 0.18 | one of the decoder's two hashes |
+| **The roofline** | **1.9** | |
+| Copies in user space: into a batch of frames, into TLS records, and out of them | 0.66 | only with a record layer that works in place |
+| Scheduling, stacks, messages, the collector and the nodes' idle work | 1.3 | in part |
+| **Measured** | **3.9** | |
+
+Two changes were made, and measured together. A decode now recycles its replies and outputs; before, it allocated every byte that it received. It also computes all outputs in one pass, since the kernel produces four rows
+at the cost of one. In one pair of runs with Vanterra's corpus on a loaded machine, allocation fell from 1.52 to 0.43 bytes per byte moved, and collections from 116 to 18. CPU time fell from 9.6 to 7.9 s/GB, which includes the
+small blobs and the scrubber, and is not a clean comparison, since the first run took longer. Both counts come from the recycling. The single pass saves nothing below two outputs.
+
+What remains is the transport's, and the repair's own code takes under a tenth. On links of 50 Mbit/s the same work costs 26 s/GB, because a credit covers 3 ms of the link, and each wakes both processes.
+[Larger grants](handover.md) were tried before, and not kept.
+
+## The first measurements
 
 Each figure is one run of `gimbal-lab bench --scale 0.3` with Vanterra's corpus, 20 or 30 s long, on 16 cores of a machine whose load was 30 to 100. The byte counts are reliable; the latencies only indicate.
 `rebuild` and `rebuild-node` had 45 nodes at 50 Mbit/s, 3 GB of content and no core limit.
