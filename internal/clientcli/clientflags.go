@@ -113,7 +113,7 @@ type parallelismFlag int
 
 func (p parallelismFlag) Validate() error {
 	if p < 1 || p > 256 {
-		return fmt.Errorf("--parallel is %d, expected 1 to 256", p)
+		return fmt.Errorf("the value is %d, expected 1 to 256", p)
 	}
 	return nil
 }

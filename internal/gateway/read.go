@@ -109,7 +109,8 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 		return errUnsatisfiable
 	}
 
-	if tickets != nil && record.Size > maxTicketlessSize {
+	// A connection of its own takes one stripe in one write, after which the response needs no gateway.
+	if tickets != nil && (record.Size > int64(c.Params.StripeSize) || w.connection == nil) {
 		defer g.scheduleTickets(r.Context(), &w.caller, tickets)()
 	}
 	g.setCacheHeaders(w, result, entityTag, presented.isInPath)

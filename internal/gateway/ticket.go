@@ -28,8 +28,6 @@ const (
 	ticketRetryDelay = time.Second
 	// maxTicketDelay is the age of a response at which its ticket is requested, unless the token expires earlier.
 	maxTicketDelay = time.Minute
-	// maxTicketlessSize is the largest blob that is always sent in one write, and so needs no timer for a ticket.
-	maxTicketlessSize = 16 << 10
 )
 
 var errUnlistedWriterKey = errors.New("the committee does not list the gateway's writer key")

@@ -27,9 +27,12 @@ A gateway does not parse the manifest for an edge: the reference is the proof. S
 |---|---|---|
 | First version, 3 rounds | 41, 43, 39 | 51, 56, 53 |
 | No `ServeMux` for signed site paths, and one ticket timer for both blobs, 3 rounds | 40, 37, 40 | 52, 48, 54 |
-| No timer for a blob of one write, and no allocation for the reference's name, mean of 9 rounds | 38 | 45 |
+| No timer up to 16 KiB, and no allocation for the reference's name, mean of 9 rounds | 38 | 45 |
+| The same after the public read got cheaper, two runs of 9 rounds | 35, 33 | 44, 39 |
 
-The second step is within the noise of these shared cores. In the profile, the mux took about 4 µs, since it escapes, cleans and unescapes the token, and matches twice for a trailing
+At 200 KB, dropping the timer for one stripe over HTTP/1.1 took the ratio from 1.20 to 1.16, one run each. A file that needs the lookup's cache costs about the same: 1.15, and at 1 KB 1.31 and 1.21.
+
+Single steps are within the noise of these shared cores. In the profile, the mux took about 4 µs, since it escapes, cleans and unescapes the token, and matches twice for a trailing
 wildcard; its replacement takes 0.9, and a timer 1.3. What remains: the token 3 µs (SHA-256 and a cache miss), the manifest's reader 2.5, and `net/url` on the longer path 1.5.
 
 ## Many files

@@ -34,6 +34,7 @@ var (
 	blobSize   = flag.Int("size", 200_000, "bytes per blob")
 	readCount  = flag.Int("reads", 30_000, "reads per case and round")
 	roundCount = flag.Int("rounds", 3, "number of rounds")
+	tokenCount = flag.Int("tokens", 10_000, "known tokens that are used in turn; 16 gives each connection one")
 	isShort    = flag.Bool("short", false, "skip the new tokens and the flood")
 )
 
@@ -128,7 +129,7 @@ func main() {
 		}
 		return urls
 	}
-	publicURLs, knownURLs := []string{cluster.Edges[0].URL + "/v1/blobs/" + public.ID.String()}, signURLs(min(10_000, *readCount), private.ID, gimbal.GetSignedURL)
+	publicURLs, knownURLs := []string{cluster.Edges[0].URL + "/v1/blobs/" + public.ID.String()}, signURLs(min(*tokenCount, *readCount), private.ID, gimbal.GetSignedURL)
 	signSiteURLs := func(content []byte) []string {
 		directory := requireValue(os.MkdirTemp("", "site"))
 		defer os.RemoveAll(directory)
