@@ -38,7 +38,7 @@ func (s *service) handleReadCopy(_ context.Context, call *rpc.Call, request *wir
 	stripeCount := layout.ClampStripeCount(request.FirstStripe, request.StripeCount)
 	offset := layout.GetStripeOffset(request.FirstStripe)
 	length := min(layout.GetStripeOffset(request.FirstStripe+stripeCount), layout.Size) - offset
-	if layout.Size > wire.GetMaxCopySize(s.params) || length <= 0 || length > s.limitCopySize(int64(request.MaxSize)) {
+	if layout.Size > wire.GetMaxCopySize(s.params) || length <= 0 || length > request.GetSendableSize(s.config.Endpoint) {
 		return sendReply(call, status)
 	}
 	var found copystore.Copy
@@ -69,16 +69,6 @@ func (s *service) handleReadCopy(_ context.Context, call *rpc.Call, request *wir
 		parts = append(parts, rpc.Reply{Payload: stripe})
 	}
 	return call.QueueParts(found.Buffer, parts...)
-}
-
-// limitCopySize returns what a limited uplink and its queue of reads leave of a request's maxSize.
-func (s *service) limitCopySize(maxSize int64) int64 {
-	bytesPerSecond := float64(s.config.Endpoint.GetUplinkRate())
-	if bytesPerSecond == 0 {
-		return maxSize
-	}
-	linkSize := int64(wire.LinkRateTolerance * bytesPerSecond * wire.MaxCopyLinkTime.Seconds())
-	return min(maxSize, linkSize) - int64(s.config.Endpoint.GetQueuedReadSize())
 }
 
 func (s *service) handleStoreCopy(ctx context.Context, call *rpc.Call, request *wire.StoreCopyRequest) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire/lease"
 )
 
@@ -56,6 +57,16 @@ func GetCopyShard(params blob.Params, id blob.ID) int {
 type CopyRequest struct {
 	ReadRequest
 	MaxSize uint32
+}
+
+// GetSendableSize returns what a limited uplink of holder, and its queue of reads, leave of MaxSize.
+func (r CopyRequest) GetSendableSize(holder *rpc.Endpoint) int64 {
+	bytesPerSecond := float64(holder.GetUplinkRate())
+	if bytesPerSecond == 0 {
+		return int64(r.MaxSize)
+	}
+	linkSize := int64(LinkRateTolerance * bytesPerSecond * MaxCopyLinkTime.Seconds())
+	return min(int64(r.MaxSize), linkSize) - int64(holder.GetQueuedReadSize())
 }
 
 // EncodeFixed is the encoding that codec.Marshal uses.

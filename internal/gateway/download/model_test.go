@@ -38,6 +38,9 @@ var (
 	modelCrowdLoad    = flag.Float64("model.crowd", 0, "initial load of a crowd's cache misses, which decays in 0.8 s; their latency is not reported")
 	modelMedianSize   = flag.Float64("model.median", 600_000, "median blob size in bytes")
 	modelIsSharing    = flag.Bool("model.share", true, "whether gateways report late nodes to each other")
+	modelSizeSigma    = flag.Float64("model.sigma", 0.8, "deviation of the logarithm of blob sizes")
+	modelHasCopies    = flag.Bool("model.copies", false, "whether reads may take a whole copy, for blobs of one stripe")
+	modelJitter       = flag.Duration("model.jitter", 0, "largest random addition to the delay of a packet")
 	modelSeed         = flag.Uint64("model.seed", 1, "seed of the corpus, the requests and the faults")
 )
 
@@ -53,6 +56,7 @@ type model struct {
 	records     []blob.Record
 	meanSize    float64
 	downloaders []*Downloader
+	copyModel
 }
 
 // TestModel requires slow nodes to cost no read and few spare slivers. With -v and other flags, it measures
@@ -70,6 +74,7 @@ func TestModel(t *testing.T) {
 		m.generateReads(time.Second * time.Duration(1+*modelGatewayCount/20))
 		faults.Go(func() { m.injectFaults(ctx) })
 		m.countTraffic()
+		m.copyCount.Store(0)
 		faults.Go(m.generateCrowd)
 		latencies, contentBytes := m.generateReads(*modelDuration)
 		cancel()
@@ -77,9 +82,10 @@ func TestModel(t *testing.T) {
 		readCount, sliverBytes := m.countTraffic()
 		slices.Sort(latencies)
 		getMilliseconds := func(quantile float64) float64 { return 1000 * latencies[int(quantile*float64(len(latencies)))] }
-		t.Logf("p50 %.1f, p99 %.1f, p99.9 %.1f ms; %.1f requests per read; %.3f sliver bytes per byte",
+		t.Logf("p50 %.1f, p99 %.1f, p99.9 %.1f ms; %.1f requests per read; %.3f sliver bytes per byte; %.1f%% copies",
 			getMilliseconds(0.5), getMilliseconds(0.99), getMilliseconds(0.999),
-			float64(readCount)/float64(len(latencies)), float64(sliverBytes)/float64(contentBytes))
+			float64(readCount)/float64(len(latencies)), float64(sliverBytes)/float64(contentBytes),
+			100*float64(m.copyCount.Load())/float64(len(latencies)))
 		require.False(t, math.IsInf(slices.Max(latencies), 1), "a read failed")
 		require.Less(t, float64(sliverBytes), 1.2*float64(contentBytes))
 	})
@@ -93,10 +99,16 @@ func newModel(t *testing.T, params blob.Params, nodeCount int) *model {
 		t:       t, random: rand.New(rand.NewPCG(*modelSeed, 0)), network: rpctest.NewNetwork(*modelSeed), blobs: map[blob.ID]*mockNode{},
 	}
 	m.storeCorpus()
-	m.network.SetDelay(250*time.Microsecond, 250*time.Microsecond)
+	m.network.SetDelay(250*time.Microsecond, 250*time.Microsecond+*modelJitter)
 	for _, member := range m.Committee.Members {
 		m.setLinkShare(member.ID, 1)
-		startEndpoint(t, m.network, identity.Peer{Role: identity.RoleNode, ID: string(member.ID)}, m.handleCall)
+		var endpoint *rpc.Endpoint
+		endpoint = startEndpoint(t, m.network, identity.Peer{Role: identity.RoleNode, ID: string(member.ID)}, func(ctx context.Context, call *rpc.Call) error {
+			if call.Method == wire.MethodReadCopy {
+				return m.sendCopy(endpoint, call)
+			}
+			return m.handleCall(ctx, call)
+		})
 	}
 	for index := range *modelGatewayCount {
 		m.downloaders = append(m.downloaders, startDownloader(t, m.Cluster, m.network, fmt.Sprint("g", index)))
@@ -106,18 +118,18 @@ func newModel(t *testing.T, params blob.Params, nodeCount int) *model {
 
 // storeCorpus stores the quantiles of a log-normal distribution from a third of its median up.
 func (m *model) storeCorpus() {
-	const blobCount = 150
+	blobCount := max(150, *modelNodeCount*3/2)
 	var behaviorOfAll behavior
 	for shard := range m.Params.ShardCount {
 		behaviorOfAll.held = behaviorOfAll.held.With(shard)
 	}
 	for index := range blobCount {
-		deviation := math.Sqrt2 * math.Erfinv((2*float64(index)+1)/blobCount-1)
-		size := int(*modelMedianSize*max(1.0/3, math.Exp(0.8*deviation))) + m.random.IntN(1000)
+		deviation := math.Sqrt2 * math.Erfinv((2*float64(index)+1)/float64(blobCount)-1)
+		size := int(*modelMedianSize*max(1.0/3, math.Exp(*modelSizeSigma*deviation))) + m.random.IntN(1000)
 		stored := newStoredBlob(m.t, m.Cluster, size)
 		behaviorOfAll.committee, behaviorOfAll.record, stored.content = m.Committee, &stored.record, nil
 		m.blobs[stored.record.ID] = &mockNode{blob: stored, behavior: behaviorOfAll}
-		m.records, m.meanSize = append(m.records, stored.record), m.meanSize+float64(size)/blobCount
+		m.records, m.meanSize = append(m.records, stored.record), m.meanSize+float64(size)/float64(blobCount)
 	}
 }
 
@@ -187,8 +199,12 @@ func (m *model) measureRead(record blob.Record, downloader *Downloader) (seconds
 	request := Request{ID: record.ID, StripeCount: wire.MaxReadStripes, Class: rpc.ClassRead, StartTime: time.Now()}
 	ctx, cancel := context.WithTimeout(m.t.Context(), 2*time.Second)
 	defer cancel()
-	if _, err := downloader.Fetch(ctx, request, recyclingSink{}); err != nil {
-		return math.Inf(1)
+	if !*modelHasCopies || !m.readCopy(ctx, downloader, request) {
+		startTime := time.Now()
+		if _, err := downloader.Fetch(ctx, request, recyclingSink{}); err != nil {
+			return math.Inf(1)
+		}
+		m.sliverTime.AddSample(time.Since(startTime))
 	}
 	return time.Since(request.StartTime).Seconds()
 }
