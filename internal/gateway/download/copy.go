@@ -104,8 +104,11 @@ func (n *node) getCopyEstimate(now time.Time, class rpc.Class, typical *clusterS
 	if linkRate := cmp.Or(float64(n.report.BytesPerSecond), typical.linkRate); linkRate > 0 {
 		linkRate = max(linkRate, min(wire.LinkRateTolerance*linkRate, typical.linkRate))
 		// The holder declines if it has a queue. What this gateway knows of that is outdated within one copy. The time of
-		// one sliver shows the pauses of a process or a disk, which the link rate does not.
-		delay := n.latency.Seconds() + n.getPenalty(now, typical) + overdueBytes*n.getSecondsPerByte(typical.secondsPerByte)
+		// one sliver shows the pauses of a process or a disk, if it is too long for a queue or for jitter.
+		delay := typical.latencySeconds + n.getPenalty(now, typical)
+		if sliverSeconds := n.latency.Seconds() + overdueBytes*n.getSecondsPerByte(typical.secondsPerByte); sliverSeconds > typical.hedgeDelay.Seconds() {
+			delay += sliverSeconds
+		}
 		return estimate{delay: delay, secondsPerByte: 1 / linkRate}
 	}
 	rate := max(meanRate, n.copyRate.GetValue(now, copyRateTimeConstant), minCopyRate)

@@ -64,6 +64,7 @@ type estimate struct {
 	linkRate, queueSeconds float64
 	latency, responseTime  time.Duration
 	isStalled              bool
+	isUntested             bool // it is a suspect that has not been probed
 }
 
 // getEstimate uses the typical rate for a node without samples.
@@ -95,6 +96,7 @@ func (n *node) computeEstimate(now time.Time, class rpc.Class, typical *clusterS
 		result.delay += max(0, (now.Sub(n.busyTime)-n.latency).Seconds()-overdueBytes*result.secondsPerByte)
 	}
 	result.delay, result.isStalled = result.delay+n.getPenalty(now, typical), n.isStalled
+	result.isUntested = n.hasUntestedSuspicion(now)
 	for role := range n.misses {
 		result.missPenalties[role] = n.misses[role].GetValue(now, missTimeConstant) * missPenalty.Seconds()
 	}

@@ -1,6 +1,7 @@
 package download
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -21,9 +22,9 @@ const (
 	probeTimeout   = 5 * time.Second
 )
 
-// sendProbe follows a successful fetch, and requests one sliver from an idle node that looks slow in s. Reads avoid such
-// a node, so without probes its recovery would go unnoticed.
-func (f *fetch) sendProbe(s *selector) {
+// sendProbes follows a successful fetch. It requests one sliver from each new suspect, and from one idle node that looks slow
+// in s. Reads avoid such nodes, so without probes their recovery would go unnoticed.
+func (f *fetch) sendProbes(s *selector) {
 	size := f.estimateSliverSize(0)
 	if 2*size < f.fullSliverSize && f.layout.GetStripeCount() > 1 {
 		return // The short last sliver of a blob is a poor sample.
@@ -33,15 +34,22 @@ func (f *fetch) sendProbe(s *selector) {
 		e := s.estimates[candidate.index]
 		sliverSeconds := e.secondsPerByte * float64(f.fullSliverSize)
 		interval := min(max(toDuration(probeIntervalSlivers*sliverSeconds), minProbeInterval), maxProbeInterval)
-		if s.penalties[i] >= alternatePenalty || e.delay+sliverSeconds <= slowSeconds ||
+		if s.penalties[i] >= alternatePenalty || !e.isUntested && e.delay+sliverSeconds <= slowSeconds ||
 			!candidate.node.claimProbe(f.now, interval) {
 			continue
 		}
-		if f.trySpend(size) {
-			f.startProbe(candidate, size)
+		if !f.trySpend(size) {
+			return
 		}
-		return
+		if f.startProbe(candidate, size); !e.isUntested {
+			slowSeconds = math.Inf(1)
+		}
 	}
+}
+
+// hasUntestedSuspicion requires the mutex.
+func (n *node) hasUntestedSuspicion(now time.Time) bool {
+	return now.Before(n.suspicionEnd) && n.probeTime.Before(n.suspicionEnd.Add(-suspicionTimeout))
 }
 
 // claimProbe reports whether the node is idle and its estimate older than interval, and then restarts the interval. A new
@@ -49,8 +57,7 @@ func (f *fetch) sendProbe(s *selector) {
 func (n *node) claimProbe(now time.Time, interval time.Duration) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	isUntested := now.Before(n.suspicionEnd) && n.probeTime.Before(n.suspicionEnd.Add(-suspicionTimeout))
-	if n.transferCount > 0 || !isUntested && now.Sub(wait.GetLaterTime(n.probeTime, n.sampleTime)) < interval {
+	if n.transferCount > 0 || !n.hasUntestedSuspicion(now) && now.Sub(wait.GetLaterTime(n.probeTime, n.sampleTime)) < interval {
 		return false
 	}
 	n.probeTime = now

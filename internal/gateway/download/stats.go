@@ -66,7 +66,7 @@ func (f *fetch) updateStats() {
 	next.updateTime = f.now
 	next.queueTrend = previous.queueTrend.addSample(f.now, f.now.Sub(previous.updateTime), next.queueDelay+next.responseDelay)
 	if d.stats.CompareAndSwap(previous, next) {
-		f.sendProbe(s)
+		f.sendProbes(s)
 	}
 }
 

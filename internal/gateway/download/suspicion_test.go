@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/membership"
@@ -116,5 +117,25 @@ func TestWrongSuspicionEndsAfterTheNextFetch(t *testing.T) {
 		suspect.mutex.Lock()
 		defer suspect.mutex.Unlock()
 		require.Zero(t, suspect.suspicionEnd)
+	})
+}
+
+func TestSuspectsAreProbedBeforeNodesThatLookSlow(t *testing.T) {
+	runWithCluster(t, "healthy", func(t *testing.T, c *testCluster) {
+		c.measureSlowestRead(c.downloader)
+		holders := c.downloader.getPlacement(c.record.ID).holders
+		holders[0].node.markStalled()
+		time.Sleep(maxProbeInterval)
+		suspects := holders[len(holders)-2:]
+		for _, suspect := range suspects {
+			suspect.node.startSuspicion(time.Now())
+		}
+		time.Sleep(time.Millisecond)
+		c.measureReads(1)
+		for _, suspect := range suspects {
+			suspect.node.mutex.Lock()
+			assert.Zero(t, suspect.node.suspicionEnd)
+			suspect.node.mutex.Unlock()
+		}
 	})
 }
