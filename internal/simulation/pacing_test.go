@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,5 +40,30 @@ func TestNewOwnerSpacesItsPollsOnBusyCores(t *testing.T) {
 		duration := (<-pollTimes).Sub(firstTime)
 		require.True(s.t, 300*time.Millisecond < duration && duration < time.Second, "the quorum's polls took %v", duration)
 		s.finishScript(stored)
+	})
+}
+
+// Bug 5740: the new owners verified the records of all their partitions at once.
+func TestNewOwnerSpacesItsMergesOnBusyCores(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		const blobCount = 60
+		for range blobCount {
+			s.storeBlob(0)
+		}
+		s.advanceTime(20 * time.Second)
+		pacer := s.getNode('E').process.Load().endpoint.GetBackgroundPacer()
+		var listedAt, requestedAt atomic.Pointer[time.Time]
+		s.refuseMessages(func(m message) bool {
+			if m.isFrom("E") && m.method == wire.MethodListRecords {
+				pacer.AddReport(4 * time.Millisecond) // The mean stays below the pacer's target.
+				listedAt.CompareAndSwap(nil, new(time.Now()))
+			} else if m.isFrom("E") && m.isTransfer() {
+				requestedAt.CompareAndSwap(nil, new(time.Now()))
+			}
+			return false
+		})
+		s.moveSlots("A", "E")
+		s.waitForState('E', control.NodeActive)
+		require.GreaterOrEqual(t, requestedAt.Load().Sub(*listedAt.Load()), blobCount*time.Millisecond)
 	})
 }

@@ -187,6 +187,9 @@ func (s *Syncer) mergePage(
 		for count < min(len(records), wire.MaxPageRecords) && s.Params.GetPartition(records[count].ID) == partition {
 			count++
 		}
+		if err := s.waitBeforeMerge(ctx, count); err != nil {
+			return err
+		}
 		mergeable, err := s.selectMergeableRecords(partition, records[:count])
 		if err != nil {
 			return err

@@ -22,10 +22,6 @@ const (
 	// follows when the previous one has ended, or after pollBatchTimeout if that has a slow or silent peer.
 	pollBatchSize    = 8
 	pollBatchTimeout = 40 * time.Millisecond
-	// A new owner's polls, most of which need a handshake, are pollSpacingRatio times the core delay apart on average, and
-	// at most maxPollSpacing. After the loss of a zone, all nodes are new owners at once.
-	pollSpacingRatio = 300
-	maxPollSpacing   = 50 * time.Millisecond
 	// gossipInterval separates the polls of random peers, which find missed writes early.
 	gossipInterval = 2 * time.Second
 	maxGossipPeers = 2
@@ -63,13 +59,10 @@ func (s *Syncer) startDuePolls(ctx context.Context, current *assignment.Roles, s
 	}
 	var rounds []*syncRound
 	var latestStartTime time.Time
-	isNewOwner := false
 	for partition := range s.partitions {
 		if round := s.partitions[partition].round; round != nil {
 			rounds = append(rounds, round)
 			latestStartTime = wait.GetLaterTime(latestStartTime, round.startedAt)
-			own := &current.Partitions[partition]
-			isNewOwner = isNewOwner || own.NeedsAcceptance() || !own.Announced.IsEmpty() && s.GetSyncTime(partition) == nil
 		}
 	}
 	if len(rounds) == 0 {
@@ -82,10 +75,7 @@ func (s *Syncer) startDuePolls(ctx context.Context, current *assignment.Roles, s
 		return schedule.nextGossipAt.Sub(now)
 	}
 	if batch := schedule.batch; batch != nil {
-		var interval time.Duration
-		if isNewOwner {
-			interval = time.Duration(batch.pollCount) * s.getPollSpacing(current)
-		}
+		interval := time.Duration(batch.pollCount) * s.getPollSpacing(current)
 		if batch.openCount > 0 {
 			interval = max(interval, pollBatchTimeout)
 		}
@@ -106,15 +96,6 @@ func (s *Syncer) startDuePolls(ctx context.Context, current *assignment.Roles, s
 		s.startPoll(ctx, c, node, s.getNeededPartitions(c.GetMemberIndex(node)), schedule.batch)
 	}
 	return pollBatchTimeout
-}
-
-// getPollSpacing returns the mean time between a new owner's polls. It is 0 if a read waits for the node's vote.
-func (s *Syncer) getPollSpacing(current *assignment.Roles) time.Duration {
-	if s.expeditedEpoch.Load() == current.GetEpoch() {
-		return 0
-	}
-	return min(pollSpacingRatio*s.Client.Endpoint.GetBackgroundPacer().GetCoreDelay(), maxPollSpacing,
-		current.SyncDuration/time.Duration(len(current.View.Committee.Members)))
 }
 
 // listNeededPeers returns the peers that rounds need, in the cyclic order of their shards from firstShard.

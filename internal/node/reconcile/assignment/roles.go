@@ -14,7 +14,7 @@ import (
 const (
 	startDelayPerReceiver = 30 * time.Millisecond
 	maxStartDelay         = 800 * time.Millisecond
-	// maxSyncDuration is the longest that busy cores spread the polls of all members by a new owner.
+	// maxSyncDuration is the longest that busy cores spread a new owner's index sync.
 	maxSyncDuration = 8 * time.Second
 )
 
