@@ -1,0 +1,50 @@
+# The start of an epoch on busy cores
+
+## Problem
+
+`rebuild` had a ratio of 19 to 33 in its first 20 s ([bug 5622](../bugs/bug-5622-rebuild-saturates-the-cores.md)), and `busy-cores` over 3 ([bug 5740](../bugs/bug-5740-launch-on-busy-cores.md)).
+The suspect was the reaction time of the [pacer](background-pacing.md). Figures are from 32-core VMs that ran nothing else, with under 2% of steal time.
+
+## Where a rebuild's first seconds went
+
+`perf record -g` of all processes, in intervals of 250 ms. Reads left 9 of 20 cores idle.
+
+| Work | CPU s | Why the pacer missed it |
+|---|---|---|
+| Index sync of 132 new owners, within 1.25 s: handshakes 3, polls and merges 3, their socket calls and wake-ups 4, collections 1 | 11 | It was not paced |
+| The first batches of all nodes, about 150 MB within 4 s | about 20 | [Every blob looked at risk](../bugs/bug-5900-all-blobs-at-risk.md) |
+| The committee and its heartbeats | 1 | It cannot wait |
+
+The two large items explain why earlier trials failed. The false risk lasts until most nodes have reported, so a slower start of the epoch prolonged it. Pacing the polls alone, on shared cores,
+left the burst of repairs, even with the pacer held at its minimum. And the polls' own functions are a small part of what they cause.
+
+## Changes
+
+1. For 5 s, a slot whose healthy owner is also its voter does not count as absent.
+2. A new owner pauses 300 times the core delay per poll, and four times per merged record, for at most 8 s. This needs no state, and costs nothing on idle cores.
+   **Tried first:** admitting polls through the pacer. At its minimum that is one handshake a second, so a second rule had to force them anyway.
+3. Above twice its target, the pacer falls at once from the *used* rate. A link-limited handover had a rate of three times its usage, and so ignored three times the target.
+4. Each epoch repeats the slow start.
+5. [The minimum rate rises while it limits the work](../bugs/bug-5901-pacer-starves-work.md). So only started shared pairs still skip the pacer after 2 s.
+
+`rebuild --duration 35s --skip-control --set corpus.size_mb=4000`, seed 5902, one run each, before the spacing of merges. The zone is declared lost at 12.7 s. Before that p99 is 29 to 38 ms.
+
+| | p99 of each 5 s from 10 s on, ms | Failed reads | Repair in the last 10 s, MB/s |
+|---|---|---|---|
+| `baaf5187` | infinite, 1,179, 48, 69, 71 | 373 | 25 |
+| With the changes (two runs) | 52, 53, 49, 60, 58; 57, 43, 49, 43, 56 | 0 | 17, 20 |
+| The same with half the target | 47, 46, 38, 44, 47 | 0 | 23 |
+| With the changes, lean layout | 44, 38, 38, 33, 46 | 0 | 73 |
+
+## Leaving it to the kernel
+
+A process on 4 cores hashed on two locked threads, and woke a goroutine every millisecond that allocated 32 KiB. Eight other processes saturated the cores for half of each second. Two runs of 4 s each:
+
+| Hashing threads | The goroutine's delay at p99, ms | Hashed, MB/s |
+|---|---|---|
+| None | 6.5, 5.4 | |
+| Normal priority | 8.4, 12.5 | 2,590, 2,500 |
+| Niceness 19 | **262, 338** | 2,190, 1,880 |
+| `SCHED_IDLE` | **458, 433** | 1,430, 1,500 |
+
+A descheduled thread keeps its P, so a collection cannot stop the world until the burst has ended. Only a separate process would avoid that, and most of the work's CPU time is per message, in code that reads share.
