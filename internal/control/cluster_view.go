@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
@@ -20,6 +21,8 @@ type clusterView struct {
 	startedAt time.Time
 	// genesisIndexes is keyed by the members of config.Genesis.
 	genesisIndexes map[committee.NodeID]uint16
+	// published is a copy of current.
+	published atomic.Pointer[snapshot]
 
 	// mutex guards the fields below, and the shared fields of the types that embed the view. Methods whose name ends in
 	// Locked require it.
@@ -48,11 +51,8 @@ func newClusterView(config Config) *clusterView {
 	}
 }
 
-func (v *clusterView) getSnapshot() *snapshot {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	return v.current
-}
+// getSnapshot returns current without the mutex, which thousands of heartbeats await at the start of an epoch.
+func (v *clusterView) getSnapshot() *snapshot { return v.published.Load() }
 
 func (v *clusterView) notifyLocked() {
 	close(v.changed)

@@ -137,6 +137,7 @@ func (l *leaderState) publishLocked(next *snapshot) {
 	if previous == nil || next.isRecovered || next.Restrictions.UnixMilli == previous.Restrictions.UnixMilli {
 		l.replication.committedAt = time.Now()
 	}
+	l.published.Store(next)
 	if l.current = next; previous == l.replication.checkpointed {
 		l.replication.checkpointPendingSince = l.replication.committedAt
 	}

@@ -227,12 +227,19 @@ func BenchmarkScale(b *testing.B) {
 	for _, mode := range []planner.Mode{planner.ModeReplace, planner.ModeReshuffle} {
 		c.runPhase(b, string(mode), func(b *testing.B, startTime time.Time) {
 			request := RotateRequest{Mode: mode, RequestID: rand.Uint64()}
+			leader, signTimes := c.controller.Load().term.Load(), make(chan time.Duration, 1)
+			go func(previous uint64) {
+				for leader.getSnapshot().getEpoch() == previous && wait.Sleep(ctx, 10*time.Millisecond) {
+				}
+				signTimes <- time.Since(startTime)
+			}(leader.getSnapshot().getEpoch())
 			result, err := c.controller.Load().Rotate(b.Context(), request)
 			for errors.Is(err, ErrUnavailable) {
 				result, err = c.controller.Load().Rotate(b.Context(), request)
 			}
 			require.NoError(b, err)
-			b.ReportMetric(time.Since(startTime).Seconds(), "s-started")
+			b.ReportMetric(time.Since(startTime).Seconds(), "s-answered")
+			b.ReportMetric((<-signTimes).Seconds(), "s-signed")
 			c.measureEpoch(b, result.Epoch, startTime)
 		})
 	}
