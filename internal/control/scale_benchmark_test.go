@@ -229,7 +229,8 @@ func BenchmarkScale(b *testing.B) {
 			request := RotateRequest{Mode: mode, RequestID: rand.Uint64()}
 			leader, signTimes := c.controller.Load().term.Load(), make(chan time.Duration, 1)
 			go func(previous uint64) {
-				for leader.getSnapshot().getEpoch() == previous && wait.Sleep(ctx, 10*time.Millisecond) {
+				for leader.getSnapshot().getEpoch() == previous && ctx.Err() == nil {
+					time.Sleep(10 * time.Millisecond)
 				}
 				signTimes <- time.Since(startTime)
 			}(leader.getSnapshot().getEpoch())

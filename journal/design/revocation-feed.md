@@ -50,7 +50,7 @@ a restarted gateway's first reply is empty, which resets the cursors in any case
 
 ## How far it goes
 
-- **The lists still overflow** at 2.1 million deletions in 24 epochs. That shortens leases and leaks nothing: at 13 million a day, hourly epochs leave about 3 hours, and from 50 million there are none.
+- **The lists still overflow** at 2.1 million deletions in 24 epochs, with 256 partitions ([4,096](growth.md#the-revocation-feed)). That shortens leases and leaks nothing: at 13 million a day, hourly epochs leave about 3 hours, and from 50 million there are none.
   A node that loads an overflowed list from its index covers only the latest epochs, since the index is not in order of epochs. A full feed takes about 100 MB per process, and 27 MB on the wire after each change of source (both calculated).
   The limit stays, since four times as much is 400 MB that one lying node can make every process hold, and 2.1 million is a twentieth of Vanterra's blobs. A copy's lease can be 16 epochs old at its
   renewal, so copies begin to miss at about 3.1 million a day (calculated). `gimbal_revocation_feed_fill_ratio` shows the approach.
