@@ -88,7 +88,7 @@ func (c *Client) certifyBlob(ctx context.Context, id ID, r request, settings opt
 // requestCertificate sends r, and requires a valid certificate for the reference and visibility of settings.
 func (c *Client) requestCertificate(ctx context.Context, r request, settings options) (*Certificate, error) {
 	var body []byte
-	r.checkReservation = settings.checkReservation
+	r.checkReservation, r.era = settings.checkReservation, settings.era
 	err := c.sendWithRetries(ctx, r, func(response *http.Response) (err error) {
 		body, err = io.ReadAll(io.LimitReader(response.Body, MaxCertificateJSONSize))
 		return err

@@ -81,6 +81,8 @@ type connectionState struct {
 	urlIndex atomic.Uint32
 	// hasConnected is set by the first response. Until then a refused connection suggests a wrong URL.
 	hasConnected atomic.Bool
+	// era is the result of GetEra.
+	era atomic.Uint32
 	// router is nil with a single URL.
 	router *router
 }

@@ -70,6 +70,7 @@ type StatusError struct {
 	ReferenceState string `json:"-"`
 
 	reservation string
+	era         uint32
 }
 
 func (e *StatusError) Error() string {
@@ -88,7 +89,7 @@ func (e *StatusError) Unwrap() error {
 
 func newStatusError(response *http.Response) *StatusError {
 	result := &StatusError{StatusCode: response.StatusCode, RetryAfter: parseRetryAfter(response.Header.Get("Retry-After"))}
-	result.reservation = response.Header.Get(reservationHeader)
+	result.reservation, result.era = response.Header.Get(reservationHeader), parseEra(response)
 	result.ReferenceState = response.Header.Get("X-Reference-State")
 	// The status code is the error; a proxy's body need not be JSON.
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))

@@ -29,6 +29,7 @@ type options struct {
 	readPath string
 
 	checkReservation func(context.Context) error
+	era              *uint32
 }
 
 // WithTTL makes a new reference expire after ttl, which must be at least one second. Without it, or

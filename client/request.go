@@ -45,6 +45,8 @@ type request struct {
 	onOvertaken func()
 	// checkReservation, if set, is that of WithReservationCheck.
 	checkReservation func(context.Context) error
+	// era, if set, is sent with a write.
+	era *uint32
 }
 
 // uploadBody is the content of an upload, across its attempts.
@@ -65,6 +67,9 @@ func (b *uploadBody) takeSendingTime() time.Duration {
 
 // sendWithRetries sends r with retries and passes the first 2xx response to handle.
 func (c *Client) sendWithRetries(ctx context.Context, r request, handle func(*http.Response) error) error {
+	if era := c.GetEra(); r.era == nil && era > 0 {
+		r.era = &era
+	}
 	send := func(baseURL string) error {
 		response, err := c.openAttempt(ctx, baseURL, &r)
 		if err != nil {
@@ -110,6 +115,9 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 	if r.reservations != nil {
 		httpRequest.Header[reservationHeader] = r.reservations
 	}
+	if r.era != nil && r.isWrite() {
+		httpRequest.Header.Set(eraHeader, fmt.Sprint(*r.era))
+	}
 	if r.verifiedContent != nil { // The gateway is silent meanwhile, as after the last byte of an upload.
 		progress := c.startUploadProgress(ctx, baseURL, &uploadBody{content: r.verifiedContent}, watchdog)
 		defer progress.stopMonitoring()
@@ -147,6 +155,9 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 	}
 	body.ReadCloser, response.Body = response.Body, body
 	c.hasConnected.Store(true)
+	if r.needsToken {
+		c.recordEra(parseEra(response))
+	}
 	// net/http follows a 301, 302 or 303 with a GET, whose success says nothing of a write.
 	if final := response.Request; final != nil && final.Method != r.method {
 		return nil, fmt.Errorf("a redirect turned the %s into a %s of %s: use the gateway's final URL",

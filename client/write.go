@@ -54,7 +54,9 @@ func (r *request) sendWrite(ctx context.Context, send func() error) error {
 				return err
 			}
 		}
-		r.reservations = append(r.reservations, refusal.reservation)
+		if r.reservations = append(r.reservations, refusal.reservation); refusal.era > 0 {
+			r.era = &refusal.era // The caller has confirmed the write since then.
+		}
 	}
 	return fmt.Errorf("%w: other writes of the reference overtook %d reservations", ErrUnavailable, maxReservationCount)
 }

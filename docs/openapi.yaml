@@ -34,6 +34,11 @@ paths:
           in: header
           description: The word none, and then the X-Reservation of each 428 that this write has received.
           schema: {type: string}
+        - &era
+          name: X-Era
+          in: header
+          description: The X-Era of a response to an earlier write or certificate request.
+          schema: {type: integer, minimum: 0}
         - &uploadID
           name: X-Upload-Id
           in: header
@@ -133,6 +138,7 @@ paths:
       parameters:
         - *reference
         - *reservation
+        - *era
         - {name: owner, in: query, description: "Selects another owner's reference, for a token that may delete all. The reference of format 1 has the empty owner.", schema: {type: string}}
         - {name: all, in: query, description: Deletes every owner's references., schema: {type: boolean}}
       responses:
@@ -188,6 +194,7 @@ paths:
       parameters:
         - *reference
         - *reservation
+        - *era
         - name: ttl
           in: query
           required: true
@@ -216,7 +223,7 @@ paths:
       operationId: publishBlob
       summary: Make a reference public
       security: *token
-      parameters: [*reference, *reservation]
+      parameters: [*reference, *reservation, *era]
       responses: *certificateResponses
   /v1/blobs/{id}/references:
     parameters: [*id]
@@ -234,6 +241,7 @@ paths:
         - *reference
         - *visibility
         - *reservation
+        - *era
         - *uploadID
         - name: X-Verify-Slivers
           in: header

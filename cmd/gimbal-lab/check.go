@@ -36,8 +36,9 @@ type checkCommand struct {
 	SkipDeletionWait  bool          `help:"Read back at once instead of 60 s after the last write, which leaves recent deletions unchecked."`
 	KeepFiles         bool          `help:"Keep the history, logs and data even if the check passes."`
 
-	Layout  membership.StorageLayout `default:"full" enum:"full,lean" help:"Storage layout of the cluster under faults: full or lean."`
-	Convert bool                     `xor:"mode" help:"Also switch between the layouts every few seconds."`
+	Layout             membership.StorageLayout `default:"full" enum:"full,lean" help:"Storage layout of the cluster under faults: full or lean."`
+	TombstoneRetention *time.Duration           `placeholder:"168h" help:"Tombstone retention of the cluster under faults, at least 2m."`
+	Convert            bool                     `xor:"mode" help:"Also switch between the layouts every few seconds."`
 
 	Gateway    []string `xor:"mode" and:"remote" placeholder:"URL" help:"Check the running cluster behind these gateways, without injecting faults or rotating."`
 	TokenFile  []string `and:"remote" placeholder:"FILE" help:"With --gateway: tokens of different owners that may delete; the first also all references."`
@@ -59,6 +60,8 @@ func (c *checkCommand) Run(ctx context.Context, g *globals, logger *slog.Logger)
 		return fmt.Errorf("--phase is %q, expected some of %q", c.Phase, chaos.ListPhases())
 	case c.Layout.IsLean() && (c.UpgradeFrom != "" || len(c.Gateway) > 0):
 		return errors.New("--layout applies only to a new cluster, not with --upgrade-from or --gateway")
+	case c.TombstoneRetention != nil && (c.UpgradeFrom != "" || len(c.Gateway) > 0):
+		return errors.New("--tombstone-retention applies only to a new cluster, not with --upgrade-from or --gateway")
 	case c.Duration == 0 && c.Epochs > 0:
 		c.Duration = maxCheckDuration
 	case c.Duration == 0:
@@ -67,7 +70,7 @@ func (c *checkCommand) Run(ctx context.Context, g *globals, logger *slog.Logger)
 	result, err := c.runCheck(ctx, chaos.Options{
 		LoadOptions: chaos.LoadOptions{Seed: c.Seed, UploadPeriod: c.UploadPeriod, LargeUploadPeriod: c.LargeUploadPeriod},
 		Duration:    c.Duration, EpochCount: c.Epochs, Phases: c.Phase, Layout: c.Layout, ConvertsLayout: c.Convert,
-		SkipDeletionWait: c.SkipDeletionWait, KeepFiles: c.KeepFiles,
+		TombstoneRetention: c.TombstoneRetention, SkipDeletionWait: c.SkipDeletionWait, KeepFiles: c.KeepFiles,
 		Directory: g.Directory, Executable: g.Executable, Logger: logger,
 	})
 	if result != nil {
@@ -111,6 +114,7 @@ func printCheckResult(result *chaos.Result) {
 	if result.FaultCounts != nil {
 		fmt.Printf("faults: %v\nmost failed shards in a partition: %d (f = %d)\n", result.FaultCounts, result.MaxFailedShardCount, result.MaxFaulty)
 		fmt.Printf("health verdicts that agreed with the clients: %v\n", result.VerdictCounts)
+		fmt.Printf("era of the tombstone floor: %d\n", result.FloorEra)
 	}
 	fmt.Printf("blobs: %d (%d above 4 MiB)\nrequests: %d\n", result.BlobCount, result.LargeBlobCount, result.OperationCount)
 	fmt.Printf("certificates: %d (epochs %d to %d)\n", verdict.CertificateCount, verdict.FirstEpoch, verdict.LastEpoch)

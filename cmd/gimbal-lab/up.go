@@ -33,7 +33,8 @@ func (c *upCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) (e
 	networkConfig := network.Config{Subnet: network.DefaultSubnet}
 	lab, err := testbed.Start(ctx, testbed.Config{
 		Directory: g.Directory, Size: size, Params: params, Network: networkConfig, Layout: c.Layout,
-		Executable: g.Executable, EpochDuration: c.EpochDuration, CacheBytes: (*int64)(c.CacheBytes), GatewayListen: c.Listen,
+		Executable: g.Executable, EpochDuration: c.EpochDuration, TombstoneRetention: c.TombstoneRetention,
+		CacheBytes: (*int64)(c.CacheBytes), GatewayListen: c.Listen,
 		DiskCacheBytes: (*int64)(c.DiskCacheBytes),
 		Logger:         logger,
 		EditCommand: func(peer identity.Peer, command []string) []string {

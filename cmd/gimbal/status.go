@@ -16,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/control/health"
 )
 
 type statusCommand struct {
@@ -51,6 +52,7 @@ func printStatus(output io.Writer, status control.Status) error {
 	fmt.Fprintf(table, "epoch\t%d, started %s\n", status.Epoch, formatRelativeTime(status.StartTime))
 	fmt.Fprintf(table, "format\t%d\n", max(status.Format, 1))
 	fmt.Fprintf(table, "layout\t%s\n", describeLayout(status.LayoutStatus))
+	fmt.Fprintf(table, "tombstones\t%s\n", describeFloor(status.FloorStatus))
 	fmt.Fprintf(table, "handover\t%s\n", describeHandover(status))
 	fmt.Fprintf(table, "next rotation\t%s\n", describeSchedule(status.RotationStatus))
 	if last := status.LastRotation; last != nil {
@@ -81,6 +83,17 @@ func printStatus(output io.Writer, status control.Status) error {
 			formatVersion(node.Version), strings.Join(node.Flags, ","))
 	}
 	return table.Flush()
+}
+
+func describeFloor(status control.FloorStatus) string {
+	if status.NextEraTime.IsZero() {
+		return "kept until format 3 is active"
+	}
+	text := fmt.Sprintf("kept for eras %d to %d; next era %s", status.FloorEra, status.Era, formatRelativeTime(status.NextEraTime))
+	if len(status.EraAwaitedNodes) > 0 {
+		text += ", waiting for the index sync of " + health.FormatNames("node", status.EraAwaitedNodes)
+	}
+	return text
 }
 
 func printJSON(value any) error {

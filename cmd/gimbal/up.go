@@ -45,7 +45,7 @@ func (u *upCommand) Run(ctx context.Context, g *globals) (err error) {
 	defer func() { err = errors.Join(err, local.Close()) }()
 	if err := local.Start(cluster.StartOptions{
 		EpochDuration: u.EpochDuration, CacheBytes: (*int64)(u.CacheBytes), GatewayListen: u.Listen,
-		DiskCacheBytes: (*int64)(u.DiskCacheBytes), SiteDomain: string(u.SiteDomain),
+		DiskCacheBytes: (*int64)(u.DiskCacheBytes), SiteDomain: string(u.SiteDomain), TombstoneRetention: u.TombstoneRetention,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}); err != nil {
 		return err

@@ -45,9 +45,9 @@ type Cluster struct {
 type StartOptions struct {
 	// Executable is the path of gimbal. Empty means this program.
 	Executable string
-	// EpochDuration and CacheBytes override the configuration if they are not nil.
-	EpochDuration *time.Duration
-	CacheBytes    *int64
+	// EpochDuration, TombstoneRetention and CacheBytes override the configuration if they are not nil.
+	EpochDuration, TombstoneRetention *time.Duration
+	CacheBytes                        *int64
 	// DiskCacheBytes, unless nil, overrides the configuration of the edges.
 	DiskCacheBytes *int64
 	// SiteDomain, unless empty, overrides the configuration of the gateways and the edges.
@@ -138,6 +138,9 @@ func (c *Cluster) newProcess(peer identity.Peer, spec ProcessSpec, options Start
 	case identity.RoleController:
 		if options.EpochDuration != nil {
 			info.Command = append(info.Command, "--epoch", options.EpochDuration.String())
+		}
+		if options.TombstoneRetention != nil {
+			info.Command = append(info.Command, "--tombstone-retention", options.TombstoneRetention.String())
 		}
 	case identity.RoleNode:
 		info.Command = append(info.Command, "--threads", strconv.Itoa(nodeThreadCount))

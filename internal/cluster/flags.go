@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/daemon/config"
 	"github.com/vanterra/gimbal/internal/membership"
 )
@@ -29,10 +30,11 @@ type UpFlags struct {
 
 	Layout membership.StorageLayout `placeholder:"full" help:"Storage layout of a new cluster: full or lean. 'gimbal layout set' changes it later."`
 
-	Listen         string            `default:"127.0.0.1:8080" help:"Address of the first gateway; the other gateways and the edges use the following ports. Port 0 picks free ports."`
-	EpochDuration  *time.Duration    `name:"epoch" placeholder:"1h" help:"Time between scheduled rotations; 0 disables them."`
-	CacheBytes     *config.ByteCount `placeholder:"1GiB" help:"Cache size of each gateway and edge; 0 disables the cache."`
-	DiskCacheBytes *config.ByteCount `placeholder:"0" help:"Size of each edge's disk cache; 0 disables it."`
+	Listen             string            `default:"127.0.0.1:8080" help:"Address of the first gateway; the other gateways and the edges use the following ports. Port 0 picks free ports."`
+	EpochDuration      *time.Duration    `name:"epoch" placeholder:"1h" help:"Time between scheduled rotations; 0 disables them."`
+	TombstoneRetention *time.Duration    `placeholder:"168h" help:"How long nodes remember a deletion at least."`
+	CacheBytes         *config.ByteCount `placeholder:"1GiB" help:"Cache size of each gateway and edge; 0 disables the cache."`
+	DiskCacheBytes     *config.ByteCount `placeholder:"0" help:"Size of each edge's disk cache; 0 disables it."`
 }
 
 // Resolve returns the size and parameters of the cluster in directory, or of a new one if there is none.
@@ -40,6 +42,11 @@ type UpFlags struct {
 func (u *UpFlags) Resolve(directory string) (size Size, params blob.Params, isNew bool, err error) {
 	if u.EpochDuration != nil && *u.EpochDuration < 0 {
 		return size, params, isNew, fmt.Errorf("--epoch is %s, expected 0 or more", *u.EpochDuration)
+	}
+	if u.TombstoneRetention != nil {
+		if err := control.ValidateTombstoneRetention(*u.TombstoneRetention); err != nil {
+			return size, params, isNew, err
+		}
 	}
 	if _, err := OffsetPort(u.Listen, 0); err != nil {
 		return size, params, isNew, fmt.Errorf("--listen: %w", err)

@@ -95,6 +95,7 @@ type Committee struct {
 	Format, ConfirmedFormat int
 	// PolicyVersion is the version of the policy when the epoch started. It is 0 in format 1.
 	PolicyVersion uint64
+	EraState
 
 	// slots holds each distinct slot once.
 	slots []Slot
@@ -197,7 +198,7 @@ func (c *Committee) GetDraft() Draft {
 		Epoch: c.Epoch, Params: c.Params, StartTime: c.StartTime, Deadline: c.Deadline,
 		Members: slices.Clone(c.Members), WriterKeys: slices.Clone(c.WriterKeys), Revocations: slices.Clone(c.Revocations),
 		Format: c.Format, ConfirmedFormat: c.ConfirmedFormat, PolicyVersion: c.PolicyVersion,
-		Slots: NewSlots(c.Params),
+		EraState: c.EraState, Slots: NewSlots(c.Params),
 	}
 	for partition, slots := range draft.Slots {
 		for shard := range slots {

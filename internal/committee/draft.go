@@ -32,6 +32,7 @@ type Draft struct {
 	// Format and ConfirmedFormat are those of Committee. Zero means 1.
 	Format, ConfirmedFormat int
 	PolicyVersion           uint64
+	EraState
 	// Slots is indexed by partition, then by shard.
 	Slots [][]Slot
 }

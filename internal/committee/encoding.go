@@ -66,6 +66,7 @@ type body struct {
 	Format          int    `cbor:"8,keyasint"`
 	ConfirmedFormat int    `cbor:"9,keyasint"`
 	PolicyVersion   uint64 `cbor:"10,keyasint"`
+	EraState
 }
 
 // format1Body is the encoding of a body whose Format is 1.
@@ -125,6 +126,7 @@ func Sign(draft Draft, clusterKey ed25519.PrivateKey) (*Committee, error) {
 		StartTime: draft.StartTime, Deadline: draft.Deadline,
 		Members: draft.Members, WriterKeys: draft.WriterKeys, Revocations: draft.Revocations, Slots: slots, Runs: runs,
 		Format: max(draft.Format, 1), ConfirmedFormat: max(draft.ConfirmedFormat, 1), PolicyVersion: draft.PolicyVersion,
+		EraState: draft.EraState,
 	}
 	unsigned, err := buildCommittee(draft.Epoch, draft.Params, content)
 	if err != nil {
@@ -232,6 +234,7 @@ func buildCommittee(epoch uint64, params blob.Params, content body) (*Committee,
 		Epoch: epoch, Params: params, StartTime: content.StartTime, Deadline: content.Deadline,
 		Members: content.Members, WriterKeys: content.WriterKeys, Revocations: content.Revocations,
 		Format: content.Format, ConfirmedFormat: content.ConfirmedFormat, PolicyVersion: content.PolicyVersion,
+		EraState:         content.EraState,
 		slots:            make([]Slot, len(content.Slots)),
 		slotIndexes:      make([]uint32, slotCount),
 		ownerIndexes:     make([]uint16, slotCount),

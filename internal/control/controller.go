@@ -80,6 +80,8 @@ type Config struct {
 	EpochDuration time.Duration
 	// EvictionTimeout defaults to DefaultEvictionTimeout.
 	EvictionTimeout time.Duration
+	// TombstoneRetention defaults to DefaultTombstoneRetention.
+	TombstoneRetention time.Duration
 	// GetControllers, unless nil, returns the state of every controller without blocking.
 	GetControllers func() []health.Controller
 	// GetControllerFormat returns the highest format that every running controller supports.
@@ -108,6 +110,10 @@ func New(config Config) (*Controller, error) {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
 	config.EvictionTimeout = cmp.Or(config.EvictionTimeout, DefaultEvictionTimeout)
+	config.TombstoneRetention = cmp.Or(config.TombstoneRetention, DefaultTombstoneRetention)
+	if err := ValidateTombstoneRetention(config.TombstoneRetention); err != nil {
+		return nil, err
+	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Now == nil {
 		config.Now = time.Now

@@ -108,22 +108,7 @@ func (u *formatUpgrader) isLatestFormatSupported(current *committee.Committee) b
 
 // areAllHolders reports whether every owner, voter and source that is not declared lost satisfies condition.
 func (u *formatUpgrader) areAllHolders(current *committee.Committee, condition func(*session) bool) bool {
-	holders := map[committee.NodeID]bool{}
-	for partition := range current.Params.PartitionCount {
-		for shard := range current.Params.ShardCount {
-			for _, node := range current.GetSlot(partition, shard).GetHolders() {
-				holders[node] = true
-			}
-		}
-	}
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	for node := range holders {
-		if s := u.getNodeSessionLocked(node); (s == nil || !condition(s)) && !u.isLostLocked(node) {
-			return false
-		}
-	}
-	return true
+	return len(u.listAwaitedHolders(current, condition)) == 0
 }
 
 // hasActivatedQuorums reports whether the owners of 2f + 1 shards of every partition have persisted current.

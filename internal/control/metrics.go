@@ -28,6 +28,11 @@ var (
 
 	statusGauges = []statusGauge{
 		{newDescription("epoch", "Current epoch."), func(s Status) float64 { return float64(s.Epoch) }},
+		{newDescription("era", "Current era."), func(s Status) float64 { return float64(s.Era) }},
+		{newDescription("floor_era", "Earliest era whose tombstones are kept."), func(s Status) float64 { return float64(s.FloorEra) }},
+		{newDescription("era_overdue_seconds", "Time since the next era was due."), func(s Status) float64 { return s.EraOverdueSeconds }},
+		{newDescription("era_awaited_nodes", "Nodes whose indexes delay an era that is due."),
+			func(s Status) float64 { return float64(len(s.EraAwaitedNodes)) }},
 		{newDescription("is_stalled", "1 if too few nodes answer, so that no epoch can start."),
 			func(s Status) float64 { return getIndicator(s.IsStalled) }},
 		{newDescription("is_handover_overdue", "1 if a handover has outlasted its deadline."),

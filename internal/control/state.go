@@ -45,6 +45,8 @@ type state struct {
 	// Formats bounds those of the next committee from below. The checkpoint replicas store it before that is signed, so a
 	// leader that never sees the committee cannot sign a successor with a lower format.
 	Formats formats `cbor:"11,keyasint,omitzero"`
+	// MinEra does the same for its era.
+	MinEra blob.Era `cbor:"110,keyasint,omitempty"`
 	// GenesisID is random, and tells apart two histories that began with the same keys. Zero means unknown.
 	GenesisID uint64 `cbor:"60,keyasint,omitempty"`
 	// MinEpoch is the lowest number that the next reservation may take.

@@ -50,7 +50,7 @@ func (e *stateEditor) signDraft(s *snapshot, draft committee.Draft) (*committee.
 	draft.Revocations = s.getRevocations(draft)
 	nextFormats := s.getNextFormats()
 	draft.Format, draft.ConfirmedFormat = nextFormats.Active, nextFormats.Confirmed
-	draft.PolicyVersion = s.policy.Version
+	draft.PolicyVersion, draft.EraState = s.policy.Version, s.getNextEraState(draft)
 	return committee.Sign(draft, e.config.ClusterKey)
 }
 
@@ -89,7 +89,7 @@ func (e *stateEditor) mergeSnapshot(next, other *snapshot, checkpointEpoch uint6
 // mergeCheckpoint takes the union of the acceptances and the highest reservation. During
 // recovery, the operator's pending requests come from the highest revision.
 func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
-	mergedFormats, admins := s.Formats.merge(other.Formats), s.Admins
+	mergedFormats, minEra, admins := s.Formats.merge(other.Formats), max(s.MinEra, other.MinEra), s.Admins
 	if isSameEpoch {
 		for node, partitions := range other.Acceptances {
 			s.addAcceptance(node, partitions)
@@ -110,7 +110,7 @@ func (s *snapshot) mergeCheckpoint(other *snapshot, isSameEpoch bool) {
 			other.History.UnconfirmedSlots.visitSlots(s.History.UnconfirmedSlots.addSlot)
 		}
 	}
-	s.revision, s.Formats, s.Admins = max(s.revision, other.revision), mergedFormats, admins
+	s.revision, s.Formats, s.MinEra, s.Admins = max(s.revision, other.revision), mergedFormats, minEra, admins
 	isContested := other.reservedEpoch == s.reservedEpoch && s.hasReservation() && other.ReservationID != s.ReservationID
 	if other.reservedEpoch > s.reservedEpoch || isContested {
 		s.reservedEpoch = other.reservedEpoch

@@ -97,6 +97,7 @@ func (b *statusBuilder) buildStatus() Status {
 	}
 	incompleteCounts, isNamed := status.countSlots(observed, input)
 	status.LayoutStatus = observed.describeLayout(isNamed)
+	status.FloorStatus = b.describeFloor(current)
 	status.HandoverComplete = status.IncompleteSlotCount == 0 && observed.isRecovered
 	status.IsOverdue = status.AwaitedSlotCount > 0 && (observed.IsOverdue || b.config.Now().After(current.Deadline))
 	isSlow, versions, pairCounts := b.findSlowNodes(), b.getNodeVersions(), observed.getSlotPairCounts()
@@ -251,6 +252,10 @@ func (b *statusBuilder) addWarnings(status *Status) {
 		status.Warnings = append(status.Warnings, err.Error())
 	} else if status.IsStalled {
 		status.Warnings = append(status.Warnings, "too few nodes answer, so no epoch can start: start them or declare them lost")
+	}
+	if status.EraOverdueSeconds > max(b.config.TombstoneRetention/blob.RetainedEraCount, time.Hour).Seconds() && len(status.EraAwaitedNodes) > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("tombstones accumulate until the indexes of %s sync: repair or remove them",
+			health.FormatNames("node", status.EraAwaitedNodes)))
 	}
 	if status.IsOverdue {
 		status.Warnings = append(status.Warnings, "the handover has outlasted its deadline")

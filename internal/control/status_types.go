@@ -40,6 +40,7 @@ type Status struct {
 	health.Verdict
 	RotationStatus
 	LayoutStatus
+	FloorStatus
 	// Format is the newest format that 2f + 1 shards of every partition have activated.
 	Format int `json:"format"`
 

@@ -25,6 +25,7 @@ type term struct {
 	acceptances *acceptanceGranter
 	reviewer    *memberReviewer
 	upgrader    *formatUpgrader
+	eras        *eraStarter
 	epochs      *epochStarter
 	routing     *routingPublisher
 
@@ -48,6 +49,7 @@ func newTerm(ctx context.Context, config Config) (*term, error) {
 		leaderState: state,
 		acceptances: &acceptanceGranter{leaderState: state},
 		upgrader:    &formatUpgrader{leaderState: state},
+		eras:        &eraStarter{leaderState: state},
 		policy:      &policyWriter{leaderState: state},
 		planner:     &epochPlanner{clusterView: state.clusterView},
 		prober:      &prober{leaderState: state},
@@ -102,7 +104,8 @@ func (t *term) runStep() error {
 	if !t.replication.confirmCheckpoint() {
 		return t.acceptances.acceptWithoutReplicas()
 	}
-	return errors.Join(t.acceptances.grantAcceptances(), t.reviewer.reviewMembers(), t.upgrader.advanceFormat(), t.epochs.advanceEpoch(), t.reviewer.saveStoreCounters())
+	return errors.Join(t.acceptances.grantAcceptances(), t.reviewer.reviewMembers(), t.upgrader.advanceFormat(), t.eras.advanceEra(),
+		t.epochs.advanceEpoch(), t.reviewer.saveStoreCounters())
 }
 
 // getConfirmedTerm is getTerm for operator calls, which a deposed leader must not answer from its old state.

@@ -26,11 +26,12 @@ const auditFile = "audit.log"
 type ControllerConfig struct {
 	Config
 
-	Listen          string        `default:":7400" placeholder:"HOST:PORT" help:"Address for nodes, gateways and operators (default: ${default})."`
-	PeerAddresses   []string      `name:"peer" placeholder:"HOST:PORT" help:"Raft addresses of all controllers. Here and in --controller, c0 comes first, then c1, and so on."`
-	PeerListen      string        `placeholder:"IP:PORT" help:"Address to bind for Raft (default: this controller's --peer address, or every interface if that has a host name)."`
-	EpochDuration   time.Duration `name:"epoch" default:"1h" help:"Time between scheduled rotations; 0 disables them."`
-	EvictionTimeout time.Duration `default:"10m" help:"How long a node may be down before its slots move to others."`
+	Listen             string        `default:":7400" placeholder:"HOST:PORT" help:"Address for nodes, gateways and operators (default: ${default})."`
+	PeerAddresses      []string      `name:"peer" placeholder:"HOST:PORT" help:"Raft addresses of all controllers. Here and in --controller, c0 comes first, then c1, and so on."`
+	PeerListen         string        `placeholder:"IP:PORT" help:"Address to bind for Raft (default: this controller's --peer address, or every interface if that has a host name)."`
+	EpochDuration      time.Duration `name:"epoch" default:"1h" help:"Time between scheduled rotations; 0 disables them."`
+	EvictionTimeout    time.Duration `default:"10m" help:"How long a node may be down before its slots move to others."`
+	TombstoneRetention time.Duration `default:"168h" help:"How long nodes remember a deletion at least. An older disk or backup restores no reference."`
 }
 
 // RunController runs the controller in directory until ctx ends.
@@ -61,7 +62,7 @@ func (p *process) runController(ctx context.Context, directory string, config Co
 	monitor := store.NewMonitor()
 	controller, err := control.New(control.Config{
 		StateStore: store, ClusterKey: authority.ClusterKey, Genesis: genesis, PeerAddresses: config.PeerAddresses,
-		EpochDuration: config.EpochDuration, EvictionTimeout: config.EvictionTimeout,
+		EpochDuration: config.EpochDuration, EvictionTimeout: config.EvictionTimeout, TombstoneRetention: config.TombstoneRetention,
 		GetControllers: monitor.GetControllers,
 		GetControllerFormat: func(context.Context) int {
 			return monitor.GetLowestFormat(cmp.Or(config.EvictionTimeout, control.DefaultEvictionTimeout))

@@ -27,7 +27,7 @@ var commonHeaders = func() http.Header {
 	header := webheader.NewIsolationHeaders()
 	header.Set("Access-Control-Allow-Origin", "*")
 	header.Set("Access-Control-Expose-Headers", webheader.ExposedNames+
-		", Server-Timing, X-Blob-Size, X-Cache, X-Expires-At, X-Gateway-Id, X-Request-Id, "+referenceStateHeader+", "+reservationHeader)
+		", Server-Timing, X-Blob-Size, X-Cache, X-Expires-At, X-Gateway-Id, X-Request-Id, "+referenceStateHeader+", "+reservationHeader+", "+eraHeader)
 	header.Set("Timing-Allow-Origin", "*")
 	return header
 }()

@@ -45,6 +45,7 @@ type blobResponse struct {
 func (g *Gateway) finishWrite(
 	w *responseWriter, r *http.Request, query writeQuery, status int, certificate *committee.Certificate, err error,
 ) error {
+	g.setEraHeader(w)
 	switch {
 	case isCertificateRequest(r):
 	case err == nil:
@@ -237,6 +238,7 @@ func (g *Gateway) handleCertificate(w *responseWriter, r *http.Request) error {
 		return err
 	}
 	if isBlocked {
+		g.setEraHeader(w)
 		return errBlocked
 	}
 	return g.finishWrite(w, r, query, http.StatusOK, certificate, err)

@@ -4,15 +4,20 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 	"github.com/vanterra/gimbal/internal/gateway/upload"
 )
 
-const reservationHeader = "X-Reservation"
+const (
+	reservationHeader = "X-Reservation"
+	eraHeader         = "X-Era"
+)
 
 var errReservationRequired = &apiError{http.StatusPreconditionRequired, "reservation_required",
 	"repeat the request, and add the value of this response's " + reservationHeader + " header to the request's"}
@@ -21,9 +26,16 @@ var errReservationOvertaken = &apiError{http.StatusPreconditionRequired, "reserv
 	"the request may have taken effect before it was interrupted; " + errReservationRequired.Message}
 
 // setCallerChecks keeps a write from taking effect after the later requests of a client that has abandoned r.
-func setCallerChecks(target *upload.Target, r *http.Request) {
+func setCallerChecks(target *upload.Target, r *http.Request) error {
 	if isCertificateRequest(r) {
-		return
+		return nil
+	}
+	if text := r.Header.Get(eraHeader); text != "" {
+		era, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return newMalformedError("%s is %.40q, expected the value of an earlier response", eraHeader, text)
+		}
+		target.Era = new(blob.Era(era))
 	}
 	target.ConfirmCaller = func(ctx context.Context) error { return httpserver.ConfirmRequest(ctx, r) }
 	if session := getForwardSession(r); session != nil {
@@ -35,6 +47,7 @@ func setCallerChecks(target *upload.Target, r *http.Request) {
 			return httpguts.HeaderValuesContainsToken(values, formatReservation(reservation))
 		}
 	}
+	return nil
 }
 
 func formatReservation(reservation upload.Reservation) string {
@@ -42,4 +55,9 @@ func formatReservation(reservation upload.Reservation) string {
 		return fmt.Sprint("legacy-", reservation.Rank)
 	}
 	return fmt.Sprint(reservation.Rank)
+}
+
+// setEraHeader follows the lookups of a request, so that their era is not later.
+func (g *Gateway) setEraHeader(w *responseWriter) {
+	w.Header().Set(eraHeader, fmt.Sprint(g.config.GetCommittee().GetEra()))
 }

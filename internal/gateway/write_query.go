@@ -95,7 +95,9 @@ func (g *Gateway) parseWriteQuery(w *responseWriter, r *http.Request, allowed ..
 		*query.signed = record
 		g.logRecord("write_intent", w, r, record, "pending") // The process may be killed before recordWrite.
 	}
-	setCallerChecks(&query.Target, r)
+	if err := setCallerChecks(&query.Target, r); err != nil {
+		return query, err
+	}
 	// The token may be revoked while a body arrives.
 	query.CheckAccess = func() error { return g.checkRevocation(sender) }
 	if query.Reference.Name != "" || values.Has(parameterOwner) || query.Kind != nil && *query.Kind == blob.KindPrivate {

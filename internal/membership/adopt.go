@@ -47,6 +47,9 @@ func (a *Agent) adoptCommittee(next *committee.Committee, persist persistFunc) e
 		return fmt.Errorf("the committee of epoch %d has format %d, but format %d is active",
 			next.Epoch, next.GetFormat(), a.committee.GetFormat())
 	}
+	if next.Era < a.committee.GetEra() {
+		return fmt.Errorf("the committee of epoch %d has era %d, but era %d is active", next.Epoch, next.Era, a.committee.Era)
+	}
 	if err := persist(committeeFile, next.Bytes()); err != nil {
 		return err
 	}

@@ -72,6 +72,8 @@ type NodeReport struct {
 	// IsAtUndecidedLimit means that the store lacks room for a page of undecided records, so an index sync may wait.
 	IsAtUndecidedLimit bool         `cbor:"90,keyasint,omitempty"`
 	Conversion         LayoutReport `cbor:"95,keyasint,omitzero"`
+	// SyncedEra is the lowest era of the node's synced markers, or 0 if an index lacks one. It is valid in later epochs too.
+	SyncedEra blob.Era `cbor:"110,keyasint,omitempty"`
 }
 
 // FaultReport names a node that served provably wrong data.

@@ -66,7 +66,7 @@ func (s *service) handleCommit(ctx context.Context, call *rpc.Call, request *wir
 	epoch, authoritative := s.reconciler.GetAuthority(partition)
 	reply.Epoch = epoch
 	shards := authoritative.Subtract(reply.Missing)
-	if epoch != request.Epoch || shards.IsEmpty() || reply.Bound != nil {
+	if epoch != request.Epoch || shards.IsEmpty() || reply.Bound != nil || record.GetRank() < current.Era.GetBase() {
 		return sendReply(call, reply)
 	}
 	if err := s.store.SyncForAcknowledgement(); err != nil {

@@ -154,7 +154,7 @@ func (s *service) acquireCommitLock(request *wire.LookupRequest, vote *wire.Vote
 			vote.HasPreconditionEnded, err = s.hasPreconditionEnded(request.Precondition, request.Reference)
 		}
 	}
-	if err == nil && isAuthoritative && !vote.HasPreconditionEnded &&
+	if err == nil && isAuthoritative && !vote.HasPreconditionEnded && lock.Rank >= s.config.Agent.GetCommittee().Era.GetBase() &&
 		(state.Bound == nil || state.Bound.GetBound(request.ID, request.Reference) <= lock.Rank) {
 		s.commitLocks.grantLock(lock, epoch)
 	} else {

@@ -32,7 +32,7 @@ var methods = map[uint8]method{
 	wire.MethodGetGroups:    newMethod((*service).handleGetGroups, identity.RoleNode),
 	wire.MethodGetSymbols:   newMethod((*service).handleGetSymbols, identity.RoleNode),
 	wire.MethodGetProgress:  newMethod((*service).handleGetProgress, identity.RoleNode),
-	wire.MethodCheckRecords: newMethod((*service).handleCheckRecords, identity.RoleNode),
+	wire.MethodCheckRecords: newMethod((*service).handleCheckRecords, identity.RoleNode, identity.RoleAdmin, identity.RoleGateway),
 	wire.MethodConfirm:      newMethod((*service).handleConfirm, identity.RoleNode),
 
 	wire.MethodClaimRepair:  newMethod((*service).handleClaimRepair, identity.RoleNode),

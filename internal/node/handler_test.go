@@ -168,7 +168,7 @@ func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
 		wire.MethodAbortUpload: {gateway},
 		wire.MethodReadCopy:    {gateway}, wire.MethodStoreCopy: {gateway}, wire.MethodListRevocations: {gateway},
 		wire.MethodExchangeLeases: {gateway}, wire.MethodConfirmRecords: {gateway}, wire.MethodReportCopy: {gateway},
-		wire.MethodGetProgress: {node}, wire.MethodConfirm: {node}, wire.MethodCommitAtSource: {node}, wire.MethodCheckRecords: {node},
+		wire.MethodGetProgress: {node}, wire.MethodConfirm: {node}, wire.MethodCommitAtSource: {node}, wire.MethodCheckRecords: {node, admin, gateway},
 		wire.MethodListUnacknowledged: {node}, wire.MethodClaimRepair: {node}, wire.MethodStoreRebuilt: {node},
 		wire.MethodImportPair: {admin}, wire.MethodImportRecords: {admin},
 	}

@@ -130,6 +130,9 @@ func (s *service) handleImportRecords(_ context.Context, call *rpc.Call, request
 	}
 	var newRecords []blob.Record
 	for index, record := range request.Records {
+		if current := s.config.Agent.GetCommittee(); current.IsOld(&record) && request.MarkerEra < current.Era.GetFloorEra() {
+			continue // The floor has passed the input since the importer got its committee.
+		}
 		var err error
 		if reply.IsNew[index], err = s.isImportableRecord(record); err != nil {
 			return err
@@ -148,7 +151,7 @@ func (s *service) handleImportRecords(_ context.Context, call *rpc.Call, request
 // isImportableRecord reports whether record is new, and older than nothing that it would override. Generations begin
 // again in a cluster that has lost its indexes, but epochs continue above the lost ones.
 func (s *service) isImportableRecord(record blob.Record) (bool, error) {
-	if s.reconciler.Collector.GetRetention(s.reconciler.GetRoles()).IsObsolete(&record) {
+	if current := s.reconciler.GetRoles(); s.reconciler.Collector.GetRetention(current).IsObsolete(&record) || s.reconciler.Collector.IsDropped(current, &record) {
 		return false, nil
 	}
 	if isNew, err := s.store.IsNewRecord(record); !isNew {
@@ -185,7 +188,7 @@ func (s *service) mergeImportedRecords(request *wire.ImportRecordsRequest, newRe
 	s.commitLocks.waitBeforeSync(newRecords)
 	lock := s.reconciler.GetPartitionReadLock(request.Partition)
 	lock.Lock()
-	err := s.reconciler.Syncer.MergeRecords(request.Partition, newRecords)
+	err := s.reconciler.Syncer.MergeTrustedRecords(request.Partition, newRecords)
 	// The lack of a pair is no evidence against the certificate of such a record, also if a peer has sent it first.
 	for index := 0; index < len(request.Records) && err == nil; index++ {
 		if !request.Records[index].IsTombstone() {

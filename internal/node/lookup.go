@@ -136,6 +136,9 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	if err != nil {
 		return err
 	}
+	if s.reconciler.Collector.IsDropped(s.reconciler.GetRoles(), state.Record) {
+		state.Record = nil
+	}
 	s.applyUndecidedRecords(undecided, request, &state, vote)
 	vote.Record, vote.Held = state.Record, state.Entry.GetShards()
 	vote.IsLive = isSynced && state.Record != nil && state.Record.IsLive(now)

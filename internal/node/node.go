@@ -161,6 +161,7 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 		Owner: config.Owner, CounterFS: config.CounterFS, CounterPath: config.CounterPath,
 		ControllerCounter: n.storeState.getControllerCounter(),
 		OnRecordMerged:    s.observeRecord,
+		GetEra:            func() blob.Era { return config.Agent.GetCommittee().Era },
 		OnPairLost:        s.handlePairLoss,
 		GetSlotCount:      func() int { return config.Agent.GetView().Committee.GetSlotCount(config.ID) },
 		MaxOpenSegments:   config.MaxOpenSegments,

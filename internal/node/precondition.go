@@ -14,7 +14,9 @@ func (s *service) hasPreconditionEnded(precondition *blob.Record, reference blob
 	if err != nil {
 		return false, err
 	}
-	if precondition.IsLive(now) && (state.Record == nil || !state.Record.Includes(*precondition)) {
+	// An index cannot have missed a certified record that is old, and may have dropped the tombstone of any other.
+	isMissed := (state.Record == nil || !state.Record.Includes(*precondition)) && !s.config.Agent.GetCommittee().IsOld(precondition)
+	if precondition.IsLive(now) && isMissed {
 		return false, nil
 	}
 	if precondition.Reference == reference {

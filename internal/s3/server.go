@@ -98,7 +98,9 @@ func newBackend(ctx context.Context, config Config, cluster *gateways, limits me
 		spool:          newSpool(ctx, config, cluster),
 	}
 	b.downloader = &downloader{ctx, config.Catalog, b.accounts, cluster, config.Logger, semaphore.NewWeighted(limits.relayCount)}
-	references := refsync.NewCluster(cluster.getTokenClient(config.Gateway.Token, false))
+	service := cluster.getTokenClient(config.Gateway.Token, false)
+	config.Catalog.SetEraSource(service.GetEra)
+	references := refsync.NewCluster(service)
 	b.committer = &committer{ctx, config.Catalog, b.accounts, cluster, refsync.NewOutbox(config.Catalog, references)}
 	b.completer = &completer{committer: b.committer, spool: b.spool, logger: config.Logger, tasks: &b.tasks}
 	b.migrator, b.collector = refsync.NewMigrator(config.Catalog, references), refsync.NewCollector(config.Catalog, references, config.Retention)

@@ -165,7 +165,7 @@ func (w *world) checkConverged() error {
 		for node, content := range contents {
 			entry, owned := content.entries[id], w.latest.GetOwnedShards(node, w.params.GetPartition(id))
 			isBehind := slices.ContainsFunc(history.certificates, func(c timedCertificate) bool {
-				return !includesRecord(entry.records, c.Record)
+				return !includesRecord(entry.records, c.Record) && !history.mayBeDropped(w.latest, c.Record)
 			})
 			switch {
 			case !entry.shards.Subtract(owned).IsEmpty():

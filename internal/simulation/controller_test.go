@@ -73,7 +73,9 @@ func (w *world) observeCommittee(signed []byte) {
 		}
 		return
 	}
-	w.logfLocked("epoch %d: %s", c.Epoch, describeSlots(c))
+	if w.logfLocked("epoch %d, era %d: %s", c.Epoch, c.Era, describeSlots(c)); w.latest != nil && c.Epoch > w.latest.Epoch && c.Era < w.latest.Era {
+		w.reportViolation("epoch %d lowers the era from %d to %d", c.Epoch, w.latest.Era, c.Era)
+	}
 	w.committees[c.Epoch] = c
 	if w.latest == nil || c.Epoch > w.latest.Epoch {
 		w.latest = c
@@ -100,7 +102,7 @@ func describeSlots(c *committee.Committee) string {
 func (w *world) startController() {
 	config := control.Config{
 		StateStore: w.stateStore, ClusterKey: clusterKey, Genesis: w.genesis, EpochDuration: w.epochDuration,
-		Now: w.controllerClock.getTime, Logger: w.newLogger(controllerID),
+		TombstoneRetention: w.tombstoneRetention, Now: w.controllerClock.getTime, Logger: w.newLogger(controllerID),
 	}
 	if w.evictsNodes {
 		config.EvictionTimeout = evictionTimeout

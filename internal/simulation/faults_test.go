@@ -332,6 +332,9 @@ func (c *chaos) failDisk() {
 // startLying makes a node lie until the end of the round.
 func (c *chaos) startLying() {
 	n, lies := c.pickNode(), c.random.Uint32N(lieCombinationCount)&c.random.Uint32()
+	if c.tombstoneRetention != 0 && c.random.IntN(2) == 0 {
+		lies |= lieDroppedRecords | lieReplay
+	}
 	if c.chargeNode(n.id, nil) {
 		c.logf("%s lies: %08b", n.id, lies)
 		n.hasLied = true

@@ -244,6 +244,18 @@ func (h *blobHistory) isRequired(record blob.Record) bool {
 	return record.IsLive(time.Now()) && !h.isDeleted(record)
 }
 
+// mayBeDropped reports whether an index in the era of c need not have record, which is certified.
+func (h *blobHistory) mayBeDropped(c *committee.Committee, record blob.Record) bool {
+	return c.IsOld(&record) && !h.isRequired(record)
+}
+
+// isRevived reports whether record is live although it was deleted, and every tombstone above it is below the floor of c.
+func (h *blobHistory) isRevived(c *committee.Committee, record blob.Record) bool {
+	return !record.IsTombstone() &&
+		slices.ContainsFunc(h.certificates, func(other timedCertificate) bool { return other.Record.IsTombstone() && outranks(other.Record, record) }) &&
+		!slices.ContainsFunc(h.sent, func(sent *sentRecord) bool { return outranks(sent.Record, record) && !c.IsOld(&sent.Record) })
+}
+
 // isPromised is isRequired for a record that may have no certificate, so that a later write may have
 // replaced it with one of an earlier expiry.
 func (h *blobHistory) isPromised(record blob.Record) bool {

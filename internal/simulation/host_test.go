@@ -162,7 +162,9 @@ type nodeHost struct {
 	// lies selects the replies that the node falsifies.
 	lies    atomic.Uint32
 	hasLied bool
-	copies  faultnode.CopyReplayer
+	// isEraUnawaited lets eras start without the node's index syncs, as for a former member.
+	isEraUnawaited atomic.Bool
+	copies         faultnode.CopyReplayer
 	// fencedEpoch is the highest epoch that the node has named in a reply since it last lost data.
 	fencedEpoch atomic.Uint64
 	oldImage    *vfs.MemFS // for a rollback

@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -36,6 +37,7 @@ const (
 	lieRisingBound    // signs ever higher reservations with the writer key of g0
 	lieInflatedList   // overflows its revocation list
 	lieLackingRecords // denies every record of a retired key
+	lieDroppedRecords // offers every old live record that was ever sent, and claims to hold it
 )
 
 // chargeContinuousFaults counts the node's current shards as failed if it lies or its clock is
@@ -102,8 +104,18 @@ func (n *nodeHost) serveLies(ctx context.Context, p *process, lies uint32, call 
 func (n *nodeHost) inventReply(c *committee.Committee, lies uint32, call *rpc.Call) (reply any, payload []byte) {
 	stamp, allShards := wire.Stamp{Epoch: c.Epoch}, committee.NewFullSet(c.Params.ShardCount)
 	emptyVote := wire.Vote{Stamp: stamp, IsFresh: true, Authoritative: allShards}
+	check, _ := decodeIf[wire.CheckRequest](call.Method == wire.MethodCheckRecords, call.Header)
 	isLie := func(lie uint32, method uint8) bool { return lies&lie != 0 && call.Method == method }
 	switch {
+	case lies&(lieDroppedRecords|lieAbsent) != 0 && check.AreOld:
+		return wire.CheckReply{Stamp: stamp, IsSynced: true, HasKey: slices.Repeat([]bool{lies&lieDroppedRecords != 0}, len(check.Records))}, nil
+	case isLie(lieDroppedRecords, wire.MethodGetDigests) && c.Era.GetFloor() > 0:
+		request, _ := decodeIf[wire.PartitionsRequest](true, call.Header)
+		reply := wire.DigestsReply{Stamp: stamp, Synced: request.Partitions, Accepted: request.Partitions}
+		return reply, slices.Repeat([]byte{1}, blob.HashSize*request.Partitions.Count())
+	case isLie(lieDroppedRecords, wire.MethodListRecords) && c.Era.GetFloor() > 0:
+		request, _ := decodeIf[wire.ListRequest](true, call.Header)
+		return wire.RecordPage{Stamp: stamp, AnswerCount: len(request.Queries), Records: n.world.listOldRecords(c, request.Queries)}, nil
 	case isLie(lieAbsent, wire.MethodLookup):
 		return emptyVote, nil
 	case isLie(lieAbsent, wire.MethodRead):
@@ -181,6 +193,32 @@ func (n *nodeHost) falsifyHeartbeat(p *process, heartbeat *membership.Heartbeat)
 		}
 		heartbeat.FaultReports = []membership.FaultReport{{Node: "A", Reason: "false accusation"}}
 	}
+	if heartbeat.Report != nil && n.isEraUnawaited.Load() {
+		heartbeat.Report.SyncedEra = math.MaxUint32
+	}
+}
+
+// listOldRecords returns the live records and the intents below the floor of c that any node has received for the partitions of queries.
+func (w *world) listOldRecords(c *committee.Committee, queries []merkle.Query) (records []blob.Record) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for id, b := range w.blobs {
+		if !slices.ContainsFunc(queries, func(query merkle.Query) bool { return query.Partition == w.params.GetPartition(id) }) {
+			continue
+		}
+		for _, sent := range b.sent {
+			if !sent.IsTombstone() && c.IsOld(&sent.Record) {
+				records = append(records, sent.Record)
+			}
+		}
+		for _, sent := range b.intents {
+			if sent.Purpose == blob.PurposeIntent && c.IsOld(&sent.Record) {
+				records = append(records, sent.Record)
+			}
+		}
+	}
+	slices.SortStableFunc(records, func(a, b blob.Record) int { return blob.ComparePositions(a.GetPosition(), b.GetPosition()) })
+	return records
 }
 
 // drawOldRecord returns a random live record that any node has received for blob id and that matches, or nil.

@@ -67,6 +67,8 @@ func (n *nodeHost) interceptCalls(p *process, handle rpc.Handler) rpc.Handler {
 		m, filter, isRefused := message{call.Peer.ID, n.peer.ID, call.Method, call.Header}, w.filter.Load(), w.roundFilter.Load()
 		if isRefused != nil && (*isRefused)(m) || filter != nil && !filter.apply(m, filter.replaced) || p.isDead.Load() {
 			return errUnreachable
+		} else if w.hasExternalClients {
+			return handle(ctx, call)
 		}
 		if request, isCommit := decodeIf[wire.CommitRequest](call.Method == wire.MethodCommit, call.Header); isCommit {
 			w.observeRecord(request.Record)
@@ -141,6 +143,9 @@ func (n *nodeHost) checkAcknowledgement(p *process, record blob.Record, ack comm
 	if owned := w.committees[ack.Epoch].GetOwnedShards(n.id, partition); !ack.Shards.Subtract(owned).IsEmpty() {
 		w.reportViolation("I1: node %s acknowledged shards %v that it does not own in epoch %d", n.id, ack.Shards, ack.Epoch)
 	}
+	if era := w.committees[ack.Epoch].Era; record.GetRank() < era.GetBase() {
+		w.reportViolation("floor: node %s acknowledged rank %d in era %d", n.id, record.GetRank(), era)
+	}
 	history := w.blobs[record.ID]
 	history.addPromises(record, ack.Shards)
 	sent := history.addSentRecord(record)
@@ -167,16 +172,19 @@ func (n *nodeHost) checkVote(p *process, id blob.ID, reference blob.Reference, v
 	if vote.Authoritative.IsEmpty() || history == nil { // A sample of the clocks names no blob.
 		return
 	}
+	if vote.Record != nil && history.isRevived(c, *vote.Record) {
+		w.reportViolation("floor: node %s votes in era %d with the deleted record of rank %d of %s", n.id, c.Era, vote.Record.GetRank(), history.name)
+	}
 	isNewOwner := slices.ContainsFunc(slices.Collect(vote.Authoritative.Subtract(w.failedShards[partition]).All()), func(shard int) bool {
 		return c.GetSlot(partition, shard).Voter != n.id
 	})
 	for _, certificate := range history.certificates {
-		if certified := certificate.Record.Reference; certified != reference && certified != blob.AllReferences {
+		if certified := certificate.Record.Reference; certified != reference && certified != blob.AllReferences || history.mayBeDropped(c, certificate.Record) {
 			continue
 		}
 		isKnown := vote.Record != nil && !isOlder(*vote.Record, certificate.Record)
 		precedesStart := certificate.Epoch <= vote.Epoch && certificate.receivedAt.Before(p.startTime)
-		if !isKnown && (precedesStart || isNewOwner && certificate.Epoch < vote.Epoch) {
+		if !isKnown && (precedesStart || c.IsOld(&certificate.Record) || isNewOwner && certificate.Epoch < vote.Epoch) {
 			w.reportViolation("I1: node %s votes in epoch %d without the record of %s that was certified in epoch %d",
 				n.id, vote.Epoch, history.name, certificate.Epoch)
 		}

@@ -115,14 +115,20 @@ func runChaos(w *world) {
 	for _, n := range w.nodes {
 		n.oldImage = n.disk.cloneSynced()
 	}
+	if w.tombstoneRetention != 0 {
+		c.prepareFloor()
+	}
 	for range roundCount {
-		if c.random.IntN(6) == 0 {
+		if c.random.IntN(6) == 0 && w.tombstoneRetention == 0 { // That round waits for a time without epochs.
 			c.runLastingFaults()
 		}
 		if c.random.IntN(4) == 0 {
 			c.runToleratedFaults()
 		} else {
 			c.runFaults()
+		}
+		if w.tombstoneRetention != 0 {
+			c.outlastRetention()
 		}
 		c.requireAvailable()
 		c.healCluster()

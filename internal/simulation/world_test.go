@@ -42,6 +42,7 @@ type worldConfig struct {
 	usesCopies              bool
 	evictsNodes             bool
 	epochDuration           time.Duration
+	tombstoneRetention      time.Duration
 	// isExpiryUnused means that no blob expires, so a wrong clock is not a failure.
 	isExpiryUnused bool
 	// startsInFormat1 creates a cluster that activates the latest format only once isActivationHeld is cleared.
@@ -49,6 +50,8 @@ type worldConfig struct {
 	// layout is the first storage layout. usesLayouts makes a random run store blobs that can be lean, and change it.
 	layout      membership.StorageLayout
 	usesLayouts bool
+	// hasExternalClients disables the checkers, since requests bypass the history.
+	hasExternalClients bool
 	// isShort marks the few worlds that -short runs.
 	isShort bool
 	// prepare, if set, runs before any process starts.

@@ -16,6 +16,8 @@ type CheckRequest struct {
 	IsRefuted bool `cbor:"3,keyasint,omitempty"`
 	// WithReplaced asks for CheckReply.Replaced.
 	WithReplaced bool `cbor:"4,keyasint,omitempty"`
+	// AreOld means that Records are below the floor, and asks for CheckReply.HasKey instead of IsLacking.
+	AreOld bool `cbor:"110,keyasint,omitempty"`
 }
 
 // CheckReply answers a CheckRequest.
@@ -32,4 +34,8 @@ type CheckReply struct {
 	// LackingShards limits IsLacking, by index of the record, to some shards. An earlier owner of any other may have
 	// acknowledged that record.
 	LackingShards map[int]committee.ShardSet `cbor:"6,keyasint,omitempty"`
+	// HasKey is true for each record if the index has one with its key that is not obsolete. OtherRecords has, by index,
+	// those that differ from the request's.
+	HasKey       []bool              `cbor:"110,keyasint,omitempty"`
+	OtherRecords map[int]blob.Record `cbor:"111,keyasint,omitempty"`
 }

@@ -48,6 +48,8 @@ type ImportRecordsRequest struct {
 	Records   []blob.Record `cbor:"2,keyasint"`
 	// IsMerged makes the node durably merge those that are new.
 	IsMerged bool `cbor:"3,keyasint,omitempty"`
+	// MarkerEra is at most the synced marker of each index that has supplied an old record.
+	MarkerEra blob.Era `cbor:"110,keyasint,omitempty"`
 }
 
 // ImportRecordsReply comes only from an authoritative owner with a fresh index.

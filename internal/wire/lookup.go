@@ -27,11 +27,9 @@ var ErrUndecided = errors.New("too few shards answered")
 func (c *Client) Lookup(ctx context.Context, request LookupRequest, isDecided func(*Tally) bool) (*Tally, error) {
 	tally := &Tally{}
 	for {
-		tally = &Tally{
-			Committee: c.agent.GetView().Committee, request: request,
-			Record: tally.Record, LiveRecord: tally.LiveRecord,
-			MinRank: tally.MinRank, TrustedMinRank: tally.TrustedMinRank,
-		}
+		earlier := tally
+		tally = NewTally(c.agent.GetView().Committee, request)
+		tally.inheritRecords(earlier)
 		if c.collectVotes(ctx, tally, isDecided) {
 			return tally, nil
 		}

@@ -31,6 +31,9 @@ func (t *Tally) submitVote(owned committee.ShardSet, vote Vote, requestedAt int)
 		t.deferred = map[committee.ShardSet]deferredVote{}
 	}
 	delete(t.deferred, owned)
+	if vote.Record != nil && t.isObsolete(vote.Record) {
+		vote.Record = nil
+	}
 	if t.isSupported(vote.Record) {
 		t.addVote(owned, vote, requestedAt)
 	} else {

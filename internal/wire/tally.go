@@ -12,7 +12,8 @@ import (
 // Tally sums the votes of one epoch's owners on a reference.
 type Tally struct {
 	Committee *committee.Committee
-	// Record is the highest validly signed record in any vote, or nil. It may be a tombstone of blob.AllReferences.
+	// Record is the highest validly signed record in any vote, or nil. It may be a tombstone of blob.AllReferences. An
+	// old record counts only once f + 1 shards have voted with a record; see old_records.go.
 	Record *blob.Record
 	// LiveRecord is the same without tombstones.
 	LiveRecord *blob.Record
@@ -47,6 +48,7 @@ type Tally struct {
 	voteCount int
 	// deferred holds, by the shards of their senders, the votes that submitVote has not counted.
 	deferred map[committee.ShardSet]deferredVote
+	old      oldRecords
 }
 
 // Ballot is the latest vote of the owner of Shards. Vote.Authoritative is limited to those, and to the tally's epoch.
@@ -171,15 +173,32 @@ func (t *Tally) AddRecord(record *blob.Record) bool {
 	if !t.isRecordOfReference(record) {
 		return false
 	}
-	// A tombstone of blob.AllReferences replaces the reference's own at the same rank, as it does in an index.
-	if t.Record == nil || record.Obsoletes(*t.Record) || record.Supersedes(*t.Record) && !t.Record.Obsoletes(*record) {
-		t.Record = record
+	if t.Committee.IsOld(record) {
+		t.addOldRecord(record)
+	} else {
+		t.raiseRecords(record)
 	}
-	if !record.IsTombstone() && (t.LiveRecord == nil || record.Supersedes(*t.LiveRecord)) {
-		t.LiveRecord = record
-	}
-	t.MinRank, t.TrustedMinRank = max(t.MinRank, record.GetRank()), max(t.TrustedMinRank, record.GetRank())
 	return true
+}
+
+// raiseRecords counts a verified record, which may be nil.
+func (t *Tally) raiseRecords(record *blob.Record) {
+	if record != nil {
+		t.Record, t.LiveRecord = selectHighestRecords(t.Record, t.LiveRecord, record)
+		t.MinRank, t.TrustedMinRank = max(t.MinRank, record.GetRank()), max(t.TrustedMinRank, record.GetRank())
+	}
+}
+
+// selectHighestRecords returns highest and highestLive, either of which may be nil, after added has joined them.
+func selectHighestRecords(highest, highestLive, added *blob.Record) (_, _ *blob.Record) {
+	// A tombstone of blob.AllReferences replaces the reference's own at the same rank, as it does in an index.
+	if highest == nil || added.Obsoletes(*highest) || added.Supersedes(*highest) && !highest.Obsoletes(*added) {
+		highest = added
+	}
+	if !added.IsTombstone() && (highestLive == nil || added.Supersedes(*highestLive)) {
+		highestLive = added
+	}
+	return highest, highestLive
 }
 
 // addVote counts the vote of the owner of the shards in owned, which was requested when voteCount was requestedAt.
@@ -196,7 +215,7 @@ func (t *Tally) addVote(owned committee.ShardSet, vote Vote, requestedAt int) {
 	}
 	if vote.Bound != nil {
 		bound := GetBound(t.Committee, vote.Bound, t.request.ID, t.request.Reference)
-		if bound > t.TrustedMinRank && t.IsAuthentic(vote.Bound) {
+		if bound > t.TrustedMinRank && bound >= t.Committee.Era.GetFloor() && t.IsAuthentic(vote.Bound) {
 			if t.MinRank = max(t.MinRank, bound); !t.Committee.IsWriterKeyRetired(vote.Bound.WriterKey) {
 				t.TrustedMinRank = bound
 			}
@@ -207,6 +226,9 @@ func (t *Tally) addVote(owned committee.ShardSet, vote Vote, requestedAt int) {
 	vote.Authoritative = vote.Authoritative.Intersect(owned)
 	if vote.Epoch != t.Committee.Epoch {
 		vote.Authoritative, vote.Held = committee.ShardSet{}, committee.ShardSet{}
+	}
+	if vote.Record != nil {
+		t.addHolders(vote.Authoritative)
 	}
 	switch {
 	case vote.IsLive:

@@ -1,6 +1,6 @@
 # The tombstone floor
 
-**Designed and model-checked, not built.** The model is `test/models/floor.go`. Nobody but its author has reviewed it.
+Built for format 3. The model is `test/models/floor.go`, and it has had one [review](../reviews/tombstone-floor.md). [What the code changed](#what-the-code-changed) amends the rules below, and is not in the model.
 
 With blobs deleted after 30 days, a node gains 30 million tombstones a year: 6 GB, and over 10 minutes per handover. If a node just drops one, a liar sends it the deleted record again.
 If it refuses old records instead, no new owner gets a saved blob. A record alone cannot show which of the two it is.
@@ -115,9 +115,9 @@ A, B and C are honest. L is a live record and T its tombstone, both of the first
 - **Expired records** are dropped like tombstones. A tombstone of all references is one for each reference.
 - **Retired keys.** Their check comes first. An index with an undecided record below the base is not complete, and neither is one after a partial round. It keeps its marker's era, or takes the previous era if it has none.
 - **Reads** need `f + 1` fresh shards, and a fresh index is current. A read without them counts an old record only from replies of the gateway's epoch.
-  The retention must exceed the 60 s for which a deleted blob may be served. Require 5 minutes.
-- **Leases.** Only a first rank stays off the revocation lists, and its quorum has seen no record. One gap is open: a failed first upload of the previous era can spread and get a lease during another first upload,
-  which then replaces it without a revocation. Its copy is served under the failed write's terms for up to 24 epochs. Closing it needs the lease's voters to refuse a record below the base while its reference is pending, which a restart forgets.
+  The retention must exceed the 60 s for which a deleted blob may be served. The minimum is 2 minutes, at which a write whose transfer outlasts an era of 17 s keeps restarting.
+- **Leases.** Only a first rank stays off the revocation lists, and its quorum has seen no record. A failed first upload of the previous era could spread and get a lease during another first upload,
+  which then replaces it without a revocation. The code closes that by a reservation.
 - **S3's checkpoints use a tombstone as evidence.** A copy of the catalog is outdated if its checkpoint has ended. After the drop it would store that checkpoint again and serve, and `prune` would release newer objects.
   So the catalog stores the era with the checkpoint. One that the cluster does not know is outdated unless that era is above the floor's.
 - **Convergence.** Once all shards answer truthfully, `f + 1` hold an old record or `2f + 1` lack it, so rule 4 makes the indexes equal. No liveness is checked.
@@ -152,28 +152,56 @@ By arithmetic, for 30 million deletions per node and year, 200 bytes and 25 µs 
   The first floor drops all earlier tombstones. The collector scans each index once per era, which is the only cost that follows the stored blobs: 8 s for 2.5 million records, at the 3.3 µs of a start.
 - 2^31 ranks last 699,000 eras. A legacy reservation has twice its rank in its generation, so it is dropped late.
 
-## Plan
+## What the code changed
 
-Era 0 is today's behaviour, so steps 1 to 4 can land one by one, and step 5 turns the floor on. Paths are under `internal`.
-
-| Step | Files | Change |
+| Planned | Built | Why |
 |---|---|---|
-| 1 | `blob/generation.go` | `RanksPerEra`, `Rank.IsFirst`, and `RaiseAboveFirst`. |
-| | `committee/{committee,draft,encoding}.go` | `Era` and `EraStartTime`, omitted when zero. `GetBase` and `GetFloor`. |
-| | `wire/lease/list.go`, `node/intents.go` | `IsRevoking` is `!IsFirst`. `getIdleTime` keeps its test for rank 0, which only loses a shortcut. |
-| 2 | `node/commit.go`, `commit_locks.go` | No lock and no acknowledgement below the base. |
-| | `gateway/upload/plan.go`, `caller.go`, `first_write.go` | `chooseGeneration` follows rule 2, and keeps a rank only at or above the base. `needsReservation` and `precedesDeletions` test for the base and `IsFirst`. |
-| | `gateway/upload/write.go`, `commit.go` | A committee whose base is above the plan's rank ends the write with `supersededError`, and the restart is no 503. |
-| | `wire/tally.go`, `gateway/liveness` | Ignore obsolete records and bounds. Apply rule 6 to `Record`, `LiveRecord` and `MinRank`, and count the ignored votes as absent. |
-| 3 | `node/store` (the marker), `node/epoch.go` | The marker's value is an era, and an empty one is 0. Adopting a committee first clears the markers below its floor, with the partitions' authority and freshness. |
-| | `node/reconcile/antientropy/syncer.go` | A round writes its era. The node's report has the lowest era of its markers. |
-| | `wire/check.go`, `antientropy/old_records.go` (new) | `CheckReply` also says whether the index has these bytes, and returns its record of the key, which rule 5 merges. Reuse `runRecordCheck`. Rule 4 goes beside `DropRefutedRecords` and `replaceRecord`. |
-| | `antientropy/poll.go`, `round.go` | Rule 5: after the round's merges, compare again with its peers without admitting old records, check those that a peer lacks, and only then set the marker and report. |
-| | `antientropy/merge.go` | `MergeRecords` drops an old record without a local key unless the caller has admitted it. That covers commits and release offers. |
-| 4 | `node/reconcile/gc/{retention,collector,schedule}.go` | `IsObsolete` follows rule 3, with the blob's legacy record. A new floor schedules every range. Listings and votes omit obsolete records. |
-| | `node/import.go`, `wire/import.go`, `cluster/importer/records.go` | The request has the input's marker era. |
-| | `gateway/write_caller.go`, `../client/write.go`, `s3/refsync`, `s3/restore/checkpoint.go`, `s3/catalog` | Rule 8, and the checkpoint's era, which needs a column. |
-| 5 | `control/era.go` (new), `state.go`, `state_editor.go`, the flags of the controller and `up` | Rule 1, after `format.go` and with its `areAllHolders`, once format 3 is confirmed. |
-| | `simulation` | A short retention in the random schedules, a script and a mutation for each counterexample, and a liar that replays dropped records. |
+| Leases need nothing. | A revocation list covers no epoch before the floor's era, so the committee has the first epochs of eight eras. | A list is loaded from the index. With a retention under 24 epochs, a lease outlived its tombstone. |
+| The gap of a failed first upload stays. | From era 1 on, a first upload with an expiry reserves the base, as a private one does. | A reservation on a quorum refuses the lease, and survives a restart. A public upload without an expiry allows all that the failed one did, so it needs none. Marks in memory, or listing every first rank as a revocation, were the alternatives: one is forgotten and the other overflows the lists. |
+| A precondition that the index lacks was missed. | Only if it is not old | A liar could supply a deleted record as the precondition of an addition. |
+| A new owner compares again with its round's peers. | It stops admitting old records, compares tries with `f + 1` synced shards, and asks about the leaves that differ. | The model's last step is atomic, and commits, offers and polls continue in the code. With no admission in that phase, a dropped tombstone lets nothing in. |
+| Listings omit obsolete records. | Tries and pages keep them until the collector deletes them. `gimbal list` and S3's listing apply rule 5. | Omitting them would rehash every index at each era. A liar's record in a listing would have kept a withdrawn object public after a restore. |
+| A new floor schedules every range. | All nodes scan a partition at the same offset into the era, and the store compacts its index afterwards. | Indexes differ only while one partition is scanned. Pebble kept the deleted keys otherwise. |
+| The collector follows the committee. | It follows the marker, and admission the higher of the two. | A node can get an outdated committee after losing its own, and must still know what it has dropped. |
+| An import needs `2f + 1` owners. | Old records need every owner, until a pass finds them new to none. | An owner that lacks one is evidence of its deletion. |
+| Only the tombstone of an unnamed reference is kept for the legacy one. | Its expired record too | A repeated deletion would fall through after either. |
+| The checkpoint has an era. | A first checkpoint has none, so a permanent record precedes its end. | It is named without the cluster, and all copies of a catalog of 81d8f49 share its name. |
 
-Step 3 is the largest and the one to review. Together the steps are more than an hour for one engineer; 2, 3 and 4 share no file.
+Left as it is, with the reason:
+
+- **One holder can block the era,** by a full index or a lie. That costs only space, and `status` names it. Waiting for most shards would put honest nodes behind the floor.
+- **A cluster that starts anew is in era 0.** A node with a later era refuses its committee, so the operator imports that disk. An import measures its inputs against the newest one's marker.
+- **A liar among the `f + 1` compared shards** can make a new owner ask about every old record.
+- **A first checkpoint that was never stored** gets no permanent record. So after a restore of a catalog that has never served, another raw copy of it is recognised only for the retention.
+
+## Measured
+
+Two clusters of `gimbal up --nodes 4 --standby 1 --shards 4 --partitions 16 --tombstone-retention 2m`, once, on 32 cores with a load of 100 to 300. Each node holds every record.
+Both stored 20,000 blobs of 200 bytes, and one stored and deleted 200,000 more.
+
+| | New | Before the drop | After it | Ratio |
+|---|---|---|---|---|
+| Tables of a node's index, MB | 4.95 | up to 50.2 | 4.99 | 1.01 |
+| The index directory with its logs, MB | 10.0 | up to 62.7 | 7.8 to 10.8 | 0.78 to 1.08 |
+| Index bytes received in a replacement, MB | 3.528 | | 3.529 | 1.00 |
+| `rotate --wait` of one node, three alternating runs, s | 0.77, 1.00, 1.97 | | 0.99, 0.77, 0.76 | |
+
+- The drop ended 14 minutes after the last deletion. The collector deletes at most 500 records a second, and examined about 740 entries a second on those busy cores.
+  Meanwhile one node had received 16 MB of index pages when it was last sampled, 8 minutes in, and no request got 503. **Neither sync traffic nor freshness was measured at 64 shards.**
+- A first upload of 4 KB in a later era took 6.2, 6.0 and 4.9 ms without an expiry, and 6.7, 6.8 and 5.8 ms with one (medians of 300, alternating). That is the reservation.
+
+## Tests
+
+`internal/simulation/floor_test.go` and `floor_s3_test.go` have a script for each counterexample, named by its rule, and run the fixtures of formats 1 to 3 past the retention.
+They catch all 21 mutations `floor-*`. Three scripts have no mutation of their own, since no single line carries their rule: ranks that restart, a drop while catching up, and a round that spans eras.
+The first scripts missed `floor-purge-quorum`, because honest answers decided before the liar's; `floor-vote`, because a first write hid the liar's vote; and `floor-lease`, because one gateway had kept its table.
+
+`TestRandomFaultsWithFloor` passed seeds 1 to 300. Of 24 seeds, 6 catch `floor-admission`, 4 `floor-new-owner`, 1 `floor-purge` and none `floor-vote`.
+
+`gimbal-lab check --tombstone-retention 2m` ran on the same overloaded machine:
+
+| Seed | Result |
+|---|---|
+| 6001, load 300 | No violation in 20,574 requests, up to the floor's era 1. The run failed, because a wiped node still lacked 316 pairs after 2 minutes. The cause was not isolated. |
+| 6001, load 150 | No violation in 78,951 requests, past the floor's era 17. One phase failed: four reads got 503 within 4 s of their blob's deletion, with `f` shards paused in a handover. No era began then, and the blob's records were not old. |
+| 6002, load 100 to 300 | Passed: no violation in 75,205 requests, up to the floor's era 19. |

@@ -47,19 +47,15 @@ func (m *importer) importIndexes(ctx context.Context, paths []string) error {
 }
 
 func (m *importer) importPartition(ctx context.Context, partition int, indexes map[string]*store.ClosedIndex) error {
-	var records []blob.Record
-	for path, index := range indexes {
-		listed, err := index.ListRecords(partition)
-		if err != nil {
-			return fmt.Errorf("read %s: %w", path, err)
-		}
-		records = append(records, listed...)
+	records, markerEra, err := m.listRecords(partition, indexes)
+	if err != nil {
+		return err
 	}
-	records = selectCurrentRecords(records)
+	request := wire.ImportRecordsRequest{Partition: partition, MarkerEra: markerEra}
 	var newTombstones, newReferences []blob.Record
 	unverifiedIDs := map[blob.ID]bool{}
-	for page := range slices.Chunk(records, wire.MaxPageRecords) {
-		newRecords, err := m.selectNewRecords(ctx, partition, page)
+	for request.Records = range slices.Chunk(records, wire.MaxPageRecords) {
+		newRecords, err := m.selectNewRecords(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -75,8 +71,8 @@ func (m *importer) importPartition(ctx context.Context, partition int, indexes m
 		}
 	}
 	if m.RestoresRecords {
-		for page := range slices.Chunk(append(newTombstones, newReferences...), wire.MaxPageRecords) {
-			if _, err := m.callOwners(ctx, wire.ImportRecordsRequest{Partition: partition, Records: page, IsMerged: true}); err != nil {
+		for request.Records = range slices.Chunk(append(newTombstones, newReferences...), wire.MaxPageRecords) {
+			if err := m.restoreRecords(ctx, request); err != nil {
 				return err
 			}
 		}
@@ -124,17 +120,16 @@ func selectCurrentRecords(records []blob.Record) []blob.Record {
 }
 
 // selectNewRecords returns those of records that are new to a quorum, which overlaps that of every later deletion.
-func (m *importer) selectNewRecords(ctx context.Context, partition int, records []blob.Record) ([]blob.Record, error) {
+func (m *importer) selectNewRecords(ctx context.Context, request wire.ImportRecordsRequest) ([]blob.Record, error) {
 	// Most records of an old disk are known, and one owner suffices to show that.
 	current := m.cluster.committee.Load()
-	request := wire.ImportRecordsRequest{Partition: partition, Records: records}
-	if isNew, err := m.callOwner(ctx, current, current.GetSlot(partition, 0).Owner, request); err == nil {
-		request.Records = selectRecords(records, isNew)
+	if isNew, err := m.callOwner(ctx, current, current.GetSlot(request.Partition, 0).Owner, request); err == nil {
+		request.Records = selectRecords(request.Records, isNew)
 	}
 	if len(request.Records) == 0 {
 		return nil, nil
 	}
-	isNew, err := m.callOwners(ctx, request)
+	isNew, _, err := m.callOwners(ctx, request, m.params.GetQuorum())
 	return selectRecords(request.Records, isNew), err
 }
 
@@ -147,9 +142,9 @@ func selectRecords(records []blob.Record, isSelected []bool) (selected []blob.Re
 	return selected
 }
 
-// callOwners sends request to every owner of its partition until 2f + 1 shards answer in one epoch. It returns which
-// records were new to all that answered.
-func (m *importer) callOwners(ctx context.Context, request wire.ImportRecordsRequest) (isNew []bool, _ error) {
+// callOwners sends request to every owner of its partition until minShardCount shards answer in one epoch. It returns which
+// records were new to all that answered, and whether any was new to one.
+func (m *importer) callOwners(ctx context.Context, request wire.ImportRecordsRequest, minShardCount int) (isNew []bool, hasNew bool, _ error) {
 	err := m.cluster.retryOperation(ctx, func(current *committee.Committee) error {
 		var (
 			calls    sync.WaitGroup
@@ -157,7 +152,7 @@ func (m *importer) callOwners(ctx context.Context, request wire.ImportRecordsReq
 			answered committee.ShardSet
 			cause    error
 		)
-		isNew = slices.Repeat([]bool{true}, len(request.Records))
+		isNew, hasNew = slices.Repeat([]bool{true}, len(request.Records)), false
 		for owner, shards := range wire.GetOwners(current, request.Partition) {
 			calls.Go(func() {
 				isNewToOwner, err := m.callOwner(ctx, current, owner, request)
@@ -167,18 +162,18 @@ func (m *importer) callOwners(ctx context.Context, request wire.ImportRecordsReq
 					cause = err
 					return
 				}
-				answered = answered.Union(shards)
+				answered, hasNew = answered.Union(shards), hasNew || slices.Contains(isNewToOwner, true)
 				for index := range isNew {
 					isNew[index] = isNew[index] && isNewToOwner[index]
 				}
 			})
 		}
-		if calls.Wait(); answered.Count() < m.params.GetQuorum() {
-			return errors.Join(fmt.Errorf("%d shards answered, expected at least %d", answered.Count(), m.params.GetQuorum()), cause)
+		if calls.Wait(); answered.Count() < minShardCount {
+			return errors.Join(fmt.Errorf("%d shards answered, expected at least %d", answered.Count(), minShardCount), cause)
 		}
 		return nil
 	})
-	return isNew, err
+	return isNew, hasNew, err
 }
 
 func (m *importer) callOwner(

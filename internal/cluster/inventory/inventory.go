@@ -124,8 +124,16 @@ type mergedIndex struct {
 	syncedShards committee.ShardSet
 }
 
-// mergeQuorum is mergeOwners, but asks the nodes that have failed again before it gives up. They may have restarted.
+// mergeQuorum fills the index from 2f + 1 shards.
 func (m *mergedIndex) mergeQuorum(ctx context.Context) error {
+	if err := m.mergeOwnersWithRetry(ctx); err != nil {
+		return err
+	}
+	return m.removeDroppedRecords(ctx)
+}
+
+// mergeOwnersWithRetry is mergeOwners, but asks the nodes that have failed again before it gives up. They may have restarted.
+func (m *mergedIndex) mergeOwnersWithRetry(ctx context.Context) error {
 	if m.mergeOwners(ctx) == nil {
 		return nil
 	}
@@ -203,21 +211,21 @@ func (m *mergedIndex) mergeNode(ctx context.Context, member committee.Member) (i
 
 // mergePage sends request, and merges the records of the reply.
 func (m *mergedIndex) mergePage(ctx context.Context, member committee.Member, request wire.ListRequest) (page wire.RecordPage, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
-	part, err := m.endpoint.Call(ctx, wire.GetTarget(member), rpc.Request{
-		Method: wire.MethodListRecords,
-		Class:  rpc.ClassRepair,
-		Header: codec.Marshal(request),
-	})
-	if err != nil {
-		return page, err
-	}
-	defer part.Release()
-	if err := codec.Unmarshal(part.Header, &page); err != nil {
+	if err := m.callNode(ctx, member, wire.MethodListRecords, request, &page); err != nil {
 		return page, err
 	}
 	return page, m.mergeRecords(page.Records)
+}
+
+func (m *mergedIndex) callNode(ctx context.Context, member committee.Member, method uint8, request, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	part, err := m.endpoint.Call(ctx, wire.GetTarget(member), rpc.Request{Method: method, Class: rpc.ClassRepair, Header: codec.Marshal(request)})
+	if err != nil {
+		return err
+	}
+	defer part.Release()
+	return codec.Unmarshal(part.Header, reply)
 }
 
 func (m *mergedIndex) mergeRecords(records []blob.Record) error {

@@ -54,6 +54,8 @@ type Check struct {
 	// live is the shards that claim a live reference, fresh or not, and allClaims has their claims.
 	live      committee.ShardSet
 	allClaims claimSet
+	// liveInEra is those of live whose status is from the era of the request or a later one.
+	liveInEra committee.ShardSet
 	// absent has the shards that answered wire.StateNone in absentEpoch, and mostAbsent is its largest set.
 	absent      map[wire.RecordDigest]committee.ShardSet
 	absentEpoch uint64
@@ -143,7 +145,9 @@ func (c *Check) AddStatus(current *committee.Committee, status Status) error {
 	case status.State == wire.StateUnknown && !c.getOwnedShards(current, status.Sender).IsEmpty():
 		c.hasUnreadyOwner = true
 	case status.State.IsLive():
-		c.allClaims.addClaim(stated)
+		if c.allClaims.addClaim(stated); status.Epoch >= current.GetEraEpoch() {
+			c.liveInEra = c.liveInEra.Union(status.Shards)
+		}
 		if c.live = c.live.Union(status.Shards); status.IsFresh {
 			c.claims.addClaim(stated)
 		}
@@ -162,7 +166,7 @@ func (c *Check) AddStatus(current *committee.Committee, status Status) error {
 // publishStatuses passes the statuses so far to the running lookup, if there is one.
 func (c *Check) publishStatuses() {
 	if c.lookup != nil {
-		c.lookup.reported.Store(&statusSets{live: c.live, denying: c.denying, allClaims: slices.Clone(c.allClaims)})
+		c.lookup.reported.Store(&statusSets{live: c.live, liveInEra: c.liveInEra, denying: c.denying, allClaims: slices.Clone(c.allClaims)})
 	}
 }
 

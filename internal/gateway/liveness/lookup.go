@@ -106,8 +106,8 @@ type lookup struct {
 
 // statusSets is a snapshot of the fields of Check with the same names.
 type statusSets struct {
-	live, denying committee.ShardSet
-	allClaims     claimSet
+	live, liveInEra, denying committee.ShardSet
+	allClaims                claimSet
 }
 
 func (l *lookup) run(ctx context.Context, client *wire.Client, getTime func() time.Time) (result Result, err error) {
@@ -169,21 +169,25 @@ func (l *lookup) isCandidateServable(tally *wire.Tally) bool {
 // still depends. Any number of other sources may be cut off together with the gateway, so those count only if 2f+1
 // shards have voted with authority, one of which would have the tombstone. An unsynced owner may lack it.
 func (l *lookup) findSupportingShards(tally *wire.Tally, reported *statusSets) (supporting committee.ShardSet) {
-	current := tally.Committee
+	current, live, minEpoch := tally.Committee, reported.live, uint64(0)
+	if l.candidate != nil && current.IsOld(l.candidate) {
+		// No shard may have the tombstone any more, and the index of a node in an earlier era may have missed it.
+		live, minEpoch = reported.liveInEra, current.GetEraEpoch()
+	}
 	var voted committee.ShardSet
 	for _, ballot := range tally.Ballots {
-		if ballot.Epoch > current.Epoch {
-			continue // The node may no longer be an owner.
+		if ballot.Epoch > current.Epoch || ballot.Epoch < minEpoch {
+			continue // In a later epoch, the node may no longer be an owner.
 		}
 		if voted = voted.Union(ballot.Authoritative); ballot.GetVisibleRecord(l.audience) != nil {
 			supporting = supporting.Union(ballot.Shards)
 		}
 	}
 	if voted.Count() >= current.Params.GetQuorum() {
-		return supporting.Union(reported.live)
+		return supporting.Union(live)
 	}
 	routingState, _ := l.agent.GetConfirmedRoutingState(current.Epoch)
-	return supporting.Union(reported.live.Intersect(routingState.IncompleteSlots[current.Params.GetPartition(l.id)]))
+	return supporting.Union(live.Intersect(routingState.IncompleteSlots[current.Params.GetPartition(l.id)]))
 }
 
 // updateCandidate applies the votes on the reference named, and picks another if they end that one.
@@ -198,7 +202,7 @@ func (l *lookup) updateCandidate(tally *wire.Tally, named blob.Reference, now ti
 		tally.AddRecord(l.candidate)
 	}
 	// The gateway's clock may be ahead, or unknown.
-	if highest := tally.Record; highest != nil && highest.IsVisibleTo(l.audience) && !l.deletions.isDeleted(highest) {
+	if highest := tally.GetShownRecord(); highest != nil && highest.IsVisibleTo(l.audience) && !l.deletions.isDeleted(highest) {
 		unexpired = unexpired.Union(l.reported.Load().allClaims.findUnexpired(highest.ExpiresAt))
 		if !highest.IsExpired(now) || unexpired.Count() >= tally.Committee.Params.GetDecodeThreshold() {
 			l.candidate = highest

@@ -182,7 +182,7 @@ func (r *operationRun) prepareReservation(ctx context.Context, p plan, tally *wi
 
 // prepareCommit gives p, whose generation is started or reserved, the caller's checks and its lock.
 func (r *operationRun) prepareCommit(ctx context.Context, p *plan, c *committee.Committee) error {
-	if err := r.bindPlan(p); err != nil && p.current != nil && r.NamedReservationCount > 0 {
+	if err := r.bindPlan(p, c.Era); err != nil && p.current != nil && r.NamedReservationCount > 0 {
 		// The generation has changed since the last request. Other writes yield only to a new one.
 		r.minRank = p.record.GetRank() + 1
 		return errRestart

@@ -42,12 +42,17 @@ func (t Target) namesReservation(p plan) bool {
 
 // bindPlan gives p the checks of the caller. It follows the reservation of p's generation, or precedes a first write.
 // A renewal must name its generation too, which may have begun after a deletion that followed the request.
-func (t Target) bindPlan(p *plan) error {
+//
+// A first rank is below every later deletion, unless its tombstone was dropped while the request was delayed.
+// Target.Era rules that out, and so does ConfirmCaller.
+func (t Target) bindPlan(p *plan, era blob.Era) error {
 	p.checkAccess, p.onSigned = t.CheckAccess, t.OnSigned
-	if t.IsReservationNamed == nil || p.current != nil {
+	isFirst := p.record.GetRank().IsFirst()
+	precedesDeletions := isFirst && (t.Era == nil || era.KeepsTombstonesSince(*t.Era))
+	mayBeDelayed := isFirst && t.Era == nil && !era.KeepsTombstonesSince(0) && !t.namesReservation(*p)
+	if t.IsReservationNamed == nil || p.current != nil || mayBeDelayed {
 		p.confirmCaller = t.ConfirmCaller
 	}
-	precedesDeletions := p.record.GetRank() < blob.Rank(blob.KindTombstone)
 	if t.IsReservationNamed != nil && !precedesDeletions && p.mayChangeRecord() && !t.namesReservation(*p) {
 		return &ReservationError{Reservation: p.getReservation()}
 	}

@@ -23,7 +23,7 @@ func (r *operationRun) tryFirstWrite(ctx context.Context) (*committee.Certificat
 	current := r.uploader.config.Agent.GetView().Committee
 	tally := wire.NewTally(current, wire.LookupRequest{ID: r.ID, Reference: r.getReference(current)})
 	p, err := r.makePlan(tally)
-	if err != nil || tally.GetReference().IsLegacy() || p.chooseGeneration(r.ID, tally, 0) != nil || r.bindPlan(&p) != nil {
+	if err != nil || tally.GetReference().IsLegacy() || p.chooseGeneration(r.ID, tally, 0) != nil || r.bindPlan(&p, current.Era) != nil {
 		return nil, errNeedsLookup
 	}
 	if p.kind == blob.KindPrivate {

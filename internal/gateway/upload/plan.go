@@ -77,7 +77,7 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 		minRank = max(minRank, highest.GetRank()+1) // The tombstone of all references replaces its own rank too.
 	}
 	p.record.ID, p.record.Reference, p.record.Epoch = id, reference, 0
-	p.record = p.record.WithRank(minRank.RaiseToKind(p.kind))
+	p.record = p.record.WithRank(chooseRank(tally, minRank, p.kind))
 	if tally.HasOwnRecord() {
 		p.highest = highest
 	}
@@ -94,6 +94,17 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 		p.changesState = !isLive || p.highest.GetRank().GetKind() != p.kind
 	}
 	return nil
+}
+
+// chooseRank returns the lowest rank of kind, from minRank on, that the owners acknowledge in the tally's era. A reference
+// with a record or reservation of an earlier era skips the first ranks, which end no lease and need no named reservation.
+func chooseRank(tally *wire.Tally, minRank blob.Rank, kind blob.Kind) blob.Rank {
+	rank := max(minRank, tally.Committee.Era.GetBase()).RaiseToKind(kind)
+	hasEarlierRecord := tally.Record != nil && tally.Record.GetRank().GetEra() < rank.GetEra()
+	if rank.IsFirst() && (hasEarlierRecord || minRank > 0 && tally.TrustedMinRank.GetEra() < rank.GetEra()) {
+		return (rank + 1).RaiseToKind(kind)
+	}
+	return rank
 }
 
 // setPreconditionDeadline sets p.preconditionDeadline from the clocks of a lookup that started at lookupTime.
@@ -127,7 +138,10 @@ func (p *plan) mayChangeRecord() bool {
 // reserved. reservation may be nil.
 func (p *plan) needsReservation(reservation *blob.Record) bool {
 	rank := p.record.GetRank()
-	isStarted := rank == 0 || p.current != nil
+	// A base replaces the failed write of an earlier era without a revocation. Only a reservation keeps that write from getting a
+	// lease meanwhile, which could outlast an expiry of this record.
+	isUnreserved := rank == 0 || rank == rank.GetEra().GetBase() && p.ttl != nil && *p.ttl == blob.NoTTL
+	isStarted := isUnreserved || p.current != nil
 	return !isStarted && (reservation == nil || reservation.GetBound(p.record.ID, p.record.Reference) != rank)
 }
 

@@ -37,6 +37,8 @@ type Target struct {
 	// IsReservationNamed, if set, reports whether the request repeats one that got a ReservationError with that
 	// reservation. It replaces ConfirmCaller for the first record of a generation.
 	IsReservationNamed func(Reservation) bool
+	// Era, if set, is one that the caller had learned before it decided to write.
+	Era *blob.Era
 	// NamedReservationCount is how many reservations the request names.
 	NamedReservationCount int
 	// OnSigned, if set, gets each record before it is sent, and never after the operation has returned. The record may

@@ -18,7 +18,8 @@ const undecidedVoteTimeout = time.Second
 // canReplaceUndecidedRecords reports whether o may make its plan although its quorum has undecided records.
 func (o operation) canReplaceUndecidedRecords(tally *wire.Tally) bool {
 	undecided := tally.ListUndecidedRecords()
-	return o.isIndependentOf != nil && len(undecided) > 0 && o.isIndependentOf(undecided, tally)
+	// The undecided votes may be those that would support an old record.
+	return o.isIndependentOf != nil && len(undecided) > 0 && tally.GetShownRecord() == tally.Record && o.isIndependentOf(undecided, tally)
 }
 
 // isLiveInEitherCase reports whether the reference is live both with and without the records in undecided.

@@ -87,7 +87,7 @@ func (b *backoff) increaseDelay() {
 
 // supersededError ends a write for which a node holds or has reserved a later generation.
 type supersededError struct {
-	// rank is 0 if plan.precondition may have ended instead.
+	// rank is 0 if plan.precondition may have ended instead, or an era has begun above the plan's rank.
 	rank blob.Rank
 	// record is what the node calls the newest of the reference, unverified, or nil.
 	record *blob.Record
@@ -209,6 +209,10 @@ func (w *write) stopTasks() {
 func (w *write) advanceState() {
 	if current := w.uploader.config.Agent.GetView().Committee; current != w.committee {
 		w.adoptCommittee(current)
+	}
+	if w.certificate == nil && w.record.GetRank() < w.committee.Era.GetBase() {
+		w.cancel(&supersededError{})
+		return
 	}
 	w.resumeDeadline()
 	now := time.Now()

@@ -64,6 +64,7 @@ func RunLocal(ctx context.Context, options Options) (*Result, error) {
 			}
 			return s.verifyVerdict(ctx)
 		})
+		result.FloorEra = s.status.FloorEra
 		return result, errors.Join(err, s.phaseError, lab.Kill(), w.checkHistory(result, s.endedFaults, directory))
 	})
 }
@@ -111,10 +112,11 @@ func startTestbed(ctx context.Context, options Options, directory string) (*test
 	defer cancel()
 	return testbed.Start(ctx, testbed.Config{
 		Directory: filepath.Join(directory, "cluster"), Executable: options.Executable, Params: params, Size: clusterSize,
-		Network:       network.Config{Subnet: network.DefaultSubnet},
-		EpochDuration: new(time.Duration(0)), // No scheduled rotations.
-		Logger:        options.Logger,
-		Layout:        options.Layout,
+		Network:            network.Config{Subnet: network.DefaultSubnet},
+		EpochDuration:      new(time.Duration(0)), // No scheduled rotations.
+		Logger:             options.Logger,
+		Layout:             options.Layout,
+		TombstoneRetention: options.TombstoneRetention,
 		EditCommand: func(peer identity.Peer, command []string) []string {
 			if peer.Role == identity.RoleNode {
 				return slices.Concat([]string{self}, command[1:], []string{"--fault-file", getFaultFilePath(directory, peer.ID)})

@@ -42,6 +42,8 @@ type Options struct {
 	// Layout is the first storage layout of RunLocal. With ConvertsLayout, it changes every conversionPeriod.
 	Layout         membership.StorageLayout
 	ConvertsLayout bool
+	// TombstoneRetention is that of RunLocal, or nil for the default.
+	TombstoneRetention *time.Duration
 	// SkipDeletionWait reads back without waiting for history.DeletionDelay.
 	SkipDeletionWait bool
 	// Each run creates a subdirectory of Directory, and keeps it if the check fails or KeepFiles is set.
@@ -63,6 +65,8 @@ type Result struct {
 	// MaxFailedShardCount is the most failed shards that one partition had. Above MaxFaulty, the run
 	// has left the fault model.
 	MaxFailedShardCount, MaxFaulty int
+	// FloorEra is that of the last status. Above 0, tombstones have been dropped.
+	FloorEra blob.Era
 }
 
 // Remote is a running cluster.

@@ -43,9 +43,9 @@ type Config struct {
 	Layout membership.StorageLayout
 
 	// Executable is the gimbal binary. Empty means the one beside this program, or else on PATH.
-	Executable    string
-	EpochDuration *time.Duration
-	CacheBytes    *int64
+	Executable                        string
+	EpochDuration, TombstoneRetention *time.Duration
+	CacheBytes                        *int64
 	// DiskCacheBytes applies to the edges.
 	DiskCacheBytes *int64
 	// GatewayListen replaces the gateways' addresses, as in `gimbal up --listen`.
@@ -215,7 +215,7 @@ func (t *Testbed) createNetwork() (err error) {
 func (t *Testbed) startProcesses() error {
 	err := t.Cluster.Start(cluster.StartOptions{
 		Executable:    t.config.Executable,
-		EpochDuration: t.config.EpochDuration,
+		EpochDuration: t.config.EpochDuration, TombstoneRetention: t.config.TombstoneRetention,
 		CacheBytes:    t.config.CacheBytes,
 		GatewayListen: t.config.GatewayListen,
 

@@ -19,6 +19,8 @@ const (
 	// leaves 9 epochs of a lease for retries.
 	scanEpochs    = lease.WindowEpochs / 2
 	minRenewalAge = lease.WindowEpochs / 6
+	// The floor ends leases too. If eras are short, a scan follows after scanEraCount of them, and renews from renewalEraCount.
+	scanEraCount, renewalEraCount = 3, 1
 	// maxScanInterval applies without epochs. It finds the copies that lacked room, or whose checks were given up.
 	maxScanInterval = 6 * time.Hour
 	// scanRetryDelay is the wait for a fresh index.
@@ -83,7 +85,7 @@ func (k *Keeper) isRenewalDue(partition int, current *committee.Committee) bool 
 	hash.Write([]byte(k.node.Self))
 	offset, state := uint64(hash.Sum32())+uint64(partition), k.scans[partition]
 	return (current.Epoch+offset)/scanEpochs != (state.epoch+offset)/scanEpochs ||
-		lease.GetLastGatewayRevocation(current) > state.epoch || time.Since(state.startTime) >= maxScanInterval
+		max(lease.GetLastGatewayRevocation(current), current.GetFirstEpoch(scanEraCount)) > state.epoch || time.Since(state.startTime) >= maxScanInterval
 }
 
 func (k *Keeper) scanShards(ctx context.Context, partition int, shards committee.ShardSet) error {

@@ -121,6 +121,7 @@ func (r *Reconciler) GetReport() membership.NodeReport {
 		Writable:         usage.Writable,
 	}
 	report.Conversion = r.converter.GetReport()
+	report.SyncedEra = r.Syncer.GetSyncedEra(current)
 	report.IsAtUndecidedLimit = r.Syncer.IsAtUndecidedLimit()
 	votingCount := 0
 	for partition := range current.Partitions {

@@ -30,7 +30,7 @@ type database struct {
 	hasSublevelLimit bool
 
 	isUpdatingPause atomic.Bool
-	pauseUpdates    sync.WaitGroup
+	backgroundCalls sync.WaitGroup
 }
 
 const (
@@ -41,10 +41,10 @@ const (
 )
 
 // startPauseUpdate runs updateCompactionPause in the background, unless it still runs. That needs Pebble's manifest
-// lock, which a failing write holds until fs.abandon, so pauseUpdates must not be awaited earlier.
+// lock, which a failing write holds until fs.abandon, so backgroundCalls must not be awaited earlier.
 func (d *database) startPauseUpdate() {
 	if d.isUpdatingPause.CompareAndSwap(false, true) {
-		d.pauseUpdates.Go(func() {
+		d.backgroundCalls.Go(func() {
 			defer d.isUpdatingPause.Store(false)
 			d.updateCompactionPause()
 		})

@@ -60,10 +60,11 @@ type index struct {
 type partitionBuffer struct {
 	entries        map[blob.ID]*bufferedEntry
 	rows           map[blob.ID]map[string]bufferedRow
-	synced         bool   // the current value of the marker
-	entrySequence  uint64 // of the last change to entries
-	markerSequence uint64 // of the last change to synced
-	dropSequence   uint64 // until it is durable, the partition's entries in Pebble are obsolete
+	synced         bool     // whether the marker exists
+	markerEra      blob.Era // the value of the marker
+	entrySequence  uint64   // of the last change to entries
+	markerSequence uint64   // of the last change to synced
+	dropSequence   uint64   // until it is durable, the partition's entries in Pebble are obsolete
 }
 
 // bufferedEntry is immutable.
@@ -179,22 +180,6 @@ func (x *index) getDurableSequence() uint64 {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	return x.durableSequence
-}
-
-func (x *index) isSynced(partition int) bool {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	return x.buffers[partition].synced
-}
-
-func (x *index) setMarker(partition int) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if buffer := &x.buffers[partition]; !buffer.synced {
-		x.sequence++
-		buffer.synced, buffer.markerSequence = true, x.sequence
-		wait.SendSignal(x.changed)
-	}
 }
 
 // dropPartition removes the marker and every entry of partition in one change.
@@ -314,7 +299,7 @@ func (x *index) fillBatch(batch *pebble.Batch) uint64 {
 		}
 		if buffer.markerSequence > x.durableSequence {
 			if key := getMarkerKey(partition); buffer.synced {
-				_ = batch.Set(key, nil, nil)
+				_ = batch.Set(key, encodeMarker(buffer.markerEra), nil)
 			} else {
 				_ = batch.Delete(key, nil)
 			}
@@ -347,6 +332,6 @@ func (x *index) close() error {
 	x.db.fs.abandon()
 	close(x.closing)
 	<-x.closed
-	x.db.pauseUpdates.Wait()
+	x.db.backgroundCalls.Wait()
 	return x.db.Close()
 }

@@ -89,6 +89,12 @@ func (s *Store) maintainDisk(context.Context) error {
 	s.index.db.fs.files.resetChecks()
 	wait.SendSignal(s.index.changed) // The flush loop then looks for unlinked files.
 	s.index.db.startPauseUpdate()
+	recordCount := 0
+	for partition := range s.partitions {
+		recordCount += s.GetRecordCount(partition)
+	}
+	s.metrics.records.Set(float64(recordCount))
+	s.startIndexCompaction(recordCount)
 	s.abortWriters(writerIdleTimeout)
 	s.segments.closeBackgroundFiles()
 	disk.TrimBuffers()

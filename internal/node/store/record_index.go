@@ -3,13 +3,12 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/vanterra/gimbal/internal/blob"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/internal/blob"
 )
 
 // extentTracker learns which bytes of the segments the entries refer to.
@@ -25,6 +24,7 @@ type RecordIndex struct {
 	index          *index
 	extents        extentTracker
 	onRecordMerged func(blob.Record) // may be nil
+	getEra         func() blob.Era   // may be nil
 
 	failure context.Context // its cause is the error that ended the use of the store
 	fail    context.CancelCauseFunc
@@ -38,6 +38,7 @@ type RecordIndex struct {
 	locations  []locationTable // by partition
 	visibility *visibilityCounters
 	undecided  undecidedState
+	dropped    droppedRecords
 }
 
 // newRecordIndex returns an index whose field index the caller sets.
@@ -79,12 +80,7 @@ func (x *RecordIndex) loadPartitions(onMissing func(identifiedPair)) (droppedCou
 }
 
 func (x *RecordIndex) loadPartition(partition int, onMissing func(identifiedPair)) error {
-	if _, closer, err := x.index.db.Get(getMarkerKey(partition)); err == nil {
-		_ = closer.Close()
-		x.index.mutex.Lock()
-		x.index.buffers[partition].synced = true
-		x.index.mutex.Unlock()
-	} else if !errors.Is(err, pebble.ErrNotFound) {
+	if err := x.index.loadMarker(partition); err != nil {
 		return err
 	}
 	_, err := x.index.scanRange(getPartitionRange(x.params, partition), func(entry Entry) bool {

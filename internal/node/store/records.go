@@ -99,11 +99,16 @@ func (x *RecordIndex) DeleteRecord(record blob.Record) error {
 		if stored == nil || *stored != record {
 			return false, err
 		}
+		x.dropped.count.Add(1)
 		return true, records.removeRecord(stored)
 	})
 }
 
-// IsSynced reports whether partition has the synced marker.
-func (x *RecordIndex) IsSynced(partition int) bool {
-	return x.getFailure() == nil && x.index.isSynced(partition)
+// GetRecord returns the record at position, or nil.
+func (x *RecordIndex) GetRecord(position blob.Position) (record *blob.Record, err error) {
+	err = x.readRecords(position.ID, func(records *recordSet) error {
+		record, err = records.getRecord(position.Key)
+		return err
+	})
+	return record, err
 }

@@ -90,7 +90,7 @@ func (x *RecordIndex) GetStoredShards(partition int) committee.ShardSet {
 
 func (x *RecordIndex) hasSyncedPartition() bool {
 	for partition := range x.partitions {
-		if x.index.isSynced(partition) {
+		if _, hasMarker := x.index.getMarker(partition); hasMarker {
 			return true
 		}
 	}

@@ -54,6 +54,8 @@ type Config struct {
 	Now               func() time.Time // wall clock for Pair.UpdatedAt
 	// OnRecordMerged, if set, follows each record that MergeRecords keeps, with no lock of the store held.
 	OnRecordMerged func(blob.Record)
+	// GetEra, if set, returns the era of the node's committee. It must not block.
+	GetEra func() blob.Era
 	// OnPairLost is called when a damaged pair is dropped after Open, on the goroutine that read it
 	// and with no lock of the store held.
 	OnPairLost func(id blob.ID, shard int)
@@ -91,7 +93,7 @@ type Store struct {
 
 type metrics struct {
 	lostPairs, writeErrors, compactedBytes, convertedBytes, erasedBytes, scrubbedBytes prometheus.Counter
-	unknownFiles                                                                       prometheus.Gauge
+	unknownFiles, records                                                              prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -105,6 +107,9 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		convertedBytes: newCounter("converted_bytes", "Bytes written by conversions between the storage layouts."),
 		erasedBytes:    newCounter("erased_bytes", "Bytes of deleted pairs erased from files that remain."),
 		scrubbedBytes:  newCounter("scrubbed_bytes", "Bytes verified by the scrub."),
+		records: promauto.With(registerer).NewGauge(prometheus.GaugeOpts{
+			Name: "gimbal_store_records", Help: "Records in the index, tombstones included.",
+		}),
 		unknownFiles: promauto.With(registerer).NewGauge(prometheus.GaugeOpts{
 			Name: "gimbal_store_lost_found_files", Help: "Files that the store has set aside for 'gimbal import'.",
 		}),
@@ -175,10 +180,3 @@ func (s *Store) Sync() error { return s.syncWithCounters(0) }
 // SyncForAcknowledgement is Sync for changes on which another process will rely. It also makes every snapshot that
 // lacks them Old (invariant I9).
 func (s *Store) SyncForAcknowledgement() error { return s.syncWithCounters(s.index.getSequence()) }
-
-// MarkSynced durably sets the synced marker of partition. No crash keeps the marker and loses an
-// earlier change.
-func (s *Store) MarkSynced(partition int) error {
-	s.index.setMarker(partition)
-	return s.Sync()
-}

@@ -47,6 +47,7 @@ type Catalog struct {
 	lastSequence  int64
 	sequenceMutex sync.Mutex
 	writeCount    atomic.Int64
+	eraSource     atomic.Pointer[func() uint32]
 }
 
 // IsURL reports whether location names a database server, not a file.

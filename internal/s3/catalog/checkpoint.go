@@ -18,15 +18,28 @@ const legacyCatalogID = "legacy"
 // Checkpoint is the current checkpoint of a catalog.
 type Checkpoint struct {
 	Name string
+	// Era is one that the cluster had reached before the checkpoint was named, unless IsFirst.
+	Era int64
 	// sequence is the highest one that had committed at its creation, and lastSequence the highest one now.
 	sequence, lastSequence int64
 }
 
-func (c *Checkpoint) getColumns() []any { return []any{&c.Name, &c.sequence, &c.lastSequence} }
+func (c *Checkpoint) getColumns() []any { return []any{&c.Name, &c.Era, &c.sequence, &c.lastSequence} }
 
 // GetReference returns the checkpoint's reference.
 func (c *Checkpoint) GetReference() Reference {
 	return Reference{c.Name, blob.ID(blob.Sum([]byte(c.Name))), RecordOwner}
+}
+
+// IsFirst reports whether the checkpoint was named without the cluster, at the creation or a restore of the catalog.
+func (c *Checkpoint) IsFirst() bool { return c.Era < 0 }
+
+// GetUsageReference returns the permanent record that follows checkpoint, a reference of a CheckpointRecord, on its blob.
+func GetUsageReference(checkpoint Reference) Reference {
+	record, _ := ParseRecord(checkpoint)
+	record.Kind = UsedCheckpointRecord
+	checkpoint.Name = record.GetName()
+	return checkpoint
 }
 
 // PrecedesWrites reports whether a write with a higher sequence than all earlier ones has committed since its creation.
@@ -37,18 +50,19 @@ const selectLastSequence = "(SELECT coalesce(max(sequence), 0) FROM last_writes)
 // GetCheckpoint returns the current checkpoint.
 func (c *Catalog) GetCheckpoint(ctx context.Context) (*Checkpoint, error) {
 	return queryRow[Checkpoint](ctx, c, errMissingState,
-		"SELECT checkpoint_name, checkpoint_sequence, "+selectLastSequence+" FROM catalog_state")
+		"SELECT checkpoint_name, checkpoint_era, checkpoint_sequence, "+selectLastSequence+" FROM catalog_state")
 }
 
 // GetWriteCount returns the number of changes of keys, and deletions of access keys, that this process has attempted and ended.
 func (c *Catalog) GetWriteCount() int64 { return c.writeCount.Load() }
 
-// ReplaceCheckpoint replaces current, unless another instance has, and returns the outbox entry of its tombstone.
-func (c *Catalog) ReplaceCheckpoint(ctx context.Context, current *Checkpoint) (entries []Entry, err error) {
+// ReplaceCheckpoint replaces current, unless another instance has, and returns the outbox entry of its tombstone. era
+// becomes Checkpoint.Era.
+func (c *Catalog) ReplaceCheckpoint(ctx context.Context, current *Checkpoint, era uint32) (entries []Entry, err error) {
 	reference := current.GetReference()
 	err = c.runTransaction(ctx, func(t *transaction) error {
-		rowCount, err := t.countChanges("UPDATE catalog_state SET checkpoint_name = $1, checkpoint_sequence = "+selectLastSequence+
-			" WHERE checkpoint_name = $2", c.newCheckpointName(), current.Name)
+		rowCount, err := t.countChanges("UPDATE catalog_state SET checkpoint_name = $1, checkpoint_era = $3, checkpoint_sequence = "+selectLastSequence+
+			" WHERE checkpoint_name = $2", c.newCheckpointName(), current.Name, int64(era))
 		if entries = nil; rowCount == 0 {
 			return err
 		}

@@ -18,6 +18,24 @@ type Entry struct {
 	Key         string
 	Grant       Reference
 	IsTombstone bool
+	// Era is one that the cluster had reached while the entry was still in the outbox. It is not stored.
+	Era uint32
+}
+
+// SetEraSource makes getEra supply Entry.Era, which is otherwise 0.
+func (c *Catalog) SetEraSource(getEra func() uint32) { c.eraSource.Store(&getEra) }
+
+// readEntries returns the result of read, with an era from before that call.
+func (c *Catalog) readEntries(read func() ([]Entry, error)) ([]Entry, error) {
+	var era uint32
+	if getEra := c.eraSource.Load(); getEra != nil {
+		era = (*getEra)()
+	}
+	entries, err := read()
+	for index := range entries {
+		entries[index].Era = era
+	}
+	return entries, err
 }
 
 const (
@@ -30,7 +48,7 @@ func (e *Entry) getColumns() []any {
 }
 
 func (t *transaction) queueEntry(bucketID int64, key string, grant Reference, isTombstone bool) error {
-	entry := Entry{rand.Text(), bucketID, key, grant, isTombstone}
+	entry := Entry{ID: rand.Text(), BucketID: bucketID, Key: key, Grant: grant, IsTombstone: isTombstone}
 	return t.runStatement("INSERT INTO outbox VALUES ($1, $2, $3, $4, $5, $6, $7, $8)",
 		append(entry.getColumns(), time.Now().Add(ClaimDuration))...)
 }
@@ -45,7 +63,9 @@ func (t *transaction) endGrant(bucketID int64, key string, grant Reference) erro
 }
 
 func (t *transaction) listEntries(bucketID int64, key string) ([]Entry, error) {
-	return queryRows[Entry](t.ctx, t, selectEntries+" WHERE bucket_id = $1 AND object_key = $2", bucketID, key)
+	return t.catalog.readEntries(func() ([]Entry, error) {
+		return queryRows[Entry](t.ctx, t, selectEntries+" WHERE bucket_id = $1 AND object_key = $2", bucketID, key)
+	})
 }
 
 // ListEntries returns the entries of key, once the synchronous replicas have every visible commit. A write that finds its
@@ -63,8 +83,10 @@ func (c *Catalog) ListEntries(ctx context.Context, bucket *Bucket, key string) (
 // ClaimEntries returns up to limit entries that are due at now, and makes them due again after ClaimDuration.
 func (c *Catalog) ClaimEntries(ctx context.Context, now time.Time, limit int) ([]Entry, error) {
 	const selectDue = "SELECT id FROM outbox WHERE due_at <= $1 ORDER BY due_at LIMIT $2"
-	return claimRows[Entry](ctx, c, "SELECT due_at FROM outbox WHERE due_at <= $1 ORDER BY due_at LIMIT 1",
-		"UPDATE outbox SET due_at = $3 WHERE id IN ("+selectDue+c.getSkipLockedClause()+") RETURNING "+entryColumns, now, limit)
+	return c.readEntries(func() ([]Entry, error) {
+		return claimRows[Entry](ctx, c, "SELECT due_at FROM outbox WHERE due_at <= $1 ORDER BY due_at LIMIT 1",
+			"UPDATE outbox SET due_at = $3 WHERE id IN ("+selectDue+c.getSkipLockedClause()+") RETURNING "+entryColumns, now, limit)
+	})
 }
 
 // claimRows runs the statement claim with cutoff, limit and the end of the claim, unless the query probe finds no row for cutoff.

@@ -26,6 +26,8 @@ const (
 	KeyRecord    RecordKind = "key"
 	// CheckpointRecord is a Checkpoint.
 	CheckpointRecord RecordKind = "checkpoint"
+	// UsedCheckpointRecord says that the checkpoint with its value has been stored. It outlasts that checkpoint's tombstone.
+	UsedCheckpointRecord RecordKind = "used-checkpoint"
 	// BackupRecord holds a part of a backup.
 	BackupRecord RecordKind = "backup"
 )

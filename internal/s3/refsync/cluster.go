@@ -19,12 +19,21 @@ var ErrBlobDeleted = fmt.Errorf("the blob was deleted outside S3: %w", client.Er
 
 // Cluster changes the references of any owner. A failed call may still take effect, at any later time.
 type Cluster interface {
-	// AddReference adds a reference without expiry, or returns ErrBlobDeleted. If that needs a reservation, it calls
-	// checkReservation after it has got one, and fails with its error. Any later deletion outranks that reservation.
-	AddReference(ctx context.Context, reference catalog.Reference, visibility client.Visibility, checkReservation func(context.Context) error) error
+	// AddReference adds a reference without expiry, or returns ErrBlobDeleted. condition may be nil.
+	AddReference(ctx context.Context, reference catalog.Reference, visibility client.Visibility, condition *Condition) error
 	// DeleteReference leaves a tombstone, also for a reference that never existed.
 	DeleteReference(ctx context.Context, reference catalog.Reference) error
 	IsReferenceLive(ctx context.Context, reference catalog.Reference) (bool, error)
+}
+
+// Condition keeps a delayed add from reviving a reference that was deleted after the decision to add it.
+type Condition struct {
+	// Era is from before that decision. The add needs a reservation if the cluster has a record of the reference, or may
+	// have dropped a tombstone since Era.
+	Era uint32
+	// CheckReservation is called once the add has a reservation, and its error ends the add. Any later deletion outranks
+	// that reservation.
+	CheckReservation func(context.Context) error
 }
 
 type gatewayCluster struct{ service *client.Client }
@@ -47,10 +56,13 @@ func hideProxyNotFound(err error) error {
 }
 
 func (c gatewayCluster) AddReference(
-	ctx context.Context, reference catalog.Reference, visibility client.Visibility, checkReservation func(context.Context) error,
+	ctx context.Context, reference catalog.Reference, visibility client.Visibility, condition *Condition,
 ) error {
-	_, err := c.service.ForOwner(reference.Owner).AddReference(ctx, reference.BlobID,
-		client.WithReference(reference.Name), client.WithVisibility(visibility), client.WithReservationCheck(checkReservation))
+	options := []client.Option{client.WithReference(reference.Name), client.WithVisibility(visibility)}
+	if condition != nil {
+		options = append(options, client.WithEra(condition.Era), client.WithReservationCheck(condition.CheckReservation))
+	}
+	_, err := c.service.ForOwner(reference.Owner).AddReference(ctx, reference.BlobID, options...)
 	if isGatewayNotFound(err) {
 		return ErrBlobDeleted
 	}

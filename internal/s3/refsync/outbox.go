@@ -76,7 +76,7 @@ func (o *Outbox) executeEntry(ctx context.Context, entry catalog.Entry) error {
 		}
 		return err
 	}
-	err := o.cluster.AddReference(ctx, entry.Grant, client.Public, checkGrant)
+	err := o.cluster.AddReference(ctx, entry.Grant, client.Public, &Condition{entry.Era, checkGrant})
 	if err == nil || errors.Is(err, errGrantEnded) || errors.Is(checkGrant(ctx), errGrantEnded) {
 		return nil
 	}

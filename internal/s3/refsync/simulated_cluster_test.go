@@ -134,8 +134,12 @@ func (c *simulatedCluster) writeReference(
 }
 
 func (c *simulatedCluster) AddReference(
-	ctx context.Context, reference catalog.Reference, visibility client.Visibility, checkReservation func(context.Context) error,
+	ctx context.Context, reference catalog.Reference, visibility client.Visibility, condition *refsync.Condition,
 ) error {
+	var checkReservation func(context.Context) error
+	if condition != nil {
+		checkReservation = condition.CheckReservation
+	}
 	return c.writeReference(ctx, reference, record{isLive: true, isPublic: visibility == client.Public}, true, checkReservation)
 }
 

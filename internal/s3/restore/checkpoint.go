@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/refsync"
 )
@@ -28,12 +29,8 @@ func findCheckpoint(ctx context.Context, source *catalog.Catalog, service *clien
 		if err != nil {
 			return nil, false, err
 		}
-		_, err = service.ForOwner(catalog.RecordOwner).GetCertificate(ctx, checkpoint.GetReference().BlobID, client.WithReference(checkpoint.Name))
-		refusal, _ := errors.AsType[*client.StatusError](err)
-		if refusal == nil || refusal.ReferenceState == "" {
-			return checkpoint, err == nil, err
-		} else if refusal.ReferenceState != "ended" {
-			return checkpoint, refusal.ReferenceState == "live", nil
+		if state, err := getCheckpointState(ctx, checkpoint, service); state != "ended" {
+			return checkpoint, state == "live", err
 		}
 		if isOutdated, err := source.MarkOutdated(ctx, checkpoint); err != nil {
 			return nil, false, err
@@ -41,6 +38,48 @@ func findCheckpoint(ctx context.Context, source *catalog.Catalog, service *clien
 			return nil, false, ErrOutdated
 		}
 	}
+}
+
+// getCheckpointState is getReferenceState, but also returns "ended" if the cluster may have dropped the checkpoint's tombstone.
+func getCheckpointState(ctx context.Context, checkpoint *catalog.Checkpoint, service *client.Client) (string, error) {
+	reference := checkpoint.GetReference()
+	state, err := getReferenceState(ctx, reference, service)
+	era := blob.Era(service.GetEra())
+	switch {
+	case state != "absent" || era.KeepsTombstonesSince(blob.Era(max(checkpoint.Era, 0))):
+		return state, err
+	case !checkpoint.IsFirst():
+		return "ended", nil
+	}
+	if usage, err := getReferenceState(ctx, catalog.GetUsageReference(reference), service); err != nil {
+		return "", err
+	} else if usage != "live" {
+		return state, nil
+	}
+	// Another instance may have stored both since the first lookup.
+	if state, err = getReferenceState(ctx, reference, service); state == "absent" {
+		return "ended", nil
+	}
+	return state, err
+}
+
+// getReferenceState returns "live", "ended" or "absent", or an error.
+func getReferenceState(ctx context.Context, reference catalog.Reference, service *client.Client) (string, error) {
+	_, err := service.ForOwner(reference.Owner).GetCertificate(ctx, reference.BlobID, client.WithReference(reference.Name))
+	if refusal, _ := errors.AsType[*client.StatusError](err); refusal != nil && refusal.ReferenceState != "" {
+		return refusal.ReferenceState, nil
+	} else if err != nil {
+		return "", err
+	}
+	return "live", nil
+}
+
+// recordUsage precedes the end of a checkpoint that may be a first one, whose era no copy of the catalog knows.
+func recordUsage(ctx context.Context, cluster refsync.Cluster, checkpoint catalog.Reference) error {
+	if err := cluster.AddReference(ctx, catalog.GetUsageReference(checkpoint), client.Private, nil); !errors.Is(err, refsync.ErrBlobDeleted) {
+		return err
+	}
+	return nil
 }
 
 // Checkpointer keeps the checkpoint of a serving catalog in the cluster. Each instance has one.
@@ -69,12 +108,18 @@ func (c *Checkpointer) UpdateCheckpoint(ctx context.Context) error {
 	if err != nil || !isEnded && writeCount == c.writeCount && !checkpoint.PrecedesWrites() {
 		return err
 	}
-	entries, err := c.catalog.ReplaceCheckpoint(ctx, checkpoint)
+	cluster := refsync.NewCluster(c.service)
+	if checkpoint.IsFirst() {
+		if err := recordUsage(ctx, cluster, checkpoint.GetReference()); err != nil {
+			return err
+		}
+	}
+	entries, err := c.catalog.ReplaceCheckpoint(ctx, checkpoint, c.service.GetEra())
 	if err != nil {
 		return err
 	}
 	c.writeCount = writeCount
-	if err := refsync.NewOutbox(c.catalog, refsync.NewCluster(c.service)).ExecuteEntries(ctx, entries); err != nil {
+	if err := refsync.NewOutbox(c.catalog, cluster).ExecuteEntries(ctx, entries); err != nil {
 		return err
 	}
 	_, err = c.storeCheckpoint(ctx)
@@ -101,6 +146,9 @@ func (c *comparison) queueCheckpoints(ctx context.Context) error {
 	for _, reference := range c.listing.records {
 		record, _ := catalog.ParseRecord(reference)
 		if reference.Name == current.Name || record.Kind == catalog.CheckpointRecord && c.isOwnID[record.CatalogID] {
+			if err := recordUsage(ctx, c.Cluster, reference); err != nil {
+				return err
+			}
 			checkpoints = append(checkpoints, reference)
 		}
 	}

@@ -53,7 +53,7 @@ func (c *fakeCluster) DescribeToken(context.Context) (*client.TokenInfo, error) 
 	return &client.TokenInfo{IsS3Service: true, ServiceTokenNames: maps.Clone(c.tokenNames)}, nil
 }
 
-func (c *fakeCluster) AddReference(_ context.Context, reference catalog.Reference, visibility client.Visibility, _ func(context.Context) error) error {
+func (c *fakeCluster) AddReference(_ context.Context, reference catalog.Reference, visibility client.Visibility, _ *refsync.Condition) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isReadOnly {

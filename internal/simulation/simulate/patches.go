@@ -59,7 +59,7 @@ var mutations = map[string][]patch{
 	"vote-epoch":    {{"internal/wire/tally.go", "vote.Epoch != t.Committee.Epoch", "false"}},
 	// The rules of references.
 	"private":          {{"internal/blob/record.go", "!r.IsPrivate() || r.Reference.Owner == audience", "audience == audience"}},
-	"kind-reservation": {{"internal/gateway/upload/plan.go", "isStarted := rank == 0 ||", "isStarted := p.kind != blob.KindTombstone ||"}},
+	"kind-reservation": {{"internal/gateway/upload/plan.go", "isStarted := isUnreserved ||", "isStarted := p.kind != blob.KindTombstone ||"}},
 	"commit-lock":      {{"internal/node/lookup.go", "s.commitLocks.waitForLocks(request.ID, *reservation)", ""}},
 	"intent-abstention": {
 		{"internal/node/store/intents.go", "return record != nil && record.Purpose", "return false && record.Purpose"},
@@ -100,6 +100,29 @@ var mutations = map[string][]patch{
 	"feed-grant":    {{"internal/gateway/revocation/grant.go", "tally.MinRank > record.GetRank()", "false"}},
 	"feed-epoch":    {{"internal/wire/lease/table.go", "t.polls, t.pollEpoch = nil, c.Epoch", "t.pollEpoch = c.Epoch"}},
 	"feed-thief":    {{"internal/gateway/revocation/feed.go", "max(page.MinEpoch, minEpoch)", "max(page.MinEpoch, 0*minEpoch)"}},
+	// The rules of the tombstone floor.
+	"floor-era":           {{"internal/membership/adopt.go", "next.Era < a.committee.GetEra()", "false"}},
+	"floor-base":          {{"internal/node/commit.go", " || record.GetRank() < current.Era.GetBase()", ""}},
+	"floor-restart":       {{"internal/gateway/upload/write.go", "w.record.GetRank() < w.committee.Era.GetBase()", "false"}},
+	"floor-distance":      {{"internal/blob/era.go", "max(e, RetainedEraCount) - RetainedEraCount", "e"}},
+	"floor-legacy":        {{"internal/node/reconcile/gc/floor.go", "(legacy == nil || hasEnded(legacy))", "(legacy == nil || true)"}},
+	"floor-admission":     {{"internal/node/reconcile/antientropy/old_records.go", "record.GetRank() >= floor || catchUp == catchUpMerging", "record.GetRank() >= floor || catchUp <= catchUpMerging"}},
+	"floor-holder":        {{"internal/node/reconcile/antientropy/old_records.go", "case !reply.IsSynced || isOther:", "case !reply.IsSynced || isOther && false:"}},
+	"floor-behind-holder": {{"internal/node/reconcile/antientropy/old_records.go", "case !reply.IsSynced || isOther:", "case isOther:"}},
+	"floor-new-owner":     {{"internal/node/reconcile/antientropy/old_records.go", "record.GetRank() >= floor || catchUp == catchUpMerging", "record.GetRank() >= floor"}},
+	"floor-freeze":        {{"internal/node/reconcile/antientropy/old_records.go", "record.GetRank() >= floor || catchUp == catchUpMerging", "record.GetRank() >= floor || catchUp >= catchUpMerging"}},
+	"floor-purge":         {{"internal/node/reconcile/antientropy/catch_up.go", "s.removeOldRecords(partition, removed)", "s.removeOldRecords(partition, removed[:0])"}},
+	"floor-purge-quorum":  {{"internal/node/reconcile/antientropy/catch_up.go", "having[index].Count() >= threshold || lacking[index].Count() < threshold", "lacking[index].IsEmpty()"}},
+	"floor-purge-key":     {{"internal/node/reconcile/antientropy/catch_up.go", "if hasKey {", "if _, isOther := reply.OtherRecords[index]; hasKey && !isOther {"}},
+	"floor-marker":        {{"internal/node/store/marker.go", "x.getEra == nil ||", "true ||"}, {"internal/node/reconcile/assignment/node.go", "synced.markerEra >= n.Agent", "synced.markerEra+1000 >= n.Agent"}},
+	"floor-vote":          {{"internal/wire/old_records.go", "t.old.holders.Count() >= t.Committee.Params.GetDecodeThreshold()", "true"}},
+	"floor-listing":       {{"internal/cluster/inventory/inventory.go", "return m.removeDroppedRecords(ctx)", "return nil"}},
+	"floor-precondition":  {{"internal/node/precondition.go", " && !s.config.Agent.GetCommittee().IsOld(precondition)", ""}},
+	"floor-import":        {{"internal/cluster/importer/old_records.go", "markerEras[path] < latestEra.GetFloorEra()", "false"}, {"internal/node/import.go", "request.MarkerEra < current.Era.GetFloorEra()", "false"}},
+	"floor-request":       {{"internal/gateway/upload/caller.go", "era.KeepsTombstonesSince(*t.Era)", "true"}},
+	"floor-lease":         {{"internal/node/revocations.go", "s.config.Agent.GetCommittee().GetFloorEpoch()", "0"}},
+	"floor-first-lease":   {{"internal/gateway/upload/plan.go", " && p.ttl != nil && *p.ttl == blob.NoTTL", ""}},
+	// The rule of a 404.
 	"absence-digest": {
 		{"internal/gateway/liveness/lookup.go", "b.Digest == pivot.Digest", "true"},
 		{"internal/gateway/liveness/liveness.go", "if c.absent == nil {", "if status.Digest = (wire.RecordDigest{}); c.absent == nil {"},

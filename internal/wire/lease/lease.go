@@ -1,7 +1,7 @@
 // Package lease lets a gateway serve a blob from one node without asking a quorum whether it is live. It does no I/O.
 //
 // A lease says that 2f+1 shards held a record in some epoch, with nothing higher reserved. Whatever ends that record
-// early has a rank of 2 or more, and begins in that epoch or a later one. Nodes list the blobs of such records (List),
+// early has no first rank, and begins in that epoch or a later one. Nodes list the blobs of such records (List),
 // and a gateway merges the lists of f+1 fresh shards (Table). One of those is honest, so a lease that the table does not
 // revoke was valid wire.FreshnessWindow before the poll.
 package lease

@@ -24,7 +24,7 @@ func getBlobKey(id blob.ID) uint64 { return binary.BigEndian.Uint64(id[8:]) }
 // IsRevoking reports whether record can end a lease. The deletion of a legacy reference has no epoch, but a tombstone
 // of another reference always precedes it.
 func IsRevoking(record blob.Record) bool {
-	return !record.Reference.IsLegacy() && !record.IsReservation && record.GetRank() >= blob.Rank(blob.KindTombstone)
+	return !record.Reference.IsLegacy() && !record.IsReservation && !record.GetRank().IsFirst()
 }
 
 // getWindowStart returns the earliest epoch whose leases are valid in epoch.

@@ -13,8 +13,18 @@ import (
 )
 
 // MergeRecords verifies records of partition, adds them to the index and schedules the repairs and deletions that
-// they imply. They are not yet durable. The caller holds the partition's read lock.
+// they imply. They are not yet durable. It ignores the old records that selectAdmittedRecords omits. The caller holds the
+// partition's read lock.
 func (s *Syncer) MergeRecords(partition int, records []blob.Record) error {
+	records, err := s.selectAdmittedRecords(partition, records)
+	if err != nil {
+		return err
+	}
+	return s.MergeTrustedRecords(partition, records)
+}
+
+// MergeTrustedRecords is MergeRecords for records whose source shows that no dropped tombstone has replaced them.
+func (s *Syncer) MergeTrustedRecords(partition int, records []blob.Record) error {
 	current := s.GetRoles()
 	if !s.isFollowing(current, partition) {
 		return fmt.Errorf("partition %d is not assigned to this node in epoch %d", partition, current.GetEpoch())

@@ -194,6 +194,9 @@ func (s *Syncer) mergePage(
 		if err != nil {
 			return err
 		}
+		if mergeable, err = s.deferOldRecords(poll.member.ID, partition, mergeable); err != nil {
+			return err
+		}
 		accepted, err := s.DropRefutedRecords(ctx, partition, mergeable)
 		if err != nil {
 			return err

@@ -23,10 +23,14 @@ func (s *Syncer) reportRefutedRecords(ctx context.Context, poll indexPoll, parti
 	if len(refuted) == 0 {
 		return
 	}
+	s.reportRecords(ctx, poll.committee, poll.member.ID, wire.CheckRequest{Partition: partition, Records: refuted, IsRefuted: true})
+}
+
+// reportRecords sends request to node, and ignores the outcome.
+func (s *Syncer) reportRecords(ctx context.Context, c *committee.Committee, node committee.NodeID, request wire.CheckRequest) {
 	ctx, cancel := context.WithTimeout(ctx, assignment.ControlCallTimeout)
 	defer cancel()
-	_, _ = s.requestRecordCheck(ctx, poll.committee, poll.member.ID,
-		wire.CheckRequest{Partition: partition, Records: refuted, IsRefuted: true})
+	_, _ = s.requestRecordCheck(ctx, c, node, request)
 }
 
 // scheduleReplacement does not block.
@@ -67,7 +71,11 @@ func (s *Syncer) replaceRecord(ctx context.Context, record blob.Record) error {
 	if err != nil || !check.isRefuted(0) {
 		return err
 	}
-	restored, err := s.dropRefutedRecords(ctx, c, partition, selectAuthenticRecords(c, record.ID, check.replaced), nil)
+	// An old record may be a deleted one, unless an honest shard has a record of its key.
+	restored := slices.DeleteFunc(selectAuthenticRecords(c, record.ID, check.replaced), func(record blob.Record) bool {
+		return c.IsOld(&record) && check.replacingShards[record.GetKey()].Count() < s.Params.GetDecodeThreshold()
+	})
+	restored, err = s.dropRefutedRecords(ctx, c, partition, restored, nil)
 	if err != nil {
 		return err
 	}

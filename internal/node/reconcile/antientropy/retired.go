@@ -1,26 +1,16 @@
 package antientropy
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
-	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
 	"github.com/vanterra/gimbal/internal/node/store"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
-)
-
-const (
-	// checkHedgeDelay is how long the first f + 1 shards have before every other holder is asked too.
-	checkHedgeDelay = 250 * time.Millisecond
-	checkRetryDelay = 500 * time.Millisecond
 )
 
 // recordCheck counts, for records signed by a retired writer key, the shards that hold and lack each.
@@ -37,6 +27,8 @@ type recordCheck struct {
 	lost committee.ShardSet
 	// replaced is each CheckReply.Replaced that is not empty, unverified.
 	replaced [][]blob.Record
+	// replacingShards has, for each key of replaced, the shards whose synced index has sent a record of it.
+	replacingShards map[blob.RecordKey]committee.ShardSet
 }
 
 // addReply counts the reply of peer, which is from the epoch of the check.
@@ -50,6 +42,10 @@ func (c *recordCheck) addReply(peer *roundPeer, reply wire.CheckReply) {
 	}
 	if !reply.IsSynced {
 		c.lost = c.lost.Union(authoritative)
+	} else {
+		for _, record := range reply.Replaced {
+			c.replacingShards[record.GetKey()] = c.replacingShards[record.GetKey()].Union(authoritative)
+		}
 	}
 	for index, isLacking := range reply.IsLacking {
 		if !isLacking {
@@ -134,8 +130,8 @@ func (s *Syncer) dropRefutedRecords(
 				check.answered.Count(), partition, s.Params.GetQuorum())
 		}
 		var undecided []store.UndecidedRecord
-		for index, record := range page {
-			if check.isRefuted(index) || wire.IsRankForged(c, record) && !check.isAccepted(index) {
+		for index, record := range page { // Every honest shard has an old record that is certified, so none stays undecided.
+			if check.isRefuted(index) || (wire.IsRankForged(c, record) || c.IsOld(&record)) && !check.isAccepted(index) {
 				isRefuted[record] = true
 				s.refutationLog.Do(func() {
 					s.Logger.Warn("ignoring an uncertified record of a retired writer key",
@@ -161,51 +157,18 @@ func (s *Syncer) runRecordCheck(
 	request wire.CheckRequest,
 ) (*recordCheck, error) {
 	check := &recordCheck{
-		params: s.Params,
-		holding: make(
-			[]committee.ShardSet,
-			len(request.Records),
-		),
-		lacking: make([]committee.ShardSet, len(request.Records)),
+		params: s.Params, replacingShards: map[blob.RecordKey]committee.ShardSet{},
+		holding: make([]committee.ShardSet, len(request.Records)), lacking: make([]committee.ShardSet, len(request.Records)),
 	}
 	holders := newRoundPeers(c, request.Partition, s.Self)
 	check.answered, check.lost = holders.declaredLost.Union(holders.withoutVoter), holders.declaredLost
-	callContext, cancel := context.WithTimeout(ctx, assignment.ControlCallTimeout)
-	defer cancel()
-	var (
-		group       sync.WaitGroup
-		mutex       sync.Mutex // guards check
-		askedShards committee.ShardSet
-	)
-	// Each node starts at another peer, which spreads the checks of a rotation.
-	peers := holders.peers
-	slices.SortFunc(peers, func(a, b roundPeer) int { return cmp.Compare(a.node, b.node) })
-	first := max(slices.IndexFunc(peers, func(peer roundPeer) bool { return peer.node >= s.Self }), 0)
-	for _, peer := range slices.Concat(peers[first:], peers[:first]) {
-		node, delay := peer.node, time.Duration(0)
-		if askedShards.Count() >= s.Params.GetDecodeThreshold() {
-			delay = checkHedgeDelay
-		} else if node != s.Self {
-			askedShards = askedShards.Union(peer.voted)
-		}
-		group.Go(func() {
-			// A peer that is a moment behind in the epoch, or restarting, must not pass for a failed one.
-			for ; wait.Sleep(callContext, delay); delay = checkRetryDelay {
-				reply, err := s.requestRecordCheck(callContext, c, node, request)
-				if err != nil || reply.Epoch != c.Epoch || len(reply.IsLacking) != len(request.Records) ||
-					reply.HasReplaced != request.WithReplaced {
-					continue
-				}
-				mutex.Lock()
-				if check.addReply(&peer, reply); check.isDecided() {
-					cancel()
-				}
-				mutex.Unlock()
-				return
-			}
-		})
-	}
-	group.Wait()
+	askHolders(ctx, s, holders, func(ctx context.Context, node committee.NodeID) (wire.CheckReply, bool) {
+		reply, err := s.requestRecordCheck(ctx, c, node, request)
+		return reply, err == nil && reply.Epoch == c.Epoch && len(reply.IsLacking) == len(request.Records) && reply.HasReplaced == request.WithReplaced
+	}, func(peer *roundPeer, reply wire.CheckReply) bool {
+		check.addReply(peer, reply)
+		return check.isDecided()
+	})
 	if !check.isDecided() && s.GetRoles().GetEpoch() != c.Epoch {
 		return nil, assignment.ErrEpochChanged
 	}
@@ -234,7 +197,10 @@ func (s *Syncer) CheckRecords(request wire.CheckRequest) (reply wire.CheckReply,
 	view := s.Agent.GetView()
 	reply.Epoch, reply.IsAccepted = view.Committee.Epoch, view.AcceptedPartitions.Has(request.Partition)
 	reply.IsSynced, reply.IsLacking = s.Store.IsSynced(request.Partition), make([]bool, len(request.Records))
-	reply.LackingShards = map[int]committee.ShardSet{}
+	if reply.LackingShards = map[int]committee.ShardSet{}; request.AreOld {
+		err = s.describeOldRecords(request, &reply)
+		return reply, err
+	}
 	for index, record := range request.Records {
 		if s.Params.GetPartition(record.ID) != request.Partition {
 			return reply, fmt.Errorf("record %s is not in partition %d", record.ID, request.Partition)
@@ -258,7 +224,8 @@ func (s *Syncer) CheckRecords(request wire.CheckRequest) (reply wire.CheckReply,
 			if err != nil {
 				return reply, err
 			}
-			reply.Replaced = append(reply.Replaced, replaced...)
+			isDropped := func(record blob.Record) bool { return s.Collector.IsDropped(s.GetRoles(), &record) }
+			reply.Replaced = append(reply.Replaced, slices.DeleteFunc(replaced, isDropped)...)
 		}
 	}
 	reply.HasReplaced = request.WithReplaced

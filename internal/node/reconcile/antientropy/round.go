@@ -3,6 +3,7 @@ package antientropy
 import (
 	"time"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 )
 
@@ -35,6 +36,8 @@ type syncRound struct {
 	isLossDeclared bool
 	// isPartial means that a full index has skipped records of blobs without pairs.
 	isPartial bool
+	era       blob.Era
+	catchUp   catchUpState
 
 	passCount     int
 	passFirstPoll uint64

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/vanterra/gimbal/internal/base/wait"
@@ -44,15 +45,17 @@ type Config struct {
 // Syncer runs the rounds and polls of all partitions.
 type Syncer struct {
 	Config
-	missedWrites   missedWrites
-	wakeSignal     chan struct{}
-	polls          sync.WaitGroup
-	pulls          *pullTable
-	isLossDeclared atomic.Bool
-	expeditedEpoch atomic.Uint64
-	refutationLog  rate.Sometimes
-	replacements   chan blob.Record
-	verifier       committee.RecordVerifier
+	missedWrites      missedWrites
+	wakeSignal        chan struct{}
+	polls             sync.WaitGroup
+	pulls             *pullTable
+	isLossDeclared    atomic.Bool
+	expeditedEpoch    atomic.Uint64
+	refutationLog     rate.Sometimes
+	replacements      chan blob.Record
+	oldRecordOffers   chan oldRecordOffer
+	verificationSlots *semaphore.Weighted
+	verifier          committee.RecordVerifier
 
 	// mutex guards the fields below. It is never held during I/O, and is acquired after a partition's lock.
 	mutex      sync.Mutex
@@ -78,6 +81,7 @@ func New(config Config) *Syncer {
 	return &Syncer{
 		Config: config, wakeSignal: make(chan struct{}, 1), pulls: newPullTable(),
 		refutationLog: rate.Sometimes{Interval: time.Second}, replacements: make(chan blob.Record, maxQueuedReplacementCount),
+		oldRecordOffers: make(chan oldRecordOffer, maxQueuedOfferCount), verificationSlots: semaphore.NewWeighted(maxVerificationCount),
 		partitions: make([]partitionState, config.Params.PartitionCount), isPolling: map[committee.NodeID]bool{},
 	}
 }
@@ -106,6 +110,7 @@ func (s *Syncer) Run(ctx context.Context) {
 	defer func() { cancelEpoch() }()
 	s.polls.Go(func() { s.runReplacements(ctx) })
 	s.polls.Go(func() { s.runRechecks(ctx) })
+	s.polls.Go(func() { s.runOldRecordChecks(ctx) })
 	s.loadTries()
 	s.RunLoop(ctx, s.wakeSignal, func(ctx context.Context, current *assignment.Roles) time.Duration {
 		if current.GetEpoch() != epoch {
@@ -121,8 +126,8 @@ func (s *Syncer) Run(ctx context.Context) {
 			roundAge = assignment.DrawDelay(roundInterval)
 			schedule.restartPass()
 		}
-		if s.finishRounds(current); s.finishRecovery(current) {
-			s.finishRounds(current)
+		if s.finishRounds(epochContext, current); s.finishRecovery(current) {
+			s.finishRounds(epochContext, current)
 		}
 		return s.startDuePolls(epochContext, current, &schedule)
 	})
@@ -173,7 +178,8 @@ func (s *Syncer) DropIndex(partition int) {
 // A voter that has lost its index restores it.
 func (s *Syncer) isFollowing(current *assignment.Roles, partition int) bool {
 	own := &current.Partitions[partition]
-	return !own.GetDesired().IsEmpty() || s.Store.IsSynced(partition) ||
+	_, hasMarker := s.Store.GetMarker(partition)
+	return !own.GetDesired().IsEmpty() || hasMarker ||
 		!own.VoterShards.IsEmpty() && s.Store.GetRecency() != store.Current
 }
 
@@ -202,6 +208,9 @@ func (s *Syncer) openRounds(current *assignment.Roles, roundAge time.Duration) (
 				state.peers = newRoundPeers(current.View.Committee, partition, s.Self)
 			}
 			state.round = newSyncRound(state.peers, s.pollCount+1, now)
+			if state.round.era = current.View.Committee.Era; state.round.era.GetFloor() > 0 && !s.Store.IsSynced(partition) {
+				state.round.catchUp = catchUpMerging
+			}
 			hasNewRound = true
 		}
 	}
@@ -222,7 +231,7 @@ func (s *Syncer) hasDueRefresh(current *assignment.Roles, deadline time.Time) bo
 }
 
 // finishRounds makes the result of each round that has its quorum durable, and publishes it.
-func (s *Syncer) finishRounds(current *assignment.Roles) {
+func (s *Syncer) finishRounds(ctx context.Context, current *assignment.Roles) {
 	// Partitions are finished concurrently so that they share one fsync.
 	var waitGroup sync.WaitGroup
 	hasLostIndex := s.hasLostIndex(current)
@@ -252,7 +261,12 @@ func (s *Syncer) finishRounds(current *assignment.Roles) {
 		}
 		needsReport := current.Partitions[partition].NeedsAcceptance() && state.reportedEpoch != round.epoch
 		// The voters' indexes lack what this node acknowledged in this epoch, before it lost its own.
-		if isComplete || needsReport && round.isReportable() && !hasLostIndex {
+		switch hasQuorum := isComplete || needsReport && round.isReportable() && !hasLostIndex; {
+		case !hasQuorum, round.catchUp == catchUpVerifying:
+		case round.catchUp == catchUpMerging:
+			round.catchUp = catchUpVerifying
+			s.polls.Go(func() { s.runVerification(ctx, current.View.Committee, partition, round) })
+		default:
 			waitGroup.Go(func() { s.publishRound(partition, round, isComplete, needsReport) })
 		}
 	}
@@ -268,17 +282,20 @@ func (s *Syncer) publishRound(partition int, round *syncRound, isComplete, needs
 	s.mutex.Lock()
 	wasDropped := state.round != round
 	s.mutex.Unlock()
-	if wasDropped {
+	// Under a higher floor, the round's polls may have ignored records that the marker would promise.
+	if wasDropped || s.Agent.GetCommittee().Era.GetFloor() != round.era.GetFloor() {
 		return
 	}
 	// A periodic round promises nothing durable, so it also completes on a failing disk.
 	isFirst := s.GetSyncTime(partition) == nil
 	isCurrent := s.Store.GetRecency() == store.Current
-	if needsReport && isCurrent || !s.Store.IsSynced(partition) {
-		if err := s.Store.MarkSynced(partition); err != nil {
+	if markerEra := s.getMarkerEra(partition, round); needsReport && isCurrent || !s.Store.IsSynced(partition) {
+		if err := s.Store.MarkSynced(partition, markerEra); err != nil {
 			s.LogStoreFailure("cannot mark the index as synced", "partition", partition, "error", err)
 			return
 		}
+	} else {
+		s.Store.RaiseMarker(partition, markerEra)
 	}
 	if !isCurrent { // the round stays open, and is published after finishRecovery
 		return

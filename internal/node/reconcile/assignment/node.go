@@ -68,9 +68,15 @@ type Node struct {
 type partitionState struct {
 	lock sync.RWMutex
 	// syncedAt is the start of the last index sync that completed in this process, or nil.
-	syncedAt atomic.Pointer[time.Time]
+	syncedAt atomic.Pointer[syncTime]
 	// storedSyncedAt is the same for a sync that merged only the records of blobs with pairs.
 	storedSyncedAt atomic.Pointer[time.Time]
+}
+
+// syncTime is the start of a round, and the era of the synced marker after it.
+type syncTime struct {
+	startTime *time.Time
+	markerEra blob.Era
 }
 
 // NewNode returns a node that has synced no partition.
@@ -119,12 +125,19 @@ func (n *Node) GetPartitionReadLock(partition int) sync.Locker {
 	return n.partitions[partition].lock.RLocker()
 }
 
-// GetSyncTime returns the start of the partition's last complete round in this process, or nil.
-func (n *Node) GetSyncTime(partition int) *time.Time { return n.partitions[partition].syncedAt.Load() }
+// GetSyncTime returns the start of the partition's last complete round in this process. It returns nil without one, or if
+// the floor has passed that round.
+func (n *Node) GetSyncTime(partition int) *time.Time {
+	if synced := n.partitions[partition].syncedAt.Load(); synced != nil && synced.markerEra >= n.Agent.GetCommittee().GetEra().GetFloorEra() {
+		return synced.startTime
+	}
+	return nil
+}
 
 // SetSyncTime sets the result of GetSyncTime.
 func (n *Node) SetSyncTime(partition int, startTime *time.Time) {
-	n.partitions[partition].syncedAt.Store(startTime)
+	markerEra, _ := n.Store.GetMarker(partition)
+	n.partitions[partition].syncedAt.Store(&syncTime{startTime, markerEra})
 }
 
 // GetAuthoritativeShards returns the shards of partition for which this node may acknowledge commits and

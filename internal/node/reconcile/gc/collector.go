@@ -126,7 +126,7 @@ func (c *Collector) collectDueRanges(ctx context.Context, current *assignment.Ro
 				timeoutCheckTime = time.Now()
 			}
 		})
-		if !isScanning && !time.Now().Before(c.schedules[partition].scanAt) {
+		if c.advanceFloor(current, partition); !isScanning && !time.Now().Before(c.schedules[partition].scanAt) {
 			isScanning = c.scanPage(ctx, partition)
 		}
 	}
@@ -138,6 +138,9 @@ func (c *Collector) collectDueRanges(ctx context.Context, current *assignment.Ro
 	earliest := neverDue
 	for partition := range c.schedules {
 		earliest = earliest.getEarliest(c.schedules[partition].earliest)
+		if dueTime := c.schedules[partition].drop.dueTime; !dueTime.IsZero() {
+			earliest = earliest.getEarliest(c.getDueTimesAfter(time.Until(dueTime)))
+		}
 	}
 	delay := min(earliest.timeout-c.getDueTimesAfter(0).timeout, maxSleepTime.Milliseconds())
 	if earliest.expiry <= current.View.Committee.StartTime.UnixMilli() {
@@ -245,7 +248,7 @@ func (c *Collector) examineEntry(ctx context.Context, entry store.Entry, withOth
 	}
 	c.scheduleBlob(entry.ID, due)
 	return !retention.IsRetained(entry.Record) && len(c.Store.IncludeUnreadablePairs(entry).Pairs) > 0 ||
-		retention.IsObsolete(entry.Record)
+		c.isDeletable(retention, entry.Record)
 }
 
 // dropObsoleteRecords deletes the obsolete records of a blob that has several, but not the one that keeps its pairs.
@@ -257,7 +260,7 @@ func (c *Collector) dropObsoleteRecords(
 ) (expiry int64, err error) {
 	expiry = blob.NoExpiry
 	_, scanError := c.Store.ScanBlobRecords(entry, nil, func(record blob.Record) bool {
-		if record != *entry.Record && retention.IsObsolete(&record) {
+		if record != *entry.Record && c.isDeletable(retention, &record) {
 			err = c.Store.DeleteRecord(record)
 		}
 		expiry = min(expiry, getNextExpiry(&record, retention.getExpiryTime()))

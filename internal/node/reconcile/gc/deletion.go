@@ -70,7 +70,7 @@ func (c *Collector) deleteBatch(partition int, ids []blob.ID) error {
 		if totalPairCount += pairCount; pairCount > 0 {
 			collectedIDs = append(collectedIDs, entry.ID)
 		}
-		if pairCount == len(entry.Pairs) && retention.IsObsolete(entry.Record) {
+		if pairCount == len(entry.Pairs) && c.isDeletable(retention, entry.Record) {
 			obsoleteRecords = append(obsoleteRecords, entry.Record)
 		}
 	}

@@ -69,7 +69,7 @@ func (t Retention) IsLocallyExpired(record *blob.Record) bool {
 func (t Retention) getExpiryTime() int64 { return min(t.now.UnixMilli(), t.epochStartTime.UnixMilli()) }
 
 // getNextExpiry returns the first time above after, in Unix milliseconds, at which record stops being retained or
-// becomes obsolete. It returns blob.NoExpiry if there is none.
+// may become obsolete. It returns blob.NoExpiry if there is none.
 func getNextExpiry(record *blob.Record, after int64) int64 {
 	if record == nil || record.ExpiresAt > blob.NoExpiry-recordGrace.Milliseconds() {
 		return blob.NoExpiry
@@ -77,13 +77,13 @@ func getNextExpiry(record *blob.Record, after int64) int64 {
 	if collectAt := record.ExpiresAt + expiryGrace.Milliseconds(); collectAt > after && !record.IsTombstone() {
 		return collectAt
 	}
-	if obsoleteAt := record.ExpiresAt + recordGrace.Milliseconds(); obsoleteAt > after && canBecomeObsolete(record) {
+	if obsoleteAt := record.ExpiresAt + recordGrace.Milliseconds(); obsoleteAt > after {
 		return obsoleteAt
 	}
 	return blob.NoExpiry
 }
 
-// IsObsolete reports whether an index can do without record. The committee's start
+// IsObsolete reports whether an index can do without record, whatever the floor is. The committee's start
 // time makes all nodes drop a record in the same epoch, which keeps their digests equal.
 func (t Retention) IsObsolete(record *blob.Record) bool {
 	return record != nil && canBecomeObsolete(record) && t.isExpired(record, recordGrace)

@@ -50,6 +50,7 @@ type partitionSchedule struct {
 	// A full scan fills ranges at the start, and repeats it at scanAt. cursor is its last ID, or nil.
 	scanAt time.Time
 	cursor *blob.ID
+	drop   dropState
 }
 
 func (p *partitionSchedule) addRange(ids idRange, due dueTimes) {

@@ -1,0 +1,104 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+)
+
+const (
+	// DefaultTombstoneRetention is the least time for which the nodes keep the tombstone of a deleted reference.
+	DefaultTombstoneRetention = 7 * 24 * time.Hour
+	// MinTombstoneRetention exceeds the time for which a deleted blob may be served.
+	MinTombstoneRetention = 2 * time.Minute
+
+	eraCheckInterval = time.Second
+)
+
+// FloorStatus describes which tombstones the nodes drop.
+type FloorStatus struct {
+	// Era advances once per seventh of the retention. The tombstones of the eras before FloorEra are dropped.
+	Era      blob.Era `json:"era"`
+	FloorEra blob.Era `json:"floor_era"`
+	// NextEraTime is when the next era is due. It is zero until format 3 is confirmed.
+	NextEraTime time.Time `json:"next_era_time,omitzero"`
+	// EraOverdueSeconds is the time since then, and EraAwaitedNodes the nodes that delay it since their indexes have not
+	// synced in Era.
+	EraOverdueSeconds float64            `json:"era_overdue_seconds"`
+	EraAwaitedNodes   []committee.NodeID `json:"era_awaited_nodes,omitempty"`
+}
+
+// ValidateTombstoneRetention returns an error for a value of --tombstone-retention that is too short.
+func ValidateTombstoneRetention(retention time.Duration) error {
+	if retention < MinTombstoneRetention {
+		return fmt.Errorf("--tombstone-retention is %s, expected at least %s", retention, MinTombstoneRetention)
+	}
+	return nil
+}
+
+// eraStarter advances the era. Only the term's goroutine uses it.
+type eraStarter struct {
+	*leaderState
+	checkedAt time.Time
+}
+
+// advanceEra requests the next era once it is due, and every holder's indexes have synced in the present one. So only an old
+// disk or a former member is ever behind the floor, and no write is certified in an earlier era than the previous one.
+func (e *eraStarter) advanceEra() error {
+	current := e.getSnapshot()
+	if current.committee == nil || current.Changes.IsDue || time.Since(e.checkedAt) < eraCheckInterval {
+		return nil
+	}
+	e.checkedAt = time.Now()
+	if status := e.describeFloor(current.committee); status.EraOverdueSeconds == 0 || len(status.EraAwaitedNodes) > 0 {
+		return nil
+	}
+	era := current.committee.Era + 1
+	e.config.Logger.Info("advancing the era", "era", era, "floor_era", era.GetFloorEra())
+	return e.commitState(func(next *snapshot) error {
+		next.MinEra, next.Changes.IsDue = max(next.MinEra, era), true
+		return nil
+	})
+}
+
+func (v *clusterView) describeFloor(current *committee.Committee) FloorStatus {
+	status := FloorStatus{Era: current.Era, FloorEra: current.Era.GetFloorEra()}
+	if current.EraStartTime.IsZero() {
+		return status
+	}
+	status.NextEraTime = current.EraStartTime.Add(v.config.TombstoneRetention / blob.RetainedEraCount)
+	if status.EraOverdueSeconds = max(v.config.Now().Sub(status.NextEraTime).Seconds(), 0); status.EraOverdueSeconds > 0 {
+		status.EraAwaitedNodes = v.listAwaitedHolders(current, func(s *session) bool { return s.report.SyncedEra >= current.Era })
+	}
+	return status
+}
+
+// getNextEraState returns the era of the committee that follows that of s, and that draft describes.
+func (s *snapshot) getNextEraState(draft committee.Draft) (state committee.EraState) {
+	if draft.ConfirmedFormat < committee.AccessFormat {
+		return state
+	} else if s.committee != nil {
+		state = s.committee.EraState
+	}
+	return state.AdvanceEra(s.MinEra, draft.Epoch, draft.StartTime)
+}
+
+// listAwaitedHolders returns the owners, voters and sources that are not declared lost and do not satisfy condition.
+func (v *clusterView) listAwaitedHolders(current *committee.Committee, condition func(*session) bool) []committee.NodeID {
+	holders := map[committee.NodeID]bool{}
+	for slot := range current.ListDistinctSlots() {
+		for _, node := range slot.GetHolders() {
+			holders[node] = true
+		}
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(holders)), func(node committee.NodeID) bool {
+		s := v.getNodeSessionLocked(node)
+		return s != nil && condition(s) || v.isLostLocked(node)
+	})
+}
