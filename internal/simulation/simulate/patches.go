@@ -93,7 +93,7 @@ var mutations = map[string][]patch{
 	"renewal-reservation": {{"internal/node/copy.go", "&& !isOutranked", "&& (isOutranked || true)"}},
 	"renewal-record":      {{"internal/node/copy.go", "*vote.Record == record", "vote.Record.GetRank() == record.GetRank()"}},
 	// The rules of the revocation feed.
-	"feed-age":      {{"internal/gateway/revocation/feed.go", "sendTime.Add(-max(page.Age, 0))", "sendTime"}},
+	"feed-age":      {{"internal/gateway/revocation/feed.go", "sendTime.Add(-page.Age)", "sendTime"}},
 	"feed-restart":  {{"internal/gateway/revocation/feed.go", "request.ListID != f.listID", "false"}},
 	"feed-overflow": {{"internal/wire/lease/table.go", "t.advanceCheckTime(checkTime, page.MinEpoch)", "t.advanceCheckTime(checkTime, 0)"}},
 	"feed-stale":    {{"internal/gateway/fetch/fetcher.go", "min(age, wait.GetAge(checkTime))", "min(0, wait.GetAge(checkTime))"}},
