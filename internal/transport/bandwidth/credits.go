@@ -123,7 +123,11 @@ func (d *Downlink) SelectConnection() int {
 
 // getWindow returns size plus what the path to one sender holds.
 func (d *Downlink) getWindow(state *Receiver, size int) int64 {
-	return int64(size) + int64(d.controller.rate*state.roundTrip.Seconds())
+	return int64(size) + int64(d.controller.rate*d.getRoundTrip(state).Seconds())
+}
+
+func (d *Downlink) getRoundTrip(state *Receiver) time.Duration {
+	return state.roundTrip + d.jitter.getJitter()
 }
 
 // getUnusedCredit sums recent grants. Slow senders are counted apart, so they cannot block the others.
@@ -164,11 +168,8 @@ func (d *Downlink) HandleProgress(state *Receiver, progress Progress) {
 	now := time.Since(d.epoch)
 	delay := state.baseline.getQueueDelay(progress.SendTime, now) - readDelay - progress.LocalDelay
 	size := min(max(progress.Offset-state.receivedOffset, 0), MaxWriteSize)
-	if progress.Class == ClassWrite { // A client waits for it, and for the slowest of many receivers.
-		delay = d.jitter.removeJitter(now-readDelay, delay, int(size), d.controller.rate)
-	}
 	// A longer path has more jitter, so one round trip of delay is not counted as a queue.
-	delay -= state.roundTrip
+	delay = d.jitter.removeJitter(now-readDelay, delay, int(size), d.controller.rate) - state.roundTrip
 	// A lone small message builds no queue, so its delay says nothing about the rate.
 	if size+int64(progress.QueuedSize) > MaxUnscheduledSize {
 		if pause := d.controller.addSample(now, delay, int(size)); pause > 0 {
@@ -180,7 +181,7 @@ func (d *Downlink) HandleProgress(state *Receiver, progress Progress) {
 		state.burstOffset = state.receivedOffset
 	}
 	if size > 0 {
-		state.isSlow = (!wasIdle || progress.Class != ClassWrite) && now-readDelay-state.grantedAt > slowSenderTime+state.roundTrip
+		state.isSlow = (!wasIdle || progress.Class != ClassWrite) && now-readDelay-state.grantedAt > slowSenderTime+d.getRoundTrip(state)
 	}
 	if state.roundTrip == 0 || state.roundTrip > creditTime {
 		state.roundTrip = state.Socket.GetRoundTrip()
@@ -200,8 +201,7 @@ func (d *Downlink) HandleProgress(state *Receiver, progress Progress) {
 // appendAdvanceCredit lets an upload's sender, which has nothing queued, begin its next burst without a round trip. Such
 // bursts may coincide, so each is limited to the link time that it saves.
 func (d *Downlink) appendAdvanceCredit(credits []credit, state *Receiver, now time.Duration) []credit {
-	burstSize := state.receivedOffset - state.burstOffset
-	window := int64(d.controller.rate * (state.roundTrip + d.jitter.peak).Seconds())
+	burstSize, window := state.receivedOffset-state.burstOffset, d.getWindow(state, 0)
 	if burstSize <= MaxUnscheduledSize || window < minQuantum || state.getUnusedCredit() >= min(burstSize, window) ||
 		d.tokens < -float64(window) {
 		return credits

@@ -80,3 +80,17 @@ func TestLaterSmallUploadNeedsNoRoundTripForCredit(t *testing.T) {
 		}
 	})
 }
+
+func TestHandoverFillsDownlinkDespiteJitter(t *testing.T) {
+	runStar(t, 6, func(t *testing.T, s *star) {
+		const rate = 20_000_000
+		var receivedSize atomic.Int64
+		s.network.SetJitter(1500 * time.Microsecond)
+		s.network.SetDownlinkRate("node-0", rate)
+		for index := range 12 {
+			s.startTransfer(0, 2+index%4, rpc.ClassHandover, &receivedSize)
+		}
+		time.Sleep(4 * time.Second)
+		require.Greater(t, receivedSize.Load()/4, int64(rate/2))
+	})
+}
