@@ -41,6 +41,7 @@ var (
 	modelSizeSigma    = flag.Float64("model.sigma", 0.8, "deviation of the logarithm of blob sizes")
 	modelHasCopies    = flag.Bool("model.copies", false, "whether reads may take a whole copy, for blobs of one stripe")
 	modelJitter       = flag.Duration("model.jitter", 0, "largest random addition to the delay of a packet")
+	modelMedianJitter = flag.Duration("model.lognormal", 0, "median of a further, log-normal addition")
 	modelSeed         = flag.Uint64("model.seed", 1, "seed of the corpus, the requests and the faults")
 )
 
@@ -100,6 +101,7 @@ func newModel(t *testing.T, params blob.Params, nodeCount int) *model {
 	}
 	m.storeCorpus()
 	m.network.SetDelay(250*time.Microsecond, 250*time.Microsecond+*modelJitter)
+	m.network.SetJitter(*modelMedianJitter)
 	for _, member := range m.Committee.Members {
 		m.setLinkShare(member.ID, 1)
 		var endpoint *rpc.Endpoint
