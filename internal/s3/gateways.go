@@ -57,7 +57,9 @@ func CheckServiceToken(ctx context.Context, gateway client.Config) error {
 type gateways struct {
 	// config has the service token.
 	config client.Config
-	logger *slog.Logger
+	// readHTTPClient has connections of its own, since a gateway serves one more cheaply until its first write.
+	readHTTPClient *http.Client
+	logger         *slog.Logger
 	// readSilence ends a read while no gateway answers.
 	readSilence *silenceDetector
 	// clients maps a clientKey to a *client.Client.
@@ -86,7 +88,10 @@ func newGateways(config client.Config, logger *slog.Logger) (*gateways, error) {
 	config.HTTPClient = &http.Client{Transport: gatewayTransport{client.NewTransport()}}
 	config.RetriesWritesImmediately = true
 	_, err := client.New(config)
-	return &gateways{config: config, logger: logger, readSilence: newSilenceDetector(config, readProbeTimeout)}, err
+	return &gateways{
+		config: config, logger: logger, readSilence: newSilenceDetector(config, readProbeTimeout),
+		readHTTPClient: &http.Client{Transport: gatewayTransport{client.NewTransport()}},
+	}, err
 }
 
 // getTokenClient returns the client that sends token, which may be empty. Unless failsFast is set, it
@@ -96,7 +101,7 @@ func (g *gateways) getTokenClient(token string, failsFast bool) *client.Client {
 	if !isCached {
 		config := g.config
 		if config.Token, config.RetriesInitialDial = token, !failsFast; failsFast {
-			config.RetryBudget, config.StallTimeout = readRetryBudget, readStallTimeout
+			config.RetryBudget, config.StallTimeout, config.HTTPClient = readRetryBudget, readStallTimeout, g.readHTTPClient
 		}
 		created, _ := client.New(config) // newGateways has checked the URLs, and CreateKey the token.
 		cached, _ = g.clients.LoadOrStore(clientKey{token, failsFast}, created)

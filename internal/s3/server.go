@@ -136,6 +136,7 @@ func Serve(ctx context.Context, config Config) error {
 		return err
 	}
 	defer cluster.config.HTTPClient.CloseIdleConnections()
+	defer cluster.readHTTPClient.CloseIdleConnections()
 	taskContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	limits := divideMemory(config.HeapSize)
 	b := newBackend(taskContext, config, cluster, limits)
