@@ -32,7 +32,7 @@ const (
 	MaxLeaseWait = 20 * time.Second
 )
 
-// MaxCopyLinkTime is the longest that a copy, with the reads before it, may take on its holder's link. It is the latency that
+// MaxCopyLinkTime is the longest that a copy may take on the typical link. It is the latency that
 // a read may pay for a fraction of the CPU time of slivers. See journal/design/lasting-copies.md.
 const MaxCopyLinkTime = 16 * time.Millisecond
 

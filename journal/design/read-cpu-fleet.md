@@ -46,6 +46,18 @@ Percent of the fetches from a copy; seed 1. The p99 stayed within 19.1 to 19.5 m
 Requests per fetch fell from 7.7 to 3.2 without faults, and from 9.5 to 3.9 with jitter. The p99.9 with faults rose from 22 or 23 ms to 30 to 38, and with jitter from 30 to 45: more copies now meet a node that has just become slow.
 What is left are the faulty holders, and 12% that a busy holder declines. The wrong guess was that stragglers are too weak a reason for a suspicion. They only have to be tested promptly.
 
+**The queue that a holder accepts follows the slivers' time:** twice their mean, from 16 to 32 ms. On the full fleet slivers took 20 ms, so a declined copy gained nothing and cost 44 messages.
+With `-model.lognormal`, whose p90 is 4.7 times its median; each cell is before and after:
+
+| Median jitter each way | Declined, % | Requests per fetch | p99, ms |
+|---|---|---|---|
+| None, with slow links | 11; 11 | 4.7; 4.7 | 19; 19 |
+| 1 ms | 12; 2 | 4.4; 2.4 | 54; 54 |
+| 2 ms | 12; 2 | 4.5; 2.6 | 88; 104 |
+| 2 ms, with slow links | 12; 3 | 6.2; 4.0 | 100; 105 |
+
+That p99 is the 1% of the copies that time out. The model's jitter does not fall with the messages, as the fleet's should.
+
 The probes also help without copies. With 100 nodes at 50 Mbit/s and 8 gateways, the p99 fell from 41 to 30 ms with slow links, and from 39 to 30 with pauses, for 5% more requests.
 
 ## In the lab

@@ -76,7 +76,11 @@ func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration)
 	plannedTime := toDuration(overrunFactor * float64(holder.expectedSize) * e.secondsPerByte)
 	if typical.linkRate > 0 {
 		holder.yieldTime = toDuration(float64(holder.expectedSize) / typical.linkRate)
-		plannedTime = wire.MaxCopyLinkTime
+		if float64(holder.expectedSize) > typical.linkRate*wire.MaxCopyLinkTime.Seconds() {
+			return holder, false
+		}
+		// A holder should decline for its queue only if the slivers are faster, also in their tail.
+		plannedTime = min(max(2*sliverTime, wire.MaxCopyLinkTime), wire.LinkRateTolerance*wire.MaxCopyLinkTime)
 		holder.maxSize = min(holder.maxSize, int(typical.linkRate*plannedTime.Seconds()))
 	}
 	if holder.timeout = typical.hedgeDelay + plannedTime; request.Class == rpc.ClassStream {

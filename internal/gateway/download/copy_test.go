@@ -76,6 +76,8 @@ func TestHolderIsAskedUnlessItsRateIsFarBelowTheTypicalOne(t *testing.T) {
 		request := Request{ID: c.record.ID, Record: &c.record, StripeCount: 1, Class: rpc.ClassRead}
 		holder, _ := c.downloader.SelectCopyHolder(request, 0)
 		require.Equal(t, 320_000, holder.maxSize)
+		holder, _ = c.downloader.SelectCopyHolder(request, 12*time.Millisecond)
+		require.Equal(t, 480_000, holder.maxSize, "slow slivers justify a longer queue")
 		for reportedRate, isExpected := range map[int]bool{9e6: true, 2e6: false} {
 			holder.peer.node.report.BytesPerSecond = reportedRate
 			_, isFaster := c.downloader.SelectCopyHolder(request, 0)
