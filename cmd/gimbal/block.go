@@ -28,8 +28,11 @@ func (c *blockCommand) Run(ctx context.Context, g *globals) error {
 	if len(c.IDs) == 0 && !c.ShouldList {
 		return errors.New("expected blob IDs or --list")
 	}
-	listing, err := c.changePolicy(ctx, g, control.PolicyChange{Block: c.IDs, OmitsBlocked: !c.ShouldList})
+	listing, err := c.changePolicy(ctx, g, control.PolicyChange{Block: c.IDs})
 	if c.ShouldList {
+		if err == nil && len(c.IDs) > 0 && len(listing.Blocked) == 0 { // The reply to a change omits a large list.
+			listing, err = c.changePolicy(ctx, g, control.PolicyChange{})
+		}
 		for _, id := range listing.Blocked {
 			fmt.Println(id)
 		}
@@ -38,7 +41,7 @@ func (c *blockCommand) Run(ctx context.Context, g *globals) error {
 }
 
 func (c *unblockCommand) Run(ctx context.Context, g *globals) error {
-	_, err := c.changePolicy(ctx, g, control.PolicyChange{Unblock: c.IDs, OmitsBlocked: true})
+	_, err := c.changePolicy(ctx, g, control.PolicyChange{Unblock: c.IDs})
 	return err
 }
 

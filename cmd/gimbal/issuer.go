@@ -61,12 +61,12 @@ func (c *addIssuerCommand) Run(ctx context.Context, g *globals) error {
 	if status.Format < committee.AccessFormat { // A leader of an earlier release would ignore the issuer.
 		return errors.New("an issuer needs format 3: finish the upgrade")
 	}
-	_, err = c.changePolicy(ctx, g, control.PolicyChange{AddIssuer: &issuer, OmitsBlocked: true})
+	_, err = c.changePolicy(ctx, g, control.PolicyChange{AddIssuer: &issuer})
 	return err
 }
 
 func (c *listIssuersCommand) Run(ctx context.Context, g *globals) error {
-	listing, err := c.changePolicy(ctx, g, control.PolicyChange{OmitsBlocked: true})
+	listing, err := c.changePolicy(ctx, g, control.PolicyChange{})
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (c *listIssuersCommand) Run(ctx context.Context, g *globals) error {
 
 func (c *revokeIssuerCommand) Run(ctx context.Context, g *globals) error {
 	// The controller ignores an unknown name, and a typing error must not pass for a revocation.
-	listing, err := c.changePolicy(ctx, g, control.PolicyChange{OmitsBlocked: true})
+	listing, err := c.changePolicy(ctx, g, control.PolicyChange{})
 	if err != nil {
 		return err
 	}
@@ -96,6 +96,6 @@ func (c *revokeIssuerCommand) Run(ctx context.Context, g *globals) error {
 	if !isListed && !slices.Contains(listing.PendingIssuerRevocations, c.Name) {
 		return fmt.Errorf("no issuer is named %q", c.Name)
 	}
-	_, err = c.changePolicy(ctx, g, control.PolicyChange{RevokeIssuers: []string{c.Name}, OmitsBlocked: true})
+	_, err = c.changePolicy(ctx, g, control.PolicyChange{RevokeIssuers: []string{c.Name}})
 	return err
 }

@@ -62,7 +62,7 @@ func (c *createTokenCommand) Run(ctx context.Context, g *globals) error {
 		CanDeleteAll: c.CanDeleteAll,
 		IsS3Service:  c.IsS3Service,
 	}
-	if _, err := c.changePolicy(ctx, g, control.PolicyChange{AddToken: token, OmitsBlocked: true}); err != nil {
+	if _, err := c.changePolicy(ctx, g, control.PolicyChange{AddToken: token}); err != nil {
 		return err
 	}
 	fmt.Println(secret)
@@ -70,7 +70,7 @@ func (c *createTokenCommand) Run(ctx context.Context, g *globals) error {
 }
 
 func (c *listTokensCommand) Run(ctx context.Context, g *globals) error {
-	listing, err := c.changePolicy(ctx, g, control.PolicyChange{OmitsBlocked: true})
+	listing, err := c.changePolicy(ctx, g, control.PolicyChange{})
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (c *listTokensCommand) Run(ctx context.Context, g *globals) error {
 
 func (c *revokeTokenCommand) Run(ctx context.Context, g *globals) error {
 	// The controller ignores an unknown name, and a typing error must not pass for a revocation.
-	listing, err := c.changePolicy(ctx, g, control.PolicyChange{OmitsBlocked: true})
+	listing, err := c.changePolicy(ctx, g, control.PolicyChange{})
 	if err != nil {
 		return err
 	}
@@ -96,6 +96,6 @@ func (c *revokeTokenCommand) Run(ctx context.Context, g *globals) error {
 	if !isListed && !slices.Contains(listing.PendingRevocations, c.Name) {
 		return fmt.Errorf("no token is named %q", c.Name)
 	}
-	_, err = c.changePolicy(ctx, g, control.PolicyChange{RevokeTokens: []string{c.Name}, OmitsBlocked: true})
+	_, err = c.changePolicy(ctx, g, control.PolicyChange{RevokeTokens: []string{c.Name}})
 	return err
 }

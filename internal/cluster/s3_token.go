@@ -54,7 +54,7 @@ func (c *Cluster) provideS3Token(ctx context.Context, path string, gatewayURLs [
 func (c *Cluster) addS3Token(ctx context.Context, secret string) error {
 	token := &control.NewToken{Name: s3Executable + "-" + strings.ToLower(rand.Text()[:8]), Hash: membership.HashToken(secret), IsS3Service: true}
 	return c.waitUntil(ctx, func() error {
-		_, err := c.Admin.ChangePolicy(ctx, control.PolicyChange{AddToken: token, OmitsBlocked: true})
+		_, err := c.Admin.ChangePolicy(ctx, control.PolicyChange{AddToken: token})
 		return err
 	})
 }

@@ -40,8 +40,6 @@ type PolicyChange struct {
 	// AddIssuer gets its CreatedAt from the controller. RevokeIssuers is like RevokeTokens.
 	AddIssuer     *membership.Issuer `json:"add_issuer,omitempty"`
 	RevokeIssuers []string           `json:"revoke_issuers,omitempty"`
-	// OmitsBlocked leaves PolicyListing.Blocked empty.
-	OmitsBlocked bool `json:"omits_blocked,omitempty"`
 }
 
 // NewToken describes a token to add.
@@ -74,7 +72,8 @@ func (n NewToken) validate(current *committee.Committee) error {
 	return nil
 }
 
-// PolicyListing is the policy without the hashes of the tokens.
+// PolicyListing is the policy without the hashes of the tokens. Only the reply to an empty change lists over
+// maxSmallBlockedCount blocked IDs; any other then lists none.
 type PolicyListing struct {
 	Version uint64              `json:"version"`
 	Blocked []blob.ID           `json:"blocked"`
@@ -118,7 +117,7 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 	for _, token := range policy.Tokens {
 		listing.Tokens = append(listing.Tokens, token.ApplyDefaults())
 	}
-	if !change.OmitsBlocked {
+	if len(policy.Blocklist) <= maxSmallBlockedCount || change.isRestriction() && !change.removesAccess() {
 		listing.Blocked = append(listing.Blocked, policy.Blocklist...)
 	}
 	slices.SortFunc(listing.Tokens, func(a, b membership.Token) int { return strings.Compare(a.Name, b.Name) })

@@ -84,7 +84,8 @@ func TestInvalidPolicyChangesAreRefused(t *testing.T) {
 			_, err := c.controller.Load().ChangePolicy(t.Context(), change)
 			require.ErrorIs(t, err, ErrInvalid)
 		}
-		require.Len(t, c.changePolicy(PolicyChange{Block: ids[1:]}).Blocked, MaxBlockedCount)
+		c.changePolicy(PolicyChange{Block: ids[1:]})
+		require.Len(t, c.changePolicy(PolicyChange{}).Blocked, MaxBlockedCount)
 	})
 }
 
@@ -96,7 +97,7 @@ func TestBlockOfALargeListIsSentAsADelta(t *testing.T) {
 		}
 		c.changePolicy(PolicyChange{Block: ids[1:]})
 		_, held := c.gateway.agent.GetSignedPolicy()
-		require.Empty(t, c.changePolicy(PolicyChange{Block: ids[:1], OmitsBlocked: true}).Blocked)
+		require.Empty(t, c.changePolicy(PolicyChange{Block: ids[:1]}).Blocked)
 		require.True(t, c.gateway.agent.IsBlocked(ids[0]))
 
 		reply, err := c.controller.Load().ServeHeartbeat(t.Context(), identity.Peer{Role: identity.RoleGateway, ID: "g1"},

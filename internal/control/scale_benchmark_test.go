@@ -253,7 +253,7 @@ func BenchmarkScale(b *testing.B) {
 		for index := range ids {
 			ids[index] = blob.ID(blob.Sum(fmt.Append(nil, rand.Uint64())))
 		}
-		listing, err := c.controller.Load().ChangePolicy(b.Context(), PolicyChange{Block: ids, OmitsBlocked: true})
+		listing, err := c.controller.Load().ChangePolicy(b.Context(), PolicyChange{Block: ids})
 		require.NoError(b, err)
 		hasPolicy := func(agent *simulatedAgent) bool { return agent.policyVersion.Load() >= listing.Version }
 		b.ReportMetric(c.waitForAgents(b, startTime, func(agent *simulatedAgent) bool {
