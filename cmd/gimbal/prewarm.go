@@ -34,7 +34,7 @@ type prewarmCommand struct {
 
 func (c *prewarmCommand) Help() string {
 	return "Returns once every edge, and each blob's own gateway, has the content in memory. It refuses blobs that do not fit " +
-		"beside those already prewarmed. It needs a route to the nodes."
+		"beside those already prewarmed. It needs a route to the nodes, and with --site to the --fill-listen address of a gateway."
 }
 
 func (c *prewarmCommand) Run(ctx context.Context, g *globals) error {
@@ -70,7 +70,7 @@ func (c *prewarmCommand) completeBlobs(ctx context.Context, self *identity.Ident
 	current, err := client.GetCommittee(ctx)
 	if err == nil && c.Site {
 		if err = describeBlobs(ctx, self, current, blobs); err == nil {
-			err = addSiteFiles(ctx, self, current, blobs)
+			err = addSiteFiles(ctx, self, client, current, blobs)
 		}
 	}
 	switch {

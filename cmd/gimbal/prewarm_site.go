@@ -2,79 +2,77 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
-
+	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/gateway/download"
+	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/site"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// addSiteFiles adds the files of each manifest in blobs, which describeBlobs has described. It reads the manifests from the nodes, since
+// Up to maxSiteAttemptCount gateways are asked for the blobs of a site, each for at most siteListingTimeout.
+const (
+	maxSiteAttemptCount = 3
+	siteListingTimeout  = 30 * time.Second
+)
+
+// addSiteFiles adds the files of each manifest in blobs, which describeBlobs has described. A gateway reads the manifests, since
 // an operator has no token of their owners.
-func addSiteFiles(ctx context.Context, self *identity.Identity, current *committee.Committee, blobs map[blob.ID]membership.Prewarm) error {
-	agent, err := membership.NewAgent(membership.Config{FS: vfs.NewMem(), Directory: "membership", ClusterKey: self.ClusterKey, Self: self.Peer})
-	if err == nil {
-		err = agent.InstallCommittee(current.Bytes())
-	}
+func addSiteFiles(ctx context.Context, self *identity.Identity, client *control.Client, current *committee.Committee, blobs map[blob.ID]membership.Prewarm) error {
+	addresses, err := client.GetFillAddresses(ctx)
 	if err != nil {
 		return err
 	}
 	endpoint := newNodeEndpoint(self, current)
 	defer endpoint.Close()
-	client := wire.NewClient(endpoint, agent)
-	defer client.Close()
-	downloader := download.New(download.Config{Client: client, Agent: agent, Registerer: prometheus.NewRegistry()})
-	var manifests []*site.Manifest
-	for id, described := range blobs {
-		manifest, err := readManifest(ctx, downloader, id, described, current.Params.StripeSize)
+	for siteID, described := range maps.Clone(blobs) {
+		fileIDs, err := listSiteBlobs(ctx, endpoint, addresses, wire.SiteRequest{ID: siteID, Audience: described.Audience})
 		if err != nil {
-			return fmt.Errorf("site %s: %w", id, err)
+			return fmt.Errorf("site %s: %w", siteID, err)
 		}
-		manifests = append(manifests, manifest)
-	}
-	for _, manifest := range manifests {
-		for _, file := range manifest.Files {
-			blobs[file.BlobID] = membership.Prewarm{}
+		for _, id := range fileIDs {
+			blobs[id] = membership.Prewarm{}
 		}
 	}
 	return nil
 }
 
-func readManifest(ctx context.Context, downloader *download.Downloader, id blob.ID, described membership.Prewarm, stripeSize int) (*site.Manifest, error) {
-	if err := site.CheckManifestSize(described.Size); err != nil {
+// listSiteBlobs asks the gateways in addresses in random order, until one answers.
+func listSiteBlobs(ctx context.Context, endpoint *rpc.Endpoint, addresses map[string]string, request wire.SiteRequest) ([]blob.ID, error) {
+	lastError := errors.New("no gateway is up with a --fill-listen address that other hosts can reach")
+	for _, gatewayID := range slices.Collect(maps.Keys(addresses))[:min(len(addresses), maxSiteAttemptCount)] {
+		target := rpc.Target{Role: identity.RoleGateway, ID: gatewayID, Address: addresses[gatewayID]}
+		ids, err := requestSiteBlobs(ctx, endpoint, target, request)
+		if err == nil {
+			return ids, nil
+		}
+		lastError = fmt.Errorf("gateway %s at %s: %w", target.ID, target.Address, err)
+	}
+	return nil, lastError
+}
+
+func requestSiteBlobs(ctx context.Context, endpoint *rpc.Endpoint, target rpc.Target, request wire.SiteRequest) (ids []blob.ID, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, siteListingTimeout)
+	defer cancel()
+	part, err := endpoint.Call(ctx, target, rpc.Request{Method: wire.MethodListSiteBlobs, Class: rpc.ClassStream, Header: codec.Marshal(request)})
+	if err != nil {
 		return nil, err
 	}
-	sink := contentSink{make([]byte, described.Size), stripeSize}
-	for index := 0; index*stripeSize < len(sink.content); index += wire.MaxReadStripes {
-		request := download.Request{
-			ID: id, Audience: described.Audience, FirstStripe: index, StripeCount: wire.MaxReadStripes, Class: rpc.ClassStream, StartTime: time.Now(),
-		}
-		if _, err := downloader.Fetch(ctx, request, sink); err != nil {
-			return nil, err
-		}
+	defer part.Release()
+	const idSize = len(blob.ID{})
+	if len(part.Payload)%idSize != 0 {
+		return nil, fmt.Errorf("the reply has %d bytes, expected a multiple of %d", len(part.Payload), idSize)
 	}
-	return site.ParseManifest(sink.content)
-}
-
-// contentSink is a download.Sink that copies each stripe to its offset in content.
-type contentSink struct {
-	content    []byte
-	stripeSize int
-}
-
-func (contentSink) OnRecord(blob.Record) (neededCount int) { return wire.MaxReadStripes }
-func (contentSink) OnLookup()                              {}
-func (contentSink) OnDeferral()                            {}
-
-func (s contentSink) OnStripe(index int, data []byte, _ *blob.RangeProof) {
-	copy(s.content[min(index*s.stripeSize, len(s.content)):], data)
+	for id := range slices.Chunk(part.Payload, idSize) {
+		ids = append(ids, blob.ID(id))
+	}
+	return ids, nil
 }

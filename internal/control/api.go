@@ -72,6 +72,7 @@ func (c *Controller) NewHandler() http.Handler {
 	policyEndpoint.register(mux, ignorePeer(c.ChangePolicy))
 	prewarmEndpoint.register(mux, ignorePeer(c.Prewarm))
 	prewarmProgressEndpoint.register(mux, ignorePeer(c.getPrewarmProgress))
+	fillAddressesEndpoint.register(mux, ignoreRequest(c.getFillAddresses))
 	backupEndpoint.register(mux, ignorePeer(c.getDocuments))
 	restoreEndpoint.register(mux, ignorePeer(c.RestoreBackup))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

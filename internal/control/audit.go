@@ -25,7 +25,7 @@ func (c *Controller) NewAuditHandler(output io.Writer) http.Handler {
 			c.config.Logger.Error("cannot write the audit log", append(attributes, "write_error", err)...)
 		}
 	}
-	readOnlyPaths := []string{previewEndpoint.path, checkStopEndpoint.path, backupEndpoint.path}
+	readOnlyPaths := []string{previewEndpoint.path, checkStopEndpoint.path, backupEndpoint.path, fillAddressesEndpoint.path}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller, err := identity.GetPeer(*r.TLS)
 		isStatusCall := r.URL.Path == statusEndpoint.path || r.URL.Path == liveStatusEndpoint.path || r.URL.Path == prewarmProgressEndpoint.path

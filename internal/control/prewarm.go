@@ -25,6 +25,7 @@ const (
 var (
 	prewarmEndpoint         = endpoint[PrewarmRequest, uint64]{"/v1/prewarm", adminRoles, jsonFormat}
 	prewarmProgressEndpoint = endpoint[uint64, PrewarmProgress]{"/v1/prewarm-progress", adminRoles, jsonFormat}
+	fillAddressesEndpoint   = endpoint[struct{}, map[string]string]{"/v1/fill-addresses", adminRoles, jsonFormat}
 )
 
 // PrewarmRequest makes the caches keep Blobs for Duration from now. A Duration of 0 releases them.
@@ -53,6 +54,23 @@ func (c *Client) Prewarm(ctx context.Context, request PrewarmRequest) (progress 
 		}
 	}
 	return progress, err
+}
+
+// GetFillAddresses returns membership.RoutingState.FillAddresses.
+func (c *Client) GetFillAddresses(ctx context.Context) (map[string]string, error) {
+	return fillAddressesEndpoint.callWithRetries(ctx, c, struct{}{})
+}
+
+func (c *Controller) getFillAddresses(ctx context.Context) (map[string]string, error) {
+	t, err := c.getReadyTerm(ctx)
+	if err != nil {
+		return nil, err
+	}
+	addresses, areGatewaysAwaited := t.routing.getFillAddresses()
+	if len(addresses) == 0 && areGatewaysAwaited {
+		return nil, fmt.Errorf("%w: it has not heard from a gateway", ErrUnavailable)
+	}
+	return addresses, nil
 }
 
 // Prewarm adds the blobs of request to the policy if all prewarmed blobs then fit the caches, and returns its version.

@@ -173,7 +173,7 @@ func (g *Gateway) RefuseRequest(w http.ResponseWriter, r *http.Request) {
 	g.serveOperation(w, r, operation{"other", func(*responseWriter, *http.Request) error { return errOverloaded }})
 }
 
-// HandleFill is the rpc.Handler that serves other gateways.
+// HandleFill is the rpc.Handler that serves other gateways, and an admin's wire.MethodListSiteBlobs.
 func (g *Gateway) HandleFill(ctx context.Context, call *rpc.Call) error {
 	if call.Method == wire.MethodFindUpload {
 		return g.serveFindUpload(call)
@@ -184,6 +184,9 @@ func (g *Gateway) HandleFill(ctx context.Context, call *rpc.Call) error {
 	c := g.config.GetCommittee()
 	if c == nil {
 		return errNoCommittee
+	}
+	if call.Method == wire.MethodListSiteBlobs {
+		return g.serveSiteBlobs(ctx, call, c.Params)
 	}
 	return g.fetcher.ServeFill(ctx, call, c.Params)
 }

@@ -72,8 +72,7 @@ func (g *Gateway) serveSiteFile(w *responseWriter, r *http.Request, id blob.ID, 
 	} else if err != nil {
 		return err
 	}
-	size := read.manifestResult.Record.Size
-	manifest, err := g.manifests.GetManifest(r.Context(), id, size, func() ([]byte, error) { return g.readManifest(r.Context(), request, size) })
+	manifest, err := g.getManifest(r.Context(), request, read.manifestResult.Record.Size)
 	if errors.Is(err, site.ErrInvalidManifest) {
 		return &apiError{http.StatusNotFound, "invalid_manifest", err.Error()}
 	} else if err != nil {
@@ -84,6 +83,11 @@ func (g *Gateway) serveSiteFile(w *responseWriter, r *http.Request, id blob.ID, 
 		return errNoSiteFile
 	}
 	return g.serveBlob(w, r, read.file.BlobID, presented, tokenError, read)
+}
+
+// getManifest parses the blob of request, which has size bytes, unless that is cached. The caller must have checked its access.
+func (g *Gateway) getManifest(ctx context.Context, request fetch.ReadRequest, size int64) (*site.Manifest, error) {
+	return g.manifests.GetManifest(ctx, request.ID, size, func() ([]byte, error) { return g.readManifest(ctx, request, size) })
 }
 
 // readManifest returns the size bytes of the blob of request.

@@ -3,21 +3,26 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/signedtoken"
 	"github.com/vanterra/gimbal/internal/site"
+	"github.com/vanterra/gimbal/internal/transport/identity"
+	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -133,6 +138,46 @@ func TestManifestGrantsNothing(t *testing.T) {
 		// The gateway does not rely on the edge's check.
 		_, err := g.edge.gateway.config.Upstream.RequestTicket(t.Context(), wire.TicketRequest{ID: other.id, Token: []byte(limited)})
 		require.ErrorIs(t, err, liveness.ErrNotFound)
+	})
+}
+
+func TestOnlyAnAdminListsTheBlobsOfASite(t *testing.T) {
+	runEdgeGroup(t, 1, time.Millisecond, func(t *testing.T, g *edgeGroup) {
+		file, other := g.addPrivateBlob(100), g.addEncodedBlob(t, []byte(`{"files": {"confidential": {}, "confidential": {}}}`))
+		s := g.addSite(map[string]testBlob{"confidential": file})
+		g.editState(func() { g.privateOwners[s.id] = signedOwner })
+		host := g.network.NewHost(identity.Peer{Role: identity.RoleGateway, ID: "fills"})
+		server := rpc.NewEndpoint(rpc.Config{Network: host})
+		defer server.Close()
+		listener, err := host.Listen("fills")
+		require.NoError(t, err)
+		go func() { _ = server.Serve(listener, g.gateways[0].gateway.HandleFill) }()
+		callCount := 0
+		listBlobs := func(role identity.Role, id blob.ID, audience string) ([]byte, error) {
+			callCount++
+			endpoint := rpc.NewEndpoint(rpc.Config{Network: g.network.NewHost(identity.Peer{Role: role, ID: fmt.Sprint("caller", callCount)})})
+			defer endpoint.Close()
+			part, err := endpoint.Call(t.Context(), rpc.Target{Role: identity.RoleGateway, ID: "fills", Address: "fills"}, rpc.Request{
+				Method: wire.MethodListSiteBlobs, Class: rpc.ClassStream, Header: codec.Marshal(wire.SiteRequest{ID: id, Audience: audience}),
+			})
+			defer part.Release()
+			return slices.Concat(part.Header, part.Payload), err
+		}
+		reply, err := listBlobs(identity.RoleAdmin, s.id, signedOwner)
+		require.NoError(t, err)
+		require.Equal(t, file.id[:], reply)
+		for _, role := range []identity.Role{identity.RoleNode, identity.RoleEdge, identity.RoleGateway, identity.RoleController} {
+			_, err = listBlobs(role, s.id, signedOwner)
+			require.ErrorContains(t, err, "may not call")
+		}
+		_, err = listBlobs(identity.RoleAdmin, s.id, "")
+		require.ErrorContains(t, err, liveness.ErrNotFound.Error())
+		_, err = listBlobs(identity.RoleAdmin, other.id, "")
+		require.ErrorContains(t, err, site.ErrInvalidManifest.Error())
+		require.NotContains(t, err.Error(), "confidential")
+		g.changePolicy(func(policy *membership.Policy) { policy.Blocklist = policy.Blocklist.WithChanges([]blob.ID{s.id}, nil) })
+		_, err = listBlobs(identity.RoleAdmin, s.id, signedOwner)
+		require.ErrorContains(t, err, errBlocked.Error())
 	})
 }
 

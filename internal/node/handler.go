@@ -22,7 +22,7 @@ type method struct {
 }
 
 var methods = map[uint8]method{
-	wire.MethodRead:         newMethod((*service).handleRead, identity.RoleGateway, identity.RoleAdmin),
+	wire.MethodRead:         newMethod((*service).handleRead, identity.RoleGateway),
 	wire.MethodLookup:       newMethod((*service).handleLookup, identity.RoleGateway, identity.RoleAdmin),
 	wire.MethodStore:        newMethod((*service).handleStore, identity.RoleGateway),
 	wire.MethodCommit:       newMethod((*service).handleCommit, identity.RoleGateway),

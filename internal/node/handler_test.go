@@ -161,7 +161,7 @@ func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
 	const node, gateway, admin, controller = identity.RoleNode, identity.RoleGateway, identity.RoleAdmin, identity.RoleController
 	expectedRoles := map[uint8][]identity.Role{
 		wire.MethodExchangeCommittee: {node, gateway, admin, controller},
-		wire.MethodRead:              {gateway, admin}, wire.MethodStore: {gateway}, wire.MethodCommit: {gateway},
+		wire.MethodRead:              {gateway}, wire.MethodStore: {gateway}, wire.MethodCommit: {gateway},
 		wire.MethodLookup: {gateway, admin}, wire.MethodListRecords: {node, admin, gateway}, wire.MethodGetPair: {node, gateway},
 		wire.MethodGetDigests: {node}, wire.MethodGetGroups: {node}, wire.MethodGetSymbols: {node},
 		wire.MethodListHoldings: {admin}, wire.MethodListDenials: {admin}, wire.MethodVerifyPairs: {gateway}, wire.MethodKeepUpload: {gateway},

@@ -47,6 +47,6 @@ has a path without lookups, and an added reference has none, and verifies the sl
   the old ones. The end-to-end test found it. A `HEAD` of each file now comes first, and replaces the attempt to add a reference to a new one. The browser client requires a visibility.
 - **Content types come from a fixed table,** which both clients share, and so does the canonical JSON. `mime.TypeByExtension` reads the machine's files, which would change a site's ID.
 - **`site get` downloads into a staging directory** under numeric names, and renames through `os.Root`. So it reuses `GetFile`, which follows symbolic links by design.
-- **`prewarm --site` reads the manifest from the nodes,** which now let an admin read slivers. Through a gateway it would need a token of the site's owner, which an admin could create anyway.
+- **`prewarm --site` asks a gateway for the manifest's blob IDs.** The first version read the manifest from the nodes, which let an admin read any content: see [bug 6080](../bugs/bug-6080-admin-reads-slivers.md).
 - **Access is checked before the manifest is loaded.** One round trip more at a site's first read, but anonymous polls before a launch cannot queue ahead of a buyer for the load. Parse errors are cached, and
   a blob that does not start with `{` is refused at its first stripe. 250,000 files (38 MB) parse in 1.3 s.
