@@ -93,7 +93,7 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 		reader.KeepForRetry()
 	}
 	if viaSite != nil {
-		result, err = g.restrictSiteResult(w, viaSite, result, err)
+		result, err = g.restrictSiteResult(w, viaSite, reader, result, err)
 	}
 	record := result.Record
 	ranges, isPartial := resolveRanges(specs, record.Size)

@@ -28,13 +28,13 @@ type ReferenceFinder func(ctx context.Context, id blob.ID, reference blob.Refere
 func (c *caller) isLimitedToBlob() bool { return c.signed != nil && c.signed.BlobID != nil }
 
 // restrictSiteResult narrows the outcome of opening a site's file to what the manifest and the token allow. The nodes decide
-// per owner and name one reference, so the site's own needs a lookup only if the owner has another too.
-func (g *Gateway) restrictSiteResult(w *responseWriter, s *siteRead, result liveness.Result, err error) (liveness.Result, error) {
+// per owner, and one of them names a reference, so the site's own needs a lookup unless a lease confirms it.
+func (g *Gateway) restrictSiteResult(w *responseWriter, s *siteRead, reader *fetch.Reader, result liveness.Result, err error) (liveness.Result, error) {
 	// A gateway answers an edge as unavailable if the token lacks the reference, since other reads may share the fetch.
 	mayBeRefused := g.config.Upstream != nil && errors.Is(err, download.ErrUnavailable) && !errors.Is(err, admission.ErrOverloaded)
-	named := result.Record.Reference
+	leased := reader.GetLeasedReference()
 	if w.caller.isLimitedToBlob() &&
-		(mayBeRefused || err == nil && result.IsPrivate && (named.Owner != w.caller.Owner || !site.IsReferenceName(named.Name, w.siteID))) {
+		(mayBeRefused || err == nil && result.IsPrivate && (leased.Owner != w.caller.Owner || !site.IsReferenceName(leased.Name, w.siteID))) {
 		checked, checkError := g.checkSiteReference(w.clientContext, &w.caller, s.file.BlobID, s.requester)
 		if checkError != nil {
 			return result, checkError

@@ -16,6 +16,8 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/cache"
+	"github.com/vanterra/gimbal/internal/gateway/download"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
 	"github.com/vanterra/gimbal/internal/membership"
@@ -139,6 +141,58 @@ func TestManifestGrantsNothing(t *testing.T) {
 		_, err := g.edge.gateway.config.Upstream.RequestTicket(t.Context(), wire.TicketRequest{ID: other.id, Token: []byte(limited)})
 		require.ErrorIs(t, err, liveness.ErrNotFound)
 	})
+}
+
+// leasedCopy is a fetch.Source that announces the stored record of a blob, and returns a lease on reference.
+type leasedCopy struct {
+	cluster   *fakeCluster
+	reference *blob.Reference
+}
+
+func (c leasedCopy) SelectAttempt(fetch.Request, time.Duration) fetch.Attempt { return c }
+
+func (leasedCopy) GetName() string { return "copy" }
+
+func (c leasedCopy) Fetch(ctx context.Context, request fetch.Request, sink download.Sink) (cache.Result, error) {
+	checkTime := time.Now()
+	result, err := c.cluster.Fetch(ctx, request.Request, sink)
+	if result.IsPrivate {
+		result.Record.Reference = *c.reference
+	}
+	return cache.Result{Result: result, CheckTime: checkTime, LeaseEpoch: c.cluster.keys.Committee.Epoch}, err
+}
+
+// Bug 6081: the record of a read comes from one node, which may have missed the deletion of the site's reference.
+func TestOnlyALeaseOnTheReferenceOfASiteReplacesItsLookup(t *testing.T) {
+	for name, expectedStatus := range map[string]int{"no lease": 404, "lease on another reference": 404, "lease on the site's reference": 200} {
+		t.Run(name, func(t *testing.T) {
+			runEdgeGroup(t, 0, remoteRoundTrip, func(t *testing.T, g *edgeGroup) {
+				file := g.addPrivateBlob(100)
+				s := g.addSite(map[string]testBlob{"a": file})
+				record := g.records[file.id]
+				record.Reference = blob.Reference{Owner: signedOwner, Name: site.GetReferenceName(s.id)}
+				g.editState(func() { g.records[file.id] = g.keys.SignRecord(record) })
+				leased := record.Reference
+				if expectedStatus == http.StatusNotFound {
+					leased.Name = "another"
+				}
+				if name != "no lease" {
+					g.gatewayConfig.Copies = leasedCopy{g.fakeCluster, &leased}
+				}
+				g.stopEdge()
+				g.addGateway(getGatewayID(0))
+				g.gateways[0].gateway.config.FindReference = func(context.Context, blob.ID, blob.Reference) (int64, error) { return 0, liveness.ErrNotFound }
+				g.addIssuer()
+				g.startEdge()
+				time.Sleep(2 * time.Second)
+				ownerToken := signToken(t, signedtoken.Claims{Scope: scopeRead})
+				for _, h := range []*harness{g.edge, g.gateways[0]} {
+					require.Equal(t, http.StatusOK, h.sendGet(getSignedPath(ownerToken, file.path)).Code) // It caches the record.
+					require.Equal(t, expectedStatus, h.sendGet(s.getSignedRoot(t)+"a").Code)
+				}
+			})
+		})
+	}
 }
 
 func TestOnlyAnAdminListsTheBlobsOfASite(t *testing.T) {

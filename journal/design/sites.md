@@ -12,10 +12,8 @@ It may read a private file only through the reference `site/ID`, but the nodes d
 | Trust the owner's decision | A creator's manifest could name any private blob of that owner. |
 | An audience of owner and site, at the nodes | Exact, but it changes the index, the leases and the whole copies, and caches could no longer share an owner's results. Not built. |
 | Look the reference up for every file | An edge's hit would wait for its link at each file's first read in 25 s, also after a prewarm. |
-| Look it up unless the result names it (chosen) | Only a shared file waits. Lookups are shared, cached under the rules of liveness results, and renewed in the background. |
-
-The last has the weakness of [bug 5940](../bugs/bug-5940-stale-record-opens-s3-object.md): a node that has missed the deletion of the site's reference can still name it. The record is signed, so the file did belong to
-the site, and the manifest must be live; a response checks the reference itself after 1 s. `docs/limits.md` has it.
+| Look it up unless the result names it (first version) | Only a shared file waits, but one stale node can name a deleted reference: [bug 6081](../bugs/bug-6081-stale-record-opens-site-file.md). |
+| Look it up unless a lease confirms it (chosen) | Exact. Distant edges and whole copies have leases. Lookups are shared, cached under the rules of liveness results, and renewed in the background. |
 
 A gateway does not parse the manifest for an edge: the reference is the proof. So each miss of an edge with such a token costs the gateway one lookup per file and 15 s. The edge asks through the call for tickets.
 

@@ -52,7 +52,8 @@ func (s *Fetcher) ServeEdgeRead(
 	if !isStarted && !s.limiter.Memory.HasRoom(admission.UseNewResponse, 0) {
 		return trace, admission.ErrOverloaded
 	}
-	if err := r.prepareEdgeRead(call, run, isStarted); err != nil {
+	sentRecord, err := r.prepareEdgeRead(call, run, isStarted)
+	if err != nil {
 		return r.Trace, err
 	}
 	leaseEpoch := r.result.LeaseEpoch
@@ -62,6 +63,9 @@ func (s *Fetcher) ServeEdgeRead(
 		leaseCtx, cancel := context.WithTimeout(ctx, leaseTimeout)
 		leaseEpoch = s.config.ObtainLeaseEpoch(leaseCtx, r.result)
 		cancel()
+	}
+	if r.result.IsPrivate && sentRecord.Reference != r.result.Record.Reference {
+		leaseEpoch = 0 // The edge would take it for a lease on sentRecord: see GetLeasedReference.
 	}
 	decision := wire.EdgeReadPart{Decision: &wire.ReadDecision{
 		ExpiresAt: r.result.ExpiresAt, IsPrivate: r.result.IsPrivate, LeaseEpoch: leaseEpoch,
@@ -76,13 +80,12 @@ func (s *Fetcher) ServeEdgeRead(
 }
 
 // prepareEdgeRead sends the record as soon as it is known, and returns with the result and every stripe of run.
-func (r *Reader) prepareEdgeRead(call *rpc.Call, run stripeRun, isStarted bool) (err error) {
+func (r *Reader) prepareEdgeRead(call *rpc.Call, run stripeRun, isStarted bool) (sentRecord *blob.Record, err error) {
 	defer r.fetcher.watchForStall(call)()
 	r.onLeftWindow = func(f *fetch) { // Otherwise such fetches would fill the edge's window.
 		hasRecord := wait.IsClosed(f.hasRecord)
 		_ = call.Send(codec.Marshal(wire.EdgeReadPart{IsLookup: !hasRecord, IsDeferred: hasRecord})) // The next part fails too.
 	}
-	var sentRecord *blob.Record
 	for err = errNotApplicable; errors.Is(err, errNotApplicable); {
 		r.releaseHandles()
 		r.record, r.result, r.isStarted = nil, cache.Result{}, isStarted
@@ -92,7 +95,7 @@ func (r *Reader) prepareEdgeRead(call *rpc.Call, run stripeRun, isStarted bool) 
 		if sentRecord == nil {
 			sentRecord = r.record
 			if err := call.Send(codec.Marshal(wire.FillPart{Record: sentRecord})); err != nil {
-				return err
+				return nil, err
 			}
 			if IsUrgentRecord(sentRecord, r.request.Params) {
 				call.Flush()
@@ -103,9 +106,9 @@ func (r *Reader) prepareEdgeRead(call *rpc.Call, run stripeRun, isStarted bool) 
 		}
 	}
 	if err == nil && (r.result.Record.Size != sentRecord.Size || r.record.Size != sentRecord.Size) {
-		return fmt.Errorf("%w: the records have %d and %d bytes", errForgedSize, sentRecord.Size, r.result.Record.Size)
+		return nil, fmt.Errorf("%w: the records have %d and %d bytes", errForgedSize, sentRecord.Size, r.result.Record.Size)
 	}
-	return err
+	return sentRecord, err
 }
 
 // watchForStall sends one notice if no node answers for stallDelay before stop is called.

@@ -93,9 +93,11 @@ func (c *References) findResult(key ReferenceKey, check ReferenceCheck) (result 
 	}
 	if result != nil && !c.isValid(result) {
 		result = nil
+	} else if result != nil && wait.GetAge(result.CheckTime) < fetch.RevalidationAge {
+		return result, nil, false
 	}
 	running, isJoined = c.running[key]
-	if !isJoined && (result == nil || wait.GetAge(result.CheckTime) >= fetch.RevalidationAge) && len(c.running) < maxCheckCount && c.ctx.Err() == nil {
+	if !isJoined && len(c.running) < maxCheckCount && c.ctx.Err() == nil {
 		started := &runningCheck{done: make(chan struct{})}
 		c.running[key], running = started, started
 		c.workers.Go(func() { c.runCheck(key, check, started) })
