@@ -54,26 +54,31 @@ func getGatewayID(index int) string { return fmt.Sprint("g", index) }
 // runEdgeGroup runs test in virtual time, with roundTrip between the edge and the gateways.
 func runEdgeGroup(t *testing.T, gatewayCount int, roundTrip time.Duration, test func(t *testing.T, g *edgeGroup)) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &edgeGroup{fakeCluster: newFakeCluster(t), t: t, network: rpctest.NewNetwork(1), edgeDisk: vfs.NewMem()}
-		g.latency, g.edgeConfig.CacheBytes, g.gatewayConfig.CacheBytes = 5*time.Millisecond, 256<<20, 256<<20
-		g.network.SetDelay(roundTrip/2, roundTrip/2)
-		for index := range gatewayCount {
-			g.addGateway(getGatewayID(index))
-		}
-		g.changePolicy(func(policy *membership.Policy) {
-			policy.Blocklist, policy.Tokens = nil, map[blob.Hash]membership.Token{}
-			policy.Tokens[membership.HashToken(serviceSecret)] = membership.Token{Name: serviceSecret, Owner: serviceSecret, IsS3Service: true}
-			for _, secret := range []string{testToken, otherToken} {
-				policy.Tokens[membership.HashToken(secret)] = membership.Token{Name: secret, Owner: secret, CanDelete: true}
-			}
-		})
-		g.startEdge()
+		g := startEdgeGroup(t, gatewayCount, roundTrip)
 		time.Sleep(2 * time.Second)
 		test(t, g)
 		for _, member := range append(g.gateways, g.edge) {
 			member.requireIdle()
 		}
 	})
+}
+
+func startEdgeGroup(t *testing.T, gatewayCount int, roundTrip time.Duration) *edgeGroup {
+	g := &edgeGroup{fakeCluster: newFakeCluster(t), t: t, network: rpctest.NewNetwork(1), edgeDisk: vfs.NewMem()}
+	g.latency, g.edgeConfig.CacheBytes, g.gatewayConfig.CacheBytes = 5*time.Millisecond, 256<<20, 256<<20
+	g.network.SetDelay(roundTrip/2, roundTrip/2)
+	for index := range gatewayCount {
+		g.addGateway(getGatewayID(index))
+	}
+	g.changePolicy(func(policy *membership.Policy) {
+		policy.Blocklist, policy.Tokens = nil, map[blob.Hash]membership.Token{}
+		policy.Tokens[membership.HashToken(serviceSecret)] = membership.Token{Name: serviceSecret, Owner: serviceSecret, IsS3Service: true}
+		for _, secret := range []string{testToken, otherToken} {
+			policy.Tokens[membership.HashToken(secret)] = membership.Token{Name: secret, Owner: secret, CanDelete: true}
+		}
+	})
+	g.startEdge()
+	return g
 }
 
 func (g *edgeGroup) newAgent(disk vfs.FS, self identity.Peer) *membership.Agent {

@@ -109,10 +109,6 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 		return errUnsatisfiable
 	}
 
-	// A connection of its own takes one stripe in one write, after which the response needs no gateway.
-	if tickets != nil && (record.Size > int64(c.Params.StripeSize) || w.connection == nil) {
-		defer g.scheduleTickets(r.Context(), &w.caller, tickets)()
-	}
 	g.setCacheHeaders(w, result, entityTag, presented.isInPath)
 	w.Header()["X-Cache"] = []string{g.countCacheOutcome(reader.Trace)}
 	w.Header()["Server-Timing"] = []string{g.formatServerTiming(time.Since(w.startTime), reader.Trace)}
@@ -127,6 +123,13 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 		w.Header()["Content-Disposition"] = []string{disposition}
 	}
 	body := bodyWriter{responseWriter: w, gateway: g, id: id}
+	if tickets != nil {
+		body.tickets = &ticketSchedule{gateway: g, ctx: r.Context(), sender: &w.caller, tickets: tickets}
+		defer body.tickets.stopTimer()
+		if record.Size > int64(c.Params.StripeSize) { // Otherwise only a wait for the client can make the response outlast its token.
+			body.tickets.startTimer()
+		}
+	}
 	if w.caller.Owner != "" || viaSite != nil {
 		// A blob can lose its last public reference during the response.
 		body.checkToken = func() (err error) {
@@ -203,7 +206,15 @@ type bodyWriter struct {
 	*responseWriter
 	gateway    *Gateway
 	id         blob.ID
-	checkToken func() error // nil without a token or a site
+	checkToken func() error    // nil without a token or a site
+	tickets    *ticketSchedule // nil except for a signed token at an edge
+}
+
+func (w bodyWriter) WaitUntilDrained() (isDrained bool, err error) {
+	if w.tickets != nil {
+		w.tickets.startTimer()
+	}
+	return w.responseWriter.WaitUntilDrained()
 }
 
 func (w bodyWriter) CheckAccess() error {

@@ -83,15 +83,28 @@ type pendingTicket struct {
 	value atomic.Pointer[[]byte]
 }
 
-// scheduleTickets requests tickets in order after maxTicketDelay, or when the signed token of sender expires, unless
-// cancel has been called by then. It retries until ctx or the token's grace period ends.
-func (g *Gateway) scheduleTickets(ctx context.Context, sender *caller, tickets []*pendingTicket) (cancel func() bool) {
+// ticketSchedule obtains the tickets of one response, on whose goroutine its methods run.
+type ticketSchedule struct {
+	gateway *Gateway
+	ctx     context.Context
+	sender  *caller
+	tickets []*pendingTicket
+	timer   *time.Timer
+}
+
+// startTimer requests the tickets in order after maxTicketDelay, or when the signed token of the sender expires, unless
+// stopTimer has been called by then. It retries until ctx or the token's grace period ends. A second call has no effect.
+func (s *ticketSchedule) startTimer() {
+	if s.timer != nil {
+		return
+	}
+	g, sender := s.gateway, s.sender
 	lifetime := sender.signed.ExpiresAt.Sub(g.config.Now())
 	delay := min(lifetime, maxTicketDelay)
-	return time.AfterFunc(delay, func() {
-		ctx, cancel := context.WithTimeout(ctx, min(lifetime-delay, ticketLifetime)+wire.TicketGracePeriod)
+	s.timer = time.AfterFunc(delay, func() {
+		ctx, cancel := context.WithTimeout(s.ctx, min(lifetime-delay, ticketLifetime)+wire.TicketGracePeriod)
 		defer cancel()
-		for _, ticket := range tickets {
+		for _, ticket := range s.tickets {
 			for isActive := true; isActive; isActive = wait.Sleep(ctx, ticketRetryDelay) {
 				if granted, err := g.config.Upstream.RequestTicket(ctx, wire.TicketRequest{ID: ticket.id, Token: []byte(sender.secret)}); err == nil {
 					ticket.value.Store(&granted.Ticket)
@@ -99,5 +112,11 @@ func (g *Gateway) scheduleTickets(ctx context.Context, sender *caller, tickets [
 				}
 			}
 		}
-	}).Stop
+	})
+}
+
+func (s *ticketSchedule) stopTimer() {
+	if s.timer != nil {
+		s.timer.Stop()
+	}
 }
