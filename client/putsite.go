@@ -27,21 +27,13 @@ type StoredSite struct {
 // WithProgress and WithParallelism. Without a visibility, a stored site keeps its own, and a new one is public unless the caller
 // holds one of its files privately, which gives ErrVisibilityConflict.
 func (c *Client) PutSite(ctx context.Context, directory string, list ...Option) (*StoredSite, error) {
-	if info, err := os.Stat(directory); err == nil && !info.IsDir() {
-		return nil, fmt.Errorf("%q is not a directory", directory)
-	}
-	files, skippedPaths := ListFiles(directory)
-	manifest, err := buildManifest(ctx, directory, files)
+	local, err := scanSite(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := manifest.Encode()
-	if err != nil {
-		return nil, err
-	}
-	id, settings := ID(blob.Sum(encoded)), applyOptions(list)
+	id, settings := local.id, applyOptions(list)
 	isListed := map[ID]bool{}
-	files = slices.DeleteFunc(files, func(file File) bool { // Concurrent writes of one reference would delay each other.
+	files := slices.DeleteFunc(local.files, func(file File) bool { // Concurrent writes of one reference would delay each other.
 		isRepeated := isListed[*file.contentID]
 		isListed[*file.contentID] = true
 		return isRepeated
@@ -57,11 +49,11 @@ func (c *Client) PutSite(ctx context.Context, directory string, list ...Option) 
 			return nil, wrapFileError(file.Path, file.Err)
 		}
 	}
-	certificate, err := c.PutBytes(ctx, encoded, append(list, WithProgress(func(int64, int64) {}))...)
+	certificate, err := c.PutBytes(ctx, local.encodedManifest, append(list, WithProgress(func(int64, int64) {}))...)
 	if err != nil {
 		return nil, fmt.Errorf("store the manifest: %w", err)
 	}
-	return &StoredSite{certificate, manifest, skippedPaths}, nil
+	return &StoredSite{certificate, local.manifest, local.skippedPaths}, nil
 }
 
 // selectVisibility returns the default for the site id, and sets isAbsent in files. The gateway's default applies per file, so it
@@ -85,6 +77,28 @@ func (c *Client) selectVisibility(ctx context.Context, id ID, files []File, para
 		}
 		return wrapFileError(file.Path, err)
 	})
+}
+
+// localSite is a directory whose files have been hashed.
+type localSite struct {
+	id              ID
+	manifest        *Manifest
+	encodedManifest []byte
+	files           []File
+	skippedPaths    []string
+}
+
+func scanSite(ctx context.Context, directory string) (local localSite, err error) {
+	if info, err := os.Stat(directory); err == nil && !info.IsDir() {
+		return local, fmt.Errorf("%q is not a directory", directory)
+	}
+	local.files, local.skippedPaths = ListFiles(directory)
+	if local.manifest, err = buildManifest(ctx, directory, local.files); err != nil {
+		return local, err
+	}
+	local.encodedManifest, err = local.manifest.Encode()
+	local.id = ID(blob.Sum(local.encodedManifest))
+	return local, err
 }
 
 // buildManifest hashes files, which ListFiles has found in directory, and sets their contentID and Size.

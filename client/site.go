@@ -117,7 +117,8 @@ func (c *Client) ExtendSite(ctx context.Context, id ID, ttl time.Duration, list 
 }
 
 // DeleteSite deletes the caller's references of a site, that of the manifest last, so that a call after an interruption finds
-// the others. It returns ErrNotFound if the caller has never stored the site. It takes WithParallelism.
+// the others. It returns ErrNotFound if the caller has never stored the site. If the manifest is blocked, or was deleted in
+// another way, only DeleteSiteOfDirectory finds the files. It takes WithParallelism.
 func (c *Client) DeleteSite(ctx context.Context, id ID, list ...Option) error {
 	reference := WithReference(site.GetReferenceName(id))
 	err := c.visitSiteBlobs(ctx, id, list, func(ctx context.Context, blobID ID) error {
@@ -133,12 +134,43 @@ func (c *Client) DeleteSite(ctx context.Context, id ID, list ...Option) error {
 	return c.Delete(ctx, id, reference)
 }
 
-// visitSiteBlobs calls visit concurrently, once for each blob that the manifest id lists, until there is an error.
+// DeleteSiteOfDirectory is DeleteSite for the site that PutSite stores for directory, whose ID it returns. It does not read the stored
+// manifest, so it also deletes what an unfinished PutSite has left. It returns ErrNotFound if the caller never had a reference of that site.
+func (c *Client) DeleteSiteOfDirectory(ctx context.Context, directory string, list ...Option) (ID, error) {
+	local, err := scanSite(ctx, directory)
+	if err != nil {
+		return ID{}, err
+	}
+	var hasReference atomic.Bool
+	deleteReference := func(ctx context.Context, blobID ID) error {
+		err := c.Delete(ctx, blobID, WithReference(site.GetReferenceName(local.id)))
+		if err == nil {
+			hasReference.Store(true)
+		} else if errors.Is(err, ErrNotFound) {
+			return nil
+		}
+		return err
+	}
+	if err = visitManifestBlobs(ctx, local.manifest, list, deleteReference); err == nil {
+		err = deleteReference(ctx, local.id)
+	}
+	if err == nil && !hasReference.Load() {
+		err = fmt.Errorf("the files in %q give site %s, of which the caller has no reference: %w", directory, local.id, ErrNotFound)
+	}
+	return local.id, err
+}
+
+// visitSiteBlobs is visitManifestBlobs for the stored manifest id.
 func (c *Client) visitSiteBlobs(ctx context.Context, id ID, list []Option, visit func(context.Context, ID) error) error {
 	manifest, err := c.GetManifest(ctx, id)
 	if err != nil {
 		return err
 	}
+	return visitManifestBlobs(ctx, manifest, list, visit)
+}
+
+// visitManifestBlobs calls visit concurrently, once for each blob that manifest lists, until there is an error.
+func visitManifestBlobs(ctx context.Context, manifest *Manifest, list []Option, visit func(context.Context, ID) error) error {
 	pathsByID := map[ID]string{}
 	for path, file := range manifest.Files {
 		pathsByID[file.BlobID] = path

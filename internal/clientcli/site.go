@@ -2,6 +2,7 @@ package clientcli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -122,15 +123,28 @@ func (c *siteExtendCommand) Run(ctx context.Context, g *Globals) error {
 	return c.printCertificate(gateway.ExtendSite(ctx, c.ID, time.Duration(c.TTL), c.getParallelism()))
 }
 
-type siteDeleteCommand struct{ siteArguments }
+type siteDeleteCommand struct {
+	ID   client.ID `arg:"" optional:"" help:"Site ID."`
+	From string    `env:"-" placeholder:"DIR" predictor:"file" help:"Instead of an ID, the directory that was stored. It needs no stored manifest."`
+	siteFlags
+}
 
 func (c *siteDeleteCommand) Run(ctx context.Context, g *Globals) error {
+	if (c.ID == client.ID{}) == (c.From == "") {
+		return errors.New("expected either a site ID or --from")
+	}
 	gateway, err := c.newClient(g)
-	if err == nil {
-		err = gateway.DeleteSite(ctx, c.ID, c.getParallelism())
+	if err != nil {
+		return err
+	}
+	id := c.ID
+	if c.From != "" {
+		id, err = gateway.DeleteSiteOfDirectory(ctx, c.From, c.getParallelism())
+	} else {
+		err = gateway.DeleteSite(ctx, id, c.getParallelism())
 	}
 	if err != nil {
 		return err
 	}
-	return c.printResult(map[string]any{"blob_id": c.ID, "deleted": true}, c.ID.String()+"  deleted")
+	return c.printResult(map[string]any{"blob_id": id, "deleted": true}, id.String()+"  deleted")
 }

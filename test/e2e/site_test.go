@@ -132,3 +132,36 @@ func TestSiteCommandsActOnOneWholeSite(t *testing.T) {
 	require.NoError(t, os.Symlink("a", filepath.Join(folded, "A")))
 	requireFailure(t, "case-sensitive", getArguments(creatorToken, "get", mixed, "-o", folded)...)
 }
+
+// Bug 6083.
+func TestSiteWithoutAReadableManifestIsDeletedByItsDirectory(t *testing.T) {
+	t.Parallel()
+	c := startEdgeCluster(t)
+	edge := c.getEdge()
+	getArguments := func(arguments ...string) []string {
+		return append(append([]string{"site"}, arguments...), "--gateway", edge.url, "--token", c.Token)
+	}
+	waitForContentStatus := func(content string, expected int) {
+		waitForStatusCode(t, edge, http.MethodGet, "/v1/blobs/"+computeID([]byte(content)), expected)
+	}
+	requireSuccess(t, "", getArguments("put", writeTree(t, map[string]string{"a": "shared"}))...)
+	blocked := writeTree(t, map[string]string{"a": "shared", "b": "of the blocked site"})
+	blockedID := requireSuccess(t, "", getArguments("put", blocked)...)[:64]
+	c.runOperatorCommand(t, "block", blockedID, computeID([]byte("refused")))
+	waitForContentStatus("refused", http.StatusUnavailableForLegalReasons)
+	unfinished := writeTree(t, map[string]string{"a": "of the unfinished site", "b": "refused"})
+	requireFailure(t, "451", getArguments("put", unfinished, "--visibility", "public", "--parallel", "1")...)
+	waitForContentStatus("of the unfinished site", http.StatusOK)
+
+	requireFailure(t, "451", getArguments("delete", blockedID)...)
+	for range 2 {
+		require.Equal(t, blockedID, requireSuccess(t, "", getArguments("delete", "--from", blocked)...)[:64])
+		requireSuccess(t, "", getArguments("delete", "--from", unfinished)...)
+	}
+	waitForContentStatus("of the blocked site", http.StatusNotFound)
+	waitForContentStatus("of the unfinished site", http.StatusNotFound)
+	requireFailure(t, "no reference", getArguments("delete", "--from", writeTree(t, map[string]string{"renamed": "shared"}))...)
+	waitForContentStatus("shared", http.StatusOK)
+	requireFailure(t, "either a site ID or --from", getArguments("delete")...)
+	requireFailure(t, "either a site ID or --from", getArguments("delete", blockedID, "--from", blocked)...)
+}
