@@ -92,7 +92,7 @@ layout's expansion. Their references are due for deletion in the completion's tr
 |---|---|
 | Store the object as a manifest of its parts | Half the cost, but the object has no single ID. |
 | Keep the parts only in `gimbal-s3`'s spool | Half the cost, but one disk holds acknowledged data. |
-| Cache the parts there too | Saves only their read, and needs a quota, an expiry and requests that stay on one instance. |
+| Cache the parts there too | Saves only their read, and needs a quota, an expiry and requests that stay on one instance. [Built later](large-uploads.md). |
 | **Verify a part's read by its ID instead of its MD5** | MD5 was 5% of the profile, half of it here. A part that is a range of a blob still uses it. |
 
 ## Results
