@@ -187,7 +187,9 @@ Both stored 20,000 blobs of 200 bytes, and one stored and deleted 200,000 more.
 | `rotate --wait` of one node, three alternating runs, s | 0.77, 1.00, 1.97 | | 0.99, 0.77, 0.76 | |
 
 - The drop ended 14 minutes after the last deletion. The collector deletes at most 500 records a second, and examined about 740 entries a second on those busy cores.
-  Meanwhile one node had received 16 MB of index pages when it was last sampled, 8 minutes in, and no request got 503. **Neither sync traffic nor freshness was measured at 64 shards.**
+  Meanwhile one node had received 16 MB of index pages when it was last sampled, 8 minutes in, and no request got 503.
+- With 64 shards on 16 nodes, once: dropping 15,000 tombstones took 90 s, and cost each node 36 MB of index pages, or 2.4 KB per tombstone. All 9,996 uncached reads of saved and absent blobs
+  got their 200 or 404. At that rate, 82,000 a day cost 200 MB. **A full-sized index was not measured.**
 - A first upload of 4 KB in a later era took 6.2, 6.0 and 4.9 ms without an expiry, and 6.7, 6.8 and 5.8 ms with one (medians of 300, alternating). That is the reservation.
 
 ## Tests
