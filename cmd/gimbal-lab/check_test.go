@@ -45,6 +45,17 @@ func TestRotationRunsUnattended(t *testing.T) {
 	require.Empty(t, remaining)
 }
 
+func TestSoakReportsEveryTrend(t *testing.T) {
+	networktest.RequireNamespaces(t)
+	requireProgram(t, "nft")
+	output := runLab(t, t.TempDir(), "soak", "--nodes=8", "--rotations=1", "--epoch=5s", "--deletions=2")
+	t.Log(output)
+	require.Regexp(t, `failed deletions: 0 of [1-9]`, output)
+	for _, name := range []string{"node memory, MiB", "gateway goroutines", "controller descriptors", "without expiring blobs", "read p99, ms"} {
+		require.Regexp(t, name+` +[1-9]`, output)
+	}
+}
+
 // startRemoteCheck starts a small cluster and a check of it, and returns once the check has stored some blobs.
 func startRemoteCheck(t *testing.T) (manifest cluster.Manifest, check *exec.Cmd, output *bytes.Buffer) {
 	directory, gimbal := t.TempDir(), filepath.Join(binaryDirectory, "gimbal")

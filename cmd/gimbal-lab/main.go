@@ -29,6 +29,7 @@ type commandLine struct {
 	Bench    benchCommand    `cmd:"" help:"Run a scenario and print its report."`
 	Check    checkCommand    `cmd:"" help:"Inject random faults under load, and check the recorded history against the promises."`
 	Rotation rotationCommand `cmd:"" help:"Run scheduled rotations on nearly full disks, under load and gray failures."`
+	Soak     soakCommand     `cmd:"" help:"Run rotations under uploads, deletions and expiry, and report what grows."`
 	Peers    peersCommand    `cmd:"" help:"Compare Gimbal with MinIO, SeaweedFS and nginx, which must be on PATH."`
 	Density  densityCommand  `cmd:"" help:"Measure the start, listing, expiry and replacement of full nodes."`
 	Up       upCommand       `cmd:"" help:"Run a cluster in the foreground, with each node behind its own link."`

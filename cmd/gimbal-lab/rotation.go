@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -38,20 +39,29 @@ func (c *rotationCommand) Validate() error {
 }
 
 func (c *rotationCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) error {
+	return c.runRotations(ctx, g, logger, nil)
+}
+
+func (c *rotationCommand) runRotations(ctx context.Context, g *globals, logger *slog.Logger, soak *unattended.SoakOptions) error {
 	if err := network.IsolateWithMounts(); err != nil {
 		return err
 	}
 	result, err := unattended.Run(ctx, unattended.Options{
 		Seed: c.Seed, RotationCount: c.RotationCount, NodeCount: c.NodeCount, DiskBytes: int64(c.DiskBytes),
 		Interval: c.Interval, EvictionTimeout: c.EvictionTimeout,
-		Directory: g.Directory, Executable: g.Executable, Logger: logger,
+		Directory: g.Directory, Executable: g.Executable, Logger: logger, Soak: soak,
 	})
 	switch {
 	case result == nil:
 	case c.IsJSON:
 		_ = json.NewEncoder(os.Stdout).Encode(result) // The exit status also reports it.
 	default:
-		fmt.Printf("faults: %v\n", result.FaultCounts)
+		if soak == nil {
+			fmt.Printf("faults: %v\n", result.FaultCounts)
+		} else {
+			err = errors.Join(err, unattended.WriteTrends(os.Stdout, result.Trends))
+			fmt.Printf("failed deletions: %d of %d\n", result.Deletions.Failed, result.Deletions.Total)
+		}
 		fmt.Printf("rotations: %d, of which %d moved 5%% of the slots or more; the largest moved %.1f%%\n",
 			result.RotationCount, result.LargeCount, 100*result.MaxMovedShare)
 		fmt.Printf("unexplained small rotations: %d\nother epochs: %d\n", result.UnexplainedCount, result.OtherEpochCount)

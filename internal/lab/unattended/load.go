@@ -16,6 +16,7 @@ import (
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/lab/measure"
 	"github.com/vanterra/gimbal/internal/lab/workload"
 )
 
@@ -60,23 +61,26 @@ type storedBlob struct {
 
 // load reads a permanent corpus, and uploads and reads back blobs that expire.
 type load struct {
-	urls           []string
-	token          string
-	params         blob.Params
-	pool           *workload.Pool
-	client         *http.Client
-	reads, uploads requestCounter
+	urls                      []string
+	token                     string
+	params                    blob.Params
+	pool                      *workload.Pool
+	client                    *http.Client
+	reads, uploads, deletions requestCounter
 
 	mutex            sync.Mutex // guards the fields below
 	random           *rand.Rand
 	blobCount        int
 	corpus, expiring []storedBlob
+	deleted          []blob.ID
+	readLatencies    measure.Histogram
 }
 
 func newLoad(seed uint64, urls []string, token string, params blob.Params) *load {
 	return &load{
 		urls: urls, token: token, params: params, pool: workload.NewPool(seed), random: rand.New(rand.NewPCG(seed, 2)),
-		client: &http.Client{Transport: client.NewTransport(), Timeout: requestTimeout},
+		readLatencies: measure.Histogram{},
+		client:        &http.Client{Transport: client.NewTransport(), Timeout: requestTimeout},
 	}
 }
 
@@ -114,7 +118,13 @@ func (l *load) runRequests(ctx context.Context, logger *slog.Logger) error {
 			return nil
 		case <-readTicks:
 			b := l.corpus[l.drawNumber(len(l.corpus))]
-			requests.Go(func() { l.reads.recordOutcome(logger, l.readBlob(requestContext, b)) })
+			requests.Go(func() {
+				startTime := time.Now()
+				l.reads.recordOutcome(logger, l.readBlob(requestContext, b))
+				l.mutex.Lock()
+				defer l.mutex.Unlock()
+				l.readLatencies.Add(time.Since(startTime))
+			})
 		case <-uploadTicks:
 			requests.Go(func() {
 				b, err := l.uploadBlob(requestContext, uploadTTL)
@@ -133,18 +143,39 @@ func (l *load) readCorpus(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-func (l *load) uploadBlob(ctx context.Context, ttl time.Duration) (storedBlob, error) {
-	b, query := storedBlob{size: int64(minBlobSize + l.drawNumber(maxBlobSize-minBlobSize))}, ""
+// takeReadLatencies returns those of the corpus since the previous call.
+func (l *load) takeReadLatencies() (latencies measure.Histogram) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	latencies, l.readLatencies = l.readLatencies, measure.Histogram{}
+	return latencies
+}
+
+func (l *load) getExpiringCount() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.expiring)
+}
+
+func (l *load) sendUpload(ctx context.Context, size int, query string) (storedBlob, error) {
+	b := storedBlob{size: int64(size)}
 	l.mutex.Lock()
 	b.number, l.blobCount = l.blobCount, l.blobCount+1
 	l.mutex.Unlock()
-	if ttl > 0 {
-		b.expiryTime, query = time.Now().Add(ttl), "?ttl="+ttl.String()
-	}
 	body, err := l.sendRequest(ctx, http.MethodPut, query, l.pool.NewReader(b.number, b.size), http.StatusCreated)
 	if err == nil {
 		err = json.Unmarshal(body, &b)
 	}
+	return b, err
+}
+
+func (l *load) uploadBlob(ctx context.Context, ttl time.Duration) (storedBlob, error) {
+	expiryTime, query := time.Time{}, ""
+	if ttl > 0 {
+		expiryTime, query = time.Now().Add(ttl), "?ttl="+ttl.String()
+	}
+	b, err := l.sendUpload(ctx, minBlobSize+l.drawNumber(maxBlobSize-minBlobSize), query)
+	b.expiryTime = expiryTime
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err == nil && ttl > 0 {
@@ -168,7 +199,7 @@ func (l *load) sendRequest(ctx context.Context, method, suffix string, body io.R
 	if err != nil {
 		return nil, err
 	}
-	if body != nil {
+	if method != http.MethodGet {
 		request.Header.Set("Authorization", "Bearer "+l.token)
 	}
 	response, err := l.client.Do(request)

@@ -46,6 +46,9 @@ type Result struct {
 	CopiedBytes   int64          `json:"copied_bytes"`
 	MovedBytes    int64          `json:"moved_bytes"`
 	FaultCounts   map[string]int `json:"fault_counts"`
+	// Deletions and Trends are those of a soak.
+	Deletions RequestCounts `json:"deletions,omitzero"`
+	Trends    []Trend       `json:"trends,omitempty"`
 }
 
 // GetCopyRatio divides the bytes that nodes copied or rebuilt by those whose slots changed owner.
@@ -64,7 +67,8 @@ func (r *Result) checkLimits() (err error) {
 	check(float64(r.LargeCount) >= minLargeShare*float64(r.RotationCount),
 		"%d of %d rotations were large, expected %.0f%%", r.LargeCount, r.RotationCount, 100*minLargeShare)
 	check(r.UnexplainedCount == 0, "the status did not explain %d small rotations", r.UnexplainedCount)
-	return err
+	check(r.Deletions.Failed == 0, "%d deletions failed", r.Deletions.Failed)
+	return errors.Join(err, checkTrends(r.Trends))
 }
 
 // observer takes the measurements. It counts moves in the signed committees, and disk use in the kernel.
@@ -75,10 +79,11 @@ type observer struct {
 	copiedBytes      map[committee.NodeID]int64
 	lastRotation     time.Time
 	usageSampleCount int
+	sampler          soakSampler
 }
 
 func newObserver(ctx context.Context, r *run) (*observer, error) {
-	o := &observer{run: r, copiedBytes: map[committee.NodeID]int64{}, lastRotation: time.Now()}
+	o := &observer{run: r, copiedBytes: map[committee.NodeID]int64{}, lastRotation: time.Now(), sampler: soakSampler{run: r}}
 	status, err := r.lab.Cluster.Admin.GetStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -108,8 +113,11 @@ func (o *observer) observeRotations(ctx context.Context) error {
 			o.usageSampleCount++
 			o.result.MeanDiskUsage += (o.getMeanUsage(status) - o.result.MeanDiskUsage) / float64(o.usageSampleCount)
 		}
-		switch elapsed := time.Since(o.lastRotation); {
+		elapsed := time.Since(o.lastRotation)
+		o.sampler.observeStatus(status, elapsed)
+		switch {
 		case o.result.RotationCount == o.RotationCount && elapsed > o.Interval:
+			o.endRotation(ctx)
 			return nil
 		case elapsed > maxIdleIntervalCount*o.Interval:
 			return fmt.Errorf("no rotation has started for %s: %v", elapsed, status.Warnings)
@@ -120,6 +128,14 @@ func (o *observer) observeRotations(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// endRotation takes the samples of a soak, unless no rotation has begun.
+func (o *observer) endRotation(ctx context.Context) {
+	if o.Soak != nil && o.result.RotationCount > 0 {
+		o.sampler.recordSamples(ctx, time.Since(o.lastRotation))
+	}
+	o.sampler.handoverTime = 0
 }
 
 func (o *observer) addCopiedBytes(status control.Status) {
@@ -157,6 +173,7 @@ func (o *observer) recordEpoch(ctx context.Context, status control.Status) error
 		o.Logger.Info("an early epoch", "epoch", next.Epoch, "moved_slot_count", movedCount)
 		return nil
 	}
+	o.endRotation(ctx)
 	o.lastRotation, o.result.MaxMovedShare = time.Now(), max(o.result.MaxMovedShare, share)
 	o.result.RotationCount++
 	isExplanation := func(warning string) bool {

@@ -48,6 +48,8 @@ type Options struct {
 	Directory  string
 	Executable string
 	Logger     *slog.Logger
+	// Soak may be nil.
+	Soak *SoakOptions
 }
 
 // run is the state of one call to Run.
@@ -133,6 +135,9 @@ func (r *run) startCluster(ctx context.Context) error {
 			capacityBytes += float64(r.disks[node.ID].size)
 		}
 	}
+	if r.Soak != nil {
+		return r.load.uploadCorpus(ctx, int64(soakCorpusUsage*capacityBytes))
+	}
 	return r.load.uploadCorpus(ctx, int64(corpusUsage*capacityBytes))
 }
 
@@ -151,6 +156,9 @@ func (r *run) buildConfig() (testbed.Config, error) {
 			case identity.RoleNode:
 				return slices.Concat([]string{self}, command[1:], []string{"--fault-file", string(r.getSwitch(peer.ID))})
 			case identity.RoleController:
+				if r.Soak != nil {
+					command = append(command, "--tombstone-retention", r.Soak.TombstoneRetention.String())
+				}
 				return append(command, "--eviction-timeout", r.EvictionTimeout.String())
 			}
 			return command
@@ -183,7 +191,11 @@ func (r *run) measureRotations(ctx context.Context) (*Result, error) {
 	group, groupContext := errgroup.WithContext(ctx)
 	running, stop := context.WithCancel(groupContext)
 	defer stop()
-	group.Go(func() error { return faults.runFaults(running) })
+	if r.Soak != nil {
+		group.Go(func() error { return r.load.runDeletions(running, r.Soak.DeletionsPerSecond, r.Logger) })
+	} else {
+		group.Go(func() error { return faults.runFaults(running) })
+	}
 	group.Go(func() error { return r.load.runRequests(running, r.Logger) })
 	group.Go(func() error {
 		defer stop()
@@ -194,6 +206,10 @@ func (r *run) measureRotations(ctx context.Context) (*Result, error) {
 	}
 	r.load.readCorpus(ctx, r.Logger)
 	result := o.result
+	if r.Soak != nil {
+		r.load.readDeleted(ctx, r.Logger)
+		result.Deletions, result.Trends = r.load.deletions.getCounts(), o.sampler.getTrends()
+	}
 	result.FaultCounts = faults.counts
 	result.Reads, result.Uploads = r.load.reads.getCounts(), r.load.uploads.getCounts()
 	return &result, result.checkLimits()
