@@ -73,6 +73,11 @@ A failed attempt: a large cluster woke no poll at the end of a transfer, since o
 Every call names every partition. With 4,096 it took 8.9 ms on both sides together and 98 KB, and the collector answers 1,000 a second. Packed varints take 1.55 ms and 37 KB (`BenchmarkCopyTables`, two runs).
 The other calls are 1,000 a second from 2,000 edges, and about 900 from the collector to the nodes. The tables now overflow at 33 million deletions in 24 epochs instead of 2.1 million.
 
+## A short soak
+
+One run of `gimbal-lab soak --nodes 10 --rotations 70 --epoch 10s --deletions 10` took 12 minutes, on a draft of the tombstone floor. None of 36,947 reads, 7,792 uploads and 7,084 deletions failed, and every trend was flat.
+The index stayed at 2,100 to 2,200 records. A node's memory grew most, by 9%, from 90 to 99 MiB, and was still rising. Expired records stay for 7 days, so the soak subtracts them.
+
 ## What stops it next
 
 In the order in which a growing cluster would meet them. Only the sizes of documents are measured.
