@@ -82,7 +82,7 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 		}
 	}
 	if viaSite != nil {
-		request.ArrivalTime, viaSite.requester = time.Now(), request.Requester // The manifest had a timeout of its own.
+		request.ArrivalTime, viaSite.requester = viaSite.arrivalTime, request.Requester
 	}
 
 	reader := g.fetcher.NewReader(r.Context(), request)

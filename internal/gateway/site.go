@@ -38,6 +38,8 @@ type siteRead struct {
 	manifestTicket pendingTicket
 	// hasOwnOrigin means that the request names the site's host.
 	hasOwnOrigin bool
+	// arrivalTime starts the timeout that the checks and the file's read share. It excludes the load of the manifest, which may be large.
+	arrivalTime time.Time
 	// requester is that of the file's read, and recheckTime is when its response next checks the manifest and the site's reference.
 	requester   fetch.Requester
 	recheckTime time.Time
@@ -72,12 +74,14 @@ func (g *Gateway) serveSiteFile(w *responseWriter, r *http.Request, id blob.ID, 
 	} else if err != nil {
 		return err
 	}
+	loadTime := time.Now()
 	manifest, err := g.getManifest(r.Context(), request, read.manifestResult.Record.Size)
 	if errors.Is(err, site.ErrInvalidManifest) {
 		return &apiError{http.StatusNotFound, "invalid_manifest", err.Error()}
 	} else if err != nil {
 		return err
 	}
+	read.arrivalTime = w.startTime.Add(time.Since(loadTime))
 	var isFound bool
 	if read.file, isFound = manifest.FindFile(r.PathValue("path")); !isFound {
 		return errNoSiteFile

@@ -35,7 +35,7 @@ func (g *Gateway) restrictSiteResult(w *responseWriter, s *siteRead, reader *fet
 	leased := reader.GetLeasedReference()
 	if w.caller.isLimitedToBlob() &&
 		(mayBeRefused || err == nil && result.IsPrivate && (leased.Owner != w.caller.Owner || !site.IsReferenceName(leased.Name, w.siteID))) {
-		checked, checkError := g.checkSiteReference(w.clientContext, &w.caller, s.file.BlobID, s.requester)
+		checked, checkError := g.checkSiteReference(w.clientContext, &w.caller, s.file.BlobID, s.requester, s.arrivalTime)
 		if checkError != nil {
 			return result, checkError
 		}
@@ -58,7 +58,7 @@ func (g *Gateway) checkSiteAccess(ctx context.Context, w *responseWriter, s *sit
 		return err
 	}
 	for startTime := time.Now(); ; {
-		_, err := g.checkSiteReference(ctx, &w.caller, s.file.BlobID, s.requester)
+		_, err := g.checkSiteReference(ctx, &w.caller, s.file.BlobID, s.requester, time.Now())
 		if err == nil || errors.Is(err, liveness.ErrNotFound) || time.Since(startTime) >= fetch.StreamTimeout || !wait.Sleep(ctx, siteRecheckInterval) {
 			return err
 		}
@@ -66,10 +66,10 @@ func (g *Gateway) checkSiteAccess(ctx context.Context, w *responseWriter, s *sit
 }
 
 // checkSiteReference returns liveness.ErrNotFound unless the site that limits sender holds id by a live reference of sender's
-// owner. Only an edge uses requester.
-func (g *Gateway) checkSiteReference(ctx context.Context, sender *caller, id blob.ID, requester fetch.Requester) (*cache.Result, error) {
+// owner. It waits until fetch.FirstByteTimeout after startTime. Only an edge uses requester.
+func (g *Gateway) checkSiteReference(ctx context.Context, sender *caller, id blob.ID, requester fetch.Requester, startTime time.Time) (*cache.Result, error) {
 	key := sitecache.ReferenceKey{BlobID: id, SiteID: *sender.signed.BlobID, Owner: sender.Owner}
-	return g.siteReferences.CheckReference(ctx, key, func(ctx context.Context) (expiresAt int64, checkTime time.Time, err error) {
+	return g.siteReferences.CheckReference(ctx, key, startTime.Add(fetch.FirstByteTimeout), func(ctx context.Context) (expiresAt int64, checkTime time.Time, err error) {
 		if checkTime = time.Now(); g.config.Upstream == nil {
 			expiresAt, err = g.config.FindReference(ctx, id, blob.Reference{Owner: key.Owner, Name: site.GetReferenceName(key.SiteID)})
 			return expiresAt, checkTime, err
@@ -90,7 +90,7 @@ func (g *Gateway) authorizeEdgeRead(w *responseWriter, presented credentials, id
 		return nil, err
 	}
 	w.siteID = *w.caller.signed.BlobID
-	if siteReference, err = g.checkSiteReference(w.clientContext, &w.caller, id, fetch.Requester{}); errors.Is(err, liveness.ErrNotFound) {
+	if siteReference, err = g.checkSiteReference(w.clientContext, &w.caller, id, fetch.Requester{}, time.Now()); errors.Is(err, liveness.ErrNotFound) {
 		return nil, errForeignBlob
 	}
 	return siteReference, err

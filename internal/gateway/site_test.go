@@ -9,12 +9,14 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/cache"
 	"github.com/vanterra/gimbal/internal/gateway/download"
@@ -289,6 +291,48 @@ func TestTakedownEndsTheResponsesOfASite(t *testing.T) {
 						require.LessOrEqual(t, client.duration, takedownDelay+test.maxDelay+2*client.writeDelay)
 					}
 					require.Equal(t, test.status, h.sendRequest(http.MethodHead, s.getSignedRoot(t)+"a", nil).Code)
+				})
+			})
+		}
+	}
+}
+
+// Bug 6084: each step of a read had a timeout of its own.
+func TestSiteReadIsRefusedWithinOneSecond(t *testing.T) {
+	for _, step := range []string{"manifest", "file", "reference", "file and reference"} {
+		for _, role := range []string{"edge", "gateway"} {
+			t.Run(step+" at "+role, func(t *testing.T) {
+				runWithIssuer(t, func(t *testing.T, g *edgeGroup) {
+					h, file := map[string]*harness{"edge": g.edge, "gateway": g.gateways[0]}[role], g.addPrivateBlob(100)
+					s := g.addSite(map[string]testBlob{"a": file})
+					g.addSiteReference(s, file, blob.NoExpiry)
+					if strings.Contains(step, "reference") {
+						g.gateways[0].gateway.config.FindReference = func(ctx context.Context, _ blob.ID, _ blob.Reference) (int64, error) {
+							<-ctx.Done()
+							return 0, wire.ErrUndecided
+						}
+					}
+					g.editState(func() {
+						g.beforeFetch = func(ctx context.Context, request download.Request) error {
+							switch {
+							case request.ID == s.id && request.StripeCount == 0 && step != "manifest":
+								wait.Sleep(ctx, 300*time.Millisecond)
+							case request.ID == s.id && request.StripeCount > 0 && step == "manifest", request.ID == file.id && strings.Contains(step, "file"):
+								<-ctx.Done()
+							}
+							return ctx.Err()
+						}
+					})
+					path, startTime := s.getSignedRoot(t)+"a", time.Now()
+					statuses := make(chan int, 5)
+					for range cap(statuses) {
+						go func() { statuses <- h.sendGet(path).Code }()
+					}
+					for range cap(statuses) {
+						require.Equal(t, http.StatusServiceUnavailable, <-statuses)
+					}
+					require.LessOrEqual(t, time.Since(startTime), time.Second)
+					time.Sleep(time.Minute)
 				})
 			})
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/admission"
+	"github.com/vanterra/gimbal/internal/gateway/download"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/site"
 )
@@ -53,7 +54,7 @@ func NewManifests(capacity int64) *Manifests {
 }
 
 // GetManifest returns the manifest id, which has size bytes. One of the concurrent callers that miss it calls its readContent,
-// and if that fails without site.ErrInvalidManifest, the next one does.
+// and if that fails for a cause that may be the caller's own, the next one does.
 func (c *Manifests) GetManifest(ctx context.Context, id blob.ID, size int64, readContent func() ([]byte, error)) (*site.Manifest, error) {
 	if err := site.CheckManifestSize(size); err != nil {
 		return nil, err
@@ -74,12 +75,17 @@ func (c *Manifests) GetManifest(ctx context.Context, id blob.ID, size int64, rea
 		case <-ctx.Done():
 			return nil, admission.ErrOverloaded
 		case <-entry.done:
-			if entry.element != nil { // It may have been evicted since.
+			if entry.element != nil || isClusterError(entry.err) { // It may have been evicted since.
 				return entry.manifest, entry.err
 			}
 		}
 	}
 	return entry.manifest, entry.err
+}
+
+// isClusterError reports whether another caller's load would probably end with err too, after the same wait.
+func isClusterError(err error) bool {
+	return errors.Is(err, fetch.ErrTimeout) || errors.Is(err, admission.ErrOverloaded) || errors.Is(err, download.ErrUnavailable)
 }
 
 // findEntry adds a missing entry, for which the caller must call finishLoad.

@@ -63,8 +63,9 @@ func (c *References) Close() {
 	c.workers.Wait()
 }
 
-// CheckReference returns a valid result for key, which the caller must not modify. check may outlast the call.
-func (c *References) CheckReference(ctx context.Context, key ReferenceKey, check ReferenceCheck) (*cache.Result, error) {
+// CheckReference returns a valid result for key, which the caller must not modify, or fetch.ErrTimeout at deadline.
+// check may outlast the call, so that a retry finds its result.
+func (c *References) CheckReference(ctx context.Context, key ReferenceKey, deadline time.Time, check ReferenceCheck) (*cache.Result, error) {
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		result, running, isJoined := c.findResult(key, check)
 		if result != nil {
@@ -75,6 +76,8 @@ func (c *References) CheckReference(ctx context.Context, key ReferenceKey, check
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		case <-time.After(time.Until(deadline)):
+			return nil, fetch.ErrTimeout
 		case <-running.done:
 		}
 		// A check that began before the call may have missed a write, or used a token that has expired.

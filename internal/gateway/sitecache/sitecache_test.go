@@ -68,7 +68,7 @@ func TestReferencesRenewsInTheBackgroundAndCachesNoAbsence(t *testing.T) {
 		var isLive atomic.Bool
 		var checkCount atomic.Int64
 		checkReference := func() error {
-			_, err := c.CheckReference(t.Context(), ReferenceKey{}, func(context.Context) (int64, time.Time, error) {
+			_, err := c.CheckReference(t.Context(), ReferenceKey{}, time.Now().Add(time.Hour), func(context.Context) (int64, time.Time, error) {
 				checkCount.Add(1)
 				checkTime, wasLive := time.Now(), isLive.Load()
 				if time.Sleep(100 * time.Millisecond); !wasLive {
