@@ -53,18 +53,19 @@ func (c Config) toleratesDiskErrors() bool {
 
 // Agent persists and publishes the documents that controllers sign. It is safe for concurrent use.
 type Agent struct {
-	config        Config
-	incarnation   uint64
-	fillAddress   atomic.Pointer[netip.AddrPort]
-	writerKeyID   atomic.Uint32
-	view          atomic.Pointer[View]
-	policy        atomic.Pointer[signedPolicy]
-	changed       atomic.Pointer[chan struct{}]
-	policyChanged atomic.Pointer[chan struct{}]
-	reportDue     chan struct{}
-	faultReports  chan FaultReport
-	probeReport   atomic.Pointer[reachability.Report]
-	getSlowNodes  atomic.Pointer[func() []committee.NodeID]
+	config          Config
+	incarnation     uint64
+	fillAddress     atomic.Pointer[netip.AddrPort]
+	writerKeyID     atomic.Uint32
+	view            atomic.Pointer[View]
+	policy          atomic.Pointer[signedPolicy]
+	changed         atomic.Pointer[chan struct{}]
+	policyChanged   atomic.Pointer[chan struct{}]
+	reportDue       chan struct{}
+	faultReports    chan FaultReport
+	probeReport     atomic.Pointer[reachability.Report]
+	getSlowNodes    atomic.Pointer[func() []committee.NodeID]
+	getPollDeferral atomic.Pointer[func() time.Time]
 	// isPolicyConfirmed and isPolicySearched are set by ConfirmPolicy and EndPolicySearch.
 	isPolicyConfirmed, isPolicySearched atomic.Bool
 	// contactTime is when a controller that has recovered its state last answered a poll, or nil.

@@ -47,6 +47,9 @@ func (a *Agent) ReportNow() {
 	wait.SendSignal(a.reportDue)
 }
 
+// SetPollDeferral makes the poll after a new committee wait until the time that getDeferral returns.
+func (a *Agent) SetPollDeferral(getDeferral func() time.Time) { a.getPollDeferral.Store(&getDeferral) }
+
 // SuspendHeartbeats stops or resumes all heartbeats, and returns the previous value of isSuspended.
 func (a *Agent) SuspendHeartbeats(isSuspended bool) bool { return a.isSuspended.Swap(isSuspended) }
 
@@ -100,6 +103,9 @@ func (s *heartbeatSender) pollUpdates(ctx context.Context) {
 		}
 		if err == nil {
 			retryDelay = 0
+			if getDeferral := s.agent.getPollDeferral.Load(); getDeferral != nil && reply.Documents.Committee != nil {
+				wait.SleepUntil(ctx, (*getDeferral)())
+			}
 			continue
 		}
 		// Log once for each outage, when it has outlasted the quick retries.

@@ -175,7 +175,7 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 	s.reconciler = reconcile.New(reconcile.Config{
 		Config: assignment.Config{
 			Self: config.ID, Store: s.store, Agent: config.Agent, Client: client, Now: config.Now,
-			Logger: config.Logger, Registerer: registerer,
+			Logger: config.Logger, Registerer: registerer, GetCoreDelay: config.Endpoint.GetBackgroundPacer().GetCoreDelay,
 		},
 		Codec: s.codec, IsUploading: s.uploads.isUploading, PendingTimeout: config.PendingTimeout,
 		WaitForCommits: s.commitLocks.waitBeforeSync, SlowSourceTimeout: config.SlowSourceTimeout,

@@ -67,3 +67,17 @@ func TestNewOwnerSpacesItsMergesOnBusyCores(t *testing.T) {
 		require.GreaterOrEqual(t, requestedAt.Load().Sub(*listedAt.Load()), blobCount*time.Millisecond)
 	})
 }
+
+// Bug 5740: every node answered a new committee with a heartbeat at once.
+func TestNodeDefersItsReportOfAnEpochOnBusyCores(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.advanceTime(20 * time.Second)
+		s.getNode('B').process.Load().endpoint.GetBackgroundPacer().AddReport(time.Second)
+		s.advanceEpoch()
+		s.advanceTime(500 * time.Millisecond)
+		require.Equal(t, control.NodeActive, s.getNodeState('A'))
+		require.NotEqual(t, control.NodeActive, s.getNodeState('B'))
+		s.advanceTime(2 * time.Second)
+		require.Equal(t, control.NodeActive, s.getNodeState('B'))
+	})
+}

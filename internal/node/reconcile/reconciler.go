@@ -80,6 +80,7 @@ func New(config Config) *Reconciler {
 
 // Run reconciles until ctx ends.
 func (r *Reconciler) Run(ctx context.Context) {
+	r.Agent.SetPollDeferral(func() time.Time { return r.GetRoles().DeferredUntil })
 	var loops sync.WaitGroup
 	for _, run := range []func(context.Context){r.Syncer.Run, r.Backfiller.Run, r.Releaser.Run, r.Collector.Run, r.converter.Run} {
 		loops.Go(func() { run(ctx) })

@@ -95,13 +95,6 @@ func (p *BackgroundPacer) GetCoreDelay() time.Duration {
 	return max(ownDelay, time.Duration(p.reportedDelay.GetValue(time.Now(), coreDelayTimeConstant)))
 }
 
-// ResetRate repeats the slow start, before a burst of other work that the core delay would show too late.
-func (p *BackgroundPacer) ResetRate() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.rate = min(p.rate, initialRate)
-}
-
 // GetAdmissionDelay returns 0 if work may start, after which the caller calls AddWork. Otherwise it returns when to ask
 // again.
 func (p *BackgroundPacer) GetAdmissionDelay() time.Duration {

@@ -114,27 +114,20 @@ func TestStandbyNodeYieldsTheBusyCoresOfItsSources(t *testing.T) {
 // Bug 5740: a link-limited handover had a rate of maxUsageRatio times its usage, so it ignored that ratio of core delay.
 func TestLinkLimitedWorkYieldsAtOnce(t *testing.T) {
 	const linkRate, callSize = 5e6, 50_000
-	for name, interrupt := range map[string]func(*BackgroundPacer){
-		"overload": func(pacer *BackgroundPacer) {
-			for range 50 {
-				pacer.AddReport(3 * minTargetDelay)
+	synctest.Test(t, func(t *testing.T) {
+		var pacer BackgroundPacer
+		for range int(20 * linkRate / callSize) {
+			time.Sleep(getTransferTime(callSize, linkRate))
+			if pacer.AddReport(minTargetDelay / 4); pacer.GetAdmissionDelay() == 0 {
+				pacer.AddWork(callSize, 0)
 			}
-		},
-		"new epoch": (*BackgroundPacer).ResetRate,
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			var pacer BackgroundPacer
-			for range int(20 * linkRate / callSize) {
-				time.Sleep(getTransferTime(callSize, linkRate))
-				if pacer.AddReport(minTargetDelay / 4); pacer.GetAdmissionDelay() == 0 {
-					pacer.AddWork(callSize, 0)
-				}
-			}
-			pacer.AddWork(linkRate, 0)
-			require.Greater(t, pacer.GetLimit(), 2*linkRate)
-			interrupt(&pacer)
-			require.Positive(t, pacer.GetAdmissionDelay(), name)
-			require.Less(t, pacer.GetLimit(), linkRate/4, name)
-		})
-	}
+		}
+		pacer.AddWork(linkRate, 0)
+		require.Greater(t, pacer.GetLimit(), 2*linkRate)
+		for range 50 {
+			pacer.AddReport(3 * minTargetDelay)
+		}
+		require.Positive(t, pacer.GetAdmissionDelay())
+		require.Less(t, pacer.GetLimit(), linkRate/4)
+	})
 }

@@ -25,7 +25,7 @@ func (s *Syncer) getSpacingDelay(current *assignment.Roles) time.Duration {
 		round, own := s.partitions[partition].round, &current.Partitions[partition]
 		if round != nil && time.Since(round.startedAt) < current.SyncDuration &&
 			(own.NeedsAcceptance() || !own.Announced.IsEmpty() && s.GetSyncTime(partition) == nil) {
-			return s.Client.Endpoint.GetBackgroundPacer().GetCoreDelay()
+			return s.GetCoreDelay()
 		}
 	}
 	return 0

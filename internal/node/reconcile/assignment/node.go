@@ -47,6 +47,8 @@ type Config struct {
 	Store  *store.Store
 	Agent  *membership.Agent
 	Client *wire.Client
+	// GetCoreDelay is that of the bandwidth.BackgroundPacer.
+	GetCoreDelay func() time.Duration
 	// Now is the wall clock. It is used only for expiry and pending data.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -93,13 +95,13 @@ func (n *Node) GetRoles() *Roles {
 	view := n.Agent.GetView()
 	current := n.roles.Load()
 	if current == nil || current.View != view {
-		current = computeRoles(view, n.Self, current)
+		current = computeRoles(view, n.Self, current, n.GetCoreDelay)
 		n.roles.Store(current)
 	}
 	return current
 }
 
-// RunLoop calls step until ctx ends: after each view change, each signal on wake, which may be nil, and the
+// RunLoop calls step until ctx ends: after each view change and its Roles.DeferredUntil, each signal on wake, which may be nil, and the
 // delay that step returned.
 func (n *Node) RunLoop(ctx context.Context, wake <-chan struct{}, step func(context.Context, *Roles) time.Duration) {
 	timer := time.NewTimer(0)
@@ -109,6 +111,14 @@ func (n *Node) RunLoop(ctx context.Context, wake <-chan struct{}, step func(cont
 		timer.Reset(step(ctx, n.GetRoles()))
 		select {
 		case <-changed:
+			if delay := time.Until(n.GetRoles().DeferredUntil); delay > 0 {
+				select {
+				case <-time.After(delay):
+				case <-wake:
+				case <-timer.C:
+				case <-ctx.Done():
+				}
+			}
 		case <-wake:
 		case <-timer.C:
 		case <-ctx.Done():

@@ -14,8 +14,12 @@ import (
 const (
 	startDelayPerReceiver = 30 * time.Millisecond
 	maxStartDelay         = 800 * time.Millisecond
-	// maxSyncDuration is the longest that busy cores spread a new owner's index sync.
-	maxSyncDuration = 8 * time.Second
+	// Before that, every node waits for half to all of deferralRatio times its core delay, so that the CPU time which all
+	// processes spend on an epoch does not add to a burst of reads.
+	deferralRatio = 1000
+	// maxSyncDuration is the longest that busy cores spread a new owner's index sync. With the deferral, it is shorter
+	// than the time for which the cluster's health tolerates an unsynced owner.
+	maxSyncDuration = 6 * time.Second
 )
 
 // Slot is one shard of one partition.
@@ -25,9 +29,11 @@ type Slot struct{ Partition, Shard int }
 type Roles struct {
 	View       *membership.View
 	Partitions []PartitionRoles
-	// installedAt is when the node first saw the committee. Index syncs and scans wait for WorkStartAt.
-	installedAt, WorkStartAt time.Time
-	// SyncDuration is maxSyncDuration, or less after a short epoch, so that rapid epochs still progress.
+	// installedAt is when the node first saw the committee. The next heartbeat and the loops' reaction wait for
+	// DeferredUntil, and index syncs and scans for WorkStartAt.
+	installedAt, DeferredUntil, WorkStartAt time.Time
+	// SyncDuration is maxSyncDuration, or less after a short epoch, so that rapid epochs still progress. It is 0 if writes
+	// wait for the new owners.
 	SyncDuration time.Duration
 }
 
@@ -46,17 +52,22 @@ type PartitionRoles struct {
 }
 
 // computeRoles reuses what previous, which may be nil, has derived from the same committee.
-func computeRoles(view *membership.View, self committee.NodeID, previous *Roles) *Roles {
+func computeRoles(view *membership.View, self committee.NodeID, previous *Roles, getCoreDelay func() time.Duration) *Roles {
 	result := &Roles{View: view}
 	if previous != nil && previous.View.Committee == view.Committee {
 		result.Partitions = slices.Clone(previous.Partitions)
-		result.installedAt, result.WorkStartAt, result.SyncDuration = previous.installedAt, previous.WorkStartAt, previous.SyncDuration
+		result.installedAt, result.DeferredUntil = previous.installedAt, previous.DeferredUntil
+		result.WorkStartAt, result.SyncDuration = previous.WorkStartAt, previous.SyncDuration
 	} else {
 		result.Partitions, result.installedAt = getCommitteeRoles(view.Committee, self), time.Now()
 		if result.SyncDuration = maxSyncDuration; previous != nil {
-			result.SyncDuration = min(maxSyncDuration, previous.GetAge()/2)
+			if result.SyncDuration = min(maxSyncDuration, previous.GetAge()/2); needsNewOwners(view) {
+				result.SyncDuration = 0
+			}
 			result.lowerDepartureEpochs(previous)
-			result.WorkStartAt = time.Now().Add(drawStartDelay(view.Committee, time.Since(previous.installedAt)))
+			halfDeferral := min(deferralRatio*getCoreDelay(), result.SyncDuration/4) / 2
+			result.DeferredUntil = time.Now().Add(halfDeferral + rand.N(1+halfDeferral))
+			result.WorkStartAt = result.DeferredUntil.Add(drawStartDelay(view.Committee, time.Since(previous.installedAt)))
 		}
 	}
 	for partition := range result.Partitions {
@@ -84,6 +95,14 @@ func (r *Roles) lowerDepartureEpochs(previous *Roles) {
 		}
 		own.departureEpoch = min(own.departureEpoch, epoch)
 	}
+}
+
+// needsNewOwners reports whether the running owners that are also voters lack a quorum in some partition.
+func needsNewOwners(view *membership.View) bool {
+	accepted := view.Committee.SelectSlots(func(slot committee.Slot) bool {
+		return slot.Owner == slot.Voter && !view.RoutingState.IsDown(slot.Owner)
+	})
+	return slices.ContainsFunc(accepted, func(shards committee.ShardSet) bool { return shards.Count() < view.Committee.Params.GetQuorum() })
 }
 
 // drawStartDelay returns how long a node postpones the work of c. That stays short beside the previous epoch, so

@@ -59,8 +59,8 @@ type Backfiller struct {
 	tickedAt   time.Time
 	hints      []hint
 	partitions []partitionState
-	// epoch is that of the latest dispatch, and repairEpoch the latest in which a repair was queued.
-	epoch, repairEpoch uint64
+	// repairEpoch is the latest epoch in which a repair was queued.
+	repairEpoch uint64
 	// forecastAt is when findLateSources last examined the sources.
 	forecastAt time.Time
 	// isScanWaiting means that a scan waits for room in the queue.
@@ -131,11 +131,6 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := time.Now()
-	// Every process spends CPU time on a new committee at the same instant.
-	if b.epoch != current.GetEpoch() {
-		b.epoch = current.GetEpoch()
-		b.Pacer.ResetRate()
-	}
 	if now.Sub(b.tickedAt) >= tickInterval {
 		// A longer gap means that this process was idle or paused, and says nothing of its sources.
 		b.queue.measureRates(min(now.Sub(b.tickedAt), 2*tickInterval))

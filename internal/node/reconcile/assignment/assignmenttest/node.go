@@ -44,6 +44,7 @@ func NewNode(t testing.TB, cluster *committeetest.Cluster, self committee.NodeID
 	require.NoError(t, agent.InstallCommittee(cluster.Committee.Bytes()))
 	return assignment.NewNode(assignment.Config{
 		Self: self, Store: index, Agent: agent, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
+		GetCoreDelay: func() time.Duration { return 0 },
 	})
 }
 
