@@ -21,13 +21,14 @@ left the burst of repairs, even with the pacer held at its minimum. And the poll
 ## Changes
 
 1. For 5 s, a slot whose healthy owner is also its voter does not count as absent.
-2. A new owner pauses 300 times the core delay per poll, and four times per merged record, for at most 8 s. This needs no state, and costs nothing on idle cores.
+2. A new owner pauses 300 times the core delay per poll, and four times per merged record, for at most 6 s. This needs no state, and costs nothing on idle cores.
    **Tried first:** admitting polls through the pacer. At its minimum that is one handshake a second, so a second rule had to force them anyway.
 3. Above twice its target, the pacer falls at once from the *used* rate. A link-limited handover had a rate of three times its usage, and so ignored three times the target.
-4. Each epoch repeats the slow start.
+4. Every node defers its next heartbeat and its loops by up to a thousand times its core delay, at most 1.5 s. Neither this nor 2 applies if writes need the new owners for a quorum.
+   **Removed again:** a new slow start in each epoch (`c6b8bed4`). Change 3 had always acted earlier, and rapid epochs would have held the rate at its start.
 5. [The minimum rate rises while it limits the work](../bugs/bug-5901-pacer-starves-work.md). So only started shared pairs still skip the pacer after 2 s.
 
-`rebuild --duration 35s --skip-control --set corpus.size_mb=4000`, seed 5902, one run each, before the spacing of merges. The zone is declared lost at 12.7 s. Before that p99 is 29 to 38 ms.
+`rebuild --duration 35s --skip-control --set corpus.size_mb=4000`, seed 5902, one run each, at `c6b8bed4`. The zone is declared lost at 12.7 s. Before that p99 is 29 to 38 ms.
 
 | | p99 of each 5 s from 10 s on, ms | Failed reads | Repair in the last 10 s, MB/s |
 |---|---|---|---|
@@ -35,6 +36,31 @@ left the burst of repairs, even with the pacer held at its minimum. And the poll
 | With the changes (two runs) | 52, 53, 49, 60, 58; 57, 43, 49, 43, 56 | 0 | 17, 20 |
 | The same with half the target | 47, 46, 38, 44, 47 | 0 | 23 |
 | With the changes, lean layout | 44, 38, 38, 33, 46 | 0 | 73 |
+
+## Where a launch's first second goes
+
+A patched lab repeated `busy-cores` on one cluster, with restarted gateways, and switched variants between trials. The table has the background's p90 in the launch's first second, in ms; that of a control run is 13.
+Each cell lists all quiet trials, and only the cells of one column share a VM. The second VM's builds parsed a committee three times slower, which has since been fixed.
+
+| Variant | Notice of 9 s | Notice of 8 s | Notice of 20 s |
+|---|---|---|---|
+| No rotation | 71, 52 | 137, 66, 62 | 51, 40, 50 |
+| `2c4fb63c`, which met the limit: no rotation; rotation (2 to 5% of steal time) | 73, 67; 142, 117, 131 | | |
+| `baaf5187` | 142 | 207, 419, 314 | |
+| The pacer held at its minimum | 109 | | |
+| A decrease from the used rate; also paced polls | 205, 140; 115, 128 | | |
+| Changes 1 to 3 | | 311, 197, 273 | 131, 169, 150, 97 |
+| Also no routing state for 1.5 s | | 228, 187, 559 | |
+| Also a handover window of 80 ms instead of 250 | | 226, 166, 273 | |
+
+**Wrong guess: that the pacer was the regression.** The older build has the same first second, and even a pacer at its minimum leaves most of the rotation's effect. The crowd alone fills the cores for
+0.5 s, so each further CPU second adds about 40 ms. In the last column the epoch began 0.45 s after the crowd, and the rotation added 3.1 CPU s to the first 1.25 s:
+
+| Parsing the committee | Heartbeats, at both ends | Reconcile loops | Handshakes | Planning and status | Gateways | Handover in flight, and the rest |
+|---|---|---|---|---|---|---|
+| 0.55 | 0.5 | 0.3 | 0.2 | 0.3 | 0.3 | 0.95 |
+
+That led to change 4. The scrub also ignores the cores: at 2 MiB/s on each of 165 nodes it takes 0.3 to 0.6 cores while a pass runs.
 
 ## Leaving it to the kernel
 
