@@ -1,7 +1,6 @@
 package download
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -22,28 +21,28 @@ const (
 	probeTimeout   = 5 * time.Second
 )
 
-// sendProbes follows a successful fetch. It requests one sliver from each new suspect, and from one idle node that looks slow
-// in s. Reads avoid such nodes, so without probes their recovery would go unnoticed.
+// sendProbes follows a successful fetch. It requests one sliver from each new suspect, and from idle nodes that look slow
+// in s: the first, and the holder of the blob's copy. Reads avoid such nodes, so without probes their recovery would go unnoticed.
 func (f *fetch) sendProbes(s *selector) {
 	size := f.estimateSliverSize(0)
 	if 2*size < f.fullSliverSize && f.layout.GetStripeCount() > 1 {
 		return // The short last sliver of a blob is a poor sample.
 	}
 	slowSeconds := 1.5*f.getSliverTime().Seconds() + minSlowSeconds
+	copyShard, hasProbed := wire.GetCopyShard(f.placement.committee.Params, f.ID), false
 	for i, candidate := range f.placement.holders {
 		e := s.estimates[candidate.index]
 		sliverSeconds := e.secondsPerByte * float64(f.fullSliverSize)
 		interval := min(max(toDuration(probeIntervalSlivers*sliverSeconds), minProbeInterval), maxProbeInterval)
-		if s.penalties[i] >= alternatePenalty || !e.isUntested && e.delay+sliverSeconds <= slowSeconds ||
-			!candidate.node.claimProbe(f.now, interval) {
+		isDue := e.isUntested || e.delay+sliverSeconds > slowSeconds && (!hasProbed || candidate.shard == copyShard)
+		if s.penalties[i] >= alternatePenalty || !isDue || !candidate.node.claimProbe(f.now, interval) {
 			continue
 		}
 		if !f.trySpend(size) {
 			return
 		}
-		if f.startProbe(candidate, size); !e.isUntested {
-			slowSeconds = math.Inf(1)
-		}
+		f.startProbe(candidate, size)
+		hasProbed = hasProbed || !e.isUntested
 	}
 }
 
