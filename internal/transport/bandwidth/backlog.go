@@ -60,6 +60,9 @@ type backlogMeter struct {
 	isInstant bool
 	limitedAt time.Time
 
+	// isCalibrated means that firstSample, which has only the time with a standing backlog, has replaced the initial rate.
+	isCalibrated  bool
+	firstSample   rateSample
 	busySample    rateSample // the time with a backlog: measures the rate
 	overallSample rateSample // all the time: a lower bound
 }
@@ -67,6 +70,14 @@ type backlogMeter struct {
 // isLimited is the one definition of a limited link. Peers learn it from the reported rate.
 func (m *backlogMeter) isLimited(now time.Time) bool {
 	return now.Sub(m.limitedAt) < limitWindow
+}
+
+// getReportedRate uses an incomplete first sample too. Peers would answer too low a rate with too little traffic to correct it.
+func (m *backlogMeter) getReportedRate() float64 {
+	if m.firstSample.duration == 0 {
+		return m.rate
+	}
+	return max(m.rate, float64(m.firstSample.size)/m.firstSample.duration.Seconds())
 }
 
 func (m *backlogMeter) getDrainTime(size int) time.Duration {
@@ -126,7 +137,12 @@ func (m *backlogMeter) addBusyTime(now time.Time, drainedSize int) {
 		// The link may have been idle for part of the time, so the sample must not lower the estimate.
 		elapsed = min(elapsed, m.getDrainTime(drainedSize))
 	} else if elapsed >= minTimerDelay {
-		m.limitedAt = now
+		if m.limitedAt = now; !m.isCalibrated {
+			if rate, _ := m.firstSample.addSample(drainedSize, elapsed); rate > 0 {
+				m.rate, m.isCalibrated, m.busySample = max(rate, minLinkRate), true, rateSample{}
+				return
+			}
+		}
 	}
 	rate, isComplete := m.busySample.addSample(drainedSize, elapsed)
 	switch {

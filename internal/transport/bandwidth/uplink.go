@@ -175,7 +175,7 @@ func (u *Uplink) measureBacklog(now time.Time) {
 	u.meter.measureBacklog(now)
 	rate := 0.0
 	if u.meter.isLimited(now) {
-		rate = u.meter.rate
+		rate = u.meter.getReportedRate()
 	}
 	u.reportedRate.Store(int64(rate))
 }
