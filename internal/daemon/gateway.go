@@ -97,7 +97,10 @@ func runGateway(ctx, serviceCtx context.Context, p *servingProcess, config Gatew
 	})
 	lister := inventory.NewReferenceLister(endpoint)
 	handlerConfig.ListServiceTokens, handlerConfig.ListReferences, handlerConfig.ListBlobReferences = agent.ListServiceTokens, lister.ListPartition, lister.ListBlob
-	handlerConfig.Fill = &fetch.PeerConfig{Endpoint: endpoint, SelfID: p.identity.Peer.ID, GetView: agent.GetView, IsLinkLimited: downloader.IsLinkLimited}
+	handlerConfig.Fill = &fetch.PeerConfig{
+		Endpoint: endpoint, SelfID: p.identity.Peer.ID, GetView: agent.GetView,
+		IsLinkLimited: downloader.IsLinkLimited, IsUplinkLimited: func() bool { return endpoint.GetUplinkRate() > 0 },
+	}
 	handlerConfig.Copies, handlerConfig.Downloader, handlerConfig.Uploader = copies, downloader, uploader
 	handlerConfig.Agent, handlerConfig.Blocklist, handlerConfig.MaxBlobSize = agent, agent, int64(config.MaxBlobSize)
 	handlerConfig.CheckReadiness, handlerConfig.ReachesShards = monitor.CheckReadiness, monitor.ReachesShards

@@ -31,11 +31,12 @@ import (
 // fillGroup is several gateways on one fakeCluster.
 type fillGroup struct {
 	*fakeCluster
-	t             *testing.T
-	network       *rpctest.Network
-	members       []*harness
-	isLinkLimited atomic.Bool
-	contentOffset int
+	t               *testing.T
+	network         *rpctest.Network
+	members         []*harness
+	isLinkLimited   atomic.Bool
+	isUplinkLimited atomic.Bool
+	contentOffset   int
 	// copyAge, unless 0, makes every gateway read whole copies, whose results are that old.
 	copyAge time.Duration
 	// rewritePart, if set, changes the replies of every peer.
@@ -56,6 +57,7 @@ func runFillGroup(t *testing.T, gatewayCount int, test func(t *testing.T, g *fil
 			t.Cleanup(endpoint.Close)
 			member := g.startGateway(t, Config{CacheBytes: 256 << 20, Copies: fakeCopies{g}, Fill: &fetch.PeerConfig{
 				Endpoint: endpoint, SelfID: id, GetView: func() *membership.View { return view }, IsLinkLimited: g.isLinkLimited.Load,
+				IsUplinkLimited: g.isUplinkLimited.Load,
 			}})
 			g.members = append(g.members, member)
 			listener, err := host.Listen(id)

@@ -151,6 +151,9 @@ func New(config Config) *Gateway {
 		Origin: origin, Sources: sources, Disk: g.disk, CacheBytes: config.CacheBytes, MemoryBytes: config.MemoryBytes,
 		Now: config.Now, GetCoreTime: config.GetCoreTime, Registerer: config.Registerer,
 	}
+	if config.Fill != nil {
+		fetchConfig.IsUplinkLimited = config.Fill.IsUplinkLimited
+	}
 	if config.Upstream != nil {
 		fetchConfig.CheckLease = func(record *blob.Record, epoch uint64) (time.Time, bool) {
 			return config.Upstream.CheckLease(record.ID, epoch)

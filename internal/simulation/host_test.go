@@ -261,6 +261,7 @@ func (g *gatewayHost) start() {
 		Uploader: uploader, Authorizer: p.agent, Blocklist: p.agent, CacheBytes: g.world.cacheBytes, Now: expiryClock.GetTime, Logger: logger,
 		Fill: &fetch.PeerConfig{
 			Endpoint: p.endpoint, SelfID: g.peer.ID, GetView: p.agent.GetView, IsLinkLimited: func() bool { return g.world.usesFills },
+			IsUplinkLimited: func() bool { return time.Now().Unix()%2 == 0 },
 		},
 		GetCommittee: p.agent.GetCommittee, CheckReadiness: monitor.CheckReadiness,
 	})

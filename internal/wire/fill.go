@@ -20,6 +20,11 @@ type FillRequest struct {
 	MayShrink bool `cbor:"4,keyasint,omitempty"`
 	// Timeout is what remains until the read's deadline, or 0 if it is unknown.
 	Timeout time.Duration `cbor:"5,keyasint,omitempty"`
+	// FetchID, unless 0, lets the receiver delegate a miss to this fetch of the caller, by failing with rpc.ErrOverloaded.
+	FetchID uint64 `cbor:"155,keyasint,omitempty"`
+	// RecalledFetchID, unless 0, is the FetchID of a request that the caller has delegated. The receiver then fails in the
+	// same way, unless it has the first stripe or is fetching it.
+	RecalledFetchID uint64 `cbor:"156,keyasint,omitempty"`
 }
 
 // FillPart is the header of a part of the reply to a FillRequest.

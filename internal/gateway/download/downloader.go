@@ -92,6 +92,7 @@ type Downloader struct {
 
 	stripeCounts         stripeCountMedian
 	readSizes            sizeMedian
+	responseTimes        responseMedian
 	selectorCount        atomic.Uint64
 	copyMisses, copyRate decayingMean
 

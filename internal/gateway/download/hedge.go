@@ -75,7 +75,8 @@ func (f *fetch) getHedgeDelay(queueSeconds float64) time.Duration {
 	if !f.Deadline.IsZero() {
 		limit = min(limit, max(f.Deadline.Sub(f.beginTime)/hedgeRoundCount, minHedgeDelay))
 	}
-	return min(f.downloader.stats.Load().hedgeDelay+toDuration(overrunFactor*queueSeconds), limit)
+	delay := max(f.downloader.stats.Load().hedgeDelay, hedgeDelayResponses*f.downloader.responseTimes.getMedian())
+	return min(delay+toDuration(overrunFactor*queueSeconds), limit)
 }
 
 // checkRequest marks r as late, or sets the time of its next check.

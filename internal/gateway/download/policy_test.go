@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -253,5 +254,22 @@ func TestLastRequestOfAFetchIsHedgedBeforeTheHedgeDelay(t *testing.T) {
 	runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
 		c.network.Pause("n0")
 		require.Less(t, c.measureReads(1), c.downloader.stats.Load().hedgeDelay)
+	})
+}
+
+// Bug 508. The delay is that of busy cores, which no node reports, and it begins before any fetch has ended.
+func TestSuddenDelayOfAllNodesCausesNoHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, blob.Params{ShardCount: 64, PartitionCount: 1, StripeSize: 64 << 10}, 64, 1000)
+		c.editNodes(0, len(c.nodes), func(b *behavior) { b.statusDelay = 2 * time.Millisecond })
+		c.measureReads(10)
+		c.editNodes(0, len(c.nodes), func(b *behavior) { b.statusDelay = 14 * time.Millisecond })
+		c.editNodes(0, 6, func(b *behavior) { b.statusDelay = 24 * time.Millisecond })
+		var reads sync.WaitGroup
+		for range 6 {
+			reads.Go(func() { assert.NoError(t, c.fetchRange(Request{StripeCount: 1})) })
+		}
+		reads.Wait()
+		require.Zero(t, testutil.ToFloat64(c.downloader.metrics.lateRequests))
 	})
 }

@@ -61,6 +61,9 @@ func (r *request) OnPart(part rpc.Part) {
 		return
 	}
 	now := time.Now()
+	if !r.meter.hasPart && r.meter.outstanding == &r.meter.node.readBytes {
+		r.downloader.responseTimes.addSample(now.Sub(r.meter.sendTime))
+	}
 	r.meter.countPart(now, part)
 	r.downloader.arrivalNanoseconds.Store(int64(now.Sub(r.downloader.creationTime)))
 	r.inbox.pushEvent(e)

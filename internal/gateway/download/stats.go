@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/ewma"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
 
@@ -129,4 +130,22 @@ func (m *stripeCountMedian) addSample(stripeCount int) {
 	if steps != target {
 		m.steps.CompareAndSwap(steps, steps+int32(cmp.Compare(target, steps)))
 	}
+}
+
+const (
+	minResponseMedian = 100 * time.Microsecond
+	// responseStepDivisor lets the replies of one fetch double or halve a responseMedian.
+	responseStepDivisor = 32
+)
+
+// responseMedian tracks the median time to the first part of the latest replies of all nodes. It shows a burst at once,
+// where the averages of single nodes take 200 ms, in which hedges would add to the backlog. Concurrent samples may be lost.
+type responseMedian struct{ duration ewma.AtomicDuration }
+
+func (m *responseMedian) getMedian() time.Duration { return m.duration.GetMean() }
+
+func (m *responseMedian) addSample(sample time.Duration) {
+	median := max(m.getMedian(), minResponseMedian)
+	step := median / responseStepDivisor
+	m.duration.Store(int64(max(min(sample, median+step), median-step)))
 }

@@ -44,9 +44,8 @@ type fetch struct {
 	shard        *tableShard
 	client       netip.Addr
 	creationTime time.Time
-	attempt      Attempt // nil if the fetch asks only the nodes
-	isInline     bool    // its creator must call runRequest
-	isBackground bool    // as for its creator's ReadRequest
+	isInline     bool // its creator must call runRequest
+	isBackground bool // as for its creator's ReadRequest
 	ticket       admission.Ticket
 	ctx          context.Context
 	cancel       context.CancelFunc
@@ -63,6 +62,7 @@ type fetch struct {
 
 	// The rest is guarded by shard.mutex.
 	request           Request
+	attempt           Attempt // nil if the fetch asks only the nodes; only the goroutine of the fetch changes it
 	run               stripeRun
 	isStreamed        bool
 	startTime         time.Time // zero until admission
@@ -89,6 +89,10 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
+	delegated, err := r.delegateMiss(run)
+	if err != nil {
+		return nil, err
+	}
 	f := &fetch{fetcher: s, shard: r.shard, client: r.request.Client, creationTime: now, run: run, isStreamed: r.isStreamed}
 	f.isBackground = r.request.IsBackground
 	f.request = Request{Params: r.request.Params, Request: download.Request{
@@ -96,6 +100,7 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 		Class: rpc.ClassRead, Deadline: r.getDeadline(now), Deletions: &s.deletions,
 	}}
 	f.request.IsRouted, f.request.ChangeTime, f.request.NodeWait = r.isForPeer || r.request.IsRouted, r.minCheckTime, &f.nodeWait
+	f.request.fetchID, f.request.delegation = s.fetchCount.Add(1), delegated
 	f.request.Requester, f.request.Client, f.request.IsStarted = r.request.Requester, f.client, isStarted
 	if changeTime := s.getChangeTime(r.request.ID).Load(); changeTime != 0 {
 		f.request.ChangeTime = wait.GetLaterTime(r.minCheckTime, s.creationTime.Add(time.Duration(changeTime)))
@@ -121,9 +126,7 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 	if err := s.limiter.Enqueue(&f.ticket); err != nil {
 		return nil, err
 	}
-	if run.count > 0 && !s.deletions.HasBlob(r.request.ID) {
-		f.attempt = s.selectAttempt(f.request)
-	}
+	f.attempt = s.selectAttempt(f.request)
 	f.hasRecord, f.done, f.stripes = make(chan struct{}), make(chan struct{}), make([]*cache.Entry, run.count)
 	if f.leftWindow = make(chan struct{}); f.ticket.HasWaited() && !f.ticket.IsStream {
 		f.signalLeftWindow() // An edge's window would otherwise hold its reads of cached blobs behind this queue.
@@ -162,11 +165,8 @@ func (f *fetch) runRequest() {
 	if request.StartTime.IsZero() {
 		request.StartTime = f.startTime.Add(grant.YieldTime) // Nodes serve reads in the order of their admission.
 	}
-	if request.IsInline = f.isInline; f.attempt != nil {
-		f.runAttempt(ctx, request)
-	} else {
-		f.fetchFromOrigin(ctx, request)
-	}
+	request.IsInline = f.isInline
+	f.askSources(ctx, request)
 }
 
 func (f *fetch) completeRequest(request Request, result cache.Result, sourceName string, err error) {
@@ -256,6 +256,9 @@ func (k sink) OnStripe(index int, data []byte, proof *blob.RangeProof) {
 	}
 	if _, isFill := f.attempt.(*peer); isFill && k.isCopy {
 		origin.FilledSize = f.record.Size
+	}
+	if _, isRecall := f.attempt.(recall); isRecall { // This is the owner's copy, and its second use.
+		origin.IsShared, origin.IsCopy = true, false
 	}
 	stripe := s.cache.AddStripe(f.request.ID, index, data, proof, origin)
 	if f.run.count > 1 { // After its only stripe, a fetch waits for nothing but the liveness check.

@@ -2,7 +2,7 @@
 //
 // A Reader takes each stripe from memory, the disk, a running fetch or a new one (reader.go, disk.go, table.go),
 // and requests further ones at the pace of its client (stream.go). A fetch waits for admission and then asks the Origin,
-// or a Source that is hedged against it (fetch.go, source.go). Other gateways are such a source (peer*.go). A gateway is
+// or a Source that is hedged against it (fetch.go, source.go). Other gateways are such a source (peer*.go, delegation.go). A gateway is
 // in turn the Origin of the edges (edge_server.go).
 package fetch
 
@@ -61,6 +61,8 @@ type Config struct {
 	Origin Origin
 	// Sources are tried in order. The first that offers an attempt is hedged against the Origin.
 	Sources []Source
+	// IsUplinkLimited is that of PeerConfig.
+	IsUplinkLimited func() bool
 	// CheckLease, unless nil, is revocation.Feed.CheckLease. It keeps the results with a lease valid.
 	CheckLease func(record *blob.Record, epoch uint64) (checkTime time.Time, isValid bool)
 	// ObtainLeaseEpoch, unless nil, is revocation.Collector.ObtainLeaseEpoch. It supplies such leases in a gateway.
@@ -88,6 +90,8 @@ type Fetcher struct {
 	// pinnedBytes is the size of the stripes whose writes may block.
 	pinnedBytes atomic.Int64
 	deletions   liveness.Deletions
+	delegations delegationTable
+	fetchCount  atomic.Uint64
 	// nodeTime is the mean duration of recent fetches from the nodes, and usualNodeTime its value without a backlog.
 	nodeTime, usualNodeTime ewma.AtomicDuration
 

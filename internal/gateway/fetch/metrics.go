@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	fetches, fills, failedFills, joins, trimmedResponses prometheus.Counter
+	fetches, fills, failedFills, delegatedFills, joins, trimmedResponses prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, s *Fetcher) *metrics {
@@ -31,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer, s *Fetcher) *metrics {
 		fetches:          newCounter("fetches", "Fetches sent to the nodes or, by an edge, to the gateways."),
 		fills:            newCounter("fills", "Fetches that another gateway or a whole copy served."),
 		failedFills:      newCounter("failed_fills", "Fills that failed or fell behind, so that the nodes were asked too."),
+		delegatedFills:   newCounter("delegated_fills", "Misses that were left to the gateway that asked, to spare a limited uplink."),
 		joins:            newCounter("joins", "Times that a read joined another read's fetch."),
 		trimmedResponses: newCounter("trimmed_responses", "Times that unsent stripes were dropped for lack of memory."),
 	}

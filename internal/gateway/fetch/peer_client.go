@@ -72,7 +72,11 @@ func (f *fill) OnPart(part rpc.Part) {
 
 // OnDone implements rpc.Receiver.
 func (f *fill) OnDone(err error) {
-	f.err = err
+	if f.err = err; errors.Is(err, rpc.ErrOverloaded) { // It may replace the acknowledgement.
+		f.err = errDelegated
+		f.isAcknowledged.Store(true)
+		f.peer.silenceTime.Store(nil)
+	}
 	close(f.parts)
 	wait.SendSignal(f.signal)
 }
@@ -85,6 +89,10 @@ func (p *peer) AllowInline() {}
 
 // Fetch implements Attempt.
 func (p *peer) Fetch(ctx context.Context, request Request, sink download.Sink) (cache.Result, error) {
+	return p.runFill(ctx, request, sink, 0)
+}
+
+func (p *peer) runFill(ctx context.Context, request Request, sink download.Sink, recalledFetchID uint64) (cache.Result, error) {
 	now := time.Now()
 	f := &fill{peer: p, request: request, sendTime: now, progressTime: now, ticker: time.NewTicker(request.SilenceTimeout)}
 	f.decoder = FillDecoder{Request: request.Request, Params: request.Params, Sink: sink}
@@ -95,6 +103,7 @@ func (p *peer) Fetch(ctx context.Context, request Request, sink download.Sink) (
 		Header: codec.Marshal(wire.FillRequest{
 			ID: request.ID, FirstStripe: request.FirstStripe, StripeCount: request.StripeCount,
 			MayShrink: request.MayShrink, Timeout: max(time.Until(request.Deadline), maxFillIdleTime),
+			FetchID: request.fetchID, RecalledFetchID: recalledFetchID,
 		}),
 	}, f)
 	return f.waitForEnd(ctx, request.IsInline)
@@ -128,11 +137,14 @@ func (f *fill) finish(ctx context.Context, err error) (cache.Result, error) {
 	p, isAcknowledged := f.peer, f.isAcknowledged.Load()
 	f.ticker.Stop()
 	defer f.call.Cancel()
-	if err == nil {
+	switch {
+	case err == nil:
 		// The time per stripe counts, so that a large fill says no more about the peer than a small one.
 		p.addSample(max(time.Since(f.sendTime)-f.peerWait, 0) / time.Duration(max(f.decoder.NeededCount, 1)))
 		p.stall.Store(nil)
-	} else if ctx.Err() == nil && !errors.Is(err, errFillDeclined) {
+	case errors.Is(err, errDelegated):
+		p.addSample(time.Since(f.sendTime))
+	case ctx.Err() == nil && !errors.Is(err, errFillDeclined):
 		if p.addSample(maxOverheadSample); isAcknowledged {
 			p.recordStall(time.Since(f.sendTime))
 		}

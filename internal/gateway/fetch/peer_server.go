@@ -54,10 +54,15 @@ func (s *Fetcher) ServeFill(ctx context.Context, call *rpc.Call, params blob.Par
 	r.isForPeer, r.isStarted, r.mayStream, r.isStreamed = true, true, request.MayShrink, call.Class == rpc.ClassStream
 	r.peerStartTime = time.Unix(0, call.Priority)
 	r.timeout = min(cmp.Or(request.Timeout, StreamTimeout), StreamTimeout)
-	if !r.isStreamed {
+	if r.recalledFetchID = request.RecalledFetchID; !r.isStreamed {
+		r.caller = delegation{call.Peer.ID, request.FetchID}
 		go s.cancelOnNodeSilence(ctx, cancel)
 	}
 	err := r.sendFill(call, run)
+	if errors.Is(err, errDelegated) {
+		s.metrics.delegatedFills.Inc()
+		return rpc.ErrRefused
+	}
 	if errors.Is(err, liveness.ErrNotFound) || errors.Is(err, errNotApplicable) {
 		return call.Send(codec.Marshal(wire.FillPart{IsDeclined: true}))
 	}

@@ -3,6 +3,7 @@ package fetch
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,9 @@ const (
 	ChunkStripeCount = route.ChunkSize / blob.DefaultStripeSize
 	// A peer is asked while it adds at most minOverheadLimit to a fetch, or Request.NodeDelay if that is more.
 	minOverheadLimit = 2 * time.Millisecond
+	// It may also add outlierFactor times as much as the median of medianPeerCount others, up to timeoutNodeTimes fetches
+	// from the nodes. In a launch all peers are slow together, and skipping them would overload the nodes too.
+	outlierFactor, medianPeerCount = 4, 7
 	// maxOverheadSample is the sample of a failure. It bounds the probes that a recovered peer needs.
 	maxOverheadSample = 200 * time.Millisecond
 	// A sample has at least minSampleWeight in a peer's overhead, and replaces a mean that is maxSampleAge old.
@@ -42,6 +46,8 @@ type PeerConfig struct {
 	GetView func() *membership.View
 	// IsLinkLimited reports whether the nodes' uplinks are the bottleneck. Otherwise a fill would only add a hop.
 	IsLinkLimited func() bool
+	// IsUplinkLimited, unless nil, reports whether this gateway's own uplink is a bottleneck. It then delegates misses.
+	IsUplinkLimited func() bool
 }
 
 // Peers is the Source of the other gateways. Rendezvous hashing gives each stripe one cache owner among them, so a
@@ -116,24 +122,54 @@ func (p *Peers) SelectAttempt(request Request, nodeTime time.Duration) Attempt {
 		}
 	})
 	// A peer may still hold a result that this gateway's own write has replaced.
-	if request.IsRouted || !p.config.IsLinkLimited() || time.Since(request.ChangeTime) < MaxResultAge {
+	if !p.config.IsLinkLimited() || time.Since(request.ChangeTime) < MaxResultAge {
 		return nil
 	}
-	owner := table.findOwner(request.ID, request.FirstStripe)
-	if owner == nil || owner.target.ID == p.config.SelfID {
-		return nil
-	}
-	limit, now := max(request.NodeDelay, minOverheadLimit), time.Now()
-	switch silence := owner.getSilence(now); {
-	case silence > timeoutNodeTimes*max(limit, nodeTime):
-	case owner.overhead.GetMean() <= limit:
-		if owner.claimFill(now, nodeTime) {
+	if holderID := request.delegation.gatewayID; holderID != "" {
+		index := slices.IndexFunc(table.peers, func(other *peer) bool { return other.target.ID == holderID })
+		if index >= 0 && table.admitFill(table.peers[index], request, nodeTime) {
+			return recall{table.peers[index]}
+		}
+	} else if !request.IsRouted {
+		owner := table.findOwner(request.ID, request.FirstStripe)
+		if owner != nil && owner.target.ID != p.config.SelfID && table.admitFill(owner, request, nodeTime) {
 			return owner
 		}
-	case silence == 0 && now.Sub(*owner.sampleTime.Load()) > probeIntervalPerPeer*time.Duration(len(table.peers)):
-		owner.sendProbe()
 	}
 	return nil
+}
+
+// admitFill reports whether asking p is expected to be worth its overhead. Otherwise it may probe p.
+func (t *peerTable) admitFill(p *peer, request Request, nodeTime time.Duration) bool {
+	limit, now := max(request.NodeDelay, minOverheadLimit), time.Now()
+	overhead := p.overhead.GetMean()
+	if overhead > limit {
+		limit = max(limit, min(outlierFactor*t.getMedianOverhead(p), timeoutNodeTimes*nodeTime))
+	}
+	switch silence := p.getSilence(now); {
+	case silence > timeoutNodeTimes*max(limit, nodeTime):
+	case overhead <= limit:
+		return p.claimFill(now, nodeTime)
+	case silence == 0 && now.Sub(*p.sampleTime.Load()) > probeIntervalPerPeer*time.Duration(len(t.peers)):
+		p.sendProbe()
+	}
+	return false
+}
+
+// getMedianOverhead returns the median of up to medianPeerCount peers other than excluded, or 0 if there is none.
+func (t *peerTable) getMedianOverhead(excluded *peer) time.Duration {
+	overheads := make([]time.Duration, 0, medianPeerCount)
+	for _, other := range t.peers {
+		if other != excluded && other.target.ID != other.config.SelfID {
+			if overheads = append(overheads, other.overhead.GetMean()); len(overheads) == medianPeerCount {
+				break
+			}
+		}
+	}
+	if slices.Sort(overheads); len(overheads) == 0 {
+		return 0
+	}
+	return overheads[(len(overheads)-1)/2]
 }
 
 // addSample gives sample more weight the older the previous one is.

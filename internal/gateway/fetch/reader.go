@@ -92,6 +92,10 @@ type Reader struct {
 	renewalTime time.Time
 	// peerStartTime is zero, or the rank at the nodes that another gateway has given to its fill.
 	peerStartTime time.Time
+	// caller is zero, or the fetch of another gateway to which the read may delegate a miss.
+	caller delegation
+	// recalledFetchID is as in the read's wire.FillRequest.
+	recalledFetchID uint64
 
 	// minCheckTime is zero, or the earliest start of a check whose result an edge accepts.
 	minCheckTime time.Time

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"time"
 
@@ -46,6 +47,11 @@ type Request struct {
 	SilenceTimeout time.Duration
 	// GetNodeTime returns the current mean duration of a fetch from the nodes. It is set for Attempt.Fetch.
 	GetNodeTime func() time.Duration
+
+	// fetchID is not 0, and unique within the process.
+	fetchID uint64
+	// delegation is zero, or the fetch to which this gateway has delegated the stripes.
+	delegation delegation
 }
 
 // Source is a kind of holder of decoded content, which can stand in for the slivers.
@@ -64,7 +70,11 @@ type Attempt interface {
 	GetName() string
 }
 
+// selectAttempt returns nil if only the Origin is to be asked.
 func (s *Fetcher) selectAttempt(request Request) Attempt {
+	if request.StripeCount == 0 || s.deletions.HasBlob(request.ID) {
+		return nil
+	}
 	request.NodeDelay = s.nodeTime.GetMean() - s.usualNodeTime.GetMean()*4/3 // The third is the mean's noise.
 	for _, source := range s.config.Sources {
 		if attempt := source.SelectAttempt(request, s.nodeTime.GetMean()); attempt != nil {
@@ -91,12 +101,27 @@ func (f *fetch) runAttempt(ctx context.Context, request Request) {
 			f.completeRequest(request, result, f.attempt.GetName(), nil)
 			return
 		}
+		if request.IsInline = false; errors.Is(err, errDelegated) {
+			request.IsRouted, request.delegation = true, delegation{}
+			f.shard.mutex.Lock()
+			f.attempt = s.selectAttempt(request)
+			f.shard.mutex.Unlock()
+			go f.askSources(ctx, request)
+			return
+		}
 		if err != nil && ctx.Err() == nil {
 			s.metrics.failedFills.Inc()
 		}
-		request.IsInline = false
 		go f.fetchFromOrigin(ctx, request)
 	})
+}
+
+func (f *fetch) askSources(ctx context.Context, request Request) {
+	if f.attempt != nil {
+		f.runAttempt(ctx, request)
+	} else {
+		f.fetchFromOrigin(ctx, request)
+	}
 }
 
 func (f *fetch) fetchFromOrigin(ctx context.Context, request Request) {

@@ -137,7 +137,7 @@ func (r *Reader) findFetch(run stripeRun) *fetch {
 		case f.request.Audience != r.request.Audience: // It could not decide for this audience.
 		case r.fetcher.hasChangedSince(r.request.ID, f.creationTime):
 		case !r.minCheckTime.IsZero() && (f.attempt != nil || f.creationTime.Before(r.minCheckTime)):
-		case r.isForPeer && !r.isForEdge && f.isFill(): // Two gateways must not wait for each other.
+		case !r.mayWaitFor(f):
 		case f.request.Class == rpc.ClassStream && !r.isPaced() && f.client != r.request.Client: // It waits behind all reads.
 		case f.request.Class == rpc.ClassStream && r.isPaced() && !f.ticket.IsStream: // It waits behind all streams too.
 		default:
@@ -145,11 +145,6 @@ func (r *Reader) findFetch(run stripeRun) *fetch {
 		}
 	}
 	return nil
-}
-
-func (f *fetch) isFill() bool {
-	_, isPeer := f.attempt.(*peer)
-	return isPeer
 }
 
 // getJoinEnd returns the end of the stripes that the read may expect of f. A read without a record follows a shrink.

@@ -5,11 +5,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/transport/identity"
@@ -18,6 +20,9 @@ import (
 )
 
 const linkRate = 6_000_000 // bytes/s
+
+// refusedPriority makes a node refuse the call after its part.
+const refusedPriority = 1 << 40
 
 var zeros = make([]byte, 1<<20)
 
@@ -43,7 +48,11 @@ func runStar(t *testing.T, nodeCount int, test func(*testing.T, *star)) {
 }
 
 func sendZeros(_ context.Context, call *rpc.Call) error {
-	return call.Send(nil, zeros[:binary.BigEndian.Uint32(call.Header)])
+	err := call.Send(nil, zeros[:binary.BigEndian.Uint32(call.Header)])
+	if call.Priority == refusedPriority {
+		return rpc.ErrRefused
+	}
+	return err
 }
 
 func getTarget(index int) rpc.Target {
@@ -163,6 +172,27 @@ func TestEarlierReadOvertakesAndLearnsTheQueue(t *testing.T) {
 		}
 		require.InEpsilon(t, linkRate, part.Report.BytesPerSecond, 0.25)
 		require.InEpsilon(t, 4*len(zeros)-0.31*linkRate, part.Report.QueuedBytes, 0.1)
+	})
+}
+
+func TestRefusalOvertakesQueuedReplies(t *testing.T) {
+	runStar(t, 2, func(t *testing.T, s *star) {
+		s.network.SetUplinkRate("node-0", linkRate)
+		_, err := s.fetchBytes(1, 0, rpc.ClassRead, refusedPriority, len(zeros))
+		require.ErrorIs(t, err, rpc.ErrOverloaded, "after a part that was sent")
+		var transfers sync.WaitGroup
+		for range 4 {
+			transfers.Go(func() {
+				_, err := s.fetchBytes(1, 0, rpc.ClassRead, 2, len(zeros))
+				assert.NoError(t, err)
+			})
+		}
+		time.Sleep(300 * time.Millisecond)
+		start := time.Now()
+		_, err = s.fetchBytes(1, 0, rpc.ClassRead, refusedPriority, 10)
+		require.ErrorIs(t, err, rpc.ErrOverloaded)
+		require.Less(t, time.Since(start), 10*time.Millisecond)
+		transfers.Wait()
 	})
 }
 

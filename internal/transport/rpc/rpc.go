@@ -27,6 +27,9 @@ var (
 	ErrRejected = errors.New("no reply followed the handshake")
 	// ErrOverloaded means that a limit on calls or buffered bytes was reached, at either end.
 	ErrOverloaded = errors.New("rpc: too many calls or buffered bytes")
+	// ErrRefused is for a Handler to return. Its caller gets ErrOverloaded, ahead of all queued replies unless a part of
+	// its own has been written.
+	ErrRefused = errors.New("rpc: the handler refused the call")
 	// ErrTooLarge means that a message exceeds MaxMessageSize.
 	ErrTooLarge = errors.New("rpc: message exceeds the size limit")
 	// ErrClosed means that the local Endpoint was closed.

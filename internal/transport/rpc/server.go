@@ -3,6 +3,7 @@ package rpc
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -295,7 +296,9 @@ func (s *serverConnection) resolveCall(f *frame) (*Call, error) {
 // finishCall queues the end of the call. It writes on the handler's goroutine, which saves a hand-off.
 func (s *serverConnection) finishCall(call *Call, result error) {
 	end := outgoingMessage{next: frame{kind: frameEnd, class: call.outbox.urgency.Class, callID: call.outbox.callID}}
-	if result != nil {
+	if errors.Is(result, ErrRefused) {
+		end.next.status = statusOverloaded
+	} else if result != nil {
 		text := result.Error()
 		end.next.status, end.remainingSize = statusError, min(len(text), maxErrorSize)
 		end.current = []byte(text[:end.remainingSize])
@@ -306,6 +309,12 @@ func (s *serverConnection) finishCall(call *Call, result error) {
 	}
 	if call.isCancelled || s.err != nil {
 		s.removeCall(call)
+		s.mutex.Unlock()
+		return
+	}
+	if end.next.status == statusOverloaded && !call.outbox.hasStarted {
+		s.cancelCall(call)
+		s.sendControl(end.next)
 		s.mutex.Unlock()
 		return
 	}
