@@ -45,6 +45,8 @@ type edgeGroup struct {
 	policy           membership.Policy
 	isControllerDown atomic.Bool
 	contentOffset    int
+	// getCallDelay, if set, returns how long a gateway leaves a call unanswered.
+	getCallDelay atomic.Pointer[func(gatewayID string) time.Duration]
 	// rewritePart, if set, changes the replies of every gateway.
 	rewritePart atomic.Pointer[func(gatewayID string, header, payload []byte) (newHeader, newPayload []byte)]
 }
@@ -102,6 +104,9 @@ func (g *edgeGroup) addGateway(id string) {
 	require.NoError(g.t, err)
 	go func() {
 		_ = endpoint.Serve(listener, func(ctx context.Context, call *rpc.Call) error {
+			if getDelay := g.getCallDelay.Load(); getDelay != nil {
+				wait.Sleep(ctx, (*getDelay)(id))
+			}
 			if rewrite := g.rewritePart.Load(); rewrite != nil {
 				call.RewritePart = func(header, payload []byte) ([]byte, []byte) { return (*rewrite)(id, header, payload) }
 			}

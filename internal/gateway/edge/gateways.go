@@ -181,7 +181,7 @@ func (c *call) OnDone(err error) {
 	c.deliver(event{call: c, isDone: true, err: err})
 }
 
-// checkSilence is called once per getAnswerTimeout. It reports whether the gateway has sent nothing for two such
+// checkSilence is called at least once per getAnswerTimeout. It reports whether the gateway has sent nothing for two such
 // intervals, although it was probed after the first.
 func (c *call) checkSilence() (isSilent bool) {
 	if count := c.receivedBytes.Load(); count != c.seenBytes {

@@ -110,11 +110,21 @@ func (u *Upstream) Fetch(ctx context.Context, request fetch.Request, sink downlo
 		}
 	}
 	r.startAttempt(owner)
-	timeout := owner.getAnswerTimeout()
+	timeout := r.getCheckInterval()
 	if r.timer = time.NewTimer(timeout); request.IsInline && time.Until(request.Deadline) < timeout {
 		return r.continueRead(ctx)
 	}
 	return r.waitForEnd(ctx, request.IsInline)
+}
+
+// getCheckInterval returns the time between two calls of checkProgress. The round trip of a starved gateway includes its
+// delay, so the interval is no longer than that of a healthy substitute.
+func (r *read) getCheckInterval() time.Duration {
+	interval := r.getLatestAttempt().getAnswerTimeout()
+	if substitute, state := r.selectGateway(r.key, r.tried); state == route.StateHealthy {
+		interval = min(interval, substitute.getAnswerTimeout())
+	}
+	return interval
 }
 
 func (r *read) continueRead(ctx context.Context) (cache.Result, error) {
@@ -144,7 +154,7 @@ func (r *read) waitForEnd(ctx context.Context, isInline bool) (cache.Result, err
 				return r.finishRead(nil, fmt.Errorf("%w: no gateway has made progress for %s", download.ErrUnavailable, fetch.LingerDuration))
 			}
 			r.checkProgress(timerTime)
-			r.timer.Reset(r.getLatestAttempt().getAnswerTimeout())
+			r.timer.Reset(r.getCheckInterval())
 		}
 		if isInline && (!timerTime.IsZero() || r.hasRecord && r.endStripe-r.request.FirstStripe > 1) {
 			return r.continueRead(ctx)
