@@ -184,14 +184,21 @@ func (r *completer) runCompletion(c *completion) (catalog.Commit, error) {
 	})
 }
 
-// storeBlob is step 1. It empties the upload's part cache, so the retry after a corrupt file downloads all parts.
+// storeBlob is step 1. It empties the upload's part cache.
 func (r *completer) storeBlob(c *completion, options []client.Option) error {
 	cachedFiles := r.spool.parts.takeFiles(c.uploadID)
-	defer r.tasks.Go(func() { r.spool.parts.releaseFiles(cachedFiles...) }) // Freeing them takes 0.2 s per GB.
+	releaseFiles := sync.OnceFunc(func() { r.spool.parts.releaseFiles(cachedFiles...) })
+	defer r.tasks.Go(releaseFiles) // Freeing them takes 0.2 s per GB.
 	if isWholeBlob(c.parts) {
 		return r.referenceParts(c, options)
 	}
-	return r.joinParts(c, cachedFiles, options)
+	err := r.joinParts(c, cachedFiles, options)
+	if errors.Is(err, errDamagedSpoolFile) && len(cachedFiles) > 0 {
+		r.logger.Warn("downloading all parts of a completion", "error", err)
+		releaseFiles()
+		err = r.joinParts(c, nil, options)
+	}
+	return r.gateways.translateError(err)
 }
 
 // getCheck adds to the preconditions that the key still has the object from which parts were copied.

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -15,6 +16,8 @@ import (
 )
 
 const partReadConcurrency = 4
+
+var errDamagedSpoolFile = errors.New("a spool file is damaged")
 
 // localPart is a part in a file of the spool.
 type localPart struct {
@@ -53,7 +56,10 @@ func (parts joinedParts) computeID() (client.ID, error) {
 			err = fmt.Errorf("the spooled part before offset %d has the checksum %08x, expected %08x", part.endOffset, checksums[index], part.checksum)
 		}
 	}
-	return id, err
+	if err != nil {
+		return client.ID{}, fmt.Errorf("%w: %w", errDamagedSpoolFile, err)
+	}
+	return id, nil
 }
 
 // checksumWriter is the CRC-32C of the bytes written to it.
@@ -74,25 +80,35 @@ func (r *completer) joinParts(c *completion, cachedFiles []*spoolFile, options [
 	group, ctx := errgroup.WithContext(r.ctx)
 	group.SetLimit(partReadConcurrency)
 	parts, size, downloadSize := make(joinedParts, len(c.parts)), int64(0), int64(0)
+	requests := make([]func() error, len(c.parts))
 	for index, part := range c.parts {
 		size += part.Size
 		if found := slices.IndexFunc(cachedFiles, func(file *spoolFile) bool { return file.id == part.BlobID && file.size == part.Size }); found >= 0 {
 			parts[index] = localPart{io.NewSectionReader(cachedFiles[found], 0, part.Size), size, cachedFiles[found].checksum}
+			requests[index] = func() error { // It fails like a download if the part is blocked or deleted.
+				_, err := c.cluster.Stat(ctx, part.BlobID, client.WithVisibility(client.Private))
+				return err
+			}
 			continue
 		}
 		parts[index] = localPart{SectionReader: io.NewSectionReader(downloads, downloadSize, part.Size), endOffset: size}
 		destination := io.MultiWriter(io.NewOffsetWriter(downloads, downloadSize), (*checksumWriter)(&parts[index].checksum))
 		downloadSize += part.Size
-		group.Go(func() error { return copyPart(ctx, c.cluster, destination, part) })
+		requests[index] = func() error { return copyPart(ctx, c.cluster, destination, part) }
 	}
-	if err = group.Wait(); err == nil {
+	endReservation := r.spool.parts.reserveSpace(downloadSize)
+	for _, sendRequest := range requests {
+		group.Go(sendRequest)
+	}
+	err = group.Wait()
+	if endReservation(); err == nil {
 		c.blobID, err = parts.computeID()
 	}
 	if err == nil {
 		close(c.hasBlobID)
 		_, err = c.cluster.PutWithID(r.ctx, c.blobID, io.NewSectionReader(parts, 0, size), options...)
 	}
-	return r.gateways.translateError(err)
+	return err
 }
 
 func copyPart(ctx context.Context, cluster *client.Client, destination io.Writer, part catalog.Part) error {

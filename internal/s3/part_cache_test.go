@@ -32,7 +32,7 @@ func requireClosed(t *testing.T, file *spoolFile) {
 
 func TestPartCacheEvictsTheOldestPartsBeyondItsShareOfTheFreeSpace(t *testing.T) {
 	freeSize, directory := int64(8*freeSizeFactor), t.TempDir()
-	cache := &partCache{getFreeSize: func() int64 { return freeSize }}
+	cache := &partCache{maxCount: maxCachedPartCount, getFreeSize: func() int64 { return freeSize }}
 	first, second, third := createSpoolFile(t, directory, "1111"), createSpoolFile(t, directory, "2222"), createSpoolFile(t, directory, "3333")
 	cache.addPart("a", first)
 	cache.addPart("a", second)
@@ -49,9 +49,20 @@ func TestPartCacheEvictsTheOldestPartsBeyondItsShareOfTheFreeSpace(t *testing.T)
 	require.Zero(t, cache.openSize)
 }
 
+func TestPartCacheLeavesRoomForFilesThatAreBeingWritten(t *testing.T) {
+	cache, directory := &partCache{maxCount: maxCachedPartCount, getFreeSize: func() int64 { return 4 * freeSizeFactor }}, t.TempDir()
+	first, second := createSpoolFile(t, directory, "1111"), createSpoolFile(t, directory, "2222")
+	cache.addPart("a", first)
+	endReservation := cache.reserveSpace(1)
+	requireClosed(t, first)
+	endReservation()
+	cache.addPart("a", second)
+	require.Equal(t, []*spoolFile{second}, cache.takeFiles("a"))
+}
+
 func TestPartCacheLimitsTheCountAndTheAgeOfItsFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cache := &partCache{getFreeSize: func() int64 { return math.MaxInt64 }}
+		cache := &partCache{maxCount: maxCachedPartCount, getFreeSize: func() int64 { return math.MaxInt64 }}
 		for range maxCachedPartCount + 1 {
 			cache.addPart("a", new(spoolFile))
 		}

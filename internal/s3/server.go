@@ -116,7 +116,7 @@ func (b *backend) startTasks() {
 	b.tasks.Go(func() {
 		for delay := time.Duration(0); wait.Sleep(b.ctx, delay); delay = cleanupInterval {
 			b.spool.parts.evictParts()
-			if err := errors.Join(b.Catalog.DeleteExpiredUploads(b.ctx, uploadCleanupBatchSize),
+			if err := errors.Join(b.Catalog.DeleteExpiredUploads(b.ctx, uploadCleanupBatchSize), b.spool.parts.evictEndedUploads(b.ctx, b.Catalog),
 				b.Catalog.DeleteExpiredWrites(b.ctx, time.Now()), b.accounts.recordDeletedKeys()); err != nil && b.ctx.Err() == nil {
 				b.Logger.Warn("cleaning up the catalog failed, and will be retried", "error", err)
 			}

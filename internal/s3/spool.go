@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,7 +42,10 @@ type spool struct {
 }
 
 func newSpool(ctx context.Context, config Config, cluster *gateways) *spool {
-	return &spool{ctx, config.SpoolDirectory, config.MaxObjectSize, cluster, &partCache{getFreeSize: func() int64 {
+	var descriptorLimit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptorLimit) // After an error it is 0, which disables the cache.
+	maxCount := int(min(descriptorLimit.Cur/descriptorFactor, maxCachedPartCount))
+	return &spool{ctx, config.SpoolDirectory, config.MaxObjectSize, cluster, &partCache{maxCount: maxCount, getFreeSize: func() int64 {
 		usage, _ := vfs.Default.GetDiskUsage(config.SpoolDirectory) // After an error it is 0, which empties the cache.
 		return int64(usage.AvailBytes)
 	}}}
@@ -150,6 +154,7 @@ func (s *spool) storeBody(
 	}
 	digest, err = computeDigest(content.checksum, func(hashes io.Writer) (size int64, err error) {
 		if file != nil {
+			defer s.parts.reserveSpace(content.size)()
 			return file.writeContent(io.TeeReader(source, hashes))
 		}
 		byteCount, err := io.ReadFull(io.TeeReader(source, hashes), memory)

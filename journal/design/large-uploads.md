@@ -17,7 +17,7 @@ CPU s from `perf` over all processes, on 16 nodes and tmpfs, one run each. The s
 | The second pass reads and encodes one stripe at a time | 1.30 to 1.05 s/GB per encoding |
 
 The part cache is never needed: a completion downloads what its instance lacks. A cached file is checked against the CRC-32C of the bytes as received,
-in the pass that computes the object's ID. A part whose own blob is blocked or deleted after its upload no longer fails the completion if it is cached.
+in the pass that computes the object's ID. A HEAD for each cached part finds those that were blocked or deleted since (bug 6100); the figures below precede it.
 
 ## Results
 

@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
@@ -68,6 +70,24 @@ func (c *Catalog) GetUpload(ctx context.Context, bucket *Bucket, key, id string)
 	return queryRow[Upload](ctx, c, s3err.GetNoSuchUploadErr(id),
 		selectUploads+" WHERE id = $1 AND bucket_id = $2 AND object_key = $3 AND expires_at > $4",
 		id, bucket.ID, key, time.Now())
+}
+
+// SelectEndedUploads returns those of ids that name no upload in progress.
+func (c *Catalog) SelectEndedUploads(ctx context.Context, ids []string) ([]string, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	placeholders, arguments := make([]string, len(ids)), make([]any, len(ids))
+	for index, id := range ids {
+		placeholders[index], arguments[index] = fmt.Sprintf("$%d", index+1), id
+	}
+	uploads, err := queryRows[Upload](ctx, c, selectUploads+" WHERE NOT is_complete AND id IN ("+strings.Join(placeholders, ", ")+")", arguments...)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
+		return slices.ContainsFunc(uploads, func(upload Upload) bool { return upload.ID == id })
+	}), nil
 }
 
 // changeUpload runs change if upload is still in progress.
