@@ -280,7 +280,10 @@ func TestS3SlowCompletionKeepsItsClientsAndRunsOnce(t *testing.T) {
 	var putCount atomic.Int32
 	headers.Add(2)
 	proxy.setHandler(func(r *http.Request, forward func() int) {
-		if headers.Wait(); r.Method == http.MethodPut {
+		if r.Method != http.MethodHead { // That reads the state of a cached part.
+			headers.Wait()
+		}
+		if r.Method == http.MethodPut {
 			putCount.Add(1)
 		}
 		forward()
