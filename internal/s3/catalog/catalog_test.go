@@ -274,6 +274,9 @@ func TestUploadsEndByCompletionAbortOrExpiry(t *testing.T) {
 			require.NoError(t, err)
 			require.Empty(t, parts)
 		}
+		endedIDs, err := f.SelectEndedUploads(t.Context(), []string{completed.ID, createUpload(time.Hour).ID, aborted.ID, expired.ID})
+		require.NoError(t, err)
+		require.Equal(t, []string{completed.ID, aborted.ID, expired.ID}, endedIDs)
 		stored, err := f.GetUpload(t.Context(), f.bucket, "key", completed.ID)
 		require.NoError(t, err)
 		require.Equal(t, *object.Object, stored.Object)
