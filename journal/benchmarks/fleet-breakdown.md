@@ -60,3 +60,8 @@ started on the same addresses. The first came 8 s after that start.
 
 `--scale 0.1 --duration 24s --set warmup=6s`, seed 28001, on 26 such VMs. No read failed. The control and test p99 were 43 and 38 ms, and routed 48 and 43 ms. Steal time was 4 to 15% at the median, and makes those ratios meaningless.
 A third of the fetches of slivers were hedged in the control run.
+
+## The question for a second tenth
+
+The fixes for declined copies and for credit under jitter were made in virtual time, and one machine has no such network. Do they hold on these VMs, beside `a8516733` on the same ones? Should handover ignore jitter too?
+And at what rate does the routed tenth, whose load per VM is the full fleet's, begin to fail?
