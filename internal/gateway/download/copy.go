@@ -53,7 +53,7 @@ func (h CopyHolder) GetTimeout() time.Duration { return h.timeout }
 func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration) (CopyHolder, bool) {
 	p, typical := d.getPlacement(request.ID), d.stats.Load()
 	// Without the size, the holder may decline. That costs a round trip, which is too much on a long path.
-	if request.Record == nil && typical.latencySeconds > unlimitedRequestCost/2 {
+	if request.Record == nil && typical.pathSeconds > unlimitedRequestCost/2 {
 		return CopyHolder{}, false
 	}
 	params := p.committee.Params

@@ -85,3 +85,28 @@ func TestHolderIsAskedUnlessItsRateIsFarBelowTheTypicalOne(t *testing.T) {
 		}
 	})
 }
+
+func TestGatewayThatIsShortOfCPUTimeKeepsAskingForCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.DefaultStripeSize}, 4, 200_000)
+		request := Request{ID: c.record.ID, StripeCount: 1, Class: rpc.ClassRead}
+		// selectAfter lets every node's replies take latency for duration.
+		selectAfter := func(latency, duration time.Duration) bool {
+			for range duration / time.Second {
+				time.Sleep(time.Second)
+				f := newFetch(t.Context(), c.downloader, request, nil)
+				for _, member := range f.placement.peers {
+					member.node.latency = latency
+				}
+				f.updateStats()
+				f.close()
+			}
+			_, isFaster := c.downloader.SelectCopyHolder(request, 4*latency+20*time.Millisecond)
+			return isFaster
+		}
+		require.False(t, selectAfter(20*time.Millisecond, time.Second), "a long path")
+		require.True(t, selectAfter(2*time.Millisecond, time.Second))
+		require.True(t, selectAfter(20*time.Millisecond, time.Minute), "slivers would take even more CPU time")
+		require.False(t, selectAfter(20*time.Millisecond, 10*time.Minute), "the path has changed")
+	})
+}
