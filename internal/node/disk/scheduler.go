@@ -205,8 +205,8 @@ func (s *Scheduler) recordRequest(size int, duration time.Duration, mayStall boo
 		s.idleUntil = s.finishedAt.Add(idleTime - credit)
 		quantum, s.excessTime = s.applyUrgency(urgentQuantum), max(0, duration-s.applyUrgency(urgentTolerance))
 	}
-	// Only a request near the limit tells how long the limit takes.
-	if limit := minRequestSize << s.sizeShift; size > limit/2 && duration > quantum*3/2 {
+	// Only a request near the limit tells how long the limit takes. One that ran beside others lowers their number first.
+	if limit := minRequestSize << s.sizeShift; size > limit/2 && duration > quantum*3/2 && s.runningCount <= 1 {
 		s.sizeShift = max(s.sizeShift-1, 0)
 	} else if size > limit/2 && duration < quantum*3/4 && limit < MaxRequestSize {
 		s.sizeShift++
