@@ -65,3 +65,18 @@ A third of the fetches of slivers were hedged in the control run.
 
 The fixes for declined copies and for credit under jitter were made in virtual time, and one machine has no such network. Do they hold on these VMs, beside `a8516733` on the same ones? Should handover ignore jitter too?
 And at what rate does the routed tenth, whose load per VM is the full fleet's, begin to fail?
+
+`--scale 0.1 --duration 30s --set warmup=8s --skip-control` on the 26 VMs with the least steal time of 29, which still had 14 to 17% on average. One run each, with no failed read or wrong answer.
+
+| | `fleet` at `a8516733` | At `a2881642` | Routed at `a8516733` | At `a2881642` |
+|---|---|---|---|---|
+| Storing the corpus, s | 323 | 30 | 279 | 30 |
+| Fetches from a whole copy, % | 46 | 72 | 38 | 84 |
+| Cores | 24.2 | 19.9 | 18.1 | 13.7 |
+| Median; p99, ms | 21; 203 | 17; 81 | 21; 403 (void) | 15; 164 |
+| Restored by the handover in 30 s, of 1,760 MB | 1,208 | 634 | 1,515 | 1,436 |
+
+- Each p99 is that of one or two VMs with over 40% of steal time, so it says little. A third unrouted run, whose handover ignored jitter, had 347 ms from one such VM, and 71 to 91 ms at the next five. It restored 572 MB, starting after 20 s.
+- That VM showed [bug 6061](../bugs/bug-6061-starved-gateway-stops-using-copies.md).
+- **At 1.5 times the rate, the routed tenth collapsed** within 10 s, and failed 36% of its reads. The gateway VMs were 13% idle, with 35% in the tunnels, while the node VMs were half idle. So on this network the limit is between
+  80,000 and 120,000 routed reads a second, at 2.4 to 3.6 Gbit/s per VM.
