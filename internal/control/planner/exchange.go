@@ -5,8 +5,12 @@ import (
 	"slices"
 )
 
-// maxLocalityPassCount bounds the local search of improveLocality.
-const maxLocalityPassCount = 30
+const (
+	// maxLocalityPassCount bounds the local search of improveLocality.
+	maxLocalityPassCount = 30
+	// exchangeGroupSize is the number of random slots among which exchangePartitions tries every pair.
+	exchangeGroupSize = 1024
+)
 
 // exchange moves a shard of firstPartition from first to second, and one of secondPartition back.
 type exchange struct {
@@ -64,19 +68,44 @@ func (a *allocation) listLocalityExchanges(row *share) []exchange {
 		}
 	}
 	var exchanges []exchange
+	bestOutliers := map[*share][]int{}
 	for _, gap := range gaps {
 		for _, other := range a.sharesByPartition[gap] {
 			if !a.canTransfer(other, row, gap) {
 				continue
 			}
-			for _, outlier := range outliers {
-				if a.canTransfer(row, other, outlier) {
-					exchanges = append(exchanges, exchange{row, other, outlier, gap})
-				}
+			selected, isKnown := bestOutliers[other]
+			if !isKnown {
+				selected = a.selectBestTransfers(row, other, outliers)
+				bestOutliers[other] = selected
+			}
+			for _, outlier := range selected {
+				exchanges = append(exchanges, exchange{row, other, outlier, gap})
 			}
 		}
 	}
 	return exchanges
+}
+
+// selectBestTransfers returns, in their order, the partitions whose transfer has the lowest spread for its move count.
+// The cost of an exchange is the sum over its two transfers, so no other can be part of the best one.
+func (a *allocation) selectBestTransfers(donor, receiver *share, partitions []int) (selected []int) {
+	for _, partition := range partitions {
+		if !a.canTransfer(donor, receiver, partition) {
+			continue
+		}
+		moveCount, spread := a.getTransferCost(donor, receiver, partition)
+		isBest := true
+		selected = slices.DeleteFunc(selected, func(previous int) bool {
+			previousCount, previousSpread := a.getTransferCost(donor, receiver, previous)
+			isBest = isBest && (previousCount != moveCount || spread < previousSpread)
+			return previousCount == moveCount && spread < previousSpread
+		})
+		if isBest {
+			selected = append(selected, partition)
+		}
+	}
+	return selected
 }
 
 // exchangePartitions moves about moveCount slots between nodes that own different partitions. With
@@ -91,14 +120,20 @@ func (a *allocation) exchangePartitions(moveCount int, random *rand.Rand) {
 		}
 	}
 	random.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
-	for _, slot := range slots {
-		for _, other := range slots {
-			slot.second, slot.secondPartition = other.first, other.firstPartition
-			if addedCount, _ := a.getExchangeCost(slot); moveCount >= 2 && addedCount == 2 &&
-				a.canTransfer(slot.first, slot.second, slot.firstPartition) &&
-				a.canTransfer(slot.second, slot.first, slot.secondPartition) {
-				a.applyExchange(slot)
-				moveCount -= 2
+	for group := range slices.Chunk(slots, exchangeGroupSize) {
+		for _, slot := range group {
+			for _, other := range group {
+				if moveCount < 2 {
+					return
+				}
+				slot.second, slot.secondPartition = other.first, other.firstPartition
+				if !a.canTransfer(slot.first, slot.second, slot.firstPartition) || !a.canTransfer(slot.second, slot.first, slot.secondPartition) {
+					continue
+				}
+				if addedCount, _ := a.getExchangeCost(slot); addedCount == 2 {
+					a.applyExchange(slot)
+					moveCount -= 2
+				}
 			}
 		}
 	}
