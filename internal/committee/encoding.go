@@ -239,7 +239,6 @@ func buildCommittee(epoch uint64, params blob.Params, content body) (*Committee,
 		slotIndexes:      make([]uint32, slotCount),
 		ownerIndexes:     make([]uint16, slotCount),
 		memberIndexes:    memberIndexes,
-		ownedPartitions:  make([]PartitionSet, len(content.Members)),
 		slotCounts:       make([]int32, len(content.Members)),
 		writerKeys:       writerKeys,
 		revocationEpochs: indexRevocations(content.Revocations),
@@ -253,7 +252,21 @@ func buildCommittee(epoch uint64, params blob.Params, content body) (*Committee,
 	if err := c.decodeRuns(content); err != nil {
 		return nil, err
 	}
+	c.ownedPartitions = c.collectOwnedPartitions()
 	return c, nil
+}
+
+func (c *Committee) collectOwnedPartitions() []PartitionSet {
+	builders, sets := make([]partitionSetBuilder, len(c.Members)), make([]PartitionSet, len(c.Members))
+	for partition := range c.Params.PartitionCount {
+		for _, owner := range c.ownerIndexes[partition*c.Params.ShardCount:][:c.Params.ShardCount] {
+			builders[owner].addIndex(partition)
+		}
+	}
+	for index, builder := range builders {
+		sets[index] = PartitionSet{string(builder)}
+	}
+	return sets
 }
 
 func (c *Committee) decodeRuns(content body) error {
@@ -269,10 +282,6 @@ func (c *Committee) decodeRuns(content body) error {
 		c.slotCounts[owner] += int32(length)
 		for end := position + int(length); position < end; position++ {
 			partition, shard := position%c.Params.PartitionCount, position/c.Params.PartitionCount
-			if partition == 0 || position == end-int(length) {
-				owned := NewPartitionRange(partition, min(partition+end-position, c.Params.PartitionCount))
-				c.ownedPartitions[owner] = c.ownedPartitions[owner].Union(owned)
-			}
 			c.slotIndexes[partition*c.Params.ShardCount+shard] = uint32(slotIndex)
 			c.ownerIndexes[partition*c.Params.ShardCount+shard] = owner
 		}

@@ -46,16 +46,29 @@ func (s PartitionSet) getBound(position int) int {
 }
 
 // Has reports whether index is in the set.
-func (s PartitionSet) Has(index int) bool {
-	return sort.Search(s.getBoundCount(), func(position int) bool { return s.getBound(position) > index })%2 == 1
+func (s PartitionSet) Has(index int) bool { return s.countBoundsUpTo(index)%2 == 1 }
+
+// countBoundsUpTo returns the number of bounds that are at most index.
+func (s PartitionSet) countBoundsUpTo(index int) int {
+	return sort.Search(s.getBoundCount(), func(position int) bool { return s.getBound(position) > index })
 }
 
 // With returns the set with index added.
-func (s PartitionSet) With(index int) PartitionSet { return s.Union(NewPartitionRange(index, index+1)) }
+func (s PartitionSet) With(index int) PartitionSet { return s.setMembership(index, true) }
 
 // Without returns the set with index removed.
-func (s PartitionSet) Without(index int) PartitionSet {
-	return s.Subtract(NewPartitionRange(index, index+1))
+func (s PartitionSet) Without(index int) PartitionSet { return s.setMembership(index, false) }
+
+// setMembership only copies the bounds around index, since callers build sets of a thousand ranges one index at a time.
+func (s PartitionSet) setMembership(index int, isMember bool) PartitionSet {
+	if s.Has(index) == isMember {
+		return s
+	}
+	start, end := 2*s.countBoundsUpTo(index-1), 2*s.countBoundsUpTo(index+1)
+	toggled := PartitionSet{s.bounds[start:end]}.combineSets(NewPartitionRange(index, index+1), func(isInFirst, isInSecond bool) bool {
+		return isInFirst != isInSecond
+	})
+	return PartitionSet{s.bounds[:start] + toggled.bounds + s.bounds[end:]}
 }
 
 // Union returns the indexes that are in either set.
@@ -135,7 +148,11 @@ func (s *PartitionSet) UnmarshalBinary(data []byte) error {
 	if !hasBounds {
 		var bitmap ShardSet
 		err := bitmap.UnmarshalBinary(data)
-		*s = collectPartitions(bitmap.All())
+		builder := make(partitionSetBuilder, 0, 128)
+		for index := range bitmap.All() {
+			builder.addIndex(index)
+		}
+		*s = PartitionSet{string(builder)}
 		return err
 	}
 	decoded := PartitionSet{string(bounds)}
@@ -151,17 +168,14 @@ func (s *PartitionSet) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-// collectPartitions returns the set of indexes, which must be strictly increasing, in linear time.
-func collectPartitions(indexes iter.Seq[int]) PartitionSet {
-	bounds, end := make([]byte, 0, 128), -1
-	for index := range indexes {
-		if index == end {
-			bounds = bounds[:len(bounds)-2]
-		} else {
-			bounds = binary.BigEndian.AppendUint16(bounds, uint16(index))
-		}
-		end = index + 1
-		bounds = binary.BigEndian.AppendUint16(bounds, uint16(end))
+// partitionSetBuilder collects the bounds of a PartitionSet in linear time.
+type partitionSetBuilder []byte
+
+// addIndex adds index, which must be at least the previous one.
+func (b *partitionSetBuilder) addIndex(index int) {
+	if last := len(*b) - 2; last >= 0 && int(binary.BigEndian.Uint16((*b)[last:])) >= index {
+		binary.BigEndian.PutUint16((*b)[last:], uint16(index+1))
+	} else {
+		*b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(*b, uint16(index)), uint16(index+1))
 	}
-	return PartitionSet{string(bounds)}
 }

@@ -1,6 +1,8 @@
 package committee_test
 
 import (
+	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -40,6 +42,9 @@ func TestPartitionSetMatchesSortedSlice(t *testing.T) {
 		requireSet(a.Intersect(b), func(index int) bool { return slices.Contains(first, index) && slices.Contains(second, index) })
 		requireSet(a.Subtract(b), func(index int) bool { return slices.Contains(first, index) && !slices.Contains(second, index) })
 		requireSet(a.Without(256), func(index int) bool { return slices.Contains(first, index) && index != 256 })
+		changed := index.Draw(t, "changed")
+		requireSet(a.With(changed), func(index int) bool { return slices.Contains(first, index) || index == changed })
+		requireSet(a.Without(changed), func(index int) bool { return slices.Contains(first, index) && index != changed })
 	})
 }
 
@@ -87,4 +92,56 @@ func TestCommitteeWithMoreDistinctSlotsThanTheElementLimit(t *testing.T) {
 		}
 	}
 	require.Equal(t, committee.NewPartitionRange(3584, 4096), c.GetOwnedPartitions(committeetest.GetNodeID(7*64+3)))
+}
+
+// newFragmentedCommittee gives each slot one of nodeCount owners at random, as many reshuffles do.
+func newFragmentedCommittee(t require.TestingT, nodeCount int) *committeetest.Cluster {
+	random := rand.New(rand.NewPCG(1, 0))
+	params := blob.Params{ShardCount: 64, PartitionCount: blob.MaxPartitionCount, StripeSize: blob.MinStripeSize}
+	return committeetest.New(t, params, nodeCount, func(draft *committee.Draft) {
+		for _, slots := range draft.Slots {
+			for shard := range slots {
+				owner := committeetest.GetNodeID(random.IntN(nodeCount))
+				slots[shard] = committee.Slot{Owner: owner, Voter: owner}
+			}
+		}
+	})
+}
+
+// Bug 6142: each run of slots copied its owner's set of partitions.
+func TestFragmentedCommitteeIsParsedWithLittleMemory(t *testing.T) {
+	keys := newFragmentedCommittee(t, 100)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	c, err := committee.Parse(keys.Committee.Bytes(), keys.ClusterPublicKey)
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(64<<20))
+
+	expected := map[committee.NodeID][]int{}
+	for partition := range c.Params.PartitionCount {
+		for shard := range c.Params.ShardCount {
+			owner := c.GetSlot(partition, shard).Owner
+			expected[owner] = append(expected[owner], partition)
+		}
+	}
+	for owner, partitions := range expected {
+		require.Equal(t, slices.Compact(partitions), slices.Collect(c.GetOwnedPartitions(owner).All()))
+	}
+}
+
+func BenchmarkFragmentedPartitions(b *testing.B) {
+	keys := newFragmentedCommittee(b, 100)
+	b.Run("Parse", func(b *testing.B) {
+		for b.Loop() {
+			_, err := committee.Parse(keys.Committee.Bytes(), keys.ClusterPublicKey)
+			require.NoError(b, err)
+		}
+	})
+	b.Run("With", func(b *testing.B) {
+		partitions := slices.Collect(keys.Committee.GetOwnedPartitions(committeetest.GetNodeID(0)).All())
+		for b.Loop() {
+			committee.NewPartitionSet(partitions...)
+		}
+	})
 }
